@@ -18,16 +18,11 @@ type gcCommand struct {
 	// running clones may then fail. Turn it on when a secret must go now, and gc says that a clone holds it back. See
 	// journal/bugs/fixed/reader-delays-purge.md.
 	BreakClones bool `help:"Keep nothing for clones that are being sent. They may then fail."`
-	// TrustStoreClock ends the delay that a server's wrong clock causes, which is at most twice the window. The gain
-	// was not otherwise measured. It is off because a wrong clock at the store would then destroy history early. Turn
-	// it on when gc names it, and you know that the store's clock is right. See
-	// journal/bugs/open/servers-clock-puts-off-collection.md.
-	TrustStoreClock bool `help:"Count the window by the store's clock alone, though the servers' clocks disagree. If the store's is wrong, younger history is lost."`
 	remoteFlags
 }
 
 func (*gcCommand) Help() string {
-	return `It returns when all that may be deleted is deleted. What any ref reached within the servers' --retain is kept. If a running clone, a webhook that is behind or a wrong clock keeps more, it says so, and exits with status 3. Servers do this by themselves, so it is never required. Example:
+	return `It returns when all that may be deleted is deleted. What any ref reached within the servers' --retain is kept. Time counts only while a server runs. If that or a running clone keeps more, it says so, and exits with status 3. Servers do this by themselves, so it is never required. Example:
 
     kedge repo gc acme/web --dry-run`
 }
@@ -35,7 +30,7 @@ func (*gcCommand) Help() string {
 func (c *gcCommand) Run(ctx context.Context) error {
 	c.onlyReads = c.DryRun
 	return c.with(ctx, func(r *admin.Remote) error {
-		report, err := r.GC(ctx, string(c.Repo), maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones, TrustStoreClock: c.TrustStoreClock}, progress)
+		report, err := r.GC(ctx, string(c.Repo), maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones}, progress)
 		if err != nil {
 			return err
 		}

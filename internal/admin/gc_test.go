@@ -207,16 +207,3 @@ func TestCollectionSaysThatAWebhookHoldsItBack(t *testing.T) {
 		}
 	})
 }
-
-// Of two servers, one passes the request on to the other.
-func TestCollectionIsToldToTrustTheStoresClock(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{Servers: 2})
-	viaServer(t, c).run("repo", "create", "acme/web")
-	for _, w := range []way{viaBucket(t, c), viaServer(t, c), {t, c, []string{"--server", c.Servers[1].URL, "--token", c.Token}}} {
-		out, err := w.command("repo", "gc", "acme/web", "--trust-store-clock").CombinedOutput()
-		if err != nil || !strings.Contains(string(out), "by the store's clock alone") {
-			t.Errorf("with %q: %s %v", w.flags[:2], out, err)
-		}
-	}
-}

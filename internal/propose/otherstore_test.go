@@ -133,31 +133,25 @@ func TestServerThatMovesToACopyAcknowledgesNothing(t *testing.T) {
 	knownbug.Shows(t, "address-moves-to-a-copy", wrong)
 }
 
-// agedByWrongDates reports whether a change that has just been made seems a day old, after so many wrong answers.
-func agedByWrongDates(t *testing.T, wrongDates int64) (aged bool) {
-	synctest.Test(t, func(t *testing.T) {
-		store := &address{Bucket: newCluster(t, "ours")}
-		store.backdated.Store(wrongDates)
-		state := logOne(t, store, wal.Entry{Revoke: new(wal.Revoke)})
-		if state.Timeline.Latest.Position == 0 {
-			t.Error("the change has no date")
-		}
-		aged = state.Timeline.Reached(time.Now().Add(-24*time.Hour)) > 0
-	})
-	return aged
-}
-
-func TestOneDateInThePastEndsNoRetention(t *testing.T) {
-	if agedByWrongDates(t, 1) {
-		t.Error("a change that has just been made is out of the window")
-	}
-}
-
-// The log has the store's dates. Collection and idempotency keys ask the servers' clocks too, which is no help if those are wrong as well.
 func TestStoreWhoseClockWasWrongAgesNothingInTheLog(t *testing.T) {
-	var wrong error
-	if agedByWrongDates(t, 100) {
-		wrong = errors.New("a change that has just been made is dated a day ago")
+	for _, wrongDates := range []int64{1, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			store := &address{Bucket: newCluster(t, "ours")}
+			store.backdated.Store(wrongDates)
+			set := newSet(t, store, nil)
+			set.KeepTime()
+			r := set.Open(peerRepo)
+			defer r.Close()
+			for range 2 {
+				if _, err := propose(t, r, wal.Entry{Revoke: new(wal.Revoke)}); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(time.Minute)
+			}
+			_, state := r.Latest()
+			if now := set.Config().Clock.Now(); now.Add(-time.Minute).Reached(state.Dates) == 0 || now.Add(-3*time.Minute).Reached(state.Dates) > 0 {
+				t.Errorf("a change that was made two minutes ago has the dates %v", state.Dates)
+			}
+		})
 	}
-	knownbug.Shows(t, "stores-clock-is-believed", wrong)
 }

@@ -43,6 +43,7 @@ type Set struct {
 	seconds  prometheus.Observer
 	tasks    *tasks.Group
 	running  sync.WaitGroup
+	dater    dater
 
 	mu sync.Mutex
 	// byRepo has each proposer for as long as its replica lasts.
@@ -56,7 +57,9 @@ type Proposer struct {
 	// updatesInFlight counts the refs of the large pushes that have been submitted.
 	updatesInFlight *semaphore.Weighted
 	// swapped is the last index that this server wrote, or nil.
-	swapped  atomic.Pointer[wal.Index]
+	swapped atomic.Pointer[wal.Index]
+	// dated is the last date that this server has given the log, or nil.
+	dated    atomic.Pointer[wal.DateNote]
 	borrowed borrowChecks
 	pause    pause
 }
@@ -71,6 +74,7 @@ func New(reading replica.Config, config Config) *Set {
 	reading.Leading = s.Leading
 	s.Set = replica.New(reading)
 	reading = s.Config()
+	s.dater = dater{set: s, clock: reading.Clock}
 	s.storage = bucket.Monitored(reading.Bucket)
 	s.seconds = promauto.With(reading.Metrics).NewHistogram(prometheus.HistogramOpts{
 		Name: "kedge_commit_seconds", Help: "Time from proposing an entry to seeing its verdict.", Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
@@ -87,6 +91,7 @@ func New(reading replica.Config, config Config) *Set {
 // Close stops all background work and drops every replica.
 func (s *Set) Close() {
 	s.tasks.Stop()
+	s.dater.close()
 	s.commits.Close()
 	s.Set.Close()
 	s.running.Wait()

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -70,10 +69,6 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 		return wal.Verdict{}, err
 	}
 	defer endTurn()
-	seen, err := p.DatedHead(ctx, base.Timeline.Latest.Position)
-	if err != nil {
-		return wal.Verdict{}, err
-	}
 	if e.ChangesRefs() {
 		if err := p.CheckWhole(ctx, base); err != nil {
 			return wal.Verdict{}, err
@@ -82,7 +77,7 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 
 	// The id is taken after those waits, during which it could have become void.
 	for stamps := 1; ; stamps++ {
-		proposal, err := p.stamp(base, *e, seen)
+		proposal, err := p.stamp(base, *e)
 		if err == nil && s.Guard != nil {
 			err = s.Guard(ctx)
 		}
@@ -90,6 +85,9 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 			return wal.Verdict{}, err
 		}
 		verdict, err := p.decide(ctx, proposal)
+		if err == nil && verdict.Code == wal.Accepted {
+			p.set.dater.owe(p, e)
+		}
 		if err == nil && verdict.Code == wal.Accepted && e.ChangesRefs() {
 			err = p.borrowed.await(ctx, base, true)
 		}
@@ -151,8 +149,7 @@ func (p *Proposer) checkTail(ctx context.Context, e *wal.Entry) error {
 }
 
 // stamp ties an entry to the log of base, and gives it its time and an id.
-func (p *Proposer) stamp(base *wal.State, e wal.Entry, seen commit.Head) (wal.Proposal, error) {
-	e.UnixMillis = p.set.Now().UnixMilli()
+func (p *Proposer) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 	head, latest := p.Latest()
 	e.ID = wal.EntryID{Stamp: head.Index.Position, Nonce: wal.NewNonce()}
 	// A state remembers only recent fingerprints, so the entry names the newest state that
@@ -167,8 +164,6 @@ func (p *Proposer) stamp(base *wal.State, e wal.Entry, seen commit.Head) (wal.Pr
 		e.ID.Stamp += push.Lead
 		e.Push = &push
 	}
-	if seen.Known() && base.Includes(seen.Index.Fingerprint()) {
-		e.Seen = wal.TimeMark{Position: seen.Index.Position, Unix: seen.Reached().Unix()}
-	}
+	p.addTime(&e, base)
 	return wal.Propose(&e)
 }

@@ -161,7 +161,8 @@ func (a *answers) keepMark() {
 		if time.Since(written) < a.marks.markGap() {
 			continue
 		}
-		key := a.repo.NewAnswerMark(a.longest())
+		now := a.marks.config.Clock.Now()
+		key := a.repo.NewAnswerMark(now.Add(-a.longest()).Floor(), now.Tick())
 		if !a.marks.mark(key, "") {
 			clock.Sleep(ctx, tickInterval)
 			continue
@@ -204,7 +205,7 @@ func (a *answers) keepFileMarks() {
 			list := strings.Join(inUse[owner], "\n")
 			switch {
 			case list == m.list && time.Since(m.written) < a.marks.markGap():
-			case a.marks.mark(m.key, numbered(round, list)):
+			case a.marks.mark(m.key, wal.FileList(round, a.marks.config.Clock.Now().Tick(), list)):
 				m.list, m.written = list, time.Now()
 			default:
 				m.written, due = time.Time{}, time.Now().Add(tickInterval)

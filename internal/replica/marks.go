@@ -81,9 +81,6 @@ func (w *markWriter) serveMark(ctx context.Context, _ cluster.Member, body []byt
 	return nil, w.config.Bucket.Put(ctx, key, strings.NewReader(content), int64(len(content)))
 }
 
-// numbered returns the content of a mark of files. That of a later write sorts later.
-func numbered(write int64, list string) string { return fmt.Sprintf("%019d\n%s", write, list) }
-
 // replaceList writes a mark of files unless a later one is there. It swaps, since a write that was given up can land at any time.
 // Nothing else repeats a swap that has stalled.
 func (w *markWriter) replaceList(ctx context.Context, key, content string) error {

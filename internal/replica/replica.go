@@ -65,6 +65,9 @@ func (r *Replica) Latest() (commit.Head, *wal.State) {
 	return p.head, p.current.state
 }
 
+// DatedHead returns the latest head that the store has given a time, if any.
+func (r *Replica) DatedHead() commit.Head { return r.log.index.Dated() }
+
 // Learn takes in a head, which may be late, from the server that wrote it. That may be asked for its records.
 func (r *Replica) Learn(head commit.Head, from cluster.Member) {
 	if from != r.set.config.Peers.Self() {

@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/confirm"
 	"kedge.dev/kedge/internal/log/loss"
@@ -58,6 +59,8 @@ type Config struct {
 	IdleAfter time.Duration
 	// Retain is the retention window, which long answers must be marked well within. The default is a day.
 	Retain time.Duration
+	// Clock is by default one on Bucket that suits Retain.
+	Clock *age.Clock
 	// Neighbours is [cluster.Cluster.Neighbours]. By default all servers are in one zone.
 	Neighbours func() []cluster.Member
 	// MemoryBytes is the server's budget, of which the caches take up to a quarter. The default is 2 GiB.
@@ -86,7 +89,6 @@ type Set struct {
 	feeds    feeds
 	marks    *markWriter
 	metrics  metrics
-	clock    wallClock
 	// heapBytes is the size of the files that replicas keep in memory.
 	heapBytes atomic.Int64
 	// foldedBytes is the part of that which is in [packList.folded].
@@ -139,8 +141,8 @@ func New(config Config) *Set {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 2<<30)
 	storage := bucket.Monitored(config.Bucket)
 	config.Bucket = storage
+	config.Clock = cmp.Or(config.Clock, age.NewClock(storage, config.Retain))
 	s := &Set{config: config, storage: storage, objects: pack.NewCache(min(maxObjectCacheBytes, config.MemoryBytes/8)), byRepo: map[wal.Repo]*resident{}}
-	s.clock.note(config.Now())
 	s.restores = newRestoreRoom(config.MemoryBytes / 4)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.feeding, s.stopFeeding = context.WithCancel(s.ctx)

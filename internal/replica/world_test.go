@@ -22,6 +22,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -79,7 +80,9 @@ func startAmong(t *testing.T, store *buckettest.Memory, limitBytes int64, peers 
 	s := &server{t: t, store: store.Client(), dir: t.TempDir(), metrics: prometheus.NewRegistry()}
 	disk := must(cache.Open(s.dir, limitBytes))
 	s.cache = disk
-	set := propose.New(replica.Config{Bucket: s.store, Cache: disk, Peers: peers, IdleAfter: idleAfter, Metrics: s.metrics}, propose.Config{})
+	clock := age.NewClock(s.store.Client(), retain) // Faults and counts of calls leave it out.
+	set := propose.New(replica.Config{Bucket: s.store, Cache: disk, Peers: peers, IdleAfter: idleAfter, Metrics: s.metrics, Clock: clock}, propose.Config{})
+	set.KeepTime()
 	s.peers, _ = set.Peers()
 	s.Proposer, s.upkeep = set.Open(testRepo), maintain.New(maintain.Config{Bucket: s.store, Replicas: set, Retain: retain})
 	t.Cleanup(func() {

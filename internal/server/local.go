@@ -60,6 +60,7 @@ func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, lo
 		return nil, errors.Join(err, listener.Close())
 	}
 	s.assemble(nil)
+	s.replicas.FollowTime()
 	web, _ := s.serve(listener, s.clientRoutes(http.NotFoundHandler())) // If it fails, so do the tool's requests.
 	return &Local{URL: "http://" + listener.Addr().String(), Token: token, server: s, web: web}, nil
 }

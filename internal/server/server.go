@@ -211,6 +211,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		s.Log.Warn("the cache has files of another bucket, which will not be used", "files", foreign)
 	}
 	s.assemble(s.cluster)
+	s.replicas.KeepTime()
 	s.hooks = webhook.New(webhook.Config{
 		DataKey: s.dataKey,
 		Bucket:  s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,

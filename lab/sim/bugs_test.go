@@ -203,7 +203,7 @@ var operatorBugs = []bug{
 	},
 	{
 		"expire-by-receivers-clock", regexp.MustCompile(`after it was written`),
-		[]edit{{"repo/maintain/expire.go", "snap.ChangedAt(ref) > horizon", "(horizon > 1<<60 || c.now.Unix()-ref.Written <= rule.Seconds)"}},
+		[]edit{{"repo/maintain/expire.go", "snap.ChangedAt(ref) > horizon", "(horizon > 1<<60 || time.Now().Unix()-ref.Written <= rule.Seconds)"}},
 	},
 	{
 		"any-push-chooses-default-branch", regexp.MustCompile(`the default branch went`),
@@ -236,7 +236,7 @@ var recoveryBugs = []bug{
 	{
 		// A deleted repository expires with the events before its successor.
 		"deletion-is-forgotten-early", regexp.MustCompile(`is forgotten after only`),
-		[]edit{{"repo/maintain/expire.go", "s.Timeline.Reached(c.windowEnd().Add(-c.retain))", "c.horizon(s)"}},
+		[]edit{{"repo/maintain/expire.go", "c.unread(s)", "c.horizon(s)"}},
 	},
 	{
 		"undelete-lacks-last-pushes", regexp.MustCompile(`are served as|has the refs|had its old value`),

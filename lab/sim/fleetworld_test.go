@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -112,10 +113,13 @@ func (f *fleet) start(m cluster.Member) {
 	n.cache = must(cache.Open(n.disk, 0))
 	n.replicas = propose.New(replica.Config{
 		Bucket: store, Cache: n.cache, Peers: n, Neighbours: n.neighbours, DirectReads: f.directReads, MemoryBytes: 256 << 20,
+		// The counter is not billed, since so short a window has it read 50 times as often as a real one does.
+		Clock: age.NewClock(store.Client(), fleetRetain),
 	}, propose.Config{
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return n.upkeep.GuardFork(ctx, repo) },
 		OnCommit:  func(r wal.Repo, head commit.Head, added commit.Added) { n.upkeep.OnCommit(r, head, added) },
 	})
+	n.replicas.KeepTime()
 	n.upkeep = maintain.New(maintain.Config{Bucket: store, Replicas: n.replicas, Retain: fleetRetain, Log: log})
 	f.mu.Lock()
 	defer f.mu.Unlock()

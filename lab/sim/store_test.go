@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -48,7 +49,9 @@ func (s *server) callStore(ctx context.Context, call buckettest.Call, apply func
 	}
 	err := s.exchange(ctx, d, call, m, func() error {
 		err := s.referee.watch(call, sent, apply)
-		s.logf("%s %s %s %s: %v", s.Name, call.Op, call.Key, m, err)
+		if call.Key != age.Key { // Every server reads the counter at each tick, whatever repositories there are.
+			s.logf("%s %s %s %s: %v", s.Name, call.Op, call.Key, m, err)
+		}
 		return err
 	})
 	announced := err == nil && call.Op == buckettest.Put && strings.HasPrefix(call.Key, wal.MarkerPrefix)

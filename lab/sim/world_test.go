@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -236,12 +237,13 @@ func (w *world) boot(m *machine) {
 	s.cache = must(cache.Open(m.disk, int64(w.cacheBytes)))
 	s.replicas = propose.New(replica.Config{
 		Bucket: s.store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter,
-		DirectReads: w.directReads, Log: log, Metrics: s.metrics,
+		DirectReads: w.directReads, Clock: age.NewClock(s.store, w.retain), Log: log, Metrics: s.metrics,
 		Now: func() time.Time { s.stagger(); return time.Now().Add(skew) },
 	}, propose.Config{
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.upkeep.GuardFork(ctx, repo) },
 		OnCommit:  func(r wal.Repo, head commit.Head, n commit.Added) { s.upkeep.OnCommit(r, head, n) },
 	})
+	s.replicas.KeepTime()
 	s.upkeep = maintain.New(maintain.Config{Bucket: s.store, Replicas: s.replicas, Retain: w.retain, NewBudget: w.newBudget, Log: log})
 	s.lander = s.newLander(log)
 	m.server.Store(s)

@@ -25,20 +25,8 @@ type Head struct {
 	encoded []byte
 }
 
-// DoubtedAge is the age from which the date of a head is read twice before it is written down.
-// It is by this server's clock, which decides nothing else.
-const DoubtedAge = 10 * time.Minute
-
 // Known reports whether h is a head at all.
 func (h Head) Known() bool { return h.Index != nil }
-
-// Reached returns a time by which the log had reached the head's position, or the zero time.
-func (h Head) Reached() time.Time {
-	if h.Index.ReachedUnix != 0 {
-		return time.Unix(h.Index.ReachedUnix, 0)
-	}
-	return h.Modified
-}
 
 // After reports whether h is a later version than other, or the same with its carried record known to be durable.
 func (h Head) After(other Head) bool {

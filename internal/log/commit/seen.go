@@ -157,34 +157,6 @@ func (c *committer) needsSwapLocked(a attempt) bool {
 	return slices.ContainsFunc(c.sightingsLocked(), unseen) || a.page != nil || c.head.Index.Seen() < c.head.Index.Position
 }
 
-// reachedLocked returns the bucket's time by which the log had reached the head's position, or zero.
-// An old date that only one answer of the store has given is doubted: if it were wrong, it would end retention early.
-func (c *committer) reachedLocked() (unix int64, doubted bool) {
-	if c.head.Index.ReachedUnix != 0 {
-		return c.head.Index.ReachedUnix, false
-	}
-	for _, b := range c.ready {
-		for _, r := range b.requests {
-			if at := r.proposal.DateOf(c.head.Index); at != 0 {
-				return at, false // Its proposer has checked it.
-			}
-		}
-	}
-	if c.head.Modified.IsZero() {
-		return 0, false
-	}
-	return c.head.Modified.Unix(), time.Since(c.head.Modified) >= DoubtedAge
-}
-
-// reachedAgain reads the date of a head once more, and returns the later of the two, or zero.
-func (c *committer) reachedAgain(ctx context.Context, head Head, hedge bucket.Option) int64 {
-	again, err := ReadHead(ctx, c.config.Bucket, c.repo, Head{Index: head.Index}, hedge)
-	if err != nil || again.Modified.IsZero() {
-		return 0
-	}
-	return max(head.Modified.Unix(), again.Modified.Unix())
-}
-
 // dateLocked reads the index as a yield begins. Any swap that a rival makes during the yield then
 // counts for the files that are waiting. Otherwise each of many racers would need two wins in a row.
 func (c *committer) dateLocked() {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -206,57 +205,6 @@ func TestEntryWhosePackIsGoneIsStaleAndSparesItsNeighbours(t *testing.T) {
 		if len(verdicts) != 2 || verdicts[gone.ID] != wal.Stale || verdicts[neighbour.ID] != wal.Accepted {
 			w.Errorf("the verdicts are %v, want one stale and one accepted", verdicts)
 		}
-	})
-}
-
-func TestSwapThatLinksNothingKeepsTheDateOfTheLastChange(t *testing.T) {
-	inWorld(t, 1, func(w *world) {
-		a := w.servers[0]
-		a.submit(newProposal())
-		before := w.head()
-		time.Sleep(time.Hour)
-		a.once(is(buckettest.ReadAt), func(_ context.Context, _ buckettest.Call, apply func() error) error {
-			if now := w.head(); now.Version == before.Version || !now.Reached().Equal(before.Modified) {
-				w.Errorf("position %d was reached at %v, and is now dated %v", now.Index.Position, before.Modified, now.Reached())
-			}
-			return apply()
-		})
-		a.submit(newProposal())
-		if now := w.head(); !now.Reached().Equal(now.Modified) {
-			w.Errorf("a new position is dated %v", now.Reached())
-		}
-	})
-}
-
-// misdating answers some reads of the index with a date that lies a day back.
-type misdating struct {
-	bucket.Bucket
-	left *atomic.Int64
-}
-
-func (m misdating) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
-	data, info, err := m.Bucket.Get(ctx, key, known, opts...)
-	if err == nil && key == testRepo.IndexKey() && m.left.Add(-1) >= 0 {
-		info.Modified = info.Modified.Add(-24 * time.Hour)
-	}
-	return data, info, err
-}
-
-func TestSwapThatLinksNothingPassesOnNoWrongDate(t *testing.T) {
-	inWorld(t, 1, func(w *world) {
-		a, wrong := w.servers[0], new(atomic.Int64)
-		a.config.Bucket = misdating{a.config.Bucket, wrong}
-		a.submit(newProposal())
-		before := w.head()
-		time.Sleep(2 * linger)
-		wrong.Store(1)
-		a.once(is(buckettest.ReadAt), func(_ context.Context, _ buckettest.Call, apply func() error) error {
-			if now := w.head(); wrong.Load() > 0 || !now.Reached().Equal(before.Modified) {
-				w.Errorf("position %d was reached at %v, and is now dated %v", now.Index.Position, before.Modified, now.Reached())
-			}
-			return apply()
-		})
-		a.submit(newProposal())
 	})
 }
 

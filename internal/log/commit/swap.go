@@ -58,10 +58,6 @@ func (c *committer) swapLocked() bool {
 		c.writePageLocked()
 		return false
 	}
-	doubted := false
-	if a.empty() {
-		a.index.ReachedUnix, doubted = c.reachedLocked()
-	}
 	c.lastSwap = time.Now()
 	c.swapping = true
 	for _, s := range c.searches {
@@ -69,9 +65,6 @@ func (c *committer) swapLocked() bool {
 	}
 	timeout, searching, written := c.swapTimeoutLocked(), len(c.searches) > 0, c.withKeptLocked(waiting)
 	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
-		if doubted {
-			a.index.ReachedUnix = c.reachedAgain(ctx, old, hedge)
-		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		var (

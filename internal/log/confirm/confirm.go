@@ -117,9 +117,7 @@ type Reader struct {
 	// dated is the latest head whose modification time is known, as of datedAt.
 	dated   commit.Head
 	datedAt time.Time
-	// secondLook is the last reading of a date that was doubted.
-	secondLook *secondLook
-	router     router
+	router  router
 	// owed is what callers of OwnHead wait for, oldest first. All but the last have been sent.
 	owed []*ownRead
 	// lastOwn is when a read was last sent for them alone.
@@ -226,7 +224,7 @@ func (r *Reader) SinceConfirmed() time.Duration {
 }
 
 // Dated returns the latest head whose modification time is known, if any. Entries carry it
-// into the log as a time mark, from which retention is counted.
+// into the log as a time mark.
 func (r *Reader) Dated() commit.Head {
 	r.mu.Lock()
 	defer r.mu.Unlock()

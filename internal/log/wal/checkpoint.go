@@ -57,6 +57,7 @@ type memory struct {
 	Recent      []*RecentRef `cbor:"2,keyasint,omitempty"`
 	DefaultTips []git.ID     `cbor:"3,keyasint,omitempty"`
 	Timeline    Timeline     `cbor:"4,keyasint,omitzero"`
+	Dates       Dates        `cbor:"100,keyasint,omitempty"`
 	TipMoves    uint64       `cbor:"5,keyasint,omitempty"`
 	// Fingerprints leaves out the last fingerprint, which is the manifest's.
 	Fingerprints []Fingerprint  `cbor:"16,keyasint,omitempty"`
@@ -85,7 +86,7 @@ func (s *State) rowsInMemory() int {
 func (s *State) EncodeMemory() []byte {
 	fingerprints := s.fingerprints.items[:max(0, len(s.fingerprints.items)-1)]
 	recent := s.Recent.Len() + s.Recent.bases.Len() + len(s.Recent.DefaultTips) + len(s.Recent.listed)
-	if s.rowsInMemory()+recent+len(fingerprints)+s.deletions.names == 0 && s.Timeline.Latest.Position == 0 {
+	if s.rowsInMemory()+recent+len(fingerprints)+s.deletions.names == 0 && s.Timeline.Latest.Position+s.Dates.Last() == 0 {
 		return nil
 	}
 	return seal(magicMemory, memory{
@@ -95,6 +96,7 @@ func (s *State) EncodeMemory() []byte {
 		DefaultTips:  s.Recent.DefaultTips,
 		Prefixes:     s.Recent.listed,
 		Timeline:     s.Timeline,
+		Dates:        s.Dates,
 		TipMoves:     s.Recent.tipMoves,
 		Fingerprints: fingerprints,
 		Deletions:    s.deletions.items,
@@ -160,6 +162,7 @@ func Load(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (*St
 	s.Position, s.Base, s.Facts = m.Position, m.Position, m.Facts
 	s.Refs, s.Tables, s.History = refs.NewMap(tables...), m.Tables, m.History
 	s.Recent.DefaultTips, s.Recent.tipMoves, s.Timeline = mem.DefaultTips, mem.TipMoves, mem.Timeline
+	s.Dates = mem.Dates
 	s.Recent.listed = mem.Prefixes
 	s.fingerprints.items = mem.Fingerprints
 	if m.Position > 0 {

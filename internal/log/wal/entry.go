@@ -38,16 +38,18 @@ func (id EntryID) key() (key RequestID) {
 //	Since       a later [Restore]                                     Stale
 //
 // [Void] and [Stale] are not refusals. A proposer whose client is still waiting may prepare
-// the entry again, with later values, if nothing that it changes has changed since. Seen guards nothing: it brings the bucket's time.
+// the entry again, with later values, if nothing that it changes has changed since. Seen and Dates guard nothing.
 type Entry struct {
 	ID EntryID `cbor:"1,keyasint"`
 	// Generation is that of the state against which the entry was prepared.
 	Generation Generation `cbor:"2,keyasint,omitempty"`
-	// UnixMillis is by the proposer's clock. It can only put off collection, and the end of an idempotency key.
+	// UnixMillis is by the proposer's clock. It is only shown.
 	UnixMillis int64  `cbor:"3,keyasint"`
 	Actor      string `cbor:"4,keyasint,omitempty"`
 	// Seen is a time mark for a position of the log that After identifies.
 	Seen TimeMark `cbor:"5,keyasint,omitzero"`
+	// Dates are of that log too.
+	Dates Dates `cbor:"100,keyasint,omitempty"`
 	// Tails has the tails of the packs that the entry links, by the names
 	// of their links. They are in the bucket too, and are repeated here to save every
 	// replica a read.

@@ -36,7 +36,7 @@ type Fork struct {
 	Hooks []Hook `cbor:"18,keyasint,omitempty"`
 	// Derived files are held too, but nothing checks that they still are.
 	Derived []Derived `cbor:"19,keyasint,omitempty"`
-	// Dated has the state keep the entry's time. An earlier build does not set it, and so can read the checkpoints of its own forks.
+	// Dated is only read: format 4 set it.
 	Dated bool `cbor:"20,keyasint,omitempty"`
 }
 
@@ -59,9 +59,6 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.Forked, s.Ancestors = s.Position, f.Ancestors
 	s.Packs, s.Tables, s.RefCount = slices.Clip(f.Packs), f.Tables, f.RefCount
 	s.Inherited = f.Version
-	if f.Dated {
-		s.InheritedUnix = e.UnixMillis / 1000
-	}
 	s.Derived = f.Derived
 	s.changeTags(e)
 	s.configure(f.Settings)

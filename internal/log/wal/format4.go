@@ -29,6 +29,7 @@ func namesFormat(entry []byte) bool {
 
 type index4 struct {
 	Index
+	ReachedUnix int64 `cbor:"19,keyasint"`
 }
 
 func (old *index4) translate() Index {
@@ -44,6 +45,7 @@ type manifest4 struct {
 
 type facts4 struct {
 	Facts
+	InheritedUnix int64 `cbor:"98,keyasint"`
 }
 
 func (old *manifest4) translate() Manifest {

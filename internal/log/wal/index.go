@@ -53,9 +53,6 @@ type Index struct {
 	LastKept bool `cbor:"17,keyasint,omitempty"`
 	// Abridged marks a copy from which records' bytes were left out. No such index is stored, or built on.
 	Abridged bool `cbor:"18,keyasint,omitempty"`
-	// ReachedUnix, unless zero, is the date of an earlier version with the same position. Retention is
-	// counted from such dates, and a swap that links nothing must not make the last changes young again.
-	ReachedUnix int64 `cbor:"19,keyasint,omitempty"`
 }
 
 // A Page is a stretch of records that has been spilled out of the index.
@@ -179,7 +176,7 @@ func (ix *Index) Append(record RecordRef) bool {
 	if record.Generation != ix.Generation || tailBytes(ix.Tail)+record.maxBytes() > maxTailBytes {
 		return false
 	}
-	ix.Tail, ix.LastKept, ix.ReachedUnix = append(ix.Tail, record), false, 0
+	ix.Tail, ix.LastKept = append(ix.Tail, record), false
 	end := ix.Fingerprint().with(record)
 	ix.Position, ix.Sum = end.Position, end.Sum
 	ix.Generation += Generation(record.Closes)

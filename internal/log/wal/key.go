@@ -111,10 +111,13 @@ func OwnerOf(key string) Repo {
 // The bucket may hold other things, even under Kedge's prefixes: someone's files, or a cluster whose own
 // prefix is "data". So whatever deletes from a listing first asks whether Kedge could have made the name.
 
-// IsDataKey reports whether key has the exact form of a log's file, an LFS object or a hold's copy.
+// IsDataKey reports whether key has the exact form of a log's file, an LFS object, a hold's copy or a [DateNote].
 func IsDataKey(key string) bool {
 	r := OwnerOf(key)
 	if _, isLFS := r.ParseLFSKey(key); isLFS {
+		return r != ""
+	}
+	if _, isNote := r.ParseDateKey(key); isNote {
 		return r != ""
 	}
 	if nonce, isHold := strings.CutPrefix(key, r.HoldPrefix()); isHold {

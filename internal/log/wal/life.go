@@ -76,7 +76,7 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	s.forgetKeys(p.ExpiredKeys, e)
 	if s.receipts.shelves[ofKeys].len() == 0 {
-		s.Timeline = Timeline{} // Nothing is left whose age it could tell.
+		s.Timeline, s.Dates = Timeline{}, nil // Nothing is left whose age it could tell.
 	}
 	return verdict(Accepted)
 }

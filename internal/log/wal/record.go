@@ -66,7 +66,6 @@ type Proposal struct {
 	closes, publishes, hooksOrExpiry bool
 	leavesAlive                      bool
 	after                            Fingerprint
-	seen                             TimeMark
 }
 
 func newProposal(e *Entry, data []byte) Proposal {
@@ -74,7 +73,7 @@ func newProposal(e *Entry, data []byte) Proposal {
 	return Proposal{
 		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, IsPush: e.Push != nil, IsHold: e.Hold != nil,
 		MayBeCarried: e.Push != nil && e.Request.Key == nil && e.Push.Stack == nil && len(files) == 0,
-		closes:       e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, seen: e.Seen,
+		closes:       e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After,
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,
 	}
 }
@@ -90,14 +89,6 @@ func Propose(e *Entry) (Proposal, error) {
 		return Proposal{}, fmt.Errorf("an entry of %d bytes is over the limit of %d", len(data), MaxProposalBytes)
 	}
 	return newProposal(e, data), nil
-}
-
-// DateOf returns the bucket's time by which the log had reached an index's position, if the proposal knows it, or else zero.
-func (p Proposal) DateOf(ix *Index) int64 {
-	if p.after != ix.Fingerprint() || p.seen.Position != ix.Position {
-		return 0
-	}
-	return p.seen.Unix
 }
 
 // AsStale returns what is logged in place of a proposal whose files are gone.

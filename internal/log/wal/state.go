@@ -31,6 +31,7 @@ type State struct {
 
 	Recent   Recent
 	Timeline Timeline
+	Dates    Dates
 
 	ancestry
 	receipts receipts
@@ -68,8 +69,6 @@ type Facts struct {
 	ForgottenDeletion Position `cbor:"41,keyasint,omitempty"`
 	// Inherited is the highest version that a ref from the parent of a fork can have.
 	Inherited uint64 `cbor:"42,keyasint,omitempty"`
-	// InheritedUnix is when the fork was made, by its server's clock. A fork that an earlier build made has none.
-	InheritedUnix int64 `cbor:"98,keyasint,omitempty"`
 	// Restored is the position of the last [Restore], accepted or not.
 	Restored Position       `cbor:"44,keyasint,omitempty"`
 	Waiting  WaitingRestore `cbor:"45,keyasint,omitzero"`
@@ -172,9 +171,7 @@ func (s *State) judge(e *Entry) (Verdict, error) {
 	if !s.Includes(e.After) {
 		return verdict(Stale)
 	}
-	if e.Seen.Position < s.Position {
-		s.Timeline.note(e.Seen)
-	}
+	s.noteTime(e)
 	switch {
 	case s.Deleted <= e.Since && s.Restored > e.Since && !e.outlastsDeletion():
 		return verdict(Stale)

@@ -22,9 +22,8 @@ type TimeMark struct {
 	Unix     int64
 }
 
-// A Timeline dates a log by the bucket's clock, which is the only one that
-// may end retention. Entries bring the time marks, so the date of a change
-// survives the next swap, however long the repository lay idle in between.
+// A Timeline follows a log by the store's clock. It is for short lifetimes, such as a landing's, which must end on time and
+// may safely end early, and for deciding when upkeep looks. The store's clock may be wrong, so only [Dates] say what may be deleted.
 type Timeline struct {
 	// Older then Latest rise in both position and time. Older is shared between
 	// states, so it is replaced and never edited.
@@ -45,14 +44,6 @@ func (t Timeline) Reached(by time.Time) Position {
 	return t.Older[n-1].Position
 }
 
-// DateOf returns the last time by which [Timeline.Reached] falls short of a position, which must have been dated.
-func (t Timeline) DateOf(p Position) time.Time {
-	if n := sort.Search(len(t.Older), func(i int) bool { return t.Older[i].Position >= p }); n < len(t.Older) {
-		return time.Unix(t.Older[n].Unix, 0)
-	}
-	return time.Unix(t.Latest.Unix, 0)
-}
-
 // Ago returns a position that the log had reached that long before its latest time mark.
 func (t Timeline) Ago(age time.Duration) Position {
 	return t.Reached(time.Unix(t.Latest.Unix, 0).Add(-age))
@@ -67,18 +58,18 @@ func (t *Timeline) note(seen TimeMark) {
 	}
 	t.Latest = TimeMark{Position: seen.Position, Unix: max(seen.Unix, t.Latest.Unix)}
 	if len(t.Older) >= maxTimeMarks {
-		t.thin()
+		t.Older = thin(t.Older, t.Latest.Unix, func(m TimeMark) int64 { return m.Unix })
 	}
 }
 
-// thin drops each time mark whose neighbours are close, for their age.
-func (t *Timeline) thin() {
-	kept := []TimeMark{t.Older[0]}
-	for i := 1; i < len(t.Older)-1; i++ {
-		previous, next := kept[len(kept)-1], t.Older[i+1]
-		if (next.Unix-previous.Unix)*timelineGrain > t.Latest.Unix-next.Unix {
-			kept = append(kept, t.Older[i])
+// thin drops each mark whose neighbours are close, for their age.
+func thin[Mark any](marks []Mark, now int64, timeOf func(Mark) int64) []Mark {
+	kept := []Mark{marks[0]}
+	for i := 1; i < len(marks)-1; i++ {
+		previous, next := timeOf(kept[len(kept)-1]), timeOf(marks[i+1])
+		if (next-previous)*timelineGrain > now-next {
+			kept = append(kept, marks[i])
 		}
 	}
-	t.Older = append(kept, t.Older[len(t.Older)-1])
+	return append(kept, marks[len(marks)-1])
 }

@@ -27,7 +27,7 @@ const markReads = 16
 
 // heedingAnswers returns a collector that has read the marks of the answers that are being sent, and deleted those of servers that have died.
 func (c collector) heedingAnswers(ctx context.Context) (collector, error) {
-	c.answering = time.Time{}
+	c.answering = 0
 	if c.breaksClones {
 		return c, nil
 	}
@@ -36,17 +36,27 @@ func (c collector) heedingAnswers(ctx context.Context) (collector, error) {
 		if err != nil {
 			return c, fmt.Errorf("list the answers under way: %w", err)
 		}
-		age, hasAge := c.repo.ParseAnswerMark(o.Key)
-		switch began := o.Modified.Add(-age); {
-		case !c.repo.IsMark(o.Key):
-		case c.now.Sub(o.Modified) > max(c.retain, minMarkLife):
+		if !c.repo.IsMark(o.Key) {
+			continue
+		}
+		began, written, ofAnswer := c.repo.ParseAnswerMark(o.Key)
+		if !ofAnswer {
+			list, _, err := c.config.Bucket.Get(ctx, o.Key, bucket.Absent)
+			if errors.Is(err, bucket.ErrNotFound) {
+				continue
+			} else if err != nil {
+				return c, fmt.Errorf("read which files are being sent: %w", err)
+			}
+			written = wal.FileListTick(list)
+		}
+		if c.now.Add(-max(c.retain, minMarkLife)).After(written) {
 			lapsed = append(lapsed, o.Key)
-		case hasAge && began.Before(c.windowEnd()):
-			c.answering = began
+		} else if ofAnswer {
+			c.answering = max(c.answering, c.now.Since(began))
 		}
 	}
-	if !c.answering.IsZero() {
-		c.progressf("A clone has been running since %s, so all that was retained then is kept; see kedge repo gc --break-clones", c.answering.UTC().Format(time.RFC3339))
+	if c.answering > 0 {
+		c.progressf("A clone is still running, so all that was retained when it began is kept; see kedge repo gc --break-clones")
 	}
 	if len(lapsed) == 0 || c.report.DryRun {
 		return c, nil
@@ -55,20 +65,21 @@ func (c collector) heedingAnswers(ctx context.Context) (collector, error) {
 }
 
 // awaitMarks returns once any answer has been marked that began within the window of something that may now be collected.
-// The collection was asked for at least late before c.now. Rather than wait, it counts the window back from then.
-func (c *collector) awaitMarks(ctx context.Context, snap *replica.Snapshot, late time.Duration) error {
-	marked := c.now.Add(-c.retain - replica.MarkedWithin(c.retain))
-	lastDiscard := func() wal.Position {
-		return c.lastDiscard(ctx, snap.State, snap.Timeline.Reached(marked), snap.Timeline.Reached(c.now.Add(-c.retain)))
-	}
-	last := lastDiscard()
-	if late > 0 && last > snap.Timeline.Reached(marked) {
-		c.now = c.now.Add(-min(late, replica.MarkedWithin(c.retain)))
-		last = lastDiscard()
+// A collection that is late waits only for what had expired when it was asked for, and leaves the rest.
+func (c *collector) awaitMarks(ctx context.Context, s *wal.State, isLate bool) error {
+	within, through := replica.MarkedWithin(c.retain), c.due(s)
+	markedIn := func(wait time.Duration) wal.Position { return c.olderThan(s, c.retain+within-wait) }
+	last := c.lastDiscard(ctx, s, markedIn(0), through)
+	leavesSome := isLate && last > max(markedIn(0), c.expected)
+	if leavesSome {
+		last = c.lastDiscard(ctx, s, markedIn(0), c.expected)
 	}
 	var wait time.Duration
-	for snap.Timeline.Reached(marked.Add(wait)) < last {
+	for markedIn(wait) < last {
 		wait += time.Second
+	}
+	if leavesSome {
+		c.now = c.now.Add(min(0, wait-within))
 	}
 	if wait > 0 {
 		cost.Of(ctx).Pause()
@@ -92,7 +103,7 @@ func (c collector) lastDiscard(ctx context.Context, s *wal.State, after, through
 			return through
 		case e.Position > through:
 			return last
-		case slices.ContainsFunc(e.Updates, mayDiscard):
+		case slices.ContainsFunc(e.Updates, wal.Update.MayDiscard):
 			last = e.Position
 		}
 	}
@@ -101,18 +112,8 @@ func (c collector) lastDiscard(ctx context.Context, s *wal.State, after, through
 
 // sparingUnmarked is awaitMarks for a collection that can leave such a window to the next.
 func (c collector) sparingUnmarked() collector {
-	if unmarked := c.now.Add(-replica.MarkedWithin(c.retain)); unmarked.Before(c.windowEnd()) {
-		c.answering = unmarked
-	}
+	c.answering = max(c.answering, replica.MarkedWithin(c.retain))
 	return c
-}
-
-// windowEnd returns the time from which the retention window is counted back.
-func (c collector) windowEnd() time.Time {
-	if c.answering.IsZero() {
-		return c.now
-	}
-	return c.answering
 }
 
 // heedAnswers learns which files answers are reading, before the first page with one that an answer may need again.
@@ -165,7 +166,7 @@ func (p *sweepPlan) heedAnswers(ctx context.Context, page []bucket.Info) error {
 // records whether they have expired objects, so it is silent only if nothing can have expired.
 func (p *sweepPlan) noteSpared() {
 	s := p.state
-	isNew := s.Life == wal.Alive && s.Deleted == 0 && s.Purged == 0 && len(s.Ancestors) == 0 && s.Timeline.Reached(p.now.Add(-p.retain)) == 0
+	isNew := s.Life == wal.Alive && s.Deleted == 0 && s.Purged == 0 && len(s.Ancestors) == 0 && p.clock.Now().Add(-p.retain).Reached(s.Dates) == 0
 	if p.thorough && !p.report.DryRun && !isNew && !slices.Contains(p.report.HeldBack, heldByClone) {
 		p.report.HeldBack = append(p.report.HeldBack, heldByClone)
 	}

@@ -8,6 +8,7 @@ import (
 	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
+	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -32,14 +33,12 @@ const (
 // A collector removes what has expired.
 type collector struct {
 	*job
-	// now is a time that the bucket's clock has reached.
-	now time.Time
-	// answering, unless zero, is when the oldest answer began that is still being sent.
-	answering time.Time
-	// disputed, unless zero, is the last position that is out of the window by the bucket's clock alone. Then now has been put back.
-	disputed wal.Position
-	// began, unless zero, is where the log was before now was read.
-	began wal.Position
+	now age.Moment
+	// answering, unless zero, is how long before now the oldest answer began that is still being sent.
+	answering time.Duration
+	// storeTime is by the store's clock, and so is expected, the position up to which the window has passed. Neither ends any retention.
+	storeTime time.Time
+	expected  wal.Position
 }
 
 func collecting(s *wal.State) bool {
@@ -50,10 +49,10 @@ func collecting(s *wal.State) bool {
 // horizon returns the position up to which events are older than the retention
 // window. Events that a webhook has yet to deliver are kept for up to hookGrace longer.
 func (c collector) horizon(s *wal.State) wal.Position {
-	horizon := c.sparingLater(s.Timeline.Reached(c.windowEnd().Add(-c.retain)))
+	horizon := c.unread(s)
 	for _, hook := range s.Hooks {
 		if hook.Cursor < s.Changed {
-			horizon = min(horizon, max(hook.Done(), s.Timeline.Reached(c.now.Add(-c.retain-hookGrace))))
+			horizon = min(horizon, max(hook.Done(), c.olderThan(s, c.retain+hookGrace)))
 		}
 	}
 	return max(history.Oldest(s), horizon)

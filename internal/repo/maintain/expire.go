@@ -13,8 +13,12 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-// expiryBatch bounds the branches that one push deletes.
-const expiryBatch = 1000
+const (
+	// expiryBatch bounds the branches that one push deletes.
+	expiryBatch = 1000
+	// maxExpirySeconds, which is over a century, fits in a duration.
+	maxExpirySeconds = 1 << 32
+)
 
 // expire gives up what has had its time, other than objects. It looks at up to holders of the forks.
 func (c collector) expire(ctx context.Context, holders int) error {
@@ -24,7 +28,7 @@ func (c collector) expire(ctx context.Context, holders int) error {
 
 // forgetDeleted gives up the repositories that have been deleted for the retention window.
 func (c collector) forgetDeleted(s *wal.State) *wal.Entry {
-	through := c.sparingLater(s.Timeline.Reached(c.windowEnd().Add(-c.retain)))
+	through := c.unread(s)
 	if len(s.Recoverable) == 0 || s.Recoverable[0].Position > through {
 		return nil
 	}
@@ -35,7 +39,7 @@ func (c collector) forgetDeleted(s *wal.State) *wal.Entry {
 func (c collector) endPartingHooks(ctx context.Context) error {
 	return c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		for _, hook := range snap.Parting {
-			if hook.Until > snap.Timeline.Reached(c.now.Add(-c.retain-hookGrace)) {
+			if hook.Until > c.olderThan(snap.State, c.retain+hookGrace) {
 				break
 			}
 			if err := c.propose(ctx, snap.State, wal.Entry{Unsubscribe: &wal.Unsubscribe{ID: hook.ID}}); err != nil {
@@ -50,7 +54,7 @@ func (c collector) endPartingHooks(ctx context.Context) error {
 func (c collector) revokeAbandoned(s *wal.State) *wal.Entry {
 	var keys []string
 	for _, intent := range s.Intents {
-		if intent.Position <= s.Timeline.Reached(c.now.Add(-abandonedAfter)) {
+		if intent.Position <= c.olderThan(s, abandonedAfter) {
 			keys = append(keys, intent.Key)
 		}
 	}
@@ -60,8 +64,8 @@ func (c collector) revokeAbandoned(s *wal.State) *wal.Entry {
 	return &wal.Entry{Revoke: &wal.Revoke{Keys: keys}}
 }
 
-// expireBranches deletes the branches that have gone too long without a push, by the
-// bucket's clock and the servers'. The deletions are ordinary pushes: one that races with a user's push
+// expireBranches deletes the branches that have gone too long without a push.
+// The deletions are ordinary pushes: one that races with a user's push
 // is refused, and any can be undone within the retention window.
 func (c collector) expireBranches(ctx context.Context) error {
 	return c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
@@ -70,7 +74,7 @@ func (c collector) expireBranches(ctx context.Context) error {
 		}
 		var batch []wal.Update
 		for _, rule := range snap.Settings.Expiries {
-			horizon := snap.Timeline.Reached(time.Unix(c.now.Unix()-rule.Seconds, 0))
+			horizon := c.olderThan(snap.State, time.Duration(min(rule.Seconds, maxExpirySeconds))*time.Second)
 			for ref, err := range snap.Refs.Scan(rule.Prefix, "") {
 				if err != nil {
 					return err
@@ -79,9 +83,8 @@ func (c collector) expireBranches(ctx context.Context) error {
 				if snap.ChangedAt(ref) > horizon || snap.Settings.ExpiryOf(ref.Name) != rule {
 					continue
 				}
-				isYoung := c.anyIsYoung(time.Duration(rule.Seconds)*time.Second, ref.Written, snap.InheritedUnix)
 				isDefault := ref.Name == cmp.Or(snap.Facts.DefaultBranch, git.DefaultBranch)
-				if isYoung || isDefault || snap.Settings.Permit(deletion, actor) != wal.Accepted {
+				if isDefault || snap.Settings.Permit(deletion, actor) != wal.Accepted {
 					continue
 				}
 				batch = append(batch, deletion)

@@ -117,7 +117,7 @@ func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, e
 	}
 	err = definite(err)
 	if err == nil {
-		result.From, fork.Dated = from, true
+		result.From = from
 		// Each copy was written after its hold was logged, so a backup that has it has the hold, and the files.
 		for _, owner := range slices.Sorted(maps.Keys(byOwner(keys))) {
 			needs = append(needs, owner.HoldKey(holder))

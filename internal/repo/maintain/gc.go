@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
-	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/refs"
@@ -39,8 +37,6 @@ type Options struct {
 	DryRun bool
 	// BreakClones collects as if no answer were being sent. Otherwise any reader can put that off, by reading slowly.
 	BreakClones bool
-	// TrustStoreClock counts time by the bucket's clock alone. Otherwise a server whose clock is wrong can put a collection off.
-	TrustStoreClock bool
 }
 
 // A Report says what [Service.GC] did, or would do.
@@ -96,12 +92,9 @@ func (s *Service) GCAskedAt(ctx context.Context, repo wal.Repo, o Options, at ti
 
 // planRequested is the part of a requested collection that needs the lane. A dry run has no plan.
 func planRequested(ctx context.Context, j *job, o Options) (*sweepPlan, error) {
-	j.report.DryRun, j.thorough, j.breaksClones, j.trustsStoreClock = o.DryRun, true, o.BreakClones, o.TrustStoreClock
+	j.report.DryRun, j.thorough, j.breaksClones = o.DryRun, true, o.BreakClones
 	if o.DryRun {
-		return nil, collector{job: j, now: time.Now()}.dryRun(ctx)
-	}
-	if o.TrustStoreClock {
-		j.progressf("Counting time by the store's clock alone")
+		return nil, collector{job: j}.dryRun(ctx)
 	}
 	return planGC(ctx, j)
 }
@@ -151,46 +144,8 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan.now = c.now
+	plan.now = c.storeTime
 	return plan, nil
-}
-
-// newCollector reads the bucket's time, which only a write reveals. The entry
-// that it writes also gives a time to all earlier ones, which in an idle repository
-// may have none yet.
-func newCollector(ctx context.Context, j *job) (c collector, err error) {
-	c.job = j
-	if err := j.readRetention(ctx); err != nil {
-		return c, err
-	}
-	err = j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
-		var late time.Duration
-		if !j.askedAt.IsZero() {
-			late = time.Since(j.askedAt).Truncate(time.Second)
-		}
-		if err := j.propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
-			return err
-		}
-		head, err := commit.ReadHead(ctx, j.config.Bucket, j.repo, commit.Head{})
-		if err != nil {
-			return err
-		}
-		c = collector{job: j, now: head.Modified, began: snap.Position}
-		err = j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) (err error) {
-			c, err = c.heedingClocks(ctx, snap.State)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		err = j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error { return c.awaitMarks(ctx, snap, late) })
-		if err != nil {
-			return err
-		}
-		c, err = c.heedingAnswers(ctx)
-		return err
-	})
-	return c, err
 }
 
 // purge removes a repository that has been deleted for the retention window, or
@@ -204,7 +159,7 @@ func (c collector) purge(ctx context.Context) (purged bool, err error) {
 			return nil
 		}
 		proposedAt = snap.Position
-		purge := &wal.Purge{Deleted: snap.Changed, ExpiredKeys: snap.Timeline.Reached(c.now.Add(-wal.KeyLifetime))}
+		purge := &wal.Purge{Deleted: snap.Changed, ExpiredKeys: c.olderThan(snap.State, wal.KeyLifetime)}
 		_, err := c.submit(ctx, snap.State, wal.Entry{Purge: purge})
 		return cmp.Or(err, errOvertaken)
 	})
@@ -321,7 +276,7 @@ func (c collector) noteKeptGarbage(ctx context.Context, snap *replica.Snapshot) 
 // noteEarlierGarbage does the same for the name's earlier repositories. Their events are not read, so any object that
 // their last refs do not reach counts, unless nothing in them can have expired.
 func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapshot) error {
-	due := snap.Timeline.Reached(c.now.Add(-c.retain))
+	due := c.due(snap.State)
 	for i, d := range snap.Recoverable {
 		isNew := d.Fork.Ancestors[0].Born > due && len(d.Fork.Ancestors) == 1
 		// One whose own window has passed is kept for a clone, of which noteHeldBack has told.
@@ -357,18 +312,19 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 // noteHeldBack tells whoever asked for the collection, perhaps to be rid of a secret, what stretches the window over a deletion or a forced push.
 func (c collector) noteHeldBack(ctx context.Context, s *wal.State) {
 	c.report.HeldBack = nil
-	if c.thorough && c.disputed > 0 && c.lastDiscard(ctx, s, s.Timeline.Reached(c.now.Add(-c.retain)), c.disputed) > 0 {
-		c.report.HeldBack = append(c.report.HeldBack, heldByClocks)
+	due := c.due(s)
+	isUncounted := func(d wal.DeletedRepo) bool { return due < d.Position && d.Position <= c.expected }
+	if c.thorough && (slices.ContainsFunc(s.Recoverable, isUncounted) || c.lastDiscard(ctx, s, due, min(c.expected, s.Changed)) > due) {
+		c.report.HeldBack = append(c.report.HeldBack, heldByTicks)
 	}
-	due := s.Timeline.Reached(c.now.Add(-c.retain))
 	holds := func(horizon wal.Position) bool {
 		return c.thorough && max(horizon, history.Oldest(s)) < due && c.lastDiscard(ctx, s, horizon, due) > 0
 	}
-	keepsDeleted := c.thorough && !c.answering.IsZero() && len(s.Recoverable) > 0 && s.Recoverable[0].Position <= due
-	if keepsDeleted || holds(s.Timeline.Reached(c.windowEnd().Add(-c.retain))) {
+	keepsDeleted := c.thorough && c.answering > 0 && len(s.Recoverable) > 0 && s.Recoverable[0].Position <= due
+	if keepsDeleted || holds(c.unread(s)) {
 		c.report.HeldBack = append(c.report.HeldBack, heldByClone)
 	}
-	c.answering = time.Time{}
+	c.answering = 0
 	if c.thorough && s.Life == wal.Deleted && s.Deleted <= due && (len(s.Parting) > 0 || s.Changed > c.horizon(s)) {
 		c.report.HeldBack = append(c.report.HeldBack, "a webhook has yet to deliver the deleted repository's events; mend its receiver, "+
 			"or use the name again: kedge repo create "+string(c.repo))
@@ -406,7 +362,7 @@ func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Pos
 			return 0, nil // The changes can no longer be read.
 		}
 		for e, err := range history.After(ctx, s, c.replica.ReadFile, last.Horizon) {
-			if err != nil || (e.Position <= horizon && slices.ContainsFunc(e.Updates, mayDiscard)) {
+			if err != nil || (e.Position <= horizon && slices.ContainsFunc(e.Updates, wal.Update.MayDiscard)) {
 				return 0, err
 			}
 		}
@@ -418,30 +374,23 @@ func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Pos
 	return len(s.Packs), nil
 }
 
-// mayDiscard reports whether an update may have made something unreachable.
-func mayDiscard(u wal.Update) bool {
-	return !u.Old.IsZero() && (u.Forced || u.New.IsZero() || !strings.HasPrefix(u.Name, "refs/heads/"))
-}
-
-// dryRun fills in the report of a dry run. It cannot read the bucket's clock
-// without writing, and so uses this server's.
-func (c collector) dryRun(ctx context.Context) error {
+// dryRun fills in the report of a dry run.
+func (c collector) dryRun(ctx context.Context) (err error) {
 	if err := c.readRetention(ctx); err != nil {
 		return err
 	}
-	c, err := c.heedingAnswers(ctx)
-	if err != nil {
+	if c.now, err = c.clock.Peek(ctx); err != nil {
+		return err
+	}
+	if c, err = c.heedingAnswers(ctx); err != nil {
 		return err
 	}
 	err = c.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		head, err := commit.ReadHead(ctx, c.config.Bucket, c.repo, commit.Head{})
+		noted, err := c.notedDates(ctx, snap.State)
 		if err != nil {
 			return err
 		}
-		horizon := c.horizon(snap.State)
-		if head.Reached().Unix() < c.windowEnd().Add(-c.retain).Unix() {
-			horizon = snap.Position
-		}
+		horizon := max(c.horizon(snap.State), c.now.Add(-c.retain-c.answering).Reached(noted))
 		if snap.Life != wal.Alive && snap.Changed <= horizon {
 			c.report.Purged, c.report.GarbageBytes = true, sum(sizes(snap.Packs))
 			return nil

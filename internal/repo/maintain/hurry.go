@@ -54,6 +54,6 @@ func (j *job) inHurry() bool {
 
 // mayPostpone reports whether a collection that is due should wait for the end of a hurry.
 func (c collector) mayPostpone(s *wal.State) bool {
-	overdue := s.Timeline.Reached(c.now.Add(-c.retain - max(c.retain, minPostponement)))
+	overdue := c.olderThan(s, c.retain+max(c.retain, minPostponement))
 	return c.inHurry() && overdue <= max(s.Expired, s.Born)
 }

@@ -66,8 +66,6 @@ type job struct {
 	large bool
 	// breaksClones is [Options.BreakClones].
 	breaksClones bool
-	// trustsStoreClock is [Options.TrustStoreClock].
-	trustsStoreClock bool
 	// unasked says that the job is background work.
 	unasked bool
 	// thorough says that someone asked for this very collection, perhaps to be rid of a secret.

@@ -167,18 +167,26 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 	closed := false
 	err := r.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		snapshotFirst(ctx, deriver{job: r.job, snap: snap}, snap.Packs)
-		c.now = time.Unix(snap.Timeline.Latest.Unix, 0)
 		gap := min(max(r.config.Retain/closingsPerWindow, minClosingGap), maxClosingGap)
-		if snap.Life != wal.Alive || snap.Timeline.Reached(c.now.Add(-gap)) < max(snap.Closed, snap.Born) {
+		if snap.Life != wal.Alive || snap.Timeline.Ago(gap) < max(snap.Closed, snap.Born) {
 			return nil
 		}
 		if err := c.readRetention(ctx); err != nil {
 			return err
 		}
-		heeding, err := c.heedingClocks(ctx, snap.State)
-		if err == nil {
-			heeding, err = heeding.heedingAnswers(ctx)
+		noted, err := c.notedDates(ctx, snap.State)
+		if err != nil {
+			return err
 		}
+		if len(noted) > 0 { // While the state can still tell that they are of its log.
+			if err := c.logDates(ctx, snap.State, noted); err != nil {
+				return err
+			}
+		}
+		if c.now, err = c.clock.Read(ctx); err != nil {
+			return err
+		}
+		heeding, err := c.heedingAnswers(ctx)
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/rewrite"
+	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -20,8 +21,7 @@ import (
 type Config struct {
 	Bucket   bucket.Bucket
 	Replicas *propose.Set
-	// Retain is how long, by the bucket's clock, a position can still be read
-	// after the refs have moved on.
+	// Retain is how long a position can still be read after the refs have moved on.
 	Retain time.Duration
 	// MemoryBytes is the server's budget, of which each step's cache gets a share. Zero is ample.
 	MemoryBytes int64
@@ -38,6 +38,7 @@ type Config struct {
 // An env is what all of a server's jobs share.
 type env struct {
 	config  Config
+	clock   *age.Clock
 	metrics metrics
 	lanes   lanes
 	// markedWithin is how long a sweep allows for marks. It is [replica.MarkedWithin], except in tests.
@@ -74,7 +75,7 @@ func New(config Config) *Service {
 	if config.NewBudget == nil {
 		config.NewBudget = rewrite.NewBudget
 	}
-	s := &Service{env: &env{config: config, metrics: newMetrics(config.Metrics), lanes: newLanes(config.MemoryBytes)}, workers: make(map[wal.Repo]*worker)}
+	s := &Service{env: &env{config: config, clock: config.Replicas.Config().Clock, metrics: newMetrics(config.Metrics), lanes: newLanes(config.MemoryBytes)}, workers: make(map[wal.Repo]*worker)}
 	s.markedWithin = replica.MarkedWithin
 	s.requests.next = make(map[runKey]*sharedRun)
 	s.ctx, s.stop = context.WithCancel(context.Background())

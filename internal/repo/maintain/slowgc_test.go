@@ -31,6 +31,7 @@ func (s *server) deleteSteadily(count int) (tips []git.ID, expiry time.Time) {
 // The waits are by the world's fake clock.
 func TestCollectionThatWasQueuedDoesNotWaitForMarksToo(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.precise = true
 		s := w.start()
 		tips, expiry := s.deleteSteadily(40)
 		time.Sleep(time.Until(expiry))
@@ -55,6 +56,7 @@ func TestLateCollectionIsCompleteAndSparesAnswersThatHaveJustBegun(t *testing.T)
 	for late := time.Duration(0); late <= 12*time.Second; late += 1500 * time.Millisecond {
 		inWorld(t, func(w *world) {
 			const shown = 20
+			w.precise = true
 			primary, reader := w.start(), w.startWith(func(_ *server, c *replica.Config) { c.Retain = w.retain })
 			tips, expiry := primary.deleteSteadily(2 * shown)
 			time.Sleep(time.Until(expiry.Add(shown*time.Second - time.Millisecond)))

@@ -37,7 +37,7 @@ type sweepPlan struct {
 	heldAt map[string]wal.Position
 	// inUse has the files that answers are reading, once heedAnswers has looked.
 	inUse map[string]bool
-	// now is a time that the bucket's clock had reached, and made is by this server's.
+	// now is a time that the store's clock had reached, and made is by this server's.
 	now, made time.Time
 }
 
@@ -45,6 +45,10 @@ type sweepPlan struct {
 func (p *sweepPlan) mayDelete(key string) bool {
 	if k, isLFS := p.repo.ParseLFSKey(key); isLFS {
 		return k.Born < p.born && k.Stamp >= p.heldAt[k.LFSPrefix()]
+	}
+	if note, isNote := p.repo.ParseDateKey(key); isNote {
+		date, ofLog := note.In(p.state)
+		return date.Position <= p.state.Position && (!ofLog || date.Position <= p.state.Expired || p.state.Dates.Implies(date))
 	}
 	g, ours := p.repo.GenerationOf(key)
 	return ours && g < p.open && !p.named[key] && wal.IsDataKey(key)

@@ -53,6 +53,9 @@ type inventory struct {
 func (inv *inventory) mayBeSmall() bool { return inv.bytes <= smallStoredBytes }
 
 func (inv *inventory) add(o bucket.Info) {
+	if _, isNote := inv.repo.ParseDateKey(o.Key); isNote {
+		return
+	}
 	if k, isLFS := inv.repo.ParseLFSKey(o.Key); !isLFS {
 		inv.keys++
 		inv.bytes += o.Size
@@ -213,7 +216,7 @@ func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, v *vi
 	idle := now.Sub(inv.newest) > s.config.Retain+time.Second
 	untended := now.Sub(cmp.Or(inv.checkpointed, inv.oldest)) > max(s.config.Retain, maxClosingGap)+time.Second
 	if !idle && !untended {
-		return nil, s.expireBranchesOf(ctx, inv.repo, head.Index, now)
+		return nil, s.expireBranchesOf(ctx, inv.repo, head.Index)
 	}
 	if clean, err := s.nothingToCollect(ctx, head.Index, inv); clean || err != nil {
 		return nil, err
@@ -248,22 +251,26 @@ func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, v *vi
 }
 
 // expireBranchesOf does not wait for a collection, since a branch may last for less than the retention window.
-func (s *Service) expireBranchesOf(ctx context.Context, repo wal.Repo, ix *wal.Index, now time.Time) error {
+func (s *Service) expireBranchesOf(ctx context.Context, repo wal.Repo, ix *wal.Index) error {
 	if !ix.MaybeHooksOrExpiry {
 		return nil
 	}
 	j := s.newJob(repo, backgroundAttempts, nil)
 	defer j.close()
-	err := j.log(ctx, taskExpire, func(s *wal.State) *wal.Entry {
-		if len(s.Settings.Expiries) == 0 || s.Timeline.Latest.Position >= s.Changed {
+	err := j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+		if len(snap.Settings.Expiries) == 0 {
 			return nil
 		}
-		return &wal.Entry{Revoke: &wal.Revoke{}} // It gives a time to the last change.
+		dates, err := j.dateAll(ctx, snap.State)
+		if err != nil || (len(dates) == 1 && snap.Dates.Implies(wal.Date{Position: snap.Changed, Tick: dates[0].Tick})) {
+			return err
+		}
+		return j.logDates(ctx, snap.State, dates)
 	})
 	if err != nil {
 		return err
 	}
-	return collector{job: j, now: now}.expireBranches(ctx)
+	return collector{job: j, now: s.clock.Now()}.expireBranches(ctx)
 }
 
 // onlyGrew reports whether each entry of a log that has no checkpoint was a change that discarded nothing.
@@ -273,7 +280,7 @@ func (s *Service) onlyGrew(ctx context.Context, repo wal.Repo) (grew bool, err e
 	err = j.step(ctx, taskSweep, func(_ context.Context, snap *replica.Snapshot) error {
 		harmless := map[wal.Position]bool{}
 		for _, e := range snap.Events() {
-			if !slices.ContainsFunc(e.Updates, mayDiscard) {
+			if !slices.ContainsFunc(e.Updates, wal.Update.MayDiscard) {
 				harmless[e.Position] = true
 			}
 		}

@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
+	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -44,6 +45,8 @@ type world struct {
 	*testing.T
 	bucket *buckettest.Memory
 	retain time.Duration
+	// precise has the servers tick five times a second, for a story that is timed to the second.
+	precise bool
 	// While hasty is above zero, no sweep waits for the marks of answers that have just begun.
 	hasty atomic.Int64
 }
@@ -62,7 +65,18 @@ func long(t *testing.T) {
 	t.Parallel()
 }
 
-func (w *world) outliveRetention() { time.Sleep(w.retain + 2*time.Second) }
+// newClock returns one that no server's faults reach.
+func (w *world) newClock() *age.Clock {
+	if w.precise {
+		return age.NewClock(w.bucket, 0)
+	}
+	return age.NewClock(w.bucket, w.retain)
+}
+
+// outlive waits until the ticks have counted a time.
+func (w *world) outlive(d time.Duration) { time.Sleep(d + w.newClock().Lag()) }
+
+func (w *world) outliveRetention() { w.outlive(w.retain) }
 
 type server struct {
 	*world
@@ -88,7 +102,7 @@ func (w *world) startTending() *server {
 func (w *world) startWith(adjust func(*server, *replica.Config)) *server {
 	disk := must(cache.Open(w.TempDir(), 0))
 	s := &server{world: w, client: w.bucket.Client(), repo: testRepo}
-	config := replica.Config{Bucket: s.client, Cache: disk}
+	config := replica.Config{Bucket: s.client, Cache: disk, Clock: w.newClock()}
 	adjust(s, &config)
 	s.replicas = propose.New(config, propose.Config{
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.GuardFork(ctx, repo) },
@@ -98,6 +112,7 @@ func (w *world) startWith(adjust func(*server, *replica.Config)) *server {
 			}
 		},
 	})
+	s.replicas.KeepTime()
 	s.Service = New(Config{Bucket: s.client, Replicas: s.replicas, Retain: w.retain})
 	s.markedWithin = func(retain time.Duration) time.Duration {
 		if w.hasty.Load() > 0 {
@@ -227,9 +242,12 @@ func (w *world) check(commits ...git.ID) {
 	})
 }
 
+// usage leaves out the counter, which is no repository's.
 func (w *world) usage(prefix string) (keys int, size int64) {
 	for _, o := range must(w.bucket.List(w.Context(), prefix, "", 1<<30)) {
-		keys, size = keys+1, size+o.Size
+		if o.Key != age.Key {
+			keys, size = keys+1, size+o.Size
+		}
 	}
 	return keys, size
 }

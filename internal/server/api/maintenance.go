@@ -40,9 +40,8 @@ type Peers interface {
 
 type gcOptions struct {
 	// These are the switches of kedge repo gc. cmd/kedge/gc.go says what each gains, and why it is off.
-	DryRun          bool `json:"dry_run"`
-	BreakClones     bool `json:"break_clones"`
-	TrustStoreClock bool `json:"trust_store_clock"`
+	DryRun      bool `json:"dry_run"`
+	BreakClones bool `json:"break_clones"`
 }
 
 func (x *exchange) collect() error {
@@ -53,10 +52,7 @@ func (x *exchange) collect() error {
 	if err := x.requireLog(); err != nil {
 		return err
 	}
-	c := collection{
-		x.caller.Repo(), request.DryRun || x.flag("dry_run"), request.BreakClones || x.flag("break_clones"),
-		request.TrustStoreClock || x.flag("trust_store_clock"),
-	}
+	c := collection{x.caller.Repo(), request.DryRun || x.flag("dry_run"), request.BreakClones || x.flag("break_clones")}
 	if relayed, err := x.relayToPrimary(c); relayed {
 		return err
 	}
@@ -66,17 +62,16 @@ func (x *exchange) collect() error {
 
 // A collection is the body of a collectCall.
 type collection struct {
-	Repo            wal.Repo
-	DryRun          bool
-	BreakClones     bool
-	TrustStoreClock bool
+	Repo        wal.Repo
+	DryRun      bool
+	BreakClones bool
 }
 
 // collector is called when the request arrives, even if the job is to run only should the primary fail.
 func (h *Handler) collector(c collection) job[maintain.Report] {
 	askedAt := time.Now()
 	return func(ctx context.Context, progress func(string)) (maintain.Report, error) {
-		o := maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones, TrustStoreClock: c.TrustStoreClock}
+		o := maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones}
 		return h.Maintain.GCAskedAt(ctx, c.Repo, o, askedAt, progress)
 	}
 }

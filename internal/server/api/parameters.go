@@ -34,20 +34,19 @@ var (
 
 // valueChecks covers the parameters for which a bad value would otherwise be read as the default.
 var valueChecks = map[string]*valueCheck{
-	"dry_run":           &boolean,
-	"break_clones":      &boolean,
-	"trust_store_clock": &boolean,
-	"keep_namesakes":    &boolean,
-	"merge_base":        &boolean,
-	"stream":            &boolean,
-	"renames":           &boolean,
-	"recursive":         &boolean,
-	"fixed":             &boolean,
-	"ignore_case":       &boolean,
-	"limit":             &positive,
-	"at":                &positive,
-	"since":             &positive,
-	"order":             {func(value string) bool { return value == "asc" || value == "desc" }, "asc or desc"},
+	"dry_run":        &boolean,
+	"break_clones":   &boolean,
+	"keep_namesakes": &boolean,
+	"merge_base":     &boolean,
+	"stream":         &boolean,
+	"renames":        &boolean,
+	"recursive":      &boolean,
+	"fixed":          &boolean,
+	"ignore_case":    &boolean,
+	"limit":          &positive,
+	"at":             &positive,
+	"since":          &positive,
+	"order":          {func(value string) bool { return value == "asc" || value == "desc" }, "asc or desc"},
 }
 
 // mayBeEmpty names the parameters for which no text is a value: the first page, the root, the default branch, or no filter.

@@ -47,7 +47,7 @@ var routes = []route{
 	{"POST", repoPath + "/undelete", admin, (*exchange).undelete, "free_since"},
 	{"GET", repoPath + "/settings", read, (*exchange).getSettings, ""},
 	{"PATCH", repoPath + "/settings", admin, (*exchange).changeSettings, "since keep_namesakes"},
-	{"POST", repoPath + "/gc", admin, (*exchange).collect, "dry_run break_clones trust_store_clock"},
+	{"POST", repoPath + "/gc", admin, (*exchange).collect, "dry_run break_clones"},
 	{"POST", repoPath + "/verify", admin, (*exchange).verify, ""},
 	{"POST", "sweep", anyToken, (*exchange).sweep, "rate"},
 

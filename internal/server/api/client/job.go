@@ -19,9 +19,6 @@ func (c *Client) GC(ctx context.Context, repo string, o maintain.Options, progre
 	if o.BreakClones {
 		query.Set("break_clones", "true")
 	}
-	if o.TrustStoreClock {
-		query.Set("trust_store_clock", "true")
-	}
 	for {
 		report, err := runJob[maintain.Report](ctx, c, "repos/"+repo+"/gc", query, progress)
 		if e, ok := errors.AsType[*api.Error](err); !ok || e.Code != api.CodeQueued {

@@ -2,13 +2,11 @@ package maintain
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -83,10 +81,10 @@ func TestStoreWhoseClockIsWrongEndsNoRetention(t *testing.T) {
 					s.date()
 				}
 				clock.set(c.after)
-				time.Sleep(w.retain - 5*clockSlack)
+				time.Sleep(w.retain - 5*time.Minute)
 				if c.unasked {
 					routinely(s)
-				} else if report := s.gc(); !slices.Equal(report.HeldBack, []string{heldByClocks}) {
+				} else if report := s.gc(); !slices.Equal(report.HeldBack, []string{heldByTicks}) {
 					w.Errorf("held back: %q", report.HeldBack)
 				}
 				if expired := s.state().Expired; expired > 0 || !s.stores(gone) {
@@ -115,7 +113,7 @@ func TestStoreWhoseClockIsWrongPurgesNoRepository(t *testing.T) {
 			}
 			s.date()
 			clock.set(25 * time.Hour)
-			if report := s.gc(); report.Purged || len(s.state().Recoverable) != 1 || !slices.Contains(report.HeldBack, heldByClocks) {
+			if report := s.gc(); report.Purged || len(s.state().Recoverable) != 1 || !slices.Contains(report.HeldBack, heldByTicks) {
 				w.Errorf("a repository that has just been deleted is gone, or gc does not say why not: %+v", report)
 			}
 			w.outliveRetention()
@@ -150,7 +148,7 @@ func TestChangeDuringACollectionIsKeptWhateverItsDate(t *testing.T) {
 		j := s.newJob(s.repo, requestedAttempts, nil)
 		defer j.close()
 		c := must(newCollector(w.Context(), j))
-		c.now = time.Now() // One gateway has the right time.
+		c.storeTime = time.Now() // One gateway has the right time.
 		s.delete("gone", gone)
 		s.date()
 		if state := s.state(); c.horizon(state) >= state.Changed {
@@ -159,17 +157,12 @@ func TestChangeDuringACollectionIsKeptWhateverItsDate(t *testing.T) {
 	})
 }
 
-func TestServersClockKeepsNothingForOverThreeWindows(t *testing.T) {
+func TestServersClockKeepsNoGarbage(t *testing.T) {
 	for _, skew := range []time.Duration{testRetain / 2, 3 * testRetain / 2, 1000 * testRetain} {
 		inWorld(t, func(w *world) {
 			ahead, _ := w.startMisdated(skew)
 			l, s := ahead.litter(), w.start()
-			if report := s.gc(); s.stores(l.garbage) != slices.Contains(report.HeldBack, heldByClocks) {
-				w.Errorf("with a skew of %v, gc does not say what it has done: %+v", skew, report)
-			}
-			time.Sleep(2 * w.retain)
-			s.gc()
-			if s.stores(l.garbage) {
+			if report := s.gc(); s.stores(l.garbage) || len(report.HeldBack) > 0 {
 				w.Errorf("with a skew of %v, garbage stays", skew)
 			}
 		})
@@ -187,40 +180,24 @@ func (w *world) dueDespiteClocks(pusherSkew, collectorSkew time.Duration) (s *se
 	time.Sleep(w.retain)
 	pusher.delete("gone", gone)
 	pusher.date()
-	time.Sleep(w.retain + 2*clockSlack)
+	time.Sleep(w.retain + 2*time.Minute)
 	s, _ = w.startMisdated(collectorSkew)
 	return s, gone
 }
 
-func TestAdministratorOverrulesTheServersClocks(t *testing.T) {
+func TestServersClockPutsNothingOff(t *testing.T) {
 	for _, skews := range [][2]time.Duration{{10 * time.Minute, 0}, {0, -10 * time.Minute}, {testRetain, -testRetain / 2}} {
 		inWorld(t, func(w *world) {
 			s, gone := w.dueDespiteClocks(skews[0], skews[1])
-			if held := s.gc().HeldBack; !s.stores(gone) || !slices.Equal(held, []string{heldByClocks}) {
-				w.Fatalf("with skews of %v, the clocks hold back nothing: %q", skews, held)
-			}
 			young := s.push("young", git.ID{}, adding(blob(3, 10)))
 			s.delete("young", young)
-			held := must(s.GC(w.Context(), testRepo, Options{TrustStoreClock: true}, nil)).HeldBack
+			held := s.gc().HeldBack
 			if s.stores(gone) || !s.stores(young) || len(held) > 0 {
-				w.Errorf("with skews of %v, the window is not counted by the store's clock; held back: %q", skews, held)
+				w.Errorf("with skews of %v, the window is miscounted; held back: %q", skews, held)
 			}
 			s.checkBranches("main")
 		})
 	}
-}
-
-// The collector sees just what it would if the store's clock had been ten minutes slow.
-func TestServersClockPutsNothingOff(t *testing.T) {
-	var wrong error
-	inWorld(t, func(w *world) {
-		s, gone := w.dueDespiteClocks(10*time.Minute, 0)
-		s.gc()
-		if _, kept, _ := s.state().Refs.Get("refs/heads/old"); kept || s.stores(gone) {
-			wrong = errors.New("a branch or its garbage outlasts its time, because a server's clock is ahead")
-		}
-	})
-	knownbug.Shows(t, "servers-clock-puts-off-collection", wrong)
 }
 
 // An inherited branch has the date of its push to the parent, and the fork's own has expired with its event.
@@ -295,14 +272,14 @@ func TestServerThatRunsThroughAJumpOfEveryClockEndsNoRetention(t *testing.T) {
 
 				setClock(c.after)
 				for range 2 {
-					if report := s.gc(); !s.stores(gone) || !slices.Equal(report.HeldBack, []string{heldByClocks}) {
+					if report := s.gc(); !s.stores(gone) || !slices.Equal(report.HeldBack, []string{heldByTicks}) {
 						w.Errorf("a branch that has just been deleted is gone, or gc does not say why not: %q", report.HeldBack)
 					}
 					if deleted.gc().Purged {
 						w.Error("a repository that has just been deleted is gone")
 					}
 					s.checkBranches("main", "young")
-					time.Sleep(w.retain - 5*clockSlack)
+					time.Sleep(w.retain - 5*time.Minute)
 				}
 
 				time.Sleep(w.retain)
@@ -326,9 +303,7 @@ func TestClockThatWasPutRightPutsNothingOffForLong(t *testing.T) {
 	})
 }
 
-// A server that starts after the jump reads just what it would a day later.
 func TestServerThatStartsAfterAJumpOfEveryClockEndsNoRetention(t *testing.T) {
-	var wrong error
 	inWorld(t, func(w *world) {
 		before := w.start()
 		gone := before.push("gone", git.ID{}, adding(blob(2, 10), before.push("main", git.ID{}, adding(blob(1, 10)))))
@@ -338,8 +313,7 @@ func TestServerThatStartsAfterAJumpOfEveryClockEndsNoRetention(t *testing.T) {
 		store.set(25 * time.Hour)
 		s.gc()
 		if !s.stores(gone) {
-			wrong = errors.New("a branch that has just been deleted is gone")
+			w.Error("a branch that has just been deleted is gone")
 		}
 	})
-	knownbug.Shows(t, "stores-clock-is-believed", wrong)
 }

@@ -1,0 +1,123 @@
+package maintain
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// maxTickWait bounds how long a collection waits for a window that has ended by the store's clock to end in ticks too.
+const maxTickWait = 30 * time.Second
+
+// heldByTicks is one of [Report.HeldBack].
+const heldByTicks = "by the store's clock their window has passed, but the servers have not counted that long: none was running, " +
+	"one died or was upgraded before it had dated the change, or that clock is wrong; collect again once a server has run for --retain"
+
+// newCollector returns a collector for which every position so far has a date.
+func newCollector(ctx context.Context, j *job) (c collector, err error) {
+	c.job = j
+	if err := j.readRetention(ctx); err != nil {
+		return c, err
+	}
+	err = j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+		dates, err := j.dateAll(ctx, snap.State)
+		if err != nil {
+			return err
+		}
+		if err := j.logDates(ctx, snap.State, dates); err != nil {
+			return err
+		}
+		head, err := commit.ReadHead(ctx, j.config.Bucket, j.repo, commit.Head{})
+		if err != nil {
+			return err
+		}
+		c = collector{job: j, storeTime: head.Modified}
+		if err := j.confirmed(ctx, c.awaitWindow); err != nil {
+			return err
+		}
+		c, err = c.heedingAnswers(ctx)
+		return err
+	})
+	return c, err
+}
+
+// notedDates returns the dates that the bucket has notes of, and a state lacks.
+func (j *job) notedDates(ctx context.Context, s *wal.State) (dates wal.Dates, _ error) {
+	for o, err := range bucket.Objects(ctx, j.config.Bucket, j.repo.DatePrefix(), "") {
+		if err != nil {
+			return nil, fmt.Errorf("list the dates: %w", err)
+		}
+		note, isNote := j.repo.ParseDateKey(o.Key)
+		if date, ofLog := note.In(s); isNote && ofLog && !s.Dates.Implies(date) {
+			dates = dates.With(date)
+		}
+	}
+	return dates, nil
+}
+
+// dateAll is notedDates, with a date for the state's own position.
+func (j *job) dateAll(ctx context.Context, s *wal.State) (wal.Dates, error) {
+	now, err := j.clock.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	dates, err := j.notedDates(ctx, s)
+	return dates.With(wal.Date{Position: s.Position, Tick: now.Tick()}), err
+}
+
+func (j *job) logDates(ctx context.Context, s *wal.State, dates wal.Dates) error {
+	return j.propose(ctx, s, wal.Entry{Revoke: &wal.Revoke{}, Dates: dates})
+}
+
+// awaitWindow sets the collector's time.
+func (c *collector) awaitWindow(ctx context.Context, snap *replica.Snapshot) error {
+	var late time.Duration
+	if !c.askedAt.IsZero() {
+		late = time.Since(c.askedAt).Truncate(time.Second)
+	}
+	c.expected = snap.Timeline.Reached(c.storeTime.Add(-c.retain - late))
+	if err := c.awaitTicks(ctx, snap.State); err != nil {
+		return err
+	}
+	c.now = c.clock.Now()
+	return c.awaitMarks(ctx, snap.State, late > 0)
+}
+
+// awaitTicks serves whoever has waited out the window by a watch. Ticks lag a little behind that.
+func (c *collector) awaitTicks(ctx context.Context, s *wal.State) error {
+	dueIn := func(d time.Duration) wal.Position { return c.clock.Now().Add(d - c.retain).Reached(s.Dates) }
+	goal := min(c.expected, s.Changed)
+	isBrief := c.retain+2*c.clock.Lag() <= maxTickWait // Then even what has only just been dated is due in time.
+	if !isBrief {
+		goal = min(goal, dueIn(maxTickWait))
+	}
+	if !isBrief || !c.thorough {
+		goal = c.lastDiscard(ctx, s, dueIn(0), goal)
+	}
+	for begun := time.Now(); dueIn(0) < goal && time.Since(begun) < maxTickWait && clock.Sleep(ctx, min(c.clock.Interval(), time.Second)); {
+		if _, err := c.clock.Read(ctx); err != nil {
+			return err
+		}
+		if err := c.clock.RaiseIfDue(ctx); err != nil { // No server may be running.
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// olderThan returns a position that is at least so old.
+func (c collector) olderThan(s *wal.State, age time.Duration) wal.Position {
+	return c.now.Add(-age).Reached(s.Dates)
+}
+
+// due returns the position up to which the window has passed.
+func (c collector) due(s *wal.State) wal.Position { return c.olderThan(s, c.retain) }
+
+// unread is due for the time when the oldest answer began that is still being sent.
+func (c collector) unread(s *wal.State) wal.Position { return c.olderThan(s, c.retain+c.answering) }
