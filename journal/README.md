@@ -58,7 +58,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One door to a repository](decisions/one-door.md)
 1. [One identity for a request, and one table of receipts](decisions/one-table-of-receipts.md)
 1. [One write in a push's way](decisions/one-write.md)
-1. [The log orders LFS uploads, but names no object](decisions/ordered-uploads.md)
+1. [The log orders LFS uploads, but names no object](decisions/ordered-uploads.md) (replaced)
 1. [One place that gives up on storage](decisions/outages.md)
 1. [When the committer begins a record](decisions/record-pacing.md)
 1. [A push that a cold server relays](decisions/relayed-pushes.md) (replaced)
@@ -136,6 +136,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Grep shows the matcher only the lines that have a clue](decisions/grep.md)
 1. [Idempotency keys are part of the log's state](decisions/idempotency.md)
 1. [Whose key it is, how long it lasts, and who pays for it](decisions/key-ownership.md)
+1. [The log names LFS objects, in tables that no replica loads](decisions/lfs-catalog.md)
 1. [Which LFS objects a fork sees, and how a damaged one is repaired](decisions/lfs-forks-and-repair.md)
 1. [Where LFS objects live, and when they go](decisions/lfs-objects.md)
 1. [Limits on owners and tokens: one table, and tallies that are mostly never written](decisions/limits.md)
@@ -262,7 +263,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bugs/open/deepen-cuts-other-refs.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
-1. [`verify` goes on failing after a lost LFS object has been uploaded again](bugs/open/verify-after-lfs-upload-again.md) (partly fixed)
 
 #### Security
 
@@ -330,6 +330,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An older server took a push's label for the end of its view](bugs/fixed/label-taken-for-a-view.md)
 1. [A request that its client had given up applied later, and undid newer work](bugs/fixed/late-requests.md)
 1. [A restore that its client had given up wiped the pushes that came after](bugs/fixed/late-restore.md)
+1. [After `git remote set-url`, a push succeeded without its LFS objects](bugs/fixed/lfs-after-set-url.md)
 1. [Rows of another pack's index made a merge drop a push](bugs/fixed/merge-trusts-another-index.md)
 1. [Servers went on acknowledging pushes into a folder bucket that had been moved aside](bugs/fixed/moved-folder-loses-pushes.md)
 1. [The hold of a namesake hid a good copy, and an undeleted repository was swept away](bugs/fixed/namesakes-hold-hides-a-copy.md)
@@ -408,6 +409,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Calls no longer shared connections with the pings and checks that guarded them](bugs/fixed/two-pools-of-connections.md)
 1. [A second undelete hid the loss of an LFS object](bugs/fixed/undelete-forgets-lost-lfs.md)
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
+1. [`verify` goes on failing after a lost LFS object has been uploaded again](bugs/fixed/verify-after-lfs-upload-again.md)
 1. [`verify` could call a right commit graph damaged](bugs/fixed/verify-false-graph-damage.md)
 1. [`verify` called a repository sound that had lost an LFS object](bugs/fixed/verify-misses-lost-lfs.md)
 1. [`verify` took the purge of a deleted repository for a loss of its LFS objects](bugs/fixed/verify-overtaken-by-purge.md)

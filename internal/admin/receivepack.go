@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/land"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
 // An import speaks Git's push protocol itself, because `git push` lists and
@@ -64,6 +65,7 @@ func (r *Remote) push(ctx context.Context, repo wal.Repo, updates []wal.Update, 
 	if slices.ContainsFunc(updates, func(u wal.Update) bool { return strings.HasPrefix(u.Name, land.RefPrefix) }) {
 		options = append([]string{land.LiteralOption}, options...)
 	}
+	options = append([]string{push.AllowMissingLFSOption}, options...) // The import names them at its end.
 	var commands []byte
 	capabilities := "\x00report-status side-band-64k quiet push-options"
 	for _, u := range updates {

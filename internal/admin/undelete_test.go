@@ -107,6 +107,7 @@ func TestUndeleteRewindsNothing(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
 	s, w := c.Servers[0], viaServer(t, c)
+	w.run("repo", "create", "acme/web")
 	putLFS(t, c, "acme/web", "public")
 	w.run("repo", "set", "acme/web", "public_read=true")
 	w.run("repo", "fork", "acme/web", "ann/web")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"regexp"
 	"strconv"
+	"strings"
 )
 
 // LFSPointerBytes is how much of a blob Git LFS reads to tell whether it is a pointer.
@@ -18,6 +19,9 @@ var lfsPointer = regexp.MustCompile(`^(?:(?:ext-.*|\r)?\n)*version (?:https://(?
 // or asks for it. Of a long blob, it needs only a byte more than [LFSPointerBytes].
 func ParseLFSPointer(blob []byte) (oid string, size int64, ok bool) {
 	start := bytes.TrimSpace(blob[:min(len(blob), LFSPointerBytes)])
+	if !bytes.Contains(start, []byte("\noid sha256:")) { // Each small file of each push comes here.
+		return "", 0, false
+	}
 	match := lfsPointer.FindSubmatch(start)
 	// A checkout takes a pointer that is padded with space, but not a text that only begins with one.
 	if match == nil || (len(blob) > LFSPointerBytes && len(match[0]) < len(start)) {
@@ -25,4 +29,14 @@ func ParseLFSPointer(blob []byte) (oid string, size int64, ok bool) {
 	}
 	size, err := strconv.ParseInt(string(match[2]), 10, 64)
 	return string(match[1]), size, err == nil && size > 0
+}
+
+// NamesLFSServer reports whether a .lfsconfig tells Git LFS where the objects are.
+func NamesLFSServer(config []byte) (names bool) {
+	_ = scanConfig(config, func(s setting) error { // What comes before a fault counts.
+		isURL := (s.prefix == "lfs." && s.key == "url") || (strings.HasPrefix(s.prefix, "remote.") && s.key == "lfsurl")
+		names = names || (isURL && s.value != "")
+		return nil
+	})
+	return names
 }

@@ -134,7 +134,7 @@ func (p *Proposer) awaitTurn(ctx context.Context, e *wal.Entry) (end func(), _ e
 // Once it had been submitted, it could only time out.
 func (p *Proposer) checkTail(ctx context.Context, e *wal.Entry) error {
 	least := minTailRoomBytes
-	if e.ChangesRefs() || e.BeginUpload != nil {
+	if e.ChangesRefs() || e.AddLFS != nil {
 		least = minTailRoomForPushBytes
 	}
 	head, _ := p.Latest()

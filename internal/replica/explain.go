@@ -8,6 +8,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
@@ -18,6 +19,9 @@ import (
 func Explain(err error) string {
 	if lost, ok := errors.AsType[*loss.Error](err); ok {
 		return lost.ForClient()
+	}
+	if lost, ok := errors.AsType[*catalog.Unreadable](err); ok {
+		return lost.Error()
 	}
 	switch {
 	case errors.Is(err, wal.ErrVersion), errors.Is(err, refs.ErrVersion), errors.Is(err, pack.ErrVersion):

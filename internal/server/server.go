@@ -272,9 +272,6 @@ func (s *server) assemble(others peers) {
 		Revoked: func(ctx context.Context, g *auth.Grant) error {
 			return cmp.Or(s.revoked.Check(ctx, g), s.Keys.CheckSigner(g))
 		},
-		MissingLFS: func(ctx context.Context, lineage []wal.Ancestor, oids []string) (string, error) {
-			return lfs.FirstMissing(ctx, s.bucket, lineage, oids)
-		},
 		TakeTurns: func(ctx context.Context, owner, part string) (context.Context, func()) {
 			return s.flow.Stacking(ctx, owner, part)
 		},

@@ -1,8 +1,8 @@
 # The log orders LFS uploads, but names no object
 
-Topic: the log.
+Topic: the log (replaced).
 
-2027-01-05. This stands. It changes the stamps of [LFS objects](lfs-forks-and-repair.md).
+2027-01-05. [One entry that names the object](lfs-catalog.md) has replaced this. It changed the stamps of [LFS objects](lfs-forks-and-repair.md).
 
 ## The problem
 

@@ -7,7 +7,7 @@
   too, its old name stays unreadable until `kedge repair`.
 - **The new 503s** hit honest clients in two ways, both fixed: [pushes of 128 to 256 KiB](../bugs/fixed/full-disk-fills-peers.md) between two rounds, and
   [several owners' keys](../bugs/fixed/keys-fill-memory.md). Both were staged at a small scale, and not at 250 pushes a second.
-- **`verify`** took an LFS object that was uploaded twice for a lost one: [partly fixed](../bugs/open/verify-after-lfs-upload-again.md).
+- **`verify`** took an LFS object that was uploaded twice for a lost one: [partly fixed](../bugs/fixed/verify-after-lfs-upload-again.md).
 - **By reading only.** The time budget gives 30 GB a week. `--bucket` commands take the bucket's retention. `kedge dev --retain` does not shorten
   an old folder's, and its help now says how to. Every name that we write is one that the sweep knows, but for the empty mark of an answer
   whose server died, which waits for its repository's next collection.

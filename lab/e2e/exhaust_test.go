@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path"
 	"strings"
 	"sync"
 	"testing"
@@ -204,14 +205,18 @@ func TestSmallPushesThatExpandFarTakeTurns(t *testing.T) {
 	ann.Git("push", s.Remote("acme/web"), "main")
 }
 
-// Each object of a batch is a request to the bucket, which the log needs too.
+// Each stored object of a batch is a request to the bucket, which the log needs too.
 func TestLFSBatchesDoNotFloodTheBucket(t *testing.T) {
 	c := start(t, config{})
 	s, reader := c.Servers[0], c.Mint(auth.Grant{Subject: "greedy", Access: auth.Read})
 	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
+	object := lfsPath("acme/web", "x")
+	if status, body := s.Do(http.MethodPut, object, c.Token, strings.NewReader("x")); status != http.StatusOK {
+		t.Fatalf("the upload gets %d %s", status, body)
+	}
 	pointers := make([]string, 1000)
 	for i := range pointers {
-		pointers[i] = fmt.Sprintf(`{"oid": "%064x", "size": 1}`, i)
+		pointers[i] = fmt.Sprintf(`{"oid": %q, "size": 1}`, path.Base(object))
 	}
 	body := []byte(`{"operation": "download", "objects": [` + strings.Join(pointers, ",") + `]}`)
 	const batches = 400

@@ -17,8 +17,14 @@ func (w *worker) examine(e *entry, body buffer, checkedBase []byte) error {
 	if _, err := cost.Writer(w.ctx, w.hash).Write(body.data); err != nil {
 		return err
 	}
-	if err := w.identify(e); err != nil || e.live || e.typ == git.TypeBlob {
+	if err := w.identify(e); err != nil || e.live {
 		return err
+	}
+	if e.typ == git.TypeBlob {
+		if _, _, ok := git.ParseLFSPointer(body.data); ok {
+			w.hasLFSPointers.Store(true)
+		}
+		return nil
 	}
 	specials, err := git.Check(e.typ, body.data, w.Admitted.For(e.id))
 	if err != nil {

@@ -91,6 +91,8 @@ type Result struct {
 	// longer than scratch.HeapBytes it is valid only until Close, or until
 	// Check reports a change.
 	File *pack.File
+	// HasLFSPointers says that one of the new blobs is a pointer of Git LFS.
+	HasLFSPointers bool
 
 	options Options
 	needs   *needs
@@ -198,6 +200,7 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 		return false, err
 	}
 	r.needs = j.needs
+	r.HasLFSPointers = j.hasLFSPointers.Load()
 	if !changed {
 		output.Close()
 		return false, nil

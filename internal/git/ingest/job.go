@@ -53,8 +53,9 @@ type job struct {
 	refDeltas []atomic.Int32
 
 	// Set by resolve.
-	workers  []*worker
-	resolved atomic.Int64
+	workers        []*worker
+	resolved       atomic.Int64
+	hasLFSPointers atomic.Bool
 
 	// Set by connect. ids numbers the new objects, and chosen has the entry
 	// that each will be stored from.

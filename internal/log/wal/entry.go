@@ -92,6 +92,8 @@ type Entry struct {
 	Consent     *Consent     `cbor:"46,keyasint,omitempty"`
 	Abandon     *Abandon     `cbor:"47,keyasint,omitempty"`
 
+	AddLFS       *AddLFS       `cbor:"110,keyasint,omitempty"`
+	RewriteLFS   *RewriteLFS   `cbor:"111,keyasint,omitempty"`
 	BeginUpload  *BeginUpload  `cbor:"50,keyasint,omitempty"`
 	FinishUpload *FinishUpload `cbor:"51,keyasint,omitempty"`
 
@@ -113,7 +115,7 @@ func (e *Entry) operations() []operation {
 		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive),
 		ifSet(e.Fork), ifSet(e.Hold), ifSet(e.Release),
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge),
-		ifSet(e.BeginUpload), ifSet(e.FinishUpload),
+		ifSet(e.AddLFS), ifSet(e.RewriteLFS), ifSet(e.BeginUpload), ifSet(e.FinishUpload),
 	)
 }
 
@@ -226,6 +228,8 @@ func (e *Entry) validate() error {
 		return errors.New("repack has a malformed output")
 	case e.Fork != nil && !e.Fork.valid():
 		return errors.New("fork is malformed")
+	case e.AddLFS != nil && !ValidOID(e.AddLFS.Key.OID):
+		return errors.New("LFS object is malformed")
 	case e.Derive != nil && !e.Derive.valid():
 		return errors.New("derived file is malformed")
 	case e.Restore != nil && !e.Restore.valid():

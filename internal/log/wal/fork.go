@@ -54,9 +54,10 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Stale)
 	}
 	s.erase()
+	s.inheritLFS(f.Ancestors)
 	s.begin()
 	s.BranchesAndTags = f.BranchesAndTags
-	s.Forked, s.Ancestors = s.Position, f.Ancestors
+	s.Forked = s.Position
 	s.Packs, s.Tables, s.RefCount = slices.Clip(f.Packs), f.Tables, f.RefCount
 	s.Inherited = f.Version
 	s.Derived = f.Derived

@@ -45,12 +45,14 @@ type manifest4 struct {
 
 type facts4 struct {
 	Facts
-	InheritedUnix int64 `cbor:"98,keyasint"`
+	InheritedUnix int64  `cbor:"98,keyasint"`
+	Tally         tally4 `cbor:"97,keyasint,omitzero"`
 }
 
 func (old *manifest4) translate() Manifest {
 	m := old.Manifest
 	m.Facts = old.Facts.Facts
+	m.Facts.translateLFS4()
 	return m
 }
 
@@ -85,5 +87,6 @@ func decodeEntry4(body []byte) (*Entry, error) {
 	if old.Refuse != nil {
 		old.Refuse.translateInto(e)
 	}
+	e.Fork.translateLFS4()
 	return e, nil
 }

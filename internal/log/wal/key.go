@@ -73,6 +73,7 @@ const (
 	KindTable    Kind = "refs"
 	KindHistory  Kind = "history"
 	KindReceipts Kind = "receipts"
+	KindLFSTable Kind = "lfs"
 	// The kinds of [Derived] file.
 	KindSnapshot Kind = "snapshot"
 	KindPaths    Kind = "paths"
@@ -81,7 +82,7 @@ const (
 
 // Kinds is all of them. No sweep takes a key that ends otherwise.
 var Kinds = []Kind{
-	KindRecord, KindPage, KindPack, KindManifest, KindMemory, KindTable, KindHistory, KindReceipts, KindSnapshot, KindPaths, KindGraph,
+	KindRecord, KindPage, KindPack, KindManifest, KindMemory, KindTable, KindHistory, KindReceipts, KindLFSTable, KindSnapshot, KindPaths, KindGraph,
 }
 
 // NewKey returns a key that has never been used.

@@ -1,10 +1,8 @@
 package wal
 
 import (
-	"fmt"
+	"cmp"
 	"slices"
-	"strconv"
-	"strings"
 )
 
 // An Incarnation is one repository among all that have had a name.
@@ -27,135 +25,159 @@ type Ancestor struct {
 	// Unfinished is what [Facts.Unfinished] was at Through.
 	Unfinished []Position `cbor:"4,keyasint,omitempty"`
 	// Uploads is what [Facts.Uploads] was then.
-	Uploads int64 `cbor:"5,keyasint,omitempty"`
-	// Tally is what [Facts.Tally] was then.
-	Tally Tally `cbor:"6,keyasint,omitempty"`
+	Uploads int64  `cbor:"5,keyasint,omitempty"`
+	Tally   tally4 `cbor:"6,keyasint,omitzero"`
+	// LFS is what [Facts.LFS] was then. A fork takes its parent's over, so only the first of a lineage has more than its Folder.
+	LFS Catalog `cbor:"110,keyasint,omitzero"`
 }
 
-// Lineage returns where the repository's LFS objects are, in the order in which to
-// look: first itself, and then its ancestors. They are also the ancestors of a fork that is made now.
+// Lineage returns the repository itself, and then its ancestors. They are where its LFS objects are stored, and are
+// the ancestors of a fork that is made now.
 func (s *State) Lineage() []Ancestor {
-	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: s.Position, Unfinished: s.Unfinished, Uploads: s.Uploads, Tally: s.Tally}}, s.Ancestors...)
+	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: s.Position, Unfinished: s.Unfinished, Uploads: s.Uploads, LFS: s.LFS}}, s.Ancestors...)
 }
 
-// Has reports whether a key that was listed under the ancestor's prefix is an LFS object that it had.
-func (a Ancestor) Has(listed string) (LFSKey, bool) {
-	key, ok := a.Repo.ParseLFSKey(listed)
-	return key, ok && !key.Damaged && !key.Note && a.finished(key.Stamp)
-}
-
-// HasNote is Has for a key that was listed under [Incarnation.NotePrefix].
-func (a Ancestor) HasNote(listed string) (LFSKey, bool) {
-	key, ok := a.Repo.ParseLFSKey(listed)
-	return key, ok && key.Note && a.finished(key.Stamp)
-}
-
-func (a Ancestor) finished(stamp Position) bool {
-	return stamp <= a.Through && !slices.Contains(a.Unfinished, stamp)
-}
-
-// The log does not name LFS objects, but it orders each upload against deletions and forks. An
-// object is written between two entries, and does not exist until the second has applied.
-
-// maxUnfinished bounds [Facts.Unfinished]. Beyond it the oldest upload counts as finished,
-// since to refuse a new one would let one client stop another.
-const maxUnfinished = 4096
-
-// BeginUpload comes before an LFS object is written. Its position is the stamp in the object's key.
-type BeginUpload struct{}
-
-func (*BeginUpload) apply(s *State, e *Entry) (Verdict, error) {
-	if !s.aliveSince(e.Since) {
-		return verdict(NoRepository)
+// LineageToPush is the lineage of the repository that a push would land in. If the name is free, that has the pending objects.
+func (s *State) LineageToPush() []Ancestor {
+	if s.Life == Alive {
+		return s.Lineage()
 	}
-	s.Unfinished = append(slices.Clip(s.Unfinished[max(0, len(s.Unfinished)+1-maxUnfinished):]), s.Position)
+	return []Ancestor{{Incarnation: Incarnation{Repo: s.Repo, Born: s.LFSFolder()}, Through: s.Position, LFS: s.PendingLFS}}
+}
+
+// LFSPrefixes returns what a fork holds to keep the LFS objects that were uploaded to the ancestor.
+func (a Ancestor) LFSPrefixes() []string {
+	return slices.Compact([]string{a.LFSPrefix(), Incarnation{Repo: a.Repo, Born: cmp.Or(a.LFS.Folder, a.Born)}.LFSPrefix()})
+}
+
+// MaxRecentLFS bounds [Catalog.Recent].
+const MaxRecentLFS = 1024
+
+// A Catalog names the LFS objects of a repository, those that it was forked with included. An object exists
+// only once it is named. Of several keys with one oid the latest counts, and the recent ones are later than any table.
+//
+// No verdict depends on what is in a table. So replicas do not load them, and a lost one stops only LFS.
+type Catalog struct {
+	// Tables and Recent are oldest first.
+	Tables []LFSTable `cbor:"1,keyasint,omitempty"`
+	Recent []LFSKey   `cbor:"2,keyasint,omitempty"`
+	// Folder is the [Facts.LFSFolder] of the repository's own uploads, once it has had one.
+	Folder Position `cbor:"3,keyasint,omitempty"`
+	// Partial says that format 4 may have stored more, which only a listing finds: see [Ancestor.HasUnnamed].
+	Partial bool `cbor:"4,keyasint,omitempty"`
+}
+
+// TableKeys returns the keys of the tables.
+func (c Catalog) TableKeys() (keys []string) {
+	for _, t := range c.Tables {
+		keys = append(keys, t.Link.Key)
+	}
+	return keys
+}
+
+// KeptLFSTables returns the keys of the tables of the repository, of the recoverable ones of its name, and of the pending objects.
+func (f *Facts) KeptLFSTables() []string {
+	keys := append(f.LFS.TableKeys(), f.PendingLFS.TableKeys()...)
+	for _, d := range f.Recoverable {
+		keys = append(keys, d.Fork.Ancestors[0].LFS.TableKeys()...)
+	}
+	return keys
+}
+
+// openCatalog returns the catalog that takes uploads.
+func (f *Facts) openCatalog() *Catalog {
+	if f.Life == Alive {
+		return &f.LFS
+	}
+	return &f.PendingLFS
+}
+
+// LFSFolder returns what stands for Born in the key of an object that is uploaded now. It is the first position at which the
+// name was free, since Git uploads before it pushes, and so before it is known where the repository will begin.
+func (f *Facts) LFSFolder() Position {
+	return cmp.Or(f.openCatalog().Folder, max(f.Deleted, f.Purged)+1)
+}
+
+// OldestLFSFolder returns the first folder that is not an earlier repository's. It never falls.
+func (f *Facts) OldestLFSFolder() Position {
+	return min(f.Born, cmp.Or(f.LFS.Folder, f.Born), f.LFSFolder())
+}
+
+// adoptPendingLFS gives a repository that has just begun the objects that were uploaded while its name was free.
+// They stay first among the recent ones, where a [RewriteLFS] that is on its way expects them.
+func (s *State) adoptPendingLFS() {
+	s.LFS.Tables = slices.Concat(s.LFS.Tables, s.PendingLFS.Tables)
+	s.LFS.Recent = slices.Concat(s.PendingLFS.Recent, s.LFS.Recent)
+	s.LFS.Folder = s.PendingLFS.Folder
+	s.PendingLFS = Catalog{}
+}
+
+// inheritLFS gives a fork its ancestors, and the catalog of the first.
+func (s *State) inheritLFS(ancestors []Ancestor) {
+	s.LFS = ancestors[0].LFS
+	s.Ancestors = slices.Clone(ancestors)
+	s.Ancestors[0].LFS = Catalog{Folder: s.LFS.Folder}
+}
+
+// purgePendingLFS ends a purge. Objects that came after a deletion are younger than it, and wait for a purge of their own.
+func (s *State) purgePendingLFS(was Life) {
+	if was == Deleted && s.PendingLFS.Folder != 0 {
+		s.Changed = s.Position
+	} else {
+		s.PendingLFS = Catalog{}
+	}
+}
+
+// AddLFS names an LFS object that is in the bucket. If the name is free, the object is pending, and begins no repository.
+type AddLFS struct {
+	Key LFSKey `cbor:"1,keyasint"`
+	// Folder is the [Facts.LFSFolder] before the object was written. If that has changed, a sweep may take the key.
+	Folder Position `cbor:"2,keyasint"`
+}
+
+func (a *AddLFS) apply(s *State, _ *Entry) (Verdict, error) {
+	c := s.openCatalog()
+	switch {
+	case a.Folder != s.LFSFolder():
+		return verdict(Stale)
+	case len(c.Recent) >= MaxRecentLFS:
+		return verdict(Outdated) // Its proposer makes room.
+	}
+	c.Folder = a.Folder
+	c.Recent = append(slices.Clip(c.Recent), a.Key)
+	if s.Life == Unborn {
+		s.Changed = s.Position // A log that is in use is not purged.
+	}
 	return verdict(Accepted)
 }
 
-// FinishUpload says that an LFS object is in the bucket.
-type FinishUpload struct {
-	Stamp Position `cbor:"1,keyasint"`
-	// NoKey says that nothing has that stamp: the object had a key already, or was given up.
-	NoKey bool `cbor:"2,keyasint,omitempty"`
-	// Tag, unless zero, is the object's [TagOf].
-	Tag uint64 `cbor:"3,keyasint,omitempty"`
+// RewriteLFS replaces the newest tables of a catalog, and its oldest recent keys, with new tables.
+type RewriteLFS struct {
+	// Old is the keys of all the tables that the catalog must have. The first Keep stay.
+	Old  []string `cbor:"1,keyasint,omitempty"`
+	Keep uint32   `cbor:"2,keyasint,omitempty"`
+	// Absorbed counts the recent keys that go.
+	Absorbed uint32     `cbor:"3,keyasint,omitempty"`
+	New      []LFSTable `cbor:"4,keyasint,omitempty"`
+	// Complete says that the new tables also name what format 4 stored.
+	Complete bool `cbor:"5,keyasint,omitempty"`
+	// Copies says that they name keys in the repository's own folder, which no upload may have used yet.
+	Copies bool `cbor:"6,keyasint,omitempty"`
 }
 
-func (f *FinishUpload) apply(s *State, _ *Entry) (Verdict, error) {
-	if !s.aliveSince(f.Stamp) {
-		return verdict(NoRepository)
+func (r *RewriteLFS) apply(s *State, e *Entry) (Verdict, error) {
+	c := s.openCatalog()
+	switch {
+	case e.Generation != s.Generation:
+		return verdict(Stale)
+	case !slices.Equal(r.Old, c.TableKeys()) || int(r.Keep) > len(c.Tables) || int(r.Absorbed) > len(c.Recent):
+		return verdict(Outdated)
 	}
-	if i := slices.Index(s.Unfinished, f.Stamp); i >= 0 {
-		s.Unfinished = slices.Concat(s.Unfinished[:i], s.Unfinished[i+1:])
-		if !f.NoKey {
-			s.Uploads++
-			if f.Tag != 0 {
-				s.Tally = s.Tally.With(f.Tag)
-			}
-		}
+	c.Tables = slices.Concat(c.Tables[:r.Keep], r.New)
+	c.Recent = slices.Concat(c.Recent[r.Absorbed:])
+	c.Partial = c.Partial && !r.Complete
+	if r.Copies {
+		c.Folder = s.LFSFolder()
 	}
 	return verdict(Accepted)
-}
-
-// An LFSKey says where a Git LFS object is. The log does not name such objects:
-// they last as long as the incarnation that they belong to.
-type LFSKey struct {
-	Incarnation
-	// OID is the object's SHA-256, in hexadecimal.
-	OID string
-	// Stamp is the position of its [BeginUpload].
-	Stamp Position
-	// Damaged is set for the empty key that says that the object was found damaged.
-	Damaged bool
-	// Note is set for the empty key that says that the object was stored, and so names it if it is lost. It is
-	// written after the object and under another prefix, and is swept with it.
-	Note bool
-}
-
-const lfsDamagedSuffix = ".damaged"
-
-// String returns the key. Those of one object sort by stamp, each before its damage marker.
-func (k LFSKey) String() string {
-	if k.Note {
-		return fmt.Sprintf("%s%s.%020d", k.NotePrefix(), k.OID, k.Stamp)
-	}
-	key := fmt.Sprintf("%s%s.%020d", k.LFSPrefix(), k.OID, k.Stamp)
-	if k.Damaged {
-		key += lfsDamagedSuffix
-	}
-	return key
-}
-
-func (r Repo) lfsPrefix() string { return r.DataPrefix() + "lfs/" }
-
-func (r Repo) notePrefix() string { return r.DataPrefix() + "uploaded/" }
-
-// NotePrefix is where the notes of the LFS objects are.
-func (i Incarnation) NotePrefix() string {
-	return i.Repo.notePrefix() + strconv.FormatUint(uint64(i.Born), 10) + "/"
-}
-
-// NoteKey returns the key of the object's note.
-func (k LFSKey) NoteKey() string {
-	k.Note = true
-	return k.String()
-}
-
-// LFSPrefix is what a fork holds to keep the LFS objects of an ancestor.
-func (i Incarnation) LFSPrefix() string {
-	return i.Repo.lfsPrefix() + strconv.FormatUint(uint64(i.Born), 10) + "/"
-}
-
-// ParseLFSKey undoes [LFSKey.String]. It reports false for any other key, another
-// repository's included.
-func (r Repo) ParseLFSKey(key string) (LFSKey, bool) {
-	rest, ours := strings.CutPrefix(key, r.lfsPrefix())
-	rest, note := strings.CutPrefix(rest, r.notePrefix())
-	rest, damaged := strings.CutSuffix(rest, lfsDamagedSuffix)
-	bornDigits, rest, _ := strings.Cut(rest, "/")
-	oid, stampDigits, _ := strings.Cut(rest, ".")
-	born, errBorn := strconv.ParseUint(bornDigits, 10, 64)
-	stamp, errStamp := strconv.ParseUint(stampDigits, 10, 64)
-	parsed := LFSKey{Incarnation: Incarnation{Repo: r, Born: Position(born)}, OID: oid, Stamp: Position(stamp), Damaged: damaged, Note: note}
-	return parsed, (ours || note) && errBorn == nil && errStamp == nil && !strings.Contains(oid, "/") && parsed.String() == key
 }

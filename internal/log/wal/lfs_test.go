@@ -11,7 +11,7 @@ func TestOnlyTheOldestUnfinishedUploadsAreForgotten(t *testing.T) {
 	s := newStory(t)
 	s.log(Entry{Create: &Create{}}, Accepted)
 	has := func(stamp Position) bool {
-		_, ok := s.Lineage()[0].Has(LFSKey{Incarnation: s.Incarnation(), OID: "oid", Stamp: stamp}.String())
+		_, ok := s.Lineage()[0].HasUnnamed(LFSKey{Incarnation: s.Incarnation(), OID: oidOf(0), Stamp: stamp, Format4: true}.String())
 		return ok
 	}
 	first := s.Position + 1
@@ -29,31 +29,72 @@ func TestOnlyTheOldestUnfinishedUploadsAreForgotten(t *testing.T) {
 	}
 }
 
-// Uploads of the earliest builds were counted and not tallied, so they look like strays whose number is wrong.
-func TestTallyFindsItsStraysOrChangesNothing(t *testing.T) {
-	tag := func(kind string, i int) uint64 {
-		return TagOf(fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, kind, i))))
+func oidOf(n int) string { return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, n))) }
+
+func (s story) uploadOf(n int) Entry {
+	return Entry{AddLFS: &AddLFS{Key: s.NewLFSKey(oidOf(n)), Folder: s.LFSFolder()}}
+}
+
+func (s story) wantLFS(ns ...int) {
+	s.Helper()
+	got := s.LineageToPush()[0].LFS.Recent
+	if !slices.EqualFunc(got, ns, func(key LFSKey, n int) bool { return key.OID == oidOf(n) && key.Born >= s.OldestLFSFolder() }) {
+		s.Errorf("at position %d a push finds %v, and the sweep takes the folders before %d; want the objects %v", s.Position, got, s.OldestLFSFolder(), ns)
 	}
-	want := make(Tally, MaxTallied+1)
-	for left := range MaxTallied + 4 {
-		tally := want
-		for strays := range MaxTallied + 4 {
-			n := int64(left - strays)
-			got, count := tally.WithStrays(n)
-			found, same := slices.Equal(got, want) && count == int64(left), slices.Equal(got, tally) && count == n
-			if !found && (!same || (left < 16 && strays < 16)) {
-				t.Errorf("with %d left and %d strays, it counts %d", left, strays, count)
-			}
-			if got, count := tally.WithStrays(n + 1); !slices.Equal(got, tally) || count != n+1 {
-				t.Errorf("with %d left, %d strays and one that was never tallied, it counts %d", left, strays, count)
-			}
-			tally = tally.Without(tag("stray", strays))
-		}
-		want = want.With(tag("left", left))
-	}
-	for n := range int64(3) {
-		if _, count := Tally(nil).WithStrays(n); count != n {
-			t.Errorf("an empty tally of %d counts %d", n, count)
+}
+
+func TestPendingLFSObjectsOutlastOnlyThePurgeOfAnEarlierRepository(t *testing.T) {
+	s := newStory(t)
+	purge := func() {
+		must(s.Apply(s.prepared(Entry{Purge: &Purge{Deleted: s.Changed}})))
+		if s.Purged != s.Position {
+			t.Fatal("the purge was refused")
 		}
 	}
+	s.log(s.uploadOf(0), Accepted)
+	late := s.prepared(s.uploadOf(1))
+	s.log(Entry{Create: &Create{}}, Accepted)
+	s.lands(late, Accepted)
+	s.wantLFS(0, 1)
+
+	late = s.prepared(s.uploadOf(2))
+	s.log(Entry{Delete: &Delete{}}, Accepted)
+	s.lands(late, NoRepository)
+	s.log(s.uploadOf(3), Accepted)
+	purge()
+	s.wantLFS(3)
+
+	early := s.prepared(Entry{Purge: &Purge{Deleted: s.Changed}})
+	s.log(s.uploadOf(4), Accepted)
+	s.lands(early, Outdated)
+	s.wantLFS(3, 4)
+
+	late = s.prepared(s.uploadOf(5))
+	purge()
+	late.ID.Stamp = s.Position // Its proposer does so if it is void.
+	s.lands(late, Stale)
+	s.wantLFS()
+	if late.AddLFS.Folder >= s.OldestLFSFolder() {
+		t.Error("no sweep would take the purged objects")
+	}
+}
+
+func TestRecentLFSKeysAreBoundedAndAbsorbedOnce(t *testing.T) {
+	s := newStory(t)
+	for n := range MaxRecentLFS {
+		s.log(s.uploadOf(n), Accepted)
+	}
+	s.log(s.uploadOf(-1), Outdated)
+	rewrite := func(absorbed uint32) *Entry {
+		table, _ := NewLFSTable(testRepo.NewKey(s.Generation, KindLFSTable), s.PendingLFS.Recent[:1])
+		return s.prepared(Entry{RewriteLFS: &RewriteLFS{Old: s.PendingLFS.TableKeys(), Absorbed: absorbed, New: []LFSTable{table}}})
+	}
+	rival := rewrite(1)
+	s.lands(rewrite(MaxRecentLFS-1), Accepted)
+	s.lands(rival, Outdated)
+	swept := rewrite(1)
+	s.log(Entry{Condemn: &Condemn{}}, Accepted)
+	s.lands(swept, Stale)
+	s.log(s.uploadOf(-1), Accepted)
+	s.wantLFS(MaxRecentLFS-1, -1)
 }

@@ -68,7 +68,9 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Outdated)
 	}
 	s.Hooks, s.Parting = nil, nil
+	was := s.Life
 	s.erase()
+	s.purgePendingLFS(was)
 	s.forgetDeleted(s.Position)
 	s.Purged = s.Position
 	for _, name := range []shelfName{ofEntries, ofLandings, ofRefusals} {
@@ -85,7 +87,10 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 // at a position.
 func (s *State) aliveSince(p Position) bool { return s.Life == Alive && s.Born <= p }
 
-func (s *State) begin() { s.Life, s.Born = Alive, s.Position }
+func (s *State) begin() {
+	s.Life, s.Born = Alive, s.Position
+	s.adoptPendingLFS()
+}
 
 // erase forgets the repository. What belongs to the log itself stays.
 func (s *State) erase() {

@@ -48,6 +48,10 @@ type Settings struct {
 	// ref lengthens those lists. Set it for refs that clients must see without naming them. See
 	// journal/decisions/active-view.md.
 	Pinned []string `cbor:"10,keyasint,omitempty"`
+	// ExternalLFS lets pushes point to LFS objects that the repository lacks. It is off because Git LFS can skip its
+	// uploads without a word. Turn it on if clients keep the objects on another server, and no .lfsconfig says so. See
+	// journal/bugs/fixed/lfs-after-set-url.md.
+	ExternalLFS bool `cbor:"110,keyasint,omitempty"`
 }
 
 // A Protection restricts updates to some refs.

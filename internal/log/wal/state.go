@@ -75,12 +75,10 @@ type Facts struct {
 
 	// Ancestors is what the repository was forked from, its parent first.
 	Ancestors []Ancestor `cbor:"20,keyasint,omitempty"`
-	// Unfinished is the stamps of LFS uploads that are under way or have failed, oldest first.
+	LFS       Catalog    `cbor:"110,keyasint,omitzero"`
+	// Unfinished is the stamps of format 4's LFS uploads that never finished, and Uploads counts those that did, with a key of their own.
 	Unfinished []Position `cbor:"26,keyasint,omitempty"`
-	// Uploads counts those that have finished with a key of their own. The bucket has at least as many objects, unless it has lost some.
-	Uploads int64 `cbor:"93,keyasint,omitempty"`
-	// Tally has the objects of those uploads, so that a few lost ones can be named.
-	Tally Tally `cbor:"97,keyasint,omitempty"`
+	Uploads    int64      `cbor:"93,keyasint,omitempty"`
 
 	// BranchesAndTags is how many of the refs are either.
 	BranchesAndTags int64 `cbor:"60,keyasint,omitempty"`
@@ -109,6 +107,8 @@ type LogFacts struct {
 	ForgottenRefusal Position `cbor:"88,keyasint,omitempty"`
 	// Parting is the hooks of the name's earlier repositories that still have events to deliver.
 	Parting []Hook `cbor:"87,keyasint,omitempty"`
+	// PendingLFS is what has been uploaded since the name became free. It goes to the next repository, unless a purge comes first.
+	PendingLFS Catalog `cbor:"111,keyasint,omitzero"`
 }
 
 // NewState returns the state of an empty log.

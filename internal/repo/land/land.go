@@ -187,8 +187,6 @@ type Config struct {
 	Replicas *propose.Set
 	// Revoked fails for a token that is revoked, or may be, or whose key has been removed.
 	Revoked func(context.Context, *auth.Grant) error
-	// MissingLFS returns the first of some LFS objects that a repository lacks, or "".
-	MissingLFS func(ctx context.Context, lineage []wal.Ancestor, oids []string) (string, error)
 	// TakeTurns returns a context in which one part of a stacker's work is metered, until done. It ends if the work is cut off.
 	TakeTurns func(ctx context.Context, owner, part string) (_ context.Context, done func())
 	Limits    ingest.Limits
@@ -276,6 +274,7 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		if err == nil {
 			result = Result{Position: s.Position, Tree: k.tip.Tree}
 			adds = k.bytes
+			err = k.requireLFS(ctx, t, r)
 		}
 		return err
 	})
@@ -348,10 +347,6 @@ func (l *Lander) complete(r *Request) (err error) {
 // receive checks the objects that a request brings. It returns nil if it brings none.
 func (l *Lander) receive(ctx context.Context, t Target, r Request) (*push.Offer, error) {
 	if r.From != nil {
-		var (
-			lineage []wal.Ancestor
-			oids    []string
-		)
 		err := t.WithSnapshot(ctx, t.Confirm, nil, func(s *replica.Snapshot) error {
 			// No condemned object is left out, since it may be gone before the pack is checked.
 			d := newDraft(ctx, s.Live(ctx), r.From, nil)
@@ -360,13 +355,9 @@ func (l *Lander) receive(ctx context.Context, t Target, r Request) (*push.Offer,
 				var data []byte
 				data, err = packOf(d.objects)
 				r.Pack = bytes.NewReader(data)
-				lineage, oids = s.Lineage(), lfsObjectsOf(d.objects)
 			}
 			return explain(err)
 		})
-		if err == nil {
-			err = l.requireLFS(ctx, lineage, oids)
-		}
 		if err != nil {
 			return nil, err
 		}

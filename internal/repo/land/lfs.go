@@ -2,42 +2,35 @@ package land
 
 import (
 	"context"
-	"slices"
+	"errors"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
-const (
-	// maxLFSLookups lets a landing ask as much of the bucket as one LFS batch may.
-	maxLFSLookups = 1000
-
-	lfsAdvice = `in a clone of the source, run "git lfs fetch --all origin COMMIT" and "git lfs push --all TARGET_URL COMMIT", and then `
-)
-
-// lfsObjectsOf returns the oids that the LFS pointers among some objects name, in order and once each.
-func lfsObjectsOf(objects []object) (oids []string) {
-	for _, o := range objects {
-		if oid, _, ok := git.ParseLFSPointer(o.body); ok && o.kind == git.TypeBlob {
-			oids = append(oids, oid)
+// requireLFS refuses a landing, which is alone on the stack, if it needs an LFS object that the target lacks. It goes by
+// the result of the merge, whose .gitattributes may be the branch's.
+func (k *stack) requireLFS(ctx context.Context, t Target, r Request) error {
+	a := push.Addition{Pointers: map[git.ID]string{}, FromAnother: r.From != nil}
+	for _, o := range k.objects {
+		if o.kind == git.TypeCommit {
+			a.Commits = append(a.Commits, o.id)
+		} else if oid, _, ok := git.ParseLFSPointer(o.body); ok && o.kind == git.TypeBlob && (a.FromAnother || len(o.body) <= git.LFSPointerBytes) {
+			a.Pointers[o.id] = oid
 		}
 	}
-	slices.Sort(oids)
-	return slices.Compact(oids)
-}
-
-// requireLFS refuses a landing whose LFS objects the target lacks, since they would be lost with its source.
-func (l *Lander) requireLFS(ctx context.Context, target []wal.Ancestor, oids []string) error {
-	switch {
-	case len(oids) == 0:
+	if len(a.Pointers) == 0 {
 		return nil
-	case len(oids) > maxLFSLookups:
-		return unlandable("the change points to %d LFS objects, and a landing from another repository may point to %d; "+
-			lfsAdvice+`land it with "git push TARGET_URL COMMIT:refs/for/BRANCH"`, len(oids), maxLFSLookups)
 	}
-	missing, err := l.MissingLFS(ctx, target, oids)
-	if err != nil || missing == "" {
-		return err
+	a.Objects = newDraft(ctx, k.stored, nil, k.added)
+	a.Tips = map[git.ID]bool{k.tip.id: true}
+	a.IsNew = func(id git.ID) (bool, error) {
+		_, added := k.added[id]
+		return added, nil
 	}
-	return unlandable("the target lacks the LFS object %s, and a landing copies none; "+lfsAdvice+"ask again", missing)
+	err := a.RequireLFS(ctx, t, k.snapshot, r.Options)
+	if refused, ok := errors.AsType[*push.Refusal](err); ok {
+		return unlandable("%s", refused.Reason)
+	}
+	return err
 }

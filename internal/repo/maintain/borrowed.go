@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -100,7 +98,7 @@ func (b borrower) borrowedKeys(ctx context.Context, snap *replica.Snapshot) ([]s
 		}
 		tables = m.Tables
 	}
-	keys := sharedKeys(snap.Packs, tables, snap.Ancestors)
+	keys := sharedKeys(snap.Packs, tables, snap.Lineage())
 	return slices.DeleteFunc(keys, func(key string) bool { return wal.OwnerOf(key) == b.repo }), nil
 }
 
@@ -158,28 +156,19 @@ func (b borrower) goneOf(ctx context.Context, keys []string) ([]string, error) {
 	return slices.DeleteFunc(gone, func(key string) bool { return key == "" }), err
 }
 
-// copyLFS gives a fork its own copy of each LFS object that it finds under an unheld prefix.
+// copyLFS gives a fork its own copy of each LFS object under an unheld prefix, and tables of its own.
 // Only then does it hold those prefixes again, which records that the copying is done.
 func (b borrower) copyLFS(ctx context.Context, s *wal.State, unheld []string) error {
-	for object, err := range servedLFS(ctx, b.config.Bucket, s.Lineage()) {
-		if err == nil && slices.Contains(unheld, object.LFSPrefix()) {
-			// With the fork's first position for a stamp, it is seen wherever the original was.
-			err = b.copyLFSObject(ctx, object, wal.LFSKey{Incarnation: s.Incarnation(), OID: object.OID, Stamp: s.Born})
-		}
-		if err != nil {
-			return err
-		}
+	if len(within(sharedKeys(nil, nil, s.Lineage()), unheld)) == 0 {
+		return nil
 	}
-	holder := wal.Holder{Repo: b.repo, Generation: s.Generation, Nonce: wal.NewNonce()}
-	return hold(ctx, b.env, holder, within(sharedKeys(nil, nil, s.Ancestors), unheld), s.Ancestors)
-}
-
-func (b borrower) copyLFSObject(ctx context.Context, from lfsObject, to wal.LFSKey) error {
-	space := b.newSpace()
-	defer space.Close()
-	content, err := space.Produce(func(w io.Writer, _ *scratch.Space) error { return readLFS(ctx, b.config.Bucket, from, w) })
+	keys, err := b.copyUnheldLFS(ctx, s.Lineage(), s, unheld)
+	if err == nil {
+		err = b.replaceLFS(ctx, s, keys)
+	}
 	if err != nil {
 		return err
 	}
-	return b.config.Bucket.Put(ctx, to.String(), content, content.Len(), bucket.BackgroundIf(true))
+	holder := wal.Holder{Repo: b.repo, Generation: s.Generation, Nonce: wal.NewNonce()}
+	return hold(ctx, b.env, holder, within(sharedKeys(nil, nil, s.Ancestors), unheld), s.Ancestors)
 }

@@ -181,6 +181,7 @@ func (f *forker) prepare(ctx context.Context, child *wal.State) (fork *wal.Fork,
 			BranchesAndTags: m.Facts.BranchesAndTags, Packs: snap.PacksToFork(), Settings: wal.Settings{DefaultBranch: m.Facts.DefaultBranch},
 			Derived: snap.Derived,
 		}
+		fork.Settings.ExternalLFS = snap.Settings.ExternalLFS
 		return nil
 	})
 	return fork, from, err
@@ -265,10 +266,7 @@ func quietAfter(s *wal.State) time.Duration {
 }
 
 func hold(ctx context.Context, in *env, holder wal.Holder, keys []string, ancestors []wal.Ancestor) error {
-	if err := markForked(ctx, in.config.Bucket, ancestors[0]); err != nil {
-		return err
-	}
-	err := tellOwners(ctx, in, keys, func(owned []string) wal.Entry {
+	return tellOwners(ctx, in, keys, func(owned []string) wal.Entry {
 		hold, owner := &wal.Hold{Holder: holder, Keys: owned}, wal.OwnerOf(owned[0])
 		for _, a := range ancestors {
 			if a.Repo == owner {
@@ -283,11 +281,6 @@ func hold(ctx context.Context, in *env, holder wal.Holder, keys []string, ancest
 		}
 		return wal.Entry{Hold: hold}
 	})
-	if err != nil {
-		return err
-	}
-	// A restore may have removed the key meanwhile. A later one that does takes the holds' copies too, which the fork needs.
-	return markForked(ctx, in.config.Bucket, ancestors[0])
 }
 
 // tellOwners logs an entry with each repository that owns some of the keys.
@@ -342,7 +335,6 @@ func (f *forker) checkInUse(ctx context.Context, keys []string, fork *wal.Fork) 
 			return err
 		}
 		used, err = usedKeys(ctx, snap)
-		used = append(used, snap.Incarnation().LFSPrefix())
 		open, latest = nil, nil
 		for _, record := range snap.Head.Index.Tail {
 			latest = append(latest, record.Link(snap.Repo).Key)

@@ -104,9 +104,6 @@ func finishRequested(ctx context.Context, j *job, plan *sweepPlan) (err error) {
 	if plan != nil {
 		err = plan.sweep(ctx)
 	}
-	if err == nil && plan != nil {
-		err = j.noteKeptLFS(ctx, plan.state)
-	}
 	if err == nil {
 		err = j.confirmed(ctx, j.report.describe)
 	}
@@ -129,6 +126,9 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	purged, err := c.purge(ctx)
 	if err == nil && !purged {
 		err = c.collectAll(ctx)
+	}
+	if err == nil {
+		err = j.step(ctx, taskCollect, j.completeLFS)
 	}
 	if err != nil {
 		return nil, err

@@ -33,7 +33,7 @@ func sharedKeys(packs []*wal.Pack, tables []bucket.Link, ancestors []wal.Ancesto
 		keys = append(keys, table.Key)
 	}
 	for _, a := range ancestors {
-		keys = append(keys, a.LFSPrefix())
+		keys = slices.Concat(keys, a.LFSPrefixes(), a.LFS.TableKeys())
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys)
@@ -45,7 +45,7 @@ func usedKeys(ctx context.Context, snap *replica.Snapshot) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return append(sharedKeys(snap.KeptPacks(), m.KeptTables(), keptAncestors(snap.Facts)), wal.DerivedKeys(snap.KeptDerived())...), nil
+	return append(sharedKeys(snap.KeptPacks(), m.KeptTables(), keptLineage(snap.State)), wal.DerivedKeys(snap.KeptDerived())...), nil
 }
 
 // within returns the keys that are also among others.

@@ -3,8 +3,6 @@ package maintain
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -47,7 +45,7 @@ type Repaired struct {
 // stores only what a confirmed state or a hold names, and only bytes that match its hash.
 func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDir string, progress func(string)) (Repaired, error) {
 	r := &repair{env: s.env, from: from, tempDir: tempDir, progress: progress, done: Repaired{Repo: repo}}
-	r.checked, r.checkedLFS = map[string]bool{}, map[string]wal.Position{}
+	r.checked = map[string]bool{}
 	r.parts, r.damagedFor = map[string][]bucket.Link{}, map[string]wal.Repo{}
 	forks, err := r.everything(ctx, repo)
 	for _, key := range slices.Sorted(maps.Keys(r.damagedFor)) {
@@ -78,7 +76,7 @@ func (r *repair) everything(ctx context.Context, repo wal.Repo) (forks []wal.Rep
 	if state == nil || err != nil {
 		return nil, err
 	}
-	if err := r.lfsObjects(ctx, state); err != nil {
+	if err := r.allLFS(ctx, state); err != nil {
 		return nil, err
 	}
 	return r.heldFiles(ctx, state)
@@ -143,9 +141,7 @@ type repair struct {
 	// so those keys are never checked. For each that is damaged, damagedFor has a repository that needs it, and its link is first.
 	parts      map[string][]bucket.Link
 	damagedFor map[string]wal.Repo
-	// checkedLFS has, for each prefix, the latest stamp that has been looked for.
-	checkedLFS map[string]wal.Position
-	// lacksLFS says that one of those prefixes lacks an object that was uploaded.
+	// lacksLFS says that an LFS object is lost, and the source has no copy.
 	lacksLFS bool
 }
 
@@ -363,10 +359,7 @@ func (r *repair) heldFiles(ctx context.Context, state *wal.State) (forks []wal.R
 	if err != nil {
 		return nil, err
 	}
-	unchecked := func(key string) bool {
-		own := slices.ContainsFunc(keptLineage(state), func(a wal.Ancestor) bool { return a.LFSPrefix() == key })
-		return !own && !r.checked[key]
-	}
+	unchecked := func(key string) bool { return !keepsLFS(state, key) && !r.checked[key] }
 	for _, share := range shares {
 		for _, holder := range share.Holders {
 			if !slices.ContainsFunc(share.Keys, unchecked) {
@@ -374,7 +367,7 @@ func (r *repair) heldFiles(ctx context.Context, state *wal.State) (forks []wal.R
 			}
 			fork, err := r.files(ctx, holder.Repo)
 			if fork != nil && err == nil {
-				err = r.lfsObjects(ctx, fork)
+				err = r.allLFS(ctx, fork)
 			}
 			if err != nil && !errors.Is(err, ErrNoRepository) {
 				return nil, err
@@ -390,93 +383,4 @@ func (r *repair) heldFiles(ctx context.Context, state *wal.State) (forks []wal.R
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(forks))), nil
-}
-
-// lfsObjects repairs the LFS objects that the repository would serve. The log names only
-// their prefixes, so one that is missing is known only if the source has its key.
-func (r *repair) lfsObjects(ctx context.Context, state *wal.State) error {
-	j := r.newJob(state.Repo, requestedAttempts, r.progress)
-	defer j.close()
-	for _, a := range keptLineage(state) {
-		if through, seen := r.checkedLFS[a.LFSPrefix()]; r.skips(state.Repo, a.LFSPrefix()) || (seen && through >= a.Through) {
-			continue
-		}
-		r.checkedLFS[a.LFSPrefix()] = a.Through
-		stored, err := r.list(ctx, a.LFSPrefix())
-		copied, errCopied := r.from.Keys(ctx, a.LFSPrefix())
-		if err := cmp.Or(err, errCopied); err != nil {
-			return err
-		}
-		for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(copied, maps.Keys(stored))))) {
-			key, ok := a.Has(name)
-			if !ok || r.checked[name] {
-				continue
-			}
-			r.checked[name] = true
-			err := ErrDamaged
-			if object, there := stored[name]; there {
-				err = verifyUnlessSwept(ctx, j, lfsObject{key, object.Size})
-			}
-			if errors.Is(err, ErrDamaged) {
-				err = r.putBackLFS(ctx, j, key)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		losses := lfsLosses{named: map[string]bool{}}
-		unnoted, err := losses.add(ctx, r.config.Bucket, a)
-		if err != nil {
-			return err
-		}
-		r.lacksLFS = r.lacksLFS || losses.noted > 0 || unnoted.Uploads > 0
-	}
-	return nil
-}
-
-// verifyUnlessSwept passes an object that has been swept since it was listed.
-func verifyUnlessSwept(ctx context.Context, j *job, object lfsObject) error {
-	err := verifyLFSObject(ctx, j.config.Bucket, object)
-	if errors.Is(err, bucket.ErrNotFound) {
-		err = j.unlessPurged(ctx, object.Incarnation, err)
-	}
-	if errors.Is(err, errOvertaken) {
-		return nil
-	}
-	return err
-}
-
-// keptLineage returns where the LFS objects of a repository are, and those of its name's deleted ones.
-func keptLineage(s *wal.State) []wal.Ancestor {
-	return append(s.Lineage()[:1], keptAncestors(s.Facts)...)
-}
-
-func (r *repair) putBackLFS(ctx context.Context, j *job, key wal.LFSKey) error {
-	found, err := r.putBack(ctx, key.String(), nil, func(content *scratch.Spool) bool {
-		hash := sha256.New()
-		_, err := io.Copy(hash, content.Reader())
-		return err == nil && hex.EncodeToString(hash.Sum(nil)) == key.OID
-	})
-	if !found || err != nil {
-		return err
-	}
-	marker := key
-	marker.Damaged = true
-	err = j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
-		// A fork that has lost its hold still needs the object, though the owner's sweep would not spare it.
-		if slices.ContainsFunc(keptLineage(snap.State), func(a wal.Ancestor) bool { return a.Incarnation == key.Incarnation }) {
-			return nil
-		}
-		return r.deleteIfSwept(ctx, key.String())
-	})
-	return cmp.Or(err, r.config.Bucket.Delete(ctx, marker.String()))
-}
-
-func (r *repair) list(ctx context.Context, prefix string) (map[string]bucket.Info, error) {
-	objects, err := bucket.ListAll(ctx, r.config.Bucket, prefix)
-	stored := make(map[string]bucket.Info, len(objects))
-	for _, object := range objects {
-		stored[object.Key] = object
-	}
-	return stored, err
 }

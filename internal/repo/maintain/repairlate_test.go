@@ -21,7 +21,7 @@ func TestRepairFailsWhileADeletedRepositorysLFSObjectIsLost(t *testing.T) {
 		s := w.start()
 		s.pointToLFS("elsewhere")
 		s.pointToLFS("model")
-		key := s.uploadAndNoteLFS("model")
+		key := s.uploadLFS("model")
 		s.deleteAndReuse()
 		good := w.backUp()
 		must(0, w.bucket.Delete(w.Context(), key))
@@ -52,8 +52,8 @@ func TestLFSObjectsThatAreSweptDuringACheckAreNotLost(t *testing.T) {
 			atEveryStep(t, func(w *world, n int) bool {
 				s, checker := w.start(), w.start()
 				s.pointToLFS("model")
-				must(0, w.bucket.Delete(w.Context(), s.uploadAndNoteLFS("model")))
-				s.uploadAndNoteLFS("model")
+				must(0, w.bucket.Delete(w.Context(), s.uploadLFS("model")))
+				s.uploadLFS("model")
 				s.log(wal.Entry{Delete: &wal.Delete{}})
 				if c.reused {
 					s.log(wal.Entry{Create: &wal.Create{}})

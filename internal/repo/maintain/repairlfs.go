@@ -1,15 +1,155 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
+
+// allLFS repairs the LFS objects that a state keeps, and first the tables that name them.
+func (r *repair) allLFS(ctx context.Context, state *wal.State) error {
+	j := r.newJob(state.Repo, requestedAttempts, r.progress)
+	defer j.close()
+	return j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
+		lineages := keptLineages(snap.State)
+		if snap.Life != wal.Alive {
+			lineages = slices.Insert(lineages, 0, snap.LineageToPush())
+		}
+		for i, lineage := range lineages {
+			if err := r.lfsTables(ctx, j, lineage[0].LFS.Tables); err != nil {
+				return err
+			}
+			objects, err := j.lfsObjects(ctx, lineage)
+			switch lost, isLost := errors.AsType[*catalog.Unreadable](err); {
+			case isLost && i == 0: // Only the catalog that takes uploads can be changed.
+				err = cmp.Or(r.rebuildLFS(ctx, j, snap.State), errOvertaken)
+			case isLost:
+				r.done.Lost, err = slices.Compact(append(r.done.Lost, lost.Table.Link.Key)), nil
+			case err == nil:
+				err = r.lfsObjects(ctx, j, lineage, objects)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// lfsTables puts back those of which the source has a copy. One that stays lost is not checked, so each fork that holds it is visited.
+func (r *repair) lfsTables(ctx context.Context, j *job, tables []wal.LFSTable) error {
+	lostBefore := len(r.done.Lost)
+	defer func() { r.done.Lost = r.done.Lost[:lostBefore] }()
+	for _, table := range tables {
+		if r.skips(j.repo, table.Link.Key) {
+			continue
+		}
+		_, err := bucket.Read(ctx, r.config.Bucket, table.Link)
+		whole := err == nil
+		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) {
+			whole, err = r.linkedFile(ctx, j, []bucket.Link{table.Link})
+		}
+		if err != nil {
+			return err
+		}
+		r.checked[table.Link.Key] = whole
+	}
+	return nil
+}
+
+func (r *repair) rebuildLFS(ctx context.Context, j *job, s *wal.State) error {
+	j.progressf("A table of the LFS objects of %s has no good copy; naming those that are in the bucket instead", j.repo)
+	keys, err := catalog.Salvage(ctx, r.config.Bucket, s.LineageToPush())
+	if err != nil {
+		return err
+	}
+	return j.replaceLFS(ctx, s, keys)
+}
+
+// lfsObjects repairs those of a lineage.
+func (r *repair) lfsObjects(ctx context.Context, j *job, lineage []wal.Ancestor, objects []lfsObject) error {
+	unnamed, err := r.unnamedLFS(ctx, lineage)
+	if err != nil {
+		return err
+	}
+	for _, object := range slices.Concat(objects, unnamed) {
+		if r.skips(j.repo, object.String()) {
+			continue
+		}
+		err := ErrDamaged
+		if !object.lost {
+			err = verifyLFSObject(ctx, r.config.Bucket, object)
+		}
+		if errors.Is(err, bucket.ErrNotFound) {
+			err = j.unlessPurged(ctx, lineage[0].Incarnation, err)
+		}
+		if errors.Is(err, ErrDamaged) {
+			err = r.putBackLFS(ctx, j, object)
+		}
+		if err != nil {
+			return err
+		}
+		r.checked[object.String()] = true
+	}
+	return nil
+}
+
+// unnamedLFS returns the objects of format 4 that the source has. Nothing else names one that was lost with its note.
+func (r *repair) unnamedLFS(ctx context.Context, lineage []wal.Ancestor) ([]lfsObject, error) {
+	var keys []wal.LFSKey
+	for i := 0; i < len(lineage) && lineage[0].LFS.Partial; i++ {
+		copied, err := r.from.Keys(ctx, lineage[i].LFSPrefix())
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range copied {
+			if key, ok := lineage[i].HasUnnamed(name); ok {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return statLFS(ctx, r.config.Bucket, keys)
+}
+
+func (r *repair) putBackLFS(ctx context.Context, j *job, object lfsObject) error {
+	lostBefore := len(r.done.Lost)
+	hasCopy := false
+	found, err := r.putBack(ctx, object.String(), nil, func(content *scratch.Spool) bool {
+		hasCopy = true
+		hash := sha256.New()
+		_, err := io.Copy(hash, content.Reader())
+		return err == nil && hex.EncodeToString(hash.Sum(nil)) == object.OID
+	})
+	if object.lost && !hasCopy { // That matters only if something points to it.
+		r.done.Lost, r.lacksLFS = r.done.Lost[:lostBefore], true
+	}
+	if !found || err != nil {
+		return err
+	}
+	marker := object.LFSKey
+	marker.Damaged = true
+	err = j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+		// A fork that has lost its hold still needs the object, though the owner's sweep would not spare it.
+		if keepsLFS(snap.State, object.LFSPrefix()) {
+			return nil
+		}
+		return r.deleteIfSwept(ctx, object.String())
+	})
+	return cmp.Or(err, r.config.Bucket.Delete(ctx, marker.String()))
+}
 
 // undeleted returns the deleted repositories that live on in one of some others. Each is checked there, where a push can mend it.
 func (r *repair) undeleted(ctx context.Context, users []wal.Repo) (map[wal.Incarnation]bool, error) {
@@ -38,19 +178,15 @@ func (r *repair) undeleted(ctx context.Context, users []wal.Repo) (map[wal.Incar
 func (r *repair) checkNoLFSLost(ctx context.Context, repo wal.Repo, undeleted map[wal.Incarnation]bool) error {
 	j := r.newJob(repo, requestedAttempts, r.progress)
 	defer j.close()
-	matters := func(a wal.Ancestor) bool {
-		_, repaired := r.checkedLFS[a.LFSPrefix()]
-		return repaired || !r.skips(repo, a.LFSPrefix())
-	}
 	return j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
 		v := &verifier{job: j, snap: snap}
-		served, err := r.servedOIDs(ctx, snap.Lineage())
+		lost, err := r.lostLFS(ctx, j, snap.Lineage())
 		if err == nil && (snap.Life == wal.Alive || !undeleted[snap.Incarnation()]) {
-			err = v.unlessPurged(ctx, snap.Incarnation(), v.verifyNoLFSLost(ctx, served, matters))
+			err = v.unlessPurged(ctx, snap.Incarnation(), v.verifyNoLFSLost(ctx, lost))
 		}
 		for i := 0; i < len(snap.Recoverable) && r.lacksLFS && err == nil; i++ {
 			if !undeleted[snap.Recoverable[i].Fork.Ancestors[0].Incarnation] {
-				err = r.checkDeletedLFS(ctx, v, i, matters)
+				err = r.checkDeletedLFS(ctx, v, i)
 			}
 		}
 		return err
@@ -58,30 +194,22 @@ func (r *repair) checkNoLFSLost(ctx context.Context, repo wal.Repo, undeleted ma
 }
 
 // checkDeletedLFS does the same for one of the name's repositories that can be undeleted.
-func (r *repair) checkDeletedLFS(ctx context.Context, v *verifier, i int, matters func(wal.Ancestor) bool) error {
+func (r *repair) checkDeletedLFS(ctx context.Context, v *verifier, i int) error {
 	d := v.snap.Recoverable[i]
-	lost, err := findLostLFS(ctx, r.config.Bucket, d.Fork.Ancestors, matters)
-	if lost.count == 0 || err != nil {
+	lost, err := r.lostLFS(ctx, v.job, d.Fork.Ancestors)
+	if len(lost) == 0 || err != nil {
 		return err
 	}
-	served, err := r.servedOIDs(ctx, d.Fork.Ancestors)
-	if err != nil {
-		return err
-	}
-	err = v.snap.WithDeleted(ctx, i, func(files []*pack.File, _ *refs.Map) error { return v.verifyPointers(ctx, files, served, lost, false) })
+	err = v.snap.WithDeleted(ctx, i, func(files []*pack.File, _ *refs.Map) error { return v.verifyPointers(ctx, files, lost, false) })
 	if err := v.unlessPurged(ctx, d.Fork.Ancestors[0].Incarnation, err); err != nil {
 		return fmt.Errorf("in the repository that was deleted at position %d, and can be undeleted: %w", d.Position, err)
 	}
 	return nil
 }
 
-func (r *repair) servedOIDs(ctx context.Context, lineage []wal.Ancestor) (map[string]bool, error) {
-	served := map[string]bool{}
-	for object, err := range servedLFS(ctx, r.config.Bucket, lineage) {
-		if err != nil {
-			return nil, err
-		}
-		served[object.OID] = true
-	}
-	return served, nil
+func (r *repair) lostLFS(ctx context.Context, j *job, lineage []wal.Ancestor) (map[string]bool, error) {
+	objects, err := j.lfsObjects(ctx, lineage)
+	return lostOIDs(objects, func(key wal.LFSKey) bool {
+		return j.repo == r.done.Repo || key.Repo == r.done.Repo || r.checked[key.String()]
+	}), err
 }

@@ -26,7 +26,7 @@ func TestLFSObjectThatIsListedAndCannotBeReadIsDamaged(t *testing.T) {
 		inWorld(t, func(w *world) {
 			s := w.start()
 			s.pointToLFS("model")
-			key := s.uploadAndNoteLFS("model")
+			key := s.uploadLFS("model")
 			good := w.backUp()
 			var mended atomic.Bool
 			s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
@@ -56,13 +56,13 @@ func TestRepairOfAParentPassesOverWhatAForkHasLostOfItsOwn(t *testing.T) {
 		s := w.start()
 		lose := func(s *server, content string) {
 			s.pointToLFS(content)
-			must(0, w.bucket.Delete(w.Context(), s.uploadAndNoteLFS(content)))
+			must(0, w.bucket.Delete(w.Context(), s.uploadLFS(content)))
 		}
 		lose(s.on(child), "earlier")
 		s.on(child).log(wal.Entry{Delete: &wal.Delete{}})
 		lose(s, "mended")
-		s.uploadAndNoteLFS("mended")
-		borrowed := s.uploadAndNoteLFS("borrowed")
+		s.uploadLFS("mended")
+		borrowed := s.uploadLFS("borrowed")
 		fork := s.fork(child)
 		if err := s.repairWithNoCopy(); err != nil {
 			t.Errorf("with a loss in an earlier repository of the fork's name, a repair of the parent gives %v", err)
@@ -99,7 +99,7 @@ func TestRepairPassesOnceAnUndeletedRepositoryIsMendedByAPush(t *testing.T) {
 				}
 			}
 			s.pointToLFS("model")
-			must(0, w.bucket.Delete(w.Context(), s.uploadAndNoteLFS("model")))
+			must(0, w.bucket.Delete(w.Context(), s.uploadLFS("model")))
 			s.log(wal.Entry{Delete: &wal.Delete{}})
 			deleted := s.state().Deleted
 			want("before the undelete", true, false)
@@ -109,7 +109,7 @@ func TestRepairPassesOnceAnUndeletedRepositoryIsMendedByAPush(t *testing.T) {
 			}
 			must(0, s.undelete(deleted, as))
 			want("before the push", true, true)
-			s.on(as).uploadAndNoteLFS("model")
+			s.on(as).uploadLFS("model")
 			want("after the push", false, false)
 			s.on(as).deleteAndReuse()
 			want("after another deletion", false, false)

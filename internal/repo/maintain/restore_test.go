@@ -2,7 +2,6 @@ package maintain
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"testing"
 
@@ -21,8 +20,7 @@ func TestLFSOfAForkOfAForkOutlivesARestore(t *testing.T) {
 				for range 20 {
 					parent.log(wal.Entry{Revoke: &wal.Revoke{}})
 				}
-				large := wal.LFSKey{Incarnation: parent.state().Incarnation(), Stamp: parent.state().Position, OID: fmt.Sprintf("%x", sha256.Sum256([]byte("large")))}.String()
-				must(bucket.Write(w.Context(), w.bucket, large, []byte("large")))
+				large := parent.uploadLFS("large")
 				main = parent.push("main", main, adding(blob(2, 10), main))
 				fork := parent.fork(child)
 				if restore {

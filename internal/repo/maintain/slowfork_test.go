@@ -12,15 +12,31 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 )
 
 func (s *server) round() {
 	s.runJob(func(ctx context.Context, j *job) error { return routine{j}.round(ctx) })
 }
 
-// marksFork is a fork's first write after it has chosen its files.
-func marksFork(c buckettest.Call) bool {
-	return c.Op == buckettest.Put && strings.HasPrefix(c.Key, forkedPrefix)
+// forkAround forks child, and calls meanwhile once the fork has the snapshot whose files it shares, and has yet to hold them. It reports whether it did.
+func (s *server) forkAround(meanwhile func()) (reached bool) {
+	parent, to := access.Own(s.replicas, s.repo, ""), access.Own(s.replicas, child, "")
+	defer parent.Close()
+	defer to.Close()
+	take := func(ctx context.Context) (*replica.Snapshot, error) {
+		snap, err := parent.Read(ctx)
+		if err == nil && !reached && snap.Head.Index.Checkpoint.Position >= snap.Changed {
+			reached = true
+			meanwhile()
+		}
+		return snap, err
+	}
+	if forked := must(s.Service.fork(s.Context(), s.repo, take, &forker{child: to})); forked.Verdict.Code != wal.Accepted {
+		s.Fatalf("the fork got %v", forked.Verdict.Code)
+	}
+	return reached
 }
 
 // On a slow store, each attempt at a fork lasts as long as its parent takes to fold its packs and replace its tables.
@@ -53,7 +69,7 @@ func TestForkSharesNothingThatARestoreHasRemoved(t *testing.T) {
 		files := w.backUp()
 		index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
 		s.push("main", main, adding(blob(2, 100), main))
-		reached := s.pauseAt(0, marksFork, func() {
+		reached := s.forkAround(func() {
 			for key := range w.backUp() {
 				if files[key] == nil {
 					must(0, w.bucket.Delete(w.Context(), key))
@@ -64,8 +80,7 @@ func TestForkSharesNothingThatARestoreHasRemoved(t *testing.T) {
 			main = other.push("main", main, adding(blob(3, 100), main))
 			other.round()
 		})
-		s.fork(child)
-		if !reached() {
+		if !reached {
 			w.Fatal("the bucket was not restored")
 		}
 		w.checkFork(child, main)
@@ -131,9 +146,8 @@ func TestForkSharesNoTableOfACheckpointThatARestoreHasUndone(t *testing.T) {
 		main := s.push("main", git.ID{}, adding(blob(1, 100)))
 		s.fold()
 		image := w.image()
-		reached := s.pauseAt(0, marksFork, func() { w.turn(w.image(), image) })
-		s.fork(child)
-		if !reached() {
+		reached := s.forkAround(func() { w.turn(w.image(), image) })
+		if !reached {
 			w.Fatal("the bucket was not restored")
 		}
 		w.checkFork(child, main)
@@ -146,7 +160,7 @@ func TestForkSharesNothingThatWasSweptBeforeItsParentsIndexWasPutBack(t *testing
 		s, primary := w.start(), w.start()
 		main := primary.push("main", git.ID{}, adding(blob(1, 100)))
 		primary.round()
-		reached := s.pauseAt(0, marksFork, func() {
+		reached := s.forkAround(func() {
 			main = primary.push("main", main, adding(blob(2, 100), main))
 			primary.round()
 			index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
@@ -155,8 +169,7 @@ func TestForkSharesNothingThatWasSweptBeforeItsParentsIndexWasPutBack(t *testing
 			must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), index))
 			w.check(main)
 		})
-		s.fork(child)
-		if !reached() {
+		if !reached {
 			w.Fatal("the index was not put back")
 		}
 		w.checkFork(child, main)

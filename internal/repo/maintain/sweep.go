@@ -30,7 +30,7 @@ type sweepPlan struct {
 	// open is the first generation that was not closed.
 	open  wal.Generation
 	named map[string]bool
-	// born is where the latest repository of the name began. LFS objects of an
+	// born is the first LFS folder of the name's latest repository. LFS objects of an
 	// earlier one are looked for only by forks, which see no stamp beyond their hold.
 	born wal.Position
 	// heldAt has the position of the last hold on each key.
@@ -82,7 +82,7 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 	}
 	plan := &sweepPlan{
 		job: j, state: snap.State, index: snap.Head.Index,
-		open: snap.Generation, born: snap.Born, named: make(map[string]bool),
+		open: snap.Generation, born: snap.OldestLFSFolder(), named: make(map[string]bool),
 		now: time.Unix(snap.Timeline.Latest.Unix, 0), made: time.Now(),
 	}
 	for _, link := range links {
@@ -90,7 +90,12 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 	}
 	plan.heldAt = make(map[string]wal.Position)
 	for _, d := range snap.Recoverable {
-		plan.heldAt[d.Fork.Ancestors[0].LFSPrefix()] = math.MaxUint64
+		for _, prefix := range d.Fork.Ancestors[0].LFSPrefixes() {
+			plan.heldAt[prefix] = math.MaxUint64
+		}
+	}
+	for _, key := range snap.KeptLFSTables() {
+		plan.named[key] = true
 	}
 	for _, d := range snap.KeptDerived() {
 		plan.named[d.Link.Key] = true

@@ -294,7 +294,7 @@ func (s *Service) onlyGrew(ctx context.Context, repo wal.Repo) (grew bool, err e
 func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inventory) (bool, error) {
 	if ix.Generation == 0 && ix.Checkpoint.Position == 0 && !ix.MaybeHooksOrExpiry {
 		// A few small records are cheaper to keep, and to read, than a checkpoint.
-		if few := inv.keys == len(ix.Tail) && !backlogOf(ix).due(); !few || ix.Position <= 1 {
+		if few := inv.keys == len(ix.Tail) && !backlogOf(ix).due(); !few || (ix.Position <= 1 && inv.lfsBorn == 0) {
 			return few, nil
 		}
 		return s.onlyGrew(ctx, inv.repo)
@@ -308,7 +308,7 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 	if err != nil {
 		return false, err
 	}
-	if inv.lfsBorn != 0 && inv.lfsBorn < m.Facts.Born {
+	if inv.lfsBorn != 0 && inv.lfsBorn < m.Facts.OldestLFSFolder() {
 		return false, nil
 	}
 	if len(m.Facts.Holds) > 0 || len(m.Facts.Recoverable) > 0 || len(m.Facts.Intents) > 0 || len(m.Facts.Settings.Expiries) > 0 {
@@ -318,7 +318,7 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 		return false, nil
 	}
 	named := 0
-	for _, key := range append(sharedKeys(m.Facts.Packs, ix.Checkpoint.Links(m), nil), wal.DerivedKeys(m.Facts.Derived)...) {
+	for _, key := range slices.Concat(sharedKeys(m.Facts.Packs, ix.Checkpoint.Links(m), nil), wal.DerivedKeys(m.Facts.Derived), m.Facts.KeptLFSTables()) {
 		if wal.OwnerOf(key) == inv.repo {
 			named++
 		}

@@ -96,7 +96,7 @@ func (f *forker) unheldOfDeleted(ctx context.Context, fork *wal.Fork) (unheld []
 func (s *Service) usefulAncestors(ctx context.Context, ancestors []wal.Ancestor) ([]wal.Ancestor, error) {
 	useful := slices.Clip(ancestors[:1])
 	for _, a := range ancestors[1:] {
-		if a.Undeleted && a.Uploads == 0 { // If it had uploads and has no objects, those are lost, and can be put back.
+		if a.Undeleted && a.Uploads == 0 && a.LFS.Folder == 0 { // If it had uploads and has no objects, those are lost, and can be put back.
 			objects, err := s.config.Bucket.List(ctx, a.LFSPrefix(), "", 1)
 			if err != nil {
 				return nil, err
@@ -108,14 +108,4 @@ func (s *Service) usefulAncestors(ctx context.Context, ancestors []wal.Ancestor)
 		useful = append(useful, a)
 	}
 	return useful, nil
-}
-
-// keptAncestors returns where a repository and the recoverable ones of its name have their
-// LFS objects, but for the living one's own.
-func keptAncestors(f wal.Facts) []wal.Ancestor {
-	ancestors := slices.Clip(f.Ancestors)
-	for _, d := range f.Recoverable {
-		ancestors = append(ancestors, d.Fork.Ancestors...)
-	}
-	return ancestors
 }

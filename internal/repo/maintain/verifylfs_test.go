@@ -1,20 +1,20 @@
 package maintain
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
 )
+
+const manyLFS = 32
 
 func oidOf(content string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(content))) }
 
@@ -23,19 +23,45 @@ func (s *server) pointToLFS(content string) {
 	s.push(content, git.ID{}, adding(object{kind: git.TypeBlob, body: text}))
 }
 
-// uploadLFS writes no note, as earlier builds did not.
+// uploadLFS takes a new key even for an object that has one, as uploads that race do.
 func (s *server) uploadLFS(content string) string {
+	key := s.lfsKey(oidOf(content))
+	must(bucket.Write(s.Context(), s.bucket, key, []byte(content)))
+	return key
+}
+
+// uploadAsFormat4 leaves an object and its note, which the log does not name.
+func (s *server) uploadAsFormat4(content string) string {
 	s.log(wal.Entry{BeginUpload: &wal.BeginUpload{}})
-	key := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf(content), Stamp: s.state().Position}
+	key := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf(content), Stamp: s.state().Position, Format4: true}
+	note := key
+	note.Note = true
 	must(bucket.Write(s.Context(), s.bucket, key.String(), []byte(content)))
-	s.log(wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: key.Stamp, Tag: wal.TagOf(key.OID)}})
+	must(bucket.Write(s.Context(), s.bucket, note.String(), nil))
+	s.log(wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: key.Stamp}})
 	return key.String()
 }
 
+// uploadIntoTable leaves an object that only a table names.
+func (s *server) uploadIntoTable(content string) string {
+	key := s.uploadLFS(content)
+	s.log(must(catalog.Flush(s.Context(), s.bucket, s.state())))
+	return key
+}
+
+// withEachUpload runs a test for each way in which an object can be named.
+func withEachUpload(t *testing.T, test func(w *world, upload func(*server, string) string)) {
+	for name, upload := range map[string]func(*server, string) string{
+		"recent": (*server).uploadLFS, "in a table": (*server).uploadIntoTable, "format 4": (*server).uploadAsFormat4,
+	} {
+		t.Run(name, func(t *testing.T) { inWorld(t, func(w *world) { test(w, upload) }) })
+	}
+}
+
 func TestVerifyFindsALostLFSObject(t *testing.T) {
-	inWorld(t, func(w *world) {
+	withEachUpload(t, func(w *world, upload func(*server, string) string) {
 		s := w.start()
-		point, upload := s.pointToLFS, (*server).uploadLFS
+		point := s.pointToLFS
 		verify := func(repo wal.Repo, lost string) {
 			t.Helper()
 			_, err := w.start().Verify(w.Context(), repo, func(string) {})
@@ -83,7 +109,7 @@ func verifyAfterMending(t *testing.T, lost, stillLost int) (err error) {
 }
 
 func TestVerifyPassesOnceALostLFSObjectIsUploadedAgain(t *testing.T) {
-	for _, lost := range []int{1, 2, wal.MaxTallied, wal.MaxTallied + 1, 3 * wal.MaxTallied} {
+	for _, lost := range []int{1, 2, manyLFS, manyLFS + 1, 3 * manyLFS} {
 		t.Run(fmt.Sprint(lost, " with one still lost"), func(t *testing.T) {
 			if err := verifyAfterMending(t, lost, 1); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), oidOf("model0")) {
 				t.Errorf("got %v", err)
@@ -97,22 +123,10 @@ func TestVerifyPassesOnceALostLFSObjectIsUploadedAgain(t *testing.T) {
 	}
 }
 
-func (s *server) uploadAndNoteLFS(content string) string {
-	key, _ := s.repo.ParseLFSKey(s.uploadLFS(content))
-	must(bucket.Write(s.Context(), s.bucket, key.NoteKey(), nil))
-	return key.String()
-}
-
-// loseLFS deletes an object and any note of it, so that only the tally can name it.
-func (s *server) loseLFS(object string) {
-	key, _ := wal.OwnerOf(object).ParseLFSKey(object)
-	must(0, s.bucket.Delete(s.Context(), object, key.NoteKey()))
-}
-
 // mendAmidOtherUploads loses many objects, and uploads all but the first again, each after a new one. One other was never uploaded.
 func (s *server) mendAmidOtherUploads(upload func(*server, string) string) {
 	s.pointToLFS("elsewhere")
-	for i := range wal.MaxTallied + 8 {
+	for i := range manyLFS + 8 {
 		content := fmt.Sprint("model", i)
 		s.pointToLFS(content)
 		must(0, s.bucket.Delete(s.Context(), upload(s, content)))
@@ -123,6 +137,8 @@ func (s *server) mendAmidOtherUploads(upload func(*server, string) string) {
 	}
 }
 
+func (s *server) loseLFS(keys ...string) { must(0, s.bucket.Delete(s.Context(), keys...)) }
+
 func (s *server) wantLostLFS(content string) {
 	s.Helper()
 	_, err := s.Verify(s.Context(), s.repo, nil)
@@ -132,26 +148,25 @@ func (s *server) wantLostLFS(content string) {
 	}
 }
 
-func TestNotesNameAnyNumberOfLostLFSObjects(t *testing.T) {
-	inWorld(t, func(w *world) {
+func TestVerifyPassesAfterManyLFSObjectsAreMendedAmidOtherUploads(t *testing.T) {
+	withEachUpload(t, func(w *world, upload func(*server, string) string) {
 		s := w.start()
 		s.pointToLFS("old")
-		unnoted := s.uploadLFS("old")
-		s.mendAmidOtherUploads((*server).uploadAndNoteLFS)
+		old := upload(s, "old")
+		s.mendAmidOtherUploads(upload)
 		s.gc()
 		fork := s.fork(child)
 		s.wantLostLFS("model0")
-		s.uploadAndNoteLFS("model0")
+		s.uploadLFS("model0")
 		s.wantLostLFS("")
 
-		// The fork's hold keeps its parent's notes, and no others.
 		s.log(wal.Entry{Delete: &wal.Delete{}})
 		w.outliveRetention()
 		s.gc()
 		fork.wantLostLFS("model0")
-		fork.uploadAndNoteLFS("model0")
+		fork.uploadLFS("model0")
 		fork.wantLostLFS("")
-		fork.loseLFS(unnoted)
+		fork.loseLFS(old)
 		fork.wantLostLFS("old")
 	})
 }
@@ -160,7 +175,7 @@ func TestNotesAreSweptWithTheirRepository(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.pointToLFS("model")
-		s.uploadAndNoteLFS("model")
+		s.uploadAsFormat4("model")
 		prefix := s.state().Incarnation().NotePrefix()
 		s.log(wal.Entry{Delete: &wal.Delete{}})
 		w.outliveRetention()
@@ -171,21 +186,8 @@ func TestNotesAreSweptWithTheirRepository(t *testing.T) {
 	})
 }
 
-// A key that the log did not count, as after an older index was put back, makes up for the lost one in the count.
-func TestStrayLFSObjectHidesNoLoss(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.start()
-		s.pointToLFS("model")
-		must(0, w.bucket.Delete(w.Context(), s.uploadAndNoteLFS("model")))
-		stray := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf("stray"), Stamp: s.state().Position}
-		must(bucket.Write(w.Context(), w.bucket, stray.String(), []byte("stray")))
-		s.wantLostLFS("model")
-	})
-}
-
-// addStrayLFS stores objects that the log has not counted.
+// addStrayLFS stores objects that the log has not named.
 func (s *server) addStrayLFS(n int) {
-	s.log(wal.Entry{Revoke: &wal.Revoke{}}) // With the first position for a stamp they would be copies.
 	for i := range n {
 		content := fmt.Sprint("stray", i)
 		key := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf(content), Stamp: s.state().Position}
@@ -193,8 +195,8 @@ func (s *server) addStrayLFS(n int) {
 	}
 }
 
-func TestStrayLFSObjectsNeitherHideNorProlongALossWithNoNote(t *testing.T) {
-	for _, c := range []struct{ lost, strays int }{{1, 1}, {1, 15}, {2, 1}, {15, 15}} {
+func TestStrayLFSObjectsNeitherHideNorProlongALoss(t *testing.T) {
+	for _, c := range []struct{ lost, strays int }{{1, 1}, {1, 15}, {2, 1}, {15, 15}, {1, manyLFS}} {
 		inWorld(t, func(w *world) {
 			s := w.start()
 			s.pointToLFS("elsewhere")
@@ -215,83 +217,12 @@ func TestStrayLFSObjectsNeitherHideNorProlongALossWithNoNote(t *testing.T) {
 	}
 }
 
-func TestManyStrayLFSObjectsHideNoLossWithNoNote(t *testing.T) {
-	var wrong error
-	inWorld(t, func(w *world) {
-		s := w.start()
-		s.pointToLFS("model")
-		s.addStrayLFS(wal.MaxTallied)
-		s.loseLFS(s.uploadLFS("model"))
-		if _, err := s.Verify(w.Context(), testRepo, nil); err == nil {
-			wrong = errors.New("verify has passed")
-		}
-	})
-	knownbug.Shows(t, "verify-after-lfs-upload-again", wrong)
-}
-
-func TestCollectionWritesTheNotesThatLFSObjectsLack(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s, lost := w.start(), map[string]string{}
-		s.pointToLFS("elsewhere")
-		for i := range wal.MaxTallied + 8 {
-			content := fmt.Sprint("model", i)
-			s.pointToLFS(content)
-			lost[content] = s.uploadLFS(content)
-			s.uploadAndNoteLFS(fmt.Sprint("noted", i))
-		}
-		s.log(wal.Entry{BeginUpload: &wal.BeginUpload{}})
-		unfinished := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf("elsewhere"), Stamp: s.state().Position}
-		must(bucket.Write(w.Context(), w.bucket, unfinished.String(), []byte("elsewhere")))
-		var notes atomic.Int64
-		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if isWrite(call) && strings.HasPrefix(call.Key, unfinished.NotePrefix()) {
-				notes.Add(1)
-			}
-			return apply()
-		})
-		must(s.GC(w.Context(), testRepo, Options{DryRun: true}, func(string) {}))
-		if notes.Load() > 0 {
-			t.Error("a dry run has written notes")
-		}
-		s.gc()
-		s.gc()
-		if int(notes.Load()) != len(lost) {
-			t.Errorf("%d notes were written, and %d were lacking", notes.Load(), len(lost))
-		}
-		for content, key := range lost {
-			must(0, w.bucket.Delete(w.Context(), key))
-			s.uploadLFS("after " + content)
-			if content != "model0" {
-				s.uploadLFS(content)
-			}
-		}
-		s.wantLostLFS("model0")
-		s.uploadLFS("model0")
-		s.wantLostLFS("")
-	})
-}
-
-func TestVerifySaysWhenItCannotNameWhatIsLost(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.start()
-		s.mendAmidOtherUploads((*server).uploadLFS)
-		s.uploadLFS("model0")
-		_, err := s.Verify(w.Context(), testRepo, nil)
-		if !errors.Is(err, ErrDamaged) || strings.Contains(err.Error(), ErrDamaged.Error()) || !strings.Contains(err.Error(), "cannot tell") {
-			t.Errorf("with every lost object back, verify gave %v", err)
-		}
-		s.pointToLFS("noted")
-		must(0, w.bucket.Delete(w.Context(), s.uploadAndNoteLFS("noted")))
-		s.wantLostLFS("noted")
-	})
-}
-
 func TestVerifyPassesOnceAForkHasAllThatItsAncestorsLost(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s, lost := w.start(), map[string]string{}
 		s.pointToLFS("elsewhere")
 		for _, heir := range []wal.Repo{child, "acme/grandchild"} {
-			for i := range wal.MaxTallied + 8 {
+			for i := range manyLFS + 8 {
 				content := fmt.Sprint(heir, i)
 				lost[content] = s.uploadLFS(content)
 			}
@@ -309,23 +240,9 @@ func TestVerifyPassesOnceAForkHasAllThatItsAncestorsLost(t *testing.T) {
 	})
 }
 
-func TestVerifyPassesAfterManyLFSObjectsWithNoNotesAreMendedAmidOtherUploads(t *testing.T) {
-	var err error
-	inWorld(t, func(w *world) {
-		s := w.start()
-		s.mendAmidOtherUploads((*server).uploadLFS)
-		if _, err := s.Verify(w.Context(), testRepo, nil); !errors.Is(err, ErrDamaged) {
-			w.Errorf("with one still lost, verify gave %v", err)
-		}
-		s.uploadLFS("model0")
-		_, err = s.Verify(w.Context(), testRepo, nil)
-	})
-	knownbug.Shows(t, "verify-after-lfs-upload-again", err)
-}
-
-// Each verdict is a new server's, so the tally has been through a checkpoint or a record.
-func TestTallyOutlastsCheckpointsForksAndUndeleting(t *testing.T) {
-	inWorld(t, func(w *world) {
+// Each verdict is a new server's, so the catalog has been through a checkpoint or a record.
+func TestNamesOfLFSObjectsOutlastCheckpointsForksAndUndeleting(t *testing.T) {
+	withEachUpload(t, func(w *world, upload func(*server, string) string) {
 		const undeleted wal.Repo = "acme/undeleted"
 		verify := func(repo wal.Repo, lost bool) {
 			t.Helper()
@@ -339,7 +256,7 @@ func TestTallyOutlastsCheckpointsForksAndUndeleting(t *testing.T) {
 		s.pointToLFS("elsewhere")
 		s.pointToLFS("model")
 		s.uploadLFS("before")
-		key := s.uploadLFS("model")
+		key := upload(s, "model")
 		s.gc()
 		s.uploadLFS("after")
 		fork := s.fork(child)
@@ -362,7 +279,7 @@ func TestTallyOutlastsCheckpointsForksAndUndeleting(t *testing.T) {
 	})
 }
 
-func TestCollectionWritesTheNotesOfAllThatARepositoryKeeps(t *testing.T) {
+func TestLFSObjectsAndTheirNamesLastAsLongAsTheyAreKept(t *testing.T) {
 	for name, then := range map[string]func(*server) *server{
 		"deleted": func(s *server) *server { s.log(wal.Entry{Delete: &wal.Delete{}}); return s },
 		"reused":  func(s *server) *server { s.deleteAndReuse(); return s },
@@ -380,25 +297,105 @@ func TestCollectionWritesTheNotesOfAllThatARepositoryKeeps(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
+			withEachUpload(t, func(w *world, upload func(*server, string) string) {
 				s := w.start()
+				s.log(wal.Entry{Condemn: &wal.Condemn{}}) // So the repository does not begin where its folder does.
 				s.pointToLFS("model")
-				key, _ := testRepo.ParseLFSKey(s.uploadLFS("model"))
+				upload(s, "model")
+				ofLFS := func() []bucket.Info {
+					return slices.DeleteFunc(must(bucket.ListAll(w.Context(), w.bucket, testRepo.DataPrefix())), func(o bucket.Info) bool {
+						_, isLFS := testRepo.ParseLFSKey(o.Key)
+						return !isLFS && wal.KindOf(o.Key) != wal.KindLFSTable
+					})
+				}
+				before := ofLFS()
 				heir := then(s)
 				heir.gc()
 				s.gc()
-				if keys, _ := w.usage(key.NotePrefix()); keys != 1 {
-					t.Errorf("one object has %d notes", keys)
+				for _, o := range before {
+					if keys, _ := w.usage(o.Key); keys != 1 {
+						w.Errorf("%s has been swept", o.Key)
+					}
 				}
 				w.outliveRetention()
 				heir.log(wal.Entry{Delete: &wal.Delete{}})
 				w.outliveRetention()
 				heir.gc()
 				s.gc()
-				if keys, _ := w.usage(key.NotePrefix()); keys > 0 {
-					t.Error("the note has outlasted its object")
+				if left := ofLFS(); len(left) > 0 {
+					w.Errorf("%v has outlasted its repository", left)
 				}
 			})
+		})
+	}
+}
+
+func TestCollectionNamesTheLFSObjectsOfFormat4(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pointToLFS("unfinished")
+		s.pointToLFS("model")
+		key := s.uploadAsFormat4("model")
+		s.log(wal.Entry{BeginUpload: &wal.BeginUpload{}})
+		unfinished := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf("unfinished"), Stamp: s.state().Position, Format4: true}
+		must(bucket.Write(w.Context(), w.bucket, unfinished.String(), []byte("unfinished")))
+		s.gc()
+		if v := must(s.Verify(w.Context(), testRepo, nil)); v.LFSObjects != 1 {
+			t.Errorf("it has %d objects; want only the one whose upload finished", v.LFSObjects)
+		}
+		s.loseLFS(key, strings.Replace(key, "/lfs/", "/uploaded/", 1))
+		s.wantLostLFS("model")
+	})
+}
+
+func TestForkThatLostItsHoldAndItsLFSTableStillTakesPushes(t *testing.T) {
+	for _, swept := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			parent := w.start()
+			main := parent.push("main", git.ID{}, adding(blob(1, 10)))
+			parent.uploadIntoTable("model")
+			parent.gc()
+			fork := parent.fork(child)
+			restore := fork.backUp()
+			fork.destroy()
+			if swept {
+				parent.uploadIntoTable("later")
+			}
+			parent.gc()
+			restore()
+			main = w.start().on(child).push("main", main, adding(blob(2, 10), main))
+			parent.destroy()
+			w.checkForkWithLFS(child, main, 1)
+		})
+	}
+}
+
+func TestRepairPutsBackOrRebuildsAnLFSTable(t *testing.T) {
+	for _, withCopy := range []bool{true, false} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			main := s.push("main", git.ID{}, adding(blob(1, 10)))
+			s.uploadAsFormat4("old")
+			s.gc()
+			s.uploadIntoTable("model")
+			fork := s.fork(child)
+			s.uploadLFS("later")
+			from := backup{}
+			if withCopy {
+				from = w.backUp()
+			}
+			s.loseLFS(s.state().LFS.TableKeys()...)
+			s.gc()
+			if _, err := fork.Verify(w.Context(), child, nil); !errors.Is(err, ErrDamaged) || strings.Contains(err.Error(), string(testRepo)) {
+				t.Errorf("verify gives %v; want damage, and no ancestor's name", err)
+			}
+			for _, one := range []*server{s, fork} {
+				if done := one.repair(from); len(done.Lost) > 0 {
+					t.Errorf("with a copy: %t; the repair gives %+v", withCopy, done)
+				}
+			}
+			w.checkForkWithLFS(testRepo, main, 3)
+			w.checkForkWithLFS(child, main, 2)
 		})
 	}
 }

@@ -150,9 +150,12 @@ func (s *server) state() (state *wal.State) {
 	return state
 }
 
+// lfsKey names an LFS object in the log, and returns the key at which to store it.
 func (s *server) lfsKey(oid string) string {
 	state := s.state()
-	return wal.LFSKey{Incarnation: state.Incarnation(), OID: oid, Stamp: state.Born}.String()
+	key := state.NewLFSKey(oid)
+	s.log(wal.Entry{AddLFS: &wal.AddLFS{Key: key, Folder: state.LFSFolder()}})
+	return key.String()
 }
 
 func (s *server) log(e wal.Entry) (code wal.Code) {

@@ -40,7 +40,9 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		return cmp.Or(p.settle(true), err)
 	}
 	for {
-		err = p.describeUpdates(ctx)
+		if err = p.describeUpdates(ctx); err == nil {
+			err = p.requireLFS(ctx)
+		}
 		if p.repair(ctx, err) {
 			continue
 		}
@@ -137,6 +139,9 @@ func (p *pusher) recheck(ctx context.Context) error {
 	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Copyable(ctx))
 	if p.uploaded != nil && (changed || !p.snapshot.Intends(p.uploaded.Link.Key) || p.replica.Lacks(ctx, p.uploaded.Link.Key)) {
 		p.uploaded = nil
+	}
+	if err == nil {
+		err = p.requireLFS(ctx) // A purge may have taken pending objects.
 	}
 	p.replica.Repair(err)
 	return err

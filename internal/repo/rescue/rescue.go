@@ -272,18 +272,14 @@ func (r *Remains) openPacks(ctx context.Context) error {
 
 // OpenLFS returns the unchecked bytes of an LFS object, or [bucket.ErrNotFound].
 func (r *Remains) OpenLFS(ctx context.Context, oid string) (io.Reader, error) {
-	for _, a := range r.lineage() {
-		stored, err := bucket.ListAll(ctx, r.files.bucket, a.LFSPrefix()+oid)
-		if err != nil {
-			return nil, err
-		}
-		for _, object := range stored {
-			if _, ok := a.Has(object.Key); ok {
-				return bucket.Stream(ctx, r.files.bucket, object), nil
-			}
+	prefixes, err := r.lfsPrefixes(ctx, oid)
+	for i := 0; i < len(prefixes) && err == nil; i++ {
+		var stored []bucket.Info
+		if stored, err = r.files.bucket.List(ctx, prefixes[i], "", 1); len(stored) > 0 {
+			return bucket.Stream(ctx, r.files.bucket, stored[0]), nil
 		}
 	}
-	return nil, bucket.ErrNotFound
+	return nil, cmp.Or(err, bucket.ErrNotFound)
 }
 
 // files reads from the bucket, and each good file only once.

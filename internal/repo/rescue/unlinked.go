@@ -3,11 +3,13 @@ package rescue
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -93,12 +95,23 @@ func scanTable(data []byte) (table *refs.Table, version uint64, err error) {
 	return table, version, nil
 }
 
-// lineage is where to look for LFS objects. Their keys have the position at which the
-// repository began, which may have been lost.
-func (r *Remains) lineage() []wal.Ancestor {
+// lfsPrefixes returns where to look for an LFS object. If its name may have been lost, that is every folder that may be the repository's.
+func (r *Remains) lfsPrefixes(ctx context.Context, oid string) (prefixes []string, _ error) {
+	found, err := catalog.Find(ctx, r.files.bucket, r.Lineage(), []string{oid})
+	if key, named := found[oid]; named {
+		return []string{key.String()}, nil
+	}
+	if !errors.As(err, new(*catalog.Unreadable)) && (err != nil || r.stored == nil) {
+		return nil, err
+	}
 	lineage := r.Lineage()
 	for incarnation := range r.incarnations {
-		lineage = append(lineage, wal.Ancestor{Incarnation: incarnation, Through: r.Position})
+		lineage = append(lineage, wal.Ancestor{Incarnation: incarnation})
 	}
-	return lineage
+	for _, a := range lineage {
+		for _, prefix := range a.LFSPrefixes() {
+			prefixes = append(prefixes, prefix+oid)
+		}
+	}
+	return prefixes, nil
 }

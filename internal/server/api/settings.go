@@ -33,6 +33,7 @@ type Settings struct {
 	DefaultBranch  string       `json:"default_branch"`
 	PublicRead     bool         `json:"public_read"`
 	ListAllOnPush  bool         `json:"list_all_on_push"`
+	ExternalLFS    bool         `json:"external_lfs"`
 	MaxPushBytes   int64        `json:"max_push_bytes"`
 	MaxObjectBytes int64        `json:"max_object_bytes"`
 	Protections    []Protection `json:"protections"`
@@ -75,7 +76,7 @@ type SettingsAt struct {
 
 func settingsOf(s wal.Settings) Settings {
 	out := Settings{
-		Revision: s.Revision, DefaultBranch: s.DefaultBranch, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush,
+		Revision: s.Revision, DefaultBranch: s.DefaultBranch, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush, ExternalLFS: s.ExternalLFS,
 		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes, Protections: []Protection{}, Expiries: []Expiry{},
 		ActiveByDefault: s.ActiveByDefault, Pinned: append([]string{}, s.Pinned...),
 	}
@@ -122,7 +123,7 @@ func checkPinned(patterns []string) (pinned []string, err error) {
 // check returns the settings as they are logged.
 func (s Settings) check() (out wal.Settings, err error) {
 	out = wal.Settings{
-		Revision: s.Revision, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush,
+		Revision: s.Revision, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush, ExternalLFS: s.ExternalLFS,
 		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes, ActiveByDefault: s.ActiveByDefault,
 	}
 	if out.Pinned, err = checkPinned(s.Pinned); err != nil {

@@ -119,6 +119,7 @@ func (x *exchange) batch() error {
 	for i, p := range request.Objects {
 		answer.Objects[i] = x.answerFor(request.Operation, p, objects[i], from)
 		if _, wanted := answer.Objects[i].Actions["upload"]; wanted {
+			maps.Copy(growth, from.growth)
 			growth[limit.Bytes] += p.Size
 		}
 	}
@@ -132,11 +133,12 @@ func (x *exchange) batch() error {
 
 // lookUp returns the stored object for each pointer, or nil, and where it looked.
 func (x *exchange) lookUp(request *batchRequest) (objects []*object, from store, err error) {
-	take := x.storeToRead
-	if x.uploading {
-		take = x.storeToWrite
+	s, err := x.snapshot(x.r.Context())
+	if err != nil {
+		return nil, from, err
 	}
-	from, err = take(x.r.Context())
+	defer s.Release()
+	from = x.storeOf(s)
 	if from.everDeleted && x.uploading && x.byGitLFS() {
 		err = x.checkStop(x.r.Context())
 	}
@@ -147,7 +149,7 @@ func (x *exchange) lookUp(request *batchRequest) (objects []*object, from store,
 	for i, p := range request.Objects {
 		oids[i] = p.OID
 	}
-	objects, err = from.findAll(x.r.Context(), oids)
+	objects, err = x.findAll(x.r.Context(), s, oids...)
 	return objects, from, err
 }
 
@@ -209,7 +211,7 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, from s
 	}
 	upload := operation == "upload"
 	switch {
-	case !validOID(p.OID) || p.Size < 0:
+	case !wal.ValidOID(p.OID) || p.Size < 0:
 		return refused(http.StatusUnprocessableEntity, "malformed oid or size")
 	case upload && stored != nil && stored.size == p.Size && !stored.marked:
 		return objectAnswer{pointer: p}

@@ -213,7 +213,7 @@ func TestVerifyPassesOnceManyLostObjectsAreUploadedAgain(t *testing.T) {
 	s, work, b := c.Servers[0], c.Init(t), buckettest.Open(t, c.Bucket, "bad")
 	work.Commit(map[string]string{"model": pointerTo("model 0"), "elsewhere": pointerTo("kept on another server")})
 	work.Git("push", s.Remote("acme/web"), "main")
-	const lost = wal.MaxTallied + 3
+	const lost = 35
 	for i := range lost {
 		put(t, s, c.Token, "acme/web", fmt.Sprint("model ", i), http.StatusOK)
 	}

@@ -9,15 +9,16 @@ import (
 
 func (x *exchange) download() error {
 	ctx := x.r.Context()
-	snapshot, err := x.caller.ReadEvenDeleted(ctx)
+	snapshot, err := x.snapshot(ctx)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Release()
-	object, err := x.storeOf(snapshot).find(ctx, x.oid)
+	found, err := x.findAll(ctx, snapshot, x.oid)
 	if err != nil {
 		return err
 	}
+	object := found[0]
 	if object == nil {
 		return refuse(http.StatusNotFound, "no such object")
 	}

@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 func TestMatch(t *testing.T) {
@@ -34,7 +36,7 @@ func FuzzRequest(f *testing.F) {
 			return
 		}
 		for _, p := range batch.Objects {
-			if validOID(p.OID) && strings.ContainsAny(p.OID, "./") {
+			if wal.ValidOID(p.OID) && strings.ContainsAny(p.OID, "./") {
 				t.Errorf("%q could leave its folder", p.OID)
 			}
 		}

@@ -54,7 +54,7 @@ func TestALandingFromAForkNeedsItsObjectsInTheTarget(t *testing.T) {
 	}
 	work.Commit(many)
 	work.Git("push", "--no-verify", "origin", "main")
-	landFork(t, c, false, http.StatusUnprocessableEntity, "1001 LFS objects")
+	landFork(t, c, false, http.StatusUnprocessableEntity, "lacks the LFS object")
 }
 
 func TestALandingFromAForkKnowsEveryFormOfPointer(t *testing.T) {

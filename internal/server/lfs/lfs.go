@@ -1,12 +1,8 @@
 // Package lfs serves Git LFS: the batch API (batch.go) and the basic transfer
 // (upload.go, download.go). Start with [Handler.Serve].
 //
-// An object is one key in the bucket (store.go), named by its SHA-256, by the
-// incarnation of the repository that it was uploaded to, and by the position of that
-// repository's log at the time. Neither the log nor any replica has to know of it.
-// Every request first confirms which incarnation has the name now, which hides a
-// deleted repository's objects from whoever takes the name next. The position hides
-// a parent's later objects from its forks.
+// An object is one key in the bucket (store.go), and exists once an entry has added that key to its
+// repository's [wal.Catalog]. So the log orders each upload against forks and deletions.
 //
 // Only bytes whose hash has been checked are written. They are checked again when
 // they are read, and an object that the bucket has damaged can be pushed again.
@@ -22,11 +18,13 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
@@ -49,6 +47,9 @@ type Handler struct {
 	// on pushes lowers it.
 	MaxObjectBytes int64
 	Log            *slog.Logger
+
+	// flushing has the repositories for which an upload is writing a table.
+	flushing sync.Map
 }
 
 // A Route is what a request's URL asks for.
@@ -154,7 +155,7 @@ func (x *exchange) serve(route Route) (err error) {
 	switch kind, rest, _ := strings.Cut(path, "/"); {
 	case kind == "locks":
 		return refuse(http.StatusNotImplemented, "Kedge does not support LFS locks")
-	case kind != "objects" || (rest != "batch" && !validOID(rest)):
+	case kind != "objects" || (rest != "batch" && !wal.ValidOID(rest)):
 		return refuse(http.StatusNotFound, "no such LFS endpoint")
 	case rest != "batch":
 		path = "objects/{oid}"
@@ -188,6 +189,9 @@ func (x *exchange) fail(err error) {
 	case errors.Is(err, errDamaged):
 		x.warn(err)
 		denial = &reply.Refusal{Status: http.StatusInternalServerError, Reason: errDamaged.Error() + repairAdvice}
+	case errors.As(err, new(*catalog.Unreadable)):
+		x.warn(err)
+		denial = &reply.Refusal{Status: http.StatusInternalServerError, Reason: replica.Explain(err)}
 	case busy:
 		denial = &reply.Refusal{Status: flow.BusyStatus(x.r), Reason: cost.ErrBusy.Error()}
 		x.w.Header().Set("Retry-After", "1")

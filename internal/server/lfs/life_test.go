@@ -34,6 +34,7 @@ func TestPublicRead(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Config{})
 	s := c.Servers[0]
 	put(t, s, c.Token, "acme/web", "content", http.StatusOK)
+	admin(t, c, "repo", "create", "acme/web")
 	admin(t, c, "repo", "set", "acme/web", "public_read=true")
 	get(t, s, "", "acme/web", "content", http.StatusOK)
 	put(t, s, "", "acme/web", "more", http.StatusUnauthorized)
@@ -46,11 +47,13 @@ func TestObjectsLastAsLongAsTheirRepository(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Config{Servers: 2, Flags: []string{"--retain", "1s"}})
 	s := c.Servers[1]
 	put(t, s, c.Token, "acme/web", "old", http.StatusOK)
+	admin(t, c, "repo", "create", "acme/web")
 	collectUntil(t, c, "acme/web", 1)
 	get(t, s, c.Token, "acme/web", "old", http.StatusOK)
 
 	admin(t, c, "repo", "delete", "acme/web")
 	put(t, s, c.Token, "acme/web", "new", http.StatusOK)
+	admin(t, c, "repo", "create", "acme/web")
 	get(t, s, c.Token, "acme/web", "old", http.StatusNotFound)
 	collectUntil(t, c, "acme/web", 1)
 	get(t, s, c.Token, "acme/web", "new", http.StatusOK)

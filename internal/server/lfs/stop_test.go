@@ -144,9 +144,11 @@ func TestLinksAreForOneRepository(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Config{})
 	s := c.Servers[0]
 	put(t, s, c.Token, "acme/web", "both", http.StatusOK)
+	change(t, c, "PUT", "acme/web")
 	download, upload := linkFor(t, c, "download", "both"), linkFor(t, c, "upload", "late")
 	change(t, c, "DELETE", "acme/web")
 	put(t, s, c.Token, "acme/web", "both", http.StatusOK)
+	change(t, c, "PUT", "acme/web")
 	if status, _ := s.Do("GET", download, c.Token, nil); status != http.StatusNotFound {
 		t.Errorf("an old link to download gets %d", status)
 	}

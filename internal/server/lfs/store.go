@@ -14,14 +14,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/limit"
 )
 
 const (
-	oidDigits       = 64
 	defaultMaxBytes = 64 << 30
 	// These bound one read of the bucket, and so a reader's memory. Reads grow until
 	// the client takes clientShare times as long over a piece as the bucket does.
@@ -38,19 +39,14 @@ var errDamaged = errors.New("the stored object is damaged")
 
 const repairAdvice = "; anyone who has it can repair it with: git lfs push --all origin"
 
-func validOID(oid string) bool {
-	return len(oid) == oidDigits && strings.Trim(oid, "0123456789abcdef") == ""
-}
-
-// A store is a repository's objects, as of one confirmed position.
+// A store is what a request needs to know of its repository, as of one confirmed position.
 type store struct {
-	bucket bucket.Bucket
-	// lineage is where to look. It is empty if the repository does not exist.
-	lineage  []wal.Ancestor
 	maxBytes int64
 	position wal.Position
 	// everDeleted says that a repository of this name has been deleted.
 	everDeleted bool
+	// growth is what the name's first push will add.
+	growth limit.Amounts
 }
 
 // An object is a stored key, whose bytes have not been checked.
@@ -63,58 +59,38 @@ type object struct {
 	marked bool
 }
 
-func (x *exchange) emptyStore(s *replica.Snapshot) store {
-	return store{bucket: x.Bucket, maxBytes: cmp.Or(x.MaxObjectBytes, defaultMaxBytes), position: s.Position, everDeleted: s.Deleted > 0}
-}
-
 func (x *exchange) storeOf(s *replica.Snapshot) store {
-	found := x.emptyStore(s)
-	found.lineage = s.Lineage()
-	if limit := s.Settings.MaxPushBytes; limit > 0 {
-		found.maxBytes = min(found.maxBytes, limit)
+	found := store{maxBytes: cmp.Or(x.MaxObjectBytes, defaultMaxBytes), position: s.Position, everDeleted: s.Deleted > 0, growth: limit.Amounts{}}
+	if s.Life != wal.Alive {
+		found.growth[limit.Repositories] = 1
+	} else if s.Settings.MaxPushBytes > 0 {
+		found.maxBytes = min(found.maxBytes, s.Settings.MaxPushBytes)
 	}
 	return found
 }
 
-func (x *exchange) storeToRead(ctx context.Context) (store, error) {
-	s, err := x.caller.ReadEvenDeleted(ctx)
+// snapshot returns the state that the request is answered from. The caller must release it.
+func (x *exchange) snapshot(ctx context.Context) (*replica.Snapshot, error) {
+	if x.uploading {
+		return x.caller.ReadToWrite(ctx)
+	}
+	return x.caller.ReadForLFS(ctx)
+}
+
+// findAll returns the object for each oid, or nil if it was never uploaded or the bucket has lost it.
+func (x *exchange) findAll(ctx context.Context, s *replica.Snapshot, oids ...string) ([]*object, error) {
+	valid := slices.DeleteFunc(slices.Clone(oids), func(oid string) bool { return !wal.ValidOID(oid) })
+	keys, err := s.FindLFS(ctx, valid, !x.uploading && x.caller.Require(auth.Admin) == nil)
 	if err != nil {
-		return store{}, err
+		return nil, err
 	}
-	defer s.Release()
-	return x.storeOf(s), nil
-}
-
-func (x *exchange) storeToWrite(ctx context.Context) (store, error) {
-	s, err := x.caller.ReadToWrite(ctx)
-	if err != nil {
-		return store{}, err
-	}
-	defer s.Release()
-	if s.Life != wal.Alive {
-		return x.emptyStore(s), nil
-	}
-	return x.storeOf(s), nil
-}
-
-// FirstMissing returns the first of some oids that a repository with that lineage does not serve, or "".
-func FirstMissing(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor, oids []string) (string, error) {
-	objects, err := store{bucket: b, lineage: lineage}.findAll(ctx, oids)
-	if i := slices.Index(objects, nil); i >= 0 && err == nil {
-		return oids[i], nil
-	}
-	return "", err
-}
-
-// findAll returns the object for each oid, or nil.
-func (s store) findAll(ctx context.Context, oids []string) ([]*object, error) {
 	objects := make([]*object, len(oids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(batchLookups)
 	for i, oid := range oids {
-		if validOID(oid) {
+		if key, named := keys[oid]; named {
 			group.Go(func() (err error) {
-				objects[i], err = s.find(ctx, oid)
+				objects[i], err = x.stat(ctx, key)
 				return err
 			})
 		}
@@ -122,27 +98,17 @@ func (s store) findAll(ctx context.Context, oids []string) ([]*object, error) {
 	return objects, group.Wait()
 }
 
-// find returns the object that the repository serves under an oid, or nil.
-func (s store) find(ctx context.Context, oid string) (*object, error) {
-	for _, a := range s.lineage {
-		if o, err := s.findIn(ctx, a, oid); o != nil || err != nil {
-			return o, err
-		}
-	}
-	return nil, nil
-}
-
-// findIn takes the key with the earliest position. Uploads that race can leave later ones too.
-func (s store) findIn(ctx context.Context, a wal.Ancestor, oid string) (found *object, err error) {
-	listed, err := bucket.ListAll(ctx, s.bucket, a.LFSPrefix()+oid)
+// stat returns the object with a key, or nil. One listing gives both its size and its marker.
+func (x *exchange) stat(ctx context.Context, key wal.LFSKey) (*object, error) {
+	listed, err := bucket.ListAll(ctx, x.Bucket, key.String())
 	if err != nil {
-		return nil, fmt.Errorf("look up %s: %w", oid, err)
+		return nil, fmt.Errorf("look up %s: %w", key.OID, err)
 	}
+	var found *object
 	for _, info := range listed {
-		switch key, ok := a.Has(info.Key); {
-		case found == nil && ok:
-			found = &object{bucket: s.bucket, key: key, size: info.Size}
-		case found != nil && info.Key == found.markKey().String():
+		if info.Key == key.String() {
+			found = &object{bucket: x.Bucket, key: key, size: info.Size}
+		} else if found != nil && info.Key == found.markKey().String() {
 			found.marked = true
 		}
 	}
@@ -155,31 +121,33 @@ func (o *object) markKey() wal.LFSKey {
 	return key
 }
 
-// put stores content whose hash has been checked. If the repository itself has the
+// put stores content whose hash has been checked. If the repository itself has had the
 // object already it takes the same key, which repairs the object for its forks too.
-func (s store) put(ctx context.Context, oid string, stamp wal.Position, content io.ReaderAt, size int64) (key string, err error) {
-	o, err := s.findIn(ctx, s.lineage[0], oid)
+func (x *exchange) put(ctx context.Context, s *replica.Snapshot, content io.ReaderAt, size int64) (wal.LFSKey, error) {
+	keys, err := s.FindLFS(ctx, []string{x.oid}, false)
+	key, named := keys[x.oid]
+	var o *object
+	if err == nil && named && key.Repo == s.Repo && key.Born >= s.OldestLFSFolder() {
+		o, err = x.stat(ctx, key)
+	} else {
+		key = s.NewLFSKey(x.oid)
+	}
 	if err != nil {
-		return "", err
+		return key, err
 	}
 	// A whole one is left alone. Each write of it would hold up the record of any other upload that is ending.
-	whole := o != nil && o.size == size && size <= maxCheckBytes && o.check(ctx) == nil
-	if o == nil {
-		o = &object{bucket: s.bucket, key: wal.LFSKey{Incarnation: s.lineage[0].Incarnation, OID: oid, Stamp: stamp}}
-	}
-	if whole {
+	if o != nil && o.size == size && size <= maxCheckBytes && o.check(ctx) == nil {
 		_, err = io.Copy(io.Discard, io.NewSectionReader(content, 0, size)) // A disk that damages uploads is still reported.
 	} else {
-		err = s.bucket.Put(ctx, o.key.String(), content, size)
+		err = x.Bucket.Put(ctx, key.String(), content, size)
 	}
 	if err != nil {
-		return "", fmt.Errorf("store %s: %w", oid, err)
+		return key, fmt.Errorf("store %s: %w", x.oid, err)
 	}
-	if err := s.bucket.Put(ctx, o.key.NoteKey(), strings.NewReader(""), 0); err != nil {
-		return "", fmt.Errorf("note %s: %w", oid, err)
+	if o != nil {
+		o.setMark(ctx, false)
 	}
-	o.setMark(ctx, false)
-	return o.key.String(), nil
+	return key, nil
 }
 
 // setMark ignores a failure, since the next reader will try again.

@@ -8,12 +8,13 @@ import (
 	"io"
 	"net/http"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
-	"kedge.dev/kedge/internal/repo/maintain"
 )
 
 // upload stores an object. It passes through the disk, because nothing may
@@ -24,8 +25,13 @@ func (x *exchange) upload() error {
 	if err := x.caller.BeginUpload(ctx); err != nil {
 		return err
 	}
-	store, err := x.storeToWrite(ctx)
+	s, err := x.snapshot(ctx)
 	if err != nil {
+		return err
+	}
+	store := x.storeOf(s)
+	s.Release()
+	if err := x.caller.CheckRoom(ctx, store.growth); err != nil {
 		return err
 	}
 	space := scratch.NewSpaceFor(ctx, x.caller.TempDir(), store.maxBytes+1)
@@ -34,30 +40,60 @@ func (x *exchange) upload() error {
 	if err := x.receive(spool, x.oid, store.maxBytes); err != nil {
 		return err
 	}
-	var (
-		stamp wal.Position
-		key   string
-	)
-	err = x.caller.StoreOutsideLog(ctx, spool.Len(), func() (err error) {
-		if store, stamp, err = x.begin(ctx); err != nil {
-			return err
+	return x.add(ctx, spool)
+}
+
+// add writes an object to the bucket, and then names it in the log.
+func (x *exchange) add(ctx context.Context, content *scratch.Spool) error {
+	var add wal.AddLFS
+	verdict, err := x.caller.Change(ctx, func(s *replica.Snapshot) (_ wal.Entry, err error) {
+		if err := x.makeRoom(ctx, s); err != nil {
+			return wal.Entry{}, err
 		}
-		key, err = store.put(ctx, x.oid, stamp, spool, spool.Len())
-		return err
+		if add.Folder != s.LFSFolder() {
+			add.Folder = s.LFSFolder()
+			err = x.caller.StoreOutsideLog(ctx, content.Len(), func() (err error) {
+				add.Key, err = x.put(ctx, s, content, content.Len())
+				return err
+			})
+		} else if errors.Is(bucket.Look(ctx, x.Bucket, add.Key.String()), bucket.ErrNotFound) {
+			err = refuse(http.StatusServiceUnavailable, "the object was removed from storage during its upload; try again")
+		}
+		return wal.Entry{AddLFS: &add, Needs: []string{add.Key.String()}}, err
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case verdict.Code == wal.NoRepository:
+		return access.ErrDeleted
+	case verdict.Code != wal.Accepted:
+		return replica.ErrOvertaken
 	}
-	own := wal.LFSKey{Incarnation: store.lineage[0].Incarnation, OID: x.oid, Stamp: stamp}
-	again := false
-	_, err = x.change(ctx, func(*replica.Snapshot) (wal.Entry, error) {
-		if again && errors.Is(bucket.Look(ctx, store.bucket, key), bucket.ErrNotFound) {
-			return wal.Entry{}, refuse(http.StatusServiceUnavailable, "the object was removed from storage during its upload; try again")
-		}
-		again = true
-		finish := &wal.FinishUpload{Stamp: stamp, NoKey: key != own.String(), Tag: wal.TagOf(x.oid)}
-		return wal.Entry{FinishUpload: finish, Needs: []string{key}}, nil
-	})
+	return nil
+}
+
+// makeRoom moves the catalog's recent keys into a table, if that is due. One upload on each server does so. The others
+// go on meanwhile, as it does if it fails, unless the catalog is full.
+func (x *exchange) makeRoom(ctx context.Context, s *replica.Snapshot) error {
+	recent := len(s.LineageToPush()[0].LFS.Recent)
+	if recent < catalog.DueKeys {
+		return nil
+	}
+	full := recent >= wal.MaxRecentLFS
+	if _, busy := x.flushing.LoadOrStore(x.repo, true); busy && full {
+		return cost.ErrBusy
+	} else if busy {
+		return nil
+	}
+	defer x.flushing.Delete(x.repo)
+	e, err := catalog.Flush(ctx, x.Bucket, s.State)
+	if err == nil {
+		_, err = x.caller.Propose(ctx, s.State, e) // It does not matter if a rival's comes first.
+	}
+	if err != nil && !full {
+		x.warn(err)
+		return nil
+	}
 	return err
 }
 
@@ -86,55 +122,3 @@ func (x *exchange) receive(dst io.Writer, oid string, maxBytes int64) error {
 type untilDone struct{ ctx context.Context }
 
 func (u untilDone) Write(p []byte) (int, error) { return len(p), context.Cause(u.ctx) }
-
-// begin logs the start of an upload. Git uploads its LFS objects before it pushes,
-// so it is an upload that creates a new repository.
-func (x *exchange) begin(ctx context.Context) (found store, stamp wal.Position, err error) {
-	// This is read before the entry is logged, so only a log that has been put back can be behind it.
-	forked, err := maintain.ForkedThrough(ctx, x.Bucket, x.caller.Repo())
-	for err == nil && found.lineage == nil {
-		stamp, err = x.change(ctx, func(s *replica.Snapshot) (wal.Entry, error) {
-			if s.Life != wal.Alive {
-				return wal.Entry{Create: &wal.Create{}}, nil // It does not matter if a rival's comes first.
-			}
-			found = x.storeOf(s)
-			return wal.Entry{BeginUpload: &wal.BeginUpload{}}, nil
-		})
-		if err == nil && found.lineage != nil && stamp <= forked {
-			found = store{}
-			err = x.skipPositions(ctx, stamp, forked)
-		}
-	}
-	return found, stamp, err
-}
-
-// maxSkipped bounds the entries that one upload logs only to use up their positions.
-const maxSkipped = 64
-
-// skipPositions gives up an upload whose stamp a fork would see, and takes the log past all such positions.
-func (x *exchange) skipPositions(ctx context.Context, stamp, forked wal.Position) error {
-	for range maxSkipped {
-		at, err := x.change(ctx, func(*replica.Snapshot) (wal.Entry, error) {
-			return wal.Entry{FinishUpload: &wal.FinishUpload{Stamp: stamp, NoKey: true}}, nil
-		})
-		if err != nil || at >= forked {
-			return err
-		}
-	}
-	return refuse(http.StatusConflict, "an older index of this repository has been put back, and its forks would see new LFS objects "+
-		"until its log has passed position %d: each attempt brings that nearer, and a new fork of it takes them at once", forked)
-}
-
-// change logs an entry of an upload, and returns its position.
-func (x *exchange) change(ctx context.Context, draft func(*replica.Snapshot) (wal.Entry, error)) (wal.Position, error) {
-	verdict, err := x.caller.Change(ctx, draft)
-	switch {
-	case err != nil:
-		return 0, err
-	case verdict.Code == wal.NoRepository:
-		return 0, access.ErrDeleted
-	case verdict.Code == wal.Void:
-		return 0, replica.ErrOvertaken
-	}
-	return verdict.Position, nil
-}

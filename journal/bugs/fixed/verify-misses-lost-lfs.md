@@ -9,4 +9,4 @@
   no object, and fails. Pointers alone prove nothing, since their objects may be kept elsewhere.
 - **Test:** `TestVerifyFindsALostLFSObject` in `internal/repo/maintain`.
 - **Cost:** The log gains a count in the facts and in each ancestor. One more listing. One false alarm
-  [remains](../open/verify-after-lfs-upload-again.md).
+  [remains](verify-after-lfs-upload-again.md).

@@ -11,8 +11,10 @@
   - No answer keeps it from asking about its next 100 objects, or its next ref's. So the refusal leaves a *stop* in the bucket, and every server refuses that token's batches of uploads to that name.
     The stop ends when the token lists the refs for a new push, or after 5 minutes.
   - On the way: an object whose bytes did not match its id got 422, so `git push` succeeded without it. git-lfs now gets 400.
+  - Since 2027-01-08 [an upload to a free name is pending](../../decisions/lfs-catalog.md), so none revives a name, or keeps it from being undeleted.
+    The stops stay. Without them, the rest of a refused push's objects would reach a successor.
 
-  **Still open:** a deletion that none of the push's requests meets. It falls before the first batch, between two, or while every upload fails for another reason. The next batch is then taken for a new push.
+  **Still open:** the objects reach a successor, one that has the name already or takes it within the retention window, after a deletion that none of the push's requests meets. It falls before the first batch, between two, or while every upload fails for another reason. The next batch is then taken for a new push.
   So it is if the stop cannot be stored, or if the same token lists for another push between the last refusal and that batch.
   A batch has the token, a ref's name and the pointers. git-lfs keeps no cookie and no redirect, and a proxy hides its connection. So that batch is, byte for byte, the first of a
   `git lfs push` that began after the deletion, which sends no push's listing first. An independent check recorded both from git-lfs 3.3, and found the same headers and body.
@@ -20,7 +22,7 @@
   But a listing does not say that a push will follow, or when it has been given up. So it would cost a write for each push's listing, and refuse the `git lfs push` of whoever deletes a repository and fills it again. No while is long enough for a client that is paused.
   And no server can close the case of a token that two clients share. One lists before the deletion and one after, then one of them dies, and a batch arrives. It must be refused if the second died, and taken if the first did, and the server has seen the same bytes.
   To take the objects and hide them until a push points to them would break `lfs`, by which an accepted object is served.
-- **Test:** `TestUploadsOfAPushEndWithItsRepository`, `TestRefusalOfALinkIsFinal`, `TestLinksAreForOneRepository`, `TestStopBindsOneTokenAndLapses` and `TestPushOfADamagedObjectFails` in `lfs`;
+- **Test:** `TestUploadsOfAPushEndWithItsRepository`, `TestUploadsDoNotReviveADeletedName`, `TestRefusalOfALinkIsFinal`, `TestLinksAreForOneRepository`, `TestStopBindsOneTokenAndLapses` and `TestPushOfADamagedObjectFails` in `lfs`;
   `TestSweepDeletesOnlyLapsedStops` in `maintain`. `TestDeletionJustBeforeABatchEndsAPush` is expected to fail.
 - **Cost:** git-lfs prints only "Invalid status for PUT …: 300" for such an upload. A stopped token's `git lfs push` is refused for 5 minutes, and so may be a new `git push` of its own while the old one still runs.
   Under a name that has ever been deleted, each push and each batch of uploads reads one more key.

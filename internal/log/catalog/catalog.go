@@ -1,0 +1,179 @@
+// Package catalog reads and rewrites a [wal.Catalog], which names a repository's LFS objects. [Find] looks some up, [All] reads
+// them all, and [Flush] (rewrite.go) moves the recent ones into a table. Listing (listing.go) finds those that no table names.
+//
+// Each takes a lineage, whose first member has the catalog. Tables are read from the bucket and not through a replica, to
+// which the loss of a file is a reason to refuse pushes.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// readsAtOnce bounds the storage requests that one lookup has under way.
+const readsAtOnce = 16
+
+// An Unreadable is a table that the bucket does not give back. It may only have been replaced and swept: see [Unreadable.IsLostBy].
+type Unreadable struct {
+	Repo  wal.Repo
+	Table wal.LFSTable
+}
+
+// Error leaves out the start of the key, which may name an ancestor that the repository's clients do not know.
+func (u *Unreadable) Error() string {
+	return fmt.Sprintf("the table of LFS objects %s is missing from the bucket, or damaged; an administrator must run: kedge repair %s --bucket URL --from COPY",
+		path.Base(u.Table.Link.Key), u.Repo)
+}
+
+// IsLostBy reports whether a state, which was confirmed after the failure, still needs the table.
+func (u *Unreadable) IsLostBy(s *wal.State) bool {
+	return slices.Contains(s.KeptLFSTables(), u.Table.Link.Key)
+}
+
+type reader struct {
+	bucket  bucket.Bucket
+	lineage []wal.Ancestor
+}
+
+func (r reader) read(ctx context.Context, table wal.LFSTable, part bucket.Link) ([]byte, error) {
+	data, err := bucket.Read(ctx, r.bucket, part)
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) {
+		return nil, &Unreadable{Repo: r.lineage[0].Repo, Table: table}
+	}
+	return data, err
+}
+
+// Find returns the keys of those of some objects that a repository has, by oid. The bucket may have lost any of them.
+func Find(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor, oids []string) (map[string]wal.LFSKey, error) {
+	c := lineage[0].LFS
+	s := &search{reader: reader{b, lineage}, wanted: map[string]bool{}, found: map[string]wal.LFSKey{}}
+	for _, oid := range oids {
+		s.wanted[oid] = true
+	}
+	for _, key := range slices.Backward(c.Recent) {
+		s.offer(key)
+	}
+	for _, table := range slices.Backward(c.Tables) {
+		if err := s.inTable(ctx, table); err != nil {
+			return nil, err
+		}
+	}
+	if c.Partial {
+		return s.found, s.byListing(ctx)
+	}
+	return s.found, nil
+}
+
+type search struct {
+	reader
+	mu     sync.Mutex
+	wanted map[string]bool
+	found  map[string]wal.LFSKey
+}
+
+// offer takes the first key for each wanted oid.
+func (s *search) offer(keys ...wal.LFSKey) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, key := range keys {
+		if s.wanted[key.OID] {
+			s.found[key.OID] = key
+			delete(s.wanted, key.OID)
+		}
+	}
+}
+
+func (s *search) inTable(ctx context.Context, table wal.LFSTable) error {
+	if len(s.wanted) == 0 {
+		return nil
+	}
+	index, err := s.read(ctx, table, table.Index)
+	if err != nil {
+		return err
+	}
+	pages, err := wal.DecodeLFSIndex(index)
+	if err != nil {
+		return err
+	}
+	needed := map[int]bool{}
+	for oid := range s.wanted {
+		i, _ := slices.BinarySearchFunc(pages, oid, func(p wal.LFSPage, oid string) int { return strings.Compare(p.LastOID, oid) })
+		needed[i] = true
+	}
+	delete(needed, len(pages))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readsAtOnce)
+	for i := range needed {
+		group.Go(func() error {
+			page, err := s.read(ctx, table, table.LinkTo(pages[i]))
+			if err != nil {
+				return err
+			}
+			keys, err := wal.DecodeLFSPage(page)
+			s.offer(keys...)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// All returns the key of each object that a repository has, in order of oid.
+func All(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wal.LFSKey, error) {
+	r, c := reader{b, lineage}, lineage[0].LFS
+	keys, err := r.named(ctx, c.Tables)
+	if err != nil || !c.Partial {
+		return keys, err
+	}
+	unnamed, err := r.listed(ctx, func(key wal.LFSKey) bool { return key.Format4 })
+	return firstOfEach(append(keys, unnamed...)), err
+}
+
+// named returns the recent keys merged with those of some tables.
+func (r reader) named(ctx context.Context, tables []wal.LFSTable) ([]wal.LFSKey, error) {
+	keys := slices.Clone(r.lineage[0].LFS.Recent)
+	slices.Reverse(keys)
+	for _, table := range slices.Backward(tables) {
+		more, err := r.whole(ctx, table)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, more...)
+	}
+	return firstOfEach(keys), nil
+}
+
+func (r reader) whole(ctx context.Context, table wal.LFSTable) (keys []wal.LFSKey, _ error) {
+	data, err := r.read(ctx, table, table.Link)
+	if err != nil {
+		return nil, err
+	}
+	part := func(l bucket.Link) []byte {
+		if !l.Valid() || l.Offset+l.Size > int64(len(data)) {
+			return nil // That does not decode.
+		}
+		return data[l.Offset:][:l.Size]
+	}
+	pages, err := wal.DecodeLFSIndex(part(table.Index))
+	for i := 0; i < len(pages) && err == nil; i++ {
+		var more []wal.LFSKey
+		more, err = wal.DecodeLFSPage(part(table.LinkTo(pages[i])))
+		keys = append(keys, more...)
+	}
+	return keys, err
+}
+
+// firstOfEach sorts keys by oid, and keeps the first that was given for each.
+func firstOfEach(keys []wal.LFSKey) []wal.LFSKey {
+	slices.SortStableFunc(keys, func(a, b wal.LFSKey) int { return strings.Compare(a.OID, b.OID) })
+	return slices.CompactFunc(keys, func(a, b wal.LFSKey) bool { return a.OID == b.OID })
+}

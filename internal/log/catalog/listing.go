@@ -1,0 +1,76 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// byListing looks for what format 4 stored. Of several keys, the nearest ancestor's earliest counts.
+func (s *search) byListing(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readsAtOnce)
+	for _, oid := range slices.Collect(maps.Keys(s.wanted)) {
+		group.Go(func() error {
+			for _, a := range s.lineage {
+				for o, err := range bucket.Objects(ctx, s.bucket, a.LFSPrefix()+oid, "") {
+					if err != nil {
+						return fmt.Errorf("look up %s: %w", oid, err)
+					}
+					if key, ok := a.HasUnnamed(o.Key); ok {
+						s.offer(key)
+						return nil
+					}
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// listed returns the chosen keys that the lineage may have, the nearest first. Then come those of format 4's notes, which name lost objects too.
+func (r reader) listed(ctx context.Context, chosen func(wal.LFSKey) bool) (keys []wal.LFSKey, _ error) {
+	var noted []wal.LFSKey
+	for _, a := range r.lineage {
+		for _, prefix := range append(a.LFSPrefixes(), a.NotePrefix()) {
+			for o, err := range bucket.Objects(ctx, r.bucket, prefix, "") {
+				switch key, ok := a.Repo.ParseLFSKey(o.Key); {
+				case err != nil:
+					return nil, err
+				case !ok || !a.MayHave(key) || !chosen(key):
+				case key.Note:
+					key.Note = false
+					noted = append(noted, key)
+				default:
+					keys = append(keys, key)
+				}
+			}
+		}
+	}
+	return append(keys, noted...), nil
+}
+
+// Salvage is [All], but lets a listing stand in for the tables that cannot be read. That misses the objects which
+// are lost too, and adds those of uploads that were never acknowledged.
+func Salvage(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wal.LFSKey, error) {
+	keys, err := All(ctx, b, lineage)
+	lost, ok := errors.AsType[*Unreadable](err)
+	if !ok {
+		return keys, err
+	}
+	rest := slices.Clone(lineage)
+	rest[0].LFS.Tables = slices.DeleteFunc(slices.Clone(rest[0].LFS.Tables), func(t wal.LFSTable) bool { return t.Link.Key == lost.Table.Link.Key })
+	if keys, err = Salvage(ctx, b, rest); err != nil {
+		return nil, err
+	}
+	stored, err := reader{b, lineage}.listed(ctx, func(wal.LFSKey) bool { return true })
+	return firstOfEach(append(keys, stored...)), err
+}

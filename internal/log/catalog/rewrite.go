@@ -1,0 +1,60 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// DueKeys is how many recent keys are worth a table. They are in every manifest until then.
+	DueKeys = 64
+	// A new table absorbs one that has up to growthFactor times its keys, or up to smallTableKeys. So an ordinary repository has one.
+	growthFactor   = 4
+	smallTableKeys = 4096
+	// maxTableKeys bounds the memory of a merge, and makes a table of about 7 MiB.
+	maxTableKeys = 1 << 17
+)
+
+// Flush stores a table with the recent keys of the catalog that takes uploads, and returns the entry that links it.
+func Flush(ctx context.Context, b bucket.Bucket, s *wal.State) (wal.Entry, error) {
+	lineage := s.LineageToPush()
+	c := lineage[0].LFS
+	keep := len(c.Tables)
+	for n := len(c.Recent); keep > 0; keep-- {
+		last := c.Tables[keep-1].Len
+		if last > max(growthFactor*n, smallTableKeys) || n+last > maxTableKeys {
+			break
+		}
+		n += last
+	}
+	keys, err := reader{b, lineage}.named(ctx, c.Tables[keep:])
+	if err != nil {
+		return wal.Entry{}, err
+	}
+	return rewrite(ctx, b, s, &wal.RewriteLFS{Keep: uint32(keep)}, keys)
+}
+
+// Replace is Flush for tables that replace the whole catalog. Keys is from [All], with any object's key changed for that of a copy.
+func Replace(ctx context.Context, b bucket.Bucket, s *wal.State, keys []wal.LFSKey) (wal.Entry, error) {
+	copies := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return !key.Format4 && key.Incarnation == s.NewLFSKey("").Incarnation })
+	return rewrite(ctx, b, s, &wal.RewriteLFS{Complete: true, Copies: copies}, keys)
+}
+
+func rewrite(ctx context.Context, b bucket.Bucket, s *wal.State, r *wal.RewriteLFS, keys []wal.LFSKey) (wal.Entry, error) {
+	c := s.LineageToPush()[0].LFS
+	r.Old = c.TableKeys()
+	r.Absorbed = uint32(len(c.Recent))
+	for part := range slices.Chunk(keys, maxTableKeys) {
+		table, data := wal.NewLFSTable(s.Repo.NewKey(s.Generation, wal.KindLFSTable), part)
+		if err := b.Put(ctx, table.Link.Key, bytes.NewReader(data), table.Link.Size); err != nil {
+			return wal.Entry{}, fmt.Errorf("store a table of LFS objects: %w", err)
+		}
+		r.New = append(r.New, table)
+	}
+	return wal.Entry{RewriteLFS: r, Needs: wal.Catalog{Tables: r.New}.TableKeys()}, nil
+}

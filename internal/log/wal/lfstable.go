@@ -1,0 +1,64 @@
+package wal
+
+import (
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+const (
+	magicLFSPage  = "KLFP"
+	magicLFSIndex = "KLFI"
+	// lfsPageKeys makes a page of about 14 KiB.
+	lfsPageKeys = 256
+)
+
+// An LFSTable is a stored list of keys, in order of oid. It is pages and then an index of those, so a lookup is two small reads.
+type LFSTable struct {
+	Link  bucket.Link `cbor:"1,keyasint"`
+	Index bucket.Link `cbor:"2,keyasint"`
+	Len   int         `cbor:"3,keyasint"`
+}
+
+// An LFSPage is what a table's index says of one page.
+type LFSPage struct {
+	_ struct{} `cbor:",toarray"`
+	// LastOID is the greatest in it.
+	LastOID      string
+	Offset, Size int64
+	Sum          bucket.Sum
+}
+
+// NewLFSTable returns the table of some sorted keys, and the bytes to store for it under key.
+func NewLFSTable(key string, keys []LFSKey) (table LFSTable, data []byte) {
+	var pages []LFSPage
+	for part := range slices.Chunk(keys, lfsPageKeys) {
+		page := seal(magicLFSPage, part)
+		link := bucket.NewLink(key, page)
+		pages = append(pages, LFSPage{LastOID: part[len(part)-1].OID, Offset: int64(len(data)), Size: link.Size, Sum: link.Sums[0]})
+		data = append(data, page...)
+	}
+	index := seal(magicLFSIndex, pages)
+	table = LFSTable{Index: bucket.NewLink(key, index), Len: len(keys)}
+	table.Index.Offset = int64(len(data))
+	data = append(data, index...)
+	table.Link = bucket.NewLink(key, data)
+	return table, data
+}
+
+// LinkTo returns where one of the table's pages is.
+func (t LFSTable) LinkTo(p LFSPage) bucket.Link {
+	return bucket.Link{Key: t.Link.Key, Offset: p.Offset, Size: p.Size, Sums: []bucket.Sum{p.Sum}}
+}
+
+// DecodeLFSIndex reads the index of a table.
+func DecodeLFSIndex(data []byte) (pages []LFSPage, err error) {
+	err = unseal(magicLFSIndex, data, &pages)
+	return pages, err
+}
+
+// DecodeLFSPage reads one of its pages.
+func DecodeLFSPage(data []byte) (keys []LFSKey, err error) {
+	err = unseal(magicLFSPage, data, &keys)
+	return keys, err
+}

@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"maps"
+
+	"kedge.dev/kedge/internal/log/catalog"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// FindLFS is [catalog.Find] in the repository, or in the pending objects if the name is free.
+// With evenDeleted it also looks in a deleted repository.
+func (s *Snapshot) FindLFS(ctx context.Context, oids []string, evenDeleted bool) (map[string]wal.LFSKey, error) {
+	b := s.replica.set.config.Bucket
+	found, err := catalog.Find(ctx, b, s.LineageToPush(), oids)
+	if err == nil && evenDeleted && s.Life == wal.Deleted {
+		var deleted map[string]wal.LFSKey
+		deleted, err = catalog.Find(ctx, b, s.Lineage(), oids)
+		maps.Copy(found, deleted)
+	}
+	unreadable, ok := errors.AsType[*catalog.Unreadable](err)
+	if !ok {
+		return found, err
+	}
+	now, err := s.replica.Confirm(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer now.Release()
+	switch {
+	case unreadable.IsLostBy(now.State):
+		return nil, unreadable
+	case now.Born != s.Born || now.Deleted != s.Deleted || now.Settings.Revision != s.Settings.Revision:
+		return nil, ErrOvertaken // Whoever was given s may have no right to it.
+	}
+	return now.FindLFS(ctx, oids, evenDeleted)
+}
