@@ -203,4 +203,7 @@ func (p *Proposer) addTime(e *wal.Entry, base *wal.State) {
 	if date, ofLog := p.lastDate().In(base); ofLog && !base.Dates.Implies(date) {
 		e.Dates = e.Dates.With(date)
 	}
+	if expired := p.set.dater.clock.Now().Add(-wal.KeyLifetime).Reached(base.Dates.With(e.Dates...)); base.HasKeyThrough(expired) {
+		e.ExpiredKeys = expired
+	}
 }

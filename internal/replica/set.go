@@ -243,10 +243,7 @@ func (s *Set) maxHeapBytes() int64 { return min(maxHeapBytes, s.config.MemoryByt
 func (s *Snapshot) HasRoomForKey() bool {
 	set := s.replica.set
 	freeBytes := set.config.MemoryBytes / 8
-	// Only a log that grows forgets, so refusing every key would keep an overdue receipt for ever.
-	// The margin is for the clocks, and for a busy log, whose oldest receipt is always just due.
-	overdue := set.config.Now().Add(-wal.KeyLifetime - wal.KeyLifetime/6)
-	if set.receiptBytes.Load() <= freeBytes || s.HasReceiptBefore(overdue) {
+	if set.receiptBytes.Load() <= freeBytes || s.hasOverdueKey() {
 		return true
 	}
 	owner, _, _ := strings.Cut(string(s.replica.repo), "/")
@@ -257,6 +254,17 @@ func (s *Snapshot) HasRoomForKey() bool {
 		}
 	}
 	return freeBytes >= 0 && !s.replica.crowdsOutReceipts(s.replica.receiptBytes.Load(), set.config.MemoryBytes/5, func(int64) {})
+}
+
+// hasOverdueKey reports whether another entry would forget a key, or at last give it a date. Only
+// a log that grows does either, so refusing every key would keep the old ones for ever.
+func (s *Snapshot) hasOverdueKey() bool {
+	const overdue = wal.KeyLifetime + wal.KeyLifetime/6 // A busy log's oldest key is always just due.
+	config := &s.replica.set.config
+	if s.HasKeyThrough(s.Dates.Last()) {
+		return s.HasKeyThrough(config.Clock.Now().Add(-overdue).Reached(s.Dates))
+	}
+	return s.HasKeyThrough(s.Timeline.Reached(config.Now().Add(-overdue)))
 }
 
 // takeHeaviest removes the idle replica whose state remembers most, if all but the spared one have over a

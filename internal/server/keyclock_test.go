@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
@@ -115,5 +114,7 @@ func TestKeysOutlastAJumpOfTheStoresClock(t *testing.T) {
 
 func TestKeysOutlastAJumpOfEveryClock(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "stores-clock-is-believed", keysAfterAJump(t, 2*time.Hour))
+	if err := keysAfterAJump(t, 2*time.Hour); err != nil {
+		t.Error(err)
+	}
 }

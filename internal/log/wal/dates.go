@@ -63,6 +63,9 @@ func (s *State) noteTime(e *Entry) {
 			s.Dates = s.Dates.With(date)
 		}
 	}
+	if e.ExpiredKeys > 0 {
+		s.forgetKeys(e.ExpiredKeys, e)
+	}
 }
 
 // A DateNote is a [Date] that no entry has yet brought into the log. In the bucket it is an empty object, and its key says it all.

@@ -50,6 +50,8 @@ type Entry struct {
 	Seen TimeMark `cbor:"5,keyasint,omitzero"`
 	// Dates are of that log too.
 	Dates Dates `cbor:"100,keyasint,omitempty"`
+	// ExpiredKeys is the position of that log up to which keys have had their [KeyLifetime].
+	ExpiredKeys Position `cbor:"101,keyasint,omitempty"`
 	// Tails has the tails of the packs that the entry links, by the names
 	// of their links. They are in the bucket too, and are repeated here to save every
 	// replica a read.

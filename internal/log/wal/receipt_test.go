@@ -74,27 +74,26 @@ func TestFloodOfKeysHarmsOnlyItsSender(t *testing.T) {
 	k.log(first, Repeated)
 }
 
-func TestKeysLastAnHourByTheBucketsClock(t *testing.T) {
+func TestKeysLastUntilAnEntrySaysThatTheyHaveExpired(t *testing.T) {
 	s := newStory(t)
 	s.log(Entry{Create: &Create{}}, Accepted)
-	at := func(bucketSeconds int64, e Entry, want Code) {
-		t.Helper()
-		e.Seen = TimeMark{Position: s.Position, Unix: bucketSeconds}
-		e.UnixMillis = int64(s.Position) << 40 // The servers' clocks gain years.
+	push, answered := keyedPush(keyFor(1, 1), set("refs/heads/main", none, valueA)), s.Position+1
+	for _, want := range []Code{Accepted, Repeated, Repeated} {
+		e := push
+		e.Seen = TimeMark{Position: s.Position, Unix: int64(s.Position) << 30} // All clocks gain years.
+		e.UnixMillis = int64(s.Position) << 40
+		e.ExpiredKeys = answered - 1
 		s.log(e, want)
 	}
-	const start = 1_000_000
-	hour := int64(KeyLifetime.Seconds())
-	push := keyedPush(keyFor(1, 1), set("refs/heads/main", none, valueA))
-	at(start-hour/2, push, Accepted)
-	at(start, push, Repeated)
-	at(start+hour, push, Repeated)
-	if s.HasReceiptBefore(time.Unix(start, 0)) || !s.HasReceiptBefore(time.Unix(start+1, 0)) {
-		t.Error("the key is not dated by the bucket's clock")
+	ofAnotherLog := s.prepared(Entry{Touch: &Touch{}, ExpiredKeys: answered})
+	ofAnotherLog.After.Sum++
+	must(s.Apply(ofAnotherLog))
+	if s.HasKeyThrough(answered-1) || !s.HasKeyThrough(answered) {
+		t.Error("the key is not remembered at its position")
 	}
 	before := s.State
 	s.State = s.Clone()
-	at(start+hour+1, Entry{Touch: &Touch{}}, Accepted)
+	s.log(Entry{Touch: &Touch{}, ExpiredKeys: answered}, Accepted)
 	if s.receipts.shelves[ofKeys] != (shelf{}) {
 		t.Error("an old key is still remembered, or charged for")
 	}
@@ -106,19 +105,18 @@ func TestKeysLastAnHourByTheBucketsClock(t *testing.T) {
 func TestKeysAreForgottenOldestFirst(t *testing.T) {
 	s := newStory(t)
 	s.log(Entry{Create: &Create{}}, Accepted)
-	create := func(key uint32, bucketSeconds int64, want Code) {
+	create := func(key uint32, expired Position, want Code) {
 		t.Helper()
 		e := keyedPush(keyFor(key), set(fmt.Sprint("refs/heads/", key), none, valueA))
-		e.Seen = TimeMark{Position: s.Position, Unix: bucketSeconds}
+		e.ExpiredKeys = expired
 		s.log(e, want)
 	}
-	const start = 1_000_000
-	hour := int64(KeyLifetime.Seconds())
-	create(9, start, Accepted)
-	create(1, start+1, Accepted)
-	create(1, start+hour/2, Repeated)
-	create(1, start+hour+2, Repeated)
-	create(9, start+hour+2, Moved)
+	create(9, 0, Accepted)
+	first := s.Position
+	create(1, first-1, Accepted)
+	create(9, first-1, Repeated)
+	create(1, first, Repeated)
+	create(9, first, Moved)
 }
 
 func TestRefusalAndPushExcludeEachOther(t *testing.T) {
@@ -258,6 +256,9 @@ func TestCheckpointChangesNoVerdictWhateverTheClocksSay(t *testing.T) {
 				e.UnixMillis = 1000 * clock()
 			}
 			e.Format = Format4 + Format(s.Position/16%2)
+			if e.Format != Format4 {
+				e.ExpiredKeys = s.Timeline.Ago(KeyLifetime)
+			}
 			entry := s.prepared(e)
 			want := must(s.Apply(entry))
 			codes[want.Code]++

@@ -140,7 +140,7 @@ func (s *State) makeRoomForRefusal() bool {
 
 // forgetOldReceipts is for those that last for a time.
 func (s *State) forgetOldReceipts(e *Entry) {
-	if s.receipts.shelves[ofKeys].len() > 0 {
+	if e.Format == Format4 && s.receipts.shelves[ofKeys].len() > 0 {
 		s.forgetKeys(s.Timeline.Ago(KeyLifetime), e)
 	}
 	if s.receipts.shelves[ofLandings].len() > 0 {
@@ -178,10 +178,10 @@ func (s *State) AcceptancesForgotten(since Position) Position {
 	return 0
 }
 
-// HasReceiptBefore reports whether a key is remembered that is definitely older than a time.
-func (s *State) HasReceiptBefore(t time.Time) bool {
+// HasKeyThrough reports whether a key is remembered that was answered at or before a position.
+func (s *State) HasKeyThrough(p Position) bool {
 	oldest, ok := s.receipts.shelves[ofKeys].oldest()
-	return ok && oldest <= s.Timeline.Reached(t)
+	return ok && oldest <= p
 }
 
 // ReceiptBytes is the memory that the receipts of keys take. It is too high for refusals.

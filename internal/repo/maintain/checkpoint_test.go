@@ -29,7 +29,7 @@ func TestCheckpointsWriteLittleMoreThanTheNewReceipts(t *testing.T) {
 			binary.BigEndian.PutUint64(once.ID[:], uint64(s.Position))
 			v, err := s.Apply(&wal.Entry{
 				ID: wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, Request: once, Refuse: &wal.Refuse{},
-				Seen: wal.TimeMark{Position: s.Position, Unix: 60*minute + 60*i/keysEach},
+				Seen: wal.TimeMark{Position: s.Position, Unix: 60*minute + 60*i/keysEach}, ExpiredKeys: s.Timeline.Ago(wal.KeyLifetime),
 			})
 			if err != nil || v.Code != wal.Accepted {
 				t.Fatal(v, err)
@@ -100,6 +100,7 @@ func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
 			e := &wal.Entry{
 				ID: wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, Generation: s.Generation, Since: s.Position,
 				Seen: wal.TimeMark{Position: s.Position, Unix: now + skews[0]}, UnixMillis: 1000 * (now + skews[1+r.IntN(2)]),
+				ExpiredKeys: s.Timeline.Ago(wal.KeyLifetime),
 			}
 			tip, _, _ := s.Refs.Get(branch)
 			updates := []wal.Update{{Name: branch, Old: tip.ID, New: git.ID{1, byte(s.Position), byte(s.Position >> 8)}}}

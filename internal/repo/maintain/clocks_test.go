@@ -3,11 +3,13 @@ package maintain
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -314,6 +316,139 @@ func TestServerThatStartsAfterAJumpOfEveryClockEndsNoRetention(t *testing.T) {
 		s.gc()
 		if !s.stores(gone) {
 			w.Error("a branch that has just been deleted is gone")
+		}
+	})
+}
+
+func TestKeyLastsAnHourOfTicks(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, setClock := w.startOnOneClock()
+		key := wal.Request{ID: wal.RequestID{1}, Key: new(wal.Key)}
+		s.log(wal.Entry{Request: key, Refuse: &wal.Refuse{}})
+		isKept := func() bool {
+			s.log(wal.Entry{Revoke: &wal.Revoke{}})
+			_, kept := s.state().Receipt(key.ID)
+			return kept
+		}
+		setClock(25 * time.Hour)
+		for _, wait := range []time.Duration{time.Minute, wal.KeyLifetime - time.Minute - time.Second} {
+			time.Sleep(wait)
+			if !isKept() {
+				w.Error("the key is forgotten within its hour")
+			}
+		}
+		setClock(-25 * time.Hour)
+		w.outlive(time.Second)
+		if isKept() {
+			w.Error("the key has outlived its hour")
+		}
+	})
+}
+
+// discard pushes a branch and deletes it.
+func (s *server) discard() git.ID {
+	gone := s.push("gone", git.ID{}, adding(blob(2, 10), s.push("main", git.ID{}, adding(blob(1, 10)))))
+	s.delete("gone", gone)
+	return gone
+}
+
+func (s *server) checkKeptForAnotherWindow(gone git.ID) {
+	s.Helper()
+	if held := s.gc().HeldBack; !s.stores(gone) || !slices.Equal(held, []string{heldByTicks}) {
+		s.Errorf("the branch is gone, or gc does not say why not: %q", held)
+	}
+	s.outliveRetention()
+	if held := s.gc().HeldBack; s.stores(gone) || len(held) > 0 {
+		s.Errorf("the branch has outlived the window; held back: %q", held)
+	}
+}
+
+func TestTimeWithNoServerIsNotCounted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		gone := s.discard()
+		s.replicas.Close()
+		time.Sleep(10 * w.retain)
+		w.start().checkKeptForAnotherWindow(gone)
+	})
+}
+
+func TestServerThatStopsLeavesItsDates(t *testing.T) {
+	inWorld(t, func(w *world) {
+		other, s := w.start(), w.start()
+		time.Sleep(time.Minute + time.Second)
+		gone := s.discard()
+		s.replicas.Close()
+		w.outlive(w.retain + time.Minute)
+		if held := other.gc().HeldBack; other.stores(gone) || len(held) > 0 {
+			w.Errorf("the branch has outlived the window; held back: %q", held)
+		}
+		if notes, _ := w.usage(testRepo.DatePrefix()); notes > 0 {
+			w.Errorf("%d notes are left", notes)
+		}
+	})
+}
+
+func TestChangeWhoseServerDiedAgesFromTheNextCollection(t *testing.T) {
+	inWorld(t, func(w *world) {
+		other, s := w.start(), w.start()
+		gone := s.discard()
+		s.killAt(0)
+		time.Sleep(10 * w.retain)
+		other.checkKeptForAnotherWindow(gone)
+	})
+}
+
+func TestChangeThatLandsLateAgesFromThen(t *testing.T) {
+	inWorld(t, func(w *world) {
+		other, s := w.start(), w.start()
+		gone := s.push("gone", git.ID{}, adding(blob(2, 10), s.push("main", git.ID{}, adding(blob(1, 10)))))
+		var land atomic.Pointer[func() error]
+		var readBack atomic.Bool // The swap that follows links the record.
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.ReadAt {
+				readBack.Store(true)
+			}
+			if call.Op != buckettest.Swap || !readBack.Load() {
+				return apply()
+			}
+			land.CompareAndSwap(nil, &apply)
+			return bucket.ErrUnavailable
+		})
+		if s.tryPush("gone", gone, git.ID{}) == nil {
+			w.Fatal("the deletion was not held up")
+		}
+		time.Sleep(2 * w.retain)
+		must(0, (*land.Load())())
+		other.checkBranches("main")
+		for range 2 {
+			other.gc()
+			w.check(gone)
+			time.Sleep(w.retain - time.Minute)
+		}
+	})
+}
+
+func TestDateOfAnAbandonedLogAgesNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		early := must(s.clock.Read(w.Context())).Tick()
+		w.outliveRetention()
+		gone := s.discard()
+		abandoned := s.state().Fingerprint()
+		abandoned.Sum++
+		must(0, w.bucket.Put(w.Context(), testRepo.DateKey(wal.DateNote{Of: abandoned, Tick: early}), strings.NewReader(""), 0))
+		s.gc()
+		w.check(gone)
+	})
+}
+
+func TestPushesThatDiscardNothingLeaveNoNotes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start().pushMany(git.ID{}, 0, 3)
+		time.Sleep(time.Hour)
+		if notes, _ := w.usage(testRepo.DatePrefix()); notes > 0 {
+			w.Errorf("they left %d", notes)
 		}
 	})
 }
