@@ -253,7 +253,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/open/address-moves-to-a-copy.md)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
 1. [A fork that is put back while its hold is being narrowed loses the released files](bugs/open/release-overtakes-restored-fork.md)
-1. [One `git push` applied twice, or to a later repository than its LFS objects](bugs/open/reposted-push.md) (partly fixed)
 1. [An address that leads now to one store and now to another is not always noticed](bugs/open/store-changes-and-changes-back.md) (partly fixed)
 1. [A store whose clock was wrong ended the retention window early](bugs/open/stores-clock-is-believed.md) (partly fixed)
 1. [A request with no key and no position, unread and never closed, can apply late](bugs/open/unread-request.md) (partly fixed)
@@ -341,6 +340,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge repair` of a fork destroyed another fork's pack in a record that they share](bugs/fixed/repair-spoils-a-shared-record.md)
 1. [`kedge repair` of a fork wrote back stale or garbled bytes of another fork's pack](bugs/fixed/repair-writes-back-stale-bytes.md)
 1. [A new build replayed an old log to other verdicts, and dropped an acknowledged branch](bugs/fixed/replay-changes-verdicts.md)
+1. [One `git push` applied twice, or to a later repository than its LFS objects](bugs/fixed/reposted-push.md)
 1. [A restore took refs from another table on its disk](bugs/fixed/restore-reads-another-table.md)
 1. [A fork that was put back was destroyed by its parent's sweep](bugs/fixed/restored-fork-swept.md)
 1. [A push was acknowledged on top of a file that a restore of the bucket had removed](bugs/fixed/restored-in-mid-push.md)

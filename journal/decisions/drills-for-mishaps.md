@@ -12,7 +12,7 @@ Each was run on 8fbd709, the build before the fixes, or with a fix taken out:
 | `other-buckets` | [a copy joins](../bugs/fixed/copied-bucket-joins.md) | 8fbd709 | `linearizable` and `whole`, before any server was misdirected |
 | | [another store](../bugs/fixed/one-server-on-another-store.md) | 8fbd709 | `no-ghost`, with the other cluster's refs |
 | `false-answers` | [any 200](../bugs/fixed/any-answer-taken-for-success.md) | 8fbd709 | `intact`, `listed`, and the audit |
-| `given-up` | [late requests](../bugs/fixed/late-requests.md), [late pushes](../bugs/open/reposted-push.md) | 8fbd709 | `linearizable`, `private`, `incarnation` |
+| `given-up` | [late requests](../bugs/fixed/late-requests.md), [late pushes](../bugs/fixed/reposted-push.md) | 8fbd709 | `linearizable`, `private`, `incarnation` |
 | | | `?since=` ignored | `linearizable`, `private`, `no-discard` |
 | `ways-back` | [a push after a deletion](../bugs/fixed/delete-then-push.md) | a new repository forgets the deleted one | `undeleted` |
 | | [a shorter `--retain`](../bugs/fixed/shorter-retain-destroys-history.md), [a wrong date](../bugs/fixed/one-wrong-date.md) | 8fbd709 | `whole` |

@@ -4,7 +4,7 @@ Topic: around Git.
 
 ## The problem
 
-Git's POST repeats nothing of its listing but the URL, so [the listing was redirected](../bugs/open/reposted-push.md). Fixes for credential helpers, proxies and
+Git's POST repeats nothing of its listing but the URL, so [the listing was redirected](../bugs/fixed/reposted-push.md). Fixes for credential helpers, proxies and
 older servers had grown that into three redirects, a probe, and six spellings of the position. A push made six requests, and Git warned of a URL of up to 440 characters.
 Behind a proxy that asks for the password itself, it [still had no position](../bugs/fixed/helper-push-has-no-position.md).
 

@@ -3,7 +3,7 @@
 2027-01-06. **Fixed.** Class: lost data.
 
 - **Found by:** An independent tester of clients.
-- **Showed:** With its token from a helper, `GIT_ASKPASS` or a prompt, Git posted to the plain URL. So [both faults of a push with no position](../open/reposted-push.md) remained:
+- **Showed:** With its token from a helper, `GIT_ASKPASS` or a prompt, Git posted to the plain URL. So [both faults of a push with no position](reposted-push.md) remained:
   a copy that lay in a paused server deleted a branch that had been made again, and a push landed in a later repository than its LFS objects.
 - **Cause:** Git keeps a redirect only if it answers its first request. That one got a 401, and only the second was redirected. Our test used a helper, but never looked at where the POST went.
 - **Fix:** Git's push listing is redirected even if it has no token. The position and the label are then encrypted, with the cluster's data key and the repository's name, into a *seal* of 16 bytes.

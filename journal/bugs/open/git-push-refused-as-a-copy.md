@@ -6,7 +6,7 @@
 - **Showed:** A proxy sent a push twice, and passed on the second answer. Git said `[remote rejected]`, and the branch had its new value. So it was with a landing.
   In the other order, Git got the first copy's refusal, the cause of that passed, and the second copy applied. The push applied once, and nothing was lost.
 - **Cause:** A push has no key, so a refusal spoke only of the copy that got it. Two clients that list at one position and push the same change send the same bytes, so nothing told a copy from a rival.
-- **Fix:** [The redirect's URL](reposted-push.md) also has a random label. It becomes the last six bytes of the entry's or the landing's id, which the state remembers with the verdict. So the log's format is the same.
+- **Fix:** [The redirect's URL](../fixed/reposted-push.md) also has a random label. It becomes the last six bytes of the entry's or the landing's id, which the state remembers with the verdict. So the log's format is the same.
   - Before a push is refused, the state is asked for its label. If a copy was accepted, Git is told so in words, and the answer is broken off, as for any unknown outcome. It is not told "ok", since two clients could share a URL. A rival is refused as before.
   - The state forgets after 16,384 positions, or 30 s for a landing. Then the same change by the same subject, in the events since the listing, counts as a copy.
   - That holds for every refusal, also for a rate, a body that is cut short, or the server's own failure. If no copy is found and the log has not refused the label, the server logs an entry with it that no build can accept, and looks again.
