@@ -50,6 +50,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server that has announced does not race while the log moves](decisions/crowds.md)
 1. [Five thousand pushes a second](decisions/five-thousand.md)
 1. [Writing a push's record before the push is submitted](decisions/foretelling.md) (replaced)
+1. [Format 5 reads format 4 in place, and later formats wait for a level](decisions/format-level.md)
 1. [Landing: the server merges, many changes to one entry](decisions/landing.md)
 1. [Deleted names are forgotten by age, never to make room](decisions/large-deletions.md)
 1. [Entries that land late](decisions/late-entries.md)

@@ -10,7 +10,8 @@ import (
 )
 
 type bucketCommand struct {
-	Check bucketCheckCommand `cmd:"" help:"Say whether a store is fit for Kedge, and how fast it is."`
+	Check  bucketCheckCommand  `cmd:"" help:"Say whether a store is fit for Kedge, and how fast it is."`
+	Format bucketFormatCommand `cmd:"" help:"Show or raise the bucket's format level."`
 }
 
 type bucketCheckCommand struct {

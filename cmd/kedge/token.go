@@ -164,7 +164,7 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 		case strings.HasPrefix(c.Which, "eyJ"): // Every token starts so.
 			return errors.New("that looks like part of a token; give all of it")
 		default:
-			if err := auth.CheckID(c.Which); err != nil { // An earlier server would confirm it.
+			if err := auth.CheckID(c.Which); err != nil {
 				return err
 			}
 		}

@@ -161,7 +161,7 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 		roster:       newRoster(config.Self, config.Zone, log),
 		onCall:       config.OnCall,
 		hints:        newHints(config.OnHint),
-		peerKeys:     config.Keys.Derive("peer " + id),
+		peerKeys:     config.Keys.Derive("calls of " + id),
 		transport:    newTransport(config.TLS),
 		challenged:   newSignal(),
 		warnUnproved: rate.Sometimes{Interval: time.Minute},
@@ -169,7 +169,7 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 	}
 	c.directory = newDirectory(config.Bucket, c.roster, cmp.Or(config.ForgetAfter, defaultForgetAfter))
 	c.Handle(pingPath, c.answerPing)
-	c.gossip, err = startGossip(config.Gossip, config.Keys.Derive("gossip "+id), c.roster, c.hints.receive, log)
+	c.gossip, err = startGossip(config.Gossip, config.Keys.Derive("gossip of "+id), c.roster, c.hints.receive, log)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
@@ -103,6 +104,8 @@ type directory struct {
 type entry struct {
 	status
 	Password string `cbor:"32,keyasint"`
+	// Format is the newest that the server can read. One of format 4 names none.
+	Format wal.Format `cbor:"33,keyasint"`
 }
 
 func newDirectory(b bucket.Bucket, r *roster, forgetAfter time.Duration) *directory {
@@ -124,13 +127,27 @@ func (d *directory) readEntry(ctx context.Context, key string) (e entry, version
 	return e, info.Version, nil
 }
 
+// Formats returns, by name, the newest format that each server with an entry can read.
+func Formats(ctx context.Context, b bucket.Bucket) (map[string]wal.Format, error) {
+	listed, err := bucket.ListAll(ctx, b, membersPrefix)
+	d, formats := directory{bucket: b}, map[string]wal.Format{}
+	for _, info := range listed {
+		if e, _, err := d.readEntry(ctx, info.Key); err == nil {
+			formats[e.Name] = max(e.Format, wal.Format4)
+		} else if !errors.Is(err, bucket.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return formats, err
+}
+
 func (d *directory) register(ctx context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.left {
 		return nil
 	}
-	data := encode(entry{status: d.roster.ownStatus(), Password: d.password.Load().text})
+	data := encode(entry{status: d.roster.ownStatus(), Password: d.password.Load().text, Format: wal.NewestFormat})
 	if err := d.bucket.Put(ctx, d.ownKey, bytes.NewReader(data), int64(len(data))); err != nil {
 		return fmt.Errorf("write %s: %w", d.ownKey, err)
 	}

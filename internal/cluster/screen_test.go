@@ -20,7 +20,7 @@ import (
 func recorded(t *testing.T, n *node, version byte, plain, header []byte) []byte {
 	t.Helper()
 	keys, _ := auth.ParseKeys(testSecret)
-	block, err := aes.NewCipher(keys.Derive("gossip " + n.ID())[0])
+	block, err := aes.NewCipher(keys.Derive("gossip of " + n.ID())[0])
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -17,12 +17,14 @@ import (
 	"kedge.dev/kedge/internal/base/tasks"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
 
 // Config is what a Set needs beside its replicas.
 type Config struct {
+	Level *level.Level
 	// OnCommit, unless nil, is called for each swap that this server wins. It must not block.
 	OnCommit func(repo wal.Repo, head commit.Head, added commit.Added)
 	// GuardFork returns once a fork's files are safe from other repositories' sweeps. No push
@@ -82,7 +84,7 @@ func New(reading replica.Config, config Config) *Set {
 	peers, watchdog := s.Peers()
 	s.peers = peers
 	s.commits = commit.New(commit.Config{
-		Bucket: s.storage, Peers: peers, Watchdog: watchdog, Log: reading.Log, Metrics: reading.Metrics,
+		Bucket: s.storage, Level: config.Level, Peers: peers, Watchdog: watchdog, Log: reading.Log, Metrics: reading.Metrics,
 		OnRecord: s.SpreadRecord, OnCommit: s.committed,
 	})
 	return s

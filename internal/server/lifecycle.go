@@ -89,7 +89,7 @@ func (s *server) untilStorageAnswers(ctx context.Context, step func() error) err
 			cause = err
 		}
 		switch {
-		case err == nil, errors.Is(err, bucket.ErrUnsafe), errors.Is(err, wal.ErrOldVersion), errors.Is(err, errWrongSecret):
+		case err == nil, errors.Is(err, bucket.ErrUnsafe), errors.Is(err, wal.ErrOldVersion), errors.Is(err, wal.ErrVersion), errors.Is(err, errWrongSecret):
 			return err
 		case errors.Is(err, cluster.ErrGossipAddress):
 			return fmt.Errorf("%w: give another --gossip-listen, or stop what is using it", err)

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
@@ -41,6 +42,9 @@ func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, lo
 	s.bucket = bucket.Monitored(bucket.NewMetered(b, s.metrics))
 	if err := commit.CheckFormat(ctx, b); err != nil {
 		return nil, fmt.Errorf("read the bucket: %w", err)
+	}
+	if s.level, err = level.Open(ctx, b); err != nil {
+		return nil, err
 	}
 	if s.Retain, err = maintain.ReadRetention(ctx, b); err != nil {
 		return nil, fmt.Errorf("read the bucket: %w", err)

@@ -38,6 +38,7 @@ import (
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -116,6 +117,7 @@ type server struct {
 	metrics     *prometheus.Registry
 	bucket      *bucket.Monitor
 	pinned      *bucket.Pinned
+	level       *level.Level
 	startup     *startup
 	dataKey     auth.Sealer
 	cache       *cache.Cache
@@ -156,6 +158,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer stop()
 	defer web.Close()
+	go s.level.Watch(ctx)
 	s.startup.finish(s.routes())
 	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL, "release", version.Release)
 	if err := s.watchStorage(ctx, failed); err != nil {
@@ -174,6 +177,9 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	var replicas atomic.Pointer[propose.Set]
 	err = s.untilStorageAnswers(ctx, func() (err error) {
 		if err := commit.CheckFormat(ctx, s.bucket); err != nil {
+			return err
+		}
+		if s.level, err = level.Open(ctx, s.bucket); err != nil {
 			return err
 		}
 		if err := bucket.Probe(ctx, s.bucket); err != nil {
@@ -249,6 +255,7 @@ func (s *server) assemble(others peers) {
 		// Nothing is committed or read before the routes are served.
 		OnUnprepared: func(repo wal.Repo) { s.maintenance.OnUnprepared(repo) },
 	}, propose.Config{
+		Level:     s.level,
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.maintenance.GuardFork(ctx, repo) },
 		OnCommit: func(repo wal.Repo, head commit.Head, added commit.Added) {
 			s.maintenance.OnCommit(repo, head, added)

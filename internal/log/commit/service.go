@@ -27,6 +27,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -42,6 +43,7 @@ type Peers interface {
 // Config is what a Service depends on. Its callbacks must not block.
 type Config struct {
 	Bucket   bucket.Bucket
+	Level    *level.Level
 	Peers    Peers
 	Watchdog *cluster.Watchdog
 	Log      *slog.Logger

@@ -125,6 +125,7 @@ func (c *committer) awaitingRecordLocked() bool {
 // prepareLocked builds the next index from the head and what is ready.
 func (c *committer) prepareLocked() attempt {
 	a := attempt{index: c.head.Index.Next()}
+	a.index.Format = max(a.index.Format, c.config.Level.Format())
 	for _, record := range a.index.Kept() {
 		if s := c.kept[record.Link(c.repo).Key]; s != nil && s.seen(c.head) {
 			a.index.LetGo(record)

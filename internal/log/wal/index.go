@@ -47,6 +47,8 @@ type Index struct {
 	// MaybeHooksOrExpiry says the same of webhooks and the expiry of branches. While it is
 	// false, neither costs the repository anything.
 	MaybeHooksOrExpiry bool `cbor:"12,keyasint,omitempty"`
+	// Hash is the kind by which the log names objects.
+	Hash Hash `cbor:"9,keyasint"`
 	// Sum completes the log's [Fingerprint].
 	Sum uint64 `cbor:"16,keyasint,omitempty"`
 	// LastKept says that the last record, whose bytes the index has, is kept and not carried.
@@ -69,6 +71,9 @@ func DecodeIndex(data []byte) (*Index, error) {
 	ix := new(Index)
 	if err := unsealAny(magicIndex, data, ix, (*index4).translate); err != nil {
 		return ix, err
+	}
+	if ix.Hash != SHA1 {
+		return ix, fmt.Errorf("%w: its objects are named by hash %d", ErrVersion, ix.Hash)
 	}
 	ix.Format = formatOf(data)
 	return ix, nil

@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -24,6 +25,8 @@ type Server struct {
 	Name, URL, Address, Cache string
 	// Flags are used, after the cluster's, whenever the server starts.
 	Flags []string
+	// Program, unless empty, is started in place of this source's.
+	Program string
 
 	cluster *Cluster
 	logPath string
@@ -61,7 +64,7 @@ func (s *Server) Start() {
 	}
 	process, err := child.Command{
 		Argv: slices.Concat([]string{
-			Program(c.t), "serve", "--dev", "--name", s.Name, "--listen", s.Address, "--cache", s.Cache, "--bucket", c.Bucket, "--secret", c.Secret,
+			cmp.Or(s.Program, Program(c.t)), "serve", "--dev", "--name", s.Name, "--listen", s.Address, "--cache", s.Cache, "--bucket", c.Bucket, "--secret", c.Secret,
 		}, grace, c.trust.flags, c.Flags, s.Flags),
 		Env: c.environment(), Log: s.logPath, Ready: func(context.Context) bool { return s.Ready() },
 	}.Start(ctx)

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/level"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+type bucketFormatCommand struct {
+	URL   string      `arg:"" help:"The bucket, as the servers are given it."`
+	Level *wal.Format `arg:"" optional:"" help:"Raise the level to this. That cannot be undone."`
+}
+
+func (*bucketFormatCommand) Help() string {
+	return `Servers write no format above the bucket's level, so they can be upgraded one at a time, and go back. Raise it once they all run the new build. Each repository then moves on at its next write.`
+}
+
+func (c *bucketFormatCommand) Run(ctx context.Context) error {
+	store, err := openBucket(ctx, c.URL, "admin")
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	present, err := level.Open(ctx, store)
+	if err != nil {
+		return err
+	}
+	servers, err := cluster.Formats(ctx, store)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(servers)) {
+		if c.Level != nil && *c.Level > max(servers[name], present.Format()) {
+			return fmt.Errorf("the server %s reads formats only up to %d. Upgrade or stop it; if it has died, wait until its peers forget it", name, servers[name])
+		}
+		fmt.Printf("%s reads formats up to %d\n", name, servers[name])
+	}
+	if c.Level != nil {
+		if err := present.Raise(ctx, *c.Level); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("The format level is %d. This build knows formats up to %d.\n", present.Format(), wal.NewestFormat)
+	return nil
+}
