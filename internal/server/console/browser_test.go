@@ -67,6 +67,7 @@ func (s *site) browse(origin, path string) *browser {
 	b.ctx, stop = chromedp.NewContext(allocator)
 	t.Cleanup(stop)
 	b.open(path)
+	b.await(`all("#token").length`) // SendKeys would wait for ever.
 	b.do(chromedp.SendKeys("#token", b.Token))
 	b.follow("button.main")
 	return b
