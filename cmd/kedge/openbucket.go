@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -46,7 +47,7 @@ func probe(ctx context.Context, store bucket.Bucket) error {
 		return fmt.Errorf("read the bucket: %w", err)
 	}
 	if err := bucket.Probe(ctx, store); err != nil {
-		return fmt.Errorf("nothing was changed: %w; see kedge bucket check, or use --server", err)
+		return fmt.Errorf("nothing was changed: %w; %s, or use --server", err, cmp.Or(bucket.Mistake(err), "see kedge bucket check"))
 	}
 	return nil
 }

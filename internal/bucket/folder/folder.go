@@ -5,6 +5,7 @@
 // it, as its writer does, and no answer rests on what a loss of power could undo.
 //
 // Several processes may share the folder: each key is changed under a file lock. Reads take none.
+// Only the folder's owner may write.
 package folder
 
 import (
@@ -73,13 +74,19 @@ func Open(dir string) (*Folder, error) {
 	if parent, err := os.Open(filepath.Dir(filepath.Clean(dir))); err == nil {
 		_ = syncAndClose(parent) // It may be another file system's, which is not ours to sync.
 	}
+	if f.checkOwner() == nil {
+		removeAbandoned(root)
+	}
+	return f, nil
+}
+
+func removeAbandoned(root *os.Root) {
 	left, _ := fs.ReadDir(root.FS(), tempDir) // There may be none yet.
 	for _, entry := range left {
 		if info, err := entry.Info(); err == nil && tempName.MatchString(entry.Name()) && time.Since(info.ModTime()) > abandonedAfter {
 			_ = root.Remove(path.Join(tempDir, entry.Name())) // It only takes room.
 		}
 	}
-	return f, nil
 }
 
 // Close releases the folder.
@@ -205,7 +212,7 @@ func (f *Folder) write(ctx context.Context, key string, body *io.SectionReader, 
 		}
 		// A deletion removes the folders that it empties, perhaps between these two steps.
 		for {
-			err := f.mkdirAll(path.Dir(name))
+			err := f.root.MkdirAll(path.Dir(name), 0o700)
 			if err == nil {
 				err = f.root.Rename(temp, name)
 			}
@@ -220,78 +227,32 @@ func (f *Folder) write(ctx context.Context, key string, body *io.SectionReader, 
 	return cmp.Or(f.syncAbove(name), f.checkPlace())
 }
 
+// checkOwner fails for another user's folder. That user's server could not read what this one wrote.
+func (f *Folder) checkOwner() error {
+	owner, self := int(f.opened.Sys().(*syscall.Stat_t).Uid), os.Geteuid()
+	if owner == self {
+		return nil
+	}
+	return bucket.SettingError{
+		Err:    fmt.Errorf("%s belongs to user %d, so user %d may not write to it", f.dir, owner, self),
+		Advice: fmt.Sprintf("run this as the folder's owner, with sudo -u '#%d', or change the owner with chown -R", owner),
+	}
+}
+
+// create comes before every change, since each needs a temporary file or a lock.
 func (f *Folder) create(name string, flags int) (*os.File, error) {
-	file, err := f.openToWrite(name, flags)
+	if err := f.checkOwner(); err != nil {
+		return nil, err
+	}
+	flags |= os.O_WRONLY | os.O_CREATE
+	file, err := f.root.OpenFile(name, flags, 0o600)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = f.mkdirAll(path.Dir(name)); err == nil {
-			file, err = f.openToWrite(name, flags)
+		if err = f.root.MkdirAll(path.Dir(name), 0o700); err == nil {
+			file, err = f.root.OpenFile(name, flags, 0o600)
 		}
 	}
 	return file, err
 }
-
-// openToWrite gives away only a file that it has made. One that was there may be a link to a file of root's.
-func (f *Folder) openToWrite(name string, flags int) (*os.File, error) {
-	flags |= os.O_WRONLY | os.O_CREATE
-	if f.isAnothers() {
-		file, err := f.root.OpenFile(name, flags|os.O_EXCL, 0o600)
-		if err == nil {
-			f.giveToOwner(file)
-		}
-		if !errors.Is(err, fs.ErrExist) {
-			return file, err
-		}
-	}
-	return f.root.OpenFile(name, flags, 0o600)
-}
-
-// mkdirAll, too, gives away only what it has made.
-func (f *Folder) mkdirAll(dir string) error {
-	if dir == "." || !f.isAnothers() {
-		return f.root.MkdirAll(dir, 0o700)
-	}
-	if err := f.mkdirAll(path.Dir(dir)); err != nil {
-		return err
-	}
-	began := time.Now()
-	if err := f.root.Mkdir(dir, 0o700); errors.Is(err, fs.ErrExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	f.giveNewFolder(dir, began)
-	return nil
-}
-
-// giveNewFolder must open the name again, and the owner may have put something else of root's there by now.
-// It cannot ask that the folder be empty, since another of root's writes may already be using it.
-func (f *Folder) giveNewFolder(dir string, began time.Time) {
-	const slack = 5 * time.Second // The times of files are coarse.
-	made, err := f.root.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
-	if err != nil {
-		return
-	}
-	defer made.Close()
-	opened, err := made.Stat()
-	if err != nil || opened.ModTime().Before(began.Add(-slack)) {
-		return
-	}
-	if named, err := f.root.Lstat(dir); err == nil && os.SameFile(named, opened) {
-		f.giveToOwner(made)
-	}
-}
-
-// isAnothers reports whether root is using another user's folder, whose server could not read root's files.
-func (f *Folder) isAnothers() bool { return os.Geteuid() == 0 && statOf(f.opened).Uid != 0 }
-
-// giveToOwner leaves alone a file with a second name, which may be anywhere.
-func (f *Folder) giveToOwner(file *os.File) {
-	if info, err := file.Stat(); err == nil && statOf(info).Uid == 0 && (info.IsDir() || statOf(info).Nlink == 1) {
-		_ = file.Chown(int(statOf(f.opened).Uid), int(statOf(f.opened).Gid)) // A container may forbid it, and its server is then root too.
-	}
-}
-
-func statOf(info fs.FileInfo) *syscall.Stat_t { return info.Sys().(*syscall.Stat_t) }
 
 // locked calls change while no other goroutine or process can change the key. A lock ends with its process.
 func (f *Folder) locked(ctx context.Context, key string, change func() error) error {
