@@ -207,7 +207,7 @@ func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte,
 		if version, err = p.inner.Swap(ctx, key, old, body, opts...); old == Absent {
 			return fromAny, err
 		}
-		return fromOurs, err
+		return fromOurs, err // [Probe] refuses a store that lets a missing object match.
 	})
 	if err != nil {
 		return Absent, err

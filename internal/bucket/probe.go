@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/clock"
 )
@@ -30,22 +33,23 @@ const (
 )
 
 // ErrUnsafe means that a store breaks the promises that the log rests on.
-var ErrUnsafe = errors.New("this store would lose pushes: its conditional requests are not atomic")
+var ErrUnsafe = errors.New("this store would lose pushes or give wrong answers")
+
+var errNotAtomic = fmt.Errorf("%w: its conditional requests are not atomic", ErrUnsafe)
 
 // Probe races conditional writes against each other and checks what reads then
 // see. Some stores pass every sequential check, yet let two racers win.
+// It also looks for the other flaws that would give wrong answers with no error.
 //
 // It returns ErrUnsafe only on proof: no failure, delay or lost reply can cause
 // that. Any other error means that the probe could not finish, and may be run
-// again. Each probe has a key of its own, so any number can run at once.
+// again. Each probe has keys of its own, so any number can run at once.
 func Probe(ctx context.Context, b Bucket) error {
 	p := probe{bucket: b, key: probePrefix + rand.Text()}
-	defer func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-		defer cancel()
-		_ = b.Delete(ctx, p.key) // a few bytes left behind do no harm
-	}()
-	if err := p.run(ctx); err != nil {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.Go(func() error { return p.checkSwaps(ctx) })
+	checks.Go(func() error { return p.checkListing(ctx) })
+	if err := checks.Wait(); err != nil {
 		return fmt.Errorf("probe storage: %w", err)
 	}
 	return nil
@@ -65,7 +69,39 @@ type racer struct {
 	err     error
 }
 
-func (p *probe) run(ctx context.Context) error {
+// remove deletes one key at a time, since Ceph wants a further permission for a batch.
+func (p *probe) remove(ctx context.Context, keys ...string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	for _, key := range keys {
+		_ = p.bucket.Delete(ctx, key) // a few bytes left behind do no harm
+	}
+}
+
+// checkListing has keys that a store lists in the wrong order if it walks a tree of folders. Paging would then skip some.
+func (p *probe) checkListing(ctx context.Context) error {
+	prefix := p.key + ".list"
+	keys := []string{prefix + "-a", prefix + "/a"}
+	defer p.remove(ctx, keys...)
+	for _, key := range keys {
+		if _, err := Write(ctx, p.bucket, key, []byte(key)); err != nil {
+			return err
+		}
+	}
+	for i, after := range []string{"", keys[0]} {
+		found, err := p.bucket.List(ctx, prefix, after, listKeys)
+		if err != nil {
+			return err
+		}
+		if !slices.EqualFunc(found, keys[i:], func(o Info, key string) bool { return o.Key == key }) {
+			return fmt.Errorf("%w: its listings are out of order, or miss what was written", ErrUnsafe)
+		}
+	}
+	return nil
+}
+
+func (p *probe) checkSwaps(ctx context.Context) error {
+	defer p.remove(ctx, p.key)
 	var failure error
 	start, decided := time.Now(), 0
 	for range maxProbeRaces {
@@ -120,7 +156,7 @@ func (p *probe) judge(ctx context.Context, racers []racer) (bool, error) {
 			continue
 		}
 		if winner != nil {
-			return false, fmt.Errorf("%w: two racing swaps both won", ErrUnsafe)
+			return false, fmt.Errorf("%w: two racing swaps both won", errNotAtomic)
 		}
 		winner = &racers[i]
 	}
@@ -129,11 +165,11 @@ func (p *probe) judge(ctx context.Context, racers []racer) (bool, error) {
 		return false, err
 	}
 	if winner != nil && (err != nil || !bytes.Equal(body, winner.body) || info.Version != winner.version) {
-		return false, fmt.Errorf("%w: a read missed the swap before it", ErrUnsafe)
+		return false, fmt.Errorf("%w: a read missed the swap before it", errNotAtomic)
 	}
 	for _, e := range racers {
 		if errors.Is(e.err, ErrConflict) && bytes.Equal(body, e.body) {
-			return false, fmt.Errorf("%w: a refused swap was applied", ErrUnsafe)
+			return false, fmt.Errorf("%w: a refused swap was applied", errNotAtomic)
 		}
 	}
 	if err == nil {
@@ -145,17 +181,23 @@ func (p *probe) judge(ctx context.Context, racers []racer) (bool, error) {
 // checkAtRest makes sure of the simple cases, in which nothing races.
 func (p *probe) checkAtRest(ctx context.Context) error {
 	if _, err := p.bucket.Swap(ctx, p.key, Absent, []byte(rand.Text())); err == nil {
-		return fmt.Errorf("%w: an object was created twice", ErrUnsafe)
+		return fmt.Errorf("%w: an object was created twice", errNotAtomic)
 	}
 	if _, err := p.bucket.Swap(ctx, p.key, p.stale, []byte(rand.Text())); err == nil {
-		return fmt.Errorf("%w: a swap of a stale version won", ErrUnsafe)
+		return fmt.Errorf("%w: a swap of a stale version won", errNotAtomic)
+	}
+	// A swap that wins is taken as proof that the store has the history before it.
+	missing := p.key + ".missing"
+	if _, err := p.bucket.Swap(ctx, missing, p.version, []byte(rand.Text())); err == nil {
+		p.remove(ctx, missing)
+		return fmt.Errorf("%w: it ignores If-Match when the key does not exist", ErrUnsafe)
 	}
 	_, _, err := p.bucket.Get(ctx, p.key, p.version)
 	switch {
 	case errors.Is(err, ErrUnchanged):
 		return nil
 	case IsAnswer(err):
-		return fmt.Errorf("%w: a read did not recognize the current version", ErrUnsafe)
+		return fmt.Errorf("%w: a read did not recognize the current version", errNotAtomic)
 	}
 	return err
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -48,10 +50,38 @@ func (b refusesButWrites) Swap(ctx context.Context, key string, old bucket.Versi
 	return b.Bucket.Swap(ctx, key, old, body, opts...)
 }
 
+// matchesNothing is like MinIO of January 2025, which lets a missing object match any version.
+type matchesNothing struct{ bucket.Bucket }
+
+func (b matchesNothing) Swap(ctx context.Context, key string, old bucket.Version, body []byte, _ ...bucket.Option) (bucket.Version, error) {
+	if errors.Is(bucket.Look(ctx, b, key), bucket.ErrNotFound) {
+		old = bucket.Absent
+	}
+	return b.Bucket.Swap(ctx, key, old, body)
+}
+
+// listsByFolder is like SeaweedFS 4.18, in whose listings a slash comes before all other characters.
+type listsByFolder struct{ bucket.Bucket }
+
+func (b listsByFolder) List(ctx context.Context, prefix, after string, limit int) ([]bucket.Info, error) {
+	found, err := b.Bucket.List(ctx, prefix, after, limit)
+	slices.SortFunc(found, func(x, y bucket.Info) int {
+		return slices.Compare(strings.Split(x.Key, "/"), strings.Split(y.Key, "/"))
+	})
+	return found, err
+}
+
+// listsFromTheStart ignores where a listing is to go on.
+type listsFromTheStart struct{ bucket.Bucket }
+
+func (b listsFromTheStart) List(ctx context.Context, prefix, _ string, limit int) ([]bucket.Info, error) {
+	return b.Bucket.List(ctx, prefix, "", limit)
+}
+
 func TestProbeCatchesUnsafeStores(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := buckettest.NewMemory()
-		for _, b := range []bucket.Bucket{checkThenWrite{m}, staleReads{m}, refusesButWrites{m}} {
+		for _, b := range []bucket.Bucket{checkThenWrite{m}, staleReads{m}, refusesButWrites{m}, matchesNothing{m}, listsByFolder{m}, listsFromTheStart{m}} {
 			if err := bucket.Probe(t.Context(), b); !errors.Is(err, bucket.ErrUnsafe) {
 				t.Errorf("%T: got error %v", b, err)
 			}
