@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -226,4 +227,22 @@ func TestAbortCanDestroyAnObject(t *testing.T) {
 	must(t, b.ReadAt(t.Context(), "k", make([]byte, 1), 0))
 	must(t, b.Abort(t.Context(), uploads[0]))
 	wantError(t, b.ReadAt(t.Context(), "k", make([]byte, 1), 0), bucket.ErrNotFound)
+}
+
+func TestOneKeysFailureInABatchIsRetriedUnlessItIsARefusal(t *testing.T) {
+	for code, refusal := range map[string]bool{"AccessDenied": true, "InvalidRequest": true, "InternalError": false, "SlowDown": false} {
+		b := serve(t, func(n int32, w http.ResponseWriter, _ *http.Request) {
+			failure := ""
+			if n == 1 {
+				failure = "<Error><Key>locked</Key><Code>" + code + "</Code></Error>"
+			}
+			fmt.Fprintf(w, "<DeleteResult>%s</DeleteResult>", failure)
+		})
+		err := b.Delete(t.Context(), "free", "locked")
+		if !refusal {
+			must(t, err)
+		} else if !strings.Contains(fmt.Sprint(err), "locked: "+code) || errors.Is(err, bucket.ErrUnavailable) {
+			t.Errorf("got %v, want the key and its %s", err, code)
+		}
+	}
 }

@@ -137,9 +137,10 @@ func inheritedEnv() []string {
 		"AWS_", "KEDGE_ADVERTISE=", "KEDGE_GOSSIP_ADVERTISE=", "KEDGE_GOSSIP_LISTEN=",
 		"KEDGE_NAME=", "KEDGE_SECRET=", "KEDGE_TLS_",
 	}
-	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
+	env := slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return slices.ContainsFunc(withheld, func(prefix string) bool { return strings.HasPrefix(variable, prefix) })
 	})
+	return append(env, "AWS_CONFIG_FILE="+os.DevNull, "AWS_SHARED_CREDENTIALS_FILE="+os.DevNull)
 }
 
 // processorsEach gives each child four times its share of the machine, which is

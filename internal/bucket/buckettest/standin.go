@@ -70,7 +70,7 @@ func StartStandinBefore(t testing.TB, upstream string) (string, *control.Client)
 // Open returns a client, by the given name, of the bucket at url.
 func Open(t testing.TB, url, name string) *retry.Bucket {
 	t.Helper()
-	b, err := s3.Open(t.Context(), s3.Config{URL: url, Name: name})
+	b, err := s3.Open(t.Context(), s3.Config{URL: url, Name: name, NoSharedFiles: os.Getenv("KEDGE_TEST_BUCKET") == ""})
 	must(t, err)
 	t.Cleanup(b.Close)
 	return retry.Wrap(b)

@@ -2,6 +2,7 @@ package fitness
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +17,7 @@ var checks = []struct {
 }{
 	{"A read sees the write or deletion before it, and can ask whether an object has changed.", checkReads},
 	{"A swap is refused if its version is stale, or its object is gone.", checkSwaps},
-	{"Of swaps that race, one wins. Each server checks this when it starts.", checkProbe},
+	{"Of swaps that race, one wins, and all else holds that a server checks when it starts.", checkProbe},
 	{"Writers that keep racing lose no update, and read nothing stale.", checkRacingCounter},
 	{"Objects of any size come back whole.", checkSizes},
 	{"An object can be uploaded in parts, and read in ranges.", checkRanges},
@@ -25,6 +26,7 @@ var checks = []struct {
 	{"A key may have any characters.", checkNames},
 	{"Objects are dated by one clock, which is within an hour of this machine's.", checkClock},
 	{"An object's metadata comes with every read, or with none.", checkMetadata},
+	{"A write that is damaged on its way is refused, by its checksum.", checkChecksum},
 }
 
 func checkReads(t *trial) {
@@ -182,4 +184,16 @@ func checkMetadata(t *trial) {
 		t.call("a read", nil, func() error { return bucket.Look(t.ctx, t.bucket, t.prefix+"k", bucket.TagInto(&tags[i])) })
 	})
 	t.require(slices.Min(tags) != "" || slices.Max(tags) == "", "only some reads have x-amz-meta-write as it was written, so the others cannot guard against late writes")
+}
+
+// checkChecksum passes a store whose bytes cross no network.
+func checkChecksum(t *trial) {
+	type remote interface {
+		RefusesDamage(ctx context.Context, key string) (bool, error)
+	}
+	if driver, ok := bucket.As[remote](t.bucket); ok {
+		refused, err := driver.RefusesDamage(t.ctx, t.prefix+"k")
+		t.require(err == nil, "%w", err)
+		t.require(refused, "it took bytes that do not match their x-amz-content-sha256, so a flipped bit could lose a push")
+	}
 }

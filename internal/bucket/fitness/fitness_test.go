@@ -3,6 +3,9 @@ package fitness_test
 import (
 	"context"
 	"io"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -158,6 +161,29 @@ func TestEachCheckCatchesAFlaw(t *testing.T) {
 				t.Errorf("%q passed a store that %s", c[1], c[0])
 			}
 		})
+	}
+}
+
+func TestStoreThatIgnoresChecksumsFailsOnlyThatCheck(t *testing.T) {
+	t.Parallel()
+	at, _ := buckettest.StartStandin(t)
+	store, err := url.Parse(at)
+	if err != nil {
+		t.Fatal(err)
+	}
+	gateway := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = store.Scheme, store.Host
+		r.Out.Header.Del("X-Amz-Content-Sha256")
+	}})
+	defer gateway.Close()
+	var failed []string
+	for _, r := range fitness.Check(t.Context(), buckettest.Open(t, gateway.URL+store.Path, "a")) {
+		if r.Err != nil {
+			failed = append(failed, r.Err.Error())
+		}
+	}
+	if len(failed) != 1 || !strings.Contains(failed[0], "x-amz-content-sha256") {
+		t.Errorf("the failures are %q, want only that of the checksum", failed)
 	}
 }
 

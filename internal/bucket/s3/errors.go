@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/aws/smithy-go"
 
@@ -61,6 +62,15 @@ func isTransient(err error) bool {
 	default:
 		return status < 300 || status >= 500 || codeOf(err) == "RequestTimeout" || isDamaged(err)
 	}
+}
+
+// isTransientCode is isTransient for one key of a batch, whose failure has no status.
+func isTransientCode(code string) bool {
+	switch code {
+	case "", "InternalError", "UnknownError", "ServiceUnavailable", "RequestTimeout", "OperationAborted":
+		return true
+	}
+	return strings.HasPrefix(code, "SlowDown")
 }
 
 // isDamaged reports whether the store has refused a body that did not match its checksum.

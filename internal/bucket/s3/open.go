@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go/middleware"
 )
 
 const defaultRegion = "us-east-1"
@@ -27,16 +27,21 @@ type Config struct {
 	// for any other store.
 	URL string
 	// Name is the access key id for a store other than AWS, unless the
-	// environment has AWS credentials. The stand-in tells clients apart by it.
+	// SDK finds credentials. The stand-in tells clients apart by it.
 	Name string
+	// NoSharedFiles keeps a developer's ~/.aws out of a test.
+	NoSharedFiles bool
 }
 
 // A location is a parsed Config.URL.
 type location struct {
-	endpoint string // empty for AWS
+	endpoint string // empty for s3://
 	name     string
 	prefix   string // empty, or ends in a slash
+	atAWS    bool
 }
+
+var awsHost = regexp.MustCompile(`(?i)\.(amazonaws\.com(\.cn)?|api\.aws)$`)
 
 func parseLocation(text string) (location, error) {
 	u, err := url.Parse(text)
@@ -44,7 +49,7 @@ func parseLocation(text string) (location, error) {
 		// The text may hold a password, so it stays out of the message.
 		return location{}, errors.New("bucket URL is malformed, or has credentials, which belong in AWS_* variables")
 	}
-	var l location
+	l := location{atAWS: u.Scheme == "s3" || awsHost.MatchString(u.Hostname())}
 	switch path := strings.Trim(u.Path, "/"); u.Scheme {
 	case "s3":
 		l.name, l.prefix = u.Host, path
@@ -68,7 +73,7 @@ func Open(ctx context.Context, c Config) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings, err := loadSettings(ctx, at, c.Name)
+	settings, err := loadSettings(ctx, at, c)
 	if err != nil {
 		return nil, fmt.Errorf("load AWS settings: %w", err)
 	}
@@ -96,14 +101,6 @@ func Open(ctx context.Context, c Config) (*Driver, error) {
 	return d, nil
 }
 
-// signEveryBody has the store verify each body's SHA-256. The SDK leaves that out over HTTPS,
-// but TLS may end at a gateway, far from the store's disks.
-func signEveryBody(stack *middleware.Stack) error {
-	hash := new(v4.ComputePayloadSHA256)
-	_, err := stack.Finalize.Swap(hash.ID(), hash)
-	return err
-}
-
 // Address says where the bucket is, also if the environment has chosen the endpoint.
 func (d *Driver) Address() string {
 	return aws.ToString(d.client.Options().BaseEndpoint) + "/" + d.name + "/" + d.prefix
@@ -117,28 +114,28 @@ func (d *Driver) CheckCredentials(ctx context.Context) error {
 	return nil
 }
 
-// credentialVariables each show that the environment has AWS credentials.
-var credentialVariables = []string{
-	"AWS_ACCESS_KEY_ID", "AWS_PROFILE", "AWS_SHARED_CREDENTIALS_FILE", "AWS_WEB_IDENTITY_TOKEN_FILE",
-	"AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
-}
-
-// loadSettings uses the SDK's usual chain only where it can be expected to
-// find credentials: its last resort, the metadata service, takes seconds to fail.
-func loadSettings(ctx context.Context, at location, name string) (aws.Config, error) {
-	useChain := at.endpoint == ""
-	for _, variable := range credentialVariables {
-		useChain = useChain || os.Getenv(variable) != ""
-	}
-	if useChain {
-		return config.LoadDefaultConfig(ctx)
+// loadSettings takes credentials from the SDK's usual places. The last of those is the machine's role, which is worth
+// nothing to another store and takes seconds to fail. So there it is tried only if the environment asks for it.
+func loadSettings(ctx context.Context, at location, c Config) (aws.Config, error) {
+	settings, err := config.LoadDefaultConfig(ctx, func(o *config.LoadOptions) error {
+		if c.NoSharedFiles {
+			o.SharedConfigFiles, o.SharedCredentialsFiles = []string{}, []string{}
+		}
+		return nil
+	})
+	asked := os.Getenv("AWS_PROFILE") != "" || os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT") != ""
+	if err != nil || at.atAWS || asked || !isMachineRole(settings.Credentials) {
+		return settings, err
 	}
 	// These characters would end the id early in a signature.
-	id := strings.NewReplacer("/", "_", ",", "_", " ", "_").Replace(cmp.Or(name, "kedge"))
-	return aws.Config{
-		Region: os.Getenv("AWS_REGION"),
-		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
-			return aws.Credentials{AccessKeyID: id, SecretAccessKey: PlaceholderSecret}, nil
-		}),
-	}, nil
+	id := strings.NewReplacer("/", "_", ",", "_", " ", "_").Replace(cmp.Or(c.Name, "kedge"))
+	settings.Credentials = aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+		return aws.Credentials{AccessKeyID: id, SecretAccessKey: PlaceholderSecret}, nil
+	})
+	return settings, nil
+}
+
+func isMachineRole(credentials aws.CredentialsProvider) bool {
+	from, ok := credentials.(aws.CredentialProviderSource)
+	return ok && slices.Equal(from.ProviderSources(), []aws.CredentialSource{aws.CredentialSourceIMDS})
 }

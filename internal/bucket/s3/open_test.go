@@ -1,6 +1,14 @@
 package s3
 
-import "testing"
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/config"
+)
 
 func TestWhereReadsGo(t *testing.T) {
 	t.Setenv("AWS_REGION", "eu-west-1")
@@ -24,6 +32,44 @@ func TestOpenRefusesBadURLs(t *testing.T) {
 	for _, url := range []string{"", "name", "s3://", "http://host", "http://host/", "ftp://host/name", "http://u:p@host/name", "s3://name?x=1"} {
 		if _, err := Open(t.Context(), Config{URL: url}); err == nil {
 			t.Errorf("opened %q", url)
+		}
+	}
+}
+
+// Nothing is sent: where the machine's role is chosen, it is not asked for its key.
+func TestWhereCredentialsComeFrom(t *testing.T) {
+	const role, keys = "the machine's role", "[default]\naws_access_key_id=filed\naws_secret_access_key=s\n"
+	for _, name := range os.Environ() {
+		if name, _, _ = strings.Cut(name, "="); strings.HasPrefix(name, "AWS_") {
+			t.Setenv(name, "")
+		}
+	}
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	defer func(credentials, settings []string) {
+		config.DefaultSharedCredentialsFiles, config.DefaultSharedConfigFiles = credentials, settings
+	}(config.DefaultSharedCredentialsFiles, config.DefaultSharedConfigFiles)
+	for _, c := range []struct{ url, file, content, want, region string }{
+		{"http://store/name", "config", "", "server", defaultRegion},
+		{"https://store/name", "config", "[default]\nregion=north\n", "server", "north"},
+		{"http://store/name", "credentials", keys, "filed", defaultRegion},
+		{"https://store/name", "config", keys + "region=north\n", "filed", "north"},
+		{"https://s3.amazonaws.com.example/name", "config", "", "server", defaultRegion},
+		{"https://s3.us-east-1.amazonaws.com/name", "config", "", role, defaultRegion},
+		{"s3://name", "config", "", role, defaultRegion},
+	} {
+		dir := t.TempDir()
+		config.DefaultSharedCredentialsFiles, config.DefaultSharedConfigFiles = []string{dir + "/credentials"}, []string{dir + "/config"}
+		errWrite := os.WriteFile(dir+"/"+c.file, []byte(c.content), 0o600)
+		d, err := Open(t.Context(), Config{URL: c.url, Name: "server"})
+		if err := errors.Join(errWrite, err); err != nil {
+			t.Fatal(err)
+		}
+		got := aws.Credentials{AccessKeyID: role}
+		if !isMachineRole(d.reader.credentials) {
+			got, err = d.reader.credentials.Retrieve(t.Context())
+		}
+		if got.AccessKeyID != c.want || d.reader.region != c.region {
+			t.Errorf("%+v: got %q in %q, %v", c, got.AccessKeyID, d.reader.region, err)
 		}
 	}
 }

@@ -130,7 +130,11 @@ func (d *Driver) Delete(ctx context.Context, a *retry.Attempt, keys []string) er
 	}
 	for _, failure := range out.Errors {
 		if code := aws.ToString(failure.Code); code != "NoSuchKey" {
-			return fmt.Errorf("%s: %s: %s", d.shortKey(failure.Key), code, aws.ToString(failure.Message))
+			err := fmt.Errorf("%s: %s: %s", d.shortKey(failure.Key), code, aws.ToString(failure.Message))
+			if !isTransientCode(code) {
+				return retry.Final(err)
+			}
+			return err
 		}
 	}
 	return nil

@@ -59,7 +59,10 @@ func (c *Cluster) Kedge(args ...string) (string, error) {
 }
 
 func (c *Cluster) environment() []string {
-	return append([]string{"PATH=" + os.Getenv("PATH"), "TMPDIR=" + os.TempDir(), "KEDGE_MEMORY=" + memory}, c.Env...)
+	return append([]string{
+		"PATH=" + os.Getenv("PATH"), "TMPDIR=" + os.TempDir(), "KEDGE_MEMORY=" + memory,
+		"AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
+	}, c.Env...)
 }
 
 // memory is the servers' budget, so that the tests' limits on heaps hold on any machine. Requests get 480 MiB of it.

@@ -131,7 +131,7 @@ func (r *Rig) addServer(name string) (err error) {
 		return err
 	}
 	// Credentials would replace the name by which the store tells servers apart.
-	s.env = []string{"AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=", "AWS_PROFILE="}
+	s.env = []string{"AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=", "AWS_PROFILE=", "AWS_CONFIG_FILE=/dev/null", "AWS_SHARED_CREDENTIALS_FILE=/dev/null"}
 	if r.config.DirectReads != 0 {
 		s.args = append(s.args, fmt.Sprint("--direct-reads=", r.config.DirectReads))
 	}
