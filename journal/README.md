@@ -114,6 +114,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Storage and the cluster
 
+1. [The bucket: options as arguments, drivers and wrappers](decisions/bucket-layers.md)
 1. [A fold makes nobody wait, and a cold push waits for its bases together](decisions/folded-objects.md)
 1. [In a folder, readers sync too](decisions/folder-bucket.md)
 1. [Membership: gossip proposes, a ping decides](decisions/membership.md)
@@ -126,6 +127,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [How records and packs reach 400 copies](decisions/spreading.md) (mostly replaced)
 1. [The stand-in store: honest about durability, time and space](decisions/stand-in-store.md)
 1. [The storage client: cheap reads, single swaps, and a probe that catches a bad store](decisions/storage-client.md)
+1. [A server refuses a store that lists out of order, or lets a missing key match](decisions/unfit-stores.md)
+1. [Every request signs its body's SHA-256](decisions/upload-checksums.md)
 
 #### Around Git
 
@@ -269,7 +272,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One damaged spot on a disk still made a running server forget revocations](bugs/open/damaged-root-forgets-revocations.md) (partly fixed)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
-1. [Root gave a folder store's owner a file that it had not made](bugs/open/root-gives-away-through-links.md) (partly fixed)
 
 #### Broken promise
 
@@ -277,7 +279,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
 1. [A cache that cannot hold the indexes in use refuses requests](bugs/open/cache-smaller-than-an-index.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md)
-1. [A command of root's that is killed can leave a folder that the server cannot use](bugs/open/killed-root-leaves-a-folder.md)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [A file that only the parent has lost stops all its forks](bugs/open/parents-loss-stops-forks.md)
@@ -351,6 +352,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A sweep that waited through a restore of the bucket deleted a ref table that was in use](bugs/fixed/sweep-across-a-restore.md)
 1. [The sweep deleted keys that Kedge had not written](bugs/fixed/sweep-deletes-foreign-keys.md)
 1. [A sweep that was paused missed a fork of a fork](bugs/fixed/sweep-misses-a-fork-of-a-fork.md)
+1. [An upload that was damaged behind a gateway was acknowledged](bugs/fixed/upload-without-checksum.md)
 1. [The documented way from an older bucket lost settings and LFS objects](bugs/fixed/way-across-formats.md)
 
 #### Wrong answer
@@ -401,6 +403,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An interrupted `kedge repo restore` advised a second run, which undid the first](bugs/fixed/restore-again-undoes-it.md)
 1. [`kedge repo restore` of a ref under `refs/for/` landed its commit](bugs/fixed/restore-lands.md)
 1. [A read that began after a restore was served from the abandoned log](bugs/fixed/restore-missed.md)
+1. [Servers started on stores that the check rejects](bugs/fixed/server-starts-on-unfit-store.md)
 1. [A clone that was cut by date or by a ref could not be deepened](bugs/fixed/shallow-commit-never-sent.md)
 1. [A refused push's copy applied if its label was shared](bugs/fixed/shared-label-hides-a-refusal.md)
 1. [The start of a record of the commit graph passed for all of it](bugs/fixed/shorter-record-of-another-layer.md)
@@ -454,6 +457,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Calls between servers could be recorded and replayed](bugs/fixed/replayed-call.md)
 1. [A revocation was confirmed and did nothing, and an early token could not be revoked](bugs/fixed/revocation-that-did-nothing.md)
 1. [`kedge token revoke` said "Revoked" of a token with something before it](bugs/fixed/revoke-takes-pasted-token-for-id.md)
+1. [Root gave a folder store's owner a file that it had not made](bugs/fixed/root-gives-away-through-links.md)
 1. [`kedge repo gc` left a secret in a fork that had inherited it](bugs/fixed/secret-stays-in-fork.md)
 1. [A tag could take the place of a protected branch](bugs/fixed/shadowed-branch.md)
 1. [A token that an older build had narrowed to the view `refs*` listed more than its parent](bugs/fixed/star-widens-an-older-token.md)
@@ -526,6 +530,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An import made parts that it did not need, and gave up on a folder that had moved](bugs/fixed/import-parts-needless-or-missing.md)
 1. [Any writer could make a repository's backups fail to import](bugs/fixed/import-ref-clashes.md)
 1. [One ref that was in another's way stopped every later import](bugs/fixed/import-stuck-on-a-clash.md)
+1. [A command of root's that is killed can leave a folder that the server cannot use](bugs/fixed/killed-root-leaves-a-folder.md)
 1. [Under a limit of a few bytes on pushes, a landing got no answer](bugs/fixed/landing-under-a-tiny-limit.md)
 1. [A slow store could never delete a thousand keys](bugs/fixed/large-deletion-on-a-slow-store.md)
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
