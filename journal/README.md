@@ -292,7 +292,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A writer can push a tree that no client can check out](bugs/open/tree-that-cannot-be-checked-out.md)
-1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/open/undo-after-undelete.md)
 
 #### Test
 
@@ -589,6 +588,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A requested sweep went on for minutes in a long outage](bugs/fixed/sweep-outlasts-an-outage.md)
 1. [During a sweep, a second long job of upkeep got no processor](bugs/fixed/sweep-starves-long-jobs.md)
 1. [Two servers with slow reads broke off pushes to the healthy ones](bugs/fixed/two-slow-committers.md)
+1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)
 1. [Using a deleted repository's name again dropped its undelivered events](bugs/fixed/webhook-name-reuse.md)

@@ -2,10 +2,10 @@ package admin_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -21,16 +21,48 @@ func TestForcePushCanBeUndoneAfterAnUndelete(t *testing.T) {
 	work.Git("push", "--force", s.Remote("acme/web"), "main~1:refs/heads/main")
 	deletion := fmt.Sprint(result[api.Logged](w, "repo", "delete", "acme/web").Position)
 	w.run("export", "acme/web", t.TempDir(), "--at", before)
-	w.run("repo", "undelete", "acme/web")
-	w.run("repo", "gc", "acme/web")
-
-	// The way round that the refusal names: the objects are kept, for whoever knows the id.
-	w.run("repo", "undelete", "acme/web", "--deletion", deletion, "--as", "acme/old")
-	c.Init(t).Git("fetch", s.Remote("acme/old"), strings.TrimSpace(work.Git("rev-parse", "main")))
-
-	_, wrong := c.Kedge(append([]string{"repo", "restore", "acme/web", "main", "--at", before}, w.flags...)...)
-	if wrong != nil && !strings.Contains(wrong.Error(), "by its id") {
-		t.Fatalf("got %v, want the refusal to name the way round", wrong)
+	work.Git("push", s.Remote("acme/web"), "main~1:refs/heads/newcomer")
+	between := fmt.Sprint(result[api.Repo](w, "repo", "show", "acme/web").Position)
+	if log := w.run("log", "acme/web"); strings.Contains(log, "main") {
+		t.Errorf("the newcomer shows the deleted repository's events:\n%s", log)
 	}
-	knownbug.Shows(t, "undo-after-undelete", wrong)
+	w.fails("kedge repo undelete", "repo", "restore", "acme/web", "main", "--at", before)
+	w.run("repo", "gc", "acme/web")
+	w.run("repo", "delete", "acme/web")
+
+	tip := strings.TrimSpace(work.Git("rev-parse", "main"))
+	for _, name := range []string{"acme/web", "acme/old"} {
+		w.run("repo", "undelete", "acme/web", "--deletion", deletion, "--as", name)
+		w.run("repo", "gc", name)
+		if log := w.run("log", name); !strings.Contains(log, tip[:7]) || strings.Contains(log, "newcomer") {
+			t.Errorf("want the log of %s to have the force-push, and nothing of the newcomer:\n%s", name, log)
+		}
+		for query, want := range map[string]int{
+			"refs?at=" + before: http.StatusOK, "events?after=" + before: http.StatusOK,
+			"refs?at=" + between: http.StatusGone, "events?after=" + between: http.StatusGone,
+		} {
+			if name != "acme/web" && want == http.StatusGone {
+				continue
+			}
+			status, answer := s.Do(http.MethodGet, "/api/v1/repos/"+name+"/"+query, c.Token, nil)
+			if status != want || strings.Contains(answer, tip) != (want == http.StatusOK) {
+				t.Errorf("%s of %s gives %d %s; want %d", query, name, status, answer, want)
+			}
+		}
+		if _, refs := s.Do(http.MethodGet, "/api/v1/repos/"+name+"/refs?at="+before, c.Token, nil); strings.Count(refs, `"id"`) != 1 {
+			t.Errorf("%s had the refs %s; want one", name, refs)
+		}
+		w.run("export", name, t.TempDir(), "--at", before)
+		if name == "acme/web" {
+			w.run("repo", "restore", name, "main", "--at", before)
+		} else {
+			w.run("repo", "restore", name, "main")
+		}
+		w.run("verify", name)
+		clone := c.Init(t)
+		clone.Git("fetch", s.Remote(name), "main")
+		if got := strings.TrimSpace(clone.Git("rev-parse", "FETCH_HEAD")); got != tip {
+			t.Errorf("main of %s is %s; want %s", name, got, tip)
+		}
+	}
 }

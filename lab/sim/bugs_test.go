@@ -239,6 +239,10 @@ var recoveryBugs = []bug{
 		[]edit{{"repo/maintain/expire.go", "c.unread(s)", "c.horizon(s)"}},
 	},
 	{
+		"checkpoint-drops-deleted-events", regexp.MustCompile(`two histories`),
+		[]edit{{"log/wal/hook.go", " || f.keepsDeletedEvents(first, last)", ""}},
+	},
+	{
 		"undelete-lacks-last-pushes", regexp.MustCompile(`are served as|has the refs|had its old value`),
 		[]edit{{"log/wal/deleted.go", "Changes: s.Refs.Rebase(nil, 0)", "Changes: refs.NewMap()"}},
 	},

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"maps"
 	"reflect"
-	"slices"
 	"strings"
 	"time"
 
@@ -96,7 +95,7 @@ func (c *client) checkState(ctx context.Context, repository *propose.Proposer, s
 		c.violation("two states at %d remember different things", snap.Position)
 	}
 	oldest := history.Oldest(snap.State)
-	want := slices.DeleteFunc(slices.Clone(m.state.Events()), func(e wal.Event) bool { return e.Position <= oldest })
+	want := m.events()
 	got := []wal.Event{}
 	for event, err := range history.After(ctx, snap.State, repository.ReadFile, oldest) {
 		if errors.Is(err, bucket.ErrNotFound) && snap.Base < c.referee.checkpoint() {

@@ -40,6 +40,7 @@ type restoreAttempt struct {
 type deletedRepo struct {
 	refs          map[string]git.ID
 	packs         []*wal.Pack
+	events        []wal.Event
 	time          time.Duration
 	defaultBranch string
 	// forgotten says that the log has given it up.
@@ -194,9 +195,10 @@ func (r *referee) judgeRecoveryLocked(e *wal.Entry) {
 		a.acceptedAt, r.restoredAt = s.Position, s.Position
 		r.replaceRefsLocked(a.refs)
 	case e.Delete != nil:
-		r.deletedRepos[s.Position] = &deletedRepo{refs: maps.Clone(r.now.refs), packs: s.Packs, time: r.w.now(), defaultBranch: s.DefaultBranch}
+		r.deletedRepos[s.Position] = &deletedRepo{refs: maps.Clone(r.now.refs), packs: s.Packs, events: r.now.events(), time: r.w.now(), defaultBranch: s.DefaultBranch}
 	case e.Fork != nil:
 		s.OpenTables(r.openTables(s.Tables...))
+		r.now.past = r.deletedRepos[e.Fork.Ancestors[0].Through].events
 		r.replaceRefsLocked(r.deletedRepos[e.Fork.Ancestors[0].Through].refs)
 	}
 	for at, d := range r.deletedRepos {
@@ -223,7 +225,7 @@ func (r *referee) replaceRefsLocked(wanted map[string]git.ID) {
 
 // recoveryLinksLocked returns what an undelete, or the replay of a restore, would read.
 func (r *referee) recoveryLinksLocked() []bucket.Link {
-	links := slices.Concat(r.manifest.DeletedTables...)
+	links := append(slices.Concat(r.manifest.DeletedTables...), r.now.state.KeptPast()...)
 	for at, tables := range r.restoreTables {
 		if at > r.index.Checkpoint.Position {
 			links = append(links, tables...)

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,8 +61,19 @@ type moment struct {
 	changes map[string]refChange
 	// deleted is the position at which the repository was last deleted.
 	deleted wal.Position
+	// past is the events with which the name's last undelete began.
+	past []wal.Event
 	// ended is when the next position replaced it, if one has.
 	ended time.Duration
+}
+
+// events returns those that the repository has retained.
+func (m *moment) events() []wal.Event {
+	events := slices.DeleteFunc(slices.Clone(m.state.Events()), func(e wal.Event) bool { return e.Position < m.state.Born })
+	if m.state.Forked == m.state.Born {
+		events = slices.Concat(m.past, events)
+	}
+	return slices.DeleteFunc(events, func(e wal.Event) bool { return e.Position <= m.state.Expired })
 }
 
 func newReferee(w *world) *referee {
@@ -154,7 +166,7 @@ func (r *referee) swappedLocked() {
 	if len(records) > 0 {
 		last := r.now
 		last.ended, r.now = r.w.now(), &moment{
-			state: last.state.Clone(), refs: maps.Clone(last.refs), changes: maps.Clone(last.changes), deleted: last.deleted,
+			state: last.state.Clone(), refs: maps.Clone(last.refs), changes: maps.Clone(last.changes), deleted: last.deleted, past: last.past,
 		}
 		r.moments[index.Position] = r.now
 	}
@@ -325,7 +337,9 @@ func (r *referee) retainsLocked(id git.ID) bool {
 			return true
 		}
 	}
-	return r.now.state.Life == wal.Alive && r.heldUntil[id] > history.Oldest(r.now.state)
+	s, until := r.now.state, r.heldUntil[id]
+	isOwn := until >= s.Born || slices.ContainsFunc(r.now.past, func(e wal.Event) bool { return e.Position == until+1 })
+	return s.Life == wal.Alive && until > history.Oldest(s) && isOwn
 }
 
 func describe(e *wal.Entry) string {

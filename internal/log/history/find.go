@@ -32,7 +32,7 @@ func Write(events []wal.Event, write func(wal.Kind, []byte) (bucket.Link, error)
 }
 
 // Find yields the retained events after a position that have any of some departures,
-// oldest first. It reads no segment whose index rules them out.
+// oldest first, but for those before an undelete. It reads no segment whose index rules them out.
 func Find(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Position, wanted []wal.Departure) iter.Seq2[wal.Event, error] {
 	after = max(after, Oldest(s))
 	isWanted := make(map[wal.Departure]bool, len(wanted))
@@ -50,11 +50,11 @@ func Find(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Posit
 	return cost.Each(ctx, func(yield func(wal.Event, error) bool) {
 		defer cost.Of(ctx).Release(segmentPurpose)
 		matching := func(e wal.Event, err error) bool { return (err == nil && hasNone(e)) || yield(e, err) }
-		for n := range len(s.History) + 1 {
+		for _, segment := range stretchesFrom(s, max(after+1, s.Born)) {
 			var events []wal.Event
-			skip, err := isRuledOut(ctx, s, fetch, n, after, wanted)
+			skip, err := isRuledOut(ctx, fetch, segment, wanted)
 			if !skip && err == nil {
-				events, err = stretch(ctx, s, fetch, n, after, s.Position)
+				events, err = stretch(ctx, s, fetch, segment, after, s.Position)
 			}
 			if !emit(slices.All(events), err, matching) {
 				return
@@ -63,11 +63,11 @@ func Find(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Posit
 	})
 }
 
-func isRuledOut(ctx context.Context, s *wal.State, fetch wal.ReadFile, n int, after wal.Position, wanted []wal.Departure) (bool, error) {
-	if n == len(s.History) || s.History[n].Last <= after || s.History[n].Index.IsZero() {
+func isRuledOut(ctx context.Context, fetch wal.ReadFile, segment wal.Segment, wanted []wal.Departure) (bool, error) {
+	if segment.Index.IsZero() {
 		return false, nil
 	}
-	index, err := fetch(ctx, s.History[n].Index)
+	index, err := fetch(ctx, segment.Index)
 	if err != nil {
 		return false, fmt.Errorf("read history: %w", err)
 	}

@@ -32,11 +32,40 @@ const (
 
 // Oldest returns the earliest position whose refs can be rebuilt. Every event
 // after it is retained.
-func Oldest(s *wal.State) wal.Position { return max(s.Expired, max(s.Born, 1)-1) }
+func Oldest(s *wal.State) wal.Position { return max(s.Expired, max(began(s), 1)-1) }
 
 // OldestReadable is the oldest position as people are told it. It is never the
 // one just before the repository began.
-func OldestReadable(s *wal.State) wal.Position { return max(Oldest(s), s.Born) }
+func OldestReadable(s *wal.State) wal.Position { return max(Oldest(s), began(s)) }
+
+// began returns the first position of the repository, or of its past if it was undeleted.
+func began(s *wal.State) wal.Position {
+	if len(s.Past) > 0 {
+		return s.Past[0].First
+	}
+	return s.Born
+}
+
+// CheckReadable fails with [ErrExpired] unless a client may read the refs at a position that the log has reached.
+func CheckReadable(s *wal.State, at wal.Position) error {
+	if oldest := OldestReadable(s); at < oldest {
+		return expired(s, oldest, at)
+	}
+	existed := func(g wal.PastSegment) bool { return g.First <= at && at <= g.Last }
+	if at < s.Born && !slices.ContainsFunc(s.Past, existed) {
+		return adviseUndelete(s, at, fmt.Errorf("%w: at %d the repository had been deleted, and not yet undeleted", ErrExpired, at))
+	}
+	return nil
+}
+
+// CheckCursor fails with [ErrExpired] if a cursor is of a repository that had the name while this one was deleted.
+func CheckCursor(s *wal.State, after wal.Position) error {
+	was := func(d wal.DeletedRepo) bool { return d.Fork.Ancestors[0].Born <= after && after < d.Position }
+	if after > Oldest(s) && after < s.Born && slices.ContainsFunc(s.Recoverable, was) {
+		return CheckReadable(s, after)
+	}
+	return nil
+}
 
 // After yields the events after a position, oldest first. It holds one segment
 // in memory at a time, and stops after an error.
@@ -44,15 +73,19 @@ func After(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Posi
 	if err := retained(s, after); err != nil {
 		return func(yield func(wal.Event, error) bool) { yield(wal.Event{}, err) }
 	}
-	return Between(ctx, s, fetch, after, s.Position)
+	return forward(ctx, s, fetch, ownStretches(s, after), after, s.Position)
 }
 
 // Between is After for a webhook, which knows what is kept for it, even of an earlier repository.
 func Between(ctx context.Context, s *wal.State, fetch wal.ReadFile, after, through wal.Position) iter.Seq2[wal.Event, error] {
+	return forward(ctx, s, fetch, stretchesFrom(s, after+1), after, through)
+}
+
+func forward(ctx context.Context, s *wal.State, fetch wal.ReadFile, stretches []wal.Segment, after, through wal.Position) iter.Seq2[wal.Event, error] {
 	return cost.Each(ctx, func(yield func(wal.Event, error) bool) {
 		defer cost.Of(ctx).Release(segmentPurpose)
-		for n := range len(s.History) + 1 {
-			events, err := stretch(ctx, s, fetch, n, after, through)
+		for _, segment := range stretches {
+			events, err := stretch(ctx, s, fetch, segment, after, through)
 			if !emit(slices.All(events), err, yield) {
 				return
 			}
@@ -65,8 +98,8 @@ func Between(ctx context.Context, s *wal.State, fetch wal.ReadFile, after, throu
 func Back(ctx context.Context, s *wal.State, fetch wal.ReadFile, from wal.Position) iter.Seq2[wal.Event, error] {
 	return cost.Each(ctx, func(yield func(wal.Event, error) bool) {
 		defer cost.Of(ctx).Release(segmentPurpose)
-		for n := len(s.History); n >= 0; n-- {
-			events, err := stretch(ctx, s, fetch, n, Oldest(s), from)
+		for _, segment := range slices.Backward(ownStretches(s, 0)) {
+			events, err := stretch(ctx, s, fetch, segment, Oldest(s), from)
 			if !emit(slices.Backward(events), err, yield) {
 				return
 			}
@@ -139,33 +172,57 @@ func Read(ctx context.Context, fetch wal.ReadFile, segment wal.Segment) ([]wal.E
 
 func retained(s *wal.State, at wal.Position) error {
 	if oldest := Oldest(s); at < oldest {
-		return Expired(s, oldest, at)
+		return expired(s, oldest, at)
 	}
 	return nil
 }
 
-// Expired returns the [ErrExpired] for a position before the oldest.
-func Expired(s *wal.State, oldest, at wal.Position) error {
-	err := fmt.Errorf("%w: the oldest is %d, not %d", ErrExpired, oldest, at)
+// expired returns the [ErrExpired] for a position before the oldest.
+func expired(s *wal.State, oldest, at wal.Position) error {
+	return adviseUndelete(s, at, fmt.Errorf("%w: the oldest is %d, not %d", ErrExpired, oldest, at))
+}
+
+// adviseUndelete adds to an error if a position is another repository's, which can be undeleted.
+func adviseUndelete(s *wal.State, at wal.Position, err error) error {
 	for _, d := range s.Recoverable {
-		if d.Fork.Ancestors[0].Born <= at && at <= d.Position && d.Position < s.Born {
-			return fmt.Errorf("%w; that repository was deleted, and its earlier positions can no longer be read. "+
-				"An administrator can bring it back as it was at the deletion with: kedge repo undelete %s --deletion %d --as OWNER/NEW; "+
-				"git fetch from that, at once, still finds a replaced commit by its id", err, s.Repo, d.Position)
+		was := d.Fork.Ancestors[0]
+		isSelf := slices.ContainsFunc(s.Ancestors, func(a wal.Ancestor) bool { return a.Undeleted && a.Incarnation == was.Incarnation })
+		if max(was.Born, d.FirstEvent) <= at && at <= d.Position && d.Position < s.Born && !isSelf {
+			return fmt.Errorf("%w; that position is of a repository that was deleted. "+
+				"An administrator can bring it back with: kedge repo undelete %s --deletion %d --as OWNER/NEW", err, s.Repo, d.Position)
 		}
 	}
 	return err
 }
 
-// stretch returns the events of segment n that lie after one position and at or
-// before another. The events that no segment holds yet count as the last one.
-func stretch(ctx context.Context, s *wal.State, fetch wal.ReadFile, n int, after, through wal.Position) ([]wal.Event, error) {
-	events := s.Events()
-	if n < len(s.History) {
-		segment := s.History[n]
-		if segment.Last <= after || segment.First > through {
-			return nil, nil
+// ownStretches returns where the repository's own events after a position are, oldest first.
+func ownStretches(s *wal.State, after wal.Position) (stretches []wal.Segment) {
+	for _, past := range s.Past.After(after) {
+		stretches = append(stretches, past.Segment)
+	}
+	return append(stretches, stretchesFrom(s, max(s.Born, after+1))...)
+}
+
+// stretchesFrom returns where the log's events from a position on are. The last has no link, and stands for those that are not yet stored.
+func stretchesFrom(s *wal.State, first wal.Position) (stretches []wal.Segment) {
+	for _, segment := range s.History {
+		if segment.Last >= first {
+			segment.First = max(segment.First, first)
+			stretches = append(stretches, segment)
 		}
+	}
+	return append(stretches, wal.Segment{First: first, Last: s.Position})
+}
+
+// stretch returns the events of a segment that lie after one position and at or before another.
+func stretch(ctx context.Context, s *wal.State, fetch wal.ReadFile, segment wal.Segment, after, through wal.Position) ([]wal.Event, error) {
+	after = max(after, max(segment.First, 1)-1)
+	through = min(through, segment.Last)
+	if after >= through {
+		return nil, nil
+	}
+	events := s.Events()
+	if !segment.Link.IsZero() {
 		var err error
 		events, err = Read(ctx, fetch, segment)
 		if err != nil {

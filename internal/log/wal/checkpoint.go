@@ -200,7 +200,7 @@ func (s *State) Rebase(m *Manifest, tables []*refs.Table) {
 	if m.Position >= s.Born {
 		s.Refs, s.Tables = s.Refs.Rebase(tables, uint64(m.Position)), m.Tables
 	} else if len(s.History) == 0 && !slices.ContainsFunc(s.events.items, stored) {
-		return // The checkpoint is of an earlier repository of this name, and no hook has kept its events.
+		return // The checkpoint is of an earlier repository of this name, and its events were not kept.
 	}
 	s.History = m.History
 	s.events = queue[Event]{items: slices.DeleteFunc(slices.Clone(s.events.items), stored)}

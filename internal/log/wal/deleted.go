@@ -25,9 +25,11 @@ type DeletedRepo struct {
 	Position   Position `cbor:"1,keyasint"`
 	UnixMillis int64    `cbor:"2,keyasint"`
 	Actor      string   `cbor:"3,keyasint,omitempty"`
-	// Fork brings the repository back, given its tables from [Manifest.TablesOf].
+	// Fork brings the repository back, given its tables from [Manifest.TablesOf] and its events from [Manifest.PastOf].
 	// Its first ancestor is the deleted repository itself.
 	Fork Fork `cbor:"4,keyasint"`
+	// FirstEvent is the position from which the log keeps its events. Format 4 kept none, and left it zero.
+	FirstEvent Position `cbor:"120,keyasint,omitempty"`
 }
 
 // DeletedRefs is the refs of a [DeletedRepo]. They are no part of [Facts], since
@@ -62,12 +64,16 @@ func (m *Manifest) TablesOf(deleted Position) []bucket.Link {
 func (s *State) keepDeleted(e *Entry) {
 	lineage := s.Lineage()
 	lineage[0].Undeleted = true
+	var firstEvent Position
+	if e.Format != Format4 {
+		firstEvent = max(s.Born, s.Expired+1)
+	}
 	s.Recoverable = append(slices.Clip(s.Recoverable), DeletedRepo{
-		Position: s.Position, UnixMillis: e.UnixMillis, Actor: e.Actor,
+		Position: s.Position, UnixMillis: e.UnixMillis, Actor: e.Actor, FirstEvent: firstEvent,
 		Fork: Fork{
 			Ancestors: lineage, Packs: s.PacksToFork(),
 			RefCount: s.RefCount, BranchesAndTags: s.BranchesAndTags, Version: s.Version(s.Position),
-			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.Hooks, Derived: s.Derived,
+			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.Hooks, Derived: s.Derived, Past: s.retainedPast(),
 		},
 	})
 	s.DeletedRefs = append(slices.Clip(s.DeletedRefs), DeletedRefs{Tables: s.Tables, Changes: s.Refs.Rebase(nil, 0)})

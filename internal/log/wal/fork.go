@@ -38,11 +38,13 @@ type Fork struct {
 	Derived []Derived `cbor:"19,keyasint,omitempty"`
 	// Dated is only read: format 4 set it.
 	Dated bool `cbor:"20,keyasint,omitempty"`
+	// Past is empty but in an undelete. Its positions are before the entry's, and its files are held as derived ones are.
+	Past Past `cbor:"120,keyasint,omitempty"`
 }
 
 func (f *Fork) valid() bool {
 	return len(f.Ancestors) > 0 && !slices.ContainsFunc(f.Packs, func(p *Pack) bool { return !p.valid() }) &&
-		!slices.ContainsFunc(f.Tables, func(l bucket.Link) bool { return !l.Valid() }) &&
+		!slices.ContainsFunc(slices.Concat(f.Tables, f.Past.Links()), func(l bucket.Link) bool { return !l.Valid() }) &&
 		!slices.ContainsFunc(f.Derived, func(d Derived) bool { return !d.valid() || d.Packs > len(f.Packs) })
 }
 
@@ -61,6 +63,7 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.Packs, s.Tables, s.RefCount = slices.Clip(f.Packs), f.Tables, f.RefCount
 	s.Inherited = f.Version
 	s.Derived = f.Derived
+	s.Past = f.Past
 	s.changeTags(e)
 	s.configure(f.Settings)
 	s.setDefaultBranch(f.DefaultBranch)

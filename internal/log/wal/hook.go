@@ -79,9 +79,9 @@ func (s *State) keepPartingHooks() {
 	s.Parting = s.Parting[max(0, len(s.Parting)-maxParting):]
 }
 
-// Retains reports whether any event from first to last must be kept, for readers or for a parting hook.
+// Retains reports whether any event from first to last must be kept, for readers, for an undelete or for a parting hook.
 func (f *Facts) Retains(first, last Position) bool {
-	return (last > f.Expired && last >= f.Born) ||
+	return (last > f.Expired && last >= f.Born) || f.keepsDeletedEvents(first, last) ||
 		slices.ContainsFunc(f.Parting, func(h Hook) bool { return last > max(h.Done(), h.Oldest) && first <= h.Until })
 }
 

@@ -67,11 +67,11 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 	if s.Life == Alive || s.Changed != p.Deleted {
 		return verdict(Outdated)
 	}
+	s.forgetDeleted(s.Position)
 	s.Hooks, s.Parting = nil, nil
 	was := s.Life
 	s.erase()
 	s.purgePendingLFS(was)
-	s.forgetDeleted(s.Position)
 	s.Purged = s.Position
 	for _, name := range []shelfName{ofEntries, ofLandings, ofRefusals} {
 		s.receipts.forgetBefore(name, math.MaxUint64) // A stamp may lie ahead of the purge.
@@ -95,7 +95,7 @@ func (s *State) begin() {
 // erase forgets the repository. What belongs to the log itself stays.
 func (s *State) erase() {
 	s.keepPartingHooks()
-	if len(s.Parting) == 0 {
+	if len(s.Parting) == 0 && !s.keepsDeletedEvents(0, s.Position) {
 		s.History, s.events = nil, queue[Event]{}
 	}
 	s.Facts = Facts{LogFacts: s.LogFacts, Born: s.Position}

@@ -23,8 +23,8 @@ func TestNameIsUsedAgainWithNothingOfTheOldRepository(t *testing.T) {
 	s.wantPacks(old...)
 
 	s.log(pushOf(set(main, none, valueB)), Accepted)
-	if s.Life != Alive || s.Born != s.Position || s.Settings.PublicRead || len(s.Events()) != 1 {
-		t.Fatalf("the successor is %+v, with events %v", s.Facts, s.Events())
+	if s.Life != Alive || s.Born != s.Position || s.Settings.PublicRead || len(s.Past) > 0 {
+		t.Fatalf("the successor is %+v", s.Facts)
 	}
 	s.wantRefs(map[string]git.ID{main: valueB})
 	s.wantPacks()

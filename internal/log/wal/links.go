@@ -30,7 +30,7 @@ func (ix *Index) Links(ctx context.Context, repo Repo, fetch ReadFile) ([]bucket
 
 // Links returns the files of a checkpoint whose manifest is m, packs aside.
 func (c Checkpoint) Links(m *Manifest) []bucket.Link {
-	links := append([]bucket.Link{c.Link, m.Memory}, m.KeptTables()...)
+	links := slices.Concat([]bucket.Link{c.Link, m.Memory}, m.KeptTables(), m.Facts.KeptPast())
 	for _, segment := range slices.Concat(m.History, m.Receipts) {
 		links = append(links, segment.Link)
 	}

@@ -150,6 +150,7 @@ func (c *Condemn) apply(s *State, _ *Entry) (Verdict, error) {
 		return verdict(Outdated)
 	}
 	s.Closed, s.Expired = s.Position, max(s.Expired, min(c.Expire, s.Position))
+	s.Past = s.Past.After(s.Expired)
 	s.Collected = cmp.Or(c.Collected, s.Collected)
 	return verdict(Accepted)
 }

@@ -68,7 +68,16 @@ func (f Facts) ChangedAt(ref refs.Ref) Position {
 }
 
 // Version returns the [refs.Ref.Version] of a ref that is written at this position.
-func (f Facts) Version(at Position) uint64 { return f.Inherited + uint64(at) }
+func (f Facts) Version(at Position) uint64 {
+	if at < f.Born {
+		for _, segment := range f.Past {
+			if at <= segment.Last {
+				return segment.Inherited + uint64(at)
+			}
+		}
+	}
+	return f.Inherited + uint64(at)
+}
 
 // A deletion is the names that one entry deleted, as sorted hashes.
 type deletion struct {

@@ -25,7 +25,7 @@ type State struct {
 	// DeletedRefs is in step with Recoverable.
 	DeletedRefs []DeletedRefs
 	// History and then [State.Events] have every change after Expired, oldest first. Before Born they
-	// can have events of an earlier repository, for [LogFacts.Parting] alone.
+	// can have events of an earlier repository, for [LogFacts.Parting] and [LogFacts.Recoverable] alone.
 	History []Segment
 	events  queue[Event]
 
@@ -64,6 +64,8 @@ type Facts struct {
 	Settings      Settings `cbor:"8,keyasint,omitzero"`
 	// Expired is the position up to which events are no longer retained.
 	Expired Position `cbor:"12,keyasint,omitempty"`
+	// Past has the retained events before Born, if the repository was undeleted.
+	Past Past `cbor:"120,keyasint,omitempty"`
 	// ForgottenDeletion is the position of the last deletion of a ref whose name is
 	// no longer remembered.
 	ForgottenDeletion Position `cbor:"41,keyasint,omitempty"`

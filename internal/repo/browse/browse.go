@@ -92,14 +92,13 @@ func open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot
 }
 
 func (r *Repository) rewind(at wal.Position) error {
-	switch oldest := r.Oldest(); {
+	switch {
 	case at == 0:
 	case at > r.Now.Position:
 		return fmt.Errorf("position %d %w: the log ends at %d", at, ErrNotFound, r.Now.Position)
-	case at < oldest:
-		return history.Expired(r.Now.State, oldest, at)
 	default:
 		r.Position = at
+		return history.CheckReadable(r.Now.State, at)
 	}
 	return nil
 }

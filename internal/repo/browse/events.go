@@ -191,6 +191,9 @@ func (r *Repository) Events(q EventQuery) (*EventPage, error) {
 	if q.After == 0 && (!q.FromStart || r.Now.Expired < r.Now.Born) {
 		q.After = history.Oldest(r.Now.State)
 	}
+	if err := history.CheckCursor(r.Now.State, q.After); err != nil && q.FromStart {
+		return nil, err
+	}
 	events := history.After(r.ctx, r.Now.State, r.fetch, q.After)
 	// In either order, a caller who asks for events that have expired is told so.
 	if q.Newest && (!q.FromStart || q.After >= history.Oldest(r.Now.State)) {

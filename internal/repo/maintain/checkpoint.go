@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sort"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -182,7 +183,10 @@ func flushEvents(ctx context.Context, s *wal.State, fetch wal.ReadFile,
 	if len(events) == 0 {
 		return segments, nil
 	}
-	segments, absorbed := absorb(segments, wal.EncodeEvents(events))
+	// An earlier repository's segments are not read, so that their loss does not stop this one.
+	earlier := sort.Search(len(segments), func(i int) bool { return segments[i].Last >= s.Born })
+	own, absorbed := absorb(segments[earlier:], wal.EncodeEvents(events))
+	segments = slices.Concat(segments[:earlier], own)
 	for _, segment := range slices.Backward(absorbed) {
 		older, err := history.Read(ctx, fetch, segment)
 		if err != nil {

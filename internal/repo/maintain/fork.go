@@ -72,6 +72,9 @@ func (s *Service) fork(ctx context.Context, parent wal.Repo, take replica.Source
 				return err
 			}
 		}
+		if f.deleted != 0 && snap.Position == 0 {
+			return cmp.Or(f.makeRoomForPast(ctx), errOvertaken)
+		}
 		result, err = f.attempt(ctx, snap.State)
 		if err == nil && result.Verdict.Code == wal.Stale {
 			return errOvertaken
@@ -100,7 +103,7 @@ func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, e
 	if err != nil {
 		return result, definite(err)
 	}
-	needed := sharedKeys(fork.Packs, fork.Tables, fork.Ancestors)
+	needed := sharedKeys(fork.Packs, slices.Concat(fork.Tables, fork.Past.Links()), fork.Ancestors)
 	unheld, err := f.unheldOfDeleted(ctx, fork)
 	if err != nil {
 		return result, err

@@ -45,7 +45,7 @@ func usedKeys(ctx context.Context, snap *replica.Snapshot) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return append(sharedKeys(snap.KeptPacks(), m.KeptTables(), keptLineage(snap.State)), wal.DerivedKeys(snap.KeptDerived())...), nil
+	return append(sharedKeys(snap.KeptPacks(), snap.Head.Index.Checkpoint.Links(m), keptLineage(snap.State)), wal.DerivedKeys(snap.KeptDerived())...), nil
 }
 
 // within returns the keys that are also among others.

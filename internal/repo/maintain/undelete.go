@@ -47,12 +47,16 @@ func (f *forker) prepareUndelete(ctx context.Context, child *wal.State) (fork *w
 		}
 		fork = &deleted.Fork
 		fork.Tables = m.TablesOf(f.deleted)
+		fork.Past = m.PastOf(deleted)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	if fork.Ancestors, err = f.service.usefulAncestors(ctx, fork.Ancestors); err != nil {
+		return nil, err
+	}
+	if fork.Past, err = f.usablePast(ctx, fork.Past, child); err != nil {
 		return nil, err
 	}
 	fork.Hooks = slices.Clone(fork.Hooks)
@@ -64,13 +68,30 @@ func (f *forker) prepareUndelete(ctx context.Context, child *wal.State) (fork *w
 	return fork, nil
 }
 
-// unheldOfDeleted returns what a deleted fork borrows with no hold, as when it was purged and then put back
-// by hand. It fails if one of those files has been swept.
-func (f *forker) unheldOfDeleted(ctx context.Context, fork *wal.Fork) (unheld []string, _ error) {
-	if f.deleted == 0 {
-		return nil, nil
+// makeRoomForPast begins the log of a name that was never used, so that the deleted repository's events can keep their positions.
+func (f *forker) makeRoomForPast(ctx context.Context) error {
+	log := f.service.config.Replicas.Open(f.child.Repo())
+	defer log.Close()
+	return log.BeginAfter(ctx, f.deleted)
+}
+
+// usablePast returns as much of a deleted repository's past as the child can have.
+func (f *forker) usablePast(ctx context.Context, past wal.Past, child *wal.State) (wal.Past, error) {
+	if child.Repo != f.parent.repo && (child.Deleted != 0 || child.Position < f.deleted) {
+		return nil, nil // The child's log has other uses for those positions.
 	}
-	for owner, keys := range byOwner(sharedKeys(fork.Packs, fork.Tables, fork.Ancestors)) {
+	unheld, err := f.unheldOf(ctx, sharedKeys(nil, past.Links(), nil))
+	for _, segment := range past {
+		if slices.Contains(unheld, segment.Link.Key) {
+			past = past.After(segment.Last)
+		}
+	}
+	return past, err
+}
+
+// unheldOf returns those of the keys that a deleted fork borrows with no hold, as when it was purged and then put back by hand.
+func (f *forker) unheldOf(ctx context.Context, keys []string) (unheld []string, _ error) {
+	for owner, keys := range byOwner(keys) {
 		if owner == f.parent.repo {
 			continue
 		}
@@ -79,6 +100,19 @@ func (f *forker) unheldOfDeleted(ctx context.Context, fork *wal.Fork) (unheld []
 			return nil, fmt.Errorf("read the holds of %s: %w", owner, err)
 		}
 		unheld = append(unheld, keys...)
+	}
+	return unheld, nil
+}
+
+// unheldOfDeleted returns what a deleted fork borrows with no hold, as when it was purged and then put back
+// by hand. It fails if one of those files has been swept.
+func (f *forker) unheldOfDeleted(ctx context.Context, fork *wal.Fork) (unheld []string, _ error) {
+	if f.deleted == 0 {
+		return nil, nil
+	}
+	unheld, err := f.unheldOf(ctx, sharedKeys(fork.Packs, fork.Tables, fork.Ancestors))
+	if err != nil {
+		return nil, err
 	}
 	for _, key := range within(sharedKeys(fork.Packs, fork.Tables, nil), unheld) {
 		if found, err := f.parent.config.Bucket.List(ctx, key, "", 1); err != nil {

@@ -19,8 +19,8 @@ func (r *Remains) Sort(ctx context.Context, at wal.Position) (whole, broken []gi
 	if at > r.Position {
 		return nil, nil, fmt.Errorf("position %d not found: the log ends at %d", at, r.Position)
 	}
-	if oldest := history.OldestReadable(r.State); at < oldest {
-		return nil, nil, history.Expired(r.State, oldest, at)
+	if err := history.CheckReadable(r.State, at); err != nil {
+		return nil, nil, err
 	}
 	undone, err := history.Undo(ctx, r.State, r.files.get, at)
 	if err != nil {

@@ -40,8 +40,8 @@ func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
 	if at > s.Position {
 		return problem(http.StatusNotFound, "position %d not found: the log ends at %d", at, s.Position)
 	}
-	if oldest := history.OldestReadable(s.State); at < oldest {
-		return history.Expired(s.State, oldest, at)
+	if err := history.CheckReadable(s.State, at); err != nil {
+		return err
 	}
 	undone, err := history.Undo(x.ctx, s.State, s.ReadFile, at)
 	if err != nil {

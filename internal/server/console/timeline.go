@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -64,7 +65,7 @@ func parsePosition(text string) wal.Position {
 func (v *visit) readEvents(after, before wal.Position) (page timelinePage, err error) {
 	err = v.read(func(r *browse.Repository) error {
 		// Nothing is shown of an earlier repository of the same name.
-		after := max(after, max(r.Now.Born, 1)-1)
+		after := max(after, history.Oldest(r.Now.State))
 		found, err := r.Events(browse.EventQuery{Newest: true, After: after, Before: before, Limit: pageEvents, Shown: summaryItems})
 		if err != nil {
 			return err
@@ -85,7 +86,7 @@ func (v *visit) readEvents(after, before wal.Position) (page timelinePage, err e
 func (v *visit) event(at wal.Position) error {
 	var page timelinePage
 	err := v.read(func(r *browse.Repository) error {
-		if at < max(r.Now.Born, 1) || at > r.Position {
+		if (at < max(r.Now.Born, 1) && history.CheckReadable(r.Now.State, at) != nil) || at > r.Position {
 			return errNoPage
 		}
 		found, err := r.Events(browse.EventQuery{

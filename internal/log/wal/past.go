@@ -1,0 +1,96 @@
+package wal
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kedge.dev/kedge/internal/bucket"
+)
+
+// A Past is the events that an undeleted repository had before its deletion, oldest first. It shares the deleted
+// repository's segments, which may have other repositories' events too: only those from First to Last count.
+// Those ranges cover every position at which the repository existed, so between two that do not meet it was deleted.
+type Past []PastSegment
+
+// A PastSegment is part of the events of one of a repository's earlier selves.
+type PastSegment struct {
+	Segment
+	// Inherited is what [Facts.Inherited] was then.
+	Inherited uint64 `cbor:"120,keyasint,omitempty"`
+}
+
+// After returns the segments that have positions after one.
+func (p Past) After(position Position) Past {
+	for i, segment := range p {
+		if segment.Last > position {
+			return p[i:]
+		}
+	}
+	return nil
+}
+
+// Links returns the files of the segments.
+func (p Past) Links() (links []bucket.Link) {
+	for _, segment := range p {
+		links = append(links, segment.Link)
+	}
+	return links
+}
+
+// KeptPast returns the files of the repository's past, and of the pasts of the recoverable ones of its name.
+func (f *Facts) KeptPast() []bucket.Link {
+	links := f.Past.Links()
+	for _, d := range f.Recoverable {
+		links = append(links, d.Fork.Past.Links()...)
+	}
+	slices.SortFunc(links, func(a, b bucket.Link) int { return strings.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(links, func(a, b bucket.Link) bool { return a.Key == b.Key })
+}
+
+// PastOf returns the retained events of a repository that was deleted by the manifest's position.
+func (m *Manifest) PastOf(d DeletedRepo) Past {
+	past, first := slices.Clip(d.Fork.Past), d.FirstEvent
+	if first == 0 && m.Facts.Life == Deleted && m.Facts.Deleted == d.Position {
+		first = max(m.Facts.Born, m.Facts.Expired+1) // Format 4 kept them until the name was used again.
+	}
+	for _, segment := range m.History {
+		if last := min(segment.Last, d.Position); first != 0 && first <= last {
+			segment.First, segment.Last = first, last
+			past = append(past, PastSegment{Segment: segment, Inherited: d.Fork.Version - uint64(d.Position)})
+			first = last + 1
+		}
+	}
+	return past
+}
+
+// retainedPast returns the past with no expired position in it.
+func (f *Facts) retainedPast() Past {
+	past := slices.Clone(f.Past)
+	if len(past) > 0 {
+		past[0].First = max(past[0].First, f.Expired+1)
+	}
+	return past
+}
+
+// keepsDeletedEvents reports whether a recoverable repository has events from first to last.
+func (f *LogFacts) keepsDeletedEvents(first, last Position) bool {
+	i, _ := f.searchDeleted(first)
+	for _, d := range f.Recoverable[i:] {
+		if d.FirstEvent != 0 {
+			return d.FirstEvent <= last
+		}
+	}
+	return false
+}
+
+// EmptyIndexAt returns the first index of a log that holds nothing, and whose entries will come after a position.
+func EmptyIndexAt(position Position) *Index {
+	ix := new(Index).Next()
+	ix.Position = position
+	ix.Sum = xxhash.Sum64(ix.Nonce[:])
+	manifest := seal(magicManifest, &Manifest{Position: position, Sum: ix.Sum})
+	ix.Checkpoint = Checkpoint{Position: position, Sum: ix.Sum, Nonce: NewNonce(), Inline: manifest}
+	return ix
+}
