@@ -186,7 +186,7 @@ func TestServersSweepByThemselves(t *testing.T) {
 	testcluster.Eventually(t, "the bucket to be emptied", func() bool { return len(keysUnder(t, c, "data/")) == 0 })
 }
 
-func TestCollectionSaysThatAWebhookHoldsItBack(t *testing.T) {
+func TestDeadWebhookHoldsBackNoCollection(t *testing.T) {
 	bothWays(t, testcluster.Config{Flags: []string{"--retain", "1s"}}, func(t *testing.T, c *testcluster.Cluster, w way) {
 		s, work := c.Servers[0], c.Init(t)
 		work.Commit(map[string]string{"a": "1"})
@@ -197,10 +197,7 @@ func TestCollectionSaysThatAWebhookHoldsItBack(t *testing.T) {
 			t.Fatal(answer)
 		}
 		work.Git("push", s.Remote("acme/web"), "+main~1:main")
-		testcluster.Eventually(t, "gc to say that it is held back", func() bool { return w.command("repo", "gc", "acme/web").Run() != nil })
-		w.incomplete("delete the hook", "repo", "gc", "acme/web")
-
-		s.Do(http.MethodDelete, "/api/v1/repos/acme/web/hooks/"+hook.ID, c.Token, nil)
+		time.Sleep(pastRetention)
 		w.run("repo", "gc", "acme/web")
 		if status, _ := s.Do(http.MethodGet, "/api/v1/repos/acme/web/commits/"+secret.String(), c.Token, nil); status != http.StatusNotFound {
 			t.Errorf("the secret's commit gives %d", status)

@@ -20,6 +20,8 @@ type Webhooks struct {
 	Hooks []Hook `cbor:"23,keyasint,omitempty"`
 	// HooksChanged is the position at which a hook was last added or removed.
 	HooksChanged Position `cbor:"43,keyasint,omitempty"`
+	// KeptForHooks is how many of the last expired positions keep their events, though not their objects, for a hook that is behind.
+	KeptForHooks Position `cbor:"100,keyasint,omitempty"`
 }
 
 // A Hook asks for events to be sent to a URL.
@@ -72,16 +74,31 @@ func (f *Facts) markMissed(gone Hook) {
 func (s *State) keepPartingHooks() {
 	for _, h := range s.Hooks {
 		if h.Cursor < s.Deleted {
-			h.Until, h.Oldest = s.Deleted, max(s.Expired, max(s.Born, 1)-1)
+			h.Until, h.Oldest = s.Deleted, s.OldestFor(h)
 			s.Parting = append(slices.Clip(s.Parting), h)
 		}
 	}
 	s.Parting = s.Parting[max(0, len(s.Parting)-maxParting):]
 }
 
-// Retains reports whether any event from first to last must be kept, for readers, for an undelete or for a parting hook.
+// OldestFor returns the position after which a hook's events are kept.
+func (f *Facts) OldestFor(h Hook) Position {
+	if h.Until != 0 {
+		return h.Oldest
+	}
+	return max(f.Expired-f.KeptForHooks, max(f.Born, 1)-1)
+}
+
+// expire ends the retention of the positions up to one. The last few keep their events, unless they have lost them already.
+func (f *Facts) expire(through, keepForHooks Position) {
+	givenUp := max(f.Expired-f.KeptForHooks, through-min(through, keepForHooks))
+	f.Expired = max(f.Expired, through)
+	f.KeptForHooks = f.Expired - givenUp
+}
+
+// Retains reports whether any event from first to last must be kept, for readers, for an undelete or for a hook.
 func (f *Facts) Retains(first, last Position) bool {
-	return (last > f.Expired && last >= f.Born) || f.keepsDeletedEvents(first, last) ||
+	return (last > f.Expired-f.KeptForHooks && last >= f.Born) || f.keepsDeletedEvents(first, last) ||
 		slices.ContainsFunc(f.Parting, func(h Hook) bool { return last > max(h.Done(), h.Oldest) && first <= h.Until })
 }
 

@@ -50,7 +50,7 @@ func (*Delete) apply(s *State, e *Entry) (Verdict, error) {
 	return verdict(Accepted)
 }
 
-// Purge frees all that a deleted repository stored. The collector proposes
+// Purge frees all that a deleted repository stored, but for the events that its hooks have yet to deliver. The collector proposes
 // it when the retention window has passed. It closes the generation. A purge
 // that is accepted forgets its own verdict with all the others.
 //
@@ -68,7 +68,9 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Outdated)
 	}
 	s.forgetDeleted(s.Position)
-	s.Hooks, s.Parting = nil, nil
+	if e.Format == Format4 {
+		s.Hooks, s.Parting = nil, nil
+	}
 	was := s.Life
 	s.erase()
 	s.purgePendingLFS(was)
@@ -77,7 +79,7 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 		s.receipts.forgetBefore(name, math.MaxUint64) // A stamp may lie ahead of the purge.
 	}
 	s.forgetKeys(p.ExpiredKeys, e)
-	if s.receipts.shelves[ofKeys].len() == 0 {
+	if s.receipts.shelves[ofKeys].len() == 0 && len(s.Parting) == 0 {
 		s.Timeline, s.Dates = Timeline{}, nil // Nothing is left whose age it could tell.
 	}
 	return verdict(Accepted)

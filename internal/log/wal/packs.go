@@ -133,6 +133,8 @@ type Condemn struct {
 	Packs []string `cbor:"1,keyasint,omitempty"`
 	// Expire ends the retention of the events up to this position.
 	Expire Position `cbor:"2,keyasint,omitempty"`
+	// KeepForHooks is for [Webhooks.KeptForHooks].
+	KeepForHooks Position `cbor:"100,keyasint,omitempty"`
 	// Collected, unless zero, records a collection that has ended.
 	Collected Collected `cbor:"3,keyasint,omitzero"`
 }
@@ -149,7 +151,8 @@ func (c *Condemn) apply(s *State, _ *Entry) (Verdict, error) {
 	if len(c.Packs) > 0 && !s.condemn(c.Packs) {
 		return verdict(Outdated)
 	}
-	s.Closed, s.Expired = s.Position, max(s.Expired, min(c.Expire, s.Position))
+	s.Closed = s.Position
+	s.expire(min(c.Expire, s.Position), c.KeepForHooks)
 	s.Past = s.Past.After(s.Expired)
 	s.Collected = cmp.Or(c.Collected, s.Collected)
 	return verdict(Accepted)

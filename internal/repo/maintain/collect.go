@@ -26,7 +26,7 @@ const (
 	// pack of its own.
 	defaultBranchPackBytes = 1 << 20
 
-	// hookGrace bounds how long undelivered webhook events delay collection.
+	// hookGrace bounds how long undelivered webhook events outlast the retention window.
 	hookGrace = 7 * 24 * time.Hour
 )
 
@@ -46,16 +46,18 @@ func collecting(s *wal.State) bool {
 	return start < end
 }
 
-// horizon returns the position up to which events are older than the retention
-// window. Events that a webhook has yet to deliver are kept for up to hookGrace longer.
-func (c collector) horizon(s *wal.State) wal.Position {
-	horizon := c.unread(s)
+// horizon returns the position up to which nothing need be retained for readers.
+func (c collector) horizon(s *wal.State) wal.Position { return max(history.Oldest(s), c.unread(s)) }
+
+// condemning returns an entry that ends retention at a horizon. Events that a webhook has yet to deliver are kept for up to hookGrace longer.
+func (c collector) condemning(s *wal.State, run []*wal.Pack, horizon wal.Position) wal.Entry {
+	delivered := horizon
 	for _, hook := range s.Hooks {
 		if hook.Cursor < s.Changed {
-			horizon = min(horizon, max(hook.Done(), c.olderThan(s, c.retain+hookGrace)))
+			delivered = min(delivered, max(hook.Done(), c.olderThan(s, c.retain+hookGrace)))
 		}
 	}
-	return max(history.Oldest(s), horizon)
+	return wal.Entry{Condemn: &wal.Condemn{Packs: names(run), Expire: horizon, KeepForHooks: horizon - delivered}}
 }
 
 // collectYoung closes the generation, and begins a collection if one is worthwhile.
@@ -112,7 +114,7 @@ func (c collector) condemn(ctx context.Context, v *survey, start, end int) error
 			return err
 		}
 	}
-	if err := c.propose(ctx, v.state, wal.Entry{Condemn: &wal.Condemn{Packs: names(run), Expire: v.horizon}}); err != nil {
+	if err := c.propose(ctx, v.state, c.condemning(v.state, run, v.horizon)); err != nil {
 		return err
 	}
 	c.report.addGarbage(v, start, end)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/git"
@@ -35,11 +36,15 @@ func (c collector) forgetDeleted(s *wal.State) *wal.Entry {
 	return &wal.Entry{Forget: &wal.Forget{Through: through}}
 }
 
-// endPartingHooks gives up the hooks of earlier repositories once their last events have had their grace.
+// endPartingHooks gives up the hooks of deleted repositories once their last events have had their grace.
 func (c collector) endPartingHooks(ctx context.Context) error {
 	return c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
-		for _, hook := range snap.Parting {
-			if hook.Until > c.olderThan(snap.State, c.retain+hookGrace) {
+		hooks := snap.Parting
+		if snap.Life == wal.Deleted {
+			hooks = slices.Concat(hooks, snap.Hooks)
+		}
+		for _, hook := range hooks {
+			if cmp.Or(hook.Until, snap.Deleted) > c.olderThan(snap.State, c.retain+hookGrace) {
 				break
 			}
 			if err := c.propose(ctx, snap.State, wal.Entry{Unsubscribe: &wal.Unsubscribe{ID: hook.ID}}); err != nil {

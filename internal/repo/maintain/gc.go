@@ -155,7 +155,7 @@ func (c collector) purge(ctx context.Context) (purged bool, err error) {
 	err = c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		// An accepted purge forgets its own verdict, so only the state can tell.
 		purged = proposedAt > 0 && snap.Purged > proposedAt
-		if purged || snap.Life == wal.Alive || len(snap.Parting) > 0 || snap.Changed > c.horizon(snap.State) {
+		if purged || snap.Life == wal.Alive || snap.Changed > c.horizon(snap.State) {
 			return nil
 		}
 		proposedAt = snap.Position
@@ -216,7 +216,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 			return err
 		}
 		if clean == len(snap.Packs) {
-			return c.propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{Expire: horizon}})
+			return c.propose(ctx, snap.State, c.condemning(snap.State, nil, horizon))
 		}
 		v, err := c.survey(ctx, snap, clean, len(mergeable(snap.State)), horizon)
 		if err != nil {
@@ -312,24 +312,17 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 // noteHeldBack tells whoever asked for the collection, perhaps to be rid of a secret, what stretches the window over a deletion or a forced push.
 func (c collector) noteHeldBack(ctx context.Context, s *wal.State) {
 	c.report.HeldBack = nil
+	if !c.thorough {
+		return
+	}
 	due := c.due(s)
 	isUncounted := func(d wal.DeletedRepo) bool { return due < d.Position && d.Position <= c.expected }
-	if c.thorough && (slices.ContainsFunc(s.Recoverable, isUncounted) || c.lastDiscard(ctx, s, due, min(c.expected, s.Changed)) > due) {
+	if slices.ContainsFunc(s.Recoverable, isUncounted) || c.lastDiscard(ctx, s, due, min(c.expected, s.Changed)) > due {
 		c.report.HeldBack = append(c.report.HeldBack, heldByTicks)
 	}
-	holds := func(horizon wal.Position) bool {
-		return c.thorough && max(horizon, history.Oldest(s)) < due && c.lastDiscard(ctx, s, horizon, due) > 0
-	}
-	keepsDeleted := c.thorough && c.answering > 0 && len(s.Recoverable) > 0 && s.Recoverable[0].Position <= due
-	if keepsDeleted || holds(c.unread(s)) {
+	keepsDeleted := c.answering > 0 && len(s.Recoverable) > 0 && s.Recoverable[0].Position <= due
+	if keepsDeleted || (c.horizon(s) < due && c.lastDiscard(ctx, s, c.horizon(s), due) > 0) {
 		c.report.HeldBack = append(c.report.HeldBack, heldByClone)
-	}
-	c.answering = 0
-	if c.thorough && s.Life == wal.Deleted && s.Deleted <= due && (len(s.Parting) > 0 || s.Changed > c.horizon(s)) {
-		c.report.HeldBack = append(c.report.HeldBack, "a webhook has yet to deliver the deleted repository's events; mend its receiver, "+
-			"or use the name again: kedge repo create "+string(c.repo))
-	} else if holds(c.horizon(s)) {
-		c.report.HeldBack = append(c.report.HeldBack, "a webhook has yet to deliver their events; mend its receiver, or delete the hook")
 	}
 }
 

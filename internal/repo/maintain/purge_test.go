@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -55,7 +54,7 @@ func TestRequestedCollectionRemovesWhatAPushRestedOnMeanwhile(t *testing.T) {
 	})
 }
 
-func TestCollectionSaysThatAWebhookHoldsBackAPurge(t *testing.T) {
+func TestDeadWebhookHoldsBackNoPurge(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.push("main", git.ID{}, adding(blob(1, 10)))
@@ -67,13 +66,14 @@ func TestCollectionSaysThatAWebhookHoldsBackAPurge(t *testing.T) {
 			t.Errorf("within the window: %q", held)
 		}
 		w.outliveRetention()
-		if report := s.gc(); report.Purged || len(report.HeldBack) != 1 || !strings.Contains(report.HeldBack[0], "kedge repo create") {
-			t.Errorf("after the window: %+v", report)
+		report := s.gc()
+		if keys, _ := w.usage(secret); !report.Purged || keys > 0 || len(report.HeldBack) > 0 {
+			t.Errorf("after the window, the LFS object has %d keys: %+v", keys, report)
 		}
-		s.log(wal.Entry{Create: &wal.Create{}})
-		held := s.gc().HeldBack
-		if keys, _ := w.usage(secret); keys > 0 || len(held) > 0 {
-			t.Errorf("once the advice is taken, the LFS object has %d keys, and the collection is held back by %q", keys, held)
+		w.outlive(hookGrace)
+		s.gc()
+		if keys, _ := w.usage(wal.DataPrefix); keys > 0 {
+			t.Errorf("after the hook's grace, %d keys are left", keys)
 		}
 	})
 }
@@ -256,15 +256,13 @@ func TestCollectionSaysThatAnEarlierRepositoryHasGarbage(t *testing.T) {
 }
 
 func TestNothingExpiredIsServedOnceCollectionReturns(t *testing.T) {
-	var wrong error
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.log(wal.Entry{Create: &wal.Create{}})
 		s.log(wal.Entry{Subscribe: &wal.Subscribe{Hook: wal.Hook{ID: "hook"}}})
 		l := s.litter()
-		if report := s.gc(); s.stores(l.garbageFile.id()) {
-			wrong = fmt.Errorf("the garbage is left: %q", report.HeldBack)
+		if report := s.gc(); s.stores(l.garbageFile.id()) || len(report.HeldBack) > 0 {
+			t.Errorf("the garbage is left: %q", report.HeldBack)
 		}
 	})
-	knownbug.Shows(t, "gc-returns-with-garbage", wrong)
 }

@@ -314,7 +314,7 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 	if len(m.Facts.Holds) > 0 || len(m.Facts.Recoverable) > 0 || len(m.Facts.Intents) > 0 || len(m.Facts.Settings.Expiries) > 0 {
 		return false, nil
 	}
-	if len(m.Facts.Parting) > 0 {
+	if len(m.Facts.Parting) > 0 || m.Facts.KeptForHooks > 0 {
 		return false, nil
 	}
 	named := 0

@@ -124,10 +124,7 @@ func (s *Service) deliver(state *wal.State, fetch wal.ReadFile, hook *wal.Hook) 
 }
 
 func collect(ctx context.Context, state *wal.State, fetch wal.ReadFile, hook wal.Hook) (Delivery, error) {
-	oldest := history.Oldest(state)
-	if hook.Until != 0 {
-		oldest = hook.Oldest
-	}
+	oldest := state.OldestFor(hook)
 	d := Delivery{Repo: state.Repo, Hook: hook.ID, After: hook.Cursor, Through: cmp.Or(hook.Until, state.Position), Missed: hook.Missed}
 	if hook.Done() < oldest {
 		d.After, d.Missed = oldest, true

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -41,6 +42,9 @@ type server struct {
 	handlers  sync.Map
 	posted    atomic.Int64
 	delivered atomic.Int64
+	// mended has downURL take its posts, and keeps them in received.
+	mended   atomic.Bool
+	received chan Delivery
 }
 
 func (s *server) Self() cluster.Member         { return s.self }
@@ -60,6 +64,12 @@ func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.String() == slowURL {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
+	}
+	if r.URL.String() == downURL && s.mended.Load() {
+		var d Delivery
+		err := json.NewDecoder(r.Body).Decode(&d)
+		s.received <- d
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, err
 	}
 	if n := s.posted.Add(1); r.URL.String() == downURL || (r.URL.String() == flakyURL && n%2 == 1) {
 		return &http.Response{StatusCode: http.StatusInternalServerError, Body: http.NoBody}, nil
