@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"internal/repo/browse", "internal/repo/maintain", "internal/repo/rescue"},
 	{"internal/repo/access"},
 	{"internal/repo/land"},
-	{"internal/repo/push", "internal/repo/limit"},
+	{"internal/repo/push", "internal/repo/limit", "internal/repo/spelling"},
 	{"internal/propose"},
 	{"internal/replica"},
 	{"internal/log/loss", "internal/log/confirm"},

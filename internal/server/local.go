@@ -75,6 +75,7 @@ func (l *Local) Close() error {
 	l.server.gate.Lander.Close()
 	l.server.revoked.Close()
 	l.server.gate.Limits.Close()
+	l.server.gate.Spellings.Close()
 	l.server.maintenance.Close()
 	err = errors.Join(err, l.server.cache.Close())
 	l.server.replicas.Close()

@@ -47,6 +47,7 @@ import (
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/repo/spelling"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/console/survey"
@@ -274,6 +275,7 @@ func (s *server) assemble(others peers) {
 
 	s.uploadPack = upload.NewServer(s.cache.TempDir(), s.memoBytes())
 	s.gate = &access.Gate{Keys: s.Keys, Replicas: s.replicas, Revoked: s.revoked.Check}
+	s.gate.Spellings = spelling.New(s.bucket, s.replicas, s.Log)
 	s.gate.Lander = land.New(land.Config{
 		Replicas: s.replicas, Limits: s.Limits, Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		Revoked: func(ctx context.Context, g *auth.Grant) error {
@@ -309,6 +311,7 @@ func (s *server) stop() {
 	s.gate.Lander.Close()
 	s.revoked.Close()
 	s.gate.Limits.Close()
+	s.gate.Spellings.Close()
 	s.maintenance.Close()
 	// The cache closes before the replicas release their files, so those stay for the next start.
 	if err := errors.Join(s.cluster.Leave(ctx), s.cache.Close()); err != nil {

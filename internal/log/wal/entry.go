@@ -99,6 +99,8 @@ type Entry struct {
 	BeginUpload  *BeginUpload  `cbor:"50,keyasint,omitempty"`
 	FinishUpload *FinishUpload `cbor:"51,keyasint,omitempty"`
 
+	Claim *Claim `cbor:"130,keyasint,omitempty"`
+
 	// Inline is the pack of a push that is small enough to ride in the record.
 	Inline []byte `cbor:"-"`
 }
@@ -113,7 +115,7 @@ type operation interface {
 func (e *Entry) operations() []operation {
 	return slices.Concat(
 		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Ask), ifSet(e.Consent), ifSet(e.Touch), ifSet(e.Refuse), ifSet(e.Abandon),
-		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget),
+		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget), ifSet(e.Claim),
 		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive),
 		ifSet(e.Fork), ifSet(e.Hold), ifSet(e.Release),
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge),

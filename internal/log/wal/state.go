@@ -111,6 +111,8 @@ type LogFacts struct {
 	Parting []Hook `cbor:"87,keyasint,omitempty"`
 	// PendingLFS is what has been uploaded since the name became free. It goes to the next repository, unless a purge comes first.
 	PendingLFS Catalog `cbor:"111,keyasint,omitzero"`
+	// Claim says which spelling of the name may be created.
+	Claim Claim `cbor:"130,keyasint,omitzero"`
 }
 
 // NewState returns the state of an empty log.
@@ -175,6 +177,8 @@ func (s *State) judge(e *Entry) (Verdict, error) {
 	}
 	s.noteTime(e)
 	switch {
+	case s.mayLackClaim(e):
+		return verdict(Stale)
 	case s.Deleted <= e.Since && s.Restored > e.Since && !e.outlastsDeletion():
 		return verdict(Stale)
 	case s.Deleted <= e.Since || e.outlastsDeletion():

@@ -23,6 +23,7 @@ import (
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/limit"
+	"kedge.dev/kedge/internal/repo/spelling"
 )
 
 // A Request is what the gate needs to know of a client's request.
@@ -47,6 +48,7 @@ const (
 	Malformed
 	NotFound
 	Conflict    // what the request would change has changed since it was made
+	Taken       // another spelling of the name has a repository
 	OverRate    // waiting helps, and Limit says for how long
 	Unavailable // the fault is the server's
 )
@@ -67,6 +69,8 @@ var ErrNotFound = &Denial{Cause: NotFound, Reason: "repository not found"}
 // ErrDeleted is for a request whose repository has been deleted since it arrived.
 var ErrDeleted = &Denial{Cause: NotFound, Reason: "the repository was deleted during the request"}
 
+var errReserved = &Denial{Cause: Forbidden, Reason: "the owner " + wal.ReservedOwner + " is reserved"}
+
 // A Gate admits callers.
 type Gate struct {
 	Keys     *auth.Keys
@@ -76,6 +80,8 @@ type Gate struct {
 	// Limits may be nil.
 	Limits *limit.Keeper
 	Lander *land.Lander
+	// Spellings may be nil.
+	Spellings *spelling.Keeper
 	// MaxUnread, unless zero, takes the place of maxUnread.
 	MaxUnread time.Duration
 }
@@ -132,7 +138,7 @@ func (g *Gate) checkRevoked(ctx context.Context, grant *auth.Grant) error {
 // Authorize returns the caller of a request, who must be closed, or a [*Denial].
 func (g *Gate) Authorize(ctx context.Context, r Request, repo wal.Repo, need auth.Access) (*Caller, error) {
 	if repo.Reserved() {
-		return nil, &Denial{Cause: Forbidden, Reason: "the owner " + wal.ReservedOwner + " is reserved"}
+		return nil, errReserved
 	}
 	grant, denial := g.Identify(ctx, r.Token)
 	if denial == nil && !grant.Allows(string(repo), need) {

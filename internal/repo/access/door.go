@@ -176,7 +176,12 @@ func (d *door) mayLeave(ctx context.Context) error {
 // the rest: base has passed this door, and the entry does not apply after a later deletion.
 func (d *door) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, error) {
 	s.Guard = d.mayLeave
-	return d.withinLimits(ctx, s.Base, &s.Entry, func() (wal.Verdict, error) { return d.replica.Submit(ctx, s) })
+	return d.withinLimits(ctx, s.Base, &s.Entry, func() (wal.Verdict, error) {
+		if err := d.claimName(ctx, s.Base, &s.Entry); err != nil {
+			return wal.Verdict{}, err
+		}
+		return d.replica.Submit(ctx, s)
+	})
 }
 
 func (d *door) Lacks(ctx context.Context, key string) bool { return d.replica.Lacks(ctx, key) }

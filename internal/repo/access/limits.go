@@ -42,7 +42,7 @@ func (c *Caller) countRequest() error {
 // The files that it links were charged as they were stored. A fork shares its parent's, refs included.
 func effectOf(base *wal.State, e *wal.Entry) (added, freed limit.Amounts) {
 	added, freed = limit.Amounts{}, limit.Amounts{}
-	if base.Life != wal.Alive && (e.Create != nil || e.Fork != nil || e.Push != nil) {
+	if e.Creates(base) {
 		added[limit.Repositories] = 1
 	}
 	if e.Fork != nil && path.Dir(string(e.Fork.Ancestors[0].Repo)) != path.Dir(string(base.Repo)) {

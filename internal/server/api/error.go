@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/server/reply"
@@ -108,6 +109,9 @@ func (x *exchange) explain(err error) *Error {
 		e := problem(denial.Status, "%s", denial.Reason)
 		if denial.Limit != nil {
 			e.Code = CodeOverLimit
+		}
+		if d, ok := errors.AsType[*access.Denial](err); ok && d.Cause == access.Taken {
+			e.Code = "exists"
 		}
 		return e
 	}

@@ -35,6 +35,7 @@ var statusOf = map[access.Cause]int{
 	access.Malformed:       http.StatusBadRequest,
 	access.NotFound:        http.StatusNotFound,
 	access.Conflict:        http.StatusConflict,
+	access.Taken:           http.StatusConflict,
 	access.OverRate:        http.StatusTooManyRequests,
 	access.Unavailable:     http.StatusServiceUnavailable,
 }
