@@ -54,6 +54,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Landing: the server merges, many changes to one entry](decisions/landing.md)
 1. [Deleted names are forgotten by age, never to make room](decisions/large-deletions.md)
 1. [Entries that land late](decisions/late-entries.md)
+1. [One spelling of a name: the log in lower case decides](decisions/names-in-another-case.md)
 1. [Three hundred servers that cannot reach each other](decisions/no-peers.md) (corrected by [a later entry](decisions/crowds.md))
 1. [No Git request is relayed](decisions/no-relays.md)
 1. [One door to a repository](decisions/one-door.md)
@@ -385,6 +386,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Another derived file's bytes were read as good](bugs/fixed/part-of-another-derived-file.md)
 1. [Part of another pack's index, at the same offset, hid objects](bugs/fixed/part-of-another-index.md)
 1. [A patch could join two lines, or overwrite a file that it did not match](bugs/fixed/patch-joins-lines.md)
+1. [A patch with no prefixes committed `src/new.py` as `new.py`](bugs/fixed/path-in-another-spelling.md)
 1. [Behind a redirect, the commands and the Go client reported changes that were never sent](bugs/fixed/redirect-acknowledges.md)
 1. [A ref's name that is not UTF-8 was silently changed](bugs/fixed/ref-name-not-utf8.md)
 1. [The limit on refs was judged by a count that was out of date](bugs/fixed/refs-counted-too-early.md)
@@ -409,6 +411,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Collection broke a clone that outlasted the retention window](bugs/fixed/slow-clone-collected.md)
 1. [A token's view that ended in a star showed only the default branch](bugs/fixed/star-in-a-tokens-view.md)
 1. [Through a view's URL, a submodule got its parent's files](bugs/fixed/submodule-through-view.md)
+1. [A landing garbled a commit in Latin-1, and two files were listed under one name](bugs/fixed/text-that-is-not-utf8.md)
 1. [Calls no longer shared connections with the pings and checks that guarded them](bugs/fixed/two-pools-of-connections.md)
 1. [A second undelete hid the loss of an LFS object](bugs/fixed/undelete-forgets-lost-lfs.md)
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
@@ -439,6 +442,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The byte 0xff hid a hostile submodule from the check](bugs/fixed/gitmodules-ff.md)
 1. [A stranger could end a server with two messages to its gossip port](bugs/fixed/gossip-echo-kills.md)
 1. [Given a folder that is no repository, an import published the one around it](bugs/fixed/import-enclosing-repo.md)
+1. [A missing value was read as no limit, and a key that could not be read was dropped](bugs/fixed/input-that-was-ignored.md)
 1. [A landing moved a branch that had a protected tag's name](bugs/fixed/landing-on-a-namesake.md)
 1. [A late undelete, fork or creation brought back a repository that had been deleted](bugs/fixed/late-creations.md)
 1. [A live log in the console went on after sign-out](bugs/fixed/live-log-outlasts-sign-out.md)

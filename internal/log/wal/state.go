@@ -177,7 +177,7 @@ func (s *State) judge(e *Entry) (Verdict, error) {
 	}
 	s.noteTime(e)
 	switch {
-	case s.mayLackClaim(e):
+	case s.Deleted <= e.Since && s.mayLackClaim(e):
 		return verdict(Stale)
 	case s.Deleted <= e.Since && s.Restored > e.Since && !e.outlastsDeletion():
 		return verdict(Stale)

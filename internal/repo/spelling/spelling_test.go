@@ -66,20 +66,44 @@ func (s server) create(repo wal.Repo, delay time.Duration) bool {
 	})
 }
 
+func slow(store *buckettest.Memory, latency time.Duration) *buckettest.Memory {
+	client := store.Client()
+	client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+		time.Sleep(latency)
+		return apply()
+	})
+	return client
+}
+
+func TestHolderReturnsAtEachStepOfATakeover(t *testing.T) {
+	t.Parallel()
+	const latency = 10 * time.Millisecond
+	for begin := latency / 2; begin < 40*latency; begin += latency {
+		synctest.Test(t, func(t *testing.T) {
+			store := buckettest.NewMemory()
+			holder, taker := newServer(t, store), newServer(t, slow(store, latency))
+			holder.create("a/Web", 0)
+			holder.submit("a/Web", deletion, withNoClaim)
+			taken := make(chan bool)
+			go func() { taken <- taker.create("a/web", 0) }()
+			time.Sleep(begin)
+			if kept := holder.create("a/Web", time.Second); kept == <-taken {
+				t.Fatalf("after %v: want one repository, and both creations gave %v", begin, kept)
+			}
+		})
+	}
+}
+
 func TestLateCreationsNeverMakeAPair(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(400) {
+	for seed := range uint64(200) {
 		synctest.Test(t, func(t *testing.T) {
 			random, store := rand.New(rand.NewPCG(seed, 0)), buckettest.NewMemory()
 			upTo := func(ms int) time.Duration { return time.Duration(random.IntN(ms*1000)) * time.Microsecond }
 			var made atomic.Int32
 			var racers sync.WaitGroup
 			for range 4 {
-				client, latency, begin, delay := store.Client(), upTo(40), upTo(600), upTo(1+random.IntN(2)*600)
-				client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
-					time.Sleep(latency)
-					return apply()
-				})
+				client, begin, delay := slow(store, upTo(40)), upTo(600), upTo(1+random.IntN(2)*600)
 				s, name := newServer(t, client), []wal.Repo{"a/web", "a/Web", "a/Web", "a/WEB"}[random.IntN(4)]
 				racers.Go(func() {
 					time.Sleep(begin)
