@@ -12,7 +12,9 @@ import (
 
 // claimName refuses an entry that would create a repository beside one whose name differs only in case.
 func (d *door) claimName(ctx context.Context, base *wal.State, e *wal.Entry) error {
-	if !e.Creates(base) {
+	// An LFS upload to a free name waits for a creation, which would then be refused.
+	awaitsCreation := e.AddLFS != nil && base.Life != wal.Alive
+	if !e.Creates(base) && !awaitsCreation {
 		return nil
 	}
 	if base.Repo.Lower().Reserved() {
