@@ -19,6 +19,9 @@ import (
 	"kedge.dev/kedge/lab/wire"
 )
 
+// errOwnMachine is a failure that says nothing of the server's answer.
+var errOwnMachine = errors.New("the benchmark's own machine failed")
+
 // gitClients are clients that run the real git program. All agents push from one
 // repository. Each CI job gets a repository of its own that has just what the
 // job is said to have, and borrows the default branch's history.
@@ -77,13 +80,33 @@ func writeLine(git client.Git, name, line string) error {
 }
 
 // readIDs returns the id that each line of a file starts with. The file may be absent.
-func readIDs(git client.Git, name string) (ids []wire.ID) {
-	data, _ := os.ReadFile(filepath.Join(git.Dir, name))
+func readIDs(git client.Git, name string) (ids []wire.ID, err error) {
+	data, err := os.ReadFile(filepath.Join(git.Dir, name))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", errOwnMachine, err)
+	}
 	for line := range strings.Lines(string(data)) {
-		id, _ := wire.ParseID([]byte(line)) // a malformed id stays wrong
+		id, err := wire.ParseID([]byte(line))
+		if err != nil || !strings.HasSuffix(line, "\n") {
+			return nil, fmt.Errorf("%w: git left %q in %s", errOwnMachine, line, name)
+		}
 		ids = append(ids, id)
 	}
-	return ids
+	return ids, nil
+}
+
+// fetchedID returns what a fetch that succeeded was listed. Git succeeds even if it cannot write that
+// down, as on a full disk. A ref that was not listed makes it fail.
+func fetchedID(job client.Git, messages string) (wire.ID, error) {
+	switch ids, err := readIDs(job, "FETCH_HEAD"); {
+	case err != nil:
+		return wire.ID{}, err
+	case len(ids) > 0:
+		return ids[0], nil
+	case strings.Contains(messages, "shallow roots are not allowed"):
+		return wire.ID{}, wrong("git rejected the shallow boundary: %s", messages)
+	}
+	return wire.ID{}, fmt.Errorf("%w: git succeeded, but wrote nothing to FETCH_HEAD", errOwnMachine)
 }
 
 // addCommits stands for git commit. Parents come first.
@@ -146,8 +169,9 @@ func forcePush(ctx context.Context, git client.Git, remote client.Remote, b *bra
 func says(err error, text string) bool { return err != nil && strings.Contains(err.Error(), text) }
 
 var (
-	gitStatus = regexp.MustCompile(`returned error: (\d{3})`)
-	gitWrong  = regexp.MustCompile(`did not send all necessary objects|pack is corrupted|unresolved delta|appears twice|failed to read delta|final sha1 did not match`)
+	gitStatus  = regexp.MustCompile(`returned error: (\d{3})`)
+	gitStarved = regexp.MustCompile(`No space left|Out of diskspace|Disk quota|Cannot allocate memory|Out of memory|Too many open files|cannot fork|unable to create thread`)
+	gitWrong   = regexp.MustCompile(`did not send all necessary objects|pack is corrupted|unresolved delta|appears twice|failed to read delta|final sha1 did not match`)
 )
 
 // explained returns git's failure as the error that the generator would have had.
@@ -155,6 +179,11 @@ func explained(err error) error {
 	if status := gitStatus.FindStringSubmatch(err.Error()); status != nil {
 		code, _ := strconv.Atoi(status[1])
 		return &client.StatusError{Code: code, Message: err.Error()}
+	}
+	for line := range strings.Lines(err.Error()) {
+		if gitStarved.MatchString(line) && !strings.Contains(line, "remote") {
+			return fmt.Errorf("%w: %w", errOwnMachine, err) // Objects that it could not store or check are not the server's fault.
+		}
 	}
 	if gitWrong.MatchString(err.Error()) {
 		return wrong("%w", err)
@@ -228,8 +257,12 @@ func (g *gitClients) clone(ctx context.Context, job client.Git, remote client.Re
 	if err != nil {
 		return outcome{at: o.at, err: err}
 	}
+	boundary, err := readIDs(clone, "shallow")
+	if err != nil {
+		return outcome{at: o.at, err: err}
+	}
 	listed, _ := wire.ParseID([]byte(head)) // a malformed id stays wrong
-	if o.err = q.accept(listed); o.err == nil && slices.Contains(readIDs(clone, "shallow"), listed) != (q.Depth == 1) {
+	if o.err = q.accept(listed); o.err == nil && slices.Contains(boundary, listed) != (q.Depth == 1) {
 		o.err = wrong("wrong shallow boundary for %s", listed)
 	}
 	return o
@@ -271,8 +304,13 @@ func (g *gitClients) fetch(ctx context.Context, job client.Git, remote client.Re
 	if kept {
 		args = append(args, "--keep")
 	}
+	var messages strings.Builder
+	job.Messages = &messages
 	_, err := job.Run(ctx, g.withOptions(q, args...)...)
-	o, fetched := ended(nil), append(readIDs(job, "FETCH_HEAD"), wire.ID{})[0]
+	o, fetched := ended(nil), wire.ID{}
+	if err == nil {
+		fetched, err = fetchedID(job, messages.String())
+	}
 	if err != nil && !says(err, "couldn't find remote ref") {
 		return outcome{at: o.at, err: explained(err)}
 	}
@@ -288,12 +326,15 @@ func (g *gitClients) checkKept(job client.Git, q query) (err error) {
 	if len(packs) != 1 {
 		return fmt.Errorf("git kept %d packs", len(packs))
 	}
-	answer := gen.Answer{Shallow: readIDs(job, "shallow")}
+	var answer gen.Answer
+	if answer.Shallow, err = readIDs(job, "shallow"); err != nil {
+		return err
+	}
 	if q.HaveShallow && !slices.Contains(answer.Shallow, q.Have.ID) {
 		answer.Unshallow = []wire.ID{q.Have.ID}
 	}
 	if answer.Pack, err = os.ReadFile(packs[0]); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errOwnMachine, err)
 	}
 	return q.check(g.model, answer)
 }

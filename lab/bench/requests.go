@@ -75,7 +75,9 @@ func (q *query) check(model *gen.Repository, answer gen.Answer) error {
 // checked returns the outcome of a fetch of tip, once its pack was checked.
 func (o outcome) checked(tip *gen.Commit, check func() error) outcome {
 	if o.err == nil {
-		if err := check(); err != nil {
+		if err := check(); errors.Is(err, errOwnMachine) {
+			o.err = err
+		} else if err != nil {
 			o.err = wrong("the pack for %s: %w", tip.ID, err)
 		}
 	}
