@@ -45,7 +45,7 @@ func (w rewriting) push(t *testing.T, c *cluster, client otherClient, name strin
 	r, remote := c.Init(t), testcluster.WithToken(proxy.URL+w.prefix+"/"+name+".git", c.Token)
 	r.Commit(files{"f": "1"})
 	r.Git("remote", "add", "origin", remote)
-	args := client.command("push", remote)
+	args := client.command("push", remote, "0")
 	cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
 	cmd.Dir, cmd.Env = r.Dir, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir()}
 	if out, err := cmd.CombinedOutput(); err != nil {

@@ -1,12 +1,12 @@
-"""Runs one of clone, fetch and push with dulwich, in the present folder."""
+"""Runs one of clone, fetch and push with dulwich, in the present folder. A depth of 0 is none."""
 import sys
 
 from dulwich import porcelain
 
-verb, url = sys.argv[1:]
+verb, url, depth = sys.argv[1], sys.argv[2], int(sys.argv[3]) or None
 if verb == "clone":
-    porcelain.clone(url, ".")
+    porcelain.clone(url, ".", depth=depth)
 elif verb == "fetch":
-    porcelain.fetch(".", url)
+    porcelain.fetch(".", url, depth=depth)
 else:
     porcelain.push(".", url, "refs/heads/main")

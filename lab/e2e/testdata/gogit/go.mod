@@ -2,7 +2,7 @@ module kedge.dev/gogit
 
 go 1.26.8
 
-require github.com/go-git/go-git/v5 v5.19.4
+require github.com/go-git/go-git/v5 v5.19.5
 
 require (
 	dario.cat/mergo v1.0.0 // indirect
@@ -20,8 +20,8 @@ require (
 	github.com/sergi/go-diff v1.3.2-0.20230802210424-5b0b94c5c0d3 // indirect
 	github.com/skeema/knownhosts v1.3.1 // indirect
 	github.com/xanzy/ssh-agent v0.3.3 // indirect
-	golang.org/x/crypto v0.59.0 // indirect
-	golang.org/x/net v0.62.0 // indirect
+	golang.org/x/crypto v0.60.0 // indirect
+	golang.org/x/net v0.64.0 // indirect
 	golang.org/x/sys v0.50.0 // indirect
 	gopkg.in/warnings.v0 v0.1.2 // indirect
 )
