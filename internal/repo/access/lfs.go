@@ -16,3 +16,15 @@ func (c *Caller) ReadForLFS(ctx context.Context) (*replica.Snapshot, error) {
 	}
 	return ifAlive(s, err)
 }
+
+// CreateForPendingLFS creates the repository if LFS objects are waiting for it, and no deleted one has the name. Otherwise
+// it fails with [ErrNotFound], unless the repository exists.
+func (c *Caller) CreateForPendingLFS(ctx context.Context) error {
+	_, err := c.Change(ctx, func(s *replica.Snapshot) (wal.Entry, error) {
+		if s.Life == wal.Deleted || (s.Life == wal.Unborn && s.PendingLFS.Folder == 0) {
+			return wal.Entry{}, ErrNotFound
+		}
+		return wal.Entry{Create: &wal.Create{}}, nil // It does not matter if a rival's comes first.
+	})
+	return err
+}

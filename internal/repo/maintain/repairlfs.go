@@ -36,6 +36,8 @@ func (r *repair) allLFS(ctx context.Context, state *wal.State) error {
 			switch lost, isLost := errors.AsType[*catalog.Unreadable](err); {
 			case isLost && i == 0: // Only the catalog that takes uploads can be changed.
 				err = cmp.Or(r.rebuildLFS(ctx, j, snap.State), errOvertaken)
+			case isLost && r.skips(j.repo, lost.Table.Link.Key):
+				err = nil
 			case isLost:
 				r.done.Lost, err = slices.Compact(append(r.done.Lost, lost.Table.Link.Key)), nil
 			case err == nil:
@@ -54,7 +56,7 @@ func (r *repair) lfsTables(ctx context.Context, j *job, tables []wal.LFSTable) e
 	lostBefore := len(r.done.Lost)
 	defer func() { r.done.Lost = r.done.Lost[:lostBefore] }()
 	for _, table := range tables {
-		if r.skips(j.repo, table.Link.Key) {
+		if r.checked[table.Link.Key] {
 			continue
 		}
 		_, err := bucket.Read(ctx, r.config.Bucket, table.Link)

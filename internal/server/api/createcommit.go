@@ -108,7 +108,7 @@ func (x *exchange) createCommit() (err error) {
 	}
 	key := request.IdempotencyKey
 	request.Branch, request.IdempotencyKey = git.FullRefName(request.Branch), ""
-	c := change{refs: []string{request.Branch}, key: key, request: request, anyOld: request.Old == nil}
+	c := change{isCommit: true, refs: []string{request.Branch}, key: key, request: request, anyOld: request.Old == nil}
 	lostRace := false
 	c.apply = func(r *browse.Repository, identity wal.Request) (*wal.Receipt, error) {
 		landing, parent, err := x.draftCommit(r, request, edits)

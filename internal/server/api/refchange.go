@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
@@ -68,7 +69,9 @@ func (x *exchange) updateRefs() error {
 
 // A change is a request that becomes a push or a landing.
 type change struct {
-	refs []string
+	// isCommit says that it may be the first of a repository whose LFS objects came before it.
+	isCommit bool
+	refs     []string
 	// key is the idempotency key in the body, and request is the rest of the body.
 	key     string
 	request any
@@ -98,6 +101,11 @@ func (x *exchange) answer(c change) (*wal.Receipt, error) {
 		return nil, err
 	}
 	receipt, err := x.applyOrReplay(c, identity)
+	if c.isCommit && errors.Is(err, access.ErrNotFound) {
+		if err = x.caller.CreateForPendingLFS(x.ctx); err == nil {
+			receipt, err = x.applyOrReplay(c, identity)
+		}
+	}
 	if err != nil && identity.Key != nil {
 		// A transient error answers only this attempt. Any other is logged as the key's answer.
 		e := x.explain(err)

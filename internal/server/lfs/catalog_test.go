@@ -69,6 +69,26 @@ func TestUploadsDoNotReviveADeletedName(t *testing.T) {
 	admin(t, c, "repo", "undelete", "acme/web")
 }
 
+func TestCommitBeginsTheRepositoryThatObjectsWaitFor(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s := c.Servers[0]
+	commit := func(when string, want int) {
+		t.Helper()
+		request := fmt.Sprintf(`{"branch": "main", "message": "m", "files": [{"path": "x.bin", "content": %q}]}`, pointerTo("model"))
+		if status, body := s.Do("POST", "/api/v1/repos/acme/web/commits", c.Token, strings.NewReader(request)); status != want {
+			t.Errorf("%s, a commit gets %d %s; want %d", when, status, body, want)
+		}
+	}
+	commit("before any upload", http.StatusNotFound)
+	put(t, s, c.Token, "acme/web", "model", http.StatusOK)
+	commit("after an upload", http.StatusCreated)
+	get(t, s, c.Token, "acme/web", "model", http.StatusOK)
+	change(t, c, "DELETE", "acme/web")
+	put(t, s, c.Token, "acme/web", "model", http.StatusOK)
+	commit("after a deletion and an upload", http.StatusNotFound)
+}
+
 func TestPendingObjectsExpire(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Flags: []string{"--retain", "1s"}})
