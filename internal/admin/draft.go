@@ -42,8 +42,10 @@ func (x *exporter) create(ctx context.Context, defaultBranch string) error {
 	if err := x.git.initBare(ctx); err != nil {
 		return err
 	}
-	if err := x.git.run(ctx, nil, io.Discard, "config", "--local", exportedKey, "true"); err != nil {
-		return err
+	for key, value := range map[string]string{exportedKey: "true", positionKey: fmt.Sprint(x.done.Position)} {
+		if err := x.git.run(ctx, nil, io.Discard, "config", "--local", key, value); err != nil {
+			return err
+		}
 	}
 	return x.git.run(ctx, nil, io.Discard, "symbolic-ref", "HEAD", x.head)
 }

@@ -117,6 +117,9 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 			return m.done, err
 		}
 	}
+	if err := retry(ctx, o.Progress, func() int { return 0 }, m.skipOldPositions); err != nil {
+		return m.done, err
+	}
 	if o.Replace {
 		err = m.replace(ctx)
 	} else {
@@ -175,7 +178,7 @@ func (m *importer) weighUnbornHead(ctx context.Context) error {
 	// Nobody chose master for a repository that was made by git init, and then given main.
 	hasMain := slices.ContainsFunc(m.wanted, func(ref git.Ref) bool { return ref.Name == git.DefaultBranch })
 	if m.source.defaultBranch == "refs/heads/master" && hasMain {
-		exported, err := m.source.output(ctx, nil, "config", "--local", "--default=", "--get", exportedKey)
+		exported, err := m.source.setting(ctx, exportedKey)
 		if err != nil {
 			return err
 		}

@@ -107,6 +107,7 @@ var doorRows = map[string]doorRow{
 	"PATCH /api/v1/repos/{owner}/{name}/settings":    {effect: changes, target: apiRepo + "/settings", body: text(`{"list_all_on_push": true}`)},
 	"POST /api/v1/repos/{owner}/{name}/gc":           {effect: maintains, target: apiRepo + "/gc", body: text(`{"dry_run": true}`)},
 	"POST /api/v1/repos/{owner}/{name}/verify":       {effect: maintains, target: apiRepo + "/verify"},
+	"POST /api/v1/repos/{owner}/{name}/skip":         {effect: tokenOnly, target: "/api/v1/repos/{other}/skip", body: text(`{"above": 20}`)},
 	"POST /api/v1/sweep":                             {effect: tokenOnly, target: "/api/v1/sweep?rate=100000"},
 	"GET /api/v1/repos/{owner}/{name}/refs":          {effect: reads, target: apiRepo + "/refs"},
 	"GET /api/v1/repos/{owner}/{name}/refs/{ref...}": {effect: reads, target: apiRepo + "/refs/main"},

@@ -15,7 +15,7 @@ import (
 // submitBeside submits proposals at once, through a server whose last record had so many entries.
 // The first caller gives up before its proposal can have left.
 func (s *server) submitBeside(entries int, proposals int) {
-	known := Head{Index: &wal.Index{Tail: []wal.RecordRef{{Entries: uint32(entries)}}}}
+	known := Head{Index: &wal.Index{Tail: []wal.RecordRef{{Entries: uint64(entries)}}}}
 	var all sync.WaitGroup
 	for i := range proposals {
 		all.Go(func() {

@@ -48,6 +48,9 @@ func began(s *wal.State) wal.Position {
 
 // CheckReadable fails with [ErrExpired] unless a client may read the refs at a position that the log has reached.
 func CheckReadable(s *wal.State, at wal.Position) error {
+	if s.Skipped.Has(at) {
+		return fmt.Errorf("%w: %d is of the log from which this repository was exported", ErrExpired, at)
+	}
 	if oldest := OldestReadable(s); at < oldest {
 		return expired(s, oldest, at)
 	}
@@ -58,10 +61,10 @@ func CheckReadable(s *wal.State, at wal.Position) error {
 	return nil
 }
 
-// CheckCursor fails with [ErrExpired] if a cursor is of a repository that had the name while this one was deleted.
+// CheckCursor fails with [ErrExpired] if a cursor is of another log, or of a repository that had the name while this one was deleted.
 func CheckCursor(s *wal.State, after wal.Position) error {
 	was := func(d wal.DeletedRepo) bool { return d.Fork.Ancestors[0].Born <= after && after < d.Position }
-	if after > Oldest(s) && after < s.Born && slices.ContainsFunc(s.Recoverable, was) {
+	if s.Skipped.Has(after) || (after > Oldest(s) && after < s.Born && slices.ContainsFunc(s.Recoverable, was)) {
 		return CheckReadable(s, after)
 	}
 	return nil

@@ -111,6 +111,8 @@ func (s *State) NeedsDate(e *Entry) bool {
 		return true
 	case e.Fork != nil && len(e.Fork.Past) > 0:
 		return true
+	case e.Fork != nil && len(e.Fork.Past) > 0:
+		return true
 	case e.Refuse != nil:
 		return s.Life != Alive
 	case e.Push != nil && slices.ContainsFunc(e.Push.Updates, Update.MayDiscard):

@@ -94,8 +94,10 @@ type Entry struct {
 	Consent     *Consent     `cbor:"46,keyasint,omitempty"`
 	Abandon     *Abandon     `cbor:"47,keyasint,omitempty"`
 
-	AddLFS       *AddLFS       `cbor:"110,keyasint,omitempty"`
-	RewriteLFS   *RewriteLFS   `cbor:"111,keyasint,omitempty"`
+	AddLFS     *AddLFS     `cbor:"110,keyasint,omitempty"`
+	RewriteLFS *RewriteLFS `cbor:"111,keyasint,omitempty"`
+	Skip       *Skip       `cbor:"102,keyasint,omitempty"`
+
 	BeginUpload  *BeginUpload  `cbor:"50,keyasint,omitempty"`
 	FinishUpload *FinishUpload `cbor:"51,keyasint,omitempty"`
 
@@ -115,7 +117,7 @@ type operation interface {
 func (e *Entry) operations() []operation {
 	return slices.Concat(
 		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Ask), ifSet(e.Consent), ifSet(e.Touch), ifSet(e.Refuse), ifSet(e.Abandon),
-		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget), ifSet(e.Claim),
+		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget), ifSet(e.Claim), ifSet(e.Skip),
 		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive),
 		ifSet(e.Fork), ifSet(e.Hold), ifSet(e.Release),
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge),
@@ -145,7 +147,7 @@ func (e *Entry) closesGeneration() bool {
 // outlastsDeletion reports whether the entry is about the log's files or keys, which
 // all the repositories of one name share.
 func (e *Entry) outlastsDeletion() bool {
-	return e.Hold != nil || e.Release != nil || e.Revoke != nil || e.Refuse != nil || e.Forget != nil
+	return e.Hold != nil || e.Release != nil || e.Revoke != nil || e.Refuse != nil || e.Forget != nil || e.Skip != nil
 }
 
 // packs returns those that a push links. It may be nil.
@@ -230,6 +232,8 @@ func (e *Entry) validate() error {
 		return errors.New("stack is malformed")
 	case e.Repack != nil && slices.ContainsFunc(e.Repack.Outputs, func(p *Pack) bool { return !p.valid() }):
 		return errors.New("repack has a malformed output")
+	case e.Skip.by() > MaxSkip:
+		return errors.New("skip is too long")
 	case e.Fork != nil && !e.Fork.valid():
 		return errors.New("fork is malformed")
 	case e.AddLFS != nil && !ValidOID(e.AddLFS.Key.OID):

@@ -13,7 +13,7 @@ import (
 
 func recordOf(g Generation, entries uint32, chunks int) RecordRef {
 	return RecordRef{
-		Generation: g, Nonce: NewNonce(), Entries: entries,
+		Generation: g, Nonce: NewNonce(), Entries: uint64(entries),
 		Size: int64(chunks) * bucket.ChunkBytes, Sums: make([]bucket.Sum, chunks),
 	}
 }

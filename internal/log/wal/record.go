@@ -22,7 +22,8 @@ type RecordRef struct {
 	Nonce      Nonce
 	Size       int64
 	Sums       []bucket.Sum
-	Entries    uint32
+	// Entries counts the positions that the record takes, even those that a [Skip] leaves out.
+	Entries uint64
 	// Closes counts the entries that close a generation.
 	Closes uint32
 	// Publishes says that an entry proposes public reading.
@@ -66,6 +67,7 @@ type Proposal struct {
 	closes, publishes, hooksOrExpiry bool
 	leavesAlive                      bool
 	after                            Fingerprint
+	skips                            Position
 }
 
 func newProposal(e *Entry, data []byte) Proposal {
@@ -73,7 +75,7 @@ func newProposal(e *Entry, data []byte) Proposal {
 	return Proposal{
 		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, IsPush: e.Push != nil, IsHold: e.Hold != nil,
 		MayBeCarried: e.Push != nil && e.Request.Key == nil && e.Push.Stack == nil && len(files) == 0,
-		closes:       e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After,
+		closes:       e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,
 	}
 }
@@ -117,7 +119,7 @@ func ParseProposals(data []byte) ([]Proposal, error) {
 
 // NewRecord joins proposals into a record of generation g.
 func NewRecord(g Generation, proposals []Proposal) (RecordRef, []byte) {
-	ref := RecordRef{Generation: g, Nonce: NewNonce(), Entries: uint32(len(proposals))}
+	ref := RecordRef{Generation: g, Nonce: NewNonce(), Entries: uint64(len(proposals))}
 	size := headerBytes
 	for _, p := range proposals {
 		size += len(p.Bytes)
@@ -125,6 +127,7 @@ func NewRecord(g Generation, proposals []Proposal) (RecordRef, []byte) {
 	data := append(make([]byte, 0, size), header(magicRecord)...)
 	for _, p := range proposals {
 		data = append(data, p.Bytes...)
+		ref.Entries += uint64(p.skips)
 		if p.closes {
 			ref.Closes++
 		}

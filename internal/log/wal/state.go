@@ -107,6 +107,8 @@ type LogFacts struct {
 	Recoverable []DeletedRepo `cbor:"24,keyasint,omitempty"`
 	// ForgottenRefusal is the position of the last refusal that has given way to another.
 	ForgottenRefusal Position `cbor:"88,keyasint,omitempty"`
+	// Skipped is what the first [Skip] left out.
+	Skipped Gap `cbor:"101,keyasint,omitzero"`
 	// Parting is the hooks of the name's earlier repositories that still have events to deliver.
 	Parting []Hook `cbor:"87,keyasint,omitempty"`
 	// PendingLFS is what has been uploaded since the name became free. It goes to the next repository, unless a purge comes first.
@@ -160,6 +162,7 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 		verdict = Verdict{Code: Void, Position: s.Position}
 	case Decided:
 	}
+	s.Position += e.Skip.by()
 	if e.closesGeneration() {
 		s.Generation++
 	}

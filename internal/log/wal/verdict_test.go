@@ -72,7 +72,7 @@ func TestWindowGrowsWithThePaceOfTheLog(t *testing.T) {
 			s.lands(leading(set("refs/heads/other", valueA, none)), Accepted)
 			s.idleUntil(s.Position + pace - 4)
 			s.wait(time.Second)
-			s.EndRecord(RecordRef{Nonce: NewNonce(), Entries: uint32(s.Position - s.Fingerprint().Position)})
+			s.EndRecord(RecordRef{Nonce: NewNonce(), Entries: uint64(s.Position - s.Fingerprint().Position)})
 		}
 	}
 	pass(patience+time.Second, perSecond)

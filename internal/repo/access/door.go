@@ -110,6 +110,9 @@ func (d *door) check(ctx context.Context, s *replica.Snapshot) error {
 	if err := d.checkPublic(s); err != nil {
 		return err
 	}
+	if s.Skipped.Has(d.since) {
+		return &Denial{Cause: Conflict, Reason: "the request names a position of the log from which this repository was exported; read it before you try again"}
+	}
 	if s.Deleted > d.since {
 		return ErrDeleted
 	}

@@ -97,7 +97,7 @@ func TestOpenAPIHasEveryParameterAndNoOther(t *testing.T) {
 
 // bodies has the type of each body that is sent or received.
 var bodies = map[string]any{
-	"Failure": Failure{}, "Logged": Logged{}, "Asked": Asked{}, "Repo": Repo{}, "NewRepo": NewRepo{}, "Repos": Repos{},
+	"Failure": Failure{}, "Logged": Logged{}, "Skip": Skip{}, "Asked": Asked{}, "Repo": Repo{}, "NewRepo": NewRepo{}, "Repos": Repos{},
 	"SettingsAt": SettingsAt{}, "Refs": Refs{}, "RefAt": RefAt{}, "Commits": Commits{}, "CommitAt": CommitAt{},
 	"Comparison": Comparison{}, "Matches": Matches{}, "Tree": Tree{}, "Diff": Diff{}, "Events": Events{}, "RefUpdates": RefUpdates{}, "NewCommit": NewCommit{},
 	"NewMerge": NewMerge{}, "Mergeable": Mergeable{},

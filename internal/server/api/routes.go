@@ -48,6 +48,7 @@ var routes = []route{
 	{"GET", repoPath + "/settings", read, (*exchange).getSettings, ""},
 	{"PATCH", repoPath + "/settings", admin, (*exchange).changeSettings, "since keep_namesakes"},
 	{"POST", repoPath + "/gc", admin, (*exchange).collect, "dry_run break_clones"},
+	{"POST", repoPath + "/skip", write, (*exchange).skipPositions, ""},
 	{"POST", repoPath + "/verify", admin, (*exchange).verify, ""},
 	{"POST", "sweep", anyToken, (*exchange).sweep, "rate"},
 

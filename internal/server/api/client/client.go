@@ -36,6 +36,12 @@ func (c *Client) Create(ctx context.Context, repo string, settings *api.Settings
 	return create[api.Repo](ctx, c, repo, "repos", api.NewRepo{Name: repo, Settings: settings})
 }
 
+// Skip has a log use no position of an earlier one, which had reached at least above.
+func (c *Client) Skip(ctx context.Context, repo string, above wal.Position) error {
+	_, err := client.Call[api.Logged](ctx, (*client.Client)(c), http.MethodPost, "repos/"+repo+"/skip", nil, api.Skip{Above: above})
+	return err
+}
+
 // Position is [client.Client.Position].
 func (c *Client) Position(ctx context.Context, repo string) (uint64, error) {
 	return (*client.Client)(c).Position(ctx, repo)

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+)
+
+// Skip asks that a log use no position that an earlier log of the repository can have used.
+type Skip struct {
+	// Above is the last position that the earlier log is known to have had, if any.
+	Above wal.Position `json:"above,omitempty"`
+}
+
+var errSkipped = errors.New("the log has skipped")
+
+// skipPositions does so once for each log. The entry forgets its own verdict, so only the state can tell that it has landed.
+func (x *exchange) skipPositions() error {
+	var request Skip
+	if err := x.decodeOptional(&request); err != nil {
+		return err
+	}
+	if request.Above > wal.MaxSkip {
+		return invalid("above must be at most %d", wal.MaxSkip)
+	}
+	if err := x.requireAllRefs(); err != nil {
+		return err
+	}
+	var answer Logged
+	draft := func(s *wal.State) (wal.Entry, error) {
+		to := max(request.Above, wal.PositionNotReachedBy(x.Now()))
+		answer.Position = s.Position
+		switch {
+		case s.Skipped != wal.Gap{} || s.Position >= to:
+			return wal.Entry{}, errSkipped
+		case s.Life == wal.Alive && s.RefCount > 0 && need(x.grant.Access) < admin:
+			return wal.Entry{}, problem(http.StatusForbidden, "to skip positions of a repository that has refs needs admin access")
+		}
+		return wal.Entry{Skip: &wal.Skip{By: to - s.Position}}, nil
+	}
+	_, err := x.propose(draft)
+	if err == nil || errors.Is(err, propose.ErrForgotten) {
+		_, err = x.propose(draft)
+	}
+	if err != nil && !errors.Is(err, errSkipped) {
+		return err
+	}
+	x.setPosition(answer.Position)
+	return x.reply(http.StatusOK, answer)
+}
