@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -174,7 +175,9 @@ func (s *server) drain(acceptEnded <-chan error) {
 	if err := flow.ClosePort(ctx, s.Listener); err != nil {
 		s.Log.Warn("closed the port with connections waiting in it", "error", err)
 	}
-	<-acceptEnded
+	if err := <-acceptEnded; !errors.Is(err, net.ErrClosed) {
+		s.Log.Warn("the port failed during the drain", "error", err)
+	}
 	if s.conns.Drain(ctx) == nil {
 		return
 	}

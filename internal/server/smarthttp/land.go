@@ -25,8 +25,8 @@ func (c *commands) lands() bool {
 
 // checkLanding refuses a push if it is unclear whether, or how, it is meant to land.
 func (c *commands) checkLanding() error {
-	o, reason := c.landing, ""
-	switch {
+	var reason string
+	switch o := c.landing; {
 	case o.unclear != nil && slices.ContainsFunc(c.updates, writesLandingRef):
 		reason = o.unclear.Error()
 	case c.lands() && len(c.updates) > 1:
