@@ -152,12 +152,15 @@ func (h *host) compareBytes(version int, body []byte) {
 
 func saysReady(packet string) bool { return strings.HasSuffix(packet, "ready\n") }
 
-var wantedID = regexp.MustCompile(`want ([0-9a-f]{40})`)
+var (
+	wantedID  = regexp.MustCompile(`want ([0-9a-f]{40})`)
+	shallowID = regexp.MustCompile(`shallow ([0-9a-f]{40})`)
+)
 
-// withoutUnsentShallows drops the commits that stock Git calls shallow twice, or though they lie behind the boundary.
+// withoutUnsentShallows drops the commits that stock Git names twice, or though they lie behind the boundary.
 // Its own client can die of the latter, so Kedge must name none.
 func (h *host) withoutUnsentShallows(request []byte, answer []string) []string {
-	const shallow = "0034shallow "
+	const shallow, unshallow = "0034shallow ", "0036unshallow "
 	answer = slices.CompactFunc(answer, func(a, b string) bool { return a == b && strings.HasPrefix(a, shallow) })
 	if !bytes.Contains(request, []byte("deepen-since")) && !bytes.Contains(request, []byte("deepen-not")) {
 		return answer
@@ -166,6 +169,11 @@ func (h *host) withoutUnsentShallows(request []byte, answer []string) []string {
 	for _, packet := range answer {
 		if id, ok := strings.CutPrefix(packet, shallow); ok {
 			boundary = append(boundary, id+"\n"...)
+		}
+	}
+	for _, held := range shallowID.FindAllStringSubmatch(string(request), -1) {
+		if held[1] != unknownID && !slices.Contains(answer, unshallow+held[1]) {
+			boundary = append(boundary, held[1]+"\n"...)
 		}
 	}
 	file := filepath.Join(h.origin.Dir, "boundary")
@@ -178,7 +186,7 @@ func (h *host) withoutUnsentShallows(request []byte, answer []string) []string {
 	}
 	sent := h.origin.Git(args...)
 	return slices.DeleteFunc(answer, func(packet string) bool {
-		id, ok := strings.CutPrefix(packet, shallow)
-		return ok && !strings.Contains(sent, id)
+		id := shallowID.FindStringSubmatch(packet)
+		return id != nil && !strings.Contains(sent, id[1])
 	})
 }

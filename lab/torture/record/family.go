@@ -39,7 +39,11 @@ func newFamily(repo string, refs ...string) *family {
 
 // view returns the prefix of a view that shows the family.
 func (f *family) view() string {
-	return strings.TrimSuffix(strings.TrimPrefix(f.name, "refs/heads/"), "/")
+	view, isFolder := strings.CutSuffix(strings.TrimPrefix(f.name, "refs/heads/"), "/")
+	if !isFolder {
+		view += "*" // A listing through it is held to show every name that starts so.
+	}
+	return view
 }
 
 func (f *family) snapshot() map[string]belief {
