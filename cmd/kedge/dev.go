@@ -12,6 +12,7 @@ import (
 // devCommand runs a whole cluster on this machine. A flag that is a pointer is
 // passed on only if it was given, so that the children keep their own defaults.
 type devCommand struct {
+	retiredFlags
 	Dir          string        `default:".kedge" help:"Where the data, the logs and cluster.json are kept."`
 	Servers      int           `default:"3" help:"How many servers to run."`
 	Port         int           `default:"7400" help:"The store's port. The servers take those that follow."`

@@ -29,7 +29,14 @@ const minRetention = 10 * time.Minute
 // bytes, which cost little to mark, so collecting more often is cheap.
 const gcPercent = 50
 
+// retiredFlags do nothing. They are taken because scripts that start servers still give them.
+type retiredFlags struct {
+	FullCopies int `hidden:""`
+}
+
 type serveCommand struct {
+	retiredFlags
+
 	Bucket string `required:"" placeholder:"URL" help:"s3://NAME/PREFIX, http(s)://HOST/NAME/PREFIX for another store, or file:///DIR for a folder of this machine."`
 	Cache  string `required:"" type:"path" placeholder:"DIR" help:"Folder for replicas, the server's cached repositories. It may be wiped at any time."`
 	Secret string `required:"" help:"The cluster's secret. Of a comma-separated list, the first signs and all verify."`

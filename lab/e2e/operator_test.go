@@ -48,6 +48,11 @@ func TestAFolderIsABucketThatServersShare(t *testing.T) {
 	checkSame(t, c, ann, c.Servers[1].Remote("acme/web"))
 }
 
+func TestAServerStartsWithAFlagThatIsRetired(t *testing.T) {
+	c := start(t, config{Flags: []string{"--full-copies=2"}})
+	seed(t, c, c.Servers[0].Remote("acme/web"), files{"a": "1"})
+}
+
 // A server that only retried would outlast the command's time limit, and say something else.
 func TestAMistakeStopsTheServerAndSaysWhatToDo(t *testing.T) {
 	c := start(t, config{Env: []string{"AWS_EC2_METADATA_DISABLED=true"}})

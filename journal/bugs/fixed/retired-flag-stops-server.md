@@ -8,4 +8,4 @@
 - **Fix:** `serve` and `dev` take it, and it does nothing. It was the only flag that had gone.
 - **Test:** `TestAServerStartsWithAFlagThatIsRetired` in `lab/e2e`.
 
-On 2027-01-08 the flag and its test were removed, with all else that only served older programs. The changelog has the step.
+On 2027-01-08 the flag was removed again, with all else that only served older programs. The same check could again start no server, so it is back.
