@@ -62,6 +62,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One write in a push's way](decisions/one-write.md)
 1. [The log orders LFS uploads, but names no object](decisions/ordered-uploads.md) (replaced)
 1. [One place that gives up on storage](decisions/outages.md)
+1. [The replica only reads, and a proposer above it writes](decisions/reader-and-proposer.md)
 1. [When the committer begins a record](decisions/record-pacing.md)
 1. [A push that a cold server relays](decisions/relayed-pushes.md) (replaced)
 1. [Telling a restored log from the one that it replaced](decisions/restored-logs.md)
@@ -352,6 +353,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A sweep that waited through a restore of the bucket deleted a ref table that was in use](bugs/fixed/sweep-across-a-restore.md)
 1. [The sweep deleted keys that Kedge had not written](bugs/fixed/sweep-deletes-foreign-keys.md)
 1. [A sweep that was paused missed a fork of a fork](bugs/fixed/sweep-misses-a-fork-of-a-fork.md)
+1. [An undelete that was cut off left a fork that its parent's purge destroyed](bugs/fixed/undelete-cut-off.md)
 1. [An upload that was damaged behind a gateway was acknowledged](bugs/fixed/upload-without-checksum.md)
 1. [The documented way from an older bucket lost settings and LFS objects](bugs/fixed/way-across-formats.md)
 

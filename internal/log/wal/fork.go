@@ -16,8 +16,8 @@ const (
 	maxHeldKeys = 65536
 )
 
-// Fork begins a repository with the files of another, or of a [DeletedRepo]. Each of them
-// must already be held, in the log of its owner, by a [Holder] of the entry's generation.
+// Fork begins a repository with the files of another, or of a [DeletedRepo]. Each of them is of
+// the entry's generation, or already held, in the log of its owner, by a [Holder] of that generation.
 //
 // Applying it leaves the refs empty, since their tables have to be read. Whoever
 // finds that Forked is the state's position must call [State.OpenTables].
@@ -40,6 +40,8 @@ type Fork struct {
 	Dated bool `cbor:"20,keyasint,omitempty"`
 	// Past is empty but in an undelete. Its positions are before the entry's, and its files are held as derived ones are.
 	Past Past `cbor:"120,keyasint,omitempty"`
+	// CopiesLFS says that its catalog names keys in the folder that takes this log's uploads.
+	CopiesLFS bool `cbor:"121,keyasint,omitempty"`
 }
 
 func (f *Fork) valid() bool {
@@ -64,6 +66,9 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.Inherited = f.Version
 	s.Derived = f.Derived
 	s.Past = f.Past
+	if f.CopiesLFS {
+		s.LFS.Folder = s.LFSFolder()
+	}
 	s.changeTags(e)
 	s.configure(f.Settings)
 	s.setDefaultBranch(f.DefaultBranch)

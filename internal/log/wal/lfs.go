@@ -29,6 +29,8 @@ type Ancestor struct {
 	Tally   tally4 `cbor:"6,keyasint,omitzero"`
 	// LFS is what [Facts.LFS] was then. A fork takes its parent's over, so only the first of a lineage has more than its Folder.
 	LFS Catalog `cbor:"110,keyasint,omitzero"`
+	// Copied says that the ancestor's LFS objects have all been copied, so its folders need no hold.
+	Copied bool `cbor:"120,keyasint,omitempty"`
 }
 
 // Lineage returns the repository itself, and then its ancestors. They are where its LFS objects are stored, and are
@@ -47,6 +49,9 @@ func (s *State) LineageToPush() []Ancestor {
 
 // LFSPrefixes returns what a fork holds to keep the LFS objects that were uploaded to the ancestor.
 func (a Ancestor) LFSPrefixes() []string {
+	if a.Copied {
+		return nil
+	}
 	return slices.Compact([]string{a.LFSPrefix(), Incarnation{Repo: a.Repo, Born: cmp.Or(a.LFS.Folder, a.Born)}.LFSPrefix()})
 }
 

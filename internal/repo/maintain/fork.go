@@ -103,15 +103,9 @@ func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, e
 	if err != nil {
 		return result, definite(err)
 	}
-	needed := sharedKeys(fork.Packs, slices.Concat(fork.Tables, fork.Past.Links()), fork.Ancestors)
-	unheld, err := f.unheldOfDeleted(ctx, fork)
+	needed, copies, err := f.copyUnheld(ctx, fork, base)
 	if err != nil {
 		return result, err
-	}
-	if len(unheld) > 0 {
-		// A hold would pass for safety, though a sweep may be on its way. Without one, the child copies them.
-		needed = slices.DeleteFunc(needed, func(key string) bool { return slices.Contains(unheld, key) })
-		fork.Derived = nil
 	}
 	keys := slices.Concat(needed, wal.DerivedKeys(fork.Derived))
 	var needs []string
@@ -128,17 +122,11 @@ func (f *forker) attempt(ctx context.Context, base *wal.State) (result Forked, e
 		for _, hook := range fork.Hooks {
 			needs = append(needs, holder.Repo.HookKey(hook.ID))
 		}
-		result.Verdict, err = f.child.Propose(ctx, base, wal.Entry{Fork: fork, Needs: needs})
+		result.Verdict, err = f.child.Propose(ctx, base, wal.Entry{Fork: fork, Needs: append(needs, copies...)})
 	}
 	if !errors.Is(err, replica.ErrUnknown) && (err != nil || result.Verdict.Code != wal.Accepted) {
 		// If this fails, the owners' collections will release the unused holds.
 		_ = tellOwners(ctx, f.parent.env, keys, func([]string) wal.Entry { return wal.Entry{Release: &wal.Release{Holder: holder}} })
-	}
-	if err == nil && result.Verdict.Code == wal.Accepted && len(unheld) > 0 {
-		if err := f.service.GuardFork(ctx, holder.Repo); err != nil {
-			return result, fmt.Errorf("%w: %s is back, but has not copied what it shares with its parent (%s); run: kedge repo gc %[2]s",
-				ErrDamaged, holder.Repo, err.Error())
-		}
 	}
 	return result, err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -87,42 +86,6 @@ func (f *forker) usablePast(ctx context.Context, past wal.Past, child *wal.State
 		}
 	}
 	return past, err
-}
-
-// unheldOf returns those of the keys that a deleted fork borrows with no hold, as when it was purged and then put back by hand.
-func (f *forker) unheldOf(ctx context.Context, keys []string) (unheld []string, _ error) {
-	for owner, keys := range byOwner(keys) {
-		if owner == f.parent.repo {
-			continue
-		}
-		keys, err := borrower{f.parent}.unheldIn(ctx, owner, keys)
-		if err != nil {
-			return nil, fmt.Errorf("read the holds of %s: %w", owner, err)
-		}
-		unheld = append(unheld, keys...)
-	}
-	return unheld, nil
-}
-
-// unheldOfDeleted returns what a deleted fork borrows with no hold, as when it was purged and then put back
-// by hand. It fails if one of those files has been swept.
-func (f *forker) unheldOfDeleted(ctx context.Context, fork *wal.Fork) (unheld []string, _ error) {
-	if f.deleted == 0 {
-		return nil, nil
-	}
-	unheld, err := f.unheldOf(ctx, sharedKeys(fork.Packs, fork.Tables, fork.Ancestors))
-	if err != nil {
-		return nil, err
-	}
-	for _, key := range within(sharedKeys(fork.Packs, fork.Tables, nil), unheld) {
-		if found, err := f.parent.config.Bucket.List(ctx, key, "", 1); err != nil {
-			return nil, err
-		} else if len(found) == 0 {
-			return nil, fmt.Errorf("%w: the deleted fork had lost its hold on %s, which is gone; put that file back from a backup first", ErrDamaged, key)
-		}
-	}
-	// Nothing can copy a repository's own files for it, so those are held as usual.
-	return slices.DeleteFunc(unheld, func(key string) bool { return wal.OwnerOf(key) == f.child.Repo() }), nil
 }
 
 // usefulAncestors leaves out a deleted repository's earlier selves that have no LFS objects.

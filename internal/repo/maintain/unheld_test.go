@@ -1,0 +1,98 @@
+package maintain
+
+import (
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+)
+
+// forkWithHold makes a fork that has pushed. To lose its hold, the parent is put back to before it, with no copy of the hold.
+func (w *world) forkWithHold(lost bool) (fork *server, main git.ID) {
+	parent := w.start()
+	main = parent.pushWithLFS(1)
+	parent.gc()
+	main = parent.push("main", main, adding(blob(4, 10), main)) // Its pack is inside a record.
+	parent.fork("acme/first")                                   // So the parent's checkpoint outlasts its being put back.
+	restore := parent.backUp()
+	fork = parent.fork(child)
+	fork.push("other", git.ID{}, adding(blob(2, 10), main))
+	if lost {
+		for _, o := range must(bucket.ListAll(w.Context(), w.bucket, testRepo.HoldPrefix())) {
+			must(0, w.bucket.Delete(w.Context(), o.Key))
+		}
+		restore()
+	}
+	parent.on("acme/first").log(wal.Entry{Delete: &wal.Delete{}})
+	return fork, main
+}
+
+// checkOutlivesParent purges the first ancestor, and then reads a repository, and a fork that outlives it in turn.
+func (w *world) checkOutlivesParent(name wal.Repo, main git.ID) {
+	w.Helper()
+	s := w.start()
+	w.outliveRetention()
+	s.on("acme/first").gc()
+	s.destroy()
+	w.start().on(name).with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+		if err := read(snap.Objects(w.Context()), main); err != nil {
+			w.Fatal(err)
+		}
+	})
+	s.on(name).fork("acme/last")
+	s.on(name).destroy()
+	w.checkForkWithLFS("acme/last", main, 1)
+}
+
+// The administrator repeats a request that got no answer, and may be told that the repository exists.
+func TestUndeleteThatIsCutOffLosesNothing(t *testing.T) {
+	long(t)
+	for story, c := range map[string]struct {
+		name           wal.Repo
+		lost, thenPush bool
+	}{
+		"held":                   {name: child},
+		"hold lost":              {name: child, lost: true},
+		"hold lost, new name":    {name: grandchild, lost: true},
+		"hold lost, then a push": {name: child, lost: true, thenPush: true},
+	} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			atEveryStep(t, func(w *world, n int) bool {
+				fork, main := w.forkWithHold(c.lost)
+				fork.log(wal.Entry{Delete: &wal.Delete{}})
+				deleted, victim := fork.state().Deleted, w.start()
+				from, to := access.Own(victim.replicas, child, ""), access.Own(victim.replicas, c.name, "")
+				_, killed := victim.Undelete(victim.killAt(n), from, to, deleted, nil)
+				from.Close()
+				to.Close()
+				if err := w.start().on(child).undelete(deleted, c.name); err != nil && err.Error() != wal.Exists.String() {
+					w.Fatal(err)
+				}
+				if c.thenPush {
+					main = w.start().on(c.name).push("main", main, adding(blob(3, 10), main))
+				}
+				w.checkOutlivesParent(c.name, main)
+				return killed != nil
+			})
+		})
+	}
+}
+
+func TestForkOfAForkWithNoHoldThatIsCutOffLosesNothing(t *testing.T) {
+	long(t)
+	atEveryStep(t, func(w *world, n int) bool {
+		fork, main := w.forkWithHold(true)
+		born, victim := fork.state().Born, w.start().on(child)
+		killed := victim.tryFork(victim.killAt(n), grandchild, born)
+		if err := w.start().on(child).tryFork(w.Context(), grandchild, born); err != nil && err.Error() != wal.Exists.String() {
+			w.Fatal(err)
+		}
+		w.checkOutlivesParent(grandchild, main)
+		return killed != nil
+	})
+}
