@@ -24,6 +24,7 @@ const (
 	RuleNullID
 	RulePathBytes
 	RuleTreeDepth
+	RuleTreeWeight
 	RuleModulesLink
 	RuleModulesKind
 	RuleModuleName
@@ -45,7 +46,7 @@ const (
 // ruleNames are those of git fsck, where it has the same check.
 var ruleNames = []string{
 	"hasDot", "hasDotdot", "hasDotgit", "fullPathname", "duplicateEntries", "treeNotSorted", "badFilemode", "nullSha1",
-	"largePathname", "deepTree",
+	"largePathname", "deepTree", "largeTree",
 	"gitmodulesSymlink", "gitmodulesBlob", "gitmodulesName", "gitmodulesUrl", "gitmodulesPath", "gitmodulesUpdate",
 	"gitattributesBlob", "gitattributesLineLength",
 	"missingAuthor", "missingCommitter", "nulInCommit", "manyParents", "largeMessage",

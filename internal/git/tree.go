@@ -129,20 +129,27 @@ func (it *TreeIter) Err() error { return it.err }
 // ChangedEntries calls fn for each entry of tree that base, an earlier version
 // of it, does not hold with the same name, mode and id. base may be nil.
 func ChangedEntries(base, tree []byte, fn func(TreeEntry) error) error {
+	return DiffEntries(base, tree, func(TreeEntry) error { return nil }, fn)
+}
+
+// DiffEntries is ChangedEntries, and also calls removed for each entry of base that it matched with none.
+func DiffEntries(base, tree []byte, removed, added func(TreeEntry) error) error {
 	old, it := NewTreeCursor(base), IterTree(tree)
-	for {
-		before := it.rest
-		if !it.Next() {
-			return it.Err()
+	for before := it.rest; it.Next(); before = it.rest {
+		found, err := old.skipTo(before[:len(before)-len(it.rest)], it.Entry, removed)
+		if err == nil && !found {
+			err = added(it.Entry)
 		}
-		raw := before[:len(before)-len(it.rest)]
-		if old.skipTo(raw, it.Entry) {
-			continue
-		}
-		if err := fn(it.Entry); err != nil {
+		if err != nil {
 			return err
 		}
 	}
+	for rest := IterTree(old.Rest); rest.Next(); {
+		if err := removed(rest.Entry); err != nil {
+			return err
+		}
+	}
+	return it.Err()
 }
 
 // A TreeCursor is a place in a tree that is being compared with another. It parses no entry
@@ -171,15 +178,18 @@ func (c *TreeCursor) Peek() (TreeEntry, []byte) {
 }
 
 // skipTo consumes the entries that do not sort after e, whose encoding is raw,
-// and reports whether e was among them.
-func (c *TreeCursor) skipTo(raw []byte, e TreeEntry) bool {
+// and reports whether e was among them. It calls skipped for the others.
+func (c *TreeCursor) skipTo(raw []byte, e TreeEntry, skipped func(TreeEntry) error) (bool, error) {
 	for !bytes.HasPrefix(c.Rest, raw) {
 		next, nextRaw := c.Peek()
 		if nextRaw == nil || next.Compare(e) > 0 {
-			return false
+			return false, nil
 		}
 		c.Rest = c.Rest[len(nextRaw):]
+		if err := skipped(next); err != nil {
+			return false, err
+		}
 	}
 	c.Rest = c.Rest[len(raw):]
-	return true
+	return true, nil
 }

@@ -102,6 +102,7 @@ var meantToFail = map[string]string{
 	"empty-gzip":         `^(400|refused)`,
 	"amplification":      `would take over`,
 	"deep-tree":          `deepTree`,
+	"tree-bomb-pushes":   `largeTree`,
 	"repeated-parents":   `largeMessage|manyParents`,
 	"empty-deflate":      `^refused`,
 	"gzip-bomb-pushes":   `^refused`,

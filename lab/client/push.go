@@ -56,11 +56,11 @@ func (s *Session) Push(updates []Update, pack []byte) error {
 
 // PushUnlisted streams a push without asking for a listing first. It is for
 // loading data, where the old values are known. WritePack may be nil.
-func (r Remote) PushUnlisted(ctx context.Context, updates []Update, writePack func(io.Writer) error) error {
+func (r Remote) PushUnlisted(ctx context.Context, updates []Update, writePack func(io.Writer) error, options ...string) error {
 	s := r.Open(ctx)
 	defer s.Close()
 	s.challenged = true
-	var body io.Reader = bytes.NewReader(appendUpdates(nil, updates))
+	var body io.Reader = bytes.NewReader(appendUpdates(nil, updates, options...))
 	if writePack != nil {
 		pack := stream(writePack)
 		defer pack.Close()

@@ -80,7 +80,7 @@ func isPlainText(content []byte) bool {
 	return len(content)-controls-bytes.Count(content, []byte("\n")) >= 128*controls
 }
 
-// wideEncodings have the byte orders of GNU iconv on a little-endian machine, and two names of Git's own.
+// wideEncodings have the byte orders of glibc on a little-endian machine, and two names of Git's own.
 var wideEncodings = map[string]encoding.Encoding{
 	"UTF16":      unicode.UTF16(unicode.LittleEndian, unicode.UseBOM),
 	"UTF16LE":    unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM),

@@ -68,6 +68,7 @@ func TestEachCheckIsNamedAndCanBeAdmitted(t *testing.T) {
 		"nullSha1":                {tree("160000 a\x00" + strings.Repeat("\x00", git.IDBytes))},
 		"largePathname":           nest(root, strings.Repeat("x", 255), 16),
 		"deepTree":                nest(root, "a", git.MaxTreeDepth),
+		"largeTree":               {wide(one, 4000), wide(wide(one, 4000), 4000)},
 		"gitmodulesSymlink":       {tree(one.as("120777", ".gitmodules"))},
 		"gitmodulesBlob":          {tree(root.as("40000", ".gitmodules"))},
 		"gitmodulesName":          file(".gitmodules", "[submodule \"../a\"]\npath = a\n"),

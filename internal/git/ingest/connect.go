@@ -76,7 +76,7 @@ func (j *job) pushed(id git.ID) *entry {
 
 // follow checks one link of the object from, which is zero for a ref.
 func (j *job) follow(to, from link) error {
-	if from.typ == git.TypeTree && to.typ == git.TypeCommit {
+	if to.removed || (from.typ == git.TypeTree && to.typ == git.TypeCommit) {
 		return nil // A submodule's commit is in another repository.
 	}
 	t, err := j.require(to.id)

@@ -33,6 +33,10 @@ func (w *worker) examine(e *entry, body buffer, checkedBase []byte) error {
 	if w.isSmall() && body.unmap == nil {
 		w.stored.Cache().Put(e.id, body.data)
 	}
+	// A base that is much larger would have more entries to take away than the tree has.
+	if e.inherits = checkedBase != nil && len(checkedBase) <= 2*len(body.data); !e.inherits {
+		checkedBase = nil
+	}
 	e.links.start = w.spool.Len()
 	err = eachLink(e.typ, body.data, checkedBase, w.recordLink)
 	// Special files are checked even if the base has them, since the base's checks may
@@ -90,11 +94,19 @@ type link struct {
 	special git.SpecialFile
 	// nameBytes is the length of a tree entry's name.
 	nameBytes uint16
+	// removed marks an entry that only the base of a tree has. It is no claim, and serves to weigh the tree.
+	removed bool
 }
 
-const linkBytes = git.IDBytes + 4
+const (
+	linkBytes  = git.IDBytes + 4
+	removedBit = 0x80
+)
 
 func (l link) append(dst []byte) []byte {
+	if l.removed {
+		l.typ |= removedBit
+	}
 	dst = append(append(dst, l.id[:]...), byte(l.typ), byte(l.special))
 	return binary.LittleEndian.AppendUint16(dst, l.nameBytes)
 }
@@ -102,18 +114,21 @@ func (l link) append(dst []byte) []byte {
 // linkAt decodes link number n of an entry. A commit's first is its tree.
 func (j *job) linkAt(e *entry, n int) link {
 	b := j.workers[e.worker].spooled[e.links.start+int64(n)*linkBytes:]
-	return link{git.ID(b), git.Type(b[git.IDBytes]), git.SpecialFile(b[git.IDBytes+1]), binary.LittleEndian.Uint16(b[git.IDBytes+2:])}
+	typ := git.Type(b[git.IDBytes])
+	return link{git.ID(b), typ &^ removedBit, git.SpecialFile(b[git.IDBytes+1]), binary.LittleEndian.Uint16(b[git.IDBytes+2:]), typ&removedBit != 0}
 }
 
 func (e *entry) linkCount() int { return int((e.links.end - e.links.start) / linkBytes) }
 
 // eachLink calls fn for what an object names. For a tree it
 // skips the entries shared with checkedBase, so that a change to one file of a
-// thousand costs one lookup.
+// thousand costs few lookups.
 func eachLink(t git.Type, body, checkedBase []byte, fn func(link) error) error {
 	switch t {
 	case git.TypeTree:
-		return git.ChangedEntries(checkedBase, body, func(e git.TreeEntry) error {
+		return git.DiffEntries(checkedBase, body, func(e git.TreeEntry) error {
+			return fn(link{id: e.ID, typ: e.Mode.Type(), removed: true})
+		}, func(e git.TreeEntry) error {
 			return fn(link{id: e.ID, typ: e.Mode.Type(), nameBytes: uint16(min(len(e.Name), math.MaxUint16))})
 		})
 	case git.TypeCommit:

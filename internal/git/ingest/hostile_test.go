@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
@@ -205,22 +204,4 @@ func TestPaddedStreamIsRefused(t *testing.T) {
 	}
 	receive(t, padded(10), ingest.Options{})
 	checkRefused(t, padded(10_000), ingest.Options{}, "no compressor pads it so")
-}
-
-// Each push is harmless alone. Together they name 2^40 files.
-func TestTreeThatNoClientCanCheckOutIsRefused(t *testing.T) {
-	top := tree(blob("x").as("100644", "f"))
-	live := setOf(t, blob("x"), top)
-	wrong := errors.New("a tree with 2^40 files was accepted")
-	for range 40 {
-		top = tree(top.as("40000", "a") + top.as("40000", "b"))
-		result, err := ingest.Receive(t.Context(), bytes.NewReader(craft(top)), ingest.Options{Live: live})
-		if err != nil {
-			wrong = nil
-			break
-		}
-		t.Cleanup(result.Close)
-		live = live.With(result.File)
-	}
-	knownbug.Shows(t, "tree-that-cannot-be-checked-out", wrong)
 }

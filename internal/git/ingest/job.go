@@ -65,10 +65,12 @@ type job struct {
 	rescuing map[git.ID]struct{}
 	specials map[link]struct{}
 
-	// Set by measure: the new trees whose bounds are beyond the limits.
+	// Set by measure: the new trees that may be beyond the limits.
 	suspects []git.ID
-	// unchecked counts the subtrees that checkExtents has yet to look at.
+	// unchecked counts the entries that checkExtents or weigh has yet to look at.
 	unchecked int
+	// weights has what weigh has found.
+	weights map[git.ID]git.Weight
 
 	// Used by write, for the client's pack and the workers' spools.
 	sentAt, rewrittenAt scratch.Cursor
@@ -103,10 +105,13 @@ type entry struct {
 	// links and whole are ranges of the worker's spool: what the object names,
 	// and its zlib stream if it came as a delta but is to be stored whole.
 	links, whole span
+	// inherits says that links has only what differs from the base.
+	inherits bool
 
 	// Set by measure.
 	level              uint32
 	extent             git.Extent
+	weight             git.Weight
 	visited, measuring bool
 }
 
@@ -150,7 +155,10 @@ func (j *job) checkStored(file *pack.File) error {
 	if err := j.checkSpecials(set); err != nil {
 		return err
 	}
-	return j.checkExtents(set)
+	if err := j.checkExtents(set); err != nil {
+		return err
+	}
+	return j.checkWeights(set)
 }
 
 func (j *job) entry(ref entryRef) *entry { return &j.entries[ref-1] }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"math"
 
@@ -24,13 +25,17 @@ type visit struct {
 	ref entryRef
 	// next is the link to look at, or -1 for the delta base.
 	next int32
+	// sum is the weight so far, unless that is unknown.
+	sum     int64
+	unknown bool
 }
 
-// measure gives each new commit its level and each new tree its extent. It keeps
+// measure gives each new commit its level and each new tree its extent and weight. It keeps
 // its own stack, as a history can be millions of commits long.
 //
 // Only the changed entries of a tree that came as a delta were recorded, so it
 // inherits its base's extent. An extent is therefore an upper bound: see checkExtents.
+// A weight is exact, since the entries that the delta removed are taken off.
 func (j *job) measure() error {
 	stack, err := scratch.Make[visit](j.space, len(j.entries))
 	if err != nil {
@@ -47,10 +52,11 @@ func (j *job) measure() error {
 			top := &todo[len(todo)-1]
 			e := j.entry(top.ref)
 			if int(top.next) == e.linkCount() {
-				e.measuring, todo = false, todo[:len(todo)-1]
+				top.finish(e)
+				todo = todo[:len(todo)-1]
 				continue
 			}
-			first, err := j.measureLink(e, int(top.next))
+			first, err := j.measureLink(e, top)
 			if err != nil {
 				return err
 			}
@@ -60,7 +66,7 @@ func (j *job) measure() error {
 				top.next++
 			}
 		}
-		if e := j.entry(ref); e.extent.Check(j.Admitted.For(e.id)) != nil {
+		if e := j.entry(ref); e.isSuspect(j.Admitted.For(e.id)) {
 			j.suspects = append(j.suspects, e.id)
 			if len(j.suspects) > maxRemembered {
 				return refuse("the pack has too many trees that may be too deep; " + InParts)
@@ -68,6 +74,17 @@ func (j *job) measure() error {
 		}
 	}
 	return nil
+}
+
+func (v *visit) finish(e *entry) {
+	e.measuring = false
+	if e.typ == git.TypeTree && !v.unknown {
+		e.weight = git.WeightOf(v.sum)
+	}
+}
+
+func (e *entry) isSuspect(waived git.Rules) bool {
+	return e.typ == git.TypeTree && (e.extent.Check(waived) != nil || cmp.Or(e.weight, git.Overweight).Check(waived) != nil)
 }
 
 func (j *job) begin(todo []visit, ref entryRef) []visit {
@@ -78,54 +95,71 @@ func (j *job) begin(todo []visit, ref entryRef) []visit {
 	e.visited, e.measuring = true, true
 	if e.typ == git.TypeCommit {
 		e.level = 1
-		return append(todo, visit{ref, 1}) // Link 0 is its tree.
+		return append(todo, visit{ref: ref, next: 1}) // Link 0 is its tree.
 	}
-	return append(todo, visit{ref, -1})
+	if e.inherits {
+		return append(todo, visit{ref: ref, next: -1})
+	}
+	return append(todo, visit{ref: ref, sum: 1})
 }
 
 // measureLink adds one link to the measure of e, unless it returns an entry that
 // has to be measured first.
-func (j *job) measureLink(e *entry, n int) (first entryRef, err error) {
-	var l link
+func (j *job) measureLink(e *entry, v *visit) (first entryRef, err error) {
+	l := link{typ: git.TypeTree}
 	switch {
-	case n >= 0:
-		l = j.linkAt(e, n)
+	case v.next >= 0:
+		l = j.linkAt(e, int(v.next))
 	case e.base != 0:
-		l = link{id: j.entry(e.base).id, typ: git.TypeTree}
-	case e.isDelta:
+		l.id = j.entry(e.base).id
+	default:
 		h, _ := j.parse(e)
-		l = link{id: h.BaseID, typ: git.TypeTree}
+		l.id = h.BaseID
+	}
+	if l.special != 0 {
+		return 0, nil // It is an entry's second link.
 	}
 	var o pack.Object
-	if l.typ == e.typ {
+	if isSubmodule := e.typ == git.TypeTree && l.typ == git.TypeCommit; !isSubmodule {
 		if o, first, err = j.measureOf(l.id); first != 0 || err != nil {
 			return first, err
 		}
 	}
+	if l.typ != git.TypeTree {
+		o.Weight = git.WeightOfFile(o.Size)
+	}
+	weight := int64(o.Weight)
 	switch {
 	case e.typ == git.TypeCommit:
 		e.level = max(e.level, o.Level+1)
-	case n < 0:
+	case v.next < 0:
 		e.extent = e.extent.Max(o.Extent)
+		v.unknown = o.Weight == git.Overweight
+	case l.removed:
+		weight = -weight
 	default:
 		e.extent = e.extent.Max(o.Extent.Under(int(l.nameBytes)))
 	}
+	v.sum += weight
+	v.unknown = v.unknown || weight == 0
 	return 0, nil
 }
 
 func (j *job) measureOf(id git.ID) (o pack.Object, first entryRef, err error) {
 	n, pushed := j.ids.Find(id)
 	if !pushed {
-		o, err = j.stored.Get(id)
+		if o, err = j.stored.Get(id); err == nil {
+			o.Weight, err = j.weigh(j.stored, o)
+		}
 		return o, 0, err
 	}
 	switch e := j.entry(j.chosen[n]); {
-	case !e.visited:
+	case !e.visited && e.typ != git.TypeBlob:
 		return o, j.chosen[n], nil
 	case e.measuring:
 		return pack.Object{Extent: unknownExtent}, 0, nil
 	default:
-		return pack.Object{Level: e.level, Extent: e.extent}, 0, nil
+		return pack.Object{Level: e.level, Extent: e.extent, Weight: e.weight, Size: int64(e.size)}, 0, nil
 	}
 }
 

@@ -59,7 +59,7 @@ func (j *job) writeEntry(w *pack.Writer, e *entry) error {
 	if _, done := w.Depth(e.id); done {
 		return nil
 	}
-	o := pack.Object{ID: e.id, Type: e.typ, Level: e.level, Extent: e.extent, Size: int64(e.size)}
+	o := pack.Object{ID: e.id, Type: e.typ, Level: e.level, Extent: e.extent, Weight: e.weight, Size: int64(e.size)}
 	if e.depth == 0 && e.isDelta {
 		from := j.workers[e.worker].spool
 		return w.AddCompressedFrom(o, o.Size, func(out io.Writer) error { return j.rewrittenAt.Copy(out, from, e.whole.start, e.whole.end) })

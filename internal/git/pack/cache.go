@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"crypto/sha1"
 	"sync"
 
 	"kedge.dev/kedge/internal/git"
@@ -75,6 +76,22 @@ func (c *Cache) Put(id git.ID, body []byte) {
 		delete(s.items, oldest.id)
 		s.usedBytes -= oldest.cost()
 	}
+}
+
+// weightKey is no object's id, since what is hashed begins with no type.
+func weightKey(tree git.ID) git.ID { return sha1.Sum(append([]byte("weight "), tree[:]...)) }
+
+// PutWeight offers the weight of a tree whose row lacks it.
+func (c *Cache) PutWeight(tree git.ID, w git.Weight) {
+	c.Put(weightKey(tree), le.AppendUint32(nil, uint32(w)))
+}
+
+// Weight returns what PutWeight was given, or zero.
+func (c *Cache) Weight(tree git.ID) git.Weight {
+	if body, ok := c.get(weightKey(tree)); ok {
+		return git.Weight(le.Uint32(body))
+	}
+	return 0
 }
 
 // Clear forgets everything, and frees the memory.

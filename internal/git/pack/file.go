@@ -33,6 +33,7 @@ type File struct {
 	opened  atomic.Bool
 	tail    []byte
 	count   int
+	isOld   bool
 	layout
 	table table
 }
@@ -86,7 +87,7 @@ func (f *File) parse(tail []byte) error {
 	if checksum(0, footer[:footerCRC]) != le.Uint32(footer[footerCRC:]) {
 		return &CorruptError{Part: "footer"}
 	}
-	if v := footer[footerVersion:footerCRC]; string(v) != version {
+	if v := footer[footerVersion:footerCRC]; string(v) != version && string(v) != oldVersion {
 		return fmt.Errorf("%w %q", ErrVersion, v)
 	}
 	packBytes, count := le.Uint64(footer[footerPackBytes:]), int(le.Uint32(footer[footerCount:]))
@@ -97,6 +98,7 @@ func (f *File) parse(tail []byte) error {
 	}
 	f.tail = tail
 	f.count = count
+	f.isOld = string(footer[footerVersion:footerCRC]) == oldVersion
 	f.layout = l
 	f.table = newTable(f.inTail(l.filterStart, l.sumsStart), l, le.Uint64(footer[footerSalt:]), count)
 	f.hasIndex.Store(tailStart <= l.rowsStart)
@@ -176,6 +178,8 @@ type Object struct {
 	Level uint32
 	// Extent is, for a tree, no less than that of the paths under it.
 	Extent git.Extent
+	// Weight is that of a tree, if it is known.
+	Weight git.Weight
 	Type   git.Type
 	// Depth is 0 if this form is whole, and otherwise the length that its chain of
 	// deltas had when it was written.
@@ -245,7 +249,7 @@ func (f *File) loadOnce(ctx context.Context, n int, o *Object) (err error) {
 	o.File, o.ID, o.Row = f, git.ID(row[rowID:]), uint32(n)
 	o.Type, o.Depth = git.Type(row[rowForm]&3+1), int(row[rowForm]>>2)
 	o.Offset, o.Length, o.crc = start, end-start, le.Uint32(row[rowEntryCRC:])
-	o.Extent = git.Extent{Depth: le.Uint16(row[rowExtent:]), PathBytes: le.Uint16(row[rowExtent+2:])}
+	o.Extent, o.Weight = getTreeMeasures(row[rowExtent:], f.isOld)
 	if measure := le.Uint32(row[rowMeasure:]); o.Type == git.TypeCommit {
 		o.Level, o.Size = measure, 0
 	} else {

@@ -3,6 +3,7 @@ package pack
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math"
 	"math/bits"
 
 	"kedge.dev/kedge/internal/git"
@@ -27,7 +28,7 @@ const (
 	rowID       = 9  // the object's id
 	rowForm     = 29 // depth<<2 | type-1
 	rowMeasure  = 30 // the level of a commit, the size of anything else
-	rowExtent   = 34 // of a tree: its depth, then its path bytes
+	rowExtent   = 34 // of a tree: its reach in one byte, then its weight in three
 	rowEntryCRC = 38 // of the entry, header included
 	rowBytes    = 42
 
@@ -55,7 +56,9 @@ const (
 	footerCRC       = 24
 	footerBytes     = 28
 
-	version = "KIX4"
+	version = "KIX5"
+	// A row of oldVersion has a tree's depth and path bytes, in two bytes each, and no weight.
+	oldVersion = "KIX4"
 )
 
 var (
@@ -77,6 +80,33 @@ func getOffset(b []byte) int64 { return int64(le.Uint32(b)) | int64(b[4])<<32 }
 func putOffset(b []byte, offset int64) {
 	le.PutUint32(b, uint32(offset))
 	b[4] = byte(offset >> 32)
+}
+
+// A tree's reach bounds both numbers of its extent: on any path under it, each name and its slash
+// count once for each reachBytes. Trees that reach maxReach have to be read to be checked.
+const (
+	reachBytes = 16
+	maxReach   = math.MaxUint8
+)
+
+func putTreeMeasures(b []byte, e git.Extent, w git.Weight) {
+	reach := 0
+	if e.Depth > 0 {
+		reach = min(max(int(e.Depth), int(e.PathBytes)/reachBytes+1), maxReach)
+	}
+	le.PutUint32(b, uint32(w)<<8|uint32(reach))
+}
+
+func getTreeMeasures(b []byte, isOld bool) (e git.Extent, _ git.Weight) {
+	switch reach := uint16(b[0]); {
+	case isOld:
+		return git.Extent{Depth: le.Uint16(b), PathBytes: le.Uint16(b[2:])}, 0
+	case reach == maxReach:
+		e = git.Extent{Depth: math.MaxUint16, PathBytes: math.MaxUint16}
+	case reach > 0:
+		e = git.Extent{Depth: reach, PathBytes: reach*reachBytes - 1}
+	}
+	return e, git.Weight(le.Uint32(b) >> 8)
 }
 
 // A layout places the parts of an index.

@@ -18,7 +18,7 @@ import (
 // A Writer writes one stored pack as a stream. It needs 76 bytes of scratch
 // space for each object. After any error the output is useless.
 //
-// Its methods describe an object by the ID, Type, Level, Extent and Size of an
+// Its methods describe an object by the ID, Type, Level, Extent, Weight and Size of an
 // Object, and ignore the other fields unless they say otherwise.
 type Writer struct {
 	space  *scratch.Space
@@ -229,8 +229,7 @@ func (w *Writer) add(o Object, depth int, h Header, writeStream func() error) er
 	} else {
 		le.PutUint32(row[rowMeasure:], uint32(o.Size))
 	}
-	le.PutUint16(row[rowExtent:], o.Extent.Depth)
-	le.PutUint16(row[rowExtent+2:], o.Extent.PathBytes)
+	putTreeMeasures(row[rowExtent:], o.Extent, o.Weight)
 	w.out.crc = 0
 	w.out.put(h.Append(w.header[:0]))
 	err := writeStream()

@@ -173,7 +173,7 @@ func TestTreeBombIsRefused(t *testing.T) {
 		}
 		tree = strings.TrimSpace(string(r.Pipe(listing, "mktree")))
 	}
-	r.Git("push", c.Servers[0].Remote("acme/web"), r.Git("commit-tree", "-m", "bomb", tree)+":refs/heads/main")
+	r.Git("push", "-o", "admit=largeTree", c.Servers[0].Remote("acme/web"), r.Git("commit-tree", "-m", "bomb", tree)+":refs/heads/main")
 	a.fails("too_large", "GET "+web+"/archive", "")
 	equal(t, "a page of its diff", len(get[Diff](a, web+"/diff").Files), defaultPageItems)
 }

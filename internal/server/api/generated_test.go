@@ -112,7 +112,8 @@ func sameArchives(r *testcluster.Repo, a caller, revision string) {
 
 func TestGeneratedArchivesAreGits(t *testing.T) {
 	r, a, names := generate(t, func(g gittest.Generator, s *gittest.Script, name string) {
-		encoding := g.Pick("UTF-16", "utf-16le", "UTF-16LE-BOM", "UTF-16BE", "UTF-32", "ISO-8859-1", "Shift_JIS", "UTF-8", "unknown")
+		// The byte order of plain UTF-16 depends on the iconv that Git was built with.
+		encoding := g.Pick("UTF-32BE", "utf-16le", "UTF-16LE-BOM", "UTF-16BE", "UTF-32LE", "ISO-8859-1", "Shift_JIS", "UTF-8", "unknown")
 		s.Commit(name, "", "", g.Tree("export-ignore", "export-ignore", "-export-ignore", "export-subst", "ident", "text", "text=auto", "binary", "-crlf",
 			"eol=lf", "eol=crlf", "text=auto eol=crlf", "filter=unknown", "working-tree-encoding="+encoding))
 	})
