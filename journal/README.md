@@ -135,9 +135,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Around Git
 
 1. [One path for the administrative commands](decisions/admin-commands.md)
+1. [Attributes are heeded, and merges follow the renames that are certain](decisions/attributes.md)
 1. [The console's live pages poll, and every list says where it ends](decisions/console-tells.md)
 1. [The console renders hostile text on a leash, and keeps no history](decisions/console.md)
-1. [Patches come from an anchored diff](decisions/diffs.md)
+1. [Patches have Git's hunks](decisions/diffs.md)
 1. [Forks hold their parent's files, and then look again](decisions/forks.md)
 1. [Grep shows the matcher only the lines that have a clue](decisions/grep.md)
 1. [Idempotency keys are part of the log's state](decisions/idempotency.md)
@@ -293,7 +294,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
-1. [A writer can push a tree that no client can check out](bugs/open/tree-that-cannot-be-checked-out.md)
 
 #### Test
 
@@ -593,6 +593,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A token whose subject has `<` could not commit or land](bugs/fixed/subject-is-no-name.md)
 1. [A requested sweep went on for minutes in a long outage](bugs/fixed/sweep-outlasts-an-outage.md)
 1. [During a sweep, a second long job of upkeep got no processor](bugs/fixed/sweep-starves-long-jobs.md)
+1. [A writer can push a tree that no client can check out](bugs/fixed/tree-that-cannot-be-checked-out.md)
 1. [Two servers with slow reads broke off pushes to the healthy ones](bugs/fixed/two-slow-committers.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)

@@ -16,7 +16,7 @@ const (
 func WeightOfFile(size int64) Weight { return Weight(max(1, (size+weightBytes-1)/weightBytes)) }
 
 // WeightOf returns the weight that a sum is stored as.
-func WeightOf(sum int64) Weight { return Weight(min(sum, int64(Overweight))) }
+func WeightOf(sum int64) Weight { return Weight(min(max(sum, 1), int64(Overweight))) }
 
 // Check returns a *Fault if w is too much, and that is not waived.
 func (w Weight) Check(waived Rules) error {

@@ -33,7 +33,7 @@ Git follows renames, and we do not. Mostly that only refuses more. Three cases w
 | a file on one side is a folder on the other, and both changed it | it moves the file aside | a conflict |
 
 Of 60,000 random merges of trees, half against each version of Git, none differed. Git gave no answer at all for 13. Renames are common there, and 9% were refused.
-A file that `.gitattributes` may give a merge driver is a conflict too. Git without a work tree ignores that file, but the developer's own would not.
+Since then, [attributes choose the driver, and some renames are followed](attributes.md).
 
 ## What is refused in real histories
 

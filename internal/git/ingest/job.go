@@ -69,8 +69,9 @@ type job struct {
 	suspects []git.ID
 	// unchecked counts the entries that checkExtents or weigh has yet to look at.
 	unchecked int
-	// weights has what weigh has found.
+	// weights has what weigh has found, and metLoss says that some of that may be too low.
 	weights map[git.ID]git.Weight
+	metLoss bool
 
 	// Used by write, for the client's pack and the workers' spools.
 	sentAt, rewrittenAt scratch.Cursor

@@ -121,7 +121,8 @@ func (j *job) measureLink(e *entry, v *visit) (first entryRef, err error) {
 	}
 	var o pack.Object
 	if isSubmodule := e.typ == git.TypeTree && l.typ == git.TypeCommit; !isSubmodule {
-		if o, first, err = j.measureOf(l.id); first != 0 || err != nil {
+		o, first, err = j.measureOf(l.id)
+		if removesLost := l.removed && errors.Is(err, pack.ErrMissing); first != 0 || (err != nil && !removesLost) {
 			return first, err
 		}
 	}

@@ -31,6 +31,7 @@ func (j *job) checkWeights(set *pack.Set) error {
 
 // weigh returns the weight of a file or a tree. It reads only the trees whose rows lack theirs: those from before
 // format 5, and the few that measure could not tell. All have passed checkExtents, which bounds its recursion.
+// An object that the repository has lost counts as a small file, so that it stops no push.
 func (j *job) weigh(set *pack.Set, o pack.Object) (git.Weight, error) {
 	if o.Type != git.TypeTree {
 		return git.WeightOfFile(o.Size), nil
@@ -48,7 +49,8 @@ func (j *job) weigh(set *pack.Set, o pack.Object) (git.Weight, error) {
 		return 0, refuse("tree %v has too many entries to check; "+withoutDeltas, o.ID)
 	}
 	for i := 0; i < len(children) && sum < int64(git.Overweight); i++ {
-		child, err := set.Get(children[i])
+		child, found, err := optional(set.Get(children[i]))
+		j.metLoss = j.metLoss || !found
 		if err == nil {
 			child.Weight, err = j.weigh(set, child)
 		}
@@ -65,7 +67,9 @@ func (j *job) weigh(set *pack.Set, o pack.Object) (git.Weight, error) {
 		j.weights = make(map[git.ID]git.Weight)
 	}
 	j.weights[o.ID] = git.WeightOf(sum)
-	set.Cache().PutWeight(o.ID, git.WeightOf(sum))
+	if !j.metLoss {
+		set.Cache().PutWeight(o.ID, git.WeightOf(sum))
+	}
 	return git.WeightOf(sum), nil
 }
 
