@@ -5,6 +5,8 @@ import (
 	"errors"
 	"maps"
 
+	"kedge.dev/kedge/internal/blocks"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -13,10 +15,10 @@ import (
 // With evenDeleted it also looks in a deleted repository.
 func (s *Snapshot) FindLFS(ctx context.Context, oids []string, evenDeleted bool) (map[string]wal.LFSKey, error) {
 	b := s.replica.set.config.Bucket
-	found, err := catalog.Find(ctx, b, s.LineageToPush(), oids)
+	found, err := catalog.FindThrough(ctx, b, s.replica.set.readLFSTable, s.LineageToPush(), oids)
 	if err == nil && evenDeleted && s.Life == wal.Deleted {
 		var deleted map[string]wal.LFSKey
-		deleted, err = catalog.Find(ctx, b, s.Lineage(), oids)
+		deleted, err = catalog.FindThrough(ctx, b, s.replica.set.readLFSTable, s.Lineage(), oids)
 		maps.Copy(found, deleted)
 	}
 	unreadable, ok := errors.AsType[*catalog.Unreadable](err)
@@ -35,4 +37,13 @@ func (s *Snapshot) FindLFS(ctx context.Context, oids []string, evenDeleted bool)
 		return nil, ErrOvertaken // Whoever was given s may have no right to it.
 	}
 	return now.FindLFS(ctx, oids, evenDeleted)
+}
+
+// readLFSTable keeps a part of a table for a while, since each download of a batch looks in it again.
+func (s *Set) readLFSTable(ctx context.Context, part bucket.Link) ([]byte, error) {
+	data, err := s.blocks.Read(ctx, part, blocks.Route{})
+	if err == nil {
+		s.blocks.Remember(part.Name(), data)
+	}
+	return data, err
 }

@@ -33,3 +33,16 @@ Only the last was built this time.
 - **An API commit creates the repository that objects are waiting for.** The first version answered 404, which broke a client that uploads and then commits.
 - **A rebuilt table may have too much.** With no copy, `repair` names every key that is early enough. That includes failed uploads, and for a fork, its parent's that were under way.
 - **Format 4's tally is not read.** An object that loses both its key and its note before the first collection names it is not missed. The tally could name 32 of those.
+
+## Measured
+
+`git push` of 500 new files of 4 KB with git-lfs, and then `git lfs fetch` of them, through one server of `kedge dev` (writes take 30 ms, reads 10), on three cores of a
+busy machine. Each cell is the range of three runs. The first two rows ran in turn, and the third afterwards. No catalog of over 12,000 uploads was tried.
+
+| | push, s | its storage requests | fetch, s | its storage requests |
+|---|--:|--:|--:|--:|
+| 5935a5c | 28.9–29.3 | 6,794–7,126 | 4.6–4.7 | 2,241–2,253 |
+| the catalog | 14.3–14.5 | 3,844–4,009 | 6.0–6.4 | 3,253–3,282 |
+| with the parts of tables kept among the recent files | 13.0–13.5 | 2,929–2,959 | 4.7–5.1 | 2,222–2,248 |
+
+The guess that two more small reads would not show in a download was wrong.

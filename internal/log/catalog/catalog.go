@@ -1,8 +1,8 @@
 // Package catalog reads and rewrites a [wal.Catalog], which names a repository's LFS objects. [Find] looks some up, [All] reads
 // them all, and [Flush] (rewrite.go) moves the recent ones into a table. Listing (listing.go) finds those that no table names.
 //
-// Each takes a lineage, whose first member has the catalog. Tables are read from the bucket and not through a replica, to
-// which the loss of a file is a reason to refuse pushes.
+// Each takes a lineage, whose first member has the catalog. Tables are not read as a replica's other
+// files are, since the loss of one of those is a reason to refuse pushes.
 package catalog
 
 import (
@@ -43,10 +43,15 @@ func (u *Unreadable) IsLostBy(s *wal.State) bool {
 type reader struct {
 	bucket  bucket.Bucket
 	lineage []wal.Ancestor
+	fetch   wal.ReadFile
+}
+
+func newReader(b bucket.Bucket, lineage []wal.Ancestor) reader {
+	return reader{b, lineage, func(ctx context.Context, link bucket.Link) ([]byte, error) { return bucket.Read(ctx, b, link) }}
 }
 
 func (r reader) read(ctx context.Context, table wal.LFSTable, part bucket.Link) ([]byte, error) {
-	data, err := bucket.Read(ctx, r.bucket, part)
+	data, err := r.fetch(ctx, part)
 	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) {
 		return nil, &Unreadable{Repo: r.lineage[0].Repo, Table: table}
 	}
@@ -55,8 +60,13 @@ func (r reader) read(ctx context.Context, table wal.LFSTable, part bucket.Link) 
 
 // Find returns the keys of those of some objects that a repository has, by oid. The bucket may have lost any of them.
 func Find(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor, oids []string) (map[string]wal.LFSKey, error) {
+	return FindThrough(ctx, b, newReader(b, lineage).fetch, lineage, oids)
+}
+
+// FindThrough is [Find] for a caller that has a cache for the parts of tables.
+func FindThrough(ctx context.Context, b bucket.Bucket, fetch wal.ReadFile, lineage []wal.Ancestor, oids []string) (map[string]wal.LFSKey, error) {
 	c := lineage[0].LFS
-	s := &search{reader: reader{b, lineage}, wanted: map[string]bool{}, found: map[string]wal.LFSKey{}}
+	s := &search{reader: reader{b, lineage, fetch}, wanted: map[string]bool{}, found: map[string]wal.LFSKey{}}
 	for _, oid := range oids {
 		s.wanted[oid] = true
 	}
@@ -129,7 +139,7 @@ func (s *search) inTable(ctx context.Context, table wal.LFSTable) error {
 
 // All returns the key of each object that a repository has, in order of oid.
 func All(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wal.LFSKey, error) {
-	r, c := reader{b, lineage}, lineage[0].LFS
+	r, c := newReader(b, lineage), lineage[0].LFS
 	keys, err := r.named(ctx, c.Tables)
 	if err != nil || !c.Partial {
 		return keys, err

@@ -71,6 +71,6 @@ func Salvage(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wa
 	if keys, err = Salvage(ctx, b, rest); err != nil {
 		return nil, err
 	}
-	stored, err := reader{b, lineage}.listed(ctx, func(wal.LFSKey) bool { return true })
+	stored, err := newReader(b, lineage).listed(ctx, func(wal.LFSKey) bool { return true })
 	return firstOfEach(append(keys, stored...)), err
 }

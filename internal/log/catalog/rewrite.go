@@ -32,7 +32,7 @@ func Flush(ctx context.Context, b bucket.Bucket, s *wal.State) (wal.Entry, error
 		}
 		n += last
 	}
-	keys, err := reader{b, lineage}.named(ctx, c.Tables[keep:])
+	keys, err := newReader(b, lineage).named(ctx, c.Tables[keep:])
 	if err != nil {
 		return wal.Entry{}, err
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -54,15 +53,7 @@ func tablesOf(t *testing.T, b bucket.Bucket, repo string) (keys []string) {
 func TestUploadsDoNotReviveADeletedName(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
-	work, _ := withFiles(t, c, 1)
-	change(t, c, "PUT", "acme/web")
-	var batches atomic.Int64
-	remote := balanced(t, c, "acme/web", func(r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "/batch") && batches.Add(1) == 1 {
-			change(t, c, "DELETE", "acme/web")
-		}
-	})
-	work.Fails("deleted during the push", "push", remote, "main")
+	pushAcrossDeletion(t, c, func() {})
 	if exists(c, "acme/web") {
 		t.Fatal("the uploads have revived the name")
 	}
@@ -139,6 +130,8 @@ func TestLostTableStopsOnlyLFS(t *testing.T) {
 	if err := b.Delete(t.Context(), tablesOf(t, b, "acme/web")...); err != nil {
 		t.Fatal(err)
 	}
+	s.Kill() // It has parts of them in memory.
+	s.Start()
 	if status, body := s.Do("GET", pathOf("acme/web", contents[0]), c.Token, nil); status != http.StatusInternalServerError || !strings.Contains(body, "kedge repair") {
 		t.Errorf("a download gets %d %s; want the advice to repair", status, body)
 	}

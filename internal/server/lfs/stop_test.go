@@ -160,21 +160,27 @@ func TestLinksAreForOneRepository(t *testing.T) {
 	}
 }
 
-// A batch has only the token, the ref's name and the pointers. So this push's is,
-// byte for byte, that of a new git lfs push, which must be let in.
-func TestDeletionJustBeforeABatchEndsAPush(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{})
+// pushAcrossDeletion deletes acme/web just before the first batch of a push, and returns the contents of its objects.
+func pushAcrossDeletion(t *testing.T, c *testcluster.Cluster, then func()) []string {
 	work, contents := withFiles(t, c, 1)
 	change(t, c, "PUT", "acme/web")
 	var batches atomic.Int64
 	remote := balanced(t, c, "acme/web", func(r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/batch") && batches.Add(1) == 1 {
 			change(t, c, "DELETE", "acme/web")
-			change(t, c, "PUT", "acme/web")
+			then()
 		}
 	})
 	work.Fails("deleted during the push", "push", remote, "main")
+	return contents
+}
+
+// A batch has only the token, the ref's name and the pointers. So this push's is,
+// byte for byte, that of a new git lfs push, which must be let in.
+func TestDeletionJustBeforeABatchEndsAPush(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	contents := pushAcrossDeletion(t, c, func() { change(t, c, "PUT", "acme/web") })
 	var wrong error
 	if served(c, "acme/web", contents) > 0 {
 		wrong = errors.New("the successor has an object that was meant for the deleted repository")
