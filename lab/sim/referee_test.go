@@ -258,6 +258,8 @@ func (r *referee) judgeLocked(e *wal.Entry) {
 		clear(r.now.refs)
 		r.now.deleted = s.Position
 		r.w.count("deleted repository", 1)
+	case e.Refuse != nil && r.w.hasCopies():
+		r.judgeRefusalLocked(e)
 	case e.Purge != nil:
 		r.w.count("purge", 1)
 	case e.Condemn != nil:

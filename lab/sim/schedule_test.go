@@ -76,6 +76,9 @@ func (w *world) weatherStorm() (forks []*fork) {
 	for i := 0; w.lands() && i < landers; i++ {
 		actors.Go(func() { w.newClient(fmt.Sprint("lander", i)).landAround(ctx, w.landings) })
 	}
+	for i := 0; w.hasCopies() && i < 3; i++ {
+		actors.Go(func() { w.newClient(fmt.Sprint("proxy", i)).pushCopies(ctx) })
+	}
 	if w.derives() {
 		actors.Go(func() { w.newClient("deriver").deriveAround(ctx) })
 	}
