@@ -247,6 +247,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [What an independent check found in committing and collection](reviews/commit-checked.md)
 1. [Faults that had been described, but never staged](reviews/faults-without-a-script.md)
 1. [What an independent check found in flow control](reviews/flow-checked.md)
+1. [An attempt to break format 5, the table of receipts, a push's position, and ticks](reviews/format-5-and-requests.md)
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
 1. [What an independent check found in restoring and undeleting](reviews/ways-back-checked.md)
@@ -389,6 +390,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Part of another pack's index, at the same offset, hid objects](bugs/fixed/part-of-another-index.md)
 1. [A patch could join two lines, or overwrite a file that it did not match](bugs/fixed/patch-joins-lines.md)
 1. [A patch with no prefixes committed `src/new.py` as `new.py`](bugs/fixed/path-in-another-spelling.md)
+1. [With --own-connections, right pushes by JGit and go-git were refused](bugs/fixed/position-on-another-connection.md)
 1. [Behind a redirect, the commands and the Go client reported changes that were never sent](bugs/fixed/redirect-acknowledges.md)
 1. [A ref's name that is not UTF-8 was silently changed](bugs/fixed/ref-name-not-utf8.md)
 1. [The limit on refs was judged by a count that was out of date](bugs/fixed/refs-counted-too-early.md)
@@ -403,6 +405,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge repair` succeeded while an LFS object was listed and could not be read](bugs/fixed/repair-skips-listed-lfs.md)
 1. [`kedge repair` of a parent succeeded while a file that only its forks use was damaged](bugs/fixed/repair-skips-what-forks-hold.md)
 1. [`kedge repair` succeeded while an LFS object was still lost](bugs/fixed/repair-succeeds-without-lfs.md)
+1. [A landing that was posted again was called rejected, though it had landed](bugs/fixed/reposted-landing-called-rejected.md)
 1. [An interrupted `kedge repo restore` advised a second run, which undid the first](bugs/fixed/restore-again-undoes-it.md)
 1. [`kedge repo restore` of a ref under `refs/for/` landed its commit](bugs/fixed/restore-lands.md)
 1. [A read that began after a restore was served from the abandoned log](bugs/fixed/restore-missed.md)

@@ -24,7 +24,7 @@ These were prototypes on 5935a5c, with real Git behind a balancer that pools con
 
 The last three, each where it is safe.
 
-- With `--own-connections` the connection remembers its listing for one POST: three requests, as with stock Git. A proxy's header turns that off for the request.
+- With `--own-connections` the connection remembers its listing for one POST: three requests, as with stock Git. A proxy's header turns that off for the request. So do [JGit and go-git](../bugs/fixed/position-on-another-connection.md).
 - Otherwise the first request is redirected to `/~SEAL`, and nothing else is: four requests. This **gives up `credential.useHttpPath`** behind an HTTP proxy.
   Only slashes and escapes vanish from the path by which Git asks, and those were the spellings that proxies broke.
 - A POST that should have a position and has none may be as old as the retention window. It is refused if, in that window, one of its refs has left its old value,

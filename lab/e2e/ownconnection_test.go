@@ -3,11 +3,13 @@ package e2e
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -142,4 +144,57 @@ func TestLateAndRepeatedPushesOnOwnConnections(t *testing.T) {
 		checkSays(t, orphan.sendOn(conn), "deleted")
 	}
 	checkSame(t, c, r, remote)
+}
+
+// JGit posts on a new connection, and go-git on any of its process's pool.
+func TestClientThatChangesConnectionsKeepsItsPosition(t *testing.T) {
+	c := start(t, config{Servers: 1, Flags: []string{"--own-connections"}})
+	s := c.Servers[0]
+	remote := s.Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	held, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(holdPost(t, c, r, "main:topic").request)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	creation, _ := io.ReadAll(held.Body)
+	r.Git("push", remote, "main:topic")
+	transport := &http.Transport{DisableKeepAlives: true}
+	for _, agent := range []string{"JGit/6.10.0", "go-git/5.x"} {
+		for _, host := range []string{s.Address, "balancer.example.com"} {
+			send := func(method, url string, body []byte) (answer, answeredAt string) {
+				request, _ := http.NewRequestWithContext(t.Context(), method, url, bytes.NewReader(body))
+				request.Host, request.Header = host, held.Header.Clone()
+				request.Header.Set("User-Agent", agent)
+				response, err := transport.RoundTrip(request)
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer response.Body.Close()
+				text, _ := io.ReadAll(response.Body)
+				return string(text), cmp.Or(response.Header.Get("Location"), url)
+			}
+			r.Git("push", remote, ":topic")
+			_, listed := send(http.MethodGet, s.URL+"/acme/web.git/info/refs?service=git-receive-pack", nil)
+			_, path, _ := strings.Cut(listed, "/acme/")
+			post := s.URL + "/acme/" + strings.Replace(path, "info/refs?service=", "", 1)
+			answer, _ := send(http.MethodPost, post, creation)
+			checkSays(t, answer, "ok refs/heads/topic")
+			if redirected := strings.Contains(post, "/~"); redirected != (host == s.Address) {
+				t.Errorf("%s, with the host %s, posts to %s", agent, host, post)
+			}
+		}
+	}
+}
+
+// When its connection breaks, Git posts again on a new one, and shows its user the answer to that.
+func TestLandingThatIsPostedAgainIsNotCalledRejected(t *testing.T) {
+	c := start(t, config{Servers: 1, Flags: []string{"--own-connections"}})
+	s := c.Servers[0]
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	r.Commit(files{"f": "2"})
+	twice := holdPost(t, c, r, forMain)
+	checkSays(t, twice.sendOn(twice.upstream), "ok refs/for/main")
+	again := twice.sendOn(dial(t, s))
+	checkSays(t, again, saysCopy)
+	checkSays(t, again, "-o kedge-since=")
 }

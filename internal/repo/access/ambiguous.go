@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"errors"
 
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
@@ -59,9 +60,25 @@ func doubtsOfPush(r push.Request) func(*wal.State) ([]wal.Departure, error) {
 	}
 }
 
-// doubtsOfLanding is that the branch has been rewritten, or has had the source landed.
-func doubtsOfLanding(r land.Request) func(*wal.State) ([]wal.Departure, error) {
-	return func(*wal.State) ([]wal.Departure, error) {
-		return []wal.Departure{{Ref: r.Branch, From: wal.Rewritten}, {Ref: r.Branch, From: r.Source}}, nil
+// checkAmbiguousLanding doubts a branch that has been rewritten, or has had the source landed. If the last
+// of those was the caller's own landing, this may be Git's second POST of it, and must not be called refused.
+func (c *Caller) checkAmbiguousLanding(ctx context.Context, r land.Request) error {
+	doubtful := []wal.Departure{{Ref: r.Branch, From: wal.Rewritten}, {Ref: r.Branch, From: r.Source}}
+	refusal := c.checkAmbiguous(ctx, func(*wal.State) ([]wal.Departure, error) { return doubtful, nil })
+	if _, ambiguous := errors.AsType[*Ambiguous](refusal); !ambiguous {
+		return refusal
 	}
+	var last wal.Event
+	err := c.door.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) (err error) {
+		for last, err = range history.Find(ctx, s.State, s.ReadFile, 0, doubtful) {
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil || c.sendingOfLanding(r).madeBy(last) {
+		return errors.Join(ErrCopy, refusal)
+	}
+	return refusal
 }

@@ -35,7 +35,7 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 	r.Grant, r.Administers = c.Grant, c.administers()
 	r.Accounts = AccountsOf(c.Grant)
 	var result land.Result
-	err = c.checkAmbiguous(ctx, doubtsOfLanding(r))
+	err = c.checkAmbiguousLanding(ctx, r)
 	if err == nil {
 		result, err = c.door.gate.Lander.Do(ctx, &c.door, r)
 	}

@@ -43,6 +43,9 @@ func (x *exchange) receivePush() error {
 	case errors.Is(err, access.ErrCopy):
 		report.say("This push may have been sent twice, as by a proxy, and its other copy applied.\n" +
 			"Fetch, and see.\n")
+		if ambiguous, ok := errors.AsType[*access.Ambiguous](err); ok {
+			report.say(advisePosition(ambiguous))
+		}
 		return err
 	case errors.Is(err, replica.ErrUnknown) && c.lands():
 		report.say("Storage did not confirm the landing in time. It may or may not have landed, and may yet.\n" +
@@ -105,8 +108,7 @@ func (x *exchange) refuseUnread(err error, report *report) error {
 // refusal turns any error that means "not applied" into a refusal, and adds advice.
 func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal {
 	if ambiguous, ok := errors.AsType[*access.Ambiguous](err); ok {
-		report.say(fmt.Sprintf("This push came without the position of its listing. If you mean it, push again.\n"+
-			"If that is refused too, add: -o %s%d\n", sinceOption, ambiguous.Position))
+		report.say(advisePosition(ambiguous))
 		return &push.Refusal{Update: push.AllUpdates, Reason: ambiguous.Error()}
 	}
 	refusal, ok := errors.AsType[*push.Refusal](err)
@@ -127,6 +129,11 @@ func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal
 		report.say("One ref cannot be the folder of another, as x would be of x/y. Delete or rename one of the two.\n")
 	}
 	return refusal
+}
+
+func advisePosition(a *access.Ambiguous) string {
+	return fmt.Sprintf("This push came without the position of its listing. If you mean it, push again.\n"+
+		"If that is refused too, add: -o %s%d\n", sinceOption, a.Position)
 }
 
 // explainUnlisted advises a client whose push may have been refused because the listing

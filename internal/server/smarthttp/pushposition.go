@@ -49,6 +49,8 @@ var (
 	stockGit = regexp.MustCompile(`^git/[2-9]\.\d+\.\w`)
 	// otherClients follow no URL that is relative to the path.
 	otherClients = regexp.MustCompile(`^(JGit/|go-git/|git/dulwich/|git/[\d.]+ \(libgit2 )`)
+	// changesConnections may post on another than that of its listing: JGit opens a new one, and go-git shares a pool.
+	changesConnections = regexp.MustCompile(`^(JGit|go-git)/`)
 )
 
 // getsPosition reports whether the listing of such a request is given a position.
@@ -100,11 +102,11 @@ func OwnConnection(ctx context.Context) context.Context {
 	return context.WithValue(ctx, connectionKey{}, new(connection))
 }
 
-// connection returns nil unless the request's is its client's own. A proxy's header shows that
-// the operator is mistaken about that. The lack of one shows nothing.
+// connection returns nil unless the request's is its client's own, and serves the whole push. A proxy's header shows
+// that the operator is mistaken about that. The lack of one shows nothing.
 func (x *exchange) connection() *connection {
 	c, _ := x.r.Context().Value(connectionKey{}).(*connection)
-	if c == nil || isProxied(x.r) {
+	if c == nil || isProxied(x.r) || changesConnections.MatchString(x.r.UserAgent()) {
 		return nil
 	}
 	return c
