@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -35,16 +33,4 @@ func (p *Proposer) Install(ctx context.Context, base *wal.State, checkpoint wal.
 	}
 	p.Learn(head, p.set.peers.Self())
 	return head.Index.Checkpoint.Position >= checkpoint.Position, nil
-}
-
-// BeginAfter makes the positions of a log that does not exist yet come after one. It does nothing to a log that does.
-func (p *Proposer) BeginAfter(ctx context.Context, position wal.Position) error {
-	cost.Of(ctx).Pause()
-	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
-	defer cancel()
-	_, err := p.set.storage.Swap(ctx, p.Repo().IndexKey(), bucket.Absent, wal.EmptyIndexAt(position).Encode())
-	if err != nil && !errors.Is(err, bucket.ErrConflict) {
-		return fmt.Errorf("begin the log: %w", err)
-	}
-	return nil
 }

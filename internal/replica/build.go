@@ -58,8 +58,7 @@ func (b builder) catchUp(ctx context.Context, from *wal.State, head commit.Head)
 		if err != nil {
 			releaseTables(next.tables)
 		}
-		beganLater := from.Position == 0 && errors.Is(err, wal.ErrDiverged) // See [wal.EmptyIndexAt].
-		if lacksRecords := beganLater || errors.Is(err, bucket.ErrNotFound); !lacksRecords || from.Position >= checkpoint.Position {
+		if !errors.Is(err, bucket.ErrNotFound) || from.Position >= checkpoint.Position {
 			return next, err
 		}
 	}

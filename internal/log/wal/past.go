@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"kedge.dev/kedge/internal/bucket"
 )
 
@@ -83,14 +81,4 @@ func (f *LogFacts) keepsDeletedEvents(first, last Position) bool {
 		}
 	}
 	return false
-}
-
-// EmptyIndexAt returns the first index of a log that holds nothing, and whose entries will come after a position.
-func EmptyIndexAt(position Position) *Index {
-	ix := new(Index).Next()
-	ix.Position = position
-	ix.Sum = xxhash.Sum64(ix.Nonce[:])
-	manifest := seal(magicManifest, &Manifest{Position: position, Sum: ix.Sum})
-	ix.Checkpoint = Checkpoint{Position: position, Sum: ix.Sum, Nonce: NewNonce(), Inline: manifest}
-	return ix
 }

@@ -22,6 +22,8 @@ func PositionNotReachedBy(t time.Time) Position {
 // committer can keep the index's position. Its verdict is forgotten at once, as are those of the entries that race with it.
 type Skip struct {
 	By Position `cbor:"1,keyasint"`
+	// ForPast says that they are for the [Past] of a repository that is being undeleted, and so are no [Gap].
+	ForPast bool `cbor:"120,keyasint,omitempty"`
 }
 
 // A Gap is the positions between two.
@@ -34,7 +36,7 @@ type Gap struct {
 func (g Gap) Has(p Position) bool { return g.After < p && p < g.Before }
 
 func (k *Skip) apply(s *State, _ *Entry) (Verdict, error) {
-	if s.Skipped == (Gap{}) {
+	if s.Skipped == (Gap{}) && !k.ForPast {
 		s.Skipped = Gap{After: s.Position - 1, Before: s.Position + k.By}
 	}
 	return verdict(Accepted)

@@ -72,8 +72,8 @@ func (s *Service) fork(ctx context.Context, parent wal.Repo, take replica.Source
 				return err
 			}
 		}
-		if f.deleted != 0 && snap.Position == 0 {
-			return cmp.Or(f.makeRoomForPast(ctx), errOvertaken)
+		if err := f.makeRoomForPast(ctx, snap); err != nil {
+			return err
 		}
 		result, err = f.attempt(ctx, snap.State)
 		if err == nil && result.Verdict.Code == wal.Stale {

@@ -101,6 +101,13 @@ func TestUndeletedRepositoryKeepsItsPastForTheWindow(t *testing.T) {
 func TestPastOutlivesTheLogThatItCameFrom(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
+		s.with(func(p *propose.Proposer, snap *replica.Snapshot) {
+			_, _ = p.Propose(w.Context(), snap.State, wal.Entry{Skip: &wal.Skip{By: 1 << 40}}) // As an import does. It forgets its own verdict.
+		})
+		j := s.newJob(testRepo, 1, nil)
+		must(0, checkpoint(w.Context(), j))
+		j.close()
+		s.on(child).log(wal.Entry{Condemn: &wal.Condemn{}}) // A name can have a log, though it never had a repository.
 		first := s.push("main", git.ID{}, adding(blob(1, 100)))
 		at := s.state().Changed
 		s.push("main", first, adding(blob(2, 100)))
@@ -108,6 +115,7 @@ func TestPastOutlivesTheLogThatItCameFrom(t *testing.T) {
 		s.gc()
 		w.outliveRetention()
 		must(0, s.undelete(s.state().Deleted, child))
+		s.on(child).push("next", git.ID{}, adding(blob(3, 100)))
 		s.on(child).gc()
 		if !s.gc().Purged {
 			t.Fatal("the deleted repository was not purged")

@@ -8,7 +8,7 @@
 - **Cause:** Only events have the old values of refs, and the entry that begins a repository drops those of the name's last one. A deleted repository keeps its packs, but no events. The first collection of its undeleted self then drops the objects too.
 - **Fix:** A deletion records its first retained position, and the log keeps the events from there for as long as it can be undeleted. An undelete holds those segments, as it does the packs,
   and the new repository has them as its *past*, each cut to the deleted repository's positions. Readers and the collector see the past before the repository's own events, and it expires like them.
-  A successor's readers see neither. Under a name that was never used, the log is first begun above the deletion's position, so that positions keep their meaning.
+  A successor's readers see neither. Under a name that was never used, the log first skips to the deletion's position, as an import's does, so that positions keep their meaning.
 - **Tried:** In format 4, keeping the events with no new field. A deletion did not record how far they had expired, so nothing would have shown a gap.
 - **Not tried:**
   - Copying the segments. A day at 250 pushes a second is 21 million events, and an undelete would no longer be instant.
