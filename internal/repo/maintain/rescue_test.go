@@ -103,7 +103,7 @@ func TestRescueReportsLostVerdictsAndReceipts(t *testing.T) {
 		inWorld(t, func(w *world) {
 			s := w.start()
 			main := s.push("main", git.ID{}, adding(blob(1, 100)))
-			s.log(wal.Entry{Refuse: &wal.Refuse{Answer: []byte("no")}})
+			s.log(wal.Entry{Request: wal.Request{ID: wal.RequestID{1}, Key: new(wal.Key)}, Refuse: &wal.Refuse{Answer: []byte("no")}})
 			s.gc()
 			main = s.push("main", main, adding(blob(2, 100), main))
 			s.lose(kind)
