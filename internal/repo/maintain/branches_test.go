@@ -168,12 +168,12 @@ func TestUndeliveredEventsAreRetainedForAWhile(t *testing.T) {
 		s.push("main", main, adding(blob(2, 10)))
 		w.outliveRetention()
 		s.gc()
-		if history.Oldest(s.state()) > cursor {
+		if s.state().OldestFor(s.state().Hooks[0]) > cursor {
 			t.Error("an event expired before it was delivered")
 		}
 		time.Sleep(hookGrace)
 		s.gc()
-		if history.Oldest(s.state()) <= cursor {
+		if s.state().OldestFor(s.state().Hooks[0]) <= cursor {
 			t.Error("a receiver that is gone keeps events for ever")
 		}
 	})
