@@ -10,7 +10,7 @@
 - An old server cannot check any token once a new one has written a revocation. The guide now says so.
 - Not fixed: a Git with a credential helper, whose remote is the URL from its warning, posts to that seal for good. To make again a branch that it has
   deleted then always ends as "sent twice", even with `-o kedge-since`. [Such a URL must not be kept](../bugs/fixed/helper-push-has-no-position.md), but the answer does not say that.
-- Not fixed, and only read: a push with `-o kedge-since` has no label. If it is posted twice, the second copy is called rejected.
+- Not fixed, and only read: a push with `-o kedge-since` has no label. If it is posted twice, the second copy is called rejected. (Both were then fixed: the printed option has a label, and the later of two positions counts.)
 
 ## What found nothing
 

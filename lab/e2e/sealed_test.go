@@ -218,7 +218,7 @@ func TestPushWithAHelperAppliesOnceBehindAProxyThatAsksForTheToken(t *testing.T)
 	meant := func(refspec string) {
 		said := w.r.Fails("push again", append(push, refspec)...)
 		<-w.posted
-		w.r.Git(append(push, refspec, "-o", regexp.MustCompile(`-o (kedge-since=\d+)`).FindStringSubmatch(said)[1])...)
+		w.r.Git(append(push, refspec, "-o", regexp.MustCompile(`-o (kedge-since=[-\w]+)`).FindStringSubmatch(said)[1])...)
 	}
 	w.r.Git(append(push, "main:topic")...)
 	path, body := (<-w.posted)()
@@ -231,7 +231,7 @@ func TestPushWithAHelperAppliesOnceBehindAProxyThatAsksForTheToken(t *testing.T)
 
 	path, body = (<-w.posted)()
 	w.r.Git("push", direct, ":topic")
-	checkSays(t, postAgain(c, 1, path, body), "changed back")
+	checkSays(t, postAgain(c, 1, path, body), saysCopy)
 	checkRef(t, w.r, direct, "refs/heads/topic", "")
 
 	w.r.Commit(files{"f": "2"})

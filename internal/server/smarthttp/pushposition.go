@@ -22,7 +22,7 @@ import (
 //   - in the URL, to which the listing is otherwise redirected (pushredirect.go);
 //   - in a push option, which the user is told to give if those have failed and it matters.
 
-// sinceOption and a position make that option.
+// sinceOption and an origin make that option.
 const sinceOption = "kedge-since="
 
 // An origin is where a push began.
@@ -31,6 +31,18 @@ type origin struct {
 	position wal.Position
 	// label, unless empty, is random, and tells a copy of the POST from a rival's with the same body.
 	label string
+}
+
+var originPattern = regexp.MustCompile(`^(\d{1,19})(?:-([0-9a-f]{12}))?$`)
+
+// parseOrigin reads POSITION or POSITION-LABEL, or returns nil.
+func parseOrigin(text string) *origin {
+	parts := originPattern.FindStringSubmatch(text)
+	if parts == nil {
+		return nil
+	}
+	position, _ := strconv.ParseUint(parts[1], 10, 64) // Nineteen digits fit.
+	return &origin{wal.Position(position), parts[2]}
 }
 
 // identity returns what the log is to know of a push. The origin may be nil.
@@ -72,10 +84,10 @@ func (x *exchange) identify(c *commands) (_ wal.Request, err error) {
 	}
 	c.options = slices.DeleteFunc(c.options, func(option string) bool {
 		text, found := strings.CutPrefix(option, sinceOption)
-		if position, bad := strconv.ParseUint(text, 10, 64); found && bad != nil {
-			err = &push.Refusal{Update: push.AllUpdates, Reason: "-o " + sinceOption + " needs a position, which is a number"}
-		} else if found && x.origin == nil {
-			x.origin = &origin{position: wal.Position(position)}
+		if given := parseOrigin(text); found && given == nil {
+			err = &push.Refusal{Update: push.AllUpdates, Reason: "-o " + sinceOption + " needs a position, as a refusal has printed it"}
+		} else if found && (x.origin == nil || given.position > x.origin.position) {
+			x.origin = given
 		}
 		return found
 	})

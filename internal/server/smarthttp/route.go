@@ -3,12 +3,9 @@ package smarthttp
 import (
 	"encoding/hex"
 	"net/http"
-	"regexp"
-	"strconv"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/log/wal"
 )
 
 // A Route is what a request's URL asks for.
@@ -62,16 +59,12 @@ func Match(r *http.Request) (route Route, ok bool) {
 	return route, wellFormed || namesService || hasGitBody
 }
 
-var plainMark = regexp.MustCompile(`^(\d{1,19})(?:-([0-9a-f]{12}))?$`)
-
 // takeMark reads what follows "/~" in a path, and reports whether that is well formed.
 func (r *Route) takeMark(mark string) bool {
 	if data, err := hex.DecodeString(mark); err == nil && len(data) == len(seal{}) {
 		r.seal = (*seal)(data)
-	} else if parts := plainMark.FindStringSubmatch(mark); parts != nil {
-		position, _ := strconv.ParseUint(parts[1], 10, 64) // Nineteen digits fit.
-		r.origin = &origin{wal.Position(position), parts[2]}
 	}
+	r.origin = parseOrigin(mark)
 	r.direct = mark == ""
 	return r.direct || r.seal != nil || r.origin != nil
 }
