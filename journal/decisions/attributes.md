@@ -32,3 +32,8 @@ and no other deleted file can be that one's old version. If none can, it was del
 | trees, with many equal files and moved folders | 15,999 | 13,186 | 892 | 0 |
 
 Renamed folders, ties and several merge bases are still conflicts.
+
+## Time
+
+A tree of 40,000 files with 5,200 rules, through the API, warm, in one run on a busy machine: a search took 0.6 s, an archive 1.0 s, and
+a comparison that merges 1,000 renamed and edited files 0.03 s.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A diff is quadratic at worst, so one Differ compares at most MaxSteps lines.
+	// MaxSteps bounds the lines that one Differ compares, since a diff is quadratic at worst.
 	MaxSteps    = 1 << 27
 	strideSteps = 1 << 16
 	// lineBytes is the memory that comparing takes for each line of each text.
