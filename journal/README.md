@@ -215,6 +215,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An independent check of seven fixes: clocks, revocations, unread requests and others](reviews/checked-clocks-and-unread.md)
 1. [An independent check of the copy that demand builds, and of seven other fixes](reviews/checked-copies-and-marks.md)
 1. [An independent check of the door's test, three late fixes, and the tests that promises name](reviews/checked-door-and-named-tests.md)
+1. [Trying to break undeletes, the LFS catalog, claims on names and skipped positions](reviews/checked-forks-and-catalogs.md)
 1. [An independent check of forks, and of what holds a file against a sweep](reviews/checked-forks.md)
 1. [An independent check of fourteen fixes that had not been staged](reviews/checked-fourth-fixes.md)
 1. [An independent check of the last fixes to LFS, revocation, views and the client](reviews/checked-fronts.md)
@@ -377,6 +378,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An import made a branch that it had left out the default one](bugs/fixed/import-clash-takes-default-branch.md)
 1. [`import` succeeded onto a repository that was known to be damaged](bugs/fixed/import-onto-damage.md)
 1. [An import said that all was there, though an LFS object was known to be damaged](bugs/fixed/import-passes-damaged-lfs.md)
+1. [An import can stay below the positions of the log that it came from](bugs/fixed/import-stays-below-old-positions.md)
 1. [An import made a branch that did not exist the default of a live repository](bugs/fixed/import-unborn-head.md)
 1. [JGit's push through `/only/agent/4%2F` was shown `agent/42`](bugs/fixed/jgit-loses-a-views-slash.md)
 1. [A server that started from a checkpoint remembered a key that the others had forgotten](bugs/fixed/keys-of-a-stack-forgotten-apart.md)
@@ -579,6 +581,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An export by root left files in a folder store that its server could not open](bugs/fixed/root-owns-files-in-folder.md)
 1. [A push to unlisted refs did not always work the second time](bugs/fixed/second-try-refused.md)
 1. [A push was taken for a copy of another at the same URL](bugs/fixed/shared-label-stops-a-push.md)
+1. [Pushes are refused as too many after a log has skipped positions](bugs/fixed/skip-counts-as-a-backlog.md)
 1. [Slow clones were cut off for memory that they could do without](bugs/fixed/slow-clones-fill-memory.md)
 1. [On a slow store that closes each connection, a server never got past its checks](bugs/fixed/slow-closing-store.md)
 1. [Any writer could keep a restore from being made, by sending landings slowly](bugs/fixed/slow-landing-voids-a-restore.md)
@@ -598,6 +601,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [During a sweep, a second long job of upkeep got no processor](bugs/fixed/sweep-starves-long-jobs.md)
 1. [A writer can push a tree that no client can check out](bugs/fixed/tree-that-cannot-be-checked-out.md)
 1. [Two servers with slow reads broke off pushes to the healthy ones](bugs/fixed/two-slow-committers.md)
+1. [An undelete drops the history if its new name has a log, though it never had a repository](bugs/fixed/undelete-into-a-begun-log.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)

@@ -95,3 +95,60 @@ func checkRefused(t *testing.T, c *testcluster.Cluster, old wal.Position) {
 		t.Fatalf("a deletion since %d gives %d, want a refusal: %s", old, status, text)
 	}
 }
+
+func skip(t *testing.T, c *testcluster.Cluster, above wal.Position) {
+	t.Helper()
+	body := strings.NewReader(fmt.Sprintf(`{"above": %d}`, above))
+	if status, text := c.Servers[0].Do(http.MethodPost, webAPI+"/skip", c.Token, body); status != http.StatusOK {
+		t.Fatal(status, text)
+	}
+}
+
+func TestPositionsRiseWhenARepositoryMovesBackAndForth(t *testing.T) {
+	t.Parallel()
+	from, to := testcluster.Start(t, testcluster.Config{Servers: 2}), testcluster.Start(t, testcluster.Config{Servers: 2})
+	last := commitMany(t, from, 1)
+	held := map[*testcluster.Cluster][]wal.Position{from: {last}}
+	for move := range 3 {
+		backup := filepath.Join(t.TempDir(), "web.git")
+		viaServer(t, from).run("export", "acme/web", backup)
+		viaServer(t, to).run("import", "acme/web", backup)
+		next := commitMany(t, to, move+2)
+		if next <= last {
+			t.Fatalf("after move %d, a receiver that has handled %d would ignore the new event at %d", move, last, next)
+		}
+		for _, old := range held[from] {
+			checkRefused(t, to, old)
+		}
+		last = next
+		held[to] = append(held[to], next)
+		from, to = to, from
+	}
+}
+
+// Skips that race add up, so a log can be far ahead of the clock. A writer can also send it to the limit.
+func TestExportOfALogThatIsAheadOfTheClockIsImported(t *testing.T) {
+	t.Parallel()
+	for _, above := range []wal.Position{wal.MaxSkip / 2, wal.MaxSkip} {
+		lost, backup := testcluster.Start(t, testcluster.Config{}), filepath.Join(t.TempDir(), "web.git")
+		commitMany(t, lost, 1)
+		skip(t, lost, above)
+		viaServer(t, lost).run("repo", "gc", "acme/web")
+		viaServer(t, lost).run("export", "acme/web", backup)
+		cursor := commitMany(t, lost, 5)
+		c := testcluster.Start(t, testcluster.Config{Servers: 2})
+		viaServer(t, c).run("import", "acme/web", backup)
+		if above < wal.MaxSkip {
+			checkRefused(t, c, cursor)
+		}
+	}
+}
+
+func TestSkippedPositionsAreNoBacklog(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Servers: 2})
+	commitMany(t, c, 1)
+	skip(t, c, 1)
+	skip(t, c, wal.MaxSkip/2) // The first has used up the checkpoint that comes at once.
+	commitMany(t, c, 2)
+}

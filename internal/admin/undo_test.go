@@ -66,3 +66,27 @@ func TestForcePushCanBeUndoneAfterAnUndelete(t *testing.T) {
 		}
 	}
 }
+
+// The log of the name in lower case has begun, since it holds the other's claim.
+func TestUndeleteThatMendsTheCaseOfANameKeepsItsHistory(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, w, work := c.Servers[0], viaServer(t, c), c.Init(t)
+	work.Commit(map[string]string{"a": "1"})
+	work.Commit(map[string]string{"a": "2"})
+	tip := strings.TrimSpace(work.Git("rev-parse", "main"))
+	s.Do(http.MethodPost, "/api/v1/repos/Acme/Imported/skip", c.Token, nil)
+	for _, name := range []string{"Acme/Web", "Acme/Imported"} {
+		work.Git("push", s.Remote(name), "main")
+		work.Git("push", "--force", s.Remote(name), "main~1:refs/heads/main")
+		lower := strings.ToLower(name)
+		w.run("repo", "delete", name)
+		w.run("repo", "undelete", name, "--as", lower)
+		w.run("repo", "gc", lower)
+		w.run("repo", "restore", lower, "main")
+		w.run("verify", lower)
+		if refs := work.Git("ls-remote", s.Remote(lower), "main"); !strings.HasPrefix(refs, tip) {
+			t.Errorf("%s has %q; want %s", lower, refs, tip)
+		}
+	}
+}

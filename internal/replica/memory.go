@@ -109,5 +109,5 @@ func (v *readState) unfoldedBytes() int64 {
 	if v == nil || v.state.Life != wal.Alive {
 		return 0
 	}
-	return v.packs.unfoldedBytes + entryBytes*int64(v.state.Position-v.head.Index.Checkpoint.Position)
+	return v.packs.unfoldedBytes + entryBytes*v.state.EntriesAfter(v.head.Index.Checkpoint.Position)
 }

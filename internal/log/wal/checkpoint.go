@@ -196,6 +196,7 @@ func (s *State) Rebase(m *Manifest, tables []*refs.Table) {
 	s.Base, s.receiptSegments = m.Position, m.Receipts
 	s.rebaseDeleted(m)
 	s.restoreTables = slices.DeleteFunc(slices.Clone(s.restoreTables), func(t restoreTables) bool { return t.position <= m.Position })
+	s.gaps = slices.DeleteFunc(slices.Clone(s.gaps), func(g Gap) bool { return g.After < m.Position })
 	stored := func(e Event) bool { return e.Position <= m.Position }
 	if m.Position >= s.Born {
 		s.Refs, s.Tables = s.Refs.Rebase(tables, uint64(m.Position)), m.Tables

@@ -1,6 +1,9 @@
 package wal
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A repository that is exported, and imported into another bucket, gets a new log. Its followers still hold positions
 // of the old one, even from after the export. So the new log skips every position that the old can have reached.
@@ -11,18 +14,25 @@ const (
 	// No log began before firstLogUnixMillis, and none gains as many as skipPerMilli positions in a millisecond.
 	firstLogUnixMillis = 1_767_225_600_000
 	skipPerMilli       = 100
+	// maxGaps bounds [LogFacts.Skipped].
+	maxGaps = 16
 )
 
-// PositionNotReachedBy returns one that no log had reached at a time, even if it had skipped to the result for an earlier time.
-func PositionNotReachedBy(t time.Time) Position {
-	return min(Position(max(0, t.UnixMilli()-firstLogUnixMillis))*skipPerMilli, MaxSkip)
+// PositionNotReachedBy returns one that a log had not reached at a time, even if it had skipped to the result for an earlier time.
+// Known is a position that the log has had.
+func PositionNotReachedBy(t time.Time, known Position) Position {
+	bound := Position(max(0, t.UnixMilli()-firstLogUnixMillis)) * skipPerMilli
+	if known > bound {
+		bound += known // Skips that race add up, and leave a log ahead of the clock.
+	}
+	return min(bound, MaxSkip)
 }
 
 // Skip leaves the positions after its own unused. That depends on its form alone and not on its verdict, so that a
 // committer can keep the index's position. Its verdict is forgotten at once, as are those of the entries that race with it.
 type Skip struct {
 	By Position `cbor:"1,keyasint"`
-	// ForPast says that they are for the [Past] of a repository that is being undeleted, and so are no [Gap].
+	// ForPast says that they are for the [Past] of a repository that is being undeleted, and so are not among [LogFacts.Skipped].
 	ForPast bool `cbor:"120,keyasint,omitempty"`
 }
 
@@ -32,14 +42,40 @@ type Gap struct {
 	After, Before Position
 }
 
-// Has reports whether a position is in the gap.
-func (g Gap) Has(p Position) bool { return g.After < p && p < g.Before }
+// Gaps are oldest first.
+type Gaps []Gap
+
+// Has reports whether a position is in one of the gaps.
+func (gaps Gaps) Has(p Position) bool {
+	return slices.ContainsFunc(gaps, func(g Gap) bool { return g.After < p && p < g.Before })
+}
+
+func (k *Skip) gapAt(p Position) Gap { return Gap{After: p - 1, Before: p + k.By} }
 
 func (k *Skip) apply(s *State, _ *Entry) (Verdict, error) {
-	if s.Skipped == (Gap{}) && !k.ForPast {
-		s.Skipped = Gap{After: s.Position - 1, Before: s.Position + k.By}
+	if !k.ForPast {
+		s.Skipped = append(slices.Clip(s.Skipped[max(0, len(s.Skipped)+1-maxGaps):]), k.gapAt(s.Position))
 	}
 	return verdict(Accepted)
+}
+
+// leaveOut moves the state past the positions of a Skip, if there is one.
+func (s *State) leaveOut(k *Skip) {
+	if k != nil {
+		s.gaps = append(slices.Clip(s.gaps), k.gapAt(s.Position))
+		s.Position += k.By
+	}
+}
+
+// EntriesAfter counts the entries after a position that is not before Base.
+func (s *State) EntriesAfter(p Position) int64 {
+	entries := int64(s.Position - p)
+	for _, g := range s.gaps {
+		if g.After >= p {
+			entries -= int64(g.Before - g.After - 1)
+		}
+	}
+	return entries
 }
 
 // by is zero if there is no Skip.

@@ -40,6 +40,8 @@ type State struct {
 	deletions       deletions
 	// restoreTables is for the restores after Base.
 	restoreTables []restoreTables
+	// gaps is what each [Skip] after Base left out, whatever its verdict.
+	gaps Gaps
 }
 
 // Facts is the part of a state that a manifest stores as it is. Its slices are
@@ -107,8 +109,8 @@ type LogFacts struct {
 	Recoverable []DeletedRepo `cbor:"24,keyasint,omitempty"`
 	// ForgottenRefusal is the position of the last refusal that has given way to another.
 	ForgottenRefusal Position `cbor:"88,keyasint,omitempty"`
-	// Skipped is what the first [Skip] left out.
-	Skipped Gap `cbor:"101,keyasint,omitzero"`
+	// Skipped is the positions that the latest imports left to other logs.
+	Skipped Gaps `cbor:"101,keyasint,omitempty"`
 	// Parting is the hooks of the name's earlier repositories that still have events to deliver.
 	Parting []Hook `cbor:"87,keyasint,omitempty"`
 	// PendingLFS is what has been uploaded since the name became free. It goes to the next repository, unless a purge comes first.
@@ -162,7 +164,7 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 		verdict = Verdict{Code: Void, Position: s.Position}
 	case Decided:
 	}
-	s.Position += e.Skip.by()
+	s.leaveOut(e.Skip)
 	if e.closesGeneration() {
 		s.Generation++
 	}

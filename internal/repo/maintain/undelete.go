@@ -71,21 +71,15 @@ func (f *forker) prepareUndelete(ctx context.Context, child *wal.State) (fork *w
 // makeRoomForPast moves on the log of a name that no repository has had, so that the deleted repository's
 // events can keep their positions. It returns errOvertaken if that has outdated the snapshot.
 func (f *forker) makeRoomForPast(ctx context.Context, child *replica.Snapshot) error {
-	if f.deleted == 0 || child.Deleted != 0 {
+	if child.Deleted != 0 || child.Position >= f.deleted {
 		return nil
 	}
-	if child.Position < f.deleted {
-		skip := &wal.Skip{By: min(f.deleted-child.Position-1, wal.MaxSkip), ForPast: true}
-		_, err := f.child.Propose(ctx, child.State, wal.Entry{Skip: skip})
-		if err == nil || errors.Is(err, propose.ErrForgotten) { // A long skip forgets its own verdict.
-			return errOvertaken
-		}
-		return definite(err)
+	skip := &wal.Skip{By: min(f.deleted-child.Position-1, wal.MaxSkip), ForPast: true}
+	_, err := f.child.Propose(ctx, child.State, wal.Entry{Skip: skip})
+	if err == nil || errors.Is(err, propose.ErrForgotten) { // A long skip forgets its own verdict.
+		return errOvertaken
 	}
-	// Until a checkpoint, the skipped positions pass for a backlog, and pushes would be refused.
-	j := f.service.newJob(child.Repo, forkAttempts, nil)
-	defer j.close()
-	return definite(checkpoint(ctx, j))
+	return definite(err)
 }
 
 // usablePast returns as much of a deleted repository's past as the child can have.

@@ -16,7 +16,8 @@ type Skip struct {
 
 var errSkipped = errors.New("the log has skipped")
 
-// skipPositions does so once for each log. The entry forgets its own verdict, so only the state can tell that it has landed.
+// skipPositions does so once for each log, and again only for an earlier log that is ahead of it.
+// The entry forgets its own verdict, so only the state can tell that it has landed.
 func (x *exchange) skipPositions() error {
 	var request Skip
 	if err := x.decodeOptional(&request); err != nil {
@@ -30,10 +31,10 @@ func (x *exchange) skipPositions() error {
 	}
 	var answer Logged
 	draft := func(s *wal.State) (wal.Entry, error) {
-		to := max(request.Above, wal.PositionNotReachedBy(x.Now()))
+		to := wal.PositionNotReachedBy(x.Now(), request.Above)
 		answer.Position = s.Position
 		switch {
-		case s.Skipped != wal.Gap{} || s.Position >= to:
+		case (len(s.Skipped) > 0 && s.Position >= request.Above) || s.Position >= to:
 			return wal.Entry{}, errSkipped
 		case s.Life == wal.Alive && s.RefCount > 0 && need(x.grant.Access) < admin:
 			return wal.Entry{}, problem(http.StatusForbidden, "to skip positions of a repository that has refs needs admin access")
