@@ -342,6 +342,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One wrong date from the store ended the retention window](bugs/fixed/one-wrong-date.md)
 1. [A push dropped the only good copy of a damaged record](bugs/fixed/push-drops-a-good-record.md)
 1. [A renewed copy of a hold vouched for a file that had been swept](bugs/fixed/renewed-copy-vouches-for-swept.md)
+1. [A repair forgets the LFS objects that were lost with their table](bugs/fixed/repair-forgets-objects-of-a-lost-table.md)
 1. [`kedge repair` of a fork destroyed another fork's pack in a record that they share](bugs/fixed/repair-spoils-a-shared-record.md)
 1. [`kedge repair` of a fork wrote back stale or garbled bytes of another fork's pack](bugs/fixed/repair-writes-back-stale-bytes.md)
 1. [A new build replayed an old log to other verdicts, and dropped an acknowledged branch](bugs/fixed/replay-changes-verdicts.md)

@@ -39,8 +39,9 @@ func Flush(ctx context.Context, b bucket.Bucket, s *wal.State) (wal.Entry, error
 	return rewrite(ctx, b, s, &wal.RewriteLFS{Keep: uint32(keep)}, keys)
 }
 
-// Replace is Flush for tables that replace the whole catalog. Keys is from [All], with any object's key changed for that of a copy.
+// Replace is Flush for tables that replace the whole catalog. Keys must name all its objects. Of several for one, the first counts.
 func Replace(ctx context.Context, b bucket.Bucket, s *wal.State, keys []wal.LFSKey) (wal.Entry, error) {
+	keys = firstOfEach(slices.Clone(keys))
 	copies := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return !key.Format4 && key.Incarnation == s.NewLFSKey("").Incarnation })
 	return rewrite(ctx, b, s, &wal.RewriteLFS{Complete: true, Copies: copies}, keys)
 }

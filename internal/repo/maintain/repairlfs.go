@@ -72,13 +72,18 @@ func (r *repair) lfsTables(ctx context.Context, j *job, tables []wal.LFSTable) e
 	return nil
 }
 
+// rebuildLFS also names what only the source has, since objects may have been lost with their table.
 func (r *repair) rebuildLFS(ctx context.Context, j *job, s *wal.State) error {
-	j.progressf("A table of the LFS objects of %s has no good copy; naming those that are in the bucket instead", j.repo)
+	j.progressf("A table of the LFS objects of %s has no good copy; naming those that are in the bucket or its copy instead", j.repo)
 	keys, err := catalog.Salvage(ctx, r.config.Bucket, s.LineageToPush())
 	if err != nil {
 		return err
 	}
-	return j.replaceLFS(ctx, s, keys)
+	copied, err := r.copiedLFS(ctx, s.LineageToPush())
+	if err != nil {
+		return err
+	}
+	return j.replaceLFS(ctx, s, append(keys, copied...))
 }
 
 // lfsObjects repairs those of a lineage.
@@ -109,21 +114,34 @@ func (r *repair) lfsObjects(ctx context.Context, j *job, lineage []wal.Ancestor,
 	return nil
 }
 
-// unnamedLFS returns the objects of format 4 that the source has. Nothing else names one that was lost with its note.
-func (r *repair) unnamedLFS(ctx context.Context, lineage []wal.Ancestor) ([]lfsObject, error) {
-	var keys []wal.LFSKey
-	for i := 0; i < len(lineage) && lineage[0].LFS.Partial; i++ {
-		copied, err := r.from.Keys(ctx, lineage[i].LFSPrefix())
-		if err != nil {
-			return nil, err
-		}
-		for _, name := range copied {
-			if key, ok := lineage[i].HasUnnamed(name); ok {
-				keys = append(keys, key)
+// copiedLFS returns the keys in the source that may be of a lineage's objects, the nearest first.
+func (r *repair) copiedLFS(ctx context.Context, lineage []wal.Ancestor) (keys []wal.LFSKey, _ error) {
+	for _, a := range lineage {
+		for _, prefix := range a.LFSPrefixes() {
+			copied, err := r.from.Keys(ctx, prefix)
+			if err != nil {
+				return nil, err
+			}
+			for _, name := range copied {
+				if key, ok := a.Repo.ParseLFSKey(name); ok && a.MayHave(key) {
+					keys = append(keys, key)
+				}
 			}
 		}
 	}
-	return statLFS(ctx, r.config.Bucket, keys)
+	return keys, nil
+}
+
+// unnamedLFS returns the objects of format 4 that the source has. Nothing else names one that was lost with its note.
+func (r *repair) unnamedLFS(ctx context.Context, lineage []wal.Ancestor) ([]lfsObject, error) {
+	if !lineage[0].LFS.Partial {
+		return nil, nil
+	}
+	keys, err := r.copiedLFS(ctx, lineage)
+	if err != nil {
+		return nil, err
+	}
+	return statLFS(ctx, r.config.Bucket, slices.DeleteFunc(keys, func(key wal.LFSKey) bool { return !key.Format4 }))
 }
 
 func (r *repair) putBackLFS(ctx context.Context, j *job, object lfsObject) error {

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -115,4 +116,29 @@ func TestRepairPassesOnceAnUndeletedRepositoryIsMendedByAPush(t *testing.T) {
 			want("after another deletion", false, false)
 		})
 	}
+}
+
+// A table is written anew after every few uploads, so a backup seldom has the present one.
+func TestRepairPutsBackLFSObjectsThatWereLostWithTheirTable(t *testing.T) {
+	withEachUpload(t, func(w *world, upload func(*server, string) string) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(1, 10)))
+		key := upload(s, "model")
+		older := w.backUp()
+		s.uploadIntoTable("newer")
+		s.gc()
+		fork := s.fork(child)
+		unshared := s.uploadLFS("unshared")
+		older[unshared] = []byte("unshared")
+		note, _ := testRepo.ParseLFSKey(key)
+		note.Note = true
+		s.loseLFS(append(s.state().LFS.TableKeys(), key, note.String(), unshared)...)
+		for _, one := range []*server{fork, s} {
+			if done := one.repair(older); len(done.Lost) > 0 {
+				w.Errorf("the repair of %s gives %+v", one.repo, done)
+			}
+		}
+		w.checkForkWithLFS(testRepo, main, 3)
+		w.checkForkWithLFS(child, main, 2)
+	})
 }
