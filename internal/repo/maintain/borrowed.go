@@ -54,8 +54,13 @@ func (b borrower) copyUnheld(ctx context.Context, snap *replica.Snapshot) error 
 	if err := b.copyLFS(ctx, snap.State, unheld); err != nil {
 		return err
 	}
+	return b.replaceCheckpoint(ctx, snap.State, unheld)
+}
+
+// replaceCheckpoint writes one that has no unheld ref table. Another server's may come first, so it returns errOvertaken.
+func (b borrower) replaceCheckpoint(ctx context.Context, s *wal.State, unheld []string) error {
 	// The entry makes room for a checkpoint, in case the last one is at the log's end.
-	if err := b.propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
+	if err := b.propose(ctx, s, wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
 		return err
 	}
 	return cmp.Or(checkpoint(ctx, b.job, unheld...), errOvertaken)

@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // A deleted fork can have lost its hold as a living one can (borrowed.go). Whoever undeletes it copies those
@@ -46,6 +47,9 @@ func (f *forker) copyUnheld(ctx context.Context, fork *wal.Fork, child *wal.Stat
 	if err != nil || len(unheld) == 0 {
 		return original, nil, err
 	}
+	if err := f.checkpointWithout(ctx, unheld); err != nil {
+		return nil, nil, definite(err)
+	}
 	c := unheldCopier{job: f.service.newJob(child.Repo, 1, nil), state: child, unheld: unheld}
 	defer c.close()
 	c.task = taskFork
@@ -60,6 +64,20 @@ func (f *forker) copyUnheld(ctx context.Context, fork *wal.Fork, child *wal.Stat
 		}
 	}
 	return shared, copies, nil
+}
+
+// checkpointWithout sees to it that the deleted fork's log can be read without some ref tables. A cold
+// start loads those of the checkpoint before it replays the undelete, though they are the deleted fork's.
+func (f *forker) checkpointWithout(ctx context.Context, unheld []string) error {
+	j := f.service.newJob(f.parent.repo, forkAttempts, nil)
+	defer j.close()
+	return j.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) error {
+		m, err := snap.Head.Index.Checkpoint.Manifest(ctx, j.replica.ReadFile)
+		if err != nil || len(within(sharedKeys(nil, m.Tables, nil), unheld)) == 0 {
+			return err
+		}
+		return borrower{j}.replaceCheckpoint(ctx, snap.State, unheld)
+	})
 }
 
 // An unheldCopier writes files that a fork, logged from state, may link.
