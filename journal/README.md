@@ -251,6 +251,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An attempt to break format 5, the table of receipts, a push's position, and ticks](reviews/format-5-and-requests.md)
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
+1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
 1. [What an independent check found in restoring and undeleting](reviews/ways-back-checked.md)
 
 ## Bugs
@@ -264,6 +265,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork that is put back while its hold is being narrowed loses the released files](bugs/open/release-overtakes-restored-fork.md)
 1. [An address that leads now to one store and now to another is not always noticed](bugs/open/store-changes-and-changes-back.md) (partly fixed)
 1. [A store whose clock was wrong ended the retention window early](bugs/open/stores-clock-is-believed.md) (partly fixed)
+1. [A new repository needs a ref table of the restored fork that had its name](bugs/open/successor-needs-unheld-table.md)
 1. [A request with no key and no position, unread and never closed, can apply late](bugs/open/unread-request.md) (partly fixed)
 1. [A write that lands a second time, between two restores, can leave the log without its file](bugs/open/write-that-lands-twice.md) (partly fixed)
 
@@ -271,6 +273,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bugs/open/deepen-cuts-other-refs.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
+1. [`verify` misses an LFS object of format 4 that is lost with its note](bugs/open/verify-misses-format-4-lfs.md)
 
 #### Security
 

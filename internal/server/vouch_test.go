@@ -42,13 +42,13 @@ func TestNoChangeOfAForkIsAcknowledgedUntilItsFilesAreSafe(t *testing.T) {
 			answer, _ := io.ReadAll(response.Body) // A push whose outcome is unknown may be cut off.
 			return response.StatusCode < http.StatusBadRequest && strings.Contains(string(answer), c.success)
 		}
-		// The parent, which has the fork's hold, cannot be read once the entry is on its way.
+		// Nothing of the parent's, which keeps files for the fork, can be read once the entry is on its way.
 		var logged atomic.Bool
 		w.tested.bucket.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			if call.Op == buckettest.Swap && call.Key == wal.Repo(fork).IndexKey() {
 				logged.Store(true)
 			}
-			if logged.Load() && call.Key == s.repo.IndexKey() {
+			if logged.Load() && strings.Contains(call.Key, string(s.repo)) {
 				return wal.ErrFormat
 			}
 			return apply()

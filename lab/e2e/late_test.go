@@ -153,23 +153,6 @@ func TestSecondPushAtALabelledURLIsNoCopy(t *testing.T) {
 	checkRef(t, r, remote, "refs/heads/two", "main")
 }
 
-func TestCopyOfAPushThroughAViewIsToldFromARival(t *testing.T) {
-	c := start(t, config{Servers: 2})
-	for first, want := range map[string]string{"copy": saysCopy, "rival": "[remote rejected]"} {
-		r := seed(t, c, c.Servers[0].Remote("acme/"+first), files{"f": "1"})
-		r.Commit(files{"f": "2"})
-		said := r.Fails(want, "push", beforePost(t, c, "acme/"+first, func(path string, body []byte) {
-			if first == "rival" {
-				path = ofRival(t, c, path)
-			}
-			checkSays(t, postAgain(c, 1, path, body), "ok refs/")
-		})+"/only/agent", "main")
-		if first == "copy" && strings.Contains(said, "[remote rejected]") {
-			t.Errorf("after a copy, Git says %s", said)
-		}
-	}
-}
-
 // setLimit changes a limit of the owner acme, on the first server.
 func setLimit(t *testing.T, c *cluster, change string) {
 	t.Helper()

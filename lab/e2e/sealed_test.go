@@ -258,7 +258,9 @@ func TestEachRepositoryCanHaveItsOwnTokenInAHelper(t *testing.T) {
 			t.Fatal(err)
 		}
 		direct := c.Servers[0].URL + "/acme/web.git" + view
+		checkRef(t, r, c.Servers[1].Remote("acme/web"), "refs/heads/agent/4/x", "main")
 		r.Git("-c", "credential."+w.store(t, direct), "-c", "credential.useHttpPath=true", "push", direct, ":agent/4/x")
+		checkRef(t, r, c.Servers[1].Remote("acme/web"), "refs/heads/agent/4/x", "")
 	}
 }
 

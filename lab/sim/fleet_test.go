@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
@@ -184,7 +185,10 @@ func TestFleet(t *testing.T) {
 			{"after that", func() {}, bill{500, 530, 47, 15, 241, 25, 25, 0.1, 95, 255, 38}, fixes(11, 5)},
 		} {
 			m := f.during(phase, p.event)
-			checkBill(f.t, p.name, m.bill(follower), p.today, p.cost)
+			used := m.bill(follower)
+			// Each server reads the counter once a tick, and one raises it. That is billed as for the default window.
+			used.bucketRequestsPerSecond += (servers + 1) / age.NewClock(nil, 24*time.Hour).Interval().Seconds()
+			checkBill(f.t, p.name, used, p.today, p.cost)
 			if percent := 100 * float64(most(m.sent)) / float64(total(m.sent)); percent > maxSenderPercent {
 				f.t.Errorf("%s: one server sent %.1f%% of the bytes between peers, want at most %d%%", p.name, percent, maxSenderPercent)
 			}

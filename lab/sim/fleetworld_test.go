@@ -113,7 +113,7 @@ func (f *fleet) start(m cluster.Member) {
 	n.cache = must(cache.Open(n.disk, 0))
 	n.replicas = propose.New(replica.Config{
 		Bucket: store, Cache: n.cache, Peers: n, Neighbours: n.neighbours, DirectReads: f.directReads, MemoryBytes: 256 << 20,
-		// The counter is not billed, since so short a window has it read 50 times as often as a real one does.
+		// The counter is not metered, since so short a window has it read 50 times as often as a real one does.
 		Clock: age.NewClock(store.Client(), fleetRetain),
 	}, propose.Config{
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return n.upkeep.GuardFork(ctx, repo) },

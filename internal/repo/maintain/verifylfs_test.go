@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/catalog"
@@ -346,6 +347,20 @@ func TestCollectionNamesTheLFSObjectsOfFormat4(t *testing.T) {
 		s.loseLFS(key, strings.Replace(key, "/lfs/", "/uploaded/", 1))
 		s.wantLostLFS("model")
 	})
+}
+
+func TestVerifyFindsAnLFSObjectOfFormat4ThatIsLostWithItsNote(t *testing.T) {
+	var wrong error
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pointToLFS("model")
+		key := s.uploadAsFormat4("model")
+		s.loseLFS(key, strings.Replace(key, "/lfs/", "/uploaded/", 1))
+		if _, err := s.Verify(w.Context(), testRepo, nil); !errors.Is(err, ErrDamaged) {
+			wrong = errors.New("verify has found no damage")
+		}
+	})
+	knownbug.Shows(t, "verify-misses-format-4-lfs", wrong)
 }
 
 func TestForkThatLostItsHoldAndItsLFSTableStillTakesPushes(t *testing.T) {

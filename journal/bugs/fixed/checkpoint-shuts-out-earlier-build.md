@@ -8,5 +8,5 @@
 - **Cause:** A server with no clients is still the primary of some repositories, and writes their checkpoints. It put [the new dates](../open/stores-clock-is-believed.md) in them, even when every entry was an earlier build's.
 - **Fix:** A checkpoint has a new field only if an entry had one. An answer with no date is stored as before, and a fork's entry says whether its time is kept.
   The same run then had no failure, before or after the clients were moved, and 880 repeated keys got their first answers.
-- **Test:** `TestCheckpointOfAnEarlierBuildsEntriesHasNoNewField` in `wal`.
+- **Test:** `TestLoadedClusterRollsToAHigherFormatLevel` in `lab/e2e`. A format level has replaced this fix.
 - **Cost:** An earlier build refuses a newer one's fork at once, and not from its first checkpoint on.

@@ -10,6 +10,7 @@
 - **Tried:** That look alone: a sweep that was planned before the fork's restore deleted the file after it. An attempt at the fork that was killed left such a copy too.
   Ignoring copies beside a logged hold, in two forms: each [lost other data](namesakes-hold-hides-a-copy.md).
   Trusting no copy would make every such fork copy all that it borrows. Narrowing a copy would race with other sweeps, and was not tried.
-- **Test:** `TestCopyOfAHoldDoesNotVouchForASweptFile` and `TestCopyOfAHoldDoesNotVouchForAFileThatIsBeingSwept` in `maintain`. Each has all three ways to leave a copy, and all three fail the second without the fix.
+- **Test:** `TestCommitToAForkThatIsPutBackDuringItsParentsSweepIsKept` in `server` knows no mechanism.
+  `TestCopyOfAHoldDoesNotVouchForASweptFile` and `TestCopyOfAHoldDoesNotVouchForAFileThatIsBeingSwept` in `maintain`. Each has all three ways to leave a copy, and all three fail the second without the fix.
 - **Cost:** The files of such a copy stay in the bucket until its fork uses none of them. A fork that its logged holds do not cover reads a byte of each borrowed file, 32 at a time, whenever it checks its holds.
   Checking the fix found [a neighbouring loss](../open/release-overtakes-restored-fork.md), which needs no copy.

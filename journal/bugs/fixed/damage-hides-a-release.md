@@ -8,5 +8,6 @@
 - **Cause:** The copy of a hold keeps all its keys. With the release unreadable, the fork took that copy for a whole hold.
 - **Fix:** It was ended by [undoing the fix that caused it](../open/parents-loss-stops-forks.md). The push is refused until the repair, and the first one after that makes the fork safe.
   A first fix stored the copy of a new hold. That [lost data too](renewed-copy-vouches-for-swept.md), and went with it.
-- **Test:** `TestForkThatIsPutBackWhileItsReleaseCannotBeReadIsMadeSafe` in `maintain`.
+- **Test:** `TestForkThatIsPutBackWhileItsParentIsDamagedLosesNoCommit` in `server` knows no mechanism.
+  `TestForkThatIsPutBackWhileItsReleaseCannotBeReadIsMadeSafe` in `maintain`.
 - **Cost:** The older bug is open again.

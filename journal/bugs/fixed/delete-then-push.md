@@ -6,4 +6,5 @@
 - **Showed:** A repository was deleted, and an agent's next push began a new one under its name. The deleted one could not be had back.
 - **Cause:** A log held one repository at a time.
 - **Fix:** The log keeps each deleted repository for the retention window, and `kedge repo undelete` forks it.
-- **Test:** `TestDeletedRepositoryLastsForTheWindowAndNoLonger` and `TestDeletedForkKeepsItsHolds` in `internal/repo/maintain`.
+- **Test:** `TestDeletedRepositoryOutlastsASuccessorAndItsCollection` in `server` knows no mechanism.
+  `TestDeletedRepositoryLastsForTheWindowAndNoLonger` and `TestDeletedForkKeepsItsHolds` in `internal/repo/maintain`.

@@ -8,5 +8,5 @@
 - **Cause:** The key was written once, before the holds, and nothing looked for it again.
 - **Fix:** It is listed again after the holds' copies are stored, and written if it is gone. A later restore that removes it removes those copies too,
   and the fork is not logged without them. Only two restores during one fork can still leave it out, and it takes a third to do harm.
-- **Test:** `TestForkThatOutlastsARestoreHasItsKey` in `maintain`.
+- **Test:** `TestForkThatOutlastsARollbackOfTheBucketIsWholeAndSeesNothingLater` in `server`. The key has gone, since [the log names LFS objects](../../decisions/lfs-catalog.md).
 - **Cost:** One more listing for each fork.

@@ -13,7 +13,7 @@
   An undeleted one holds its own earlier files, and holds were looked at only before the collection.
 - **Fix:** In the first three the result has `held_back`, with the way out. The third compares the number of objects at the deletion with what is left, so a repeated `gc` says so too.
   A repository's holds on itself are looked at again before the sweep. For the fifth, `gc` marks in each earlier repository that is old enough to have expired objects, and has `held_back` if its last refs do not reach them all.
-- **Test:** `TestCollectionSaysThatAWebhookHoldsBackAPurge`, `TestCollectionSaysThatAReaderKeepsAnEarlierRepository`, `TestCollectionSaysThatAnUndeleteWouldBringGarbageBack`, `TestCollectionSaysThatAnEarlierRepositoryHasGarbage` and
+- **Test:** `TestDeadWebhookHoldsBackNoPurge`, `TestCollectionSaysThatAReaderKeepsAnEarlierRepository`, `TestCollectionSaysThatAnUndeleteWouldBringGarbageBack`, `TestCollectionSaysThatAnEarlierRepositoryHasGarbage` and
   `TestOneCollectionTakesAnUndeletedRepositorysGarbageOutOfTheBucket` in `internal/repo/maintain`.
 - **Cost:** `gc` of a deleted repository can exit with status 3. An object that was stored twice counts as garbage there.
   So can `gc` of its name's next repository, until the deletion's window ends, and it takes one more marking. There, garbage that has not yet expired counts too.

@@ -34,8 +34,8 @@
     Behind one that puts escapes in lower case, the seal does not open, and a helper's push has no position. Of 23 settings of real proxies, only that of Apache failed in one of these ways.
 - **Test:** `TestPushAppliesOnceHoweverGitGetsItsToken`, `TestPushWithACredentialHelperIsForTheRepositoryThatGitListed`, `TestNothingBeforeAPushWithAHelperCountsAgainstIt`,
   `TestPushWithAHelperAppliesOnceBehindProxies`, `TestPushWhoseSealIsLostAppliesOnce`, `TestDamagedReadBeforeTheTokenRefusesNoRef`,
-  `TestTokenThatIsStoredByPathIsFoundIfEscapesTurnToUpperCase` and `TestRedirectWithNoTokenHintsAtNothing` in `lab/e2e`.
-  `TestPushWithAHelperAppliesOnceBehindAProxyThatAsksForTheToken`, `TestTokenThatIsStoredByPathWorksAtEveryURL`, `TestPushPassesAProxyThatRefusesOnlyEscapedSlashes` and `TestStaleTokenGivesWayToAGoodOne` each end in an expected failure. All were run with Git 2.39 and 2.55.
+  and `TestRedirectWithNoTokenHintsAtNothing` in `lab/e2e`.
+  `TestPushWithAHelperAppliesOnceBehindAProxyThatAsksForTheToken`, `TestEachRepositoryCanHaveItsOwnTokenInAHelper` and `TestPushPassesAProxyThatRefusesOnlyEscapedSlashes` are there too. `TestStaleTokenGivesWayToAGoodOne` ends in an expected failure.
 - **Cost:** A change of protocol. A push by Git takes two more round trips, or one under `/only/` (two, and a read, if a proxy undoes escapes), and as many reads of the index as before. The first of those needs no token, so a stranger can cause it, as with a fetch, and is told of an outage.
   Git's warning shows a URL that is up to about 500 characters longer. It must not be kept as a remote, since a helper's Git would go on posting to its old position, and be refused.
   An older server that gets a later request of the push fails it, except under `/only/`.

@@ -8,4 +8,5 @@
 - **Cause:** Any logged hold in the fork's name made it ignore all copies, though that hold was another repository's.
 - **Fix:** At first only a hold of the same generation did. A further tester then lost a repository in the same way by the hold of an attempt that was killed.
   So that part of the fix is undone: a logged hold hides no copy, as on dcdfa21.
-- **Test:** `TestHoldOfANamesakeHidesNoCopy` and `TestHoldOfAKilledAttemptHidesNoCopy` in `maintain`.
+- **Test:** `TestForkWithADeletedNamesakeOutlastsARollbackOfItsParent` in `server` knows no mechanism.
+  `TestHoldOfANamesakeHidesNoCopy` and `TestHoldOfAKilledAttemptHidesNoCopy` in `maintain`.

@@ -11,5 +11,5 @@
   old is read again before it goes into the log, and the later counts. So is the date that a swap which links nothing passes on, unless an entry brings it.
   A store that is [wrong every time](../open/stores-clock-is-believed.md) needs another witness.
 - **Test:** `TestNoDateIsLaterThanItsReply` and `TestWrongDateOfAReplyMakesNoObjectOlder` in `bucket`;
-  `TestOneDateInThePastEndsNoRetention` in `replica`; `TestSwapThatLinksNothingPassesOnNoWrongDate` in `commit`.
+  `TestStoreWhoseClockWasWrongAgesNothingInTheLog` in `propose`; `TestStoreWhoseClockIsWrongEndsNoRetention` in `maintain`.
 - **Cost:** The first change to a repository that has been idle for ten minutes waits for one more read.

@@ -7,5 +7,6 @@
 - **Cause:** A committer read only the mark at the end of such a file, and took a short file for an earlier build's.
 - **Fix:** The same read now takes the record too. One that does not match its hash counts as gone, so it is written again, with a new mark, and must be seen again. A sound file is never written over by this.
   Damage after a committer has read the file is like that to any other file. Earlier builds still drop the bytes.
-- **Test:** `TestPushesMendARecordBeforeTheIndexLetsItGo` in `maintain`.
+- **Test:** `TestPushesNeverTurnHarmlessDamageIntoALoss` in `propose` knows no mechanism.
+  `TestPushesMendARecordBeforeTheIndexLetsItGo` in `maintain`.
 - **Cost:** The look at a kept record reads all of it, and those have under 64 KiB together. One with no mark takes a second read. If no write mends one, [pushes are soon refused](unmended-record-hangs-pushes.md).

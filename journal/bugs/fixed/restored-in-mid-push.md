@@ -24,7 +24,8 @@
   - *A deletion that is on its way during the restore.* It was right when it was sent, a store offers no way to call it back, and it lands on a file that the older index names.
     This is the one thing that the simulated operator still prevents.
   - *A file that someone removes just after a look,* as a restore that goes key by key can. Any number of looks has a last one. Such a file is found when it is next read, and is [a loss](../../decisions/lost-files.md).
-- **Test:** `TestBucketThatIsPutBackAtAnyCallLeavesTheLogReadable`, `TestEntryWhosePackIsGoneIsStaleAndSparesItsNeighbours` and `TestSwapThatLinksNothingKeepsTheDateOfTheLastChange` in `commit`;
+- **Test:** `TestNoRollbackOfTheBucketLeavesALogThatCannotBeRead` in `propose` knows no mechanism.
+  `TestBucketThatIsPutBackAtAnyCallLeavesTheLogReadable` and `TestEntryWhosePackIsGoneIsStaleAndSparesItsNeighbours` in `commit`;
   `TestBucketIsPutBackAtEveryWrite`, `TestRepairPutsBackAKeptRecordFromTheIndex` and `TestFilesThatKeepVanishingBeforeTheyAreLinkedAreUploadedAgain` in `maintain`; `TestUploadWhoseObjectIsRemovedBeforeItsEndIsNotAcknowledged` in `lfs`;
   `TestHookWhoseMarkerIsRemovedBeforeItIsLoggedGetsAnother` in `api`; the drill.
 - **Cost:** An entry of a quiet repository, and any with a file of its own, takes three writes and a read where it took two writes: 100 ms for 60, at 30 ms a write. A busy committer reads between its swaps, and makes 25 a second for 32.

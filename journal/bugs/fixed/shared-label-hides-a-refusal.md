@@ -7,4 +7,5 @@
   A late copy of the refused push applied, once the cause of the refusal had passed.
 - **Cause:** The look for a label gave an acceptance before any refusal, and only a refusal stops a push.
 - **Fix:** A push looks for a refusal, whatever else has the label.
-- **Test:** `TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted` in `access`.
+- **Test:** `TestCopyOfARefusedPushIsStoppedThoughAnotherToItsURLWasAccepted` in `server` knows no mechanism.
+  `TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted` in `access`.

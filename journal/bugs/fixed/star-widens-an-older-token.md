@@ -6,4 +6,4 @@
 - **Showed:** With real processes. An older build let a token with the view `refs/heads/` be narrowed to `refs*`. After the upgrade the child listed a tag that its parent could not.
 - **Cause:** [The star](star-in-a-tokens-view.md) was dropped first, so a prefix of branches became `refs`, which shows everything. No other view moved out of its parent's.
 - **Fix:** The star is dropped last. `refs*` means the branches that start with that word, in a URL too. `refs` and `refs/*` show everything, as before.
-- **Test:** `TestViewPrefix` in `auth`.
+- **Test:** `TestWhatAViewHas` and `TestNarrowedViewShowsNoMore` in `auth`.

@@ -8,5 +8,6 @@
 - **Cause:** `verify` left out every record whose bytes the index has, since its file need not exist yet. A committer only looks that such a file is there, and then drops the bytes.
 - **Fix:** `verify` reads those files too. One that is missing is still no damage. One with other bytes is, and `kedge repair` puts it back from the index.
   A committer [now reads them too](push-drops-a-good-record.md).
-- **Test:** `TestVerifyFindsDamageToARecordThatTheIndexKeeps` in `maintain`.
+- **Test:** `TestVerifyFindsDamageToEveryFileOfTheLatestCommits` in `server` knows no mechanism.
+  `TestVerifyFindsDamageToARecordThatTheIndexKeeps` in `maintain`.
 - **Cost:** `verify` makes a read for each such record, of under 64 KiB in all.

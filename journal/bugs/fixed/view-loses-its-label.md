@@ -6,4 +6,4 @@
 - **Showed:** A proxy sent the POST to `/only/a|b*` twice. Git said `[remote rejected]`, and the branch was made.
 - **Cause:** The label is spelled in escapes, and was read from a path that Go escapes anew if it has such a character.
 - **Fix:** It is read from the path as it arrived.
-- **Test:** `TestLabelInZerosOutlastsAnOddCharacterInTheView` in `smarthttp`.
+- **Test:** `TestCopyOfAPushThroughAViewIsToldFromARival` in `lab/e2e`.

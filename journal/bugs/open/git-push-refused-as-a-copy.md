@@ -29,7 +29,7 @@
     To refuse any push whose listing is that old also refused a plain slow push: at 5,000 a second, any that takes 4 s. A key in the bucket for each refusal, which such a push reads, has no time after which it can be deleted.
     100 pushes over their rate left 100 keys, so a client could fill the bucket past every limit.
 - **Test:** `TestGitIsNotToldThatAPushWhichWasMadeIsRefused`, `TestCopyOfARefusedPushDoesNotApply`, `TestCopyOfAPushThatTheLogNeverSawDoesNotApply`, `TestCopyThatIsCutShortIsNotRefused` and `TestCopyOfAPushThroughAViewIsToldFromARival` in `lab/e2e`.
-  `TestCopyIsNotRefusedAfterItsLabelIsForgotten`, `TestRefusalBeforeTheLogLooksForACopyAndStopsAnother`, `TestRefusalStopsACopyThatHasArrived`, `TestRefusalWaitsForACopyThatItHasCrossed` and `TestFailedServerAnswersPromptlyFromWhatItKnows` in `access`.
+  `TestCopyIsNotRefusedAfterItsLabelIsForgotten`, `TestRefusalBeforeTheLogLooksForACopyAndStopsAnother`, `TestRefusalStopsACopyThatHasArrived`, `TestRefusalAndACopyThatItCrossesAgree` and `TestFailedServerAnswersPromptlyFromWhatItKnows` in `access`.
   `TestNoCopyOfAPushAppliesIfGitSaysRejected` and `TestNoCopyOfARefusedPushApplies` are expected to fail.
 - **Cost:** A change of protocol: the URL ends in `/~POSITION-LABEL`. The form without a label still works. Older servers answer 400 to the new one, so [pushes fail while a balancer has both](../../../docs/operations.md#upgrades-and-keys).
   A redirected push looks twice through the verdicts that are stamped after its listing, in memory. Above 700 pushes a second to one repository, stamps lie ahead, and that is up to 12 s of pushes.

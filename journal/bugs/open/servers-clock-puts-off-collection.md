@@ -11,5 +11,5 @@
   **What is left** has no fix that does not bring the other bug back. Take a change whose server dated it ten minutes later than the store did. Either that server was fast, and the change is due.
   Or the store was slow, and it is not. The collector reads the same in both, so it keeps both or destroys both. It keeps them, since that bug is the worse: what is destroyed early is lost for good,
   and what is kept is only late. The delay is the clocks' difference, and at most twice the window, or twice the branch's time if that is longer. A difference of under a minute delays nothing.
-- **Test:** `TestAdministratorOverrulesTheServersClocks` in `maintain`, and `TestCollectionIsToldToTrustTheStoresClock` in `admin`. `TestServersClockPutsNothingOff` in `maintain` is expected to fail.
+- **Test:** `TestServersClockPutsNothingOff` and `TestServersClockKeepsNoGarbage` in `maintain`.
 - **Cost:** A new flag, and `trust_store_clock` in the API. Whoever gives it while the store's clock is wrong loses history early.

@@ -22,8 +22,9 @@
   **Tried for a server that starts later, and not kept:** it called nothing older than its own run. The test below passed, and six others in `maintain` failed.
   A server that is restarted daily would never collect, no branch would expire unless a server ran for all its time, and no `--bucket` command would do either.
   **Not tried:** servers could add the time that they have run to a counter in the bucket, and date entries by that. It needs no clock, so it would close the bug. But it is a new format, an idle cluster would write for ever, and time with no server would not count.
-- **Test:** Those in `maintain/witness_test.go`, `TestStoreWhoseClockIsAheadDropsNoRevocation` in `revocation`, `TestKeysOutlastAJumpOfTheStoresClock` in `server`, and `TestServersClocksCanOnlyKeepAKeyForLonger` and
-  `TestReceiptOfAnEarlierBuildIsRead` in `wal`. `TestServerThatStartsAfterAJumpOfEveryClockEndsNoRetention` in `maintain`, `TestKeysOutlastAJumpOfEveryClock` in `server` and `TestStoreWhoseClockWasWrongAgesNothingInTheLog` in `replica` are expected to fail.
+- **Test:** Those in `maintain/clocks_test.go`, such as `TestServerThatStartsAfterAJumpOfEveryClockEndsNoRetention`; `TestStoreWhoseClockIsAheadDropsNoRevocation` in `revocation`;
+  `TestKeysOutlastAJumpOfTheStoresClock` and `TestKeysOutlastAJumpOfEveryClock` in `server`; `TestStoreWhoseClockWasWrongAgesNothingInTheLog` in `propose`;
+  `TestServersClocksKeepAKeyForLongerInFormat4` and `TestReceiptOfAnEarlierBuildIsRead` in `wal`.
 - **Cost:** A collection reads one more file of history. Where servers' clocks differ, garbage and expiring branches [stay for that much longer](servers-clock-puts-off-collection.md). A dry run does not ask the second witness.
   So it is with keys, which take room meanwhile. After a server's clock is put right, or its machine has slept, garbage can stay for up to a window from when it notices. `gc` says so.
   An entry with a key, and its stored answer, have one more field. The format is still 4, and earlier buckets are read. But an earlier build refuses
