@@ -13,7 +13,7 @@
 
 | tried | result |
 |---|---|
-| Seeded runs of uploads, commits, forks, deletions, undeletes, collections and sweeps with a 3 s window: about 1,500 steps. Two began on 5935a5c and were upgraded. | Against a model, no object was lost or leaked, and no position had wrong refs. |
+| Seeded runs of uploads, commits, forks, deletions, undeletes, collections and sweeps with a 3 s window: about 2,500 steps. Three were upgraded from 5935a5c midway. The last two had the fixes, and skips too. | Against a model, no object was lost or leaked, and no position had wrong refs. |
 | A first push by Git LFS with 1,300 pending objects, and a clone. With 100: a fork, export, import and undelete. | All were whole. |
 | With one object missing for good: a move, a revert, a landing, a merge from a fork, and pushes that send old pointers again. | None was refused. |
 | An upload to the name of a deleted repository. | A reader gets that object, and none of the deleted one's. |
