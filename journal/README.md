@@ -365,6 +365,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Wrong answer
 
+1. [A push whose upload had been swept was refused as "repository not found"](bugs/fixed/abandoned-entry-after-a-deletion.md)
 1. [Another pack's index made a lookup find an object that was not there](bugs/fixed/another-index-invents-an-object.md)
 1. [A clone that had begun still broke in three ways](bugs/fixed/answer-gaps.md)
 1. [A batch offered an LFS object that was known to be damaged, so a client deleted the last good copy](bugs/fixed/batch-vouches-for-damaged.md)

@@ -147,7 +147,7 @@ func (e *Entry) closesGeneration() bool {
 // outlastsDeletion reports whether the entry is about the log's files or keys, which
 // all the repositories of one name share.
 func (e *Entry) outlastsDeletion() bool {
-	return e.Hold != nil || e.Release != nil || e.Revoke != nil || e.Refuse != nil || e.Forget != nil || e.Skip != nil
+	return e.Abandon != nil || e.Hold != nil || e.Release != nil || e.Revoke != nil || e.Refuse != nil || e.Forget != nil || e.Skip != nil
 }
 
 // packs returns those that a push links. It may be nil.

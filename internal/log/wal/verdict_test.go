@@ -110,3 +110,12 @@ func TestEveryCodeHasWords(t *testing.T) {
 		}
 	}
 }
+
+func TestEntryWhoseFilesAreGoneIsStaleEvenAfterADeletion(t *testing.T) {
+	s := newStory(t)
+	s.log(Entry{Create: &Create{}}, Accepted)
+	s.log(Entry{Delete: &Delete{}}, Accepted)
+	stale := must(Propose(s.prepared(pushOfPack(s.newPack())))).AsStale()
+	e, _, err := cutEntry(stale.Bytes)
+	s.lands(must(e, err), Stale)
+}
