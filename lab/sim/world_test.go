@@ -173,6 +173,14 @@ func newWorld(t *testing.T, seed uint64) *world {
 
 func (w *world) now() time.Duration { return time.Since(w.begun) }
 
+// tickedWindow is the retention that the ticks suit. Five a second make a schedule a quarter dearer, so most schedules have one.
+func (w *world) tickedWindow() time.Duration {
+	if w.seed%4 == 0 {
+		return w.retain
+	}
+	return 100 * time.Second
+}
+
 // logf adds to the trace. Lines are summed, so their order in an instant is moot.
 func (w *world) logf(format string, args ...any) {
 	line := fmt.Sprintf("%13.9f %s\n", w.now().Seconds(), fmt.Sprintf(format, args...))
@@ -237,7 +245,7 @@ func (w *world) boot(m *machine) {
 	s.cache = must(cache.Open(m.disk, int64(w.cacheBytes)))
 	s.replicas = propose.New(replica.Config{
 		Bucket: s.store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter,
-		DirectReads: w.directReads, Clock: age.NewClock(s.store, w.retain), Log: log, Metrics: s.metrics,
+		DirectReads: w.directReads, Clock: age.NewClock(s.store, w.tickedWindow()), Log: log, Metrics: s.metrics,
 		Now: func() time.Time { s.stagger(); return time.Now().Add(skew) },
 	}, propose.Config{
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.upkeep.GuardFork(ctx, repo) },

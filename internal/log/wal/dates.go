@@ -113,8 +113,8 @@ func (s *State) NeedsDate(e *Entry) bool {
 		return true
 	case e.Fork != nil && len(e.Fork.Past) > 0:
 		return true
-	case e.Refuse != nil:
-		return s.Life != Alive
+	case s.Life != Alive: // Its purge waits for keys, and for pending LFS objects.
+		return e.Refuse != nil || s.Changed > e.Since
 	case e.Push != nil && slices.ContainsFunc(e.Push.Updates, Update.MayDiscard):
 		return true
 	}
