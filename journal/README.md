@@ -51,6 +51,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Five thousand pushes a second](decisions/five-thousand.md)
 1. [Writing a push's record before the push is submitted](decisions/foretelling.md) (replaced)
 1. [Format 5 reads format 4 in place, and later formats wait for a level](decisions/format-level.md)
+1. [An imported log skips the positions of the old one](decisions/imported-positions.md)
 1. [Landing: the server merges, many changes to one entry](decisions/landing.md)
 1. [Deleted names are forgotten by age, never to make room](decisions/large-deletions.md)
 1. [Entries that land late](decisions/late-entries.md)
@@ -111,6 +112,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Repacks get an allowance](decisions/repack-allowance.md)
 1. [A repack has a budget, and beyond it only copies](decisions/repack-budget.md)
 1. [A replaced pack stays only while all its objects exist](decisions/replaced-packs.md) (replaced)
+1. [Age is counted in ticks of one counter](decisions/ticks.md)
 1. [Temporary files are checked, or the work is done twice](decisions/untrusted-scratch.md)
 1. [Upkeep: one rule for merging, one budget, and an import that is rewritten once](decisions/upkeep-rules.md)
 
@@ -264,7 +266,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
 1. [A fork that is put back while its hold is being narrowed loses the released files](bugs/open/release-overtakes-restored-fork.md)
 1. [An address that leads now to one store and now to another is not always noticed](bugs/open/store-changes-and-changes-back.md) (partly fixed)
-1. [A store whose clock was wrong ended the retention window early](bugs/open/stores-clock-is-believed.md) (partly fixed)
 1. [A new repository needs a ref table of the restored fork that had its name](bugs/open/successor-needs-unheld-table.md)
 1. [A request with no key and no position, unread and never closed, can apply late](bugs/open/unread-request.md) (partly fixed)
 1. [A write that lands a second time, between two restores, can leave the log without its file](bugs/open/write-that-lands-twice.md) (partly fixed)
@@ -286,13 +287,12 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
 1. [A cache that cannot hold the indexes in use refuses requests](bugs/open/cache-smaller-than-an-index.md)
-1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md)
+1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [A file that only the parent has lost stops all its forks](bugs/open/parents-loss-stops-forks.md)
 1. [On a folder store, a paused server can stop the other servers' pushes](bugs/open/paused-writer-holds-folder-lock.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
-1. [A server's wrong clock kept a secret, and nothing could overrule it](bugs/open/servers-clock-puts-off-collection.md) (partly fixed)
 1. [On an overloaded machine, a fork of a busy repository can take over 15 s](bugs/open/slow-forks-under-overload.md) (partly fixed)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [One owner's slow receivers stopped another's large deliveries](bugs/open/slow-hooks-take-the-room.md) (partly fixed)
@@ -355,6 +355,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A push was acknowledged on top of a file that a restore of the bucket had removed](bugs/fixed/restored-in-mid-push.md)
 1. [One server with a shorter `--retain` shortened everyone's window](bugs/fixed/shorter-retain-destroys-history.md)
 1. [Kedge deleted files on a disk that it had not made](bugs/fixed/store-deletes-users-files.md)
+1. [A store whose clock was wrong ended the retention window early](bugs/fixed/stores-clock-is-believed.md)
 1. [A sweep aborted a live upload after a restore of the bucket](bugs/fixed/sweep-aborts-a-live-upload.md)
 1. [A sweep that waited through a restore of the bucket deleted a ref table that was in use](bugs/fixed/sweep-across-a-restore.md)
 1. [The sweep deleted keys that Kedge had not written](bugs/fixed/sweep-deletes-foreign-keys.md)
@@ -585,6 +586,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [After an upgrade, a server that was given `--full-copies` did not start](bugs/fixed/retired-flag-stops-server.md)
 1. [An export by root left files in a folder store that its server could not open](bugs/fixed/root-owns-files-in-folder.md)
 1. [A push to unlisted refs did not always work the second time](bugs/fixed/second-try-refused.md)
+1. [A server's wrong clock kept a secret, and nothing could overrule it](bugs/fixed/servers-clock-puts-off-collection.md)
 1. [A push was taken for a copy of another at the same URL](bugs/fixed/shared-label-stops-a-push.md)
 1. [Pushes are refused as too many after a log has skipped positions](bugs/fixed/skip-counts-as-a-backlog.md)
 1. [Slow clones were cut off for memory that they could do without](bugs/fixed/slow-clones-fill-memory.md)

@@ -2,9 +2,9 @@
 
 2027-01-05. It had written none of them.
 
-**Found and fixed:** [a server's wrong clock kept a secret, and nothing could overrule it](../bugs/open/servers-clock-puts-off-collection.md). That it can put collection off is still open.
+**Found and fixed:** [a server's wrong clock kept a secret, and nothing could overrule it](../bugs/fixed/servers-clock-puts-off-collection.md). That it can put collection off is still open.
 The Go client still [called a change refused that was made](../bugs/fixed/limit-refuses-a-copy.md), if its transport added the token.
-**Found, and fixed since:** a store whose clock jumped still [expired a fork's inherited branches early](../bugs/open/stores-clock-is-believed.md).
+**Found, and fixed since:** a store whose clock jumped still [expired a fork's inherited branches early](../bugs/fixed/stores-clock-is-believed.md).
 
 **Taken out:** 15 parts of the fixes, in turn. A test failed for 14. The other now has one, which was seen to fail: `TestDeletedRepositoryIsItsOwnWitness`.
 
@@ -12,7 +12,7 @@ The Go client still [called a change refused that was made](../bugs/fixed/limit-
 
 | fix | what was tried |
 |---|---|
-| [The second witness](../bugs/open/stores-clock-is-believed.md) | 60 pairs of clocks, up to an hour wrong, with a window of an hour. Nothing went early, and `gc` named the clocks whenever it kept garbage. The sweep came back for it. The drill `skewed-clocks` passed, but a window of under a minute asks no second witness. |
+| [The second witness](../bugs/fixed/stores-clock-is-believed.md) | 60 pairs of clocks, up to an hour wrong, with a window of an hour. Nothing went early, and `gc` named the clocks whenever it kept garbage. The sweep came back for it. The drill `skewed-clocks` passed, but a window of under a minute asks no second witness. |
 | [An idle server's revocations](../bugs/open/revocation-lost-with-bucket.md) | With a real server, the list and its copies were put back. It was then stopped at once, or killed after 32 s. Its successor refused the token. |
 | [Unread requests](../bugs/open/unread-request.md) | Directly, and through nginx and HAProxy: a connection that was idle for 20 s, and 13 s or more before, amid or after the headers. None was refused. After a pause of 13 s each was, unless it had a key. An idle connection and a pause did the same over TLS. The server speaks no HTTP/2, and the kernel's count ignores the date. |
 | [The client's refusals](../bugs/fixed/limit-refuses-a-copy.md) | A name that is taken when its position is read, and deleted before a creation or a fork arrives twice. Neither copy applied. |

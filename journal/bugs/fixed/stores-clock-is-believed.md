@@ -1,11 +1,11 @@
 # A store whose clock was wrong ended the retention window early
 
-2027-01-05. **Partly fixed.** Class: lost data.
+2027-01-05. **Fixed.** Class: lost data.
 
 - **Found by:** [An independent check of the fixes to peers and to the store's answers](../../reviews/checked-peers-and-bucket.md).
 - **Showed:** The store dated an index 25 hours too early, in every answer. The change that it had just been written for was at once outside the window, and a collection destroyed a branch
   that had just been deleted. A clock that jumped ahead did the same, purged a repository that had just been deleted, expired young branches, and could drop the revocation of a token that still worked.
-- **Cause:** Time was counted by the bucket's clock alone. [One wrong answer](../fixed/one-wrong-date.md) was outvoted, but a wrong clock answers just as it would if a day had passed.
+- **Cause:** Time was counted by the bucket's clock alone. [One wrong answer](one-wrong-date.md) was outvoted, but a wrong clock answers just as it would if a day had passed.
 - **Fix:** The servers' clocks are a second witness, which can only keep things for longer. Each change already has the time of the server that took it. It leaves the window only
   once the collecting server's clock agrees, to within a minute. So it is with a deleted repository and an expiring branch. A revocation stays until its token has expired by the server's clock too.
   A date that lies a whole window in the future is no witness, so a server's wrong clock keeps nothing for ever.
@@ -29,4 +29,5 @@
   So it is with keys, which take room meanwhile. After a server's clock is put right, or its machine has slept, garbage can stay for up to a window from when it notices. `gc` says so.
   An entry with a key, and its stored answer, have one more field. The format is still 4, and earlier buckets are read. But an earlier build refuses
   a repository once this one has received a key for it, or has forked or undeleted it. An independent check found that the first form of the fix
-  [could make servers disagree](../fixed/keys-of-a-stack-forgotten-apart.md), and [shut that build out of far more](../fixed/checkpoint-shuts-out-earlier-build.md).
+  [could make servers disagree](keys-of-a-stack-forgotten-apart.md), and [shut that build out of far more](checkpoint-shuts-out-earlier-build.md).
+- **Fixed** on 2027-01-08: age is counted in [ticks of one counter](../../decisions/ticks.md), and the second witness is gone. The three tests that were expected to fail now pass, and those of `maintain` are in `clocks_test.go`.

@@ -1,6 +1,6 @@
 # A server's wrong clock kept a secret, and nothing could overrule it
 
-2027-01-05. **Partly fixed.** Class: broken promise.
+2027-01-05. **Fixed.** Class: broken promise.
 
 - **Found by:** [An independent check of seven fixes: clocks, revocations, unread requests and others](../../reviews/checked-clocks-and-unread.md).
 - **Showed:** A server that was ten minutes fast took the deletion of a branch. Once the window had passed, `kedge repo gc` kept its objects and exited with status 3, even with `--break-clones`.
@@ -13,3 +13,4 @@
   and what is kept is only late. The delay is the clocks' difference, and at most twice the window, or twice the branch's time if that is longer. A difference of under a minute delays nothing.
 - **Test:** `TestServersClockPutsNothingOff` and `TestServersClockKeepsNoGarbage` in `maintain`.
 - **Cost:** A new flag, and `trust_store_clock` in the API. Whoever gives it while the store's clock is wrong loses history early.
+- **Fixed** on 2027-01-08: "no fix" held only among wall clocks. Age is now counted in [ticks of one counter](../../decisions/ticks.md), and the flag is gone. `TestServersClockPutsNothingOff` passes.
