@@ -203,6 +203,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Checking
 
+1. [The README of 5935a5c: what its fixes cost, its limits, and its changelog](measurements/costs-of-format-4.md)
 1. [The main job under field conditions, before this round](measurements/field-before.md)
 1. [A simulated fleet, and what it used before the block cache](measurements/fleet-simulation.md)
 1. [Each kind of read against stock Git, before this round](measurements/reads-before.md)
