@@ -296,6 +296,9 @@ var onChanges = []*attack{
 		}
 		return slices.Concat(bundle, []byte("\n"), seed.content().pack)
 	}},
+	// Each is ahead of the log, until that has skipped as far as it may, and so asks for an entry.
+	{name: "skips", on: manyTags, needs: auth.Admin, clients: 128, most: 2000, lines: lines("POST " + api + "/skip"),
+		body: func(t turn) []byte { return marshal(object{"above": min(int64(t.n)+1, 64) << 42}) }},
 	{name: "maintenance", on: history, needs: auth.Admin, clients: 64, lines: lines("POST "+api+"/gc", "POST "+api+"/verify")},
 	{name: "settings", needs: auth.Admin, clients: 128, most: 5000, lines: lines("PATCH " + api + "/settings"), body: func(t turn) []byte {
 		rule := func(i int) object { return object{"pattern": fmt.Sprint("a/", t.n, "/", i, "/*"), "no_force": true} }
