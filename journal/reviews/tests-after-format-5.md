@@ -27,6 +27,12 @@
 - The lab's unlisted pushes no longer pass for Git's, so they are judged as before. No drill has a Git push that has lost its position; `lab/e2e` has.
 - `--drain-grace=0s` in the rigs is the old default.
 
+## The committer as a state machine
+
+Its tests were read before it was merged. Those of safety, the Spin models and the planted bugs are as strict. Two limits are looser.
+The index may have 256 KiB for 64, which is a trade. A push that follows another at once may wait for a read as well as its write.
+The tests below pass on it, and those in `propose` fail if it trusts a first read-back, ignores the nonce, or does not check a record's bytes.
+
 ## Fixed bugs whose only tests knew a mechanism
 
 Of the fixed losses and wrong answers in committing, pushes, forks and holds, 15 had only such tests. Each now has one that only sends requests or entries, stops servers and changes the bucket by hand.
