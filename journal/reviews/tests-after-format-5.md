@@ -12,7 +12,7 @@
 | `TestFleet` did not bill the counter of ticks. | It is billed as for the default window, 6.5 requests a second. The ceilings hold. |
 | The push with `useHttpPath` did not check its effect. | It does. That such a push cannot be redirected is a trade, which `stock-git` states. |
 | No test lost an LFS object of format 4 that had no note. | The old case fails: [verify-misses-format-4-lfs](../bugs/open/verify-misses-format-4-lfs.md). |
-| `maintain`'s tests wait 30 s beyond the window, where they waited 2 s. | Ticks make `collected` later, and the promise did not say so. It does now. The tests that nothing goes early keep their times. |
+| `maintain`'s tests wait 30 s beyond the window, where they waited 2 s. | Ticks make `collected` later, and its row did not mark that shortfall. It does now. The tests that nothing goes early keep their times. |
 | `fork-restored` is still broken, in a case that needs no stale copy. | [A newly found loss](../bugs/open/release-overtakes-restored-fork.md), with a test of its own. |
 | `TestMergedSegmentsHoldExactlyTheReceipts` has no keys with format 4's dates. | Left. `wal` has those across checkpoints, but not across merged segments. |
 | Faults in `maintain` and `replica` do not reach the counter, and a schedule's story leaves it out. | Left. The simulation's faults reach it. |
@@ -25,6 +25,7 @@
 - A refusal that crosses a copy no longer waits for it. Both must now agree with the ref, at three delays where there was one.
 - Views' expectations follow their new meaning. The fault check and `lab/abuse` add a star to keep their workloads.
 - The lab's unlisted pushes no longer pass for Git's, so they are judged as before. No drill has a Git push that has lost its position; `lab/e2e` has.
+- Three schedules in four tick once a second. Four planted bugs of retention and collection were run again, and are caught.
 - `--drain-grace=0s` in the rigs is the old default.
 
 ## The committer as a state machine
