@@ -74,8 +74,18 @@ func (f *forker) makeRoomForPast(ctx context.Context, child *replica.Snapshot) e
 	if child.Deleted != 0 || child.Position >= f.deleted {
 		return nil
 	}
+	// An undelete that is refused must begin no log.
+	err := f.parent.step(ctx, taskFork, func(_ context.Context, parent *replica.Snapshot) error {
+		if _, found := parent.FindDeleted(f.deleted); !found {
+			return ErrNotRecoverable
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	skip := &wal.Skip{By: min(f.deleted-child.Position-1, wal.MaxSkip), ForPast: true}
-	_, err := f.child.Propose(ctx, child.State, wal.Entry{Skip: skip})
+	_, err = f.child.Propose(ctx, child.State, wal.Entry{Skip: skip})
 	if err == nil || errors.Is(err, propose.ErrForgotten) { // A long skip forgets its own verdict.
 		return errOvertaken
 	}
