@@ -275,7 +275,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bugs/open/deepen-cuts-other-refs.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
-1. [`verify` misses an LFS object of format 4 that is lost with its note](bugs/open/verify-misses-format-4-lfs.md)
 
 #### Security
 
@@ -431,6 +430,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
 1. [`verify` goes on failing after a lost LFS object has been uploaded again](bugs/fixed/verify-after-lfs-upload-again.md)
 1. [`verify` could call a right commit graph damaged](bugs/fixed/verify-false-graph-damage.md)
+1. [`verify` misses an LFS object of format 4 that is lost with its note](bugs/fixed/verify-misses-format-4-lfs.md)
 1. [`verify` called a repository sound that had lost an LFS object](bugs/fixed/verify-misses-lost-lfs.md)
 1. [`verify` took the purge of a deleted repository for a loss of its LFS objects](bugs/fixed/verify-overtaken-by-purge.md)
 1. [`verify` passed a damaged record whose bytes the index still had](bugs/fixed/verify-skips-kept-record.md)

@@ -32,7 +32,7 @@ Only the last was built this time.
   against them could then land just after another's creation had dropped them.
 - **An API commit creates the repository that objects are waiting for.** The first version answered 404, which broke a client that uploads and then commits.
 - **A rebuilt table may have too much.** With no copy, `repair` names every key that is early enough. That includes failed uploads, and for a fork, its parent's that were under way.
-- **Format 4's tally is not read.** An object that loses both its key and its note before the first collection names it is not missed. The tally could name 32 of those.
+- **Format 4's tally is not read.** An object that loses both its key and its note before the first collection names it is known only by [the count of uploads](../bugs/fixed/verify-misses-format-4-lfs.md). The tally could name 32 of those.
 
 ## Measured
 

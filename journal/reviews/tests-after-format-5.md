@@ -11,7 +11,7 @@
 | Nothing rolled the bucket back during a fork, and then asked what LFS objects the fork sees. | Restored in `TestForkThatOutlastsARollbackOfTheBucketIsWholeAndSeesNothingLater`. It passes. |
 | `TestFleet` did not bill the counter of ticks. | It is billed as for the default window, 6.5 requests a second. The ceilings hold. |
 | The push with `useHttpPath` did not check its effect. | It does. That such a push cannot be redirected is a trade, which `stock-git` states. |
-| No test lost an LFS object of format 4 that had no note. | The old case fails: [verify-misses-format-4-lfs](../bugs/open/verify-misses-format-4-lfs.md). |
+| No test lost an LFS object of format 4 that had no note. | The old case fails: [verify-misses-format-4-lfs](../bugs/fixed/verify-misses-format-4-lfs.md). |
 | `maintain`'s tests wait 30 s beyond the window, where they waited 2 s. | Ticks make `collected` later, and its row did not mark that shortfall. It does now. The tests that nothing goes early keep their times. |
 | `fork-restored` is still broken, in a case that needs no stale copy. | [A newly found loss](../bugs/open/release-overtakes-restored-fork.md), with a test of its own. |
 | `TestMergedSegmentsHoldExactlyTheReceipts` has no keys with format 4's dates. | Left. `wal` has those across checkpoints, but not across merged segments. |

@@ -74,3 +74,23 @@ func Salvage(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wa
 	stored, err := newReader(b, lineage).listed(ctx, func(wal.LFSKey) bool { return true })
 	return firstOfEach(append(keys, stored...)), err
 }
+
+// Nameless counts the uploads of format 4 that have neither an object nor a note. While there are any, a catalog stays partial.
+func Nameless(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) (n int64, _ error) {
+	for _, a := range lineage {
+		if !lineage[0].LFS.Partial || a.Uploads == 0 {
+			continue
+		}
+		// A key with the stamp Born is a copy, and no upload.
+		keys, err := newReader(b, []wal.Ancestor{a}).listed(ctx, func(key wal.LFSKey) bool { return key.Format4 && key.Stamp != a.Born })
+		if err != nil {
+			return 0, err
+		}
+		found := map[wal.LFSKey]bool{}
+		for _, key := range keys {
+			found[key] = true
+		}
+		n += max(0, a.Uploads-int64(len(found)))
+	}
+	return n, nil
+}

@@ -43,7 +43,11 @@ func Flush(ctx context.Context, b bucket.Bucket, s *wal.State) (wal.Entry, error
 func Replace(ctx context.Context, b bucket.Bucket, s *wal.State, keys []wal.LFSKey) (wal.Entry, error) {
 	keys = firstOfEach(slices.Clone(keys))
 	copies := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return !key.Format4 && key.Incarnation == s.NewLFSKey("").Incarnation })
-	return rewrite(ctx, b, s, &wal.RewriteLFS{Complete: true, Copies: copies}, keys)
+	nameless, err := Nameless(ctx, b, s.LineageToPush())
+	if err != nil {
+		return wal.Entry{}, err
+	}
+	return rewrite(ctx, b, s, &wal.RewriteLFS{Complete: nameless == 0, Copies: copies}, keys)
 }
 
 func rewrite(ctx context.Context, b bucket.Bucket, s *wal.State, r *wal.RewriteLFS, keys []wal.LFSKey) (wal.Entry, error) {

@@ -105,6 +105,14 @@ func (j *job) completeLFS(ctx context.Context, snap *replica.Snapshot) error {
 	} else if err != nil {
 		return err
 	}
+	nameless, err := catalog.Nameless(ctx, j.config.Bucket, snap.Lineage())
+	named := len(snap.LFS.Recent)
+	for _, table := range snap.LFS.Tables {
+		named += table.Len
+	}
+	if err != nil || (nameless > 0 && named >= len(keys)) { // A new table would say nothing new.
+		return err
+	}
 	return j.replaceLFS(ctx, snap.State, keys)
 }
 

@@ -217,7 +217,7 @@ func (r *repair) checkNoLFSLost(ctx context.Context, repo wal.Repo, undeleted ma
 func (r *repair) checkDeletedLFS(ctx context.Context, v *verifier, i int) error {
 	d := v.snap.Recoverable[i]
 	lost, err := r.lostLFS(ctx, v.job, d.Fork.Ancestors)
-	if len(lost) == 0 || err != nil {
+	if lost.count() == 0 || err != nil {
 		return err
 	}
 	err = v.snap.WithDeleted(ctx, i, func(files []*pack.File, _ *refs.Map) error { return v.verifyPointers(ctx, files, lost, false) })
@@ -227,9 +227,13 @@ func (r *repair) checkDeletedLFS(ctx context.Context, v *verifier, i int) error 
 	return nil
 }
 
-func (r *repair) lostLFS(ctx context.Context, j *job, lineage []wal.Ancestor) (map[string]bool, error) {
+func (r *repair) lostLFS(ctx context.Context, j *job, lineage []wal.Ancestor) (lfsLosses, error) {
 	objects, err := j.lfsObjects(ctx, lineage)
-	return lostOIDs(objects, func(key wal.LFSKey) bool {
+	lost := lossesAmong(objects, func(key wal.LFSKey) bool {
 		return j.repo == r.done.Repo || key.Repo == r.done.Repo || r.checked[key.String()]
-	}), err
+	})
+	if err == nil && j.repo == r.done.Repo {
+		lost.nameless, err = catalog.Nameless(ctx, r.config.Bucket, lineage)
+	}
+	return lost, err
 }

@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -43,17 +44,37 @@ func (v *verifier) verifyLFS(ctx context.Context) (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return v.verifyNoLFSLost(ctx, lostOIDs(objects, func(wal.LFSKey) bool { return true }))
+	lost := lossesAmong(objects, func(wal.LFSKey) bool { return true })
+	if lost.nameless, err = catalog.Nameless(ctx, v.config.Bucket, v.snap.Lineage()); err != nil {
+		return err
+	}
+	return v.verifyNoLFSLost(ctx, lost)
 }
 
-func lostOIDs(objects []lfsObject, matters func(wal.LFSKey) bool) map[string]bool {
-	lost := map[string]bool{}
+// lfsLosses is the LFS objects that the bucket has lost.
+type lfsLosses struct {
+	// isLost has each oid that the catalog names.
+	isLost map[string]bool
+	// nameless is [catalog.Nameless]. Any other oid may be that of one.
+	named, nameless int64
+}
+
+func (l lfsLosses) count() int64 { return l.named + l.nameless }
+
+func (l lfsLosses) mayHave(oid string) bool {
+	lost, named := l.isLost[oid]
+	return lost || (!named && l.nameless > 0)
+}
+
+func lossesAmong(objects []lfsObject, matters func(wal.LFSKey) bool) lfsLosses {
+	l := lfsLosses{isLost: map[string]bool{}}
 	for _, object := range objects {
-		if object.lost && matters(object.LFSKey) {
-			lost[object.OID] = true
+		l.isLost[object.OID] = object.lost && matters(object.LFSKey)
+		if l.isLost[object.OID] {
+			l.named++
 		}
 	}
-	return lost
+	return l
 }
 
 // unlessPurged passes on a fault in a repository's LFS objects, if the log still keeps them. Otherwise they may have been swept meanwhile.
@@ -70,8 +91,8 @@ func (j *job) unlessPurged(ctx context.Context, of wal.Incarnation, fault error)
 }
 
 // verifyNoLFSLost passes over the lost objects that nothing points to, since no push would send them again.
-func (v *verifier) verifyNoLFSLost(ctx context.Context, lost map[string]bool) error {
-	if len(lost) == 0 {
+func (v *verifier) verifyNoLFSLost(ctx context.Context, lost lfsLosses) error {
+	if lost.count() == 0 {
 		return nil
 	}
 	files, err := v.snap.Files(ctx, v.snap.Packs)
@@ -82,7 +103,7 @@ func (v *verifier) verifyNoLFSLost(ctx context.Context, lost map[string]bool) er
 }
 
 // verifyPointers fails if some packs point to a lost object. A push can mend only a living repository.
-func (v *verifier) verifyPointers(ctx context.Context, files []*pack.File, lost map[string]bool, alive bool) error {
+func (v *verifier) verifyPointers(ctx context.Context, files []*pack.File, lost lfsLosses, alive bool) error {
 	source := v.newSource(files)
 	dangling := map[string]bool{}
 	for _, f := range files {
@@ -94,7 +115,7 @@ func (v *verifier) verifyPointers(ctx context.Context, files []*pack.File, lost 
 			if err := cmp.Or(err, cost.Check(ctx)); err != nil {
 				return err
 			}
-			if oid, _, ok := git.ParseLFSPointer(body); ok && lost[oid] {
+			if oid, _, ok := git.ParseLFSPointer(body); ok && lost.mayHave(oid) {
 				dangling[oid] = true
 			}
 		}
@@ -106,9 +127,12 @@ func (v *verifier) verifyPointers(ctx context.Context, files []*pack.File, lost 
 	if !alive {
 		otherwise = "or upload them again after an undelete"
 	}
+	if lost.nameless > 0 {
+		otherwise += "; not all the lost ones have names, so if these were never uploaded, export the repository and import it under a new name"
+	}
 	examples := slices.Sorted(maps.Keys(dangling))[:min(len(dangling), maxNamedPointers)]
 	return fmt.Errorf("%w: the bucket has lost %d of its LFS objects, and %d that it points to are not there, such as %s; "+
-		"put them back with: kedge repair %s --bucket URL --from COPY, %s", ErrDamaged, len(lost), len(dangling), strings.Join(examples, ", "), v.repo, otherwise)
+		"put them back with: kedge repair %s --bucket URL --from COPY, %s", ErrDamaged, lost.count(), len(dangling), strings.Join(examples, ", "), v.repo, otherwise)
 }
 
 func verifyLFSObject(ctx context.Context, b bucket.Bucket, object lfsObject) error {

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/catalog"
@@ -350,17 +349,32 @@ func TestCollectionNamesTheLFSObjectsOfFormat4(t *testing.T) {
 }
 
 func TestVerifyFindsAnLFSObjectOfFormat4ThatIsLostWithItsNote(t *testing.T) {
-	var wrong error
-	inWorld(t, func(w *world) {
-		s := w.start()
-		s.pointToLFS("model")
-		key := s.uploadAsFormat4("model")
-		s.loseLFS(key, strings.Replace(key, "/lfs/", "/uploaded/", 1))
-		if _, err := s.Verify(w.Context(), testRepo, nil); !errors.Is(err, ErrDamaged) {
-			wrong = errors.New("verify has found no damage")
-		}
-	})
-	knownbug.Shows(t, "verify-misses-format-4-lfs", wrong)
+	for _, byRepair := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			s.pointToLFS("model")
+			s.pointToLFS("kept")
+			s.uploadAsFormat4("kept")
+			key := s.uploadAsFormat4("model")
+			from := w.backUp()
+			s.loseLFS(key, strings.Replace(key, "/lfs/", "/uploaded/", 1))
+			s.wantLostLFS("model")
+			s.gc()
+			s.wantLostLFS("model")
+			fork := s.fork(child)
+			fork.gc()
+			fork.wantLostLFS("model")
+			if byRepair {
+				s.pointToLFS("never-uploaded")
+				s.repair(from)
+			} else {
+				s.uploadLFS("model")
+			}
+			s.wantLostLFS("")
+			s.gc()
+			s.wantLostLFS("")
+		})
+	}
 }
 
 func TestForkThatLostItsHoldAndItsLFSTableStillTakesPushes(t *testing.T) {
