@@ -21,7 +21,8 @@ Only the last was built. A skip counts by its form, like the closing of a genera
 
 ## What it costs
 
-Such a repository's positions have 13 digits. They stay exact in JSON. A change that races with the skip gets no answer, so a repository with refs needs an administrator.
+Such a repository's positions have 13 digits. They stay exact in JSON: skips that race add up (128 requests at once reached five times `MaxSkip`), so the index links no record that skips past 2^52.
+An absolute skip would not add up, but a record's length is fixed before its position is known. A change that races with the skip gets no answer, so a repository with refs needs an administrator.
 A restore by `git push` or from a bundle does not say that it is one, so its operator must call `POST ~/skip`. Until the import, a name that is used again in the new bucket has low positions.
 An import leaves alone a target that has refs and has passed the export's position, since that may be the same log.
 

@@ -159,6 +159,8 @@ func (c *committer) prepareLocked() attempt {
 			// A sweep may already have deleted this record, so its proposals
 			// need a new one.
 			c.queue = slices.Concat(b.requests, c.queue)
+		case a.index.SkipsTooFar(b.record):
+			c.answerLocked(b.requests, result{err: errors.New("too many positions have been skipped")})
 		case c.linkLocked(a.index, b):
 			a.batches = append(a.batches, b)
 		default:

@@ -176,9 +176,9 @@ func (ix *Index) WithoutCarried() *Index {
 }
 
 // Append links a record into an index made by [Index.Next]. It reports false
-// if the record is of another generation, or if the index is full.
+// if the record is of another generation or skips too far, or if the index is full.
 func (ix *Index) Append(record RecordRef) bool {
-	if record.Generation != ix.Generation || tailBytes(ix.Tail)+record.maxBytes() > maxTailBytes {
+	if record.Generation != ix.Generation || ix.SkipsTooFar(record) || tailBytes(ix.Tail)+record.maxBytes() > maxTailBytes {
 		return false
 	}
 	ix.Tail, ix.LastKept = append(ix.Tail, record), false

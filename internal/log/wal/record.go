@@ -127,7 +127,7 @@ func NewRecord(g Generation, proposals []Proposal) (RecordRef, []byte) {
 	data := append(make([]byte, 0, size), header(magicRecord)...)
 	for _, p := range proposals {
 		data = append(data, p.Bytes...)
-		ref.Entries += uint64(p.skips)
+		ref.Entries = min(ref.Entries+uint64(p.skips), uint64(MaxSkippedTo)+1) // The sum must not wrap around.
 		if p.closes {
 			ref.Closes++
 		}

@@ -9,8 +9,10 @@ import (
 // of the old one, even from after the export. So the new log skips every position that the old can have reached.
 
 const (
-	// MaxSkip bounds a [Skip], so that positions stay exact in JSON.
+	// MaxSkip bounds one [Skip].
 	MaxSkip Position = 1 << 48
+	// MaxSkippedTo bounds them all, since those that race add up. It leaves as many positions again that are exact in JSON.
+	MaxSkippedTo Position = 1 << 52
 	// No log began before firstLogUnixMillis, and none gains as many as skipPerMilli positions in a millisecond.
 	firstLogUnixMillis = 1_767_225_600_000
 	skipPerMilli       = 100
@@ -34,6 +36,12 @@ type Skip struct {
 	By Position `cbor:"1,keyasint"`
 	// ForPast says that they are for the [Past] of a repository that is being undeleted, and so are not among [LogFacts.Skipped].
 	ForPast bool `cbor:"120,keyasint,omitempty"`
+}
+
+// SkipsTooFar reports whether a record's skips would pass [MaxSkippedTo], so that no later index can link it either.
+// Only a record with skips takes more positions than bytes.
+func (ix *Index) SkipsTooFar(record RecordRef) bool {
+	return record.Entries > uint64(record.Size) && record.Entries > uint64(MaxSkippedTo-min(ix.Position, MaxSkippedTo))
 }
 
 // A Gap is the positions between two.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -37,15 +38,16 @@ func TestSettingInAnotherCaseIsNotIgnored(t *testing.T) {
 }
 
 func TestPageOfLongNamesIsBoundedInBytes(t *testing.T) {
-	_, admins := start(t, 1)
-	root := admins[0]
-	root.create()
+	c, admins := start(t, 1)
+	r, root := c.Init(t), admins[0]
 	const count = 600
-	var files []string
+	var files []byte
+	empty := r.Git("hash-object", "-w", "--stdin")
 	for i := range count {
-		files = append(files, fmt.Sprintf(`{"path": "long/%03d%s", "content": ""}`, i, strings.Repeat("<", 3000)))
+		files = fmt.Appendf(files, "100644 %s\tlong/%03d%s\n", empty, i, strings.Repeat("<", 3000))
 	}
-	root.ok("POST "+web+"/commits", `{"branch": "main", "message": "long", "files": [`+strings.Join(files, ",")+"]}")
+	r.Pipe(files, "update-index", "--index-info")
+	r.Git("push", "-o", "admit=largePathname", c.Servers[0].Remote("acme/web"), r.Git("commit-tree", "-m", "long", r.Git("write-tree"))+":refs/heads/main")
 	if size := len(root.ok("GET "+web+"/tree/long?limit=1000", "")); size > 3<<19 {
 		t.Errorf("the first page has %d bytes; want about 1 MiB", size)
 	}
@@ -53,4 +55,17 @@ func TestPageOfLongNamesIsBoundedInBytes(t *testing.T) {
 	second := get[Tree](root, "%s/tree/long?limit=1000&after=%s", web, url.QueryEscape(first.Next))
 	equal(t, "entries", len(first.Entries)+len(second.Entries), count)
 	equal(t, "next", second.Next, "")
+}
+
+func TestRacingSkipsLeavePositionsExact(t *testing.T) {
+	_, admins := start(t, 2)
+	admins[0].create()
+	var racers sync.WaitGroup
+	for i := range 256 {
+		racers.Go(func() { admins[i%2].try("POST "+web+"/skip", fmt.Sprintf(`{"above": %d}`, 1<<48)) })
+	}
+	racers.Wait()
+	if got := admins[1].commit("main", "a", "later").Position; got >= 1<<53 {
+		t.Errorf("the next commit has position %d, want under 2^53", got)
+	}
 }
