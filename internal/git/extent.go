@@ -10,8 +10,10 @@ const (
 	// MaxTreeDepth is the lowest default of core.maxTreeDepth in any build of Git.
 	// Beyond its own, a client cannot even fetch a branch that it never checks out.
 	MaxTreeDepth = 512
-	// MaxPathBytes is the longest path that any common system can create.
+	// MaxPathBytes is one more than the longest path that Linux can create. Only a stored path may be that long.
 	MaxPathBytes = 4096
+	// MaxNameBytes is the longest name that it can create. A stored name may be longer.
+	MaxNameBytes = 255
 )
 
 // An Extent measures the paths under a tree: the most names in one, and the most

@@ -322,7 +322,7 @@ func (s *stage) push(ctx context.Context, owner, name string, c *content, public
 	err := remote.PushUnlisted(ctx, c.refs, func(w io.Writer) error {
 		_, err := w.Write(c.pack)
 		return err
-	}, "admit=largeTree")
+	}, "admit=largeTree,largePathname")
 	if err == nil && c.lfs != nil {
 		_, err = s.send(ctx, remote.Token, http.MethodPut, remote.URL+lfsPath(c.lfs), c.lfs)
 	}

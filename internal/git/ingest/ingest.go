@@ -217,7 +217,7 @@ func (j *job) openStored(stored *scratch.Spool) (file *pack.File, err error) {
 	if stored.Len() > 0 {
 		file, err = pack.Open(stored.Bytes())
 	}
-	if err == nil && len(j.specials)+len(j.suspects) > 0 {
+	if err == nil && (len(j.specials)+len(j.suspects) > 0 || j.hasLongPaths) {
 		// These checks read the stored pack, so they count only if it is intact.
 		err = j.checkStored(file)
 		err = cmp.Or(stored.Check(), err)

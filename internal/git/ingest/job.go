@@ -67,6 +67,10 @@ type job struct {
 
 	// Set by measure: the new trees that may be beyond the limits.
 	suspects []git.ID
+	// hasLongPaths says that checkNewPaths may find something.
+	hasLongPaths bool
+	// longNames has the new trees with long names, until a commit is found to inherit those.
+	longNames map[git.ID]bool
 	// unchecked counts the entries that checkExtents or weigh has yet to look at.
 	unchecked int
 	// weights has what weigh has found, and metLoss says that some of that may be too low.
@@ -159,7 +163,10 @@ func (j *job) checkStored(file *pack.File) error {
 	if err := j.checkExtents(set); err != nil {
 		return err
 	}
-	return j.checkWeights(set)
+	if err := j.checkWeights(set); err != nil {
+		return err
+	}
+	return j.checkNewPaths(set, file)
 }
 
 func (j *job) entry(ref entryRef) *entry { return &j.entries[ref-1] }

@@ -66,7 +66,10 @@ func (j *job) measure() error {
 				top.next++
 			}
 		}
-		if e := j.entry(ref); e.isSuspect(j.Admitted.For(e.id)) {
+		e := j.entry(ref)
+		waived := j.Admitted.For(e.id)
+		j.notePath(e.extent, waived)
+		if e.isSuspect(waived) {
 			j.suspects = append(j.suspects, e.id)
 			if len(j.suspects) > maxRemembered {
 				return refuse("the pack has too many trees that may be too deep; " + InParts)
@@ -140,10 +143,13 @@ func (j *job) measureLink(e *entry, v *visit) (first entryRef, err error) {
 		weight = -weight
 	default:
 		e.extent = e.extent.Max(o.Extent.Under(int(l.nameBytes)))
+		if l.nameBytes > git.MaxNameBytes && j.Admitted.For(e.id)&git.RulePathBytes == 0 {
+			err = j.noteLongName(e.id)
+		}
 	}
 	v.sum += weight
 	v.unknown = v.unknown || weight == 0
-	return 0, nil
+	return 0, err
 }
 
 func (j *job) measureOf(id git.ID) (o pack.Object, first entryRef, err error) {
@@ -195,6 +201,7 @@ func (j *job) checkExtents(set *pack.Set) error {
 // checkSubtree recurses no deeper than the limits that it enforces.
 func (j *job) checkSubtree(set *pack.Set, at subtree, cleared map[subtree]bool) error {
 	o, err := set.Get(at.tree)
+	j.notePath(at.path.Plus(o.Extent), at.waived)
 	if err != nil || cleared[at] || at.path.Plus(o.Extent).Check(at.waived) == nil {
 		return err
 	}
@@ -208,6 +215,7 @@ func (j *job) checkSubtree(set *pack.Set, at subtree, cleared map[subtree]bool) 
 	var subtrees []subtree
 	for it := git.IterTree(body); it.Next(); {
 		path := at.path.Under(len(it.Entry.Name))
+		j.notePath(path, at.waived)
 		if err := path.Check(at.waived); err != nil {
 			return err
 		}

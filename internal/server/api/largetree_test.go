@@ -45,3 +45,37 @@ func TestEveryDoorRefusesATreeThatNobodyCanCheckOut(t *testing.T) {
 	equal(t, "main", a.value("main").String(), full)
 	a.commit("main", "a", "an edit adds no path")
 }
+
+func TestEveryDoorRefusesANewPathThatIsTooLong(t *testing.T) {
+	deep := strings.Repeat(strings.Repeat("d", 199)+"/", 20)
+	for _, path := range []string{strings.Repeat("n", 256), "src/" + strings.Repeat("n", 256), deep + strings.Repeat("n", 96)} {
+		t.Run(fmt.Sprint(len(path)), func(t *testing.T) {
+			c, admins := start(t, 1)
+			r, a, remote := c.Init(t), admins[0], c.Servers[0].Remote("acme/web")
+			commit := func(path, content string, parents ...string) string {
+				blob := strings.TrimSpace(string(r.Pipe([]byte(content), "hash-object", "-w", "--stdin")))
+				r.Git("update-index", "--add", "--cacheinfo", "100644", blob, path)
+				return r.Git(append([]string{"commit-tree", "-m", "m", r.Git("write-tree")}, parents...)...)
+			}
+			base := commit(path[:len(path)-1], "the longest")
+			r.Git("push", remote, base+":refs/heads/main")
+			long := commit(path, "too long", "-p", base)
+			r.Fails("largePathname", "push", remote, long+":refs/heads/main")
+			r.Fails("largePathname", "push", remote, long+":refs/for/main")
+			r.Git("push", "-o", "admit=largePathname", remote, long+":refs/heads/side")
+			a.commit("main", path[:len(path)-9], "a neighbour")
+			for route, body := range map[string]string{
+				"commits": commitBody("main", path, ""), "merges": `{"source": "side", "target": "main", "strategy": "squash"}`,
+			} {
+				if status, answer := a.try("POST "+web+"/"+route, body); status >= http.StatusInternalServerError || !strings.Contains(answer, "largePathname") {
+					t.Errorf("%s, %d bytes: got %d %s, want a refusal that names largePathname", route, len(path), status, answer)
+				}
+			}
+
+			// A branch that has the path goes on.
+			r.Git("push", remote, commit(path, "an edit", "-p", commit(path[:len(path)-2], "beside it", "-p", long))+":refs/heads/side")
+			a.commit("side", "unrelated", "x")
+			a.ok("POST "+web+"/merges", `{"source": "main", "target": "side", "strategy": "merge"}`)
+		})
+	}
+}

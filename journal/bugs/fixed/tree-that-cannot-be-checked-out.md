@@ -16,5 +16,7 @@
     The cost is that a tree over 254 deep is read to be checked.
   - Packs of format 4 are read as they are. Their trees are weighed by reading, once on each server while its cache lasts. That is the 420 ms above, for the first push after the upgrade.
     Counting an old tree as some fixed weight would have read nothing, but let a writer name a large one millions of times.
+  - `largePathname` also refuses a name of over 255 bytes and a path of 4,096, unless a parent of the commit has it. Checking each tree alone was simpler, but a stored long name
+    in the root would then have stopped every push. Commits are compared with their parents only if the pack has such a name or path.
 - **Test:** `TestTreeThatNoClientCanCheckOutIsRefused`, `TestWeightsStayExactThroughDeltas` and `TestTreesOfFormat4AreWeighedByReading` in `git/ingest`;
-  `TestEveryDoorRefusesATreeThatNobodyCanCheckOut` in `server/api`.
+  `TestEveryDoorRefusesATreeThatNobodyCanCheckOut` and `TestEveryDoorRefusesANewPathThatIsTooLong` in `server/api`.

@@ -1,0 +1,162 @@
+package ingest
+
+import (
+	"maps"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+)
+
+// notePath looks out for the one length that passes checkExtents, and that a new path must not have.
+func (j *job) notePath(path git.Extent, waived git.Rules) {
+	if path.PathBytes == git.MaxPathBytes && waived&git.RulePathBytes == 0 {
+		j.hasLongPaths = true
+	}
+}
+
+func (j *job) noteLongName(tree git.ID) error {
+	if j.longNames == nil {
+		j.longNames = map[git.ID]bool{}
+	}
+	j.longNames[tree] = true
+	j.hasLongPaths = true
+	if len(j.longNames) > maxRemembered {
+		return refuseLongPath(tree)
+	}
+	return nil
+}
+
+func refuseLongPath(tree git.ID) error {
+	return refuseObject(git.TypeTree, tree, git.Rules(0).Enforce(git.RulePathBytes,
+		"it has a new name of over %d bytes, or a new path of %d bytes or more", git.MaxNameBytes, git.MaxPathBytes))
+}
+
+// checkNewPaths refuses a path that Linux cannot create, unless a parent of its commit has it.
+// Stored histories have such paths, since other systems count a name's characters and not its bytes.
+func (j *job) checkNewPaths(set *pack.Set, pushed *pack.File) error {
+	if !j.hasLongPaths || pushed == nil {
+		return nil
+	}
+	for o, err := range pushed.All() {
+		if err == nil && o.Type == git.TypeCommit {
+			err = j.checkPathsOfCommit(set, o.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for tree := range j.longNames {
+		return refuseLongPath(tree) // No commit has it.
+	}
+	return nil
+}
+
+// A folder is a tree in a new commit, and those that its parents have at the same path.
+type folder struct {
+	tree   git.ID
+	before []git.ID
+	path   git.Extent
+}
+
+func (j *job) checkPathsOfCommit(set *pack.Set, id git.ID) error {
+	commit, err := j.readCommit(set, id)
+	if err != nil {
+		return err
+	}
+	root := folder{tree: commit.Tree}
+	for _, id := range commit.Parents {
+		parent, err := j.readCommit(set, id)
+		if err != nil {
+			return err
+		}
+		root.before = append(root.before, parent.Tree)
+	}
+	return j.checkFolder(set, root.tree, root)
+}
+
+func (j *job) readCommit(set *pack.Set, id git.ID) (git.Commit, error) {
+	body, err := j.readCharged(set, id)
+	if err != nil {
+		return git.Commit{}, err
+	}
+	return git.ParseCommit(body)
+}
+
+func (j *job) readCharged(set *pack.Set, id git.ID) ([]byte, error) {
+	o, err := set.Get(id)
+	if err != nil {
+		return nil, err
+	}
+	if err := j.spend(o.Type, max(o.Size, minReadBytes)); err != nil {
+		return nil, err
+	}
+	return set.Body(o)
+}
+
+// checkFolder recurses no deeper than checkExtents has allowed.
+func (j *job) checkFolder(set *pack.Set, root git.ID, at folder) error {
+	o, err := set.Get(at.tree)
+	if err != nil || slices.Contains(at.before, at.tree) {
+		return err
+	}
+	if o.Extent.PathBytes <= git.MaxNameBytes && at.path.Plus(o.Extent).PathBytes < git.MaxPathBytes {
+		return nil
+	}
+	delete(j.longNames, at.tree)
+	folders, err := j.checkNames(set, root, at)
+	for i := 0; i < len(folders) && err == nil; i++ {
+		err = j.checkFolder(set, root, *folders[i])
+		j.unchecked -= 1 + len(folders[i].before)
+	}
+	return err
+}
+
+// checkNames checks the entries of one folder, and returns the folders among them.
+func (j *job) checkNames(set *pack.Set, root git.ID, at folder) ([]*folder, error) {
+	folders, tooLong := map[string]*folder{}, map[string]bool{}
+	for version, id := range append([]git.ID{at.tree}, at.before...) {
+		body, err := j.readCharged(set, id)
+		if err != nil {
+			return nil, err
+		}
+		if version == 0 {
+			j.unchecked += at.list(body, folders, tooLong)
+		} else {
+			j.unchecked += inherit(body, folders, tooLong)
+		}
+		if j.unchecked > maxRemembered {
+			return nil, refuse("tree %v has too many folders to check", at.tree)
+		}
+	}
+	if len(tooLong) > 0 && (j.Admitted.For(root)|j.Admitted.For(at.tree))&git.RulePathBytes == 0 {
+		return nil, refuseLongPath(root)
+	}
+	return slices.Collect(maps.Values(folders)), nil
+}
+
+// list adds a folder's own folders, and the names that are too long for it. It counts the former.
+func (f folder) list(body []byte, folders map[string]*folder, tooLong map[string]bool) int {
+	for it := git.IterTree(body); it.Next(); {
+		path := f.path.Under(len(it.Entry.Name))
+		if len(it.Entry.Name) > git.MaxNameBytes || path.PathBytes >= git.MaxPathBytes {
+			tooLong[string(it.Entry.Name)] = true
+		}
+		if it.Entry.Mode.Type() == git.TypeTree {
+			folders[string(it.Entry.Name)] = &folder{tree: it.Entry.ID, path: path}
+		}
+	}
+	return len(folders)
+}
+
+// inherit excuses the names that an earlier version of a folder has. It counts the versions that it adds to folders.
+func inherit(earlier []byte, folders map[string]*folder, tooLong map[string]bool) (added int) {
+	for it := git.IterTree(earlier); it.Next(); {
+		delete(tooLong, string(it.Entry.Name))
+		if f := folders[string(it.Entry.Name)]; f != nil && it.Entry.Mode.Type() == git.TypeTree {
+			f.before = append(f.before, it.Entry.ID)
+			added++
+		}
+	}
+	return added
+}
