@@ -12,6 +12,8 @@ type Options struct {
 	// MayRetry is for a caller that repeats a Get at a pace of its own. Unless it is nil, an attempt
 	// may be silent for as long as a whole call, and another follows only if MayRetry says so.
 	MayRetry func() bool
+	// FirstBytes is set by [FirstBytes].
+	FirstBytes int
 
 	hedge   bool
 	twin    *Twin
@@ -30,6 +32,9 @@ func OptionsOf(opts []Option) (o Options) {
 // BackgroundIf marks a Put for which nobody waits. It goes one part at a time and is never
 // hedged, so that it leaves the network and the store to the writes that commit pushes.
 func BackgroundIf(background bool) Option { return func(o *Options) { o.Background = background } }
+
+// FirstBytes lets a Get of an object that is not empty return only its first n bytes. [Info.Size] may then be theirs. Zero asks for all.
+func FirstBytes(n int) Option { return func(o *Options) { o.FirstBytes = n } }
 
 // HedgeIf lets a [Monitor] send a call a second time if it is overdue, and take the first success. The twin
 // that loses is cancelled, but may still land, like any write that got no answer. So a Put may

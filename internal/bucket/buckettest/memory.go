@@ -152,6 +152,9 @@ func (m *Memory) Get(ctx context.Context, key string, known bucket.Version, opts
 		return nil, bucket.Info{}, err
 	}
 	bucket.OptionsOf(opts).NoteTag(o.tag)
+	if n := bucket.OptionsOf(opts).FirstBytes; n > 0 {
+		o.data = o.data[:min(n, len(o.data))]
+	}
 	return bytes.Clone(o.data), o.Info, nil
 }
 

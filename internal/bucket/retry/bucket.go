@@ -56,7 +56,7 @@ func (b *Bucket) Get(ctx context.Context, key string, known bucket.Version, opts
 	var tag bucket.Tag
 	o := bucket.OptionsOf(opts)
 	err = b.retry(ctx, briefStallTimeout, o.MayRetry, func(a *Attempt) (err error) {
-		data, info, tag, err = b.driver.Get(ctx, a, key, known)
+		data, info, tag, err = b.driver.Get(ctx, a, key, known, o.FirstBytes)
 		return err
 	})
 	if err != nil {

@@ -24,7 +24,7 @@ var (
 // watch it. Any failure may be followed by another attempt, unless it is marked [Final].
 // Otherwise the methods are as those of [bucket.Bucket].
 type Driver interface {
-	Get(ctx context.Context, a *Attempt, key string, known bucket.Version) ([]byte, bucket.Info, bucket.Tag, error)
+	Get(ctx context.Context, a *Attempt, key string, known bucket.Version, firstBytes int) ([]byte, bucket.Info, bucket.Tag, error)
 	ReadAt(ctx context.Context, a *Attempt, key string, dst []byte, offset int64) (bucket.Tag, error)
 	Put(ctx context.Context, a *Attempt, key string, body *io.SectionReader, tag bucket.Tag) error
 	// Swap is never repeated, so only ctx limits how long it waits.

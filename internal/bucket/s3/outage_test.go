@@ -352,9 +352,9 @@ type paused struct {
 	until time.Time
 }
 
-func (p paused) Get(ctx context.Context, a *retry.Attempt, key string, known bucket.Version) ([]byte, bucket.Info, bucket.Tag, error) {
+func (p paused) Get(ctx context.Context, a *retry.Attempt, key string, known bucket.Version, firstBytes int) ([]byte, bucket.Info, bucket.Tag, error) {
 	defer func() { time.Sleep(time.Until(p.until)) }()
-	return p.Driver.Get(ctx, a, key, known)
+	return p.Driver.Get(ctx, a, key, known, firstBytes)
 }
 
 func TestPauseOfTheServerIsNotSilenceOfTheStore(t *testing.T) {

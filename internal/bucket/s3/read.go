@@ -57,13 +57,16 @@ func newReader(ctx context.Context, o s3.Options, name string) (*reader, error) 
 }
 
 // get sends one GET, with one header unless its value is empty.
-func (r *reader) get(ctx context.Context, client s3.HTTPClient, key, header, value string) (*http.Response, error) {
+func (r *reader) get(ctx context.Context, client s3.HTTPClient, key string, known bucket.Version, span string) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, r.baseURL+httpbinding.EscapePath(key, false), nil)
 	if err != nil {
 		return nil, retry.Final(err)
 	}
-	if value != "" {
-		req.Header.Set(header, value)
+	if known != bucket.Absent {
+		req.Header.Set("If-None-Match", string(known))
+	}
+	if span != "" {
+		req.Header.Set("Range", "bytes="+span)
 	}
 	req.Header.Set("X-Amz-Content-Sha256", emptySHA256)
 	credentials, err := r.credentials.Retrieve(ctx)
@@ -102,16 +105,20 @@ func readFailure(resp *http.Response) error {
 	return &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: resp}, Err: &api}
 }
 
-func (d *Driver) get(ctx context.Context, a *retry.Attempt, key, header, value string) (*http.Response, error) {
+func (d *Driver) get(ctx context.Context, a *retry.Attempt, key string, known bucket.Version, span string) (*http.Response, error) {
 	pin := d.transport.pin.Load()
 	client := sender{transport: d.transport, attempt: a, isCheck: pin != nil && key == pin.key}
-	resp, err := d.reader.get(ctx, client, d.prefix+key, header, value)
+	resp, err := d.reader.get(ctx, client, d.prefix+key, known, span)
 	return resp, classify(err)
 }
 
 // Get implements [retry.Driver].
-func (d *Driver) Get(ctx context.Context, a *retry.Attempt, key string, known bucket.Version) (data []byte, info bucket.Info, _ bucket.Tag, _ error) {
-	resp, err := d.get(ctx, a, key, "If-None-Match", string(known))
+func (d *Driver) Get(ctx context.Context, a *retry.Attempt, key string, known bucket.Version, firstBytes int) (data []byte, info bucket.Info, _ bucket.Tag, _ error) {
+	var span string
+	if firstBytes > 0 {
+		span = fmt.Sprint("0-", firstBytes-1)
+	}
+	resp, err := d.get(ctx, a, key, known, span)
 	if err != nil {
 		return nil, info, "", err
 	}
@@ -121,7 +128,8 @@ func (d *Driver) Get(ctx context.Context, a *retry.Attempt, key string, known bu
 	if err != nil || info.Version == bucket.Absent {
 		return nil, info, "", unproven("ETag or date")
 	}
-	if info.Size < 0 || info.Size > maxGetBytes || resp.StatusCode != http.StatusOK {
+	fromStart := span != "" && strings.HasPrefix(resp.Header.Get("Content-Range"), "bytes 0-")
+	if info.Size < 0 || info.Size > maxGetBytes || (resp.StatusCode != http.StatusOK && !fromStart) {
 		return nil, info, "", retry.Final(fmt.Errorf("unusable reply: %+v", info))
 	}
 	info.Modified = notAfter(info.Modified, resp.Header)
@@ -133,7 +141,7 @@ func (d *Driver) Get(ctx context.Context, a *retry.Attempt, key string, known bu
 // ReadAt implements [retry.Driver].
 func (d *Driver) ReadAt(ctx context.Context, a *retry.Attempt, key string, dst []byte, offset int64) (bucket.Tag, error) {
 	span := fmt.Sprintf("%d-%d", offset, offset+int64(len(dst))-1)
-	resp, err := d.get(ctx, a, key, "Range", "bytes="+span)
+	resp, err := d.get(ctx, a, key, bucket.Absent, span)
 	if err != nil {
 		return "", err
 	}

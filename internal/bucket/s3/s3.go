@@ -63,7 +63,7 @@ func (d *Driver) Swap(ctx context.Context, key string, old bucket.Version, body 
 	case err == nil:
 		d.quotedTags.Store(true)
 	case statusOf(err) == http.StatusPreconditionFailed && !d.quotedTags.Load():
-		if _, _, _, errRead := d.Get(ctx, nil, key, old); errors.Is(errRead, bucket.ErrUnchanged) {
+		if _, _, _, errRead := d.Get(ctx, nil, key, old, 0); errors.Is(errRead, bucket.ErrUnchanged) {
 			d.bareTags.Store(true)
 			version, err = d.putIf(ctx, key, old, body, true)
 		}
