@@ -43,21 +43,27 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 	defer time.AfterFunc(submitGrace, stopSending)
 
 	known, _ := p.Latest()
-	p.set.tasks.Go(func() { p.send(sending, proposal, known) })
+	unanswered, answered := context.WithCancel(deciding)
+	defer answered()
+	p.set.tasks.Go(func() {
+		defer answered()
+		p.send(sending, proposal, known)
+	})
 	var (
 		outcome wal.Outcome
 		verdict wal.Verdict
 		judge   *wal.State
 	)
-	err = p.Watch(deciding, func(state *wal.State, index *wal.Index) bool {
+	err = p.Watch(deciding, func(state *wal.State, _ *wal.Index) bool {
 		if outcome == wal.Pending {
 			judge = state
 			outcome, verdict = state.OutcomeOf(proposal, known.Index.Position)
 		}
-		// A verdict can be read from a carried record, but is not given until that record is durable.
-		// The committer's head says so, and so does any later one.
-		return outcome != wal.Pending && verdict.Position <= index.Stored()
+		return outcome != wal.Pending
 	})
+	if err == nil {
+		err = p.awaitDurable(deciding, unanswered, verdict.Position)
+	}
 	if err != nil {
 		return wal.Verdict{}, fmt.Errorf("no verdict from storage: %w", err)
 	}
@@ -65,6 +71,21 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 		return wal.Verdict{}, ErrForgotten
 	}
 	return verdict, p.witness(deciding, judge)
+}
+
+// awaitDurable returns nil once the records up to a position have been written. A verdict can be read from a carried record,
+// but is not given before then. The committer's head says so, and so does any later one. If none has come when expecting
+// ends, the bucket is asked: a quiet log's index carries its last record for good.
+func (p *Proposer) awaitDurable(ctx, expecting context.Context, position wal.Position) error {
+	_ = p.Watch(expecting, func(_ *wal.State, index *wal.Index) bool { return position <= index.Stored() }) // The latest head decides.
+	return p.makeDurable(ctx, position)
+}
+
+func (p *Proposer) makeDurable(ctx context.Context, position wal.Position) error {
+	if head, _ := p.Latest(); position > head.Index.Stored() {
+		return p.set.commits.MakeDurable(ctx, p.Repo(), head.Index)
+	}
+	return nil
 }
 
 // send can ignore a failure. The entry may have been logged all the same, and only the log can tell.
@@ -86,6 +107,9 @@ func (p *Proposer) witness(ctx context.Context, state *wal.State) error {
 // propose the entry, and so have not waited for what [Proposer.Submit] does. Any error is a [replica.ErrUnknown].
 func (p *Proposer) Vouch(ctx context.Context, state *wal.State, receipt *wal.Receipt) error {
 	err := p.witness(ctx, state)
+	if err == nil {
+		err = p.makeDurable(ctx, receipt.Verdict.Position)
+	}
 	if err == nil && receipt.Verdict.Code == wal.Accepted {
 		err = p.borrowed.await(ctx, state, true)
 	}

@@ -125,10 +125,7 @@ func TestEntryWhoseSwapMayYetLandIsUnknown(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {
 		swaps := make(chan func() error, 1000)
 		writer.when(func(call buckettest.Call) bool { return call.Op == buckettest.Swap },
-			func(ctx context.Context, apply func() error) error {
-				if _, _, err := reader.store.Get(ctx, testRepo.IndexKey(), bucket.Absent); err != nil {
-					return apply() // The first swap links nothing.
-				}
+			func(_ context.Context, apply func() error) error {
 				swaps <- apply
 				return errStore
 			})
@@ -146,7 +143,7 @@ func TestVoidEntryIsStampedAnewAndAForgottenOneIsNot(t *testing.T) {
 	for windows, want := range map[int]error{1: nil, 3: replica.ErrUnknown} {
 		inWorld(t, func(t *testing.T, writer, reader *server) {
 			var flood sync.Once
-			writer.when(func(call buckettest.Call) bool { return call.Op == buckettest.Put },
+			writer.when(func(call buckettest.Call) bool { return call.Op == buckettest.Swap },
 				func(_ context.Context, apply func() error) error {
 					flood.Do(func() { reader.flood(windows * int(wal.Window)) })
 					return apply()

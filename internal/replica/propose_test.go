@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,11 +93,15 @@ func TestReplicaThatLagsBeyondTheIndexsTailStillInstallsItsCheckpoint(t *testing
 		writer.tick()
 		base := reader.confirm()
 		defer base.Release()
-		defer reader.holdBack(func(call buckettest.Call) bool { return strings.HasSuffix(call.Key, string(wal.KindRecord)) })()
+		var carried atomic.Value // No swap is made until that one is known to be durable.
+		defer reader.holdBack(func(call buckettest.Call) bool {
+			return strings.HasSuffix(call.Key, string(wal.KindRecord)) && call.Key != carried.Load()
+		})()
 		for range 200 {
 			writer.tick()
 		}
-		must(reader.ConfirmHead(t.Context()))
+		last, _ := must(reader.ConfirmHead(t.Context())).Index.Carried()
+		carried.Store(last.Link(testRepo).Key)
 		checkpoint := must(base.NewCheckpoint(&wal.Manifest{Position: base.Position, Facts: base.Facts}, nil))
 		if !must(reader.Install(t.Context(), base.State, checkpoint)) {
 			t.Error("the checkpoint was refused")

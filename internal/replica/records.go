@@ -2,10 +2,13 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"golang.org/x/sync/semaphore"
 
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -49,7 +52,7 @@ func (b builder) readRecords(ctx context.Context, index *wal.Index, from wal.Fin
 			}
 			read := &recordRead{done: make(chan struct{}), weight: weight, record: record}
 			reads <- read
-			go b.readRecord(ctx, read)
+			go b.readRecord(ctx, index, read)
 		}
 	}()
 	return func(yield func(*recordRead, error) bool) {
@@ -66,7 +69,23 @@ func (b builder) readRecords(ctx context.Context, index *wal.Index, from wal.Fin
 	}
 }
 
-func (b builder) readRecord(ctx context.Context, read *recordRead) {
+func (b builder) readRecord(ctx context.Context, index *wal.Index, read *recordRead) {
 	defer close(read.done)
-	read.entries, read.err = read.record.Read(ctx, b.repo, b.ReadFile)
+	fetch := b.ReadFile
+	if index.IsUnsettled(read.record.Nonce) {
+		fetch = b.readUnsettled
+	}
+	read.entries, read.err = read.record.Read(ctx, b.repo, fetch)
+}
+
+// readUnsettled reads a record whose bytes were left out of an abridged head. While the whole index has them, it is not lost.
+func (b builder) readUnsettled(ctx context.Context, link bucket.Link) ([]byte, error) {
+	data, err := b.set.blocks.Read(ctx, link, b.route(link))
+	if !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrMismatch) {
+		return data, err
+	}
+	if data, ok := commit.ReadUnsettled(ctx, b.set.config.Bucket, b.repo, link); ok {
+		return data, nil
+	}
+	return b.ReadFile(ctx, link)
 }

@@ -121,14 +121,17 @@ end:
 	:: atomic { attempts < ATTEMPTS -> copy(head, index) } /* It reads the index, */
 	:: atomic { attempts < ATTEMPTS -> copy(head, heads[1 - _pid]) } /* or takes a peer's word. */
 
-	/* Any committer may write a carried record. A head that carries none says that all are durable. */
+	/* It reads a carried record back, or failing that writes it, as any committer may. A head that carries none says that all are durable. */
 	:: atomic {
 		attempts < ATTEMPTS && head.carried ->
+		if
+		:: (stored & head.carried)
 #ifdef MISTAKE_TRUST_FAILED_WRITE
-		sentRecords = sentRecords | head.carried;
+		:: sentRecords = sentRecords | head.carried
 #else
-		put(head.carried);
+		:: put(head.carried)
 #endif
+		fi;
 		head.carried = 0
 	}
 
@@ -151,7 +154,7 @@ end:
 			link(n);
 			next.carried = BIT(n);
 			sentRecords = sentRecords | BIT(n)
-		:: !next.carried -> /* Record first. Such a record may close the generation. */
+		:: !next.carried -> /* No index carries it, so it is written first. Only such a record may close the generation. */
 			put(BIT(n));
 			ready = n;
 			link(n);

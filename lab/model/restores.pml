@@ -1,8 +1,9 @@
 /*
- * How internal/log/commit lets go of a kept record, while someone puts backups back (seen.go).
+ * How internal/log/commit lets go of a kept record, while someone puts backups back (settle.go).
  *
  * The index begins with the bytes of one record. Anyone may write that record at any time: its first
- * committer, one that takes over, or a repair. Two committers look for it, and make SWAPS swaps between them.
+ * committer, one that takes over, or a repair. Two committers read it back, and make SWAPS swaps between them.
+ * Each version names a write that its committer knew of, so either can settle the record from the index alone.
  * Any process may pause for ever, and a swap may land at any later time, or never.
  *
  * The operator has BACKUPS backups at a time, and restores as often as it likes. Each restore goes
@@ -17,9 +18,9 @@
 
 typedef Bucket {
 	byte version;
-	byte swaps;
+	byte named; /* the write that the index names, or 0 */
 	bool letGo; /* the index no longer has the record's bytes */
-	byte mark   /* of the write that the record's key has, or 0 if it has none */
+	byte nonce   /* of the write that the record's key has, or 0 if it has none */
 }
 
 Bucket now;
@@ -29,53 +30,46 @@ byte taken, writes, attempts;
 /* Swaps that have been sent, by the version that they would write. */
 bool sent[SWAPS + 1];
 bool letsGo[SWAPS + 1];
+byte names[SWAPS + 1];
 byte condition[SWAPS + 1];
 
 inline copy(to, from) {
 	to.version = from.version;
-	to.swaps = from.swaps;
+	to.named = from.named;
 	to.letGo = from.letGo;
-	to.mark = from.mark
+	to.nonce = from.nonce
 }
 
 inline forget() {
 	taken--;
 	backups[taken].version = 0;
-	backups[taken].swaps = 0;
+	backups[taken].named = 0;
 	backups[taken].letGo = false;
-	backups[taken].mark = 0
-}
-
-/* A version with so many swaps was current at some time after the write that the committer knows of. */
-inline date(n) {
-	if
-	:: mark && (!dated || n < datedAt) -> dated = true; datedAt = n
-	:: else
-	fi
+	backups[taken].nonce = 0
 }
 
 active [2] proctype committer() {
-	byte version, swaps;  /* its head */
-	byte mark, datedAt;   /* its sighting */
-	bool dated, seen;
+	byte version, named; /* its head */
+	byte nonce;           /* the last write that it has read back */
+	bool settled;
 	byte n;
 end:
 	do
 	:: d_step { /* It reads the index. */
 		!now.letGo ->
-		seen = seen && version == now.version;
+#ifndef MISTAKE_SETTLED_ON_ANY_VERSION
+		settled = settled && version == now.version;
+#endif
 		version = now.version;
-		swaps = now.swaps;
-		date(swaps)
+		named = now.named
 	}
-	:: d_step { /* It looks. */
-		now.mark ->
-		if
-		:: now.mark != mark -> mark = now.mark; dated = false; datedAt = 0; seen = false
-		:: else -> seen = seen || (dated && swaps > datedAt)
-		fi
-#ifdef MISTAKE_TRUST_FIRST_LOOK
-		seen = true
+	:: d_step { /* It reads the record back. */
+		now.nonce ->
+		nonce = now.nonce;
+#ifdef MISTAKE_TRUST_FIRST_READ_BACK
+		settled = true
+#else
+		settled = (nonce == named)
 #endif
 	}
 	:: d_step { /* It sends a swap. */
@@ -84,15 +78,20 @@ end:
 		n = attempts;
 		sent[n] = true;
 		condition[n] = version;
-#ifdef MISTAKE_LET_GO_UNSEEN
-		letsGo[n] = dated && swaps > datedAt
+		names[n] = (nonce -> nonce : named);
+#ifdef MISTAKE_LET_GO_UNREAD
+		letsGo[n] = (named != 0)
 #else
-		letsGo[n] = seen
+		letsGo[n] = settled
 #endif
 	}
+	if /* A read-back may end while the swap is in flight. It counts for the version after which it began. */
+	:: d_step { now.nonce -> nonce = now.nonce; settled = (nonce == named) }
+	:: skip
+	fi;
 	atomic {
 		if
-		:: !sent[n] && !letsGo[n] -> date(swaps); version = n; swaps++ /* It has landed, and says so. */
+		:: !sent[n] && !letsGo[n] -> version = n; named = names[n] /* It has landed, and says so. */
 		:: skip
 		fi;
 		n = 0
@@ -103,9 +102,9 @@ end:
 inline land(n) {
 	sent[n] && condition[n] == now.version ->
 	now.version = n;
-	now.swaps++;
+	now.named = names[n];
 	now.letGo = now.letGo || letsGo[n];
-	assert(!now.letGo || now.mark);
+	assert(!now.letGo || now.nonce);
 #ifdef MISTAKE_TWIN_HAS_SAME_BYTES
 	skip
 #else
@@ -120,9 +119,9 @@ end:
 		writes < WRITES ->
 		writes++;
 #ifdef MISTAKE_WRITES_LOOK_ALIKE
-		now.mark = 1
+		now.nonce = 1
 #else
-		now.mark = writes
+		now.nonce = writes
 #endif
 	}
 	:: d_step { land(1) }

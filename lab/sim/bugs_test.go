@@ -35,12 +35,14 @@ var bugs = []bug{
 	{
 		// The committer answers as it sends the swap, and the receiver takes its word.
 		"acknowledge-before-swap", regexp.MustCompile(`was acknowledged at|no index has had`),
-		[]edit{{"propose/verdict.go", "return verdict, p.witness(deciding, judge)", "_ = judge\nreturn verdict, nil"}, {"log/commit/swap.go", "\tc.swapping = true\n", `
-			c.swapping = true
-			for _, b := range a.batches {
-				for _, r := range b.requests {
-					r.finish(result{head: Head{Index: a.index, Version: "early", encoded: a.index.Encode()}})
-					r.finish, r.ctx = func(result) {}, c.ctx
+		[]edit{{"propose/verdict.go", "return verdict, p.witness(deciding, judge)", "_ = judge\nreturn verdict, nil"}, {"log/commit/swap.go", "\tm.swapping = true\n", `
+			m.swapping = true
+			if a.carried != nil {
+				for _, r := range a.carried.requests {
+					if r.done != nil {
+						m.do(answer{r.done, result{head: Head{Index: a.index, Version: "early"}.stored()}})
+						r.done, r.ctx = nil, context.Background()
+					}
 				}
 			}
 		`}},
@@ -85,11 +87,11 @@ var bugs = []bug{
 		// A swap that got no answer is reported as one that did not happen.
 		"unknown-swap-is-lost", regexp.MustCompile(`client was told`),
 		[]edit{
-			{"log/commit/swap.go", "\tc.noAnswerLocked()\n", "c.noAnswerLocked()\nc.failAllLocked(bucket.ErrConflict)\n"},
+			{"log/commit/swap.go", "\tm.contest.noAnswer(", "m.fail(bucket.ErrConflict)\nm.contest.noAnswer("},
 			{"log/commit/forward.go", "if err == nil || ctx.Err() != nil ||", "if err == nil || errors.Is(err, bucket.ErrConflict) || ctx.Err() != nil ||"},
 			{"log/commit/forward.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
 			{"propose/verdict.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
-			{"propose/verdict.go", "p.set.tasks.Go(func() { p.send(sending, proposal, known) })", `
+			{"propose/verdict.go", "p.set.tasks.Go(func() {\n\t\tdefer answered()\n\t\tp.send(sending, proposal, known)\n\t})", `
 				deciding, lose := context.WithCancelCause(deciding)
 				p.set.tasks.Go(func() {
 					head, committer, err := p.set.commits.Submit(sending, p.Repo(), proposal, known)
@@ -98,8 +100,8 @@ var bugs = []bug{
 					}
 					p.Learn(head, committer)
 				})`},
-			{"propose/verdict.go", "\t})\n\tif err != nil {\n", `
-				})
+			{"propose/verdict.go", "verdict.Position)\n\t}\n\tif err != nil {\n", `verdict.Position)
+				}
 				if errors.Is(err, bucket.ErrConflict) && outcome == wal.Pending {
 					return wal.Verdict{Code: wal.Outdated}, nil
 				}
@@ -110,22 +112,22 @@ var bugs = []bug{
 	{
 		// A receiver gives a verdict that it has read from a carried record.
 		"acknowledge-carried", regexp.MustCompile(`before its record was written`),
-		[]edit{{"propose/verdict.go", "index.Stored()", "index.Position"}},
+		[]edit{{"propose/verdict.go", "unanswered, verdict.Position)", "unanswered, 0)"}},
 	},
 	{
 		// The committer takes the swap's success for that of both writes.
 		"ignore-carried-write", regexp.MustCompile(`before its record was written|the bucket lacks`),
-		[]edit{{"log/commit/swap.go", "errRecord = c.putRecord(", "_ = c.putRecord("}},
+		[]edit{{"log/commit/swap.go", "w.recordErr = s.putRecord(", "_ = s.putRecord("}},
 	},
 	{
 		// A committer drops the bytes of a record that nobody has written.
 		"swap-past-carried", regexp.MustCompile(`the bucket lacks`),
-		[]edit{{"log/commit/committer.go", "case c.mustStoreLocked() && !c.swapping:", "case false:"}},
+		[]edit{{"log/commit/machine.go", "m.settler.durable(m.head) && ", ""}},
 	},
 	{
 		// A committer that takes over writes other bytes under the carried record's key.
 		"store-other-bytes", regexp.MustCompile(`the bucket lacks`),
-		[]edit{{"log/commit/carry.go", "c.putRecord(ctx, record, record.Carried,", "c.putRecord(ctx, record, make([]byte, record.Size),"}},
+		[]edit{{"log/commit/store.go", "write, _, err := s.putRecord(ctx, record, record.Carried)", "write, _, err := s.putRecord(ctx, record, make([]byte, record.Size))"}},
 	},
 	{
 		// A push is refused for an object that only a stale replica lacks.
@@ -162,7 +164,7 @@ var bugs = []bug{
 		"link-closed-generation", regexp.MustCompile(`the bucket lacks|while the log names it`),
 		[]edit{
 			{"log/wal/index.go", "record.Generation != ix.Generation || ", ""},
-			{"log/commit/swap.go", "case b.record.Generation != c.head.Index.Generation:", "case false:"},
+			{"log/commit/batch.go", "w.record.Generation != index.Generation", "false"},
 		},
 	},
 	{
@@ -175,7 +177,7 @@ var bugs = []bug{
 	},
 	{
 		"never-adopt", regexp.MustCompile(`peerless push`),
-		[]edit{{"log/commit/announce.go", "c.adoptMarkerLocked(info.Key)", "_ = info"}},
+		[]edit{{"log/commit/adopt.go", "a.adopt(info.Key)", "_ = info"}},
 	},
 	{
 		"leak-replaced-pack", regexp.MustCompile(`idle s\d has`),

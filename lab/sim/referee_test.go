@@ -148,10 +148,10 @@ func (r *referee) swappedLocked() {
 			r.w.violation("index %d passes what the bucket lacks: %s", index.Swaps, record.Link(repo).Key)
 		}
 	}
-	if index.Abridged || len(data)-inIndex >= wal.MaxIndexBytes || len(data) >= 64<<10 || index.Swaps != r.index.Swaps+1 {
+	if index.Abridged || len(data)-inIndex >= wal.MaxIndexBytes || len(data) >= 256<<10 || index.Swaps != r.index.Swaps+1 {
 		r.w.violation("index %d of %d bytes follows index %d", index.Swaps, len(data), r.index.Swaps)
 	}
-	if index.Checkpoint.Position > index.Seen() {
+	if index.Checkpoint.Position > index.Settled() {
 		r.w.violation("the checkpoint at %d passes a carried record", index.Checkpoint.Position)
 	}
 	for _, last := range r.index.Tail {

@@ -206,7 +206,7 @@ func (l *watchedLog) catchUp() {
 	records, _, err := index.RecordsAfter(l.w.Context(), l.read, fetch)
 	l.read, l.records = index.Fingerprint(), l.records+len(records)
 	for _, record := range must(records, err) {
-		for _, e := range must(record.Decode(testRepo, must(fetch(l.w.Context(), record.Link(testRepo))))) {
+		for _, e := range must(record.Read(l.w.Context(), testRepo, fetch)) {
 			if logged, ok := l.waiting.Load(e.ID); ok {
 				time.AfterFunc(100*time.Millisecond, logged.(context.CancelFunc))
 			}

@@ -41,28 +41,64 @@ func (s *server) writesTaken(p wal.Proposal) float64 {
 	return float64(time.Since(begun)) / float64(writeTime)
 }
 
-func TestOnlyASmallPushToABusyLogTakesOneWrite(t *testing.T) {
+func TestEveryEntryThatFitsTakesOneWrite(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		a := w.servers[0]
-		a.warmUp()
-		// Each also looks for what the index keeps of those before it.
+		pack := proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: a.write(wal.KindPack)}}})
 		for _, c := range []struct {
-			name          string
-			proposal      wal.Proposal
-			pause         time.Duration
-			writes, looks float64
+			name        string
+			proposal    wal.Proposal
+			pause, want time.Duration
 		}{
-			{"a small push", newPush(100, nil), 0, 1, 0},
-			{"the largest that fits", newPush(wal.MaxCarryingBytes-wal.MaxIndexBytes, nil), 0, 1, 0},
-			{"a larger push", newPush(wal.MaxCarryingBytes, nil), 0, 3, 2},
-			{"a push with a key", newPush(100, new(wal.Key)), 0, 2, 0},
-			{"another entry", newProposal(), 0, 3, 2},
-			{"a small push to a quiet log", newPush(100, nil), 2 * busyGap, 3, 1},
+			{"a first push", newPush(100, nil), 0, writeTime},
+			{"a push with a key", newPush(100, new(wal.Key)), 0, writeTime},
+			{"another entry", newProposal(), 0, writeTime},
+			{"the largest inline pack", newPush(wal.MaxInlinePackBytes, nil), 0, writeTime},
+			{"a push to a busy log", newPush(100, nil), writeTime, writeTime},
+			{"one right after it", newPush(100, nil), 0, readTime + writeTime},
+			{"a push after a pause", newPush(100, nil), 2 * busyGap, writeTime},
+			{"a push to a quiet log", newPush(100, nil), 2 * linger, readTime + writeTime},
+			{"a push with a file", pack, 2 * linger, 2 * (readTime + writeTime)},
+			{"a barrier", newApart(), 2 * linger, 2*readTime + 3*writeTime},
 		} {
 			time.Sleep(c.pause)
-			if got, want := a.writesTaken(c.proposal), (c.writes*float64(writeTime)+c.looks*float64(readTime))/float64(writeTime); got != want {
-				w.Errorf("%s took %v writes, want %v", c.name, got, want)
+			begun := time.Now()
+			if _, _, err := a.Submit(w.Context(), testRepo, c.proposal, w.head().stored()); err != nil || time.Since(begun) != c.want {
+				w.Errorf("%s took %v (%v), want %v", c.name, time.Since(begun), err, c.want)
 			}
+		}
+	})
+}
+
+// Each push finds a new committer, which knows only what the index and the receiver tell it.
+func TestQuietLogSettlesItsRecordsAndSpillsItsTail(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		for i := range 300 {
+			known, begun := w.head(), time.Now()
+			if i%2 == 0 {
+				known = known.stored()
+			}
+			_, _, err := w.servers[1].Submit(w.Context(), testRepo, newPush(5000, nil), known)
+			index := w.head().Index
+			if err != nil || time.Since(begun) > readTime+writeTime || len(index.Unsettled) > 2 || len(index.Tail) > 100 {
+				w.Fatalf("push %d took %v (%v), and left %d of %d records unsettled", i, time.Since(begun), err, len(index.Unsettled), len(index.Tail))
+			}
+			time.Sleep(2 * linger)
+		}
+	})
+}
+
+func TestOldHeadDoesNotBringBackARecordThatWasSwept(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a := w.servers[0]
+		a.submit(newProposal())
+		old := w.head()
+		a.submit(newApart())
+		key := old.Index.Tail[0].Link(testRepo).Key
+		must(0, w.bucket.Delete(w.Context(), key))
+		time.Sleep(2 * linger)
+		if _, _, err := a.Submit(w.Context(), testRepo, newProposal(), old); err != nil || bucket.Look(w.Context(), w.bucket, key) == nil {
+			w.Errorf("want a commit that leaves %s deleted, got %v", key, err)
 		}
 	})
 }
@@ -101,38 +137,43 @@ func TestSmallestPushesAreCarriedFirst(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		a := w.servers[0]
 		a.warmUp()
-		const size = wal.MaxCarryingBytes / 4
-		if waits := a.waitsOf(newPush(3*size, nil), newPush(size, nil), newPush(size, nil)); waits[1] != 2 || waits[2] != 2 {
-			w.Errorf("the pushes took %v writes, want 2 for the smaller ones", waits)
+		const size = wal.MaxInlinePackBytes / 2
+		const most = 2 + float64(readTime)/float64(writeTime) + 0.01
+		if waits := a.waitsOf(newPush(2*size, nil), newPush(size, nil), newPush(size, nil)); waits[0] <= most || waits[1] > most || waits[2] > most {
+			w.Errorf("the pushes took %v writes, want 2 and a read for only the smaller ones", waits)
 		}
 	})
 }
 
-// quickLooks reads parts of files in no time.
-type quickLooks struct {
-	bucket.Bucket
-	direct bucket.Bucket
-}
-
-func (q quickLooks) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
-	return q.direct.ReadAt(ctx, key, dst, offset, opts...)
-}
-
-func TestSwapWaitsForARecordThatIsAMomentLate(t *testing.T) {
+func TestRecordThatIsAMomentLateCostsABusyLogNoFurtherSwap(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		a := w.servers[0]
-		a.config.Bucket = quickLooks{a.config.Bucket, w.bucket} // Or the look between two swaps would do the waiting.
-		a.warmUp()
-		var records atomic.Int64
 		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if isRecordWrite(call) && records.Add(1) > 1 && !w.head().Index.Carries(testRepo, call.Key) {
+			if isRecordWrite(call) && !w.head().Index.Carries(testRepo, call.Key) {
 				time.Sleep(writeTime / 30)
 			}
 			return apply()
 		}
 		defer a.keepCarrying()()
-		if writes := a.writesTaken(newPush(wal.MaxCarryingBytes, nil)); writes > 4.2 {
-			w.Errorf("a push that goes record first took %v writes, want its three and the swap in flight", writes)
+		if writes := a.writesTaken(newPush(64<<10, nil)); writes > 2.5 {
+			w.Errorf("the push took %v writes, want its own and the swap in flight", writes)
+		}
+	})
+}
+
+func TestSlowReadBacksRunBesideSwaps(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a := w.servers[0]
+		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.ReadAt {
+				time.Sleep(5 * writeTime)
+			}
+			return apply()
+		}
+		for range 50 {
+			if writes := a.writesTaken(newPush(100, nil)); writes > 1.5 {
+				w.Fatalf("a push took %v writes, want one and a half at most", writes)
+			}
 		}
 	})
 }
@@ -193,7 +234,7 @@ func TestCarriedRecordIsWrittenByWhoeverSwapsNext(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		b.submit(newProposal())
-		if w.head().carries() || !w.logged(p) {
+		if _, err := bucket.Read(w.Context(), w.bucket, record.Link(testRepo)); err != nil || !w.logged(p) {
 			w.Fatal("want the push in a record of its own")
 		}
 	})

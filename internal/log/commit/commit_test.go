@@ -85,6 +85,21 @@ func TestRecordIsWrittenAnewIfItsGenerationCloses(t *testing.T) {
 			a.submit(proposalOf(wal.Entry{Condemn: &wal.Condemn{}}))
 			return w.bucket.Delete(ctx, call.Key)
 		})
+		b.submit(newApart())
+	})
+}
+
+func TestRecordOfALostSwapIsWrittenAnewIfItsGenerationCloses(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		a, b := w.servers[0], w.servers[1]
+		b.peerless.Store(true)
+		b.once(is(buckettest.Swap), func(ctx context.Context, _ buckettest.Call, apply func() error) error {
+			time.Sleep(writeTime)
+			record := must(w.bucket.List(ctx, "", "", 1))[0]
+			a.submit(proposalOf(wal.Entry{Condemn: &wal.Condemn{}}))
+			must(0, w.bucket.Delete(ctx, record.Key))
+			return apply()
+		})
 		b.submit(newProposal())
 	})
 }
@@ -175,7 +190,7 @@ func TestRecordIsWrittenAnewIfARestoreMayHaveRemovedIt(t *testing.T) {
 			must(bucket.Write(ctx, w.bucket, testRepo.IndexKey(), backup.encoded))
 			return w.bucket.Delete(ctx, call.Key)
 		})
-		a.submit(newProposal())
+		a.submit(newApart())
 	})
 }
 

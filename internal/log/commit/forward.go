@@ -29,9 +29,6 @@ const (
 	maxForwards = 3
 	// retryPause follows a round in which everyone failed.
 	retryPause = 200 * time.Millisecond
-	// maxHintBytes is the largest index that is sent along with a proposal. It
-	// saves the committer of a small, quiet repository a read.
-	maxHintBytes = 1 << 10
 )
 
 // Submit has a proposal committed, by whichever server can. It returns a head
@@ -93,16 +90,26 @@ func (s *Service) forward(ctx context.Context, to cluster.Member, repo wal.Repo,
 	}
 	defer watch(to, cancel)()
 
-	if len(known.encoded) > maxHintBytes {
-		known = Head{}
-	}
-	reply, err := s.config.Peers.Call(ctx, to, commitCall, commitCallOf(repo, known, proposals))
+	reply, err := s.config.Peers.Call(ctx, to, commitCall, commitCallOf(repo, s.hint(route{repo, to}, known), proposals))
 	if err != nil {
 		return Head{}, err
 	}
 	s.config.Watchdog.Heard(to)
 	s.answers.add()
 	return ParseHead(reply)
+}
+
+// hint returns the head to send along with proposals. Its header saves a new committer a read.
+// One that was sent a hint a moment ago is still there, and knows better.
+func (s *Service) hint(r route, known Head) Head {
+	if !known.Known() {
+		return known
+	}
+	if _, recent := s.hinted.LoadOrStore(r, nil); recent {
+		return Head{}
+	}
+	time.AfterFunc(linger, func() { s.hinted.Delete(r) })
+	return known.stored() // A committer takes nobody's word that a record is durable.
 }
 
 // A streak counts the answers of committers that each came within busyGap of the last. A server

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -57,27 +56,24 @@ func (h Head) Size() int { return len(h.encoded) }
 // ReadHead reads a repository's index. If known is still the present version,
 // nothing is downloaded and known is returned.
 func ReadHead(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head, opts ...bucket.Option) (Head, error) {
-	recognize := bucket.Recognize(func(data []byte) bool {
-		index, err := decodeIndex(data)
-		return err == nil && known.Known() && known.Index.Position > 0 && index.Includes(known.Index.Fingerprint())
-	})
-	data, info, err := b.Get(ctx, repo.IndexKey(), known.Version, append(opts, recognize)...)
-	switch {
-	case errors.Is(err, bucket.ErrUnchanged):
-		return known, nil
-	case errors.Is(err, bucket.ErrNotFound):
-		return Head{Index: new(wal.Index)}, nil
-	case err != nil:
-		return Head{}, fmt.Errorf("read index: %w", err)
-	}
-	index, err := decodeIndex(data)
-	if err != nil {
-		return Head{}, fmt.Errorf("index of %s: %w", repo, err)
-	}
-	return Head{Index: index, Version: info.Version, Modified: info.Modified, encoded: data}, nil
+	return HeaderOnly{}.Read(ctx, b, repo, known, opts...)
 }
 
-// decoded caches a few indexes, in slots chosen by the last byte of their checksum. A
+// ReadUnsettled returns the bytes of a record from the present index, if that has them.
+func ReadUnsettled(ctx context.Context, b bucket.Bucket, repo wal.Repo, link bucket.Link) ([]byte, bool) {
+	head, err := ReadHead(ctx, b, repo, Head{})
+	if err != nil {
+		return nil, false
+	}
+	for _, record := range head.Index.Tail {
+		if record.Carried != nil && record.Link(repo).Name() == link.Name() {
+			return record.Carried, true
+		}
+	}
+	return nil, false
+}
+
+// decoded caches a few indexes, in slots chosen by their last byte. A
 // server is sent each index many times: by its parent, in the answer to each push, and by
 // the bucket.
 var decoded [16]atomic.Pointer[Head]
@@ -106,23 +102,7 @@ func (h Head) AppendTo(dst []byte) []byte {
 }
 
 // ParseHead is the inverse of [Head.AppendTo].
-func ParseHead(data []byte) (Head, error) {
-	if len(data) == 0 {
-		return Head{}, nil
-	}
-	version, encoded, err := wal.CutField(data)
-	if err != nil {
-		return Head{}, err
-	}
-	if len(version) == 0 {
-		return Head{Index: new(wal.Index)}, nil
-	}
-	index, err := decodeIndex(encoded)
-	if err != nil {
-		return Head{}, err
-	}
-	return Head{Index: index, Version: bucket.Version(version), encoded: encoded}, nil
-}
+func ParseHead(data []byte) (Head, error) { return HeaderOnly{}.Parse(data) }
 
 // CheckFormat fails with [wal.ErrOldVersion] if a bucket was written by a build whose
 // logs this one cannot read. It writes nothing. No build adds to a bucket that fails

@@ -214,14 +214,14 @@ func TestHintFromAnUndoneHistoryDoesNotCountAsALaterVersion(t *testing.T) {
 			if call.Op == buckettest.Swap {
 				switch swaps++; swaps {
 				case 1:
-					b.committerOf(testRepo).add(nil, undone)
+					b.committerOf(testRepo).handle(arrival{known: undone})
 				case 2:
 					forth()
 				}
 			}
 			return apply()
 		}
-		b.send(newProposal())
+		b.send(newApart())
 		if err := w.checkReadable(); err != nil {
 			w.Error(err)
 		}
@@ -251,7 +251,7 @@ func TestUnlinkedRecordThatAnotherHasWrittenAgainIsNotLinked(t *testing.T) {
 			}
 			return err
 		}
-		a.send(newProposal())
+		a.send(newApart())
 		if err := w.checkReadable(); err != nil {
 			w.Error(err)
 		}
@@ -281,7 +281,7 @@ func TestSecondSightOfAMarkCountsOnlyAfterALaterVersion(t *testing.T) {
 			}
 			return apply()
 		}
-		a.send(newProposal())
+		a.send(newApart())
 		if err := w.checkReadable(); err != nil {
 			w.Error(err)
 		}
@@ -297,8 +297,8 @@ func TestKeptRecordsOfAnEarlierBuildAreLetGo(t *testing.T) {
 			index.Keep(record, data)
 		}
 		must(w.bucket.Swap(w.Context(), testRepo.IndexKey(), bucket.Absent, index.Encode()))
-		w.servers[0].submit(newProposal())
-		if head := w.head(); head.Index.Seen() != 3 || len(w.logOf(head)) != 3 {
+		w.servers[0].submit(newApart())
+		if head := w.head(); head.Index.Settled() != 3 || len(w.logOf(head)) != 3 {
 			w.Errorf("the index still keeps %d records", len(head.Index.Kept()))
 		}
 	})
@@ -328,7 +328,7 @@ func TestSwapThatLosesToItsTwinDoesNotBringItsVersionBack(t *testing.T) {
 			}
 			return apply()
 		}
-		a.send(newProposal())
+		a.send(newApart())
 		if err := w.checkReadable(); err != nil || swaps.Load() < 3 {
 			w.Errorf("after %d swaps: %v", swaps.Load(), err)
 		}
@@ -363,7 +363,7 @@ func TestWriteThatLandsAgainBetweenTwoRestoresLosesNoFile(t *testing.T) {
 			}
 			return err
 		}
-		a.send(newProposal())
+		a.send(newApart())
 		wrong = w.checkReadable()
 	})
 	knownbug.Shows(t, "write-that-lands-twice", wrong)

@@ -3,9 +3,10 @@
 //
 // Object storage allows about thirty compare-and-swaps a second on one key, so the pushes
 // of all servers have to share them. Each server forwards its proposals to the
-// repository's first-ranked server (forward.go, gather.go), which commits them in batches
-// (committer.go), and when it is busy writes a record and its swap at once (carry.go). It
-// links no file until it has seen it in a way that no restore of the bucket can undo (seen.go). A
+// repository's first-ranked server (forward.go, gather.go). There a state machine (machine.go), which
+// committer.go drives, puts them in batches (batch.go), and writes each record and its swap at once (swap.go).
+// The log rests on no file until it has been read back in a way that no rollback of the bucket can undo
+// (settle.go, readback.go). Rivals decide by their wins and losses who goes on (contest.go). A
 // server that reaches no peer would lose every race with that busy committer, so it leaves
 // its proposals in the bucket for the winner to adopt (announce.go). When the store is slow,
 // everyone waits longer and races less (slow.go).
@@ -22,6 +23,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -66,6 +68,8 @@ type Service struct {
 	// nonce tells this server's markers from others'.
 	nonce   wal.Nonce
 	answers streak
+	// hinted has the routes on which a head was sent within linger.
+	hinted sync.Map
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -107,7 +111,7 @@ func (s *Service) Close() {
 // and returns a head from which the caller can see whether it did. Applied is a
 // recent head of the log from which the checkpoint was made, and files is the keys that were written for it.
 func (s *Service) Install(ctx context.Context, repo wal.Repo, checkpoint wal.Checkpoint, applied Head, files ...string) (Head, error) {
-	return s.commit(ctx, repo, applied, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint(), files: &sighting{keys: files, tags: s.tagsOf(ctx, files, bucket.HedgeIf(false))}})
+	return s.commit(ctx, repo, applied, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint(), files: uploaded(files)})
 }
 
 // Leading reports whether this server has been winning the repository's swaps.
@@ -120,7 +124,7 @@ func (s *Service) Leading(repo wal.Repo) bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.leadingLocked()
+	return c.machine.contest.leading(time.Now())
 }
 
 // commit hands requests to this server's own committer, and returns a head that includes them all.
@@ -128,13 +132,13 @@ func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, request
 	done := make(chan result, len(requests))
 	for _, r := range requests {
 		r.ctx = ctx
-		r.finish = func(res result) { done <- res }
+		r.done = done
 	}
 	for {
 		if err := s.ctx.Err(); err != nil {
 			return Head{}, err
 		}
-		if s.committerOf(repo).add(requests, known) {
+		if s.committerOf(repo).handle(arrival{requests, known}) {
 			break
 		}
 	}

@@ -14,8 +14,9 @@ const (
 	// The store is slow if a write takes slowWrite. One write cannot raise the estimate above maxLeap.
 	slowWrite = 200 * time.Millisecond
 	maxLeap   = time.Second
-	// Only a write of up to maxTimedBytes says how slow the store is.
-	maxTimedBytes = 64 << 10
+	// The estimate begins at firstWriteTime. Pauses are multiples of it, so without a floor a committer would spin on a very fast store.
+	firstWriteTime = 30 * time.Millisecond
+	minWriteTime   = time.Millisecond
 	// No wait for another swap is shorter than gapWrites writes.
 	gapWrites = 3
 	// A slow committer's peers give it slowForwardWrites writes more, but not beyond maxForwardTimeout.
@@ -24,45 +25,30 @@ const (
 	slowCall = "commit-slow"
 )
 
-func (c *committer) slowLocked() bool { return c.writeTime >= slowWrite }
+// An estimate is how long a small write takes.
+type estimate struct{ time time.Duration }
 
-// stretchLocked lengthens a time that would hold too few writes.
-func (c *committer) stretchLocked(d time.Duration) time.Duration {
-	return max(d, gapWrites*c.writeTime)
+func (e *estimate) slow() bool { return e.time >= slowWrite }
+
+// stretch lengthens a time that would hold too few writes.
+func (e *estimate) stretch(d time.Duration) time.Duration { return max(d, gapWrites*e.time) }
+
+// average takes the time of a swap that was won.
+func (e *estimate) average(took time.Duration) {
+	e.time = max(minWriteTime, e.time+(min(took, 2*e.time)-e.time)/8)
 }
 
-// keepsSwappingLocked reports whether swaps go on even with nothing to link. On a slow store they do for a single
-// announcer. In a pause another server would win, and adoption, which takes most of a push's time, would begin again.
-func (c *committer) keepsSwappingLocked() bool {
-	adopting := c.wins > 0 && c.announcers > 0 && time.Since(c.lastFound) < c.stretchLocked(maxYield)
-	return c.pacingLocked() || (adopting && c.slowLocked())
-}
-
-// noteWriteLocked lets the estimate of a write leap when the store turns slow, and when it
-// recovers. The running average needs thirty won swaps for that, and a loser wins none.
-func (c *committer) noteWriteLocked(took time.Duration, size int) {
+// leap follows the store at once when it turns slow, and when it recovers.
+// The average needs thirty won swaps for that, and a loser wins none.
+func (e *estimate) leap(took time.Duration, size int) (recovered bool) {
 	switch {
-	case took >= slowWrite && took > 2*c.writeTime && size <= maxTimedBytes:
-		c.writeTime = max(c.writeTime, min(took, maxLeap))
-	case c.slowLocked() && took < c.writeTime/4:
-		c.writeTime = max(minWriteTime, took)
-		if end := time.Now().Add(yieldWrites * c.writeTime); end.Before(c.yieldUntil) {
-			c.yieldUntil = end
-		}
+	case took >= slowWrite && took > 2*e.time && size <= wal.MaxCarryingBytes:
+		e.time = max(e.time, min(took, maxLeap))
+	case e.slow() && took < e.time/4:
+		e.time = max(minWriteTime, took)
+		return true
 	}
-}
-
-// giveWayLocked takes the head with which a record was begun. If another server has swapped since, a newcomer
-// counts that as a loss. It might win with a fresher head, but all that the other has adopted would start again.
-// So does one that finds a crowd. It could win only while one of the committer's swaps is late, and the two would then fight.
-// Not on a slow store, though: a crowd that has gone would cost it seconds of its 12.
-func (c *committer) giveWayLocked(before Head) {
-	newcomer := c.wins+c.losses+c.unanswered == 0 && !c.swapping
-	overtaken := c.slowLocked() && c.head.Index.Swaps > before.Index.Swaps
-	crowded := !c.slowLocked() && c.findsCrowd(before)
-	if newcomer && (overtaken || crowded) {
-		c.lostLocked()
-	}
+	return false
 }
 
 // giveUpAfter calls giveUp once a committer has had its time, unless stop is called first. Just before, it
@@ -96,5 +82,5 @@ func (s *Service) serveSlow(_ context.Context, _ cluster.Member, repo []byte) ([
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return []byte(c.writeTime.String()), nil
+	return []byte(c.machine.writes.time.String()), nil
 }

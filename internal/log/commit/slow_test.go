@@ -73,10 +73,16 @@ func TestWinnerOnASlowStoreAdoptsALateMarkerWithoutAPauseInItsSwaps(t *testing.T
 	})
 }
 
-// A push that is announced takes five or six writes, where one that is forwarded takes two or three.
+// A push that is announced takes four or five writes, where one that is forwarded takes one or two.
 func TestServerWithoutPeersCommitsInTimeWhereOthersDo(t *testing.T) {
-	const write, pushTime = 2500 * time.Millisecond, 12 * time.Second
-	var err error
+	if err := commitWithoutPeers(t, 2500*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+	knownbug.Shows(t, "no-peers-on-a-slow-store", commitWithoutPeers(t, 3500*time.Millisecond))
+}
+
+func commitWithoutPeers(t *testing.T, write time.Duration) (err error) {
+	const pushTime = 12 * time.Second
 	inWorld(t, 2, func(w *world) {
 		log, a, b := watchLog(w), w.servers[0], w.servers[1]
 		a.peerless.Store(false)
@@ -100,7 +106,7 @@ func TestServerWithoutPeersCommitsInTimeWhereOthersDo(t *testing.T) {
 			err = fmt.Errorf("the push is not in the log after %v", pushTime)
 		}
 	})
-	knownbug.Shows(t, "no-peers-on-a-slow-store", err)
+	return err
 }
 
 func TestCommitterIsWaitedForOnlyIfItsStoreIsSlow(t *testing.T) {

@@ -12,250 +12,163 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A swap that takes swapTimeoutWrites times the usual write, within these bounds, is
-// given up and tried again. Either attempt may land; they hold the same records.
-const (
-	swapTimeoutWrites = 8
-	minSwapTimeout    = 400 * time.Millisecond
-	// It doubles with each swap that gets no answer, but must leave a push time for another.
-	maxSwapTimeout = 16 * minSwapTimeout
-)
+// A swap writes an index and, at the same time, the record that it carries. The index is
+// whole whichever lands first. Three rules make that safe, and lab/model checks them:
+//
+//   - Nobody swaps on a head that carries a record until that record is durable. So only the last record can be unwritten.
+//   - Whoever knows the record to be durable drops the bytes from the heads that it passes on, and only such a
+//     head, or a later one, gives the verdicts of that record.
+//   - Later versions of the index keep the bytes until the record is settled (settle.go). So
+//     a backup of any version has the record, in one place or the other.
+type swap struct {
+	attempt
+	old     Head
+	lineage lineage
+	// written is the files that were in the bucket before the swap.
+	written []*fileSet
+	timeout time.Duration
+	// patient says that the store's speed is in doubt. The timeout then counts from the end of the record's write.
+	patient bool
 
-// minWriteTime is the floor of a committer's estimate of a write. Its pauses are multiples
-// of that estimate, so without a floor it would spin on a very fast store.
-const minWriteTime = time.Millisecond
+	head             Head
+	write            wal.Write
+	took, recordTook time.Duration
+	err, recordErr   error
+}
+
+// swap begins one if anything is ready, or needs a later version of the index to become so.
+func (m *machine) swap() {
+	a := attempt{index: m.head.Index.Next()}
+	a.index.Format = max(a.index.Format, m.format())
+	m.settler.update(a.index)
+	if refused := m.waiting.link(&a, m.settler.settled, m.mayCarry()); len(refused) > 0 {
+		m.waiting.finish(result{head: m.answerHead()}, refused...)
+	}
+	if m.mayCarry() {
+		m.waiting.cancel(func(r *request) bool { return !r.wanted(m.now) })
+		m.waiting.carry(&a, m.settler.settled)
+	}
+	written := m.waiting.fileSets()
+	if a.empty() && !m.needsVersion(written) && (!m.announcer.keepsSwapping(m.contest) || !m.due(m.lastSwap.Add(minWriteTime))) {
+		return
+	}
+	m.swapping = true
+	m.lastSwap = m.now
+	m.start(&swap{
+		attempt: a, old: m.head, lineage: m.settler.lineage, written: written,
+		timeout: m.contest.swapTimeout(), patient: !m.contest.smooth(),
+	})
+}
+
+// awaitsReadBack holds a busy committer's swap for a read-back that would let go of a record, but only until half a write after
+// the last swap. That costs a push about 3 ms. Without it each record is in three versions of the index and not two,
+// and TestFleet writes too many bytes. See journal/decisions/one-way-to-commit.md.
+func (m *machine) awaitsReadBack() bool {
+	uncontested := m.contest.smooth() && m.since(m.announcer.lastFound) > eagerTime // In a pause, a server that has announced might win.
+	return uncontested && m.settler.settling(m.head) && !m.due(m.contest.lastWin.Add(m.writes.time/2))
+}
+
+// needsVersion reports whether something waits for a swap, even for one that links nothing.
+func (m *machine) needsVersion(written []*fileSet) bool {
+	if slices.ContainsFunc(written, func(f *fileSet) bool { return !f.precedes(m.head) }) {
+		return true
+	}
+	// A checkpoint, a barrier or a full tail waits for the records in the index to be settled.
+	w := m.waiting
+	ready := func(r *request) bool { return m.settler.settled(r.files) && !r.apart }
+	blocked := len(w.written) > 0 || slices.ContainsFunc(w.checkpoints, ready) || (m.mayCarry() && slices.ContainsFunc(w.queue, ready))
+	return blocked && len(m.head.Index.Unsettled) > 0 && len(m.settler.begun) == 0 && !w.writingPage
+}
+
+func (w *swap) run(ctx context.Context, s store) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	deadline := time.AfterFunc(w.timeout, cancel)
+	defer deadline.Stop()
+	var beside sync.WaitGroup
+	if b := w.carried; b != nil {
+		if w.patient {
+			deadline.Reset(max(w.timeout, maxSwapTimeout))
+		}
+		s.config.OnRecord(s.repo, b.record.Link(s.repo).Key, b.data)
+		beside.Go(func() {
+			w.write, w.recordTook, w.recordErr = s.putRecord(ctx, b.record, b.data)
+			if w.patient {
+				deadline.Reset(max(w.timeout, min(w.recordTook, maxYield)))
+			}
+		})
+	}
+	w.head, w.took, w.err = s.swapIndex(ctx, w.old.Version, w.index)
+	beside.Wait()
+	s.count(&w.attempt, cmp.Or(w.err, w.recordErr))
+}
+
+func (w *swap) apply(m *machine) {
+	m.swapping = false
+	switch b := w.carried; {
+	case b == nil:
+	case w.recordErr != nil:
+		// The index may have it even so. Its entries are then logged twice, and apply once.
+		m.waiting.queue = slices.Concat(b.requests, m.waiting.queue)
+	default:
+		if w.patient {
+			m.contest.timed(w.recordTook, len(b.data))
+		}
+		b.file = written(b.record.Link(m.repo), w.write)
+		w.batches = append(w.batches, b)
+	}
+	if err := cmp.Or(w.err, w.recordErr); err != nil {
+		w.retry(m, err)
+	} else {
+		w.commit(m)
+	}
+}
+
+// retry puts back the work of a swap that was lost or got no answer. Neither is ever reported as
+// a failure to commit: the index is read again, and what is not in it is tried again.
+func (w *swap) retry(m *machine, err error) {
+	m.waiting.written = slices.Concat(w.batches, m.waiting.written)
+	m.waiting.checkpoints = slices.Concat(w.checkpoints, m.waiting.checkpoints)
+	m.stale = true
+	if errors.Is(err, bucket.ErrConflict) {
+		m.lose()
+		return
+	}
+	m.contest.noAnswer(w.index.Nonce, errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded))
+}
+
+func (w *swap) commit(m *machine) {
+	m.contest.timed(w.took, w.head.Size())
+	m.writes.average(w.took)
+	m.contest.won(w.empty())
+	m.announcer.unlisted = true
+	date(w.written, w.old)
+	if !m.head.After(w.head) || m.head.Version == w.head.Version {
+		m.head = w.head
+		m.hinted = false
+		m.settler.lineage = w.lineage // A hint of this very version may have broken it.
+	}
+	var added Added
+	head := w.head.stored()
+	for _, b := range w.batches {
+		m.settler.wrote(b.record, b.write())
+		added.RecordBytes += b.record.Size
+		for _, r := range b.requests {
+			added.PackBytes += r.proposal.PackBytes
+			added.Hold = added.Hold || r.proposal.IsHold
+		}
+		m.waiting.finish(result{head: head}, b.requests...)
+	}
+	m.waiting.finish(result{head: head}, w.checkpoints...)
+	m.settler.prune(w.head.Index)
+	if !w.empty() || m.contest.busy() || m.announcer.forCrowd(m.contest) { // Else the swap that has the news comes next.
+		m.do(publish{head, added})
+	}
+}
 
 // Added is what one swap has linked: records, and clients' packs that are stored apart from them.
 type Added struct {
 	RecordBytes, PackBytes int64
 	// Hold says that one of the entries is a [wal.Hold].
 	Hold bool
-}
-
-// An attempt is the index that one swap would write, and the requests in it.
-type attempt struct {
-	index       *wal.Index
-	batches     []*batch
-	checkpoints []*request
-	page        *spill
-	// carried is the last of batches, if the index carries it.
-	carried *batch
-}
-
-func (a attempt) empty() bool { return len(a.batches)+len(a.checkpoints) == 0 }
-
-// swapLocked links everything that has been seen, and reports whether it has begun a swap.
-func (c *committer) swapLocked() bool {
-	steady := c.keepsSwappingLocked()
-	idle := len(c.ready)+len(c.checkpoints) == 0 && !steady && !c.mayCarryLocked()
-	// A quiet repository's next swap may be days away, so this one waits for its page.
-	awaitingPage := c.spilling && !c.busyLocked()
-	if c.swapping || idle || awaitingPage || c.lookLocked() || c.awaitingRecordLocked() {
-		return false
-	}
-	a, old, waiting := c.prepareLocked(), c.head, c.sightingsLocked()
-	if a.empty() && !c.needsSwapLocked(a) && (!steady || !c.dueLocked(c.lastSwap.Add(minWriteTime))) {
-		c.writePageLocked()
-		return false
-	}
-	c.lastSwap = time.Now()
-	c.swapping = true
-	for _, s := range c.searches {
-		s.passed = true
-	}
-	timeout, searching, written := c.swapTimeoutLocked(), len(c.searches) > 0, c.withKeptLocked(waiting)
-	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		var (
-			beside    sync.WaitGroup
-			errRecord error
-		)
-		if record, carried := a.index.Carried(); carried {
-			c.config.OnRecord(c.repo, record.Link(c.repo).Key, record.Carried)
-			beside.Go(func() { errRecord = c.putRecord(ctx, record, record.Carried, &a.carried.files, hedge) })
-		}
-		begun, encoded, other := time.Now(), a.index.Encode(), *a.index
-		other.Nonce = wal.NewNonce()
-		twin := &bucket.Twin{Body: other.Encode}
-		version, err := c.config.Bucket.Swap(ctx, c.repo.IndexKey(), old.Version, encoded, hedge, bucket.WithTwin(twin))
-		took := time.Since(begun)
-		if twin.Won {
-			a.index, encoded = &other, other.Encode()
-		}
-		var early *earlyLook
-		if _, carried := a.index.Carried(); carried && err == nil && !searching {
-			early = c.lookEarly(version, targetsOf(c.repo, waiting, a.index.Kept()))
-		}
-		beside.Wait()
-		return func() {
-			c.swapping, c.early = false, early
-			if errRecord != nil {
-				// The index may have it even so. Its pushes are then logged twice, and apply once.
-				a.batches = a.batches[:len(a.batches)-1]
-				c.queue = slices.Concat(a.carried.requests, c.queue)
-			}
-			if err := cmp.Or(err, errRecord); err != nil {
-				c.retrySwapLocked(a, err)
-				return
-			}
-			c.noteWriteLocked(took, len(encoded))
-			c.writeTime = max(minWriteTime, c.writeTime+(min(took, 2*c.writeTime)-c.writeTime)/8)
-			c.followLocked(old, version)
-			date(written, old)
-			c.committedLocked(a, Head{Index: a.index, Version: version, encoded: encoded})
-			c.noteLinkedLocked(a, old)
-		}
-	})
-	return true
-}
-
-func (c *committer) swapTimeoutLocked() time.Duration {
-	first := max(minSwapTimeout, min(swapTimeoutWrites*c.writeTime, c.stretchLocked(maxYield)))
-	return min(first<<min(c.unanswered, 4), max(first, maxSwapTimeout))
-}
-
-// awaitingRecordLocked holds a swap back for a record that is about to be durable. One that was
-// begun with the last swap ends after it as often as not, and would otherwise wait for a whole swap more.
-func (c *committer) awaitingRecordLocked() bool {
-	age := time.Since(c.lastRecord)
-	return c.writing > 0 && age > c.writeTime*7/8 && !c.dueLocked(c.lastRecord.Add(c.writeTime*9/8+minWriteTime))
-}
-
-// prepareLocked builds the next index from the head and what is ready.
-func (c *committer) prepareLocked() attempt {
-	a := attempt{index: c.head.Index.Next()}
-	a.index.Format = max(a.index.Format, c.config.Level.Format())
-	for _, record := range a.index.Kept() {
-		if s := c.kept[record.Link(c.repo).Key]; s != nil && s.seen(c.head) {
-			a.index.LetGo(record)
-		}
-	}
-	if p := c.page; p != nil && p.files.seen(c.head) {
-		if a.index.Spill(p.page, p.link, p.generation) {
-			a.page = p
-		}
-		c.page = a.page
-	}
-	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(r *request) bool {
-		with := *a.index
-		switch {
-		case !with.Install(*r.checkpoint, r.recent):
-			if len(a.checkpoints) > 0 {
-				return false // A rival is in this swap, and its answer must be a head that has it.
-			}
-			c.answerLocked([]*request{r}, result{head: c.answerHeadLocked()})
-		case r.files.seen(c.head) && r.checkpoint.Position <= with.Seen() && with.RoomToCarry() >= 0:
-			*a.index, a.checkpoints = with, append(a.checkpoints, r)
-		default:
-			r.recent = with.Fingerprint() // The tail may have moved on by its turn.
-			return false
-		}
-		return true
-	})
-	c.ready = slices.DeleteFunc(c.ready, func(b *batch) bool {
-		switch {
-		case b.record.Generation != c.head.Index.Generation:
-			// A sweep may already have deleted this record, so its proposals
-			// need a new one.
-			c.queue = slices.Concat(b.requests, c.queue)
-		case c.linkLocked(a.index, b):
-			a.batches = append(a.batches, b)
-		default:
-			return false
-		}
-		return true
-	})
-	c.carryLocked(&a)
-	return a
-}
-
-func (c *committer) linkLocked(index *wal.Index, b *batch) bool {
-	if b.files.seen(c.head) {
-		return index.RoomToCarry() >= 0 && index.Append(b.record)
-	}
-	return c.mayKeepLocked(b) && index.Keep(b.record, b.data)
-}
-
-// committedLocked answers the requests of a swap that has succeeded.
-func (c *committer) committedLocked(a attempt, head Head) {
-	if !c.head.After(head) || c.head.Version == head.Version {
-		c.head, c.durable, c.hinted = head, head.Version, bucket.Absent
-	}
-	head = head.stored()
-	if c.page == a.page {
-		c.page = nil
-	}
-	c.wonLocked(a.empty())
-	c.metrics.swaps.Inc()
-	if a.carried != nil {
-		c.metrics.carried.Add(float64(len(a.carried.requests)))
-	}
-	var added Added
-	for _, b := range a.batches {
-		added.RecordBytes += b.record.Size
-		for _, r := range b.requests {
-			added.PackBytes += r.proposal.PackBytes
-			added.Hold = added.Hold || r.proposal.IsHold
-		}
-	}
-	if !a.empty() || c.busyLocked() || c.pacingLocked() { // Else the swap that has the news comes next.
-		c.config.OnCommit(c.repo, head, added)
-	}
-	for _, b := range a.batches {
-		c.metrics.entries.Add(float64(len(b.requests)))
-		c.answerLocked(b.requests, result{head: head})
-	}
-	c.answerLocked(a.checkpoints, result{head: head})
-}
-
-// retrySwapLocked puts back the work of a swap that was lost or got no answer. The two
-// are handled alike, and neither is ever reported as a failure to commit: the
-// index is read again, and what is not in it is tried again.
-func (c *committer) retrySwapLocked(a attempt, err error) {
-	c.metrics.setbacks.Inc()
-	c.ready = slices.Concat(a.batches, c.ready)
-	c.checkpoints = slices.Concat(a.checkpoints, c.checkpoints)
-	c.stale = true
-	if errors.Is(err, bucket.ErrConflict) {
-		c.lostLocked()
-		return
-	}
-	c.config.Log.Warn("swap got no answer", "repo", c.repo, "error", err)
-	c.failed, c.tried = !errors.Is(err, context.DeadlineExceeded), a.index.Nonce
-	c.noAnswerLocked()
-}
-
-// readLocked reads the index, and answers the requests that turn out to be in it.
-func (c *committer) readLocked() {
-	if c.reading || c.swapping {
-		return
-	}
-	c.reading = true
-	known, whole, waiting := c.head, c.head, c.withKeptLocked(c.sightingsLocked())
-	if known.Known() && known.Index.Abridged {
-		whole = Head{}
-	}
-	c.startLocked(func(ctx context.Context, hedge bucket.Option) func() {
-		head, err := ReadHead(ctx, c.config.Bucket, c.repo, whole, hedge)
-		return func() {
-			c.reading = false
-			if err != nil {
-				c.failAllLocked(err)
-				return
-			}
-			c.head, c.stale, c.hinted = head, false, bucket.Absent
-			date(waiting, head)
-			c.noteStoredLocked()
-			c.noteUntoldLossLocked(known, head)
-			c.ready = slices.DeleteFunc(c.ready, func(b *batch) bool {
-				landed := head.Index.Has(b.record)
-				if landed {
-					c.answerLocked(b.requests, result{head: c.answerHeadLocked()})
-				}
-				return landed
-			})
-			c.awaitAdoptionLocked()
-		}
-	})
 }

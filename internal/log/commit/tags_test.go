@@ -34,7 +34,7 @@ func (s *server) sendPack() {
 // A restore removes the retry's file, just before the swap that dates it. The first attempt lands after the next backup.
 func TestAttemptThatWasGivenUpAndLandsBetweenTwoRestoresLosesNoFile(t *testing.T) {
 	for kind, write := range map[wal.Kind]func(*server){
-		wal.KindRecord: func(s *server) { s.send(newProposal()) },
+		wal.KindRecord: func(s *server) { s.send(newApart()) },
 		wal.KindPack:   (*server).sendPack,
 		wal.KindManifest: func(s *server) {
 			head, manifest := s.w.head(), s.write(wal.KindManifest)

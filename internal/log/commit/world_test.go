@@ -170,6 +170,13 @@ func proposalOf(e wal.Entry) wal.Proposal {
 
 func newProposal() wal.Proposal { return proposalOf(wal.Entry{Revoke: &wal.Revoke{}}) }
 
+// newApart returns a proposal that no index carries, so its record is settled before it is linked.
+func newApart() wal.Proposal {
+	p := newProposal()
+	p.Barrier = true
+	return p
+}
+
 // submit fails unless the head that it gets back leads to the proposal.
 func (s *server) submit(p wal.Proposal) (committer string) {
 	ctx, cancel := context.WithTimeout(s.w.Context(), time.Minute)

@@ -66,7 +66,7 @@ type Entry struct {
 	Format Format `cbor:"9,keyasint,omitempty"`
 	// Request is the one that a [Push] or a [Refuse] answers.
 	Request Request `cbor:"20,keyasint,omitzero"`
-	// Needs is the keys that must be seen before the entry is linked, besides the files that were written for its links.
+	// Needs is the keys that must be settled before the entry is linked, besides the files that were written for its links.
 	Needs []string `cbor:"90,keyasint,omitempty"`
 
 	Push      *Push      `cbor:"10,keyasint,omitempty"`

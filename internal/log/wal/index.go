@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -11,11 +10,11 @@ import (
 )
 
 const (
-	// MaxIndexBytes bounds an encoded index, apart from the records whose bytes it has.
-	// Every read of a busy repository downloads both.
+	// MaxIndexBytes bounds an index's header, which is all of it but the bytes of its unsettled records.
 	MaxIndexBytes = 16 << 10
-	// MaxCarryingBytes bounds it with those.
-	MaxCarryingBytes = 64 << 10
+	// MaxCarryingBytes bounds it with those, and MaxCarriedBytes bounds their proposals.
+	MaxCarryingBytes = 256 << 10
+	MaxCarriedBytes  = MaxCarryingBytes - MaxIndexBytes - headerBytes
 
 	// A tail is spilled when it reaches spillRecords, or half the index's
 	// bytes. It keeps keptRecords, so that a replica a moment behind needs no page.
@@ -55,28 +54,14 @@ type Index struct {
 	LastKept bool `cbor:"17,keyasint,omitempty"`
 	// Abridged marks a copy from which records' bytes were left out. No such index is stored, or built on.
 	Abridged bool `cbor:"18,keyasint,omitempty"`
+	// Unsettled is the records of Tail whose bytes follow the header, in order. An abridged copy still lists them.
+	Unsettled []Unsettled `cbor:"20,keyasint,omitempty"`
 }
 
 // A Page is a stretch of records that has been spilled out of the index.
 type Page struct {
 	Older   bucket.Link `cbor:"1,keyasint,omitzero"`
 	Records []RecordRef `cbor:"2,keyasint"`
-}
-
-// Encode returns the index as it is stored.
-func (ix *Index) Encode() []byte { return sealAs(cmp.Or(ix.Format, Format5), magicIndex, ix) }
-
-// DecodeIndex is the inverse of [Index.Encode].
-func DecodeIndex(data []byte) (*Index, error) {
-	ix := new(Index)
-	if err := unsealAny(magicIndex, data, ix, (*index4).translate); err != nil {
-		return ix, err
-	}
-	if ix.Hash != SHA1 {
-		return ix, fmt.Errorf("%w: its objects are named by hash %d", ErrVersion, ix.Hash)
-	}
-	ix.Format = formatOf(data)
-	return ix, nil
 }
 
 // Encode returns the page as it is stored.
@@ -91,88 +76,8 @@ func (ix *Index) Next() *Index {
 	next.Swaps++
 	next.Nonce = NewNonce()
 	next.Tail = slices.Clip(next.Tail)
+	next.Unsettled = slices.Clip(next.Unsettled)
 	return &next
-}
-
-// Carried returns the last record, if the index carries it.
-func (ix *Index) Carried() (RecordRef, bool) {
-	if n := len(ix.Tail); n > 0 && ix.Tail[n-1].inIndex() && !ix.LastKept {
-		return ix.Tail[n-1], true
-	}
-	return RecordRef{}, false
-}
-
-// Kept returns the other records whose bytes the index has. Each was written before this version was. But a
-// restore may have removed it since, so it has yet to be seen in the bucket.
-func (ix *Index) Kept() (kept []RecordRef) {
-	_, carried := ix.Carried()
-	for i, record := range ix.Tail {
-		if record.inIndex() && (!carried || i < len(ix.Tail)-1) {
-			kept = append(kept, record)
-		}
-	}
-	return kept
-}
-
-// Keep is [Index.Append] for a record that is durable and has not been seen. Data is its bytes.
-func (ix *Index) Keep(record RecordRef, data []byte) bool {
-	record.Carried = data
-	if len(data) > ix.RoomToCarry() || !ix.Append(record) {
-		return false
-	}
-	ix.LastKept = true
-	return true
-}
-
-// LetGo drops the bytes of a kept record from an index made by [Index.Next].
-func (ix *Index) LetGo(record RecordRef) {
-	if i := slices.IndexFunc(ix.Tail, func(r RecordRef) bool { return r.Nonce == record.Nonce }); i >= 0 {
-		ix.Tail = slices.Clone(ix.Tail)
-		ix.Tail[i].Carried = nil
-		ix.LastKept = ix.LastKept && i < len(ix.Tail)-1
-	}
-}
-
-// Seen returns the position up to which the log needs no bytes that only the index is sure to have.
-func (ix *Index) Seen() Position {
-	at := ix.Position
-	if first := slices.IndexFunc(ix.Tail, RecordRef.inIndex); first >= 0 {
-		for _, record := range ix.Tail[first:] {
-			at -= Position(record.Entries)
-		}
-	}
-	return at
-}
-
-// RoomToCarry returns how many bytes of proposals the index could carry in one more record.
-func (ix *Index) RoomToCarry() int {
-	const overhead = 256 // The record's header and link, and counts that grow.
-	return MaxCarryingBytes - len(ix.Encode()) - overhead
-}
-
-// Carries reports whether key is that of a carried or kept record, and so may not be in the bucket.
-func (ix *Index) Carries(repo Repo, key string) bool {
-	return slices.ContainsFunc(ix.Tail, func(r RecordRef) bool { return r.inIndex() && r.Link(repo).Key == key })
-}
-
-// Stored returns the position up to which the records are known to be durable.
-func (ix *Index) Stored() Position {
-	record, _ := ix.Carried()
-	return ix.Position - Position(record.Entries)
-}
-
-// WithoutCarried abridges the index, for someone who knows that its carried record is durable.
-func (ix *Index) WithoutCarried() *Index {
-	if !slices.ContainsFunc(ix.Tail, RecordRef.inIndex) {
-		return ix
-	}
-	stored := *ix
-	stored.Tail = slices.Clone(ix.Tail)
-	for i := range stored.Tail {
-		stored.Tail[i].Carried = nil
-	}
-	stored.LastKept, stored.Abridged = false, true
-	return &stored
 }
 
 // Append links a record into an index made by [Index.Next]. It reports false
@@ -190,8 +95,8 @@ func (ix *Index) Append(record RecordRef) bool {
 	return true
 }
 
-// maxTailBytes leaves room for an inline manifest, two links and the rest.
-const maxTailBytes = MaxIndexBytes - maxInlineManifestBytes - 1536
+// maxTailBytes leaves room for an inline manifest, the list of unsettled records, two links and the rest.
+const maxTailBytes = MaxIndexBytes - maxInlineManifestBytes - maxUnsettled*72 - 1536
 
 // TailRoom returns how many bytes of links the tail can still take. A small record's has under 80.
 func (ix *Index) TailRoom() int { return maxTailBytes - tailBytes(ix.Tail) }
@@ -204,9 +109,7 @@ func tailBytes(tail []RecordRef) (n int) {
 }
 
 // Has reports whether the record is in the tail.
-func (ix *Index) Has(record RecordRef) bool {
-	return slices.ContainsFunc(ix.Tail, func(r RecordRef) bool { return r.Nonce == record.Nonce })
-}
+func (ix *Index) Has(record RecordRef) bool { return ix.find(record.Nonce) >= 0 }
 
 // Install makes c the checkpoint of an index made by [Index.Next]. It reports false if c
 // is of a closed generation or was built on a checkpoint that has since been replaced:

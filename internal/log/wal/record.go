@@ -32,7 +32,7 @@ type RecordRef struct {
 	HooksOrExpiry bool
 	// Carried is the record itself, if it was linked without waiting for its write. The bucket may
 	// not have its key yet. Only the last record of an index can be carried, but later
-	// versions keep the bytes until the record has been seen in the bucket: see [Index.Kept].
+	// versions keep the bytes until the record is settled: see [Index.Kept].
 	Carried []byte
 }
 
@@ -60,9 +60,9 @@ type Proposal struct {
 	IsHold bool
 	// Files is the keys that were written for the entry. It must not be logged without them.
 	Files []string
-	// MayBeCarried is true of a push that has no files, no idempotency key and no landings. Only its proposer gives its verdict,
-	// and knows to wait for the record. A key's or a landing's answer is given by any server that has applied it.
-	MayBeCarried bool
+	// Barrier is true of a hold, of a fork, and of an entry that closes a generation. Whoever applies one acts on the
+	// files of the records before it. So no index carries it, and it waits until those are settled.
+	Barrier bool
 
 	closes, publishes, hooksOrExpiry bool
 	leavesAlive                      bool
@@ -74,8 +74,8 @@ func newProposal(e *Entry, data []byte) Proposal {
 	files := e.files()
 	return Proposal{
 		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, IsPush: e.Push != nil, IsHold: e.Hold != nil,
-		MayBeCarried: e.Push != nil && e.Request.Key == nil && e.Push.Stack == nil && len(files) == 0,
-		closes:       e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
+		Barrier: e.Hold != nil || e.Fork != nil || e.closesGeneration(),
+		closes:  e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,
 	}
 }

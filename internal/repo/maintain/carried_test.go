@@ -89,6 +89,18 @@ func TestRecordThatOnlyTheIndexHasOutlastsUpkeep(t *testing.T) {
 
 // The index of a repository that has fallen quiet still carries its last record. A server that
 // saw it written has dropped those bytes, so it takes no push until the record is back.
+func TestAnswerFromACarriedRecordIsVouchedForOnlyOnceThatIsDurable(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.leaveCarried()
+		w.start().with(func(p *propose.Proposer, snap *replica.Snapshot) {
+			must(0, p.Vouch(w.Context(), snap.State, &wal.Receipt{Verdict: wal.Verdict{Position: snap.Position}}))
+		})
+		if _, err := bucket.Read(w.Context(), w.bucket, w.carried().Link(testRepo)); err != nil {
+			w.Errorf("want the record written before its answer is given: %v", err)
+		}
+	})
+}
+
 func TestRepairPutsBackTheCarriedRecordFromTheIndex(t *testing.T) {
 	for name, lose := range map[string]func(w *world, link bucket.Link){
 		"missing": func(w *world, link bucket.Link) { must(0, w.bucket.Delete(w.Context(), link.Key)) },

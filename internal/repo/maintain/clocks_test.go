@@ -404,12 +404,8 @@ func TestChangeThatLandsLateAgesFromThen(t *testing.T) {
 		other, s := w.start(), w.start()
 		gone := s.push("gone", git.ID{}, adding(blob(2, 10), s.push("main", git.ID{}, adding(blob(1, 10)))))
 		var land atomic.Pointer[func() error]
-		var readBack atomic.Bool // The swap that follows links the record.
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if call.Op == buckettest.ReadAt {
-				readBack.Store(true)
-			}
-			if call.Op != buckettest.Swap || !readBack.Load() {
+			if call.Op != buckettest.Swap {
 				return apply()
 			}
 			land.CompareAndSwap(nil, &apply)

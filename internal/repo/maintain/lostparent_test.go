@@ -21,7 +21,7 @@ import (
 func (s *server) newRecord() string {
 	s.log(wal.Entry{Revoke: &wal.Revoke{}})
 	tail := must(commit.ReadHead(s.Context(), s.bucket, s.repo, commit.Head{})).Index.Tail
-	s.log(wal.Entry{Revoke: &wal.Revoke{}})
+	s.settle()
 	return tail[len(tail)-1].Link(s.repo).Key
 }
 

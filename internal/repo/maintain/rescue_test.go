@@ -10,10 +10,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/rescue"
 )
@@ -26,7 +28,17 @@ func (s *server) lose(kind wal.Kind) {
 }
 
 // loseLastRecord deletes the record of the latest push, which must have been small.
+// settle logs entries until the index no longer has the bytes of those before them.
+func (s *server) settle() {
+	index := func() *wal.Index { return must(commit.ReadHead(s.Context(), s.bucket, s.repo, commit.Head{})).Index }
+	for at := index().Position; index().Settled() < at; {
+		s.log(wal.Entry{Revoke: &wal.Revoke{}})
+		synctest.Wait()
+	}
+}
+
 func (s *server) loseLastRecord() {
+	s.settle()
 	packs := s.state().Packs
 	must(0, s.bucket.Delete(s.Context(), packs[len(packs)-1].Link.Key))
 }

@@ -214,8 +214,8 @@ func TestPushAndRepackThatDefineVersionsByEachOther(t *testing.T) {
 		root, first := primary.pushWhole(git.ID{}, blob(1, versionBytes), 1)
 		second := first.edited("more")
 		var main git.ID
-		isPut := func(c buckettest.Call) bool { return c.Op == buckettest.Put }
-		reached := receiver.pauseAt(0, isPut, func() {
+		isSwap := func(c buckettest.Call) bool { return c.Op == buckettest.Swap }
+		reached := receiver.pauseAt(0, isSwap, func() {
 			main = primary.push("main", root, adding(second, root))
 			j := primary.newJob(testRepo, 1, nil)
 			defer j.close()

@@ -86,7 +86,14 @@ func TestBucketThatIsPutBackAtAnyCallLeavesTheLogReadable(t *testing.T) {
 	for name, c := range map[string]struct{ before, during func(*server) }{
 		"the first record": {func(*server) {}, func(s *server) { s.send(newPush(100, nil)) }},
 		"a quiet log":      {func(s *server) { s.submit(newProposal()) }, func(s *server) { s.send(newPush(100, nil)) }},
-		"carried records":  {(*server).warmUp, pushes},
+		"a quiet log with new committers": {func(s *server) { s.submit(newProposal()) }, func(s *server) {
+			for range 3 {
+				time.Sleep(2 * linger)
+				s.send(newPush(100, nil))
+			}
+		}},
+		"a record that is not carried": {func(s *server) { s.submit(newProposal()) }, func(s *server) { s.send(newApart()) }},
+		"carried records":              {(*server).warmUp, pushes},
 		"kept records": {(*server).warmUp, func(s *server) {
 			s.send(newPush(100, new(wal.Key)))
 			pushes(s)
@@ -114,7 +121,7 @@ func TestBucketThatIsPutBackAtAnyCallLeavesTheLogReadable(t *testing.T) {
 			s.fault = func(ctx context.Context, call buckettest.Call, apply func() error) error {
 				err := next(ctx, call, apply)
 				if call.Op == buckettest.ReadAt {
-					time.Sleep(2 * searchWrites * writeTime)
+					time.Sleep(2 * stalledWrites * writeTime)
 				}
 				return err
 			}

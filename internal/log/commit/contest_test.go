@@ -53,7 +53,7 @@ func TestCommitterThatForgetsItsLossesDoesNotSitOutItsYield(t *testing.T) {
 			time.Sleep(time.Millisecond)
 			c := a.committerOf(testRepo)
 			c.mu.Lock()
-			yieldEnds = c.yieldUntil
+			yieldEnds = c.machine.contest.yieldUntil
 			c.mu.Unlock()
 		}
 		time.Sleep(busyGap + time.Millisecond)
@@ -77,7 +77,7 @@ func TestPreferredCommitterAnnouncesWhileItRacesOn(t *testing.T) {
 			return apply()
 		}
 		b.submit(newProposal())
-		const quietSwaps = 2
+		const quietSwaps = 1
 		if lost := a.swaps.Load() - quietSwaps; lost > announceLosses {
 			w.Errorf("the push was announced after %d lost swaps", lost)
 		}

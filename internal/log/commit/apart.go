@@ -1,0 +1,121 @@
+package commit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A committer uploads two kinds of file, which are then settled like a proposer's: pages, and records that no
+// index carries. Those are of proposals that do not fit, of barriers, and of a crowd, each of whom would download the index.
+
+// maxRecordWrites bounds such records on their way to the bucket.
+const maxRecordWrites = 8
+
+// mayCarry is false if this server commits for a crowd, or may be joining one. Were a newcomer
+// to swap at once, it would often win, and so would each of the others. All of them would then adopt.
+func (m *machine) mayCarry() bool { return !m.announcer.forCrowd(m.contest) && !m.intrudes(m.head) }
+
+// intrudes reports whether this server is new to the contest and has no peer, and a head shows
+// that another has just been committing. A clock that is wrong costs only a race, or a yield.
+func (m *machine) intrudes(h Head) bool {
+	return m.contest.newcomer() && m.since(h.Modified).Abs() < maxYield && m.isolated()
+}
+
+// ofCrowd reports whether a head's last records were made for many servers.
+func (h Head) ofCrowd() bool {
+	last := h.Index.Tail[max(0, len(h.Index.Tail)-crowdRecords):]
+	return slices.ContainsFunc(last, func(r wal.RecordRef) bool { return r.Entries >= minCrowd })
+}
+
+type writeRecord struct {
+	batch     *batch
+	proposals []wal.Proposal
+	head      Head
+
+	write wal.Write
+	took  time.Duration
+	err   error
+}
+
+func (m *machine) writeApart() {
+	w := m.waiting
+	for w.writing < maxRecordWrites && len(w.queue) > 0 {
+		if m.announcer.forCrowd(m.contest) {
+			gap := m.announcer.recordGap()
+			if m.settler.stalledSince(m.now.Add(-stalledWrites * m.writes.time)) {
+				gap = max(gap, stalledRecordGap)
+			}
+			if !m.due(w.lastWrite.Add(gap)) {
+				return
+			}
+		}
+		b := &batch{requests: w.takeApart(!m.mayCarry())}
+		if len(b.requests) == 0 {
+			return
+		}
+		if slices.ContainsFunc(b.requests, func(r *request) bool { return r.proposal.Barrier }) {
+			b.barrier = m.head.Index.Position
+		}
+		w.writing++
+		w.lastWrite = m.now
+		m.start(&writeRecord{batch: b, proposals: proposalsOf(b.requests), head: m.head})
+	}
+}
+
+func (w *writeRecord) run(ctx context.Context, s store) {
+	record, data := wal.NewRecord(w.head.Index.Generation, w.proposals)
+	w.batch.record = record
+	s.config.OnRecord(s.repo, record.Link(s.repo).Key, data)
+	w.write, w.took, w.err = s.putRecord(ctx, record, data)
+}
+
+func (w *writeRecord) apply(m *machine) {
+	b := w.batch
+	m.waiting.writing--
+	if w.err != nil {
+		m.waiting.finish(result{err: fmt.Errorf("write record: %w", w.err)}, b.requests...)
+		return
+	}
+	m.contest.timed(w.took, int(b.record.Size))
+	b.file = written(b.record.Link(m.repo), w.write)
+	m.waiting.written = append(m.waiting.written, b)
+	// It could win only while a swap of the crowd's committer is late, and the two would then fight.
+	// On a slow store, though, a crowd that has gone would cost a push seconds of its 12.
+	if !m.swapping && !m.writes.slow() && m.intrudes(w.head) && w.head.ofCrowd() {
+		m.lose()
+	}
+}
+
+type writePage struct {
+	page *page
+	err  error
+}
+
+func (m *machine) writePage() {
+	w := m.waiting
+	if overflow := m.head.Index.Overflow(); overflow != nil && w.page == nil && !w.writingPage {
+		w.writingPage = true
+		m.start(&writePage{page: &page{Page: overflow, generation: m.head.Index.Generation}})
+	}
+}
+
+func (w *writePage) run(ctx context.Context, s store) {
+	var tag bucket.Tag
+	p := w.page
+	p.link, w.err = bucket.Write(ctx, s.config.Bucket, s.repo.NewKey(p.generation, wal.KindPage), p.Encode(), s.hedge, bucket.TagInto(&tag))
+	p.file = written(p.link, wal.Write{Tag: tag})
+}
+
+func (w *writePage) apply(m *machine) {
+	m.waiting.writingPage = false
+	if w.err != nil {
+		m.fail(fmt.Errorf("write page: %w", w.err))
+		return
+	}
+	m.waiting.page = w.page
+}

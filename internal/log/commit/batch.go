@@ -1,0 +1,347 @@
+package commit
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// maxWaitingBytes bounds the proposals that one committer holds.
+	maxWaitingBytes = 96 << 20
+	// maxRecordBytes bounds a record, unless one proposal alone is larger.
+	maxRecordBytes = 4 << 20
+)
+
+// A request is a proposal or a checkpoint that someone is waiting for.
+type request struct {
+	proposal   wal.Proposal
+	checkpoint *wal.Checkpoint
+	// recent is a recent fingerprint of the log from which the checkpoint was made.
+	recent wal.Fingerprint
+	// files is what was uploaded for it, or nil. The request is ready once they are settled.
+	files *fileSet
+	// apart says that no index will carry the proposal, so its record is a file like any other.
+	apart  bool
+	origin origin
+	// marker is the key under which the proposal is announced, if it is.
+	marker *marker
+
+	// An adopted request has a deadline. Any other has a caller, and room in done.
+	deadline time.Time
+	ctx      context.Context
+	done     chan<- result
+	result   result
+}
+
+type origin uint8
+
+const (
+	local     origin = iota // submitted on this server
+	forwarded               // sent by a peer
+	adopted                 // found in a marker
+)
+
+type result struct {
+	head Head
+	err  error
+}
+
+func (r *request) wanted(now time.Time) bool {
+	if r.origin == adopted {
+		return now.Before(r.deadline)
+	}
+	return r.ctx.Err() == nil
+}
+
+// A batch is a record and the requests in it.
+type batch struct {
+	record   wal.RecordRef
+	requests []*request
+	// data is the record, if it was made for an index to carry.
+	data []byte
+	// file is set once the record has been written.
+	file *fileSet
+	// The record is not linked until the log is settled up to barrier.
+	barrier wal.Position
+}
+
+func (b *batch) write() wal.Write { return b.file.writes[b.file.keys[0]] }
+
+// A page is the old part of a long tail. It is written, and not yet linked.
+type page struct {
+	*wal.Page
+	link       bucket.Link
+	generation wal.Generation
+	file       *fileSet
+}
+
+// A batcher holds what waits to be linked, and chooses what goes into each swap.
+// It does not have the requests of a write or swap in flight, but counts their bytes.
+type batcher struct {
+	// queue is the proposals that are in no record, oldest first.
+	queue []*request
+	// written is the records that no index carries, and those whose swap failed.
+	written     []*batch
+	checkpoints []*request
+	page        *page
+	bytes       int
+	// finished have their results.
+	finished []*request
+
+	// writing counts the records on their way to written. The last was begun at lastWrite.
+	writing     int
+	lastWrite   time.Time
+	writingPage bool
+}
+
+// add reports false, and finishes the request, if too much is waiting.
+func (b *batcher) add(r *request) bool {
+	b.bytes += len(r.proposal.Bytes)
+	switch {
+	case r.checkpoint != nil:
+		b.checkpoints = append(b.checkpoints, r)
+	case b.bytes > maxWaitingBytes:
+		b.finish(result{err: ErrBusy}, r)
+		return false
+	default:
+		r.files = uploaded(r.proposal.Files)
+		r.apart = r.proposal.Barrier || len(r.proposal.Bytes) > wal.MaxCarriedBytes
+		b.queue = append(b.queue, r)
+	}
+	return true
+}
+
+func (b *batcher) any() bool { return len(b.queue)+len(b.written)+len(b.checkpoints) > 0 }
+
+// proposals returns the requests that are no checkpoints, oldest first.
+func (b *batcher) proposals() (all []*request) {
+	for _, w := range b.written {
+		all = append(all, w.requests...)
+	}
+	return append(all, b.queue...)
+}
+
+// fileSets returns those that wait to be linked, and whose writes are known.
+func (b *batcher) fileSets() (all []*fileSet) {
+	for _, r := range append(b.proposals(), b.checkpoints...) {
+		if r.files != nil && r.files.writes != nil {
+			all = append(all, r.files)
+		}
+	}
+	for _, w := range b.written {
+		all = append(all, w.file)
+	}
+	if b.page != nil {
+		all = append(all, b.page.file)
+	}
+	return all
+}
+
+func (b *batcher) markers(now time.Time) (all []*marker) {
+	for _, r := range b.proposals() {
+		if r.marker != nil && r.wanted(now) {
+			all = append(all, r.marker)
+		}
+	}
+	return all
+}
+
+// finish gives a result to requests that the caller has taken out.
+func (b *batcher) finish(res result, requests ...*request) {
+	for _, r := range requests {
+		b.bytes -= len(r.proposal.Bytes)
+		r.result = res
+	}
+	b.finished = append(b.finished, requests...)
+}
+
+func (b *batcher) takeFinished() []*request {
+	finished := b.finished
+	b.finished = nil
+	return finished
+}
+
+// extract removes the elements that match from a list, and returns them.
+func extract[T any](list *[]T, match func(T) bool) (taken []T) {
+	*list = slices.DeleteFunc(*list, func(v T) bool {
+		if !match(v) {
+			return false
+		}
+		taken = append(taken, v)
+		return true
+	})
+	return taken
+}
+
+// dropAbandoned lets go of what nobody waits for any more.
+func (b *batcher) dropAbandoned(now time.Time) {
+	cancelled := result{err: context.Canceled}
+	wanted := func(r *request) bool { return r.wanted(now) }
+	abandoned := func(r *request) bool { return !r.wanted(now) }
+	// The queue is in order of age, and can be long. Those further back are dropped as they go into a record.
+	for len(b.queue) > 0 && abandoned(b.queue[0]) {
+		b.finish(cancelled, b.queue[0])
+		b.queue = b.queue[1:]
+	}
+	b.finish(cancelled, extract(&b.checkpoints, abandoned)...)
+	for _, w := range extract(&b.written, func(w *batch) bool { return !slices.ContainsFunc(w.requests, wanted) }) {
+		b.finish(cancelled, w.requests...)
+	}
+}
+
+// cancel drops the proposals in the queue that match.
+func (b *batcher) cancel(match func(*request) bool) {
+	b.finish(result{err: context.Canceled}, extract(&b.queue, match)...)
+}
+
+// disown lets go of adopted proposals that are in no record yet. They are the next winner's.
+func (b *batcher) disown() { b.cancel(func(r *request) bool { return r.origin == adopted }) }
+
+func (b *batcher) failAll(err error) {
+	b.finish(result{err: err}, append(b.proposals(), b.checkpoints...)...)
+	b.queue, b.written, b.checkpoints, b.page = nil, nil, nil, nil
+}
+
+// requeue gives up the written records that match. Their proposals get new ones.
+func (b *batcher) requeue(match func(*batch) bool) {
+	for _, w := range slices.Backward(extract(&b.written, match)) {
+		b.queue = slices.Concat(w.requests, b.queue)
+	}
+}
+
+// takeLanded returns the written records that an index turns out to have.
+func (b *batcher) takeLanded(index *wal.Index) []*batch {
+	return extract(&b.written, func(w *batch) bool { return index.Has(w.record) })
+}
+
+// giveUp takes files that a read-back did not find, or with an error, could not read. A missing record is written again.
+// An entry whose own files are missing is logged as stale, so that its proposer uploads them again.
+// The maker of such a checkpoint gets the head, which lacks it.
+func (b *batcher) giveUp(files *fileSet, res result) {
+	if b.page != nil && b.page.file == files {
+		b.page = nil
+	}
+	owns := func(r *request) bool { return r.files == files }
+	isRecord := func(w *batch) bool { return w.file == files }
+	b.finish(res, extract(&b.checkpoints, owns)...)
+	b.requeue(func(w *batch) bool { return slices.ContainsFunc(w.requests, owns) })
+	if res.err != nil {
+		b.finish(res, extract(&b.queue, owns)...)
+		for _, w := range extract(&b.written, isRecord) {
+			b.finish(res, w.requests...)
+		}
+		return
+	}
+	b.requeue(isRecord)
+	if i := slices.IndexFunc(b.queue, owns); i >= 0 {
+		r := b.queue[i]
+		stale := r.proposal.AsStale()
+		b.bytes += len(stale.Bytes) - len(r.proposal.Bytes)
+		r.proposal, r.files = stale, nil
+	}
+}
+
+// An attempt is the index that one swap would write, and what is new in it.
+type attempt struct {
+	index       *wal.Index
+	batches     []*batch
+	checkpoints []*request
+	page        *page
+	// carried is written beside the swap. It joins batches once that has succeeded.
+	carried *batch
+}
+
+func (a *attempt) empty() bool {
+	return len(a.batches)+len(a.checkpoints) == 0 && a.carried == nil && a.page == nil
+}
+
+// link moves into an attempt all that is written and may be linked. It returns the checkpoints that never can be.
+func (b *batcher) link(a *attempt, settled func(*fileSet) bool, mayCarry bool) (refused []*request) {
+	index := a.index
+	if p := b.page; p != nil && settled(p.file) {
+		if index.Spill(p.Page, p.link, p.generation) {
+			a.page = p
+		}
+		b.page = a.page
+	}
+	b.checkpoints = slices.DeleteFunc(b.checkpoints, func(r *request) bool {
+		with := *index
+		switch {
+		case !with.Install(*r.checkpoint, r.recent):
+			if len(a.checkpoints) > 0 {
+				return false // A rival is in this swap, and its answer must be a head that has it.
+			}
+			refused = append(refused, r)
+		case settled(r.files) && r.checkpoint.Position <= with.Settled():
+			*index = with
+			a.checkpoints = append(a.checkpoints, r)
+		default:
+			r.recent = with.Fingerprint() // The tail may have moved on by its turn.
+			return false
+		}
+		return true
+	})
+	// A sweep may already have deleted a record of a closed generation.
+	b.requeue(func(w *batch) bool { return w.record.Generation != index.Generation })
+	a.batches = extract(&b.written, func(w *batch) bool {
+		unready := func(r *request) bool { return !settled(r.files) }
+		switch {
+		case slices.ContainsFunc(w.requests, unready) || index.Settled() < min(w.barrier, index.Position):
+			return false
+		case settled(w.file):
+			return index.Append(w.record)
+		}
+		return mayCarry && w.data != nil && index.Keep(w.record, w.data)
+	})
+	return refused
+}
+
+// carry makes a record of the ready proposals that fit, for the attempt's index to carry. The others go apart.
+func (b *batcher) carry(a *attempt, settled func(*fileSet) bool) {
+	ready := func(r *request) bool { return !r.apart && settled(r.files) }
+	// The smallest go first, so that the fewest wait.
+	bySize := func(a, b *request) int { return cmp.Compare(len(a.proposal.Bytes), len(b.proposal.Bytes)) }
+	room := a.index.RoomToCarry()
+	for _, r := range slices.SortedStableFunc(slices.Values(b.queue), bySize) {
+		if ready(r) {
+			room -= len(r.proposal.Bytes)
+			r.apart = room < 0
+		}
+	}
+	taken := extract(&b.queue, ready)
+	if len(taken) == 0 {
+		return
+	}
+	record, data := wal.NewRecord(a.index.Generation, proposalsOf(taken))
+	if a.index.Carry(record, data) {
+		a.carried = &batch{record: record, requests: taken, data: data}
+	} else {
+		b.queue = slices.Concat(taken, b.queue) // The tail is full until a page is linked.
+	}
+}
+
+// takeApart returns the proposals for one record that no index will carry.
+func (b *batcher) takeApart(all bool) []*request {
+	size := 0
+	return extract(&b.queue, func(r *request) bool {
+		if !all && !r.apart {
+			return false
+		}
+		first := size == 0
+		size += len(r.proposal.Bytes)
+		return first || size <= maxRecordBytes
+	})
+}
+
+func proposalsOf(requests []*request) []wal.Proposal {
+	proposals := make([]wal.Proposal, len(requests))
+	for i, r := range requests {
+		proposals[i] = r.proposal
+	}
+	return proposals
+}

@@ -1,0 +1,306 @@
+package commit
+
+import (
+	"context"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// linger is how long a committer outlives its last request, so that the next request
+// finds the head and the recent wins and losses still known.
+const linger = 5 * time.Second
+
+// A machine decides how one repository's requests are committed. It does no I/O and reads no clock.
+//
+// It has one swap in flight at most. Each takes the requests that are ready, writes their record, and at
+// the same time swaps in an index that carries the record's bytes. They are answered when both writes have ended.
+// Everything else runs beside the swaps: read-backs, pages, and the records that no index carries.
+type machine struct {
+	*step
+	repo wal.Repo
+	// format returns the one to write, and isolated whether this server has no peer.
+	format   func() wal.Format
+	isolated func() bool
+
+	// head is the latest known. It is a guess: only a swap proves it current.
+	head Head
+	// hinted says that only someone else's word shows that the head was ever current.
+	hinted bool
+	// stale says that the index must be read before the next swap.
+	stale, reading, swapping bool
+	lastSwap, lastActive     time.Time
+
+	writes    *estimate
+	waiting   *batcher
+	settler   *settler
+	contest   *contest
+	announcer *announcer
+}
+
+// An event is something that has happened: an [arrival], an [alarm], or a [call] that has ended.
+type event interface{ apply(m *machine) }
+
+// An action is for the driver to do, in order: a [start], an [answer], a [publish] or a [retire].
+type action any
+
+type (
+	// start begins a call, which comes back as an event.
+	start struct {
+		call  call
+		hedge bool
+	}
+	// answer ends a request.
+	answer struct {
+		to chan<- result
+		result
+	}
+	// publish tells this server of a swap that it has won.
+	publish struct {
+		head  Head
+		added Added
+	}
+	// retire ends the committer.
+	retire struct{}
+)
+
+// A step is what the parts of a machine share while it handles one event.
+type step struct {
+	now time.Time
+	// wake is the earliest time for which something waits, or zero.
+	wake    time.Time
+	actions []action
+	// calls counts those in flight.
+	calls int
+}
+
+func (s *step) do(a action) { s.actions = append(s.actions, a) }
+
+func (s *step) start(c call) {
+	s.calls++
+	s.do(&start{call: c})
+}
+
+func (s *step) since(t time.Time) time.Duration { return s.now.Sub(t) }
+
+// due reports whether a time has come. If not, it asks for an [alarm] then.
+func (s *step) due(at time.Time) bool {
+	if !at.After(s.now) {
+		return true
+	}
+	if s.wake.IsZero() || at.Before(s.wake) {
+		s.wake = at
+	}
+	return false
+}
+
+// newMachine takes the nonce that tells this server's markers from others'.
+func newMachine(repo wal.Repo, server wal.Nonce, format func() wal.Format, isolated func() bool) *machine {
+	s := new(step)
+	writes := &estimate{time: firstWriteTime}
+	return &machine{
+		step: s, repo: repo, format: format, isolated: isolated, writes: writes,
+		waiting:   new(batcher),
+		settler:   newSettler(),
+		contest:   &contest{step: s, writes: writes},
+		announcer: &announcer{step: s, writes: writes, repo: repo, server: server, adopted: map[string]time.Time{}},
+	}
+}
+
+// Step takes an event. It returns what is to be done, and when an [alarm] is due, if ever.
+func (m *machine) Step(e event, now time.Time) (actions []action, wake time.Time) {
+	*m.step = step{now: now, calls: m.calls}
+	if _, ended := e.(call); ended {
+		m.calls--
+	}
+	e.apply(m)
+	m.waiting.dropAbandoned(now)
+	m.advance()
+	for _, r := range m.waiting.takeFinished() {
+		m.announcer.finished(r)
+		if r.done != nil {
+			m.do(answer{r.done, r.result})
+		}
+	}
+	m.announcer.advance(m.contest, m.head)
+	if !m.hasWork() && m.calls == 0 && m.due(m.lastActive.Add(linger)) {
+		m.do(retire{})
+	}
+	for _, a := range m.actions {
+		if s, ok := a.(*start); ok {
+			s.hedge = m.contest.smooth() // All of the repository's pushes wait for it.
+		}
+	}
+	return m.actions, m.wake
+}
+
+// hasWork counts a page, since a quiet repository's next push may be days away. But no page is worth a contest.
+func (m *machine) hasWork() bool {
+	return m.waiting.any() || (m.waiting.page != nil && m.contest.winning())
+}
+
+// advance starts everything that can start.
+func (m *machine) advance() {
+	switch {
+	case !m.hasWork() && !m.announcer.keepsSwapping(m.contest):
+	case m.contest.yielding():
+		m.announce()
+		m.dateDuringYield()
+	case m.swapping:
+		m.writeApart()
+	case m.reading:
+	case m.stale || !m.head.Known() || m.head.Index.Abridged || m.restsOnHint():
+		m.read()
+	default:
+		m.readBackRecords()
+		m.readBackFiles()
+		m.writePage()
+		if m.settler.durable(m.head) && !m.awaitsReadBack() {
+			m.swap()
+		}
+		m.writeApart()
+	}
+}
+
+// setHead takes a head that this committer did not make.
+func (m *machine) setHead(h Head, hinted bool) {
+	if h.Version != m.head.Version {
+		m.settler.breakLineage()
+	}
+	m.head = h
+	m.hinted = hinted
+}
+
+// answerHead returns the head as others are to have it.
+func (m *machine) answerHead() Head {
+	if m.settler.durable(m.head) {
+		return m.head.stored()
+	}
+	return m.head
+}
+
+// fail answers every request that is not part of a write or swap in flight.
+func (m *machine) fail(err error) {
+	m.waiting.failAll(err)
+	m.announcer.announcers = 0 // Or the swaps for a crowd would try the store again at once.
+}
+
+// An alarm says that the time for which a step asked has come.
+type alarm struct{}
+
+func (alarm) apply(*machine) {}
+
+// An arrival is new requests, and the latest head that their sender knows.
+type arrival struct {
+	requests []*request
+	known    Head
+}
+
+func (a arrival) apply(m *machine) {
+	if a.known.After(m.head) && (!m.head.Known() || a.known.Version != m.head.Version) {
+		m.setHead(a.known, true)
+	}
+	m.lastActive = m.now
+	for _, r := range a.requests {
+		idle := !m.waiting.any() && !m.swapping
+		if !m.waiting.add(r) {
+			continue
+		}
+		if r.files != nil {
+			m.start(&readTags{request: r, keys: r.files.keys})
+		}
+		if r.checkpoint == nil {
+			m.react(m.contest.arrived(r.origin, idle))
+		}
+	}
+}
+
+// A readIndex follows a swap that was lost or got no answer, and precedes the first.
+type readIndex struct {
+	known Head
+	// written is the files that were in the bucket before the read.
+	written []*fileSet
+	// onlyToDate says that the head is not to be built on.
+	onlyToDate bool
+
+	head Head
+	err  error
+}
+
+func (m *machine) read() {
+	m.reading = true
+	m.start(&readIndex{known: m.head, written: m.waiting.fileSets()})
+	if m.head.Known() && m.contest.newcomer() {
+		m.readBackRecords() // The hint is probably right, and a quiet repository's push then waits for one read.
+	}
+}
+
+// dateDuringYield reads the index as a yield begins. Any swap that a rival makes during the yield then
+// counts for the files that are waiting. Otherwise each of many racers would need two wins in a row.
+func (m *machine) dateDuringYield() {
+	if written := m.waiting.fileSets(); m.contest.mayDate && anyUndated(written) {
+		m.contest.mayDate = false
+		m.start(&readIndex{known: m.head, written: written, onlyToDate: true})
+	}
+}
+
+func (r *readIndex) run(ctx context.Context, s store) {
+	known := r.known
+	if known.Known() && known.Index.Abridged && !r.onlyToDate {
+		known.Version = bucket.Absent
+	}
+	r.head, r.err = s.readHead(ctx, known)
+}
+
+func (r *readIndex) apply(m *machine) {
+	if r.err == nil {
+		date(r.written, r.head)
+	}
+	if r.onlyToDate {
+		if r.err == nil && m.contest.yieldedAt.Known() {
+			m.contest.yieldedAt = r.head // The swaps before the yield say nothing of how steady the winner is.
+		}
+		return
+	}
+	m.reading = false
+	if r.err != nil {
+		m.fail(r.err)
+		return
+	}
+	m.setHead(r.head, false)
+	m.stale = false
+	landed := m.waiting.takeLanded(r.head.Index)
+	for _, b := range landed {
+		m.settler.wrote(b.record, b.write())
+	}
+	m.settler.prune(r.head.Index)
+	for _, b := range landed {
+		m.waiting.finish(result{head: m.answerHead()}, b.requests...)
+	}
+	if m.contest.lostUntold(r.known, r.head, len(landed) > 0) {
+		m.lose()
+	}
+	if markers := m.waiting.markers(m.now); m.contest.awaitsAdoption(r.head, len(markers) > 0) {
+		m.announcer.remind(markers)
+		m.react(yield)
+	}
+}
+
+// lose counts a swap as lost, whether it was made or not.
+func (m *machine) lose() {
+	m.react(m.contest.lost(m.since(m.announcer.lastFound) < busyGap, m.announcer.forCrowd(m.contest)))
+}
+
+func (m *machine) react(r reaction) {
+	switch r {
+	case raceOn:
+	case announceAndRace:
+		m.announce()
+	case yield:
+		m.contest.yield(m.head)
+		m.stale = true
+		m.announcer.disown()
+		m.waiting.disown()
+	}
+}

@@ -1,0 +1,98 @@
+package wal
+
+import (
+	"cmp"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// A stored index is a header, which ends in its own checksum, and then the bytes of each unsettled record.
+// Format 4 had those bytes inside the header.
+
+// Encode returns the index as it is stored.
+func (ix *Index) Encode() []byte {
+	data := sealAs(cmp.Or(ix.Format, Format5), magicIndex, ix.header())
+	data = slices.Grow(data, ix.CarriedBytes())
+	for _, record := range ix.Tail {
+		data = append(data, record.Carried...)
+	}
+	return data
+}
+
+// DecodeIndex is the inverse of [Index.Encode]. The records' bytes alias data.
+func DecodeIndex(data []byte) (*Index, error) {
+	ix, rest, err := cutIndexHeader(data)
+	if err != nil {
+		return ix, err
+	}
+	for _, u := range ix.Unsettled {
+		if ix.Abridged {
+			break
+		}
+		record := &ix.Tail[ix.find(u.Record)]
+		if record.Size > int64(len(rest)) || crc32.Checksum(rest[:record.Size], castagnoli) != u.CRC {
+			return ix, fmt.Errorf("%w: a record in %s fails its checksum", ErrFormat, magicIndex)
+		}
+		record.Carried, rest = rest[:record.Size:record.Size], rest[record.Size:]
+	}
+	if len(rest) > 0 {
+		return ix, fmt.Errorf("%w: %s has %d bytes after its end", ErrFormat, magicIndex, len(rest))
+	}
+	if ix.Unsettled == nil {
+		for _, record := range ix.Tail {
+			if record.inIndex() { // It is of format 4.
+				ix.Unsettled = append(ix.Unsettled, unsettledOf(record))
+			}
+		}
+	}
+	return ix, nil
+}
+
+// DecodeIndexHeader decodes the start of a stored index. The result lacks its records' bytes, so it cannot
+// tell which are durable, and must not be built on.
+func DecodeIndexHeader(start []byte) (*Index, error) {
+	ix, _, err := cutIndexHeader(start)
+	return ix, err
+}
+
+// CompleteIndex returns the stored index that begins with start, if that has its whole header and
+// recall has its unsettled records. [DecodeIndex] checks their bytes.
+func CompleteIndex(start []byte, recall func(RecordRef) ([]byte, bool)) ([]byte, bool) {
+	ix, rest, err := cutIndexHeader(start)
+	if err != nil {
+		return nil, false
+	}
+	parts := [][]byte{start[:len(start)-len(rest)]}
+	for _, u := range ix.Unsettled {
+		data, ok := recall(ix.Record(u.Record))
+		if !ok {
+			return nil, false
+		}
+		parts = append(parts, data)
+	}
+	return slices.Concat(parts...), true
+}
+
+func cutIndexHeader(data []byte) (ix *Index, rest []byte, err error) {
+	// Only its CBOR tells where the header ends. If that is damaged, the checksum fails.
+	if after, err := decoding.UnmarshalFirst(data[min(headerBytes, len(data)):], new(cbor.RawMessage)); err == nil {
+		rest = after[min(crc32.Size, len(after)):]
+	}
+	ix = new(Index)
+	if err := unsealAny(magicIndex, data[:len(data)-len(rest)], ix, (*index4).translate); err != nil {
+		return ix, nil, err
+	}
+	if ix.Hash != SHA1 {
+		return ix, nil, fmt.Errorf("%w: its objects are named by hash %d", ErrVersion, ix.Hash)
+	}
+	for _, u := range ix.Unsettled {
+		if i := ix.find(u.Record); i < 0 || ix.Tail[i].Size <= 0 {
+			return ix, nil, fmt.Errorf("%w: %s lists a record that its tail lacks", ErrFormat, magicIndex)
+		}
+	}
+	ix.Format = formatOf(data)
+	return ix, rest, nil
+}
