@@ -145,6 +145,9 @@ type Route struct {
 // whether it is new. It is checked when it is read. Data must never change.
 func (s *Store) Remember(key string, data []byte) bool { return s.recent.put(key, data) }
 
+// Recall returns a file that is remembered, unchecked. It must not be changed.
+func (s *Store) Recall(link bucket.Link) ([]byte, bool) { return s.recent.get(link) }
+
 // Read returns the linked bytes, checked. They must not be changed.
 func (s *Store) Read(ctx context.Context, link bucket.Link, via Route) ([]byte, error) {
 	if !link.Valid() {

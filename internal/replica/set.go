@@ -161,6 +161,12 @@ func New(config Config) *Set {
 	s.confirms = confirm.New(confirm.Config{
 		Bucket: config.Bucket, BucketAddress: config.BucketAddress, DirectReads: cmp.Or(config.DirectReads, confirm.DefaultDirectReads),
 		Peers: config.Peers, Watchdog: s.watchdog, Work: &s.work, Metrics: config.Metrics,
+		Recall: func(repo wal.Repo, record wal.RecordRef) ([]byte, bool) {
+			if r := s.peek(repo); r == nil || !r.busy.Load() {
+				return nil, false
+			}
+			return s.blocks.Recall(record.Link(repo))
+		},
 		Open: func(repo wal.Repo) (*confirm.Reader, func()) {
 			r := s.Open(repo)
 			return r.log.index, r.Close

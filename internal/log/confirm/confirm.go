@@ -58,6 +58,8 @@ type Config struct {
 	Watchdog    *cluster.Watchdog
 	// Open returns the Reader of a repository, for as long as a peer's call needs it.
 	Open func(wal.Repo) (r *Reader, release func())
+	// Recall returns a record of a busy repository that this server has been sent. With it, most reads fetch only the index's header.
+	Recall func(wal.Repo, wal.RecordRef) ([]byte, bool)
 	// Work runs each read.
 	Work    *sync.WaitGroup
 	Metrics prometheus.Registerer
@@ -276,9 +278,13 @@ func (r *Reader) send(read *Read) {
 		head commit.Head
 		err  error
 	)
+	var header commit.HeaderOnly
+	if recall := r.service.config.Recall; recall != nil {
+		header = commit.HeaderAfter(known, func(record wal.RecordRef) ([]byte, bool) { return recall(r.repo, record) })
+	}
 	sent := time.Now()
 	if shared {
-		head, err = r.ask(via, condition)
+		head, err = r.ask(via, condition, header)
 	}
 	if shared && err == nil && head.Version != known.Version && !head.After(known) {
 		// Either the bucket was restored, or the peer reads another.
@@ -288,7 +294,7 @@ func (r *Reader) send(read *Read) {
 	if !shared || (err != nil && !read.Done()) {
 		sent = time.Now()
 		r.service.fromBucket.Inc()
-		head, err = commit.ReadHead(r.ctx, r.service.config.Bucket, r.repo, condition, hedge)
+		head, err = header.Read(r.ctx, r.service.config.Bucket, r.repo, condition, hedge)
 	}
 	if err != nil && !errors.Is(err, wal.ErrFormat) && !errors.Is(err, bucket.ErrUnavailable) {
 		err = fmt.Errorf("%w: %w", bucket.ErrUnavailable, err)

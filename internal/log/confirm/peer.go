@@ -136,6 +136,8 @@ type request struct {
 	Hops int `cbor:"3,keyasint"`
 	// Known is the version that the caller has.
 	Known bucket.Version `cbor:"4,keyasint"`
+	// FirstBytes is how much of the index it wants, or zero for all.
+	FirstBytes int `cbor:"5,keyasint"`
 }
 
 type reply struct {
@@ -146,8 +148,11 @@ type reply struct {
 }
 
 // ask is [commit.ReadHead] by way of a peer.
-func (r *Reader) ask(via route, known commit.Head) (commit.Head, error) {
-	head, err := r.call(via, known)
+func (r *Reader) ask(via route, known commit.Head, header commit.HeaderOnly) (commit.Head, error) {
+	head, err := r.call(via, known, header)
+	if errors.Is(err, commit.ErrIncomplete) {
+		head, err = r.call(via, known, commit.HeaderOnly{})
+	}
 	if err == nil {
 		r.service.fromPeer.Inc()
 		return head, nil
@@ -166,11 +171,11 @@ func (r *Reader) ask(via route, known commit.Head) (commit.Head, error) {
 	return commit.Head{}, err
 }
 
-func (r *Reader) call(via route, known commit.Head) (commit.Head, error) {
+func (r *Reader) call(via route, known commit.Head, header commit.HeaderOnly) (commit.Head, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, via.timeout)
 	defer cancel()
 	config := &r.service.config
-	body, err := cbor.Marshal(request{Bucket: config.BucketAddress, Repo: r.repo, Hops: via.hops, Known: known.Version})
+	body, err := cbor.Marshal(request{Bucket: config.BucketAddress, Repo: r.repo, Hops: via.hops, Known: known.Version, FirstBytes: header.Bytes})
 	if err != nil {
 		return commit.Head{}, err
 	}
@@ -183,7 +188,7 @@ func (r *Reader) call(via route, known commit.Head) (commit.Head, error) {
 	}
 	head := known
 	if len(answer.Head) > 0 || known.Version == bucket.Absent {
-		head, err = commit.ParseHead(answer.Head)
+		head, err = header.Parse(answer.Head)
 	}
 	if err == nil && !head.Known() {
 		err = errors.New("the answer has no head")
@@ -214,7 +219,7 @@ func (s *Service) serve(ctx context.Context, _ cluster.Member, body []byte) ([]b
 	}
 	var answer reply
 	if head.Version != call.Known || head.Version == bucket.Absent {
-		answer.Head = head.AppendTo(nil)
+		answer.Head = commit.HeaderOnly{Bytes: call.FirstBytes}.Append(nil, head)
 	}
 	if dated := reader.Dated(); dated.Known() && dated.Version == head.Version {
 		answer.Modified = dated.Modified.Unix()
