@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -18,8 +19,9 @@ func (r *Replica) Witness(ctx context.Context, state *wal.State) (err error) {
 			r.set.watchdog.Challenge()
 		}
 	}()
-	head, err := r.log.index.OwnHead(ctx)
-	if err != nil || head.Index.Includes(state.Fingerprint()) {
+	shows := func(h commit.Head) bool { return h.Index.Includes(state.Fingerprint()) }
+	head, err := r.log.index.OwnHead(ctx, shows)
+	if err != nil || shows(head) {
 		return err
 	}
 	if head.Index.Position < state.Position {

@@ -123,7 +123,8 @@ type Reader struct {
 	// owed is what callers of OwnHead wait for, oldest first. All but the last have been sent.
 	owed []*ownRead
 	// lastOwn is when a read was last sent for them alone.
-	lastOwn time.Time
+	lastOwn    time.Time
+	lastAnswer ownAnswer
 }
 
 // A Read is one read of the index.
@@ -141,6 +142,7 @@ type Read struct {
 // Reader returns a Reader that works until ctx ends, or until it is stopped.
 func (s *Service) Reader(ctx context.Context, repo wal.Repo, follower Follower) *Reader {
 	r := &Reader{service: s, repo: repo, follower: follower, router: router{config: &s.config, repo: repo}}
+	r.lastAnswer.replaced = make(chan struct{})
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	return r
 }
@@ -295,6 +297,9 @@ func (r *Reader) send(read *Read) {
 		sent = time.Now()
 		r.service.fromBucket.Inc()
 		head, err = header.Read(r.ctx, r.service.config.Bucket, r.repo, condition, hedge)
+		if err == nil {
+			defer r.noteOwnAnswer(head, sent)
+		}
 	}
 	if err != nil && !errors.Is(err, wal.ErrFormat) && !errors.Is(err, bucket.ErrUnavailable) {
 		err = fmt.Errorf("%w: %w", bucket.ErrUnavailable, err)

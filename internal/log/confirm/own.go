@@ -10,6 +10,9 @@ import (
 	"kedge.dev/kedge/internal/log/commit"
 )
 
+// maxOwnAge bounds how long after it was sent an earlier read can serve, however slow it was.
+const maxOwnAge = 100 * time.Millisecond
+
 // An ownRead is a read that no peer may make, or answer for by a later one.
 type ownRead struct {
 	// sent belongs to the reader's lock.
@@ -22,17 +25,50 @@ type ownRead struct {
 // OwnHead is Next and Head for a caller who takes no peer's word. Any read that this server makes for
 // itself will do. If none comes, one is made as soon as the server's share of ownReads allows.
 // The follower may have a later head already.
-func (r *Reader) OwnHead(ctx context.Context) (commit.Head, error) {
-	own := r.nextOwn()
-	cost.Of(ctx).Pause()
-	select {
-	case <-own.done:
-		return own.head, own.err
-	case <-ctx.Done():
-		return commit.Head{}, ctx.Err()
-	case <-r.ctx.Done():
-		return commit.Head{}, r.ctx.Err()
+//
+// So will a read that was sent before the call, if enough is true of its head: one that is in flight, or
+// the last, if it was answered within a read's time. Thus a receiver's read can overlap the swap that it checks.
+func (r *Reader) OwnHead(ctx context.Context, enough func(commit.Head) bool) (commit.Head, error) {
+	var own *ownRead
+	for {
+		r.mu.Lock()
+		last := r.lastAnswer
+		r.mu.Unlock()
+		if time.Now().Before(last.expires) && enough(last.head) {
+			return last.head, nil
+		}
+		if own == nil {
+			own = r.nextOwn()
+			cost.Of(ctx).Pause()
+		}
+		select {
+		case <-last.replaced:
+		case <-own.done:
+			return own.head, own.err
+		case <-ctx.Done():
+			return commit.Head{}, ctx.Err()
+		case <-r.ctx.Done():
+			return commit.Head{}, r.ctx.Err()
+		}
 	}
+}
+
+// An ownAnswer is what the bucket has told this server.
+type ownAnswer struct {
+	head commit.Head
+	// sent is when the read was.
+	sent, expires time.Time
+	replaced      chan struct{}
+}
+
+func (r *Reader) noteOwnAnswer(head commit.Head, sent time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if sent.Before(r.lastAnswer.sent) {
+		return
+	}
+	close(r.lastAnswer.replaced)
+	r.lastAnswer = ownAnswer{head: head, sent: sent, expires: sent.Add(min(2*time.Since(sent), maxOwnAge)), replaced: make(chan struct{})}
 }
 
 func (r *Reader) nextOwn() *ownRead {

@@ -9,7 +9,35 @@ import (
 
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/commit"
 )
+
+func never(commit.Head) bool { return false }
+
+func TestOwnReadThatOverlapsASwapServesOnlyIfItShowsItAndIsRecent(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		const readTime = 10 * time.Millisecond
+		s := w.servers[0]
+		s.readTime.Store(int64(readTime))
+		waits := func(swaps uint64, want time.Duration) {
+			w.t.Helper()
+			begun := time.Now()
+			head, err := s.OwnHead(w.t.Context(), func(h commit.Head) bool { return h.Index.Swaps == swaps })
+			if took := time.Since(begun); err != nil || head.Index.Swaps != swaps || took < want || took > want+readGap {
+				w.t.Errorf("got %+v, %v after %v; want swap %d after %v", head.Index, err, took, swaps, want)
+			}
+		}
+		w.swap()
+		s.Next()
+		time.Sleep(readTime / 2)
+		waits(1, readTime/2)
+		waits(1, 0)
+		w.swap()
+		waits(2, readTime)
+		time.Sleep(readTime)
+		waits(2, readTime)
+	})
+}
 
 func TestPeersOlderIndexIsNotBelieved(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
@@ -37,7 +65,7 @@ func TestOwnHeadIsNotAnsweredByAPeersLaterRead(t *testing.T) {
 		})
 		s.service.config.Bucket = slow
 		time.AfterFunc(time.Second/2, func() { s.Next() })
-		if head, err := s.OwnHead(w.t.Context()); err != nil || head.Index.Swaps != 1 {
+		if head, err := s.OwnHead(w.t.Context(), never); err != nil || head.Index.Swaps != 1 {
 			t.Errorf("got %+v, %v", head.Index, err)
 		}
 	})
@@ -57,7 +85,7 @@ func TestOwnHeadIsNotStarvedByAFasterPeer(t *testing.T) {
 				s.Next()
 			}
 		})
-		if _, err := s.OwnHead(ctx); err != nil || s.reads.Load() != 1 {
+		if _, err := s.OwnHead(ctx, never); err != nil || s.reads.Load() != 1 {
 			t.Errorf("%v, after %d reads", err, s.reads.Load())
 		}
 	})
@@ -81,7 +109,7 @@ func TestOwnReadsOfAFleetAreBoundedAndFresh(t *testing.T) {
 							mu.Lock()
 							want := swaps
 							mu.Unlock()
-							if head, err := s.OwnHead(w.t.Context()); err != nil || head.Index.Swaps < want {
+							if head, err := s.OwnHead(w.t.Context(), never); err != nil || head.Index.Swaps < want {
 								t.Errorf("after swap %d: %+v, %v", want, head.Index, err)
 							}
 						}
