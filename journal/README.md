@@ -174,6 +174,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Histories for the benchmark: real ones, and generated ones of real shape](decisions/real-histories.md)
 1. [A simulation of the servers, and what it found](decisions/simulation.md)
 
+#### Other
+
+1. [One way to commit, as a state machine](decisions/one-way-to-commit.md)
+
 ## Measurements
 
 #### The log

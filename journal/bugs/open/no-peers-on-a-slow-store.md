@@ -21,5 +21,5 @@
   **Still open.** A push that loses its swap, is announced and is adopted takes five or six writes, so at over 2 s a write it misses 12 s. At 1 s it can, rarely, by losing twice to servers that then fall idle.
   At 1.5 s a few in a hundred miss it. If the winner [cannot list either](../../reviews/checked-newcomer.md), the reminder adds its wait, and one missed it at 0.6 s.
   A newcomer that lists markers before its first swap, and yields if there are any, did no better. A longer wait for the verdict would break the promise of an answer in 15 s.
-- **Test:** `TestWinnerOnASlowStoreAdoptsALateMarkerWithoutAPauseInItsSwaps` in `commit`. `TestServerWithoutPeersCommitsInTimeWhereOthersDo` is expected to fail.
+- **Test:** `TestWinnerOnASlowStoreAdoptsALateMarkerWithoutAPauseInItsSwaps` in `commit`. `TestServerWithoutPeersCommitsInTimeWhereOthersDo` is expected to fail at 3.5 s a write. Since [every entry is carried](../../decisions/one-way-to-commit.md), it passes at 2.5 s. The table was not measured again.
 - **Cost:** Only while a write takes 200 ms or more. A push to a quiet repository is followed by about nine listings for one, and the last marker by about three swaps that link nothing.
