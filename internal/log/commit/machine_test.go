@@ -125,7 +125,8 @@ func TestRecordIsLetGoOnlyForTheNamedWriteAndInTheSameLineage(t *testing.T) {
 			s.breakLineage()
 		}
 		next := head.Index.Next()
-		if s.update(next); (len(next.Unsettled) == 0) != c.letGo {
+		s.update(next)
+		if (len(next.Unsettled) == 0) != c.letGo {
 			t.Errorf("%s: the next index has %+v, want it let go: %v", name, next.Unsettled, c.letGo)
 		}
 	}
@@ -138,7 +139,8 @@ func TestBarrierWaitsUntilTheRecordsBeforeItAreSettled(t *testing.T) {
 	a.index.Keep(earlier, data)
 	b := batcher{written: []*batch{{record: closing, barrier: 1}}}
 	for want := range 2 {
-		if b.link(&a, func(*fileSet) bool { return true }, true); len(a.batches) != want {
+		b.link(&a, func(*fileSet) bool { return true }, true)
+		if len(a.batches) != want {
 			t.Fatalf("%d records were linked after %d unsettled ones", len(a.batches), len(a.index.Unsettled))
 		}
 		a.index.LetGo(earlier.Nonce)

@@ -12,9 +12,10 @@ import (
 const (
 	// MaxIndexBytes bounds an index's header, which is all of it but the bytes of its unsettled records.
 	MaxIndexBytes = 16 << 10
-	// MaxCarryingBytes bounds it with those, and MaxCarriedBytes bounds their proposals.
+	// MaxCarryingBytes bounds it with those.
 	MaxCarryingBytes = 256 << 10
-	MaxCarriedBytes  = MaxCarryingBytes - MaxIndexBytes - headerBytes
+	// MaxCarriedBytes bounds the proposals in those records.
+	MaxCarriedBytes = MaxCarryingBytes - MaxIndexBytes - headerBytes
 
 	// A tail is spilled when it reaches spillRecords, or half the index's
 	// bytes. It keeps keptRecords, so that a replica a moment behind needs no page.

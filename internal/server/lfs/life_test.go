@@ -173,14 +173,14 @@ func TestUploadWhoseObjectIsRemovedBeforeItsEndIsNotAcknowledged(t *testing.T) {
 		answered <- status
 	}()
 	object.Await(1)
-	record := c.Fault("hold,ops=put,key=.record")
+	swap := c.Fault("hold,ops=swap,key=index/acme/web")
 	object.End()
-	record.Await(1)
+	swap.Await(1)
 	stored, err := b.List(t.Context(), wal.Repo("acme/web").DataPrefix()+"lfs/", "", 10)
 	if err != nil || len(stored) != 1 || b.Delete(t.Context(), stored[0].Key) != nil {
 		t.Fatalf("cannot remove the object among %v: %v", stored, err)
 	}
-	record.End()
+	swap.End()
 	if status := <-answered; status != http.StatusServiceUnavailable {
 		t.Errorf("the upload was answered with %d, want a request to try again", status)
 	}

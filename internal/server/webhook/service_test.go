@@ -202,8 +202,8 @@ func TestPostsDoNotEachWaitForTheLog(t *testing.T) {
 		})
 		s.committed("team/app")
 		time.Sleep(time.Minute)
-		if s.delivered.Load() != batches || swaps.Load() != 2 {
-			t.Errorf("%d posts took %d swaps, want %d to take the two of one entry", s.delivered.Load(), swaps.Load(), batches)
+		if s.delivered.Load() != batches || swaps.Load() != 1 {
+			t.Errorf("%d posts took %d swaps, want %d to take that of one entry", s.delivered.Load(), swaps.Load(), batches)
 		}
 	})
 }
