@@ -90,7 +90,9 @@ func TestRequestsUnderWayEndInALongOutage(t *testing.T) {
 	c := start(t, config{})
 	s := c.Servers[0]
 	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
-	seed(t, c, s.Remote("acme/log"), files{"a": "1"})
+	for _, branch := range []string{"main", "b", "c", "d", "e"} { // The index has the bytes of only the last few.
+		ann.Git("push", s.Remote("acme/log"), "main:refs/heads/"+branch)
+	}
 	seed(t, c, s.Remote("acme/pack"), files{"a": noise(1 << 20)})
 	restartCold(s)
 	events := beginGet(t, c, s, "/api/v1/repos/acme/web/events?stream")

@@ -120,22 +120,22 @@ func TestPushThatLandedUnseenIsNotCalledRejected(t *testing.T) {
 	remote := c.Servers[0].Remote("acme/web")
 	ann := seed(t, c, remote, files{"a": "1"})
 	ann.Commit(files{"a": "2"})
-	// The look for the record is the last call before the swap that links it.
-	look, said := c.Fault("hold-reply,ops=get,key=.record"), make(chan error, 1)
+	// The swap lands once reads fail. A committer believes it only when the record's write has been answered too.
+	swap, record := c.Fault("hold,ops=swap,key=index/acme/"), c.Fault("hold-reply,ops=put,key=.record")
+	said := make(chan error, 1)
 	go func() {
 		_, err := ann.Try(nil, "push", remote, "main")
 		said <- err
 	}()
-	look.Await(1)
-	swap, reads := c.Fault("hold-reply,ops=swap,key=index/"), c.Fault("cut,ops=get")
-	look.End()
 	swap.Await(1)
+	reads := c.Fault("cut,ops=get")
+	swap.End()
 	text := fmt.Sprint(<-said)
 	checkSays(t, text, "may or may not have been applied")
 	if strings.Contains(text, "rejected") {
 		t.Error(text)
 	}
 	reads.End()
-	swap.End()
+	record.End()
 	checkRef(t, ann, remote, "refs/heads/main", "main")
 }

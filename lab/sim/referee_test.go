@@ -174,6 +174,9 @@ func (r *referee) swappedLocked() {
 		if record.Carried != nil && !r.stored[record.Link(repo).Key] {
 			r.w.count("swap before its record", 1)
 		}
+		if record.Generation < r.index.Generation {
+			r.w.violation("index %d links a record of a closed generation, which a sweep may delete while the log names it", index.Swaps)
+		}
 		r.judging = record.Link(repo).Key
 		for _, e := range must(record.Read(ctx, repo, r.fetch)) {
 			r.judgeLocked(e)
