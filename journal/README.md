@@ -219,6 +219,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An independent check of seven fixes: clocks, revocations, unread requests and others](reviews/checked-clocks-and-unread.md)
 1. [An independent check of the copy that demand builds, and of seven other fixes](reviews/checked-copies-and-marks.md)
 1. [An independent check of the door's test, three late fixes, and the tests that promises name](reviews/checked-door-and-named-tests.md)
+1. [Trying to break undeletes, the LFS catalog, claims on names and skipped positions](reviews/checked-forks-and-catalogs.md)
 1. [An independent check of forks, and of what holds a file against a sweep](reviews/checked-forks.md)
 1. [An independent check of fourteen fixes that had not been staged](reviews/checked-fourth-fixes.md)
 1. [An independent check of the last fixes to LFS, revocation, views and the client](reviews/checked-fronts.md)
@@ -254,6 +255,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An attempt to break format 5, the table of receipts, a push's position, and ticks](reviews/format-5-and-requests.md)
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
+1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
 1. [What an independent check found in restoring and undeleting](reviews/ways-back-checked.md)
 
 ## Bugs
@@ -267,6 +269,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork that is put back while its hold is being narrowed loses the released files](bugs/open/release-overtakes-restored-fork.md)
 1. [An address that leads now to one store and now to another is not always noticed](bugs/open/store-changes-and-changes-back.md) (partly fixed)
 1. [A store whose clock was wrong ended the retention window early](bugs/open/stores-clock-is-believed.md) (partly fixed)
+1. [A new repository needs a ref table of the restored fork that had its name](bugs/open/successor-needs-unheld-table.md)
 1. [A request with no key and no position, unread and never closed, can apply late](bugs/open/unread-request.md) (partly fixed)
 1. [A write that lands a second time, between two restores, can leave the log without its file](bugs/open/write-that-lands-twice.md) (partly fixed)
 
@@ -274,6 +277,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bugs/open/deepen-cuts-other-refs.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
+1. [`verify` misses an LFS object of format 4 that is lost with its note](bugs/open/verify-misses-format-4-lfs.md)
 
 #### Security
 
@@ -345,6 +349,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One wrong date from the store ended the retention window](bugs/fixed/one-wrong-date.md)
 1. [A push dropped the only good copy of a damaged record](bugs/fixed/push-drops-a-good-record.md)
 1. [A renewed copy of a hold vouched for a file that had been swept](bugs/fixed/renewed-copy-vouches-for-swept.md)
+1. [A repair forgets the LFS objects that were lost with their table](bugs/fixed/repair-forgets-objects-of-a-lost-table.md)
 1. [`kedge repair` of a fork destroyed another fork's pack in a record that they share](bugs/fixed/repair-spoils-a-shared-record.md)
 1. [`kedge repair` of a fork wrote back stale or garbled bytes of another fork's pack](bugs/fixed/repair-writes-back-stale-bytes.md)
 1. [A new build replayed an old log to other verdicts, and dropped an acknowledged branch](bugs/fixed/replay-changes-verdicts.md)
@@ -381,6 +386,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An import made a branch that it had left out the default one](bugs/fixed/import-clash-takes-default-branch.md)
 1. [`import` succeeded onto a repository that was known to be damaged](bugs/fixed/import-onto-damage.md)
 1. [An import said that all was there, though an LFS object was known to be damaged](bugs/fixed/import-passes-damaged-lfs.md)
+1. [An import can stay below the positions of the log that it came from](bugs/fixed/import-stays-below-old-positions.md)
 1. [An import made a branch that did not exist the default of a live repository](bugs/fixed/import-unborn-head.md)
 1. [JGit's push through `/only/agent/4%2F` was shown `agent/42`](bugs/fixed/jgit-loses-a-views-slash.md)
 1. [A server that started from a checkpoint remembered a key that the others had forgotten](bugs/fixed/keys-of-a-stack-forgotten-apart.md)
@@ -583,6 +589,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An export by root left files in a folder store that its server could not open](bugs/fixed/root-owns-files-in-folder.md)
 1. [A push to unlisted refs did not always work the second time](bugs/fixed/second-try-refused.md)
 1. [A push was taken for a copy of another at the same URL](bugs/fixed/shared-label-stops-a-push.md)
+1. [Pushes are refused as too many after a log has skipped positions](bugs/fixed/skip-counts-as-a-backlog.md)
 1. [Slow clones were cut off for memory that they could do without](bugs/fixed/slow-clones-fill-memory.md)
 1. [On a slow store that closes each connection, a server never got past its checks](bugs/fixed/slow-closing-store.md)
 1. [Any writer could keep a restore from being made, by sending landings slowly](bugs/fixed/slow-landing-voids-a-restore.md)
@@ -602,6 +609,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [During a sweep, a second long job of upkeep got no processor](bugs/fixed/sweep-starves-long-jobs.md)
 1. [A writer can push a tree that no client can check out](bugs/fixed/tree-that-cannot-be-checked-out.md)
 1. [Two servers with slow reads broke off pushes to the healthy ones](bugs/fixed/two-slow-committers.md)
+1. [An undelete drops the history if its new name has a log, though it never had a repository](bugs/fixed/undelete-into-a-begun-log.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)
