@@ -62,6 +62,8 @@ These are by the simulation's fake clock. `TestFleet` is its first phase, with 6
 
 A quiet index rests with a carried record, so a server's old head often has one that has since been purged. A committer therefore reads the index again before it writes a missing record.
 
+Two planted bugs, `link-closed-generation` and `store-other-bytes`, outlived 95 and 55 schedules: the index's copy of a record hides their harm. The referee now checks both rules directly.
+
 ## Not done
 
 The receiver sends no read on a timer, so its read overlaps the swap only where the server reads often anyway: not on a quiet repository, and seldom in a large fleet.

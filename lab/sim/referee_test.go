@@ -114,6 +114,10 @@ func (r *referee) watch(call buckettest.Call, sent time.Duration, apply func() e
 	case buckettest.Put:
 		r.stored[call.Key] = true
 		r.written[call.Key] = true
+		if r.index.Carries(repo, call.Key) { // Anyone may write such a record, but only with the same bytes.
+			i := slices.IndexFunc(r.index.Tail, func(record wal.RecordRef) bool { return record.Link(repo).Key == call.Key })
+			must(r.fetch(context.Background(), r.index.Tail[i].Link(repo)))
+		}
 	case buckettest.Delete:
 		if r.named[call.Key] {
 			r.w.violation("%s was deleted while the log names it", call.Key)
