@@ -234,6 +234,7 @@ func TestUnlinkedRecordThatAnotherHasWrittenAgainIsNotLinked(t *testing.T) {
 		a := w.servers[0]
 		a.submit(newProposal())
 		restore, key, swaps := w.backUp(), "", 0
+		awaitListing()
 		a.fault = func(ctx context.Context, call buckettest.Call, apply func() error) error {
 			if isRecordWrite(call) {
 				key = call.Key
@@ -347,6 +348,7 @@ func TestWriteThatLandsAgainBetweenTwoRestoresLosesNoFile(t *testing.T) {
 			again   func() error
 			swaps   int
 		)
+		awaitListing()
 		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
 			if isRecordWrite(call) {
 				again = apply

@@ -53,6 +53,7 @@ func TestAttemptThatWasGivenUpAndLandsBetweenTwoRestoresLosesNoFile(t *testing.T
 				)
 				a.submit(newProposal())
 				time.Sleep(2 * linger)
+				awaitListing()
 				a.config.Bucket = retrying{a.config.Bucket, func(key string, body []byte) {
 					if held == "" && wal.KindOf(key) == kind {
 						held, data = key, body

@@ -230,3 +230,9 @@ func (w *world) markers() []bucket.Info {
 }
 
 func (w *world) logged(p wal.Proposal) bool { return slices.Contains(w.logOf(w.head()), p.ID) }
+
+// awaitListing lets the listing of markers that follows a win end, so that the server's store can be changed.
+func awaitListing() {
+	time.Sleep(readTime)
+	synctest.Wait()
+}
