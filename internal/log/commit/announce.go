@@ -33,7 +33,7 @@ const (
 	minCrowd            = 8
 	crowdReadsPerSecond = 1200
 	// Of any crowdRecords of its records in a row, one has minCrowd entries. Those that follow a stall of reads may be small.
-	crowdRecords = 8
+	crowdRecords = 16
 	// Once a read-back has taken as long as stalledWrites writes, a crowd's records are
 	// stalledRecordGap apart. Those that pile up are all read at once, by everyone.
 	stalledWrites    = 2
