@@ -114,6 +114,10 @@ func (r *referee) watch(call buckettest.Call, sent time.Duration, apply func() e
 	case buckettest.Put:
 		r.stored[call.Key] = true
 		r.written[call.Key] = true
+		if r.index.Carries(repo, call.Key) { // Anyone may write such a record, but only with the same bytes.
+			i := slices.IndexFunc(r.index.Tail, func(record wal.RecordRef) bool { return record.Link(repo).Key == call.Key })
+			must(r.fetch(context.Background(), r.index.Tail[i].Link(repo)))
+		}
 	case buckettest.Delete:
 		if r.named[call.Key] {
 			r.w.violation("%s was deleted while the log names it", call.Key)
@@ -148,10 +152,10 @@ func (r *referee) swappedLocked() {
 			r.w.violation("index %d passes what the bucket lacks: %s", index.Swaps, record.Link(repo).Key)
 		}
 	}
-	if index.Abridged || len(data)-inIndex >= wal.MaxIndexBytes || len(data) >= 64<<10 || index.Swaps != r.index.Swaps+1 {
+	if index.Abridged || len(data)-inIndex >= wal.MaxIndexBytes || len(data) >= 256<<10 || index.Swaps != r.index.Swaps+1 {
 		r.w.violation("index %d of %d bytes follows index %d", index.Swaps, len(data), r.index.Swaps)
 	}
-	if index.Checkpoint.Position > index.Seen() {
+	if index.Checkpoint.Position > index.Settled() {
 		r.w.violation("the checkpoint at %d passes a carried record", index.Checkpoint.Position)
 	}
 	for _, last := range r.index.Tail {
@@ -173,6 +177,9 @@ func (r *referee) swappedLocked() {
 	for _, record := range records {
 		if record.Carried != nil && !r.stored[record.Link(repo).Key] {
 			r.w.count("swap before its record", 1)
+		}
+		if record.Generation < r.index.Generation {
+			r.w.violation("index %d links a record of a closed generation, which a sweep may delete while the log names it", index.Swaps)
 		}
 		r.judging = record.Link(repo).Key
 		for _, e := range must(record.Read(ctx, repo, r.fetch)) {
