@@ -7,7 +7,7 @@ and the choice. Figures are as they were measured then, often on a busy machine.
 ## Read these first
 
 1. [Who commits: racing, announcing or forwarding](decisions/commit-designs.md)
-1. [One write in a push's way](decisions/one-write.md)
+1. [One way to commit, as a state machine](decisions/one-way-to-commit.md)
 1. [Which requests read the index](decisions/confirming-reads.md)
 1. [Ref tables: our own small format, not pebble's sstable](decisions/ref-tables.md)
 1. [What a push is shown](decisions/push-listing.md)
@@ -60,7 +60,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [No Git request is relayed](decisions/no-relays.md)
 1. [One door to a repository](decisions/one-door.md)
 1. [One identity for a request, and one table of receipts](decisions/one-table-of-receipts.md)
-1. [One write in a push's way](decisions/one-write.md)
+1. [One way to commit, as a state machine](decisions/one-way-to-commit.md)
+1. [One write in a push's way](decisions/one-write.md) (replaced)
 1. [The log orders LFS uploads, but names no object](decisions/ordered-uploads.md) (replaced)
 1. [One place that gives up on storage](decisions/outages.md)
 1. [The replica only reads, and a proposer above it writes](decisions/reader-and-proposer.md)
@@ -175,10 +176,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Whether a repository is quiet is read from its log](decisions/quiet-is-read-from-the-log.md)
 1. [Histories for the benchmark: real ones, and generated ones of real shape](decisions/real-histories.md)
 1. [A simulation of the servers, and what it found](decisions/simulation.md)
-
-#### Other
-
-1. [One way to commit, as a state machine](decisions/one-way-to-commit.md)
 
 ## Measurements
 

@@ -1,6 +1,6 @@
 # One way to commit, as a state machine
 
-2027-01-08.
+Topic: the log.
 
 ## The problem
 

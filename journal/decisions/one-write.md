@@ -1,6 +1,6 @@
 # One write in a push's way
 
-Topic: the log.
+Topic: the log (replaced).
 
 2027-01-05. This stands, but hedging [has moved and grown](../measurements/slow-loops.md). It replaces [prewrites](foretelling.md).
 The index now keeps a carried record's bytes [until it has been seen](../bugs/fixed/restored-in-mid-push.md).

@@ -261,6 +261,8 @@ func (a *attempt) empty() bool {
 	return len(a.batches)+len(a.checkpoints) == 0 && a.carried == nil && a.page == nil
 }
 
+var errSkipsTooFar = errors.New("too many positions have been skipped")
+
 // link moves into an attempt all that is written and may be linked. It returns the checkpoints that never can be.
 func (b *batcher) link(a *attempt, settled func(*fileSet) bool, mayCarry bool) (refused []*request) {
 	index := a.index
@@ -290,7 +292,7 @@ func (b *batcher) link(a *attempt, settled func(*fileSet) bool, mayCarry bool) (
 	// A sweep may already have deleted a record of a closed generation.
 	b.requeue(func(w *batch) bool { return w.record.Generation != index.Generation })
 	for _, w := range extract(&b.written, func(w *batch) bool { return index.SkipsTooFar(w.record) }) {
-		b.finish(result{err: errors.New("too many positions have been skipped")}, w.requests...)
+		b.finish(result{err: errSkipsTooFar}, w.requests...)
 	}
 	a.batches = extract(&b.written, func(w *batch) bool {
 		unready := func(r *request) bool { return !settled(r.files) }
@@ -322,9 +324,12 @@ func (b *batcher) carry(a *attempt, settled func(*fileSet) bool) {
 		return
 	}
 	record, data := wal.NewRecord(a.index.Generation, proposalsOf(taken))
-	if a.index.Carry(record, data) {
+	switch {
+	case a.index.Carry(record, data):
 		a.carried = &batch{record: record, requests: taken, data: data}
-	} else {
+	case a.index.SkipsTooFar(record):
+		b.finish(result{err: errSkipsTooFar}, taken...)
+	default:
 		b.queue = slices.Concat(taken, b.queue) // The tail is full until a page is linked.
 	}
 }
