@@ -253,6 +253,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Faults that had been described, but never staged](reviews/faults-without-a-script.md)
 1. [What an independent check found in flow control](reviews/flow-checked.md)
 1. [An attempt to break format 5, the table of receipts, a push's position, and ticks](reviews/format-5-and-requests.md)
+1. [An attempt to break the committer that has one path](reviews/one-way-to-commit.md)
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
 1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
@@ -400,6 +401,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A patch could join two lines, or overwrite a file that it did not match](bugs/fixed/patch-joins-lines.md)
 1. [A patch with no prefixes committed `src/new.py` as `new.py`](bugs/fixed/path-in-another-spelling.md)
 1. [With --own-connections, right pushes by JGit and go-git were refused](bugs/fixed/position-on-another-connection.md)
+1. [A store that mishandled a range of the index was not refused](bugs/fixed/ranges-of-the-index.md)
 1. [Behind a redirect, the commands and the Go client reported changes that were never sent](bugs/fixed/redirect-acknowledges.md)
 1. [A ref's name that is not UTF-8 was silently changed](bugs/fixed/ref-name-not-utf8.md)
 1. [The limit on refs was judged by a count that was out of date](bugs/fixed/refs-counted-too-early.md)
@@ -439,6 +441,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`verify` called a fork sound whose inherited ref table was lost](bugs/fixed/verify-young-fork.md)
 1. [Under a view with `|` or `{`, Git said "rejected" of a push that was made](bugs/fixed/view-loses-its-label.md)
 1. [A view in a URL lost its last slash, and showed other agents' branches](bugs/fixed/view-loses-its-slash.md)
+1. [A warm server took a record that the index still had for lost](bugs/fixed/warm-server-and-a-record-in-the-index.md)
 
 #### Security
 

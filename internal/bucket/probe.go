@@ -160,7 +160,12 @@ func (p *probe) judge(ctx context.Context, racers []racer) (bool, error) {
 		}
 		winner = &racers[i]
 	}
+	var ranged errgroup.Group
+	if winner != nil {
+		ranged.Go(func() error { return p.checkRange(ctx, winner) })
+	}
 	body, info, err := p.bucket.Get(ctx, p.key, p.version)
+	errRange := ranged.Wait()
 	if !IsAnswer(err) {
 		return false, err
 	}
@@ -175,7 +180,21 @@ func (p *probe) judge(ctx context.Context, racers []racer) (bool, error) {
 	if err == nil {
 		p.stale, p.version = p.version, info.Version
 	}
-	return winner != nil, nil
+	return winner != nil, errRange
+}
+
+// checkRange reads as a busy index is read: its start, unless it is unchanged. A store may ignore the range or the condition.
+func (p *probe) checkRange(ctx context.Context, winner *racer) error {
+	start, info, err := p.bucket.Get(ctx, p.key, p.version, FirstBytes(len(winner.body)/2))
+	switch {
+	case errors.Is(err, ErrMismatch): // The whole index would then be read.
+		return nil
+	case !IsAnswer(err):
+		return fmt.Errorf("read with both Range and If-None-Match: %w", err)
+	case err != nil || !bytes.HasPrefix(winner.body, start) || info.Version != winner.version:
+		return fmt.Errorf("%w: a read with both Range and If-None-Match missed the swap before it", ErrUnsafe)
+	}
+	return nil
 }
 
 // checkAtRest makes sure of the simple cases, in which nothing races.

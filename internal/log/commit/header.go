@@ -50,6 +50,8 @@ func (o HeaderOnly) Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, kn
 		return known, nil
 	case errors.Is(err, bucket.ErrNotFound):
 		return Head{Index: new(wal.Index)}, nil
+	case o.Bytes > 0 && errors.Is(err, bucket.ErrMismatch): // The store refuses a range that ends beyond the object.
+		return ReadHead(ctx, b, repo, known, opts...)
 	case err != nil:
 		return Head{}, fmt.Errorf("read index: %w", err)
 	}
@@ -87,18 +89,20 @@ func (o HeaderOnly) Parse(data []byte) (Head, error) {
 	return o.decode(bucket.Version(version), encoded)
 }
 
+// decode never calls an index damaged unless all of it was asked for, since a store may give any part of a range.
 func (o HeaderOnly) decode(version bucket.Version, data []byte) (Head, error) {
-	if o.Bytes == 0 || len(data) != o.Bytes {
-		index, err := decodeIndex(data)
-		if err != nil {
-			return Head{}, err
+	if o.Bytes > 0 && len(data) == o.Bytes {
+		var ok bool
+		if data, ok = wal.CompleteIndex(data, o.recall); !ok {
+			return Head{}, ErrIncomplete
 		}
+	}
+	index, err := decodeIndex(data)
+	switch {
+	case err == nil:
 		return Head{Index: index, Version: version, encoded: data}, nil
+	case o.Bytes > 0:
+		return Head{}, ErrIncomplete
 	}
-	if whole, ok := wal.CompleteIndex(data, o.recall); ok {
-		if head, err := (HeaderOnly{}).decode(version, whole); err == nil {
-			return head, nil
-		}
-	}
-	return Head{}, ErrIncomplete
+	return Head{}, err
 }

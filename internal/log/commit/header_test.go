@@ -69,3 +69,43 @@ func TestDamageAnywhereInAnIndexIsFound(t *testing.T) {
 		}
 	}
 }
+
+// rangesAs answers a read of an object's start in its own way, given the whole object.
+type rangesAs struct {
+	bucket.Bucket
+	answer func(whole []byte) ([]byte, error)
+}
+
+func (b rangesAs) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
+	n := bucket.OptionsOf(opts).FirstBytes
+	if n == 0 {
+		return b.Bucket.Get(ctx, key, known)
+	}
+	data, info, err := b.Bucket.Get(ctx, key, bucket.Absent) // It ignores the condition too.
+	if err == nil {
+		data, err = b.answer(data)
+	}
+	return data, info, err
+}
+
+func TestStoreThatMishandlesARangeGivesTheWholeIndex(t *testing.T) {
+	record, data := wal.NewRecord(0, []wal.Proposal{newPush(100, nil)})
+	index := new(wal.Index).Next()
+	index.Carry(record, data)
+	memory := buckettest.NewMemory()
+	must(memory.Swap(t.Context(), testRepo.IndexKey(), bucket.Absent, index.Encode()))
+	present := must(ReadHead(t.Context(), memory, testRepo, Head{}))
+	o := HeaderAfter(present, func(wal.RecordRef) ([]byte, bool) { return data, true })
+	for name, answer := range map[string]func([]byte) ([]byte, error){
+		"ignores it":                 func(whole []byte) ([]byte, error) { return whole, nil },
+		"gives a part of it":         func(whole []byte) ([]byte, error) { return whole[:len(whole)-1], nil },
+		"refuses one beyond the end": func([]byte) ([]byte, error) { return nil, bucket.ErrMismatch },
+	} {
+		for _, known := range []Head{{}, present} {
+			head, err := o.Read(t.Context(), rangesAs{memory, answer}, testRepo, known)
+			if err != nil || head.Version != present.Version || !bytes.Equal(head.encoded, index.Encode()) {
+				t.Errorf("a store that %s gave %d bytes of %d: %v", name, head.Size(), present.Size(), err)
+			}
+		}
+	}
+}

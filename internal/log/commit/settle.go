@@ -105,6 +105,9 @@ func (s *settler) checked(c recordCheck, in lineage) {
 	r := s.state(c.record.Nonce)
 	r.reading = false
 	if c.err != nil {
+		if c.record.Carried == nil {
+			r.tried = bucket.Absent // The head was abridged. The whole one has the bytes to write it again.
+		}
 		return
 	}
 	r.readIn = in

@@ -134,9 +134,9 @@ func (ix *Index) CarriedBytes() (n int) {
 	return n
 }
 
-// Carries reports whether key is that of a carried or kept record, and so may not be in the bucket.
+// Carries reports whether key is that of a carried or kept record, and so may not be in the bucket. An abridged copy can tell too.
 func (ix *Index) Carries(repo Repo, key string) bool {
-	return slices.ContainsFunc(ix.Tail, func(r RecordRef) bool { return r.inIndex() && r.Link(repo).Key == key })
+	return slices.ContainsFunc(ix.Unsettled, func(u Unsettled) bool { return ix.Record(u.Record).Link(repo).Key == key })
 }
 
 // Stored returns the position up to which the records are known to be durable.

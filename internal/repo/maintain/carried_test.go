@@ -87,8 +87,6 @@ func TestRecordThatOnlyTheIndexHasOutlastsUpkeep(t *testing.T) {
 	})
 }
 
-// The index of a repository that has fallen quiet still carries its last record. A server that
-// saw it written has dropped those bytes, so it takes no push until the record is back.
 func TestAnswerFromACarriedRecordIsVouchedForOnlyOnceThatIsDurable(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.leaveCarried()
@@ -114,8 +112,8 @@ func TestRepairPutsBackTheCarriedRecordFromTheIndex(t *testing.T) {
 				tips := warm.getBusy()
 				link := w.carried().Link(testRepo)
 				lose(w, link)
-				if _, err := warm.Verify(w.Context(), testRepo, func(string) {}); !loss.Is(err) {
-					w.Fatalf("verify gave %v, want a loss", err)
+				if _, err := warm.Verify(w.Context(), testRepo, func(string) {}); loss.Is(err) != (name == "damaged") {
+					w.Fatalf("verify gave %v, want a loss only of a damaged record", err)
 				}
 				if done := w.start().repair(backup{}); len(done.Lost) > 0 || !slices.Equal(done.PutBack, []string{link.Key}) {
 					w.Errorf("the repair gave %+v, want %s put back", done, link.Key)

@@ -229,8 +229,7 @@ func areWhole(links []bucket.Link) bool {
 	return wal.KindOf(links[0].Key) != wal.KindRecord || slices.ContainsFunc(links, func(l bucket.Link) bool { return l.Offset == 0 })
 }
 
-// recordsInIndex puts back the records that the index carries or keeps, which need no source. Their absence is no loss to
-// whoever reads the index. But a server that saw one written has dropped those bytes, and takes it for lost.
+// recordsInIndex puts back the records that the index carries or keeps, which need no source.
 func (r *repair) recordsInIndex(ctx context.Context, j *job) error {
 	head, err := commit.ReadHead(ctx, r.config.Bucket, j.repo, commit.Head{})
 	if err != nil {

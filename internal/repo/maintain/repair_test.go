@@ -210,6 +210,7 @@ func TestCollectionOnAWarmServerReplacesLostFiles(t *testing.T) {
 		s := w.start()
 		main := s.push("main", git.ID{}, adding(blob(1, 100)))
 		main = s.push("main", main, adding(blob(2, 100), main))
+		s.settle()
 		must(0, w.bucket.Delete(w.Context(), s.state().Packs[0].Link.Key))
 		if _, err := s.Verify(w.Context(), testRepo, func(string) {}); !loss.Is(err) {
 			w.Fatalf("verify gave %v, want a loss", err)

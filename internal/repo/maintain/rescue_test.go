@@ -27,7 +27,6 @@ func (s *server) lose(kind wal.Kind) {
 	must(0, s.bucket.Delete(s.Context(), key))
 }
 
-// loseLastRecord deletes the record of the latest push, which must have been small.
 // settle logs entries until the index no longer has the bytes of those before them.
 func (s *server) settle() {
 	index := func() *wal.Index { return must(commit.ReadHead(s.Context(), s.bucket, s.repo, commit.Head{})).Index }
@@ -37,6 +36,7 @@ func (s *server) settle() {
 	}
 }
 
+// loseLastRecord deletes the record of the latest push, which must have been small.
 func (s *server) loseLastRecord() {
 	s.settle()
 	packs := s.state().Packs

@@ -108,11 +108,9 @@ func (v *verifier) verifyFiles(ctx context.Context) error {
 // verifyRecordsInIndex checks the files of the records whose bytes the index has. One that is missing will be
 // written again. So will a damaged one, unless its committer has seen it already, or is of an earlier build.
 func (v *verifier) verifyRecordsInIndex(ctx context.Context) error {
-	for _, record := range v.snap.Head.Index.Tail {
-		if record.Carried == nil {
-			continue
-		}
-		link := record.Link(v.repo)
+	index := v.snap.Head.Index
+	for _, u := range index.Unsettled {
+		link := index.Record(u.Record).Link(v.repo)
 		switch _, err := bucket.Read(ctx, v.config.Bucket, link); {
 		case errors.Is(err, bucket.ErrMismatch):
 			return &loss.Error{Repo: v.repo, Link: link, Damaged: true}
