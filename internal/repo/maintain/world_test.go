@@ -267,6 +267,10 @@ func (s *server) pauseAt(n int, match func(buckettest.Call) bool, meanwhile func
 	var calls atomic.Int64
 	done := make(chan struct{})
 	s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		if call.Op == buckettest.Swap && match(call) {
+			// A record is written beside its swap. If they were counted in either order, the steps could miss one.
+			time.Sleep(time.Nanosecond)
+		}
 		if match(call) && calls.Add(1) == int64(n+1) {
 			defer close(done)
 			s.hasty.Add(1) // Or the server would give its call up, and never meet the result.
