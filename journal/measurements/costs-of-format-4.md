@@ -139,3 +139,81 @@ These may need action:
 - **`repair`** mends derived files too, and **`import`** fails on a repository whose description has the new field `damage`. That field, and the errors of reads and pushes, do not name the ancestor whose file a fork has lost. Nor does `verify`, but to an administrator of all repositories. In a folder store, root gives the files that it makes to the folder's owner.
 - **With `--token-keys`,** a landing is checked against the keys of the server that stacks it. An earlier build stacks none for a newer one.
 - `--full-copies` does nothing.
+
+# The loop on earlier builds
+
+## Before and after the fixes
+
+`8fbd709` and `d0dd6be` in turn, three times each after one run that loaded the history, with one generator, on 32 quiet cores. No request failed, and no answer was wrong.
+The newer build has the fixes, and all else that came after the older one. Most of the difference is that only what has been seen is linked,
+and that a receiver reads the index before it answers. The dearer clones came earlier, with the block cache.
+
+    kedge-lab bench --start KEDGE --scale reference --seed 1 --dir DIR --commits 10000 --refs 20000 --late-share 0 --git-loops 0 \
+        --tier reference --warm-up 10s --duration 15s --full-clone-every 0 --unshallow-every 0
+
+| | before | now |
+|---|---|---|
+| loop p50, ms | 123, 122, 124 | 158, 166, 169 |
+| loop p99, ms | 175, 160, 185 | 337, 299, 427 |
+| push p50, ms | 93, 91, 94 | 124, 130, 132 |
+| large loops' p50, ms | 164, 175, 175 | 317, 327, 323 |
+| depth-1 clone p50, ms | 163, 156, 161 | 279, 276, 284 |
+| storage requests a second | 957, 964, 955 | 916, 904, 900 |
+| storage, MiB a second | 22, 19, 19 | 26, 30, 26 |
+| server cores | 3.8, 3.6, 4.0 | 5.4, 5.8, 5.9 |
+| heap, MiB | 125, 150, 140 | 376, 369, 360 |
+
+In the first of the newer build's three, the generator began requests 10 ms late at its p99, so the servers may be better than that run shows.
+In the runs that loaded the history, the p50 was 122 and 182 ms, and the p99 173 and 423. There the newer build took 10.7 cores, and 662 ms for a depth-1 clone, and the generator was a limit too.
+`878a1b6`, one fix earlier, had a p50 of 163 to 168 ms and a p99 of 311 to 347. The one later change concerns only forks. Full clones and repacks were not timed, though they now check more of what they read.
+
+**Everything below was measured before those fixes,** and so was everything in fleet.md and stores.md. There, *now* means the build that is named.
+
+## Against the build of 2026
+
+`8fbd709` and `c543337` in turn, three times each, with one generator, on 32 quiet cores. Each run took 15 s, with 100,000 files, 20,000 refs and views. No request failed, and no answer was wrong.
+**In the field the tail is shorter. On loopback nothing was gained,** and clones cost more. The first run of each build came straight after loading; in the newer one's, the generator was at its limit in the field.
+
+    kedge-lab bench --start KEDGE --scale reference --seed 1 --dir DIR --commits 10000 --refs 20000 --late-share 0 --git-loops 0 \
+        --tier reference --warm-up 10s --duration 15s       # with --field, or with --full-clone-every 0 --unshallow-every 0
+
+| | field: before | field: now | loopback: before | loopback: now |
+|---|---|---|---|---|
+| loop p50, ms | 136, 142, 135 | 135, 124, 131 | 121, 120, 123 | 124, 118, 120 |
+| loop p99, ms | 866, 1,939, 260 | 403, 224, 240 | 182, 156, 166 | **191, 166, 176** |
+| small loops' p99, ms | 875, 1,939, 224 | 379, 183, 226 | 173, 150, 160 | 182, 160, 169 |
+| large loops' p50, ms | 299, 284, 257 | 302, 265, 311 | 183, 163, 171 | 191, 168, 176 |
+| depth-1 clone p50, ms | 3,065, 3,126, 3,034 | 3,095, 2,975, 3,004 | 156, 161, 166 | **445, 213, 217** |
+| depth-1 clone p99, ms | 20,501, 18,559, 7,999 | 4,601, 3,034, 3,488 | 207, 265, 391 | 761, 267, 273 |
+| server cores | 10.9, 10.5, 9.2 | 9.6, 6.4, 8.0 | 3.9, 3.5, 4.1 | **7.9, 4.7, 4.7** |
+
+On loopback with `--memory 2GiB`, for one minute with a retention of one, the p99 was 173 ms and the servers took 4.3 cores. With `512MiB`, for 20 s, they were 171 ms and 4.7 cores.
+
+## The loop on one machine
+
+Eight servers, the store and the load share 32 quiet cores, with 250 pushes and 333 reads a second, bursts, views and 100,000 generated files. There were 20,000 refs, not 2 million,
+and no full clones or loops of real `git`. The two builds ran in turn, three times each. No request failed. In 5 of the 24 runs the generator began its requests late or lacked processors.
+
+    kedge-lab bench --start bin/kedge --scale reference --commits 10000 --refs 20000 --seed 1 --dir DIR --git-loops 0 --full-clone-every 0 FLAGS
+
+| FLAGS | ms | before: `f1c2fd7` | now: `5c5760e` | target |
+|---|---|---|---|---|
+| `--tier reference --duration 20s` | p50 | 121, 122, 121 | 121, 120, 118 | 100: **missed** |
+| | p99 | 287, 211, 224 | 207, 175, 178 | 140: **missed** |
+| | small loops' p99 | 265, 199, 209 | 187, 168, 168 | |
+| | large loops' p50 | 235, 215, 209 | 222, 178, 175 | |
+| | server cores | 5.6, 5.1, 5.9 | 4.9, 4.6, 4.7 | 3 beside upkeep: **missed** |
+| `--tier fast --duration 10s` | p99 | 108, 85, 91 | 113, 118, 92 | 50: **missed** |
+| `--tier slow --duration 10s` | p50 | 224, 228, 224 | 217, 222, 224 | 190: **missed** |
+| | p99 | 357, 463, 357 | 415, 411, 347 | 380: **missed** |
+| `--tier reference --duration 4s --fault pause --fault-at 1500ms --fault-for 2s` | the slowest loop through other servers | 655, 629, 639 | 434, 452, 495 | 500: met |
+
+The rest are single runs, with timers built in. The journal has where the time goes.
+
+- With `--direct-reads 4000`, which can exceed what S3 allows, the p50 was 110 ms, the p99 161, and the servers took 3.8 cores.
+- With the committer killed in a burst, the slowest loop through other servers took 377 ms, before these changes. With it cut off from the bucket alone, their p99 was 440 ms, but a large one took **1,382**.
+  That loop's likely cause has been fixed since, and hedging is now quicker on a slow store. Neither has been measured here.
+- **In the field the targets are missed:** 150 ms for the small loops' p99, and 240 for the large loops' p50. In the first 50 s after loading 10,000 generated commits they were 323 to 368 and 317, and the whole p99
+  347 to 379, before and during these changes. For most of that time the snapshot pack was stale. Real histories were run only on a machine with a load average of 90, which says nothing; the next section has older figures.
+- Runs with `--memory 2GiB` and `512MiB` have lasted a minute at most, not 30.
+

@@ -267,7 +267,7 @@ func (s *server) pauseAt(n int, match func(buckettest.Call) bool, meanwhile func
 	var calls atomic.Int64
 	done := make(chan struct{})
 	s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-		if call.Op == buckettest.Swap && match(call) {
+		if call.Op == buckettest.Put && wal.KindOf(call.Key) == wal.KindRecord && match(call) {
 			// A record is written beside its swap. If they were counted in either order, the steps could miss one.
 			time.Sleep(time.Nanosecond)
 		}
