@@ -377,6 +377,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The console hid a stopped server, its own silence and refused pushes](bugs/fixed/console-hides-trouble.md)
 1. [`git fetch --deepen` shortened the branches that it fetched](bugs/fixed/deepen-shortens-branches.md)
 1. [A command could deny a change that had been made](bugs/fixed/denied-though-made.md)
+1. [A draining server refused right pushes as late copies](bugs/fixed/drain-loses-position.md)
 1. [The feed, newest first, left out expired events without a word](bugs/fixed/expired-events-newest-first.md)
 1. [An export at the position of a deletion gave the refs of the name's next repository](bugs/fixed/export-at-the-deletion.md)
 1. [A requested `gc` that kept garbage reported success](bugs/fixed/gc-keeps-garbage.md)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -197,4 +198,18 @@ func TestLandingThatIsPostedAgainIsNotCalledRejected(t *testing.T) {
 	again := twice.sendOn(dial(t, s))
 	checkSays(t, again, saysCopy)
 	checkSays(t, again, "-o kedge-since=")
+}
+
+// A draining server closes each connection after one answer.
+func TestPushKeepsItsPositionOnADrainingServer(t *testing.T) {
+	c := start(t, config{})
+	s := c.Add("--own-connections", "--drain-grace=1h")
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	s.Signal(syscall.SIGTERM)
+	testcluster.Eventually(t, "the server drains", func() bool { return !s.Ready() })
+	helper := "credential.helper=!f() { echo username=x && echo password=" + c.Token + "; }; f"
+	for _, refspec := range []string{"main:topic", ":topic", "main:topic"} {
+		r.Git("-c", helper, "push", s.URL+"/acme/web.git", refspec)
+	}
+	checkRef(t, r, c.Servers[0].Remote("acme/web"), "refs/heads/topic", "main")
 }

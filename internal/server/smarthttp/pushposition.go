@@ -118,7 +118,9 @@ func OwnConnection(ctx context.Context) context.Context {
 // that the operator is mistaken about that. The lack of one shows nothing.
 func (x *exchange) connection() *connection {
 	c, _ := x.r.Context().Value(connectionKey{}).(*connection)
-	if c == nil || isProxied(x.r) || changesConnections.MatchString(x.r.UserAgent()) {
+	// No POST will follow a listing on a connection that is closing, as each is in a drain.
+	closing := x.listing && (x.r.Close || x.w.Header().Get("Connection") == "close")
+	if c == nil || closing || isProxied(x.r) || changesConnections.MatchString(x.r.UserAgent()) {
 		return nil
 	}
 	return c
