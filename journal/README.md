@@ -253,6 +253,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Faults that had been described, but never staged](reviews/faults-without-a-script.md)
 1. [What an independent check found in flow control](reviews/flow-checked.md)
 1. [An attempt to break format 5, the table of receipts, a push's position, and ticks](reviews/format-5-and-requests.md)
+1. [Format 5 and the new committer under faults](reviews/format-5-under-faults.md)
 1. [An attempt to break the committer that has one path](reviews/one-way-to-commit.md)
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
