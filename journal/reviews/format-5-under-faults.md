@@ -1,13 +1,13 @@
 # Format 5 and the new committer under faults
 
-2027-01-08. An independent check of 294138f, with new seeds. **No run lost a push. Five failed on that build:** one by a new bug, two by slow sweeps, and two by
+2027-01-08. An independent check of 0241c9c, with new seeds. **No run lost a push. Five failed on that build:** one by a new bug, two by slow sweeps, and two by
 [the second checker's flaw](../../docs/torture.md). Up to five ran side by side on 21 cores, mostly 50 to 90% busy. The stores of the fault runs were in memory.
 
 ## Failures
 
 - **With `--own-connections`, a draining server refused right pushes** (seed 52022). It closed the connection after each answer, so the POST lost its listing's position.
   It was refused as a possible late copy if its ref had left that value before. All 18 such refusals came within a second of a drain's start, and `linearizable` broke 8 times.
-  Stock Git showed it too, in making a deleted branch again. On 1d2444b, which redirects such a listing, that push succeeds.
+  Stock Git showed it too, in making a deleted branch again. On d9ed870, which redirects such a listing, that push succeeds.
 - **[A sweep took over the 15 s allowed](../bugs/open/slow-sweep.md)** in `odd-requests`. Overload was a wrong guess, since a second seed failed on quiet cores.
   5935a5c failed too, but on an overloaded machine and with 235 repositories against 299. So it is not known whether sweeps have become slower.
 - **The second checker left faults in a paused store,** in both of its runs with `--own-connections`. With seed 52002, two servers had no storage for 33 s more, and all 17 failures were theirs.
@@ -24,7 +24,7 @@
 | the same, own, seed 52003 | 38,688 | 36 | | **failed:** `no-crash` |
 | mixed faults, seed 52021 | 33,187 | 88 | 5.5 | passed |
 | the same, own, seed 52022 | 26,107 | 95 | 10.4 | **failed:** `linearizable` |
-| the same on 1d2444b, overloaded, with 8 drains | 19,235 | 95 | 8.3 | passed, with no such refusal |
+| the same on d9ed870, overloaded, with 8 drains | 19,235 | 95 | 8.3 | passed, with no such refusal |
 | `failover`, seed 52031 | 17,813 | 5 | 0.4 | passed |
 | `answers` | 13,675 | 76 | 5.7 | passed |
 | `brief-outages` | 5,034 | 5 | 1.4 | passed |

@@ -31,7 +31,7 @@ The two in the first row were on a store that keeps no tags, which fits [a known
 
 ## Tests, and the fix to undeleted forks
 
-The committer's tests that changed after f7a7892 are as strict: 0f84009 adds waits, and 5abc7b7 a check. 9dcc470 widens a heuristic after a rare failure, which makes that rarer, not impossible.
+The committer's tests that changed after f7a7892 are as strict: 46438fa adds waits, and 7c9e5df a check. 4fd11f8 widens a heuristic after a rare failure, which makes that rarer, not impossible.
 45a77eb lets a commit go unanswered if the log skipped meanwhile, which is looser.
 
 e2d2a74 holds, and `TestUndeleteWhoseServerDiesAtAnyWriteCanBeRepeated` fails without it. One case remains. A fork loses its hold, is undeleted under its own name, and its parent is purged.
