@@ -21,8 +21,8 @@ import (
 // DefaultBranchHeader names the default branch, which a bundle cannot.
 const DefaultBranchHeader = "Kedge-Default-Branch"
 
-// bundle sends every ref of a position, and what they reach, as a Git bundle.
-func (x *exchange) bundle() error {
+// getBundle sends every ref of a position, and what they reach, as a Git bundle.
+func getBundle(x *exchange) error {
 	at, err := x.position("at")
 	if err != nil {
 		return err
@@ -32,11 +32,11 @@ func (x *exchange) bundle() error {
 	}
 	return x.caller.WithSnapshot(x.ctx, x.caller.ReadEvenDeleted, x.w.Begun, func(s *replica.Snapshot) error {
 		s.KeepObjects()
-		return x.sendBundle(s, cmp.Or(at, s.Position))
+		return sendBundle(x, s, cmp.Or(at, s.Position))
 	})
 }
 
-func (x *exchange) sendBundle(s *replica.Snapshot, at wal.Position) error {
+func sendBundle(x *exchange, s *replica.Snapshot, at wal.Position) error {
 	if at > s.Position {
 		return problem(http.StatusNotFound, "position %d not found: the log ends at %d", at, s.Position)
 	}

@@ -24,7 +24,7 @@ type Comparison struct {
 	ExactConflicts [][]byte `json:"conflicts_base64,omitzero"`
 }
 
-func (x *exchange) compare() (err error) {
+func getComparison(x *exchange) (err error) {
 	if x.query.Get("source")+x.query.Get("source_repo") == "" {
 		return invalid("a comparison needs a source")
 	}
@@ -42,7 +42,7 @@ func (x *exchange) compare() (err error) {
 		}
 		var answer Comparison
 		err = r.ResolveIn(x.ctx, other, x.query.Get("source"), func(source browse.Commit) (err error) {
-			answer, err = x.comparison(r, target, source)
+			answer, err = compareCommits(x, r, target, source)
 			return err
 		})
 		if err != nil {
@@ -52,7 +52,7 @@ func (x *exchange) compare() (err error) {
 	})
 }
 
-func (x *exchange) comparison(r *browse.Repository, target, source browse.Commit) (Comparison, error) {
+func compareCommits(x *exchange, r *browse.Repository, target, source browse.Commit) (Comparison, error) {
 	commits := x.limit()
 	if x.after() != "" {
 		commits = 0
@@ -65,7 +65,7 @@ func (x *exchange) comparison(r *browse.Repository, target, source browse.Commit
 	if err != nil {
 		return Comparison{}, err
 	}
-	diff, err := x.diffPage(r, c.Base, source, true)
+	diff, err := diffPage(x, r, c.Base, source, true)
 	return Comparison{
 		Diff: diff, Target: target.ID, MergeBases: list(c.Bases), Ahead: c.Ahead, Behind: c.Behind, Commits: list(c.Commits),
 		Mergeable: obstacle.Reason == "", Obstacle: obstacle.Reason, Conflicts: obstacle.Paths, ExactConflicts: exactList(obstacle.Paths),

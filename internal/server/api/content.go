@@ -41,7 +41,7 @@ func entryOf(e browse.Entry) Entry {
 }
 
 // locate finds the request's path in the commit that it asks for.
-func (x *exchange) locate(r *browse.Repository) (browse.Commit, browse.Entry, error) {
+func locate(x *exchange, r *browse.Repository) (browse.Commit, browse.Entry, error) {
 	c, err := r.Resolve(x.query.Get("ref"))
 	if err != nil {
 		return c, browse.Entry{}, err
@@ -50,9 +50,9 @@ func (x *exchange) locate(r *browse.Repository) (browse.Commit, browse.Entry, er
 	return c, e, err
 }
 
-func (x *exchange) listTree() error {
+func listTree(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
-		c, folder, err := x.locate(r)
+		c, folder, err := locate(x, r)
 		if err != nil {
 			return err
 		}
@@ -86,7 +86,7 @@ type Match struct {
 	ExactText []byte `json:"text_base64,omitzero"`
 }
 
-func (x *exchange) grep() (err error) {
+func grep(x *exchange) (err error) {
 	q := browse.GrepQuery{Path: x.query.Get("path"), Limit: x.limit()}
 	if q.Pattern, err = browse.ParsePattern(x.query.Get("pattern"), x.flag("fixed"), x.flag("ignore_case")); err != nil {
 		return invalid("%v", err)
@@ -120,9 +120,9 @@ func (x *exchange) grep() (err error) {
 }
 
 // getFile never sends a file's real content type, so that no browser runs it.
-func (x *exchange) getFile() error {
+func getFile(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
-		c, file, err := x.locate(r)
+		c, file, err := locate(x, r)
 		if err != nil {
 			return err
 		}
@@ -137,7 +137,7 @@ func (x *exchange) getFile() error {
 
 var archiveTypes = map[browse.Format]string{browse.TarGz: "application/gzip", browse.Zip: "application/zip"}
 
-func (x *exchange) archive() error {
+func getArchive(x *exchange) error {
 	format := browse.Format(cmp.Or(x.query.Get("format"), string(browse.TarGz)))
 	if archiveTypes[format] == "" {
 		return invalid("format must be %s or %s", browse.TarGz, browse.Zip)

@@ -86,7 +86,7 @@ func (f FileEdit) check() (compose.Edit, error) {
 	return edit, nil
 }
 
-func (x *exchange) createCommit() (err error) {
+func createCommit(x *exchange) (err error) {
 	var request NewCommit
 	if err := x.decodeChange(&request); err != nil {
 		return err
@@ -111,7 +111,7 @@ func (x *exchange) createCommit() (err error) {
 	c := change{isCommit: true, refs: []string{request.Branch}, key: key, request: request, anyOld: request.Old == nil}
 	lostRace := false
 	c.apply = func(r *browse.Repository, identity wal.Request) (*wal.Receipt, error) {
-		landing, parent, err := x.draftCommit(r, request, edits)
+		landing, parent, err := draftCommit(x, r, request, edits)
 		switch {
 		case errors.Is(err, errOldIsGone):
 			return nil, c.refusal(wal.Verdict{Code: wal.Moved, Position: r.Now.Position})
@@ -132,11 +132,11 @@ func (x *exchange) createCommit() (err error) {
 				return nil, c.explain(err)
 			}
 		}
-		receipt, err := x.pushCommit(c, r, landing, parent)
+		receipt, err := pushCommit(x, c, r, landing, parent)
 		lostRace = errors.Is(err, replica.ErrOvertaken)
 		return receipt, err
 	}
-	receipt, err := x.change(c)
+	receipt, err := makeChange(x, c)
 	if err != nil {
 		return err
 	}
@@ -144,14 +144,14 @@ func (x *exchange) createCommit() (err error) {
 }
 
 // draftCommit describes a commit as a landing on the branch's expected value, and returns its parent.
-func (x *exchange) draftCommit(r *browse.Repository, request NewCommit, edits []compose.Edit) (l land.Request, parent browse.Commit, err error) {
+func draftCommit(x *exchange, r *browse.Repository, request NewCommit, edits []compose.Edit) (l land.Request, parent browse.Commit, err error) {
 	old, parent, err := request.start(r)
 	if err != nil {
 		return l, parent, err
 	}
 	l.Change = land.Change{Branch: request.Branch, Strategy: land.Edit, Old: &old, Message: request.Message}
 	l.Options = request.Options
-	if l.Edits, err = x.withPatch(r, request, parent, edits); err != nil {
+	if l.Edits, err = withPatch(x, r, request, parent, edits); err != nil {
 		return l, parent, err
 	}
 	if request.Base != "" && !old.IsZero() {
@@ -160,16 +160,16 @@ func (x *exchange) draftCommit(r *browse.Repository, request NewCommit, edits []
 		l.Base = parent.Tree
 	}
 	if err == nil {
-		l.Author, err = x.ident(request.Author)
+		l.Author, err = identOf(x, request.Author)
 	}
 	if err == nil {
-		l.Committer, err = x.ident(cmp.Or(request.Committer, request.Author))
+		l.Committer, err = identOf(x, cmp.Or(request.Committer, request.Author))
 	}
 	return l, parent, err
 }
 
 // pushCommit makes the commit here, which is quicker than landing it unless others are changing the branch.
-func (x *exchange) pushCommit(c change, r *browse.Repository, l land.Request, parent browse.Commit) (_ *wal.Receipt, err error) {
+func pushCommit(x *exchange, c change, r *browse.Repository, l land.Request, parent browse.Commit) (_ *wal.Receipt, err error) {
 	commit := git.Commit{Author: l.Author, Committer: l.Committer, Message: []byte(l.Message)}
 	if !parent.ID.IsZero() {
 		commit.Parents = []git.ID{parent.ID}
@@ -182,14 +182,14 @@ func (x *exchange) pushCommit(c change, r *browse.Repository, l land.Request, pa
 	if err != nil {
 		return nil, err
 	}
-	return x.push(c, r, push.Request{
+	return pushChange(x, c, r, push.Request{
 		Updates: []wal.Update{{Name: l.Branch, Old: *l.Old, New: id, ForwardOnly: true}},
 		Options: l.Options, Identity: l.Identity, Pack: bytes.NewReader(objects.Bytes()),
 	})
 }
 
 // withPatch adds the edits that a request's patch makes.
-func (x *exchange) withPatch(r *browse.Repository, request NewCommit, against browse.Commit, edits []compose.Edit) ([]compose.Edit, error) {
+func withPatch(x *exchange, r *browse.Repository, request NewCommit, against browse.Commit, edits []compose.Edit) ([]compose.Edit, error) {
 	if request.Patch == "" {
 		return edits, nil
 	}
@@ -254,7 +254,7 @@ func (n NewCommit) start(r *browse.Repository) (old git.ID, parent browse.Commit
 	return old, parent, err
 }
 
-func (x *exchange) ident(given *browse.Person) (git.Ident, error) {
+func identOf(x *exchange, given *browse.Person) (git.Ident, error) {
 	p := *cmp.Or(given, new(browse.Person))
 	if err := cmp.Or(takeExact("name", &p.Name, p.ExactName), takeExact("email", &p.Email, p.ExactEmail)); err != nil {
 		return nil, err

@@ -35,13 +35,13 @@ type Events struct {
 	More bool `json:"more"`
 }
 
-func (x *exchange) events() error {
-	q, err := x.eventQuery()
+func listEvents(x *exchange) error {
+	q, err := eventQuery(x)
 	if err != nil {
 		return err
 	}
 	streams := x.flag("stream") || strings.Contains(x.r.Header.Get("Accept"), "text/event-stream")
-	wait, err := x.waitTime()
+	wait, err := waitTime(x)
 	switch {
 	case err != nil:
 		return err
@@ -50,13 +50,13 @@ func (x *exchange) events() error {
 	case q.Newest && x.query.Get("order") == "asc":
 		return invalid("before lists the newest first, so it cannot go with order=asc")
 	case streams:
-		return x.streamEvents(q)
+		return streamEvents(x, q)
 	}
-	page, err := x.readEvents(q)
+	page, err := readEvents(x, q)
 	ctx, cancel := context.WithTimeout(x.ctx, wait)
 	defer cancel()
 	for err == nil && wait > 0 && len(page.Events) == 0 && ctx.Err() == nil && x.watching.Err() == nil {
-		page, err = x.awaitEvents(ctx, q, page)
+		page, err = awaitEvents(ctx, x, q, page)
 	}
 	if err != nil {
 		return err
@@ -66,7 +66,7 @@ func (x *exchange) events() error {
 }
 
 // eventQuery lets a reconnecting stream's last id override the URL.
-func (x *exchange) eventQuery() (q browse.EventQuery, err error) {
+func eventQuery(x *exchange) (q browse.EventQuery, err error) {
 	if last := x.r.Header.Get("Last-Event-ID"); last != "" {
 		x.query.Set("after", last)
 	}
@@ -85,7 +85,7 @@ func (x *exchange) eventQuery() (q browse.EventQuery, err error) {
 }
 
 // waitTime reads seconds, or a duration with its unit.
-func (x *exchange) waitTime() (time.Duration, error) {
+func waitTime(x *exchange) (time.Duration, error) {
 	text := cmp.Or(x.query.Get("wait"), "0")
 	if _, err := strconv.ParseFloat(text, 64); err == nil {
 		text += "s"
@@ -98,7 +98,7 @@ func (x *exchange) waitTime() (time.Duration, error) {
 }
 
 // readEvents answers from a fresh snapshot.
-func (x *exchange) readEvents(q browse.EventQuery) (page Events, err error) {
+func readEvents(x *exchange, q browse.EventQuery) (page Events, err error) {
 	err = browse.Read(x.ctx, x.caller, 0, page.filler(q))
 	return page, err
 }
@@ -122,7 +122,7 @@ func (page *Events) filler(q browse.EventQuery) func(*browse.Repository) error {
 
 // awaitEvents reads the events after a page once there may be some, or the waiting
 // context has ended.
-func (x *exchange) awaitEvents(waiting context.Context, q browse.EventQuery, last Events) (page Events, err error) {
+func awaitEvents(waiting context.Context, x *exchange, q browse.EventQuery, last Events) (page Events, err error) {
 	q.After = last.Cursor
 	if !last.More {
 		clock.Sleep(x.ctx, pageGap)
@@ -140,8 +140,8 @@ func (x *exchange) awaitEvents(waiting context.Context, q browse.EventQuery, las
 // streamEvents sends server-sent events until the client leaves or the server
 // drains. Each part ends by moving the id on, so that a client whose filter
 // matches nothing for a long time can still resume from a retained position.
-func (x *exchange) streamEvents(q browse.EventQuery) error {
-	page, err := x.readEvents(q)
+func streamEvents(x *exchange, q browse.EventQuery) error {
+	page, err := readEvents(x, q)
 	if err != nil {
 		return err
 	}
@@ -151,11 +151,11 @@ func (x *exchange) streamEvents(q browse.EventQuery) error {
 		return nil // Nothing would be written, so nothing would tell that the client has gone.
 	}
 	for err == nil {
-		if err := x.sendEvents(&page); err != nil || x.watching.Err() != nil {
+		if err := sendEvents(x, &page); err != nil || x.watching.Err() != nil {
 			return nil
 		}
 		waiting, cancel := context.WithTimeout(x.ctx, keepAliveGap)
-		page, err = x.awaitEvents(waiting, q, page)
+		page, err = awaitEvents(waiting, x, q, page)
 		cancel()
 	}
 	data, _ := json.Marshal(Failure{Error: x.explain(err)})
@@ -164,7 +164,7 @@ func (x *exchange) streamEvents(q browse.EventQuery) error {
 }
 
 // sendEvents sends a page as one part of a stream, and then lets go of its events.
-func (x *exchange) sendEvents(page *Events) error {
+func sendEvents(x *exchange, page *Events) error {
 	err := x.w.Gather(func(out *bufio.Writer) error {
 		for _, event := range page.Events {
 			fmt.Fprintf(out, "id: %d\ndata: ", event.Position)

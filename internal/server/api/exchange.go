@@ -20,7 +20,8 @@ const (
 	PositionHeader = "Kedge-Position"
 )
 
-// An exchange is one request and its answer.
+// An exchange is one request and its answer. Its methods are what all routes share: admission, parameters,
+// bodies and errors. A handler is a plain function that takes one.
 type exchange struct {
 	*Handler
 	ctx   context.Context

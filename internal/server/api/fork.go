@@ -24,7 +24,7 @@ type Fork struct {
 	ParentPosition wal.Position `json:"parent_position"`
 }
 
-func (x *exchange) fork() error {
+func createFork(x *exchange) error {
 	var request NewFork
 	if _, err := x.Gate.Identify(x.r.Context(), auth.FromRequest(x.r)); err != nil {
 		return err

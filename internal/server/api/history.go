@@ -22,10 +22,10 @@ type CommitAt struct {
 	browse.Commit
 }
 
-func (x *exchange) listCommits() error {
+func listCommits(x *exchange) error {
 	file := x.query.Get("path")
 	return x.browse(func(r *browse.Repository) error {
-		from, err := x.logStart(r)
+		from, err := logStart(x, r)
 		if err != nil {
 			return err
 		}
@@ -37,7 +37,7 @@ func (x *exchange) listCommits() error {
 	})
 }
 
-func (x *exchange) logStart(r *browse.Repository) (browse.LogCursor, error) {
+func logStart(x *exchange, r *browse.Repository) (browse.LogCursor, error) {
 	if x.after() == "" {
 		c, err := r.Resolve(x.query.Get("ref"))
 		return browse.LogCursor{Tips: []git.ID{c.ID}}, err
@@ -48,7 +48,7 @@ func (x *exchange) logStart(r *browse.Repository) (browse.LogCursor, error) {
 	return browse.LogCursor{}, errCursor
 }
 
-func (x *exchange) getCommit() error {
+func getCommit(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
 		c, err := r.Resolve(x.r.PathValue("ref"))
 		if err != nil {
@@ -85,7 +85,7 @@ type Diff struct {
 	MissesRenames bool `json:"renames_incomplete,omitempty"`
 }
 
-func (x *exchange) diff() error {
+func getDiff(x *exchange) error {
 	switch {
 	case x.query.Has("to") && x.query.Has("ref"):
 		return invalid("ref is another name for to: give one of them")
@@ -97,11 +97,11 @@ func (x *exchange) diff() error {
 		if err != nil {
 			return err
 		}
-		from, err := x.diffStart(r, to)
+		from, err := diffStart(x, r, to)
 		if err != nil {
 			return err
 		}
-		answer, err := x.diffPage(r, from, to, x.flag("renames"))
+		answer, err := diffPage(x, r, from, to, x.flag("renames"))
 		if err != nil {
 			return err
 		}
@@ -109,7 +109,7 @@ func (x *exchange) diff() error {
 	})
 }
 
-func (x *exchange) diffPage(r *browse.Repository, from, to browse.Commit, renames bool) (Diff, error) {
+func diffPage(x *exchange, r *browse.Repository, from, to browse.Commit, renames bool) (Diff, error) {
 	d, err := r.Diff(browse.DiffQuery{From: from.Tree, To: to.Tree, Renames: renames, After: x.after(), Limit: x.limit()})
 	if err != nil {
 		return Diff{}, err
@@ -125,7 +125,7 @@ func (x *exchange) diffPage(r *browse.Repository, from, to browse.Commit, rename
 	return answer, nil
 }
 
-func (x *exchange) diffStart(r *browse.Repository, to browse.Commit) (browse.Commit, error) {
+func diffStart(x *exchange, r *browse.Repository, to browse.Commit) (browse.Commit, error) {
 	switch {
 	case x.query.Get("from") != "":
 		from, err := r.Resolve(x.query.Get("from"))

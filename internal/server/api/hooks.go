@@ -64,7 +64,7 @@ func (n NewHook) check() (hook wal.Hook, err error) {
 	return hook, err
 }
 
-func (x *exchange) createHook() error {
+func createHook(x *exchange) error {
 	var request NewHook
 	if err := x.decode(&request); err != nil {
 		return err
@@ -89,7 +89,7 @@ func (x *exchange) createHook() error {
 	return x.reply(http.StatusCreated, CreatedHook{verdict.Position, created, secret})
 }
 
-func (x *exchange) listHooks() error {
+func listHooks(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
 		answer := Hooks{r.Now.Position, []Hook{}}
 		for _, h := range r.Now.Hooks {
@@ -99,7 +99,7 @@ func (x *exchange) listHooks() error {
 	})
 }
 
-func (x *exchange) deleteHook() error {
+func deleteHook(x *exchange) error {
 	id := x.r.PathValue("id")
 	verdict, err := x.propose(func(s *wal.State) (wal.Entry, error) {
 		if _, ok := s.Hook(id); !ok {

@@ -19,7 +19,7 @@ import (
 const maxKeyBytes = 256
 
 // identify returns the zero value if the request has no idempotency key.
-func (x *exchange) identify(c change) (none wal.Request, _ error) {
+func identify(x *exchange, c change) (none wal.Request, _ error) {
 	given := slices.Concat(x.r.Header.Values(keyHeader), []string{c.key})
 	key := cmp.Or(given...)
 	switch {
@@ -44,7 +44,7 @@ func digest(data []byte) wal.Digest {
 
 // replay accepts a key's first answer as this request's. own is the position of this
 // request's last entry, if any: an answer from there is not a replay.
-func (x *exchange) replay(first *wal.Receipt, identity wal.Request, own wal.Position) error {
+func replay(x *exchange, first *wal.Receipt, identity wal.Request, own wal.Position) error {
 	if first.Digest != identity.Key.Digest {
 		return &Error{
 			Status: http.StatusUnprocessableEntity, Code: "key_reused", Position: uint64(first.Verdict.Position),
@@ -59,7 +59,7 @@ func (x *exchange) replay(first *wal.Receipt, identity wal.Request, own wal.Posi
 
 // logRefusal returns the answer to a key whose request has just been refused. If the key
 // has none, it logs that refusal, so that no other attempt can apply afterwards.
-func (x *exchange) logRefusal(identity wal.Request, refused Error) (*wal.Receipt, error) {
+func logRefusal(x *exchange, identity wal.Request, refused Error) (*wal.Receipt, error) {
 	if len(refused.Ref) > git.MaxRefNameBytes {
 		refused.Ref = ""
 	}
@@ -77,5 +77,5 @@ func (x *exchange) logRefusal(identity wal.Request, refused Error) (*wal.Receipt
 	if receipt.Verdict.Code == wal.NoRoomForKey {
 		return nil, refusal(receipt.Verdict)
 	}
-	return receipt, x.replay(receipt, identity, cmp.Or(own, wal.Position(refused.Position)))
+	return receipt, replay(x, receipt, identity, cmp.Or(own, wal.Position(refused.Position)))
 }

@@ -24,7 +24,7 @@ type LimitChange struct {
 
 var errNotOperator = problem(http.StatusForbidden, "limits need admin access to all repositories and all refs")
 
-func (x *exchange) listLimits() error {
+func listLimits(x *exchange) error {
 	if !revocation.Unlimited(x.grant) {
 		return errNotOperator
 	}
@@ -35,7 +35,7 @@ func (x *exchange) listLimits() error {
 	return x.reply(http.StatusOK, Limits{table})
 }
 
-func (x *exchange) changeLimits() error {
+func changeLimits(x *exchange) error {
 	if !revocation.Unlimited(x.grant) {
 		return errNotOperator
 	}
@@ -48,7 +48,7 @@ func (x *exchange) changeLimits() error {
 	}
 	err := x.Gate.Limits.Set(x.ctx, request.Account, request.Limits)
 	if err == nil {
-		err = x.listLimits()
+		err = listLimits(x)
 	}
 	if errors.Is(err, limit.ErrInvalid) {
 		return invalid("%v", err)

@@ -13,7 +13,7 @@ type Repos struct {
 	Next string `json:"next,omitempty"`
 }
 
-func (x *exchange) listRepos() error {
+func listRepos(x *exchange) error {
 	prefix := x.query.Get("prefix")
 	if owner := x.query.Get("owner"); owner != "" {
 		prefix = owner + "/" + prefix

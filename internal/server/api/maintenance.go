@@ -44,16 +44,16 @@ type gcOptions struct {
 	BreakClones bool `json:"break_clones"`
 }
 
-func (x *exchange) collect() error {
+func collectRepo(x *exchange) error {
 	var request gcOptions
 	if err := x.decodeOptional(&request); err != nil {
 		return err
 	}
-	if err := x.requireLog(); err != nil {
+	if err := requireLog(x); err != nil {
 		return err
 	}
 	c := collection{x.caller.Repo(), request.DryRun || x.flag("dry_run"), request.BreakClones || x.flag("break_clones")}
-	if relayed, err := x.relayToPrimary(c); relayed {
+	if relayed, err := relayToPrimary(x, c); relayed {
 		return err
 	}
 	runJob(x, x.collector(c))
@@ -97,7 +97,7 @@ func (h *Handler) collectForPeer(ctx context.Context, _ cluster.Member, body []b
 }
 
 // requireLog fails if the repository never existed. A deleted one passes.
-func (x *exchange) requireLog() error {
+func requireLog(x *exchange) error {
 	position, err := x.caller.Position(x.ctx)
 	if err == nil && position == 0 {
 		return maintain.ErrNoRepository
@@ -108,7 +108,7 @@ func (x *exchange) requireLog() error {
 // relayToPrimary has the first-ranked server run a job, where no background
 // repack can race with it, and reports whether that server accepted it. If that server
 // then fails, the job runs here, on the same answer. A job that runs in both places only wastes work.
-func (x *exchange) relayToPrimary(c collection) (bool, error) {
+func relayToPrimary(x *exchange, c collection) (bool, error) {
 	if x.Peers == nil {
 		return false, nil
 	}
@@ -155,11 +155,11 @@ func isServersOwn(e *Error) bool {
 	return e != nil && slices.Contains([]string{errStopping.Code, CodeUnknown, codeNoStorage}, e.Code) && e.Message != cost.ErrBusy.Error()
 }
 
-func (x *exchange) verify() error {
+func verifyRepo(x *exchange) error {
 	if err := x.decodeNothing(); err != nil {
 		return err
 	}
-	if err := x.requireLog(); err != nil {
+	if err := requireLog(x); err != nil {
 		return err
 	}
 	runJob(x, func(ctx context.Context, progress func(string)) (maintain.Verification, error) {
@@ -172,7 +172,7 @@ func (x *exchange) verify() error {
 	return nil
 }
 
-func (x *exchange) sweep() error {
+func sweepBucket(x *exchange) error {
 	if err := x.decodeNothing(); err != nil {
 		return err
 	}

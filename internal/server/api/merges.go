@@ -39,7 +39,7 @@ type Mergeable struct {
 	Tree     git.ID       `json:"tree"`
 }
 
-func (x *exchange) merge() error {
+func createMerge(x *exchange) error {
 	var request NewMerge
 	if err := x.decode(&request); err != nil {
 		return err
@@ -49,7 +49,7 @@ func (x *exchange) merge() error {
 	}
 	key := request.IdempotencyKey
 	request.Target, request.IdempotencyKey = git.FullRefName(request.Target), ""
-	landing, err := x.landingOf(request)
+	landing, err := landingOf(x, request)
 	if err != nil {
 		return err
 	}
@@ -92,13 +92,13 @@ func (x *exchange) merge() error {
 		return accepted(result.Position, result.ID), c.explain(err)
 	}
 	if request.DryRun {
-		if _, err := x.applyOrReplay(c, wal.Request{}); err != nil {
+		if _, err := applyOrReplay(x, c, wal.Request{}); err != nil {
 			return err
 		}
 		x.setPosition(result.Position)
 		return x.reply(http.StatusOK, Mergeable{result.Position, request.Target, result.Tree})
 	}
-	receipt, err := x.answer(c)
+	receipt, err := answerChange(x, c)
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (x *exchange) merge() error {
 }
 
 // landingOf returns all of a landing but its source.
-func (x *exchange) landingOf(m NewMerge) (r land.Request, err error) {
+func landingOf(x *exchange, m NewMerge) (r land.Request, err error) {
 	r = land.Request{Change: land.Change{Branch: m.Target, Old: m.Old, Message: m.Message}, Options: m.Options, DryRun: m.DryRun}
 	if m.Source == "" || !land.IsBranch(m.Target) {
 		return r, invalid("a landing needs a source, and a branch for its target")
@@ -115,11 +115,11 @@ func (x *exchange) landingOf(m NewMerge) (r land.Request, err error) {
 		return r, invalid("%v", err)
 	}
 	if m.Author != nil {
-		if r.Author, err = x.ident(m.Author); err != nil {
+		if r.Author, err = identOf(x, m.Author); err != nil {
 			return r, err
 		}
 	}
-	r.Committer, err = x.ident(cmp.Or(m.Committer, m.Author))
+	r.Committer, err = identOf(x, cmp.Or(m.Committer, m.Author))
 	return r, err
 }
 

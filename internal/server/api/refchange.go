@@ -38,7 +38,7 @@ type RefUpdates struct {
 	IdempotencyKey string      `json:"idempotency_key,omitempty"`
 }
 
-func (x *exchange) updateRefs() error {
+func updateRefs(x *exchange) error {
 	var request RefUpdates
 	if err := x.decodeChange(&request); err != nil {
 		return err
@@ -58,9 +58,9 @@ func (x *exchange) updateRefs() error {
 	request.IdempotencyKey = ""
 	c.request = request
 	c.apply = func(r *browse.Repository, identity wal.Request) (*wal.Receipt, error) {
-		return x.push(c, r, push.Request{Updates: updates, Options: request.Options, Identity: identity})
+		return pushChange(x, c, r, push.Request{Updates: updates, Options: request.Options, Identity: identity})
 	}
-	receipt, err := x.change(c)
+	receipt, err := makeChange(x, c)
 	if err != nil {
 		return err
 	}
@@ -81,8 +81,8 @@ type change struct {
 	apply func(*browse.Repository, wal.Request) (*wal.Receipt, error)
 }
 
-// change is answer for a token that may write the change's refs.
-func (x *exchange) change(c change) (*wal.Receipt, error) {
+// makeChange is answerChange for a token that may write the change's refs.
+func makeChange(x *exchange, c change) (*wal.Receipt, error) {
 	for _, name := range c.refs {
 		if !x.grant.MayWrite(name) {
 			e := problem(http.StatusForbidden, "the token may only write refs that start with %s",
@@ -91,19 +91,19 @@ func (x *exchange) change(c change) (*wal.Receipt, error) {
 			return nil, e
 		}
 	}
-	return x.answer(c)
+	return answerChange(x, c)
 }
 
-// answer applies a change, or returns the first answer to its idempotency key.
-func (x *exchange) answer(c change) (*wal.Receipt, error) {
-	identity, err := x.identify(c)
+// answerChange applies a change, or returns the first answer to its idempotency key.
+func answerChange(x *exchange, c change) (*wal.Receipt, error) {
+	identity, err := identify(x, c)
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := x.applyOrReplay(c, identity)
+	receipt, err := applyOrReplay(x, c, identity)
 	if c.isCommit && errors.Is(err, access.ErrNotFound) {
 		if err = x.caller.CreateForPendingLFS(x.ctx); err == nil {
-			receipt, err = x.applyOrReplay(c, identity)
+			receipt, err = applyOrReplay(x, c, identity)
 		}
 	}
 	if err != nil && identity.Key != nil {
@@ -113,7 +113,7 @@ func (x *exchange) answer(c change) (*wal.Receipt, error) {
 		if e.Status >= http.StatusInternalServerError || e.Status == http.StatusTooManyRequests || e.Status == http.StatusUnauthorized || sparesKey {
 			return nil, errors.Join(e, err)
 		}
-		receipt, err = x.logRefusal(identity, *e)
+		receipt, err = logRefusal(x, identity, *e)
 	}
 	switch {
 	case err != nil:
@@ -135,7 +135,7 @@ func (x *exchange) answer(c change) (*wal.Receipt, error) {
 // applyOrReplay makes the change and returns its receipt, or else the key's first answer.
 // The key is looked up before anything is prepared, since once a request has been
 // applied, preparing it again may fail.
-func (x *exchange) applyOrReplay(c change, identity wal.Request) (receipt *wal.Receipt, err error) {
+func applyOrReplay(x *exchange, c change, identity wal.Request) (receipt *wal.Receipt, err error) {
 	err = browse.Read(x.ctx, x.caller, 0, func(r *browse.Repository) error {
 		if identity.Key != nil {
 			if first, ok := r.Now.Receipt(identity.ID); ok {
@@ -143,7 +143,7 @@ func (x *exchange) applyOrReplay(c change, identity wal.Request) (receipt *wal.R
 					return err
 				}
 				receipt = first
-				return x.replay(first, identity, 0)
+				return replay(x, first, identity, 0)
 			}
 			if !r.Now.HasRoomForKey() {
 				return refusal(wal.Verdict{Code: wal.NoRoomForKey})
@@ -159,8 +159,8 @@ func accepted(position wal.Position, id git.ID) *wal.Receipt {
 	return &wal.Receipt{Verdict: wal.Verdict{Position: position}, New: id}
 }
 
-// push makes a push that was worked out from r.
-func (x *exchange) push(c change, r *browse.Repository, request push.Request) (*wal.Receipt, error) {
+// pushChange makes a push that was worked out from r.
+func pushChange(x *exchange, c change, r *browse.Repository, request push.Request) (*wal.Receipt, error) {
 	if c.anyOld {
 		request.Since = r.Now.Position
 	}

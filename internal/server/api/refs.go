@@ -41,7 +41,7 @@ func refOf(ref refs.Ref) Ref {
 	return out
 }
 
-func (x *exchange) listRefs() error {
+func listRefs(x *exchange) error {
 	q := browse.RefQuery{Prefix: x.query.Get("prefix"), Search: x.query.Get("search"), After: x.after(), Limit: x.limit()}
 	if q.Prefix != "" {
 		q.Prefix = git.FullRefName(q.Prefix)
@@ -59,7 +59,7 @@ func (x *exchange) listRefs() error {
 	})
 }
 
-func (x *exchange) getRef() error {
+func getRef(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
 		ref, err := r.Ref(x.r.PathValue("ref"))
 		if err != nil {

@@ -90,7 +90,7 @@ func TestRelayedCollectionOutlastsThePrimary(t *testing.T) {
 				h := &Handler{Config: Config{Maintain: upkeep, Peers: c.primary, Log: slog.Default()}, working: t.Context()}
 				answer := httptest.NewRecorder()
 				x := &exchange{Handler: h, ctx: t.Context(), r: httptest.NewRequest(http.MethodPost, "/", nil), w: reply.NewWriter(answer), caller: caller}
-				if relayed, err := x.relayToPrimary(collection{Repo: caller.Repo()}); !relayed || err != nil {
+				if relayed, err := relayToPrimary(x, collection{Repo: caller.Repo()}); !relayed || err != nil {
 					t.Fatalf("relayed: %v, %v", relayed, err)
 				}
 				lines := strings.Split(strings.TrimSpace(answer.Body.String()), "\n")
@@ -121,7 +121,7 @@ func TestCollectionThatOutlastsThePrimaryDoesNotWaitForMarksAgain(t *testing.T) 
 		h := &Handler{Config: Config{Maintain: upkeep, Peers: failingPrimary{paused: true}, Log: slog.Default()}, working: t.Context()}
 		answer, begun := httptest.NewRecorder(), time.Now()
 		x := &exchange{Handler: h, ctx: t.Context(), r: httptest.NewRequest(http.MethodPost, "/", nil), w: reply.NewWriter(answer), caller: caller}
-		_, err = x.relayToPrimary(collection{Repo: caller.Repo()})
+		_, err = relayToPrimary(x, collection{Repo: caller.Repo()})
 		if took := time.Since(begun); err != nil || !strings.Contains(answer.Body.String(), `{"report":`) || took > 3*keepAliveGap+time.Second {
 			t.Errorf("after %v: %v, %s", took, err, answer.Body)
 		}

@@ -46,8 +46,8 @@ type Logged struct {
 }
 
 // describeRepo tells whoever may create a repository that does not exist the position of its name.
-func (x *exchange) describeRepo() error {
-	err := x.describe()
+func describeRepo(x *exchange) error {
+	err := sendRepo(x)
 	if !errors.Is(err, access.ErrNotFound) || x.caller.Require(auth.Write) != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (x *exchange) describeRepo() error {
 	return cmp.Or(errPosition, error(absent))
 }
 
-func (x *exchange) describe() error {
+func sendRepo(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
 		repo := Repo{
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
@@ -75,7 +75,7 @@ func (x *exchange) describe() error {
 	})
 }
 
-func (x *exchange) createNamedRepo() error {
+func createNamedRepo(x *exchange) error {
 	var request NewRepo
 	if err := x.decode(&request); err != nil {
 		return err
@@ -83,10 +83,10 @@ func (x *exchange) createNamedRepo() error {
 	if err := x.admitTo(request.Name, write); err != nil {
 		return err
 	}
-	return x.create(request)
+	return createAs(x, request)
 }
 
-func (x *exchange) createRepo() error {
+func createRepo(x *exchange) error {
 	var request NewRepo
 	if err := x.decodeOptional(&request); err != nil {
 		return err
@@ -94,11 +94,11 @@ func (x *exchange) createRepo() error {
 	if request.Name != "" && request.Name != string(x.caller.Repo()) {
 		return invalid("the body and the path name different repositories")
 	}
-	return x.create(request)
+	return createAs(x, request)
 }
 
-// create needs no more access than a first push does, unless it sets policy.
-func (x *exchange) create(request NewRepo) (err error) {
+// createAs needs no more access than a first push does, unless it sets policy.
+func createAs(x *exchange, request NewRepo) (err error) {
 	if err := x.bindNew(x.caller); err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ func (x *exchange) create(request NewRepo) (err error) {
 	return x.reply(http.StatusCreated, created)
 }
 
-func (x *exchange) deleteRepo() error {
+func deleteRepo(x *exchange) error {
 	if err := x.Maintain.AwaitRoom(x.ctx, x.caller); err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ type Asked struct {
 	Asked    bool         `json:"asked"`
 }
 
-func (x *exchange) ticket() (string, error) {
+func ticketOf(x *exchange) (string, error) {
 	ticket := x.query.Get("ticket")
 	if !ticketForm.MatchString(ticket) {
 		return "", invalid("ticket must be 16 to 64 random letters, digits, - or _")
@@ -35,9 +35,9 @@ func (x *exchange) ticket() (string, error) {
 	return ticket, nil
 }
 
-// consent lets a restore undo the changes up to since, if that is given, and says whether it needs more.
-func (x *exchange) consent() error {
-	ticket, errTicket := x.ticket()
+// consentToRestore lets a restore undo the changes up to since, if that is given, and says whether it needs more.
+func consentToRestore(x *exchange) error {
+	ticket, errTicket := ticketOf(x)
 	seen, errSince := x.position("since")
 	if err := cmp.Or(x.decodeNothing(), errTicket, errSince); err != nil {
 		return err
@@ -58,8 +58,8 @@ func (x *exchange) consent() error {
 	})
 }
 
-// restore gives the repository exactly the refs of the bundle in the body.
-func (x *exchange) restore() error {
+// restoreBundle gives the repository exactly the refs of the bundle in the body.
+func restoreBundle(x *exchange) error {
 	request := push.RestoreRequest{DefaultBranch: x.query.Get("default_branch"), Limits: x.Limits}
 	if name := request.DefaultBranch; name != "" && (!strings.HasPrefix(name, "refs/heads/") || git.CheckRefName(name) != nil) {
 		return invalid("default_branch must be the full name of a branch, such as refs/heads/main")
@@ -69,7 +69,7 @@ func (x *exchange) restore() error {
 	}
 	since, err := x.position("since")
 	if err == nil && x.query.Has("ticket") {
-		request.Ticket, err = x.ticket()
+		request.Ticket, err = ticketOf(x)
 	}
 	if err != nil {
 		return err

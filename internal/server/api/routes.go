@@ -36,53 +36,53 @@ type route struct {
 const repoPath = "repos/{owner}/{name}"
 
 var routes = []route{
-	{"GET", "openapi.json", anyone, (*exchange).describeAPI, ""},
+	{"GET", "openapi.json", anyone, describeAPI, ""},
 
-	{"GET", "repos", anyToken, (*exchange).listRepos, "owner prefix after limit"},
-	{"POST", "repos", anyToken, (*exchange).createNamedRepo, "free_since"},
-	{"PUT", repoPath, write, (*exchange).createRepo, "free_since"},
-	{"GET", repoPath, read, (*exchange).describeRepo, ""},
-	{"DELETE", repoPath, admin, (*exchange).deleteRepo, "since"},
-	{"GET", repoPath + "/deletions", admin, (*exchange).listDeletions, ""},
-	{"POST", repoPath + "/undelete", admin, (*exchange).undelete, "free_since"},
-	{"GET", repoPath + "/settings", read, (*exchange).getSettings, ""},
-	{"PATCH", repoPath + "/settings", admin, (*exchange).changeSettings, "since keep_namesakes"},
-	{"POST", repoPath + "/gc", admin, (*exchange).collect, "dry_run break_clones"},
-	{"POST", repoPath + "/skip", write, (*exchange).skipPositions, ""},
-	{"POST", repoPath + "/verify", admin, (*exchange).verify, ""},
-	{"POST", "sweep", anyToken, (*exchange).sweep, "rate"},
+	{"GET", "repos", anyToken, listRepos, "owner prefix after limit"},
+	{"POST", "repos", anyToken, createNamedRepo, "free_since"},
+	{"PUT", repoPath, write, createRepo, "free_since"},
+	{"GET", repoPath, read, describeRepo, ""},
+	{"DELETE", repoPath, admin, deleteRepo, "since"},
+	{"GET", repoPath + "/deletions", admin, listDeletions, ""},
+	{"POST", repoPath + "/undelete", admin, undeleteRepo, "free_since"},
+	{"GET", repoPath + "/settings", read, getSettings, ""},
+	{"PATCH", repoPath + "/settings", admin, changeSettings, "since keep_namesakes"},
+	{"POST", repoPath + "/gc", admin, collectRepo, "dry_run break_clones"},
+	{"POST", repoPath + "/skip", write, skipPositions, ""},
+	{"POST", repoPath + "/verify", admin, verifyRepo, ""},
+	{"POST", "sweep", anyToken, sweepBucket, "rate"},
 
-	{"GET", repoPath + "/refs", read, (*exchange).listRefs, "prefix search at after limit"},
-	{"GET", repoPath + "/refs/{ref...}", read, (*exchange).getRef, "at"},
-	{"GET", repoPath + "/commits", read, (*exchange).listCommits, "ref path at after limit"},
-	{"GET", repoPath + "/commits/{ref...}", read, (*exchange).getCommit, "at"},
-	{"GET", repoPath + "/tree", read, (*exchange).listTree, "ref path recursive at after limit"},
-	{"GET", repoPath + "/tree/{path...}", read, (*exchange).listTree, "ref recursive at after limit"},
-	{"GET", repoPath + "/files/{path...}", read, (*exchange).getFile, "ref at"},
-	{"GET", repoPath + "/diff", read, (*exchange).diff, "to ref from merge_base renames at after limit"},
-	{"GET", repoPath + "/compare", read, (*exchange).compare, "source source_repo target at after limit"},
-	{"GET", repoPath + "/grep", read, (*exchange).grep, "pattern fixed ignore_case ref path at after limit"},
-	{"GET", repoPath + "/archive", read, (*exchange).archive, "ref format at"},
-	{"GET", repoPath + "/bundle", read, (*exchange).bundle, "at"},
-	{"GET", repoPath + "/events", read, (*exchange).events, "after wait stream ref order before limit"},
+	{"GET", repoPath + "/refs", read, listRefs, "prefix search at after limit"},
+	{"GET", repoPath + "/refs/{ref...}", read, getRef, "at"},
+	{"GET", repoPath + "/commits", read, listCommits, "ref path at after limit"},
+	{"GET", repoPath + "/commits/{ref...}", read, getCommit, "at"},
+	{"GET", repoPath + "/tree", read, listTree, "ref path recursive at after limit"},
+	{"GET", repoPath + "/tree/{path...}", read, listTree, "ref recursive at after limit"},
+	{"GET", repoPath + "/files/{path...}", read, getFile, "ref at"},
+	{"GET", repoPath + "/diff", read, getDiff, "to ref from merge_base renames at after limit"},
+	{"GET", repoPath + "/compare", read, getComparison, "source source_repo target at after limit"},
+	{"GET", repoPath + "/grep", read, grep, "pattern fixed ignore_case ref path at after limit"},
+	{"GET", repoPath + "/archive", read, getArchive, "ref format at"},
+	{"GET", repoPath + "/bundle", read, getBundle, "at"},
+	{"GET", repoPath + "/events", read, listEvents, "after wait stream ref order before limit"},
 
-	{"POST", repoPath + "/refs", write, (*exchange).updateRefs, "since " + keyHeader},
-	{"POST", repoPath + "/commits", write, (*exchange).createCommit, "since " + keyHeader},
-	{"POST", repoPath + "/merges", write, (*exchange).merge, "since " + keyHeader},
-	{"PUT", repoPath + "/bundle", admin, (*exchange).restore, "default_branch admit since ticket"},
-	{"POST", repoPath + "/bundle/consent", admin, (*exchange).consent, "ticket since"},
-	{"POST", repoPath + "/forks", read, (*exchange).fork, "free_since"},
+	{"POST", repoPath + "/refs", write, updateRefs, "since " + keyHeader},
+	{"POST", repoPath + "/commits", write, createCommit, "since " + keyHeader},
+	{"POST", repoPath + "/merges", write, createMerge, "since " + keyHeader},
+	{"PUT", repoPath + "/bundle", admin, restoreBundle, "default_branch admit since ticket"},
+	{"POST", repoPath + "/bundle/consent", admin, consentToRestore, "ticket since"},
+	{"POST", repoPath + "/forks", read, createFork, "free_since"},
 
-	{"GET", repoPath + "/hooks", admin, (*exchange).listHooks, ""},
-	{"POST", repoPath + "/hooks", admin, (*exchange).createHook, "since"},
-	{"DELETE", repoPath + "/hooks/{id}", admin, (*exchange).deleteHook, ""},
+	{"GET", repoPath + "/hooks", admin, listHooks, ""},
+	{"POST", repoPath + "/hooks", admin, createHook, "since"},
+	{"DELETE", repoPath + "/hooks/{id}", admin, deleteHook, ""},
 
-	{"POST", "tokens", anyToken, (*exchange).mintToken, ""},
-	{"GET", "tokens/self", anyToken, (*exchange).describeToken, ""},
-	{"POST", "tokens/revoke", anyToken, (*exchange).revokeToken, ""},
+	{"POST", "tokens", anyToken, mintToken, ""},
+	{"GET", "tokens/self", anyToken, describeToken, ""},
+	{"POST", "tokens/revoke", anyToken, revokeToken, ""},
 
-	{"GET", "limits", anyToken, (*exchange).listLimits, ""},
-	{"PATCH", "limits", anyToken, (*exchange).changeLimits, ""},
+	{"GET", "limits", anyToken, listLimits, ""},
+	{"PATCH", "limits", anyToken, changeLimits, ""},
 }
 
 // Routes returns the method and pattern of every route.
@@ -199,7 +199,7 @@ func parseRepo(name string) (wal.Repo, error) {
 //go:embed openapi.json
 var description []byte
 
-func (x *exchange) describeAPI() error {
+func describeAPI(x *exchange) error {
 	x.w.Header().Set("Content-Type", "application/json")
 	_, err := x.w.Write(description)
 	return err

@@ -197,14 +197,14 @@ func awaitPublic(settings wal.Settings) {
 	}
 }
 
-func (x *exchange) getSettings() error {
+func getSettings(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
 		return x.reply(http.StatusOK, SettingsAt{r.Now.Position, settingsOf(r.Now.Settings)})
 	})
 }
 
 // checkNamesakes fails if Git would take another ref for a protected one.
-func (x *exchange) checkNamesakes(settings wal.Settings, s *wal.State) error {
+func checkNamesakes(x *exchange, settings wal.Settings, s *wal.State) error {
 	shadows, err := settings.Shadows(x.ctx, s.Refs, maxNamesakes)
 	if err != nil || len(shadows) == 0 {
 		return err
@@ -223,7 +223,7 @@ func (x *exchange) checkNamesakes(settings wal.Settings, s *wal.State) error {
 	return refused
 }
 
-func (x *exchange) changeSettings() error {
+func changeSettings(x *exchange) error {
 	patch, err := x.body(maxSmallBodyBytes)
 	if err != nil {
 		return err
@@ -246,7 +246,7 @@ func (x *exchange) changeSettings() error {
 		}
 		settings, err = next.check()
 		if err == nil && vouches {
-			err = x.checkNamesakes(settings, s)
+			err = checkNamesakes(x, settings, s)
 		}
 		return wal.Entry{Configure: &wal.Configure{Settings: settings}}, err
 	}))
@@ -256,7 +256,7 @@ func (x *exchange) changeSettings() error {
 	if vouches && len(settings.Protections) > 0 {
 		// A writer may have got in between the check and the entry. From the entry on, none can.
 		err = x.caller.WithSnapshot(x.ctx, x.caller.ReadRecentToWrite, nil, func(s *replica.Snapshot) error {
-			return x.checkNamesakes(settings, s.State)
+			return checkNamesakes(x, settings, s.State)
 		})
 		if e, refused := errors.AsType[*Error](err); refused {
 			return problem(http.StatusGatewayTimeout, "the settings were changed, but meanwhile %s", e.Message)

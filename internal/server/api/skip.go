@@ -18,7 +18,7 @@ var errSkipped = errors.New("the log has skipped")
 
 // skipPositions does so once for each log, and again only for an earlier log that is ahead of it.
 // The entry forgets its own verdict, so only the state can tell that it has landed.
-func (x *exchange) skipPositions() error {
+func skipPositions(x *exchange) error {
 	var request Skip
 	if err := x.decodeOptional(&request); err != nil {
 		return err

@@ -64,9 +64,9 @@ func tokenOf(g *auth.Grant, text string) Token {
 	return Token{g.ID, Scope{g.Subject, g.Agent, g.Repos, g.Access, g.RefPrefixes, g.View, g.Expires.UTC()}, g.Parents, text}
 }
 
-func (x *exchange) describeToken() error { return x.reply(http.StatusOK, tokenOf(x.grant, "")) }
+func describeToken(x *exchange) error { return x.reply(http.StatusOK, tokenOf(x.grant, "")) }
 
-func (x *exchange) mintToken() error {
+func mintToken(x *exchange) error {
 	var request NewToken
 	if err := x.decode(&request); err != nil {
 		return err
@@ -94,7 +94,7 @@ func (x *exchange) mintToken() error {
 	return x.reply(http.StatusCreated, tokenOf(&child, text))
 }
 
-func (x *exchange) revokeToken() error {
+func revokeToken(x *exchange) error {
 	var request Revocation
 	if err := x.decode(&request); err != nil {
 		return err

@@ -51,7 +51,7 @@ func deletionOf(d wal.DeletedRepo) Deletion {
 	return described
 }
 
-func (x *exchange) recoverable() (wal.Facts, error) {
+func recoverableFacts(x *exchange) (wal.Facts, error) {
 	snapshot, err := x.caller.ReadEvenDeleted(x.ctx)
 	if err != nil {
 		return wal.Facts{}, err
@@ -60,8 +60,8 @@ func (x *exchange) recoverable() (wal.Facts, error) {
 	return snapshot.Facts, nil
 }
 
-func (x *exchange) listDeletions() error {
-	facts, err := x.recoverable()
+func listDeletions(x *exchange) error {
+	facts, err := recoverableFacts(x)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (x *exchange) listDeletions() error {
 	return x.reply(http.StatusOK, answer)
 }
 
-func (x *exchange) undelete() error {
+func undeleteRepo(x *exchange) error {
 	var request Undelete
 	if err := x.decodeOptional(&request); err != nil {
 		return err
@@ -92,7 +92,7 @@ func (x *exchange) undelete() error {
 	if err := cost.Of(x.ctx).Reserve("fork", forkBytes); err != nil {
 		return err
 	}
-	facts, err := x.recoverable()
+	facts, err := recoverableFacts(x)
 	if err != nil {
 		return err
 	}
