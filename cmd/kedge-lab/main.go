@@ -22,6 +22,7 @@ type commands struct {
 	Front       frontCommand       `cmd:"" help:"Pass one machine's requests to the stand-in store, so that the store's link is not the limit."`
 	Land        landCommand        `cmd:"" help:"Have many agents land changes on one branch, beside rebasing and retrying."`
 	Load        loadCommand        `cmd:"" help:"Generate a repository and load it, for later runs."`
+	Many        manyCommand        `cmd:"" help:"Run agents on many small repositories, while others are created and forked."`
 	Merge       mergeCommand       `cmd:"" help:"Merge the results of load machines that ran together."`
 	Plot        plotCommand        `cmd:"" help:"Draw results as SVG."`
 	Reads       readsCommand       `cmd:"" help:"Compare each kind of read with stock Git: CPU, bytes and time, the first time and afterwards."`

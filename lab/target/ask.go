@@ -42,6 +42,18 @@ func (c *Cluster) Probe(ctx context.Context, url string) error {
 	return err
 }
 
+// Fork asks a server to fork a repository.
+func (c *Cluster) Fork(ctx context.Context, server int, parent, child string) error {
+	body := strings.NewReader(fmt.Sprintf(`{"name": %q}`, child))
+	resp, err := c.request(ctx, http.MethodPost, c.Servers[server].URL+"/api/v1/repos/"+parent+"/forks", body)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	_, err = io.Copy(io.Discard, resp.Body)
+	return err
+}
+
 // Alive reports whether a server answers its cheapest request.
 func (c *Cluster) Alive(ctx context.Context, server int) bool {
 	return c.answers(ctx, c.Servers[server].URL+"/healthz")

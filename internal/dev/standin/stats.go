@@ -5,6 +5,7 @@ import (
 	"maps"
 	"strings"
 	"sync"
+	"time"
 
 	"kedge.dev/kedge/internal/dev/standin/control"
 )
@@ -18,6 +19,9 @@ const (
 type stats struct {
 	mu sync.Mutex
 	control.Stats
+	// reads counts by key, in this second of Unix time.
+	reads  map[string]int
+	second int64
 }
 
 func newStats() *stats {
@@ -31,6 +35,10 @@ func newStats() *stats {
 func (s *stats) add(req *request, c control.Counts) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.turnSecondLocked()
+	if req.op == control.Get || req.op == control.Head {
+		s.reads[req.path()] += int(c.Requests)
+	}
 	s.Total = s.Total.Add(c)
 	s.ByOp[req.op] = s.ByOp[req.op].Add(c)
 	if old, ok := s.ByClient[req.client]; ok || len(s.ByClient) < maxCountedClients {
@@ -41,6 +49,21 @@ func (s *stats) add(req *request, c control.Counts) {
 			s.ByPrefix[prefix] = old.Add(c)
 		}
 	}
+}
+
+func (s *stats) turnSecondLocked() {
+	now := time.Now().Unix()
+	if now == s.second {
+		return
+	}
+	s.Busiest = control.KeyReads{}
+	for key, reads := range s.reads {
+		if now == s.second+1 && reads > s.Busiest.Reads {
+			s.Busiest = control.KeyReads{Key: key, Reads: reads}
+		}
+	}
+	s.reads = map[string]int{}
+	s.second = now
 }
 
 func (s *stats) watch(prefix string) error {
@@ -56,5 +79,6 @@ func (s *stats) watch(prefix string) error {
 func (s *stats) snapshot() control.Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return control.Stats{Total: s.Total, ByOp: maps.Clone(s.ByOp), ByClient: maps.Clone(s.ByClient), ByPrefix: maps.Clone(s.ByPrefix)}
+	s.turnSecondLocked()
+	return control.Stats{Total: s.Total, Busiest: s.Busiest, ByOp: maps.Clone(s.ByOp), ByClient: maps.Clone(s.ByClient), ByPrefix: maps.Clone(s.ByPrefix)}
 }

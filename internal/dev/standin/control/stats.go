@@ -28,6 +28,14 @@ type Stats struct {
 	ByClient map[string]Counts `json:"by_client"`
 	// ByPrefix has the prefixes given to Watch, each since it was given.
 	ByPrefix map[string]Counts `json:"by_prefix"`
+	// Busiest is the key that was read most in the last whole second.
+	Busiest KeyReads `json:"busiest"`
+}
+
+// KeyReads counts the reads of one key.
+type KeyReads struct {
+	Key   string `json:"key"`
+	Reads int    `json:"reads"`
 }
 
 // Usage is what is stored under a prefix.
