@@ -25,6 +25,7 @@ type commands struct {
 	Many        manyCommand        `cmd:"" help:"Run agents on many small repositories, while others are created and forked."`
 	Merge       mergeCommand       `cmd:"" help:"Merge the results of load machines that ran together."`
 	Plot        plotCommand        `cmd:"" help:"Draw results as SVG."`
+	Rate        rateCommand        `cmd:"" help:"Send thousands of small pushes a second to one repository."`
 	Reads       readsCommand       `cmd:"" help:"Compare each kind of read with stock Git: CPU, bytes and time, the first time and afterwards."`
 	Cold        coldCommand        `cmd:"" help:"Time the first requests to a server with an empty disk."`
 	Size        sizeCommand        `cmd:"" help:"Run the load, collect, and compare the bucket's size with stock Git's."`

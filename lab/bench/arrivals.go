@@ -75,6 +75,9 @@ func follow(ctx context.Context, s schedule, start, end time.Time) iter.Seq[time
 
 // sleepUntil reports whether t came before ctx ended.
 func sleepUntil(ctx context.Context, t time.Time) bool {
+	if !time.Now().Before(t) {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(time.Until(t)):

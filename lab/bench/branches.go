@@ -34,20 +34,25 @@ type branches struct {
 	mu     sync.Mutex
 	vacant []*branch
 	named  int
+	// turn has the idle branches, longest idle first, if they are taken in turn.
+	turn []*branch
 	// aside has the run's other refs, with the values that each may have: those
 	// of real git, and those given up because a push got no verdict.
 	aside map[string][2]wire.ID
+	// forgotten has the refs that may have any value.
+	forgotten map[string]bool
 }
 
 // newBranches returns count vacant branches, under a prefix new to the server.
 func newBranches(count int) *branches {
 	run := fmt.Sprintf("agent/%08x/", rand.Uint32())
-	bs := &branches{prefix: "refs/heads/" + run, zipf: gen.NewZipf(count), aside: map[string][2]wire.ID{}}
+	bs := &branches{prefix: "refs/heads/" + run, zipf: gen.NewZipf(count), aside: map[string][2]wire.ID{}, forgotten: map[string]bool{}}
 	agents := (count + branchesPerAgent - 1) / branchesPerAgent
 	for i := range count {
 		bs.all = append(bs.all, &branch{view: fmt.Sprintf("%s%05d", run, i%agents)})
 	}
 	bs.vacant = append(bs.vacant, bs.all...)
+	bs.turn = append(bs.turn, bs.all...)
 	return bs
 }
 
@@ -77,9 +82,51 @@ func (bs *branches) takeVacant() *branch {
 	}
 	b := bs.vacant[len(bs.vacant)-1]
 	bs.vacant = bs.vacant[:len(bs.vacant)-1]
+	bs.nameLocked(b)
+	return b
+}
+
+func (bs *branches) nameLocked(b *branch) {
 	bs.named++
 	b.ref = fmt.Sprintf("refs/heads/%s/task-%07d", b.view, bs.named)
+}
+
+// takeInTurn returns the branch that has been idle longest, or that of a new agent if none is. It goes with giveBack.
+func (bs *branches) takeInTurn() (b *branch) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	if len(bs.turn) > 0 {
+		b, bs.turn = bs.turn[0], bs.turn[1:]
+		b.idle = false
+		return b
+	}
+	b = &branch{view: bs.addView(fmt.Sprint("more", len(bs.all)))}
+	bs.all = append(bs.all, b)
+	bs.nameLocked(b)
 	return b
+}
+
+func (bs *branches) giveBack(b *branch) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	b.idle = b.tip != nil
+	bs.turn = append(bs.turn, b)
+}
+
+// leave gives b's agent a new view and a vacant ref. The old ref must end at its tip, or at other.
+func (bs *branches) leave(b *branch, other *gen.Commit) {
+	bs.allow(b.ref, b.tip, other)
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	b.tip, b.view = nil, bs.addView(fmt.Sprint("next", bs.named))
+	bs.nameLocked(b)
+}
+
+// forget says that a ref which has been left may have any value.
+func (bs *branches) forget(ref string) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	bs.forgotten[ref] = true
 }
 
 func (bs *branches) release(b *branch) {
@@ -128,7 +175,7 @@ func (bs *branches) check(listed map[string]wire.ID) error {
 		}
 	}
 	for ref, either := range bs.aside {
-		if live[ref] = true; listed[ref] != either[0] && listed[ref] != either[1] {
+		if live[ref] = true; listed[ref] != either[0] && listed[ref] != either[1] && !bs.forgotten[ref] {
 			return wrong("%s is %s, not %s or %s", ref, listed[ref], either[0], either[1])
 		}
 	}

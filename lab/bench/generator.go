@@ -82,6 +82,18 @@ func (g *generator) push(ctx context.Context, remote client.Remote, b *branch, n
 	case !unlisted && update.Old != idOf(b.tip):
 		return ended(stale(b.ref, update.Old, b.tip))
 	}
+	err := g.post(s, update, next)
+	switch {
+	case unlisted && err == nil:
+		err = wrong("%s was created, though it existed", b.ref)
+	case unlisted && !errors.Is(err, errUnanswered):
+		err = fmt.Errorf("%w: %w", errUnlisted, err)
+	}
+	return ended(err)
+}
+
+// post is the second half of a push of next, which is nil for a deletion.
+func (g *generator) post(s *client.Session, update client.Update, next *gen.Commit) error {
 	pack := packBuffers.Get().(*bytes.Buffer)
 	defer packBuffers.Put(pack)
 	pack.Reset()
@@ -89,18 +101,12 @@ func (g *generator) push(ctx context.Context, remote client.Remote, b *branch, n
 		_ = gen.WriteThinPack(pack, next) // writing to memory cannot fail
 	}
 	err := s.Push([]client.Update{update}, pack.Bytes())
-	_, refused := errors.AsType[*client.RefusedError](err)
-	switch {
-	case err != nil && !refused:
-		err = fmt.Errorf("%w: %w", errUnanswered, err)
-	case unlisted && refused:
-		err = fmt.Errorf("%w: %w", errUnlisted, err)
-	case unlisted:
-		err = wrong("%s was created, though it existed", b.ref)
-	case err == nil:
+	if _, refused := errors.AsType[*client.RefusedError](err); err != nil && !refused {
+		return fmt.Errorf("%w: %w", errUnanswered, err)
+	} else if err == nil {
 		g.traffic.pushed.Add(int64(pack.Len()))
 	}
-	return ended(err)
+	return err
 }
 
 func (g *generator) read(ctx context.Context, remote client.Remote, q query) outcome {

@@ -93,6 +93,8 @@ type Load struct {
 	Fault Fault `json:"fault"`
 	Event Event `json:"event"`
 	Field Field `json:"field"`
+	// Rate is nil for the reference mix of pushes.
+	Rate *Rate `json:"rate,omitempty"`
 	// LeavesMain leaves the default branch to others: it is not moved, and full clones are of agents' branches.
 	LeavesMain bool `json:"leaves_main,omitempty"`
 

@@ -29,7 +29,7 @@ func wrong(format string, args ...any) error {
 }
 
 func causeOf(err error) string {
-	for _, known := range []error{errWrong, errAllBusy, errUnlisted, errOwnMachine} {
+	for _, known := range []error{errWrong, errUnknown, errAllBusy, errUnlisted, errOwnMachine} {
 		if errors.Is(err, known) {
 			return known.Error()
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/gen"
 	"kedge.dev/kedge/lab/report"
 )
@@ -25,6 +26,8 @@ type run struct {
 	work    sync.WaitGroup
 	// turns holds a value for each job of a stream that is under way, if the load is closed.
 	turns chan struct{}
+	// pools has one for each server.
+	pools []client.Pool
 }
 
 // Run sends the load and returns what it measured. Failed requests are part of
@@ -54,8 +57,12 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 	r.turns, r.closed = make(chan struct{}, load.atOnce), load.atOnce > 0
 	r.result.Generators = []report.Generator{{Shard: load.Shard, Cores: runtime.NumCPU()}}
 	subject.Progress(fmt.Sprintf("running for %v, after %v of warm-up", load.Duration, load.WarmUp))
+	r.pools = make([]client.Pool, len(subject.Cluster.Servers))
 	r.launch(ctx)
 	r.work.Wait()
+	for server := range r.pools {
+		r.pools[server].Close()
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -106,7 +113,11 @@ type window struct {
 // offer starts this shard's part of a multiple of the agents' pushes and the reads.
 func (r *run) offer(ctx context.Context, in window, times float64) {
 	part := times * r.load.part()
-	r.stream(ctx, in, (r.load.branchPushes()-r.load.latePushes())*part, r.agentPush)
+	push := r.agentPush
+	if r.load.Rate != nil {
+		push = r.ratePush
+	}
+	r.stream(ctx, in, (r.load.branchPushes()-r.load.latePushes())*part, push)
 	rates, _ := r.load.readRates()
 	_, inFans := r.load.fans()
 	for _, rate := range rates {
@@ -350,7 +361,7 @@ func (r *run) finish(ctx context.Context) *report.Result {
 		r.blame("final check", r.checkTags(ctx, r.servers.draw(newRandom())))
 		r.result.StoreWrites = r.Cluster.SlowWrites(ctx, r.start, r.end)
 	}
-	if r.result.Err() == nil { // else keep the evidence
+	if keep := r.load.Rate != nil && r.load.Rate.Keep; !keep && r.result.Err() == nil { // else keep the evidence
 		if err := r.tearDown(ctx); err != nil {
 			r.note("could not delete %s*: %v", r.branches.prefix, err)
 		}

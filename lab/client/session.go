@@ -8,6 +8,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -36,6 +37,8 @@ type Remote struct {
 	URL   string
 	Token string
 	Network
+	// Pool, unless nil, keeps connections between commands.
+	Pool *Pool
 }
 
 // View returns the remote narrowed to the branch or folder of that name.
@@ -44,7 +47,7 @@ func (r Remote) View(prefix string) Remote {
 	return r
 }
 
-// A StatusError is an HTTP answer other than 200.
+// A StatusError is an HTTP answer other than 200 and 201.
 type StatusError struct {
 	Code    int
 	Message string
@@ -95,20 +98,21 @@ type Session struct {
 	challenged bool
 	listed     bool
 	redirects  int
-	conn       net.Conn
-	unwatch    func() bool
-	response   *http.Response // the last, perhaps not read to its end
+	pooled
+	unwatch  func() bool
+	response *http.Response // the last, perhaps not read to its end
 	*buffers
 }
 
 // Open starts a command, which ctx bounds. The first request connects.
 func (r Remote) Open(ctx context.Context) *Session {
-	return &Session{ctx: ctx, remote: r, buffers: bufferPool.Get().(*buffers)}
+	return &Session{ctx: ctx, remote: r, challenged: r.Pool != nil, buffers: bufferPool.Get().(*buffers)}
 }
 
 // Close ends the command. Closing again does nothing.
 func (s *Session) Close() {
 	if s.buffers != nil {
+		s.remote.Pool.keep(s)
 		s.hangUp()
 		bufferPool.Put(s.buffers)
 		s.buffers = nil
@@ -125,12 +129,14 @@ func (s *Session) hangUp() {
 
 // connect makes the connection ready for a request.
 func (s *Session) connect(u *url.URL) error {
-	if s.response != nil {
-		if _, err := io.Copy(io.Discard, s.response.Body); err == nil && !s.response.Close {
-			return nil
-		}
+	if s.reusable() {
+		return nil
 	}
 	s.hangUp()
+	if s.remote.Pool.take(s) {
+		s.watch()
+		return nil
+	}
 	conn, err := new(net.Dialer).DialContext(s.ctx, "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)))
 	if err != nil {
 		return err
@@ -138,13 +144,12 @@ func (s *Session) connect(u *url.URL) error {
 	// One machine plays thousands, and would run out of ports if each closed
 	// connection lingered.
 	_ = conn.(*net.TCPConn).SetLinger(0)
-	s.unwatch = context.AfterFunc(s.ctx, func() { _ = conn.Close() })
-	s.conn = newLink(conn, s)
+	s.link = newLink(conn, s)
+	s.conn = s.link
 	if u.Scheme == "https" {
 		s.conn = s.remote.Trust.Secure(s.conn, u.Hostname())
 	}
-	s.socket.Reset(s.conn)
-	s.out.Reset(s.conn)
+	s.watch()
 	return nil
 }
 
@@ -200,6 +205,12 @@ func (s *Session) post(service string, header http.Header, body io.Reader) error
 	return err
 }
 
+// Call sends JSON with the token, and returns the answer's body, which is valid until the session's next use.
+func (s *Session) Call(method, target string, body []byte) (io.Reader, error) {
+	s.challenged = true
+	return s.packets, s.request(method, target, http.Header{"Content-Type": {"application/json"}}, bytes.NewReader(body))
+}
+
 // request sends a request, and leaves the answer's body in s.packets.
 func (s *Session) request(method, target string, header http.Header, body io.Reader) error {
 	req, err := http.NewRequestWithContext(s.ctx, method, target, body)
@@ -239,7 +250,7 @@ func (s *Session) openBody() error {
 			return err
 		}
 	}
-	if s.response.StatusCode != http.StatusOK {
+	if s.response.StatusCode != http.StatusOK && s.response.StatusCode != http.StatusCreated {
 		message, _ := io.ReadAll(io.LimitReader(body, maxMessageBytes))
 		return &StatusError{Code: s.response.StatusCode, Message: strings.TrimSpace(string(message))}
 	}

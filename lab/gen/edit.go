@@ -18,7 +18,19 @@ const assetsFile = "ASSETS.bin"
 // history's own commits did. If assetBytes is not zero, it also adds that much
 // data that does not compress.
 func (r *Repository) Edit(random *rand.Rand, parent *Commit, assetBytes int) *Commit {
+	return r.edit(random, r.drawPattern(random), parent, assetBytes)
+}
+
+// EditOne is Edit of a single file: the one that does not compress, unless assetBytes is zero.
+func (r *Repository) EditOne(random *rand.Rand, parent *Commit, assetBytes int) *Commit {
 	p := r.drawPattern(random)
+	if p.changes = p.changes[:min(1, len(p.changes))]; assetBytes > 0 {
+		p.changes = nil
+	}
+	return r.edit(random, p, parent, assetBytes)
+}
+
+func (r *Repository) edit(random *rand.Rand, p pattern, parent *Commit, assetBytes int) *Commit {
 	e := r.newEditor(random, parent)
 	for _, c := range p.changes {
 		e.apply(c)

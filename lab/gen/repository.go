@@ -183,6 +183,9 @@ func (r *Repository) Blobs(random *rand.Rand, c *Commit, count int) []wire.ID {
 	return ids
 }
 
+// Above returns how many first parents lead from c to its ancestor.
+func (c *Commit) Above(ancestor *Commit) int { return c.height - ancestor.height }
+
 func (c *Commit) parents() []*Commit {
 	if c.Parent == nil {
 		return nil
