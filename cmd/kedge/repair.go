@@ -9,7 +9,7 @@ import (
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/repo/verify"
 )
 
 type repairCommand struct {
@@ -29,7 +29,7 @@ func (c *repairCommand) Run(ctx context.Context) error {
 	if err := c.resolve(); err != nil {
 		return err
 	}
-	var from maintain.Source = admin.FolderSource(c.From)
+	var from verify.Source = admin.FolderSource(c.From)
 	if strings.Contains(c.From, "://") {
 		copied, err := openBucket(ctx, c.From, "admin")
 		if err != nil {

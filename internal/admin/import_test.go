@@ -16,7 +16,7 @@ import (
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/repo/verify"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -214,7 +214,7 @@ func TestImportOutlastsCollectionsAndKills(t *testing.T) {
 	dir := t.TempDir()
 	collector.run("export", "acme/web", dir)
 	checkExport(t, source, dir, refsOf(source, "."))
-	result[maintain.Verification](collector, "verify", "acme/web")
+	result[verify.Verification](collector, "verify", "acme/web")
 }
 
 // Storage takes no pack until a push has been refused for that.

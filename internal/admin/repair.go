@@ -18,14 +18,15 @@ import (
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/repo/verify"
 )
 
-// Repair is [maintain.Service.Repair] for a tool that has the bucket, and an empty
+// Repair is [verify.Service.Repair] for a tool that has the bucket, and an empty
 // folder to work in.
-func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from maintain.Source, dir string, progress func(string)) (maintain.Repaired, error) {
+func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from verify.Source, dir string, progress func(string)) (verify.Repaired, error) {
 	disk, err := cache.Open(dir, 0)
 	if err != nil {
-		return maintain.Repaired{}, err
+		return verify.Repaired{}, err
 	}
 	defer disk.Close()
 	var service *maintain.Service
@@ -35,7 +36,7 @@ func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from maintain.S
 	defer replicas.Close()
 	service = maintain.New(maintain.Config{Bucket: b, Replicas: replicas})
 	defer service.Close()
-	return service.Repair(ctx, repo, from, disk.TempDir(), progress)
+	return service.Verifier.Repair(ctx, repo, from, disk.TempDir(), progress)
 }
 
 // A FolderSource is a server's cache, or a copy of the bucket with a file for each key.
@@ -46,7 +47,7 @@ func (dir FolderSource) pathsOf(key string) []string {
 	return slices.Compact([]string{filepath.Join(string(dir), key), filepath.Join(string(dir), folder.PathOf(key))})
 }
 
-// Copies implements [maintain.Source].
+// Copies implements [verify.Source].
 func (dir FolderSource) Copies(_ context.Context, key string) iter.Seq2[io.Reader, error] {
 	return func(yield func(io.Reader, error) bool) {
 		for _, name := range append(cache.Find(string(dir), key), dir.pathsOf(key)...) {
@@ -63,7 +64,7 @@ func (dir FolderSource) Copies(_ context.Context, key string) iter.Seq2[io.Reade
 	}
 }
 
-// Keys implements [maintain.Source], for a prefix that is a folder of files.
+// Keys implements [verify.Source], for a prefix that is a folder of files.
 func (dir FolderSource) Keys(_ context.Context, prefix string) (keys []string, _ error) {
 	for _, parent := range dir.pathsOf(path.Clean(prefix)) {
 		entries, err := os.ReadDir(parent)
@@ -84,7 +85,7 @@ func (dir FolderSource) Keys(_ context.Context, prefix string) (keys []string, _
 // A BucketSource is a copy of the bucket in object storage.
 type BucketSource struct{ bucket.Bucket }
 
-// Copies implements [maintain.Source].
+// Copies implements [verify.Source].
 func (b BucketSource) Copies(ctx context.Context, key string) iter.Seq2[io.Reader, error] {
 	return func(yield func(io.Reader, error) bool) {
 		if first, err := b.List(ctx, key, "", 1); err != nil {
@@ -95,7 +96,7 @@ func (b BucketSource) Copies(ctx context.Context, key string) iter.Seq2[io.Reade
 	}
 }
 
-// Keys implements [maintain.Source].
+// Keys implements [verify.Source].
 func (b BucketSource) Keys(ctx context.Context, prefix string) (keys []string, err error) {
 	objects, err := bucket.ListAll(ctx, b, prefix)
 	for _, object := range objects {

@@ -70,7 +70,7 @@ func TestWarmReplicaFollowsARestoredLog(t *testing.T) {
 				reader.serves(kept...)
 				reader.gc()
 				writer.serves(kept...)
-				must(writer.upkeep.Verify(t.Context(), testRepo, func(string) {}))
+				must(writer.upkeep.Verifier.Verify(t.Context(), testRepo, func(string) {}))
 			})
 		})
 	}
@@ -112,7 +112,7 @@ func TestSweepThatWasPlannedBeforeARestoreDeletesNothingAfterIt(t *testing.T) {
 			return apply()
 		})
 		reader.upkeep.GC(t.Context(), testRepo, maintain.Options{}, func(string) {})
-		must(writer.upkeep.Verify(t.Context(), testRepo, func(string) {}))
+		must(writer.upkeep.Verifier.Verify(t.Context(), testRepo, func(string) {}))
 		reader.serves(kept...)
 	})
 }

@@ -11,7 +11,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
@@ -176,7 +176,7 @@ func (c *client) checkBucket(forks []*fork) {
 }
 
 func (s *server) verify(repo wal.Repo) {
-	if _, err := s.upkeep.Verify(s.alive, repo, func(string) {}); err != nil && !errors.Is(err, maintain.ErrNoRepository) {
+	if _, err := s.upkeep.Verifier.Verify(s.alive, repo, func(string) {}); err != nil && !errors.Is(err, jobs.ErrNoRepository) {
 		s.violation("the bucket does not verify: %v", err)
 	}
 }

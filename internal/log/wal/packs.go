@@ -61,6 +61,35 @@ func (p *Pack) valid() bool {
 	return s.Valid() && endsPack && s.Size < p.Link.Size
 }
 
+// StandaloneBytes is the size from which a pushed pack is not folded.
+const StandaloneBytes = 16 << 20
+
+// Loose packs are those that a fold takes. Merges and collections leave them alone, so they never want the same pack.
+func (p *Pack) Loose() bool { return !p.Repacked && !p.Condemned && p.Link.Size < StandaloneBytes }
+
+// PackNames returns the names of some packs.
+func PackNames(packs []*Pack) []string {
+	list := make([]string, len(packs))
+	for i, p := range packs {
+		list[i] = p.Link.Name()
+	}
+	return list
+}
+
+// Mergeable returns the packs that merges and collections may take: those before the first loose one.
+func (l *PackList) Mergeable() []*Pack {
+	if i := slices.IndexFunc(l.Packs, (*Pack).Loose); i >= 0 {
+		return l.Packs[:i]
+	}
+	return l.Packs
+}
+
+// Collecting reports whether a collection is open: some packs are condemned.
+func (l *PackList) Collecting() bool {
+	start, end := l.Condemned()
+	return start < end
+}
+
 // AttachTail links the tail of one of the entry's packs, if it has one. A small one rides in the entry.
 // File is the pack as it is mapped, and content reads it with checks.
 func (e *Entry) AttachTail(p *Pack, file *pack.File, content io.ReaderAt) error {

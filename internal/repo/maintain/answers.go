@@ -32,14 +32,14 @@ func (c collector) heedingAnswers(ctx context.Context) (collector, error) {
 		return c, nil
 	}
 	var lapsed []string
-	for o, err := range bucket.Objects(ctx, c.config.Bucket, c.repo.AnswerPrefix(), "") {
+	for o, err := range bucket.Objects(ctx, c.config.Bucket, c.Repo.AnswerPrefix(), "") {
 		if err != nil {
 			return c, fmt.Errorf("list the answers under way: %w", err)
 		}
-		if !c.repo.IsMark(o.Key) {
+		if !c.Repo.IsMark(o.Key) {
 			continue
 		}
-		began, written, ofAnswer := c.repo.ParseAnswerMark(o.Key)
+		began, written, ofAnswer := c.Repo.ParseAnswerMark(o.Key)
 		if !ofAnswer {
 			list, _, err := c.config.Bucket.Get(ctx, o.Key, bucket.Absent)
 			if errors.Is(err, bucket.ErrNotFound) {
@@ -56,7 +56,7 @@ func (c collector) heedingAnswers(ctx context.Context) (collector, error) {
 		}
 	}
 	if c.answering > 0 {
-		c.progressf("A clone is still running, so all that was retained when it began is kept; see kedge repo gc --break-clones")
+		c.Progressf("A clone is still running, so all that was retained when it began is kept; see kedge repo gc --break-clones")
 	}
 	if len(lapsed) == 0 || c.report.DryRun {
 		return c, nil
@@ -97,7 +97,7 @@ func (c collector) lastDiscard(ctx context.Context, s *wal.State, after, through
 	if after >= through {
 		return 0
 	}
-	for e, err := range history.After(ctx, s, c.replica.ReadFile, after) {
+	for e, err := range history.After(ctx, s, c.Replica.ReadFile, after) {
 		switch {
 		case err != nil: // The collection will report it.
 			return through
@@ -120,14 +120,14 @@ func (c collector) sparingUnmarked() collector {
 // Only an answer that began before the plan can read what the plan deletes, so once is enough, if those are all marked.
 func (p *sweepPlan) heedAnswers(ctx context.Context, page []bucket.Info) error {
 	mayBeInUse := func(o bucket.Info) bool {
-		_, inLog := p.repo.GenerationOf(o.Key)
+		_, inLog := p.Repo.GenerationOf(o.Key)
 		return inLog && replica.IsReadFromDisk(o.Size) && p.mayDelete(o.Key)
 	}
 	if p.inUse != nil || p.breaksClones || !slices.ContainsFunc(page, mayBeInUse) {
 		return nil
 	}
 	if wait := p.markedWithin(p.retain) - time.Since(p.made); wait > 0 && !p.report.DryRun {
-		p.progressf("Waiting %v to hear of clones that have just begun", wait.Round(time.Second))
+		p.Progressf("Waiting %v to hear of clones that have just begun", wait.Round(time.Second))
 		cost.Of(ctx).Pause()
 		if !clock.Sleep(ctx, wait) {
 			return ctx.Err()
@@ -139,11 +139,11 @@ func (p *sweepPlan) heedAnswers(ctx context.Context, page []bucket.Info) error {
 	)
 	p.inUse = map[string]bool{}
 	reads.SetLimit(markReads)
-	for o, err := range bucket.Objects(ctx, p.config.Bucket, p.repo.AnswerPrefix(), "") {
+	for o, err := range bucket.Objects(ctx, p.config.Bucket, p.Repo.AnswerPrefix(), "") {
 		if err != nil {
 			return errors.Join(fmt.Errorf("list the answers under way: %w", err), reads.Wait())
 		}
-		if !p.repo.IsFileMark(o.Key) {
+		if !p.Repo.IsFileMark(o.Key) {
 			continue
 		}
 		reads.Go(func() error {

@@ -176,7 +176,7 @@ func TestAnswerThatBeginsAtTheEndOfTheWindowEndsWhole(t *testing.T) {
 				s.start().log(wal.Entry{Revoke: &wal.Revoke{}})
 			}
 			j := s.newJob(s.repo, 1, nil)
-			defer j.close()
+			defer j.Close()
 			must(0, routine{j}.heavyWork(s.Context()))
 		},
 	} {

@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // A hold is released once its fork no longer uses the files. If an older index of the fork
@@ -22,14 +23,16 @@ import (
 // GuardFork is for [propose.Config.GuardFork].
 func (s *Service) GuardFork(ctx context.Context, repo wal.Repo) error {
 	j := s.newJob(repo, forkAttempts, nil)
-	defer j.close()
+	defer j.Close()
 	return borrower{j}.ensureHeld(ctx)
 }
 
 // A borrower looks after a fork's use of other repositories' files.
 type borrower struct{ *job }
 
-func (b borrower) ensureHeld(ctx context.Context) error { return b.step(ctx, taskFork, b.copyUnheld) }
+func (b borrower) ensureHeld(ctx context.Context) error {
+	return b.Step(ctx, jobs.TaskFork, b.copyUnheld)
+}
 
 // copyUnheld is a step that ends once a repository holds all that it borrows.
 func (b borrower) copyUnheld(ctx context.Context, snap *replica.Snapshot) error {
@@ -40,8 +43,8 @@ func (b borrower) copyUnheld(ctx context.Context, snap *replica.Snapshot) error 
 	if err != nil || len(unheld) == 0 {
 		return err
 	}
-	b.config.Log.Warn("a fork has lost its hold on files of another repository, and is copying them", "repo", b.repo, "keys", unheld)
-	if collecting(snap.State) {
+	b.config.Log.Warn("a fork has lost its hold on files of another repository, and is copying them", "repo", b.Repo, "keys", unheld)
+	if snap.Collecting() {
 		return cmp.Or(collector{job: b.job}.drop(ctx, snap), errOvertaken)
 	}
 	for _, p := range snap.Packs {
@@ -60,10 +63,10 @@ func (b borrower) copyUnheld(ctx context.Context, snap *replica.Snapshot) error 
 // replaceCheckpoint writes one that has no unheld ref table. Another server's may come first, so it returns errOvertaken.
 func (b borrower) replaceCheckpoint(ctx context.Context, s *wal.State, unheld []string) error {
 	// The entry makes room for a checkpoint, in case the last one is at the log's end.
-	if err := b.propose(ctx, s, wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
+	if err := b.Propose(ctx, s, wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
 		return err
 	}
-	return cmp.Or(checkpoint(ctx, b.job, unheld...), errOvertaken)
+	return cmp.Or(b.Checkpoint(ctx, unheld...), errOvertaken)
 }
 
 // unheldKeys returns what a repository uses of others' files with no hold. It writes nothing.
@@ -83,7 +86,7 @@ func (b borrower) unheldKeys(ctx context.Context, snap *replica.Snapshot) (unhel
 		return nil, nil
 	}
 	// Some may have been given up, and released, since the snapshot.
-	err = b.confirmed(ctx, func(ctx context.Context, now *replica.Snapshot) (err error) {
+	err = b.Confirmed(ctx, func(ctx context.Context, now *replica.Snapshot) (err error) {
 		borrowed, err = b.borrowedKeys(ctx, now)
 		return err
 	})
@@ -97,26 +100,26 @@ func (b borrower) borrowedKeys(ctx context.Context, snap *replica.Snapshot) ([]s
 	// A cold start reads the checkpoint's tables, unless it replays the fork.
 	tables := snap.Tables
 	if checkpoint := snap.Head.Index.Checkpoint; checkpoint.Position >= snap.Forked {
-		m, err := checkpoint.Manifest(ctx, b.replica.ReadFile)
+		m, err := checkpoint.Manifest(ctx, b.Replica.ReadFile)
 		if err != nil {
 			return nil, err
 		}
 		tables = m.Tables
 	}
 	keys := sharedKeys(snap.Packs, tables, snap.Lineage())
-	return slices.DeleteFunc(keys, func(key string) bool { return wal.OwnerOf(key) == b.repo }), nil
+	return slices.DeleteFunc(keys, func(key string) bool { return wal.OwnerOf(key) == b.Repo }), nil
 }
 
 // unheldIn returns those of an owner's keys that its sweep would not keep for this repository.
 func (b borrower) unheldIn(ctx context.Context, owner wal.Repo, keys []string) ([]string, error) {
 	strikeOff := func(holder wal.Holder, held []string) {
-		if holder.Repo == b.repo {
+		if holder.Repo == b.Repo {
 			keys = slices.DeleteFunc(keys, func(key string) bool { return slices.Contains(held, key) })
 		}
 	}
 	theirs := b.newJob(owner, 1, nil)
-	defer theirs.close()
-	err := theirs.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+	defer theirs.Close()
+	err := theirs.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 		for _, share := range snap.Holds {
 			for _, holder := range share.Holders {
 				strikeOff(holder, share.Keys)
@@ -167,13 +170,13 @@ func (b borrower) copyLFS(ctx context.Context, s *wal.State, unheld []string) er
 	if len(within(sharedKeys(nil, nil, s.Lineage()), unheld)) == 0 {
 		return nil
 	}
-	keys, err := b.copyUnheldLFS(ctx, s.Lineage(), s, unheld)
+	keys, err := b.CopyUnheldLFS(ctx, s.Lineage(), s, unheld)
 	if err == nil {
-		err = b.replaceLFS(ctx, s, keys)
+		err = b.ReplaceLFS(ctx, s, keys)
 	}
 	if err != nil {
 		return err
 	}
-	holder := wal.Holder{Repo: b.repo, Generation: s.Generation, Nonce: wal.NewNonce()}
+	holder := wal.Holder{Repo: b.Repo, Generation: s.Generation, Nonce: wal.NewNonce()}
 	return hold(ctx, b.env, holder, within(sharedKeys(nil, nil, s.Ancestors), unheld), s.Ancestors)
 }

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // backUp returns a function that puts a repository's files and then its index back, by hand.
@@ -56,7 +57,7 @@ func (w *world) checkForkWithLFS(repo wal.Repo, main git.ID, lfsObjects int) {
 
 func (s *server) checkUnheld() {
 	s.Helper()
-	if _, err := s.Verify(s.Context(), s.repo, func(string) {}); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "lost its hold") {
+	if _, err := s.Verify(s.Context(), s.repo, func(string) {}); !errors.Is(err, jobs.ErrDamaged) || !strings.Contains(err.Error(), "lost its hold") {
 		s.Fatalf("verify said %v; want it to miss the hold", err)
 	}
 }
@@ -187,7 +188,7 @@ func TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll(t *testing.T) {
 				if swept {
 					sweeper.gc()
 					undelete()
-					if !errors.Is(err, ErrDamaged) || w.start().on(name).state().Life == wal.Alive {
+					if !errors.Is(err, jobs.ErrDamaged) || w.start().on(name).state().Life == wal.Alive {
 						t.Errorf("with its files swept, the undelete as %s gave %v", name, err)
 					}
 					return

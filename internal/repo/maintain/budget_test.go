@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // allocated counts work: every body that is made is allocated. Its callers must not be parallel tests.
@@ -48,7 +49,7 @@ func (s *server) runJob(work func(context.Context, *job) error) {
 	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
 	defer cancel()
 	j := s.newJob(s.repo, 1, nil)
-	defer j.close()
+	defer j.Close()
 	if err := work(ctx, j); err != nil {
 		s.Fatal(err)
 	}
@@ -56,7 +57,7 @@ func (s *server) runJob(work func(context.Context, *job) error) {
 
 func (s *server) fold() {
 	s.Helper()
-	s.runJob(func(ctx context.Context, j *job) error { return j.step(ctx, taskFold, merger{j}.fold) })
+	s.runJob(func(ctx context.Context, j *job) error { return j.Step(ctx, jobs.TaskFold, merger{j}.fold) })
 }
 
 func TestSmallPushCannotMakeItsFoldOrItsMergeLong(t *testing.T) {
@@ -83,7 +84,7 @@ func TestSmallPushCannotMakeItsFoldOrItsMergeLong(t *testing.T) {
 		}
 		merge := func() {
 			s.runJob(func(ctx context.Context, j *job) error {
-				return j.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+				return j.Step(ctx, jobs.TaskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
 					return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs[1:]})
 				})
 			})
@@ -163,7 +164,7 @@ func TestDeltasWhoseBasesAreCollectedDoNotGrowWithoutBound(t *testing.T) {
 			w.outliveRetention()
 			if rescued {
 				s.runJob(func(ctx context.Context, j *job) error { _, err := newCollector(ctx, j); return err })
-				s.log(wal.Entry{Condemn: &wal.Condemn{Packs: names(s.state().Packs), Expire: s.state().Changed}})
+				s.log(wal.Entry{Condemn: &wal.Condemn{Packs: wal.PackNames(s.state().Packs), Expire: s.state().Changed}})
 			}
 			collect := func() Report {
 				report, err := s.GC(w.Context(), testRepo, Options{}, nil)

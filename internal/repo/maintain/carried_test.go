@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // getBusy pushes until pushes are carried, and returns the branches.
@@ -248,7 +249,7 @@ func TestVerifyFindsDamageToARecordThatTheIndexKeeps(t *testing.T) {
 		data[link.Size/2]++
 		must(bucket.Write(w.Context(), w.bucket, link.Key, data))
 
-		if _, err := w.start().Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, ErrDamaged) {
+		if _, err := w.start().Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, jobs.ErrDamaged) {
 			w.Errorf("verify gave %v, want damage", err)
 		} else if done := w.start().repair(backup{}); !slices.Equal(done.PutBack, []string{link.Key}) {
 			w.Errorf("the repair gave %+v, want %s put back", done, link.Key)

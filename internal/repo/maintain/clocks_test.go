@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // A wrongClock is a store that misdates what is read from it, in every answer.
@@ -57,8 +58,8 @@ func TestStoreWhoseClockIsWrongEndsNoRetention(t *testing.T) {
 	const day = 25 * time.Hour
 	routinely := func(s *server) {
 		s.date()
-		j := s.newJob(s.repo, backgroundAttempts, nil)
-		defer j.close()
+		j := s.newJob(s.repo, jobs.BackgroundAttempts, nil)
+		defer j.Close()
 		must(routine{job: j}.collectIfDue(s.Context()))
 	}
 	for name, c := range map[string]struct {
@@ -147,8 +148,8 @@ func TestChangeDuringACollectionIsKeptWhateverItsDate(t *testing.T) {
 		main := s.push("main", git.ID{}, adding(blob(1, 10)))
 		gone := s.push("gone", git.ID{}, adding(blob(2, 10), main))
 		w.outliveRetention()
-		j := s.newJob(s.repo, requestedAttempts, nil)
-		defer j.close()
+		j := s.newJob(s.repo, jobs.RequestedAttempts, nil)
+		defer j.Close()
 		c := must(newCollector(w.Context(), j))
 		c.storeTime = time.Now() // One gateway has the right time.
 		s.delete("gone", gone)

@@ -41,11 +41,6 @@ type collector struct {
 	expected  wal.Position
 }
 
-func collecting(s *wal.State) bool {
-	start, end := s.Condemned()
-	return start < end
-}
-
 // horizon returns the position up to which nothing need be retained for readers.
 func (c collector) horizon(s *wal.State) wal.Position { return max(history.Oldest(s), c.unread(s)) }
 
@@ -57,7 +52,7 @@ func (c collector) condemning(s *wal.State, run []*wal.Pack, horizon wal.Positio
 			delivered = min(delivered, max(hook.Done(), c.olderThan(s, c.retain+hookGrace)))
 		}
 	}
-	return wal.Entry{Condemn: &wal.Condemn{Packs: names(run), Expire: horizon, KeepForHooks: horizon - delivered}}
+	return wal.Entry{Condemn: &wal.Condemn{Packs: wal.PackNames(run), Expire: horizon, KeepForHooks: horizon - delivered}}
 }
 
 // collectYoung closes the generation, and begins a collection if one is worthwhile.
@@ -68,12 +63,12 @@ func (c collector) condemning(s *wal.State, run []*wal.Pack, horizon wal.Positio
 func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) error {
 	horizon := c.horizon(snap.State)
 	if 2*(horizon-snap.Expired) < snap.Position-horizon || c.mayPostpone(snap.State) {
-		return c.propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
+		return c.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
 	}
-	if collecting(snap.State) {
+	if snap.Collecting() {
 		return errOvertaken
 	}
-	v, err := c.survey(ctx, snap, surveyStart(snap.State), len(mergeable(snap.State)), horizon)
+	v, err := c.survey(ctx, snap, surveyStart(snap.State), len(snap.Mergeable()), horizon)
 	if err != nil {
 		return err
 	}
@@ -83,7 +78,7 @@ func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) err
 
 // surveyStart returns the oldest pack that a routine collection looks at.
 func surveyStart(s *wal.State) int {
-	packs := mergeable(s)
+	packs := s.Mergeable()
 	var young int64
 	for _, p := range slices.Backward(packs) {
 		if p.Repacked && p.Newest <= s.Expired {
@@ -114,7 +109,7 @@ func (c collector) condemn(ctx context.Context, v *survey, start, end int) error
 			return err
 		}
 	}
-	if err := c.propose(ctx, v.state, c.condemning(v.state, run, v.horizon)); err != nil {
+	if err := c.Propose(ctx, v.state, c.condemning(v.state, run, v.horizon)); err != nil {
 		return err
 	}
 	c.report.addGarbage(v, start, end)
@@ -129,7 +124,7 @@ func (c collector) stage(ctx context.Context, v *survey, start, end int) error {
 	if live.Len() == 0 {
 		return nil
 	}
-	c.progressf("Writing %d live objects", live.Len())
+	c.Progressf("Writing %d live objects", live.Len())
 	var parts []prune.Selection
 	rest := live
 	setApart := func(part prune.Selection, minBytes int64) error {
@@ -165,13 +160,13 @@ func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
 	if start == end {
 		return nil
 	}
-	c.progressf("Rescuing what is still needed from %d condemned packs", end-start)
+	c.Progressf("Rescuing what is still needed from %d condemned packs", end-start)
 	w, err := newRewriter(ctx, c.job, snap, &repack{inputs: snap.Packs[start:end]})
 	if err != nil {
 		return err
 	}
 	marker := prune.NewMarker(w.before, w.replaced, w.source)
-	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, c.replica.ReadFile, history.Oldest(snap.State))); err != nil {
+	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, c.Replica.ReadFile, history.Oldest(snap.State))); err != nil {
 		return err
 	}
 	if err := marker.Support(ctx, w.later); err != nil {

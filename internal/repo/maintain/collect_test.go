@@ -7,6 +7,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 func TestRoutineCollectionSeldomLooksFarBack(t *testing.T) {
@@ -31,8 +32,8 @@ func TestRoutineCollectionMarksNothingUntilMuchHasExpired(t *testing.T) {
 		s := w.start()
 		marks := func() (marked bool) {
 			j := s.newJob(testRepo, 1, func(line string) { marked = marked || strings.HasPrefix(line, "Marking") })
-			defer j.close()
-			must(0, j.step(w.Context(), taskCollect, must(newCollector(w.Context(), j)).collectYoung))
+			defer j.Close()
+			must(0, j.Step(w.Context(), jobs.TaskCollect, must(newCollector(w.Context(), j)).collectYoung))
 			return marked
 		}
 		tip := s.pushMany(git.ID{}, 0, 2)

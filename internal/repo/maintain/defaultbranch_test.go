@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/derive"
 )
 
 // manyFiles returns a commit of so many files, of which the first few have a version of their own.
@@ -42,7 +43,7 @@ func (s *server) derivedAfterGC(kind wal.Kind) (keys []string, counts []uint32) 
 	must(s.Verify(s.Context(), s.repo, func(string) {}))
 	files := s.state().DerivedOf(kind)
 	for _, d := range files {
-		counts = append(counts, noteOf(d).Count)
+		counts = append(counts, derive.Count(d))
 	}
 	return wal.DerivedKeys(files), counts
 }

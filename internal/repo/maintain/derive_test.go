@@ -12,6 +12,8 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const kindOfTest wal.Kind = "test"
@@ -23,8 +25,8 @@ var hint = blob(99, litterBytes).body
 
 func (s *server) tryDerive(base *wal.State, packs int) error {
 	j := s.newJob(s.repo, 1, nil)
-	defer j.close()
-	return publishDerived(s.Context(), j, base, base.DerivedOf(kindOfTest), wal.Derived{Kind: kindOfTest, Packs: packs}, scratch.SpoolOf(hint))
+	defer j.Close()
+	return derive.Publish(s.Context(), j.Job, base, base.DerivedOf(kindOfTest), wal.Derived{Kind: kindOfTest, Packs: packs}, scratch.SpoolOf(hint))
 }
 
 // readHint reads the one file of the test's kind.
@@ -102,7 +104,7 @@ func TestAMissingDerivedFileIsNoLoss(t *testing.T) {
 			t.Fatalf("reading it gave %v, want an error that is no loss", err)
 		}
 		main = s.push("main", main, adding(blob(4, 100), main))
-		if _, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, ErrDamaged) {
+		if _, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, jobs.ErrDamaged) {
 			t.Fatalf("verify gave %v, want it to report the file", err)
 		}
 		s.gc()

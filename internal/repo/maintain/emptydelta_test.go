@@ -35,7 +35,7 @@ func (s *server) storeEmptyDelta() (tip git.ID) {
 		must(0, errors.Join(pack.Deflate(&delta, instructions),
 			w.AddDelta(pack.Object{ID: empty.id(), Type: git.TypeBlob}, pack.Object{ID: base.id()}, 4, delta.Bytes()), w.Close()))
 		output := &wal.Pack{Link: must(bucket.Write(s.Context(), s.client, s.repo.NewKey(snap.Generation, wal.KindPack), stored.Bytes())), Repacked: true, Reversed: true}
-		e := wal.Entry{Repack: &wal.Repack{Inputs: names(snap.Packs), Outputs: []*wal.Pack{output}}}
+		e := wal.Entry{Repack: &wal.Repack{Inputs: wal.PackNames(snap.Packs), Outputs: []*wal.Pack{output}}}
 		if code := must(c.Propose(s.Context(), snap.State, e)).Code; code != wal.Accepted {
 			s.Fatal(code)
 		}

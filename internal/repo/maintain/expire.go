@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -23,8 +24,8 @@ const (
 
 // expire gives up what has had its time, other than objects. It looks at up to holders of the forks.
 func (c collector) expire(ctx context.Context, holders int) error {
-	return errors.Join(c.expireBranches(ctx), c.log(ctx, taskExpire, c.forgetDeleted), c.endPartingHooks(ctx),
-		lender{c.job}.releaseHolds(ctx, holders), borrower{c.job}.ensureHeld(ctx), c.log(ctx, taskExpire, c.revokeAbandoned))
+	return errors.Join(c.expireBranches(ctx), c.LogEntry(ctx, jobs.TaskExpire, c.forgetDeleted), c.endPartingHooks(ctx),
+		lender{c.job}.releaseHolds(ctx, holders), borrower{c.job}.ensureHeld(ctx), c.LogEntry(ctx, jobs.TaskExpire, c.revokeAbandoned))
 }
 
 // forgetDeleted gives up the repositories that have been deleted for the retention window.
@@ -38,7 +39,7 @@ func (c collector) forgetDeleted(s *wal.State) *wal.Entry {
 
 // endPartingHooks gives up the hooks of deleted repositories once their last events have had their grace.
 func (c collector) endPartingHooks(ctx context.Context) error {
-	return c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+	return c.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		hooks := snap.Parting
 		if snap.Life == wal.Deleted {
 			hooks = slices.Concat(hooks, snap.Hooks)
@@ -47,7 +48,7 @@ func (c collector) endPartingHooks(ctx context.Context) error {
 			if cmp.Or(hook.Until, snap.Deleted) > c.olderThan(snap.State, c.retain+hookGrace) {
 				break
 			}
-			if err := c.propose(ctx, snap.State, wal.Entry{Unsubscribe: &wal.Unsubscribe{ID: hook.ID}}); err != nil {
+			if err := c.Propose(ctx, snap.State, wal.Entry{Unsubscribe: &wal.Unsubscribe{ID: hook.ID}}); err != nil {
 				return err
 			}
 		}
@@ -73,7 +74,7 @@ func (c collector) revokeAbandoned(s *wal.State) *wal.Entry {
 // The deletions are ordinary pushes: one that races with a user's push
 // is refused, and any can be undone within the retention window.
 func (c collector) expireBranches(ctx context.Context) error {
-	return c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+	return c.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Life != wal.Alive {
 			return nil
 		}
@@ -89,7 +90,7 @@ func (c collector) expireBranches(ctx context.Context) error {
 					continue
 				}
 				isDefault := ref.Name == cmp.Or(snap.Facts.DefaultBranch, git.DefaultBranch)
-				if isDefault || snap.Settings.Permit(deletion, actor) != wal.Accepted {
+				if isDefault || snap.Settings.Permit(deletion, jobs.Actor) != wal.Accepted {
 					continue
 				}
 				batch = append(batch, deletion)
@@ -109,9 +110,9 @@ func (c collector) deleteBranches(ctx context.Context, s *wal.State, batch []wal
 	if len(batch) == 0 {
 		return nil
 	}
-	c.progressf("Deleting %d expired branches", len(batch))
-	_, err := push.Do(ctx, c.replica, push.Request{
-		Actor: actor, Updates: batch, Options: []string{"expired"}, Revision: s.Settings.Revision,
+	c.Progressf("Deleting %d expired branches", len(batch))
+	_, err := push.Do(ctx, c.Replica, push.Request{
+		Actor: jobs.Actor, Updates: batch, Options: []string{"expired"}, Revision: s.Settings.Revision,
 		Since: s.Position,
 	})
 	if _, refused := errors.AsType[*push.Refusal](err); refused {

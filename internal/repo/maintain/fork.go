@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/limit"
 )
 
@@ -57,9 +58,9 @@ func (s *Service) Fork(ctx context.Context, parent, child *access.Caller) (Forke
 // fork takes every snapshot of the parent from take, so that it gets only what its caller may read.
 func (s *Service) fork(ctx context.Context, parent wal.Repo, take replica.Source, f *forker) (result Forked, err error) {
 	f.parent = s.newJob(parent, forkAttempts, nil)
-	defer f.parent.close()
+	defer f.parent.Close()
 	f.service = s
-	f.parent.take = take
+	f.parent.Take = take
 	child, attempts := f.child, 0
 	err = child.WithSnapshot(ctx, child.ReadToWrite, func() bool { return attempts == forkAttempts }, func(snap *replica.Snapshot) (err error) {
 		attempts++
@@ -148,7 +149,7 @@ func (f *forker) prepare(ctx context.Context, child *wal.State) (fork *wal.Fork,
 		return fork, f.deleted, err
 	}
 	j := f.parent
-	err = j.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) error {
+	err = j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
 		if len(snap.Ancestors) >= wal.MaxAncestors {
 			return ErrTooManyForks
 		}
@@ -158,9 +159,9 @@ func (f *forker) prepare(ctx context.Context, child *wal.State) (fork *wal.Fork,
 		checkpoint := snap.Head.Index.Checkpoint
 		// Once later changes have expired, the checkpoint's objects may be gone.
 		if checkpoint.Position < max(f.goal, min(snap.Changed, history.Oldest(snap.State))) {
-			return cmp.Or(f.service.roundForForks(ctx, j.repo, checkpoint.Position), errOvertaken)
+			return cmp.Or(f.service.roundForForks(ctx, j.Repo, checkpoint.Position), errOvertaken)
 		}
-		m, err := checkpoint.Manifest(ctx, j.replica.ReadFile)
+		m, err := checkpoint.Manifest(ctx, j.Replica.ReadFile)
 		if err != nil {
 			return err
 		}
@@ -183,8 +184,8 @@ func (f *forker) prepare(ctx context.Context, child *wal.State) (fork *wal.Fork,
 // The work keeps its place, so a later try gains from it.
 func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Position) error {
 	done := s.forkRounds.DoChan(string(repo), func() (any, error) {
-		j := s.newJob(repo, backgroundAttempts, nil)
-		defer j.close()
+		j := s.newJob(repo, jobs.BackgroundAttempts, nil)
+		defer j.Close()
 		if replaced, err := yieldToPrimary(s.ctx, j, after); replaced || err != nil {
 			return nil, err
 		}
@@ -223,7 +224,7 @@ func yieldToPrimary(ctx context.Context, j *job, after wal.Position) (replaced b
 		told    bool
 	)
 	for begun := time.Now(); time.Since(begun) < 2*roundGap; {
-		snap, err := j.replica.Confirm(ctx)
+		snap, err := j.Replica.Confirm(ctx)
 		if err != nil {
 			return false, err
 		}
@@ -235,7 +236,7 @@ func yieldToPrimary(ctx context.Context, j *job, after wal.Position) (replaced b
 		if snap.Changed != seen {
 			if seen > 0 && !told && len(snap.Holds) == 0 {
 				told = true
-				_, _ = j.submit(ctx, snap.State, wal.Entry{Hold: &wal.Hold{}}) // Without it, the wait is only longer.
+				_, _ = j.Submit(ctx, snap.State, wal.Entry{Hold: &wal.Hold{}}) // Without it, the wait is only longer.
 			}
 			seen = snap.Changed
 			changed = time.Now()
@@ -280,10 +281,10 @@ func tellOwners(ctx context.Context, in *env, keys []string, entry func(owned []
 	for owner, owned := range byOwner(keys) {
 		group.Go(func() error {
 			j := in.newJob(owner, 1, nil)
-			defer j.close()
-			return j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+			defer j.Close()
+			return j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 				e := entry(owned)
-				code, err := j.submit(ctx, snap.State, e)
+				code, err := j.Submit(ctx, snap.State, e)
 				switch {
 				case errors.Is(err, propose.ErrForgotten):
 					// A deleted owner is purged again and again. The next attempt has another holder, so this one's verdict does not matter.
@@ -321,7 +322,7 @@ func ofOpenGeneration(s *wal.State, keys []string) []string {
 // swept before it was held, so the fork goes without that kind.
 func (f *forker) checkInUse(ctx context.Context, keys []string, fork *wal.Fork) (needs []string, err error) {
 	var used, open, latest []string
-	err = f.parent.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+	err = f.parent.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 		if err := (borrower{f.parent}).copyUnheld(ctx, snap); err != nil {
 			return err
 		}

@@ -434,7 +434,7 @@ func TestCollectorPausedAtEveryStepWhileItsForkIsMadeAgain(t *testing.T) {
 				reached := paused.pauseAt(n, anyCall, func() {
 					parent.fork(child)
 					if condemnAgain {
-						fork.log(wal.Entry{Condemn: &wal.Condemn{Packs: names(fork.state().Packs)}})
+						fork.log(wal.Entry{Condemn: &wal.Condemn{Packs: wal.PackNames(fork.state().Packs)}})
 					}
 				})
 				_, _ = paused.GC(w.Context(), child, Options{}, func(string) {})

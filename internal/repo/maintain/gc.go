@@ -17,13 +17,13 @@ import (
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/jobs"
+	"kedge.dev/kedge/internal/repo/verify"
 )
 
 // requestedPasses bounds how often a requested collection looks again at what it had to rescue.
 const requestedPasses = 3
-
-// ErrNoRepository means that a name has never had a repository.
-var ErrNoRepository = errors.New("repository not found")
 
 // ErrGarbageKept means that a collection did all else, but some objects that no retained ref reaches can still be fetched.
 var ErrGarbageKept = errors.New("the collection is incomplete")
@@ -85,7 +85,7 @@ func (s *Service) GCAskedAt(ctx context.Context, repo wal.Repo, o Options, at ti
 	r := s.config.Replicas.Open(repo)
 	defer r.Close()
 	if head, err := r.ConfirmHead(ctx); err != nil || head.Index.Position == 0 {
-		return Report{}, cmp.Or(err, ErrNoRepository)
+		return Report{}, cmp.Or(err, jobs.ErrNoRepository)
 	}
 	return s.shareRun(ctx, runKey{repo, o}, at, progress)
 }
@@ -105,11 +105,11 @@ func finishRequested(ctx context.Context, j *job, plan *sweepPlan) (err error) {
 		err = plan.sweep(ctx)
 	}
 	if err == nil {
-		err = j.confirmed(ctx, j.report.describe)
+		err = j.Confirmed(ctx, j.report.describe)
 	}
 	if err == nil && j.keptGarbage > 0 {
 		err = fmt.Errorf("%w: %d unreachable objects can still be fetched, since the deltas on them are too costly for a server to make again; "+
-			"to remove them, run: kedge repo gc %s --bucket URL", ErrGarbageKept, j.keptGarbage, j.repo)
+			"to remove them, run: kedge repo gc %s --bucket URL", ErrGarbageKept, j.keptGarbage, j.Repo)
 	}
 	return err
 }
@@ -128,13 +128,13 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 		err = c.collectAll(ctx)
 	}
 	if err == nil {
-		err = j.step(ctx, taskCollect, j.completeLFS)
+		err = j.Step(ctx, jobs.TaskCollect, j.CompleteLFS)
 	}
 	if err != nil {
 		return nil, err
 	}
-	j.progressf("Writing a checkpoint")
-	if err := checkpoint(ctx, j); err != nil {
+	j.Progressf("Writing a checkpoint")
+	if err := j.Checkpoint(ctx); err != nil {
 		return nil, err
 	}
 	if err := (lender{j}).releaseOwnHolds(ctx); err != nil {
@@ -152,7 +152,7 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 // whose creation never completed.
 func (c collector) purge(ctx context.Context) (purged bool, err error) {
 	var proposedAt wal.Position
-	err = c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+	err = c.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		// An accepted purge forgets its own verdict, so only the state can tell.
 		purged = proposedAt > 0 && snap.Purged > proposedAt
 		if purged || snap.Life == wal.Alive || snap.Changed > c.horizon(snap.State) {
@@ -160,7 +160,7 @@ func (c collector) purge(ctx context.Context) (purged bool, err error) {
 		}
 		proposedAt = snap.Position
 		purge := &wal.Purge{Deleted: snap.Changed, ExpiredKeys: c.olderThan(snap.State, wal.KeyLifetime)}
-		_, err := c.submit(ctx, snap.State, wal.Entry{Purge: purge})
+		_, err := c.Submit(ctx, snap.State, wal.Entry{Purge: purge})
 		return cmp.Or(err, errOvertaken)
 	})
 	c.report.Purged = purged
@@ -180,7 +180,7 @@ func (c collector) collectAll(ctx context.Context) error {
 		collected, err = c.collectOnce(ctx)
 	}
 	if err == nil && c.thorough {
-		err = errors.Join(c.step(ctx, taskCollect, c.noteKeptGarbage), c.step(ctx, taskCollect, c.noteEarlierGarbage))
+		err = errors.Join(c.Step(ctx, jobs.TaskCollect, c.noteKeptGarbage), c.Step(ctx, jobs.TaskCollect, c.noteEarlierGarbage))
 	}
 	if err != nil {
 		return err
@@ -188,23 +188,23 @@ func (c collector) collectAll(ctx context.Context) error {
 	if err := (merger{c.job}).mergeAll(ctx, true); err != nil {
 		return err
 	}
-	if err := c.step(ctx, taskMerge, c.mendEmptyDeltas); err != nil {
+	if err := c.Step(ctx, jobs.TaskMerge, c.mendEmptyDeltas); err != nil {
 		return err
 	}
-	if err := errors.Join(dropBadDerived(ctx, c.job, deriver.matches), derive(ctx, c.job, true)); err != nil {
+	if err := errors.Join(derive.DropBad(ctx, c.Job, derive.Matches), c.derive(ctx, true)); err != nil {
 		return err
 	}
-	return c.log(ctx, taskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{Collected: collected}} })
+	return c.LogEntry(ctx, jobs.TaskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{Collected: collected}} })
 }
 
 // collectOnce drops the garbage that one survey finds. Its result is zero unless no other can be left.
 func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, err error) {
-	if err := c.step(ctx, taskFold, merger{c.job}.fold); err != nil {
+	if err := c.Step(ctx, jobs.TaskFold, merger{c.job}.fold); err != nil {
 		return collected, err
 	}
 	var known []string // The packs that a survey has seen, or has made of live objects alone.
-	err = c.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		if collecting(snap.State) {
+	err = c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		if snap.Collecting() {
 			return cmp.Or(c.drop(ctx, snap), errOvertaken)
 		}
 		horizon := c.horizon(snap.State)
@@ -216,9 +216,9 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 			return err
 		}
 		if clean == len(snap.Packs) {
-			return c.propose(ctx, snap.State, c.condemning(snap.State, nil, horizon))
+			return c.Propose(ctx, snap.State, c.condemning(snap.State, nil, horizon))
 		}
-		v, err := c.survey(ctx, snap, clean, len(mergeable(snap.State)), horizon)
+		v, err := c.survey(ctx, snap, clean, len(snap.Mergeable()), horizon)
 		if err != nil {
 			return err
 		}
@@ -227,7 +227,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 		}
 		start, end := v.anyGarbage(c.thorough)
 		err = c.condemn(ctx, v, start, end)
-		known, c.mayHaveMissed = names(slices.Concat(snap.Packs, v.staged)), start < end
+		known, c.mayHaveMissed = wal.PackNames(slices.Concat(snap.Packs, v.staged)), start < end
 		return err
 	})
 	if err != nil {
@@ -236,7 +236,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 	// Any other pack may have garbage: a rescue, or what a rival with an earlier horizon has staged.
 	isUnknown := func(p *wal.Pack) bool { return known != nil && !slices.Contains(known, p.Link.Name()) }
 	var intruded bool
-	err = c.step(ctx, taskRescue, func(ctx context.Context, snap *replica.Snapshot) error {
+	err = c.Step(ctx, jobs.TaskRescue, func(ctx context.Context, snap *replica.Snapshot) error {
 		if start, end := snap.Condemned(); start < end && slices.ContainsFunc(snap.Packs[:start], isUnknown) {
 			intruded = true
 		}
@@ -245,7 +245,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 	if err != nil {
 		return collected, err
 	}
-	err = c.step(ctx, taskRescue, func(_ context.Context, snap *replica.Snapshot) error {
+	err = c.Step(ctx, jobs.TaskRescue, func(_ context.Context, snap *replica.Snapshot) error {
 		if intruded || slices.ContainsFunc(snap.Packs, func(p *wal.Pack) bool {
 			return p.Repacked && p.Newest <= collected.Position && isUnknown(p)
 		}) {
@@ -266,7 +266,7 @@ func (c collector) noteKeptGarbage(ctx context.Context, snap *replica.Snapshot) 
 		return err
 	}
 	had, err := snap.ObjectsAtDeletion(ctx)
-	if err == nil && had > countObjects(files) {
+	if err == nil && had > jobs.CountObjects(files) {
 		c.report.HeldBack = append(c.report.HeldBack,
 			"the deleted repository is kept with its garbage until that window ends; if it is undeleted, collect it again")
 	}
@@ -283,10 +283,10 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 		if isNew || d.Position <= due || (snap.Life == wal.Deleted && d.Position == snap.Deleted) {
 			continue
 		}
-		c.progressf("Marking in the repository that was deleted at position %d", d.Position)
+		c.Progressf("Marking in the repository that was deleted at position %d", d.Position)
 		isClean := false
 		err := snap.WithDeleted(ctx, i, func(files []*pack.File, last *refs.Map) error {
-			marker := prune.NewMarker(pack.NewSet(nil), files, c.newSource(files))
+			marker := prune.NewMarker(pack.NewSet(nil), files, c.NewSource(files))
 			err := marker.Reach(ctx, func(yield func(git.ID, error) bool) {
 				for ref, err := range last.Scan("", "") {
 					if !yield(ref.ID, err) {
@@ -294,7 +294,7 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 					}
 				}
 			})
-			isClean = err == nil && marker.Marked().Len() == countObjects(files)
+			isClean = err == nil && marker.Marked().Len() == jobs.CountObjects(files)
 			return err
 		})
 		if err != nil && !loss.Is(err) && !errors.Is(err, pack.ErrGone) { // Its damage must not keep the present one from being collected.
@@ -328,14 +328,14 @@ func (c collector) noteHeldBack(ctx context.Context, s *wal.State) {
 
 // mendEmptyDeltas rewrites each pack in which an earlier version stored what Git cannot read, if gc was asked for.
 func (c collector) mendEmptyDeltas(ctx context.Context, snap *replica.Snapshot) error {
-	if !c.thorough || collecting(snap.State) {
+	if !c.thorough || snap.Collecting() {
 		return nil
 	}
-	packs := mergeable(snap.State)
+	packs := snap.Mergeable()
 	files, err := snap.Files(ctx, packs)
 	for i := 0; i < len(files) && err == nil; i++ {
 		var has bool
-		if has, err = hasEmptyDelta(files[i]); has {
+		if has, err = verify.HasEmptyDelta(files[i]); has {
 			err = merger{c.job}.merge(ctx, snap, &repack{inputs: packs[i : i+1]})
 		}
 	}
@@ -354,7 +354,7 @@ func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Pos
 		if last.Horizon < history.Oldest(s) {
 			return 0, nil // The changes can no longer be read.
 		}
-		for e, err := range history.After(ctx, s, c.replica.ReadFile, last.Horizon) {
+		for e, err := range history.After(ctx, s, c.Replica.ReadFile, last.Horizon) {
 			if err != nil || (e.Position <= horizon && slices.ContainsFunc(e.Updates, wal.Update.MayDiscard)) {
 				return 0, err
 			}
@@ -378,7 +378,7 @@ func (c collector) dryRun(ctx context.Context) (err error) {
 	if c, err = c.heedingAnswers(ctx); err != nil {
 		return err
 	}
-	err = c.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+	err = c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		noted, err := c.notedDates(ctx, snap.State)
 		if err != nil {
 			return err

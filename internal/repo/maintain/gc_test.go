@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 func TestDryRunPredictsAndWritesNothing(t *testing.T) {
@@ -46,7 +47,7 @@ func TestDryRunPredictsAndWritesNothing(t *testing.T) {
 func TestCollectingNothingCreatesNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		_, err := w.start().GC(w.Context(), testRepo, Options{}, func(string) {})
-		if keys, _ := w.usage(""); !errors.Is(err, ErrNoRepository) || keys > 0 {
+		if keys, _ := w.usage(""); !errors.Is(err, jobs.ErrNoRepository) || keys > 0 {
 			w.Errorf("%v, and %d keys", err, keys)
 		}
 	})
@@ -178,12 +179,12 @@ func TestStagingIsGivenUpIfEarlierPacksAreCondemned(t *testing.T) {
 		l := s.litter()
 		uploads := func(c buckettest.Call) bool { return strings.HasSuffix(c.Key, ".pack") && c.Op == buckettest.Put }
 		s.pauseAt(1, uploads, func() { // The fold is first.
-			rival.log(wal.Entry{Condemn: &wal.Condemn{Packs: names(rival.state().Packs[:1])}})
+			rival.log(wal.Entry{Condemn: &wal.Condemn{Packs: wal.PackNames(rival.state().Packs[:1])}})
 		})
 		j := s.newJob(testRepo, 1, nil)
-		defer j.close()
-		err := errors.Join(j.step(w.Context(), taskFold, merger{j}.fold),
-			j.step(w.Context(), taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		defer j.Close()
+		err := errors.Join(j.Step(w.Context(), jobs.TaskFold, merger{j}.fold),
+			j.Step(w.Context(), jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 				return collector{job: j}.stage(ctx, must(collector{job: j}.survey(ctx, snap, 1, 2, snap.Position)), 0, 1)
 			}))
 		if !errors.Is(err, errOvertaken) {
@@ -198,8 +199,8 @@ func TestLargeRepackIsUploadedOnceThoughGenerationsClose(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s, rival := w.start(), w.start()
 		var main git.ID
-		for i := range intentBytes/(standaloneBytes/2) + 1 {
-			main = s.push(fmt.Sprint(i), git.ID{}, adding(blob(i, standaloneBytes/2)))
+		for i := range intentBytes/(wal.StandaloneBytes/2) + 1 {
+			main = s.push(fmt.Sprint(i), git.ID{}, adding(blob(i, wal.StandaloneBytes/2)))
 		}
 		var uploads atomic.Int64
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
@@ -221,15 +222,15 @@ func TestLargeRepackIsUploadedOnceThoughGenerationsClose(t *testing.T) {
 func TestCorruptDraftIsNotPublished(t *testing.T) {
 	inWorld(t, func(w *world) {
 		j := w.start().newJob(testRepo, 1, nil)
-		defer j.close()
+		defer j.Close()
 		dir := t.TempDir()
-		space := scratch.NewSpace(dir, maxScratchBytes)
+		space := scratch.NewSpace(dir, 1<<40)
 		defer space.Close()
 		draft := space.Spool()
 		must(draft.Write(make([]byte, 2*scratch.HeapBytes)))
 		must(draft.Finish())
 		scratchtest.Flip(t, dir, 3)
-		if _, err := j.upload(w.Context(), testRepo.NewKey(0, wal.KindPack), draft); !errors.Is(err, scratch.ErrDamaged) {
+		if _, err := j.Upload(w.Context(), testRepo.NewKey(0, wal.KindPack), draft); !errors.Is(err, scratch.ErrDamaged) {
 			w.Errorf("upload gave %v", err)
 		}
 	})
@@ -237,7 +238,9 @@ func TestCorruptDraftIsNotPublished(t *testing.T) {
 
 func TestVerifyFindsDamage(t *testing.T) {
 	lastPack := func(s *server) *wal.Pack { return s.state().Packs[len(s.state().Packs)-1] }
-	drop := func(s *server, packs ...*wal.Pack) { s.log(wal.Entry{Repack: &wal.Repack{Inputs: names(packs)}}) }
+	drop := func(s *server, packs ...*wal.Pack) {
+		s.log(wal.Entry{Repack: &wal.Repack{Inputs: wal.PackNames(packs)}})
+	}
 	for name, damage := range map[string]func(*server){
 		"missing file": func(s *server) { _ = s.bucket.Delete(s.Context(), lastPack(s).Link.Key) },
 		"changed file": func(s *server) {
@@ -267,7 +270,7 @@ func TestVerifyFindsDamage(t *testing.T) {
 				s.log(wal.Entry{Condemn: &wal.Condemn{Expire: s.state().Position}})
 				w.check(third)
 				damage(s)
-				if _, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, ErrDamaged) {
+				if _, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, jobs.ErrDamaged) {
 					w.Errorf("Verify gave %v", err)
 				}
 			})
@@ -375,8 +378,23 @@ func TestVerifyFindsNoRepositoryInALogOfRefusals(t *testing.T) {
 		if code := s.log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: git.DefaultBranch, Old: git.ID{1}}}}}); code != wal.Moved {
 			w.Fatal(code)
 		}
-		if found, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, ErrNoRepository) {
+		if found, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, jobs.ErrNoRepository) {
 			w.Errorf("got %+v, %v; want no repository", found, err)
+		}
+	})
+}
+
+// A cold start reads every segment.
+func TestSmallCheckpointsLeaveOneSegment(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		var tip git.ID
+		for i := range 5 {
+			tip = s.pushMany(tip, 10*i, 5-i)
+			s.runJob(func(ctx context.Context, j *job) error { return j.Checkpoint(ctx) })
+		}
+		if segments := w.start().state().History; len(segments) != 1 {
+			w.Errorf("there are %d segments of history", len(segments))
 		}
 	})
 }

@@ -20,6 +20,8 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // chain returns so many commits after parent, as one push. Each has three objects.
@@ -53,7 +55,7 @@ func (s *server) checkCovered() []wal.Derived {
 func TestTheGraphIsMadeUnaskedAndOnlyForWhatIsNew(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.startTending()
-		main := s.push("main", git.ID{}, chain(git.ID{}, minGraphObjects, 1024))
+		main := s.push("main", git.ID{}, chain(git.ID{}, derive.MinGraphObjects, 1024))
 		time.Sleep(time.Minute)
 		imported := s.checkCovered()[0]
 
@@ -71,19 +73,19 @@ func TestTheGraphIsMadeUnaskedAndOnlyForWhatIsNew(t *testing.T) {
 func TestDerivingEndsThoughPacksKeepComing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s, other := w.start(), w.start()
-		main := other.push("main", git.ID{}, chain(git.ID{}, minGraphObjects/3+1, 10))
+		main := other.push("main", git.ID{}, chain(git.ID{}, derive.MinGraphObjects/3+1, 10))
 		other.fold()
 		const patience = 5
 		layers := 0
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			if call.Op == buckettest.Put && wal.KindOf(call.Key) == wal.KindGraph && layers < patience {
 				layers++
-				main = other.push("main", main, chain(main, minLayerObjects/3+1, 10))
+				main = other.push("main", main, chain(main, derive.MinLayerObjects/3+1, 10))
 				other.fold()
 			}
 			return apply()
 		})
-		s.runJob(func(ctx context.Context, j *job) error { return derive(ctx, j, false) })
+		s.runJob(func(ctx context.Context, j *job) error { return j.derive(ctx, false) })
 		if layers == 0 || layers == patience {
 			t.Errorf("%d layers were made; want it to stop soon after those that were due at first", layers)
 		}
@@ -100,7 +102,7 @@ func (s *server) cloneAndWait(tip git.ID) {
 
 func TestACloneHasAMissingGraphMade(t *testing.T) {
 	inWorld(t, func(w *world) {
-		main := w.start().push("main", git.ID{}, chain(git.ID{}, minGraphObjects, 1024))
+		main := w.start().push("main", git.ID{}, chain(git.ID{}, derive.MinGraphObjects, 1024))
 		s := w.startTending()
 		s.cloneAndWait(main)
 		lost := s.checkCovered()[0].Link.Key
@@ -128,9 +130,9 @@ func TestVerifyFindsALayerThatIsWrong(t *testing.T) {
 		s := w.start()
 		s.push("main", git.ID{}, chain(git.ID{}, 5, 10))
 		j := s.newJob(s.repo, 1, nil)
-		defer j.close()
-		must(0, publishDerived(s.Context(), j, s.state(), nil, wal.Derived{Kind: wal.KindGraph, Packs: 1}, scratch.SpoolOf(make([]byte, 4))))
-		if _, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, ErrDamaged) {
+		defer j.Close()
+		must(0, derive.Publish(s.Context(), j.Job, s.state(), nil, wal.Derived{Kind: wal.KindGraph, Packs: 1}, scratch.SpoolOf(make([]byte, 4))))
+		if _, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, jobs.ErrDamaged) {
 			t.Fatalf("verify gave %v, want it to report the layer", err)
 		}
 	})
@@ -181,9 +183,9 @@ func TestVerifyJudgesALayerByWhatItSays(t *testing.T) {
 					must(0, layer.Close())
 				})
 				s.runJob(func(ctx context.Context, j *job) error {
-					return publishDerived(ctx, j, s.state(), nil, wal.Derived{Kind: wal.KindGraph, Packs: 1}, scratch.SpoolOf(data.Bytes()))
+					return derive.Publish(ctx, j.Job, s.state(), nil, wal.Derived{Kind: wal.KindGraph, Packs: 1}, scratch.SpoolOf(data.Bytes()))
 				})
-				if _, err := s.Verify(w.Context(), testRepo, func(string) {}); (err == nil) != story.sound || errors.Is(err, ErrDamaged) == story.sound {
+				if _, err := s.Verify(w.Context(), testRepo, func(string) {}); (err == nil) != story.sound || errors.Is(err, jobs.ErrDamaged) == story.sound {
 					t.Errorf("verify gave %v", err)
 				}
 			})

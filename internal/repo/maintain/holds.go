@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
@@ -45,7 +46,7 @@ func usedKeys(ctx context.Context, snap *replica.Snapshot) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return append(sharedKeys(snap.KeptPacks(), snap.Head.Index.Checkpoint.Links(m), keptLineage(snap.State)), wal.DerivedKeys(snap.KeptDerived())...), nil
+	return append(sharedKeys(snap.KeptPacks(), snap.Head.Index.Checkpoint.Links(m), jobs.KeptLineage(snap.State)), wal.DerivedKeys(snap.KeptDerived())...), nil
 }
 
 // within returns the keys that are also among others.
@@ -79,14 +80,11 @@ func (l lender) releaseHolds(ctx context.Context, limit int) error {
 
 // releaseOwnHolds follows a collection and its checkpoint. A repository that was undeleted under its own name holds its earlier files.
 func (l lender) releaseOwnHolds(ctx context.Context) error {
-	if !l.forked {
-		return nil
-	}
-	return l.release(ctx, math.MaxInt, func(h wal.Holder) bool { return h.Repo == l.repo })
+	return l.release(ctx, math.MaxInt, func(h wal.Holder) bool { return h.Repo == l.Repo })
 }
 
 func (l lender) release(ctx context.Context, limit int, chosen func(wal.Holder) bool) error {
-	return l.step(ctx, taskRelease, func(ctx context.Context, snap *replica.Snapshot) error {
+	return l.Step(ctx, jobs.TaskRelease, func(ctx context.Context, snap *replica.Snapshot) error {
 		var holds []wal.Hold
 		for _, share := range snap.Holds {
 			for _, holder := range share.Holders {
@@ -105,14 +103,14 @@ func (l lender) release(ctx context.Context, limit int, chosen func(wal.Holder) 
 				return cmp.Or(group.Wait(), ctx.Err())
 			}
 			if i%holdersPerLine == 0 {
-				l.progressf("Asked %d of %d forks what they still use", i, len(holds))
+				l.Progressf("Asked %d of %d forks what they still use", i, len(holds))
 			}
 			group.Go(func() error {
 				keep := l.stillNeeded(ctx, hold)
 				if len(keep) == len(hold.Keys) {
 					return ctx.Err()
 				}
-				return l.propose(ctx, snap.State, wal.Entry{Release: &wal.Release{Holder: hold.Holder, Keep: keep}})
+				return l.Propose(ctx, snap.State, wal.Entry{Release: &wal.Release{Holder: hold.Holder, Keep: keep}})
 			})
 		}
 		return group.Wait()
@@ -125,11 +123,11 @@ func (l lender) release(ctx context.Context, limit int, chosen func(wal.Holder) 
 // A fork that does not exist may still be in the making. So its generation is closed
 // first, which forces any such attempt to start again, with new holds.
 func (l lender) stillNeeded(ctx context.Context, hold wal.Hold) (keep []string) {
-	j := l.newJob(hold.Holder.Repo, backgroundAttempts+1, nil)
-	defer j.close()
-	err := j.step(ctx, taskRelease, func(ctx context.Context, snap *replica.Snapshot) error {
+	j := l.newJob(hold.Holder.Repo, jobs.BackgroundAttempts+1, nil)
+	defer j.Close()
+	err := j.Step(ctx, jobs.TaskRelease, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Life != wal.Alive && snap.Generation <= hold.Holder.Generation {
-			if err := j.propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}}); err != nil {
+			if err := j.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}}); err != nil {
 				return err
 			}
 			return errOvertaken
@@ -155,7 +153,7 @@ func (l lender) copyHold(ctx context.Context, hold *wal.Hold) error {
 	if hold == nil {
 		return nil
 	}
-	_, err := bucket.Write(ctx, l.config.Bucket, l.repo.HoldKey(hold.Holder), hold.Encode())
+	_, err := bucket.Write(ctx, l.config.Bucket, l.Repo.HoldKey(hold.Holder), hold.Encode())
 	return err
 }
 
@@ -168,13 +166,13 @@ func (l lender) unloggedHolds(ctx context.Context, s *wal.State) (holds []wal.Ho
 	seen := make(map[string]bool)
 	for _, share := range s.Holds {
 		for _, holder := range share.Holders {
-			seen[l.repo.HoldKey(holder)] = true
+			seen[l.Repo.HoldKey(holder)] = true
 		}
 	}
 	for first, again := true, true; again; first = false {
 		again = false
 		var keys []string
-		for page, err := range bucket.Pages(ctx, l.config.Bucket, l.repo.HoldPrefix(), "") {
+		for page, err := range bucket.Pages(ctx, l.config.Bucket, l.Repo.HoldPrefix(), "") {
 			if err != nil {
 				return nil, err
 			}
@@ -231,7 +229,7 @@ func (l lender) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
 	}
 	for i, hold := range holds {
 		if i%holdersPerLine == 0 {
-			l.progressf("Checked %d of %d released holds", i, len(holds))
+			l.Progressf("Checked %d of %d released holds", i, len(holds))
 		}
 		needed, err := l.neededOfCopiedHold(ctx, hold)
 		if err != nil {
@@ -245,7 +243,7 @@ func (l lender) honourCopiedHolds(ctx context.Context, plan *sweepPlan) error {
 		return nil
 	}
 	// A fork that has just let go of a key may have been forked first. If the index was then put back, only a copy shows that.
-	return l.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+	return l.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 		plan.spareHeld(snap.Holds...)
 		var (
 			known wal.State
@@ -274,7 +272,7 @@ func (l lender) neededOfCopiedHold(ctx context.Context, hold wal.Hold) ([]string
 	if len(l.stillNeeded(ctx, hold)) > 0 {
 		return hold.Keys, ctx.Err()
 	}
-	if err := l.config.Bucket.Delete(ctx, l.repo.HoldKey(hold.Holder)); err != nil {
+	if err := l.config.Bucket.Delete(ctx, l.Repo.HoldKey(hold.Holder)); err != nil {
 		return nil, err
 	}
 	if len(l.stillNeeded(ctx, hold)) > 0 {

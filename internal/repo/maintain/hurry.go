@@ -45,10 +45,10 @@ func (s *Service) notePaceLocked(repo wal.Repo, p *pace, at wal.Position) {
 
 // inHurry is never true of work that someone has asked for.
 func (j *job) inHurry() bool {
-	if !j.unasked {
+	if !j.Unasked {
 		return false
 	}
-	_, hurried := j.hurried.Load(j.repo)
+	_, hurried := j.hurried.Load(j.Repo)
 	return hurried
 }
 

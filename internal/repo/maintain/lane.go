@@ -55,12 +55,12 @@ func (l lanes) runHeavy(ctx context.Context, repo wal.Repo, at place, fn func() 
 
 // runOnBudget is runHeavy for work that must make way for others in the end, whatever was pushed.
 func (j *job) runOnBudget(ctx context.Context, files int, fn func(context.Context) error) error {
-	return j.lanes.runHeavy(ctx, j.repo, newPlace(), func() error { return j.onBudget(ctx, files, fn) })
+	return j.lanes.runHeavy(ctx, j.Repo, newPlace(), func() error { return j.onBudget(ctx, files, fn) })
 }
 
 func (j *job) onBudget(ctx context.Context, files int, fn func(context.Context) error) error {
 	budget := minBudget
-	err := j.confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
+	err := j.Confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
 		budget += time.Duration(snap.Bytes()/budgetBytesPerSecond+int64(files+len(snap.Packs))) * time.Second
 		return nil
 	})
@@ -71,7 +71,7 @@ func (j *job) onBudget(ctx context.Context, files int, fn func(context.Context) 
 	defer cancel()
 	err = fn(limited)
 	if err != nil && limited.Err() != nil && ctx.Err() == nil {
-		return fmt.Errorf("given up after %v; to go on for as long as it takes, run kedge repo gc %s: %w", budget, j.repo, err)
+		return fmt.Errorf("given up after %v; to go on for as long as it takes, run kedge repo gc %s: %w", budget, j.Repo, err)
 	}
 	return err
 }

@@ -13,10 +13,11 @@ import (
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 func largeBlobPacksOf(s *wal.State) []string {
-	return names(slices.DeleteFunc(slices.Clone(s.Packs), func(p *wal.Pack) bool { return !p.LargeBlobs }))
+	return wal.PackNames(slices.DeleteFunc(slices.Clone(s.Packs), func(p *wal.Pack) bool { return !p.LargeBlobs }))
 }
 
 // pushLargeBlobs pushes enough large blobs for a pack, with a delta on it, and folds that.
@@ -26,8 +27,8 @@ func (s *server) pushLargeBlobs(branch string, seed int) git.ID {
 	tip = s.push(branch, tip, adding(blob(seed+1000, minLargeBlobPackBytes/2), tip))
 	tip = s.push(branch, tip, adding(file.edited("more"), tip))
 	j := s.newJob(s.repo, 1, nil)
-	defer j.close()
-	must(0, j.step(s.Context(), taskFold, merger{j}.fold))
+	defer j.Close()
+	must(0, j.Step(s.Context(), jobs.TaskFold, merger{j}.fold))
 	return tip
 }
 
@@ -40,7 +41,7 @@ func TestMergesSkipLargeBlobPacks(t *testing.T) {
 			t.Errorf("merging wrote %d bytes", report.WrittenBytes)
 		}
 		if state := s.state(); len(large) != 3 || !slices.Equal(largeBlobPacksOf(state), large) || len(state.Packs) != 4 {
-			t.Errorf("the large-blob packs were %v, and now the packs are %v", large, names(state.Packs))
+			t.Errorf("the large-blob packs were %v, and now the packs are %v", large, wal.PackNames(state.Packs))
 		}
 		w.check(tips...)
 	})
@@ -77,9 +78,9 @@ func TestLargeBlobPacksAreMergedOnlyWhenTooMany(t *testing.T) {
 // foldApart is a fold that sets large blobs apart however few there are.
 func (s *server) foldApart() {
 	j := s.newJob(s.repo, 1, nil)
-	defer j.close()
-	must(0, j.step(s.Context(), taskFold, func(ctx context.Context, snap *replica.Snapshot) error {
-		w := must(newRewriter(ctx, j, snap, &repack{inputs: snap.Packs[len(mergeable(snap.State)):]}))
+	defer j.Close()
+	must(0, j.Step(s.Context(), jobs.TaskFold, func(ctx context.Context, snap *replica.Snapshot) error {
+		w := must(newRewriter(ctx, j, snap, &repack{inputs: snap.Packs[len(snap.Mergeable()):]}))
 		defer w.space.Close()
 		w.largeBlobPackBytes = 1
 		return cmp.Or(w.write(rewrite.All(w.replaced)), w.publish())
@@ -108,16 +109,16 @@ func (s *server) litterLargeBlobs() (l littered) {
 // tryMerge and tryCollect are routine upkeep, which a rival may overtake.
 func (s *server) tryMerge() {
 	j := s.newJob(s.repo, 1, nil)
-	defer j.close()
+	defer j.Close()
 	_ = merger{j}.mergeAll(s.Context(), false)
 }
 
 func (s *server) tryCollect() {
 	j := s.newJob(s.repo, 1, nil)
-	defer j.close()
+	defer j.Close()
 	c, _ := newCollector(s.Context(), j)
-	_ = j.step(s.Context(), taskCollect, c.collectYoung)
-	_ = j.step(s.Context(), taskRescue, c.drop)
+	_ = j.Step(s.Context(), jobs.TaskCollect, c.collectYoung)
+	_ = j.Step(s.Context(), jobs.TaskRescue, c.drop)
 }
 
 // The dead trees that name the large blobs are in a pack that is mostly live.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // A sweep waits for seconds after its plan, so the work that it overtook can end before anything is deleted.
@@ -28,8 +29,8 @@ func TestSweepThatIsPlannedAtAnyStepAndEndsLastTakesNothingNeeded(t *testing.T) 
 			atEveryStep(t, func(w *world, n int) bool {
 				s, sweeper := w.start(), w.start()
 				l := sweeper.litter()
-				j := sweeper.newJob(testRepo, requestedAttempts, nil)
-				defer j.close()
+				j := sweeper.newJob(testRepo, jobs.RequestedAttempts, nil)
+				defer j.Close()
 				var plan *sweepPlan
 				reached := s.pauseAt(n, anyCall, func() { plan = must(planGC(w.Context(), j)) })
 				check := work(s, l.main)

@@ -184,7 +184,7 @@ func TestCopyOfAHoldIsNotMissedBetweenPages(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		j := s.newJob(testRepo, 1, nil)
-		defer j.close()
+		defer j.Close()
 		for i := range 1000 {
 			must(bucket.Write(w.Context(), w.bucket, fmt.Sprint(testRepo.HoldPrefix(), "8-", i), nil))
 		}

@@ -22,6 +22,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // answer begins an answer. It returns the key of its last pack.
@@ -83,13 +84,13 @@ func TestCloneOfAForkEndsWholeIfItsParentSweepsAndItsDiskIsDamaged(t *testing.T)
 			shared = snap.Packs[0].Link.Key
 			harm := sync.OnceFunc(func() {
 				fork.runJob(func(ctx context.Context, j *job) error {
-					return errors.Join(j.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+					return errors.Join(j.Step(ctx, jobs.TaskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
 						return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs})
-					}), checkpoint(ctx, j))
+					}), j.Checkpoint(ctx))
 				})
 				parent.push("topic", git.ID{}, adding(blob(1<<20, 100)))
 				parent.runJob(func(ctx context.Context, j *job) error {
-					return j.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+					return j.Step(ctx, jobs.TaskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
 						return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs})
 					})
 				})

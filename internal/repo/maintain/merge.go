@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
@@ -15,8 +16,6 @@ const (
 	fullPackBytes = maxPackBytes / 2
 	// largePackBytes is enough to be worth a whole copy of each file that has changed in it.
 	largePackBytes = maxPackBytes / 8
-	// standaloneBytes is the size from which a pushed pack is not folded.
-	standaloneBytes = 16 << 20
 	// behindPacks is more loose packs than a round has while folds keep up.
 	behindPacks = urgentEntries * 3 / 4
 	// behindObjects take about a round's gap to search.
@@ -32,18 +31,6 @@ const (
 	reversalShare = 5
 )
 
-// loose packs are those that a fold takes. Merges and collections leave them
-// alone, so the two lanes never want the same pack.
-func loose(p *wal.Pack) bool { return !p.Repacked && !p.Condemned && p.Link.Size < standaloneBytes }
-
-// mergeable returns the packs that merges and collections may take: those before the first loose one.
-func mergeable(s *wal.State) []*wal.Pack {
-	if i := slices.IndexFunc(s.Packs, loose); i >= 0 {
-		return s.Packs[:i]
-	}
-	return s.Packs
-}
-
 // A merger decides which packs to join.
 type merger struct{ *job }
 
@@ -52,7 +39,7 @@ type merger struct{ *job }
 func (m merger) fold(ctx context.Context, snap *replica.Snapshot) error {
 	for start := 0; start < len(snap.Packs); {
 		end, total := start, int64(0)
-		for end < len(snap.Packs) && loose(snap.Packs[end]) && total+snap.Packs[end].Link.Size <= maxPackBytes {
+		for end < len(snap.Packs) && snap.Packs[end].Loose() && total+snap.Packs[end].Link.Size <= maxPackBytes {
 			end, total = end+1, total+snap.Packs[end].Link.Size
 		}
 		if end > start {
@@ -76,14 +63,14 @@ func (m merger) fold(ctx context.Context, snap *replica.Snapshot) error {
 func (m merger) mergeAll(ctx context.Context, quiet bool) error {
 	var began wal.Position
 	for more := true; more; {
-		err := m.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+		err := m.Step(ctx, jobs.TaskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
 			began = cmp.Or(began, snap.Position)
 			tip, _, err := snap.Refs.Get(snap.DefaultBranch)
 			if err != nil {
 				return err
 			}
 			quiet = quiet && !m.inHurry()
-			r := planMerge(mergeable(snap.State))
+			r := planMerge(snap.Mergeable())
 			if quiet {
 				r = cmp.Or(r, planSearch(snap.State))
 			}
@@ -92,11 +79,11 @@ func (m merger) mergeAll(ctx context.Context, quiet bool) error {
 				r = cmp.Or(planReversal(snap.State), r)
 			}
 			later := r != nil && min(snap.Changed, newest(snap.State, r.inputs[:1])) > began
-			more = r != nil && !collecting(snap.State) && (m.unasked || !later)
+			more = r != nil && !snap.Collecting() && (m.Unasked || !later)
 			if !more {
 				return nil
 			}
-			snapshotFirst(ctx, deriver{m.job, snap, quiet}, r.inputs)
+			m.snapshotFirst(ctx, snap, quiet, r.inputs)
 			more = !m.inHurry() // Another may be due by then, and the sweep must not wait for ever.
 			return m.merge(ctx, snap, r)
 		})
@@ -109,9 +96,9 @@ func (m merger) mergeAll(ctx context.Context, quiet bool) error {
 
 // snapshotFirst comes before work on some packs. After a large import that takes
 // many minutes, and without a snapshot pack a cold clone reads its files one by one.
-func snapshotFirst(ctx context.Context, d deriver, packs []*wal.Pack) {
+func (j *job) snapshotFirst(ctx context.Context, snap *replica.Snapshot, quiet bool, packs []*wal.Pack) {
 	if sum(sizes(packs)) >= largePackBytes {
-		_ = d.updateSnapshotPack(ctx) // It is tried again after the work.
+		_ = j.updateSnapshotPack(ctx, snap, quiet) // It is tried again after the work.
 	}
 }
 
@@ -127,7 +114,7 @@ func planReversal(s *wal.State) *repack {
 	isDone := func(p *wal.Pack) bool {
 		return borrowed(s, p) || (p.Reversed && !p.LargeBlobs && p.Link.Size > fullPackBytes)
 	}
-	packs := mergeable(s)
+	packs := s.Mergeable()
 	var end int
 	for start := 0; start < len(packs); start = max(end, start+1) {
 		var total, forward int64
@@ -153,7 +140,7 @@ func planReversal(s *wal.State) *repack {
 
 // planSearch returns a merge of the first pack that a fold has only copied, or nil.
 func planSearch(s *wal.State) *repack {
-	for _, p := range mergeable(s) {
+	for _, p := range s.Mergeable() {
 		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) {
 			return &repack{inputs: []*wal.Pack{p}}
 		}

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const rowBytes = 42
@@ -23,7 +24,7 @@ const rowBytes = 42
 func TestMergeLosesNothingToRowsOfAnotherPack(t *testing.T) {
 	withPartOfAnotherIndex(t, func(rows int) (int, int) { return rows, 2002 * rowBytes }, func(w *world, s *server) {
 		s.runJob(func(ctx context.Context, j *job) error {
-			return j.step(ctx, taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+			return j.Step(ctx, jobs.TaskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
 				return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs})
 			})
 		})
@@ -39,12 +40,12 @@ func TestCollectionLosesNothingToAPageOfAnotherPacksBuckets(t *testing.T) {
 	withPartOfAnotherIndex(t, page, func(_ *world, s *server) {
 		s.runJob(func(ctx context.Context, j *job) error {
 			c := must(newCollector(ctx, j))
-			must(0, c.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+			must(0, c.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 				v := must(c.survey(ctx, snap, 0, len(snap.Packs), c.horizon(snap.State)))
 				start, end := v.anyGarbage(true)
 				return c.condemn(ctx, v, start, end)
 			}))
-			return c.step(ctx, taskExpire, c.drop)
+			return c.Step(ctx, jobs.TaskExpire, c.drop)
 		})
 	})
 }

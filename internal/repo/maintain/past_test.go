@@ -105,8 +105,8 @@ func TestPastOutlivesTheLogThatItCameFrom(t *testing.T) {
 			_, _ = p.Propose(w.Context(), snap.State, wal.Entry{Skip: &wal.Skip{By: 1 << 40}}) // As an import does. It forgets its own verdict.
 		})
 		j := s.newJob(testRepo, 1, nil)
-		must(0, checkpoint(w.Context(), j))
-		j.close()
+		must(0, j.Checkpoint(w.Context()))
+		j.Close()
 		s.on(child).log(wal.Entry{Condemn: &wal.Condemn{}}) // A name can have a log, though it never had a repository.
 		first := s.push("main", git.ID{}, adding(blob(1, 100)))
 		at := s.state().Changed

@@ -79,8 +79,8 @@ func (w *rewriter) logRepack() error {
 		w.outputs[i].Verbatim = w.copies && (w.isFold || w.postponed)
 		w.outputs[i].Reversed = w.reverse && !w.outputs[i].Verbatim
 	}
-	defer func() { w.replica.Withdraw(w.intended) }()
-	return w.untilNotStale(w.ctx, w.base, func(ctx context.Context, s *wal.State) (wal.Code, error) {
+	defer func() { w.Replica.Withdraw(w.intended) }()
+	return w.UntilNotStale(w.ctx, w.base, func(ctx context.Context, s *wal.State) (wal.Code, error) {
 		return w.uploadAndPropose(ctx, s)
 	})
 }
@@ -91,34 +91,34 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 		return wal.Outdated, nil
 	}
 	for i, out := range w.outputs {
-		if out.Link.Valid() && s.MayLink(out) && !w.replica.Lacks(ctx, out.Link.Key) {
+		if out.Link.Valid() && s.MayLink(out) && !w.Replica.Lacks(ctx, out.Link.Key) {
 			continue
 		}
-		key := w.repo.NewKey(s.Generation, wal.KindPack)
+		key := w.Repo.NewKey(s.Generation, wal.KindPack)
 		if w.bytes() >= intentBytes {
 			w.intended = append(w.intended, key)
-			if code, err := w.submit(ctx, s, wal.Entry{Intend: &wal.Intend{Key: key, Repack: true}}); err != nil || code != wal.Accepted {
+			if code, err := w.Submit(ctx, s, wal.Entry{Intend: &wal.Intend{Key: key, Repack: true}}); err != nil || code != wal.Accepted {
 				return code, err
 			}
 		}
-		link, err := w.upload(ctx, key, w.drafts[i].Spool)
+		link, err := w.Upload(ctx, key, w.drafts[i].Spool)
 		if err != nil {
 			return 0, err
 		}
 		out.Link = link
 	}
 	e := wal.Entry{Repack: &wal.Repack{
-		Inputs: names(w.inputs), Outputs: w.outputs, Stage: w.stage, KeepLargeBlobs: w.keepLargeBlobs, Forked: w.base.Forked,
+		Inputs: wal.PackNames(w.inputs), Outputs: w.outputs, Stage: w.stage, KeepLargeBlobs: w.keepLargeBlobs, Forked: w.base.Forked,
 	}}
 	for i, out := range w.outputs {
 		if err := e.AttachTail(out, w.drafts[i].file, w.drafts[i].Spool); err != nil {
 			return 0, err
 		}
 		if w.inHurry() && !out.LargeBlobs {
-			w.replica.Preview(ctx, *out)
+			w.Replica.Preview(ctx, *out)
 		}
 	}
-	return w.submit(ctx, s, e)
+	return w.Submit(ctx, s, e)
 }
 
 // newest returns a position by which all the packs' objects had been pushed.

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // The sweep leaves a borrowed pack with garbage shared, and then merges it with one of the fork's own.
@@ -100,7 +101,7 @@ func TestUndeleteForgetsNoLostLFSObject(t *testing.T) {
 			s.log(wal.Entry{Delete: &wal.Delete{}})
 			must(0, s.undelete(s.state().Deleted, testRepo))
 		}
-		if _, err := s.Verify(w.Context(), testRepo, nil); !errors.Is(err, ErrDamaged) {
+		if _, err := s.Verify(w.Context(), testRepo, nil); !errors.Is(err, jobs.ErrDamaged) {
 			t.Errorf("verify gives %v", err)
 		}
 	})
@@ -130,8 +131,8 @@ func TestSweepDoesNotVouchForWhatItRescued(t *testing.T) {
 			c := revivals["delta base"](l)
 			_ = other.tryPush("revived", git.ID{}, c.id, c.objects...) // It is refused once the base has gone.
 		})
-		j := primary.newJob(testRepo, requestedAttempts, nil)
-		defer j.close()
+		j := primary.newJob(testRepo, jobs.RequestedAttempts, nil)
+		defer j.Close()
 		must(0, gc(w.Context(), j))
 		pushed := reached()
 		other.gc()
@@ -207,11 +208,11 @@ func stageAtEveryStep(t *testing.T, onProgress func(other *server, line string))
 		file := blob(7, 100)
 		s.delete("late", s.push("late", git.ID{}, adding(file, main)))
 		j := rival.newJob(rival.repo, 1, nil)
-		defer j.close()
+		defer j.Close()
 		early := must(newCollector(w.Context(), j))
-		must(0, j.step(w.Context(), taskFold, merger{j}.fold))
+		must(0, j.Step(w.Context(), jobs.TaskFold, merger{j}.fold))
 		w.outliveRetention()
-		snap := must(j.replica.Confirm(w.Context()))
+		snap := must(j.Replica.Confirm(w.Context()))
 		defer snap.Release()
 		v := must(early.survey(w.Context(), snap, 0, len(snap.Packs), early.horizon(snap.State)))
 		onProgress(rival, "")

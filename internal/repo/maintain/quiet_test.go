@@ -9,6 +9,8 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // keepBusy logs enough entries that a round is due in each gap.
@@ -21,7 +23,7 @@ func (s *server) keepBusy(d time.Duration) {
 // In each story a server sees no reason for a round, though the log grows all the while. Quiet
 // work would close the generation, since the repository is new.
 func TestQuietWorkWaitsUntilTheLogIsQuiet(t *testing.T) {
-	imported := chain(git.ID{}, minGraphObjects/3+1, 2<<10)
+	imported := chain(git.ID{}, derive.MinGraphObjects/3+1, 2<<10)
 	for name, story := range map[string]func(primary, other *server){
 		"a stand-in has handed over": func(primary, standIn *server) {
 			standIn.push("main", git.ID{}, imported)
@@ -88,7 +90,7 @@ func TestStandInForOneSwapRunsNoRound(t *testing.T) {
 			primary.log(wal.Entry{Revoke: &wal.Revoke{}})
 		}
 		time.Sleep(2 * roundGap)
-		if written := testutil.ToFloat64(standIn.metrics.writtenBytes.WithLabelValues(string(taskCheckpoint))); written > 0 {
+		if written := testutil.ToFloat64(standIn.jobs.Metrics.WrittenBytes.WithLabelValues(string(jobs.TaskCheckpoint))); written > 0 {
 			w.Errorf("the stand-in wrote %.0f bytes of a checkpoint; want that left to the primary", written)
 		}
 	})

@@ -45,7 +45,7 @@ func TestPushRevivesGarbageAtEveryStep(t *testing.T) {
 				l := primary.litter()
 				kept := []git.ID{l.main}
 				reached := primary.pauseAt(n, isWrite, func() {
-					c, open, there := revive(l), collecting(other.state()), other.stores(l.garbage)
+					c, open, there := revive(l), other.state().Collecting(), other.stores(l.garbage)
 					switch err := other.tryPush("revived", git.ID{}, c.id, c.objects...); {
 					case err == nil:
 						kept = append(kept, c.id)
@@ -154,7 +154,7 @@ func TestPrimaryPausedAtEveryStepWhileARivalSweeps(t *testing.T) {
 func (s *server) closeAndSweep() {
 	s.log(wal.Entry{Condemn: &wal.Condemn{}})
 	j := s.newJob(s.repo, 1, nil)
-	defer j.close()
+	defer j.Close()
 	if err := must(planSweep(s.Context(), j)).sweep(s.Context()); err != nil {
 		s.Error(err)
 	}
@@ -245,7 +245,7 @@ func (s *server) halfMaintained() littered {
 	l := s.litter()
 	l.main = s.push("main", l.main, adding(blob(8, 100), l.main))
 	j := s.newJob(s.repo, 1, nil)
-	defer j.close()
+	defer j.Close()
 	if err := (routine{j}).round(s.Context()); err != nil {
 		s.Fatal(err)
 	}

@@ -26,8 +26,10 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/repo/rescue"
+	"kedge.dev/kedge/internal/repo/verify"
 )
 
 // A backup is a [Source].
@@ -61,15 +63,15 @@ func (b backup) damaged() backup {
 	return other
 }
 
-func (s *server) repair(from Source) Repaired {
+func (s *server) repair(from verify.Source) verify.Repaired {
 	return must(s.Repair(s.Context(), s.repo, from, s.TempDir(), func(string) {}))
 }
 
 func (s *server) linkedKeys() (keys []string) {
 	j := s.newJob(s.repo, 1, nil)
-	defer j.close()
+	defer j.Close()
 	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
-		for _, link := range must(j.links(s.Context(), snap)) {
+		for _, link := range must(j.Links(s.Context(), snap)) {
 			keys = append(keys, link.Key)
 		}
 	})
@@ -338,7 +340,7 @@ func TestRepairFailsWhileAnLFSObjectIsStillLost(t *testing.T) {
 		good := w.backUp()
 		must(0, w.bucket.Delete(w.Context(), key))
 		_, err := s.Repair(w.Context(), testRepo, backup{}, w.TempDir(), func(string) {})
-		if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), oidOf("model")) {
+		if !errors.Is(err, jobs.ErrDamaged) || !strings.Contains(err.Error(), oidOf("model")) {
 			t.Errorf("a repair from a copy that lacks the object gives %v", err)
 		}
 		if done := s.repair(good); !slices.Equal(done.PutBack, []string{key}) {
@@ -393,7 +395,7 @@ func (w *world) forksOfOneRecord() ([]*wal.Pack, int) {
 		pushes.Go(func() { s.push(fmt.Sprint("branch", i), git.ID{}, adding(blob(i, 100))) })
 	}
 	pushes.Wait()
-	s.runJob(func(ctx context.Context, j *job) error { return checkpoint(ctx, j) }) // So the forks come before a fold.
+	s.runJob(func(ctx context.Context, j *job) error { return j.Checkpoint(ctx) }) // So the forks come before a fold.
 	packs, second := s.state().Packs, 1
 	for packs[second].Link.Key != packs[second-1].Link.Key {
 		second++
@@ -401,10 +403,10 @@ func (w *world) forksOfOneRecord() ([]*wal.Pack, int) {
 	for name, run := range map[wal.Repo][2]int{child: {second, len(packs)}, grandchild: {0, second}} {
 		fork := s.fork(name)
 		j := fork.newJob(name, 1, nil)
-		must(0, j.step(w.Context(), taskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+		must(0, j.Step(w.Context(), jobs.TaskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
 			return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs[run[0]:run[1]]})
 		}))
-		j.close()
+		j.Close()
 	}
 	s.destroy()
 	return packs, second
@@ -479,7 +481,7 @@ func TestRepairOfAParentFailsWhileAForksLFSObjectIsLost(t *testing.T) {
 			good := w.backUp()
 			must(0, w.bucket.Delete(w.Context(), key))
 			_, err := w.start().Repair(w.Context(), testRepo, backup{}, w.TempDir(), func(string) {})
-			if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), oidOf("model")) {
+			if !errors.Is(err, jobs.ErrDamaged) || !strings.Contains(err.Error(), oidOf("model")) {
 				t.Errorf("purged: %t; a repair from a copy that lacks the object gives %v", purged, err)
 			}
 			if done := w.start().repair(good); !slices.Equal(done.PutBack, []string{key}) {

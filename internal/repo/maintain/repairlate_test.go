@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 func TestRepairFailsWhileADeletedRepositorysLFSObjectIsLost(t *testing.T) {
@@ -26,7 +27,7 @@ func TestRepairFailsWhileADeletedRepositorysLFSObjectIsLost(t *testing.T) {
 		good := w.backUp()
 		must(0, w.bucket.Delete(w.Context(), key))
 		_, err := w.start().Repair(w.Context(), testRepo, backup{}, w.TempDir(), func(string) {})
-		if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "such as "+oidOf("model")+";") {
+		if !errors.Is(err, jobs.ErrDamaged) || !strings.Contains(err.Error(), "such as "+oidOf("model")+";") {
 			t.Errorf("a repair from a copy that lacks the object gives %v", err)
 		}
 		if done := s.repair(good); !slices.Equal(done.PutBack, []string{key}) {
@@ -40,7 +41,7 @@ func TestLFSObjectsThatAreSweptDuringACheckAreNotLost(t *testing.T) {
 	repair := func(s *server) error {
 		done, err := s.Repair(s.Context(), testRepo, backup{}, s.TempDir(), func(string) {})
 		if len(done.Lost) > 0 {
-			return ErrDamaged
+			return jobs.ErrDamaged
 		}
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 func (s *server) repairWithNoCopy() error {
@@ -39,7 +40,7 @@ func TestLFSObjectThatIsListedAndCannotBeReadIsDamaged(t *testing.T) {
 				}
 				return apply()
 			})
-			if _, err := s.Verify(w.Context(), testRepo, nil); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), key) {
+			if _, err := s.Verify(w.Context(), testRepo, nil); !errors.Is(err, jobs.ErrDamaged) || !strings.Contains(err.Error(), key) {
 				t.Errorf("with %v, verify gives %v", fault, err)
 			}
 			if err := s.repairWithNoCopy(); err == nil || !strings.Contains(err.Error(), key) {
@@ -72,7 +73,7 @@ func TestRepairOfAParentPassesOverWhatAForkHasLostOfItsOwn(t *testing.T) {
 		if err := s.repairWithNoCopy(); err != nil {
 			t.Errorf("with a loss in the fork, a repair of the parent gives %v", err)
 		}
-		if err := fork.repairWithNoCopy(); !errors.Is(err, ErrDamaged) {
+		if err := fork.repairWithNoCopy(); !errors.Is(err, jobs.ErrDamaged) {
 			t.Errorf("a repair of the fork gives %v", err)
 		}
 
@@ -95,7 +96,7 @@ func TestRepairPassesOnceAnUndeletedRepositoryIsMendedByAPush(t *testing.T) {
 			want := func(when string, lost, push bool) {
 				t.Helper()
 				err := s.repairWithNoCopy()
-				if errors.Is(err, ErrDamaged) != lost || (err != nil && strings.Contains(err.Error(), "git lfs push") != push) {
+				if errors.Is(err, jobs.ErrDamaged) != lost || (err != nil && strings.Contains(err.Error(), "git lfs push") != push) {
 					t.Errorf("%s (as %s), a repair gives %v", when, as, err)
 				}
 			}

@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
@@ -141,7 +142,8 @@ func (s *Service) serve(ctx context.Context, r *sharedRun, at place) (err error)
 	defer func() {
 		if j != nil {
 			r.report = j.report
-			j.close()
+			r.report.WrittenBytes = j.WrittenBytes.Load()
+			j.Close()
 		}
 	}()
 	for j == nil && err == nil {
@@ -152,7 +154,7 @@ func (s *Service) serve(ctx context.Context, r *sharedRun, at place) (err error)
 		}
 		err = s.lanes.runHeavy(ctx, r.repo, at, func() (err error) {
 			if progress, begun := s.requests.begin(r); begun {
-				j = s.newJob(r.repo, requestedAttempts, progress)
+				j = s.newJob(r.repo, jobs.RequestedAttempts, progress)
 				j.askedAt = r.askedAt
 				plan, err = planRequested(ctx, j, r.Options)
 			}

@@ -94,8 +94,8 @@ func TestRescueWithoutTheManifest(t *testing.T) {
 		tips := s.fill()
 		checkpoint := func() {
 			j := s.newJob(s.repo, 1, nil)
-			defer j.close()
-			must(0, checkpoint(w.Context(), j))
+			defer j.Close()
+			must(0, j.Checkpoint(w.Context()))
 		}
 		checkpoint()
 		tips["branch8"] = s.push("branch8", tips["branch8"], adding(blob(1000, 100), tips["branch8"]))

@@ -72,7 +72,7 @@ func (j *job) readRetention(ctx context.Context) error {
 		return fmt.Errorf("read the retention: %w", err)
 	}
 	if stored > j.retain {
-		j.progressf("Retaining %v, as another server was told to, and not this one's %v; see kedge serve --shorten-retain-from", stored, j.retain)
+		j.Progressf("Retaining %v, as another server was told to, and not this one's %v; see kedge serve --shorten-retain-from", stored, j.retain)
 		j.retain = stored
 	}
 	return nil

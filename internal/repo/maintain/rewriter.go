@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
@@ -61,7 +62,7 @@ func newRewriter(ctx context.Context, j *job, snap *replica.Snapshot, r *repack)
 	if err != nil {
 		return nil, err
 	}
-	return rewriterOf(ctx, j, snap.State, j.newSource(files), r), nil
+	return rewriterOf(ctx, j, snap.State, j.NewSource(files), r), nil
 }
 
 // rewriterOf is given a source that has the files of all the state's packs.
@@ -71,7 +72,7 @@ func rewriterOf(ctx context.Context, j *job, s *wal.State, source *pack.Set, r *
 	r.base = s
 	r.reverse = reverses(s.Packs[:start], r.inputs)
 	w := &rewriter{
-		repack: r, job: j, ctx: ctx, space: j.newSpace(), source: source, later: files[end:],
+		repack: r, job: j, ctx: ctx, space: j.NewSpace(), source: source, later: files[end:],
 		searched: map[*pack.File]bool{}, largeBlobPackBytes: minLargeBlobPackBytes,
 	}
 	var before []*pack.File
@@ -101,7 +102,7 @@ func (w *rewriter) forFold(shared *pack.Cache) {
 	w.budget.GivesUp = w.givesUp
 	w.isFold = true
 	// A search costs about what checking the pushes did, but on one processor.
-	w.copies = len(w.base.Packs)-len(mergeable(w.base)) >= behindPacks || countObjects(w.replaced) >= behindObjects
+	w.copies = len(w.base.Packs)-len(w.base.Mergeable()) >= behindPacks || jobs.CountObjects(w.replaced) >= behindObjects
 }
 
 func (w *rewriter) foldMayHold(bytes int64) bool {
@@ -128,7 +129,7 @@ func (w *rewriter) close() {
 // merge replaces the inputs with all their objects.
 func (w *rewriter) merge() (err error) {
 	defer w.close()
-	w.progressf("Merging %d packs", len(w.replaced))
+	w.Progressf("Merging %d packs", len(w.replaced))
 	w.copies = w.copies || w.givesUp()
 	if !w.copies {
 		if err = w.write(rewrite.All(w.replaced)); w.startsAgain(err) && w.isFold {
@@ -154,14 +155,14 @@ func (w *rewriter) collect(all prune.Selection, parts ...prune.Selection) error 
 	}
 	err := w.keep(parts...)
 	if errors.Is(err, rewrite.ErrCostly) && w.thorough && w.config.OwnMachine {
-		w.progressf("Making costly deltas again, which may take much time and space")
+		w.Progressf("Making costly deltas again, which may take much time and space")
 		w.drafts, w.budget = nil, rewrite.NewBudget(boundlessBytes, 0)
 		err = w.keep(parts...)
 	}
 	needed := all.Len()
 	if w.startsAgain(err) {
 		if all, err = prune.WithBases(w.ctx, all, w.before, w.source); err == nil {
-			w.progressf("Keeping %d unreachable objects, since the deltas on them are too costly to make again", all.Len()-needed)
+			w.Progressf("Keeping %d unreachable objects, since the deltas on them are too costly to make again", all.Len()-needed)
 			err = w.keep(all)
 		}
 	}
@@ -179,7 +180,7 @@ func (w *rewriter) startsAgain(err error) bool {
 	if !errors.Is(err, rewrite.ErrCostly) {
 		return false
 	}
-	w.config.Log.Info("a repack is too costly to search for deltas, and only copies", "repo", w.repo, "task", w.task, "bytes", sum(sizes(w.inputs)))
+	w.config.Log.Info("a repack is too costly to search for deltas, and only copies", "repo", w.Repo, "task", w.Task, "bytes", sum(sizes(w.inputs)))
 	w.drafts, w.copies = nil, true
 	return true
 }

@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -65,8 +66,8 @@ func TestWholeVersionsBecomeDeltasOnTheNewestByThemselves(t *testing.T) {
 func (s *server) fallBehind() (git.ID, error) {
 	tip, _ := s.pushWhole(git.ID{}, blob(1, 2<<10), behindPacks)
 	j := s.newJob(testRepo, 1, nil)
-	defer j.close()
-	return tip, j.step(s.Context(), taskFold, merger{j}.fold)
+	defer j.Close()
+	return tip, j.Step(s.Context(), jobs.TaskFold, merger{j}.fold)
 }
 
 func TestFoldThatIsBehindOnlyCopiesAndAMergeSearchesLater(t *testing.T) {
@@ -160,7 +161,7 @@ func TestImportIsReversedOnceItsDefaultBranchHasCome(t *testing.T) {
 			if i == parts-1 {
 				update = wal.Update{Name: "refs/heads/main", New: c.id}
 			}
-			if merged := testutil.ToFloat64(s.metrics.writtenBytes.WithLabelValues(string(taskMerge))); merged > 0 {
+			if merged := testutil.ToFloat64(s.jobs.Metrics.WrittenBytes.WithLabelValues(string(jobs.TaskMerge))); merged > 0 {
 				w.Errorf("%.0f bytes were merged before slice %d; want none until the last", merged, i)
 			}
 			data := packOf(append(c.objects, blob(2+i, duePackBytes)))
@@ -186,8 +187,8 @@ func TestDeltaCheckedBeforeARepackLandsAfterIt(t *testing.T) {
 		receiver.state()
 		reached := receiver.pauseAt(n, anyCall, func() {
 			j := primary.newJob(testRepo, 1, nil)
-			defer j.close()
-			must(0, j.step(w.Context(), taskFold, merger{j}.fold))
+			defer j.Close()
+			must(0, j.Step(w.Context(), jobs.TaskFold, merger{j}.fold))
 			if depth := primary.firstForm(first).Depth; depth < 2 {
 				w.Errorf("the base has depth %d after the repack; want it deep", depth)
 			}
@@ -218,8 +219,8 @@ func TestPushAndRepackThatDefineVersionsByEachOther(t *testing.T) {
 		reached := receiver.pauseAt(0, isSwap, func() {
 			main = primary.push("main", root, adding(second, root))
 			j := primary.newJob(testRepo, 1, nil)
-			defer j.close()
-			must(0, j.step(w.Context(), taskFold, merger{j}.fold))
+			defer j.Close()
+			must(0, j.Step(w.Context(), jobs.TaskFold, merger{j}.fold))
 		})
 		topic := receiver.push("topic", git.ID{}, adding(second))
 		if !reached() || primary.firstForm(first).Depth == 0 || len(primary.state().Packs) != 2 {
@@ -280,9 +281,9 @@ func TestBugInTheRewriteLosesNothing(t *testing.T) {
 		inWorld(t, func(w *world) {
 			s := w.start()
 			tip, _ := s.pushWhole(git.ID{}, blob(1, versionBytes), 5)
-			packs := names(s.state().Packs)
+			packs := wal.PackNames(s.state().Packs)
 			_, err := s.GC(w.Context(), testRepo, Options{}, func(string) {})
-			if !errors.Is(err, pack.ErrUnsound) || !slices.Equal(packs, names(s.state().Packs)) {
+			if !errors.Is(err, pack.ErrUnsound) || !slices.Equal(packs, wal.PackNames(s.state().Packs)) {
 				w.Errorf("gc gave %v; want the new pack discarded and the old ones kept", err)
 			}
 			w.check(tip)
@@ -309,7 +310,7 @@ func TestDropThatStrandsALaterDeltaIsRefused(t *testing.T) {
 		root, first := s.pushWhole(git.ID{}, blob(1, versionBytes), 1)
 		s.push("main", root, adding(first.edited("more"), root))
 		j := s.newJob(testRepo, 1, nil)
-		defer j.close()
+		defer j.Close()
 		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 			keepsNothing := must(newRewriter(w.Context(), j, snap, &repack{inputs: snap.Packs[:1]}))
 			defer keepsNothing.space.Close()

@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // slowWrites makes each of the server's writes take as long as latency says.
@@ -62,11 +63,11 @@ func TestCollectionDoesNotVouchForWhatARivalStaged(t *testing.T) {
 		file := blob(7, 100)
 		s.delete("late", s.push("late", git.ID{}, adding(file, l.main)))
 		j := rival.newJob(rival.repo, 1, func(string) {})
-		defer j.close()
+		defer j.Close()
 		early := must(newCollector(w.Context(), j))
-		must(0, j.step(w.Context(), taskFold, merger{j}.fold))
+		must(0, j.Step(w.Context(), jobs.TaskFold, merger{j}.fold))
 		w.outliveRetention()
-		snap := must(j.replica.Confirm(w.Context()))
+		snap := must(j.Replica.Confirm(w.Context()))
 		defer snap.Release()
 		v := must(early.survey(w.Context(), snap, 0, len(snap.Packs), early.horizon(snap.State)))
 		reached := s.pauseAt(n, isWrite, func() { _ = early.stage(w.Context(), v, 0, len(v.packs)) })

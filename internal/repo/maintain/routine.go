@@ -8,6 +8,8 @@ import (
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
@@ -33,20 +35,13 @@ func (r routine) round(ctx context.Context) error { return r.roundOnceBegun(ctx,
 // roundOnceBegun calls begin when it has its place in the lane.
 func (r routine) roundOnceBegun(ctx context.Context, begin func()) error {
 	// A replica that waits for room for a restore must not take the lane from the checkpoint that makes room.
-	if snap, err := r.replica.Recent(ctx); err == nil {
+	if snap, err := r.Replica.Recent(ctx); err == nil {
 		snap.Release()
 	}
-	return r.lanes.light.run(ctx, r.repo, func() error {
+	return r.lanes.light.run(ctx, r.Repo, func() error {
 		begin()
-		return errors.Join(r.step(ctx, taskFold, merger(r).fold), checkpoint(ctx, r.job))
+		return errors.Join(r.Step(ctx, jobs.TaskFold, merger(r).fold), r.Checkpoint(ctx))
 	})
-}
-
-func (r routine) roundGap() time.Duration {
-	if r.forked {
-		return forkedRoundGap
-	}
-	return roundGap
 }
 
 // staysQuiet watches the log for a gap, and reports whether it grew too little for a round.
@@ -61,7 +56,7 @@ func (r routine) staysQuiet(ctx context.Context) (bool, error) {
 
 // position reads how far the log has come.
 func (r routine) position(ctx context.Context) (wal.Position, error) {
-	head, err := r.replica.ConfirmHead(ctx)
+	head, err := r.Replica.ConfirmHead(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -72,19 +67,19 @@ func (r routine) position(ctx context.Context) (wal.Position, error) {
 func (r routine) heavyWork(ctx context.Context) error {
 	return r.heavyThenSweep(ctx, func(ctx context.Context) (*sweepPlan, error) {
 		plan, err := r.collectIfDue(ctx)
-		return plan, errors.Join(err, merger(r).mergeAll(ctx, false), derive(ctx, r.job, false))
+		return plan, errors.Join(err, merger(r).mergeAll(ctx, false), r.derive(ctx, false))
 	})
 }
 
 // snapshotWork follows a round of a large repository, beside the heavy work, which can take minutes. While the
 // snapshot pack is stale each depth-1 clone costs three times as much, and so would starve leisurely work.
 func (r routine) snapshotWork(ctx context.Context) error {
-	return r.lanes.snapshots.run(ctx, r.repo, func() error {
-		return r.step(ctx, taskDerive, func(ctx context.Context, snap *replica.Snapshot) error {
+	return r.lanes.snapshots.run(ctx, r.Repo, func() error {
+		return r.Step(ctx, jobs.TaskDerive, func(ctx context.Context, snap *replica.Snapshot) error {
 			if snap.Life != wal.Alive {
 				return nil
 			}
-			return deriver{job: r.job, snap: snap}.updateSnapshotPack(ctx)
+			return r.updateSnapshotPack(ctx, snap, false)
 		})
 	})
 }
@@ -96,7 +91,7 @@ func (r routine) quietWork(ctx context.Context) error {
 		if err = merger(r).mergeAll(ctx, true); err == nil {
 			plan, err = r.closeIfChanged(ctx)
 		}
-		return plan, errors.Join(err, dropBadDerived(ctx, r.job, deriver.seemsSound), derive(ctx, r.job, true))
+		return plan, errors.Join(err, derive.DropBad(ctx, r.Job, derive.SeemsSound), r.derive(ctx, true))
 	}))
 }
 
@@ -104,9 +99,9 @@ func (r routine) quietWork(ctx context.Context) error {
 // during the last fold lie before its checkpoint, so no backlog counts them.
 func (r routine) foldLeftovers(ctx context.Context) error {
 	var left backlog
-	err := r.confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
+	err := r.Confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
 		for _, p := range snap.Packs {
-			if loose(p) {
+			if p.Loose() {
 				left.entries++
 				left.packBytes += p.Link.Size
 			}
@@ -129,29 +124,29 @@ func (r routine) heavyThenSweep(ctx context.Context, work func(context.Context) 
 	if plan == nil || !clock.Sleep(ctx, sweepGrace-time.Since(plan.made)) {
 		return err
 	}
-	return errors.Join(err, r.lanes.light.run(ctx, r.repo, func() error { return plan.sweep(ctx) }))
+	return errors.Join(err, r.lanes.light.run(ctx, r.Repo, func() error { return plan.sweep(ctx) }))
 }
 
 // closeIfChanged closes the generation if enough of the repository was written in it, and returns what may then
 // be swept. An idle repository would otherwise keep the records and packs that those replaced until the sweep of them all.
 func (r routine) closeIfChanged(ctx context.Context) (*sweepPlan, error) {
 	closed := false
-	err := r.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+	err := r.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		var young int64
 		for _, p := range snap.Packs {
-			if g, ours := r.repo.GenerationOf(p.Link.Key); ours && g == snap.Generation {
+			if g, ours := r.Repo.GenerationOf(p.Link.Key); ours && g == snap.Generation {
 				young += p.Link.Size
 			}
 		}
 		if closed = snap.Bytes() > duePackBytes && young*closingShare >= snap.Bytes(); !closed {
 			return nil
 		}
-		return r.propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
+		return r.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
 	})
 	if err != nil || !closed {
 		return nil, err
 	}
-	if err := checkpoint(ctx, r.job); err != nil {
+	if err := r.Checkpoint(ctx); err != nil {
 		return nil, err
 	}
 	return planSweep(ctx, r.job)
@@ -161,12 +156,12 @@ func (r routine) closeIfChanged(ctx context.Context) (*sweepPlan, error) {
 // collection if one is worthwhile, and returns what may then be swept.
 func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 	c := collector{job: r.job}
-	if err := r.step(ctx, taskRescue, c.drop); err != nil {
+	if err := r.Step(ctx, jobs.TaskRescue, c.drop); err != nil {
 		return nil, err
 	}
 	closed := false
-	err := r.step(ctx, taskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		snapshotFirst(ctx, deriver{job: r.job, snap: snap}, snap.Packs)
+	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		r.snapshotFirst(ctx, snap, false, snap.Packs)
 		gap := min(max(r.config.Retain/closingsPerWindow, minClosingGap), maxClosingGap)
 		if snap.Life != wal.Alive || snap.Timeline.Ago(gap) < max(snap.Closed, snap.Born) {
 			return nil
@@ -198,7 +193,7 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 	if !closed {
 		return nil, err
 	}
-	if err := r.step(ctx, taskRescue, c.drop); err != nil {
+	if err := r.Step(ctx, jobs.TaskRescue, c.drop); err != nil {
 		return nil, err
 	}
 	errOther := c.expire(ctx, routineHolders)

@@ -10,6 +10,9 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
@@ -133,9 +136,9 @@ func (s *Service) OnUnprepared(repo wal.Repo) {
 	busy := s.workers[repo] != nil
 	work := func(r routine, ctx context.Context) error {
 		if busy { // Its rounds will make whatever the log does not name.
-			return dropBadDerived(ctx, r.job, deriver.seemsSound)
+			return derive.DropBad(ctx, r.Job, derive.SeemsSound)
 		}
-		if small, err := isTooSmallToDerive(ctx, r.job); small || err != nil {
+		if small, err := derive.IsTooSmall(ctx, r.Job); small || err != nil {
 			return err
 		}
 		// A server that has just started has no worker, however busy the repository is.
@@ -207,10 +210,13 @@ func (s *Service) startRound(repo wal.Repo, t *worker) {
 	t.forked.Store(false)
 	defer t.crowded.Store(false)
 	s.inTurns(repo, true, func(r routine, ctx context.Context) error {
-		defer func() {
-			t.gap = r.roundGap()
-			large = r.large
-		}()
+		r.Admit = func(_ context.Context, snap *replica.Snapshot) error {
+			t.gap, large = roundGap, snap.Bytes() > largeTreeBytes
+			if len(snap.Holds) > 0 {
+				t.gap = forkedRoundGap
+			}
+			return nil
+		}
 		return r.round(ctx)
 	})
 	if large && t.snapshotRunning.CompareAndSwap(false, true) {
@@ -289,9 +295,9 @@ func (s *Service) background(repo wal.Repo, work func(routine, context.Context) 
 
 // inTurns is background, for work that may be urgent: it has to keep up with the pushes.
 func (s *Service) inTurns(repo wal.Repo, urgent bool, work func(routine, context.Context) error) {
-	j := s.newJob(repo, backgroundAttempts, nil)
-	defer j.close()
-	j.unasked = true
+	j := s.newJob(repo, jobs.BackgroundAttempts, nil)
+	defer j.Close()
+	j.Unasked = true
 	ctx := s.ctx
 	if s.config.TakeTurns != nil {
 		ctx = s.config.TakeTurns(ctx, urgent)

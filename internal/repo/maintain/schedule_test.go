@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 func (s *server) busy() bool {
@@ -79,8 +81,8 @@ func TestPushesDuringTheLastFoldAreFoldedToo(t *testing.T) {
 				close(burstEnded)
 				time.Sleep(time.Minute)
 				state := w.start().state()
-				if slices.ContainsFunc(state.Packs, loose) || s.busy() {
-					w.Errorf("an idle repository has %d unfolded packs, or work under way", len(state.Packs)-len(mergeable(state)))
+				if slices.ContainsFunc(state.Packs, (*wal.Pack).Loose) || s.busy() {
+					w.Errorf("an idle repository has %d unfolded packs, or work under way", len(state.Packs)-len(state.Mergeable()))
 				}
 				w.check(tip)
 			})
@@ -111,14 +113,14 @@ func TestBusyRepositoryLevelsOffByItself(t *testing.T) {
 				main = s.pushMany(main, 100000+i, 1)
 				n, _ := w.usage("")
 				state, half := s.state(), 2*i/pushes
-				keys[half], packs[half] = max(keys[half], n), max(packs[half], len(mergeable(state)))
+				keys[half], packs[half] = max(keys[half], n), max(packs[half], len(state.Mergeable()))
 				largest = max(largest, sum(sizes(state.Packs)))
 			}
 			time.Sleep(250 * time.Millisecond)
 		}
 		var written float64
-		for _, t := range []task{taskFold, taskMerge, taskCollect, taskRescue} {
-			written += testutil.ToFloat64(s.metrics.writtenBytes.WithLabelValues(string(t)))
+		for _, t := range []jobs.Task{jobs.TaskFold, jobs.TaskMerge, jobs.TaskCollect, jobs.TaskRescue} {
+			written += testutil.ToFloat64(s.jobs.Metrics.WrittenBytes.WithLabelValues(string(t)))
 		}
 		w.Logf("keys %v, packs %v; %d bytes pushed, %.0f written, at most %d kept", keys, packs, pushed, written, largest)
 		if keys[1] > keys[0]*5/4 || packs[1] > mergePatience/2 || largest > pushed/3 || written > 5*float64(pushed) {
@@ -132,7 +134,7 @@ func TestCheckpointsGoOnWhileACollectionIsStuck(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.startTending()
 		l := s.litter()
-		s.log(wal.Entry{Condemn: &wal.Condemn{Packs: names(s.state().Packs)}})
+		s.log(wal.Entry{Condemn: &wal.Condemn{Packs: wal.PackNames(s.state().Packs)}})
 		l.main = s.pushMany(l.main, 500, 1) // It copies all that it needs.
 		stuck, uploads := make(chan struct{}), new(atomic.Int64)
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
@@ -146,12 +148,12 @@ func TestCheckpointsGoOnWhileACollectionIsStuck(t *testing.T) {
 			l.main = s.pushMany(l.main, 1000*(round+1), dueEntries)
 			time.Sleep(2 * roundGap)
 		}
-		if state := s.state(); !collecting(state) || state.Position-state.Base >= dueEntries {
+		if state := s.state(); !state.Collecting() || state.Position-state.Base >= dueEntries {
 			w.Errorf("at position %d the checkpoint is at %d", state.Position, state.Base)
 		}
 		close(stuck)
 		time.Sleep(time.Minute)
-		if collecting(s.state()) {
+		if s.state().Collecting() {
 			w.Error("the primary did not finish the collection that it found open")
 		}
 		w.check(l.main)

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // putBackAt backs the bucket up before the server's n'th write, and puts it back before a later one.
@@ -50,8 +51,8 @@ func TestBucketIsPutBackAtEveryWrite(t *testing.T) {
 			}
 		},
 		"a fold and a checkpoint": func(s *server, _ git.ID) {
-			j := s.newJob(s.repo, backgroundAttempts, nil)
-			defer j.close()
+			j := s.newJob(s.repo, jobs.BackgroundAttempts, nil)
+			defer j.Close()
 			if err := (routine{j}).round(s.Context()); err != nil {
 				s.Log(err)
 			}

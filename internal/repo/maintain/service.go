@@ -15,6 +15,8 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
+	"kedge.dev/kedge/internal/repo/verify"
 )
 
 // Config is what a Service depends on. Log and Metrics may be nil.
@@ -37,10 +39,10 @@ type Config struct {
 
 // An env is what all of a server's jobs share.
 type env struct {
-	config  Config
-	clock   *age.Clock
-	metrics metrics
-	lanes   lanes
+	config Config
+	clock  *age.Clock
+	jobs   *jobs.Env
+	lanes  lanes
 	// markedWithin is how long a sweep allows for marks. It is [replica.MarkedWithin], except in tests.
 	markedWithin func(retain time.Duration) time.Duration
 	// largeFold is the turn of the one fold that may hold large bodies. Nobody waits for it.
@@ -52,6 +54,8 @@ type env struct {
 // A Service maintains repositories. It holds nothing for an idle one.
 type Service struct {
 	*env
+	// Verifier checks and repairs what is stored.
+	Verifier   *verify.Service
 	forkRounds singleflight.Group
 	// queuedRounds has the repositories of those that have not begun.
 	queuedRounds sync.Map
@@ -75,7 +79,9 @@ func New(config Config) *Service {
 	if config.NewBudget == nil {
 		config.NewBudget = rewrite.NewBudget
 	}
-	s := &Service{env: &env{config: config, clock: config.Replicas.Config().Clock, metrics: newMetrics(config.Metrics), lanes: newLanes(config.MemoryBytes)}, workers: make(map[wal.Repo]*worker)}
+	shared := &jobs.Env{Bucket: config.Bucket, Replicas: config.Replicas, MemoryBytes: config.MemoryBytes, Log: config.Log, Metrics: jobs.NewMetrics(config.Metrics)}
+	s := &Service{env: &env{config: config, clock: config.Replicas.Config().Clock, jobs: shared, lanes: newLanes(config.MemoryBytes)}, workers: make(map[wal.Repo]*worker)}
+	s.Verifier = &verify.Service{Env: shared, Unheld: s.unheld, Shares: s.shares, MaySweep: s.maySweep}
 	s.markedWithin = replica.MarkedWithin
 	s.requests.next = make(map[runKey]*sharedRun)
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -101,4 +107,17 @@ func (s *Service) Close() {
 	s.stop()
 	s.mu.Unlock()
 	s.work.Wait()
+}
+
+func (s *Service) unheld(ctx context.Context, j *jobs.Job, snap *replica.Snapshot) ([]string, error) {
+	return borrower{&job{Job: j, env: s.env}}.unheldKeys(ctx, snap)
+}
+
+func (s *Service) maySweep(ctx context.Context, j *jobs.Job, key string) (bool, error) {
+	plan, err := planSweep(ctx, &job{Job: j, env: s.env})
+	return err == nil && plan.mayDelete(key), err
+}
+
+func (s *Service) shares(ctx context.Context, j *jobs.Job, state *wal.State) ([]wal.Share, error) {
+	return lender{&job{Job: j, env: s.env}}.allShares(ctx, state)
 }

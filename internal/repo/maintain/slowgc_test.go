@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // deleteSteadily deletes a branch in each second. It returns their tips, and when the first one's window ends.
@@ -116,7 +117,7 @@ func TestCollectionWhoseServerDiesEndsInTime(t *testing.T) {
 	inWorld(t, func(w *world) {
 		first, second := w.start(), w.start()
 		l := first.litter()
-		first.runJob(func(ctx context.Context, j *job) error { return j.step(ctx, taskFold, merger{j}.fold) })
+		first.runJob(func(ctx context.Context, j *job) error { return j.Step(ctx, jobs.TaskFold, merger{j}.fold) })
 		time.Sleep(time.Minute)
 		begun := time.Now()
 		for _, s := range []*server{first, second} {

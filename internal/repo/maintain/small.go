@@ -7,7 +7,9 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
 )
 
 // The collection of a small repository is some sixty calls to the bucket, one after another, and little else.
@@ -34,9 +36,9 @@ func smallSlots(memoryBytes int64) int64 {
 // runSmall is runOnBudget in the small lane. It gives up with errNotSmall before any step that finds too much, as after a push.
 func (j *job) runSmall(ctx context.Context, files int, fn func(context.Context) error) error {
 	weights, factor := map[string]int64{}, int64(1)
-	j.admit = func(ctx context.Context, snap *replica.Snapshot) error { return checkSmall(ctx, snap, weights, factor) }
-	defer func() { j.admit = nil }()
-	return j.lanes.heavyByRepo.run(ctx, string(j.repo), func() error {
+	j.Admit = func(ctx context.Context, snap *replica.Snapshot) error { return checkSmall(ctx, snap, weights, factor) }
+	defer func() { j.Admit = nil }()
+	return j.lanes.heavyByRepo.run(ctx, string(j.Repo), func() error {
 		return j.lanes.small.run(ctx, "", func() error {
 			return j.onBudget(ctx, files, func(ctx context.Context) error {
 				factor = 2
@@ -52,7 +54,7 @@ func checkSmall(ctx context.Context, snap *replica.Snapshot, weights map[string]
 		return errNotSmall
 	}
 	var total int64
-	for i, name := range names(snap.Packs) {
+	for i, name := range wal.PackNames(snap.Packs) {
 		if _, known := weights[name]; !known {
 			files, err := snap.Files(ctx, snap.Packs[i:])
 			if err != nil {
@@ -74,7 +76,7 @@ func checkSmall(ctx context.Context, snap *replica.Snapshot, weights map[string]
 func weigh(ctx context.Context, f *pack.File) (weight int64, err error) {
 	set := pack.NewSet(nil, f).For(ctx, nil)
 	for o, err := range f.All() {
-		if err != nil || (o.Type == git.TypeCommit && o.Level >= minFilteredCommits) {
+		if err != nil || (o.Type == git.TypeCommit && o.Level >= derive.MinFilteredCommits) {
 			return 0, cmp.Or(err, errNotSmall)
 		}
 		size, err := set.SizeOf(o)

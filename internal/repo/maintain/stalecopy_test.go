@@ -17,7 +17,7 @@ import (
 func (s *server) forkTwice(name wal.Repo) *server {
 	fork := s.fork(name)
 	j := s.newJob(s.repo, 1, nil)
-	defer j.close()
+	defer j.Close()
 	loser := wal.Holder{Repo: name, Nonce: wal.NewNonce()}
 	must(0, lender{j}.copyHold(s.Context(), &wal.Hold{Holder: loser, Keys: s.state().Holds[0].Keys}))
 	return fork
@@ -47,7 +47,7 @@ var staleCopies = map[string]func(parent *server) (fork *server){
 			parent.Fatal("the attempt was not killed")
 		}
 		j := parent.newJob(testRepo, 1, nil)
-		defer j.close()
+		defer j.Close()
 		must(0, lender{j}.releaseHolds(parent.Context(), 1))
 		return parent.fork(child)
 	},

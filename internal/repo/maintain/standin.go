@@ -48,8 +48,8 @@ func (s *Service) goOnce(running *sync.Map, repo wal.Repo, urgent bool, work fun
 // staysStalled reports whether a wait brings no fold, or no checkpoint, though one is due.
 func (r routine) staysStalled(ctx context.Context, wait time.Duration) (bool, error) {
 	look := func() (oldestLoose string, b backlog, err error) {
-		err = r.confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
-			if i := slices.IndexFunc(snap.Packs, loose); i >= 0 {
+		err = r.Confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
+			if i := slices.IndexFunc(snap.Packs, (*wal.Pack).Loose); i >= 0 {
 				oldestLoose = snap.Packs[i].Link.Name()
 			}
 			b = backlogOf(snap.Head.Index)

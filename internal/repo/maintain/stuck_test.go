@@ -11,14 +11,15 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 func TestNobodyWaitsForACheckpointOfAnAbandonedLog(t *testing.T) {
 	for name, wait := range map[string]func(context.Context, *job) error{
-		"the next checkpoint": func(ctx context.Context, j *job) error { return checkpoint(ctx, j) },
+		"the next checkpoint": func(ctx context.Context, j *job) error { return j.Checkpoint(ctx) },
 		"a request whose file was replaced": func(ctx context.Context, j *job) error {
 			next := bucket.ErrNotFound
-			return j.replica.WithSnapshot(ctx, j.take, nil, func(*replica.Snapshot) (err error) {
+			return j.Replica.WithSnapshot(ctx, j.Take, nil, func(*replica.Snapshot) (err error) {
 				err, next = next, nil
 				return err
 			})
@@ -36,7 +37,7 @@ func TestNobodyWaitsForACheckpointOfAnAbandonedLog(t *testing.T) {
 					}
 					return apply()
 				})
-				other.runJob(func(ctx context.Context, j *job) error { return checkpoint(ctx, j) })
+				other.runJob(func(ctx context.Context, j *job) error { return j.Checkpoint(ctx) })
 				other.log(wal.Entry{Revoke: &wal.Revoke{}})
 				time.AfterFunc(time.Second, func() {
 					restore()
@@ -44,8 +45,8 @@ func TestNobodyWaitsForACheckpointOfAnAbandonedLog(t *testing.T) {
 				})
 				ctx, cancel := context.WithTimeout(w.Context(), time.Hour)
 				defer cancel()
-				j := s.newJob(testRepo, backgroundAttempts, nil)
-				defer j.close()
+				j := s.newJob(testRepo, jobs.BackgroundAttempts, nil)
+				defer j.Close()
 				if err := wait(ctx, j); err != nil {
 					t.Error(err)
 				}

@@ -35,17 +35,17 @@ type survey struct {
 // first up to end.
 func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, end int, horizon wal.Position) (v *survey, err error) {
 	v = &survey{state: snap.State, horizon: horizon, packs: snap.Packs[first:end], first: first}
-	c.progressf("Marking in %d packs of %d bytes", len(v.packs), sum(sizes(v.packs)))
+	c.Progressf("Marking in %d packs of %d bytes", len(v.packs), sum(sizes(v.packs)))
 	if v.files, err = snap.Files(ctx, snap.Packs); err != nil {
 		return nil, err
 	}
-	v.source = c.newSource(v.files)
+	v.source = c.NewSource(v.files)
 	marker := prune.NewMarker(pack.NewSet(nil, v.files[:first]...), v.files[first:end], v.source)
 	if err := marker.Reach(ctx, defaultBranchValues(snap.State)); err != nil {
 		return nil, err
 	}
 	v.defaultBranch = marker.Marked()
-	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, c.replica.ReadFile, horizon)); err != nil {
+	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, c.Replica.ReadFile, horizon)); err != nil {
 		return nil, err
 	}
 	v.live = marker.Marked()

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // staleMarkerAge is the age at which an announcement is deleted. That is always safe,
@@ -43,14 +44,14 @@ type sweepPlan struct {
 
 // mayDelete reports whether the sweep may delete key.
 func (p *sweepPlan) mayDelete(key string) bool {
-	if k, isLFS := p.repo.ParseLFSKey(key); isLFS {
+	if k, isLFS := p.Repo.ParseLFSKey(key); isLFS {
 		return k.Born < p.born && k.Stamp >= p.heldAt[k.LFSPrefix()]
 	}
-	if note, isNote := p.repo.ParseDateKey(key); isNote {
+	if note, isNote := p.Repo.ParseDateKey(key); isNote {
 		date, ofLog := note.In(p.state)
 		return date.Position <= p.state.Position && (!ofLog || date.Position <= p.state.Expired || p.state.Dates.Implies(date))
 	}
-	g, ours := p.repo.GenerationOf(key)
+	g, ours := p.Repo.GenerationOf(key)
 	return ours && g < p.open && !p.named[key] && wal.IsDataKey(key)
 }
 
@@ -64,7 +65,7 @@ func (p *sweepPlan) spareHeld(shares ...wal.Share) {
 }
 
 func planSweep(ctx context.Context, j *job) (plan *sweepPlan, err error) {
-	err = j.step(ctx, taskSweep, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+	err = j.Step(ctx, jobs.TaskSweep, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 		if plan, err = planWithoutForks(ctx, j, snap); err != nil {
 			return err
 		}
@@ -76,7 +77,7 @@ func planSweep(ctx context.Context, j *job) (plan *sweepPlan, err error) {
 
 // planWithoutForks spares only what the repository itself needs.
 func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*sweepPlan, error) {
-	links, err := j.links(ctx, snap)
+	links, err := j.Links(ctx, snap)
 	if err != nil {
 		return nil, err
 	}
@@ -112,8 +113,8 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 func (s *Service) KeptForOthers(ctx context.Context, repo wal.Repo) map[string]int64 {
 	kept := map[string]int64{}
 	j := s.newJob(repo, 1, nil)
-	defer j.close()
-	err := j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+	defer j.Close()
+	err := j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 		own, err := planWithoutForks(ctx, j, snap)
 		if err != nil {
 			return err
@@ -160,20 +161,20 @@ func (s *Service) KeptForOthers(ctx context.Context, repo wal.Repo) map[string]i
 
 // sweep carries out a plan.
 func (p *sweepPlan) sweep(ctx context.Context) error {
-	p.progressf("Sweeping the bucket")
+	p.Progressf("Sweeping the bucket")
 	spared := 0
 	shouldDelete := func(o bucket.Info) bool {
 		if p.mayDelete(o.Key) && p.inUse[o.Key] {
 			spared++
 			return false
 		}
-		return p.mayDelete(o.Key) || (p.repo.IsStopKey(o.Key) && p.now.Sub(o.Modified) > wal.StopLife)
+		return p.mayDelete(o.Key) || (p.Repo.IsStopKey(o.Key) && p.now.Sub(o.Modified) > wal.StopLife)
 	}
 	if err := deleteWhere(ctx, p.env, p.pagesUnder(ctx), shouldDelete, &p.report); err != nil {
 		return err
 	}
 	if spared > 0 {
-		p.progressf("%d replaced files stay in the bucket for clones that are reading them; see kedge repo gc --break-clones", spared)
+		p.Progressf("%d replaced files stay in the bucket for clones that are reading them; see kedge repo gc --break-clones", spared)
 		p.noteSpared()
 	}
 	// The plan is checked after the listing, as it is for each page of keys.
@@ -183,7 +184,7 @@ func (p *sweepPlan) sweep(ctx context.Context) error {
 		check()
 		return invalid == nil && p.mayDelete(u.Key)
 	}
-	err := sweepUnlisted(ctx, p.env, p.repo.MarkerPrefix(), p.repo.DataPrefix(), p.now, isDead, &p.report)
+	err := sweepUnlisted(ctx, p.env, p.Repo.MarkerPrefix(), p.Repo.DataPrefix(), p.now, isDead, &p.report)
 	return cmp.Or(err, invalid)
 }
 
@@ -216,7 +217,7 @@ func sweepUnlisted(ctx context.Context, e *env, markers, data string, now time.T
 // is still valid. A restored log writes to generations that the plan takes for closed.
 func (p *sweepPlan) pagesUnder(ctx context.Context) iter.Seq2[[]bucket.Info, error] {
 	return func(yield func([]bucket.Info, error) bool) {
-		for page, err := range bucket.Pages(ctx, p.config.Bucket, p.repo.DataPrefix(), "") {
+		for page, err := range bucket.Pages(ctx, p.config.Bucket, p.Repo.DataPrefix(), "") {
 			if err == nil {
 				err = p.heedAnswers(ctx, page)
 			}
@@ -234,13 +235,13 @@ func (p *sweepPlan) pagesUnder(ctx context.Context) iter.Seq2[[]bucket.Info, err
 // the plan's and leave such a log. A later checkpoint may then keep what the plan's had replaced, and forks hold it.
 func (p *sweepPlan) checkStillValid(ctx context.Context) error {
 	valid := false
-	err := p.step(ctx, taskSweep, func(ctx context.Context, snap *replica.Snapshot) error {
+	err := p.Step(ctx, jobs.TaskSweep, func(ctx context.Context, snap *replica.Snapshot) error {
 		valid = snap.Continues(p.state) && !snap.Head.Index.Contradicts(p.index)
 		checkpoint := snap.Head.Index.Checkpoint
 		if !valid || checkpoint.Position == p.index.Checkpoint.Position {
 			return nil
 		}
-		m, err := checkpoint.Manifest(ctx, p.replica.ReadFile)
+		m, err := checkpoint.Manifest(ctx, p.Replica.ReadFile)
 		if err != nil {
 			return err
 		}
@@ -272,7 +273,7 @@ func deleteWhere(ctx context.Context, e *env, listing iter.Seq2[[]bucket.Info, e
 			if err := e.config.Bucket.Delete(ctx, keys...); err != nil {
 				return fmt.Errorf("delete %s and others: %w", keys[0], err)
 			}
-			e.metrics.deletedBytes.Add(float64(size))
+			e.jobs.Metrics.DeletedBytes.Add(float64(size))
 		}
 		r.DeletedKeys += len(keys)
 		r.DeletedBytes += size

@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
@@ -222,8 +223,8 @@ func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, v *vi
 		return nil, err
 	}
 	collects()
-	j := s.newJob(inv.repo, requestedAttempts, nil)
-	defer j.close()
+	j := s.newJob(inv.repo, jobs.RequestedAttempts, nil)
+	defer j.Close()
 	j.askedAt = v.askedAt
 	var plan *sweepPlan
 	planIn := func(lane func(context.Context, int, func(context.Context) error) error) error {
@@ -247,6 +248,7 @@ func (s *Service) visit(ctx context.Context, inv inventory, now time.Time, v *vi
 	if err != nil {
 		return nil, err
 	}
+	j.report.WrittenBytes = j.WrittenBytes.Load()
 	return &j.report, nil
 }
 
@@ -255,9 +257,9 @@ func (s *Service) expireBranchesOf(ctx context.Context, repo wal.Repo, ix *wal.I
 	if !ix.MaybeHooksOrExpiry {
 		return nil
 	}
-	j := s.newJob(repo, backgroundAttempts, nil)
-	defer j.close()
-	err := j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+	j := s.newJob(repo, jobs.BackgroundAttempts, nil)
+	defer j.Close()
+	err := j.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		if len(snap.Settings.Expiries) == 0 {
 			return nil
 		}
@@ -275,9 +277,9 @@ func (s *Service) expireBranchesOf(ctx context.Context, repo wal.Repo, ix *wal.I
 
 // onlyGrew reports whether each entry of a log that has no checkpoint was a change that discarded nothing.
 func (s *Service) onlyGrew(ctx context.Context, repo wal.Repo) (grew bool, err error) {
-	j := s.newJob(repo, backgroundAttempts, nil)
-	defer j.close()
-	err = j.step(ctx, taskSweep, func(_ context.Context, snap *replica.Snapshot) error {
+	j := s.newJob(repo, jobs.BackgroundAttempts, nil)
+	defer j.Close()
+	err = j.Step(ctx, jobs.TaskSweep, func(_ context.Context, snap *replica.Snapshot) error {
 		harmless := map[wal.Position]bool{}
 		for _, e := range snap.Events() {
 			if !slices.ContainsFunc(e.Updates, wal.Update.MayDiscard) {

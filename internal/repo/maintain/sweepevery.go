@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // DefaultSweepRate visits three million repositories in under a day.
@@ -26,7 +27,7 @@ func (s *Service) SweepEvery(period time.Duration, perSecond float64, ours func(
 			switch {
 			case s.ctx.Err() != nil:
 			case err != nil || report.Failed > 0:
-				s.metrics.failures.WithLabelValues(string(taskSweep)).Inc()
+				s.jobs.Metrics.Failures.WithLabelValues(string(jobs.TaskSweep)).Inc()
 				log.Warn("the sweep of idle repositories was incomplete", append(result, "error", err)...)
 			default:
 				log.Info("swept idle repositories", result...)

@@ -30,6 +30,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -166,21 +167,21 @@ func newProject(t *testing.T) *project {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		j := s.newJob(s.repo, 1, nil)
-		defer j.close()
+		defer j.Close()
 		s.push("main", git.ID{}, imported)
 		s.push("topic", git.ID{}, change{id: p.first})
 		s.push("main", imported.id, p.detoured)
-		must(0, derive(w.Context(), j, true))
+		must(0, j.derive(w.Context(), true))
 		s.push("main", p.detoured.id, amended)
 		w.outliveRetention()
 		s.push("main", amended.id, last)
-		must(0, checkpoint(w.Context(), j))
+		must(0, j.Checkpoint(w.Context()))
 		if kinds := s.state().Derived; len(kinds) < 3 {
 			w.Fatalf("want a derived file of each kind, and have %v", kinds)
 		}
 		p.stages[0] = w.image()
 
-		must(0, errors.Join(j.step(w.Context(), taskFold, merger{j}.fold), merger{j}.mergeAll(w.Context(), true), checkpoint(w.Context(), j)))
+		must(0, errors.Join(j.Step(w.Context(), jobs.TaskFold, merger{j}.fold), merger{j}.mergeAll(w.Context(), true), j.Checkpoint(w.Context())))
 		s.closeAndSweep()
 		p.stages[1] = w.image()
 

@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // A log keeps each deleted repository for the retention window, as a [wal.DeletedRepo].
@@ -32,16 +33,16 @@ func (s *Service) Undelete(ctx context.Context, parent, child *access.Caller, de
 // prepareUndelete returns the fork of a deleted repository, once a checkpoint has stored its refs.
 func (f *forker) prepareUndelete(ctx context.Context, child *wal.State) (fork *wal.Fork, err error) {
 	j := f.parent
-	err = j.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) error {
+	err = j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
 		deleted, found := snap.FindDeleted(f.deleted)
 		if !found {
 			return ErrNotRecoverable
 		}
 		checkpoint := snap.Head.Index.Checkpoint
 		if checkpoint.Position < f.deleted {
-			return cmp.Or(f.service.roundForForks(ctx, j.repo, checkpoint.Position), errOvertaken)
+			return cmp.Or(f.service.roundForForks(ctx, j.Repo, checkpoint.Position), errOvertaken)
 		}
-		m, err := checkpoint.Manifest(ctx, j.replica.ReadFile)
+		m, err := checkpoint.Manifest(ctx, j.Replica.ReadFile)
 		if err != nil {
 			return err
 		}
@@ -75,7 +76,7 @@ func (f *forker) makeRoomForPast(ctx context.Context, child *replica.Snapshot) e
 		return nil
 	}
 	// An undelete that is refused must begin no log.
-	err := f.parent.step(ctx, taskFork, func(_ context.Context, parent *replica.Snapshot) error {
+	err := f.parent.Step(ctx, jobs.TaskFork, func(_ context.Context, parent *replica.Snapshot) error {
 		if _, found := parent.FindDeleted(f.deleted); !found {
 			return ErrNotRecoverable
 		}
@@ -94,7 +95,7 @@ func (f *forker) makeRoomForPast(ctx context.Context, child *replica.Snapshot) e
 
 // usablePast returns as much of a deleted repository's past as the child can have.
 func (f *forker) usablePast(ctx context.Context, past wal.Past, child *wal.State) (wal.Past, error) {
-	if child.Repo != f.parent.repo && (child.Deleted != 0 || child.Position < f.deleted) {
+	if child.Repo != f.parent.Repo && (child.Deleted != 0 || child.Position < f.deleted) {
 		return nil, nil // The child's log has other uses for those positions.
 	}
 	unheld, err := f.unheldOf(ctx, sharedKeys(nil, past.Links(), nil))

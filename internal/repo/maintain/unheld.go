@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // A deleted fork can have lost its hold as a living one can (borrowed.go). Whoever undeletes it copies those
@@ -20,7 +21,7 @@ import (
 // unheldOf returns those of the keys that a deleted fork borrows with no hold, as when it was purged and then put back by hand.
 func (f *forker) unheldOf(ctx context.Context, keys []string) (unheld []string, _ error) {
 	for owner, keys := range byOwner(keys) {
-		if owner == f.parent.repo {
+		if owner == f.parent.Repo {
 			continue
 		}
 		keys, err := borrower{f.parent}.unheldIn(ctx, owner, keys)
@@ -51,8 +52,8 @@ func (f *forker) copyUnheld(ctx context.Context, fork *wal.Fork, child *wal.Stat
 		return nil, nil, definite(err)
 	}
 	c := unheldCopier{job: f.service.newJob(child.Repo, 1, nil), state: child, unheld: unheld}
-	defer c.close()
-	c.task = taskFork
+	defer c.Close()
+	c.Task = jobs.TaskFork
 	if err := scratch.Guard(func() error { return c.copyAll(ctx, fork) }); err != nil {
 		return nil, nil, err
 	}
@@ -69,10 +70,10 @@ func (f *forker) copyUnheld(ctx context.Context, fork *wal.Fork, child *wal.Stat
 // checkpointWithout sees to it that the deleted fork's log can be read without some ref tables. A cold
 // start loads those of the checkpoint before it replays the undelete, though they are the deleted fork's.
 func (f *forker) checkpointWithout(ctx context.Context, unheld []string) error {
-	j := f.service.newJob(f.parent.repo, forkAttempts, nil)
-	defer j.close()
-	return j.step(ctx, taskFork, func(ctx context.Context, snap *replica.Snapshot) error {
-		m, err := snap.Head.Index.Checkpoint.Manifest(ctx, j.replica.ReadFile)
+	j := f.service.newJob(f.parent.Repo, forkAttempts, nil)
+	defer j.Close()
+	return j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
+		m, err := snap.Head.Index.Checkpoint.Manifest(ctx, j.Replica.ReadFile)
 		if err != nil || len(within(sharedKeys(nil, m.Tables, nil), unheld)) == 0 {
 			return err
 		}
@@ -114,7 +115,7 @@ func (c unheldCopier) copyIfUnheld(ctx context.Context, link bucket.Link, kind w
 	if !slices.Contains(c.unheld, link.Key) {
 		return link, nil
 	}
-	space := c.newSpace()
+	space := c.NewSpace()
 	defer space.Close()
 	content, err := space.Produce(func(w io.Writer, _ *scratch.Space) error {
 		for i := range link.Sums {
@@ -130,18 +131,18 @@ func (c unheldCopier) copyIfUnheld(ctx context.Context, link bucket.Link, kind w
 	})
 	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) {
 		return link, fmt.Errorf("%w: the deleted fork had lost its hold on %s, which is gone or damaged; put that file back from a backup first",
-			ErrDamaged, link.Key)
+			jobs.ErrDamaged, link.Key)
 	} else if err != nil {
 		return link, err
 	}
-	return c.upload(ctx, c.repo.NewKey(c.state.Generation, kind), content)
+	return c.Upload(ctx, c.Repo.NewKey(c.state.Generation, kind), content)
 }
 
 func (c unheldCopier) copyLFS(ctx context.Context, fork *wal.Fork) error {
 	if len(within(sharedKeys(nil, nil, fork.Ancestors), c.unheld)) == 0 {
 		return nil
 	}
-	keys, err := c.copyUnheldLFS(ctx, fork.Ancestors, c.state, c.unheld)
+	keys, err := c.CopyUnheldLFS(ctx, fork.Ancestors, c.state, c.unheld)
 	if err != nil {
 		return err
 	}

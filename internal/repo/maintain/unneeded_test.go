@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
 )
 
 // withHint publishes the test's derived file, for a small repository.
@@ -81,7 +82,7 @@ func TestADerivedFileTakesNoMemoryInPlaceOfDisk(t *testing.T) {
 func TestACloneHasAGraphThatTheBucketDamagedMadeAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.startTending()
-		main := s.push("main", git.ID{}, chain(git.ID{}, minGraphObjects, 1024))
+		main := s.push("main", git.ID{}, chain(git.ID{}, derive.MinGraphObjects, 1024))
 		time.Sleep(time.Minute)
 		damaged := s.checkCovered()[0].Link
 		must(0, w.bucket.Delete(w.Context(), damaged.Key))

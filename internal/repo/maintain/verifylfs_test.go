@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const manyLFS = 32
@@ -65,7 +66,7 @@ func TestVerifyFindsALostLFSObject(t *testing.T) {
 		verify := func(repo wal.Repo, lost string) {
 			t.Helper()
 			_, err := w.start().Verify(w.Context(), repo, func(string) {})
-			if named := errors.Is(err, ErrDamaged) && strings.Contains(err.Error(), oidOf(lost)); named != (lost != "") || (err != nil && !named) {
+			if named := errors.Is(err, jobs.ErrDamaged) && strings.Contains(err.Error(), oidOf(lost)); named != (lost != "") || (err != nil && !named) {
 				t.Errorf("with %q lost, verify of %s gave %v", lost, repo, err)
 			}
 		}
@@ -111,7 +112,7 @@ func verifyAfterMending(t *testing.T, lost, stillLost int) (err error) {
 func TestVerifyPassesOnceALostLFSObjectIsUploadedAgain(t *testing.T) {
 	for _, lost := range []int{1, 2, manyLFS, manyLFS + 1, 3 * manyLFS} {
 		t.Run(fmt.Sprint(lost, " with one still lost"), func(t *testing.T) {
-			if err := verifyAfterMending(t, lost, 1); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), oidOf("model0")) {
+			if err := verifyAfterMending(t, lost, 1); !errors.Is(err, jobs.ErrDamaged) || !strings.Contains(err.Error(), oidOf("model0")) {
 				t.Errorf("got %v", err)
 			}
 		})
@@ -142,7 +143,7 @@ func (s *server) loseLFS(keys ...string) { must(0, s.bucket.Delete(s.Context(), 
 func (s *server) wantLostLFS(content string) {
 	s.Helper()
 	_, err := s.Verify(s.Context(), s.repo, nil)
-	named := errors.Is(err, ErrDamaged) && strings.Contains(err.Error(), "such as "+oidOf(content)+";")
+	named := errors.Is(err, jobs.ErrDamaged) && strings.Contains(err.Error(), "such as "+oidOf(content)+";")
 	if named != (content != "") || (err != nil && !named) {
 		s.Errorf("with only %q lost, verify of %s gave %v", content, s.repo, err)
 	}
@@ -247,7 +248,7 @@ func TestNamesOfLFSObjectsOutlastCheckpointsForksAndUndeleting(t *testing.T) {
 		verify := func(repo wal.Repo, lost bool) {
 			t.Helper()
 			_, err := w.start().Verify(w.Context(), repo, func(string) {})
-			named := errors.Is(err, ErrDamaged) && strings.Contains(err.Error(), oidOf("model")) && !strings.Contains(err.Error(), oidOf("elsewhere"))
+			named := errors.Is(err, jobs.ErrDamaged) && strings.Contains(err.Error(), oidOf("model")) && !strings.Contains(err.Error(), oidOf("elsewhere"))
 			if named != lost || (err != nil && !named) {
 				t.Errorf("verify of %s gave %v; is the object lost? %v", repo, err, lost)
 			}
@@ -415,7 +416,7 @@ func TestRepairPutsBackOrRebuildsAnLFSTable(t *testing.T) {
 			}
 			s.loseLFS(s.state().LFS.TableKeys()...)
 			s.gc()
-			if _, err := fork.Verify(w.Context(), child, nil); !errors.Is(err, ErrDamaged) || strings.Contains(err.Error(), string(testRepo)) {
+			if _, err := fork.Verify(w.Context(), child, nil); !errors.Is(err, jobs.ErrDamaged) || strings.Contains(err.Error(), string(testRepo)) {
 				t.Errorf("verify gives %v; want damage, and no ancestor's name", err)
 			}
 			for _, one := range []*server{s, fork} {

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // maxTickWait bounds how long a collection waits for a window that has ended by the store's clock to end in ticks too.
@@ -25,7 +26,7 @@ func newCollector(ctx context.Context, j *job) (c collector, err error) {
 	if err := j.readRetention(ctx); err != nil {
 		return c, err
 	}
-	err = j.step(ctx, taskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+	err = j.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		dates, err := j.dateAll(ctx, snap.State)
 		if err != nil {
 			return err
@@ -33,12 +34,12 @@ func newCollector(ctx context.Context, j *job) (c collector, err error) {
 		if err := j.logDates(ctx, snap.State, dates); err != nil {
 			return err
 		}
-		head, err := commit.ReadHead(ctx, j.config.Bucket, j.repo, commit.Head{})
+		head, err := commit.ReadHead(ctx, j.config.Bucket, j.Repo, commit.Head{})
 		if err != nil {
 			return err
 		}
 		c = collector{job: j, storeTime: head.Modified}
-		if err := j.confirmed(ctx, c.awaitWindow); err != nil {
+		if err := j.Confirmed(ctx, c.awaitWindow); err != nil {
 			return err
 		}
 		c, err = c.heedingAnswers(ctx)
@@ -49,11 +50,11 @@ func newCollector(ctx context.Context, j *job) (c collector, err error) {
 
 // notedDates returns the dates that the bucket has notes of, and a state lacks.
 func (j *job) notedDates(ctx context.Context, s *wal.State) (dates wal.Dates, _ error) {
-	for o, err := range bucket.Objects(ctx, j.config.Bucket, j.repo.DatePrefix(), "") {
+	for o, err := range bucket.Objects(ctx, j.config.Bucket, j.Repo.DatePrefix(), "") {
 		if err != nil {
 			return nil, fmt.Errorf("list the dates: %w", err)
 		}
-		note, isNote := j.repo.ParseDateKey(o.Key)
+		note, isNote := j.Repo.ParseDateKey(o.Key)
 		if date, ofLog := note.In(s); isNote && ofLog && !s.Dates.Implies(date) {
 			dates = dates.With(date)
 		}
@@ -72,7 +73,7 @@ func (j *job) dateAll(ctx context.Context, s *wal.State) (wal.Dates, error) {
 }
 
 func (j *job) logDates(ctx context.Context, s *wal.State, dates wal.Dates) error {
-	return j.propose(ctx, s, wal.Entry{Revoke: &wal.Revoke{}, Dates: dates})
+	return j.Propose(ctx, s, wal.Entry{Revoke: &wal.Revoke{}, Dates: dates})
 }
 
 // awaitWindow sets the collector's time.

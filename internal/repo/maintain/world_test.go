@@ -25,6 +25,7 @@ import (
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
+	"kedge.dev/kedge/internal/repo/verify"
 )
 
 const (
@@ -127,6 +128,14 @@ func (w *world) startWith(adjust func(*server, *replica.Config)) *server {
 		time.Sleep(time.Minute) // Lets the last timers fire.
 	})
 	return s
+}
+
+func (s *server) Verify(ctx context.Context, repo wal.Repo, progress func(string)) (verify.Verification, error) {
+	return s.Verifier.Verify(ctx, repo, progress)
+}
+
+func (s *server) Repair(ctx context.Context, repo wal.Repo, from verify.Source, dir string, progress func(string)) (verify.Repaired, error) {
+	return s.Verifier.Repair(ctx, repo, from, dir, progress)
 }
 
 // on returns the same server, at work on another repository.

@@ -15,7 +15,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 func TestVerifyNamesAnAncestorOnlyToAnAdministratorOfAll(t *testing.T) {
@@ -60,8 +60,8 @@ func TestDamageNamesNoOtherRepository(t *testing.T) {
 		_, web := newUpkeep(t, time.Hour)
 		x := &exchange{caller: web}
 		const form = "%w: %s is there; it has lost its hold on %s, which a sweep of %s may delete; run: kedge repo gc acme/web"
-		told := x.explain(fmt.Errorf(form, maintain.ErrDamaged, own, shared, "acme/we")).Message
-		equal(t, "the message", told, fmt.Errorf(form, maintain.ErrDamaged, own, path.Base(shared), "ANCESTOR").Error())
+		told := x.explain(fmt.Errorf(form, jobs.ErrDamaged, own, shared, "acme/we")).Message
+		equal(t, "the message", told, fmt.Errorf(form, jobs.ErrDamaged, own, path.Base(shared), "ANCESTOR").Error())
 	})
 }
 
@@ -74,7 +74,7 @@ func TestLossInAnAncestorsLogNamesNoAncestor(t *testing.T) {
 		var cancel context.CancelFunc
 		x.ctx, cancel = context.WithCancel(t.Context())
 		cancel() // So nothing is logged.
-		for _, err := range []error{lost, fmt.Errorf("%w: read the holds of %s: %w", maintain.ErrDamaged, hidden, lost)} {
+		for _, err := range []error{lost, fmt.Errorf("%w: read the holds of %s: %w", jobs.ErrDamaged, hidden, lost)} {
 			if told := x.explain(err).Message; strings.Contains(told, "zebra") || !strings.Contains(told, path.Base(lost.Link.Key)) {
 				t.Errorf("a fork's client is told %q, want only the last part of the key", told)
 			}

@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/server/reply"
 )
@@ -116,7 +117,7 @@ func (x *exchange) explain(err error) *Error {
 		return e
 	}
 	switch {
-	case errors.Is(err, browse.ErrNotFound), errors.Is(err, maintain.ErrNoRepository), errors.Is(err, maintain.ErrNotRecoverable):
+	case errors.Is(err, browse.ErrNotFound), errors.Is(err, jobs.ErrNoRepository), errors.Is(err, maintain.ErrNotRecoverable):
 		return problem(http.StatusNotFound, "%v", err)
 	case errors.Is(err, browse.ErrTooLarge):
 		return problem(http.StatusRequestEntityTooLarge, "%v", err)
@@ -130,7 +131,7 @@ func (x *exchange) explain(err error) *Error {
 		return &Error{Status: http.StatusConflict, Code: "full", Message: err.Error()}
 	case errors.Is(err, maintain.ErrQueued):
 		return &Error{Status: http.StatusServiceUnavailable, Code: CodeQueued, Message: err.Error()}
-	case errors.Is(err, maintain.ErrDamaged):
+	case errors.Is(err, jobs.ErrDamaged):
 		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: x.hideAncestors(err.Error())}
 	case errors.Is(err, cost.ErrBusy) && !errors.Is(err, replica.ErrUnknown):
 		return problem(http.StatusServiceUnavailable, "%v", cost.ErrBusy)

@@ -18,7 +18,9 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/repo/verify"
 )
 
 const (
@@ -100,7 +102,7 @@ func (h *Handler) collectForPeer(ctx context.Context, _ cluster.Member, body []b
 func requireLog(x *exchange) error {
 	position, err := x.caller.Position(x.ctx)
 	if err == nil && position == 0 {
-		return maintain.ErrNoRepository
+		return jobs.ErrNoRepository
 	}
 	return err
 }
@@ -162,9 +164,9 @@ func verifyRepo(x *exchange) error {
 	if err := requireLog(x); err != nil {
 		return err
 	}
-	runJob(x, func(ctx context.Context, progress func(string)) (maintain.Verification, error) {
-		v, err := x.Maintain.Verify(ctx, x.caller.Repo(), progress)
-		if errors.Is(err, maintain.ErrDamaged) {
+	runJob(x, func(ctx context.Context, progress func(string)) (verify.Verification, error) {
+		v, err := x.Maintain.Verifier.Verify(ctx, x.caller.Repo(), progress)
+		if errors.Is(err, jobs.ErrDamaged) {
 			err = &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: x.hideAncestors(err.Error())}
 		}
 		return v, err

@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/repo/verify"
 	"kedge.dev/kedge/internal/server/webhook"
 )
 
@@ -104,7 +105,7 @@ var bodies = map[string]any{
 	"Committed": Committed{}, "NewFork": NewFork{}, "Fork": Fork{}, "NewHook": NewHook{}, "Hooks": Hooks{},
 	"CreatedHook": CreatedHook{}, "Delivery": webhook.Delivery{}, "NewToken": NewToken{}, "Token": Token{},
 	"Revocation": Revocation{}, "Revoked": Revoked{}, "GCOptions": gcOptions{},
-	"ReportLine": JobLine[maintain.Report]{}, "VerificationLine": JobLine[maintain.Verification]{},
+	"ReportLine": JobLine[maintain.Report]{}, "VerificationLine": JobLine[verify.Verification]{},
 	"Deletions": Deletions{}, "Undelete": Undelete{}, "Undeleted": Undeleted{}, "Limits": Limits{}, "LimitChange": LimitChange{},
 	"SweepReportLine": JobLine[maintain.SweepReport]{},
 }

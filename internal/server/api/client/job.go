@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/repo/verify"
 	"kedge.dev/kedge/internal/server/api"
 )
 
@@ -29,8 +30,8 @@ func (c *Client) GC(ctx context.Context, repo string, o maintain.Options, progre
 }
 
 // Verify checks a repository in the bucket.
-func (c *Client) Verify(ctx context.Context, repo string, progress func(string)) (maintain.Verification, error) {
-	return runJob[maintain.Verification](ctx, c, "repos/"+repo+"/verify", nil, progress)
+func (c *Client) Verify(ctx context.Context, repo string, progress func(string)) (verify.Verification, error) {
+	return runJob[verify.Verification](ctx, c, "repos/"+repo+"/verify", nil, progress)
 }
 
 // Sweep collects the idle repositories, visiting perSecond of them a second.

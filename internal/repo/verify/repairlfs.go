@@ -1,4 +1,4 @@
-package maintain
+package verify
 
 import (
 	"cmp"
@@ -17,14 +17,15 @@ import (
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // allLFS repairs the LFS objects that a state keeps, and first the tables that name them.
 func (r *repair) allLFS(ctx context.Context, state *wal.State) error {
-	j := r.newJob(state.Repo, requestedAttempts, r.progress)
-	defer j.close()
-	return j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
-		lineages := keptLineages(snap.State)
+	j := r.NewJob(state.Repo, jobs.RequestedAttempts, r.progress)
+	defer j.Close()
+	return j.Step(ctx, jobs.TaskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
+		lineages := jobs.KeptLineages(snap.State)
 		if snap.Life != wal.Alive {
 			lineages = slices.Insert(lineages, 0, snap.LineageToPush())
 		}
@@ -32,11 +33,11 @@ func (r *repair) allLFS(ctx context.Context, state *wal.State) error {
 			if err := r.lfsTables(ctx, j, lineage[0].LFS.Tables); err != nil {
 				return err
 			}
-			objects, err := j.lfsObjects(ctx, lineage)
+			objects, err := j.LFSObjects(ctx, lineage)
 			switch lost, isLost := errors.AsType[*catalog.Unreadable](err); {
 			case isLost && i == 0: // Only the catalog that takes uploads can be changed.
-				err = cmp.Or(r.rebuildLFS(ctx, j, snap.State), errOvertaken)
-			case isLost && r.skips(j.repo, lost.Table.Link.Key):
+				err = cmp.Or(r.rebuildLFS(ctx, j, snap.State), replica.ErrOvertaken)
+			case isLost && r.skips(j.Repo, lost.Table.Link.Key):
 				err = nil
 			case isLost:
 				r.done.Lost, err = slices.Compact(append(r.done.Lost, lost.Table.Link.Key)), nil
@@ -52,14 +53,14 @@ func (r *repair) allLFS(ctx context.Context, state *wal.State) error {
 }
 
 // lfsTables puts back those of which the source has a copy. One that stays lost is not checked, so each fork that holds it is visited.
-func (r *repair) lfsTables(ctx context.Context, j *job, tables []wal.LFSTable) error {
+func (r *repair) lfsTables(ctx context.Context, j *jobs.Job, tables []wal.LFSTable) error {
 	lostBefore := len(r.done.Lost)
 	defer func() { r.done.Lost = r.done.Lost[:lostBefore] }()
 	for _, table := range tables {
 		if r.checked[table.Link.Key] {
 			continue
 		}
-		_, err := bucket.Read(ctx, r.config.Bucket, table.Link)
+		_, err := bucket.Read(ctx, r.Bucket, table.Link)
 		whole := err == nil
 		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) {
 			whole, err = r.linkedFile(ctx, j, []bucket.Link{table.Link})
@@ -73,9 +74,9 @@ func (r *repair) lfsTables(ctx context.Context, j *job, tables []wal.LFSTable) e
 }
 
 // rebuildLFS also names what only the source has, since objects may have been lost with their table.
-func (r *repair) rebuildLFS(ctx context.Context, j *job, s *wal.State) error {
-	j.progressf("A table of the LFS objects of %s has no good copy; naming those that are in the bucket or its copy instead", j.repo)
-	keys, err := catalog.Salvage(ctx, r.config.Bucket, s.LineageToPush())
+func (r *repair) rebuildLFS(ctx context.Context, j *jobs.Job, s *wal.State) error {
+	j.Progressf("A table of the LFS objects of %s has no good copy; naming those that are in the bucket or its copy instead", j.Repo)
+	keys, err := catalog.Salvage(ctx, r.Bucket, s.LineageToPush())
 	if err != nil {
 		return err
 	}
@@ -83,27 +84,27 @@ func (r *repair) rebuildLFS(ctx context.Context, j *job, s *wal.State) error {
 	if err != nil {
 		return err
 	}
-	return j.replaceLFS(ctx, s, append(keys, copied...))
+	return j.ReplaceLFS(ctx, s, append(keys, copied...))
 }
 
 // lfsObjects repairs those of a lineage.
-func (r *repair) lfsObjects(ctx context.Context, j *job, lineage []wal.Ancestor, objects []lfsObject) error {
+func (r *repair) lfsObjects(ctx context.Context, j *jobs.Job, lineage []wal.Ancestor, objects []jobs.LFSObject) error {
 	unnamed, err := r.unnamedLFS(ctx, lineage)
 	if err != nil {
 		return err
 	}
 	for _, object := range slices.Concat(objects, unnamed) {
-		if r.skips(j.repo, object.String()) {
+		if r.skips(j.Repo, object.String()) {
 			continue
 		}
-		err := ErrDamaged
-		if !object.lost {
-			err = verifyLFSObject(ctx, r.config.Bucket, object)
+		err := jobs.ErrDamaged
+		if !object.Lost {
+			err = verifyLFSObject(ctx, r.Bucket, object)
 		}
 		if errors.Is(err, bucket.ErrNotFound) {
-			err = j.unlessPurged(ctx, lineage[0].Incarnation, err)
+			err = unlessPurged(ctx, j, lineage[0].Incarnation, err)
 		}
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, jobs.ErrDamaged) {
 			err = r.putBackLFS(ctx, j, object)
 		}
 		if err != nil {
@@ -133,7 +134,7 @@ func (r *repair) copiedLFS(ctx context.Context, lineage []wal.Ancestor) (keys []
 }
 
 // unnamedLFS returns the objects of format 4 that the source has. Nothing else names one that was lost with its note.
-func (r *repair) unnamedLFS(ctx context.Context, lineage []wal.Ancestor) ([]lfsObject, error) {
+func (r *repair) unnamedLFS(ctx context.Context, lineage []wal.Ancestor) ([]jobs.LFSObject, error) {
 	if !lineage[0].LFS.Partial {
 		return nil, nil
 	}
@@ -141,10 +142,10 @@ func (r *repair) unnamedLFS(ctx context.Context, lineage []wal.Ancestor) ([]lfsO
 	if err != nil {
 		return nil, err
 	}
-	return statLFS(ctx, r.config.Bucket, slices.DeleteFunc(keys, func(key wal.LFSKey) bool { return !key.Format4 }))
+	return jobs.StatLFS(ctx, r.Bucket, slices.DeleteFunc(keys, func(key wal.LFSKey) bool { return !key.Format4 }))
 }
 
-func (r *repair) putBackLFS(ctx context.Context, j *job, object lfsObject) error {
+func (r *repair) putBackLFS(ctx context.Context, j *jobs.Job, object jobs.LFSObject) error {
 	lostBefore := len(r.done.Lost)
 	hasCopy := false
 	found, err := r.putBack(ctx, object.String(), nil, func(content *scratch.Spool) bool {
@@ -153,7 +154,7 @@ func (r *repair) putBackLFS(ctx context.Context, j *job, object lfsObject) error
 		_, err := io.Copy(hash, content.Reader())
 		return err == nil && hex.EncodeToString(hash.Sum(nil)) == object.OID
 	})
-	if object.lost && !hasCopy { // That matters only if something points to it.
+	if object.Lost && !hasCopy { // That matters only if something points to it.
 		r.done.Lost, r.lacksLFS = r.done.Lost[:lostBefore], true
 	}
 	if !found || err != nil {
@@ -161,22 +162,22 @@ func (r *repair) putBackLFS(ctx context.Context, j *job, object lfsObject) error
 	}
 	marker := object.LFSKey
 	marker.Damaged = true
-	err = j.confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+	err = j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 		// A fork that has lost its hold still needs the object, though the owner's sweep would not spare it.
-		if keepsLFS(snap.State, object.LFSPrefix()) {
+		if jobs.KeepsLFS(snap.State, object.LFSPrefix()) {
 			return nil
 		}
 		return r.deleteIfSwept(ctx, object.String())
 	})
-	return cmp.Or(err, r.config.Bucket.Delete(ctx, marker.String()))
+	return cmp.Or(err, r.Bucket.Delete(ctx, marker.String()))
 }
 
 // undeleted returns the deleted repositories that live on in one of some others. Each is checked there, where a push can mend it.
 func (r *repair) undeleted(ctx context.Context, users []wal.Repo) (map[wal.Incarnation]bool, error) {
 	found := map[wal.Incarnation]bool{}
 	for i := 0; i < len(users) && r.lacksLFS; i++ {
-		j := r.newJob(users[i], requestedAttempts, r.progress)
-		err := j.step(ctx, taskVerify, func(_ context.Context, snap *replica.Snapshot) error {
+		j := r.NewJob(users[i], jobs.RequestedAttempts, r.progress)
+		err := j.Step(ctx, jobs.TaskVerify, func(_ context.Context, snap *replica.Snapshot) error {
 			earlier := slices.Clip(snap.Ancestors)
 			for _, d := range snap.Recoverable {
 				earlier = append(earlier, d.Fork.Ancestors[1:]...)
@@ -186,7 +187,7 @@ func (r *repair) undeleted(ctx context.Context, users []wal.Repo) (map[wal.Incar
 			}
 			return nil
 		})
-		j.close()
+		j.Close()
 		if err != nil {
 			return nil, err
 		}
@@ -196,13 +197,13 @@ func (r *repair) undeleted(ctx context.Context, users []wal.Repo) (map[wal.Incar
 
 // checkNoLFSLost fails for an object that neither the bucket nor the source has a key for.
 func (r *repair) checkNoLFSLost(ctx context.Context, repo wal.Repo, undeleted map[wal.Incarnation]bool) error {
-	j := r.newJob(repo, requestedAttempts, r.progress)
-	defer j.close()
-	return j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
-		v := &verifier{job: j, snap: snap}
+	j := r.NewJob(repo, jobs.RequestedAttempts, r.progress)
+	defer j.Close()
+	return j.Step(ctx, jobs.TaskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
+		v := &verifier{Job: j, snap: snap}
 		lost, err := r.lostLFS(ctx, j, snap.Lineage())
 		if err == nil && (snap.Life == wal.Alive || !undeleted[snap.Incarnation()]) {
-			err = v.unlessPurged(ctx, snap.Incarnation(), v.verifyNoLFSLost(ctx, lost))
+			err = unlessPurged(ctx, v.Job, snap.Incarnation(), v.verifyNoLFSLost(ctx, lost))
 		}
 		for i := 0; i < len(snap.Recoverable) && r.lacksLFS && err == nil; i++ {
 			if !undeleted[snap.Recoverable[i].Fork.Ancestors[0].Incarnation] {
@@ -216,24 +217,24 @@ func (r *repair) checkNoLFSLost(ctx context.Context, repo wal.Repo, undeleted ma
 // checkDeletedLFS does the same for one of the name's repositories that can be undeleted.
 func (r *repair) checkDeletedLFS(ctx context.Context, v *verifier, i int) error {
 	d := v.snap.Recoverable[i]
-	lost, err := r.lostLFS(ctx, v.job, d.Fork.Ancestors)
+	lost, err := r.lostLFS(ctx, v.Job, d.Fork.Ancestors)
 	if lost.count() == 0 || err != nil {
 		return err
 	}
 	err = v.snap.WithDeleted(ctx, i, func(files []*pack.File, _ *refs.Map) error { return v.verifyPointers(ctx, files, lost, false) })
-	if err := v.unlessPurged(ctx, d.Fork.Ancestors[0].Incarnation, err); err != nil {
+	if err := unlessPurged(ctx, v.Job, d.Fork.Ancestors[0].Incarnation, err); err != nil {
 		return fmt.Errorf("in the repository that was deleted at position %d, and can be undeleted: %w", d.Position, err)
 	}
 	return nil
 }
 
-func (r *repair) lostLFS(ctx context.Context, j *job, lineage []wal.Ancestor) (lfsLosses, error) {
-	objects, err := j.lfsObjects(ctx, lineage)
+func (r *repair) lostLFS(ctx context.Context, j *jobs.Job, lineage []wal.Ancestor) (lfsLosses, error) {
+	objects, err := j.LFSObjects(ctx, lineage)
 	lost := lossesAmong(objects, func(key wal.LFSKey) bool {
-		return j.repo == r.done.Repo || key.Repo == r.done.Repo || r.checked[key.String()]
+		return j.Repo == r.done.Repo || key.Repo == r.done.Repo || r.checked[key.String()]
 	})
-	if err == nil && j.repo == r.done.Repo {
-		lost.nameless, err = catalog.Nameless(ctx, r.config.Bucket, lineage)
+	if err == nil && j.Repo == r.done.Repo {
+		lost.nameless, err = catalog.Nameless(ctx, r.Bucket, lineage)
 	}
 	return lost, err
 }

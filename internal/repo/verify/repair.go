@@ -1,4 +1,4 @@
-package maintain
+package verify
 
 import (
 	"cmp"
@@ -19,6 +19,8 @@ import (
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // maxPutsBack bounds the tries at one file of the log. A read that began before it was put back can still report it lost.
@@ -44,7 +46,7 @@ type Repaired struct {
 // Repair puts back the files of a repository that the bucket has lost or damaged. It
 // stores only what a confirmed state or a hold names, and only bytes that match its hash.
 func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDir string, progress func(string)) (Repaired, error) {
-	r := &repair{env: s.env, from: from, tempDir: tempDir, progress: progress, done: Repaired{Repo: repo}}
+	r := &repair{Service: s, from: from, tempDir: tempDir, progress: progress, done: Repaired{Repo: repo}}
 	r.checked = map[string]bool{}
 	r.parts, r.damagedFor = map[string][]bucket.Link{}, map[string]wal.Repo{}
 	forks, err := r.everything(ctx, repo)
@@ -85,15 +87,15 @@ func (r *repair) everything(ctx context.Context, repo wal.Repo) (forks []wal.Rep
 // derivedFiles puts back those of which the source has a copy, and drops the rest, to be made again.
 // A deleted repository can drop none, so there they stay lost.
 func (r *repair) derivedFiles(ctx context.Context) error {
-	j := r.newJob(r.done.Repo, requestedAttempts, r.progress)
-	defer j.close()
+	j := r.NewJob(r.done.Repo, jobs.RequestedAttempts, r.progress)
+	defer j.Close()
 	var bad []bucket.Link
 	var alive bool
-	err := j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
+	err := j.Step(ctx, jobs.TaskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
 		bad = nil
 		alive = snap.Life == wal.Alive
 		for _, d := range snap.Derived {
-			if err := (deriver{job: j, snap: snap}).matches(ctx, d); isBadFile(err) {
+			if err := derive.Matches(ctx, j, snap, d); derive.IsBadFile(err) {
 				bad = append(bad, d.Link)
 			} else if err != nil {
 				return err
@@ -112,25 +114,25 @@ func (r *repair) derivedFiles(ctx context.Context) error {
 	}
 	r.done.Lost = r.done.Lost[:lostBefore]
 	r.progress("Dropping the derived files that have no good copy; they will be made again")
-	return dropBadDerived(ctx, j, deriver.matches)
+	return derive.DropBad(ctx, j, derive.Matches)
 }
 
 // sharedRecord comes last, so that a copy is checked for every fork's packs before it replaces them.
 func (r *repair) sharedRecord(ctx context.Context, key string) error {
 	if slices.Contains(r.done.PutBack, key) && !slices.ContainsFunc(r.parts[key], func(link bucket.Link) bool {
-		_, err := bucket.Read(ctx, r.config.Bucket, link)
+		_, err := bucket.Read(ctx, r.Bucket, link)
 		return err != nil
 	}) {
 		return nil
 	}
-	j := r.newJob(r.damagedFor[key], requestedAttempts, r.progress)
-	defer j.close()
+	j := r.NewJob(r.damagedFor[key], jobs.RequestedAttempts, r.progress)
+	defer j.Close()
 	_, err := r.linkedFile(ctx, j, r.parts[key])
 	return err
 }
 
 type repair struct {
-	*env
+	*Service
 	from     Source
 	tempDir  string
 	progress func(string)
@@ -152,14 +154,14 @@ func (r *repair) skips(user wal.Repo, key string) bool {
 
 // files repairs all that a repository links. It returns its state, or nil if that is lost.
 func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, err error) {
-	j := r.newJob(repo, requestedAttempts, r.progress)
-	defer j.close()
+	j := r.NewJob(repo, jobs.RequestedAttempts, r.progress)
+	defer j.Close()
 	var links []bucket.Link
 	// One file of the log leads to the next, so their losses come to light in turn.
 	for tries, late := map[string]int{}, 0; ; {
-		err := j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+		err := j.Step(ctx, jobs.TaskVerify, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 			state = snap.State
-			links, err = j.storedLinks(ctx, snap)
+			links, err = j.StoredLinks(ctx, snap)
 			return err
 		})
 		if err == nil {
@@ -181,7 +183,7 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 		}
 	}
 	if state.Position == 0 {
-		return nil, ErrNoRepository
+		return nil, jobs.ErrNoRepository
 	}
 	if err := r.recordsInIndex(ctx, j); err != nil {
 		return nil, err
@@ -193,7 +195,7 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 			byKey[link.Key] = append(byKey[link.Key], link)
 		}
 	}
-	j.progressf("Reading %d files of %s from the bucket", len(byKey), repo)
+	j.Progressf("Reading %d files of %s from the bucket", len(byKey), repo)
 	keys := slices.Sorted(maps.Keys(byKey))
 	verdicts := make([]error, len(keys))
 	var group errgroup.Group
@@ -230,8 +232,8 @@ func areWhole(links []bucket.Link) bool {
 }
 
 // recordsInIndex puts back the records that the index carries or keeps, which need no source.
-func (r *repair) recordsInIndex(ctx context.Context, j *job) error {
-	head, err := commit.ReadHead(ctx, r.config.Bucket, j.repo, commit.Head{})
+func (r *repair) recordsInIndex(ctx context.Context, j *jobs.Job) error {
+	head, err := commit.ReadHead(ctx, r.Bucket, j.Repo, commit.Head{})
 	if err != nil {
 		return err
 	}
@@ -243,9 +245,9 @@ func (r *repair) recordsInIndex(ctx context.Context, j *job) error {
 	return err
 }
 
-func (r *repair) recordInIndex(ctx context.Context, j *job, record wal.RecordRef) error {
-	link := record.Link(j.repo)
-	if _, err := bucket.Read(ctx, r.config.Bucket, link); !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrMismatch) {
+func (r *repair) recordInIndex(ctx context.Context, j *jobs.Job, record wal.RecordRef) error {
+	link := record.Link(j.Repo)
+	if _, err := bucket.Read(ctx, r.Bucket, link); !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrMismatch) {
 		return err
 	}
 	if err := r.put(ctx, link.Key, scratch.SpoolOf(record.Carried)); err != nil {
@@ -255,7 +257,7 @@ func (r *repair) recordInIndex(ctx context.Context, j *job, record wal.RecordRef
 }
 
 // linkedFile puts back the file that some links are into.
-func (r *repair) linkedFile(ctx context.Context, j *job, links []bucket.Link) (found bool, err error) {
+func (r *repair) linkedFile(ctx context.Context, j *jobs.Job, links []bucket.Link) (found bool, err error) {
 	key := links[0].Key
 	var parts []bucket.Link
 	if !areWhole(links) {
@@ -274,8 +276,8 @@ func (r *repair) linkedFile(ctx context.Context, j *job, links []bucket.Link) (f
 }
 
 // keepIfWanted follows the putting back of a linked file.
-func (r *repair) keepIfWanted(ctx context.Context, j *job, link bucket.Link) error {
-	if linked, _ := loss.Linked(ctx, j.repo, j.replica, link); linked { // If it cannot tell, the sweep's rule must.
+func (r *repair) keepIfWanted(ctx context.Context, j *jobs.Job, link bucket.Link) error {
+	if linked, _ := loss.Linked(ctx, j.Repo, j.Replica, link); linked { // If it cannot tell, the sweep's rule must.
 		return nil
 	}
 	return r.deleteIfSwept(ctx, link.Key)
@@ -319,7 +321,7 @@ func (r *repair) put(ctx context.Context, key string, content *scratch.Spool) er
 		}
 		content = scratch.SpoolOf(wal.WithNewWriteNonce(object))
 	}
-	if err := r.config.Bucket.Put(ctx, key, content, content.Len()); err != nil {
+	if err := r.Bucket.Put(ctx, key, content, content.Len()); err != nil {
 		return err
 	}
 	r.notePutBack(key)
@@ -336,29 +338,29 @@ func (r *repair) notePutBack(key string) {
 // sweep may have passed already, and what was purged must not return. Only the file's
 // owner can say, since a fork that has let go of it need not be its last user.
 func (r *repair) deleteIfSwept(ctx context.Context, key string) error {
-	j := r.newJob(wal.OwnerOf(key), requestedAttempts, r.progress)
-	defer j.close()
-	plan, err := planSweep(ctx, j)
+	j := r.NewJob(wal.OwnerOf(key), jobs.RequestedAttempts, r.progress)
+	defer j.Close()
+	swept, err := r.MaySweep(ctx, j, key)
 	if err != nil {
-		return fmt.Errorf("%s is back, but may no longer be wanted; run kedge repo gc %s once that works: %w", key, j.repo, err)
+		return fmt.Errorf("%s is back, but may no longer be wanted; run kedge repo gc %s once that works: %w", key, j.Repo, err)
 	}
-	if !plan.mayDelete(key) {
+	if !swept {
 		return nil
 	}
 	r.done.PutBack = slices.DeleteFunc(r.done.PutBack, func(other string) bool { return other == key })
-	return r.config.Bucket.Delete(ctx, key)
+	return r.Bucket.Delete(ctx, key)
 }
 
 // heldFiles repairs what only forks use. A hold has only keys, and the hashes are in the fork's log.
 // If an LFS object is still lost it returns every fork, since any may be the only one that points to it.
 func (r *repair) heldFiles(ctx context.Context, state *wal.State) (forks []wal.Repo, _ error) {
-	j := r.newJob(state.Repo, requestedAttempts, r.progress)
-	defer j.close()
-	shares, err := lender{j}.allShares(ctx, state)
+	j := r.NewJob(state.Repo, jobs.RequestedAttempts, r.progress)
+	defer j.Close()
+	shares, err := r.Shares(ctx, j, state)
 	if err != nil {
 		return nil, err
 	}
-	unchecked := func(key string) bool { return !keepsLFS(state, key) && !r.checked[key] }
+	unchecked := func(key string) bool { return !jobs.KeepsLFS(state, key) && !r.checked[key] }
 	for _, share := range shares {
 		for _, holder := range share.Holders {
 			if !slices.ContainsFunc(share.Keys, unchecked) {
@@ -368,7 +370,7 @@ func (r *repair) heldFiles(ctx context.Context, state *wal.State) (forks []wal.R
 			if fork != nil && err == nil {
 				err = r.allLFS(ctx, fork)
 			}
-			if err != nil && !errors.Is(err, ErrNoRepository) {
+			if err != nil && !errors.Is(err, jobs.ErrNoRepository) {
 				return nil, err
 			}
 		}

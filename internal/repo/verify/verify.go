@@ -1,4 +1,5 @@
-package maintain
+// Package verify checks what the bucket holds of a repository, and puts back what it has lost or damaged.
+package verify
 
 import (
 	"cmp"
@@ -20,13 +21,23 @@ import (
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // verifyReads bounds the chunks that are read from the bucket at once.
 const verifyReads = 8
 
-// ErrDamaged means that what is in the bucket breaks one of the log's rules.
-var ErrDamaged = errors.New("repository is damaged")
+// A Service verifies and repairs repositories.
+type Service struct {
+	*jobs.Env
+	// Unheld returns the keys of other repositories that a fork uses, and that nothing keeps for it.
+	Unheld func(context.Context, *jobs.Job, *replica.Snapshot) ([]string, error)
+	// Shares returns what a repository keeps for its forks.
+	Shares func(context.Context, *jobs.Job, *wal.State) ([]wal.Share, error)
+	// MaySweep reports whether a sweep of the job's repository would delete a key.
+	MaySweep func(_ context.Context, _ *jobs.Job, key string) (bool, error)
+}
 
 // A Verification says how much [Service.Verify] found to be in order.
 type Verification struct {
@@ -53,33 +64,34 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 	if err := cost.Of(ctx).Reserve("verify", verifyReads*bucket.ChunkBytes); err != nil {
 		return v, err
 	}
-	j := s.newJob(repo, requestedAttempts, progress)
-	defer j.close()
-	err = j.step(ctx, taskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
+	j := s.NewJob(repo, jobs.RequestedAttempts, progress)
+	defer j.Close()
+	err = j.Step(ctx, jobs.TaskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Life == wal.Unborn && snap.Deleted == 0 {
-			return ErrNoRepository // A refusal can begin a log, even where one has been lost.
+			return jobs.ErrNoRepository // A refusal can begin a log, even where one has been lost.
 		}
-		checker := &verifier{job: j, snap: snap}
+		checker := &verifier{Job: j, snap: snap, unheld: s.Unheld}
 		err := checker.verify(ctx)
 		v = checker.found
 		return err
 	})
 	if loss.Is(err) {
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		err = fmt.Errorf("%w: %w", jobs.ErrDamaged, err)
 	}
 	return v, err
 }
 
 // A verifier checks one snapshot.
 type verifier struct {
-	*job
-	snap  *replica.Snapshot
-	found Verification
+	*jobs.Job
+	snap   *replica.Snapshot
+	found  Verification
+	unheld func(context.Context, *jobs.Job, *replica.Snapshot) ([]string, error)
 }
 
 func (v *verifier) verify(ctx context.Context) error {
 	s := v.snap.State
-	v.found = Verification{Repo: v.repo, Position: s.Position, Oldest: history.OldestReadable(s), Packs: len(s.Packs)}
+	v.found = Verification{Repo: v.Repo, Position: s.Position, Oldest: history.OldestReadable(s), Packs: len(s.Packs)}
 	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyHolds, v.verifyRefs, v.verifyPacks, v.verifyDerived, v.verifyLFS} {
 		if err := check(ctx); err != nil {
 			return err
@@ -90,16 +102,16 @@ func (v *verifier) verify(ctx context.Context) error {
 
 // verifyFiles reads from the bucket itself, since a replica's files prove nothing about it.
 func (v *verifier) verifyFiles(ctx context.Context) error {
-	links, err := v.storedLinks(ctx, v.snap)
+	links, err := v.StoredLinks(ctx, v.snap)
 	if err != nil {
 		return err
 	}
-	v.progressf("Reading %d files from the bucket", len(links))
+	v.Progressf("Reading %d files from the bucket", len(links))
 	v.found.Files = len(links)
 	for _, link := range links {
 		v.found.Bytes += link.Size
 	}
-	if err := verifyLinks(ctx, v.job, links); err != nil {
+	if err := verifyLinks(ctx, v.Job, links); err != nil {
 		return err
 	}
 	return v.verifyRecordsInIndex(ctx)
@@ -110,10 +122,10 @@ func (v *verifier) verifyFiles(ctx context.Context) error {
 func (v *verifier) verifyRecordsInIndex(ctx context.Context) error {
 	index := v.snap.Head.Index
 	for _, u := range index.Unsettled {
-		link := index.Record(u.Record).Link(v.repo)
-		switch _, err := bucket.Read(ctx, v.config.Bucket, link); {
+		link := index.Record(u.Record).Link(v.Repo)
+		switch _, err := bucket.Read(ctx, v.Bucket, link); {
 		case errors.Is(err, bucket.ErrMismatch):
-			return &loss.Error{Repo: v.repo, Link: link, Damaged: true}
+			return &loss.Error{Repo: v.Repo, Link: link, Damaged: true}
 		case err != nil && !errors.Is(err, bucket.ErrNotFound):
 			return err
 		}
@@ -121,7 +133,7 @@ func (v *verifier) verifyRecordsInIndex(ctx context.Context) error {
 	return nil
 }
 
-func verifyLinks(ctx context.Context, j *job, links []bucket.Link) error {
+func verifyLinks(ctx context.Context, j *jobs.Job, links []bucket.Link) error {
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(verifyReads)
 	for _, link := range links {
@@ -132,12 +144,12 @@ func verifyLinks(ctx context.Context, j *job, links []bucket.Link) error {
 	return group.Wait()
 }
 
-func verifyChunk(ctx context.Context, j *job, link bucket.Link, i int) error {
+func verifyChunk(ctx context.Context, j *jobs.Job, link bucket.Link, i int) error {
 	start, end := link.Chunk(i)
-	err := j.replica.Judge(ctx, loss.ReadChunk(ctx, j.config.Bucket, link, i, make([]byte, end-start)))
+	err := j.Replica.Judge(ctx, loss.ReadChunk(ctx, j.Bucket, link, i, make([]byte, end-start)))
 	if errors.Is(err, bucket.ErrNotFound) {
 		// If it has been superseded and swept since the snapshot, nothing is wrong.
-		if linked, unsure := loss.Linked(ctx, j.repo, j.replica, link); !linked {
+		if linked, unsure := loss.Linked(ctx, j.Repo, j.Replica, link); !linked {
 			return unsure
 		}
 	}
@@ -145,12 +157,12 @@ func verifyChunk(ctx context.Context, j *job, link bucket.Link, i int) error {
 }
 
 func (v *verifier) verifyHolds(ctx context.Context) error {
-	unheld, err := borrower{v.job}.unheldKeys(ctx, v.snap)
+	unheld, err := v.unheld(ctx, v.Job, v.snap)
 	if err != nil || len(unheld) == 0 {
 		return err
 	}
 	return fmt.Errorf("%w: it has lost its hold on %s, which a sweep of %s may delete; to copy what it borrows, run: kedge repo gc %s",
-		ErrDamaged, unheld[0], wal.OwnerOf(unheld[0]), v.repo)
+		jobs.ErrDamaged, unheld[0], wal.OwnerOf(unheld[0]), v.Repo)
 }
 
 // verifyRefs replays the events. It holds a value for each ref that they change.
@@ -161,16 +173,16 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 		return err
 	}
 	objects := pack.NewSet(nil, files...)
-	v.progressf("Checking %d refs and their history", s.RefCount)
+	v.Progressf("Checking %d refs and their history", s.RefCount)
 	values := make(map[string]git.ID)
-	for event, err := range history.After(ctx, s, v.replica.ReadFile, history.Oldest(s)) {
+	for event, err := range history.After(ctx, s, v.Replica.ReadFile, history.Oldest(s)) {
 		if err != nil {
 			return err
 		}
 		v.found.Events++
 		for _, u := range event.Updates {
 			if last, known := values[u.Name]; known && last != u.Old {
-				return fmt.Errorf("%w: the history of %s has a gap before position %d", ErrDamaged, u.Name, event.Position)
+				return fmt.Errorf("%w: the history of %s has a gap before position %d", jobs.ErrDamaged, u.Name, event.Position)
 			}
 			if err := cmp.Or(stored(objects, u.Name, u.Old), cost.Check(ctx)); err != nil {
 				return err
@@ -193,11 +205,11 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 			return err
 		}
 		if ref.ID != last {
-			return fmt.Errorf("%w: %s is %v, but its history ends at %v", ErrDamaged, name, ref.ID, last)
+			return fmt.Errorf("%w: %s is %v, but its history ends at %v", jobs.ErrDamaged, name, ref.ID, last)
 		}
 	}
 	if v.found.Refs != s.RefCount {
-		return fmt.Errorf("%w: there are %d refs, but the log counts %d", ErrDamaged, v.found.Refs, s.RefCount)
+		return fmt.Errorf("%w: there are %d refs, but the log counts %d", jobs.ErrDamaged, v.found.Refs, s.RefCount)
 	}
 	return nil
 }
@@ -205,7 +217,7 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 func stored(objects *pack.Set, name string, id git.ID) error {
 	_, ok, err := objects.Find(id)
 	if !ok && err == nil && !id.IsZero() {
-		return fmt.Errorf("%w: %v, a retained value of %s, is not stored", ErrDamaged, id, name)
+		return fmt.Errorf("%w: %v, a retained value of %s, is not stored", jobs.ErrDamaged, id, name)
 	}
 	return err
 }
@@ -217,13 +229,13 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	v.progressf("Checking the objects of %d packs", len(packs))
+	v.Progressf("Checking the objects of %d packs", len(packs))
 	group, ctx := errgroup.WithContext(ctx)
 	workers := max(1, min(len(files), runtime.GOMAXPROCS(0)/2))
 	group.SetLimit(workers)
 	cost.Of(ctx).Widen(workers)
 	defer cost.Of(ctx).Widen(1)
-	growing := v.newSource(nil)
+	growing := v.NewSource(nil)
 	for i, f := range files {
 		before, prefix := growing, growing.With(f)
 		growing = prefix
@@ -235,7 +247,7 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 				err = verifyClosed(ctx, prefix, f)
 			}
 			if errors.Is(err, pack.ErrUnsound) || (errors.Is(err, pack.ErrMissing) && !errors.Is(err, pack.ErrCollected)) {
-				err = fmt.Errorf("%w: %w", ErrDamaged, err)
+				err = fmt.Errorf("%w: %w", jobs.ErrDamaged, err)
 			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", packs[i].Link.Name(), err)
@@ -248,12 +260,13 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 
 // noteEmptyDeltas names what an earlier version may have stored. It is no damage, since no client is sent it.
 func (v *verifier) noteEmptyDeltas(p *wal.Pack, f *pack.File) {
-	if has, _ := hasEmptyDelta(f); has { // The other checks meet any error.
-		v.progressf("%s has the empty file or folder as a delta, which Git cannot read. It is sent whole, and kedge repo gc stores it so", p.Link.Name())
+	if has, _ := HasEmptyDelta(f); has { // The other checks meet any error.
+		v.Progressf("%s has the empty file or folder as a delta, which Git cannot read. It is sent whole, and kedge repo gc stores it so", p.Link.Name())
 	}
 }
 
-func hasEmptyDelta(f *pack.File) (bool, error) {
+// HasEmptyDelta reports whether a pack has the empty file or folder as a delta.
+func HasEmptyDelta(f *pack.File) (bool, error) {
 	for _, t := range []git.Type{git.TypeBlob, git.TypeTree} {
 		if o, ok, err := f.Find(git.Hash(t, nil)); err != nil || (ok && o.IsEmptyDelta()) {
 			return err == nil, err
@@ -291,7 +304,7 @@ func verifyNamed(prefix *pack.Set, o pack.Object) error {
 	return prune.Links(o.Type, base, body, func(id git.ID) error {
 		named, err := prefix.Get(id)
 		if err == nil && o.Type == git.TypeCommit && named.Level >= o.Level {
-			return fmt.Errorf("%w: the commit is not above its parent", ErrDamaged)
+			return fmt.Errorf("%w: the commit is not above its parent", jobs.ErrDamaged)
 		}
 		return err
 	})
@@ -300,19 +313,19 @@ func verifyNamed(prefix *pack.Set, o pack.Object) error {
 // verifyDerived checks every derived file that the log still names afterwards.
 func (v *verifier) verifyDerived(ctx context.Context) error {
 	for _, d := range v.snap.Derived {
-		v.progressf("Checking %s", d.Link.Key)
+		v.Progressf("Checking %s", d.Link.Key)
 		v.found.Files++
 		v.found.Bytes += d.Link.Size
-		err := deriver{job: v.job, snap: v.snap}.isRight(ctx, d)
-		if isBadFile(err) {
+		err := derive.IsRight(ctx, v.Job, v.snap, d)
+		if derive.IsBadFile(err) {
 			fault := err
-			err = v.confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
+			err = v.Confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
 				if !slices.Contains(wal.DerivedKeys(now.Derived), d.Link.Key) {
 					return nil
 				}
 				return fmt.Errorf("%w: the derived file %s is missing or wrong (%s); nothing is lost; "+
 					"to have it made again, delete that key from the bucket and run: kedge repo gc %s",
-					ErrDamaged, d.Link.Key, fault.Error(), v.repo)
+					jobs.ErrDamaged, d.Link.Key, fault.Error(), v.Repo)
 			})
 		}
 		if err != nil {

@@ -1,4 +1,4 @@
-package maintain
+package derive
 
 import (
 	"bytes"
@@ -12,16 +12,17 @@ import (
 	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // The commit graph is kept in layers, each for a run of packs. A repack drops the layers from
 // its inputs on, and they are made again, so their cost follows that of the repacks.
 const (
-	// minGraphObjects is the size of the smallest repository that gets a graph. A layer ends with
+	// MinGraphObjects is the size of the smallest repository that gets a graph. A layer ends with
 	// the pack that brings it to that size, so that a large one is not made again for a small repack.
-	minGraphObjects = 4096
-	// A layer is added once so many objects lie beyond those that are covered.
-	minLayerObjects = 256
+	MinGraphObjects = 4096
+	// MinLayerObjects must lie beyond those that are covered, for a layer to be added.
+	MinLayerObjects = 256
 
 	// scanCacheBytes bounds the resolved objects of the making of one derived file.
 	scanCacheBytes = 64 << 20
@@ -30,15 +31,15 @@ const (
 // updateGraph adds a layer for the first packs that have none.
 func (r deriver) updateGraph(ctx context.Context) error {
 	snap := r.snap
-	packs := mergeable(snap.State)
+	packs := snap.Mergeable()
 	if r.quiet {
 		packs = snap.Packs
 	}
-	if collecting(snap.State) || r.inHurry() {
+	if snap.Collecting() || r.hurried() {
 		return nil
 	}
 	files, err := snap.Files(ctx, packs)
-	if err != nil || countObjects(files) < minGraphObjects {
+	if err != nil || jobs.CountObjects(files) < MinGraphObjects {
 		return err
 	}
 	covered := make([]bool, len(snap.Packs)+1)
@@ -48,34 +49,27 @@ func (r deriver) updateGraph(ctx context.Context) error {
 		}
 	}
 	first := slices.Index(covered, false)
-	if first >= len(files) || countObjects(files[first:]) < minLayerObjects {
+	if first >= len(files) || jobs.CountObjects(files[first:]) < MinLayerObjects {
 		return nil
 	}
 	end := first + 1
-	for end < len(files) && !covered[end] && countObjects(files[first:end]) < minGraphObjects {
+	for end < len(files) && !covered[end] && jobs.CountObjects(files[first:end]) < MinGraphObjects {
 		end++
 	}
-	r.progressf("Adding %d objects to the commit graph", countObjects(files[first:end]))
+	r.Progressf("Adding %d objects to the commit graph", jobs.CountObjects(files[first:end]))
 	return cmp.Or(r.replace(ctx, nil, func(w io.Writer) (wal.Derived, error) {
 		return wal.Derived{Kind: wal.KindGraph, From: first, Packs: end}, writeLayer(ctx, w, files[:end], first)
 	}), errMore)
 }
 
-// isTooSmallToDerive reports whether a repository has no derived files, and too few objects for a graph.
-func isTooSmallToDerive(ctx context.Context, j *job) (small bool, err error) {
-	err = j.step(ctx, taskDerive, func(ctx context.Context, snap *replica.Snapshot) error {
+// IsTooSmall reports whether a repository has no derived files, and too few objects for a graph.
+func IsTooSmall(ctx context.Context, j *jobs.Job) (small bool, err error) {
+	err = j.Step(ctx, jobs.TaskDerive, func(ctx context.Context, snap *replica.Snapshot) error {
 		files, err := snap.Files(ctx, snap.Packs)
-		small = len(snap.Derived) == 0 && countObjects(files) < minGraphObjects
+		small = len(snap.Derived) == 0 && jobs.CountObjects(files) < MinGraphObjects
 		return err
 	})
 	return small, err
-}
-
-func countObjects(files []*pack.File) (total int) {
-	for _, f := range files {
-		total += f.Len()
-	}
-	return total
 }
 
 func writeLayer(ctx context.Context, w io.Writer, files []*pack.File, first int) error {
@@ -97,7 +91,7 @@ func checkLayer(ctx context.Context, snap *replica.Snapshot, d wal.Derived, data
 	}
 	right, err := packer.CheckLayer(ctx, pack.NewSet(pack.NewCache(scanCacheBytes), files...), d.From, data)
 	if err == nil && !right {
-		return fmt.Errorf("%w: it does not match the stored commits", ErrDamaged)
+		return fmt.Errorf("%w: it does not match the stored commits", jobs.ErrDamaged)
 	}
 	return err
 }

@@ -1,7 +1,6 @@
-package maintain
+package jobs
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
 )
 
 const (
@@ -20,43 +18,13 @@ const (
 	// smallSegmentBytes, but grows to no more than maxSegmentBytes by doing so.
 	smallSegmentBytes = 32 << 10
 	maxSegmentBytes   = 4 << 20
-
-	// Deletions and restores wait for a checkpoint once there have been maxUnstoredEntries
-	// of them since the last, or they have left maxUnstoredRefs in every replica's memory.
-	maxUnstoredEntries = 16
-	maxUnstoredRefs    = 1 << 16
 )
 
-// AwaitRoom comes before a deletion or a restore. Each of those voids the checkpoint that is
-// being written, and gives the next one more to do, so a stream of them would keep all out.
-func (s *Service) AwaitRoom(ctx context.Context, c *access.Caller) error {
-	return c.WithSnapshot(ctx, c.Read, nil, func(snap *replica.Snapshot) error {
-		checkpoint := snap.Head.Index.Checkpoint.Position
-		entries, refs := 0, 0
-		for i, d := range snap.Recoverable {
-			if d.Position > checkpoint {
-				entries++
-				refs += snap.DeletedRefs[i].Changes.Changes()
-			}
-		}
-		for _, e := range snap.Events() {
-			if e.Position > checkpoint && e.Kind == wal.EventRestore {
-				entries++
-				refs += len(e.Updates)
-			}
-		}
-		if entries < maxUnstoredEntries && refs < maxUnstoredRefs {
-			return nil
-		}
-		return cmp.Or(definite(s.roundForForks(ctx, snap.Repo, checkpoint)), errOvertaken)
-	})
-}
-
-// checkpoint returns once the index has a checkpoint, by whichever server, at or after the log's
+// Checkpoint returns once the index has a checkpoint, by whichever server, at or after the log's
 // present position. If it writes one, that keeps no ref table with the keys in without.
-func checkpoint(ctx context.Context, j *job, without ...string) error {
+func (j *Job) Checkpoint(ctx context.Context, without ...string) error {
 	var goal wal.Position
-	return j.step(ctx, taskCheckpoint, func(ctx context.Context, confirmed *replica.Snapshot) error {
+	return j.Step(ctx, TaskCheckpoint, func(ctx context.Context, confirmed *replica.Snapshot) error {
 		if goal == 0 {
 			goal = confirmed.Position
 		}
@@ -64,14 +32,14 @@ func checkpoint(ctx context.Context, j *job, without ...string) error {
 		if last >= goal {
 			return nil
 		}
-		snap, err := j.replica.AwaitBase(ctx, last)
+		snap, err := j.Replica.AwaitBase(ctx, last)
 		if err != nil {
 			return err
 		}
 		defer snap.Release()
 		if snap.Base < last {
 			goal = 0 // It was of an abandoned log.
-			return errOvertaken
+			return replica.ErrOvertaken
 		}
 		if snap.Base >= goal {
 			return nil
@@ -82,7 +50,7 @@ func checkpoint(ctx context.Context, j *job, without ...string) error {
 
 // A checkpointer stores one state.
 type checkpointer struct {
-	*job
+	*Job
 	ctx   context.Context
 	state *wal.State
 	// written is the keys of its new files.
@@ -98,7 +66,7 @@ func (c checkpointer) install(without []string) (err error) {
 	if m.DeletedTables, err = c.flushDeletedRefs(); err != nil {
 		return err
 	}
-	if m.History, err = flushEvents(c.ctx, s, c.replica.ReadFile, c.write); err != nil {
+	if m.History, err = flushEvents(c.ctx, s, c.Replica.ReadFile, c.write); err != nil {
 		return err
 	}
 	if m.Receipts, err = flushReceipts(s, c.write); err != nil {
@@ -113,31 +81,31 @@ func (c checkpointer) install(without []string) (err error) {
 	if err != nil {
 		return err
 	}
-	installed, err := c.replica.Install(c.ctx, s, made, *c.written...)
+	installed, err := c.Replica.Install(c.ctx, s, made, *c.written...)
 	if err == nil && !installed {
-		err = errOvertaken
+		err = replica.ErrOvertaken
 	}
 	return err
 }
 
 func (c checkpointer) newKey(kind wal.Kind) string {
-	key := c.repo.NewKey(c.state.Generation, kind)
+	key := c.Repo.NewKey(c.state.Generation, kind)
 	*c.written = append(*c.written, key)
 	return key
 }
 
 func (c checkpointer) write(kind wal.Kind, data []byte) (bucket.Link, error) {
-	return c.upload(c.ctx, c.newKey(kind), scratch.SpoolOf(data))
+	return c.Upload(c.ctx, c.newKey(kind), scratch.SpoolOf(data))
 }
 
 func (c checkpointer) writeTable(write func(io.Writer) error) (bucket.Link, error) {
-	space := c.newSpace()
+	space := c.NewSpace()
 	defer space.Close()
 	table, err := space.Produce(func(w io.Writer, _ *scratch.Space) error { return write(w) })
 	if err != nil {
 		return bucket.Link{}, err
 	}
-	return c.upload(c.ctx, c.newKey(wal.KindTable), table)
+	return c.Upload(c.ctx, c.newKey(wal.KindTable), table)
 }
 
 // flushRefs returns tables that hold all the refs.

@@ -1,4 +1,4 @@
-package maintain
+package verify
 
 import (
 	"bytes"
@@ -36,8 +36,8 @@ func (r *repair) patch(ctx context.Context, parts []bucket.Link, content *scratc
 			break
 		}
 		// Nothing checks the rest of what is stored, so two reads must agree.
-		stored, info, errFirst := r.config.Bucket.Get(ctx, key, bucket.Absent)
-		again, _, errAgain := r.config.Bucket.Get(ctx, key, bucket.Absent)
+		stored, info, errFirst := r.Bucket.Get(ctx, key, bucket.Absent)
+		again, _, errAgain := r.Bucket.Get(ctx, key, bucket.Absent)
 		for _, err := range []error{errFirst, errAgain} {
 			if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 				return fmt.Errorf("read %s: %w", key, err)
@@ -53,7 +53,7 @@ func (r *repair) patch(ctx context.Context, parts []bucket.Link, content *scratc
 		}
 		// It swaps, since another fork's repair may be mending another part.
 		try, cancel := context.WithTimeout(ctx, patchTimeout)
-		_, err = r.config.Bucket.Swap(try, key, info.Version, wal.WithNewWriteNonce(stored))
+		_, err = r.Bucket.Swap(try, key, info.Version, wal.WithNewWriteNonce(stored))
 		cancel()
 		if err == nil {
 			r.notePutBack(key)

@@ -1,4 +1,4 @@
-package maintain
+package verify
 
 import (
 	"cmp"
@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const maxNamedPointers = 10
@@ -27,25 +28,25 @@ const maxNamedPointers = 10
 // verifyLFS checks that each LFS object which the repository would serve has the
 // hash in its key, and that none is lost.
 func (v *verifier) verifyLFS(ctx context.Context) (err error) {
-	defer func() { err = v.unlessPurged(ctx, v.snap.Incarnation(), err) }()
-	v.progressf("Checking LFS objects")
-	objects, err := v.lfsObjects(ctx, v.snap.Lineage())
+	defer func() { err = unlessPurged(ctx, v.Job, v.snap.Incarnation(), err) }()
+	v.Progressf("Checking LFS objects")
+	objects, err := v.LFSObjects(ctx, v.snap.Lineage())
 	if err != nil {
 		return err
 	}
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(verifyReads)
 	for _, object := range objects {
-		if !object.lost {
+		if !object.Lost {
 			v.found.LFSObjects++
-			group.Go(func() error { return verifyLFSObject(reading, v.config.Bucket, object) })
+			group.Go(func() error { return verifyLFSObject(reading, v.Bucket, object) })
 		}
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	lost := lossesAmong(objects, func(wal.LFSKey) bool { return true })
-	if lost.nameless, err = catalog.Nameless(ctx, v.config.Bucket, v.snap.Lineage()); err != nil {
+	if lost.nameless, err = catalog.Nameless(ctx, v.Bucket, v.snap.Lineage()); err != nil {
 		return err
 	}
 	return v.verifyNoLFSLost(ctx, lost)
@@ -66,10 +67,10 @@ func (l lfsLosses) mayHave(oid string) bool {
 	return lost || (!named && l.nameless > 0)
 }
 
-func lossesAmong(objects []lfsObject, matters func(wal.LFSKey) bool) lfsLosses {
+func lossesAmong(objects []jobs.LFSObject, matters func(wal.LFSKey) bool) lfsLosses {
 	l := lfsLosses{isLost: map[string]bool{}}
 	for _, object := range objects {
-		l.isLost[object.OID] = object.lost && matters(object.LFSKey)
+		l.isLost[object.OID] = object.Lost && matters(object.LFSKey)
 		if l.isLost[object.OID] {
 			l.named++
 		}
@@ -78,15 +79,15 @@ func lossesAmong(objects []lfsObject, matters func(wal.LFSKey) bool) lfsLosses {
 }
 
 // unlessPurged passes on a fault in a repository's LFS objects, if the log still keeps them. Otherwise they may have been swept meanwhile.
-func (j *job) unlessPurged(ctx context.Context, of wal.Incarnation, fault error) error {
-	if !errors.Is(fault, ErrDamaged) && !errors.Is(fault, bucket.ErrNotFound) {
+func unlessPurged(ctx context.Context, j *jobs.Job, of wal.Incarnation, fault error) error {
+	if !errors.Is(fault, jobs.ErrDamaged) && !errors.Is(fault, bucket.ErrNotFound) {
 		return fault
 	}
-	return j.confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
-		if slices.ContainsFunc(keptLineage(now.State), func(a wal.Ancestor) bool { return a.Incarnation == of }) {
+	return j.Confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
+		if slices.ContainsFunc(jobs.KeptLineage(now.State), func(a wal.Ancestor) bool { return a.Incarnation == of }) {
 			return fault
 		}
-		return errOvertaken
+		return replica.ErrOvertaken
 	})
 }
 
@@ -104,7 +105,7 @@ func (v *verifier) verifyNoLFSLost(ctx context.Context, lost lfsLosses) error {
 
 // verifyPointers fails if some packs point to a lost object. A push can mend only a living repository.
 func (v *verifier) verifyPointers(ctx context.Context, files []*pack.File, lost lfsLosses, alive bool) error {
-	source := v.newSource(files)
+	source := v.NewSource(files)
 	dangling := map[string]bool{}
 	for _, f := range files {
 		for o, err := range f.All() {
@@ -132,20 +133,20 @@ func (v *verifier) verifyPointers(ctx context.Context, files []*pack.File, lost 
 	}
 	examples := slices.Sorted(maps.Keys(dangling))[:min(len(dangling), maxNamedPointers)]
 	return fmt.Errorf("%w: the bucket has lost %d of its LFS objects, and %d that it points to are not there, such as %s; "+
-		"put them back with: kedge repair %s --bucket URL --from COPY, %s", ErrDamaged, lost.count(), len(dangling), strings.Join(examples, ", "), v.repo, otherwise)
+		"put them back with: kedge repair %s --bucket URL --from COPY, %s", jobs.ErrDamaged, lost.count(), len(dangling), strings.Join(examples, ", "), v.Repo, otherwise)
 }
 
-func verifyLFSObject(ctx context.Context, b bucket.Bucket, object lfsObject) error {
+func verifyLFSObject(ctx context.Context, b bucket.Bucket, object jobs.LFSObject) error {
 	hash := sha256.New()
-	if err := readLFS(ctx, b, object, cost.Writer(ctx, hash)); errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) {
+	if err := jobs.ReadLFS(ctx, b, object, cost.Writer(ctx, hash)); errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) {
 		return fmt.Errorf("%w: an LFS object is listed and cannot be read: %w; put it back with: kedge repair %s --bucket URL --from COPY",
-			ErrDamaged, err, object.Repo)
+			jobs.ErrDamaged, err, object.Repo)
 	} else if err != nil {
 		return err
 	}
 	if sum := hex.EncodeToString(hash.Sum(nil)); sum != object.OID {
 		return fmt.Errorf("%w: %s has the SHA-256 %s; to repair it, run: git lfs push --object-id origin %s",
-			ErrDamaged, object, sum, object.OID)
+			jobs.ErrDamaged, object, sum, object.OID)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package maintain
+package jobs
 
 import (
 	"bytes"
@@ -63,21 +63,6 @@ func TestCheckpointsWriteLittleMoreThanTheNewReceipts(t *testing.T) {
 	}
 }
 
-// A cold start reads every segment.
-func TestSmallCheckpointsLeaveOneSegment(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.start()
-		var tip git.ID
-		for i := range 5 {
-			tip = s.pushMany(tip, 10*i, 5-i)
-			s.runJob(func(ctx context.Context, j *job) error { return checkpoint(ctx, j) })
-		}
-		if segments := w.start().state().History; len(segments) != 1 {
-			w.Errorf("there are %d segments of history", len(segments))
-		}
-	})
-}
-
 // Keys are used again and forgotten under clocks that jump, while checkpoints merge their segments, some entries behind the log.
 func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
 	const hour, branch = int64(3600), "refs/heads/main"
@@ -91,7 +76,7 @@ func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
 		}
 		now, skews := 1000*hour, [3]int64{}
 		once := func() wal.Request { return wal.Request{ID: wal.RequestID{1, byte(r.IntN(64))}, Key: new(wal.Key)} }
-		s, pending := wal.NewState(testRepo), (*wal.Manifest)(nil)
+		s, pending := wal.NewState("acme/app"), (*wal.Manifest)(nil)
 		for range 300 {
 			now += r.Int64N(hour / 10)
 			if r.IntN(30) == 0 {
@@ -156,4 +141,11 @@ func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
 	if merges < 100 || cutShort < 100 {
 		t.Errorf("the logs show too little: %d merges, and %d segments with forgotten receipts", merges, cutShort)
 	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }

@@ -1,4 +1,4 @@
-package maintain
+package derive
 
 import (
 	"cmp"
@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // This file derives the snapshot pack and the changed-path filters, which both follow the default branch.
@@ -29,9 +30,9 @@ const (
 	// stored ones. A few deltas can stand for terabytes.
 	maxSnapshotGrowth = 32
 
-	// A history of under minFilteredCommits gets no filters. A file of them is added when they
+	// MinFilteredCommits is the shortest history that gets filters. A file of them is added when they
 	// lack leastLacking commits. It takes in the files that are under filterRatio times as large.
-	minFilteredCommits = 256
+	MinFilteredCommits = 256
 	filterRatio        = 4
 	// maxFilteredCommits bounds one file, and so the heap that making it takes.
 	maxFilteredCommits = 1 << 20
@@ -52,6 +53,9 @@ func noteOf(d wal.Derived) (n tipNote) {
 	_, _ = binary.Decode(d.Note, binary.LittleEndian, &n) // A zero root counts as collected.
 	return n
 }
+
+// Count returns how many objects a snapshot pack has, or commits a file of filters.
+func Count(d wal.Derived) uint32 { return noteOf(d).Count }
 
 // isCollected reports whether a file may hold what the repository no longer does.
 func isCollected(objects *pack.Set, d wal.Derived) bool {
@@ -98,26 +102,24 @@ func defaultTree(snap *replica.Snapshot, objects *pack.Set) (git.ID, error) {
 // readOrNothing returns the content of a derived file, or none if the bucket has lost it or the disk is full.
 func readOrNothing(ctx context.Context, snap *replica.Snapshot, d wal.Derived) (replica.DerivedFile, error) {
 	file, err := snap.ReadDerived(ctx, d)
-	if isBadFile(err) || errors.Is(err, replica.ErrNoRoom) {
+	if IsBadFile(err) || errors.Is(err, replica.ErrNoRoom) {
 		return replica.DerivedFile{}, nil
 	}
 	return file, err
 }
 
-// updateSnapshotPack waits for any other update, and then looks at what that has left.
-func (r deriver) updateSnapshotPack(ctx context.Context) error {
-	return r.lanes.snapshotByRepo.run(ctx, string(r.repo), func() error {
-		latest, err := r.replica.Await(ctx, func(*wal.State) bool { return true })
-		if err != nil {
-			return err
-		}
-		defer latest.Release()
-		keys := func(s *replica.Snapshot) []string { return wal.DerivedKeys(s.DerivedOf(wal.KindSnapshot)) }
-		if latest.Life == wal.Alive && !slices.Equal(keys(latest), keys(r.snap)) {
-			r.snap = latest
-		}
-		return r.replaceSnapshotPack(ctx)
-	})
+// SnapshotPack replaces the snapshot pack if that is worthwhile.
+func SnapshotPack(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, quiet bool) error {
+	latest, err := j.Replica.Await(ctx, func(*wal.State) bool { return true })
+	if err != nil {
+		return err
+	}
+	defer latest.Release()
+	keys := func(s *replica.Snapshot) []string { return wal.DerivedKeys(s.DerivedOf(wal.KindSnapshot)) }
+	if latest.Life == wal.Alive && !slices.Equal(keys(latest), keys(snap)) {
+		snap = latest
+	}
+	return deriver{Job: j, snap: snap, quiet: quiet}.replaceSnapshotPack(ctx)
 }
 
 func (r deriver) replaceSnapshotPack(ctx context.Context) error {
@@ -133,7 +135,7 @@ func (r deriver) replaceSnapshotPack(ctx context.Context) error {
 		if previous, err = readOrNothing(ctx, snap, old[0]); err != nil {
 			return err
 		}
-		allowed = patience(max(leastLacking, int(noteOf(old[0]).Count)/lackingShare), r.quiet)
+		allowed = patience(max(leastLacking, int(Count(old[0]))/lackingShare), r.quiet)
 	}
 	due := len(old) > 0 && isCollected(objects, old[0])
 	switch {
@@ -162,7 +164,7 @@ func (r deriver) updatePathFilters(ctx context.Context) error {
 		keep = len(old)
 	}
 	tip, err := defaultTip(snap, objects)
-	if err != nil || tip.Level < minFilteredCommits {
+	if err != nil || tip.Level < MinFilteredCommits {
 		return cmp.Or(err, r.drop(ctx, old[keep:]))
 	}
 	files := make(paths.Filters, len(old))
@@ -183,7 +185,7 @@ func (r deriver) updatePathFilters(ctx context.Context) error {
 	}
 	before := keep
 	for count := len(commits); keep > 0; keep-- {
-		older := int(noteOf(old[keep-1]).Count)
+		older := int(Count(old[keep-1]))
 		if older >= filterRatio*count || count+older > maxFilteredCommits {
 			break
 		}
@@ -214,7 +216,7 @@ func checkAgainst(objects *pack.Set, d wal.Derived, check func(*pack.Set) error)
 	}
 	err := check(forScan(objects))
 	if errors.Is(err, checked.ErrDamaged) {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
+		return fmt.Errorf("%w: %w", jobs.ErrDamaged, err)
 	}
 	return err
 }

@@ -1,0 +1,188 @@
+// Package derive makes and checks the files that let any server read cheaply: the snapshot pack,
+// the changed-path filters and the commit graph. Each can be made again from the packs.
+package derive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
+)
+
+// A deriver makes and checks the [wal.Derived] files of one snapshot.
+type deriver struct {
+	*jobs.Job
+	snap *replica.Snapshot
+	// quiet means that the pushes have stopped, or that gc was asked for. Otherwise updates are lazier.
+	quiet        bool
+	hurried      func() bool
+	snapshotPack func(context.Context, *replica.Snapshot, bool) error
+}
+
+// A derivation makes and checks one kind of file.
+type derivation struct {
+	kind wal.Kind
+	// update replaces the files of the kind if that is worthwhile. It runs after
+	// every round and every collection, so it must be quick to decide.
+	update func(deriver, context.Context) error
+	// check returns an [ErrDamaged] unless a file says what the stored objects do.
+	check func(ctx context.Context, snap *replica.Snapshot, d wal.Derived, data []byte) error
+}
+
+// errMore is returned by an update that has published a file, and may have another to make.
+var errMore = errors.New("more to derive")
+
+// derivations has one row for each kind.
+var derivations = []derivation{
+	{wal.KindSnapshot, func(r deriver, ctx context.Context) error { return r.snapshotPack(ctx, r.snap, r.quiet) }, checkSnapshotPack},
+	{wal.KindPaths, deriver.updatePathFilters, checkPathFilters},
+	{wal.KindGraph, deriver.updateGraph, checkLayer},
+}
+
+// All brings the derived files up to date. It makes about one of a kind for each pack that it
+// first found, and no more, since packs can come faster than that and other work is waiting.
+func All(ctx context.Context, j *jobs.Job, quiet bool, hurried func() bool, snapshotPack func(context.Context, *replica.Snapshot, bool) error) (err error) {
+	var packs int
+	for made, due := 0, derivations; len(due) > 0 && made <= packs; made++ {
+		var again []derivation
+		err = errors.Join(err, j.Step(ctx, jobs.TaskDerive, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+			again = nil
+			if snap.Life != wal.Alive {
+				return nil
+			}
+			if made == 0 {
+				packs = len(snap.Mergeable())
+			}
+			for _, d := range due {
+				if outcome := d.update(deriver{j, snap, quiet, hurried, snapshotPack}, ctx); errors.Is(outcome, errMore) {
+					again = append(again, d)
+				} else {
+					err = errors.Join(err, outcome)
+				}
+			}
+			return err
+		}))
+		due = again
+	}
+	return err
+}
+
+// replace puts the file that write makes, and describes, in the place of some of its kind. If it describes none, they are only dropped.
+func (r deriver) replace(ctx context.Context, old []wal.Derived, write func(io.Writer) (wal.Derived, error)) error {
+	space := r.NewSpace()
+	defer space.Close()
+	content := space.Spool()
+	made, err := write(content)
+	if err != nil {
+		return err
+	}
+	if made.Kind == "" {
+		return r.drop(ctx, old)
+	}
+	if _, err := content.Finish(); err != nil {
+		return err
+	}
+	return Publish(ctx, r.Job, r.snap.State, old, made, content)
+}
+
+// drop drops files of one kind, if there are any.
+func (r deriver) drop(ctx context.Context, files []wal.Derived) error {
+	if len(files) == 0 {
+		return nil
+	}
+	return Publish(ctx, r.Job, r.snap.State, files, wal.Derived{Kind: files[0].Kind}, nil)
+}
+
+// Publish drops some of base's files of one kind, and adds content unless that is nil.
+// Add needs no Link. If generations close meanwhile, only the upload is repeated.
+func Publish(ctx context.Context, j *jobs.Job, base *wal.State, drop []wal.Derived, add wal.Derived, content *scratch.Spool) error {
+	derive := &wal.Derive{
+		Kind: add.Kind, Had: wal.DerivedKeys(base.DerivedOf(add.Kind)), Drop: wal.DerivedKeys(drop), Packs: wal.PackNames(base.Packs[:add.Packs]),
+	}
+	return j.UntilNotStale(ctx, base, func(ctx context.Context, s *wal.State) (code wal.Code, err error) {
+		if s.Born != base.Born || !derive.AppliesTo(s) {
+			return wal.Outdated, nil
+		}
+		if content != nil {
+			if add.Link, err = j.Upload(ctx, j.Repo.NewKey(s.Generation, add.Kind), content); err != nil {
+				return 0, err
+			}
+			derive.Add = &add
+		}
+		return j.Submit(ctx, s, wal.Entry{Derive: derive})
+	})
+}
+
+// A Check tests one derived file. See [isBadFile] for its errors.
+type Check func(context.Context, *jobs.Job, *replica.Snapshot, wal.Derived) error
+
+// IsBadFile reports whether a check has found fault with its file, and has not just failed.
+func IsBadFile(err error) bool {
+	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) || errors.Is(err, jobs.ErrDamaged)
+}
+
+// DropBad drops the files that fail a check, so that they are made again.
+func DropBad(ctx context.Context, j *jobs.Job, check Check) error {
+	return j.Step(ctx, jobs.TaskDerive, func(ctx context.Context, snap *replica.Snapshot) error {
+		if snap.Life != wal.Alive {
+			return nil
+		}
+		r := deriver{Job: j, snap: snap}
+		bad := map[wal.Kind][]wal.Derived{}
+		for _, d := range snap.Derived {
+			if err := check(ctx, j, snap, d); IsBadFile(err) {
+				j.Log.Warn("dropping a derived file", "repo", j.Repo, "key", d.Link.Key, "error", err)
+				bad[d.Kind] = append(bad[d.Kind], d)
+			} else if err != nil {
+				return err
+			}
+		}
+		for _, files := range bad {
+			if err := r.drop(ctx, files); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// SeemsSound is the cheapest Check: that the file exists, unless this server has failed to read it.
+func SeemsSound(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Derived) error {
+	if snap.FailedToRead(d) {
+		return Matches(ctx, j, snap, d)
+	}
+	return j.Bucket.ReadAt(ctx, d.Link.Key, make([]byte, 1), d.Link.Size-1)
+}
+
+// Matches is the Check that the bucket has the bytes of the link.
+func Matches(ctx context.Context, j *jobs.Job, _ *replica.Snapshot, d wal.Derived) error {
+	for i := range d.Link.Sums {
+		start, end := d.Link.Chunk(i)
+		if err := bucket.ReadChunk(ctx, j.Bucket, d.Link, i, make([]byte, end-start)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsRight is the Check of the content.
+func IsRight(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Derived) error {
+	if err := Matches(ctx, j, snap, d); err != nil {
+		return err
+	}
+	i := slices.IndexFunc(derivations, func(known derivation) bool { return known.kind == d.Kind })
+	if i < 0 {
+		return nil // A kind that this build does not know, it never reads.
+	}
+	file, err := snap.ReadDerived(ctx, d)
+	if err != nil {
+		return err
+	}
+	return derivations[i].check(ctx, snap, d, file.Bytes)
+}

@@ -1,0 +1,234 @@
+// Package jobs is what upkeep, forks and verification are built on. A [Job] works on one repository in
+// steps. Each step starts from a confirmed snapshot and works out from it what is left to do, and its result
+// applies only if the log still accepts it. So a job can stop anywhere, and a rival can only waste its work.
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/random"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
+)
+
+const (
+	// BackgroundAttempts is how often a step is tried in work for which nobody asked.
+	BackgroundAttempts = 3
+	// RequestedAttempts is how often otherwise.
+	RequestedAttempts = 40
+
+	// The longest random wait before a retry grows by backoffStep with each attempt.
+	backoffStep = 50 * time.Millisecond
+
+	// publishAttempts bounds the closed generations that one piece of work outlasts.
+	publishAttempts = 16
+
+	// maxScratchBytes bounds the scratch files of one step, and maxCacheBytes its resolved objects. It
+	// has a cache of its own, so that it does not flush out what requests are using.
+	maxScratchBytes = 1 << 40
+	maxCacheBytes   = 192 << 20
+
+	// Actor is the author that maintenance's entries are logged under.
+	Actor = "kedge"
+)
+
+// ErrNoRepository means that a name has never had a repository.
+var ErrNoRepository = errors.New("repository not found")
+
+// ErrDamaged means that what is in the bucket breaks one of the log's rules.
+var ErrDamaged = errors.New("repository is damaged")
+
+// An Env is what all of a server's jobs share.
+type Env struct {
+	Bucket   bucket.Bucket
+	Replicas *propose.Set
+	// MemoryBytes is the server's budget, of which each step's cache gets a share. Zero is ample.
+	MemoryBytes int64
+	Log         *slog.Logger
+	Metrics     Metrics
+}
+
+// A Job is one goroutine's work on one repository. It can take steps and write to the log. What
+// the steps are is up to the types that embed it.
+type Job struct {
+	*Env
+	Repo    wal.Repo
+	Replica *propose.Proposer
+	// Take is where the job's snapshots come from.
+	Take replica.Source
+	// Admit, unless nil, can refuse each snapshot.
+	Admit func(context.Context, *replica.Snapshot) error
+	// Unasked says that the job is background work.
+	Unasked bool
+	// Task is the step under way.
+	Task Task
+	// WrittenBytes counts its uploads.
+	WrittenBytes atomic.Int64
+
+	attempts int
+	progress func(string)
+}
+
+// NewJob returns a job that tries each step so often. Progress, which may be nil, gets lines for a person.
+func (e *Env) NewJob(repo wal.Repo, attempts int, progress func(string)) *Job {
+	r := e.Replicas.Open(repo)
+	if progress == nil {
+		progress = func(string) {}
+	}
+	return &Job{Env: e, Repo: repo, Replica: r, Take: r.Confirm, attempts: attempts, progress: progress}
+}
+
+// Close ends the job.
+func (j *Job) Close() { j.Replica.Close() }
+
+// Progressf tells whoever asked for the job how far it has come.
+func (j *Job) Progressf(format string, args ...any) { j.progress(fmt.Sprintf(format, args...)) }
+
+// Step runs fn on a fresh snapshot, and again on another if the log moved on or
+// the disk failed it. So fn must work out from the snapshot what is left to do.
+func (j *Job) Step(ctx context.Context, t Task, fn func(context.Context, *replica.Snapshot) error) error {
+	j.Task = t
+	defer func(start time.Time) {
+		j.Metrics.seconds.WithLabelValues(string(t)).Add(time.Since(start).Seconds())
+	}(time.Now())
+	for attempt := 1; ; attempt++ {
+		err := j.Confirmed(ctx, fn)
+		if err == nil {
+			return nil
+		}
+		giveUp := !j.retryable(err) || attempt == j.attempts
+		if giveUp || !clock.Sleep(ctx, random.Below(backoffStep*time.Duration(attempt))) {
+			j.Metrics.Failures.WithLabelValues(string(t)).Inc()
+			return fmt.Errorf("%s %s: %w", t, j.Repo, err)
+		}
+		j.Metrics.overtaken.WithLabelValues(string(t)).Inc()
+	}
+}
+
+// Confirmed runs fn once, on a fresh snapshot.
+func (j *Job) Confirmed(ctx context.Context, fn func(context.Context, *replica.Snapshot) error) error {
+	snap, err := j.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer snap.Release()
+	return scratch.Guard(func() error {
+		if j.Admit != nil {
+			if err := j.Admit(ctx, snap); err != nil {
+				return err
+			}
+		}
+		return fn(ctx, snap)
+	})
+}
+
+// retryable reports whether a step that failed with err may succeed on a newer snapshot.
+func (j *Job) retryable(err error) bool {
+	if errors.Is(err, bucket.ErrUnavailable) {
+		return false // Someone may be waiting for the job.
+	}
+	return errors.Is(err, replica.ErrOvertaken) || errors.Is(err, scratch.ErrDamaged) || errors.Is(err, replica.ErrUnknown) || j.Replica.Recover(err)
+}
+
+// LogEntry is a step that proposes the entry that prepare returns, unless that is nil.
+func (j *Job) LogEntry(ctx context.Context, t Task, prepare func(*wal.State) *wal.Entry) error {
+	return j.Step(ctx, t, func(ctx context.Context, snap *replica.Snapshot) error {
+		if e := prepare(snap.State); e != nil {
+			return j.Propose(ctx, snap.State, *e)
+		}
+		return nil
+	})
+}
+
+// Propose logs an entry that was prepared from base. A refusal is replica.ErrOvertaken.
+func (j *Job) Propose(ctx context.Context, base *wal.State, e wal.Entry) error {
+	code, err := j.Submit(ctx, base, e)
+	if err == nil && code != wal.Accepted {
+		err = fmt.Errorf("%w (%v)", replica.ErrOvertaken, code)
+	}
+	return err
+}
+
+// Submit logs an entry that was prepared from base, and returns its verdict.
+func (j *Job) Submit(ctx context.Context, base *wal.State, e wal.Entry) (wal.Code, error) {
+	e.Actor = Actor
+	verdict, err := j.Replica.Propose(ctx, base, e)
+	return verdict.Code, err
+}
+
+// UntilNotStale proposes work that was prepared from base, from one fresh state after another.
+func (j *Job) UntilNotStale(ctx context.Context, base *wal.State, propose func(context.Context, *wal.State) (wal.Code, error)) (err error) {
+	code := wal.Stale
+	for attempt := 0; code == wal.Stale && attempt < publishAttempts && err == nil; attempt++ {
+		err = j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+			if !snap.Continues(base) {
+				return replica.ErrOvertaken
+			}
+			code, err = propose(ctx, snap.State)
+			return err
+		})
+	}
+	if err == nil && code != wal.Accepted {
+		err = replica.ErrOvertaken
+	}
+	return err
+}
+
+// NewSpace returns room for scratch files.
+func (j *Job) NewSpace() *scratch.Space {
+	return scratch.NewSpace(j.Replica.TempDir(), maxScratchBytes)
+}
+
+// Upload stores a file in the bucket, and in the cache.
+func (j *Job) Upload(ctx context.Context, key string, content *scratch.Spool) (bucket.Link, error) {
+	link, err := wal.LinkOf(key, content, content.Len())
+	if err != nil {
+		return bucket.Link{}, err
+	}
+	if err := j.Replica.StoreWith(ctx, link, content, bucket.BackgroundIf(j.Unasked)); err != nil {
+		return bucket.Link{}, err
+	}
+	j.WrittenBytes.Add(link.Size)
+	j.Metrics.WrittenBytes.WithLabelValues(string(j.Task)).Add(float64(link.Size))
+	return link, nil
+}
+
+// NewSource returns a Set for one step.
+func (j *Job) NewSource(files []*pack.File) *pack.Set {
+	return pack.NewSet(pack.NewCache(min(maxCacheBytes, cmp.Or(j.MemoryBytes/16, maxCacheBytes))), files...)
+}
+
+// Links returns all that a cold start from the snapshot's index would read.
+func (j *Job) Links(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link, error) {
+	links, err := snap.Head.Index.Links(ctx, j.Repo, j.Replica.ReadFile)
+	if snap.Head.Index.Checkpoint.Position < snap.Forked {
+		links = append(links, snap.Tables...)
+	}
+	return slices.Concat(links, snap.PackLinks(), snap.TablesToReplay(snap.Head.Index.Checkpoint.Position)), err
+}
+
+// StoredLinks leaves out a carried record and the packs in it, which the bucket need not have yet.
+func (j *Job) StoredLinks(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link, error) {
+	links, err := j.Links(ctx, snap)
+	return slices.DeleteFunc(links, func(link bucket.Link) bool { return snap.Head.Index.Carries(j.Repo, link.Key) }), err
+}
+
+// CountObjects returns how many some packs have.
+func CountObjects(files []*pack.File) (total int) {
+	for _, f := range files {
+		total += f.Len()
+	}
+	return total
+}

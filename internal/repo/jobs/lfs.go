@@ -1,0 +1,155 @@
+package jobs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/catalog"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// An LFSObject is one that a catalog names.
+type LFSObject struct {
+	wal.LFSKey
+	// size is the stored one, unless the bucket has lost the key.
+	size int64
+	Lost bool
+}
+
+// LFSObjects returns those of a lineage, in order of oid.
+func (j *Job) LFSObjects(ctx context.Context, lineage []wal.Ancestor) ([]LFSObject, error) {
+	keys, err := catalog.All(ctx, j.Bucket, lineage)
+	if err != nil {
+		return nil, j.unlessReplaced(ctx, err)
+	}
+	return StatLFS(ctx, j.Bucket, keys)
+}
+
+// unlessReplaced turns the failure to read a table into [ErrDamaged] if the log still needs it, and otherwise into replica.ErrOvertaken.
+func (j *Job) unlessReplaced(ctx context.Context, err error) error {
+	unreadable, ok := errors.AsType[*catalog.Unreadable](err)
+	if !ok {
+		return err
+	}
+	return j.Confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
+		if unreadable.IsLostBy(now.State) {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		return replica.ErrOvertaken
+	})
+}
+
+// StatLFS lists each folder that has some of the keys.
+func StatLFS(ctx context.Context, b bucket.Bucket, keys []wal.LFSKey) ([]LFSObject, error) {
+	objects := make([]LFSObject, len(keys))
+	byKey := make(map[wal.LFSKey]*LFSObject, len(keys))
+	var folders []wal.Incarnation
+	for i, key := range keys {
+		objects[i] = LFSObject{LFSKey: key, Lost: true}
+		byKey[key] = &objects[i]
+		if !slices.Contains(folders, key.Incarnation) {
+			folders = append(folders, key.Incarnation)
+		}
+	}
+	for _, folder := range folders {
+		for stored, err := range bucket.Objects(ctx, b, folder.LFSPrefix(), "") {
+			if err != nil {
+				return nil, err
+			}
+			if key, ok := folder.Repo.ParseLFSKey(stored.Key); ok && byKey[key] != nil {
+				*byKey[key] = LFSObject{LFSKey: key, size: stored.Size}
+			}
+		}
+	}
+	return objects, nil
+}
+
+// ReadLFS copies an object to w.
+func ReadLFS(ctx context.Context, b bucket.Bucket, object LFSObject, w io.Writer) error {
+	if _, err := io.Copy(w, bucket.Stream(ctx, b, bucket.Info{Key: object.String(), Size: object.size})); err != nil {
+		return fmt.Errorf("read %s: %w", object, err)
+	}
+	return nil
+}
+
+// KeptLineage returns where the LFS objects of a repository are, and those of its name's deleted ones.
+func KeptLineage(s *wal.State) []wal.Ancestor { return slices.Concat(KeptLineages(s)...) }
+
+// KeptLineages is keptLineage with one for each of those repositories.
+func KeptLineages(s *wal.State) [][]wal.Ancestor {
+	lineages := [][]wal.Ancestor{s.Lineage()}
+	for _, d := range s.Recoverable {
+		lineages = append(lineages, d.Fork.Ancestors)
+	}
+	return lineages
+}
+
+// KeepsLFS reports whether a prefix is that of a folder which a state uses.
+func KeepsLFS(s *wal.State, prefix string) bool {
+	return slices.ContainsFunc(KeptLineage(s), func(a wal.Ancestor) bool { return slices.Contains(a.LFSPrefixes(), prefix) })
+}
+
+// CompleteLFS is a step that names the objects which format 4 stored. A lost table only puts that off.
+func (j *Job) CompleteLFS(ctx context.Context, snap *replica.Snapshot) error {
+	if snap.Life != wal.Alive || !snap.LFS.Partial {
+		return nil
+	}
+	keys, err := catalog.All(ctx, j.Bucket, snap.Lineage())
+	if errors.As(err, new(*catalog.Unreadable)) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	nameless, err := catalog.Nameless(ctx, j.Bucket, snap.Lineage())
+	named := len(snap.LFS.Recent)
+	for _, table := range snap.LFS.Tables {
+		named += table.Len
+	}
+	if err != nil || (nameless > 0 && named >= len(keys)) { // A new table would say nothing new.
+		return err
+	}
+	return j.ReplaceLFS(ctx, snap.State, keys)
+}
+
+// ReplaceLFS gives a living repository a catalog of those keys.
+func (j *Job) ReplaceLFS(ctx context.Context, s *wal.State, keys []wal.LFSKey) error {
+	e, err := catalog.Replace(ctx, j.Bucket, s, keys)
+	if err != nil {
+		return err
+	}
+	return j.Propose(ctx, s, e)
+}
+
+// CopyUnheldLFS returns the keys of a lineage, once those under an unheld prefix have been copied to the folder that takes
+// the uploads of s. A lost object keeps its key, where a repair can put it back.
+func (j *Job) CopyUnheldLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.State, unheld []string) ([]wal.LFSKey, error) {
+	keys, err := catalog.Salvage(ctx, j.Bucket, lineage)
+	if err != nil {
+		return nil, err
+	}
+	objects, err := StatLFS(ctx, j.Bucket, keys)
+	for i := 0; i < len(objects) && err == nil; i++ {
+		if object := objects[i]; !object.Lost && slices.Contains(unheld, object.LFSPrefix()) {
+			keys[i] = s.NewLFSKey(object.OID)
+			keys[i].Stamp = 0 // So another attempt writes the same key.
+			err = j.copyLFSObject(ctx, object, keys[i])
+		}
+	}
+	return keys, err
+}
+
+func (j *Job) copyLFSObject(ctx context.Context, from LFSObject, to wal.LFSKey) error {
+	space := j.NewSpace()
+	defer space.Close()
+	content, err := space.Produce(func(w io.Writer, _ *scratch.Space) error { return ReadLFS(ctx, j.Bucket, from, w) })
+	if err != nil {
+		return err
+	}
+	return j.Bucket.Put(ctx, to.String(), content, content.Len(), bucket.BackgroundIf(true))
+}
