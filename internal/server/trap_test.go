@@ -23,6 +23,9 @@ type trap struct {
 	call    buckettest.Call
 	// committing says that by then the request had begun on an LFS object, or by the end of the event its entry had left.
 	committing bool
+	// writes is held shared by each of the server's writes. A request does not wait for every call,
+	// such as an earlier record's read-back, so it may go on while one is in the trap.
+	writes sync.RWMutex
 }
 
 func newTrap() *trap {
@@ -51,16 +54,17 @@ func (s *scene) trap(n int) *trap {
 			t.committing = t.committing || (strings.Contains(call.Key, "/lfs/") && strings.HasPrefix(call.Key, s.written().DataPrefix()))
 		}
 		turns <- turn + 1
-		if turn != n {
-			return apply()
-		}
 		wait := func() {
-			t.call = call
-			t.spring()
+			if turn == n {
+				t.call = call
+				t.spring()
+			}
 		}
 		// A write is held before it takes effect. A read is held after, so that its answer is stale.
 		if call.Op == buckettest.Put || call.Op == buckettest.Swap {
 			wait()
+			t.writes.RLock()
+			defer t.writes.RUnlock()
 			return apply()
 		}
 		defer wait()

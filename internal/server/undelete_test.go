@@ -26,11 +26,13 @@ func TestUploadShowsAfterAnUndeleteOnlyIfItIsAcknowledged(t *testing.T) {
 		trap := s.trap(n)
 		var release func() (bool, string)
 		release, reached = (&held{scene: s, method: http.MethodPut, row: upload}).sendInto(trap)
-		acknowledged, before := true, has()
 		if reached && !strings.HasSuffix(trap.call.Key, string(s.repo)) {
 			s.tested.awaitReads(s.repo)
 		}
+		trap.writes.Lock() // Nothing is logged between the look and the deletion.
+		acknowledged, before := true, has()
 		s.remove(s.other)
+		trap.writes.Unlock()
 		s.do(s.other, "POST", s.expand(apiRepo+"/undelete"), "{}")
 		if reached {
 			acknowledged, _ = release()
