@@ -640,6 +640,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A test waited 90 s for an import that did nothing](bugs/fixed/import-test-waited-in-vain.md)
 1. [The lab's client did not answer a challenge to a POST](bugs/fixed/lab-client-ignores-late-challenge.md)
 1. [A newcomer fought the committer of a crowd whenever one swap was late](bugs/fixed/newcomer-fights-a-late-committer.md)
+1. [The race detector crashed in a test with a fake clock](bugs/fixed/race-detector-crashes-in-a-bubble.md)
 1. [Two planted bugs were caught only by luck](bugs/fixed/rare-planted-bugs.md)
 1. [A test said that a server did not follow again, though it did](bugs/fixed/rest-test-miscounts.md)
 1. [A test of revocations restored the bucket while a server was reading it](bugs/fixed/revocation-test-raced-its-restore.md)
@@ -654,3 +655,4 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Tests failed because the machine was slow, or stood still](bugs/fixed/tests-on-a-slow-machine.md)
 1. [Two tests could pick one port, and take each other's process for their own](bugs/fixed/tests-share-a-port.md)
 1. [A test's unaware server sometimes saw the purge](bugs/fixed/unaware-server-saw-the-purge.md)
+1. [The test of an upload across an undelete looked too early](bugs/fixed/undelete-test-looked-too-early.md)
