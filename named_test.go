@@ -24,7 +24,7 @@ func TestNamedTestsExist(t *testing.T) {
 			}
 		case strings.HasPrefix(path, "journal/bugs/"):
 			named[path] = mention.FindAllString(string(testLines.Find(data)), -1)
-		case strings.HasPrefix(path, "docs/") && strings.HasSuffix(path, ".md"):
+		case strings.HasPrefix(path, "lab/") && strings.HasSuffix(path, ".md"):
 			named[path] = mention.FindAllString(string(data), -1)
 		}
 	})
@@ -35,7 +35,7 @@ func TestNamedTestsExist(t *testing.T) {
 			}
 		}
 	}
-	if len(named["docs/promises.md"]) == 0 {
+	if len(named["lab/promises.md"]) == 0 {
 		t.Error("no promise's test was checked")
 	}
 }

@@ -181,6 +181,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### The log
 
+1. [Performance of the builds before format 5](measurements/earlier-builds.md)
+1. [The fleet, before format 4](measurements/fleet.md)
 1. [Where the slow loops' time goes, and one place that hedges](measurements/slow-loops.md)
 
 #### Refs and objects
@@ -250,6 +252,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An independent check of the fixes to upkeep and to a replica's memory](reviews/checked-upkeep.md)
 1. [An independent check of large landings, remembered tags and a landing's wait](reviews/checked-uploads-and-tags.md)
 1. [What an independent check found in committing and collection](reviews/commit-checked.md)
+1. [Every run of the fault check, up to the first build of format 5](reviews/fault-checks-of-format-4.md)
 1. [Faults that had been described, but never staged](reviews/faults-without-a-script.md)
 1. [What an independent check found in flow control](reviews/flow-checked.md)
 1. [An attempt to break format 5, the table of receipts, a push's position, and ticks](reviews/format-5-and-requests.md)

@@ -212,7 +212,7 @@ type tortureRecord struct {
 	// Turn it on for an older build. See journal/decisions/drills.md.
 	GitOnly bool `help:"Leave out the API, forks, policy, the feed, tokens and LFS."`
 	// Hook checks the promises of webhooks too. The gain was not measured. It is off because the servers must be able,
-	// and allowed, to reach this machine. Set it if they are. No journal entry covers the flag; see docs/torture.md.
+	// and allowed, to reach this machine. Set it if they are. No journal entry covers the flag; see lab/torture.md.
 	Hook string `placeholder:"HOST:PORT" help:"Receive a webhook at this address, which the servers must be allowed to reach."`
 }
 

@@ -8,7 +8,7 @@ Topic: checking.
 
 Every review found another request that a stranger could use to fill a server's memory or fail other people's pushes. Each was shown by a
 script, fixed, and then watched by nobody. The defences were about to be replaced by flow control, which needed one measure that
-covers every route, that stays in the tree, and that an operator can point at their own cluster. [docs/abuse.md](../../docs/abuse.md) says how to use it.
+covers every route, that stays in the tree, and that an operator can point at their own cluster. [docs/abuse.md](../../lab/abuse.md) says how to use it.
 
 ## Choices
 

@@ -42,7 +42,7 @@ A section in which any ref has changed since the last checkpoint is read again f
 
 ## Under load
 
-Field conditions on one machine, at the reference load, for 20 s. [performance.md](../../docs/performance.md#plain-urls) has the command and every figure of the second row.
+Field conditions on one machine, at the reference load, for 20 s. [performance.md](../measurements/earlier-builds.md#plain-urls) has the command and every figure of the second row.
 
 | small loops' p50 / p99, ms; failures | views | the active view | everything | one such loop alone |
 |---|---|---|---|---|

@@ -66,7 +66,7 @@ With 2,000 reads a second in place of 1,200, two seeds of three fell far behind 
 The first try was 300 processes on one machine of 32 cores, which they filled. It collapsed again: swaps took over 400 ms, so the servers saw none during a yield, and each new leader read 1,000 markers at once.
 That is where learning the store's speed and the bound of 32 came from. One machine was not tried again.
 
-Then 300 servers on 30 machines carried the reference load on curl's history for 40 s with no failure: [the figures](../../docs/fleet.md#no-peer-traffic). They read records 1,200 to 2,100 times a second. The p99 missed its
+Then 300 servers on 30 machines carried the reference load on curl's history for 40 s with no failure: [the figures](../measurements/fleet.md#no-peer-traffic). They read records 1,200 to 2,100 times a second. The p99 missed its
 2 s because of four seconds in which all of them read a new large pack, 2,200 times a second, and swaps slowed to 23 a second. The store's link, even behind the fronts, may have been the cause.
 
 **That run needed `kedge-lab front`,** since the servers read 900 MiB a second. Without it a cold server's first fetch, which reads ahead about 45 MB of young packs, took the 300 a minute, and we had no time left for the rest.

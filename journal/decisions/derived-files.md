@@ -46,7 +46,7 @@ publishes files from stale states during its storm, and checks after every swap 
 
 ## What an independent check found
 
-It read the code to break it, and added the drill [`derived-files`](../../docs/torture.md#the-drills), because the fault check had never
+It read the code to break it, and added the drill [`derived-files`](../../lab/torture.md#the-drills), because the fault check had never
 reached a snapshot pack. It found no wrong object in any answer. Each of these has a test that failed:
 
 - **A repository with two versions of a tree of over 16 MiB could not be cloned.** The bound that sends a recursive comparison to the

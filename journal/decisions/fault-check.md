@@ -4,7 +4,7 @@ Topic: checking.
 
 The only copy of someone's code will live here, so the promises needed evidence that does not depend on the server's
 authors being right about it. The check was written from the design, the documents and `--help`, most of it before
-there was a server. [docs/torture.md](../../docs/torture.md) says what it does; this says why, and what it found.
+there was a server. [docs/torture.md](../../lab/torture.md) says what it does; this says why, and what it found.
 
 ## Checking a million operations
 
@@ -210,7 +210,7 @@ The same five runs were made on three commits, side by side on 21 virtual machin
 | seed 13 | 6fd603f | 81,871 | no violation |
 | 320 servers, 216 collections | 6fd603f | 452,731 | failed: (h) twice |
 
-The runs with 320 servers had [one schedule](../../docs/torture.md#the-run-with-320-servers), written anew, so they are no
+The runs with 320 servers had [one schedule](../reviews/fault-checks-of-format-4.md#the-run-with-320-servers), written anew, so they are no
 replay of the run that found bugs 11 to 13. None of those three recurred. Unlike in (i), no probe excused anything, and
 the store stayed under 12,000 open files.
 
@@ -288,8 +288,8 @@ build, with these flags:
 | `--seed 42 $SHORT --duration 150s --bulk 1 --assets 1 $PEERS`, with `KEDGE_FULL_COPIES=1` | 38,595 | 35 | 1,581 MB | none |
 | `--seed 43 $SHORT --duration 150s --bulk 1 --assets 1 $PEERS` | 38,639 | 37 | 1,275 MB | none |
 | `--seed 45 $SHORT --servers 40 --duration 2m --bulk 0.3 --assets 0.5` | 29,564 | 92 | 537 MB | none |
-| [21 servers on seven machines](../../docs/torture.md#the-run-with-21-servers) | 160,235 | 82 | 3,087 MB | none |
-| [320 servers on one machine](../../docs/torture.md#the-run-with-320-servers) | 185,430 | 745 | 174 MB | none |
+| [21 servers on seven machines](../reviews/fault-checks-of-format-4.md#the-run-with-21-servers) | 160,235 | 82 | 3,087 MB | none |
+| [320 servers on one machine](../reviews/fault-checks-of-format-4.md#the-run-with-320-servers) | 185,430 | 745 | 174 MB | none |
 
 **In that build, a request that was under way when storage went could wait out the outage.** `prompt-refusal` judges only requests
 that begin once an outage is certainly in force. In the last two runs, 27 that began up to 4 s before that took 16 to
@@ -426,8 +426,8 @@ one such connection then shields all the stalled ones, and keeps every newcomer 
 
 ## The check of 33c298a
 
-An independent check, which had written none of the code, made [these runs](../../docs/torture.md#earlier-checks). Of the 159 rows in
-[the list of promises](../../docs/promises.md), 74 named a rule of the record or a fault, and the rest only Go tests, all of which exist.
+An independent check, which had written none of the code, made [these runs](../reviews/fault-checks-of-format-4.md#earlier-checks). Of the 159 rows in
+[the list of promises](../../lab/promises.md), 74 named a rule of the record or a fault, and the rest only Go tests, all of which exist.
 
 **A webhook's pauses added up.** At 900 pushes a second its sender never caught up, so it never ended, and only its end reset the pause.
 The receiver fails 2% of posts, and the pause reached 64 s with hundreds of good posts in between. Nothing was skipped. A delivery now resets the
@@ -458,7 +458,7 @@ already wrong when it got its checksum. It is also chosen in ordinary urgent rou
 
 ## The check of 77f7c48
 
-It found [two failures](../../docs/torture.md#failures-that-stand), and judged two changed tests.
+It found [two failures](../reviews/fault-checks-of-format-4.md#failures-that-stand), and judged two changed tests.
 
 | test | verdict on the change |
 |---|---|

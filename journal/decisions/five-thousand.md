@@ -49,7 +49,7 @@ Merges of 500 MB took 40 s, about as long as such a pack takes to fill. We think
 
 ## Measured
 
-[performance.md](../../docs/performance.md#thousands-of-pushes-a-second) has the rig, the command and every run. With the hurry and previews, 10 servers had p99s of 311 ms at 5,000 a second for 150 s, and 330 ms
+[performance.md](../measurements/earlier-builds.md#thousands-of-pushes-a-second) has the rig, the command and every run. With the hurry and previews, 10 servers had p99s of 311 ms at 5,000 a second for 150 s, and 330 ms
 with bursts for 30 s. The hosts and the number of servers differed from the first run's, and the two changes were not measured apart.
 
 **Both runs of ten minutes missed,** an hour later on 9 servers: 1,111 ms with 3,284 refusals at 5,000, and 841 ms with 58 at 2,500. They showed three things.

@@ -43,7 +43,7 @@ The rows that move least make cold clones wait, since a server's pushes no longe
 output of up to 32 MiB to every server that uses it.
 
 On the 30 servers, the row of 2 MiB left about 270 waits for small reads and 455 MB of reading ahead, from a colder start. Most of those waits are false hits, of one block each. The chosen row
-was not traced there. Whether this shortens the tail on 400 servers is for [the fleet](../../docs/fleet.md) to say.
+was not traced there. Whether this shortens the tail on 400 servers is for [the fleet](../measurements/fleet.md) to say.
 
 ## A cold push
 

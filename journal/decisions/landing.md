@@ -74,7 +74,7 @@ An independent review then reproduced these, on servers with `--memory 1GiB` and
 
 ## Results
 
-[performance.md](../../docs/performance.md#landing) has the benchmark. Rebasing and retrying landed 9 changes a second there, with 530 pushes for each, and landing all 200.
+[performance.md](../measurements/earlier-builds.md#landing) has the benchmark. Rebasing and retrying landed 9 changes a second there, with 530 pushes for each, and landing all 200.
 
 Fifty clients that commit through the API to one branch, with keys, reached 354 commits a second, with a p99 of 198 ms and one log entry for twenty.
 That was on three servers of a shared machine, at a load of 50.

@@ -55,7 +55,7 @@ Half was a step back wherever the attacker also computes, since its work then ho
 that it turns out to be for.** On the shared machine, twice each, that took `minted-tokens` from 9.1 and 11.3 to 3.3 and 4.3, `lfs-drain` from 18.8 and 4.6 to 3.2 and 3.2, and `two-accounts`
 from 4.9 and 8.4 to 1.8 and 2.0. On the quiet machine, as a tenant, they then cost 4.2, 2.2 and 1.7. An innocent tenant still keeps its half.
 
-[The whole table](../../docs/performance.md#attacks) has the misses that remain. We have not found the cause of those that open few connections, such as `json-bomb` and `repository-lists`.
+[The whole table](../measurements/earlier-builds.md#attacks) has the misses that remain. We have not found the cause of those that open few connections, such as `json-bomb` and `repository-lists`.
 
 ## A fellow agent's pushes of 100,000 refs
 

@@ -6,7 +6,7 @@ Topic: the log (corrected by [a later entry](crowds.md)).
 
 Announcing was built for a few cut-off servers beside a busy committer, and a timing model said that it would also do
 with no peers at all. The model assumed a winner, and did not count the copies' reads. Real servers showed both gaps.
-[docs/fleet.md](../../docs/fleet.md) has the command; the first two rows had a larger tree and all the reads as well.
+[docs/fleet.md](../measurements/fleet.md) has the command; the first two rows had a larger tree and all the reads as well.
 
 | step | pushes/s of 250 | loop p50 | loop p99 | storage requests/s |
 |---|---|---|---|---|

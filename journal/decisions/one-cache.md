@@ -3,7 +3,7 @@
 Topic: storage and the cluster.
 
 2027-01-05. This stands. It replaces [skeletons](skeletons.md), [the cold rebuild](../measurements/cold-rebuild.md), [whole downloads](cache-downloads.md) and most of
-[the spreading of packs](spreading.md). The last build of the old design is `deb1634`. [The fleet](../../docs/fleet.md) has the targets, and which are missed.
+[the spreading of packs](spreading.md). The last build of the old design is `deb1634`. [The fleet](../measurements/fleet.md) has the targets, and which are missed.
 
 ## The problem
 
@@ -90,7 +90,7 @@ The new column includes [one write](one-write.md), which accounts for the 20 ms 
 | bucket, MiB a second | 48 | 29, 21 |
 
 That history is small, so whole replicas cost little, and a request to one never waits for a block. We take those waits to be the difference, and have not shown it. The new design also lost its
-20 ms at the median here. With no peer traffic it is far worse than the old one was in 2026, under a lighter load: [the fleet](../../docs/fleet.md#no-peer-traffic).
+20 ms at the median here. With no peer traffic it is far worse than the old one was in 2026, under a lighter load: [the fleet](../measurements/fleet.md#no-peer-traffic).
 
 We keep it all the same, because the old one cannot do the job at the customer's size: it needs 30 GB on each server, and a cold one must download gigabytes before it answers for itself.
 

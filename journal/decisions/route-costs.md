@@ -7,7 +7,7 @@ Topic: refs and objects.
 ## The problem
 
 Flow control shares processors, memory and disk by account, but only as far as code reports what it is about to use. At first the
-routes had been converted mechanically. [`kedge-lab abuse`](../../docs/abuse.md), which floods a server with `--memory 1GiB` while an
+routes had been converted mechanically. [`kedge-lab abuse`](../../lab/abuse.md), which floods a server with `--memory 1GiB` while an
 innocent client works on it, then failed that client in 18 of 131 rounds, and one attack took 3.8 GiB.
 
 ## What each attack showed

@@ -48,7 +48,7 @@ cores, once each, `4e0ebc2` against `59328f3`. The first pair adds `--servers 80
 | 8 servers: cores | 3.94 | 3.94 |
 
 At 120 servers a copy received about 1.1 MB a second. The bucket serves about the same bytes as before, since a waiting
-request already took a large push from there. [400 servers](../../docs/fleet.md) then ran five minutes with no failure.
+request already took a large push from there. [400 servers](../measurements/fleet.md) then ran five minutes with no failure.
 
 **A wrong guess:** downloads were a tenth of the CPU of 8 servers, so we expected a gain there too. That pair showed none.
 Later runs took 3.3 to 3.7 cores against 3.6 to 3.9 before, which is within what hosts differ by.

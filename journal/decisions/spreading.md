@@ -10,7 +10,7 @@ to a virtual machine, it fell over in the first seconds. Every figure below is f
 
     kedge-lab bench --url … --scale reference --files 10000 --commits 5000 --even-servers
 
-on the machines that [docs/fleet.md](../../docs/fleet.md) describes, each step on top of the last. Other changes landed
+on the machines that [docs/fleet.md](../measurements/fleet.md) describes, each step on top of the last. Other changes landed
 in between, and two runs of one build can differ by half, so only the large steps are proven.
 
 | step | loop p99 | failures | storage requests/s | measured |
@@ -142,7 +142,7 @@ and the crowd as a whole takes a pack at an even rate. A fixed pace would fall b
 with what a copy lacks. A request that waits for a fold takes it from the bucket, and the collector waits longer for its
 staged packs. The slowest full clone at 400 servers fell from 5.1 s to 1.6 s.
 
-That build then ran [five minutes on 400 servers](../../docs/fleet.md) with no failure. It was not tried with 400 on one machine.
+That build then ran [five minutes on 400 servers](../measurements/fleet.md) with no failure. It was not tried with 400 on one machine.
 
 **Also found:** a cold copy rebuilt its table of small packs for each one that arrived, and a checkpoint lists hundreds.
 That was a fifth of the profile of a cold start (db8c2ac).

@@ -5,7 +5,7 @@ Topic: checking.
 2027-01-04. This stands, as the record of build 8561528 for later builds to be compared with.
 
 Over loopback, on linear history, that build's loop took 119 ms at the median and about 160 at p99. Under
-[field conditions](../../docs/benchmark.md#field-conditions) **its p99 was 379 ms to 2.4 s with views, and infinite with
+[field conditions](../../lab/benchmark.md#field-conditions) **its p99 was 379 ms to 2.4 s with views, and infinite with
 plain URLs.** No answer was wrong in any run. Each row is one run of 60 s, and these are all the runs that began.
 
 ## What ran together

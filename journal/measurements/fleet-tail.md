@@ -6,7 +6,7 @@ Topic: storage and the cluster (open).
 
 ## Runs so far
 
-All are on [the same kind of machines and load](../../docs/fleet.md#the-busy-repository).
+All are on [the same kind of machines and load](fleet.md#the-busy-repository).
 
 | build | seconds | 8 servers: loop p50 and p99, ms | 400 servers |
 |---|---|---|---|

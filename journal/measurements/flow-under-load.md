@@ -63,7 +63,7 @@ Two things remain.
 
 ## Slow clones and a full link
 
-Both had been measured on the machine that also read the clones. The lab now gives those [shards of their own](../../docs/benchmark.md#several-machines), and nothing
+Both had been measured on the machine that also read the clones. The lab now gives those [shards of their own](../../lab/benchmark.md#several-machines), and nothing
 else was needed for the link. A slow clone held about 113 KiB, and the collector adds half. Smaller buffers, and stopping the keep-alive's timer during a write, which had kept a third goroutine
 waiting, made that about 80. A server's memory rises by more while its cache of objects is still filling.
 

@@ -24,4 +24,4 @@ Nothing else had to change. Loading ran at 10,000 to 15,000 repositories a secon
 cost five minutes to reload, and we loaded it three times.
 
 We could not settle whether 1,000 new repositories a second disturb the monorepo. Its median moves by 0 to 3%, but its
-p99 on these machines swings by more than a fifth with no other load at all; see [docs/fleet.md](../../docs/fleet.md).
+p99 on these machines swings by more than a fifth with no other load at all; see [docs/fleet.md](fleet.md).

@@ -9,7 +9,7 @@ Topic: checking.
 
 The histories were the branches and tags of curl at 5c61e16869 (39,490 commits), Django at 03988c5a5b (34,886) and Git at
 1a3e64c6c4 (81,966, a quarter of them merges), and a generated one of 80,000 commits and 570 MB. None had old refs. Stock
-was Git 2.39.5. Kedge had one server, and a store with 10 ms reads. [The benchmark](../../docs/benchmark.md) defines the
+was Git 2.39.5. Kedge had one server, and a store with 10 ms reads. [The benchmark](../../lab/benchmark.md) defines the
 kinds and the arrivals. Every answer was checked; none was wrong or refused.
 
 The machine had 32 AMD EPYC cores, and other work kept its load average between 20 and 290. **Trust CPU and bytes, and

@@ -21,7 +21,7 @@ Each bug's entry says who found it. **The last testers were still finding bugs,*
 | The last small fixes | d6ab5af | 4 | Up to 21 of 180 pushes ended as unknown with [three slow servers](../bugs/open/slow-store-makes-rivals.md). |
 | That undoing | ba36569 | 2 | Two runs held. One find lost data, on dcdfa21 too. |
 | The fix for that | 878a1b6 | 2 | No load was run. One find [lost data, by that fix](../bugs/fixed/namesakes-hold-hides-a-copy.md). |
-| The fix for that in turn | d0dd6be | 2 | [Five runs](../../docs/torture.md#results) held. Both finds lost data. The new one was ended by an undoing, and [the older](../bugs/fixed/copy-vouches-for-swept.md) is open. |
+| The fix for that in turn | d0dd6be | 2 | [Five runs](fault-checks-of-format-4.md#results) held. Both finds lost data. The new one was ended by an undoing, and [the older](../bugs/fixed/copy-vouches-for-swept.md) is open. |
 
 **Seen and not traced:** a damaged copy of a hold was once said to be of a newer Kedge. With one server's writes slowed, at a load of 360, 5% of the pushes to another ended as unknown, and a `gc` took 159 s.
 After a slow spell, reads of 2 s twice gave mostly 503, where one run of dcdfa21 gave none. On a fleet of both builds, two forks ended as unknown.

@@ -20,7 +20,7 @@ The Go client still [called a change refused that was made](../bugs/fixed/limit-
 An honest change is refused in one case: it has no key and no position, and is pipelined behind a request that takes 12 s. It did lie unread, and the 503 is true.
 A test with real servers can meet that 503 only if its server stalls for 12 s, which is also how long a verdict is awaited.
 
-**"An idle server is silent"** is a promise about limits, and its test has only their keeper. That still holds. A whole server never was silent: idle ones [list the bucket](../../docs/fleet.md) every 30 s or so.
+**"An idle server is silent"** is a promise about limits, and its test has only their keeper. That still holds. A whole server never was silent: idle ones [list the bucket](../measurements/fleet.md) every 30 s or so.
 
 **Only read, and nothing found:** [the damaged table](../bugs/fixed/damaged-list-forgets-revocations.md), [a fork's wait](../bugs/fixed/fork-waits-without-bound.md), and [batches of deletions](../bugs/fixed/large-deletion-on-a-slow-store.md).
 

@@ -26,7 +26,7 @@ The tests of the last two fail with their fixes taken out.
 
 ## Rows whose named tests check only a part
 
-About forty tests were read, for the rows on lost data, wrong answers and security. Every test that [the list](../../docs/promises.md) names exists. The fault check's rules were not read.
+About forty tests were read, for the rows on lost data, wrong answers and security. Every test that [the list](../../lab/promises.md) names exists. The fault check's rules were not read.
 
 | row | what its tests leave out | checked with real processes |
 |---|---|---|

@@ -42,6 +42,6 @@ Repositories had up to 60 MiB.
 | A folder as the bucket, with public keys, behind nginx: a rolling restart, a restore, all killed and wiped | As written. No request failed in the restart. |
 
 These promises were also checked by hand, and held: the floor of `--retain`, a wrong zone, outages of 4 s and of over 17 s, `/readyz`, an idle cache, no hint without access,
-the commands with every server down, and TLS. The last ran with no load. Every test that [the promises](../../docs/promises.md) name exists; whether each checks its row was not reviewed.
+the commands with every server down, and TLS. The last ran with no load. Every test that [the promises](../../lab/promises.md) name exists; whether each checks its row was not reviewed.
 
 [A later check](checked-guide-rest.md) took up the rest: systemd, containers, a bucket's policy, a full store, a cut of power, and changing the token keys.

@@ -34,7 +34,7 @@ Another reader, who had written none of these, checked every line of a test that
 | `32ca3ac` | `TestTheGuidesBalancers` | Stricter. HAProxy gets one more line of the guide, and there are two more cases. |
 | `1a76eb0`, `53a18d2` | `TestViewOfAFolderHasNoOtherAgentsBranch`, `TestPastedTokenIsNotTakenForAnID` | Stricter. They have the old cases, and more. |
 
-**Promises:** since `dcdfa21` no promise's words have changed in [the list](../../docs/promises.md). Only the evidence has. `bystander`, `failover-time`, `once`, `undo`, the limits and a landing's lifetime are newly marked as broken, and `no-starvation`, `successor` and `refused-is-final` name more ways.
+**Promises:** since `dcdfa21` no promise's words have changed in [the list](../../lab/promises.md). Only the evidence has. `bystander`, `failover-time`, `once`, `undo`, the limits and a landing's lifetime are newly marked as broken, and `no-starvation`, `successor` and `refused-is-final` name more ways.
 
 **Flakes:** the tests that are new since `dcdfa21` were read for timings, and run 4 to 25 times each on a starved machine. None failed. One could be made to, by a store that takes 1.5 s:
 `TestCopyOfAPushThatTheLogNeverSawDoesNotApply` took for granted that a refusal is logged within its second. It now pushes anew until one has been, and then checks the same. Another independent check found that weaker: it passed a planted bug that logs one refusal in ten. So the test now pushes anew only after a refusal that took a second, as that check proposed. The same check found [the change to `TestDoor`](../bugs/fixed/door-test-races-its-deletion.md) as strict.

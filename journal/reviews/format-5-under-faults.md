@@ -1,7 +1,7 @@
 # Format 5 and the new committer under faults
 
 2027-01-08. An independent check of 0241c9c, with new seeds. **No run lost a push. Five failed on that build:** one by a new bug, two by slow sweeps, and two by
-[the second checker's flaw](../../docs/torture.md). Up to five ran side by side on 21 cores, mostly 50 to 90% busy. The stores of the fault runs were in memory.
+[the second checker's flaw](../../lab/torture.md). Up to five ran side by side on 21 cores, mostly 50 to 90% busy. The stores of the fault runs were in memory.
 
 ## Failures
 

@@ -15,7 +15,7 @@ import (
 // A Kind is a class of timed work.
 type Kind string
 
-// The kinds of work. docs/benchmark.md says what each sends.
+// The kinds of work. lab/benchmark.md says what each sends.
 const (
 	Loop        Kind = "loop"
 	SmallLoop   Kind = "loop-small"  // the loops that are neither large nor late

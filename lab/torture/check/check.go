@@ -40,7 +40,7 @@ type Options struct {
 	Needs []string
 }
 
-// Rule names one thing that is checked. docs/promises.md maps promises to rules.
+// Rule names one thing that is checked. lab/promises.md maps promises to rules.
 type Rule string
 
 // The safety rules, which no fault excuses. Each history.Promise is one too.

@@ -91,7 +91,7 @@ const (
 // earlier requests to a repository that nobody else uses.
 type Promise string
 
-// The promises that scripts check. docs/torture.md says what each means.
+// The promises that scripts check. lab/torture.md says what each means.
 const (
 	Incarnation   Promise = "incarnation"
 	Abandoned     Promise = "abandoned"

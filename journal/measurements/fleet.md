@@ -1,7 +1,9 @@
-# The fleet
+# The fleet, before format 4
+
+Topic: the log.
 
 One repository on 400 servers, a cold server on 30 GB, and 3 million idle repositories. Each was run at full size, but not together.
-All of it was measured before [the fixes that made a push slower](../journal/measurements/costs-of-format-4.md).
+All of it was measured before [the fixes that made a push slower](costs-of-format-4.md).
 
 ## What was missed
 
@@ -20,8 +22,8 @@ Not measured: 400 servers for ten minutes on this build; reads on 40 servers bes
 ## The busy repository
 
 45 virtual machines (AMD EPYC): 40 of 8 cores with **ten servers each,** one for the stand-in store and four for the load. The 8 servers had a machine each.
-The load was [the reference load under field conditions](benchmark.md#field-conditions), with views, on **curl's history and 20,000 refs.** It had no full clones and no late pushes. Repacking and
-collection ran, with a retention of one minute. Each figure is of one run. In all but the 8 servers' run some load machine was [at its limit](benchmark.md#reading-the-report), so the servers may be better than shown.
+The load was [the reference load under field conditions](../../lab/benchmark.md#field-conditions), with views, on **curl's history and 20,000 refs.** It had no full clones and no late pushes. Repacking and
+collection ran, with a retention of one minute. Each figure is of one run. In all but the 8 servers' run some load machine was [at its limit](../../lab/benchmark.md#reading-the-report), so the servers may be better than shown.
 
     kedge-lab bench --field --scale reference --history PATH --refs 20000 --even-servers --git-loops 0 --late-share 0 \
         --full-clone-every 0 --unshallow-every 0 --timeout 5s --warm-up 10s --duration 90s --url URLS --shards 4 --shard N ...
@@ -31,9 +33,9 @@ collection ran, with a retention of one minute. Each figure is of one run. In al
 | 8 | 40 | 158 ms | 293 ms | 245 ms | 372 ms | 5.5 | 772 | $2.34 |
 | 400 | 90 | 199 ms | **501 ms** | 436 ms | 496 ms | 38 | 572 | $2.14 |
 
-No request failed and no answer was wrong. The cost is that of requests, at S3's list prices. [The journal](../journal/measurements/fleet-tail.md) has earlier builds, one of which ran for ten minutes, and what is known of the tail.
+No request failed and no answer was wrong. The cost is that of requests, at S3's list prices. [The journal](fleet-tail.md) has earlier builds, one of which ran for ten minutes, and what is known of the tail.
 
-**Ten of the 400 got no requests** (`--followers 10`). Nine used 1.9 to 3.5% of a core, and one 14%. Such a server [rests](design.md#reading) after 10 s, but still serves the blocks that it owns.
+**Ten of the 400 got no requests** (`--followers 10`). Nine used 1.9 to 3.5% of a core, and one 14%. Such a server [rests](../../docs/design.md#reading) after 10 s, but still serves the blocks that it owns.
 
 **All 400 killed at peak, and started with empty disks** (`--event wipe`). 404 requests lost or were refused their connections, and none timed out. From 6 s after the kill none
 failed, and each second's p99 was within twice the earlier one.
@@ -54,13 +56,13 @@ In the last 4 s of the run, when all were back, each second's p99 was 314 to 548
 
 Each second's p99 was at most 1,046 ms, but for four seconds after a large repack. No request was refused for a prefix's limit.
 
-S3 has no limit on the bytes of all its clients together, but the stand-in's link was full at 500 to 650 MB a second. [`kedge-lab front`](benchmark.md#several-machines) takes that limit away and leaves the others.
+S3 has no limit on the bytes of all its clients together, but the stand-in's link was full at 500 to 650 MB a second. [`kedge-lab front`](../../lab/benchmark.md#several-machines) takes that limit away and leaves the others.
 Without it, warming the servers took a minute, and the run was ended before it had a result. The load needs more than the link has, so expect it to fail.
 
 ### Too few cores
 
 Overload costs time first, and then some requests. On one machine, 120 servers that needed about 14 cores and had 12 finished 236 loops a second, with a median of 1.9 s, and 6% took over 5 s.
-[The journal](../journal/decisions/slow-peers.md) has the runs. 400 servers on 80 cores, which used to collapse, have not been run again.
+[The journal](../decisions/slow-peers.md) has the runs. 400 servers on 80 cores, which used to collapse, have not been run again.
 
 ## A cold server
 
@@ -72,7 +74,7 @@ times are noisy, and the bytes are not.
 
 | | cold | read from the bucket | |
 |---|---|---|---|
-| a push and its fetch, eight rounds | **1.10 to 1.83 s** | 122 to 314 MB | [Most of it](../journal/decisions/folded-objects.md#a-cold-push) is one chain of deltas through many packs. |
+| a push and its fetch, eight rounds | **1.10 to 1.83 s** | 122 to 314 MB | [Most of it](../decisions/folded-objects.md#a-cold-push) is one chain of deltas through many packs. |
 | a depth-1 clone of 110 MB | 3.8 s | 228 MB | 3.2 s when warm |
 | a full clone of 30.3 GB, through a cache of 3 GiB | **200 MB a second** | 32.4 GB | The server was also repacking. |
 | a full clone of 24.5 GB in 27 packs, from 4 cores of a quiet machine | 323 MB a second | 26.1 GB | One run, on another history, of at most 8,000 commits. |
@@ -109,7 +111,7 @@ A read was not sent when all 8,000 branches had a request under way. No answer w
 
 With 4 servers the limit is their processors, at a little over 1,000 reads a second for each core. With 40, the burst
 needs more cores than they have. With 400 the limit was the store, since requests shared a confirming read only on one server.
-[Servers now share them too](../journal/decisions/shared-reads.md). In the simulation, 400 then confirm 97,300 reads a second, and read the index 470 times. Real machines have been
+[Servers now share them too](../decisions/shared-reads.md). In the simulation, 400 then confirm 97,300 reads a second, and read the index 470 times. Real machines have been
 [tried up to 6,000](#the-busy-repository).
 
 ## The long tail
@@ -127,7 +129,7 @@ that 3 million fit on its disk, in 8 GB. They were pushed with the store's laten
 | replicas, and bytes in the cache | 0 | 0 |
 | goroutines | 27 to 28 | 27 to 29 |
 | open files | 13 | 13 to 14 |
-| live heap | 3.7 to 3.9 MB | 6.3 to 7.7 MB, [left from the busiest moment](../journal/measurements/long-tail.md) |
+| live heap | 3.7 to 3.9 MB | 6.3 to 7.7 MB, [left from the busiest moment](long-tail.md) |
 | resident memory | 40 MB | 58 to 246 MB, which Go returns slowly |
 | storage requests of all 8 in 30 s | 8 listings | 6 listings |
 
@@ -138,18 +140,6 @@ that 3 million fit on its disk, in 8 GB. They were pushed with the store's laten
 - **Listing** is paged. `kedge repo list` printed about 900 names a second, so all would take an hour.
 - **The sweep** at `--rate 50` made 50 requests a second. Interrupted, it went on from its cursor through another server.
   It was not run to the end, which at that rate takes 17 hours.
-- **Two servers creating one name,** and a stale "not found", are part of [the fault check](torture.md).
+- **Two servers creating one name,** and a stale "not found", are part of [the fault check](../../lab/torture.md).
 
-## Sizing
-
-For 250 pushes and 333 reads a second on a 30 GB monorepo. The load was measured on smaller ones.
-
-- **Start with 8 servers of 4 cores and 16 GiB.** The load took 3 to 6 cores in all on real histories. The rest is for bursts, clones and the page cache.
-- **Add servers for processors and bandwidth.** One server commits however many there are, and [5,000 pushes a second](performance.md#thousands-of-pushes-a-second) took ten of 8 cores. Each added
-  replica that is in use costs about 6% of a core. From 8 servers to 400, the median loop grew by 40 ms.
-- **Give each server most of a core at the least,** and let servers reach each other. Otherwise pushes take a second or more, and with no peers each server reads 3 MB a second from the bucket.
-- **Disk:** a cache need hold only what is being read, and may be smaller than the repository. Full clones of what it lacks come from peers or the bucket.
-- **A new server** answers for itself from its first request.
-- **Storage requests** cost a little over $2 an hour at this load, whatever the number of servers. Traffic between zones is extra, so [name each server's zone](operations.md).
-  In the simulation, at 100 pushes a second, under 3 MB a second then enters the busiest of three, where 15 did before.
-- **Idle repositories** cost only their bytes in the bucket.
+With zones named, at 100 pushes a second in the simulation, under 3 MB a second entered the busiest of three, where 15 did before.
