@@ -24,7 +24,7 @@ func TestNamedTestsExist(t *testing.T) {
 			}
 		case strings.HasPrefix(path, "journal/bugs/"):
 			named[path] = mention.FindAllString(string(testLines.Find(data)), -1)
-		case strings.HasPrefix(path, "lab/") && strings.HasSuffix(path, ".md"):
+		case !strings.HasPrefix(path, "journal/") && strings.HasSuffix(path, ".md"):
 			named[path] = mention.FindAllString(string(data), -1)
 		}
 	})
