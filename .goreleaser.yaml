@@ -1,7 +1,8 @@
-# Try it with: go run github.com/goreleaser/goreleaser/v2@v2.17.0 release --snapshot --clean
-# Before a tag, set Release in internal/base/version, and date the release in CHANGELOG.md.
+# `make release` uses this. Before a release, set Release in internal/base/version, and date it in CHANGELOG.md.
 version: 2
 project_name: kedge
+snapshot:
+  version_template: "{{ .Env.RELEASE }}"
 builds:
   - main: ./cmd/kedge
     env: [CGO_ENABLED=0]
@@ -10,6 +11,20 @@ builds:
     goarch: [amd64, arm64]
     mod_timestamp: "{{ .CommitTimestamp }}"
 archives:
-  - files: [LICENSE, README.md, CHANGELOG.md, SECURITY.md, docs/*, deploy/*]
+  - wrap_in_directory: true
+    files: [LICENSE, README.md, CHANGELOG.md, SECURITY.md, docs/*, deploy/Containerfile, deploy/*.json, deploy/*.y*ml, deploy/kedge.*]
+nfpms:
+  - formats: [deb]
+    description: Git server that keeps every push in object storage
+    maintainer: The Kedge maintainers
+    license: Apache-2.0
+    section: vcs
+    dependencies: [ca-certificates]
+    recommends: [git]
+    contents:
+      - {src: deploy/kedge.service, dst: /lib/systemd/system/kedge.service}
+      - {src: deploy/kedge.env, dst: /etc/kedge/kedge.env, type: config|noreplace, file_info: {mode: 0600}}
+      - {src: docs/*, dst: /usr/share/doc/kedge/}
+      - {src: LICENSE, dst: /usr/share/doc/kedge/copyright}
 changelog:
   disable: true

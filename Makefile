@@ -1,6 +1,6 @@
 # The everyday commands. Go and Git are all that they need.
 
-.PHONY: help build dev test short lint sim torture bench ci clean
+.PHONY: help build dev test short lint sim torture bench release ci clean
 
 help: ## List the commands.
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "  make %-8s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -31,8 +31,12 @@ torture: build ## Check every answer of real servers that fail under load.
 bench: build ## Time the push-and-fetch loop on a small repository.
 	bin/kedge-lab bench --start bin/kedge
 
+release: ## Build archives for Linux and macOS, Debian packages and checksums, in dist/.
+	RELEASE=$$(sed -n 's/^const Release = "\(.*\)"$$/\1/p' internal/base/version/version.go) \
+		go run github.com/goreleaser/goreleaser/v2@v2.17.0 release --snapshot --clean
+
 ci: ## Do all that CI does.
 	bash .ci/run
 
 clean: ## Remove the built programs.
-	rm -rf bin
+	rm -rf bin dist

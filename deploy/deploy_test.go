@@ -127,7 +127,7 @@ tests:
 }
 
 func TestUnitIsValid(t *testing.T) {
-	unit := strings.ReplaceAll(read(t, "kedge.service"), "/usr/local/bin/kedge", testcluster.Program(t))
+	unit := strings.ReplaceAll(read(t, "kedge.service"), "ExecStart=kedge", "ExecStart="+testcluster.Program(t))
 	// A misspelled key is only a warning.
 	if out := check(t, "kedge.service", unit, "systemd-analyze", "verify"); strings.Contains(string(out), "kedge.service") {
 		t.Errorf("%s", out)
