@@ -65,12 +65,12 @@ func describeCollection(r maintain.Report) string {
 }
 
 type sweepCommand struct {
-	Rate int `default:"50" help:"How many repositories to visit a second."`
+	Rate int `default:"1000" help:"How many repositories to visit a second."`
 	remoteFlags
 }
 
 func (*sweepCommand) Help() string {
-	return `A busy repository is collected as it is used. This visits the others, deleted ones included, as one server does by itself every --sweep-every. If it is interrupted, the next sweep carries on from there. Example:
+	return `A busy repository is collected as it is used. This visits the others, deleted ones included, as the cluster does by itself every --sweep-every. All servers share the work. If it is interrupted, the next sweep carries on from there. Example:
 
     kedge repo sweep --rate 200`
 }

@@ -85,8 +85,8 @@ type serveCommand struct {
 	// It is off because one server with a mistaken value would destroy history that the others had promised to keep.
 	// Give it only while you shorten the window on purpose. See journal/bugs/fixed/shorter-retain-destroys-history.md.
 	ShortenRetainFrom time.Duration `placeholder:"DURATION" help:"The bucket's present retention, to say that a shorter --retain is meant."`
-	SweepEvery        time.Duration `default:"168h" help:"How often one server collects the repositories that are idle. 0 means never."`
-	SweepRate         int           `default:"50" help:"How many repositories a second that sweep visits."`
+	SweepEvery        time.Duration `default:"168h" help:"How often the cluster collects the repositories that are idle. 0 means never."`
+	SweepRate         int           `default:"1000" help:"How many repositories a second that sweep visits, on all servers together."`
 	MaxPushBytes      byteSize      `default:"64GiB" placeholder:"SIZE" help:"Largest push."`
 	MaxObjectBytes    byteSize      `default:"2GiB" placeholder:"SIZE" help:"Largest file."`
 	// WebhookPrivate lets hooks reach receivers on your own network. The gain was not measured. It is off because any

@@ -60,6 +60,7 @@ type Service struct {
 	// queuedRounds has the repositories of those that have not begun.
 	queuedRounds sync.Map
 	requests     requests
+	visitors     visitors
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -85,6 +86,9 @@ func New(config Config) *Service {
 	s.markedWithin = replica.MarkedWithin
 	s.requests.next = make(map[runKey]*sharedRun)
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.visitors.heavyTurns = make(chan struct{}, heavySlots)
+	peers, _ := config.Replicas.Peers()
+	peers.Handle(visitCall, s.visitForPeer)
 	s.work.Go(s.meetNeeds)
 	return s
 }

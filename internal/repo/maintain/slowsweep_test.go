@@ -207,7 +207,7 @@ func TestSweepEndsInALongOutageAndSkipsNothing(t *testing.T) {
 	for name, c := range map[string]struct {
 		size      int
 		perSecond float64
-	}{"small": {10, 1}, "large": {smallStoredBytes, DefaultSweepRate}} {
+	}{"small": {10, 1}, "large": {smallStoredBytes, 50}} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				const repos = 24

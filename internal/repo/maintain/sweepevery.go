@@ -7,8 +7,8 @@ import (
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
-// DefaultSweepRate visits three million repositories in under a day.
-const DefaultSweepRate = 50
+// DefaultSweepRate visits three million repositories in under an hour.
+const DefaultSweepRate = 1000
 
 // SweepEvery runs [Service.SweepAll] in the background once a period, if ours
 // says that it is this server's turn. In between it makes no storage request.

@@ -2,27 +2,22 @@ package maintain
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
-	// The sweep of all repositories waits up to visitPatience to learn whether a large one needs collecting. It waits for no
-	// small one and no collection, and leaves up to maxVisits running.
-	visitPatience = 10 * time.Second
-	maxVisits     = 128
+	// A sweep has up to visitsPerServer running for each server, and maxVisits in all.
+	visitsPerServer = 128
+	maxVisits       = 1024
 	// The cursor waits for a visit for maxCursorLag, so that interrupted sweeps get past one that never ends.
 	maxCursorLag = 10 * time.Minute
 )
 
-// visits is those of one sweep. Only the sweep's goroutine changes it, but for what has its own lock.
+// visits is those of one sweep. Only the sweep's goroutine changes it.
 type visits struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -32,14 +27,6 @@ type visits struct {
 	running []runningVisit
 	last    string
 	ended   chan visited
-	// collects is set whenever a visit finds that it has to collect.
-	collects atomic.Bool
-	// asked says that a client is waiting for the sweep.
-	asked   bool
-	askedAt time.Time
-	waits   *queueWaits
-	// heavyTurns has a value for each of the sweep's collections that lately went to the heavy lane, and is still there.
-	heavyTurns chan struct{}
 }
 
 type runningVisit struct {
@@ -55,38 +42,23 @@ type visited struct {
 	err       error
 }
 
-func newVisits(ctx context.Context, report *SweepReport, asked bool, cursor string, progress func(string)) *visits {
-	v := &visits{
-		report: report, progress: progress, ended: make(chan visited, maxVisits), asked: asked, askedAt: time.Now(),
-		waits: newQueueWaits(), heavyTurns: make(chan struct{}, heavySlots), last: cursor,
-	}
+func newVisits(ctx context.Context, report *SweepReport, servers int, cursor string, progress func(string)) *visits {
+	v := &visits{report: report, progress: progress, ended: make(chan visited, min(servers*visitsPerServer, maxVisits)), last: cursor}
 	v.ctx, v.cancel = context.WithCancel(ctx)
 	return v
 }
 
-// run begins a visit, which calls collects before it does.
-func (v *visits) run(inv inventory, visit func(ctx context.Context, collects func()) (*Report, error)) {
-	if len(v.running) == maxVisits {
+// run begins a visit, once there is room for it.
+func (v *visits) run(repo wal.Repo, visit func(context.Context) (*Report, error)) {
+	if len(v.running) == cap(v.ended) {
 		v.awaitOne()
 	}
-	v.running = append(v.running, runningVisit{inv.repo, time.Now(), v.last})
-	v.last = inv.repo.DataPrefix() + pastGenerations
-	known := make(chan struct{})
-	decided := sync.OnceFunc(func() { close(known) })
+	v.running = append(v.running, runningVisit{repo, time.Now(), v.last})
+	v.last = repo.DataPrefix() + pastGenerations
 	go func() {
-		defer decided()
-		collected, err := visit(v.ctx, func() {
-			v.collects.Store(true)
-			decided()
-		})
-		v.ended <- visited{inv.repo, collected, err}
+		collected, err := visit(v.ctx)
+		v.ended <- visited{repo, collected, err}
 	}()
-	if !inv.mayBeSmall() {
-		select {
-		case <-known:
-		case <-time.After(visitPatience):
-		}
-	}
 }
 
 // cursor returns where the next sweep would resume.
@@ -102,21 +74,8 @@ func (v *visits) cursor() string {
 	return v.last
 }
 
-// inTurn keeps the sweep from filling the heavy lane's queue, in which requests and upkeep wait too. A turn ends with fn, or after visitPatience.
-func (v *visits) inTurn(ctx context.Context, fn func() error) error {
-	cost.Of(ctx).Pause()
-	select {
-	case v.heavyTurns <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	end := sync.OnceFunc(func() { <-v.heavyTurns })
-	defer end()
-	defer time.AfterFunc(visitPatience, end).Stop()
-	return fn()
-}
-
-func (v *visits) count(ended visited) {
+func (v *visits) awaitOne() {
+	ended := <-v.ended
 	i := slices.IndexFunc(v.running, func(r runningVisit) bool { return r.repo == ended.repo })
 	v.running = slices.Delete(v.running, i, i+1)
 	switch {
@@ -129,21 +88,6 @@ func (v *visits) count(ended visited) {
 	}
 }
 
-// awaitOne gives up the visits that are queued, if the sweep was asked for and none of them has a turn for a while.
-func (v *visits) awaitOne() {
-	for {
-		select {
-		case ended := <-v.ended:
-			v.count(ended)
-			return
-		case <-time.After(maxQueueWait):
-			if v.asked {
-				v.waits.giveUpIfAllWait()
-			}
-		}
-	}
-}
-
 func (v *visits) awaitAll() {
 	for len(v.running) > 0 {
 		v.awaitOne()
@@ -153,50 +97,4 @@ func (v *visits) awaitAll() {
 func (v *visits) abandon() {
 	v.cancel()
 	v.awaitAll()
-}
-
-// queueWaits knows which of a sweep's collections are waiting for a slot, and how many have one.
-type queueWaits struct {
-	mu      sync.Mutex
-	waiting map[context.Context]context.CancelCauseFunc
-	begun   int
-}
-
-func newQueueWaits() *queueWaits {
-	return &queueWaits{waiting: map[context.Context]context.CancelCauseFunc{}}
-}
-
-// run calls work, which calls begin once it has a slot.
-func (q *queueWaits) run(ctx context.Context, work func(_ context.Context, begin func()) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	locked := func(f func()) {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		f()
-	}
-	locked(func() { q.waiting[ctx] = cancel })
-	end := func() { delete(q.waiting, ctx) }
-	err := work(ctx, func() {
-		locked(func() {
-			delete(q.waiting, ctx)
-			q.begun++
-		})
-		end = func() { q.begun-- }
-	})
-	locked(end)
-	if cause := context.Cause(ctx); err != nil && errors.Is(cause, ErrQueued) {
-		return fmt.Errorf("%w; to wait for its turn, run kedge repo gc on it", cause)
-	}
-	return err
-}
-
-func (q *queueWaits) giveUpIfAllWait() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.begun == 0 {
-		for _, cancel := range q.waiting {
-			cancel(ErrQueued)
-		}
-	}
 }
