@@ -112,8 +112,8 @@ func (l link) append(dst []byte) []byte {
 }
 
 // linkAt decodes link number n of an entry. A commit's first is its tree.
-func (j *job) linkAt(e *entry, n int) link {
-	b := j.workers[e.worker].spooled[e.links.start+int64(n)*linkBytes:]
+func (p *sentPack) linkAt(e *entry, n int) link {
+	b := p.spools[e.worker].Bytes()[e.links.start+int64(n)*linkBytes:]
 	typ := git.Type(b[git.IDBytes])
 	return link{git.ID(b), typ &^ removedBit, git.SpecialFile(b[git.IDBytes+1]), binary.LittleEndian.Uint16(b[git.IDBytes+2:]), typ&removedBit != 0}
 }

@@ -14,6 +14,7 @@
 //	connect  find all that is named; rescue what is only in condemned packs
 //	measure  number the commits, and bound the paths under the trees
 //	write    copy the client's compressed bytes into a stored pack
+//	trees    read what measure could not judge, from the stored pack
 //
 // A thin pack stays thin, and objects that are already live are left out.
 // Whatever grows with the push is in scratch space, so a small push touches no
@@ -175,16 +176,18 @@ func (r *Result) build(ctx context.Context, o Options) (changed bool, err error)
 }
 
 func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err error) {
-	var j *job
+	var (
+		trees *treeCheck
+		next  Result
+	)
 	output := scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.scratchBytes())
-	stored, err := output.Produce(func(out io.Writer, work *scratch.Space) error {
-		j = newJob(ctx, r.input, o, work)
-		return j.run(out)
+	stored, err := output.Produce(func(out io.Writer, work *scratch.Space) (err error) {
+		trees, next.HasLFSPointers, err = newJob(ctx, r.input.Len(), o, work).run(r.input, out)
+		return err
 	})
-	var next Result
 	if err == nil {
 		err = scratch.Guard(func() (err error) {
-			next.File, err = j.openStored(stored)
+			next.File, err = openStored(stored, trees)
 			changed = !bytes.Equal(r.Bytes(), next.Bytes())
 			return err
 		})
@@ -199,8 +202,8 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 		}
 		return false, err
 	}
-	r.needs = j.needs
-	r.HasLFSPointers = j.hasLFSPointers.Load()
+	r.needs = trees.needs
+	r.HasLFSPointers = next.HasLFSPointers
 	if !changed {
 		output.Close()
 		return false, nil
@@ -213,13 +216,13 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 }
 
 // openStored returns the pack that the job has written, if any, once it has passed the last checks.
-func (j *job) openStored(stored *scratch.Spool) (file *pack.File, err error) {
+func openStored(stored *scratch.Spool, trees *treeCheck) (file *pack.File, err error) {
 	if stored.Len() > 0 {
 		file, err = pack.Open(stored.Bytes())
 	}
-	if err == nil && (len(j.specials)+len(j.suspects) > 0 || j.hasLongPaths) {
+	if err == nil && !trees.isEmpty() {
 		// These checks read the stored pack, so they count only if it is intact.
-		err = j.checkStored(file)
+		err = trees.check(file)
 		err = cmp.Or(stored.Check(), err)
 	}
 	return file, err

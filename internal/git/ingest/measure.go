@@ -36,42 +36,42 @@ type visit struct {
 // Only the changed entries of a tree that came as a delta were recorded, so it
 // inherits its base's extent. An extent is therefore an upper bound: see checkExtents.
 // A weight is exact, since the entries that the delta removed are taken off.
-func (j *job) measure() error {
-	stack, err := scratch.Make[visit](j.space, len(j.entries))
+func (c *closure) measure() error {
+	stack, err := scratch.Make[visit](c.space, len(c.entries))
 	if err != nil {
 		return err
 	}
 	steps := 0
-	for _, ref := range j.chosen[:j.ids.Len()] {
-		for todo := j.begin(stack[:0], ref); len(todo) > 0; steps++ {
+	for _, ref := range c.chosen[:c.ids.Len()] {
+		for todo := c.begin(stack[:0], ref); len(todo) > 0; steps++ {
 			if steps%measureStride == measureStride-1 {
-				if err := cost.Check(j.ctx); err != nil {
+				if err := cost.Check(c.ctx); err != nil {
 					return err
 				}
 			}
 			top := &todo[len(todo)-1]
-			e := j.entry(top.ref)
+			e := c.entry(top.ref)
 			if int(top.next) == e.linkCount() {
 				top.finish(e)
 				todo = todo[:len(todo)-1]
 				continue
 			}
-			first, err := j.measureLink(e, top)
+			first, err := c.measureLink(e, top)
 			if err != nil {
 				return err
 			}
 			if first != 0 {
-				todo = j.begin(todo, first)
+				todo = c.begin(todo, first)
 			} else {
 				top.next++
 			}
 		}
-		e := j.entry(ref)
-		waived := j.Admitted.For(e.id)
-		j.notePath(e.extent, waived)
+		e := c.entry(ref)
+		waived := c.Admitted.For(e.id)
+		c.trees.notePath(e.extent, waived)
 		if e.isSuspect(waived) {
-			j.suspects = append(j.suspects, e.id)
-			if len(j.suspects) > maxRemembered {
+			c.trees.suspects = append(c.trees.suspects, e.id)
+			if len(c.trees.suspects) > maxRemembered {
 				return refuse("the pack has too many trees that may be too deep; " + InParts)
 			}
 		}
@@ -90,8 +90,8 @@ func (e *entry) isSuspect(waived git.Rules) bool {
 	return e.typ == git.TypeTree && (e.extent.Check(waived) != nil || cmp.Or(e.weight, git.Overweight).Check(waived) != nil)
 }
 
-func (j *job) begin(todo []visit, ref entryRef) []visit {
-	e := j.entry(ref)
+func (c *closure) begin(todo []visit, ref entryRef) []visit {
+	e := c.entry(ref)
 	if e.visited || (e.typ != git.TypeCommit && e.typ != git.TypeTree) {
 		return todo
 	}
@@ -108,15 +108,15 @@ func (j *job) begin(todo []visit, ref entryRef) []visit {
 
 // measureLink adds one link to the measure of e, unless it returns an entry that
 // has to be measured first.
-func (j *job) measureLink(e *entry, v *visit) (first entryRef, err error) {
+func (c *closure) measureLink(e *entry, v *visit) (first entryRef, err error) {
 	l := link{typ: git.TypeTree}
 	switch {
 	case v.next >= 0:
-		l = j.linkAt(e, int(v.next))
+		l = c.linkAt(e, int(v.next))
 	case e.base != 0:
-		l.id = j.entry(e.base).id
+		l.id = c.entry(e.base).id
 	default:
-		h, _ := j.parse(e)
+		h, _ := c.parse(e)
 		l.id = h.BaseID
 	}
 	if l.special != 0 {
@@ -124,7 +124,7 @@ func (j *job) measureLink(e *entry, v *visit) (first entryRef, err error) {
 	}
 	var o pack.Object
 	if isSubmodule := e.typ == git.TypeTree && l.typ == git.TypeCommit; !isSubmodule {
-		o, first, err = j.measureOf(l.id)
+		o, first, err = c.measureOf(l.id)
 		if removesLost := l.removed && errors.Is(err, pack.ErrMissing); first != 0 || (err != nil && !removesLost) {
 			return first, err
 		}
@@ -143,8 +143,8 @@ func (j *job) measureLink(e *entry, v *visit) (first entryRef, err error) {
 		weight = -weight
 	default:
 		e.extent = e.extent.Max(o.Extent.Under(int(l.nameBytes)))
-		if l.nameBytes > git.MaxNameBytes && j.Admitted.For(e.id)&git.RulePathBytes == 0 {
-			err = j.noteLongName(e.id)
+		if l.nameBytes > git.MaxNameBytes && c.Admitted.For(e.id)&git.RulePathBytes == 0 {
+			err = c.trees.noteLongName(e.id)
 		}
 	}
 	v.sum += weight
@@ -152,17 +152,17 @@ func (j *job) measureLink(e *entry, v *visit) (first entryRef, err error) {
 	return 0, err
 }
 
-func (j *job) measureOf(id git.ID) (o pack.Object, first entryRef, err error) {
-	n, pushed := j.ids.Find(id)
+func (c *closure) measureOf(id git.ID) (o pack.Object, first entryRef, err error) {
+	n, pushed := c.ids.Find(id)
 	if !pushed {
-		if o, err = j.stored.Get(id); err == nil {
-			o.Weight, err = j.weigh(j.stored, o)
+		if o, err = c.stored.Get(id); err == nil {
+			o.Weight, err = c.trees.weigh(c.stored, o)
 		}
 		return o, 0, err
 	}
-	switch e := j.entry(j.chosen[n]); {
+	switch e := c.entry(c.chosen[n]); {
 	case !e.visited && e.typ != git.TypeBlob:
-		return o, j.chosen[n], nil
+		return o, c.chosen[n], nil
 	case e.measuring:
 		return pack.Object{Extent: unknownExtent}, 0, nil
 	default:
@@ -172,70 +172,3 @@ func (j *job) measureOf(id git.ID) (o pack.Object, first entryRef, err error) {
 
 // unknownExtent is that of a tree that came as a delta on one that contains it.
 var unknownExtent = git.Extent{Depth: math.MaxUint16, PathBytes: math.MaxUint16}
-
-// A subtree is a tree, the extent of the path that leads to it, and the checks that
-// are waived for the tree at which that path starts.
-type subtree struct {
-	tree   git.ID
-	path   git.Extent
-	waived git.Rules
-}
-
-// checkExtents refuses a new tree with paths that no client can use. Nearly all
-// trees pass on their upper bound alone. The others are read, and so is each of
-// their subtrees whose bound does not pass.
-func (j *job) checkExtents(set *pack.Set) error {
-	cleared := map[subtree]bool{}
-	for _, id := range j.suspects {
-		err := j.checkSubtree(set, subtree{tree: id, waived: j.Admitted.For(id)}, cleared)
-		_, isFault := errors.AsType[*git.Fault](err)
-		if _, isLimit := errors.AsType[git.LimitError](err); isFault || isLimit {
-			return refuseObject(git.TypeTree, id, err)
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkSubtree recurses no deeper than the limits that it enforces.
-func (j *job) checkSubtree(set *pack.Set, at subtree, cleared map[subtree]bool) error {
-	o, err := set.Get(at.tree)
-	j.notePath(at.path.Plus(o.Extent), at.waived)
-	if err != nil || cleared[at] || at.path.Plus(o.Extent).Check(at.waived) == nil {
-		return err
-	}
-	if err := j.spend(git.TypeTree, max(o.Size, minReadBytes)); err != nil {
-		return err
-	}
-	body, err := set.Body(o)
-	if err != nil {
-		return err
-	}
-	var subtrees []subtree
-	for it := git.IterTree(body); it.Next(); {
-		path := at.path.Under(len(it.Entry.Name))
-		j.notePath(path, at.waived)
-		if err := path.Check(at.waived); err != nil {
-			return err
-		}
-		if it.Entry.Mode.Type() == git.TypeTree {
-			subtrees = append(subtrees, subtree{it.Entry.ID, path, at.waived})
-		}
-	}
-	j.unchecked += len(subtrees)
-	if j.unchecked > maxRemembered {
-		return refuse("tree %v has too many folders to check; "+withoutDeltas, at.tree)
-	}
-	for _, next := range subtrees {
-		if err := j.checkSubtree(set, next, cleared); err != nil {
-			return err
-		}
-	}
-	j.unchecked -= len(subtrees)
-	if len(cleared) == maxRemembered {
-		clear(cleared)
-	}
-	cleared[at] = true
-	return nil
-}

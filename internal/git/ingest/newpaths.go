@@ -9,19 +9,19 @@ import (
 )
 
 // notePath looks out for the one length that passes checkExtents, and that a new path must not have.
-func (j *job) notePath(path git.Extent, waived git.Rules) {
+func (tc *treeCheck) notePath(path git.Extent, waived git.Rules) {
 	if path.PathBytes == git.MaxPathBytes && waived&git.RulePathBytes == 0 {
-		j.hasLongPaths = true
+		tc.hasLongPaths = true
 	}
 }
 
-func (j *job) noteLongName(tree git.ID) error {
-	if j.longNames == nil {
-		j.longNames = map[git.ID]bool{}
+func (tc *treeCheck) noteLongName(tree git.ID) error {
+	if tc.longNames == nil {
+		tc.longNames = map[git.ID]bool{}
 	}
-	j.longNames[tree] = true
-	j.hasLongPaths = true
-	if len(j.longNames) > maxRemembered {
+	tc.longNames[tree] = true
+	tc.hasLongPaths = true
+	if len(tc.longNames) > maxRemembered {
 		return refuseLongPath(tree)
 	}
 	return nil
@@ -34,19 +34,19 @@ func refuseLongPath(tree git.ID) error {
 
 // checkNewPaths refuses a path that Linux cannot create, unless a parent of its commit has it.
 // Stored histories have such paths, since other systems count a name's characters and not its bytes.
-func (j *job) checkNewPaths(set *pack.Set, pushed *pack.File) error {
-	if !j.hasLongPaths || pushed == nil {
+func (tc *treeCheck) checkNewPaths(set *pack.Set, pushed *pack.File) error {
+	if !tc.hasLongPaths || pushed == nil {
 		return nil
 	}
 	for o, err := range pushed.All() {
 		if err == nil && o.Type == git.TypeCommit {
-			err = j.checkPathsOfCommit(set, o.ID)
+			err = tc.checkPathsOfCommit(set, o.ID)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	for tree := range j.longNames {
+	for tree := range tc.longNames {
 		return refuseLongPath(tree) // No commit has it.
 	}
 	return nil
@@ -59,43 +59,43 @@ type folder struct {
 	path   git.Extent
 }
 
-func (j *job) checkPathsOfCommit(set *pack.Set, id git.ID) error {
-	commit, err := j.readCommit(set, id)
+func (tc *treeCheck) checkPathsOfCommit(set *pack.Set, id git.ID) error {
+	commit, err := tc.readCommit(set, id)
 	if err != nil {
 		return err
 	}
 	root := folder{tree: commit.Tree}
 	for _, id := range commit.Parents {
-		parent, err := j.readCommit(set, id)
+		parent, err := tc.readCommit(set, id)
 		if err != nil {
 			return err
 		}
 		root.before = append(root.before, parent.Tree)
 	}
-	return j.checkFolder(set, root.tree, root)
+	return tc.checkFolder(set, root.tree, root)
 }
 
-func (j *job) readCommit(set *pack.Set, id git.ID) (git.Commit, error) {
-	body, err := j.readCharged(set, id)
+func (tc *treeCheck) readCommit(set *pack.Set, id git.ID) (git.Commit, error) {
+	body, err := tc.readCharged(set, id)
 	if err != nil {
 		return git.Commit{}, err
 	}
 	return git.ParseCommit(body)
 }
 
-func (j *job) readCharged(set *pack.Set, id git.ID) ([]byte, error) {
+func (tc *treeCheck) readCharged(set *pack.Set, id git.ID) ([]byte, error) {
 	o, err := set.Get(id)
 	if err != nil {
 		return nil, err
 	}
-	if err := j.spend(o.Type, max(o.Size, minReadBytes)); err != nil {
+	if err := tc.spend(o.Type, max(o.Size, minReadBytes)); err != nil {
 		return nil, err
 	}
 	return set.Body(o)
 }
 
 // checkFolder recurses no deeper than checkExtents has allowed.
-func (j *job) checkFolder(set *pack.Set, root git.ID, at folder) error {
+func (tc *treeCheck) checkFolder(set *pack.Set, root git.ID, at folder) error {
 	o, err := set.Get(at.tree)
 	if err != nil || slices.Contains(at.before, at.tree) {
 		return err
@@ -103,33 +103,33 @@ func (j *job) checkFolder(set *pack.Set, root git.ID, at folder) error {
 	if o.Extent.PathBytes <= git.MaxNameBytes && at.path.Plus(o.Extent).PathBytes < git.MaxPathBytes {
 		return nil
 	}
-	delete(j.longNames, at.tree)
-	folders, err := j.checkNames(set, root, at)
+	delete(tc.longNames, at.tree)
+	folders, err := tc.checkNames(set, root, at)
 	for i := 0; i < len(folders) && err == nil; i++ {
-		err = j.checkFolder(set, root, *folders[i])
-		j.unchecked -= 1 + len(folders[i].before)
+		err = tc.checkFolder(set, root, *folders[i])
+		tc.unchecked -= 1 + len(folders[i].before)
 	}
 	return err
 }
 
 // checkNames checks the entries of one folder, and returns the folders among them.
-func (j *job) checkNames(set *pack.Set, root git.ID, at folder) ([]*folder, error) {
+func (tc *treeCheck) checkNames(set *pack.Set, root git.ID, at folder) ([]*folder, error) {
 	folders, tooLong := map[string]*folder{}, map[string]bool{}
 	for version, id := range append([]git.ID{at.tree}, at.before...) {
-		body, err := j.readCharged(set, id)
+		body, err := tc.readCharged(set, id)
 		if err != nil {
 			return nil, err
 		}
 		if version == 0 {
-			j.unchecked += at.list(body, folders, tooLong)
+			tc.unchecked += at.list(body, folders, tooLong)
 		} else {
-			j.unchecked += inherit(body, folders, tooLong)
+			tc.unchecked += inherit(body, folders, tooLong)
 		}
-		if j.unchecked > maxRemembered {
+		if tc.unchecked > maxRemembered {
 			return nil, refuse("tree %v has too many folders to check", at.tree)
 		}
 	}
-	if len(tooLong) > 0 && (j.Admitted.For(root)|j.Admitted.For(at.tree))&git.RulePathBytes == 0 {
+	if len(tooLong) > 0 && (tc.Admitted.For(root)|tc.Admitted.For(at.tree))&git.RulePathBytes == 0 {
 		return nil, refuseLongPath(root)
 	}
 	return slices.Collect(maps.Values(folders)), nil

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -21,55 +22,71 @@ const (
 	maxPendingBases = 1024
 )
 
+// A resolver shares the entries among workers.
+type resolver struct {
+	*sentPack
+	workers        []*worker
+	resolved       atomic.Int64
+	hasLFSPointers atomic.Bool
+	// rewritten counts the bytes of the deltas' results that are stored whole, and
+	// baseBytes those of the stored objects that the deltas rest on.
+	rewritten, baseBytes atomic.Int64
+}
+
 // resolve gives every entry its id. Entries form trees: a whole entry or a
 // stored object is a root, and deltas hang under their bases. An entry in a
 // cycle is under no root, and is caught as unresolved.
-func (j *job) resolve() error {
-	if len(j.entries) == 0 {
-		return nil
+func resolve(p *sentPack) (hasLFSPointers bool, err error) {
+	r := &resolver{sentPack: p}
+	if len(p.entries) > 0 {
+		err = r.resolveAll()
 	}
+	return r.hasLFSPointers.Load(), err
+}
+
+func (r *resolver) resolveAll() error {
 	// One worker has all of an entry. Others would be idle, and yet keep processors from other requests.
 	share := bytesPerWorker
-	for i := range j.entries {
-		share = max(share, int(j.entries[i].end-j.entries[i].start))
+	for i := range r.entries {
+		share = max(share, int(r.entries[i].end-r.entries[i].start))
 	}
-	j.startWorkers(min(max(1, len(j.input)/share), runtime.GOMAXPROCS(0), maxWorkers))
-	defer j.releaseWorkers()
-	bases := make([]git.ID, min(j.refBases.Len(), pack.MaxGathered))
+	r.startWorkers(min(max(1, len(r.input)/share), runtime.GOMAXPROCS(0), maxWorkers))
+	defer r.releaseWorkers()
+	bases := make([]git.ID, min(r.refBases.Len(), pack.MaxGathered))
 	for n := range bases {
-		bases[n] = j.refBases.At(n)
+		bases[n] = r.refBases.At(n)
 	}
-	if err := j.Live.Gather(bases); err != nil {
+	if err := r.Live.Gather(bases); err != nil {
 		return err
 	}
-	if err := j.each(len(j.entries), (*worker).fromEntry); err != nil {
+	if err := r.each(len(r.entries), (*worker).fromEntry); err != nil {
 		return err
 	}
 	// An unresolved base may be a delta of this very pack, so copy from
 	// condemned packs only when all else has been tried.
 	for _, mayCopy := range []bool{false, true} {
-		err := j.each(j.refBases.Len(), func(w *worker, n int) error { return w.fromStored(n, mayCopy) })
+		err := r.each(r.refBases.Len(), func(w *worker, n int) error { return w.fromStored(n, mayCopy) })
 		if err != nil {
 			return err
 		}
 	}
-	for n := range j.refBases.Len() {
-		if j.refDeltas[n].Load() != 0 {
+	for n := range r.refBases.Len() {
+		if r.refDeltas[n].Load() != 0 {
 			return refuse("the pack has a delta against %v, which neither it nor the repository holds; "+
-				withoutDeltas, j.refBases.At(n))
+				withoutDeltas, r.refBases.At(n))
 		}
 	}
-	for _, w := range j.workers {
-		var err error
-		if w.spooled, err = w.spool.Finish(); err != nil {
+	for _, w := range r.workers {
+		if _, err := w.spool.Finish(); err != nil {
 			return err
 		}
+		r.spools = append(r.spools, w.spool)
 	}
 	return nil
 }
 
 // each shares the numbers below count among the workers.
-func (j *job) each(count int, fn func(*worker, int) error) error {
+func (r *resolver) each(count int, fn func(*worker, int) error) error {
 	var next atomic.Int64
 	run := func(w *worker) error {
 		for n := next.Add(1); n <= int64(count); n = next.Add(1) {
@@ -80,11 +97,11 @@ func (j *job) each(count int, fn func(*worker, int) error) error {
 		}
 		return nil
 	}
-	if len(j.workers) == 1 {
-		return run(j.workers[0])
+	if len(r.workers) == 1 {
+		return run(r.workers[0])
 	}
 	var group errgroup.Group
-	for _, w := range j.workers {
+	for _, w := range r.workers {
 		group.Go(guard.Func(func() error { return run(w) }))
 	}
 	return group.Wait()
@@ -104,22 +121,22 @@ type base struct {
 
 func (b *base) done() bool { return b.byOffset == 0 && b.byID == 0 }
 
-func (j *job) nextDelta(b *base) (ref entryRef) {
+func (r *resolver) nextDelta(b *base) (ref entryRef) {
 	list := &b.byOffset
 	if *list == 0 {
 		list = &b.byID
 	}
-	ref, *list = *list, j.entry(*list).sibling
+	ref, *list = *list, r.entry(*list).sibling
 	return ref
 }
 
 // asBase takes the deltas that wait for a resolved entry. If an object is in
 // the pack twice, only the first to be resolved gets those that name its id.
-func (j *job) asBase(ref entryRef, body buffer) base {
-	e := j.entry(ref)
+func (r *resolver) asBase(ref entryRef, body buffer) base {
+	e := r.entry(ref)
 	b := base{typ: e.typ, body: body, depth: int(e.depth), ref: ref, byOffset: e.child}
-	if n, ok := j.refBases.Find(e.id); ok {
-		b.byID = entryRef(j.refDeltas[n].Swap(0))
+	if n, ok := r.refBases.Find(e.id); ok {
+		b.byID = entryRef(r.refDeltas[n].Swap(0))
 	}
 	return b
 }
@@ -178,15 +195,6 @@ func (w *worker) fromStored(n int, mayCopy bool) error {
 		return err
 	}
 	return w.descend(root)
-}
-
-// findStored prefers a live form.
-func (j *job) findStored(id git.ID) (o pack.Object, ok, condemned bool, err error) {
-	if o, ok, err = optional(j.Live.Get(id)); ok || err != nil {
-		return o, ok, false, err
-	}
-	o, ok, err = optional(j.Copyable.Get(id))
-	return o, ok, true, err
 }
 
 // descend resolves everything under root, depth first. A base is released as soon
@@ -266,4 +274,23 @@ func (w *worker) patch(ref entryRef, b *base) (buffer, error) {
 		return buffer{}, corruptAt(w.entry(ref).start, err)
 	}
 	return body, nil
+}
+
+// A rewriter is where the result of a delta is compressed to be stored whole. It
+// counts those bytes as they are made, since the client never sent them.
+type rewriter struct{ *worker }
+
+func (w rewriter) Write(p []byte) (int, error) {
+	sent, made := int64(len(w.input)), w.rewritten.Add(int64(len(p)))
+	allowed := w.Limits.RewriteBytes + rewriteRatio*sent + w.baseBytes.Load()
+	switch {
+	case sent+made > w.Limits.PackBytes:
+		return 0, refuse("as it would be stored, the pack is over the limit of %s; "+InParts, inUnits(w.Limits.PackBytes))
+	case made > allowed:
+		return 0, refuse("the pack's %s would take over %s to store; %s, or %s", inUnits(sent), inUnits(allowed), InParts, withoutDeltas)
+	}
+	if err := cost.Check(w.ctx); err != nil {
+		return 0, err
+	}
+	return w.spool.Write(p)
 }

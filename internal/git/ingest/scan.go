@@ -26,7 +26,7 @@ const (
 	// A zlib stream may take twice its content and streamSlackBytes. It is stored as it is, so a
 	// padded one would cost every later reader of the object memory and time that its size does not show.
 	streamSlackBytes = 4 << 10
-	// maxKeptBytes bounds each item of job.inflated.
+	// maxKeptBytes bounds each item of sentPack.inflated.
 	maxKeptBytes = 16 << 10
 	readBytes    = 64 << 10
 )
@@ -90,51 +90,56 @@ func (c *trailerCheck) add(data []byte) {
 
 // scan finds the entries, which takes inflating each of them in turn, and puts
 // each delta on the list of its base.
-func (j *job) scan() error {
-	if len(j.input) == 0 {
-		return nil
+func scan(j *job, sent *scratch.Spool) (*sentPack, error) {
+	p := &sentPack{job: j, sent: sent, input: sent.Bytes()}
+	if len(p.input) == 0 {
+		return p, nil
 	}
-	count := int(binary.BigEndian.Uint32(j.input[len(pack.Signature):]))
-	if err := j.allocate(count); err != nil {
+	return p, p.scanEntries()
+}
+
+func (p *sentPack) scanEntries() error {
+	count := int(binary.BigEndian.Uint32(p.input[len(pack.Signature):]))
+	if err := p.allocate(count); err != nil {
 		return err
 	}
 	offset := int64(pack.HeaderBytes)
 	for i := range count {
-		if err := j.step("Scanning objects", i, count); err != nil {
+		if err := p.step("Scanning objects", i, count); err != nil {
 			return err
 		}
-		if err := j.scanEntry(i, offset); err != nil {
+		if err := p.scanEntry(i, offset); err != nil {
 			return err
 		}
-		offset = j.entries[i].end
+		offset = p.entries[i].end
 	}
-	if offset != int64(len(j.input)-pack.TrailerBytes) {
+	if offset != int64(len(p.input)-pack.TrailerBytes) {
 		return refuse("the pack has data after its last object")
 	}
 	return nil
 }
 
-func (j *job) allocate(count int) (err error) {
+func (p *sentPack) allocate(count int) (err error) {
 	switch {
-	case count > j.Limits.Objects:
-		return refuse("the pack has %d objects, over the limit of %d; "+InParts, count, j.Limits.Objects)
-	case count > len(j.input)/minEntryBytes:
+	case count > p.Limits.Objects:
+		return refuse("the pack has %d objects, over the limit of %d; "+InParts, count, p.Limits.Objects)
+	case count > len(p.input)/minEntryBytes:
 		return refuse("the pack is too short for the %d objects that it declares", count)
 	case count <= smallPushObjects:
-		j.inflated = make([][]byte, count)
+		p.inflated = make([][]byte, count)
 	}
-	if j.entries, err = scratch.Make[entry](j.space, count); err != nil {
+	if p.entries, err = scratch.Make[entry](p.space, count); err != nil {
 		return err
 	}
-	if j.refBases, err = scratch.NewIDs(j.space, count); err != nil {
+	if p.refBases, err = scratch.NewIDs(p.space, count); err != nil {
 		return err
 	}
-	j.refDeltas, err = scratch.Make[atomic.Int32](j.space, count)
+	p.refDeltas, err = scratch.Make[atomic.Int32](p.space, count)
 	return err
 }
 
-func (j *job) scanEntry(i int, offset int64) error {
-	rest := j.input[offset : len(j.input)-pack.TrailerBytes]
+func (p *sentPack) scanEntry(i int, offset int64) error {
+	rest := p.input[offset : len(p.input)-pack.TrailerBytes]
 	h, headerBytes, err := pack.ParseHeader(rest)
 	if err != nil {
 		return corruptAt(offset, err)
@@ -143,39 +148,39 @@ func (j *job) scanEntry(i int, offset int64) error {
 	if h.IsDelta() {
 		t = git.TypeBlob
 	}
-	if err := j.spend(t, h.Size); err != nil {
+	if err := p.spend(t, h.Size); err != nil {
 		return err
 	}
 	var streamBytes int
-	if j.isSmall() && h.Size <= maxKeptBytes {
-		j.inflated[i] = make([]byte, h.Size)
-		streamBytes, err = pack.Inflate(j.inflated[i], rest[headerBytes:])
+	if p.isSmall() && h.Size <= maxKeptBytes {
+		p.inflated[i] = make([]byte, h.Size)
+		streamBytes, err = pack.Inflate(p.inflated[i], rest[headerBytes:])
 	} else {
-		streamBytes, err = pack.InflateTo(cost.Writer(j.ctx, io.Discard), h.Size, rest[headerBytes:])
+		streamBytes, err = pack.InflateTo(cost.Writer(p.ctx, io.Discard), h.Size, rest[headerBytes:])
 	}
 	if err != nil {
-		return cmp.Or(cost.Check(j.ctx), corruptAt(offset, err))
+		return cmp.Or(cost.Check(p.ctx), corruptAt(offset, err))
 	}
 	if int64(streamBytes) > 2*h.Size+streamSlackBytes {
 		return refuse("the object at byte %d of the pack takes %s to hold %s; no compressor pads it so", offset, inUnits(int64(streamBytes)), inUnits(h.Size))
 	}
-	j.entries[i] = entry{start: offset, end: offset + int64(headerBytes+streamBytes), isDelta: h.IsDelta()}
-	return j.listUnderBase(i, h)
+	p.entries[i] = entry{start: offset, end: offset + int64(headerBytes+streamBytes), isDelta: h.IsDelta()}
+	return p.listUnderBase(i, h)
 }
 
-func (j *job) listUnderBase(i int, h pack.Header) error {
-	e, ref := &j.entries[i], entryRef(i+1)
+func (p *sentPack) listUnderBase(i int, h pack.Header) error {
+	e, ref := &p.entries[i], entryRef(i+1)
 	switch h.Kind {
 	case pack.KindRefDelta:
-		n, _ := j.refBases.Add(h.BaseID)
-		e.sibling = entryRef(j.refDeltas[n].Swap(int32(ref)))
+		n, _ := p.refBases.Add(h.BaseID)
+		e.sibling = entryRef(p.refDeltas[n].Swap(int32(ref)))
 	case pack.KindOffsetDelta:
 		start := e.start - h.BaseDistance
-		n := sort.Search(i, func(n int) bool { return j.entries[n].start >= start })
-		if n == i || j.entries[n].start != start {
+		n := sort.Search(i, func(n int) bool { return p.entries[n].start >= start })
+		if n == i || p.entries[n].start != start {
 			return corruptAt(e.start, errors.New("a delta's base is not an earlier entry"))
 		}
-		e.sibling, j.entries[n].child = j.entries[n].child, ref
+		e.sibling, p.entries[n].child = p.entries[n].child, ref
 	}
 	return nil
 }

@@ -21,20 +21,20 @@ var (
 // LimitMemory lowers the heap that pushes may borrow. A program calls it once, before any push.
 func LimitMemory(bytes int64) { sharedHeap = semaphore.NewWeighted(min(bytes, sharedHeapBytes)) }
 
-// startWorkers gives the job up to n workers, and one in any case.
-func (j *job) startWorkers(n int) {
-	j.workers = append(j.workers, newWorker(j, 0))
-	for len(j.workers) < n && sharedWorkers.TryAcquire(1) {
-		j.workers = append(j.workers, newWorker(j, len(j.workers)))
+// startWorkers gives the push up to n workers, and one in any case.
+func (r *resolver) startWorkers(n int) {
+	r.workers = append(r.workers, newWorker(r, 0))
+	for len(r.workers) < n && sharedWorkers.TryAcquire(1) {
+		r.workers = append(r.workers, newWorker(r, len(r.workers)))
 	}
-	j.meter.Widen(len(j.workers))
+	r.meter.Widen(len(r.workers))
 }
 
 // releaseWorkers returns what the workers have borrowed. Their spools stay readable.
-func (j *job) releaseWorkers() {
-	j.meter.Widen(1)
-	sharedWorkers.Release(int64(len(j.workers) - 1))
-	for _, w := range j.workers {
+func (r *resolver) releaseWorkers() {
+	r.meter.Widen(1)
+	sharedWorkers.Release(int64(len(r.workers) - 1))
+	for _, w := range r.workers {
 		sharedHeap.Release(int64(w.borrowedBytes))
 		w.freeBuffers = nil
 	}

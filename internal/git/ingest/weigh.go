@@ -9,15 +9,15 @@ import (
 )
 
 // checkWeights refuses a new tree that no client could check out.
-func (j *job) checkWeights(set *pack.Set) error {
-	for _, id := range j.suspects {
-		waived := j.Admitted.For(id)
+func (tc *treeCheck) checkWeights(set *pack.Set) error {
+	for _, id := range tc.suspects {
+		waived := tc.Admitted.For(id)
 		if waived&git.RuleTreeWeight != 0 {
 			continue
 		}
 		o, err := set.Get(id)
 		if err == nil {
-			o.Weight, err = j.weigh(set, o)
+			o.Weight, err = tc.weigh(set, o)
 		}
 		if err != nil {
 			return err
@@ -32,50 +32,50 @@ func (j *job) checkWeights(set *pack.Set) error {
 // weigh returns the weight of a file or a tree. It reads only the trees whose rows lack theirs: those from before
 // format 5, and the few that measure could not tell. All have passed checkExtents, which bounds its recursion.
 // An object that the repository has lost counts as a small file, so that it stops no push.
-func (j *job) weigh(set *pack.Set, o pack.Object) (git.Weight, error) {
+func (tc *treeCheck) weigh(set *pack.Set, o pack.Object) (git.Weight, error) {
 	if o.Type != git.TypeTree {
 		return git.WeightOfFile(o.Size), nil
 	} else if o.Weight != 0 {
 		return o.Weight, nil
-	} else if known := cmp.Or(j.weights[o.ID], set.Cache().Weight(o.ID)); known != 0 {
+	} else if known := cmp.Or(tc.weights[o.ID], set.Cache().Weight(o.ID)); known != 0 {
 		return known, nil
 	}
-	children, sum, err := j.childrenOf(set, o)
+	children, sum, err := tc.childrenOf(set, o)
 	if err != nil {
 		return 0, err
 	}
-	j.unchecked += len(children)
-	if j.unchecked > 4*maxRemembered {
+	tc.unchecked += len(children)
+	if tc.unchecked > 4*maxRemembered {
 		return 0, refuse("tree %v has too many entries to check; "+withoutDeltas, o.ID)
 	}
 	for i := 0; i < len(children) && sum < int64(git.Overweight); i++ {
 		child, found, err := optional(set.Get(children[i]))
-		j.metLoss = j.metLoss || !found
+		tc.metLoss = tc.metLoss || !found
 		if err == nil {
-			child.Weight, err = j.weigh(set, child)
+			child.Weight, err = tc.weigh(set, child)
 		}
 		if err == nil && i%measureStride == 0 {
-			err = cost.Check(j.ctx)
+			err = cost.Check(tc.ctx)
 		}
 		if err != nil {
 			return 0, err
 		}
 		sum += int64(child.Weight)
 	}
-	j.unchecked -= len(children)
-	if j.weights == nil || len(j.weights) == maxRemembered {
-		j.weights = make(map[git.ID]git.Weight)
+	tc.unchecked -= len(children)
+	if tc.weights == nil || len(tc.weights) == maxRemembered {
+		tc.weights = make(map[git.ID]git.Weight)
 	}
-	j.weights[o.ID] = git.WeightOf(sum)
-	if !j.metLoss {
+	tc.weights[o.ID] = git.WeightOf(sum)
+	if !tc.metLoss {
 		set.Cache().PutWeight(o.ID, git.WeightOf(sum))
 	}
 	return git.WeightOf(sum), nil
 }
 
 // childrenOf returns a tree's files and folders, and the weight of the tree itself and its submodules.
-func (j *job) childrenOf(set *pack.Set, tree pack.Object) (children []git.ID, rest int64, _ error) {
-	if err := j.meter.Work(tree.Size); err != nil {
+func (tc *treeCheck) childrenOf(set *pack.Set, tree pack.Object) (children []git.ID, rest int64, _ error) {
+	if err := tc.meter.Work(tree.Size); err != nil {
 		return nil, 0, err
 	}
 	body, err := set.Body(tree)

@@ -21,13 +21,11 @@ const (
 
 // A worker resolves trees of deltas, one at a time.
 type worker struct {
-	*job
+	*resolver
 	number uint8
 	hash   sha1cd.CollisionResistantHash
-	// spool collects what the later steps need to know about the worker's
-	// entries. spooled is its content, once resolve is over.
-	spool   *scratch.Spool
-	spooled []byte
+	// spool collects what the later steps need to know about the worker's entries.
+	spool *scratch.Spool
 
 	// heapBytes counts the buffers in use. Beyond ownHeapBytes it is borrowed.
 	heapBytes, borrowedBytes int
@@ -35,10 +33,10 @@ type worker struct {
 	buf                      [32]byte
 }
 
-func newWorker(j *job, number int) *worker {
-	w := &worker{job: j, number: uint8(number), spool: j.space.Spool()}
+func newWorker(r *resolver, number int) *worker {
+	w := &worker{resolver: r, number: uint8(number), spool: r.space.Spool()}
 	w.hash = sha1cd.New().(sha1cd.CollisionResistantHash)
-	w.spool.Grow(2 * linkBytes * len(j.entries))
+	w.spool.Grow(2 * linkBytes * len(r.entries))
 	return w
 }
 
