@@ -54,6 +54,9 @@ func (s *Set) evictCostly() {
 	}
 }
 
+// KeyRoomMiB is this server's [wal.Key.RoomMiB]. A token's quarter of it takes most of what [Snapshot.HasRoomForKey] leaves its owner.
+func (f *Files) KeyRoomMiB() uint32 { return uint32(f.set.config.MemoryBytes / 4 >> 20) }
+
 // claimReceipts counts the receipts that a replica is about to have, or refuses them. Keys are taken by
 // other servers too, and a replica that a stream holds open is never evicted, so nothing else bounds their sum.
 //

@@ -24,6 +24,8 @@ func keyFor(n uint32, accounts ...Account) Request {
 	return r
 }
 
+const maxKeyBytes = format4RoomMiB << 20
+
 var largeRefusal = make([]byte, maxKeyBytes/512/refusalWeight)
 
 // refuse logs a large refusal under a new key, so that a few hundred fill the room.
@@ -284,5 +286,24 @@ func TestCheckpointChangesNoVerdictWhateverTheClocksSay(t *testing.T) {
 	}
 	if codes[Accepted] < 1000 || codes[Repeated] < 50 {
 		t.Errorf("the logs show too little: %v", codes)
+	}
+}
+
+func TestTheRoomForKeysIsWhatTheirReceiverHasLogged(t *testing.T) {
+	const subject, token = 1, 2
+	k := &keyStory{story: newStory(t)}
+	fill := func(roomMiB uint32) int64 {
+		for code := Accepted; code == Accepted; {
+			k.keys++
+			key := keyFor(k.keys, subject, token)
+			key.Key.RoomMiB = roomMiB
+			code = must(k.Apply(k.prepared(Entry{Request: key, Refuse: &Refuse{Answer: largeRefusal}}))).Code
+		}
+		return k.receipts.shelves[ofKeys].bytes >> 20
+	}
+	for _, roomMiB := range []uint32{64, 2 * format4RoomMiB} {
+		if held, want := fill(roomMiB), int64(roomMiB/3); held > want || held < want-2 {
+			t.Errorf("with a room of %d MiB one token holds %d MiB, want about %d", roomMiB, held, want)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
@@ -9,8 +10,8 @@ import (
 const (
 	// KeyLifetime is the least time for which an idempotency key is remembered.
 	KeyLifetime = time.Hour
-	// maxKeyBytes bounds the receipts of a log's keys. One token may have a quarter: 290 keys a second.
-	maxKeyBytes = 512 << 20
+	// format4RoomMiB is the room of a key that names none.
+	format4RoomMiB = 512
 
 	// The log remembers maxRefusals refusals of requests with no key, and none gives way to another
 	// before refusalLifetime. One that finds no room is remembered for as long as its entry is.
@@ -54,9 +55,14 @@ type Key struct {
 	AnyOld bool `cbor:"2,keyasint,omitempty"`
 	// Accounts are charged for the receipt. Each is a part of the one before it.
 	Accounts []Account `cbor:"3,keyasint,omitempty"`
+	// RoomMiB bounds the receipts of all the log's keys, for this key's verdict. One token may have a quarter.
+	// The receiver works it out from its memory, and it is logged so that every server gives the same verdict.
+	RoomMiB uint32 `cbor:"5,keyasint,omitempty"`
 
 	format4Unix int64
 }
+
+func (k *Key) roomBytes() int64 { return int64(cmp.Or(k.RoomMiB, format4RoomMiB)) << 20 }
 
 // A Digest is the start of a SHA-256.
 type Digest [16]byte
@@ -92,7 +98,7 @@ func (s *State) admit(r Request, refusal []byte) Code {
 		return Repeated
 	case r.Key == nil && r.Since != nil && *r.Since < s.ForgottenRefusal:
 		return TooOld
-	case r.Key != nil && !s.receipts.shelves[ofKeys].hasRoom(&Receipt{Refusal: refusal, Accounts: r.Key.Accounts}, maxKeyBytes):
+	case r.Key != nil && !s.receipts.shelves[ofKeys].hasRoom(&Receipt{Refusal: refusal, Accounts: r.Key.Accounts}, r.Key.roomBytes()):
 		return NoRoomForKey
 	}
 	return Accepted

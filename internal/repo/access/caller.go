@@ -264,6 +264,9 @@ func (c *Caller) Refuse(ctx context.Context, request wal.Request, refusal []byte
 	return answer, own, err
 }
 
+// KeyRoomMiB is [replica.Files.KeyRoomMiB].
+func (c *Caller) KeyRoomMiB() uint32 { return c.door.replica.KeyRoomMiB() }
+
 // Vouch is [propose.Proposer.Vouch].
 func (c *Caller) Vouch(ctx context.Context, state *wal.State, receipt *wal.Receipt) error {
 	return c.door.replica.Vouch(ctx, state, receipt)

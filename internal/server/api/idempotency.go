@@ -33,7 +33,7 @@ func identify(x *exchange, c change) (none wal.Request, _ error) {
 	request, err := json.Marshal(c.request)
 	return wal.Request{
 		ID:  wal.RequestID(digest(fmt.Appendf(nil, "%q%q", x.grant.Holder(), key))),
-		Key: &wal.Key{Digest: digest(request), AnyOld: c.anyOld, Accounts: access.AccountsOf(x.grant)},
+		Key: &wal.Key{Digest: digest(request), AnyOld: c.anyOld, Accounts: access.AccountsOf(x.grant), RoomMiB: x.caller.KeyRoomMiB()},
 	}, err
 }
 
