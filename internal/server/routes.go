@@ -135,7 +135,7 @@ func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) 
 		stage = flow.Continues
 	case token == "" && smarthttp.IsKnock(r):
 		stage = flow.Knocks
-	case r.URL.Query().Get("service") == "git-receive-pack":
+	case smarthttp.ListsForPush(r):
 		stage = flow.StartsPush
 	}
 	grant, err := s.Keys.Verify(token)

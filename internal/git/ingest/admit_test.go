@@ -18,7 +18,7 @@ import (
 )
 
 func admitting(t *testing.T, live *pack.Set, names ...string) ingest.Options {
-	o := ingest.Options{Live: live, TempDir: t.TempDir()}
+	o := ingest.Options{Live: live, TempDir: t.TempDir}
 	for _, name := range names {
 		if err := o.Admitted.Add(name); err != nil {
 			t.Fatal(err)

@@ -112,7 +112,7 @@ func TestOddButValidPacks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			// A small push must not touch the disk.
-			result := receive(t, craft(c.sent...), ingest.Options{Live: live, TempDir: "/nonexistent"})
+			result := receive(t, craft(c.sent...), ingest.Options{Live: live, TempDir: func() string { return "/nonexistent" }})
 			checkHolds(t, live, result.File, c.stored...)
 			fsck(t, live.With(result.File))
 		})

@@ -43,8 +43,8 @@ type Options struct {
 	Live, Copyable *pack.Set
 	// Tips are the new values of the refs. Zero ids are ignored.
 	Tips []git.ID
-	// TempDir is where a large push is spooled.
-	TempDir string
+	// TempDir returns where a large push is spooled, as for [scratch.NewSpaceFor].
+	TempDir func() string
 	Limits  Limits
 	// Admitted waives checks that protect clients, for the objects of this push alone.
 	// It has no effect on Limits.

@@ -98,7 +98,7 @@ func TestCorruptScratchFileIsDetected(t *testing.T) {
 	rand.Read(noise)
 	repo := gittest.New(t)
 	repo.Commit(map[string]string{"large": string(noise)})
-	result, err := ingest.Receive(t.Context(), bytes.NewReader(repo.Pack("HEAD")), ingest.Options{TempDir: t.TempDir()})
+	result, err := ingest.Receive(t.Context(), bytes.NewReader(repo.Pack("HEAD")), ingest.Options{TempDir: t.TempDir})
 	if err != nil || result.Stored().Check() != nil {
 		t.Fatal("a sound pack is not intact:", err)
 	}
@@ -122,7 +122,7 @@ func TestDamagedSpoolIsNotBlamedOnTheClient(t *testing.T) {
 		scratchtest.Flip(t, dir, 1000)
 		return 0, io.EOF
 	})
-	_, err := ingest.Receive(t.Context(), io.MultiReader(bytes.NewReader(repo.Pack("HEAD")), damage), ingest.Options{TempDir: dir})
+	_, err := ingest.Receive(t.Context(), io.MultiReader(bytes.NewReader(repo.Pack("HEAD")), damage), ingest.Options{TempDir: func() string { return dir }})
 	if _, blamed := errors.AsType[*ingest.Error](err); blamed || !errors.Is(err, scratch.ErrDamaged) {
 		t.Errorf("got %v", err)
 	}

@@ -34,7 +34,7 @@ func TestLargeObjectsStayOffTheHeap(t *testing.T) {
 		data := craft(objects...)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		file := receive(t, data, ingest.Options{Live: set, TempDir: t.TempDir()}).File
+		file := receive(t, data, ingest.Options{Live: set, TempDir: t.TempDir}).File
 		runtime.ReadMemStats(&after)
 		if allocated := after.TotalAlloc - before.TotalAlloc; allocated > uint64(len(huge.body)) {
 			t.Errorf("allocated %d bytes", allocated)
@@ -96,7 +96,7 @@ func BenchmarkImport(b *testing.B) {
 		b.SetBytes(int64(len(data)))
 		b.ReportAllocs()
 		for b.Loop() {
-			result := receive(b, data, ingest.Options{TempDir: b.TempDir()})
+			result := receive(b, data, ingest.Options{TempDir: b.TempDir})
 			b.ReportMetric(float64(result.File.Len()), "objects")
 			b.ReportMetric(float64(len(data)), "sent-bytes")
 		}
@@ -145,7 +145,7 @@ func TestOneLargeBlobTakesOneProcessor(t *testing.T) {
 	noise, most := make([]byte, 2<<20), 0
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	data := craft(blob("small"), blob(string(noise)))
-	result, err := ingest.Receive(cost.With(t.Context(), widthMeter{most: &most}), bytes.NewReader(data), ingest.Options{TempDir: t.TempDir()})
+	result, err := ingest.Receive(cost.With(t.Context(), widthMeter{most: &most}), bytes.NewReader(data), ingest.Options{TempDir: t.TempDir})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -184,7 +184,7 @@ func TestScratchFileThatIsCutShortFailsOnlyItsPush(t *testing.T) {
 	}
 	dir := t.TempDir()
 	ctx := cost.With(t.Context(), cutter{cut: func() { scratchtest.Cut(t, dir) }})
-	if _, err := ingest.Receive(ctx, bytes.NewReader(craft(objects...)), ingest.Options{TempDir: dir}); !errors.Is(err, scratch.ErrDamaged) {
+	if _, err := ingest.Receive(ctx, bytes.NewReader(craft(objects...)), ingest.Options{TempDir: func() string { return dir }}); !errors.Is(err, scratch.ErrDamaged) {
 		t.Errorf("it ended with %v", err)
 	}
 }
@@ -222,7 +222,7 @@ func TestDamageThatComesAndGoesIsNotStored(t *testing.T) {
 			mend = func() {}
 		}
 	}})
-	if _, err := ingest.Receive(ctx, bytes.NewReader(sent), ingest.Options{TempDir: dir}); !errors.Is(err, scratch.ErrDamaged) {
+	if _, err := ingest.Receive(ctx, bytes.NewReader(sent), ingest.Options{TempDir: func() string { return dir }}); !errors.Is(err, scratch.ErrDamaged) {
 		t.Errorf("it ended with %v", err)
 	}
 }

@@ -56,7 +56,7 @@ var (
 // A Space owns the temporary files and memory of one job. It is safe for
 // concurrent use.
 type Space struct {
-	dir        string
+	dir        func() string
 	limitBytes int64
 	meter      cost.Meter
 
@@ -72,11 +72,12 @@ type Space struct {
 // NewSpace returns a Space that keeps at most limitBytes at a time in dir, or
 // in the system's temporary directory if dir is empty.
 func NewSpace(dir string, limitBytes int64) *Space {
-	return NewSpaceFor(context.Background(), dir, limitBytes)
+	return NewSpaceFor(context.Background(), func() string { return dir }, limitBytes)
 }
 
-// NewSpaceFor is NewSpace for a request, which is charged for the files.
-func NewSpaceFor(ctx context.Context, dir string, limitBytes int64) *Space {
+// NewSpaceFor is NewSpace for a request, which is charged for the files. Most requests need none,
+// so dir is called only when one is made. If it is nil, the folder is the system's.
+func NewSpaceFor(ctx context.Context, dir func() string, limitBytes int64) *Space {
 	return &Space{dir: dir, limitBytes: limitBytes, meter: cost.Of(ctx)}
 }
 
@@ -269,7 +270,11 @@ func (s *Space) giveBack(takenBytes int64) {
 }
 
 func (s *Space) create() (*os.File, error) {
-	file, err := os.CreateTemp(s.dir, "scratch-")
+	var dir string
+	if s.dir != nil {
+		dir = s.dir()
+	}
+	file, err := os.CreateTemp(dir, "scratch-")
 	if err != nil {
 		return nil, err
 	}

@@ -169,7 +169,7 @@ func TestRequestIsChargedForTablesAndGetsAllBack(t *testing.T) {
 	defer memory.Release(memoryBytes)
 	for tableBytes, want := range map[int]error{2 * HeapBytes: nil, 11 * HeapBytes: cost.ErrDiskFull, 13 * HeapBytes: cost.ErrDiskFull} {
 		disk := new(smallDisk)
-		space := NewSpaceFor(cost.With(t.Context(), disk), t.TempDir(), 64*HeapBytes)
+		space := NewSpaceFor(cost.With(t.Context(), disk), t.TempDir, 64*HeapBytes)
 		_, err := space.Produce(func(out io.Writer, work *Space) error {
 			if _, _, err := work.Map(tableBytes); err != nil {
 				return err
@@ -186,7 +186,7 @@ func TestRequestIsChargedForTablesAndGetsAllBack(t *testing.T) {
 
 func TestSpoolThatFoundNoRoomIsNeverFinished(t *testing.T) {
 	disk := new(smallDisk)
-	space := NewSpaceFor(cost.With(t.Context(), disk), t.TempDir(), 64*HeapBytes)
+	space := NewSpaceFor(cost.With(t.Context(), disk), t.TempDir, 64*HeapBytes)
 	defer space.Close()
 	spool := space.Spool()
 	_, errWrite := spool.Write(make([]byte, 32*HeapBytes))

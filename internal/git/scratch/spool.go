@@ -227,9 +227,10 @@ func (s *Spool) Check() error {
 	if s.file == nil {
 		return nil
 	}
-	block := make([]byte, blockBytes)
+	block := blocks.Get().(*[blockBytes]byte) // On the stack, it would grow that of every push.
+	defer blocks.Put(block)
 	for offset := int64(0); offset < s.fileBytes(); offset += blockBytes {
-		if _, err := s.ReadAt(block, offset); err != nil {
+		if _, err := s.ReadAt(block[:], offset); err != nil {
 			return err
 		}
 	}

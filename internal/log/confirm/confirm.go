@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
@@ -173,6 +174,7 @@ func (r *Reader) nextWithinLocked(hops int) *Read {
 	if r.ctx.Err() == nil {
 		wait := r.gapLocked()
 		r.service.config.Work.Go(func() {
+			guard.GrowStack()
 			wait()
 			r.send(read)
 		})

@@ -21,11 +21,28 @@ type Repo string
 
 // A name may start with a dot, as ".github" does. An owner may not, since paths
 // such as /.well-known/ belong to the web.
-var repoName = regexp.MustCompile(`^\w[\w.-]{0,99}/(\w[\w.-]{0,99}|\.\w[\w.-]{0,98})$`)
+func isRepoName(text string) bool {
+	owner, name, _ := strings.Cut(text, "/")
+	return len(owner) <= maxNameBytes && len(name) <= maxNameBytes && isWord(owner) && isWord(strings.TrimPrefix(name, "."))
+}
+
+const maxNameBytes = 100
+
+// isWord matches \w[\w.-]*. Every request asks, and a regular expression takes 4 µs.
+func isWord(text string) bool {
+	for i, c := range []byte(text) {
+		letter := 'a' <= c|' ' && c|' ' <= 'z'
+		digit := '0' <= c && c <= '9'
+		if mark := c == '.' || c == '-'; !letter && !digit && c != '_' && (!mark || i == 0) {
+			return false
+		}
+	}
+	return text != ""
+}
 
 // ParseRepo checks that name is safe in a URL, in a key and as a path.
 func ParseRepo(name string) (Repo, error) {
-	if !repoName.MatchString(name) || strings.Contains(name, "..") || strings.HasSuffix(strings.ToLower(name), "/.git") ||
+	if !isRepoName(name) || strings.Contains(name, "..") || strings.HasSuffix(strings.ToLower(name), "/.git") ||
 		strings.HasSuffix(name, ".git") {
 		return "", fmt.Errorf("%.220q is not a repository name: use OWNER/NAME, each of up to 100 letters, digits, "+
 			"'_', '-' and single dots; neither may start with '-', nor OWNER with '.', nor NAME end in '.git'", name)

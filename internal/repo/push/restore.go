@@ -64,7 +64,7 @@ type RestoreRequest struct {
 // Restore checks a backup as a push is checked, stores it, logs a [wal.Restore], and
 // returns that entry's position. Its errors are those of [Do].
 func Restore(ctx context.Context, c Target, request RestoreRequest) (position wal.Position, err error) {
-	r := &restorer{RestoreRequest: request, target: c, space: scratch.NewSpaceFor(ctx, c.TempDir(), maxTableBytes)}
+	r := &restorer{RestoreRequest: request, target: c, space: scratch.NewSpaceFor(ctx, c.TempDir, maxTableBytes)}
 	defer r.close()
 	if err := r.receive(ctx); err != nil {
 		c.Repair(err)
@@ -157,7 +157,7 @@ func (r *restorer) receive(ctx context.Context) error {
 	}
 	r.result, err = ingest.Receive(ctx, bundle, ingest.Options{
 		Live: s.Live(ctx), Copyable: s.Copyable(ctx), Tips: tips,
-		TempDir: r.target.TempDir(), Limits: r.Limits, Admitted: admitted,
+		TempDir: r.target.TempDir, Limits: r.Limits, Admitted: admitted,
 	})
 	if err != nil {
 		return err

@@ -132,8 +132,7 @@ func (c *Conn) renew(ctx context.Context, path []string, idle, peer bool) *Ticke
 	c.c.mu.Lock()
 	defer c.c.mu.Unlock()
 	if !peer {
-		t.account = c.c.root.leaf(path)
-		t.account.add(t) // Before the last one goes, so that the account remembers what it has used.
+		c.c.root.leaf(path).add(t, c.ticket.Load()) // Before the last one goes, so that the account remembers what it has used.
 	}
 	var bytes int64
 	if last := c.ticket.Swap(t); last != nil {
@@ -217,8 +216,7 @@ func (t *Ticket) demoteLocked() {
 	}
 	held := t.held
 	t.endLocked()
-	t.account = t.c.root.leaf(t.conn.byAddress(anonymous))
-	t.account.add(t)
+	t.c.root.leaf(t.conn.byAddress(anonymous)).add(t, nil)
 	for kind, bytes := range held {
 		t.holdLocked(poolKind(kind), bytes)
 	}

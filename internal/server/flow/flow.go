@@ -20,6 +20,7 @@ package flow
 
 import (
 	"context"
+	"iter"
 	"runtime"
 	"sync"
 	"time"
@@ -174,10 +175,10 @@ type account struct {
 	name     string
 	depth    int
 	children map[string]*account
-	// tickets and held include those of the accounts below.
-	tickets map[*Ticket]struct{}
-	held    [poolCount]int64
-	shares  [queueCount]share
+	// seats and held include those of the accounts below.
+	seats  map[*seat]struct{}
+	held   [poolCount]int64
+	shares [queueCount]share
 	// heldBackUntil is set by the watch on the heap.
 	heldBackUntil time.Duration
 	// entrances are a leaf's, by the stage of the requests that wait there.
@@ -185,7 +186,7 @@ type account struct {
 }
 
 func newAccount(parent *account, name string) *account {
-	a := &account{parent: parent, name: name, tickets: map[*Ticket]struct{}{}}
+	a := &account{parent: parent, name: name, seats: map[*seat]struct{}{}}
 	if parent != nil {
 		a.depth = parent.depth + 1
 	}
@@ -211,16 +212,38 @@ func (a *account) child(name string) *account {
 	return a.children[name]
 }
 
-func (a *account) add(t *Ticket) {
+// A seat is a ticket's place in its account and in each above. A connection's tickets mostly have one account,
+// so each takes over the seat of the last.
+type seat struct{ ticket *Ticket }
+
+func (a *account) tickets() iter.Seq[*Ticket] {
+	return func(yield func(*Ticket) bool) {
+		for s := range a.seats {
+			if !yield(s.ticket) {
+				return
+			}
+		}
+	}
+}
+
+// add seats a ticket. Last, unless nil, is about to end.
+func (a *account) add(t, last *Ticket) {
+	t.account = a
+	if last != nil && last.account == a {
+		t.seat, last.seat = last.seat, nil
+		t.seat.ticket = t
+		return
+	}
+	t.seat = &seat{t}
 	for ; a != nil; a = a.parent {
-		a.tickets[t] = struct{}{}
+		a.seats[t.seat] = struct{}{}
 	}
 }
 
 func (a *account) remove(t *Ticket) {
-	for ; a != nil; a = a.parent {
-		delete(a.tickets, t)
-		if len(a.tickets) == 0 && a.parent != nil {
+	for ; a != nil && t.seat != nil; a = a.parent {
+		delete(a.seats, t.seat)
+		if len(a.seats) == 0 && a.parent != nil {
 			delete(a.parent.children, a.name)
 		}
 	}

@@ -116,7 +116,7 @@ func TestConnectionThatHasBegunPassesNewOnes(t *testing.T) {
 		begun := s.dial("POST")
 		s.mu.Lock()
 		s.queues[processors].lease = time.Minute
-		for ticket := range s.root.tickets {
+		for ticket := range s.root.tickets() {
 			ticket.used[processors] = slice / 8 // A handshake's.
 		}
 		s.mu.Unlock()
@@ -165,7 +165,7 @@ func TestHandshakeCountsOnceAgainstTheTenantThatItWasFor(t *testing.T) {
 		const took = time.Second
 		c := s.dial("")
 		s.mu.Lock()
-		for ticket := range s.root.tickets {
+		for ticket := range s.root.tickets() {
 			ticket.used[processors] = took
 		}
 		s.mu.Unlock()

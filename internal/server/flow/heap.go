@@ -90,7 +90,7 @@ func (c *Controller) watchHeapLocked() {
 // culpritsLocked returns the costly requests of whoever has most of them, the costliest first.
 // A request that has been small and quick is never among them, whatever else fills the heap.
 func (c *Controller) culpritsLocked() (tickets []*Ticket) {
-	for t := range c.root.tickets {
+	for t := range c.root.tickets() {
 		stalled := t.onClient > 0 && now()-t.arrived > time.Second
 		if t.used[processors] > slice || t.held[smallMemory] > suspectBytes || stalled {
 			tickets = append(tickets, t)

@@ -156,7 +156,7 @@ func (a *account) heaviestLeaf(kind poolKind) *account {
 func (a *account) mostWasteful(kind poolKind, eligible func(*Ticket) bool) (victim *Ticket) {
 	var most float64
 	seen := 0
-	for t := range a.tickets {
+	for t := range a.tickets() {
 		if t.held[kind] == 0 {
 			continue
 		}

@@ -57,8 +57,8 @@ func (r *rig) expectEmpty() {
 	r.pass(time.Hour)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if a := r.root; len(a.tickets)+len(a.children) > 0 || a.held != [poolCount]int64{} || r.ticking {
-		r.Errorf("left behind: %d tickets, %d accounts, %v held; ticking: %v", len(a.tickets), len(a.children), a.held, r.ticking)
+	if a := r.root; len(a.seats)+len(a.children) > 0 || a.held != [poolCount]int64{} || r.ticking {
+		r.Errorf("left behind: %d tickets, %d accounts, %v held; ticking: %v", len(a.seats), len(a.children), a.held, r.ticking)
 	}
 	for kind, q := range r.queues {
 		if s := r.root.shares[kind]; len(q.running) > 0 || q.taken != 0 || s.running != 0 || s.waiting != 0 || len(s.children) > 0 {

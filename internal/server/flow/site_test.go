@@ -169,7 +169,7 @@ func (s *site) expectOpen(want int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	open := 0
-	for t := range s.root.tickets {
+	for t := range s.root.tickets() {
 		if !t.idle {
 			open++
 		}

@@ -45,6 +45,7 @@ type Ticket struct {
 	// The rest is guarded by c.mu. Account is nil once nothing is counted:
 	// the ticket has ended, been cut off, or is a peer's.
 	account   *account
+	seat      *seat
 	cut, peer bool
 	turn      *turn
 	longStep  *turn
@@ -384,8 +385,7 @@ func (c *Controller) Stacking(ctx context.Context, owner, part string) (_ contex
 	t.ctx, t.cancel = context.WithCancelCause(cost.With(ctx, cost.Free{}))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t.account = c.root.leaf([]string{stackers, owner, part})
-	t.account.add(t)
+	c.root.leaf([]string{stackers, owner, part}).add(t, nil)
 	return cost.With(t.ctx, stacking{upkeep{ticket: t}}), func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()

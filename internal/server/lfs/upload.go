@@ -34,7 +34,7 @@ func (x *exchange) upload() error {
 	if err := x.caller.CheckRoom(ctx, store.growth); err != nil {
 		return err
 	}
-	space := scratch.NewSpaceFor(ctx, x.caller.TempDir(), store.maxBytes+1)
+	space := scratch.NewSpaceFor(ctx, x.caller.TempDir, store.maxBytes+1)
 	defer space.Close()
 	spool := space.Spool()
 	if err := x.receive(spool, x.oid, store.maxBytes); err != nil {

@@ -61,9 +61,12 @@ var (
 	stockGit = regexp.MustCompile(`^git/[2-9]\.\d+\.\w`)
 	// otherClients follow no URL that is relative to the path.
 	otherClients = regexp.MustCompile(`^(JGit/|go-git/|git/dulwich/|git/[\d.]+ \(libgit2 )`)
-	// changesConnections may post on another than that of its listing: JGit opens a new one, and go-git shares a pool.
-	changesConnections = regexp.MustCompile(`^(JGit|go-git)/`)
 )
+
+// changesConnections reports whether a client may post on another than that of its listing: JGit opens a new one, and go-git shares a pool.
+func changesConnections(agent string) bool {
+	return strings.HasPrefix(agent, "JGit/") || strings.HasPrefix(agent, "go-git/")
+}
 
 // getsPosition reports whether the listing of such a request is given a position.
 func (x *exchange) getsPosition() bool {
@@ -120,7 +123,7 @@ func (x *exchange) connection() *connection {
 	c, _ := x.r.Context().Value(connectionKey{}).(*connection)
 	// No POST will follow a listing on a connection that is closing, as each is in a drain.
 	closing := x.listing && (x.r.Close || x.w.Header().Get("Connection") == "close")
-	if c == nil || closing || isProxied(x.r) || changesConnections.MatchString(x.r.UserAgent()) {
+	if c == nil || closing || isProxied(x.r) || changesConnections(x.r.UserAgent()) {
 		return nil
 	}
 	return c

@@ -30,7 +30,7 @@ func Match(r *http.Request) (route Route, ok bool) {
 	path, listing := strings.CutSuffix(r.URL.Path, "/info/refs")
 	switch {
 	case listing:
-		route.listing, route.service = true, r.URL.Query().Get("service")
+		route.listing, route.service = true, serviceOf(r)
 	case strings.HasSuffix(path, "/"+uploadPack), strings.HasSuffix(path, "/"+receivePack):
 		slash := strings.LastIndexByte(path, '/')
 		path, route.service = path[:slash], path[slash+1:]
@@ -58,6 +58,17 @@ func Match(r *http.Request) (route Route, ok bool) {
 	hasGitBody := strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-git-")
 	return route, wellFormed || namesService || hasGitBody
 }
+
+// serviceOf returns the service that a listing names.
+func serviceOf(r *http.Request) string {
+	if service, ok := strings.CutPrefix(r.URL.RawQuery, "service="); ok && (service == receivePack || service == uploadPack) {
+		return service // Parsing would make a map.
+	}
+	return r.URL.Query().Get("service")
+}
+
+// ListsForPush reports whether a request asks for the listing of a push.
+func ListsForPush(r *http.Request) bool { return serviceOf(r) == receivePack }
 
 // takeMark reads what follows "/~" in a path, and reports whether that is well formed.
 func (r *Route) takeMark(mark string) bool {

@@ -35,7 +35,7 @@ func TestWalkDoesNotHoldTheParentsOfItsFrontier(t *testing.T) {
 	}
 	span.Wants = append(span.Wants, add(strings.Repeat(parents, 2), 0))
 	result, err := ingest.Receive(t.Context(), bytes.NewReader(objects.Bytes()),
-		ingest.Options{TempDir: t.TempDir(), Admitted: git.Admission{Rules: git.RuleParents}})
+		ingest.Options{TempDir: t.TempDir, Admitted: git.Admission{Rules: git.RuleParents}})
 	if err != nil {
 		t.Fatal(err)
 	}
