@@ -24,7 +24,7 @@ func keyFor(n uint32, accounts ...Account) Request {
 	return r
 }
 
-const maxKeyBytes = format4RoomMiB << 20
+const maxKeyBytes = minRoomMiB << 20
 
 var largeRefusal = make([]byte, maxKeyBytes/512/refusalWeight)
 
@@ -301,7 +301,7 @@ func TestTheRoomForKeysIsWhatTheirReceiverHasLogged(t *testing.T) {
 		}
 		return k.receipts.shelves[ofKeys].bytes >> 20
 	}
-	for _, roomMiB := range []uint32{64, 2 * format4RoomMiB} {
+	for _, roomMiB := range []uint32{minRoomMiB, 2 * minRoomMiB} {
 		if held, want := fill(roomMiB), int64(roomMiB/3); held > want || held < want-2 {
 			t.Errorf("with a room of %d MiB one token holds %d MiB, want about %d", roomMiB, held, want)
 		}

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
@@ -10,8 +9,8 @@ import (
 const (
 	// KeyLifetime is the least time for which an idempotency key is remembered.
 	KeyLifetime = time.Hour
-	// format4RoomMiB is the room of a key that names none.
-	format4RoomMiB = 512
+	// minRoomMiB is the least room for keys, and all that format 4 had.
+	minRoomMiB = 512
 
 	// The log remembers maxRefusals refusals of requests with no key, and none gives way to another
 	// before refusalLifetime. One that finds no room is remembered for as long as its entry is.
@@ -62,7 +61,7 @@ type Key struct {
 	format4Unix int64
 }
 
-func (k *Key) roomBytes() int64 { return int64(cmp.Or(k.RoomMiB, format4RoomMiB)) << 20 }
+func (k *Key) roomBytes() int64 { return int64(max(k.RoomMiB, minRoomMiB)) << 20 }
 
 // A Digest is the start of a SHA-256.
 type Digest [16]byte
