@@ -19,6 +19,7 @@ type commands struct {
 	Ceph        cephCommand        `cmd:"" help:"Run a small Ceph on this machine, for tests that take any bucket."`
 	Certificate certificateCommand `cmd:"" help:"Make a TLS certificate for servers on several machines."`
 	Cost        costCommand        `cmd:"" help:"Measure what each kind of request costs the servers."`
+	Day         dayCommand         `cmd:"" help:"Give a repository a day of pushes quickly, and time what could grow with them."`
 	Front       frontCommand       `cmd:"" help:"Pass one machine's requests to the stand-in store, so that the store's link is not the limit."`
 	Land        landCommand        `cmd:"" help:"Have many agents land changes on one branch, beside rebasing and retrying."`
 	Load        loadCommand        `cmd:"" help:"Generate a repository and load it, for later runs."`

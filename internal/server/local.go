@@ -16,6 +16,8 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/level"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
@@ -68,6 +70,9 @@ func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, lo
 	web, _ := s.serve(listener, s.clientRoutes(http.NotFoundHandler())) // If it fails, so do the tool's requests.
 	return &Local{URL: "http://" + listener.Addr().String(), Token: token, server: s, web: web}, nil
 }
+
+// Open gives a tool a repository's log, past every check of a push. The caller must Close the result.
+func (l *Local) Open(repo wal.Repo) *propose.Proposer { return l.server.replicas.Open(repo) }
 
 // Close abandons any work in progress, which is always safe.
 func (l *Local) Close() error {
