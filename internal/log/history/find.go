@@ -2,74 +2,57 @@ package history
 
 import (
 	"context"
-	"fmt"
 	"iter"
-	"slices"
 
-	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A segment of over indexedBytes ends in an index. A smaller one is as quickly read.
-const indexedBytes = 32 << 10
-
-// Write stores events, of which there must be some, as a segment.
-func Write(events []wal.Event, write func(wal.Kind, []byte) (bucket.Link, error)) (segment wal.Segment, err error) {
-	segment.First, segment.Last = events[0].Position, events[len(events)-1].Position
-	data := wal.EncodeEvents(events)
-	if len(data) <= indexedBytes {
-		segment.Link, err = write(wal.KindHistory, data)
-		return segment, err
-	}
-	index := wal.IndexDepartures(events)
-	segment.Link, err = write(wal.KindHistory, append(data, index...))
-	if len(index) > 0 {
-		segment.Index = bucket.NewLink(segment.Link.Key, index)
-		segment.Index.Offset = int64(len(data))
-	}
-	return segment, err
+// A Query chooses among the retained events that lie after one position, and at or before another.
+type Query struct {
+	After, Through wal.Position
+	// Refs, unless nil, leaves out the pushes that name none of them.
+	Refs Names
+	// Backward puts the newest first.
+	Backward bool
 }
+
+// Select yields the events of a query, and stops after an error.
+func Select(ctx context.Context, s *wal.State, fetch wal.ReadFile, q Query) iter.Seq2[wal.Event, error] {
+	if err := retained(s, q.After); err != nil {
+		return func(yield func(wal.Event, error) bool) { yield(wal.Event{}, err) }
+	}
+	chosen := selection{backward: q.Backward}
+	if q.Refs != nil {
+		chosen.names = NamesIn(append(Names{Exactly("")}, q.Refs...)...)
+		chosen.wants = func(c Change) bool { return chosen.names.has(c.Name) }
+	}
+	return reader{ctx, s, fetch}.events(between(ownSegments(s), q.After, q.Through), chosen)
+}
+
+// A Departure is something that a late request must not undo or repeat: a ref's leaving a value,
+// the landing of a source on it, or its being rewritten.
+type Departure struct {
+	Ref string
+	// From is the value, the source, or [Rewritten].
+	From git.ID
+}
+
+// Rewritten stands for any force-push or deletion. No object has this id.
+var Rewritten = git.ID{19: 1}
 
 // Find yields the retained events after a position that have any of some departures,
-// oldest first, but for those before an undelete. It reads no segment whose index rules them out.
-func Find(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Position, wanted []wal.Departure) iter.Seq2[wal.Event, error] {
-	after = max(after, Oldest(s))
-	isWanted := make(map[wal.Departure]bool, len(wanted))
+// oldest first, but for those before an undelete.
+func Find(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Position, wanted []Departure) iter.Seq2[wal.Event, error] {
+	isWanted := make(map[Departure]bool, len(wanted))
+	var ranges []Range
 	for _, d := range wanted {
 		isWanted[d] = true
+		ranges = append(ranges, Exactly(d.Ref))
 	}
-	hasNone := func(e wal.Event) bool {
-		for d := range e.Departures() {
-			if isWanted[d] {
-				return false
-			}
-		}
-		return true
-	}
-	return cost.Each(ctx, func(yield func(wal.Event, error) bool) {
-		defer cost.Of(ctx).Release(segmentPurpose)
-		matching := func(e wal.Event, err error) bool { return (err == nil && hasNone(e)) || yield(e, err) }
-		for _, segment := range stretchesFrom(s, max(after+1, s.Born)) {
-			var events []wal.Event
-			skip, err := isRuledOut(ctx, fetch, segment, wanted)
-			if !skip && err == nil {
-				events, err = stretch(ctx, s, fetch, segment, after, s.Position)
-			}
-			if !emit(slices.All(events), err, matching) {
-				return
-			}
-		}
-	})
-}
-
-func isRuledOut(ctx context.Context, fetch wal.ReadFile, segment wal.Segment, wanted []wal.Departure) (bool, error) {
-	if segment.Index.IsZero() {
-		return false, nil
-	}
-	index, err := fetch(ctx, segment.Index)
-	if err != nil {
-		return false, fmt.Errorf("read history: %w", err)
-	}
-	return !slices.ContainsFunc(wanted, wal.DepartureIndex(index).MayHave), cost.Check(ctx)
+	chosen := selection{names: NamesIn(ranges...), wants: func(c Change) bool {
+		return (c.kind != unmoved && isWanted[Departure{c.Name, c.From}]) || (c.kind == rewritten && isWanted[Departure{c.Name, Rewritten}])
+	}}
+	after = max(after, Oldest(s), max(s.Born, 1)-1)
+	return reader{ctx, s, fetch}.events(between(logSegments(s), after, s.Position), chosen)
 }

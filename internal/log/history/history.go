@@ -3,7 +3,7 @@
 // An event holds the old values of the refs that it changed, so the refs at an
 // earlier position are the present ones with the later events undone, and the
 // objects of those values are kept in the present packs. Nothing here reads an
-// old checkpoint or record.
+// old checkpoint or record. A large segment has an index of its changes by ref (segment.go).
 //
 // A segment may be swept once a newer checkpoint has replaced it. A reader that
 // gets bucket.ErrNotFound carries on from a newer state.
@@ -23,12 +23,6 @@ import (
 
 // ErrExpired means that a position is older than the retention window.
 var ErrExpired = errors.New("position is no longer retained")
-
-// A segment that is being read takes segmentFactor times its size in memory.
-const (
-	segmentPurpose = "segment"
-	segmentFactor  = 4
-)
 
 // Oldest returns the earliest position whose refs can be rebuilt. Every event
 // after it is retained.
@@ -73,41 +67,12 @@ func CheckCursor(s *wal.State, after wal.Position) error {
 // After yields the events after a position, oldest first. It holds one segment
 // in memory at a time, and stops after an error.
 func After(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Position) iter.Seq2[wal.Event, error] {
-	if err := retained(s, after); err != nil {
-		return func(yield func(wal.Event, error) bool) { yield(wal.Event{}, err) }
-	}
-	return forward(ctx, s, fetch, ownStretches(s, after), after, s.Position)
+	return Select(ctx, s, fetch, Query{After: after, Through: s.Position})
 }
 
 // Between is After for a webhook, which knows what is kept for it, even of an earlier repository.
 func Between(ctx context.Context, s *wal.State, fetch wal.ReadFile, after, through wal.Position) iter.Seq2[wal.Event, error] {
-	return forward(ctx, s, fetch, stretchesFrom(s, after+1), after, through)
-}
-
-func forward(ctx context.Context, s *wal.State, fetch wal.ReadFile, stretches []wal.Segment, after, through wal.Position) iter.Seq2[wal.Event, error] {
-	return cost.Each(ctx, func(yield func(wal.Event, error) bool) {
-		defer cost.Of(ctx).Release(segmentPurpose)
-		for _, segment := range stretches {
-			events, err := stretch(ctx, s, fetch, segment, after, through)
-			if !emit(slices.All(events), err, yield) {
-				return
-			}
-		}
-	})
-}
-
-// Back yields the retained events at or before a position, newest first. It
-// holds one segment in memory at a time, and stops after an error.
-func Back(ctx context.Context, s *wal.State, fetch wal.ReadFile, from wal.Position) iter.Seq2[wal.Event, error] {
-	return cost.Each(ctx, func(yield func(wal.Event, error) bool) {
-		defer cost.Of(ctx).Release(segmentPurpose)
-		for _, segment := range slices.Backward(ownStretches(s, 0)) {
-			events, err := stretch(ctx, s, fetch, segment, Oldest(s), from)
-			if !emit(slices.Backward(events), err, yield) {
-				return
-			}
-		}
-	})
+	return reader{ctx, s, fetch}.events(between(logSegments(s), after, through), selection{})
 }
 
 // Undo returns the value that each ref had at a position, for the refs that have
@@ -161,18 +126,6 @@ func Roots(ctx context.Context, s *wal.State, fetch wal.ReadFile, from wal.Posit
 	}
 }
 
-// Read returns all the events of a segment, expired ones included.
-func Read(ctx context.Context, fetch wal.ReadFile, segment wal.Segment) ([]wal.Event, error) {
-	if err := cost.Of(ctx).Reserve(segmentPurpose, segmentFactor*segment.Link.Size); err != nil {
-		return nil, err
-	}
-	data, err := fetch(ctx, segment.Link)
-	if err != nil {
-		return nil, fmt.Errorf("read history: %w", err)
-	}
-	return wal.DecodeEvents(ctx, data[:max(0, int64(len(data))-segment.Index.Size)])
-}
-
 func retained(s *wal.State, at wal.Position) error {
 	if oldest := Oldest(s); at < oldest {
 		return expired(s, oldest, at)
@@ -198,59 +151,15 @@ func adviseUndelete(s *wal.State, at wal.Position, err error) error {
 	return err
 }
 
-// ownStretches returns where the repository's own events after a position are, oldest first.
-func ownStretches(s *wal.State, after wal.Position) (stretches []wal.Segment) {
-	for _, past := range s.Past.After(after) {
-		stretches = append(stretches, past.Segment)
+// ownSegments returns where the repository's own events are, oldest first.
+func ownSegments(s *wal.State) (segments []wal.Segment) {
+	for _, past := range s.Past {
+		segments = append(segments, past.Segment)
 	}
-	return append(stretches, stretchesFrom(s, max(s.Born, after+1))...)
+	return append(segments, between(logSegments(s), max(s.Born, 1)-1, s.Position)...)
 }
 
-// stretchesFrom returns where the log's events from a position on are. The last has no link, and stands for those that are not yet stored.
-func stretchesFrom(s *wal.State, first wal.Position) (stretches []wal.Segment) {
-	for _, segment := range s.History {
-		if segment.Last >= first {
-			segment.First = max(segment.First, first)
-			stretches = append(stretches, segment)
-		}
-	}
-	return append(stretches, wal.Segment{First: first, Last: s.Position})
-}
-
-// stretch returns the events of a segment that lie after one position and at or before another.
-func stretch(ctx context.Context, s *wal.State, fetch wal.ReadFile, segment wal.Segment, after, through wal.Position) ([]wal.Event, error) {
-	after = max(after, max(segment.First, 1)-1)
-	through = min(through, segment.Last)
-	if after >= through {
-		return nil, nil
-	}
-	events := s.Events()
-	if !segment.Link.IsZero() {
-		var err error
-		events, err = Read(ctx, fetch, segment)
-		if err != nil {
-			return nil, err
-		}
-	}
-	for len(events) > 0 && events[0].Position <= after {
-		events = events[1:]
-	}
-	for len(events) > 0 && events[len(events)-1].Position > through {
-		events = events[:len(events)-1]
-	}
-	return events, nil
-}
-
-// emit yields err, or else the events, and reports whether to go on.
-func emit(events iter.Seq2[int, wal.Event], err error, yield func(wal.Event, error) bool) bool {
-	if err != nil {
-		yield(wal.Event{}, err)
-		return false
-	}
-	for _, event := range events {
-		if !yield(event, nil) {
-			return false
-		}
-	}
-	return true
+// logSegments returns where the log's events are. The last has no link, and stands for those that are not yet stored.
+func logSegments(s *wal.State) []wal.Segment {
+	return append(slices.Clip(s.History), wal.Segment{Last: s.Position})
 }

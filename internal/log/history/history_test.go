@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -21,7 +22,7 @@ const branch = "refs/heads/main"
 
 // story returns a log in which the push at position n gives the branch the value
 // {n}. Positions 1 to 3 and 4 to 6 are in segments, and 7 and 8 in none yet.
-func story(t *testing.T) (s *wal.State, fetch wal.ReadFile, fetched *int) {
+func story(t *testing.T) (s *wal.State, fetch wal.ReadFile, fetched *atomic.Int64) {
 	s = wal.NewState("acme/app")
 	stored := map[string][]byte{}
 	for n := range byte(8) {
@@ -36,9 +37,9 @@ func story(t *testing.T) (s *wal.State, fetch wal.ReadFile, fetched *int) {
 			s.Rebase(&wal.Manifest{Position: s.Position, History: append(s.History, segment)}, flush(t, s.Refs))
 		}
 	}
-	fetched = new(int)
+	fetched = new(atomic.Int64)
 	return s, func(_ context.Context, link bucket.Link) ([]byte, error) {
-		*fetched++
+		fetched.Add(1)
 		return stored[link.Key], nil
 	}, fetched
 }
@@ -73,15 +74,15 @@ func expect(t *testing.T, events iter.Seq2[wal.Event, error], want ...wal.Positi
 func TestEventsAreReadInBothDirections(t *testing.T) {
 	s, fetch, fetched := story(t)
 	expect(t, After(t.Context(), s, fetch, 6), 7, 8)
-	if *fetched != 0 {
+	if fetched.Load() != 0 {
 		t.Error("a segment was read for nothing")
 	}
 	expect(t, After(t.Context(), s, fetch, 0), 1, 2, 3, 4, 5, 6, 7, 8)
 	expect(t, After(t.Context(), s, fetch, 4), 5, 6, 7, 8)
 	expect(t, After(t.Context(), s, fetch, 8))
-	expect(t, Back(t.Context(), s, fetch, 4), 4, 3, 2, 1)
+	expect(t, Select(t.Context(), s, fetch, Query{Through: 4, Backward: true}), 4, 3, 2, 1)
 	s.Expired = 2
-	expect(t, Back(t.Context(), s, fetch, 99), 8, 7, 6, 5, 4, 3)
+	expect(t, Select(t.Context(), s, fetch, Query{After: Oldest(s), Through: 99, Backward: true}), 8, 7, 6, 5, 4, 3)
 }
 
 func TestEveryRetainedPositionIsRebuiltAndRooted(t *testing.T) {

@@ -52,11 +52,11 @@ type Segment struct {
 	Link  bucket.Link `cbor:"1,keyasint"`
 	First Position    `cbor:"2,keyasint"`
 	Last  Position    `cbor:"3,keyasint"`
-	// Index, unless zero, is the end of the file, which follows the events and is their [DepartureIndex].
+	// Index, unless zero, is the end of the file, which says where its pages are. Package history has the format.
 	Index bucket.Link `cbor:"4,keyasint,omitzero"`
 }
 
-// EncodeEvents returns the content of a segment.
+// EncodeEvents returns a page of events.
 func EncodeEvents(events []Event) []byte { return seal(magicHistory, events) }
 
 // DecodeEvents is the inverse of [EncodeEvents]. One event can take a fifth of a

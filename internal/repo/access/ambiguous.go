@@ -27,7 +27,7 @@ func (c *Caller) LosePosition() { c.lostPosition = true }
 
 // checkAmbiguous refuses such a request if the name was deleted within the window, or the retained
 // events have any of the departures that doubts returns.
-func (c *Caller) checkAmbiguous(ctx context.Context, doubts func(*wal.State) ([]wal.Departure, error)) error {
+func (c *Caller) checkAmbiguous(ctx context.Context, doubts func(*wal.State) ([]history.Departure, error)) error {
 	if !c.lostPosition {
 		return nil
 	}
@@ -50,11 +50,11 @@ func (c *Caller) checkAmbiguous(ctx context.Context, doubts func(*wal.State) ([]
 }
 
 // doubtsOfPush is that a ref which has its old value has also left it.
-func doubtsOfPush(r push.Request) func(*wal.State) ([]wal.Departure, error) {
-	return func(s *wal.State) (doubtful []wal.Departure, _ error) {
+func doubtsOfPush(r push.Request) func(*wal.State) ([]history.Departure, error) {
+	return func(s *wal.State) (doubtful []history.Departure, _ error) {
 		updates, err := s.MayHaveReturned(history.Oldest(s), r.Updates)
 		for name, i := range updates {
-			doubtful = append(doubtful, wal.Departure{Ref: name, From: r.Updates[i].Old})
+			doubtful = append(doubtful, history.Departure{Ref: name, From: r.Updates[i].Old})
 		}
 		return doubtful, err
 	}
@@ -63,8 +63,8 @@ func doubtsOfPush(r push.Request) func(*wal.State) ([]wal.Departure, error) {
 // checkAmbiguousLanding doubts a branch that has been rewritten, or has had the source landed. If the last
 // of those was the caller's own landing, this may be Git's second POST of it, and must not be called refused.
 func (c *Caller) checkAmbiguousLanding(ctx context.Context, r land.Request) error {
-	doubtful := []wal.Departure{{Ref: r.Branch, From: wal.Rewritten}, {Ref: r.Branch, From: r.Source}}
-	refusal := c.checkAmbiguous(ctx, func(*wal.State) ([]wal.Departure, error) { return doubtful, nil })
+	doubtful := []history.Departure{{Ref: r.Branch, From: history.Rewritten}, {Ref: r.Branch, From: r.Source}}
+	refusal := c.checkAmbiguous(ctx, func(*wal.State) ([]history.Departure, error) { return doubtful, nil })
 	if _, ambiguous := errors.AsType[*Ambiguous](refusal); !ambiguous {
 		return refusal
 	}

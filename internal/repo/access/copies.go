@@ -39,7 +39,7 @@ type sending struct {
 	// madeBy reports whether an event is the request's change, by its caller.
 	madeBy func(wal.Event) bool
 	// departure is one that such an event has.
-	departure wal.Departure
+	departure history.Departure
 }
 
 // isLabelled is false for an idempotency key, whose first answer the API repeats.
@@ -51,7 +51,7 @@ func (c *Caller) sendingOfPush(r push.Request) sending {
 		return e.Actor == c.Actor() && slices.EqualFunc(e.Updates, r.Updates, same)
 	}}
 	if i := slices.IndexFunc(r.Updates, func(u wal.Update) bool { return u.Old != u.New }); i >= 0 {
-		sent.departure = wal.Departure{Ref: r.Updates[i].Name, From: r.Updates[i].Old}
+		sent.departure = history.Departure{Ref: r.Updates[i].Name, From: r.Updates[i].Old}
 	}
 	return sent
 }
@@ -59,7 +59,7 @@ func (c *Caller) sendingOfPush(r push.Request) sending {
 func (c *Caller) sendingOfLanding(r land.Request) sending {
 	same := func(l wal.Landed) bool { return l.Actor == c.Actor() && l.Source == r.Source }
 	return sending{
-		Request: r.Identity, departure: wal.Departure{Ref: r.Branch, From: r.Source},
+		Request: r.Identity, departure: history.Departure{Ref: r.Branch, From: r.Source},
 		madeBy: func(e wal.Event) bool { return slices.ContainsFunc(e.Landed, same) },
 	}
 }
@@ -182,7 +182,7 @@ func (r sending) wasApplied(ctx context.Context, s *replica.Snapshot) (bool, err
 }
 
 func (r sending) isAmongEvents(ctx context.Context, s *replica.Snapshot, after, through wal.Position) (bool, error) {
-	for event, err := range history.Find(ctx, s.State, s.ReadFile, after, []wal.Departure{r.departure}) {
+	for event, err := range history.Find(ctx, s.State, s.ReadFile, after, []history.Departure{r.departure}) {
 		if err != nil || event.Position > through {
 			return false, err
 		} else if r.madeBy(event) {

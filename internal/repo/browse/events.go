@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -194,17 +195,22 @@ func (r *Repository) Events(q EventQuery) (*EventPage, error) {
 	if err := history.CheckCursor(r.Now.State, q.After); err != nil && q.FromStart {
 		return nil, err
 	}
-	events := history.After(r.ctx, r.Now.State, r.fetch, q.After)
+	query := history.Query{After: q.After, Through: r.Position, Backward: q.Newest}
 	// In either order, a caller who asks for events that have expired is told so.
-	if q.Newest && (!q.FromStart || q.After >= history.Oldest(r.Now.State)) {
-		events = history.Back(r.ctx, r.Now.State, r.fetch, min(r.Position, cmp.Or(q.Before, r.Position+1)-1))
+	if q.Newest && !q.FromStart {
+		query.After = max(q.After, history.Oldest(r.Now.State))
 	}
-	for e, err := range events {
+	if q.Newest && q.Before != 0 {
+		query.Through = min(r.Position, q.Before-1)
+	}
+	if prefix, isPattern := strings.CutSuffix(q.Ref, "*"); isPattern {
+		query.Refs = history.NamesIn(history.Under(prefix))
+	} else if q.Ref != "" {
+		query.Refs = history.NamesIn(history.Exactly(q.Ref))
+	}
+	for e, err := range history.Select(r.ctx, r.Now.State, r.fetch, query) {
 		if err != nil {
 			return nil, err
-		}
-		if e.Position <= q.After || e.Position > r.Position {
-			break
 		}
 		if err := page.Offer(r.ctx, e); err != nil {
 			return nil, err

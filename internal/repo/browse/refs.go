@@ -48,8 +48,12 @@ func (r *Repository) shows(name string) bool {
 // Refs returns a page of refs in order of name, and whether there are more. A
 // ref that has changed since the position has no time of writing.
 func (r *Repository) Refs(q RefQuery) (page []refs.Ref, more bool, err error) {
+	since, err := r.since()
+	if err != nil {
+		return nil, false, err
+	}
 	for rest := q; len(page) <= q.Limit; {
-		part, through, err := r.someRefs(rest)
+		part, through, err := r.someRefs(since, rest)
 		if err != nil {
 			return nil, false, err
 		}
@@ -68,8 +72,13 @@ func (r *Repository) Refs(q RefQuery) (page []refs.Ref, more bool, err error) {
 }
 
 // someRefs returns enough refs for a page, in order, or else all those through a name that it returns too.
-func (r *Repository) someRefs(q RefQuery) (page []refs.Ref, through string, err error) {
-	past, through, err := r.undo(func(name string) bool { return q.matches(name) && r.shows(name) })
+func (r *Repository) someRefs(since *history.Since, q RefQuery) (page []refs.Ref, through string, err error) {
+	names := history.NamesIn(history.Under(r.view.Prefix), history.Exactly(r.view.Name), history.Exactly(r.DefaultBranch()))
+	names = names.Within(history.Under(q.Prefix)).Within(history.Range{First: q.After + "\x00"})
+	if since != nil {
+		through = since.Step(names)
+	}
+	past, through, err := r.undo(since, names, through, func(name string) bool { return q.matches(name) && r.shows(name) })
 	if err != nil {
 		return nil, "", err
 	}
@@ -124,33 +133,34 @@ func (r *Repository) scan(q RefQuery, through string) (page []refs.Ref, err erro
 	return page, nil
 }
 
-// undo returns the wanted refs that existed at the position and have changed since, with the values
-// that they had. If there are too many, it has only those through a name that it returns too.
+// since returns the changes after the position, or nil if there are none.
+func (r *Repository) since() (*history.Since, error) {
+	if r.Position >= r.Now.Changed {
+		return nil, nil
+	}
+	return history.OpenSince(r.ctx, r.Now.State, r.fetch, r.Position)
+}
+
+// undo returns the wanted refs that existed at the position and have changed since, with the values that they
+// had. They are among some names, and through one unless that is empty. If there are too many, it returns an earlier one.
 //
 // It goes back in time, so that a ref which was made since is forgotten at its creation. The
 // refs that it keeps at any moment then all existed together, however long the history is.
-func (r *Repository) undo(wanted func(name string) bool) (_ map[string]git.ID, through string, _ error) {
-	if r.Position >= r.Now.Changed {
+func (r *Repository) undo(since *history.Since, names history.Names, through string, wanted func(string) bool) (map[string]git.ID, string, error) {
+	if since == nil {
 		return nil, "", nil
 	}
-	past := undone{values: make(map[string]git.ID)}
-	for event, err := range history.Back(r.ctx, r.Now.State, r.fetch, r.Now.Position) {
-		if err != nil {
-			return nil, "", err
-		}
-		if event.Position <= r.Position {
-			break
-		}
-		for _, u := range event.Updates {
-			if !wanted(u.Name) {
-				continue
-			}
-			if err := past.undo(r.ctx, u); err != nil {
-				return nil, "", err
-			}
-		}
+	if through != "" {
+		names = names.Within(history.Range{End: history.Exactly(through).End})
 	}
-	return past.values, past.through, nil
+	past := undone{values: make(map[string]git.ID), through: through}
+	err := since.Undo(names, func(c history.Change) error {
+		if !wanted(c.Name) {
+			return nil
+		}
+		return past.undo(r.ctx, c)
+	})
+	return past.values, past.through, err
 }
 
 // undone is the earlier values of refs, through a name unless that is empty.
@@ -160,16 +170,16 @@ type undone struct {
 	keptBytes, reservedBytes int
 }
 
-func (d *undone) undo(ctx context.Context, u wal.Update) error {
-	if u.Old == u.New || (d.through != "" && u.Name > d.through) {
+func (d *undone) undo(ctx context.Context, c history.Change) error {
+	if d.through != "" && c.Name > d.through {
 		return nil
 	}
-	d.forget(u.Name)
-	if u.Old.IsZero() {
+	d.forget(c.Name)
+	if c.From.IsZero() {
 		return nil
 	}
-	d.values[u.Name] = u.Old
-	d.keptBytes += itemBytes + len(u.Name)
+	d.values[c.Name] = c.From
+	d.keptBytes += itemBytes + len(c.Name)
 	if d.keptBytes > maxUndoneBytes {
 		names := slices.Sorted(maps.Keys(d.values))
 		d.through = names[len(names)/2]
@@ -222,7 +232,15 @@ func (r *Repository) Ref(name string) (refs.Ref, error) {
 		names = append(names[3:], names[:3]...)
 	}
 	names = slices.DeleteFunc(names, func(full string) bool { return !r.shows(full) })
-	past, _, err := r.undo(func(full string) bool { return slices.Contains(names, full) })
+	since, err := r.since()
+	if err != nil {
+		return refs.Ref{}, err
+	}
+	var ranges []history.Range
+	for _, full := range names {
+		ranges = append(ranges, history.Exactly(full))
+	}
+	past, _, err := r.undo(since, history.NamesIn(ranges...), "", r.shows)
 	if err != nil {
 		return refs.Ref{}, err
 	}

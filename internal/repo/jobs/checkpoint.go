@@ -18,6 +18,8 @@ const (
 	// smallSegmentBytes, but grows to no more than maxSegmentBytes by doing so.
 	smallSegmentBytes = 32 << 10
 	maxSegmentBytes   = 4 << 20
+	// One of events may grow to maxHistoryBytes, since a query by ref reads a little of each.
+	maxHistoryBytes = 24 << 20
 )
 
 // Checkpoint returns once the index has a checkpoint, by whichever server, at or after the log's
@@ -153,25 +155,17 @@ func flushEvents(ctx context.Context, s *wal.State, fetch wal.ReadFile,
 	}
 	// An earlier repository's segments are not read, so that their loss does not stop this one.
 	earlier := sort.Search(len(segments), func(i int) bool { return segments[i].Last >= s.Born })
-	own, absorbed := absorb(segments[earlier:], wal.EncodeEvents(events))
-	segments = slices.Concat(segments[:earlier], own)
-	for _, segment := range slices.Backward(absorbed) {
-		older, err := history.Read(ctx, fetch, segment)
-		if err != nil {
-			return nil, err
-		}
-		events = append(slices.DeleteFunc(older, expired), events...)
-	}
-	segment, err := history.Write(events, write)
-	return append(segments, segment), err
+	own, absorbed := absorb(segments[earlier:], history.Size(events), maxHistoryBytes)
+	segment, err := history.Write(ctx, s, fetch, absorbed, events, write)
+	return slices.Concat(segments[:earlier], own, []wal.Segment{segment}), err
 }
 
-// absorb divides segments into those that stay, and those that a new one with some content takes in.
-func absorb(segments []wal.Segment, content []byte) (kept, absorbed []wal.Segment) {
+// absorb divides segments into those that stay, and those that a new one of some size takes in.
+func absorb(segments []wal.Segment, size, maxBytes int64) (kept, absorbed []wal.Segment) {
 	keep := len(segments)
-	for size := int64(len(content)); keep > 0; keep-- {
+	for ; keep > 0; keep-- {
 		last := segments[keep-1].Link.Size
-		if last > max(size, smallSegmentBytes) || size+last > maxSegmentBytes {
+		if last > max(size, smallSegmentBytes) || size+last > maxBytes {
 			break
 		}
 		size += last
@@ -185,7 +179,7 @@ func flushReceipts(s *wal.State, write func(wal.Kind, []byte) (bucket.Link, erro
 	if len(receipts) == 0 {
 		return s.StoredReceipts(), nil
 	}
-	segments, absorbed := absorb(s.StoredReceipts(), wal.EncodeReceipts(receipts))
+	segments, absorbed := absorb(s.StoredReceipts(), int64(len(wal.EncodeReceipts(receipts))), maxSegmentBytes)
 	if len(absorbed) > 0 {
 		receipts = s.ReceiptsFrom(absorbed[0].First)
 	}

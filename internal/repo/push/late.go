@@ -68,9 +68,9 @@ func (p *pusher) findChange(ctx context.Context, s *replica.Snapshot, after wal.
 	if max(after+1, s.Born)-1 < history.Oldest(s.State) {
 		return errTooOld
 	}
-	var departures []wal.Departure
+	var departures []history.Departure
 	for name, i := range doubtful {
-		departures = append(departures, wal.Departure{Ref: name, From: p.Updates[i].Old})
+		departures = append(departures, history.Departure{Ref: name, From: p.Updates[i].Old})
 	}
 	for event, err := range history.Find(ctx, s.State, s.ReadFile, after, departures) {
 		if err != nil {
