@@ -153,6 +153,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A lost file is named, stops pushes, and can be put back](decisions/lost-files.md)
 1. [A fork that has lost its hold copies what it borrows](decisions/lost-holds.md)
 1. [Merging as Git does, or not at all](decisions/merging.md)
+1. [A token can lack the right to create repositories](decisions/no-create.md)
 1. [Public keys, and one file that tells a wrong secret](decisions/public-keys.md)
 1. [How a push's POST learns the position of its listing](decisions/push-position.md)
 1. [Revocations are looked up on disk, and limited by a rate](decisions/revocation-exact.md)

@@ -44,6 +44,10 @@ type Scope struct {
 	// active view, and 1,219 with none. It is off because a short list leaves out refs that exist. Set it for agents
 	// and CI jobs of a repository with very many refs. See journal/decisions/active-view.md.
 	View string `json:"view,omitempty"`
+	// NoCreate takes away the right to create repositories, so that a typo or a late push creates nothing. That is a
+	// gain in safety. It is off because earlier tokens have the right. Set it for every holder whose repositories the
+	// platform creates. See journal/decisions/no-create.md.
+	NoCreate bool `json:"no_create,omitempty"`
 }
 
 // Claims are all that a token says.

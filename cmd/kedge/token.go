@@ -45,8 +45,11 @@ type mintCommand struct {
 	// View shortens listings. On an earlier build, with 2 million refs, Git 2.55 fetched a branch in 70 ms with a view
 	// of its own, 74 with the active view, and 1,219 with none. It is off because a short list leaves out refs that
 	// exist. Set it for agents and CI jobs of a repository with very many refs. See journal/decisions/active-view.md.
-	View string        `placeholder:"PREFIX" help:"List only the default branch and this branch or folder; with a final *, every name that starts so. Or 'active', which shortens long lists to the refs that were used last."`
-	TTL  time.Duration `default:"1h" help:"How long the token lasts."`
+	View string `placeholder:"PREFIX" help:"List only the default branch and this branch or folder; with a final *, every name that starts so. Or 'active', which shortens long lists to the refs that were used last."`
+	// NoCreate is a gain in safety. It is off because a push to a new name has always created the repository. Set it
+	// for every holder whose repositories the platform creates. See journal/decisions/no-create.md.
+	NoCreate bool          `help:"Take away the right to create repositories, so that a typo or a late push creates nothing."`
+	TTL      time.Duration `default:"1h" help:"How long the token lasts."`
 	remoteFlags
 }
 
@@ -68,7 +71,7 @@ func (c *mintCommand) Run(ctx context.Context) error {
 	if narrows && (c.given["secret"] || c.given["private-key"]) {
 		return errors.New("give --secret or --private-key to mint a token, or --server and --token to narrow one, not both")
 	}
-	scope := api.Scope{Subject: c.Subject, Agent: c.Agent, Repos: c.Repo, Access: c.Access, RefPrefixes: c.RefPrefix, View: c.View}
+	scope := api.Scope{Subject: c.Subject, Agent: c.Agent, Repos: c.Repo, Access: c.Access, RefPrefixes: c.RefPrefix, View: c.View, NoCreate: c.NoCreate}
 	if c.Secret+c.PrivateKey != "" && !narrows {
 		return c.mintOffline(scope)
 	}
@@ -118,7 +121,7 @@ func (c *mintCommand) sign(s api.Scope) (string, error) {
 			return "", err
 		}
 		return keys.Mint(auth.Grant{
-			Subject: s.Subject, Agent: s.Agent, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View, Expires: s.Expires,
+			Subject: s.Subject, Agent: s.Agent, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View, NoCreate: s.NoCreate, Expires: s.Expires,
 		})
 	}
 	if c.TokenIssuer == "" || c.TokenAudience == "" {
@@ -134,7 +137,7 @@ func (c *mintCommand) sign(s api.Scope) (string, error) {
 	}
 	signer.Issuer = c.TokenIssuer
 	signer.Audience = c.TokenAudience
-	return signer.Mint(s.Subject, token.Scope{Agent: s.Agent, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View}, c.TTL)
+	return signer.Mint(s.Subject, token.Scope{Agent: s.Agent, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View, NoCreate: s.NoCreate}, c.TTL)
 }
 
 type revokeCommand struct {

@@ -58,8 +58,10 @@ type Grant struct {
 	RefPrefixes []string
 	// View, unless empty, trims listings as the URL /only/VIEW does, or is [ActiveView].
 	// It hides no objects: a reader may fetch any of them by id.
-	View    string
-	Expires time.Time
+	View string
+	// NoCreate takes away the right to create repositories, whatever the access.
+	NoCreate bool
+	Expires  time.Time
 	// Parents lists the ids of the tokens that this one was narrowed from,
 	// oldest first, so that revoking one revokes its descendants.
 	Parents []string
@@ -130,6 +132,7 @@ func (g *Grant) Narrow(want Grant) (Grant, error) {
 		Access:      cmp.Or(want.Access, g.Access),
 		RefPrefixes: orList(want.RefPrefixes, g.RefPrefixes),
 		View:        cmp.Or(want.View, g.View),
+		NoCreate:    want.NoCreate || g.NoCreate,
 		Expires:     want.Expires,
 		Parents:     append(slices.Clone(g.Parents), g.ID),
 		ancestor:    g.ancestor,

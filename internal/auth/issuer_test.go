@@ -43,7 +43,7 @@ func newEd25519() ed25519.PrivateKey {
 	return key
 }
 
-var agentScope = token.Scope{Agent: "7", Repos: []string{"acme/*", "other/*"}, Access: Write, RefPrefixes: []string{"refs/heads/a/"}, View: "a/"}
+var agentScope = token.Scope{Agent: "7", Repos: []string{"acme/*", "other/*"}, Access: Write, RefPrefixes: []string{"refs/heads/a/"}, View: "a/", NoCreate: true}
 
 func TestEachKindOfKeySignsTokensThatCanBeNarrowed(t *testing.T) {
 	for _, private := range []crypto.Signer{newEd25519(), got(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), got(rsa.GenerateKey(rand.Reader, 2048))} {
@@ -76,6 +76,7 @@ func TestAServerCannotWidenAToken(t *testing.T) {
 		"repos":      func(g *Grant) { g.Repos = []string{"*"} },
 		"refs":       func(g *Grant) { g.RefPrefixes = nil },
 		"view":       func(g *Grant) { g.View = "" },
+		"creation":   func(g *Grant) { g.NoCreate = false },
 		"subject":    func(g *Grant) { g.Subject = "operator" },
 		"agent":      func(g *Grant) { g.Agent = "77" },
 		"expiry":     func(g *Grant) { g.Expires = g.Expires.Add(time.Hour) },

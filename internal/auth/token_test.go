@@ -34,7 +34,7 @@ func keysAtNoon(t testing.TB, secret string) *Keys {
 func agentGrant() Grant {
 	return Grant{
 		ID: "id", Subject: "agent", Repos: []string{"acme/*", "other/web"}, Access: Write,
-		RefPrefixes: []string{"refs/heads/agent/"}, View: "agent/", Expires: noon.Add(time.Hour), Parents: []string{"root"},
+		RefPrefixes: []string{"refs/heads/agent/"}, View: "agent/", NoCreate: true, Expires: noon.Add(time.Hour), Parents: []string{"root"},
 	}
 }
 

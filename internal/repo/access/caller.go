@@ -152,6 +152,7 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 			return 0, &push.Refusal{Update: i, Reason: "the token may only write refs that start with " + prefixes}
 		}
 	}
+	c.door.uploads = true
 	allRefs := len(c.Grant.RefPrefixes) == 0
 	administers := c.administers()
 	r.Actor = c.Actor()

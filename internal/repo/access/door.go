@@ -27,6 +27,8 @@ type door struct {
 	unlessPublic error
 	// uploading says that expiry has been judged for the last time.
 	uploading bool
+	// uploads says that the request would begin a repository if there were none.
+	uploads bool
 
 	// arrival is the read of the index that was begun when the request arrived, if any.
 	// Unless arrivalUsed, it can also confirm a snapshot.
@@ -116,6 +118,9 @@ func (d *door) check(ctx context.Context, s *replica.Snapshot) error {
 	if s.Deleted > d.since {
 		return ErrDeleted
 	}
+	if d.uploads && s.Life != wal.Alive {
+		return d.requireCreate()
+	}
 	return nil
 }
 
@@ -178,6 +183,9 @@ func (d *door) mayLeave(ctx context.Context) error {
 // Submit checks the token and the client at the last moment before the entry leaves. The log checks
 // the rest: base has passed this door, and the entry does not apply after a later deletion.
 func (d *door) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, error) {
+	if err := d.checkCreation(s.Base, &s.Entry); err != nil {
+		return wal.Verdict{}, err
+	}
 	s.Guard = d.mayLeave
 	return d.withinLimits(ctx, s.Base, &s.Entry, func() (wal.Verdict, error) {
 		if err := d.claimName(ctx, s.Base, &s.Entry); err != nil {

@@ -41,6 +41,9 @@ func createFork(x *exchange) error {
 		return err
 	}
 	defer child.Close()
+	if err := child.RequireCreate(); err != nil {
+		return err
+	}
 	if err := x.bindNew(child); err != nil {
 		return err
 	}

@@ -22,7 +22,9 @@ type Scope struct {
 	Access      auth.Access `json:"access,omitempty"`
 	RefPrefixes []string    `json:"ref_prefixes,omitzero"`
 	View        string      `json:"view,omitempty"`
-	Expires     time.Time   `json:"expires,omitzero"`
+	// NoCreate can be set, and never taken off: false, like nothing, inherits.
+	NoCreate bool      `json:"no_create,omitempty"`
+	Expires  time.Time `json:"expires,omitzero"`
 }
 
 // A NewToken asks for a token that is narrower than the caller's.
@@ -61,7 +63,7 @@ type Revoked struct {
 }
 
 func tokenOf(g *auth.Grant, text string) Token {
-	return Token{g.ID, Scope{g.Subject, g.Agent, g.Repos, g.Access, g.RefPrefixes, g.View, g.Expires.UTC()}, g.Parents, text}
+	return Token{g.ID, Scope{g.Subject, g.Agent, g.Repos, g.Access, g.RefPrefixes, g.View, g.NoCreate, g.Expires.UTC()}, g.Parents, text}
 }
 
 func describeToken(x *exchange) error { return x.reply(http.StatusOK, tokenOf(x.grant, "")) }
@@ -73,7 +75,7 @@ func mintToken(x *exchange) error {
 	}
 	want := auth.Grant{
 		Subject: request.Subject, Agent: request.Agent, Repos: request.Repos, Access: request.Access,
-		RefPrefixes: request.RefPrefixes, View: request.View, Expires: request.Expires.Truncate(time.Second),
+		RefPrefixes: request.RefPrefixes, View: request.View, NoCreate: request.NoCreate, Expires: request.Expires.Truncate(time.Second),
 	}
 	switch now := x.Now().Unix(); {
 	case request.TTLSeconds < 0, request.TTLSeconds > 0 && !want.Expires.IsZero():

@@ -86,6 +86,9 @@ func undeleteRepo(x *exchange) error {
 		return err
 	}
 	defer child.Close()
+	if err := child.RequireCreate(); err != nil && name != x.caller.Repo() {
+		return err
+	}
 	if err := x.bindNew(child); err != nil {
 		return err
 	}

@@ -72,7 +72,7 @@ func (x *exchange) storeOf(s *replica.Snapshot) store {
 // snapshot returns the state that the request is answered from. The caller must release it.
 func (x *exchange) snapshot(ctx context.Context) (*replica.Snapshot, error) {
 	if x.uploading {
-		return x.caller.ReadToWrite(ctx)
+		return x.caller.ReadToUpload(ctx)
 	}
 	return x.caller.ReadForLFS(ctx)
 }

@@ -39,7 +39,7 @@ func (x *exchange) mayTrim(s *wal.State) bool {
 // push. A repository that does not exist is listed as empty, since the push will create it.
 func (x *exchange) listForPush() error {
 	x.w.nameService(x.version())
-	return x.withSnapshot(x.caller.ReadToWrite, func(s *replica.Snapshot) error {
+	return x.withSnapshot(x.caller.ReadToUpload, func(s *replica.Snapshot) error {
 		// This comes after the read, so that damage which lasts is reported as what it is.
 		if x.sealFailed {
 			return errSealFailed
