@@ -8,10 +8,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
-// maxTurnWait keeps a check whose answer is lost from holding up the others.
-const maxTurnWait = 100 * time.Millisecond
+const (
+	// maxTurnWait keeps a check whose answer is lost from holding up the others.
+	maxTurnWait = 100 * time.Millisecond
+	// A server that has a [Witness] reads the pinned object once in pinGap, after a burst of pinBurst. So 400 read it 200 times a second.
+	pinGap   = 2 * time.Second
+	pinBurst = 8
+)
 
 // ErrOtherStore is an [ErrUnavailable] of a server whose bucket is no longer the one that it started on.
 var ErrOtherStore = fmt.Errorf("%w: the bucket's address now leads to another store, or to one that was emptied", ErrUnavailable)
@@ -34,6 +41,9 @@ type ConnectionChecker interface {
 type Pinned struct {
 	inner Bucket
 	pin   atomic.Pointer[pin]
+	// witness, unless nil, is read when pinReads allows no more.
+	witness  atomic.Pointer[Witness]
+	pinReads *rate.Limiter
 
 	// begun counts the checks, and last is the latest that got an answer.
 	begun atomic.Uint64
@@ -45,6 +55,13 @@ type Pinned struct {
 }
 
 type pin struct{ key, content string }
+
+// A Witness is an object that only one server reads often, and that no other store has. All servers share the
+// pinned object, and a store serves one key only so often. A witness can pass a check, but never fails one.
+type Witness struct {
+	Key    string
+	IsOurs func(content []byte) bool
+}
 
 type pinCheck struct {
 	number uint64
@@ -62,7 +79,7 @@ var _ Bucket = (*Pinned)(nil)
 
 // NewPinned returns a Bucket that checks nothing until [Pinned.Pin] is called.
 func NewPinned(b Bucket) *Pinned {
-	p := &Pinned{inner: b, turn: make(chan struct{}, 1)}
+	p := &Pinned{inner: b, turn: make(chan struct{}, 1), pinReads: rate.NewLimiter(rate.Every(pinGap), pinBurst)}
 	p.last.Store(new(pinCheck))
 	return p
 }
@@ -74,6 +91,9 @@ func (p *Pinned) Pin(key, content string) {
 	}
 	p.pin.Store(&pin{key, content})
 }
+
+// SetWitness takes most checks off the pinned object.
+func (p *Pinned) SetWitness(w Witness) { p.witness.Store(&w) }
 
 // Unwrap is for [As].
 func (p *Pinned) Unwrap() any { return p.inner }
@@ -106,7 +126,7 @@ func (p *Pinned) check(ctx context.Context, opts ...Option) error {
 	if last := p.last.Load(); last.number > before { // It may have ended too soon to cancel this one.
 		return last.err
 	}
-	content, _, err := p.inner.Get(ctx, pin.key, Absent, opts...)
+	isOurs, err := p.look(ctx, pin, opts)
 	// A context can end because something else was not found, and a read that is cut off fails with that cause.
 	if err != nil && (!errors.Is(err, ErrNotFound) || ctx.Err() != nil) {
 		if last := p.last.Load(); last.number > before {
@@ -117,7 +137,7 @@ func (p *Pinned) check(ctx context.Context, opts ...Option) error {
 		}
 		return err
 	}
-	if err != nil || string(content) != pin.content {
+	if !isOurs {
 		this.err = OtherStore(pin.key)
 	}
 	for last := p.last.Load(); last.number < this.number && !p.last.CompareAndSwap(last, this); {
@@ -131,6 +151,21 @@ func (p *Pinned) check(ctx context.Context, opts ...Option) error {
 		}
 	}
 	return this.err
+}
+
+// look makes the reads of one check.
+func (p *Pinned) look(ctx context.Context, pin *pin, opts []Option) (isOurs bool, _ error) {
+	if w := p.witness.Load(); w != nil && !p.Astray() && !p.pinReads.Allow() {
+		content, _, err := p.inner.Get(ctx, w.Key, Absent, opts...)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return false, err
+		}
+		if err == nil && w.IsOurs(content) {
+			return true, nil
+		}
+	}
+	content, _, err := p.inner.Get(ctx, pin.key, Absent, opts...)
+	return err == nil && string(content) == pin.content, err
 }
 
 // evidence is how well an answer shows which store gave it.

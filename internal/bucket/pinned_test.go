@@ -47,8 +47,9 @@ func TestAnotherStoreIsNotTakenForOurs(t *testing.T) {
 			return err
 		},
 	} {
-		for _, otherID := range []string{"", "theirs"} {
-			t.Run(name+"/"+otherID, func(t *testing.T) {
+		for _, other := range []string{"", "theirs", "witnessed", "witnessed theirs"} {
+			otherID, witnessed := strings.CutPrefix(other, "witnessed")
+			t.Run(name+"/"+other, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					ours, theirs := buckettest.NewMemory(), buckettest.NewMemory()
 					for _, key := range []string{"id", "k", "both"} {
@@ -58,9 +59,14 @@ func TestAnotherStoreIsNotTakenForOurs(t *testing.T) {
 					if otherID != "" {
 						put(t, theirs, "id", []byte(otherID))
 					}
-					address := &struct{ bucket.Bucket }{theirs}
+					address := &struct{ bucket.Bucket }{ours}
 					b := bucket.NewPinned(address)
 					b.Pin("id", "ours")
+					if witnessed {
+						useWitness(t, b)
+						put(t, theirs, "own", []byte(otherID))
+					}
+					address.Bucket = theirs
 					wantError(t, call(t.Context(), b), bucket.ErrOtherStore)
 					wantError(t, b.Put(t.Context(), "litter", strings.NewReader(""), 0), bucket.ErrOtherStore)
 					address.Bucket = ours
@@ -71,6 +77,55 @@ func TestAnotherStoreIsNotTakenForOurs(t *testing.T) {
 			})
 		}
 	}
+}
+
+// useWitness gives b a witness, and checks until that is what it reads.
+func useWitness(t *testing.T, b *bucket.Pinned) {
+	t.Helper()
+	put(t, b, "own", []byte("password"))
+	used := false
+	b.SetWitness(bucket.Witness{Key: "own", IsOurs: func(content []byte) bool {
+		used = true
+		return string(content) == "password"
+	}})
+	for !used {
+		must(t, b.Delete(t.Context(), "nothing"))
+	}
+}
+
+func TestWitnessTakesTheChecksButFailsNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := buckettest.NewMemory()
+		put(t, store, "id", []byte("ours"))
+		b := bucket.NewPinned(store)
+		b.Pin("id", "ours")
+		useWitness(t, b)
+		reads := map[string]int{}
+		store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			reads[call.Key]++
+			return apply()
+		})
+		miss := func() error {
+			_, _, err := b.Get(t.Context(), "missing", bucket.Absent)
+			return err
+		}
+		for range 1000 {
+			time.Sleep(10 * time.Millisecond)
+			wantError(t, miss(), bucket.ErrNotFound)
+		}
+		if reads["id"] > 5 || reads["id"]+reads["own"] != 1000 {
+			t.Errorf("1,000 misses in 10 s made the reads %v; want a check for each, and 5 of the id at most", reads)
+		}
+
+		must(t, store.Delete(t.Context(), "own"))
+		wantError(t, miss(), bucket.ErrNotFound)
+
+		put(t, store, "own", []byte("password"))
+		put(t, store, "id", []byte("theirs"))
+		time.Sleep(2 * time.Second)
+		wantError(t, miss(), bucket.ErrOtherStore)
+		wantError(t, miss(), bucket.ErrOtherStore)
+	})
 }
 
 func TestCheckThatHangsHoldsUpNoOther(t *testing.T) {

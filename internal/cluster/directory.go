@@ -127,6 +127,14 @@ func (d *directory) readEntry(ctx context.Context, key string) (e entry, version
 	return e, info.Version, nil
 }
 
+// Witness returns this server's entry, whose password was written to no other bucket.
+func (c *Cluster) Witness() bucket.Witness {
+	d := c.directory
+	return bucket.Witness{Key: d.ownKey, IsOurs: func(content []byte) bool {
+		return bytes.Contains(content, []byte(d.password.Load().text))
+	}}
+}
+
 // Formats returns, by name, the newest format that each server with an entry can read.
 func Formats(ctx context.Context, b bucket.Bucket) (map[string]wal.Format, error) {
 	listed, err := bucket.ListAll(ctx, b, membersPrefix)

@@ -214,6 +214,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		return nil, errors.Join(err, s.cache.Close())
 	}
 	s.pinned.Pin(cluster.IDKey, s.cluster.ID())
+	s.pinned.SetWitness(s.cluster.Witness())
 	if foreign := s.cache.Bind(s.cluster.ID()); foreign > 0 {
 		s.Log.Warn("the cache has files of another bucket, which will not be used", "files", foreign)
 	}
