@@ -126,30 +126,32 @@ func (it *TreeIter) Rest() []byte { return it.rest }
 // Err returns the reason why Next stopped before the end of the tree, if any.
 func (it *TreeIter) Err() error { return it.err }
 
-// ChangedEntries calls fn for each entry of tree that base, an earlier version
-// of it, does not hold with the same name, mode and id. base may be nil.
-func ChangedEntries(base, tree []byte, fn func(TreeEntry) error) error {
-	return DiffEntries(base, tree, func(TreeEntry) error { return nil }, fn)
-}
-
-// DiffEntries is ChangedEntries, and also calls removed for each entry of base that it matched with none.
-func DiffEntries(base, tree []byte, removed, added func(TreeEntry) error) error {
-	old, it := NewTreeCursor(base), IterTree(tree)
-	for before := it.rest; it.Next(); before = it.rest {
-		found, err := old.skipTo(before[:len(before)-len(it.rest)], it.Entry, removed)
-		if err == nil && !found {
-			err = added(it.Entry)
-		}
-		if err != nil {
+// CompareTrees calls fn, in order, for each name at which the bodies of two trees differ, with what each has there. An absent
+// entry has no Name, and a folder is never paired with a file. If a tree is out of order, entries that both have may be passed too.
+func CompareTrees(before, after []byte, fn func(before, after TreeEntry) error) error {
+	old, it := NewTreeCursor(before), IterTree(after)
+	for rest := it.rest; it.Next(); rest = it.rest {
+		if err := old.pair(rest[:len(rest)-len(it.rest)], it.Entry, fn); err != nil {
 			return err
 		}
 	}
 	for rest := IterTree(old.Rest); rest.Next(); {
-		if err := removed(rest.Entry); err != nil {
+		if err := fn(rest.Entry, TreeEntry{}); err != nil {
 			return err
 		}
 	}
 	return it.Err()
+}
+
+// ChangedEntries calls fn for each entry of tree that base, an earlier version
+// of it, does not hold with the same name, mode and id. base may be nil.
+func ChangedEntries(base, tree []byte, fn func(TreeEntry) error) error {
+	return CompareTrees(base, tree, func(_, e TreeEntry) error {
+		if e.Name == nil {
+			return nil
+		}
+		return fn(e)
+	})
 }
 
 // A TreeCursor is a place in a tree that is being compared with another. It parses no entry
@@ -177,19 +179,22 @@ func (c *TreeCursor) Peek() (TreeEntry, []byte) {
 	return c.next, c.nextRaw
 }
 
-// skipTo consumes the entries that do not sort after e, whose encoding is raw,
-// and reports whether e was among them. It calls skipped for the others.
-func (c *TreeCursor) skipTo(raw []byte, e TreeEntry, skipped func(TreeEntry) error) (bool, error) {
+// pair consumes the entries that do not sort after e, whose encoding is raw, and calls fn for the differences.
+func (c *TreeCursor) pair(raw []byte, e TreeEntry, fn func(before, after TreeEntry) error) error {
 	for !bytes.HasPrefix(c.Rest, raw) {
 		next, nextRaw := c.Peek()
-		if nextRaw == nil || next.Compare(e) > 0 {
-			return false, nil
+		order := next.Compare(e)
+		if nextRaw == nil || order > 0 {
+			return fn(TreeEntry{}, e)
 		}
 		c.Rest = c.Rest[len(nextRaw):]
-		if err := skipped(next); err != nil {
-			return false, err
+		if order == 0 {
+			return fn(next, e)
+		}
+		if err := fn(next, TreeEntry{}); err != nil {
+			return err
 		}
 	}
 	c.Rest = c.Rest[len(raw):]
-	return true, nil
+	return nil
 }

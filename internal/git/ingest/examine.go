@@ -126,9 +126,13 @@ func (e *entry) linkCount() int { return int((e.links.end - e.links.start) / lin
 func eachLink(t git.Type, body, checkedBase []byte, fn func(link) error) error {
 	switch t {
 	case git.TypeTree:
-		return git.DiffEntries(checkedBase, body, func(e git.TreeEntry) error {
-			return fn(link{id: e.ID, typ: e.Mode.Type(), removed: true})
-		}, func(e git.TreeEntry) error {
+		return git.CompareTrees(checkedBase, body, func(old, e git.TreeEntry) (err error) {
+			if old.Name != nil {
+				err = fn(link{id: old.ID, typ: old.Mode.Type(), removed: true})
+			}
+			if err != nil || e.Name == nil {
+				return err
+			}
 			return fn(link{id: e.ID, typ: e.Mode.Type(), nameBytes: uint16(min(len(e.Name), math.MaxUint16))})
 		})
 	case git.TypeCommit:

@@ -2,12 +2,12 @@ package merge
 
 import (
 	"cmp"
-	"container/heap"
 	"context"
 	"errors"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/walk"
 )
 
 const (
@@ -76,7 +76,7 @@ func Relate(ctx context.Context, h History, ours, theirs git.ID, onlyTheirs func
 // A frontier is the commits that have been reached and not yet read.
 type frontier struct {
 	history History
-	queue   queue
+	queue   walk.Queue
 	flags   map[git.ID]uint8
 	// open counts those that are not under a base.
 	open int
@@ -89,7 +89,7 @@ func (f *frontier) reach(id git.ID, flags uint8) error {
 		if err != nil {
 			return err
 		}
-		heap.Push(&f.queue, queued{id, level})
+		f.queue.Push(walk.Ranked{ID: id, Level: level})
 		f.open++
 	}
 	if before&underBase == 0 && flags&underBase != 0 {
@@ -100,33 +100,11 @@ func (f *frontier) reach(id git.ID, flags uint8) error {
 }
 
 func (f *frontier) take() (git.ID, uint8) {
-	id := heap.Pop(&f.queue).(queued).id
+	id := f.queue.Pop().ID
 	flags := f.flags[id]
 	delete(f.flags, id)
 	if flags&underBase == 0 {
 		f.open--
 	}
 	return id, flags
-}
-
-type queued struct {
-	id    git.ID
-	level uint32
-}
-
-// A queue is a heap whose top has the highest level.
-type queue []queued
-
-func (q queue) Len() int      { return len(q) }
-func (q queue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *queue) Push(x any)   { *q = append(*q, x.(queued)) }
-
-func (q queue) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(q[i].level, q[j].level), q[i].id.Compare(q[j].id)) > 0
-}
-
-func (q *queue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
 }

@@ -186,18 +186,13 @@ func (w *walker) compare(tree number, c class) error {
 	if err != nil {
 		return err
 	}
-	replaced := git.IterTree(old)
-	more := replaced.Next()
-	return git.ChangedEntries(old, body, func(e git.TreeEntry) error {
-		if e.Mode.Type() == git.TypeCommit {
+	return git.CompareTrees(old, body, func(replaced, e git.TreeEntry) error {
+		if e.Name == nil || e.Mode.Type() == git.TypeCommit {
 			return nil
 		}
-		for more && replaced.Entry.Compare(e) < 0 {
-			more = replaced.Next()
-		}
 		ch := change{id: e.ID, suffix: suffixOf(e.Name), path: crc32.Update(at.path+1, crc32.IEEETable, e.Name)}
-		if more && replaced.Entry.Compare(e) == 0 && replaced.Entry.Mode.Type() == e.Mode.Type() {
-			ch.previous = replaced.Entry.ID
+		if replaced.Mode.Type() == e.Mode.Type() {
+			ch.previous = replaced.ID
 		}
 		w.meet(ch, c)
 		return nil

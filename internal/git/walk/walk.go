@@ -1,4 +1,4 @@
-// Package walk peels tags and tests whether one commit is an ancestor of another.
+// Package walk peels tags, and walks commits in order of level.
 package walk
 
 import (

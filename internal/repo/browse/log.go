@@ -2,7 +2,6 @@ package browse
 
 import (
 	"cmp"
-	"container/heap"
 	"fmt"
 	"maps"
 	"math"
@@ -18,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/git/paths"
+	"kedge.dev/kedge/internal/git/walk"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -112,31 +112,6 @@ func personOf(ident git.Ident) Person {
 	return p
 }
 
-// A tip is a commit that a log has yet to look at.
-type tip struct {
-	id    git.ID
-	level uint32
-}
-
-func (t tip) compare(other tip) int {
-	return cmp.Or(cmp.Compare(t.level, other.level), t.id.Compare(other.id))
-}
-
-// tips is a heap whose top is the highest. Since that is always taken first, a
-// commit cannot be reached again once it has been, and no visited set is needed.
-type tips []tip
-
-func (h tips) Len() int           { return len(h) }
-func (h tips) Less(i, j int) bool { return h[i].compare(h[j]) > 0 }
-func (h tips) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *tips) Push(t any)        { *h = append(*h, t.(tip)) }
-
-func (h *tips) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
-}
-
 // A LogCursor is where a page of a log starts. It has no tips at the end.
 type LogCursor struct {
 	Tips []git.ID
@@ -188,8 +163,8 @@ func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit,
 		filters, used = r.pathFilters()
 	}
 	hash, before := paths.HashOf(names), r.parsedBytes
-	var open tips
-	resume := tip{level: math.MaxUint32}
+	var open walk.Queue
+	resume := walk.Ranked{Level: math.MaxUint32}
 	if !from.Resume.IsZero() {
 		resume, err = r.tipOf(from.Resume)
 	}
@@ -198,7 +173,7 @@ func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit,
 	}
 	for parsed := 0; err == nil && len(open) > 0; {
 		top := open[0]
-		if parsed >= maxLogBytes && top.compare(resume) >= 0 {
+		if parsed >= maxLogBytes && top.Compare(resume) >= 0 {
 			return nil, next, fmt.Errorf("a history that has had so many parallel lines for so long is %w", ErrTooLarge)
 		} else if parsed >= maxLogBytes {
 			break
@@ -207,13 +182,13 @@ func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit,
 		var follow []git.ID
 		changed := false
 		var verdict paths.Verdict
-		if c.ID, verdict, err = filters.Skip(r.ctx, top.id, hash); c.ID != top.id {
+		if c.ID, verdict, err = filters.Skip(r.ctx, top.ID, hash); c.ID != top.ID {
 			follow = []git.ID{c.ID}
 			used()
 		} else if err == nil {
 			c, follow, changed, err = r.simplify(c.ID, pathspec{names, strings.HasSuffix(path, "/")}, verdict)
 		}
-		changed = changed && top.compare(resume) <= 0
+		changed = changed && top.Compare(resume) <= 0
 		// The page ends before a commit that it has no room for, so the next is not empty.
 		if changed && r.pageIsFull(len(page), limit) {
 			break
@@ -222,7 +197,7 @@ func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit,
 			page, err = append(page, c), r.keep(c.textBytes())
 		}
 		for len(open) > 0 && open[0] == top {
-			heap.Pop(&open)
+			open.Pop()
 		}
 		if err = cmp.Or(err, cost.Check(r.ctx)); err == nil {
 			err = r.addTips(&open, follow)
@@ -237,16 +212,16 @@ func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit,
 	if len(page)+len(open) == 0 && !from.Continues && notLiteral.MatchString(strings.Join(names, "/")) {
 		return nil, next, fmt.Errorf("path %.200q %w: give it from the repository's root, with / between its names, and no pattern", path, ErrNotFound)
 	}
-	return page, open.cursor(from), nil
+	return page, cursorAfter(from, open), nil
 }
 
-// cursor returns where the page starts that follows the one from a cursor.
-func (h tips) cursor(from LogCursor) (next LogCursor) {
+// cursorAfter returns where the page starts that follows the one from a cursor.
+func cursorAfter(from LogCursor, open walk.Queue) LogCursor {
 	named := make(map[git.ID]bool)
-	for _, t := range h {
-		named[t.id] = true
+	for _, t := range open {
+		named[t.ID] = true
 		if len(named) > maxCursorTips {
-			return LogCursor{Tips: from.Tips, Resume: h[0].id}
+			return LogCursor{Tips: from.Tips, Resume: open[0].ID}
 		}
 	}
 	return LogCursor{Tips: slices.SortedFunc(maps.Keys(named), git.ID.Compare)}
@@ -263,20 +238,19 @@ func (r *Repository) pathFilters() (filters paths.Filters, used func()) {
 	return filters, used
 }
 
-func (r *Repository) tipOf(id git.ID) (tip, error) {
+func (r *Repository) tipOf(id git.ID) (walk.Ranked, error) {
 	o, err := r.object(id, git.TypeCommit)
-	return tip{id, o.Level}, err
+	return walk.Ranked{ID: id, Level: o.Level}, err
 }
 
-// addTips may add a commit that is there already. Its copies come to the top together.
-func (r *Repository) addTips(open *tips, ids []git.ID) error {
+func (r *Repository) addTips(open *walk.Queue, ids []git.ID) error {
 	room := cap(*open)
 	for _, id := range ids {
 		t, err := r.tipOf(id)
 		if err != nil {
 			return err
 		}
-		heap.Push(open, t)
+		open.Push(t)
 	}
 	switch {
 	case len(*open) > maxLogTips:

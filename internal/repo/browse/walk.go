@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxWalkSteps bounds the tree entries that one walk compares.
+	// maxWalkSteps bounds the tree entries that one walk finds to differ.
 	maxWalkSteps = 4_000_000
 	walkStride   = 1024
 )
@@ -77,7 +77,7 @@ func (w *walker) trees(prefix string, from, to git.ID) error {
 	if err := cmp.Or(errA, errB, cost.Check(w.ctx)); err != nil {
 		return err
 	}
-	for moreA, moreB := a.Next(), b.Next(); moreA || moreB; {
+	return git.CompareTrees(a.Rest(), b.Rest(), func(before, after git.TreeEntry) error {
 		w.steps++
 		if w.steps > maxWalkSteps {
 			return fmt.Errorf("the trees are %w", ErrTooLarge)
@@ -87,25 +87,11 @@ func (w *walker) trees(prefix string, from, to git.ID) error {
 				return err
 			}
 		}
-		var before, after git.TreeEntry
-		order := a.Entry.Compare(b.Entry)
-		takeA, takeB := moreA && (!moreB || order <= 0), moreB && (!moreA || order >= 0)
-		if takeA {
-			before = a.Entry
-			moreA = a.Next()
-		}
-		if takeB {
-			after = b.Entry
-			moreB = b.Next()
-		}
 		if before.ID == after.ID && before.Mode.Canonical() == after.Mode.Canonical() {
-			continue
+			return nil
 		}
-		if err := w.entries(prefix, before, after); err != nil {
-			return err
-		}
-	}
-	return cmp.Or(a.Err(), b.Err())
+		return w.entries(prefix, before, after)
+	})
 }
 
 // entries compares two entries of one name. Either may be zero, and otherwise

@@ -215,18 +215,13 @@ func (d *draft) readBase(id git.ID) (body []byte, _ error) {
 }
 
 func (d *draft) collectChildren(tree, before []byte) error {
-	old := git.IterTree(before)
-	more := old.Next()
-	return git.ChangedEntries(before, tree, func(e git.TreeEntry) error {
-		if e.Mode.Type() == git.TypeCommit {
+	return git.CompareTrees(before, tree, func(old, e git.TreeEntry) error {
+		if e.Name == nil || e.Mode.Type() == git.TypeCommit {
 			return nil // A submodule's commit is in another repository.
 		}
-		for more && old.Entry.Compare(e) < 0 {
-			more = old.Next()
-		}
 		var base git.ID
-		if more && old.Entry.Compare(e) == 0 && old.Entry.Mode.Type() == e.Mode.Type() {
-			base = old.Entry.ID
+		if old.Mode.Type() == e.Mode.Type() {
+			base = old.ID
 		}
 		return d.collectIfLacking(e.ID, base)
 	})

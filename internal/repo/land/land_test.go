@@ -24,7 +24,7 @@ func must[T any](v T, err error) T {
 // A past is a branch's values, each with the objects that were stored by then.
 type past struct {
 	objects []*pack.Set
-	values  []ranked
+	values  []walk.Ranked
 	commits []git.ID
 }
 
@@ -44,7 +44,7 @@ func grow(t *testing.T, random *rand.Rand, moves, forcedEvery int) (p past) {
 		} else {
 			side := commit(commit(p.commits[random.IntN(len(p.commits))]))
 			if random.IntN(forcedEvery) > 0 {
-				commit(p.values[move-1].id, side)
+				commit(p.values[move-1].ID, side)
 			}
 		}
 		objects = gittest.Push(t, objects, made.Bytes())
@@ -67,7 +67,7 @@ func TestLinesAgreeWithAWalk(t *testing.T) {
 				if !stored {
 					continue
 				}
-				if got := must(l.has(t.Context(), objects, value, ranked{o.ID, o.Level})); got != must(walk.IsAncestor(objects, o.ID, value.id)) {
+				if got := must(l.has(t.Context(), objects, value, walk.Ranked{ID: o.ID, Level: o.Level})); got != must(walk.IsAncestor(objects, o.ID, value.ID)) {
 					t.Fatalf("seed %d, value %d: the line says %v of %v", seed, at, got, o.ID)
 				}
 			}
@@ -119,7 +119,7 @@ func TestAccountsTakeTurns(t *testing.T) {
 func TestAnOwnersLinesDisplaceOnlyItsOwn(t *testing.T) {
 	kept, victim := new(lines), branch{"victim/web", "main"}
 	keep := func(b branch, commits int64) {
-		l := newLine(ranked{}, 0)
+		l := newLine(walk.Ranked{}, 0)
 		l.commits.Store(commits)
 		kept.keep(b, 0, l)
 	}

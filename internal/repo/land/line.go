@@ -2,7 +2,6 @@ package land
 
 import (
 	"cmp"
-	"container/heap"
 	"context"
 	"fmt"
 	"maps"
@@ -14,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/walk"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -33,18 +33,12 @@ const (
 
 var errTooFar = unlandable("the source left the branch too long ago to be landed by the server; rebase it")
 
-// A ranked commit has its level, which is higher than any of its parents'.
-type ranked struct {
-	id    git.ID
-	level uint32
-}
-
-func rank(objects *pack.Set, id git.ID) (ranked, error) {
+func rank(objects *pack.Set, id git.ID) (walk.Ranked, error) {
 	o, err := objects.Get(id)
-	return ranked{id, o.Level}, err
+	return walk.Ranked{ID: id, Level: o.Level}, err
 }
 
-func parentsOf(objects *pack.Set, id git.ID) (parents []ranked, err error) {
+func parentsOf(objects *pack.Set, id git.ID) (parents []walk.Ranked, err error) {
 	_, body, err := objects.Read(id)
 	if err != nil {
 		return nil, err
@@ -53,7 +47,7 @@ func parentsOf(objects *pack.Set, id git.ID) (parents []ranked, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("commit %v: %w", id, err)
 	}
-	parents = make([]ranked, len(c.Parents))
+	parents = make([]walk.Ranked, len(c.Parents))
 	for i := 0; i < len(parents) && err == nil; i++ {
 		parents[i], err = rank(objects, c.Parents[i])
 	}
@@ -73,15 +67,15 @@ type line struct {
 	commits atomic.Int64
 	// locked has an item while the rest is in use, which can be for turnSteps reads.
 	locked chan struct{}
-	head   ranked
+	head   walk.Ranked
 	labels map[git.ID]uint32
 	// unread has the labelled commits whose parents have yet to be labelled.
-	unread byLevel
+	unread walk.Queue
 }
 
-func newLine(head ranked, maxSteps int) *line {
+func newLine(head walk.Ranked, maxSteps int) *line {
 	l := &line{maxSteps: maxSteps, locked: make(chan struct{}, 1), head: head, labels: make(map[git.ID]uint32)}
-	l.labelLocked(head, head.level)
+	l.labelLocked(head, head.Level)
 	return l
 }
 
@@ -97,25 +91,25 @@ func (l *line) lock(ctx context.Context) {
 
 func (l *line) unlock() { <-l.locked }
 
-func (l *line) labelLocked(c ranked, label uint32) {
-	if before, known := l.labels[c.id]; known {
+func (l *line) labelLocked(c walk.Ranked, label uint32) {
+	if before, known := l.labels[c.ID]; known {
 		label = min(label, before)
 	} else {
-		heap.Push(&l.unread, c)
+		l.unread.Push(c)
 		l.commits.Add(1)
 	}
-	l.labels[c.id] = label
+	l.labels[c.ID] = label
 }
 
 // wasValue reports whether a commit is known to be one of the line's values.
-func (l *line) wasValue(ctx context.Context, c ranked) bool {
+func (l *line) wasValue(ctx context.Context, c walk.Ranked) bool {
 	l.lock(ctx)
 	defer l.unlock()
-	return l.labels[c.id] == c.level
+	return l.labels[c.ID] == c.Level
 }
 
 // has reports whether a commit is in the history of one of the line's values.
-func (l *line) has(ctx context.Context, objects *pack.Set, value, c ranked) (bool, error) {
+func (l *line) has(ctx context.Context, objects *pack.Set, value, c walk.Ranked) (bool, error) {
 	objects = objects.Metered(cost.Free{}) // Nobody waits for a processor with the lock.
 	for steps := 0; steps < l.maxSteps; steps += turnSteps {
 		if has, known, err := l.turn(ctx, objects, value, c); known || err != nil {
@@ -129,52 +123,52 @@ func (l *line) has(ctx context.Context, objects *pack.Set, value, c ranked) (boo
 }
 
 // turn reads some of the commits that are higher than c, the highest first. A commit's label is final once all those above it are read.
-func (l *line) turn(ctx context.Context, objects *pack.Set, value, c ranked) (has, known bool, _ error) {
+func (l *line) turn(ctx context.Context, objects *pack.Set, value, c walk.Ranked) (has, known bool, _ error) {
 	l.lock(ctx)
 	defer l.unlock()
 	// Commits that came after the value say nothing of it, and may not be among the objects.
-	var later []ranked
+	var later []walk.Ranked
 	defer func() {
 		for _, c := range later {
-			heap.Push(&l.unread, c)
+			l.unread.Push(c)
 		}
 	}()
-	for steps := 0; len(l.unread) > 0 && l.unread[0].level > c.level; {
+	for steps := 0; len(l.unread) > 0 && l.unread[0].Level > c.Level; {
 		next := l.unread[0]
-		label := l.labels[next.id]
-		if label > value.level {
-			later = append(later, heap.Pop(&l.unread).(ranked))
+		label := l.labels[next.ID]
+		if label > value.Level {
+			later = append(later, l.unread.Pop())
 			continue
 		}
 		steps++
 		if steps > turnSteps {
 			return false, false, nil
 		}
-		parents, err := parentsOf(objects, next.id)
+		parents, err := parentsOf(objects, next.ID)
 		if err != nil {
 			return false, false, err
 		}
-		heap.Pop(&l.unread)
+		l.unread.Pop()
 		for i, parent := range parents {
-			if i == 0 && label == next.level {
-				l.labelLocked(parent, parent.level)
+			if i == 0 && label == next.Level {
+				l.labelLocked(parent, parent.Level)
 			} else {
 				l.labelLocked(parent, label)
 			}
 		}
 	}
-	label, labelled := l.labels[c.id]
-	return labelled && label <= value.level, true, nil
+	label, labelled := l.labels[c.ID]
+	return labelled && label <= value.Level, true, nil
 }
 
 // follow reports whether a commit is one of the line's values, or has now become its head.
-func (l *line) follow(ctx context.Context, objects *pack.Set, tip ranked) (bool, error) {
+func (l *line) follow(ctx context.Context, objects *pack.Set, tip walk.Ranked) (bool, error) {
 	l.lock(ctx)
 	head := l.head
 	l.unlock()
-	path := []ranked{tip}
-	for last := tip; last.level > head.level; last = path[len(path)-1] {
-		parents, err := parentsOf(objects, last.id)
+	path := []walk.Ranked{tip}
+	for last := tip; last.Level > head.Level; last = path[len(path)-1] {
+		parents, err := parentsOf(objects, last.ID)
 		if err := cmp.Or(err, cost.Check(ctx)); err != nil || len(parents) == 0 || len(path) == maxPrivateSteps {
 			return false, err
 		}
@@ -184,11 +178,11 @@ func (l *line) follow(ctx context.Context, objects *pack.Set, tip ranked) (bool,
 	defer l.unlock()
 	if i := slices.Index(path, l.head); i >= 0 {
 		for _, c := range path[:i] {
-			l.labelLocked(c, c.level)
+			l.labelLocked(c, c.Level)
 		}
 		l.head = tip
 	}
-	return l.labels[tip.id] == tip.level, nil
+	return l.labels[tip.ID] == tip.Level, nil
 }
 
 // lines is those that a server keeps. The zero value has none.
@@ -206,7 +200,7 @@ type keptLine struct {
 }
 
 // of returns a line that has a branch's value at a position among its own.
-func (s *lines) of(ctx context.Context, b branch, position wal.Position, objects *pack.Set, tip ranked) (*line, error) {
+func (s *lines) of(ctx context.Context, b branch, position wal.Position, objects *pack.Set, tip walk.Ranked) (*line, error) {
 	s.mu.Lock()
 	kept := s.kept[b]
 	s.mu.Unlock()
@@ -276,18 +270,4 @@ func (s *lines) dropLocked(b branch) {
 		kept.expiry.Stop()
 		delete(s.kept, b)
 	}
-}
-
-// byLevel is a heap whose top has the highest level.
-type byLevel []ranked
-
-func (h byLevel) Len() int           { return len(h) }
-func (h byLevel) Less(i, j int) bool { return h[i].level > h[j].level }
-func (h byLevel) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *byLevel) Push(c any)        { *h = append(*h, c.(ranked)) }
-
-func (h *byLevel) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }

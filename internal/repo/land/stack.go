@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/merge"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/walk"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
@@ -39,7 +40,7 @@ type stack struct {
 	branch string
 	// line returns the history of the branch as it was before the stack, when it was at start.
 	line  func() (*line, error)
-	start ranked
+	start walk.Ranked
 	// check, unless nil, is given all the stack's objects each time that a landing adds some.
 	check func(uploaded *pack.Set, objects []object, tip git.ID) error
 
@@ -357,12 +358,12 @@ func (k *stack) has(id git.ID) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return line.has(k.ctx, k.stored, k.start, ranked{id, o.Level})
+	return line.has(k.ctx, k.stored, k.start, walk.Ranked{ID: id, Level: o.Level})
 }
 
 // base returns the one of some commits that has all the others in its history.
 func (k *stack) base(d *draft, candidates []git.ID) (commitAt, error) {
-	var ranks []ranked
+	var ranks []walk.Ranked
 	for _, id := range candidates {
 		r, err := rank(d.all, id)
 		if err != nil {
@@ -370,7 +371,7 @@ func (k *stack) base(d *draft, candidates []git.ID) (commitAt, error) {
 		}
 		ranks = append(ranks, r)
 	}
-	best := slices.MaxFunc(ranks, func(a, b ranked) int { return cmp.Compare(a.level, b.level) })
+	best := slices.MaxFunc(ranks, func(a, b walk.Ranked) int { return cmp.Compare(a.Level, b.Level) })
 	line, err := k.line()
 	if err != nil {
 		return commitAt{}, err
@@ -388,5 +389,5 @@ func (k *stack) base(d *draft, candidates []git.ID) (commitAt, error) {
 			return commitAt{}, r
 		}
 	}
-	return d.commit(best.id)
+	return d.commit(best.ID)
 }
