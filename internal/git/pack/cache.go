@@ -78,17 +78,26 @@ func (c *Cache) Put(id git.ID, body []byte) {
 	}
 }
 
-// weightKey is no object's id, since what is hashed begins with no type.
-func weightKey(tree git.ID) git.ID { return sha1.Sum(append([]byte("weight "), tree[:]...)) }
+// answerKey is no object's id, since what is hashed begins with no type.
+func answerKey(question string) git.ID { return sha1.Sum([]byte("answer " + question)) }
+
+// PutAnswer offers the answer to a question whose inputs are all named in it by their hashes. So it
+// is the same for any repository that has them, and only for such a one may the question be asked.
+func (c *Cache) PutAnswer(question string, answer []byte) { c.Put(answerKey(question), answer) }
+
+// Answer returns what PutAnswer was given, which must not be changed.
+func (c *Cache) Answer(question string) (answer []byte, known bool) {
+	return c.get(answerKey(question))
+}
 
 // PutWeight offers the weight of a tree whose row lacks it.
 func (c *Cache) PutWeight(tree git.ID, w git.Weight) {
-	c.Put(weightKey(tree), le.AppendUint32(nil, uint32(w)))
+	c.PutAnswer("weight "+string(tree[:]), le.AppendUint32(nil, uint32(w)))
 }
 
 // Weight returns what PutWeight was given, or zero.
 func (c *Cache) Weight(tree git.ID) git.Weight {
-	if body, ok := c.get(weightKey(tree)); ok {
+	if body, ok := c.Answer("weight " + string(tree[:])); ok {
 		return git.Weight(le.Uint32(body))
 	}
 	return 0

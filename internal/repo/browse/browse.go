@@ -55,10 +55,12 @@ type Repository struct {
 	view        auth.View
 	objects     *pack.Set
 	parsedBytes int
-	// keptBytes is the memory of the items that have been returned.
-	keptBytes int
+	// keptBytes is the memory of the items that have been returned, and textBytes the length of their names and text.
+	keptBytes, textBytes int
 	// streaming says that output has left, so the read cannot start again.
 	streaming bool
+	// isJoined says that objects may have another repository's too.
+	isJoined bool
 }
 
 // Read calls fn with a fresh snapshot of the caller's repository, at a position, or
@@ -119,6 +121,7 @@ func (r *Repository) Objects() *pack.Set {
 func (r *Repository) keep(textBytes int) error {
 	before := r.keptBytes
 	r.keptBytes += itemBytes + textBytes
+	r.textBytes += textBytes
 	if r.keptBytes/pageStepBytes == before/pageStepBytes {
 		return nil
 	}
@@ -127,16 +130,18 @@ func (r *Repository) keep(textBytes int) error {
 
 // pageIsFull reports whether a page that has some items, of at most limit, should take no more.
 func (r *Repository) pageIsFull(items, limit int) bool {
-	return items >= limit || (items > 0 && r.keptBytes >= maxPageBytes)
+	return items >= limit || (items > 0 && r.textBytes >= maxPageBytes)
 }
 
 // ReleasePage is for a stream, once it has sent all that it has read so far.
 func ReleasePage(ctx context.Context) { cost.Of(ctx).Release(pagePurpose) }
 
+var errTooMuchParsed = fmt.Errorf("the commits and trees are %w", ErrTooLarge)
+
 // metadata returns the body of a commit or a tree.
 func (r *Repository) metadata(id git.ID) ([]byte, error) {
 	if r.parsedBytes > maxParsedBytes {
-		return nil, fmt.Errorf("the commits and trees are %w", ErrTooLarge)
+		return nil, errTooMuchParsed
 	}
 	_, body, err := r.Objects().Read(id)
 	r.parsedBytes += len(body)

@@ -35,6 +35,7 @@ func (r *Repository) ResolveIn(ctx context.Context, other *access.Caller, revisi
 	}
 	own := r.Objects()
 	defer func() { r.objects = own }()
+	r.isJoined = true
 	return Read(ctx, other, 0, func(theirs *Repository) error {
 		c, err := theirs.Resolve(revision)
 		if err != nil {
@@ -48,15 +49,23 @@ func (r *Repository) ResolveIn(ctx context.Context, other *access.Caller, revisi
 // Compare relates two commits, and lists up to limit of those ahead, after the first skip.
 func (r *Repository) Compare(target, source Commit, skip, limit int) (c Comparison, err error) {
 	c = Comparison{Source: source, Target: target}
-	relation, err := merge.Relate(r.ctx, stored{r}, target.ID, source.ID, func(id git.ID) error {
-		skip--
-		if skip >= 0 || r.pageIsFull(len(c.Commits), limit) {
-			return nil
-		}
-		commit, err := r.commit(id)
-		c.Commits = append(c.Commits, commit)
-		return cmp.Or(err, r.keep(commit.textBytes()))
-	})
+	relate := func() (merge.Relation, error) {
+		return merge.Relate(r.ctx, r.graph(), target.ID, source.ID, func(id git.ID) error {
+			skip--
+			if skip >= 0 || r.pageIsFull(len(c.Commits), limit) {
+				return nil
+			}
+			commit, err := r.commit(id)
+			c.Commits = append(c.Commits, commit)
+			return cmp.Or(err, r.keep(commit.textBytes()))
+		})
+	}
+	var relation merge.Relation
+	if limit > 0 {
+		relation, err = relate()
+	} else {
+		relation, err = remember(r, fmt.Sprint("relation ", target.ID, source.ID), relate)
+	}
 	if errors.Is(err, merge.ErrTooFar) {
 		err = fmt.Errorf("the histories since they parted are %w", ErrTooLarge)
 	}
@@ -86,6 +95,10 @@ func (r *Repository) TryMerge(c Comparison) (Obstacle, error) {
 	case len(c.Bases) > 1:
 		return Obstacle{Reason: "there are several merge bases"}, nil
 	}
+	return remember(r, fmt.Sprint("obstacle ", c.Base.Tree, c.Target.Tree, c.Source.Tree), func() (Obstacle, error) { return r.tryMerge(c) })
+}
+
+func (r *Repository) tryMerge(c Comparison) (Obstacle, error) {
 	_, err := merge.Trees(r.ctx, stored{r}, c.Base.Tree, c.Target.Tree, c.Source.Tree)
 	if conflict, ok := errors.AsType[*merge.Conflict](err); ok {
 		return Obstacle{Reason: "both sides changed the same paths", Paths: conflict.Paths, Cut: conflict.Cut()}, nil
@@ -105,18 +118,4 @@ func (s stored) Add(t git.Type, body []byte) (git.ID, error) { return git.Hash(t
 func (s stored) Size(id git.ID) (int64, error) {
 	o, err := s.r.Objects().Get(id)
 	return o.Size, err
-}
-
-func (s stored) Level(id git.ID) (uint32, error) {
-	o, err := s.r.object(id, git.TypeCommit)
-	return o.Level, err
-}
-
-func (s stored) Parents(id git.ID) ([]git.ID, error) {
-	body, err := s.r.metadata(id)
-	if err != nil {
-		return nil, err
-	}
-	c, err := git.ParseCommit(body)
-	return c.Parents, err
 }

@@ -3,6 +3,7 @@ package browse
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/diff"
@@ -65,22 +66,23 @@ func (r *Repository) Diff(q DiffQuery) (d Diff, err error) {
 	var found renames
 	p := &patcher{Repository: r, rules: r.textRulesOf(q.To)}
 	if q.Renames {
-		if found, err = r.findRenames(q.From, q.To, p.rules); err != nil {
+		find := func() (renames, error) { return r.findRenames(q.From, q.To, p.rules) }
+		if found, err = remember(r, fmt.Sprint("renames ", q.From, q.To), find); err != nil {
 			return d, err
 		}
-		d.MissesRenames = found.incomplete
+		d.MissesRenames = found.Incomplete
 	}
 	var comparedBytes int64
 	d.More, err = r.walkChanges(q.From, q.To, q.After, func(path string, before, after git.TreeEntry) (err error) {
-		if found.gone[path] {
+		if found.Gone[path] {
 			return nil
 		}
 		if r.pageIsFull(len(d.Changes), q.Limit) || comparedBytes > maxPatchedPageBytes || p.steps > diff.MaxSteps {
 			return errPageFull
 		}
 		c := Change{Path: path}
-		if source, renamed := found.sources[path]; renamed {
-			c.OldPath = source.path
+		if source, renamed := found.Sources[path]; renamed {
+			c.OldPath = source.Path
 			before = source.entry()
 		}
 		if c.Old, err = r.entryOf(before); err != nil {

@@ -121,11 +121,19 @@ func (r *Repository) scan(q RefQuery, through string) (page []refs.Ref, err erro
 	if !strings.HasPrefix(q.Prefix, r.view.Prefix) && !strings.HasPrefix(r.view.Prefix, q.Prefix) {
 		return page, nil
 	}
+	var pageBytes int64
 	for ref, err := range cost.Each(r.ctx, r.Now.Refs.Scan(max(q.Prefix, r.view.Prefix), q.After)) {
 		if err != nil {
 			return nil, err
 		}
+		before := len(page)
 		add(ref)
+		if len(page) > before {
+			pageBytes += int64(itemBytes + len(ref.Name))
+			if err := cost.Of(r.ctx).Reserve(pagePurpose, pageBytes&^(pageStepBytes-1)); err != nil {
+				return nil, err
+			}
+		}
 		if len(page) > q.Limit+1 || beyond(ref) {
 			break
 		}

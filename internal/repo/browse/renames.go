@@ -26,48 +26,48 @@ const (
 
 // A moved file is one that only one of two trees has at its path.
 type moved struct {
-	path        string
-	mode        git.Mode
-	id          git.ID
+	Path        string
+	Mode        git.Mode
+	ID          git.ID
 	fingerprint diff.Fingerprint
 }
 
 func (m *moved) entry() git.TreeEntry {
-	return git.TreeEntry{Mode: m.mode, Name: []byte(m.name()), ID: m.id}
+	return git.TreeEntry{Mode: m.Mode, Name: []byte(m.name()), ID: m.ID}
 }
 
-func (m *moved) name() string { return path.Base(m.path) }
+func (m *moved) name() string { return path.Base(m.Path) }
 
 // renames pairs deleted files with added ones, each at most once.
 type renames struct {
-	// sources is by the new path, and gone has the old paths.
-	sources    map[string]*moved
-	gone       map[string]bool
-	incomplete bool
+	// Sources is by the new path, and Gone has the old paths.
+	Sources    map[string]*moved
+	Gone       map[string]bool
+	Incomplete bool
 }
 
 func (f *renames) pair(old, new *moved) {
 	if !f.isPaired(old) && !f.isPaired(new) {
-		f.sources[new.path] = old
-		f.gone[old.path] = true
+		f.Sources[new.Path] = old
+		f.Gone[old.Path] = true
 	}
 }
 
-func (f *renames) isPaired(m *moved) bool { return f.gone[m.path] || f.sources[m.path] != nil }
+func (f *renames) isPaired(m *moved) bool { return f.Gone[m.Path] || f.Sources[m.Path] != nil }
 
 func (r *Repository) findRenames(from, to git.ID, rules textRules) (f renames, err error) {
 	const purpose = "renames"
-	f = renames{sources: make(map[string]*moved), gone: make(map[string]bool)}
+	f = renames{Sources: make(map[string]*moved), Gone: make(map[string]bool)}
 	var deleted, added []*moved
-	movedBytes, parsedBytes := 0, r.parsedBytes
-	f.incomplete, err = r.walkChanges(from, to, "", func(path string, before, after git.TreeEntry) error {
+	movedBytes := 0
+	f.Incomplete, err = r.walkChanges(from, to, "", func(path string, before, after git.TreeEntry) error {
 		switch {
 		case movedBytes > maxMovedBytes:
 			return errPageFull
 		case after.ID.IsZero():
-			deleted = append(deleted, &moved{path: path, mode: before.Mode.Canonical(), id: before.ID})
+			deleted = append(deleted, &moved{Path: path, Mode: before.Mode.Canonical(), ID: before.ID})
 		case before.ID.IsZero():
-			added = append(added, &moved{path: path, mode: after.Mode.Canonical(), id: after.ID})
+			added = append(added, &moved{Path: path, Mode: after.Mode.Canonical(), ID: after.ID})
 		default:
 			return nil
 		}
@@ -75,9 +75,8 @@ func (r *Repository) findRenames(from, to git.ID, rules textRules) (f renames, e
 		return cost.Of(r.ctx).Reserve(purpose, int64(movedBytes|(pageStepBytes-1)))
 	})
 	// A diff that is too large to be walked whole can still be paged.
-	r.parsedBytes = parsedBytes
 	if errors.Is(err, ErrTooLarge) {
-		f.incomplete = true
+		f.Incomplete = true
 	} else if err != nil {
 		return f, err
 	}
@@ -96,7 +95,7 @@ func (r *Repository) findRenames(from, to git.ID, rules textRules) (f renames, e
 		err = f.pairSimilar(differ, slices.DeleteFunc(deleted, f.isPaired), slices.DeleteFunc(added, f.isPaired))
 	}
 	if errors.Is(err, diff.ErrTooLarge) {
-		f.incomplete = true
+		f.Incomplete = true
 		return f, nil
 	}
 	return f, err
@@ -110,11 +109,11 @@ func (f *renames) pairEqual(deleted, added []*moved) {
 	}
 	waiting := make(map[key][]*moved)
 	for _, old := range deleted {
-		k := key{old.id, isRegular(old.mode)}
+		k := key{old.ID, isRegular(old.Mode)}
 		waiting[k] = append(waiting[k], old)
 	}
 	for _, new := range added {
-		k, name := key{new.id, isRegular(new.mode)}, new.name()
+		k, name := key{new.ID, isRegular(new.Mode)}, new.name()
 		if equal := waiting[k]; len(equal) > 0 {
 			i := max(0, slices.IndexFunc(equal[:min(len(equal), maxEqualSources)], func(old *moved) bool { return old.name() == name }))
 			f.pair(equal[i], new)
@@ -129,14 +128,14 @@ const similarPurpose = "similar files"
 // measure takes the fingerprints of the regular files.
 func (r *Repository) measure(f *renames, files []*moved, rules textRules) error {
 	readBytes, memoryBytes := 0, 0
-	for _, m := range slices.DeleteFunc(files, func(m *moved) bool { return !isRegular(m.mode) }) {
+	for _, m := range slices.DeleteFunc(files, func(m *moved) bool { return !isRegular(m.Mode) }) {
 		e, err := r.entryOf(m.entry())
-		nature, errRules := rules.natureOf(m.path, m.mode)
+		nature, errRules := rules.natureOf(m.Path, m.Mode)
 		if err := cmp.Or(err, errRules); err != nil {
 			return err
 		}
 		if e.Size > maxPatchedFileBytes || readBytes > maxSimilarBytes {
-			f.incomplete = true
+			f.Incomplete = true
 			continue
 		}
 		content, err := r.Content(e, maxPatchedFileBytes)

@@ -42,15 +42,17 @@ func (r *Repository) Resolve(revision string) (Commit, error) {
 	} else if err != nil {
 		return Commit{}, err
 	}
+	graph := r.graph()
 	for _, s := range step.FindAllString(suffix, -1) {
 		n, _ := strconv.Atoi(cmp.Or(s[1:], "1"))
-		generations, parent := n, 0
+		generations, parent, parentsOf := n, 0, graph.Parents
 		if s[0] == '^' {
 			generations = min(n, 1)
 			parent = n - 1
+			parentsOf = r.listedParents
 		}
 		for range generations {
-			parents, err := stored{r}.Parents(id)
+			parents, err := parentsOf(id)
 			if err := cmp.Or(err, cost.Check(r.ctx)); err != nil {
 				return Commit{}, err
 			}
@@ -61,6 +63,12 @@ func (r *Repository) Resolve(revision string) (Commit, error) {
 		}
 	}
 	return r.commit(id)
+}
+
+// listedParents has a parent as often as the commit names it, which the graph does not.
+func (r *Repository) listedParents(id git.ID) ([]git.ID, error) {
+	c, err := r.commit(id)
+	return c.Parents, err
 }
 
 func (r *Repository) idOf(name string) (git.ID, error) {
@@ -74,30 +82,19 @@ func (r *Repository) idOf(name string) (git.ID, error) {
 	return ref.ID, err
 }
 
-// complete returns the one commit or tag whose id starts with some digits. Indexes are hash tables, so it reads them all.
-func (r *Repository) complete(digits string) (found git.ID, err error) {
+// complete returns the one commit or tag whose id starts with some digits.
+func (r *Repository) complete(digits string) (git.ID, error) {
 	const idDigits = 2 * git.IDBytes
 	low, _ := git.ParseID(digits + strings.Repeat("0", idDigits-len(digits)))
 	high, _ := git.ParseID(digits + strings.Repeat("f", idDigits-len(digits)))
-	objects, err := r.Objects().Complete()
-	if err != nil {
-		return found, err
+	found, err := r.Objects().CommitsBetween(low, high, 2)
+	switch {
+	case err != nil:
+		return git.ID{}, err
+	case len(found) == 0:
+		return git.ID{}, fmt.Errorf("ref or commit %q %w", digits, ErrNotFound)
+	case len(found) > 1:
+		return git.ID{}, fmt.Errorf("commit %q %w: several ids start so; give more digits", digits, ErrNotFound)
 	}
-	for _, file := range objects.Files() {
-		for o, err := range cost.Each(r.ctx, file.All()) {
-			switch {
-			case err != nil:
-				return found, err
-			case (o.Type != git.TypeCommit && o.Type != git.TypeTag) || o.ID == found || o.ID.Compare(low) < 0 || o.ID.Compare(high) > 0:
-			case found.IsZero():
-				found = o.ID
-			default:
-				return found, fmt.Errorf("commit %q %w: several ids start so; give more digits", digits, ErrNotFound)
-			}
-		}
-	}
-	if found.IsZero() {
-		err = fmt.Errorf("ref or commit %q %w", digits, ErrNotFound)
-	}
-	return found, err
+	return found[0], nil
 }

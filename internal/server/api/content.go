@@ -9,10 +9,14 @@ import (
 	"strconv"
 	"strings"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/repo/browse"
 )
+
+// entryBytes is the memory of an Entry, without its name.
+const entryBytes = 112
 
 // An Entry is one name in a folder.
 type Entry struct {
@@ -60,11 +64,11 @@ func listTree(x *exchange) error {
 		if x.flag("recursive") {
 			list = r.ListAll
 		}
-		entries, more, err := list(folder, x.after(), x.limit())
-		if err != nil {
+		entries, more, err := list(folder, x.after(), x.limitUpTo(maxPageEntries))
+		if err := cmp.Or(err, cost.Of(x.ctx).Reserve("entries", int64(len(entries))*entryBytes)); err != nil {
 			return err
 		}
-		answer := Tree{pageOf(r, entries, more, browse.Entry.Cursor), c.ID, folder.ID, []Entry{}}
+		answer := Tree{pageOf(r, entries, more, browse.Entry.Cursor), c.ID, folder.ID, make([]Entry, 0, len(entries))}
 		for _, e := range entries {
 			answer.Entries = append(answer.Entries, entryOf(e))
 		}

@@ -10,6 +10,9 @@ import (
 const (
 	defaultPageItems = 100
 	maxPageItems     = 1000
+	// A ref or a tree's entry costs so little that the wait for a page's read of the index would be most of the time.
+	maxPageRefs    = 10_000
+	maxPageEntries = 50_000
 )
 
 // A Page is what every listing of a repository starts with.
@@ -47,12 +50,14 @@ func (x *exchange) after() string {
 }
 
 // limit returns the size of a page.
-func (x *exchange) limit() int {
+func (x *exchange) limit() int { return x.limitUpTo(maxPageItems) }
+
+func (x *exchange) limitUpTo(most int) int {
 	n, err := strconv.Atoi(x.query.Get("limit"))
 	if err != nil || n <= 0 {
 		return defaultPageItems
 	}
-	return min(n, maxPageItems)
+	return min(n, most)
 }
 
 // list keeps an empty list from being written as null.

@@ -42,7 +42,7 @@ func refOf(ref refs.Ref) Ref {
 }
 
 func listRefs(x *exchange) error {
-	q := browse.RefQuery{Prefix: x.query.Get("prefix"), Search: x.query.Get("search"), After: x.after(), Limit: x.limit()}
+	q := browse.RefQuery{Prefix: x.query.Get("prefix"), Search: x.query.Get("search"), After: x.after(), Limit: x.limitUpTo(maxPageRefs)}
 	if q.Prefix != "" {
 		q.Prefix = git.FullRefName(q.Prefix)
 	}
