@@ -8,13 +8,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"net/http"
 	"net/url"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 
@@ -114,7 +114,9 @@ func (x *exporter) attempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = x.saveLFSObjects(ctx, func(oid string) error { return x.remote.fetchLFSObject(ctx, x.Repo, oid, string(x.git)) })
+	err = x.saveLFSObjects(ctx, func(ctx context.Context, oid string) error {
+		return x.remote.fetchLFSObject(ctx, x.Repo, oid, string(x.git))
+	})
 	if err != nil {
 		return err
 	}
@@ -155,25 +157,37 @@ func copyRefs(w io.Writer, bundle *bufio.Reader) (refs int, err error) {
 }
 
 // saveLFSObjects calls save for each object that the export points to, and goes on without damaged or absent ones.
-func (x *exporter) saveLFSObjects(ctx context.Context, save func(oid string) error) error {
+func (x *exporter) saveLFSObjects(ctx context.Context, save func(ctx context.Context, oid string) error) error {
 	oids, err := x.git.evenPaddedPointers(ctx)
 	if err != nil {
 		return err
 	}
-	for _, oid := range slices.Sorted(maps.Keys(oids)) {
-		err := save(oid)
-		switch refusal, refused := errors.AsType[*api.Error](err); {
-		case isNotFound(err), errors.Is(err, bucket.ErrNotFound):
-			x.done.LFSMissing++
-			x.leftOut().LFSMissing = append(x.leftOut().LFSMissing, oid)
-		case errors.Is(err, errDamagedLFS), refused && refusal.Code == api.CodeDamaged:
-			x.leftOut().LFSObjects = append(x.leftOut().LFSObjects, oid)
-		case err != nil:
-			return err
-		default:
-			x.done.LFSObjects++
-			x.Progress(fmt.Sprintf("%d of %d LFS objects", x.done.LFSObjects, len(oids)))
-		}
+	var reporting sync.Mutex
+	err = transferEach(ctx, oids, func(ctx context.Context, oid string) error {
+		err := save(ctx, oid)
+		reporting.Lock()
+		defer reporting.Unlock()
+		return x.noteLFSObject(oid, err, len(oids))
+	})
+	if left := x.done.LeftOut; left != nil {
+		slices.Sort(left.LFSMissing)
+		slices.Sort(left.LFSObjects)
+	}
+	return err
+}
+
+func (x *exporter) noteLFSObject(oid string, err error, all int) error {
+	switch refusal, refused := errors.AsType[*api.Error](err); {
+	case isNotFound(err), errors.Is(err, bucket.ErrNotFound):
+		x.done.LFSMissing++
+		x.leftOut().LFSMissing = append(x.leftOut().LFSMissing, oid)
+	case errors.Is(err, errDamagedLFS), refused && refusal.Code == api.CodeDamaged:
+		x.leftOut().LFSObjects = append(x.leftOut().LFSObjects, oid)
+	case err != nil:
+		return err
+	default:
+		x.done.LFSObjects++
+		x.Progress(fmt.Sprintf("%d of %d LFS objects", x.done.LFSObjects, all))
 	}
 	return nil
 }

@@ -20,12 +20,38 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// lfsUploads run at once, since each waits for two commits. It is as many as Git LFS sends.
-const lfsUploads = 8
+const (
+	// lfsTransfers run at once, as in Git LFS. An object of up to smallLFSBytes only waits for storage,
+	// and uploads that wait together share a commit, so smallLFSShare of those count as one.
+	lfsTransfers  = 8
+	smallLFSBytes = 1 << 20
+	smallLFSShare = 8
+)
+
+// transferEach calls fn for some objects at a time, until one call fails.
+func transferEach(ctx context.Context, sizes map[string]int64, fn func(ctx context.Context, name string) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	room := semaphore.NewWeighted(lfsTransfers * smallLFSShare)
+	for _, name := range slices.Sorted(maps.Keys(sizes)) {
+		weight := int64(1)
+		if sizes[name] > smallLFSBytes {
+			weight = smallLFSShare
+		}
+		if room.Acquire(groupCtx, weight) != nil {
+			return cmp.Or(group.Wait(), ctx.Err())
+		}
+		group.Go(func() error {
+			defer room.Release(weight)
+			return fn(groupCtx, name)
+		})
+	}
+	return group.Wait()
+}
 
 // lfsBatchObjects are asked about at once, as Git LFS does.
 const lfsBatchObjects = 100
@@ -81,30 +107,30 @@ func (m *importer) sendLFSFolder(ctx context.Context, dir string, skip func(oid 
 		return err
 	}
 	paths = slices.DeleteFunc(paths, func(path string) bool { return skip != nil && skip(filepath.Base(path)) })
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(lfsUploads)
-	var reporting sync.Mutex
+	sizes := make(map[string]int64)
 	for _, path := range paths {
-		group.Go(func() error {
-			sent, err := m.sendLFSObject(ctx, filepath.Join(store, path))
-			reporting.Lock()
-			defer reporting.Unlock()
-			if sent {
-				m.done.LFSObjects++
-				m.Progress(fmt.Sprintf("%d of %d LFS objects", m.done.LFSObjects, len(paths)))
-			}
+		info, err := os.Stat(filepath.Join(store, path))
+		if err != nil {
 			return err
-		})
+		}
+		sizes[filepath.Join(store, path)] = info.Size()
 	}
-	return group.Wait()
+	var reporting sync.Mutex
+	return transferEach(ctx, sizes, func(ctx context.Context, path string) error {
+		sent, err := m.sendLFSObject(ctx, path, sizes[path])
+		reporting.Lock()
+		defer reporting.Unlock()
+		if sent {
+			m.done.LFSObjects++
+			m.Progress(fmt.Sprintf("%d of %d LFS objects", m.done.LFSObjects, len(paths)))
+		}
+		return err
+	})
 }
 
-func (m *importer) sendLFSObject(ctx context.Context, path string) (sent bool, err error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return false, err
-	}
-	if wanted, err := m.remote.needsLFSObject(ctx, m.Repo, info.Name(), info.Size()); !wanted || err != nil {
+func (m *importer) sendLFSObject(ctx context.Context, path string, size int64) (sent bool, err error) {
+	oid := filepath.Base(path)
+	if wanted, err := m.remote.needsLFSObject(ctx, m.Repo, oid, size); !wanted || err != nil {
 		return false, err
 	}
 	file, err := os.Open(path)
@@ -112,8 +138,8 @@ func (m *importer) sendLFSObject(ctx context.Context, path string) (sent bool, e
 		return false, err
 	}
 	defer file.Close()
-	if err := m.remote.call(ctx, http.MethodPut, lfsObjectURL(m.Repo, info.Name()), io.NewSectionReader(file, 0, info.Size())); err != nil {
-		return false, fmt.Errorf("upload LFS object %s: %w", info.Name(), err)
+	if err := m.remote.call(ctx, http.MethodPut, lfsObjectURL(m.Repo, oid), io.NewSectionReader(file, 0, size)); err != nil {
+		return false, fmt.Errorf("upload LFS object %s: %w", oid, err)
 	}
 	return true, nil
 }

@@ -8,10 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"strconv"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 )
 
 // minPointerBytes is less than any Git LFS pointer has.
@@ -55,13 +58,54 @@ func (d gitDir) pointersAmong(ctx context.Context, ids io.Reader, flags ...strin
 	return d.readPointers(ctx, &candidates)
 }
 
-// evenPaddedPointers reads every blob, however long. Git LFS neither makes, pushes nor fetches a long pointer,
+// evenPaddedPointers looks at every packed blob, however long. Git LFS neither makes, pushes nor fetches a long pointer,
 // but a checkout follows it, so a backup needs its object.
 func (d gitDir) evenPaddedPointers(ctx context.Context) (pointers, error) {
-	return d.readPointers(ctx, nil, "--batch-all-objects", "--unordered")
+	indexes, err := fs.Glob(os.DirFS(string(d)), "objects/pack/*.idx")
+	var candidates []byte
+	for i := 0; i < len(indexes) && err == nil; i++ {
+		err = d.blobStarts(ctx, d.path(indexes[i]), func(id git.ID, start []byte) error {
+			if git.MayBeLFSPointer(start) {
+				candidates = append(id.AppendHex(candidates), '\n')
+			}
+			return ctx.Err()
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d.readPointers(ctx, bytes.NewReader(candidates))
 }
 
-func (d gitDir) readPointers(ctx context.Context, ids io.Reader, flags ...string) (pointers, error) {
+func (d gitDir) blobStarts(ctx context.Context, indexPath string, fn func(git.ID, []byte) error) error {
+	index, err := os.Open(indexPath)
+	if err != nil {
+		return err
+	}
+	defer index.Close()
+	var rows []pack.Indexed
+	err = d.lines(ctx, index, func(line string) (err error) {
+		var row pack.Indexed
+		offset, rest, _ := strings.Cut(line, " ")
+		id, _, _ := strings.Cut(rest, " ")
+		if row.Offset, err = strconv.ParseInt(offset, 10, 64); err == nil {
+			row.ID, err = git.ParseID(id)
+		}
+		rows = append(rows, row)
+		return err
+	}, "show-index")
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(strings.TrimSuffix(indexPath, "idx") + "pack")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return pack.BlobStarts(file, rows, fn)
+}
+
+func (d gitDir) readPointers(ctx context.Context, ids io.Reader) (pointers, error) {
 	found := make(pointers)
 	return found, d.stream(ctx, ids, func(r *bufio.Reader) error {
 		for {
@@ -83,7 +127,7 @@ func (d gitDir) readPointers(ctx context.Context, ids io.Reader, flags ...string
 				return cmp.Or(err, failure)
 			}
 		}
-	}, append([]string{"cat-file", "--buffer", "--batch"}, flags...)...)
+	}, "cat-file", "--buffer", "--batch")
 }
 
 // parseBlobLine reads "ID blob SIZE". For any other line the size is zero.

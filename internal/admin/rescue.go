@@ -78,7 +78,7 @@ func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
 	if err := errors.Join(err, objects.Close(), <-written); err != nil {
 		return err
 	}
-	err = x.saveLFSObjects(ctx, func(oid string) error {
+	err = x.saveLFSObjects(ctx, func(ctx context.Context, oid string) error {
 		content, err := remains.OpenLFS(ctx, oid)
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // LFSPointerBytes is how much of a blob Git LFS reads to tell whether it is a pointer.
@@ -29,6 +30,13 @@ func ParseLFSPointer(blob []byte) (oid string, size int64, ok bool) {
 	}
 	size, err := strconv.ParseInt(string(match[2]), 10, 64)
 	return string(match[1]), size, err == nil && size > 0
+}
+
+// MayBeLFSPointer reports whether [ParseLFSPointer] may take a blob that starts so.
+func MayBeLFSPointer(start []byte) bool {
+	start = bytes.TrimSpace(start)
+	agrees := func(word string) bool { return bytes.HasPrefix([]byte(word), start[:min(len(start), len(word))]) }
+	return agrees("version ") || agrees("ext-") || !utf8.FullRune(start) // That may be a space.
 }
 
 // NamesLFSServer reports whether a .lfsconfig tells Git LFS where the objects are.

@@ -19,6 +19,16 @@ func TestLFSPointersAreThoseThatACheckoutFollows(t *testing.T) {
 		if oid, size, ok := ParseLFSPointer([]byte(blob)); oid != want || size != 5 || !ok {
 			t.Errorf("%.200q gives %q, %d, %v", blob, oid, size, ok)
 		}
+		for n := range 12 {
+			if !MayBeLFSPointer([]byte(blob[:n])) {
+				t.Errorf("the start %q rules out a pointer", blob[:n])
+			}
+		}
+	}
+	for _, start := range []string{"// Copy", "var a = ", "\npackage", "\x89PNG", "export d"} {
+		if MayBeLFSPointer([]byte(start)) {
+			t.Errorf("the start %q does not rule out a pointer", start)
+		}
 	}
 	for _, blob := range []string{
 		"", with(" 5", " 0"), with(" 5", " -5"), with("/v1", "/v2"), with("aa\n", "\n"), "Such as:\n" + plain,

@@ -55,8 +55,12 @@ func ApplyDelta(dst, base, delta []byte) error {
 		return errDelta
 	}
 	for len(ops) > 0 {
-		var piece []byte
-		piece, ops = nextPiece(base, ops)
+		var op instruction
+		op, ops = nextInstruction(ops)
+		piece := op.inserted
+		if piece == nil && op.offset+op.length <= int64(len(base)) {
+			piece = base[op.offset : op.offset+op.length]
+		}
 		if len(piece) == 0 || len(piece) > len(dst) {
 			return errDelta
 		}
@@ -68,20 +72,26 @@ func ApplyDelta(dst, base, delta []byte) error {
 	return nil
 }
 
-// nextPiece returns what the first instruction yields: nothing if it is bad.
-func nextPiece(base, ops []byte) (piece, rest []byte) {
+// An instruction yields length bytes: those that it inserts, or else those of the base at an offset.
+type instruction struct {
+	inserted       []byte
+	offset, length int64
+}
+
+// nextInstruction returns the first, which is zero if it is bad.
+func nextInstruction(ops []byte) (_ instruction, rest []byte) {
 	op, ops := ops[0], ops[1:]
 	if op < opCopy {
 		if int(op) > len(ops) {
-			return nil, nil
+			return instruction{}, nil
 		}
-		return ops[:op], ops[op:]
+		return instruction{inserted: ops[:op], length: int64(op)}, ops[op:]
 	}
 	// Seven flags say which bytes of a 32-bit offset and 24-bit length follow.
 	var fields uint64
 	for flags := op &^ opCopy; flags != 0; flags &= flags - 1 {
 		if len(ops) == 0 {
-			return nil, nil
+			return instruction{}, nil
 		}
 		fields |= uint64(ops[0]) << (8 * bits.TrailingZeros8(flags))
 		ops = ops[1:]
@@ -90,10 +100,7 @@ func nextPiece(base, ops []byte) (piece, rest []byte) {
 	if length == 0 {
 		length = maxCopyBytes
 	}
-	if offset+length > uint64(len(base)) {
-		return nil, nil
-	}
-	return base[offset : offset+length], ops
+	return instruction{offset: int64(offset), length: int64(length)}, ops
 }
 
 // blockBytes is the unit in which an Encoder indexes a base.
