@@ -198,8 +198,13 @@ func (c *Caller) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal
 // Change logs the entry that draft makes from a fresh snapshot, which need not have a
 // repository. If the entry loses a race with another, it is drafted again, but never
 // over a change, since the request arrived, to what it would change.
-func (c *Caller) Change(ctx context.Context, draft func(*replica.Snapshot) (wal.Entry, error)) (verdict wal.Verdict, err error) {
-	err = c.WithSnapshot(ctx, c.ReadToWrite, nil, func(s *replica.Snapshot) error {
+func (c *Caller) Change(ctx context.Context, draft func(*replica.Snapshot) (wal.Entry, error)) (wal.Verdict, error) {
+	return c.ChangeFrom(ctx, c.ReadToWrite, draft)
+}
+
+// ChangeFrom is Change with snapshots from one of the Read methods, for a request that has had a fresh one already.
+func (c *Caller) ChangeFrom(ctx context.Context, take replica.Source, draft func(*replica.Snapshot) (wal.Entry, error)) (verdict wal.Verdict, err error) {
+	err = c.WithSnapshot(ctx, take, nil, func(s *replica.Snapshot) error {
 		e, err := draft(s)
 		if err == nil {
 			err = c.door.checkUnchanged(s.State, e)

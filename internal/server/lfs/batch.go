@@ -31,7 +31,7 @@ const (
 	// maxHostBytes is the longest domain name, with a port. Each link of an answer repeats it.
 	maxHostBytes = 260
 	// batchLookups bounds the storage requests that one batch makes at once.
-	batchLookups = 16
+	batchLookups = 50
 	// batchChecks bounds the objects that one batch reads at once.
 	batchChecks = 4
 	// recheckTimeout bounds the reading of marked objects, since a client gives the whole batch up after 30 s.
@@ -225,14 +225,17 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, from s
 		return refused(http.StatusUnprocessableEntity,
 			"the object has %d bytes, not %d; if it is damaged, its owner can run: git lfs push --all origin", stored.size, p.Size)
 	}
-	return objectAnswer{pointer: p, Authenticated: true, Actions: map[string]action{operation: x.actionFor(p.OID, from.position)}}
+	return objectAnswer{pointer: p, Authenticated: true, Actions: map[string]action{operation: x.actionFor(p, from.position)}}
 }
 
 // actionFor returns an object's URL on the host that the client used, with the client's own token.
 // It is only for the repository that had the name at that position.
-func (x *exchange) actionFor(oid string, at wal.Position) action {
-	href := url.URL{Scheme: reply.Scheme(x.r), Host: x.r.Host, Path: "/" + string(x.repo) + ".git" + rootPath + "objects/" + oid}
+func (x *exchange) actionFor(p pointer, at wal.Position) action {
+	href := url.URL{Scheme: reply.Scheme(x.r), Host: x.r.Host, Path: "/" + string(x.repo) + ".git" + rootPath + "objects/" + p.OID}
 	href.RawQuery = fmt.Sprintf("%s=%d", sinceParameter, at)
+	if !x.uploading {
+		href.RawQuery += fmt.Sprintf("&%s=%d", sizeParameter, p.Size)
+	}
 	a := action{Href: href.String()}
 	a.Header.Authorization = x.r.Header.Get("Authorization")
 	return a

@@ -1,11 +1,19 @@
 package lfs
 
 import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
+
+	"kedge.dev/kedge/internal/log/wal"
 )
+
+// sizeParameter has the size of a link's object.
+const sizeParameter = "size"
 
 func (x *exchange) download() error {
 	ctx := x.r.Context()
@@ -14,11 +22,19 @@ func (x *exchange) download() error {
 		return err
 	}
 	defer snapshot.Release()
-	found, err := x.findAll(ctx, snapshot, x.oid)
+	keys, err := x.keysOf(ctx, snapshot, x.oid)
+	var object *object
+	if key, named := keys[x.oid]; named && err == nil {
+		if content := x.readSmall(ctx, key); content != nil {
+			x.writeHeader(0, int64(len(content)))
+			_, _ = x.w.Write(content) // A client that has gone needs no answer.
+			return nil
+		}
+		object, err = x.stat(ctx, key)
+	}
 	if err != nil {
 		return err
 	}
-	object := found[0]
 	if object == nil {
 		return refuse(http.StatusNotFound, "no such object")
 	}
@@ -43,6 +59,20 @@ func (x *exchange) download() error {
 		panic(http.ErrAbortHandler)
 	}
 	return err
+}
+
+// readSmall saves a small object its listing, by trying the size in its link. It returns nil unless
+// the bytes have their hash. So a false size does no harm, and all that can go wrong is left to the longer way.
+func (x *exchange) readSmall(ctx context.Context, key wal.LFSKey) []byte {
+	size, _ := strconv.ParseInt(x.r.URL.Query().Get(sizeParameter), 10, 64)
+	if size <= 0 || size > minReadBytes || x.r.Method != http.MethodGet || x.r.Header.Get("Range") != "" {
+		return nil
+	}
+	content, err := (&object{bucket: x.Bucket, key: key}).read(ctx, nil, 0, size)
+	if sum := sha256.Sum256(content); err != nil || hex.EncodeToString(sum[:]) != key.OID {
+		return nil
+	}
+	return content
 }
 
 // An answerBody sends the header only with its first bytes, so that a failure

@@ -2,6 +2,7 @@ package lfs_test
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -144,5 +145,31 @@ func TestResumedDownloadReadsOnlyWhatItSends(t *testing.T) {
 	}
 	if read := received() - before; read > 1<<20 {
 		t.Errorf("one byte took %v from the bucket", read)
+	}
+}
+
+func TestSmallObjectIsDownloadedWithNoListingUnlessItsSizeIsFalse(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Servers: 1})
+	s, content := c.Servers[0], noise(1, 1000)
+	put(t, s, c.Token, "acme/web", content, http.StatusOK)
+	for _, size := range []string{"999", "1001", "0", "-1", "x"} {
+		if status, body := s.Do("GET", pathOf("acme/web", content)+"?size="+size, c.Token, nil); body != content {
+			t.Errorf("with the size %s: %d %.80q, want the object", size, status, body)
+		}
+	}
+	_, batch := s.Do("POST", "/acme/web.git/info/lfs/objects/batch", c.Token, batchOf("download", content), "Content-Type", mediaType)
+	var answer struct {
+		Objects []struct {
+			Actions struct{ Download struct{ Href string } }
+		}
+	}
+	if err := json.Unmarshal([]byte(batch), &answer); err != nil || len(answer.Objects) != 1 {
+		t.Fatalf("the batch's answer is %s: %v", batch, err)
+	}
+	_, query, _ := strings.Cut(answer.Objects[0].Actions.Download.Href, "?")
+	defer c.Fault("error,ops=list,key=/lfs/").End()
+	if status, body := s.Do("GET", pathOf("acme/web", content)+"?"+query, c.Token, nil); body != content {
+		t.Errorf("while listings fail: %d %.80q, want the object", status, body)
 	}
 }

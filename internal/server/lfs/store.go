@@ -77,10 +77,14 @@ func (x *exchange) snapshot(ctx context.Context) (*replica.Snapshot, error) {
 	return x.caller.ReadForLFS(ctx)
 }
 
+func (x *exchange) keysOf(ctx context.Context, s *replica.Snapshot, oids ...string) (map[string]wal.LFSKey, error) {
+	valid := slices.DeleteFunc(slices.Clone(oids), func(oid string) bool { return !wal.ValidOID(oid) })
+	return s.FindLFS(ctx, valid, !x.uploading && x.caller.Require(auth.Admin) == nil)
+}
+
 // findAll returns the object for each oid, or nil if it was never uploaded or the bucket has lost it.
 func (x *exchange) findAll(ctx context.Context, s *replica.Snapshot, oids ...string) ([]*object, error) {
-	valid := slices.DeleteFunc(slices.Clone(oids), func(oid string) bool { return !wal.ValidOID(oid) })
-	keys, err := s.FindLFS(ctx, valid, !x.uploading && x.caller.Require(auth.Admin) == nil)
+	keys, err := x.keysOf(ctx, s, oids...)
 	if err != nil {
 		return nil, err
 	}

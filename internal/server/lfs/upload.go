@@ -43,10 +43,11 @@ func (x *exchange) upload() error {
 	return x.add(ctx, spool)
 }
 
-// add writes an object to the bucket, and then names it in the log.
+// add writes an object to the bucket, and then names it in the log. Like a push, it needs no second read
+// of the index, since the log refuses an entry that was made for a repository that has gone.
 func (x *exchange) add(ctx context.Context, content *scratch.Spool) error {
 	var add wal.AddLFS
-	verdict, err := x.caller.Change(ctx, func(s *replica.Snapshot) (_ wal.Entry, err error) {
+	verdict, err := x.caller.ChangeFrom(ctx, x.caller.ReadRecentToWrite, func(s *replica.Snapshot) (_ wal.Entry, err error) {
 		if err := x.makeRoom(ctx, s); err != nil {
 			return wal.Entry{}, err
 		}
