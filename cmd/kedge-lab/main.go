@@ -28,6 +28,7 @@ type commands struct {
 	Plot        plotCommand        `cmd:"" help:"Draw results as SVG."`
 	Rate        rateCommand        `cmd:"" help:"Send thousands of small pushes a second to one repository."`
 	Reads       readsCommand       `cmd:"" help:"Compare each kind of read with stock Git: CPU, bytes and time, the first time and afterwards."`
+	Routes      routesCommand      `cmd:"" help:"Time every route and command, on small and large repositories, beside stock Git."`
 	Cold        coldCommand        `cmd:"" help:"Time the first requests to a server with an empty disk."`
 	Size        sizeCommand        `cmd:"" help:"Run the load, collect, and compare the bucket's size with stock Git's."`
 	Stats       statsCommand       `cmd:"" help:"Print the statistics of a real or generated history."`
