@@ -33,13 +33,19 @@ func (f *File) matches(part []byte, offset int) bool {
 	var buffer [pieceBytes]byte
 	for len(part) > 0 {
 		i, from := offset/int(f.blockBytes), offset%int(f.blockBytes)
-		sums, n := f.piecesOf(i), 0
-		var piece []byte
-		if sums == nil || !readable(func() {
-			piece = buffer[:copy(buffer[:], f.bytesOf(i)[from-from%pieceBytes:])]
-			n = copy(piece[from%pieceBytes:], part)
-		}) {
+		sums := f.piecesOf(i)
+		if sums == nil {
 			return false
+		}
+		piece, n := part[:min(len(part), pieceBytes)], pieceBytes
+		if from%pieceBytes != 0 || len(piece) < pieceBytes || from+pieceBytes > int(f.length(i)) {
+			// The rest of the piece comes from the disk.
+			if !readable(func() {
+				piece = buffer[:copy(buffer[:], f.bytesOf(i)[from-from%pieceBytes:])]
+				n = copy(piece[from%pieceBytes:], part)
+			}) {
+				return false
+			}
 		}
 		if n == 0 || uint32(checksum(piece)) != sums[from/pieceBytes] {
 			return false

@@ -26,7 +26,9 @@ const (
 	endBytes   = 8
 
 	// CopyBytes is the most that [Reader.Copy] holds.
-	CopyBytes = 2 * blockBytes
+	CopyBytes = 4 * blockBytes
+	// RangeBytes is the longest range for which [Reader.Try] holds no more than that.
+	RangeBytes = CopyBytes - blockBytes
 )
 
 // ErrDamaged reports a file that is not as it was written.
@@ -103,7 +105,7 @@ type window struct {
 }
 
 // A Check reports whether part is what was put at an offset of a file. The sums cannot tell that from
-// what another file has at the same place, since they are on the disk too.
+// what another file has at the same place, since they are on the disk too. So a reader that has a Check uses it instead.
 type Check = func(part []byte, offset int64) bool
 
 // Open returns a Reader of a file of so many sections. Repair is called when damage is met,
@@ -137,13 +139,19 @@ func (r *Reader) AllIntact() bool { return r.Err == nil && r.check(nil, 0, len(r
 
 // Bytes returns a range of a section, or nothing. It is valid until the next read of that section.
 func (r *Reader) Bytes(section, from, to int) []byte {
-	if 0 <= from && to <= r.Len(section) {
-		if data, ok := r.read(&r.windows[section], r.starts[section]+from, r.starts[section]+to); ok {
-			return data
-		}
+	data, ok := r.Try(section, from, to)
+	if !ok {
+		r.Err = ErrDamaged
 	}
-	r.Err = ErrDamaged
-	return nil
+	return data
+}
+
+// Try is Bytes for a caller that can do without the range. It does not set Err.
+func (r *Reader) Try(section, from, to int) ([]byte, bool) {
+	if from < 0 || to > r.Len(section) {
+		return nil, false
+	}
+	return r.read(&r.windows[section], r.starts[section]+from, r.starts[section]+to)
 }
 
 // Item returns the i'th of the items of one size, at most 64 bytes, that make up a section.
@@ -178,10 +186,15 @@ func (r *Reader) read(w *window, from, to int) ([]byte, bool) {
 		return nil, false
 	}
 	if from < w.start || to > w.start+len(w.bytes) {
-		w.start = from &^ (blockBytes - 1)
-		size := min((to+blockBytes-1)&^(blockBytes-1), len(r.data)) - w.start
-		w.bytes = slices.Grow(w.bytes[:0], size)[:size]
-		if !r.check(w.bytes, w.start, to) {
+		start := from &^ (blockBytes - 1)
+		size := min((to+blockBytes-1)&^(blockBytes-1), len(r.data)) - start
+		var kept []byte // A scan checks no block twice.
+		if start >= w.start {
+			kept = w.bytes[min(start-w.start, len(w.bytes)):]
+		}
+		w.start = start
+		w.bytes = append(slices.Grow(w.bytes[:0], size), kept...)[:size]
+		if !r.check(w.bytes[len(kept):], start+len(kept), to) {
 			w.bytes = nil
 			return nil, false
 		}
@@ -211,12 +224,16 @@ func (r *Reader) checkOnce(dst []byte, from, to int) (ok bool) {
 			n := copy(dst, data)
 			data, dst = dst[:n], dst[n:]
 		}
-		if crc32.Update(seed(block), castagnoli, data) != le.Uint32(r.sums[block*sumBytes:]) {
-			return false
-		}
-		if r.isAsPut != nil && !r.isAsPut(data, int64(block*blockBytes)) {
+		if !r.isRight(block, data) {
 			return false
 		}
 	}
 	return true
+}
+
+func (r *Reader) isRight(block int, data []byte) bool {
+	if r.isAsPut != nil {
+		return r.isAsPut(data, int64(block*blockBytes))
+	}
+	return crc32.Update(seed(block), castagnoli, data) == le.Uint32(r.sums[block*sumBytes:])
 }

@@ -76,3 +76,20 @@ func TestAnotherFileIsNotRead(t *testing.T) {
 		t.Errorf("another file's bytes were read, with the error %v", r.Err)
 	}
 }
+
+func TestAScanChecksEachByteOnce(t *testing.T) {
+	file, content := sample(t, 20*blockBytes)
+	checkedBytes := 0
+	r := Open(file, 2, nil, func(part []byte, _ int64) bool { checkedBytes += len(part); return true })
+	r.Shrink()
+	checkedBytes = 0
+	for from := 0; from < len(content); from += RangeBytes - 100 {
+		to := min(from+RangeBytes-100, len(content))
+		if got, _ := r.Try(1, from, to); !bytes.Equal(got, content[from:to]) || len(r.windows[1].bytes) > CopyBytes {
+			t.Fatalf("the range at %d came back otherwise, in a copy of %d bytes", from, len(r.windows[1].bytes))
+		}
+	}
+	if checkedBytes > len(file) {
+		t.Errorf("%d bytes were checked in a file of %d", checkedBytes, len(file))
+	}
+}

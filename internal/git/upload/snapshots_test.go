@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/git/checked"
@@ -73,6 +74,22 @@ func TestSnapshotsIncludeTagsOfTheirFiles(t *testing.T) {
 			h.checkPack(fmt.Sprintf("-1 %s changing%d --tags=lasting*", tip, i), "want "+tip, "deepen 1", "include-tag")
 			h.derive(tip)
 		}
+	}
+}
+
+// A client can then check out each blob as it arrives.
+func TestASnapshotsBlobsComeLast(t *testing.T) {
+	t.Parallel()
+	origin, client := gittest.New(t), gittest.New(t)
+	origin.Grow(7, 50, 5)
+	h := newHost(t, origin)
+	h.publish()
+	h.derive("main~2")
+	sent := h.ask(2, v2Request("fetch", "want "+origin.Git("rev-parse", "main"), "deepen 1", "done")).bands[1]
+	name := strings.Fields(string(client.Pipe(sent, "index-pack", "--stdin")))[1]
+	entries := client.Git("verify-pack", "-v", ".git/objects/pack/pack-"+name+".idx") // in the pack's order
+	if blobs := entries[strings.Index(entries, " blob "):]; strings.Contains(blobs, " tree ") || strings.Contains(blobs, " commit ") {
+		t.Errorf("a tree or commit follows a blob:\n%s", entries)
 	}
 }
 

@@ -249,10 +249,21 @@ func (p *listPlan) addTags() error {
 	return nil
 }
 
+// write sends the commits and trees of a clone before its blobs, so that a client can check out each blob as it arrives.
 func (p *listPlan) write(out *stream) error {
-	if err := p.writeSelection(out, p.kept); err != nil {
-		return err
+	w := listWriter{listPlan: p, out: out, offsets: make([]int64, len(p.ids))}
+	if p.kept == nil {
+		return w.writeAll(true)
 	}
-	w := listWriter{listPlan: p, out: out}
-	return w.writeAll()
+	err := p.writeSelection(out, p.kept, 0, p.kept.trees)
+	if err == nil {
+		err = w.writeAll(false)
+	}
+	if err == nil {
+		err = p.writeSelection(out, p.kept, p.kept.trees, p.kept.end())
+	}
+	if err == nil {
+		err = w.writeAll(true)
+	}
+	return err
 }

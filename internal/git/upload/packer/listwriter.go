@@ -25,26 +25,25 @@ const (
 	inProgress = -1 // waiting for its base to be written
 )
 
-func (w *listWriter) writeAll() error {
-	w.offsets = make([]int64, len(w.ids))
+func (w *listWriter) writeAll(withBlobs bool) error {
 	for i := range w.ids {
-		if err := w.writeOne(i); err != nil {
+		if err := w.writeOne(i, withBlobs); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// writeOne writes the i'th object of the list, unless that is done.
-func (w *listWriter) writeOne(i int) error {
+// writeOne writes the i'th object of the list, unless that is done, or it is a blob and must wait.
+func (w *listWriter) writeOne(i int, withBlobs bool) error {
 	if w.offsets[i] != unwritten {
 		return nil
 	}
-	w.offsets[i] = inProgress
 	object, err := w.Objects.Get(w.ids[i])
-	if err != nil {
+	if err != nil || (object.Type == git.TypeBlob && !withBlobs) {
 		return err
 	}
+	w.offsets[i] = inProgress
 	entry, err := w.Objects.Entry(object)
 	if err != nil {
 		return err
@@ -56,7 +55,7 @@ func (w *listWriter) writeOne(i int) error {
 	var from base
 	if entry.IsDelta() {
 		if at := w.index(entry.BaseID); at >= 0 {
-			if err := w.writeOne(at); err != nil {
+			if err := w.writeOne(at, withBlobs); err != nil {
 				return err
 			}
 		}

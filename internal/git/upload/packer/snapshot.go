@@ -7,7 +7,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/checked"
 	"kedge.dev/kedge/internal/git/upload/history"
@@ -28,9 +27,6 @@ const (
 	sectionHead // the salt of the slots, and the number of trees
 	snapshotSections
 )
-
-// maxRunBytes is about the most that is sent between two turns.
-const maxRunBytes = 256 << 10
 
 var le = binary.LittleEndian
 
@@ -204,45 +200,62 @@ func (s *selection) canCopy(i int, r row) bool {
 	return s.isChosen(i) && r.end > r.start && s.isChosen(r.base)
 }
 
-// runFrom returns the objects from first on that can be copied, and the range of their entries.
-func (s *selection) runFrom(first int) (end, from, to int) {
-	for end = first; end < s.end() && to-from < maxRunBytes; end++ {
+// runFrom returns the objects from first up to stop that can be copied, and the range of their entries.
+// That is at most [checked.RangeBytes] long, unless it is one entry.
+func (s *selection) runFrom(first, stop int) (end, from, to int) {
+	for end = first; end < stop; end++ {
 		r := s.row(end)
-		if !s.canCopy(end, r) {
-			break
-		}
 		if end == first {
 			from = r.start
+		} else if r.end-from > checked.RangeBytes {
+			break
+		}
+		if !s.canCopy(end, r) {
+			break
 		}
 		to = r.end
 	}
 	return end, from, to
 }
 
-// writeSelection copies runs of entries, and takes from the stored packs what it cannot copy.
-func (j *job) writeSelection(out *stream, s *selection) error {
-	if s == nil {
-		return nil
+// copyRun writes a range of entries, or nothing if it is damaged. Part of an entry cannot be taken
+// back, so one that is too long to hold is checked before it is copied, too.
+func (s *selection) copyRun(out *stream, from, to int) (copied bool, err error) {
+	if to-from > checked.RangeBytes {
+		if !s.Intact(sectionEntries, from, to) {
+			return false, nil
+		}
+		return true, s.Copy(out, sectionEntries, from, to)
 	}
+	entries, ok := s.Try(sectionEntries, from, to)
+	if ok {
+		_, err = out.Write(entries)
+	}
+	return ok, err
+}
+
+// writeSelection writes the chosen objects from first up to stop. It copies runs of entries, and takes
+// from the stored packs what it cannot copy.
+func (j *job) writeSelection(out *stream, s *selection, first, stop int) error {
 	s.Shrink()
-	for i := 0; i < s.end(); {
+	for i := first; i < stop; {
 		if !s.isChosen(i) {
 			i++
 			continue
 		}
-		end, from, to := s.runFrom(i)
+		end, from, to := s.runFrom(i, stop)
+		before, copied := out.offset, false
 		var err error
-		if end > i && s.Intact(sectionEntries, from, to) {
-			err = s.Copy(out, sectionEntries, from, to)
-			i = end
-		} else {
-			for end = max(end, i+1); i < end && err == nil; i++ {
-				err = j.writeWholeByID(out, s.id(i))
-			}
+		if end > i {
+			copied, err = s.copyRun(out, from, to)
 		}
-		if err = cmp.Or(s.Err, err, cost.Check(j.ctx)); err != nil {
+		for end = max(end, i+1); !copied && i < end && err == nil; i++ {
+			err = j.writeWholeByID(out, s.id(i))
+		}
+		if err = cmp.Or(s.Err, err, j.step(out.offset-before)); err != nil {
 			return fmt.Errorf("send from the snapshot pack: %w", err)
 		}
+		i = end
 	}
 	return nil
 }
