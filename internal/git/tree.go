@@ -128,9 +128,16 @@ func (it *TreeIter) Err() error { return it.err }
 
 // CompareTrees calls fn, in order, for each name at which the bodies of two trees differ, with what each has there. An absent
 // entry has no Name, and a folder is never paired with a file. If a tree is out of order, entries that both have may be passed too.
+// What the two have in common is not checked, so one must be known to be well formed.
 func CompareTrees(before, after []byte, fn func(before, after TreeEntry) error) error {
 	old, it := NewTreeCursor(before), IterTree(after)
-	for rest := it.rest; it.Next(); rest = it.rest {
+	for {
+		same := sameEntries(old.Rest, it.rest)
+		old.Rest, it.rest = old.Rest[same:], it.rest[same:]
+		rest := it.rest
+		if !it.Next() {
+			break
+		}
 		if err := old.pair(rest[:len(rest)-len(it.rest)], it.Entry, fn); err != nil {
 			return err
 		}
@@ -152,6 +159,26 @@ func ChangedEntries(base, tree []byte, fn func(TreeEntry) error) error {
 		}
 		return fn(e)
 	})
+}
+
+// sameEntries returns the length of the entries with which two trees both begin. It only finds
+// where each ends, which is several times as fast as parsing it.
+func sameEntries(base, tree []byte) (length int) {
+	const stepBytes = 128
+	same, limit := 0, min(len(base), len(tree))
+	for same+stepBytes <= limit && string(base[same:same+stepBytes]) == string(tree[same:same+stepBytes]) {
+		same += stepBytes
+	}
+	if same > 0 && len(base) == len(tree) && len(tree)-same < stepBytes && bytes.Equal(base[same:], tree[same:]) {
+		return len(tree)
+	}
+	for {
+		nameEnd := bytes.IndexByte(tree[length:same], 0)
+		if nameEnd < 0 || length+nameEnd+1+IDBytes > same {
+			return length
+		}
+		length += nameEnd + 1 + IDBytes
+	}
 }
 
 // A TreeCursor is a place in a tree that is being compared with another. It parses no entry
