@@ -19,7 +19,7 @@ const module = "kedge.dev/kedge/"
 var layers = [][]string{
 	{"cmd/kedge", "cmd/kedge-lab"},
 	{"lab", "internal/dev"},
-	{"internal/server", "internal/admin"},
+	{"internal/server", "internal/admin", "internal/clone"},
 	{"internal/server/api", "internal/server/console", "internal/server/lfs", "internal/server/smarthttp"},
 	{"internal/server/webhook", "internal/server/revocation"},
 	{"internal/server/flow", "internal/server/reply"},

@@ -22,6 +22,7 @@ type commands struct {
 	Serve serveCommand `cmd:"" help:"Run one server."`
 	Store storeCommand `cmd:"" help:"Run a stand-in for S3, with latency and faults on demand."`
 
+	Clone  cloneCommand  `cmd:"" help:"Clone a repository as git clone does, on all cores."`
 	Repo   repoCommand   `cmd:"" help:"Create, change, fork, collect and delete repositories."`
 	Log    logCommand    `cmd:"" help:"Show who changed which ref, and when."`
 	Import importCommand `cmd:"" help:"Bring in a repository of any size."`
