@@ -46,6 +46,10 @@ func FuzzObject(f *testing.F) {
 // of one name.
 func FuzzChangedEntries(f *testing.F) {
 	f.Add([]byte{1, 2, 0, 3, 4, 1}, []byte{1, 0, 2, 4, 4, 2, 1})
+	same := slices.Repeat([]byte{1, 2}, 13)
+	for i := range same {
+		f.Add(same, slices.Replace(slices.Clone(same), i, i+1, same[i]+2))
+	}
 	build := func(states []byte) (body []byte, entries []string) {
 		for i, state := range states[:min(len(states), 26)] {
 			if state%5 != 0 {

@@ -56,6 +56,8 @@ type Load struct {
 	Reads    float64 `json:"reads"`
 	GitLoops float64 `json:"git_loops"`
 	Branches int     `json:"branches"`
+	// Clones is depth-1 clones besides those among Reads.
+	Clones float64 `json:"clones,omitempty"`
 	// LargeShare of the pushes carry LargeBytes more, give or take half.
 	LargeShare float64 `json:"large_share"`
 	LargeBytes int     `json:"large_bytes"`
@@ -228,7 +230,7 @@ func (l Load) readRates() (rates []rate, total float64) {
 			{report.Behind, l.Reads * f.BehindShare},
 			{report.Deepen, l.Reads * f.DeepenShare},
 			{report.Blobs, l.Reads * f.BlobsShare},
-			{report.Shallow, clones / 2},
+			{report.Shallow, clones/2 + l.Clones},
 			{report.Blobless, clones / 2 * (1 - f.CheckoutShare)},
 			{report.Checkout, clones / 2 * f.CheckoutShare},
 		}...)

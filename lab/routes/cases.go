@@ -69,6 +69,7 @@ var Cases = []Case{
 	{Name: "archive", Run: "GET $api/archive", Peer: stock + "archive --format=tar.gz HEAD"},
 	{Name: "archive-zip", Run: "GET $api/archive?format=zip", Peer: stock + "archive --format=zip HEAD"},
 	{Name: "bundle", Run: "GET $api/bundle", Peer: stock + "bundle create -q - --all", Once: true},
+	{Name: "kedge-clone", Run: "rm -rf c; kedge clone -q --depth 1 $url c", Peer: "rm -rf c; git clone -q --depth 1 $url c"},
 	{Name: "events", Run: "GET $api/events?order=desc"},
 	{Name: "at", Run: "GET $api/refs?at=1"},
 
