@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,9 @@ type ConnectionChecker interface {
 // empty store or another cluster's could give too, before each deletion, and on each new connection.
 // Once the object is missing or different, every call fails until it is back.
 type Pinned struct {
+	// Hints, unless empty, is a prefix whose keys only make things faster. So a listing that finds none there needs no check.
+	Hints string
+
 	inner Bucket
 	pin   atomic.Pointer[pin]
 	// witness, unless nil, is read when pinReads allows no more.
@@ -254,6 +258,9 @@ func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte,
 func (p *Pinned) List(ctx context.Context, prefix, after string, limit int) (found []Info, err error) {
 	err = p.call(ctx, func() (_ evidence, err error) {
 		found, err = p.inner.List(ctx, prefix, after, limit)
+		if len(found) == 0 && p.Hints != "" && strings.HasPrefix(prefix, p.Hints) {
+			return fromOurs, err
+		}
 		return fromAny, err
 	})
 	if err != nil {

@@ -150,6 +150,7 @@ func Run(ctx context.Context, config Config) error {
 		ConstLabels: prometheus.Labels{"release": version.Release, "commit": version.Commit()},
 	}).Set(1)
 	s.pinned = bucket.NewPinned(bucket.NewMetered(config.Bucket, s.metrics))
+	s.pinned.Hints = wal.MarkerPrefix
 	s.bucket = bucket.Monitored(s.pinned)
 	s.startup = &startup{storage: s.bucket, done: make(chan struct{})}
 	web, failed := s.serve(s.Listener, s.startup)

@@ -144,7 +144,7 @@ func (d *Driver) dialChecked(request context.Context, dial func(context.Context)
 }
 
 func (d *Driver) checkConnection(ctx context.Context, conn net.Conn, pin *pin) (reusable bool, _ error) {
-	resp, err := d.reader.get(ctx, oneConnection{conn}, d.prefix+pin.key, "", "")
+	resp, err := d.direct.get(ctx, oneConnection{conn}, d.prefix+pin.key, "", "")
 	if errors.Is(err, bucket.ErrNotFound) {
 		return false, bucket.OtherStore(pin.key)
 	} else if err != nil {

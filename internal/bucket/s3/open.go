@@ -94,7 +94,7 @@ func Open(ctx context.Context, c Config) (*Driver, error) {
 		// Asking before sending a large body would cost a round trip.
 		o.ContinueHeaderThresholdBytes = -1
 	})
-	d.reader, err = newReader(ctx, d.client.Options(), at.name)
+	d.direct, err = newDirect(ctx, d.client.Options(), at.name)
 	if err != nil {
 		return nil, fmt.Errorf("bucket %q: %w", c.URL, err)
 	}
@@ -108,7 +108,7 @@ func (d *Driver) Address() string {
 
 // CheckCredentials fails if there are none to sign with. It asks the store nothing.
 func (d *Driver) CheckCredentials(ctx context.Context) error {
-	if _, err := d.reader.credentials.Retrieve(ctx); err != nil {
+	if _, err := d.direct.credentials.Retrieve(ctx); err != nil {
 		return fmt.Errorf("no credentials for the bucket: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give the machine a role (%w)", err)
 	}
 	return nil

@@ -22,7 +22,7 @@ func TestWhereReadsGo(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := b.reader.baseURL + *b.fullKey("k"); got != want {
+		if got := b.direct.baseURL + *b.fullKey("k"); got != want {
 			t.Errorf("%s: reads go to %s, want %s", url, got, want)
 		}
 	}
@@ -65,11 +65,11 @@ func TestWhereCredentialsComeFrom(t *testing.T) {
 			t.Fatal(err)
 		}
 		got := aws.Credentials{AccessKeyID: role}
-		if !isMachineRole(d.reader.credentials) {
-			got, err = d.reader.credentials.Retrieve(t.Context())
+		if !isMachineRole(d.direct.credentials) {
+			got, err = d.direct.credentials.Retrieve(t.Context())
 		}
-		if got.AccessKeyID != c.want || d.reader.region != c.region {
-			t.Errorf("%+v: got %q in %q, %v", c, got.AccessKeyID, d.reader.region, err)
+		if got.AccessKeyID != c.want || d.direct.region != c.region {
+			t.Errorf("%+v: got %q in %q, %v", c, got.AccessKeyID, d.direct.region, err)
 		}
 	}
 }

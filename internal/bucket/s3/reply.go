@@ -11,9 +11,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
-	"github.com/aws/smithy-go/middleware"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"kedge.dev/kedge/internal/bucket"
 )
@@ -103,11 +100,4 @@ func notAfter(modified time.Time, reply http.Header) time.Time {
 		return now
 	}
 	return modified
-}
-
-func headerOf(result middleware.Metadata) http.Header {
-	if resp, ok := awsmiddleware.GetRawResponse(result).(*smithyhttp.Response); ok {
-		return resp.Header
-	}
-	return nil
 }

@@ -6,7 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,7 +26,7 @@ import (
 type Driver struct {
 	location
 	client    *s3.Client
-	reader    *reader
+	direct    *direct
 	transport *transport
 	// These say which form of If-Match the store has been seen to need. See [Driver.Swap].
 	quotedTags, bareTags atomic.Bool
@@ -75,39 +78,34 @@ func (d *Driver) Swap(ctx context.Context, key string, old bucket.Version, body 
 }
 
 func (d *Driver) putIf(ctx context.Context, key string, old bucket.Version, body []byte, bare bool) (bucket.Version, error) {
-	in := &s3.PutObjectInput{Bucket: &d.name, Key: d.fullKey(key), Body: bytes.NewReader(body)}
+	header, value := "If-Match", string(old)
 	switch {
 	case old == bucket.Absent:
-		in.IfNoneMatch = new("*")
+		header, value = "If-None-Match", "*"
 	case bare:
-		in.IfMatch = new(strings.Trim(string(old), `"`))
-	default:
-		in.IfMatch = new(string(old))
+		value = strings.Trim(value, `"`)
 	}
-	out, err := d.client.PutObject(ctx, in)
-	if err != nil {
-		return bucket.Absent, err
-	}
-	return versionOf(out.ETag)
+	content := io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))
+	return d.direct.put(ctx, sender{transport: d.transport}, d.prefix+key, content, header, value)
 }
 
 // List implements [retry.Driver].
 func (d *Driver) List(ctx context.Context, a *retry.Attempt, prefix, after, cursor string, limit int) (page []bucket.Info, next string, _ error) {
-	in := &s3.ListObjectsV2Input{Bucket: &d.name, Prefix: d.fullKey(prefix), MaxKeys: new(int32(limit))}
+	query := url.Values{"prefix": {d.prefix + prefix}, "max-keys": {strconv.Itoa(limit)}}
 	if after != "" {
-		in.StartAfter = d.fullKey(after)
+		query.Set("start-after", d.prefix+after)
 	}
 	if cursor != "" {
-		in.ContinuationToken = &cursor
+		query.Set("continuation-token", cursor)
 	}
-	out, err := d.client.ListObjectsV2(ctx, in, d.watchedBy(a))
+	out, header, err := d.direct.list(ctx, sender{transport: d.transport, attempt: a}, query)
 	if err != nil {
 		return nil, "", classify(err)
 	}
 	for _, o := range out.Contents {
 		page = append(page, bucket.Info{
-			Key: d.shortKey(o.Key), Size: aws.ToInt64(o.Size), Version: bucket.Version(aws.ToString(o.ETag)),
-			Modified: notAfter(aws.ToTime(o.LastModified), headerOf(out.ResultMetadata)).Truncate(time.Second),
+			Key: d.shortKey(&o.Key), Size: o.Size, Version: bucket.Version(o.ETag),
+			Modified: notAfter(o.LastModified, header).Truncate(time.Second),
 		})
 	}
 	next, err = nextPage(out.IsTruncated, out.NextContinuationToken)

@@ -14,11 +14,7 @@ import (
 
 // Put implements [retry.Driver].
 func (d *Driver) Put(ctx context.Context, a *retry.Attempt, key string, body *io.SectionReader, tag bucket.Tag) error {
-	in := &s3.PutObjectInput{Bucket: &d.name, Key: d.fullKey(key), Body: body, Metadata: metadataOf(tag)}
-	out, err := d.client.PutObject(ctx, in, d.watchedBy(a))
-	if err == nil {
-		_, err = versionOf(out.ETag)
-	}
+	_, err := d.direct.put(ctx, sender{transport: d.transport, attempt: a}, d.prefix+key, body, tagHeader, string(tag))
 	return classify(err)
 }
 
