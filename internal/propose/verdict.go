@@ -90,8 +90,18 @@ func (p *Proposer) makeDurable(ctx context.Context, position wal.Position) error
 
 // send can ignore a failure. The entry may have been logged all the same, and only the log can tell.
 func (p *Proposer) send(ctx context.Context, proposal wal.Proposal, known commit.Head) {
+	if !p.set.commits.IsFirst(p.Repo()) && len(proposal.Files) == 0 && !proposal.Barrier {
+		p.ExpectVerdict(p.set.commits.SwapTime())
+	}
 	if head, committer, err := p.set.commits.Submit(ctx, p.Repo(), proposal, known); err == nil {
 		p.Learn(head, committer)
+	}
+}
+
+// Warn says that an entry is about to be submitted, so that a quiet log's committer can get ready.
+func (p *Proposer) Warn() {
+	if head, _ := p.Latest(); head.Known() && len(head.Index.Unsettled) > 0 && !p.Busy() {
+		p.set.tasks.Go(func() { p.set.commits.Warn(p.Context(), p.Repo(), head) })
 	}
 }
 

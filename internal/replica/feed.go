@@ -133,8 +133,14 @@ func (s *Set) SpreadRecord(repo wal.Repo, key string, data []byte) {
 		s.feeds.send(repo, func() []byte {
 			return append(wal.AppendField([]byte{messageRecord}, []byte(key)), data...)
 		})
+		if r := s.peek(repo); r != nil {
+			r.log.index.NoteRecord(key)
+		}
 	}
 }
+
+// KeepRecord keeps one that is too large to pass on. Other replicas read it through the owners of its blocks.
+func (s *Set) KeepRecord(key string, data []byte) { s.blocks.Remember(key, data) }
 
 // spreadHead passes on a head that has been committed.
 func (s *Set) spreadHead(repo wal.Repo, head commit.Head) {

@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -62,6 +63,7 @@ func (f *Files) route(link bucket.Link) blocks.Route {
 	defer f.mu.Unlock()
 	switch kind := wal.KindOf(link.Key); {
 	case (kind != wal.KindRecord && kind != wal.KindPage) || link.Offset > 0:
+	case via.Shared && link.Size >= commit.MinStoredBytes: // A receiver may have written it, and then no feed has.
 	case f.parent.Name != "":
 		via.Holder = f.parent
 	case kind == wal.KindRecord && !via.Shared && time.Since(f.committerSeen) < quietTime:
@@ -76,11 +78,13 @@ func (f *Files) noteParent(parent cluster.Member) {
 	f.parent = parent
 }
 
-func (f *Files) noteCommitter(committer cluster.Member) {
+func (f *Files) noteCommitter(committer cluster.Member) (changed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	changed = committer != f.committer
 	f.committer = committer
 	f.committerSeen = time.Now()
+	return changed
 }
 
 // Judge is [loss.Watch.Judge]. Every failed read of a linked file passes through it.
@@ -99,12 +103,7 @@ func (f *Files) ReadFile(ctx context.Context, link bucket.Link) ([]byte, error) 
 
 // Store puts a link's content in the bucket, and keeps it here for long enough
 // that an entry which names it will not cause it to be read again.
-func (f *Files) Store(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
-	return f.StoreWith(ctx, link, content)
-}
-
-// StoreWith is Store, with options for the upload.
-func (f *Files) StoreWith(ctx context.Context, link bucket.Link, content *scratch.Spool, opts ...bucket.Option) error {
+func (f *Files) Store(ctx context.Context, link bucket.Link, content *scratch.Spool, opts ...bucket.Option) error {
 	return scratch.Guard(func() error { return f.store(ctx, link, content, opts...) })
 }
 

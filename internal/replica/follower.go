@@ -51,6 +51,7 @@ type follower struct {
 	heads int
 	// waiters are checked whenever current or failure changes.
 	waiters []*waiter
+	poller  poller
 	// failure is why the replica last could not advance. Each is a new value.
 	failure error
 	// packs is those of the latest read state, and outlasts a reset.

@@ -70,8 +70,8 @@ func (r *Replica) DatedHead() commit.Head { return r.log.index.Dated() }
 
 // Learn takes in a head, which may be late, from the server that wrote it. That may be asked for its records.
 func (r *Replica) Learn(head commit.Head, from cluster.Member) {
-	if from != r.set.config.Peers.Self() {
-		r.noteCommitter(from)
+	if from != r.set.config.Peers.Self() && r.noteCommitter(from) {
+		r.log.feed.chooseParent() // The tree has another root.
 	}
 	r.log.learn(head)
 }

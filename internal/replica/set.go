@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/bucket"
@@ -89,6 +90,7 @@ type Set struct {
 	feeds    feeds
 	marks    *markWriter
 	metrics  metrics
+	polls    *rate.Limiter
 	// heapBytes is the size of the files that replicas keep in memory.
 	heapBytes atomic.Int64
 	// foldedBytes is the part of that which is in [packList.folded].
@@ -143,6 +145,7 @@ func New(config Config) *Set {
 	config.Bucket = storage
 	config.Clock = cmp.Or(config.Clock, age.NewClock(storage, config.Retain))
 	s := &Set{config: config, storage: storage, objects: pack.NewCache(min(maxObjectCacheBytes, config.MemoryBytes/8)), byRepo: map[wal.Repo]*resident{}}
+	s.polls = rate.NewLimiter(maxPolls, maxPolls)
 	s.restores = newRestoreRoom(config.MemoryBytes / 4)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.feeding, s.stopFeeding = context.WithCancel(s.ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/cluster"
@@ -76,13 +77,21 @@ func (s *subscription) chooseParentLocked() {
 
 func (s *subscription) read(ctx context.Context, parent cluster.Member) {
 	set, repo := s.files.set, s.files.repo
-	for ok := true; ok; ok = clock.Sleep(ctx, retryPause) {
+	for ctx.Err() == nil {
+		begun := time.Now()
 		err := set.readFeed(ctx, repo, parent)
 		set.config.Log.Debug("feed ended", "repo", repo, "parent", parent.Name, "error", err)
-		s.mu.Lock()
-		s.chooseParentLocked() // A parent that has died has left the ranking by now.
-		s.mu.Unlock()
+		s.chooseParent() // A parent that has died leaves the ranking once a call has failed.
+		if time.Since(begun) < retryPause {
+			clock.Sleep(ctx, retryPause)
+		}
 	}
+}
+
+func (s *subscription) chooseParent() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.chooseParentLocked()
 }
 
 // findParent returns this server's parent, or nothing for the root. A parent outranks its child, unless

@@ -12,6 +12,8 @@ import (
 const (
 	firstPoll = 200 * time.Millisecond
 	pollGap   = 100 * time.Millisecond
+	// maxPolls is how many a server makes in a second, for all repositories.
+	maxPolls = 100
 )
 
 // A waiter is a goroutine that sleeps until done returns true.
@@ -91,26 +93,45 @@ func (f *follower) watch(ctx context.Context, done func(*wal.State, *wal.Index) 
 	return f.waitLocked(ctx, isDone)
 }
 
-// pollLocked reads the index now and then until it is stopped. Stop needs the lock too.
+// A poller reads the index now and then, for as long as anyone has been watching for firstPoll.
+type poller struct {
+	// since has the time at which each watch began, oldest first. Those that have ended are zero.
+	since []*time.Time
+	timer *time.Timer
+}
+
+// pollLocked counts a watcher until it is stopped. Stop needs the lock too.
 func (f *follower) pollLocked() (stop func()) {
-	var (
-		timer   *time.Timer
-		stopped bool
-	)
-	timer = time.AfterFunc(firstPoll, func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		if stopped {
-			return
-		}
-		if f.index.SinceSent() >= pollGap/2 {
-			f.index.Next()
-		}
-		f.startAdvanceLocked()
-		timer.Reset(pollGap)
-	})
-	return func() {
-		stopped = true
-		timer.Stop()
+	p, begun := &f.poller, time.Now()
+	p.since = append(p.since, &begun)
+	if p.timer == nil {
+		p.timer = time.AfterFunc(firstPoll, f.poll)
 	}
+	return func() {
+		begun = time.Time{}
+		for len(p.since) > 0 && p.since[0].IsZero() {
+			p.since = p.since[1:]
+		}
+	}
+}
+
+// poll reads nothing while the log is heard to move, or beyond the server's maxPolls. Under overload every watch is
+// long, and polls would add to the load.
+func (f *follower) poll() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	p := &f.poller
+	if len(p.since) == 0 {
+		*p = poller{}
+		return
+	}
+	if wait := firstPoll - time.Since(*p.since[0]); wait > 0 {
+		p.timer.Reset(wait)
+		return
+	}
+	if min(f.index.SinceSent(), time.Since(f.lastActivity)) >= pollGap/2 && f.set.polls.Allow() {
+		f.index.Next()
+	}
+	f.startAdvanceLocked()
+	p.timer.Reset(pollGap)
 }

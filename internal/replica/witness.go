@@ -3,12 +3,30 @@ package replica
 import (
 	"context"
 	"errors"
+	"time"
 
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 var errNotInBucket = errors.New("the bucket does not show what a peer has committed: it was restored, or the peer uses another store")
+
+// ExpectVerdict says that an entry has left for another server, whose swaps take about swapTime. It times the read that
+// [Replica.Witness] will need. A quiet log's swap begins at once. A busy one's begins as its next record comes down the feed.
+func (r *Replica) ExpectVerdict(swapTime time.Duration) {
+	if r.busy.Load() {
+		r.log.index.ExpectNextSwap(swapTime)
+	} else {
+		r.log.index.ExpectSwap(swapTime)
+	}
+}
+
+// Busy reports whether the replica is following a stream of commits.
+func (r *Replica) Busy() bool {
+	r.log.mu.Lock()
+	defer r.log.mu.Unlock()
+	return r.log.busyLocked()
+}
 
 // Witness returns nil once this server has itself seen, in the bucket, the log that a state
 // of the replica is of. A state may rest on a peer's word, and no acknowledgement may.

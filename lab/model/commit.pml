@@ -154,7 +154,7 @@ end:
 			link(n);
 			next.carried = BIT(n);
 			sentRecords = sentRecords | BIT(n)
-		:: !next.carried -> /* No index carries it, so it is written first. Only such a record may close the generation. */
+		:: !next.carried -> /* No index carries it, so it is written first, here or by a receiver. Only such a record may close the generation. */
 			put(BIT(n));
 			ready = n;
 			link(n);

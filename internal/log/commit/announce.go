@@ -32,8 +32,6 @@ const (
 	// reads every record from the bucket, and they may do so crowdReadsPerSecond times in all.
 	minCrowd            = 8
 	crowdReadsPerSecond = 1200
-	// Of any crowdRecords of its records in a row, one has minCrowd entries. Those that follow a stall of reads may be small.
-	crowdRecords = 16
 	// Once a read-back has taken as long as stalledWrites writes, a crowd's records are
 	// stalledRecordGap apart. Those that pile up are all read at once, by everyone.
 	stalledWrites    = 2
@@ -104,6 +102,7 @@ func (m *machine) announce() {
 	if m.contest.losses == 0 {
 		return // The store is failing. There is no winner.
 	}
+	m.waiting.requeue((*batch).stored) // Their proposers then send what can be announced.
 	w := &writeMarker{marker: new(marker)}
 	var stamp wal.Position
 	for _, r := range m.waiting.proposals() {

@@ -116,11 +116,11 @@ func TestNewcomerCommitsForItselfOnceACrowdHasGone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 2, func(w *world) {
 				newcomer, gone := w.servers[0], w.servers[1]
-				var requests []*request
-				for range minCrowd {
-					requests = append(requests, &request{proposal: newProposal()})
-				}
-				must(gone.commit(w.Context(), testRepo, Head{}, requests...))
+				must(gone.commit(w.Context(), testRepo, Head{}, &request{proposal: newProposal()}))
+				last := w.head()
+				index := last.Index.Next()
+				index.ForCrowd = true
+				must(w.bucket.Swap(w.Context(), testRepo.IndexKey(), last.Version, index.Encode()))
 				gone.Close()
 				time.Sleep(c.after)
 				newcomer.peerless.Store(c.peerless)

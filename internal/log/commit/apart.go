@@ -26,12 +26,6 @@ func (m *machine) intrudes(h Head) bool {
 	return m.contest.newcomer() && m.since(h.Modified).Abs() < maxYield && m.isolated()
 }
 
-// ofCrowd reports whether a head's last records were made for many servers.
-func (h Head) ofCrowd() bool {
-	last := h.Index.Tail[max(0, len(h.Index.Tail)-crowdRecords):]
-	return slices.ContainsFunc(last, func(r wal.RecordRef) bool { return r.Entries >= minCrowd })
-}
-
 type writeRecord struct {
 	batch     *batch
 	proposals []wal.Proposal
@@ -86,7 +80,7 @@ func (w *writeRecord) apply(m *machine) {
 	m.waiting.written = append(m.waiting.written, b)
 	// It could win only while a swap of the crowd's committer is late, and the two would then fight.
 	// On a slow store, though, a crowd that has gone would cost a push seconds of its 12.
-	if !m.swapping && !m.writes.slow() && m.intrudes(w.head) && w.head.ofCrowd() {
+	if !m.swapping && !m.writes.slow() && m.intrudes(w.head) && w.head.Index.ForCrowd {
 		m.lose()
 	}
 }

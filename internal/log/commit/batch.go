@@ -18,9 +18,10 @@ const (
 	maxRecordBytes = 4 << 20
 )
 
-// A request is a proposal or a checkpoint that someone is waiting for.
+// A request is a proposal, a stored record or a checkpoint that someone is waiting for.
 type request struct {
 	proposal   wal.Proposal
+	stored     *storedRecord
 	checkpoint *wal.Checkpoint
 	// recent is a recent fingerprint of the log from which the checkpoint was made.
 	recent wal.Fingerprint
@@ -71,6 +72,15 @@ type batch struct {
 	barrier wal.Position
 }
 
+func (b *batch) stored() bool { return len(b.requests) == 1 && b.requests[0].stored != nil }
+
+func (b *batch) entries() uint64 {
+	if b.stored() {
+		return b.record.Entries
+	}
+	return uint64(len(b.requests))
+}
+
 func (b *batch) write() wal.Write { return b.file.writes[b.file.keys[0]] }
 
 // A page is the old part of a long tail. It is written, and not yet linked.
@@ -101,16 +111,19 @@ type batcher struct {
 }
 
 // add reports false, and finishes the request, if too much is waiting.
-func (b *batcher) add(r *request) bool {
+func (b *batcher) add(repo wal.Repo, r *request) bool {
 	b.bytes += len(r.proposal.Bytes)
 	switch {
 	case r.checkpoint != nil:
 		b.checkpoints = append(b.checkpoints, r)
+	case r.stored != nil:
+		record := r.stored.Record
+		b.written = append(b.written, &batch{record: record, requests: []*request{r}, file: written(record.Link(repo), r.stored.Write)})
 	case b.bytes > maxWaitingBytes:
 		b.finish(result{err: ErrBusy}, r)
 		return false
 	default:
-		r.files = uploaded(r.proposal.Files)
+		r.files = uploaded(r.proposal.Files, r.proposal.Tag)
 		r.apart = r.proposal.Barrier || len(r.proposal.Bytes) > wal.MaxCarriedBytes
 		b.queue = append(b.queue, r)
 	}
@@ -208,10 +221,14 @@ func (b *batcher) failAll(err error) {
 	b.queue, b.written, b.checkpoints, b.page = nil, nil, nil, nil
 }
 
-// requeue gives up the written records that match. Their proposals get new ones.
+// requeue gives up the written records that match. Their proposals get new ones. A stored record is declined, with no head.
 func (b *batcher) requeue(match func(*batch) bool) {
 	for _, w := range slices.Backward(extract(&b.written, match)) {
-		b.queue = slices.Concat(w.requests, b.queue)
+		if w.stored() {
+			b.finish(result{}, w.requests...)
+		} else {
+			b.queue = slices.Concat(w.requests, b.queue)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -110,7 +111,7 @@ func TestIndexStaysSmallHoweverManyPushesWait(t *testing.T) {
 		defer a.keepBusy()()
 		largest := 0
 		for size := range 2000 {
-			go a.Submit(w.Context(), testRepo, newPush(2*size, nil), Head{})
+			go a.Submit(w.Context(), testRepo, newPush(4*size, nil), Head{})
 			time.Sleep(time.Millisecond)
 			largest = max(largest, w.head().Size())
 		}
@@ -139,7 +140,11 @@ func TestSmallestPushesAreCarriedFirst(t *testing.T) {
 		a.warmUp()
 		const size = wal.MaxInlinePackBytes / 2
 		const most = 2 + float64(readTime)/float64(writeTime) + 0.01
-		if waits := a.waitsOf(newPush(2*size, nil), newPush(size, nil), newPush(size, nil)); waits[0] <= most || waits[1] > most || waits[2] > most {
+		proposals := []wal.Proposal{newPush(2*size, nil)}
+		for range wal.MaxCarryingBytes/size - 2 {
+			proposals = append(proposals, newPush(size, nil))
+		}
+		if waits := a.waitsOf(proposals...); waits[0] <= most || slices.Max(waits[1:]) > most {
 			w.Errorf("the pushes took %v writes, want 2 and a read for only the smaller ones", waits)
 		}
 	})

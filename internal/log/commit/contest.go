@@ -44,7 +44,10 @@ type contest struct {
 	writes *estimate
 	// wins, losses and unanswered each count swaps in a row.
 	wins, losses, unanswered int
-	lastWin, lastLoss        time.Time
+	// setbacks counts the losses since the log last gained by a win. Rivals could otherwise each win
+	// one swap that links nothing, in turn, and none would ever settle its files.
+	setbacks          int
+	lastWin, lastLoss time.Time
 	// wonEmpty says that the last swap that was won linked nothing.
 	wonEmpty bool
 	// failed is the nonce of an index whose swap ended in an error that was no timeout, until the read that follows it.
@@ -97,6 +100,9 @@ func (c *contest) won(empty bool) {
 	if c.wins == 0 || empty || !c.wonEmpty {
 		c.wins++
 	}
+	if !empty || c.losses == 0 {
+		c.setbacks = 0
+	}
 	c.wonEmpty = empty
 	c.losses, c.unanswered = 0, 0
 	c.lastWin = c.now
@@ -106,12 +112,13 @@ func (c *contest) won(empty bool) {
 // lost is told whether this server has just been adopting markers, and whether those were a crowd's.
 func (c *contest) lost(adopting, forCrowd bool) reaction {
 	c.losses++
+	c.setbacks++
 	c.lastLoss = c.now
 	needed := adopting || c.since(c.lastForward) < busyGap
 	// Several servers may be needed at once, and a slow store leaves them no time to fight it out.
 	preferred := c.busy() || (needed && !c.writes.slow())
 	switch {
-	case !preferred || c.losses > maxPreferredLosses || (c.losses > maxCrowdLosses && forCrowd):
+	case !preferred || c.setbacks > maxPreferredLosses || (c.setbacks > maxCrowdLosses && forCrowd):
 		return yield
 	case c.losses == announceLosses:
 		return announceAndRace
@@ -150,12 +157,12 @@ func (c *contest) arrived(from origin, idle bool) reaction {
 		c.lastForward = c.now
 		if c.losses > 0 && c.since(c.lastLoss) > busyGap && !c.writes.slow() {
 			// The yield ends too. Only a loser announces, so nobody would commit during the rest of it.
-			c.losses = 0
+			c.losses, c.setbacks = 0, 0
 			c.yieldUntil = time.Time{}
 		}
 	case from == local && c.losses > 0 && c.wins == 0 && idle:
 		// Someone else was winning a moment ago, and probably still is.
-		c.losses = 1
+		c.losses, c.setbacks = 1, 1
 		return yield
 	}
 	return raceOn
@@ -170,7 +177,7 @@ func (c *contest) awaitsAdoption(read Head, announced bool) bool {
 	if !announced || c.losses == 0 || !before.Known() || read.Index.Swaps < before.Index.Swaps+steadySwaps {
 		return false
 	}
-	c.losses = 1
+	c.losses, c.setbacks = 1, 1
 	return true
 }
 

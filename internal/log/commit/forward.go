@@ -2,11 +2,14 @@ package commit
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/cluster"
@@ -15,6 +18,7 @@ import (
 
 const (
 	commitCall = "commit"
+	warnCall   = "commit-soon"
 
 	// A committer that does not answer pings is given up by the [cluster.Watchdog]. One
 	// that answers them but commits nothing is given up after forwardTimeout, plus the
@@ -42,16 +46,8 @@ func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, kno
 	self := s.config.Peers.Self()
 	var tried []cluster.Member
 	for {
-		var (
-			head Head
-			err  error
-		)
 		to := s.nextCommitter(repo, tried)
-		if to == self {
-			head, err = s.commit(ctx, repo, known, &request{proposal: p})
-		} else {
-			head, err = s.forwardOrGather(ctx, route{repo, to}, p, known)
-		}
+		head, err := s.deliverOrGather(ctx, route{repo, to}, p, known)
 		if err == nil || ctx.Err() != nil || s.ctx.Err() != nil {
 			return head, to, err
 		}
@@ -67,6 +63,31 @@ func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, kno
 	}
 }
 
+// Warn tells the committer that a proposal is about to come, unless it has lately had one from here. Known must be.
+func (s *Service) Warn(ctx context.Context, repo wal.Repo, known Head) {
+	to := s.nextCommitter(repo, nil)
+	if to == s.config.Peers.Self() {
+		_ = s.handle(repo, warning{known}) // The proposal will meet any error.
+	} else if hint := s.hint(route{repo, to}, known); hint.Known() {
+		ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+		defer cancel()
+		_, _ = s.config.Peers.Call(ctx, to, warnCall, commitCallOf(repo, hint, parcel{}))
+	}
+}
+
+func (s *Service) serveWarning(_ context.Context, _ cluster.Member, body []byte) ([]byte, error) {
+	repo, known, _, err := parseCommitCall(body)
+	if err != nil || !known.Known() {
+		return nil, err
+	}
+	return nil, s.handle(repo, warning{known})
+}
+
+// IsFirst reports whether this server is the first that [Service.Submit] would try.
+func (s *Service) IsFirst(repo wal.Repo) bool {
+	return s.nextCommitter(repo, nil) == s.config.Peers.Self()
+}
+
 func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.Member {
 	if len(tried) < maxForwards {
 		for _, m := range s.config.Peers.Rank(string(repo)) {
@@ -78,25 +99,42 @@ func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.M
 	return s.config.Peers.Self()
 }
 
-// forward sends a run of proposals, and returns a head that includes them all.
-func (s *Service) forward(ctx context.Context, to cluster.Member, repo wal.Repo, proposals []byte, known Head) (Head, error) {
+// forward is deliver for a peer.
+func (s *Service) forward(ctx context.Context, r route, p parcel, known Head) (Head, error) {
+	body, to := commitCallOf(r.repo, s.hint(r, known), p), r.to
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timeout := min(s.config.Watchdog.Stretch(forwardTimeout), maxForwardTimeout) + time.Duration(len(proposals))*time.Second/slowBytesPerSecond
-	defer s.giveUpAfter(ctx, timeout, route{repo, to}, cancel)()
+	timeout := min(s.config.Watchdog.Stretch(forwardTimeout), maxForwardTimeout) + time.Duration(len(body))*time.Second/slowBytesPerSecond
+	defer s.giveUpAfter(ctx, timeout, r, cancel)()
 	watch := s.config.Watchdog.Watch
 	if s.answers.steady() {
 		watch = s.config.Watchdog.WatchClosely
 	}
 	defer watch(to, cancel)()
 
-	reply, err := s.config.Peers.Call(ctx, to, commitCall, commitCallOf(repo, s.hint(route{repo, to}, known), proposals))
+	reply, err := s.config.Peers.Call(ctx, to, commitCall, body)
 	if err != nil {
 		return Head{}, err
 	}
 	s.config.Watchdog.Heard(to)
 	s.answers.add()
-	return ParseHead(reply)
+	took, n := binary.Uvarint(reply)
+	if n <= 0 {
+		return Head{}, errors.New("malformed answer to a commit call")
+	}
+	if took > 0 {
+		s.mu.Lock()
+		s.peersSwaps.average(time.Duration(took))
+		s.mu.Unlock()
+	}
+	return ParseHead(reply[n:])
+}
+
+// SwapTime returns how long a peer's swap usually takes.
+func (s *Service) SwapTime() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.peersSwaps.time
 }
 
 // hint returns the head to send along with proposals. Its header saves a new committer a read.
@@ -137,7 +175,11 @@ func (s *streak) steady() bool {
 }
 
 func (s *Service) serveCommit(ctx context.Context, _ cluster.Member, body []byte) ([]byte, error) {
-	repo, known, proposals, err := parseCommitCall(body)
+	repo, known, p, err := parseCommitCall(body)
+	requests := p.requests(forwarded)
+	if err == nil && len(requests) == 0 {
+		err = errors.New("no proposal")
+	}
 	if err != nil {
 		return nil, fmt.Errorf("malformed commit call: %w", err)
 	}
@@ -145,32 +187,40 @@ func (s *Service) serveCommit(ctx context.Context, _ cluster.Member, body []byte
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.storage.AfterSilence(cancel)()
-	var requests []*request
-	for _, p := range proposals {
-		requests = append(requests, &request{proposal: p, origin: forwarded})
-	}
 	head, err := s.commit(ctx, repo, known, requests...)
-	return head.AppendTo(nil), err
+	return head.AppendTo(binary.AppendUvarint(nil, uint64(head.took))), err
 }
 
-func commitCallOf(repo wal.Repo, known Head, proposals []byte) []byte {
-	return append(wal.AppendField(wal.AppendField(nil, []byte(repo)), known.AppendTo(nil)), proposals...)
+// commitCallOf returns three fields, and then any proposals: the repository, the head, and any stored record.
+func commitCallOf(repo wal.Repo, known Head, p parcel) []byte {
+	var stored []byte
+	if p.stored != nil {
+		stored, _ = cbor.Marshal(p.stored) // It has no type that could fail.
+	}
+	parts := [][]byte{wal.AppendField(wal.AppendField(wal.AppendField(nil, []byte(repo)), known.AppendTo(nil)), stored)}
+	for _, proposal := range p.proposals {
+		parts = append(parts, proposal.Bytes)
+	}
+	return slices.Concat(parts...)
 }
 
-func parseCommitCall(body []byte) (repo wal.Repo, known Head, proposals []wal.Proposal, err error) {
-	name, rest, err := wal.CutField(body)
-	if err != nil {
-		return repo, known, nil, err
+func parseCommitCall(body []byte) (repo wal.Repo, known Head, p parcel, err error) {
+	var fields [3][]byte
+	for i := range fields {
+		if fields[i], body, err = wal.CutField(body); err != nil {
+			return repo, known, p, err
+		}
 	}
-	hint, rest, err := wal.CutField(rest)
-	if err != nil {
-		return repo, known, nil, err
+	repo, errRepo := wal.ParseRepo(string(fields[0]))
+	known, errHead := ParseHead(fields[1])
+	if len(fields[2]) == 0 {
+		p.proposals, err = wal.ParseProposals(body)
+		return repo, known, p, errors.Join(errRepo, errHead, err)
 	}
-	repo, errRepo := wal.ParseRepo(string(name))
-	known, errHead := ParseHead(hint)
-	proposals, err = wal.ParseProposals(rest)
-	if err == nil && len(proposals) == 0 {
-		err = errors.New("no proposal")
+	p.stored = new(storedRecord)
+	err = cbor.Unmarshal(fields[2], p.stored)
+	if r := p.stored.Record; err == nil && (!r.Link(repo).Valid() || r.Entries == 0 || r.Closes > 0 || r.Carried != nil) {
+		err = errors.New("malformed record")
 	}
-	return repo, known, proposals, errors.Join(errRepo, errHead, err)
+	return repo, known, p, errors.Join(errRepo, errHead, err)
 }

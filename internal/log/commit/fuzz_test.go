@@ -32,12 +32,14 @@ func FuzzHead(f *testing.F) {
 // A call that is taken must make a record that every replica can read.
 func FuzzCommitCall(f *testing.F) {
 	for _, known := range []Head{{}, sampleHead()} {
-		body := wal.AppendField(wal.AppendField(nil, []byte(testRepo)), known.AppendTo(nil))
-		f.Add(append(body, proposalOf(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/x"}}}, Inline: []byte("pack")}).Bytes...))
+		push := proposalOf(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/x"}}}, Inline: []byte("pack")})
+		f.Add(commitCallOf(testRepo, known, parcel{proposals: []wal.Proposal{push}}))
+		f.Add(commitCallOf(testRepo, known, parcel{stored: &storedRecord{Record: sampleHead().Index.Tail[0]}}))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		repo, _, proposals, err := parseCommitCall(body)
-		if err != nil {
+		repo, _, p, err := parseCommitCall(body)
+		proposals := p.proposals
+		if err != nil || len(proposals) == 0 {
 			return
 		}
 		record, data := wal.NewRecord(0, proposals)

@@ -4,17 +4,22 @@ import (
 	"context"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A call costs the committer far more than the small proposal in it, and adding servers does
-// not help with that. So once a log's records have crowdedEntries, which is about 1,500 a second,
-// a server holds its small proposals for gatherTime, and sends them in one call.
+// A call costs the committer far more than the small proposal in it, and all their bytes would cross its one link.
+// Adding servers helps with neither. So a server that has many proposals under way gathers the next, and sends them
+// in one call. If they are many bytes it writes their record itself, and sends only the link.
 const (
-	crowdedEntries   = 48
-	gatherTime       = 10 * time.Millisecond
-	maxGatheredBytes = 1 << 20
+	// manyUnderWay is about 600 a second on one server.
+	manyUnderWay = 32
+	// Proposals are gathered for gatherTime for each server, so that an index gets up to 250 records a second.
+	gatherTime                   = 4 * time.Millisecond
+	minGatherTime, maxGatherTime = 10 * time.Millisecond, 50 * time.Millisecond
+	// MinStoredBytes is the least size of a record that its proposer writes.
+	MinStoredBytes = 64 << 10
 )
 
 // A route is the way of one repository's proposals to one committer.
@@ -23,24 +28,61 @@ type route struct {
 	to   cluster.Member
 }
 
-// A sharedCall forwards several proposals. Its result is set when done is closed.
+// An outbox has the small proposals that are under way on a route.
+type outbox struct {
+	underWay int
+	// next, unless nil, is the call that leaves next.
+	next *sharedCall
+}
+
+// A sharedCall delivers several proposals. Its result is set when done is closed.
 type sharedCall struct {
-	proposals []byte
+	proposals []wal.Proposal
+	bytes     int
+	known     Head
 	done      chan struct{}
 	result
 }
 
-func (h Head) crowded() bool {
-	return h.Known() && len(h.Index.Tail) > 0 && h.Index.Tail[len(h.Index.Tail)-1].Entries >= crowdedEntries
+// A storedRecord is one that its proposer has written. Its committer never sees the entries.
+type storedRecord struct {
+	_      struct{} `cbor:",toarray"`
+	Record wal.RecordRef
+	Write  wal.Write
 }
 
-func (s *Service) forwardOrGather(ctx context.Context, r route, p wal.Proposal, known Head) (Head, error) {
+// A parcel is what one call brings to a committer: proposals, or else a record.
+type parcel struct {
+	proposals []wal.Proposal
+	stored    *storedRecord
+}
+
+func (p parcel) requests(from origin) (requests []*request) {
+	if p.stored != nil {
+		return []*request{{stored: p.stored, origin: from}}
+	}
+	for _, proposal := range p.proposals {
+		requests = append(requests, &request{proposal: proposal, origin: from})
+	}
+	return requests
+}
+
+// deliver returns a head that includes the parcel. For a stored record it is unknown if the committer has declined that.
+func (s *Service) deliver(ctx context.Context, r route, p parcel, known Head) (Head, error) {
+	if r.to == s.config.Peers.Self() {
+		return s.commit(ctx, r.repo, known, p.requests(local)...)
+	}
+	return s.forward(ctx, r, p, known)
+}
+
+func (s *Service) deliverOrGather(ctx context.Context, r route, p wal.Proposal, known Head) (Head, error) {
 	var call *sharedCall
-	if known.crowded() && len(p.Bytes) <= wal.MaxInlinePackBytes {
-		call = s.gather(r, p)
+	if p.IsPush && len(p.Files) == 0 && len(p.Bytes) <= wal.MaxInlinePackBytes && known.Known() {
+		call = s.join(r, p, known)
+		defer s.leave(r)
 	}
 	if call == nil {
-		return s.forward(ctx, r.to, r.repo, p.Bytes, known)
+		return s.deliver(ctx, r, parcel{proposals: []wal.Proposal{p}}, known)
 	}
 	select {
 	case <-call.done:
@@ -50,25 +92,63 @@ func (s *Service) forwardOrGather(ctx context.Context, r route, p wal.Proposal, 
 	}
 }
 
-// gather adds a proposal to the call that leaves next, or returns nil if that is full.
-func (s *Service) gather(r route, p wal.Proposal) *sharedCall {
+// join counts a proposal as under way. If many are, it adds it to the call that leaves next, and returns that.
+func (s *Service) join(r route, p wal.Proposal, known Head) *sharedCall {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	call := s.gathering[r]
-	if call == nil {
-		call = &sharedCall{done: make(chan struct{})}
-		s.gathering[r] = call
-		time.AfterFunc(gatherTime, func() {
-			defer close(call.done)
-			s.mu.Lock()
-			delete(s.gathering, r)
-			s.mu.Unlock()
-			call.head, call.err = s.forward(s.ctx, r.to, r.repo, call.proposals, Head{})
-		})
+	box := s.outboxes[r]
+	if box == nil {
+		box = new(outbox)
+		s.outboxes[r] = box
 	}
-	if len(call.proposals) >= maxGatheredBytes {
+	box.underWay++
+	if box.underWay <= manyUnderWay && box.next == nil {
 		return nil
 	}
-	call.proposals = append(call.proposals, p.Bytes...)
+	if box.next == nil || box.next.bytes >= maxRecordBytes {
+		call := &sharedCall{done: make(chan struct{})}
+		box.next = call
+		servers := time.Duration(len(s.config.Peers.Rank(string(r.repo))))
+		time.AfterFunc(min(max(servers*gatherTime, minGatherTime), maxGatherTime), func() {
+			defer close(call.done)
+			s.mu.Lock()
+			if box.next == call {
+				box.next = nil
+			}
+			s.mu.Unlock()
+			call.head, call.err = s.deliverShared(r, call)
+		})
+	}
+	call := box.next
+	call.proposals = append(call.proposals, p)
+	call.bytes += len(p.Bytes)
+	call.known = known
 	return call
+}
+
+func (s *Service) leave(r route) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	box := s.outboxes[r]
+	box.underWay--
+	if box.underWay == 0 {
+		delete(s.outboxes, r)
+	}
+}
+
+// deliverShared falls back on the proposals themselves, which a committer can announce, or put in a record of a later generation.
+func (s *Service) deliverShared(r route, call *sharedCall) (Head, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*maxForwardTimeout) // No proposer waits so long.
+	defer cancel()
+	if call.bytes >= MinStoredBytes {
+		record, data := wal.NewRecord(call.known.Index.Generation, call.proposals)
+		s.config.OnStored(record.Link(r.repo).Key, data)
+		if write, _, err := s.storeOf(r.repo, bucket.HedgeIf(true)).putRecord(ctx, record, data); err == nil {
+			head, err := s.deliver(ctx, r, parcel{stored: &storedRecord{Record: record, Write: write}}, call.known)
+			if err != nil || head.Known() {
+				return head, err
+			}
+		}
+	}
+	return s.deliver(ctx, r, parcel{proposals: call.proposals}, call.known)
 }

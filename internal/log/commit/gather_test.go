@@ -8,52 +8,100 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// submitBeside submits proposals at once, through a server whose last record had so many entries.
-// The first caller gives up before its proposal can have left.
-func (s *server) submitBeside(entries int, proposals int) {
-	known := Head{Index: &wal.Index{Tail: []wal.RecordRef{{Entries: uint64(entries)}}}}
+// submitMany submits pushes at once. The first to be gathered gives up before it can have left.
+func (s *server) submitMany(pushes, size int) {
+	known := s.w.head()
 	var all sync.WaitGroup
-	for i := range proposals {
+	for i := range pushes {
 		all.Go(func() {
 			time.Sleep(time.Duration(i) * time.Microsecond)
-			ctx, cancel := context.WithTimeout(s.w.Context(), time.Millisecond+time.Duration(i)*time.Minute)
+			patience := time.Minute
+			if i == manyUnderWay {
+				patience = time.Millisecond
+			}
+			ctx, cancel := context.WithTimeout(s.w.Context(), patience)
 			defer cancel()
-			p := newPush(1000, nil)
+			p := newPush(size, nil)
 			head, _, err := s.Submit(ctx, testRepo, p, known)
-			if i > 0 && (err != nil || !slices.Contains(s.w.logOf(head), p.ID)) {
-				s.w.Errorf("proposal %d is not in the head that it got: %v", i, err)
+			if i != manyUnderWay && (err != nil || !slices.Contains(s.w.logOf(head), p.ID)) {
+				s.w.Errorf("push %d is not in the head that it got: %v", i, err)
 			}
 		})
 	}
 	all.Wait()
 }
 
-func TestProposalsShareACallOnlyWhenTheLogIsCrowded(t *testing.T) {
-	const proposals = 100 // More than an index carries, so two swaps commit them.
-	for entries, want := range map[int]int64{crowdedEntries - 1: proposals, crowdedEntries: 1} {
+const gathered = 10
+
+func TestPushesShareACallOnceManyAreUnderWay(t *testing.T) {
+	for size, throughCommitter := range map[int]int{100: manyUnderWay + gathered, MinStoredBytes / gathered: manyUnderWay} {
 		inWorld(t, 2, func(w *world) {
-			var calls atomic.Int64
+			var calls, proposals atomic.Int64
 			committer := w.servers[0]
 			committer.Handle(commitCall, func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error) {
+				_, _, p, _ := parseCommitCall(body)
 				calls.Add(1)
+				proposals.Add(int64(len(p.proposals)))
 				return committer.serveCommit(ctx, from, body)
 			})
 			committer.warmUp()
-			w.servers[1].submitBeside(entries, proposals)
-			if calls.Load() != want {
-				t.Errorf("after a record of %d entries: %d calls, want %d", entries, calls.Load(), want)
+			w.servers[1].submitMany(manyUnderWay+gathered, size)
+			if calls.Load() != manyUnderWay+1 || proposals.Load() != int64(throughCommitter) {
+				t.Errorf("pushes of %d bytes: %d calls with %d proposals, want %d with %d", size, calls.Load(), proposals.Load(), manyUnderWay+1, throughCommitter)
 			}
 		})
 	}
 }
 
 func TestSharedCallPassesOverASilentCommitter(t *testing.T) {
-	inWorld(t, 3, func(w *world) {
-		w.servers[0].silent.Store(true)
-		w.servers[2].submitBeside(crowdedEntries, 10)
+	for _, size := range []int{100, MinStoredBytes / gathered} {
+		inWorld(t, 3, func(w *world) {
+			w.servers[0].silent.Store(true)
+			w.servers[2].submitMany(manyUnderWay+gathered, size)
+		})
+	}
+}
+
+func TestStoredRecordThatMayNotBeLinkedIsReplaced(t *testing.T) {
+	for name, spoil := range map[string]func(w *world, key string){
+		"a rollback removes it": func(w *world, key string) { must(0, w.bucket.Delete(w.Context(), key)) },
+		"its generation closes": func(w *world, _ string) { w.servers[0].submit(proposalOf(wal.Entry{Condemn: &wal.Condemn{}})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 2, func(w *world) {
+				w.servers[0].warmUp()
+				var stored string
+				w.servers[1].once(is(buckettest.Put), func(_ context.Context, call buckettest.Call, apply func() error) error {
+					defer spoil(w, call.Key)
+					stored = call.Key
+					return apply()
+				})
+				w.servers[1].submitMany(manyUnderWay+gathered, MinStoredBytes/gathered)
+				if stored == "" || slices.ContainsFunc(w.head().Index.Tail, func(r wal.RecordRef) bool { return r.Link(testRepo).Key == stored }) {
+					t.Errorf("the receiver's record is %q, want one that the index does not link", stored)
+				}
+			})
+		})
+	}
+}
+
+func TestCommitterThatYieldsDeclinesAStoredRecord(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.servers[1].peerless.Store(true)
+		defer w.servers[0].keepBusy()()
+		ctx, cancel := context.WithCancel(w.Context())
+		defer cancel()
+		record, data := wal.NewRecord(0, []wal.Proposal{newPush(100, nil)})
+		write, _, err := w.servers[1].storeOf(testRepo, bucket.HedgeIf(false)).putRecord(ctx, record, data)
+		head, err := w.servers[1].commit(ctx, testRepo, w.head(), &request{stored: &storedRecord{Record: record, Write: must(write, err)}})
+		if err != nil || head.Known() {
+			t.Errorf("got %+v, %v; want the record declined", head.Index, err)
+		}
 	})
 }

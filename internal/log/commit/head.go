@@ -22,6 +22,8 @@ type Head struct {
 	Modified time.Time
 
 	encoded []byte
+	// took is how long its swap did, if this server made that.
+	took time.Duration
 }
 
 // Known reports whether h is a head at all.

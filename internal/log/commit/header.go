@@ -92,10 +92,11 @@ func (o HeaderOnly) Parse(data []byte) (Head, error) {
 // decode never calls an index damaged unless all of it was asked for, since a store may give any part of a range.
 func (o HeaderOnly) decode(version bucket.Version, data []byte) (Head, error) {
 	if o.Bytes > 0 && len(data) == o.Bytes {
-		var ok bool
-		if data, ok = wal.CompleteIndex(data, o.recall); !ok {
+		index, stored, ok := wal.CompleteIndex(data, o.recall)
+		if !ok {
 			return Head{}, ErrIncomplete
 		}
+		return Head{Index: index, Version: version, encoded: stored}, nil
 	}
 	index, err := decodeIndex(data)
 	switch {

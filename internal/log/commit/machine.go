@@ -39,7 +39,7 @@ type machine struct {
 	announcer *announcer
 }
 
-// An event is something that has happened: an [arrival], an [alarm], or a [call] that has ended.
+// An event is something that has happened: an [arrival], a [warning], an [alarm], or a [call] that has ended.
 type event interface{ apply(m *machine) }
 
 // An action is for the driver to do, in order: a [start], an [answer], a [publish] or a [retire].
@@ -204,15 +204,29 @@ func (a arrival) apply(m *machine) {
 	m.lastActive = m.now
 	for _, r := range a.requests {
 		idle := !m.waiting.any() && !m.swapping
-		if !m.waiting.add(r) {
+		if !m.waiting.add(m.repo, r) {
 			continue
 		}
-		if r.files != nil {
+		if r.files != nil && r.files.writes == nil {
 			m.start(&readTags{request: r, keys: r.files.keys})
 		}
 		if r.checkpoint == nil {
 			m.react(m.contest.arrived(r.origin, idle))
 		}
+	}
+}
+
+// A warning says that a request is about to arrive. A new committer makes its reads meanwhile.
+type warning struct{ known Head }
+
+func (w warning) apply(m *machine) {
+	arrival{known: w.known}.apply(m)
+	switch {
+	case !m.contest.newcomer() || m.calls > 0:
+	case m.head.Index.Abridged:
+		m.read()
+	default:
+		m.readBackRecords()
 	}
 }
 
@@ -281,7 +295,10 @@ func (r *readIndex) apply(m *machine) {
 	if m.contest.lostUntold(r.known, r.head, len(landed) > 0) {
 		m.lose()
 	}
-	if markers := m.waiting.markers(m.now); m.contest.awaitsAdoption(r.head, len(markers) > 0) {
+	// A proposal that came as the yield ended has no marker yet. Were it to race, a crowd would change its committer every second.
+	markers := m.waiting.markers(m.now)
+	joinsCrowd := r.head.Index.ForCrowd && len(m.waiting.proposals()) > 0
+	if m.contest.awaitsAdoption(r.head, len(markers) > 0 || joinsCrowd) {
 		m.announcer.remind(markers)
 		m.react(yield)
 	}

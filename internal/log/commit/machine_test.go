@@ -158,3 +158,17 @@ func TestOnlyAChosenCommitterRacesOn(t *testing.T) {
 		}
 	}
 }
+
+func TestCommitterThatWinsOnlySwapsThatLinkNothingYields(t *testing.T) {
+	for empty, want := range map[bool]reaction{true: yield, false: raceOn} {
+		c := contest{step: &step{now: time.Unix(1e9, 0)}, writes: &estimate{writeTime}}
+		var got reaction
+		for range maxCrowdLosses + 1 {
+			c.won(empty)
+			got = c.lost(true, true)
+		}
+		if got != want {
+			t.Errorf("after wins and losses in turn, with empty swaps %v: reaction %d, want %d", empty, got, want)
+		}
+	}
+}

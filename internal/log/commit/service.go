@@ -53,6 +53,8 @@ type Config struct {
 	// OnRecord is called for each record as it is sent to the bucket, so that replicas can
 	// have it by the time it is committed, if it ever is.
 	OnRecord func(repo wal.Repo, key string, data []byte)
+	// OnStored takes its place for a record that this server writes for another to link.
+	OnStored func(key string, data []byte)
 	// OnCommit is called for each swap that this server wins.
 	OnCommit func(repo wal.Repo, head Head, added Added)
 }
@@ -77,19 +79,22 @@ type Service struct {
 
 	mu         sync.Mutex
 	committers map[wal.Repo]*committer
-	gathering  map[route]*sharedCall
+	// peersSwaps is how long the swaps take that peers make for this server.
+	peersSwaps estimate
+	outboxes   map[route]*outbox
 }
 
 // New returns a Service that answers its peers' calls.
 func New(config Config) *Service {
 	s := &Service{
 		config: config, metrics: newMetrics(config.Metrics), nonce: wal.NewNonce(),
-		committers: map[wal.Repo]*committer{}, gathering: map[route]*sharedCall{},
+		committers: map[wal.Repo]*committer{}, outboxes: map[route]*outbox{}, peersSwaps: estimate{firstWriteTime},
 	}
 	s.storage = bucket.Monitored(config.Bucket)
 	s.config.Bucket = s.storage
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	config.Peers.Handle(commitCall, s.serveCommit)
+	config.Peers.Handle(warnCall, s.serveWarning)
 	config.Peers.Handle(slowCall, s.serveSlow)
 	return s
 }
@@ -111,7 +116,7 @@ func (s *Service) Close() {
 // and returns a head from which the caller can see whether it did. Applied is a
 // recent head of the log from which the checkpoint was made, and files is the keys that were written for it.
 func (s *Service) Install(ctx context.Context, repo wal.Repo, checkpoint wal.Checkpoint, applied Head, files ...string) (Head, error) {
-	return s.commit(ctx, repo, applied, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint(), files: uploaded(files)})
+	return s.commit(ctx, repo, applied, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint(), files: uploaded(files, "")})
 }
 
 // Leading reports whether this server has been winning the repository's swaps.
@@ -134,13 +139,8 @@ func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, request
 		r.ctx = ctx
 		r.done = done
 	}
-	for {
-		if err := s.ctx.Err(); err != nil {
-			return Head{}, err
-		}
-		if s.committerOf(repo).handle(arrival{requests, known}) {
-			break
-		}
+	if err := s.handle(repo, arrival{requests, known}); err != nil {
+		return Head{}, err
 	}
 	for range requests {
 		select {
@@ -158,6 +158,16 @@ func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, request
 		}
 	}
 	return latest, nil
+}
+
+// handle gives an event to the repository's committer, which it starts if need be.
+func (s *Service) handle(repo wal.Repo, e event) error {
+	for s.ctx.Err() == nil {
+		if s.committerOf(repo).handle(e) {
+			return nil
+		}
+	}
+	return s.ctx.Err()
 }
 
 // peek returns the repository's committer, or nil.

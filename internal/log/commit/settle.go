@@ -163,15 +163,18 @@ type fileSet struct {
 	reading   bool
 }
 
-// uploaded returns the set of files that someone else has written, or nil if there are none.
-func uploaded(keys []string) *fileSet {
-	if len(keys) == 0 {
+// uploaded returns the set of files that someone else has written, or nil if there are none. Tag is as in a [wal.Proposal].
+func uploaded(keys []string, tag bucket.Tag) *fileSet {
+	switch {
+	case len(keys) == 0:
 		return nil
+	case tag != "":
+		return written(bucket.Link{Key: keys[0]}, wal.Write{Tag: tag})
 	}
 	return &fileSet{keys: keys}
 }
 
-// written returns the set of one file that this committer has written.
+// written returns the set of one file whose write is known.
 func written(link bucket.Link, w wal.Write) *fileSet {
 	f := &fileSet{keys: []string{link.Key}, writes: map[string]wal.Write{link.Key: w}}
 	if w.Nonce != "" {

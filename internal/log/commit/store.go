@@ -71,7 +71,7 @@ func (s store) count(a *attempt, err error) {
 	}
 	s.metrics.swaps.Inc()
 	for _, b := range a.batches {
-		s.metrics.entries.Add(float64(len(b.requests)))
+		s.metrics.entries.Add(float64(b.entries()))
 	}
 	if b := a.carried; b != nil {
 		s.metrics.entries.Add(float64(len(b.requests)))

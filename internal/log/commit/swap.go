@@ -40,6 +40,7 @@ type swap struct {
 func (m *machine) swap() {
 	a := attempt{index: m.head.Index.Next()}
 	a.index.Format = max(a.index.Format, m.format())
+	a.index.ForCrowd = m.announcer.forCrowd(m.contest)
 	m.settler.update(a.index)
 	if refused := m.waiting.link(&a, m.settler.settled, m.mayCarry()); len(refused) > 0 {
 		m.waiting.finish(result{head: m.answerHead()}, refused...)
@@ -60,12 +61,16 @@ func (m *machine) swap() {
 	})
 }
 
-// awaitsReadBack holds a busy committer's swap for a read-back that would let go of a record, but only until half a write after
-// the last swap. That costs a push about 3 ms. Without it each record is in three versions of the index and not two,
-// and TestFleet writes too many bytes. See journal/decisions/one-way-to-commit.md.
+// manyWaiting proposals would lose more by a pause between two swaps than the bytes that it saves are worth.
+const manyWaiting = 8
+
+// awaitsReadBack holds a busy committer's swap for a read-back, but only until half a write after the last swap.
+// One of files saves their entries a whole swap. One of a record leaves that in two versions of the index and not three,
+// without which TestFleet writes too many bytes. See journal/decisions/loop-at-its-floor.md.
 func (m *machine) awaitsReadBack() bool {
 	uncontested := m.contest.smooth() && m.since(m.announcer.lastFound) > eagerTime // In a pause, a server that has announced might win.
-	return uncontested && m.settler.settling(m.head) && !m.due(m.contest.lastWin.Add(m.writes.time/2))
+	worthIt := m.settler.fileReads > 0 || (m.settler.settling(m.head) && len(m.waiting.queue) < manyWaiting)
+	return uncontested && worthIt && !m.due(m.contest.lastWin.Add(m.writes.time/2))
 }
 
 // needsVersion reports whether something waits for a swap, even for one that links nothing.
@@ -150,6 +155,7 @@ func (w *swap) commit(m *machine) {
 	}
 	var added Added
 	head := w.head.stored()
+	head.took = max(w.took, w.recordTook)
 	for _, b := range w.batches {
 		m.settler.wrote(b.record, b.write())
 		added.RecordBytes += b.record.Size

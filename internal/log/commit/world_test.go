@@ -102,7 +102,7 @@ func newServer(w *world, name string) *server {
 	})
 	s.Service = New(Config{
 		Bucket: store, Peers: s, Watchdog: cluster.NewWatchdog(w.Context(), s), Log: slog.New(slog.DiscardHandler),
-		OnRecord: func(wal.Repo, string, []byte) {}, OnCommit: func(wal.Repo, Head, Added) {},
+		OnRecord: func(wal.Repo, string, []byte) {}, OnStored: func(string, []byte) {}, OnCommit: func(wal.Repo, Head, Added) {},
 	})
 	return s
 }

@@ -34,6 +34,8 @@ const (
 	// readGap is the least time between two reads of one index that are in flight together,
 	// or beyond a server's share. It bounds their rate, and what sharing adds to a wait.
 	readGap = 3 * time.Millisecond
+	// callGap takes its place for a call to the root of a small fleet, where the read waits for a gap in any case.
+	callGap = time.Millisecond
 	// DefaultDirectReads is the default of [Config.DirectReads]. The one server that reads for
 	// the others adds a read in each readGap, which makes 1,000 a second.
 	DefaultDirectReads = 660
@@ -121,11 +123,9 @@ type Reader struct {
 	dated   commit.Head
 	datedAt time.Time
 	router  router
-	// owed is what callers of OwnHead wait for, oldest first. All but the last have been sent.
-	owed []*ownRead
-	// lastOwn is when a read was last sent for them alone.
-	lastOwn    time.Time
-	lastAnswer ownAnswer
+	// lastRecord is the key of the last that was noted.
+	lastRecord string
+	ownReading
 }
 
 // A Read is one read of the index.
@@ -172,7 +172,7 @@ func (r *Reader) nextWithinLocked(hops int) *Read {
 	read := &Read{reader: r, hops: hops, done: make(chan struct{})}
 	r.next = read
 	if r.ctx.Err() == nil {
-		wait := r.gapLocked()
+		wait := r.gapLocked(hops)
 		r.service.config.Work.Go(func() {
 			guard.GrowStack()
 			wait()
@@ -238,15 +238,16 @@ func (r *Reader) Dated() commit.Head {
 }
 
 // gapLocked returns how to wait until a read may be sent.
-func (r *Reader) gapLocked() (wait func()) {
+func (r *Reader) gapLocked(hops int) (wait func()) {
 	if len(r.sent) == 0 && r.router.withinShare() {
 		return func() {}
 	}
-	since := time.Since(r.lastSent)
-	if len(r.sent) <= eagerReads {
-		return func() { time.Sleep(readGap - since) }
+	since, least := time.Since(r.lastSent), r.router.gap(hops)
+	excess := len(r.sent) - eagerReads*int(readGap/least)
+	if excess <= 0 {
+		return func() { time.Sleep(least - since) }
 	}
-	gap, oldest := readGap<<min(len(r.sent)-eagerReads, maxGapDoublings), r.sent[0]
+	gap, oldest := readGap<<min(excess, maxGapDoublings), r.sent[0]
 	return func() {
 		select {
 		case <-time.After(gap - since):
@@ -272,6 +273,8 @@ func (r *Reader) send(read *Read) {
 	}
 	hedge := bucket.HedgeIf(r.router.mayHedge())
 	via, shared := r.router.choose(read.hops)
+	// If the head has the last record that was sent here, the index is unchanged, or has a record that was not sent.
+	fed := known.Known() && !known.Index.Carries(r.repo, r.lastRecord)
 	var own *ownRead
 	if !shared {
 		own = r.takeOwnLocked(read)
@@ -283,7 +286,7 @@ func (r *Reader) send(read *Read) {
 		err  error
 	)
 	var header commit.HeaderOnly
-	if recall := r.service.config.Recall; recall != nil {
+	if recall := r.service.config.Recall; recall != nil && fed {
 		header = commit.HeaderAfter(known, func(record wal.RecordRef) ([]byte, bool) { return recall(r.repo, record) })
 	}
 	sent := time.Now()
@@ -331,6 +334,7 @@ func (r *Reader) answer(read *Read, known, head commit.Head, took time.Duration,
 		r.lastAnswered = time.Now()
 		r.confirmedAt = read.sentAt
 		r.router.readTime = took
+		r.pace.note(head.Index.Position)
 		if !head.Modified.IsZero() && head.Version != r.dated.Version {
 			r.dated = head
 			r.datedAt = r.lastAnswered

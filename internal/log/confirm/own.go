@@ -8,10 +8,29 @@ import (
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
-// maxOwnAge bounds how long after it was sent an earlier read can serve, however slow it was.
-const maxOwnAge = 100 * time.Millisecond
+const (
+	// maxOwnAge bounds how long after it was sent an earlier read can serve.
+	maxOwnAge = 100 * time.Millisecond
+	// A log's pace is measured over paceTime.
+	paceTime = 500 * time.Millisecond
+)
+
+// ownReading is a Reader's state for the reads that no peer may make.
+type ownReading struct {
+	// owed is what callers of OwnHead wait for, oldest first. All but the last have been sent.
+	owed []*ownRead
+	// lastOwn is when a read was last sent for them alone, and lastToBucket when one was for anyone.
+	lastOwn, lastToBucket time.Time
+	lastAnswer            ownAnswer
+	pace                  pace
+	// lastExpected is when this server last expected a swap of its own entries, and timed when it last sent a read for one.
+	lastExpected, timed time.Time
+	// nextSwapTime is zero unless the next record should have an entry of this server.
+	nextSwapTime time.Duration
+}
 
 // An ownRead is a read that no peer may make, or answer for by a later one.
 type ownRead struct {
@@ -22,28 +41,100 @@ type ownRead struct {
 	err  error
 }
 
+// A pace is how fast the log has lately grown.
+type pace struct {
+	since     time.Time
+	position  wal.Position
+	perSecond float64
+}
+
+func (p *pace) note(position wal.Position) {
+	if took := time.Since(p.since); took >= paceTime {
+		*p = pace{time.Now(), position, float64(position-min(position, p.position)) / took.Seconds()}
+	}
+}
+
+// ExpectSwap says that another server's swap, with an entry of this one, should end after so long. A read is timed
+// to end with it, since a write lands well before it is answered. If that is too early, [Reader.OwnHead] reads again.
+func (r *Reader) ExpectSwap(after time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.expectSwapLocked(after)
+}
+
+// ExpectNextSwap is ExpectSwap for the one that begins with the next call of [Reader.NoteRecord].
+func (r *Reader) ExpectNextSwap(takes time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.nextSwapTime = takes
+}
+
+// NoteRecord is told of each record that this server is sent on its way to the bucket.
+func (r *Reader) NoteRecord(key string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lastRecord = key
+	if r.nextSwapTime > 0 {
+		r.expectSwapLocked(r.nextSwapTime)
+	}
+	r.nextSwapTime = 0
+}
+
+func (r *Reader) expectSwapLocked(after time.Duration) {
+	r.lastExpected = time.Now()
+	lead := min(r.lastAnswer.took, after/2)
+	if lead == 0 || r.ctx.Err() != nil {
+		return
+	}
+	r.service.config.Work.Go(func() {
+		clock.Sleep(r.ctx, after-lead)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		switch {
+		case time.Since(r.lastToBucket) <= lead/4:
+			r.timed = r.lastToBucket
+		case r.ownWaitLocked() <= 0:
+			r.timed = time.Now()
+			r.nextWithinLocked(outsideShare)
+		}
+	})
+}
+
 // OwnHead is Next and Head for a caller who takes no peer's word. Any read that this server makes for
 // itself will do. If none comes, one is made as soon as the server's share of ownReads allows.
 // The follower may have a later head already.
 //
 // So will a read that was sent before the call, if enough is true of its head: one that is in flight, or
-// the last, if it was answered within a read's time. Thus a receiver's read can overlap the swap that it checks.
+// the last, if it was sent within maxOwnAge. Thus a receiver's read can overlap the swap that it checks.
 func (r *Reader) OwnHead(ctx context.Context, enough func(commit.Head) bool) (commit.Head, error) {
-	var own *ownRead
-	for {
+	var (
+		own      *ownRead
+		ownDone  <-chan struct{}
+		overdue  <-chan time.Time
+		inFlight time.Time
+	)
+	for first := true; ; first = false {
 		r.mu.Lock()
 		last := r.lastAnswer
+		if first {
+			inFlight = r.timed
+		}
 		r.mu.Unlock()
 		if time.Now().Before(last.expires) && enough(last.head) {
 			return last.head, nil
 		}
-		if own == nil {
+		cost.Of(ctx).Pause()
+		// A read that was timed for the swap will probably do, so it has its usual time before another is sent.
+		if patience := time.Until(inFlight.Add(last.took * 5 / 4)); own == nil && last.sent.Before(inFlight) && patience > 0 {
+			overdue = time.After(patience)
+		} else if own == nil {
 			own = r.nextOwn()
-			cost.Of(ctx).Pause()
+			ownDone, overdue = own.done, nil
 		}
 		select {
 		case <-last.replaced:
-		case <-own.done:
+		case <-overdue:
+		case <-ownDone:
 			return own.head, own.err
 		case <-ctx.Done():
 			return commit.Head{}, ctx.Err()
@@ -53,11 +144,21 @@ func (r *Reader) OwnHead(ctx context.Context, enough func(commit.Head) bool) (co
 	}
 }
 
+// ownWaitLocked returns how long a read outside the share must wait. An entry causes two at most, both on its proposer.
+// So while the log is slow enough, proposers need no shares to stay within ownReads.
+func (r *Reader) ownWaitLocked() time.Duration {
+	if time.Since(r.lastExpected) < paceTime && 2*r.pace.perSecond <= ownReads {
+		return 0
+	}
+	return r.router.ownGap() - time.Since(r.lastOwn)
+}
+
 // An ownAnswer is what the bucket has told this server.
 type ownAnswer struct {
 	head commit.Head
 	// sent is when the read was.
 	sent, expires time.Time
+	took          time.Duration
 	replaced      chan struct{}
 }
 
@@ -68,7 +169,8 @@ func (r *Reader) noteOwnAnswer(head commit.Head, sent time.Time) {
 		return
 	}
 	close(r.lastAnswer.replaced)
-	r.lastAnswer = ownAnswer{head: head, sent: sent, expires: sent.Add(min(2*time.Since(sent), maxOwnAge)), replaced: make(chan struct{})}
+	took := time.Since(sent)
+	r.lastAnswer = ownAnswer{head: head, sent: sent, took: took, expires: sent.Add(maxOwnAge), replaced: make(chan struct{})}
 }
 
 func (r *Reader) nextOwn() *ownRead {
@@ -79,7 +181,7 @@ func (r *Reader) nextOwn() *ownRead {
 	}
 	own := &ownRead{done: make(chan struct{})}
 	r.owed = append(r.owed, own)
-	wait := r.router.ownGap() - time.Since(r.lastOwn)
+	wait := r.ownWaitLocked()
 	if wait <= 0 {
 		r.nextWithinLocked(outsideShare)
 	} else if r.ctx.Err() == nil {
@@ -97,6 +199,7 @@ func (r *Reader) nextOwn() *ownRead {
 
 // takeOwnLocked returns the latest ownRead that a read will serve, if any. That read is about to go to the bucket.
 func (r *Reader) takeOwnLocked(read *Read) *ownRead {
+	r.lastToBucket = read.sentAt
 	if read.hops == outsideShare {
 		r.lastOwn = read.sentAt
 	}

@@ -34,9 +34,34 @@ func TestOwnReadThatOverlapsASwapServesOnlyIfItShowsItAndIsRecent(t *testing.T) 
 		waits(1, 0)
 		w.swap()
 		waits(2, readTime)
-		time.Sleep(readTime)
+		time.Sleep(maxOwnAge - readTime)
 		waits(2, readTime)
 	})
+}
+
+func TestReadThatIsTimedForASwapLeavesNoWaitUnlessItMisses(t *testing.T) {
+	const readTime, swapTime = 10 * time.Millisecond, 30 * time.Millisecond
+	for lands, want := range map[time.Duration]struct {
+		wait  time.Duration
+		reads int64
+	}{swapTime / 2: {time.Millisecond, 1}, swapTime - 2*time.Millisecond: {time.Millisecond + readTime, 2}} {
+		inWorld(t, 1, func(w *world) {
+			s := w.servers[0]
+			s.readTime.Store(int64(readTime))
+			w.swap()
+			s.sees(1)
+			time.Sleep(time.Second)
+			s.reads.Store(0)
+			s.ExpectSwap(swapTime)
+			time.AfterFunc(lands, func() { w.swap() })
+			time.Sleep(swapTime - time.Millisecond)
+			begun := time.Now()
+			head, err := s.OwnHead(w.t.Context(), func(h commit.Head) bool { return h.Index.Swaps == 2 })
+			if took := time.Since(begun); err != nil || head.Index.Swaps != 2 || took != want.wait || s.reads.Load() != want.reads {
+				t.Errorf("the swap lands after %v: got %v after %v and %d reads, want %+v", lands, err, took, s.reads.Load(), want)
+			}
+		})
+	}
 }
 
 func TestPeersOlderIndexIsNotBelieved(t *testing.T) {

@@ -82,6 +82,16 @@ func (r *router) withinShare() bool {
 	return r.direct.count() < share && (r.all.count()/2 < share || time.Since(r.lastDirect) >= maxTrust)
 }
 
+// gap returns the least time between the last read and one that may pass through so many peers.
+func (r *router) gap(hops int) time.Duration {
+	rank := r.config.Peers.Rank(string(r.repo))
+	asksRoot := hops > 0 && !r.withinShare() && len(r.shunned) == 0 && rank[len(rank)-1] != r.config.Peers.Self()
+	if asksRoot && len(rank) <= groupSize {
+		return callGap
+	}
+	return readGap
+}
+
 // ownGap is the least time between two reads that are outside the share.
 func (r *router) ownGap() time.Duration {
 	return time.Second / time.Duration(max(ownReads/len(r.config.Peers.Rank(string(r.repo))), 1))

@@ -13,7 +13,7 @@ const (
 	// MaxIndexBytes bounds an index's header, which is all of it but the bytes of its unsettled records.
 	MaxIndexBytes = 16 << 10
 	// MaxCarryingBytes bounds it with those.
-	MaxCarryingBytes = 256 << 10
+	MaxCarryingBytes = 512 << 10
 	// MaxCarriedBytes bounds the proposals in those records.
 	MaxCarriedBytes = MaxCarryingBytes - MaxIndexBytes - headerBytes
 
@@ -53,6 +53,8 @@ type Index struct {
 	Sum uint64 `cbor:"16,keyasint,omitempty"`
 	// LastKept says that the last record, whose bytes the index has, is kept and not carried.
 	LastKept bool `cbor:"17,keyasint,omitempty"`
+	// ForCrowd says that its writer was committing for many servers that reach no peer. It only spares them a race.
+	ForCrowd bool `cbor:"21,keyasint,omitempty"`
 	// Abridged marks a copy from which records' bytes were left out. No such index is stored, or built on.
 	Abridged bool `cbor:"18,keyasint,omitempty"`
 	// Unsettled is the records of Tail whose bytes follow the header, in order. An abridged copy still lists them.

@@ -28,18 +28,23 @@ func DecodeIndex(data []byte) (*Index, error) {
 	if err != nil {
 		return ix, err
 	}
+	return ix, ix.attach(rest)
+}
+
+// attach gives a header the bytes that follow it.
+func (ix *Index) attach(rest []byte) error {
 	for _, u := range ix.Unsettled {
 		if ix.Abridged {
 			break
 		}
 		record := &ix.Tail[ix.find(u.Record)]
 		if record.Size > int64(len(rest)) || crc32.Checksum(rest[:record.Size], castagnoli) != u.CRC {
-			return ix, fmt.Errorf("%w: a record in %s fails its checksum", ErrFormat, magicIndex)
+			return fmt.Errorf("%w: a record in %s fails its checksum", ErrFormat, magicIndex)
 		}
 		record.Carried, rest = rest[:record.Size:record.Size], rest[record.Size:]
 	}
 	if len(rest) > 0 {
-		return ix, fmt.Errorf("%w: %s has %d bytes after its end", ErrFormat, magicIndex, len(rest))
+		return fmt.Errorf("%w: %s has %d bytes after its end", ErrFormat, magicIndex, len(rest))
 	}
 	if ix.Unsettled == nil {
 		for _, record := range ix.Tail {
@@ -48,7 +53,7 @@ func DecodeIndex(data []byte) (*Index, error) {
 			}
 		}
 	}
-	return ix, nil
+	return nil
 }
 
 // DecodeIndexHeader decodes the start of a stored index. The result lacks its records' bytes, so it cannot
@@ -58,22 +63,23 @@ func DecodeIndexHeader(start []byte) (*Index, error) {
 	return ix, err
 }
 
-// CompleteIndex returns the stored index that begins with start, if that has its whole header and
-// recall has its unsettled records. [DecodeIndex] checks their bytes.
-func CompleteIndex(start []byte, recall func(RecordRef) ([]byte, bool)) ([]byte, bool) {
+// CompleteIndex returns the index that begins with start, and its stored form, if that has its whole header and
+// recall has its unsettled records.
+func CompleteIndex(start []byte, recall func(RecordRef) ([]byte, bool)) (*Index, []byte, bool) {
 	ix, rest, err := cutIndexHeader(start)
 	if err != nil {
-		return nil, false
+		return nil, nil, false
 	}
 	parts := [][]byte{start[:len(start)-len(rest)]}
 	for _, u := range ix.Unsettled {
 		data, ok := recall(ix.Record(u.Record))
 		if !ok {
-			return nil, false
+			return nil, nil, false
 		}
 		parts = append(parts, data)
 	}
-	return slices.Concat(parts...), true
+	stored := slices.Concat(parts...)
+	return ix, stored, ix.attach(stored[len(parts[0]):]) == nil
 }
 
 func cutIndexHeader(data []byte) (ix *Index, rest []byte, err error) {

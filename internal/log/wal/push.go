@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
 )
@@ -27,6 +28,8 @@ type Push struct {
 	Lead Position `cbor:"18,keyasint,omitempty"`
 	// Lapsed, unless zero, is the pause that the push has waited out. See [Consent].
 	Lapsed Position `cbor:"19,keyasint,omitempty"`
+	// PackTag, unless empty, is that of the write of Pack. It saves the committer a read.
+	PackTag bucket.Tag `cbor:"140,keyasint,omitempty"`
 }
 
 // An Update changes one ref. A zero Old expects it to be absent, and a zero New

@@ -60,6 +60,8 @@ type Proposal struct {
 	IsHold bool
 	// Files is the keys that were written for the entry. It must not be logged without them.
 	Files []string
+	// Tag, unless empty, is that of the write of its only file.
+	Tag bucket.Tag
 	// Barrier is true of a hold, of a fork, and of an entry that closes a generation. Whoever applies one acts on the
 	// files of the records before it. So no index carries it, and it waits until those are settled.
 	Barrier bool
@@ -72,8 +74,12 @@ type Proposal struct {
 
 func newProposal(e *Entry, data []byte) Proposal {
 	files := e.files()
+	var tag bucket.Tag
+	if e.Push != nil && e.Push.Pack != nil && len(files) == 1 {
+		tag = e.Push.PackTag
+	}
 	return Proposal{
-		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, IsPush: e.Push != nil, IsHold: e.Hold != nil,
+		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, Tag: tag, IsPush: e.Push != nil, IsHold: e.Hold != nil,
 		Barrier: e.Hold != nil || e.Fork != nil || e.closesGeneration(),
 		closes:  e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,

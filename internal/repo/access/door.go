@@ -159,6 +159,7 @@ func (d *door) Recent(ctx context.Context) (*replica.Snapshot, error) {
 // ConfirmOptimistically checks the confirmed snapshot, which is never the earlier of the
 // two. A push is neither refused nor submitted before it has that one.
 func (d *door) ConfirmOptimistically(ctx context.Context) (*replica.Snapshot, replica.Pending, error) {
+	d.replica.Warn()
 	s, pending, err := d.confirmation(true).Optimistically(ctx)
 	if pending == nil {
 		s, err = d.pass(ctx, s, err)
@@ -197,8 +198,8 @@ func (d *door) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, e
 
 func (d *door) Lacks(ctx context.Context, key string) bool { return d.replica.Lacks(ctx, key) }
 
-func (d *door) Store(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
-	return d.storeWithinLimits(ctx, link.Size, func() error { return d.replica.Store(ctx, link, content) })
+func (d *door) Store(ctx context.Context, link bucket.Link, content *scratch.Spool, opts ...bucket.Option) error {
+	return d.storeWithinLimits(ctx, link.Size, func() error { return d.replica.Store(ctx, link, content, opts...) })
 }
 
 // The rest give a client nothing, and change no repository.

@@ -197,7 +197,7 @@ func (j *Job) Upload(ctx context.Context, key string, content *scratch.Spool) (b
 	if err != nil {
 		return bucket.Link{}, err
 	}
-	if err := j.Replica.StoreWith(ctx, link, content, bucket.BackgroundIf(j.Unasked)); err != nil {
+	if err := j.Replica.Store(ctx, link, content, bucket.BackgroundIf(j.Unasked)); err != nil {
 		return bucket.Link{}, err
 	}
 	j.WrittenBytes.Add(link.Size)

@@ -60,7 +60,7 @@ type Target interface {
 	Recent(context.Context) (*replica.Snapshot, error)
 	WithSnapshot(ctx context.Context, take replica.Source, answering func() bool, use func(*replica.Snapshot) error) error
 	Submit(context.Context, propose.Submission) (wal.Verdict, error)
-	Store(ctx context.Context, link bucket.Link, content *scratch.Spool) error
+	Store(ctx context.Context, link bucket.Link, content *scratch.Spool, opts ...bucket.Option) error
 	Lacks(ctx context.Context, key string) bool
 	Withdraw(keys []string)
 	Repair(error) bool
@@ -250,7 +250,7 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 			e.Push.Pack.Link, err = wal.LinkOf(key, stored, link.Size)
 			return err
 		})
-		if err := cmp.Or(p.replica.Store(ctx, link, stored), summing.Wait()); err != nil {
+		if err := cmp.Or(p.replica.Store(ctx, link, stored, bucket.TagInto(&e.Push.PackTag)), summing.Wait()); err != nil {
 			return fmt.Errorf("store the pack: %w", err)
 		}
 		p.uploaded = e.Push.Pack
