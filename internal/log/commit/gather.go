@@ -108,8 +108,8 @@ func (s *Service) join(r route, p wal.Proposal, known Head) *sharedCall {
 	if box.next == nil || box.next.bytes >= maxRecordBytes {
 		call := &sharedCall{done: make(chan struct{})}
 		box.next = call
-		servers := time.Duration(len(s.config.Peers.Rank(string(r.repo))))
-		time.AfterFunc(min(max(servers*gatherTime, minGatherTime), maxGatherTime), func() {
+		wait := time.Duration(len(s.config.Peers.Rank(string(r.repo)))) * gatherTime
+		time.AfterFunc(min(max(wait, minGatherTime), maxGatherTime), func() {
 			defer close(call.done)
 			s.mu.Lock()
 			if box.next == call {
