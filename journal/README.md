@@ -55,6 +55,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Landing: the server merges, many changes to one entry](decisions/landing.md)
 1. [Deleted names are forgotten by age, never to make room](decisions/large-deletions.md)
 1. [Entries that land late](decisions/late-entries.md)
+1. [The loop near its floor](decisions/loop-at-its-floor.md)
 1. [One spelling of a name: the log in lower case decides](decisions/names-in-another-case.md)
 1. [Three hundred servers that cannot reach each other](decisions/no-peers.md) (corrected by [a later entry](decisions/crowds.md))
 1. [No Git request is relayed](decisions/no-relays.md)
