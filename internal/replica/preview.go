@@ -1,14 +1,17 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -16,6 +19,8 @@ import (
 // all their requests would wait for its blocks together. So the primary can send a preview of the
 // pack down the feeds first. It is only a hint: the log still says when the pack is listed.
 const (
+	previewCall = "preview"
+
 	// A previewed pack is read a step in each gap, which leaves most of the link to requests.
 	previewStepBytes = 4 << 20
 	previewGap       = 40 * time.Millisecond
@@ -28,11 +33,29 @@ const (
 // Preview has the replicas that are serving requests read a stored pack, and returns when they should have it.
 func (r *Replica) Preview(ctx context.Context, p wal.Pack) {
 	message, err := cbor.Marshal(p)
-	if err != nil || r.set.spreadPreview(r.repo, message) != nil {
+	cost.Of(ctx).Pause()
+	if err != nil || r.sendPreview(ctx, message) != nil {
 		return
 	}
-	cost.Of(ctx).Pause()
 	clock.Sleep(ctx, previewGap*time.Duration(2+p.Link.Size/previewStepBytes))
+}
+
+// sendPreview gives one to the root of the feeds, which is the committer.
+func (r *Replica) sendPreview(ctx context.Context, message []byte) error {
+	peers := r.set.config.Peers
+	ranked := peers.Rank(string(r.repo))
+	if len(ranked) == 0 || ranked[0] == peers.Self() {
+		return r.set.spreadPreview(r.repo, message)
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := peers.Call(ctx, ranked[0], previewCall, slices.Concat([]byte(r.repo+"\n"), message))
+	return err
+}
+
+func (s *Set) servePreview(_ context.Context, _ cluster.Member, body []byte) ([]byte, error) {
+	repo, message, _ := bytes.Cut(body, []byte("\n"))
+	return nil, s.spreadPreview(wal.Repo(repo), message)
 }
 
 // spreadPreview passes a preview on, once, and acts on it.

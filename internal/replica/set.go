@@ -176,6 +176,7 @@ func New(config Config) *Set {
 		},
 	})
 	config.Peers.HandleStream(feedCall, s.serveFeed)
+	config.Peers.Handle(previewCall, s.servePreview)
 	s.suspectLeftovers()
 	s.work.Go(s.tick)
 	s.work.Go(s.losses.Run)

@@ -36,8 +36,6 @@ type Budget struct {
 	cost.Free
 	// MayHold, unless nil, says whether the repack may have so many bytes of bodies in memory.
 	MayHold func(bytes int64) bool
-	// GivesUp, unless nil, can end the budget early.
-	GivesUp func() bool
 
 	workBytes, spent, outputBytes int64
 }
@@ -50,7 +48,7 @@ func NewBudget(storedBytes, spareWorkBytes int64) *Budget {
 // Work implements [cost.Meter].
 func (b *Budget) Work(bytes int64) error {
 	b.spent += bytes
-	if b.spent > b.workBytes || (b.GivesUp != nil && b.GivesUp()) {
+	if b.spent > b.workBytes {
 		return ErrCostly
 	}
 	return nil

@@ -108,18 +108,14 @@ func readOrNothing(ctx context.Context, snap *replica.Snapshot, d wal.Derived) (
 	return file, err
 }
 
-// SnapshotPack replaces the snapshot pack if that is worthwhile.
-func SnapshotPack(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, quiet bool) error {
-	latest, err := j.Replica.Await(ctx, func(*wal.State) bool { return true })
-	if err != nil {
-		return err
-	}
-	defer latest.Release()
-	keys := func(s *replica.Snapshot) []string { return wal.DerivedKeys(s.DerivedOf(wal.KindSnapshot)) }
-	if latest.Life == wal.Alive && !slices.Equal(keys(latest), keys(snap)) {
-		snap = latest
-	}
-	return deriver{Job: j, snap: snap, quiet: quiet}.replaceSnapshotPack(ctx)
+// SnapshotPack replaces the snapshot pack if that is worthwhile. Quiet means that the pushes have stopped, or that gc was asked for.
+func SnapshotPack(ctx context.Context, j *jobs.Job, quiet bool) error {
+	return j.Step(ctx, jobs.TaskSnapshot, func(ctx context.Context, snap *replica.Snapshot) error {
+		if snap.Life != wal.Alive {
+			return nil
+		}
+		return deriver{Job: j, snap: snap, quiet: quiet}.replaceSnapshotPack(ctx)
+	})
 }
 
 func (r deriver) replaceSnapshotPack(ctx context.Context) error {

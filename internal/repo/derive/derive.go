@@ -20,16 +20,16 @@ type deriver struct {
 	*jobs.Job
 	snap *replica.Snapshot
 	// quiet means that the pushes have stopped, or that gc was asked for. Otherwise updates are lazier.
-	quiet        bool
-	hurried      func() bool
-	snapshotPack func(context.Context, *replica.Snapshot, bool) error
+	quiet bool
+	// lasting returns the first packs of a state, up to any that is about to be replaced.
+	lasting func(*wal.State) []*wal.Pack
 }
 
 // A derivation makes and checks one kind of file.
 type derivation struct {
 	kind wal.Kind
 	// update replaces the files of the kind if that is worthwhile. It runs after
-	// every round and every collection, so it must be quick to decide.
+	// every round and every collection, so it must be quick to decide. It is nil for a kind that has a job of its own.
 	update func(deriver, context.Context) error
 	// check returns an [ErrDamaged] unless a file says what the stored objects do.
 	check func(ctx context.Context, snap *replica.Snapshot, d wal.Derived, data []byte) error
@@ -40,14 +40,14 @@ var errMore = errors.New("more to derive")
 
 // derivations has one row for each kind.
 var derivations = []derivation{
-	{wal.KindSnapshot, func(r deriver, ctx context.Context) error { return r.snapshotPack(ctx, r.snap, r.quiet) }, checkSnapshotPack},
+	{wal.KindSnapshot, nil, checkSnapshotPack},
 	{wal.KindPaths, deriver.updatePathFilters, checkPathFilters},
 	{wal.KindGraph, deriver.updateGraph, checkLayer},
 }
 
-// All brings the derived files up to date. It makes about one of a kind for each pack that it
-// first found, and no more, since packs can come faster than that and other work is waiting.
-func All(ctx context.Context, j *jobs.Job, quiet bool, hurried func() bool, snapshotPack func(context.Context, *replica.Snapshot, bool) error) (err error) {
+// All brings the derived files up to date, but for the [SnapshotPack]. Only the packs that lasting returns get files that refer to their rows.
+// It makes about one of a kind for each pack that it first found, since packs can come faster than that and other work is waiting.
+func All(ctx context.Context, j *jobs.Job, quiet bool, lasting func(*wal.State) []*wal.Pack) (err error) {
 	var packs int
 	for made, due := 0, derivations; len(due) > 0 && made <= packs; made++ {
 		var again []derivation
@@ -60,7 +60,10 @@ func All(ctx context.Context, j *jobs.Job, quiet bool, hurried func() bool, snap
 				packs = len(snap.Mergeable())
 			}
 			for _, d := range due {
-				if outcome := d.update(deriver{j, snap, quiet, hurried, snapshotPack}, ctx); errors.Is(outcome, errMore) {
+				if d.update == nil {
+					continue
+				}
+				if outcome := d.update(deriver{j, snap, quiet, lasting}, ctx); errors.Is(outcome, errMore) {
 					again = append(again, d)
 				} else {
 					err = errors.Join(err, outcome)

@@ -31,11 +31,8 @@ const (
 // updateGraph adds a layer for the first packs that have none.
 func (r deriver) updateGraph(ctx context.Context) error {
 	snap := r.snap
-	packs := snap.Mergeable()
-	if r.quiet {
-		packs = snap.Packs
-	}
-	if snap.Collecting() || r.hurried() {
+	packs := r.lasting(snap.State)
+	if snap.Collecting() {
 		return nil
 	}
 	files, err := snap.Files(ctx, packs)

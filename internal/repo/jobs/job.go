@@ -9,11 +9,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime/pprof"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
@@ -58,9 +63,13 @@ type Env struct {
 	MemoryBytes int64
 	Log         *slog.Logger
 	Metrics     Metrics
+	// Processors bounds the goroutines that one job computes on. Zero is one.
+	Processors int
+	// TakeTurns, unless nil, gives a goroutine of upkeep the meter by which it shares the processors.
+	TakeTurns func(_ context.Context, urgent bool) context.Context
 }
 
-// A Job is one goroutine's work on one repository. It can take steps and write to the log. What
+// A Job is work on one repository, a step at a time. It can take steps and write to the log. What
 // the steps are is up to the types that embed it.
 type Job struct {
 	*Env
@@ -77,8 +86,13 @@ type Job struct {
 	// WrittenBytes counts its uploads.
 	WrittenBytes atomic.Int64
 
+	// Urgent says that it has to keep up with the pushes.
+	Urgent bool
+
 	attempts int
-	progress func(string)
+	// progressing is held while progress is called.
+	progressing sync.Mutex
+	progress    func(string)
 }
 
 // NewJob returns a job that tries each step so often. Progress, which may be nil, gets lines for a person.
@@ -94,12 +108,55 @@ func (e *Env) NewJob(repo wal.Repo, attempts int, progress func(string)) *Job {
 func (j *Job) Close() { j.Replica.Close() }
 
 // Progressf tells whoever asked for the job how far it has come.
-func (j *Job) Progressf(format string, args ...any) { j.progress(fmt.Sprintf(format, args...)) }
+func (j *Job) Progressf(format string, args ...any) {
+	j.progressing.Lock()
+	defer j.progressing.Unlock()
+	j.progress(fmt.Sprintf(format, args...))
+}
+
+// InParallel calls work for each number below n, on as many processors as it may. Each goroutine
+// takes its own turns, so together they use only what requests leave free. The first error ends the others.
+func (j *Job) InParallel(ctx context.Context, n int, work func(ctx context.Context, i int) error) error {
+	var next atomic.Int64
+	worker := func(ctx context.Context) (err error) {
+		for i := int(next.Add(1) - 1); i < n && err == nil; i = int(next.Add(1) - 1) {
+			if err = ctx.Err(); err == nil {
+				err = work(ctx, i)
+			}
+		}
+		return err
+	}
+	width := min(n, j.Processors)
+	if width <= 1 {
+		return worker(ctx)
+	}
+	cost.Of(ctx).Pause()
+	group, ctx := errgroup.WithContext(ctx)
+	for range width {
+		group.Go(func() error {
+			ctx := j.WithTurns(ctx)
+			defer cost.Of(ctx).Pause()
+			return scratch.Guard(func() error { return worker(ctx) })
+		})
+	}
+	return group.Wait()
+}
+
+// WithTurns returns a context for one goroutine of the job. Its meter must be paused in the end.
+func (j *Job) WithTurns(ctx context.Context) context.Context {
+	if j.TakeTurns == nil {
+		return ctx
+	}
+	return j.TakeTurns(ctx, j.Urgent)
+}
 
 // Step runs fn on a fresh snapshot, and again on another if the log moved on or
 // the disk failed it. So fn must work out from the snapshot what is left to do.
 func (j *Job) Step(ctx context.Context, t Task, fn func(context.Context, *replica.Snapshot) error) error {
 	j.Task = t
+	defer pprof.SetGoroutineLabels(ctx)
+	ctx = pprof.WithLabels(ctx, pprof.Labels(taskLabel, string(t)))
+	pprof.SetGoroutineLabels(ctx)
 	defer func(start time.Time) {
 		j.Metrics.seconds.WithLabelValues(string(t)).Add(time.Since(start).Seconds())
 	}(time.Now())
@@ -207,7 +264,7 @@ func (j *Job) Upload(ctx context.Context, key string, content *scratch.Spool) (b
 
 // NewSource returns a Set for one step.
 func (j *Job) NewSource(files []*pack.File) *pack.Set {
-	return pack.NewSet(pack.NewCache(min(maxCacheBytes, cmp.Or(j.MemoryBytes/16, maxCacheBytes))), files...)
+	return pack.NewSet(pack.NewCache(min(maxCacheBytes, cmp.Or(j.MemoryBytes/32, maxCacheBytes))), files...)
 }
 
 // Links returns all that a cold start from the snapshot's index would read.

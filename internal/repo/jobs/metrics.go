@@ -1,6 +1,9 @@
 package jobs
 
 import (
+	"context"
+	"runtime/pprof"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -17,6 +20,7 @@ const (
 	TaskCollect    Task = "collect"
 	TaskRescue     Task = "rescue"
 	TaskDerive     Task = "derive"
+	TaskSnapshot   Task = "snapshot"
 	TaskSweep      Task = "sweep"
 	TaskVerify     Task = "verify"
 	TaskFork       Task = "fork"
@@ -37,7 +41,7 @@ func NewMetrics(r prometheus.Registerer) Metrics {
 	byTask := func(name, help string) *prometheus.CounterVec {
 		counters := promauto.With(r).NewCounterVec(opts(name, help), []string{"task"})
 		// A counter that first appears at one shows no increase to an alert.
-		for _, t := range []Task{TaskFold, TaskCheckpoint, TaskMerge, TaskExpire, TaskCollect, TaskRescue, TaskDerive, TaskSweep, TaskVerify, TaskFork, TaskRelease} {
+		for _, t := range []Task{TaskFold, TaskCheckpoint, TaskMerge, TaskExpire, TaskCollect, TaskRescue, TaskDerive, TaskSnapshot, TaskSweep, TaskVerify, TaskFork, TaskRelease} {
 			counters.WithLabelValues(string(t))
 		}
 		return counters
@@ -49,4 +53,13 @@ func NewMetrics(r prometheus.Registerer) Metrics {
 		Failures:     byTask("Failures", "Tasks that were given up for now."),
 		DeletedBytes: promauto.With(r).NewCounter(opts("deleted_bytes", "Bytes swept from the bucket.")),
 	}
+}
+
+// taskLabel names a step's task in profiles.
+const taskLabel = "upkeep"
+
+// TaskOf returns the task of the step that has a context, if there is one.
+func TaskOf(ctx context.Context) Task {
+	t, _ := pprof.Label(ctx, taskLabel)
+	return Task(t)
 }

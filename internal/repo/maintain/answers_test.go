@@ -175,9 +175,7 @@ func TestAnswerThatBeginsAtTheEndOfTheWindowEndsWhole(t *testing.T) {
 			for range 2 { // The second entry gives a time to the first.
 				s.start().log(wal.Entry{Revoke: &wal.Revoke{}})
 			}
-			j := s.newJob(s.repo, 1, nil)
-			defer j.Close()
-			must(0, routine{j}.heavyWork(s.Context()))
+			s.tend(order{})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -206,19 +207,19 @@ func TestRequestedCollectionThatKeepsGarbageSaysSoAndHowToRemoveIt(t *testing.T)
 	})
 }
 
-// occupy starts more jobs than a lane has slots, which last until end is called.
-func (s *server) occupy(l sharedLane, repo func(int) string) (end func()) {
+// occupy starts more jobs than a pool has slots, which last until end is called.
+func (s *server) occupy(task jobs.Task, repo func(int) string) (end func()) {
 	ended := make(chan struct{})
-	var jobs sync.WaitGroup
-	for i := range 2 * lightSlots {
-		jobs.Go(func() {
-			must(0, l.run(s.Context(), wal.Repo(repo(i)), func() error { <-ended; return nil }))
+	var running sync.WaitGroup
+	for i := range 2 * s.pools.prompt.Slots {
+		running.Go(func() {
+			must(0, s.queue.Run(s.Context(), s.entry(wal.Repo(repo(i)), task), func() error { <-ended; return nil }))
 		})
 	}
 	synctest.Wait()
 	return func() {
 		close(ended)
-		jobs.Wait()
+		running.Wait()
 	}
 }
 
@@ -227,9 +228,9 @@ func TestOneOwnerCannotTakeEverySlot(t *testing.T) {
 		s := w.start()
 		s.push("main", git.ID{}, adding(blob(1, 100)))
 		greedy := func(i int) string { return fmt.Sprint("greedy/app", i) }
-		defer s.occupy(s.lanes.light, greedy)()
-		defer s.occupy(s.lanes.heavy, greedy)()
-		s.runJob(func(ctx context.Context, j *job) error { return routine{j}.round(ctx) })
+		defer s.occupy(jobs.TaskFold, greedy)()
+		defer s.occupy(jobs.TaskCollect, greedy)()
+		s.runJob(func(ctx context.Context, j *job) error { return routine{j}.roundOnceBegun(ctx, func() {}) })
 		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 		defer cancel()
 		if _, err := s.GC(ctx, testRepo, Options{}, func(string) {}); err != nil {
@@ -242,7 +243,7 @@ func TestRequestedCollectionEndsThoughItsOwnersSlotsStayTaken(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.push("main", git.ID{}, adding(blob(1, 100)))
-		defer s.occupy(s.lanes.heavy, func(i int) string { return fmt.Sprint(testRepo, i) })()
+		defer s.occupy(jobs.TaskCollect, func(i int) string { return fmt.Sprint(testRepo, i) })()
 		ctx, cancel := context.WithTimeout(w.Context(), 90*time.Second)
 		defer cancel()
 		if _, err := s.GC(ctx, testRepo, Options{}, func(string) {}); ctx.Err() != nil || !errors.Is(err, ErrQueued) {
@@ -255,7 +256,7 @@ func TestForkEndsThoughItsOwnersSlotsStayTaken(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		main := s.push("main", git.ID{}, adding(blob(1, 100)))
-		end := s.occupy(s.lanes.light, func(i int) string { return fmt.Sprint(testRepo, i) })
+		end := s.occupy(jobs.TaskFold, func(i int) string { return fmt.Sprint(testRepo, i) })
 		ctx, cancel := context.WithTimeout(w.Context(), 90*time.Second)
 		defer cancel()
 		if err := s.tryFork(ctx, child, s.state().Born); ctx.Err() != nil || !errors.Is(err, cost.ErrBusy) {
@@ -280,7 +281,7 @@ func TestForkThatIsQueuedEndsInALongOutage(t *testing.T) {
 		})
 		s.config.Bucket = storage
 		s.push("main", git.ID{}, adding(blob(1, 100)))
-		defer s.occupy(s.lanes.light, func(i int) string { return fmt.Sprint(testRepo, i) })()
+		defer s.occupy(jobs.TaskFold, func(i int) string { return fmt.Sprint(testRepo, i) })()
 		born, out := s.state().Born, time.Now().Add(5*time.Second)
 		s.client.Intercept(func(ctx context.Context, _ buckettest.Call, apply func() error) error {
 			if time.Now().After(out) {
@@ -316,11 +317,11 @@ func TestOneOwnerCannotHoldUpAnothersSnapshotPack(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.push("main", git.ID{}, adding(blob(1, 100)))
-		defer s.occupy(s.lanes.snapshots, func(i int) string { return fmt.Sprint("greedy/app", i) })()
+		defer s.occupy(jobs.TaskSnapshot, func(i int) string { return fmt.Sprint("greedy/app", i) })()
 		s.runJob(func(ctx context.Context, j *job) error {
 			ctx, cancel := context.WithTimeout(ctx, time.Minute)
 			defer cancel()
-			return routine{j}.snapshotWork(ctx)
+			return s.queue.Run(ctx, s.entry(s.repo, jobs.TaskSnapshot), func() error { return derive.SnapshotPack(ctx, j.Job, false) })
 		})
 	})
 }

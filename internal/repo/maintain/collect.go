@@ -62,11 +62,14 @@ func (c collector) condemning(s *wal.State, run []*wal.Pack, horizon wal.Positio
 // write no more than was pushed.
 func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) error {
 	horizon := c.horizon(snap.State)
-	if 2*(horizon-snap.Expired) < snap.Position-horizon || c.mayPostpone(snap.State) {
+	if 2*(horizon-snap.Expired) < snap.Position-horizon {
 		return c.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
 	}
 	if snap.Collecting() {
 		return errOvertaken
+	}
+	if err := c.reserve(ctx, snap.State, snap.Position); err != nil {
+		return err
 	}
 	v, err := c.survey(ctx, snap, surveyStart(snap.State), len(snap.Mergeable()), horizon)
 	if err != nil {

@@ -87,10 +87,13 @@ func (s *Service) GCAskedAt(ctx context.Context, repo wal.Repo, o Options, at ti
 	if head, err := r.ConfirmHead(ctx); err != nil || head.Index.Position == 0 {
 		return Report{}, cmp.Or(err, jobs.ErrNoRepository)
 	}
+	if !o.DryRun {
+		s.claims.abandonCollection(repo)
+	}
 	return s.shareRun(ctx, runKey{repo, o}, at, progress)
 }
 
-// planRequested is the part of a requested collection that needs the lane. A dry run has no plan.
+// planRequested is the part of a requested collection that needs a slot. A dry run has no plan.
 func planRequested(ctx context.Context, j *job, o Options) (*sweepPlan, error) {
 	j.report.DryRun, j.thorough, j.breaksClones = o.DryRun, true, o.BreakClones
 	if o.DryRun {
@@ -114,8 +117,9 @@ func finishRequested(ctx context.Context, j *job, plan *sweepPlan) (err error) {
 	return err
 }
 
-// planGC runs every step in order, up to the sweep. That may have to wait, and so is done outside the lane.
+// planGC runs every step in order, up to the sweep. That may have to wait, and so is done outside the queue.
 func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
+	defer j.unreserve()
 	c, err := newCollector(ctx, j)
 	if err != nil {
 		return nil, err
@@ -185,13 +189,13 @@ func (c collector) collectAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := (merger{c.job}).mergeAll(ctx, true); err != nil {
+	if err := (merger{c.job}).mergeAll(ctx); err != nil {
 		return err
 	}
 	if err := c.Step(ctx, jobs.TaskMerge, c.mendEmptyDeltas); err != nil {
 		return err
 	}
-	if err := errors.Join(derive.DropBad(ctx, c.Job, derive.Matches), c.derive(ctx, true)); err != nil {
+	if err := errors.Join(derive.DropBad(ctx, c.Job, derive.Matches), derive.SnapshotPack(ctx, c.Job, true), c.derive(ctx, true)); err != nil {
 		return err
 	}
 	return c.LogEntry(ctx, jobs.TaskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{Collected: collected}} })
@@ -206,6 +210,9 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 	err = c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Collecting() {
 			return cmp.Or(c.drop(ctx, snap), errOvertaken)
+		}
+		if err := c.reserve(ctx, snap.State, snap.Position); err != nil {
+			return err
 		}
 		horizon := c.horizon(snap.State)
 		collected = wal.Collected{Position: snap.Position, Horizon: horizon}

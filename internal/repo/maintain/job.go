@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/log/wal"
@@ -30,20 +31,33 @@ type job struct {
 	keptGarbage int
 	// mayHaveMissed says that its last collection was not seen to drop all the garbage that it found.
 	mayHaveMissed bool
+	// fast is [order.Fast].
+	fast bool
+	// abandon, unless nil, ends a background job. Reserved is its claim as a collection.
+	abandon  context.CancelFunc
+	reserved *claim
 }
 
 func (e *env) newJob(repo wal.Repo, attempts int, progress func(string)) *job {
 	return &job{Job: e.jobs.NewJob(repo, attempts, progress), env: e, retain: e.config.Retain, report: Report{Repo: repo}}
 }
 
-// updateSnapshotPack waits for any other update, and then looks at what that has left.
-func (j *job) updateSnapshotPack(ctx context.Context, snap *replica.Snapshot, quiet bool) error {
-	return j.lanes.snapshotByRepo.run(ctx, string(j.Repo), func() error { return derive.SnapshotPack(ctx, j.Job, snap, quiet) })
-}
-
-// derive brings the derived files up to date.
+// derive brings the derived files up to date, but for the snapshot pack.
 func (j *job) derive(ctx context.Context, quiet bool) error {
-	return derive.All(ctx, j.Job, quiet, j.inHurry, j.updateSnapshotPack)
+	return derive.All(ctx, j.Job, quiet, func(s *wal.State) []*wal.Pack {
+		packs := s.Mergeable()
+		if quiet {
+			packs = s.Packs
+		}
+		if i := slices.Index(j.taken(s)[:len(packs)], true); i >= 0 {
+			packs = packs[:i]
+		}
+		// In a fast log the packs after the last full one are merged within a minute or two.
+		for j.fast && len(packs) > 0 && packs[len(packs)-1].Link.Size <= fullPackBytes {
+			packs = packs[:len(packs)-1]
+		}
+		return packs
+	})
 }
 
 func sizes(packs []*wal.Pack) []int64 {

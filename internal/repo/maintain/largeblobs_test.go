@@ -110,7 +110,9 @@ func (s *server) litterLargeBlobs() (l littered) {
 func (s *server) tryMerge() {
 	j := s.newJob(s.repo, 1, nil)
 	defer j.Close()
-	_ = merger{j}.mergeAll(s.Context(), false)
+	for outcome, err := merged, error(nil); outcome == merged && err == nil; {
+		outcome, err = merger{j}.mergeNext(s.Context(), false, func() {})
+	}
 }
 
 func (s *server) tryCollect() {

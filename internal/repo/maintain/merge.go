@@ -1,12 +1,13 @@
 package maintain
 
 import (
-	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -27,6 +28,8 @@ const (
 	// Any merge that writes at most trivialBytes is worth a request saved on
 	// each cold start.
 	trivialBytes = 256 << 10
+	// maxMergesAtOnce bounds those of one collection. Each has up to maxPackBytes of scratch files.
+	maxMergesAtOnce = 8
 	// A quiet repository is rewritten once one in reversalShare of its bytes has forward deltas.
 	reversalShare = 5
 )
@@ -34,58 +37,134 @@ const (
 // A merger decides which packs to join.
 type merger struct{ *job }
 
-// fold turns each run of loose packs into one, which frees the records that
-// carry them, and the memory that they take on every replica.
+// fold turns the runs of loose packs into larger ones, side by side. That frees the
+// records that carry them, and the memory that they take on every replica.
 func (m merger) fold(ctx context.Context, snap *replica.Snapshot) error {
-	for start := 0; start < len(snap.Packs); {
-		end, total := start, int64(0)
-		for end < len(snap.Packs) && snap.Packs[end].Loose() && total+snap.Packs[end].Link.Size <= maxPackBytes {
-			end, total = end+1, total+snap.Packs[end].Link.Size
+	plan := func(taken []bool) []*repack { return planFolds(snap.Packs, taken) }
+	return m.withClaim(snap.State, plan, func(folds []*repack) error {
+		var loose int
+		for _, r := range folds {
+			loose += len(r.inputs)
 		}
-		if end > start {
-			w, err := newRewriter(ctx, m.job, snap, &repack{inputs: snap.Packs[start:end]})
-			if err == nil {
-				w.forFold(snap.Objects(ctx).Cache())
-				err = w.merge()
-			}
+		return m.InParallel(ctx, len(folds), func(ctx context.Context, i int) error {
+			r := folds[i]
+			files, err := snap.Files(ctx, r.inputs)
 			if err != nil {
 				return err
 			}
-		}
-		start = max(end, start+1)
-	}
-	return nil
+			// A search costs about what checking the pushes did, but on one processor.
+			if m.fast || loose >= behindPacks || jobs.CountObjects(files) >= behindObjects {
+				return copierOf(ctx, m.job, snap.State, r, files).merge()
+			}
+			w, err := newRewriter(ctx, m.job, snap, r)
+			if err != nil {
+				return err
+			}
+			w.forFold(snap.Objects(ctx).Cache())
+			return w.merge()
+		})
+	})
 }
 
-// mergeAll merges until no merge is worthwhile, or a collection is found open. Quiet means that
-// the pushes have stopped, or that gc was asked for. Work that was asked for leaves what has been
-// pushed since it began, or it would never end where folds come faster than it merges.
-func (m merger) mergeAll(ctx context.Context, quiet bool) error {
+// freeRuns yields the bounds of the longest runs of packs that suit, and are not taken.
+func freeRuns(packs []*wal.Pack, taken []bool, suits func(*wal.Pack) bool) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		for start, end := 0, 0; start < len(packs); start = end + 1 {
+			for end = start; end < len(packs) && !taken[end] && suits(packs[end]); {
+				end++
+			}
+			if end > start && !yield(start, end) {
+				return
+			}
+		}
+	}
+}
+
+// planFolds cuts the loose packs into runs of between urgentBytes and twice that, where they have so many.
+func planFolds(packs []*wal.Pack, taken []bool) (folds []*repack) {
+	for start, end := range freeRuns(packs, taken, (*wal.Pack).Loose) {
+		left, size := sum(sizes(packs[start:end])), int64(0)
+		for i := start; i < end; i++ {
+			size += packs[i].Link.Size
+			left -= packs[i].Link.Size
+			if left == 0 || min(size, left) >= urgentBytes {
+				folds = append(folds, &repack{inputs: packs[start : i+1]})
+				start, size = i+1, 0
+			}
+		}
+	}
+	return folds
+}
+
+// A mergeOutcome says what mergeNext found to do.
+type mergeOutcome int
+
+const (
+	nothingToMerge mergeOutcome = iota
+	merged
+	// othersAtWork is nothingToMerge while other jobs have packs, after which there may be more.
+	othersAtWork
+)
+
+// mergeNext does the merge that is most worthwhile, among the packs that no other job has. It calls claimed before the work.
+// In a quiet repository it also searches and reverses, but only once the others have finished, since that takes in their results.
+func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outcome mergeOutcome, err error) {
+	err = m.Step(ctx, jobs.TaskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
+		outcome = nothingToMerge
+		tip, _, err := snap.Refs.Get(snap.DefaultBranch)
+		if err != nil {
+			return err
+		}
+		packs := snap.Mergeable()
+		plan := func(taken []bool) []*repack {
+			if slices.Contains(taken, true) {
+				outcome = othersAtWork
+			} else if quiet && !snap.Collecting() {
+				all := planQuietMerges(snap.State, packs, !tip.ID.IsZero())
+				return all[:min(1, len(all))]
+			}
+			for start, end := range freeRuns(packs, taken, func(p *wal.Pack) bool { return !p.Condemned }) {
+				if r := planMerge(packs[start:end]); r != nil {
+					return []*repack{r}
+				}
+			}
+			return nil
+		}
+		return m.withClaim(snap.State, plan, func(r []*repack) error {
+			outcome = merged
+			claimed()
+			return m.merge(ctx, snap, r[0])
+		})
+	})
+	return outcome, err
+}
+
+// mergeAll is for a collection that was asked for. It merges until no merge is worthwhile, or a collection is found open.
+// It leaves what has been pushed since it began, or it would never end where folds come faster than it merges.
+func (m merger) mergeAll(ctx context.Context) error {
+	defer m.unreserve()
 	var began wal.Position
 	for more := true; more; {
 		err := m.Step(ctx, jobs.TaskMerge, func(ctx context.Context, snap *replica.Snapshot) error {
-			began = cmp.Or(began, snap.Position)
+			more = false
+			if began == 0 || snap.Changed <= began {
+				began = snap.Position
+			}
 			tip, _, err := snap.Refs.Get(snap.DefaultBranch)
-			if err != nil {
+			if err != nil || snap.Collecting() {
 				return err
 			}
-			quiet = quiet && !m.inHurry()
-			r := planMerge(snap.Mergeable())
-			if quiet {
-				r = cmp.Or(r, planSearch(snap.State))
+			if err := m.reserve(ctx, snap.State, began); err != nil {
+				return err
 			}
-			// An import brings the default branch with the last slice of its history. Until then no version is the newest.
-			if quiet && !tip.ID.IsZero() {
-				r = cmp.Or(planReversal(snap.State), r)
+			merges := planQuietMerges(snap.State, packsThrough(snap.State, began), !tip.ID.IsZero())
+			merges = merges[:min(len(merges), maxMergesAtOnce)]
+			more = len(merges) > 0
+			// After a large import they take many minutes, and without a snapshot pack a cold clone reads its files one by one.
+			if more && sum(sizes(merges[0].inputs)) >= largePackBytes {
+				_ = derive.SnapshotPack(ctx, m.Job, true) // It is tried again afterwards.
 			}
-			later := r != nil && min(snap.Changed, newest(snap.State, r.inputs[:1])) > began
-			more = r != nil && !snap.Collecting() && (m.Unasked || !later)
-			if !more {
-				return nil
-			}
-			m.snapshotFirst(ctx, snap, quiet, r.inputs)
-			more = !m.inHurry() // Another may be due by then, and the sweep must not wait for ever.
-			return m.merge(ctx, snap, r)
+			return m.InParallel(ctx, len(merges), func(ctx context.Context, i int) error { return m.merge(ctx, snap, merges[i]) })
 		})
 		if err != nil {
 			return err
@@ -94,12 +173,22 @@ func (m merger) mergeAll(ctx context.Context, quiet bool) error {
 	return nil
 }
 
-// snapshotFirst comes before work on some packs. After a large import that takes
-// many minutes, and without a snapshot pack a cold clone reads its files one by one.
-func (j *job) snapshotFirst(ctx context.Context, snap *replica.Snapshot, quiet bool, packs []*wal.Pack) {
-	if sum(sizes(packs)) >= largePackBytes {
-		_ = j.updateSnapshotPack(ctx, snap, quiet) // It is tried again after the work.
+// planQuietMerges returns the next merges of the first packs of a quiet repository, which can go side by side.
+// An import brings the default branch with the last slice of its history. Until then no version is the newest.
+func planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool) []*repack {
+	if reversals := planReversals(s, packs); hasDefaultBranch && len(reversals) > 0 {
+		return reversals
 	}
+	if r := planMerge(packs); r != nil {
+		return []*repack{r}
+	}
+	var searches []*repack
+	for i, p := range packs {
+		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) {
+			searches = append(searches, &repack{inputs: packs[i : i+1]})
+		}
+	}
+	return searches
 }
 
 // reverses reports whether a run that follows some packs is written with its newest versions whole.
@@ -108,13 +197,12 @@ func reverses(before, run []*wal.Pack) bool {
 	return len(withoutLargeBlobPacks(before)) == 0 || sum(sizes(withoutLargeBlobPacks(run))) >= largePackBytes
 }
 
-// planReversal cuts the list into runs that each fit in one pack, and returns a merge of the first in
+// planReversals cuts the packs into runs that each fit in one, and returns a merge of each in
 // which enough has not been reversed. A fork's copy of a pack that it borrows would cost more than it saves.
-func planReversal(s *wal.State) *repack {
+func planReversals(s *wal.State, packs []*wal.Pack) (merges []*repack) {
 	isDone := func(p *wal.Pack) bool {
 		return borrowed(s, p) || (p.Reversed && !p.LargeBlobs && p.Link.Size > fullPackBytes)
 	}
-	packs := s.Mergeable()
 	var end int
 	for start := 0; start < len(packs); start = max(end, start+1) {
 		var total, forward int64
@@ -132,20 +220,10 @@ func planReversal(s *wal.State) *repack {
 			}
 		}
 		if forward > total/reversalShare && reverses(packs[:start], packs[start:end]) {
-			return &repack{inputs: packs[start:end], keepLargeBlobs: true}
+			merges = append(merges, &repack{inputs: packs[start:end], keepLargeBlobs: true})
 		}
 	}
-	return nil
-}
-
-// planSearch returns a merge of the first pack that a fold has only copied, or nil.
-func planSearch(s *wal.State) *repack {
-	for _, p := range s.Mergeable() {
-		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) {
-			return &repack{inputs: []*wal.Pack{p}}
-		}
-	}
-	return nil
+	return merges
 }
 
 // planMerge returns a merge that is worthwhile, with no drafts yet, or nil.
@@ -164,6 +242,13 @@ func planMerge(packs []*wal.Pack) *repack {
 }
 
 func (m merger) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
+	if m.fast {
+		files, err := snap.Files(ctx, r.rewritten())
+		if err != nil {
+			return err
+		}
+		return copierOf(ctx, m.job, snap.State, r, files).merge()
+	}
 	w, err := newRewriter(ctx, m.job, snap, r)
 	if err != nil {
 		return err
@@ -192,7 +277,10 @@ func chooseMerge(sizes []int64) (start, end int) {
 			}
 		}
 	}
-	if best+float64(joinable) < mergePatience {
+	// A pack that is large but not full would be written again for little growth, so that merge waits for more.
+	total := sum(sizes[start:end])
+	nearlyFull := total > largePackBytes && total <= fullPackBytes && joinable < 2*mergePatience
+	if nearlyFull || best+float64(joinable) < mergePatience {
 		return 0, 0
 	}
 	return start, end

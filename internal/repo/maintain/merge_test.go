@@ -82,8 +82,8 @@ func TestQuietRepositoryIsReversedOnlyWhereEnoughHasChanged(t *testing.T) {
 			s.Packs = append(s.Packs, &wal.Pack{Link: link, Repacked: true, Reversed: mib < 0})
 		}
 		var got []int64
-		if r := planReversal(s); r != nil {
-			for _, size := range sizes(r.inputs) {
+		if merges := planReversals(s, s.Packs); merges != nil {
+			for _, size := range sizes(merges[0].inputs) {
 				got = append(got, size>>20)
 			}
 		}

@@ -35,6 +35,8 @@ type repack struct {
 	keepLargeBlobs bool
 	// stage keeps the inputs, behind the drafts.
 	stage bool
+	// exact says that the drafts are a copy of every entry, and so rest on nothing that the inputs did not.
+	exact bool
 	// outputs describes the drafts, once they are being published.
 	outputs []*wal.Pack
 	// base is the state from which it was prepared.
@@ -50,23 +52,39 @@ func (r *repack) bytes() (total int64) {
 	return total
 }
 
+// rewritten returns the inputs that are not left as they are.
+func (r *repack) rewritten() []*wal.Pack {
+	if r.keepLargeBlobs {
+		return withoutLargeBlobPacks(r.inputs)
+	}
+	return r.inputs
+}
+
+func samePack(a, b *wal.Pack) bool { return idOf(a) == idOf(b) && a.Condemned == b.Condemned }
+
+func hasRun(s *wal.State, start int, packs []*wal.Pack) bool {
+	end := start + len(packs)
+	return start >= 0 && end <= len(s.Packs) && slices.EqualFunc(s.Packs[start:end], packs, samePack)
+}
+
+// startIn returns where a state has the inputs, or -1.
+func (r *repack) startIn(s *wal.State) int {
+	start := slices.IndexFunc(s.Packs, func(p *wal.Pack) bool { return samePack(p, r.inputs[0]) })
+	if !hasRun(s, start, r.inputs) {
+		return -1
+	}
+	return start
+}
+
 // appliesTo reports whether the repack may be proposed from s. Only a new generation
 // can condemn anything, so what s shows holds for as long as the entry is valid.
 //
-// The drafts may rest on objects of earlier packs that the inputs did not need, and another
-// server's rescue would not know to keep those. So once the generation has changed, the
-// earlier packs must be as they were.
+// Unless they are exact, the drafts may rest on objects of earlier packs that the inputs did not need, and another
+// server's rescue would not know to keep those. So once the generation has changed, the earlier packs must be as they were.
 func (r *repack) appliesTo(s *wal.State) bool {
-	same := func(a, b *wal.Pack) bool {
-		return a.Link.Key == b.Link.Key && a.Link.Offset == b.Link.Offset && a.Condemned == b.Condemned
-	}
-	hasRun := func(start int, packs []*wal.Pack) bool {
-		end := start + len(packs)
-		return start >= 0 && end <= len(s.Packs) && slices.EqualFunc(s.Packs[start:end], packs, same)
-	}
-	start := slices.IndexFunc(s.Packs, func(p *wal.Pack) bool { return same(p, r.inputs[0]) })
 	earlier := r.base.Packs[:slices.Index(r.base.Packs, r.inputs[0])]
-	return (s.Generation == r.base.Generation || hasRun(0, earlier)) && hasRun(start, r.inputs)
+	standsAlone := r.exact && s.Born == r.base.Born
+	return (s.Generation == r.base.Generation || standsAlone || hasRun(s, 0, earlier)) && r.startIn(s) >= 0
 }
 
 // logRepack uploads and logs the repack. If generations close meanwhile it repeats no more than
@@ -75,7 +93,7 @@ func (w *rewriter) logRepack() error {
 	w.outputs = make([]*wal.Pack, len(w.drafts))
 	for i, d := range w.drafts {
 		w.outputs[i] = &wal.Pack{Repacked: true, Newest: newest(w.base, w.inputs), LargeBlobs: d.largeBlobs}
-		// Only a fold's copy is searched later, or a hurried one. Another would fare no better the next time.
+		// Only a fold's copy is searched later, or one of a fast log. Another would fare no better the next time.
 		w.outputs[i].Verbatim = w.copies && (w.isFold || w.postponed)
 		w.outputs[i].Reversed = w.reverse && !w.outputs[i].Verbatim
 	}
@@ -114,7 +132,7 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 		if err := e.AttachTail(out, w.drafts[i].file, w.drafts[i].Spool); err != nil {
 			return 0, err
 		}
-		if w.inHurry() && !out.LargeBlobs {
+		if w.fast && !out.LargeBlobs {
 			w.Replica.Preview(ctx, *out)
 		}
 	}

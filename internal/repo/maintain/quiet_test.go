@@ -98,17 +98,18 @@ func TestStandInForOneSwapRunsNoRound(t *testing.T) {
 
 func TestPrimaryIsNotReplacedByItsOwnSwap(t *testing.T) {
 	inWorld(t, func(w *world) {
-		s, running := w.start(), &worker{committed: make(chan struct{}, 1)}
-		s.workers[testRepo] = running
+		s := w.start()
+		running := &pacer{Service: s.Service, repo: testRepo, committed: make(chan struct{}, 1)}
+		s.pacers[testRepo] = running
 		for range dueEntries {
 			s.log(wal.Entry{Revoke: &wal.Revoke{}})
 		}
-		if _, replaced := s.readProgress(testRepo, running); !replaced {
+		if !running.isReplaced(s.position(w.Context(), testRepo)) {
 			t.Error("commits of which this server is never told are taken for its own")
 		}
 		head := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{}))
 		time.AfterFunc(urgentGap/2, func() { s.OnCommit(testRepo, head, commit.Added{}) })
-		if _, replaced := s.readProgress(testRepo, running); replaced {
+		if running.isReplaced(s.position(w.Context(), testRepo)) {
 			t.Error("a swap that was read before it was answered is taken for another's")
 		}
 		time.Sleep(urgentGap)

@@ -27,7 +27,7 @@ const (
 )
 
 // ErrQueued means that a collection has not begun, and that nothing will be done unless it is asked for again.
-var ErrQueued = errors.New("other merges and collections are ahead of it")
+var ErrQueued = errors.New("other collections are ahead of it")
 
 // requests has the runs that have not begun. Only such a run can answer for a request that arrives now.
 type requests struct {
@@ -111,11 +111,12 @@ func (s *Service) join(key runKey, m *member) (*sharedRun, error) {
 		ctx, cancel := context.WithCancel(s.ctx)
 		r = &sharedRun{runKey: key, cancel: cancel, joined: make(chan struct{}, 1), done: make(chan struct{})}
 		q.next[key] = r
-		place := newPlace()
+		entry := s.entry(key.repo, jobs.TaskCollect)
+		entry.Place = jobs.NewPlace()
 		s.work.Go(func() {
 			defer close(r.done)
 			defer cancel()
-			r.err = guard.Run(func() error { return s.serve(ctx, r, place) })
+			r.err = guard.Run(func() error { return s.serve(ctx, r, entry) })
 		})
 	}
 	r.members = append(r.members, m)
@@ -130,7 +131,7 @@ func (s *Service) join(key runKey, m *member) (*sharedRun, error) {
 }
 
 // serve waits for the run's turn, and makes it. If nobody is there at that moment, it lets others pass, but keeps its place.
-func (s *Service) serve(ctx context.Context, r *sharedRun, at place) (err error) {
+func (s *Service) serve(ctx context.Context, r *sharedRun, entry jobs.Entry) (err error) {
 	if s.config.TakeTurns != nil {
 		ctx = s.config.TakeTurns(ctx, false)
 		defer cost.Of(ctx).Pause()
@@ -152,7 +153,7 @@ func (s *Service) serve(ctx context.Context, r *sharedRun, at place) (err error)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		err = s.lanes.runHeavy(ctx, r.repo, at, func() (err error) {
+		err = s.queue.Run(ctx, entry, func() (err error) {
 			if progress, begun := s.requests.begin(r); begun {
 				j = s.newJob(r.repo, jobs.RequestedAttempts, progress)
 				j.askedAt = r.askedAt

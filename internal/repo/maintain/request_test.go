@@ -13,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // An asking is a gc in the background.
@@ -44,7 +45,9 @@ func (a *asking) wait() error {
 // holdHeavy does heavy work on a repository, in its turn, until end is called.
 func (s *server) holdHeavy(repo wal.Repo) (end func()) {
 	ended := make(chan struct{})
-	go func() { _ = s.lanes.runHeavy(s.Context(), repo, newPlace(), func() error { <-ended; return nil }) }()
+	go func() {
+		_ = s.queue.Run(s.Context(), s.entry(repo, jobs.TaskCollect), func() error { <-ended; return nil })
+	}()
 	synctest.Wait()
 	end = sync.OnceFunc(func() { close(ended) })
 	s.Cleanup(end)

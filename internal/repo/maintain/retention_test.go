@@ -34,11 +34,11 @@ func TestLongerRetentionHoldsUntilItIsShortenedOnPurpose(t *testing.T) {
 			}
 		}
 		s.log(wal.Entry{Revoke: &wal.Revoke{}})
-		s.background(testRepo, routine.round)
+		s.runRound()
 		w.outliveRetention()
 		s.log(wal.Entry{Revoke: &wal.Revoke{}})
 		s.log(wal.Entry{Revoke: &wal.Revoke{}})
-		s.background(testRepo, routine.heavyWork)
+		s.tend(order{})
 		s.gc()
 		if report := deleted.gc(); !s.stores(l.garbage) || report.Purged {
 			t.Fatal("what was within the longer window is gone")

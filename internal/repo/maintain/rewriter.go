@@ -17,7 +17,6 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
@@ -51,7 +50,7 @@ type rewriter struct {
 	searched        map[*pack.File]bool
 	// copies says that entries are copied as they are.
 	copies, isFold, hasTurn bool
-	// postponed says that a search was given up only because of a hurry.
+	// postponed says that it has not tried to search, since the log is too fast.
 	postponed bool
 	// largeBlobPackBytes is the size from which large blobs get a pack of their own.
 	largeBlobPackBytes int64
@@ -89,8 +88,16 @@ func rewriterOf(ctx context.Context, j *job, s *wal.State, source *pack.Set, r *
 	}
 	w.before = pack.NewSet(nil, before...)
 	w.budget = j.config.NewBudget(stored, rewrite.AmpleWorkBytes)
-	w.budget.GivesUp = w.givesUp
 	return w
+}
+
+// copierOf returns a rewriter that only copies, and so needs no files but those of the packs that it rewrites.
+func copierOf(ctx context.Context, j *job, s *wal.State, r *repack, files []*pack.File) *rewriter {
+	r.base = s
+	return &rewriter{
+		repack: r, job: j, ctx: ctx, space: j.NewSpace(), source: pack.NewSet(nil, files...), replaced: files, copies: true, postponed: true,
+		budget: j.config.NewBudget(sum(sizes(r.inputs)), spareFoldWorkBytes), largeBlobPackBytes: minLargeBlobPackBytes,
+	}
 }
 
 // forFold gives the rewriter a fold's budget, and the server's cache: a fold reads what pushes
@@ -99,10 +106,7 @@ func (w *rewriter) forFold(shared *pack.Cache) {
 	w.source = w.source.Through(shared.UpTo(maxSharedBodyBytes))
 	w.budget = w.config.NewBudget(sum(sizes(w.inputs)), spareFoldWorkBytes)
 	w.budget.MayHold = w.foldMayHold
-	w.budget.GivesUp = w.givesUp
 	w.isFold = true
-	// A search costs about what checking the pushes did, but on one processor.
-	w.copies = len(w.base.Packs)-len(w.base.Mergeable()) >= behindPacks || jobs.CountObjects(w.replaced) >= behindObjects
 }
 
 func (w *rewriter) foldMayHold(bytes int64) bool {
@@ -111,12 +115,6 @@ func (w *rewriter) foldMayHold(bytes int64) bool {
 	}
 	w.hasTurn = w.hasTurn || w.largeFold.TryLock()
 	return w.hasTurn
-}
-
-// givesUp reports whether the search should make way for a copy.
-func (w *rewriter) givesUp() bool {
-	w.postponed = w.postponed || (!w.copies && w.inHurry())
-	return w.postponed && !w.copies
 }
 
 func (w *rewriter) close() {
@@ -130,7 +128,6 @@ func (w *rewriter) close() {
 func (w *rewriter) merge() (err error) {
 	defer w.close()
 	w.Progressf("Merging %d packs", len(w.replaced))
-	w.copies = w.copies || w.givesUp()
 	if !w.copies {
 		if err = w.write(rewrite.All(w.replaced)); w.startsAgain(err) && w.isFold {
 			w.largeBlobPackBytes = math.MaxInt64 // Set apart by a copy, they would never be searched.
@@ -138,6 +135,7 @@ func (w *rewriter) merge() (err error) {
 	}
 	if w.copies {
 		w.before, w.later = nil, nil // A copy of every entry needs neither.
+		w.exact = true
 		err = w.write(rewrite.All(w.replaced))
 	}
 	if err != nil {

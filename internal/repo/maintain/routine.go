@@ -5,10 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/derive"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -26,77 +24,33 @@ const (
 	sweepGrace = 15 * time.Second
 )
 
-// A routine is the work for which nobody asks. schedule.go says when each part is done.
+// A routine is the work for which nobody asks. primary.go says when each part is done.
 type routine struct{ *job }
 
-// round is the light work. The checkpoint is worth having even with no fold.
-func (r routine) round(ctx context.Context) error { return r.roundOnceBegun(ctx, func() {}) }
+// round folds, and writes a checkpoint, which is worth having even with no fold.
+func (r routine) round(ctx context.Context) error {
+	return errors.Join(r.Step(ctx, jobs.TaskFold, merger(r).fold), r.Checkpoint(ctx))
+}
 
-// roundOnceBegun calls begin when it has its place in the lane.
+// roundOnceBegun queues a round, and calls begin when that has its turn.
 func (r routine) roundOnceBegun(ctx context.Context, begin func()) error {
-	// A replica that waits for room for a restore must not take the lane from the checkpoint that makes room.
+	r.awaitReplica(ctx)
+	return r.queue.Run(ctx, r.entry(r.Repo, jobs.TaskFold), func() error {
+		begin()
+		return r.round(ctx)
+	})
+}
+
+// awaitReplica comes before a job takes a slot. A replica that waits for room
+// for a restore must not take one from the checkpoint that makes room.
+func (r routine) awaitReplica(ctx context.Context) {
 	if snap, err := r.Replica.Recent(ctx); err == nil {
 		snap.Release()
 	}
-	return r.lanes.light.run(ctx, r.Repo, func() error {
-		begin()
-		return errors.Join(r.Step(ctx, jobs.TaskFold, merger(r).fold), r.Checkpoint(ctx))
-	})
 }
 
-// staysQuiet watches the log for a gap, and reports whether it grew too little for a round.
-func (r routine) staysQuiet(ctx context.Context) (bool, error) {
-	before, err := r.position(ctx)
-	if err != nil || !clock.Sleep(ctx, roundGap) {
-		return false, err
-	}
-	after, err := r.position(ctx)
-	return err == nil && after < before+dueEntries, err
-}
-
-// position reads how far the log has come.
-func (r routine) position(ctx context.Context) (wal.Position, error) {
-	head, err := r.Replica.ConfirmHead(ctx)
-	if err != nil {
-		return 0, err
-	}
-	return head.Index.Position, nil
-}
-
-// heavyWork follows a round. Collection comes first, so that garbage is not merged.
-func (r routine) heavyWork(ctx context.Context) error {
-	return r.heavyThenSweep(ctx, func(ctx context.Context) (*sweepPlan, error) {
-		plan, err := r.collectIfDue(ctx)
-		return plan, errors.Join(err, merger(r).mergeAll(ctx, false), r.derive(ctx, false))
-	})
-}
-
-// snapshotWork follows a round of a large repository, beside the heavy work, which can take minutes. While the
-// snapshot pack is stale each depth-1 clone costs three times as much, and so would starve leisurely work.
-func (r routine) snapshotWork(ctx context.Context) error {
-	return r.lanes.snapshots.run(ctx, r.Repo, func() error {
-		return r.Step(ctx, jobs.TaskDerive, func(ctx context.Context, snap *replica.Snapshot) error {
-			if snap.Life != wal.Alive {
-				return nil
-			}
-			return r.updateSnapshotPack(ctx, snap, false)
-		})
-	})
-}
-
-// quietWork is done once, when a repository that had rounds needs no more.
-func (r routine) quietWork(ctx context.Context) error {
-	errFold := r.foldLeftovers(ctx)
-	return errors.Join(errFold, r.heavyThenSweep(ctx, func(ctx context.Context) (plan *sweepPlan, err error) {
-		if err = merger(r).mergeAll(ctx, true); err == nil {
-			plan, err = r.closeIfChanged(ctx)
-		}
-		return plan, errors.Join(err, derive.DropBad(ctx, r.Job, derive.SeemsSound), r.derive(ctx, true))
-	}))
-}
-
-// foldLeftovers runs a round if the loose packs alone call for one. Those that were pushed
-// during the last fold lie before its checkpoint, so no backlog counts them.
+// foldLeftovers runs a round if the loose packs alone call for one. The last fold may have
+// failed, and they may lie before a checkpoint, where no backlog counts them.
 func (r routine) foldLeftovers(ctx context.Context) error {
 	var left backlog
 	err := r.Confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
@@ -112,19 +66,6 @@ func (r routine) foldLeftovers(ctx context.Context) error {
 		return err
 	}
 	return r.round(ctx)
-}
-
-// heavyThenSweep does work in the heavy lane, and after a grace carries out its plan, if it has one.
-func (r routine) heavyThenSweep(ctx context.Context, work func(context.Context) (*sweepPlan, error)) error {
-	var plan *sweepPlan
-	err := r.runOnBudget(ctx, 0, func(ctx context.Context) (err error) {
-		plan, err = work(ctx)
-		return err
-	})
-	if plan == nil || !clock.Sleep(ctx, sweepGrace-time.Since(plan.made)) {
-		return err
-	}
-	return errors.Join(err, r.lanes.light.run(ctx, r.Repo, func() error { return plan.sweep(ctx) }))
 }
 
 // closeIfChanged closes the generation if enough of the repository was written in it, and returns what may then
@@ -161,7 +102,6 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 	}
 	closed := false
 	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		r.snapshotFirst(ctx, snap, false, snap.Packs)
 		gap := min(max(r.config.Retain/closingsPerWindow, minClosingGap), maxClosingGap)
 		if snap.Life != wal.Alive || snap.Timeline.Ago(gap) < max(snap.Closed, snap.Born) {
 			return nil

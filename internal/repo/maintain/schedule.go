@@ -2,64 +2,66 @@ package maintain
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
-	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
-	// A round is a fold and a checkpoint. One is due when a cold start would
-	// replay dueEntries or dueBytes. It waits for roundGap since the last, or
-	// for urgentGap if there are urgentEntries or urgentBytes, which every replica
-	// holds in memory.
-	dueEntries = 64
-	dueBytes   = 1 << 20
-	// One is also due after an import, which is few entries but needs derived files.
-	duePackBytes  = 2 << 20
-	urgentEntries = 4096
-	urgentBytes   = 32 << 20
+	// A round is an order to the primary, and a checkpoint. One is due when a cold start would replay dueEntries
+	// or dueBytes, or after an import of duePackBytes, which is few entries but needs derived files.
+	dueEntries   = 64
+	dueBytes     = 1 << 20
+	duePackBytes = 2 << 20
+	// It waits for roundGap since the last. Every replica holds what is not folded in memory,
+	// so with urgentEntries it waits only for urgentGap, and with urgentBytes not at all.
 	roundGap      = 10 * time.Second
 	urgentGap     = time.Second
+	urgentEntries = 4096
+	urgentBytes   = 32 << 20
 	// A fork waits for the next round, so a repository that has forks gets more.
 	forkedRoundGap = 4 * time.Second
 
-	// A repository of largeTreeBytes may have a tree that is dear to clone.
-	largeTreeBytes = 64 << 20
+	// A log is fast from fastEntries a second, which is about what one processor can search for deltas. Its merges only
+	// copy, and its primary is another server than its committer.
+	fastEntries = 1000
 
-	// maxWorkers bounds the repositories that have a goroutine. The others ask
-	// again with their next commit.
-	maxWorkers = 4096
+	// callTimeout bounds an order to another server, which answers within urgentGap.
+	callTimeout = 3 * urgentGap
+
+	// maxPacers bounds the repositories that have a goroutine. The others ask again with their next commit.
+	maxPacers = 4096
 )
 
-// A backlog is what lies after a checkpoint.
+// A backlog is what lies after a checkpoint, or after the start of a round.
 type backlog struct {
-	checkpoint, entries wal.Position
+	from, entries wal.Position
 	// packBytes is of the packs that lie outside the records, as far as this server has seen.
 	bytes, packBytes int64
 }
 
 // backlogOf counts only the bytes of the records that the index itself lists.
 func backlogOf(ix *wal.Index) backlog {
-	b := backlog{checkpoint: ix.Checkpoint.Position, entries: ix.Position - ix.Checkpoint.Position}
+	b := backlog{from: ix.Checkpoint.Position, entries: ix.Position - ix.Checkpoint.Position}
 	at := ix.Position
 	for _, record := range slices.Backward(ix.Tail) {
-		if at <= b.checkpoint {
+		if at <= b.from {
 			break
 		}
-		at, b.bytes = at-wal.Position(record.Entries), b.bytes+record.Size
+		at -= wal.Position(record.Entries)
+		b.bytes += record.Size
 	}
 	return b
 }
 
-func (b backlog) position() wal.Position { return b.checkpoint + b.entries }
+func (b backlog) position() wal.Position { return b.from + b.entries }
 
 func (b backlog) due() bool {
 	return b.entries >= dueEntries || b.bytes >= dueBytes || b.packBytes >= duePackBytes
@@ -70,19 +72,25 @@ func (b backlog) urgent() bool { return b.entries >= urgentEntries || b.bytes >=
 // overdue means that no server has led for long enough to run a round, so any may.
 func (b backlog) overdue() bool { return b.entries >= 4*urgentEntries || b.bytes >= 2*urgentBytes }
 
-// A worker is the state of the goroutine of a repository that has work due.
-type worker struct {
-	backlog         backlog // guarded by Service.mu
-	pace            pace    // likewise
-	committed       chan struct{}
-	heavyRunning    atomic.Bool
-	snapshotRunning atomic.Bool
+// A pacer is the committer's side of upkeep: it says when a repository's rounds are, chooses
+// the primary, and writes the checkpoints. It never waits for any of that work.
+type pacer struct {
+	*Service
+	repo wal.Repo
+	// committed has a value after each commit.
+	committed chan struct{}
+
+	// The rest is guarded by Service.mu. Unstored follows the checkpoint, and unordered the last round, if there has been one.
+	unstored, unordered backlog
+	lastCommit          time.Time
+	checkpointing       bool
 	// crowded says that the replica has too much unfolded for the next round to wait, whatever the backlog shows.
-	crowded atomic.Bool
-	// forked says that this server has committed a hold since its last round began.
-	forked atomic.Bool
-	// gap belongs to the goroutine.
-	gap time.Duration
+	crowded bool
+	// forked says that the repository has forks.
+	forked bool
+	// deputy is the primary, unless that is this server. Shunned has when others failed at it.
+	deputy  cluster.Member
+	shunned map[cluster.Member]time.Time
 }
 
 // OnCommit is called for each swap that this server wins. It does not block, and
@@ -92,218 +100,236 @@ func (s *Service) OnCommit(repo wal.Repo, head commit.Head, added commit.Added) 
 	b.packBytes = added.PackBytes
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t, running := s.workers[repo]
-	if !running {
-		if !b.due() || len(s.workers) >= maxWorkers || s.ctx.Err() != nil {
+	p := s.pacers[repo]
+	if p == nil {
+		if !b.due() || len(s.pacers) >= maxPacers || s.ctx.Err() != nil {
 			return
 		}
-		t = &worker{committed: make(chan struct{}, 1), gap: roundGap}
-		s.workers[repo] = t
-		s.work.Go(func() { s.runWorker(repo, t) })
+		p = &pacer{Service: s, repo: repo, committed: make(chan struct{}, 1), shunned: map[cluster.Member]time.Time{}}
+		s.pacers[repo] = p
+		s.work.Go(p.run)
 	}
-	if b.checkpoint == t.backlog.checkpoint {
-		b.bytes = max(b.bytes, t.backlog.bytes+added.RecordBytes)
-		b.packBytes += t.backlog.packBytes
+	if b.from == p.unstored.from {
+		b.bytes = max(b.bytes, p.unstored.bytes+added.RecordBytes)
+		b.packBytes += p.unstored.packBytes
 	}
-	t.backlog = b
-	if added.Hold {
-		t.forked.Store(true)
+	p.unstored = b
+	if u := &p.unordered; u.from > 0 {
+		u.from = min(u.from, b.position()) // An older index may have been put back.
+		u.entries = b.position() - u.from
+		u.bytes += added.RecordBytes
+		u.packBytes += added.PackBytes
 	}
-	s.notePaceLocked(repo, &t.pace, b.position())
+	p.lastCommit = time.Now()
+	p.forked = p.forked || added.Hold
 	select {
-	case t.committed <- struct{}{}:
+	case p.committed <- struct{}{}:
 	default:
 	}
 }
 
-// CheckpointSoon has a checkpoint written that includes a position, in the background. It is
-// for an entry that is small in the log, but dear to replay.
-func (s *Service) CheckpointSoon(repo wal.Repo, position wal.Position) {
+// Primary returns the server to which this one has given a repository's upkeep, if there is one.
+func (s *Service) Primary(repo wal.Repo) (deputy cluster.Member, elsewhere bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ctx.Err() == nil {
-		s.work.Go(func() { _ = s.roundForForks(s.ctx, repo, position-1) }) // A later round makes up for a failure.
+	if p := s.pacers[repo]; p != nil {
+		deputy = p.deputy
 	}
+	return deputy, deputy != cluster.Member{}
 }
 
-// OnUnprepared is called when reads lack derived files.
-func (s *Service) OnUnprepared(repo wal.Repo) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ctx.Err() != nil {
-		return
-	}
-	busy := s.workers[repo] != nil
-	work := func(r routine, ctx context.Context) error {
-		if busy { // Its rounds will make whatever the log does not name.
-			return derive.DropBad(ctx, r.Job, derive.SeemsSound)
-		}
-		if small, err := derive.IsTooSmall(ctx, r.Job); small || err != nil {
-			return err
-		}
-		// A server that has just started has no worker, however busy the repository is.
-		if quiet, err := r.staysQuiet(ctx); !quiet {
-			return err
-		}
-		return r.quietWork(ctx)
-	}
-	s.work.Go(func() { s.background(repo, work) })
-}
-
-func (s *Service) runWorker(repo wal.Repo, t *worker) {
-	for !s.retire(repo, t) {
-		if wanted, urgent := s.takeCommit(repo, t); urgent || (wanted && s.staysPrimary(repo, t)) {
-			s.runRounds(repo, t)
+func (p *pacer) run() {
+	for !p.retire() {
+		if wanted, urgent := p.wanted(urgentGap); urgent || (wanted && p.staysCommitter()) {
+			p.runRounds()
 		}
 	}
 }
 
-// staysPrimary waits a moment if far more is due than this server can have committed. It has
-// then just taken over, perhaps for one swap, and its fold would only repeat the primary's.
-func (s *Service) staysPrimary(repo wal.Repo, t *worker) bool {
-	if s.lastBacklog(t).entries < 2*dueEntries {
-		return true
-	}
-	if !clock.Sleep(s.ctx, urgentGap) {
+// retire forgets the repository, unless a commit is waiting to be looked at.
+func (p *pacer) retire() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unordered = backlog{}
+	p.deputy = cluster.Member{}
+	if len(p.committed) > 0 && p.ctx.Err() == nil {
+		<-p.committed
 		return false
 	}
-	_, replaced := s.readProgress(repo, t)
-	return !replaced
+	delete(p.pacers, p.repo)
+	return true
 }
 
-// readProgress returns the log's position, or zero if it cannot be read, and whether another server has
-// committed enough for a round since this one last did. A server is told only of its own commits.
-func (s *Service) readProgress(repo wal.Repo, t *worker) (at wal.Position, replaced bool) {
-	s.background(repo, func(r routine, ctx context.Context) (err error) {
-		at, err = r.position(ctx)
-		return err
-	})
-	isAhead := func() bool { return at >= s.lastBacklog(t).position()+dueEntries }
-	if isAhead() {
-		clock.Sleep(s.ctx, urgentGap) // The read may have seen a swap of this server's that is not yet answered.
+// latest returns what this server's last swap left.
+func (p *pacer) latest() backlog {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.unstored
+}
+
+// wanted says whether a round is due, and whether it cannot wait, so long after the last.
+func (p *pacer) wanted(since time.Duration) (wanted, urgent bool) {
+	p.mu.Lock()
+	unordered, unstored, crowded := p.unordered, p.unstored, p.crowded
+	if p.checkpointing {
+		unstored = backlog{}
 	}
-	return at, isAhead()
+	p.mu.Unlock()
+	wanted = (unordered.due() || unstored.due()) && (unstored.overdue() || p.config.Replicas.Leading(p.repo))
+	pressing := crowded || unordered.urgent() || unstored.urgent()
+	urgent = unordered.bytes >= urgentBytes || (pressing && since >= urgentGap)
+	return wanted, wanted && urgent
 }
 
-// runRounds returns once the repository is quiet, or has another primary.
-func (s *Service) runRounds(repo wal.Repo, t *worker) {
-	for wanted := true; s.ctx.Err() == nil; {
+// staysCommitter waits a moment if far more is due than this server can have committed. It has
+// then just taken over, perhaps for one swap, and its fold would only repeat the primary's.
+func (p *pacer) staysCommitter() bool {
+	if p.latest().entries < 2*dueEntries {
+		return true
+	}
+	return clock.Sleep(p.ctx, urgentGap) && !p.isReplaced(p.position(p.ctx, p.repo))
+}
+
+// isReplaced reports whether another server has committed enough for a round since this one
+// last did, given a position that the log has reached. A server is told only of its own commits.
+func (p *pacer) isReplaced(at wal.Position) bool {
+	isAhead := func() bool { return at >= p.latest().position()+dueEntries }
+	if isAhead() {
+		clock.Sleep(p.ctx, urgentGap) // That may be a swap of this server's that is not yet answered.
+	}
+	return isAhead()
+}
+
+// runRounds returns once the repository is quiet, or has another committer.
+func (p *pacer) runRounds() {
+	r := p.config.Replicas.Open(p.repo)
+	defer r.Close()
+	for wanted, fast := true, false; p.ctx.Err() == nil; {
 		if wanted {
-			s.startRound(repo, t)
+			p.startRound(fast)
 		}
-		before := s.lastBacklog(t).position()
-		wanted = s.awaitRound(repo, t)
-		switch after, replaced := s.readProgress(repo, t); {
-		case replaced: // The new primary has the rounds now, and the quiet work after them.
+		if _, s := r.Latest(); s != nil {
+			p.mu.Lock()
+			p.forked = len(s.Holds) > 0
+			p.mu.Unlock()
+		}
+		began, before := time.Now(), p.latest().position()
+		wanted = p.awaitRound(r)
+		p.mu.Lock()
+		after, isCommitting := p.unstored.position(), time.Since(p.lastCommit) < urgentGap
+		p.mu.Unlock()
+		fast = after >= before+urgentEntries/2 && float64(after-before) >= fastEntries*time.Since(began).Seconds()
+		if wanted && isCommitting {
+			continue
+		}
+		switch after = p.position(p.ctx, p.repo); {
+		case p.isReplaced(after):
+			p.order(order{Stop: true}, 0)
 		case wanted, after >= before+dueEntries:
 			continue
 		case after > 0: // A log that cannot be read is not known to be quiet.
-			s.work.Go(func() { s.background(repo, routine.quietWork) })
+			p.order(order{Quiet: true}, time.Millisecond)
 		}
 		return
 	}
 }
 
-// startRound runs a round, and leaves the heavy work running.
-func (s *Service) startRound(repo wal.Repo, t *worker) {
-	var large bool
-	t.forked.Store(false)
-	defer t.crowded.Store(false)
-	s.inTurns(repo, true, func(r routine, ctx context.Context) error {
-		r.Admit = func(_ context.Context, snap *replica.Snapshot) error {
-			t.gap, large = roundGap, snap.Bytes() > largeTreeBytes
-			if len(snap.Holds) > 0 {
-				t.gap = forkedRoundGap
-			}
-			return nil
-		}
-		return r.round(ctx)
-	})
-	if large && t.snapshotRunning.CompareAndSwap(false, true) {
-		s.work.Go(func() {
-			defer t.snapshotRunning.Store(false)
-			s.inTurns(repo, true, routine.snapshotWork)
-		})
-	}
-	if t.heavyRunning.CompareAndSwap(false, true) {
-		s.work.Go(func() {
-			defer t.heavyRunning.Store(false)
-			s.background(repo, routine.heavyWork)
-		})
-	}
-}
-
-// lastBacklog returns what this server's latest swap left.
-func (s *Service) lastBacklog(t *worker) backlog {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return t.backlog
-}
-
-// retire forgets a repository, unless a commit is waiting to be looked at.
-func (s *Service) retire(repo wal.Repo, t *worker) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(t.committed) > 0 && s.ctx.Err() == nil {
-		return false
-	}
-	delete(s.workers, repo)
-	return true
-}
-
-// takeCommit says what the latest commit asks of this server.
-func (s *Service) takeCommit(repo wal.Repo, t *worker) (wanted, urgent bool) {
-	select {
-	case <-t.committed:
-	default:
-	}
-	b := s.lastBacklog(t)
-	wanted = b.due() && (b.overdue() || s.config.Replicas.Leading(repo))
-	return wanted, wanted && (b.urgent() || t.crowded.Load())
-}
-
-// awaitRound waits out the gap between rounds, and reports whether a commit
-// during it asked for another.
-func (s *Service) awaitRound(repo wal.Repo, t *worker) (wanted bool) {
-	if _, hurried := s.hurried.Load(repo); !hurried && !clock.Sleep(s.ctx, urgentGap) {
-		return false
-	}
-	gap, forkedGap := time.After(t.gap-urgentGap), time.After(forkedRoundGap-urgentGap)
-	for urgent := false; !urgent; {
-		var forkWaits <-chan time.Time
-		if wanted && t.forked.Load() {
-			forkWaits = forkedGap
-		}
+// awaitRound waits out the gap between rounds, and reports whether a commit during it asked for another.
+// It returns early once it hears of another committer.
+func (p *pacer) awaitRound(r *propose.Proposer) (wanted bool) {
+	began, committed := time.Now(), false
+	tick := time.NewTicker(urgentGap)
+	defer tick.Stop()
+	for {
 		select {
-		case <-forkWaits:
-			return true
-		case <-t.committed:
-			wanted, urgent = s.takeCommit(repo, t)
-		case <-gap:
-			return wanted
-		case <-s.ctx.Done():
+		case <-p.committed:
+			committed = true
+		case <-tick.C:
+		case <-p.ctx.Done():
 			return false
 		}
+		p.mu.Lock()
+		silent, forked := time.Since(p.lastCommit) >= urgentGap, p.forked
+		p.mu.Unlock()
+		if silent && heardOf(r) >= p.latest().position()+dueEntries {
+			return false
+		}
+		since := time.Since(began)
+		wanted, urgent := p.wanted(since)
+		forkWaits := wanted && forked && since >= forkedRoundGap
+		if since >= roundGap || (committed && (urgent || forkWaits)) {
+			return wanted && committed
+		}
 	}
-	return true
 }
 
-// background does work for which nobody waits. What fails is due again later.
-func (s *Service) background(repo wal.Repo, work func(routine, context.Context) error) {
-	s.inTurns(repo, false, work)
+// startRound orders a fold, and has a checkpoint follow. That is smaller once the fold has landed, but does not wait long for it.
+func (p *pacer) startRound(fast bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	patience := roundGap / 2
+	if p.unordered.urgent() {
+		patience = urgentGap
+	}
+	p.unordered = backlog{from: p.unstored.position()}
+	p.crowded = false
+	checkpoints := !p.checkpointing
+	p.checkpointing = true
+	p.work.Go(func() {
+		p.order(order{Fast: fast}, patience)
+		if checkpoints {
+			_ = p.inBackground(p.ctx, p.repo, jobs.TaskCheckpoint, func(ctx context.Context, r routine) error { return r.Checkpoint(ctx) }) // It is due again.
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.checkpointing = false
+		}
+	})
 }
 
-// inTurns is background, for work that may be urgent: it has to keep up with the pushes.
-func (s *Service) inTurns(repo wal.Repo, urgent bool, work func(routine, context.Context) error) {
-	j := s.newJob(repo, jobs.BackgroundAttempts, nil)
-	defer j.Close()
-	j.Unasked = true
-	ctx := s.ctx
-	if s.config.TakeTurns != nil {
-		ctx = s.config.TakeTurns(ctx, urgent)
-		defer cost.Of(ctx).Pause()
+// order tells the primary. If that is another server, and it fails, the next is tried.
+func (p *pacer) order(o order, patience time.Duration) {
+	o.Repo = p.repo
+	peers, _ := p.config.Replicas.Peers()
+	for {
+		deputy, elsewhere := p.choosePrimary(peers.Self(), peers.Rank(string(p.repo)), o.Fast)
+		if !elsewhere {
+			_ = p.obey(p.ctx, peers.Self(), o, patience) // It has logged any failure, and others stand in for it.
+			return
+		}
+		_, _ = p.begin(cluster.Member{}, order{Repo: p.repo, Stop: true})
+		err := p.call(deputy, o)
+		if err == nil || o.Stop || p.ctx.Err() != nil {
+			return
+		}
+		p.config.Log.Warn("the primary is not folding, so another server is chosen", "repo", p.repo, "primary", deputy.Name, "error", err)
+		p.mu.Lock()
+		p.shunned[deputy] = time.Now()
+		p.mu.Unlock()
+		p.work.Go(func() { _ = p.call(deputy, order{Repo: p.repo, Stop: true}) }) // Otherwise it stops a little later.
 	}
-	if err := work(routine{j}, ctx); err != nil && s.ctx.Err() == nil {
-		s.config.Log.Warn("maintenance failed and will be tried again later", "repo", repo, "error", err)
+}
+
+// choosePrimary keeps a deputy for as long as it does well, since a change abandons its merges.
+func (p *pacer) choosePrimary(self cluster.Member, ranked []cluster.Member, fast bool) (deputy cluster.Member, elsewhere bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	isFit := func(m cluster.Member) bool { return m != self && time.Since(p.shunned[m]) > time.Minute }
+	hadDeputy := p.deputy != cluster.Member{}
+	if hadDeputy && isFit(p.deputy) {
+		return p.deputy, true
 	}
+	p.deputy = cluster.Member{}
+	if i := slices.IndexFunc(ranked, isFit); i >= 0 && fast {
+		p.deputy = ranked[i]
+	}
+	return p.deputy, p.deputy != cluster.Member{}
+}
+
+func (p *pacer) call(to cluster.Member, o order) error {
+	ctx, cancel := context.WithTimeout(p.ctx, callTimeout)
+	defer cancel()
+	body, _ := json.Marshal(o) // It has only a string and flags.
+	peers, _ := p.config.Replicas.Peers()
+	_, err := peers.Call(ctx, to, orderCall, body)
+	return err
 }

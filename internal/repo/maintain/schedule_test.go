@@ -22,7 +22,23 @@ func (s *server) busy() bool {
 	synctest.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.workers)+len(s.lanes.heavyByRepo.queues) > 0
+	return len(s.pacers)+len(s.primaries)+len(s.claims.byRepo) > 0 || !s.queue.IsEmpty()
+}
+
+func (s *server) runRound() {
+	s.runJob(func(ctx context.Context, j *job) error { return routine{j}.round(ctx) })
+}
+
+// tend has the server obey an order, and returns once all the work that follows has ended.
+func (s *server) tend(o order) {
+	o.Repo = s.repo
+	must(s.begin(s.self(), o))
+	s.mu.Lock()
+	p := s.primaries[s.repo]
+	s.mu.Unlock()
+	if p != nil {
+		<-p.ctx.Done()
+	}
 }
 
 func (s *server) pushMany(tip git.ID, seed, n int) git.ID {
@@ -183,10 +199,10 @@ func TestBusyRepositoryGetsCheckpointsSoonerOnceItHasForks(t *testing.T) {
 func TestCostlyFoldsDoNotStopOtherRepositoriesCheckpoints(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.startTending()
-		s.largeFold.Lock()                                                                            // As a long fold would.
-		defer s.occupy(s.lanes.heavy, func(i int) string { return fmt.Sprint("owner", i, "/app") })() // As merges that take hours would.
+		s.largeFold.Lock()                                                                             // As a long fold would.
+		defer s.occupy(jobs.TaskMerge, func(i int) string { return fmt.Sprint("owner", i, "/app") })() // As merges that take hours would.
 		file := object{kind: git.TypeBlob, body: make([]byte, maxFoldHeldBytes/2)}
-		for i := range lightSlots {
+		for i := range s.pools.prompt.OwnerSlots {
 			costly := s.on(wal.Repo(fmt.Sprint("other/app", i)))
 			next := file.edited("more")
 			costly.push("main", git.ID{}, change{id: adding(next).id, objects: append(adding(next).objects, file)})

@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -9,7 +10,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/wal"
@@ -29,6 +32,8 @@ type Config struct {
 	MemoryBytes int64
 	// TakeTurns, unless nil, gives background work the meter by which it shares the processors.
 	TakeTurns func(_ context.Context, urgent bool) context.Context
+	// Processors bounds the goroutines that one job computes on. Zero is one.
+	Processors int
 	// OwnMachine says that the service works for one command, so a collection that it asks for may cost anything.
 	OwnMachine bool
 	// NewBudget, unless nil, takes the place of [rewrite.NewBudget].
@@ -42,13 +47,13 @@ type env struct {
 	config Config
 	clock  *age.Clock
 	jobs   *jobs.Env
-	lanes  lanes
+	queue  jobs.Queue
+	pools  pools
+	claims claims
 	// markedWithin is how long a sweep allows for marks. It is [replica.MarkedWithin], except in tests.
 	markedWithin func(retain time.Duration) time.Duration
 	// largeFold is the turn of the one fold that may hold large bodies. Nobody waits for it.
 	largeFold sync.Mutex
-	// hurried has, for each repository whose upkeep is in a hurry, the timer that will end it.
-	hurried sync.Map
 }
 
 // A Service maintains repositories. It holds nothing for an idle one.
@@ -66,10 +71,12 @@ type Service struct {
 	stop context.CancelFunc
 	work sync.WaitGroup
 
-	mu      sync.Mutex
-	workers map[wal.Repo]*worker
-	// foldingFor and mergingFor have the repositories whose primaries this server is standing in for.
-	foldingFor, mergingFor sync.Map
+	mu sync.Mutex
+	// pacers has the repositories whose rounds this server times, and primaries those that it repacks.
+	pacers    map[wal.Repo]*pacer
+	primaries map[wal.Repo]*primary
+	// standingIn has those whose primaries it is watching, or standing in for.
+	standingIn map[wal.Repo]bool
 }
 
 // New returns a Service, which does nothing until it is called, or a replica is short of memory.
@@ -80,8 +87,14 @@ func New(config Config) *Service {
 	if config.NewBudget == nil {
 		config.NewBudget = rewrite.NewBudget
 	}
-	shared := &jobs.Env{Bucket: config.Bucket, Replicas: config.Replicas, MemoryBytes: config.MemoryBytes, Log: config.Log, Metrics: jobs.NewMetrics(config.Metrics)}
-	s := &Service{env: &env{config: config, clock: config.Replicas.Config().Clock, jobs: shared, lanes: newLanes(config.MemoryBytes)}, workers: make(map[wal.Repo]*worker)}
+	shared := &jobs.Env{
+		Bucket: config.Bucket, Replicas: config.Replicas, MemoryBytes: config.MemoryBytes, Processors: config.Processors,
+		TakeTurns: config.TakeTurns, Log: config.Log, Metrics: jobs.NewMetrics(config.Metrics),
+	}
+	s := &Service{
+		env:    &env{config: config, clock: config.Replicas.Config().Clock, jobs: shared, pools: newPools(config.MemoryBytes)},
+		pacers: map[wal.Repo]*pacer{}, primaries: map[wal.Repo]*primary{}, standingIn: map[wal.Repo]bool{},
+	}
 	s.Verifier = &verify.Service{Env: shared, Unheld: s.unheld, Shares: s.shares, MaySweep: s.maySweep}
 	s.markedWithin = replica.MarkedWithin
 	s.requests.next = make(map[runKey]*sharedRun)
@@ -89,20 +102,58 @@ func New(config Config) *Service {
 	s.visitors.heavyTurns = make(chan struct{}, heavySlots)
 	peers, _ := config.Replicas.Peers()
 	peers.Handle(visitCall, s.visitForPeer)
+	peers.Handle(orderCall, s.answerOrder)
 	s.work.Go(s.meetNeeds)
 	return s
 }
 
-// meetNeeds starts the work that frees the replicas' memory.
-func (s *Service) meetNeeds() {
-	for need := range s.config.Replicas.Needs(s.ctx) {
-		switch need := need.(type) {
-		case replica.Overdue:
-			s.onOverdue(need.Repo, need.Place)
-		case replica.Crowded:
-			s.CheckpointSoon(need.Repo, need.Position)
-		}
+func (s *Service) self() cluster.Member {
+	peers, _ := s.config.Replicas.Peers()
+	return peers.Self()
+}
+
+// position reads how far a log has come. It is zero if that fails.
+func (s *Service) position(ctx context.Context, repo wal.Repo) wal.Position {
+	r := s.config.Replicas.Open(repo)
+	defer r.Close()
+	head, err := r.ConfirmHead(ctx)
+	if err != nil {
+		return 0
 	}
+	return head.Index.Position
+}
+
+// inBackground queues work for which nobody asked, and returns once that has ended.
+func (s *Service) inBackground(ctx context.Context, repo wal.Repo, task jobs.Task, work func(context.Context, routine) error) error {
+	entry := s.entry(repo, task)
+	isLong := entry.Pool == &s.pools.merges || entry.Pool == &s.pools.collections
+	return s.unasked(ctx, repo, !isLong && task != jobs.TaskSweep, func(ctx context.Context, r routine) error {
+		if isLong {
+			return s.queue.Run(ctx, entry, func() error {
+				return r.onBudget(ctx, 0, func(ctx context.Context) error { return work(ctx, r) })
+			})
+		}
+		r.awaitReplica(ctx)
+		return s.queue.Run(ctx, entry, func() error { return work(ctx, r) })
+	})
+}
+
+// unasked does work at once, as a job that others may abandon. What fails is due again later.
+func (s *Service) unasked(ctx context.Context, repo wal.Repo, urgent bool, work func(context.Context, routine) error) error {
+	j := s.newJob(repo, jobs.BackgroundAttempts, nil)
+	defer j.Close()
+	defer j.unreserve()
+	j.Unasked = true
+	j.Urgent = urgent
+	ctx, j.abandon = context.WithCancel(ctx)
+	defer j.abandon()
+	ctx = j.WithTurns(ctx)
+	defer cost.Of(ctx).Pause()
+	err := work(ctx, routine{j})
+	if err != nil && ctx.Err() == nil {
+		s.config.Log.Warn("maintenance failed and will be tried again later", "repo", repo, "error", err)
+	}
+	return cmp.Or(ctx.Err(), err)
 }
 
 // Close abandons the background work and waits for it to stop.

@@ -131,7 +131,7 @@ func TestSweepCollectsAsManyAtOnceAsMemoryAllows(t *testing.T) {
 		const memory, slots = 1 << 30, 4
 		w.idleRepos("idle", 3*slots, 10)
 		s := w.start()
-		s.lanes = newLanes(memory)
+		s.pools = newPools(memory)
 		var begun atomic.Int64
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			if call.Key == retentionKey {

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // The collection of a small repository is some sixty calls to the bucket, one after another, and little else.
@@ -38,12 +39,10 @@ func (j *job) runSmall(ctx context.Context, files int, fn func(context.Context) 
 	weights, factor := map[string]int64{}, int64(1)
 	j.Admit = func(ctx context.Context, snap *replica.Snapshot) error { return checkSmall(ctx, snap, weights, factor) }
 	defer func() { j.Admit = nil }()
-	return j.lanes.heavyByRepo.run(ctx, string(j.Repo), func() error {
-		return j.lanes.small.run(ctx, "", func() error {
-			return j.onBudget(ctx, files, func(ctx context.Context) error {
-				factor = 2
-				return fn(ctx)
-			})
+	return j.queue.Run(ctx, jobs.Entry{Repo: j.Repo, Task: jobs.TaskCollect, Pool: &j.pools.small}, func() error {
+		return j.onBudget(ctx, files, func(ctx context.Context) error {
+			factor = 2
+			return fn(ctx)
 		})
 	})
 }

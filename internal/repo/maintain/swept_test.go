@@ -30,6 +30,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
 	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -171,7 +172,7 @@ func newProject(t *testing.T) *project {
 		s.push("main", git.ID{}, imported)
 		s.push("topic", git.ID{}, change{id: p.first})
 		s.push("main", imported.id, p.detoured)
-		must(0, j.derive(w.Context(), true))
+		must(0, errors.Join(derive.SnapshotPack(w.Context(), j.Job, true), j.derive(w.Context(), true)))
 		s.push("main", p.detoured.id, amended)
 		w.outliveRetention()
 		s.push("main", amended.id, last)
@@ -181,7 +182,7 @@ func newProject(t *testing.T) *project {
 		}
 		p.stages[0] = w.image()
 
-		must(0, errors.Join(j.Step(w.Context(), jobs.TaskFold, merger{j}.fold), merger{j}.mergeAll(w.Context(), true), j.Checkpoint(w.Context())))
+		must(0, errors.Join(j.Step(w.Context(), jobs.TaskFold, merger{j}.fold), merger{j}.mergeAll(w.Context()), j.Checkpoint(w.Context())))
 		s.closeAndSweep()
 		p.stages[1] = w.image()
 

@@ -114,7 +114,7 @@ func (w *world) startWith(adjust func(*server, *replica.Config)) *server {
 		},
 	})
 	s.replicas.KeepTime()
-	s.Service = New(Config{Bucket: s.client, Replicas: s.replicas, Retain: w.retain})
+	s.Service = New(Config{Bucket: s.client, Replicas: s.replicas, Retain: w.retain, Processors: 4})
 	s.markedWithin = func(retain time.Duration) time.Duration {
 		if w.hasty.Load() > 0 {
 			return 0

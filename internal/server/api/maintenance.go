@@ -79,10 +79,19 @@ func (h *Handler) collector(c collection) job[maintain.Report] {
 }
 
 // collectForPeer answers with the lines that the peer's client is to get.
-func (h *Handler) collectForPeer(ctx context.Context, _ cluster.Member, body []byte, w io.Writer) error {
+func (h *Handler) collectForPeer(ctx context.Context, from cluster.Member, body []byte, w io.Writer) error {
 	var c collection
 	if err := json.Unmarshal(body, &c); err != nil {
 		return err
+	}
+	if primary, elsewhere := h.Maintain.Primary(c.Repo); elsewhere && primary != from {
+		if answer, err := h.Peers.Stream(ctx, primary, collectCall, body); err == nil {
+			defer answer.Close()
+			_, err = io.Copy(w, answer)
+			return err
+		}
+	} else if elsewhere {
+		return nil // A peer that gets no answer collects by itself.
 	}
 	ctx = h.AsUpkeep(ctx)
 	defer cost.Of(ctx).Pause()
@@ -107,14 +116,17 @@ func requireLog(x *exchange) error {
 	return err
 }
 
-// relayToPrimary has the first-ranked server run a job, where no background
+// relayToPrimary has the first-ranked server run a job, or the primary that it has chosen, where no background
 // repack can race with it, and reports whether that server accepted it. If that server
 // then fails, the job runs here, on the same answer. A job that runs in both places only wastes work.
 func relayToPrimary(x *exchange, c collection) (bool, error) {
 	if x.Peers == nil {
 		return false, nil
 	}
-	primary := x.Peers.Rank(string(x.caller.Repo()))[0]
+	primary, elsewhere := x.Maintain.Primary(x.caller.Repo())
+	if !elsewhere {
+		primary = x.Peers.Rank(string(x.caller.Repo()))[0]
+	}
 	if primary == x.Peers.Self() {
 		return false, nil
 	}

@@ -1,0 +1,83 @@
+package maintain
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// fastPace is enough entries a second for a round in each.
+const fastPace = urgentEntries
+
+// pushFor logs so many entries in each of some seconds, two of which are pushes.
+func (s *server) pushFor(tip git.ID, seed, seconds, perSecond int) git.ID {
+	for i := range seconds {
+		tip = s.pushMany(tip, seed+10*i, 2)
+		var others sync.WaitGroup
+		for range perSecond {
+			others.Go(func() { s.log(wal.Entry{Revoke: &wal.Revoke{}}) })
+		}
+		others.Wait()
+		time.Sleep(time.Second)
+	}
+	synctest.Wait()
+	return tip
+}
+
+func TestRepacksOnlyCopyWhileTheLogIsFast(t *testing.T) {
+	for perSecond, copies := range map[int]bool{fastEntries / 2: false, 2 * fastEntries: true} {
+		inWorld(t, func(w *world) {
+			s := w.startTending()
+			tip := s.pushFor(git.ID{}, 0, 3*urgentEntries/2/perSecond, perSecond)
+			isCopy := func(p *wal.Pack) bool { return p.Verbatim }
+			if got := slices.ContainsFunc(s.state().Packs, isCopy); got != copies {
+				w.Errorf("at %d entries a second, want copies: %t", perSecond, copies)
+			}
+			time.Sleep(time.Minute)
+			if slices.ContainsFunc(s.state().Packs, isCopy) || s.busy() {
+				w.Error("a quiet repository still has a pack that was only copied, or work under way")
+			}
+			w.check(tip)
+		})
+	}
+}
+
+func TestFastLogIsCollectedOnTime(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pushMany(git.ID{}, 10, 1)
+		garbage := s.push("old", git.ID{}, adding(blob(1, litterBytes)))
+		s.delete("old", garbage)
+		w.outliveRetention()
+		s.log(wal.Entry{Revoke: &wal.Revoke{}})
+		s.runRound()
+		w.outlive(2 * time.Minute) // The next entry then gives those a time.
+		s.log(wal.Entry{Revoke: &wal.Revoke{}})
+		s.tend(order{Fast: true})
+		if s.stores(garbage) {
+			t.Error("the garbage has stayed")
+		}
+	})
+}
+
+// Such packs are too large for a record, so the index does not show them, but replicas keep them in memory.
+func TestPrimaryFoldsBeforeItMustRefusePushes(t *testing.T) {
+	const memoryBytes, pushBytes, pushesPerSecond = 128 << 20, 160 << 10, 32
+	inWorld(t, func(w *world) {
+		s := w.startWith(func(s *server, c *replica.Config) {
+			c.MemoryBytes = memoryBytes
+			s.tends = true
+		})
+		for i := range 10 * pushesPerSecond {
+			s.push(fmt.Sprint("agent/", i), git.ID{}, adding(blob(i, pushBytes)))
+			time.Sleep(time.Second / pushesPerSecond)
+		}
+	})
+}
