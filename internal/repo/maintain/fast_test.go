@@ -35,7 +35,7 @@ func TestRepacksOnlyCopyWhileTheLogIsFast(t *testing.T) {
 	for perSecond, copies := range map[int]bool{fastEntries / 2: false, 2 * fastEntries: true} {
 		inWorld(t, func(w *world) {
 			s := w.startTending()
-			tip := s.pushFor(git.ID{}, 0, 3*urgentEntries/2/perSecond, perSecond)
+			tip := s.pushFor(git.ID{}, 0, 3*urgentEntries/perSecond, perSecond)
 			isCopy := func(p *wal.Pack) bool { return p.Verbatim }
 			if got := slices.ContainsFunc(s.state().Packs, isCopy); got != copies {
 				w.Errorf("at %d entries a second, want copies: %t", perSecond, copies)
@@ -58,7 +58,11 @@ func TestFastLogIsCollectedOnTime(t *testing.T) {
 		w.outliveRetention()
 		s.log(wal.Entry{Revoke: &wal.Revoke{}})
 		s.runRound()
-		w.outlive(2 * time.Minute) // The next entry then gives those a time.
+		time.Sleep(time.Minute) // The next entry then gives those a time.
+		s.log(wal.Entry{Revoke: &wal.Revoke{}})
+		s.tend(order{Fast: true}) // It logs their dates.
+		w.outlive(2 * maxClosingGap)
+		s.log(wal.Entry{Revoke: &wal.Revoke{}})
 		s.log(wal.Entry{Revoke: &wal.Revoke{}})
 		s.tend(order{Fast: true})
 		if s.stores(garbage) {

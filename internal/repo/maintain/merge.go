@@ -40,20 +40,21 @@ type merger struct{ *job }
 // fold turns the runs of loose packs into larger ones, side by side. That frees the
 // records that carry them, and the memory that they take on every replica.
 func (m merger) fold(ctx context.Context, snap *replica.Snapshot) error {
-	plan := func(taken []bool) []*repack { return planFolds(snap.Packs, taken) }
+	// A search costs about what checking the pushes did, but on one processor.
+	behind := m.fast || len(snap.Packs)-len(snap.Mergeable()) >= behindPacks
+	runBytes := int64(fullPackBytes - wal.StandaloneBytes)
+	if behind {
+		runBytes = urgentBytes
+	}
+	plan := func(taken []bool) []*repack { return planFolds(snap.Packs, taken, runBytes) }
 	return m.withClaim(snap.State, plan, func(folds []*repack) error {
-		var loose int
-		for _, r := range folds {
-			loose += len(r.inputs)
-		}
 		return m.InParallel(ctx, len(folds), func(ctx context.Context, i int) error {
 			r := folds[i]
 			files, err := snap.Files(ctx, r.inputs)
 			if err != nil {
 				return err
 			}
-			// A search costs about what checking the pushes did, but on one processor.
-			if m.fast || loose >= behindPacks || jobs.CountObjects(files) >= behindObjects {
+			if behind || jobs.CountObjects(files) >= behindObjects {
 				return copierOf(ctx, m.job, snap.State, r, files).merge()
 			}
 			w, err := newRewriter(ctx, m.job, snap, r)
@@ -80,14 +81,14 @@ func freeRuns(packs []*wal.Pack, taken []bool, suits func(*wal.Pack) bool) iter.
 	}
 }
 
-// planFolds cuts the loose packs into runs of between urgentBytes and twice that, where they have so many.
-func planFolds(packs []*wal.Pack, taken []bool) (folds []*repack) {
+// planFolds cuts the loose packs into runs of between runBytes and twice that, where they have so many.
+func planFolds(packs []*wal.Pack, taken []bool, runBytes int64) (folds []*repack) {
 	for start, end := range freeRuns(packs, taken, (*wal.Pack).Loose) {
 		left, size := sum(sizes(packs[start:end])), int64(0)
 		for i := start; i < end; i++ {
 			size += packs[i].Link.Size
 			left -= packs[i].Link.Size
-			if left == 0 || min(size, left) >= urgentBytes {
+			if left == 0 || min(size, left) >= runBytes {
 				folds = append(folds, &repack{inputs: packs[start : i+1]})
 				start, size = i+1, 0
 			}

@@ -205,6 +205,7 @@ func (p *pacer) runRounds() {
 	r := p.config.Replicas.Open(p.repo)
 	defer r.Close()
 	for wanted, fast := true, false; p.ctx.Err() == nil; {
+		began, before := time.Now(), p.latest().position()
 		if wanted {
 			p.startRound(fast)
 		}
@@ -213,7 +214,6 @@ func (p *pacer) runRounds() {
 			p.forked = len(s.Holds) > 0
 			p.mu.Unlock()
 		}
-		began, before := time.Now(), p.latest().position()
 		wanted = p.awaitRound(r)
 		p.mu.Lock()
 		after, isCommitting := p.unstored.position(), time.Since(p.lastCommit) < urgentGap
