@@ -62,8 +62,9 @@ func TestFastLogIsCollectedOnTime(t *testing.T) {
 		s.log(wal.Entry{Revoke: &wal.Revoke{}})
 		s.tend(order{Fast: true}) // It logs their dates.
 		w.outlive(2 * maxClosingGap)
-		s.log(wal.Entry{Revoke: &wal.Revoke{}})
-		s.log(wal.Entry{Revoke: &wal.Revoke{}})
+		for range 2 { // The second entry gives a time to the first.
+			s.start().log(wal.Entry{Revoke: &wal.Revoke{}})
+		}
 		s.tend(order{Fast: true})
 		if s.stores(garbage) {
 			t.Error("the garbage has stayed")
