@@ -70,7 +70,8 @@ func (m merger) fold(ctx context.Context, snap *replica.Snapshot) error {
 // freeRuns yields the bounds of the longest runs of packs that suit, and are not taken.
 func freeRuns(packs []*wal.Pack, taken []bool, suits func(*wal.Pack) bool) iter.Seq2[int, int] {
 	return func(yield func(int, int) bool) {
-		for start, end := 0, 0; start < len(packs); start = end + 1 {
+		var end int
+		for start := 0; start < len(packs); start = end + 1 {
 			for end = start; end < len(packs) && !taken[end] && suits(packs[end]); {
 				end++
 			}

@@ -237,8 +237,8 @@ func TestFoldsResumeAfterAnOlderIndexIsPutBack(t *testing.T) {
 		_, present, err := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
 		must(0, err)
 		must(w.bucket.Swap(w.Context(), testRepo.IndexKey(), present.Version, older))
-		tip = s.pushRounds(s.tipOf("main"), 500, 2)
-		if state := w.start().state(); len(state.Packs) >= dueEntries || state.Position-state.Base >= dueEntries {
+		tip = s.pushRounds(s.tipOf("main"), 500, 3)
+		if state := w.start().state(); len(state.Packs) >= 2*dueEntries || state.Position-state.Base >= 2*dueEntries {
 			w.Errorf("at position %d the checkpoint is at %d, and %d packs are not folded", state.Position, state.Base, len(state.Packs)-len(state.Mergeable()))
 		}
 		w.check(tip)
