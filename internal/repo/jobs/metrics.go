@@ -50,7 +50,7 @@ func NewMetrics(r prometheus.Registerer) Metrics {
 		WrittenBytes: byTask("written_bytes", "Bytes that maintenance wrote to the bucket."),
 		seconds:      byTask("seconds", "Time spent on maintenance."),
 		overtaken:    byTask("overtaken", "Attempts wasted because the log had moved on."),
-		Failures:     byTask("Failures", "Tasks that were given up for now."),
+		Failures:     byTask("failures", "Tasks that were given up for now."),
 		DeletedBytes: promauto.With(r).NewCounter(opts("deleted_bytes", "Bytes swept from the bucket.")),
 	}
 }

@@ -214,7 +214,8 @@ func (p *primary) goLocked(work func()) {
 		work()
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.jobs--; p.jobs == 0 {
+		p.jobs--
+		if p.jobs == 0 {
 			p.endLocked()
 		}
 	})

@@ -199,7 +199,8 @@ func TestRequestedCollectionDoesNotWaitForAMerge(t *testing.T) {
 		}
 		s.client.Intercept(nil) // That one stays held.
 		s.gc()
-		if synctest.Wait(); merging.Load() > 0 {
+		synctest.Wait()
+		if merging.Load() > 0 {
 			w.Error("the merge of packs that gc has replaced goes on")
 		}
 		w.check(l.main)

@@ -9,7 +9,7 @@
   affected.
 - **Fix:** The sweep reads those records, and collects unless each entry only added. A hurry puts a collection off for one more retention
   window at most, or an hour.
-- **Test:** `TestSweepAllCollectsASmallRepositoryOnlyIfItHasGarbage`, `TestHurryPostponesCollectionOnlyForAnotherWindow` and
-  `TestRequestedCollectionIsNeverInAHurry` in `internal/repo/maintain`.
+- **Test:** `TestSweepAllCollectsASmallRepositoryOnlyIfItHasGarbage`, `TestFastLogIsCollectedOnTime` and
+  `TestCollectionHoldsUpNoMergeOfLaterPacks` in `internal/repo/maintain`.
 - **Cost:** Each sweep reads the records of repositories that have 2 to 63 entries and no checkpoint. Merges wait for an overdue collection
   even in a hurry.
