@@ -82,7 +82,7 @@ func (r *Reader) NoteRecord(key string) {
 
 func (r *Reader) expectSwapLocked(after time.Duration) {
 	r.lastExpected = time.Now()
-	lead := min(r.lastAnswer.took, after/2)
+	lead := min(r.lastAnswer.took*5/4, after/2) // Timers fire late.
 	if lead == 0 || r.ctx.Err() != nil {
 		return
 	}

@@ -44,7 +44,7 @@ func TestReadThatIsTimedForASwapLeavesNoWaitUnlessItMisses(t *testing.T) {
 	for lands, want := range map[time.Duration]struct {
 		wait  time.Duration
 		reads int64
-	}{swapTime / 2: {time.Millisecond, 1}, swapTime - 2*time.Millisecond: {time.Millisecond + readTime, 2}} {
+	}{swapTime / 2: {time.Millisecond, 1}, swapTime - readTime: {time.Millisecond + readTime, 2}} {
 		inWorld(t, 1, func(w *world) {
 			s := w.servers[0]
 			s.readTime.Store(int64(readTime))
@@ -54,7 +54,7 @@ func TestReadThatIsTimedForASwapLeavesNoWaitUnlessItMisses(t *testing.T) {
 			s.reads.Store(0)
 			s.ExpectSwap(swapTime)
 			time.AfterFunc(lands, func() { w.swap() })
-			time.Sleep(swapTime - time.Millisecond)
+			time.Sleep(swapTime - readTime/4 - time.Millisecond)
 			begun := time.Now()
 			head, err := s.OwnHead(w.t.Context(), func(h commit.Head) bool { return h.Index.Swaps == 2 })
 			if took := time.Since(begun); err != nil || head.Index.Swaps != 2 || took != want.wait || s.reads.Load() != want.reads {
