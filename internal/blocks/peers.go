@@ -62,7 +62,7 @@ func (s *Store) askPeer(ctx context.Context, c call, l lane, via Route, dst []by
 		patience = ownerPatience * time.Duration(lanes-c.Lane)
 		resume = &s.ownersResume
 	}
-	if peer.Name == "" || peer == s.config.Peers.Self() || time.Now().UnixNano() < resume.Load() {
+	if peer.Name == "" || peer == s.config.Peers.Self() || time.Now().UnixNano() < resume.Load() || s.config.Watchdog.Late(peer) {
 		return false
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

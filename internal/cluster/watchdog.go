@@ -41,6 +41,8 @@ type Watchdog struct {
 	// lastHeard has the time of each peer's latest answer, by name.
 	lastHeard sync.Map
 	pings     singleflight.Group
+	// pinged has the time of each ping that is being waited for, by name.
+	pinged sync.Map
 
 	mu sync.Mutex
 	// doublings is as of lastSlow, when slowPeer caused the last one.
@@ -114,7 +116,7 @@ func (w *Watchdog) WatchClosely(member Member, silent func()) (stop func()) {
 	ctx, cancel := context.WithCancel(w.ctx)
 	timer := time.AfterFunc(quietTime, func() {
 		for clock.Sleep(ctx, quietTime-w.sinceHeard(member)) {
-			late := time.AfterFunc(w.Stretch(latePingTime), func() {
+			late := time.AfterFunc(max(w.untilLate(member), time.Nanosecond), func() {
 				if ctx.Err() == nil && w.sinceHeard(member) > latePingTime {
 					silent()
 				}
@@ -132,6 +134,19 @@ func (w *Watchdog) WatchClosely(member Member, silent func()) (stop func()) {
 	}
 }
 
+// Late reports whether a peer has left a ping unanswered for so long that [Watchdog.WatchClosely] would give it up.
+func (w *Watchdog) Late(member Member) bool {
+	return w.untilLate(member) <= 0 && w.sinceHeard(member) > latePingTime
+}
+
+// untilLate counts from the ping that is under way, or else from now.
+func (w *Watchdog) untilLate(member Member) time.Duration {
+	if sent, ok := w.pinged.Load(member.Name); ok {
+		return w.Stretch(latePingTime) - time.Since(sent.(time.Time))
+	}
+	return w.Stretch(latePingTime)
+}
+
 func (w *Watchdog) sinceHeard(member Member) time.Duration {
 	at, _ := w.lastHeard.Load(member.Name)
 	heard, _ := at.(time.Time)
@@ -144,6 +159,8 @@ func (w *Watchdog) Alive(member Member) bool {
 		return true
 	}
 	alive, _, _ := w.pings.Do(member.Name, func() (any, error) {
+		w.pinged.Store(member.Name, time.Now())
+		defer w.pinged.Delete(member.Name)
 		if w.ping(member) {
 			return true, nil
 		}

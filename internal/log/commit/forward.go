@@ -91,7 +91,8 @@ func (s *Service) IsFirst(repo wal.Repo) bool {
 func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.Member {
 	if len(tried) < maxForwards {
 		for _, m := range s.config.Peers.Rank(string(repo)) {
-			if !slices.Contains(tried, m) {
+			late := s.config.Watchdog.Late(m) && s.answers.steady()
+			if !late && !slices.Contains(tried, m) {
 				return m
 			}
 		}

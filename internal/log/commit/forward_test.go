@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cluster"
 )
 
 func TestStuckCommitterIsLeftInTimeThoughPeersWereSlow(t *testing.T) {
@@ -27,5 +28,23 @@ func TestStuckCommitterIsLeftInTimeThoughPeersWereSlow(t *testing.T) {
 		s.pingTime.Store(0)
 		s.suspected.Clear()
 		log.wantCommitted(s)
+	})
+}
+
+func TestOnlyTheFirstPushWaitsForACommitterThatHasPaused(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		s := w.servers[2]
+		for range 4 * busyWins {
+			s.submit(newProposal())
+		}
+		w.servers[0].Handle(commitCall, func(ctx context.Context, _ cluster.Member, _ []byte) ([]byte, error) {
+			w.servers[0].silent.Store(true)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		s.submit(newProposal())
+		if _, suspected := s.suspected.Load(w.servers[0].self); suspected || s.nextCommitter(testRepo, nil) != w.servers[1].self {
+			t.Errorf("suspected: %v; want the paused committer passed over before it is", suspected)
+		}
 	})
 }
