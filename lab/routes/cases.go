@@ -12,7 +12,7 @@ import (
 //	PAGES PATH           a GET, and one more for each next page
 //	anything else        a command for sh, in the folder $work
 //
-// Each may use the variables in [bench.variables]. The "id" in the last answer is $id.
+// Each may use the variables in [bench.variables]. The "id" in the last answer is $id, and the position in a turn's first is $position.
 type Case struct {
 	Name string
 	// Before is not timed. Peer has stock Git do the same work on the same disk, if it can.
@@ -71,7 +71,7 @@ var Cases = []Case{
 	{Name: "bundle", Run: "GET $api/bundle", Peer: stock + "bundle create -q - --all", Once: true},
 	{Name: "kedge-clone", Run: "rm -rf c; kedge clone -q --depth 1 $url c", Peer: "rm -rf c; git clone -q --depth 1 $url c"},
 	{Name: "events", Run: "GET $api/events?order=desc"},
-	{Name: "at", Run: "GET $api/refs?at=1"},
+	{Name: "at", Before: newBranch + `POST $api/refs {"updates": [{"ref": "$n-later", "new": "$tip"}]}`, Run: "GET $api/refs?at=$position"},
 
 	{Name: "create", Run: "PUT $newapi"},
 	{Name: "create-named", Run: `POST /api/v1/repos {"name": "$new"}`},
@@ -120,6 +120,7 @@ var Cases = []Case{
 	},
 	{Name: "lfs-object", Run: "PUT " + oneObject + " x\nHEAD " + oneObject + "\nGET " + oneObject},
 	{Name: "lfs-up", Before: newLFS, Run: "git lfs push origin main", Covers: []string{"POST " + lfsObjects + "batch"}},
+	{Name: "lfs-up-64", Before: newLFS, Run: "git -c lfs.concurrenttransfers=64 lfs push origin main"},
 	{Name: "lfs-down", Before: newLFS + "git push -q origin main && rm -r .git/lfs/objects", Run: "git lfs fetch origin main"},
 	{Name: "lfs-import", Before: newLFS, Run: "kedge import $new ."},
 	{Name: "lfs-export", Before: newLFS + "git push -q origin main", Run: "kedge export $new out"},

@@ -167,6 +167,7 @@ func (b *bench) turn(ctx context.Context, before, timed string) (float64, error)
 	defer os.RemoveAll(work)
 	n := "n" + strings.ToLower(rand.Text()[:12])
 	b.variables["n"] = n
+	b.variables["position"] = ""
 	b.variables["work"] = work
 	b.variables["new"] = "lab/" + n
 	b.variables["newapi"] = "/api/v1/repos/lab/" + n
@@ -263,5 +264,6 @@ func (b *bench) request(ctx context.Context, method, path, body string) (next st
 		}
 	}
 	b.variables["id"] = fields["id"]
+	b.variables["position"] = cmp.Or(b.variables["position"], answer.Header.Get("Kedge-Position"))
 	return fields["next"], cmp.Or(errStart, err)
 }

@@ -229,19 +229,29 @@ func (f *File) load(ctx context.Context, n int, o *Object) error {
 
 func (f *File) loadOnce(ctx context.Context, n int, o *Object) (err error) {
 	defer f.recoverFault(debug.SetPanicOnFault(true), &err)
-	if n < 0 || n >= f.count {
-		return f.corrupt("row", n)
-	}
-	at := f.rowsStart + int64(n)*rowBytes
-	row, err := f.view(ctx, at, at+rowBytes+offsetBytes)
+	row, err := f.viewRows(ctx, n, 1)
 	if err != nil {
 		return err
 	}
-	if c := f.checker(at); c != nil {
-		if row = bytes.Clone(row); !c.IsAsPut(row, at) {
-			return f.corrupt("row", n)
+	return f.decode(n, row, o)
+}
+
+// viewRows returns some rows from row n on, and the offset that follows them. Reading them may fault.
+func (f *File) viewRows(ctx context.Context, n, count int) ([]byte, error) {
+	if n < 0 || n+count > f.count {
+		return nil, f.corrupt("row", n)
+	}
+	at := f.rowsStart + int64(n)*rowBytes
+	rows, err := f.view(ctx, at, at+int64(count)*rowBytes+offsetBytes)
+	if c := f.checker(at); c != nil && err == nil {
+		if rows = bytes.Clone(rows); !c.IsAsPut(rows, at) {
+			return nil, f.corrupt("row", n)
 		}
 	}
+	return rows, err
+}
+
+func (f *File) decode(n int, row []byte, o *Object) error {
 	start, end := getOffset(row[rowOffset:]), getOffset(row[rowBytes:])
 	if rowChecksum(n, row) != le.Uint32(row[rowCRC:]) || start >= end || end > f.rowsStart {
 		return f.corrupt("row", n)

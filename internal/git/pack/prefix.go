@@ -1,8 +1,10 @@
 package pack
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"sort"
 
@@ -15,6 +17,8 @@ import (
 const (
 	// runRows keeps a list small enough for the Cache.
 	runRows = 1 << 17
+	// stepRows are read and checked at once, which is several times quicker than one by one.
+	stepRows = 1 << 10
 	// An item of a list is the first four bytes of an id, and then its row, both big-endian.
 	itemBytes = 8
 )
@@ -57,14 +61,16 @@ func (s *Set) sortedCommits(f *File, start int) ([]byte, error) {
 		return list, nil
 	}
 	var items []uint64
-	var o Object
-	for row := start; row < min(start+runRows, f.Len()); row++ {
-		if err := f.load(s.context(), row, &o); err != nil {
-			return nil, err
+	for row, end := start, min(start+runRows, f.Len()); row < end; row += stepRows {
+		count := min(stepRows, end-row)
+		more, err := f.appendCommits(s.context(), items, row, count)
+		if f.tryRepair(s.context(), err) {
+			more, err = f.appendCommits(s.context(), items, row, count)
 		}
-		if o.Type == git.TypeCommit || o.Type == git.TypeTag {
-			items = append(items, uint64(binary.BigEndian.Uint32(o.ID[:]))<<32|uint64(row))
+		if err != nil {
+			return nil, f.goneIfSwept(err)
 		}
+		items = more
 	}
 	slices.Sort(items)
 	list := make([]byte, 0, len(items)*itemBytes)
@@ -73,4 +79,17 @@ func (s *Set) sortedCommits(f *File, start int) ([]byte, error) {
 	}
 	s.cache.PutAnswer(question, list)
 	return list, cost.Check(s.context())
+}
+
+func (f *File) appendCommits(ctx context.Context, items []uint64, first, count int) (_ []uint64, err error) {
+	defer f.recoverFault(debug.SetPanicOnFault(true), &err)
+	rows, err := f.viewRows(ctx, first, count)
+	var o Object
+	for i := 0; i < count && err == nil; i++ {
+		err = f.decode(first+i, rows[i*rowBytes:], &o)
+		if o.Type == git.TypeCommit || o.Type == git.TypeTag {
+			items = append(items, uint64(binary.BigEndian.Uint32(o.ID[:]))<<32|uint64(first+i))
+		}
+	}
+	return items, err
 }
