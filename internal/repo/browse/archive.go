@@ -41,7 +41,7 @@ const (
 // Archive writes a commit's files as git archive does, under a folder of the given name.
 // The bounds on what is stored are checked before any output.
 func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format) error {
-	x := r.newExport(c, folder)
+	x := newExport(r, c, folder)
 	var entries, pathBytes, bytes, largest int64
 	err := x.each(func(e member) error {
 		entries, pathBytes, bytes = entries+1, pathBytes+int64(len(e.Name)), bytes+e.Size
@@ -55,7 +55,7 @@ func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format
 			_, err := x.convert(e)
 			return err
 		}
-		return r.checkUnpackable(e.Entry)
+		return checkUnpackable(r, e.Entry)
 	})
 	if err != nil {
 		return err
@@ -77,7 +77,7 @@ func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format
 
 // checkUnpackable rejects a folder that an administrator has admitted, and that
 // would make an archive write outside itself, or into .git.
-func (r *Repository) checkUnpackable(e Entry) error {
+func checkUnpackable(r *Repository, e Entry) error {
 	if e.Mode != git.ModeTree {
 		return nil
 	}

@@ -11,7 +11,7 @@ import (
 // rules is the .gitattributes of one tree.
 type rules struct{ tree *attributes.Tree }
 
-func (r *Repository) rulesOf(tree git.ID, names ...string) rules {
+func rulesOf(r *Repository, tree git.ID, names ...string) rules {
 	return rules{attributes.New(r.ctx, stored{r}, tree, names...)}
 }
 
@@ -26,7 +26,7 @@ func (r rules) of(path string) ([]attributes.Value, error) {
 // textRules say which files diffs and searches take for text.
 type textRules struct{ rules }
 
-func (r *Repository) textRulesOf(tree git.ID) textRules { return textRules{r.rulesOf(tree, "diff")} }
+func textRulesOf(r *Repository, tree git.ID) textRules { return textRules{rulesOf(r, tree, "diff")} }
 
 // A nature says that a file is text or binary whatever is in it. If it is zero, the content decides.
 type nature struct{ text, binary bool }

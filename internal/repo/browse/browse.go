@@ -43,6 +43,7 @@ var (
 
 // A Repository is what one caller sees at one position. It is valid only within
 // the call of [Read] that made it, and is not for concurrent use.
+// Its unexported methods are those that several kinds of read share.
 type Repository struct {
 	// Position is where the refs are read.
 	Position wal.Position
@@ -81,7 +82,7 @@ func read(ctx context.Context, caller *access.Caller, take replica.Source, at wa
 	return caller.WithSnapshot(ctx, take, func() bool { return r.streaming }, func(snapshot *replica.Snapshot) error {
 		snapshot.KeepObjects()
 		r = open(ctx, caller, snapshot)
-		if err := r.rewind(at); err != nil {
+		if err := rewind(r, at); err != nil {
 			return err
 		}
 		return fn(r)
@@ -93,7 +94,7 @@ func open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot
 	return &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.ReadFile, view: caller.Grant.Shown()}
 }
 
-func (r *Repository) rewind(at wal.Position) error {
+func rewind(r *Repository, at wal.Position) error {
 	switch {
 	case at == 0:
 	case at > r.Now.Position:

@@ -95,10 +95,10 @@ func (r *Repository) TryMerge(c Comparison) (Obstacle, error) {
 	case len(c.Bases) > 1:
 		return Obstacle{Reason: "there are several merge bases"}, nil
 	}
-	return remember(r, fmt.Sprint("obstacle ", c.Base.Tree, c.Target.Tree, c.Source.Tree), func() (Obstacle, error) { return r.tryMerge(c) })
+	return remember(r, fmt.Sprint("obstacle ", c.Base.Tree, c.Target.Tree, c.Source.Tree), func() (Obstacle, error) { return findObstacle(r, c) })
 }
 
-func (r *Repository) tryMerge(c Comparison) (Obstacle, error) {
+func findObstacle(r *Repository, c Comparison) (Obstacle, error) {
 	_, err := merge.Trees(r.ctx, stored{r}, c.Base.Tree, c.Target.Tree, c.Source.Tree)
 	if conflict, ok := errors.AsType[*merge.Conflict](err); ok {
 		return Obstacle{Reason: "both sides changed the same paths", Paths: conflict.Paths, Cut: conflict.Cut()}, nil

@@ -19,7 +19,7 @@ const (
 )
 
 // eachRef visits the refs that the caller sees under a prefix, in order.
-func (r *Repository) eachRef(prefix string, visit func(refs.Ref) error) error {
+func eachRef(r *Repository, prefix string, visit func(refs.Ref) error) error {
 	for q := (RefQuery{Prefix: prefix, Limit: 10_000}); ; {
 		keptBytes := r.keptBytes
 		page, more, err := r.Refs(q)
@@ -34,10 +34,10 @@ func (r *Repository) eachRef(prefix string, visit func(refs.Ref) error) error {
 	}
 }
 
-// decoration lists the refs at a commit, as git log --decorate does.
-func (r *Repository) decoration(id git.ID) (string, error) {
+// decorationOf lists the refs at a commit, as git log --decorate does.
+func decorationOf(r *Repository, id git.ID) (string, error) {
 	var head, names []string
-	err := r.eachRef("refs/", func(ref refs.Ref) error {
+	err := eachRef(r, "refs/", func(ref refs.Ref) error {
 		if cmp.Or(ref.Peeled, ref.ID) != id {
 			return nil
 		}
@@ -72,10 +72,10 @@ type label struct {
 	distance int
 }
 
-// labels returns the newest tag of each commit, of those that a query allows.
-func (r *Repository) labels(q describeQuery) (map[git.ID]label, error) {
+// labelsOf returns the newest tag of each commit, of those that a query allows.
+func labelsOf(r *Repository, q describeQuery) (map[git.ID]label, error) {
 	labels, matches, excludes := make(map[git.ID]label), attributes.Globs(q.match), attributes.Globs(q.exclude)
-	return labels, r.eachRef(tagPrefix, func(ref refs.Ref) error {
+	return labels, eachRef(r, tagPrefix, func(ref refs.Ref) error {
 		l, annotated := label{name: strings.TrimPrefix(ref.Name, tagPrefix), time: -1}, !ref.Peeled.IsZero()
 		if (!annotated && !q.lightweight) || excludes(l.name) || (q.match != nil && !matches(l.name)) {
 			return cost.Check(r.ctx)
@@ -95,21 +95,21 @@ func (r *Repository) labels(q describeQuery) (map[git.ID]label, error) {
 	})
 }
 
-// describe names a commit by the nearest tag, as git describe does. With no tag it returns nothing.
-func (r *Repository) describe(id git.ID, q describeQuery) (string, error) {
-	labels, err := r.labels(q)
+// describeCommit names a commit by the nearest tag, as git describe does. With no tag it returns nothing.
+func describeCommit(r *Repository, id git.ID, q describeQuery) (string, error) {
+	labels, err := labelsOf(r, q)
 	if err != nil || len(labels) == 0 {
 		return "", err
 	}
-	best, err := r.nearest(id, labels)
+	best, err := nearestTag(r, id, labels)
 	if best.distance == 0 || q.digits == 0 {
 		return best.name, err
 	}
 	return fmt.Sprintf("%s-%d-g%.*s", best.name, best.distance, max(q.digits, 4), id), err
 }
 
-// nearest walks from a commit, newest first, until all that is left is in the history of the label that leaves out the fewest.
-func (r *Repository) nearest(id git.ID, labels map[git.ID]label) (best label, _ error) {
+// nearestTag walks from a commit, newest first, until all that is left is in the history of the label that leaves out the fewest.
+func nearestTag(r *Repository, id git.ID, labels map[git.ID]label) (best label, _ error) {
 	type dated struct {
 		id      git.ID
 		time    int64

@@ -64,9 +64,9 @@ type Diff struct {
 // Diff returns a page of changes.
 func (r *Repository) Diff(q DiffQuery) (d Diff, err error) {
 	var found renames
-	p := &patcher{Repository: r, rules: r.textRulesOf(q.To)}
+	p := &patcher{Repository: r, rules: textRulesOf(r, q.To)}
 	if q.Renames {
-		find := func() (renames, error) { return r.findRenames(q.From, q.To, p.rules) }
+		find := func() (renames, error) { return findRenames(r, q.From, q.To, p.rules) }
 		if found, err = remember(r, fmt.Sprint("renames ", q.From, q.To), find); err != nil {
 			return d, err
 		}

@@ -40,9 +40,9 @@ func (m member) isConverted() bool {
 	return m.substitutes || (m.checkout != attributes.Checkout{} && m.Size <= maxConvertedBytes)
 }
 
-func (r *Repository) newExport(c Commit, folder string) *export {
+func newExport(r *Repository, c Commit, folder string) *export {
 	names := append([]string{"export-ignore", "export-subst"}, attributes.CheckoutNames...)
-	return &export{Repository: r, folder: folder + "/", root: c.Tree, rules: r.rulesOf(c.Tree, names...), format: r.newFormatter(c)}
+	return &export{Repository: r, folder: folder + "/", root: c.Tree, rules: rulesOf(r, c.Tree, names...), format: newFormatter(r, c)}
 }
 
 // each visits the members in order.

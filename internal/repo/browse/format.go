@@ -22,7 +22,7 @@ type formatter struct {
 	described bool
 }
 
-func (r *Repository) newFormatter(c Commit) *formatter { return &formatter{Repository: r, id: c.ID} }
+func newFormatter(r *Repository, c Commit) *formatter { return &formatter{Repository: r, id: c.ID} }
 
 // abbreviation returns the digits of a short id, which Git takes from the number of objects.
 func (f *formatter) abbreviation() int { return max(7, (bits.Len(uint(f.Objects().Len()))+1)/2) }
@@ -130,11 +130,11 @@ func (f *formatter) value(name string) (text string, known bool, err error) {
 		valid = valid && !f.described
 		f.described = true
 		if valid && !known {
-			f.values[name], err = f.describe(f.id, q)
+			f.values[name], err = describeCommit(f.Repository, f.id, q)
 		}
 		return f.values[name], valid, err
 	case !known && (name == "d" || name == "D"):
-		f.values["D"], err = f.decoration(f.id)
+		f.values["D"], err = decorationOf(f.Repository, f.id)
 		if f.values["d"] = ""; f.values["D"] != "" {
 			f.values["d"] = " (" + f.values["D"] + ")"
 		}

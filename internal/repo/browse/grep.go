@@ -70,7 +70,7 @@ func (r *Repository) Grep(q GrepQuery) (page []Match, next Place, err error) {
 	if err := cost.Of(r.ctx).Reserve(purpose, searchCacheBytes+q.Pattern.memoryBytes*maxSearchers); err != nil {
 		return nil, next, err
 	}
-	s := &search{Repository: r, GrepQuery: q, rules: r.textRulesOf(q.Tree), blobs: r.Objects().Through(pack.NewCache(searchCacheBytes))}
+	s := &search{Repository: r, GrepQuery: q, rules: textRulesOf(r, q.Tree), blobs: r.Objects().Through(pack.NewCache(searchCacheBytes))}
 	path := strings.Join(splitPath(q.Path), "/")
 	w := &walker{Repository: r, after: q.After.Path, resumes: q.After.Line > 0, visit: s.add}
 	if path == "" {

@@ -160,16 +160,16 @@ func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit,
 	names, filters := splitPath(path), paths.Filters(nil)
 	var used func()
 	if len(names) > 0 {
-		filters, used = r.pathFilters()
+		filters, used = pathFilters(r)
 	}
 	hash, before := paths.HashOf(names), r.parsedBytes
 	var open walk.Queue
 	resume := walk.Ranked{Level: math.MaxUint32}
 	if !from.Resume.IsZero() {
-		resume, err = r.tipOf(from.Resume)
+		resume, err = tipOf(r, from.Resume)
 	}
 	if err == nil {
-		err = r.addTips(&open, from.Tips)
+		err = addTips(r, &open, from.Tips)
 	}
 	for parsed := 0; err == nil && len(open) > 0; {
 		top := open[0]
@@ -186,7 +186,7 @@ func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit,
 			follow = []git.ID{c.ID}
 			used()
 		} else if err == nil {
-			c, follow, changed, err = r.simplify(c.ID, pathspec{names, strings.HasSuffix(path, "/")}, verdict)
+			c, follow, changed, err = simplify(r, c.ID, pathspec{names, strings.HasSuffix(path, "/")}, verdict)
 		}
 		changed = changed && top.Compare(resume) <= 0
 		// The page ends before a commit that it has no room for, so the next is not empty.
@@ -200,7 +200,7 @@ func (r *Repository) Log(from LogCursor, path string, limit int) (page []Commit,
 			open.Pop()
 		}
 		if err = cmp.Or(err, cost.Check(r.ctx)); err == nil {
-			err = r.addTips(&open, follow)
+			err = addTips(r, &open, follow)
 		}
 		parsed += r.parsedBytes - before
 		r.parsedBytes = before // No tree is kept.
@@ -228,7 +228,7 @@ func cursorAfter(from LogCursor, open walk.Queue) LogCursor {
 }
 
 // pathFilters returns those of the changed-path filters that can be read, and a function that counts their use.
-func (r *Repository) pathFilters() (filters paths.Filters, used func()) {
+func pathFilters(r *Repository) (filters paths.Filters, used func()) {
 	for _, d := range r.Now.DerivedOf(wal.KindPaths) {
 		if file, err := r.Now.ReadDerived(r.ctx, d); err == nil {
 			filters = append(filters, paths.Open(file.Bytes, file.Repair, file.IsAsPut))
@@ -238,15 +238,15 @@ func (r *Repository) pathFilters() (filters paths.Filters, used func()) {
 	return filters, used
 }
 
-func (r *Repository) tipOf(id git.ID) (walk.Ranked, error) {
+func tipOf(r *Repository, id git.ID) (walk.Ranked, error) {
 	o, err := r.object(id, git.TypeCommit)
 	return walk.Ranked{ID: id, Level: o.Level}, err
 }
 
-func (r *Repository) addTips(open *walk.Queue, ids []git.ID) error {
+func addTips(r *Repository, open *walk.Queue, ids []git.ID) error {
 	room := cap(*open)
 	for _, id := range ids {
-		t, err := r.tipOf(id)
+		t, err := tipOf(r, id)
 		if err != nil {
 			return err
 		}
@@ -269,7 +269,7 @@ type pathspec struct {
 
 // simplify says whether a commit changed a path and, as Git does, follows only
 // the first parent that has the same there, if one has.
-func (r *Repository) simplify(id git.ID, path pathspec, known paths.Verdict) (c Commit, follow []git.ID, changed bool, err error) {
+func simplify(r *Repository, id git.ID, path pathspec, known paths.Verdict) (c Commit, follow []git.ID, changed bool, err error) {
 	if c, err = r.commit(id); err != nil || path.names == nil {
 		return c, c.Parents, err == nil, err
 	}
@@ -282,7 +282,7 @@ func (r *Repository) simplify(id git.ID, path pathspec, known paths.Verdict) (c 
 	case known == paths.SameAsSecond && len(c.Parents) >= 2:
 		return c, c.Parents[1:2], false, nil
 	case len(c.Parents) == 0:
-		same, err := r.sameAt(c.Tree, git.ID{}, path)
+		same, err := sameAt(r, c.Tree, git.ID{}, path)
 		return c, nil, err == nil && !same && c.Tree != git.Hash(git.TypeTree, nil), err
 	}
 	for _, id := range c.Parents {
@@ -290,7 +290,7 @@ func (r *Repository) simplify(id git.ID, path pathspec, known paths.Verdict) (c 
 		if err != nil {
 			return c, nil, false, err
 		}
-		if same, err := r.sameAt(c.Tree, parent.Tree, path); same || err != nil {
+		if same, err := sameAt(r, c.Tree, parent.Tree, path); same || err != nil {
 			return c, []git.ID{id}, false, err
 		}
 	}
@@ -298,7 +298,7 @@ func (r *Repository) simplify(id git.ID, path pathspec, known paths.Verdict) (c 
 }
 
 // sameAt reports whether two trees have the same at a path. It stops at the first folder that they share.
-func (r *Repository) sameAt(tree, other git.ID, path pathspec) (bool, error) {
+func sameAt(r *Repository, tree, other git.ID, path pathspec) (bool, error) {
 	a, b := git.TreeEntry{Mode: git.ModeTree, ID: tree}, git.TreeEntry{Mode: git.ModeTree, ID: other}
 	for names := path.names; len(names) > 0 && !paths.Same(a, b); names = names[1:] {
 		var errA, errB error

@@ -55,7 +55,7 @@ func (f *renames) pair(old, new *moved) {
 
 func (f *renames) isPaired(m *moved) bool { return f.Gone[m.Path] || f.Sources[m.Path] != nil }
 
-func (r *Repository) findRenames(from, to git.ID, rules textRules) (f renames, err error) {
+func findRenames(r *Repository, from, to git.ID, rules textRules) (f renames, err error) {
 	const purpose = "renames"
 	f = renames{Sources: make(map[string]*moved), Gone: make(map[string]bool)}
 	var deleted, added []*moved
@@ -86,7 +86,7 @@ func (r *Repository) findRenames(from, to git.ID, rules textRules) (f renames, e
 		return f, nil
 	}
 	defer cost.Of(r.ctx).Release(similarPurpose)
-	if err := r.measure(&f, slices.Concat(deleted, added), rules); err != nil {
+	if err := takeFingerprints(r, &f, slices.Concat(deleted, added), rules); err != nil {
 		return f, err
 	}
 	differ := diff.New(r.ctx)
@@ -125,8 +125,8 @@ func (f *renames) pairEqual(deleted, added []*moved) {
 
 const similarPurpose = "similar files"
 
-// measure takes the fingerprints of the regular files.
-func (r *Repository) measure(f *renames, files []*moved, rules textRules) error {
+// takeFingerprints takes the fingerprints of the regular files.
+func takeFingerprints(r *Repository, f *renames, files []*moved, rules textRules) error {
 	readBytes, memoryBytes := 0, 0
 	for _, m := range slices.DeleteFunc(files, func(m *moved) bool { return !isRegular(m.Mode) }) {
 		e, err := r.entryOf(m.entry())

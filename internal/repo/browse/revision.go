@@ -31,7 +31,7 @@ func (r *Repository) Resolve(revision string) (Commit, error) {
 		name = revision[:i]
 		suffix = peel.Replace(revision[i:])
 	}
-	id, err := r.idOf(name)
+	id, err := idOf(r, name)
 	if err != nil {
 		return Commit{}, err
 	}
@@ -49,7 +49,7 @@ func (r *Repository) Resolve(revision string) (Commit, error) {
 		if s[0] == '^' {
 			generations = min(n, 1)
 			parent = n - 1
-			parentsOf = r.listedParents
+			parentsOf = func(id git.ID) ([]git.ID, error) { return listedParents(r, id) }
 		}
 		for range generations {
 			parents, err := parentsOf(id)
@@ -66,24 +66,24 @@ func (r *Repository) Resolve(revision string) (Commit, error) {
 }
 
 // listedParents has a parent as often as the commit names it, which the graph does not.
-func (r *Repository) listedParents(id git.ID) ([]git.ID, error) {
+func listedParents(r *Repository, id git.ID) ([]git.ID, error) {
 	c, err := r.commit(id)
 	return c.Parents, err
 }
 
-func (r *Repository) idOf(name string) (git.ID, error) {
+func idOf(r *Repository, name string) (git.ID, error) {
 	if id, err := git.ParseID(name); err == nil {
 		return id, nil
 	}
 	ref, err := r.Ref(name)
 	if errors.Is(err, ErrNotFound) && shortID.MatchString(name) {
-		return r.complete(name)
+		return completeID(r, name)
 	}
 	return ref.ID, err
 }
 
-// complete returns the one commit or tag whose id starts with some digits.
-func (r *Repository) complete(digits string) (git.ID, error) {
+// completeID returns the one commit or tag whose id starts with some digits.
+func completeID(r *Repository, digits string) (git.ID, error) {
 	const idDigits = 2 * git.IDBytes
 	low, _ := git.ParseID(digits + strings.Repeat("0", idDigits-len(digits)))
 	high, _ := git.ParseID(digits + strings.Repeat("f", idDigits-len(digits)))
