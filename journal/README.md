@@ -160,6 +160,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Revocations are looked up on disk, and limited by a rate](decisions/revocation-exact.md)
 1. [A full list of revocations folds, and refuses nobody](decisions/revocation-room.md) (replaced)
 1. [Revocations are refs, pushed to all servers and polled only while in use](decisions/revocation.md)
+1. [The slow routes, and a benchmark of all of them](decisions/slow-routes.md)
 1. [What the API will not overwrite](decisions/stale-base.md)
 1. [Webhooks: a cursor in the log, and a marker for each hook](decisions/webhooks.md)
 
