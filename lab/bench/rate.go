@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/lab/gen"
 	"kedge.dev/kedge/lab/report"
 	"kedge.dev/kedge/lab/target"
+	"kedge.dev/kedge/lab/wire"
 )
 
 // maxRateCommits is how far a branch gets from the default one before it starts again. That bounds the generator's memory.
@@ -46,6 +47,9 @@ type Rate struct {
 	Keep bool `json:"keep"`
 }
 
+// refusal is the kind under which the time to a push's refusal is recorded.
+const refusal report.Kind = "refusal"
+
 // errUnknown is the cause of every push of a [Rate] whose client cannot tell whether it applied.
 var errUnknown = errors.New("unknown outcome")
 
@@ -65,6 +69,9 @@ func (r *run) ratePush(ctx context.Context, due time.Time, random *rand.Rand) {
 	pushed := ended(err)
 	r.record(due, pushed, r.servers.withOthers(report.Push, report.OthersPush, through)...)
 	r.blame(report.Push, err)
+	if err != nil && !errors.Is(err, errUnknown) {
+		r.record(due, outcome{at: pushed.at}, refusal)
+	}
 	if err != nil {
 		return
 	}
@@ -87,16 +94,24 @@ func (r *run) sendChange(ctx context.Context, random *rand.Rand, server int, b *
 		b.base = r.acknowledged.Load()
 		parent = b.base
 	}
-	commit, remote := r.Model.EditOne(random, parent, rate.NoiseBytes), r.remote(server, b.view)
+	remote := r.remote(server, b.view)
 	if rate.By != ByGit {
 		remote.Pool = &r.pools[server]
 	}
-	if rate.By != ByPost {
-		return commit, r.generator.push(ctx, remote, b, commit, false).err
-	}
 	s := remote.Open(ctx)
 	defer r.generator.close(s)
-	return commit, r.generator.post(s, client.Update{Ref: b.ref, Old: idOf(b.tip), New: commit.ID}, commit)
+	old := idOf(b.tip)
+	if rate.By != ByPost {
+		var listed wire.ID
+		if err := s.ListForPush(client.Find(b.ref, &listed)); err != nil {
+			return nil, fmt.Errorf("list: %w", err)
+		} else if listed != old {
+			return nil, stale(b.ref, listed, b.tip)
+		}
+	}
+	// It is made only now, so that a refusal costs the generator little.
+	commit := r.Model.EditOne(random, parent, rate.NoiseBytes)
+	return commit, r.generator.post(s, client.Update{Ref: b.ref, Old: old, New: commit.ID}, commit)
 }
 
 // commitByAPI returns a commit of which only the id is known.
@@ -123,12 +138,13 @@ func (r *run) commitByAPI(ctx context.Context, random *rand.Rand, server int, b 
 
 // PrintRate describes the run of a [Rate], with a line for each interval and a last one for scripts.
 func PrintRate(w io.Writer, r *report.Result) {
-	fmt.Fprintln(w, "     s  accepted/s  failed/s  p50 ms  p99 ms   cores  packs  swaps/s")
+	fmt.Fprintln(w, "     s  accepted/s  failed/s  p50 ms  p99 ms  refusals' p99   cores  packs  swaps/s")
 	for i, step := range r.Timeline {
 		h, seconds := step.Latency.Of(report.Push), r.IntervalSeconds
 		passed := report.Histogram{Buckets: h.Buckets, Longest: h.Longest}
-		fmt.Fprintf(w, "%6.0f %11.0f %9.0f %7.0f %7.0f %7.2f %6.0f %8.0f\n", float64(i)*seconds, float64(passed.Count())/seconds, float64(h.Failed)/seconds,
-			passed.Millis(0.5), passed.Millis(0.99), step.Usage.CPUSeconds/seconds, step.Usage.Packs, step.Usage.Swaps/seconds)
+		fmt.Fprintf(w, "%6.0f %11.0f %9.0f %7.0f %7.0f %14.0f %7.2f %6.0f %8.0f\n",
+			float64(i)*seconds, float64(passed.Count())/seconds, float64(h.Failed)/seconds,
+			passed.Millis(0.5), passed.Millis(0.99), step.Latency.Of(refusal).Millis(0.99), step.Usage.CPUSeconds/seconds, step.Usage.Packs, step.Usage.Swaps/seconds)
 	}
 	for cause, f := range r.Failures {
 		fmt.Fprintf(w, "%s: %d, first %s\n", cause, f.Count, f.First)
