@@ -131,10 +131,18 @@ func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) 
 	case strings.HasPrefix(path, console.Prefix):
 		token = console.TokenOf(r)
 	case strings.HasPrefix(path, api.Prefix): // A file's path in it may end as Git's paths do.
+		if isSmallPost(r) && (strings.HasSuffix(path, "/commits") || strings.HasSuffix(path, "/refs")) {
+			stage = flow.StartsPush
+		}
+	case isSmallPost(r) && r.Header.Get("Content-Type") == "application/x-git-receive-pack-request":
+		stage = flow.ContinuesPush
 	case r.Method == http.MethodPost && strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-git-"):
 		stage = flow.Continues
 	case token == "" && smarthttp.IsKnock(r):
 		stage = flow.Knocks
+		if smarthttp.ListsForPush(r) {
+			stage = flow.KnocksForPush
+		}
 	case smarthttp.ListsForPush(r):
 		stage = flow.StartsPush
 	}
@@ -149,4 +157,9 @@ func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) 
 		stage = flow.Continues
 	}
 	return account, stage
+}
+
+// isSmallPost reports whether a request has a body of the size that Git sends at once.
+func isSmallPost(r *http.Request) bool {
+	return r.Method == http.MethodPost && r.ContentLength >= 0 && r.ContentLength <= 1<<20
 }

@@ -40,6 +40,8 @@ type entrance struct {
 	next, gap time.Duration
 	// catchingUp says that the queue is what an outage left.
 	catchingUp bool
+	// paced is off for pushes, which have the window.
+	paced bool
 }
 
 func (c *Controller) wasLatelyOut() bool {
@@ -64,6 +66,7 @@ func (t *Ticket) enter(stage Stage) error {
 	e.catchingUp = catchingUp
 	e.waiting++
 	t.entrance = e
+	e.paced = stage == Starts || catchingUp
 	t.c.mu.Unlock()
 	ctx := t.ctx
 	if catchingUp {
@@ -90,7 +93,7 @@ func (t *Ticket) enter(stage Stage) error {
 // its time, and otherwise narrows, so it settles where the processors are just busy.
 func (e *entrance) pace(t *turn, places time.Duration) {
 	switch {
-	case t.began-t.ticket.arrived <= backlogWait:
+	case !e.paced, t.began-t.ticket.arrived <= backlogWait:
 		return
 	case t.began > e.next+4*tickGap:
 		e.gap = min(max(e.gap*5/4, slice/places), 2*startRank/places)

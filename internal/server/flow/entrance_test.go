@@ -78,12 +78,17 @@ func TestQueueThatNeverEmptiesRefusesSooner(t *testing.T) {
 
 // Each start is followed, some round trips later, by work that is far longer.
 func TestOverloadedServerStartsNoMoreThanItCanFinish(t *testing.T) {
+	t.Run("fetches", func(t *testing.T) { overload(t, Starts, Continues) })
+	t.Run("pushes", func(t *testing.T) { overload(t, StartsPush, ContinuesPush) })
+}
+
+func overload(t *testing.T, starts, continues Stage) {
 	onRig(t, func(r *rig) {
 		const each, later, period = 4 * slice, 50 * slice, 10 * time.Second
 		var had, longest atomic.Int64
 		operate := func() {
 			first := r.request("a")
-			err := first.begin(StartsPush, 0)
+			err := first.begin(starts, 0)
 			end(first)
 			if err != nil {
 				return
@@ -91,7 +96,7 @@ func TestOverloadedServerStartsNoMoreThanItCanFinish(t *testing.T) {
 			time.Sleep(later)
 			second, due := r.request("a"), now()
 			defer end(second)
-			if second.begin(Continues, 0) == nil && compute(second, each, &had) == nil {
+			if second.begin(continues, 0) == nil && compute(second, each, &had) == nil {
 				longest.Store(max(longest.Load(), int64(now()-due)))
 			}
 		}

@@ -4,6 +4,7 @@
 //
 //	processors, calls to the bucket, revocations   are taken in turns     queue.go
 //	new operations                                 wait, or are refused   entrance.go
+//	pushes in progress                             fit a window           window.go
 //	memory, temporary files, sockets               are reserved           pool.go
 //	the link                                       is kept from filling   link.go
 //	the real heap                                  is watched             heap.go
@@ -70,6 +71,7 @@ type Controller struct {
 	urgent, leisurely *account
 	queues            [queueCount]*queue
 	pools             [poolCount]*pool
+	window            window
 	heap              heapWatch
 	link              link
 	ticking           bool
@@ -78,6 +80,7 @@ type Controller struct {
 // New returns a Controller for this machine's processors.
 func New(config Config) *Controller {
 	c := &Controller{config: config, root: newAccount(nil, ""), heap: heapWatch{read: readHeap}}
+	c.window = window{since: now(), overloadedUntil: now()}
 	c.urgent = newAccount(c.root, "upkeep")
 	c.leisurely = newAccount(c.root, anonymous)
 	c.queues = [queueCount]*queue{
@@ -176,9 +179,10 @@ type account struct {
 	depth    int
 	children map[string]*account
 	// seats and held include those of the accounts below.
-	seats  map[*seat]struct{}
-	held   [poolCount]int64
-	shares [queueCount]share
+	seats   map[*seat]struct{}
+	held    [poolCount]int64
+	pushing pushing
+	shares  [queueCount]share
 	// heldBackUntil is set by the watch on the heap.
 	heldBackUntil time.Duration
 	// entrances are a leaf's, by the stage of the requests that wait there.

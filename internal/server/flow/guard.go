@@ -45,13 +45,22 @@ const (
 	StartsPush
 	// Continues is a later request, such as a fetch after its listing. Turning it away would waste the earlier ones.
 	Continues
+	// ContinuesPush is the later request of a small push.
+	ContinuesPush
 	// Knocks is a request that costs next to nothing without a token. Git begins every operation with
 	// one, to learn that it needs its token, so it is counted with the handshake and not with strangers' work.
 	Knocks
+	// KnocksForPush is the knock that begins a push.
+	KnocksForPush
 	// Urgent is a health check or a peer's call. It counts as Knocks does, so its handler must refuse
 	// a stranger at once. On a connection that a peer has used, it does not count at all.
 	Urgent
 )
+
+func (s Stage) isOfPush() bool { return s == StartsPush || s == ContinuesPush || s == KnocksForPush }
+
+// isNewcomers reports whether a request with no token is counted with the handshakes.
+func (s Stage) isNewcomers() bool { return s == Knocks || s == KnocksForPush || s == Urgent }
 
 // An Identifier says whose request it is, from the owner down to the token. That is nil if it has no valid token.
 type Identifier func(*http.Request) (account []string, stage Stage)
@@ -104,7 +113,7 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	account, stage := g.identify(r)
 	switch {
-	case account == nil && (stage == Knocks || stage == Urgent):
+	case account == nil && stage.isNewcomers():
 		account = conn.byAddress(newcomers)
 	case account == nil:
 		account = conn.byAddress(anonymous)
@@ -112,6 +121,7 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	t := conn.renew(r.Context(), account, false, stage == Urgent && conn.ticket.Load().peer)
 	defer func() { conn.renew(context.Background(), account, true, t.peer) }()
 	if err := t.begin(stage, headerBytes); err != nil {
+		t.turnedAway()
 		w.Header().Set("Retry-After", "1")
 		// If it can be, the connection is kept. A new handshake would cost more than the request that was refused.
 		if r.ContentLength != 0 || t.ctx.Err() != nil {
@@ -179,6 +189,9 @@ func (t *Ticket) begin(stage Stage, headerBytes int64) error {
 	if err := t.admitHeaders(headerBytes); err != nil {
 		return err
 	}
+	if err := t.admitPush(stage); err != nil {
+		return err
+	}
 	t.c.mu.Lock()
 	err := t.awaitHoldLocked(smallMemory, connBytes)
 	heldBack := stage <= StartsPush && t.c.isHeldBackLocked(t.account)
@@ -190,7 +203,7 @@ func (t *Ticket) begin(stage Stage, headerBytes int64) error {
 		return cost.ErrBusy
 	case stage <= StartsPush:
 		return t.enter(stage)
-	case repeated && (stage == Knocks || stage == Urgent):
+	case repeated && stage.isNewcomers():
 		return t.work(slice, 0, 0) // As a new connection does, or a flood of these would keep those out.
 	}
 	return t.Work(0)

@@ -109,6 +109,10 @@ func (q *queue) countWaiting(a *account, change int) {
 
 func without[T comparable](list []T, item T) []T {
 	i := slices.Index(list, item)
+	if i == 0 && len(list) > 1 { // Thousands may wait behind it.
+		clear(list[:1])
+		return list[1:]
+	}
 	return slices.Delete(list, i, i+1)
 }
 

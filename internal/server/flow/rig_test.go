@@ -60,6 +60,9 @@ func (r *rig) expectEmpty() {
 	if a := r.root; len(a.seats)+len(a.children) > 0 || a.held != [poolCount]int64{} || r.ticking {
 		r.Errorf("left behind: %d tickets, %d accounts, %v held; ticking: %v", len(a.seats), len(a.children), a.held, r.ticking)
 	}
+	if r.root.pushing != (pushing{}) || r.window.queued != 0 || r.window.arrivals != 0 {
+		r.Errorf("left behind in the window: %+v, %+v", r.root.pushing, r.window)
+	}
 	for kind, q := range r.queues {
 		if s := r.root.shares[kind]; len(q.running) > 0 || q.taken != 0 || s.running != 0 || s.waiting != 0 || len(s.children) > 0 {
 			r.Errorf("left behind in queue %d: %+v, %+v", kind, q, s)

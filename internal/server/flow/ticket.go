@@ -47,6 +47,7 @@ type Ticket struct {
 	account   *account
 	seat      *seat
 	cut, peer bool
+	inWindow  bool
 	turn      *turn
 	longStep  *turn
 	width     int
@@ -136,6 +137,10 @@ func (t *Ticket) awaitTurnLocked(ctx context.Context, kind queueKind, width int,
 	t.c.wakeLocked()
 	if next.started {
 		return next, nil
+	}
+	if t.inWindow && kind == processors {
+		t.c.window.queued++
+		defer func() { t.c.window.queued-- }()
 	}
 	var timeout <-chan time.Time
 	if maxWait > 0 {
@@ -344,6 +349,7 @@ func (t *Ticket) FromPeer() {
 
 // endLocked gives back all that the ticket has.
 func (t *Ticket) endLocked() {
+	t.leaveWindowLocked(!t.cut)
 	t.pauseLocked()
 	for kind := range t.held {
 		t.holdLocked(poolKind(kind), 0)

@@ -1,0 +1,131 @@
+package flow
+
+import (
+	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
+)
+
+const (
+	// The window holds the requests that the server ends in windowTime, and at least minWindowPerPlace for each processor.
+	windowTime        = 500 * time.Millisecond
+	minWindowPerPlace = 128
+	// The best rate that has been seen loses one part in rateDecay for each windowTime.
+	rateDecay = 8
+	// For overloadTime after a refusal, only one part in queuedShare of what the window holds may be waiting for a processor.
+	// That keeps the processors busy while the others wait for storage.
+	queuedShare = 6
+	// A knock that has waited for lateKnock shows that the server cannot even turn pushes away as fast as they come.
+	lateKnock = 100 * time.Millisecond
+)
+
+// A window bounds the requests of small pushes that are in progress, by the rate at which they end. So it holds whatever
+// is short: processors, the log or the bucket. A push that finds it full is turned away at once, since a wait would
+// take memory and serve no more of them. It is guarded by Controller.mu.
+type window struct {
+	// arrivals is the sum of the times at which those in progress arrived. It may wrap around.
+	arrivals time.Duration
+	// ended counts those that have ended in the present period, which began at since. Best is the most of a recent one.
+	ended, best int
+	since       time.Duration
+	// queued counts those that are waiting for a processor.
+	queued int
+	// overloadedUntil is overloadTime after the last refusal.
+	overloadedUntil time.Duration
+}
+
+// pushing is an account's part of the window.
+type pushing struct {
+	// requests includes those of the accounts below, and children counts the ones that have any.
+	requests, children int
+}
+
+func (w *window) advance() {
+	for ; now()-w.since >= windowTime; w.since += windowTime {
+		w.best = max(w.ended, w.best-w.best/rateDecay-1, 0)
+		w.ended = 0
+		if w.best == 0 {
+			w.since = now() - windowTime
+		}
+	}
+}
+
+func (c *Controller) isWindowFullLocked() bool {
+	w, open, places := &c.window, c.root.pushing.requests, c.queues[processors].places
+	w.advance()
+	holds := max(w.best, w.ended)
+	if now() < w.overloadedUntil && w.queued > max(holds/queuedShare, places) {
+		return true
+	}
+	// Requests that have only just come say nothing of the server's rate.
+	return open >= max(holds, minWindowPerPlace*places) && (time.Duration(open)*now()-w.arrivals)/time.Duration(open) >= windowTime/2
+}
+
+// isBelowShare reports whether an account has less than an equal share of the window's requests, at any level of the tree.
+func (a *account) isBelowShare() bool {
+	share := a.at(0).pushing.requests
+	for depth := 1; depth <= a.depth; depth++ {
+		own := a.at(depth)
+		sharers := own.parent.pushing.children
+		if own.pushing.requests == 0 {
+			sharers++
+		}
+		share /= sharers
+		if own.pushing.requests < share {
+			return true
+		}
+	}
+	return false
+}
+
+// admitPush counts a push's request until it ends. What an outage has left is no overload, and has [Ticket.enter] alone.
+func (t *Ticket) admitPush(stage Stage) error {
+	if !stage.isOfPush() || t.c.wasLatelyOut() {
+		return nil
+	}
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	switch {
+	case t.account == nil:
+	case stage == KnocksForPush && t.conn.headerWait >= lateKnock && t.c.isWindowFullLocked(),
+		stage == StartsPush && t.c.isWindowFullLocked() && !t.account.isBelowShare():
+		t.c.window.overloadedUntil = now() + overloadTime
+		t.c.cuts.WithLabelValues("time").Inc()
+		return cost.ErrBusy
+	case stage != KnocksForPush:
+		t.inWindow = true
+		t.countPushingLocked(1)
+	}
+	return nil
+}
+
+// turnedAway keeps a request out of the rate.
+func (t *Ticket) turnedAway() {
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	t.leaveWindowLocked(false)
+}
+
+// leaveWindowLocked may be repeated.
+func (t *Ticket) leaveWindowLocked(served bool) {
+	if !t.inWindow {
+		return
+	}
+	t.inWindow = false
+	t.countPushingLocked(-1)
+	if served {
+		t.c.window.advance()
+		t.c.window.ended++
+	}
+}
+
+func (t *Ticket) countPushingLocked(change int) {
+	t.c.window.arrivals += time.Duration(change) * t.arrived
+	for a := t.account; a != nil; a = a.parent {
+		wasIdle := a.pushing.requests == 0
+		a.pushing.requests += change
+		if a.parent != nil && (wasIdle || a.pushing.requests == 0) {
+			a.parent.pushing.children += change
+		}
+	}
+}

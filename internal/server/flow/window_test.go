@@ -1,0 +1,129 @@
+package flow
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
+)
+
+// push begins a request, and returns its ticket, which then waits as if for storage.
+func (r *rig) push(account string, stage Stage) (*Ticket, error) {
+	t := r.request(account)
+	err := t.begin(stage, 0)
+	if err != nil {
+		t.turnedAway()
+		end(t)
+	}
+	t.Pause()
+	return t, err
+}
+
+// stall leaves a full window of pushes waiting, each in the account that name gives.
+func (r *rig) stall(name func(int) string) {
+	for i := range minWindowPerPlace {
+		_, err := r.push(name(i), StartsPush)
+		r.expectResult("a push into a window with room", err, nil)
+	}
+	r.pass(windowTime)
+}
+
+func (r *rig) expectPush(what, account string, stage Stage, want error) {
+	r.Helper()
+	before := now()
+	_, err := r.push(account, stage)
+	r.expectResult(what, err, want)
+	if now() != before {
+		r.Errorf("%s waited for %v", what, now()-before)
+	}
+}
+
+func TestFullWindowRefusesOnlyNewPushesOfThoseWhoFillIt(t *testing.T) {
+	onRig(t, func(r *rig) {
+		r.stall(func(int) string { return "a/flood" })
+		r.expectPush("one more of the flood", "a/flood", StartsPush, cost.ErrBusy)
+		r.expectPush("a push that has been listed", "a/flood", ContinuesPush, nil)
+		r.expectPush("a fetch", "a/flood", Starts, nil)
+		r.expectPush("a sibling's push", "a/quiet", StartsPush, nil)
+		r.expectPush("another tenant's push", "b", StartsPush, nil)
+	})
+}
+
+func TestTokenForEachAgentGainsNoRoomInTheWindow(t *testing.T) {
+	onRig(t, func(r *rig) {
+		r.stall(func(i int) string { return fmt.Sprint("a/", i) })
+		r.expectPush("one more agent's push", "a/new", StartsPush, cost.ErrBusy)
+		r.expectPush("another tenant's push", "b", StartsPush, nil)
+	})
+}
+
+func TestSuddenCrowdOfPushesIsLetIn(t *testing.T) {
+	onRig(t, func(r *rig) {
+		for range 4 * minWindowPerPlace {
+			r.expectPush("a push of the crowd", "a", StartsPush, nil)
+		}
+	})
+}
+
+func TestKnockIsRefusedOnlyIfItIsLateAndTheWindowIsFull(t *testing.T) {
+	onRig(t, func(r *rig) {
+		knock := func(stage Stage, waited time.Duration) error {
+			ticket := r.request(newcomers)
+			defer end(ticket)
+			ticket.conn.headerWait = waited
+			return ticket.begin(stage, 0)
+		}
+		r.expectResult("a late knock with room", knock(KnocksForPush, lateKnock), nil)
+		r.stall(func(int) string { return "a" })
+		r.expectResult("a prompt knock", knock(KnocksForPush, 0), nil)
+		r.expectResult("a fetch's late knock", knock(Knocks, lateKnock), nil)
+		r.expectResult("a late knock", knock(KnocksForPush, lateKnock), cost.ErrBusy)
+	})
+}
+
+// The processors are idle, and something else serves a third of what is offered.
+func TestWindowKeepsASlowLogBusyAndItsWaitsShort(t *testing.T) {
+	onRig(t, func(r *rig) {
+		const each, period = 2 * time.Millisecond, 4 * time.Second
+		var had, longest, refused atomic.Int64
+		var gap atomic.Int64
+		log := make(chan struct{}, 1)
+		commit := func() {
+			due := now()
+			ticket, err := r.push("a", StartsPush)
+			if err != nil {
+				refused.Add(1)
+				return
+			}
+			defer end(ticket)
+			log <- struct{}{}
+			time.Sleep(each)
+			<-log
+			had.Add(int64(each))
+			longest.Store(max(longest.Load(), int64(now()-due)))
+		}
+		gap.Store(int64(each / 3))
+		r.running.Go(func() {
+			for ; r.ctx.Err() == nil; time.Sleep(time.Duration(gap.Load())) {
+				r.running.Go(commit)
+			}
+		})
+		r.pass(period)
+		had.Store(0)
+		longest.Store(0)
+		r.pass(period)
+		r.expectShare("the log", &had, period, 1)
+		if took := time.Duration(longest.Load()); took > 2*windowTime {
+			t.Errorf("a push waited for %v", took)
+		}
+		gap.Store(int64(2 * each))
+		r.pass(2 * windowTime)
+		refused.Store(0)
+		r.pass(period)
+		if refused.Load() > 0 {
+			t.Errorf("%d pushes were refused after the overload", refused.Load())
+		}
+	})
+}
