@@ -44,6 +44,8 @@ type entrance struct {
 	paced bool
 }
 
+func (e *entrance) isCatchingUp() bool { return e.catchingUp && e.waiting > 0 }
+
 func (c *Controller) wasLatelyOut() bool {
 	return c.config.SinceOutage != nil && c.config.SinceOutage() < catchUpTime
 }
@@ -62,7 +64,7 @@ func (t *Ticket) enter(stage Stage) error {
 	} else if now()-e.since > overloadTime {
 		maxWait = overloadedWait
 	}
-	catchingUp := latelyOut || (e.catchingUp && e.waiting > 0)
+	catchingUp := latelyOut || e.isCatchingUp()
 	e.catchingUp = catchingUp
 	e.waiting++
 	t.entrance = e

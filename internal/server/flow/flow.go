@@ -80,7 +80,7 @@ type Controller struct {
 // New returns a Controller for this machine's processors.
 func New(config Config) *Controller {
 	c := &Controller{config: config, root: newAccount(nil, ""), heap: heapWatch{read: readHeap}}
-	c.window = window{since: now(), overloadedUntil: now()}
+	c.window = window{since: now(), overloadedUntil: now(), lastPrompt: now(), countRunnable: countRunnable}
 	c.urgent = newAccount(c.root, "upkeep")
 	c.leisurely = newAccount(c.root, anonymous)
 	c.queues = [queueCount]*queue{
@@ -158,6 +158,7 @@ func (c *Controller) tick() {
 	defer c.mu.Unlock()
 	c.ticking = false
 	c.watchHeapLocked()
+	c.window.runnable = c.window.countRunnable()
 	for kind, p := range c.pools {
 		c.grantWaitersLocked(poolKind(kind))
 		if len(p.waiters) > 0 {

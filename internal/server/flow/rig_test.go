@@ -28,8 +28,8 @@ type rig struct {
 	ctx     context.Context
 	running sync.WaitGroup
 
-	liveBytes, diskBytes, shrinks atomic.Int64
-	collections                   atomic.Uint64
+	liveBytes, diskBytes, shrinks, runnable atomic.Int64
+	collections                             atomic.Uint64
 }
 
 func onRig(t *testing.T, story func(*rig)) {
@@ -46,6 +46,7 @@ func onRig(t *testing.T, story func(*rig)) {
 		r.queues[processors].kept = 0
 		r.pools[sockets].capacity = 1 << 20
 		r.heap.read = func() (int64, uint64) { return r.liveBytes.Load(), r.collections.Load() }
+		r.window.countRunnable = func() int { return int(r.runnable.Load()) }
 		defer r.expectEmpty()
 		defer r.running.Wait()
 		defer stop()

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"runtime/metrics"
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -15,6 +16,8 @@ const (
 	// For overloadTime after a refusal, only one part in queuedShare of what the window holds may be waiting for a processor.
 	// That keeps the processors busy while the others wait for storage.
 	queuedShare = 6
+	// However busy the server is, leastOpenPerPlace may be in progress for each processor.
+	leastOpenPerPlace = 8
 	// A knock that has waited for lateKnock shows that the server cannot even turn pushes away as fast as they come.
 	lateKnock = 100 * time.Millisecond
 )
@@ -28,10 +31,12 @@ type window struct {
 	// ended counts those that have ended in the present period, which began at since. Best is the most of a recent one.
 	ended, best int
 	since       time.Duration
-	// queued counts those that are waiting for a processor.
-	queued int
-	// overloadedUntil is overloadTime after the last refusal.
-	overloadedUntil time.Duration
+	// queued counts those that are waiting for a turn at a processor. Runnable is the goroutines that were waiting for
+	// one at the last tick, by countRunnable: the log and the calls to the bucket take no turns.
+	queued, runnable int
+	countRunnable    func() int
+	// overloadedUntil is overloadTime after the last refusal. LastPrompt is when those in progress were last seen to be young.
+	overloadedUntil, lastPrompt time.Duration
 }
 
 // pushing is an account's part of the window.
@@ -50,20 +55,33 @@ func (w *window) advance() {
 	}
 }
 
+// isWindowFullLocked is slow to say so the first time, since a burst or a stall should cost nobody a push.
 func (c *Controller) isWindowFullLocked() bool {
 	w, open, places := &c.window, c.root.pushing.requests, c.queues[processors].places
 	w.advance()
 	holds := max(w.best, w.ended)
-	if now() < w.overloadedUntil && w.queued > max(holds/queuedShare, places) {
-		return true
+	crowded := open >= max(holds, minWindowPerPlace*places)
+	busy := w.queued+w.runnable > max(holds/queuedShare, places)
+	if now() < w.overloadedUntil {
+		return crowded || busy
 	}
 	// Requests that have only just come say nothing of the server's rate.
-	return open >= max(holds, minWindowPerPlace*places) && (time.Duration(open)*now()-w.arrivals)/time.Duration(open) >= windowTime/2
+	if ages := time.Duration(open)*now() - w.arrivals; open == 0 || ages/time.Duration(open) < windowTime/2 {
+		w.lastPrompt = now()
+		return false
+	}
+	return crowded || (busy && open >= holds && now()-w.lastPrompt > overloadTime)
+}
+
+func countRunnable() int {
+	sample := [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample[:])
+	return int(sample[0].Value.Uint64())
 }
 
 // isBelowShare reports whether an account has less than an equal share of the window's requests, at any level of the tree.
-func (a *account) isBelowShare() bool {
-	share := a.at(0).pushing.requests
+func (a *account) isBelowShare(least int) bool {
+	share := max(a.at(0).pushing.requests, least)
 	for depth := 1; depth <= a.depth; depth++ {
 		own := a.at(depth)
 		sharers := own.parent.pushing.children
@@ -86,9 +104,9 @@ func (t *Ticket) admitPush(stage Stage) error {
 	t.c.mu.Lock()
 	defer t.c.mu.Unlock()
 	switch {
-	case t.account == nil:
+	case t.account == nil, t.account.entrances[StartsPush].isCatchingUp():
 	case stage == KnocksForPush && t.conn.headerWait >= lateKnock && t.c.isWindowFullLocked(),
-		stage == StartsPush && t.c.isWindowFullLocked() && !t.account.isBelowShare():
+		stage == StartsPush && t.c.isWindowFullLocked() && !t.account.isBelowShare(leastOpenPerPlace*t.c.queues[processors].places):
 		t.c.window.overloadedUntil = now() + overloadTime
 		t.c.cuts.WithLabelValues("time").Inc()
 		return cost.ErrBusy

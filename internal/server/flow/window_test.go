@@ -127,3 +127,22 @@ func TestWindowKeepsASlowLogBusyAndItsWaitsShort(t *testing.T) {
 		}
 	})
 }
+
+func TestFewSlowPushesAreRefusedOnlyOnceTheProcessorsHaveLongBeenBusy(t *testing.T) {
+	onRig(t, func(r *rig) {
+		for range leastOpenPerPlace {
+			r.expectPush("one of a few", "a", StartsPush, nil)
+		}
+		r.runnable.Store(100)
+		r.pass(overloadTime / 2)
+		r.expectPush("a push in a burst", "a", StartsPush, nil)
+		r.runnable.Store(0)
+		r.expectPush("a push that wakes the ticks", "a", StartsPush, nil)
+		r.pass(overloadTime)
+		r.runnable.Store(100)
+		r.expectPush("a push in a stall", "a", StartsPush, nil)
+		r.pass(2 * tickGap)
+		r.expectPush("a push in an overload", "a", StartsPush, cost.ErrBusy)
+		r.expectPush("another tenant's", "b", StartsPush, nil)
+	})
+}
