@@ -93,6 +93,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [What gives way at ten times the load](decisions/overload.md) (its lanes are replaced)
 1. [Stored packs: an index that rides along, and the depth rule](decisions/pack-format.md)
 1. [What a push is shown](decisions/push-listing.md)
+1. [An overloaded server refuses pushes at once, by a window](decisions/push-window.md)
 1. [Ref tables: our own small format, not pebble's sstable](decisions/ref-tables.md)
 1. [Making each route keep to flow control](decisions/route-costs.md)
 1. [Shallow clones for little more than their SHA-1](decisions/sending-less.md) (replaced)
