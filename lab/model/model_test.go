@@ -10,14 +10,14 @@ import (
 	"testing"
 )
 
-var sources = []string{"commit.pml", "restores.pml"}
+var sources = []string{"commit.pml", "restores.pml", "pins.pml"}
 
 // explore returns Spin's report on a model, with the given names defined.
 func explore(t *testing.T, source string, defines ...string) string {
 	t.Helper()
 	for _, program := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("the commit protocol was not checked, since %s is not installed", program)
+			t.Skipf("the protocols were not checked, since %s is not installed", program)
 		}
 	}
 	if testing.Short() {
