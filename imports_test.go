@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"internal/server/flow", "internal/server/reply"},
 	{"internal/repo/browse", "internal/repo/maintain", "internal/repo/rescue"},
 	{"internal/repo/verify"},
-	{"internal/repo/derive"},
+	{"internal/repo/derive", "internal/repo/fork"},
 	{"internal/repo/access"},
 	{"internal/repo/land"},
 	{"internal/repo/push", "internal/repo/limit", "internal/repo/spelling"},

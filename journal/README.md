@@ -156,6 +156,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork that has lost its hold copies what it borrows](decisions/lost-holds.md)
 1. [Merging as Git does, or not at all](decisions/merging.md)
 1. [A token can lack the right to create repositories](decisions/no-create.md)
+1. [Forks share pins, which shrink in place](decisions/pins.md)
 1. [Public keys, and one file that tells a wrong secret](decisions/public-keys.md)
 1. [How a push's POST learns the position of its listing](decisions/push-position.md)
 1. [Revocations are looked up on disk, and limited by a rate](decisions/revocation-exact.md)
@@ -275,9 +276,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/open/address-moves-to-a-copy.md)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
-1. [A fork that is put back while its hold is being narrowed loses the released files](bugs/open/release-overtakes-restored-fork.md)
 1. [An address that leads now to one store and now to another is not always noticed](bugs/open/store-changes-and-changes-back.md) (partly fixed)
-1. [A new repository needs a ref table of the restored fork that had its name](bugs/open/successor-needs-unheld-table.md)
 1. [A request with no key and no position, unread and never closed, can apply late](bugs/open/unread-request.md) (partly fixed)
 1. [A write that lands a second time, between two restores, can leave the log without its file](bugs/open/write-that-lands-twice.md) (partly fixed)
 
@@ -300,10 +299,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
-1. [A file that only the parent has lost stops all its forks](bugs/open/parents-loss-stops-forks.md)
 1. [On a folder store, a paused server can stop the other servers' pushes](bugs/open/paused-writer-holds-folder-lock.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
-1. [On an overloaded machine, a fork of a busy repository can take over 15 s](bugs/open/slow-forks-under-overload.md) (partly fixed)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [One owner's slow receivers stopped another's large deliveries](bugs/open/slow-hooks-take-the-room.md) (partly fixed)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
@@ -354,6 +351,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server whose address for the bucket led to an empty store went on working](bugs/fixed/one-server-on-another-store.md)
 1. [One wrong date from the store ended the retention window](bugs/fixed/one-wrong-date.md)
 1. [A push dropped the only good copy of a damaged record](bugs/fixed/push-drops-a-good-record.md)
+1. [A fork that is put back while its hold is being narrowed loses the released files](bugs/fixed/release-overtakes-restored-fork.md)
 1. [A renewed copy of a hold vouched for a file that had been swept](bugs/fixed/renewed-copy-vouches-for-swept.md)
 1. [A repair forgets the LFS objects that were lost with their table](bugs/fixed/repair-forgets-objects-of-a-lost-table.md)
 1. [`kedge repair` of a fork destroyed another fork's pack in a record that they share](bugs/fixed/repair-spoils-a-shared-record.md)
@@ -366,6 +364,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One server with a shorter `--retain` shortened everyone's window](bugs/fixed/shorter-retain-destroys-history.md)
 1. [Kedge deleted files on a disk that it had not made](bugs/fixed/store-deletes-users-files.md)
 1. [A store whose clock was wrong ended the retention window early](bugs/fixed/stores-clock-is-believed.md)
+1. [A new repository needs a ref table of the restored fork that had its name](bugs/fixed/successor-needs-unheld-table.md)
 1. [A sweep aborted a live upload after a restore of the bucket](bugs/fixed/sweep-aborts-a-live-upload.md)
 1. [A sweep that waited through a restore of the bucket deleted a ref table that was in use](bugs/fixed/sweep-across-a-restore.md)
 1. [The sweep deleted keys that Kedge had not written](bugs/fixed/sweep-deletes-foreign-keys.md)
@@ -577,6 +576,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One repository's lost file failed the list of all, and so the backup of all](bugs/fixed/one-loss-stops-the-list.md)
 1. [After a brief outage, one tenant's jam had the others' requests refused](bugs/fixed/one-tenants-jam.md)
 1. [Git's requests for the owner `peer` were taken for calls between servers](bugs/fixed/owner-named-peer.md)
+1. [A file that only the parent has lost stops all its forks](bugs/fixed/parents-loss-stops-forks.md)
 1. [A restore's pause could fail a landing](bugs/fixed/pause-fails-landings.md)
 1. [A server took its own pause for an outage of storage](bugs/fixed/pause-taken-for-outage.md)
 1. [A server with no peers never landed a push, and a committer could pause for too long](bugs/fixed/peerless-server-starves.md)
@@ -605,6 +605,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Pushes are refused as too many after a log has skipped positions](bugs/fixed/skip-counts-as-a-backlog.md)
 1. [Slow clones were cut off for memory that they could do without](bugs/fixed/slow-clones-fill-memory.md)
 1. [On a slow store that closes each connection, a server never got past its checks](bugs/fixed/slow-closing-store.md)
+1. [On an overloaded machine, a fork of a busy repository can take over 15 s](bugs/fixed/slow-forks-under-overload.md)
 1. [Any writer could keep a restore from being made, by sending landings slowly](bugs/fixed/slow-landing-voids-a-restore.md)
 1. [An upload to the store over a slow link was cut off as stalled](bugs/fixed/slow-link-to-store.md)
 1. [After an outage, a slow store was never used again](bugs/fixed/slow-store-never-recovers.md)

@@ -31,7 +31,7 @@ func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from verify.Sou
 	defer disk.Close()
 	var service *maintain.Service
 	replicas := propose.New(replica.Config{Bucket: b, Cache: disk}, propose.Config{
-		GuardFork: func(ctx context.Context, repo wal.Repo) error { return service.GuardFork(ctx, repo) },
+		GuardFork: func(ctx context.Context, repo wal.Repo) error { return service.Forks.Guard(ctx, repo) },
 	})
 	defer replicas.Close()
 	service = maintain.New(maintain.Config{Bucket: b, Replicas: replicas})

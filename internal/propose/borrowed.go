@@ -14,7 +14,7 @@ import (
 var errCopyingBorrowed = errors.New("the fork has not yet made sure of the files that it shares with its parent; try again")
 
 // A borrowCheck makes sure that no other repository's sweep will take a fork's files. A
-// hold is only released once the fork's log has no more use for it. But the log may have moved on,
+// pin is only released once the fork's log has no more use for it. But the log may have moved on,
 // and been put back, without this replica seeing either. So the check before a replica's first push
 // only spares its client an unknown outcome. The one that counts begins after each push is in the log.
 type borrowCheck struct {
@@ -38,7 +38,10 @@ type borrowChecks struct {
 
 // await runs the guard for the log and the fork of base. If afresh is false, any earlier run will do.
 func (b *borrowChecks) await(ctx context.Context, base *wal.State, afresh bool) error {
-	if base.Life != wal.Alive || len(base.Ancestors) == 0 {
+	isFork := base.Life == wal.Alive && len(base.Ancestors) > 0
+	// Until its own checkpoint, a repository's cold start reads the ref tables of a fork that had its name.
+	followsFork := base.Forked > 0 && (base.Life != wal.Alive || base.Base < base.Born)
+	if !isFork && (!followsFork || !afresh) {
 		return nil
 	}
 	is := func(c *borrowCheck) bool { return c != nil && c.origin == base.Origin() && c.born == base.Born }

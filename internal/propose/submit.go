@@ -88,7 +88,7 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 		if err == nil && verdict.Code == wal.Accepted {
 			p.set.dater.owe(p, e)
 		}
-		if err == nil && verdict.Code == wal.Accepted && e.ChangesRefs() {
+		if err == nil && verdict.Code == wal.Accepted && (e.ChangesRefs() || e.Creates(base)) {
 			err = p.borrowed.await(ctx, base, true)
 		}
 		if err != nil {

@@ -94,6 +94,12 @@ func (p *storedPack) free() {
 
 // Tail implements [pack.Source].
 func (p *storedPack) Tail(ctx context.Context) (tail []byte, err error) {
+	p.mu.Lock()
+	tail = p.tail
+	p.mu.Unlock()
+	if tail != nil {
+		return tail, nil
+	}
 	link := p.Pack.Tail
 	if link.IsZero() {
 		link = p.Link

@@ -463,7 +463,7 @@ var plantedAtTheDoor = []struct {
 		File: "internal/propose/verdict.go", Old: "cost.Of(ctx).Pause()", New: "_ = cost.Check(ctx)\ncost.Of(ctx).Pause()",
 	}}},
 	{"fork checks its parent once", "forks$/private", []gotool.Edit{{
-		File: "internal/repo/maintain/fork.go", Old: "f.parent.Take = take",
+		File: "internal/repo/fork/fork.go", Old: "f.parent.Take = take",
 		New: "if s, err := take(ctx); err != nil {\nreturn result, err\n} else {\ns.Release()\n}",
 	}}},
 	{"upload is for whatever has the name", "^PUT.*lfs/remade", []gotool.Edit{{

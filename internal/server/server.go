@@ -260,7 +260,7 @@ func (s *server) assemble(others peers) {
 		OnUnprepared: func(repo wal.Repo) { s.maintenance.OnUnprepared(repo) },
 	}, propose.Config{
 		Level:     s.level,
-		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.maintenance.GuardFork(ctx, repo) },
+		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.maintenance.Forks.Guard(ctx, repo) },
 		OnCommit: func(repo wal.Repo, head commit.Head, added commit.Added) {
 			s.maintenance.OnCommit(repo, head, added)
 			if s.hooks != nil {

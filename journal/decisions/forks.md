@@ -2,6 +2,8 @@
 
 Topic: around Git.
 
+[Pins](pins.md) have replaced this.
+
 A fork must not copy its parent's history, nor its two million refs. So it names the parent's packs and ref tables, and
 the parent's sweep has to leave those alone, even after the parent is purged.
 

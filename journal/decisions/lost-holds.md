@@ -2,7 +2,7 @@
 
 Topic: around Git.
 
-2027-01-05. This stands. It adds to [how forks hold their parent's files](forks.md).
+2027-01-05. [Pins](pins.md) have replaced holds, and keep the copying. It added to [how forks hold their parent's files](forks.md).
 
 ## The problem
 
@@ -39,4 +39,4 @@ forks copy everything. So the sweep now asks the fork again after it has deleted
   [looks again](../bugs/fixed/restored-fork-swept.md) after each push is in the log, and before it answers. That is the first option after all: no other is free of clocks.
 - A deletion, or the release of part of a hold, that is on its way when the index is put back cannot be called back.
 - LFS objects that were swept before the copy are gone, and nothing names them.
-- A server that cannot read a fork's ancestor takes no push to the fork. [An attempt to allow it](../bugs/open/parents-loss-stops-forks.md) was undone.
+- A server that cannot read a fork's ancestor takes no push to the fork. [An attempt to allow it](../bugs/fixed/parents-loss-stops-forks.md) was undone.

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-- **A replaced file of an open generation** is [safe to fork](../bugs/open/slow-forks-under-overload.md) in a log that only goes forward. Generations only rise, so a plan that may delete it comes after the hold.
+- **A replaced file of an open generation** is [safe to fork](../bugs/fixed/slow-forks-under-overload.md) in a log that only goes forward. Generations only rise, so a plan that may delete it comes after the hold.
   A fork was stopped at a call to the bucket while its parent took a push and a round. Another server then began a collection, alone or after a restore or after a deletion and an undelete,
   and was stopped at one of its own calls. Over 5,000 such pairs, with forks of forks, lost nothing. That is a half or a third of the pairs, and for forks of forks it leaves out some at the last calls.
 - **It was not safe across a restore of the bucket.** With a backup at one call of a fork and an exact restore at a later one, 55 of 2,610 pairs gave a fork that could not be read.

@@ -19,6 +19,6 @@
 | `TestVerifyPassesOnceALostLFSObjectIsUploadedAgain` | Stricter. What was expected to fail must now pass, and a real loss must be named. |
 | `TestUnsentBodiesOnAnyRouteKeepNobodyOut` | Accepted, with the same numbers. A badly starved server could now meet the count before its room is full, and that run would prove less. |
 | `eventually` in `cluster` | Accepted. It is still a minute, unless one step takes over 10 s, and what never happens still fails. |
-| `TestLaterPushesToAForkCostOnlyAReadOfEachIndex` | Stricter: the same sum, and now of the right kinds. |
+| `TestLaterPushesToAForkCostOnlyAReadOfItsPinAndItsMembership` | Stricter: the same sum, and now of the right kinds. |
 | `TestLargeBlobIsFinishedFromALaterPack` | As strict. With its old size it would no longer reach the streamed path. |
 | The hunt's 20 s | As strict. They begin only once the bug is caught, and a schedule that is ended cannot turn a miss into a catch. |

@@ -13,7 +13,7 @@ Git does not ask for a ref that is up to date if another has moved, so that can 
 A shallow clone, and a fetch with a depth, work with all three, and give as many commits.
 
 **A sweep that races a fork of a fork whose hold is only a copy: [real](../bugs/fixed/sweep-misses-a-fork-of-a-fork.md).** We stopped a sweeping server after it had listed the copies, and meanwhile forked and purged the fork that it knew of.
-That lost the new fork with dcdfa21, and with this build if there was a second sweep. Such forks were made by [a fix that has since been undone](../bugs/open/parents-loss-stops-forks.md).
+That lost the new fork with dcdfa21, and with this build if there was a second sweep. Such forks were made by [a fix that has since been undone](../bugs/fixed/parents-loss-stops-forks.md).
 
 **An ancestor's damaged index, and a fork's index that is put back: [real](../bugs/fixed/damage-hides-a-release.md),** and ended by the same undo. The control, with no damage, lost nothing.
 

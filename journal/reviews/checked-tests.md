@@ -65,7 +65,7 @@ It had written none of these changes. Nobody else has read what it marks **Mende
 | The slow store: 9 of 32 runs | As strict, with the sums done again. At one run in eight over the limit, the old failed 1.6% of the time and the new 1.4%, and above that the new fails more. At 2%, the new fails under once in ten million. |
 | `TestUnsentBodiesOnAnyRouteKeepNobodyOut` | Stricter: the old case has its numbers, and the push and clone follow even after a stall. **Mended:** [both cases could fail by chance](../bugs/fixed/tests-after-a-stall.md). |
 | `TestBriefOutageFailsNoRequest` | Stricter. A failure before a stall now stands, even if a later one is excused. |
-| `TestLaterPushesToAForkCostOnlyAReadOfEachIndex` | It allows the two reads that the fix costs, and now counts those after the answer. **Mended:** any two requests would have done. Now they must be reads of an index, and all others be as many. |
+| `TestLaterPushesToAForkCostOnlyAReadOfItsPinAndItsMembership` | It allows the two reads that the fix costs, and now counts those after the answer. **Mended:** any two requests would have done. Now they must be reads of an index, and all others be as many. |
 | `TestADrainEndsAJobAndSaysSo` | As strict. Its job of a minute must still be ended, with the same words and a clean exit. That this now waits for the drain's timeout is the fix, which `TestADrainLetsJobsFinish` demands. |
 | `TestDeltasWhoseBasesAreCollectedDoNotGrowWithoutBound` | Stricter. The bounds are the same, and the one error that it allows is demanded exactly when the bases are kept. |
 | `TestLargeBlobIsFinishedFromALaterPack` | Its own change: the blob has 2.25 MiB, not 1, so that it is still streamed after [this fix](../bugs/fixed/held-blob-damaged.md). No assertion changed. |

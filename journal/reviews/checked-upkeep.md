@@ -14,7 +14,7 @@
 
 Changed tests:
 
-- `TestPushesToAForkCostNoMoreRequestsAfterTheFirst` had been weakened. As `TestLaterPushesToAForkCostOnlyAReadOfEachIndex` it waits its minute
+- `TestPushesToAForkCostNoMoreRequestsAfterTheFirst` had been weakened. As `TestLaterPushesToAForkCostOnlyAReadOfItsPinAndItsMembership` it waits its minute
   again, and wants exactly the two reads that the fix costs.
 - `TestCollectingAForkLeavesLivePacksShared` is as strict: the same bound for the sweep's collection, and one more for a requested one.
 - `TestSweepTakesUnusedKeysAndNothingOfOthers` and `TestAbandonedMarkerIsDeletedAndNotAdopted` are as strict: only their markers' names changed.

@@ -18,7 +18,7 @@ It has a flaw: a fault that it gives to a paused store can stay there, and cut a
 | eaacba9 | seed 4112; the second checker, seed 4101 | Passed. |
 | 19efcbf | seed 4211; all 14 drills, seed 4214 | Passed. |
 | 19efcbf | `failover`, seeds 4212 and 4215 | **Failed** four times: [pushes took up to 1.9 s](../bugs/fixed/failover-over-a-second.md). |
-| 19efcbf | `--servers 40`, seed 4213 | **Failed** twice: [slow forks](../bugs/open/slow-forks-under-overload.md). It passed once, at a lower load. |
+| 19efcbf | `--servers 40`, seed 4213 | **Failed** twice: [slow forks](../bugs/fixed/slow-forks-under-overload.md). It passed once, at a lower load. |
 | 19efcbf | the second checker, seeds 4201, 4202 and 4203 | **All failed:** a busy server refused an undelete; [two `gc` had not begun in 90 s](../bugs/fixed/gc-waits-without-bound.md); the checker's flaw. |
 | 48cbcfa | seed 6111, with the drills `swept-blocks` and `restored-in-mid-push`; the second checker, seeds 4204, 6102 and 6103 | Passed. |
 | 48cbcfa | the second checker, seed 6101 | **Failed,** by the checker's flaw. |
@@ -49,7 +49,7 @@ It has a flaw: a fault that it gives to a paused store can stay there, and cut a
 | 5e7f5dc, by [a tester](checked-by-testers.md) | all 19 drills, seed 14111; a heavy load, seed 14112; shorter runs of the second checker, seeds 14101 to 14103 | **Three failed:** `long-outages`, [very likely by a bug that is fixed](../bugs/fixed/old-answer-restarts-the-outage.md); `floods`, by slow forks; and seed 14103, in which a `git fetch --deepen` was told that the server was too busy. |
 | b09f18e, at a load of up to 615 | seed 15110; 17 drills, seed 15111; `long-outages` and `floods`, seed 14111; `brief-outages`, seed 15211 | Passed. |
 | the same | the second checker, seeds 15100 to 15102 | **All failed:** slow `gc`; three more, and a fork with no answer in 90 s; [a drain dropped 38 requests](../bugs/fixed/drain-drops-unread.md). |
-| the same | `--servers 40`, seeds 15113 and 14114; `floods` and `brief-outages`, seed 15111; `failover`, seed 15112 | **All failed:** [forks took 16 to 39 s](../bugs/open/slow-forks-under-overload.md). In `brief-outages` 30 requests failed too, and in `failover` one push took 1.045 s, probably both by overload. |
+| the same | `--servers 40`, seeds 15113 and 14114; `floods` and `brief-outages`, seed 15111; `failover`, seed 15112 | **All failed:** [forks took 16 to 39 s](../bugs/fixed/slow-forks-under-overload.md). In `brief-outages` 30 requests failed too, and in `failover` one push took 1.045 s, probably both by overload. |
 | 878a1b6 | seed 16110; `--servers 40`, seed 16113; `failover`, seed 16112; all 19 drills, seed 16111; the second checker, seeds 16101 and 16102 | Passed. The slowest request in `failover` took 612 ms. |
 | 878a1b6 | the second checker, seed 16100 | **Failed,** on a quiet machine: [one `gc` of 582 MB](../bugs/open/slow-gc.md) had not ended after 90 s of faults. |
 | d0dd6be | seed 17110; `restored-parent`, `restored-index` and `ways-back`, seed 17111; the second checker, seed 17100 | Passed. |

@@ -13,7 +13,7 @@
 | The push with `useHttpPath` did not check its effect. | It does. That such a push cannot be redirected is a trade, which `stock-git` states. |
 | No test lost an LFS object of format 4 that had no note. | The old case fails: [verify-misses-format-4-lfs](../bugs/fixed/verify-misses-format-4-lfs.md). |
 | `maintain`'s tests wait 30 s beyond the window, where they waited 2 s. | Ticks make `collected` later, and its row did not mark that shortfall. It does now. The tests that nothing goes early keep their times. |
-| `fork-restored` is still broken, in a case that needs no stale copy. | [A newly found loss](../bugs/open/release-overtakes-restored-fork.md), with a test of its own. |
+| `fork-restored` is still broken, in a case that needs no stale copy. | [A newly found loss](../bugs/fixed/release-overtakes-restored-fork.md), with a test of its own. |
 | `TestMergedSegmentsHoldExactlyTheReceipts` has no keys with format 4's dates. | Left. `wal` has those across checkpoints, but not across merged segments. |
 | Faults in `maintain` and `replica` do not reach the counter, and a schedule's story leaves it out. | Left. The simulation's faults reach it. |
 
@@ -56,5 +56,5 @@ Each was seen to fail with its bug planted again. `TestNamedTestsExist` keeps th
 | shared-label-hides-a-refusal | Refusals are not remembered. That is wider than the bug, whose code has gone. |
 | view-loses-its-label | The seal is dropped under such a view. Its code has gone too. |
 
-Carrying them over found two losses. An undelete [still needed its parent's table](../bugs/fixed/undelete-cut-off.md), which is fixed. So can [a fork's successor](../bugs/open/successor-needs-unheld-table.md), which is open.
+Carrying them over found two losses. An undelete [still needed its parent's table](../bugs/fixed/undelete-cut-off.md), which is fixed. So can [a fork's successor](../bugs/fixed/successor-needs-unheld-table.md), which is open.
 The bugs of `repair`, `verify`, sweeps and repacks were not carried over.

@@ -11,7 +11,7 @@ import (
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
-// A purged fork is put back by hand, after its parent has released its hold.
+// A purged fork is put back by hand, after its parent has released its pin.
 func TestForkThatWasPutBackOutlivesItsParent(t *testing.T) {
 	c := start(t, config{Servers: 2, Flags: []string{"--retain=0s"}})
 	s, store := c.Servers[0], buckettest.Open(t, c.Bucket, "test")
@@ -29,6 +29,7 @@ func TestForkThatWasPutBackOutlivesItsParent(t *testing.T) {
 		testcluster.Eventually(t, "the purge of "+name, func() bool { return strings.Contains(call(http.MethodPost, name+"/gc", ""), `"purged":true`) })
 	}
 	ann := seed(t, c, s.Remote("acme/parent"), files{"large": noise(1 << 20)})
+	call(http.MethodPost, "acme/parent/gc", "") // So that its next replaces no file.
 	call(http.MethodPost, "acme/parent/forks", `{"name": "acme/fork"}`)
 	listed, err := store.List(t.Context(), "data/acme/fork/", "", 1000)
 	if err != nil {
@@ -49,7 +50,7 @@ func TestForkThatWasPutBackOutlivesItsParent(t *testing.T) {
 		}
 	}
 	_, err = c.Kedge("verify", "acme/fork", "--bucket", c.Bucket)
-	checkSays(t, fmt.Sprint(err), "lost its hold")
+	checkSays(t, fmt.Sprint(err), "lost its pin")
 
 	ann.Commit(files{"after": "the restore"})
 	ann.Git("push", c.Servers[1].Remote("acme/fork"), "main")

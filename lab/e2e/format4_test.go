@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 // An oldBucket is a copy of the bucket that testdata/format4/write.py made, and what its own build said of it.
@@ -252,4 +253,47 @@ func replayFormat4(t *testing.T, b *oldBucket) string {
 		}
 	}
 	return lines.String()
+}
+
+func TestForksOfFormat4MoveToPinsAndOutliveTheirAncestors(t *testing.T) {
+	b := unpackFormat4(t)
+	c := start(t, config{Bucket: "file://" + b.dir, Secret: b.Secret, Flags: []string{"--retain=0s", "--shorten-retain-from=24h"}})
+	c.Token = b.Token
+	s := c.Servers[0]
+	call := func(method, path string) string {
+		t.Helper()
+		status, answer := s.Do(method, "/api/v1/repos/"+path, b.Token, nil)
+		if status >= http.StatusMultipleChoices {
+			t.Fatalf("%s %s: %d %s", method, path, status, answer)
+		}
+		return answer
+	}
+	clone := c.Clone(t, "--bare", s.Remote("bob/web"))
+	clone.Git("tag", "upgraded", "main")
+	clone.Git("push", "origin", "upgraded")
+	for _, ancestor := range []string{"acme/web", "ann/web"} {
+		if index, err := wal.DecodeIndex([]byte(b.under("index")[ancestor])); err != nil || index.Format == wal.Format4 {
+			t.Errorf("%s has pinned files, and has not moved on: %v", ancestor, err)
+		}
+		if len(b.under("data/"+ancestor+"/pins")) == 0 {
+			t.Errorf("%s has no pin", ancestor)
+		}
+	}
+	for _, ancestor := range []string{"ann/web", "acme/web"} {
+		call(http.MethodDelete, ancestor)
+		testcluster.Eventually(t, "the purge of "+ancestor, func() bool { return strings.Contains(call(http.MethodPost, ancestor+"/gc"), `"purged":true`) })
+		if holds := b.under("data/" + ancestor + "/holds"); len(holds) > 0 {
+			t.Errorf("%s still has %d holds", ancestor, len(holds))
+		}
+	}
+
+	s.Kill()
+	s.Wipe()
+	s.Start()
+	b.LFS = map[string]map[string]bool{"bob/web": b.LFS["bob/web"]}
+	b.checkLFS(t, s)
+	checkSame(t, c, clone, s.Remote("bob/web"))
+	if _, err := c.Kedge("verify", "bob/web", "--server", s.URL, "--token", b.Token); err != nil {
+		t.Error(err)
+	}
 }

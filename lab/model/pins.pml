@@ -1,5 +1,5 @@
 /*
- * How internal/log/pin keeps a parent's files for its forks.
+ * How internal/repo/fork keeps a parent's files for its forks.
  *
  * The parent has two files, one bit each, and one pin. The first fork makes the pin. The second shares it: it begins
  * with what the parent uses, or with what the first fork uses, which is a fork of a fork or an undelete.
@@ -9,7 +9,7 @@
  * An operator may put back the first fork's index, which then uses both files again. From then on
  * that fork is promised nothing until it acknowledges a push.
  *
- * A run has the second fork or the operator. With -DTOGETHER it may have both, which takes minutes.
+ * A run has the second fork or the operator. With -DTOGETHER it may have both, which is over 100 million states.
  *
  * Each MISTAKE_ name plants one mistake, which the assertion must catch.
  */

@@ -173,7 +173,7 @@ var bugs = []bug{
 	},
 	{
 		"sweep-ignores-forks", regexp.MustCompile(`acme/fork-`),
-		[]edit{{"repo/maintain/sweep.go", "range shares {", "range shares[:0] {"}},
+		[]edit{{"repo/maintain/sweep.go", "range claims {", "range claims[:0] {"}},
 	},
 	{
 		"never-adopt", regexp.MustCompile(`peerless push`),

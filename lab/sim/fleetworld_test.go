@@ -116,7 +116,7 @@ func (f *fleet) start(m cluster.Member) {
 		// The counter is not metered, since so short a window has it read 50 times as often as a real one does.
 		Clock: age.NewClock(store.Client(), fleetRetain),
 	}, propose.Config{
-		GuardFork: func(ctx context.Context, repo wal.Repo) error { return n.upkeep.GuardFork(ctx, repo) },
+		GuardFork: func(ctx context.Context, repo wal.Repo) error { return n.upkeep.Forks.Guard(ctx, repo) },
 		OnCommit:  func(r wal.Repo, head commit.Head, added commit.Added) { n.upkeep.OnCommit(r, head, added) },
 	})
 	n.replicas.KeepTime()

@@ -12,7 +12,7 @@ import (
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
-	"kedge.dev/kedge/internal/repo/maintain"
+	forks "kedge.dev/kedge/internal/repo/fork"
 )
 
 const maxForks = 6
@@ -59,13 +59,13 @@ func (c *client) fork(s *server, parent, f *fork) {
 		from, born = parent.repo, parent.born
 	}
 	c.logf("%s forks %s as %s on %s", c.name, from, f.repo, s.Name)
-	var result maintain.Forked
+	var result forks.Result
 	err := c.request(s, func(ctx context.Context, _ *propose.Proposer) (err error) {
 		original, copied := access.Own(s.replicas, from, ""), access.Own(s.replicas, f.repo, "")
 		defer original.Close()
 		defer copied.Close()
 		original.Bind(born)
-		result, err = s.upkeep.Fork(ctx, original, copied)
+		result, err = s.upkeep.Forks.Fork(ctx, original, copied)
 		return err
 	})
 	if err != nil || result.Verdict.Code != wal.Accepted {

@@ -16,7 +16,7 @@ import (
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
-	"kedge.dev/kedge/internal/repo/maintain"
+	forks "kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -142,12 +142,12 @@ func (c *client) undelete(s *server, f *fork) {
 	}
 	at := pick(c.d, deletions[max(0, len(deletions)-3):]...)
 	c.logf("%s undeletes position %d as %s on %s", c.name, at, f.repo, s.Name)
-	var result maintain.Forked
+	var result forks.Result
 	err := c.request(s, func(ctx context.Context, _ *propose.Proposer) (err error) {
 		original, undeleted := access.Own(s.replicas, repo, ""), access.Own(s.replicas, f.repo, "")
 		defer original.Close()
 		defer undeleted.Close()
-		result, err = s.upkeep.Undelete(ctx, original, undeleted, at, nil)
+		result, err = s.upkeep.Forks.Undelete(ctx, original, undeleted, at, nil)
 		return err
 	})
 	r.mu.Lock()
@@ -156,7 +156,7 @@ func (c *client) undelete(s *server, f *fork) {
 	case err == nil && result.Verdict.Code == wal.Accepted:
 		c.count("undeleted repository", 1)
 		f.refs = r.deletedRepos[at].refs
-	case errors.Is(err, maintain.ErrNotRecoverable) && !r.deletedRepos[at].forgotten:
+	case errors.Is(err, forks.ErrNotRecoverable) && !r.deletedRepos[at].forgotten:
 		c.violation("the repository deleted at %d is kept, but: %v", at, err)
 	default:
 		f.denied = !errors.Is(err, replica.ErrUnknown)

@@ -161,7 +161,6 @@ func (w *swap) commit(m *machine) {
 		added.RecordBytes += b.record.Size
 		for _, r := range b.requests {
 			added.PackBytes += r.proposal.PackBytes
-			added.Hold = added.Hold || r.proposal.IsHold
 		}
 		m.waiting.finish(result{head: head}, b.requests...)
 	}
@@ -175,6 +174,4 @@ func (w *swap) commit(m *machine) {
 // Added is what one swap has linked: records, and clients' packs that are stored apart from them.
 type Added struct {
 	RecordBytes, PackBytes int64
-	// Hold says that one of the entries is a [wal.Hold].
-	Hold bool
 }

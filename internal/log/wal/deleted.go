@@ -71,7 +71,7 @@ func (s *State) keepDeleted(e *Entry) {
 	s.Recoverable = append(slices.Clip(s.Recoverable), DeletedRepo{
 		Position: s.Position, UnixMillis: e.UnixMillis, Actor: e.Actor, FirstEvent: firstEvent,
 		Fork: Fork{
-			Ancestors: lineage, Packs: s.PacksToFork(),
+			Ancestors: lineage, Pins: s.Pins, Packs: s.PacksToFork(),
 			RefCount: s.RefCount, BranchesAndTags: s.BranchesAndTags, Version: s.Version(s.Position),
 			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.Hooks, Derived: s.Derived, Past: s.retainedPast(),
 		},

@@ -81,6 +81,7 @@ type Entry struct {
 	Revoke    *Revoke    `cbor:"19,keyasint,omitempty"`
 
 	Fork        *Fork        `cbor:"30,keyasint,omitempty"`
+	Repin       *Repin       `cbor:"140,keyasint,omitempty"`
 	Hold        *Hold        `cbor:"31,keyasint,omitempty"`
 	Release     *Release     `cbor:"32,keyasint,omitempty"`
 	Subscribe   *Subscribe   `cbor:"33,keyasint,omitempty"`
@@ -119,7 +120,7 @@ func (e *Entry) operations() []operation {
 		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Ask), ifSet(e.Consent), ifSet(e.Touch), ifSet(e.Refuse), ifSet(e.Abandon),
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget), ifSet(e.Claim), ifSet(e.Skip),
 		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive),
-		ifSet(e.Fork), ifSet(e.Hold), ifSet(e.Release),
+		ifSet(e.Fork), ifSet(e.Repin), ifSet(e.Hold), ifSet(e.Release),
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge),
 		ifSet(e.AddLFS), ifSet(e.RewriteLFS), ifSet(e.BeginUpload), ifSet(e.FinishUpload),
 	)

@@ -40,6 +40,7 @@ const (
 	magicPage     = "KPAG"
 	magicManifest = "KMAN"
 	magicMemory   = "KMEM"
+	magicPin      = "KPIN"
 	magicHold     = "KHLD"
 	magicHistory  = "KHIS"
 	magicReceipts = "KRCT"

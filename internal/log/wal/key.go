@@ -106,7 +106,7 @@ var Kinds = []Kind{
 func (r Repo) NewKey(g Generation, kind Kind) string { return r.key(g, NewNonce(), kind) }
 
 func (r Repo) key(g Generation, n Nonce, kind Kind) string {
-	return r.DataPrefix() + strconv.FormatUint(uint64(g), 10) + "/" + n.String() + "." + string(kind)
+	return r.GenerationPrefix(g) + n.String() + "." + string(kind)
 }
 
 // GenerationOf returns the generation in a key made by [Repo.NewKey]. It reports
@@ -129,7 +129,7 @@ func OwnerOf(key string) Repo {
 // The bucket may hold other things, even under Kedge's prefixes: someone's files, or a cluster whose own
 // prefix is "data". So whatever deletes from a listing first asks whether Kedge could have made the name.
 
-// IsDataKey reports whether key has the exact form of a log's file, an LFS object, a hold's copy or a [DateNote].
+// IsDataKey reports whether key has the exact form of a log's file, an LFS object, a pin, a hold's copy or a [DateNote].
 func IsDataKey(key string) bool {
 	r := OwnerOf(key)
 	if _, isLFS := r.ParseLFSKey(key); isLFS {
@@ -138,11 +138,14 @@ func IsDataKey(key string) bool {
 	if _, isNote := r.ParseDateKey(key); isNote {
 		return r != ""
 	}
+	if id, isPin := strings.CutPrefix(key, r.PinPrefix()); isPin {
+		return r != "" && pinID.MatchString(id)
+	}
 	if nonce, isHold := strings.CutPrefix(key, r.HoldPrefix()); isHold {
 		return r != "" && isNonce(nonce)
 	}
 	g, _ := r.GenerationOf(key)
-	name, inGeneration := strings.CutPrefix(key, r.DataPrefix()+strconv.FormatUint(uint64(g), 10)+"/")
+	name, inGeneration := strings.CutPrefix(key, r.GenerationPrefix(g))
 	nonce, kind, _ := strings.Cut(name, ".")
 	return r != "" && inGeneration && isNonce(nonce) && slices.Contains(Kinds, Kind(kind))
 }

@@ -17,8 +17,8 @@ func (s *State) Incarnation() Incarnation { return Incarnation{Repo: s.Repo, Bor
 // An Ancestor is a repository as it was when it was forked.
 type Ancestor struct {
 	Incarnation `cbor:"1,keyasint"`
-	// Through is a position of its log that was confirmed after the fork was asked for, and
-	// that the fork's hold then moved past. The fork has the LFS objects that it had there.
+	// Through is a position of its log that was confirmed after the fork was asked for.
+	// The fork has the LFS objects that it had there.
 	Through Position `cbor:"2,keyasint"`
 	// Undeleted says that this is the repository's earlier self, and Through its deletion.
 	Undeleted bool `cbor:"3,keyasint,omitempty"`
@@ -29,7 +29,7 @@ type Ancestor struct {
 	Tally   tally4 `cbor:"6,keyasint,omitzero"`
 	// LFS is what [Facts.LFS] was then. A fork takes its parent's over, so only the first of a lineage has more than its Folder.
 	LFS Catalog `cbor:"110,keyasint,omitzero"`
-	// Copied says that the ancestor's LFS objects have all been copied, so its folders need no hold.
+	// Copied says that the ancestor's folders need no pin: it had no LFS objects, or they have all been copied.
 	Copied bool `cbor:"120,keyasint,omitempty"`
 }
 
@@ -47,7 +47,7 @@ func (s *State) LineageToPush() []Ancestor {
 	return []Ancestor{{Incarnation: Incarnation{Repo: s.Repo, Born: s.LFSFolder()}, Through: s.Position, LFS: s.PendingLFS}}
 }
 
-// LFSPrefixes returns what a fork holds to keep the LFS objects that were uploaded to the ancestor.
+// LFSPrefixes returns what a fork pins to keep the LFS objects that were uploaded to the ancestor.
 func (a Ancestor) LFSPrefixes() []string {
 	if a.Copied {
 		return nil

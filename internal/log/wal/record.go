@@ -56,13 +56,11 @@ type Proposal struct {
 	PackBytes int64
 	// IsPush is true of a stack of landings too.
 	IsPush bool
-	// IsHold tells the committer, which is the primary, that the repository is being forked.
-	IsHold bool
 	// Files is the keys that were written for the entry. It must not be logged without them.
 	Files []string
 	// Tag, unless empty, is that of the write of its only file.
 	Tag bucket.Tag
-	// Barrier is true of a hold, of a fork, and of an entry that closes a generation. Whoever applies one acts on the
+	// Barrier is true of an entry that closes a generation. Whoever applies one acts on the
 	// files of the records before it. So no index carries it, and it waits until those are settled.
 	Barrier bool
 
@@ -79,8 +77,8 @@ func newProposal(e *Entry, data []byte) Proposal {
 		tag = e.Push.PackTag
 	}
 	return Proposal{
-		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, Tag: tag, IsPush: e.Push != nil, IsHold: e.Hold != nil,
-		Barrier: e.Hold != nil || e.Fork != nil || e.closesGeneration(),
+		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, Tag: tag, IsPush: e.Push != nil,
+		Barrier: e.closesGeneration(),
 		closes:  e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,
 	}

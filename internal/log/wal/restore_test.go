@@ -87,7 +87,7 @@ func TestRestoreIsAFenceAndRewindsNothing(t *testing.T) {
 	}
 	s.wantRefs(backup)
 	_, answered := s.Receipt(keyFor(1, 1).ID)
-	if s.wantOutcome(acknowledged, Decided) != first || !answered || !s.Held("held") || !s.Settings.ListAllOnPush {
+	if s.wantOutcome(acknowledged, Decided) != first || !answered || len(s.Holds) != 1 || !s.Settings.ListAllOnPush {
 		t.Errorf("a verdict, a key's answer, a hold or a setting is lost: %+v", s.Facts)
 	}
 }

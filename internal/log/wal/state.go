@@ -79,7 +79,9 @@ type Facts struct {
 
 	// Ancestors is what the repository was forked from, its parent first.
 	Ancestors []Ancestor `cbor:"20,keyasint,omitempty"`
-	LFS       Catalog    `cbor:"110,keyasint,omitzero"`
+	// Pins is where it has its claims on their files.
+	Pins []Membership `cbor:"141,keyasint,omitempty"`
+	LFS  Catalog      `cbor:"110,keyasint,omitzero"`
 	// Unfinished is the stamps of format 4's LFS uploads that never finished, and Uploads counts those that did, with a key of their own.
 	Unfinished []Position `cbor:"26,keyasint,omitempty"`
 	Uploads    int64      `cbor:"93,keyasint,omitempty"`
@@ -103,7 +105,7 @@ type LogFacts struct {
 	// remembered, so a tombstone needs nothing beside its index.
 	Purged  Position `cbor:"11,keyasint,omitempty"`
 	Intents []Intent `cbor:"10,keyasint,omitempty"`
-	// Holds is what forks use of this log's files, even an earlier repository's.
+	// Holds is what format 4's forks use of this log's files, even an earlier repository's.
 	Holds []Share `cbor:"22,keyasint,omitempty"`
 	// Recoverable is the deleted repositories of the name that can be undeleted, oldest first.
 	Recoverable []DeletedRepo `cbor:"24,keyasint,omitempty"`

@@ -31,7 +31,7 @@ func Usage(ctx context.Context, b bucket.Bucket, owner string, keptForOthers fun
 		for _, o := range page {
 			after = o.Key
 			repo := wal.OwnerOf(o.Key)
-			if !strings.HasPrefix(o.Key, repo.HoldPrefix()) {
+			if !strings.HasPrefix(o.Key, repo.PinPrefix()) && !strings.HasPrefix(o.Key, repo.HoldPrefix()) {
 				used[limit.Bytes] += o.Size
 			} else if repo != forked {
 				forked = repo

@@ -289,3 +289,12 @@ func CountObjects(files []*pack.File) (total int) {
 	}
 	return total
 }
+
+// Definite strips [replica.ErrUnknown] from the failure of a preparatory entry. That
+// entry's outcome is unknown, but what it prepared has definitely not been done.
+func Definite(err error) error {
+	if errors.Is(err, replica.ErrUnknown) {
+		return errors.New(err.Error())
+	}
+	return err
+}

@@ -126,16 +126,16 @@ func (j *Job) ReplaceLFS(ctx context.Context, s *wal.State, keys []wal.LFSKey) e
 	return j.Propose(ctx, s, e)
 }
 
-// CopyUnheldLFS returns the keys of a lineage, once those under an unheld prefix have been copied to the folder that takes
+// CopyUnpinnedLFS returns the keys of a lineage, once those under an unpinned prefix have been copied to the folder that takes
 // the uploads of s. A lost object keeps its key, where a repair can put it back.
-func (j *Job) CopyUnheldLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.State, unheld []string) ([]wal.LFSKey, error) {
+func (j *Job) CopyUnpinnedLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.State, unpinned []string) ([]wal.LFSKey, error) {
 	keys, err := catalog.Salvage(ctx, j.Bucket, lineage)
 	if err != nil {
 		return nil, err
 	}
 	objects, err := StatLFS(ctx, j.Bucket, keys)
 	for i := 0; i < len(objects) && err == nil; i++ {
-		if object := objects[i]; !object.Lost && slices.Contains(unheld, object.LFSPrefix()) {
+		if object := objects[i]; !object.Lost && slices.Contains(unpinned, object.LFSPrefix()) {
 			keys[i] = s.NewLFSKey(object.OID)
 			keys[i].Stamp = 0 // So another attempt writes the same key.
 			err = j.copyLFSObject(ctx, object, keys[i])

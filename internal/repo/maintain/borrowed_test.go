@@ -35,7 +35,7 @@ func (s *server) backUp() (restore func()) {
 	}
 }
 
-// pushWithLFS gives a repository a commit, with a large blob, and an LFS object.
+// pushWithLFS gives a repository a commit, with a large blob, and an LFS object, and then folds its packs.
 func (s *server) pushWithLFS(seed int, parents ...git.ID) git.ID {
 	var from git.ID
 	if len(parents) > 0 {
@@ -44,6 +44,7 @@ func (s *server) pushWithLFS(seed int, parents ...git.ID) git.ID {
 	main := s.push("main", from, adding(blob(seed, 1<<20), parents...))
 	content := fmt.Append(nil, "large ", seed)
 	must(bucket.Write(s.Context(), s.bucket, s.lfsKey(fmt.Sprintf("%x", sha256.Sum256(content))), content))
+	s.round()
 	return main
 }
 
@@ -55,15 +56,15 @@ func (w *world) checkForkWithLFS(repo wal.Repo, main git.ID, lfsObjects int) {
 	}
 }
 
-func (s *server) checkUnheld() {
+func (s *server) checkUnpinned() {
 	s.Helper()
-	if _, err := s.Verify(s.Context(), s.repo, func(string) {}); !errors.Is(err, jobs.ErrDamaged) || !strings.Contains(err.Error(), "lost its hold") {
-		s.Fatalf("verify said %v; want it to miss the hold", err)
+	if _, err := s.Verify(s.Context(), s.repo, func(string) {}); !errors.Is(err, jobs.ErrDamaged) || !strings.Contains(err.Error(), "lost its pin") {
+		s.Fatalf("verify said %v; want it to miss the pin", err)
 	}
 }
 
-// unheldForkOfFork returns a fork of a fork that was purged, released and then put back.
-func (w *world) unheldForkOfFork() (line []*server, main git.ID) {
+// unpinnedForkOfFork returns a fork of a fork that was purged, released and then put back.
+func (w *world) unpinnedForkOfFork() (line []*server, main git.ID) {
 	root := w.start()
 	main = root.pushWithLFS(1)
 	// So many refs make a table that no ordinary checkpoint would rewrite.
@@ -72,6 +73,7 @@ func (w *world) unheldForkOfFork() (line []*server, main git.ID) {
 		tags[i] = wal.Update{Name: fmt.Sprint("refs/tags/", i), New: main}
 	}
 	root.log(wal.Entry{Push: &wal.Push{Updates: tags}})
+	root.round()
 	middle := root.fork(child)
 	main = middle.pushWithLFS(2, main)
 	last := middle.fork(grandchild)
@@ -81,11 +83,11 @@ func (w *world) unheldForkOfFork() (line []*server, main git.ID) {
 	middle.gc()
 	root.gc()
 	restore()
-	last.checkUnheld()
+	last.checkUnpinned()
 	return []*server{root, middle, last}, main
 }
 
-func TestForkThatLostItsHoldCopiesWhatItBorrows(t *testing.T) {
+func TestForkThatLostItsPinIsMadeSafe(t *testing.T) {
 	const next wal.Repo = "cat/app"
 	for name, use := range map[string]func(*server, git.ID) (wal.Repo, git.ID){
 		"before a push": func(s *server, main git.ID) (wal.Repo, git.ID) {
@@ -96,7 +98,7 @@ func TestForkThatLostItsHoldCopiesWhatItBorrows(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
-				line, main := w.unheldForkOfFork()
+				line, main := w.unpinnedForkOfFork()
 				repo, main := use(line[2], main)
 				line[1].destroy()
 				line[0].destroy()
@@ -119,7 +121,7 @@ func TestServerThatMissedAForksPurgeAndReturnStillMakesItSafe(t *testing.T) {
 		fork.destroy()
 		parent.gc()
 		restore()
-		fork.checkUnheld()
+		fork.checkUnpinned()
 		main = unaware.push("main", main, adding(blob(3, 10), main))
 		parent.destroy()
 		w.checkForkWithLFS(child, main, 1)
@@ -208,7 +210,7 @@ func TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll(t *testing.T) {
 	}
 }
 
-func TestForkThatLostPartOfItsHoldCopiesIt(t *testing.T) {
+func TestForkThatLostPartOfItsPinIsMadeSafe(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()
 		main := parent.pushWithLFS(1)
@@ -218,7 +220,7 @@ func TestForkThatLostPartOfItsHoldCopiesIt(t *testing.T) {
 		fork.gc() // It no longer uses its parent's ref table.
 		parent.gc()
 		restore()
-		fork.checkUnheld()
+		fork.checkUnpinned()
 		main = fork.push("main", main, adding(blob(3, 10), main))
 		parent.destroy()
 		w.checkForkWithLFS(child, main, 1)
@@ -227,9 +229,9 @@ func TestForkThatLostPartOfItsHoldCopiesIt(t *testing.T) {
 
 func TestForkKilledAtEveryStepOfCopyingIsNotTakenForSound(t *testing.T) {
 	atEveryStep(t, func(w *world, n int) bool {
-		line, main := w.unheldForkOfFork()
+		line, main := w.unpinnedForkOfFork()
 		victim := w.start()
-		killed := victim.GuardFork(victim.killAt(n), grandchild) != nil
+		killed := victim.Forks.Guard(victim.killAt(n), grandchild) != nil
 		if _, err := w.start().Verify(w.Context(), grandchild, func(string) {}); err != nil {
 			w.start().on(grandchild).gc()
 		}
@@ -251,10 +253,10 @@ func TestForkIsPutBackAtEveryStepOfItsParentsLastCollection(t *testing.T) {
 		w.outliveRetention()
 		sweeper, next := w.start(), adding(blob(2, 10), main)
 		acknowledged := false
-		// Once files are being deleted, it is too late for a hold or a copy.
+		// Once files are being deleted, it is too late for a pin or a copy.
 		var deleting atomic.Bool
 		beforeTheSweep := func(c buckettest.Call) bool {
-			if c.Op == buckettest.Delete && !strings.HasPrefix(c.Key, testRepo.HoldPrefix()) {
+			if c.Op == buckettest.Delete && !isOfPins(c) {
 				return !deleting.Swap(true)
 			}
 			return !deleting.Load() && (c.Op == buckettest.Delete || c.Op == buckettest.List)
@@ -276,7 +278,7 @@ func TestForkIsPutBackAtEveryStepOfItsParentsLastCollection(t *testing.T) {
 	})
 }
 
-func TestLaterPushesToAForkCostOnlyAReadOfEachIndex(t *testing.T) {
+func TestLaterPushesToAForkCostOnlyAReadOfItsPinAndItsMembership(t *testing.T) {
 	var reads, others []int64
 	for _, forked := range []bool{false, true} {
 		inWorld(t, func(w *world) {
@@ -289,10 +291,10 @@ func TestLaterPushesToAForkCostOnlyAReadOfEachIndex(t *testing.T) {
 				main = s.push("main", main, adding(blob(2+i, 10), main))
 				time.Sleep(time.Minute)
 			}
-			var ofIndexes, rest atomic.Int64
+			var mutable, rest atomic.Int64
 			s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-				if call.Op == buckettest.Get && (call.Key == testRepo.IndexKey() || call.Key == child.IndexKey()) {
-					ofIndexes.Add(1)
+				if call.Op == buckettest.Get && (call.Key == s.repo.IndexKey() || isOfPins(call)) {
+					mutable.Add(1)
 				} else {
 					rest.Add(1)
 				}
@@ -300,10 +302,10 @@ func TestLaterPushesToAForkCostOnlyAReadOfEachIndex(t *testing.T) {
 			})
 			s.push("main", main, adding(blob(4, 10), main))
 			time.Sleep(time.Minute) // Some requests come after the answer.
-			reads, others = append(reads, ofIndexes.Load()), append(others, rest.Load())
+			reads, others = append(reads, mutable.Load()), append(others, rest.Load())
 		})
 	}
-	if reads[1] != reads[0]+2 || others[1] != others[0] { // Its own, and its parent's.
-		t.Errorf("a push to the parent and one to the fork made %v reads of an index, and %v other requests", reads, others)
+	if reads[1] != reads[0]+2 || others[1] != others[0] {
+		t.Errorf("a push to the parent and one to the fork made %v reads of its index or of pins, and %v other requests", reads, others)
 	}
 }

@@ -252,10 +252,21 @@ func TestRequestedCollectionEndsThoughItsOwnersSlotsStayTaken(t *testing.T) {
 	})
 }
 
+// pushInBulk changes so many refs that a fork waits for a checkpoint.
+func (s *server) pushInBulk() git.ID {
+	main := s.push("main", git.ID{}, adding(blob(1, 100)))
+	tags := make([]wal.Update, 300)
+	for i := range tags {
+		tags[i] = wal.Update{Name: fmt.Sprint("refs/tags/", i), New: main}
+	}
+	s.log(wal.Entry{Push: &wal.Push{Updates: tags}})
+	return main
+}
+
 func TestForkEndsThoughItsOwnersSlotsStayTaken(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
-		main := s.push("main", git.ID{}, adding(blob(1, 100)))
+		main := s.pushInBulk()
 		end := s.occupy(jobs.TaskFold, func(i int) string { return fmt.Sprint(testRepo, i) })
 		ctx, cancel := context.WithTimeout(w.Context(), 90*time.Second)
 		defer cancel()
@@ -280,7 +291,7 @@ func TestForkThatIsQueuedEndsInALongOutage(t *testing.T) {
 			c.Bucket = storage
 		})
 		s.config.Bucket = storage
-		s.push("main", git.ID{}, adding(blob(1, 100)))
+		s.pushInBulk()
 		defer s.occupy(jobs.TaskFold, func(i int) string { return fmt.Sprint(testRepo, i) })()
 		born, out := s.state().Born, time.Now().Add(5*time.Second)
 		s.client.Intercept(func(ctx context.Context, _ buckettest.Call, apply func() error) error {
@@ -303,7 +314,7 @@ func TestForkThatIsQueuedEndsInALongOutage(t *testing.T) {
 func TestForkWaitsForALongCheckpointThatHasBegun(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
-		s.push("main", git.ID{}, adding(blob(1, 100)))
+		s.pushInBulk()
 		reached := s.pauseAt(0, func(c buckettest.Call) bool { return c.Op == buckettest.Put && wal.KindOf(c.Key) == wal.KindTable },
 			func() { time.Sleep(3 * maxQueueWait) })
 		s.fork(child)

@@ -192,27 +192,20 @@ func TestRepairGivesARecordAMarkOfItsOwn(t *testing.T) {
 	})
 }
 
-// The swap that logs the hold writes the record. The restore undoes both, and the hold's copy comes after it.
+// The restore comes between the fork's snapshot and its pin, and leaves an index that carries the last record.
 func TestForkSharesNoRecordThatOnlyARestoredIndexHas(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		main := s.push("main", git.ID{}, adding(blob(20, 100)))
 		var (
 			turn     = make(chan struct{}, 1) // The fake clock would not pass while someone waits for a mutex.
-			image    backup
 			restored bool
 		)
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			turn <- struct{}{}
 			defer func() { <-turn }()
-			head, err := commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})
-			checkpointed := err == nil && head.Index.Checkpoint.Position > 0
-			switch {
-			case image == nil && checkpointed && call.Op == buckettest.Get && call.Key == testRepo.IndexKey():
+			if !restored && writesPin(call) {
 				w.leaveCarried()
-				image = w.image()
-			case !restored && call.Op == buckettest.Put && strings.HasPrefix(call.Key, testRepo.HoldPrefix()):
-				w.turn(w.image(), image)
 				restored = true
 			}
 			return apply()

@@ -8,7 +8,7 @@
 //	derive      make the files that let any server read cheaply (derive.go)
 //	sweep       delete from the bucket the keys that nothing names (sweep.go)
 //
-// It also makes forks (fork.go), undeletes (undelete.go) and verifies what is stored
+// Package fork makes forks and undeletes and verifies what is stored
 // (verify.go). Start with planGC in gc.go, which runs every step in order. A job
 // (job.go) can only take steps and write to the log; each kind of work is a type around one.
 //

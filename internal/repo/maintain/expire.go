@@ -22,10 +22,10 @@ const (
 	maxExpirySeconds = 1 << 32
 )
 
-// expire gives up what has had its time, other than objects. It looks at up to holders of the forks.
-func (c collector) expire(ctx context.Context, holders int) error {
+// expire gives up what has had its time, other than objects.
+func (c collector) expire(ctx context.Context) error {
 	return errors.Join(c.expireBranches(ctx), c.LogEntry(ctx, jobs.TaskExpire, c.forgetDeleted), c.endPartingHooks(ctx),
-		lender{c.job}.releaseHolds(ctx, holders), borrower{c.job}.ensureHeld(ctx), c.LogEntry(ctx, jobs.TaskExpire, c.revokeAbandoned))
+		c.Forks.Guard(ctx, c.Repo), c.LogEntry(ctx, jobs.TaskExpire, c.revokeAbandoned))
 }
 
 // forgetDeleted gives up the repositories that have been deleted for the retention window.

@@ -32,7 +32,7 @@ func (s *server) tryFork(ctx context.Context, name wal.Repo, born wal.Position) 
 	defer parent.Close()
 	defer fork.Close()
 	parent.Bind(born)
-	result, err := s.Fork(ctx, parent, fork)
+	result, err := s.Forks.Fork(ctx, parent, fork)
 	if err == nil && result.Verdict.Code != wal.Accepted {
 		err = errors.New(result.Verdict.Code.String())
 	}
@@ -41,11 +41,20 @@ func (s *server) tryFork(ctx context.Context, name wal.Repo, born wal.Position) 
 
 func (s *server) fork(name wal.Repo) *server {
 	s.Helper()
+	s.with(func(c *propose.Proposer, snap *replica.Snapshot) { // So it shares the tables of the last checkpoint.
+		must(c.AwaitBase(s.Context(), snap.Head.Index.Checkpoint.Position)).Release()
+	})
 	if err := s.tryFork(s.Context(), name, s.state().Born); err != nil {
 		s.Fatal(err)
 	}
 	return s.on(name)
 }
+
+func isOfPins(c buckettest.Call) bool {
+	return strings.HasPrefix(c.Key, wal.MemberPrefix) || strings.Contains(c.Key, "/pins/")
+}
+
+func writesPin(c buckettest.Call) bool { return c.Op == buckettest.Swap && isOfPins(c) }
 
 // destroy deletes a repository and collects all of it that may go.
 func (s *server) destroy() {
@@ -74,8 +83,10 @@ func (w *world) checkFork(repo wal.Repo, main git.ID) {
 
 func (w *world) checkNoData() {
 	w.Helper()
-	if keys, _ := w.usage(wal.DataPrefix); keys > 0 {
-		w.Fatalf("the bucket still holds %v", must(w.bucket.List(w.Context(), wal.DataPrefix, "", 20)))
+	for _, prefix := range []string{wal.DataPrefix, wal.MemberPrefix} {
+		if keys, _ := w.usage(prefix); keys > 0 {
+			w.Fatalf("the bucket still holds %v", must(w.bucket.List(w.Context(), prefix, "", 20)))
+		}
 	}
 }
 
@@ -110,7 +121,7 @@ func TestForkCostDoesNotGrowWithTheParent(t *testing.T) {
 		return calls, written
 	}
 	smallCalls, smallBytes := cost(1<<10, 1)
-	if calls, written := cost(20<<20, 100_000); calls > smallCalls+3 || written > smallBytes+512 {
+	if calls, written := cost(20<<20, 100_000); calls > smallCalls+3 || written > smallBytes+1024 {
 		t.Error("a large parent costs more")
 	}
 }
@@ -206,16 +217,16 @@ func TestForkOfAForkOutlivesASweepAfterARestore(t *testing.T) {
 		must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), backup))
 
 		sweeper := w.start()
-		readsHold := func(c buckettest.Call) bool {
-			return c.Op == buckettest.Get && strings.HasPrefix(c.Key, testRepo.HoldPrefix())
+		readsPin := func(c buckettest.Call) bool {
+			return c.Op == buckettest.Get && isOfPins(c)
 		}
-		reached := sweeper.pauseAt(0, readsHold, func() {
+		reached := sweeper.pauseAt(0, readsPin, func() {
 			fork.fork(grandchild)
 			fork.destroy()
 		})
 		sweeper.gc()
 		if !reached() {
-			t.Fatal("the sweep read no hold")
+			t.Fatal("the sweep read no pin")
 		}
 		w.checkFork(grandchild, main)
 	})
@@ -225,9 +236,7 @@ func TestUnreadableForkStopsNoSweep(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()
 		parent.litter()
-		parent.fork(child).destroy()
-		hold := parent.state().Holds[0].Holders[0]
-		parent.log(wal.Entry{Release: &wal.Release{Holder: hold}})
+		parent.fork(child)
 		must(bucket.Write(w.Context(), w.bucket, child.IndexKey(), []byte("damaged")))
 		w.start().gc()
 	})
@@ -301,8 +310,12 @@ func TestCollectingADeletedParentCostsLittleForEachFork(t *testing.T) {
 		}
 		parent.log(wal.Entry{Delete: &wal.Delete{}})
 		w.outliveRetention()
+		members := must(bucket.ListAll(w.Context(), w.bucket, wal.MemberPrefix))
 		for i := range forks {
 			parent.on(wal.Repo(fmt.Sprint("ann/app", i))).gc()
+		}
+		for _, m := range members { // As if each collection had died before it left its pin.
+			must(bucket.Write(w.Context(), w.bucket, m.Key, nil))
 		}
 		cold, lines := w.start(), 0
 		tooMany := cold.pauseAt(forks*callsForEach, anyCall, func() {})
@@ -400,7 +413,7 @@ func TestForkerPausedAtEveryStepWhileItsParentIsDestroyed(t *testing.T) {
 	})
 }
 
-func TestForkerKilledAtEveryStepLeavesNoHold(t *testing.T) {
+func TestForkerKilledAtEveryStepLeavesNoPin(t *testing.T) {
 	t.Parallel()
 	atEveryStep(t, func(w *world, n int) bool {
 		killed, successor := w.start(), w.start()
@@ -410,8 +423,10 @@ func TestForkerKilledAtEveryStepLeavesNoHold(t *testing.T) {
 		successor.destroy()
 		if successor.on(child).state().Life == wal.Alive {
 			w.checkFork(child, l.main)
-		} else if keys, _ := w.usage(testRepo.DataPrefix()); keys > 0 || len(successor.state().Holds) > 0 {
-			w.Fatalf("%d keys are left, and the holds %v", keys, successor.state().Holds)
+		} else if keys, _ := w.usage(testRepo.DataPrefix()); keys > 0 {
+			w.Fatalf("%d keys are left", keys)
+		} else if members, _ := w.usage(wal.MemberPrefix); members > 0 {
+			w.Fatalf("%d memberships are left", members)
 		}
 		return err != nil
 	})

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -124,7 +123,11 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.expire(ctx, math.MaxInt); err != nil {
+	var joined []wal.Membership
+	if _, before := j.Replica.Latest(); before != nil {
+		joined = before.KeptPins()
+	}
+	if err := c.expire(ctx); err != nil {
 		return nil, err
 	}
 	purged, err := c.purge(ctx)
@@ -141,7 +144,7 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	if err := j.Checkpoint(ctx); err != nil {
 		return nil, err
 	}
-	if err := (lender{j}).releaseOwnHolds(ctx); err != nil {
+	if err := errors.Join(j.Forks.Leave(ctx, j.Job, joined), j.Forks.Release(ctx, j.Job, j.thorough)); err != nil {
 		return nil, err
 	}
 	plan, err := planSweep(ctx, j)

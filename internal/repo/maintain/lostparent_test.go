@@ -1,14 +1,12 @@
 package maintain
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -35,27 +33,30 @@ func (w *world) spoil(key string) (mend func()) {
 
 // ancestorsDamage has ways to choose a file of a repository's log that none of its forks uses.
 var ancestorsDamage = map[string]func(*server) string{
-	"a record after the hold":       (*server).newRecord,
+	"a record after the fork":       (*server).newRecord,
 	"a record after its checkpoint": func(s *server) string { s.gc(); return s.newRecord() },
 	"the index":                     func(s *server) string { return s.repo.IndexKey() },
 }
 
 func TestForksOutlastDamageToAnAncestorsLog(t *testing.T) {
-	var wrong error
-	for _, choose := range ancestorsDamage {
-		inWorld(t, func(w *world) {
-			root := w.start()
-			main := root.pushWithLFS(1)
-			root.fork(child)
-			w.spoil(choose(root))
-			root.replicas.Close()
+	for name, choose := range ancestorsDamage {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				root := w.start()
+				main := root.pushWithLFS(1)
+				root.fork(child)
+				w.spoil(choose(root))
+				root.replicas.Close()
 
-			fork := w.start().on(child)
-			_, errVerify := fork.Verify(w.Context(), child, func(string) {})
-			wrong = cmp.Or(wrong, errors.Join(fork.tryPush("topic", git.ID{}, main), errVerify))
+				w.checkForkWithLFS(child, main, 1)
+				fork := w.start().on(child)
+				main = fork.push("main", main, adding(blob(2, 10), main))
+				fork.fork(grandchild)
+				fork.gc()
+				w.checkForkWithLFS(grandchild, main, 1)
+			})
 		})
 	}
-	knownbug.Shows(t, "parents-loss-stops-forks", wrong)
 }
 
 func TestForkGoesOnOnceItsAncestorsLogIsMended(t *testing.T) {
@@ -71,8 +72,8 @@ func TestForkGoesOnOnceItsAncestorsLogIsMended(t *testing.T) {
 				middle := w.start().on(child)
 				middle.pushOrBeRefused("topic", main)
 				mend()
-				if copies, _ := w.usage(testRepo.HoldPrefix()); copies != 1 {
-					t.Errorf("there are %d copies of holds; want only that of the one which is logged", copies)
+				if pins, _ := w.usage(testRepo.PinPrefix()); pins != 1 {
+					t.Errorf("there are %d pins; want only the one that the fork was made with", pins)
 				}
 				middle = w.start().on(child)
 				main = middle.push("main", main, adding(blob(2, 10), main))
@@ -95,23 +96,24 @@ func (s *server) pushOrBeRefused(branch string, id git.ID) bool {
 	return err == nil
 }
 
-// The hold's copy still has every key.
 func TestReleaseBindsAForkWhoseAncestorsLogIsDamaged(t *testing.T) {
 	inWorld(t, func(w *world) {
 		root := w.start()
 		main := root.pushWithLFS(1)
-		root.fork(child)
-		state := root.state()
-		root.log(wal.Entry{Release: &wal.Release{Holder: state.Holds[0].Holders[0], Keep: []string{state.Incarnation().LFSPrefix()}}})
+		must(0, w.bucket.Delete(w.Context(), root.fork(child).state().Pins[0].Pin.Key()))
 		w.spoil(root.newRecord())
 		root.replicas.Close()
-		if err := w.start().on(child).tryPush("topic", git.ID{}, main); !loss.Is(err) {
-			t.Errorf("a push that rests on packs which are not held gives %v", err)
+		w.start().on(child).push("topic", git.ID{}, change{id: main})
+		for _, o := range must(bucket.ListAll(w.Context(), w.bucket, testRepo.DataPrefix())) {
+			if !strings.HasPrefix(o.Key, testRepo.PinPrefix()) {
+				must(0, w.bucket.Delete(w.Context(), o.Key))
+			}
 		}
+		w.checkForkWithLFS(child, main, 1)
 	})
 }
 
-func TestHoldThatIsOnlyACopyCountsInUsageAndRepair(t *testing.T) {
+func TestForkOfAForkCountsInUsageAndRepair(t *testing.T) {
 	const strangers wal.Repo = "zed/app"
 	inWorld(t, func(w *world) {
 		root := w.start()
@@ -134,7 +136,7 @@ func TestHoldThatIsOnlyACopyCountsInUsageAndRepair(t *testing.T) {
 	})
 }
 
-// forkAndForget makes a fork whose hold on the first repository is only a copy, since that one's index is put back.
+// forkAndForget makes a fork, and then puts the first repository's index back.
 func (w *world) forkAndForget(parent, name wal.Repo) {
 	index, _, err := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
 	must(0, err)
@@ -145,7 +147,7 @@ func (w *world) forkAndForget(parent, name wal.Repo) {
 }
 
 // The sweep knows only of a fork that is forked and purged before it is asked.
-func TestForkOfAForkIsMadeAtEveryStepOfASweepThatGoesByCopies(t *testing.T) {
+func TestForkOfAForkIsMadeAtEveryStepOfASweep(t *testing.T) {
 	const last wal.Repo = "zed/app"
 	for _, secondSweep := range []bool{false, true} {
 		atEveryStep(t, func(w *world, n int) bool {
@@ -160,7 +162,7 @@ func TestForkOfAForkIsMadeAtEveryStepOfASweepThatGoesByCopies(t *testing.T) {
 
 			sweeper := w.start()
 			looksAtForks := func(c buckettest.Call) bool {
-				return strings.HasPrefix(c.Key, testRepo.HoldPrefix()) || c.Key == grandchild.IndexKey()
+				return isOfPins(c) || c.Key == grandchild.IndexKey()
 			}
 			reached := sweeper.pauseAt(n, looksAtForks, func() {
 				w.forkAndForget(grandchild, last)
@@ -180,27 +182,35 @@ func TestForkOfAForkIsMadeAtEveryStepOfASweepThatGoesByCopies(t *testing.T) {
 	}
 }
 
-func TestCopyOfAHoldIsNotMissedBetweenPages(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.start()
-		j := s.newJob(testRepo, 1, nil)
-		defer j.Close()
-		for i := range 1000 {
-			must(bucket.Write(w.Context(), w.bucket, fmt.Sprint(testRepo.HoldPrefix(), "8-", i), nil))
-		}
-		early, late := wal.Holder{Repo: grandchild}, wal.Holder{Repo: child, Nonce: wal.Nonce{0xff}}
-		must(0, lender{j}.copyHold(w.Context(), &wal.Hold{Holder: late}))
-		s.pauseAt(1, func(c buckettest.Call) bool { return c.Op == buckettest.List }, func() {
-			must(bucket.Write(w.Context(), w.bucket, testRepo.HoldKey(early), (&wal.Hold{Holder: early}).Encode()))
-			must(0, w.bucket.Delete(w.Context(), testRepo.HoldKey(late)))
+// The second fork sorts before the page that is being listed.
+func TestMemberIsNotMissedBetweenPages(t *testing.T) {
+	const first, late wal.Repo = "zed/app", "abe/app"
+	for n := range 4 {
+		inWorld(t, func(w *world) {
+			root := w.start()
+			main := root.push("main", git.ID{}, adding(blob(1, 10)))
+			pin := root.fork(first).state().Pins[0].Pin
+			for i := range 300 {
+				must(bucket.Write(w.Context(), w.bucket, fmt.Sprint(pin.MemberPrefix(), "m", i), nil))
+			}
+			root.on(first).push("other", git.ID{}, adding(blob(2, 10)))
+			root.log(wal.Entry{Delete: &wal.Delete{}})
+			w.outliveRetention()
+			sweeper := w.start()
+			reached := sweeper.pauseAt(n, func(c buckettest.Call) bool { return c.Op == buckettest.List && c.Key == pin.MemberPrefix() }, func() {
+				root.on(first).fork(late)
+				root.on(first).destroy()
+			})
+			sweeper.gc()
+			if reached() {
+				w.checkFork(late, main)
+			} else if n < 2 {
+				t.Fatal("the members were not listed in pages")
+			}
 		})
-		if holds := must(lender{j}.unloggedHolds(w.Context(), &wal.State{})); len(holds) != 1 {
-			t.Errorf("got %v; want the hold that was stored before the other was deleted", holds)
-		}
-	})
+	}
 }
 
-// The hold's copy still has every key, and the damage hides the release.
 func TestForkThatIsPutBackWhileItsReleaseCannotBeReadIsMadeSafe(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()
@@ -211,7 +221,7 @@ func TestForkThatIsPutBackWhileItsReleaseCannotBeReadIsMadeSafe(t *testing.T) {
 		fork.gc() // It no longer uses its parent's ref table.
 		parent.gc()
 		restore()
-		fork.checkUnheld()
+		fork.checkUnpinned()
 
 		mend := w.spoil(testRepo.IndexKey())
 		acknowledged := w.start().on(child).pushOrBeRefused("topic", main)
@@ -225,7 +235,7 @@ func TestForkThatIsPutBackWhileItsReleaseCannotBeReadIsMadeSafe(t *testing.T) {
 }
 
 // Nothing that a fork did during the damage may outweigh a later release.
-func TestForkThatIsPutBackLongAfterItsParentsDamageMissesItsHold(t *testing.T) {
+func TestForkThatIsPutBackLongAfterItsParentsDamageMissesItsPin(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()
 		main := parent.pushWithLFS(1)
@@ -241,7 +251,7 @@ func TestForkThatIsPutBackLongAfterItsParentsDamageMissesItsHold(t *testing.T) {
 		fork.gc() // It no longer uses its parent's ref table.
 		w.start().gc()
 		restore()
-		fork.checkUnheld()
+		fork.checkUnpinned()
 		main = fork.push("main", main, adding(blob(3, 10), main))
 		w.start().destroy()
 		w.checkForkWithLFS(child, main, 1)

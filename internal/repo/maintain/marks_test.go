@@ -123,7 +123,7 @@ func TestAnswersThatOverlapKeepOnlyTheirOwnPacks(t *testing.T) {
 			endLast()
 			keys, endLast = append(keys, key), end
 			primary.gc()
-			if slices.Contains(sharedKeys(primary.state().Packs, nil, nil), key) {
+			if slices.Contains(wal.SharedKeys(primary.state().Packs, nil, nil), key) {
 				t.Fatal("the pack has not been replaced")
 			}
 			if kept := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !w.hasKey(key) }); !slices.Equal(kept, keys[i:]) {
@@ -183,7 +183,7 @@ func TestCollectionOfANewRepositoryIsNotHeldBackByAClone(t *testing.T) {
 		primary.push("topic", git.ID{}, adding(blob(2, litterBytes)))
 		key, _ := reader.answer()
 		held := primary.gc().HeldBack
-		if slices.Contains(sharedKeys(primary.state().Packs, nil, nil), key) || !w.hasKey(key) {
+		if slices.Contains(wal.SharedKeys(primary.state().Packs, nil, nil), key) || !w.hasKey(key) {
 			t.Fatal("no replaced pack has been spared")
 		}
 		if len(held) > 0 {
@@ -387,7 +387,7 @@ func TestLateListOfFilesReplacesNoNewerOne(t *testing.T) {
 		reader.client.Intercept(nil)
 		_ = (<-late)()
 		primary.gc()
-		if replaced := !slices.Contains(sharedKeys(primary.state().Packs, nil, nil), key); !replaced || !w.hasKey(key) {
+		if replaced := !slices.Contains(wal.SharedKeys(primary.state().Packs, nil, nil), key); !replaced || !w.hasKey(key) {
 			t.Errorf("the second answer's pack is replaced: %t, and kept: %t; want both", replaced, w.hasKey(key))
 		}
 	})

@@ -287,3 +287,6 @@ func chooseMerge(sizes []int64) (start, end int) {
 	}
 	return start, end
 }
+
+// borrowed reports whether a pack is another repository's.
+func borrowed(s *wal.State, p *wal.Pack) bool { return wal.OwnerOf(p.Link.Key) != s.Repo }

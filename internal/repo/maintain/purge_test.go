@@ -19,6 +19,7 @@ func TestRequestedCollectionOfAForkRemovesWhatAMergeHasCopied(t *testing.T) {
 		parent := w.start()
 		main := parent.push("main", git.ID{}, adding(blob(1, 10<<10)))
 		secret := parent.push("main", main, adding(blob(2, 100), main))
+		parent.round()
 		fork := parent.fork(child)
 		main = fork.push("main", secret, adding(blob(3, 100), main))
 		w.outliveRetention()

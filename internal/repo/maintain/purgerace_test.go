@@ -128,10 +128,10 @@ func TestPurgeOfAnAncestorDoesNotFailAFork(t *testing.T) {
 		main := s.push("main", git.ID{}, adding(blob(1, 100)))
 		parent := s.fork(child)
 		s.log(wal.Entry{Delete: &wal.Delete{}})
-		reached := s.pauseAt(0, swapsIndexOf(testRepo), collector.purge)
+		reached := s.pauseAt(0, isOfPins, collector.purge)
 		parent.fork(grandchild)
 		if !reached() {
-			w.Fatal("the fork took no hold")
+			w.Fatal("the fork joined no pin")
 		}
 		collector.gc()
 		w.checkFork(grandchild, main)

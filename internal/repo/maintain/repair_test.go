@@ -272,6 +272,7 @@ func TestLossStopsEveryRepositoryThatSharesTheFile(t *testing.T) {
 			inWorld(t, func(w *world) {
 				s := w.start()
 				main := s.push("main", git.ID{}, adding(blob(1, size)))
+				s.round()
 				family := []*server{s, s.fork(child), s.fork(grandchild)}
 				for _, member := range family {
 					member.push("warm", git.ID{}, adding(blob(2, 100), main))
@@ -297,6 +298,7 @@ func TestWarmVerifyOfANewForkReadsItsTable(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.push("main", git.ID{}, adding(blob(1, 100)))
+		s.round()
 		fork := s.fork(child)
 		must(0, w.bucket.Delete(w.Context(), fork.state().Tables[0].Key))
 		fork.findLoss()
@@ -318,9 +320,9 @@ func TestLostTableOfADeletedRepositoryStopsNoPushToTheNext(t *testing.T) {
 	})
 }
 
-func TestRepairGivesAnUnheldForkItsLFSObjects(t *testing.T) {
+func TestRepairGivesAnUnpinnedForkItsLFSObjects(t *testing.T) {
 	inWorld(t, func(w *world) {
-		line, main := w.unheldForkOfFork()
+		line, main := w.unpinnedForkOfFork()
 		good := w.backUp()
 		line[1].destroy()
 		line[0].destroy()

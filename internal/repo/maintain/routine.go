@@ -136,7 +136,7 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 	if err := r.Step(ctx, jobs.TaskRescue, c.drop); err != nil {
 		return nil, err
 	}
-	errOther := c.expire(ctx, routineHolders)
+	errOther := errors.Join(c.expire(ctx), r.Forks.Release(ctx, r.Job, false))
 	plan, err := planSweep(ctx, r.job)
 	return plan, errors.Join(err, errOther)
 }

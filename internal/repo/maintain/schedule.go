@@ -26,8 +26,6 @@ const (
 	urgentGap     = time.Second
 	urgentEntries = 4096
 	urgentBytes   = 32 << 20
-	// A fork waits for the next round, so a repository that has forks gets more.
-	forkedRoundGap = 4 * time.Second
 
 	// A log is fast from fastEntries a second, which is about what one processor can search for deltas. Its merges only
 	// copy, and its primary is another server than its committer.
@@ -86,8 +84,6 @@ type pacer struct {
 	checkpointing       bool
 	// crowded says that the replica has too much unfolded for the next round to wait, whatever the backlog shows.
 	crowded bool
-	// forked says that the repository has forks.
-	forked bool
 	// deputy is the primary, unless that is this server. Shunned has when others failed at it.
 	deputy  cluster.Member
 	shunned map[cluster.Member]time.Time
@@ -121,7 +117,6 @@ func (s *Service) OnCommit(repo wal.Repo, head commit.Head, added commit.Added) 
 		u.packBytes += added.PackBytes
 	}
 	p.lastCommit = time.Now()
-	p.forked = p.forked || added.Hold
 	select {
 	case p.committed <- struct{}{}:
 	default:
@@ -209,11 +204,6 @@ func (p *pacer) runRounds() {
 		if wanted {
 			p.startRound(fast)
 		}
-		if _, s := r.Latest(); s != nil {
-			p.mu.Lock()
-			p.forked = len(s.Holds) > 0
-			p.mu.Unlock()
-		}
 		wanted = p.awaitRound(r)
 		p.mu.Lock()
 		after, isCommitting := p.unstored.position(), time.Since(p.lastCommit) < urgentGap
@@ -249,15 +239,14 @@ func (p *pacer) awaitRound(r *propose.Proposer) (wanted bool) {
 			return false
 		}
 		p.mu.Lock()
-		silent, forked := time.Since(p.lastCommit) >= urgentGap, p.forked
+		silent := time.Since(p.lastCommit) >= urgentGap
 		p.mu.Unlock()
 		if silent && heardOf(r) >= p.latest().position()+dueEntries {
 			return false
 		}
 		since := time.Since(began)
 		wanted, urgent := p.wanted(since)
-		forkWaits := wanted && forked && since >= forkedRoundGap
-		if since >= roundGap || (committed && (urgent || forkWaits)) {
+		if since >= roundGap || (committed && urgent) {
 			return wanted && committed
 		}
 	}

@@ -176,26 +176,6 @@ func TestCheckpointsGoOnWhileACollectionIsStuck(t *testing.T) {
 	})
 }
 
-func TestBusyRepositoryGetsCheckpointsSoonerOnceItHasForks(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.startTending()
-		tip, seed := s.pushMany(git.ID{}, 0, 1), 1
-		checkpointsIn := func(d time.Duration) int {
-			seen := map[wal.Position]bool{}
-			for begun := time.Now(); time.Since(begun) < d; time.Sleep(time.Second) {
-				tip, seed = s.pushMany(tip, seed, dueEntries/2), seed+dueEntries
-				seen[s.state().Base] = true
-			}
-			return len(seen)
-		}
-		before := checkpointsIn(3 * roundGap)
-		s.fork("acme/fork")
-		if after := checkpointsIn(3 * roundGap); after < before+2 {
-			w.Errorf("%d checkpoints without a fork, and %d with one", before, after)
-		}
-	})
-}
-
 func TestCostlyFoldsDoNotStopOtherRepositoriesCheckpoints(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.startTending()

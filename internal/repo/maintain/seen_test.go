@@ -23,7 +23,9 @@ func (s *server) putBackAt(n, later int) (reached func() bool) {
 	s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 		mu.Lock()
 		defer mu.Unlock()
-		if call.Op == buckettest.Put || call.Op == buckettest.Swap {
+		// A fork's record is written beside its last swap, and may come after it. A restore then undoes the fork itself.
+		besideFork := wal.OwnerOf(call.Key) == child && wal.KindOf(call.Key) == wal.KindRecord
+		if (call.Op == buckettest.Put || call.Op == buckettest.Swap) && !besideFork {
 			switch writes++; writes - 1 {
 			case n:
 				image = s.image()
@@ -133,7 +135,7 @@ func TestSweepSparesWhatACheckpointKeepsAfterARestore(t *testing.T) {
 		parent, fork := access.Own(cold.replicas, testRepo, ""), access.Own(cold.replicas, child, "")
 		defer parent.Close()
 		defer fork.Close()
-		if _, err := cold.Undelete(w.Context(), parent, fork, s.state().Deleted, nil); err != nil {
+		if _, err := cold.Forks.Undelete(w.Context(), parent, fork, s.state().Deleted, nil); err != nil {
 			w.Fatal(err)
 		}
 		w.checkFork(child, main)

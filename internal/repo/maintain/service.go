@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/verify"
 )
@@ -50,6 +51,8 @@ type env struct {
 	queue  jobs.Queue
 	pools  pools
 	claims claims
+	// Forks makes forks, and keeps their files.
+	Forks *fork.Service
 	// markedWithin is how long a sweep allows for marks. It is [replica.MarkedWithin], except in tests.
 	markedWithin func(retain time.Duration) time.Duration
 	// largeFold is the turn of the one fold that may hold large bodies. Nobody waits for it.
@@ -95,7 +98,8 @@ func New(config Config) *Service {
 		env:    &env{config: config, clock: config.Replicas.Config().Clock, jobs: shared, pools: newPools(config.MemoryBytes)},
 		pacers: map[wal.Repo]*pacer{}, primaries: map[wal.Repo]*primary{}, standingIn: map[wal.Repo]bool{},
 	}
-	s.Verifier = &verify.Service{Env: shared, Unheld: s.unheld, Shares: s.shares, MaySweep: s.maySweep}
+	s.Forks = fork.New(shared, s.roundForForks)
+	s.Verifier = &verify.Service{Env: shared, Forks: s.Forks, MaySweep: s.maySweep}
 	s.markedWithin = replica.MarkedWithin
 	s.requests.next = make(map[runKey]*sharedRun)
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -164,15 +168,7 @@ func (s *Service) Close() {
 	s.work.Wait()
 }
 
-func (s *Service) unheld(ctx context.Context, j *jobs.Job, snap *replica.Snapshot) ([]string, error) {
-	return borrower{&job{Job: j, env: s.env}}.unheldKeys(ctx, snap)
-}
-
 func (s *Service) maySweep(ctx context.Context, j *jobs.Job, key string) (bool, error) {
 	plan, err := planSweep(ctx, &job{Job: j, env: s.env})
 	return err == nil && plan.mayDelete(key), err
-}
-
-func (s *Service) shares(ctx context.Context, j *jobs.Job, state *wal.State) ([]wal.Share, error) {
-	return lender{&job{Job: j, env: s.env}}.allShares(ctx, state)
 }

@@ -3,10 +3,10 @@ package maintain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
-	"path"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -32,10 +33,14 @@ type sweepPlan struct {
 	open  wal.Generation
 	named map[string]bool
 	// born is the first LFS folder of the name's latest repository. LFS objects of an
-	// earlier one are looked for only by forks, which see no stamp beyond their hold.
+	// earlier one are looked for only by forks, which see no stamp beyond their pin.
 	born wal.Position
-	// heldAt has the position of the last hold on each key.
-	heldAt map[string]wal.Position
+	// sparedAt is the position of the last checkpoint whose files are named.
+	sparedAt wal.Position
+	// generations has each [wal.FileSet.Generation] that is pinned.
+	generations map[string]bool
+	// lfsBefore has, for each folder, the first stamp that no fork sees.
+	lfsBefore map[string]wal.Position
 	// inUse has the files that answers are reading, once heedAnswers has looked.
 	inUse map[string]bool
 	// now is a time that the store's clock had reached, and made is by this server's.
@@ -45,23 +50,35 @@ type sweepPlan struct {
 // mayDelete reports whether the sweep may delete key.
 func (p *sweepPlan) mayDelete(key string) bool {
 	if k, isLFS := p.Repo.ParseLFSKey(key); isLFS {
-		return k.Born < p.born && k.Stamp >= p.heldAt[k.LFSPrefix()]
+		return k.Born < p.born && k.Stamp >= p.lfsBefore[k.LFSPrefix()]
 	}
 	if note, isNote := p.Repo.ParseDateKey(key); isNote {
 		date, ofLog := note.In(p.state)
 		return date.Position <= p.state.Position && (!ofLog || date.Position <= p.state.Expired || p.state.Dates.Implies(date))
 	}
 	g, ours := p.Repo.GenerationOf(key)
-	return ours && g < p.open && !p.named[key] && wal.IsDataKey(key)
+	prefix := p.Repo.GenerationPrefix(g)
+	isPinned := p.generations[prefix] && wal.FileSet{Generation: prefix}.Has(key)
+	return ours && g < p.open && !p.named[key] && !isPinned && wal.IsDataKey(key)
 }
 
-func (p *sweepPlan) spareHeld(shares ...wal.Share) {
-	for _, share := range shares {
-		for _, key := range share.Keys {
+func (p *sweepPlan) spare(claims ...fork.Claim) {
+	for _, claim := range claims {
+		for _, key := range claim.Files.Keys {
 			p.named[key] = true
-			p.heldAt[key] = max(p.heldAt[key], share.Latest)
+			p.lfsBefore[key] = max(p.lfsBefore[key], claim.Files.LFSBefore)
+		}
+		if prefix := claim.Files.Generation; prefix != "" {
+			p.generations[prefix] = true
 		}
 	}
+}
+
+// spareForks must follow the confirmation of the state.
+func (p *sweepPlan) spareForks(ctx context.Context, s *wal.State) error {
+	claims, err := p.Forks.Claims(ctx, s)
+	p.spare(claims...)
+	return err
 }
 
 func planSweep(ctx context.Context, j *job) (plan *sweepPlan, err error) {
@@ -69,8 +86,7 @@ func planSweep(ctx context.Context, j *job) (plan *sweepPlan, err error) {
 		if plan, err = planWithoutForks(ctx, j, snap); err != nil {
 			return err
 		}
-		plan.spareHeld(snap.Holds...)
-		return lender{j}.honourCopiedHolds(ctx, plan)
+		return plan.spareForks(ctx, snap.State)
 	})
 	return plan, err
 }
@@ -82,17 +98,18 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 		return nil, err
 	}
 	plan := &sweepPlan{
-		job: j, state: snap.State, index: snap.Head.Index,
+		job: j, state: snap.State, index: snap.Head.Index, sparedAt: snap.Head.Index.Checkpoint.Position,
 		open: snap.Generation, born: snap.OldestLFSFolder(), named: make(map[string]bool),
 		now: time.Unix(snap.Timeline.Latest.Unix, 0), made: time.Now(),
 	}
 	for _, link := range links {
 		plan.named[link.Key] = true
 	}
-	plan.heldAt = make(map[string]wal.Position)
+	plan.lfsBefore = make(map[string]wal.Position)
+	plan.generations = make(map[string]bool)
 	for _, d := range snap.Recoverable {
 		for _, prefix := range d.Fork.Ancestors[0].LFSPrefixes() {
-			plan.heldAt[prefix] = math.MaxUint64
+			plan.lfsBefore[prefix] = math.MaxUint64
 		}
 	}
 	for _, key := range snap.KeptLFSTables() {
@@ -108,10 +125,9 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 }
 
 // KeptForOthers returns the bytes that a sweep would delete, but for the forks of other owners, by
-// owner. A file is divided among the forks of the first share that holds it, so it counts once.
-// If it cannot tell, that is none, so that one damaged repository stops no count.
+// owner. If it cannot tell, that is none, so that one damaged repository stops no count.
 func (s *Service) KeptForOthers(ctx context.Context, repo wal.Repo) map[string]int64 {
-	kept := map[string]int64{}
+	var kept map[string]int64
 	j := s.newJob(repo, 1, nil)
 	defer j.Close()
 	err := j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
@@ -119,38 +135,16 @@ func (s *Service) KeptForOthers(ctx context.Context, repo wal.Repo) map[string]i
 		if err != nil {
 			return err
 		}
-		holds, err := lender{j}.allShares(ctx, snap.State)
+		claims, err := s.Forks.Claims(ctx, snap.State)
+		if err != nil && !errors.Is(err, wal.ErrFormat) { // One that is damaged must not hide the others.
+			return err
+		}
+		garbage, err := bucket.ListAll(ctx, s.config.Bucket, repo.DataPrefix())
 		if err != nil {
 			return err
 		}
-		ownerOf := func(r wal.Repo) string { return path.Dir(string(r)) }
-		plans, bytes := make([]sweepPlan, len(holds)), make([]int64, len(holds))
-		for i, share := range holds {
-			plans[i] = sweepPlan{job: j, open: own.open, born: own.born, named: map[string]bool{}, heldAt: map[string]wal.Position{}}
-			plans[i].spareHeld(share)
-			// A copy may name files that its fork has given up, so it comes after every logged share.
-			if i < len(snap.Holds) && slices.ContainsFunc(share.Holders, func(h wal.Holder) bool { return ownerOf(h.Repo) == ownerOf(repo) }) {
-				own.spareHeld(share)
-			}
-		}
-		for o, err := range bucket.Objects(ctx, s.config.Bucket, repo.DataPrefix(), "") {
-			if err != nil {
-				return err
-			}
-			if !own.mayDelete(o.Key) {
-				continue
-			}
-			if i := slices.IndexFunc(plans, func(p sweepPlan) bool { return !p.mayDelete(o.Key) }); i >= 0 {
-				bytes[i] += o.Size
-			}
-		}
-		for i, share := range holds {
-			for _, h := range share.Holders {
-				kept[ownerOf(h.Repo)] += bytes[i] / int64(len(share.Holders))
-			}
-		}
-		delete(kept, ownerOf(repo))
-		return nil
+		kept, err = s.Forks.Charge(ctx, repo, claims, slices.DeleteFunc(garbage, func(o bucket.Info) bool { return !own.mayDelete(o.Key) }))
+		return err
 	})
 	if err != nil {
 		s.config.Log.Warn("cannot tell what is kept only for other owners' forks", "repo", repo, "error", err)
@@ -232,13 +226,13 @@ func (p *sweepPlan) pagesUnder(ctx context.Context) iter.Seq2[[]bucket.Info, err
 }
 
 // checkStillValid fails unless the log continues the plan's. A checkpoint takes no position, so a restore can undo
-// the plan's and leave such a log. A later checkpoint may then keep what the plan's had replaced, and forks hold it.
+// the plan's and leave such a log. A later checkpoint may then keep what the plan's had replaced, and forks pin it.
 func (p *sweepPlan) checkStillValid(ctx context.Context) error {
 	valid := false
 	err := p.Step(ctx, jobs.TaskSweep, func(ctx context.Context, snap *replica.Snapshot) error {
 		valid = snap.Continues(p.state) && !snap.Head.Index.Contradicts(p.index)
 		checkpoint := snap.Head.Index.Checkpoint
-		if !valid || checkpoint.Position == p.index.Checkpoint.Position {
+		if !valid || checkpoint.Position == p.sparedAt {
 			return nil
 		}
 		m, err := checkpoint.Manifest(ctx, p.Replica.ReadFile)
@@ -248,8 +242,8 @@ func (p *sweepPlan) checkStillValid(ctx context.Context) error {
 		for _, link := range checkpoint.Links(m) {
 			p.named[link.Key] = true
 		}
-		p.spareHeld(snap.Holds...)
-		return nil
+		p.sparedAt = checkpoint.Position
+		return p.spareForks(ctx, snap.State)
 	})
 	if err == nil && !valid {
 		return errOvertaken

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	forks "kedge.dev/kedge/internal/repo/fork"
 )
 
 // deleteAndReuse deletes the repository, pushes to its name, and returns the deletion's position.
@@ -27,7 +28,7 @@ func (s *server) undelete(deleted wal.Position, as wal.Repo) error {
 	parent, child := access.Own(s.config.Replicas, s.repo, ""), access.Own(s.config.Replicas, as, "")
 	defer parent.Close()
 	defer child.Close()
-	result, err := s.Undelete(s.Context(), parent, child, deleted, nil)
+	result, err := s.Forks.Undelete(s.Context(), parent, child, deleted, nil)
 	if err == nil && result.Verdict.Code != wal.Accepted {
 		err = errors.New(result.Verdict.Code.String())
 	}
@@ -52,7 +53,7 @@ func TestDeletedRepositoryLastsForTheWindowAndNoLonger(t *testing.T) {
 
 		w.outliveRetention()
 		s.gc()
-		if err := s.undelete(deleted, "acme/late"); !errors.Is(err, ErrNotRecoverable) {
+		if err := s.undelete(deleted, "acme/late"); !errors.Is(err, forks.ErrNotRecoverable) {
 			t.Fatalf("an undelete after the window gives %v", err)
 		}
 		w.checkFork(child, main)
@@ -62,7 +63,7 @@ func TestDeletedRepositoryLastsForTheWindowAndNoLonger(t *testing.T) {
 	})
 }
 
-func TestDeletedForkKeepsItsHolds(t *testing.T) {
+func TestDeletedForkKeepsItsPins(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()
 		main := parent.litter().main
@@ -107,7 +108,7 @@ func TestUndeleteAgainstTheEndOfTheWindow(t *testing.T) {
 	}
 }
 
-// Anyone can fork a public repository, until it has no room for more holds.
+// In format 4, anyone could fork a public repository until it had no room for more holds.
 func TestForksCannotKeepARepositoryFromBeingUndeleted(t *testing.T) {
 	long(t)
 	inWorld(t, func(w *world) {
@@ -124,9 +125,7 @@ func TestForksCannotKeepARepositoryFromBeingUndeleted(t *testing.T) {
 			parent.log(wal.Entry{Hold: hold})
 		}
 		parent.push("topic", git.ID{}, adding(blob(2, 100)))
-		if err := parent.tryFork(w.Context(), grandchild, parent.state().Born); !errors.Is(err, ErrTooManyForks) {
-			t.Fatalf("one more fork gives %v; want no room", err)
-		}
+		parent.fork(grandchild)
 		for _, s := range []*server{fork, parent} {
 			s.log(wal.Entry{Delete: &wal.Delete{}})
 			if err := s.undelete(s.state().Deleted, s.repo); err != nil {

@@ -206,7 +206,7 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 		return false, nil
 	}
 	named := 0
-	for _, key := range slices.Concat(sharedKeys(m.Facts.Packs, ix.Checkpoint.Links(m), nil), wal.DerivedKeys(m.Facts.Derived), m.Facts.KeptLFSTables()) {
+	for _, key := range slices.Concat(wal.SharedKeys(m.Facts.Packs, ix.Checkpoint.Links(m), nil), wal.DerivedKeys(m.Facts.Derived), m.Facts.KeptLFSTables()) {
 		if wal.OwnerOf(key) == inv.Repo {
 			named++
 		}

@@ -106,7 +106,7 @@ func (w *world) startWith(adjust func(*server, *replica.Config)) *server {
 	config := replica.Config{Bucket: s.client, Cache: disk, Clock: w.newClock()}
 	adjust(s, &config)
 	s.replicas = propose.New(config, propose.Config{
-		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.GuardFork(ctx, repo) },
+		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.Forks.Guard(ctx, repo) },
 		OnCommit: func(repo wal.Repo, head commit.Head, n commit.Added) {
 			if s.tends {
 				s.OnCommit(repo, head, n)

@@ -81,7 +81,7 @@ func (r *repair) everything(ctx context.Context, repo wal.Repo) (forks []wal.Rep
 	if err := r.allLFS(ctx, state); err != nil {
 		return nil, err
 	}
-	return r.heldFiles(ctx, state)
+	return r.pinnedFiles(ctx, state)
 }
 
 // derivedFiles puts back those of which the source has a copy, and drops the rest, to be made again.
@@ -351,22 +351,25 @@ func (r *repair) deleteIfSwept(ctx context.Context, key string) error {
 	return r.Bucket.Delete(ctx, key)
 }
 
-// heldFiles repairs what only forks use. A hold has only keys, and the hashes are in the fork's log.
+// pinnedFiles repairs what only forks use. A pin has only keys, and the hashes are in the fork's log.
 // If an LFS object is still lost it returns every fork, since any may be the only one that points to it.
-func (r *repair) heldFiles(ctx context.Context, state *wal.State) (forks []wal.Repo, _ error) {
-	j := r.NewJob(state.Repo, jobs.RequestedAttempts, r.progress)
-	defer j.Close()
-	shares, err := r.Shares(ctx, j, state)
-	if err != nil {
+func (r *repair) pinnedFiles(ctx context.Context, state *wal.State) (forks []wal.Repo, _ error) {
+	claims, err := r.Forks.Claims(ctx, state)
+	if err != nil && !errors.Is(err, wal.ErrFormat) { // One that is damaged must not hide the others.
 		return nil, err
 	}
 	unchecked := func(key string) bool { return !jobs.KeepsLFS(state, key) && !r.checked[key] }
-	for _, share := range shares {
-		for _, holder := range share.Holders {
-			if !slices.ContainsFunc(share.Keys, unchecked) {
+	for _, claim := range claims {
+		members, err := r.Forks.Members(ctx, claim)
+		if err != nil {
+			return nil, err
+		}
+		forks = append(forks, members...)
+		for _, member := range members {
+			if claim.Files.Generation == "" && !slices.ContainsFunc(claim.Files.Keys, unchecked) {
 				break
 			}
-			fork, err := r.files(ctx, holder.Repo)
+			fork, err := r.files(ctx, member)
 			if fork != nil && err == nil {
 				err = r.allLFS(ctx, fork)
 			}
@@ -377,11 +380,6 @@ func (r *repair) heldFiles(ctx context.Context, state *wal.State) (forks []wal.R
 	}
 	if !r.lacksLFS {
 		return nil, nil
-	}
-	for _, share := range shares {
-		for _, holder := range share.Holders {
-			forks = append(forks, holder.Repo)
-		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(forks))), nil
 }

@@ -163,7 +163,7 @@ func (r *repair) putBackLFS(ctx context.Context, j *jobs.Job, object jobs.LFSObj
 	marker := object.LFSKey
 	marker.Damaged = true
 	err = j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
-		// A fork that has lost its hold still needs the object, though the owner's sweep would not spare it.
+		// A fork that has lost its pin still needs the object, though the owner's sweep would not spare it.
 		if jobs.KeepsLFS(snap.State, object.LFSPrefix()) {
 			return nil
 		}

@@ -22,6 +22,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -31,10 +32,7 @@ const verifyReads = 8
 // A Service verifies and repairs repositories.
 type Service struct {
 	*jobs.Env
-	// Unheld returns the keys of other repositories that a fork uses, and that nothing keeps for it.
-	Unheld func(context.Context, *jobs.Job, *replica.Snapshot) ([]string, error)
-	// Shares returns what a repository keeps for its forks.
-	Shares func(context.Context, *jobs.Job, *wal.State) ([]wal.Share, error)
+	Forks *fork.Service
 	// MaySweep reports whether a sweep of the job's repository would delete a key.
 	MaySweep func(_ context.Context, _ *jobs.Job, key string) (bool, error)
 }
@@ -58,7 +56,7 @@ type Verification struct {
 // must be in the bucket and match its hash. Every stored object must match its
 // id, and every prefix of the packs must be closed and obey the order rule. The
 // events must lead to the present refs, and every retained value be stored. Every
-// LFS object must match its name, and a fork must hold all that it borrows.
+// LFS object must match its name, and a fork must have pinned all that it borrows.
 func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(string)) (v Verification, err error) {
 	// The chunks that it reads, and later its cache of objects, take about this much.
 	if err := cost.Of(ctx).Reserve("verify", verifyReads*bucket.ChunkBytes); err != nil {
@@ -70,7 +68,7 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 		if snap.Life == wal.Unborn && snap.Deleted == 0 {
 			return jobs.ErrNoRepository // A refusal can begin a log, even where one has been lost.
 		}
-		checker := &verifier{Job: j, snap: snap, unheld: s.Unheld}
+		checker := &verifier{Job: j, snap: snap, forks: s.Forks}
 		err := checker.verify(ctx)
 		v = checker.found
 		return err
@@ -84,15 +82,15 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 // A verifier checks one snapshot.
 type verifier struct {
 	*jobs.Job
-	snap   *replica.Snapshot
-	found  Verification
-	unheld func(context.Context, *jobs.Job, *replica.Snapshot) ([]string, error)
+	snap  *replica.Snapshot
+	found Verification
+	forks *fork.Service
 }
 
 func (v *verifier) verify(ctx context.Context) error {
 	s := v.snap.State
 	v.found = Verification{Repo: v.Repo, Position: s.Position, Oldest: history.OldestReadable(s), Packs: len(s.Packs)}
-	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyHolds, v.verifyRefs, v.verifyPacks, v.verifyDerived, v.verifyLFS} {
+	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyPins, v.verifyRefs, v.verifyPacks, v.verifyDerived, v.verifyLFS} {
 		if err := check(ctx); err != nil {
 			return err
 		}
@@ -156,13 +154,13 @@ func verifyChunk(ctx context.Context, j *jobs.Job, link bucket.Link, i int) erro
 	return err
 }
 
-func (v *verifier) verifyHolds(ctx context.Context) error {
-	unheld, err := v.unheld(ctx, v.Job, v.snap)
-	if err != nil || len(unheld) == 0 {
+func (v *verifier) verifyPins(ctx context.Context) error {
+	unpinned, err := v.forks.Unpinned(ctx, v.Job, v.snap)
+	if err != nil || len(unpinned) == 0 {
 		return err
 	}
-	return fmt.Errorf("%w: it has lost its hold on %s, which a sweep of %s may delete; to copy what it borrows, run: kedge repo gc %s",
-		jobs.ErrDamaged, unheld[0], wal.OwnerOf(unheld[0]), v.Repo)
+	return fmt.Errorf("%w: it has lost its pin on %s, which a sweep of %s may delete; to make it safe, run: kedge repo gc %s",
+		jobs.ErrDamaged, unpinned[0], wal.OwnerOf(unpinned[0]), v.Repo)
 }
 
 // verifyRefs replays the events. It holds a value for each ref that they change.

@@ -59,7 +59,7 @@ func TestDamageNamesNoOtherRepository(t *testing.T) {
 		own, shared := wal.Repo("acme/web").NewKey(0, wal.KindPack), wal.Repo("acme/we").NewKey(0, wal.KindPack)
 		_, web := newUpkeep(t, time.Hour)
 		x := &exchange{caller: web}
-		const form = "%w: %s is there; it has lost its hold on %s, which a sweep of %s may delete; run: kedge repo gc acme/web"
+		const form = "%w: %s is there; it has lost its pin on %s, which a sweep of %s may delete; run: kedge repo gc acme/web"
 		told := x.explain(fmt.Errorf(form, jobs.ErrDamaged, own, shared, "acme/we")).Message
 		equal(t, "the message", told, fmt.Errorf(form, jobs.ErrDamaged, own, path.Base(shared), "ANCESTOR").Error())
 	})

@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/server/reply"
@@ -117,7 +118,7 @@ func (x *exchange) explain(err error) *Error {
 		return e
 	}
 	switch {
-	case errors.Is(err, browse.ErrNotFound), errors.Is(err, jobs.ErrNoRepository), errors.Is(err, maintain.ErrNotRecoverable):
+	case errors.Is(err, browse.ErrNotFound), errors.Is(err, jobs.ErrNoRepository), errors.Is(err, fork.ErrNotRecoverable):
 		return problem(http.StatusNotFound, "%v", err)
 	case errors.Is(err, browse.ErrTooLarge):
 		return problem(http.StatusRequestEntityTooLarge, "%v", err)
@@ -127,7 +128,7 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusConflict, "%v", err)
 	case errors.Is(err, compose.ErrEdit):
 		return problem(http.StatusUnprocessableEntity, "%v", err)
-	case errors.Is(err, maintain.ErrTooManyForks):
+	case errors.Is(err, fork.ErrTooManyAncestors):
 		return &Error{Status: http.StatusConflict, Code: "full", Message: err.Error()}
 	case errors.Is(err, maintain.ErrQueued):
 		return &Error{Status: http.StatusServiceUnavailable, Code: CodeQueued, Message: err.Error()}

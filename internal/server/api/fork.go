@@ -54,7 +54,7 @@ func createFork(x *exchange) error {
 	if err := cost.Of(x.ctx).Reserve("fork", forkBytes); err != nil {
 		return err
 	}
-	result, err := x.Maintain.Fork(x.ctx, x.caller, child)
+	result, err := x.Maintain.Forks.Fork(x.ctx, x.caller, child)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/server/webhook"
 )
 
@@ -101,9 +101,9 @@ func undeleteRepo(x *exchange) error {
 	}
 	deleted, found := facts.FindDeleted(cmp.Or(request.Deletion, facts.Deleted))
 	if !found {
-		return maintain.ErrNotRecoverable
+		return fork.ErrNotRecoverable
 	}
-	result, err := x.Maintain.Undelete(x.ctx, x.caller, child, deleted.Position, webhook.Mark)
+	result, err := x.Maintain.Forks.Undelete(x.ctx, x.caller, child, deleted.Position, webhook.Mark)
 	if err != nil {
 		return err
 	}

@@ -7,4 +7,4 @@
 - **Cause:** A log held one repository at a time.
 - **Fix:** The log keeps each deleted repository for the retention window, and `kedge repo undelete` forks it.
 - **Test:** `TestDeletedRepositoryOutlastsASuccessorAndItsCollection` in `server` knows no mechanism.
-  `TestDeletedRepositoryLastsForTheWindowAndNoLonger` and `TestDeletedForkKeepsItsHolds` in `internal/repo/maintain`.
+  `TestDeletedRepositoryLastsForTheWindowAndNoLonger` and `TestDeletedForkKeepsItsPins` in `internal/repo/maintain`.

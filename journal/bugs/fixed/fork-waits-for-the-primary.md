@@ -9,6 +9,6 @@
 - **Fix:** A first fork that waits logs a hold of no keys, which changes nothing. A primary that commits a hold has its next round 4 s after the last, as it does once the repository has forks.
   A log that has had 32 entries in its last seconds is quiet only after a second without a change. Those forks now take 4 s and 6 s.
 
-  A shorter wait for the primary, of 4 s, was tried first. The first fork still took 16 s, and on a fast store forks took 14 s. [Slower stores still delay a fork](../open/slow-forks-under-overload.md), and that seed failed again on a busier machine.
-- **Test:** `TestFirstForkOfABusyRepositoryGetsThePrimarysCheckpointSoon` in `maintain`.
+  A shorter wait for the primary, of 4 s, was tried first. The first fork still took 16 s, and on a fast store forks took 14 s. [Slower stores still delay a fork](../fixed/slow-forks-under-overload.md), and that seed failed again on a busier machine.
+- **Test:** `TestForkLogsNothingInItsParent` in `maintain`.
 - **Cost:** One more position in a busy parent's log for its first fork. A fork just after a burst of pushes can wait a second longer. A primary of an earlier build reads the hold, and keeps its pace.

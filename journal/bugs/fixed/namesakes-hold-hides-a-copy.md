@@ -9,4 +9,4 @@
 - **Fix:** At first only a hold of the same generation did. A further tester then lost a repository in the same way by the hold of an attempt that was killed.
   So that part of the fix is undone: a logged hold hides no copy, as on dcdfa21.
 - **Test:** `TestForkWithADeletedNamesakeOutlastsARollbackOfItsParent` in `server` knows no mechanism.
-  `TestHoldOfANamesakeHidesNoCopy` and `TestHoldOfAKilledAttemptHidesNoCopy` in `maintain`.
+  `TestForkWithANamesakeIsSoundWhenItsParentIsPutBack` in `maintain`.

@@ -10,7 +10,7 @@
   before it answers. (A look after any pause of 2 s missed a server that was paused in mid-push.) An undelete of a fork that had lost its hold
   took a new one, on files that were gone or going. Now it copies them, or refuses if they are gone.
 - **Test:** `TestCommitToAForkThatWasPutBackOutlivesItsParent` in `server` knows no mechanism.
-  `TestForkThatLostItsHoldCopiesWhatItBorrows`, `TestForkIsPutBackAtEveryStepOfItsParentsLastCollection`,
+  `TestForkThatLostItsPinIsMadeSafe`, `TestForkIsPutBackAtEveryStepOfItsParentsLastCollection`,
   `TestServerThatMissedAForksPurgeAndReturnStillMakesItSafe`, `TestForkThatIsPurgedAndPutBackUnderAPushIsMadeSafe` and
   `TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll` in `internal/repo/maintain`.
 - **Cost:** Every push to a fork then reads the fork's index and each ancestor's, one after another; pushes that end together share the reads.

@@ -10,5 +10,5 @@
   lost the repository that way with no kill. That checkpoint is now replaced first.
 - **Not tried:** Holding that ancestor's LFS folder first, to record the copying as a living fork does. A hold is matched by name, so that of a killed attempt would vouch for the deleted fork at the repeat.
 - **Test:** `TestUndeleteWhoseServerDiesAtAnyWriteCanBeRepeated` in `server` knows no mechanism.
-  `TestUndeleteThatIsCutOffLosesNothing` in `maintain` kills it at every write. `TestForkOfAForkWithNoHoldThatIsCutOffLosesNothing` does the same to a fork, which already had its parent copy first.
+  `TestUndeleteThatIsCutOffLosesNothing` in `maintain` kills it at every write. `TestForkOfAForkWithNoPinThatIsCutOffLosesNothing` does the same to a fork, which already had its parent copy first.
 - **Cost:** The name stays free while the files are copied, so a push can take it. A killed attempt's copies wait for a sweep.

@@ -1,4 +1,4 @@
-package maintain
+package fork
 
 import (
 	"cmp"
@@ -16,7 +16,7 @@ import (
 
 // A log keeps each deleted repository for the retention window, as a [wal.DeletedRepo].
 // Undeleting is a fork of that, under any free name, its own included. So it copies
-// nothing, and holds keep its files, even when the fork and its parent share a log.
+// nothing, and pins keep its files, even when the fork and its parent share a log.
 
 // ErrNotRecoverable means that a log has no such deleted repository, or no longer has.
 var ErrNotRecoverable = errors.New("no such deleted repository is within the retention window")
@@ -26,43 +26,36 @@ type HookMarker func(context.Context, bucket.Bucket, *wal.State) (id string, err
 
 // Undelete is [Service.Fork] for the parent that was deleted at a position. Its webhooks
 // come back too, under ids from markHook.
-func (s *Service) Undelete(ctx context.Context, parent, child *access.Caller, deleted wal.Position, markHook HookMarker) (Forked, error) {
+func (s *Service) Undelete(ctx context.Context, parent, child *access.Caller, deleted wal.Position, markHook HookMarker) (Result, error) {
 	return s.fork(ctx, parent.Repo(), parent.ReadEvenDeleted, &forker{child: child, deleted: deleted, markHook: markHook})
 }
 
 // prepareUndelete returns the fork of a deleted repository, once a checkpoint has stored its refs.
-func (f *forker) prepareUndelete(ctx context.Context, child *wal.State) (fork *wal.Fork, err error) {
-	j := f.parent
-	err = j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
-		deleted, found := snap.FindDeleted(f.deleted)
-		if !found {
-			return ErrNotRecoverable
-		}
-		checkpoint := snap.Head.Index.Checkpoint
-		if checkpoint.Position < f.deleted {
-			return cmp.Or(f.service.roundForForks(ctx, j.Repo, checkpoint.Position), errOvertaken)
-		}
-		m, err := checkpoint.Manifest(ctx, j.Replica.ReadFile)
-		if err != nil {
-			return err
-		}
-		fork = &deleted.Fork
-		fork.Tables = m.TablesOf(f.deleted)
-		fork.Past = m.PastOf(deleted)
-		return nil
-	})
+func (f *forker) prepareUndelete(ctx context.Context, snap *replica.Snapshot, child *wal.State) (*wal.Fork, error) {
+	deleted, found := snap.FindDeleted(f.deleted)
+	if !found {
+		return nil, ErrNotRecoverable
+	}
+	checkpoint := snap.Head.Index.Checkpoint
+	if checkpoint.Position < f.deleted {
+		return nil, cmp.Or(f.awaitCheckpoint(ctx, snap.Repo, checkpoint.Position), errOvertaken)
+	}
+	m, err := checkpoint.Manifest(ctx, snap.ReadFile)
 	if err != nil {
 		return nil, err
 	}
-	if fork.Ancestors, err = f.service.usefulAncestors(ctx, fork.Ancestors); err != nil {
-		return nil, err
+	fork := &deleted.Fork
+	fork.Tables = m.TablesOf(f.deleted)
+	fork.Past = m.PastOf(deleted)
+	if child.Repo != snap.Repo && (child.Deleted != 0 || child.Position < f.deleted) {
+		fork.Past = nil // The child's log has other uses for those positions.
 	}
-	if fork.Past, err = f.usablePast(ctx, fork.Past, child); err != nil {
+	if fork.Ancestors, err = f.usefulAncestors(ctx, fork.Ancestors); err != nil {
 		return nil, err
 	}
 	fork.Hooks = slices.Clone(fork.Hooks)
 	for i := range fork.Hooks {
-		if fork.Hooks[i].ID, err = f.markHook(ctx, f.parent.config.Bucket, child); err != nil {
+		if fork.Hooks[i].ID, err = f.markHook(ctx, f.Bucket, child); err != nil {
 			return nil, err
 		}
 	}
@@ -90,21 +83,7 @@ func (f *forker) makeRoomForPast(ctx context.Context, child *replica.Snapshot) e
 	if err == nil || errors.Is(err, propose.ErrForgotten) { // A long skip forgets its own verdict.
 		return errOvertaken
 	}
-	return definite(err)
-}
-
-// usablePast returns as much of a deleted repository's past as the child can have.
-func (f *forker) usablePast(ctx context.Context, past wal.Past, child *wal.State) (wal.Past, error) {
-	if child.Repo != f.parent.Repo && (child.Deleted != 0 || child.Position < f.deleted) {
-		return nil, nil // The child's log has other uses for those positions.
-	}
-	unheld, err := f.unheldOf(ctx, sharedKeys(nil, past.Links(), nil))
-	for _, segment := range past {
-		if slices.Contains(unheld, segment.Link.Key) {
-			past = past.After(segment.Last)
-		}
-	}
-	return past, err
+	return jobs.Definite(err)
 }
 
 // usefulAncestors leaves out a deleted repository's earlier selves that have no LFS objects.
@@ -113,7 +92,7 @@ func (s *Service) usefulAncestors(ctx context.Context, ancestors []wal.Ancestor)
 	useful := slices.Clip(ancestors[:1])
 	for _, a := range ancestors[1:] {
 		if a.Undeleted && a.Uploads == 0 && a.LFS.Folder == 0 { // If it had uploads and has no objects, those are lost, and can be put back.
-			objects, err := s.config.Bucket.List(ctx, a.LFSPrefix(), "", 1)
+			objects, err := s.Bucket.List(ctx, a.LFSPrefix(), "", 1)
 			if err != nil {
 				return nil, err
 			}

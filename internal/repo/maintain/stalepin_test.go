@@ -1,30 +1,38 @@
 package maintain
 
 import (
-	"context"
-	"errors"
-	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// forkTwice makes a fork, and leaves what a second attempt does that loses the race: the copy of a released hold.
+// forkTwice makes a fork, and leaves what a second attempt may that loses the race: another membership.
 func (s *server) forkTwice(name wal.Repo) *server {
 	fork := s.fork(name)
-	j := s.newJob(s.repo, 1, nil)
-	defer j.Close()
-	loser := wal.Holder{Repo: name, Nonce: wal.NewNonce()}
-	must(0, lender{j}.copyHold(s.Context(), &wal.Hold{Holder: loser, Keys: s.state().Holds[0].Keys}))
+	loser := fork.state().Pins[0]
+	loser.Fork.Nonce = wal.NewNonce()
+	must(bucket.Write(s.Context(), s.bucket, loser.Key(), nil))
 	return fork
 }
 
-// staleCopies are the ways to make a fork, and leave the copy of a hold that the parent's log lacks.
-var staleCopies = map[string]func(parent *server) (fork *server){
+// forkAsFormat4 makes a fork that has a hold, and no pin. The parent's refs must be in its checkpoint.
+func (s *server) forkAsFormat4(name wal.Repo) *server {
+	parent, fork := s.start().on(s.repo).state(), s.on(name)
+	hold := &wal.Hold{Holder: wal.Holder{Repo: name, Nonce: wal.NewNonce()}, Keys: wal.SharedKeys(parent.Packs, parent.Tables, parent.Lineage()), Through: parent.Position}
+	s.log(wal.Entry{Hold: hold})
+	must(bucket.Write(s.Context(), s.bucket, s.repo.HoldKey(hold.Holder), hold.Encode()))
+	fork.log(wal.Entry{Fork: &wal.Fork{
+		Ancestors: parent.Lineage(), Packs: parent.PacksToFork(), Tables: parent.Tables, Version: parent.Version(parent.Position),
+		RefCount: parent.RefCount, BranchesAndTags: parent.BranchesAndTags, DefaultBranch: parent.DefaultBranch,
+	}})
+	return fork
+}
+
+// oddForks are ways to make a fork that leave more in the bucket than its pin, or something else.
+var oddForks = map[string]func(parent *server) (fork *server){
 	"forked twice": func(parent *server) *server { return parent.forkTwice(child) },
 	"parent put back": func(parent *server) *server {
 		defer parent.backUp()()
@@ -32,28 +40,19 @@ var staleCopies = map[string]func(parent *server) (fork *server){
 	},
 	"attempt killed": func(parent *server) *server {
 		victim := parent.start()
-		ctx, kill := context.WithCancel(parent.Context())
-		defer kill()
-		victim.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			if call.Op == buckettest.Put && strings.HasPrefix(call.Key, testRepo.HoldPrefix()) {
-				defer kill()
-			}
-			return apply()
-		})
-		if victim.tryFork(ctx, child, parent.state().Born) == nil {
+		if victim.tryFork(victim.killAt(2), child, parent.state().Born) == nil {
 			parent.Fatal("the attempt was not killed")
 		}
-		j := parent.newJob(testRepo, 1, nil)
-		defer j.Close()
-		must(0, lender{j}.releaseHolds(parent.Context(), 1))
 		return parent.fork(child)
+	},
+	"format 4": func(parent *server) *server { return parent.forkAsFormat4(child) },
+	"format 4, parent put back": func(parent *server) *server {
+		defer parent.backUp()()
+		return parent.forkAsFormat4(child)
 	},
 }
 
-// forkThatGaveUpATable has the copy of a hold that still names its parent's ref table. Putting it back makes it use that again.
+// forkThatGaveUpATable no longer uses its parent's ref table. Putting it back makes it use that again.
 func (w *world) forkThatGaveUpATable(makeFork func(*server) *server) (fork *server, main git.ID, table string, restore func()) {
 	parent := w.start()
 	main = parent.pushWithLFS(1)
@@ -66,12 +65,12 @@ func (w *world) forkThatGaveUpATable(makeFork func(*server) *server) (fork *serv
 	return fork, main, table, restore
 }
 
-func TestCopyOfAHoldDoesNotVouchForASweptFile(t *testing.T) {
-	for _, makeFork := range staleCopies {
+func TestNothingVouchesForASweptFile(t *testing.T) {
+	for _, makeFork := range oddForks {
 		inWorld(t, func(w *world) {
 			fork, main, table, restore := w.forkThatGaveUpATable(makeFork)
 			w.start().gc()
-			must(0, w.bucket.Delete(w.Context(), table)) // A sweep of format 4 did.
+			must(0, w.bucket.Delete(w.Context(), table))
 			restore()
 			main = fork.push("main", main, adding(blob(4, 10), main)) // It has the table on its disk.
 			w.checkForkWithLFS(child, main, 1)
@@ -79,8 +78,8 @@ func TestCopyOfAHoldDoesNotVouchForASweptFile(t *testing.T) {
 	}
 }
 
-func TestCopyOfAHoldDoesNotVouchForAFileThatIsBeingSwept(t *testing.T) {
-	for name, makeFork := range staleCopies {
+func TestNothingVouchesForAFileThatIsBeingSwept(t *testing.T) {
+	for name, makeFork := range oddForks {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				fork, main, _, restore := w.forkThatGaveUpATable(makeFork)
@@ -99,26 +98,25 @@ func TestCopyOfAHoldDoesNotVouchForAFileThatIsBeingSwept(t *testing.T) {
 	}
 }
 
-func TestForkIsPutBackAtEveryWriteOfTheCollectionThatNarrowsItsHold(t *testing.T) {
+func TestForkIsPutBackAtEveryWriteOfTheCollectionThatNarrowsItsPin(t *testing.T) {
 	long(t)
-	var wrong error
-	atEveryStep(t, func(w *world, n int) bool {
-		fork, main, _, restore := w.forkThatGaveUpATable(func(parent *server) *server { return parent.fork(child) })
-		sweeper := w.start()
-		reached := sweeper.pauseAt(n, isWrite, func() {
-			restore()
-			main = fork.push("main", main, adding(blob(4, 10), main))
+	for _, makeFork := range []func(*server) *server{func(parent *server) *server { return parent.fork(child) }, oddForks["format 4"]} {
+		atEveryStep(t, func(w *world, n int) bool {
+			fork, main, _, restore := w.forkThatGaveUpATable(makeFork)
+			sweeper := w.start()
+			reached := sweeper.pauseAt(n, isWrite, func() {
+				restore()
+				main = fork.push("main", main, adding(blob(4, 10), main))
+			})
+			sweeper.gc()
+			paused := reached()
+			w.checkForkWithLFS(child, main, 1)
+			return paused
 		})
-		sweeper.gc()
-		paused := reached()
-		_, err := w.start().Verify(w.Context(), child, func(string) {})
-		wrong = errors.Join(wrong, err)
-		return paused
-	})
-	knownbug.Shows(t, "release-overtakes-restored-fork", wrong)
+	}
 }
 
-func TestReleasedCopyOfAHoldChargesTheOwnerNothing(t *testing.T) {
+func TestWhatOnlyAStrangerNeedsChargesTheOwnerNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()
 		parent.push("main", git.ID{}, adding(blob(1, 10)))
@@ -143,7 +141,7 @@ func TestReleasedCopyOfAHoldChargesTheOwnerNothing(t *testing.T) {
 	})
 }
 
-func TestOwnForkWhoseHoldIsOnlyACopyStaysCounted(t *testing.T) {
+func TestOwnForkStaysCountedWhenItsParentIsPutBack(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()
 		parent.pushWithLFS(1)
@@ -158,31 +156,13 @@ func TestOwnForkWhoseHoldIsOnlyACopyStaysCounted(t *testing.T) {
 	})
 }
 
-// The parent's log has only the hold of an earlier repository of the name.
-func TestHoldOfANamesakeHidesNoCopy(t *testing.T) {
+func TestForkWithANamesakeIsSoundWhenItsParentIsPutBack(t *testing.T) {
 	inWorld(t, func(w *world) {
 		parent := w.start()
 		main := parent.pushWithLFS(1)
 		parent.fork(child).log(wal.Entry{Delete: &wal.Delete{}})
 		parent.push("main", main, adding(blob(2, 10), main))
 		parent.gc()
-		index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
-		parent.fork(child)
-		must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), index))
-		if _, err := w.start().Verify(w.Context(), child, func(string) {}); err != nil {
-			t.Error(err)
-		}
-	})
-}
-
-// The parent's log has only the hold of an attempt that was killed.
-func TestHoldOfAKilledAttemptHidesNoCopy(t *testing.T) {
-	inWorld(t, func(w *world) {
-		parent := w.start()
-		main := parent.pushWithLFS(1)
-		parent.gc()
-		parent.log(wal.Entry{Hold: &wal.Hold{Holder: wal.Holder{Repo: child, Nonce: wal.NewNonce()}, Keys: []string{parent.state().Tables[0].Key}}})
-		parent.push("main", main, adding(blob(2, 10), main))
 		index, _, _ := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
 		parent.fork(child)
 		must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), index))

@@ -11,21 +11,24 @@ import (
 	"kedge.dev/kedge/internal/repo/access"
 )
 
-// forkWithHold makes a fork that has pushed. To lose its hold, the parent is put back to before it, with no copy of the hold.
-func (w *world) forkWithHold(lost bool) (fork *server, main git.ID) {
+// forkWithPin makes a fork that has pushed. To lose its pin, the parent is put back to before it, with no pins.
+func (w *world) forkWithPin(lost bool) (fork *server, main git.ID) {
 	parent := w.start()
 	main = parent.pushWithLFS(1)
 	parent.gc()
 	main = parent.push("main", main, adding(blob(4, 10), main)) // Its pack is inside a record.
-	parent.fork("acme/first")                                   // So the parent's checkpoint outlasts its being put back.
+	parent.round()
+	parent.fork("acme/first")
 	restore := parent.backUp()
 	fork = parent.fork(child)
 	fork.push("other", git.ID{}, adding(blob(2, 10), main))
 	if lost {
-		for _, o := range must(bucket.ListAll(w.Context(), w.bucket, testRepo.HoldPrefix())) {
+		for _, o := range must(bucket.ListAll(w.Context(), w.bucket, testRepo.PinPrefix())) {
 			must(0, w.bucket.Delete(w.Context(), o.Key))
 		}
 		restore()
+		parent.push("main", main, adding(blob(5, 1<<20), main))
+		parent.gc() // Only the first fork keeps what it has replaced, so no new pin can.
 	}
 	parent.on("acme/first").log(wal.Entry{Delete: &wal.Delete{}})
 	return fork, main
@@ -55,19 +58,19 @@ func TestUndeleteThatIsCutOffLosesNothing(t *testing.T) {
 		name           wal.Repo
 		lost, thenPush bool
 	}{
-		"held":                   {name: child},
-		"hold lost":              {name: child, lost: true},
-		"hold lost, new name":    {name: grandchild, lost: true},
-		"hold lost, then a push": {name: child, lost: true, thenPush: true},
+		"pinned":                {name: child},
+		"pin lost":              {name: child, lost: true},
+		"pin lost, new name":    {name: grandchild, lost: true},
+		"pin lost, then a push": {name: child, lost: true, thenPush: true},
 	} {
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()
 			atEveryStep(t, func(w *world, n int) bool {
-				fork, main := w.forkWithHold(c.lost)
+				fork, main := w.forkWithPin(c.lost)
 				fork.log(wal.Entry{Delete: &wal.Delete{}})
 				deleted, victim := fork.state().Deleted, w.start()
 				from, to := access.Own(victim.replicas, child, ""), access.Own(victim.replicas, c.name, "")
-				_, killed := victim.Undelete(victim.killAt(n), from, to, deleted, nil)
+				_, killed := victim.Forks.Undelete(victim.killAt(n), from, to, deleted, nil)
 				from.Close()
 				to.Close()
 				if err := w.start().on(child).undelete(deleted, c.name); err != nil && err.Error() != wal.Exists.String() {
@@ -83,10 +86,10 @@ func TestUndeleteThatIsCutOffLosesNothing(t *testing.T) {
 	}
 }
 
-func TestForkOfAForkWithNoHoldThatIsCutOffLosesNothing(t *testing.T) {
+func TestForkOfAForkWithNoPinThatIsCutOffLosesNothing(t *testing.T) {
 	long(t)
 	atEveryStep(t, func(w *world, n int) bool {
-		fork, main := w.forkWithHold(true)
+		fork, main := w.forkWithPin(true)
 		born, victim := fork.state().Born, w.start().on(child)
 		killed := victim.tryFork(victim.killAt(n), grandchild, born)
 		if err := w.start().on(child).tryFork(w.Context(), grandchild, born); err != nil && err.Error() != wal.Exists.String() {

@@ -1,0 +1,217 @@
+package fork
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/catalog"
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
+)
+
+// A fork that has been put back by hand may use files that no pin has, and that their owner has replaced.
+// A new pin would not make those safe, since a sweep may be on its way to them. So the fork copies them.
+
+// A copier writes files that an entry, prepared from state, may link.
+type copier struct {
+	*jobs.Job
+	state    *wal.State
+	unpinned []string
+}
+
+func (c copier) lacks(key string) bool { return slices.Contains(c.unpinned, key) }
+
+func (c copier) lacksLFS(lineage []wal.Ancestor) bool {
+	return slices.ContainsFunc(wal.SharedKeys(nil, nil, lineage), c.lacks)
+}
+
+// replacePacks gives a living repository its own copy of each unpinned pack.
+func (c copier) replacePacks(ctx context.Context, snap *replica.Snapshot) error {
+	start, end := c.state.Condemned()
+	for i := 0; i < len(c.state.Packs); {
+		run := c.state.Packs[i : i+1]
+		if i == start && start < end {
+			run = c.state.Packs[start:end] // It can only be replaced whole.
+		}
+		if !c.lacksPack(run) {
+			i += len(run)
+			continue
+		}
+		for n := i + 1; !run[0].Condemned && n < len(c.state.Packs) && !c.state.Packs[n].Condemned && c.lacks(c.state.Packs[n].Link.Key); n++ {
+			run = c.state.Packs[i : n+1]
+		}
+		i += len(run)
+		repack := &wal.Repack{Inputs: wal.PackNames(run), Outputs: make([]*wal.Pack, len(run)), Forked: c.state.Forked}
+		files, err := snap.Files(ctx, run)
+		for n := 0; n < len(run) && err == nil; n++ {
+			repack.Outputs[n], err = c.copyPack(ctx, run[n], func(w io.Writer) error { return writePack(ctx, w, files[n]) })
+		}
+		if err != nil {
+			return err
+		}
+		if err := c.Propose(ctx, c.state, wal.Entry{Repack: repack}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c copier) lacksPack(packs []*wal.Pack) bool {
+	return slices.ContainsFunc(packs, func(p *wal.Pack) bool { return c.lacks(p.Link.Key) })
+}
+
+// replaceTables sees to it that a cold start reads no unpinned ref table. Another server's checkpoint may come first, so the caller must look again.
+func (c copier) replaceTables(ctx context.Context) error {
+	// The entry makes room for a checkpoint, in case the last one is at the log's end.
+	if err := c.Propose(ctx, c.state, wal.Entry{Revoke: &wal.Revoke{}}); err != nil {
+		return err
+	}
+	return c.Checkpoint(ctx, c.unpinned...)
+}
+
+// copyForUndelete gives a fork that has yet to be logged copies of what is unpinned. So an
+// undelete that is cut off leaves a whole repository, or none. It returns the keys of the copies.
+func (f *forker) copyForUndelete(ctx context.Context, fork *wal.Fork, child *wal.State, unpinned []string) (copies []string, err error) {
+	// A cold start loads the checkpoint's tables before it replays the undelete, though they are the deleted fork's.
+	own := f.NewJob(f.parent.Repo, attempts, nil)
+	defer own.Close()
+	err = own.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
+		c := copier{Job: own, state: snap.State, unpinned: unpinned}
+		m, err := snap.Head.Index.Checkpoint.Manifest(ctx, snap.ReadFile)
+		if err != nil || !slices.ContainsFunc(wal.SharedKeys(nil, m.Tables, nil), c.lacks) {
+			return err
+		}
+		return cmp.Or(c.replaceTables(ctx), errOvertaken)
+	})
+	if err != nil {
+		return nil, jobs.Definite(err)
+	}
+	c := copier{Job: f.NewJob(child.Repo, 1, nil), state: child, unpinned: unpinned}
+	defer c.Close()
+	c.Task = jobs.TaskFork
+	original := wal.FileSet{Keys: keysOf(fork)}
+	if err := scratch.Guard(func() error { return c.copyAll(ctx, fork) }); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(keysOf(fork), original.Has), nil
+}
+
+func (c copier) copyAll(ctx context.Context, fork *wal.Fork) (err error) {
+	fork.Derived = nil
+	fork.Packs = slices.Clone(fork.Packs)
+	for i, p := range fork.Packs {
+		if c.lacks(p.Link.Key) && err == nil {
+			fork.Packs[i], err = c.copyPack(ctx, p, c.stored(ctx, p.Link))
+		}
+	}
+	fork.Tables = slices.Clone(fork.Tables)
+	for i, table := range fork.Tables {
+		if c.lacks(table.Key) && err == nil {
+			fork.Tables[i], err = c.copyFile(ctx, table, wal.KindTable, c.stored(ctx, table))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.copyLFS(ctx, fork)
+}
+
+func (c copier) copyPack(ctx context.Context, p *wal.Pack, content func(io.Writer) error) (_ *wal.Pack, err error) {
+	copied := *p
+	copied.Condemned = false
+	copied.Link, err = c.copyFile(ctx, p.Link, wal.KindPack, content)
+	if !p.Tail.IsZero() {
+		copied.Tail.Key = copied.Link.Key
+		copied.Tail.Offset += copied.Link.Offset - p.Link.Offset
+	}
+	return &copied, err
+}
+
+func (c copier) copyFile(ctx context.Context, link bucket.Link, kind wal.Kind, content func(io.Writer) error) (bucket.Link, error) {
+	space := c.NewSpace()
+	defer space.Close()
+	spool, err := space.Produce(func(w io.Writer, _ *scratch.Space) error { return content(w) })
+	if loss.Is(err) || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) {
+		return link, fmt.Errorf("%w: the fork had lost its pin on %s, which is gone or damaged; put that file back from a backup first",
+			jobs.ErrDamaged, link.Key)
+	} else if err != nil {
+		return link, err
+	}
+	copied, err := c.Upload(ctx, c.Repo.NewKey(c.state.Generation, kind), spool)
+	if err == nil && kind == wal.KindPack && !slices.Equal(copied.Sums, link.Sums) {
+		err = fmt.Errorf("copy %s: %w", link.Key, scratch.ErrDamaged)
+	}
+	return copied, err
+}
+
+// stored returns what writes a file as the bucket has it.
+func (c copier) stored(ctx context.Context, link bucket.Link) func(io.Writer) error {
+	return func(w io.Writer) error {
+		for i := range link.Sums {
+			chunk, err := bucket.Read(ctx, c.Bucket, link.Slice(i, i+1))
+			if err == nil {
+				_, err = w.Write(chunk)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// writePack writes a pack as the replica has it, which may be the only copy that is left.
+func writePack(ctx context.Context, w io.Writer, file *pack.File) error {
+	source := file.Source()
+	if source == nil {
+		_, err := w.Write(file.Bytes())
+		return err
+	}
+	tail, err := source.Tail(ctx)
+	size := file.Size() - int64(len(tail))
+	chunk := make([]byte, min(size, bucket.ChunkBytes))
+	for at := int64(0); at < size && err == nil; at += int64(len(chunk)) {
+		chunk = chunk[:min(size-at, int64(len(chunk)))]
+		if err = source.ReadAt(ctx, chunk, at); err == nil {
+			_, err = w.Write(chunk)
+		}
+	}
+	if err == nil {
+		_, err = w.Write(tail)
+	}
+	return err
+}
+
+func (c copier) copyLFS(ctx context.Context, fork *wal.Fork) error {
+	if !c.lacksLFS(fork.Ancestors) {
+		return nil
+	}
+	keys, err := c.CopyUnpinnedLFS(ctx, fork.Ancestors, c.state, c.unpinned)
+	if err != nil {
+		return err
+	}
+	e, err := catalog.Replace(ctx, c.Bucket, c.state, keys)
+	if err != nil {
+		return err
+	}
+	fork.CopiesLFS = e.RewriteLFS.Copies
+	fork.Ancestors = slices.Clone(fork.Ancestors)
+	fork.Ancestors[0].LFS = wal.Catalog{Tables: e.RewriteLFS.New, Folder: fork.Ancestors[0].LFS.Folder}
+	for i, a := range fork.Ancestors {
+		prefixes := a.LFSPrefixes()
+		isUsed := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return slices.Contains(prefixes, key.LFSPrefix()) })
+		if !isUsed && slices.ContainsFunc(prefixes, c.lacks) {
+			fork.Ancestors[i].Copied = true
+		}
+	}
+	return nil
+}

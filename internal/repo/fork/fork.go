@@ -1,0 +1,253 @@
+package fork
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"kedge.dev/kedge/internal/base/random"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/jobs"
+	"kedge.dev/kedge/internal/repo/limit"
+)
+
+const (
+	// attempts bounds the collections that may overtake one fork.
+	attempts = 12
+	// Each fork's entry repeats the refs that its parent has changed since a checkpoint. Those that were changed in
+	// bulk are worth a checkpoint first: over fewChanges, and over changesPerEntry for each entry since the last.
+	fewChanges      = 256
+	changesPerEntry = 4
+)
+
+var errOvertaken = replica.ErrOvertaken
+
+// ErrTooManyAncestors means that a fork would exceed [wal.MaxAncestors].
+var ErrTooManyAncestors = errors.New("the repository has too long a line of ancestors")
+
+// A Service makes forks, and keeps their files. It holds nothing for an idle repository.
+type Service struct {
+	*jobs.Env
+	// awaitCheckpoint returns once a repository's checkpoint at a position has been replaced.
+	awaitCheckpoint func(_ context.Context, _ wal.Repo, after wal.Position) error
+	shard           int
+	reads           sharedReads
+	// lastPins has a *lastPin for each lineup.
+	lastPins sync.Map
+}
+
+// New returns a Service.
+func New(env *jobs.Env, awaitCheckpoint func(_ context.Context, _ wal.Repo, after wal.Position) error) *Service {
+	return &Service{Env: env, awaitCheckpoint: awaitCheckpoint, shard: random.Below(pinShards), reads: sharedReads{byKey: map[string]*sharedRead{}}}
+}
+
+// A Result is that of a fork.
+type Result struct {
+	// Verdict is that of the child's log.
+	Verdict wal.Verdict
+	// From is the position of the parent whose refs the child has.
+	From wal.Position
+}
+
+// Fork makes a repository that shares the packs and ref tables of its parent, as they were at some moment during the call.
+// An error that wraps [replica.ErrUnknown] means that the child may have been created.
+func (s *Service) Fork(ctx context.Context, parent, child *access.Caller) (Result, error) {
+	return s.fork(ctx, parent.Repo(), parent.Read, &forker{child: child})
+}
+
+// fork takes every snapshot of the parent from take, so that it gets only what its caller may read.
+func (s *Service) fork(ctx context.Context, parent wal.Repo, take replica.Source, f *forker) (result Result, err error) {
+	f.Service = s
+	f.parent = s.NewJob(parent, attempts, nil)
+	defer f.parent.Close()
+	f.parent.Take = take
+	child, tries := f.child, 0
+	err = child.WithSnapshot(ctx, child.ReadToWrite, func() bool { return tries == attempts }, func(snap *replica.Snapshot) (err error) {
+		tries++
+		if snap.Life == wal.Alive {
+			result = Result{Verdict: wal.Verdict{Code: wal.Exists, Position: snap.Position}}
+			return nil
+		}
+		if f.deleted == 0 { // An undelete may pass the limit.
+			if err := child.CheckRoom(ctx, limit.Amounts{limit.Repositories: 1}); err != nil {
+				return err
+			}
+		}
+		if err := f.makeRoomForPast(ctx, snap); err != nil {
+			return err
+		}
+		result, err = f.attempt(ctx, snap.State)
+		if err == nil && result.Verdict.Code == wal.Stale {
+			return errOvertaken
+		}
+		return err
+	})
+	return result, err
+}
+
+type forker struct {
+	*Service
+	child  *access.Caller
+	parent *jobs.Job
+	// deleted and markHook are as in [Service.Undelete], or zero in any other fork.
+	deleted  wal.Position
+	markHook HookMarker
+	// checkpointed says that it has waited for a checkpoint of the parent.
+	checkpointed bool
+}
+
+// A draft is a fork whose files are pinned, and that has yet to be logged.
+type draft struct {
+	*wal.Fork
+	from wal.Position
+	// own is for the files of the parent itself.
+	own joining
+	// copies is the files that were written for the entry.
+	copies []string
+}
+
+func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) {
+	var d draft
+	err := f.parent.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+		d, err = f.draft(ctx, snap, child)
+		return jobs.Definite(err)
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	// Each membership was written after its pin and its files, so a backup that has it has those.
+	needs := slices.Concat(d.own.unsettled, d.copies)
+	for _, m := range d.Pins {
+		needs = append(needs, m.Key())
+	}
+	for _, hook := range d.Hooks {
+		needs = append(needs, child.Repo.HookKey(hook.ID))
+	}
+	verdict, err := f.child.Propose(ctx, child, wal.Entry{Fork: d.Fork, Needs: needs})
+	switch {
+	case errors.Is(err, replica.ErrUnknown):
+	case err != nil || verdict.Code != wal.Accepted:
+		f.withdraw(ctx, d.Pins...)
+		if verdict.Code == wal.Stale && len(d.own.unsettled) > 0 {
+			err = nudge(ctx, f.parent)
+		}
+	case d.own.created:
+		if err = f.Guard(ctx, child.Repo); err != nil {
+			err = fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+		}
+	case len(d.own.unsettled) > 0:
+		_ = f.withLastPin(ctx, f.parent, child.Repo, func(last *lastPin) error { // It only saves reads.
+			last.settled = d.own.unsettled
+			return nil
+		})
+	}
+	return Result{Verdict: verdict, From: d.from}, err
+}
+
+func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.State) (d draft, err error) {
+	if f.deleted != 0 {
+		d.from = f.deleted
+		d.Fork, err = f.prepareUndelete(ctx, snap, child)
+	} else {
+		d.from = snap.Position
+		d.Fork, err = f.prepare(ctx, snap)
+	}
+	if err != nil {
+		return d, err
+	}
+	holder := wal.Holder{Repo: child.Repo, Generation: child.Generation, Nonce: wal.NewNonce()}
+	wanted := usageOf(append(keysOf(d.Fork), wal.DerivedKeys(d.Derived)...), d.Ancestors)
+	own, sourcePins := wanted[snap.Repo], d.Pins
+	delete(wanted, snap.Repo)
+	d.Pins, err = f.secure(ctx, holder, wanted, sourcePins, snap.Repo)
+	if err == nil && len(own.Keys) > 0 {
+		if d.own, err = (pinner{Service: f.Service, owner: f.parent, fork: holder, source: snap}).pin(ctx, own); err == nil {
+			d.Pins = append(d.Pins, d.own.Membership)
+		}
+	}
+	if err == nil && len(wanted) > 0 {
+		d.copies, err = f.doWithout(ctx, d.Fork, child, wal.FileSet{Keys: wanted.keys()})
+	}
+	if err != nil {
+		f.withdraw(ctx, d.Pins...)
+	}
+	return d, err
+}
+
+// prepare returns a fork of the snapshot, with the parent's memberships.
+func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork, error) {
+	if len(snap.Ancestors) >= wal.MaxAncestors {
+		return nil, ErrTooManyAncestors
+	}
+	if !f.checkpointed && snap.Refs.Changes() > fewChanges+changesPerEntry*int(snap.Position-snap.Base) {
+		f.checkpointed = true
+		return nil, cmp.Or(f.checkpointParent(ctx, snap), errOvertaken)
+	}
+	if safe, err := f.isSafe(ctx, snap); err != nil {
+		return nil, err
+	} else if !safe {
+		return nil, cmp.Or(f.Guard(ctx, snap.Repo), errOvertaken)
+	}
+	fork := &wal.Fork{
+		Ancestors: snap.Lineage(), Pins: snap.Pins, Packs: snap.PacksToFork(), Derived: snap.Derived,
+		Tables: snap.Tables, Changes: snap.Refs.EncodeChanges(), Version: snap.Version(snap.Position),
+		RefCount: snap.RefCount, BranchesAndTags: snap.BranchesAndTags, DefaultBranch: snap.DefaultBranch,
+		Settings: wal.Settings{DefaultBranch: snap.DefaultBranch, ExternalLFS: snap.Settings.ExternalLFS},
+	}
+	if lfs := snap.LFS; len(lfs.Tables)+len(lfs.Recent) == 0 && !lfs.Partial {
+		for i := range fork.Ancestors {
+			fork.Ancestors[i].Copied = true
+		}
+	}
+	return fork, nil
+}
+
+// checkpointParent returns once the parent's replica starts from a later checkpoint than the snapshot's.
+func (f *forker) checkpointParent(ctx context.Context, snap *replica.Snapshot) error {
+	if snap.Head.Index.Checkpoint.Position <= snap.Base {
+		if err := f.awaitCheckpoint(ctx, snap.Repo, snap.Base); err != nil {
+			return err
+		}
+	}
+	rebased, err := f.parent.Replica.AwaitBase(ctx, snap.Base+1)
+	if err == nil {
+		rebased.Release()
+	}
+	return err
+}
+
+// doWithout takes from a fork the files that could not be pinned, and returns the keys of those that it has copied.
+func (f *forker) doWithout(ctx context.Context, fork *wal.Fork, child *wal.State, unpinned wal.FileSet) (copies []string, _ error) {
+	for _, d := range fork.Derived {
+		if unpinned.Has(d.Link.Key) {
+			fork.Derived = slices.DeleteFunc(slices.Clone(fork.Derived), func(other wal.Derived) bool { return other.Kind == d.Kind })
+		}
+	}
+	for _, segment := range fork.Past {
+		if unpinned.Has(segment.Link.Key) {
+			fork.Past = fork.Past.After(segment.Last)
+		}
+	}
+	switch {
+	case !slices.ContainsFunc(keysOf(fork), unpinned.Has):
+		return nil, nil
+	case f.deleted == 0:
+		return nil, errOvertaken // A living parent makes its own copies.
+	}
+	// The deleted repository may have been forgotten since the snapshot, and its pins released.
+	err := f.parent.Confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
+		if _, found := snap.FindDeleted(f.deleted); !found {
+			return ErrNotRecoverable
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f.copyForUndelete(ctx, fork, child, unpinned.Keys)
+}

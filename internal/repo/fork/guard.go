@@ -1,0 +1,232 @@
+package fork
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
+)
+
+// Guard returns once no other repository's sweep can take a file that a repository needs. It is for
+// [propose.Config.GuardFork]. Unless the repository has been put back by hand, or is of format 4, it only reads.
+func (s *Service) Guard(ctx context.Context, repo wal.Repo) error {
+	j := s.NewJob(repo, attempts, nil)
+	defer j.Close()
+	j.Take = j.Replica.Recent // A log only gives up what it borrows, so any state that has the push will do.
+	return j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
+		j.Take = j.Replica.Confirm
+		safe, err := s.isSafe(ctx, snap)
+		if err == nil && !safe {
+			err = cmp.Or(j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error { return s.makeSafe(ctx, j, snap) }), errOvertaken)
+		}
+		if err != nil || !startsFromEarlierFork(snap) {
+			return err
+		}
+		return j.Checkpoint(ctx)
+	})
+}
+
+// startsFromEarlierFork reports whether a cold start may read the ref tables of a fork that had the name before.
+func startsFromEarlierFork(snap *replica.Snapshot) bool {
+	checkpoint := snap.Head.Index.Checkpoint.Position
+	startsPurged := snap.Deleted < snap.Purged && snap.Purged <= checkpoint
+	return snap.Life == wal.Alive && snap.Forked > 0 && snap.Deleted > 0 && checkpoint < snap.Born && !startsPurged
+}
+
+// isSafe reports whether the pins of a repository keep all that it borrows, for as long as it uses that.
+func (s *Service) isSafe(ctx context.Context, snap *replica.Snapshot) (bool, error) {
+	wanted, err := borrowed(ctx, snap)
+	if err == nil {
+		_, err = s.strikePinned(ctx, wanted, snap.Pins, s.relyOn)
+	}
+	// A push would have moved the log on. So this is only to repeat an answer of format 4, or to spare a client an unknown outcome.
+	if err == nil && snap.Head.Index.Format == wal.Format4 {
+		err = s.strikeHeld(ctx, wanted, snap.Repo)
+		if loss.Is(err) || isDamage(err) {
+			return false, nil
+		}
+	}
+	return len(wanted) == 0, err
+}
+
+// strikePinned removes from wanted what some memberships keep, and returns those that keep any. Read tells what a pin has.
+func (s *Service) strikePinned(ctx context.Context, wanted usage, pins []wal.Membership,
+	read func(context.Context, wal.PinName) (wal.FileSet, error),
+) (useful []wal.Membership, _ error) {
+	for _, m := range pins {
+		before := len(wanted[m.Pin.Owner].Keys)
+		if before == 0 {
+			continue
+		}
+		// Both are read after the push was logged, so they need no order.
+		var kept wal.FileSet
+		done := make(chan error, 1)
+		go func() {
+			var err error
+			kept, err = read(ctx, m.Pin)
+			done <- err
+		}()
+		enrolled, err := s.isEnrolled(ctx, m)
+		if err := cmp.Or(<-done, err); err != nil {
+			return nil, err
+		}
+		if enrolled {
+			wanted.strike(m.Pin.Owner, kept)
+		}
+		if len(wanted[m.Pin.Owner].Keys) < before {
+			useful = append(useful, m)
+		}
+	}
+	return useful, nil
+}
+
+// makeSafe pins again what can still be pinned, and copies the rest.
+func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snapshot) error {
+	wanted, err := borrowed(ctx, snap)
+	if err != nil {
+		return err
+	}
+	pins, err := s.strikePinned(ctx, wanted, snap.Pins, s.relyOn)
+	if err != nil || len(wanted) == 0 {
+		return err
+	}
+	holder := wal.Holder{Repo: snap.Repo, Generation: snap.Generation, Nonce: wal.NewNonce()}
+	joined, err := s.secure(ctx, holder, wanted, snap.Pins, snap.Repo)
+	if err == nil && len(wanted) > 0 {
+		s.Log.Warn("a fork has lost its pin on files of another repository, and is copying them", "repo", snap.Repo, "keys", wanted.keys())
+		var folders []wal.Membership
+		folders, err = s.copyUnpinned(ctx, j, snap, holder, wanted)
+		joined = append(joined, folders...)
+	}
+	if err != nil || len(joined) == 0 {
+		return err
+	}
+	return j.Propose(ctx, snap.State, wal.Entry{Repin: &wal.Repin{Pins: slices.Concat(pins, joined)}})
+}
+
+// copyUnpinned returns memberships for the folders whose LFS objects it has copied. Those only record that the copying is done.
+func (s *Service) copyUnpinned(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, holder wal.Holder, unpinned usage) (folders []wal.Membership, _ error) {
+	c := copier{Job: j, state: snap.State, unpinned: unpinned.keys()}
+	if err := c.replacePacks(ctx, snap); err != nil {
+		return nil, err
+	}
+	if lineage := c.state.Lineage(); c.lacksLFS(lineage) {
+		keys, err := c.CopyUnpinnedLFS(ctx, lineage, c.state, c.unpinned)
+		if err == nil {
+			err = c.ReplaceLFS(ctx, c.state, keys)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for owner, files := range unpinned {
+		files.Keys = slices.DeleteFunc(slices.Clone(files.Keys), func(key string) bool { return !wal.IsFolder(key) })
+		if len(files.Keys) == 0 {
+			continue
+		}
+		// It has no digest, since nothing else may share it.
+		p := pin{name: wal.PinName{Owner: owner, ID: fmt.Sprintf("%016x-%s", 0, wal.NewNonce())}, Pin: wal.Pin{Files: files}}
+		m := wal.Membership{Pin: p.name, Fork: holder}
+		if err := errors.Join(s.swap(ctx, &p, wal.PinLive), s.enrol(ctx, m)); err != nil {
+			return nil, err
+		}
+		folders = append(folders, m)
+	}
+	return folders, c.replaceTables(ctx)
+}
+
+// secure gives a fork memberships for as many of the wanted files as it can, and removes those from wanted.
+// It joins the pins of the repository that uses them now. What those lack, only its owner's log can show to be safe.
+func (s *Service) secure(ctx context.Context, fork wal.Holder, wanted usage, usersPins []wal.Membership, user wal.Repo) (joined []wal.Membership, _ error) {
+	for _, theirs := range usersPins {
+		owner, m := theirs.Pin.Owner, wal.Membership{Pin: theirs.Pin, Fork: fork}
+		before := len(wanted[owner].Keys)
+		if before == 0 || slices.Contains(joined, m) {
+			continue
+		}
+		kept, err := s.join(ctx, m)
+		if err != nil {
+			return append(joined, m), err
+		}
+		wanted.strike(owner, kept)
+		if len(wanted[owner].Keys) < before {
+			joined = append(joined, m)
+		} else {
+			s.withdraw(ctx, m)
+		}
+	}
+	for _, owner := range slices.Sorted(maps.Keys(wanted)) {
+		m, kept, err := s.pinAnew(ctx, pinner{Service: s, fork: fork, heldFor: user}, owner, wanted[owner])
+		if err != nil {
+			return joined, err
+		}
+		if len(kept.Keys) > 0 {
+			wanted.strike(owner, kept)
+			joined = append(joined, m)
+		}
+	}
+	return joined, nil
+}
+
+// pinAnew pins those of an owner's files that it still uses, or holds. If its log is damaged, that is none.
+func (s *Service) pinAnew(ctx context.Context, p pinner, owner wal.Repo, want wal.FileSet) (m wal.Membership, kept wal.FileSet, _ error) {
+	p.owner = s.NewJob(owner, jobs.BackgroundAttempts, nil)
+	defer p.owner.Close()
+	p.fork.Nonce = wal.NewNonce() // It may have been enrolled in the same pin, and withdrawn.
+	err := p.owner.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
+		safe, doubtful, err := p.safe(ctx, snap, want)
+		if err != nil {
+			return err
+		}
+		gone, err := s.goneOf(ctx, doubtful)
+		if kept = safe.Without(wal.FileSet{Keys: gone}); err != nil || len(kept.Keys) == 0 {
+			return err
+		}
+		joined, err := p.pin(ctx, kept)
+		m = joined.Membership
+		return err
+	})
+	if loss.Is(err) || isDamage(err) {
+		return m, wal.FileSet{}, nil
+	}
+	return m, kept, err
+}
+
+// Unpinned returns the files of other repositories that the job's needs, and that their sweeps would not keep for it. It writes nothing.
+func (s *Service) Unpinned(ctx context.Context, j *jobs.Job, snap *replica.Snapshot) ([]string, error) {
+	unpinned, err := s.unpinned(ctx, snap)
+	if err != nil || len(unpinned) == 0 {
+		return nil, err
+	}
+	// Some may have been given up, and released, since the snapshot.
+	err = j.Confirmed(ctx, func(ctx context.Context, now *replica.Snapshot) (err error) {
+		unpinned, err = s.unpinned(ctx, now)
+		return err
+	})
+	return unpinned, err
+}
+
+func (s *Service) unpinned(ctx context.Context, snap *replica.Snapshot) ([]string, error) {
+	wanted, err := borrowed(ctx, snap)
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.strikePinned(ctx, wanted, snap.Pins, func(ctx context.Context, name wal.PinName) (wal.FileSet, error) {
+		p, err := s.readPin(ctx, name)
+		if isDamage(err) {
+			err = nil
+		}
+		return p.vouched(), err
+	})
+	if err == nil && len(snap.Pins) == 0 {
+		err = s.strikeHeld(ctx, wanted, snap.Repo)
+	}
+	return wanted.keys(), err
+}

@@ -1,0 +1,97 @@
+package fork
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
+)
+
+// A usage is files of several repositories, by owner.
+type usage map[wal.Repo]wal.FileSet
+
+// usageOf divides keys by owner. Ancestors are those whose LFS objects are meant.
+func usageOf(keys []string, ancestors []wal.Ancestor) usage {
+	u := usage{}
+	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
+	for len(keys) > 0 {
+		owner := wal.OwnerOf(keys[0])
+		prefix, n := owner.DataPrefix(), 1
+		for n < len(keys) && strings.HasPrefix(keys[n], prefix) {
+			n++
+		}
+		files := wal.FileSet{Keys: keys[:n:n]}
+		for _, a := range ancestors {
+			if a.Repo == owner && !a.Copied {
+				files.LFSBefore = max(files.LFSBefore, a.Through+1)
+			}
+		}
+		u[owner], keys = files, keys[n:]
+	}
+	return u
+}
+
+// strike removes what a set of an owner's files has.
+func (u usage) strike(owner wal.Repo, kept wal.FileSet) {
+	u[owner] = u[owner].Without(kept)
+	if len(u[owner].Keys) == 0 {
+		delete(u, owner)
+	}
+}
+
+// keys is sorted.
+func (u usage) keys() (keys []string) {
+	for _, files := range u {
+		keys = append(keys, files.Keys...)
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// keysOf returns, sorted, the files that a fork begins with, but for derived ones.
+func keysOf(fork *wal.Fork) []string {
+	return wal.SharedKeys(fork.Packs, slices.Concat(fork.Tables, fork.Past.Links()), fork.Ancestors)
+}
+
+// replaysFork reports whether a cold start replays the last fork, and so reads its tables.
+func replaysFork(snap *replica.Snapshot) bool {
+	return snap.Forked > snap.Head.Index.Checkpoint.Position
+}
+
+// used returns the files that a log may ever read again, of those that can be shared. Retained positions need no
+// others, and its deleted repositories count. That is not all if a cold start replays a fork that has been deleted.
+func used(ctx context.Context, snap *replica.Snapshot) (usage, error) {
+	checkpoint := snap.Head.Index.Checkpoint
+	m, err := checkpoint.Manifest(ctx, snap.ReadFile)
+	if err != nil {
+		return nil, err
+	}
+	links := slices.Concat(checkpoint.Links(m), snap.KeptPast())
+	if replaysFork(snap) {
+		links = append(links, snap.Tables...)
+	}
+	lineage := jobs.KeptLineage(snap.State)
+	return usageOf(append(wal.SharedKeys(snap.KeptPacks(), links, lineage), wal.DerivedKeys(snap.KeptDerived())...), lineage), nil
+}
+
+// borrowed returns the files of other repositories without which a living one cannot be read.
+func borrowed(ctx context.Context, snap *replica.Snapshot) (usage, error) {
+	if snap.Life != wal.Alive || len(snap.Ancestors) == 0 {
+		return nil, nil
+	}
+	tables := snap.Tables
+	if !replaysFork(snap) {
+		m, err := snap.Head.Index.Checkpoint.Manifest(ctx, snap.ReadFile)
+		if err != nil {
+			return nil, err
+		}
+		tables = m.Tables
+	}
+	lineage := snap.Lineage()
+	u := usageOf(wal.SharedKeys(snap.Packs, tables, lineage), lineage)
+	delete(u, snap.Repo)
+	return u, nil
+}
