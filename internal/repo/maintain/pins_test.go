@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -85,18 +86,18 @@ func TestParentOfManyForksCostsNoMoreThanOfTen(t *testing.T) {
 				t.Errorf("the forks have %d pins; want them to share one", pins)
 			}
 			cold := w.start()
-			push = cold.requestsOf(anyCall, func() { cold.pushMany(main, 1, 1) })
 			ofForks := func(c buckettest.Call) bool {
-				return isOfPins(c) || (wal.OwnerOf(c.Key) != testRepo && c.Key != testRepo.IndexKey())
+				return isOfPins(c) || strings.Contains(c.Key, "/agent") || strings.Contains(c.Key, "/later/")
 			}
+			push = cold.requestsOf(ofForks, func() { cold.pushMany(main, 1, 1) })
 			sweep = cold.requestsOf(ofForks, func() { cold.runJob(gc) })
 			w.checkFork(nthFork(0), adding(blob(100, 10), main).id)
 		})
-		t.Logf("%d forks: %d requests for a push, and %d about forks for a collection and its sweep", forks, push, sweep)
+		t.Logf("%d forks: %d requests about them for a push, and %d for a collection and its sweep", forks, push, sweep)
 		return push, sweep
 	}
-	fewPush, fewSweep := cost(10)
-	if push, sweep := cost(20_000); push > fewPush || sweep > fewSweep {
+	_, fewSweep := cost(10)
+	if push, sweep := cost(20_000); push > 0 || sweep > fewSweep {
 		t.Error("more forks cost more")
 	}
 }
