@@ -57,4 +57,5 @@ They do share those swaps. Dropping a second read of the index gained a tenth. W
 
 - `git.CompareTrees` pairs the entries of two trees, for browsing, ingest, landing and repacking, which each did so by themselves. A fetch keeps its own, which compares with several parents at once.
 - `walk.Queue` replaces three heaps of commits. A fetch's stays, since it also queues places.
-- The benchmark's next worst are a first fork and an undelete, at 0.85 s; `verify` of the wide tree, at 2.3 to 2.7 times `git fsck`, of which half checks derived files; and the 27 ms that the program takes to start, of which 10 load the console's lexers.
+- The benchmark's next worst are an undelete that follows its deletion at once, which waits for a checkpoint and takes 0.95 s and 10 swaps; `verify` of the wide tree, at 2.3 to 2.7 times `git fsck`, of which half checks derived files; and the 27 ms that the program takes to start, of which 10 load the console's lexers.
+- On Go's history, 40 random comparisons and `~N`, a diff of 2,732 files with 241 renames, and the whole tree all agreed with Git's.
