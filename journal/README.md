@@ -94,6 +94,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Stored packs: an index that rides along, and the depth rule](decisions/pack-format.md)
 1. [What a push is shown](decisions/push-listing.md)
 1. [An overloaded server refuses pushes at once, by a window](decisions/push-window.md)
+1. [Reading a repository that has had a day of pushes](decisions/reading-a-day.md)
 1. [Ref tables: our own small format, not pebble's sstable](decisions/ref-tables.md)
 1. [Making each route keep to flow control](decisions/route-costs.md)
 1. [Shallow clones for little more than their SHA-1](decisions/sending-less.md) (replaced)
@@ -295,7 +296,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
-1. [A cache that cannot hold the indexes in use refuses requests](bugs/open/cache-smaller-than-an-index.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
@@ -529,6 +529,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An overloaded server answered the API in plain text, and the commands blamed `--server`](bugs/fixed/busy-is-not-json.md)
 1. [A page of another file's records passed in the cache](bugs/fixed/cache-crc-of-a-clients-records.md)
 1. [Damage that came and went stayed in the cache, and no repair found it](bugs/fixed/cache-keeps-passing-damage.md)
+1. [A cache that cannot hold the indexes in use refuses requests](bugs/fixed/cache-smaller-than-an-index.md)
 1. [No server started on Ceph](bugs/fixed/ceph-if-match.md)
 1. [The check of a new connection failed on stores that had worked, and hid a refusal](bugs/fixed/check-of-a-connection-misreads-the-store.md)
 1. [An upgraded server with no clients shut the earlier ones out of repositories](bugs/fixed/checkpoint-shuts-out-earlier-build.md)

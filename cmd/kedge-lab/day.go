@@ -12,7 +12,7 @@ import (
 
 type dayCommand struct {
 	Subject     subjectFlags  `embed:""`
-	Pushes      uint          `default:"7000000" help:"Pushes to short-lived branches. Each takes about 2 KB in the bucket, and as much in --dir."`
+	Pushes      uint          `default:"7000000" help:"Pushes to short-lived branches. Each takes about 4 KB in the bucket, until it is swept."`
 	MainCommits uint          `default:"2000" help:"Commits that the default branch gets among them."`
 	Settle      time.Duration `default:"60s" help:"How long upkeep has afterwards."`
 	Rounds      int           `default:"3" help:"How often to measure each."`
@@ -26,12 +26,12 @@ func (*dayCommand) Help() string {
 }
 
 func (c *dayCommand) Run(ctx context.Context) error {
-	const memoryBytes = 8 << 30
+	const memoryBytes, cacheBytes = 8 << 30, 3 << 30
 	return c.Subject.each(ctx, func(s bench.Subject) error {
 		if err := s.Cluster.SetTier(ctx, "none"); err != nil {
 			return err
 		}
-		d := day.Day{Pushes: int64(c.Pushes), MainCommits: int64(c.MainCommits), MemoryBytes: memoryBytes, Settle: c.Settle}
+		d := day.Day{Pushes: int64(c.Pushes), MainCommits: int64(c.MainCommits), MemoryBytes: memoryBytes, CacheBytes: cacheBytes, Settle: c.Settle}
 		if err := d.Build(ctx, s); err != nil {
 			return err
 		}

@@ -75,8 +75,8 @@ type serveCommand struct {
 
 	Memory byteSize `placeholder:"SIZE" help:"Memory that the server keeps within, such as 4GiB. Default: half of the container's or the machine's."`
 	// CacheLimit leaves the rest of the disk to others. The gain was not measured. It is off because only the operator
-	// knows what else needs the disk, and too small a cache can refuse requests. Set it if the disk is shared. See
-	// journal/bugs/open/cache-smaller-than-an-index.md for that risk.
+	// knows what else needs the disk, and too small a cache makes requests slow. Set it if the disk is shared. See
+	// journal/bugs/fixed/cache-smaller-than-an-index.md for how slow.
 	CacheLimit  byteSize      `placeholder:"SIZE" help:"Most disk for replicas and temporary files, such as 200GiB. A push of an eighth of it always fits. Default: all there is."`
 	IdleAfter   time.Duration `default:"10m" help:"Drop the replica of a repository that nobody has used for this long."`
 	DirectReads int           `default:"660" help:"How often in a second all servers together may read one repository's index for themselves. Beyond its share, a server asks a peer to read for it."`

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	pageEvents = "1000"
+	pageEvents = 1000
 	// followWait is shorter than a proxy's usual idle timeout.
 	followWait = "25s"
 )
@@ -61,7 +61,7 @@ type eventReader struct {
 // skipToLatest moves to just before the last Limit events.
 func (f *eventReader) skipToLatest(ctx context.Context) error {
 	seen := 0
-	for event, err := range f.remote.newestFirst(ctx, f.Repo, f.Ref) {
+	for event, err := range f.remote.newestFirst(ctx, f.Repo, f.Ref, f.Limit) {
 		if err != nil {
 			return err
 		}
@@ -76,7 +76,7 @@ func (f *eventReader) skipToLatest(ctx context.Context) error {
 
 func (f *eventReader) read(ctx context.Context) error {
 	for {
-		query := url.Values{"ref": {f.Ref}, "limit": {pageEvents}}
+		query := url.Values{"ref": {f.Ref}, "limit": {fmt.Sprint(pageEvents)}}
 		if f.after > 0 {
 			query.Set("after", fmt.Sprint(f.after))
 		}
@@ -103,10 +103,10 @@ func (f *eventReader) read(ctx context.Context) error {
 	}
 }
 
-// newestFirst yields the retained events that concern a ref, and stops after an error.
-func (r *Remote) newestFirst(ctx context.Context, repo wal.Repo, ref string) iter.Seq2[browse.Event, error] {
+// newestFirst yields the retained events that concern a ref, and stops after an error. It asks for as many at a time as are expected to do.
+func (r *Remote) newestFirst(ctx context.Context, repo wal.Repo, ref string, expected int) iter.Seq2[browse.Event, error] {
 	return func(yield func(browse.Event, error) bool) {
-		query := url.Values{"ref": {ref}, "order": {"desc"}}
+		query := url.Values{"ref": {ref}, "order": {"desc"}, "limit": {fmt.Sprint(min(expected, pageEvents))}}
 		for page := (api.Events{More: true}); page.More; query.Set("before", fmt.Sprint(page.Cursor)) {
 			var err error
 			if page, err = r.Events(ctx, string(repo), query); err != nil {

@@ -64,7 +64,7 @@ func (r *Remote) valueAt(ctx context.Context, repo wal.Repo, ref string, at wal.
 
 // lastLost returns the value that the latest force-push or deletion took from a ref.
 func (r *Remote) lastLost(ctx context.Context, repo wal.Repo, ref string) (git.ID, wal.Position, error) {
-	for event, err := range r.newestFirst(ctx, repo, ref) {
+	for event, err := range r.newestFirst(ctx, repo, ref, pageEvents/10) {
 		if err != nil {
 			return git.ID{}, 0, err
 		}

@@ -77,6 +77,9 @@ func (s *Store) openPart(whole bucket.Link, blockBytes int64, part bucket.Link) 
 	}, nil
 }
 
+// Size returns that of the linked bytes.
+func (f *File) Size() int64 { return f.link.Size }
+
 // Release ends the use of the file, and of all that was viewed or mapped.
 func (f *File) Release() { f.local.Release() }
 
@@ -107,6 +110,15 @@ func (f *File) blocksOf(start, end int64) (first, stop int) {
 
 // Has reports whether the block that holds an offset is here, or was left by an earlier run.
 func (f *File) Has(offset int64) bool { return f.local.MayHave(int(offset / f.blockBytes)) }
+
+// DropUnused forgets the blocks within a range that are not pinned, and have been read in one burst at most.
+func (f *File) DropUnused(start, end int64) {
+	for i := int((start + f.blockBytes - 1) / f.blockBytes); i < int(end/f.blockBytes); i++ {
+		if !f.local.IsInUse(i) {
+			f.local.Drop(i)
+		}
+	}
+}
 
 // MissingBytes returns about how much of the file is not here.
 func (f *File) MissingBytes() (bytes int64) {
@@ -160,6 +172,15 @@ func (s *Store) Warm(ctx context.Context, f *File, start, end int64) error {
 
 // ReadAt fills dst from an offset.
 func (f *File) ReadAt(ctx context.Context, dst []byte, offset int64) error {
+	return f.read(ctx, dst, offset, f.local.Copy)
+}
+
+// ReadChecked is ReadAt for a few bytes, and gives only right ones.
+func (f *File) ReadChecked(ctx context.Context, dst []byte, offset int64) error {
+	return f.read(ctx, dst, offset, f.local.CopyChecked)
+}
+
+func (f *File) read(ctx context.Context, dst []byte, offset int64, take func(dst []byte, i int, offset int64) bool) error {
 	first, stop := f.blocksOf(offset, offset+int64(len(dst)))
 	part := func(i int) (into []byte, from int64) {
 		start := int64(i) * f.blockBytes
@@ -168,7 +189,7 @@ func (f *File) ReadAt(ctx context.Context, dst []byte, offset int64) error {
 	}
 	copyBlock := func(i int) bool {
 		into, from := part(i)
-		return f.local.Copy(into, i, from)
+		return take(into, i, from)
 	}
 	for ; first < stop && copyBlock(first); first++ {
 		f.reached(first)
@@ -219,6 +240,9 @@ func (f *File) Hold(ctx context.Context, start, end int64) (release func(), err 
 	}
 	return release, nil
 }
+
+// Pinned is View for a range that has been viewed. It is nil for any other.
+func (f *File) Pinned(start, end int64) []byte { return f.local.View(start, end) }
 
 // View returns a range in place. Its blocks are never evicted while the file is open.
 func (f *File) View(ctx context.Context, start, end int64) ([]byte, error) {

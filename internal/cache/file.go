@@ -89,6 +89,13 @@ func (f *File) Has(i int) bool { return f.blocks[i].state.Load() >= cached }
 // IsPinned reports whether block i is here to stay.
 func (f *File) IsPinned(i int) bool { return f.blocks[i].state.Load() == pinned }
 
+// IsInUse reports whether block i is held, or has been read in more than one tick.
+func (f *File) IsInUse(i int) bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.blocks[i].holds > 0 || f.blocks[i].ticksRead.Load() > 1
+}
+
 // Copy fills dst from an offset within block i. It fails if that is not here, or the disk fails.
 func (f *File) Copy(dst []byte, i int, offset int64) bool {
 	f.mu.RLock()

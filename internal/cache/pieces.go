@@ -29,6 +29,18 @@ func (f *File) IsAsPut(part []byte, offset int64) bool {
 	return f.View(offset, offset+int64(len(part))) != nil && f.matches(part, int(offset))
 }
 
+// CopyChecked is [File.Copy] with a [Check]. A block that fails it is dropped, unless it is pinned.
+func (f *File) CopyChecked(dst []byte, i int, offset int64) bool {
+	if !f.Copy(dst, i, offset) {
+		return false
+	}
+	if f.matches(dst, int(f.start(i)+offset)) {
+		return true
+	}
+	f.Drop(i)
+	return false
+}
+
 func (f *File) matches(part []byte, offset int) bool {
 	var buffer [pieceBytes]byte
 	for len(part) > 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -33,7 +34,7 @@ func (r *Replica) Preload() bool { return r.log.preload() }
 func (f *follower) preload() bool {
 	if v := f.present(); v != nil {
 		defer v.release()
-		f.startOpening(v.packs)
+		f.startOpening(v.packs.young(pack.YoungBytes))
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -100,7 +101,7 @@ func (f *follower) advanceOnceLocked() error {
 		return nil
 	}
 	var from *wal.State
-	b := builder{Files: f.Files}
+	b := builder{Files: f.Files, isCold: f.current == nil}
 	if f.current != nil {
 		defer f.current.retain().release()
 		from = f.current.state

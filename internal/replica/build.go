@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
@@ -25,6 +26,8 @@ type builder struct {
 	*Files
 	// tables need not be read again. The caller keeps them open.
 	tables []*localTable
+	// isCold says that the replica has no state, so a request is waiting for one.
+	isCold bool
 }
 
 // A step is a new state and what came with it.
@@ -87,7 +90,7 @@ func (b builder) restore(ctx context.Context, next *step) error {
 			return err
 		})
 	}
-	if len(manifest.Facts.Packs) > maxOpenings {
+	if len(manifest.Facts.Packs) > pack.MaxOpenings {
 		group.Go(func() error {
 			b.readYoungPacks(ctx, next, manifest.Facts.Packs)
 			return nil
@@ -186,23 +189,9 @@ func (b builder) loadTables(ctx context.Context, links []bucket.Link) ([]*localT
 			tables[i].retain()
 			continue
 		}
-		group.Go(func() error {
-			file, err := b.loadTable(ctx, link)
-			if err != nil {
-				return err
-			}
-			tables[i] = &localTable{wholeFile: file, name: link.Name()}
-			var check func([]byte, int) bool
-			if file.checker != nil {
-				check = file.checker()
-			}
-			tables[i].table, err = refs.OpenCheckedTable(file.data, check)
-			if err != nil {
-				tables[i].forget()
-				return err
-			}
-			tables[i].table.Repair = file.repair
-			return nil
+		group.Go(func() (err error) {
+			tables[i], err = b.openTable(ctx, link, b.isCold)
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -43,6 +43,7 @@ type derivedFiles struct {
 	mu    sync.Mutex
 	named []wal.Derived
 	byKey map[string]localDerived
+	trunk trunkFiles
 	// toldUnprepared is when OnUnprepared was last called.
 	toldUnprepared time.Time
 }
@@ -76,6 +77,9 @@ func (s *Snapshot) ReadDerived(ctx context.Context, d wal.Derived) (DerivedFile,
 
 // FailedToRead reports whether the last [Snapshot.ReadDerived] of a file found it missing or damaged.
 func (s *Snapshot) FailedToRead(d wal.Derived) bool {
+	if d.Kind == wal.KindTrunk {
+		return s.trunkPacks([]wal.Derived{d})[0].stored.swept.Load()
+	}
 	files := &s.replica.log.derived
 	files.mu.Lock()
 	defer files.mu.Unlock()
@@ -146,7 +150,7 @@ func (d *derivedFiles) load(ctx context.Context, files *Files, link bucket.Link)
 
 	// A failure of storage says nothing of the file.
 	lasts := err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) || errors.Is(err, ErrNoRoom)
-	if local, known := d.byKey[link.Key]; (known && local.err == nil) || !lasts || !d.namesLocked(link.Key) {
+	if local, known := d.byKey[link.Key]; (known && local.err == nil) || !lasts || !names(d.named, link.Key) {
 		return file, err
 	}
 	if d.byKey == nil {
@@ -162,17 +166,18 @@ func (d *derivedFiles) load(ctx context.Context, files *Files, link bucket.Link)
 	return file, nil
 }
 
-func (d *derivedFiles) namesLocked(key string) bool {
-	return slices.ContainsFunc(d.named, func(named wal.Derived) bool { return named.Link.Key == key })
+func names(files []wal.Derived, key string) bool {
+	return slices.ContainsFunc(files, func(d wal.Derived) bool { return d.Link.Key == key })
 }
 
 // keepOnly lets go of the files that the state no longer names.
 func (d *derivedFiles) keepOnly(named []wal.Derived) {
+	d.trunk.keepOnly(named)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.named = named
 	for key, local := range d.byKey {
-		if d.namesLocked(key) {
+		if names(named, key) {
 			continue
 		}
 		delete(d.byKey, key)

@@ -38,6 +38,8 @@ type Files struct {
 	tasks *tasks.Group
 	// busy says that other servers are reading the same files at about the same time.
 	busy atomic.Bool
+	// readsWholeTables says that a table which was read on demand has failed.
+	readsWholeTables atomic.Bool
 	// heapBytes is the replica's part of [Set.heapBytes], but for folded packs.
 	heapBytes atomic.Int64
 	// receiptBytes is the [wal.State.ReceiptBytes] of its read state, or of the one that is being built.
@@ -132,7 +134,7 @@ func (f *Files) Lacks(ctx context.Context, key string) bool {
 
 // openStored opens a large file as its readers will. Tail is the end of its content.
 func (f *Files) openStored(link bucket.Link, tail []byte) (*blocks.File, error) {
-	if wal.KindOf(link.Key) == wal.KindPack {
+	if kind := wal.KindOf(link.Key); kind == wal.KindPack || kind == wal.KindTrunk {
 		return f.openPack(link, tail)
 	}
 	return f.set.blocks.Open(link, nil, f.isShared)

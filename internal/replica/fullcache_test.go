@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -44,11 +44,13 @@ func readThroughTooSmallACache(t *testing.T) (err error) {
 }
 
 func TestCacheThatIsTooSmallIsNamed(t *testing.T) {
-	if err := readThroughTooSmallACache(t); err != nil && !strings.Contains(replica.Explain(err), "--cache-limit") {
-		t.Errorf("for %v, the client is told: %s", err, replica.Explain(err))
+	if told := replica.Explain(cache.ErrFull); !strings.Contains(told, "--cache-limit") {
+		t.Errorf("the client is told: %s", told)
 	}
 }
 
 func TestCacheThatIsTooSmallCostsOnlyTime(t *testing.T) {
-	knownbug.Shows(t, "cache-smaller-than-an-index", readThroughTooSmallACache(t))
+	if err := readThroughTooSmallACache(t); err != nil {
+		t.Error(err)
+	}
 }

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxOpenings bounds the tails that a cold replica reads at once.
-	maxOpenings = 32
 	// The folded packs of all replicas may take one part in foldedShare of the memory for small files.
 	// That is up to a minute of the reference load.
 	foldedShare = 3
@@ -184,9 +182,20 @@ func (l packList) hasLostPacks() bool {
 	return slices.ContainsFunc(l.stored, func(p *localPack) bool { return p.stored.unlisted.Load() })
 }
 
-// unopened returns the packs whose tails nobody has begun to read. The caller must open and release them.
-func (l packList) unopened() (packs []*localPack) {
-	for _, p := range l.stored {
+// young returns the newest stored packs that make up some bytes, large blobs not counted.
+func (l packList) young(bytes int64) []*localPack {
+	first := len(l.stored)
+	for ; first > 0 && bytes > 0; first-- {
+		if p := l.stored[first-1].stored; !p.LargeBlobs {
+			bytes -= p.Link.Size
+		}
+	}
+	return l.stored[first:]
+}
+
+// unopened returns those of some packs whose tails nobody has begun to read. The caller must open and release them.
+func unopened(among []*localPack) (packs []*localPack) {
+	for _, p := range among {
 		if !p.file.IsOpen() && !p.opening.Swap(true) {
 			p.retain()
 			packs = append(packs, p)
@@ -198,7 +207,7 @@ func (l packList) unopened() (packs []*localPack) {
 // openAll reads the tails of some packs side by side.
 func openAll(ctx context.Context, packs []*localPack) error {
 	var group errgroup.Group
-	group.SetLimit(maxOpenings)
+	group.SetLimit(pack.MaxOpenings)
 	for _, p := range packs {
 		if !p.file.IsOpen() {
 			group.Go(func() error { return p.file.Open(ctx) })
@@ -207,9 +216,9 @@ func openAll(ctx context.Context, packs []*localPack) error {
 	return group.Wait()
 }
 
-// startOpening has the tails of a list's packs read at once, since a lookup would read them one by one.
-func (f *follower) startOpening(l packList) {
-	packs := l.unopened()
+// startOpening has the tails of some packs read in the background.
+func (f *follower) startOpening(among []*localPack) {
+	packs := unopened(among)
 	if len(packs) == 0 {
 		return
 	}

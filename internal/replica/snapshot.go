@@ -116,14 +116,18 @@ func (s *Snapshot) Copyable(ctx context.Context) *pack.Set {
 }
 
 func (s *Snapshot) objects(ctx context.Context, set *pack.Set, again func(later *Snapshot) (*pack.Set, error)) *pack.Set {
-	s.replica.log.startOpening(s.current.packs)
-	return set.For(ctx, func() (*pack.Set, error) {
+	s.replica.log.startOpening(s.current.packs.young(pack.YoungBytes))
+	objects := set.For(ctx, func() (*pack.Set, error) {
 		later, err := s.successor(ctx)
 		if err != nil {
 			return nil, err
 		}
 		return again(later)
 	})
+	if set != s.current.packs.all {
+		return objects
+	}
+	return s.preferringTrunk(ctx, objects)
 }
 
 // successor returns a snapshot that was taken after one of s's packs was replaced. It lasts as long as s.
@@ -215,7 +219,7 @@ func (s *Snapshot) WithDeleted(ctx context.Context, i int, fn func([]*pack.File,
 	if err != nil {
 		return err
 	}
-	tables, err := builder{s.replica.Files, nil}.loadTables(ctx, s.DeletedRefs[i].Tables)
+	tables, err := builder{Files: s.replica.Files}.loadTables(ctx, s.DeletedRefs[i].Tables)
 	if err != nil {
 		return err
 	}

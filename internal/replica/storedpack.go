@@ -26,6 +26,8 @@ const (
 	readGrace  = 8 * time.Second
 	// Whoever needs a small object from a pack of up to youngPackBytes will soon need others, so all of it is read.
 	youngPackBytes = 32 << 20
+	// The indexes of larger packs are pinned only within one part in pinnedShare of the cache.
+	pinnedShare = 4
 )
 
 // ended makes a read fail at once unless its blocks are here.
@@ -39,10 +41,13 @@ var ended = func() context.Context {
 type storedPack struct {
 	files *Files
 	*wal.Pack
+	// isDerived says that other packs have its objects, so that if the bucket has damaged it, it is as good as swept.
+	isDerived bool
 	// since is when the replica learnt of it.
 	since time.Time
-	// warmingResumes belongs to [Replica.warm].
+	// These belong to [warmer.warm].
 	warmingResumes time.Time
+	thinned        bool
 	// unlisted says that the replica's state no longer names the pack, and swept that the bucket then lacked it.
 	unlisted, swept atomic.Bool
 	prefetched      atomic.Bool
@@ -121,22 +126,48 @@ func (p *storedPack) View(ctx context.Context, start, end int64) (data []byte, e
 		p.prefetchIfMissing(start)
 	}
 	err = p.read(ctx, start, end, func(ctx context.Context) (err error) {
-		data, err = p.head.View(ctx, start, end)
-		return err
+		if data = p.head.Pinned(start, end); data != nil {
+			return nil
+		}
+		if p.mayPin(end - start) {
+			if data, err = p.head.View(ctx, start, end); !errors.Is(err, cache.ErrFull) {
+				return err
+			}
+		}
+		data = make([]byte, end-start)
+		return p.head.ReadChecked(ctx, data, start)
 	})
 	return data, err
 }
 
+// mayPin reports whether more of the index may be kept from eviction. The indexes of a day's pushes can be larger than the cache.
+func (p *storedPack) mayPin(bytes int64) bool {
+	disk := p.files.set.config.Cache
+	return p.Link.Size <= youngPackBytes || disk.PinnedUsage()+bytes <= disk.Room()/pinnedShare
+}
+
 // Keep implements [pack.Source].
 func (p *storedPack) Keep(ctx context.Context, start, end int64) error {
+	if !p.mayPin(end - start) {
+		return nil
+	}
 	p.prefetchIfMissing(start)
-	return p.read(ctx, start, end, func(ctx context.Context) error { return p.head.Keep(ctx, start, end) })
+	err := p.read(ctx, start, end, func(ctx context.Context) error { return p.head.Keep(ctx, start, end) })
+	if errors.Is(err, cache.ErrFull) {
+		return nil
+	}
+	return err
 }
 
 // ReadAt implements [pack.Source].
 func (p *storedPack) ReadAt(ctx context.Context, dst []byte, offset int64) error {
 	p.prefetchIfMissing(offset)
 	return p.read(ctx, offset, offset+int64(len(dst)), func(ctx context.Context) error { return p.head.ReadAt(ctx, dst, offset) })
+}
+
+// ReadChecked implements [pack.Copying].
+func (p *storedPack) ReadChecked(ctx context.Context, dst []byte, offset int64) error {
+	return p.read(ctx, offset, offset+int64(len(dst)), func(ctx context.Context) error { return p.head.ReadChecked(ctx, dst, offset) })
 }
 
 // Prepare implements [pack.Source].
@@ -171,8 +202,10 @@ func (p *storedPack) Repair(ctx context.Context) bool {
 // IsGone implements [pack.Swept].
 func (p *storedPack) IsGone() bool { return p.swept.Load() }
 
-// IsAsPut implements [pack.Checking].
-func (p *storedPack) IsAsPut(part []byte, offset int64) bool { return p.head.IsAsPut(part, offset) }
+// IsAsPut implements [pack.Checking]. What is not pinned was checked by View.
+func (p *storedPack) IsAsPut(part []byte, offset int64) bool {
+	return p.head.Pinned(offset, offset+int64(len(part))) == nil || p.head.IsAsPut(part, offset)
+}
 
 // Found implements [pack.Source].
 func (p *storedPack) Found() { p.prefetch() }
@@ -204,7 +237,8 @@ func (p *storedPack) read(ctx context.Context, start, end int64, try func(contex
 			err = p.files.Judge(ctx, loss.Doubt(err, p.Link, start, end))
 		}
 		// A context can end because another pack was not found, and a read that is cut off fails with that cause.
-		if errors.Is(err, bucket.ErrNotFound) && p.unlisted.Load() && (ctx.Err() == nil || p.swept.Load()) {
+		isGone := errors.Is(err, bucket.ErrNotFound) || (p.isDerived && errors.Is(err, bucket.ErrMismatch))
+		if isGone && p.unlisted.Load() && (ctx.Err() == nil || p.swept.Load()) {
 			p.swept.Store(true)
 			return fmt.Errorf("%w: %s: %w", pack.ErrGone, p.Link.Name(), err)
 		}

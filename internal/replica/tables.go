@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -15,6 +18,76 @@ type localTable struct {
 	wholeFile
 	name  string
 	table *refs.Table
+	// onDemand is nil if the table was loaded whole.
+	onDemand *blocks.File
+}
+
+// A cold replica reads a table of over onDemandTableBytes only as far as it needs to.
+const onDemandTableBytes = 8 << 20
+
+// openTable returns a table that the caller must release. One that fits neither the disk nor the memory is read on demand too.
+func (f *Files) openTable(ctx context.Context, link bucket.Link, isCold bool) (*localTable, error) {
+	if isCold && link.Size > onDemandTableBytes && !f.readsWholeTables.Load() && !f.repo.Reserved() {
+		if t, err := f.openTableOnDemand(link); err == nil {
+			return t, nil
+		}
+	}
+	file, err := f.loadTable(ctx, link)
+	if errors.Is(err, blocks.ErrNoDisk) {
+		return f.openTableOnDemand(link)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t := &localTable{wholeFile: file, name: link.Name()}
+	var check func([]byte, int) bool
+	if file.checker != nil {
+		check = file.checker()
+	}
+	if t.table, err = refs.OpenCheckedTable(file.data, check); err != nil {
+		t.forget()
+		t.release()
+		return nil, err
+	}
+	t.table.Repair = file.repair
+	return t, nil
+}
+
+// openTableOnDemand returns a table to which a read that fails looks like damage. So the replica starts
+// again from the newest checkpoint, and loads its tables whole, which tells what is wrong if anything still is.
+func (f *Files) openTableOnDemand(link bucket.Link) (*localTable, error) {
+	file, err := f.set.blocks.Open(link, nil, f.isShared)
+	if err != nil {
+		return nil, err
+	}
+	checksums := f.inHeap(cache.CheckBytes(int(link.Size)))
+	t := &localTable{name: link.Name(), onDemand: file}
+	t.holding = newHolding(func() {
+		checksums.release()
+		file.Release()
+	})
+	t.table, err = refs.OpenTableAt(int(link.Size), func(dst []byte, offset int) bool {
+		err := file.ReadChecked(f.set.ctx, dst, int64(offset))
+		if err != nil {
+			f.readsWholeTables.Store(true)
+		}
+		return err == nil
+	})
+	if err != nil {
+		t.release()
+		return nil, err
+	}
+	return t, nil
+}
+
+// complete brings the rest of a table here, if there is room. Whoever needs a block will meet any error.
+func (t *localTable) complete(ctx context.Context, disk *cache.Cache) {
+	if t.onDemand == nil {
+		return
+	}
+	if missing := t.onDemand.MissingBytes(); missing > 0 && missing <= disk.Spare() {
+		_, _ = t.onDemand.Map(ctx)
+	}
 }
 
 // forget has a table that is damaged beyond repair read anew by the next who loads it.
@@ -69,7 +142,7 @@ func (f *follower) startRebaseLocked() {
 		)
 		next.manifest, err = checkpoint.Manifest(f.tasks.Context(), f.ReadFile)
 		if err == nil {
-			next.tables, err = builder{f.Files, old.tables}.loadTables(f.tasks.Context(), next.manifest.Tables)
+			next.tables, err = builder{Files: f.Files, tables: old.tables}.loadTables(f.tasks.Context(), next.manifest.Tables)
 		}
 		if err != nil {
 			f.set.config.Log.Debug("cannot load checkpoint", "repo", f.repo, "error", err)

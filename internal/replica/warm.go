@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/pack"
 )
 
 // A replica that is in demand builds a whole copy of its packs, in the background. Requests pay for that step by step,
@@ -24,6 +25,8 @@ const (
 	damagedPause = 10 * time.Minute
 	// Only the first fullCopies servers in a repository's ranking copy its large blobs, which are most of the bytes.
 	fullCopies = 3
+	// Where there is a trunk, the young packs that are copied take about one part in youngShare of the cache.
+	youngShare = 4
 )
 
 // A warmer counts a replica's requests, and takes the steps that they earn.
@@ -54,6 +57,12 @@ func (s *Snapshot) NoteDemand() {
 	}
 }
 
+func (w *warmer) isInDemand() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.requests > demandRequests && time.Since(w.last) < demandGap
+}
+
 // warmIfDue spends the steps that have been earned. Those that find nothing to read are lost.
 func (w *warmer) warmIfDue() {
 	w.mu.Lock()
@@ -78,35 +87,78 @@ func (w *warmer) warm(steps int) {
 		return
 	}
 	defer v.release()
-	w.log.startOpening(v.packs)
-	var packs []*storedPack
+	w.log.startOpening(v.packs.stored)
+	for _, t := range v.tables {
+		t.complete(w.tasks.Context(), w.set.config.Cache)
+	}
+	var trunk []*localPack
+	if stored, tip := v.state.TrunkFiles(); !tip.IsZero() {
+		for _, d := range stored {
+			p := w.log.derived.trunk.open(w.Files, d)
+			defer p.release()
+			trunk = append(trunk, p)
+		}
+	}
+	spans := w.wanted(v, trunk)
 	var missingBytes int64
-	ranked := w.set.config.Peers.Rank(string(w.repo))
-	isFull := slices.Contains(ranked[:min(len(ranked), fullCopies)], w.set.config.Peers.Self())
-	for _, p := range v.packs.stored {
-		isYoung := w.busy.Load() && p.stored.Link.Size <= youngPackBytes && time.Since(p.stored.since) < settleTime
-		if isYoung || !p.file.IsOpen() || p.stored.head == nil {
-			continue
-		}
-		if onlyLargeBlobs := p.stored.LargeBlobs || p.file.HasEntriesInTail(); isFull || !onlyLargeBlobs {
-			packs = append(packs, p.stored)
-			missingBytes += p.stored.head.MissingBytes()
-		}
+	for _, s := range spans {
+		missingBytes += min(s.head.MissingBytes(), s.end-s.start)
 	}
 	if missingBytes == 0 || missingBytes > w.set.config.Cache.Spare() {
 		return
 	}
-	for _, p := range packs {
-		for offset, more := int64(0), time.Now().After(p.warmingResumes); more && steps > 0 && !p.unlisted.Load(); {
-			if offset, more = p.head.NextMissing(offset); more {
+	for _, s := range spans {
+		for offset, more := s.start, time.Now().After(s.warmingResumes); more && steps > 0 && (s.isDerived || !s.unlisted.Load()); {
+			offset, more = s.head.NextMissing(offset)
+			if more = more && offset < s.end; more {
 				steps--
-				err := w.set.blocks.Warm(w.tasks.Context(), p.head, offset, offset+warmStepBytes) // Whoever needs the blocks will meet the error.
+				err := w.set.blocks.Warm(w.tasks.Context(), s.head, offset, min(offset+warmStepBytes, s.end)) // Whoever needs the blocks will meet the error.
 				if errors.Is(err, bucket.ErrMismatch) {
-					p.warmingResumes = time.Now().Add(damagedPause)
+					s.warmingResumes = time.Now().Add(damagedPause)
 				}
 				more = err == nil
 				offset += warmStepBytes
 			}
 		}
 	}
+}
+
+// A span is a part of a pack.
+type span struct {
+	*storedPack
+	start, end int64
+}
+
+// wanted returns what a copy should have. If there is a trunk, old packs have little else that
+// requests need, so a copy keeps only their hash tables, and the blocks that are in use.
+func (w *warmer) wanted(v *readState, trunk []*localPack) (spans []span) {
+	old := 0
+	if len(trunk) > 0 && openAll(w.tasks.Context(), trunk) == nil {
+		for _, p := range trunk {
+			if p.stored.head != nil {
+				spans = append(spans, span{p.stored, 0, p.stored.Link.Size})
+			}
+		}
+		old = len(v.packs.stored) - len(v.packs.young(min(pack.YoungBytes, w.set.config.Cache.Room()/youngShare)))
+	}
+	ranked := w.set.config.Peers.Rank(string(w.repo))
+	isFull := slices.Contains(ranked[:min(len(ranked), fullCopies)], w.set.config.Peers.Self())
+	for i, p := range v.packs.stored {
+		isYoung := w.busy.Load() && p.stored.Link.Size <= youngPackBytes && time.Since(p.stored.since) < settleTime
+		if isYoung || !p.file.IsOpen() || p.stored.head == nil {
+			continue
+		}
+		s := span{p.stored, 0, p.stored.Link.Size}
+		if i < old {
+			s.start, s.end = p.file.Buckets()
+			if !s.thinned {
+				s.thinned = true
+				s.head.DropUnused(0, s.start)
+			}
+		}
+		if onlyLargeBlobs := p.stored.LargeBlobs || p.file.HasEntriesInTail(); isFull || !onlyLargeBlobs {
+			spans = append(spans, s)
+		}
+	}
+	return spans
 }

@@ -38,8 +38,14 @@ type Local struct {
 }
 
 // StartLocal starts a Local server, whose changes are logged as the actor's.
-func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, log *slog.Logger) (l *Local, err error) {
-	s := &server{Config: Config{Now: time.Now, Log: log}, metrics: prometheus.NewRegistry()}
+func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, log *slog.Logger) (*Local, error) {
+	return StartLocalWith(ctx, Config{Bucket: b, CacheDir: cacheDir, Log: log}, actor)
+}
+
+// StartLocalWith is StartLocal for one that may have a config's MemoryBytes and CacheBytes too.
+func StartLocalWith(ctx context.Context, config Config, actor string) (l *Local, err error) {
+	config.Now = time.Now
+	s, b := &server{Config: config, metrics: prometheus.NewRegistry()}, config.Bucket
 	s.dataKey = auth.Sealer{newDataKey()} // No command makes a webhook.
 	s.bucket = bucket.Monitored(bucket.NewMetered(b, s.metrics))
 	if err := commit.CheckFormat(ctx, b); err != nil {
@@ -62,7 +68,7 @@ func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, lo
 	if err != nil {
 		return nil, err
 	}
-	if s.cache, err = cache.Open(cacheDir, 0); err != nil {
+	if s.cache, err = cache.Open(s.CacheDir, s.CacheBytes); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	s.assemble(nil)

@@ -12,7 +12,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,8 +43,8 @@ const (
 // A Day is some pushes to short-lived branches, among which the default branch gets some commits.
 type Day struct {
 	Pushes, MainCommits int64
-	// MemoryBytes is the budget of the server that builds it.
-	MemoryBytes int64
+	// MemoryBytes and CacheBytes are the budgets of the server that builds it.
+	MemoryBytes, CacheBytes int64
 	// Settle is how long upkeep then has.
 	Settle time.Duration
 }
@@ -69,7 +71,7 @@ func (d Day) Build(ctx context.Context, s bench.Subject) error {
 	defer os.RemoveAll(dir)
 	server.LimitProcess(d.MemoryBytes)
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	local, err := server.StartLocal(ctx, retry.Wrap(driver), dir, "agent", log)
+	local, err := server.StartLocalWith(ctx, server.Config{Bucket: retry.Wrap(driver), CacheDir: dir, MemoryBytes: d.MemoryBytes, CacheBytes: d.CacheBytes, Log: log}, "agent")
 	if err != nil {
 		return err
 	}
@@ -165,7 +167,7 @@ func (in *injector) moveMain(ctx context.Context, remote client.Remote) error {
 			tip = in.Model.Edit(random, tip, 0)
 			commits = append(commits, tip)
 			if (moved+1)%max(1, in.MainCommits/10) == 0 {
-				in.Progress(fmt.Sprintf("%d pushes after %.0f s", min(in.sent.Load(), in.Pushes), time.Since(began).Seconds()))
+				in.report(began)
 			}
 		}
 		update.New = tip.ID
@@ -177,6 +179,17 @@ func (in *injector) moveMain(ctx context.Context, remote client.Remote) error {
 		}
 	}
 	return nil
+}
+
+// report says how far the day has come, and what this process has used so far, the making of packs included.
+func (in *injector) report(began time.Time) {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // It fails only for a wrong argument.
+	var heap runtime.MemStats
+	runtime.ReadMemStats(&heap)
+	_, state := in.log.Latest()
+	in.Progress(fmt.Sprintf("%d pushes after %.0f s and %.0f s of CPU; heap %d MiB; %d packs of upkeep's", min(in.sent.Load(), in.Pushes),
+		time.Since(began).Seconds(), time.Duration(used.Utime.Nano()+used.Stime.Nano()).Seconds(), heap.HeapInuse>>20, len(state.Mergeable())))
 }
 
 // noteMain has new branches start from the default branch as it is now.

@@ -40,6 +40,41 @@ func (f *filter) insert(id git.ID) {
 	}
 }
 
+// mayHave is the opposite of rulesOut, for a filter that cannot be damaged. An empty one may have anything.
+func (f *filter) mayHave(id *git.ID) bool {
+	if len(f.blocks) == 0 {
+		return true
+	}
+	block, _ := f.block(id)
+	for n := range filterProbes {
+		if at, mask := probe(id, n); block[at]&mask == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// sift returns a bit for each of up to 64 such filters that passes the first probes. No
+// branch depends on a block, so the processor waits for all of them together.
+func sift(filters []filter, id *git.ID) (passed uint64) {
+	var at [4]int
+	var bit [4]int
+	for n := range at {
+		var mask byte
+		at[n], mask = probe(id, n)
+		bit[n] = bits.TrailingZeros8(mask)
+	}
+	for i := range filters {
+		all := byte(1)
+		if f := &filters[i]; len(f.blocks) > 0 {
+			b, _ := f.block(id)
+			all &= (b[at[0]] >> bit[0]) & (b[at[1]] >> bit[1]) & (b[at[2]] >> bit[2]) & (b[at[3]] >> bit[3])
+		}
+		passed |= uint64(all) << i
+	}
+	return passed
+}
+
 // rulesOut reports whether the pack certainly lacks id. A damaged block rules out nothing.
 func (f *filter) rulesOut(id *git.ID) bool {
 	block, number := f.block(id)

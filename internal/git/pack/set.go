@@ -19,11 +19,15 @@ type Set struct {
 	cache *Cache
 	last  *fileList
 	count int // of files
-	// Each file is either in one of the groups or searched by itself.
+	// Each file is either in one of the groups or on the shelf.
 	groups []*group
-	single []member
+	shelf  *shelf
 	// preferred is that of [Set.Preferring].
 	preferred []*group
+	// trunk is that of [Set.PreferringFiles].
+	trunk []*File
+	// anyFirst is that of [Set.Loosely].
+	anyFirst bool
 
 	// ctx and present are those of [Set.For], or nil.
 	ctx      context.Context
@@ -46,16 +50,17 @@ type fileList struct {
 }
 
 // NewSet returns a Set of files, oldest first. cache may be nil.
-func NewSet(cache *Cache, files ...*File) *Set { return (&Set{cache: cache}).With(files...) }
+func NewSet(cache *Cache, files ...*File) *Set {
+	return (&Set{cache: cache, shelf: new(shelf)}).With(files...)
+}
 
 // With returns a Set that also has files, in time proportional to the number of
 // objects in the small ones among them.
 func (s *Set) With(files ...*File) *Set {
 	next := *s
 	next.last = &fileList{files: slices.Clone(files), prev: s.last}
-	next.single = slices.Clip(s.single)
 	next.count += len(files)
-	var small []member
+	var small, large []member
 	keys := make([]groupKey, 0, 64)
 	for i, f := range files {
 		grouped := false
@@ -65,8 +70,11 @@ func (s *Set) With(files ...*File) *Set {
 		if grouped {
 			small = append(small, member{f, s.count + i})
 		} else { // If f is damaged, lookups will report it.
-			next.single = append(next.single, member{f, s.count + i})
+			large = append(large, member{f, s.count + i})
 		}
+	}
+	if len(large) > 0 {
+		next.shelf = &shelf{members: slices.Concat(s.shelf.members, large)}
 	}
 	if len(keys) > 0 {
 		next.groups = addGroup(s.groups, small, keys)
@@ -205,18 +213,18 @@ func (s *Set) movesOn(err error) bool {
 // maxIndexLoads bounds the indexes that are read at once.
 const maxIndexLoads = 8
 
-// Complete returns a Set all of whose indexes are here to stay, so that every lookup
-// is answered from its own Files. That is s, or the present Set if one of s's is gone.
+// Complete returns a Set whose packs are open, and whose indexes are here to stay as far as there is room, so that
+// every lookup is answered from its own Files. That is s, or the present Set if one of s's is gone.
 func (s *Set) Complete() (*Set, error) {
 	group, ctx := errgroup.WithContext(s.context())
 	group.SetLimit(maxIndexLoads)
-	for _, f := range s.single {
+	for _, f := range s.shelf.members {
 		if !f.hasIndex.Load() {
 			group.Go(guard.Func(func() error { return f.loadIndex(ctx) }))
 		}
 	}
 	if err := group.Wait(); !s.movesOn(err) {
-		return s.Preferring(Tails{}), err
+		return s.Preferring(Tails{}).PreferringFiles(nil), err
 	}
 	later, err := s.Later()
 	if err != nil {
@@ -241,6 +249,14 @@ func (s *Set) FindIf(id git.ID, suits func(Object) bool) (o Object, ok bool, err
 	return o, ok, err
 }
 
+// Loosely returns a Set that takes any form for the first, and so opens no older pack than it must.
+// Its chains of deltas may be longer than their depths say.
+func (s *Set) Loosely() *Set {
+	next := *s
+	next.anyFirst = true
+	return &next
+}
+
 // First is Find for the form in the first pack that holds id.
 func (s *Set) First(id git.ID) (o Object, ok bool, err error) {
 	for part := s; part != nil && !ok && err == nil; part = part.fallback {
@@ -261,13 +277,22 @@ func (s *Set) oldest(id *git.ID) (o Object, ok bool, err error) {
 	if s.findPreferred(id, nil, &o) {
 		return o, true, nil
 	}
-	place := s.count
-	for _, m := range s.single {
+	if s.anyFirst {
+		ok, err = s.findHere(id, nil, &o)
+		return o, ok, err
+	}
+	filters, allOpen := s.shelf.filters()
+	place, opened := s.count, allOpen
+	s.shelf.each(filters, id, func(m member) bool {
+		if !opened && !m.IsOpen() {
+			opened = true
+			_ = openAll(s.context(), s.shelf.members) // Whoever needs a pack will meet its error.
+		}
 		if ok, err = m.find(s.context(), id, &o); ok || err != nil {
 			place = m.place
-			break
 		}
-	}
+		return !ok && err == nil
+	})
 	for _, g := range s.groups {
 		if err != nil || g.files[0].place > place {
 			break
@@ -295,12 +320,26 @@ func (s *Set) require(id git.ID, find func(*Set, git.ID) (Object, bool, error)) 
 	return o, err
 }
 
-// find tries the groups first, which hold what was just pushed, and then the
-// oldest packs, which hold nearly everything else.
+// find goes on in the present Set, and in the fallback.
 func (s *Set) find(id *git.ID, suits criterion, o *Object) (bool, error) {
 	if s == nil {
 		return false, nil
 	}
+	ok, err := s.findHere(id, suits, o)
+	if s.movesOn(err) {
+		var later *Set
+		if later, err = s.Later(); err == nil {
+			return later.find(id, suits, o)
+		}
+	}
+	if ok || err != nil {
+		return ok, err
+	}
+	return s.fallback.find(id, suits, o)
+}
+
+// findHere tries the groups first, which hold what was just pushed. It opens no pack if an open one will do.
+func (s *Set) findHere(id *git.ID, suits criterion, o *Object) (found bool, _ error) {
 	for _, g := range s.groups {
 		if ok, err := g.find(id, suits, o); ok || err != nil {
 			return ok, err
@@ -311,21 +350,28 @@ func (s *Set) find(id *git.ID, suits criterion, o *Object) (bool, error) {
 	}
 	// A pack that cannot be read keeps only its own objects from being found.
 	var failure error
-	for _, f := range s.single {
-		ok, err := f.find(s.context(), id, o)
-		if ok && suits.passes(o) {
+	unopened := s.shelf.members
+	for young := true; ; young = false {
+		filters, allOpen := s.shelf.filters()
+		s.shelf.each(filters, id, func(m member) bool {
+			if m.IsOpen() {
+				ok, err := m.find(s.context(), id, o)
+				found = ok && suits.passes(o)
+				failure = cmp.Or(failure, err)
+			}
+			return !found
+		})
+		if found {
 			return true, nil
 		}
-		failure = cmp.Or(failure, err)
-	}
-	if s.movesOn(failure) {
-		var later *Set
-		if later, failure = s.Later(); failure == nil {
-			return later.find(id, suits, o)
+		if allOpen || len(unopened) == 0 {
+			return false, failure
 		}
+		first := 0
+		if young {
+			first = s.shelf.young()
+		}
+		failure = cmp.Or(failure, openAll(s.context(), unopened[first:]))
+		unopened = unopened[:first]
 	}
-	if failure != nil {
-		return false, failure
-	}
-	return s.fallback.find(id, suits, o)
 }

@@ -17,9 +17,9 @@ const BlockBytes = 256 << 10
 type Source interface {
 	// Tail returns the last [File.TailBytes], or the whole pack.
 	Tail(context.Context) ([]byte, error)
-	// View returns part of the index, which stays where it is for as long as the pack is in use.
+	// View returns part of the index, which stays as it is for as long as the pack is in use.
 	View(ctx context.Context, start, end int64) ([]byte, error)
-	// Keep brings part of the index here, for later calls of View.
+	// Keep brings part of the index here, for later calls of View, if there is room.
 	Keep(ctx context.Context, start, end int64) error
 	// ReadAt copies entries.
 	ReadAt(ctx context.Context, dst []byte, offset int64) error
@@ -39,6 +39,30 @@ type Swept interface{ IsGone() bool }
 // Checking is a [Source] that can tell whether a copy of what it has shown with View is what it put there.
 type Checking interface {
 	IsAsPut(part []byte, offset int64) bool
+}
+
+// Copying is a [Source] that has a ReadAt which gives only right bytes.
+type Copying interface {
+	ReadChecked(ctx context.Context, dst []byte, offset int64) error
+}
+
+// WriteEntries writes all the entries of an open pack as they are stored. Any that are not in its tail need a [Copying] source.
+func (f *File) WriteEntries(ctx context.Context, w io.Writer, buffer []byte) (err error) {
+	offset, end := int64(HeaderBytes), f.rowsStart-TrailerBytes
+	for headEnd := min(end, f.tailStart()); offset < headEnd; {
+		part := buffer[:min(int64(len(buffer)), headEnd-offset)]
+		if err := f.source.(Copying).ReadChecked(ctx, part, offset); err != nil {
+			return err
+		}
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+		offset += int64(len(part))
+	}
+	if offset < end {
+		_, err = w.Write(f.inTail(offset, end))
+	}
+	return err
 }
 
 // checker returns what can tell a part of the index from what another pack has at the same place, as its own CRC cannot.
@@ -72,6 +96,9 @@ func (f *File) TailBytes(wantBytes int64) int64 {
 	}
 	return f.size - start
 }
+
+// Buckets returns where the hash table of an open pack is. A lookup that its filter lets through reads from there.
+func (f *File) Buckets() (start, end int64) { return f.bucketsStart, f.filterStart }
 
 // BlockSums returns the SHA-256 of each block of the first so many bytes of a stored pack, given
 // its size and its tail. That is all but the sums themselves and the footer.

@@ -69,9 +69,21 @@ func (s *Set) Preferring(tails Tails) *Set {
 	return &next
 }
 
+// PreferringFiles is Preferring for whole packs.
+func (s *Set) PreferringFiles(files []*File) *Set {
+	next := *s
+	next.trunk = files
+	return &next
+}
+
 func (s *Set) findPreferred(id *git.ID, suits criterion, o *Object) bool {
 	for _, g := range s.preferred {
 		if ok, _ := g.find(id, suits, o); ok { // After an error, the Set's own packs have the object.
+			return true
+		}
+	}
+	for _, f := range s.trunk {
+		if ok, _ := f.find(s.context(), id, o); ok && suits.passes(o) {
 			return true
 		}
 	}

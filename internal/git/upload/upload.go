@@ -51,6 +51,8 @@ type Repository interface {
 	Objects() *pack.Set
 	// SnapshotPack returns the snapshot pack, or the zero value if none can be had.
 	SnapshotPack() packer.SnapshotFile
+	// Trunk returns the trunk, or the zero value if there is none.
+	Trunk() packer.Trunk
 	// GraphLayers returns what is stored of the commit graph. It may be nil.
 	GraphLayers() history.Layers
 }

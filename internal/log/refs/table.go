@@ -59,8 +59,9 @@ type Table struct {
 	// goes on as if nothing had happened.
 	Repair func() bool
 
-	data    []byte
-	check   func(block []byte, offset int) bool
+	// copyAt may fault.
+	copyAt  func(dst []byte, offset int) bool
+	size    int
 	root    extent
 	height  int // blocks from the root to a leaf, both included
 	entries int
@@ -85,8 +86,15 @@ func OpenTable(data []byte) (*Table, error) { return OpenCheckedTable(data, nil)
 // OpenCheckedTable is for data on a disk, which may give a block of another table from the same offset. That has a
 // good crc. So check, unless nil, is also asked whether each copy of a block is of this table.
 func OpenCheckedTable(data []byte, check func(block []byte, offset int) bool) (*Table, error) {
-	t := &Table{data: data, check: check, serial: serials.Add(1)}
-	at := len(data) - footerBytes
+	return OpenTableAt(len(data), func(dst []byte, offset int) bool {
+		return copy(dst, data[offset:]) == len(dst) && (check == nil || check(dst, offset))
+	})
+}
+
+// OpenTableAt is for a table that is read on demand. CopyAt reports whether it has filled dst with the table's own bytes.
+func OpenTableAt(size int, copyAt func(dst []byte, offset int) bool) (*Table, error) {
+	t := &Table{copyAt: copyAt, size: size, serial: serials.Add(1)}
+	at := size - footerBytes
 	corrupt := &CorruptError{Offset: max(at, 0)}
 	if at < 0 {
 		return nil, corrupt
@@ -111,17 +119,17 @@ func OpenCheckedTable(data []byte, check func(block []byte, offset int) bool) (*
 func (t *Table) Len() int { return t.entries }
 
 // read copies a block into buf, checks the copy, and returns it less its crc.
-// Nothing else touches t.data, so this is where a mapped file that was cut
+// Nothing else calls copyAt, so this is where a mapped file that was cut
 // short, or whose disk fails, is kept from ending the process.
 func (t *Table) read(buf []byte, at extent) (body []byte, ok bool) {
-	if at.size < crcBytes || at.size > maxBlockBytes {
+	if at.size < crcBytes || at.size > maxBlockBytes || at.offset < 0 || at.offset > t.size-at.size {
 		return nil, false
 	}
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { _ = recover() }()
-	buf = append(slices.Grow(buf[:0], max(at.size, 2*targetBlockBytes)), t.data[at.offset:at.end()]...)
+	buf = slices.Grow(buf[:0], max(at.size, 2*targetBlockBytes))[:at.size]
 	body, crc := buf[:at.size-crcBytes], buf[at.size-crcBytes:]
-	return body, checksum(body, at.offset) == binary.LittleEndian.Uint32(crc) && (t.check == nil || t.check(buf, at.offset))
+	return body, t.copyAt(buf, at.offset) && checksum(body, at.offset) == binary.LittleEndian.Uint32(crc)
 }
 
 func checksum(body []byte, offset int) uint32 {

@@ -95,11 +95,12 @@ const (
 	KindSnapshot Kind = "snapshot"
 	KindPaths    Kind = "paths"
 	KindGraph    Kind = "graph"
+	KindTrunk    Kind = "trunk"
 )
 
 // Kinds is all of them. No sweep takes a key that ends otherwise.
 var Kinds = []Kind{
-	KindRecord, KindPage, KindPack, KindManifest, KindMemory, KindTable, KindHistory, KindReceipts, KindLFSTable, KindSnapshot, KindPaths, KindGraph,
+	KindRecord, KindPage, KindPack, KindManifest, KindMemory, KindTable, KindHistory, KindReceipts, KindLFSTable, KindSnapshot, KindPaths, KindGraph, KindTrunk,
 }
 
 // NewKey returns a key that has never been used.

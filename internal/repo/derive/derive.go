@@ -1,5 +1,5 @@
 // Package derive makes and checks the files that let any server read cheaply: the snapshot pack,
-// the changed-path filters and the commit graph. Each can be made again from the packs.
+// the trunk, the changed-path filters and the commit graph. Each can be made again from the packs.
 package derive
 
 import (
@@ -41,6 +41,7 @@ var errMore = errors.New("more to derive")
 // derivations has one row for each kind.
 var derivations = []derivation{
 	{wal.KindSnapshot, nil, checkSnapshotPack},
+	{wal.KindTrunk, nil, checkTrunk},
 	{wal.KindPaths, deriver.updatePathFilters, checkPathFilters},
 	{wal.KindGraph, deriver.updateGraph, checkLayer},
 }
@@ -183,9 +184,12 @@ func IsRight(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Der
 	if i < 0 {
 		return nil // A kind that this build does not know, it never reads.
 	}
-	file, err := snap.ReadDerived(ctx, d)
-	if err != nil {
-		return err
+	var file replica.DerivedFile
+	if d.Kind != wal.KindTrunk { // That is read as a pack is.
+		var err error
+		if file, err = snap.ReadDerived(ctx, d); err != nil {
+			return err
+		}
 	}
 	return derivations[i].check(ctx, snap, d, file.Bytes)
 }

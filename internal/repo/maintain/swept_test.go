@@ -288,6 +288,8 @@ func (served) RangeVersion(_, _ string) ([]byte, bool, error) { return nil, fals
 func (served) TagsVersion() uint64                            { return 0 }
 func (s served) Objects() *pack.Set                           { return s.Snapshot.Objects(s.ctx) }
 func (s served) GraphLayers() history.Layers                  { return s.Snapshot.GraphLayers(s.ctx) }
+func (s served) Trunk() packer.Trunk                          { return s.Snapshot.Trunk(s.ctx) }
+
 func (s served) SnapshotPack() packer.SnapshotFile {
 	for _, d := range s.DerivedOf(wal.KindSnapshot) {
 		if file, err := s.ReadDerived(s.ctx, d); err == nil {

@@ -58,6 +58,8 @@ func (s viewedRepo) SnapshotPack() packer.SnapshotFile {
 	return packer.SnapshotFile{}
 }
 
+func (s viewedRepo) Trunk() packer.Trunk { return s.snapshot.Trunk(s.ctx) }
+
 func (s viewedRepo) DefaultBranch() string {
 	if s.snapshot.Facts.DefaultBranch == "" {
 		return "refs/heads/main"

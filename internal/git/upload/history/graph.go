@@ -22,8 +22,12 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
-// fewReads is how many commits a request reads before it turns to the layers. So a small fetch downloads none.
-const fewReads = 256
+// A request reads fewReads commits before it turns to the layers, so a small fetch downloads none. The
+// turn costs in proportion to the stored objects, so it reads one more for each objectsPerRead.
+const (
+	fewReads       = 256
+	objectsPerRead = 1 << 14
+)
 
 // A Commit is what walks need to know of a commit.
 type Commit struct {
@@ -45,8 +49,8 @@ type Graph struct {
 	ctx     context.Context
 	objects *pack.Set
 	layers  Layers
-	// reads counts the commits that have been asked for.
-	reads int
+	// reads counts the commits that have been asked for, and turn is the one at which the layers are opened.
+	reads, turn int
 	// places and open are set together, by Places.
 	places *Places
 	open   []openLayer
@@ -84,7 +88,10 @@ func (g *Graph) Places() (*Places, error) {
 // stored returns a commit from a layer, or nil.
 func (g *Graph) stored(id git.ID) (*Commit, error) {
 	g.reads++
-	if g.reads == fewReads && len(g.layers()) > 0 {
+	if g.reads == fewReads {
+		g.turn = fewReads + g.objects.Len()/objectsPerRead
+	}
+	if g.reads == g.turn && len(g.layers()) > 0 {
 		if _, err := g.Places(); err != nil {
 			return nil, err
 		}

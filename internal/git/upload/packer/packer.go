@@ -11,6 +11,8 @@
 // size of the history. It serves full clones and long spans. It takes what each commit
 // changed from the stored commit graph, so it reads no tree but those at which history is cut.
 //
+// A full clone of a repository that has a [Trunk] is a copy of that, and a listPlan of the rest.
+//
 // Both keep one rule for deltas: a base is either earlier in the pack, or not in
 // the pack and known to be on the client. So no pack has a cycle, and none
 // makes the client store an object twice.
@@ -34,6 +36,7 @@ type Spec struct {
 	Graph   *history.Graph
 	// Snapshot, unless nil, returns the snapshot pack. It is called only if one is of use.
 	Snapshot func() SnapshotFile
+	Trunk    Trunk
 	// Made, unless nil, remembers the entries that had to be made, for all repositories.
 	Made *memo.Disk
 
@@ -65,6 +68,9 @@ type job struct {
 	pathBytes int
 	// rereads counts the trees that are read, once there is a plan.
 	rereads *pack.Rereads
+	// trunk, unless nil, is sent before the plan, and trunkFailure the first error of a lookup in it.
+	trunk        *pack.Set
+	trunkFailure error
 	// uncheckedBytes is how much it has gone through since step last asked for its turn.
 	uncheckedBytes int64
 }
@@ -74,6 +80,9 @@ func Write(ctx context.Context, w io.Writer, spec Spec) error {
 	// A filter means a partial client, which may lack any tree or blob.
 	spec.Thin = spec.Thin && spec.Filter == Filter{}
 	j := &job{Spec: spec, ctx: ctx}
+	if done, err := j.writeFromTrunk(w); done || err != nil {
+		return err
+	}
 	if j.suitsListPlan() {
 		p, err := j.listPlan()
 		if err == nil {

@@ -1,0 +1,87 @@
+package pack
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/git"
+)
+
+const (
+	// MaxOpenings bounds the tails that are read at once.
+	MaxOpenings = 32
+	// YoungBytes of the newest packs are opened before the others. Their tails are at most a fortieth of that.
+	YoungBytes = 1 << 30
+	// sieveWidth is how many filters are tested together.
+	sieveWidth = 64
+)
+
+// A shelf is the packs of a Set that are in no group, oldest first.
+//
+// A miss in a large pack's filter is a miss in the processor's cache, and little else. So the
+// shelf keeps the filters side by side, and a lookup has the blocks of all of them on their way at once.
+type shelf struct {
+	members []member
+	// sieve is set once all the members are open.
+	sieve atomic.Pointer[[]filter]
+}
+
+// filters returns those of the members. One that is empty rules out nothing.
+func (h *shelf) filters() (all []filter, allOpen bool) {
+	if known := h.sieve.Load(); known != nil {
+		return *known, true
+	}
+	all, allOpen = make([]filter, len(h.members)), true
+	for i, m := range h.members {
+		switch {
+		case !m.IsOpen():
+			allOpen = false
+		case m.source != nil: // Its tail is on the heap, so it can neither fault nor be damaged.
+			all[i] = m.table.filter
+		}
+	}
+	if allOpen {
+		h.sieve.Store(new(all))
+	}
+	return all, allOpen
+}
+
+// each calls try with the members that may hold id, oldest first, until it returns false.
+func (h *shelf) each(filters []filter, id *git.ID, try func(member) bool) {
+	for start := 0; start < len(filters); start += sieveWidth {
+		some := filters[start:min(len(filters), start+sieveWidth)]
+		for passed := sift(some, id); passed != 0; passed &= passed - 1 {
+			if i := bits.TrailingZeros64(passed); some[i].mayHave(id) && !try(h.members[start+i]) {
+				return
+			}
+		}
+	}
+}
+
+// young returns the number of the first member that is among the newest YoungBytes.
+func (h *shelf) young() (first int) {
+	first = len(h.members)
+	for bytes := int64(0); first > 0 && bytes < YoungBytes; first-- {
+		if m := h.members[first-1]; !m.Settled {
+			bytes += m.size
+		}
+	}
+	return first
+}
+
+// openAll reads the tails of some members side by side.
+func openAll(ctx context.Context, members []member) error {
+	var group errgroup.Group
+	group.SetLimit(MaxOpenings)
+	for _, m := range slices.Backward(members) {
+		if !m.IsOpen() {
+			group.Go(guard.Func(func() error { return m.Open(ctx) }))
+		}
+	}
+	return group.Wait()
+}
