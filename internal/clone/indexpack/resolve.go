@@ -88,8 +88,6 @@ func (r *resolver) resolveChildren(n number, body []byte, above chain) (shared b
 }
 
 func (r *resolver) resolveDelta(n, baseNumber number, base []byte, above chain) (err error) {
-	e := r.entry(n)
-	e.base, e.kind = baseNumber, r.entry(baseNumber).kind
 	if above.deltas > maxChainDeltas {
 		return fmt.Errorf("the pack has a chain of over %d deltas", maxChainDeltas)
 	}
@@ -97,12 +95,15 @@ func (r *resolver) resolveDelta(n, baseNumber number, base []byte, above chain) 
 	if b.bytes, err = r.apply(n, base, b.bytes); err != nil {
 		return err
 	}
-	sum := newHasher(e.kind, int64(len(b.bytes)))
-	sum.Write(b.bytes)
-	if e.id, err = sum.finish(); err != nil {
-		return err
+	if e := r.entry(n); e.kind == 0 {
+		e.base, e.kind = baseNumber, r.entry(baseNumber).kind
+		sum := newHasher(e.kind, int64(len(b.bytes)))
+		sum.Write(b.bytes)
+		if e.id, err = sum.finish(); err == nil {
+			err = r.admit(n, b.bytes, base)
+		}
 	}
-	if err := cmp.Or(r.admit(n, b.bytes, base), r.ctx.Err()); err != nil {
+	if err := cmp.Or(err, r.ctx.Err()); err != nil {
 		return err
 	}
 	if above.heldBytes+len(b.bytes) > maxHeldBytes { // Nothing here may keep the body alive.

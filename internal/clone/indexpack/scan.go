@@ -52,7 +52,7 @@ type stripe struct {
 	failedAt int
 }
 
-// roots is the entries from which a round's objects can be built: whole ones, and earlier bases of its deltas.
+// roots is the whole entries from which a round's objects are built. Some may be of earlier rounds.
 type roots struct{ blobs, others []number }
 
 func (r *roots) add(n number, t git.Type) {
@@ -211,14 +211,24 @@ func (p *Pack) add(e scanned, r *roots) error {
 	default:
 		r.add(n, git.Type(e.Kind))
 	}
-	if added.base != 0 {
-		base := p.entry(added.base)
-		if base.kind != 0 && base.child == 0 {
-			r.add(added.base, base.kind)
-		}
-		added.sibling, base.child = base.child, n
-	}
 	p.entries = append(p.entries, added)
 	p.kept = append(p.kept, e.inflated)
+	if added.base != 0 {
+		p.listUnderBase(n, r)
+	}
 	return nil
+}
+
+// listUnderBase also lists a base from an earlier round under its own, and so on. A round then builds no object twice.
+func (p *Pack) listUnderBase(n number, r *roots) {
+	for e := p.entry(n); e.base != 0; e = p.entry(n) {
+		base := p.entry(e.base)
+		isListed := base.kind == 0 || base.child != 0
+		e.sibling, base.child = base.child, n
+		if isListed {
+			return
+		}
+		n = e.base
+	}
+	r.add(n, p.entry(n).kind)
 }
