@@ -90,6 +90,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Listing 100,000 tags at every fetch](decisions/long-listings.md)
 1. [A connection with no request is only a socket](decisions/new-connections.md)
 1. [Refuse what hurts a client, not what `git fsck --strict` dislikes](decisions/object-checks.md)
+1. [A snapshot pack's bytes are checked by the cache alone](decisions/one-check-of-a-snapshot.md)
 1. [What gives way at ten times the load](decisions/overload.md) (its lanes are replaced)
 1. [Stored packs: an index that rides along, and the depth rule](decisions/pack-format.md)
 1. [What a push is shown](decisions/push-listing.md)
@@ -148,6 +149,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Forks hold their parent's files, and then look again](decisions/forks.md)
 1. [Grep shows the matcher only the lines that have a clue](decisions/grep.md)
 1. [Idempotency keys are part of the log's state](decisions/idempotency.md)
+1. [A clone of our own, which needs nothing new of the server](decisions/kedge-clone.md)
 1. [Whose key it is, how long it lasts, and who pays for it](decisions/key-ownership.md)
 1. [The log names LFS objects, in tables that no replica loads](decisions/lfs-catalog.md)
 1. [Which LFS objects a fork sees, and how a damaged one is repaired](decisions/lfs-forks-and-repair.md)

@@ -22,11 +22,8 @@ import (
 	"kedge.dev/kedge/internal/git/gittest"
 )
 
-// TestMain uses the newest Git if there is one, and a umask that is not the usual one.
+// TestMain sets a umask that is not the usual one.
 func TestMain(m *testing.M) {
-	if current := os.Getenv("KEDGE_TEST_CURRENT_CLIENTS"); current != "" {
-		os.Setenv("PATH", filepath.Join(current, "bin")+":"+os.Getenv("PATH"))
-	}
 	syscall.Umask(0o027)
 	m.Run()
 }

@@ -5,7 +5,7 @@
 // and then blobs. Each of those steps is parallel, and ends before the next begins, so only the table of
 // ids needs locks. On a slow link rounds are short and cores are idle. On a fast one they are long.
 //
-// Memory is about 150 bytes for each object, and otherwise bounded. As in Git, a delta's base and result must fit.
+// Memory grows with the number of objects, and not with their size. As in Git, a delta's base and result must fit.
 package indexpack
 
 import (
