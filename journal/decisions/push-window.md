@@ -34,8 +34,8 @@ waiting for over a second. The last row costs one repository something, though t
 | A window that sees only turns | 183 |
 | **One that sees runnable goroutines** | 321 to 333, and 300 to 540 once it has closed |
 
-That load also showed the storage client closing and dialling 800 connections a second on each server, since it kept only 32 idle. It now keeps 256.
-With 512, a run of 450 loops a second passed where one before it had collapsed.
+That load also showed the storage client closing and dialling 800 connections a second on each server, since it kept only 32 idle. It now keeps 256. That was not measured by itself. With hundreds of
+servers on one stand-in, a stall may again [use up its files](storage-client.md#connections-after-a-stall).
 
 ## What is missed
 

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"kedge.dev/kedge/internal/dev/standin"
 )
 
 const (
@@ -21,10 +23,10 @@ const (
 	maxIdleConnections       = 512
 )
 
-// New returns a front for the store at a URL.
-func New(store *url.URL) http.Handler {
-	proxy := httputil.NewSingleHostReverseProxy(store)
-	proxy.Transport = &transport{store: &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}}
+// New returns a front for a store, or for several that are to make one bucket. Every front must name those in the same order.
+func New(stores ...*url.URL) http.Handler {
+	proxy := httputil.NewSingleHostReverseProxy(stores[0])
+	proxy.Transport = &transport{store: standin.Shards(stores, &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true})}
 	return proxy
 }
 

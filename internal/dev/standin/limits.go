@@ -72,6 +72,9 @@ func (l *limits) admit(req *request) bool {
 		l.pruned = now
 	}
 	parts := strings.Split(req.path(), "/")
+	if l.current.Shards > 1 && strings.HasPrefix(req.path(), req.bucket+"/"+dataPrefix) {
+		perSecond = max(1, perSecond/l.current.Shards)
+	}
 	key := quotaKey{strings.Join(parts[:min(len(parts), prefixParts)], "/"), reads}
 	if l.quotas[key] == nil {
 		l.quotas[key] = rate.NewLimiter(rate.Limit(perSecond), perSecond)

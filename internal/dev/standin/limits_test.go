@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -66,6 +67,30 @@ func TestBodiesMoveAtTheConnectionsRate(t *testing.T) {
 		got := send("GET /b/k", "").Body.String()
 		if both := time.Since(began).Round(time.Millisecond); got != body || written != time.Second || both != 2*time.Second {
 			t.Errorf("wrote in %v, and had read %d bytes after %v", written, len(got), both)
+		}
+	})
+}
+
+func TestConditionalWriteThatOverlapsTheWinnerGetsAConflict(t *testing.T) {
+	withLimits(t, control.Limits{Conflicts: true}, func(t *testing.T, s *Store, _ func(string, string) *httptest.ResponseRecorder) {
+		const latency = 30 * time.Millisecond
+		s.latency.Store(&control.Latency{Write: control.Duration(latency)})
+		swap := func(key, condition, value string) *httptest.ResponseRecorder {
+			answer, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/b/index/"+key, strings.NewReader("same"))
+			r.Header.Set(condition, value)
+			s.serveHTTP(answer, r)
+			return answer
+		}
+		etag := swap("other", "If-None-Match", "*").Header().Get("Etag")
+		go swap("k", "If-None-Match", "*")
+		time.Sleep(latency * 3 / 4) // It has taken effect, and has yet to be answered.
+		for _, want := range []int{409, 200} {
+			if got := swap("k", "If-Match", etag).Code; got != want {
+				t.Errorf("a write on the ETag of the one before it: got %d, want %d", got, want)
+			}
+		}
+		if got := swap("k", "If-None-Match", "*").Code; got != 412 || len(s.overlaps.keys) > 0 {
+			t.Errorf("a late loser got %d, want 412; %d keys are remembered", got, len(s.overlaps.keys))
 		}
 	})
 }

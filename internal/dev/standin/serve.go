@@ -135,9 +135,15 @@ func (s *Store) drawLatency(op control.Op) time.Duration {
 // a real store, but in the first half, which leaves the rest for an fsync.
 func (s *Store) perform(req *request, latency time.Duration) reply {
 	due := time.Now().Add(latency)
+	execute := func() (reply, error) { return s.execute(req) }
+	if req.op == control.Swap && s.limits.get().Conflicts {
+		var leave func()
+		execute, leave = s.overlaps.enter(req.path(), due, execute)
+		defer leave()
+	}
 	sleep(s.running, rand.N(latency/2+1))
 	began := time.Now()
-	answer, err := s.execute(req)
+	answer, err := execute()
 	req.onDisk += time.Since(began)
 	if err != nil {
 		answer = errorReply(err)

@@ -50,6 +50,7 @@ type Store struct {
 	upstream   *upstream // nil unless there is one
 	latency    atomic.Pointer[control.Latency]
 	limits     limits
+	overlaps   overlaps
 	faults     faults
 	stats      *stats
 	slowWrites slowWrites
@@ -66,7 +67,7 @@ type Store struct {
 func Open(c Config) (*Store, error) { return open(vfs.Default, c) }
 
 func open(fs vfs.FS, c Config) (*Store, error) {
-	s := &Store{stats: newStats()}
+	s := &Store{stats: newStats(), overlaps: overlaps{keys: map[string]*contest{}}}
 	s.latency.Store(&c.Latency)
 	err := errors.Join(c.Latency.Validate(), s.limits.set(c.Limits))
 	for _, f := range c.Faults {

@@ -8,7 +8,11 @@ type Limits struct {
 	// 503 SlowDown.
 	PrefixReads  int `json:"prefix_reads"`
 	PrefixWrites int `json:"prefix_writes"`
+	// Shards, if over one, is how many stores share the keys under data/, and so the limits of those prefixes.
+	Shards int `json:"shards,omitempty"`
+	// Conflicts makes a conditional write fail with 409 if it overlaps one of its key that wins.
+	Conflicts bool `json:"conflicts,omitempty"`
 }
 
 // S3Limits are what Amazon documents for S3.
-var S3Limits = Limits{ConnectionBytes: 90_000_000, PrefixReads: 5500, PrefixWrites: 3500}
+var S3Limits = Limits{ConnectionBytes: 90_000_000, PrefixReads: 5500, PrefixWrites: 3500, Conflicts: true}

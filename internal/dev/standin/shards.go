@@ -1,0 +1,207 @@
+package standin
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"encoding/json"
+	"encoding/xml"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/dev/standin/control"
+)
+
+// Shards returns a transport that makes one bucket of several stores. The keys under data/ are spread by hash, since they have nearly all the
+// bytes. Every other key is in the first, so that the log's conditional writes meet the limits and faults of one store.
+// Of the control API, a change goes to all, and a GET to the first.
+func Shards(stores []*url.URL, through http.RoundTripper) http.RoundTripper {
+	return shards{stores, through}
+}
+
+type shards struct {
+	stores []*url.URL
+	http.RoundTripper
+}
+
+const dataPrefix = "data/"
+
+func (s shards) of(key string) int {
+	if !strings.HasPrefix(key, dataPrefix) {
+		return 0
+	}
+	return int(xxhash.Sum64String(key) % uint64(len(s.stores)))
+}
+
+func (s shards) RoundTrip(r *http.Request) (*http.Response, error) {
+	_, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	query, isControl := r.URL.Query(), strings.HasPrefix(r.URL.Path, control.Root)
+	prefix := query.Get("prefix")
+	switch listsData := strings.HasPrefix(prefix, dataPrefix) || strings.HasPrefix(dataPrefix, prefix); {
+	case len(s.stores) == 1, isControl && r.Method == http.MethodGet:
+	case isControl:
+		return s.configure(r)
+	case key == "" && query.Has("delete"):
+		return s.delete(r)
+	case key == "" && r.Method == http.MethodGet && listsData:
+		return s.list(r)
+	}
+	return s.send(r, s.of(key), nil)
+}
+
+// send replaces the request's body, unless body is nil.
+func (s shards) send(r *http.Request, shard int, body []byte) (*http.Response, error) {
+	out := r.Clone(r.Context())
+	out.URL.Host = s.stores[shard].Host
+	if body != nil {
+		out.Body, out.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	}
+	return s.RoundTripper.RoundTrip(out)
+}
+
+// sendEach sends the shards their bodies, side by side, and returns their answers' bodies. The response is the
+// first that is no success, or else the first.
+func (s shards) sendEach(r *http.Request, bodies map[int][]byte) (*http.Response, [][]byte, error) {
+	var group errgroup.Group
+	responses, answers := make([]*http.Response, len(s.stores)), make([][]byte, len(s.stores))
+	for shard, body := range bodies {
+		group.Go(func() (err error) {
+			if responses[shard], err = s.send(r, shard, body); err != nil {
+				return err
+			}
+			defer responses[shard].Body.Close()
+			answers[shard], err = io.ReadAll(responses[shard].Body)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	chosen := slices.IndexFunc(responses, func(r *http.Response) bool { return r != nil && r.StatusCode >= http.StatusMultipleChoices })
+	if chosen < 0 {
+		chosen = slices.IndexFunc(responses, func(r *http.Response) bool { return r != nil })
+	}
+	return withBody(responses[chosen], answers[chosen]), answers, nil
+}
+
+func withBody(response *http.Response, body []byte) *http.Response {
+	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	response.Header.Set("Content-Length", strconv.Itoa(len(body)))
+	return response
+}
+
+func (s shards) toAll(body []byte) map[int][]byte {
+	bodies := map[int][]byte{}
+	for shard := range s.stores {
+		bodies[shard] = body
+	}
+	return bodies
+}
+
+// configure gives every store a latency, limits or a fault.
+func (s shards) configure(r *http.Request) (*http.Response, error) {
+	body, err := io.ReadAll(cmp.Or[io.Reader](r.Body, http.NoBody))
+	if err != nil {
+		return nil, err
+	}
+	if limits := new(control.Limits); r.URL.Path == control.Root+"limits" && json.Unmarshal(body, limits) == nil {
+		limits.Shards = len(s.stores)
+		body, _ = json.Marshal(limits) // It has only numbers.
+	}
+	response, _, err := s.sendEach(r, s.toAll(body))
+	return response, err
+}
+
+type deletion struct {
+	XMLName xml.Name     `xml:"Delete"`
+	Objects []deletedKey `xml:"Object"`
+}
+
+type deletedKey struct{ Key string }
+
+// delete splits a batch. As in S3, a failure may have deleted some of it.
+func (s shards) delete(r *http.Request) (*http.Response, error) {
+	var batch deletion
+	if err := xml.NewDecoder(cmp.Or[io.Reader](r.Body, http.NoBody)).Decode(&batch); err != nil || len(batch.Objects) == 0 {
+		return s.send(r, 0, []byte("malformed")) // The store says so.
+	}
+	parts, bodies := map[int][]deletedKey{}, map[int][]byte{}
+	for _, o := range batch.Objects {
+		parts[s.of(o.Key)] = append(parts[s.of(o.Key)], o)
+	}
+	for shard, objects := range parts {
+		bodies[shard], _ = xml.Marshal(deletion{Objects: objects}) // It has only strings.
+	}
+	r = r.Clone(r.Context())
+	for name := range r.Header {
+		if name == "Content-Md5" || name == "X-Amz-Content-Sha256" || strings.HasPrefix(name, "X-Amz-Checksum-") {
+			r.Header.Del(name) // They are of the whole.
+		}
+	}
+	response, _, err := s.sendEach(r, bodies)
+	return response, err
+}
+
+// list merges a page from each store. None can lack a key that belongs in the first page of all.
+func (s shards) list(r *http.Request) (*http.Response, error) {
+	response, pages, err := s.sendEach(r, s.toAll(nil))
+	if err != nil || response.StatusCode != http.StatusOK {
+		return response, err
+	}
+	query := r.URL.Query()
+	merge, limitName := mergeObjects, "max-keys"
+	if query.Has("uploads") {
+		merge, limitName = mergeUploads, "max-uploads"
+	}
+	limit, _ := parseLimit(query.Get(limitName)) // The stores have accepted it.
+	merged, err := merge(pages, limit)
+	return withBody(response, merged), err
+}
+
+func mergeObjects(pages [][]byte, limit int) (_ []byte, err error) {
+	var all objectList
+	for _, data := range pages {
+		var page objectList
+		err = errors.Join(err, xml.Unmarshal(data, &page))
+		all.Contents = append(all.Contents, page.Contents...)
+		all.IsTruncated = all.IsTruncated || page.IsTruncated || len(all.Contents) > limit
+	}
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(all.Contents, func(a, b listedObject) int { return strings.Compare(a.Key, b.Key) })
+	if all.IsTruncated {
+		all.Contents = all.Contents[:limit]
+		all.NextContinuationToken = hex.EncodeToString([]byte(all.Contents[limit-1].Key))
+	}
+	all.KeyCount = len(all.Contents)
+	return xml.Marshal(all)
+}
+
+func mergeUploads(pages [][]byte, limit int) (_ []byte, err error) {
+	var all uploadList
+	for _, data := range pages {
+		var page uploadList
+		err = errors.Join(err, xml.Unmarshal(data, &page))
+		all.Uploads = append(all.Uploads, page.Uploads...)
+		all.IsTruncated = all.IsTruncated || page.IsTruncated || len(all.Uploads) > limit
+	}
+	if err != nil {
+		return nil, err
+	}
+	// One store has all the uploads of a key, in order.
+	slices.SortStableFunc(all.Uploads, func(a, b listedUpload) int { return strings.Compare(a.Key, b.Key) })
+	if all.IsTruncated {
+		all.Uploads = all.Uploads[:limit]
+		all.NextKeyMarker, all.NextIDMarker = all.Uploads[limit-1].Key, all.Uploads[limit-1].ID
+	}
+	return xml.Marshal(all)
+}
