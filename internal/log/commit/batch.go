@@ -21,7 +21,7 @@ const (
 // A request is a proposal, a stored record or a checkpoint that someone is waiting for.
 type request struct {
 	proposal   wal.Proposal
-	stored     *storedRecord
+	stored     *wal.StoredRecord
 	checkpoint *wal.Checkpoint
 	// recent is a recent fingerprint of the log from which the checkpoint was made.
 	recent wal.Fingerprint

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
@@ -196,7 +194,7 @@ func (s *Service) serveCommit(ctx context.Context, _ cluster.Member, body []byte
 func commitCallOf(repo wal.Repo, known Head, p parcel) []byte {
 	var stored []byte
 	if p.stored != nil {
-		stored, _ = cbor.Marshal(p.stored) // It has no type that could fail.
+		stored = p.stored.Encode()
 	}
 	parts := [][]byte{wal.AppendField(wal.AppendField(wal.AppendField(nil, []byte(repo)), known.AppendTo(nil)), stored)}
 	for _, proposal := range p.proposals {
@@ -218,10 +216,6 @@ func parseCommitCall(body []byte) (repo wal.Repo, known Head, p parcel, err erro
 		p.proposals, err = wal.ParseProposals(body)
 		return repo, known, p, errors.Join(errRepo, errHead, err)
 	}
-	p.stored = new(storedRecord)
-	err = cbor.Unmarshal(fields[2], p.stored)
-	if r := p.stored.Record; err == nil && (!r.Link(repo).Valid() || r.Entries == 0 || r.Closes > 0 || r.Carried != nil) {
-		err = errors.New("malformed record")
-	}
+	p.stored, err = wal.DecodeStoredRecord(repo, fields[2])
 	return repo, known, p, errors.Join(errRepo, errHead, err)
 }

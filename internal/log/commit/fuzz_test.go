@@ -34,7 +34,7 @@ func FuzzCommitCall(f *testing.F) {
 	for _, known := range []Head{{}, sampleHead()} {
 		push := proposalOf(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/x"}}}, Inline: []byte("pack")})
 		f.Add(commitCallOf(testRepo, known, parcel{proposals: []wal.Proposal{push}}))
-		f.Add(commitCallOf(testRepo, known, parcel{stored: &storedRecord{Record: sampleHead().Index.Tail[0]}}))
+		f.Add(commitCallOf(testRepo, known, parcel{stored: &wal.StoredRecord{Record: sampleHead().Index.Tail[0]}}))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		repo, _, p, err := parseCommitCall(body)

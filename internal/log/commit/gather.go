@@ -44,17 +44,10 @@ type sharedCall struct {
 	result
 }
 
-// A storedRecord is one that its proposer has written. Its committer never sees the entries.
-type storedRecord struct {
-	_      struct{} `cbor:",toarray"`
-	Record wal.RecordRef
-	Write  wal.Write
-}
-
 // A parcel is what one call brings to a committer: proposals, or else a record.
 type parcel struct {
 	proposals []wal.Proposal
-	stored    *storedRecord
+	stored    *wal.StoredRecord
 }
 
 func (p parcel) requests(from origin) (requests []*request) {
@@ -144,7 +137,7 @@ func (s *Service) deliverShared(r route, call *sharedCall) (Head, error) {
 		record, data := wal.NewRecord(call.known.Index.Generation, call.proposals)
 		s.config.OnStored(record.Link(r.repo).Key, data)
 		if write, _, err := s.storeOf(r.repo, bucket.HedgeIf(true)).putRecord(ctx, record, data); err == nil {
-			head, err := s.deliver(ctx, r, parcel{stored: &storedRecord{Record: record, Write: write}}, call.known)
+			head, err := s.deliver(ctx, r, parcel{stored: &wal.StoredRecord{Record: record, Write: write}}, call.known)
 			if err != nil || head.Known() {
 				return head, err
 			}

@@ -52,6 +52,9 @@ func TestPushesShareACallOnceManyAreUnderWay(t *testing.T) {
 			})
 			committer.warmUp()
 			w.servers[1].submitMany(manyUnderWay+gathered, size)
+			if swaps := w.servers[1].swaps.Load(); swaps > 0 {
+				t.Errorf("pushes of %d bytes: their receiver made %d swaps, want all made by the committer", size, swaps)
+			}
 			if calls.Load() != manyUnderWay+1 || proposals.Load() != int64(throughCommitter) {
 				t.Errorf("pushes of %d bytes: %d calls with %d proposals, want %d with %d", size, calls.Load(), proposals.Load(), manyUnderWay+1, throughCommitter)
 			}
@@ -99,7 +102,7 @@ func TestCommitterThatYieldsDeclinesAStoredRecord(t *testing.T) {
 		defer cancel()
 		record, data := wal.NewRecord(0, []wal.Proposal{newPush(100, nil)})
 		write, _, err := w.servers[1].storeOf(testRepo, bucket.HedgeIf(false)).putRecord(ctx, record, data)
-		head, err := w.servers[1].commit(ctx, testRepo, w.head(), &request{stored: &storedRecord{Record: record, Write: must(write, err)}})
+		head, err := w.servers[1].commit(ctx, testRepo, w.head(), &request{stored: &wal.StoredRecord{Record: record, Write: must(write, err)}})
 		if err != nil || head.Known() {
 			t.Errorf("got %+v, %v; want the record declined", head.Index, err)
 		}

@@ -46,6 +46,28 @@ func (r RecordRef) Link(repo Repo) bucket.Link {
 // maxBytes bounds the encoded size of r, once it is no longer carried.
 func (r RecordRef) maxBytes() int { return 44 + 34*len(r.Sums) }
 
+// A StoredRecord is a record of pushes that their receiver has written. Its committer never sees the entries.
+type StoredRecord struct {
+	_      struct{} `cbor:",toarray"`
+	Record RecordRef
+	Write  Write
+}
+
+// Encode returns it as it is sent to a committer.
+func (s *StoredRecord) Encode() []byte { return must(encoding.Marshal(s)) }
+
+// DecodeStoredRecord is the inverse of [StoredRecord.Encode].
+func DecodeStoredRecord(repo Repo, data []byte) (*StoredRecord, error) {
+	s := new(StoredRecord)
+	if err := decoding.Unmarshal(data, s); err != nil {
+		return nil, err
+	}
+	if r := s.Record; !r.Link(repo).Valid() || r.Entries == 0 || r.Closes > 0 || r.Carried != nil {
+		return nil, fmt.Errorf("%w: a stored record is malformed", ErrFormat)
+	}
+	return s, nil
+}
+
 // A Proposal is an entry in the form in which it travels and is stored: the
 // entry, then its inline pack, each after its length. A record is a header and
 // a run of proposals.
