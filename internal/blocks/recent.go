@@ -7,12 +7,14 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 )
 
-// MaxRecentBytes bounds the small files that are kept in memory.
-const MaxRecentBytes = 16 << 20
+// MaxRecentFileBytes bounds a file that is kept in memory. Any server has room for two.
+const MaxRecentFileBytes = bucket.ChunkBytes
 
 // recentFiles holds small files that were just written or read, records above
 // all, for this server's replica and for peers that are a moment behind.
 type recentFiles struct {
+	limitBytes int
+
 	mu    sync.Mutex
 	byKey map[string][]byte
 	order []recentFile
@@ -28,14 +30,14 @@ type recentFile struct {
 func (r *recentFiles) put(key string, data []byte) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if _, ok := r.byKey[key]; ok || len(data) > MaxRecentBytes/2 {
+	if _, ok := r.byKey[key]; ok || len(data) > MaxRecentFileBytes {
 		return false
 	}
 	if r.byKey == nil {
 		r.byKey = map[string][]byte{}
 	}
 	r.byKey[key], r.order = data, append(r.order, recentFile{key, time.Now()})
-	for r.bytes += len(data); r.bytes > MaxRecentBytes; {
+	for r.bytes += len(data); r.bytes > r.limitBytes; {
 		r.dropOldestLocked()
 	}
 	return true

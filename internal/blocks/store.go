@@ -60,7 +60,7 @@ type Config struct {
 	Watchdog *cluster.Watchdog
 	// Neighbours is [cluster.Cluster.Neighbours].
 	Neighbours func() []cluster.Member
-	// MemoryBytes bounds the bytes that are on their way.
+	// MemoryBytes bounds the bytes that are on their way. The small files of the last few seconds may take half as much.
 	MemoryBytes int64
 	// MakeRoom releases some files, so that their pinned blocks go, and reports whether it could.
 	MakeRoom func() bool
@@ -94,6 +94,7 @@ type Store struct {
 // New returns a Store that works until ctx ends, and answers its peers' calls.
 func New(ctx context.Context, config Config) *Store {
 	s := &Store{config: config, ctx: ctx, flights: map[chunkID]*flight{}, warming: semaphore.NewWeighted(1)}
+	s.recent.limitBytes = int(max(config.MemoryBytes/2, 2*MaxRecentFileBytes))
 	s.laneBytes = min(max(config.MemoryBytes/int64(lanes), bucket.ChunkBytes), 2*maxStripes*stripeBytes)
 	for i := range s.limits {
 		s.limits[i] = semaphore.NewWeighted(s.laneBytes)

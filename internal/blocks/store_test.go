@@ -172,7 +172,7 @@ func TestTenantCannotFillALane(t *testing.T) {
 
 func TestRecentFilesAreCheckedBoundedAndForgotten(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
-		forged, kept := w.put(100, blockBytes), w.put(MaxRecentBytes/2, bucket.ChunkBytes)
+		forged, kept := w.put(100, blockBytes), w.put(MaxRecentFileBytes, bucket.ChunkBytes)
 		s.Remember(forged.link.Key, make([]byte, 100))
 		if !bytes.Equal(must(s.Read(t.Context(), forged.link, Route{})), forged.data) {
 			t.Error("what a peer sent ahead was not checked")
@@ -180,7 +180,7 @@ func TestRecentFilesAreCheckedBoundedAndForgotten(t *testing.T) {
 		s.Remember("other", kept.data)
 		s.Remember(kept.link.Key, kept.data)
 		must(s.Read(t.Context(), kept.link, Route{}))
-		if s.reads.Load() != 1 || s.recent.bytes > MaxRecentBytes {
+		if s.reads.Load() != 1 || s.recent.bytes > s.recent.limitBytes {
 			t.Errorf("after %d reads, want 1, %d bytes are kept", s.reads.Load(), s.recent.bytes)
 		}
 		time.Sleep(keepTime + time.Second)

@@ -30,7 +30,7 @@ const (
 
 	// maxQueuedMessages is how far a child may fall behind before it is cut off.
 	maxQueuedMessages = 256
-	maxMessageBytes   = blocks.MaxRecentBytes
+	maxMessageBytes   = 2 * blocks.MaxRecentFileBytes
 
 	// With over manyReplicas, each gets so few requests that following is most of
 	// its work. It is then sent one head in each headGap, and applies several

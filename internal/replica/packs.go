@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// The folded packs of all replicas may take one part in foldedShare of the memory for small files.
-	// That is up to a minute of the reference load.
-	foldedShare = 3
+	// A replica keeps what its last foldsKept folds have replaced, or minFoldedBytes if that is more, which is a minute of
+	// the reference load. All replicas together may take one part in foldedShare of the memory for small files.
+	foldsKept      = 8
+	minFoldedBytes = 32 << 20
+	foldedShare    = 3
 )
 
 // A localPack is one of the state's packs. Listing it reads nothing.
@@ -123,12 +125,16 @@ func (l packList) relist(files *Files, state *wal.State, inline map[string][]byt
 		}
 	}
 	var replaced []*pack.File
+	var foldedBytes int64
 	for i, p := range l.listed {
 		if unlisted[p.name] == nil {
 			continue
 		}
 		if !l.of.Packs[i].Condemned {
 			replaced = append(replaced, p.file)
+		}
+		if p.stored == nil {
+			foldedBytes += p.file.Size()
 		}
 		if p.stored != nil {
 			p.stored.unlisted.Store(true)
@@ -137,7 +143,11 @@ func (l packList) relist(files *Files, state *wal.State, inline map[string][]byt
 	}
 	if l.of != nil && keepsLiveObjects(l.of, state) {
 		othersBytes := files.set.foldedBytes.Load() - l.folded.Bytes()
-		next.folded = l.folded.With(replaced, max(0, files.set.maxHeapBytes()/foldedShare-othersBytes))
+		wantedBytes := max(foldsKept*foldedBytes, minFoldedBytes)
+		if foldedBytes == 0 {
+			wantedBytes = max(wantedBytes, l.folded.Bytes()) // This is no fold.
+		}
+		next.folded = l.folded.With(replaced, min(wantedBytes, max(0, files.set.maxHeapBytes()/foldedShare-othersBytes)))
 	}
 	files.set.countFolded(next.folded.Bytes() - l.folded.Bytes())
 	next.all = pack.NewSet(files.set.objects, all...).Preferring(next.folded)

@@ -28,9 +28,8 @@ import (
 
 const (
 	// Idle replicas are dropped early, oldest first, while there are more than
-	// maxReplicas or they hold more than maxHeapBytes of small files.
-	maxReplicas  = 4096
-	maxHeapBytes = 96 << 20
+	// maxReplicas or they hold more than [Set.maxHeapBytes] of small files and tails.
+	maxReplicas = 4096
 	// maxObjectCacheBytes bounds the inflated objects of all replicas together.
 	maxObjectCacheBytes = 512 << 20
 	tickInterval        = time.Second
@@ -245,7 +244,7 @@ func (r *Replica) Close() {
 	}
 }
 
-func (s *Set) maxHeapBytes() int64 { return min(maxHeapBytes, s.config.MemoryBytes/16) }
+func (s *Set) maxHeapBytes() int64 { return s.config.MemoryBytes / 16 }
 
 // HasRoomForKey reports whether this server should take a new idempotency key for the repository.
 // The receipts of one owner's replicas may have an eighth of its memory. New keys are also refused well

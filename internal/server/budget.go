@@ -22,6 +22,7 @@ import (
 //	1/8   stacks of landings           package flow
 //	1/16  blocks on their way          package blocks
 //	1/16  the tables of large pushes   package scratch, off the heap
+//	1/32  the last seconds' records    package blocks
 //	1/32  the objects of large pushes  package ingest
 //
 // The rest is the replicas' states, small caches of fixed size, and room for the garbage collector.
