@@ -12,7 +12,7 @@ import (
 
 type dayCommand struct {
 	Subject     subjectFlags  `embed:""`
-	Pushes      uint          `default:"7000000" help:"Pushes to short-lived branches. Each takes about 4 KB in the bucket, until it is swept."`
+	Pushes      uint          `default:"7000000" help:"Pushes to short-lived branches. Each takes about 6 KB in the bucket, until it is swept."`
 	MainCommits uint          `default:"2000" help:"Commits that the default branch gets among them."`
 	Settle      time.Duration `default:"60s" help:"How long upkeep has afterwards."`
 	Rounds      int           `default:"3" help:"How often to measure each."`
