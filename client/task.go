@@ -58,8 +58,36 @@ func CallToCreate[T any](ctx context.Context, c *Client, repo, method, path stri
 
 // Fork makes a repository with the refs of another. It copies no objects, so it is quick whatever their size.
 func (c *Client) Fork(ctx context.Context, parent, child string) error {
-	_, err := CallToCreate[struct{}](ctx, c, child, http.MethodPost, "repos/"+parent+"/forks", map[string]string{"name": child})
+	_, err := c.ForkWith(ctx, parent, child, ForkOptions{})
 	return err
+}
+
+// ForkOptions say how a fork differs from its parent.
+type ForkOptions struct {
+	// Settings has the API's names. It and Hooks need admin access to the fork.
+	Settings map[string]any `json:"settings,omitempty"`
+	Hooks    []Hook         `json:"hooks,omitempty"`
+	// DefaultBranchOnly leaves out every other ref, but not their objects.
+	DefaultBranchOnly bool `json:"default_branch_only,omitempty"`
+}
+
+// A Hook is a webhook. The server gives it its ID, and a Secret if it has none.
+type Hook struct {
+	ID     string `json:"id,omitempty"`
+	URL    string `json:"url"`
+	Secret string `json:"secret,omitempty"`
+	// Ref is a ref name, or a prefix followed by *. Empty means all.
+	Ref string `json:"ref,omitempty"`
+}
+
+// ForkWith is Fork with options, in one step. It returns the fork's hooks.
+func (c *Client) ForkWith(ctx context.Context, parent, child string, o ForkOptions) ([]Hook, error) {
+	request := struct {
+		Name string `json:"name"`
+		ForkOptions
+	}{child, o}
+	answer, err := CallToCreate[struct{ Hooks []Hook }](ctx, c, child, http.MethodPost, "repos/"+parent+"/forks", request)
+	return answer.Hooks, err
 }
 
 // Delete deletes a repository. An administrator can undo that within the retention window.

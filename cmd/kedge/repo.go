@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/log/wal"
@@ -155,24 +156,39 @@ func (c *setCommand) Run(ctx context.Context) error {
 }
 
 type forkCommand struct {
-	Parent repoName `arg:"" help:"OWNER/NAME of the repository to fork."`
-	Repo   repoName `arg:"" help:"OWNER/NAME of the new one."`
+	Parent            repoName `arg:"" help:"OWNER/NAME of the repository to fork."`
+	Repo              repoName `arg:"" help:"OWNER/NAME of the new one."`
+	Settings          []string `arg:"" optional:"" sep:"none" help:"NAME=VALUE, as for kedge repo set."`
+	DefaultBranchOnly bool     `help:"Leave out every other ref."`
+	Hook              []string `sep:"none" placeholder:"URL" help:"Send its events there, signed with a new secret. Repeat it for more."`
 	remoteFlags
 }
 
 func (*forkCommand) Help() string {
 	return `No history is copied, and the fork outlives its parent. Example:
 
-    kedge repo fork acme/web ann/web`
+    kedge repo fork acme/web ann/web --default-branch-only max_push_bytes=1000000`
 }
 
 func (c *forkCommand) Run(ctx context.Context) error {
+	settings, err := admin.NewSettings(c.Settings)
+	if err != nil {
+		return err
+	}
+	request := api.NewFork{Name: string(c.Repo), Settings: settings, DefaultBranchOnly: c.DefaultBranchOnly}
+	for _, url := range c.Hook {
+		request.Hooks = append(request.Hooks, api.NewHook{URL: url})
+	}
 	return c.with(ctx, func(r *admin.Remote) error {
-		fork, err := r.Fork(ctx, string(c.Parent), string(c.Repo))
+		fork, err := r.Fork(ctx, string(c.Parent), request)
 		if err != nil {
 			return err
 		}
-		return c.print(fork, "Created %s from %s at position %d", fork.Name, fork.Parent, fork.ParentPosition)
+		var secrets strings.Builder
+		for _, hook := range fork.Hooks {
+			fmt.Fprintf(&secrets, "\nThe secret for %s is %s", hook.URL, hook.Secret)
+		}
+		return c.print(fork, "Created %s from %s at position %d%s", fork.Name, fork.Parent, fork.ParentPosition, &secrets)
 	})
 }
 

@@ -65,7 +65,7 @@ func (c *client) fork(s *server, parent, f *fork) {
 		defer original.Close()
 		defer copied.Close()
 		original.Bind(born)
-		result, err = s.upkeep.Forks.Fork(ctx, original, copied)
+		result, err = s.upkeep.Forks.Fork(ctx, original, copied, forks.Options{})
 		return err
 	})
 	if err != nil || result.Verdict.Code != wal.Accepted {

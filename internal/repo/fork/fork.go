@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"kedge.dev/kedge/internal/base/random"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
@@ -29,6 +31,9 @@ var errOvertaken = replica.ErrOvertaken
 
 // ErrTooManyAncestors means that a fork would exceed [wal.MaxAncestors].
 var ErrTooManyAncestors = errors.New("the repository has too long a line of ancestors")
+
+// ErrNoDefaultBranch means that a fork was to have only a branch which its parent lacks.
+var ErrNoDefaultBranch = errors.New("the repository lacks the branch that the fork was to have")
 
 // A Service makes forks, and keeps their files. It holds nothing for an idle repository.
 type Service struct {
@@ -52,12 +57,28 @@ type Result struct {
 	Verdict wal.Verdict
 	// From is the position of the parent whose refs the child has.
 	From wal.Position
+	// Settings and Hooks are what it begins with.
+	Settings wal.Settings
+	Hooks    []wal.Hook
+}
+
+// Options say how a fork differs from its parent.
+type Options struct {
+	// Settings has its parent's default branch unless it names another, and ExternalLFS if either has that.
+	Settings wal.Settings
+	// Hooks get their ids from MarkHook.
+	Hooks    []wal.Hook
+	MarkHook HookMarker
+	// DefaultBranchOnly leaves out every other ref. Their objects are still shared.
+	DefaultBranchOnly bool
+	// CheckRefs, unless nil, can refuse the refs that the fork would begin with.
+	CheckRefs func(*refs.Map) error
 }
 
 // Fork makes a repository that shares the packs and ref tables of its parent, as they were at some moment during the call.
 // An error that wraps [replica.ErrUnknown] means that the child may have been created.
-func (s *Service) Fork(ctx context.Context, parent, child *access.Caller) (Result, error) {
-	return s.fork(ctx, parent.Repo(), parent.Read, &forker{child: child})
+func (s *Service) Fork(ctx context.Context, parent, child *access.Caller, o Options) (Result, error) {
+	return s.fork(ctx, parent.Repo(), parent.Read, &forker{child: child, Options: o})
 }
 
 // fork takes every snapshot of the parent from take, so that it gets only what its caller may read.
@@ -92,11 +113,11 @@ func (s *Service) fork(ctx context.Context, parent wal.Repo, take replica.Source
 
 type forker struct {
 	*Service
+	Options
 	child  *access.Caller
 	parent *jobs.Job
-	// deleted and markHook are as in [Service.Undelete], or zero in any other fork.
-	deleted  wal.Position
-	markHook HookMarker
+	// deleted is as in [Service.Undelete], or zero in any other fork.
+	deleted wal.Position
 	// checkpointed says that it has waited for a checkpoint of the parent.
 	checkpointed bool
 }
@@ -146,7 +167,7 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 			return nil
 		})
 	}
-	return Result{Verdict: verdict, From: d.from}, err
+	return Result{Verdict: verdict, From: d.from, Settings: d.Settings, Hooks: d.Hooks}, err
 }
 
 func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.State) (d draft, err error) {
@@ -159,6 +180,12 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 	}
 	if err != nil {
 		return d, err
+	}
+	d.Hooks = slices.Clone(d.Hooks)
+	for i := range d.Hooks {
+		if d.Hooks[i].ID, err = f.MarkHook(ctx, f.Bucket, child); err != nil {
+			return d, err
+		}
 	}
 	holder := wal.Holder{Repo: child.Repo, Generation: child.Generation, Nonce: wal.NewNonce()}
 	wanted := usageOf(append(keysOf(d.Fork), wal.DerivedKeys(d.Derived)...), d.Ancestors)
@@ -184,7 +211,7 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 	if len(snap.Ancestors) >= wal.MaxAncestors {
 		return nil, ErrTooManyAncestors
 	}
-	if !f.checkpointed && snap.Refs.Changes() > fewChanges+changesPerEntry*int(snap.Position-snap.Base) {
+	if !f.checkpointed && !f.DefaultBranchOnly && snap.Refs.Changes() > fewChanges+changesPerEntry*int(snap.Position-snap.Base) {
 		f.checkpointed = true
 		return nil, cmp.Or(f.checkpointParent(ctx, snap), errOvertaken)
 	}
@@ -194,10 +221,13 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 		return nil, cmp.Or(f.Guard(ctx, snap.Repo), errOvertaken)
 	}
 	fork := &wal.Fork{
-		Ancestors: snap.Lineage(), Pins: snap.Pins, Packs: snap.PacksToFork(), Derived: snap.Derived,
-		Tables: snap.Tables, Changes: snap.Refs.EncodeChanges(), Version: snap.Version(snap.Position),
-		RefCount: snap.RefCount, BranchesAndTags: snap.BranchesAndTags, DefaultBranch: snap.DefaultBranch,
-		Settings: wal.Settings{DefaultBranch: snap.DefaultBranch, ExternalLFS: snap.Settings.ExternalLFS},
+		Ancestors: snap.Lineage(), Pins: snap.Pins, Packs: snap.PacksToFork(), Derived: snap.Derived, Version: snap.Version(snap.Position),
+		DefaultBranch: cmp.Or(f.Settings.DefaultBranch, snap.DefaultBranch), Settings: f.Settings, Hooks: f.Hooks,
+	}
+	fork.Settings.DefaultBranch = fork.DefaultBranch
+	fork.Settings.ExternalLFS = f.Settings.ExternalLFS || snap.Settings.ExternalLFS
+	if err := f.takeRefs(fork, snap); err != nil {
+		return nil, err
 	}
 	if lfs := snap.LFS; len(lfs.Tables)+len(lfs.Recent) == 0 && !lfs.Partial {
 		for i := range fork.Ancestors {
@@ -205,6 +235,30 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 		}
 	}
 	return fork, nil
+}
+
+func (f *forker) takeRefs(fork *wal.Fork, snap *replica.Snapshot) error {
+	taken := snap.Refs
+	if f.DefaultBranchOnly {
+		taken = refs.NewMap()
+		ref, found, err := snap.Refs.Get(cmp.Or(fork.DefaultBranch, git.DefaultBranch))
+		switch {
+		case err != nil:
+			return err
+		case found:
+			taken.Set(ref, 0)
+			fork.RefCount, fork.BranchesAndTags = 1, 1
+		case snap.RefCount > 0:
+			return ErrNoDefaultBranch
+		}
+	} else {
+		fork.Tables, fork.RefCount, fork.BranchesAndTags = snap.Tables, snap.RefCount, snap.BranchesAndTags
+	}
+	fork.Changes = taken.EncodeChanges()
+	if f.CheckRefs == nil {
+		return nil
+	}
+	return f.CheckRefs(taken)
 }
 
 // checkpointParent returns once the parent's replica starts from a later checkpoint than the snapshot's.

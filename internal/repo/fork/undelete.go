@@ -27,7 +27,7 @@ type HookMarker func(context.Context, bucket.Bucket, *wal.State) (id string, err
 // Undelete is [Service.Fork] for the parent that was deleted at a position. Its webhooks
 // come back too, under ids from markHook.
 func (s *Service) Undelete(ctx context.Context, parent, child *access.Caller, deleted wal.Position, markHook HookMarker) (Result, error) {
-	return s.fork(ctx, parent.Repo(), parent.ReadEvenDeleted, &forker{child: child, deleted: deleted, markHook: markHook})
+	return s.fork(ctx, parent.Repo(), parent.ReadEvenDeleted, &forker{child: child, deleted: deleted, Options: Options{MarkHook: markHook}})
 }
 
 // prepareUndelete returns the fork of a deleted repository, once a checkpoint has stored its refs.
@@ -50,16 +50,8 @@ func (f *forker) prepareUndelete(ctx context.Context, snap *replica.Snapshot, ch
 	if child.Repo != snap.Repo && (child.Deleted != 0 || child.Position < f.deleted) {
 		fork.Past = nil // The child's log has other uses for those positions.
 	}
-	if fork.Ancestors, err = f.usefulAncestors(ctx, fork.Ancestors); err != nil {
-		return nil, err
-	}
-	fork.Hooks = slices.Clone(fork.Hooks)
-	for i := range fork.Hooks {
-		if fork.Hooks[i].ID, err = f.markHook(ctx, f.Bucket, child); err != nil {
-			return nil, err
-		}
-	}
-	return fork, nil
+	fork.Ancestors, err = f.usefulAncestors(ctx, fork.Ancestors)
+	return fork, err
 }
 
 // makeRoomForPast moves on the log of a name that no repository has had, so that the deleted repository's

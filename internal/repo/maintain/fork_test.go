@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
+	forks "kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -32,7 +33,7 @@ func (s *server) tryFork(ctx context.Context, name wal.Repo, born wal.Position) 
 	defer parent.Close()
 	defer fork.Close()
 	parent.Bind(born)
-	result, err := s.Forks.Fork(ctx, parent, fork)
+	result, err := s.Forks.Fork(ctx, parent, fork, forks.Options{})
 	if err == nil && result.Verdict.Code != wal.Accepted {
 		err = errors.New(result.Verdict.Code.String())
 	}

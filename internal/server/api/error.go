@@ -118,7 +118,7 @@ func (x *exchange) explain(err error) *Error {
 		return e
 	}
 	switch {
-	case errors.Is(err, browse.ErrNotFound), errors.Is(err, jobs.ErrNoRepository), errors.Is(err, fork.ErrNotRecoverable):
+	case errors.Is(err, browse.ErrNotFound), errors.Is(err, jobs.ErrNoRepository), errors.Is(err, fork.ErrNotRecoverable), errors.Is(err, fork.ErrNoDefaultBranch):
 		return problem(http.StatusNotFound, "%v", err)
 	case errors.Is(err, browse.ErrTooLarge):
 		return problem(http.StatusRequestEntityTooLarge, "%v", err)

@@ -5,15 +5,23 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/fork"
+	"kedge.dev/kedge/internal/server/webhook"
 )
 
 // forkBytes is the memory for the lists of a parent's files, and for its manifest.
 const forkBytes = 1 << 20
 
-// A NewFork names the repository that a fork is to be.
+// A NewFork asks for a fork.
 type NewFork struct {
 	Name string `json:"name"`
+	// Settings and Hooks need admin access to it.
+	Settings          *Settings `json:"settings,omitempty"`
+	Hooks             []NewHook `json:"hooks,omitempty"`
+	DefaultBranchOnly bool      `json:"default_branch_only,omitempty"`
 }
 
 // A Fork has the refs that its parent had at ParentPosition.
@@ -22,6 +30,38 @@ type Fork struct {
 	Position       wal.Position `json:"position"`
 	Parent         wal.Repo     `json:"parent"`
 	ParentPosition wal.Position `json:"parent_position"`
+	Settings       Settings     `json:"settings"`
+	// Hooks is in the order of the request.
+	Hooks []CreatedHook `json:"hooks"`
+}
+
+// options also returns the secret of each hook.
+func (n NewFork) options(x *exchange, child *access.Caller) (o fork.Options, secrets []string, err error) {
+	o = fork.Options{DefaultBranchOnly: n.DefaultBranchOnly, MarkHook: webhook.Mark}
+	if n.Settings != nil {
+		if o.Settings, err = n.Settings.check(); err != nil {
+			return o, nil, err
+		}
+	}
+	if len(o.Settings.Protections) > 0 && !x.flag("keep_namesakes") {
+		o.CheckRefs = func(inherited *refs.Map) error { return checkNamesakes(x, o.Settings, inherited) }
+	}
+	if len(n.Hooks) > wal.MaxHooks {
+		return o, nil, invalid("more than %d hooks", wal.MaxHooks)
+	}
+	for _, asked := range n.Hooks {
+		hook, err := asked.check()
+		if err != nil {
+			return o, nil, err
+		}
+		secrets = append(secrets, hook.Secret)
+		hook.Secret = x.DataKey.Seal(hook.Secret)
+		o.Hooks = append(o.Hooks, hook)
+	}
+	if (n.Settings != nil || len(n.Hooks) > 0) && child.Require(auth.Admin) != nil {
+		return o, nil, problem(http.StatusForbidden, "giving settings or hooks needs admin access to the fork")
+	}
+	return o, secrets, nil
 }
 
 func createFork(x *exchange) error {
@@ -51,16 +91,27 @@ func createFork(x *exchange) error {
 	if err := x.requireAllRefs(); err != nil {
 		return err
 	}
+	options, secrets, err := request.options(x, child)
+	if err != nil {
+		return err
+	}
 	if err := cost.Of(x.ctx).Reserve("fork", forkBytes); err != nil {
 		return err
 	}
-	result, err := x.Maintain.Forks.Fork(x.ctx, x.caller, child)
+	result, err := x.Maintain.Forks.Fork(x.ctx, x.caller, child, options)
 	if err != nil {
 		return err
 	}
 	if result.Verdict.Code != wal.Accepted {
 		return refusal(result.Verdict)
 	}
-	x.setPosition(result.Verdict.Position)
-	return x.reply(http.StatusCreated, Fork{name, result.Verdict.Position, x.caller.Repo(), result.From})
+	position := result.Verdict.Position
+	result.Settings.Revision = position
+	answer := Fork{Name: name, Position: position, Parent: x.caller.Repo(), ParentPosition: result.From, Settings: settingsOf(result.Settings), Hooks: []CreatedHook{}}
+	for i, hook := range result.Hooks {
+		answer.Hooks = append(answer.Hooks, CreatedHook{position, Hook{ID: hook.ID, URL: hook.URL, Ref: hook.Pattern, Cursor: position}, secrets[i]})
+	}
+	awaitPublic(result.Settings)
+	x.setPosition(position)
+	return x.reply(http.StatusCreated, answer)
 }

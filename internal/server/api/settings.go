@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -204,8 +205,8 @@ func getSettings(x *exchange) error {
 }
 
 // checkNamesakes fails if Git would take another ref for a protected one.
-func checkNamesakes(x *exchange, settings wal.Settings, s *wal.State) error {
-	shadows, err := settings.Shadows(x.ctx, s.Refs, maxNamesakes)
+func checkNamesakes(x *exchange, settings wal.Settings, all *refs.Map) error {
+	shadows, err := settings.Shadows(x.ctx, all, maxNamesakes)
 	if err != nil || len(shadows) == 0 {
 		return err
 	}
@@ -246,7 +247,7 @@ func changeSettings(x *exchange) error {
 		}
 		settings, err = next.check()
 		if err == nil && vouches {
-			err = checkNamesakes(x, settings, s)
+			err = checkNamesakes(x, settings, s.Refs)
 		}
 		return wal.Entry{Configure: &wal.Configure{Settings: settings}}, err
 	}))
@@ -256,7 +257,7 @@ func changeSettings(x *exchange) error {
 	if vouches && len(settings.Protections) > 0 {
 		// A writer may have got in between the check and the entry. From the entry on, none can.
 		err = x.caller.WithSnapshot(x.ctx, x.caller.ReadRecentToWrite, nil, func(s *replica.Snapshot) error {
-			return checkNamesakes(x, settings, s.State)
+			return checkNamesakes(x, settings, s.Refs)
 		})
 		if e, refused := errors.AsType[*Error](err); refused {
 			return problem(http.StatusGatewayTimeout, "the settings were changed, but meanwhile %s", e.Message)

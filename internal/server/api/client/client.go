@@ -112,6 +112,6 @@ func (c *Client) Events(ctx context.Context, repo string, query url.Values) (api
 }
 
 // Fork makes a repository with the refs of another.
-func (c *Client) Fork(ctx context.Context, parent, child string) (api.Fork, error) {
-	return create[api.Fork](ctx, c, child, "repos/"+parent+"/forks", api.NewFork{Name: child})
+func (c *Client) Fork(ctx context.Context, parent string, child api.NewFork) (api.Fork, error) {
+	return create[api.Fork](ctx, c, child.Name, "repos/"+parent+"/forks", child)
 }
