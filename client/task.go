@@ -69,6 +69,8 @@ type ForkOptions struct {
 	Hooks    []Hook         `json:"hooks,omitempty"`
 	// DefaultBranchOnly leaves out every other ref, but not their objects.
 	DefaultBranchOnly bool `json:"default_branch_only,omitempty"`
+	// LifetimeSeconds, unless zero, is how long after it is made the fork is deleted.
+	LifetimeSeconds int64 `json:"lifetime_seconds,omitempty"`
 }
 
 // A Hook is a webhook. The server gives it its ID, and a Secret if it has none.

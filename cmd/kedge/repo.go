@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/log/wal"
@@ -104,8 +106,11 @@ func (c *showCommand) Run(ctx context.Context) error {
 			return err
 		}
 		advice := ""
+		if repo.LifetimeSeconds > 0 {
+			advice = fmt.Sprintf("\nlifetime        %v", time.Duration(repo.LifetimeSeconds)*time.Second)
+		}
 		if repo.Advice != "" {
-			advice = "\n\n" + printable(repo.Advice)
+			advice += "\n\n" + printable(repo.Advice)
 		}
 		return c.print(repo, "%s\npositions       %d to %d\ndefault branch  %s\nrefs            %d\nstored          %s in %d packs\nsettings        %s%s",
 			repo.Name, repo.Oldest, repo.Position, printable(repo.DefaultBranch), repo.Refs, byteSize(repo.Bytes), repo.Packs,
@@ -156,11 +161,12 @@ func (c *setCommand) Run(ctx context.Context) error {
 }
 
 type forkCommand struct {
-	Parent            repoName `arg:"" help:"OWNER/NAME of the repository to fork."`
-	Repo              repoName `arg:"" help:"OWNER/NAME of the new one."`
-	Settings          []string `arg:"" optional:"" sep:"none" help:"NAME=VALUE, as for kedge repo set."`
-	DefaultBranchOnly bool     `help:"Leave out every other ref."`
-	Hook              []string `sep:"none" placeholder:"URL" help:"Send its events there, signed with a new secret. Repeat it for more."`
+	Parent            repoName      `arg:"" help:"OWNER/NAME of the repository to fork."`
+	Repo              repoName      `arg:"" help:"OWNER/NAME of the new one."`
+	Settings          []string      `arg:"" optional:"" sep:"none" help:"NAME=VALUE, as for kedge repo set."`
+	DefaultBranchOnly bool          `help:"Leave out every other ref."`
+	Lifetime          time.Duration `help:"Delete it after this long, such as 2h."`
+	Hook              []string      `sep:"none" placeholder:"URL" help:"Send its events there, signed with a new secret. Repeat it for more."`
 	remoteFlags
 }
 
@@ -176,6 +182,10 @@ func (c *forkCommand) Run(ctx context.Context) error {
 		return err
 	}
 	request := api.NewFork{Name: string(c.Repo), Settings: settings, DefaultBranchOnly: c.DefaultBranchOnly}
+	request.LifetimeSeconds = int64(c.Lifetime / time.Second)
+	if c.Lifetime != 0 && request.LifetimeSeconds < 1 {
+		return errors.New("--lifetime must be at least 1s")
+	}
 	for _, url := range c.Hook {
 		request.Hooks = append(request.Hooks, api.NewHook{URL: url})
 	}

@@ -100,3 +100,18 @@ func TestForkCanHaveOnlyItsDefaultBranch(t *testing.T) {
 		}
 	})
 }
+
+func TestForkTellsItsLifetime(t *testing.T) {
+	t.Parallel()
+	atSite(t, func(s *site) {
+		n, forks := s.start(), "POST "+apiOf(parent)+"/forks"
+		n.create(parent)
+		for _, bad := range []string{"0", "-1", "4294967297"} {
+			n.checkRefused(400, forks, `{"name": "ann/app", "lifetime_seconds": `+bad+`}`)
+		}
+		n.do(forks, `{"name": "ann/app", "lifetime_seconds": 600}`, s.bearer(auth.Write, "*"))
+		if got := decoded[api.Repo](s.start().do("GET "+apiOf(child), "")).LifetimeSeconds; got != 600 {
+			t.Errorf("its lifetime is %d s", got)
+		}
+	})
+}

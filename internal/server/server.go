@@ -231,10 +231,10 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		Gate: s.gate, Bucket: s.bucket, Log: s.Log,
 		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Statuses: s.replicas.Statuses, Unready: s.unready}),
 	})
+	sweeps := func() bool { return s.cluster.Rank(sweepRankKey)[0] == s.cluster.Self() }
+	s.maintenance.ExpireForks(sweeps)
 	if s.SweepEvery > 0 {
-		s.maintenance.SweepEvery(s.SweepEvery, float64(s.SweepRate), func() bool {
-			return s.cluster.Rank(sweepRankKey)[0] == s.cluster.Self()
-		})
+		s.maintenance.SweepEvery(s.SweepEvery, float64(s.SweepRate), sweeps)
 	}
 	return s.stop, nil
 }

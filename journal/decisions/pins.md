@@ -35,3 +35,9 @@ The refs that the parent has changed since its checkpoint ride in the fork's ent
 - A fork of a busy parent names the small packs since the last fold, one by one.
 - A fork's entry is no longer a barrier, so it rides in the index. It still waits until its membership is settled, which costs a swap.
 - A pin is stored once, where a hold was stored twice. If the bucket loses one, `verify` says so, and the fork's next push or collection pins or copies its files.
+
+## Lifetimes
+
+Branches expire when their repository is collected, and an idle one is collected once a week. That is too late for a fork that is to last an hour, and a timer for each would break "idle costs nothing".
+So each leaves an empty key whose name begins with its time, and one server lists the due ones every minute. The key is a hint: the fork's log has the lifetime, and its dates decide. If the key is lost, the weekly sweep deletes the fork.
+The lifetime is no setting. Settings are copied between repositories and come back with an undelete, and either would delete a repository that nobody meant to.

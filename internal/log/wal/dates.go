@@ -109,9 +109,7 @@ func (s *State) NeedsDate(e *Entry) bool {
 	switch {
 	case e.Delete != nil || e.Restore != nil || e.Intend != nil:
 		return true
-	case e.Fork != nil && len(e.Fork.Past) > 0:
-		return true
-	case e.Fork != nil && len(e.Fork.Past) > 0:
+	case e.Fork != nil && (len(e.Fork.Past) > 0 || e.Fork.LifetimeSeconds > 0):
 		return true
 	case s.Life != Alive: // Its purge waits for keys, and for pending LFS objects.
 		return e.Refuse != nil || s.Changed > e.Since

@@ -214,7 +214,7 @@ func (e *Entry) settings() Settings {
 
 // addsHooksOrExpiry reports whether the entry asks for work in the background.
 func (e *Entry) addsHooksOrExpiry() bool {
-	return e.Subscribe != nil || (e.Fork != nil && len(e.Fork.Hooks) > 0) || len(e.settings().Expiries) > 0
+	return e.Subscribe != nil || (e.Fork != nil && (len(e.Fork.Hooks) > 0 || e.Fork.LifetimeSeconds > 0)) || len(e.settings().Expiries) > 0
 }
 
 func (e *Entry) validate() error {

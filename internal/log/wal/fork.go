@@ -24,6 +24,8 @@ type Fork struct {
 	// Changes is what the parent had written to its refs since the tables, from [refs.Map.EncodeChanges].
 	Changes []byte       `cbor:"140,keyasint,omitempty"`
 	Pins    []Membership `cbor:"141,keyasint,omitempty"`
+	// LifetimeSeconds, unless zero, is how long after this entry the repository is deleted. If it is undeleted, it has none.
+	LifetimeSeconds int64 `cbor:"142,keyasint,omitempty"`
 	// BranchesAndTags is as in [Facts].
 	BranchesAndTags int64 `cbor:"60,keyasint,omitempty"`
 	// Version is the highest that a ref can have.
@@ -62,6 +64,7 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.Packs, s.Tables, s.RefCount = slices.Clip(f.Packs), f.Tables, f.RefCount
 	s.Refs.SetChanges(f.Changes, uint64(s.Position))
 	s.Pins = f.Pins
+	s.LifetimeSeconds = f.LifetimeSeconds
 	s.Inherited = f.Version
 	s.Derived = f.Derived
 	s.Past = f.Past

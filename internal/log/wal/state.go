@@ -79,6 +79,8 @@ type Facts struct {
 
 	// Ancestors is what the repository was forked from, its parent first.
 	Ancestors []Ancestor `cbor:"20,keyasint,omitempty"`
+	// LifetimeSeconds is that of [Fork].
+	LifetimeSeconds int64 `cbor:"142,keyasint,omitempty"`
 	// Pins is where it has its claims on their files.
 	Pins []Membership `cbor:"141,keyasint,omitempty"`
 	LFS  Catalog      `cbor:"110,keyasint,omitzero"`

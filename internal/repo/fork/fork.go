@@ -7,8 +7,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/random"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
@@ -71,6 +75,8 @@ type Options struct {
 	MarkHook HookMarker
 	// DefaultBranchOnly leaves out every other ref. Their objects are still shared.
 	DefaultBranchOnly bool
+	// LifetimeSeconds is that of [wal.Fork].
+	LifetimeSeconds int64
 	// CheckRefs, unless nil, can refuse the refs that the fork would begin with.
 	CheckRefs func(*refs.Map) error
 }
@@ -133,11 +139,21 @@ type draft struct {
 }
 
 func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) {
-	var d draft
+	var (
+		d     draft
+		notes errgroup.Group
+	)
+	if f.LifetimeSeconds > 0 {
+		notes.Go(func() error { return f.NoteExpiry(ctx, child, time.Duration(f.LifetimeSeconds)*time.Second) })
+	}
 	err := f.parent.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 		d, err = f.draft(ctx, snap, child)
 		return jobs.Definite(err)
 	})
+	if errNotes := notes.Wait(); err == nil && errNotes != nil {
+		f.withdraw(ctx, d.Pins...)
+		err = errNotes
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -168,6 +184,14 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 		})
 	}
 	return Result{Verdict: verdict, From: d.from, Settings: d.Settings, Hooks: d.Hooks}, err
+}
+
+// NoteExpiry has the fork that a log has, or is about to have, looked at once the ticks have counted a time.
+func (s *Service) NoteExpiry(ctx context.Context, fork *wal.State, after time.Duration) error {
+	clock := s.Replicas.Config().Clock
+	due := clock.Now().Add(after + clock.Lag()).Since(0)
+	_, err := bucket.Write(ctx, s.Bucket, wal.ExpiryNote{Due: wal.Tick(due.Milliseconds()), Repo: fork.Repo, Generation: fork.Generation}.Key(), nil)
+	return err
 }
 
 func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.State) (d draft, err error) {
@@ -222,7 +246,7 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 	}
 	fork := &wal.Fork{
 		Ancestors: snap.Lineage(), Pins: snap.Pins, Packs: snap.PacksToFork(), Derived: snap.Derived, Version: snap.Version(snap.Position),
-		DefaultBranch: cmp.Or(f.Settings.DefaultBranch, snap.DefaultBranch), Settings: f.Settings, Hooks: f.Hooks,
+		DefaultBranch: cmp.Or(f.Settings.DefaultBranch, snap.DefaultBranch), Settings: f.Settings, Hooks: f.Hooks, LifetimeSeconds: f.LifetimeSeconds,
 	}
 	fork.Settings.DefaultBranch = fork.DefaultBranch
 	fork.Settings.ExternalLFS = f.Settings.ExternalLFS || snap.Settings.ExternalLFS

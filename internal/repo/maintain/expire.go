@@ -24,8 +24,8 @@ const (
 
 // expire gives up what has had its time, other than objects.
 func (c collector) expire(ctx context.Context) error {
-	return errors.Join(c.expireBranches(ctx), c.LogEntry(ctx, jobs.TaskExpire, c.forgetDeleted), c.endPartingHooks(ctx),
-		c.Forks.Guard(ctx, c.Repo), c.LogEntry(ctx, jobs.TaskExpire, c.revokeAbandoned))
+	return errors.Join(c.LogEntry(ctx, jobs.TaskExpire, c.endLifetime), c.expireBranches(ctx), c.LogEntry(ctx, jobs.TaskExpire, c.forgetDeleted),
+		c.endPartingHooks(ctx), c.Forks.Guard(ctx, c.Repo), c.LogEntry(ctx, jobs.TaskExpire, c.revokeAbandoned))
 }
 
 // forgetDeleted gives up the repositories that have been deleted for the retention window.

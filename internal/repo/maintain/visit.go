@@ -145,8 +145,13 @@ func (s *Service) expireBranchesOf(ctx context.Context, repo wal.Repo, ix *wal.I
 	}
 	j := s.newJob(repo, jobs.BackgroundAttempts, nil)
 	defer j.Close()
+	return j.expireNow(ctx)
+}
+
+// expireNow deletes the branches, or the fork, that have had their time.
+func (j *job) expireNow(ctx context.Context) error {
 	err := j.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
-		if len(snap.Settings.Expiries) == 0 {
+		if snap.Life != wal.Alive || (len(snap.Settings.Expiries) == 0 && snap.LifetimeSeconds == 0) {
 			return nil
 		}
 		dates, err := j.dateAll(ctx, snap.State)
@@ -158,7 +163,8 @@ func (s *Service) expireBranchesOf(ctx context.Context, repo wal.Repo, ix *wal.I
 	if err != nil {
 		return err
 	}
-	return collector{job: j, now: s.clock.Now()}.expireBranches(ctx)
+	c := collector{job: j, now: j.clock.Now()}
+	return errors.Join(c.LogEntry(ctx, jobs.TaskExpire, c.endLifetime), c.expireBranches(ctx))
 }
 
 // onlyGrew reports whether each entry of a log that has no checkpoint was a change that discarded nothing.
@@ -202,7 +208,7 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 	if len(m.Facts.Holds) > 0 || len(m.Facts.Recoverable) > 0 || len(m.Facts.Intents) > 0 || len(m.Facts.Settings.Expiries) > 0 {
 		return false, nil
 	}
-	if len(m.Facts.Parting) > 0 || m.Facts.KeptForHooks > 0 {
+	if len(m.Facts.Parting) > 0 || m.Facts.KeptForHooks > 0 || m.Facts.LifetimeSeconds > 0 {
 		return false, nil
 	}
 	named := 0

@@ -22,6 +22,8 @@ type NewFork struct {
 	Settings          *Settings `json:"settings,omitempty"`
 	Hooks             []NewHook `json:"hooks,omitempty"`
 	DefaultBranchOnly bool      `json:"default_branch_only,omitempty"`
+	// LifetimeSeconds, unless zero, is how long after it is made the fork is deleted.
+	LifetimeSeconds int64 `json:"lifetime_seconds,omitempty"`
 }
 
 // A Fork has the refs that its parent had at ParentPosition.
@@ -37,7 +39,10 @@ type Fork struct {
 
 // options also returns the secret of each hook.
 func (n NewFork) options(x *exchange, child *access.Caller) (o fork.Options, secrets []string, err error) {
-	o = fork.Options{DefaultBranchOnly: n.DefaultBranchOnly, MarkHook: webhook.Mark}
+	o = fork.Options{DefaultBranchOnly: n.DefaultBranchOnly, LifetimeSeconds: n.LifetimeSeconds, MarkHook: webhook.Mark}
+	if n.LifetimeSeconds < 0 || n.LifetimeSeconds > wal.MaxLifetimeSeconds {
+		return o, nil, invalid("lifetime_seconds must be from 1 to %d, or be left out", int64(wal.MaxLifetimeSeconds))
+	}
 	if n.Settings != nil {
 		if o.Settings, err = n.Settings.check(); err != nil {
 			return o, nil, err

@@ -26,6 +26,8 @@ type Repo struct {
 	Packs         int      `json:"packs"`
 	Bytes         int64    `json:"bytes"`
 	Settings      Settings `json:"settings"`
+	// LifetimeSeconds is how long after it was made a fork is deleted, if it is.
+	LifetimeSeconds int64 `json:"lifetime_seconds,omitempty"`
 	// Advice says what an owner should do, if lists of refs have grown long.
 	Advice string `json:"advice,omitempty"`
 	// Damage names a lost file for which the server refuses pushes, if it knows of one.
@@ -62,7 +64,7 @@ func sendRepo(x *exchange) error {
 		repo := Repo{
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
 			Refs: r.Now.RefCount, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings), Advice: r.Advice(),
-			ExactDefaultBranch: charset.Exact(r.DefaultBranch()),
+			ExactDefaultBranch: charset.Exact(r.DefaultBranch()), LifetimeSeconds: r.Now.LifetimeSeconds,
 		}
 		if lost := r.Now.KnownLoss(x.ctx); lost != nil {
 			repo.Damage = lost.ForClient()

@@ -1,0 +1,85 @@
+package maintain
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
+)
+
+const (
+	// The forks whose lifetimes have passed are looked for once in expiryTicks, and expiriesAtOnce are deleted side by side.
+	expiryTicks    = 6
+	expiriesAtOnce = 128
+	// One that is not yet old enough is looked at again after one part in expiryLooks of its lifetime.
+	expiryLooks = 16
+	// The note of a fork that has not been made is kept for unmadeNoteAge. A slower one is left to the sweep of idle repositories.
+	unmadeNoteAge = 10 * time.Minute
+)
+
+// endLifetime deletes a fork that has had its time, as its administrator might.
+func (c collector) endLifetime(s *wal.State) *wal.Entry {
+	isOver := s.Life == wal.Alive && s.LifetimeSeconds > 0 && s.Born <= c.olderThan(s, s.Lifetime())
+	if !isOver || !s.RoomForDeletion() || !s.RoomForPartingHooks() {
+		return nil
+	}
+	return &wal.Entry{Delete: &wal.Delete{}}
+}
+
+// ExpireForks deletes, in the background, the forks whose lifetimes have passed, whenever ours says that it is this server's turn.
+func (s *Service) ExpireForks(ours func() bool) {
+	s.work.Go(func() {
+		for clock.Sleep(s.ctx, expiryTicks*s.clock.Interval()) {
+			if !ours() {
+				continue
+			}
+			if err := s.expireDue(s.ctx); err != nil && s.ctx.Err() == nil {
+				s.config.Log.Warn("cannot delete every fork whose lifetime has passed; will try again", "error", err)
+			}
+		}
+	})
+}
+
+func (s *Service) expireDue(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(expiriesAtOnce)
+	now := s.clock.Now()
+	for o, err := range bucket.Objects(ctx, s.config.Bucket, wal.ExpiryPrefix, "") {
+		if err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		note, ok := wal.ParseExpiryKey(o.Key)
+		if ok && now.Since(note.Due) < 0 {
+			break
+		} else if ok {
+			group.Go(func() error { return s.heedExpiry(ctx, note, o.Modified) })
+		}
+	}
+	return group.Wait()
+}
+
+func (s *Service) heedExpiry(ctx context.Context, note wal.ExpiryNote, written time.Time) error {
+	j := s.newJob(note.Repo, jobs.BackgroundAttempts, nil)
+	defer j.Close()
+	if err := j.expireNow(ctx); err != nil {
+		return err
+	}
+	return j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+		if snap.Life == wal.Alive && snap.LifetimeSeconds > 0 {
+			if err := s.Forks.NoteExpiry(ctx, snap.State, snap.Lifetime()/expiryLooks); err != nil {
+				return err
+			}
+		}
+		if snap.Life != wal.Alive && snap.Generation <= note.Generation && time.Since(written).Abs() < unmadeNoteAge {
+			return nil
+		}
+		return s.config.Bucket.Delete(ctx, note.Key())
+	})
+}

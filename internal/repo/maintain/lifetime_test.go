@@ -1,0 +1,87 @@
+package maintain
+
+import (
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
+	forks "kedge.dev/kedge/internal/repo/fork"
+)
+
+const testLifetime = 20 * time.Minute
+
+func (s *server) forkWithLifetime(name wal.Repo) *server {
+	parent, fork := access.Own(s.replicas, s.repo, ""), access.Own(s.replicas, name, "")
+	defer parent.Close()
+	defer fork.Close()
+	must(s.Forks.Fork(s.Context(), parent, fork, forks.Options{LifetimeSeconds: int64(testLifetime / time.Second)}))
+	return s.on(name)
+}
+
+func (w *world) checkLife(repo wal.Repo, want wal.Life) {
+	w.Helper()
+	if got := w.start().on(repo).state().Life; got != want {
+		w.Fatalf("the life of %s is %v; want %v", repo, got, want)
+	}
+}
+
+// The waits are by the world's fake clock.
+func TestForkIsDeletedAfterItsLifetimeAndCanBeUndeleted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		w.start().ExpireForks(func() bool { return true })
+		main := s.pushMany(git.ID{}, 0, 1)
+		fork := s.forkWithLifetime(child)
+		fork.fork(grandchild)
+		time.Sleep(testLifetime - time.Second)
+		main = fork.pushMany(main, 1, 1)
+		w.checkLife(child, wal.Alive)
+		time.Sleep(2 * time.Minute)
+		w.checkLife(child, wal.Deleted)
+		w.checkLife(grandchild, wal.Alive)
+		if notes, _ := w.usage(wal.ExpiryPrefix); notes > 0 {
+			t.Errorf("%d notes are left", notes)
+		}
+		must(0, fork.undelete(fork.state().Deleted, child))
+		time.Sleep(2 * testLifetime)
+		fork.gc()
+		w.checkFork(child, main)
+	})
+}
+
+func TestLifetimeOfAForkDoesNotEndItsSuccessor(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.ExpireForks(func() bool { return true })
+		s.pushMany(git.ID{}, 0, 1)
+		s.forkWithLifetime(child).deleteAndReuse()
+		s.forkWithLifetime(grandchild).log(wal.Entry{Delete: &wal.Delete{}})
+		time.Sleep(testLifetime / 2)
+		s.forkWithLifetime(grandchild)
+		time.Sleep(testLifetime - time.Second)
+		w.checkLife(grandchild, wal.Alive)
+		time.Sleep(3 * time.Minute)
+		w.checkLife(grandchild, wal.Deleted)
+		w.checkLife(child, wal.Alive)
+		if notes, _ := w.usage(wal.ExpiryPrefix); notes > 0 {
+			t.Errorf("%d notes are left", notes)
+		}
+	})
+}
+
+func TestForkWhoseNoteIsLostEndsInASweep(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pushMany(git.ID{}, 0, 1)
+		s.forkWithLifetime(child)
+		for _, o := range must(bucket.ListAll(w.Context(), w.bucket, wal.ExpiryPrefix)) {
+			must(0, w.bucket.Delete(w.Context(), o.Key))
+		}
+		w.outlive(testLifetime)
+		s.sweepAll()
+		w.checkLife(child, wal.Deleted)
+	})
+}
