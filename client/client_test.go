@@ -324,3 +324,32 @@ func TestPathLeadsToNoOtherRepository(t *testing.T) {
 		t.Errorf("got %q, %v; want the file", content, err)
 	}
 }
+
+func TestForksAreMadeWithOptionsAndListed(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	if err := k.Create(t.Context(), "acme/web"); err != nil {
+		t.Fatal(err)
+	}
+	hooks, err := k.ForkWith(t.Context(), "acme/web", "ann/web", client.ForkOptions{
+		Settings: map[string]any{"max_push_bytes": 1000}, Hooks: []client.Hook{{URL: k.Server + "/healthz"}}, DefaultBranchOnly: true, LifetimeSeconds: 3600,
+	})
+	if err != nil || len(hooks) != 1 || hooks[0].ID == "" || hooks[0].Secret == "" {
+		t.Errorf("got %+v, %v; want a hook with an id and a secret", hooks, err)
+	}
+	server := []string{"--server", k.Server, "--token", k.Token}
+	if _, err := c.Kedge(append([]string{"repo", "fork", "acme/web", "bob/web", "max_push_bytes=1000", "--lifetime", "2h", "--default-branch-only"}, server...)...); err != nil {
+		t.Error(err)
+	}
+	var names string
+	for name, err := range k.Forks(t.Context(), "acme/web") {
+		if err != nil {
+			t.Fatal(err)
+		}
+		names += name + "\n"
+	}
+	printed, err := c.Kedge(append([]string{"repo", "forks", "acme/web"}, server...)...)
+	if names != "ann/web\nbob/web\n" || strings.TrimSpace(printed) != strings.TrimSpace(names) {
+		t.Errorf("the client lists %q, and the command %q, %v", names, printed, err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"iter"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -90,6 +91,32 @@ func (c *Client) ForkWith(ctx context.Context, parent, child string, o ForkOptio
 	}{child, o}
 	answer, err := CallToCreate[struct{ Hooks []Hook }](ctx, c, child, http.MethodPost, "repos/"+parent+"/forks", request)
 	return answer.Hooks, err
+}
+
+// Forks yields the names of those of a repository's forks that the token covers, in order. An error ends it.
+func (c *Client) Forks(ctx context.Context, parent string) iter.Seq2[string, error] {
+	type page struct {
+		Forks []struct{ Name string }
+		Next  string
+	}
+	return func(yield func(string, error) bool) {
+		for query := (url.Values{}); ; {
+			answer, err := Call[page](ctx, c, http.MethodGet, "repos/"+parent+"/forks", query, nil)
+			if err != nil {
+				yield("", err)
+				return
+			}
+			for _, fork := range answer.Forks {
+				if !yield(fork.Name, nil) {
+					return
+				}
+			}
+			if answer.Next == "" {
+				return
+			}
+			query.Set("after", answer.Next)
+		}
+	}
 }
 
 // Delete deletes a repository. An administrator can undo that within the retention window.

@@ -19,6 +19,7 @@ type repoCommand struct {
 	Show     showCommand     `cmd:"" help:"Describe a repository."`
 	Set      setCommand      `cmd:"" help:"Change a repository's settings."`
 	Fork     forkCommand     `cmd:"" help:"Make a repository with the refs of another, sharing its packs."`
+	Forks    forksCommand    `cmd:"" help:"List a repository's forks."`
 	Delete   deleteCommand   `cmd:"" help:"Delete a repository."`
 	Undelete undeleteCommand `cmd:"" help:"Bring a deleted repository back."`
 	Restore  restoreCommand  `cmd:"" help:"Undo a force-push, or the deletion of a ref."`
@@ -199,6 +200,34 @@ func (c *forkCommand) Run(ctx context.Context) error {
 			fmt.Fprintf(&secrets, "\nThe secret for %s is %s", hook.URL, hook.Secret)
 		}
 		return c.print(fork, "Created %s from %s at position %d%s", fork.Name, fork.Parent, fork.ParentPosition, &secrets)
+	})
+}
+
+type forksCommand struct {
+	Repo repoName `arg:"" help:"OWNER/NAME."`
+	remoteFlags
+}
+
+func (*forksCommand) Help() string {
+	return `Only those that the token covers are listed, and no forks of those. Example:
+
+    kedge repo forks acme/web`
+}
+
+func (c *forksCommand) Run(ctx context.Context) error {
+	c.onlyReads = true
+	return c.with(ctx, func(r *admin.Remote) error {
+		for after, more := "", true; more; more = after != "" {
+			page, err := r.Forks(ctx, string(c.Repo), after)
+			for i := 0; i < len(page.Forks) && err == nil; i++ {
+				err = c.print(page.Forks[i], "%s", page.Forks[i].Name)
+			}
+			if err != nil {
+				return err
+			}
+			after = page.Next
+		}
+		return nil
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 )
 
@@ -113,5 +114,55 @@ func TestForkTellsItsLifetime(t *testing.T) {
 		if got := decoded[api.Repo](s.start().do("GET "+apiOf(child), "")).LifetimeSeconds; got != 600 {
 			t.Errorf("its lifetime is %d s", got)
 		}
+	})
+}
+
+// checkForks reads the list two at a time.
+func (n *node) checkForks(of wal.Repo, want string, headers ...string) {
+	n.Helper()
+	var got []string
+	for query := ""; ; {
+		page := decoded[api.Forks](n.do("GET "+apiOf(of)+"/forks?limit=2"+query, "", headers...))
+		for _, fork := range page.Forks {
+			got = append(got, string(fork.Name))
+		}
+		if query = "&after=" + page.Next; page.Next == "" {
+			break
+		}
+	}
+	if strings.Join(got, " ") != want {
+		n.Errorf("the forks of %s are %v; want %s", of, got, want)
+	}
+}
+
+func TestForksAreListed(t *testing.T) {
+	t.Parallel()
+	atSite(t, func(s *site) {
+		n := s.start()
+		n.create(parent)
+		n.checkForks(parent, "")
+		for _, name := range []wal.Repo{"ann/app-2", "ann/app", "ann/app.x", "bob/app", "cat/gone", "cat/again", "cat/other"} {
+			n.fork(parent, name)
+		}
+		n.fork(child, "zed/app")
+		for range 3 {
+			n.delete("cat/again")
+			n.fork(parent, "cat/again")
+		}
+		n.delete("cat/gone")
+		n.delete("cat/other")
+		n.create("cat/other")
+		n.checkForks(parent, "ann/app ann/app-2 ann/app.x bob/app cat/again")
+		n.checkForks(parent, "ann/app bob/app", s.bearer(auth.Read, "acme/app", "bob/*", "ann/app"))
+		n.checkForks(child, "zed/app")
+
+		n.do("POST "+apiOf("cat/gone")+"/undelete", named("cat/back"))
+		n.purge("ann/app-2")
+		n.delete(parent)
+		n.do("POST "+apiOf(parent)+"/undelete", "")
+		s.start().checkForks(parent, "ann/app ann/app.x bob/app cat/again cat/back")
+		n.delete(parent)
+		n.create(parent)
+		n.checkForks(parent, "")
 	})
 }

@@ -268,6 +268,7 @@ func TestForksOfFormat4MoveToPinsAndOutliveTheirAncestors(t *testing.T) {
 		}
 		return answer
 	}
+	checkSays(t, call(http.MethodGet, "ann/web/forks"), `"bob/web"`)
 	clone := c.Clone(t, "--bare", s.Remote("bob/web"))
 	clone.Git("tag", "upgraded", "main")
 	clone.Git("push", "origin", "upgraded")
@@ -279,6 +280,8 @@ func TestForksOfFormat4MoveToPinsAndOutliveTheirAncestors(t *testing.T) {
 			t.Errorf("%s has no pin", ancestor)
 		}
 	}
+	call(http.MethodPost, "ann/web/gc") // It releases the hold.
+	checkSays(t, call(http.MethodGet, "ann/web/forks"), `"bob/web"`)
 	for _, ancestor := range []string{"ann/web", "acme/web"} {
 		call(http.MethodDelete, ancestor)
 		testcluster.Eventually(t, "the purge of "+ancestor, func() bool { return strings.Contains(call(http.MethodPost, ancestor+"/gc"), `"purged":true`) })

@@ -82,6 +82,7 @@ var Cases = []Case{
 		Run: `POST $api/merges {"source": "$n-far", "target": "$n", "strategy": "merge"}`,
 	},
 	{Name: "fork", Run: `POST $api/forks {"name": "$new"}`},
+	{Name: "forks", Run: "GET $api/forks"},
 	{Name: "set", Before: newRepo, Run: `PATCH $newapi/settings {"max_object_bytes": 1000000}`},
 	{Name: "delete", Before: newRepo, Run: "DELETE $newapi"},
 	{Name: "deletions", Before: newRepo + "DELETE $newapi", Run: "GET $newapi/deletions"},
@@ -139,6 +140,7 @@ var Cases = []Case{
 	{Name: "repo-show", Run: "kedge repo show $repo"},
 	{Name: "repo-set", Before: newRepo, Run: "kedge repo set $new max_object_bytes=1000000"},
 	{Name: "repo-fork", Run: "kedge repo fork $repo $new"},
+	{Name: "repo-forks", Run: "kedge repo forks $repo"},
 	{Name: "repo-delete", Before: newRepo, Run: "kedge repo delete $new"},
 	{Name: "repo-undelete", Before: newRepo + "DELETE $newapi", Run: "kedge repo undelete $new"},
 	{

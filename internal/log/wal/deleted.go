@@ -111,10 +111,16 @@ func (s *State) forgetDeleted(through Position) {
 
 // Parent returns the repository that this one was forked from, if any.
 func (f Facts) Parent() (Repo, bool) {
-	for _, a := range f.Ancestors {
+	parent, forked := ParentIn(f.Ancestors)
+	return parent.Repo, forked
+}
+
+// ParentIn returns the first of a repository's ancestors that is not an earlier self.
+func ParentIn(ancestors []Ancestor) (Ancestor, bool) {
+	for _, a := range ancestors {
 		if !a.Undeleted {
-			return a.Repo, true
+			return a, true
 		}
 	}
-	return "", false
+	return Ancestor{}, false
 }

@@ -140,13 +140,18 @@ type draft struct {
 
 func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) {
 	var (
-		d     draft
-		notes errgroup.Group
+		d        draft
+		notes    errgroup.Group
+		enlisted bool
 	)
 	if f.LifetimeSeconds > 0 {
 		notes.Go(func() error { return f.NoteExpiry(ctx, child, time.Duration(f.LifetimeSeconds)*time.Second) })
 	}
 	err := f.parent.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+		if parent, forked := f.parentIn(snap); forked && !enlisted {
+			enlisted = true
+			notes.Go(func() error { return f.enlist(ctx, parent, child) })
+		}
 		d, err = f.draft(ctx, snap, child)
 		return jobs.Definite(err)
 	})
@@ -184,6 +189,16 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 		})
 	}
 	return Result{Verdict: verdict, From: d.from, Settings: d.Settings, Hooks: d.Hooks}, err
+}
+
+// parentIn returns what the new repository will be a fork of, if anything.
+func (f *forker) parentIn(snap *replica.Snapshot) (wal.Repo, bool) {
+	if f.deleted == 0 {
+		return snap.Repo, true
+	}
+	deleted, _ := snap.FindDeleted(f.deleted)
+	parent, forked := wal.ParentIn(deleted.Fork.Ancestors)
+	return parent.Repo, forked
 }
 
 // NoteExpiry has the fork that a log has, or is about to have, looked at once the ticks have counted a time.

@@ -97,6 +97,11 @@ func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snaps
 	if err != nil || len(wanted) == 0 {
 		return err
 	}
+	if parent, forked := snap.Parent(); forked { // It is of format 4, or has been purged.
+		if err := s.enlist(ctx, parent, snap.State); err != nil {
+			return err
+		}
+	}
 	holder := wal.Holder{Repo: snap.Repo, Generation: snap.Generation, Nonce: wal.NewNonce()}
 	joined, err := s.secure(ctx, holder, wanted, snap.Pins, snap.Repo)
 	if err == nil && len(wanted) > 0 {

@@ -58,15 +58,15 @@ func (s *Service) Release(ctx context.Context, j *jobs.Job, thorough bool) error
 	})
 }
 
-// Leave deletes those of its earlier memberships that the job's repository no longer has a use
-// for. Their owners would not find them soon, behind the members that stay.
-func (s *Service) Leave(ctx context.Context, j *jobs.Job, earlier []wal.Membership) error {
+// Leave deletes the keys that stood for forks which an earlier state of the job's log had, and that it has since given up.
+// The owners of their pins would not find those memberships soon, behind the members that stay.
+func (s *Service) Leave(ctx context.Context, j *jobs.Job, earlier *wal.State) error {
 	_, now := j.Replica.Latest()
-	if now == nil {
+	if now == nil || earlier == nil {
 		return nil
 	}
 	kept := now.KeptPins()
-	for _, m := range earlier {
+	for _, m := range earlier.KeptPins() {
 		if slices.Contains(kept, m) {
 			continue
 		}
@@ -78,7 +78,7 @@ func (s *Service) Leave(ctx context.Context, j *jobs.Job, earlier []wal.Membersh
 			return err
 		}
 	}
-	return nil
+	return s.delist(ctx, earlier, now)
 }
 
 func sample[T any](all []T, thorough bool) []T {

@@ -84,7 +84,7 @@ func (w *world) checkFork(repo wal.Repo, main git.ID) {
 
 func (w *world) checkNoData() {
 	w.Helper()
-	for _, prefix := range []string{wal.DataPrefix, wal.MemberPrefix} {
+	for _, prefix := range []string{wal.DataPrefix, wal.MemberPrefix, forks.ListPrefix} {
 		if keys, _ := w.usage(prefix); keys > 0 {
 			w.Fatalf("the bucket still holds %v", must(w.bucket.List(w.Context(), prefix, "", 20)))
 		}

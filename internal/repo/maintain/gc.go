@@ -123,10 +123,7 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	var joined []wal.Membership
-	if _, before := j.Replica.Latest(); before != nil {
-		joined = before.KeptPins()
-	}
+	_, earlier := j.Replica.Latest()
 	if err := c.expire(ctx); err != nil {
 		return nil, err
 	}
@@ -144,7 +141,7 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	if err := j.Checkpoint(ctx); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(j.Forks.Leave(ctx, j.Job, joined), j.Forks.Release(ctx, j.Job, j.thorough)); err != nil {
+	if err := errors.Join(j.Forks.Leave(ctx, j.Job, earlier), j.Forks.Release(ctx, j.Job, j.thorough)); err != nil {
 		return nil, err
 	}
 	plan, err := planSweep(ctx, j)

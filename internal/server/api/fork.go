@@ -120,3 +120,31 @@ func createFork(x *exchange) error {
 	x.setPosition(position)
 	return x.reply(http.StatusCreated, answer)
 }
+
+// Forks is a page of a repository's forks.
+type Forks struct {
+	Forks []fork.Listed `json:"forks"`
+	// Next, unless empty, is the "after" of the next page.
+	Next string `json:"next,omitempty"`
+}
+
+func listForks(x *exchange) error {
+	// A fork's name is shown only to a token that covers it.
+	var covered []string
+	if x.grant != nil {
+		covered = x.grant.Repos
+	}
+	snap, err := x.caller.Read(x.ctx)
+	if err != nil {
+		return err
+	}
+	defer snap.Release()
+	if err := cost.Of(x.ctx).Reserve("forks", forkBytes); err != nil {
+		return err
+	}
+	forks, next, err := x.Maintain.Forks.List(x.ctx, snap.State, covered, x.query.Get("after"), x.limit())
+	if err != nil {
+		return err
+	}
+	return x.reply(http.StatusOK, Forks{list(forks), next})
+}

@@ -102,7 +102,7 @@ var bodies = map[string]any{
 	"SettingsAt": SettingsAt{}, "Refs": Refs{}, "RefAt": RefAt{}, "Commits": Commits{}, "CommitAt": CommitAt{},
 	"Comparison": Comparison{}, "Matches": Matches{}, "Tree": Tree{}, "Diff": Diff{}, "Events": Events{}, "RefUpdates": RefUpdates{}, "NewCommit": NewCommit{},
 	"NewMerge": NewMerge{}, "Mergeable": Mergeable{},
-	"Committed": Committed{}, "NewFork": NewFork{}, "Fork": Fork{}, "NewHook": NewHook{}, "Hooks": Hooks{},
+	"Committed": Committed{}, "NewFork": NewFork{}, "Forks": Forks{}, "Fork": Fork{}, "NewHook": NewHook{}, "Hooks": Hooks{},
 	"CreatedHook": CreatedHook{}, "Delivery": webhook.Delivery{}, "NewToken": NewToken{}, "Token": Token{},
 	"Revocation": Revocation{}, "Revoked": Revoked{}, "GCOptions": gcOptions{},
 	"ReportLine": JobLine[maintain.Report]{}, "VerificationLine": JobLine[verify.Verification]{},

@@ -71,6 +71,7 @@ var routes = []route{
 	{"POST", repoPath + "/merges", write, createMerge, "since " + keyHeader},
 	{"PUT", repoPath + "/bundle", admin, restoreBundle, "default_branch admit since ticket"},
 	{"POST", repoPath + "/bundle/consent", admin, consentToRestore, "ticket since"},
+	{"GET", repoPath + "/forks", read, listForks, "after limit"},
 	{"POST", repoPath + "/forks", read, createFork, "free_since keep_namesakes"},
 
 	{"GET", repoPath + "/hooks", admin, listHooks, ""},

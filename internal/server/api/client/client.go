@@ -115,3 +115,8 @@ func (c *Client) Events(ctx context.Context, repo string, query url.Values) (api
 func (c *Client) Fork(ctx context.Context, parent string, child api.NewFork) (api.Fork, error) {
 	return create[api.Fork](ctx, c, child.Name, "repos/"+parent+"/forks", child)
 }
+
+// Forks returns a page of a repository's forks.
+func (c *Client) Forks(ctx context.Context, parent, after string) (api.Forks, error) {
+	return Call[api.Forks](ctx, c, http.MethodGet, "repos/"+parent+"/forks", url.Values{"after": {after}}, nil)
+}

@@ -1,0 +1,156 @@
+package fork
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
+)
+
+// ListPrefix is where each fork has an empty key under its parent's name. That is written before the fork, and
+// deleted after its purge, so only the fork's log says whether it exists.
+const ListPrefix = "forks/"
+
+func listPrefix(parent wal.Repo) string { return ListPrefix + string(parent) + "/" }
+
+// A key is the fork's name, this, and the generation in which it was written. It sorts before all that a name can have, so keys are in order of name.
+const generationMark = "!"
+
+// enlist writes the key of the fork that a log has, or is about to have.
+func (s *Service) enlist(ctx context.Context, parent wal.Repo, fork *wal.State) error {
+	_, err := bucket.Write(ctx, s.Bucket, listPrefix(parent)+string(fork.Repo)+generationMark+strconv.FormatUint(uint64(fork.Generation), 10), nil)
+	return err
+}
+
+// parentsOf returns those of a repository, and of the recoverable ones of its name.
+func parentsOf(s *wal.State) (parents []wal.Repo) {
+	for _, lineage := range jobs.KeptLineages(s) {
+		if parent, forked := wal.ParentIn(lineage[1:]); forked {
+			parents = append(parents, parent.Repo)
+		}
+	}
+	return parents
+}
+
+// delist deletes a log's keys under the parents that it no longer has. A fork that is being made has one of the open generation.
+func (s *Service) delist(ctx context.Context, earlier, now *wal.State) error {
+	for _, parent := range parentsOf(earlier) {
+		if slices.Contains(parentsOf(now), parent) {
+			continue
+		}
+		prefix := listPrefix(parent) + string(now.Repo) + generationMark
+		keys, err := bucket.ListAll(ctx, s.Bucket, prefix)
+		for _, o := range keys {
+			if g, errParse := strconv.ParseUint(strings.TrimPrefix(o.Key, prefix), 10, 64); errParse == nil && wal.Generation(g) < now.Generation {
+				err = errors.Join(err, s.Bucket.Delete(ctx, o.Key))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A Listed fork is a living one.
+type Listed struct {
+	Name     wal.Repo     `json:"name"`
+	Position wal.Position `json:"position"`
+	// ParentPosition is where its parent had the refs that it began with.
+	ParentPosition  wal.Position `json:"parent_position"`
+	LifetimeSeconds int64        `json:"lifetime_seconds,omitempty"`
+	// Unreadable says that a file of its log is lost or damaged, so only its name is known.
+	Unreadable bool `json:"unreadable,omitempty"`
+}
+
+// List returns the forks of a repository among the next limit names that match some patterns, which are a token's. Next,
+// unless empty, is the name after which the next page starts. Deleted ones are left out, so a page may be short, or empty.
+func (s *Service) List(ctx context.Context, parent *wal.State, patterns []string, after string, limit int) (page []Listed, next string, _ error) {
+	names, more, err := s.listedNames(ctx, parent, patterns, after, limit)
+	if err != nil {
+		return nil, "", err
+	}
+	if more {
+		next = names[len(names)-1]
+	}
+	page = make([]Listed, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readsAtOnce)
+	for i, name := range names {
+		if repo, err := wal.ParseRepo(name); err == nil {
+			group.Go(func() (err error) {
+				page[i], err = s.readListed(ctx, parent, repo)
+				return err
+			})
+		}
+	}
+	err = group.Wait()
+	return slices.DeleteFunc(page, func(l Listed) bool { return l.Name == "" }), next, err
+}
+
+// listedNames lists by the patterns, so that neither the time that it takes nor the end of a page says anything of other forks.
+func (s *Service) listedNames(ctx context.Context, parent *wal.State, patterns []string, after string, limit int) (names []string, more bool, _ error) {
+	prefix := listPrefix(parent.Repo)
+	var last string // If there are more, no later name is sure to have been listed.
+	for _, pattern := range patterns {
+		start, wild := strings.CutSuffix(pattern, "*")
+		if !wild {
+			start += generationMark
+		}
+		// All of one name's keys sort before it and a quote.
+		keys, err := s.Bucket.List(ctx, prefix+start, prefix+after+`"`, limit+1)
+		if err != nil {
+			return nil, false, err
+		}
+		for _, o := range keys {
+			name, _, _ := strings.Cut(strings.TrimPrefix(o.Key, prefix), generationMark)
+			names = append(names, name)
+		}
+		if len(keys) > limit && (!more || names[len(names)-1] < last) {
+			more, last = true, names[len(names)-1]
+		}
+		for _, share := range parent.Holds { // Format 4 wrote no keys.
+			for _, holder := range share.Holders {
+				if name := string(holder.Repo); name > after && wal.Matches(pattern, name) {
+					names = append(names, name)
+				}
+			}
+		}
+	}
+	slices.Sort(names)
+	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return more && name > last })
+	return names[:min(len(names), limit)], more || len(names) > limit, nil
+}
+
+// readListed returns the zero Listed unless the repository is a fork of this very parent, or of an earlier self.
+func (s *Service) readListed(ctx context.Context, parent *wal.State, repo wal.Repo) (l Listed, _ error) {
+	j := s.NewJob(repo, jobs.BackgroundAttempts, nil)
+	defer j.Close()
+	err := j.Step(ctx, jobs.TaskFork, func(_ context.Context, snap *replica.Snapshot) error {
+		from, forked := wal.ParentIn(snap.Ancestors)
+		isSelf := from.Incarnation == parent.Incarnation()
+		for _, a := range parent.Ancestors {
+			if !a.Undeleted {
+				break
+			}
+			isSelf = isSelf || from.Incarnation == a.Incarnation
+		}
+		if snap.Life == wal.Alive && forked && isSelf {
+			l = Listed{Name: repo, Position: snap.Position, ParentPosition: from.Through, LifetimeSeconds: snap.LifetimeSeconds}
+		}
+		return nil
+	})
+	if loss.Is(err) || errors.Is(err, wal.ErrFormat) {
+		return Listed{Name: repo, Unreadable: true}, nil
+	}
+	return l, err
+}
