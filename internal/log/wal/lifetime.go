@@ -31,7 +31,7 @@ func ParseExpiryKey(key string) (n ExpiryNote, ok bool) {
 	return n, errNumbers == nil && errRepo == nil && n.Key() == key
 }
 
-// MaxLifetimeSeconds, which is over a century, fits in a duration.
+// MaxLifetimeSeconds is over a century, and fits in a duration.
 const MaxLifetimeSeconds = 1 << 32
 
 // Lifetime returns how long after its birth a fork is deleted, or zero.
