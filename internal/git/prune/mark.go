@@ -10,9 +10,13 @@
 package prune
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"math/bits"
+	"slices"
+	"sync/atomic"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -21,48 +25,108 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
+// minPart is the fewest roots, or objects, that are worth a goroutine. No work is cut into more than
+// maxParts, since each part begins with none of its deltas' bases at hand.
+const (
+	minPart  = 1024
+	maxParts = 256
+	// rootsAtOnce bounds those that are held.
+	rootsAtOnce = minPart * maxParts
+)
+
 // A Marker marks the objects of a run that are needed and that the packs before
 // it cannot supply. Between calls, those packs and the marked objects are
 // closed. After an error the Marker is useless.
 type Marker struct {
+	// InParallel calls work for each number below n, and returns when all have ended. By default it does so in turn.
+	InParallel func(ctx context.Context, n int, work func(ctx context.Context, i int) error) error
+
 	before, source *pack.Set
-	marked         Selection
-	// unvisited is the marked objects whose links have yet to be followed.
-	unvisited []place
+	run            Selection
+	// marks has a bit for each row of the run.
+	marks [][]atomic.Uint32
 	// keepsBases makes a delta need its base.
 	keepsBases bool
 }
 
 type place struct{ file, row uint32 }
 
+// A walker does one part of a Marker's work. Whoever marks an object sees to it that its links are followed.
+type walker struct {
+	*Marker
+	// It follows commits and tags itself. The others are put off, to be read in the order in which they are stored.
+	commits, others []place
+}
+
 // NewMarker returns a Marker for run, which follows the packs before. Source
 // resolves the deltas of every pack that the Marker is shown.
 func NewMarker(before *pack.Set, run []*pack.File, source *pack.Set) *Marker {
-	m := &Marker{before: before, source: source, marked: Selection{files: run}}
-	for range run {
-		m.marked.rows = append(m.marked.rows, roaring.New())
+	m := &Marker{InParallel: inTurn, before: before, source: source, run: Selection{files: run}}
+	for _, f := range run {
+		m.marks = append(m.marks, make([]atomic.Uint32, (f.Len()+31)/32))
 	}
 	return m
 }
 
+func inTurn(ctx context.Context, n int, work func(context.Context, int) error) (err error) {
+	for i := 0; i < n && err == nil; i++ {
+		err = work(ctx, i)
+	}
+	return err
+}
+
 // Marked returns the objects marked so far.
 func (m *Marker) Marked() Selection {
-	return m.marked.mapRows(func(_ int, rows *roaring.Bitmap) *roaring.Bitmap { return rows.Clone() })
+	marked := m.run
+	for _, words := range m.marks {
+		rows := roaring.New()
+		for i := range words {
+			for word := words[i].Load(); word != 0; word &= word - 1 {
+				rows.Add(uint32(32*i + bits.TrailingZeros32(word)))
+			}
+		}
+		marked.rows = append(marked.rows, rows)
+	}
+	return marked
 }
 
 // Reach marks the roots and all that they lead to. It does not look into later
 // packs, so a root that is only there marks nothing.
 func (m *Marker) Reach(ctx context.Context, roots iter.Seq2[git.ID, error]) error {
-	for id, err := range roots {
-		if err == nil {
-			err = m.need(id)
-		}
-		if err == nil {
-			err = m.drain(ctx)
+	var batch []git.ID
+	need := func(w *walker, i int) error { return w.need(batch[i]) }
+	for id, err := range cost.Each(ctx, roots) {
+		if batch = append(batch, id); err == nil && len(batch) == rootsAtOnce {
+			err = m.walk(ctx, len(batch), need)
+			batch = batch[:0]
 		}
 		if err != nil {
 			return err
 		}
+	}
+	return m.walk(ctx, len(batch), need)
+}
+
+// walk calls begin for each number below n, and then follows the links of all that has marked, a level of trees at a time.
+func (m *Marker) walk(ctx context.Context, n int, begin func(*walker, int) error) error {
+	for n > 0 {
+		parts := min(max(n/minPart, 1), maxParts)
+		putOff := make([][]place, parts)
+		err := m.InParallel(ctx, parts, func(ctx context.Context, part int) (err error) {
+			w := walker{Marker: m}
+			for i := part * n / parts; i < (part+1)*n/parts && err == nil; i++ {
+				err = cmp.Or(begin(&w, i), w.drain(ctx))
+			}
+			putOff[part] = w.others
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		next := slices.Concat(putOff...)
+		slices.SortFunc(next, func(a, b place) int { return cmp.Or(cmp.Compare(a.file, b.file), cmp.Compare(a.row, b.row)) })
+		n = len(next)
+		begin = func(w *walker, i int) error { return w.visit(next[i]) }
 	}
 	return nil
 }
@@ -79,96 +143,113 @@ func WithBases(ctx context.Context, s Selection, before, source *pack.Set) (Sele
 			}
 		}
 	})
-	return m.marked, err
+	return m.Marked(), err
 }
 
 // Support marks all that the packs after the run need from it: whatever any of
 // their objects names, reachable or not, and the bases of their deltas. It must
 // be given all of those packs.
 func (m *Marker) Support(ctx context.Context, later []*pack.File) error {
-	for _, f := range later {
-		for o, err := range f.All() {
-			if err == nil {
-				err = m.support(o)
-			}
-			if err == nil {
-				err = m.drain(ctx)
-			}
-			if err != nil {
-				return err
-			}
+	// Ends has the number of objects up to the end of each pack.
+	ends, total := make([]int, len(later)), 0
+	for i, f := range later {
+		if err := f.Open(ctx); err != nil {
+			return err
 		}
+		total += f.Len()
+		ends[i] = total
 	}
-	return nil
+	return m.walk(ctx, total, func(w *walker, n int) error {
+		i, _ := slices.BinarySearch(ends, n+1)
+		o, err := later[i].At(n - ends[i] + later[i].Len())
+		if err != nil {
+			return err
+		}
+		return w.support(o)
+	})
 }
 
-func (m *Marker) support(o pack.Object) error {
+func (w *walker) support(o pack.Object) error {
 	if o.Depth == 0 {
-		return m.follow(o, git.ID{})
+		return w.follow(o, git.ID{})
 	}
 	e, err := o.Entry()
 	if err != nil {
 		return err
 	}
 	if e.Kind == pack.KindRefDelta {
-		if err := m.need(e.BaseID); err != nil {
+		if err := w.need(e.BaseID); err != nil {
 			return err
 		}
 	}
 	// An earlier form of the base is now marked, or before the run, or in a
 	// later pack. In each case its own links are, or will be, followed.
-	return m.follow(o, e.BaseID)
+	return w.follow(o, e.BaseID)
 }
 
 // need marks id, unless the run lacks it or the packs before have it.
-func (m *Marker) need(id git.ID) error {
-	at, inRun, err := m.marked.locate(id)
-	if !inRun || m.marked.contains(at) {
+func (w *walker) need(id git.ID) error {
+	at, t, inRun, err := w.run.locate(id)
+	if !inRun || w.isMarked(at) {
 		return err
 	}
-	if _, supplied, err := m.before.Find(id); supplied || err != nil {
+	if _, supplied, err := w.before.Find(id); supplied || err != nil {
 		return err
 	}
-	m.marked.rows[at.file].Add(at.row)
-	m.unvisited = append(m.unvisited, at)
+	switch bit := uint32(1) << (at.row % 32); {
+	case w.marks[at.file][at.row/32].Or(bit)&bit != 0: // Another walker was first.
+	case t == git.TypeCommit || t == git.TypeTag:
+		w.commits = append(w.commits, at)
+	case t == git.TypeTree || w.keepsBases:
+		w.others = append(w.others, at)
+	}
 	return nil
 }
 
-func (m *Marker) drain(ctx context.Context) error {
-	for len(m.unvisited) > 0 && cost.Check(ctx) == nil {
-		at := m.unvisited[len(m.unvisited)-1]
-		m.unvisited = m.unvisited[:len(m.unvisited)-1]
-		o, err := m.marked.files[at.file].At(int(at.row))
-		if err != nil {
-			return err
-		}
-		baseTree, err := m.coveredBase(o)
-		if err != nil {
-			return err
-		}
-		if err := m.follow(o, baseTree); err != nil {
+func (m *Marker) isMarked(at place) bool {
+	return m.marks[at.file][at.row/32].Load()&(1<<(at.row%32)) != 0
+}
+
+func (w *walker) drain(ctx context.Context) error {
+	for len(w.commits) > 0 && cost.Check(ctx) == nil {
+		at := w.commits[len(w.commits)-1]
+		w.commits = w.commits[:len(w.commits)-1]
+		if err := w.visit(at); err != nil {
 			return err
 		}
 	}
 	return cost.Check(ctx)
 }
 
+// visit follows the links of a marked object.
+func (w *walker) visit(at place) error {
+	o, err := w.run.files[at.file].At(int(at.row))
+	if err != nil {
+		return err
+	}
+	baseTree, err := w.coveredBase(o)
+	if err != nil {
+		return err
+	}
+	return w.follow(o, baseTree)
+}
+
 // coveredBase returns the delta base of a tree of the run, if the base's links are
 // followed anyway, and otherwise zero. Two trees cannot each rely on the other: o is
 // the oldest form, so its base's oldest form lies before it.
-func (m *Marker) coveredBase(o pack.Object) (git.ID, error) {
-	if o.Depth == 0 || (o.Type != git.TypeTree && !m.keepsBases) {
+func (w *walker) coveredBase(o pack.Object) (git.ID, error) {
+	if o.Depth == 0 || (o.Type != git.TypeTree && !w.keepsBases) {
 		return git.ID{}, nil
 	}
 	e, err := o.Entry()
 	if err != nil {
 		return git.ID{}, err
 	}
-	if m.keepsBases {
-		return e.BaseID, m.need(e.BaseID)
+	if w.keepsBases {
+		return e.BaseID, w.need(e.BaseID)
 	}
-	at, inRun, err := m.marked.locate(e.BaseID)
-	if err != nil || (inRun && !m.marked.contains(at)) {
+	at, _, inRun, err := w.run.locate(e.BaseID)
+	if err != nil || (inRun && !w.isMarked(at)) {
 		return git.ID{}, err
 	}
 	return e.BaseID, nil
@@ -176,21 +257,21 @@ func (m *Marker) coveredBase(o pack.Object) (git.ID, error) {
 
 // follow calls need for all that o names. If o is a tree, it skips the entries that
 // it shares with baseTree, which may be zero.
-func (m *Marker) follow(o pack.Object, baseTree git.ID) error {
+func (w *walker) follow(o pack.Object, baseTree git.ID) error {
 	if o.Type == git.TypeBlob {
 		return nil
 	}
-	body, err := m.source.Body(o)
+	body, err := w.source.Body(o)
 	if err != nil {
 		return err
 	}
 	var shared []byte
 	if o.Type == git.TypeTree && !baseTree.IsZero() {
-		if _, shared, err = m.source.Read(baseTree); err != nil {
+		if _, shared, err = w.source.Read(baseTree); err != nil {
 			return err
 		}
 	}
-	if err := Links(o.Type, shared, body, func(id git.ID) error { return m.need(id) }); err != nil {
+	if err := Links(o.Type, shared, body, w.need); err != nil {
 		return fmt.Errorf("%v %v: %w", o.Type, o.ID, err)
 	}
 	return nil
@@ -198,9 +279,6 @@ func (m *Marker) follow(o pack.Object, baseTree git.ID) error {
 
 // Links calls fn for each object that a body names, submodules aside. For a
 // tree, it leaves out the entries that are also in the tree shared.
-//
-// A commit's tree comes before its parents, so that a walk with a stack reads
-// old trees first, which is the order in which their deltas resolve.
 func Links(t git.Type, shared, body []byte, fn func(git.ID) error) error {
 	switch t {
 	case git.TypeTree:

@@ -117,13 +117,11 @@ func (s Selection) All() iter.Seq2[pack.Object, error] {
 }
 
 // locate finds the oldest form of id in the packs, selected or not.
-func (s Selection) locate(id git.ID) (place, bool, error) {
+func (s Selection) locate(id git.ID) (place, git.Type, bool, error) {
 	for i, f := range s.files {
 		if o, ok, err := f.Find(id); ok || err != nil {
-			return place{file: uint32(i), row: o.Row}, ok, err
+			return place{file: uint32(i), row: o.Row}, o.Type, ok, err
 		}
 	}
-	return place{}, false, nil
+	return place{}, 0, false, nil
 }
-
-func (s Selection) contains(at place) bool { return s.rows[at.file].Contains(at.row) }

@@ -37,6 +37,9 @@ const (
 	// The longest random wait before a retry grows by backoffStep with each attempt.
 	backoffStep = 50 * time.Millisecond
 
+	// progressGap is how often a long step says how far it has come.
+	progressGap = 5 * time.Second
+
 	// publishAttempts bounds the closed generations that one piece of work outlasts.
 	publishAttempts = 16
 
@@ -93,6 +96,7 @@ type Job struct {
 	// progressing is held while progress is called.
 	progressing sync.Mutex
 	progress    func(string)
+	lastLine    atomic.Int64
 }
 
 // NewJob returns a job that tries each step so often. Progress, which may be nil, gets lines for a person.
@@ -112,16 +116,28 @@ func (j *Job) Progressf(format string, args ...any) {
 	j.progressing.Lock()
 	defer j.progressing.Unlock()
 	j.progress(fmt.Sprintf(format, args...))
+	j.lastLine.Store(time.Now().UnixNano())
+}
+
+// showProgress keeps a long step from being silent.
+func (j *Job) showProgress(done, parts int) {
+	last, now := j.lastLine.Load(), time.Now().UnixNano()
+	if done < parts && last > 0 && time.Duration(now-last) >= progressGap && j.lastLine.CompareAndSwap(last, now) {
+		j.Progressf("  %d%% of this step", 100*done/parts)
+	}
 }
 
 // InParallel calls work for each number below n, on as many processors as it may. Each goroutine
 // takes its own turns, so together they use only what requests leave free. The first error ends the others.
 func (j *Job) InParallel(ctx context.Context, n int, work func(ctx context.Context, i int) error) error {
-	var next atomic.Int64
+	var next, done atomic.Int64
 	worker := func(ctx context.Context) (err error) {
 		for i := int(next.Add(1) - 1); i < n && err == nil; i = int(next.Add(1) - 1) {
 			if err = ctx.Err(); err == nil {
 				err = work(ctx, i)
+			}
+			if err == nil {
+				j.showProgress(int(done.Add(1)), n)
 			}
 		}
 		return err

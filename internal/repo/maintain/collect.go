@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A routine collection looks at twice the young packs' bytes, and at least
+	// A routine collection looks at twice the bytes of the packs that have newly expired, and at least
 	// minSurveyBytes. One time in deeperOdds it looks deeperFactor times as far
 	// back, and so on, so old garbage is found at a bounded cost on average.
 	minSurveyBytes = 32 << 20
@@ -68,10 +68,17 @@ func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) err
 	if snap.Collecting() {
 		return errOvertaken
 	}
-	if err := c.reserve(ctx, snap.State, snap.Position); err != nil {
+	// Only the packs that began before the horizon can have garbage. The value that each ref then had is a root, so
+	// the later packs need not be read to tell what is live. The rescue reads them, for whatever else they need.
+	through := snap.Position
+	if older := packsThrough(snap.State, horizon); len(older) < len(snap.Mergeable()) {
+		through = snap.Packs[len(older)].Newest
+	}
+	if err := c.reserve(ctx, snap.State, through); err != nil {
 		return err
 	}
-	v, err := c.survey(ctx, snap, surveyStart(snap.State), len(snap.Mergeable()), horizon)
+	packs := packsThrough(snap.State, through)
+	v, err := c.survey(ctx, snap, surveyStart(packs, snap.Expired), len(packs), horizon)
 	if err != nil {
 		return err
 	}
@@ -80,11 +87,10 @@ func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) err
 }
 
 // surveyStart returns the oldest pack that a routine collection looks at.
-func surveyStart(s *wal.State) int {
-	packs := s.Mergeable()
+func surveyStart(packs []*wal.Pack, expired wal.Position) int {
 	var young int64
 	for _, p := range slices.Backward(packs) {
-		if p.Repacked && p.Newest <= s.Expired {
+		if p.Repacked && p.Newest <= expired {
 			break
 		}
 		young += p.Link.Size
@@ -168,7 +174,7 @@ func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	marker := prune.NewMarker(w.before, w.replaced, w.source)
+	marker := c.newMarker(w.before, w.replaced, w.source)
 	if err := marker.Reach(ctx, history.Roots(ctx, snap.State, c.Replica.ReadFile, history.Oldest(snap.State))); err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ func TestRoutineCollectionSeldomLooksFarBack(t *testing.T) {
 	}
 	far := 0
 	for range tries {
-		if surveyStart(s) == 0 {
+		if surveyStart(s.Mergeable(), s.Expired) == 0 {
 			far++
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/refs"
@@ -293,7 +292,7 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 		c.Progressf("Marking in the repository that was deleted at position %d", d.Position)
 		isClean := false
 		err := snap.WithDeleted(ctx, i, func(files []*pack.File, last *refs.Map) error {
-			marker := prune.NewMarker(pack.NewSet(nil), files, c.NewSource(files))
+			marker := c.newMarker(pack.NewSet(nil), files, c.NewSource(files))
 			err := marker.Reach(ctx, func(yield func(git.ID, error) bool) {
 				for ref, err := range last.Scan("", "") {
 					if !yield(ref.ID, err) {

@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -40,8 +41,8 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, en
 		return nil, err
 	}
 	v.source = c.NewSource(v.files)
-	marker := prune.NewMarker(pack.NewSet(nil, v.files[:first]...), v.files[first:end], v.source)
-	if err := marker.Reach(ctx, defaultBranchValues(snap.State)); err != nil {
+	marker := c.newMarker(pack.NewSet(nil, v.files[:first]...), v.files[first:end], v.source)
+	if err := marker.Reach(ctx, c.defaultBranchValues(ctx, snap.State, v)); err != nil {
 		return nil, err
 	}
 	v.defaultBranch = marker.Marked()
@@ -58,10 +59,23 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, en
 	return v, nil
 }
 
+func (c collector) newMarker(before *pack.Set, run []*pack.File, source *pack.Set) *prune.Marker {
+	m := prune.NewMarker(before, run, source)
+	m.InParallel = c.InParallel
+	return m
+}
+
 // defaultBranchValues yields the default branch's value after some earlier ones, since
 // the latest may be in a pack that is not surveyed.
-func defaultBranchValues(s *wal.State) iter.Seq2[git.ID, error] {
+func (c collector) defaultBranchValues(ctx context.Context, s *wal.State, v *survey) iter.Seq2[git.ID, error] {
 	return func(yield func(git.ID, error) bool) {
+		if isOld := v.first+len(v.packs) < len(s.Mergeable()); isOld {
+			// None of the recent ones may be there, so it takes the value from when the last of those packs was made.
+			at := max(v.horizon, newest(s, v.packs))
+			if !yield(c.valueAt(ctx, s, s.DefaultBranch, at)) {
+				return
+			}
+		}
 		for _, id := range s.Recent.DefaultTips {
 			if !yield(id, nil) {
 				return
@@ -71,6 +85,19 @@ func defaultBranchValues(s *wal.State) iter.Seq2[git.ID, error] {
 			yield(ref.ID, err)
 		}
 	}
+}
+
+// valueAt returns the value that a ref had at a position, or zero if it has not changed since.
+func (c collector) valueAt(ctx context.Context, s *wal.State, name string, at wal.Position) (git.ID, error) {
+	for e, err := range history.After(ctx, s, c.Replica.ReadFile, at) {
+		if err != nil {
+			return git.ID{}, err
+		}
+		if i := slices.IndexFunc(e.Updates, func(u wal.Update) bool { return u.Name == name }); i >= 0 {
+			return e.Updates[i].Old, nil
+		}
+	}
+	return git.ID{}, nil
 }
 
 func (v *survey) garbageBytes(i int) int64 { return v.packs[i].Link.Size - v.liveBytes[i] }

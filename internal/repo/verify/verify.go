@@ -6,13 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -228,32 +226,28 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 		return err
 	}
 	v.Progressf("Checking the objects of %d packs", len(packs))
-	group, ctx := errgroup.WithContext(ctx)
-	workers := max(1, min(len(files), runtime.GOMAXPROCS(0)/2))
-	group.SetLimit(workers)
-	cost.Of(ctx).Widen(workers)
-	defer cost.Of(ctx).Widen(1)
-	growing := v.NewSource(nil)
+	// Prefixes has the packs before each, and last all of them.
+	prefixes := []*pack.Set{v.NewSource(nil)}
 	for i, f := range files {
-		before, prefix := growing, growing.With(f)
-		growing = prefix
+		prefixes = append(prefixes, prefixes[i].With(f))
 		v.found.Objects += f.Len()
 		v.noteEmptyDeltas(packs[i], f)
-		group.Go(guard.Func(func() error {
-			err := before.Verify(ctx, before, f, nil)
-			if err == nil {
-				err = verifyClosed(ctx, prefix, f)
-			}
-			if errors.Is(err, pack.ErrUnsound) || (errors.Is(err, pack.ErrMissing) && !errors.Is(err, pack.ErrCollected)) {
-				err = fmt.Errorf("%w: %w", jobs.ErrDamaged, err)
-			}
-			if err != nil {
-				return fmt.Errorf("%s: %w", packs[i].Link.Name(), err)
-			}
-			return nil
-		}))
 	}
-	return group.Wait()
+	return v.InParallel(ctx, 2*len(files), func(ctx context.Context, n int) (err error) {
+		i := n / 2
+		if n%2 == 0 {
+			err = prefixes[i].Verify(ctx, prefixes[i], files[i], nil)
+		} else {
+			err = verifyClosed(ctx, prefixes[i+1], files[i])
+		}
+		if errors.Is(err, pack.ErrUnsound) || (errors.Is(err, pack.ErrMissing) && !errors.Is(err, pack.ErrCollected)) {
+			err = fmt.Errorf("%w: %w", jobs.ErrDamaged, err)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", packs[i].Link.Name(), err)
+		}
+		return nil
+	})
 }
 
 // noteEmptyDeltas names what an earlier version may have stored. It is no damage, since no client is sent it.
@@ -311,9 +305,12 @@ func verifyNamed(prefix *pack.Set, o pack.Object) error {
 // verifyDerived checks every derived file that the log still names afterwards.
 func (v *verifier) verifyDerived(ctx context.Context) error {
 	for _, d := range v.snap.Derived {
-		v.Progressf("Checking %s", d.Link.Key)
 		v.found.Files++
 		v.found.Bytes += d.Link.Size
+	}
+	return v.InParallel(ctx, len(v.snap.Derived), func(ctx context.Context, i int) error {
+		d := v.snap.Derived[i]
+		v.Progressf("Checking %s", d.Link.Key)
 		err := derive.IsRight(ctx, v.Job, v.snap, d)
 		if derive.IsBadFile(err) {
 			fault := err
@@ -326,9 +323,6 @@ func (v *verifier) verifyDerived(ctx context.Context) error {
 					jobs.ErrDamaged, d.Link.Key, fault.Error(), v.Repo)
 			})
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return err
+	})
 }
