@@ -63,16 +63,25 @@ func must[T any](v T, err error) T {
 type slowBucket struct {
 	bucket.Bucket
 	written atomic.Int64
+	mu      sync.Mutex
+	byKind  map[wal.Kind]int64
+}
+
+func (b *slowBucket) count(kind wal.Kind, size int64) {
+	b.written.Add(size)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.byKind[kind] += size
 }
 
 func (b *slowBucket) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
-	b.written.Add(size)
+	b.count(wal.KindOf(key), size)
 	time.Sleep(30*time.Millisecond + time.Duration(size)*time.Second/(360<<20)) // Four connections of S3's.
 	return b.Bucket.Put(ctx, key, body, size, opts...)
 }
 
 func (b *slowBucket) Swap(ctx context.Context, key string, from bucket.Version, data []byte, opts ...bucket.Option) (bucket.Version, error) {
-	b.written.Add(int64(len(data)))
+	b.count("index", int64(len(data)))
 	time.Sleep(30 * time.Millisecond)
 	return b.Bucket.Swap(ctx, key, from, data, opts...)
 }
@@ -177,7 +186,7 @@ func (c checkout) next(r *rand.ChaCha8, folder int) (checkout, []byte) {
 func BenchmarkInjectedPushes(b *testing.B) {
 	ctx, metrics := b.Context(), prometheus.NewRegistry()
 	scratch.LimitMemory(injectMemory / 8)
-	store := &slowBucket{Bucket: must(folder.Open(b.TempDir()))}
+	store := &slowBucket{Bucket: must(folder.Open(b.TempDir())), byKind: map[wal.Kind]int64{}}
 	disk := must(cache.Open(b.TempDir(), 0))
 	defer disk.Close()
 	var service *maintain.Service
@@ -263,7 +272,9 @@ func BenchmarkInjectedPushes(b *testing.B) {
 		}
 		fmt.Printf("%s:%s\n", family.GetName(), line)
 	}
-	fmt.Printf("pushed %.4g bytes\n", float64(pushedBytes.Load()))
+	store.mu.Lock()
+	fmt.Printf("pushed %d bytes, and wrote %v\n", pushedBytes.Load(), store.byKind)
+	store.mu.Unlock()
 	began = time.Now()
 	say := func(line string) { fmt.Printf("%5.1f s: %s\n", time.Since(began).Seconds(), line) }
 	defer profile(10)()

@@ -46,6 +46,8 @@ type Job struct {
 	// Verbatim copies the entries as they are, in their order, at a cost in proportion to their stored bytes.
 	// It rebuilds only a delta whose base is gone. If the forms are all those of some packs, Before may be nil.
 	Verbatim bool
+	// LosesBases says that a Verbatim job may have many deltas to rebuild, so its output too is bounded by the Budget.
+	LosesBases bool
 }
 
 // A class says who needs an object. No delta rests on a base that fewer need, since those
@@ -111,7 +113,9 @@ func (j Job) Write(ctx context.Context, out io.Writer, space *scratch.Space) err
 	p := &plan{Job: j, ctx: ctx, space: space, spool: space.Spool()}
 	p.Source = j.Source.Metered(j.Budget).Counting(&p.read)
 	p.entries = &boundedWriter{p.spool, j.Budget.outputBytes}
-	if j.Verbatim {
+	if j.Verbatim && j.LosesBases {
+		return p.within(out, p.copyAll)
+	} else if j.Verbatim {
 		return p.copyAll(out)
 	}
 	for _, step := range []func() error{p.load, p.walk, p.keepDeltas, p.search} {
@@ -119,9 +123,14 @@ func (j Job) Write(ctx context.Context, out io.Writer, space *scratch.Space) err
 			return err
 		}
 	}
-	bounded := &boundedWriter{out, j.Budget.outputBytes}
-	err := p.write(bounded)
-	j.Budget.outputBytes = bounded.room
+	return p.within(out, p.write)
+}
+
+// within charges what is written to the budget.
+func (p *plan) within(out io.Writer, write func(io.Writer) error) error {
+	bounded := &boundedWriter{out, p.Budget.outputBytes}
+	err := write(bounded)
+	p.Budget.outputBytes = bounded.room
 	return err
 }
 
@@ -146,6 +155,9 @@ func (j Job) Compare(ctx context.Context, outputs ...*pack.File) error {
 
 func (j Job) verify(ctx context.Context, outputs []*pack.File, compares bool) error {
 	j.Source = j.Source.Metered(j.Budget)
+	if j.Verbatim && len(outputs) == 1 {
+		return j.verifyRows(ctx, outputs[0])
+	}
 	written := pack.NewSet(nil, outputs...)
 	for old, err := range j.Forms {
 		if err := cmp.Or(err, cost.Check(ctx)); err != nil {

@@ -15,7 +15,7 @@ const (
 	// An object over wideSearchBytes is compared only with its previous and next versions, and its base's heir.
 	wideSearchBytes = 1 << 20
 	// Below minMediaBytes, even text may not compress.
-	minMediaBytes = 4 << 10
+	minMediaBytes = 512
 	// A delta of smallDeltaBytes is about the least that a change takes, and ends a search.
 	smallDeltaBytes = 48
 )

@@ -10,29 +10,47 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 func (p *plan) copyAll(out io.Writer) error {
-	if err := p.load(); err != nil {
-		return err
-	}
-	w, err := pack.NewWriter(out, len(p.nodes), p.space)
+	ids, err := scratch.NewIDs(p.space, p.Count)
 	if err != nil {
 		return err
 	}
-	for _, n := range p.order {
-		o, err := p.form(n)
-		if err == nil {
-			err = p.copyOne(w, o)
-		}
+	for o, err := range cost.Each(p.ctx, p.Forms) {
 		if err != nil {
 			return err
 		}
+		ids.Add(o.ID)
+	}
+	w, err := pack.NewWriter(out, ids.Len(), p.space)
+	if err != nil {
+		return err
+	}
+	scanner, next := p.Source.Scan(), 0
+	for o, err := range p.Forms {
+		// The ids are in the order of their first forms.
+		if err == nil && next < ids.Len() && o.ID == ids.At(next) {
+			next++
+			err = p.copyOne(w, scanner, o)
+		}
+		if err := cmp.Or(err, cost.Check(p.ctx)); err != nil {
+			return err
+		}
+	}
+	if next < ids.Len() {
+		return scratch.ErrDamaged
 	}
 	return w.Close()
 }
 
-func (p *plan) copyOne(w *pack.Writer, o pack.Object) error {
+func (p *plan) copyOne(w *pack.Writer, scanner *pack.Scanner, o pack.Object) error {
+	if raw := scanWhole(scanner, o); raw != nil {
+		if h, n, err := pack.ParseHeader(raw); err == nil && !h.IsDelta() {
+			return w.AddCompressed(o, h.Size, raw[n:])
+		}
+	}
 	if o.Depth > 0 && p.Before != nil {
 		e, err := p.Source.Entry(o)
 		_, added := w.Depth(e.BaseID)
@@ -45,6 +63,53 @@ func (p *plan) copyOne(w *pack.Writer, o pack.Object) error {
 		}
 	}
 	return w.Keep(o, p.Source)
+}
+
+// scanWhole returns the entry of a small object that is no delta, or else nil.
+func scanWhole(scanner *pack.Scanner, o pack.Object) []byte {
+	if o.Depth > 0 {
+		return nil
+	}
+	return scanner.Raw(o)
+}
+
+// verifyRows checks a copy that is one pack. Its rows must be the first forms, in their order,
+// so both are read from start to end, and only bases and repeated objects are looked up.
+func (j Job) verifyRows(ctx context.Context, f *pack.File) error {
+	inputs, output, row := j.Source.Scan(), pack.NewSet(nil, f).Scan(), 0
+	for original, err := range j.Forms {
+		var o pack.Object
+		if err == nil && row < f.Len() {
+			o, err = f.At(row)
+		}
+		if err := cmp.Or(err, cost.Check(ctx)); err != nil {
+			return err
+		}
+		precedes := func(id git.ID) (bool, error) {
+			form, ok, err := f.Find(id)
+			return ok && int(form.Row) < row, err
+		}
+		if o.ID != original.ID {
+			if repeated, err := precedes(original.ID); !repeated {
+				return cmp.Or(err, fmt.Errorf("%w: it lacks %v", pack.ErrUnsound, original.ID))
+			}
+			continue
+		}
+		if raw := scanWhole(inputs, original); raw == nil || !sameRow(o, original) || !bytes.Equal(raw, scanWhole(output, o)) {
+			if err := j.verifyCopied(o, original, j.Before, precedes); err != nil {
+				return err
+			}
+		}
+		row++
+	}
+	if row < f.Len() {
+		return fmt.Errorf("%w: no input has its last %d objects", pack.ErrUnsound, f.Len()-row)
+	}
+	return nil
+}
+
+func sameRow(a, b pack.Object) bool {
+	return a.Type == b.Type && a.Size == b.Size && a.Level == b.Level
 }
 
 // verifyCopy needs to rebuild only the entries that differ from their originals. The same
@@ -65,7 +130,7 @@ func (j Job) verifyCopy(ctx context.Context, before *pack.Set, f *pack.File) err
 	}
 	for o, err := range f.All() {
 		if err == nil {
-			err = j.verifyCopied(o, originals, before)
+			err = j.verifyByID(o, originals, before)
 		}
 		if err := cmp.Or(err, cost.Check(ctx)); err != nil {
 			return err
@@ -86,11 +151,16 @@ func (s originals) precedes(id git.ID, form pack.Object) (bool, error) {
 	return ok && cmp.Or(cmp.Compare(s.places[first.File], s.places[form.File]), cmp.Compare(first.Row, form.Row)) < 0, err
 }
 
-func (j Job) verifyCopied(o pack.Object, originals originals, before *pack.Set) error {
+func (j Job) verifyByID(o pack.Object, originals originals, before *pack.Set) error {
 	original, known, errFind := originals.First(o.ID)
 	if !known {
 		return cmp.Or(errFind, fmt.Errorf("%w: no input has %v", pack.ErrUnsound, o.ID))
 	}
+	return j.verifyCopied(o, original, before, func(id git.ID) (bool, error) { return originals.precedes(id, original) })
+}
+
+// verifyCopied compares an object with its original. Precedes says whether the inputs hold another ahead of that.
+func (j Job) verifyCopied(o, original pack.Object, before *pack.Set, precedes func(git.ID) (bool, error)) error {
 	was, errWas := j.Source.Entry(original)
 	is, errIs := o.Entry()
 	if err := cmp.Or(errWas, errIs); err != nil {
@@ -101,7 +171,7 @@ func (j Job) verifyCopied(o pack.Object, originals originals, before *pack.Set) 
 	if err := cmp.Or(errWas, errIs); err != nil {
 		return err
 	}
-	sound := o.Type == original.Type && o.Size == original.Size
+	sound := sameRow(o, original)
 	sameKind := is.Kind == was.Kind || (is.IsDelta() && was.IsDelta())
 	if !sameKind || is.BaseID != was.BaseID || is.Size != was.Size || !bytes.Equal(is.Data, was.Data) {
 		if err := j.Source.VerifyEntry(o, is); err != nil {
@@ -113,7 +183,7 @@ func (j Job) verifyCopied(o pack.Object, originals originals, before *pack.Set) 
 		if !earlier && err == nil && j.Before == nil {
 			// The original obeys the order rule, so a base that the inputs did not supply is in an earlier pack.
 			var supplied bool
-			supplied, err = originals.precedes(is.BaseID, original)
+			supplied, err = precedes(is.BaseID)
 			earlier = !supplied
 		}
 		if err != nil {

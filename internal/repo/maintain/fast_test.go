@@ -1,8 +1,11 @@
 package maintain
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // fastPace is enough entries a second for a round in each.
@@ -84,5 +88,53 @@ func TestPrimaryFoldsBeforeItMustRefusePushes(t *testing.T) {
 			s.push(fmt.Sprint("agent/", i), git.ID{}, adding(blob(i, pushBytes)))
 			time.Sleep(time.Second / pushesPerSecond)
 		}
+	})
+}
+
+// Each live file is a delta on a dead one.
+func TestCollectionOfAFastLogCopiesButKeepsNoDeadBase(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, secret := w.start(), blob(1, 10<<10)
+		old := s.push("old", git.ID{}, holding([]object{secret, blob(2, litterBytes)}))
+		first := secret.shortened(10)
+		tip := s.push("main", git.ID{}, holding([]object{first, first.shortened(10)}))
+		s.runRound()
+		s.delete("old", old)
+		w.outliveRetention()
+		s.runJob(func(ctx context.Context, j *job) error {
+			j.fast = true
+			c, err := newCollector(ctx, j)
+			return errors.Join(err, j.Step(ctx, jobs.TaskCollect, c.collectYoung), j.Step(ctx, jobs.TaskRescue, c.drop))
+		})
+		if packs := s.state().Packs; s.stores(secret.id()) || len(packs) != 1 || !packs[0].Verbatim || packs[0].Link.Size > 12<<10 {
+			w.Errorf("want one small copy, without the dead base; got %v", sizes(packs))
+		}
+		w.check(tip)
+	})
+}
+
+func TestRoutineCollectionSurveysOnlyWhatHasExpired(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		l := s.litter()
+		s.push("topic", git.ID{}, adding(blob(8, 100)))
+		s.runRound()
+		s.runJob(func(ctx context.Context, j *job) error { _, err := newCollector(ctx, j); return err })
+		w.outliveRetention()
+		// The pack that the horizon may cut is surveyed too, and the next is not.
+		l.main = s.pushMany(l.main, 10, 1)
+		s.runRound()
+		late := s.push("late", git.ID{}, naming(blob(3, 100), l.main))
+		s.runRound()
+		var lines []string
+		j := s.newJob(s.repo, 1, func(line string) { lines = append(lines, line) })
+		defer j.Close()
+		defer j.unreserve()
+		c := must(newCollector(w.Context(), j))
+		must(0, errors.Join(j.Step(w.Context(), jobs.TaskCollect, c.collectYoung), j.Step(w.Context(), jobs.TaskRescue, c.drop)))
+		if len(lines) == 0 || !strings.HasPrefix(lines[0], "Marking in 2 packs") || s.stores(l.garbage) {
+			w.Errorf("want the first two of three packs surveyed, and the garbage gone; it said %q", lines)
+		}
+		w.check(l.main, late)
 	})
 }

@@ -52,6 +52,8 @@ type rewriter struct {
 	copies, isFold, hasTurn bool
 	// postponed says that it has not tried to search, since the log is too fast.
 	postponed bool
+	// losesBases says that it copies a selection without the garbage on which that rests.
+	losesBases bool
 	// largeBlobPackBytes is the size from which large blobs get a pack of their own.
 	largeBlobPackBytes int64
 }
@@ -151,6 +153,10 @@ func (w *rewriter) collect(all prune.Selection, parts ...prune.Selection) error 
 	if parts == nil {
 		parts = append(parts, all)
 	}
+	// A copy still makes those deltas whole whose bases are garbage.
+	w.copies = w.fast
+	w.postponed = w.fast
+	w.losesBases = w.fast
 	err := w.keep(parts...)
 	if errors.Is(err, rewrite.ErrCostly) && w.thorough && w.config.OwnMachine {
 		w.Progressf("Making costly deltas again, which may take much time and space")
@@ -159,6 +165,7 @@ func (w *rewriter) collect(all prune.Selection, parts ...prune.Selection) error 
 	}
 	needed := all.Len()
 	if w.startsAgain(err) {
+		w.losesBases = false
 		if all, err = prune.WithBases(w.ctx, all, w.before, w.source); err == nil {
 			w.Progressf("Keeping %d unreachable objects, since the deltas on them are too costly to make again", all.Len()-needed)
 			err = w.keep(all)
@@ -214,7 +221,7 @@ func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
 	w.reverse = w.reverse && !tip.ID.IsZero()
 	job := rewrite.Job{
 		Forms: forms, Count: count, Source: w.source, Before: w.preceding(), Searched: w.searched, Tip: tip.ID,
-		Reverse: w.reverse, Budget: w.budget, Verbatim: w.copies,
+		Reverse: w.reverse, Budget: w.budget, Verbatim: w.copies, LosesBases: w.losesBases,
 	}
 	all, err := w.produce(func(out io.Writer, work *scratch.Space) error { return job.Write(w.ctx, out, work) })
 	if err != nil {
