@@ -2,11 +2,14 @@ package prune
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
@@ -129,20 +132,31 @@ func TestSurvivorsCanReplaceTheirRun(t *testing.T) {
 	}
 	for seed := range seeds {
 		u := &universe{r: rand.New(rand.NewPCG(seed, 0))}
+		scale := 1
+		if seed%200 == 0 { // Enough for several goroutines.
+			scale = 400
+		}
 		for range 7 {
-			u.addPack(1 + u.r.IntN(25))
+			u.addPack(scale * (1 + u.r.IntN(25)))
 		}
 		start := u.r.IntN(3)
 		end := start + 1 + u.r.IntN(4)
 		before, source := pack.NewSet(nil, u.files[:start]...), pack.NewSet(nil, u.files...)
 		roots := map[git.ID]error{}
-		for range 6 {
+		for range 6 + 20*(scale-1) {
 			if root := u.stored[u.r.IntN(len(u.stored))]; has(u.files[:end], root.ID) {
 				roots[root.ID] = nil
 			}
 		}
 
 		marker := NewMarker(before, u.files[start:end], source)
+		marker.InParallel = func(ctx context.Context, n int, work func(context.Context, int) error) error {
+			var group errgroup.Group
+			for i := range n {
+				group.Go(func() error { return work(ctx, i) })
+			}
+			return group.Wait()
+		}
 		check(marker.Reach(t.Context(), maps.All(roots)))
 		reached, want := map[git.ID]error{}, 0
 		for id := range roots {
@@ -162,6 +176,7 @@ func TestSurvivorsCanReplaceTheirRun(t *testing.T) {
 		files := slices.Clone(u.files[:start])
 		for _, part := range slices.Concat(must(first.Split(600)), must(marker.Marked().Without(first).Split(600))) {
 			job := rewrite.Job{Forms: part.All(), Count: part.Len(), Source: source, Before: pack.NewSet(nil, files...), Reverse: seed%2 == 0}
+			job.Verbatim = seed%3 == 0
 			if tip, ok := u.pick(git.TypeCommit); ok {
 				job.Tip = tip.ID
 			}

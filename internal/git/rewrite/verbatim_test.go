@@ -112,3 +112,25 @@ func TestCompareRebuildsEachNewDelta(t *testing.T) {
 		}
 	}
 }
+
+func TestVerbatimCopyIsVerifiedRowByRow(t *testing.T) {
+	packOf := func(seeds ...byte) *pack.File {
+		var out bytes.Buffer
+		w, err := pack.NewWriter(&out, len(seeds), nil)
+		for _, seed := range seeds { // An upper-case one has the id of the other, but not its bytes.
+			err = errors.Join(err, w.Add(pack.Object{ID: git.Hash(git.TypeBlob, bytes.ToLower([]byte{seed})), Type: git.TypeBlob}, []byte{seed}))
+		}
+		err = errors.Join(err, w.Close())
+		f, errOpen := pack.Open(out.Bytes())
+		if err := cmp.Or(err, errOpen); err != nil {
+			t.Fatal(err)
+		}
+		return f
+	}
+	job := copyOf([]*pack.File{packOf('a', 'b'), packOf('b', 'c', 'a')}, 0)
+	for output, want := range map[string]error{"abc": nil, "ab": pack.ErrUnsound, "bc": pack.ErrUnsound, "acb": pack.ErrUnsound, "abcd": pack.ErrUnsound, "aBc": pack.ErrUnsound} {
+		if err := job.Verify(t.Context(), packOf([]byte(output)...)); !errors.Is(err, want) {
+			t.Errorf("the copy %q gives %v, want %v", output, err, want)
+		}
+	}
+}

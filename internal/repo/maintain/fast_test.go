@@ -117,7 +117,7 @@ func TestRoutineCollectionSurveysOnlyWhatHasExpired(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		l := s.litter()
-		s.push("topic", git.ID{}, adding(blob(8, 100)))
+		s.delete("topic", s.push("topic", git.ID{}, adding(blob(8, litterBytes))))
 		s.runRound()
 		s.runJob(func(ctx context.Context, j *job) error { _, err := newCollector(ctx, j); return err })
 		w.outliveRetention()
