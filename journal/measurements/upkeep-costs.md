@@ -114,3 +114,21 @@ requests to create, none while idle and 3.7 to clone, both now and before derive
 Fifteen of upkeep's heuristics were each taken out in turn, and seven left the package's tests passing. Two of those are gone: a fold of the
 last few pushes when a repository fell quiet, and a larger threshold for the commit graph while pushes go on. Three now have tests. Two
 have none in that package yet: the round that any server runs when no one has led for long, and a fork's wait for the primary's next checkpoint.
+
+## The bucket against stock Git, on earlier builds
+
+
+    bin/kedge-lab size --start bin/kedge --servers 2 --git-loops 0 FLAGS
+
+runs the benchmark, deletes its branches, waits out a retention of 20 s and runs `kedge repo gc`. It compares the whole
+bucket with a mirror after `git gc --prune=now`. Each was run once.
+
+| flags | before `gc` | after | stock Git | ratio |
+|---|---|---|---|---|
+| `--files 20 --commits 30 --refs 0 --large-share 0 --branches 500 --pushes 250 --reads 0 --duration 90s` | 41 MB | 600 KB | 210 KB | **2.85** |
+| `--files 20 --commits 30 --refs 0 --large-share 0 --branches 20 --duration 60s` (251 requests found no idle branch) | 2.0 MB | 218 KB | 147 KB | 1.48 |
+| `--pushes 250 --reads 250 --branches 5000 --duration 180s` | 948 MB | 2.69 MB | 2.29 MB | 1.17 |
+| `--duration 60s` | 65 MB | 2.08 MB | 2.01 MB | 1.03 |
+| `--scale reference --duration 180s` | 2,387 MB | 239 MB | 299 MB | 0.80 |
+
+"Before" is what would stay until the next pushes or the weekly sweep.

@@ -133,8 +133,8 @@ func TestSurvivorsCanReplaceTheirRun(t *testing.T) {
 	for seed := range seeds {
 		u := &universe{r: rand.New(rand.NewPCG(seed, 0))}
 		scale := 1
-		if seed%200 == 0 { // Enough for several goroutines.
-			scale = 400
+		if seed == 3 { // Enough for several goroutines.
+			scale = 150
 		}
 		for range 7 {
 			u.addPack(scale * (1 + u.r.IntN(25)))

@@ -1,19 +1,17 @@
 // Package maintain keeps a repository fast and its storage bounded. Its steps are:
 //
 //	fold        combine the small packs of recent pushes into one (merge.go)
-//	checkpoint  store the state, so that a cold start replays little (checkpoint.go)
 //	merge       combine packs into larger ones, and turn their deltas round (merge.go)
 //	condemn     mark a run of consecutive packs for removal (collect.go)
 //	drop        rescue what is still needed from that run, and remove it (collect.go)
-//	derive      make the files that let any server read cheaply (derive.go)
 //	sweep       delete from the bucket the keys that nothing names (sweep.go)
 //
-// Package fork makes forks and undeletes and verifies what is stored
-// (verify.go). Start with planGC in gc.go, which runs every step in order. A job
-// (job.go) can only take steps and write to the log; each kind of work is a type around one.
+// Start with planGC in gc.go, which runs every step in order. A job (job.go) can only take steps
+// and write to the log; each kind of work is a type around one.
 //
-// Routine work is driven by commits, on the server that is winning the swaps
-// (schedule.go, routine.go). Every result is published through the log and applies only if
+// Routine work is driven by commits. The committer times the rounds (schedule.go), and the primary queues the jobs
+// that follow from each (primary.go), which keep out of each other's packs (claims.go).
+// Every result is published through the log and applies only if
 // what it replaces is still there, so a competing or paused primary can only waste
 // work. No step assumes that the one before it ran on the same server, or recently.
 //

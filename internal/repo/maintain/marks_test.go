@@ -192,7 +192,7 @@ func TestCollectionOfANewRepositoryIsNotHeldBackByAClone(t *testing.T) {
 	})
 }
 
-// Each is waiting for marks when the next is collected, and no lane has that many places.
+// Each is waiting for marks when the next is collected, and no pool has that many places.
 func TestSweepAllGoesOnWhileARepositoryWaitsForMarks(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const repos = 4 * heavySlots
@@ -308,7 +308,7 @@ func TestPeerWritesAndDeletesNothingButMarks(t *testing.T) {
 	})
 }
 
-// The plan is made, and then the sweep waits for marks, outside its lane.
+// The plan is made, and then the sweep waits for marks, outside its pool.
 func TestSweepThatHasWaitedDeletesNothingThatCameIntoUse(t *testing.T) {
 	undelete := func(s *server, as wal.Repo) { must(0, s.undelete(s.state().Deleted, as)) }
 	for name, meanwhile := range map[string]func(*server, littered) wal.Repo{

@@ -14,7 +14,7 @@ import (
 )
 
 // The collection of a small repository is some sixty calls to the bucket, one after another, and little else.
-// So the sweep of idle repositories runs many at once, in a lane of their own.
+// So the sweep of idle repositories runs many at once, in a pool of their own.
 const (
 	// A small repository stores at most smallStoredBytes. Its weight, which is its objects' bodies and objectWeight
 	// for each, is at most smallWeight. Its collection may double both, since it stages a copy.
@@ -27,14 +27,14 @@ const (
 	maxSmallSlots = 64
 )
 
-// errNotSmall means that a repository needs a place in the heavy lane.
+// errNotSmall means that a repository needs an ordinary collection.
 var errNotSmall = errors.New("the repository is not small")
 
 func smallSlots(memoryBytes int64) int64 {
 	return min(max(1, cmp.Or(memoryBytes/16, maxSmallSlots*smallJobBytes)/smallJobBytes), maxSmallSlots)
 }
 
-// runSmall is runOnBudget in the small lane. It gives up with errNotSmall before any step that finds too much, as after a push.
+// runSmall is runOnBudget in the small pool. It gives up with errNotSmall before any step that finds too much, as after a push.
 func (j *job) runSmall(ctx context.Context, files int, fn func(context.Context) error) error {
 	weights, factor := map[string]int64{}, int64(1)
 	j.Admit = func(ctx context.Context, snap *replica.Snapshot) error { return checkSmall(ctx, snap, weights, factor) }
@@ -47,7 +47,7 @@ func (j *job) runSmall(ctx context.Context, files int, fn func(context.Context) 
 	})
 }
 
-// checkSmall remembers the weights of packs, by name. It leaves what it cannot read to the heavy lane's steps, which know what to do.
+// checkSmall remembers the weights of packs, by name. It leaves what it cannot read to an ordinary collection's steps, which know what to do.
 func checkSmall(ctx context.Context, snap *replica.Snapshot, weights map[string]int64, factor int64) error {
 	if snap.Bytes() > factor*smallStoredBytes {
 		return errNotSmall

@@ -23,7 +23,7 @@ import (
 const (
 	// visitCall has a peer make a visit. The answer is a visitOutcome.
 	visitCall = "visit"
-	// maxTurnTime is how long one of a sweep's collections keeps the next out of the heavy lane's queue.
+	// maxTurnTime is how long one of a sweep's collections keeps the next out of the queue.
 	maxTurnTime = 10 * time.Second
 )
 
@@ -113,9 +113,9 @@ func (s *Service) visitHere(ctx context.Context, v visit) (*Report, error) {
 	defer j.Close()
 	j.askedAt = askedAt
 	var plan *sweepPlan
-	planIn := func(lane func(context.Context, int, func(context.Context) error) error) error {
+	planIn := func(pool func(context.Context, int, func(context.Context) error) error) error {
 		return s.visitors.await(ctx, v.Asked, func(ctx context.Context, begin func()) error {
-			return lane(ctx, inv.Keys, func(ctx context.Context) (err error) {
+			return pool(ctx, inv.Keys, func(ctx context.Context) (err error) {
 				begin()
 				plan, err = planGC(ctx, j)
 				return err
@@ -222,13 +222,13 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 
 // visitors is the collections that sweeps make on this server.
 type visitors struct {
-	// heavyTurns has a value for each that lately went to the heavy lane, and is still there.
+	// heavyTurns has a value for each that lately went to the queue, and is still there.
 	heavyTurns chan struct{}
 	// begun and ended count those that have had a slot.
 	begun, ended atomic.Int64
 }
 
-// inTurn keeps sweeps from filling the heavy lane's queue, in which requests and upkeep wait too. A turn ends with fn, or after maxTurnTime.
+// inTurn keeps sweeps from filling the queue, in which requests and upkeep wait too. A turn ends with fn, or after maxTurnTime.
 func (v *visitors) inTurn(ctx context.Context, fn func() error) error {
 	cost.Of(ctx).Pause()
 	select {
