@@ -156,7 +156,7 @@ func (c collector) stage(ctx context.Context, v *survey, start, end int) error {
 	}
 	w := rewriterOf(ctx, c.job, v.state, v.source, &repack{inputs: v.packs[start:end], stage: true})
 	err = w.collect(live, append(parts, rest)...)
-	if !w.copies {
+	if hasNoGarbage := !w.copies || w.losesBases; hasNoGarbage {
 		v.staged = w.outputs
 	}
 	return err

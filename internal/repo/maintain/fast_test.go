@@ -98,16 +98,22 @@ func TestCollectionOfAFastLogCopiesButKeepsNoDeadBase(t *testing.T) {
 		old := s.push("old", git.ID{}, holding([]object{secret, blob(2, litterBytes)}))
 		first := secret.shortened(10)
 		tip := s.push("main", git.ID{}, holding([]object{first, first.shortened(10)}))
-		s.runRound()
+		s.runJob(func(ctx context.Context, j *job) error {
+			j.fast = true
+			return routine{j}.round(ctx)
+		})
 		s.delete("old", old)
 		w.outliveRetention()
 		s.runJob(func(ctx context.Context, j *job) error {
-			j.fast = true
 			c, err := newCollector(ctx, j)
 			return errors.Join(err, j.Step(ctx, jobs.TaskCollect, c.collectYoung), j.Step(ctx, jobs.TaskRescue, c.drop))
 		})
 		if packs := s.state().Packs; s.stores(secret.id()) || len(packs) != 1 || !packs[0].Verbatim || packs[0].Link.Size > 12<<10 {
 			w.Errorf("want one small copy, without the dead base; got %v", sizes(packs))
+		}
+		s.gc()
+		if s.state().Packs[0].Verbatim {
+			w.Error("gc has not searched the copy")
 		}
 		w.check(tip)
 	})

@@ -93,7 +93,7 @@ func (w *rewriter) logRepack() error {
 	w.outputs = make([]*wal.Pack, len(w.drafts))
 	for i, d := range w.drafts {
 		w.outputs[i] = &wal.Pack{Repacked: true, Newest: newest(w.base, w.inputs), LargeBlobs: d.largeBlobs}
-		// Only a fold's copy is searched later, or one of a fast log. Another would fare no better the next time.
+		// Only a fold's copy is searched later, or one that never tried. Another would fare no better the next time.
 		w.outputs[i].Verbatim = w.copies && (w.isFold || w.postponed)
 		w.outputs[i].Reversed = w.reverse && !w.outputs[i].Verbatim
 	}

@@ -50,7 +50,7 @@ type rewriter struct {
 	searched        map[*pack.File]bool
 	// copies says that entries are copied as they are.
 	copies, isFold, hasTurn bool
-	// postponed says that it has not tried to search, since the log is too fast.
+	// postponed says that it has not tried to search, which a later merge will.
 	postponed bool
 	// losesBases says that it copies a selection without the garbage on which that rests.
 	losesBases bool
@@ -153,10 +153,12 @@ func (w *rewriter) collect(all prune.Selection, parts ...prune.Selection) error 
 	if parts == nil {
 		parts = append(parts, all)
 	}
-	// A copy still makes those deltas whole whose bases are garbage.
-	w.copies = w.fast
-	w.postponed = w.fast
-	w.losesBases = w.fast
+	// What has only been copied so far is copied again, and searched later, a pack on each processor.
+	// The deltas whose bases are garbage are still made whole.
+	copied := slices.DeleteFunc(slices.Clone(w.inputs), func(p *wal.Pack) bool { return !p.Verbatim })
+	if 2*sum(sizes(copied)) > sum(sizes(w.inputs)) {
+		w.copies, w.postponed, w.losesBases = true, true, true
+	}
 	err := w.keep(parts...)
 	if errors.Is(err, rewrite.ErrCostly) && w.thorough && w.config.OwnMachine {
 		w.Progressf("Making costly deltas again, which may take much time and space")
@@ -194,6 +196,9 @@ func (w *rewriter) keep(selections ...prune.Selection) error {
 	for _, selection := range selections {
 		parts, err := selection.Split(maxPackBytes)
 		for i := 0; err == nil && i < len(parts); i++ {
+			if len(parts) > 1 {
+				w.Progressf("  pack %d of %d", i+1, len(parts))
+			}
 			err = w.write(parts[i].All(), parts[i].Len())
 		}
 		if err != nil {
