@@ -35,7 +35,7 @@ func (s *Service) CheckpointSoon(repo wal.Repo, position wal.Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ctx.Err() == nil {
-		s.work.Go(func() { _ = s.roundForForks(s.ctx, repo, position-1) }) // A later round makes up for a failure.
+		s.work.Go(func() { _ = s.awaitCheckpoint(s.ctx, repo, position-1) }) // A later round makes up for a failure.
 	}
 }
 

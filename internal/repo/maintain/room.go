@@ -45,15 +45,15 @@ func (s *Service) AwaitRoom(ctx context.Context, c *access.Caller) error {
 		if entries < maxUnstoredEntries && refs < maxUnstoredRefs {
 			return nil
 		}
-		return cmp.Or(jobs.Definite(s.roundForForks(ctx, snap.Repo, checkpoint)), errOvertaken)
+		return cmp.Or(jobs.Definite(s.awaitCheckpoint(ctx, snap.Repo, checkpoint)), errOvertaken)
 	})
 }
 
-// roundForForks returns once the checkpoint at a position has been replaced. The
+// awaitCheckpoint returns once the checkpoint at a position has been replaced. The
 // callers on one server share the work. A caller gives up if it is still waiting for a place after maxQueueWait.
 // The work keeps its place, so a later try gains from it.
-func (s *Service) roundForForks(ctx context.Context, repo wal.Repo, after wal.Position) error {
-	done := s.forkRounds.DoChan(string(repo), func() (any, error) {
+func (s *Service) awaitCheckpoint(ctx context.Context, repo wal.Repo, after wal.Position) error {
+	done := s.awaitedRounds.DoChan(string(repo), func() (any, error) {
 		j := s.newJob(repo, jobs.BackgroundAttempts, nil)
 		defer j.Close()
 		if replaced, err := yieldToPrimary(s.ctx, j, after); replaced || err != nil {

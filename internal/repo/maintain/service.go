@@ -63,8 +63,8 @@ type env struct {
 type Service struct {
 	*env
 	// Verifier checks and repairs what is stored.
-	Verifier   *verify.Service
-	forkRounds singleflight.Group
+	Verifier      *verify.Service
+	awaitedRounds singleflight.Group
 	// queuedRounds has the repositories of those that have not begun.
 	queuedRounds sync.Map
 	requests     requests
@@ -98,7 +98,7 @@ func New(config Config) *Service {
 		env:    &env{config: config, clock: config.Replicas.Config().Clock, jobs: shared, pools: newPools(config.MemoryBytes)},
 		pacers: map[wal.Repo]*pacer{}, primaries: map[wal.Repo]*primary{}, standingIn: map[wal.Repo]bool{},
 	}
-	s.Forks = fork.New(shared, s.roundForForks)
+	s.Forks = fork.New(shared, s.awaitCheckpoint)
 	s.Verifier = &verify.Service{Env: shared, Forks: s.Forks, MaySweep: s.maySweep}
 	s.markedWithin = replica.MarkedWithin
 	s.requests.next = make(map[runKey]*sharedRun)
