@@ -106,12 +106,13 @@ func BenchmarkInflate(b *testing.B) {
 		content, _ := os.ReadFile(path)
 		text = append(text, content...)
 	}
+	library := func(dst, src []byte) (int, error) { return pack.InflateTo(io.Discard, int64(len(dst)), src) }
 	for _, size := range []int{300, 3_000, 100_000} {
 		var streams [][]byte
 		for at := 0; at+size <= len(text); at += size {
 			streams = append(streams, deflate(text[at:at+size], zlib.DefaultCompression))
 		}
-		for name, expand := range map[string]func(dst, src []byte) (int, error){"own": inflate.Zlib, "library": pack.Inflate} {
+		for name, expand := range map[string]func(dst, src []byte) (int, error){"own": inflate.Zlib, "library": library} {
 			b.Run(fmt.Sprint(name, "/", size), func(b *testing.B) {
 				dst := make([]byte, size)
 				b.SetBytes(int64(size))

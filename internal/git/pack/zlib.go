@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zlib"
 
 	"kedge.dev/kedge/internal/git/bufpool"
+	"kedge.dev/kedge/internal/git/inflate"
 )
 
 const (
@@ -83,17 +84,7 @@ func (z *inflater) release() {
 
 // Inflate expands the zlib stream at the start of src, which must fill dst
 // exactly, and returns the length of the stream.
-func Inflate(dst, src []byte) (int, error) {
-	z := inflaters.Get().(*inflater)
-	defer z.release()
-	if err := z.start(src); err != nil {
-		return 0, err
-	}
-	if err := z.fill(dst); err != nil {
-		return 0, err
-	}
-	return z.finish()
-}
+func Inflate(dst, src []byte) (int, error) { return inflate.Zlib(dst, src) }
 
 // InflateTo is Inflate for size bytes that need not be in memory at once.
 func InflateTo(w io.Writer, size int64, src []byte) (int, error) {
