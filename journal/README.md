@@ -78,6 +78,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The active view](decisions/active-view.md)
 1. [Long reads are planned from a commit graph that lists changes](decisions/commit-graph.md)
 1. [Long listings are compressed ahead of time](decisions/compressed-listings.md)
+1. [What a small push costs a server](decisions/cost-of-a-push.md)
 1. [A small request that proves costly changes lanes](decisions/costly-requests.md) (replaced)
 1. [`--deepen` counts as Git does, and spares what the client is known to hold](decisions/deepen.md)
 1. [Derived files go through the log](decisions/derived-files.md)
