@@ -136,6 +136,7 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 	c.tasks.Go(func() { c.probeDoubtful(running) })
 	c.tasks.Go(func() { c.testIsolation(running) })
 	c.tasks.Go(func() { c.gossip.publish(running) })
+	c.tasks.Go(func() { c.roster.publishWarm(running) })
 	c.tasks.Go(func() { c.gossip.rejoin(running) })
 	c.tasks.Go(func() { c.sendHints(running) })
 	select {

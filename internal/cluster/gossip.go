@@ -144,6 +144,15 @@ func (g *gossip) publish(ctx context.Context) {
 	}
 }
 
+// publishWarm has changes to the warm repositories broadcast, until ctx ends. Gossip carries only a few statuses
+// a second, however many servers send them. So all together send one in minPublishPause, and leave room for deaths.
+func (r *roster) publishWarm(ctx context.Context) {
+	for r.warmChanged.wait(ctx) {
+		r.selfChanged.raise()
+		clock.Sleep(ctx, minPublishPause*time.Duration(len(r.ranking().members)))
+	}
+}
+
 // send delivers a message to a peer's onMessage, or does not.
 func (g *gossip) send(peer status, message []byte) {
 	if g.list == nil || peer.GossipAddr == "" {

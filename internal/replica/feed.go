@@ -27,6 +27,8 @@ const (
 	messageRecord  = 'R'
 	messageHead    = 'H'
 	messagePreview = 'P'
+	// messageResting sends a child to another parent. Gossip would tell it, but in a large fleet only after a minute.
+	messageResting = 'Z'
 
 	// maxQueuedMessages is how far a child may fall behind before it is cut off.
 	maxQueuedMessages = 256
@@ -172,6 +174,10 @@ func (s *Set) serveFeed(ctx context.Context, _ cluster.Member, body []byte, w io
 	}
 	child := s.feeds.join(repo)
 	defer s.feeds.leave(repo, child)
+	if r := s.peek(repo); r != nil && r.log.isResting() {
+		_, err := w.Write(wal.AppendField(nil, []byte{messageResting}))
+		return err
+	}
 	for {
 		select {
 		case message, ok := <-child:
@@ -231,6 +237,8 @@ func (s *Set) receive(repo wal.Repo, kind byte, body []byte) error {
 			s.spreadHead(repo, head)
 		}
 		return err
+	case messageResting:
+		return errResting
 	case messagePreview:
 		return s.spreadPreview(repo, body)
 	}

@@ -183,7 +183,14 @@ func (f *follower) rest() {
 		f.wanted = false
 		f.resting = true
 		f.updateFeedLocked()
+		f.set.feeds.send(f.repo, func() []byte { return []byte{messageResting} })
 	}
+}
+
+func (f *follower) isResting() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.resting && !f.wanted
 }
 
 // updateFeedLocked judges whether the log is worth a feed, and the replica worth keeping.
@@ -232,6 +239,17 @@ func (f *follower) tick() {
 	f.waiters = slices.DeleteFunc(f.waiters, func(w *waiter) bool { return w.gone })
 	f.updateFeedLocked()
 	f.dropFoldedIfQuietLocked()
+}
+
+// hasPeriodicWork is true of a feed, of folded packs, and of a replica that may report a [Need].
+func (f *follower) hasPeriodicWork() bool {
+	if f.unstoredRestore() > 0 {
+		return true
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	mayBeOverdue := f.current.unfoldedBytes() >= min(overdueBytes, f.set.config.MemoryBytes/8)
+	return f.running || f.costly.Load() || f.packs.folded.Bytes() > 0 || mayBeOverdue
 }
 
 func (f *follower) drop() {

@@ -31,7 +31,7 @@ func (f *Files) countHeap(bytes int64) {
 // evictCostly bounds the replicas that no flood of others pushes out, since anyone can make one by pushing a few
 // times. Those that have been idle longest go first, and one that is between two requests stays.
 func (s *Set) evictCostly() {
-	s.evict(&s.idleCostly, func(*resident) bool { return s.idleCostly.Len() > maxReplicas })
+	s.evict(&s.idleCostly, func(*resident) bool { return s.idleCostly.Len() > s.maxReplicas() })
 	s.mu.Lock()
 	var evicted []*resident
 	roomBytes := s.config.MemoryBytes / 8

@@ -67,6 +67,20 @@ func startWithMemory(t *testing.T, store *buckettest.Memory, memoryBytes int64) 
 	return s, set
 }
 
+func TestServerKeepsAsManyReplicasAsItsMemoryAllows(t *testing.T) {
+	for memoryBytes, want := range map[int64]int{64 << 20: 512, 1 << 30: 8192} {
+		synctest.Test(t, func(t *testing.T) {
+			s, set := startWithMemory(t, buckettest.NewMemory(), memoryBytes)
+			for i := range want + 100 {
+				set.Open(wal.Repo(fmt.Sprint("other/app", i))).Close()
+			}
+			if n := s.metric("kedge_replicas"); int(n) != want {
+				t.Errorf("%d bytes keep %d replicas, want %d", memoryBytes, n, want)
+			}
+		})
+	}
+}
+
 func TestIdleReplicasThatWereBusyGiveUpTheirPacks(t *testing.T) {
 	const memoryBytes, repos, pushes, pushBytes = 16 << 20, 10, 8, 100 << 10
 	synctest.Test(t, func(t *testing.T) {

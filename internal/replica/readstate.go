@@ -60,6 +60,7 @@ func pin(packs []*localPack, tables []*localTable) *holding {
 func (f *follower) setCurrentLocked(v *readState) {
 	if f.current != nil {
 		f.current.pin.release()
+		f.set.headBytes.Add(-int64(f.current.head.Size()))
 	}
 	f.current = v
 	var named []wal.Derived
@@ -67,6 +68,8 @@ func (f *follower) setCurrentLocked(v *readState) {
 	if v != nil {
 		named = v.state.Derived
 		stateBytes = v.state.MemoryBytes()
+		f.set.headBytes.Add(int64(v.head.Size()))
+		f.set.wake(f.repo)
 	}
 	f.set.stateBytes.Add(stateBytes - f.stateBytes.Swap(stateBytes))
 	f.recountReceiptsLocked()

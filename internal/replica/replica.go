@@ -80,12 +80,13 @@ func (r *Replica) Learn(head commit.Head, from cluster.Member) {
 // under their reader. If so, a new snapshot will have them afresh.
 func (r *Replica) Repair(err error) bool { return r.log.forgetDamaged(err) }
 
-// tick does the replica's periodic work.
-func (r *Replica) tick() {
+// tick does the replica's periodic work, and reports whether there may be more though nobody uses it.
+func (r *Replica) tick() (more bool) {
 	r.answers.markIfDue()
 	r.log.tick()
 	r.warmer.warmIfDue()
 	r.reportNeeds()
+	return r.log.hasPeriodicWork() || r.answers.longest() > 0 || r.warmer.isWarming()
 }
 
 // drop frees all that the replica holds. Snapshots keep their own files.

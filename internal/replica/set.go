@@ -27,9 +27,10 @@ import (
 )
 
 const (
-	// Idle replicas are dropped early, oldest first, while there are more than
-	// maxReplicas or they hold more than [Set.maxHeapBytes] of small files and tails.
-	maxReplicas = 4096
+	// Idle replicas are dropped early, oldest first, while they take more than an eighth of the memory at
+	// replicaBytes each, or their small files and indexes take more than a sixteenth.
+	replicaBytes = 16 << 10
+	minReplicas  = 256
 	// maxObjectCacheBytes bounds the inflated objects of all replicas together.
 	maxObjectCacheBytes = 512 << 20
 	tickInterval        = time.Second
@@ -90,8 +91,8 @@ type Set struct {
 	marks    *markWriter
 	metrics  metrics
 	polls    *rate.Limiter
-	// heapBytes is the size of the files that replicas keep in memory.
-	heapBytes atomic.Int64
+	// heapBytes is the size of the files that replicas keep in memory, and headBytes that of their indexes.
+	heapBytes, headBytes atomic.Int64
 	// foldedBytes is the part of that which is in [packList.folded].
 	foldedBytes atomic.Int64
 	// stateBytes and receiptBytes are the sums of theirs.
@@ -108,6 +109,8 @@ type Set struct {
 	// The replicas that nobody has open, the longest idle first. Costly ones have a list
 	// of their own, so that a flood of small repositories cannot push them out.
 	idle, idleCostly list.List
+	// awake has the repositories whose replicas may have periodic work. It is used without the lock.
+	awake sync.Map
 }
 
 // A resident is a replica and its use, which belongs to the Set's lock. It is not evicted while it has users.
@@ -213,6 +216,9 @@ func (s *Set) Open(repo wal.Repo) *Replica {
 		s.idleCostly.Remove(r.idleElement)
 	}
 	r.users++
+	if r.users == 1 {
+		s.wake(repo)
+	}
 	return r.Replica
 }
 
@@ -232,8 +238,8 @@ func (r *Replica) Close() {
 	}
 	s.mu.Unlock()
 	s.evict(&s.idle, func(oldest *resident) bool {
-		overHeap := oldest != used && s.heapBytes.Load() > s.maxHeapBytes()
-		return len(s.byRepo) > maxReplicas || overHeap
+		overHeap := oldest != used && s.heapBytes.Load()+s.headBytes.Load() > s.maxHeapBytes()
+		return len(s.byRepo) > s.maxReplicas() || overHeap
 	})
 	for limitBytes := s.config.MemoryBytes / 8; s.stateBytes.Load() > limitBytes; {
 		heaviest := s.takeHeaviest(used, limitBytes)
@@ -243,6 +249,8 @@ func (r *Replica) Close() {
 		heaviest.drop()
 	}
 }
+
+func (s *Set) maxReplicas() int { return max(minReplicas, int(s.config.MemoryBytes/8/replicaBytes)) }
 
 func (s *Set) maxHeapBytes() int64 { return s.config.MemoryBytes / 16 }
 
@@ -379,22 +387,46 @@ func (s *Set) tick() {
 		s.evict(&s.idleCostly, expired)
 		s.evictCostly()
 		s.blocks.Tick()
-		set := s.all()
-		for _, r := range set {
-			r.tick()
-		}
+		s.tickAwake()
 		for _, r := range s.unusedFor(restAfter) {
 			if !s.config.Leading(r.repo) {
 				r.log.rest()
 			}
 		}
-		if len(set) == 0 {
+		if s.isEmpty() {
 			s.objects.Clear()
 		}
 		// While a file is in question, one that is unused here may be its only copy.
 		if time.Since(lastPrune) >= s.config.IdleAfter && s.losses.Empty() {
 			lastPrune = time.Now()
 			s.config.Cache.Prune()
+		}
+	}
+}
+
+func (s *Set) isEmpty() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.byRepo) == 0
+}
+
+// wake has a replica ticked until it has nothing left to do.
+func (s *Set) wake(repo wal.Repo) { s.awake.LoadOrStore(repo, nil) }
+
+// tickAwake spends nothing on the many replicas that are small, quiet and unused.
+func (s *Set) tickAwake() {
+	var repos []wal.Repo
+	for repo := range s.awake.Range {
+		repos = append(repos, repo.(wal.Repo))
+	}
+	for _, repo := range repos {
+		s.awake.Delete(repo) // It comes first, so that no use from now on is missed.
+		s.mu.Lock()
+		r := s.byRepo[repo]
+		inUse := r != nil && r.users > 0
+		s.mu.Unlock()
+		if r != nil && (r.tick() || inUse) {
+			s.wake(repo)
 		}
 	}
 }

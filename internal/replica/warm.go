@@ -80,6 +80,12 @@ func (w *warmer) warmIfDue() {
 	})
 }
 
+func (w *warmer) isWarming() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.warming
+}
+
 // warm reads nothing unless the rest of the copy fits in room that nothing else is using.
 func (w *warmer) warm(steps int) {
 	v := w.log.present()
