@@ -18,6 +18,7 @@ type Options struct {
 	hedge   bool
 	twin    *Twin
 	isOurs  func(data []byte) bool
+	listed  Version
 	noteTag func(Tag)
 }
 
@@ -56,6 +57,9 @@ func WithTwin(t *Twin) Option { return func(o *Options) { o.twin = t } }
 
 // Recognize spares a Get the check of a [Pinned] bucket, if isOurs finds that no other cluster could have what was read.
 func Recognize(isOurs func(data []byte) bool) Option { return func(o *Options) { o.isOurs = isOurs } }
+
+// Listed spares a Get that check if it finds the version which a listing has just shown.
+func Listed(version Version) Option { return func(o *Options) { o.listed = version } }
 
 func retryOnlyIf(mayRetry func() bool) Option { return func(o *Options) { o.MayRetry = mayRetry } }
 

@@ -214,7 +214,9 @@ func (p *Pinned) Get(ctx context.Context, key string, known Version, opts ...Opt
 	}
 	err = p.call(ctx, func() (_ evidence, err error) {
 		data, info, err = p.inner.Get(ctx, key, known, opts...)
-		if isOurs := OptionsOf(opts).isOurs; isOurs != nil && err == nil && isOurs(data) {
+		switch o := OptionsOf(opts); {
+		case err != nil:
+		case o.listed != Absent && o.listed == info.Version, o.isOurs != nil && o.isOurs(data):
 			return fromOurs, nil
 		}
 		return fromAny, err

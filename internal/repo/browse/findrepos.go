@@ -12,7 +12,7 @@ import (
 const (
 	maxSearchRounds = 16
 	roundNames      = 1000
-	roundReads      = 2 * listReads
+	roundReads      = 64
 )
 
 // A RepoQuery selects a page of repositories.
@@ -27,7 +27,7 @@ type RepoQuery struct {
 // FindRepos is like [Repos], but goes on past deleted and unwanted names. If its page is short
 // and there is a next one, it has used up its rounds.
 func FindRepos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, q RepoQuery) (page []Listed, next string, err error) {
-	var unread []string
+	var unread []listedName
 	listed, more := q.After, true
 	for range maxSearchRounds {
 		if len(unread) == 0 {
@@ -35,11 +35,11 @@ func FindRepos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, q RepoQu
 			if err != nil || len(names) == 0 {
 				return page, "", err
 			}
-			listed, more = names[len(names)-1], len(names) == roundNames
-			unread = slices.DeleteFunc(names, func(name string) bool { return !q.Wants(name) })
+			listed, more = names[len(names)-1].text, len(names) == roundNames
+			unread = slices.DeleteFunc(names, func(name listedName) bool { return !q.Wants(name.text) })
 		}
 		n := min(len(unread), roundReads)
-		found, err := readAllListed(ctx, b, unread[:n])
+		found, err := readAllListed(ctx, b, grant, unread[:n])
 		if err != nil {
 			return nil, "", err
 		}
@@ -48,7 +48,7 @@ func FindRepos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, q RepoQu
 		case len(page) > q.Limit:
 			return page[:q.Limit], string(page[q.Limit-1].Name), nil
 		case n < len(unread):
-			next = unread[n-1]
+			next = unread[n-1].text
 		case more:
 			next = listed
 		default:

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
@@ -17,7 +19,7 @@ import (
 
 const (
 	// listReads bounds the indexes that one listing reads at once.
-	listReads = 32
+	listReads = 256
 	// maxLifeAttempts bounds the sweeps that may overtake the read of one log.
 	maxLifeAttempts = 3
 )
@@ -41,25 +43,37 @@ func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, afte
 		return nil, "", err
 	}
 	if len(names) > limit {
-		names, next = names[:limit], names[limit-1]
+		names, next = names[:limit], names[limit-1].text
 	}
-	page, err = readAllListed(ctx, b, names)
+	page, err = readAllListed(ctx, b, grant, names)
 	return page, next, err
 }
 
+// A listedName may be that of a repository. Version is its index's, if a listing has shown that.
+type listedName struct {
+	text    string
+	version bucket.Version
+}
+
 // readAllListed returns those of the named repositories that exist.
-func readAllListed(ctx context.Context, b bucket.Bucket, names []string) ([]Listed, error) {
+func readAllListed(ctx context.Context, b bucket.Bucket, grant *auth.Grant, names []listedName) ([]Listed, error) {
 	page := make([]Listed, len(names))
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(listReads)
+	// Tenants take turns at the bucket, which allows a server only a few thousand reads a second. The operator is none of them.
+	if grant.Allows("*", auth.Admin) {
+		cost.Of(ctx).Pause()
+		reading = cost.With(reading, cost.Free{})
+	}
 	for i, name := range names {
-		repo, err := wal.ParseRepo(name)
+		repo, err := wal.ParseRepo(name.text)
 		if err != nil || repo.Reserved() {
 			continue
 		}
 		group.Go(func() (err error) {
+			guard.GrowStack()
 			for range maxLifeAttempts {
-				page[i], err = readListed(reading, b, repo)
+				page[i], err = readListed(reading, b, repo, name.version)
 				if !errors.Is(err, bucket.ErrNotFound) {
 					break
 				}
@@ -78,13 +92,13 @@ func readAllListed(ctx context.Context, b bucket.Bucket, names []string) ([]List
 
 // coveredNames lists by the grant's own patterns, so that neither the time it
 // takes nor the place where a page ends says anything of other repositories.
-func coveredNames(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, after string, limit int) ([]string, error) {
-	var names []string
+func coveredNames(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, after string, limit int) ([]listedName, error) {
+	var names []listedName
 	for _, pattern := range grant.Repos {
 		start, wild := strings.CutSuffix(pattern, "*")
 		if !wild {
 			if pattern > after && strings.HasPrefix(pattern, prefix) {
-				names = append(names, pattern)
+				names = append(names, listedName{text: pattern})
 			}
 			continue
 		}
@@ -96,17 +110,17 @@ func coveredNames(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefi
 			return nil, err
 		}
 		for _, o := range objects {
-			names = append(names, strings.TrimPrefix(o.Key, wal.IndexPrefix))
+			names = append(names, listedName{strings.TrimPrefix(o.Key, wal.IndexPrefix), o.Version})
 		}
 	}
-	slices.Sort(names)
-	names = slices.Compact(names)
+	slices.SortFunc(names, func(a, b listedName) int { return strings.Compare(a.text, b.text) })
+	names = slices.CompactFunc(names, func(a, b listedName) bool { return a.text == b.text })
 	return names[:min(len(names), limit)], nil
 }
 
 // readListed returns the zero Listed unless the repository exists.
-func readListed(ctx context.Context, b bucket.Bucket, repo wal.Repo) (Listed, error) {
-	head, err := commit.ReadHead(ctx, b, repo, commit.Head{})
+func readListed(ctx context.Context, b bucket.Bucket, repo wal.Repo, listed bucket.Version) (Listed, error) {
+	head, err := commit.ReadHead(ctx, b, repo, commit.Head{}, bucket.Listed(listed))
 	if err != nil {
 		return Listed{}, err
 	}
