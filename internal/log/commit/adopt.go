@@ -50,7 +50,7 @@ func (a *announcer) advance(c *contest, head Head) {
 	}
 	// On a slow store the losers cannot wait until this server is busy, and their markers come a write after its win.
 	contested := c.justWon() && (a.since(c.lastLoss) < linger || a.writes.slow())
-	// Losers wait for as long as the log moves, and many servers may each win once and never lose. So every win looks.
+	// Losers wait for as long as the log moves, and many servers may each win once and never lose. So nearly every win looks.
 	unchecked := c.justWon() && a.unlisted
 	eager := contested || a.since(a.lastFound) < eagerTime
 	winning := c.busy() || contested || unchecked || a.forCrowd(c)

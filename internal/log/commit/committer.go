@@ -29,7 +29,9 @@ type call interface {
 }
 
 func newCommitter(s *Service, repo wal.Repo) *committer {
-	return &committer{service: s, repo: repo, machine: newMachine(repo, s.nonce, s.config.Level.Format, s.config.Peers.Isolated)}
+	m := newMachine(repo, s.nonce, s.config.Level.Format, s.config.Peers.Isolated)
+	m.hasPeers = func() bool { return len(s.config.Peers.Rank(string(repo))) > 1 }
+	return &committer{service: s, repo: repo, machine: m}
 }
 
 // handle gives the machine an event and does what it asks, unless the committer has retired.

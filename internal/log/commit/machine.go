@@ -23,6 +23,8 @@ type machine struct {
 	// format returns the one to write, and isolated whether this server has no peer.
 	format   func() wal.Format
 	isolated func() bool
+	// hasPeers differs from !isolated for a server that knows of no other.
+	hasPeers func() bool
 
 	// head is the latest known. It is a guess: only a swap proves it current.
 	head Head
@@ -100,7 +102,7 @@ func newMachine(repo wal.Repo, server wal.Nonce, format func() wal.Format, isola
 	s := new(step)
 	writes := &estimate{time: firstWriteTime}
 	return &machine{
-		step: s, repo: repo, format: format, isolated: isolated, writes: writes,
+		step: s, repo: repo, format: format, isolated: isolated, hasPeers: func() bool { return false }, writes: writes,
 		waiting:   new(batcher),
 		settler:   newSettler(),
 		contest:   &contest{step: s, writes: writes},

@@ -145,8 +145,10 @@ func (w *swap) retry(m *machine, err error) {
 func (w *swap) commit(m *machine) {
 	m.contest.timed(w.took, w.head.Size())
 	m.writes.average(w.took)
+	// A loser races again unless it sees steadySwaps, so a quiet push need not look for markers. The next win does. But
+	// many servers that have no peers may each win once.
+	m.announcer.unlisted = !m.contest.newcomer() || !m.hasPeers()
 	m.contest.won(w.empty())
-	m.announcer.unlisted = true
 	date(w.written, w.old)
 	if !m.head.After(w.head) || m.head.Version == w.head.Version {
 		m.head = w.head
