@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/repo/jobs"},
 	{"internal/propose"},
 	{"internal/replica"},
-	{"internal/log/loss", "internal/log/confirm"},
+	{"internal/log/loss", "internal/log/confirm", "internal/log/rollup"},
 	{"internal/log/commit", "internal/blocks"},
 	{"internal/cluster"},
 	{"internal/log/history", "internal/log/level", "internal/log/age", "internal/log/catalog"},

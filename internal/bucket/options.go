@@ -15,11 +15,12 @@ type Options struct {
 	// FirstBytes is set by [FirstBytes].
 	FirstBytes int
 
-	hedge   bool
-	twin    *Twin
-	isOurs  func(data []byte) bool
-	listed  Version
-	noteTag func(Tag)
+	hedge    bool
+	twin     *Twin
+	isOurs   func(data []byte) bool
+	listed   Version
+	anyStore bool
+	noteTag  func(Tag)
 }
 
 // OptionsOf applies the options in order.
@@ -60,6 +61,9 @@ func Recognize(isOurs func(data []byte) bool) Option { return func(o *Options) {
 
 // Listed spares a Get that check if it finds the version which a listing has just shown.
 func Listed(version Version) Option { return func(o *Options) { o.listed = version } }
+
+// AnyStore spares a Get that check whatever its answer, since nothing rests on it.
+func AnyStore() Option { return func(o *Options) { o.anyStore = true } }
 
 func retryOnlyIf(mayRetry func() bool) Option { return func(o *Options) { o.MayRetry = mayRetry } }
 

@@ -212,6 +212,9 @@ func (p *Pinned) Get(ctx context.Context, key string, known Version, opts ...Opt
 		}
 		return nil, Info{}, ErrNotFound
 	}
+	if OptionsOf(opts).anyStore && !p.Astray() {
+		return p.inner.Get(ctx, key, known, opts...)
+	}
 	err = p.call(ctx, func() (_ evidence, err error) {
 		data, info, err = p.inner.Get(ctx, key, known, opts...)
 		switch o := OptionsOf(opts); {

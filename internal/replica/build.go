@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/refs"
+	"kedge.dev/kedge/internal/log/rollup"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -66,6 +67,11 @@ func (b builder) catchUp(ctx context.Context, from *wal.State, head commit.Head)
 		}
 	}
 	b.set.metrics.restores.Inc()
+	if b.set.config.Rollups && !b.busy.Load() {
+		for name, data := range rollup.Read(ctx, b.set.config.Bucket, b.repo, head.Index) {
+			b.set.blocks.Remember(name, data)
+		}
+	}
 	next := step{head: head}
 	err := b.replay(ctx, &next, checkpoint, func() error { return b.restore(ctx, &next) })
 	if err != nil {

@@ -71,6 +71,8 @@ type Config struct {
 	// OnUnprepared is called now and then, on a repository's first-ranked server, if reads
 	// lack derived files. It must not block.
 	OnUnprepared func(wal.Repo)
+	// Rollups says that servers write those, so a cold start looks for one.
+	Rollups bool
 	// Now gives the time that is written in entries.
 	Now     func() time.Time
 	Log     *slog.Logger

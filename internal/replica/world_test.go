@@ -62,6 +62,7 @@ func inWorld(t *testing.T, story func(t *testing.T, writer, reader *server)) {
 type server struct {
 	*propose.Proposer
 	t       *testing.T
+	set     *propose.Set
 	store   *buckettest.Memory
 	dir     string
 	cache   *cache.Cache

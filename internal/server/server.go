@@ -40,6 +40,7 @@ import (
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/level"
+	"kedge.dev/kedge/internal/log/rollup"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -116,9 +117,11 @@ type Config struct {
 // A server is the running parts.
 type server struct {
 	Config
-	metrics     *prometheus.Registry
-	bucket      *bucket.Monitor
-	pinned      *bucket.Pinned
+	metrics *prometheus.Registry
+	bucket  *bucket.Monitor
+	pinned  *bucket.Pinned
+	// rollups is nil for a [Local] server.
+	rollups     *rollup.Writer
 	level       *level.Level
 	startup     *startup
 	dataKey     auth.Sealer
@@ -220,6 +223,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	if foreign := s.cache.Bind(s.cluster.ID()); foreign > 0 {
 		s.Log.Warn("the cache has files of another bucket, which will not be used", "files", foreign)
 	}
+	s.rollups = rollup.NewWriter(s.bucket, s.Log)
 	s.assemble(s.cluster)
 	s.replicas.KeepTime()
 	s.hooks = webhook.New(webhook.Config{
@@ -254,7 +258,7 @@ func (s *server) assemble(others peers) {
 	}
 	s.replicas = propose.New(replica.Config{
 		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, Retain: s.Retain, Neighbours: neighbours,
-		BucketAddress: s.BucketAddress, DirectReads: s.DirectReads, MemoryBytes: s.memoryBytes(),
+		BucketAddress: s.BucketAddress, DirectReads: s.DirectReads, MemoryBytes: s.memoryBytes(), Rollups: s.rollups != nil,
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		// Nothing is committed or read before the routes are served.
 		OnUnprepared: func(repo wal.Repo) { s.maintenance.OnUnprepared(repo) },
@@ -263,6 +267,9 @@ func (s *server) assemble(others peers) {
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.maintenance.Forks.Guard(ctx, repo) },
 		OnCommit: func(repo wal.Repo, head commit.Head, added commit.Added) {
 			s.maintenance.OnCommit(repo, head, added)
+			if s.rollups != nil {
+				s.rollups.OnCommit(repo, head)
+			}
 			if s.hooks != nil {
 				s.hooks.OnCommit(repo, head)
 			}
@@ -310,6 +317,7 @@ func (s *server) assemble(others peers) {
 func (s *server) stop() {
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
+	s.rollups.Close()
 	s.hooks.Close()
 	s.gate.Lander.Close()
 	s.revoked.Close()

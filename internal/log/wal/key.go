@@ -91,6 +91,8 @@ const (
 	KindHistory  Kind = "history"
 	KindReceipts Kind = "receipts"
 	KindLFSTable Kind = "lfs"
+	// KindRollup is a cache that no log names, and is the one kind that is overwritten.
+	KindRollup Kind = "rollup"
 	// The kinds of [Derived] file.
 	KindSnapshot Kind = "snapshot"
 	KindPaths    Kind = "paths"
@@ -101,10 +103,14 @@ const (
 // Kinds is all of them. No sweep takes a key that ends otherwise.
 var Kinds = []Kind{
 	KindRecord, KindPage, KindPack, KindManifest, KindMemory, KindTable, KindHistory, KindReceipts, KindLFSTable, KindSnapshot, KindPaths, KindGraph, KindTrunk,
+	KindRollup,
 }
 
 // NewKey returns a key that has never been used.
 func (r Repo) NewKey(g Generation, kind Kind) string { return r.key(g, NewNonce(), kind) }
+
+// RollupKey returns the key of a generation's rollup.
+func (r Repo) RollupKey(g Generation) string { return r.key(g, Nonce{}, KindRollup) }
 
 func (r Repo) key(g Generation, n Nonce, kind Kind) string {
 	return r.GenerationPrefix(g) + n.String() + "." + string(kind)

@@ -34,7 +34,7 @@ type inventory struct {
 func (inv *inventory) mayBeSmall() bool { return inv.Bytes <= smallStoredBytes }
 
 func (inv *inventory) add(o bucket.Info) {
-	if _, isNote := inv.Repo.ParseDateKey(o.Key); isNote {
+	if _, isNote := inv.Repo.ParseDateKey(o.Key); isNote || wal.KindOf(o.Key) == wal.KindRollup {
 		return
 	}
 	if k, isLFS := inv.Repo.ParseLFSKey(o.Key); !isLFS {
