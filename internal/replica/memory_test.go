@@ -74,7 +74,7 @@ func TestServerKeepsAsManyReplicasAsItsMemoryAllows(t *testing.T) {
 			for i := range want + 100 {
 				set.Open(wal.Repo(fmt.Sprint("other/app", i))).Close()
 			}
-			if n := s.metric("kedge_replicas"); int(n) != want {
+			if n := s.metric("kedge_replicas"); n != want {
 				t.Errorf("%d bytes keep %d replicas, want %d", memoryBytes, n, want)
 			}
 		})
