@@ -18,7 +18,6 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/scratch"
-	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -65,7 +64,7 @@ func (f *Files) route(link bucket.Link) blocks.Route {
 	defer f.mu.Unlock()
 	switch kind := wal.KindOf(link.Key); {
 	case (kind != wal.KindRecord && kind != wal.KindPage) || link.Offset > 0:
-	case via.Shared && link.Size >= commit.MinStoredBytes: // A receiver may have written it, and then no feed has.
+	case via.Shared && link.Size >= wal.MinStoredBytes: // A receiver may have written it, and then no feed has.
 	case f.parent.Name != "":
 		via.Holder = f.parent
 	case kind == wal.KindRecord && !via.Shared && time.Since(f.committerSeen) < quietTime:

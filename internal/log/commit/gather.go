@@ -17,9 +17,7 @@ const (
 	manyUnderWay = 32
 	// Proposals are gathered for gatherTime for each server, so that an index gets up to 250 records a second.
 	gatherTime                   = 4 * time.Millisecond
-	minGatherTime, maxGatherTime = 10 * time.Millisecond, 50 * time.Millisecond
-	// MinStoredBytes is the least size of a record that its proposer writes.
-	MinStoredBytes = 64 << 10
+	minGatherTime, maxGatherTime = 10 * time.Millisecond, 100 * time.Millisecond
 )
 
 // A route is the way of one repository's proposals to one committer.
@@ -133,7 +131,7 @@ func (s *Service) leave(r route) {
 func (s *Service) deliverShared(r route, call *sharedCall) (Head, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, 2*maxForwardTimeout) // No proposer waits so long.
 	defer cancel()
-	if call.bytes >= MinStoredBytes {
+	if call.bytes >= wal.MinStoredBytes {
 		record, data := wal.NewRecord(call.known.Index.Generation, call.proposals)
 		s.config.OnStored(record.Link(r.repo).Key, data)
 		if write, _, err := s.storeOf(r.repo, bucket.HedgeIf(true)).putRecord(ctx, record, data); err == nil {

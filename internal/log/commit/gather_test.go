@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,7 +41,7 @@ func (s *server) submitMany(pushes, size int) {
 const gathered = 10
 
 func TestPushesShareACallOnceManyAreUnderWay(t *testing.T) {
-	for size, throughCommitter := range map[int]int{100: manyUnderWay + gathered, MinStoredBytes / gathered: manyUnderWay} {
+	for size, throughCommitter := range map[int]int{100: manyUnderWay + gathered, wal.MinStoredBytes / gathered: manyUnderWay} {
 		inWorld(t, 2, func(w *world) {
 			var calls, proposals atomic.Int64
 			committer := w.servers[0]
@@ -63,7 +64,7 @@ func TestPushesShareACallOnceManyAreUnderWay(t *testing.T) {
 }
 
 func TestSharedCallPassesOverASilentCommitter(t *testing.T) {
-	for _, size := range []int{100, MinStoredBytes / gathered} {
+	for _, size := range []int{100, wal.MinStoredBytes / gathered} {
 		inWorld(t, 3, func(w *world) {
 			w.servers[0].silent.Store(true)
 			w.servers[2].submitMany(manyUnderWay+gathered, size)
@@ -85,7 +86,7 @@ func TestStoredRecordThatMayNotBeLinkedIsReplaced(t *testing.T) {
 					stored = call.Key
 					return apply()
 				})
-				w.servers[1].submitMany(manyUnderWay+gathered, MinStoredBytes/gathered)
+				w.servers[1].submitMany(manyUnderWay+gathered, wal.MinStoredBytes/gathered)
 				if stored == "" || slices.ContainsFunc(w.head().Index.Tail, func(r wal.RecordRef) bool { return r.Link(testRepo).Key == stored }) {
 					t.Errorf("the receiver's record is %q, want one that the index does not link", stored)
 				}
@@ -106,5 +107,27 @@ func TestCommitterThatYieldsDeclinesAStoredRecord(t *testing.T) {
 		if err != nil || head.Known() {
 			t.Errorf("got %+v, %v; want the record declined", head.Index, err)
 		}
+	})
+}
+
+func TestTailHasRoomForAllTheRecordsThatReceiversWrite(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		s := w.servers[0]
+		s.warmUp()
+		var all sync.WaitGroup
+		for range 2 * time.Second / gatherTime {
+			all.Go(func() {
+				record, _ := wal.NewRecord(0, []wal.Proposal{newProposal()})
+				record.Size = wal.MinStoredBytes // Only its key is looked for.
+				must(0, w.bucket.Put(w.Context(), record.Link(testRepo).Key, strings.NewReader("x"), 1))
+				must(s.commit(w.Context(), testRepo, Head{}, &request{stored: &wal.StoredRecord{Record: record}}))
+			})
+			time.Sleep(gatherTime * 3 / 4)                        // Real swaps are slower than these.
+			if index := w.head().Index; index.TailRoom() < 2000 { // Proposers suspect a loss at 1,536.
+				t.Errorf("the tail is nearly full, with %d records", len(index.Tail))
+				break
+			}
+		}
+		all.Wait()
 	})
 }

@@ -21,6 +21,7 @@ const (
 	// bytes. It keeps keptRecords, so that a replica a moment behind needs no page.
 	spillRecords = 84
 	keptRecords  = 16
+	fastRecords  = 3
 )
 
 // An Index is a log's one mutable object. A value is never changed in place once it is
@@ -137,7 +138,7 @@ func (ix *Index) Install(c Checkpoint, recent Fingerprint) bool {
 func (ix *Index) Overflow() *Page {
 	var records []RecordRef
 	switch {
-	case len(ix.Tail) >= spillRecords:
+	case len(ix.Tail) >= spillRecords, ix.fillsFast():
 		records = ix.Tail[:len(ix.Tail)-keptRecords]
 	case tailBytes(ix.Tail) > maxTailBytes*3/4:
 		records = ix.Tail[:len(ix.Tail)/2]
@@ -149,6 +150,13 @@ func (ix *Index) Overflow() *Page {
 		return nil
 	}
 	return &Page{Older: ix.Older, Records: records}
+}
+
+// fillsFast reports whether the last records are large, as those are that receivers write. A tail that
+// waited for spillRecords of them would be full before its page was linked.
+func (ix *Index) fillsFast() bool {
+	small := func(r RecordRef) bool { return r.Size < MinStoredBytes }
+	return len(ix.Tail) >= 2*keptRecords && !slices.ContainsFunc(ix.Tail[len(ix.Tail)-fastRecords:], small)
 }
 
 // Spill replaces the start of the tail, in an index made by [Index.Next], with

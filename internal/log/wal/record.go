@@ -10,6 +10,8 @@ import (
 const (
 	// MaxInlinePackBytes is the largest pack that rides inside its record.
 	MaxInlinePackBytes = 128 << 10
+	// MinStoredBytes is the least size of a [StoredRecord].
+	MinStoredBytes = 64 << 10
 	// MaxProposalBytes bounds one encoded entry with its inline pack.
 	MaxProposalBytes = 64 << 20
 )
