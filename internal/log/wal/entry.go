@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -68,6 +69,8 @@ type Entry struct {
 	Request Request `cbor:"20,keyasint,omitzero"`
 	// Needs is the keys that must be settled before the entry is linked, besides the files that were written for its links.
 	Needs []string `cbor:"90,keyasint,omitempty"`
+	// NeedsTag, unless empty, is that of the write of the only key in Needs. It saves the committer a read.
+	NeedsTag bucket.Tag `cbor:"143,keyasint,omitempty"`
 
 	Push      *Push      `cbor:"10,keyasint,omitempty"`
 	Touch     *Touch     `cbor:"11,keyasint,omitempty"`

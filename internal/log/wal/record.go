@@ -99,6 +99,8 @@ func newProposal(e *Entry, data []byte) Proposal {
 	var tag bucket.Tag
 	if e.Push != nil && e.Push.Pack != nil && len(files) == 1 {
 		tag = e.Push.PackTag
+	} else if len(e.Needs) == 1 && len(files) == 1 {
+		tag = e.NeedsTag
 	}
 	return Proposal{
 		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, Tag: tag, IsPush: e.Push != nil,

@@ -170,7 +170,7 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 	for _, hook := range d.Hooks {
 		needs = append(needs, child.Repo.HookKey(hook.ID))
 	}
-	verdict, err := f.child.Propose(ctx, child, wal.Entry{Fork: d.Fork, Needs: needs})
+	verdict, err := f.child.Propose(ctx, child, wal.Entry{Fork: d.Fork, Needs: needs, NeedsTag: d.own.tag})
 	switch {
 	case errors.Is(err, replica.ErrUnknown):
 	case err != nil || verdict.Code != wal.Accepted:

@@ -83,6 +83,8 @@ type pinner struct {
 // A joining is a membership in a pin that keeps all the files that were asked for.
 type joining struct {
 	wal.Membership
+	// tag, unless empty, is that of the membership's write.
+	tag bucket.Tag
 	// unsettled is records that the fork's entry must need.
 	unsettled []string
 	// created says that the pin became live after the membership was written. So a rollback can leave one without the other.
@@ -111,7 +113,7 @@ func (p pinner) pin(ctx context.Context, want wal.FileSet) (m joining, err error
 	}
 	m.Membership = wal.Membership{Pin: chosen.name, Fork: p.fork}
 	if !m.created {
-		if err := p.enrol(ctx, m.Membership); err != nil {
+		if err := p.enrol(ctx, m.Membership, bucket.TagInto(&m.tag)); err != nil {
 			return m, err
 		}
 	}
