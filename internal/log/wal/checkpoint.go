@@ -73,7 +73,17 @@ func (s *State) MemoryBytes() int64 {
 	const itemBytes, deletedNameBytes = 112, 8
 	items := s.rowsInMemory() + s.Recent.Len() + s.Recent.bases.Len()
 	return int64(itemBytes*items+s.Recent.nameBytes+s.Recent.bases.nameBytes+deletedNameBytes*s.deletions.names) +
-		s.receipts.shelves[ofKeys].bytes + s.receipts.shelves[ofLandings].bytes
+		s.receipts.shelves[ofKeys].bytes + s.receipts.shelves[ofLandings].bytes + s.inheritedBytes()
+}
+
+// inheritedBytes is for a fork that has no checkpoint yet. It has the packs and the changed refs that its parent
+// had not folded, which on a busy one are thousands, and may never be written to again.
+func (s *State) inheritedBytes() int64 {
+	const packBytes, changeBytes = 1000, 200
+	if s.Forked <= s.Base {
+		return 0
+	}
+	return int64(packBytes*len(s.Packs) + changeBytes*s.Refs.Changes())
 }
 
 func (s *State) rowsInMemory() int {

@@ -221,3 +221,16 @@ func TestForkOfFormat4MovesFromItsHoldToAPinWithoutCopying(t *testing.T) {
 		w.checkNoData()
 	})
 }
+
+func TestWhatAForkInheritsUnfoldedCountsAsMemoryUntilItsCheckpoint(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pushMany(git.ID{}, 0, 40)
+		fork := s.fork(child)
+		before := fork.state().MemoryBytes()
+		fork.round()
+		if after := w.start().on(child).state().MemoryBytes(); before < 40*500 || after > before/10 {
+			t.Errorf("the fork counts %d bytes with 40 packs, and %d once they are folded", before, after)
+		}
+	})
+}
