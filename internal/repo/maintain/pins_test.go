@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -44,10 +45,12 @@ func TestForkLogsNothingInItsParent(t *testing.T) {
 		for i := range 6 {
 			main = s.pushMany(main, 1+i, 1)
 			mains = append(mains, main)
-			before := s.state()
+			before := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index
 			s.fork(nthFork(i))
-			if after := s.state(); after.Position != before.Position || after.Base != before.Base {
-				t.Errorf("a fork took its parent from %d to %d, and its checkpoint from %d to %d", before.Position, after.Position, before.Base, after.Base)
+			after := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index
+			if after.Position != before.Position || after.Checkpoint.Position != before.Checkpoint.Position {
+				t.Errorf("a fork took its parent from %d to %d, and its checkpoint from %d to %d",
+					before.Position, after.Position, before.Checkpoint.Position, after.Checkpoint.Position)
 			}
 		}
 		if pins, _ := w.usage(testRepo.PinPrefix()); pins != 2 {
