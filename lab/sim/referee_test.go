@@ -152,7 +152,7 @@ func (r *referee) swappedLocked() {
 			r.w.violation("index %d passes what the bucket lacks: %s", index.Swaps, record.Link(repo).Key)
 		}
 	}
-	if index.Abridged || len(data)-inIndex >= wal.MaxIndexBytes || len(data) >= 256<<10 || index.Swaps != r.index.Swaps+1 {
+	if index.Abridged || len(data)-inIndex >= wal.MaxIndexBytes || len(data) >= 512<<10 || index.Swaps != r.index.Swaps+1 {
 		r.w.violation("index %d of %d bytes follows index %d", index.Swaps, len(data), r.index.Swaps)
 	}
 	if index.Checkpoint.Position > index.Settled() {

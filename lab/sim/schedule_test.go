@@ -79,6 +79,9 @@ func (w *world) weatherStorm() (forks []*fork) {
 	for i := 0; w.hasCopies() && i < 3; i++ {
 		actors.Go(func() { w.newClient(fmt.Sprint("proxy", i)).pushCopies(ctx) })
 	}
+	for i := 0; w.isCrowded() && i < 2; i++ {
+		actors.Go(func() { w.newClient(fmt.Sprint("rush", i)).rush(ctx) })
+	}
 	if w.derives() {
 		actors.Go(func() { w.newClient("deriver").deriveAround(ctx) })
 	}

@@ -144,6 +144,10 @@ func newWorld(t *testing.T, seed uint64) *world {
 	case w.restoresSlowly():
 		w.recovers, w.forks = true, false
 		w.retain, w.gcGap = time.Second, time.Second
+	case w.isCrowded():
+		w.storm, w.floods, w.gcGap = 20*time.Second, false, min(w.gcGap, 4*time.Second)
+		w.restores = seed%3 == 0
+		w.forks = w.forks && !w.restores
 	case w.starves():
 		w.gcGap = min(w.gcGap, 4*time.Second)
 	case kind >= firstLargeBlobSeed:
@@ -271,7 +275,7 @@ func (s *server) crash() {
 	s.replicas.Close()
 	for event, metric := range map[string]string{
 		"adoption": "kedge_commit_adopted_total", "failover": "kedge_commit_failovers_total", "hedge": "kedge_storage_hedges_total",
-		"restore": "kedge_replica_restores_total", "repair": "kedge_replica_repairs_total",
+		"receiver's record": "kedge_commit_stored_total", "restore": "kedge_replica_restores_total", "repair": "kedge_replica_repairs_total",
 		"byte of a range read": "kedge_replica_range_read_bytes_total", "outlasted sweep": "kedge_replica_outlasted_sweeps_total",
 	} {
 		s.count(event, s.metric(metric))

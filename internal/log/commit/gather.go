@@ -136,6 +136,9 @@ func (s *Service) deliverShared(r route, call *sharedCall) (Head, error) {
 		s.config.OnStored(record.Link(r.repo).Key, data)
 		if write, _, err := s.storeOf(r.repo, bucket.HedgeIf(true)).putRecord(ctx, record, data); err == nil {
 			head, err := s.deliver(ctx, r, parcel{stored: &wal.StoredRecord{Record: record, Write: write}}, call.known)
+			if head.Known() {
+				s.metrics.stored.Inc()
+			}
 			if err != nil || head.Known() {
 				return head, err
 			}

@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	swaps, setbacks, records, entries, announced, adopted, carried, failovers prometheus.Counter
+	swaps, setbacks, records, entries, announced, adopted, carried, stored, failovers prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer) metrics {
@@ -21,6 +21,7 @@ func newMetrics(r prometheus.Registerer) metrics {
 		announced: counter("announced", "Entries left in the bucket for another server to commit."),
 		adopted:   counter("adopted", "Entries taken over from the bucket."),
 		carried:   counter("carried", "Entries whose record was written beside their swap, and not before it."),
+		stored:    counter("stored", "Records that this server wrote as their receiver, and that a committer has linked."),
 		failovers: counter("failovers", "Proposals that a committer did not answer."),
 	}
 }
