@@ -141,6 +141,9 @@ func (p *Proposer) checkTail(ctx context.Context, e *wal.Entry) error {
 	if !head.Known() || head.Index.TailRoom() >= least {
 		return nil
 	}
+	if !head.Index.IsUnsettled(head.Index.Tail[0].Nonce) {
+		return nil // A page will make room. Under load the tail is often this full.
+	}
 	cost.Of(ctx).Pause()
 	if link, damaged := p.set.commits.Unmended(ctx, p.Repo()); !link.IsZero() {
 		return &loss.Error{Repo: p.Repo(), Link: link, Damaged: damaged}

@@ -14,6 +14,8 @@ const (
 	pollGap   = 100 * time.Millisecond
 	// maxPolls is how many a server makes in a second, for all repositories.
 	maxPolls = 100
+	// The same logs can get all of those, time after time. So one that has had no news for maxPollGap is polled in any case.
+	maxPollGap = 2 * time.Second
 )
 
 // A waiter is a goroutine that sleeps until done returns true.
@@ -115,7 +117,7 @@ func (f *follower) pollLocked() (stop func()) {
 	}
 }
 
-// poll reads nothing while the log is heard to move, or beyond the server's maxPolls. Under overload every watch is
+// poll reads nothing while the log is heard to move, and little beyond the server's maxPolls. Under overload every watch is
 // long, and polls would add to the load.
 func (f *follower) poll() {
 	f.mu.Lock()
@@ -129,7 +131,8 @@ func (f *follower) poll() {
 		p.timer.Reset(wait)
 		return
 	}
-	if min(f.index.SinceSent(), time.Since(f.lastActivity)) >= pollGap/2 && f.set.polls.Allow() {
+	silence := min(f.index.SinceSent(), time.Since(f.lastActivity))
+	if silence >= maxPollGap || (silence >= pollGap/2 && f.set.polls.Allow()) {
 		f.index.Next()
 	}
 	f.startAdvanceLocked()
