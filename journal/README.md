@@ -267,6 +267,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An attempt to break format 5, the table of receipts, a push's position, and ticks](reviews/format-5-and-requests.md)
 1. [Format 5 and the new committer under faults](reviews/format-5-under-faults.md)
 1. [An attempt to break the committer that has one path](reviews/one-way-to-commit.md)
+1. [Receivers' records, the shorter loop and the indexed history](reviews/receivers-records.md)
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
 1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
@@ -530,6 +531,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A link with a NUL in it kept a commit from being archived](bugs/fixed/archive-of-a-link-with-nul.md)
 1. [One large damaged LFS object kept the sound ones of its batch from being fetched](bugs/fixed/batch-waits-for-damaged.md)
 1. [An overloaded server answered the API in plain text, and the commands blamed `--server`](bugs/fixed/busy-is-not-json.md)
+1. [While the tail was nearly full, every push read the whole index](bugs/fixed/busy-tail-costs-each-push-a-read.md)
 1. [A page of another file's records passed in the cache](bugs/fixed/cache-crc-of-a-clients-records.md)
 1. [Damage that came and went stayed in the cache, and no repair found it](bugs/fixed/cache-keeps-passing-damage.md)
 1. [A cache that cannot hold the indexes in use refuses requests](bugs/fixed/cache-smaller-than-an-index.md)
@@ -584,6 +586,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A restore's pause could fail a landing](bugs/fixed/pause-fails-landings.md)
 1. [A server took its own pause for an outage of storage](bugs/fixed/pause-taken-for-outage.md)
 1. [A server with no peers never landed a push, and a committer could pause for too long](bugs/fixed/peerless-server-starves.md)
+1. [The same few logs got all of a server's polls](bugs/fixed/polls-starve-some-logs.md)
 1. [A primary could take its own swap for another server's](bugs/fixed/primary-replaced-by-itself.md)
 1. [A repository that had just been made public was refused](bugs/fixed/public-but-refused.md)
 1. [A purge broke off an LFS download that had begun](bugs/fixed/purge-breaks-lfs-download.md)
