@@ -21,7 +21,8 @@ import (
 
 const (
 	// createSliceRefs are created by one push, and deleteSliceRefs deleted.
-	createSliceRefs = 500
+	// The active view leaves out the refs of a push of over 256.
+	createSliceRefs = 250
 	deleteSliceRefs = 1000
 	// maxParallelSetUp bounds the pushes, or the servers, handled at once.
 	maxParallelSetUp = 16
