@@ -338,6 +338,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A failed export erased whatever else had been put into its folder](bugs/fixed/export-erases-what-it-did-not-write.md)
 1. [An export said that it had succeeded, and lacked data](bugs/fixed/export-leaves-data-out.md)
 1. [One or two connections that ended let a write go unchecked](bugs/fixed/few-closed-connections-end-the-check.md)
+1. [A slow sweep took files that had come back to their owner and been forked](bugs/fixed/files-come-back-behind-a-sweep.md)
 1. [A fork was acknowledged on a file that a restore of the bucket had removed](bugs/fixed/fork-across-a-restore.md)
 1. [A landing from a fork, and an export, dropped LFS objects whose pointers were unusual](bugs/fixed/forms-of-lfs-pointers.md)
 1. [Git with a credential helper posted with no position, so a push could apply twice](bugs/fixed/helper-push-has-no-position.md)

@@ -10,8 +10,8 @@
 //	leave        mark the membership, read the fork, and delete the membership if the fork uses nothing (release.go)
 //	acknowledge  once a push is logged, read the fork's memberships and pins as a join does (guard.go)
 //
-// A file that falls out of use is never used again. So no sweep from before a pin's check deletes its files, and
-// every later one sees the pin. Whoever joins before a pin is closed is listed, and whoever joins later makes the last swap fail.
+// A file that falls out of use is only used again after a fork into its owner's name, and a sweep that such a fork overtakes is planned again.
+// So no sweep from before a pin's check deletes its files, and every later one sees the pin. Whoever joins before a pin is closed is listed, and whoever joins later makes the last swap fail.
 // A fork that does not exist may only be slow, so its generation is closed before it counts as using nothing.
 //
 // An operator may put back an older index of a fork, which then uses files that it had given up. That is why

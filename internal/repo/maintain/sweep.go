@@ -74,11 +74,20 @@ func (p *sweepPlan) spare(claims ...fork.Claim) {
 	}
 }
 
-// spareForks must follow the confirmation of the state.
+// spareForks must follow the confirmation of the state. A fork into this very name can bring files back into use, and
+// those may get a pin after the listing, and lose the listed one before it is read. So it fails if there has been such a fork.
 func (p *sweepPlan) spareForks(ctx context.Context, s *wal.State) error {
 	claims, err := p.Forks.Claims(ctx, s)
 	p.spare(claims...)
-	return err
+	if err != nil || len(claims) == 0 {
+		return err
+	}
+	return p.Confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
+		if now.Forked != s.Forked {
+			return errOvertaken
+		}
+		return nil
+	})
 }
 
 func planSweep(ctx context.Context, j *job) (plan *sweepPlan, err error) {
@@ -242,8 +251,11 @@ func (p *sweepPlan) checkStillValid(ctx context.Context) error {
 		for _, link := range checkpoint.Links(m) {
 			p.named[link.Key] = true
 		}
+		if err := p.spareForks(ctx, snap.State); err != nil {
+			return err
+		}
 		p.sparedAt = checkpoint.Position
-		return p.spareForks(ctx, snap.State)
+		return nil
 	})
 	if err == nil && !valid {
 		return errOvertaken
