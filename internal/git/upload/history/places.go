@@ -24,6 +24,13 @@ type Places struct {
 	// starts has the first place of each file, and then the number of places.
 	starts  []Place
 	startOf map[*pack.File]Place
+	// found is empty, or a table of the latest results of Find.
+	found []placed
+}
+
+type placed struct {
+	id git.ID
+	at Place
 }
 
 func newPlaces(objects *pack.Set) (*Places, error) {
@@ -45,9 +52,22 @@ func (p *Places) Start(n int) Place { return p.starts[n] }
 // Len returns the number of places.
 func (p *Places) Len() int { return p.objects.Len() }
 
+// Remember has Find keep its latest results. A lookup must rule out each older pack, and work on many commits repeats most.
+func (p *Places) Remember() { p.found = make([]placed, min(p.Len()+1, 1<<17)) }
+
 // Find returns the place of an object.
 func (p *Places) Find(id git.ID) (Place, error) {
+	var slot *placed
+	if len(p.found) > 0 && !id.IsZero() {
+		slot = &p.found[int(le.Uint32(id[:]))%len(p.found)]
+		if slot.id == id {
+			return slot.at, nil
+		}
+	}
 	_, at, err := p.find(id)
+	if err == nil && slot != nil {
+		*slot = placed{id, at}
+	}
 	return at, err
 }
 

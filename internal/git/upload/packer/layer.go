@@ -81,6 +81,11 @@ func WriteLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int) 
 	if err != nil {
 		return err
 	}
+	// Most of what is read is in the run, so the older packs need not be ruled out for that.
+	places.Remember()
+	if run := objects.Files()[first:]; len(run) == 1 {
+		j.Objects = objects.PreferringFiles(run)
+	}
 	start, end := places.Start(first), place(objects.Len())
 	l, layer := j.newLister(places, int(end-start)), history.NewLayerWriter(w, places)
 	var topLevel uint32
