@@ -45,6 +45,9 @@ func (s *Set) Gather(ids []git.ID) error {
 // touch reads the small entries of an object's chain of deltas, as far as a body that is cached.
 func (s *Set) touch(id git.ID) error {
 	o, ok, err := s.First(id)
+	if ok {
+		o = s.preferredForm(o)
+	}
 	for depth := 0; ok && depth <= MaxDepth && o.Length < BlockBytes; depth++ {
 		if _, cached := s.cache.get(o.ID); cached {
 			break

@@ -26,7 +26,7 @@ func (s *Set) Body(o Object) (body []byte, err error) {
 		return s.tally(body), nil
 	}
 	r := reader{Set: s}
-	body, ok, err := r.read(o)
+	body, ok, err := r.read(s.preferredForm(o))
 	if !ok && err == nil {
 		err = missing(r.lacks)
 	}
@@ -229,9 +229,15 @@ func patch(o Object, e Entry, base []byte) ([]byte, error) {
 	return body, nil
 }
 
-// base returns the form on which o, a delta whose entry is e, rests by the order rule.
+// base returns a preferred form of the base of o, a delta whose entry is e, or else the one on which it rests by the order rule.
 func (s *Set) base(o Object, e Entry) (Object, bool, error) {
 	if e.Kind == KindRefDelta {
+		for part := s; part != nil; part = part.fallback {
+			var base Object
+			if part.findInTrunk(&e.BaseID, nil, &base) {
+				return base, true, nil
+			}
+		}
 		return s.First(e.BaseID)
 	}
 	var base Object

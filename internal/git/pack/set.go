@@ -345,7 +345,7 @@ func (s *Set) findHere(id *git.ID, suits criterion, o *Object) (found bool, _ er
 			return ok, err
 		}
 	}
-	if s.findPreferred(id, suits, o) {
+	if s.findPreferred(id, suits, o) || s.findInTrunk(id, suits, o) {
 		return true, nil
 	}
 	// A pack that cannot be read keeps only its own objects from being found.

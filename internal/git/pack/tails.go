@@ -69,7 +69,8 @@ func (s *Set) Preferring(tails Tails) *Set {
 	return &next
 }
 
-// PreferringFiles is Preferring for whole packs.
+// PreferringFiles is Preferring for whole packs, except that [Set.First] ignores them. A push takes the
+// depth of its deltas from that, and theirs may be far less than the depths in the Set's own packs.
 func (s *Set) PreferringFiles(files []*File) *Set {
 	next := *s
 	next.trunk = files
@@ -82,10 +83,25 @@ func (s *Set) findPreferred(id *git.ID, suits criterion, o *Object) bool {
 			return true
 		}
 	}
+	return false
+}
+
+func (s *Set) findInTrunk(id *git.ID, suits criterion, o *Object) bool {
 	for _, f := range s.trunk {
-		if ok, _ := f.find(s.context(), id, o); ok && suits.passes(o) {
+		if ok, _ := f.find(s.context(), id, o); ok && suits.passes(o) { // After an error, the Set's own packs have the object.
 			return true
 		}
 	}
 	return false
+}
+
+// preferredForm returns the form from which to read an object's body.
+func (s *Set) preferredForm(o Object) Object {
+	for part := s; part != nil && o.Offset < o.File.tailStart(); part = part.fallback {
+		var form Object
+		if !slices.Contains(part.trunk, o.File) && part.findInTrunk(&o.ID, nil, &form) {
+			return form
+		}
+	}
+	return o
 }

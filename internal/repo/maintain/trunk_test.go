@@ -214,7 +214,11 @@ func TestTheDefaultBranchIsReadFromTheTrunk(t *testing.T) {
 		isFromTrunk := func(id git.ID) (is bool) {
 			s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 				o := must(snap.Live(w.Context()).Get(id))
-				is = !slices.Contains(must(snap.Files(w.Context(), snap.Packs)), o.File)
+				packs := must(snap.Files(w.Context(), snap.Packs))
+				is = !slices.Contains(packs, o.File)
+				if !slices.Contains(packs, must(snap.Live(w.Context()).Oldest(id)).File) {
+					t.Error("a push would take the depth of its deltas from the trunk")
+				}
 			})
 			return is
 		}
