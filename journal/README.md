@@ -625,6 +625,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A clone that was read steadily at 5 to 20 KB/s was cut off](bugs/fixed/steady-reader-cut.md)
 1. [A few readers that had stopped kept their owner's other agents out for 11 minutes](bugs/fixed/stopped-readers-keep-others-out.md)
 1. [Stops of LFS uploads could stay in the bucket for ever](bugs/fixed/stops-never-swept.md)
+1. [Receivers' records kept every other entry out of the log](bugs/fixed/stored-records-take-the-whole-tail.md)
 1. [A request failed with its check of `cluster/id`, though later checks had passed](bugs/fixed/stuck-check-of-the-store.md)
 1. [A token whose subject has `<` could not commit or land](bugs/fixed/subject-is-no-name.md)
 1. [A requested sweep went on for minutes in a long outage](bugs/fixed/sweep-outlasts-an-outage.md)

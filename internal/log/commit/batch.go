@@ -16,6 +16,8 @@ const (
 	maxWaitingBytes = 96 << 20
 	// maxRecordBytes bounds a record, unless one proposal alone is larger.
 	maxRecordBytes = 4 << 20
+	// Receivers' records can come faster than pages are made. They leave reservedTailBytes, or no other entry would be linked.
+	reservedTailBytes = 1 << 10
 )
 
 // A request is a proposal, a stored record or a checkpoint that someone is waiting for.
@@ -315,6 +317,8 @@ func (b *batcher) link(a *attempt, settled func(*fileSet) bool, mayCarry bool) (
 		unready := func(r *request) bool { return !settled(r.files) }
 		switch {
 		case slices.ContainsFunc(w.requests, unready) || index.Settled() < min(w.barrier, index.Position):
+			return false
+		case w.stored() && index.TailRoom() < reservedTailBytes:
 			return false
 		case settled(w.file):
 			return index.Append(w.record)

@@ -131,3 +131,28 @@ func TestTailHasRoomForAllTheRecordsThatReceiversWrite(t *testing.T) {
 		all.Wait()
 	})
 }
+
+// A large fleet can write records faster than pages take them from the tail.
+func TestStoredRecordsLeaveRoomForOtherEntries(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a := w.servers[0]
+		a.warmUp()
+		ctx, cancel := context.WithCancel(w.Context())
+		var load sync.WaitGroup
+		defer load.Wait()
+		defer cancel()
+		for range 1000 {
+			load.Go(func() {
+				record, data := wal.NewRecord(0, []wal.Proposal{newPush(10, nil)})
+				write, _, err := a.storeOf(testRepo, bucket.HedgeIf(false)).putRecord(ctx, record, data)
+				a.commit(ctx, testRepo, Head{}, &request{stored: &wal.StoredRecord{Record: record, Write: must(write, err)}})
+			})
+		}
+		time.Sleep(15 * writeTime)
+		head := must(a.commit(ctx, testRepo, Head{}, &request{proposal: newProposal()}))
+		t.Log(head.Index.Position)
+		if head.Index.Position >= 700 {
+			t.Errorf("the entry has waited until position %d, behind the records", head.Index.Position)
+		}
+	})
+}
