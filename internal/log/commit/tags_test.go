@@ -103,6 +103,30 @@ func TestLateAttemptWithNoRestoreMakesNoEntryStale(t *testing.T) {
 
 // This is [TestLogOutlastsAnyNumberOfRestores], where every other write has an earlier attempt that lands late.
 func TestLogOutlastsRestoresAndLateAttempts(t *testing.T) {
+	withRestoresAndLateAttempts(t, (*operator).act)
+}
+
+// The committer has only the receiver's word for these writes.
+func TestWritesThatTheirReceiverNamesOutlastRestoresAndLateAttempts(t *testing.T) {
+	withRestoresAndLateAttempts(t, func(o *operator, ctx context.Context, s *server) {
+		switch head := o.recentHead(); o.roll(3) {
+		case 0:
+			var tag bucket.Tag
+			if pack, err := bucket.Write(ctx, s.config.Bucket, testRepo.NewKey(0, wal.KindPack), []byte("pack"), bucket.TagInto(&tag)); err == nil {
+				s.Submit(ctx, testRepo, proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: pack}, PackTag: tag}}), head)
+			}
+		case 1:
+			record, data := wal.NewRecord(0, []wal.Proposal{newPush(100, nil)})
+			if write, _, err := s.storeOf(testRepo, bucket.HedgeIf(false)).putRecord(ctx, record, data); err == nil {
+				s.commit(ctx, testRepo, head, &request{stored: &wal.StoredRecord{Record: record, Write: write}, origin: forwarded})
+			}
+		default:
+			o.act(ctx, s)
+		}
+	})
+}
+
+func withRestoresAndLateAttempts(t *testing.T, act func(*operator, context.Context, *server)) {
 	t.Parallel()
 	const stories, restores = 30, 20
 	for seed := uint64(0); seed < stories && !t.Failed(); seed++ {
@@ -124,7 +148,7 @@ func TestLogOutlastsRestoresAndLateAttempts(t *testing.T) {
 				}}
 				load.Go(func() {
 					for clock.Sleep(ctx, o.upTo(time.Duration(2+4*i)*writeTime)) {
-						load.Go(func() { o.act(ctx, s) })
+						load.Go(func() { act(o, ctx, s) })
 					}
 				})
 			}
