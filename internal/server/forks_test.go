@@ -222,7 +222,7 @@ func TestForkOfAForkThatIsMadeAtAnyStepOfACollectionIsWhole(t *testing.T) {
 
 func TestForkThatOutlastsARollbackOfTheBucketIsWholeAndSeesNothingLater(t *testing.T) {
 	t.Parallel()
-	for undone := int64(1); undone <= 4; undone++ {
+	for undone := int64(1); undone <= 5; undone++ {
 		t.Run(fmt.Sprint(undone, " writes undone"), func(t *testing.T) {
 			t.Parallel()
 			atEveryStep(t, func(s *site, step int) bool {

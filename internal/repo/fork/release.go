@@ -212,6 +212,12 @@ func (r releaser) survey(ctx context.Context, p pin) (needed wal.FileSet, fewer 
 // A fork that is put back meanwhile may rely on a membership that has no mark. So it is asked again after the marking.
 func (s *Service) askOrRemove(ctx context.Context, p pin, m wal.Membership, mayClose bool) (answer, error) {
 	u := s.ask(ctx, m.Fork, mayClose)
+	if u.needsCheckpoint && p.Files.Generation != "" { // Or it would keep all of that generation's garbage, which it never had.
+		j := s.NewJob(m.Fork.Repo, jobs.BackgroundAttempts, nil)
+		_ = j.Checkpoint(ctx) // After a failure the answer is the same.
+		j.Close()
+		u = s.ask(ctx, m.Fork, mayClose)
+	}
 	if u.unknown || len(u.of(p).Keys) > 0 {
 		return u, nil
 	}
@@ -227,8 +233,8 @@ func (s *Service) askOrRemove(ctx context.Context, p pin, m wal.Membership, mayC
 // An answer is what a fork may ever read again.
 type answer struct {
 	uses usage
-	// unknown says that it may be anything.
-	unknown bool
+	// unknown says that it may be anything, and needsCheckpoint that a checkpoint of the fork would tell.
+	unknown, needsCheckpoint bool
 	// optional is the files, sorted, that it can do without.
 	optional []string
 	pins     []wal.Membership
@@ -255,7 +261,8 @@ func (s *Service) ask(ctx context.Context, fork wal.Holder, mayClose bool) (a an
 			return cmp.Or(j.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}}), errOvertaken)
 		}
 		// The state does not have the tables of an earlier fork that a cold start replays.
-		a.unknown = mayBeMade || (replaysFork(snap) && snap.Deleted > snap.Head.Index.Checkpoint.Position)
+		a.needsCheckpoint = replaysFork(snap) && snap.Deleted > snap.Head.Index.Checkpoint.Position
+		a.unknown = mayBeMade || a.needsCheckpoint
 		a.pins, a.optional = snap.KeptPins(), slices.Sorted(slices.Values(wal.DerivedKeys(snap.KeptDerived())))
 		a.uses, err = used(ctx, snap)
 		return err

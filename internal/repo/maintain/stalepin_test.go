@@ -171,3 +171,17 @@ func TestForkWithANamesakeIsSoundWhenItsParentIsPutBack(t *testing.T) {
 		}
 	})
 }
+
+func TestForkAfterAKilledAttemptIsSoundWhenItsParentIsPutBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		parent, victim := w.start(), w.start()
+		main := parent.pushWithLFS(1)
+		parent.gc()
+		if victim.tryFork(victim.killAt(3), child, parent.state().Born) == nil {
+			t.Fatal("the attempt was not killed")
+		}
+		main = parent.push("main", main, adding(blob(2, 10), main))
+		w.forkAndForget(testRepo, child)
+		w.checkForkWithLFS(child, main, 1)
+	})
+}
