@@ -43,6 +43,7 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 	defer time.AfterFunc(submitGrace, stopSending)
 
 	known, _ := p.Latest()
+	sent := time.Now()
 	unanswered, answered := context.WithCancel(deciding)
 	defer answered()
 	p.set.tasks.Go(func() {
@@ -70,7 +71,7 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 	if outcome == wal.Forgotten {
 		return wal.Verdict{}, ErrForgotten
 	}
-	return verdict, p.witness(deciding, judge)
+	return verdict, p.witness(deciding, judge, sent)
 }
 
 // awaitDurable returns nil once the records up to a position have been written. A verdict can be read from a carried record,
@@ -106,17 +107,17 @@ func (p *Proposer) Warn() {
 }
 
 // witness is [replica.Replica.Witness], but needs no read if this server made the swap.
-func (p *Proposer) witness(ctx context.Context, state *wal.State) error {
+func (p *Proposer) witness(ctx context.Context, state *wal.State, since time.Time) error {
 	if swapped := p.swapped.Load(); swapped != nil && swapped.Includes(state.Fingerprint()) {
 		return nil
 	}
-	return p.Witness(ctx, state)
+	return p.Witness(ctx, state, since)
 }
 
 // Vouch returns nil once a receipt that was found in a state may be given to a client. It is for those who did not
 // propose the entry, and so have not waited for what [Proposer.Submit] does. Any error is a [replica.ErrUnknown].
 func (p *Proposer) Vouch(ctx context.Context, state *wal.State, receipt *wal.Receipt) error {
-	err := p.witness(ctx, state)
+	err := p.witness(ctx, state, time.Now())
 	if err == nil {
 		err = p.makeDurable(ctx, receipt.Verdict.Position)
 	}

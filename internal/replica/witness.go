@@ -30,15 +30,15 @@ func (r *Replica) Busy() bool {
 
 // Witness returns nil once this server has itself seen, in the bucket, the log that a state
 // of the replica is of. A state may rest on a peer's word, and no acknowledgement may.
-// It costs a shared read.
-func (r *Replica) Witness(ctx context.Context, state *wal.State) (err error) {
+// It costs a shared read, which must have been sent after since.
+func (r *Replica) Witness(ctx context.Context, state *wal.State, since time.Time) (err error) {
 	defer func() {
 		if errors.Is(err, errNotInBucket) {
 			r.set.watchdog.Challenge()
 		}
 	}()
 	shows := func(h commit.Head) bool { return h.Index.Includes(state.Fingerprint()) }
-	head, err := r.log.index.OwnHead(ctx, shows)
+	head, err := r.log.index.OwnHead(ctx, since, shows)
 	if err != nil || shows(head) {
 		return err
 	}

@@ -35,7 +35,7 @@ var bugs = []bug{
 	{
 		// The committer answers as it sends the swap, and the receiver takes its word.
 		"acknowledge-before-swap", regexp.MustCompile(`was acknowledged at|no index has had`),
-		[]edit{{"propose/verdict.go", "return verdict, p.witness(deciding, judge)", "_ = judge\nreturn verdict, nil"}, {"log/commit/swap.go", "\tm.swapping = true\n", `
+		[]edit{{"propose/verdict.go", "return verdict, p.witness(deciding, judge, sent)", "_, _ = judge, sent\nreturn verdict, nil"}, {"log/commit/swap.go", "\tm.swapping = true\n", `
 			m.swapping = true
 			if a.carried != nil {
 				for _, r := range a.carried.requests {

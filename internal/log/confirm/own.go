@@ -104,9 +104,9 @@ func (r *Reader) expectSwapLocked(after time.Duration) {
 // itself will do. If none comes, one is made as soon as the server's share of ownReads allows.
 // The follower may have a later head already.
 //
-// So will a read that was sent before the call, if enough is true of its head: one that is in flight, or
+// So will a read that was sent between since and the call, if enough is true of its head: one that is in flight, or
 // the last, if it was sent within maxOwnAge. Thus a receiver's read can overlap the swap that it checks.
-func (r *Reader) OwnHead(ctx context.Context, enough func(commit.Head) bool) (commit.Head, error) {
+func (r *Reader) OwnHead(ctx context.Context, since time.Time, enough func(commit.Head) bool) (commit.Head, error) {
 	var (
 		own      *ownRead
 		ownDone  <-chan struct{}
@@ -120,7 +120,7 @@ func (r *Reader) OwnHead(ctx context.Context, enough func(commit.Head) bool) (co
 			inFlight = r.timed
 		}
 		r.mu.Unlock()
-		if time.Now().Before(last.expires) && enough(last.head) {
+		if last.sent.After(since) && time.Now().Before(last.expires) && enough(last.head) {
 			return last.head, nil
 		}
 		cost.Of(ctx).Pause()

@@ -22,7 +22,7 @@ func TestOwnReadThatOverlapsASwapServesOnlyIfItShowsItAndIsRecent(t *testing.T) 
 		waits := func(swaps uint64, want time.Duration) {
 			w.t.Helper()
 			begun := time.Now()
-			head, err := s.OwnHead(w.t.Context(), func(h commit.Head) bool { return h.Index.Swaps == swaps })
+			head, err := s.OwnHead(w.t.Context(), time.Time{}, func(h commit.Head) bool { return h.Index.Swaps == swaps })
 			if took := time.Since(begun); err != nil || head.Index.Swaps != swaps || took < want || took > want+readGap {
 				w.t.Errorf("got %+v, %v after %v; want swap %d after %v", head.Index, err, took, swaps, want)
 			}
@@ -56,7 +56,7 @@ func TestReadThatIsTimedForASwapLeavesNoWaitUnlessItMisses(t *testing.T) {
 			time.AfterFunc(lands, func() { w.swap() })
 			time.Sleep(swapTime - readTime/4 - time.Millisecond)
 			begun := time.Now()
-			head, err := s.OwnHead(w.t.Context(), func(h commit.Head) bool { return h.Index.Swaps == 2 })
+			head, err := s.OwnHead(w.t.Context(), time.Time{}, func(h commit.Head) bool { return h.Index.Swaps == 2 })
 			if took := time.Since(begun); err != nil || head.Index.Swaps != 2 || took != want.wait || s.reads.Load() != want.reads {
 				t.Errorf("the swap lands after %v: got %v after %v and %d reads, want %+v", lands, err, took, s.reads.Load(), want)
 			}
@@ -90,7 +90,7 @@ func TestOwnHeadIsNotAnsweredByAPeersLaterRead(t *testing.T) {
 		})
 		s.service.config.Bucket = slow
 		time.AfterFunc(time.Second/2, func() { s.Next() })
-		if head, err := s.OwnHead(w.t.Context(), never); err != nil || head.Index.Swaps != 1 {
+		if head, err := s.OwnHead(w.t.Context(), time.Time{}, never); err != nil || head.Index.Swaps != 1 {
 			t.Errorf("got %+v, %v", head.Index, err)
 		}
 	})
@@ -110,7 +110,7 @@ func TestOwnHeadIsNotStarvedByAFasterPeer(t *testing.T) {
 				s.Next()
 			}
 		})
-		if _, err := s.OwnHead(ctx, never); err != nil || s.reads.Load() != 1 {
+		if _, err := s.OwnHead(ctx, time.Time{}, never); err != nil || s.reads.Load() != 1 {
 			t.Errorf("%v, after %d reads", err, s.reads.Load())
 		}
 	})
@@ -134,7 +134,7 @@ func TestOwnReadsOfAFleetAreBoundedAndFresh(t *testing.T) {
 							mu.Lock()
 							want := swaps
 							mu.Unlock()
-							if head, err := s.OwnHead(w.t.Context(), never); err != nil || head.Index.Swaps < want {
+							if head, err := s.OwnHead(w.t.Context(), time.Time{}, never); err != nil || head.Index.Swaps < want {
 								t.Errorf("after swap %d: %+v, %v", want, head.Index, err)
 							}
 						}
