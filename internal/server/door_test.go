@@ -138,6 +138,7 @@ var doorRows = map[string]doorRow{
 		effect: pushes, target: apiRepo + "/merges", topic: true,
 		body: text(`{"source": "topic", "target": "main", "strategy": "squash", "idempotency_key": "k"}`),
 	},
+	"GET /api/v1/repos/{owner}/{name}/forks":         {effect: reads, target: apiRepo + "/forks"},
 	"POST /api/v1/repos/{owner}/{name}/forks":        {effect: forks, target: apiRepo + "/forks", body: text(`{"name": "{other}"}`)},
 	"GET /api/v1/repos/{owner}/{name}/hooks":         {effect: changes, target: apiRepo + "/hooks"},
 	"POST /api/v1/repos/{owner}/{name}/hooks":        {effect: changes, target: apiRepo + "/hooks", body: text(`{"url": "http://example.com/"}`)},

@@ -308,7 +308,8 @@ func TestTheServerSurvivesAWrongReservation(t *testing.T) {
 	testcluster.Program(t) // It skips a short run, and notes the source for Go's cache of results.
 	dir := t.TempDir()
 	overlay, err := gotool.Overlay(dir, "planted",
-		gotool.Edit{File: "internal/log/history/history.go", Old: "segmentFactor*segment.Link.Size", New: "segmentFactor*segment.Link.Size/100"},
+		gotool.Edit{File: "internal/log/history/read.go", Old: "total+segmentFactor*batchBytes)", New: "total+segmentFactor*batchBytes)/100"},
+		gotool.Edit{File: "internal/log/history/read.go", Old: "segmentFactor*int64(len(data))", New: "segmentFactor*int64(len(data))/100"},
 		gotool.Edit{File: "internal/repo/browse/events.go", Old: "itemBytes+p.textBytes)", New: "itemBytes+p.textBytes)/100"},
 	)
 	must(t, err)

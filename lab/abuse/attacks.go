@@ -283,7 +283,7 @@ var onChanges = []*attack{
 		body: func(t turn) []byte { return marshal(object{"id": fmt.Sprint(t.n)}) }},
 	{name: "minted-revocations", needs: auth.Read, clients: 1000, most: 5000, minted: true, lines: lines("POST /api/v1/tokens/revoke"),
 		body: func(t turn) []byte { return marshal(object{"id": fmt.Sprint(t.n)}) }},
-	{name: "fork-flood", on: manyTags, needs: auth.Admin, clients: 128, most: 500, lines: lines("POST " + api + "/forks"),
+	{name: "fork-flood", on: manyTags, needs: auth.Admin, clients: 128, most: 1000, lines: lines("POST "+api+"/forks", "GET "+api+"/forks?limit=1000"),
 		body: func(t turn) []byte { return marshal(object{"name": fmt.Sprint(t.repo, "-", t.n)}) }},
 	{name: "consent-flood", needs: auth.Admin, clients: 128, lines: lines(
 		"POST "+api+"/bundle/consent?ticket=0123456789abcdef", "POST "+api+"/bundle/consent?ticket=0123456789abcdef&since=1",
