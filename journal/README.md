@@ -120,6 +120,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A replaced pack stays only while all its objects exist](decisions/replaced-packs.md) (replaced)
 1. [Age is counted in ticks of one counter](decisions/ticks.md)
 1. [Temporary files are checked, or the work is done twice](decisions/untrusted-scratch.md)
+1. [Upkeep as one queue of jobs](decisions/upkeep-queue.md)
 1. [Upkeep: one rule for merging, one budget, and an import that is rewritten once](decisions/upkeep-rules.md)
 
 #### Storage and the cluster

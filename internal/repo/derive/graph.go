@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -24,11 +25,14 @@ const (
 	// MinLayerObjects must lie beyond those that are covered, for a layer to be added.
 	MinLayerObjects = 256
 
+	// maxLayersAtOnce bounds the memory of making them. One processor adds about 5,000 commits a second.
+	maxLayersAtOnce = 4
+
 	// scanCacheBytes bounds the resolved objects of the making of one derived file.
 	scanCacheBytes = 64 << 20
 )
 
-// updateGraph adds a layer for the first packs that have none.
+// updateGraph adds layers for the first packs that have none, which it makes side by side.
 func (r deriver) updateGraph(ctx context.Context) error {
 	snap := r.snap
 	packs := r.lasting(snap.State)
@@ -45,18 +49,53 @@ func (r deriver) updateGraph(ctx context.Context) error {
 			covered[i] = true
 		}
 	}
-	first := slices.Index(covered, false)
-	if first >= len(files) || jobs.CountObjects(files[first:]) < MinLayerObjects {
+	var layers []wal.Derived
+	for first := 0; first < len(files) && len(layers) < min(max(r.Processors, 1), maxLayersAtOnce); first++ {
+		if covered[first] || jobs.CountObjects(files[first:]) < MinLayerObjects {
+			continue
+		}
+		end := first + 1
+		for end < len(files) && !covered[end] && jobs.CountObjects(files[first:end]) < MinGraphObjects {
+			end++
+		}
+		r.Progressf("Adding %d objects to the commit graph", jobs.CountObjects(files[first:end]))
+		layers = append(layers, wal.Derived{Kind: wal.KindGraph, From: first, Packs: end})
+		first = end - 1
+	}
+	if len(layers) == 0 {
 		return nil
 	}
-	end := first + 1
-	for end < len(files) && !covered[end] && jobs.CountObjects(files[first:end]) < MinGraphObjects {
-		end++
+	space := r.NewSpace()
+	defer space.Close()
+	contents := make([]*scratch.Spool, len(layers))
+	err = r.InParallel(ctx, len(layers), func(ctx context.Context, i int) error {
+		contents[i] = space.Spool()
+		if err := writeLayer(ctx, contents[i], files[:layers[i].Packs], layers[i].From); err != nil {
+			return err
+		}
+		_, err := contents[i].Finish()
+		return err
+	})
+	for i := 0; i < len(layers) && err == nil; i++ {
+		err = r.publishLayer(ctx, layers[i], contents[i], i)
 	}
-	r.Progressf("Adding %d objects to the commit graph", jobs.CountObjects(files[first:end]))
-	return cmp.Or(r.replace(ctx, nil, func(w io.Writer) (wal.Derived, error) {
-		return wal.Derived{Kind: wal.KindGraph, From: first, Packs: end}, writeLayer(ctx, w, files[:end], first)
-	}), errMore)
+	return cmp.Or(err, errMore)
+}
+
+// publishLayer adds one that was made from the snapshot, after so many others.
+func (r deriver) publishLayer(ctx context.Context, layer wal.Derived, content *scratch.Spool, earlier int) error {
+	if earlier == 0 {
+		return Publish(ctx, r.Job, r.snap.State, nil, layer, content)
+	}
+	return r.Confirmed(ctx, func(ctx context.Context, now *replica.Snapshot) error {
+		names := wal.PackNames(r.snap.Packs[:layer.Packs])
+		samePacks := now.Born == r.snap.Born && slices.Equal(wal.PackNames(now.Packs[:min(len(names), len(now.Packs))]), names)
+		overlaps := func(d wal.Derived) bool { return d.From < layer.Packs && layer.From < d.Packs }
+		if !samePacks || slices.ContainsFunc(now.DerivedOf(wal.KindGraph), overlaps) {
+			return replica.ErrOvertaken
+		}
+		return Publish(ctx, r.Job, now.State, nil, layer, content)
+	})
 }
 
 // IsTooSmall reports whether a repository has no derived files, and too few objects for a graph.

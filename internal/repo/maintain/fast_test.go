@@ -36,6 +36,7 @@ func (s *server) pushFor(tip git.ID, seed, seconds, perSecond int) git.ID {
 }
 
 func TestRepacksOnlyCopyWhileTheLogIsFast(t *testing.T) {
+	t.Parallel()
 	for perSecond, copies := range map[int]bool{fastEntries / 2: false, 2 * fastEntries: true} {
 		inWorld(t, func(w *world) {
 			s := w.startTending()
@@ -54,6 +55,7 @@ func TestRepacksOnlyCopyWhileTheLogIsFast(t *testing.T) {
 }
 
 func TestFastLogIsCollectedOnTime(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.pushMany(git.ID{}, 10, 1)
@@ -78,6 +80,7 @@ func TestFastLogIsCollectedOnTime(t *testing.T) {
 
 // Such packs are too large for a record, so the index does not show them, but replicas keep them in memory.
 func TestPrimaryFoldsBeforeItMustRefusePushes(t *testing.T) {
+	t.Parallel()
 	const memoryBytes, pushBytes, pushesPerSecond = 128 << 20, 160 << 10, 32
 	inWorld(t, func(w *world) {
 		s := w.startWith(func(s *server, c *replica.Config) {
@@ -93,6 +96,7 @@ func TestPrimaryFoldsBeforeItMustRefusePushes(t *testing.T) {
 
 // Each live file is a delta on a dead one.
 func TestCollectionOfAFastLogCopiesButKeepsNoDeadBase(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		s, secret := w.start(), blob(1, 10<<10)
 		old := s.push("old", git.ID{}, holding([]object{secret, blob(2, litterBytes)}))
@@ -120,6 +124,7 @@ func TestCollectionOfAFastLogCopiesButKeepsNoDeadBase(t *testing.T) {
 }
 
 func TestRoutineCollectionSurveysOnlyWhatHasExpired(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		s := w.start()
 		l := s.litter()

@@ -192,3 +192,21 @@ func TestVerifyJudgesALayerByWhatItSays(t *testing.T) {
 		})
 	}
 }
+
+func TestLayersThatAreMadeSideBySideAllLand(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		var main git.ID
+		for range 2 {
+			main = s.push("main", main, chain(main, derive.MinGraphObjects/3+1, 10))
+			s.fold()
+		}
+		j := s.newJob(s.repo, 1, nil)
+		defer j.Close()
+		must(0, j.derive(w.Context(), false))
+		if layers := s.checkCovered(); len(layers) != 2 {
+			t.Errorf("there are %d layers, want one for each pack", len(layers))
+		}
+		w.check(main)
+	})
+}

@@ -52,8 +52,8 @@ func (j *job) derive(ctx context.Context, quiet bool) error {
 		if i := slices.Index(j.taken(s)[:len(packs)], true); i >= 0 {
 			packs = packs[:i]
 		}
-		// In a fast log the packs after the last full one are merged within a minute or two.
-		for j.fast && len(packs) > 0 && packs[len(packs)-1].Link.Size <= fullPackBytes {
+		// In a fast log the packs after the last large one are merged within a minute or two.
+		for j.fast && len(packs) > 0 && packs[len(packs)-1].Link.Size < largePackBytes {
 			packs = packs[:len(packs)-1]
 		}
 		return packs

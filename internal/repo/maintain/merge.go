@@ -280,8 +280,9 @@ func chooseMerge(sizes []int64) (start, end int) {
 		}
 	}
 	// A pack that is large but not full would be written again for little growth, so that merge waits for more.
+	// The output is a few percent smaller than the inputs, since deltas name their bases by offset.
 	total := sum(sizes[start:end])
-	nearlyFull := total > largePackBytes && total <= fullPackBytes && joinable < 2*mergePatience
+	nearlyFull := total > largePackBytes && total-total/8 <= fullPackBytes && joinable < 2*mergePatience
 	if nearlyFull || best+float64(joinable) < mergePatience {
 		return 0, 0
 	}

@@ -92,3 +92,21 @@ func TestQuietRepositoryIsReversedOnlyWhereEnoughHasChanged(t *testing.T) {
 		}
 	}
 }
+
+// A fold of a fast log has 20 MB, and a merge saves a twentieth of that.
+func TestFastLogsFoldsAreMergedOnlyOnce(t *testing.T) {
+	var packs []int64
+	for range 200 {
+		packs = append(packs, 20e6)
+		if start, end := chooseMerge(packs); start < end {
+			size := sum(packs[start:end]) * 19 / 20
+			if size <= fullPackBytes {
+				t.Fatalf("%d packs make one of %d MiB, which would be merged again", end-start, size>>20)
+			}
+			packs = slices.Replace(packs, start, end, size)
+		}
+	}
+	if len(packs) > mergePatience {
+		t.Errorf("%d packs are left", len(packs))
+	}
+}

@@ -117,6 +117,7 @@ func (s *server) pushRounds(tip git.ID, seed, rounds int) git.ID {
 }
 
 func TestFastLogHasAnotherPrimaryThanItsCommitter(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		servers := w.startCluster(3)
 		committer, first, second := servers[0], servers[1], servers[2]
@@ -146,6 +147,7 @@ func TestFastLogHasAnotherPrimaryThanItsCommitter(t *testing.T) {
 }
 
 func TestReplacedPrimaryStops(t *testing.T) {
+	t.Parallel()
 	for name, quietFirst := range map[string]time.Duration{"during its rounds": 0, "after they have ended": 3 * roundGap} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -167,6 +169,7 @@ func TestReplacedPrimaryStops(t *testing.T) {
 }
 
 func TestFoldsAndMergesGoSideBySide(t *testing.T) {
+	t.Parallel()
 	for task, want := range map[jobs.Task]int64{jobs.TaskFold: 2, jobs.TaskMerge: 2} {
 		inWorld(t, func(w *world) {
 			s := w.startTending()
@@ -186,6 +189,7 @@ func TestFoldsAndMergesGoSideBySide(t *testing.T) {
 }
 
 func TestRequestedCollectionDoesNotWaitForAMerge(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		s := w.startTending()
 		l := s.litter()
@@ -208,6 +212,7 @@ func TestRequestedCollectionDoesNotWaitForAMerge(t *testing.T) {
 }
 
 func TestCollectionHoldsUpNoMergeOfLaterPacks(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		s := w.startTending()
 		l := s.litter()
@@ -227,6 +232,7 @@ func TestCollectionHoldsUpNoMergeOfLaterPacks(t *testing.T) {
 }
 
 func TestFoldsResumeAfterAnOlderIndexIsPutBack(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		s := w.startTending()
 		tip := s.pushRounds(git.ID{}, 0, 1)

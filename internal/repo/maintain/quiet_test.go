@@ -23,6 +23,7 @@ func (s *server) keepBusy(d time.Duration) {
 // In each story a server sees no reason for a round, though the log grows all the while. Quiet
 // work would close the generation, since the repository is new.
 func TestQuietWorkWaitsUntilTheLogIsQuiet(t *testing.T) {
+	t.Parallel()
 	imported := chain(git.ID{}, derive.MinGraphObjects/3+1, 2<<10)
 	for name, story := range map[string]func(primary, other *server){
 		"a stand-in has handed over": func(primary, standIn *server) {
@@ -56,6 +57,7 @@ func TestQuietWorkWaitsUntilTheLogIsQuiet(t *testing.T) {
 }
 
 func TestQuietWorkIsDoneIfThePushesStopAtACheckpoint(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		s := w.startTending()
 		s.push("main", git.ID{}, adding(blob(0, duePackBytes)))
@@ -70,6 +72,7 @@ func TestQuietWorkIsDoneIfThePushesStopAtACheckpoint(t *testing.T) {
 }
 
 func TestStandInRunsNoRoundAfterHandingOver(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		primary, standIn := w.startTending(), w.startTending()
 		standIn.keepBusy(roundGap * 3 / 4) // A round, and enough entries for another.
@@ -82,6 +85,7 @@ func TestStandInRunsNoRoundAfterHandingOver(t *testing.T) {
 }
 
 func TestStandInForOneSwapRunsNoRound(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		primary, standIn := w.startTending(), w.startTending()
 		primary.keepBusy(roundGap)
@@ -97,6 +101,7 @@ func TestStandInForOneSwapRunsNoRound(t *testing.T) {
 }
 
 func TestPrimaryIsNotReplacedByItsOwnSwap(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		s := w.start()
 		running := &pacer{Service: s.Service, repo: testRepo, committed: make(chan struct{}, 1)}
