@@ -128,6 +128,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The bucket: options as arguments, drivers and wrappers](decisions/bucket-layers.md)
 1. [A fold makes nobody wait, and a cold push waits for its bases together](decisions/folded-objects.md)
 1. [In a folder, readers sync too](decisions/folder-bucket.md)
+1. [Many small repositories: fewer requests, and no key that the whole fleet reads](decisions/many-repositories.md)
 1. [Membership: gossip proposes, a ping decides](decisions/membership.md)
 1. [Stored bytes are read on demand, through one cache](decisions/one-cache.md)
 1. [Peer calls are sealed frames over plain HTTP](decisions/peer-calls.md)

@@ -297,3 +297,43 @@ func TestAnotherStoresAnswerIsNotBelievedWhenItsCheckIsCutOff(t *testing.T) {
 		t.Errorf("an empty store's answer is passed on: %v", err)
 	}
 }
+
+func TestAnswersThatNeedNoCheck(t *testing.T) {
+	ctx, store := t.Context(), buckettest.NewMemory()
+	put(t, store, "id", []byte("ours"))
+	put(t, store, "hints/a/1", nil)
+	listed, err := store.List(ctx, "hints/", "", 1)
+	must(t, err)
+	b := bucket.NewPinned(store)
+	b.Hints = "hints/"
+	b.Pin("id", "ours")
+	checks := 0
+	store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		if call.Key == "id" {
+			checks++
+		}
+		return apply()
+	})
+	get := func(key string, opt bucket.Option) func() {
+		return func() { _, _, _ = b.Get(ctx, key, bucket.Absent, opt) }
+	}
+	list := func(prefix string) func() { return func() { _, _ = b.List(ctx, prefix, "", 1) } }
+	for name, c := range map[string]struct {
+		call func()
+		want int
+	}{
+		"the listed version":    {get("hints/a/1", bucket.Listed(listed[0].Version)), 0},
+		"another version":       {get("hints/a/1", bucket.Listed("other")), 1},
+		"listed, and then gone": {get("gone", bucket.Listed(listed[0].Version)), 1},
+		"from any store":        {get("gone", bucket.AnyStore()), 0},
+		"no hints":              {list("hints/b/"), 0},
+		"some hints":            {list("hints/a/"), 1},
+		"nothing else":          {list("index/"), 1},
+	} {
+		checks = 0
+		c.call()
+		if checks != c.want {
+			t.Errorf("%s: %d checks, want %d", name, checks, c.want)
+		}
+	}
+}

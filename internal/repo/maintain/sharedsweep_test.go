@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -134,6 +135,27 @@ func TestSpansListEachRepositoryOnceAndInOrder(t *testing.T) {
 			if !slices.Equal(got, want[skipped:]) {
 				t.Errorf("after %q: listed %d repositories, want %d in order", after, len(got), len(want)-skipped)
 			}
+		}
+	})
+}
+
+// The deletion's server died before it had dated it. So its window begins only now, however short that is.
+func TestSweepDoesNotWaitOutAWindowThatItHasJustBegun(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retain = 10 * time.Second
+		dying, s := w.start(), w.start()
+		dying.push("main", git.ID{}, adding(blob(1, 10)))
+		dying.log(wal.Entry{Delete: &wal.Delete{}})
+		dying.client.Intercept(func(context.Context, buckettest.Call, func() error) error { return bucket.ErrUnavailable })
+		time.Sleep(2 * w.retain)
+		begun := time.Now()
+		if report, took := s.sweepAll(), time.Since(begun); took >= w.retain || report.Failed > 0 {
+			t.Errorf("the sweep took %v for %+v, want less than a window", took, report)
+		}
+		time.Sleep(2 * w.retain)
+		s.sweepAll()
+		if keys, _ := w.usage(testRepo.DataPrefix()); keys > 0 {
+			t.Errorf("the next sweep left %d keys of the deleted repository", keys)
 		}
 	})
 }

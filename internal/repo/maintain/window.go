@@ -16,6 +16,9 @@ import (
 // maxTickWait bounds how long a collection waits for a window that has ended by the store's clock to end in ticks too.
 const maxTickWait = 30 * time.Second
 
+// A server's sweep waits only for the lag of the ticks, or for minSweepTickWait.
+const minSweepTickWait = 3 * time.Second
+
 // heldByTicks is one of [Report.HeldBack].
 const heldByTicks = "by the store's clock their window has passed, but the servers have not counted that long: none was running, " +
 	"one died or was upgraded before it had dated the change, or that clock is wrong; collect again once a server has run for --retain"
@@ -94,9 +97,13 @@ func (c *collector) awaitWindow(ctx context.Context, snap *replica.Snapshot) err
 func (c *collector) awaitTicks(ctx context.Context, s *wal.State) error {
 	dueIn := func(d time.Duration) wal.Position { return c.clock.Now().Add(d - c.retain).Reached(s.Dates) }
 	goal := min(c.expected, s.Changed)
-	isBrief := c.retain+2*c.clock.Lag() <= maxTickWait // Then even what has only just been dated is due in time.
+	patience := maxTickWait
+	if !c.thorough && !c.config.OwnMachine { // A sweep leaves the rest to the next.
+		patience = min(maxTickWait, max(minSweepTickWait, 2*c.clock.Lag()))
+	}
+	isBrief := c.retain+2*c.clock.Lag() <= patience // Then even what has only just been dated is due in time.
 	if !isBrief {
-		goal = min(goal, dueIn(maxTickWait))
+		goal = min(goal, dueIn(patience))
 	}
 	if !isBrief || !c.thorough {
 		goal = c.lastDiscard(ctx, s, dueIn(0), goal)

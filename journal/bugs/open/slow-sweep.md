@@ -13,10 +13,12 @@
   The wait for marks [counts from the start of the sweep](slow-gc.md), so it comes once.
   In six runs of the drill on an overloaded machine, the longest sweep then took 11.8 to 15.5 s, so **one still failed.** Of that time, 5 s are the wait before a large file is deleted.
   With a first version, which still waited for each larger repository, it passed once and failed once.
-- **Left:** A sweep still takes longer the more there is. Larger repositories take over a second each, since [three collections at once](../../../docs/upkeep.md) is what memory allows.
-  They also wait for their owner's other collections, and one keeps its place while it waits for marks.
-  And at the default `--rate` it cannot visit over 750 of any kind in the 15 s that the rule allows a request. Neither the rule nor the drill was changed.
-- **Test:** In `maintain`: `TestSweepOfManyIdleRepositoriesEndsInTime`, `TestSweepCollectsOnlyWhatIsSmallOutsideTheHeavyLane`, `TestSweepCollectsAsManyAtOnceAsMemoryAllows`,
+  Later, [all servers came to share a sweep](../../decisions/many-repositories.md), at 1,000 repositories a second. On three overloaded cores the drill's longest fell from 38 s to 20 and 17, and still failed.
+  A trace then showed that the queue was no longer the cause. A deletion that has no date gets one from the sweep, which with a window as short as the drill's waited all of it out, and then for marks: 16 s.
+  It now leaves a wait of over 3 s to the next sweep. The drill then passed, with a longest sweep of 10.5 s.
+- **Left:** Each server collects larger repositories two at a time, at over a second each, since that is what memory allows. So one server with many of those can still take over 15 s.
+  Neither the rule nor the drill was changed.
+- **Test:** In `maintain`: `TestSweepOfLargerRepositoriesIsSharedAmongServers`, `TestSweepDoesNotWaitOutAWindowThatItHasJustBegun`, `TestSweepOfManyIdleRepositoriesEndsInTime`, `TestSweepCollectsOnlyWhatIsSmallOutsideTheHeavyLane`, `TestSweepCollectsAsManyAtOnceAsMemoryAllows`,
   `TestInterruptedSweepResumesBeforeWhatItWasCollecting` and `TestRequestDoesNotWaitBehindAllOfASweep`. `TestSweepOfManyLargerRepositoriesEndsInTime` is expected to fail.
 - **Cost:** A sweep that finds garbage everywhere makes up to about 2,000 calls to the store a second, where it made 30. A lower rate bounds that.
   Its work now has upkeep's share of the processors. Up to 128 collections that each take over 10 s can be queued ahead of a `gc`, where there were 64.
