@@ -282,3 +282,33 @@ func TestSuccessorOfAForkThatWasPutBackOutlivesThatForksParent(t *testing.T) {
 		s.start().do("GET "+apiOf(child)+"/bundle", "")
 	})
 }
+
+// If its parent has replaced the files, the undelete copies them. The deleted one, which is kept beside it, loses its own.
+func TestForkThatWasPutBackAndUndeletedTakesCommitsOnceItsParentIsPurged(t *testing.T) {
+	t.Parallel()
+	for _, replaced := range []bool{false, true} {
+		atSite(t, func(s *site) {
+			n := s.start()
+			n.create(parent)
+			n.gc(parent)
+			n.fork(parent, child)
+			if replaced {
+				n.fork(parent, "acme/keeper")
+				n.commit(parent, "more")
+			}
+			n.purgeAndPutBack(child)
+			for _, pin := range must(bucket.ListAll(t.Context(), s.bucket, parent.PinPrefix())) {
+				must(0, s.bucket.Delete(t.Context(), pin.Key))
+			}
+			n.delete(child)
+			n.do("POST "+apiOf(child)+"/undelete", "")
+			n.stop()
+			s.start().purge(parent)
+			n = s.start()
+			_, _ = n.ask("POST "+apiOf(child)+"/verify", "") // It may report what the deleted one has lost.
+			n.commit(child, "after")
+			n.gc(child)
+			s.checkWhole(child, "after")
+		})
+	}
+}
