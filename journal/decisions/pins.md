@@ -35,6 +35,25 @@ The refs that the parent has changed since its checkpoint ride in the fork's ent
 - A fork of a busy parent names the small packs since the last fold, one by one.
 - A fork's entry is no longer a barrier, so it rides in the index. It still waits until its membership is settled, which costs a swap.
 - A pin is stored once, where a hold was stored twice. If the bucket loses one, `verify` says so, and the fork's next push or collection pins or copies its files.
+- A membership whose write lands after its pin was deleted, or whose maker dies just then, is an empty key that nothing deletes.
+
+## What we measured
+
+These are from four cores of a machine that others were loading heavily, with 30 ms a write and 10 ms a read, one run each unless it says otherwise.
+
+| | result |
+|---|---|
+| requests about forks, with 10 and with 20,000 memberships (`TestParentOfManyForksCostsNoMoreThanOfTen`) | none for a push to the parent, and 29 for its collection and sweep, in both |
+| a quiet parent, on one server under a fake clock | 130 ms if the pin exists, and 200 if it is made. Passing the membership's tag to the committer has since removed one read from the first. |
+| `kedge-lab many --forks 10`, 3 servers | p50 171 ms, p99 306 |
+| `--forks 450 --s3-limits` | 231 a second for each core, and 12.8 requests each with its clone. The busiest key was the template's index, at 361 reads a second. |
+| forks of a small repository that takes 250 pushes a second | 30 a second on 2 servers: p50 216 ms, p99 1,357. 60 a second on one: p50 248, p99 456, but in another run 101 of 1,232 were refused, and 884 pushes failed. |
+| the same, 100 a second, three runs | The four cores were saturated. From 869 to 2,258 of 5,000 pushes failed, and none without forks. |
+
+Half of a quiet fork's time is the settling of its membership: a swap that links nothing, and a read-back. Without it a rollback of the bucket could leave a fork with no files, so it stays.
+
+A fork of a busy parent is dear because its entry names every pack since the last fold, which was up to 2,900. That is about 10 ms of CPU, and over a megabyte in its replica, which now counts against the memory budget.
+Not tried: a list of those packs that forks share as they do ref tables, and folds that come sooner while a repository is being forked.
 
 ## Lifetimes
 
