@@ -66,6 +66,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The log orders LFS uploads, but names no object](decisions/ordered-uploads.md) (replaced)
 1. [One place that gives up on storage](decisions/outages.md)
 1. [The replica only reads, and a proposer above it writes](decisions/reader-and-proposer.md)
+1. [Under load, receivers write the records](decisions/receivers-write-records.md)
 1. [When the committer begins a record](decisions/record-pacing.md)
 1. [A push that a cold server relays](decisions/relayed-pushes.md) (replaced)
 1. [Telling a restored log from the one that it replaced](decisions/restored-logs.md)
@@ -545,6 +546,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A repository with a million distinct tips could not be cloned](bugs/fixed/clone-of-many-tips.md)
 1. [A cold server answered a fetch with a whole clone](bugs/fixed/cold-haves.md)
 1. [A server whose disk refused its copy read the bucket for as long as it was in demand](bugs/fixed/copy-on-a-refusing-disk.md)
+1. [A crowd changed its committer every second, and three could take turns for ever](bugs/fixed/crowd-changes-its-committer.md)
 1. [A history of many landings could not be paged through the guide's proxies](bugs/fixed/cursor-too-long-for-proxies.md)
 1. [A server took its own store for another, and broke off a clone](bugs/fixed/cut-off-check-finds-another-store.md)
 1. [A clone failed if the disk damaged the index of a pack that had been swept](bugs/fixed/damaged-index-of-swept-pack.md)

@@ -5,12 +5,57 @@ Topic: the log.
 ## The problem
 
 With [one way to commit](one-way-to-commit.md), the loop took 132 ms at the median, where four reads, one write and half a swap's wait come to 85.
-A trace of every wait showed that each read took 13.7 ms and not 10, that swaps began 44 ms apart and not 30, and that the receiver's own read added 5.6 ms to the mean.
+We timed every wait, in the generator and in 8 servers. These are medians in ms, at the reference rates without clones. The first column is from 5 overloaded cores,
+so it shows causes and is no baseline. The second is from 32 quiet ones.
 
-## The choice
+| | before | after | floor |
+|---|--:|--:|--:|
+| the listing | 16.6 | 15.7 | 10 |
+| the POST | 84.5 | 67.2 | 55 |
+| of that: from one swap to the next, mean | 46.3 | 39.0 | 30 |
+| of that: the receiver's own read, mean | 5.6 | 0.3 | 0 |
+| the fetch's three requests | 32.2 | 31.0 | 20 |
+| a confirming read, as a request sees it | 13.7 | 13.3 | 10 |
+| the loop | 136 | 117 | 85 |
+| a large push, from its upload's end to its verdict | 165 | 94 | 85 |
 
-- A receiver times its own read to end with the swap.
-- A call to the root of a small fleet waits 1 ms for its turn, and not 3.
-- A push names the tag of its pack's write, and a busy committer waits for the read-back of a file.
-- A busy committer does not wait to let a record go while eight entries wait.
-- A receiver warns a quiet log's committer as the POST arrives, so that it makes its reads meanwhile.
+## What each change gains
+
+By the simulation's fake clock, with 250 loops a second, of which one in a hundred has a pack of its own. Each row has every change but one.
+Two runs with all of them differed by 0.1 ms at the median, and by 1 at p99.
+
+| 8 servers, 40 s | small loops: p50 | p99 | large: p50 | requests a second | MB written |
+|---|--:|--:|--:|--:|--:|
+| all | 98.0 | 161 | 188 | 983 | 209 |
+| but for the receiver's read being timed to end with the swap | 100.1 | 156 | 194 | 941 | 208 |
+| but for a gap of 1 ms, and not 3, before a call to a small fleet's root | 98.8 | 161 | 192 | 994 | 209 |
+| but for skipping the wait to let a record go, while eight entries wait | 102.4 | 166 | 191 | 958 | 185 |
+| but for waiting for the read-back of a file | 97.2 | 161 | 210 | 990 | 211 |
+| but for the entry naming the tag of its pack's write | 98.2 | 170 | 200 | 988 | 209 |
+
+| 400 servers, one with 13% of the requests, 4 s | small loops: p50 | p99 | requests a second |
+|---|--:|--:|--:|
+| all | 108.6 | 170 | 917 |
+| but for the timed read | 118.3 | 183 | 874 |
+| but for proposers needing no share of reads, below 1,000 entries a second | 116.7 | 309 | 858 |
+
+Three changes were not timed alone:
+
+- **A receiver warns a quiet log's committer** as the POST arrives, so its two reads overlap the receiver's. In a trace the verdict then came 35 ms after the entry left.
+- **The index may have 512 KiB,** and not 256. In bursts it had reached 221, and whatever does not fit waits for two more swaps. Its header's bound is unchanged.
+- **A committer whose ping is late is passed over by every push** of that server. Before, for 450 ms after a pause, each waited its own 180.
+  A feed whose parent has died is also taken up at once, and not after 500 ms.
+
+## What still misses, and why
+
+FIGURES
+
+## Wrong guesses
+
+- **That the least time of the last commits tells how long a swap takes.** Where writes vary, it is far too little. The committer now says how long each took.
+- **That a timed read is good for only one more read's time.** It then often expired before the verdict came. It is good for 100 ms, as it always was on a slower store.
+- **That a receiver should wait for any read of its own that is in flight.** On a store whose writes land late, that would cost half a read. It waits only for a timed one.
+  On such a store timed reads would miss, and cost each server a read for each swap. We have not measured when S3's writes land.
+- **That six waiting entries are enough to skip the pause.** `TestFleet` then wrote 16.1 MB, where 16.9 are allowed. With eight it writes 15.2 to 15.5.
+- **That the peak of reads in a failover came from polls.** Each server read the header, lacked its record, and read again: 802 reads in a second, where 762 are allowed.
+  A server now reads only the header if it has been sent a record that its head lacks. The peak is 637 to 670 in ten runs.

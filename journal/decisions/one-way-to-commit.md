@@ -68,7 +68,6 @@ A quiet index rests with a carried record, so a server's old head often has one 
 
 Two planted bugs, `link-closed-generation` and `store-other-bytes`, outlived 95 and 55 schedules: the index's copy of a record hides their harm. The referee now checks both rules directly.
 
-## Not done
+## What came next
 
-The receiver sends no read on a timer, so its read overlaps the swap only where the server reads often anyway: not on a quiet repository, and seldom in a large fleet.
-Receivers do not yet share their reads by demand, which took the trial from 192 ms to 150 on 400 simulated servers.
+[Timed reads, and a shorter way for large pushes.](loop-at-its-floor.md)

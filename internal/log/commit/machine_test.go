@@ -101,6 +101,34 @@ func TestEntryWithAFileIsCarriedOnceThatIsSettled(t *testing.T) {
 	s.on(s.swapEnds(nil), "publish answer")
 }
 
+func TestPackWithATagIsReadOnlyOnceAndMustHaveIt(t *testing.T) {
+	for found, swaps := range map[bucket.Tag]int{"ours": 1, "a twin's": 2} {
+		s := newStory(t)
+		pack := &wal.Pack{Link: bucket.NewLink(testRepo.NewKey(0, wal.KindPack), []byte("pack"))}
+		s.on(s.arrives(proposalOf(wal.Entry{Push: &wal.Push{Pack: pack, PackTag: "ours"}}), emptyLog), "swap")
+		for range swaps {
+			s.on(s.swapEnds(nil), "readFiles")
+			read := ends[*readFiles](s)
+			read.found = []finding{{write: wal.Write{Tag: found}}}
+			s.on(read, "swap")
+		}
+		s.on(s.swapEnds(nil), "publish answer")
+	}
+}
+
+func TestWarnedCommitterMakesItsReadsBeforeThePushArrives(t *testing.T) {
+	quiet := Head{Index: emptyLog.Index.Next(), Version: "v"}
+	quiet.Index.Carry(wal.NewRecord(0, []wal.Proposal{newProposal()}))
+	s := newStory(t)
+	s.on(warning{quiet.stored()}, "readIndex readRecords")
+	s.on(warning{quiet.stored()}, "")
+	read := ends[*readIndex](s)
+	read.head = quiet
+	s.on(read, "")
+	s.on(ends[*readRecords](s), "")
+	s.on(s.arrives(newProposal(), Head{}), "swap")
+}
+
 func TestRecordIsLetGoOnlyForTheNamedWriteAndInTheSameLineage(t *testing.T) {
 	named := wal.Write{Nonce: wal.NewWriteNonce(), Tag: "first"}
 	for name, c := range map[string]struct {
