@@ -68,7 +68,7 @@ const manyWaiting = 8
 // One of files saves their entries a whole swap. One of a record leaves that in two versions of the index and not three,
 // without which TestFleet writes too many bytes. See journal/decisions/loop-at-its-floor.md.
 func (m *machine) awaitsReadBack() bool {
-	uncontested := m.contest.smooth() && m.since(m.announcer.lastFound) > eagerTime // In a pause, a server that has announced might win.
+	uncontested := m.contest.smooth() && m.since(m.announcer.lastFound) > busyGap // In a pause, a server that has just announced might win.
 	worthIt := m.settler.fileReads > 0 || (m.settler.settling(m.head) && len(m.waiting.queue) < manyWaiting)
 	return uncontested && worthIt && !m.due(m.contest.lastWin.Add(m.writes.time/2))
 }
