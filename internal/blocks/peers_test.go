@@ -382,3 +382,18 @@ func (s *server) readAtRandom(t *testing.T, file stored) {
 	}
 	s.Tick()
 }
+
+func TestCommitterOwnsNoBlocksInALargeZone(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, _ *world, s *server) {
+		s.view = named(2 * smallZone)
+		for _, committer := range s.view {
+			s.config.Committer = func(string) cluster.Member { return committer }
+			for range 50 {
+				c := call{Piece: s.putForPeer(10).link}
+				if owner, _ := s.nextOwner(c, forGroup); owner == committer {
+					t.Fatalf("the committer, %s, owns a block", owner.Name)
+				}
+			}
+		}
+	})
+}

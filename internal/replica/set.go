@@ -164,6 +164,7 @@ func New(config Config) *Set {
 	s.blocks = blocks.New(s.ctx, blocks.Config{
 		Bucket: storage, Cache: config.Cache, Peers: config.Peers, Watchdog: s.watchdog, Neighbours: config.Neighbours,
 		MemoryBytes: config.MemoryBytes / 16, MakeRoom: s.evictOldest, Metrics: config.Metrics,
+		Committer: s.committerOf,
 	})
 	s.confirms = confirm.New(confirm.Config{
 		Bucket: config.Bucket, BucketAddress: config.BucketAddress, DirectReads: cmp.Or(config.DirectReads, confirm.DefaultDirectReads),
@@ -340,6 +341,14 @@ func (s *Set) evictOldest() (evicted bool) {
 	s.evict(&s.idle, first)
 	s.evict(&s.idleCostly, first)
 	return evicted
+}
+
+// committerOf returns the first-ranked server of a key's repository, if there is any.
+func (s *Set) committerOf(key string) (first cluster.Member) {
+	if rank := s.config.Peers.Rank(string(wal.OwnerOf(key))); len(rank) > 0 {
+		first = rank[0]
+	}
+	return first
 }
 
 // peek returns the replica of a repository if there is one, without using it.
