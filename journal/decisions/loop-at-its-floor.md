@@ -48,7 +48,21 @@ Three changes were not timed alone:
 
 ## What still misses, and why
 
-FIGURES
+- **Reads: 9 ms.** A fleet may read an index 1,000 times a second, and the reference load wants 1,170. So three reads in five go through the root, which takes 13.7 ms and not 10.9.
+- **Swaps: 5 ms.** The pause that lets a record go keeps `TestFleet` under its ceiling of bytes.
+- **HTTP: 10 ms,** for five requests on two new connections.
+- **Large loops take 233 ms,** and are one in a hundred, so they are the p99. The generator takes 8 to make the pack, the checks 23, the upload 42, and settling and committing 94.
+  With no checks and no transfer they would still take 155. Only an upload beside the checks could save more, and at most 23.
+- **A quiet push takes 85 ms,** of which Git takes 29, and two reads and a write 56. **A first push takes 115:** the two reads that find no index, and the swap that makes one, are each followed by a check that the store is still ours.
+
+Real Git's loop, of a push and a fetch of one small commit through three otherwise idle servers, behind relays that add a round trip. Medians of 11, in ms, three runs in turn on 5 cores:
+
+| round trip | before | after |
+|---|---|---|
+| 1 ms | 153, 154, 157 | 144, 147, 148 |
+| 30 ms | 415, 415, 418 | 405, 405, 408 |
+
+Git makes nine round trips there, two of them to connect and two to be asked for its token.
 
 ## Wrong guesses
 

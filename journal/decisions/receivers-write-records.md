@@ -21,8 +21,6 @@ Replicas read such records through the owners of their blocks, so each server ta
 
 The rows through the committer are from a build in which it refused receivers' records by mistake. So they include those wasted writes and the failovers, and overstate the gain.
 
-RATES
-
 Such records fill the index's tail quickly, so it is spilled from 32 of them and not from 84. At 333 records a second it then peaks at 97, and otherwise at 123, where proposers begin to suspect a loss.
 
 ## Not built
