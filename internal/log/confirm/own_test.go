@@ -39,6 +39,20 @@ func TestOwnReadThatOverlapsASwapServesOnlyIfItShowsItAndIsRecent(t *testing.T) 
 	})
 }
 
+// The bucket may have been rolled back between that read and the request.
+func TestOwnReadFromBeforeARequestDoesNotServeIt(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		s := w.servers[0]
+		s.readTime.Store(int64(time.Millisecond))
+		w.swap()
+		s.sees(1)
+		s.reads.Store(0)
+		if _, err := s.OwnHead(w.t.Context(), time.Now(), func(commit.Head) bool { return true }); err != nil || s.reads.Load() != 1 {
+			t.Errorf("got %v after %d reads, want one read", err, s.reads.Load())
+		}
+	})
+}
+
 func TestReadThatIsTimedForASwapLeavesNoWaitUnlessItMisses(t *testing.T) {
 	const readTime, swapTime = 10 * time.Millisecond, 30 * time.Millisecond
 	for lands, want := range map[time.Duration]struct {
