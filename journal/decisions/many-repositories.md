@@ -50,7 +50,7 @@ Rollups add one, and checkpoints and collections 0.9.
 
 A cold clone makes at most 6 requests, whatever the number of pushes, while each pack is under 128 KiB. A larger one adds a read for each MiB.
 That holds from a minute after the last push, and not for the files that a fork borrows. The price is a write for every third quiet push, and the bytes twice.
-In money it pays only if a repository is cloned cold about once in ten pushes. Its time was not measured. The first version listed the manifest's packs, and so missed those of a later merge.
+In money it pays only if a repository is cloned cold about once in ten pushes. With real servers on a busy machine, 14 cold clones after about 23 pushes each took 47 ms at the median and 68 at most. The first version listed the manifest's packs, and so missed those of a later merge.
 
 ## Processor time
 
