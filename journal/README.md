@@ -344,6 +344,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A slow sweep took files that had come back to their owner and been forked](bugs/fixed/files-come-back-behind-a-sweep.md)
 1. [A fork was acknowledged on a file that a restore of the bucket had removed](bugs/fixed/fork-across-a-restore.md)
 1. [A landing from a fork, and an export, dropped LFS objects whose pointers were unusual](bugs/fixed/forms-of-lfs-pointers.md)
+1. [A sweep that could not read a pin went on without it](bugs/fixed/half-made-sweep-plan.md)
 1. [Git with a credential helper posted with no position, so a push could apply twice](bugs/fixed/helper-push-has-no-position.md)
 1. [An import left out a source's `refs/kedge/import` without a word](bugs/fixed/import-drops-its-own-ref.md)
 1. [An import said that it had succeeded, and lacked data](bugs/fixed/import-leaves-data-out.md)

@@ -97,7 +97,10 @@ func planSweep(ctx context.Context, j *job) (plan *sweepPlan, err error) {
 		}
 		return plan.spareForks(ctx, snap.State)
 	})
-	return plan, err
+	if err != nil {
+		return nil, err // It may not spare every fork yet.
+	}
+	return plan, nil
 }
 
 // planWithoutForks spares only what the repository itself needs.
