@@ -50,7 +50,29 @@ The ingest's job had 41 fields. It is now a part for each step, and as fast as b
 
 ## What gained nothing
 
-- `GOGC=200`: 886 and 805 µs, against 854 and 777 in turn. The collector's share is large only in an overload, when thousands of stacks wait, and [the window](push-window.md) ends that.
+- `GOGC=200`: 886 and 805 µs, against 854 and 777 in turn. The collector's share is large only in an overload, when thousands of stacks wait.
+
+## On 32 cores: the target is missed
+
+One machine of 32 virtual cores (AMD EPYC) held the generator, the store and the servers, with data in memory, `--memory 16GiB` and a tree of 1,000 files. Each row is one run
+of 10 to 30 s, with four servers unless it says otherwise. No answer was wrong, and only the kill left outcomes unknown.
+
+| offered | accepted a second | |
+|---|--:|---|
+| 20,000 by library | 7,013 | Waits of up to 10 s. The host also withheld 89 s of processor time. |
+| the same on eight servers | 11,159 | Waits of up to 5 s. |
+| the same on four, with `GOGC=300` | 9,631 | Steady. Accepted pushes had a p99 of 0.7 to 1.2 s, and refusals of under 0.2 s. |
+| 16,000 by git | 6,871 | |
+| 15,200 of 12 KB by library | 6,887 | |
+| 10,000 by library, and the committer killed | 8,594 | Up to a quarter were refused before the kill too. It left 623 outcomes unknown. Nothing was lost. |
+| 5,000 API commits with keys | 5,009 | None failed. The p99 was 296 ms. |
+
+The processors are the limit. With all of them busy a push took 1.9 ms of the servers and 0.7 of the generator, over twice what the small rig had led us to expect.
+Each server had 32 processors of Go's to schedule on, which may be part of that. Wherever more than that was offered, the generator also ran out of its 20,000 files.
+
+The next limit is the collector. In the four overloaded runs with `GOGC=100` it took 4.5 to 9.8 s in a profile of 3 s, and with 300 it took 0.55. So the window does not
+keep a large server's stacks few enough. The default is unchanged, since hundreds of servers on one machine would each keep about 200 MB more garbage. It should
+follow the rate of allocation. After that comes following the log: about 36 µs for each push on every server, on one goroutine, which caps a repository near 25,000 a second.
 
 ## Idempotency keys
 
