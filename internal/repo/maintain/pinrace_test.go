@@ -98,7 +98,7 @@ func TestSharedPinKeepsTheLFSObjectsOfItsLatestFork(t *testing.T) {
 
 // The generation closes, and is swept, while a pin on it is being made. A later fork must not take that pin for checked.
 func TestParentIsCollectedAtEveryStepOfPinningItsGeneration(t *testing.T) {
-	t.Parallel()
+	long(t)
 	atEveryStep(t, func(w *world, n int) bool {
 		paused, rival := w.start(), w.start()
 		main := rival.pushMany(git.ID{}, 0, 1)
@@ -140,7 +140,7 @@ func TestSuccessorOfAForkOutlivesThatForksParent(t *testing.T) {
 
 // A purged fork has usually left its pin. This one's collection died first, so its parent deletes the membership.
 func TestForkIsPutBackAtEveryWriteOfDeletingItsMembership(t *testing.T) {
-	t.Parallel()
+	long(t)
 	atEveryStep(t, func(w *world, n int) bool {
 		parent, sweeper := w.start(), w.start()
 		main := parent.pushWithLFS(1)
