@@ -47,6 +47,9 @@ Layers were made side by side only afterwards, and that has not been timed.
 At 5,000 a second for 270 s, with a retention of 30 s, the repository stayed between 0.7 and 1.3 GB. Marking, staging and rescue took 75 µs for each expired push. No graph was made in that run; see below.
 A `gc` of the remaining 1.1 GB took 114 s: 10 to mark on four processors, 10 to stage, and then 54 to search its one pack and 26 for the graph, each on one.
 
+With three real servers on 4 cores and 1,600 pushes a second through HTTP for 40 s, the second in rank wrote all but the first folds, and no push failed.
+`verify` of 807,000 pushes in 1.6 GB took 48 s and 90 s of CPU, beside a merge and the graph on the same 4 cores.
+
 ## What failed
 
 - Cutting every fold at 32 MiB. Parts that small log no intents, so a rival that closed a generation after each upload kept them out for ever. Only folds that copy are cut.

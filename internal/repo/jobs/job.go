@@ -123,7 +123,7 @@ func (j *Job) Progressf(format string, args ...any) {
 func (j *Job) showProgress(done, parts int) {
 	last, now := j.lastLine.Load(), time.Now().UnixNano()
 	if done < parts && last > 0 && time.Duration(now-last) >= progressGap && j.lastLine.CompareAndSwap(last, now) {
-		j.Progressf("  %d%% of this step", 100*done/parts)
+		j.Progressf("  %d of %d parts", done, parts)
 	}
 }
 
@@ -183,7 +183,9 @@ func (j *Job) Step(ctx context.Context, t Task, fn func(context.Context, *replic
 		}
 		giveUp := !j.retryable(err) || attempt == j.attempts
 		if giveUp || !clock.Sleep(ctx, random.Below(backoffStep*time.Duration(attempt))) {
-			j.Metrics.Failures.WithLabelValues(string(t)).Inc()
+			if abandoned := j.Unasked && errors.Is(ctx.Err(), context.Canceled); !abandoned {
+				j.Metrics.Failures.WithLabelValues(string(t)).Inc()
+			}
 			return fmt.Errorf("%s %s: %w", t, j.Repo, err)
 		}
 		j.Metrics.overtaken.WithLabelValues(string(t)).Inc()

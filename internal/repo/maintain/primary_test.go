@@ -162,6 +162,9 @@ func TestReplacedPrimaryStops(t *testing.T) {
 				if merging.Load() > 0 || old.busy() {
 					w.Error("it goes on working")
 				}
+				if testutil.ToFloat64(old.jobs.Metrics.Failures.WithLabelValues(string(jobs.TaskMerge))) > 0 {
+					w.Error("the merge that it abandoned counts as a failure, and would raise an alert")
+				}
 				w.check(tip)
 			})
 		})
