@@ -382,6 +382,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An undelete that was cut off left a fork that its parent's purge destroyed](bugs/fixed/undelete-cut-off.md)
 1. [An upload that was damaged behind a gateway was acknowledged](bugs/fixed/upload-without-checksum.md)
 1. [The documented way from an older bucket lost settings and LFS objects](bugs/fixed/way-across-formats.md)
+1. [A fork joined a pin again under a membership that it had withdrawn](bugs/fixed/withdrawn-membership-used-again.md)
 
 #### Wrong answer
 

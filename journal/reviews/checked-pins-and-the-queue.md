@@ -5,15 +5,17 @@
 ## Found
 
 - [A slow sweep took files that had come back to their owner.](../bugs/fixed/files-come-back-behind-a-sweep.md) That lost a fork's pack.
+- [A withdrawn membership was used again,](../bugs/fixed/withdrawn-membership-used-again.md) so a late deletion lost a fork's table.
 - [One deleted fork kept all the garbage of its parent's generation.](../bugs/fixed/deleted-fork-keeps-a-generation.md)
 - A membership that lands after its pin is deleted stays for good. It is an empty key, and is left.
 - If a fork is put back by hand just as its membership is marked, `verify` says that it has lost its pin, though its files are kept. Its next push or collection ends that.
 
 ## What held
 
-- **Random stories,** about 560 of them, with three servers, four names and six clients. They mixed pushes that revive garbage, LFS, forks with options, forks into used names, undeletes, collections, two primaries at once, fast logs and sweeps.
+- **Random stories,** about 800 of them, with three servers, four names and six clients. They mixed pushes that revive garbage, LFS, forks with options, forks into used names, undeletes, collections, two primaries at once, fast logs and sweeps.
   Calls on pins were held for up to 400 s, lost, or landed late, and in some half of the writes of records failed. Cold servers verified throughout, and no data was left once all was purged.
-  They did not find the first bug, so they show little about races that need several steps inside one pause. They do not replay from a seed, and so are no part of the tests.
+  They found none of those bugs. At first no read failed in them, so they and the reading both missed that a sweep went on with a half-made plan, which the simulation found.
+  With failing reads, one story in 60 showed that, and none in 160 after its fix. They do not replay from a seed, and so are no part of the tests.
 - **A bucket made by 5935a5c,** with eleven repositories: idle, collected and deleted forks, forks of forks, one in its purged ancestor's name, and an undeleted parent.
   After the upgrade they were forked, undeleted and pushed to, and their ancestors purged. Each was whole, none saw another's LFS objects, and the last purge left no data, pin or membership.
 - **Only read:** marking on several goroutines, since the stories' packs are too small to be divided; a slow clone beside a release; the hand-over of a sweep's visits to peers.

@@ -184,7 +184,6 @@ func (s *Service) secure(ctx context.Context, fork wal.Holder, wanted usage, use
 func (s *Service) pinAnew(ctx context.Context, p pinner, owner wal.Repo, want wal.FileSet) (m wal.Membership, kept wal.FileSet, _ error) {
 	p.owner = s.NewJob(owner, jobs.BackgroundAttempts, nil)
 	defer p.owner.Close()
-	p.fork.Nonce = wal.NewNonce() // It may have been enrolled in the same pin, and withdrawn.
 	err := p.owner.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
 		safe, doubtful, err := p.safe(ctx, snap, want)
 		if err != nil {
@@ -194,6 +193,7 @@ func (s *Service) pinAnew(ctx context.Context, p pinner, owner wal.Repo, want wa
 		if kept = safe.Without(wal.FileSet{Keys: gone}); err != nil || len(kept.Keys) == 0 {
 			return err
 		}
+		p.fork.Nonce = wal.NewNonce() // It may have been enrolled in the same pin, and withdrawn.
 		joined, err := p.pin(ctx, kept)
 		m = joined.Membership
 		return err

@@ -178,3 +178,40 @@ func TestPinOnAGenerationKeepsFilesThatItDoesNotList(t *testing.T) {
 		w.checkFork(nthFork(2), main)
 	})
 }
+
+// The guard cannot reopen the pin, withdraws its membership, and joins again. The deletion lands last.
+func TestLateWithdrawalDeletesNoLaterMembership(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.pushWithLFS(1)
+		second, first := s.forkAsFormat4(grandchild), s.forkAsFormat4(child) // The later one has the wider pin.
+		must(0, s.Forks.Guard(w.Context(), child))
+		key := first.state().Pins[0].Pin.Key()
+		data, _, err := w.bucket.Get(w.Context(), key, bucket.Absent)
+		pin := must(wal.DecodePin(must(data, err)))
+		pin.State = wal.PinClosing
+		must(bucket.Write(w.Context(), w.bucket, key, pin.Encode()))
+		late := make(chan func() error, 1)
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			switch {
+			case len(late) > 0 || !isOfPins(call):
+			case call.Op == buckettest.Delete:
+				late <- apply
+				return errors.New("no answer")
+			case call.Op == buckettest.Swap:
+				return errors.New("refused")
+			}
+			return apply()
+		})
+		main = second.push("main", main, adding(blob(2, 10), main))
+		if len(late) == 0 {
+			t.Fatal("no membership was withdrawn")
+		}
+		first.destroy()
+		s.gc()
+		must(0, (<-late)())
+		s.client.Intercept(nil)
+		s.destroy()
+		w.checkForkWithLFS(grandchild, main, 1)
+	})
+}
