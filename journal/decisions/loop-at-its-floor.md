@@ -68,6 +68,7 @@ Git makes nine round trips there, two of them to connect and two to be asked for
 
 - **That the least time of the last commits tells how long a swap takes.** Where writes vary, it is far too little. The committer now says how long each took.
 - **That a timed read is good for only one more read's time.** It then often expired before the verdict came. It is good for 100 ms, as it always was on a slower store.
+  At first that also let a read from before a repeated request vouch for its answer, which `TestNoAnswerComesFromALogThatTheBucketLacks` caught. The read must now be later than the request.
 - **That a receiver should wait for any read of its own that is in flight.** On a store whose writes land late, that would cost half a read. It waits only for a timed one.
   On such a store timed reads would miss, and cost each server a read for each swap. We have not measured when S3's writes land.
 - **That six waiting entries are enough to skip the pause.** `TestFleet` then wrote 16.1 MB, where 16.9 are allowed. With eight it writes 15.2 to 15.5.
