@@ -62,7 +62,28 @@ Real Git's loop, of a push and a fetch of one small commit through three otherwi
 | 1 ms | 153, 154, 157 | 144, 147, 148 |
 | 30 ms | 415, 415, 418 | 405, 405, 408 |
 
-Git makes nine round trips there, two of them to connect and two to be asked for its token.
+The difference is nine round trips.
+
+## With real servers
+
+Eight servers, the store and the generator on 32 cores, from which the host took some. No request failed. The first two rows ran in turn.
+
+    kedge-lab bench --cluster DIR/cluster.json --scale reference --seed 1 --commits 10000 --refs 20000 --late-share 0 --git-loops 0 \
+        --full-clone-every 0 --unshallow-every 0 --tier reference --warm-up 7s --duration 10s
+
+| ms | loop p50 | p99 | small loops' p99 | server cores |
+|---|---|---|---|---|
+| before, abd8f0d4 | 158, 153, 149 | 440, 415, 276 | 372, 391, 257 | 13.0, 12.6, 13.2 |
+| after | 136, 132, 126 | 323, 235, 228 | 305, 217, 176 | 13.8, 6.3, 6.0 |
+| after, without `--own-connections` | 146 | 228 | 213 | 6.4 |
+| after, `--tier fast` | 58 | 116 | 108 | 8.4 |
+| after, `--tier slow`, from another run | 228 | 411 | 347 | 5.7 |
+| after, `--field --shape linear`, 2 million refs | 147 | 290 | 233 | 8.3 |
+| the same with `--active` | 178 | 376 | 357 | 9.1 |
+
+The runs with 13 cores probably overlapped the upkeep that follows a start, and two of the old build's were limited by the generator. On a quieter day that build took 132 and 250.
+So only the last run's 126 and 228 show a gain for certain, and the first rows overstate it. We did not trace the field's runs.
+With the committer killed, the slowest loop through other servers took 316 ms. With it paused, 438, or 366 without large pushes, of which 180 go to finding out.
 
 ## Wrong guesses
 
