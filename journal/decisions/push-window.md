@@ -34,8 +34,9 @@ waiting for over a second. The last row costs one repository something, though t
 | A window that sees only turns | 183 |
 | **One that sees runnable goroutines** | 321 to 333, and 300 to 540 once it has closed |
 
-That load also showed the storage client closing and dialling 800 connections a second on each server, since it kept only 32 idle. It now keeps 256. That was not measured by itself. With hundreds of
-servers on one stand-in, a stall may again [use up its files](storage-client.md#connections-after-a-stall).
+That load also showed the storage client closing and dialling 800 connections a second on each server, since it kept only 32 idle. For an hour it kept 256 (7c096ea5), and the figures of
+that hour for many repositories and high rates have that. It is 32 again: the gain was not measured by itself, and the test that it loosened guards
+[a store's files after a stall](storage-client.md#connections-after-a-stall). Keeping more only while they are reused would serve both, and is not built.
 
 ## What is missed
 

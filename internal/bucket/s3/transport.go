@@ -21,8 +21,8 @@ import (
 
 const (
 	// maxIdleConnections bounds what a burst leaves open until idleTimeout, but not the connections that are in use.
-	// A busy server's calls end in waves. With 32 it closed and dialled 800 a second, just when it had least time.
-	maxIdleConnections = 256
+	// With more, a stall of a store that has hundreds of servers uses up its files.
+	maxIdleConnections = 32
 	// S3 closes a connection that has been idle for about 20 s. Closing first
 	// keeps a swap from racing that, and ending with an unknown outcome.
 	idleTimeout = 15 * time.Second

@@ -12,7 +12,7 @@ import (
 )
 
 func TestBurstLeavesFewConnections(t *testing.T) {
-	const burst, kept = maxIdleConnections + 100, maxIdleConnections
+	const burst, kept = 200, 32
 	var arrived, requests sync.WaitGroup
 	arrived.Add(burst)
 	store := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
