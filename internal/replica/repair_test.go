@@ -88,6 +88,7 @@ func (s *server) pushManyRefs() *wal.Push {
 func (s *server) list(begun func()) (n int, failure error) {
 	snap := s.confirm()
 	defer snap.Release()
+	snap.KeepTables()
 	for _, err := range snap.Refs.Scan("", "") {
 		n, failure = n+1, err
 		if n == 1 {

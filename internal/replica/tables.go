@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/blocks"
@@ -67,7 +69,7 @@ func (f *Files) openTableOnDemand(link bucket.Link) (*localTable, error) {
 		file.Release()
 	})
 	t.table, err = refs.OpenTableAt(int(link.Size), func(dst []byte, offset int) bool {
-		err := file.ReadChecked(f.set.ctx, dst, int64(offset))
+		err := readPatiently(f.set.ctx, file, dst, int64(offset))
 		if err != nil {
 			f.readsWholeTables.Store(true)
 		}
@@ -78,6 +80,23 @@ func (f *Files) openTableOnDemand(link bucket.Link) (*localTable, error) {
 		return nil, err
 	}
 	return t, nil
+}
+
+// readPatiently tries for as long as a read of a pack does, since half a listing may have been sent.
+func readPatiently(ctx context.Context, file *blocks.File, dst []byte, offset int64) error {
+	for deadline := time.Now().Add(readGrace); ; {
+		err := file.ReadChecked(ctx, dst, offset)
+		if err == nil || isFinal(err) || errors.Is(err, bucket.ErrNotFound) || time.Now().After(deadline) || !clock.Sleep(ctx, retryPause) {
+			return err
+		}
+	}
+}
+
+// KeepTables is [Snapshot.KeepObjects] for a listing of refs. That needs it only if it may have to read a table from the bucket.
+func (s *Snapshot) KeepTables() {
+	if slices.ContainsFunc(s.current.tables, func(t *localTable) bool { return t.onDemand != nil }) {
+		s.KeepObjects()
+	}
 }
 
 // complete brings the rest of a table here, if there is room. Whoever needs a block will meet any error.

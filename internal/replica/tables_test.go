@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -89,6 +91,36 @@ func TestTableThatFitsNeitherDiskNorMemoryIsRead(t *testing.T) {
 		reader.cache.Share(2*bucket.StripeBytes, func() int64 { return 0 })
 		if n := must(reader.list(func() {})); n != len(refs)+1 {
 			t.Errorf("%d refs are listed, want %d", n, len(refs)+1)
+		}
+	})
+}
+
+func TestListingOutlastsTheSweepOfATableThatIsReadOnDemand(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		refs := writer.pushLargeTable()
+		n, err := reader.list(func() {
+			for i := range refs[:6000] {
+				refs[i].Old, refs[i].New = refs[i].New, refs[i].Old
+			}
+			writer.log(wal.Entry{Push: &wal.Push{Updates: refs[:6000]}})
+			writer.gc()
+		})
+		if err != nil || n != len(refs)+1 {
+			t.Errorf("%d refs of %d are listed: %v", n, len(refs)+1, err)
+		}
+	})
+}
+
+func TestListingOutlastsABriefFailureToReadATable(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		refs := writer.pushLargeTable()
+		n, err := reader.list(func() {
+			recovers := time.Now().Add(2 * time.Second)
+			fails := func(call buckettest.Call) bool { return tableReads(call) && time.Now().Before(recovers) }
+			reader.when(fails, func(context.Context, func() error) error { return errStore })
+		})
+		if err != nil || n != len(refs)+1 {
+			t.Errorf("%d refs of %d are listed: %v", n, len(refs)+1, err)
 		}
 	})
 }

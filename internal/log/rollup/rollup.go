@@ -112,7 +112,12 @@ func (s *source) startingLinks(ctx context.Context, repo wal.Repo, ix *wal.Index
 			links = append(links, p.Tail)
 		}
 	}
-	return fitting(repo, links), nil
+	// The next checkpoint lets the sweep take a closed generation's records, and it would leave the copies.
+	isClosed := func(link bucket.Link) bool {
+		g, _ := repo.GenerationOf(link.Key)
+		return g < ix.Generation && wal.KindOf(link.Key) == wal.KindRecord
+	}
+	return fitting(repo, slices.DeleteFunc(links, isClosed)), nil
 }
 
 // fitting returns as many small files as fit. Those that a fork borrows are left out, since their owner's sweep would not take the copies.

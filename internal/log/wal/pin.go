@@ -30,7 +30,7 @@ func (f FileSet) Has(key string) bool {
 }
 
 // privateKinds are those that only their own log uses, while its repository lives.
-var privateKinds = []Kind{KindPage, KindManifest, KindMemory, KindHistory, KindReceipts}
+var privateKinds = []Kind{KindPage, KindManifest, KindMemory, KindHistory, KindReceipts, KindRollup}
 
 // Without returns what f lists, and another set lacks.
 func (f FileSet) Without(other FileSet) FileSet {

@@ -233,3 +233,51 @@ func TestTheDefaultBranchIsReadFromTheTrunk(t *testing.T) {
 		}
 	})
 }
+
+func TestCloneDoesWithoutADamagedTrunk(t *testing.T) {
+	for name, spoil := range map[string]func([]byte) []byte{
+		"middle":    func(d []byte) []byte { d[len(d)/2] ^= 1; return d },
+		"tail":      func(d []byte) []byte { d[len(d)-30] ^= 1; return d },
+		"cut short": func(d []byte) []byte { return d[:len(d)/2] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withTrunk(t, func(w *world, r *trunked) {
+				r.grow(1, 3)
+				r.derive()
+				files, _ := r.state().TrunkFiles()
+				key := files[0].Link.Key
+				must(bucket.Write(w.Context(), w.bucket, key, spoil(bytes.Clone(must(bucket.Read(w.Context(), w.bucket, files[0].Link))))))
+				r.server = w.start()
+				r.grow(4, 2)
+				r.checkClone(r.main.id)
+				r.server = w.start()
+				r.gc()
+				w.check(r.main.id)
+			})
+		})
+	}
+}
+
+func TestTrunkKeepsNothingThatWasCollected(t *testing.T) {
+	for _, forced := range []bool{true, false} {
+		withTrunk(t, func(w *world, r *trunked) {
+			clean, secret := r.main, blob(77777, 100)
+			r.main.set(2, 2, secret)
+			r.grow(1, 1)
+			r.derive()
+			if forced {
+				leaked := r.main.id
+				r.main = clean
+				r.push("main", leaked, change{id: clean.id})
+			} else {
+				r.log(wal.Entry{Delete: &wal.Delete{}})
+				r.push("main", git.ID{}, adding(blob(5, 10)))
+			}
+			w.outliveRetention()
+			r.gc()
+			if keys := w.keysWith(secret); len(keys) > 0 {
+				t.Errorf("what was collected is still in %v", keys)
+			}
+		})
+	}
+}

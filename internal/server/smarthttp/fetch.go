@@ -52,7 +52,7 @@ func (x *exchange) listForFetch() error {
 		s.NoteDemand()
 		// Protocol v0 does not say what it is for. It may be a backup, so it never gets the active view.
 		repo := x.viewOf(s)
-		return x.list(repo, func(w io.Writer) error { return x.UploadPack.AdvertiseV0(x.ctx, w, repo, s.UploadCache()) })
+		return x.list(s, repo, func(w io.Writer) error { return x.UploadPack.AdvertiseV0(x.ctx, w, repo, s.UploadCache()) })
 	})
 }
 
@@ -105,6 +105,6 @@ func (x *exchange) fetch() error {
 		if x.shortens(s.State) {
 			repo = activeView(x.viewOf(s), request.Prefixes)
 		}
-		return x.list(repo, serve)
+		return x.list(s, repo, serve)
 	})
 }

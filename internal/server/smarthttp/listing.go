@@ -8,10 +8,12 @@ import (
 
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // list has write make a listing of repo, in the way that suits its length and the link.
-func (x *exchange) list(repo upload.Repository, write func(io.Writer) error) error {
+func (x *exchange) list(s *replica.Snapshot, repo upload.Repository, write func(io.Writer) error) error {
+	s.KeepTables()
 	whole, unshortened := repo.(viewedRepo)
 	mayBeLong := unshortened && whole.snapshot.RefCount > wal.MaxOrdinaryRefs && len(x.view.Prefix) <= len("refs/heads/")
 	if !mayBeLong || !x.gainsFromGzip() {

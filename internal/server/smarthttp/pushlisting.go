@@ -60,7 +60,7 @@ func (x *exchange) listForPush() error {
 			repo = x.trimmed(x.viewOf(s))
 		}
 		haves := slices.Concat(x.storedBases(s), s.Recent.DefaultTips)
-		return x.list(repo, func(w io.Writer) error {
+		return x.list(s, repo, func(w io.Writer) error {
 			return x.UploadPack.AdvertisePush(x.ctx, w, repo, s.UploadCache(), pushCapabilities, haves)
 		})
 	})

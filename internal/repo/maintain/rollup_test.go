@@ -1,0 +1,74 @@
+package maintain
+
+import (
+	"bytes"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/rollup"
+)
+
+// rollUp writes the rollup, as the last committer does after a quiet minute.
+func (s *server) rollUp() {
+	head := must(commit.ReadHead(s.Context(), s.bucket, s.repo, commit.Head{}))
+	must(0, rollup.Write(s.Context(), s.client, s.repo, head.Version))
+}
+
+// leak leaves a file in the log's records whose retention window has passed.
+func (s *server) leak() object {
+	secret := blob(1000, 100)
+	s.pushMany(git.ID{}, 0, 3)
+	s.delete("leak", s.push("leak", git.ID{}, adding(secret)))
+	s.pushMany(s.tipOf("main"), 3, 3)
+	s.outliveRetention()
+	return secret
+}
+
+func (w *world) keysWith(o object) (keys []string) {
+	for _, info := range must(bucket.ListAll(w.Context(), w.bucket, "")) {
+		if data, _, _ := w.bucket.Get(w.Context(), info.Key, bucket.Absent); bytes.Contains(data, o.body) {
+			keys = append(keys, info.Key)
+		}
+	}
+	return keys
+}
+
+func TestRollupThatLandsAfterItsSweepIsTakenByTheNext(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, collector := w.start(), w.start()
+		secret := s.leak()
+		s.pauseAt(0, isWrite, func() { collector.sweepAll() })
+		s.rollUp()
+		if keys := w.keysWith(secret); len(keys) != 1 {
+			t.Fatalf("the file is in %v, want only the late rollup", keys)
+		}
+		for range 3 {
+			w.outliveRetention()
+			collector.sweepAll()
+		}
+		if keys := w.keysWith(secret); len(keys) > 0 {
+			t.Errorf("what was collected is still in %v", keys)
+		}
+		collector.rollUp()
+		w.outliveRetention()
+		if report := collector.sweepAll(); report.Collected > 0 {
+			t.Errorf("a rollup that is up to date made the sweep do %+v", report)
+		}
+	})
+}
+
+func TestRollupThatIsWrittenAtAnyStepOfACollectionKeepsNoGarbage(t *testing.T) {
+	atEveryStep(t, func(w *world, n int) bool {
+		s, collector := w.start(), w.start()
+		secret := s.leak()
+		reached := collector.pauseAt(n, func(c buckettest.Call) bool { return c.Op == buckettest.Swap }, s.rollUp)
+		collector.gc()
+		if keys := w.keysWith(secret); len(keys) > 0 {
+			w.Errorf("what was collected is still in %v", keys)
+		}
+		return reached()
+	})
+}
