@@ -270,6 +270,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [What an independent check found in flow control](reviews/flow-checked.md)
 1. [An attempt to break format 5, the table of receipts, a push's position, and ticks](reviews/format-5-and-requests.md)
 1. [Format 5 and the new committer under faults](reviews/format-5-under-faults.md)
+1. [Rollups, the trunk, reading on demand and the new decoder](reviews/new-ways-to-read.md)
 1. [An attempt to break the committer that has one path](reviews/one-way-to-commit.md)
 1. [Receivers' records, the shorter loop and the indexed history](reviews/receivers-records.md)
 1. [A security review of every route](reviews/security-review.md)
@@ -580,6 +581,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
 1. [Git LFS did not work through `URL/active`](bugs/fixed/lfs-through-the-active-view.md)
 1. [Every depth-1 clone by libgit2 1.9 failed](bugs/fixed/libgit2-shallow-clone.md)
+1. [A cold server's listing of refs broke off if it could not read the rest of a table](bugs/fixed/listing-loses-its-table.md)
 1. [After a loss in a parent with many forks, pushes to them got no answer](bugs/fixed/many-forks-hang-on-a-loss.md)
 1. [Pushes timed out if only some reads of the store had an object's metadata](bugs/fixed/metadata-on-some-reads.md)
 1. [Large requests were cut off in a line for memory that was moving](bugs/fixed/moving-line-for-memory-refused.md)
@@ -614,6 +616,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Repeated uploads of one LFS object held up other clients' pushes](bugs/fixed/repeated-lfs-uploads-hold-up-pushes.md)
 1. [A repository that was larger than one push could not be restored](bugs/fixed/restore-sends-all-history.md)
 1. [After an upgrade, a server that was given `--full-copies` did not start](bugs/fixed/retired-flag-stops-server.md)
+1. [`gc` could return while a rollup had a collected object](bugs/fixed/rollup-keeps-swept-records.md)
 1. [An export by root left files in a folder store that its server could not open](bugs/fixed/root-owns-files-in-folder.md)
 1. [A push to unlisted refs did not always work the second time](bugs/fixed/second-try-refused.md)
 1. [A server's wrong clock kept a secret, and nothing could overrule it](bugs/fixed/servers-clock-puts-off-collection.md)
