@@ -20,7 +20,7 @@ The forced build gives every repository a trunk, reads every cold table on deman
 | A secret in the trunk, after a forced push, and after the name is deleted and used again | One `gc` leaves it in no key: `TestTrunkKeepsNothingThatWasCollected`. |
 | 207,689 damaged streams, of which 62,786 were made valid again | `git/inflate`, the streaming decoder and the standard library agree on every verdict and length, and the first and last on the bytes. Its tables' bounds were checked by reading. |
 
-By reading only: a push finds objects in the trunk only while no pack is condemned and the default branch reaches its tip, and every use of a rollup's files checks them against a link.
+By reading only: a push finds objects in the trunk only while no pack is condemned and the default branch reaches its tip, and every use of a rollup's files checks them against a link or the index's checksum.
 
 ## What is left
 
