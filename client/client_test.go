@@ -211,7 +211,7 @@ func TestCreationThatALimitRefusesDoesNotApplyThroughACopy(t *testing.T) {
 		"bob/fork": func(ctx context.Context, child string) error { return k.Fork(ctx, "acme/web", child) },
 	} {
 		t.Run(repo, func(t *testing.T) {
-			k.HTTP = repeatingHeld(c.Fault("hold,ops=put+swap,key=" + repo))
+			k.HTTP = repeatingHeld(c.Fault("hold,ops=swap,key=index/" + repo))
 			err := create(t.Context(), repo)
 			if status, answer := c.Servers[0].Do(http.MethodGet, "/api/v1/repos/"+repo, c.Token, nil); status != http.StatusOK {
 				t.Fatalf("the first copy made no repository: %d %s", status, answer)
