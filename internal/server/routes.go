@@ -140,9 +140,6 @@ func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) 
 		stage = flow.Continues
 	case token == "" && smarthttp.IsKnock(r):
 		stage = flow.Knocks
-		if smarthttp.ListsForPush(r) {
-			stage = flow.KnocksForPush
-		}
 	case smarthttp.ListsForPush(r):
 		stage = flow.StartsPush
 	}

@@ -49,5 +49,7 @@ The target is 90% of the peak. It is met only where something other than the pro
 
 ## Wrong guesses
 
+- Late knocks could be refused, to spare a request. A knock has no token, so one tenant's 3,000 stalled listings had another's push refused, in
+  `TestTheServerWithstandsEveryAttack` on a busy machine. That rule is removed, and is last in b2eaa546. The tables above have it, and were not measured again.
 - A window alone would do. It bounds the wait, but a second of waiting requests is what made each of them dearer.
 - The tighter the better. With 16 waiting for each processor, the cores were idle whenever a batch waited for storage, and a load that the server could carry stayed refused.

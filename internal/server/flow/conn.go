@@ -112,8 +112,6 @@ type Conn struct {
 	asked bool
 	// unpaid is the processors' time that its handshake took, until a request has an account for that.
 	unpaid time.Duration
-	// headerWait is how long the present request waited for a processor before it was parsed.
-	headerWait time.Duration
 	// stopped makes every read fail, so that package http closes the connection once it has answered.
 	stopped atomic.Bool
 	// corked says that the kernel sends only full segments.
@@ -140,7 +138,6 @@ func (c *Conn) renew(ctx context.Context, path []string, idle, peer bool) *Ticke
 	if last := c.ticket.Swap(t); last != nil {
 		if !idle {
 			bytes = last.held[smallMemory] // Long headers stay counted while their request waits to begin.
-			c.headerWait = last.queued
 		}
 		last.cancel(nil)
 		last.endLocked()

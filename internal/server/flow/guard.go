@@ -50,17 +50,15 @@ const (
 	// Knocks is a request that costs next to nothing without a token. Git begins every operation with
 	// one, to learn that it needs its token, so it is counted with the handshake and not with strangers' work.
 	Knocks
-	// KnocksForPush is the knock that begins a push.
-	KnocksForPush
 	// Urgent is a health check or a peer's call. It counts as Knocks does, so its handler must refuse
 	// a stranger at once. On a connection that a peer has used, it does not count at all.
 	Urgent
 )
 
-func (s Stage) isOfPush() bool { return s == StartsPush || s == ContinuesPush || s == KnocksForPush }
+func (s Stage) isOfPush() bool { return s == StartsPush || s == ContinuesPush }
 
 // isNewcomers reports whether a request with no token is counted with the handshakes.
-func (s Stage) isNewcomers() bool { return s == Knocks || s == KnocksForPush || s == Urgent }
+func (s Stage) isNewcomers() bool { return s == Knocks || s == Urgent }
 
 // An Identifier says whose request it is, from the owner down to the token. That is nil if it has no valid token.
 type Identifier func(*http.Request) (account []string, stage Stage)

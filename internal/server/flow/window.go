@@ -18,8 +18,6 @@ const (
 	queuedShare = 6
 	// However busy the server is, leastOpenPerPlace may be in progress for each processor.
 	leastOpenPerPlace = 8
-	// A knock that has waited for lateKnock shows that the server cannot even turn pushes away as fast as they come.
-	lateKnock = 100 * time.Millisecond
 )
 
 // A window bounds the requests of small pushes that are in progress, by the rate at which they end. So it holds whatever
@@ -97,6 +95,7 @@ func (a *account) isBelowShare(least int) bool {
 }
 
 // admitPush counts a push's request until it ends. What an outage has left is no overload, and has [Ticket.enter] alone.
+// A knock has no token, so nothing says whose share it is, and it is never turned away here.
 func (t *Ticket) admitPush(stage Stage) error {
 	if !stage.isOfPush() || t.c.wasLatelyOut() {
 		return nil
@@ -105,12 +104,11 @@ func (t *Ticket) admitPush(stage Stage) error {
 	defer t.c.mu.Unlock()
 	switch {
 	case t.account == nil, t.account.entrances[StartsPush].isCatchingUp():
-	case stage == KnocksForPush && t.conn.headerWait >= lateKnock && t.c.isWindowFullLocked(),
-		stage == StartsPush && t.c.isWindowFullLocked() && !t.account.isBelowShare(leastOpenPerPlace*t.c.queues[processors].places):
+	case stage == StartsPush && t.c.isWindowFullLocked() && !t.account.isBelowShare(leastOpenPerPlace*t.c.queues[processors].places):
 		t.c.window.overloadedUntil = now() + overloadTime
 		t.c.cuts.WithLabelValues("time").Inc()
 		return cost.ErrBusy
-	case stage != KnocksForPush:
+	default:
 		t.inWindow = true
 		t.countPushingLocked(1)
 	}

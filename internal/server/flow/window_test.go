@@ -67,19 +67,12 @@ func TestSuddenCrowdOfPushesIsLetIn(t *testing.T) {
 	})
 }
 
-func TestKnockIsRefusedOnlyIfItIsLateAndTheWindowIsFull(t *testing.T) {
+func TestOneOwnersStalledPushesTurnAwayNoKnock(t *testing.T) {
 	onRig(t, func(r *rig) {
-		knock := func(stage Stage, waited time.Duration) error {
-			ticket := r.request(newcomers)
-			defer end(ticket)
-			ticket.conn.headerWait = waited
-			return ticket.begin(stage, 0)
-		}
-		r.expectResult("a late knock with room", knock(KnocksForPush, lateKnock), nil)
 		r.stall(func(int) string { return "a" })
-		r.expectResult("a prompt knock", knock(KnocksForPush, 0), nil)
-		r.expectResult("a fetch's late knock", knock(Knocks, lateKnock), nil)
-		r.expectResult("a late knock", knock(KnocksForPush, lateKnock), cost.ErrBusy)
+		ticket := r.request(newcomers)
+		defer end(ticket)
+		r.expectResult("a knock", ticket.begin(Knocks, 0), nil)
 	})
 }
 
