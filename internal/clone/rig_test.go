@@ -160,7 +160,11 @@ func (r *rig) describe(dir string) (facts []string) {
 		"ls-files --stage -t", "log --walk-reflogs --all --format=%gD=%gs", "cat-file --batch-all-objects --batch-check",
 	} {
 		out, _ := r.try(dir, strings.Fields(command)...) // Some fail for an unborn or detached HEAD.
-		for line := range strings.Lines(out) {
+		lines := slices.Collect(strings.Lines(out))
+		if strings.HasPrefix(command, "log") {
+			slices.Sort(lines) // Git merges the reflogs by the second. Each line has its ref and its place in that one.
+		}
+		for _, line := range lines {
 			facts = append(facts, fmt.Sprintf("%s: %q", strings.Fields(command)[0], line))
 		}
 	}
