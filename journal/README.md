@@ -193,8 +193,9 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### The log
 
-1. [Performance of the builds before format 5](measurements/earlier-builds.md)
+1. [Performance of earlier builds](measurements/earlier-builds.md)
 1. [The fleet, before format 4](measurements/fleet.md)
+1. [The loop and forks, timed in turn with format 4, on a starved host and a quiet one](measurements/loop-after-pins.md)
 1. [Where the slow loops' time goes, and one place that hedges](measurements/slow-loops.md)
 
 #### Refs and objects
@@ -682,5 +683,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Tests took a server with no processor for one that hangs](bugs/fixed/tests-counted-starved-time.md)
 1. [Tests failed because the machine was slow, or stood still](bugs/fixed/tests-on-a-slow-machine.md)
 1. [Two tests could pick one port, and take each other's process for their own](bugs/fixed/tests-share-a-port.md)
+1. [Tests that CI found wrong after pins and `kedge clone`](bugs/fixed/tests-that-pins-and-clones-tripped.md)
 1. [A test's unaware server sometimes saw the purge](bugs/fixed/unaware-server-saw-the-purge.md)
 1. [The test of an upload across an undelete looked too early](bugs/fixed/undelete-test-looked-too-early.md)

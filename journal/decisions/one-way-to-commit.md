@@ -50,7 +50,7 @@ These are by the simulation's fake clock. `TestFleet` is its first phase, with 6
 | the machine and header reads | 112, 113 | 180, 212 | 1,018 | 48 | 76 |
 | and a receiver's read that overlaps the swap | 107, 107 | 172, 181 | 945 | 44 | 76 |
 
-With real servers, [the loop's median](../../docs/performance.md#the-loop-on-one-machine) went from 173 ms to 155 with a redirect, and from 169 to 132 with `--own-connections`.
+With real servers, [the loop's median](../measurements/earlier-builds.md#the-first-build-of-format-5) went from 173 ms to 155 with a redirect, and from 169 to 132 with `--own-connections`.
 Those compare whole builds, so they include every other change of format 5. The p99 of 250 ms is still above the first version's 224. One loop in a hundred carries megabytes,
 and those take 287 ms at the median against 235. They wait for their pack to be settled; how much of the difference that is has not been measured.
 

@@ -1,8 +1,43 @@
-# Performance of the builds before format 5
+# Performance of earlier builds
 
 Topic: the log.
 
 A *loop* is a push through one server and its fetch through another. The store takes 30 ms to write and 10 to read. Each section names its build.
+
+## The first build of format 5
+
+Eight servers, the store and the generator share 32 cores, with 250 pushes and 333 reads a second, views, 100,000 files and 20,000 refs. Data is on a tmpfs.
+That build, abd8f0d4, and the last one of format 4 ran in turn, three times each. No request failed, and no answer was wrong. The floor is 90 ms: three reads and two writes.
+
+    kedge-lab bench --start bin/kedge --scale reference --seed 1 --dir DIR --commits 10000 --refs 20000 --late-share 0 --git-loops 0 \
+        --full-clone-every 0 --unshallow-every 0 --tier reference --warm-up 10s --duration 20s
+
+| ms | format 4 | this build | target |
+|---|---|---|---|
+| loop p50 | 169, 176, 155 | 128, 133, 132 | 105: **missed** |
+| loop p99 | 333, 391, 287 | 222, 250, 257 | 160: **missed** |
+| small loops' p99 | 323, 376, 273 | 191, 185, 183 | 140: **missed** |
+| server cores | 6.2, 6.2, 5.1 | 5.3, 5.6, 5.4 | 3: **missed** |
+| storage requests a second | 903, 927, 913 | 837, 788, 794 | |
+
+In turn with Kedge's first version, this build's p50 was 133, 130 and 126 ms, against 137, 137 and 139. Its p99 was 245, 265 and 224, **against 197, 224 and 247**, and it took 5.2 cores against 4.6.
+One loop in a hundred carries megabytes, so those decide the p99. Their median is 287 ms, against 235.
+
+These runs were shorter (`--warm-up 5s --duration 10s`), so they include the upkeep that follows a start. The host took processors away during this build's second run, and during format 4's third.
+
+| loop p50; p99, in ms | format 4 | this build | target |
+|---|---|---|---|
+| with `KEDGE_OWN_CONNECTIONS=false` | 175, 168, 173; 333, 293, 317 | 155, 161, 147; 290, 391, 299 | |
+| `--tier fast`: 5 ms a write | 68, 70, 85; 139, 133, 411 | 54, 61, 52; 117, 180, 130 | 30; 70: **missed** |
+| `--tier slow`: 65 ms a write | 314, 327, 327; 618, 669, 565 | 242, 262, 250; 565, 892, 506 | 195: **missed** |
+
+| `git push` to `kedge dev`, Git's own start included; median of 21, in ms | format 4 | this build | target |
+|---|---|---|---|
+| a new repository's first push | 215, 215, 223 | 122, 127, 121 | 90: **missed** |
+| a push to a quiet one | 172, 175, 177 | 101, 107, 99 | 75: **missed** |
+
+On Django's history of 53,304 commits, four servers on 11 cores took 100 pushes and 133 reads a second for a minute (`--history PATH --git-loops 2`), with no failed request and no wrong answer.
+The generator's loop took 120 ms at the median, and 273 at p99. That of real `git`, beside it, took 320 and 491.
 
 ## Thousands of pushes a second
 

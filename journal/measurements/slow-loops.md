@@ -34,7 +34,7 @@ On the slow store the floor is 178 ms.
 | Package `http` cuts each write of a clone in two, and TLS cuts it in five. Sockets were half of a clone's CPU. | Long answers are corked. In a small program that also read each byte, 100 MB in TLS's pieces took 105 ms of CPU before and 70 after. |
 | A snapshot pack that was made during a load stayed 20,000 objects stale behind merges, and tripled each clone's CPU. | It has a lane of its own. Making one still takes 15 to 35 s of one processor, so **the first half minute after a load is still slow.** |
 
-[The figures](../../docs/performance.md#the-loop-on-one-machine) have both builds in turn. Other work landed between the two, and we did not measure these changes one by one. Together they took the p99 from 224 ms to 178,
+[The figures](../measurements/earlier-builds.md#the-first-build-of-format-5) have both builds in turn. Other work landed between the two, and we did not measure these changes one by one. Together they took the p99 from 224 ms to 178,
 by the medians, and the slowest loop beside a paused committer from 639 to 452. The median did not move. The fast store's p99 was worse in all three pairs, by 2 to 33 ms, and we do not know why: each run held only one burst.
 
 ## Hedging

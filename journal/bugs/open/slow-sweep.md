@@ -15,7 +15,7 @@
   With a first version, which still waited for each larger repository, it passed once and failed once.
   Later, [all servers came to share a sweep](../../decisions/many-repositories.md), at 1,000 repositories a second. On three overloaded cores the drill's longest fell from 38 s to 20 and 17, and still failed.
   A trace then showed that the queue was no longer the cause. A deletion that has no date gets one from the sweep, which with a window as short as the drill's waited all of it out, and then for marks: 16 s.
-  It now leaves a wait of over 3 s to the next sweep. The drill then passed, with a longest sweep of 9 s.
+  It now leaves a wait of over 3 s to the next sweep. The drill then passed, with a longest sweep of 9 s, under a reduced load. With the full load, on a busy machine, it [failed again](../../README.md#reviews), at 18 s.
 - **Left:** Each server collects larger repositories two at a time, at over a second each, since that is what memory allows. So one server with many of those can still take over 15 s.
   Neither the rule nor the drill was changed.
 - **Test:** In `maintain`: `TestSweepOfLargerRepositoriesIsSharedAmongServers`, `TestSweepDoesNotWaitOutAWindowThatItHasJustBegun`, `TestSweepOfManyIdleRepositoriesEndsInTime`, `TestSweepCollectsOnlyWhatIsSmallOutsideTheHeavyLane`, `TestSweepCollectsAsManyAtOnceAsMemoryAllows`,
