@@ -64,7 +64,7 @@ func (r *referee) restore(b *backup) {
 }
 
 // crossesRestoreLocked reports whether a deletion was on its way when the bucket was restored. No server can
-// call one back, so the operator must see to it that none lands. docs/backup.md lists that limit.
+// call one back, so the operator must see to it that none lands. docs/recovery.md lists that limit.
 func (r *referee) crossesRestoreLocked(sent time.Duration) bool {
 	return r.putBackAt > 0 && sent <= r.putBackAt
 }
