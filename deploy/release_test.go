@@ -44,7 +44,7 @@ func TestReleaseRunsTheMainJob(t *testing.T) {
 	dir := t.TempDir()
 	shell(t, "..", `git init -q "$DIR/origin"; export GIT_DIR=$DIR/origin/.git GIT_WORK_TREE=.; git add -A; git commit -qm source`, "DIR="+dir)
 	commit := shell(t, dir, `git clone -q "file://$PWD/origin" source; git -C source rev-parse HEAD`)
-	shell(t, dir, `GOBIN=$PWD/installed go -C source install -trimpath ./cmd/kedge; make -C source release`)
+	shell(t, dir, `GOBIN=$PWD/installed go -C source install -trimpath -buildvcs=true ./cmd/kedge; make -C source release`)
 
 	summed := shell(t, dir, `cd source/dist; sha256sum --check kedge_*_checksums.txt`)
 	for _, file := range []string{"linux_amd64.deb", "linux_arm64.deb", "linux_amd64.tar.gz", "linux_arm64.tar.gz", "darwin_amd64.tar.gz", "darwin_arm64.tar.gz"} {
@@ -110,7 +110,7 @@ func serve(t *testing.T, program string, settings []string) string {
 	}
 	t.Cleanup(func() { process.Stop(syscall.SIGKILL, time.Minute) })
 	if log := read(t, dir+"/log"); !strings.Contains(log, `"level":"INFO"`) || regexp.MustCompile(`"level":"(WARN|ERROR)"`).MatchString(log) {
-		t.Errorf("want a start with no warning:\n%s", log)
+		t.Errorf("want a start with no warning; the log is %q", log)
 	}
 	return address
 }

@@ -165,8 +165,9 @@ func Run(ctx context.Context, config Config) error {
 	defer stop()
 	defer web.Close()
 	go s.level.Watch(ctx)
-	s.startup.finish(s.routes())
+	// Whoever finds the server ready can then read all that its start has logged.
 	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL, "release", version.Release)
+	s.startup.finish(s.routes())
 	if err := s.watchStorage(ctx, failed); err != nil {
 		return err
 	}
