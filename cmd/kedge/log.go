@@ -50,7 +50,7 @@ func (c *logCommand) Run(ctx context.Context) error {
 
 // describeEvent gives each update a whole line, so that grep can be used.
 func describeEvent(e browse.Event) string {
-	start := fmt.Sprintf("%-6d %s  %s  ", e.Position, e.Time.Format(time.RFC3339), printable(e.Actor))
+	start := fmt.Sprintf("%-6d %s  %s  ", e.Position, e.Time.Format(time.RFC3339), who(e.Actor, e.Agent))
 	var lines []string
 	if e.Kind != "push" {
 		lines = append(lines, start+e.Kind)
@@ -59,12 +59,19 @@ func describeEvent(e browse.Event) string {
 		lines = append(lines, start+describeUpdate(u))
 	}
 	for _, l := range e.Landings {
-		lines = append(lines, fmt.Sprintf("%slanded by %s as %s", start, printable(l.Actor), l.New))
+		lines = append(lines, fmt.Sprintf("%slanded by %s as %s", start, who(l.Actor, l.Agent), l.New))
 	}
 	if e.Omitted > 0 {
 		lines = append(lines, fmt.Sprintf("%sand %d more, which --ref shows", start, e.Omitted))
 	}
 	return strings.Join(lines, "\n")
+}
+
+func who(actor, agent string) string {
+	if agent == "" {
+		return printable(actor)
+	}
+	return printable(actor) + " (" + printable(agent) + ")"
 }
 
 func describeUpdate(u browse.Update) string {

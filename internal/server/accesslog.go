@@ -2,12 +2,15 @@ package server
 
 import (
 	"cmp"
+	"io"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/server/console"
+	"kedge.dev/kedge/internal/server/flow"
 )
 
 // maxLoggedBytes bounds each text that a client chooses.
@@ -26,7 +29,12 @@ func (s *server) logAccess(next http.Handler) http.Handler {
 		if err != nil {
 			grant = new(auth.Grant)
 		}
-		begun, recorder, answered := time.Now(), &statusRecorder{ResponseWriter: w}, false
+		in, out := &countedBody{ReadCloser: r.Body}, &countedAnswer{ResponseWriter: w}
+		if r.Body != http.NoBody {
+			r = r.WithContext(r.Context()) // Package http looks at the type of its own request's body.
+			r.Body = in
+		}
+		begun, recorder, answered := time.Now(), &statusRecorder{ResponseWriter: out}, false
 		defer func() {
 			s.AccessLog.LogAttrs(r.Context(), slog.LevelInfo, "request",
 				slog.String("id", w.Header().Get(requestIDHeader)), slog.String("from", r.RemoteAddr),
@@ -34,9 +42,35 @@ func (s *server) logAccess(next http.Handler) http.Handler {
 				slog.String("method", clip(r.Method)), slog.String("path", clip(r.URL.Path)),
 				slog.Int("status", cmp.Or(recorder.status, http.StatusOK)), slog.Bool("aborted", !answered),
 				slog.Float64("seconds", time.Since(begun).Seconds()),
+				slog.Int64("bytes_in", in.bytes.Load()), slog.Int64("bytes_out", out.bytes.Load()+flow.ConnOf(r.Context()).Spliced.Swap(0)),
 				slog.String("subject", grant.Subject), slog.String("agent", grant.Agent), slog.String("token", grant.ID))
 		}()
 		next.ServeHTTP(recorder, r)
 		answered = true
 	})
 }
+
+type countedBody struct {
+	io.ReadCloser
+	bytes atomic.Int64
+}
+
+func (b *countedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.bytes.Add(int64(n))
+	return n, err
+}
+
+type countedAnswer struct {
+	http.ResponseWriter
+	bytes atomic.Int64
+}
+
+func (a *countedAnswer) Write(p []byte) (int, error) {
+	n, err := a.ResponseWriter.Write(p)
+	a.bytes.Add(int64(n))
+	return n, err
+}
+
+// Unwrap lets an http.ResponseController reach the connection.
+func (a *countedAnswer) Unwrap() http.ResponseWriter { return a.ResponseWriter }

@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -127,8 +128,11 @@ func TestAHangupReloadsTokenKeysAndTheAccessLog(t *testing.T) {
 		if strings.Contains(string(log), narrowed) {
 			t.Fatal("the log has the token")
 		}
-		return strings.Contains(string(log), `git-receive-pack","status":200`) && strings.Contains(string(log), `"subject":"platform","agent":"42"`)
+		return regexp.MustCompile(`git-receive-pack","status":200.*"bytes_in":\d{3},"bytes_out":[1-9]\d+,"subject":"platform","agent":"42"`).Match(log)
 	})
+	if log, err := c.Kedge("log", "acme/web", "--server", s.URL, "--token", narrowed); !strings.Contains(log, "platform (42)") {
+		t.Errorf("the log is %q, %v; want it to name the agent", log, err)
+	}
 
 	os.WriteFile(publicFile, []byte("half written"), 0o600)
 	s.Signal(syscall.SIGHUP)

@@ -45,8 +45,10 @@ type Entry struct {
 	// Generation is that of the state against which the entry was prepared.
 	Generation Generation `cbor:"2,keyasint,omitempty"`
 	// UnixMillis is by the proposer's clock. It is only shown.
-	UnixMillis int64  `cbor:"3,keyasint"`
-	Actor      string `cbor:"4,keyasint,omitempty"`
+	UnixMillis int64 `cbor:"3,keyasint"`
+	// Actor is the subject of the proposer's token, and Agent its agent. No verdict depends on the agent.
+	Actor string `cbor:"4,keyasint,omitempty"`
+	Agent string `cbor:"21,keyasint,omitempty"`
 	// Seen is a time mark for a position of the log that After identifies.
 	Seen TimeMark `cbor:"5,keyasint,omitzero"`
 	// Dates are of that log too.

@@ -16,6 +16,7 @@ type Event struct {
 	Kind       EventKind `cbor:"2,keyasint,omitempty"`
 	UnixMillis int64     `cbor:"3,keyasint"`
 	Actor      string    `cbor:"4,keyasint,omitempty"`
+	Agent      string    `cbor:"8,keyasint,omitempty"`
 	Updates    []Update  `cbor:"5,keyasint,omitempty"`
 	Options    []string  `cbor:"6,keyasint,omitempty"`
 	// Landed is the landings that moved the branch, in order, if the push was a [Stack].
@@ -41,7 +42,8 @@ const (
 func (s *State) Events() []Event { return s.events.items }
 
 func (s *State) record(e *Entry, event Event) {
-	event.Position, event.UnixMillis, event.Actor = s.Position, e.UnixMillis, e.Actor
+	event.Position, event.UnixMillis = s.Position, e.UnixMillis
+	event.Actor, event.Agent = e.Actor, e.Agent
 	s.events.push(event)
 	s.markHooksQuiet(s.Changed, s.Position)
 	s.Changed = s.Position

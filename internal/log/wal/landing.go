@@ -49,6 +49,7 @@ type Landing struct {
 // Landed is what an [Event] tells of a landing.
 type Landed struct {
 	Actor string `cbor:"10,keyasint,omitempty"`
+	Agent string `cbor:"14,keyasint,omitempty"`
 	// Source is zero for a commit that the server made from edits.
 	Source git.ID `cbor:"11,keyasint,omitzero"`
 	// New is the branch's value after the landing.

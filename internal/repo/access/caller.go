@@ -155,7 +155,7 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 	c.door.uploads = true
 	allRefs := len(c.Grant.RefPrefixes) == 0
 	administers := c.administers()
-	r.Actor = c.Actor()
+	r.Actor, r.Agent = c.Actor(), c.Grant.Agent
 	switch {
 	case administers:
 		r.Rights = wal.MayChangeDefault
@@ -190,7 +190,7 @@ func (c *Caller) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal
 	if err := c.Require(auth.Write); err != nil {
 		return wal.Verdict{}, err
 	}
-	e.Actor = c.Actor()
+	e.Actor, e.Agent = c.Actor(), c.Grant.Agent
 	e.Since = base.Position
 	return c.door.Submit(ctx, propose.Submission{Base: base, Entry: e})
 }

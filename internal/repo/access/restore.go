@@ -22,6 +22,6 @@ func (c *Caller) Restore(ctx context.Context, r push.RestoreRequest) (wal.Positi
 		return 0, err
 	}
 	r.Since = c.door.since
-	r.Actor = c.Actor()
+	r.Actor, r.Agent = c.Actor(), c.Grant.Agent
 	return push.Restore(ctx, &c.door, r)
 }

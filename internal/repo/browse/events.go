@@ -30,6 +30,7 @@ type Event struct {
 	Kind     string       `json:"kind"`
 	Time     time.Time    `json:"time"`
 	Actor    string       `json:"actor"`
+	Agent    string       `json:"agent,omitempty"`
 	Updates  []Update     `json:"updates,omitempty"`
 	// Omitted counts the wanted updates of a restore that are beyond the size of any push.
 	Omitted int      `json:"omitted_updates,omitempty"`
@@ -41,6 +42,7 @@ type Event struct {
 // A Landing is one change that was landed on a branch.
 type Landing struct {
 	Actor string `json:"actor"`
+	Agent string `json:"agent,omitempty"`
 	// Source is absent for a commit that was made through the API.
 	Source  git.ID   `json:"source,omitzero"`
 	New     git.ID   `json:"new"`
@@ -89,7 +91,7 @@ func (p *EventPage) Offer(ctx context.Context, e wal.Event) error {
 	p.scanned++
 	event := Event{
 		Position: e.Position, Kind: eventKinds[e.Kind], Time: time.UnixMilli(e.UnixMillis).UTC(),
-		Actor: e.Actor, Options: slices.Clone(e.Options),
+		Actor: e.Actor, Agent: e.Agent, Options: slices.Clone(e.Options),
 	}
 	kept := 0
 	for u, err := range p.wanted(ctx, e) {

@@ -264,7 +264,8 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	}
 	defer offer.Close()
 	o := l.newOrder(t.Repo(), r)
-	o.file, o.Landing.Actor = offer.File(), r.Grant.Subject
+	o.file = offer.File()
+	o.Landing.Actor, o.Landing.Agent = r.Grant.Subject, r.Grant.Agent
 	var adds int64
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
 		if err := r.checkNamesNoRef(s); err != nil {

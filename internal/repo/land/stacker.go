@@ -164,9 +164,10 @@ func (k *stacker) round(s *replica.Snapshot) (err error) {
 	}
 	oldest := slices.MinFunc(waiters, func(a, b *waiter) int { return a.sent.Compare(b.sent) })
 	r := push.Request{
-		Actor: soleActor(landings), Updates: []wal.Update{update}, Stack: &wal.Stack{Landings: landings},
+		Updates: []wal.Update{update}, Stack: &wal.Stack{Landings: landings},
 		Since: s.Position, Pack: bytes.NewReader(data), Limits: k.Limits, Uploaded: stack.uploaded, Tails: map[string][]byte{},
 	}
+	r.Actor, r.Agent = soleSender(landings)
 	for _, u := range stack.uploads {
 		r.Stack.Uploads = append(r.Stack.Uploads, u.Pack)
 		if len(u.Tail) > 0 {
@@ -314,18 +315,22 @@ func inTurns(waiters []*waiter, depth int) []*waiter {
 	return ordered
 }
 
-// soleActor returns the actor of all the accepted landings, if they have only one.
-func soleActor(landings []wal.Landing) string {
-	var actors []string
+// soleSender returns the actor of all the accepted landings, if they have only one, and then likewise their agent.
+func soleSender(landings []wal.Landing) (actor, agent string) {
+	first := true
 	for _, l := range landings {
-		if l.Code == wal.Accepted {
-			actors = append(actors, l.Actor)
+		switch {
+		case l.Code != wal.Accepted:
+		case first:
+			actor, agent = l.Actor, l.Agent
+			first = false
+		case l.Actor != actor:
+			return "", ""
+		case l.Agent != agent:
+			agent = ""
 		}
 	}
-	if actors = slices.Compact(actors); len(actors) == 1 {
-		return actors[0]
-	}
-	return ""
+	return actor, agent
 }
 
 // at is a repository whose pushes are checked against a snapshot that is at hand. That needs no

@@ -68,7 +68,7 @@ type Target interface {
 
 // A Request is a push.
 type Request struct {
-	Actor string
+	Actor, Agent string
 	// Updates needs only the names and the old and new values.
 	Updates []wal.Update
 	Options []string
@@ -219,7 +219,7 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 	if _, answered := p.snapshot.Receipt(p.Identity.ID); answered && p.Identity.Key == nil {
 		return wal.Verdict{Code: wal.Repeated}, nil
 	}
-	e := wal.Entry{Actor: p.Actor, Request: p.Identity, Tails: maps.Clone(p.Tails), Push: &wal.Push{
+	e := wal.Entry{Actor: p.Actor, Agent: p.Agent, Request: p.Identity, Tails: maps.Clone(p.Tails), Push: &wal.Push{
 		Updates: p.Updates, Options: p.Options, Revision: p.Revision, Rights: p.Rights, Stack: p.Stack,
 	}}
 	data := p.result.Bytes()

@@ -42,7 +42,7 @@ var errRivalRestore = &Refusal{
 
 // A RestoreRequest asks for a repository to have exactly the refs of a backup.
 type RestoreRequest struct {
-	Actor string
+	Actor, Agent string
 	// Since, unless zero, is the position at which the restore was asked for. Otherwise it is the
 	// one at which the call begins. Any deletion or other restore after it refuses this one, which
 	// could otherwise wake on a paused server and undo whatever followed its own repeat.
@@ -401,7 +401,7 @@ func (r *restorer) prepare(ctx context.Context, s *wal.State, e wal.Entry) error
 }
 
 func (r *restorer) propose(ctx context.Context, s *wal.State, e wal.Entry) (wal.Verdict, error) {
-	e.Actor = r.Actor
+	e.Actor, e.Agent = r.Actor, r.Agent
 	e.Since = s.Position
 	return r.target.Submit(ctx, propose.Submission{Base: s, Entry: e})
 }

@@ -97,6 +97,9 @@ type socket interface {
 // the moment that a write would block.
 type Conn struct {
 	net.Conn
+	// Spliced counts, for the access log, the bytes of an answer's body that did not pass through package http.
+	Spliced atomic.Int64
+
 	c      *Controller
 	socket socket
 	// address is the client's. One customer has a whole /64 of IPv6.

@@ -46,6 +46,7 @@ func (s fileSender) WriteParts(parts []upload.Part) error {
 	if err != nil {
 		return err
 	}
+	s.conn.Spliced.Add(int64(size))
 	return s.send(upload.Part{Bytes: []byte("\r\n")})
 }
 
