@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"strings"
 	"sync"
@@ -66,7 +67,9 @@ func TestForkLogsNothingInItsParent(t *testing.T) {
 	})
 }
 
-// Only ten of the forks have logs. The others are their memberships, which is all that the parent could find of them.
+var realForks = flag.Int("forks", 10, "how many forks TestParentOfManyForksCostsNoMoreThanOfTen makes in full")
+
+// Only so many of the forks have logs. The others are their memberships, which is all that the parent could find of them.
 func TestParentOfManyForksCostsNoMoreThanOfTen(t *testing.T) {
 	cost := func(forks int) (push, sweep int64) {
 		inWorld(t, func(w *world) {
@@ -74,16 +77,21 @@ func TestParentOfManyForksCostsNoMoreThanOfTen(t *testing.T) {
 			main := s.pushMany(git.ID{}, 0, 1)
 			s.round()
 			var m wal.Membership
+			born := s.state().Born
 			for i := range forks {
-				if i < 10 {
+				switch name := wal.Repo(fmt.Sprint("later/app", i)); {
+				case i < 10:
 					fork := s.fork(nthFork(i))
 					m = fork.state().Pins[0]
 					fork.pushMany(main, 100, 1)
 					fork.round() // It needs less than the whole pin, so no one member settles the matter.
-					continue
+				case i < *realForks:
+					must(0, s.tryFork(w.Context(), name, born))
+					time.Sleep(time.Millisecond)
+				default:
+					m.Fork.Repo = name
+					must(bucket.Write(w.Context(), w.bucket, m.Key(), nil))
 				}
-				m.Fork.Repo = wal.Repo(fmt.Sprint("later/app", i))
-				must(bucket.Write(w.Context(), w.bucket, m.Key(), nil))
 			}
 			if pins, _ := w.usage(testRepo.PinPrefix()); pins != 1 {
 				t.Errorf("the forks have %d pins; want them to share one", pins)
@@ -95,12 +103,15 @@ func TestParentOfManyForksCostsNoMoreThanOfTen(t *testing.T) {
 			push = cold.requestsOf(ofForks, func() { cold.pushMany(main, 1, 1) })
 			sweep = cold.requestsOf(ofForks, func() { cold.runJob(gc) })
 			w.checkFork(nthFork(0), adding(blob(100, 10), main).id)
+			if last := min(forks, *realForks) - 1; last >= 10 {
+				w.checkFork(wal.Repo(fmt.Sprint("later/app", last)), main)
+			}
 		})
 		t.Logf("%d forks: %d requests about them for a push, and %d for a collection and its sweep", forks, push, sweep)
 		return push, sweep
 	}
 	_, fewSweep := cost(10)
-	if push, sweep := cost(20_000); push > 0 || sweep > fewSweep {
+	if push, sweep := cost(max(20_000, *realForks)); push > 0 || sweep > fewSweep {
 		t.Error("more forks cost more")
 	}
 }
