@@ -83,6 +83,7 @@ type benchCommand struct {
 	Pushes         *float64      `group:"Load" help:"Pushes a second (50 or 250)."`
 	Reads          *float64      `group:"Load" help:"Reads a second (67 or 333). Each loop fetches, whatever this is."`
 	Clones         float64       `group:"Load" default:"0" help:"Depth-1 clones a second, besides those among the reads."`
+	Forks          float64       `group:"Load" default:"0" help:"Forks a second. One in ten is then fetched from."`
 	LargeShare     float64       `group:"Load" default:"0.01" help:"Share of the commits that carry megabytes."`
 	LargeKiB       uint          `group:"Load" name:"large-kib" default:"2048" help:"Their mean size."`
 	FullCloneEvery time.Duration `group:"Load" default:"1m" help:"Time between full clones; 0 for none."`
@@ -148,6 +149,7 @@ func (c *benchCommand) load() (bench.Load, error) {
 	load.Steady = c.Steady
 	load.Quiet = c.Quiet
 	load.Clones = c.Clones
+	load.Forks = c.Forks
 	load.CompareShare = c.CompareShare
 	load.Field = c.Field.field(c.Subject.Target.Field)
 	if load.Field.RealGit {

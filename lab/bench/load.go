@@ -58,6 +58,8 @@ type Load struct {
 	Branches int     `json:"branches"`
 	// Clones is depth-1 clones besides those among Reads.
 	Clones float64 `json:"clones,omitempty"`
+	// Forks come with no bursts.
+	Forks float64 `json:"forks,omitempty"`
 	// LargeShare of the pushes carry LargeBytes more, give or take half.
 	LargeShare float64 `json:"large_share"`
 	LargeBytes int     `json:"large_bytes"`

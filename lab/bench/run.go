@@ -118,6 +118,7 @@ func (r *run) offer(ctx context.Context, in window, times float64) {
 		push = r.ratePush
 	}
 	r.stream(ctx, in, (r.load.branchPushes()-r.load.latePushes())*part, push)
+	r.stream(ctx, window{from: in.from, to: in.to}, r.load.Forks*part, r.fork)
 	rates, _ := r.load.readRates()
 	_, inFans := r.load.fans()
 	for _, rate := range rates {

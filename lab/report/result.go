@@ -44,6 +44,8 @@ const (
 	GitPush     Kind = "real-git-push"
 	GitFetch    Kind = "real-git-fetch"
 	Create      Kind = "create"
+	Fork        Kind = "fork"
+	ForkFetch   Kind = "fetch-from-fork"
 	ColdClone   Kind = "cold-clone"
 	// Lag is how long after it was due the generator started a request.
 	Lag Kind = "generator-lag"
@@ -54,7 +56,7 @@ const (
 var kindOrder = []Kind{
 	Loop, SmallLoop, LargeLoop, LateLoop, OthersLoop, Push, OthersPush, Fetch, FetchByID, OldByID, Behind, Deepen, Unshallow, Blobs,
 	ListGone, Shallow, FirstByte, AloneClone, Blobless, Checkout, FullClone, GreedyClone, SlowClone,
-	GitLoop, GitPush, GitFetch, Create, ColdClone, Lag, Probe,
+	GitLoop, GitPush, GitFetch, Create, Fork, ForkFetch, ColdClone, Lag, Probe,
 }
 
 // A Result is one run against one target.
