@@ -80,14 +80,21 @@ func (c Catalog) TableKeys() (keys []string) {
 	return keys
 }
 
-// KeptLFSTables returns the keys of the tables of the repository, of the recoverable ones of its name, and of the pending objects.
-func (f *Facts) KeptLFSTables() []string {
-	keys := append(f.LFS.TableKeys(), f.PendingLFS.TableKeys()...)
+// KeptCatalog joins the catalogs of the repository, of the recoverable ones of its name, and of the pending objects.
+func (f *Facts) KeptCatalog() (all Catalog) {
+	catalogs := []Catalog{f.LFS, f.PendingLFS}
 	for _, d := range f.Recoverable {
-		keys = append(keys, d.Fork.Ancestors[0].LFS.TableKeys()...)
+		catalogs = append(catalogs, d.Fork.Ancestors[0].LFS)
 	}
-	return keys
+	for _, c := range catalogs {
+		all.Tables = append(all.Tables, c.Tables...)
+		all.Recent = append(all.Recent, c.Recent...)
+	}
+	return all
 }
+
+// KeptLFSTables returns the keys of that catalog's tables.
+func (f *Facts) KeptLFSTables() []string { return f.KeptCatalog().TableKeys() }
 
 // openCatalog returns the catalog that takes uploads.
 func (f *Facts) openCatalog() *Catalog {

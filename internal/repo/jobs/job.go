@@ -287,11 +287,7 @@ func (j *Job) NewSource(files []*pack.File) *pack.Set {
 
 // Links returns all that a cold start from the snapshot's index would read.
 func (j *Job) Links(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link, error) {
-	links, err := snap.Head.Index.Links(ctx, j.Repo, j.Replica.ReadFile)
-	if snap.Head.Index.Checkpoint.Position < snap.Forked {
-		links = append(links, snap.Tables...)
-	}
-	return slices.Concat(links, snap.PackLinks(), snap.TablesToReplay(snap.Head.Index.Checkpoint.Position)), err
+	return snap.Links(ctx, snap.Head.Index, j.Replica.ReadFile)
 }
 
 // StoredLinks leaves out a carried record and the packs in it, which the bucket need not have yet.

@@ -124,11 +124,8 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 			plan.lfsBefore[prefix] = math.MaxUint64
 		}
 	}
-	for _, key := range snap.KeptLFSTables() {
-		plan.named[key] = true
-	}
-	for _, d := range snap.KeptDerived() {
-		plan.named[d.Link.Key] = true
+	for _, link := range snap.OptionalLinks() {
+		plan.named[link.Key] = true
 	}
 	for _, intent := range snap.Intents {
 		plan.named[intent.Key] = true
