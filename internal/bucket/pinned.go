@@ -3,40 +3,24 @@ package bucket
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
-const (
-	// maxTurnWait keeps a check whose answer is lost from holding up the others.
-	maxTurnWait = 100 * time.Millisecond
-	// A server that has a [Witness] reads the pinned object once in pinGap, after a burst of pinBurst. So 400 read it 200 times a second.
-	pinGap   = 2 * time.Second
-	pinBurst = 8
-)
-
-// ErrOtherStore is an [ErrUnavailable] of a server whose bucket is no longer the one that it started on.
-var ErrOtherStore = fmt.Errorf("%w: the bucket's address now leads to another store, or to one that was emptied", ErrUnavailable)
-
-// OtherStore returns the [ErrOtherStore] for a pinned object that was not as it should be.
-func OtherStore(key string) error {
-	return fmt.Errorf("%w (%s is missing or has changed)", ErrOtherStore, key)
-}
+// maxTurnWait keeps a check whose answer is lost from holding up the others.
+const maxTurnWait = 100 * time.Millisecond
 
 // A ConnectionChecker is a driver whose connections may each lead to another store.
 type ConnectionChecker interface {
-	// CheckConnections keeps later requests to connections on which the key has been read with that content.
-	CheckConnections(key, content string)
+	// CheckConnections keeps later requests to connections that have passed the identity's check.
+	CheckConnections(*Identity)
 }
 
 // A Pinned is a Bucket that notices when its address comes to lead to another store, as after a change of
-// a name or a gateway. It tells by one object that never changes. It reads that after each answer that an
+// a name or a gateway. It checks the store's [Identity] after each answer that an
 // empty store or another cluster's could give too, before each deletion, and on each new connection.
 // Once the object is missing or different, every call fails until it is back.
 type Pinned struct {
@@ -44,10 +28,7 @@ type Pinned struct {
 	Hints string
 
 	inner Bucket
-	pin   atomic.Pointer[pin]
-	// witness, unless nil, is read when pinReads allows no more.
-	witness  atomic.Pointer[Witness]
-	pinReads *rate.Limiter
+	pin   atomic.Pointer[Identity]
 
 	// begun counts the checks, and last is the latest that got an answer.
 	begun atomic.Uint64
@@ -56,15 +37,6 @@ type Pinned struct {
 	turn chan struct{}
 	// running has each check that is in flight, as a [runningCheck], by its number.
 	running sync.Map
-}
-
-type pin struct{ key, content string }
-
-// A Witness is an object that only one server reads often, and that no other store has. All servers share the
-// pinned object, and a store serves one key only so often. A witness can pass a check, but never fails one.
-type Witness struct {
-	Key    string
-	IsOurs func(content []byte) bool
 }
 
 type pinCheck struct {
@@ -83,21 +55,22 @@ var _ Bucket = (*Pinned)(nil)
 
 // NewPinned returns a Bucket that checks nothing until [Pinned.Pin] is called.
 func NewPinned(b Bucket) *Pinned {
-	p := &Pinned{inner: b, turn: make(chan struct{}, 1), pinReads: rate.NewLimiter(rate.Every(pinGap), pinBurst)}
+	p := &Pinned{inner: b, turn: make(chan struct{}, 1)}
 	p.last.Store(new(pinCheck))
 	return p
 }
 
 // Pin names the object, which has just been read.
 func (p *Pinned) Pin(key, content string) {
+	id := NewIdentity(key, content)
 	if driver, ok := As[ConnectionChecker](p.inner); ok {
-		driver.CheckConnections(key, content)
+		driver.CheckConnections(id)
 	}
-	p.pin.Store(&pin{key, content})
+	p.pin.Store(id)
 }
 
-// SetWitness takes most checks off the pinned object.
-func (p *Pinned) SetWitness(w Witness) { p.witness.Store(&w) }
+// SetWitness takes most checks off the pinned object. It follows [Pinned.Pin].
+func (p *Pinned) SetWitness(w Witness) { p.pin.Load().witness.Store(&w) }
 
 // Unwrap is for [As].
 func (p *Pinned) Unwrap() any { return p.inner }
@@ -130,19 +103,19 @@ func (p *Pinned) check(ctx context.Context, opts ...Option) error {
 	if last := p.last.Load(); last.number > before { // It may have ended too soon to cancel this one.
 		return last.err
 	}
-	isOurs, err := p.look(ctx, pin, opts)
-	// A context can end because something else was not found, and a read that is cut off fails with that cause.
-	if err != nil && (!errors.Is(err, ErrNotFound) || ctx.Err() != nil) {
+	this.err = pin.Check(func(key string) ([]byte, error) {
+		content, _, err := p.inner.Get(ctx, key, Absent, opts...)
+		// A context can end because something else was not found, and a read that is cut off fails with that cause.
+		if errors.Is(err, ErrNotFound) && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		return content, err
+	})
+	if this.err != nil && !errors.Is(this.err, ErrOtherStore) {
 		if last := p.last.Load(); last.number > before {
 			return last.err
 		}
-		if errors.Is(err, ErrNotFound) {
-			return context.Cause(ctx) // The caller would take it for the answer about its own key.
-		}
-		return err
-	}
-	if !isOurs {
-		this.err = OtherStore(pin.key)
+		return this.err
 	}
 	for last := p.last.Load(); last.number < this.number && !p.last.CompareAndSwap(last, this); {
 		last = p.last.Load()
@@ -155,21 +128,6 @@ func (p *Pinned) check(ctx context.Context, opts ...Option) error {
 		}
 	}
 	return this.err
-}
-
-// look makes the reads of one check.
-func (p *Pinned) look(ctx context.Context, pin *pin, opts []Option) (isOurs bool, _ error) {
-	if w := p.witness.Load(); w != nil && !p.Astray() && !p.pinReads.Allow() {
-		content, _, err := p.inner.Get(ctx, w.Key, Absent, opts...)
-		if err != nil && !errors.Is(err, ErrNotFound) {
-			return false, err
-		}
-		if err == nil && w.IsOurs(content) {
-			return true, nil
-		}
-	}
-	content, _, err := p.inner.Get(ctx, pin.key, Absent, opts...)
-	return err == nil && string(content) == pin.content, err
 }
 
 // evidence is how well an answer shows which store gave it.

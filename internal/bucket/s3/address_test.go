@@ -72,7 +72,6 @@ func TestNameWithTwoAddressesLeadsToTheOneThatWasChecked(t *testing.T) {
 				driver.transport.TLSClientConfig.RootCAs = x509.NewCertPool()
 				driver.transport.TLSClientConfig.RootCAs.AddCert(ours.Certificate())
 			}
-			driver.transport.checked = driver.newChecked()
 			b := bucket.NewPinned(retry.Wrap(driver))
 			b.Pin("id", "ours")
 
@@ -158,7 +157,7 @@ func TestSlowStoreThatClosesEveryConnectionIsUsed(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer driver.Close()
-	driver.CheckConnections("id", "ours")
+	driver.CheckConnections(bucket.NewIdentity("id", "ours"))
 	for range 2 * maxUsedUp {
 		ctx, cancel := context.WithCancel(t.Context())
 		giveUp.Store(&cancel)

@@ -78,7 +78,7 @@ func Open(ctx context.Context, c Config) (*Driver, error) {
 		return nil, fmt.Errorf("load AWS settings: %w", err)
 	}
 	d := &Driver{location: at, transport: newTransport(settings)}
-	d.transport.checked = d.newChecked()
+	d.transport.check = d.checkConnection
 	d.client = s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.HTTPClient = sender{transport: d.transport}
 		o.Region = cmp.Or(o.Region, defaultRegion)

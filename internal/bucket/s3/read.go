@@ -21,8 +21,8 @@ const (
 var errTooShort = fmt.Errorf("%w: the object is too short", bucket.ErrMismatch)
 
 func (d *Driver) get(ctx context.Context, a *retry.Attempt, key string, known bucket.Version, span string) (*http.Response, error) {
-	pin := d.transport.pin.Load()
-	client := sender{transport: d.transport, attempt: a, isCheck: pin != nil && key == pin.key}
+	id := d.transport.identity.Load()
+	client := sender{transport: d.transport, attempt: a, isCheck: id != nil && key == id.Key}
 	resp, err := d.direct.get(ctx, client, d.prefix+key, known, span)
 	return resp, classify(err)
 }

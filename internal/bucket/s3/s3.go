@@ -40,7 +40,7 @@ var (
 // Close drops idle connections.
 func (d *Driver) Close() {
 	d.transport.CloseIdleConnections()
-	d.transport.checked.CloseIdleConnections()
+	d.transport.checked.closeAll()
 }
 
 func (d *Driver) fullKey(key string) *string { return new(d.prefix + key) }

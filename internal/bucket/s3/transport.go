@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -16,6 +17,7 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"golang.org/x/sys/unix"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/retry"
 )
 
@@ -38,9 +40,10 @@ const (
 type transport struct {
 	*http.Transport
 	// checked has the connections that are known to lead to our store (connection.go).
-	checked *http.Transport
-	// pin is what those must have shown. While it is nil, no request needs one.
-	pin atomic.Pointer[pin]
+	checked pool
+	// identity is what those must have shown to check. While it is nil, no request needs one.
+	identity atomic.Pointer[bucket.Identity]
+	check    func(context.Context, *connection) error
 	// mayCloseUnannounced says that a connection broke just after its check, and none has since given two answers.
 	mayCloseUnannounced atomic.Bool
 	// usedUp counts the connections that their checks have used up in turn, since a request was last answered on a checked one.
@@ -88,6 +91,10 @@ type sender struct {
 
 func (t sender) Do(req *http.Request) (*http.Response, error) {
 	resp, err := t.send(req)
+	return checkedReply(req, resp, err)
+}
+
+func checkedReply(req *http.Request, resp *http.Response, err error) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -101,27 +108,27 @@ func (t sender) Do(req *http.Request) (*http.Response, error) {
 func (t sender) send(req *http.Request) (*http.Response, error) {
 	a := t.attempt
 	if a == nil {
-		return t.roundTrip(req)
+		return t.roundTrip(req, func(httptrace.GotConnInfo) {})
 	}
 	var socket outflow
 	ctx, finish := a.Watch(req.Context(), socket.drained)
 	hasBody, wasIdle := req.Body != nil && req.Body != http.NoBody, false
-	req = req.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+	req = req.WithContext(ctx)
+	if hasBody {
+		req.Body = &watchedBody{req.Body, a.Moved, func() {}}
+	}
+	resp, err := t.roundTrip(req, func(got httptrace.GotConnInfo) {
 		a.Renew() // The check of a new one may have taken as long as a request.
 		wasIdle = got.WasIdle
 		if hasBody {
 			socket.watch(got.Conn)
 		}
-	}}))
-	if hasBody {
-		req.Body = &watchedBody{req.Body, a.Moved, func() {}}
-	}
-	resp, err := t.roundTrip(req)
+	})
 	socket.watch(nil)
 	if err != nil {
 		if wasIdle && a.IsLong() && errors.Is(err, retry.ErrStalled) {
 			// The others may be dead too. A call has too few attempts to use them up, and no ping takes a checked one.
-			t.checked.CloseIdleConnections()
+			t.checked.closeAll()
 		}
 		finish()
 		return nil, err
