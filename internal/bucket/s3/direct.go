@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/encoding/httpbinding"
@@ -21,13 +22,14 @@ import (
 	"kedge.dev/kedge/internal/bucket/retry"
 )
 
-// A direct sends the requests of every push and fetch with the SDK's endpoint and credentials, but not
+// A direct sends the requests of every push and fetch with the SDK's endpoint, credentials and signer, but not
 // through its middleware, which is built anew for each call and costs more than the request itself.
 type direct struct {
 	// baseURL is bucketURL and a slash.
 	bucketURL, baseURL string
+	region             string
 	credentials        aws.CredentialsProvider
-	signer             signer
+	signer             *v4.Signer
 }
 
 func newDirect(ctx context.Context, o s3.Options, name string) (*direct, error) {
@@ -42,7 +44,9 @@ func newDirect(ctx context.Context, o s3.Options, name string) (*direct, error) 
 	bucketURL := strings.TrimSuffix(endpoint.URI.String(), "/")
 	return &direct{
 		bucketURL: bucketURL, baseURL: bucketURL + "/",
-		credentials: o.Credentials, signer: signer{region: o.Region},
+		region: o.Region, credentials: o.Credentials,
+		// S3, unlike other services, signs a path just as it is sent.
+		signer: v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 	}, nil
 }
 
@@ -97,8 +101,7 @@ type listing struct {
 }
 
 func (r *direct) list(ctx context.Context, client s3.HTTPClient, query url.Values) (page listing, _ http.Header, _ error) {
-	query.Set("list-type", "2")
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, r.bucketURL+"?"+canonicalQuery(query), nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, r.bucketURL+"?list-type=2&"+query.Encode(), nil)
 	if err != nil {
 		return page, nil, retry.Final(err)
 	}
@@ -116,11 +119,15 @@ func (r *direct) list(ctx context.Context, client s3.HTTPClient, query url.Value
 }
 
 func (r *direct) send(client s3.HTTPClient, req *http.Request, bodySHA256 string) (*http.Response, error) {
-	credentials, err := r.credentials.Retrieve(req.Context())
+	ctx := req.Context()
+	req.Header.Set("X-Amz-Content-Sha256", bodySHA256)
+	credentials, err := r.credentials.Retrieve(ctx)
 	if err != nil {
 		return nil, err
 	}
-	r.signer.sign(req, credentials, bodySHA256, time.Now())
+	if err := r.signer.SignHTTP(ctx, credentials, req, bodySHA256, "s3", r.region, time.Now()); err != nil {
+		return nil, err
+	}
 	resp, err := client.Do(req)
 	if err != nil {
 		return nil, err

@@ -68,8 +68,8 @@ func TestWhereCredentialsComeFrom(t *testing.T) {
 		if !isMachineRole(d.direct.credentials) {
 			got, err = d.direct.credentials.Retrieve(t.Context())
 		}
-		if got.AccessKeyID != c.want || d.direct.signer.region != c.region {
-			t.Errorf("%+v: got %q in %q, %v", c, got.AccessKeyID, d.direct.signer.region, err)
+		if got.AccessKeyID != c.want || d.direct.region != c.region {
+			t.Errorf("%+v: got %q in %q, %v", c, got.AccessKeyID, d.direct.region, err)
 		}
 	}
 }
