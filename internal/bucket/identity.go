@@ -9,8 +9,13 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A server that has a [Witness] reads the shared object once in sharedReadGap, whatever its load. So 400 read it 200 times a second.
-const sharedReadGap = 2 * time.Second
+// A server that has a [Witness] reads the shared object once in sharedReadGap, whatever its load. It can save up
+// its part of fleetBurst, or serverBurst if that is less. So up to 400 servers read it at most 500 times in any second.
+const (
+	sharedReadGap = 2 * time.Second
+	serverBurst   = 8
+	fleetBurst    = 250
+)
 
 // ErrOtherStore is an [ErrUnavailable] of a server whose bucket is no longer the one that it started on.
 var ErrOtherStore = fmt.Errorf("%w: the bucket's address now leads to another store, or to one that was emptied", ErrUnavailable)
@@ -31,11 +36,13 @@ type Identity struct {
 type Witness struct {
 	Key    string
 	IsOurs func(content []byte) bool
+	// Servers, unless nil, returns how many share the identity.
+	Servers func() int
 }
 
 // NewIdentity returns that of the store in which a key has some content.
 func NewIdentity(key, content string) *Identity {
-	return &Identity{Key: key, Content: content, sharedReads: rate.NewLimiter(rate.Every(sharedReadGap), 1)}
+	return &Identity{Key: key, Content: content, sharedReads: rate.NewLimiter(rate.Every(sharedReadGap), serverBurst)}
 }
 
 // Check fails with [ErrOtherStore] unless get reads from our store, or else with get's error.
@@ -51,14 +58,21 @@ func (id *Identity) Check(get func(key string) ([]byte, error)) error {
 		}
 		return nil
 	}
-	if w := id.witness.Load(); w != nil && !id.doubted.Load() && !id.sharedReads.Allow() {
+	if w := id.witness.Load(); w != nil && !id.doubted.Load() && !id.mayReadShared(w) {
 		if err := has(*w); !errors.Is(err, ErrOtherStore) {
 			return err
 		}
 	}
-	err := has(Witness{id.Key, func(content []byte) bool { return string(content) == id.Content }})
+	err := has(Witness{Key: id.Key, IsOurs: func(content []byte) bool { return string(content) == id.Content }})
 	if err == nil {
 		id.doubted.Store(false)
 	}
 	return err
+}
+
+func (id *Identity) mayReadShared(w *Witness) bool {
+	if w.Servers != nil && id.sharedReads.Tokens() >= 1 {
+		id.sharedReads.SetBurst(min(serverBurst, max(1, fleetBurst/max(1, w.Servers()))))
+	}
+	return id.sharedReads.Allow()
 }

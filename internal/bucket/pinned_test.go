@@ -128,6 +128,33 @@ func TestWitnessTakesTheChecksButFailsNone(t *testing.T) {
 	})
 }
 
+func TestFleetThatWakesAtOnceSparesTheID(t *testing.T) {
+	for _, servers := range []int{4, 31, 125, 400} {
+		synctest.Test(t, func(t *testing.T) {
+			store, reads := buckettest.NewMemory(), 0
+			put(t, store, "id", []byte("ours"))
+			put(t, store, "own", nil)
+			store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+				if call.Key == "id" {
+					reads++
+				}
+				return apply()
+			})
+			for range servers {
+				b := bucket.NewPinned(store)
+				b.Pin("id", "ours")
+				b.SetWitness(bucket.Witness{Key: "own", IsOurs: func([]byte) bool { return true }, Servers: func() int { return servers }})
+				for range 10 {
+					wantError(t, bucket.Look(t.Context(), b, "missing"), bucket.ErrNotFound)
+				}
+			}
+			if reads < servers || reads > 400 {
+				t.Errorf("%d servers read the id %d times, want each to, and 400 at most", servers, reads)
+			}
+		})
+	}
+}
+
 func TestCheckThatHangsHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := buckettest.NewMemory()

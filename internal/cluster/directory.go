@@ -130,7 +130,8 @@ func (d *directory) readEntry(ctx context.Context, key string) (e entry, version
 // Witness returns this server's entry, whose password was written to no other bucket.
 func (c *Cluster) Witness() bucket.Witness {
 	d := c.directory
-	return bucket.Witness{Key: d.ownKey, IsOurs: func(content []byte) bool {
+	servers := func() int { return len(c.Rank("")) }
+	return bucket.Witness{Key: d.ownKey, Servers: servers, IsOurs: func(content []byte) bool {
 		return bytes.Contains(content, []byte(d.password.Load().text))
 	}}
 }
