@@ -7,18 +7,15 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"time"
 
 	"kedge.dev/kedge/internal/admin"
-	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 type importCommand struct {
-	Repo       repoName `arg:"" help:"OWNER/NAME. It is created if need be."`
-	From       string   `arg:"" help:"The path or URL of a Git repository."`
-	SliceBytes byteSize `default:"256MiB" placeholder:"SIZE" help:"About how much to send in one push, and so the most that an interruption wastes."`
+	Repo repoName `arg:"" help:"OWNER/NAME. It is created if need be."`
+	From string   `arg:"" help:"The path or URL of a Git repository."`
 	// Force lets an import go on over refs that have other values here. The gain was not measured. It is off because
 	// it overwrites what was pushed here. Turn it on when the source is right and Kedge's refs are not. No journal
 	// entry covers it.
@@ -26,19 +23,21 @@ type importCommand struct {
 	// Replace puts a backup back as one change. The gain was not measured. It is off because it undoes every push
 	// since the backup, and may pause pushes. Turn it on only to restore. See journal/bugs/fixed/late-restore.md.
 	Replace bool `xor:"how" help:"Restore a backup onto a repository that exists: give it exactly the source's refs, all at once, and delete the others. Needs an administrator's token."`
-	// Follow keeps a copy up to date while the source is still in use. The gain was not measured. It is off because
-	// the command then never ends. Turn it on during a move to Kedge. No journal entry covers the choice;
-	// journal/reviews/checked-admin.md tried it.
-	Follow time.Duration `xor:"how" placeholder:"GAP" help:"Keep running, and import again this long after each time, such as 1m."`
+	sendingFlags
+	remoteFlags
+}
+
+// sendingFlags are shared by import and mirror.
+type sendingFlags struct {
+	SliceBytes byteSize `default:"256MiB" placeholder:"SIZE" help:"About how much to send in one push, and so the most that an interruption wastes."`
 	// Admit lets in an old history with objects that the checks refuse. The gain was not measured. It is off because
 	// such objects may harm clients. Turn it on for an object that a refusal names, once you have looked at it. See
 	// journal/decisions/waivers.md.
 	Admit []string `placeholder:"ID|CHECK" help:"Accept this object, or all that fail this check, although they may harm clients. A refusal names both. Needs an administrator's token."`
-	remoteFlags
 }
 
 func (*importCommand) Help() string {
-	return `It copies every ref by ordinary pushes, and sets the default branch. If it is interrupted, run it again: it carries on. A later run takes the fast-forwards of the source, and names the refs that have diverged. LFS objects come along from a path, but not from a URL: it lists those that are left out, and exits with status 3. Examples:
+	return `It copies every ref by ordinary pushes, and sets the default branch. If it is interrupted, run it again: it carries on. A later run takes the fast-forwards of the source, and names the refs that have diverged. LFS objects come along from a path, but not from a URL: it lists those that are left out, and exits with status 3. For a source that is still in use, see kedge mirror. Examples:
 
     kedge import acme/web https://git.example.com/web.git
 
@@ -50,9 +49,11 @@ With --replace the servers stay up, protections apply, and it lists the refs tha
     kedge import --replace acme/web backup.git`
 }
 
-func (c *importCommand) Validate() error {
-	if c.SliceBytes <= 0 || c.Follow < 0 {
-		return errors.New("--slice-bytes and --follow must be positive")
+func (c *importCommand) Validate() error { return c.check() }
+
+func (c *sendingFlags) check() error {
+	if c.SliceBytes <= 0 {
+		return errors.New("--slice-bytes must be positive")
 	}
 	for _, name := range c.Admit {
 		if err := new(git.Admission).Add(name); err != nil {
@@ -64,27 +65,14 @@ func (c *importCommand) Validate() error {
 
 func (c *importCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) error {
-		done, err := c.once(ctx, r, nil)
-		if err != nil || c.Follow == 0 {
-			return cmp.Or(err, shortfall(done))
+		done, err := r.Import(ctx, admin.ImportOptions{
+			Repo: wal.Repo(c.Repo), From: c.From, WorkDir: c.WorkDir, SliceBytes: int64(c.SliceBytes), Force: c.Force, Admit: c.Admit,
+			Replace: c.Replace, Progress: progress, GitOutput: os.Stderr,
+		})
+		if err != nil {
+			return err
 		}
-		// The first run has shown that the arguments are right. From now on, failures may pass.
-		for said := ""; ; {
-			if trouble := cmp.Or(err, shortfall(done)); trouble == nil {
-				said = ""
-			} else if trouble.Error() != said && ctx.Err() == nil {
-				said = trouble.Error()
-				progress(said)
-			}
-			if !clock.Sleep(ctx, c.Follow) {
-				return nil
-			}
-			previous := new(done)
-			if err != nil {
-				previous = nil
-			}
-			done, err = c.once(ctx, r, previous)
-		}
+		return cmp.Or(c.show(done), shortfall(done))
 	})
 }
 
@@ -93,31 +81,28 @@ func shortfall(done admin.Imported) error {
 	if len(done.LFSMissing) == 0 {
 		return done.Divergence()
 	}
-	return errors.Join(done.Divergence(), lfsLeftOut(done.LFSMissing))
+	const advice = "to add them, run git lfs fetch --all in a mirror of the source, and import that folder without --replace"
+	return errors.Join(done.Divergence(), lfsLeftOut{done.LFSMissing, advice})
 }
 
-type lfsLeftOut []string
+type lfsLeftOut struct {
+	oids   []string
+	advice string
+}
 
 // ExitCode is that of an export that is incomplete.
 func (lfsLeftOut) ExitCode() int { return incomplete{}.ExitCode() }
 
-func (oids lfsLeftOut) Error() string {
-	return fmt.Sprintf("the refs have arrived, but not %d of their LFS objects; to add them, run git lfs fetch --all in a mirror of the source, "+
-		"and import that folder without --replace\nleft out: LFS object %s", len(oids), strings.Join(oids, "\nleft out: LFS object "))
+func (l lfsLeftOut) Error() string {
+	return fmt.Sprintf("the refs have arrived, but not %d of their LFS objects; %s\nleft out: LFS object %s",
+		len(l.oids), l.advice, strings.Join(l.oids, "\nleft out: LFS object "))
 }
 
-func (c *importCommand) once(ctx context.Context, r *admin.Remote, previous *admin.Imported) (admin.Imported, error) {
-	done, err := r.Import(ctx, admin.ImportOptions{
-		Repo: wal.Repo(c.Repo), From: c.From, WorkDir: c.WorkDir, SliceBytes: int64(c.SliceBytes), Force: c.Force, Admit: c.Admit,
-		Replace: c.Replace, Following: c.Follow > 0, Previous: previous, Progress: progress, GitOutput: os.Stderr,
-	})
-	switch {
-	case err != nil, c.Follow > 0 && done.Pushes == 0:
-		return done, err
-	case done.Replaced != nil:
-		return done, c.print(done, "%s", describeReplacement(done.Repo, done.Replaced))
+func (c *importCommand) show(done admin.Imported) error {
+	if done.Replaced != nil {
+		return c.print(done, "%s", describeReplacement(done.Repo, done.Replaced))
 	}
-	return done, c.print(done, "Imported %s: %d refs; sent %s in %d pushes, and %d LFS objects",
+	return c.print(done, "Imported %s: %d refs; sent %s in %d pushes, and %d LFS objects",
 		done.Repo, done.Refs-len(done.Diverged), byteSize(done.SentBytes), done.Pushes, done.LFSObjects)
 }
 

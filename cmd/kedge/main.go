@@ -26,6 +26,7 @@ type commands struct {
 	Repo   repoCommand   `cmd:"" help:"Create, change, fork, collect and delete repositories."`
 	Log    logCommand    `cmd:"" help:"Show who changed which ref, and when."`
 	Import importCommand `cmd:"" help:"Bring in a repository of any size."`
+	Mirror mirrorCommand `cmd:"" help:"Keep a repository equal to one on another host, or the other way round."`
 	Export exportCommand `cmd:"" help:"Write a repository out as a plain bare one."`
 	Verify verifyCommand `cmd:"" help:"Check a repository in the bucket, end to end."`
 	Repair repairCommand `cmd:"" help:"Put back files that the bucket has lost or damaged."`

@@ -106,48 +106,32 @@ func (m *importer) checkLFS(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(absent) > 0 && m.Previous == nil {
+	if len(absent) > 0 {
 		// The source may have pointers that no ref reaches.
 		if needed, err = m.source.reachablePointers(ctx, revisions(idsOf(m.wanted), nil)); err != nil {
 			return err
 		}
 		absent = slices.DeleteFunc(absent, func(oid string) bool { return needed[oid] == 0 })
 	}
-	m.done.LFSMissing, m.done.lacking = absent, make(pointers)
-	for _, oid := range absent {
-		m.done.lacking[oid] = needed[oid]
-	}
+	m.done.LFSMissing = absent
 	return nil
 }
 
-// pointers returns at least those that this run is to answer for.
-func (m *importer) pointers(ctx context.Context) (found pointers, err error) {
-	switch {
-	case m.Previous == nil:
-		// It is not kept, since a partial clone gains blobs as it is pushed.
-		if found, err = m.source.allPointers(ctx); err != nil { // The damage may be where no ref reaches.
-			return m.source.reachablePointers(ctx, revisions(idsOf(m.wanted), nil))
-		}
-		return found, nil
-	case m.pointed != nil:
-		return m.pointed, nil
-	case len(m.news) == 0:
-		found = make(pointers)
-	default:
-		found, err = m.source.reachablePointers(ctx, revisions(idsOf(m.news), m.boundary(m.news)))
+// pointers returns at least those that the refs reach. The result is not kept, since a partial clone gains blobs as it is pushed.
+func (m *importer) pointers(ctx context.Context) (pointers, error) {
+	found, err := m.source.allPointers(ctx)
+	if err != nil { // The damage may be where no ref reaches.
+		return m.source.reachablePointers(ctx, revisions(idsOf(m.wanted), nil))
 	}
-	if err != nil {
-		return nil, err
-	}
-	maps.Copy(found, m.Previous.lacking)
-	m.pointed = found
 	return found, nil
 }
 
-func idsOf(refs []git.Ref) []git.ID {
-	ids := make([]git.ID, len(refs))
-	for i, ref := range refs {
-		ids[i] = ref.ID
+// idsOf leaves out deletions.
+func idsOf(refs []git.Ref) (ids []git.ID) {
+	for _, ref := range refs {
+		if !ref.ID.IsZero() {
+			ids = append(ids, ref.ID)
+		}
 	}
 	return ids
 }

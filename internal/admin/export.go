@@ -177,11 +177,11 @@ func (x *exporter) saveLFSObjects(ctx context.Context, save func(ctx context.Con
 }
 
 func (x *exporter) noteLFSObject(oid string, err error, all int) error {
-	switch refusal, refused := errors.AsType[*api.Error](err); {
+	switch {
 	case isNotFound(err), errors.Is(err, bucket.ErrNotFound):
 		x.done.LFSMissing++
 		x.leftOut().LFSMissing = append(x.leftOut().LFSMissing, oid)
-	case errors.Is(err, errDamagedLFS), refused && refusal.Code == api.CodeDamaged:
+	case isDamagedLFS(err):
 		x.leftOut().LFSObjects = append(x.leftOut().LFSObjects, oid)
 	case err != nil:
 		return err

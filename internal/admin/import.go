@@ -51,10 +51,6 @@ type ImportOptions struct {
 	Force bool
 	// Replace gives a repository that exists exactly the source's refs, as one change.
 	Replace bool
-	// Following says that the import will be run again and again. It then keeps its mirror of a URL.
-	Following bool
-	// Previous is the result of the run just before, if that ended. Only what is new, or was left out, then needs checking.
-	Previous *Imported
 	// Admit lists the object ids and the checks to waive.
 	Admit    []string
 	Progress func(string)
@@ -78,8 +74,6 @@ type Imported struct {
 	// Replaced is nil unless the import was to replace.
 	Replaced *Replacement `json:"replaced,omitempty"`
 
-	// lacking has the sizes of LFSMissing.
-	lacking pointers
 	// clashes says that another ref is in the way of one of Diverged.
 	clashes bool
 }
@@ -97,6 +91,9 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 		return Imported{}, err
 	}
 	m := &importer{ImportOptions: o, remote: r.patient(), source: from, wanted: from.refs, done: Imported{Repo: o.Repo}}
+	m.deliver = func(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error {
+		return m.remote.push(ctx, o.Repo, updates, admitOptions(o.Admit), pack)
+	}
 	m.done.Refs = len(m.wanted)
 	if m.done.Refs == 0 {
 		return m.done, errors.New("the source has no refs; to make an empty repository, use kedge repo create")
@@ -110,9 +107,7 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 		from.defaultBranch = ""
 	}
 	if !slices.ContainsFunc(m.wanted, m.isDefaultBranch) {
-		if o.Previous == nil {
-			o.Progress("Warning: the source's HEAD is detached, or its branch has no commit; to choose a default branch, see kedge repo set")
-		}
+		o.Progress("Warning: the source's HEAD is detached, or its branch has no commit; to choose a default branch, see kedge repo set")
 		if err := retry(ctx, o.Progress, func() int { return 0 }, m.weighUnbornHead); err != nil {
 			return m.done, err
 		}
@@ -125,7 +120,7 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	} else {
 		err = retry(ctx, o.Progress, func() int { return m.done.Pushes + m.done.LFSObjects }, m.attempt)
 	}
-	if err == nil && from.mirror && !o.Following {
+	if err == nil && from.mirror {
 		err = os.RemoveAll(string(from.gitDir))
 	}
 	return m.done, err
@@ -137,6 +132,8 @@ type importer struct {
 	source *source
 	wanted []git.Ref
 	done   Imported
+	// deliver makes one push.
+	deliver func(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error
 
 	// target is the repository's refs, and known is those of their values that
 	// the source has too. Pushes leave out the objects that those reach.
@@ -150,9 +147,6 @@ type importer struct {
 	recent []git.ID
 	// left counts the wanted refs that the target lacks.
 	left int
-	// news is the refs that were found missing, and pointed the result of [importer.pointers].
-	news    []git.Ref
-	pointed pointers
 	// begun says that the target had a branch before this run.
 	begun *bool
 }
@@ -194,8 +188,16 @@ func (m *importer) survey(ctx context.Context, force bool) (missing []git.Ref, e
 	if m.target, err = m.remote.listAll(ctx, m.Repo); err != nil {
 		return nil, err
 	}
-	if m.known, err = m.source.existing(ctx, slices.Collect(maps.Values(m.target))); err != nil {
+	if err := m.weighTarget(ctx); err != nil {
 		return nil, err
+	}
+	return m.missing(ctx, force)
+}
+
+// weighTarget finds what the target's refs spare a push, and what an earlier run left among them.
+func (m *importer) weighTarget(ctx context.Context) (err error) {
+	if m.known, err = m.source.existing(ctx, slices.Collect(maps.Values(m.target))); err != nil {
+		return err
 	}
 	m.chooseSliceRef()
 	m.parts = nil
@@ -204,7 +206,7 @@ func (m *importer) survey(ctx context.Context, force bool) (missing []git.Ref, e
 			m.parts = append(m.parts, id)
 		}
 	}
-	return m.missing(ctx, force)
+	return nil
 }
 
 // chooseSliceRef gives the same name each time, so that an import can resume. Any writer may have made a ref that is in its way.
@@ -238,7 +240,7 @@ func (m *importer) attempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.left, m.news = len(missing), slices.Clone(missing)
+	m.left = len(missing)
 	if len(m.target) > 0 && m.left > 0 {
 		m.Progress(fmt.Sprintf("Carrying on: %d of %d refs are left", m.left, len(m.wanted)))
 	}
@@ -246,7 +248,7 @@ func (m *importer) attempt(ctx context.Context) error {
 		m.begun = new(slices.ContainsFunc(slices.Collect(maps.Keys(m.target)), isBranch))
 	}
 	// Otherwise the first branch to arrive would be the default one until the end, or for good if that never comes.
-	if !*m.begun && m.Previous == nil && m.source.defaultBranch != "" && !slices.ContainsFunc(m.wanted, m.isDefaultBranch) {
+	if !*m.begun && m.source.defaultBranch != "" && !slices.ContainsFunc(m.wanted, m.isDefaultBranch) {
 		if err := m.remote.reserveDefaultBranch(ctx, m.Repo, m.source.defaultBranch); err != nil {
 			return err
 		}
@@ -255,17 +257,8 @@ func (m *importer) attempt(ctx context.Context) error {
 	if err := m.sendLFSObjects(ctx); err != nil {
 		return err
 	}
-	// The default branch goes first. Most other refs then add little to it.
-	if i := slices.IndexFunc(missing, m.isDefaultBranch); i >= 0 {
-		if err := m.sendRef(ctx, missing[i]); err != nil {
-			return err
-		}
-		missing = slices.Delete(missing, i, i+1)
-	}
-	for batch := range slices.Chunk(missing, batchRefs) {
-		if err := m.sendRefs(ctx, batch); err != nil {
-			return err
-		}
+	if err := m.sendAll(ctx, missing); err != nil {
+		return err
 	}
 	if err := m.deleteOwnRefs(ctx); err != nil {
 		return err
@@ -282,12 +275,27 @@ func (m *importer) attempt(ctx context.Context) error {
 		return err
 	}
 	leftOut := m.target[m.source.defaultBranch].IsZero() && slices.Contains(m.done.Diverged, m.source.defaultBranch)
-	// A follower must not undo an administrator's choice.
-	if m.source.defaultBranch == "" || leftOut || (m.Following && *m.begun) {
+	if m.source.defaultBranch == "" || leftOut {
 		return nil
 	}
 	m.done.DefaultBranch = m.source.defaultBranch
 	return m.remote.setDefaultBranch(ctx, m.Repo, m.source.defaultBranch)
+}
+
+// sendAll sends a default branch that is new first. Most other refs then add little to it. A ref with no value is deleted.
+func (m *importer) sendAll(ctx context.Context, missing []git.Ref) error {
+	if i := slices.IndexFunc(missing, m.isDefaultBranch); i >= 0 && m.target[missing[i].Name].IsZero() {
+		if err := m.sendRef(ctx, missing[i]); err != nil {
+			return err
+		}
+		missing = slices.Delete(missing, i, i+1)
+	}
+	for batch := range slices.Chunk(missing, batchRefs) {
+		if err := m.sendRefs(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // boundary returns known objects at which Git may stop when it looks for what some refs add. Git reads each of
@@ -391,8 +399,8 @@ func (m *importer) pushWanted(ctx context.Context, c contents, refs ...git.Ref) 
 	return nil
 }
 
-func (m *importer) pushOptions() (options []string) {
-	for names := range slices.Chunk(m.Admit, namesPerOption) {
+func admitOptions(admit []string) (options []string) {
+	for names := range slices.Chunk(admit, namesPerOption) {
 		options = append(options, push.AdmitOption+strings.Join(names, ","))
 	}
 	return options
@@ -431,14 +439,14 @@ func (m *importer) push(ctx context.Context, c contents, refs ...git.Ref) error 
 		updates[i] = wal.Update{Name: ref.Name, Old: m.target[ref.Name], New: ref.ID}
 	}
 	err = pushPatiently(ctx, func() error {
-		return m.remote.push(ctx, m.Repo, updates, m.pushOptions(), io.NewSectionReader(pack, 0, size))
+		return m.deliver(ctx, updates, io.NewSectionReader(pack, 0, size))
 	})
 	if err != nil {
 		return err
 	}
 	m.done.Pushes, m.done.SentBytes = m.done.Pushes+1, m.done.SentBytes+size
 	for _, ref := range refs {
-		m.target[ref.Name] = ref.ID
+		m.setTarget(ref.Name, ref.ID)
 	}
 	for _, id := range c.tips {
 		m.known[id] = true
@@ -446,4 +454,11 @@ func (m *importer) push(ctx context.Context, c contents, refs ...git.Ref) error 
 	m.recent = append(m.recent, c.tips...)
 	m.recent = m.recent[max(0, len(m.recent)-recentTips):]
 	return nil
+}
+
+func (m *importer) setTarget(name string, id git.ID) {
+	m.target[name] = id
+	if id.IsZero() {
+		delete(m.target, name)
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -74,7 +73,6 @@ func TestImportFromURL(t *testing.T) {
 	w.fails("git fetch --unshallow", "import", "acme/app", c.Clone(t, "--depth", "1", url).Dir)
 }
 
-// Each version is stored whole, so a few bytes of deltas cost the server too much at once.
 func TestImportFollowsItsSourceAndDropsNoCommit(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
@@ -92,22 +90,12 @@ func TestImportFollowsItsSourceAndDropsNoCommit(t *testing.T) {
 	source.Git("tag", "v1")
 	w.fails("in 1 of its refs, which were left alone: refs/heads/diverges;", "import", "acme/web", source.Dir)
 
-	follower := exec.CommandContext(t.Context(), testcluster.Program(t), "import", "acme/web", source.Dir, "--follow=50ms",
-		"--server", c.Servers[0].URL, "--token", c.Token, "--work-dir", t.TempDir())
-	if err := follower.Start(); err != nil {
-		t.Fatal(err)
-	}
-	defer follower.Wait()
-	defer follower.Process.Kill()
-	for i := range 2 {
-		tip := source.Commit(map[string]string{"b": fmt.Sprint(i)}).String()
-		testcluster.Eventually(t, "the follower has pushed", func() bool { return source.Listed(remote)["refs/heads/main"] == tip })
-	}
 	if got := source.Listed(remote); got["refs/heads/ahead"] != ours || got["refs/heads/diverges"] != ours || got["refs/tags/v1"] == "" {
 		t.Errorf("got %v, want the tag, and %s kept on both branches", got, ours)
 	}
 }
 
+// Each version is stored whole, so a few bytes of deltas cost the server too much at once.
 func TestImportOfManyEditsOfALargeFile(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})

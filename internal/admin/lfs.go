@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
 )
 
 const (
@@ -70,16 +71,13 @@ func (m *importer) sendLFSObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A later round of a follower must look before the pushes make everything known.
-	var needed pointers
-	if storage != "" || m.Previous != nil {
-		if needed, err = m.pointers(ctx); err != nil {
-			return err
-		}
-	}
 	own := filepath.Join(dir, "lfs")
 	if storage == "" {
 		return m.sendLFSFolder(ctx, own, nil)
+	}
+	needed, err := m.pointers(ctx)
+	if err != nil {
+		return err
 	}
 	if !filepath.IsAbs(storage) {
 		storage = filepath.Join(dir, storage)
@@ -219,6 +217,11 @@ func (r *Remote) fetchLFSObject(ctx context.Context, repo wal.Repo, oid, dir str
 }
 
 var errDamagedLFS = errors.New("is damaged in the bucket")
+
+func isDamagedLFS(err error) bool {
+	refusal, refused := errors.AsType[*api.Error](err)
+	return errors.Is(err, errDamagedLFS) || (refused && refusal.Code == api.CodeDamaged)
+}
 
 func saveLFSObject(content io.Reader, oid, dir string) error {
 	path := filepath.Join(dir, "lfs", "objects", oid[:2], oid[2:4], oid)

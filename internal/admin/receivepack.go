@@ -3,6 +3,7 @@ package admin
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha1"
 	"errors"
@@ -66,16 +67,7 @@ func (r *Remote) push(ctx context.Context, repo wal.Repo, updates []wal.Update, 
 		options = append([]string{land.LiteralOption}, options...)
 	}
 	options = append([]string{push.AllowMissingLFSOption}, options...) // The import names them at its end.
-	var commands []byte
-	capabilities := "\x00report-status side-band-64k quiet push-options"
-	for _, u := range updates {
-		commands, capabilities = pktline.Appendf(commands, "%s %s %s%s", u.Old, u.New, u.Name, capabilities), ""
-	}
-	commands = append(commands, pktline.Flush...)
-	for _, option := range options {
-		commands = pktline.Appendf(commands, "%s", option)
-	}
-	body := io.MultiReader(bytes.NewReader(append(commands, pktline.Flush...)), objects)
+	body := io.MultiReader(bytes.NewReader(pushCommands(updates, options)), objects)
 	header := http.Header{"Content-Type": {"application/x-git-receive-pack-request"}}
 	// With the present position in its URL, the push cannot apply late.
 	now, err := r.Position(ctx, string(repo))
@@ -87,7 +79,25 @@ func (r *Remote) push(ctx context.Context, repo wal.Repo, updates []wal.Update, 
 		return err
 	}
 	defer answer.Body.Close()
-	return readReport(answer.Body)
+	return readReport(answer.Body, func(string) {})
+}
+
+// pushCommands returns the part of a push that comes before its pack.
+func pushCommands(updates []wal.Update, options []string) (commands []byte) {
+	capabilities := "\x00report-status side-band-64k quiet"
+	if len(options) > 0 {
+		capabilities += " push-options"
+	}
+	for _, u := range updates {
+		commands, capabilities = pktline.Appendf(commands, "%s %s %s%s", u.Old, u.New, u.Name, capabilities), ""
+	}
+	if len(options) > 0 {
+		commands = append(commands, pktline.Flush...)
+	}
+	for _, option := range options {
+		commands = pktline.Appendf(commands, "%s", option)
+	}
+	return append(commands, pktline.Flush...)
 }
 
 // emptyPack goes with a push whose objects are all stored already.
@@ -97,7 +107,8 @@ func emptyPack() io.Reader {
 	return bytes.NewReader(append(header, sum[:]...))
 }
 
-func readReport(body io.Reader) error {
+// readReport returns the first refusal. Another host may have accepted other refs all the same.
+func readReport(body io.Reader, accepted func(name string)) error {
 	var report bytes.Buffer
 	for packets := pktline.NewReader(bufio.NewReader(body)); ; {
 		kind, data, err := packets.Next()
@@ -105,7 +116,7 @@ func readReport(body io.Reader) error {
 		case err != nil:
 			return fmt.Errorf("%w: read the answer to a push: %w", errInterrupted, err)
 		case kind == pktline.KindFlush:
-			return checkReport(&report)
+			return checkReport(&report, accepted)
 		case len(data) == 0:
 		case pktline.Band(data[0]) == pktline.BandData:
 			report.Write(data[1:])
@@ -115,7 +126,7 @@ func readReport(body io.Reader) error {
 	}
 }
 
-func checkReport(report io.Reader) error {
+func checkReport(report io.Reader, accepted func(name string)) (refusal error) {
 	for lines := pktline.NewReader(report); ; {
 		kind, line, err := lines.Line()
 		verb, detail, _ := strings.Cut(string(line), " ")
@@ -123,11 +134,13 @@ func checkReport(report io.Reader) error {
 		case err != nil:
 			return fmt.Errorf("%w: read the report of a push: %w", errInterrupted, err)
 		case kind == pktline.KindFlush:
-			return nil
+			return refusal
+		case verb == "ok":
+			accepted(detail)
 		case verb == "unpack" && detail != "ok":
 			return fmt.Errorf("%w: %s", errRefused, detail)
 		case verb == "ng" && !strings.HasSuffix(detail, " atomic push failed"):
-			return fmt.Errorf("%w: %s", errRefused, strings.Replace(detail, " ", ": ", 1))
+			refusal = cmp.Or(refusal, fmt.Errorf("%w: %s", errRefused, strings.Replace(detail, " ", ": ", 1)))
 		}
 	}
 }

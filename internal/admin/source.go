@@ -114,28 +114,31 @@ func fetchSource(ctx context.Context, o ImportOptions) (*source, error) {
 	return s, err
 }
 
-// list returns the names of a URL's refs, and its HEAD, which has a name only if the URL says which.
-func (s *source) list(ctx context.Context, url string) (names map[string]bool, head git.Ref, err error) {
-	names = make(map[string]bool)
-	err = s.lines(ctx, nil, func(line string) (err error) {
+// list returns a URL's refs, and its HEAD, which has a name only if the URL says which.
+// It uses protocol v0, whose list a Kedge never shortens.
+func (d gitDir) list(ctx context.Context, url string) (refs map[string]git.ID, head git.Ref, err error) {
+	refs = make(map[string]git.ID)
+	err = d.lines(ctx, nil, func(line string) error {
 		value, name, _ := strings.Cut(line, "\t")
+		id, err := git.ParseID(value)
 		switch target, symbolic := strings.CutPrefix(value, "ref: "); {
 		case name == "HEAD" && symbolic:
 			head.Name = target
+		case symbolic:
+		case err != nil:
+			return errors.New("only SHA-1 repositories can be imported")
 		case name == "HEAD":
-			if head.ID, err = git.ParseID(value); err != nil {
-				return errors.New("only SHA-1 repositories can be imported")
-			}
+			head.ID = id
 		case strings.HasPrefix(name, "refs/") && !strings.HasSuffix(name, "^{}"):
-			names[name] = true
+			refs[name] = id
 		}
 		return nil
-	}, "ls-remote", "--symref", "--", url)
-	return names, head, err
+	}, "-c", "protocol.version=0", "ls-remote", "--symref", "--", url)
+	return refs, head, err
 }
 
 // checkFetched fails if the mirror lacks a ref that the URL offered before the fetch, and still does.
-func (s *source) checkFetched(ctx context.Context, url string, offered map[string]bool) error {
+func (s *source) checkFetched(ctx context.Context, url string, offered map[string]git.ID) error {
 	for _, ref := range s.refs {
 		delete(offered, ref.Name)
 	}
@@ -145,7 +148,7 @@ func (s *source) checkFetched(ctx context.Context, url string, offered map[strin
 	still, _, err := s.list(ctx, url)
 	var absent []git.Ref
 	for name := range offered {
-		if still[name] {
+		if !still[name].IsZero() {
 			absent = append(absent, git.Ref{Name: name})
 		}
 	}
@@ -203,6 +206,9 @@ func (s *source) readRefs(ctx context.Context) error {
 // existing returns those of the ids that the source has.
 func (s *source) existing(ctx context.Context, ids []git.ID) (map[git.ID]bool, error) {
 	found := make(map[git.ID]bool)
+	if len(ids) == 0 {
+		return found, nil
+	}
 	err := s.lines(ctx, revisions(ids, nil), func(line string) error {
 		if id, err := git.ParseID([]byte(line)); err == nil { // Other lines end in "missing".
 			found[id] = true

@@ -292,31 +292,6 @@ func TestImportBringsOrNamesEveryLFSObject(t *testing.T) {
 	w.incomplete(oidOf("icon"), "import", "acme/art", source.Dir, "--replace")
 }
 
-func TestFollowerNamesAnLFSObjectUntilItHasCome(t *testing.T) {
-	c, w, source := oneCommit(t)
-	source.Git("config", "lfs.storage", "elsewhere")
-	remote := admin.Remote{}
-	remote.Server, remote.Token = c.Servers[0].URL, c.Token
-	o := admin.ImportOptions{Repo: "acme/art", From: source.Dir, WorkDir: t.TempDir(), SliceBytes: 1 << 20, Following: true, Progress: func(string) {}}
-	round := func(want string) {
-		t.Helper()
-		done, err := remote.Import(t.Context(), o)
-		if err != nil || strings.Join(done.LFSMissing, " ") != want {
-			t.Fatalf("got %+v, %v; want %q to be missing", done, err, want)
-		}
-		o.Previous = &done
-	}
-	round("")
-	source.Commit(map[string]string{"logo": lfsPointer("logo")})
-	round(oidOf("logo"))
-	round(oidOf("logo"))
-	write(t, lfsFile(filepath.Join(source.Dir, ".git", "elsewhere"), "logo"), "logo")
-	round("")
-	if !w.hasLFS("acme/art", "logo") {
-		t.Error("the object has not come")
-	}
-}
-
 func TestRestoreFindsTheBackupsLFSObjectsWhereverTheUserKeepsTheirOwn(t *testing.T) {
 	c, w, source := oneCommit(t)
 	source.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})

@@ -127,6 +127,7 @@ var Cases = []Case{
 	{Name: "lfs-export", Before: newLFS + "git push -q origin main", Run: "kedge export $new out"},
 
 	{Name: "export", Run: "kedge export $repo out", Peer: "git clone -q --mirror $url .", Once: true},
+	{Name: "mirror", Run: "kedge mirror $new $source", Once: true},
 	{Name: "verify", Run: "kedge verify $repo", Peer: stock + "fsck --no-progress", Covers: []string{"POST /api/v1/repos/{owner}/{name}/verify"}, Once: true},
 	{Name: "repair", Run: "env -u KEDGE_SERVER -u KEDGE_TOKEN kedge repair $repo --bucket $bucket --from .", Once: true},
 	{

@@ -141,7 +141,10 @@ func (s *State) appendPack(p *Pack) {
 // check finds the first update that cannot be made, if there is one.
 func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 	refuse := func(i int, code Code) (Verdict, error) { return Verdict{Code: code, Update: uint32(i)}, nil }
-	guard := s.Settings.guardOfPush(e.Actor, p.Rights)
+	guard, allowed := p.guard(s.Settings, e.Actor)
+	if !allowed {
+		return refuse(0, Mirrored)
+	}
 	deleted := s.deletions.after(e.Since, p.Updates)
 	for i, u := range p.Updates {
 		current, _, err := s.Refs.Get(u.Name)

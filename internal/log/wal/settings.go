@@ -52,6 +52,8 @@ type Settings struct {
 	// uploads without a word. Turn it on if clients keep the objects on another server, and no .lfsconfig says so. See
 	// journal/bugs/fixed/lfs-after-set-url.md.
 	ExternalLFS bool `cbor:"110,keyasint,omitempty"`
+	// Mirror is set by kedge mirror. See journal/decisions/mirror.md.
+	Mirror *Mirror `cbor:"170,keyasint,omitempty"`
 }
 
 // A Protection restricts updates to some refs.
@@ -109,6 +111,9 @@ func (s Settings) For(actor string) Settings {
 func (s Settings) Permit(u Update, actor string) Code { return s.permit(u, actor, false) }
 
 func (s Settings) permit(u Update, actor string, landing bool) Code {
+	if s.Mirror.reserves(u.Name) {
+		return Mirrored
+	}
 	for _, p := range s.Protections {
 		switch {
 		case !Matches(p.Pattern, u.Name):

@@ -65,6 +65,8 @@ const (
 	ProtectedFromShadow
 	// TooOld: the log may have refused the [Request], and forgotten that.
 	TooOld
+	// Mirrored: the ref belongs to another host. See [Mirror].
+	Mirrored
 )
 
 var codeText = map[Code]string{
@@ -88,6 +90,7 @@ var codeText = map[Code]string{
 	ProtectedFromPush:   "protected ref: it takes landings only, so push to refs/for/BRANCH",
 	ProtectedFromShadow: "a protected branch or tag may not share its short name with another ref: choose another name, or delete the other ref",
 	TooOld:              "the push began over an hour ago, and the repository has refused too many since to tell its copies; push again, or in parts",
+	Mirrored:            "the ref is mirrored from another host: push it there",
 	Conflict:            "the change conflicts with the branch",
 	Unlandable:          "the change cannot be landed",
 	Withdrawn:           "the server could not get to the change; try again shortly",

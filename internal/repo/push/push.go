@@ -125,7 +125,7 @@ func Try(ctx context.Context, c Target, r Request) (position wal.Position, err e
 		return 0, err
 	}
 	err = c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) error {
-		verdict, err := s.Try(&wal.Push{Updates: r.Updates, Rights: r.Rights}, r.Actor)
+		verdict, err := s.Try(&wal.Push{Updates: r.Updates, Options: r.Options, Rights: r.Rights}, r.Actor)
 		if err == nil && verdict.Code != wal.Accepted {
 			return refusalOf(verdict)
 		}

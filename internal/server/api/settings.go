@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,6 +44,32 @@ type Settings struct {
 	ActiveByDefault bool `json:"active_by_default"`
 	// Pinned is patterns of the refs that the active view always lists.
 	Pinned []string `json:"pinned"`
+	Mirror *Mirror  `json:"mirror,omitempty"`
+}
+
+// A Mirror says which refs belong to another host. See [wal.Mirror].
+type Mirror struct {
+	Of     string   `json:"of,omitempty"`
+	State  string   `json:"state"`
+	Only   []string `json:"only,omitempty"`
+	Except []string `json:"except,omitempty"`
+}
+
+// Check returns the mirror as it is logged, with its patterns in their full form.
+func (m Mirror) Check() (_ *wal.Mirror, err error) {
+	if !slices.Contains([]string{wal.MirrorChecking, wal.MirrorActive, wal.MirrorFinished}, m.State) {
+		return nil, invalid("a mirror's state is checking, active or finished")
+	}
+	patterns := slices.Concat(m.Only, m.Except)
+	if len(patterns) > maxRules {
+		return nil, invalid("a mirror has more than %d patterns", maxRules)
+	}
+	for i, pattern := range patterns {
+		if patterns[i], err = checkPattern(pattern); err != nil {
+			return nil, err
+		}
+	}
+	return &wal.Mirror{Of: m.Of, State: m.State, Only: patterns[:len(m.Only)], Except: patterns[len(m.Only):]}, nil
 }
 
 // An Expiry deletes the branches under a prefix that have had no push for a time.
@@ -79,7 +106,7 @@ func settingsOf(s wal.Settings) Settings {
 	out := Settings{
 		Revision: s.Revision, DefaultBranch: s.DefaultBranch, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush, ExternalLFS: s.ExternalLFS,
 		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes, Protections: []Protection{}, Expiries: []Expiry{},
-		ActiveByDefault: s.ActiveByDefault, Pinned: append([]string{}, s.Pinned...),
+		ActiveByDefault: s.ActiveByDefault, Pinned: append([]string{}, s.Pinned...), Mirror: (*Mirror)(s.Mirror),
 	}
 	for _, e := range s.Expiries {
 		out.Expiries = append(out.Expiries, Expiry(e))
@@ -129,6 +156,11 @@ func (s Settings) check() (out wal.Settings, err error) {
 	}
 	if out.Pinned, err = checkPinned(s.Pinned); err != nil {
 		return out, err
+	}
+	if s.Mirror != nil {
+		if out.Mirror, err = s.Mirror.Check(); err != nil {
+			return out, err
+		}
 	}
 	if s.DefaultBranch != "" {
 		out.DefaultBranch = git.FullRefName(s.DefaultBranch)

@@ -43,7 +43,7 @@ func (m *importer) missing(ctx context.Context, force bool) (refs []git.Ref, err
 		}
 	}
 	// With nothing in common, the name may well be another repository's.
-	if len(m.done.Diverged) > 0 && len(m.known) == 0 && !m.Following && !force {
+	if len(m.done.Diverged) > 0 && len(m.known) == 0 && !force {
 		return nil, m.done.Divergence()
 	}
 	return refs, nil

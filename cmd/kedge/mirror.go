@@ -1,0 +1,161 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api/client"
+)
+
+// journal/decisions/mirror.md has the reasons for these flags.
+type mirrorCommand struct {
+	Repo string `arg:"" help:"OWNER/NAME. To take many from another Kedge, a prefix and a star, such as 'acme/*' or '*'."`
+	URL  string `arg:"" name:"url" help:"The URL or path of the other repository, or the URL of a server of another Kedge."`
+
+	Push       bool          `xor:"finish,other" help:"Copy from Kedge to the other host, where the repository must exist."`
+	Only       []string      `placeholder:"PATTERN" help:"Copy only these refs: a name, or a prefix and a star. One that does not start with refs/ is of branches."`
+	Except     []string      `placeholder:"PATTERN" help:"Leave these refs to the side that is copied to."`
+	Follow     time.Duration `placeholder:"INTERVAL" help:"Keep running, and look for changes this often, such as 1s."`
+	Finish     bool          `xor:"finish" env:"-" help:"Copy a last time, and then let Kedge take pushes to every ref. Stop the pushes to the other host first."`
+	Force      bool          `env:"-" help:"In the first pass, overwrite refs that have work which the source lacks, and delete however many it no longer lists."`
+	OtherToken string        `xor:"other" help:"A token of the other Kedge. Its repositories keep their names, and bring their settings."`
+	sendingFlags
+	remoteFlags
+}
+
+func (*mirrorCommand) Help() string {
+	return `It copies new refs, forced updates, deletions, the default branch and LFS objects, and says how far behind it was. Kedge refuses other pushes to the refs that it copies here, which needs an administrator's token. Refs that it cannot or will not change are named, and a single pass then exits with status 1. Status 3 says that the source lacks LFS objects. Examples:
+
+    kedge mirror acme/web https://git.example.com/web.git --except 'agent/*' --follow 1s
+    kedge mirror acme/web https://git.example.com/web.git --only 'agent/*' --follow 1s --push
+    kedge mirror acme/web https://git.example.com/web.git --except 'agent/*' --finish
+    kedge mirror '*' https://old-kedge.example.com --other-token "$OLD"`
+}
+
+func (c *mirrorCommand) Validate() error {
+	switch many := strings.HasSuffix(c.Repo, "*"); {
+	case c.Follow < 0:
+		return errors.New("--follow must be positive")
+	case c.Follow > 0 && c.Finish:
+		return errors.New("--follow and --finish can't be used together")
+	case many && c.OtherToken == "":
+		return errors.New("only another Kedge can list its repositories: give its URL and --other-token")
+	case c.OtherToken != "":
+		if u, err := url.Parse(c.URL); err != nil || u.Host == "" || u.User != nil || strings.HasSuffix(u.Path, ".git") {
+			return errors.New("with --other-token, the URL must be that of a server, such as http://127.0.0.1:7401")
+		}
+	}
+	return c.check()
+}
+
+func (c *mirrorCommand) Run(ctx context.Context) error {
+	return c.with(ctx, func(r *admin.Remote) (err error) {
+		o := admin.MirrorOptions{
+			URL: c.URL, Push: c.Push, Only: c.Only, Except: c.Except,
+			WorkDir: c.WorkDir, SliceBytes: int64(c.SliceBytes), Admit: c.Admit, Progress: progress,
+		}
+		if c.OtherToken != "" {
+			o.Other = &admin.Remote{Client: client.Client{Server: c.URL, Token: c.OtherToken}}
+		}
+		if prefix, many := strings.CutSuffix(c.Repo, "*"); many {
+			return c.runMany(ctx, &admin.Mirrors{Remote: r, Options: o, Prefix: prefix})
+		}
+		if o.Repo, err = wal.ParseRepo(c.Repo); err != nil {
+			return err
+		}
+		m, err := r.Mirror(o)
+		if err != nil {
+			return err
+		}
+		return c.runOne(ctx, m)
+	})
+}
+
+func (c *mirrorCommand) pass(ctx context.Context, m *admin.Mirror, first bool) (admin.Mirrored, error) {
+	if c.Finish {
+		return m.Finish(ctx, c.Force)
+	}
+	return m.Pass(ctx, c.Force && first)
+}
+
+// show prints what a pass did, and returns what it left out.
+func (c *mirrorCommand) show(done admin.Mirrored, first bool) (err error) {
+	if first || done.Updated+done.Deleted+done.LFSObjects > 0 {
+		err = c.print(done, "Mirrored %s: %d refs updated, %d deleted; sent %s and %d LFS objects; lag %.1f s",
+			done.Repo, done.Updated, done.Deleted, byteSize(done.SentBytes), done.LFSObjects, done.LagSeconds)
+	}
+	if err := cmp.Or(err, done.Difference()); err != nil || len(done.LFSMissing) == 0 {
+		return err
+	}
+	return lfsLeftOut{done.LFSMissing, "the source of " + string(done.Repo) + " lacks them"}
+}
+
+// repeat makes one round, or with --follow more. A failure of the first ends it, since the arguments may be wrong.
+func (c *mirrorCommand) repeat(ctx context.Context, round func(first bool) (leftOut, failure error)) error {
+	began := time.Now()
+	leftOut, failure := round(true)
+	if failure != nil || c.Follow == 0 {
+		return cmp.Or(failure, leftOut)
+	}
+	for said := ""; ctx.Err() == nil; {
+		if trouble := cmp.Or(failure, leftOut); trouble == nil {
+			said = ""
+		} else if trouble.Error() != said {
+			said = trouble.Error()
+			progress(said)
+		}
+		if errors.Is(failure, admin.ErrMirrorEnded) || !clock.Sleep(ctx, c.Follow-time.Since(began)) {
+			break
+		}
+		began = time.Now()
+		leftOut, failure = round(false)
+	}
+	return nil
+}
+
+func (c *mirrorCommand) runOne(ctx context.Context, m *admin.Mirror) error {
+	return c.repeat(ctx, func(first bool) (leftOut, failure error) {
+		done, err := c.pass(ctx, m, first)
+		switch {
+		case err == nil:
+			return c.show(done, first), nil
+		case first, errors.Is(err, admin.ErrMirrorEnded):
+			return nil, err
+		}
+		return nil, fmt.Errorf("lag %v: %w", m.Behind().Round(10*time.Second), err)
+	})
+}
+
+func (c *mirrorCommand) runMany(ctx context.Context, all *admin.Mirrors) error {
+	return c.repeat(ctx, func(first bool) (leftOut, failure error) {
+		visited, troubled := 0, 0
+		pass := func(m *admin.Mirror) (admin.Mirrored, error) { return c.pass(ctx, m, first) }
+		failure = all.Each(ctx, pass, func(done admin.Mirrored, err error) {
+			visited++
+			if err == nil {
+				err = c.show(done, first)
+			} else {
+				err = fmt.Errorf("%s: %w", done.Repo, err)
+			}
+			if err != nil && ctx.Err() == nil && !errors.Is(err, admin.ErrMirrorEnded) {
+				troubled++
+				progress(err.Error())
+			}
+		})
+		switch {
+		case first && visited == 0 && c.Follow == 0:
+			leftOut = fmt.Errorf("--other-token can read no repository that matches %s", c.Repo)
+		case troubled > 0:
+			leftOut = fmt.Errorf("%d of %d repositories are not equal to their sources", troubled, visited)
+		}
+		return leftOut, cmp.Or(failure, ctx.Err())
+	})
+}
