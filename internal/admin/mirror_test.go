@@ -303,7 +303,7 @@ func TestMirrorResumesWhereverItIsCutOff(t *testing.T) {
 		}
 		return false
 	})
-	for err := error(os.ErrClosed); err != nil; {
+	for err := os.ErrClosed; err != nil; {
 		before := received.Load()
 		allowed.Store(1)
 		_, err = c.Kedge(append([]string{"mirror", "acme/web", work.Dir, "--slice-bytes=20KB"}, cut.flags...)...)

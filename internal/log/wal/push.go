@@ -140,10 +140,9 @@ func (s *State) appendPack(p *Pack) {
 
 // check finds the first update that cannot be made, if there is one.
 func (p *Push) check(s *State, e *Entry) (Verdict, error) {
-	refuse := func(i int, code Code) (Verdict, error) { return Verdict{Code: code, Update: uint32(i)}, nil }
 	guard, allowed := p.guard(s.Settings, e.Actor)
 	if !allowed {
-		return refuse(0, Mirrored)
+		return refuseUpdate(0, Mirrored)
 	}
 	deleted := s.deletions.after(e.Since, p.Updates)
 	for i, u := range p.Updates {
@@ -152,24 +151,31 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 			return Verdict{}, err
 		}
 		if current.ID != u.Old {
-			return refuse(i, Moved)
+			return refuseUpdate(i, Moved)
 		}
 		if s.latestChange(u.Name, current, deleted) > e.Since {
-			return refuse(i, Stale)
+			return refuseUpdate(i, Stale)
 		}
 		// The guard asks this again below. The first fault of the first update is the verdict.
 		if code := guard.settings.Permit(u, e.Actor); code != Accepted {
-			return refuse(i, code)
+			return refuseUpdate(i, code)
 		}
 		if s.deletesDefaultBranch(u) && p.Rights < MayChangeDefault {
-			return refuse(i, DeletesDefault)
+			return refuseUpdate(i, DeletesDefault)
 		}
 		if u.ForwardOnly && u.needsForce() {
-			return refuse(i, NotForward)
+			return refuseUpdate(i, NotForward)
 		}
 	}
-	// Names are checked against the refs as the push would leave them, so one
-	// push can replace x with x/y.
+	return p.checkNames(s, e, guard)
+}
+
+func refuseUpdate(i int, code Code) (Verdict, error) {
+	return Verdict{Code: code, Update: uint32(i)}, nil
+}
+
+// checkNames looks at the refs as the push would leave them, so one push can replace x with x/y.
+func (p *Push) checkNames(s *State, e *Entry, guard Guard) (Verdict, error) {
 	after, cleared := s.Refs, ""
 	creates := func(u Update) bool { return u.Old.IsZero() && !u.New.IsZero() }
 	if len(p.Updates) > 1 && slices.ContainsFunc(p.Updates, creates) {
@@ -182,7 +188,7 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 		if code, err := guard.Judge(u, s.Refs, after); err != nil {
 			return Verdict{}, err
 		} else if code != Accepted {
-			return refuse(i, code)
+			return refuseUpdate(i, code)
 		}
 		if !creates(u) {
 			continue
@@ -192,7 +198,7 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 			return Verdict{}, err
 		}
 		if other != "" {
-			return refuse(i, Clash)
+			return refuseUpdate(i, Clash)
 		}
 		cleared = u.Name
 	}
