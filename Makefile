@@ -1,6 +1,6 @@
 # The everyday commands. Go and Git are all that they need.
 
-.PHONY: help build dev test short lint sim torture bench release ci clean
+.PHONY: help build dev test long short lint sim torture bench release ci clean
 
 help: ## List the commands.
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "  make %-8s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -11,8 +11,11 @@ build: ## Build bin/kedge and bin/kedge-lab.
 dev: build ## Run a store and three servers on this machine.
 	bin/kedge dev
 
-test: ## Run every test.
+test: ## Run all but the longest tests.
 	go test -timeout 40m ./...
+
+long: ## Run every test.
+	KEDGE_TEST_LONG=true go test -timeout 40m ./...
 
 short: ## Run the tests that start no cluster.
 	go test -short ./...

@@ -189,6 +189,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Histories for the benchmark: real ones, and generated ones of real shape](decisions/real-histories.md)
 1. [A simulation of the servers, and what it found](decisions/simulation.md)
 
+#### Other
+
+1. [A mirror whose ownership is in the log](decisions/mirror.md)
+
 ## Measurements
 
 #### The log
@@ -672,6 +676,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A newcomer fought the committer of a crowd whenever one swap was late](bugs/fixed/newcomer-fights-a-late-committer.md)
 1. [The race detector crashed in a test with a fake clock](bugs/fixed/race-detector-crashes-in-a-bubble.md)
 1. [Two planted bugs were caught only by luck](bugs/fixed/rare-planted-bugs.md)
+1. [A release did not name its commit](bugs/fixed/release-has-no-commit.md)
 1. [A test said that a server did not follow again, though it did](bugs/fixed/rest-test-miscounts.md)
 1. [A test of revocations restored the bucket while a server was reading it](bugs/fixed/revocation-test-raced-its-restore.md)
 1. [The fault check gave a drain ten minutes, and killed it after 45 s](bugs/fixed/rig-outwaits-no-drain.md)

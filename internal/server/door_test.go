@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/gotool"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -476,6 +477,7 @@ var plantedAtTheDoor = []struct {
 }
 
 func TestDoorFindsPlantedFaults(t *testing.T) {
+	long.Test(t)
 	if testing.Short() {
 		t.Skip("builds the server once for each fault")
 	}

@@ -19,6 +19,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/gotool"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/server"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/lab/target"
@@ -122,6 +123,7 @@ var meantToFail = map[string]string{
 
 // Each request is sent once, whole, and only the start of its answer is read.
 func TestEveryAttackReachesItsWork(t *testing.T) {
+	long.Test(t)
 	s, err := newStage(t.Context(), start(t))
 	must(t, err)
 	for _, original := range attacks {
@@ -284,6 +286,7 @@ func TestEachTargetIsJudged(t *testing.T) {
 // This makes every attack for a second, and judges all but latency. An agent makes
 // those that write to the innocent's own repository.
 func TestTheServerWithstandsEveryAttack(t *testing.T) {
+	long.Test(t)
 	tenant := start(t)
 	tenant.As = []string{"tenant"}
 	agent := tenant
@@ -305,6 +308,7 @@ func TestTheServerWithstandsEveryAttack(t *testing.T) {
 // Some reservation will always be wrong. Here the change feed's are a hundred times too small, so
 // only the watch on the real heap stands between its readers and ten gigabytes.
 func TestTheServerSurvivesAWrongReservation(t *testing.T) {
+	long.Test(t)
 	testcluster.Program(t) // It skips a short run, and notes the source for Go's cache of results.
 	dir := t.TempDir()
 	overlay, err := gotool.Overlay(dir, "planted",

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/dev/standin/control"
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -57,6 +58,7 @@ func printed(result *report.Result) string {
 }
 
 func TestFieldRunGetsRightAnswers(t *testing.T) {
+	long.Test(t)
 	subject := startField(t)
 	for name, realGit := range map[string]bool{"generator": false, "git": true} {
 		t.Run(name, func(t *testing.T) {
@@ -83,6 +85,7 @@ func TestFieldRunGetsRightAnswers(t *testing.T) {
 
 // Requests may fail during an event, but no answer may be wrong.
 func TestEventsHappen(t *testing.T) {
+	long.Test(t)
 	for _, kind := range []EventKind{Restart, Wipe, Repack, FullLink} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()

@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/base/long"
 )
 
 var advisedCommand = regexp.MustCompile(`(?:with:|run) git ([\w .=-]+)`)
@@ -20,6 +22,7 @@ func advice(t *testing.T, said string) []string {
 
 // Where Git's deltas come from decides which of its settings stop them.
 func TestAdviceForAPackThatExpandsTooFarWorks(t *testing.T) {
+	long.Test(t)
 	c := start(t, config{})
 	large := noise(33 << 20)
 	ann := seed(t, c, c.Servers[0].Remote("acme/loose"), files{"large": large})

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -29,6 +30,7 @@ func collect(c *testcluster.Cluster, s *testcluster.Server) (done bool, report s
 // The collector's process is killed with one of its writes in flight, which then
 // lands. Meanwhile stock Git revives the branch that was being collected.
 func TestCollectorIsKilledWhileItsGarbageIsRevived(t *testing.T) {
+	long.Test(t)
 	for name, write := range map[string]string{
 		"folding":       "ops=put,key=.pack",
 		"checkpointing": "ops=put,key=.memory",

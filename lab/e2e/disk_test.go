@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/lab/wire"
 )
@@ -190,6 +191,7 @@ func TestFullCache(t *testing.T) {
 }
 
 func TestIdleReplicaLeavesNothing(t *testing.T) {
+	long.Test(t)
 	c := start(t, config{Servers: 2, Flags: []string{"--idle-after=2s"}})
 	ann := seedOnDisk(t, c, "acme/web")
 	pushThroughEach(t, c, ann, "acme/web", 1<<20)
@@ -251,6 +253,7 @@ func TestDamagedSnapshotPackAndFilters(t *testing.T) {
 }
 
 func TestDamagedCommitGraph(t *testing.T) {
+	long.Test(t)
 	c := start(t, config{})
 	ann := c.Init(t)
 	ann.Grow(1, 100, 10_000) // Enough for the graph to be kept on disk.

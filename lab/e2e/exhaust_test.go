@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/lab/wire"
 )
@@ -40,6 +41,7 @@ func nestedTrees(depth, folderBytes int) (commit wire.ID, pack []byte) {
 
 // An administrator can admit folders that are deeper than Git allows, so those must be served.
 func TestNestedTreesAreServed(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, nest := range map[string]struct{ depth, folderBytes int }{"large": {36, 8 << 20}, "deep": {4200, 1}} {
 		t.Run(name, func(t *testing.T) {

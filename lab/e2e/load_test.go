@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/lab/wire"
 )
@@ -126,6 +127,7 @@ func TestStalledClonesKeepNoNewOneWaiting(t *testing.T) {
 }
 
 func TestStalledClientsAreDropped(t *testing.T) {
+	long.Test(t)
 	c := start(t, config{})
 	s := c.Servers[0]
 	big := seed(t, c, s.Remote("acme/big"), files{"a": noise(16 << 20)})

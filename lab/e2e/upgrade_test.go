@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/base/gotool"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
@@ -79,6 +80,7 @@ func (l *rollingLoad) restart(server int, program string) {
 }
 
 func TestLoadedClusterRollsToAHigherFormatLevel(t *testing.T) {
+	long.Test(t)
 	c := start(t, config{Servers: 3})
 	present, next := testcluster.Program(t), buildNextRelease(t)
 	const low, high = wal.Format5, wal.NewestFormat + 1

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/target"
 )
 
 func TestLoadChecksEveryAnswer(t *testing.T) {
+	long.Test(t)
 	if testing.Short() {
 		t.Skip("runs a cluster")
 	}

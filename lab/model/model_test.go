@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/base/long"
 )
 
 var sources = []string{"commit.pml", "restores.pml", "pins.pml"}
@@ -48,6 +50,7 @@ func explore(t *testing.T, source string, defines ...string) string {
 }
 
 func TestNoStateBreaksAPromise(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, source := range sources {
 		t.Run(source, func(t *testing.T) {
@@ -62,6 +65,7 @@ func TestNoStateBreaksAPromise(t *testing.T) {
 }
 
 func TestPlantedMistakesAreFound(t *testing.T) {
+	long.Test(t)
 	for _, source := range sources {
 		model, err := os.ReadFile(source)
 		if err != nil {

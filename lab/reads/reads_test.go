@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/lab/gen"
 	"kedge.dev/kedge/lab/reads"
@@ -34,6 +35,7 @@ func quiet(string) {}
 
 // Every kind is read after one way of arriving, and two kinds after the others.
 func TestKedgeAnswersEveryKindOfRead(t *testing.T) {
+	long.Test(t)
 	binary, few := testcluster.Program(t), []string{"full", "behind-1000"}
 	for arrival, kinds := range map[reads.Arrival][]string{
 		reads.Pushed: nil, reads.Imported: few, reads.PushedSingly: few, reads.PushedByGit: few, reads.Committed: few,

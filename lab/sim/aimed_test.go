@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -37,6 +38,7 @@ var alikeBugs = []bug{
 }
 
 func TestSchedulesWithAlikeFiles(t *testing.T) {
+	long.Test(t)
 	const leastSeeds = 8
 	tally := runSchedules(t, firstAlikeSeed+*first, max(leastSeeds, seedCount()/largeBlobEvery))
 	if !t.Failed() && tally["outlasted sweep"] == 0 {

@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
@@ -76,6 +77,7 @@ type node struct {
 
 // inFleet tells a story of a fleet, whose seed is -first. As in a schedule there is one thread, so that runs differ little.
 func inFleet(t *testing.T, servers, directReads int, story func(*fleet)) {
+	long.Test(t)
 	if testing.Short() {
 		t.Skip("a fleet takes up to half a minute")
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/torture/check"
 	"kedge.dev/kedge/lab/torture/record"
 	"kedge.dev/kedge/lab/torture/rig"
@@ -99,6 +100,7 @@ func tryFaults(t *testing.T, seed uint64, assets float64) {
 }
 
 func build(t *testing.T) string {
+	long.Test(t)
 	if testing.Short() {
 		t.Skip("runs a cluster for half a minute")
 	}

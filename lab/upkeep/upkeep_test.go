@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/bench"
 	"kedge.dev/kedge/lab/gen"
 	"kedge.dev/kedge/lab/target"
@@ -42,6 +43,7 @@ func start(t *testing.T) Subject {
 }
 
 func TestEveryMeasureFindsTheSameBytes(t *testing.T) {
+	long.Test(t)
 	s, ctx, dir := start(t), t.Context(), t.TempDir()
 	check := func(what string, bytes, want int64, err error) {
 		t.Helper()

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 // Root returns the folder at the top of the repository.
@@ -20,7 +21,18 @@ func Root() (string, error) {
 }
 
 // Build returns the path of a tool that the go.mod in dir declares.
-func Build(dir, tool string) (string, error) { return run("-C", dir, "tool", "-n", tool) }
+// Packages that are tested side by side take turns, or each would compile all of it.
+func Build(dir, tool string) (string, error) {
+	turn, err := os.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	defer turn.Close()
+	if err := syscall.Flock(int(turn.Fd()), syscall.LOCK_EX); err != nil {
+		return "", err
+	}
+	return run("-C", dir, "tool", "-n", tool)
+}
 
 func run(args ...string) (string, error) {
 	var stderr bytes.Buffer

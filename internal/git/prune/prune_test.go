@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/pack"
@@ -126,6 +127,7 @@ func checkClosed(t *testing.T, files []*pack.File) {
 }
 
 func TestSurvivorsCanReplaceTheirRun(t *testing.T) {
+	long.Test(t)
 	seeds := uint64(400)
 	if testing.Short() {
 		seeds = 50

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/pack"
@@ -72,6 +73,7 @@ func sent(objects ...*object) []byte {
 // Each case is two small pushes, of which the second is rewritten. With no cache, as for objects
 // too large for it, every body that is made again is allocated again.
 func TestSmallPushCannotMakeARewriteLong(t *testing.T) {
+	long.Test(t)
 	const largeBytes, many = 2 << 20, 2000
 	file := newObject(git.TypeBlob, []byte("file"), nil)
 	children := func(parent *object) (objects []*object) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
@@ -21,6 +22,7 @@ import (
 // clock. Who wins a race is left to chance, and about one run in a hundred is over the limit. So three in four
 // of many runs must keep it. Chance alone fails that less than once in 100,000 times.
 func TestSplitServersCommitInAFewWritesOnASlowStore(t *testing.T) {
+	long.Test(t)
 	const servers, runs, maxWrites = 8, 32, 8
 	for _, groups := range []int{servers, 3} {
 		for _, write := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, time.Second} {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -119,6 +120,7 @@ func TestBytesThatOnlyAForkNeedsCountForItsOwnerUntilItLetsGo(t *testing.T) {
 }
 
 func TestSpreadingOverOwnersEscapesNothingAndTheNextDayIsNew(t *testing.T) {
+	long.Test(t)
 	withFleet(t, 2, func(f *fleet) {
 		const limit = 2 * maxTallies
 		f.set("subject:agent", Repositories, limit)

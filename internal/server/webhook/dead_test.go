@@ -6,12 +6,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
 func TestReceiverThatWasDownThroughCollectionsGetsItsEventsOrIsTold(t *testing.T) {
+	long.Test(t)
 	const repo, day = "team/app", 24 * time.Hour
 	for name, c := range map[string]struct {
 		days            int

@@ -12,7 +12,7 @@
   that it lacks are named, with status 3. `--replace` compares at its own position. `--follow` checks what is new, and what was lacking.
 - **Test:** `TestImportRefusesASourceThatItCannotReadWhole`, `TestImportRefusesAFolderOfRefsThatItMayNotRead` (not as root),
   `TestImportOfAPartialCloneNamesItsLFSObjects`, `TestImportCopiesASymbolicBranch`, `TestImportKeepsADefaultBranchThatHasNoCommit`,
-  `TestImportBringsOrNamesEveryLFSObject`, `TestFollowerNamesAnLFSObjectUntilItHasCome` and `TestImportChecksWhatTheServerHas` in
+  `TestImportBringsOrNamesEveryLFSObject`, `TestMirrorNamesAnLFSObjectUntilItHasCome` and `TestImportChecksWhatTheServerHas` in
   `internal/admin`.
 - **Cost:** An import lists the refs once more, and reads the size of each of the source's objects. A source whose HEAD names a branch that
   it lacks may need an administrator's token.
