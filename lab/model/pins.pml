@@ -1,5 +1,5 @@
 /*
- * How internal/repo/fork keeps a parent's files for its forks.
+ * How internal/repo/fork keeps a parent's files for its forks. sweeps.pml has what takes two pins.
  *
  * The parent has two files, one bit each, and one pin. The first fork makes the pin. The second shares it: it begins
  * with what the parent uses, or with what the first fork uses, which is a fork of a fork or an undelete.
@@ -221,6 +221,10 @@ end:
 	:: d_step { uses[0] > 0 -> uses[0] = uses[0] >> 1 }
 	:: d_step { uses[1] > 0 -> uses[1] = uses[1] >> 1 }
 	:: d_step { born[0] && mayTell(putBack); uses[0] = BOTH; promised[0] = false; logged = false }
+	/* The sweep of all repositories deletes the memberships of a pin that is gone. */
+	:: d_step { pin == released && member[0] != absent -> deleting[0] = true }
+	:: d_step { pin == released && member[1] != absent -> deleting[1] = true }
+	:: d_step { pin == released && member[2] != absent -> deleting[2] = true }
 	:: d_step { deleting[0] -> member[0] = absent; deleting[0] = false }
 	:: d_step { deleting[1] -> member[1] = absent; deleting[1] = false }
 	:: d_step { deleting[2] -> member[2] = absent; deleting[2] = false }

@@ -79,7 +79,7 @@ func (p *sweepPlan) spare(claims ...fork.Claim) {
 func (p *sweepPlan) spareForks(ctx context.Context, s *wal.State) error {
 	claims, err := p.Forks.Claims(ctx, s)
 	p.spare(claims...)
-	if err != nil || len(claims) == 0 {
+	if err != nil {
 		return err
 	}
 	return p.Confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
