@@ -31,6 +31,14 @@ func (s *Service) enlist(ctx context.Context, parent wal.Repo, fork *wal.State) 
 	return err
 }
 
+// parseListKey undoes the naming of [Service.enlist]. It reports false for any other key.
+func parseListKey(parent wal.Repo, key string) (wal.Holder, bool) {
+	name, number, _ := strings.Cut(strings.TrimPrefix(key, listPrefix(parent)), generationMark)
+	repo, errRepo := wal.ParseRepo(name)
+	g, err := strconv.ParseUint(number, 10, 64)
+	return wal.Holder{Repo: repo, Generation: wal.Generation(g)}, errRepo == nil && err == nil
+}
+
 // parentsOf returns those of a repository, and of the recoverable ones of its name.
 func parentsOf(s *wal.State) (parents []wal.Repo) {
 	for _, lineage := range jobs.KeptLineages(s) {
@@ -47,10 +55,9 @@ func (s *Service) delist(ctx context.Context, earlier, now *wal.State) error {
 		if slices.Contains(parentsOf(now), parent) {
 			continue
 		}
-		prefix := listPrefix(parent) + string(now.Repo) + generationMark
-		keys, err := bucket.ListAll(ctx, s.Bucket, prefix)
+		keys, err := bucket.ListAll(ctx, s.Bucket, listPrefix(parent)+string(now.Repo)+generationMark)
 		for _, o := range keys {
-			if g, errParse := strconv.ParseUint(strings.TrimPrefix(o.Key, prefix), 10, 64); errParse == nil && wal.Generation(g) < now.Generation {
+			if fork, ok := parseListKey(parent, o.Key); ok && fork.Generation < now.Generation {
 				err = errors.Join(err, s.Bucket.Delete(ctx, o.Key))
 			}
 		}

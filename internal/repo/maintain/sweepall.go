@@ -106,6 +106,9 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 	if err := sweepUnlisted(ctx, s.env, wal.MarkerPrefix, wal.DataPrefix, now, isAbandoned, new(Report)); err != nil {
 		return report, err
 	}
+	if err := s.Forks.SweepStrays(ctx); err != nil {
+		return report, err
+	}
 	_, err = s.saveCursor(ctx, "")
 	return report, err
 }
