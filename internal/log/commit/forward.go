@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -43,8 +44,11 @@ const (
 func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, known Head) (Head, cluster.Member, error) {
 	self := s.config.Peers.Self()
 	var tried []cluster.Member
-	for {
+	for first := true; ; first = false {
 		to := s.nextCommitter(repo, tried)
+		if first && p.IsFork && known.Version == bucket.Absent {
+			to = self // A name with no log has no committer to race, and a server's own swap needs no read to witness it.
+		}
 		head, err := s.deliverOrGather(ctx, route{repo, to}, p, known)
 		if err == nil || ctx.Err() != nil || s.ctx.Err() != nil {
 			return head, to, err

@@ -80,6 +80,7 @@ type Proposal struct {
 	PackBytes int64
 	// IsPush is true of a stack of landings too.
 	IsPush bool
+	IsFork bool
 	// Files is the keys that were written for the entry. It must not be logged without them.
 	Files []string
 	// Tag, unless empty, is that of the write of its only file.
@@ -103,7 +104,7 @@ func newProposal(e *Entry, data []byte) Proposal {
 		tag = e.NeedsTag
 	}
 	return Proposal{
-		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, Tag: tag, IsPush: e.Push != nil,
+		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, Tag: tag, IsPush: e.Push != nil, IsFork: e.Fork != nil,
 		Barrier: e.closesGeneration(),
 		closes:  e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,

@@ -161,7 +161,7 @@ func (s *sharedReads) get(ctx context.Context, b bucket.Bucket, key string) ([]b
 	r.begun++
 	number := r.begun
 	s.mu.Unlock()
-	data, info, err := b.Get(ctx, key, bucket.Absent)
+	data, info, err := b.Get(ctx, key, bucket.Absent, bucket.Recognize(func([]byte) bool { return true })) // Each key has a nonce.
 	if ctx.Err() == nil {
 		r.number, r.data, r.info, r.err = number, data, info, err
 	}
