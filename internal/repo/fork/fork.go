@@ -29,6 +29,8 @@ const (
 	// bulk are worth a checkpoint first: over fewChanges, and over changesPerEntry for each entry since the last.
 	fewChanges      = 256
 	changesPerEntry = 4
+	// It also repeats each pack that the parent has yet to fold. By packsPerRound of those, forks have cost what a round does.
+	packsPerRound = 4096
 )
 
 var errOvertaken = replica.ErrOvertaken
@@ -42,17 +44,24 @@ var ErrNoDefaultBranch = errors.New("the repository lacks the branch that the fo
 // A Service makes forks, and keeps their files. It holds nothing for an idle repository.
 type Service struct {
 	*jobs.Env
-	// awaitCheckpoint returns once a repository's checkpoint at a position has been replaced.
-	awaitCheckpoint func(_ context.Context, _ wal.Repo, after wal.Position) error
-	shard           int
-	reads           sharedReads
+	upkeep Upkeep
+	shard  int
+	reads  sharedReads
 	// lastPins has a *lastPin for each lineup.
 	lastPins sync.Map
 }
 
+// Upkeep is what forks ask of their parents' maintenance.
+type Upkeep struct {
+	// AwaitCheckpoint returns once a repository's checkpoint at a position has been replaced.
+	AwaitCheckpoint func(_ context.Context, _ wal.Repo, after wal.Position) error
+	// HastenRound asks for a busy repository's next fold and checkpoint to come early. It does not block, and may have no effect.
+	HastenRound func(wal.Repo)
+}
+
 // New returns a Service.
-func New(env *jobs.Env, awaitCheckpoint func(_ context.Context, _ wal.Repo, after wal.Position) error) *Service {
-	return &Service{Env: env, awaitCheckpoint: awaitCheckpoint, shard: random.Below(pinShards), reads: sharedReads{byKey: map[string]*sharedRead{}}}
+func New(env *jobs.Env, upkeep Upkeep) *Service {
+	return &Service{Env: env, upkeep: upkeep, shard: random.Below(pinShards), reads: sharedReads{byKey: map[string]*sharedRead{}}}
 }
 
 // A Result is that of a fork.
@@ -259,6 +268,7 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 	} else if !safe {
 		return nil, cmp.Or(f.Guard(ctx, snap.Repo), errOvertaken)
 	}
+	f.countLoosePacks(snap)
 	fork := &wal.Fork{
 		Ancestors: snap.Lineage(), Pins: snap.Pins, Packs: snap.PacksToFork(), Derived: snap.Derived, Version: snap.Version(snap.Position),
 		DefaultBranch: cmp.Or(f.Settings.DefaultBranch, snap.DefaultBranch), Settings: f.Settings, Hooks: f.Hooks, LifetimeSeconds: f.LifetimeSeconds,
@@ -274,6 +284,14 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 		}
 	}
 	return fork, nil
+}
+
+// countLoosePacks has the parent folded the more often, the more it is forked.
+func (f *forker) countLoosePacks(snap *replica.Snapshot) {
+	loose := int64(len(snap.Packs) - len(snap.Mergeable()))
+	if total := f.lastPinOf(f.parent, f.child.Repo()).loosePacks.Add(loose); total/packsPerRound > (total-loose)/packsPerRound {
+		f.upkeep.HastenRound(snap.Repo)
+	}
 }
 
 func (f *forker) takeRefs(fork *wal.Fork, snap *replica.Snapshot) error {
@@ -303,7 +321,7 @@ func (f *forker) takeRefs(fork *wal.Fork, snap *replica.Snapshot) error {
 // checkpointParent returns once the parent's replica starts from a later checkpoint than the snapshot's.
 func (f *forker) checkpointParent(ctx context.Context, snap *replica.Snapshot) error {
 	if snap.Head.Index.Checkpoint.Position <= snap.Base {
-		if err := f.awaitCheckpoint(ctx, snap.Repo, snap.Base); err != nil {
+		if err := f.upkeep.AwaitCheckpoint(ctx, snap.Repo, snap.Base); err != nil {
 			return err
 		}
 	}

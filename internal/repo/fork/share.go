@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,6 +45,8 @@ func lineupOf(parent, fork wal.Repo) lineup {
 
 // A lastPin is the one that a lineup has last joined on this server. It lasts as long as the parent's replica.
 type lastPin struct {
+	// loosePacks counts those that the lineup's forks have begun with.
+	loosePacks atomic.Int64
 	// turn guards the rest. It is held while a pin is found or made, so that those who come meanwhile share it.
 	turn   chan struct{}
 	pin    pin
@@ -52,14 +55,18 @@ type lastPin struct {
 	settled []string
 }
 
-// withLastPin lends fn the lineup's last pin.
-func (s *Service) withLastPin(ctx context.Context, parent *jobs.Job, fork wal.Repo, fn func(*lastPin) error) error {
+func (s *Service) lastPinOf(parent *jobs.Job, fork wal.Repo) *lastPin {
 	l := lineupOf(parent.Repo, fork)
 	stored, known := s.lastPins.LoadOrStore(l, &lastPin{turn: make(chan struct{}, 1)})
 	if !known {
 		context.AfterFunc(parent.Replica.Context(), func() { s.lastPins.Delete(l) })
 	}
-	last := stored.(*lastPin)
+	return stored.(*lastPin)
+}
+
+// withLastPin lends fn the lineup's last pin.
+func (s *Service) withLastPin(ctx context.Context, parent *jobs.Job, fork wal.Repo, fn func(*lastPin) error) error {
+	last := s.lastPinOf(parent, fork)
 	select {
 	case last.turn <- struct{}{}:
 		defer func() { <-last.turn }()

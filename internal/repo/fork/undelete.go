@@ -38,7 +38,7 @@ func (f *forker) prepareUndelete(ctx context.Context, snap *replica.Snapshot, ch
 	}
 	checkpoint := snap.Head.Index.Checkpoint
 	if checkpoint.Position < f.deleted {
-		return nil, cmp.Or(f.awaitCheckpoint(ctx, snap.Repo, checkpoint.Position), errOvertaken)
+		return nil, cmp.Or(f.upkeep.AwaitCheckpoint(ctx, snap.Repo, checkpoint.Position), errOvertaken)
 	}
 	m, err := checkpoint.Manifest(ctx, snap.ReadFile)
 	if err != nil {

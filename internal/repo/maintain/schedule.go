@@ -82,7 +82,7 @@ type pacer struct {
 	unstored, unordered backlog
 	lastCommit          time.Time
 	checkpointing       bool
-	// crowded says that the replica has too much unfolded for the next round to wait, whatever the backlog shows.
+	// crowded says that the replica, or its forks, have too much unfolded for the next round to wait, whatever the backlog shows.
 	crowded bool
 	// deputy is the primary, unless that is this server. Shunned has when others failed at it.
 	deputy  cluster.Member

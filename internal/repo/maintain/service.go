@@ -98,7 +98,7 @@ func New(config Config) *Service {
 		env:    &env{config: config, clock: config.Replicas.Config().Clock, jobs: shared, pools: newPools(config.MemoryBytes)},
 		pacers: map[wal.Repo]*pacer{}, primaries: map[wal.Repo]*primary{}, standingIn: map[wal.Repo]bool{},
 	}
-	s.Forks = fork.New(shared, s.awaitCheckpoint)
+	s.Forks = fork.New(shared, fork.Upkeep{AwaitCheckpoint: s.awaitCheckpoint, HastenRound: s.hastenRound})
 	s.Verifier = &verify.Service{Env: shared, Forks: s.Forks, MaySweep: s.maySweep}
 	s.markedWithin = replica.MarkedWithin
 	s.requests.next = make(map[runKey]*sharedRun)
@@ -107,6 +107,7 @@ func New(config Config) *Service {
 	peers, _ := config.Replicas.Peers()
 	peers.Handle(visitCall, s.visitForPeer)
 	peers.Handle(orderCall, s.answerOrder)
+	peers.Handle(hastenCall, s.hastenForPeer)
 	s.work.Go(s.meetNeeds)
 	return s
 }
