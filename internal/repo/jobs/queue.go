@@ -44,7 +44,7 @@ type Queue struct {
 	// owners has, for each pool, those with a job that is waiting or running.
 	owners map[*Pool]map[string]*owner
 	// exclusive has the running jobs beside which no other of their repository and task may run.
-	exclusive map[repoTask]bool
+	exclusive map[repoTask]*waiter
 }
 
 type repoTask struct {
@@ -67,37 +67,66 @@ type waiter struct {
 
 // Run waits for a job's turn, and runs it.
 func (q *Queue) Run(ctx context.Context, e Entry, job func() error) error {
-	cost.Of(ctx).Pause()
 	e.Place = cmp.Or(e.Place, NewPlace())
 	w := &waiter{e, make(chan struct{})}
-	q.change(e, func(o *owner) {
-		i, _ := slices.BinarySearchFunc(o.waiting, e.Place, func(w *waiter, at Place) int { return cmp.Compare(w.Place, at) })
-		o.waiting = slices.Insert(o.waiting, i, w)
-	})
 	defer q.change(e, func(o *owner) {
 		select {
 		case <-w.began:
 			o.running--
-			delete(q.exclusive, repoTask{e.Repo, e.Task})
 		default:
 			o.remove(w)
 		}
+		if key := (repoTask{e.Repo, e.Task}); q.exclusive[key] == w {
+			delete(q.exclusive, key)
+		}
+	})
+	if err := q.await(ctx, w); err != nil {
+		return err
+	}
+	return job()
+}
+
+func (q *Queue) await(ctx context.Context, w *waiter) error {
+	cost.Of(ctx).Pause()
+	q.change(w.Entry, func(o *owner) {
+		i, _ := slices.BinarySearchFunc(o.waiting, w.Place, func(w *waiter, at Place) int { return cmp.Compare(w.Place, at) })
+		o.waiting = slices.Insert(o.waiting, i, w)
 	})
 	select {
 	case <-w.began:
 	case <-ctx.Done():
 	}
-	if err := ctx.Err(); err != nil {
+	return ctx.Err()
+}
+
+// Aside is for a running job that has only to wait. Others have its slot until wait returns, and it then has its old place.
+// After an error it has no slot, and must end.
+func (q *Queue) Aside(ctx context.Context, repo wal.Repo, task Task, wait func() error) error {
+	w := q.find(repo, task)
+	if w == nil {
+		return wait()
+	}
+	q.change(w.Entry, func(o *owner) {
+		o.running--
+		w.began = make(chan struct{})
+	})
+	if err := wait(); err != nil {
 		return err
 	}
-	return job()
+	return q.await(ctx, w)
+}
+
+func (q *Queue) find(repo wal.Repo, task Task) *waiter {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.exclusive[repoTask{repo, task}]
 }
 
 // IsEmpty reports whether no job is waiting or running.
 func (q *Queue) IsEmpty() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return len(q.owners) == 0
+	return len(q.owners) == 0 && len(q.exclusive) == 0
 }
 
 func (o *owner) remove(w *waiter) {
@@ -110,7 +139,7 @@ func (q *Queue) change(e Entry, edit func(*owner)) {
 	defer q.mu.Unlock()
 	if q.owners == nil {
 		q.owners = map[*Pool]map[string]*owner{}
-		q.exclusive = map[repoTask]bool{}
+		q.exclusive = map[repoTask]*waiter{}
 	}
 	if q.owners[e.Pool] == nil {
 		q.owners[e.Pool] = map[string]*owner{}
@@ -131,7 +160,7 @@ func (q *Queue) change(e Entry, edit func(*owner)) {
 			o.running++
 			o.served = NewPlace()
 			if w.Task != TaskFold && w.Task != TaskMerge {
-				q.exclusive[repoTask{w.Repo, w.Task}] = true
+				q.exclusive[repoTask{w.Repo, w.Task}] = w
 			}
 			close(w.began)
 		}
@@ -146,7 +175,7 @@ func (q *Queue) nextLocked(pool *Pool) (of *owner, next *waiter) {
 		if o.running >= pool.OwnerSlots {
 			continue
 		}
-		i := slices.IndexFunc(o.waiting, func(w *waiter) bool { return !q.exclusive[repoTask{w.Repo, w.Task}] })
+		i := slices.IndexFunc(o.waiting, func(w *waiter) bool { return cmp.Or(q.exclusive[repoTask{w.Repo, w.Task}], w) == w })
 		if i < 0 {
 			continue
 		}

@@ -81,11 +81,13 @@ func (c *collector) awaitMarks(ctx context.Context, s *wal.State, isLate bool) e
 	if leavesSome {
 		c.now = c.now.Add(min(0, wait-within))
 	}
-	if wait > 0 {
-		cost.Of(ctx).Pause()
-		clock.Sleep(ctx, wait)
+	if wait == 0 {
+		return nil
 	}
-	return ctx.Err()
+	return c.aside(ctx, func() error {
+		clock.Sleep(ctx, wait)
+		return ctx.Err()
+	})
 }
 
 // lastDiscard returns the last position after one and up to another that may have made something unreachable, or zero.

@@ -97,6 +97,7 @@ func planRequested(ctx context.Context, j *job, o Options) (*sweepPlan, error) {
 	if o.DryRun {
 		return nil, collector{job: j}.dryRun(ctx)
 	}
+	defer j.requested.begin(j.Repo)()
 	return planGC(ctx, j)
 }
 

@@ -31,6 +31,8 @@ type job struct {
 	keptGarbage int
 	// mayHaveMissed says that its last collection was not seen to drop all the garbage that it found.
 	mayHaveMissed bool
+	// hasSlot says that the queue is running it as the repository's collection.
+	hasSlot bool
 	// fast is [order.Fast].
 	fast bool
 	// abandon, unless nil, ends a background job. Reserved is its claim as a collection.

@@ -157,6 +157,7 @@ func (s *Service) serve(ctx context.Context, r *sharedRun, entry jobs.Entry) (er
 			if progress, begun := s.requests.begin(r); begun {
 				j = s.newJob(r.repo, jobs.RequestedAttempts, progress)
 				j.askedAt = r.askedAt
+				j.hasSlot = true
 				plan, err = planRequested(ctx, j, r.Options)
 			}
 			return err

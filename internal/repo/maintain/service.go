@@ -57,6 +57,7 @@ type env struct {
 	markedWithin func(retain time.Duration) time.Duration
 	// largeFold is the turn of the one fold that may hold large bodies. Nobody waits for it.
 	largeFold sync.Mutex
+	requested requested
 }
 
 // A Service maintains repositories. It holds nothing for an idle one.

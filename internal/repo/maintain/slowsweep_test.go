@@ -273,3 +273,40 @@ func TestSweepOutlastsABriefOutageAndARepositoryThatNeverAnswers(t *testing.T) {
 		}
 	})
 }
+
+// Each gc waits out a window, since the server that logged the deletion never dated it.
+func TestSweepWaitsForNoCollectionThatIsItselfWaiting(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retain = 10 * time.Second
+		dying, s := w.start(), w.start()
+		var deleted []wal.Repo
+		for i := range heavySlots {
+			r := dying.on(wal.Repo(fmt.Sprint("acme/deleted", i)))
+			r.push("main", git.ID{}, adding(blob(i, 10)))
+			r.log(wal.Entry{Delete: &wal.Delete{}})
+			deleted = append(deleted, r.repo)
+		}
+		dying.client.Intercept(func(context.Context, buckettest.Call, func() error) error { return bucket.ErrUnavailable })
+		w.idleRepos("acme", 1, smallStoredBytes)
+		time.Sleep(w.retain)
+		var (
+			requests sync.WaitGroup
+			purged   atomic.Int64
+		)
+		for _, repo := range deleted {
+			requests.Go(func() {
+				if report, err := s.GC(w.Context(), repo, Options{}, nil); err == nil && report.Purged {
+					purged.Add(1)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		if report := s.sweepAll(); report.Collected != 1 || report.Failed > 0 || purged.Load() > 0 {
+			t.Errorf("the sweep did %+v after %d requests had ended, want one collection before any", report, purged.Load())
+		}
+		requests.Wait()
+		if purged.Load() != heavySlots || !s.queue.IsEmpty() {
+			t.Errorf("%d requests have purged, want %d, and an empty queue", purged.Load(), heavySlots)
+		}
+	})
+}

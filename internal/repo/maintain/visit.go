@@ -113,10 +113,13 @@ func (s *Service) visitHere(ctx context.Context, v visit) (*Report, error) {
 	defer j.Close()
 	j.askedAt = askedAt
 	var plan *sweepPlan
+	planning, done := s.requested.yieldTo(ctx, inv.Repo)
+	defer done()
 	planIn := func(pool func(context.Context, int, func(context.Context) error) error) error {
-		return s.visitors.await(ctx, v.Asked, func(ctx context.Context, begin func()) error {
+		return s.visitors.await(planning, v.Asked, func(ctx context.Context, begin func()) error {
 			return pool(ctx, inv.Keys, func(ctx context.Context) (err error) {
 				begin()
+				j.hasSlot = true
 				plan, err = planGC(ctx, j)
 				return err
 			})
@@ -126,7 +129,10 @@ func (s *Service) visitHere(ctx context.Context, v visit) (*Report, error) {
 		err = planIn(j.runSmall)
 	}
 	if !inv.mayBeSmall() || errors.Is(err, errNotSmall) {
-		err = s.visitors.inTurn(ctx, func() error { return planIn(j.runOnBudget) })
+		err = s.visitors.inTurn(planning, func() error { return planIn(j.runOnBudget) })
+	}
+	if err != nil && planning.Err() != nil && ctx.Err() == nil {
+		return nil, nil
 	}
 	if err == nil {
 		err = j.onBudget(ctx, inv.Keys, plan.sweep)

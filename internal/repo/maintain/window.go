@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
@@ -108,7 +109,23 @@ func (c *collector) awaitTicks(ctx context.Context, s *wal.State) error {
 	if !isBrief || !c.thorough {
 		goal = c.lastDiscard(ctx, s, dueIn(0), goal)
 	}
-	for begun := time.Now(); dueIn(0) < goal && time.Since(begun) < maxTickWait && clock.Sleep(ctx, min(c.clock.Interval(), time.Second)); {
+	if dueIn(0) >= goal {
+		return nil
+	}
+	return c.aside(ctx, func() error { return c.tickUntil(ctx, func() bool { return dueIn(0) >= goal }) })
+}
+
+// aside lets other repositories be collected during a wait.
+func (c collector) aside(ctx context.Context, wait func() error) error {
+	cost.Of(ctx).Pause()
+	if !c.hasSlot {
+		return wait()
+	}
+	return c.queue.Aside(ctx, c.Repo, jobs.TaskCollect, wait)
+}
+
+func (c collector) tickUntil(ctx context.Context, isDue func() bool) error {
+	for begun := time.Now(); !isDue() && time.Since(begun) < maxTickWait && clock.Sleep(ctx, min(c.clock.Interval(), time.Second)); {
 		if _, err := c.clock.Read(ctx); err != nil {
 			return err
 		}
