@@ -104,9 +104,6 @@ type Cluster struct {
 	challenged   signal
 	warnUnproved rate.Sometimes
 
-	// probeTurns is shared by all probes that are past their first attempts.
-	probeTurns *time.Ticker
-
 	running context.Context
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
@@ -132,13 +129,13 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 	}
 	c.tasks.Go(func() { c.renewPassword(running) })
 	met := make(chan struct{})
-	c.tasks.Go(func() { c.discover(running, sync.OnceFunc(func() { close(met) })) })
-	c.tasks.Go(func() { c.probeDoubtful(running) })
-	c.tasks.Go(func() { c.testIsolation(running) })
+	c.tasks.Go(func() { finder{c}.discover(running, sync.OnceFunc(func() { close(met) })) })
+	probes := prober{c, time.NewTicker(probeTurnInterval)}
+	c.tasks.Go(func() { probes.probeDoubtful(running) })
+	c.tasks.Go(func() { probes.testIsolation(running) })
 	c.tasks.Go(func() { c.gossip.publish(running) })
-	c.tasks.Go(func() { c.roster.publishWarm(running) })
 	c.tasks.Go(func() { c.gossip.rejoin(running) })
-	c.tasks.Go(func() { c.sendHints(running) })
+	c.tasks.Go(func() { c.hints.send(running, c.gossip) })
 	select {
 	case <-met:
 	case <-ctx.Done():
@@ -166,7 +163,6 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 		transport:    newTransport(config.TLS),
 		challenged:   newSignal(),
 		warnUnproved: rate.Sometimes{Interval: time.Minute},
-		probeTurns:   time.NewTicker(probeTurnInterval),
 	}
 	c.directory = newDirectory(config.Bucket, c.roster, cmp.Or(config.ForgetAfter, defaultForgetAfter))
 	c.Handle(pingPath, c.answerPing)

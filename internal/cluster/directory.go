@@ -6,9 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
 	"net/url"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,22 +29,6 @@ const (
 
 	listPageEntries = 1000
 	maxEntries      = 10_000
-
-	// unknownAtOnce is how many entries are read before looking again at who
-	// is still unknown. With gossip, the first peer met tells of all the others.
-	unknownAtOnce = 4
-	// In a cluster of up to smallCluster entries a server meets all the others, so that no later call waits for a password.
-	smallCluster = 16
-
-	// The pause between listings doubles from the minimum while they bring
-	// nothing new. Its ceiling grows with the cluster, so that even a large one
-	// lists about ten times a second in all.
-	minListPause       = 250 * time.Millisecond
-	maxListPause       = 30 * time.Second
-	listPausePerMember = 100 * time.Millisecond
-
-	// maxRoundTime bounds one listing and the meetings that follow from it.
-	maxRoundTime = time.Minute
 )
 
 // Pin is for a command that works on the bucket itself. Its calls fail if they come to be answered
@@ -248,102 +230,4 @@ func (d *directory) gossiped(entry bucket.Info) bool {
 	name, err := url.PathUnescape(strings.TrimPrefix(entry.Key, membersPrefix))
 	_, gossiped := d.roster.lookup(name)
 	return err == nil && gossiped
-}
-
-// discover looks for unknown servers in the bucket until ctx ends, and calls
-// done after each round.
-func (c *Cluster) discover(ctx context.Context, done func()) {
-	pause := minListPause
-	for {
-		met, err := c.discoverOnce(ctx)
-		if err != nil && ctx.Err() == nil {
-			c.log.Warn("cannot look for peers", "error", err)
-		}
-		done()
-		if met {
-			pause = minListPause
-		}
-		if !clock.Sleep(ctx, pause+mathrand.N(pause/2)) {
-			return
-		}
-		pause = min(2*pause, max(maxListPause, time.Duration(len(c.Members()))*listPausePerMember))
-	}
-}
-
-// discoverOnce lists the entries and tries the unknown servers among them, a few at a
-// time, and reports whether any answered. If none of a group does, the round ends, so that
-// neither stale entries nor a cut network cause many reads.
-func (c *Cluster) discoverOnce(ctx context.Context) (met bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, maxRoundTime)
-	defer cancel()
-	entries, err := c.directory.list(ctx)
-	if err != nil {
-		return false, err
-	}
-	unknown, err := c.directory.reconcile(ctx, entries)
-	c.forgetPasswords(entries)
-	// Newest first, as the likeliest to be alive; ties are broken at random.
-	mathrand.Shuffle(len(unknown), func(i, j int) { unknown[i], unknown[j] = unknown[j], unknown[i] })
-	slices.SortStableFunc(unknown, func(a, b bucket.Info) int { return b.Modified.Compare(a.Modified) })
-	for {
-		if len(entries) > smallCluster {
-			unknown = slices.DeleteFunc(unknown, c.directory.gossiped)
-		}
-		group := unknown[:min(unknownAtOnce, len(unknown))]
-		if !c.meetGroup(ctx, group) {
-			return met, err
-		}
-		met, unknown = true, unknown[len(group):]
-	}
-}
-
-// meetGroup tries the servers of some entries, and reports whether any answered.
-func (c *Cluster) meetGroup(ctx context.Context, group []bucket.Info) bool {
-	var met atomic.Bool
-	var meetings sync.WaitGroup
-	versions := make([]bucket.Version, len(group))
-	for i, entry := range group {
-		meetings.Go(func() {
-			e, version, err := c.directory.readEntry(ctx, entry.Key)
-			versions[i] = version
-			if err == nil {
-				err = c.meet(ctx, e)
-			}
-			if err != nil {
-				c.log.Debug("cannot meet peer", "entry", entry.Key, "error", err)
-				return
-			}
-			met.Store(true)
-		})
-	}
-	meetings.Wait()
-	for i, entry := range group {
-		c.directory.read[entry.Key] = versions[i]
-	}
-	return met.Load()
-}
-
-// meet pings the server of an entry. If that fails it stays in the roster, silent, and probes go on
-// trying. Gossip comes second, since it cannot tell a peer from a server on a copy of the bucket.
-func (c *Cluster) meet(ctx context.Context, e entry) error {
-	c.passwords.byName.LoadOrStore(e.Name, newPassword(e.Password))
-	c.roster.heardOf(e.status)
-	if err := c.ping(ctx, e.member(), closeConnection); err != nil {
-		return err
-	}
-	if peer, gossiped := c.roster.lookup(e.Name); !gossiped {
-		_ = c.gossip.join(peer) // A probe tries again.
-	}
-	return nil
-}
-
-// forgetPasswords drops those of servers that have no entry, and are not in the roster.
-func (c *Cluster) forgetPasswords(entries []bucket.Info) {
-	for key := range c.passwords.byName.Range {
-		name := key.(string)
-		_, listed := slices.BinarySearchFunc(entries, entryKey(name), func(e bucket.Info, key string) int { return strings.Compare(e.Key, key) })
-		if peer, _ := c.roster.lookup(name); !listed && peer.Name == "" {
-			c.passwords.byName.Delete(name)
-		}
-	}
 }

@@ -23,6 +23,10 @@ const (
 	// minRejoinPause bounds the exchanges of member lists that pings set off.
 	minRejoinPause = time.Second
 
+	// maxRoundPackets bounds a round of gossip, of which there are five a second. A packet holds about seven statuses, and
+	// a server passes each on about a dozen times. So one that has no news sends nothing, whatever the bound.
+	maxRoundPackets = 64
+
 	maxGoodbyeWait = 500 * time.Millisecond
 )
 
@@ -95,6 +99,7 @@ func memberlistConfig(self status, addr netip.AddrPort) *memberlist.Config {
 	// old one dead. To it, therefore, each run of a server is another node.
 	config.Name = fmt.Sprintf("%s#%x", self.Name, self.Run)
 	config.AdvertiseAddr, config.AdvertisePort = addr.Addr().String(), int(addr.Port())
+	config.GossipNodes = maxRoundPackets
 	config.TCPTimeout = gossipStreamTimeout
 	config.EnableCompression = false // messages are small, and LZW allocates for each
 	return config
@@ -141,15 +146,6 @@ func (g *gossip) publish(ctx context.Context) {
 		// The only error is that the broadcast is still under way.
 		_ = g.list.UpdateNode(time.Millisecond)
 		clock.Sleep(ctx, minPublishPause)
-	}
-}
-
-// publishWarm has changes to the warm repositories broadcast, until ctx ends. Gossip carries only a few statuses
-// a second, however many servers send them. So all together send one in minPublishPause, and leave room for deaths.
-func (r *roster) publishWarm(ctx context.Context) {
-	for r.warmChanged.wait(ctx) {
-		r.selfChanged.raise()
-		clock.Sleep(ctx, minPublishPause*time.Duration(len(r.ranking().members)))
 	}
 }
 

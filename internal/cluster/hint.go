@@ -70,30 +70,29 @@ func (h *hints) receive(message []byte) {
 	}
 }
 
-func (c *Cluster) sendHints(ctx context.Context) {
+func (h *hints) send(ctx context.Context, g *gossip) {
 	var (
 		last   map[string]uint64
 		repeat <-chan time.Time
 	)
 	for ctx.Err() == nil {
-		if await(ctx, c.hints.added, repeat) {
-			c.sendRound(ctx, last)
+		if await(ctx, h.added, repeat) {
+			g.sendRound(ctx, last)
 			last, repeat = nil, nil
-		} else if round := c.hints.take(); c.sendRound(ctx, round) {
+		} else if round := h.take(); g.sendRound(ctx, round) {
 			last, repeat = round, time.After(hintRepeatPause)
 		}
 	}
 }
 
 // sendRound sends hints and pauses. It reports whether anyone was to be told.
-func (c *Cluster) sendRound(ctx context.Context, round map[string]uint64) bool {
+func (g *gossip) sendRound(ctx context.Context, round map[string]uint64) bool {
 	var pause time.Duration
 	for repo, position := range round {
 		message := encode(hint{Repo: repo, Position: position})
-		for _, member := range c.WarmPeers(repo) {
-			if member != c.self {
-				peer, _ := c.roster.lookup(member.Name)
-				c.gossip.send(peer, message)
+		for _, member := range g.roster.ranking().order(repo).warm {
+			if peer, _ := g.roster.lookup(member.Name); peer.Name != "" {
+				g.send(peer, message)
 				pause += hintPausePerPacket
 			}
 		}

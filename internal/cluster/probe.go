@@ -64,8 +64,15 @@ func (c *Cluster) answerPing(_ context.Context, _ Member, body []byte) ([]byte, 
 	return encode(c.roster.ownStatus()), nil
 }
 
+// A prober pings the peers about which the roster is in doubt.
+type prober struct {
+	*Cluster
+	// turns is shared by all probes that are past their first attempts.
+	turns *time.Ticker
+}
+
 // probeDoubtful keeps one goroutine probing each doubtful peer.
-func (c *Cluster) probeDoubtful(ctx context.Context) {
+func (c prober) probeDoubtful(ctx context.Context) {
 	for c.roster.doubted.wait(ctx) {
 		for _, p := range c.roster.claimDoubtful() {
 			c.tasks.Go(func() { c.probe(ctx, p) })
@@ -75,7 +82,7 @@ func (c *Cluster) probeDoubtful(ctx context.Context) {
 
 // probe pings a peer until it both answers and is known to gossip, or is
 // forgotten.
-func (c *Cluster) probe(ctx context.Context, p *peer) {
+func (c prober) probe(ctx context.Context, p *peer) {
 	failures := 0
 	for ctx.Err() == nil {
 		s, doubtful := c.roster.needsProbe(p)
@@ -97,14 +104,14 @@ func (c *Cluster) probe(ctx context.Context, p *peer) {
 			return
 		}
 		if await(ctx, p.wake, time.After(pause)) && !eager {
-			await(ctx, p.wake, c.probeTurns.C)
+			await(ctx, p.wake, c.turns.C)
 		}
 	}
 }
 
 // testIsolation keeps pinging while this server believes that it is cut off. It tries
 // peers that have not yet failed, since those that have may simply be dead.
-func (c *Cluster) testIsolation(ctx context.Context) {
+func (c prober) testIsolation(ctx context.Context) {
 	for c.roster.cutOff.wait(ctx) {
 		for untried := c.roster.untried(); len(untried) > 0; untried = c.roster.untried() {
 			var pings sync.WaitGroup

@@ -26,7 +26,6 @@ type roster struct {
 	log *slog.Logger
 
 	selfChanged signal // gossip should publish the status
-	warmChanged signal // likewise, but it can wait
 	doubted     signal // a peer needs a probe
 	cutOff      signal // peers should be tried, to test the isolation
 
@@ -72,7 +71,6 @@ func newRoster(self Member, zone string, log *slog.Logger) *roster {
 	return &roster{
 		log:         log,
 		selfChanged: newSignal(),
-		warmChanged: newSignal(),
 		doubted:     newSignal(),
 		cutOff:      newSignal(),
 		self:        status{Name: self.Name, URL: self.URL, Zone: zone, Run: uint64(time.Now().UnixMicro())},
@@ -115,10 +113,6 @@ func (r *roster) ownStatus() status {
 
 // updateSelf applies a change, which reports whether it changed anything.
 func (r *roster) updateSelf(change func(*status) bool) bool {
-	return r.changeSelf(r.selfChanged, change)
-}
-
-func (r *roster) changeSelf(changed signal, change func(*status) bool) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !change(&r.self) {
@@ -126,12 +120,12 @@ func (r *roster) changeSelf(changed signal, change func(*status) bool) bool {
 	}
 	r.self.Revision++
 	r.current.Store(nil)
-	changed.raise()
+	r.selfChanged.raise()
 	return true
 }
 
 func (r *roster) setWarm(repo string, warm bool) {
-	r.changeSelf(r.warmChanged, func(self *status) bool {
+	r.updateSelf(func(self *status) bool {
 		switch i := slices.Index(r.warm, repo); {
 		case warm == (i >= 0):
 			return false

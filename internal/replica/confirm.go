@@ -167,7 +167,7 @@ type Pending func(sure bool) (s *Snapshot, began wal.Position, err error)
 // index, and nothing else.
 func (s *Set) Hinted(repo string, position uint64) {
 	r := s.peek(wal.Repo(repo))
-	if r == nil {
+	if r == nil || r.log.isResting() {
 		return
 	}
 	p := r.log.observe()

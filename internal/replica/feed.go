@@ -27,8 +27,6 @@ const (
 	messageRecord  = 'R'
 	messageHead    = 'H'
 	messagePreview = 'P'
-	// messageResting sends a child to another parent. Gossip would tell it, but in a large fleet only after a minute.
-	messageResting = 'Z'
 
 	// maxQueuedMessages is how far a child may fall behind before it is cut off.
 	maxQueuedMessages = 256
@@ -173,11 +171,9 @@ func (s *Set) serveFeed(ctx context.Context, _ cluster.Member, body []byte, w io
 		return err
 	}
 	child := s.feeds.join(repo)
+	s.childrenChanged(repo)
+	defer s.childrenChanged(repo)
 	defer s.feeds.leave(repo, child)
-	if r := s.peek(repo); r != nil && r.log.isResting() {
-		_, err := w.Write(wal.AppendField(nil, []byte{messageResting}))
-		return err
-	}
 	for {
 		select {
 		case message, ok := <-child:
@@ -192,6 +188,12 @@ func (s *Set) serveFeed(ctx context.Context, _ cluster.Member, body []byte, w io
 		case <-s.feeding.Done():
 			return nil
 		}
+	}
+}
+
+func (s *Set) childrenChanged(repo wal.Repo) {
+	if r := s.peek(repo); r != nil {
+		r.log.feed.chooseParent()
 	}
 }
 
@@ -237,8 +239,6 @@ func (s *Set) receive(repo wal.Repo, kind byte, body []byte) error {
 			s.spreadHead(repo, head)
 		}
 		return err
-	case messageResting:
-		return errResting
 	case messagePreview:
 		return s.spreadPreview(repo, body)
 	}

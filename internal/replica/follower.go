@@ -183,7 +183,6 @@ func (f *follower) rest() {
 		f.wanted = false
 		f.resting = true
 		f.updateFeedLocked()
-		f.set.feeds.send(f.repo, func() []byte { return []byte{messageResting} })
 	}
 }
 
@@ -202,7 +201,7 @@ func (f *follower) updateFeedLocked() {
 	costly := busy || sizeOf(f.current.state, largeBytes) >= largeBytes
 	f.busy.Store(busy)
 	f.costly.Store(costly)
-	f.feed.update(costly && f.wanted, busy && f.wanted)
+	f.feed.update(f.resting || (costly && f.wanted), busy && f.wanted)
 }
 
 // forgetDamaged implements [Replica.Repair].

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,15 +18,12 @@ const (
 	feedFanout = 4
 	// A parent may be off its place in the order by one part in parentSlack.
 	parentSlack = 4
-	// passOverTime is how long a parent that rests is passed over. By then gossip has told of it, or it has woken.
-	passOverTime = time.Minute
 )
-
-var errResting = errors.New("the parent rests")
 
 // A subscription is a replica's place among the other replicas. The replicas of a busy
 // repository form a tree, in order of rank, with the committer at its root.
 // Records flow down it, so no server feeds more than a few others and the bucket is not asked.
+// A replica that rests keeps its place, so nobody need be told. It is then fed only for the sake of its children.
 type subscription struct {
 	files *Files
 
@@ -39,8 +34,6 @@ type subscription struct {
 	// parent is zero, and stop is nil, unless the replica is being fed.
 	parent cluster.Member
 	stop   context.CancelFunc
-	// resting has the parents that have said so, and when.
-	resting map[cluster.Member]time.Time
 }
 
 func (s *subscription) fedBy() cluster.Member {
@@ -64,9 +57,9 @@ func (s *subscription) update(advertised, wanted bool) {
 // chooseParentLocked keeps the replica in its place in the tree.
 func (s *subscription) chooseParentLocked() {
 	var parent cluster.Member
-	if config := &s.files.set.config; s.wanted {
-		maps.DeleteFunc(s.resting, func(_ cluster.Member, since time.Time) bool { return time.Since(since) > passOverTime })
-		parent = findParent(config.Peers, config.Neighbours(), s.files.repo, s.parent, s.resting)
+	passesOn := s.advertised && s.files.set.feeds.fed(s.files.repo)
+	if config := &s.files.set.config; s.wanted || passesOn {
+		parent = findParent(config.Peers, config.Neighbours(), s.files.repo, s.parent)
 	}
 	if parent == s.parent {
 		return
@@ -90,23 +83,11 @@ func (s *subscription) read(ctx context.Context, parent cluster.Member) {
 		begun := time.Now()
 		err := set.readFeed(ctx, repo, parent)
 		set.config.Log.Debug("feed ended", "repo", repo, "parent", parent.Name, "error", err)
-		if errors.Is(err, errResting) {
-			s.passOver(parent)
-		}
 		s.chooseParent() // A parent that has died leaves the ranking once a call has failed.
 		if time.Since(begun) < retryPause {
 			clock.Sleep(ctx, retryPause)
 		}
 	}
-}
-
-func (s *subscription) passOver(parent cluster.Member) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.resting == nil {
-		s.resting = map[cluster.Member]time.Time{}
-	}
-	s.resting[parent] = time.Now()
 }
 
 func (s *subscription) chooseParent() {
@@ -117,7 +98,7 @@ func (s *subscription) chooseParent() {
 
 // findParent returns this server's parent, or nothing for the root. A parent outranks its child, unless
 // the child has left its own ranking. Each zone has a tree of its own under the root, so a record enters it once.
-func findParent(peers Peers, zone []cluster.Member, repo wal.Repo, present cluster.Member, resting map[cluster.Member]time.Time) cluster.Member {
+func findParent(peers Peers, zone []cluster.Member, repo wal.Repo, present cluster.Member) cluster.Member {
 	self, ranking := peers.Self(), peers.Rank(string(repo))
 	if len(ranking) == 0 || ranking[0] == self {
 		return cluster.Member{}
@@ -147,12 +128,6 @@ func findParent(peers Peers, zone []cluster.Member, repo wal.Repo, present clust
 	place := (len(above) - 1) / feedFanout
 	if i := slices.Index(above, present); i >= 0 && max(i-place, place-i) <= place/parentSlack {
 		place = i
-	}
-	for !resting[above[place]].IsZero() { // Its own parent stands in.
-		if place == 0 {
-			return ranking[0]
-		}
-		place = (place - 1) / feedFanout
 	}
 	return above[place]
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -13,14 +14,21 @@ func TestServerWithNoRequestsStopsFollowingAndCatchesUpInTime(t *testing.T) {
 		traffic := f.newTraffic(1)
 		defer f.arrive("loops", 100, traffic.loop)()
 		time.Sleep(2 * time.Second)
-		idle := f.node(f.members[1]) // It feeds others.
+		// Of a zone, the first feeds the other two. It must go on doing so for as long as they need it.
+		idle, children := f.node(f.members[1]), []cluster.Member{f.members[4], f.members[7]}
 		traffic.balanced = slices.Delete(slices.Clone(f.members), 1, 2)
 		following := f.during(5*time.Second, func() {})
 		leaving := f.during(10*time.Second, func() {})
+		passingOn := f.during(time.Second, func() {})
+		traffic.balanced = slices.DeleteFunc(slices.Clone(traffic.balanced), func(m cluster.Member) bool { return slices.Contains(children, m) })
+		time.Sleep(15 * time.Second)
 		resting := f.during(30*time.Second, func() {})
 		logBytes := func(m *meter) float64 { return m.perSecond(m.received[idle.Name] - m.passedOn[idle.Name]) }
 		if logBytes(resting) > logBytes(following)/10 {
 			f.t.Errorf("an unused server takes in %.0f bytes a second, and %.0f while it follows", logBytes(resting), logBytes(following))
+		}
+		if fed := passingOn.perSecond(passingOn.fed[children[0].Name]); fed < logBytes(following)/2 {
+			f.t.Errorf("the child of a server that rests is fed %.0f bytes a second, want about %.0f", fed, logBytes(following))
 		}
 		if p99 := leaving.millis("loop", 0.99); p99 > 300 {
 			f.t.Errorf("while it leaves the tree, the loop's p99 is %.0f ms, want at most 300", p99)
