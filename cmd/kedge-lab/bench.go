@@ -109,9 +109,9 @@ type benchCommand struct {
 	Shard  int `group:"Several load machines" help:"Which part of the load this machine sends, from 0."`
 	Shards int `group:"Several load machines" default:"1" help:"How many parts there are."`
 	// EventShards keeps an event's clones from slowing the machines that time the rest. The gain was not measured. It
-	// is off because it needs spare machines. Set it for the events slow and link. See journal/measurements/flow-under-load.md for
+	// is off because it needs spare machines. Set it for a huge history, and the events slow and link. See journal/measurements/flow-under-load.md for
 	// runs with it.
-	EventShards int    `group:"Several load machines" help:"So many shards, the last ones, send only the slow or link-filling clones. Default: all shards share those."`
+	EventShards int    `group:"Several load machines" help:"So many shards, the last ones, send only the full, slow or link-filling clones."`
 	StartAt     int64  `group:"Several load machines" xor:"begin" help:"Unix time at which all begin to warm up." placeholder:"SECONDS"`
 	Meet        string `group:"Several load machines" xor:"begin" help:"Or begin once all have set up. Give them the same name, new for each run." placeholder:"NAME"`
 

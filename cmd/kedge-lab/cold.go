@@ -19,7 +19,8 @@ type coldCommand struct {
 	Subject   subjectFlags  `embed:""`
 	Rounds    int           `default:"3" help:"How often to measure each."`
 	Settle    time.Duration `default:"30s" help:"How long upkeep has, after loading."`
-	FullClone string        `default:"checked" enum:"checked,unchecked,none" help:"Whether to time a full clone. Checking one needs memory for it."`
+	FullClone string        `default:"checked" enum:"checked,unchecked,none" help:"Whether to time a full clone. One of over 4 GiB is checked as it arrives, which slows it."`
+	Empty     []string      `placeholder:"URL" help:"With --url: servers that have just joined with empty disks, one for each round of each request."`
 }
 
 func (*coldCommand) Help() string {
@@ -28,7 +29,19 @@ func (*coldCommand) Help() string {
     kedge-lab cold --field --start bin/kedge --servers 1 --scale reference --commits 20000 --bulk-mib 2000`
 }
 
-func (c *coldCommand) Validate() error { return c.Subject.needStart() }
+func (c *coldCommand) Validate() error {
+	need := 3 * c.Rounds
+	if c.FullClone == "none" {
+		need -= c.Rounds
+	}
+	switch len(c.Empty) {
+	case 0:
+		return c.Subject.needStart()
+	case need:
+		return nil
+	}
+	return fmt.Errorf("--empty must name %d servers", need)
+}
 
 func (c *coldCommand) Run(ctx context.Context) error {
 	type request func(*upkeep.Loner) (upkeep.Cost, error)
@@ -43,7 +56,7 @@ func (c *coldCommand) Run(ctx context.Context) error {
 	return c.Subject.each(ctx, func(s bench.Subject) error {
 		clock.Sleep(ctx, c.Settle)
 		for n := range c.Rounds * len(requests) {
-			cold, warm, err := coldAndWarm(ctx, upkeep.Subject{Subject: s, Binary: c.Subject.Target.Start}, requests[n/c.Rounds])
+			cold, warm, err := c.coldAndWarm(ctx, n, upkeep.Subject{Subject: s, Binary: c.Subject.Target.Start}, requests[n/c.Rounds])
 			if err != nil {
 				return fmt.Errorf("%s: %w", names[n/c.Rounds], err)
 			}
@@ -53,14 +66,16 @@ func (c *coldCommand) Run(ctx context.Context) error {
 	})
 }
 
-func coldAndWarm(ctx context.Context, s upkeep.Subject, request func(*upkeep.Loner) (upkeep.Cost, error)) (cold, warm upkeep.Cost, err error) {
+func (c *coldCommand) coldAndWarm(ctx context.Context, n int, s upkeep.Subject, request func(*upkeep.Loner) (upkeep.Cost, error)) (cold, warm upkeep.Cost, err error) {
 	dir, err := os.MkdirTemp(s.Dir, "cold")
 	if err != nil {
 		return cold, warm, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	loner, err := s.StartLoner(ctx, dir)
-	if err != nil {
+	var loner *upkeep.Loner
+	if len(c.Empty) > 0 {
+		loner = s.Adopt(c.Empty[n])
+	} else if loner, err = s.StartLoner(ctx, dir); err != nil {
 		return cold, warm, err
 	}
 	defer loner.Stop()

@@ -71,6 +71,8 @@ type Config struct {
 	Gossip GossipConfig
 	// TLS is used to dial peers whose URLs are https.
 	TLS *tls.Config
+	// Dial is nil, but for a simulated network.
+	Dial Dialer
 	// OnHint is told that a repository for which this server is warm has reached a
 	// position. Hints may be lost, late or repeated. It must not block.
 	OnHint func(repo string, position uint64)
@@ -160,7 +162,7 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 		onCall:       config.OnCall,
 		hints:        newHints(config.OnHint),
 		peerKeys:     config.Keys.Derive("calls of " + id),
-		transport:    newTransport(config.TLS),
+		transport:    newTransport(config.TLS, config.Dial),
 		challenged:   newSignal(),
 		warnUnproved: rate.Sometimes{Interval: time.Minute},
 	}

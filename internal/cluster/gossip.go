@@ -47,6 +47,8 @@ type GossipConfig struct {
 	Loss, Duplicate float64
 	// Delay holds each packet back for a random time up to this long.
 	Delay time.Duration
+	// Sockets is nil, but for a simulated network. It takes the place of both addresses.
+	Sockets memberlist.Transport
 }
 
 // gossip connects the roster to memberlist.

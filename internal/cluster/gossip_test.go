@@ -5,7 +5,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -57,16 +56,10 @@ func startGossipers(ctx context.Context, t *testing.T, count int) (all []*gossip
 	}
 	for addr, socket := range sockets {
 		r := newRoster(Member{Name: "kedge-" + addr, URL: "https://" + addr}, "us-east-1a", log)
-		r.self.GossipAddr = addr
-		config, listener := memberlistConfig(r.self, socket.addr), &delegate{roster: r, log: log}
-		config.Transport = &faultySocket{socket, GossipConfig{Loss: 0.01}}
-		config.Delegate, config.Events = listener, listener
-		config.LogOutput = io.Discard
-		list, err := memberlist.Create(config)
+		g, err := startGossip(GossipConfig{Sockets: socket, Loss: 0.01}, [][]byte{make([]byte, 32)}, r, nil, log)
 		if err != nil {
 			t.Fatal(err)
 		}
-		g := &gossip{list: list, roster: r, log: log}
 		context.AfterFunc(ctx, func() { _ = g.close() })
 		go g.publish(ctx)
 		all = append(all, g)

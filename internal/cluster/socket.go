@@ -19,6 +19,10 @@ const maxBindAttempts = 20
 
 // listenGossip opens the gossip sockets, and returns the address to advertise.
 func listenGossip(config GossipConfig, serverURL string, logger *log.Logger) (*faultySocket, netip.AddrPort, error) {
+	if config.Sockets != nil {
+		ip, port, err := config.Sockets.FinalAdvertiseAddr("", 0)
+		return &faultySocket{Transport: config.Sockets, faults: config}, (&net.UDPAddr{IP: ip, Port: port}).AddrPort(), err
+	}
 	server, err := url.Parse(serverURL)
 	if err != nil {
 		return nil, netip.AddrPort{}, err

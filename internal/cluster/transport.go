@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -24,19 +25,28 @@ const (
 	writeBufferBytes = 16 << 10
 )
 
+// A Dialer makes connections.
+type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
+func (d Dialer) dialInTime(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return d(ctx, network, address)
+}
+
 // newTransport speaks HTTP/1.1 only. Calls then have a connection each, so a
 // pack on its way to a peer never holds up a commit behind it.
-func newTransport(config *tls.Config) *http.Transport {
-	dialer := &net.Dialer{
-		Timeout:         dialTimeout,
-		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: time.Second, Count: keepAliveProbes},
+func newTransport(config *tls.Config, dial Dialer) *http.Transport {
+	if dial == nil {
+		keepAlive := net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: time.Second, Count: keepAliveProbes}
+		dial = (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext
 	}
 	config = config.Clone()
 	if config != nil {
 		config.NextProtos = nil
 	}
 	return &http.Transport{
-		DialContext:         dialer.DialContext,
+		DialContext:         dial.dialInTime,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: handshakeTimeout,
 		MaxIdleConns:        maxIdleConns,

@@ -73,7 +73,9 @@ type Config struct {
 	Self     cluster.Member
 	Zone     string
 	Gossip   cluster.GossipConfig
-	Keys     *auth.Keys
+	// Dial is that of [cluster.Config].
+	Dial cluster.Dialer
+	Keys *auth.Keys
 	// PreviousKeys, unless nil, are secrets that the bucket may still expect, and that are trusted for nothing.
 	PreviousKeys *auth.Keys
 	// AnySecret is for benchmarks that keep a bucket between runs, or keep a server from its peers.
@@ -205,7 +207,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 				"for good what is older than this one's, add --shorten-retain-from=%v", kept), "retain", s.Retain)
 		}
 		s.cluster, err = cluster.Join(ctx, cluster.Config{
-			Self: s.Self, Zone: s.Zone, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Log: s.Log,
+			Self: s.Self, Zone: s.Zone, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Dial: s.Dial, Log: s.Log,
 			OnCall:     func(ctx context.Context) { flow.TicketOf(ctx).FromPeer() },
 			OnPingable: func(pings http.Handler) { s.startup.pings.Store(&pings) },
 			OnHint: func(repo string, position uint64) {

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -10,7 +9,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -257,17 +255,13 @@ func TestAQuietLoadHasOnlyLoopsAndSmallFetches(t *testing.T) {
 	}
 }
 
-func TestAHugeCloneIsHeldInAFile(t *testing.T) {
+func TestAHugeCloneIsCheckedAsItArrives(t *testing.T) {
 	subject := serve(t, nil)
-	subject.Model.SpillDir = t.TempDir()
+	subject.Model.Huge = true
 	result, err := Run(t.Context(), subject, testLoad)
 	must(t, err)
 	if clones := result.Latency[report.FullClone]; clones.Count() != 1 || result.Failed() > 0 {
 		t.Error(printed(result))
-	}
-	subject.Model.SpillDir = filepath.Join(subject.Model.SpillDir, "absent")
-	if _, err := Run(t.Context(), subject, testLoad); !errors.Is(err, os.ErrNotExist) {
-		t.Errorf("without the folder, got %v", err)
 	}
 }
 

@@ -18,7 +18,6 @@ const maxClones, maxSlowClones = 32, 256
 // buffers lends room for packs. The buffer returned last is lent first, so that
 // few pages are ever touched.
 type buffers struct {
-	dir   string // for client.Reserve
 	slots chan struct{}
 	waits atomic.Int64 // how often all were taken
 
@@ -26,8 +25,8 @@ type buffers struct {
 	free [][]byte
 }
 
-func newBuffers(count int, dir string) *buffers {
-	return &buffers{dir: dir, slots: make(chan struct{}, count)}
+func newBuffers(count int) *buffers {
+	return &buffers{slots: make(chan struct{}, count)}
 }
 
 // with calls use with an empty buffer.
@@ -56,7 +55,7 @@ func (b *buffers) take() (buffer []byte, err error) {
 		buffer, b.free = b.free[last], b.free[:last]
 		return buffer, nil
 	}
-	buffer, release, err := client.Reserve(b.dir)
+	buffer, release, err := client.Reserve()
 	if err == nil {
 		runtime.AddCleanup(b, func(release func()) { release() }, release)
 	}

@@ -77,7 +77,12 @@ func (r *run) launchEvent(ctx context.Context) {
 			r.offer(ctx, window{from: from, to: from.Add(e.For)}, times-1)
 		}
 	}
-	if kind == Restart || kind == Wipe {
+	f := r.load.Fault
+	if f.Action == External && r.leads() {
+		r.result.Event = &report.Event{Name: "faults from outside", AtSeconds: f.At.Seconds(), Outcome: "loops through victims are not judged"}
+		r.Progress(fmt.Sprintf("faults may come from Unix time %d", r.start.Add(f.At).Unix()))
+	}
+	if kind == Restart || kind == Wipe || f.Action == External {
 		for server := range r.Cluster.Servers {
 			r.work.Go(func() { r.watchReady(ctx, server) })
 		}

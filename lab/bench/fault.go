@@ -6,6 +6,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"kedge.dev/kedge/lab/gen"
 )
 
 // committerWatch is how long swaps are counted to find the committer.
@@ -14,8 +16,8 @@ const committerWatch = time.Second
 // An Action is a way to take servers out.
 type Action string
 
-// The actions. With External, someone else takes the servers out at the given
-// time, which serves for clusters on other machines.
+// The actions. With External, someone else strikes, at the given time or later, which serves for clusters on
+// other machines. The balancer then learns of it from the servers' readiness, and there need be no victims.
 const (
 	Kill     Action = "kill"
 	Pause    Action = "pause"
@@ -42,6 +44,10 @@ func (r *run) strike(ctx context.Context) {
 		r.blame("fault", err)
 		return
 	}
+	r.servers.strike(victims)
+	if f.Action == External {
+		return
+	}
 	r.servers.setDown(victims, true)
 	if r.leads() {
 		r.note("%s: servers %v at %.1f s, for %v", f.Action, victims, time.Since(r.start).Seconds(), f.For)
@@ -55,6 +61,22 @@ func (r *run) strike(ctx context.Context) {
 	}
 	sleepUntil(ctx, r.start.Add(f.At+f.For))
 	r.servers.setDown(victims, false)
+}
+
+// through returns the outcome of a request to a server. A victim may fail, but not give a wrong answer.
+func (r *run) through(server int, o outcome) outcome {
+	if o.err != nil && r.servers.struck[server].Load() {
+		o.err = fmt.Errorf("%w: %w", errVictim, o.err)
+	}
+	return o
+}
+
+func (r *run) push(ctx context.Context, server int, b *branch, next *gen.Commit, retried bool) outcome {
+	return r.through(server, r.workspace.push(ctx, server, b, next, retried))
+}
+
+func (r *run) ask(ctx context.Context, server int, q query) outcome {
+	return r.through(server, r.workspace.ask(ctx, server, q))
 }
 
 // awaitVictims returns the servers to strike, when it is time.

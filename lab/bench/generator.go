@@ -41,11 +41,10 @@ func newGenerator(w *workspace, t *traffic) *generator {
 		count = maxSlowClones
 	}
 	for _, kind := range []report.Kind{
-		report.Shallow, report.Blobless, report.Checkout, report.GreedyClone, report.Behind, report.Deepen,
+		report.Shallow, report.Blobless, report.Checkout, report.GreedyClone, report.Behind, report.Deepen, report.FullClone,
 	} {
-		g.large[kind] = newBuffers(count, "")
+		g.large[kind] = newBuffers(count)
 	}
-	g.large[report.FullClone] = newBuffers(count, w.Model.SpillDir)
 	g.large[report.Unshallow] = g.large[report.FullClone]
 	return g
 }
@@ -127,14 +126,17 @@ func (g *generator) fetch(ctx context.Context, remote client.Remote, q *query) o
 	if err := g.list(s, q); err != nil || q.Want == nil {
 		return ended(err)
 	}
+	if g.model.Huge && (q.kind == report.FullClone || q.kind == report.Unshallow) {
+		mistake, err := g.model.CheckArriving(s, requestOf(*q), q.Fetch)
+		return ended(err).checked(q.Want, func() error { return mistake })
+	}
 	// Git ends its connection with the answer, and so must a client that is
 	// about to spend time checking it.
 	fetch := func(buffer []byte) (o outcome, pack []byte) {
-		s.KeepPiece = func() bool {
+		s.OnPiece = func() {
 			if o.began.IsZero() {
 				o.began = time.Now()
 			}
-			return true
 		}
 		answer, err := s.Ask(buffer, requestOf(*q))
 		o.at, o.err = time.Now(), err

@@ -39,7 +39,11 @@ func (g *gitClients) fetchHistory(ctx context.Context, remote client.Remote) (er
 	if g.history, err = newRepository(g.dir, remote, client.Git{}); err != nil {
 		return err
 	}
-	if _, err := g.history.Run(ctx, "fetch", "--quiet", "--no-tags", remote.WithPassword(), g.model.Tip().ID.String()); err != nil {
+	args := []string{"fetch", "--quiet", "--no-tags", remote.WithPassword(), g.model.Tip().ID.String()}
+	if g.model.Huge && !g.load.Field.RealGit { // The sample needs no more.
+		args = append(args, "--depth=1")
+	}
+	if _, err := g.history.Run(ctx, args...); err != nil {
 		return err
 	}
 	for c := g.model.Tip(); c != nil; c = c.Parent {
@@ -71,6 +75,9 @@ func newRepository(parent string, remote client.Remote, lender client.Git) (clie
 		writeLine(git, "HEAD", "ref: "+gen.Main), writeLine(git, "config", "[core]\nbare = true\nfsync = none"))
 	if err == nil && lender.Dir != "" {
 		err = writeLine(git, "objects/info/alternates", filepath.Join(lender.Dir, "objects"))
+		if boundary, _ := readIDs(lender, "shallow"); err == nil && len(boundary) > 0 {
+			err = writeLine(git, "shallow", boundary[0].String())
+		}
 	}
 	return git, err
 }

@@ -88,8 +88,8 @@ type Load struct {
 	Shard   int       `json:"shard"`
 	Shards  int       `json:"shards"`
 	StartAt time.Time `json:"-"`
-	// The last EventShards send an event's clones and nothing else, so that the loops do
-	// not wait for their own machine's link. With none, every shard sends its part of those.
+	// The last EventShards send the full clones and an event's, and nothing else, so that the loops do
+	// not wait for their own machine's link. With none, every shard sends its part of an event's.
 	EventShards int `json:"event_shards,omitempty"`
 	// Meet, if set, is a new name under which the shards agree on StartAt.
 	Meet string `json:"-"`
@@ -203,6 +203,14 @@ func (l Load) eventClients(count int) (mine []int) {
 		}
 	}
 	return mine
+}
+
+// makesLongRead reports whether the full clone with that number falls to this shard.
+func (l Load) makesLongRead(number int) bool {
+	if l.EventShards == 0 {
+		return l.Shard == 0
+	}
+	return l.Shard == l.Shards-1-number%l.EventShards
 }
 
 // branchPushes returns the rate of pushes to other branches than the default.

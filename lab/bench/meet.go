@@ -14,8 +14,10 @@ import (
 
 const (
 	meetPoll = 500 * time.Millisecond
-	// meetNotice is the time from when the last shard is ready until all begin.
+	// meetNotice is the least time from when the last shard is ready until all begin.
 	meetNotice = 5 * time.Second
+	// They begin at a multiple of cycle, so that others can tell from the clock when the bursts come.
+	cycle = cycleSeconds * time.Second
 )
 
 // meet waits until every shard has set up, and returns when they are to begin.
@@ -47,7 +49,7 @@ func (w *workspace) meet(ctx context.Context) (time.Time, error) {
 			ready[shard], last = true, max(last, unix)
 		}
 		if len(ready) >= w.load.Shards {
-			return time.Unix(last, 0).Add(meetNotice), nil
+			return time.Unix(last, 0).Add(meetNotice + cycle).Truncate(cycle), nil
 		}
 	}
 }

@@ -15,13 +15,18 @@ import (
 	"kedge.dev/kedge/lab/target"
 )
 
-// storedEvery is how often the bucket is counted, which visits every object.
-const storedEvery = 10 * time.Second
+// The bucket is counted in each storedEvery, unless it begins with over maxCountedObjects. That visits every object.
+const (
+	storedEvery       = 10 * time.Second
+	maxCountedObjects = 200_000
+)
 
 var (
-	errWrong    = errors.New(report.WrongAnswer)
-	errAllBusy  = errors.New("every branch is busy")
-	errUnlisted = errors.New("branch not listed for the push")
+	errWrong     = errors.New(report.WrongAnswer)
+	errVictim    = errors.New(report.ThroughVictim)
+	errOutlasted = errors.New("the run has ended")
+	errAllBusy   = errors.New("every branch is busy")
+	errUnlisted  = errors.New("branch not listed for the push")
 )
 
 func wrong(format string, args ...any) error {
@@ -29,7 +34,7 @@ func wrong(format string, args ...any) error {
 }
 
 func causeOf(err error) string {
-	for _, known := range []error{errWrong, errUnknown, errAllBusy, errUnlisted, errOwnMachine} {
+	for _, known := range []error{errWrong, errVictim, errUnknown, errAllBusy, errUnlisted, errOwnMachine} {
 		if errors.Is(err, known) {
 			return known.Error()
 		}
@@ -144,6 +149,8 @@ func (r *recorder) note(format string, args ...any) {
 
 // meterServers fills in what the servers and the bucket used in each interval.
 func (r *recorder) meterServers(ctx context.Context, cluster *target.Cluster) {
+	stored := cluster.Stored(ctx)
+	countable := stored != nil && stored.Objects <= maxCountedObjects
 	if !sleepUntil(ctx, r.start) {
 		return
 	}
@@ -157,7 +164,7 @@ func (r *recorder) meterServers(ctx context.Context, cluster *target.Cluster) {
 		interval.Usage = meter.Read(ctx)
 		interval.AnonBytes = cluster.AnonBytes()
 		r.result.Usage.Add(interval.Usage)
-		if i == last || i%max(1, int(storedEvery/r.interval)) == 0 {
+		if due := i == last || i%max(1, int(storedEvery/r.interval)) == 0; due && countable {
 			wg.Go(func() { interval.Stored = cluster.Stored(ctx) })
 		}
 	}

@@ -90,7 +90,7 @@ func stale(ref string, listed wire.ID, acknowledged *gen.Commit) error {
 
 // newQuery returns a read of b, as it is now, in the way that kind names.
 func (w *workspace) newQuery(random *rand.Rand, kind report.Kind, b *branch) query {
-	if kind == report.FullClone && !w.load.LeavesMain {
+	if kind == report.FullClone && !w.load.LeavesMain && w.leads() {
 		oldest := w.acknowledged.Load()
 		moved := func(listed wire.ID) (*gen.Commit, error) { return w.mainAt(listed, oldest) }
 		return query{kind: kind, view: w.main.view, ref: gen.Main, Fetch: gen.Fetch{Want: oldest}, moved: moved}

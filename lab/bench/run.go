@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,7 +57,7 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 	r.recorder = newRecorder(r.begin.Add(load.WarmUp), load.Duration, load.Interval)
 	r.turns, r.closed = make(chan struct{}, load.atOnce), load.atOnce > 0
 	r.result.Generators = []report.Generator{{Shard: load.Shard, Cores: runtime.NumCPU()}}
-	subject.Progress(fmt.Sprintf("running for %v, after %v of warm-up", load.Duration, load.WarmUp))
+	subject.Progress(fmt.Sprintf("running for %v, after %v of warm-up; measuring from Unix time %d", load.Duration, load.WarmUp, r.start.Unix()))
 	r.pools = make([]client.Pool, len(subject.Cluster.Servers))
 	r.launch(ctx)
 	r.work.Wait()
@@ -91,6 +92,10 @@ func (r *run) launch(ctx context.Context) {
 			}
 		})
 	}
+	if !r.load.Quiet {
+		r.longReads(ctx, report.FullClone, r.load.FullCloneEvery, 1.0/2)
+		r.longReads(ctx, report.Unshallow, r.load.Field.UnshallowEvery, 1.0/4)
+	}
 	if !r.leads() {
 		return
 	}
@@ -98,10 +103,6 @@ func (r *run) launch(ctx context.Context) {
 	r.work.Go(func() { r.moveMain(ctx) })
 	r.stream(ctx, whole, r.load.latePushes(), r.pushLate)
 	r.stream(ctx, whole, r.load.GitLoops, r.gitLoop)
-	if !r.load.Quiet {
-		r.longReads(ctx, report.FullClone, r.load.FullCloneEvery, 1.0/2)
-		r.longReads(ctx, report.Unshallow, r.load.Field.UnshallowEvery, 1.0/4)
-	}
 }
 
 // A window is when a stream's jobs fall due, and whether in bursts.
@@ -259,7 +260,11 @@ func (r *run) loop(ctx context.Context, due time.Time, random *rand.Rand, b *bra
 		r.blame(q.kind, looped.err)
 	}
 	if c.commit != nil {
-		r.record(due, looped, append(r.servers.withOthers(report.Loop, report.OthersLoop, through, other), c.kind())...)
+		kinds := append(r.servers.withOthers(report.Loop, report.OthersLoop, through, other), c.kind())
+		if slices.Contains(kinds, report.OthersLoop) && c.kind() == report.SmallLoop {
+			kinds = append(kinds, report.OthersSmall)
+		}
+		r.record(due, looped, kinds...)
 	}
 	return pushed.err
 }
@@ -322,6 +327,10 @@ func (r *run) timeRead(ctx context.Context, due time.Time, random *rand.Rand, q 
 	q.listed = sync.OnceFunc(release)
 	o := ask(ctx, random, q)
 	q.listed()
+	if o.err != nil && !errors.Is(o.err, errWrong) && errors.Is(context.Cause(ctx), errOutlasted) {
+		r.note("a %s was given up after %.0f s, when the run ended; all that had come was sound", q.kind, o.at.Sub(due).Seconds())
+		return
+	}
 	r.record(due, o, q.kind)
 	r.blame(q.kind, o.err)
 	if q.kind == report.Shallow && (o.err != nil || !o.began.IsZero()) {
@@ -334,16 +343,27 @@ func (r *run) timeRead(ctx context.Context, due time.Time, random *rand.Rand, q 
 func (r *run) longReads(ctx context.Context, kind report.Kind, period time.Duration, part float64) {
 	first := time.Duration(part * float64(min(period, r.load.Duration)))
 	r.work.Go(func() {
+		number := 0
 		for due := range follow(ctx, periodic(first, period), r.start, r.end) {
-			r.work.Go(func() {
-				_ = gen.Interruptible(ctx, func() error { // Run reports the interruption.
-					ctx, cancel := context.WithTimeout(ctx, r.patience())
-					defer cancel()
-					r.withBranch(kind, r.askAny)(ctx, due, newRandom())
-					return nil
-				})
-			})
+			if r.load.makesLongRead(number) {
+				r.work.Go(func() { r.longRead(ctx, kind, due) })
+			}
+			number++
 		}
+	})
+}
+
+// longRead of a huge history is given up when the run ends, or else hundreds of servers would wait a quarter of an hour for it.
+func (r *run) longRead(ctx context.Context, kind report.Kind, due time.Time) {
+	_ = gen.Interruptible(ctx, func() error { // Run reports the interruption.
+		ctx, cancel := context.WithTimeout(ctx, r.patience())
+		defer cancel()
+		if r.Model.Huge && !r.closed {
+			ctx, cancel = context.WithDeadlineCause(ctx, r.end, errOutlasted)
+			defer cancel()
+		}
+		r.withBranch(kind, r.askAny)(ctx, due, newRandom())
+		return nil
 	})
 }
 

@@ -60,11 +60,11 @@ func (r *run) gitLoop(ctx context.Context, due time.Time, random *rand.Rand) {
 	b := <-r.sample
 	defer func() { r.sample <- b }()
 	through, other := r.servers.drawPair(random)
-	o := r.pushWithGit(ctx, through, b)
+	o := r.through(through, r.pushWithGit(ctx, through, b))
 	r.record(due, o, report.GitPush)
 	if pushed := o.at; o.err == nil {
 		q := query{kind: report.Fetch, view: b.view, ref: b.ref, Fetch: gen.Fetch{Want: b.tip, Have: b.tip.Parent}}
-		o = r.git.read(ctx, r.remote(other, b.view), q)
+		o = r.through(other, r.git.read(ctx, r.remote(other, b.view), q))
 		r.record(pushed, o, report.GitFetch)
 	}
 	r.record(due, o, report.GitLoop)

@@ -38,9 +38,14 @@ func (s *servers) leaveFollowers() {
 func (s *servers) setDown(victims []int, down bool) {
 	for _, server := range victims {
 		if server < s.firstFollower {
-			s.struck[server].Store(true)
 			s.down[server].Store(down)
 		}
+	}
+}
+
+func (s *servers) strike(victims []int) {
+	for _, server := range victims {
+		s.struck[server].Store(true)
 	}
 	s.anyStruck.Store(true)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -79,13 +80,13 @@ func (s *slowClones) clone(ctx context.Context, server int) {
 	session := remote.Open(ctx)
 	defer session.Close()
 	var o outcome
-	session.KeepPiece = func() bool {
+	session.Pack = io.Discard
+	session.OnPiece = func() {
 		if o.at.IsZero() {
 			o.at = time.Now()
 			s.reading.Add(1)
 			answered()
 		}
-		return false
 	}
 	o.err = s.generator.list(session, &q)
 	s.branches.release(b)

@@ -215,7 +215,7 @@ func (w *workspace) warm(ctx context.Context) error {
 	if err == nil && w.load.Reads > 0 {
 		err = read(0, report.Shallow)
 	}
-	if err == nil && w.load.FullCloneEvery > 0 && !w.load.Quiet && w.leads() {
+	if err == nil && w.load.FullCloneEvery > 0 && !w.load.Quiet && w.leads() && !w.Model.Huge {
 		err = read(0, report.FullClone)
 	}
 	return err

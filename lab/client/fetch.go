@@ -175,7 +175,7 @@ func (s *Session) Ask(dst []byte, request Request) (Answer, error) {
 			if s.BeforePack != nil {
 				s.BeforePack()
 			}
-			answer.Pack, err = readBands(s.packets, dst, s.KeepPiece)
+			answer.Pack, err = readBands(s.packets, dst, s.Pack, s.OnPiece)
 			return answer, err
 		}
 		if done || !errors.Is(err, wire.ErrFlush) {

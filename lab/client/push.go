@@ -99,7 +99,7 @@ func (s *Session) send(updates []Update, body io.Reader) error {
 	if err := s.post(receivePack, http.Header{}, body); err != nil {
 		return err
 	}
-	report, err := readBands(s.packets, nil, nil)
+	report, err := readBands(s.packets, nil, nil, nil)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 
 	"kedge.dev/kedge/lab/wire"
 )
@@ -52,12 +53,14 @@ func readAdvertisement(r *bufio.Reader, visit func(line []byte) error) error {
 	return readLines(r, visit)
 }
 
-// readBands appends the data of a side-band stream to dst. Unless keep is nil, it
-// is asked about each piece.
-func readBands(r *bufio.Reader, dst []byte, keep func() bool) ([]byte, error) {
+// readBands appends the data of a side-band stream to dst, or else writes it to sink. It calls onPiece as data arrives. Both may be nil.
+func readBands(r *bufio.Reader, dst []byte, sink io.Writer, onPiece func()) ([]byte, error) {
 	var said []byte // Git shows it, and it may explain a broken answer.
 	for {
 		packet, err := wire.ReadPacket(r)
+		if onPiece != nil && len(packet) > 0 && packet[0] == bandData {
+			onPiece()
+		}
 		switch {
 		case errors.Is(err, wire.ErrFlush):
 			return dst, nil
@@ -72,8 +75,11 @@ func readBands(r *bufio.Reader, dst []byte, keep func() bool) ([]byte, error) {
 			return dst, &RefusedError{Message: string(bytes.Trim(packet, "\x03\n"))}
 		case packet[0] != bandData:
 			return dst, fmt.Errorf("unknown side band %d", packet[0])
-		case keep != nil && !keep():
-		case len(dst)+len(packet) > max(cap(dst), MaxAnswerBytes):
+		case sink != nil:
+			if _, err := sink.Write(packet[1:]); err != nil {
+				return dst, err
+			}
+		case len(dst)+len(packet) > MaxAnswerBytes:
 			return dst, errors.New("the answer is too large to check")
 		default:
 			dst = append(dst, packet[1:]...)

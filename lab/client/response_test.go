@@ -44,7 +44,7 @@ func FuzzAnswers(f *testing.F) {
 		_ = readAdvertisement(reader(answer), func(line []byte) error { return visitRef(line, 0, Find("refs/heads/main", new(wire.ID))) })
 		_ = checkReport(reader(answer), nil)
 		if r := reader(answer); new(Answer).readBoundary(r) == nil {
-			_, _ = readBands(r, nil, nil)
+			_, _ = readBands(r, nil, nil, nil)
 		}
 	})
 }
@@ -65,20 +65,4 @@ func FuzzListingShortCut(f *testing.F) {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	})
-}
-
-func TestOnlyAnAnswerInAFileMayOutgrowMemory(t *testing.T) {
-	for dir, fits := range map[string]bool{"": false, t.TempDir(): true} {
-		buffer, release, err := Reserve(dir)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer release()
-		if cap(buffer) < MaxAnswerBytes {
-			t.Skip("the disk has too little room")
-		}
-		if _, err := readBands(reader(packets("\x01more")), buffer[:MaxAnswerBytes], nil); (err == nil) != fits {
-			t.Errorf("in %q, going past %d bytes gave %v", dir, MaxAnswerBytes, err)
-		}
-	}
 }

@@ -39,6 +39,23 @@ type Remote struct {
 	Network
 	// Pool, unless nil, keeps connections between commands.
 	Pool *Pool
+	Dial Dialer
+}
+
+// A Dialer makes connections. A nil one uses the system's network.
+type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
+func (d Dialer) dial(ctx context.Context, address string) (net.Conn, error) {
+	if d != nil {
+		return d(ctx, "tcp", address)
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		// One machine plays thousands, and would run out of ports if each closed
+		// connection lingered.
+		_ = conn.(*net.TCPConn).SetLinger(0)
+	}
+	return conn, err
 }
 
 // View returns the remote narrowed to the branch or folder of that name.
@@ -90,8 +107,10 @@ type Session struct {
 	PushOptions []string
 	// BeforePack, if set, is called when a fetch's pack is about to be read.
 	BeforePack func()
-	// KeepPiece, if set, is called as each piece of a pack arrives, and can drop it.
-	KeepPiece func() bool
+	// OnPiece, if set, is called as each piece of a pack arrives.
+	OnPiece func()
+	// Pack, if set, gets a fetch's pack in place of the Answer.
+	Pack io.Writer
 
 	ctx        context.Context
 	remote     Remote
@@ -137,13 +156,10 @@ func (s *Session) connect(u *url.URL) error {
 		s.watch()
 		return nil
 	}
-	conn, err := new(net.Dialer).DialContext(s.ctx, "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)))
+	conn, err := s.remote.Dial.dial(s.ctx, net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)))
 	if err != nil {
 		return err
 	}
-	// One machine plays thousands, and would run out of ports if each closed
-	// connection lingered.
-	_ = conn.(*net.TCPConn).SetLinger(0)
 	s.link = newLink(conn, s)
 	s.conn = s.link
 	if u.Scheme == "https" {

@@ -51,6 +51,10 @@ type Answer struct {
 // client lacks and none twice, and that history is cut where the client asked.
 // Like Git, it accepts objects that were not needed.
 func (r *Repository) Check(f Fetch, a Answer) error {
+	return r.check(f, a, func(held wire.Held, memo *wire.Memo) ([]wire.ID, error) { return wire.IndexPack(a.Pack, held, memo) })
+}
+
+func (r *Repository) check(f Fetch, a Answer, index func(wire.Held, *wire.Memo) ([]wire.ID, error)) error {
 	c := &checker{index: r.index, client: holdings{index: r.index, tip: f.Have, shallow: f.HaveShallow}}
 	var err error
 	if c.filter, err = parseFilter(f.Filter); err != nil {
@@ -70,7 +74,7 @@ func (r *Repository) Check(f Fetch, a Answer) error {
 	if f.Have == nil || f.Depth == InfiniteDepth { // Only such packs repeat each other.
 		memo = &r.memo
 	}
-	if c.received, err = indexPack(a.Pack, held, memo); err != nil {
+	if c.received, err = setOf(index(held, memo)); err != nil {
 		return err
 	}
 	if commits != nil {
@@ -113,7 +117,7 @@ func (r *Repository) CheckBlobs(ids []wire.ID, pack []byte) error {
 	if len(ids) > manyBlobs {
 		memo = &r.memo
 	}
-	received, err := indexPack(pack, nil, memo)
+	received, err := setOf(wire.IndexPack(pack, nil, memo))
 	if err != nil {
 		return err
 	}
@@ -123,11 +127,7 @@ func (r *Repository) CheckBlobs(ids []wire.ID, pack []byte) error {
 	return nil
 }
 
-func indexPack(pack []byte, held wire.Held, memo *wire.Memo) (map[wire.ID]bool, error) {
-	if len(pack) > hugeBytes {
-		memo = nil
-	}
-	ids, err := wire.IndexPack(pack, held, memo)
+func setOf(ids []wire.ID, err error) (map[wire.ID]bool, error) {
 	received := make(map[wire.ID]bool, len(ids))
 	for i, id := range ids {
 		received[id] = true

@@ -85,7 +85,6 @@ func grow(ctx context.Context, spec Spec, scratch string) (*Repository, error) {
 	for id := range objects.noise {
 		r.objects[r.numbers[id]].base = -1 // That spares the search for a delta.
 	}
-	r.spillIfHuge(scratch, spec.BulkBytes)
 	return r, nil
 }
 

@@ -73,7 +73,6 @@ func OpenKept(ctx context.Context, spec Spec, scratch, dir string) (*Repository,
 		if err != nil {
 			return nil, fmt.Errorf("read the kept history; delete %s to generate it again: %w", dir, err)
 		}
-		r.spillIfHuge(scratch, spec.BulkBytes)
 		return r, nil
 	}
 	r, err := Open(ctx, spec, scratch)

@@ -32,7 +32,7 @@ func openReal(ctx context.Context, spec Spec, scratch string) (*Repository, erro
 	if err != nil {
 		return nil, fmt.Errorf("%s must be a full clone: %w", spec.History, err)
 	}
-	r.spillIfHuge(scratch, size)
+	r.Huge = size > hugeBytes
 	return r, nil
 }
 

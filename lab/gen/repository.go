@@ -25,8 +25,7 @@ const Main = "refs/heads/main"
 // firstCommitUnix is when generated histories start.
 const firstCommitUnix = 1_500_000_000
 
-// A pack of over hugeBytes is held in a file, and checked without the memo, which
-// it would keep from every other clone for a minute.
+// A history of over hugeBytes is [Repository.Huge].
 const hugeBytes = client.MaxAnswerBytes / 2
 
 // A Shape is a kind of generated history.
@@ -65,8 +64,8 @@ type source interface {
 // concurrently.
 type Repository struct {
 	Spec
-	// SpillDir is for client.Reserve: empty, unless a full clone is too large for memory.
-	SpillDir string
+	// Huge says that a full clone is too large to keep.
+	Huge bool
 	*index
 	linear      *linear // nil unless that is its shape
 	patterns    func() []pattern
@@ -114,9 +113,7 @@ func Open(ctx context.Context, spec Spec, scratch string) (*Repository, error) {
 	case spec.Shape == Real:
 		return grow(ctx, spec, scratch)
 	}
-	r := New(spec)
-	r.spillIfHuge(scratch, spec.BulkBytes)
-	return r, nil
+	return New(spec), nil
 }
 
 func newRepository(spec Spec, from source, tip wire.ID, refs []Ref) (*Repository, error) {
@@ -128,17 +125,10 @@ func newRepository(spec Spec, from source, tip wire.ID, refs []Ref) (*Repository
 }
 
 func withIndex(spec Spec, x *index) *Repository {
-	r := &Repository{Spec: spec, index: x, patterns: sync.OnceValue(x.samplePatterns)}
+	r := &Repository{Spec: spec, Huge: spec.BulkBytes > hugeBytes, index: x, patterns: sync.OnceValue(x.samplePatterns)}
 	r.loadedRefs = sync.OnceValue(r.listLoadedRefs)
 	r.annotations = sync.OnceValue(r.listAnnotations)
 	return r
-}
-
-// spillIfHuge takes the size of most of a full clone.
-func (r *Repository) spillIfHuge(scratch string, bytes int64) {
-	if bytes > hugeBytes {
-		r.SpillDir = scratch
-	}
 }
 
 // Tip returns the last commit of the default branch as it is loaded.

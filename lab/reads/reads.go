@@ -136,7 +136,7 @@ func (s Server) cost(ctx context.Context, model *gen.Repository, reads []read) (
 	}
 	answers, start := make([]client.Answer, len(reads)), time.Now()
 	for i, r := range reads {
-		buffer, release, err := client.Reserve(model.SpillDir)
+		buffer, release, err := client.Reserve()
 		if err != nil {
 			return cost, err
 		}

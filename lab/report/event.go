@@ -72,6 +72,11 @@ func (r *Result) phases() []phase {
 	return append(all, r.between("after", from, math.Inf(1)))
 }
 
+// SmallLoops leaves out those that went through the victim of a fault.
+func (i *Interval) SmallLoops() *Histogram {
+	return cmp.Or(i.Latency[OthersSmall], i.Latency.Of(SmallLoop))
+}
+
 // printEvent judges by the small loops. Large ones are too few for a p99 of each interval.
 func (r *Result) printEvent(w io.Writer) {
 	if r.Event == nil {
@@ -91,12 +96,21 @@ func (r *Result) printEvent(w io.Writer) {
 		r.printGoodput(w, phases)
 	}
 	usual, lastBad := before.Latency.Millis(SmallLoop, 0.99), e.endSeconds()
+	var spans [][2]float64
 	for i, interval := range r.Timeline {
-		if loops := interval.Latency.Of(SmallLoop); loops.Failed > 0 || loops.Millis(0.99) > 2*usual {
-			lastBad = max(lastBad, float64(i+1)*r.IntervalSeconds)
+		if loops := interval.SmallLoops(); loops.Failed > 0 || loops.Millis(0.99) > 2*usual {
+			from, to := float64(i)*r.IntervalSeconds, float64(i+1)*r.IntervalSeconds
+			if len(spans) == 0 || spans[len(spans)-1][1] != from {
+				spans = append(spans, [2]float64{from})
+			}
+			spans[len(spans)-1][1] = to
+			lastBad = max(lastBad, to)
 		}
 	}
-	fmt.Fprintf(w, "           the small loops' p99 was %s ms before it and %s ms after; ", number(usual), number(after.Latency.Millis(SmallLoop, 0.99)))
+	if spans != nil {
+		fmt.Fprintf(w, "           small loops failed, or their p99 was over twice the earlier, in these spans of seconds: %v\n", spans)
+	}
+	fmt.Fprintf(w, "           the small loops' p99 was %s ms before it and %s ms after; ", number(usual), number(after.SmallLoops().Millis(0.99)))
 	if lastBad >= r.Seconds {
 		fmt.Fprintln(w, "it was not normal again when the run ended")
 	} else {

@@ -13,7 +13,7 @@ import (
 const shownWrites = 5
 
 // partsOfOthers are the kinds that count some of another kind's requests again.
-var partsOfOthers = []Kind{Loop, SmallLoop, LargeLoop, LateLoop, OthersLoop, OthersPush, GitLoop, FirstByte}
+var partsOfOthers = []Kind{Loop, SmallLoop, LargeLoop, LateLoop, OthersLoop, OthersSmall, OthersPush, GitLoop, FirstByte}
 
 func failedRequests(latency Histograms[Kind]) (failed int64) {
 	for kind, h := range latency {
@@ -46,6 +46,9 @@ func (r *Result) verdict() string {
 	}
 	if others := r.Failed() - failedRequests(r.Latency); others > 0 {
 		kinds = append(kinds, fmt.Sprintf("%d while warming up, in the event or in the final check", others))
+	}
+	if excused := r.Failures[ThroughVictim].Count; excused > 0 {
+		kinds = append(kinds, fmt.Sprintf("and all but %d went through a victim", r.Failed()-excused))
 	}
 	return fmt.Sprintf("%d FAILED, %d of them with wrong answers: %s", r.Failed(), r.Failures[WrongAnswer].Count, strings.Join(kinds, ", "))
 }

@@ -22,6 +22,7 @@ const (
 	LateLoop    Kind = "loop-late"   // the loops of agents whose depth-1 clone is old
 	LargeLoop   Kind = "loop-large"  // the loops that carry megabytes
 	OthersLoop  Kind = "loop-others" // after a fault: the loops that did not touch its server
+	OthersSmall Kind = "loop-others-small"
 	Push        Kind = "push"
 	OthersPush  Kind = "push-others"
 	Fetch       Kind = "fetch"
@@ -54,7 +55,7 @@ const (
 )
 
 var kindOrder = []Kind{
-	Loop, SmallLoop, LargeLoop, LateLoop, OthersLoop, Push, OthersPush, Fetch, FetchByID, OldByID, Behind, Deepen, Unshallow, Blobs,
+	Loop, SmallLoop, LargeLoop, LateLoop, OthersLoop, OthersSmall, Push, OthersPush, Fetch, FetchByID, OldByID, Behind, Deepen, Unshallow, Blobs,
 	ListGone, Shallow, FirstByte, AloneClone, Blobless, Checkout, FullClone, GreedyClone, SlowClone,
 	GitLoop, GitPush, GitFetch, Create, Fork, ForkFetch, ColdClone, Lag, Probe,
 }
@@ -103,6 +104,9 @@ type Result struct {
 
 // WrongAnswer is the cause of a failure in which a server said what is not so.
 const WrongAnswer = "wrong answer"
+
+// ThroughVictim is the cause of any other failure of a request to a server that a fault has struck.
+const ThroughVictim = "through a victim"
 
 // A Failure counts the failures with one cause.
 type Failure struct {

@@ -20,7 +20,7 @@ func (c *Cluster) request(ctx context.Context, method, url string, body io.Reade
 	}
 	req.Header.Set("Authorization", "Bearer "+c.Token)
 	req.Header.Set("Accept-Encoding", "identity") // compressing would add to the CPU being measured
-	resp, err := cmp.Or(c.web, http.DefaultClient).Do(req)
+	resp, err := cmp.Or(c.Web, http.DefaultClient).Do(req)
 	if err != nil || resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusCreated {
 		return resp, err
 	}

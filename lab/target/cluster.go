@@ -25,8 +25,11 @@ type Cluster struct {
 	Store   Process   `json:"store"`
 	Servers []Process `json:"servers"`
 
+	// Web is for requests that are not Git's, and Dial for those that are. Either may be nil.
+	Web  *http.Client  `json:"-"`
+	Dial client.Dialer `json:"-"`
+
 	trust    client.Trust
-	web      *http.Client        // nil for the default
 	children []*child.Supervisor // the servers, if Field.Start started them
 }
 
@@ -56,7 +59,7 @@ func ReadCluster(name string) (*Cluster, error) {
 
 // Remote returns a repository, named OWNER/NAME, as one server has it.
 func (c *Cluster) Remote(server int, repository string) client.Remote {
-	return client.Remote{URL: c.Servers[server].URL + "/" + repository + ".git", Token: c.Token, Network: client.Network{Trust: c.trust}}
+	return client.Remote{URL: c.Servers[server].URL + "/" + repository + ".git", Token: c.Token, Dial: c.Dial, Network: client.Network{Trust: c.trust}}
 }
 
 // SetTier gives the stand-in store the latencies of a tier of control.Tiers.

@@ -99,7 +99,7 @@ func (f Field) Start(ctx context.Context) (c *Cluster, stop func(), err error) {
 // Trust makes the cluster's clients accept the authorities of a PEM file.
 func (c *Cluster) Trust(file string) (err error) {
 	c.trust, err = client.ReadTrust(file)
-	c.web = c.trust.HTTPClient()
+	c.Web = c.trust.HTTPClient()
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"kedge.dev/kedge/lab/wire"
 )
 
-// A Loner is a server that has just started, and has no peer to help it.
+// A Loner is a server that has just started. One from StartLoner has no peer to help it.
 type Loner struct {
 	subject Subject
 	cluster *target.Cluster
@@ -36,6 +37,13 @@ func (c Cost) String() string {
 func (s Subject) StartLoner(ctx context.Context, dir string) (*Loner, error) {
 	cluster, stop, err := s.Cluster.StartLoner(ctx, s.Binary, dir)
 	return &Loner{s, cluster, stop}, err
+}
+
+// Adopt is StartLoner for a server that someone else has just started, and that has the cluster's secret.
+func (s Subject) Adopt(url string) *Loner {
+	cluster := *s.Cluster
+	cluster.Servers = []target.Process{{URL: url}}
+	return &Loner{s, &cluster, func() {}}
 }
 
 // measure times a request, and then checks its answer.
@@ -77,33 +85,23 @@ func (l *Loner) Loop(ctx context.Context) (Cost, error) {
 		if err := session.Push([]client.Update{{Ref: ref, New: commit.ID}}, pack.Bytes()); err != nil {
 			return 0, nil, err
 		}
-		return l.fetch(ctx, remote, ref, gen.Fetch{Want: commit, Have: model.Tip()}, []byte{})
+		return l.fetch(ctx, remote, ref, gen.Fetch{Want: commit, Have: model.Tip()}, true)
 	})
 }
 
 // Clone clones the default branch, to a depth unless that is zero. The answer is
 // read at no more than readRate bytes a second, and is dropped unless it is to be checked.
 func (l *Loner) Clone(ctx context.Context, depth int, readRate float64, checked bool) (Cost, error) {
-	var buffer []byte
-	if checked {
-		reserved, release, err := client.Reserve("")
-		if err != nil {
-			return Cost{}, err
-		}
-		defer release()
-		buffer = reserved
-	}
 	remote := l.cluster.Remote(0, l.subject.Repository).View(gen.Main)
 	remote.ReadRate = readRate
 	return l.measure(ctx, func() (int64, func() error, error) {
-		return l.fetch(ctx, remote, gen.Main, gen.Fetch{Want: l.subject.Model.Tip(), Depth: depth}, buffer)
+		return l.fetch(ctx, remote, gen.Main, gen.Fetch{Want: l.subject.Model.Tip(), Depth: depth}, checked)
 	})
 }
 
-func (l *Loner) fetch(ctx context.Context, remote client.Remote, ref string, f gen.Fetch, buffer []byte) (int64, func() error, error) {
+func (l *Loner) fetch(ctx context.Context, remote client.Remote, ref string, f gen.Fetch, checked bool) (int64, func() error, error) {
 	session := remote.Open(ctx)
 	defer session.Close()
-	session.KeepPiece = func() bool { return buffer != nil }
 	request := client.Request{Wants: []wire.ID{f.Want.ID}, Depth: f.Depth, NoTags: true}
 	if f.Have != nil {
 		request.Haves = []wire.ID{f.Have.ID}
@@ -114,11 +112,16 @@ func (l *Loner) fetch(ctx context.Context, remote client.Remote, ref string, f g
 	if err := session.ListRefs([]string{ref}, func(_, _ []byte) {}); err != nil {
 		return 0, nil, err
 	}
-	answer, err := session.Ask(buffer, request)
-	return session.Received, func() error {
-		if buffer == nil {
-			return nil
-		}
-		return l.subject.Model.Check(f, gen.Answer(answer))
-	}, err
+	var err, wrong error
+	switch {
+	case !checked:
+		session.Pack = io.Discard
+		_, err = session.Ask(nil, request)
+	case f.Have == nil && f.Depth == 0 && l.subject.Model.Huge:
+		wrong, err = l.subject.Model.CheckArriving(session, request, f)
+	default:
+		answer, err := session.Ask(nil, request)
+		return session.Received, func() error { return l.subject.Model.Check(f, gen.Answer(answer)) }, err
+	}
+	return session.Received, func() error { return wrong }, err
 }

@@ -267,20 +267,26 @@ type workspace struct {
 func (f *workspace) inflate(dst, data []byte) (length int, err error) {
 	f.source.Reset(data)
 	defer f.source.Reset(nil)
+	err = f.inflateFrom(dst, &f.source)
+	return len(data) - f.source.Len(), err
+}
+
+// inflateFrom reads no further than the stream's end, if source is an io.ByteReader.
+func (f *workspace) inflateFrom(dst []byte, source io.Reader) (err error) {
 	if f.zlib == nil {
-		f.zlib, err = zlib.NewReader(&f.source)
+		f.zlib, err = zlib.NewReader(source)
 	} else {
-		err = f.zlib.(zlib.Resetter).Reset(&f.source, nil)
+		err = f.zlib.(zlib.Resetter).Reset(source, nil)
 	}
 	if err == nil {
 		_, err = io.ReadFull(f.zlib, dst)
 	}
 	if err != nil {
 		f.zlib = nil
-		return 0, fmt.Errorf("inflate: %w", err)
+		return fmt.Errorf("inflate: %w", err)
 	}
 	if n, err := f.zlib.Read(make([]byte, 1)); n != 0 || !errors.Is(err, io.EOF) {
-		return 0, errors.New("inflate: wrong size or checksum")
+		return errors.Join(errors.New("inflate: wrong size or checksum"), err)
 	}
-	return len(data) - f.source.Len(), nil
+	return nil
 }

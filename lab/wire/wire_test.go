@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 )
 
 var (
@@ -102,6 +103,32 @@ func TestIndexPackRejects(t *testing.T) {
 	} {
 		if _, err := IndexPack(pack, nil, nil); err == nil {
 			t.Errorf("accepted %s", name)
+		}
+		if _, err := indexByteByByte(pack); err == nil {
+			t.Errorf("accepted a stream with %s", name)
+		}
+	}
+}
+
+func indexByteByByte(pack []byte) ([]ID, error) {
+	known := func(id ID) (Type, []byte, bool) {
+		body, ok := map[ID][]byte{Hash(Blob, first): first, Hash(Blob, second): second}[id]
+		return Blob, body, ok
+	}
+	return IndexStream(iotest.OneByteReader(bytes.NewReader(pack)), known, func(ID) bool { return false })
+}
+
+func TestStreamIsJudgedAsTheWholePackIs(t *testing.T) {
+	pack := chain()
+	for bit := -1; bit < 8*(len(pack)-sha1.Size); bit++ {
+		data := slices.Clone(pack[:len(pack)-sha1.Size])
+		if bit >= 0 {
+			data[bit/8] ^= 1 << (bit % 8)
+		}
+		whole, wholeErr := IndexPack(withTrailer(data), nil, nil)
+		streamed, err := indexByteByByte(withTrailer(data))
+		if !slices.Equal(whole, streamed) || (err == nil) != (wholeErr == nil) {
+			t.Fatalf("bit %d: %v, %v as a stream, but %v, %v whole", bit, streamed, err, whole, wholeErr)
 		}
 	}
 }

@@ -1,0 +1,271 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"os"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server"
+	"kedge.dev/kedge/lab/bench"
+	"kedge.dev/kedge/lab/client"
+	"kedge.dev/kedge/lab/gen"
+	"kedge.dev/kedge/lab/report"
+	"kedge.dev/kedge/lab/target"
+)
+
+var (
+	servers        = flag.Int("servers", 0, "how many to run")
+	machines       = flag.Int("machines", 39, "how many links they share")
+	storyName      = flag.String("story", "steady", "steady, power, zone, pause, restart or peerless")
+	duration       = flag.Duration("duration", 30*time.Second, "how long to measure")
+	pushes         = flag.Float64("pushes", 250, "pushes a second; reads are in proportion")
+	ownConnections = flag.Bool("own-connections", false, "the servers' flag")
+)
+
+const (
+	repo  wal.Repo = "acme/app"
+	zones          = 3
+	// A fault comes with the second burst, and lasts faultTime.
+	warmUp, faultAt, faultTime = 3 * time.Second, 11 * time.Second, 20 * time.Second
+)
+
+// A fleet is servers, dealt in turn to machines, which are dealt in turn to zones.
+type fleet struct {
+	*testing.T
+	keys    *auth.Keys
+	bucket  *buckettest.Memory
+	bill    *bill
+	hosts   sync.Map
+	links   [][2]link
+	nodes   []*node
+	cluster *target.Cluster
+}
+
+// A node is one run of a server.
+type node struct {
+	*host
+	// stop drains it, and waits.
+	stop func()
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func addressOf(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 1}), uint16(1000+i))
+}
+
+func zoneOf(i int) int { return i % *machines % zones }
+
+// start runs a server with an empty disk, and with the defaults of kedge serve.
+func (f *fleet) start(i int) {
+	links := &f.links[i%*machines]
+	h := newHost(&f.hosts, addressOf(i), &links[0], &links[1])
+	if *storyName == "peerless" {
+		h.side.Store(int32(i + 1))
+	}
+	config := server.Config{
+		Listener: h, Dial: h.dial, Gossip: cluster.GossipConfig{Sockets: h, Loss: 0.01},
+		Self: cluster.Member{Name: fmt.Sprint("s", i), URL: f.cluster.Servers[i].URL}, Zone: fmt.Sprint(zoneOf(i)),
+		Keys: f.keys, Bucket: newStore(f.bucket, h, f.bill), CacheDir: f.TempDir(), OwnConnections: *ownConnections,
+		MemoryBytes: 1 << 40, // Each sees the heap of all.
+		IdleAfter:   10 * time.Minute, Retain: 24 * time.Hour, DrainGrace: time.Second, DrainTimeout: time.Minute, Now: time.Now,
+		Log: slog.New(slog.NewTextHandler(lifeLog{h}, &slog.HandlerOptions{Level: slog.LevelWarn})).With("server", i),
+	}
+	ctx, cancel := context.WithCancel(h.alive)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := server.Run(ctx, config); err != nil && ctx.Err() == nil {
+			f.Errorf("server %d: %v", i, err)
+		}
+		h.kill()
+		_ = os.RemoveAll(config.CacheDir)
+	})
+	f.nodes[i] = &node{h, func() {
+		cancel()
+		running.Wait()
+	}}
+}
+
+// A lifeLog leaves out what a server says after it was killed.
+type lifeLog struct{ *host }
+
+func (l lifeLog) Write(line []byte) (int, error) {
+	if l.alive.Err() != nil {
+		return len(line), nil
+	}
+	return os.Stdout.Write(line)
+}
+
+func (f *fleet) committer() int {
+	f.bill.mu.Lock()
+	defer f.bill.mu.Unlock()
+	return int(f.bill.committer.addr.Port() - addressOf(0).Port())
+}
+
+// zone returns the servers of the committer's.
+func (f *fleet) zone() (members []int) {
+	for i := range f.nodes {
+		if zoneOf(i) == zoneOf(f.committer()) {
+			members = append(members, i)
+		}
+	}
+	return members
+}
+
+// story returns the fault, and the servers through which requests may fail.
+func (f *fleet) story() (victims []int, strike func()) {
+	zone := f.zone()
+	switch *storyName {
+	case "power":
+		return zone, func() {
+			for _, i := range zone {
+				f.nodes[i].kill()
+			}
+			time.Sleep(faultTime / 2)
+			for _, i := range zone {
+				f.start(i)
+			}
+		}
+	case "zone":
+		return nil, func() {
+			for _, n := range f.nodes {
+				n.side.Store(1)
+				defer n.side.Store(0)
+			}
+			for _, i := range zone {
+				f.nodes[i].side.Store(2)
+			}
+			time.Sleep(faultTime)
+		}
+	case "pause":
+		committer := f.committer()
+		return []int{committer}, func() {
+			go f.cluster.Repack(f.Context(), string(repo)) //nolint:errcheck // The pause may end it.
+			time.Sleep(100 * time.Millisecond)
+			f.nodes[committer].paused.Store(true)
+			time.Sleep(faultTime)
+			f.nodes[committer].paused.Store(false)
+		}
+	case "restart":
+		return nil, f.restartByTenths
+	case "steady", "peerless":
+	default:
+		f.Fatalf("there is no story %q", *storyName)
+	}
+	return nil, nil
+}
+
+func (f *fleet) restartByTenths() {
+	for tenth := range 10 {
+		var restarts sync.WaitGroup
+		for i := tenth; i < len(f.nodes); i += 10 {
+			restarts.Go(func() {
+				f.nodes[i].stop()
+				f.start(i)
+				for time.Sleep(time.Second); !f.cluster.Ready(f.Context(), i); {
+					time.Sleep(resendGap)
+				}
+			})
+		}
+		restarts.Wait()
+	}
+}
+
+// unmetered spares the servers their metrics, which would each be those of the one process.
+type unmetered struct{ http.RoundTripper }
+
+func (u unmetered) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/metrics" {
+		return nil, errors.ErrUnsupported
+	}
+	return u.RoundTripper.RoundTrip(r)
+}
+
+func startFleet(t *testing.T) *fleet {
+	f := &fleet{
+		T: t, keys: must(auth.ParseKeys(auth.NewSecret())), bucket: buckettest.NewMemory(), links: make([][2]link, *machines), nodes: make([]*node, *servers),
+		bill: &bill{requests: map[buckettest.Call]int{}, perSecond: map[prefixSecond]int{}},
+	}
+	clients := newHost(&f.hosts, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 2}), 1), nil, nil)
+	f.cluster = &target.Cluster{
+		Token: must(f.keys.Mint(auth.Grant{Subject: "lab", Repos: []string{"*"}, Access: auth.Admin, Expires: time.Now().Add(time.Hour)})),
+		Dial:  clients.dial, Web: &http.Client{Transport: unmetered{&http.Transport{DialContext: clients.dial}}},
+	}
+	for i := range f.nodes {
+		f.cluster.Servers = append(f.cluster.Servers, target.Process{URL: fmt.Sprint("http://", addressOf(i))})
+		f.start(i)
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.Sleep(5 * time.Second)
+	return f
+}
+
+func (f *fleet) stop() {
+	for _, h := range f.hosts.Range {
+		h.(*host).kill()
+	}
+	time.Sleep(10 * time.Minute)
+}
+
+func TestFleet(t *testing.T) {
+	if *servers == 0 {
+		t.Skip("needs -servers")
+	}
+	today := time.Now()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(today)) // Flow control counts from the start of the process.
+		f := startFleet(t)
+		defer f.stop()
+		subject := bench.Subject{
+			Label: *storyName, Cluster: f.cluster, Repository: string(repo), Progress: func(text string) { fmt.Println(text) },
+			Model: gen.New(gen.Spec{Seed: 1, Files: 1000, Commits: 500, Refs: 20_000}),
+		}
+		must(0, subject.Model.Load(t.Context(), f.cluster.Remote(0, string(repo)), subject.Progress))
+		load := bench.Load{
+			Duration: *duration, WarmUp: warmUp, Interval: time.Second, Timeout: 30 * time.Second, Shards: 1, EvenServers: true,
+			Pushes: *pushes, Reads: *pushes * 4 / 3, Branches: 5000, LargeShare: 0.01, LargeBytes: 2 << 20, CompareShare: 0.02,
+			Field: bench.Field{Fan: 20, Network: client.Network{ReadRate: 35e6}},
+		}
+		victims, strike := f.story()
+		if strike != nil {
+			load.Fault = bench.Fault{Action: bench.External, Servers: victims, At: faultAt}
+		}
+		subject.Beside = func(end time.Time) {
+			f.bill.mu.Lock()
+			f.bill.from, f.bill.to = time.Now(), end
+			f.bill.mu.Unlock()
+			if strike != nil {
+				time.Sleep(faultAt + time.Millisecond)
+				strike()
+			}
+		}
+		result := must(bench.Run(t.Context(), subject, load))
+		result.Print(os.Stdout)
+		fmt.Printf("%v\neach second's p99 of small loops:", f.bill)
+		for _, interval := range result.Timeline {
+			fmt.Printf(" %.0f", interval.SmallLoops().Millis(0.99))
+		}
+		fmt.Println()
+		if failed := result.Failed() - result.Failures[report.ThroughVictim].Count; failed > 0 {
+			t.Errorf("%d requests to healthy servers failed, want none", failed)
+		}
+	})
+}
