@@ -30,25 +30,24 @@ var (
 	servers        = flag.Int("servers", 0, "how many to run")
 	machines       = flag.Int("machines", 39, "how many links they share")
 	storyName      = flag.String("story", "steady", "steady, power, zone, pause, restart or peerless")
+	warmUp         = flag.Duration("warm-up", 3*time.Second, "how long to run before measuring")
 	duration       = flag.Duration("duration", 30*time.Second, "how long to measure")
 	pushes         = flag.Float64("pushes", 250, "pushes a second; reads are in proportion")
 	ownConnections = flag.Bool("own-connections", false, "the servers' flag")
 )
 
 const (
-	repo  wal.Repo = "acme/app"
-	zones          = 3
-	// A fault comes with the second burst, and lasts faultTime.
-	warmUp, faultAt, faultTime = 3 * time.Second, 11 * time.Second, 20 * time.Second
+	repo      wal.Repo = "acme/app"
+	zones              = 3
+	faultTime          = 20 * time.Second
 )
 
 // A fleet is servers, dealt in turn to machines, which are dealt in turn to zones.
 type fleet struct {
 	*testing.T
-	keys    *auth.Keys
-	bucket  *buckettest.Memory
-	bill    *bill
-	hosts   sync.Map
+	keys   *auth.Keys
+	bucket *buckettest.Memory
+	network
 	links   [][2]link
 	nodes   []*node
 	cluster *target.Cluster
@@ -77,7 +76,7 @@ func zoneOf(i int) int { return i % *machines % zones }
 // start runs a server with an empty disk, and with the defaults of kedge serve.
 func (f *fleet) start(i int) {
 	links := &f.links[i%*machines]
-	h := newHost(&f.hosts, addressOf(i), &links[0], &links[1])
+	h := newHost(&f.network, addressOf(i), &links[0], &links[1])
 	if *storyName == "peerless" {
 		h.side.Store(int32(i + 1))
 	}
@@ -202,9 +201,9 @@ func (u unmetered) RoundTrip(r *http.Request) (*http.Response, error) {
 func startFleet(t *testing.T) *fleet {
 	f := &fleet{
 		T: t, keys: must(auth.ParseKeys(auth.NewSecret())), bucket: buckettest.NewMemory(), links: make([][2]link, *machines), nodes: make([]*node, *servers),
-		bill: &bill{requests: map[buckettest.Call]int{}, perSecond: map[prefixSecond]int{}},
 	}
-	clients := newHost(&f.hosts, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 2}), 1), nil, nil)
+	f.bill = &bill{requests: map[buckettest.Call]int{}, perSecond: map[prefixSecond]int{}, peers: map[string]*peerUse{}}
+	clients := newHost(&f.network, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 2}), 1), nil, nil)
 	f.cluster = &target.Cluster{
 		Token: must(f.keys.Mint(auth.Grant{Subject: "lab", Repos: []string{"*"}, Access: auth.Admin, Expires: time.Now().Add(time.Hour)})),
 		Dial:  clients.dial, Web: &http.Client{Transport: unmetered{&http.Transport{DialContext: clients.dial}}},
@@ -240,11 +239,12 @@ func TestFleet(t *testing.T) {
 		}
 		must(0, subject.Model.Load(t.Context(), f.cluster.Remote(0, string(repo)), subject.Progress))
 		load := bench.Load{
-			Duration: *duration, WarmUp: warmUp, Interval: time.Second, Timeout: 30 * time.Second, Shards: 1, EvenServers: true,
+			Duration: *duration, WarmUp: *warmUp, Interval: time.Second, Timeout: 30 * time.Second, Shards: 1, EvenServers: true,
 			Pushes: *pushes, Reads: *pushes * 4 / 3, Branches: 5000, LargeShare: 0.01, LargeBytes: 2 << 20, CompareShare: 0.02,
 			Field: bench.Field{Fan: 20, Network: client.Network{ReadRate: 35e6}},
 		}
 		victims, strike := f.story()
+		faultAt := 14*time.Second - *warmUp%(10*time.Second) // with a burst
 		if strike != nil {
 			load.Fault = bench.Fault{Action: bench.External, Servers: victims, At: faultAt}
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/cluster"
 )
 
 const (
@@ -49,11 +50,16 @@ func (l *link) take(bytes int) time.Duration {
 	return wait
 }
 
+type network struct {
+	// hosts has the latest at each address.
+	hosts sync.Map
+	bill  *bill
+}
+
 // A host is one run of a server, or else all the clients. It is the listener of its port, and its transport for gossip.
 type host struct {
-	// hosts has the latest at each address.
-	hosts *sync.Map
-	addr  netip.AddrPort
+	*network
+	addr netip.AddrPort
 	// The links are its machine's.
 	in, out *link
 	alive   context.Context
@@ -68,14 +74,14 @@ type host struct {
 	packets           chan *memberlist.Packet
 }
 
-func newHost(hosts *sync.Map, addr netip.AddrPort, in, out *link) *host {
+func newHost(n *network, addr netip.AddrPort, in, out *link) *host {
 	h := &host{
-		hosts: hosts, addr: addr, in: in, out: out,
+		network: n, addr: addr, in: in, out: out,
 		accepted: make(chan net.Conn, backlog), streams: make(chan net.Conn, backlog), packets: make(chan *memberlist.Packet, socketPackets),
 	}
 	h.alive, h.kill = context.WithCancel(context.Background())
 	h.closed, h.closePort = context.WithCancel(h.alive)
-	hosts.Store(addr.String(), h)
+	n.hosts.Store(addr.String(), h)
 	return h
 }
 
@@ -133,7 +139,8 @@ func (h *host) connect(ctx context.Context, addr string, port func(*host) chan n
 	if !ok || h.alive.Err() != nil || to.closed.Err() != nil || len(port(to)) == backlog {
 		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 	}
-	near, far := &conn{host: h}, &conn{host: to}
+	near, far := &conn{host: h, call: new(atomic.Value)}, &conn{host: to}
+	far.call = near.call
 	near.open(far)
 	far.open(near)
 	port(to) <- far
@@ -168,6 +175,8 @@ type conn struct {
 	*host
 	peer    *conn
 	unwatch func() bool
+	// call is the name of the latest between peers, if any.
+	call *atomic.Value
 
 	mu           sync.Mutex
 	changed      sync.Cond
@@ -254,6 +263,16 @@ func (c *conn) takeLocked(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (int, error) {
+	if rest, ok := bytes.CutPrefix(p, []byte("POST "+cluster.PathPrefix)); ok {
+		name, _, _ := bytes.Cut(rest, []byte(" "))
+		if c.call.Swap(string(name)) == nil {
+			c.bill.countPeers("(connecting)", 1, 0)
+		}
+		c.bill.countPeers(string(name), 1, 0)
+	}
+	if name, ok := c.call.Load().(string); ok {
+		c.bill.countPeers(name, 0, len(p))
+	}
 	to, alive := c.peer, c.awaitRunning()
 	to.mu.Lock()
 	defer to.mu.Unlock()

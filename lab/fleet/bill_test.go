@@ -1,0 +1,103 @@
+package fleet
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket/buckettest"
+)
+
+// A bill counts the requests of a span of time.
+type bill struct {
+	mu       sync.Mutex
+	from, to time.Time
+	// requests is by the kind of key.
+	requests  map[buckettest.Call]int
+	readBytes int
+	perSecond map[prefixSecond]int
+	// peers is by the name of the call.
+	peers map[string]*peerUse
+	// committer made the last swap.
+	committer *host
+}
+
+type peerUse struct {
+	calls int
+	// megabytes has each second's.
+	megabytes []float64
+}
+
+func (b *bill) countPeers(name string, calls, bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.openLocked() {
+		return
+	}
+	if b.peers[name] == nil {
+		b.peers[name] = &peerUse{megabytes: make([]float64, b.to.Sub(b.from)/time.Second+1)}
+	}
+	b.peers[name].calls += calls
+	b.peers[name].megabytes[time.Since(b.from)/time.Second] += float64(bytes) / 1e6
+}
+
+type prefixSecond struct {
+	prefix string
+	reads  bool
+	second time.Duration
+}
+
+func (b *bill) openLocked() bool { return time.Now().After(b.from) && time.Now().Before(b.to) }
+
+func (b *bill) count(call buckettest.Call) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.openLocked() {
+		return
+	}
+	parts := strings.SplitN(call.Key, "/", 4)
+	prefix := strings.Join(parts[:min(len(parts), 3)], "/")
+	b.perSecond[prefixSecond{prefix, isRead(call.Op) || call.Op == buckettest.List, time.Since(b.from).Truncate(time.Second)}]++
+	if !strings.HasSuffix(prefix, string(repo)) {
+		prefix = parts[0]
+	}
+	b.requests[buckettest.Call{Op: call.Op, Key: prefix}]++
+}
+
+func (b *bill) read(bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.openLocked() {
+		b.readBytes += bytes
+	}
+}
+
+func (b *bill) String() (text string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	seconds, dollars := b.to.Sub(b.from).Seconds(), 0.0
+	for _, call := range slices.SortedFunc(maps.Keys(b.requests), func(x, y buckettest.Call) int { return b.requests[y] - b.requests[x] }) {
+		perSecond := float64(b.requests[call]) / seconds
+		text += fmt.Sprintf("%8.1f a second: %s %s\n", perSecond, call.Op, call.Key)
+		if isRead(call.Op) {
+			dollars += perSecond * 3.6 * 0.0004
+		} else if call.Op != buckettest.Delete {
+			dollars += perSecond * 3.6 * 0.005
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(b.peers)) {
+		text += fmt.Sprintf("%8.1f a second: call %s, with so many MB: %.0f\n", float64(b.peers[name].calls)/seconds, name, b.peers[name].megabytes)
+	}
+	peaks := map[bool]prefixSecond{}
+	for at, count := range b.perSecond {
+		if count > b.perSecond[peaks[at.reads]] {
+			peaks[at.reads] = at
+		}
+	}
+	reads, writes := peaks[true], peaks[false]
+	return text + fmt.Sprintf("$%.2f an hour; %.0f MB read a second; at most %d reads in a second (%s at %v) and %d writes (%s at %v)",
+		dollars, float64(b.readBytes)/1e6/seconds, b.perSecond[reads], reads.prefix, reads.second, b.perSecond[writes], writes.prefix, writes.second)
+}
