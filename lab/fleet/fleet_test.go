@@ -157,7 +157,7 @@ func (f *fleet) story() (victims []int, strike func()) {
 	case "pause":
 		committer := f.committer()
 		return []int{committer}, func() {
-			go f.cluster.Repack(f.Context(), string(repo)) //nolint:errcheck // The pause may end it.
+			go f.cluster.Repack(f.Context(), string(repo)) // The pause may end it.
 			time.Sleep(100 * time.Millisecond)
 			f.nodes[committer].paused.Store(true)
 			time.Sleep(faultTime)
