@@ -42,6 +42,13 @@ const (
 // that Submit never hears of, even after it has failed, so the caller should
 // watch the log and cancel ctx when it sees its verdict.
 func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, known Head) (Head, cluster.Member, error) {
+	if head := s.submitToGatherer(ctx, repo, p); head.Known() {
+		return head, s.nextCommitter(repo, nil), nil
+	}
+	return s.submitToCommitter(ctx, repo, p, known)
+}
+
+func (s *Service) submitToCommitter(ctx context.Context, repo wal.Repo, p wal.Proposal, known Head) (Head, cluster.Member, error) {
 	self := s.config.Peers.Self()
 	var tried []cluster.Member
 	for first := true; ; first = false {
@@ -103,7 +110,7 @@ func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.M
 }
 
 // forward is deliver for a peer.
-func (s *Service) forward(ctx context.Context, r route, p parcel, known Head) (Head, error) {
+func (s *Service) forward(ctx context.Context, call string, r route, p parcel, known Head) (Head, error) {
 	body, to := commitCallOf(r.repo, s.hint(r, known), p), r.to
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -115,7 +122,7 @@ func (s *Service) forward(ctx context.Context, r route, p parcel, known Head) (H
 	}
 	defer watch(to, cancel)()
 
-	reply, err := s.config.Peers.Call(ctx, to, commitCall, body)
+	reply, err := s.config.Peers.Call(ctx, to, call, body)
 	if err != nil {
 		return Head{}, err
 	}
@@ -191,8 +198,10 @@ func (s *Service) serveCommit(ctx context.Context, _ cluster.Member, body []byte
 	defer cancel()
 	defer s.storage.AfterSilence(cancel)()
 	head, err := s.commit(ctx, repo, known, requests...)
-	return head.AppendTo(binary.AppendUvarint(nil, uint64(head.took))), err
+	return answerOf(head), err
 }
+
+func answerOf(head Head) []byte { return head.AppendTo(binary.AppendUvarint(nil, uint64(head.took))) }
 
 // commitCallOf returns three fields, and then any proposals: the repository, the head, and any stored record.
 func commitCallOf(repo wal.Repo, known Head, p parcel) []byte {

@@ -2,6 +2,9 @@ package commit
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -12,13 +15,60 @@ import (
 // A call costs the committer far more than the small proposal in it, and all their bytes would cross its one link.
 // Adding servers helps with neither. So a server that has many proposals under way gathers the next, and sends them
 // in one call. If they are many bytes it writes their record itself, and sends only the link.
+//
+// In a large fleet no server has many, however fast the log is. There a few are its gatherers, and the others send
+// their pushes through those. So the committer's work depends neither on the fleet's size nor on the rate.
 const (
 	// manyUnderWay is about 600 a second on one server.
 	manyUnderWay = 32
-	// Proposals are gathered for gatherTime for each server, so that an index gets up to 250 records a second.
-	gatherTime                   = 4 * time.Millisecond
-	minGatherTime, maxGatherTime = 10 * time.Millisecond, 100 * time.Millisecond
+	// Proposals are gathered for gatherTime for each gatherer, so that an index gets up to 250 records a second.
+	gatherTime    = 4 * time.Millisecond
+	minGatherTime = 10 * time.Millisecond
+	// In a smallFleet all are gatherers. A larger one has fleetGatherers, which rank after the committer and the primary.
+	smallFleet     = 16
+	fleetGatherers = 8
+	firstGatherer  = 2
+	// A push has fastLead if its log has lately taken 2,000 entries a second.
+	fastLead = 2 * wal.Window
+
+	gatherCall = "commit-gathered"
 )
+
+func isSmallPush(p wal.Proposal) bool {
+	return p.IsPush && len(p.Files) == 0 && len(p.Bytes) <= wal.MaxInlinePackBytes
+}
+
+func gatherersOf(rank []cluster.Member) []cluster.Member {
+	if len(rank) <= smallFleet {
+		return rank
+	}
+	return rank[firstGatherer:][:fleetGatherers]
+}
+
+// submitToGatherer returns no head if the proposal is to go straight to the committer, as it does if the gatherer has failed.
+// Each push draws its own gatherer, since one server may receive a third of them.
+func (s *Service) submitToGatherer(ctx context.Context, repo wal.Repo, p wal.Proposal) Head {
+	if !isSmallPush(p) || p.Lead < fastLead {
+		return Head{}
+	}
+	gatherers := gatherersOf(s.config.Peers.Rank(string(repo)))
+	to := gatherers[rand.N(len(gatherers))]
+	if slices.Contains(gatherers, s.config.Peers.Self()) || s.config.Watchdog.Late(to) {
+		return Head{}
+	}
+	head, _ := s.forward(ctx, gatherCall, route{repo, to}, parcel{proposals: []wal.Proposal{p}}, Head{}) // With an error it is unknown.
+	return head
+}
+
+// serveGather never passes a push to another gatherer, since servers may disagree about who those are.
+func (s *Service) serveGather(ctx context.Context, _ cluster.Member, body []byte) ([]byte, error) {
+	repo, _, p, err := parseCommitCall(body)
+	if err != nil || len(p.proposals) != 1 {
+		return nil, errors.Join(errors.New("malformed call to a gatherer"), err)
+	}
+	head, _, err := s.submitToCommitter(ctx, repo, p.proposals[0], Head{})
+	return answerOf(head), err
+}
 
 // A route is the way of one repository's proposals to one committer.
 type route struct {
@@ -37,8 +87,10 @@ type outbox struct {
 type sharedCall struct {
 	proposals []wal.Proposal
 	bytes     int
-	known     Head
-	done      chan struct{}
+	// generation is the latest of theirs.
+	generation wal.Generation
+	known      Head
+	done       chan struct{}
 	result
 }
 
@@ -63,12 +115,12 @@ func (s *Service) deliver(ctx context.Context, r route, p parcel, known Head) (H
 	if r.to == s.config.Peers.Self() {
 		return s.commit(ctx, r.repo, known, p.requests(local)...)
 	}
-	return s.forward(ctx, r, p, known)
+	return s.forward(ctx, commitCall, r, p, known)
 }
 
 func (s *Service) deliverOrGather(ctx context.Context, r route, p wal.Proposal, known Head) (Head, error) {
 	var call *sharedCall
-	if p.IsPush && len(p.Files) == 0 && len(p.Bytes) <= wal.MaxInlinePackBytes && known.Known() {
+	if isSmallPush(p) {
 		call = s.join(r, p, known)
 		defer s.leave(r)
 	}
@@ -99,8 +151,8 @@ func (s *Service) join(r route, p wal.Proposal, known Head) *sharedCall {
 	if box.next == nil || box.next.bytes >= maxRecordBytes {
 		call := &sharedCall{done: make(chan struct{})}
 		box.next = call
-		wait := time.Duration(len(s.config.Peers.Rank(string(r.repo)))) * gatherTime
-		time.AfterFunc(min(max(wait, minGatherTime), maxGatherTime), func() {
+		wait := time.Duration(len(gatherersOf(s.config.Peers.Rank(string(r.repo))))) * gatherTime
+		time.AfterFunc(max(wait, minGatherTime), func() {
 			defer close(call.done)
 			s.mu.Lock()
 			if box.next == call {
@@ -113,7 +165,10 @@ func (s *Service) join(r route, p wal.Proposal, known Head) *sharedCall {
 	call := box.next
 	call.proposals = append(call.proposals, p)
 	call.bytes += len(p.Bytes)
-	call.known = known
+	call.generation = max(call.generation, p.Generation)
+	if known.Known() {
+		call.known = known
+	}
 	return call
 }
 
@@ -132,7 +187,7 @@ func (s *Service) deliverShared(r route, call *sharedCall) (Head, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, 2*maxForwardTimeout) // No proposer waits so long.
 	defer cancel()
 	if call.bytes >= wal.MinStoredBytes {
-		record, data := wal.NewRecord(call.known.Index.Generation, call.proposals)
+		record, data := wal.NewRecord(call.generation, call.proposals)
 		s.config.OnStored(record.Link(r.repo).Key, data)
 		if write, _, err := s.storeOf(r.repo, bucket.HedgeIf(true)).putRecord(ctx, record, data); err == nil {
 			head, err := s.deliver(ctx, r, parcel{stored: &wal.StoredRecord{Record: record, Write: write}}, call.known)

@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -153,6 +154,63 @@ func TestStoredRecordsLeaveRoomForOtherEntries(t *testing.T) {
 		t.Log(head.Index.Position)
 		if head.Index.Position >= 700 {
 			t.Errorf("the entry has waited until position %d, behind the records", head.Index.Position)
+		}
+	})
+}
+
+// submitFast has each of some servers submit a push of a fast log every gap, which is too few for any of them to gather.
+func submitFast(servers []*server, pushesEach int, gap time.Duration) {
+	var all sync.WaitGroup
+	for i := range pushesEach * len(servers) {
+		all.Go(func() {
+			s := servers[i%len(servers)]
+			time.Sleep(time.Duration(i) * gap / time.Duration(len(servers)))
+			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.ID{1}}}, Lead: fastLead}
+			p := proposalOf(wal.Entry{Push: push, Inline: make([]byte, 2400)})
+			if head, _, err := s.Submit(s.w.Context(), testRepo, p, Head{}); err != nil || !head.Known() {
+				s.w.Errorf("push %d got no head: %v", i, err)
+			}
+		})
+	}
+	all.Wait()
+}
+
+func distinct(ids []wal.EntryID) int {
+	seen := map[wal.EntryID]bool{}
+	for _, id := range ids {
+		seen[id] = true
+	}
+	return len(seen)
+}
+
+func TestLargeFleetSendsAFastLogsPushesThroughGatherers(t *testing.T) {
+	const servers, pushesEach = 400, 10
+	inWorld(t, servers, func(w *world) {
+		var calls, bytes atomic.Int64
+		committer := w.servers[0]
+		committer.Handle(commitCall, func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error) {
+			calls.Add(1)
+			bytes.Add(int64(len(body)))
+			return committer.serveCommit(ctx, from, body)
+		})
+		committer.warmUp()
+		submitFast(w.servers, pushesEach, time.Second*servers/20_000)
+		if logged := distinct(w.logOf(w.head())); logged != servers*pushesEach+busyWins {
+			t.Errorf("%d entries are logged, want %d", logged, servers*pushesEach+busyWins)
+		}
+		if calls.Load() > servers*pushesEach/10 || bytes.Load() > 2400*servers*pushesEach/10 {
+			t.Errorf("the committer got %d calls of %d bytes in all, want under a tenth of the pushes' own", calls.Load(), bytes.Load())
+		}
+	})
+}
+
+func TestPushPassesOverASilentGatherer(t *testing.T) {
+	const receivers, pushesEach = 2, 100
+	inWorld(t, smallFleet+receivers, func(w *world) {
+		w.servers[firstGatherer].silent.Store(true)
+		submitFast(w.servers[smallFleet:], pushesEach, time.Millisecond)
+		if logged := distinct(w.logOf(w.head())); logged != receivers*pushesEach {
+			t.Errorf("%d entries are logged, want %d", logged, receivers*pushesEach)
 		}
 	})
 }

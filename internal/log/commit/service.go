@@ -94,6 +94,7 @@ func New(config Config) *Service {
 	s.config.Bucket = s.storage
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	config.Peers.Handle(commitCall, s.serveCommit)
+	config.Peers.Handle(gatherCall, s.serveGather)
 	config.Peers.Handle(warnCall, s.serveWarning)
 	config.Peers.Handle(slowCall, s.serveSlow)
 	return s

@@ -81,6 +81,9 @@ type Proposal struct {
 	// IsPush is true of a stack of landings too.
 	IsPush bool
 	IsFork bool
+	// Generation is the entry's, and Lead its push's.
+	Generation Generation
+	Lead       Position
 	// Files is the keys that were written for the entry. It must not be logged without them.
 	Files []string
 	// Tag, unless empty, is that of the write of its only file.
@@ -103,10 +106,14 @@ func newProposal(e *Entry, data []byte) Proposal {
 	} else if len(e.Needs) == 1 && len(files) == 1 {
 		tag = e.NeedsTag
 	}
+	var lead Position
+	if e.Push != nil {
+		lead = e.Push.Lead
+	}
 	return Proposal{
 		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, Tag: tag, IsPush: e.Push != nil, IsFork: e.Fork != nil,
-		Barrier: e.closesGeneration(),
-		closes:  e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
+		Generation: e.Generation, Lead: lead, Barrier: e.closesGeneration(),
+		closes: e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,
 	}
 }
