@@ -22,6 +22,7 @@ import (
 //	1/8   stacks of landings           package flow
 //	1/16  blocks on their way          package blocks
 //	1/16  the tables of large pushes   package scratch, off the heap
+//	1/32  extra garbage, while busy    garbage.go
 //	1/32  the last seconds' records    package blocks
 //	1/32  the objects of large pushes  package ingest
 //
@@ -61,14 +62,10 @@ func LimitProcess(memoryBytes int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryBytes * 7 / 8)
 	}
-	ballast = make([]byte, min(memoryBytes/32, maxBallastBytes))
+	if os.Getenv("GOGC") == "" {
+		paceCollections(sampleHeap(), memoryBytes/32)
+	}
 }
-
-// The ballast is never touched, so it takes no real memory. It makes a small heap look larger.
-// Otherwise a flood of requests causes a hundred collections a second, each of which delays everyone.
-var ballast []byte //nolint:unused // Holding it is its use.
-
-const maxBallastBytes = 64 << 20
 
 func (s *server) memoryBytes() int64 { return cmp.Or(s.MemoryBytes, DefaultMemory()) }
 
