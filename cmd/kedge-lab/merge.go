@@ -17,5 +17,9 @@ func (c *mergeCommand) Run() error {
 			return err
 		}
 	}
+	settings, _ := shards[0].Settings.(map[string]any)
+	if load, _ := settings["load"].(map[string]any); load["rate"] != nil {
+		return publishRate(shards[0], c.JSON)
+	}
 	return publish(shards[:1], c.JSON)
 }

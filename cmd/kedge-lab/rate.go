@@ -33,10 +33,14 @@ func (c *rateCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		bench.PrintRate(os.Stdout, result)
-		if c.Bench.JSON != "" {
-			err = report.WriteFile(c.Bench.JSON, []*report.Result{result})
-		}
-		return errors.Join(err, result.Err())
+		return publishRate(result, c.Bench.JSON)
 	})
+}
+
+func publishRate(result *report.Result, file string) (err error) {
+	bench.PrintRate(os.Stdout, result)
+	if file != "" {
+		err = report.WriteFile(file, []*report.Result{result})
+	}
+	return errors.Join(err, result.Err())
 }

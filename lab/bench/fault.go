@@ -8,10 +8,14 @@ import (
 	"time"
 
 	"kedge.dev/kedge/lab/gen"
+	"kedge.dev/kedge/lab/target"
 )
 
-// committerWatch is how long swaps are counted to find the committer.
-const committerWatch = time.Second
+// Swaps are counted for committerWatch to find the committer, and folds for primaryWatch to find the primary.
+const (
+	committerWatch = time.Second
+	primaryWatch   = 5 * time.Second
+)
 
 // An Action is a way to take servers out.
 type Action string
@@ -29,6 +33,7 @@ type Fault struct {
 	Action    Action        `json:"action,omitempty"`
 	Servers   []int         `json:"servers,omitempty"`
 	Committer bool          `json:"committer,omitempty"`
+	Primary   bool          `json:"primary,omitempty"`
 	At        time.Duration `json:"at_ns,omitempty"`
 	For       time.Duration `json:"for_ns,omitempty"`
 }
@@ -82,15 +87,29 @@ func (r *run) ask(ctx context.Context, server int, q query) outcome {
 // awaitVictims returns the servers to strike, when it is time.
 func (r *run) awaitVictims(ctx context.Context) ([]int, error) {
 	f := r.load.Fault
-	if !f.Committer {
-		sleepUntil(ctx, r.start.Add(f.At))
-		return f.Servers, ctx.Err()
+	at, victims := r.start.Add(f.At), slices.Clone(f.Servers)
+	var folds *target.Meter
+	if f.Primary {
+		sleepUntil(ctx, at.Add(-primaryWatch))
+		folds = r.Cluster.NewMeter(ctx)
 	}
-	committer, err := r.committerAt(ctx, r.start.Add(f.At))
-	if err != nil || slices.Contains(f.Servers, committer) {
-		return f.Servers, err
+	if f.Committer {
+		committer, err := r.committerAt(ctx, at)
+		if err != nil {
+			return nil, err
+		}
+		victims = append(victims, committer)
 	}
-	return append([]int{committer}, f.Servers...), nil
+	sleepUntil(ctx, at)
+	if f.Primary {
+		primary, err := folds.Primary(ctx)
+		if err != nil {
+			return nil, err
+		}
+		victims = append(victims, primary)
+	}
+	slices.Sort(victims)
+	return slices.Compact(victims), ctx.Err()
 }
 
 // committerAt waits until t, and returns the server that is committing then.

@@ -68,6 +68,13 @@ func TestSeveralStoresMakeOneBucket(t *testing.T) {
 			t.Errorf("store %d has %d of %d keys", i, usage.Objects, len(keys))
 		}
 	}
+	usage, err := control.New(front.URL).Usage(ctx, "")
+	must(t, err)
+	stats, err := control.New(front.URL).Stats(ctx)
+	must(t, err)
+	if swaps := stats.ByOp[control.Swap].Requests; usage.Objects != int64(len(keys)) || swaps != usage.Objects {
+		t.Errorf("the front counts %d objects and %d swaps, want %d of each", usage.Objects, swaps, len(keys))
+	}
 	must(t, b.Delete(ctx, keys[:20]...))
 	expectListing(keys[20:])
 	for _, key := range keys[20:] {

@@ -151,6 +151,7 @@ type Usage struct {
 	// These are sums over the servers.
 	CPUSeconds      float64 `json:"cpu_seconds"`
 	Swaps           float64 `json:"swaps"`
+	FoldedBytes     float64 `json:"folded_bytes"`
 	StorageRequests float64 `json:"storage_requests"`
 	StorageBytes    float64 `json:"storage_bytes"`
 	WrittenBytes    float64 `json:"storage_bytes_written"`
@@ -167,6 +168,7 @@ type Usage struct {
 func (u *Usage) Add(v Usage) {
 	u.CPUSeconds += v.CPUSeconds
 	u.Swaps += v.Swaps
+	u.FoldedBytes += v.FoldedBytes
 	u.StorageRequests += v.StorageRequests
 	u.StorageBytes += v.StorageBytes
 	u.WrittenBytes += v.WrittenBytes

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	cpuMetric   = "process_cpu_seconds_total"
-	swapsMetric = "kedge_commit_swaps_total"
+	cpuMetric    = "process_cpu_seconds_total"
+	swapsMetric  = "kedge_commit_swaps_total"
+	upkeepMetric = "kedge_maintain_written_bytes_total"
 	// scrapeTimeout keeps a paused server from holding up the others' samples.
 	scrapeTimeout   = 800 * time.Millisecond
 	usageTimeout    = 5 * time.Second
@@ -74,16 +75,25 @@ func (m *Meter) Read(ctx context.Context) report.Usage {
 
 // Committer returns the server that swapped most since the last reading.
 func (m *Meter) Committer(ctx context.Context) (int, error) {
-	committer, each := 0, m.readEach(ctx)
+	return m.busiest(ctx, swapsMetric, func(u report.Usage) float64 { return u.Swaps })
+}
+
+// Primary returns the server that folded most since the last reading.
+func (m *Meter) Primary(ctx context.Context) (int, error) {
+	return m.busiest(ctx, upkeepMetric, func(u report.Usage) float64 { return u.FoldedBytes })
+}
+
+func (m *Meter) busiest(ctx context.Context, metric string, rise func(report.Usage) float64) (int, error) {
+	server, each := 0, m.readEach(ctx)
 	for i, usage := range each {
-		if usage.Swaps > each[committer].Swaps {
-			committer = i
+		if rise(usage) > rise(each[server]) {
+			server = i
 		}
 	}
-	if each[committer].Swaps == 0 {
-		return 0, fmt.Errorf("%s rises on no server", swapsMetric)
+	if rise(each[server]) == 0 {
+		return 0, fmt.Errorf("%s rises on no server", metric)
 	}
-	return committer, nil
+	return server, nil
 }
 
 func (m *Meter) readEach(ctx context.Context) []report.Usage {
@@ -130,6 +140,10 @@ func usageBetween(before, now metrics) report.Usage {
 			u.CPUSeconds = rise
 		case swapsMetric:
 			u.Swaps += rise
+		case upkeepMetric:
+			if strings.Contains(labels, `task="fold"`) {
+				u.FoldedBytes = rise
+			}
 		case "kedge_storage_requests_total":
 			u.StorageRequests += rise
 			u.StorageDollars += rise * dollarsPerRequest(labels)

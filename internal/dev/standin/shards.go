@@ -22,7 +22,7 @@ import (
 
 // Shards returns a transport that makes one bucket of several stores. The keys under data/ are spread by hash, since they have nearly all the
 // bytes. Every other key is in the first, so that the log's conditional writes meet the limits and faults of one store.
-// Of the control API, a change goes to all, and a GET to the first.
+// Of the control API, a change goes to all. The totals of stats and usage are summed, and any other GET goes to the first.
 func Shards(stores []*url.URL, through http.RoundTripper) http.RoundTripper {
 	return shards{stores, through}
 }
@@ -46,7 +46,19 @@ func (s shards) RoundTrip(r *http.Request) (*http.Response, error) {
 	query, isControl := r.URL.Query(), strings.HasPrefix(r.URL.Path, control.Root)
 	prefix := query.Get("prefix")
 	switch listsData := strings.HasPrefix(prefix, dataPrefix) || strings.HasPrefix(dataPrefix, prefix); {
-	case len(s.stores) == 1, isControl && r.Method == http.MethodGet:
+	case len(s.stores) == 1:
+	case r.URL.Path == control.Root+"stats":
+		return sum(s, r, func(all *control.Stats, one control.Stats) {
+			all.Total = all.Total.Add(one.Total)
+			for op, counts := range one.ByOp {
+				all.ByOp[op] = all.ByOp[op].Add(counts)
+			}
+		})
+	case r.URL.Path == control.Root+"usage":
+		return sum(s, r, func(all *control.Usage, one control.Usage) {
+			*all = control.Usage{Objects: all.Objects + one.Objects, Bytes: all.Bytes + one.Bytes, Uploads: all.Uploads + one.Uploads}
+		})
+	case isControl && r.Method == http.MethodGet:
 	case isControl:
 		return s.configure(r)
 	case key == "" && query.Has("delete"):
@@ -118,6 +130,25 @@ func (s shards) configure(r *http.Request) (*http.Response, error) {
 	}
 	response, _, err := s.sendEach(r, s.toAll(body))
 	return response, err
+}
+
+// sum adds the other stores' answers to the first one's.
+func sum[T any](s shards, r *http.Request, add func(all *T, one T)) (*http.Response, error) {
+	response, answers, err := s.sendEach(r, s.toAll(nil))
+	if err != nil || response.StatusCode != http.StatusOK {
+		return response, err
+	}
+	each := make([]T, len(answers))
+	for shard, answer := range answers {
+		if err := json.Unmarshal(answer, &each[shard]); err != nil {
+			return nil, err
+		}
+		if shard > 0 {
+			add(&each[0], each[shard])
+		}
+	}
+	body, err := json.Marshal(each[0])
+	return withBody(response, body), err
 }
 
 type deletion struct {
