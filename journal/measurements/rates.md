@@ -1,5 +1,7 @@
 # Thousands of pushes a second, on separate machines
 
+Topic: the log.
+
 2027-01-08.
 
 ## The question
