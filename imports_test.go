@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"lab", "internal/dev"},
 	{"internal/server", "internal/admin", "internal/clone"},
 	{"internal/server/api", "internal/server/console", "internal/server/lfs", "internal/server/smarthttp"},
-	{"internal/server/webhook", "internal/server/revocation"},
+	{"internal/bucketcopy", "internal/server/webhook", "internal/server/revocation"},
 	{"internal/server/flow", "internal/server/reply"},
 	{"internal/repo/browse", "internal/repo/maintain", "internal/repo/rescue"},
 	{"internal/repo/verify"},

@@ -11,6 +11,7 @@ import (
 
 type bucketCommand struct {
 	Check  bucketCheckCommand  `cmd:"" help:"Say whether a store is fit for Kedge, and how fast it is."`
+	Copy   bucketCopyCommand   `cmd:"" help:"Keep a second bucket, on which servers can start."`
 	Format bucketFormatCommand `cmd:"" help:"Show or raise the bucket's format level."`
 }
 

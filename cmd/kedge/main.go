@@ -30,7 +30,7 @@ type commands struct {
 	Export exportCommand `cmd:"" help:"Write a repository out as a plain bare one."`
 	Verify verifyCommand `cmd:"" help:"Check a repository in the bucket, end to end."`
 	Repair repairCommand `cmd:"" help:"Put back files that the bucket has lost or damaged."`
-	Bucket bucketCommand `cmd:"" help:"Check a store before you use it."`
+	Bucket bucketCommand `cmd:"" help:"Check a store, copy a bucket, or raise its format level."`
 	Token  tokenCommand  `cmd:"" help:"Print a new token, or revoke one."`
 	Limits limitsCommand `cmd:"" help:"Show or change the limits on owners and tokens."`
 }

@@ -23,8 +23,13 @@ type openedBucket interface {
 
 // openBucket takes the arguments that [s3.Config] describes, or a file:// address.
 func openBucket(ctx context.Context, address, name string) (openedBucket, error) {
+	return openBucketAs(ctx, address, name, "")
+}
+
+// openBucketAs is openBucket with an AWS profile, unless that is empty.
+func openBucketAs(ctx context.Context, address, name, profile string) (openedBucket, error) {
 	if !strings.HasPrefix(address, "file:") {
-		driver, err := s3.Open(ctx, s3.Config{URL: address, Name: name})
+		driver, err := s3.Open(ctx, s3.Config{URL: address, Name: name, Profile: profile})
 		if err != nil {
 			return nil, err
 		}

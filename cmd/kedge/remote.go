@@ -110,13 +110,25 @@ func (f *remoteFlags) resolve() error {
 		return errors.New("--server must be a URL such as http://127.0.0.1:7401")
 	}
 	if f.WorkDir == "" {
-		dir, err := os.UserCacheDir()
-		f.WorkDir = filepath.Join(dir, "kedge")
-		if err != nil {
-			f.WorkDir = filepath.Join(os.TempDir(), fmt.Sprint("kedge-", os.Getuid()))
-		}
+		f.WorkDir = defaultWorkDir()
 	}
 	return nil
+}
+
+func defaultWorkDir() string {
+	dir, err := os.UserCacheDir()
+	if err != nil {
+		return filepath.Join(os.TempDir(), fmt.Sprint("kedge-", os.Getuid()))
+	}
+	return filepath.Join(dir, "kedge")
+}
+
+// newWorkDir makes an empty folder in another.
+func newWorkDir(parent string) (string, error) {
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(parent, "replica")
 }
 
 // onBucket runs a command with the bucket and an empty folder, once the flags are resolved.
@@ -139,10 +151,7 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 	if err != nil {
 		return fmt.Errorf("read the bucket: %w", err)
 	}
-	if err := os.MkdirAll(f.WorkDir, 0o700); err != nil {
-		return err
-	}
-	dir, err := os.MkdirTemp(f.WorkDir, "replica")
+	dir, err := newWorkDir(f.WorkDir)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -220,3 +221,6 @@ func (p *probe) checkAtRest(ctx context.Context) error {
 	}
 	return err
 }
+
+// IsProbeKey reports whether a key is one that checks of the store write.
+func IsProbeKey(key string) bool { return strings.HasPrefix(key, probePrefix) }

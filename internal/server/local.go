@@ -13,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/level"
@@ -47,8 +48,12 @@ func StartLocalWith(ctx context.Context, config Config, actor string) (l *Local,
 	config.Now = time.Now
 	s, b := &server{Config: config, metrics: prometheus.NewRegistry()}, config.Bucket
 	s.dataKey = auth.Sealer{newDataKey()} // No command makes a webhook.
-	s.bucket = bucket.Monitored(bucket.NewMetered(b, s.metrics))
+	served := &bucketcopy.Served{Bucket: bucket.NewMetered(b, s.metrics)}
+	s.bucket = bucket.Monitored(served)
 	if err := commit.CheckFormat(ctx, b); err != nil {
+		return nil, fmt.Errorf("read the bucket: %w", err)
+	}
+	if err := served.Open(ctx); err != nil {
 		return nil, fmt.Errorf("read the bucket: %w", err)
 	}
 	if s.level, err = level.Open(ctx, b); err != nil {

@@ -34,6 +34,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/version"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/ingest"
@@ -157,7 +158,7 @@ func Run(ctx context.Context, config Config) error {
 	}).Set(1)
 	s.pinned = bucket.NewPinned(bucket.NewMetered(config.Bucket, s.metrics))
 	s.pinned.Hints = wal.MarkerPrefix
-	s.bucket = bucket.Monitored(s.pinned)
+	s.bucket = bucket.Monitored(&bucketcopy.Served{Bucket: s.pinned})
 	s.startup = &startup{storage: s.bucket, done: make(chan struct{})}
 	web, failed := s.serve(s.Listener, s.startup)
 	stop, err := s.start(ctx)
@@ -199,6 +200,12 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 			s.dataKey = auth.Sealer{newDataKey()}
 		} else if err != nil {
 			return err
+		}
+		// This follows the check of the secret, so that a server which cannot start leaves a copy alone.
+		if served, ok := bucket.As[*bucketcopy.Served](s.bucket); ok {
+			if err := served.Claim(ctx, s.Log); err != nil {
+				return err
+			}
 		}
 		if kept, err := maintain.PublishRetention(ctx, s.bucket, s.Retain, s.ShortenRetainFrom); err != nil {
 			return err

@@ -154,6 +154,7 @@ var Cases = []Case{
 	{Name: "set-limits", Run: "kedge limits owner:$n repositories=1000", Covers: []string{"PATCH /api/v1/limits"}},
 	{Name: "bucket-format", Run: "kedge bucket format $bucket"},
 	{Name: "bucket-check", Run: "kedge bucket check $bucket", Once: true},
+	{Name: "bucket-copy", Run: "kedge bucket copy $bucket file://$PWD/copy-$n", Once: true},
 	{Name: "sweep", Run: "kedge repo sweep --rate 1000", Covers: []string{"POST /api/v1/sweep"}, Once: true},
 }
 

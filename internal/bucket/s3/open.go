@@ -29,6 +29,8 @@ type Config struct {
 	// Name is the access key id for a store other than AWS, unless the
 	// SDK finds credentials. The stand-in tells clients apart by it.
 	Name string
+	// Profile, unless empty, is the AWS profile to use. It takes precedence over credentials in the environment.
+	Profile string
 	// NoSharedFiles keeps a developer's ~/.aws out of a test.
 	NoSharedFiles bool
 }
@@ -118,12 +120,13 @@ func (d *Driver) CheckCredentials(ctx context.Context) error {
 // nothing to another store and takes seconds to fail. So there it is tried only if the environment asks for it.
 func loadSettings(ctx context.Context, at location, c Config) (aws.Config, error) {
 	settings, err := config.LoadDefaultConfig(ctx, func(o *config.LoadOptions) error {
+		o.SharedConfigProfile = c.Profile
 		if c.NoSharedFiles {
 			o.SharedConfigFiles, o.SharedCredentialsFiles = []string{}, []string{}
 		}
 		return nil
 	})
-	asked := os.Getenv("AWS_PROFILE") != "" || os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT") != ""
+	asked := c.Profile != "" || os.Getenv("AWS_PROFILE") != "" || os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT") != ""
 	if err != nil || at.atAWS || asked || !isMachineRole(settings.Credentials) {
 		return settings, err
 	}

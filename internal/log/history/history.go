@@ -43,7 +43,7 @@ func began(s *wal.State) wal.Position {
 // CheckReadable fails with [ErrExpired] unless a client may read the refs at a position that the log has reached.
 func CheckReadable(s *wal.State, at wal.Position) error {
 	if s.Skipped.Has(at) {
-		return fmt.Errorf("%w: %d is of the log from which this repository was exported", ErrExpired, at)
+		return fmt.Errorf("%w: %d is of the log from which this repository was exported or copied", ErrExpired, at)
 	}
 	if oldest := OldestReadable(s); at < oldest {
 		return expired(s, oldest, at)

@@ -192,14 +192,14 @@ func find(ctx context.Context, repo wal.Repo, log Log, link bucket.Link) (found 
 	case err != nil, !strings.HasSuffix(link.Key, string(wal.KindTable)):
 		return found, err
 	}
-	links, err = replayedTables(ctx, repo, log, index, strings.HasPrefix(link.Key, repo.DataPrefix()))
+	links, err = ReplayedTables(ctx, repo, log, index, strings.HasPrefix(link.Key, repo.DataPrefix()))
 	among(links...)
 	return found, err
 }
 
-// replayedTables returns the ref tables of the forks and restores that are newer than the
+// ReplayedTables returns the ref tables of the forks and restores that are newer than the
 // checkpoint. If only the repository's own matter, it reads only the records that can hold a restore.
-func replayedTables(ctx context.Context, repo wal.Repo, log Log, index *wal.Index, own bool) (tables []bucket.Link, err error) {
+func ReplayedTables(ctx context.Context, repo wal.Repo, log Log, index *wal.Index, own bool) (tables []bucket.Link, err error) {
 	records, _, err := index.RecordsAfter(ctx, index.Checkpoint.Fingerprint(), log.ReadFile)
 	if err != nil {
 		return nil, err

@@ -93,3 +93,10 @@ func (k *Skip) by() Position {
 	}
 	return k.By
 }
+
+// SkippedTo returns the index of a log that has had no entry, and has left every position before one to another log.
+func SkippedTo(p Position) *Index {
+	m := &Manifest{Position: p}
+	m.Facts.Skipped = Gaps{{Before: p}}
+	return &Index{Position: p, Checkpoint: Checkpoint{Position: p, Inline: seal(magicManifest, m)}}
+}

@@ -113,7 +113,7 @@ func (d *door) check(ctx context.Context, s *replica.Snapshot) error {
 		return err
 	}
 	if s.Skipped.Has(d.since) {
-		return &Denial{Cause: Conflict, Reason: "the request names a position of the log from which this repository was exported; read it before you try again"}
+		return &Denial{Cause: Conflict, Reason: "the request names a position of the log from which this repository was exported or copied; read it before you try again"}
 	}
 	if s.Deleted > d.since {
 		return ErrDeleted

@@ -86,6 +86,18 @@ func (s *Service) Members(ctx context.Context, c Claim) (forks []wal.Repo, _ err
 	return slices.Compact(forks), nil
 }
 
+// Borrowers returns the forks that have a membership, or a stored hold, on a repository's files.
+func (s *Service) Borrowers(ctx context.Context, owner wal.Repo) (forks []wal.Repo, _ error) {
+	claims, err := s.Claims(ctx, wal.NewState(owner))
+	for i := 0; i < len(claims) && err == nil; i++ {
+		var members []wal.Repo
+		members, err = s.Members(ctx, claims[i])
+		forks = append(forks, members...)
+	}
+	slices.Sort(forks)
+	return slices.Compact(forks), err
+}
+
 // Charge divides files that a repository no longer uses among the other owners whose forks keep them. A file
 // that a fork of its own owner keeps is charged to nobody, and any other to the forks of the first claim that has it.
 func (s *Service) Charge(ctx context.Context, repo wal.Repo, claims []Claim, unused []bucket.Info) (map[string]int64, error) {

@@ -27,7 +27,7 @@ const generationMark = "!"
 
 // enlist writes the key of the fork that a log has, or is about to have.
 func (s *Service) enlist(ctx context.Context, parent wal.Repo, fork *wal.State) error {
-	_, err := bucket.Write(ctx, s.Bucket, listPrefix(parent)+string(fork.Repo)+generationMark+strconv.FormatUint(uint64(fork.Generation), 10), nil)
+	_, err := bucket.Write(ctx, s.Bucket, listKey(parent, fork.Repo, fork.Generation), nil)
 	return err
 }
 
@@ -37,6 +37,21 @@ func parseListKey(parent wal.Repo, key string) (wal.Holder, bool) {
 	repo, errRepo := wal.ParseRepo(name)
 	g, err := strconv.ParseUint(number, 10, 64)
 	return wal.Holder{Repo: repo, Generation: wal.Generation(g)}, errRepo == nil && err == nil
+}
+
+func listKey(parent, fork wal.Repo, g wal.Generation) string {
+	return listPrefix(parent) + string(fork) + generationMark + strconv.FormatUint(uint64(g), 10)
+}
+
+// ListedKeys returns empty keys with which a copy of the bucket lists a log's forks under their parents, and ends their lifetimes.
+func ListedKeys(s *wal.State) (keys []string) {
+	for _, parent := range parentsOf(s) {
+		keys = append(keys, listKey(parent, s.Repo, 0))
+	}
+	if s.Life == wal.Alive && s.LifetimeSeconds > 0 {
+		keys = append(keys, wal.ExpiryNote{Repo: s.Repo}.Key())
+	}
+	return keys
 }
 
 // parentsOf returns those of a repository, and of the recoverable ones of its name.

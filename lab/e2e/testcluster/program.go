@@ -11,8 +11,10 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/child"
 	"kedge.dev/kedge/internal/base/gotool"
 )
 
@@ -56,6 +58,17 @@ func (c *Cluster) Kedge(args ...string) (string, error) {
 		err = fmt.Errorf("kedge %s: %w: %s", strings.Join(args, " "), cmp.Or(context.Cause(ctx), err), &stderr)
 	}
 	return string(out), err
+}
+
+// Background starts the program, with its output in a file. It is killed when the test ends.
+func (c *Cluster) Background(log string, args ...string) *child.Process {
+	c.t.Helper()
+	p, err := child.Command{Argv: append([]string{Program(c.t)}, args...), Env: c.environment(), Log: log}.Spawn()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { p.Stop(syscall.SIGKILL, 0) })
+	return p
 }
 
 func (c *Cluster) environment() []string {

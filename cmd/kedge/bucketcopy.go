@@ -1,0 +1,130 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"kedge.dev/kedge/internal/bucketcopy"
+)
+
+type bucketCopyCommand struct {
+	From string `arg:"" help:"The bucket, as its servers are given it. It is only read."`
+	To   string `arg:"" help:"An empty bucket or file:///DIR, or an earlier copy."`
+
+	Follow    time.Duration `placeholder:"GAP" help:"Keep running, and copy again this long after each pass, such as 10s."`
+	Keep      time.Duration `default:"24h" help:"How long a file stays in the copy, at least, once the source has deleted it."`
+	Metrics   string        `placeholder:"ADDRESS" help:"Serve /metrics here, such as :7410."`
+	ToProfile string        `placeholder:"NAME" help:"The AWS profile for TO, if that needs other credentials than FROM."`
+	WorkDir   string        `type:"path" placeholder:"DIR" help:"For the logs and ref tables that it reads. Default: in your cache folder."`
+}
+
+func (*bucketCopyCommand) Help() string {
+	return `Servers can start on the copy, with the same secret. Each repository in it is whole, even if this command is killed. Pushes that are later than the copy are lost with the source. Once a server has run on it, nothing more is copied there. Example:
+
+    kedge bucket copy s3://acme-git s3://acme-git-copy --follow 10s`
+}
+
+func (c *bucketCopyCommand) Run(ctx context.Context) error {
+	if c.Follow < 0 || c.Keep < 0 {
+		return errors.New("--follow and --keep must not be negative")
+	}
+	from, err := openBucket(ctx, c.From, "copy")
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	to, err := openBucketAs(ctx, c.To, "copy", c.ToProfile)
+	if err != nil {
+		return err
+	}
+	defer to.Close()
+	a, b := strings.TrimSuffix(from.Address(), "/")+"/", strings.TrimSuffix(to.Address(), "/")+"/"
+	if strings.HasPrefix(a, b) || strings.HasPrefix(b, a) {
+		return errors.New("FROM and TO are the same, or one lies within the other")
+	}
+	dir, err := newWorkDir(cmp.Or(c.WorkDir, defaultWorkDir()))
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	copier, err := bucketcopy.Open(ctx, bucketcopy.Config{From: from, To: to, Dir: dir, Keep: c.Keep, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))})
+	if err != nil {
+		return advise(err)
+	}
+	defer copier.Close()
+	err = c.copy(ctx, copier)
+	return advise(cmp.Or(err, copier.Save(context.WithoutCancel(ctx))))
+}
+
+func (c *bucketCopyCommand) copy(ctx context.Context, copier *bucketcopy.Copier) error {
+	registry := prometheus.NewRegistry()
+	show := reporter(copier, promauto.With(registry))
+	if c.Metrics != "" {
+		listener, err := net.Listen("tcp", c.Metrics)
+		if err != nil {
+			return fmt.Errorf("--metrics: %w", err)
+		}
+		web := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadHeaderTimeout: time.Minute}
+		defer web.Close()
+		go func() { _ = web.Serve(listener) }() // Whoever scrapes it notices if it fails.
+	}
+	if c.Follow > 0 {
+		return copier.Follow(ctx, c.Follow, func(report bucketcopy.Report, err error) {
+			if err != nil {
+				progress(fmt.Sprintf("The pass failed, and will be made again: %v", err))
+			}
+			show(report)
+		})
+	}
+	report, err := copier.Pass(ctx)
+	show(report)
+	if err != nil {
+		return err
+	}
+	deleted, err := copier.Prune(ctx)
+	if deleted > 0 {
+		fmt.Printf("Deleted %d keys that the source has lacked for over %v.\n", deleted, c.Keep)
+	}
+	return err
+}
+
+// reporter returns what shows the end of a pass, in words and in metrics.
+func reporter(copier *bucketcopy.Copier, metrics promauto.Factory) func(bucketcopy.Report) {
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kedge_copy_age_seconds", Help: "The copy has every change that is older than this. It is +Inf until a pass has had no failure.",
+	}, func() float64 {
+		if asOf := copier.AsOf(); !asOf.IsZero() {
+			return time.Since(asOf).Seconds()
+		}
+		return math.Inf(1)
+	})
+	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "kedge_copy_written_bytes_total", Help: "Bytes written to the copy."},
+		func() float64 { return float64(copier.WrittenBytes()) })
+	repos := metrics.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "kedge_copy_repositories", Help: "Repositories that the last pass listed, copied, failed to copy, or found damaged in the source.",
+	}, []string{"outcome"})
+	return func(r bucketcopy.Report) {
+		for outcome, n := range map[string]int{"listed": r.Repos, "copied": r.Copied, "failed": r.Failed, "damaged": r.Damaged} {
+			repos.WithLabelValues(outcome).Set(float64(n))
+		}
+		age := "The copy is not complete yet."
+		if asOf := copier.AsOf(); !asOf.IsZero() {
+			age = fmt.Sprintf("The copy is %v old: it has every change up to %s.", time.Since(asOf).Round(time.Second), asOf.Format(time.RFC3339))
+		}
+		fmt.Printf("Copied %d of %d repositories, %s, in %v. %s\n", r.Copied, r.Repos, humanize.IBytes(uint64(r.Bytes)), r.Took.Round(time.Millisecond), age)
+	}
+}

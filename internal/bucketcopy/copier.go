@@ -1,0 +1,182 @@
+package bucketcopy
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// lead is how far a log in the copy skips past its source's. At 20,000 entries a second, that lasts for 600 days.
+const lead wal.Position = 1 << 40
+
+// cacheBytes bounds the files that are kept on the disk for each bucket.
+const cacheBytes = 8 << 30
+
+// Config is what a Copier depends on.
+type Config struct {
+	From, To bucket.Bucket
+	// Dir is an empty folder, for the ref tables that it reads.
+	Dir string
+	// Keep is how long a key stays in the copy, at least, once the source has deleted it.
+	Keep time.Duration
+	// Log is told of each failure.
+	Log *slog.Logger
+}
+
+// A Copier keeps one copy. It makes one pass at a time.
+type Copier struct {
+	Config
+	writer string
+	// sourceFloor is that of the source's marker, if it has one.
+	sourceFloor wal.Position
+	// marker is the copy's, as this copier last wrote it.
+	marker atomic.Pointer[marker]
+	memo   *memo
+	source *logs
+	// prunedAt is when the last pruning was, in nanoseconds, if that is known.
+	prunedAt int64
+
+	// memory bounds the bytes of the files that are on their way.
+	memory *semaphore.Weighted
+	// flights lets those who need the same key share the work.
+	flights singleflight.Group
+	// borrowed has the files that this pass has found or put in the copy for forks, and pins has a *pin for each that it has read.
+	borrowed, pins sync.Map
+	written        atomic.Int64
+}
+
+// Open takes a copy over from any earlier copier, or begins one in an empty bucket.
+func Open(ctx context.Context, config Config) (_ *Copier, err error) {
+	if config.From, err = cluster.Pin(ctx, config.From); err != nil {
+		return nil, fmt.Errorf("read the source: %w", err)
+	}
+	source, err := identify(ctx, config.From)
+	if err != nil {
+		return nil, fmt.Errorf("read the source: %w", err)
+	}
+	c := &Copier{Config: config, writer: rand.Text(), sourceFloor: source.Floor, memory: semaphore.NewWeighted(memoryBytes)}
+	err = c.mark(ctx, func(m *marker) error {
+		if err := c.mayTakeOver(ctx, *m, source.Source); err != nil {
+			return err
+		}
+		m.Source = source.Source
+		m.Writer = c.writer
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if c.memo, err = loadMemo(ctx, c.To); err != nil {
+		return nil, err
+	}
+	c.source, err = openLogs(c.From, c.Dir+"/source")
+	return c, err
+}
+
+// identify returns the marker of a source, with its cluster's id. A copy on which no server has run has that of its own source.
+func identify(ctx context.Context, b bucket.Bucket) (marker, error) {
+	id, _, err := readIfAny(ctx, b, cluster.IDKey)
+	if err != nil {
+		return marker{}, err
+	}
+	m, err := readMarker(ctx, b)
+	m.Source = cmp.Or(string(id), m.Source)
+	if err == nil && m.Source == "" {
+		var indexes []bucket.Info
+		if indexes, err = b.List(ctx, wal.IndexPrefix, "", 1); err == nil && len(indexes) == 0 {
+			err = errors.New("it has no repository, and no server has run on it")
+		}
+	}
+	if err != nil {
+		return m, err
+	}
+	return m, commit.CheckFormat(ctx, b)
+}
+
+func (c *Copier) mayTakeOver(ctx context.Context, m marker, source string) error {
+	if m.Writer == "" {
+		for o, err := range bucket.Objects(ctx, c.To, "", "") {
+			if err != nil {
+				return err
+			}
+			if !bucket.IsProbeKey(o.Key) {
+				return fmt.Errorf("%w: the destination is not empty, and is not a copy: it has %s", ErrRefused, o.Key)
+			}
+		}
+		return bucket.Probe(ctx, c.To)
+	}
+	if !m.Claimed && m.Source != "" && m.Source != source {
+		return fmt.Errorf("%w: the destination is a copy of another cluster's bucket", ErrRefused)
+	}
+	return m.allows(m.Writer)
+}
+
+// mark changes the copy's marker, and raises its floor.
+func (c *Copier) mark(ctx context.Context, change func(*marker) error) error {
+	m, err := updateMarker(ctx, c.To, func(m *marker) error {
+		m.Floor = max(m.Floor, max(c.sourceFloor, wal.PositionNotReachedBy(time.Now(), 0))+lead)
+		return change(m)
+	})
+	if err == nil {
+		c.marker.Store(&m)
+	}
+	return err
+}
+
+// checkMarker fails if this copier may no longer write.
+func (c *Copier) checkMarker(ctx context.Context) error {
+	m, err := readMarker(ctx, c.To)
+	return cmp.Or(err, m.allows(c.writer))
+}
+
+// AsOf returns a time up to which the copy has every acknowledged change, or zero.
+func (c *Copier) AsOf() time.Time { return c.marker.Load().AsOf }
+
+// WrittenBytes counts the bytes that this copier has copied.
+func (c *Copier) WrittenBytes() int64 { return c.written.Load() }
+
+// Save spares the next copier the work of finding out what this one has copied.
+func (c *Copier) Save(ctx context.Context) error {
+	if err := c.checkMarker(ctx); err != nil {
+		return err
+	}
+	return c.memo.save(ctx, c.To, 0)
+}
+
+// Close writes nothing.
+func (c *Copier) Close() { c.source.close() }
+
+// logs reads a bucket's repositories as a server does.
+type logs struct {
+	*replica.Set
+	cache *cache.Cache
+}
+
+func openLogs(b bucket.Bucket, dir string) (*logs, error) {
+	files, err := cache.Open(dir, cacheBytes)
+	if err != nil {
+		return nil, err
+	}
+	return &logs{replica.New(replica.Config{Bucket: b, Cache: files}), files}, nil
+}
+
+func (l *logs) close() {
+	l.Close()
+	_ = l.cache.Close() // Nothing in it is needed again.
+}

@@ -1,0 +1,105 @@
+package bucketcopy
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// ownPrefix has the keys that only a copy has.
+	ownPrefix = "copy/"
+	markerKey = ownPrefix + "marker"
+	// maxSwaps bounds the attempts to change one key.
+	maxSwaps = 8
+)
+
+// ErrRefused means that a pass would do harm, so it is no use to try again.
+var ErrRefused = errors.New("cannot copy")
+
+// A marker says that a bucket is a copy, or began as one.
+type marker struct {
+	// Source is the id of the source's cluster, if it has one.
+	Source string `json:"source"`
+	// Writer is a nonce of the copier that began last. Any other must stop.
+	Writer string `json:"writer"`
+	// AsOf is when the last pass that had no failure began.
+	AsOf time.Time `json:"as_of,omitzero"`
+	// Floor is above every position that the source can give a name which the copy lacks.
+	Floor wal.Position `json:"floor"`
+	// Claimed says that servers use the bucket. The marker then never changes.
+	Claimed bool `json:"claimed,omitempty"`
+}
+
+// readMarker returns the zero marker if there is none.
+func readMarker(ctx context.Context, b bucket.Bucket) (marker, error) {
+	data, _, err := readIfAny(ctx, b, markerKey)
+	if err != nil {
+		return marker{}, err
+	}
+	return decodeMarker(data)
+}
+
+func decodeMarker(data []byte) (m marker, _ error) {
+	if err := json.Unmarshal(data, &m); data != nil && err != nil {
+		return m, fmt.Errorf("%s is damaged: %w", markerKey, err)
+	}
+	return m, nil
+}
+
+// updateMarker returns the marker as it has left it.
+func updateMarker(ctx context.Context, b bucket.Bucket, change func(*marker) error) (m marker, err error) {
+	err = update(ctx, b, markerKey, func(data []byte) ([]byte, error) {
+		old, err := decodeMarker(data)
+		if err != nil {
+			return nil, err
+		}
+		m = old
+		if err := change(&m); err != nil || m == old {
+			return nil, err
+		}
+		return json.Marshal(m)
+	})
+	return m, err
+}
+
+// allows fails unless a copier may write.
+func (m marker) allows(writer string) error {
+	switch {
+	case m.Claimed:
+		return fmt.Errorf("%w: a server or a command has used the copy as its bucket; copy to an empty one", ErrRefused)
+	case m.Writer != writer:
+		return fmt.Errorf("%w: another kedge bucket copy has taken the copy over, or it has been emptied", ErrRefused)
+	}
+	return nil
+}
+
+// readIfAny returns nil for a key that names nothing.
+func readIfAny(ctx context.Context, b bucket.Bucket, key string) ([]byte, bucket.Version, error) {
+	data, info, err := b.Get(ctx, key, bucket.Absent)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil, bucket.Absent, nil
+	}
+	return data, info.Version, err
+}
+
+// update swaps a key to what change makes of it, unless that is nil. A swap that failed may have landed, so it reads again.
+func update(ctx context.Context, b bucket.Bucket, key string, change func(old []byte) ([]byte, error)) error {
+	for swaps := 1; ; swaps++ {
+		data, version, err := readIfAny(ctx, b, key)
+		if err == nil {
+			data, err = change(data)
+		}
+		if err != nil || data == nil {
+			return err
+		}
+		if _, err := b.Swap(ctx, key, version, data); err == nil || swaps == maxSwaps {
+			return err
+		}
+	}
+}

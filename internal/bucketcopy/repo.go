@@ -1,0 +1,200 @@
+package bucketcopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// maxAttempts bounds the positions of one repository that a pass tries to copy.
+	maxAttempts = 32
+	filesAtOnce = 64
+	// wholePrefix and the key of an LFS table make an empty key, which says that the copy has each object in the table.
+	wholePrefix = ownPrefix + "whole/"
+)
+
+// errOvertaken means that the source may have swept a file of the position that was being copied.
+var errOvertaken = errors.New("the source replaces files faster than they can be copied")
+
+// A repoCopy brings one repository up to date.
+//
+// It holds nothing in the source. If a file is swept before it has been read, it takes a later position, for which the
+// files that it has copied still count. A file is lost if that position needs it too, and it cannot be read again.
+type repoCopy struct {
+	*Copier
+	repo wal.Repo
+	// pair has the versions of its index.
+	pair
+	// isLong says that the log has outgrown its index.
+	isLong bool
+
+	// doubted has the keys that the last attempt could not read.
+	doubted []string
+	mu      sync.Mutex
+	// unread is the same of this attempt, and lost has those among them that the copy does without.
+	unread, lost []string
+}
+
+func (r *repoCopy) run(ctx context.Context) (err error) {
+	for range maxAttempts {
+		var index []byte
+		if index, err = r.prepare(ctx); errors.Is(err, errOvertaken) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		var version bucket.Version
+		if version, err = r.To.Swap(ctx, r.key, r.to.Version, index); err == nil {
+			r.to.Version = version
+			r.written.Add(int64(len(index)))
+			r.remember()
+			return nil
+		}
+		// The source is read again after this, so the copy never goes back.
+		version, errRead := r.replaceable(ctx, r.key)
+		if errRead != nil {
+			return errRead
+		}
+		r.to.Version = version
+	}
+	return err
+}
+
+// remember leaves a repository that lacks files to the next pass, in case they have been put back by then.
+func (r *repoCopy) remember() {
+	if len(r.lost) == 0 {
+		r.memo.add(r.pair)
+		return
+	}
+	r.Log.Warn("copied without files that the source has lost or damaged; see kedge verify", "repo", r.repo, "files", len(r.lost), "first", slices.Min(r.lost))
+}
+
+// prepare gives the copy all that the source's present position needs, and returns its index.
+func (r *repoCopy) prepare(ctx context.Context) ([]byte, error) {
+	r.doubted, r.unread, r.lost = r.unread, nil, nil
+	n, err := r.source.needs(ctx, r.repo)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil, fmt.Errorf("%w (%s)", errOvertaken, err.Error())
+	} else if err != nil {
+		return nil, err
+	}
+	if n.head.Version == bucket.Absent {
+		return nil, errors.New("the source has lost the index")
+	}
+	r.from.Version = n.head.Version
+	r.isLong = !n.head.Index.Older.IsZero()
+	// One file that has been swept must not end the copying of a large one that has not.
+	var group errgroup.Group
+	group.SetLimit(filesAtOnce)
+	for _, f := range n.files {
+		group.Go(func() error { return r.judge(f.key, f.optional, r.ensureFile(ctx, f)) })
+	}
+	group.Go(func() error { return r.copyLFS(ctx, n) })
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if len(r.unread) > len(r.lost) {
+		return nil, errOvertaken
+	}
+	if err := r.writeClaims(ctx, n); err != nil {
+		return nil, err
+	}
+	index, err := r.withSkip(ctx, n.head.Index)
+	if err != nil {
+		return nil, err
+	}
+	// The swap's condition keeps it safe. This is to stop soon once servers have started, however long ago the page was listed.
+	return index.Encode(), r.once(markerKey, func() error { return r.checkMarker(ctx) })
+}
+
+// judge passes on the failure to copy a file, unless another attempt is due, or the copy can do without it.
+func (r *repoCopy) judge(key string, optional bool, err error) error {
+	if !errors.Is(err, errUnreadable) {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unread = append(r.unread, key)
+	if !slices.Contains(r.doubted, key) {
+		return nil
+	}
+	if optional {
+		r.lost = append(r.lost, key)
+		return nil
+	}
+	return err
+}
+
+// copyLFS reads only the tables that no earlier copy has finished with.
+func (r *repoCopy) copyLFS(ctx context.Context, n *needs) error {
+	keys, err := n.untabledLFS(ctx, r.From)
+	if err == nil {
+		_, err = r.copyLFSKeys(ctx, keys)
+	}
+	for _, table := range n.KeptCatalog().Tables {
+		if err == nil {
+			err = r.judge(table.Link.Key, true, r.copyLFSTable(ctx, table))
+		}
+	}
+	return err
+}
+
+func (r *repoCopy) copyLFSTable(ctx context.Context, table wal.LFSTable) error {
+	if err := bucket.Look(ctx, r.To, wholePrefix+table.Link.Key); !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	keys, err := tabledLFS(ctx, r.From, table)
+	if err != nil {
+		return err
+	}
+	if whole, err := r.copyLFSKeys(ctx, keys); !whole || err != nil {
+		return err
+	}
+	return put(ctx, r.To, wholePrefix+table.Link.Key, nil)
+}
+
+func (r *repoCopy) copyLFSKeys(ctx context.Context, keys []wal.LFSKey) (whole bool, _ error) {
+	var group errgroup.Group
+	group.SetLimit(filesAtOnce)
+	errs := make([]error, len(keys))
+	for i, k := range keys {
+		group.Go(func() error {
+			errs[i] = r.ensure(ctx, k.String(), func() error { return r.copyLFSObject(ctx, k) })
+			return r.judge(k.String(), true, errs[i])
+		})
+	}
+	err := group.Wait()
+	return errors.Join(errs...) == nil, err
+}
+
+// withSkip returns an index with one more entry, which leaves to the source every position that it may go on to use.
+func (r *repoCopy) withSkip(ctx context.Context, source *wal.Index) (*wal.Index, error) {
+	ix := source.Next()
+	for _, u := range source.Unsettled {
+		ix.LetGo(u.Record) // The copy has its file.
+	}
+	by := max(r.marker.Load().Floor, ix.Position+lead) - ix.Position
+	skip, err := wal.Propose(&wal.Entry{ID: wal.EntryID{Stamp: ix.Position, Nonce: wal.NewNonce()}, Skip: &wal.Skip{By: by}})
+	if err != nil {
+		return nil, err
+	}
+	if page := ix.Overflow(); page != nil {
+		link, err := bucket.Write(ctx, r.To, r.repo.NewKey(ix.Generation, wal.KindPage), page.Encode())
+		if err != nil {
+			return nil, err
+		}
+		ix.Spill(page, link, ix.Generation)
+	}
+	if added := ix.Carry(wal.NewRecord(ix.Generation, []wal.Proposal{skip})); !added {
+		return nil, errors.New("its log has too few positions left; export it, and import it under a new name")
+	}
+	return ix, nil
+}

@@ -1,0 +1,235 @@
+package bucketcopy_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/bucketcopy"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/catalog"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var quiet = slog.New(slog.DiscardHandler)
+
+// A site is a server on a bucket.
+type site struct {
+	*testing.T
+	*server.Local
+	bucket *buckettest.Memory
+}
+
+// newSource retains nothing, so a collection sweeps all that it can.
+func newSource(t *testing.T) *site {
+	b := buckettest.NewMemory()
+	write(b, cluster.IDKey, "source")
+	write(b, "maintain/retention", "0s")
+	s := serve(t, b)
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func serve(t *testing.T, b *buckettest.Memory) *site {
+	return &site{t, must(server.StartLocal(t.Context(), b, t.TempDir(), "ann", quiet)), b}
+}
+
+func write(b bucket.Bucket, key, content string) {
+	must(bucket.Write(context.Background(), b, key, []byte(content)))
+}
+
+func keysOf(b bucket.Bucket, prefix string) map[string]bucket.Version {
+	keys := map[string]bucket.Version{}
+	for _, o := range must(bucket.ListAll(context.Background(), b, prefix)) {
+		keys[o.Key] = o.Version
+	}
+	return keys
+}
+
+func tryOpen(t *testing.T, from, to bucket.Bucket) (*bucketcopy.Copier, error) {
+	c, err := bucketcopy.Open(t.Context(), bucketcopy.Config{From: from, To: to, Dir: t.TempDir(), Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	if err == nil {
+		t.Cleanup(c.Close)
+	}
+	return c, err
+}
+
+func open(t *testing.T, from, to bucket.Bucket) *bucketcopy.Copier { return must(tryOpen(t, from, to)) }
+
+func pass(t *testing.T, c *bucketcopy.Copier) bucketcopy.Report {
+	t.Helper()
+	report, err := c.Pass(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+// prune makes as many passes and prunings as a deletion can take.
+func prune(t *testing.T, c *bucketcopy.Copier) (deleted int64) {
+	t.Helper()
+	for range 3 {
+		pass(t, c)
+		deleted += must(c.Prune(t.Context()))
+	}
+	return deleted
+}
+
+// try takes a path after /api/v1/repos/, unless it starts with a slash.
+func (s *site) try(method, path, body string) (int, string) {
+	if !strings.HasPrefix(path, "/") {
+		path = "/api/v1/repos/" + path
+	}
+	request := must(http.NewRequestWithContext(s.Context(), method, s.URL+path, strings.NewReader(body)))
+	request.Header.Set("Authorization", "Bearer "+s.Token)
+	request.Close = true
+	response := must(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+}
+
+func (s *site) do(method, path, body string) string {
+	s.Helper()
+	status, answer := s.try(method, path, body)
+	if status >= http.StatusBadRequest || strings.Contains(answer, `"error"`) {
+		s.Errorf("%s %s: %d %s", method, path, status, answer)
+	}
+	return answer
+}
+
+func (s *site) commit(repo, content string) wal.Position {
+	s.Helper()
+	s.try("PUT", repo, "") // It may exist.
+	var logged struct{ Position wal.Position }
+	answer := s.do("POST", repo+"/commits", fmt.Sprintf(`{"branch": "main", "message": "m", "files": [{"path": "%.8s", "content": %[1]q}]}`, content))
+	must(0, json.Unmarshal([]byte(answer), &logged))
+	return logged.Position
+}
+
+// noise is too large to ride in a record.
+func noise(seed byte) string {
+	data := make([]byte, wal.MaxInlinePackBytes+1)
+	rand.NewChaCha8([32]byte{seed}).Read(data)
+	return fmt.Sprintf("%x", data)
+}
+
+func lfsPath(repo, content string) string {
+	return fmt.Sprintf("/%s.git/info/lfs/objects/%x", repo, sha256.Sum256([]byte(content)))
+}
+
+func (s *site) upload(repo, content string) { s.do("PUT", lfsPath(repo, content), content) }
+
+// tableLFS moves a repository's latest LFS objects into a table.
+func (s *site) tableLFS(repo wal.Repo) {
+	log := s.Open(repo)
+	defer log.Close()
+	snap := must(log.Confirm(s.Context()))
+	defer snap.Release()
+	must(log.Propose(s.Context(), snap.State, must(catalog.Flush(s.Context(), s.bucket, snap.State))))
+}
+
+func (s *site) fork(parent, name string) {
+	s.do("POST", parent+"/forks", fmt.Sprintf(`{"name": %q}`, name))
+}
+
+func (s *site) collect(repos ...string) {
+	s.Helper()
+	for _, repo := range repos {
+		s.do("POST", repo+"/gc", "")
+	}
+}
+
+func (s *site) names() (names []string) {
+	for _, o := range must(bucket.ListAll(s.Context(), s.bucket, wal.IndexPrefix)) {
+		if name := strings.TrimPrefix(o.Key, wal.IndexPrefix); !wal.Repo(name).Reserved() {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// verified verifies each living repository, and describes it without its positions.
+func (s *site) verified() map[string]string {
+	s.Helper()
+	facts := map[string]string{}
+	for _, repo := range s.names() {
+		status, refs := s.try("GET", repo+"/refs", "")
+		if status == http.StatusNotFound {
+			continue
+		}
+		var v struct {
+			Refs   []struct{ Name, ID string }
+			Hooks  []struct{ ID, URL string }
+			Report struct {
+				LFS int `json:"lfs_objects"`
+			}
+		}
+		lines := strings.Split(strings.TrimSpace(s.do("POST", repo+"/verify", "")), "\n")
+		for _, answer := range []string{refs, s.do("GET", repo+"/hooks", ""), lines[len(lines)-1]} {
+			must(0, json.Unmarshal([]byte(answer), &v))
+		}
+		for _, hook := range v.Hooks {
+			if err := bucket.Look(s.Context(), s.bucket, wal.Repo(repo).HookKey(hook.ID)); err != nil {
+				s.Errorf("a webhook of %s has no marker: %v", repo, err)
+			}
+		}
+		facts[repo] = fmt.Sprint(v)
+	}
+	return facts
+}
+
+// factsOf leaves the bucket as it is.
+func factsOf(t *testing.T, b *buckettest.Memory) map[string]string {
+	t.Helper()
+	s := serve(t, b.Copy())
+	defer s.Close()
+	return s.verified()
+}
+
+// life is what happens to a source between passes.
+var life = []func(*site){
+	func(s *site) {
+		s.commit("acme/web", "one")
+		s.commit("acme/web", noise(1))
+		s.upload("acme/web", "tabled")
+		s.tableLFS("acme/web")
+		s.upload("acme/web", "recent")
+		s.do("POST", "acme/web/hooks", `{"url": "http://example.com/"}`)
+		s.do("POST", "acme/web/forks", `{"name": "bob/web", "lifetime_seconds": 86400}`)
+	},
+	func(s *site) {
+		s.collect("acme/web")
+		s.commit("bob/web", "two")
+		s.fork("bob/web", "cat/web")
+		s.fork("acme/web", "dan/web")
+		s.do("DELETE", "dan/web", "")
+		s.commit("dan/web", "three")
+	},
+	func(s *site) {
+		s.do("DELETE", "acme/web", "")
+		s.do("POST", "acme/web/undelete", "{}")
+	},
+	func(s *site) {
+		s.do("DELETE", "bob/web", "")
+		s.do("DELETE", "cat/web", "")
+		s.commit("acme/web", "four")
+		s.collect("cat/web", "bob/web", "dan/web", "acme/web")
+	},
+}
