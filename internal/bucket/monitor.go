@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 )
 
 // A Monitor counts time in ticks, so a pause of the process is not taken for
@@ -344,6 +345,7 @@ func (m *Monitor) AfterSilence(f func()) (stop func()) {
 
 // call makes one call of the inner Bucket, unless storage is down and stays so.
 func (m *Monitor) call(ctx context.Context, send func(context.Context) error) error {
+	guard.GrowStack()
 	ctx, done := m.Wait(ctx)
 	defer done()
 	m.mu.Lock()

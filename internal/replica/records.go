@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
@@ -71,6 +72,7 @@ func (b builder) readRecords(ctx context.Context, index *wal.Index, from wal.Fin
 
 func (b builder) readRecord(ctx context.Context, index *wal.Index, read *recordRead) {
 	defer close(read.done)
+	guard.GrowStack()
 	fetch := b.ReadFile
 	if index.IsUnsettled(read.record.Nonce) {
 		fetch = b.readUnsettled

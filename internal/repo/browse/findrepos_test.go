@@ -43,3 +43,38 @@ func TestASearchOfManyRepositoriesIsPagedAndMissesNone(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheOperatorsPagesAreLong(t *testing.T) {
+	b := buckettest.NewMemory()
+	var names []string
+	for i := range 3000 {
+		names = append(names, fmt.Sprintf("a/%05d", i))
+		if _, err := b.Swap(t.Context(), wal.IndexPrefix+names[i], bucket.Absent, []byte("x")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, c := range []struct {
+		access auth.Access
+		limit  int
+		want   []int
+	}{{auth.Read, 2500, []int{1000, 1000, 1000}}, {auth.Admin, 2500, []int{2500, 500}}, {auth.Admin, 3000, []int{3000}}} {
+		var (
+			got   []string
+			sizes []int
+		)
+		for after := ""; sizes == nil || after != ""; {
+			page, next, err := browse.Repos(t.Context(), b, &auth.Grant{Repos: []string{"*"}, Access: c.access}, "", after, c.limit)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, repo := range page {
+				got = append(got, string(repo.Name))
+			}
+			sizes = append(sizes, len(page))
+			after = next
+		}
+		if !slices.Equal(got, names) || !slices.Equal(sizes, c.want) {
+			t.Errorf("%v, limit %d: got pages of %v, want every name once, in pages of %v", c.access, c.limit, sizes, c.want)
+		}
+	}
+}

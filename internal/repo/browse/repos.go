@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,6 +21,8 @@ import (
 const (
 	// listReads bounds the indexes that one listing reads at once.
 	listReads = 256
+	// batchNames is how many names are listed at once. Only the operator's pages can have more.
+	batchNames = 1000
 	// maxLifeAttempts bounds the sweeps that may overtake the read of one log.
 	maxLifeAttempts = 3
 )
@@ -38,15 +41,51 @@ type Listed struct {
 // with a prefix, and the name after which the next page starts, if there is one.
 // Deleted ones are left out, so a page may be short, or empty. It builds no replica.
 func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, after string, limit int) (page []Listed, next string, err error) {
-	names, err := coveredNames(ctx, b, grant, prefix, after, limit+1)
-	if err != nil {
-		return nil, "", err
+	if !isOperator(grant) || limit <= batchNames {
+		names, next, err := nextNames(ctx, b, grant, prefix, after, min(limit, batchNames))
+		if err != nil {
+			return nil, "", err
+		}
+		page, err = readAllListed(ctx, b, grant, names)
+		return page, next, err
 	}
-	if len(names) > limit {
-		names, next = names[:limit], names[limit-1].text
+	// Each batch is listed while the indexes of the one before are read.
+	ctx = withoutTurns(ctx)
+	var reading errgroup.Group
+	for next = after; limit > 0; {
+		var names []listedName
+		names, next, err = nextNames(ctx, b, grant, prefix, next, min(limit, batchNames))
+		if err := cmp.Or(reading.Wait(), err); err != nil {
+			return nil, "", err
+		}
+		reading.Go(func() error {
+			batch, err := readAllListed(ctx, b, grant, names)
+			page = append(page, batch...)
+			return err
+		})
+		limit -= len(names)
+		if next == "" {
+			break
+		}
 	}
-	page, err = readAllListed(ctx, b, grant, names)
+	err = reading.Wait()
 	return page, next, err
+}
+
+func nextNames(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, after string, limit int) (names []listedName, next string, err error) {
+	names, err = coveredNames(ctx, b, grant, prefix, after, limit+1)
+	if len(names) > limit {
+		return names[:limit], names[limit-1].text, err
+	}
+	return names, "", err
+}
+
+func isOperator(grant *auth.Grant) bool { return grant.Allows("*", auth.Admin) }
+
+// withoutTurns is for the operator. Tenants take turns at the bucket, which allows a server only a few thousand reads a second.
+func withoutTurns(ctx context.Context) context.Context {
+	cost.Of(ctx).Pause()
+	return cost.With(ctx, cost.Free{})
 }
 
 // A listedName may be that of a repository. Version is its index's, if a listing has shown that.
@@ -60,10 +99,8 @@ func readAllListed(ctx context.Context, b bucket.Bucket, grant *auth.Grant, name
 	page := make([]Listed, len(names))
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(listReads)
-	// Tenants take turns at the bucket, which allows a server only a few thousand reads a second. The operator is none of them.
-	if grant.Allows("*", auth.Admin) {
-		cost.Of(ctx).Pause()
-		reading = cost.With(reading, cost.Free{})
+	if isOperator(grant) {
+		reading = withoutTurns(reading)
 	}
 	for i, name := range names {
 		repo, err := wal.ParseRepo(name.text)

@@ -18,7 +18,7 @@ func listRepos(x *exchange) error {
 	if owner := x.query.Get("owner"); owner != "" {
 		prefix = owner + "/" + prefix
 	}
-	repos, next, err := browse.Repos(x.ctx, x.Bucket, x.grant, prefix, x.query.Get("after"), x.limit())
+	repos, next, err := browse.Repos(x.ctx, x.Bucket, x.grant, prefix, x.query.Get("after"), x.limitUpTo(maxPageRefs))
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ func Call[T any](ctx context.Context, c *Client, method, path string, query url.
 
 // Repos returns a page of repositories.
 func (c *Client) Repos(ctx context.Context, prefix, after string) (api.Repos, error) {
-	return Call[api.Repos](ctx, c, http.MethodGet, "repos", url.Values{"prefix": {prefix}, "after": {after}, "limit": {"1000"}}, nil)
+	return Call[api.Repos](ctx, c, http.MethodGet, "repos", url.Values{"prefix": {prefix}, "after": {after}, "limit": {"10000"}}, nil)
 }
 
 // Create makes an empty repository. The settings may be nil.
