@@ -10,8 +10,13 @@ import (
 	"time"
 )
 
-// maxTurnWait keeps a check whose answer is lost from holding up the others.
-const maxTurnWait = 100 * time.Millisecond
+// The next check may leave checkGap after the last, though that has no answer yet. With eagerChecks
+// unanswered, the store is slow or has lost them, and the gap is slowCheckGap.
+const (
+	checkGap     = 5 * time.Millisecond
+	eagerChecks  = 4
+	slowCheckGap = 100 * time.Millisecond
+)
 
 // A ConnectionChecker is a driver whose connections may each lead to another store.
 type ConnectionChecker interface {
@@ -33,16 +38,19 @@ type Pinned struct {
 	// begun counts the checks, and last is the latest that got an answer.
 	begun atomic.Uint64
 	last  atomic.Pointer[pinCheck]
-	// turn is held during a check, so that those who come meanwhile share the next.
+	// turn is held for the gap after a check has left, so that those who come meanwhile share the next.
 	turn chan struct{}
 	// running has each check that is in flight, as a [runningCheck], by its number.
-	running sync.Map
+	running    sync.Map
+	unanswered atomic.Int64
 }
 
 type pinCheck struct {
 	number uint64
 	// err is nil if the check was passed.
 	err error
+	// replaced is closed when a later check has been answered.
+	replaced chan struct{}
 }
 
 // A runningCheck is of no more use once one that was begun after before has been answered.
@@ -56,7 +64,7 @@ var _ Bucket = (*Pinned)(nil)
 // NewPinned returns a Bucket that checks nothing until [Pinned.Pin] is called.
 func NewPinned(b Bucket) *Pinned {
 	p := &Pinned{inner: b, turn: make(chan struct{}, 1)}
-	p.last.Store(new(pinCheck))
+	p.last.Store(&pinCheck{replaced: make(chan struct{})})
 	return p
 }
 
@@ -84,18 +92,18 @@ func (p *Pinned) check(ctx context.Context, opts ...Option) error {
 	if pin == nil {
 		return nil
 	}
-	select {
-	case p.turn <- struct{}{}:
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	if hasTurn, err := p.awaitTurn(ctx, before); !hasTurn {
+		return err
 	}
 	release := sync.OnceFunc(func() { <-p.turn })
 	defer release()
-	if last := p.last.Load(); last.number > before {
-		return last.err
+	gap := checkGap
+	if p.unanswered.Add(1) >= eagerChecks {
+		gap = slowCheckGap
 	}
-	defer time.AfterFunc(maxTurnWait, release).Stop()
-	this := &pinCheck{number: p.begun.Add(1)}
+	defer p.unanswered.Add(-1)
+	defer time.AfterFunc(gap, release).Stop()
+	this := &pinCheck{number: p.begun.Add(1), replaced: make(chan struct{})}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p.running.Store(this.number, runningCheck{before, cancel})
@@ -117,8 +125,10 @@ func (p *Pinned) check(ctx context.Context, opts ...Option) error {
 		}
 		return this.err
 	}
-	for last := p.last.Load(); last.number < this.number && !p.last.CompareAndSwap(last, this); {
-		last = p.last.Load()
+	for last := p.last.Load(); last.number < this.number; last = p.last.Load() {
+		if p.last.CompareAndSwap(last, this) {
+			close(last.replaced)
+		}
 	}
 	// This answers for all whose callers came before it. Their retries would only add to the load on the
 	// one key. And after a wait through an outage, a caller's old answer would pass for the store's return.
@@ -128,6 +138,34 @@ func (p *Pinned) check(ctx context.Context, opts ...Option) error {
 		}
 	}
 	return this.err
+}
+
+// awaitTurn takes the turn, unless a check that was begun after before is answered first. One that is under way has slowCheckGap for that.
+func (p *Pinned) awaitTurn(ctx context.Context, before uint64) (hasTurn bool, _ error) {
+	var overdue <-chan time.Time
+	for turn := p.turn; ; {
+		last := p.last.Load()
+		if last.number > before {
+			return false, last.err
+		}
+		select {
+		case turn <- struct{}{}:
+			if overdue != nil || p.begun.Load() == before {
+				return true, nil
+			}
+			<-turn
+			turn = nil
+			overdue = time.After(slowCheckGap)
+		case <-overdue:
+			turn = p.turn
+		case <-last.replaced:
+		case <-ctx.Done():
+			if errors.Is(context.Cause(ctx), ErrNotFound) {
+				return false, ctx.Err() // The caller would take the cause for the answer about its own key.
+			}
+			return false, context.Cause(ctx)
+		}
+	}
 }
 
 // evidence is how well an answer shows which store gave it.

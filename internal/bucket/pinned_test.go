@@ -239,6 +239,38 @@ func TestEarlierCheckAnswersForACallerWhoCameBeforeIt(t *testing.T) {
 	})
 }
 
+func TestChecksOverlapButStayFew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const read = 10 * time.Millisecond
+		store := buckettest.NewMemory()
+		put(t, store, "id", []byte("ours"))
+		b := bucket.NewPinned(store)
+		b.Pin("id", "ours")
+		var checks, late atomic.Int64
+		store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Key == "id" {
+				checks.Add(1)
+				time.Sleep(read)
+			}
+			return apply()
+		})
+		var callers sync.WaitGroup
+		for range 1000 {
+			callers.Go(func() {
+				begun := time.Now()
+				if err := bucket.Look(t.Context(), b, "missing"); !errors.Is(err, bucket.ErrNotFound) || time.Since(begun) > read*3/2 {
+					late.Add(1)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		callers.Wait()
+		if checks.Load() > 250 || late.Load() > 0 {
+			t.Errorf("1,000 misses in a second made %d checks, and %d failed or took over a read and a half; want at most 250, and none", checks.Load(), late.Load())
+		}
+	})
+}
+
 func TestChecksAreSharedOnASlowStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := buckettest.NewMemory()
