@@ -101,8 +101,8 @@ func (s *State) EncodeMemory() []byte {
 	}
 	return seal(magicMemory, memory{
 		Verdicts:     s.receipts.stored(ofEntries),
-		Recent:       s.Recent.byName.Items(),
-		Bases:        s.Recent.bases.byName.Items(),
+		Recent:       s.Recent.byName.Values(),
+		Bases:        s.Recent.bases.byName.Values(),
 		DefaultTips:  s.Recent.DefaultTips,
 		Prefixes:     s.Recent.listed,
 		Timeline:     s.Timeline,
@@ -214,5 +214,6 @@ func (s *State) Rebase(m *Manifest, tables []*refs.Table) {
 		return // The checkpoint is of an earlier repository of this name, and its events were not kept.
 	}
 	s.History = m.History
-	s.events = queue[Event]{items: slices.DeleteFunc(slices.Clone(s.events.items), stored)}
+	s.events.dropWhile(stored)
+	s.events = queue[Event]{items: slices.Clone(s.events.items)}
 }

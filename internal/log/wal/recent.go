@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"cmp"
 	"iter"
 	"math/bits"
 	"slices"
@@ -103,18 +102,17 @@ func (r Recent) clone() Recent {
 
 // A recentSet holds the names that were used last, up to a limit.
 type recentSet struct {
-	byName, byAge *btree.BTreeG[*RecentRef]
-	limit         int
-	nameBytes     int
+	byName    *btree.Map[string, *RecentRef]
+	byAge     *btree.BTreeG[*RecentRef]
+	limit     int
+	nameBytes int
 }
 
 func newRecentSet(limit int) recentSet {
 	return recentSet{
-		byName: newTree(func(a, b *RecentRef) bool { return a.Name < b.Name }),
-		byAge: newTree(func(a, b *RecentRef) bool {
-			return cmp.Or(cmp.Compare(a.Used, b.Used), cmp.Compare(a.Name, b.Name)) < 0
-		}),
-		limit: limit,
+		byName: btree.NewMap[string, *RecentRef](16),
+		byAge:  newTree(func(a, b *RecentRef) bool { return a.Used < b.Used || (a.Used == b.Used && a.Name < b.Name) }),
+		limit:  limit,
 	}
 }
 
@@ -126,12 +124,17 @@ func (r recentSet) clone() recentSet {
 func (r recentSet) Len() int { return r.byName.Len() }
 
 // Get returns the recent ref of that name.
-func (r recentSet) Get(name string) (*RecentRef, bool) { return r.byName.Get(&RecentRef{Name: name}) }
+func (r recentSet) Get(name string) (*RecentRef, bool) { return r.byName.Get(name) }
+
+func (r recentSet) has(name string) bool {
+	_, known := r.Get(name)
+	return known
+}
 
 // From yields, in order of name, the recent refs that start with prefix and do not sort before first.
 func (r recentSet) From(prefix, first string) iter.Seq[*RecentRef] {
 	return func(yield func(*RecentRef) bool) {
-		r.byName.Ascend(&RecentRef{Name: max(prefix, first)}, func(ref *RecentRef) bool {
+		r.byName.Ascend(max(prefix, first), func(_ string, ref *RecentRef) bool {
 			return strings.HasPrefix(ref.Name, prefix) && yield(ref)
 		})
 	}
@@ -150,26 +153,26 @@ func (r recentSet) Since(n int) Position {
 
 // note remembers a ref, or forgets it if it does not exist.
 func (r *recentSet) note(ref *RecentRef) {
-	if old, ok := r.byName.Delete(ref); ok {
+	if old, ok := r.byName.Set(ref.Name, ref); ok {
 		r.byAge.Delete(old)
 		r.nameBytes -= len(old.Name)
 	}
 	if ref.ID.IsZero() {
+		r.byName.Delete(ref.Name)
 		return
 	}
-	r.byName.Set(ref)
-	r.byAge.Set(ref)
+	r.byAge.Load(ref)
 	r.nameBytes += len(ref.Name)
 	if r.Len() > r.limit {
 		oldest, _ := r.byAge.PopMin()
-		r.byName.Delete(oldest)
+		r.byName.Delete(oldest.Name)
 		r.nameBytes -= len(oldest.Name)
 	}
 }
 
 func (r *Recent) noteUpdates(s *State, actor string, updates []Update) {
 	for _, u := range updates {
-		if _, known := r.Get(u.Name); known || len(updates) <= maxNotedUpdates {
+		if len(updates) <= maxNotedUpdates || r.has(u.Name) {
 			r.note(&RecentRef{Name: u.Name, ID: u.New, Actor: actor, Used: s.Position})
 		}
 		switch {

@@ -3,6 +3,7 @@ package wal
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 )
 
@@ -39,9 +40,13 @@ const labelBytes = 8
 
 // LabelledRequest returns the request of a Git push. Its label is random, and comes with the position of its
 // listing. Pushes can share those, so the ID is of the first update too, which even a copy that is cut short has.
+//
+// The ID begins with two bytes of the position, so that the pushes of one moment lie together in the table. A fast log's has
+// 300,000 rows, and for a random ID each state would copy a path of the tree.
 func LabelledRequest(actor, label string, since Position, first Update) Request {
 	listing := sha256.Sum256(AppendField(AppendField(binary.AppendUvarint(nil, uint64(since)), []byte(label)), []byte(actor)))
-	change := sha256.Sum256(append(append(first.Old[:], first.New[:]...), first.Name...))
+	change := sha256.Sum256(slices.Concat(listing[:], first.Old[:], first.New[:], []byte(first.Name)))
+	binary.BigEndian.PutUint16(listing[:], uint16(since>>8))
 	return Request{ID: RequestID(append(listing[:labelBytes], change[:]...)), Since: &since}
 }
 
