@@ -104,15 +104,22 @@ func (l *packList) add(listed *wal.Pack, p *localPack) *localPack {
 
 // relist follows a repack, a collection or a restore. A name always stands for the same bytes.
 func (l packList) relist(files *Files, state *wal.State, inline map[string][]byte) packList {
-	unlisted := make(map[string]*localPack, len(l.listed))
-	for _, p := range l.listed {
+	// Tens of thousands may have been pushed during a fold. They follow its inputs, and are found with no name.
+	stayed, from := l.keptEnd(state)
+	unlisted := make(map[string]*localPack, len(l.listed)-len(stayed))
+	for _, p := range l.listed[:len(l.listed)-len(stayed)] {
 		unlisted[p.name] = p
 	}
-	next := packList{of: state}
-	var all, live []*pack.File
-	for _, listed := range state.Packs {
-		p := unlisted[listed.Link.Name()]
-		delete(unlisted, listed.Link.Name())
+	next := packList{of: state, listed: make([]*localPack, 0, len(state.Packs))}
+	all, live := make([]*pack.File, 0, len(state.Packs)), make([]*pack.File, 0, len(state.Packs))
+	for i, listed := range state.Packs {
+		var p *localPack
+		if i >= from && i < from+len(stayed) {
+			p = stayed[i-from]
+		} else {
+			p = unlisted[listed.Link.Name()]
+			delete(unlisted, listed.Link.Name())
+		}
 		if p == nil {
 			p = files.previewed(listed)
 		}
@@ -126,7 +133,7 @@ func (l packList) relist(files *Files, state *wal.State, inline map[string][]byt
 	}
 	var replaced []*pack.File
 	var foldedBytes int64
-	for i, p := range l.listed {
+	for i, p := range l.listed[:len(l.listed)-len(stayed)] {
 		if unlisted[p.name] == nil {
 			continue
 		}
@@ -156,6 +163,20 @@ func (l packList) relist(files *Files, state *wal.State, inline map[string][]byt
 		next.live = pack.NewSet(files.set.objects, live...).Preferring(next.folded)
 	}
 	return next
+}
+
+// keptEnd returns the last packs of the list that a later state also has in a row, and where that has the first of them.
+func (l packList) keptEnd(later *wal.State) (kept []*localPack, from int) {
+	first := len(l.listed)
+	if first == 0 {
+		return nil, 0
+	}
+	from = slices.Index(later.Packs, l.of.Packs[first-1]) + 1
+	for first > 0 && from > 0 && l.of.Packs[first-1] == later.Packs[from-1] {
+		first--
+		from--
+	}
+	return l.listed[first:], from
 }
 
 func (s *Set) countFolded(bytes int64) {

@@ -27,6 +27,8 @@ type File struct {
 	source Source
 	// hasIndex says that no lookup can wait any more, unless it meets damage.
 	hasIndex atomic.Bool
+	// keys is those of a small pack in memory, once it has joined a group. Each fold indexes it again, while every request waits.
+	keys atomic.Pointer[[]groupKey]
 
 	// The rest is set once, before opened is.
 	opening sync.Mutex

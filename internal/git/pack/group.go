@@ -12,6 +12,8 @@ const (
 	// maxGroupedRows is the size of the largest pack that joins a group.
 	maxGroupedRows = 1<<keyRowBits - 1
 	keyRowBits     = 12
+	// A small push has about usualRows objects.
+	usualRows = 8
 	// groupRatio is the least factor between the sizes of a Set's groups.
 	groupRatio = 4
 )
@@ -34,18 +36,28 @@ var groupSalt = rand.Uint64() | 1
 
 func groupHash(id *git.ID) uint32 { return uint32(le.Uint64(id[:]) * groupSalt >> 32) }
 
-// appendKeys appends the keys of those objects of f that suit. It is to be the file numbered n. That fails
-// for a damaged file. The index must be in the tail, so that neither this nor a lookup waits.
-func appendKeys(keys []groupKey, f *File, n int, suits criterion) ([]groupKey, bool) {
-	var o Object
+// appendKeys appends the keys of the objects of f, or with onlyTail of those that need no block. It is to be the file numbered n.
+// That fails for a damaged file. The index must be in the tail, so that neither this nor a lookup waits.
+func appendKeys(keys []groupKey, f *File, n int, onlyTail bool) ([]groupKey, bool) {
 	had := len(keys)
-	for row := range f.count {
-		if f.loadOnce(context.Background(), row, &o) != nil {
-			return keys[:had], false
+	if known := f.keys.Load(); known != nil {
+		keys = append(keys, *known...)
+	} else {
+		var o Object
+		for row := range f.count {
+			if f.loadOnce(context.Background(), row, &o) != nil {
+				return keys[:had], false
+			}
+			if !onlyTail || needsOnlyTail(&o) {
+				keys = append(keys, groupKey(groupHash(&o.ID))<<32|groupKey(row+1))
+			}
 		}
-		if suits.passes(&o) {
-			keys = append(keys, groupKey(groupHash(&o.ID))<<32|groupKey(n<<keyRowBits|(row+1)))
+		if f.source == nil && f.tailStart() == 0 {
+			f.keys.Store(new(slices.Clone(keys[had:])))
 		}
+	}
+	for i := had; i < len(keys); i++ {
+		keys[i] += groupKey(n << keyRowBits)
 	}
 	return keys, true
 }

@@ -60,12 +60,12 @@ func (s *Set) With(files ...*File) *Set {
 	next := *s
 	next.last = &fileList{files: slices.Clone(files), prev: s.last}
 	next.count += len(files)
-	var small, large []member
-	keys := make([]groupKey, 0, 64)
+	var large []member
+	small, keys := make([]member, 0, len(files)), make([]groupKey, 0, usualRows*len(files))
 	for i, f := range files {
 		grouped := false
 		if f.hasIndexInTail() && f.count <= maxGroupedRows {
-			keys, grouped = appendKeys(keys, f, len(small), nil)
+			keys, grouped = appendKeys(keys, f, len(small), false)
 		}
 		if grouped {
 			small = append(small, member{f, s.count + i})

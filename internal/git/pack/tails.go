@@ -9,52 +9,48 @@ import (
 // Tails is the objects of some packs that lie in their tails, and so in memory. An ordinary push is all tail, and
 // a large one is but for its large blobs. Tails is immutable, outlives its packs, and its zero value is empty.
 type Tails struct {
-	// files is the oldest first. They have no Source.
-	files  []*File
+	// Once young has half of the limit, it takes the place of old. So nothing is indexed twice.
+	young, old tailIndex
+}
+
+// A tailIndex is of files that have no Source.
+type tailIndex struct {
 	groups []*group
 	bytes  int64
 }
 
 // Bytes returns the size of the tails.
-func (t Tails) Bytes() int64 { return t.bytes }
+func (t Tails) Bytes() int64 { return t.young.bytes + t.old.bytes }
 
 // With adds the tails of those files that are open, and lets go of the oldest if they take over limitBytes.
 func (t Tails) With(files []*File, limitBytes int64) Tails {
-	indexed := len(t.files)
-	t.files = slices.Clip(t.files)
-	for _, f := range files {
-		if !f.IsOpen() || f.tailStart() >= f.rowsStart || f.count > maxGroupedRows {
+	added, keys := make([]member, 0, len(files)), make([]groupKey, 0, usualRows*len(files))
+	var bytes int64
+	for _, f := range slices.Backward(files) {
+		if !f.IsOpen() || f.tailStart() >= f.rowsStart || f.count > maxGroupedRows || bytes+int64(len(f.tail)) > limitBytes {
 			continue
 		}
 		if f.source != nil {
 			f = OnDemand(f.size, f.tail, nil)
 		}
-		t.files = append(t.files, f)
-		t.bytes += int64(len(f.tail))
-	}
-	if t.bytes > limitBytes {
-		// The rest have to be indexed again, so half go at once.
-		for ; t.bytes > limitBytes/2; t.files = t.files[1:] {
-			t.bytes -= int64(len(t.files[0].tail))
-		}
-		t.files = slices.Clone(t.files)
-		t.groups = nil
-		indexed = 0
-	}
-	var added []member
-	var keys []groupKey
-	for _, f := range t.files[indexed:] {
-		keys, _ = appendKeys(keys, f, len(added), needsOnlyTail)
+		bytes += int64(len(f.tail))
+		keys, _ = appendKeys(keys, f, len(added), true)
 		added = append(added, member{File: f})
 	}
+	if t.young.bytes > 0 && t.young.bytes+bytes > limitBytes/2 {
+		t = Tails{old: t.young}
+	}
 	if len(keys) > 0 {
-		t.groups = addGroup(t.groups, added, keys)
+		t.young = tailIndex{addGroup(t.young.groups, added, keys), t.young.bytes + bytes}
+	}
+	if t.Bytes() > limitBytes {
+		t.old = tailIndex{}
 	}
 	return t
 }
 
 // needsOnlyTail relies on [File.TailBytes]: if any entry is in a tail, only large blobs come before it. One of those may be a delta's base.
-func needsOnlyTail(o Object) bool {
+func needsOnlyTail(o *Object) bool {
 	start := o.File.tailStart()
 	return start == 0 || (o.Offset >= start && (o.Type != git.TypeBlob || o.Depth == 0))
 }
@@ -65,7 +61,7 @@ func needsOnlyTail(o Object) bool {
 // Until [Set.Complete] undoes this, a form that is found need not be in one of the Files, or be a first one.
 func (s *Set) Preferring(tails Tails) *Set {
 	next := *s
-	next.preferred = tails.groups
+	next.preferred = slices.Concat(tails.old.groups, tails.young.groups)
 	return &next
 }
 
