@@ -27,6 +27,7 @@ const (
 	messageRecord  = 'R'
 	messageHead    = 'H'
 	messagePreview = 'P'
+	messageLink    = 'L'
 
 	// maxQueuedMessages is how far a child may fall behind before it is cut off.
 	maxQueuedMessages = 256
@@ -47,6 +48,8 @@ type feeds struct {
 	swaps map[wal.Repo]uint64
 	// withheld is the heads that will be sent when their headGap ends.
 	withheld sync.Map
+	// links has the keys that [Set.SpreadLink] has lately passed on.
+	links sync.Map
 }
 
 // news reports whether a head should be passed on, which it is only once. Servers
@@ -239,6 +242,8 @@ func (s *Set) receive(repo wal.Repo, kind byte, body []byte) error {
 			s.spreadHead(repo, head)
 		}
 		return err
+	case messageLink:
+		return s.receiveLink(repo, body)
 	case messagePreview:
 		return s.spreadPreview(repo, body)
 	}

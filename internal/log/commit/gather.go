@@ -24,6 +24,8 @@ const (
 	// Proposals are gathered for gatherTime for each gatherer, so that an index gets up to 250 records a second.
 	gatherTime    = 4 * time.Millisecond
 	minGatherTime = 10 * time.Millisecond
+	// A record of maxGatheredBytes is one piece, so that replicas can read it ahead.
+	maxGatheredBytes = 2 << 20
 	// In a smallFleet all are gatherers. A larger one has fleetGatherers, which rank after the committer and the primary.
 	smallFleet     = 16
 	fleetGatherers = 8
@@ -145,10 +147,11 @@ func (s *Service) join(r route, p wal.Proposal, known Head) *sharedCall {
 		s.outboxes[r] = box
 	}
 	box.underWay++
-	if box.underWay <= manyUnderWay && box.next == nil {
+	// Pushes end in waves, after which few are under way. In a fast log those that follow would fill the index.
+	if box.underWay <= manyUnderWay && box.next == nil && p.Lead < fastLead {
 		return nil
 	}
-	if box.next == nil || box.next.bytes >= maxRecordBytes {
+	if box.next == nil || box.next.bytes+len(p.Bytes) > maxGatheredBytes {
 		call := &sharedCall{done: make(chan struct{})}
 		box.next = call
 		wait := time.Duration(len(gatherersOf(s.config.Peers.Rank(string(r.repo))))) * gatherTime

@@ -55,6 +55,8 @@ type Config struct {
 	OnRecord func(repo wal.Repo, key string, data []byte)
 	// OnStored takes its place for a record that this server writes for another to link.
 	OnStored func(key string, data []byte)
+	// OnLink is called as such a record reaches this server as its committer.
+	OnLink func(repo wal.Repo, link bucket.Link)
 	// OnCommit is called for each swap that this server wins.
 	OnCommit func(repo wal.Repo, head Head, added Added)
 }
@@ -139,6 +141,9 @@ func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, request
 	for _, r := range requests {
 		r.ctx = ctx
 		r.done = done
+		if r.stored != nil {
+			s.config.OnLink(repo, r.stored.Record.Link(repo))
+		}
 	}
 	if err := s.handle(repo, arrival{requests, known}); err != nil {
 		return Head{}, err

@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A receiver's record is linked two or three swaps after its committer hears of it. A replica that read it only then would spend half
+// of its time waiting, and every request waits for the replica. So the link goes down the feeds first. It is only a hint.
+
+// SpreadLink passes on the link of a receiver's record, once, and has the record read if this server is serving requests.
+func (s *Set) SpreadLink(repo wal.Repo, link bucket.Link) {
+	if _, known := s.feeds.links.LoadOrStore(link.Key, nil); known {
+		return
+	}
+	time.AfterFunc(previewLife, func() { s.feeds.links.Delete(link.Key) })
+	s.feeds.send(repo, func() []byte {
+		message, _ := cbor.Marshal(link) // It has only strings and numbers.
+		return append([]byte{messageLink}, message...)
+	})
+	if r := s.peek(repo); r != nil && r.log.index.SinceSent() < servingGap {
+		r.tasks.Go(func() { _, _ = s.blocks.Read(r.Context(), link, r.route(link)) }) // Whoever needs it will meet any error.
+	}
+}
+
+func (s *Set) receiveLink(repo wal.Repo, message []byte) error {
+	var link bucket.Link
+	err := cbor.Unmarshal(message, &link)
+	if err == nil {
+		s.SpreadLink(repo, link)
+	}
+	return err
+}
