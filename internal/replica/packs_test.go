@@ -426,7 +426,7 @@ func TestPreviewedPackIsHereWhenItsEntryComes(t *testing.T) {
 				previewed.Tail = previewed.Link
 				previewed.Tail.Sums = []bucket.Sum{{}}
 			}
-			reader.Preview(t.Context(), previewed)
+			reader.Preview(t.Context(), previewed, previewed.Link.Size)
 
 			reads := reader.count(packReads)
 			reader.serves(blobs...)

@@ -30,14 +30,22 @@ const (
 	servingGap = 100 * time.Millisecond
 )
 
-// Preview has the replicas that are serving requests read a stored pack, and returns when they should have it.
-func (r *Replica) Preview(ctx context.Context, p wal.Pack) {
-	message, err := cbor.Marshal(p)
+// A preview names a pack, and how many of its last bytes to read.
+type preview struct {
+	_     struct{} `cbor:",toarray"`
+	Pack  wal.Pack
+	Bytes int64
+}
+
+// Preview has the replicas that are serving requests read the last bytes of a stored pack, and returns when they should have them.
+func (r *Replica) Preview(ctx context.Context, p wal.Pack, bytes int64) {
+	bytes = min(bytes, p.Link.Size)
+	message, err := cbor.Marshal(preview{Pack: p, Bytes: bytes})
 	cost.Of(ctx).Pause()
 	if err != nil || r.sendPreview(ctx, message) != nil {
 		return
 	}
-	clock.Sleep(ctx, previewGap*time.Duration(2+p.Link.Size/previewStepBytes))
+	clock.Sleep(ctx, previewGap*time.Duration(2+bytes/previewStepBytes))
 }
 
 // sendPreview gives one to the root of the feeds, which is the committer.
@@ -60,8 +68,9 @@ func (s *Set) servePreview(_ context.Context, _ cluster.Member, body []byte) ([]
 
 // spreadPreview passes a preview on, once, and acts on it.
 func (s *Set) spreadPreview(repo wal.Repo, message []byte) error {
-	listed, r := new(wal.Pack), s.peek(repo)
-	if err := cbor.Unmarshal(message, listed); err != nil || r == nil || !listed.Link.Valid() {
+	var sent preview
+	listed, r := &sent.Pack, s.peek(repo)
+	if err := cbor.Unmarshal(message, &sent); err != nil || r == nil || !listed.Link.Valid() {
 		return err
 	}
 	p := r.newPack(listed, nil)
@@ -73,7 +82,7 @@ func (s *Set) spreadPreview(repo wal.Repo, message []byte) error {
 	serving := r.log.index.SinceSent() < servingGap
 	r.tasks.Go(func() {
 		if serving {
-			p.readAhead(r.Context())
+			p.readAhead(r.Context(), max(0, listed.Link.Size-sent.Bytes))
 		}
 		clock.Sleep(r.Context(), previewLife)
 		r.mu.Lock()
@@ -85,12 +94,12 @@ func (s *Set) spreadPreview(repo wal.Repo, message []byte) error {
 }
 
 // readAhead reads the pack from its end, where the index is. Whoever needs it will meet any error.
-func (p *localPack) readAhead(ctx context.Context) {
+func (p *localPack) readAhead(ctx context.Context, start int64) {
 	if p.file.Open(ctx) != nil || p.stored.head == nil {
 		return
 	}
-	for end := p.file.Size(); end > 0; end -= previewStepBytes {
-		p.stored.head.Prefetch(max(0, end-previewStepBytes), end)
+	for end := p.file.Size(); end > start; end -= previewStepBytes {
+		p.stored.head.Prefetch(max(start, end-previewStepBytes), end)
 		if !clock.Sleep(ctx, previewGap) {
 			return
 		}

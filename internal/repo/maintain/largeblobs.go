@@ -1,8 +1,10 @@
 package maintain
 
 import (
+	"iter"
 	"slices"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -36,4 +38,25 @@ func largeBlobBytes(f *pack.File) (total int64, only bool, err error) {
 		}
 	}
 	return total, only, nil
+}
+
+// Every server previews a fast log's folds, but few requests need the files in them again. So those come
+// first in the pack, and a preview reads at most previewBytesPerObject from its end.
+const (
+	minBulkBytes          = 2 << 10
+	previewBytesPerObject = 256
+)
+
+// bulkFirst moves the whole blobs of minBulkBytes or more to the front. They rest on nothing, so each base still precedes its deltas.
+func bulkFirst(forms iter.Seq2[pack.Object, error]) iter.Seq2[pack.Object, error] {
+	return func(yield func(pack.Object, error) bool) {
+		for _, wanted := range []bool{true, false} {
+			for o, err := range forms {
+				isBulk := o.Type == git.TypeBlob && o.Depth == 0 && o.Length >= minBulkBytes
+				if (err != nil || isBulk == wanted) && !yield(o, err) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -133,7 +133,7 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 			return 0, err
 		}
 		if w.fast && !out.LargeBlobs {
-			w.Replica.Preview(ctx, *out)
+			w.Replica.Preview(ctx, *out, previewBytesPerObject*int64(w.drafts[i].file.Len()))
 		}
 	}
 	return w.Submit(ctx, s, e)

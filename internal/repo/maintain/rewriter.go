@@ -138,7 +138,11 @@ func (w *rewriter) merge() (err error) {
 	if w.copies {
 		w.before, w.later = nil, nil // A copy of every entry needs neither.
 		w.exact = true
-		err = w.write(rewrite.All(w.replaced))
+		forms, count := rewrite.All(w.replaced)
+		if w.fast && w.inputs[0].Loose() {
+			forms = bulkFirst(forms)
+		}
+		err = w.write(forms, count)
 	}
 	if err != nil {
 		return err
