@@ -26,6 +26,8 @@ const (
 	previewGap       = 40 * time.Millisecond
 	// previewLife is how long the pack then waits for its entry.
 	previewLife = 10 * time.Second
+	// What a preview leaves out is read only on demand for bulkPause, by when the pack has been merged or the rush is over.
+	bulkPause = 5 * time.Minute
 	// A replica that has confirmed nothing for servingGap has too few requests to gain.
 	servingGap = 100 * time.Millisecond
 )
@@ -74,6 +76,10 @@ func (s *Set) spreadPreview(repo wal.Repo, message []byte) error {
 		return err
 	}
 	p := r.newPack(listed, nil)
+	if sent.Bytes < listed.Link.Size { // The rest would take as much of every link as the pushes do.
+		p.stored.prefetched.Store(true)
+		p.stored.warmingResumes = time.Now().Add(bulkPause)
+	}
 	if _, known := r.previews.LoadOrStore(p.name, p); known {
 		p.release()
 		return nil
