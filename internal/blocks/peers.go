@@ -108,17 +108,17 @@ func (s *Store) nextOwner(c call, l lane) (cluster.Member, lane) {
 		stripe = c.File.Name() + "#" + strconv.FormatInt((c.Piece.Offset-c.File.Offset)/stripeBytes, 10)
 	}
 	seed := xxhash.Sum64String(stripe)
-	var spared cluster.Member
-	if len(zone) > smallZone && s.config.Committer != nil {
-		spared = s.config.Committer(c.Piece.Key)
+	var spared []cluster.Member
+	if len(zone) > smallZone && s.config.Spared != nil {
+		spared = s.config.Spared(c.Piece.Key)
 	}
 	best := func(among []cluster.Member, but cluster.Member) cluster.Member {
 		owner, most := self, cluster.Score(seed, self)
-		if self == spared {
+		if slices.Contains(spared, self) {
 			most = 0
 		}
 		for _, m := range among {
-			if score := cluster.Score(seed, m); score > most && m != but && m != spared && !s.wasSlow(m) {
+			if score := cluster.Score(seed, m); score > most && m != but && !slices.Contains(spared, m) && !s.wasSlow(m) {
 				owner, most = m, score
 			}
 		}

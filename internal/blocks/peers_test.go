@@ -387,7 +387,7 @@ func TestCommitterOwnsNoBlocksInALargeZone(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, _ *world, s *server) {
 		s.view = named(2 * smallZone)
 		for _, committer := range s.view {
-			s.config.Committer = func(string) cluster.Member { return committer }
+			s.config.Spared = func(string) []cluster.Member { return []cluster.Member{committer} }
 			for range 50 {
 				c := call{Piece: s.putForPeer(10).link}
 				if owner, _ := s.nextOwner(c, forGroup); owner == committer {

@@ -60,8 +60,8 @@ type Config struct {
 	Watchdog *cluster.Watchdog
 	// Neighbours is [cluster.Cluster.Neighbours].
 	Neighbours func() []cluster.Member
-	// Committer, unless nil, returns that of a key's repository. Its link is the busiest, so in a large zone it owns no blocks.
-	Committer func(key string) cluster.Member
+	// Spared, unless nil, returns the servers whose links a key's repository keeps busiest. In a large zone they own no blocks.
+	Spared func(key string) []cluster.Member
 	// MemoryBytes bounds the bytes that are on their way. The small files of the last few seconds may take half as much.
 	MemoryBytes int64
 	// MakeRoom releases some files, so that their pinned blocks go, and reports whether it could.

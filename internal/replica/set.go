@@ -164,7 +164,7 @@ func New(config Config) *Set {
 	s.blocks = blocks.New(s.ctx, blocks.Config{
 		Bucket: storage, Cache: config.Cache, Peers: config.Peers, Watchdog: s.watchdog, Neighbours: config.Neighbours,
 		MemoryBytes: config.MemoryBytes / 16, MakeRoom: s.evictOldest, Metrics: config.Metrics,
-		Committer: s.committerOf,
+		Spared: s.leadersOf,
 	})
 	s.confirms = confirm.New(confirm.Config{
 		Bucket: config.Bucket, BucketAddress: config.BucketAddress, DirectReads: cmp.Or(config.DirectReads, confirm.DefaultDirectReads),
@@ -343,12 +343,10 @@ func (s *Set) evictOldest() (evicted bool) {
 	return evicted
 }
 
-// committerOf returns the first-ranked server of a key's repository, if there is any.
-func (s *Set) committerOf(key string) (first cluster.Member) {
-	if rank := s.config.Peers.Rank(string(wal.OwnerOf(key))); len(rank) > 0 {
-		first = rank[0]
-	}
-	return first
+// leadersOf returns the committer of a key's repository, and the server that is its primary if the log is fast.
+func (s *Set) leadersOf(key string) []cluster.Member {
+	rank := s.config.Peers.Rank(string(wal.OwnerOf(key)))
+	return rank[:min(2, len(rank))]
 }
 
 // peek returns the replica of a repository if there is one, without using it.
