@@ -5,6 +5,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -23,7 +24,7 @@ func (s *Set) SpreadLink(repo wal.Repo, link bucket.Link) {
 		return append([]byte{messageLink}, message...)
 	})
 	if r := s.peek(repo); r != nil && r.log.index.SinceSent() < servingGap {
-		r.tasks.Go(func() { _, _ = s.blocks.Read(r.Context(), link, r.route(link)) }) // Whoever needs it will meet any error.
+		r.tasks.Go(func() { _, _ = s.blocks.Read(r.Context(), link, blocks.Route{Shared: true}) }) // Whoever needs it will meet any error.
 	}
 }
 

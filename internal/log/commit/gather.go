@@ -21,8 +21,8 @@ import (
 const (
 	// manyUnderWay is about 600 a second on one server.
 	manyUnderWay = 32
-	// Proposals are gathered for gatherTime for each gatherer, so that an index gets up to 250 records a second.
-	gatherTime    = 4 * time.Millisecond
+	// Proposals are gathered for gatherTime for each gatherer, so that an index gets up to 333 records a second.
+	gatherTime    = 3 * time.Millisecond
 	minGatherTime = 10 * time.Millisecond
 	// A record of maxGatheredBytes is one piece, so that replicas can read it ahead.
 	maxGatheredBytes = 2 << 20
@@ -189,7 +189,7 @@ func (s *Service) leave(r route) {
 func (s *Service) deliverShared(r route, call *sharedCall) (Head, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, 2*maxForwardTimeout) // No proposer waits so long.
 	defer cancel()
-	if call.bytes >= wal.MinStoredBytes {
+	if call.bytes >= wal.MinStoredBytes || (len(call.proposals) >= wal.MinStoredEntries && call.proposals[0].Lead >= fastLead) {
 		record, data := wal.NewRecord(call.generation, call.proposals)
 		s.config.OnStored(record.Link(r.repo).Key, data)
 		if write, _, err := s.storeOf(r.repo, bucket.HedgeIf(true)).putRecord(ctx, record, data); err == nil {

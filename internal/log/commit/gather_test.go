@@ -123,7 +123,7 @@ func TestTailHasRoomForAllTheRecordsThatReceiversWrite(t *testing.T) {
 				must(0, w.bucket.Put(w.Context(), record.Link(testRepo).Key, strings.NewReader("x"), 1))
 				must(s.commit(w.Context(), testRepo, Head{}, &request{stored: &wal.StoredRecord{Record: record}}))
 			})
-			time.Sleep(gatherTime * 3 / 4)                        // Real swaps are slower than these.
+			time.Sleep(gatherTime)
 			if index := w.head().Index; index.TailRoom() < 2000 { // Proposers suspect a loss at 1,536.
 				t.Errorf("the tail is nearly full, with %d records", len(index.Tail))
 				break

@@ -155,7 +155,7 @@ func (ix *Index) Overflow() *Page {
 // fillsFast reports whether the last records are large, as those are that receivers write. A tail that
 // waited for spillRecords of them would be full before its page was linked.
 func (ix *Index) fillsFast() bool {
-	small := func(r RecordRef) bool { return r.Size < MinStoredBytes }
+	small := func(r RecordRef) bool { return !r.mayBeStored() }
 	return len(ix.Tail) >= 2*keptRecords && !slices.ContainsFunc(ix.Tail[len(ix.Tail)-fastRecords:], small)
 }
 

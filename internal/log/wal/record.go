@@ -10,8 +10,9 @@ import (
 const (
 	// MaxInlinePackBytes is the largest pack that rides inside its record.
 	MaxInlinePackBytes = 128 << 10
-	// MinStoredBytes is the least size of a [StoredRecord].
-	MinStoredBytes = 64 << 10
+	// A [StoredRecord] has at least MinStoredBytes, or MinStoredEntries.
+	MinStoredEntries = 16
+	MinStoredBytes   = 64 << 10
 	// MaxProposalBytes bounds one encoded entry with its inline pack.
 	MaxProposalBytes = 64 << 20
 )
@@ -39,6 +40,11 @@ type RecordRef struct {
 }
 
 func (r RecordRef) inIndex() bool { return r.Carried != nil }
+
+// mayBeStored reports whether it is as large as a [StoredRecord].
+func (r RecordRef) mayBeStored() bool {
+	return r.Size >= MinStoredBytes || r.Entries >= MinStoredEntries
+}
 
 // Link returns where the record is.
 func (r RecordRef) Link(repo Repo) bucket.Link {
