@@ -10,9 +10,10 @@ import (
 const (
 	// MaxInlinePackBytes is the largest pack that rides inside its record.
 	MaxInlinePackBytes = 128 << 10
-	// A [StoredRecord] has at least MinStoredBytes, or MinStoredEntries.
+	// MinStoredBytes is the least size of a [StoredRecord], unless its log is fast.
+	MinStoredBytes = 64 << 10
+	// MinStoredEntries will then do.
 	MinStoredEntries = 16
-	MinStoredBytes   = 64 << 10
 	// MaxProposalBytes bounds one encoded entry with its inline pack.
 	MaxProposalBytes = 64 << 20
 )
