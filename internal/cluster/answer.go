@@ -64,6 +64,8 @@ func (a *answer) Read(p []byte) (int, error) {
 		case a.err != nil:
 			return 0, a.err
 		case a.ended:
+			freeFrameBuffer(a.buffer)
+			a.buffer = nil
 			return 0, io.EOF
 		}
 		a.err = a.next(maxStreamFrameBytes)

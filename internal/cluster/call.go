@@ -89,6 +89,7 @@ func (c *Cluster) Stream(ctx context.Context, member Member, name string, body [
 	if err != nil {
 		return nil, err
 	}
+	a.buffer = takeFrameBuffer()
 	if err := a.next(maxStreamFrameBytes); err != nil {
 		return nil, errors.Join(err, a.Close())
 	}

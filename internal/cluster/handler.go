@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync"
 )
 
 const (
@@ -141,7 +142,17 @@ type frameWriter struct {
 	w       http.ResponseWriter
 	control *http.ResponseController
 	seal    *seal
-	buffer  []byte
+}
+
+// frameBuffers has *[]byte of up to a stream's frame. A fast log's blocks would otherwise be allocated three times on their way.
+var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func takeFrameBuffer() []byte { return (*frameBuffers.Get().(*[]byte))[:0] }
+
+func freeFrameBuffer(buffer []byte) {
+	if cap(buffer) > 0 && cap(buffer) <= 2*maxStreamFrameBytes {
+		frameBuffers.Put(&buffer)
+	}
 }
 
 func (f *frameWriter) Write(p []byte) (int, error) {
@@ -156,11 +167,12 @@ func (f *frameWriter) Write(p []byte) (int, error) {
 }
 
 func (f *frameWriter) send(kind frameKind, payload []byte) error {
-	f.buffer = f.seal.appendFrame(f.buffer[:0], kind, payload)
+	frame := f.seal.appendFrame(takeFrameBuffer(), kind, payload)
+	defer freeFrameBuffer(frame)
 	if kind != frameMore && f.seal.frames == 1 {
-		f.w.Header().Set("Content-Length", strconv.Itoa(len(f.buffer)))
+		f.w.Header().Set("Content-Length", strconv.Itoa(len(frame)))
 	}
-	if _, err := f.w.Write(f.buffer); err != nil || kind != frameMore {
+	if _, err := f.w.Write(frame); err != nil || kind != frameMore {
 		return err
 	}
 	return f.control.Flush()
