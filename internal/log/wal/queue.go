@@ -20,7 +20,7 @@ func (q *queue[T]) push(item T) {
 		q.items = append(q.items, item)
 		return
 	}
-	q.items, q.unused = append(slices.Clip(q.items), item), new(atomic.Int64)
+	q.items, q.unused = append(slices.Grow(slices.Clip(q.items), len(q.items)), item), new(atomic.Int64)
 	q.unused.Store(int64(cap(q.items) - len(q.items)))
 }
 
