@@ -16,8 +16,8 @@ import (
 )
 
 // checkHeap fails if the server's heap has ever been larger than limitBytes. Go
-// never gives back address space, so this gauge is the high-water mark. It includes the
-// extra garbage that a busy server keeps, up to a 32nd of its budget.
+// never gives back address space, so this gauge is the high-water mark. It leaves out half
+// of the extra garbage that a busy server may keep, which is a 16th of its budget.
 func checkHeap(t *testing.T, s *server, limitBytes float64) {
 	t.Helper()
 	peak := s.Metric("go_memstats_heap_sys_bytes") - s.Metric("kedge_memory_budget_bytes")/32
