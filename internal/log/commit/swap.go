@@ -61,15 +61,26 @@ func (m *machine) swap() {
 	})
 }
 
-// manyWaiting proposals would lose more by a pause between two swaps than the bytes that it saves are worth.
-const manyWaiting = 8
+// If the last paceRecords records had manyEntries each, a pause between two swaps delays more pushes than the bytes that it saves are worth.
+const (
+	paceRecords = 12
+	manyEntries = 5
+)
+
+func takesManyEntries(index *wal.Index) bool {
+	var entries uint64
+	for _, record := range index.Tail[max(0, len(index.Tail)-paceRecords):] {
+		entries += record.Entries
+	}
+	return entries >= paceRecords*manyEntries
+}
 
 // awaitsReadBack holds a busy committer's swap for a read-back, but only until half a write after the last swap.
 // One of files saves their entries a whole swap. One of a record leaves that in two versions of the index and not three,
 // without which TestFleet writes too many bytes. See journal/decisions/loop-at-its-floor.md.
 func (m *machine) awaitsReadBack() bool {
 	uncontested := m.contest.smooth() && m.since(m.announcer.lastFound) > busyGap // In a pause, a server that has just announced might win.
-	worthIt := m.settler.fileReads > 0 || (m.settler.settling(m.head) && len(m.waiting.queue) < manyWaiting)
+	worthIt := m.settler.fileReads > 0 || (m.settler.settling(m.head) && !takesManyEntries(m.head.Index))
 	return uncontested && worthIt && !m.due(m.contest.lastWin.Add(m.writes.time/2))
 }
 
