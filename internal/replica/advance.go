@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
@@ -59,6 +60,7 @@ func (f *follower) startAdvanceLocked() {
 }
 
 func (f *follower) advance() {
+	guard.GrowStack()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	defer func() {

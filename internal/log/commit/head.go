@@ -55,6 +55,8 @@ func (h Head) stored() Head {
 // Size returns the length of the stored index.
 func (h Head) Size() int { return len(h.encoded) }
 
+func (h Head) headerBytes() int { return h.Size() - h.Index.CarriedBytes() }
+
 // ReadHead reads a repository's index. If known is still the present version,
 // nothing is downloaded and known is returned.
 func ReadHead(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head, opts ...bucket.Option) (Head, error) {

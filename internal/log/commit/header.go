@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,9 @@ var ErrIncomplete = errors.New("the rest of the index is not at hand")
 // It puts the records' bytes back from memory, so its heads are like any other. The zero value reads whole indexes.
 type HeaderOnly struct {
 	// Bytes is how many to ask for, or zero for all.
-	Bytes  int
+	Bytes int
+	// Latest, unless nil, returns a head that an answer is likely to repeat. Reads overlap, so several bring each new version.
+	Latest func() Head
 	recall func(wal.RecordRef) ([]byte, bool)
 }
 
@@ -31,7 +34,7 @@ func HeaderAfter(h Head, recall func(wal.RecordRef) ([]byte, bool)) HeaderOnly {
 	if _, ok := recall(h.Index.Tail[len(h.Index.Tail)-1]); !ok {
 		return HeaderOnly{}
 	}
-	return HeaderOnly{Bytes: h.Size() - h.Index.CarriedBytes() + headerSlack, recall: recall}
+	return HeaderOnly{Bytes: h.headerBytes() + headerSlack, recall: recall}
 }
 
 // Read is [ReadHead]. It reads again if the header is not enough.
@@ -91,6 +94,11 @@ func (o HeaderOnly) Parse(data []byte) (Head, error) {
 
 // decode never calls an index damaged unless all of it was asked for, since a store may give any part of a range.
 func (o HeaderOnly) decode(version bucket.Version, data []byte) (Head, error) {
+	if o.Latest != nil {
+		if h := o.Latest(); h.Known() && h.Version == version && len(data) >= h.headerBytes() && bytes.HasPrefix(h.encoded, data) {
+			return Head{Index: h.Index, Version: version, encoded: h.encoded}, nil
+		}
+	}
 	if o.Bytes > 0 && len(data) == o.Bytes {
 		index, stored, ok := wal.CompleteIndex(data, o.recall)
 		if !ok {

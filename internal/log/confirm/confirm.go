@@ -289,6 +289,7 @@ func (r *Reader) send(read *Read) {
 	if recall := r.service.config.Recall; recall != nil && fed {
 		header = commit.HeaderAfter(known, func(record wal.RecordRef) ([]byte, bool) { return recall(r.repo, record) })
 	}
+	header.Latest = r.follower.Latest
 	sent := time.Now()
 	if shared {
 		head, err = r.ask(via, condition, header)
