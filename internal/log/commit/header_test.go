@@ -41,7 +41,7 @@ func TestReadOfTheHeaderAlwaysGivesTheWholeIndex(t *testing.T) {
 			"the record has not come": {header + headerSlack, nil, false},
 			"a peer sent other bytes": {header + headerSlack, make([]byte, len(data)), false},
 		} {
-			o := HeaderOnly{c.bytes, func(wal.RecordRef) ([]byte, bool) { return c.recalled, c.recalled != nil }}
+			o := HeaderOnly{Bytes: c.bytes, recall: func(wal.RecordRef) ([]byte, bool) { return c.recalled, c.recalled != nil }}
 			counted := &countedGets{Bucket: b}
 			head, err := o.Read(t.Context(), counted, testRepo, Head{})
 			if err != nil || !bytes.Equal(head.encoded, index.Encode()) || (counted.bytes == c.bytes) != c.enough {
