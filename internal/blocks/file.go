@@ -431,6 +431,9 @@ func (f *File) fetchFrom(ctx context.Context, first, stop int, l lane, wasHere b
 
 // keep stores a block on the disk, or failing that in memory.
 func (f *File) keep(i int, data []byte, n need) error {
+	if n == toCopy && f.local.Overflow(f.base+i, data) {
+		return nil
+	}
 	err := f.local.PutOnDisk(f.base+i, data, n != toCopy)
 	for n != toCopy && errors.Is(err, cache.ErrFull) && f.store.config.MakeRoom() {
 		err = f.local.PutOnDisk(f.base+i, data, true)

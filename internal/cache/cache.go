@@ -51,6 +51,8 @@ type Cache struct {
 	leftovers map[name]leftover
 	// heirs are the files that have taken a leftover, which they may not have opened yet.
 	heirs map[*File]bool
+	// overflowed has the blocks that did so in this tick, and in the last.
+	overflowed [2][]*slot
 }
 
 // Open takes sole use of dir, creating it if need be. Its files will take at
@@ -148,6 +150,7 @@ func (c *Cache) File(link bucket.Link, blockBytes int64) (*File, error) {
 // Tick tells the cache that about a second has passed.
 func (c *Cache) Tick() {
 	c.expire(c.now.Add(1))
+	c.drainOverflow()
 	c.checksums.tick(1)
 	c.reserveDisk(0) // Other files may have grown.
 }

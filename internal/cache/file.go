@@ -62,6 +62,8 @@ type block struct {
 	slot   *slot
 	// holds counts the readers who need it to stay. If its turn to leave comes, it waits outside the queues.
 	holds int
+	// missedUntil is the tick until which it counts as just evicted from the disk.
+	missedUntil uint32
 	// ticksRead counts the ticks in which the block was read, of which lastRead was the last, plus one.
 	ticksRead, lastRead atomic.Uint32
 }
@@ -157,7 +159,7 @@ func (f *File) Pin(i int, onDisk bool) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	b := &f.blocks[i]
-	if !f.Has(i) || (onDisk && b.memory.Load() != nil) {
+	if !f.Has(i) || (onDisk && b.memory.Load() != nil) || (b.slot != nil && b.slot.overflowed) {
 		return false
 	}
 	f.pinLocked(i)
@@ -314,6 +316,9 @@ func (f *File) evict(s *slot) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if b := &f.blocks[s.index]; b.slot == s && (b.holds == 0 || b.memory.Load() != nil) {
+		if b.memory.Load() == nil {
+			b.missedUntil = f.cache.now.Load() + 2
+		}
 		f.dropLocked(s.index)
 	}
 }

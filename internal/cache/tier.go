@@ -34,6 +34,8 @@ type queue struct {
 type slot struct {
 	file  *File
 	index int
+	// overflowed belongs to the file's lock. See [File.Overflow].
+	overflowed bool
 	// These belong to the tier's lock, and are nil while the slot is in no queue.
 	queue   *queue
 	element *list.Element

@@ -146,7 +146,6 @@ func newWorld(t *testing.T, seed uint64) *world {
 		w.retain, w.gcGap = time.Second, time.Second
 	case w.isCrowded():
 		w.storm, w.floods, w.gcGap = 20*time.Second, false, min(w.gcGap, 4*time.Second)
-		w.cacheBytes = 0 // A client reads one object at a time, and so many refs would take it longer than calmTime.
 		w.restores = seed%3 == 0
 		w.forks = w.forks && !w.restores
 	case w.starves():

@@ -1,0 +1,37 @@
+package cache
+
+// A reader who goes to and fro among more blocks than the disk has room for would wait for
+// the bucket at nearly every step. So a block that is needed again just after the disk evicted it
+// overflows into memory, where it displaces nothing that the same reader is about to need.
+
+// Overflow keeps block i in memory until the second tick from now, if the disk has evicted it in this tick or the last.
+// It reports whether it did. Such a block cannot be pinned, or memory would fill with what the disk can take.
+func (f *File) Overflow(i int, data []byte) bool {
+	c, b := f.cache, &f.blocks[i]
+	f.mu.RLock()
+	thrashing := c.now.Load() < b.missedUntil && b.holds == 0 && !f.Has(i)
+	f.mu.RUnlock()
+	if !thrashing || f.PutInMemory(i, data, false) != nil {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if b.slot != nil && b.memory.Load() != nil {
+		b.slot.overflowed = true
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.overflowed[0] = append(c.overflowed[0], b.slot)
+	}
+	return true
+}
+
+// drainOverflow evicts the blocks that have been in memory for a whole tick.
+func (c *Cache) drainOverflow() {
+	c.mu.Lock()
+	old := c.overflowed[1]
+	c.overflowed = [2][]*slot{nil, c.overflowed[0]}
+	c.mu.Unlock()
+	for _, s := range old {
+		s.file.evict(s)
+	}
+}
