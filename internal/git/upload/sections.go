@@ -45,6 +45,9 @@ type lister struct {
 	peeling peeling
 	ends    *sectionEnds
 	disk    *memo.Disk
+	shared  *sharedSections
+	// version is empty unless the repository is [Fleeting].
+	version string
 	// gzip, unless nil, is what out writes to. Sections are then remembered deflated.
 	gzip  *GzipWriter
 	begun time.Time
@@ -62,9 +65,13 @@ var (
 
 func (s *Server) newLister(ctx context.Context, out *response, repo Repository, p peeling, cache *Cache) *lister {
 	gzip, _ := out.w.(*GzipWriter)
+	var version string
+	if fleeting, ok := repo.(Fleeting); ok {
+		version = fleeting.ListVersion()
+	}
 	return &lister{
 		ctx: ctx, out: out, repo: repo, peeling: p, ends: &cache.sections, disk: s.listings,
-		gzip: gzip, begun: time.Now(), section: sectionBuffers.Get(),
+		gzip: gzip, begun: time.Now(), section: sectionBuffers.Get(), shared: &cache.shared, version: version,
 	}
 }
 
@@ -172,6 +179,11 @@ func (l *lister) verifyCached() error {
 
 // scan writes the section that starts at first, and remembers it.
 func (l *lister) scan(prefix, first string) (end string, err error) {
+	sharedAs := sharedKey{l.version, prefix, first, l.peeling}
+	if section := l.shared.get(sharedAs); section != nil {
+		l.out.lines(section.lines)
+		return section.end, nil
+	}
 	end = pastAllNames
 	section := (*l.section)[:0]
 	for ref, err := range l.repo.Refs(prefix, first) {
@@ -193,6 +205,7 @@ func (l *lister) scan(prefix, first string) (end string, err error) {
 		key, named, err = l.key(prefix, first, end)
 	}
 	if !named {
+		l.shared.put(sharedAs, section, end)
 		l.out.lines(section)
 		return end, err
 	}

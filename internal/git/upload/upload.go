@@ -83,6 +83,7 @@ func (s *Server) Close() {
 type Cache struct {
 	tags     tagCache
 	sections sectionEnds
+	shared   sharedSections
 }
 
 // Serve answers req. A client's mistake is explained to the client and is not

@@ -1,6 +1,8 @@
 package smarthttp
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -30,7 +32,7 @@ func activeView(repo viewedRepo, asked []string) shortList {
 		whole = append(whole, "refs/heads/", "refs/tags/")
 	}
 	since := s.Recent.Since(activeRefs)
-	list := newShortList(repo, whole, func(ref *wal.RecentRef) bool { return ref.Used >= since })
+	list := newShortList(repo, whole, recency{common: since, own: since})
 	list.peels = true
 	return list
 }
@@ -40,12 +42,22 @@ func activeView(repo viewedRepo, asked []string) shortList {
 type shortList struct {
 	viewedRepo
 	whole prefixSet
-	shows func(*wal.RecentRef) bool
+	recency
 	// peels says that recent refs need their peeled values, which costs a lookup for all but branches.
 	peels bool
 }
 
-func newShortList(repo viewedRepo, prefixes []string, shows func(*wal.RecentRef) bool) shortList {
+// A recency chooses the refs that anyone has used from common on, and those that one actor has from own on.
+type recency struct {
+	common, own wal.Position
+	actor       string
+}
+
+func (r recency) shows(ref *wal.RecentRef) bool {
+	return ref.Used >= r.common || (ref.Used >= r.own && ref.Actor == r.actor)
+}
+
+func newShortList(repo viewedRepo, prefixes []string, recent recency) shortList {
 	prefixes = append(prefixes, repo.DefaultBranch()+endOfName)
 	for _, pattern := range repo.snapshot.Settings.Pinned {
 		prefix, wild := strings.CutSuffix(pattern, "*")
@@ -54,7 +66,13 @@ func newShortList(repo viewedRepo, prefixes []string, shows func(*wal.RecentRef)
 		}
 		prefixes = append(prefixes, prefix)
 	}
-	return shortList{viewedRepo: repo, whole: newPrefixSet(prefixes), shows: shows}
+	return shortList{viewedRepo: repo, whole: newPrefixSet(prefixes), recency: recent}
+}
+
+// ListVersion implements [upload.Fleeting].
+func (l shortList) ListVersion() string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%#v %q %q %#v %t", l.snapshot.Fingerprint(), l.view, l.whole, l.recency, l.peels))
+	return string(sum[:])
 }
 
 // Refs merges the recent refs with the ranges that are listed whole.

@@ -8,7 +8,6 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/upload"
-	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 )
 
@@ -47,7 +46,7 @@ func (x *exchange) listForFetch() error {
 		return upload.AdvertiseV2(x.w)
 	}
 	x.w.nameService(x.version())
-	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
+	return x.caller.Serve(x.ctx, x.answering, func(s access.Confirmed) error {
 		x.caller.Warmup().Preload()
 		s.NoteDemand()
 		// Protocol v0 does not say what it is for. It may be a backup, so it never gets the active view.
@@ -72,7 +71,7 @@ func (x *exchange) checkExists() error {
 	case x.caller.Warmup().Preload():
 		return nil
 	}
-	return x.withSnapshot(x.caller.Read, func(*replica.Snapshot) error { return nil })
+	return x.caller.Serve(x.ctx, x.answering, func(access.Confirmed) error { return nil })
 }
 
 // fetch answers POST git-upload-pack: a listing in protocol v2, or a round of
@@ -88,7 +87,7 @@ func (x *exchange) fetch() error {
 		return nil
 	}
 	x.caller.Warmup().Prefetch(request.Prefixes)
-	return x.withSnapshot(x.caller.Read, func(s *replica.Snapshot) error {
+	return x.caller.Serve(x.ctx, x.answering, func(s access.Confirmed) error {
 		x.caller.Warmup().Preload()
 		s.NoteDemand()
 		// This seldom has anything to log, but then it waits for a commit.

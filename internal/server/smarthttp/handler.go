@@ -188,7 +188,5 @@ func (x *exchange) explain(err error) (status int, message string) {
 	return http.StatusServiceUnavailable, replica.Explain(err)
 }
 
-// withSnapshot answers from a snapshot, and may start again until the answer has begun.
-func (x *exchange) withSnapshot(take replica.Source, answer func(*replica.Snapshot) error) error {
-	return x.caller.WithSnapshot(x.ctx, take, func() bool { return x.w.begun }, answer)
-}
+// answering reports whether it is too late to start again with another snapshot.
+func (x *exchange) answering() bool { return x.w.begun }

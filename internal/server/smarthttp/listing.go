@@ -8,11 +8,11 @@ import (
 
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 )
 
 // list has write make a listing of repo, in the way that suits its length and the link.
-func (x *exchange) list(s *replica.Snapshot, repo upload.Repository, write func(io.Writer) error) error {
+func (x *exchange) list(s access.Confirmed, repo upload.Repository, write func(io.Writer) error) error {
 	s.KeepTables()
 	whole, unshortened := repo.(viewedRepo)
 	mayBeLong := unshortened && whole.snapshot.RefCount > wal.MaxOrdinaryRefs && len(x.view.Prefix) <= len("refs/heads/")

@@ -153,7 +153,7 @@ func (x *exchange) explainUnlisted(updates []wal.Update, refusal *push.Refusal, 
 	_ = x.caller.WithSnapshot(x.ctx, take, nil, func(s *replica.Snapshot) (err error) {
 		refused := updates[max(refusal.Update, 0)]
 		if !x.view.IsZero() && refusal.Verdict.Code == wal.Moved && refused.Old.IsZero() {
-			if _, shown, _ := x.viewOf(s).Ref(refused.Name); !shown {
+			if !shows(x.view, s.State, refused.Name) {
 				report.say(refused.Name + " exists, but is outside this view. Push through a view that shows it.\n")
 			}
 		}

@@ -7,7 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 )
 
 // A client must be shown a ref's value before it can update it, but does not say which
@@ -39,7 +39,7 @@ func (x *exchange) mayTrim(s *wal.State) bool {
 // push. A repository that does not exist is listed as empty, since the push will create it.
 func (x *exchange) listForPush() error {
 	x.w.nameService(x.version())
-	return x.withSnapshot(x.caller.ReadToUpload, func(s *replica.Snapshot) error {
+	return x.caller.ServeToUpload(x.ctx, x.answering, func(s access.Confirmed) error {
 		// This comes after the read, so that damage which lasts is reported as what it is.
 		if x.sealFailed {
 			return errSealFailed
@@ -51,7 +51,7 @@ func (x *exchange) listForPush() error {
 			x.NewPush(x.r, s.Repo)
 		}
 		if s.Life != wal.Alive {
-			return x.UploadPack.AdvertisePush(x.ctx, x.w, x.viewOf(&replica.Snapshot{State: wal.NewState(s.Repo)}), s.UploadCache(), pushCapabilities, nil)
+			return x.UploadPack.AdvertisePush(x.ctx, x.w, x.viewOf(s.Unborn()), s.UploadCache(), pushCapabilities, nil)
 		}
 		x.caller.Warmup().Preload()
 		s.NoteDemand()
@@ -87,7 +87,8 @@ func (x *exchange) trimmed(repo viewedRepo) shortList {
 			room--
 		}
 	}
-	return newShortList(repo, prefixes, func(ref *wal.RecentRef) bool {
-		return ref.Used >= common || (ref.Used >= own && ref.Actor == actor)
-	})
+	if own >= common {
+		return newShortList(repo, prefixes, recency{common: common, own: common}) // Other actors can share this listing.
+	}
+	return newShortList(repo, prefixes, recency{common: common, own: own, actor: actor})
 }

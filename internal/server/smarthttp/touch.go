@@ -14,7 +14,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 )
 
 // A touch is a log entry that counts refs as recently used without changing them, so
@@ -37,7 +37,7 @@ const (
 // logFetchedRefs gets the branches that a writer fetches by name into the trimmed
 // push listing, on every server, before the fetch ends. The push that follows
 // then knows their old values.
-func (x *exchange) logFetchedRefs(s *replica.Snapshot, request *upload.Request) error {
+func (x *exchange) logFetchedRefs(s access.Confirmed, request *upload.Request) error {
 	if !x.mayTrim(s.State) || x.caller.Require(auth.Write) != nil {
 		return nil
 	}
@@ -160,7 +160,7 @@ func (x *exchange) writer() wal.Writer {
 // logBases remembers the commits of a writer's shallow fetch. Its next push uploads the whole tree
 // unless it is shown one of them, however far their branch has moved by then. The touch is logged
 // while the pack is sent, and the caller must not be used again until wait has returned.
-func (x *exchange) logBases(s *replica.Snapshot, request *upload.Request) (wait func()) {
+func (x *exchange) logBases(s access.Confirmed, request *upload.Request) (wait func()) {
 	concerned := request.IsShallow() || request.FromShallowClone()
 	if !concerned || x.caller.Require(auth.Write) != nil || s.Bytes() < minBytesForBases {
 		return func() {}
@@ -208,7 +208,7 @@ func newBases(s *wal.State, writer wal.Writer, request *upload.Request) (bases [
 
 // storedBases returns the caller's bases, but for those that have been collected. A push
 // that counted on one of those would be refused every time.
-func (x *exchange) storedBases(s *replica.Snapshot) []git.ID {
+func (x *exchange) storedBases(s access.Confirmed) []git.ID {
 	if bases := s.Recent.Bases(x.writer()); len(bases) > 0 {
 		return storedOf(s.Objects(x.ctx), bases)
 	}

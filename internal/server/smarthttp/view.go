@@ -1,6 +1,7 @@
 package smarthttp
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/fnv"
@@ -16,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 )
 
 // defaultBranchOnly has a prefix that no ref has.
@@ -47,7 +49,10 @@ type viewedRepo struct {
 	view     auth.View
 }
 
-func (x *exchange) viewOf(s *replica.Snapshot) viewedRepo { return viewedRepo{x.ctx, s, x.view} }
+// viewOf begins every listing and every pack.
+func (x *exchange) viewOf(s access.Confirmed) viewedRepo {
+	return viewedRepo{x.ctx, s.Snapshot(), x.view}
+}
 
 func (s viewedRepo) SnapshotPack() packer.SnapshotFile {
 	for _, d := range s.snapshot.DerivedOf(wal.KindSnapshot) {
@@ -60,11 +65,13 @@ func (s viewedRepo) SnapshotPack() packer.SnapshotFile {
 
 func (s viewedRepo) Trunk() packer.Trunk { return s.snapshot.Trunk(s.ctx) }
 
-func (s viewedRepo) DefaultBranch() string {
-	if s.snapshot.Facts.DefaultBranch == "" {
-		return "refs/heads/main"
-	}
-	return s.snapshot.Facts.DefaultBranch
+func (s viewedRepo) DefaultBranch() string { return defaultBranch(s.snapshot.State) }
+
+func defaultBranch(s *wal.State) string { return cmp.Or(s.DefaultBranch, "refs/heads/main") }
+
+// shows reports whether a ref may be seen through a view.
+func shows(view auth.View, s *wal.State, name string) bool {
+	return name == defaultBranch(s) || view.Has(name)
 }
 
 func (s viewedRepo) Objects() *pack.Set { return s.snapshot.Objects(s.ctx) }
@@ -72,7 +79,7 @@ func (s viewedRepo) Objects() *pack.Set { return s.snapshot.Objects(s.ctx) }
 func (s viewedRepo) GraphLayers() history.Layers { return s.snapshot.GraphLayers(s.ctx) }
 
 func (s viewedRepo) Ref(name string) (git.Ref, bool, error) {
-	if name != s.DefaultBranch() && !s.view.Has(name) {
+	if !shows(s.view, s.snapshot.State, name) {
 		return git.Ref{}, false, nil
 	}
 	ref, ok, err := s.snapshot.Refs.Get(name)
