@@ -200,3 +200,19 @@ func TestCommitterThatWinsOnlySwapsThatLinkNothingYields(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALogOfSmallRecordsPausesForTheirReadBack(t *testing.T) {
+	for entries, want := range map[int]bool{manyEntries - 1: true, manyEntries: false} {
+		s := newStory(t)
+		s.now, s.head = s.clock, Head{Index: emptyLog.Index.Next(), Version: "v"}
+		for range paceRecords {
+			s.head.Index.Keep(wal.NewRecord(0, slices.Repeat([]wal.Proposal{newProposal()}, entries)))
+			s.contest.won(false)
+		}
+		s.head.Index.Unsettled[0].Write = new(wal.Write)
+		s.readBackRecords()
+		if got := s.awaitsReadBack(); got != want {
+			t.Errorf("after records of %d entries the next swap waits: %v, want %v", entries, got, want)
+		}
+	}
+}
