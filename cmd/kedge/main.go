@@ -32,6 +32,7 @@ type commands struct {
 	Repair repairCommand `cmd:"" help:"Put back files that the bucket has lost or damaged."`
 	Bucket bucketCommand `cmd:"" help:"Check a store, copy a bucket, or raise its format level."`
 	Token  tokenCommand  `cmd:"" help:"Print a new token, or revoke one."`
+	Hook   hookCommand   `cmd:"" help:"Add, list and delete the webhooks of a repository, an owner or the cluster."`
 	Limits limitsCommand `cmd:"" help:"Show or change the limits on owners and tokens."`
 }
 

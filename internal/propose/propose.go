@@ -30,6 +30,8 @@ type Config struct {
 	// GuardFork returns once a fork's files are safe from other repositories' sweeps. No push
 	// to a fork is acknowledged before it has succeeded, so if it is nil, they are all refused.
 	GuardFork func(context.Context, wal.Repo) error
+	// SharedHooks, unless nil, returns those that are to be told of new events.
+	SharedHooks func(context.Context) ([]wal.SharedHook, error)
 }
 
 var errNoGuard = errors.New("this program cannot check a fork's files, so it cannot change its refs")

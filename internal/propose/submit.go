@@ -74,6 +74,9 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 			return wal.Verdict{}, err
 		}
 	}
+	if err := p.attachHooks(ctx, base, e); err != nil {
+		return wal.Verdict{}, err
+	}
 
 	// The id is taken after those waits, during which it could have become void.
 	for stamps := 1; ; stamps++ {
@@ -114,6 +117,15 @@ func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry) err
 		return err
 	}
 	return p.CheckRoom(e)
+}
+
+func (p *Proposer) attachHooks(ctx context.Context, base *wal.State, e *wal.Entry) error {
+	if p.set.config.SharedHooks == nil || !e.MakesEvent() || p.Repo().Reserved() {
+		return nil
+	}
+	all, err := p.set.config.SharedHooks(ctx)
+	e.Attach = base.Unattached(all)
+	return err
 }
 
 // awaitTurn ends if storage is down. Otherwise each push in the line would find that out in its turn.

@@ -147,6 +147,9 @@ var doorRows = map[string]doorRow{
 	"POST /api/v1/tokens":                            {effect: tokenOnly, target: "/api/v1/tokens", body: text(`{"access": "read"}`)},
 	"GET /api/v1/tokens/self":                        {effect: tokenOnly, target: "/api/v1/tokens/self"},
 	"POST /api/v1/tokens/revoke":                     {effect: tokenOnly, target: "/api/v1/tokens/revoke", body: text(`{"id": "{owner}"}`)},
+	"GET /api/v1/hooks":                              {effect: tokenOnly, target: "/api/v1/hooks"},
+	"POST /api/v1/hooks":                             {effect: tokenOnly, target: "/api/v1/hooks", body: text(`{"repos": "{owner}-none/*", "url": "http://127.0.0.1:1/"}`)},
+	"DELETE /api/v1/hooks/{id}":                      {effect: tokenOnly, target: "/api/v1/hooks/{hook}"},
 	"GET /api/v1/limits":                             {effect: tokenOnly, target: "/api/v1/limits"},
 	"PATCH /api/v1/limits":                           {effect: tokenOnly, target: "/api/v1/limits", body: text(`{"account": "subject:{owner}", "limits": {"refs": 1}}`)},
 

@@ -237,8 +237,8 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	s.assemble(s.cluster)
 	s.replicas.KeepTime()
 	s.hooks = webhook.New(webhook.Config{
-		DataKey: s.dataKey,
-		Bucket:  s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
+		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks,
+		Bucket: s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
 	})
 	replicas.Store(s.replicas)
 	s.console = console.New(console.Config{
@@ -275,6 +275,9 @@ func (s *server) assemble(others peers) {
 	}, propose.Config{
 		Level:     s.level,
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.maintenance.Forks.Guard(ctx, repo) },
+		SharedHooks: func(ctx context.Context) ([]wal.SharedHook, error) {
+			return s.revoked.SharedHooks(ctx, revocation.MaxAge)
+		},
 		OnCommit: func(repo wal.Repo, head commit.Head, added commit.Added) {
 			s.maintenance.OnCommit(repo, head, added)
 			if s.rollups != nil {

@@ -224,6 +224,9 @@ func (w *world) newScene(row doorRow, event doorEvent) *scene {
 	if row.effect != creates {
 		s.fill(w.other)
 	}
+	if strings.HasPrefix(row.target, "/api/v1/hooks/") {
+		s.hook = idIn(s.do(w.other, "POST", "/api/v1/hooks", s.expand(`{"repos": "{owner}-none/*", "url": "http://127.0.0.1:1/"}`)))
+	}
 	grant := s.grantFor(event.name == "private")
 	s.token, s.tokenID = must(w.keys.Mint(grant)), grant.ID
 	return s

@@ -94,6 +94,8 @@ var Cases = []Case{
 	{Name: "token", Run: `POST /api/v1/tokens {"access": "read"}`},
 	{Name: "token-self", Run: "GET /api/v1/tokens/self"},
 	{Name: "revoke", Before: `POST /api/v1/tokens {"access": "read"}`, Run: `POST /api/v1/tokens/revoke {"id": "$id"}`},
+	{Name: "owner-hook", Run: `POST /api/v1/hooks {"repos": "$n/*", "url": "$server/healthz"}` + "\nGET /api/v1/hooks\nDELETE /api/v1/hooks/$id"},
+	{Name: "hook-commands", Run: `kedge hook add "$n/*" $server/healthz && kedge hook list "$n/*" | cut -d' ' -f1 | xargs kedge hook delete "$n/*"`},
 	{Name: "limits", Run: "GET /api/v1/limits"},
 
 	{Name: "console-sign-in", Run: "GET /\nGET /-/sign-in\nGET /-/static/console.css\nPOST /-/sign-in token=$token\nPOST /-/sign-out"},

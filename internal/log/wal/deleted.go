@@ -73,7 +73,7 @@ func (s *State) keepDeleted(e *Entry) {
 		Fork: Fork{
 			Ancestors: lineage, Pins: s.Pins, Packs: s.PacksToFork(),
 			RefCount: s.RefCount, BranchesAndTags: s.BranchesAndTags, Version: s.Version(s.Position),
-			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.Hooks, Derived: s.Derived, Past: s.retainedPast(),
+			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.OwnHooks(), Derived: s.Derived, Past: s.retainedPast(),
 		},
 	})
 	s.DeletedRefs = append(slices.Clip(s.DeletedRefs), DeletedRefs{Tables: s.Tables, Changes: s.Refs.Rebase(nil, 0)})

@@ -73,6 +73,8 @@ type Entry struct {
 	Needs []string `cbor:"90,keyasint,omitempty"`
 	// NeedsTag, unless empty, is that of the write of the only key in Needs. It saves the committer a read.
 	NeedsTag bucket.Tag `cbor:"143,keyasint,omitempty"`
+	// Attach names the shared hooks that are to get the entry's event, and all later ones.
+	Attach []string `cbor:"171,keyasint,omitempty"`
 
 	Push      *Push      `cbor:"10,keyasint,omitempty"`
 	Touch     *Touch     `cbor:"11,keyasint,omitempty"`
@@ -92,6 +94,7 @@ type Entry struct {
 	Subscribe   *Subscribe   `cbor:"33,keyasint,omitempty"`
 	Unsubscribe *Unsubscribe `cbor:"34,keyasint,omitempty"`
 	Acknowledge *Acknowledge `cbor:"35,keyasint,omitempty"`
+	ShareHook   *ShareHook   `cbor:"172,keyasint,omitempty"`
 	Forget      *Forget      `cbor:"36,keyasint,omitempty"`
 	Restore     *Restore     `cbor:"37,keyasint,omitempty"`
 	Derive      *Derive      `cbor:"38,keyasint,omitempty"`
@@ -126,7 +129,7 @@ func (e *Entry) operations() []operation {
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget), ifSet(e.Claim), ifSet(e.Skip),
 		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive),
 		ifSet(e.Fork), ifSet(e.Repin), ifSet(e.Hold), ifSet(e.Release),
-		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge),
+		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge), ifSet(e.ShareHook),
 		ifSet(e.AddLFS), ifSet(e.RewriteLFS), ifSet(e.BeginUpload), ifSet(e.FinishUpload),
 	)
 }
@@ -219,7 +222,8 @@ func (e *Entry) settings() Settings {
 
 // addsHooksOrExpiry reports whether the entry asks for work in the background.
 func (e *Entry) addsHooksOrExpiry() bool {
-	return e.Subscribe != nil || (e.Fork != nil && (len(e.Fork.Hooks) > 0 || e.Fork.LifetimeSeconds > 0)) || len(e.settings().Expiries) > 0
+	return e.Subscribe != nil || len(e.Attach) > 0 ||
+		(e.Fork != nil && (len(e.Fork.Hooks) > 0 || e.Fork.LifetimeSeconds > 0)) || len(e.settings().Expiries) > 0
 }
 
 func (e *Entry) validate() error {

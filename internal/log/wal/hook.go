@@ -22,6 +22,8 @@ type Webhooks struct {
 	HooksChanged Position `cbor:"43,keyasint,omitempty"`
 	// KeptForHooks is how many of the last expired positions keep their events, though not their objects, for a hook that is behind.
 	KeptForHooks Position `cbor:"100,keyasint,omitempty"`
+	// Shared is empty but in the one log that defines them.
+	Shared []SharedHook `cbor:"171,keyasint,omitempty"`
 }
 
 // A Hook asks for events to be sent to a URL.
@@ -43,6 +45,11 @@ type Hook struct {
 	Oldest Position `cbor:"8,keyasint,omitempty"`
 	// Missed says that an undeleted repository's hook has yet to tell that its earlier self was given up.
 	Missed bool `cbor:"9,keyasint,omitempty"`
+	// Shared, unless empty, is the id of the [SharedHook] that has the URL, the secret and the pattern.
+	// Born and Parent are then the repository's, which may be gone by the time that its first event is sent.
+	Shared string   `cbor:"10,keyasint,omitempty"`
+	Born   Position `cbor:"11,keyasint,omitempty"`
+	Parent Repo     `cbor:"12,keyasint,omitempty"`
 }
 
 // maxParting bounds [LogFacts.Parting], which is in every manifest. Beyond it the oldest are given up.
@@ -56,7 +63,7 @@ func (f *Facts) RoomForPartingHooks() bool {
 
 // continues reports whether a hook is a later self of a parting one, whose secret it then has.
 func (h Hook) continues(earlier Hook) bool {
-	return earlier.Until != 0 && earlier.Until <= h.Cursor && earlier.Secret == h.Secret
+	return earlier.Until != 0 && earlier.Until <= h.Cursor && earlier.Secret == h.Secret && earlier.Shared == h.Shared
 }
 
 // markMissed follows the removal of a hook that had events to deliver. Its next self tells the receiver.
@@ -162,7 +169,7 @@ func (u *Subscribe) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Stale)
 	case s.HooksChanged > e.Since:
 		return verdict(Outdated)
-	case len(s.Hooks) >= MaxHooks:
+	case len(s.OwnHooks()) >= MaxHooks:
 		return verdict(Full)
 	}
 	hook := u.Hook

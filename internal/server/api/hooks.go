@@ -76,7 +76,7 @@ func createHook(x *exchange) error {
 	secret := hook.Secret
 	hook.Secret = x.DataKey.Seal(secret)
 	verdict, err := x.propose(ifAlive(func(s *wal.State) (_ wal.Entry, err error) {
-		if len(s.Hooks) >= wal.MaxHooks {
+		if len(s.OwnHooks()) >= wal.MaxHooks {
 			return wal.Entry{}, refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
 		}
 		hook.ID, err = webhook.Mark(x.ctx, x.Bucket, s)
@@ -92,7 +92,7 @@ func createHook(x *exchange) error {
 func listHooks(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
 		answer := Hooks{r.Now.Position, []Hook{}}
-		for _, h := range r.Now.Hooks {
+		for _, h := range r.Now.OwnHooks() {
 			answer.Hooks = append(answer.Hooks, Hook{h.ID, h.URL, h.Pattern, h.Cursor, h.Cursor < r.Now.Changed})
 		}
 		return x.reply(http.StatusOK, answer)
@@ -102,7 +102,7 @@ func listHooks(x *exchange) error {
 func deleteHook(x *exchange) error {
 	id := x.r.PathValue("id")
 	verdict, err := x.propose(func(s *wal.State) (wal.Entry, error) {
-		if _, ok := s.Hook(id); !ok {
+		if hook, ok := s.Hook(id); !ok || hook.Shared != "" {
 			return wal.Entry{}, problem(http.StatusNotFound, "hook not found")
 		}
 		return wal.Entry{Unsubscribe: &wal.Unsubscribe{ID: id}}, nil

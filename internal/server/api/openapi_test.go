@@ -106,6 +106,7 @@ var bodies = map[string]any{
 	"CreatedHook": CreatedHook{}, "Delivery": webhook.Delivery{}, "NewToken": NewToken{}, "Token": Token{},
 	"Revocation": Revocation{}, "Revoked": Revoked{}, "GCOptions": gcOptions{},
 	"ReportLine": JobLine[maintain.Report]{}, "VerificationLine": JobLine[verify.Verification]{},
+	"NewSharedHook": NewSharedHook{}, "SharedHook": SharedHook{}, "SharedHooks": SharedHooks{},
 	"Deletions": Deletions{}, "Undelete": Undelete{}, "Undeleted": Undeleted{}, "Limits": Limits{}, "LimitChange": LimitChange{},
 	"SweepReportLine": JobLine[maintain.SweepReport]{},
 }

@@ -77,6 +77,9 @@ var routes = []route{
 	{"GET", repoPath + "/hooks", admin, listHooks, ""},
 	{"POST", repoPath + "/hooks", admin, createHook, "since"},
 	{"DELETE", repoPath + "/hooks/{id}", admin, deleteHook, ""},
+	{"GET", "hooks", anyToken, listSharedHooks, ""},
+	{"POST", "hooks", anyToken, createSharedHook, ""},
+	{"DELETE", "hooks/{id}", anyToken, deleteSharedHook, ""},
 
 	{"POST", "tokens", anyToken, mintToken, ""},
 	{"GET", "tokens/self", anyToken, describeToken, ""},
@@ -160,6 +163,9 @@ func (x *exchange) admit(route route) (err error) {
 		// No limit refuses a revocation, or the operator who would lift it.
 		if err != nil || route.path == "tokens/revoke" || (route.path == "limits" && revocation.Unlimited(x.grant)) {
 			return err
+		}
+		if route.method == http.MethodDelete && x.grant.Access == auth.Admin {
+			return nil // Nor a deletion.
 		}
 		return x.Gate.CountRequest(x.grant)
 	}

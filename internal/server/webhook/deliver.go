@@ -44,6 +44,9 @@ type Delivery struct {
 	// Missed says that the endpoint was down for so long that events before
 	// these have expired.
 	Missed bool `json:"missed,omitempty"`
+	// Created says that the repository began just after After, and Parent that it was forked. Only a shared hook can see that.
+	Created bool     `json:"created,omitempty"`
+	Parent  wal.Repo `json:"parent,omitempty"`
 }
 
 // Sign returns the signature of a body that is sent at a time.
@@ -85,6 +88,12 @@ func (s *Service) deliverNext(repo wal.Repo, id string) (logged bool, err error)
 			return nil
 		}
 		hook := behind[i]
+		if defined, err := s.define(&hook); err != nil {
+			return err
+		} else if !defined {
+			_, err := c.Propose(s.ctx, state, wal.Entry{Actor: actor, Unsubscribe: &wal.Unsubscribe{ID: id}})
+			return err
+		}
 		from, end := hook.Cursor, cmp.Or(hook.Until, state.Changed)
 		for begun := time.Now(); failure == nil && hook.Cursor < end && time.Since(begun) < cursorGap; {
 			failure = s.deliver(state, c.ReadFile, &hook)
@@ -99,13 +108,34 @@ func (s *Service) deliverNext(repo wal.Repo, id string) (logged bool, err error)
 	return logged, err
 }
 
+// define fills in a hook that is shared, and returns false if that has been deleted.
+func (s *Service) define(hook *wal.Hook) (bool, error) {
+	if hook.Shared == "" {
+		return true, nil
+	}
+	for _, maxAge := range []time.Duration{patrolGap, 0} { // It may be newer than what this server knows.
+		all, err := s.config.SharedHooks(s.ctx, maxAge)
+		if err != nil {
+			return false, err
+		}
+		if i := slices.IndexFunc(all, func(h wal.SharedHook) bool { return h.Hook.ID == hook.Shared }); i >= 0 {
+			hook.URL, hook.Secret, hook.Pattern = all[i].Hook.URL, all[i].Hook.Secret, all[i].Hook.Pattern
+			if !wal.Matches(all[i].Repos, string(hook.Parent)) {
+				hook.Parent = "" // Its maker may not be allowed to know of that repository.
+			}
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // deliver posts the events that follow a hook's cursor, and moves it past them.
 func (s *Service) deliver(state *wal.State, fetch wal.ReadFile, hook *wal.Hook) error {
 	var through wal.Position
 	body, release, err := s.memory.build(s.ctx, ownerOf(state.Repo), func(ctx context.Context) ([]byte, error) {
 		d, err := collect(ctx, state, fetch, *hook)
 		through = d.Through
-		if err != nil || (len(d.Events) == 0 && !d.Missed) {
+		if err != nil || (len(d.Events) == 0 && !d.Missed && !d.Created) {
 			return nil, err
 		}
 		return json.Marshal(d)
@@ -125,7 +155,7 @@ func (s *Service) deliver(state *wal.State, fetch wal.ReadFile, hook *wal.Hook) 
 
 func collect(ctx context.Context, state *wal.State, fetch wal.ReadFile, hook wal.Hook) (Delivery, error) {
 	oldest := state.OldestFor(hook)
-	d := Delivery{Repo: state.Repo, Hook: hook.ID, After: hook.Cursor, Through: cmp.Or(hook.Until, state.Position), Missed: hook.Missed}
+	d := Delivery{Repo: state.Repo, Hook: cmp.Or(hook.Shared, hook.ID), After: hook.Cursor, Through: cmp.Or(hook.Until, state.Position), Missed: hook.Missed}
 	if hook.Done() < oldest {
 		d.After, d.Missed = oldest, true
 	}
@@ -145,6 +175,9 @@ func collect(ctx context.Context, state *wal.State, fetch wal.ReadFile, hook wal
 		}
 	}
 	d.Events = page.Events
+	if hook.Cursor < hook.Born {
+		d.Created, d.Parent = true, hook.Parent
+	}
 	return d, nil
 }
 

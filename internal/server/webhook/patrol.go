@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -71,6 +72,41 @@ func (s *Service) keepPatrolling() {
 
 func (p *patrol) run() error {
 	defer p.checkAll()
+	shared, err := p.config.SharedHooks(p.ctx, maxPause)
+	if err != nil {
+		return err
+	}
+	var prefixes []string
+	for _, hook := range shared {
+		prefixes = append(prefixes, wal.IndexPrefix+strings.TrimSuffix(hook.Repos, "*"))
+	}
+	slices.Sort(prefixes)
+	if len(prefixes) > 0 && prefixes[0] == wal.IndexPrefix {
+		return p.visitAll(wal.IndexPrefix)
+	}
+	for _, prefix := range slices.Compact(prefixes) {
+		if err := p.visitAll(prefix); err != nil {
+			return err
+		}
+	}
+	return p.visitMarked()
+}
+
+// visitAll is for shared hooks, which have no markers.
+func (p *patrol) visitAll(prefix string) error {
+	for after := ""; ; {
+		page, err := p.list(prefix, after)
+		for _, index := range page {
+			p.note(index)
+		}
+		if err != nil || len(page) < listKeys {
+			return err
+		}
+		after = page[len(page)-1].Key
+	}
+}
+
+func (p *patrol) visitMarked() error {
 	var last wal.Repo
 	for after := ""; ; {
 		markers, err := p.list(wal.HookPrefix, after)
@@ -155,7 +191,7 @@ func (p *patrol) checkAll() {
 		left[i] = left[0]
 		checks.Go(func() error {
 			// The state is read after the listing, so it has all that the listed version has.
-			if p.caughtUp(wal.Repo(strings.TrimPrefix(index.Key, wal.IndexPrefix))) {
+			if repo := wal.Repo(strings.TrimPrefix(index.Key, wal.IndexPrefix)); p.hasNoHook(repo) || p.caughtUp(repo) {
 				p.seenLock.Lock()
 				defer p.seenLock.Unlock()
 				p.seen[p.hash(index)] = p.before[p.hash(index)] + 1
@@ -165,6 +201,12 @@ func (p *patrol) checkAll() {
 	}
 	_ = checks.Wait() // One that has failed is not among those seen, so the next round has it again.
 	p.unchecked = nil
+}
+
+// hasNoHook spares opening a repository that has had no event since a shared hook was made.
+func (s *Service) hasNoHook(repo wal.Repo) bool {
+	head, err := commit.ReadHead(s.ctx, s.config.Bucket, repo, commit.Head{})
+	return err == nil && !head.Index.MaybeHooksOrExpiry
 }
 
 // caughtUp has a repository's senders started, by its first-ranked server if that answers, and reports whether it needs none.

@@ -101,3 +101,31 @@ func TestOneOwnerCannotTakeEveryTask(t *testing.T) {
 		}
 	})
 }
+
+func TestSharedHookFindsEventsThatWokeNobodyAndThenOnlyLists(t *testing.T) {
+	for _, repos := range []string{"team/*", "*"} {
+		synctest.Test(t, func(t *testing.T) {
+			store := buckettest.NewMemory()
+			s := &server{t: t, shared: []wal.SharedHook{{Repos: repos, Hook: wal.Hook{ID: "h", URL: promptURL, Secret: dataKey.Seal("secret")}}}}
+			s.first = s
+			s.run(store)
+			for i := range 20 {
+				s.push(wal.Repo(fmt.Sprint("team/app", i)), "a")
+			}
+			time.Sleep(4*patrolGap + patrolGap/2)
+			if got := s.delivered.Load(); got != 20 {
+				t.Fatalf("%d posts; want one for each repository", got)
+			}
+			var calls atomic.Int64
+			store.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+				calls.Add(1)
+				return apply()
+			})
+			const rounds = 10
+			time.Sleep(rounds * patrolGap)
+			if calls.Load() > 2*rounds {
+				t.Errorf("idle repositories took %d calls; want two listings a round", calls.Load())
+			}
+		})
+	}
+}

@@ -67,6 +67,8 @@ type Config struct {
 	Bucket   bucket.Bucket
 	Replicas *propose.Set
 	Peers    Peers
+	// SharedHooks returns their definitions, as they were at most some time ago.
+	SharedHooks func(context.Context, time.Duration) ([]wal.SharedHook, error)
 	// AllowPrivate lets hooks reach loopback and private networks.
 	AllowPrivate bool
 	Now          func() time.Time
@@ -111,6 +113,9 @@ type task struct {
 
 // New returns a running Service.
 func New(config Config) *Service {
+	if config.SharedHooks == nil {
+		config.SharedHooks = func(context.Context, time.Duration) ([]wal.SharedHook, error) { return nil, nil }
+	}
 	s := &Service{
 		config: config, client: newClient(config.AllowPrivate), next: make(map[task]func() error),
 		memory: newMemory(), tasksOf: make(map[string]int), maxTasks: maxTasks,

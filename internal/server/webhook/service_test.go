@@ -45,6 +45,7 @@ type server struct {
 	// mended has downURL take its posts, and keeps them in received.
 	mended   atomic.Bool
 	received chan Delivery
+	shared   []wal.SharedHook
 }
 
 func (s *server) Self() cluster.Member         { return s.self }
@@ -83,8 +84,13 @@ func (s *server) run(b *buckettest.Memory) {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	replicas := propose.New(replica.Config{Bucket: b, Cache: disk}, propose.Config{})
-	s.Service = New(Config{DataKey: dataKey, Bucket: b, Replicas: replicas, Peers: s, Now: time.Now, Log: slog.New(slog.DiscardHandler)})
+	replicas := propose.New(replica.Config{Bucket: b, Cache: disk}, propose.Config{
+		SharedHooks: func(context.Context) ([]wal.SharedHook, error) { return s.shared, nil },
+	})
+	s.Service = New(Config{
+		SharedHooks: func(context.Context, time.Duration) ([]wal.SharedHook, error) { return s.shared, nil },
+		DataKey:     dataKey, Bucket: b, Replicas: replicas, Peers: s, Now: time.Now, Log: slog.New(slog.DiscardHandler),
+	})
 	s.client.Transport = s
 	s.t.Cleanup(func() {
 		s.Close()

@@ -1,0 +1,119 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/hangup"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A NewSharedHook asks for the events of many repositories.
+type NewSharedHook struct {
+	// Repos is "OWNER/*", or "*".
+	Repos string `json:"repos"`
+	NewHook
+}
+
+// A SharedHook is a webhook of an owner, or of the cluster.
+type SharedHook struct {
+	ID    string `json:"id"`
+	Repos string `json:"repos"`
+	URL   string `json:"url"`
+	Ref   string `json:"ref,omitempty"`
+	// Secret is shown only when it is made.
+	Secret string `json:"secret,omitempty"`
+	// Unheard counts the servers that did not confirm a change.
+	Unheard int `json:"unheard,omitempty"`
+}
+
+// SharedHooks is those that a token may administer.
+type SharedHooks struct {
+	Hooks []SharedHook `json:"hooks"`
+}
+
+func sharedHookOf(h wal.SharedHook) SharedHook {
+	return SharedHook{ID: h.Hook.ID, Repos: h.Repos, URL: h.Hook.URL, Ref: h.Hook.Pattern}
+}
+
+// administers relies on a grant's pattern matching a narrower pattern as it would a name.
+func (x *exchange) administers(repos string) bool {
+	return x.grant.Allows(repos, auth.Admin) && x.grant.CoversAllRefs()
+}
+
+func ownSharedHooks(x *exchange) ([]SharedHook, error) {
+	if x.grant.Access != auth.Admin {
+		return nil, problem(http.StatusForbidden, "hooks need admin access")
+	}
+	all, err := x.Revocations.SharedHooks(x.ctx, 0)
+	own := []SharedHook{}
+	for _, h := range all {
+		if x.administers(h.Repos) {
+			own = append(own, sharedHookOf(h))
+		}
+	}
+	return own, err
+}
+
+func share(x *exchange, change wal.ShareHook, status int, answer SharedHook) error {
+	if err := hangup.Check(x.ctx); err != nil {
+		return err
+	}
+	verdict, unheard, err := x.Revocations.Share(x.ctx, x.grant.Subject, change)
+	switch {
+	case err != nil:
+		return err
+	case verdict.Code == wal.Full:
+		return problem(http.StatusConflict, "an owner may have %d shared hooks, and the cluster %d in all", wal.MaxHooksOfScope, wal.MaxSharedHooks)
+	case verdict.Code != wal.Accepted:
+		return refusal(wal.Verdict{Code: verdict.Code})
+	}
+	answer.Unheard = unheard
+	return x.reply(status, answer)
+}
+
+func createSharedHook(x *exchange) error {
+	var request NewSharedHook
+	if err := x.decode(&request); err != nil {
+		return err
+	}
+	owner, ofOwner := strings.CutSuffix(request.Repos, "/*")
+	if repo, err := wal.ParseRepo(owner + "/x"); request.Repos != "*" && (!ofOwner || err != nil || repo.Reserved()) {
+		return invalid(`repos must be "OWNER/*" or "*"; one repository has hooks of its own`)
+	}
+	if !x.administers(request.Repos) {
+		return problem(http.StatusForbidden, "this needs admin access to all of %s, and all refs", request.Repos)
+	}
+	hook, err := request.check()
+	if err != nil {
+		return err
+	}
+	hook.ID = wal.NewNonce().String()
+	shared := wal.SharedHook{Repos: request.Repos, Hook: hook}
+	answer := sharedHookOf(shared)
+	answer.Secret = hook.Secret
+	shared.Hook.Secret = x.DataKey.Seal(hook.Secret)
+	return share(x, wal.ShareHook{Add: &shared}, http.StatusCreated, answer)
+}
+
+func listSharedHooks(x *exchange) error {
+	own, err := ownSharedHooks(x)
+	if err != nil {
+		return err
+	}
+	return x.reply(http.StatusOK, SharedHooks{own})
+}
+
+func deleteSharedHook(x *exchange) error {
+	own, err := ownSharedHooks(x)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(own, func(h SharedHook) bool { return h.ID == x.r.PathValue("id") })
+	if i < 0 {
+		return problem(http.StatusNotFound, "hook not found")
+	}
+	return share(x, wal.ShareHook{Remove: own[i].ID}, http.StatusOK, own[i])
+}

@@ -1,0 +1,49 @@
+package revocation
+
+import (
+	"context"
+	"time"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// The list's log also defines the shared webhooks, since every server must learn of those as surely, and as soon.
+
+// SharedHooks returns them as they were at most maxAge ago.
+func (l *List) SharedHooks(ctx context.Context, maxAge time.Duration) ([]wal.SharedHook, error) {
+	if since := time.Now().Add(-maxAge); !l.cached.confirmedAt().After(since) {
+		if err := l.refresh(ctx, since); err != nil {
+			return nil, err
+		}
+	}
+	l.cached.mu.RLock()
+	defer l.cached.mu.RUnlock()
+	if l.cached.snapshot == nil {
+		return nil, nil
+	}
+	return l.cached.snapshot.Shared, nil
+}
+
+// Share logs a change of the shared webhooks, and tells every server.
+func (l *List) Share(ctx context.Context, actor string, change wal.ShareHook) (verdict wal.Verdict, unheard int, err error) {
+	c := l.config.Replicas.Open(logRepo)
+	defer c.Close()
+	if _, err := l.relog(ctx); err != nil {
+		return verdict, 0, err
+	}
+	err = c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) (err error) {
+		if s.Life != wal.Alive {
+			if _, err := c.Propose(ctx, s.State, wal.Entry{Actor: actor, Create: &wal.Create{}}); err != nil {
+				return err
+			}
+			return replica.ErrOvertaken
+		}
+		verdict, err = c.Propose(ctx, s.State, wal.Entry{Actor: actor, ShareHook: &change})
+		return err
+	})
+	if err == nil && verdict.Code == wal.Accepted {
+		unheard = l.notify()
+	}
+	return verdict, unheard, err
+}
