@@ -22,6 +22,8 @@ type Set struct {
 	// Each file is either in one of the groups or on the shelf.
 	groups []*group
 	shelf  *shelf
+	// groupedForms counts the forms in groups.
+	groupedForms int
 	// preferred is that of [Set.Preferring].
 	preferred []*group
 	// trunk is that of [Set.PreferringFiles].
@@ -78,6 +80,7 @@ func (s *Set) With(files ...*File) *Set {
 	}
 	if len(keys) > 0 {
 		next.groups = addGroup(s.groups, small, keys)
+		next.groupedForms += len(keys)
 	}
 	return &next
 }
@@ -95,11 +98,10 @@ func (s *Set) Files() []*File {
 }
 
 // Len returns the number of stored forms in those of Files that are open.
-func (s *Set) Len() (forms int) {
-	for l := s.last; l != nil; l = l.prev {
-		for _, f := range l.files {
-			forms += f.Len()
-		}
+func (s *Set) Len() int {
+	forms := s.groupedForms
+	for _, m := range s.shelf.members {
+		forms += m.Len()
 	}
 	return forms
 }
