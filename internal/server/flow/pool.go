@@ -123,6 +123,9 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 		if catchingUp && other.onClient == 0 && other.waited() <= catchUpPatience {
 			return false
 		}
+		if kind == sockets && other.inWindow && other.onClient == 0 {
+			return false // Its outcome might be unknown. The window bounds such pushes.
+		}
 		// Everyone's connection begins as a newcomer, so one always gets a socket.
 		newcomer := kind == sockets && tenant.name == newcomers
 		stalled := other.waited() > patience && (kind.isNeededByAll() || other.onClient > 0)
