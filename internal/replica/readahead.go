@@ -23,7 +23,7 @@ func (s *Set) SpreadLink(repo wal.Repo, link bucket.Link) {
 		message, _ := cbor.Marshal(link) // It has only strings and numbers.
 		return append([]byte{messageLink}, message...)
 	})
-	if r := s.peek(repo); r != nil && r.log.index.SinceSent() < servingGap {
+	if r := s.peek(repo); r != nil && link.Size <= blocks.MaxRecentFileBytes && r.log.index.SinceSent() < servingGap {
 		r.tasks.Go(func() { _, _ = s.blocks.Read(r.Context(), link, blocks.Route{Shared: true}) }) // Whoever needs it will meet any error.
 	}
 }

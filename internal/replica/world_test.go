@@ -84,6 +84,7 @@ func startAmong(t *testing.T, store *buckettest.Memory, limitBytes int64, peers 
 	clock := age.NewClock(s.store.Client(), retain) // Faults and counts of calls leave it out.
 	set := propose.New(replica.Config{Bucket: s.store, Cache: disk, Peers: peers, IdleAfter: idleAfter, Metrics: s.metrics, Clock: clock}, propose.Config{})
 	set.KeepTime()
+	s.set = set
 	s.peers, _ = set.Peers()
 	s.Proposer, s.upkeep = set.Open(testRepo), maintain.New(maintain.Config{Bucket: s.store, Replicas: set, Retain: retain})
 	t.Cleanup(func() {

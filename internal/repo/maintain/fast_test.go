@@ -94,6 +94,31 @@ func TestPrimaryFoldsBeforeItMustRefusePushes(t *testing.T) {
 	})
 }
 
+func TestFastFoldPutsBulkBeforeWhatAPreviewReads(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		const pushes, bulkBytes = 4, 12_000
+		s := w.start()
+		tip := s.push("main", git.ID{}, adding(blob(0, bulkBytes)))
+		for i := 1; i < pushes; i++ {
+			s.push(fmt.Sprint("agent/", i), git.ID{}, adding(blob(i, bulkBytes)))
+		}
+		s.runJob(func(ctx context.Context, j *job) error {
+			j.fast = true
+			return j.Step(ctx, jobs.TaskFold, merger{j}.fold)
+		})
+		s.runJob(func(ctx context.Context, j *job) error {
+			return j.Step(ctx, jobs.TaskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
+				if first := must(must(snap.Objects(ctx).Complete()).Get(tip)); first.Offset < pushes*bulkBytes {
+					w.Errorf("the first commit is at byte %d, want it after all the large files", first.Offset)
+				}
+				return nil
+			})
+		})
+		w.check(tip)
+	})
+}
+
 // Each live file is a delta on a dead one.
 func TestCollectionOfAFastLogCopiesButKeepsNoDeadBase(t *testing.T) {
 	t.Parallel()

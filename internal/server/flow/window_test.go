@@ -139,3 +139,15 @@ func TestFewSlowPushesAreRefusedOnlyOnceTheProcessorsHaveLongBeenBusy(t *testing
 		r.expectPush("another tenant's", "b", StartsPush, nil)
 	})
 }
+
+func TestPushThatWaitsForItsVerdictKeepsItsSocket(t *testing.T) {
+	onRig(t, func(r *rig) {
+		r.pools[sockets].capacity = 1
+		push, err := r.push("a", ContinuesPush)
+		r.expectResult("the push", err, nil)
+		r.pass(r.pools[sockets].patience + 1)
+		if late := r.request("a"); wasCut(push) || !wasCut(late) {
+			t.Errorf("the push was cut off: %t; the later request: %t; want only that", wasCut(push), wasCut(late))
+		}
+	})
+}

@@ -1,0 +1,51 @@
+package replica_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+func TestRecordIsReadAheadOnlyByAServerThatIsServing(t *testing.T) {
+	for _, serving := range []bool{true, false} {
+		inWorld(t, func(t *testing.T, writer, reader *server) {
+			writer.tick()
+			link := must(bucket.Write(t.Context(), writer.store, testRepo.NewKey(0, wal.KindRecord), []byte("a receiver's record")))
+			reads := reader.count(func(call buckettest.Call) bool { return call.Key == link.Key })
+			if serving {
+				reader.confirm().Release()
+			}
+			reader.set.SpreadLink(testRepo, link)
+			synctest.Wait()
+			ahead := reads.Load()
+			must(reader.ReadFile(t.Context(), link))
+			if serving != (ahead == 1) || reads.Load() != 1 {
+				t.Errorf("serving: %t; the record was read %d times ahead, and %d in all", serving, ahead, reads.Load())
+			}
+		})
+	}
+}
+
+func TestPreviewOfAPacksEndLeavesTheRestInTheBucket(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		var last blob
+		for i := range 32 {
+			last = writer.push(newBlob(byte(i), bucket.BlockBytes/2))
+		}
+		reader.serves(last)
+		writer.gc()
+		repacked := writer.confirm()
+		defer repacked.Release()
+		const metric = "kedge_replica_range_read_bytes_total"
+		before, whole := reader.metric(metric), repacked.Packs[0]
+		reader.Preview(t.Context(), *whole, 1)
+		reader.serves(last)
+		synctest.Wait()
+		if read := reader.metric(metric) - before; int64(read) > whole.Link.Size/2 {
+			t.Errorf("%d bytes of %d were read, want only the end and one blob", read, whole.Link.Size)
+		}
+	})
+}
