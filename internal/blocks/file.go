@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 )
@@ -305,6 +306,24 @@ func (f *File) Repair(ctx context.Context) error {
 
 // Prefetch starts to read a range for which nobody is waiting yet.
 func (f *File) Prefetch(start, end int64) { f.prefetch(start, end, func() {}) }
+
+// PrefetchAll is Prefetch of the whole file, a stripe in each gap, for as long as it is wanted.
+func (f *File) PrefetchAll(gap time.Duration, wanted func() bool) {
+	if gap == 0 || f.link.Size <= stripeBytes {
+		f.Prefetch(0, f.link.Size)
+		return
+	}
+	f.local.Retain()
+	begun := f.store.spawn(func() {
+		defer f.Release()
+		for start := int64(0); start < f.link.Size && clock.Sleep(f.store.ctx, gap) && wanted(); start += stripeBytes {
+			f.Prefetch(start, start+stripeBytes)
+		}
+	})
+	if !begun {
+		f.Release()
+	}
+}
 
 func (f *File) prefetch(start, end int64, done func()) {
 	first, stop := f.blocksOf(start, min(end, f.link.Size))

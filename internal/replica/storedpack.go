@@ -26,6 +26,9 @@ const (
 	readGrace  = 8 * time.Second
 	// Whoever needs a small object from a pack of up to youngPackBytes will soon need others, so all of it is read.
 	youngPackBytes = 32 << 20
+	// Every replica of a busy repository does so at about the same time. So all together read a MiB in each stripeGap: the
+	// more they are, the longer each has until its next request. See journal/measurements/fleet-tail.md.
+	stripeGap = 2 * time.Millisecond
 	// The indexes of larger packs are pinned only within one part in pinnedShare of the cache.
 	pinnedShare = 4
 )
@@ -218,7 +221,11 @@ func (p *storedPack) prefetchIfMissing(offset int64) {
 
 func (p *storedPack) prefetch() {
 	if p.head != nil && !p.prefetched.Load() && !p.prefetched.Swap(true) && p.Link.Size <= youngPackBytes && !p.LargeBlobs {
-		p.head.Prefetch(0, p.Link.Size)
+		var gap time.Duration
+		if p.files.busy.Load() {
+			gap = stripeGap * time.Duration(len(p.files.set.config.Peers.WarmPeers(string(p.files.repo))))
+		}
+		p.head.PrefetchAll(gap, func() bool { return !p.unlisted.Load() })
 	}
 }
 

@@ -125,7 +125,7 @@ func (r *Result) printPhases(w io.Writer, phases []phase) {
 		if p.seconds > 0 {
 			l := p.Latency
 			fmt.Fprintf(table, "%s\t%.0f\t%.1f\t%s\t%s\t%s\t%s\t%s\t%d\t%s\t\n", p.name, p.seconds, p.goodput(),
-				number(l.Millis(Loop, 0.99)), number(l.Millis(SmallLoop, 0.99)), number(l.Millis(Shallow, 0.99)),
+				number(l.Millis(Loop, 0.99)), number(p.SmallLoops().Millis(0.99)), number(l.Millis(Shallow, 0.99)),
 				number(l.Millis(FirstByte, 0.5)), number(l.Millis(FirstByte, 0.99)), failedRequests(l), number(p.peakMiB()))
 		}
 	}
