@@ -31,6 +31,8 @@ const (
 	stripeGap = 2 * time.Millisecond
 	// The indexes of larger packs are pinned only within one part in pinnedShare of the cache.
 	pinnedShare = 4
+
+	modestPushBytes = 4 << 20
 )
 
 // ended makes a read fail at once unless its blocks are here.
@@ -62,7 +64,7 @@ type storedPack struct {
 }
 
 // openPack opens all of a pack that its block sums cover.
-func (f *Files) openPack(link bucket.Link, tail []byte) (*blocks.File, error) {
+func (f *Files) openPack(link bucket.Link, tail []byte, shared func() bool) (*blocks.File, error) {
 	covered, sums, err := pack.BlockSums(link.Size, tail)
 	if err != nil {
 		return nil, err
@@ -71,7 +73,13 @@ func (f *Files) openPack(link bucket.Link, tail []byte) (*blocks.File, error) {
 	for sum := range slices.Chunk(sums, len(bucket.Sum{})) {
 		head.Sums = append(head.Sums, bucket.Sum(sum))
 	}
-	return f.set.blocks.Open(head, bytes.Clone(tail[int64(len(tail))-(link.Size-covered):]), f.isShared)
+	return f.set.blocks.Open(head, bytes.Clone(tail[int64(len(tail))-(link.Size-covered):]), shared)
+}
+
+// isShared spares a modest push the owners. Few servers fetch one before it is folded, and the bucket could serve all.
+func (p *storedPack) isShared() bool {
+	modestPush := !p.Repacked && !p.isDerived && p.Link.Size <= modestPushBytes
+	return !modestPush && p.files.isShared()
 }
 
 // setTail returns the tail, which may be one that came first.
@@ -82,7 +90,7 @@ func (p *storedPack) setTail(tail []byte) (_ []byte, err error) {
 		return p.tail, nil
 	}
 	if int64(len(tail)) < p.Link.Size {
-		if p.head, err = p.files.openPack(p.Link, tail); err != nil {
+		if p.head, err = p.files.openPack(p.Link, tail, p.isShared); err != nil {
 			return nil, err
 		}
 	}
