@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"kedge.dev/kedge/lab/bench"
+	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/gen"
 	"kedge.dev/kedge/lab/target"
 )
@@ -144,7 +145,11 @@ func (f *subjectFlags) prepare(ctx context.Context, do func(bench.Subject) error
 func (f *subjectFlags) withKedge(ctx context.Context, s bench.Subject, do func(bench.Subject) error) error {
 	return f.Target.use(ctx, func(cluster *target.Cluster) error {
 		s.Label, s.Cluster, s.Progress = f.Target.Label, cluster, progressOf(f.Target.Label)
-		if err := s.Model.Load(ctx, cluster.Remote(0, s.Repository), s.Progress); err != nil {
+		var others []client.Remote
+		for server := 1; server < len(cluster.Servers) && s.Model.Huge; server++ {
+			others = append(others, cluster.Remote(server, s.Repository))
+		}
+		if err := s.Model.Load(ctx, cluster.Remote(0, s.Repository), s.Progress, others...); err != nil {
 			return fmt.Errorf("load %s: %w", s.Repository, err)
 		}
 		return do(s)

@@ -189,6 +189,8 @@ type conn struct {
 type segment struct {
 	data    []byte
 	arrives time.Time
+	// held says that its sender was paused.
+	held bool
 }
 
 func (c *conn) open(peer *conn) {
@@ -231,7 +233,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		case !c.reaches(c.peer.host):
 			wait = resendGap
 			cutFor += resendGap
-		case c.paused.Load():
+		case c.paused.Load(), len(c.incoming) > 0 && c.incoming[0].held && c.peer.paused.Load():
 			wait = resendGap
 		case len(c.incoming) > 0:
 			wait = time.Until(c.incoming[0].arrives)
@@ -273,14 +275,14 @@ func (c *conn) Write(p []byte) (int, error) {
 	if name, ok := c.call.Load().(string); ok {
 		c.bill.countPeers(name, 0, len(p))
 	}
-	to, alive := c.peer, c.awaitRunning()
+	to := c.peer
 	to.mu.Lock()
 	defer to.mu.Unlock()
-	if !alive || to.isClosed {
+	if c.alive.Err() != nil || to.isClosed {
 		return 0, &net.OpError{Op: "write", Err: syscall.EPIPE}
 	}
 	if len(p) > 0 {
-		to.incoming = append(to.incoming, segment{bytes.Clone(p), time.Now().Add(c.delay(to.host, len(p)))})
+		to.incoming = append(to.incoming, segment{bytes.Clone(p), time.Now().Add(c.delay(to.host, len(p))), c.paused.Load()})
 		to.changed.Broadcast()
 	}
 	return len(p), nil

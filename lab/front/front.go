@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/dev/standin"
@@ -18,6 +19,8 @@ import (
 
 const (
 	keepTime = time.Minute
+	// Beyond maxKeptBytes, as under a full clone, a range is shared only while it is on its way.
+	maxKeptBytes = 512 << 20
 	// connectionBytesPerSecond is the stand-in's, under S3's limits.
 	connectionBytesPerSecond = 90e6
 	maxIdleConnections       = 512
@@ -31,8 +34,9 @@ func New(stores ...*url.URL) http.Handler {
 }
 
 type transport struct {
-	store  http.RoundTripper
-	ranges sync.Map // of *span, by path and range
+	store     http.RoundTripper
+	ranges    sync.Map // of *span, by path and range
+	keptBytes atomic.Int64
 }
 
 // A span is the first answer for a range. Its fields are set when done is closed, unless that read failed.
@@ -83,7 +87,15 @@ func (t *transport) readFirst(r *http.Request, key string, s *span) (*http.Respo
 	}
 	s.header = answer.Header
 	s.body = body
-	time.AfterFunc(keepTime, func() { t.ranges.Delete(key) })
+	forget := func() {
+		t.ranges.Delete(key)
+		t.keptBytes.Add(-answer.ContentLength)
+	}
+	if t.keptBytes.Add(answer.ContentLength) > maxKeptBytes {
+		forget()
+	} else {
+		time.AfterFunc(keepTime, forget)
+	}
 	return s.as(*answer), nil
 }
 

@@ -132,17 +132,17 @@ func inOrder[T any](count int, do func(int) T) iter.Seq[T] {
 }
 
 // Load fills an empty or absent repository by ordinary pushes. It does nothing
-// if an earlier call has completed.
-func (r *Repository) Load(ctx context.Context, remote client.Remote, progress func(string)) error {
+// if an earlier call has completed. Others are the same repository on other servers, which share the old refs.
+func (r *Repository) Load(ctx context.Context, remote client.Remote, progress func(string), others ...client.Remote) error {
 	if r.linear != nil {
-		return r.LoadBy(ctx, remote, linearPushCommits, progress)
+		return r.LoadBy(ctx, remote, linearPushCommits, progress, others...)
 	}
-	return r.LoadBy(ctx, remote, PushCommits, progress)
+	return r.LoadBy(ctx, remote, PushCommits, progress, others...)
 }
 
 // LoadBy is Load with pushes of so many commits. A merge comes in one push with
 // all that it merges.
-func (r *Repository) LoadBy(ctx context.Context, remote client.Remote, commitsEach int, progress func(string)) error {
+func (r *Repository) LoadBy(ctx context.Context, remote client.Remote, commitsEach int, progress func(string), others ...client.Remote) error {
 	mark := fmt.Sprintf("refs/lab/loaded-%d-%d-%d-%d-%d", r.Seed, r.Files, r.Commits, r.Refs, r.BulkBytes)
 	// Whatever is wrong with listing, the first push will say it better.
 	if listed, _ := remote.Refs(ctx, mark); listed[mark] == r.Tip().ID {
@@ -150,7 +150,11 @@ func (r *Repository) LoadBy(ctx context.Context, remote client.Remote, commitsEa
 		return nil
 	}
 	values, told := map[string]wire.ID{}, time.Now()
-	for p := range r.pushes(commitsEach) {
+	pushes := r.pushes(commitsEach)
+	if r.Shape == Real {
+		pushes = writtenAhead(slices.Collect(pushes))
+	}
+	for p := range pushes {
 		if err := p.send(ctx, remote, values); err != nil {
 			return err
 		}
@@ -161,18 +165,35 @@ func (r *Repository) LoadBy(ctx context.Context, remote client.Remote, commitsEa
 		}
 	}
 	group, pushing := errgroup.WithContext(ctx)
-	group.SetLimit(parallelPushes)
+	group.SetLimit(parallelPushes + len(others))
+	remotes := append([]client.Remote{remote}, others...)
 	for batch := range r.oldRefBatches() {
 		if pushing.Err() != nil {
 			break
 		}
-		group.Go(func() error { return batch.push().send(pushing, remote, nil) })
+		to := remotes[0]
+		remotes = append(remotes[1:], to)
+		group.Go(func() error { return batch.push().send(pushing, to, nil) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	progress(fmt.Sprintf("loaded %d commits and %d old refs", len(r.commits), r.Refs))
 	return push{refs: []Ref{{mark, r.Tip().ID}}, writePack: func(w io.Writer) error { return WriteThinPack(w) }}.send(ctx, remote, nil)
+}
+
+// writtenAhead yields pushes whose packs were made while the server worked on those before.
+func writtenAhead(pushes []push) iter.Seq[push] {
+	return inOrder(len(pushes), func(i int) push {
+		var pack bytes.Buffer
+		p := pushes[i]
+		_ = p.writePack(&pack) // Writing to memory cannot fail.
+		p.writePack = func(w io.Writer) error {
+			_, err := pack.WriteTo(w)
+			return err
+		}
+		return p
+	})
 }
 
 func (p push) send(ctx context.Context, remote client.Remote, old map[string]wire.ID) error {

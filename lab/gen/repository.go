@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/wire"
 )
 
@@ -26,7 +25,7 @@ const Main = "refs/heads/main"
 const firstCommitUnix = 1_500_000_000
 
 // A history of over hugeBytes is [Repository.Huge].
-const hugeBytes = client.MaxAnswerBytes / 2
+const hugeBytes = 1 << 30
 
 // A Shape is a kind of generated history.
 type Shape string
