@@ -31,6 +31,7 @@ var (
 	machines       = flag.Int("machines", 39, "how many links they share")
 	storyName      = flag.String("story", "steady", "steady, power, zone, pause, restart or peerless")
 	warmUp         = flag.Duration("warm-up", 3*time.Second, "how long to run before measuring")
+	faultAt        = flag.Duration("fault-at", 11*time.Second, "when to strike; bursts come 4 s after the warm-up begins, and every 10 s")
 	duration       = flag.Duration("duration", 30*time.Second, "how long to measure")
 	pushes         = flag.Float64("pushes", 250, "pushes a second; reads are in proportion")
 	ownConnections = flag.Bool("own-connections", false, "the servers' flag")
@@ -240,20 +241,24 @@ func TestFleet(t *testing.T) {
 		must(0, subject.Model.Load(t.Context(), f.cluster.Remote(0, string(repo)), subject.Progress))
 		load := bench.Load{
 			Duration: *duration, WarmUp: *warmUp, Interval: time.Second, Timeout: 30 * time.Second, Shards: 1, EvenServers: true,
-			Pushes: *pushes, Reads: *pushes * 4 / 3, Branches: 5000, LargeShare: 0.01, LargeBytes: 2 << 20, CompareShare: 0.02,
+			Pushes: *pushes, Reads: *pushes * 4 / 3, Branches: 1500, LargeShare: 0.01, LargeBytes: 2 << 20, CompareShare: 0.02,
 			Field: bench.Field{Fan: 20, Network: client.Network{ReadRate: 35e6}},
 		}
 		victims, strike := f.story()
-		faultAt := 14*time.Second - *warmUp%(10*time.Second) // with a burst
 		if strike != nil {
-			load.Fault = bench.Fault{Action: bench.External, Servers: victims, At: faultAt}
+			load.Fault = bench.Fault{Action: bench.External, Servers: victims, At: *faultAt}
 		}
 		subject.Beside = func(end time.Time) {
 			f.bill.mu.Lock()
 			f.bill.from, f.bill.to = time.Now(), end
 			f.bill.mu.Unlock()
+			go func() {
+				for ; time.Now().Before(end); time.Sleep(5 * time.Second) {
+					fmt.Println(time.Until(end), "left")
+				}
+			}()
 			if strike != nil {
-				time.Sleep(faultAt + time.Millisecond)
+				time.Sleep(*faultAt + time.Millisecond)
 				strike()
 			}
 		}
