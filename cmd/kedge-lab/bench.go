@@ -119,7 +119,7 @@ type benchCommand struct {
 	// it disturbs the other figures. Set it to time a failover. See journal/reviews/faults-without-a-script.md for a run with
 	// it.
 	Fault    bench.Action  `group:"Fault" enum:",kill,pause,external" default:"" help:"Take servers out: kill, pause, or external if someone else does it."`
-	Victim   []string      `group:"Fault" default:"committer" help:"Which: numbers from 0, 'committer' and 'primary'."`
+	Victim   []string      `group:"Fault" default:"committer" help:"Which: numbers from 0, 'committer' and 'primary'; or 'none'."`
 	FaultAt  time.Duration `group:"Fault" default:"5s" help:"When, from the start of measuring."`
 	FaultFor time.Duration `group:"Fault" default:"20s" help:"How long they are paused, or get no new requests."`
 
@@ -172,7 +172,7 @@ func (c *benchCommand) load() (bench.Load, error) {
 			load.Fault.Primary = true
 		} else if server, err := strconv.Atoi(victim); err == nil {
 			load.Fault.Servers = append(load.Fault.Servers, server)
-		} else {
+		} else if victim != "none" {
 			return load, fmt.Errorf("victim %q is not a number, 'committer' or 'primary'", victim)
 		}
 	}

@@ -19,7 +19,7 @@ type coldCommand struct {
 	Subject   subjectFlags  `embed:""`
 	Rounds    int           `default:"3" help:"How often to measure each."`
 	Settle    time.Duration `default:"30s" help:"How long upkeep has, after loading."`
-	FullClone string        `default:"checked" enum:"checked,unchecked,none" help:"Whether to time a full clone. One of over 4 GiB is checked as it arrives, which slows it."`
+	FullClone string        `default:"checked" enum:"checked,unchecked,none" help:"Whether to time a full clone. One of over 1 GiB is checked as it arrives, which slows it."`
 	Empty     []string      `placeholder:"URL" help:"With --url: servers that have just joined with empty disks, one for each round of each request."`
 }
 
