@@ -264,6 +264,20 @@ func TestBlocksThatCameWhileAReadWaitedAreNotReadAgain(t *testing.T) {
 	})
 }
 
+func TestWholeFileIsPrefetchedAStripeAtATimeWhileWanted(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+		f := s.open(w.put(5*stripeBytes, blockBytes))
+		f.PrefetchAll(time.Minute, func() bool { return s.readBytes.Load() < 3*stripeBytes })
+		time.Sleep(time.Minute / 2)
+		for minute, want := range []int64{0, 1, 2, 3, 3, 3} {
+			if read := s.readBytes.Load(); read != want*stripeBytes {
+				t.Errorf("in minute %d, %d bytes have been read, want %d stripes", minute, read, want)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
 func TestWarmingGoesOnAfterOthersTookTheLastRoom(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w *world, _ *server) {
 		const roomBytes = 8 * blockBytes
