@@ -130,6 +130,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One identity of the store, and connections that outlast a burst](decisions/checked-connections.md)
 1. [A fold makes nobody wait, and a cold push waits for its bases together](decisions/folded-objects.md)
 1. [In a folder, readers sync too](decisions/folder-bucket.md)
+1. [Gossip sends its backlog at once, and resting is no news](decisions/gossip-rounds.md)
 1. [Many small repositories: fewer requests, and no key that the whole fleet reads](decisions/many-repositories.md)
 1. [Membership: gossip proposes, a ping decides](decisions/membership.md)
 1. [Stored bytes are read on demand, through one cache](decisions/one-cache.md)
@@ -222,6 +223,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [A real store: what Ceph does differently](measurements/ceph.md)
 1. [What is in the tail on 400 servers](measurements/fleet-tail.md) (open)
+1. [The full size, rehearsed on one machine](measurements/full-size-rehearsal.md)
 1. [Three million idle repositories](measurements/long-tail.md)
 
 #### Checking

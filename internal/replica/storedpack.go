@@ -27,7 +27,7 @@ const (
 	// Whoever needs a small object from a pack of up to youngPackBytes will soon need others, so all of it is read.
 	youngPackBytes = 32 << 20
 	// Every replica of a busy repository does so at about the same time. So all together read a MiB in each stripeGap: the
-	// more they are, the longer each has until its next request. See journal/measurements/fleet-tail.md.
+	// more they are, the longer each has until its next request. See journal/measurements/full-size-rehearsal.md.
 	stripeGap = 2 * time.Millisecond
 	// The indexes of larger packs are pinned only within one part in pinnedShare of the cache.
 	pinnedShare = 4

@@ -2,7 +2,7 @@
 
 Topic: storage and the cluster.
 
-2027-01-05. This stands.
+2027-01-05. This stands, but the replica now [keeps its place in the tree](gossip-rounds.md).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 Topic: storage and the cluster (open).
 
-2027-01-05. Open: the p99 is still 1.7 times that of 8 servers, and nothing here was kept.
+2027-01-05. Open: the p99 is still 1.7 times that of 8 servers, and nothing here was kept. [A simulation](full-size-rehearsal.md) has since found the waves of blocks.
 
 ## Runs so far
 
