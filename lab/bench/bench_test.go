@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -256,12 +257,31 @@ func TestAQuietLoadHasOnlyLoopsAndSmallFetches(t *testing.T) {
 }
 
 func TestAHugeCloneIsCheckedAsItArrives(t *testing.T) {
-	subject := serve(t, nil)
-	subject.Model.Huge = true
-	result, err := Run(t.Context(), subject, testLoad)
-	must(t, err)
-	if clones := result.Latency[report.FullClone]; clones.Count() != 1 || result.Failed() > 0 {
-		t.Error(printed(result))
+	for name, c := range map[string]struct {
+		lie          lie
+		fails, wrong bool
+	}{
+		"sound": {},
+		"no blobs": {func(request string, honest func(string) string) string {
+			return honest(withArgument(request, "filter blob:none"))
+		}, true, true},
+		"broken off": {func(request string, honest func(string) string) string {
+			answer := honest(request)
+			if strings.Contains(request, "command=fetch") {
+				return answer[:len(answer)-100]
+			}
+			return answer
+		}, true, false},
+	} {
+		subject := serve(t, c.lie)
+		subject.Model.Huge = true
+		subject.Progress("running")
+		w := &workspace{Subject: subject}
+		q := query{kind: report.FullClone, ref: gen.Main, Fetch: gen.Fetch{Want: subject.Model.Tip()}}
+		err := newGenerator(w, &w.traffic).read(t.Context(), w.remote(0, "agent"), q).err
+		if (err != nil) != c.fails || errors.Is(err, errWrong) != c.wrong {
+			t.Errorf("%s: got %v, want a failure %v, and a wrong answer %v", name, err, c.fails, c.wrong)
+		}
 	}
 }
 
