@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -131,6 +132,7 @@ type sharedRead struct {
 }
 
 func (s *sharedReads) get(ctx context.Context, b bucket.Bucket, key string) ([]byte, bucket.Info, error) {
+	cost.Of(ctx).Pause()
 	s.mu.Lock()
 	r := s.byKey[key]
 	if r == nil {

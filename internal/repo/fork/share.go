@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -66,6 +67,7 @@ func (s *Service) lastPinOf(parent *jobs.Job, fork wal.Repo) *lastPin {
 
 // withLastPin lends fn the lineup's last pin.
 func (s *Service) withLastPin(ctx context.Context, parent *jobs.Job, fork wal.Repo, fn func(*lastPin) error) error {
+	cost.Of(ctx).Pause()
 	last := s.lastPinOf(parent, fork)
 	select {
 	case last.turn <- struct{}{}:
