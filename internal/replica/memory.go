@@ -54,6 +54,19 @@ func (s *Set) evictCostly() {
 	}
 }
 
+// DropIfHeavy drops a replica that nobody has open, if its state takes more memory than the rest of it.
+func (s *Set) DropIfHeavy(repo wal.Repo) {
+	s.mu.Lock()
+	r := s.byRepo[repo]
+	if r == nil || r.users > 0 || r.log.stateBytes.Load() <= replicaBytes {
+		s.mu.Unlock()
+		return
+	}
+	s.idle.MoveToFront(r.idleElement)
+	s.mu.Unlock()
+	s.evict(&s.idle, func(oldest *resident) bool { return oldest == r })
+}
+
 // KeyRoomMiB is this server's [wal.Key.RoomMiB]. A token's quarter of it takes most of what [Snapshot.HasRoomForKey] leaves its owner.
 func (f *Files) KeyRoomMiB() uint32 { return uint32(f.set.config.MemoryBytes / 4 >> 20) }
 

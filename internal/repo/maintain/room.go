@@ -56,6 +56,7 @@ func (s *Service) awaitCheckpoint(ctx context.Context, repo wal.Repo, after wal.
 	done := s.awaitedRounds.DoChan(string(repo), func() (any, error) {
 		j := s.newJob(repo, jobs.BackgroundAttempts, nil)
 		defer j.Close()
+		s.hastenRound(repo)
 		if replaced, err := yieldToPrimary(s.ctx, j, after); replaced || err != nil {
 			return nil, err
 		}

@@ -85,7 +85,13 @@ func createFork(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	defer child.Close()
+	made := false
+	defer func() {
+		child.Close()
+		if made { // Its first user will probably come to another server.
+			x.Gate.Replicas.DropIfHeavy(name)
+		}
+	}()
 	if err := child.RequireCreate(); err != nil {
 		return err
 	}
@@ -110,6 +116,7 @@ func createFork(x *exchange) error {
 	if result.Verdict.Code != wal.Accepted {
 		return refusal(result.Verdict)
 	}
+	made = true
 	position := result.Verdict.Position
 	result.Settings.Revision = position
 	answer := Fork{Name: name, Position: position, Parent: x.caller.Repo(), ParentPosition: result.From, Settings: settingsOf(result.Settings), Hooks: []CreatedHook{}}
