@@ -56,7 +56,7 @@ func (s *Set) suspectLeftovers() {
 func (f *Files) suspectInherited(state *wal.State) {
 	for _, link := range slices.Concat(state.Tables, state.PackLinks()) {
 		if wal.OwnerOf(link.Key) != f.repo && f.set.config.Cache.Inherited(link) {
-			f.set.losses.Suspect(f.repo, loss.Suspect{Link: link})
+			f.set.losses.SuspectOnce(f.repo, link)
 		}
 	}
 }

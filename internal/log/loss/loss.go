@@ -106,14 +106,17 @@ type Log interface {
 
 // decide is the rule. It returns an [*Error] if a file is lost, nil if it is not, and
 // any other error if it cannot tell.
-func decide(ctx context.Context, b bucket.Bucket, repo wal.Repo, log Log, s Suspect) error {
+func (w *Watch) decide(ctx context.Context, repo wal.Repo, log Log, s Suspect) error {
 	// This is asked first, since a carried record can be written between a 404 and the next read of the index.
 	if wal.KindOf(s.Link.Key) == wal.KindRecord {
 		if index, err := log.ConfirmIndex(ctx); err != nil || index.Carries(repo, s.Link.Key) {
 			return err
 		}
 	}
-	err := s.read(ctx, b)
+	err := s.read(ctx, w.config.Bucket)
+	if err == nil && s.Start == s.End {
+		w.found.CompareAndSwap(extentOf(s.Link), false, true)
+	}
 	damaged := errors.Is(err, bucket.ErrMismatch)
 	if !damaged && !errors.Is(err, bucket.ErrNotFound) {
 		return err
@@ -123,7 +126,7 @@ func decide(ctx context.Context, b bucket.Bucket, repo wal.Repo, log Log, s Susp
 	case err != nil || linked.IsZero():
 		return err
 	case damaged && linked.Size < s.Link.Size:
-		return decide(ctx, b, repo, log, Suspect{Link: linked}) // The size was a local file's.
+		return w.decide(ctx, repo, log, Suspect{Link: linked}) // The size was a local file's.
 	}
 	return &Error{Repo: repo, Link: s.Link, Damaged: damaged}
 }

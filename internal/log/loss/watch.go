@@ -46,6 +46,8 @@ type Watch struct {
 	config Config
 	ctx    context.Context
 	checks singleflight.Group
+	// found has each [extent] that was doubted only as a leftover, and whether the bucket has since shown it.
+	found sync.Map
 
 	mu sync.Mutex
 	// byOwner has the files in question by [wal.OwnerOf] their keys, and then by [question.id].
@@ -101,6 +103,22 @@ func (w *Watch) Judge(ctx context.Context, repo wal.Repo, err error) error {
 
 // Suspect has a file looked for before the next push. It does no I/O.
 func (w *Watch) Suspect(repo wal.Repo, s Suspect) { w.note(file{question: question{repo, s}}) }
+
+// SuspectOnce is Suspect for a file that an earlier run has left in the cache, unless it has since been found in the bucket.
+// Every fork of a repository asks about the same ones.
+func (w *Watch) SuspectOnce(repo wal.Repo, link bucket.Link) {
+	if found, _ := w.found.LoadOrStore(extentOf(link), false); !found.(bool) {
+		w.Suspect(repo, Suspect{Link: link})
+	}
+}
+
+// An extent is a key, and a length that its object must have.
+type extent struct {
+	key string
+	end int64
+}
+
+func extentOf(link bucket.Link) extent { return extent{link.Key, link.Offset + link.Size} }
 
 // AdmitPush fails unless every file in question on which a push to base would depend
 // turns out to be in the bucket. With no file in question it asks nothing.
@@ -259,7 +277,7 @@ func (w *Watch) check(ctx context.Context, q question) error {
 func (w *Watch) answer(ctx context.Context, q question) error {
 	log := w.config.Open(q.Repo)
 	defer log.Close()
-	err := decide(ctx, w.config.Bucket, q.Repo, log, q.Suspect)
+	err := w.decide(ctx, q.Repo, log, q.Suspect)
 	if err == nil {
 		w.forget(q)
 	}

@@ -226,3 +226,25 @@ func TestChecksDoNotWaitForEachOther(t *testing.T) {
 		}
 	})
 }
+
+func TestLeftoverIsSuspectedForEachForkOnlyUntilItIsFound(t *testing.T) {
+	inWorld(t, func(w *world) {
+		watch, packs := w.start("a"), w.state.Packs
+		go watch.Run()
+		w.state.Packs = nil // The first to ask no longer links it.
+		watch.SuspectOnce(repo, w.pack)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		w.state.Packs = packs
+		watch.SuspectOnce(repo, w.pack)
+		if err := watch.AdmitPush(w.Context(), w.state); !loss.Is(err) {
+			w.Errorf("a push got %v; want a loss", err)
+		}
+		w.put(content)
+		time.Sleep(time.Minute)
+		watch.SuspectOnce("ann/app", w.pack)
+		if !watch.Empty() {
+			w.Error("a file that was found is in question again")
+		}
+	})
+}
