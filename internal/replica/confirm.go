@@ -32,6 +32,11 @@ func (r *Replica) BeginConfirm() *Confirmation {
 	return &Confirmation{replica: r, read: r.log.index.Next(), begun: time.Now()}
 }
 
+// BeginConfirmPatiently is BeginConfirm with [confirm.Reader.NextPatiently].
+func (r *Replica) BeginConfirmPatiently() *Confirmation {
+	return &Confirmation{replica: r, read: r.log.index.NextPatiently(), begun: time.Now()}
+}
+
 // Age returns the time since the confirmation was begun.
 func (c *Confirmation) Age() time.Duration { return time.Since(c.begun) }
 

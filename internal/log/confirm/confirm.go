@@ -36,6 +36,8 @@ const (
 	readGap = 3 * time.Millisecond
 	// callGap takes its place for a call to the root of a small fleet, where the read waits for a gap in any case.
 	callGap = time.Millisecond
+	// patientGap is the least time before a read that only [Reader.NextPatiently] has asked for.
+	patientGap = 20 * time.Millisecond
 	// DefaultDirectReads is the default of [Config.DirectReads]. The one server that reads for
 	// the others adds a read in each readGap, which makes 1,000 a second.
 	DefaultDirectReads = 660
@@ -130,6 +132,8 @@ type Reader struct {
 
 // A Read is one read of the index.
 type Read struct {
+	// hurry, unless nil, ends the wait for patientGap.
+	hurry  func()
 	reader *Reader
 	// hops is how many more peers the read may pass through. It belongs to the reader's lock.
 	hops int
@@ -158,6 +162,29 @@ func (r *Reader) Stop() {
 // Next returns a read that has not yet been sent, and soon will be.
 func (r *Reader) Next() *Read { return r.nextWithin(maxHops) }
 
+// NextPatiently is Next for a request that has something else to wait for, so that more of those share a read.
+func (r *Reader) NextPatiently() *Read {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if waiting := r.next; waiting != nil {
+		return waiting
+	}
+	left := patientGap - time.Since(r.lastSent)
+	if left <= 0 || r.ctx.Err() != nil {
+		return r.nextWithinLocked(maxHops)
+	}
+	patience, hurry := context.WithTimeout(r.ctx, left)
+	read := &Read{reader: r, hops: maxHops, done: make(chan struct{}), hurry: hurry}
+	r.next = read
+	r.service.config.Work.Go(func() {
+		<-patience.Done()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.startLocked(read)
+	})
+	return read
+}
+
 func (r *Reader) nextWithin(hops int) *Read {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -167,19 +194,26 @@ func (r *Reader) nextWithin(hops int) *Read {
 func (r *Reader) nextWithinLocked(hops int) *Read {
 	if r.next != nil {
 		r.next.hops = min(r.next.hops, hops)
+		if r.next.hurry != nil {
+			r.next.hurry()
+		}
 		return r.next
 	}
 	read := &Read{reader: r, hops: hops, done: make(chan struct{})}
 	r.next = read
+	r.startLocked(read)
+	return read
+}
+
+func (r *Reader) startLocked(read *Read) {
 	if r.ctx.Err() == nil {
-		wait := r.gapLocked(hops)
+		wait := r.gapLocked(read.hops)
 		r.service.config.Work.Go(func() {
 			guard.GrowStack()
 			wait()
 			r.send(read)
 		})
 	}
-	return read
 }
 
 // Done reports whether Head would return at once.

@@ -353,3 +353,30 @@ func TestShareAndGapBoundTheReadsOfAFastStore(t *testing.T) {
 		}
 	})
 }
+
+func TestPatientRequestsShareReadsAndDelayNoOther(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		s := w.servers[0]
+		w.swap()
+		for range 100 {
+			s.NextPatiently()
+			time.Sleep(patientGap / 10)
+		}
+		time.Sleep(time.Second)
+		if reads := s.reads.Load(); reads > 12 {
+			t.Errorf("it has read %d times in ten gaps", reads)
+		}
+		s.NextPatiently()
+		time.Sleep(readGap)
+		w.swap()
+		before, patient := s.reads.Load(), s.NextPatiently()
+		s.Next()
+		synctest.Wait()
+		if s.SinceSent() > 0 {
+			t.Error("a request that is not patient has had to wait")
+		}
+		if head, err := patient.Head(context.Background()); err != nil || head.Index.Swaps != 2 || s.reads.Load() != before+1 {
+			t.Errorf("it got %+v, %v; want the second swap, by one more read", head, err)
+		}
+	})
+}

@@ -33,6 +33,8 @@ type Request struct {
 	// OnlyReads says that the request has arrived whole, and changes nothing. It is bound to a repository by its first snapshot.
 	// Any other is bound to the one that has the name when it arrives, by a read of the index that runs beside it.
 	OnlyReads bool
+	// Patient says that it will first wait for another repository, so its read of this one's index can wait for company.
+	Patient bool
 	// MayDelete says that the request may turn out only to delete, which no limit refuses. If
 	// it is over a rate, it is left to [Caller.Push] to refuse whatever else it does.
 	MayDelete bool
@@ -159,7 +161,10 @@ func (g *Gate) Authorize(ctx context.Context, r Request, repo wal.Repo, need aut
 		c.Close()
 		return nil, err
 	}
-	if !r.OnlyReads {
+	if r.Patient {
+		c.door.arrived = time.Now()
+		c.door.arrival = c.door.replica.BeginConfirmPatiently()
+	} else if !r.OnlyReads {
 		c.door.arrive()
 	}
 	return c, nil

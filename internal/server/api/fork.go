@@ -81,7 +81,9 @@ func createFork(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	child, err := x.Gate.Authorize(x.r.Context(), x.asked, name, auth.Write)
+	asked := x.asked
+	asked.Patient = false
+	child, err := x.Gate.Authorize(x.r.Context(), asked, name, auth.Write)
 	if err != nil {
 		return err
 	}

@@ -155,6 +155,7 @@ func (x *exchange) admit(route route) (err error) {
 	if route.path == repoPath+"/refs" && route.need == write {
 		x.asked.MayDelete = true
 	}
+	x.asked.Patient = route.path == repoPath+"/forks" && !x.asked.OnlyReads
 	switch route.need {
 	case anyone:
 		return nil
