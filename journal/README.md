@@ -126,6 +126,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Storage and the cluster
 
+1. [A copy of the bucket is a sound bucket after every write](decisions/bucket-copy.md)
 1. [The bucket: options as arguments, drivers and wrappers](decisions/bucket-layers.md)
 1. [One identity of the store, and connections that outlast a burst](decisions/checked-connections.md)
 1. [A fold makes nobody wait, and a cold push waits for its bases together](decisions/folded-objects.md)

@@ -373,9 +373,15 @@ func TestUnchangedKeysCostOnlyTheListing(t *testing.T) {
 		write(source.bucket, fmt.Sprint("announce/", i), "")
 	}
 	var calls atomic.Int64
-	count := func(buckettest.Call) error { calls.Add(1); return nil }
-	for i := range 3 {
-		write(source.bucket, fmt.Sprint("unknown/", i), "changed")
+	count := func(call buckettest.Call) error {
+		if call.Key != cluster.IDKey { // Calls share those reads as they happen to overlap.
+			calls.Add(1)
+		}
+		return nil
+	}
+	var earlier int64
+	for i := range 5 {
+		write(source.bucket, fmt.Sprint("unknown/0-", i), "changed")
 		calls.Store(0)
 		c := open(t, before(source.bucket, count), before(to, count))
 		report := pass(t, c)
@@ -383,6 +389,10 @@ func TestUnchangedKeysCostOnlyTheListing(t *testing.T) {
 		if i > 0 && (report.Copied > 0 || report.Bytes != int64(len("changed")) || calls.Load() > keys/100) {
 			t.Errorf("a pass after one change made %d calls: %+v", calls.Load(), report)
 		}
+		if i > 2 && calls.Load() > earlier {
+			t.Errorf("pass %d made %d calls, and the one before it %d", i, calls.Load(), earlier)
+		}
+		earlier = calls.Load()
 		if !maps.Equal(keysOf(to, "unknown/"), keysOf(source.bucket, "unknown/")) || len(keysOf(to, "announce/"))+len(keysOf(to, cluster.IDKey)) > 0 {
 			t.Fatal("want every unknown key in the copy, and none of the cluster's")
 		}

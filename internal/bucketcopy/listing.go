@@ -42,6 +42,25 @@ func (s span) cut(keys []string) (spans []span) {
 	return append(spans, s)
 }
 
+// A pageEnd is the last key of a page, and how many that had.
+type pageEnd struct {
+	key  string
+	keys int
+}
+
+// cutsOf returns the keys that divide a listing into spans of about spanKeys.
+func cutsOf(pages []pageEnd) (cuts []string) {
+	slices.SortFunc(pages, func(a, b pageEnd) int { return strings.Compare(a.key, b.key) })
+	uncut := 0
+	for _, page := range pages {
+		uncut += page.keys
+		if uncut >= spanKeys {
+			cuts, uncut = append(cuts, page.key), 0
+		}
+	}
+	return cuts
+}
+
 func prefixAmong(prefixes []string, key string) string {
 	for _, prefix := range prefixes {
 		if strings.HasPrefix(key, prefix) {

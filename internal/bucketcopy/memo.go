@@ -71,7 +71,8 @@ func (m *memo) add(p pair) {
 func (m *memo) endPass(cuts []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.cuts = slices.Sorted(slices.Values(cuts))
+	m.changed = m.changed || !slices.Equal(m.cuts, cuts)
+	m.cuts = cuts
 	for hash, met := range m.pairs {
 		m.pairs[hash] = false
 		if !met {

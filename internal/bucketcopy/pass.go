@@ -54,7 +54,7 @@ type pass struct {
 
 	mu     sync.Mutex
 	report Report
-	cuts   []string
+	pages  []pageEnd
 }
 
 // Pass copies what has changed. It goes on after the failure of one repository.
@@ -87,7 +87,7 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 		if err := p.copySpan(ctx, span{prefix: wal.IndexPrefix}); err != nil {
 			return err
 		}
-		p.memo.endPass(p.cuts)
+		p.memo.endPass(cutsOf(p.pages))
 	}
 	if p.report.Failed > 0 {
 		return fmt.Errorf("%d repositories or other keys could not be copied", p.report.Failed)
@@ -118,7 +118,6 @@ func (p *pass) copySpan(ctx context.Context, whole span) error {
 }
 
 func (p *pass) findChanged(ctx context.Context, s span, found func(pair)) error {
-	uncut := 0
 	for page, err := range p.pairs(ctx, s) {
 		if err == nil {
 			err = p.checkMarker(ctx) // So no version in the page is a server's.
@@ -143,28 +142,21 @@ func (p *pass) findChanged(ctx context.Context, s span, found func(pair)) error 
 				found(k)
 			}
 		}
-		uncut += len(page)
-		if uncut >= spanKeys {
-			uncut = 0
-			p.note(add, page[len(page)-1].key)
-		} else {
-			p.note(add)
+		if len(page) > 0 {
+			p.note(add, pageEnd{page[len(page)-1].key, len(page)})
 		}
-	}
-	if s.through != "" && uncut > 0 {
-		p.note(Report{}, s.through)
 	}
 	return nil
 }
 
-func (p *pass) note(add Report, cuts ...string) {
+func (p *pass) note(add Report, pages ...pageEnd) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.report.Repos += add.Repos
 	p.report.Copied += add.Copied
 	p.report.Failed += add.Failed
 	p.report.Damaged += add.Damaged
-	p.cuts = append(p.cuts, cuts...)
+	p.pages = append(p.pages, pages...)
 }
 
 func repoOf(key string) (_ wal.Repo, isIndex bool) {

@@ -1,0 +1,80 @@
+package bucketcopy_test
+
+import (
+	"archive/zip"
+	"context"
+	"io/fs"
+	"maps"
+	"strings"
+	"sync"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/fork"
+)
+
+func format4Bucket() *buckettest.Memory {
+	b, archive := buckettest.NewMemory(), must(zip.OpenReader("../../lab/e2e/testdata/format4/bucket.zip"))
+	defer archive.Close()
+	for _, f := range archive.File {
+		if key, ok := strings.CutPrefix(f.Name, "bucket/"); ok && !f.FileInfo().IsDir() {
+			write(b, key, string(must(fs.ReadFile(archive, f.Name))))
+		}
+	}
+	return b
+}
+
+// A pass may be killed after any one repository, and may have listed the other keys before that was made.
+func TestEachRepositoryIsWholeByItself(t *testing.T) {
+	t.Parallel()
+	source := newSource(t)
+	life[0](source)
+	life[1](source)
+	source.fork("acme/web", "fay/web")
+	source.do("DELETE", "fay/web", "")
+	source.do("DELETE", "acme/web", "")
+	source.do("POST", "acme/web/undelete", `{"name": "eve/web"}`)
+	// Until the checkpoint that follows this creation, a cold start replays the deleted fork.
+	reused := sync.OnceValue(source.bucket.Copy)
+	source.bucket.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		err := apply()
+		if call == (buckettest.Call{Op: buckettest.Swap, Key: "index/fay/web"}) {
+			reused()
+		}
+		return err
+	})
+	source.do("PUT", "fay/web", "")
+	for _, whole := range []*buckettest.Memory{reused(), format4Bucket()} {
+		all := factsOf(t, whole)
+		if all["bob/web"] == "" {
+			t.Fatalf("the source has %v, want the fork bob/web too", all)
+		}
+		for index := range keysOf(whole, wal.IndexPrefix) {
+			repo, want := strings.TrimPrefix(index, wal.IndexPrefix), maps.Clone(all)
+			maps.DeleteFunc(want, func(name, _ string) bool { return name != repo })
+			from, to := whole.Copy(), buckettest.NewMemory()
+			for key := range keysOf(from, "") {
+				if key != index && !strings.HasPrefix(key, wal.DataPrefix) {
+					must(0, from.Delete(t.Context(), key))
+				}
+			}
+			prune(t, open(t, from, to))
+			wantSame(t, factsOf(t, to), want)
+			if repo == "fay/web" {
+				s := serve(t, to)
+				s.do("POST", "fay/web/undelete", `{"name": "fay/old"}`)
+				s.verified()
+				s.Close()
+			}
+			if whole != reused() || repo != "bob/web" {
+				continue
+			}
+			to = buckettest.NewMemory()
+			pass(t, open(t, from, to))
+			if len(keysOf(to, fork.ListPrefix+"acme/web/bob/web")) != 1 || len(keysOf(to, wal.ExpiryPrefix)) != 1 {
+				t.Errorf("the copy has %v, want keys that list the fork and end its lifetime", keysOf(to, ""))
+			}
+		}
+	}
+}
