@@ -59,7 +59,7 @@ func (m *monorepo) snapshotPack(b *testing.B) packer.SnapshotFile {
 	commit, err := history.NewGraph(b.Context(), m.objects, nil).Commit(git.ID(m.main[350].ID))
 	var out bytes.Buffer
 	if err == nil {
-		_, err = packer.WriteSnapshot(b.Context(), &out, m.objects, commit.Tree, packer.SnapshotFile{}, 1<<30)
+		_, err = packer.WriteSnapshot(b.Context(), &out, m.objects, commit.Tree, packer.SnapshotFile{}, 1<<30, inParallel)
 	}
 	if err != nil {
 		b.Fatal(err)

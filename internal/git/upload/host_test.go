@@ -153,7 +153,7 @@ func (h *host) publish() {
 func (h *host) derive(rev string) []byte {
 	var out bytes.Buffer
 	s, tree := h.snapshot(), h.origin.ID(rev+"^{tree}")
-	_, err := packer.WriteSnapshot(h.t.Context(), &out, s.objects, tree, s.pack, 1<<30)
+	_, err := packer.WriteSnapshot(h.t.Context(), &out, s.objects, tree, s.pack, 1<<30, inParallel)
 	if err := cmp.Or(err, packer.CheckSnapshot(h.t.Context(), s.objects, tree, out.Bytes())); err != nil {
 		h.t.Fatal(err)
 	}

@@ -2,12 +2,15 @@ package upload_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/git/checked"
 	"kedge.dev/kedge/internal/git/gittest"
@@ -133,7 +136,7 @@ func TestASnapshotPackLeavesOutLargeBlobsAndHasALimit(t *testing.T) {
 	tip := origin.Commit(map[string]string{"large": noise(3 << 20), "small": noise(1000)}).String()
 	h := newHost(t, origin)
 	h.store(tip)
-	if count, err := packer.WriteSnapshot(t.Context(), io.Discard, h.snapshot().objects, origin.ID("main^{tree}"), packer.SnapshotFile{}, 999); count != 0 || err != nil {
+	if count, err := packer.WriteSnapshot(t.Context(), io.Discard, h.snapshot().objects, origin.ID("main^{tree}"), packer.SnapshotFile{}, 999, inParallel); count != 0 || err != nil {
 		t.Errorf("over the limit, wrote %d objects, with the error %v", count, err)
 	}
 	if file := h.derive(tip); len(file) > 2000 {
@@ -199,5 +202,33 @@ func TestDamageToASnapshotPackWhileItIsSentChangesNoAnswer(t *testing.T) {
 	}
 	if err != nil || !bytes.Equal(parseAnswer(t, client.Bytes()).bands[1], want) {
 		t.Errorf("the pack is not the one that was sent with no damage; the error is %v", err)
+	}
+}
+
+func inParallel(ctx context.Context, n int, work func(context.Context, int) error) error {
+	var group errgroup.Group
+	group.SetLimit(3)
+	for i := range n {
+		group.Go(func() error { return work(ctx, i) })
+	}
+	return group.Wait()
+}
+
+func TestASnapshotsChainsOfDeltasAreBounded(t *testing.T) {
+	t.Parallel()
+	origin, client, files := gittest.New(t), gittest.New(t), map[string]string{"empty": ""}
+	text := strings.Repeat(noise(50)+"\n", 20)
+	for i := range 600 {
+		files[fmt.Sprint("f", i)] = fmt.Sprint(text, i)
+	}
+	h, tip := newHost(t, origin), origin.Commit(files).String()
+	h.store(tip)
+	h.derive(tip)
+	sent := h.ask(2, v2Request("fetch", "want "+tip, "deepen 1", "done")).bands[1]
+	name := strings.Fields(string(client.Pipe(sent, "index-pack", "--stdin")))[1]
+	chains := client.Git("verify-pack", "-s", ".git/objects/pack/pack-"+name+".idx")
+	has := func(length int) bool { return strings.Contains(chains, fmt.Sprintf("chain length = %d:", length)) }
+	if !has(pack.MaxDepth) || has(pack.MaxDepth+1) {
+		t.Errorf("want the longest chain to have %d deltas:\n%s", pack.MaxDepth, chains)
 	}
 }

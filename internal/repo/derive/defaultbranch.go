@@ -144,7 +144,7 @@ func (r deriver) replaceSnapshotPack(ctx context.Context) error {
 		}
 	}
 	return r.replace(ctx, old, func(w io.Writer) (wal.Derived, error) {
-		count, err := packer.WriteSnapshot(ctx, w, forScan(objects), tree, packer.SnapshotFile(previous), maxSnapshotGrowth*snap.Bytes())
+		count, err := packer.WriteSnapshot(ctx, w, forScan(objects), tree, packer.SnapshotFile(previous), maxSnapshotGrowth*snap.Bytes(), r.InParallel)
 		if count == 0 {
 			return wal.Derived{}, err
 		}

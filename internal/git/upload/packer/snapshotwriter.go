@@ -9,10 +9,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
-	"slices"
-
-	"github.com/klauspost/compress/zlib"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
@@ -20,12 +16,14 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
+// A batch of entries is compressed side by side. It ends once it holds batchBytes, or has batchEntries.
 const (
-	// snapshotLevel is of compression. An entry is made once, and sent many times.
-	snapshotLevel = 7
-	// maxBasesTried is how many of the most similar blobs a delta is made against.
-	maxBasesTried = 3
+	batchBytes   = 4 << 20
+	batchEntries = 512
 )
+
+// A Parallel calls work for each number below n, on as many processors as it may use.
+type Parallel func(ctx context.Context, n int, work func(ctx context.Context, i int) error) error
 
 // LacksMoreThan reports whether a snapshot pack lacks more than so many of the objects
 // under a tree. It reads little more than those.
@@ -114,8 +112,7 @@ type snapshotWriter struct {
 	*outline
 	objects  *pack.Set
 	previous *snapshot
-	deflater *zlib.Writer
-	// depths and sketches have an item for each object that is written.
+	// depths has an item for each object that is written, and sketches for each that is planned.
 	depths   []uint8
 	sketches []sketch
 	// latest holds, at a place that each hash of a sketch picks, the last object that had it.
@@ -125,7 +122,7 @@ type snapshotWriter struct {
 // WriteSnapshot writes the snapshot pack of a tree, and returns its number of objects. It
 // copies what it can from the previous one. It writes nothing and returns 0 if the tree has
 // too many objects, or over limitBytes of them before compression, large blobs aside.
-func WriteSnapshot(ctx context.Context, out io.Writer, objects *pack.Set, tree git.ID, previous SnapshotFile, limitBytes int64) (int, error) {
+func WriteSnapshot(ctx context.Context, out io.Writer, objects *pack.Set, tree git.ID, previous SnapshotFile, limitBytes int64, parallel Parallel) (int, error) {
 	o, err := newOutline(ctx, objects, tree)
 	if err == nil {
 		err = o.checkSize(objects, limitBytes)
@@ -136,22 +133,21 @@ func WriteSnapshot(ctx context.Context, out io.Writer, objects *pack.Set, tree g
 		return 0, err
 	}
 	w := snapshotWriter{outline: o, objects: objects, previous: openSnapshot(previous), latest: make([]int32, sketchBytes*len(o.ids)/2)}
-	w.deflater, _ = zlib.NewWriterLevel(nil, snapshotLevel) // The level is valid.
 	file, rows := checked.NewWriter(out), make([]byte, rowBytes)
-	for i, id := range o.ids {
-		object, err := objects.Get(id)
-		if err = cmp.Or(err, cost.Check(ctx)); err != nil {
-			return 0, err
-		}
-		e, err := w.entryOf(i, object)
+	for len(w.depths) < len(o.ids) {
+		batch, err := w.nextBatch(ctx, parallel)
 		if err != nil {
 			return 0, err
 		}
-		if _, err := file.Write(e.data); err != nil {
-			return 0, err
+		for _, e := range batch {
+			if err := w.boundDepth(e); err != nil {
+				return 0, err
+			}
+			if _, err := file.Write(e.data); err != nil {
+				return 0, err
+			}
+			rows = le.AppendUint32(le.AppendUint32(le.AppendUint64(rows, uint64(file.Len())), uint32(e.base)), uint32(o.measure(e.number, e.object)))
 		}
-		w.note(i, e)
-		rows = le.AppendUint32(le.AppendUint32(le.AppendUint64(rows, uint64(file.Len())), uint32(e.base)), uint32(o.measure(i, object)))
 	}
 	file.EndSection(nil)
 	for _, table := range []any{rows, o.children, o.ids, o.slots, w.sketches, []uint64{salt, uint64(o.trees)}} {
@@ -187,112 +183,6 @@ func (o *outline) checkSize(objects *pack.Set, limitBytes int64) error {
 // isLeftOut spares each new snapshot pack the bulk that is as cheap to copy from where it is.
 func isLeftOut(o pack.Object) bool {
 	return o.IsLargeBlob() && (o.Size > maxRedeltaBytes || isIncompressible(o))
-}
-
-// A newEntry is an object as a snapshot pack is to hold it.
-type newEntry struct {
-	data   []byte
-	base   int
-	sketch sketch
-}
-
-func (w *snapshotWriter) note(i int, e newEntry) {
-	w.depths, w.sketches = append(w.depths, 0), append(w.sketches, e.sketch)
-	if e.base != i {
-		w.depths[i] = w.depths[e.base] + 1
-	}
-	for _, hash := range e.sketch {
-		if w.depths[i] < pack.MaxDepth {
-			w.latest[int(hash)%len(w.latest)] = int32(i)
-		}
-	}
-}
-
-func (w *snapshotWriter) entryOf(i int, object pack.Object) (newEntry, error) {
-	if isLeftOut(object) {
-		return newEntry{base: i}, nil
-	}
-	if e, ok := w.reuse(i); ok {
-		return e, nil
-	}
-	body, err := w.objects.Body(object)
-	if err != nil {
-		return newEntry{}, err
-	}
-	e := newEntry{base: i}
-	if object.Type == git.TypeBlob && len(body) <= maxRedeltaBytes {
-		e.sketch = sketchOf(body)
-	}
-	base, delta, err := w.bestDelta(body, &e.sketch)
-	if err != nil {
-		return e, err
-	}
-	if delta != nil {
-		e.data, e.base = w.deflate(pack.Header{Kind: pack.KindRefDelta, Size: int64(len(delta)), BaseID: w.ids[base]}, delta), base
-		if len(delta) < len(body)/4 {
-			return e, nil
-		}
-	}
-	var whole []byte
-	if object.Depth > 0 {
-		whole = w.deflate(pack.Header{Kind: pack.Kind(object.Type), Size: int64(len(body))}, body)
-	} else if whole, err = wholeEntry(w.objects, object); err != nil {
-		return e, err
-	}
-	if delta == nil || len(whole) <= len(e.data) {
-		e.data, e.base = whole, i
-	}
-	return e, nil
-}
-
-func wholeEntry(objects *pack.Set, object pack.Object) ([]byte, error) {
-	e, err := objects.Whole(object)
-	return e.Raw, err
-}
-
-// reuse returns an object's entry in the previous snapshot pack, if its base is still before it.
-func (w *snapshotWriter) reuse(i int) (e newEntry, ok bool) {
-	old := w.previous
-	at := old.index(w.ids[i])
-	if at < 0 {
-		return e, false
-	}
-	r := old.row(at)
-	e.base = w.index(old.id(r.base))
-	e.data = bytes.Clone(old.Bytes(sectionEntries, r.start, r.end))
-	_, _ = binary.Decode(old.Item(sectionSketches, at, sketchBytes), le, e.sketch[:]) // The length is right.
-	hasBase := e.base >= 0 && e.base < i && w.depths[e.base] < pack.MaxDepth
-	return e, old.Err == nil && len(e.data) > 0 && (e.base == i || hasBase)
-}
-
-// bestDelta returns the shortest delta on one of the earlier blobs that are most like body, or nil.
-func (w *snapshotWriter) bestDelta(body []byte, s *sketch) (base int, best []byte, err error) {
-	var candidates []int
-	for _, hash := range s {
-		if i := int(w.latest[int(hash)%len(w.latest)]); hash != 0 && s.likeness(&w.sketches[i]) > 0 && !slices.Contains(candidates, i) {
-			candidates = append(candidates, i)
-		}
-	}
-	slices.SortStableFunc(candidates, func(a, b int) int { return s.likeness(&w.sketches[b]) - s.likeness(&w.sketches[a]) })
-	shortest := math.MaxInt
-	for _, i := range candidates[:min(len(candidates), maxBasesTried)] {
-		_, from, err := w.objects.Read(w.ids[i])
-		if err != nil {
-			return 0, nil, err
-		}
-		if delta := pack.Delta(from, body); len(delta) < min(shortest, len(body)*7/8) {
-			base, best, shortest = i, delta, len(delta)
-		}
-	}
-	return base, best, nil
-}
-
-func (w *snapshotWriter) deflate(h pack.Header, data []byte) []byte {
-	out := bytes.NewBuffer(h.Append(nil))
-	w.deflater.Reset(out)
-	_, _ = w.deflater.Write(data) // A buffer takes anything.
-	_ = w.deflater.Close()
-	return out.Bytes()
 }
 
 // CheckSnapshot returns a [checked.ErrDamaged] unless a file is a snapshot pack of the tree: its
