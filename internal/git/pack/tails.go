@@ -34,8 +34,11 @@ func (t Tails) With(files []*File, limitBytes int64) Tails {
 			f = OnDemand(f.size, f.tail, nil)
 		}
 		bytes += int64(len(f.tail))
-		keys, _ = appendKeys(keys, f, len(added), true)
 		added = append(added, member{File: f})
+	}
+	slices.Reverse(added) // The form that is indexed first is found, and a later one may be a delta that leads back to itself.
+	for i, m := range added {
+		keys, _ = appendKeys(keys, m.File, i, true)
 	}
 	if t.young.bytes > 0 && t.young.bytes+bytes > limitBytes/2 {
 		t = Tails{old: t.young}

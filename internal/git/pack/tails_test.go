@@ -47,3 +47,13 @@ func TestTailsLetTheOldestGo(t *testing.T) {
 		}
 	}
 }
+
+func TestTailsKeepTheOrderRule(t *testing.T) {
+	// The third push undoes the second.
+	pushed := []*File{store(t, form{n: 0}), store(t, form{n: 1, base: 0, depth: 1}), store(t, form{n: 0, base: 1, depth: 2})}
+	s := NewSet(nil, store(t, wholes(0, 2)...)).Preferring(Tails{}.With(pushed, 1<<20))
+	first := must(s.Oldest(blobID(0)))
+	if err := s.CheckChain(first); err != nil || first.Depth != 0 {
+		t.Errorf("the first form has depth %d, and its chain: %v", first.Depth, err)
+	}
+}
