@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -43,13 +42,9 @@ func (t sender) roundTrip(req *http.Request, onConnection func(httptrace.GotConn
 			return nil, err
 		}
 		inTurn := t.usedUp.Load()
-		c := t.checked.take()
-		wasIdle := c != nil
-		if !wasIdle {
-			var err error
-			if c, err = t.dialChecked(req.Context(), req.URL); err != nil {
-				return nil, cmp.Or(context.Cause(req.Context()), err)
-			}
+		c, wasIdle, err := t.connect(req.Context(), req.URL)
+		if err != nil {
+			return nil, err
 		}
 		if c.isClosed.Load() {
 			t.usedUp.CompareAndSwap(inTurn, min(inTurn+1, maxUsedUp))
@@ -73,6 +68,56 @@ func (t sender) roundTrip(req *http.Request, onConnection func(httptrace.GotConn
 	}
 }
 
+// connect returns an idle connection, or else the first to be freed or dialed. A dial goes on without its request,
+// since one that takes longer than an attempt, as while a name server is down, would otherwise never succeed.
+func (t *transport) connect(ctx context.Context, to *url.URL) (_ *connection, wasIdle bool, _ error) {
+	if c := t.checked.take(); c != nil {
+		return c, true, nil
+	}
+	var errDial error
+	dialed, left := make(chan *connection), make(chan struct{})
+	defer close(left)
+	dialing, cancel := context.WithTimeout(context.Background(), bucket.GiveUpAfter)
+	t.dials.Store(left, cancel)
+	go func() {
+		defer cancel()
+		defer t.dials.Delete(left)
+		var c *connection
+		c, errDial = t.dialChecked(dialing, to)
+		select {
+		case dialed <- c:
+		case <-left:
+			if errDial == nil && !c.isClosed.Load() {
+				t.checked.put(c)
+			}
+		}
+	}()
+	for {
+		select {
+		case c := <-dialed:
+			return c, false, errDial
+		case c := <-t.checked.freed:
+			if c.isSilent() {
+				return c, true, nil
+			}
+			c.close()
+		case <-ctx.Done():
+			return nil, false, context.Cause(ctx)
+		}
+	}
+}
+
+// cancelUnwantedDials ends those whose requests have left.
+func (t *transport) cancelUnwantedDials() {
+	for left, cancel := range t.dials.Range {
+		select {
+		case <-left.(chan struct{}):
+			cancel.(context.CancelFunc)()
+		default:
+		}
+	}
+}
+
 // sendOnce is for a store that takes one request on each connection. The request goes to the address that has just been
 // checked, and to no other of the name's. If that is a balancer's, it can only be checked as a gateway is.
 func (t *transport) sendOnce(req *http.Request, address string) (*http.Response, error) {
@@ -86,8 +131,6 @@ func (t *transport) sendOnce(req *http.Request, address string) (*http.Response,
 
 // dialChecked returns a connection that has passed its check. It is closed if the store takes no other request on it.
 func (t *transport) dialChecked(ctx context.Context, to *url.URL) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, bucket.GiveUpAfter)
-	defer cancel()
 	c, err := t.dial(ctx, to)
 	if err != nil {
 		return nil, err
@@ -129,7 +172,7 @@ func (d *Driver) checkConnection(ctx context.Context, c *connection) error {
 	return d.transport.identity.Load().Check(func(key string) ([]byte, error) {
 		resp, err := d.direct.get(ctx, client, d.prefix+key, "", "")
 		if err != nil {
-			return nil, cmp.Or(ctx.Err(), err) // The context's cause may be that something else was not found.
+			return nil, err
 		}
 		defer resp.Body.Close()
 		if resp.Header.Get("Etag") == "" {

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -26,6 +27,7 @@ const maxHeaderBytes = 1 << 20
 var errNoReply = errors.New("no reply")
 
 var (
+	longAgo = time.Unix(1, 0)
 	writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
 	// ownHeaders are those that [connection.write] makes itself.
 	ownHeaders = map[string]bool{"Host": true, "Content-Length": true, "User-Agent": true}
@@ -68,6 +70,14 @@ func (c *connection) close() {
 
 // isSilent reports whether the store has neither closed an idle connection nor sent anything on it.
 func (c *connection) isSilent() (silent bool) {
+	if _, isTLS := c.Conn.(*tls.Conn); isTLS { // It may have taken more from the socket than it has given.
+		_ = c.SetReadDeadline(longAgo)
+		_, err := c.replies.Peek(1)
+		_ = c.SetReadDeadline(time.Time{})
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return false
+		}
+	}
 	socket, ok := c.socket.(syscall.Conn)
 	if !ok {
 		return true
@@ -106,7 +116,9 @@ func (c *connection) exchange(req *http.Request, reuse func(*connection)) (*http
 	}
 	r.body = resp.Body
 	r.isLast = resp.Close
-	r.isWhole = resp.Body == http.NoBody
+	if resp.Body == http.NoBody {
+		r.errRead = io.EOF
+	}
 	resp.Body = r
 	return resp, nil
 }
@@ -153,19 +165,21 @@ type reply struct {
 	writing  chan error
 	errWrite error
 
-	body            io.Reader
-	isLast, isWhole bool
+	body io.Reader
+	// errRead is [io.EOF] once all of the body has been read. Any other lasts too, or a second read would take a break for the end.
+	errRead error
+	isLast  bool
 }
 
 func (r *reply) Read(p []byte) (int, error) {
-	if r.isWhole {
-		return 0, io.EOF
+	if r.errRead != nil {
+		return 0, r.errRead
 	}
 	n, err := r.body.Read(p)
-	r.isWhole = errors.Is(err, io.EOF)
-	if err != nil && !r.isWhole {
+	if err != nil && !errors.Is(err, io.EOF) {
 		err = cmp.Or(context.Cause(r.ctx), err)
 	}
+	r.errRead = err
 	return n, err
 }
 
@@ -176,13 +190,13 @@ func (r *reply) Close() error {
 	}
 	c := r.connection
 	if r.writing != nil {
-		_ = c.SetWriteDeadline(time.Unix(1, 0))
+		_ = c.SetWriteDeadline(longAgo)
 		r.errWrite = <-r.writing
 		_ = c.SetWriteDeadline(time.Time{})
 	}
 	isOpen := r.keep()
 	r.keep = nil
-	if isOpen && r.errWrite == nil && r.isWhole && !r.isLast && c.replies.Buffered() == 0 {
+	if isOpen && r.errWrite == nil && errors.Is(r.errRead, io.EOF) && !r.isLast && c.replies.Buffered() == 0 {
 		r.reuse(c)
 	} else {
 		c.close()

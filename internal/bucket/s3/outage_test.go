@@ -42,6 +42,10 @@ func (l pipeListener) Accept() (net.Conn, error) {
 
 // piped returns the real client of a store that is the handler.
 func piped(t *testing.T, handler http.HandlerFunc) *retry.Bucket {
+	return retry.Wrap(pipedDriver(t, handler))
+}
+
+func pipedDriver(t *testing.T, handler http.HandlerFunc) *Driver {
 	b, err := Open(t.Context(), Config{URL: "http://store/name"})
 	if err != nil {
 		t.Fatal(err)
@@ -58,7 +62,7 @@ func piped(t *testing.T, handler http.HandlerFunc) *retry.Bucket {
 		store.Close()
 		time.Sleep(time.Hour) // Handlers that hang come to an end.
 	})
-	return retry.Wrap(b)
+	return b
 }
 
 func writeHeader(w http.ResponseWriter) {

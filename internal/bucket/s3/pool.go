@@ -12,6 +12,9 @@ const surplusTimeout = time.Second
 
 // A pool has idle connections. The zero value is empty, and an empty one has no timer.
 type pool struct {
+	// freed, unless nil, hands a connection to a request that is waiting for a dial.
+	freed chan *connection
+
 	mu sync.Mutex
 	// idle is in order of last use.
 	idle     []idleConnection
@@ -47,6 +50,11 @@ func (p *pool) pop() *connection {
 }
 
 func (p *pool) put(c *connection) {
+	select {
+	case p.freed <- c:
+		return
+	default:
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.idle = append(p.idle, idleConnection{c, time.Now()})

@@ -40,6 +40,7 @@ var (
 // Close drops idle connections.
 func (d *Driver) Close() {
 	d.transport.CloseIdleConnections()
+	d.transport.cancelUnwantedDials()
 	d.transport.checked.closeAll()
 }
 

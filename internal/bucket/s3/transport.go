@@ -41,6 +41,8 @@ type transport struct {
 	*http.Transport
 	// checked has the connections that are known to lead to our store (connection.go).
 	checked pool
+	// dials has the function that cancels each of its dials, by a channel that is closed when the request has left.
+	dials sync.Map
 	// identity is what those must have shown to check. While it is nil, no request needs one.
 	identity atomic.Pointer[bucket.Identity]
 	check    func(context.Context, *connection) error
@@ -68,7 +70,7 @@ func newTransport(settings aws.Config) *transport {
 	t.IdleConnTimeout = idleTimeout
 	t.WriteBufferSize = writeBufferBytes
 	t.DisableCompression = true
-	return &transport{Transport: t}
+	return &transport{Transport: t, checked: pool{freed: make(chan *connection)}}
 }
 
 // limitUnsent keeps little of an upload in the socket, so that the pace at which a
