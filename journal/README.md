@@ -150,6 +150,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [One path for the administrative commands](decisions/admin-commands.md)
 1. [Attributes are heeded, and merges follow the renames that are certain](decisions/attributes.md)
+1. [A parent that is forked often is folded often](decisions/cheap-forks.md)
 1. [The console's live pages poll, and every list says where it ends](decisions/console-tells.md)
 1. [The console renders hostile text on a leash, and keeps no history](decisions/console.md)
 1. [Patches have Git's hunks](decisions/diffs.md)

@@ -2,7 +2,7 @@
 
 Topic: around Git.
 
-2027-01-08. This replaces [holds](forks.md).
+2027-01-08. This replaces [holds](forks.md). [A later entry](cheap-forks.md) lowers the costs that are measured here.
 
 ## The problem
 

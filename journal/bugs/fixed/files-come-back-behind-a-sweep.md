@@ -8,3 +8,6 @@
 - **Cause:** A new pin is checked against what its owner uses. That shows that no earlier sweep has chosen the files, unless they have come back, which a fork or an undelete into the owner's name makes them do. The model has no such step.
 - **Fix:** A sweep that has read any pin confirms the log again, and is planned again if the name has become a fork since. That costs one read.
 - **Test:** `TestFilesComeBackToTheirOwnerAndAreForkedAtEveryStepOfItsSweep` in `maintain`.
+
+`lab/model/sweeps.pml` now has that step, and showed that the fix was too narrow. A listing is no snapshot, so it can miss both pins, and a sweep that had read none did not confirm again.
+Now every sweep does. `TestSweepThatListsNoPinStillNoticesFilesThatCameBack` lost a record before that.
