@@ -34,6 +34,8 @@ type SharedHooks struct {
 	Hooks []SharedHook `json:"hooks"`
 }
 
+var errHooksNeedAdmin = problem(http.StatusForbidden, "hooks need admin access")
+
 func sharedHookOf(h wal.SharedHook) SharedHook {
 	return SharedHook{ID: h.Hook.ID, Repos: h.Repos, URL: h.Hook.URL, Ref: h.Hook.Pattern}
 }
@@ -45,7 +47,7 @@ func (x *exchange) administers(repos string) bool {
 
 func ownSharedHooks(x *exchange) ([]SharedHook, error) {
 	if x.grant.Access != auth.Admin {
-		return nil, problem(http.StatusForbidden, "hooks need admin access")
+		return nil, errHooksNeedAdmin
 	}
 	all, err := x.Revocations.SharedHooks(x.ctx, 0)
 	own := []SharedHook{}
@@ -75,6 +77,9 @@ func share(x *exchange, change wal.ShareHook, status int, answer SharedHook) err
 }
 
 func createSharedHook(x *exchange) error {
+	if x.grant.Access != auth.Admin {
+		return errHooksNeedAdmin
+	}
 	var request NewSharedHook
 	if err := x.decode(&request); err != nil {
 		return err
