@@ -25,4 +25,4 @@ None of these was released. Each test failed before its fix.
 ## Left
 
 With gatherers forced, the first push of a server that reached no peer took 4.0 s in seed 73208, which is over the simulation's limit. It succeeded.
-In a fast log such a push has one more silent peer to give up on.
+It gave up on a gatherer first, wrote a record for each committer that it tried, and began again in a new generation. The seed passes unforced.
