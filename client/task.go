@@ -95,26 +95,11 @@ func (c *Client) ForkWith(ctx context.Context, parent, child string, o ForkOptio
 
 // Forks yields the names of those of a repository's forks that the token covers, in order. An error ends it.
 func (c *Client) Forks(ctx context.Context, parent string) iter.Seq2[string, error] {
-	type page struct {
-		Forks []struct{ Name string }
-		Next  string
-	}
 	return func(yield func(string, error) bool) {
-		for query := (url.Values{}); ; {
-			answer, err := Call[page](ctx, c, http.MethodGet, "repos/"+parent+"/forks", query, nil)
-			if err != nil {
-				yield("", err)
+		for fork, err := range pages[struct{ Name string }](ctx, c, "repos/"+parent+"/forks", "forks") {
+			if !yield(fork.Name, err) {
 				return
 			}
-			for _, fork := range answer.Forks {
-				if !yield(fork.Name, nil) {
-					return
-				}
-			}
-			if answer.Next == "" {
-				return
-			}
-			query.Set("after", answer.Next)
 		}
 	}
 }

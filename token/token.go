@@ -48,6 +48,9 @@ type Scope struct {
 	// gain in safety. It is off because earlier tokens have the right. Set it for every holder whose repositories the
 	// platform creates. See journal/decisions/no-create.md.
 	NoCreate bool `json:"no_create,omitempty"`
+	// Checks lists the checks that the holder may report: names, or prefixes followed by a star. Give it to CI with
+	// read access, and never to an agent. A narrowed token has only those that are asked for again.
+	Checks []string `json:"checks,omitzero"`
 }
 
 // Claims are all that a token says.

@@ -17,7 +17,8 @@ type landCommand struct {
 	Bench    benchCommand `embed:""`
 	Agents   int          `group:"Landing" default:"1000" help:"How many agents land changes."`
 	Landings float64      `group:"Landing" default:"200" help:"Changes that fall due each second."`
-	By       []string     `group:"Landing" default:"merge,retry" enum:"merge,rebase,squash,retry" help:"How, in a run each: merge, rebase or squash on the server, or retry: rebase, push, and try again."`
+	By       []string     `group:"Landing" default:"merge,retry" enum:"merge,rebase,squash,gated,retry" help:"How, in a run each: merge, rebase or squash on the server; gated: merge once a check has passed; or retry: rebase, push, and try again."`
+	Waiting  uint         `group:"Landing" default:"10000" help:"How many gated landings wait throughout."`
 	// Beside shows what landings cost other clients. It only measures, and no gain was measured. It is off because it
 	// runs the benchmark's load twice more. Turn it on after a change to landing. No journal entry covers the flag;
 	// journal/decisions/landing.md has the design.
@@ -37,7 +38,7 @@ func (c *landCommand) Run(ctx context.Context) error {
 	defer func() { fmt.Print(summary.String()) }()
 	return c.Bench.Subject.each(ctx, func(s bench.Subject) error {
 		for _, by := range c.By {
-			l := &bench.Landings{Subject: s, Agents: c.Agents, PerSecond: c.Landings, By: by, Timeout: c.Bench.Timeout}
+			l := &bench.Landings{Subject: s, Agents: c.Agents, PerSecond: c.Landings, By: by, Waiting: int(c.Waiting), Timeout: c.Bench.Timeout}
 			s.Progress("landing by " + by)
 			if err := l.SetUp(ctx); err != nil {
 				return err

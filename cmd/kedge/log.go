@@ -52,7 +52,9 @@ func (c *logCommand) Run(ctx context.Context) error {
 func describeEvent(e browse.Event) string {
 	start := fmt.Sprintf("%-6d %s  %s  ", e.Position, e.Time.Format(time.RFC3339), who(e.Actor, e.Agent))
 	var lines []string
-	if e.Kind != "push" {
+	if c := e.Check; c != nil {
+		lines = append(lines, fmt.Sprintf("%scheck %s of %s: %s", start, printable(c.Name), c.Commit, c.State))
+	} else if e.Kind != "push" && e.Kind != "check" && e.Kind != "wait" {
 		lines = append(lines, start+e.Kind)
 	}
 	for _, u := range e.Updates {
@@ -60,6 +62,13 @@ func describeEvent(e browse.Event) string {
 	}
 	for _, l := range e.Landings {
 		lines = append(lines, fmt.Sprintf("%slanded by %s as %s", start, who(l.Actor, l.Agent), l.New))
+	}
+	for _, w := range e.Waits {
+		line := fmt.Sprintf("%s%s -> %s  %s", start, printable(w.Source), printable(w.Target), w.State)
+		if w.Reason != "" {
+			line += ": " + printable(w.Reason)
+		}
+		lines = append(lines, line)
 	}
 	if e.Omitted > 0 {
 		lines = append(lines, fmt.Sprintf("%sand %d more, which --ref shows", start, e.Omitted))

@@ -22,18 +22,20 @@ type commands struct {
 	Serve serveCommand `cmd:"" help:"Run one server."`
 	Store storeCommand `cmd:"" help:"Run a stand-in for S3, with latency and faults on demand."`
 
-	Clone  cloneCommand  `cmd:"" help:"Clone a repository as git clone does, on all cores."`
-	Repo   repoCommand   `cmd:"" help:"Create, change, fork, collect and delete repositories."`
-	Log    logCommand    `cmd:"" help:"Show who changed which ref, and when."`
-	Import importCommand `cmd:"" help:"Bring in a repository of any size."`
-	Mirror mirrorCommand `cmd:"" help:"Keep a repository equal to one on another host, or the other way round."`
-	Export exportCommand `cmd:"" help:"Write a repository out as a plain bare one."`
-	Verify verifyCommand `cmd:"" help:"Check a repository in the bucket, end to end."`
-	Repair repairCommand `cmd:"" help:"Put back files that the bucket has lost or damaged."`
-	Bucket bucketCommand `cmd:"" help:"Check a store, copy a bucket, or raise its format level."`
-	Token  tokenCommand  `cmd:"" help:"Print a new token, or revoke one."`
-	Hook   hookCommand   `cmd:"" help:"Add, list and delete the webhooks of a repository, an owner or the cluster."`
-	Limits limitsCommand `cmd:"" help:"Show or change the limits on owners and tokens."`
+	Clone   cloneCommand   `cmd:"" help:"Clone a repository as git clone does, on all cores."`
+	Repo    repoCommand    `cmd:"" help:"Create, change, fork, collect and delete repositories."`
+	Log     logCommand     `cmd:"" help:"Show who changed which ref, and when."`
+	Check   checkCommand   `cmd:"" help:"Record and show the checks of commits."`
+	Landing landingCommand `cmd:"" help:"Land branches once their checks pass."`
+	Import  importCommand  `cmd:"" help:"Bring in a repository of any size."`
+	Mirror  mirrorCommand  `cmd:"" help:"Keep a repository equal to one on another host, or the other way round."`
+	Export  exportCommand  `cmd:"" help:"Write a repository out as a plain bare one."`
+	Verify  verifyCommand  `cmd:"" help:"Check a repository in the bucket, end to end."`
+	Repair  repairCommand  `cmd:"" help:"Put back files that the bucket has lost or damaged."`
+	Bucket  bucketCommand  `cmd:"" help:"Check a store, copy a bucket, or raise its format level."`
+	Token   tokenCommand   `cmd:"" help:"Print a new token, or revoke one."`
+	Hook    hookCommand    `cmd:"" help:"Add, list and delete the webhooks of a repository, an owner or the cluster."`
+	Limits  limitsCommand  `cmd:"" help:"Show or change the limits on owners and tokens."`
 }
 
 func main() {

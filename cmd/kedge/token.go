@@ -37,7 +37,8 @@ type mintCommand struct {
 	Subject       string      `help:"Who holds the token, as the log will show it. Default: operator."`
 	Agent         string      `placeholder:"NAME" help:"Which of the subject's agents holds it. Each has its own idempotency keys."`
 	Repo          []string    `placeholder:"PATTERN" help:"A repository (acme/web), or a prefix and a star (acme/*). May be repeated. Default: all."`
-	Access        auth.Access `default:"write" help:"One of read, write and admin."`
+	Access        auth.Access `help:"One of read, write and admin. Default: write, or with --check, read."`
+	Check         []string    `placeholder:"NAME" help:"Allow reports of this check, or of a prefix and a star. For CI, and never for an agent. May be repeated."`
 	// RefPrefix keeps an agent from writing others' refs. That is a gain in safety, and was not measured. It is off
 	// because only the minter knows which refs are the holder's. Set it for every untrusted writer. No journal entry
 	// covers the choice; journal/decisions/public-keys.md says how it is narrowed.
@@ -71,7 +72,11 @@ func (c *mintCommand) Run(ctx context.Context) error {
 	if narrows && (c.given["secret"] || c.given["private-key"]) {
 		return errors.New("give --secret or --private-key to mint a token, or --server and --token to narrow one, not both")
 	}
-	scope := api.Scope{Subject: c.Subject, Agent: c.Agent, Repos: c.Repo, Access: c.Access, RefPrefixes: c.RefPrefix, View: c.View, NoCreate: c.NoCreate}
+	scope := api.Scope{Subject: c.Subject, Agent: c.Agent, Repos: c.Repo, Access: c.Access, RefPrefixes: c.RefPrefix, View: c.View, NoCreate: c.NoCreate, Checks: c.Check}
+	if len(c.Check) > 0 {
+		scope.Access = cmp.Or(scope.Access, auth.Read)
+	}
+	scope.Access = cmp.Or(scope.Access, auth.Write)
 	if c.Secret+c.PrivateKey != "" && !narrows {
 		return c.mintOffline(scope)
 	}
@@ -90,7 +95,7 @@ func (c *mintCommand) Run(ctx context.Context) error {
 
 // checkLimits refuses a limit that is empty, as an unset shell variable leaves it. It would be taken for no limit.
 func (c *mintCommand) checkLimits() error {
-	for name, values := range map[string][]string{"repo": c.Repo, "ref-prefix": c.RefPrefix, "view": {c.View}} {
+	for name, values := range map[string][]string{"repo": c.Repo, "ref-prefix": c.RefPrefix, "view": {c.View}, "check": c.Check} {
 		_, inEnvironment := os.LookupEnv("KEDGE_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_")))
 		asked := c.given[name] || inEnvironment
 		if asked && (len(values) == 0 || slices.Contains(values, "")) {
@@ -121,7 +126,8 @@ func (c *mintCommand) sign(s api.Scope) (string, error) {
 			return "", err
 		}
 		return keys.Mint(auth.Grant{
-			Subject: s.Subject, Agent: s.Agent, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View, NoCreate: s.NoCreate, Expires: s.Expires,
+			Subject: s.Subject, Agent: s.Agent, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View, NoCreate: s.NoCreate,
+			Checks: s.Checks, Expires: s.Expires,
 		})
 	}
 	if c.TokenIssuer == "" || c.TokenAudience == "" {
@@ -137,7 +143,9 @@ func (c *mintCommand) sign(s api.Scope) (string, error) {
 	}
 	signer.Issuer = c.TokenIssuer
 	signer.Audience = c.TokenAudience
-	return signer.Mint(s.Subject, token.Scope{Agent: s.Agent, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View, NoCreate: s.NoCreate}, c.TTL)
+	return signer.Mint(s.Subject, token.Scope{
+		Agent: s.Agent, Repos: s.Repos, Access: s.Access, RefPrefixes: s.RefPrefixes, View: s.View, NoCreate: s.NoCreate, Checks: s.Checks,
+	}, c.TTL)
 }
 
 type revokeCommand struct {

@@ -72,7 +72,7 @@ func (m *importer) checkReplaced(ctx context.Context, at wal.Position) error {
 		for _, u := range e.Updates {
 			delete(differing, u.Ref)
 		}
-		if e.Omitted > 0 || !slices.Contains([]string{"push", "configure", "restore"}, e.Kind) {
+		if e.Omitted > 0 || !slices.Contains([]string{"push", "configure", "restore", "check", "wait"}, e.Kind) {
 			clear(differing)
 		}
 		return nil

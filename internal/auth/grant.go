@@ -61,7 +61,9 @@ type Grant struct {
 	View string
 	// NoCreate takes away the right to create repositories, whatever the access.
 	NoCreate bool
-	Expires  time.Time
+	// Checks lists the checks that it may report, in patterns like those of Repos. See [Grant.MayReport].
+	Checks  []string
+	Expires time.Time
 	// Parents lists the ids of the tokens that this one was narrowed from,
 	// oldest first, so that revoking one revokes its descendants.
 	Parents []string
@@ -98,10 +100,18 @@ func (g *Grant) MayWrite(ref string) bool {
 	return g.Access >= Write && g.coversRef(ref)
 }
 
-// coversRepo reports whether one of g's patterns matches all that the given name
+// MayReport reports whether the grant may report a check, or all those of a pattern, in a repository that it allows.
+// Write access gives no such right. An administrator of all refs has it, since it could as well remove the protection.
+func (g *Grant) MayReport(check string) bool {
+	return covers(g.Checks, check) || (g.Access == Admin && g.CoversAllRefs())
+}
+
+func (g *Grant) coversRepo(name string) bool { return covers(g.Repos, name) }
+
+// covers reports whether one of some patterns matches all that the given name
 // or pattern does. A star can only come last, so one test serves for both.
-func (g *Grant) coversRepo(name string) bool {
-	return slices.ContainsFunc(g.Repos, func(pattern string) bool {
+func covers(patterns []string, name string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
 		if prefix, ok := strings.CutSuffix(pattern, "*"); ok {
 			return strings.HasPrefix(name, prefix)
 		}
@@ -122,8 +132,12 @@ func (g *Grant) CoversAllRefs() bool { return len(g.RefPrefixes) == 0 && g.Shown
 // Narrow returns a new grant with the limits in want, taking from g those that
 // want leaves out. A list that is there but empty is refused. It fails with ErrWider if that would allow anything that g
 // does not. The subject stays g's, or a holder could act in another's name.
-// For the same reason, an agent's name is added to g's.
+// For the same reason, an agent's name is added to g's. Checks are never inherited, so that no agent
+// gets them by an oversight, and a grant that asks for them has read access unless it asks for more.
 func (g *Grant) Narrow(want Grant) (Grant, error) {
+	if len(want.Checks) > 0 {
+		want.Access = cmp.Or(want.Access, Read)
+	}
 	child := Grant{
 		ID:          newID(g.Lineage()),
 		Subject:     cmp.Or(want.Subject, g.Subject),
@@ -133,6 +147,7 @@ func (g *Grant) Narrow(want Grant) (Grant, error) {
 		RefPrefixes: orList(want.RefPrefixes, g.RefPrefixes),
 		View:        cmp.Or(want.View, g.View),
 		NoCreate:    want.NoCreate || g.NoCreate,
+		Checks:      slices.Clone(want.Checks),
 		Expires:     want.Expires,
 		Parents:     append(slices.Clone(g.Parents), g.ID),
 		ancestor:    g.ancestor,
@@ -205,6 +220,11 @@ func (g *Grant) excess(child *Grant) string {
 			return fmt.Sprintf("ref prefix %q", prefix)
 		}
 	}
+	for _, check := range child.Checks {
+		if !g.MayReport(check) {
+			return fmt.Sprintf("check %q", check)
+		}
+	}
 	switch {
 	case child.Subject != g.Subject:
 		return fmt.Sprintf("subject %q", child.Subject)
@@ -225,6 +245,8 @@ func (g *Grant) check() error {
 		return errors.New("no repository pattern")
 	case g.RefPrefixes != nil && len(g.RefPrefixes) == 0:
 		return errors.New("the list of ref prefixes is empty: leave it out for no limit, or give read access")
+	case g.Checks != nil && len(g.Checks) == 0:
+		return errors.New("the list of checks is empty: name some, or leave it out")
 	case !g.Access.Valid():
 		return errors.New("no access level")
 	case g.Expires.IsZero():
@@ -237,6 +259,11 @@ func (g *Grant) check() error {
 	for _, pattern := range g.Repos {
 		if pattern == "" || strings.Contains(strings.TrimSuffix(pattern, "*"), "*") {
 			return fmt.Errorf("repository pattern %q is not a name, or a prefix and a final *", pattern)
+		}
+	}
+	for _, pattern := range g.Checks {
+		if pattern == "" || strings.Contains(strings.TrimSuffix(pattern, "*"), "*") {
+			return fmt.Errorf("check %q is not a name, or a prefix and a final *", pattern)
 		}
 	}
 	for _, prefix := range g.RefPrefixes {

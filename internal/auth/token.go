@@ -47,7 +47,7 @@ func (k *Keys) Mint(g Grant) (string, error) {
 	}
 	claims := &token.Claims{
 		RegisteredClaims: jwt.RegisteredClaims{ID: cmp.Or(g.ID, rand.Text()), Subject: g.Subject, ExpiresAt: jwt.NewNumericDate(g.Expires)},
-		Scope:            token.Scope{Agent: g.Agent, Repos: g.Repos, Access: g.Access, RefPrefixes: g.RefPrefixes, View: g.View, NoCreate: g.NoCreate},
+		Scope:            token.Scope{Agent: g.Agent, Repos: g.Repos, Access: g.Access, RefPrefixes: g.RefPrefixes, View: g.View, NoCreate: g.NoCreate, Checks: g.Checks},
 		Parents:          g.Parents,
 		ChargedTo:        g.ChargedTo,
 	}
@@ -154,6 +154,7 @@ func (k *Keys) parse(text string, issuer *Issuer, early bool) (*Grant, error) {
 		RefPrefixes: c.RefPrefixes,
 		View:        c.View,
 		NoCreate:    c.NoCreate,
+		Checks:      c.Checks,
 		Expires:     c.ExpiresAt.Time,
 		Parents:     c.Parents,
 		ChargedTo:   c.ChargedTo,

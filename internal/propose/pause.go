@@ -19,11 +19,12 @@ type pause struct {
 	ends  time.Time
 }
 
-// await holds a push back while the repository is paused. If the pause lapses
+// await holds a push, a check or a wait back while the repository is paused. If the pause lapses
 // first, or latest comes and is not zero, the push says so, which ends it for all.
 func (p *pause) await(ctx context.Context, e *wal.Entry, latest time.Time) error {
 	_, state := p.replica.Latest()
-	if e.Push == nil || state == nil || state.Waiting.Paused == 0 {
+	held := e.Push != nil || e.Check != nil || e.BeginWait != nil || e.DropWait != nil
+	if !held || state == nil || state.Waiting.Paused == 0 {
 		return nil
 	}
 	began, ends := state.Waiting.Paused, p.endOf(state)
@@ -36,9 +37,11 @@ func (p *pause) await(ctx context.Context, e *wal.Entry, latest time.Time) error
 	defer cancel()
 	err := p.replica.Watch(brief, func(s *wal.State, _ *wal.Index) bool { return s.Waiting.Paused != began })
 	if err != nil && ctx.Err() == nil && brief.Err() != nil {
-		push := *e.Push
-		push.Lapsed = began
-		e.Push = &push
+		if e.Push != nil {
+			push := *e.Push
+			push.Lapsed = began
+			e.Push = &push
+		}
 		return nil
 	}
 	return err

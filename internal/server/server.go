@@ -237,7 +237,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	s.assemble(s.cluster)
 	s.replicas.KeepTime()
 	s.hooks = webhook.New(webhook.Config{
-		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks,
+		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks, LandReady: s.gate.Lander.LandReady,
 		Bucket: s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
 	})
 	replicas.Store(s.replicas)
@@ -304,6 +304,8 @@ func (s *server) assemble(others peers) {
 		Revoked: func(ctx context.Context, g *auth.Grant) error {
 			return cmp.Or(s.revoked.Check(ctx, g), s.Keys.CheckSigner(g))
 		},
+		Ended: s.gate.Ended,
+		Mark:  func(ctx context.Context, state *wal.State) (string, error) { return webhook.Mark(ctx, s.bucket, state) },
 		TakeTurns: func(ctx context.Context, owner, part string) (context.Context, func()) {
 			return s.flow.Stacking(ctx, owner, part)
 		},

@@ -227,6 +227,11 @@ func (w *world) newScene(row doorRow, event doorEvent) *scene {
 	if strings.HasPrefix(row.target, "/api/v1/hooks/") {
 		s.hook = idIn(s.do(w.other, "POST", "/api/v1/hooks", s.expand(`{"repos": "{owner}-none/*", "url": "http://127.0.0.1:1/"}`)))
 	}
+	if row.waits {
+		s.configure(w.other, wal.Settings{Protections: []wal.Protection{{Pattern: "refs/heads/gated", Checks: []wal.RequiredCheck{{Name: "ci"}}}}})
+		topic := must(git.ParseID(s.valueOf("topic")))
+		s.change(w.other, wal.Entry{BeginWait: &wal.BeginWait{Marker: "m", Wait: wal.Wait{Source: "refs/heads/topic", Commit: topic, Branch: "refs/heads/gated"}}})
+	}
 	grant := s.grantFor(event.name == "private")
 	s.token, s.tokenID = must(w.keys.Mint(grant)), grant.ID
 	return s
@@ -329,7 +334,8 @@ func (s *scene) factsOf(repo wal.Repo) string {
 	}
 	main, _, _ := now.Refs.Get("refs/heads/main")
 	objects := must(s.other.bucket.List(s.Context(), now.Incarnation().LFSPrefix(), "", 10))
-	return fmt.Sprintln(repo, "born", now.Born, main.Name, main.ID, now.RefCount, now.Settings, len(now.Hooks), "hooks", len(objects), "in LFS")
+	return fmt.Sprintln(repo, "born", now.Born, main.Name, main.ID, now.RefCount, now.Settings, len(now.Hooks), "hooks", len(objects), "in LFS",
+		now.Reports, now.WaitCounts)
 }
 
 // pushPack is too large to ride in a record, so that the push also waits for an upload.

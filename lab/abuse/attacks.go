@@ -261,6 +261,13 @@ var onChanges = []*attack{
 	{name: "costly-landings", on: diverged, needs: auth.Write, clients: 128, lines: lines("POST " + api + "/merges"), body: func(t turn) []byte {
 		return marshal(object{"source": "source", "target": landedOn, "strategy": "rebase", "dry_run": t.n%2 == 0})
 	}},
+	// Each report adds to the checks of one commit.
+	{name: "reported-checks", needs: auth.Admin, clients: 128, most: 5000, lines: lines("POST " + api + "/checks"), body: func(t turn) []byte {
+		return marshal(object{"commit": t.tip.String(), "name": fmt.Sprint(t.n), "state": "failure", "url": "http://localhost:9/" + strings.Repeat("x", 2000)})
+	}},
+	{name: "waiting-landings", needs: auth.Write, clients: 128, lines: lines(
+		"GET "+api+"/merges?limit=1000", "DELETE "+api+"/merges/{n}", "GET "+api+"/checks", "GET "+console+"/landings",
+	)},
 	// Each makes the one folder longer for the next.
 	{name: "small-landings", on: landable, needs: auth.Write, clients: 1000, most: 10_000, lines: lines(receivePack), body: func(t turn) []byte {
 		b := new(builder)

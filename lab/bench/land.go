@@ -29,12 +29,15 @@ type Landings struct {
 	Subject
 	Agents    int
 	PerSecond float64
-	// By is a strategy of refs/for/BRANCH, or [Retry].
-	By      string
+	// By is a strategy of refs/for/BRANCH, [Retry] or [Gated].
+	By string
+	// Waiting is how many gated landings wait throughout.
+	Waiting int
 	Timeout time.Duration
 
 	tokens []string
 	apart  *gen.Apart
+	gate   *gate
 
 	mu sync.Mutex
 	// made has the commits that have been offered as the branch's value, when retrying.
@@ -58,7 +61,11 @@ func (l *Landings) SetUp(ctx context.Context) error {
 		}
 		l.tokens = append(l.tokens, token)
 	}
-	return (&workspace{Subject: l.Subject}).setMain(ctx, l.Model.Tip())
+	err := (&workspace{Subject: l.Subject}).setMain(ctx, l.Model.Tip())
+	if err == nil && l.By == Gated {
+		err = l.closeGate(ctx)
+	}
+	return err
 }
 
 // Run starts changes until end, and waits for them. It measures those that fall due from start on.
@@ -66,6 +73,11 @@ func (l *Landings) Run(ctx context.Context, start, end time.Time) {
 	idle := make(chan int, l.Agents)
 	for agent := range l.Agents {
 		idle <- agent
+	}
+	if l.gate != nil {
+		following, stop := context.WithCancel(ctx)
+		defer stop()
+		go l.followOutcomes(following)
 	}
 	var work sync.WaitGroup
 	defer work.Wait()
@@ -109,10 +121,17 @@ func (l *Landings) noteLocked(agent int, c *gen.Commit, err error) {
 	}
 }
 
-func (l *Landings) land(ctx context.Context, agent int) (*gen.Commit, error) {
-	random := newRandom()
+func (l *Landings) remoteOf(agent int) client.Remote {
 	remote := l.Cluster.Remote(agent%len(l.Cluster.Servers), l.Repository).View(fmt.Sprint("lander/", agent))
 	remote.Token = l.tokens[agent]
+	return remote
+}
+
+func (l *Landings) land(ctx context.Context, agent int) (*gen.Commit, error) {
+	if l.gate != nil {
+		return l.landGated(ctx, agent)
+	}
+	random, remote := newRandom(), l.remoteOf(agent)
 	if l.By != Retry {
 		c := l.apart.Edit(random)
 		return l.push(ctx, remote, []string{"strategy=" + l.By}, func(wire.ID) (client.Update, *gen.Commit) {
@@ -176,6 +195,11 @@ func (l *Landings) Report(ctx context.Context, measured time.Duration) (string, 
 	text := fmt.Sprintf("by=%s agents=%d offered_per_s=%g landed_per_s=%.1f p50_ms=%.0f p99_ms=%.0f longest_ms=%d failed=%d starved=%d pushes_per_landing=%.1f branch=%s\n",
 		l.By, l.Agents, l.PerSecond, float64(l.inTime)/measured.Seconds(), l.latency.Millis(0.5), l.latency.Millis(0.99), l.latency.Longest.Milliseconds(),
 		l.latency.Failed, starved, float64(l.pushes)/float64(max(1, len(l.landed))), verdict)
+	if l.gate != nil {
+		text += fmt.Sprintf("  waiting=%d after_check_p50_ms=%.0f after_check_p99_ms=%.0f\n",
+			len(l.gate.queue), l.gate.afterCheck.Millis(0.5), l.gate.afterCheck.Millis(0.99))
+		err = errors.Join(err, l.openGate(ctx))
+	}
 	if l.firstFailure != nil {
 		text += fmt.Sprintf("  the first failure: %v\n", l.firstFailure)
 	}

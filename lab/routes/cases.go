@@ -29,6 +29,11 @@ const (
 	// newBranch makes the branch $n.
 	newBranch = `POST $api/commits {"branch": "$n", "message": "m", "files": [{"path": "$n", "content": "$n"}]}` + "\n"
 	newHook   = `POST $newapi/hooks {"url": "$server/healthz", "ref": "never"}` + "\n"
+	// newGate is newRepo with a check that main requires, and the branch topic at $id.
+	newGate = newRepo + `PATCH $newapi/settings {"protections": [{"pattern": "main", "required_checks": [{"name": "ci"}]}]}
+		POST $newapi/commits {"branch": "topic", "message": "m", "files": [{"path": "g", "content": "$n"}]}` + "\n"
+	newWait  = `POST $newapi/merges {"source": "topic", "target": "main", "wait_for_checks": true}` + "\n"
+	newCheck = `POST $newapi/checks {"commit": "$id", "name": "ci", "state": "success"}` + "\n"
 	// newLFS commits $objects files of 2 KiB to Git LFS.
 	newLFS = `git init -q -b main . && git lfs install --local && git lfs track 'x*' && git remote add origin $newurl
 		head -c $((objects * 2048)) /dev/urandom | split -a 4 -b 2048 && git add . && git commit -qm m` + "\n"
@@ -89,6 +94,11 @@ var Cases = []Case{
 	{Name: "undelete", Before: newRepo + "DELETE $newapi", Run: "POST $newapi/undelete"},
 	{Name: "skip", Before: "PUT $newapi", Run: `POST $newapi/skip {"above": 1000}`},
 	{Name: "hook", Before: newRepo, Run: newHook},
+	{Name: "check", Run: `POST $api/checks {"commit": "$tip", "name": "$n", "state": "success"}`},
+	{Name: "checks", Run: "GET $api/checks?commit=$tip"},
+	{Name: "wait", Before: newGate, Run: newWait},
+	{Name: "waits", Run: "GET $api/merges"},
+	{Name: "cancel-wait", Before: newGate + newWait, Run: "DELETE $newapi/merges/topic"},
 	{Name: "hooks", Run: "GET $api/hooks"},
 	{Name: "unhook", Before: newRepo + newHook, Run: "DELETE $newapi/hooks/$id"},
 	{Name: "token", Run: `POST /api/v1/tokens {"access": "read"}`},
@@ -103,6 +113,7 @@ var Cases = []Case{
 	{Name: "console-cluster", Run: "GET /-/cluster\nGET /-/cluster/report"},
 	{Name: "console-files", Run: "GET $console"},
 	{Name: "console-file", Run: "GET $console?path=$file\nGET $console/raw?path=$file"},
+	{Name: "console-landings", Run: "GET $console/landings"},
 	{Name: "console-refs", Run: "GET $console/branches\nGET $console/tags"},
 	{Name: "console-commits", Run: "GET $console/commits"},
 	{Name: "console-commit", Run: "GET $console/commits/$tip"},
@@ -151,6 +162,11 @@ var Cases = []Case{
 		Before: `POST $api/refs {"updates": [{"ref": "$n", "new": "$tip"}]}
 			POST $api/refs {"updates": [{"ref": "$n", "old": "$tip", "delete": true}]}`,
 	},
+	{Name: "check-report", Run: "kedge check report $repo $tip $n success"},
+	{Name: "check-list", Run: "kedge check list $repo $tip"},
+	{Name: "landing-add", Before: newGate + newCheck, Run: "kedge landing add $new topic main --follow"},
+	{Name: "landing-list", Before: newGate + newWait, Run: "kedge landing list $new"},
+	{Name: "landing-cancel", Before: newGate + newWait, Run: "kedge landing cancel $new topic"},
 	{Name: "token-mint", Run: "kedge token mint --access read"},
 	{Name: "token-revoke", Before: `POST /api/v1/tokens {"access": "read"}`, Run: "kedge token revoke -- $id"},
 	{Name: "set-limits", Run: "kedge limits owner:$n repositories=1000", Covers: []string{"PATCH /api/v1/limits"}},

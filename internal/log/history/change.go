@@ -15,7 +15,7 @@ import (
 
 // A Change is a row of a segment's index: an event has named a ref.
 type Change struct {
-	// Name is empty for the row that stands for an event which is no push, and so concerns every ref.
+	// Name is empty for the row that stands for an event which concerns every ref.
 	Name     string
 	Position wal.Position
 	// From is the ref's old value, or a source that was landed on it.
@@ -39,7 +39,7 @@ func (c Change) moves() bool { return c.kind == moved || c.kind == rewritten }
 
 func changesOf(e wal.Event) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
-		if e.Kind != wal.EventPush && !yield(Change{Position: e.Position}) {
+		if e.Kind.ConcernsAllRefs() && !yield(Change{Position: e.Position}) {
 			return
 		}
 		for _, u := range e.Updates {
@@ -50,6 +50,11 @@ func changesOf(e wal.Event) iter.Seq[Change] {
 				c.kind = rewritten
 			}
 			if !yield(c) {
+				return
+			}
+		}
+		for _, w := range e.Waits {
+			if !yield(Change{Name: w.Source, Position: e.Position}) || !yield(Change{Name: w.Branch, Position: e.Position}) {
 				return
 			}
 		}

@@ -253,6 +253,12 @@ func Size(events []wal.Event) (size int64) {
 		for _, u := range e.Updates {
 			size += int64(updateBytes + len(u.Name))
 		}
+		for _, w := range e.Waits {
+			size += int64(landedBytes + 2*len(w.Source) + len(w.Branch) + len(w.Reason))
+		}
+		if e.Check != nil {
+			size += int64(eventBytes + len(e.Check.Name) + len(e.Check.URL))
+		}
 		for _, option := range e.Options {
 			size += int64(len(option))
 		}

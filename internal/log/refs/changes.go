@@ -5,7 +5,7 @@ import (
 	"iter"
 )
 
-// EncodeChanges returns the overlay, deletions included, for [Map.SetChanges]. Each change is how much of its name it
+// EncodeChanges returns the overlay's refs, deletions included, for [Map.SetChanges]. Each change is how much of its name it
 // shares with the one before, the lengths of the rest and of its value, and then those two.
 func (m *Map) EncodeChanges() (data []byte) {
 	var (
@@ -13,14 +13,14 @@ func (m *Map) EncodeChanges() (data []byte) {
 		value []byte
 	)
 	m.overlay.Scan(func(name string, c *change) bool {
+		if isRow(name) {
+			return true
+		}
 		shared := 0
 		for shared < min(len(name), len(last)) && name[shared] == last[shared] {
 			shared++
 		}
-		value = value[:0]
-		if !c.deleted {
-			value = appendValue(value, &c.Ref)
-		}
+		value = c.appendValue(value[:0])
 		for _, n := range [...]int{shared, len(name) - shared, len(value)} {
 			data = binary.AppendUvarint(data, uint64(n))
 		}

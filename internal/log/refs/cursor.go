@@ -98,9 +98,6 @@ func (c *overlayCursor) encode(valid bool) *entry {
 		return nil
 	}
 	change := c.iter.Value()
-	c.name, c.value = append(c.name[:0], change.Name...), c.value[:0]
-	if !change.deleted {
-		c.value = appendValue(c.value, &change.Ref)
-	}
+	c.name, c.value = append(c.name[:0], change.Name...), change.appendValue(c.value[:0])
 	return &c.entry
 }

@@ -27,6 +27,9 @@ func (m *Map) flush(w io.Writer, keep int) (int, error) {
 		if e == nil {
 			return keep, out.finish()
 		}
+		if m.drops != nil && isRow(e.name) && len(e.value) > 0 && m.drops(rowOf(e.entry)) {
+			continue
+		}
 		if err := flushEntry(out, e.entry, m.tables[:keep]); err != nil {
 			return 0, err
 		}

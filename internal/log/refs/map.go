@@ -25,11 +25,15 @@ type Map struct {
 	// cloning serializes copies of the overlay, which write to a field of the
 	// original that lookups never read.
 	cloning sync.Mutex
+	// drops is nil but after [Map.Dropping].
+	drops func(Row) bool
 }
 
 // A change is the latest write to one name. It is immutable.
 type change struct {
 	Ref
+	// row is the stored value of a [Row], or nil.
+	row     []byte
 	deleted bool
 	seq     uint64
 }
@@ -86,6 +90,9 @@ func (m *Map) Layers() (layers []*Map) {
 
 // Get returns the ref called name, if there is one.
 func (m *Map) Get(name string) (Ref, bool, error) {
+	if isRow(name) {
+		return Ref{}, false, nil
+	}
 	if c, ok := m.overlay.Get(name); ok {
 		return c.ref()
 	}
@@ -123,7 +130,7 @@ func (m *Map) Scan(prefix, after string) iter.Seq2[Ref, error] {
 
 // From is Scan for the names that do not sort before first.
 func (m *Map) From(prefix, first string) iter.Seq2[Ref, error] {
-	start := max(prefix, first)
+	start := max(prefix, first, firstRef)
 	return func(yield func(Ref, error) bool) {
 		var names arena
 		var ref Ref

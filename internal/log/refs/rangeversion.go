@@ -7,6 +7,7 @@ import "encoding/binary"
 // range have the same refs in it. It costs a seek in each table, however long the
 // range is. There is no version for a range that has changed since the last flush.
 func (m *Map) AppendRangeVersion(dst []byte, first, end string) (version []byte, ok bool, err error) {
+	first = max(first, firstRef)
 	if changes := m.overlay.Iter(); changes.Seek(first) && changes.Key() < end {
 		return dst, false, nil
 	}

@@ -145,7 +145,7 @@ func (t *Table) get(name string) (c change, found bool, err error) {
 		return change{}, false, err
 	}
 	c.Name, c.deleted = name, len(e.value) == 0
-	if !c.deleted && !parseValue(&c.Ref, e.value) {
+	if !c.deleted && !isRow(name) && !parseValue(&c.Ref, e.value) {
 		return change{}, false, cursor.reject()
 	}
 	return c, true, nil

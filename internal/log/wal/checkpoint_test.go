@@ -61,7 +61,11 @@ func meaning(s *State) []byte {
 	for ref, err := range s.Refs.Scan("", "") {
 		all = append(all, must(ref, err))
 	}
-	return must(encoding.Marshal([]any{s.Position, s.Facts, all, s.EncodeMemory(), s.Fingerprint(), s.ReceiptsFrom(0)}))
+	var rows []refs.Row
+	for row, err := range s.Refs.Rows("", "") {
+		rows = append(rows, must(row, err))
+	}
+	return must(encoding.Marshal([]any{s.Position, s.Facts, all, rows, s.EncodeMemory(), s.Fingerprint(), s.ReceiptsFrom(0)}))
 }
 
 // drawWithRecoveries is drawEntry with some restores, and deletions that are forgotten.

@@ -72,7 +72,7 @@ func (s *State) keepDeleted(e *Entry) {
 		Position: s.Position, UnixMillis: e.UnixMillis, Actor: e.Actor, FirstEvent: firstEvent,
 		Fork: Fork{
 			Ancestors: lineage, Pins: s.Pins, Packs: s.PacksToFork(),
-			RefCount: s.RefCount, BranchesAndTags: s.BranchesAndTags, Version: s.Version(s.Position),
+			RefCount: s.RefCount, BranchesAndTags: s.BranchesAndTags, Version: s.Version(s.Position), Reports: s.Reports,
 			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.OwnHooks(), Derived: s.Derived, Past: s.retainedPast(),
 		},
 	})

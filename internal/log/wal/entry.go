@@ -112,6 +112,10 @@ type Entry struct {
 
 	Claim *Claim `cbor:"130,keyasint,omitempty"`
 
+	Check     *Check     `cbor:"22,keyasint,omitempty"`
+	BeginWait *BeginWait `cbor:"23,keyasint,omitempty"`
+	DropWait  *DropWait  `cbor:"24,keyasint,omitempty"`
+
 	// Inline is the pack of a push that is small enough to ride in the record.
 	Inline []byte `cbor:"-"`
 }
@@ -130,6 +134,7 @@ func (e *Entry) operations() []operation {
 		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive),
 		ifSet(e.Fork), ifSet(e.Repin), ifSet(e.Hold), ifSet(e.Release),
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge), ifSet(e.ShareHook),
+		ifSet(e.Check), ifSet(e.BeginWait), ifSet(e.DropWait),
 		ifSet(e.AddLFS), ifSet(e.RewriteLFS), ifSet(e.BeginUpload), ifSet(e.FinishUpload),
 	)
 }
@@ -222,7 +227,7 @@ func (e *Entry) settings() Settings {
 
 // addsHooksOrExpiry reports whether the entry asks for work in the background.
 func (e *Entry) addsHooksOrExpiry() bool {
-	return e.Subscribe != nil || len(e.Attach) > 0 ||
+	return e.Subscribe != nil || len(e.Attach) > 0 || e.BeginWait != nil ||
 		(e.Fork != nil && (len(e.Fork.Hooks) > 0 || e.Fork.LifetimeSeconds > 0)) || len(e.settings().Expiries) > 0
 }
 
@@ -248,6 +253,10 @@ func (e *Entry) validate() error {
 		return errors.New("fork is malformed")
 	case e.AddLFS != nil && !ValidOID(e.AddLFS.Key.OID):
 		return errors.New("LFS object is malformed")
+	case e.Check != nil && !e.Check.valid(e):
+		return errors.New("check is malformed")
+	case e.BeginWait != nil && !e.BeginWait.valid(e):
+		return errors.New("waiting landing is malformed")
 	case e.Derive != nil && !e.Derive.valid():
 		return errors.New("derived file is malformed")
 	case e.Restore != nil && !e.Restore.valid():

@@ -39,6 +39,8 @@ type Fork struct {
 	Dated bool `cbor:"20,keyasint,omitempty"`
 	// Past is empty but in an undelete. Its positions are before the entry's, and its files are pinned as derived ones are.
 	Past Past `cbor:"120,keyasint,omitempty"`
+	// Reports is for an undelete, which keeps its checks.
+	Reports Reports `cbor:"170,keyasint,omitzero"`
 	// CopiesLFS says that its catalog names keys in the folder that takes this log's uploads.
 	CopiesLFS bool `cbor:"121,keyasint,omitempty"`
 }
@@ -74,9 +76,11 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.changeTags(e)
 	s.configure(f.Settings)
 	s.setDefaultBranch(f.DefaultBranch)
+	s.Reports = Reports{Forgotten: f.Version, Since: f.Version}
 	kind := EventFork
 	if f.Ancestors[0].Undeleted {
 		kind = EventUndelete
+		s.Reports = f.Reports
 	}
 	s.record(e, Event{Kind: kind})
 	for _, hook := range f.Hooks {

@@ -1,28 +1,37 @@
 package wal
 
-import "kedge.dev/kedge/internal/log/refs"
+import (
+	"cmp"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/refs"
+)
 
 // A Guard is all that the protections say to one actor. Every entry that writes a ref asks one:
 // a push, each landing of a stack, and a restore. A new rule belongs in [Guard.Judge].
 type Guard struct {
 	settings  Settings
 	namesakes Namesakes
+	checks    Checks
 	actor     string
 	lands     bool
+	// source is the landing's. If that is of edits it is zero, which has no checks.
+	source git.ID
 }
 
-func (s Settings) guardOfPush(actor string, rights DefaultBranchRights) Guard {
-	return Guard{settings: s.For(actor), namesakes: s.NamesakesOfPush(actor, rights), actor: actor}
+func (s *State) guardOfPush(actor string, rights DefaultBranchRights) Guard {
+	return Guard{settings: s.Settings.For(actor), namesakes: s.Settings.NamesakesOfPush(actor, rights), checks: s.Checks(), actor: actor}
 }
 
-func (s Settings) guardOfLanding(l *Landing) Guard {
+func (s *State) guardOfLanding(l *Landing) Guard {
 	g := s.guardOfPush(l.Actor, 0)
 	g.namesakes.admin, g.lands = l.Administers, true
+	g.source = l.Source
 	return g
 }
 
 // GuardOfRestore is for a restore, which an administrator makes, and which leaves no ref that it has not chosen.
-func (s Settings) GuardOfRestore(actor string) Guard {
+func (s *State) GuardOfRestore(actor string) Guard {
 	g := s.guardOfPush(actor, MayChangeDefault)
 	g.namesakes.restores = true
 	return g
@@ -36,5 +45,12 @@ func (g Guard) Judge(u Update, before, after *refs.Map) (Code, error) {
 	if shadows, err := g.namesakes.Forbid(u, before, after); shadows || err != nil {
 		return ProtectedFromShadow, err
 	}
-	return Accepted, nil
+	checked := cmp.Or(u.Peeled, u.New)
+	if g.lands {
+		checked = g.source
+	} else if u.New.IsZero() || u.New == u.Old {
+		return Accepted, nil
+	}
+	code, _, err := g.checks.judgeBy(g.settings, u.Name, checked)
+	return code, err
 }

@@ -21,6 +21,9 @@ type Event struct {
 	Options    []string  `cbor:"6,keyasint,omitempty"`
 	// Landed is the landings that moved the branch, in order, if the push was a [Stack].
 	Landed []Landed `cbor:"7,keyasint,omitempty"`
+	Check  *Check   `cbor:"9,keyasint,omitempty"`
+	// Waits is the waiting landings that began or ended. An event of any kind can end some.
+	Waits []WaitChange `cbor:"10,keyasint,omitempty"`
 }
 
 // An EventKind says which operation made an event.
@@ -35,7 +38,13 @@ const (
 	EventFork
 	EventUndelete
 	EventRestore
+	EventCheck
+	// EventWait has only Waits.
+	EventWait
 )
+
+// ConcernsAllRefs reports whether such events are for whoever follows any ref. Others concern the refs that they name.
+func (k EventKind) ConcernsAllRefs() bool { return k != EventPush && k != EventCheck && k != EventWait }
 
 // Events returns the events since the state's checkpoint, oldest first. The slice is
 // shared and must not be changed.

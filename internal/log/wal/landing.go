@@ -25,6 +25,8 @@ type Stack struct {
 	// Uploads are the packs of its large landings, and are listed before the push's own. Each was checked in the entry's generation.
 	Uploads []*Pack `cbor:"3,keyasint,omitempty"`
 
+	// Believed takes the stacker's word on who is admitted. It is for a rescue, whose state may have lost its checks.
+	Believed bool `cbor:"-"`
 	// ignoresNamesakes is true of some stacks of format 4.
 	ignoresNamesakes bool
 }
@@ -40,10 +42,12 @@ type Landing struct {
 	Request  Request   `cbor:"8,keyasint,omitzero"`
 	Landed
 	Code Code `cbor:"5,keyasint,omitempty"`
-	// Refusal means nothing to the log.
+	// Refusal is a reason and then paths, with a zero byte before each. No verdict depends on it.
 	Refusal []byte `cbor:"6,keyasint,omitempty"`
 	// Administers says that its sender is an administrator of all refs.
 	Administers bool `cbor:"7,keyasint,omitempty"`
+	// Waited, unless zero, is the position of the [Wait] at which this is an attempt.
+	Waited Position `cbor:"15,keyasint,omitempty"`
 }
 
 // Landed is what an [Event] tells of a landing.
@@ -95,13 +99,19 @@ func (s *State) AdmitLanding(branch string, l *Landing) (Code, error) {
 	if code := s.admit(l.Request, l.Refusal); code != Accepted {
 		return code, nil
 	}
+	if l.Waited != 0 {
+		if w, err := s.Waits().of(branch, l); err != nil || w.Position == 0 {
+			return Withdrawn, err
+		}
+	}
 	// A landing can only move its branch forward, so the values do not matter.
-	return s.Settings.guardOfLanding(l).Judge(Update{Name: branch, Old: git.ID{1}, New: git.ID{2}}, s.Refs, s.Refs)
+	return s.guardOfLanding(l).Judge(Update{Name: branch, Old: git.ID{1}, New: git.ID{2}}, s.Refs, s.Refs)
 }
 
 // byAdmission reports whether the code is a refusal by [State.AdmitLanding].
 func (c Code) byAdmission() bool {
-	return c == Repeated || c == NoRoomForKey || c == TooOld || c == ProtectedFromWriter || c == ProtectedFromShadow || c == Mirrored
+	return c == Repeated || c == NoRoomForKey || c == TooOld || c == ProtectedFromWriter || c == ProtectedFromShadow ||
+		c == Mirrored || c == ChecksPending || c == ChecksFailed
 }
 
 func (p *Push) validStack() bool {
@@ -144,6 +154,9 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 	event, tip := Event{Kind: EventPush, Updates: p.Updates}, u.Old
 	for _, l := range p.Stack.Landings {
 		s.answerLanding(e, &l)
+		if err := s.Waits().answered(&event, u.Name, &l); err != nil {
+			return Verdict{}, err
+		}
 		if l.Code == Accepted && l.New != tip {
 			event.Landed = append(event.Landed, l.Landed)
 			tip = l.New
@@ -156,7 +169,10 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 		s.appendPack(p.Pack)
 		s.update(u, e)
 		s.Recent.noteUpdates(s, e.Actor, p.Updates)
-		s.record(e, event)
+		return s.accept(e, event)
+	}
+	if len(event.Waits) > 0 {
+		return s.accept(e, Event{Kind: EventWait, Waits: event.Waits})
 	}
 	return verdict(Accepted)
 }
@@ -176,6 +192,9 @@ func (k *Stack) stands(s *State, branch string) (bool, error) {
 		}
 		if admitted == ProtectedFromShadow && k.ignoresNamesakes {
 			admitted = Accepted
+		}
+		if k.Believed {
+			admitted = l.Code
 		}
 		misjudged := admitted != l.Code && (admitted != Accepted || l.Code.byAdmission())
 		askedTwice := l.Request.ID != RequestID{} && !first(l.Request.ID)

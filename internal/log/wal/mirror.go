@@ -37,9 +37,9 @@ func (m *Mirror) reserves(name string) bool {
 
 // guard returns false for a push that claims to be a mirror's, and is not. No protection binds one that is,
 // since it only repeats what the refs' owner has accepted.
-func (p *Push) guard(s Settings, actor string) (Guard, bool) {
-	if s.Mirror == nil || !slices.Contains(p.Options, MirrorOption) {
+func (p *Push) guard(s *State, actor string) (Guard, bool) {
+	if s.Settings.Mirror == nil || !slices.Contains(p.Options, MirrorOption) {
 		return s.guardOfPush(actor, p.Rights), true
 	}
-	return Settings{}.guardOfPush(actor, p.Rights), s.Mirror.State == MirrorActive && p.Rights == MayChangeDefault
+	return Guard{}, s.Settings.Mirror.State == MirrorActive && p.Rights == MayChangeDefault
 }

@@ -110,8 +110,7 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	s.deletions.note(s.Position, p.Updates)
 	s.updateDefaultBranch(p, e.Actor)
 	s.Recent.noteUpdates(s, e.Actor, p.Updates)
-	s.record(e, Event{Kind: EventPush, Updates: p.Updates, Options: p.Options})
-	return verdict(Accepted)
+	return s.accept(e, Event{Kind: EventPush, Updates: p.Updates, Options: p.Options})
 }
 
 // Try returns the verdict that a push which only deletes would get at the state's position.
@@ -140,7 +139,7 @@ func (s *State) appendPack(p *Pack) {
 
 // check finds the first update that cannot be made, if there is one.
 func (p *Push) check(s *State, e *Entry) (Verdict, error) {
-	guard, allowed := p.guard(s.Settings, e.Actor)
+	guard, allowed := p.guard(s, e.Actor)
 	if !allowed {
 		return refuseUpdate(0, Mirrored)
 	}

@@ -87,7 +87,7 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 	} else if err != nil {
 		return Verdict{}, err
 	}
-	guard := s.Settings.GuardOfRestore(e.Actor)
+	guard := s.GuardOfRestore(e.Actor)
 	for _, u := range updates {
 		if code, err := guard.Judge(u, s.Refs, wanted); err != nil {
 			return Verdict{}, err
@@ -111,8 +111,7 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	s.deletions.note(s.Position, updates)
 	s.Recent.noteUpdates(s, e.Actor, updates)
-	s.record(e, Event{Kind: EventRestore, Updates: updates, Options: r.Options})
-	return verdict(Accepted)
+	return s.accept(e, Event{Kind: EventRestore, Updates: updates, Options: r.Options})
 }
 
 // Overtakes reports whether the repository has had a change that a restore which was sent at a position may not undo.

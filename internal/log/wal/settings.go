@@ -69,6 +69,9 @@ type Protection struct {
 	// because it refuses pushes, deletions and restores. Turn it on for a branch on which many agents land. See
 	// journal/decisions/landing.md for landings.
 	LandingsOnly bool `cbor:"5,keyasint,omitempty"`
+	// Checks must have passed on a ref's new value, or on the source of a [Landing]. There are none by default, since
+	// only the owner knows what its CI reports. See journal/decisions/checks.md.
+	Checks []RequiredCheck `cbor:"6,keyasint,omitempty"`
 }
 
 // Matches reports whether a pattern covers a ref.
@@ -143,8 +146,7 @@ func (c *Configure) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Outdated)
 	}
 	s.configure(c.Settings)
-	s.record(e, Event{Kind: EventConfigure})
-	return verdict(Accepted)
+	return s.accept(e, Event{Kind: EventConfigure})
 }
 
 func (s *State) configure(settings Settings) {

@@ -106,7 +106,9 @@ func (n Namesakes) forbidIn(u Update, shadowed []string, present *refs.Map, trus
 	return false, nil
 }
 
-func (p Protection) guardsValue() bool { return len(p.Writers) > 0 || p.NoForce || p.LandingsOnly }
+func (p Protection) guardsValue() bool {
+	return len(p.Writers) > 0 || p.NoForce || p.LandingsOnly || len(p.Checks) > 0
+}
 
 func sameCommit(u Update, ref refs.Ref) bool {
 	return cmp.Or(u.Peeled, u.New) == cmp.Or(ref.Peeled, ref.ID)

@@ -46,7 +46,8 @@ func (h *ShareHook) apply(s *State, e *Entry) (Verdict, error) {
 
 // MakesEvent reports whether the entry is of a kind that can be one.
 func (e *Entry) MakesEvent() bool {
-	return e.ChangesRefs() || e.Create != nil || e.Configure != nil || e.Delete != nil || e.Fork != nil
+	return e.Check != nil || e.BeginWait != nil || e.DropWait != nil ||
+		e.ChangesRefs() || e.Create != nil || e.Configure != nil || e.Delete != nil || e.Fork != nil
 }
 
 // Unattached returns [Entry.Attach] for an entry that is prepared against the state.

@@ -94,6 +94,9 @@ type Facts struct {
 	LostStack LostStack `cbor:"70,keyasint,omitzero"`
 	// Lead is that of the last push.
 	Lead Position `cbor:"75,keyasint,omitempty"`
+
+	Reports    Reports    `cbor:"170,keyasint,omitzero"`
+	WaitCounts WaitCounts `cbor:"171,keyasint,omitzero"`
 }
 
 // LogFacts belong to the log, and so outlast each repository that has its name.

@@ -67,6 +67,11 @@ const (
 	TooOld
 	// Mirrored: the ref belongs to another host. See [Mirror].
 	Mirrored
+	// ChecksPending and ChecksFailed: a commit lacks a success for a [RequiredCheck].
+	ChecksPending
+	ChecksFailed
+	// Superseded: the entry would replace a check or a waiting landing that is newer than its request.
+	Superseded
 )
 
 var codeText = map[Code]string{
@@ -91,6 +96,9 @@ var codeText = map[Code]string{
 	ProtectedFromShadow: "a protected branch or tag may not share its short name with another ref: choose another name, or delete the other ref",
 	TooOld:              "the push began over an hour ago, and the repository has refused too many since to tell its copies; push again, or in parts",
 	Mirrored:            "the ref is mirrored from another host: push it there",
+	ChecksPending:       "protected ref: the commit has yet to pass a required check",
+	ChecksFailed:        "protected ref: the commit has failed a required check",
+	Superseded:          "a later request has changed that since this one was made; read it before you try again",
 	Conflict:            "the change conflicts with the branch",
 	Unlandable:          "the change cannot be landed",
 	Withdrawn:           "the server could not get to the change; try again shortly",

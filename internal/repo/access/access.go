@@ -122,6 +122,15 @@ func (g *Gate) Recheck(ctx context.Context, grant *auth.Grant) error {
 	return g.checkRevoked(ctx, grant)
 }
 
+// Ended is [land.Config.Ended].
+func (g *Gate) Ended(ctx context.Context, grant *auth.Grant) (reason string, _ error) {
+	err := g.Recheck(ctx, grant)
+	if denial, ok := errors.AsType[*Denial](err); ok && denial.Cause == Unauthenticated {
+		return denial.Reason, nil
+	}
+	return "", err
+}
+
 func (g *Gate) checkRevoked(ctx context.Context, grant *auth.Grant) error {
 	if grant == nil {
 		return nil

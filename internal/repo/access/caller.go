@@ -233,6 +233,8 @@ func (d *door) checkUnchanged(s *wal.State, e wal.Entry) error {
 		return conflict("settings")
 	case e.Subscribe != nil && s.HooksChanged > d.since:
 		return conflict("hooks")
+	case e.DropWait != nil && e.DropWait.Position > d.since:
+		return conflict("waiting landings")
 	}
 	return nil
 }

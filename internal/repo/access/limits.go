@@ -51,6 +51,9 @@ func effectOf(base *wal.State, e *wal.Entry) (added, freed limit.Amounts) {
 	if e.Delete != nil {
 		freed[limit.Repositories] = 1
 	}
+	if e.Check != nil {
+		added[limit.Bytes] = refBytes + int64(len(e.Check.Name)+len(e.Check.URL))
+	}
 	var refs int64
 	if e.Restore != nil {
 		refs = e.Restore.RefCount - base.RefCount

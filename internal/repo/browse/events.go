@@ -37,6 +37,9 @@ type Event struct {
 	Options []string `json:"options,omitempty"`
 	// Landings is what a push that the server made is of, in order. Its actor is empty if theirs differ.
 	Landings []Landing `json:"landings,omitempty"`
+	Check    *Check    `json:"check,omitempty"`
+	// Waits is the landings that began or ceased to wait for their checks.
+	Waits []Wait `json:"waits,omitempty"`
 }
 
 // A Landing is one change that was landed on a branch.
@@ -61,11 +64,10 @@ type Update struct {
 
 var eventKinds = map[wal.EventKind]string{
 	wal.EventPush: "push", wal.EventCreate: "create", wal.EventConfigure: "configure", wal.EventDelete: "delete",
-	wal.EventFork: "fork", wal.EventUndelete: "undelete", wal.EventRestore: "restore",
+	wal.EventFork: "fork", wal.EventUndelete: "undelete", wal.EventRestore: "restore", wal.EventCheck: "check", wal.EventWait: "wait",
 }
 
-// An EventPage collects the events that concern some refs. Those that are not
-// pushes concern all.
+// An EventPage collects the events that concern some refs.
 type EventPage struct {
 	Limit int
 	Wants func(ref string) bool
@@ -77,6 +79,8 @@ type EventPage struct {
 	// Through is the position of the last event that was offered.
 	Through                     wal.Position
 	updates, textBytes, scanned int
+	// repo, unless nil, has the reader's view.
+	repo *Repository
 }
 
 // Full reports whether no more events should be offered.
@@ -105,7 +109,8 @@ func (p *EventPage) Offer(ctx context.Context, e wal.Event) error {
 			p.textBytes += len(u.Name)
 		}
 	}
-	if e.Kind == wal.EventPush && kept == 0 {
+	hasChecks := p.offerChecks(&event, e)
+	if !e.Kind.ConcernsAllRefs() && kept == 0 && !hasChecks {
 		return nil
 	}
 	p.updates += kept
@@ -188,7 +193,7 @@ type EventQuery struct {
 // Events returns a page of events. If it is full there may be more, beyond the
 // position that it went through.
 func (r *Repository) Events(q EventQuery) (*EventPage, error) {
-	page := &EventPage{Limit: q.Limit, Shown: q.Shown, Skip: q.Skip, Wants: func(ref string) bool {
+	page := &EventPage{repo: r, Limit: q.Limit, Shown: q.Shown, Skip: q.Skip, Wants: func(ref string) bool {
 		return r.shows(ref) && (q.Ref == "" || wal.Matches(q.Ref, ref))
 	}}
 	if q.After == 0 && (!q.FromStart || r.Now.Expired < r.Now.Born) {

@@ -113,9 +113,10 @@ func (c checkpointer) writeTable(write func(io.Writer) error) (bucket.Link, erro
 // flushRefs returns tables that hold all the refs.
 func (c checkpointer) flushRefs(without []string) ([]bucket.Link, error) {
 	s := c.state
-	flush := s.Refs.Flush
+	all := s.Refs.Dropping(s.HasForgotten)
+	flush := all.Flush
 	if slices.ContainsFunc(s.Tables, func(table bucket.Link) bool { return slices.Contains(without, table.Key) }) {
-		flush = s.Refs.FlushAll
+		flush = all.FlushAll
 	} else if s.Refs.Changes() == 0 {
 		return s.Tables, nil
 	}

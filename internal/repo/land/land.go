@@ -8,6 +8,8 @@
 //     logs them as one push, with an ordinary check of the old value (stacker.go).
 //  4. The receiver reads the answer to that id from its own replica.
 //
+// One that waits for its checks is logged after the first step. Once they pass, any server takes the others (wait.go).
+//
 // Any server can be the stacker, and a landing may be sent to several. The log answers
 // an id only once (wal.Stack), so a rival wastes work and nothing more.
 package land
@@ -110,6 +112,8 @@ type Request struct {
 	// Identity may be zero.
 	Identity wal.Request
 	DryRun   bool
+	// WaitingRef, unless empty, is a branch whose value is the source. The landing is then only logged, and is made once its checks pass.
+	WaitingRef string
 	// Since, unless zero, is the earliest position that is known for the request, and Arrived is when this server got it. See late.go.
 	Since   wal.Position
 	Arrived time.Time
@@ -120,6 +124,7 @@ type Request struct {
 }
 
 // A Result is the branch after a landing. That of a dry run has only the tree, and the position at which it was tried.
+// That of a landing that waits has only its position.
 type Result struct {
 	Position wal.Position
 	ID, Tree git.ID
@@ -187,6 +192,10 @@ type Config struct {
 	Replicas *propose.Set
 	// Revoked fails for a token that is revoked, or may be, or whose key has been removed.
 	Revoked func(context.Context, *auth.Grant) error
+	// Ended says why a token is no longer valid, or else nothing. It fails if it cannot tell.
+	Ended func(context.Context, *auth.Grant) (reason string, _ error)
+	// Mark stores a marker by which servers find a repository's waiting landings, and returns its id.
+	Mark func(context.Context, *wal.State) (string, error)
 	// TakeTurns returns a context in which one part of a stacker's work is metered, until done. It ends if the work is cut off.
 	TakeTurns func(ctx context.Context, owner, part string) (_ context.Context, done func())
 	Limits    ingest.Limits
@@ -271,7 +280,7 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		if err := r.checkNamesNoRef(s); err != nil {
 			return err
 		}
-		k, err := l.try(ctx, t, s, o, r.DryRun)
+		k, err := l.try(ctx, t, s, o, r)
 		if err == nil {
 			result = Result{Position: s.Position, Tree: k.tip.Tree}
 			adds = k.bytes
@@ -283,6 +292,13 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		return result, err
 	}
 	endTrial(ctx)
+	if r.WaitingRef != "" {
+		err = t.Charge(ctx, adds+int64(len(r.WaitingRef)+len(r.Message)), func() (err error) {
+			result, err = l.beginWait(ctx, t, r)
+			return err
+		})
+		return result, err
+	}
 	var receipt *wal.Receipt
 	if offer.Exceeds(maxSentBytes) {
 		receipt, err = l.uploadAndSend(ctx, t, o, offer) // The upload is charged for.
@@ -369,14 +385,18 @@ func (l *Lander) receive(ctx context.Context, t Target, r Request) (*push.Offer,
 	return push.Receive(ctx, t, push.Request{Actor: r.Grant.Subject, Pack: r.Pack, Limits: l.Limits, Progress: r.Progress}, r.Source)
 }
 
-// try returns a stack of one landing, or its refusal. Only a thorough try checks the objects that it makes.
-func (l *Lander) try(ctx context.Context, t push.Target, s *replica.Snapshot, o *order, thorough bool) (*stack, error) {
+// try returns a stack of one landing, or its refusal. Only a dry run checks the objects that it makes.
+func (l *Lander) try(ctx context.Context, t push.Target, s *replica.Snapshot, o *order, r Request) (*stack, error) {
 	if s.Life != wal.Alive {
 		return nil, refusal(wal.NoRepository)
 	}
-	if code, err := s.AdmitLanding(o.Branch, &o.Landing); err != nil {
+	switch code, err := s.AdmitLanding(o.Branch, &o.Landing); {
+	case err != nil:
 		return nil, err
-	} else if code != wal.Accepted {
+	case code == wal.ChecksPending && r.WaitingRef != "":
+	case code == wal.ChecksPending || code == wal.ChecksFailed:
+		return nil, checksRefusal(s.State, o)
+	case code != wal.Accepted:
 		return nil, refusal(code)
 	}
 	if err := o.catchUp(ctx, s); err != nil {
@@ -386,7 +406,7 @@ func (l *Lander) try(ctx context.Context, t push.Target, s *replica.Snapshot, o 
 	if err != nil {
 		return nil, err
 	}
-	if thorough {
+	if r.DryRun {
 		k.check = l.checker(ctx, &at{Target: t, snapshot: s})
 	}
 	return k, k.add(o)

@@ -342,7 +342,7 @@ func (r *restorer) awaitConsent(ctx context.Context, base *wal.State) (*replica.
 // plan yields the present value of each ref that the restore moves forward. It
 // fails, and names the ref, if a protection forbids one of the changes.
 func (r *restorer) plan(ctx context.Context, s *replica.Snapshot) iter.Seq2[git.Ref, error] {
-	objects, guard := withPack(s.Objects(ctx), r.result), s.Settings.GuardOfRestore(r.Actor)
+	objects, guard := withPack(s.Objects(ctx), r.result), s.GuardOfRestore(r.Actor)
 	return func(yield func(git.Ref, error) bool) {
 		for u, err := range wal.Differences(s.Refs, r.wanted) {
 			if errors.Is(err, wal.ErrTooManyChanges) {

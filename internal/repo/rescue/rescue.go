@@ -216,6 +216,9 @@ func (r *Remains) apply(e *wal.Entry) error {
 	if len(r.files.unreadable) > 0 {
 		e.After = wal.Fingerprint{}
 	}
+	if r.stored != nil && e.Push != nil && e.Push.Stack != nil {
+		e.Push.Stack.Believed = true
+	}
 	var olds []git.Ref
 	for i := 0; e.Push != nil && i < len(e.Push.Updates); i++ {
 		u := &e.Push.Updates[i]

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"net/http"
-	"net/url"
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -49,11 +48,9 @@ type CreatedHook struct {
 
 func (n NewHook) check() (hook wal.Hook, err error) {
 	hook = wal.Hook{URL: n.URL, Secret: cmp.Or(n.Secret, rand.Text())}
-	target, err := url.Parse(n.URL)
-	isWebURL := err == nil && target.Hostname() != "" && (target.Scheme == "http" || target.Scheme == "https")
-	switch {
-	case !isWebURL || len(n.URL) > maxURLBytes:
-		return hook, invalid("url must be an http or https URL of up to %d bytes", maxURLBytes)
+	switch target := webURL(n.URL); {
+	case target == nil:
+		return hook, errURL
 	case target.User != nil:
 		return hook, invalid("url may not hold a user or password; check the signature instead")
 	case len(hook.Secret) < minSecretBytes || len(hook.Secret) > maxSecretBytes:

@@ -28,6 +28,8 @@ type NewMerge struct {
 	DryRun         bool     `json:"dry_run,omitempty"`
 	Options        []string `json:"options,omitempty"`
 	IdempotencyKey string   `json:"idempotency_key,omitempty"`
+	// WaitForChecks has the landing made later, once the target's required checks have passed on the source.
+	WaitForChecks bool `json:"wait_for_checks,omitempty"`
 
 	ExactTarget []byte `json:"target_base64,omitzero"`
 }
@@ -56,6 +58,11 @@ func createMerge(x *exchange) error {
 	if err := x.caller.MayLand(request.Target); err != nil {
 		return err
 	}
+	if request.WaitForChecks {
+		if landing.WaitingRef, err = waitingRef(x, request); err != nil {
+			return err
+		}
+	}
 	// A key may have its answer though the source can no longer be read, so that is refused only later.
 	source, unreadable := x.caller, error(nil)
 	if request.SourceRepo != "" && request.SourceRepo != string(x.caller.Repo()) {
@@ -67,7 +74,7 @@ func createMerge(x *exchange) error {
 	}
 	var result land.Result
 	landFrom := func(r *browse.Repository) error {
-		commit, err := r.Resolve(request.Source)
+		commit, err := r.Resolve(cmp.Or(landing.WaitingRef, request.Source))
 		if err != nil {
 			return err
 		}
@@ -101,6 +108,9 @@ func createMerge(x *exchange) error {
 	receipt, err := answerChange(x, c)
 	if err != nil {
 		return err
+	}
+	if request.WaitForChecks {
+		return x.reply(http.StatusAccepted, Logged{receipt.Verdict.Position})
 	}
 	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New})
 }

@@ -74,6 +74,11 @@ var routes = []route{
 	{"GET", repoPath + "/forks", read, listForks, "after limit"},
 	{"POST", repoPath + "/forks", read, createFork, "free_since keep_namesakes"},
 
+	{"GET", repoPath + "/checks", read, listChecks, "commit"},
+	{"POST", repoPath + "/checks", read, reportCheck, "since"},
+	{"GET", repoPath + "/merges", read, listWaits, "prefix after limit"},
+	{"DELETE", repoPath + "/merges/{ref...}", write, cancelWait, ""},
+
 	{"GET", repoPath + "/hooks", admin, listHooks, ""},
 	{"POST", repoPath + "/hooks", admin, createHook, "since"},
 	{"DELETE", repoPath + "/hooks/{id}", admin, deleteHook, ""},

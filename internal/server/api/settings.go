@@ -93,7 +93,38 @@ type Protection struct {
 	NoDelete bool     `json:"no_delete"`
 	Writers  []string `json:"writers,omitzero"`
 	// LandingsOnly refuses pushes to the refs once they exist.
-	LandingsOnly bool `json:"landings_only"`
+	LandingsOnly bool            `json:"landings_only"`
+	Checks       []RequiredCheck `json:"required_checks,omitzero"`
+}
+
+func protectionOf(p wal.Protection) Protection {
+	out := Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: p.NoDelete, Writers: p.Writers, LandingsOnly: p.LandingsOnly}
+	for _, c := range p.Checks {
+		out.Checks = append(out.Checks, RequiredCheck(c))
+	}
+	return out
+}
+
+func (p Protection) check() (out wal.Protection, err error) {
+	out = wal.Protection{NoForce: p.NoForce, NoDelete: p.NoDelete, Writers: p.Writers, LandingsOnly: p.LandingsOnly}
+	out.Pattern, err = checkPattern(p.Pattern)
+	switch {
+	case err != nil:
+		return out, err
+	case p.Writers != nil && len(p.Writers) == 0:
+		return out, invalid("%s has an empty list of writers: leave it out to let all write, or name a subject that no token has", out.Pattern)
+	case len(p.Writers) > maxWriters:
+		return out, invalid("%s has more than %d writers", out.Pattern, maxWriters)
+	case len(p.Checks) > maxRules:
+		return out, invalid("%s requires more than %d checks", out.Pattern, maxRules)
+	}
+	for _, c := range p.Checks {
+		if err := c.check(); err != nil {
+			return out, err
+		}
+		out.Checks = append(out.Checks, wal.RequiredCheck(c))
+	}
+	return out, nil
 }
 
 // SettingsAt is settings as of a position.
@@ -112,7 +143,7 @@ func settingsOf(s wal.Settings) Settings {
 		out.Expiries = append(out.Expiries, Expiry(e))
 	}
 	for _, p := range s.Protections {
-		out.Protections = append(out.Protections, Protection(p))
+		out.Protections = append(out.Protections, protectionOf(p))
 	}
 	return out
 }
@@ -175,16 +206,11 @@ func (s Settings) check() (out wal.Settings, err error) {
 		return out, invalid("more than %d rules of one kind", maxRules)
 	}
 	for _, p := range s.Protections {
-		if p.Pattern, err = checkPattern(p.Pattern); err != nil {
+		rule, err := p.check()
+		if err != nil {
 			return out, err
 		}
-		if p.Writers != nil && len(p.Writers) == 0 {
-			return out, invalid("%s has an empty list of writers: leave it out to let all write, or name a subject that no token has", p.Pattern)
-		}
-		if len(p.Writers) > maxWriters {
-			return out, invalid("%s has more than %d writers", p.Pattern, maxWriters)
-		}
-		out.Protections = append(out.Protections, wal.Protection(p))
+		out.Protections = append(out.Protections, rule)
 	}
 	for _, e := range s.Expiries {
 		rule, err := e.check()

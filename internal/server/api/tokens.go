@@ -23,8 +23,10 @@ type Scope struct {
 	RefPrefixes []string    `json:"ref_prefixes,omitzero"`
 	View        string      `json:"view,omitempty"`
 	// NoCreate can be set, and never taken off: false, like nothing, inherits.
-	NoCreate bool      `json:"no_create,omitempty"`
-	Expires  time.Time `json:"expires,omitzero"`
+	NoCreate bool `json:"no_create,omitempty"`
+	// Checks are not inherited.
+	Checks  []string  `json:"checks,omitzero"`
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 // A NewToken asks for a token that is narrower than the caller's.
@@ -63,7 +65,7 @@ type Revoked struct {
 }
 
 func tokenOf(g *auth.Grant, text string) Token {
-	return Token{g.ID, Scope{g.Subject, g.Agent, g.Repos, g.Access, g.RefPrefixes, g.View, g.NoCreate, g.Expires.UTC()}, g.Parents, text}
+	return Token{g.ID, Scope{g.Subject, g.Agent, g.Repos, g.Access, g.RefPrefixes, g.View, g.NoCreate, g.Checks, g.Expires.UTC()}, g.Parents, text}
 }
 
 func describeToken(x *exchange) error { return x.reply(http.StatusOK, tokenOf(x.grant, "")) }
@@ -74,7 +76,7 @@ func mintToken(x *exchange) error {
 		return err
 	}
 	want := auth.Grant{
-		Subject: request.Subject, Agent: request.Agent, Repos: request.Repos, Access: request.Access,
+		Subject: request.Subject, Agent: request.Agent, Repos: request.Repos, Access: request.Access, Checks: request.Checks,
 		RefPrefixes: request.RefPrefixes, View: request.View, NoCreate: request.NoCreate, Expires: request.Expires.Truncate(time.Second),
 	}
 	switch now := x.Now().Unix(); {

@@ -58,7 +58,8 @@ func (v *visit) startOfHistory(r *browse.Repository) (browse.LogCursor, error) {
 
 type commitPage struct {
 	browse.Commit
-	Diff diffPage
+	Checks []browse.Check
+	Diff   diffPage
 }
 
 type diffPage struct {
@@ -82,6 +83,9 @@ func (v *visit) commit() error {
 	page := &commitPage{}
 	err := v.read(func(r *browse.Repository) (err error) {
 		if page.Commit, err = r.Resolve(v.r.PathValue("id")); err != nil {
+			return err
+		}
+		if page.Checks, err = r.Checks(page.ID); err != nil {
 			return err
 		}
 		base, err := r.ParentTree(page.Commit)

@@ -64,6 +64,7 @@ var routes = []struct {
 	{"GET", "repos/{owner}/{name}/commits", (*visit).requireReader, (*visit).commits},
 	{"GET", "repos/{owner}/{name}/commits/{id}", (*visit).requireReader, (*visit).commit},
 	{"GET", "repos/{owner}/{name}/compare", (*visit).requireReader, (*visit).compare},
+	{"GET", "repos/{owner}/{name}/landings", (*visit).requireReader, (*visit).landings},
 	{"GET", "repos/{owner}/{name}/log", (*visit).requireReader, (*visit).timeline},
 	{"GET", "repos/{owner}/{name}/log/live", (*visit).requireReader, (*visit).liveTimeline},
 	{"GET", "", (*visit).allowAnyone, func(*visit) error { return errNoPage }},

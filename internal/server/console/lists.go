@@ -81,3 +81,19 @@ func (v *visit) refs(title, namespace string) error {
 	}
 	return v.show("refs", frame{Title: title, Tab: tab}, page)
 }
+
+func (v *visit) landings() error {
+	page := listPage[browse.Wait]{After: v.query.Get("after")}
+	var more bool
+	err := v.read(func(r *browse.Repository) (err error) {
+		page.Items, more, err = r.Waits("", page.After, pageRefs)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if more {
+		page.Next = v.location.URL("landings", "after", page.Items[len(page.Items)-1].Source)
+	}
+	return v.show("landings", frame{Title: "Landings", Tab: "landings"}, page)
+}

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -52,6 +53,13 @@ func (v *visit) shownEvent(e browse.Event, landings, skip int) shownEvent {
 	shown := shownEvent{Event: e, Actors: len(actors), Rest: v.location.URL("log", "at", fmt.Sprint(e.Position), "skip", strconv.Itoa(skip))}
 	if len(e.Landings) > landings {
 		shown.Landings, shown.MoreLandings = e.Landings[:landings], len(e.Landings)-landings
+	}
+	if len(e.Landings) > 0 { // They tell of the waits that landed.
+		shown.Waits = slices.DeleteFunc(slices.Clone(e.Waits), func(w browse.Wait) bool { return !w.New.IsZero() })
+	}
+	if more := len(shown.Waits) - max(landings, summaryItems); more > 0 {
+		shown.Waits = shown.Waits[:len(shown.Waits)-more]
+		shown.MoreLandings += more
 	}
 	return shown
 }

@@ -88,6 +88,8 @@ func (s *Service) check(repo wal.Repo, id string) error {
 		digits, _, _ := strings.Cut(id, "-")
 		generation, _ := strconv.ParseUint(digits, 10, 64)
 		switch {
+		case id == state.WaitCounts.Marker:
+			s.startLandings(state)
 		case exists && hook.Cursor < cmp.Or(hook.Until, state.Changed):
 			s.start(task{repo: repo, hook: id}, s.sender(repo, id))
 		case !exists && wal.Generation(generation) < state.Generation && wal.IsHookKey(repo.HookKey(id)):

@@ -10,6 +10,8 @@
 // lists when it starts and when the cluster's members change (recover.go). Those only
 // make it prompt: whatever they miss is found by one server's patrol (patrol.go). A hook
 // with nothing to send has no goroutine, and no request is made for it alone.
+//
+// Landings whose checks have passed are work that is found in the same ways, and is then left to package land.
 package webhook
 
 import (
@@ -69,6 +71,8 @@ type Config struct {
 	Peers    Peers
 	// SharedHooks returns their definitions, as they were at most some time ago.
 	SharedHooks func(context.Context, time.Duration) ([]wal.SharedHook, error)
+	// LandReady makes an attempt at each landing of a repository that need wait no longer.
+	LandReady func(context.Context, wal.Repo) error
 	// AllowPrivate lets hooks reach loopback and private networks.
 	AllowPrivate bool
 	Now          func() time.Time
@@ -109,6 +113,8 @@ type task struct {
 	// woken marks a check that a peer has asked for. It is never handed over, so it
 	// must not be merged with one that may be.
 	woken bool
+	// lands marks the task of the repository's landings.
+	lands bool
 }
 
 // New returns a running Service.
@@ -186,10 +192,25 @@ func (s *Service) startSenders(repo wal.Repo) (caughtUp bool, err error) {
 		for _, hook := range behind {
 			s.start(task{repo: repo, hook: hook.ID}, s.sender(repo, hook.ID))
 		}
-		caughtUp = len(behind) == 0
+		s.startLandings(state)
+		caughtUp = len(behind) == 0 && !state.HasReadyLandings()
 		return nil
 	})
 	return caughtUp, err
+}
+
+// startLandings leaves a failure to the next commit or patrol, so that one landing's pauses hold up no other.
+func (s *Service) startLandings(state *wal.State) {
+	if !state.HasReadyLandings() {
+		return
+	}
+	repo := state.Repo
+	s.start(task{repo: repo, lands: true}, func() error {
+		if err := s.config.LandReady(s.ctx, repo); err != nil && s.ctx.Err() == nil {
+			s.config.Log.Warn("a waiting landing failed, and will be retried", "repo", repo, "error", err)
+		}
+		return nil
+	})
 }
 
 func (s *Service) confirmed(repo wal.Repo, fn func(*propose.Proposer, *wal.State) error) error {

@@ -1,0 +1,198 @@
+package wal
+
+import (
+	"iter"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/refs"
+)
+
+// Checks and waiting landings are rows in the tables of refs. A key starts with its kind, and no key is the start of another.
+const (
+	// checkRows are by commit, name and actor.
+	checkRows = "c"
+	// waitRows are by source. The others hold a source's name: by its commit, by its branch, and by position once it may land.
+	waitRows   = "w"
+	commitRows = "k"
+	branchRows = "b"
+	readyRows  = "r"
+)
+
+// KeptReports is the least number of a repository's latest reports that count. At most twice as many do.
+const KeptReports = 1_000_000
+
+// A CheckState is what a check says of a commit.
+type CheckState uint8
+
+// The states are stored, so their values are fixed.
+const (
+	CheckPending CheckState = iota
+	CheckSuccess
+	CheckFailure
+)
+
+// A Check is one actor's latest word on a commit, under a name. As an entry's operation it reports that word.
+type Check struct {
+	Commit git.ID     `cbor:"1,keyasint"`
+	Name   string     `cbor:"2,keyasint"`
+	State  CheckState `cbor:"3,keyasint,omitempty"`
+	URL    string     `cbor:"4,keyasint,omitempty"`
+	// The log takes the rest from the entry.
+	Actor string `cbor:"5,keyasint,omitempty"`
+	Agent string `cbor:"6,keyasint,omitempty"`
+	// Version orders the reports, as it does the changes of a ref.
+	Version    uint64 `cbor:"7,keyasint,omitempty"`
+	UnixMillis int64  `cbor:"8,keyasint,omitempty"`
+}
+
+// A RequiredCheck is one that a [Protection] asks for.
+type RequiredCheck struct {
+	Name string `cbor:"1,keyasint"`
+	// Reporters, unless empty, are the only actors whose word counts. Among those that count, the latest word does.
+	Reporters []string `cbor:"2,keyasint,omitempty"`
+}
+
+// Reports bounds the checks that a repository remembers. It counts in versions, as refs do, since forks share tables.
+type Reports struct {
+	// Forgotten is the last version whose checks no longer count.
+	Forgotten uint64 `cbor:"1,keyasint,omitempty"`
+	// Count is how many have been reported after the version Since, which is the next to be forgotten.
+	Since uint64 `cbor:"2,keyasint,omitempty"`
+	Count int64  `cbor:"3,keyasint,omitempty"`
+}
+
+func checksKey(commit git.ID) string { return checkRows + string(commit[:]) }
+
+func namedChecksKey(commit git.ID, name string) string {
+	return checksKey(commit) + string(AppendField(nil, []byte(name)))
+}
+
+func (c *Check) key() string {
+	return namedChecksKey(c.Commit, c.Name) + string(AppendField(nil, []byte(c.Actor)))
+}
+
+func (c *Check) apply(s *State, e *Entry) (Verdict, error) {
+	if !s.aliveSince(e.Since) {
+		return verdict(NoRepository)
+	}
+	stored := *c
+	stored.Actor, stored.Agent = e.Actor, e.Agent
+	stored.Version, stored.UnixMillis = s.Version(s.Position), e.UnixMillis
+	for last, err := range s.Checks().under(stored.key()) {
+		if err != nil {
+			return Verdict{}, err
+		}
+		if last.Version > s.Version(e.Since) && last.State != c.State {
+			return verdict(Superseded)
+		}
+	}
+	s.setRow(stored.key(), stored)
+	s.Reports.Count++
+	if s.Reports.Count >= KeptReports {
+		s.Reports = Reports{Forgotten: s.Reports.Since, Since: s.Version(s.Position)}
+	}
+	return s.accept(e, Event{Kind: EventCheck, Check: c})
+}
+
+// fitsRow reports whether the row that an entry makes, of its sender and of some text, is sure to fit in a table.
+func (e *Entry) fitsRow(textBytes int) bool {
+	const fixedBytes = 128
+	return fixedBytes+len(e.Actor)+len(e.Agent)+textBytes <= refs.MaxRowBytes
+}
+
+func (c *Check) valid(e *Entry) bool {
+	return !c.Commit.IsZero() && c.State <= CheckFailure && e.fitsRow(len(e.Actor)+2*len(c.Name)+len(c.URL))
+}
+
+func (s *State) setRow(key string, value any) {
+	s.Refs.SetRow(refs.Row{Key: key, Version: s.Version(s.Position), Value: must(encoding.Marshal(value))}, uint64(s.Position))
+}
+
+// HasForgotten reports whether a row no longer counts, so that a checkpoint may leave it out. None of a parent's counts in its fork.
+func (f *Facts) HasForgotten(row refs.Row) bool {
+	if row.Key[:1] == checkRows {
+		return row.Version <= f.Reports.Forgotten
+	}
+	return row.Version <= f.Inherited
+}
+
+// rowsOf yields the values of the rows that count, from a first key on. An error ends it.
+func rowsOf[T any](s *State, prefix, first string) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for row, err := range s.Refs.Rows(prefix, first) {
+			var value T
+			if err == nil && s.HasForgotten(row) {
+				continue
+			}
+			if err == nil {
+				if err = decoding.Unmarshal(row.Value, &value); err != nil {
+					err = undecodable("row", err)
+				}
+			}
+			if !yield(value, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Checks reads a state's checks.
+type Checks struct{ state *State }
+
+// Checks returns those of the state.
+func (s *State) Checks() Checks { return Checks{s} }
+
+func (c Checks) under(prefix string) iter.Seq2[Check, error] {
+	return rowsOf[Check](c.state, prefix, "")
+}
+
+// Of yields the checks of a commit. An error ends it.
+func (c Checks) Of(commit git.ID) iter.Seq2[Check, error] { return c.under(checksKey(commit)) }
+
+// Judge returns what the protections of a ref say to the checks of a commit, and the name of the check that decides a refusal.
+func (c Checks) Judge(ref string, commit git.ID) (code Code, name string, _ error) {
+	return c.judgeBy(c.state.Settings, ref, commit)
+}
+
+func (c Checks) judgeBy(settings Settings, ref string, commit git.ID) (code Code, name string, _ error) {
+	for required := range settings.ChecksOf(ref) {
+		switch state, err := c.StateOf(commit, required); {
+		case err != nil:
+			return 0, "", err
+		case state == CheckFailure:
+			return ChecksFailed, required.Name, nil
+		case state != CheckSuccess && code == Accepted:
+			code, name = ChecksPending, required.Name
+		}
+	}
+	return code, name, nil
+}
+
+// StateOf returns the latest word on a commit that counts. With none, the check is pending.
+func (c Checks) StateOf(commit git.ID, required RequiredCheck) (CheckState, error) {
+	var latest Check
+	for check, err := range c.under(namedChecksKey(commit, required.Name)) {
+		if err != nil {
+			return CheckPending, err
+		}
+		counts := len(required.Reporters) == 0 || slices.Contains(required.Reporters, check.Actor)
+		if counts && check.Version > latest.Version {
+			latest = check
+		}
+	}
+	return latest.State, nil
+}
+
+// ChecksOf yields the checks that a ref's protections require.
+func (s Settings) ChecksOf(ref string) iter.Seq[RequiredCheck] {
+	return func(yield func(RequiredCheck) bool) {
+		for _, p := range s.Protections {
+			for _, required := range p.Checks {
+				if Matches(p.Pattern, ref) && !yield(required) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,340 @@
+package wal
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+	"math"
+	"strings"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// A landing that waits is in the log, and so is the decision that it may land: each event
+// reviews the landings that it bears on. Any server then merges those that are ready, as it does other landings.
+
+// maxWaitsOnCommit bounds the work of one report. Otherwise only their sources bound the landings that wait.
+const maxWaitsOnCommit = 1024
+
+// A Wait is a landing that waits for its checks. A source has one at most, and keeps its objects from being collected.
+type Wait struct {
+	// Source and Branch are full names of branches. Commit is the source's value.
+	Source string `cbor:"1,keyasint"`
+	Commit git.ID `cbor:"2,keyasint"`
+	Branch string `cbor:"3,keyasint"`
+	// Order says how to merge, and with which token. It means nothing to the log, and events lack it.
+	Order []byte `cbor:"4,keyasint,omitempty"`
+	// The log takes the rest from the entry.
+	Actor    string   `cbor:"5,keyasint,omitempty"`
+	Agent    string   `cbor:"6,keyasint,omitempty"`
+	Position Position `cbor:"7,keyasint,omitempty"`
+}
+
+// MaxOrderBytes bounds [Wait.Order], so that the longest names fit in a row beside it.
+const MaxOrderBytes = 2900
+
+// Request returns what makes all attempts at the landing one request, so that no stack has two.
+func (w Wait) Request() Request {
+	sum := sha256.Sum256([]byte(readyKey(w.Position)))
+	return Request{ID: RequestID(sum[:])}
+}
+
+// A WaitChange is what an [Event] tells of a Wait: that it has begun, has landed as New, or is dropped for a Reason.
+type WaitChange struct {
+	Wait
+	New    git.ID `cbor:"10,keyasint,omitzero"`
+	Reason string `cbor:"11,keyasint,omitempty"`
+}
+
+// WaitCounts is what can be known of the waiting landings without reading a table.
+type WaitCounts struct {
+	All   int64 `cbor:"1,keyasint,omitempty"`
+	Ready int64 `cbor:"2,keyasint,omitempty"`
+	// Marker is like a hook's id. From its first wait on, servers find the repository as they do one with hooks.
+	Marker string `cbor:"3,keyasint,omitempty"`
+}
+
+// HasReadyLandings reports whether there is work for a server.
+func (f *Facts) HasReadyLandings() bool { return f.Life == Alive && f.WaitCounts.Ready > 0 }
+
+func waitKey(source string) string   { return waitRows + source + "\x00" }
+func commitKey(commit git.ID) string { return commitRows + string(commit[:]) }
+func branchKey(branch string) string { return branchRows + branch + "\x00" }
+func readyKey(p Position) string     { return readyRows + positionKey(p) }
+func positionKey(p Position) string  { return string(binary.BigEndian.AppendUint64(nil, uint64(p))) }
+
+// Waits reads and changes a state's waiting landings.
+type Waits struct{ state *State }
+
+// Waits returns those of the state.
+func (s *State) Waits() Waits { return Waits{s} }
+
+// Scan yields those whose sources start with a prefix and sort after a name. An error ends it.
+func (q Waits) Scan(prefix, after string) iter.Seq2[Wait, error] {
+	return rowsOf[Wait](q.state, waitRows+prefix, waitKey(after)+"\x00")
+}
+
+// Get returns the landing of a source. Its position is zero if there is none.
+func (q Waits) Get(source string) (Wait, error) {
+	for w, err := range rowsOf[Wait](q.state, waitKey(source), "") {
+		return w, err
+	}
+	return Wait{}, nil
+}
+
+// Ready returns up to limit of those whose checks have passed, and which began after a position, oldest first.
+func (q Waits) Ready(after Position, limit int) ([]Wait, error) {
+	return q.named(readyRows, readyKey(after+1), limit)
+}
+
+// named returns the landings whose sources some rows name.
+func (q Waits) named(prefix, first string, limit int) (waits []Wait, _ error) {
+	for source, err := range rowsOf[string](q.state, prefix, first) {
+		if err != nil || len(waits) == limit {
+			return waits, err
+		}
+		if w, err := q.Get(source); err != nil {
+			return nil, err
+		} else if w.Position != 0 {
+			waits = append(waits, w)
+		}
+	}
+	return waits, nil
+}
+
+// of returns the ready landing at which l is an attempt. Its position is zero if there is none.
+func (q Waits) of(branch string, l *Landing) (Wait, error) {
+	found, err := q.named(readyKey(l.Waited), "", 1)
+	if len(found) == 0 || found[0].Commit != l.Source || found[0].Branch != branch {
+		return Wait{}, err
+	}
+	return found[0], err
+}
+
+func (q Waits) count(prefix string) (n int, _ error) {
+	for _, err := range rowsOf[string](q.state, prefix, "") {
+		if err != nil {
+			return 0, err
+		}
+		n++
+	}
+	return n, nil
+}
+
+func (q Waits) setReady(w Wait, ready bool) error {
+	s, key := q.state, readyKey(w.Position)
+	n, err := q.count(key)
+	switch {
+	case ready && n == 0:
+		s.setRow(key, w.Source)
+		s.WaitCounts.Ready++
+	case !ready && n > 0:
+		s.Refs.DeleteRow(key, uint64(s.Position))
+		s.WaitCounts.Ready--
+	}
+	return err
+}
+
+// end removes a landing, and has an event tell of that.
+func (q Waits) end(event *Event, how WaitChange) error {
+	s := q.state
+	s.Refs.DeleteRow(waitKey(how.Source), uint64(s.Position))
+	s.Refs.DeleteRow(commitKey(how.Commit)+positionKey(how.Position), uint64(s.Position))
+	s.Refs.DeleteRow(branchKey(how.Branch)+positionKey(how.Position), uint64(s.Position))
+	s.WaitCounts.All--
+	how.Order = nil
+	event.Waits = append(event.Waits, how)
+	return q.setReady(how.Wait, false)
+}
+
+// judge makes a landing ready or not, or drops it, as its checks now say.
+func (q Waits) judge(event *Event, w Wait) error {
+	code, name, err := q.state.Checks().Judge(w.Branch, w.Commit)
+	switch {
+	case err != nil:
+		return err
+	case code == ChecksFailed:
+		return q.end(event, WaitChange{Wait: w, Reason: "a check has failed: " + name})
+	}
+	return q.setReady(w, code == Accepted)
+}
+
+// follow drops the landings that an update has overtaken. One whose branch is rewritten could bring back what was removed.
+func (q Waits) follow(event *Event, u Update) error {
+	w, err := q.Get(u.Name)
+	if err == nil && w.Position != 0 && u.New != w.Commit {
+		err = q.end(event, WaitChange{Wait: w, Reason: "the source has moved, or been deleted"})
+	}
+	if rewritten := u.Forced || u.New.IsZero(); err != nil || !rewritten {
+		return err
+	}
+	waits, err := q.named(branchKey(u.Name), "", math.MaxInt)
+	for i := 0; i < len(waits) && err == nil; i++ {
+		err = q.end(event, WaitChange{Wait: waits[i], Reason: "the target has been rewritten or deleted"})
+	}
+	return err
+}
+
+// review follows an event's change.
+func (q Waits) review(event *Event) error {
+	for _, u := range event.Updates {
+		if err := q.follow(event, u); err != nil {
+			return err
+		}
+	}
+	if event.Kind == EventConfigure {
+		before := *q.state // A scan must not see its own writes.
+		before.Refs = before.Refs.Clone()
+		for w, err := range before.Waits().Scan("", "") {
+			if err == nil {
+				err = q.judge(event, w)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if event.Check == nil {
+		return nil
+	}
+	waits, err := q.named(commitKey(event.Check.Commit), "", maxWaitsOnCommit)
+	for i := 0; i < len(waits) && err == nil; i++ {
+		err = q.judge(event, waits[i])
+	}
+	return err
+}
+
+// answered ends the wait, if any, of a landing that a stack has tried.
+func (q Waits) answered(event *Event, branch string, l *Landing) error {
+	if l.Waited == 0 || l.Code == Withdrawn {
+		return nil
+	}
+	w, err := q.of(branch, l)
+	switch {
+	case err != nil || w.Position == 0:
+		return err
+	case l.Code == Accepted:
+		return q.end(event, WaitChange{Wait: w, New: l.New})
+	case len(l.Refusal) == 0:
+		return q.end(event, WaitChange{Wait: w, Reason: l.Code.String()})
+	}
+	reason := strings.Replace(string(l.Refusal), "\x00", ": ", 1)
+	return q.end(event, WaitChange{Wait: w, Reason: strings.ReplaceAll(reason, "\x00", ", ")})
+}
+
+// accept records an event that may bear on waiting landings.
+func (s *State) accept(e *Entry, event Event) (Verdict, error) {
+	if s.WaitCounts.All > 0 {
+		if err := s.Waits().review(&event); err != nil {
+			return Verdict{}, err
+		}
+	}
+	s.record(e, event)
+	return verdict(Accepted)
+}
+
+// BeginWait has a landing wait, in place of any that its source has.
+type BeginWait struct {
+	Wait Wait `cbor:"1,keyasint"`
+	// Marker is empty if the repository had one. It is tied to a generation, as in a [Subscribe].
+	Marker string `cbor:"2,keyasint,omitempty"`
+}
+
+func (b *BeginWait) valid(e *Entry) bool {
+	w := b.Wait
+	return !w.Commit.IsZero() && e.fitsRow(2*len(w.Source)+len(w.Branch)+len(w.Order))
+}
+
+func (b *BeginWait) apply(s *State, e *Entry) (Verdict, error) {
+	if !s.aliveSince(e.Since) {
+		return verdict(NoRepository)
+	}
+	if code := s.admit(e.Request, nil); code != Accepted {
+		return verdict(code)
+	}
+	v, err := b.attempt(s, e)
+	if err == nil {
+		s.answer(e, e.Request, Receipt{Verdict: v})
+	}
+	return v, err
+}
+
+func (b *BeginWait) attempt(s *State, e *Entry) (Verdict, error) {
+	q, w := s.Waits(), b.Wait
+	w.Actor, w.Agent = e.Actor, e.Agent
+	w.Position = s.Position
+	earlier, err := q.Get(w.Source)
+	if err != nil {
+		return Verdict{}, err
+	}
+	if code, err := b.check(s, e, earlier); err != nil || code != Accepted {
+		return Verdict{Code: code}, err
+	}
+	event := Event{Kind: EventWait}
+	if earlier.Position != 0 {
+		if err := q.end(&event, WaitChange{Wait: earlier, Reason: "a later landing of the source has replaced it"}); err != nil {
+			return Verdict{}, err
+		}
+	}
+	s.setRow(waitKey(w.Source), w)
+	s.setRow(commitKey(w.Commit)+positionKey(w.Position), w.Source)
+	s.setRow(branchKey(w.Branch)+positionKey(w.Position), w.Source)
+	s.WaitCounts.All++
+	if s.WaitCounts.Marker == "" {
+		s.WaitCounts.Marker = b.Marker
+	}
+	w.Order = nil
+	event.Waits = append(event.Waits, WaitChange{Wait: w})
+	if err := q.judge(&event, w); err != nil {
+		return Verdict{}, err
+	}
+	return s.accept(e, event)
+}
+
+func (b *BeginWait) check(s *State, e *Entry, earlier Wait) (Code, error) {
+	w := b.Wait
+	source, _, errSource := s.Refs.Get(w.Source)
+	rivals, errRivals := s.Waits().count(commitKey(w.Commit))
+	checks, _, errChecks := s.Checks().Judge(w.Branch, w.Commit)
+	marked := s.WaitCounts.Marker != "" || (b.Marker != "" && e.Generation == s.Generation)
+	switch err := cmp.Or(errSource, errRivals, errChecks); {
+	case err != nil:
+		return 0, err
+	case !marked:
+		return Stale, nil
+	case source.ID != w.Commit:
+		return Moved, nil
+	case earlier.Position > e.Since:
+		return Superseded, nil
+	case checks == ChecksFailed:
+		return checks, nil
+	case rivals >= maxWaitsOnCommit:
+		return Full, nil
+	}
+	return Accepted, nil
+}
+
+// DropWait drops the landing that began to wait at a position.
+type DropWait struct {
+	Source   string   `cbor:"1,keyasint"`
+	Position Position `cbor:"2,keyasint"`
+	Reason   string   `cbor:"3,keyasint"`
+}
+
+func (d *DropWait) apply(s *State, e *Entry) (Verdict, error) {
+	w, err := s.Waits().Get(d.Source)
+	switch {
+	case err != nil:
+		return Verdict{}, err
+	case !s.aliveSince(e.Since):
+		return verdict(NoRepository)
+	case w.Position == 0 || w.Position != d.Position:
+		return verdict(Outdated)
+	}
+	event := Event{Kind: EventWait}
+	if err := s.Waits().end(&event, WaitChange{Wait: w, Reason: d.Reason}); err != nil {
+		return Verdict{}, err
+	}
+	return s.accept(e, event)
+}

@@ -1,0 +1,36 @@
+package access
+
+import (
+	"context"
+	"fmt"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// MayReport fails unless the caller's token may report a check.
+func (c *Caller) MayReport(name string) error {
+	if err := c.Require(auth.Read); err != nil {
+		return err
+	}
+	if !c.Grant.MayReport(name) {
+		return &Denial{Cause: Forbidden, Reason: fmt.Sprintf("the token may not report the check %q: mint one that has it among its checks", name)}
+	}
+	return nil
+}
+
+// Report logs a check in the caller's name. Base must have come from this caller, within [Caller.WithSnapshot].
+func (c *Caller) Report(ctx context.Context, base *wal.State, check wal.Check) (wal.Verdict, error) {
+	if err := c.MayReport(check.Name); err != nil {
+		return wal.Verdict{}, err
+	}
+	// A restore makes every earlier entry stale, and changes no check.
+	e := wal.Entry{Actor: c.Actor(), Agent: c.Grant.Agent, Since: max(c.door.since, base.Restored), Check: &check}
+	verdict, err := c.door.Submit(ctx, propose.Submission{Base: base, Entry: e})
+	if err == nil && verdict.Code == wal.Stale {
+		err = replica.ErrOvertaken
+	}
+	return verdict, err
+}

@@ -1,0 +1,129 @@
+package browse
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+// maxChecks bounds those that are shown of one commit.
+const maxChecks = 10_000
+
+// CheckStates has the name of each [wal.CheckState], in order.
+var CheckStates = []string{"pending", "success", "failure"}
+
+// A Check is one actor's latest word on a commit, under a name.
+type Check struct {
+	Commit git.ID    `json:"commit"`
+	Name   string    `json:"name"`
+	State  string    `json:"state"`
+	URL    string    `json:"url,omitempty"`
+	Actor  string    `json:"actor"`
+	Agent  string    `json:"agent,omitempty"`
+	Time   time.Time `json:"time"`
+}
+
+func checkOf(c wal.Check) Check {
+	return Check{c.Commit, c.Name, CheckStates[c.State], c.URL, c.Actor, c.Agent, time.UnixMilli(c.UnixMillis).UTC()}
+}
+
+// Checks returns the present checks of a commit, in order of name and actor.
+func (r *Repository) Checks(commit git.ID) (checks []Check, _ error) {
+	var bytes int64
+	for c, err := range cost.Each(r.ctx, r.Now.Checks().Of(commit)) {
+		bytes += int64(itemBytes + len(c.Name) + len(c.URL))
+		if err := cmp.Or(err, cost.Of(r.ctx).Reserve("checks", bytes)); err != nil {
+			return nil, err
+		}
+		if len(checks) == maxChecks {
+			return nil, fmt.Errorf("the list of checks is %w", ErrTooLarge)
+		}
+		checks = append(checks, checkOf(c))
+	}
+	slices.SortFunc(checks, func(a, b Check) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Actor, b.Actor)) })
+	return checks, nil
+}
+
+// A Wait is a landing that waits for its checks, or has done.
+type Wait struct {
+	// Position is where it began to wait.
+	Position wal.Position `json:"position"`
+	// State is "waiting", "landed" or "dropped".
+	State  string `json:"state"`
+	Source string `json:"source"`
+	Commit git.ID `json:"commit"`
+	Target string `json:"target"`
+	Actor  string `json:"actor"`
+	Agent  string `json:"agent,omitempty"`
+	// Pending names the checks that it still needs. Events lack it.
+	Pending []string `json:"pending,omitempty"`
+	New     git.ID   `json:"new,omitzero"`
+	Reason  string   `json:"reason,omitempty"`
+}
+
+func waitOf(w wal.WaitChange) Wait {
+	shown := Wait{
+		Position: w.Position, State: "waiting", Source: w.Source, Commit: w.Commit, Target: w.Branch,
+		Actor: w.Actor, Agent: w.Agent, New: w.New, Reason: w.Reason,
+	}
+	if w.Reason != "" {
+		shown.State = "dropped"
+	} else if !w.New.IsZero() {
+		shown.State = "landed"
+	}
+	return shown
+}
+
+// Waits returns a page of the landings that are waiting, in order of source, and whether there are more.
+func (r *Repository) Waits(prefix, after string, limit int) (page []Wait, more bool, _ error) {
+	for w, err := range cost.Each(r.ctx, r.Now.Waits().Scan(max(prefix, cmp.Or(r.view.Name, r.view.Prefix)), after)) {
+		switch {
+		case err != nil:
+			return nil, false, err
+		case !r.shows(w.Source) || !strings.HasPrefix(w.Source, prefix):
+			continue
+		case len(page) == limit:
+			return page, true, nil
+		}
+		shown := waitOf(wal.WaitChange{Wait: w})
+		for required := range r.Now.Settings.ChecksOf(w.Branch) {
+			if state, err := r.Now.Checks().StateOf(w.Commit, required); err != nil {
+				return nil, false, err
+			} else if state != wal.CheckSuccess && !slices.Contains(shown.Pending, required.Name) {
+				shown.Pending = append(shown.Pending, required.Name)
+			}
+		}
+		page = append(page, shown)
+	}
+	return page, false, nil
+}
+
+// offerChecks adds what is wanted of an event's check and waits, and reports whether there was any. A check
+// concerns no ref, so it is only for those who want all.
+func (p *EventPage) offerChecks(shown *Event, e wal.Event) bool {
+	if e.Check != nil && p.Wants("") {
+		check := checkOf(*e.Check)
+		check.Actor, check.Agent = e.Actor, e.Agent
+		check.Time = shown.Time
+		shown.Check = &check
+		p.textBytes += itemBytes + len(check.Name) + len(check.URL)
+	}
+	for _, w := range e.Waits {
+		wanted := p.Wants(w.Source) || p.Wants(w.Branch)
+		if wanted && p.shows(w.Source) && len(shown.Waits) < push.MaxUpdates {
+			shown.Waits = append(shown.Waits, waitOf(w))
+			p.updates++
+			p.textBytes += itemBytes + len(w.Source) + len(w.Branch) + len(w.Reason)
+		}
+	}
+	return shown.Check != nil || len(shown.Waits) > 0
+}
+
+func (p *EventPage) shows(ref string) bool { return p.repo == nil || p.repo.shows(ref) }

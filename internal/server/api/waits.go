@@ -1,0 +1,62 @@
+package api
+
+import (
+	"net/http"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/land"
+)
+
+// Waits is a page of the landings that wait for their checks.
+type Waits struct {
+	Page
+	Waits []browse.Wait `json:"waits"`
+}
+
+// requireSource keeps one agent from replacing or cancelling another's landing.
+func requireSource(x *exchange, source string) error {
+	if !x.grant.MayWrite(source) {
+		return problem(http.StatusForbidden, "only a token that may write %.600q can have it wait for checks, or cancel that", source)
+	}
+	return nil
+}
+
+// waitingRef returns the full name of the source of a landing that is to wait.
+func waitingRef(x *exchange, m NewMerge) (string, error) {
+	source := git.FullRefName(m.Source)
+	inFork := m.SourceRepo != "" && m.SourceRepo != string(x.caller.Repo())
+	if _, err := git.ParseID(m.Source); err == nil || inFork || !land.IsBranch(source) || source == m.Target {
+		return "", invalid("to wait for checks, the source must be another branch of this repository")
+	}
+	return source, requireSource(x, source)
+}
+
+func listWaits(x *exchange) error {
+	return x.browse(func(r *browse.Repository) error {
+		waits, more, err := r.Waits(git.FullRefName(x.query.Get("prefix")), x.after(), x.limit())
+		if err != nil {
+			return err
+		}
+		return x.reply(http.StatusOK, Waits{pageOf(r, waits, more, func(w browse.Wait) string { return w.Source }), list(waits)})
+	})
+}
+
+func cancelWait(x *exchange) error {
+	source := git.FullRefName(x.r.PathValue("ref"))
+	if err := requireSource(x, source); err != nil {
+		return err
+	}
+	verdict, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
+		w, err := s.Waits().Get(source)
+		if err == nil && w.Position == 0 {
+			err = problem(http.StatusNotFound, "no landing of %.600q is waiting", source)
+		}
+		return wal.Entry{DropWait: &wal.DropWait{Source: source, Position: w.Position, Reason: "it was cancelled"}}, err
+	}))
+	if err != nil {
+		return err
+	}
+	return x.reply(http.StatusOK, Logged{verdict.Position})
+}
