@@ -20,6 +20,8 @@ type Overdue struct {
 	Repo wal.Repo
 	// Place is how many other replicas have a better claim to stand in.
 	Place int
+	// Refusing says that it has just cost a push.
+	Refusing bool
 }
 
 // Crowded says that a checkpoint which includes a position would make room for another restore.
@@ -60,7 +62,7 @@ func (r *Replica) reportNeeds() {
 	// A repository in which nothing happens is left alone, or folds that fail would keep its replica for ever.
 	p := r.log.observe()
 	if p.current.unfoldedBytes() >= min(overdueBytes, r.set.config.MemoryBytes/8) && time.Since(p.advanced) < quietTime {
-		r.reportOverdue()
+		r.reportOverdue(false)
 	}
 	// The restore's own request may have timed out, or been to another server.
 	if unstored := r.log.unstoredRestore(); unstored > 0 {
@@ -70,7 +72,7 @@ func (r *Replica) reportNeeds() {
 	}
 }
 
-func (r *Replica) reportOverdue() {
+func (r *Replica) reportOverdue(refusing bool) {
 	peers := r.set.config.Peers
 	place, warm := 0, peers.WarmPeers(string(r.repo))
 	for _, m := range peers.Rank(string(r.repo)) {
@@ -81,14 +83,14 @@ func (r *Replica) reportOverdue() {
 			place++
 		}
 	}
-	r.set.report(Overdue{Repo: r.repo, Place: place})
+	r.set.report(Overdue{Repo: r.repo, Place: place, Refusing: refusing})
 }
 
 // CheckRoom fails if the replica has no memory for an entry. That is so of a push once nobody has managed to fold a
 // quarter of the server's memory, and of a restore while another of its owner's is waiting.
 func (r *Replica) CheckRoom(e *wal.Entry) error {
 	if e.Push != nil && r.log.observe().current.unfoldedBytes() >= r.set.config.MemoryBytes/4 {
-		r.reportOverdue()
+		r.reportOverdue(true)
 		return errUnfolded
 	}
 	if e.Restore != nil {

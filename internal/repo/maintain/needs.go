@@ -13,6 +13,7 @@ import (
 )
 
 // This file has the work that a replica asks for, on any server.
+// A command does none for its reads: its bucket may be a copy, which any change would claim.
 
 // A replica stands in for a primary that has got nowhere in roundGap, and standInGap for each replica before it.
 const standInGap = 3 * time.Second
@@ -22,7 +23,7 @@ func (s *Service) meetNeeds() {
 	for need := range s.config.Replicas.Needs(s.ctx) {
 		switch need := need.(type) {
 		case replica.Overdue:
-			s.onOverdue(need.Repo, need.Place)
+			s.onOverdue(need)
 		case replica.Crowded:
 			s.CheckpointSoon(need.Repo, need.Position)
 		}
@@ -43,7 +44,7 @@ func (s *Service) CheckpointSoon(repo wal.Repo, position wal.Position) {
 func (s *Service) OnUnprepared(repo wal.Repo) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ctx.Err() != nil {
+	if s.ctx.Err() != nil || s.config.OwnMachine {
 		return
 	}
 	busy := s.pacers[repo] != nil
@@ -68,20 +69,21 @@ func (s *Service) OnUnprepared(repo wal.Repo) {
 }
 
 // onOverdue meets a [replica.Overdue]. A committer with a full disk still wins the swaps, so no other server would fold.
-func (s *Service) onOverdue(repo wal.Repo, place int) {
+func (s *Service) onOverdue(need replica.Overdue) {
+	repo := need.Repo
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if p := s.pacers[repo]; p != nil {
 		p.crowded = true
 		return
 	}
-	if s.standingIn[repo] || s.ctx.Err() != nil {
+	if s.standingIn[repo] || s.ctx.Err() != nil || (s.config.OwnMachine && !need.Refusing) {
 		return
 	}
 	s.standingIn[repo] = true
 	s.work.Go(func() {
 		_ = s.unasked(s.ctx, repo, true, func(ctx context.Context, r routine) error {
-			if stalled, err := r.staysStalled(ctx, roundGap+time.Duration(place)*standInGap); !stalled {
+			if stalled, err := r.staysStalled(ctx, roundGap+time.Duration(need.Place)*standInGap); !stalled {
 				return err
 			}
 			s.config.Log.Warn("the primary is not folding, perhaps because its disk is full, so this server does", "repo", repo)
