@@ -48,7 +48,9 @@ func (n *needs) claims() claims {
 		c.fixed[key] = nil
 	}
 	for _, hook := range slices.Concat(n.Hooks, n.Parting) {
-		c.fixed[n.Repo.HookKey(hook.ID)] = nil
+		if hook.Shared == "" {
+			c.fixed[n.Repo.HookKey(hook.ID)] = nil
+		}
 	}
 	return c
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // ofRepos says what becomes of each folder among a repository's data. Unlike any other key, those are copied only on purpose.
@@ -54,5 +55,22 @@ func TestEveryKeyIsCopiedOrLeftOutOnPurpose(t *testing.T) {
 		if _, ok := copied[key]; ok == leftOut.MatchString(key) {
 			t.Errorf("%s: copied is %v", key, ok)
 		}
+	}
+}
+
+// Servers read the log of each marker whenever their members change, and would never delete one of a shared hook.
+func TestSharedHooksAreCopiedWithoutMarkers(t *testing.T) {
+	t.Parallel()
+	source, to := newSource(t), buckettest.NewMemory()
+	source.do("POST", "/api/v1/hooks", `{"repos": "acme/*", "url": "http://example.com/"}`)
+	source.commit("acme/web", "one")
+	pass(t, open(t, source.bucket, to))
+	s := serve(t, to)
+	defer s.Close()
+	if got, want := s.do("GET", "/api/v1/hooks", ""), source.do("GET", "/api/v1/hooks", ""); got != want {
+		t.Errorf("the copy has the hooks %s, want %s", got, want)
+	}
+	if markers := keysOf(to, wal.HookPrefix); len(markers) > 0 {
+		t.Errorf("the copy has the markers %v, want none", markers)
 	}
 }

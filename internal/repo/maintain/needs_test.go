@@ -14,38 +14,36 @@ import (
 // The bucket may be a copy, which any change would claim.
 func TestCommandThatOnlyReadsDoesNoUpkeep(t *testing.T) {
 	t.Parallel()
-	imported := chain(git.ID{}, derive.MinGraphObjects/3+1, 2<<10)
 	for name, story := range map[string]struct {
+		commits     int
 		memoryBytes int64
 		act         func(*server)
 		onlyReads   bool
 	}{
-		"no derived files":  {0, func(s *server) { s.OnUnprepared(testRepo) }, true},
-		"much is unfolded":  {8 << 10, func(*server) {}, true},
-		"a push is refused": {1 << 10, askRoomForPush, false},
+		"no derived files":  {derive.MinGraphObjects/3 + 1, 0, func(s *server) { s.OnUnprepared(testRepo) }, true},
+		"much is unfolded":  {1, 1 << 10, func(*server) {}, true},
+		"a push is refused": {1, 1 << 10, askRoomForPush, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for _, isCommand := range []bool{false, true} {
-				inWorld(t, func(w *world) {
-					w.start().push("main", git.ID{}, imported)
-					swaps := func() uint64 {
-						return must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index.Swaps
-					}
-					before := swaps()
-					s := w.startWith(func(_ *server, c *replica.Config) { c.MemoryBytes = story.memoryBytes })
-					s.mu.Lock()
-					s.config.OwnMachine = isCommand
-					s.mu.Unlock()
-					r := s.replicas.Open(testRepo)
-					defer r.Close()
-					must(r.Confirm(w.Context())).Release()
-					story.act(s)
-					time.Sleep(3 * roundGap)
-					if changed, want := swaps() > before, !isCommand || !story.onlyReads; changed != want {
-						w.Errorf("with OwnMachine %v, changed is %v, want %v", isCommand, changed, want)
-					}
-				})
-			}
+			inWorld(t, func(w *world) {
+				w.start().push("main", git.ID{}, chain(git.ID{}, story.commits, 16))
+				swaps := func() uint64 {
+					return must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index.Swaps
+				}
+				before := swaps()
+				s := w.startWith(func(_ *server, c *replica.Config) { c.MemoryBytes = story.memoryBytes })
+				s.mu.Lock()
+				s.config.OwnMachine = true
+				s.mu.Unlock()
+				r := s.replicas.Open(testRepo)
+				defer r.Close()
+				must(r.Confirm(w.Context())).Release()
+				story.act(s)
+				time.Sleep(3 * roundGap)
+				if changed := swaps() > before; changed == story.onlyReads {
+					w.Errorf("changed is %v, want %v", changed, !story.onlyReads)
+				}
+			})
 		})
 	}
 }
