@@ -16,6 +16,8 @@ const (
 	// For overloadTime after a refusal, only one part in queuedShare of what the window holds may be waiting for a processor.
 	// That keeps the processors busy while the others wait for storage.
 	queuedShare = 6
+	// Each step of the log wakes a wave of requests, which may pass that for waveTime. Otherwise the refusals after one stall would never end.
+	waveTime = 60 * time.Millisecond
 	// However busy the server is, leastOpenPerPlace may be in progress for each processor.
 	leastOpenPerPlace = 8
 )
@@ -35,6 +37,8 @@ type window struct {
 	countRunnable    func() int
 	// overloadedUntil is overloadTime after the last refusal. LastPrompt is when those in progress were last seen to be young.
 	overloadedUntil, lastPrompt time.Duration
+	// lastCalm is when few were last seen to be waiting for a processor.
+	lastCalm time.Duration
 }
 
 // pushing is an account's part of the window.
@@ -60,8 +64,11 @@ func (c *Controller) isWindowFullLocked() bool {
 	holds := max(w.best, w.ended)
 	crowded := open >= max(holds, minWindowPerPlace*places)
 	busy := w.queued+w.runnable > max(holds/queuedShare, places)
+	if !busy {
+		w.lastCalm = now()
+	}
 	if now() < w.overloadedUntil {
-		return crowded || busy
+		return crowded || now()-w.lastCalm > waveTime
 	}
 	// Requests that have only just come say nothing of the server's rate.
 	if ages := time.Duration(open)*now() - w.arrivals; open == 0 || ages/time.Duration(open) < windowTime/2 {

@@ -151,3 +151,29 @@ func TestPushThatWaitsForItsVerdictKeepsItsSocket(t *testing.T) {
 		}
 	})
 }
+
+func TestWavesOfWorkDoNotKeepTheWindowClosedAfterAStall(t *testing.T) {
+	onRig(t, func(r *rig) {
+		var stalled []*Ticket
+		for range minWindowPerPlace {
+			push, _ := r.push("a", StartsPush)
+			stalled = append(stalled, push)
+		}
+		r.pass(windowTime)
+		r.expectPush("a push in the stall", "a", StartsPush, cost.ErrBusy)
+		for _, push := range stalled[minWindowPerPlace/2:] {
+			end(push)
+		}
+		for _, wave := range []struct {
+			lasts time.Duration
+			want  error
+		}{{waveTime / 2, nil}, {waveTime / 2, nil}, {2 * waveTime, cost.ErrBusy}} {
+			r.runnable.Store(0)
+			r.pass(2 * tickGap)
+			r.expectPush("a push between waves", "a", StartsPush, nil)
+			r.runnable.Store(1000)
+			r.pass(wave.lasts)
+			r.expectPush(fmt.Sprint("a push in a wave of ", wave.lasts), "a", StartsPush, wave.want)
+		}
+	})
+}
