@@ -22,6 +22,7 @@ import (
 //	1/8   stacks of landings           package flow
 //	1/16  blocks on their way          package blocks
 //	1/16  the tables of large pushes   package scratch, off the heap
+//	1/16  extra garbage, while busy    garbage.go
 //	1/32  the last seconds' records    package blocks
 //	1/32  the objects of large pushes  package ingest
 //
@@ -62,7 +63,7 @@ func LimitProcess(memoryBytes int64) {
 		debug.SetMemoryLimit(memoryBytes * 7 / 8)
 	}
 	if os.Getenv("GOGC") == "" {
-		paceCollections(sampleHeap(), maxGarbageBytes(memoryBytes))
+		paceCollections(sampleHeap(), memoryBytes/16)
 	}
 }
 

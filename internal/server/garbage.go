@@ -10,14 +10,7 @@ import (
 // A collection marks the whole heap and scans every request's stack, and it delays everyone meanwhile. By default
 // one comes whenever the heap has doubled, which under a flood is a hundred times a second. So beyond that a process
 // keeps the garbage of garbageTime, at its recent rate. An idle one keeps no more than it would have.
-const (
-	garbageTime = 4 * time.Second
-	// A large heap's collection takes longer, so it keeps a second's garbage for each liveBytesPerSecond. It then delays one request in a hundred.
-	liveBytesPerSecond = 64e6
-)
-
-// maxGarbageBytes is a 16th of a small budget, and up to a quarter of a large one.
-func maxGarbageBytes(memoryBytes int64) int64 { return max(memoryBytes/16, (memoryBytes-4<<30)/4) }
+const garbageTime = 4 * time.Second
 
 // A heapSample is taken after a collection.
 type heapSample struct {
@@ -35,8 +28,7 @@ func sampleHeap() heapSample {
 // gcPercent returns the GOGC until the next collection.
 func (s heapSample) gcPercent(last heapSample, maxExtraBytes int64) int {
 	const leastHeapBytes = 4 << 20 // The runtime takes no heap to be smaller.
-	perSecond := (s.allocatedBytes - last.allocatedBytes) / (s.at.Sub(last.at) + 1).Seconds()
-	extraBytes := perSecond * max(garbageTime.Seconds(), s.liveBytes/liveBytesPerSecond)
+	extraBytes := (s.allocatedBytes - last.allocatedBytes) * float64(garbageTime) / float64(s.at.Sub(last.at)+1)
 	return 100 + int(100*min(extraBytes, float64(maxExtraBytes))/max(s.liveBytes, leastHeapBytes))
 }
 
