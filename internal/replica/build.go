@@ -19,7 +19,8 @@ import (
 )
 
 // maxReplayPositions is how far behind the checkpoint a replica may be and
-// still replay the log, rather than start again from the checkpoint.
+// still replay the log, rather than start again from the checkpoint. On a fast log it may be as far
+// behind as it has pushed packs, since a new start would read as many, and end as far behind.
 const maxReplayPositions = 2 * wal.Window
 
 // A builder computes states from the log. It takes no lock and changes no replica: advance.go publishes what it returns.
@@ -56,7 +57,7 @@ func (b builder) catchUp(ctx context.Context, from *wal.State, head commit.Head)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	checkpoint := head.Index.Checkpoint.Fingerprint()
-	if from != nil && from.Position+maxReplayPositions >= checkpoint.Position {
+	if from != nil && from.Position+max(maxReplayPositions, wal.Position(len(from.Packs))) >= checkpoint.Position {
 		next := step{head: head, state: from.Clone()}
 		err := b.replay(ctx, &next, from.Fingerprint(), nil)
 		if err != nil {

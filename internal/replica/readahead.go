@@ -23,9 +23,17 @@ func (s *Set) SpreadLink(repo wal.Repo, link bucket.Link) {
 		message, _ := cbor.Marshal(link) // It has only strings and numbers.
 		return append([]byte{messageLink}, message...)
 	})
-	if r := s.peek(repo); r != nil && link.Size <= blocks.MaxRecentFileBytes && r.log.index.SinceSent() < servingGap {
+	if r := s.peek(repo); r != nil && link.Size <= blocks.MaxRecentFileBytes && r.log.readsAhead() {
 		r.tasks.Go(func() { _, _ = s.blocks.Read(r.Context(), link, blocks.Route{Shared: true}) }) // Whoever needs it will meet any error.
 	}
+}
+
+// A replica that is maxLagSwaps behind would lose a record from memory before its turn. Reading each twice, it might never catch up.
+const maxLagSwaps = 16
+
+func (f *follower) readsAhead() bool {
+	p := f.observe()
+	return f.index.SinceSent() < servingGap && p.current != nil && p.head.Index.Swaps < p.current.head.Index.Swaps+maxLagSwaps
 }
 
 func (s *Set) receiveLink(repo wal.Repo, message []byte) error {

@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -27,6 +29,35 @@ func TestRecordIsReadAheadOnlyByAServerThatIsServing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReplicaThatIsFarBehindReadsNothingAhead(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.tick()
+		reader.confirm().Release()
+		for range 20 {
+			writer.tick()
+		}
+		link := must(bucket.Write(t.Context(), writer.store, testRepo.NewKey(0, wal.KindRecord), []byte("a receiver's record")))
+		var reads atomic.Int64
+		caughtUp := make(chan struct{})
+		defer close(caughtUp)
+		reader.when(func(call buckettest.Call) bool {
+			if call.Key == link.Key {
+				reads.Add(1)
+			}
+			return wal.KindOf(call.Key) == wal.KindRecord
+		}, func(_ context.Context, apply func() error) error {
+			<-caughtUp
+			return apply()
+		})
+		must(reader.ConfirmHead(t.Context()))
+		reader.set.SpreadLink(testRepo, link)
+		synctest.Wait()
+		if reads.Load() > 0 {
+			t.Error("the record was read ahead")
+		}
+	})
 }
 
 func TestPreviewOfAPacksEndLeavesTheRestInTheBucket(t *testing.T) {
