@@ -2,6 +2,8 @@
 
 Topic: the log.
 
+[A later entry](what-the-loop-costs.md) has newer figures, and replaces the rule for the pause.
+
 ## The problem
 
 With [one way to commit](one-way-to-commit.md), the loop took 132 ms at the median, where four reads, one write and half a swap's wait come to 85.
