@@ -3,8 +3,11 @@ package bucketcopy_test
 import (
 	"archive/zip"
 	"context"
+	"encoding/json"
+	"fmt"
 	"io/fs"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -75,6 +78,34 @@ func TestEachRepositoryIsWholeByItself(t *testing.T) {
 			if len(keysOf(to, fork.ListPrefix+"acme/web/bob/web")) != 1 || len(keysOf(to, wal.ExpiryPrefix)) != 1 {
 				t.Errorf("the copy has %v, want keys that list the fork and end its lifetime", keysOf(to, ""))
 			}
+		}
+	}
+}
+
+// A pass lists the markers before it reads the logs, and servers find a waiting landing by its marker alone.
+func TestWaitingLandingIsCopiedWithItsMarker(t *testing.T) {
+	t.Parallel()
+	source, to := newSource(t), buckettest.NewMemory()
+	source.commit("acme/web", "one")
+	var main, fix struct{ ID string }
+	must(0, json.Unmarshal([]byte(source.do("GET", "acme/web/refs/main", "")), &main))
+	source.do("POST", "acme/web/refs", fmt.Sprintf(`{"updates": [{"ref": "fix", "new": %q}]}`, main.ID))
+	must(0, json.Unmarshal([]byte(source.do("POST", "acme/web/commits", `{"branch": "fix", "message": "m", "files": [{"path": "f", "content": "c"}]}`)), &fix))
+	source.do("PATCH", "acme/web/settings", `{"protections": [{"pattern": "main", "required_checks": [{"name": "test"}]}]}`)
+	source.do("POST", "acme/web/checks", fmt.Sprintf(`{"commit": %q, "name": "test", "state": "pending"}`, fix.ID))
+	source.do("POST", "acme/web/merges", `{"source": "fix", "target": "main", "wait_for_checks": true}`)
+	from := source.bucket.Copy()
+	markers := slices.Collect(maps.Keys(keysOf(from, wal.HookPrefix)))
+	must(0, from.Delete(t.Context(), markers...))
+	prune(t, open(t, from, to))
+	if got := slices.Collect(maps.Keys(keysOf(to, wal.HookPrefix))); len(got) != 1 || !slices.Equal(got, markers) {
+		t.Errorf("the copy has the markers %v, want %v", got, markers)
+	}
+	s := serve(t, to)
+	defer s.Close()
+	for _, path := range []string{"acme/web/merges", "acme/web/checks?commit=fix"} {
+		if answer := s.do("GET", path, ""); !strings.Contains(answer, `"ann"`) {
+			t.Errorf("%s gives %s, want ann's", path, answer)
 		}
 	}
 }

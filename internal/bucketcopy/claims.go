@@ -52,6 +52,9 @@ func (n *needs) claims() claims {
 			c.fixed[n.Repo.HookKey(hook.ID)] = nil
 		}
 	}
+	if id := n.WaitCounts.Marker; id != "" {
+		c.fixed[n.Repo.HookKey(id)] = nil
+	}
 	return c
 }
 
