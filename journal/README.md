@@ -278,6 +278,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An independent check of the fixes that nobody else had read](reviews/checked-third-fixes.md)
 1. [An independent check of the fixes to upkeep and to a replica's memory](reviews/checked-upkeep.md)
 1. [An independent check of large landings, remembered tags and a landing's wait](reviews/checked-uploads-and-tags.md)
+1. [Checks, shared hooks and mirrors](reviews/checks-hooks-and-mirrors.md)
 1. [What an independent check found in committing and collection](reviews/commit-checked.md)
 1. [Every run of the fault check, up to the first build of format 5](reviews/fault-checks-of-format-4.md)
 1. [Faults that had been described, but never staged](reviews/faults-without-a-script.md)
@@ -580,6 +581,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Branches did not expire in a repository that was pushed to seldom but steadily](bugs/fixed/expiry-never-due.md)
 1. [An interrupted request began the retention window of an idle repository again](bugs/fixed/failed-read-begins-a-window-again.md)
 1. [When a paused committer woke, pushes through other servers could take over a second](bugs/fixed/failover-over-a-second.md)
+1. [A second `--finish` reported success for refs that were never copied](bugs/fixed/finish-with-other-patterns.md)
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)
 1. [A cache that was full for a moment stopped copying for ten minutes](bugs/fixed/full-cache-pauses-the-copy.md)
 1. [Very small and very busy repositories kept their garbage for ever](bugs/fixed/garbage-never-collected.md)
@@ -600,6 +602,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A cold server's listing of refs broke off if it could not read the rest of a table](bugs/fixed/listing-loses-its-table.md)
 1. [After a loss in a parent with many forks, pushes to them got no answer](bugs/fixed/many-forks-hang-on-a-loss.md)
 1. [Pushes timed out if only some reads of the store had an object's metadata](bugs/fixed/metadata-on-some-reads.md)
+1. [A mirror finished without the refs that its token could not see](bugs/fixed/mirror-through-a-view.md)
 1. [Large requests were cut off in a line for memory that was moving](bugs/fixed/moving-line-for-memory-refused.md)
 1. [A cold server that was in demand built no copy](bugs/fixed/never-warms.md)
 1. [With the guide's settings, nginx failed pushes and clones in every rolling restart](bugs/fixed/nginx-fails-rolling-restart.md)
@@ -630,6 +633,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A `gc` failed when another server died](bugs/fixed/relayed-gc.md)
 1. [A fork that was made during its ancestor's damage acknowledged no push after the repair](bugs/fixed/renewed-copies-hang-a-fork.md)
 1. [Repeated uploads of one LFS object held up other clients' pushes](bugs/fixed/repeated-lfs-uploads-hold-up-pushes.md)
+1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
 1. [A repository that was larger than one push could not be restored](bugs/fixed/restore-sends-all-history.md)
 1. [After an upgrade, a server that was given `--full-copies` did not start](bugs/fixed/retired-flag-stops-server.md)
 1. [`gc` could return while a rollup had a collected object](bugs/fixed/rollup-keeps-swept-records.md)

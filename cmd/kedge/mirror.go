@@ -145,7 +145,7 @@ func (c *mirrorCommand) runMany(ctx context.Context, all *admin.Mirrors) error {
 			} else {
 				err = fmt.Errorf("%s: %w", done.Repo, err)
 			}
-			if err != nil && ctx.Err() == nil && !errors.Is(err, admin.ErrMirrorEnded) {
+			if err != nil && ctx.Err() == nil && (c.Finish || !errors.Is(err, admin.ErrMirrorEnded)) {
 				troubled++
 				progress(err.Error())
 			}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"slices"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -64,9 +63,11 @@ func (k *kedgeTarget) claim(ctx context.Context, force bool) (_ []git.Ref, err e
 	return nil, err
 }
 
-func (k *kedgeTarget) isActive() bool {
-	m := k.settings.Mirror
-	return m != nil && m.Of == k.owned.Of && m.State == k.owned.State && slices.Equal(m.Only, k.owned.Only) && slices.Equal(m.Except, k.owned.Except)
+func (k *kedgeTarget) isActive() bool { return k.hasState(k.settings, wal.MirrorActive) }
+
+// hasState reports whether some settings name this very mirror, in a state.
+func (k *kedgeTarget) hasState(s api.Settings, state string) bool {
+	return s.Mirror != nil && s.Mirror.State == state && wal.Mirror(*s.Mirror).Option() == k.owned.Option()
 }
 
 func (k *kedgeTarget) create(ctx context.Context) error {
@@ -149,7 +150,7 @@ func (k *kedgeTarget) change(ctx context.Context, changes map[string]any) error 
 }
 
 func (k *kedgeTarget) push(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error {
-	return k.remote.push(ctx, k.Repo, updates, append(admitOptions(k.Admit), wal.MirrorOption), pack)
+	return k.remote.push(ctx, k.Repo, updates, append(admitOptions(k.Admit), k.owned.Option()), pack)
 }
 
 func (k *kedgeTarget) wantsLFS(ctx context.Context, needed pointers) ([]string, error) {
@@ -207,7 +208,7 @@ func (m *Mirror) Finish(ctx context.Context, force bool) (Mirrored, error) {
 		return Mirrored{}, errors.New("a mirror to another host has nothing to finish; just stop it")
 	}
 	described, err := k.remote.Describe(ctx, string(m.Repo))
-	if present := described.Settings.Mirror; err == nil && present != nil && present.State == wal.MirrorFinished && present.Of == m.owned.Of {
+	if err == nil && k.hasState(described.Settings, wal.MirrorFinished) {
 		return Mirrored{Repo: m.Repo}, nil
 	}
 	done, err := m.Pass(ctx, force)

@@ -20,6 +20,7 @@ import (
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -158,7 +159,8 @@ func TestEachRefHasOneOwnerUntilTheMirrorIsFinished(t *testing.T) {
 	work.Fails(refusal, "push", here, "main")
 	work.Fails(refusal, "push", here, "main:other")
 	work.Fails(refusal, "push", here, "main:refs/for/main")
-	work.Fails(refusal, "push", "-o", "kedge-mirror", writer, "main")
+	option := wal.Mirror(*result[api.Repo](w, "repo", "show", "acme/web").Settings.Mirror).Option()
+	work.Fails(refusal, "push", "-o", option, writer, "main")
 	w.fails(refusal, "import", "--replace", "acme/web", work.Dir)
 	work.Git("push", writer, "main:agent/1", "main:agent/2", "main:agent/3")
 	work.Git("push", old.dir, "main")
@@ -390,4 +392,44 @@ func TestMirrorTakesEveryRepositoryOfAnotherKedge(t *testing.T) {
 	}
 	all[1] = "typo/*"
 	w.fails("no repository that matches", all...)
+}
+
+func TestMirrorRefusesATokenThatSeesOnlySomeRefs(t *testing.T) {
+	other, old, work := oneCommit(t)
+	w := viaServer(t, testcluster.Start(t, testcluster.Config{}))
+	work.Git("push", other.Servers[0].Remote("acme/web"), "main:agent/1", "main:unseen")
+	finish := func(view string) []string {
+		token := other.Mint(auth.Grant{Subject: "mover", Repos: []string{"*"}, Access: auth.Read, View: view})
+		return []string{"mirror", "acme/web", old.flags[1], "--other-token", token, "--finish"}
+	}
+	w.fails("has a view", finish("agent")...)
+	w.run(finish(auth.ActiveView)...)
+	checkEqual(t, work, w.c.Servers[0].Remote("acme/web"), other.Servers[0].Remote("acme/web"))
+}
+
+func TestFinishingSomeRefsIsNotFinishingAll(t *testing.T) {
+	other, old, work := oneCommit(t)
+	w := viaServer(t, testcluster.Start(t, testcluster.Config{}))
+	work.Git("push", other.Servers[0].Remote("acme/web"), "main:agent/1")
+	for _, repos := range []string{"acme/web", "acme/*"} {
+		finish := []string{"mirror", repos, old.flags[1], "--other-token", other.Token, "--finish"}
+		w.run(append(finish, "--only=agent/*")...)
+		w.fails("has been finished", finish...)
+	}
+}
+
+func TestReplacedMirrorChangesNothingMore(t *testing.T) {
+	c, w, work := oneCommit(t)
+	here, old := c.Servers[0].Remote("acme/web"), newHost(t, work)
+	work.Git("push", old.dir, "main", "main:agent/1")
+	replaced := w.mirror(admin.MirrorOptions{URL: old.dir})
+	onePass(t, replaced)
+	w.run("mirror", "acme/web", old.dir, "--except=agent/*")
+	work.Git("push", old.dir, ":agent/1")
+	if _, err := replaced.Pass(t.Context(), false); !errors.Is(err, admin.ErrMirrorEnded) {
+		t.Errorf("got %v; want the mirror ended", err)
+	}
+	if work.Listed(here)["refs/heads/agent/1"] == "" {
+		t.Error("it deleted a ref that had been given to Kedge")
+	}
 }

@@ -14,10 +14,12 @@ import (
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/api"
+	"kedge.dev/kedge/internal/server/api/client"
 )
 
 // An origin is the side that a mirror reads from. Stock Git does that. A Kedge also tells what has changed, so it is seldom listed.
@@ -49,6 +51,9 @@ func (o *origin) list(ctx context.Context) (err error) {
 			return fmt.Errorf("read %s: %w", o.shown, err)
 		}
 		o.cursor = o.described.Position
+		if err := o.checkSeesAll(ctx); err != nil {
+			return err
+		}
 	}
 	refs, head, err := o.cache.list(ctx, "source")
 	if err != nil {
@@ -60,6 +65,15 @@ func (o *origin) list(ctx context.Context) (err error) {
 		o.head = ""
 	}
 	return nil
+}
+
+// checkSeesAll refuses a token with a view, since the refs that it hides would seem to have been deleted.
+func (o *origin) checkSeesAll(ctx context.Context) error {
+	token, err := client.Call[api.Token](ctx, &o.kedge.Client, http.MethodGet, "tokens/self", nil, nil)
+	if err == nil && !(&auth.Grant{View: token.View}).Shown().IsZero() {
+		return fmt.Errorf("the token for %s has a view, which hides refs; use one with none, and choose refs with --only", o.shown)
+	}
+	return err
 }
 
 // changes brings refs up to date, and names those that have changed. For any other change it returns [errSurvey].

@@ -1,9 +1,14 @@
 package wal
 
-import "slices"
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+)
 
-// MirrorOption is the push option of a mirror's own pushes.
-const MirrorOption = "kedge-mirror"
+// mirrorOption starts each [Mirror.Option].
+const mirrorOption = "kedge-mirror="
 
 // The states of a [Mirror]. They are stored.
 const (
@@ -31,6 +36,12 @@ func (m Mirror) Covers(name string) bool {
 	return (len(m.Only) == 0 || slices.ContainsFunc(m.Only, matches)) && !slices.ContainsFunc(m.Except, matches)
 }
 
+// Option returns the push option of the mirror's own pushes. It depends on the URL and the
+// patterns, so that a mirror which has been replaced, and was left running, changes nothing.
+func (m Mirror) Option() string {
+	return fmt.Sprintf("%s%.8x", mirrorOption, sha256.Sum256(fmt.Appendf(nil, "%x %x %x", m.Of, m.Only, m.Except)))
+}
+
 func (m *Mirror) reserves(name string) bool {
 	return m != nil && m.State != MirrorFinished && m.Covers(name)
 }
@@ -38,8 +49,9 @@ func (m *Mirror) reserves(name string) bool {
 // guard returns false for a push that claims to be a mirror's, and is not. No protection binds one that is,
 // since it only repeats what the refs' owner has accepted.
 func (p *Push) guard(s *State, actor string) (Guard, bool) {
-	if s.Settings.Mirror == nil || !slices.Contains(p.Options, MirrorOption) {
+	m := s.Settings.Mirror
+	if m == nil || !slices.ContainsFunc(p.Options, func(o string) bool { return strings.HasPrefix(o, mirrorOption) }) {
 		return s.guardOfPush(actor, p.Rights), true
 	}
-	return Guard{}, s.Settings.Mirror.State == MirrorActive && p.Rights == MayChangeDefault
+	return Guard{}, m.State == MirrorActive && p.Rights == MayChangeDefault && slices.Contains(p.Options, m.Option())
 }
