@@ -4,6 +4,7 @@
 
 ## Found
 
+- **A manifest left out every shared hook.** Checks and shared hooks were written side by side, and each gave a fact the key 171. `TestEachFactHasItsOwnKey` caught it once both had landed. `WaitCounts` now has 172.
 - [A mirror that had been replaced deleted a ref that Kedge owned](../bugs/fixed/replaced-mirror-goes-on.md).
 - [A mirror finished without the refs that its token could not see](../bugs/fixed/mirror-through-a-view.md).
 - [A second `--finish` reported success for refs that were never copied](../bugs/fixed/finish-with-other-patterns.md).

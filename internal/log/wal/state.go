@@ -96,7 +96,7 @@ type Facts struct {
 	Lead Position `cbor:"75,keyasint,omitempty"`
 
 	Reports    Reports    `cbor:"170,keyasint,omitzero"`
-	WaitCounts WaitCounts `cbor:"171,keyasint,omitzero"`
+	WaitCounts WaitCounts `cbor:"172,keyasint,omitzero"`
 }
 
 // LogFacts belong to the log, and so outlast each repository that has its name.
