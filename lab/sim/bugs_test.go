@@ -89,7 +89,6 @@ var bugs = []bug{
 		[]edit{
 			{"log/commit/swap.go", "\tm.contest.noAnswer(", "m.fail(bucket.ErrConflict)\nm.contest.noAnswer("},
 			{"log/commit/forward.go", "if err == nil || ctx.Err() != nil ||", "if err == nil || errors.Is(err, bucket.ErrConflict) || ctx.Err() != nil ||"},
-			{"log/commit/forward.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
 			{"propose/verdict.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
 			{"propose/verdict.go", "p.set.tasks.Go(func() {\n\t\tdefer answered()\n\t\tp.send(sending, proposal, known)\n\t})", `
 				deciding, lose := context.WithCancelCause(deciding)
