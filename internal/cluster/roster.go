@@ -53,6 +53,8 @@ type peer struct {
 	silentSince time.Time
 	// failedRun is the latest run that failed to answer this server.
 	failedRun uint64
+	// deadRun is the latest run whose death gossip has reported.
+	deadRun uint64
 	// probing is set while a goroutine probes the peer; wake ends its pause.
 	probing bool
 	wake    signal
@@ -196,6 +198,7 @@ func (r *roster) gossipAlive(s status) {
 func (r *roster) gossipDead(s status) {
 	r.update(s, func(p *peer) {
 		delete(p.runs, s.Run)
+		p.deadRun = s.Run
 		if s.Run != p.status.Run {
 			return
 		}
@@ -280,6 +283,10 @@ func (r *roster) suspect(name string) {
 	p.silentSince = time.Now()
 	p.wake.raise()
 	r.doubted.raise()
+	// Others miss this one too. When a zone is lost, every server fails to reach a hundred such in a row.
+	if p.deadRun == p.status.Run && !p.gossiped() {
+		return
+	}
 	r.failures++
 	switch r.failures {
 	case 1:

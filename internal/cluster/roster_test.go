@@ -70,6 +70,22 @@ func TestNeighboursAreThisServerAndTheFitOfItsZone(t *testing.T) {
 	}
 }
 
+func TestLossOfAZoneIsolatesNobodyElse(t *testing.T) {
+	r := rosterOf(30)
+	for i, m := range r.ranking().members[:10+isolationFailures] {
+		if r.ranking().isolated {
+			t.Fatalf("isolated after %d failures, of which gossip had foretold the first 10", i)
+		}
+		if i < 10 {
+			r.gossipDead(status{Name: m.Name, Run: 1})
+		}
+		r.suspect(m.Name)
+	}
+	if !r.ranking().isolated {
+		t.Error("want failures that only this server sees to isolate it")
+	}
+}
+
 func TestOldNewsDoesNotUndoNew(t *testing.T) {
 	r := rosterOf(0)
 	first, second := status{Name: "a", URL: "first", Run: 1}, status{Name: "a", URL: "second", Run: 2}
