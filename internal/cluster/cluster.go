@@ -134,6 +134,7 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 	c.tasks.Go(func() { finder{c}.discover(running, sync.OnceFunc(func() { close(met) })) })
 	probes := prober{c, time.NewTicker(probeTurnInterval)}
 	c.tasks.Go(func() { probes.probeDoubtful(running) })
+	c.tasks.Go(func() { probes.probePassedOver(running) })
 	c.tasks.Go(func() { probes.testIsolation(running) })
 	c.tasks.Go(func() { c.gossip.publish(running) })
 	c.tasks.Go(func() { c.gossip.rejoin(running) })

@@ -109,6 +109,29 @@ func (c prober) probe(ctx context.Context, p *peer) {
 	}
 }
 
+// probePassedOver pings the server that this one ranks first, when a hint shows that the committer does not. Otherwise each
+// server of a fleet would make one of its own pushes wait to find that out, and the last would do so only after many seconds.
+func (c prober) probePassedOver(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case h := <-c.hints.heard:
+			first := c.Rank(h.Repo)[0]
+			if h.First == "" || h.First == first.Name || first == c.self {
+				continue
+			}
+			brief, cancel := context.WithTimeout(ctx, pingTimeout)
+			if c.Ping(brief, first) == nil {
+				<-brief.Done() // The two may go on disagreeing.
+			} else if ctx.Err() == nil {
+				c.Suspect(first)
+			}
+			cancel()
+		}
+	}
+}
+
 // testIsolation keeps pinging while this server believes that it is cut off. It tries
 // peers that have not yet failed, since those that have may simply be dead.
 func (c prober) testIsolation(ctx context.Context) {
