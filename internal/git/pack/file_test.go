@@ -105,7 +105,7 @@ func TestCorruptionNeverGivesAWrongAnswer(t *testing.T) {
 		data := slices.Clone(good.Bytes())
 		file := must(Open(data))
 		grouped, single := NewSet(nil, outside, file), NewSet(nil, outside)
-		single.shelf.members = []member{{file, 1}}
+		single.finder.shelf.members = []member{{file, 1}}
 		noticed := 0
 		for at := range data {
 			data[at] ^= 1 << (at % 8)

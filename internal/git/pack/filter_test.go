@@ -28,7 +28,7 @@ func TestADamagedFilterHidesNothing(t *testing.T) {
 	f := store(t, wholes(0, 100)...)
 	clear(f.table.filter.blocks)
 	for n := range 100 {
-		checkRead(t, &Set{shelf: &shelf{members: []member{{File: f}}}}, n)
+		checkRead(t, &Set{finder: finder{shelf: &shelf{members: []member{{File: f}}}}}, n)
 	}
 }
 

@@ -27,13 +27,13 @@ func (s *Set) Gather(ids []git.ID) error {
 		return nil
 	}
 	var waits errgroup.Group
-	here := s.For(withoutWaiting, nil)
+	here, anywhere := reader{Set: s.For(withoutWaiting, nil)}, reader{Set: s}
 	for _, id := range ids[:min(len(ids), MaxGathered)] {
 		if here.touch(id) == nil {
 			continue
 		}
 		waits.Go(guard.Func(func() error {
-			if err := s.touch(id); !errors.Is(err, ErrGone) && !errors.Is(err, ErrCorrupt) {
+			if err := anywhere.touch(id); !errors.Is(err, ErrGone) && !errors.Is(err, ErrCorrupt) {
 				return err
 			}
 			return nil
@@ -43,20 +43,20 @@ func (s *Set) Gather(ids []git.ID) error {
 }
 
 // touch reads the small entries of an object's chain of deltas, as far as a body that is cached.
-func (s *Set) touch(id git.ID) error {
-	o, ok, err := s.First(id)
+func (r *reader) touch(id git.ID) error {
+	o, ok, err := r.First(id)
 	if ok {
-		o = s.preferredForm(o)
+		o = r.preferredForm(o)
 	}
 	for depth := 0; ok && depth <= MaxDepth && o.Length < BlockBytes; depth++ {
-		if _, cached := s.cache.get(o.ID); cached {
+		if _, cached := r.cache.get(o.ID); cached {
 			break
 		}
 		var e Entry
-		if e, err = o.entry(s.context()); err != nil || !e.IsDelta() {
+		if e, err = o.entry(r.context()); err != nil || !e.IsDelta() {
 			break
 		}
-		o, ok, err = s.base(o, e)
+		o, ok, err = r.base(o, e)
 	}
 	return err
 }

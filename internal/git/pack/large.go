@@ -99,18 +99,24 @@ func (s *Set) WriteEntry(w io.Writer, e Entry) error {
 			return err
 		}
 		if release == nil {
-			return s.recompress(w, e)
+			return largeEntry{s, e}.recompress(w)
 		}
 		defer release()
 		if o.Length <= maxLoadedBytes {
-			return s.writeLoaded(w, e)
+			return largeEntry{s, e}.writeLoaded(w)
 		}
 	}
-	return s.writeStreamed(w, e)
+	return largeEntry{s, e}.writeStreamed(w)
 }
 
-func (s *Set) writeStreamed(w io.Writer, e Entry) error {
-	_, err := io.CopyBuffer(struct{ io.Writer }{w}, &largeReader{set: s, from: e.large}, make([]byte, chunkBytes))
+// A largeEntry is that of a large blob, whose bytes are yet to be read from a Set.
+type largeEntry struct {
+	set *Set
+	Entry
+}
+
+func (e largeEntry) writeStreamed(w io.Writer) error {
+	_, err := io.CopyBuffer(struct{ io.Writer }{w}, &largeReader{set: e.set, from: e.large}, make([]byte, chunkBytes))
 	return err
 }
 
@@ -125,14 +131,14 @@ const (
 var loadedRoom = semaphore.NewWeighted(maxAllLoadedBytes)
 
 // writeLoaded writes nothing of a large blob's stored entry until it has read all of it, if there is room for that.
-func (s *Set) writeLoaded(w io.Writer, e Entry) error {
+func (e largeEntry) writeLoaded(w io.Writer) error {
 	if !loadedRoom.TryAcquire(e.large.Length) {
-		return s.writeStreamed(w, e)
+		return e.writeStreamed(w)
 	}
 	defer loadedRoom.Release(e.large.Length)
-	loaded, err := s.Load(e)
-	if s.movesOn(err) {
-		return s.recompress(w, e)
+	loaded, err := e.set.Load(e.Entry)
+	if e.set.movesOn(err) {
+		return e.recompress(w)
 	}
 	if err != nil {
 		return err
@@ -146,16 +152,16 @@ func (s *Set) writeLoaded(w io.Writer, e Entry) error {
 }
 
 // recompress writes the entry of a large blob from its body.
-func (s *Set) recompress(w io.Writer, e Entry) error {
+func (e largeEntry) recompress(w io.Writer) error {
 	const purpose, windowAndBuffers = "recompression", 6 * chunkBytes
-	meter := cost.Of(s.context())
+	meter := cost.Of(e.set.context())
 	defer meter.Release(purpose)
 	defer meter.Release(HeldBodies)
 	if err := meter.Reserve(purpose, windowAndBuffers); err != nil {
 		return err
 	}
 	z := newStreamDeflater(w, e.Append(nil))
-	if err := s.Stream(cost.Writer(s.context(), z), e.large); err != nil {
+	if err := e.set.Stream(cost.Writer(e.set.context(), z), e.large); err != nil {
 		return err
 	}
 	return z.Close()
@@ -187,15 +193,15 @@ func (s *Set) Load(e Entry) (Entry, error) {
 }
 
 // data returns a reader of the zlib stream of a large blob.
-func (s *Set) data(e Entry) (*bufio.Reader, error) {
-	r := bufio.NewReaderSize(&largeReader{set: s, from: e.large}, chunkBytes)
+func (e largeEntry) data() (*bufio.Reader, error) {
+	r := bufio.NewReaderSize(&largeReader{set: e.set, from: e.large}, chunkBytes)
 	_, err := r.Discard(len(e.Append(nil)))
 	return r, err
 }
 
-// inflateLarge writes the body of a large blob.
-func (s *Set) inflateLarge(w io.Writer, e Entry) error {
-	data, err := s.data(e)
+// inflate writes the body of a large blob.
+func (e largeEntry) inflate(w io.Writer) error {
+	data, err := e.data()
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"sort"
 
@@ -17,8 +16,6 @@ import (
 const (
 	// runRows keeps a list small enough for the Cache.
 	runRows = 1 << 17
-	// stepRows are read and checked at once, which is several times quicker than one by one.
-	stepRows = 1 << 10
 	// An item of a list is the first four bytes of an id, and then its row, both big-endian.
 	itemBytes = 8
 )
@@ -32,7 +29,7 @@ func (s *Set) CommitsBetween(low, high git.ID, limit int) (found []git.ID, _ err
 	first, last := binary.BigEndian.Uint32(low[:]), binary.BigEndian.Uint32(high[:])
 	for _, f := range s.Files() {
 		for start := 0; start < f.Len(); start += runRows {
-			list, err := s.sortedCommits(f, start)
+			list, err := f.sortedCommits(s.context(), s.cache, start)
 			if err != nil {
 				return nil, err
 			}
@@ -54,42 +51,26 @@ func (s *Set) CommitsBetween(low, high git.ID, limit int) (found []git.ID, _ err
 	return found, nil
 }
 
-func (s *Set) sortedCommits(f *File, start int) ([]byte, error) {
+func (f *File) sortedCommits(ctx context.Context, cache *Cache, start int) ([]byte, error) {
 	// The salt is from the hash of the pack.
 	question := fmt.Sprint("commits ", f.table.salt, f.size, start)
-	if list, known := s.cache.Answer(question); known {
+	if list, known := cache.Answer(question); known {
 		return list, nil
 	}
 	var items []uint64
-	for row, end := start, min(start+runRows, f.Len()); row < end; row += stepRows {
-		count := min(stepRows, end-row)
-		more, err := f.appendCommits(s.context(), items, row, count)
-		if f.tryRepair(s.context(), err) {
-			more, err = f.appendCommits(s.context(), items, row, count)
-		}
+	for o, err := range f.Rows(ctx, start, min(start+runRows, f.Len())) {
 		if err != nil {
-			return nil, f.goneIfSwept(err)
+			return nil, err
 		}
-		items = more
+		if o.Type == git.TypeCommit || o.Type == git.TypeTag {
+			items = append(items, uint64(binary.BigEndian.Uint32(o.ID[:]))<<32|uint64(o.Row))
+		}
 	}
 	slices.Sort(items)
 	list := make([]byte, 0, len(items)*itemBytes)
 	for _, item := range items {
 		list = binary.BigEndian.AppendUint64(list, item)
 	}
-	s.cache.PutAnswer(question, list)
-	return list, cost.Check(s.context())
-}
-
-func (f *File) appendCommits(ctx context.Context, items []uint64, first, count int) (_ []uint64, err error) {
-	defer f.recoverFault(debug.SetPanicOnFault(true), &err)
-	rows, err := f.viewRows(ctx, first, count)
-	var o Object
-	for i := 0; i < count && err == nil; i++ {
-		err = f.decode(first+i, rows[i*rowBytes:], &o)
-		if o.Type == git.TypeCommit || o.Type == git.TypeTag {
-			items = append(items, uint64(binary.BigEndian.Uint32(o.ID[:]))<<32|uint64(first+i))
-		}
-	}
-	return items, err
+	cache.PutAnswer(question, list)
+	return list, cost.Check(ctx)
 }

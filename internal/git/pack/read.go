@@ -26,7 +26,7 @@ func (s *Set) Body(o Object) (body []byte, err error) {
 		return s.tally(body), nil
 	}
 	r := reader{Set: s}
-	body, ok, err := r.read(s.preferredForm(o))
+	body, ok, err := r.read(r.preferredForm(o))
 	if !ok && err == nil {
 		err = missing(r.lacks)
 	}
@@ -133,20 +133,20 @@ func (r *reader) rebuild(o Object) (body []byte, ok bool, err error) {
 const HeldBodies = "bodies"
 
 // charge comes before the body of o is made.
-func (s *Set) charge(o Object) error {
-	if s.meter == nil {
+func (r *reader) charge(o Object) error {
+	if r.meter == nil {
 		return nil
 	}
-	size, err := s.SizeOf(o)
+	size, err := r.SizeOf(o)
 	if err != nil {
 		return err
 	}
 	if size > chunkBytes {
-		if err := s.meter.Reserve(HeldBodies, 3*size); err != nil {
+		if err := r.meter.Reserve(HeldBodies, 3*size); err != nil {
 			return err
 		}
 	}
-	return s.meter.Work(size)
+	return r.meter.Work(size)
 }
 
 // SizeOf returns the length of a body. That of a commit is not in its row, but in its entry.
@@ -178,10 +178,6 @@ func (s *Set) Entry(o Object) (Entry, error) {
 	if !s.movesOn(err) {
 		return e, err
 	}
-	return s.entryAgain(o)
-}
-
-func (s *Set) entryAgain(o Object) (Entry, error) {
 	later, form, err := s.successor(o)
 	if err != nil {
 		return Entry{}, err
@@ -193,8 +189,8 @@ func (s *Set) entryAgain(o Object) (Entry, error) {
 }
 
 // inflate returns the body of a whole entry.
-func (s *Set) inflate(o Object, e Entry) ([]byte, error) {
-	e, err := s.Load(e)
+func (r *reader) inflate(o Object, e Entry) ([]byte, error) {
+	e, err := r.Load(e)
 	if err != nil {
 		return nil, err
 	}
@@ -229,19 +225,30 @@ func patch(o Object, e Entry, base []byte) ([]byte, error) {
 	return body, nil
 }
 
+// preferredForm returns the form from which to read an object's body.
+func (r *reader) preferredForm(o Object) Object {
+	for part := r.Set; part != nil && o.Offset < o.File.tailStart(); part = part.fallback {
+		var form Object
+		if !slices.Contains(part.finder.trunk, o.File) && part.finder.findInTrunk(part.context(), &o.ID, nil, &form) {
+			return form
+		}
+	}
+	return o
+}
+
 // base returns a preferred form of the base of o, a delta whose entry is e, or else the one on which it rests by the order rule.
-func (s *Set) base(o Object, e Entry) (Object, bool, error) {
+func (r *reader) base(o Object, e Entry) (Object, bool, error) {
 	if e.Kind == KindRefDelta {
-		for part := s; part != nil; part = part.fallback {
+		for part := r.Set; part != nil; part = part.fallback {
 			var base Object
-			if part.findInTrunk(&e.BaseID, nil, &base) {
+			if part.finder.findInTrunk(part.context(), &e.BaseID, nil, &base) {
 				return base, true, nil
 			}
 		}
-		return s.First(e.BaseID)
+		return r.First(e.BaseID)
 	}
 	var base Object
-	err := o.File.load(s.context(), int(e.BaseRow), &base)
+	err := o.File.load(r.context(), int(e.BaseRow), &base)
 	return base, err == nil, err
 }
 
@@ -261,7 +268,7 @@ func (s *Set) Stream(w io.Writer, o Object) error {
 	}
 	out := sink{w: w}
 	if e.Raw == nil {
-		if err := s.inflateLarge(&out, e); !s.movesOn(err) {
+		if err := (largeEntry{s, e}).inflate(&out); !s.movesOn(err) {
 			return err
 		}
 		later, form, err := s.successor(o)
@@ -278,6 +285,7 @@ func (s *Set) Stream(w io.Writer, o Object) error {
 
 // CheckChain fails unless a form and the first forms of all its bases are there and undamaged.
 func (s *Set) CheckChain(o Object) error {
+	r := reader{Set: s}
 	for seen := map[place]bool{}; !seen[place{o.File, o.Row}]; {
 		seen[place{o.File, o.Row}] = true
 		e, err := o.Entry()
@@ -288,7 +296,7 @@ func (s *Set) CheckChain(o Object) error {
 			return s.WriteEntry(io.Discard, e)
 		}
 		var ok bool
-		if o, ok, err = s.base(o, e); !ok {
+		if o, ok, err = r.base(o, e); !ok {
 			return cmp.Or(err, missing(e.BaseID))
 		}
 	}

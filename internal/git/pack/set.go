@@ -16,20 +16,9 @@ import (
 // A Set is an immutable list of packs that is searched as one. It is safe for
 // concurrent use. A nil Set is empty, for lookups.
 type Set struct {
-	cache *Cache
-	last  *fileList
-	count int // of files
-	// Each file is either in one of the groups or on the shelf.
-	groups []*group
-	shelf  *shelf
-	// groupedForms counts the forms in groups.
-	groupedForms int
-	// preferred is that of [Set.Preferring].
-	preferred []*group
-	// trunk is that of [Set.PreferringFiles].
-	trunk []*File
-	// anyFirst is that of [Set.Loosely].
-	anyFirst bool
+	finder finder
+	last   *fileList
+	cache  *Cache
 
 	// ctx and present are those of [Set.For], or nil.
 	ctx      context.Context
@@ -37,12 +26,6 @@ type Set struct {
 	fallback *Set
 	meter    cost.Meter // may be nil
 	counted  *int64     // may be nil
-}
-
-// A member is a file and its place in the Set's list.
-type member struct {
-	*File
-	place int
 }
 
 // A fileList runs backwards, so that Sets share what they have in common.
@@ -53,7 +36,7 @@ type fileList struct {
 
 // NewSet returns a Set of files, oldest first. cache may be nil.
 func NewSet(cache *Cache, files ...*File) *Set {
-	return (&Set{cache: cache, shelf: new(shelf)}).With(files...)
+	return (&Set{cache: cache, finder: finder{shelf: new(shelf)}}).With(files...)
 }
 
 // With returns a Set that also has files, in time proportional to the number of
@@ -61,27 +44,7 @@ func NewSet(cache *Cache, files ...*File) *Set {
 func (s *Set) With(files ...*File) *Set {
 	next := *s
 	next.last = &fileList{files: slices.Clone(files), prev: s.last}
-	next.count += len(files)
-	var large []member
-	small, keys := make([]member, 0, len(files)), make([]groupKey, 0, usualRows*len(files))
-	for i, f := range files {
-		grouped := false
-		if f.hasIndexInTail() && f.count <= maxGroupedRows {
-			keys, grouped = appendKeys(keys, f, len(small), false)
-		}
-		if grouped {
-			small = append(small, member{f, s.count + i})
-		} else { // If f is damaged, lookups will report it.
-			large = append(large, member{f, s.count + i})
-		}
-	}
-	if len(large) > 0 {
-		next.shelf = &shelf{members: slices.Concat(s.shelf.members, large)}
-	}
-	if len(keys) > 0 {
-		next.groups = addGroup(s.groups, small, keys)
-		next.groupedForms += len(keys)
-	}
+	next.finder.add(files)
 	return &next
 }
 
@@ -99,8 +62,8 @@ func (s *Set) Files() []*File {
 
 // Len returns the number of stored forms in those of Files that are open.
 func (s *Set) Len() int {
-	forms := s.groupedForms
-	for _, m := range s.shelf.members {
+	forms := s.finder.groupedForms
+	for _, m := range s.finder.shelf.members {
 		forms += m.Len()
 	}
 	return forms
@@ -124,8 +87,8 @@ func (s *Set) Or(other *Set) *Set {
 	}
 	next.ctx = cmp.Or(s.ctx, other.ctx)
 	next.present = func() (*Set, error) {
-		first, errFirst := s.laterIfAny()
-		second, errSecond := other.laterIfAny()
+		first, errFirst := laterIfAny(s)
+		second, errSecond := laterIfAny(other)
 		if err := cmp.Or(errFirst, errSecond); err != nil {
 			return nil, err
 		}
@@ -200,7 +163,7 @@ func (s *Set) Later() (*Set, error) {
 }
 
 // laterIfAny is Later, or s itself if that is not a repository's.
-func (s *Set) laterIfAny() (*Set, error) {
+func laterIfAny(s *Set) (*Set, error) {
 	if s.present == nil {
 		return s, nil
 	}
@@ -220,7 +183,7 @@ const maxIndexLoads = 8
 func (s *Set) Complete() (*Set, error) {
 	group, ctx := errgroup.WithContext(s.context())
 	group.SetLimit(maxIndexLoads)
-	for _, f := range s.shelf.members {
+	for _, f := range s.finder.shelf.members {
 		if !f.hasIndex.Load() {
 			group.Go(guard.Func(func() error { return f.loadIndex(ctx) }))
 		}
@@ -234,11 +197,6 @@ func (s *Set) Complete() (*Set, error) {
 	}
 	return later.Complete()
 }
-
-// A criterion chooses among the forms of an object. Nil passes them all.
-type criterion func(Object) bool
-
-func (c criterion) passes(o *Object) bool { return c == nil || c(*o) }
 
 // Find returns some form of id.
 func (s *Set) Find(id git.ID) (Object, bool, error) { return s.FindIf(id, nil) }
@@ -255,14 +213,14 @@ func (s *Set) FindIf(id git.ID, suits func(Object) bool) (o Object, ok bool, err
 // Its chains of deltas may be longer than their depths say.
 func (s *Set) Loosely() *Set {
 	next := *s
-	next.anyFirst = true
+	next.finder.anyFirst = true
 	return &next
 }
 
 // First is Find for the form in the first pack that holds id.
 func (s *Set) First(id git.ID) (o Object, ok bool, err error) {
 	for part := s; part != nil && !ok && err == nil; part = part.fallback {
-		if o, ok, err = part.oldest(&id); part.movesOn(err) {
+		if o, ok, err = part.finder.oldest(part.context(), &id); part.movesOn(err) {
 			var later *Set
 			if later, err = part.Later(); err == nil {
 				o, ok, err = later.First(id)
@@ -275,46 +233,13 @@ func (s *Set) First(id git.ID) (o Object, ok bool, err error) {
 	return o, ok, err
 }
 
-func (s *Set) oldest(id *git.ID) (o Object, ok bool, err error) {
-	if s.findPreferred(id, nil, &o) {
-		return o, true, nil
-	}
-	if s.anyFirst {
-		ok, err = s.findHere(id, nil, &o)
-		return o, ok, err
-	}
-	filters, allOpen := s.shelf.filters()
-	place, opened := s.count, allOpen
-	s.shelf.each(filters, id, func(m member) bool {
-		if !opened && !m.IsOpen() {
-			opened = true
-			_ = openAll(s.context(), s.shelf.members) // Whoever needs a pack will meet its error.
-		}
-		if ok, err = m.find(s.context(), id, &o); ok || err != nil {
-			place = m.place
-		}
-		return !ok && err == nil
-	})
-	for _, g := range s.groups {
-		if err != nil || g.files[0].place > place {
-			break
-		}
-		var form Object
-		var first member
-		if first, err = g.oldest(id, &form); first.File != nil && first.place < place {
-			return form, true, nil
-		}
-	}
-	return o, ok && err == nil, err
-}
-
 // Get returns some form of id, or ErrMissing.
-func (s *Set) Get(id git.ID) (Object, error) { return s.require(id, (*Set).Find) }
+func (s *Set) Get(id git.ID) (Object, error) { return require(s, id, (*Set).Find) }
 
 // Oldest is Get for the form in the first pack that holds id.
-func (s *Set) Oldest(id git.ID) (Object, error) { return s.require(id, (*Set).First) }
+func (s *Set) Oldest(id git.ID) (Object, error) { return require(s, id, (*Set).First) }
 
-func (s *Set) require(id git.ID, find func(*Set, git.ID) (Object, bool, error)) (Object, error) {
+func require(s *Set, id git.ID, find func(*Set, git.ID) (Object, bool, error)) (Object, error) {
 	o, ok, err := find(s, id)
 	if !ok && err == nil {
 		err = missing(id)
@@ -327,7 +252,7 @@ func (s *Set) find(id *git.ID, suits criterion, o *Object) (bool, error) {
 	if s == nil {
 		return false, nil
 	}
-	ok, err := s.findHere(id, suits, o)
+	ok, err := s.finder.find(s.context(), id, suits, o)
 	if s.movesOn(err) {
 		var later *Set
 		if later, err = s.Later(); err == nil {
@@ -338,42 +263,4 @@ func (s *Set) find(id *git.ID, suits criterion, o *Object) (bool, error) {
 		return ok, err
 	}
 	return s.fallback.find(id, suits, o)
-}
-
-// findHere tries the groups first, which hold what was just pushed. It opens no pack if an open one will do.
-func (s *Set) findHere(id *git.ID, suits criterion, o *Object) (found bool, _ error) {
-	for _, g := range s.groups {
-		if ok, err := g.find(id, suits, o); ok || err != nil {
-			return ok, err
-		}
-	}
-	if s.findPreferred(id, suits, o) || s.findInTrunk(id, suits, o) {
-		return true, nil
-	}
-	// A pack that cannot be read keeps only its own objects from being found.
-	var failure error
-	unopened := s.shelf.members
-	for young := true; ; young = false {
-		filters, allOpen := s.shelf.filters()
-		s.shelf.each(filters, id, func(m member) bool {
-			if m.IsOpen() {
-				ok, err := m.find(s.context(), id, o)
-				found = ok && suits.passes(o)
-				failure = cmp.Or(failure, err)
-			}
-			return !found
-		})
-		if found {
-			return true, nil
-		}
-		if allOpen || len(unopened) == 0 {
-			return false, failure
-		}
-		first := 0
-		if young {
-			first = s.shelf.young()
-		}
-		failure = cmp.Or(failure, openAll(s.context(), unopened[first:]))
-		unopened = unopened[:first]
-	}
 }

@@ -64,7 +64,7 @@ func needsOnlyTail(o *Object) bool {
 // Until [Set.Complete] undoes this, a form that is found need not be in one of the Files, or be a first one.
 func (s *Set) Preferring(tails Tails) *Set {
 	next := *s
-	next.preferred = slices.Concat(tails.old.groups, tails.young.groups)
+	next.finder.preferred = slices.Concat(tails.old.groups, tails.young.groups)
 	return &next
 }
 
@@ -72,35 +72,6 @@ func (s *Set) Preferring(tails Tails) *Set {
 // depth of its deltas from that, and theirs may be far less than the depths in the Set's own packs.
 func (s *Set) PreferringFiles(files []*File) *Set {
 	next := *s
-	next.trunk = files
+	next.finder.trunk = files
 	return &next
-}
-
-func (s *Set) findPreferred(id *git.ID, suits criterion, o *Object) bool {
-	for _, g := range s.preferred {
-		if ok, _ := g.find(id, suits, o); ok { // After an error, the Set's own packs have the object.
-			return true
-		}
-	}
-	return false
-}
-
-func (s *Set) findInTrunk(id *git.ID, suits criterion, o *Object) bool {
-	for _, f := range s.trunk {
-		if ok, _ := f.find(s.context(), id, o); ok && suits.passes(o) { // After an error, the Set's own packs have the object.
-			return true
-		}
-	}
-	return false
-}
-
-// preferredForm returns the form from which to read an object's body.
-func (s *Set) preferredForm(o Object) Object {
-	for part := s; part != nil && o.Offset < o.File.tailStart(); part = part.fallback {
-		var form Object
-		if !slices.Contains(part.trunk, o.File) && part.findInTrunk(&o.ID, nil, &form) {
-			return form
-		}
-	}
-	return o
 }

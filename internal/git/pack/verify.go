@@ -19,7 +19,7 @@ const maxWaitingBytes = 2 * MaxDeltaBytes
 //
 // A base is held while its deltas are rebuilt, so it is made once even if no cache has room for it.
 func (s *Set) Verify(ctx context.Context, before *Set, f *File, chosen func(base git.ID) (bool, error)) error {
-	v := verifier{all: s.With(f), file: f, child: make([]uint32, f.count), sibling: make([]uint32, f.count)}
+	v := verifier{all: reader{Set: s.With(f)}, file: f, child: make([]uint32, f.count), sibling: make([]uint32, f.count)}
 	// Roots is the whole objects, and the first ref delta on each base.
 	var roots []uint32
 	thin := map[git.ID]uint32{}
@@ -67,21 +67,21 @@ func (s *Set) Verify(ctx context.Context, before *Set, f *File, chosen func(base
 
 // VerifyEntry rebuilds one object from e, its entry, and compares its hash with its id. A delta's base is read from s.
 func (s *Set) VerifyEntry(o Object, e Entry) (err error) {
-	t := git.Type(e.Kind)
+	r, t := reader{Set: s}, git.Type(e.Kind)
 	var body []byte
 	if !e.IsDelta() {
-		body, err = s.inflate(o, e)
+		body, err = r.inflate(o, e)
 	} else if t, body, err = s.Read(e.BaseID); err == nil {
 		body, err = patch(o, e, body)
 	}
 	if err != nil {
 		return err
 	}
-	return cmp.Or(o.matches(git.Hash(t, body), int64(len(body))), s.charge(o))
+	return cmp.Or(o.matches(git.Hash(t, body), int64(len(body))), r.charge(o))
 }
 
 type verifier struct {
-	all  *Set
+	all  reader
 	file *File
 	// These list the deltas on each base, as row numbers plus one.
 	child, sibling []uint32

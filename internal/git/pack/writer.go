@@ -139,7 +139,7 @@ func (w *Writer) Copy(o Object, source, before *Set) error {
 	}
 	if e.Raw == nil {
 		return w.add(o, 0, e.Header, func() error {
-			data, err := source.data(e)
+			data, err := largeEntry{source, e}.data()
 			if err == nil {
 				_, err = data.WriteTo(&w.out)
 			}
