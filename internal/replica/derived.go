@@ -95,7 +95,7 @@ func (s *Snapshot) GraphLayers(ctx context.Context) history.Layers {
 			s.tellUnprepared()
 		}
 		for _, d := range stored {
-			layers = append(layers, history.Layer{First: d.From, End: d.Packs, Read: func() (history.LayerFile, error) {
+			layers = append(layers, history.Layer{First: d.From, End: d.Packs, Partial: d.IsPartial(), Read: func() (history.LayerFile, error) {
 				packs, err := s.Files(ctx, s.Packs[:d.Packs])
 				if err != nil {
 					return history.LayerFile{}, err

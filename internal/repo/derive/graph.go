@@ -5,11 +5,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"slices"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -18,6 +19,9 @@ import (
 
 // The commit graph is kept in layers, each for a run of packs. A repack drops the layers from
 // its inputs on, and they are made again, so their cost follows that of the repacks.
+//
+// Most of a busy repository's young commits are on short branches, which no long walk reads and which are collected
+// when they expire. So until then, or until the pushes stop, a large run's layer has only the default branch's commits.
 const (
 	// MinGraphObjects is the size of the smallest repository that gets a graph. A layer ends with
 	// the pack that brings it to that size, so that a large one is not made again for a small repack.
@@ -44,10 +48,17 @@ func (r deriver) updateGraph(ctx context.Context) error {
 		return err
 	}
 	covered := make([]bool, len(snap.Packs)+1)
+	var outgrown []wal.Derived
 	for _, d := range snap.DerivedOf(wal.KindGraph) {
+		if d.IsPartial() && d.Packs <= len(files) && !r.isYoung(d) {
+			outgrown = append(outgrown, d)
+		}
 		for i := d.From; i < d.Packs; i++ {
 			covered[i] = true
 		}
+	}
+	if len(outgrown) > 0 {
+		return cmp.Or(r.drop(ctx, outgrown), errMore)
 	}
 	var layers []wal.Derived
 	for first := 0; first < len(files) && len(layers) < min(max(r.Processors, 1), maxLayersAtOnce); first++ {
@@ -65,21 +76,67 @@ func (r deriver) updateGraph(ctx context.Context) error {
 	if len(layers) == 0 {
 		return nil
 	}
+	return r.makeLayers(ctx, files, layers)
+}
+
+// isYoung reports whether a layer's packs may be mostly commits that are about to become garbage.
+func (r deriver) isYoung(layer wal.Derived) bool {
+	return !r.quiet && r.snap.Packs[layer.Packs-1].Newest > r.snap.Expired
+}
+
+func (r deriver) makeLayers(ctx context.Context, files []*pack.File, layers []wal.Derived) error {
+	objects := forScan(r.snap.Objects(ctx))
+	tip, err := defaultTip(r.snap, objects)
+	var commits [][]git.ID
+	for i, layer := range layers {
+		isLarge := jobs.CountObjects(files[layer.From:layer.Packs]) >= MinTrunkObjects
+		if err == nil && !tip.ID.IsZero() && isLarge && r.isYoung(layer) {
+			layers[i].Note = []byte(wal.PartialLayer)
+			if commits == nil {
+				commits, err = commitsByPack(ctx, objects, tip.ID, files, layer.From)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
 	space := r.NewSpace()
 	defer space.Close()
 	contents := make([]*scratch.Spool, len(layers))
-	err = r.InParallel(ctx, len(layers), func(ctx context.Context, i int) error {
+	err = r.InParallel(ctx, len(layers), func(ctx context.Context, i int) (err error) {
 		contents[i] = space.Spool()
-		if err := writeLayer(ctx, contents[i], files[:layers[i].Packs], layers[i].From); err != nil {
-			return err
+		if d := layers[i]; d.IsPartial() {
+			err = packer.WritePartialLayer(ctx, contents[i], scanOf(files[:d.Packs]), d.From, slices.Concat(commits[d.From:d.Packs]...))
+		} else {
+			err = packer.WriteLayer(ctx, contents[i], scanOf(files[:d.Packs]), d.From)
 		}
-		_, err := contents[i].Finish()
+		if err == nil {
+			_, err = contents[i].Finish()
+		}
 		return err
 	})
 	for i := 0; i < len(layers) && err == nil; i++ {
 		err = r.publishLayer(ctx, layers[i], contents[i], i)
 	}
 	return cmp.Or(err, errMore)
+}
+
+// commitsByPack returns, for each of some packs, the commits that a tip reaches and that it is the first to hold.
+// It stops at the highest commit that lies before the first'th pack, and so can miss some of a merged branch.
+func commitsByPack(ctx context.Context, objects *pack.Set, tip git.ID, files []*pack.File, first int) ([][]git.ID, error) {
+	commits, packs := make([][]git.ID, len(files)), pack.NewSet(nil, files...).For(ctx, nil)
+	return commits, history.NewGraph(ctx, objects, nil).Walk(history.Span{Wants: []git.ID{tip}}, func(s history.Step) error {
+		o, found, err := packs.First(s.ID)
+		if !found {
+			return err
+		}
+		i := slices.Index(files, o.File)
+		if i < first {
+			return history.ErrStop
+		}
+		commits[i] = append(commits[i], s.ID)
+		return nil
+	})
 }
 
 // publishLayer adds one that was made from the snapshot, after so many others.
@@ -108,24 +165,21 @@ func IsTooSmall(ctx context.Context, j *jobs.Job) (small bool, err error) {
 	return small, err
 }
 
-func writeLayer(ctx context.Context, w io.Writer, files []*pack.File, first int) error {
-	return packer.WriteLayer(ctx, w, pack.NewSet(pack.NewCache(scanCacheBytes), files...), first)
-}
+func scanOf(files []*pack.File) *pack.Set { return forScan(pack.NewSet(nil, files...)) }
 
-// checkLayer makes the layer again. If that differs, the stored one may still be right.
+// checkLayer makes a whole layer again. If that differs, the stored one may still be right.
 func checkLayer(ctx context.Context, snap *replica.Snapshot, d wal.Derived, data []byte) error {
 	files, err := snap.Files(ctx, snap.Packs[:d.Packs])
 	if err != nil {
 		return err
 	}
-	var again bytes.Buffer
-	if err := writeLayer(ctx, &again, files, d.From); err != nil {
-		return err
+	if !d.IsPartial() {
+		var again bytes.Buffer
+		if err := packer.WriteLayer(ctx, &again, scanOf(files), d.From); err != nil || bytes.Equal(again.Bytes(), data) {
+			return err
+		}
 	}
-	if bytes.Equal(again.Bytes(), data) {
-		return nil
-	}
-	right, err := packer.CheckLayer(ctx, pack.NewSet(pack.NewCache(scanCacheBytes), files...), d.From, data)
+	right, err := packer.CheckLayer(ctx, scanOf(files), d.From, d.IsPartial(), data)
 	if err == nil && !right {
 		return fmt.Errorf("%w: it does not match the stored commits", jobs.ErrDamaged)
 	}

@@ -210,3 +210,49 @@ func TestLayersThatAreMadeSideBySideAllLand(t *testing.T) {
 		w.check(main)
 	})
 }
+
+func TestYoungPacksOfABusyRepositoryHaveOnlyTheDefaultBranchInTheGraph(t *testing.T) {
+	defer func(was int) { derive.MinTrunkObjects = was }(derive.MinTrunkObjects)
+	derive.MinTrunkObjects = derive.MinGraphObjects
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, chain(git.ID{}, 300, 10))
+		topic := s.push("topic", git.ID{}, chain(main, derive.MinGraphObjects/3, 10))
+		s.fold()
+		stored := func() (count int) {
+			s.runJob(func(ctx context.Context, j *job) error { return j.derive(ctx, false) })
+			s.checkCovered()
+			s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+				layers := snap.GraphLayers(w.Context())()
+				read := layers[0].Read
+				layers[0].Read = func() (history.LayerFile, error) {
+					file, err := read()
+					file.Repair = func() bool { panic("a commit that the layer leaves out is taken for damage") }
+					return file, err
+				}
+				graph := history.NewGraph(w.Context(), snap.Objects(w.Context()), func() []history.Layer { return layers })
+				must(graph.Places())
+				must(0, graph.Walk(history.Span{Wants: []git.ID{topic}}, func(step history.Step) error {
+					if _, has := step.Stored(); has {
+						count++
+					}
+					return nil
+				}))
+			})
+			return count
+		}
+		if got := stored(); got != 300 {
+			t.Errorf("the graph has %d commits, want the 300 of the default branch", got)
+		}
+		all := 300 + derive.MinGraphObjects/3
+		_, header, _ := bytes.Cut(must(s.fetch([]string{"want " + topic.String()})), []byte("PACK"))
+		if sent := int(header[6])<<8 | int(header[7]); sent != 3*all {
+			t.Errorf("a clone of the other branch has %d objects, want %d", sent, 3*all)
+		}
+		w.check(main)
+		s.log(wal.Entry{Condemn: &wal.Condemn{Expire: s.state().Position}})
+		if got := stored(); got != all {
+			t.Errorf("once the pack has outlived the window the graph has %d commits, want all %d", got, all)
+		}
+	})
+}

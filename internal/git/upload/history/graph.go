@@ -130,6 +130,9 @@ func (g *Graph) record(id git.ID, at Place) varints {
 	return nil
 }
 
+// Stores reports whether a layer has a commit. It must come after [Graph.Places].
+func (g *Graph) Stores(id git.ID, at Place) bool { return g.record(id, at) != nil }
+
 // Delta returns the first prepared delta of a whole object whose base suits. It is valid until the next use of the
 // Graph. Its Base is [Nowhere] if there is none, and then covered says whether a layer has had the chance to make one.
 func (g *Graph) Delta(at Place, id git.ID, suits func(Place) bool) (_ Delta, covered bool) {
@@ -137,7 +140,7 @@ func (g *Graph) Delta(at Place, id git.ID, suits func(Place) bool) (_ Delta, cov
 	if l == nil {
 		return Delta{Base: Nowhere}, false
 	}
-	for r := l.find(id, g.places.Start(l.End)+at); len(r) > 0; {
+	for r, _ := l.find(id, g.places.Start(l.End)+at); len(r) > 0; {
 		d := Delta{Base: at + Place(r.next()), Size: r.next()}
 		length := r.next()
 		d.Stream, r = r[:length], r[length:]

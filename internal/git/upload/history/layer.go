@@ -27,12 +27,14 @@ import (
 //	         and that of deltas is their object's place plus the first place after the run
 //	count    of the records
 //
-// Every commit of the run has a record, so damage there shows as a record that is missing or
-// fails its CRC. Such a commit is parsed from its pack, like one that no layer covers.
+// Unless it is partial, every commit of the run has a record, so damage there shows as a record that is
+// missing or fails its CRC. Such a commit is parsed from its pack, like one that no layer covers.
 type Layer struct {
 	// First and End bound the run of packs.
 	First, End int
-	Read       func() (LayerFile, error)
+	// Partial says that it has only some of the run's commits.
+	Partial bool
+	Read    func() (LayerFile, error)
 }
 
 // A LayerFile is the content of a [Layer].
@@ -170,11 +172,11 @@ func (l *openLayer) load(places *Places) bool {
 
 // record returns nil if the layer cannot supply the commit.
 func (l *openLayer) record(id git.ID, at Place) varints {
-	record := l.find(id, at)
-	if record == nil && l.file.Repair != nil && !l.repaired {
+	record, absent := l.find(id, at)
+	if isDamage := record == nil && (!absent || !l.Partial); isDamage && l.file.Repair != nil && !l.repaired {
 		l.repaired = true
 		l.file.Repair()
-		record = l.find(id, at)
+		record, _ = l.find(id, at)
 	}
 	if record != nil && l.file.Used != nil {
 		l.file.Used()
@@ -200,20 +202,20 @@ func (r varints) commit(places *Places, object pack.Object, at Place) (*Commit, 
 	return commit, err
 }
 
-// find returns a record without its CRC, or nil. It is valid until the next call.
-func (l *openLayer) find(id git.ID, key Place) varints {
+// find returns a record without its CRC, or nil. It is valid until the next call. Absent says that the table lacks the key.
+func (l *openLayer) find(id git.ID, key Place) (_ varints, absent bool) {
 	// Damage may lead out of the file's bounds, and a mapping may fault.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { _ = recover() }()
 	data := slices.Clip(l.file.Bytes)
 	if len(data) < countBytes {
-		return nil
+		return nil, false
 	}
 	count := int(le.Uint32(data[len(data)-countBytes:]))
 	table := data[len(data)-countBytes-count*tableRowBytes:]
 	i := sort.Search(count, func(i int) bool { return Place(le.Uint32(table[i*tableRowBytes:])) >= key })
 	if i == count || Place(le.Uint32(table[i*tableRowBytes:])) != key {
-		return nil
+		return nil, true
 	}
 	var start uint32
 	if i > 0 {
@@ -223,13 +225,13 @@ func (l *openLayer) find(id git.ID, key Place) varints {
 	l.copied = append(l.copied[:0], stored...)
 	record := l.copied[:len(stored)-crc32.Size]
 	if le.Uint32(l.copied[len(record):]) != recordSum(id, key, record) {
-		return nil
+		return nil, false
 	}
 	// Only the sum shows that the record ends here, so it is compared too.
 	if l.file.IsAsPut != nil && !l.file.IsAsPut(l.copied, int64(start)) {
-		return nil
+		return nil, false
 	}
-	return record
+	return record, false
 }
 
 // parents appends the places of the parents in a record, and returns the rest of it.

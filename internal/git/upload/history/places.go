@@ -80,6 +80,9 @@ func (p *Places) find(id git.ID) (pack.Object, Place, error) {
 	return object, start + Place(object.Row), err
 }
 
+// Of returns the number of a form, which must be in one of the packs.
+func (p *Places) Of(o pack.Object) Place { return p.startOf[o.File] + Place(o.Row) }
+
 // At returns the stored form that has a number. It is the object's place only if it is its first form.
 func (p *Places) At(at Place) (pack.Object, error) {
 	i := sort.Search(len(p.files)-1, func(i int) bool { return p.starts[i+1] > at })

@@ -13,7 +13,7 @@ import (
 )
 
 // CheckLayer reports whether all that data says, as the layer of the packs from the first'th on, is true of them.
-func CheckLayer(ctx context.Context, objects *pack.Set, first int, data []byte) (right bool, err error) {
+func CheckLayer(ctx context.Context, objects *pack.Set, first int, partial bool, data []byte) (right bool, err error) {
 	j := &job{Spec: Spec{Objects: objects, Graph: history.NewGraph(ctx, objects, nil)}, ctx: ctx}
 	places, err := j.Graph.Places()
 	if err != nil {
@@ -21,17 +21,21 @@ func CheckLayer(ctx context.Context, objects *pack.Set, first int, data []byte) 
 	}
 	read := func() (history.LayerFile, error) { return history.LayerFile{Bytes: data, Packs: objects.Files()}, nil }
 	c := layerCheck{&lister{job: j, places: places}, history.NewGraph(ctx, objects, func() []history.Layer {
-		return []history.Layer{{First: first, End: len(objects.Files()), Read: read}}
+		return []history.Layer{{First: first, End: len(objects.Files()), Partial: partial, Read: read}}
 	})}
 	if _, err := c.stored.Places(); err != nil {
 		return false, err
 	}
 	for at := places.Start(first); int(at) < places.Len(); at++ {
 		object, err := places.At(at)
-		if err == nil && object.Type == git.TypeCommit {
-			right, err = c.commit(object.ID, at)
-		} else if err == nil {
+		switch {
+		case err != nil:
+		case object.Type != git.TypeCommit:
 			right, err = c.deltas(object, at)
+		case partial && !c.stored.Stores(object.ID, at):
+			right = true
+		default:
+			right, err = c.commit(object.ID, at)
 		}
 		if err := cmp.Or(err, cost.Check(ctx)); err != nil || !right {
 			return false, err

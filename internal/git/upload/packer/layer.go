@@ -1,10 +1,11 @@
 package packer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
+	"iter"
+	"slices"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
@@ -76,6 +77,29 @@ func (l *lister) listTree(commit *history.Commit) ([]history.Change, error) {
 // WriteLayer writes the [history.Layer] of the packs from the first'th on. Every prefix of them must be closed.
 // How much it lists, and which deltas it makes, depends on the build and on what was cached.
 func WriteLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int) error {
+	return writeLayer(ctx, w, objects, first, func(yield func(pack.Object, error) bool) {
+		for _, f := range objects.Files()[first:] {
+			for o, err := range cost.Each(ctx, f.All()) {
+				if (err != nil || o.Type == git.TypeCommit) && !yield(o, err) {
+					return
+				}
+			}
+		}
+	})
+}
+
+// WritePartialLayer is WriteLayer for some of the commits of those packs.
+func WritePartialLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int, commits []git.ID) error {
+	return writeLayer(ctx, w, objects, first, func(yield func(pack.Object, error) bool) {
+		for _, id := range commits {
+			if !yield(objects.Oldest(id)) {
+				return
+			}
+		}
+	})
+}
+
+func writeLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int, commits iter.Seq2[pack.Object, error]) error {
 	j := &job{Spec: Spec{Objects: objects, Graph: history.NewGraph(ctx, objects, nil)}, ctx: ctx}
 	places, err := j.Graph.Places()
 	if err != nil {
@@ -83,28 +107,33 @@ func WriteLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int) 
 	}
 	// Most of what is read is in the run, so the older packs need not be ruled out for that.
 	places.Remember()
-	if run := objects.Files()[first:]; len(run) == 1 {
+	run := objects.Files()[first:]
+	if len(run) == 1 {
 		j.Objects = objects.PreferringFiles(run)
 	}
-	start, end := places.Start(first), place(objects.Len())
-	l, layer := j.newLister(places, int(end-start)), history.NewLayerWriter(w, places)
-	var topLevel uint32
 	var storedBytes int64
-	for at := start; at < end; at++ {
-		object, err := places.At(at)
-		if err := cmp.Or(err, j.step(0)); err != nil {
+	for _, f := range run {
+		storedBytes += f.Size() - f.IndexBytes()
+	}
+	var order []place
+	var topLevel uint32
+	for commit, err := range commits {
+		if err != nil {
 			return err
 		}
-		topLevel = max(topLevel, object.Level)
-		storedBytes += object.Length
+		order = append(order, places.Of(commit))
+		topLevel = max(topLevel, commit.Level)
 	}
+	slices.Sort(order)
+	start := places.Start(first)
+	l, layer := j.newLister(places, objects.Len()-int(start)), history.NewLayerWriter(w, places)
 	forward := forwarder{job: j, places: places}
-	for at := start; at < end; at++ {
+	for _, at := range order {
 		object, err := places.At(at)
-		var changes []history.Change
-		if err == nil && object.Type == git.TypeCommit {
-			changes, err = l.addCommit(layer, at, object.ID)
+		if err != nil {
+			return err
 		}
+		changes, err := l.addCommit(layer, at, object.ID)
 		if err != nil {
 			return err
 		}
