@@ -37,6 +37,8 @@ type Files struct {
 	tasks *tasks.Group
 	// busy says that other servers are reading the same files at about the same time.
 	busy atomic.Bool
+	// readsSparsely reports whether a reader of one object from a pack is unlikely to want the others.
+	readsSparsely func() bool
 	// readsWholeTables says that a table which was read on demand has failed.
 	readsWholeTables atomic.Bool
 	// heapBytes is the replica's part of [Set.heapBytes], but for folded packs.

@@ -23,7 +23,9 @@ type Replica struct {
 func newReplica(s *Set, repo wal.Repo) *Replica {
 	files := &Files{set: s, repo: repo, tasks: tasks.New(s.ctx, &s.work)}
 	log := newFollower(files)
-	return &Replica{Files: files, log: log, answers: &answers{repo: repo, marks: s.marks}, warmer: &warmer{Files: files, log: log}}
+	w := &warmer{Files: files, log: log}
+	files.readsSparsely = func() bool { return log.derived.trunk.exists.Load() && !w.isInDemand() }
+	return &Replica{Files: files, log: log, answers: &answers{repo: repo, marks: s.marks}, warmer: w}
 }
 
 // Context ends when the replica is dropped.

@@ -228,7 +228,14 @@ func (p *storedPack) prefetchIfMissing(offset int64) {
 }
 
 func (p *storedPack) prefetch() {
-	if p.head != nil && !p.prefetched.Load() && !p.prefetched.Swap(true) && p.Link.Size <= youngPackBytes && !p.LargeBlobs {
+	if p.head == nil || p.prefetched.Load() {
+		return
+	}
+	isSmall := p.Link.Size <= youngPackBytes && !p.LargeBlobs
+	if isSmall && !p.isDerived && p.files.readsSparsely() {
+		return
+	}
+	if !p.prefetched.Swap(true) && isSmall {
 		var gap time.Duration
 		if p.files.busy.Load() {
 			gap = stripeGap * time.Duration(len(p.files.set.config.Peers.WarmPeers(string(p.files.repo))))

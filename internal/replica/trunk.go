@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -13,9 +14,10 @@ import (
 
 // trunkFiles is those of the state's trunk that have been asked for. They are read on demand, like packs.
 type trunkFiles struct {
-	mu    sync.Mutex
-	named []wal.Derived
-	byKey map[string]*localPack
+	mu     sync.Mutex
+	named  []wal.Derived
+	byKey  map[string]*localPack
+	exists atomic.Bool
 }
 
 // open reads nothing. The caller must release the result.
@@ -44,6 +46,8 @@ func (t *trunkFiles) keepOnly(named []wal.Derived) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.named = named
+	_, tip := (&wal.PackList{Derived: named}).TrunkFiles()
+	t.exists.Store(!tip.IsZero())
 	for key, p := range t.byKey {
 		if !names(named, key) {
 			delete(t.byKey, key)

@@ -31,9 +31,11 @@ const (
 	objectsPerLevel = 64
 	trunkShare      = 4
 	maxTrunkBytes   = 512 << 20
-	// A file is added when they lack trunkCommits, or any once the pushes stop. It takes in those under trunkRatio times as large.
-	trunkCommits = 16
-	trunkRatio   = 4
+	// A file is added when they lack trunkCommits. One is enough once the pushes stop, or if it may be anywhere in trunkLagBytes
+	// of packs, since a cold clone then reads megabytes for it. The file takes in those under trunkRatio times as large.
+	trunkCommits  = 16
+	trunkLagBytes = 32 << 20
+	trunkRatio    = 4
 )
 
 func (r deriver) updateTrunk(ctx context.Context) error {
@@ -58,7 +60,7 @@ func (r deriver) updateTrunk(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if continues && (lacking == 0 || (lacking < trunkCommits && !r.quiet)) {
+		if continues && (lacking == 0 || (lacking < trunkCommits && !r.quiet && bytesSince(objects, oldTip) < trunkLagBytes)) {
 			return nil
 		}
 		if continues {
@@ -75,6 +77,17 @@ func (r deriver) updateTrunk(ctx context.Context) error {
 		return r.drop(ctx, old)
 	}
 	return r.extendTrunk(ctx, objects, tip.ID, old, nil)
+}
+
+// bytesSince returns the size of the packs from the first that has an object on.
+func bytesSince(objects *pack.Set, id git.ID) (total int64) {
+	o, _ := objects.Preferring(pack.Tails{}).Oldest(id) // The extension will meet any error.
+	for _, f := range slices.Backward(objects.Files()) {
+		if total += f.Size(); f == o.File {
+			break
+		}
+	}
+	return total
 }
 
 func withoutTrunk(ctx context.Context, snap *replica.Snapshot) *pack.Set {
@@ -94,6 +107,7 @@ func missingFrom(ctx context.Context, snap *replica.Snapshot, objects *pack.Set,
 // extendTrunk builds on the old files if it is given them open, and otherwise replaces them.
 func (r deriver) extendTrunk(ctx context.Context, objects *pack.Set, tip git.ID, old []wal.Derived, files []*pack.File) error {
 	r.Progressf("Copying the default branch")
+	objects = objects.PreferringFiles(files) // The versions that the new commits replace lie far apart in old packs.
 	note := wal.TrunkNote{Tip: tip}
 	added, err := missingFrom(ctx, r.snap, objects, tip, old[:len(files)], files, min(r.snap.Bytes()/trunkShare, maxTrunkBytes))
 	keep, count := len(files), len(added)

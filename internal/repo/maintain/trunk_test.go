@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -142,6 +143,32 @@ func TestCloneFromTheTrunkReadsNoOldPack(t *testing.T) {
 			return apply()
 		})
 		must(s.fetch([]string{"want " + r.main.id.String()}))
+	})
+}
+
+func TestColdCloneReadsOnlyAPartOfThePackWithWhatTheTrunkLacks(t *testing.T) {
+	withTrunk(t, func(w *world, r *trunked) {
+		r.fold()
+		r.push("more", git.ID{}, chain(r.main.id, 600, 8<<10))
+		r.grow(1, 1)
+		r.runJob(func(ctx context.Context, j *job) error {
+			j.fast = true
+			return j.Step(ctx, jobs.TaskFold, merger{j}.fold)
+		})
+		packs, s := r.state().Packs, w.start()
+		young := packs[len(packs)-1].Link
+		var reads atomic.Int64
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Key == young.Key {
+				reads.Add(1)
+			}
+			return apply()
+		})
+		must(s.fetch([]string{"want " + r.main.id.String()}))
+		synctest.Wait()
+		if reads.Load() > 3 {
+			t.Errorf("%d reads of a pack of %d bytes, want its tail and at most two blocks", reads.Load(), young.Size)
+		}
 	})
 }
 
