@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"runtime/pprof"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,9 +35,6 @@ const (
 
 	// The longest random wait before a retry grows by backoffStep with each attempt.
 	backoffStep = 50 * time.Millisecond
-
-	// progressGap is how often a long step says how far it has come.
-	progressGap = 5 * time.Second
 
 	// publishAttempts bounds the closed generations that one piece of work outlasts.
 	publishAttempts = 16
@@ -93,51 +89,35 @@ type Job struct {
 	Urgent bool
 
 	attempts int
-	// progressing is held while progress is called.
-	progressing sync.Mutex
-	progress    func(string)
-	lastLine    atomic.Int64
+	progress progress
 }
 
-// NewJob returns a job that tries each step so often. Progress, which may be nil, gets lines for a person.
-func (e *Env) NewJob(repo wal.Repo, attempts int, progress func(string)) *Job {
+// NewJob returns a job that tries each step so often. Tell, which may be nil, gets lines for a person.
+func (e *Env) NewJob(repo wal.Repo, attempts int, tell func(string)) *Job {
 	r := e.Replicas.Open(repo)
-	if progress == nil {
-		progress = func(string) {}
-	}
-	return &Job{Env: e, Repo: repo, Replica: r, Take: r.Confirm, attempts: attempts, progress: progress}
+	return &Job{Env: e, Repo: repo, Replica: r, Take: r.Confirm, attempts: attempts, progress: progress{tell: tell}}
 }
 
 // Close ends the job.
-func (j *Job) Close() { j.Replica.Close() }
-
-// Progressf tells whoever asked for the job how far it has come.
-func (j *Job) Progressf(format string, args ...any) {
-	j.progressing.Lock()
-	defer j.progressing.Unlock()
-	j.progress(fmt.Sprintf(format, args...))
-	j.lastLine.Store(time.Now().UnixNano())
-}
-
-// showProgress keeps a long step from being silent.
-func (j *Job) showProgress(done, parts int) {
-	last, now := j.lastLine.Load(), time.Now().UnixNano()
-	if done < parts && last > 0 && time.Duration(now-last) >= progressGap && j.lastLine.CompareAndSwap(last, now) {
-		j.Progressf("  %d of %d parts", done, parts)
-	}
+func (j *Job) Close() {
+	j.progress.end()
+	j.Replica.Close()
 }
 
 // InParallel calls work for each number below n, on as many processors as it may. Each goroutine
 // takes its own turns, so together they use only what requests leave free. The first error ends the others.
 func (j *Job) InParallel(ctx context.Context, n int, work func(ctx context.Context, i int) error) error {
-	var next, done atomic.Int64
+	var next atomic.Int64
+	count := &parts{all: n}
 	worker := func(ctx context.Context) (err error) {
+		ctx = j.progress.during(ctx, count)
 		for i := int(next.Add(1) - 1); i < n && err == nil; i = int(next.Add(1) - 1) {
 			if err = ctx.Err(); err == nil {
 				err = work(ctx, i)
 			}
 			if err == nil {
-				j.showProgress(int(done.Add(1)), n)
+				count.done.Add(1)
+				j.progress.remind(count)
 			}
 		}
 		return err
@@ -176,6 +156,7 @@ func (j *Job) Step(ctx context.Context, t Task, fn func(context.Context, *replic
 	defer func(start time.Time) {
 		j.Metrics.seconds.WithLabelValues(string(t)).Add(time.Since(start).Seconds())
 	}(time.Now())
+	ctx = j.progress.during(ctx, &parts{})
 	for attempt := 1; ; attempt++ {
 		err := j.Confirmed(ctx, fn)
 		if err == nil {

@@ -168,7 +168,7 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	objects := pack.NewSet(nil, files...)
+	stored := storedCheck{Job: v.Job, objects: pack.NewSet(nil, files...)}
 	v.Progressf("Checking %d refs and their history", s.RefCount)
 	values := make(map[string]git.ID)
 	for event, err := range history.After(ctx, s, v.Replica.ReadFile, history.Oldest(s)) {
@@ -180,7 +180,7 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 			if last, known := values[u.Name]; known && last != u.Old {
 				return fmt.Errorf("%w: the history of %s has a gap before position %d", jobs.ErrDamaged, u.Name, event.Position)
 			}
-			if err := cmp.Or(stored(objects, u.Name, u.Old), cost.Check(ctx)); err != nil {
+			if err := cmp.Or(stored.add(ctx, u.Name, u.Old), cost.Check(ctx)); err != nil {
 				return err
 			}
 			values[u.Name] = u.New
@@ -188,12 +188,15 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 	}
 	for ref, err := range cost.Each(ctx, s.Refs.Scan("", "")) {
 		if err == nil {
-			err = stored(objects, ref.Name, ref.ID)
+			err = stored.add(ctx, ref.Name, ref.ID)
 		}
 		if err != nil {
 			return err
 		}
 		v.found.Refs++
+	}
+	if err := stored.flush(ctx); err != nil {
+		return err
 	}
 	for name, last := range values {
 		ref, _, err := s.Refs.Get(name)
@@ -210,12 +213,37 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 	return nil
 }
 
-func stored(objects *pack.Set, name string, id git.ID) error {
-	_, ok, err := objects.Find(id)
-	if !ok && err == nil && !id.IsZero() {
-		return fmt.Errorf("%w: %v, a retained value of %s, is not stored", jobs.ErrDamaged, id, name)
+// A storedCheck looks for the values of refs in batches, on all free processors.
+type storedCheck struct {
+	*jobs.Job
+	objects *pack.Set
+	batch   []git.Ref
+}
+
+// A batch has up to valuesPerPart parts, of so many values each.
+const valuesPerPart = 512
+
+func (c *storedCheck) add(ctx context.Context, name string, id git.ID) error {
+	if !id.IsZero() {
+		c.batch = append(c.batch, git.Ref{Name: name, ID: id})
 	}
-	return err
+	if len(c.batch) < valuesPerPart*valuesPerPart {
+		return nil
+	}
+	return c.flush(ctx)
+}
+
+func (c *storedCheck) flush(ctx context.Context) error {
+	parts := slices.Collect(slices.Chunk(c.batch, valuesPerPart))
+	c.batch = c.batch[:0]
+	return c.InParallel(ctx, len(parts), func(ctx context.Context, i int) error {
+		for _, ref := range parts[i] {
+			if _, found, err := c.objects.Find(ref.ID); !found {
+				return cmp.Or(err, fmt.Errorf("%w: %v, a retained value of %s, is not stored", jobs.ErrDamaged, ref.ID, ref.Name))
+			}
+		}
+		return cost.Check(ctx)
+	})
 }
 
 // verifyPacks checks each pack against no more than the packs up to it.
