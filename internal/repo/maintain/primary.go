@@ -150,7 +150,7 @@ func (p *primary) watch() {
 			patience += roundGap
 		}
 		switch {
-		case p.orders > orders || from == 0:
+		case p.orders > orders || from == 0 || (p.from == p.self() && p.pacers[p.repo] != nil): // This server's own pacer will say when to stop.
 			orders, from, overdueFor = p.orders, at, 0
 		case overdueFor >= patience:
 			p.endLocked()

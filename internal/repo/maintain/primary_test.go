@@ -171,6 +171,27 @@ func TestReplacedPrimaryStops(t *testing.T) {
 	}
 }
 
+func TestLongMergeOutlastsTheLastPushes(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s := w.startTending()
+		s.holdUploads(jobs.TaskMerge)
+		tip := s.pushRounds(git.ID{}, 0, 2)
+		primary := func() *primary {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.primaries[testRepo]
+		}
+		merging := primary()
+		time.Sleep(urgentGap)
+		s.pushMany(tip, 1000, 4*dueEntries)
+		time.Sleep(4 * roundGap)
+		if merging == nil || primary() != merging {
+			w.Error("the primary has abandoned its merge, though its server was the last to commit")
+		}
+	})
+}
+
 func TestFoldsAndMergesGoSideBySide(t *testing.T) {
 	t.Parallel()
 	for task, want := range map[jobs.Task]int64{jobs.TaskFold: 2, jobs.TaskMerge: 2} {
@@ -247,8 +268,8 @@ func TestFoldsResumeAfterAnOlderIndexIsPutBack(t *testing.T) {
 		_, present, err := w.bucket.Get(w.Context(), testRepo.IndexKey(), bucket.Absent)
 		must(0, err)
 		must(w.bucket.Swap(w.Context(), testRepo.IndexKey(), present.Version, older))
-		tip = s.pushRounds(s.tipOf("main"), 500, 3)
-		if state := w.start().state(); len(state.Packs) >= 2*dueEntries || state.Position-state.Base >= 2*dueEntries {
+		tip = s.pushRounds(s.tipOf("main"), 500, 2)
+		if state := w.start().state(); len(state.Packs) >= dueEntries || state.Position-state.Base >= dueEntries {
 			w.Errorf("at position %d the checkpoint is at %d, and %d packs are not folded", state.Position, state.Base, len(state.Packs)-len(state.Mergeable()))
 		}
 		w.check(tip)
