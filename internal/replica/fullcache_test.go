@@ -43,10 +43,25 @@ func readThroughTooSmallACache(t *testing.T) (err error) {
 	return err
 }
 
+// No read of a pack or of refs fails for lack of room. That of a derived file does.
 func TestCacheThatIsTooSmallIsNamed(t *testing.T) {
-	if told := replica.Explain(cache.ErrFull); !strings.Contains(told, "--cache-limit") {
-		t.Errorf("the client is told: %s", told)
-	}
+	inWorld(t, func(t *testing.T, writer, _ *server) {
+		writer.log(wal.Entry{Create: &wal.Create{}})
+		file := wal.Derived{Kind: wal.KindPaths}
+		file.Link = must(bucket.Write(t.Context(), writer.store, testRepo.NewKey(0, file.Kind), make([]byte, 32*bucket.BlockBytes)))
+		writer.log(wal.Entry{Derive: &wal.Derive{Kind: file.Kind, Add: &file}})
+
+		reader := startWithDisk(t, writer.store, 1)
+		reader.cache.Share(2*bucket.BlockBytes, func() int64 { return 0 })
+		snap := reader.confirm()
+		defer snap.Release()
+		_, failure := snap.ReadDerived(t.Context(), file)
+		for _, err := range []error{failure, cache.ErrFull} {
+			if err == nil || !strings.Contains(replica.Explain(err), "--cache-limit") {
+				t.Errorf("got %v, want an error that tells the client of --cache-limit", err)
+			}
+		}
+	})
 }
 
 func TestCacheThatIsTooSmallCostsOnlyTime(t *testing.T) {
