@@ -269,7 +269,9 @@ func TestFoldsResumeAfterAnOlderIndexIsPutBack(t *testing.T) {
 		must(0, err)
 		must(w.bucket.Swap(w.Context(), testRepo.IndexKey(), present.Version, older))
 		tip = s.pushRounds(s.tipOf("main"), 500, 2)
-		if state := w.start().state(); len(state.Packs) >= dueEntries || state.Position-state.Base >= dueEntries {
+		// A round can begin at any push, and so leave one too few for the next. Upkeep adds a few packs and entries of its own.
+		const limit = dueEntries + 8
+		if state := w.start().state(); len(state.Packs) >= limit || state.Position-state.Base >= limit {
 			w.Errorf("at position %d the checkpoint is at %d, and %d packs are not folded", state.Position, state.Base, len(state.Packs)-len(state.Mergeable()))
 		}
 		w.check(tip)
