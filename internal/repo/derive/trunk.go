@@ -83,7 +83,8 @@ func (r deriver) updateTrunk(ctx context.Context) error {
 func bytesSince(objects *pack.Set, id git.ID) (total int64) {
 	o, _ := objects.Preferring(pack.Tails{}).Oldest(id) // The extension will meet any error.
 	for _, f := range slices.Backward(objects.Files()) {
-		if total += f.Size(); f == o.File {
+		total += f.Size()
+		if f == o.File {
 			break
 		}
 	}
