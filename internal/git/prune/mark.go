@@ -43,6 +43,9 @@ type Marker struct {
 
 	before, source *pack.Set
 	run            Selection
+	// inRun finds the run's objects, and numbers has the number of each of its packs.
+	inRun   *pack.Set
+	numbers map[*pack.File]uint32
 	// marks has a bit for each row of the run.
 	marks [][]atomic.Uint32
 	// keepsBases makes a delta need its base.
@@ -62,6 +65,10 @@ type walker struct {
 // resolves the deltas of every pack that the Marker is shown.
 func NewMarker(before *pack.Set, run []*pack.File, source *pack.Set) *Marker {
 	m := &Marker{InParallel: inTurn, before: before, source: source, run: Selection{files: run}}
+	m.inRun, m.numbers = pack.NewSet(nil, run...), make(map[*pack.File]uint32, len(run))
+	for i, f := range slices.Backward(run) {
+		m.numbers[f] = uint32(i)
+	}
 	for _, f := range run {
 		m.marks = append(m.marks, make([]atomic.Uint32, (f.Len()+31)/32))
 	}
@@ -94,7 +101,7 @@ func (m *Marker) Marked() Selection {
 // packs, so a root that is only there marks nothing.
 func (m *Marker) Reach(ctx context.Context, roots iter.Seq2[git.ID, error]) error {
 	var batch []git.ID
-	need := func(w *walker, i int) error { return w.need(batch[i]) }
+	need := oneByOne(func(w *walker, i int) error { return w.need(batch[i]) })
 	for id, err := range cost.Each(ctx, roots) {
 		if batch = append(batch, id); err == nil && len(batch) == rootsAtOnce {
 			err = m.walk(ctx, len(batch), need)
@@ -107,16 +114,26 @@ func (m *Marker) Reach(ctx context.Context, roots iter.Seq2[git.ID, error]) erro
 	return m.walk(ctx, len(batch), need)
 }
 
-// walk calls begin for each number below n, and then follows the links of all that has marked, a level of trees at a time.
-func (m *Marker) walk(ctx context.Context, n int, begin func(*walker, int) error) error {
+// A task is one walker's work on the numbers from first up to end.
+type task func(ctx context.Context, w *walker, first, end int) error
+
+func oneByOne(work func(*walker, int) error) task {
+	return func(ctx context.Context, w *walker, first, end int) (err error) {
+		for i := first; i < end && err == nil; i++ {
+			err = cmp.Or(work(w, i), w.drain(ctx))
+		}
+		return err
+	}
+}
+
+// walk does a task for the numbers below n, and then follows the links of all that has marked, a level of trees at a time.
+func (m *Marker) walk(ctx context.Context, n int, begin task) error {
 	for n > 0 {
 		parts := min(max(n/minPart, 1), maxParts)
 		putOff := make([][]place, parts)
 		err := m.InParallel(ctx, parts, func(ctx context.Context, part int) (err error) {
 			w := walker{Marker: m}
-			for i := part * n / parts; i < (part+1)*n/parts && err == nil; i++ {
-				err = cmp.Or(begin(&w, i), w.drain(ctx))
-			}
+			err = begin(ctx, &w, part*n/parts, (part+1)*n/parts)
 			putOff[part] = w.others
 			return err
 		})
@@ -126,7 +143,7 @@ func (m *Marker) walk(ctx context.Context, n int, begin func(*walker, int) error
 		next := slices.Concat(putOff...)
 		slices.SortFunc(next, func(a, b place) int { return cmp.Or(cmp.Compare(a.file, b.file), cmp.Compare(a.row, b.row)) })
 		n = len(next)
-		begin = func(w *walker, i int) error { return w.visit(next[i]) }
+		begin = oneByOne(func(w *walker, i int) error { return w.visit(next[i]) })
 	}
 	return nil
 }
@@ -159,13 +176,20 @@ func (m *Marker) Support(ctx context.Context, later []*pack.File) error {
 		total += f.Len()
 		ends[i] = total
 	}
-	return m.walk(ctx, total, func(w *walker, n int) error {
-		i, _ := slices.BinarySearch(ends, n+1)
-		o, err := later[i].At(n - ends[i] + later[i].Len())
-		if err != nil {
-			return err
+	return m.walk(ctx, total, func(ctx context.Context, w *walker, first, end int) error {
+		for i, _ := slices.BinarySearch(ends, first+1); first < end; i++ {
+			start := ends[i] - later[i].Len()
+			for o, err := range later[i].Rows(ctx, first-start, min(end, ends[i])-start) {
+				if err == nil {
+					err = cmp.Or(w.support(o), w.drain(ctx))
+				}
+				if err != nil {
+					return err
+				}
+			}
+			first = ends[i]
 		}
-		return w.support(o)
+		return nil
 	})
 }
 
@@ -189,7 +213,7 @@ func (w *walker) support(o pack.Object) error {
 
 // need marks id, unless the run lacks it or the packs before have it.
 func (w *walker) need(id git.ID) error {
-	at, t, inRun, err := w.run.locate(id)
+	at, t, inRun, err := w.locate(id)
 	if !inRun || w.isMarked(at) {
 		return err
 	}
@@ -204,6 +228,15 @@ func (w *walker) need(id git.ID) error {
 		w.others = append(w.others, at)
 	}
 	return nil
+}
+
+// locate finds the oldest form of id in the run.
+func (m *Marker) locate(id git.ID) (place, git.Type, bool, error) {
+	o, found, err := m.inRun.First(id)
+	if !found {
+		return place{}, 0, false, err
+	}
+	return place{file: m.numbers[o.File], row: o.Row}, o.Type, true, nil
 }
 
 func (m *Marker) isMarked(at place) bool {
@@ -248,7 +281,7 @@ func (w *walker) coveredBase(o pack.Object) (git.ID, error) {
 	if w.keepsBases {
 		return e.BaseID, w.need(e.BaseID)
 	}
-	at, _, inRun, err := w.run.locate(e.BaseID)
+	at, _, inRun, err := w.locate(e.BaseID)
 	if err != nil || (inRun && !w.isMarked(at)) {
 		return git.ID{}, err
 	}

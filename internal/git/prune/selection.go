@@ -1,6 +1,7 @@
 package prune
 
 import (
+	"context"
 	"iter"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -52,6 +53,16 @@ func (s Selection) mapRows(fn func(int, *roaring.Bitmap) *roaring.Bitmap) Select
 		mapped.rows = append(mapped.rows, fn(i, rows))
 	}
 	return mapped
+}
+
+// Has reports whether an object is selected.
+func (s Selection) Has(id git.ID) (bool, error) {
+	for i, f := range s.files {
+		if o, found, err := f.Find(id); found || err != nil {
+			return found && s.rows[i].Contains(o.Row), err
+		}
+	}
+	return false, nil
 }
 
 // Len returns the number of objects.
@@ -108,20 +119,17 @@ func (s Selection) All() iter.Seq2[pack.Object, error] {
 	return func(yield func(pack.Object, error) bool) {
 		for i, f := range s.files {
 			for rows := s.rows[i].Iterator(); rows.HasNext(); {
-				if !yield(f.At(int(rows.Next()))) {
-					return
+				first := rows.Next()
+				end := first + 1
+				for rows.HasNext() && rows.PeekNext() == end {
+					end = rows.Next() + 1
+				}
+				for o, err := range f.Rows(context.Background(), int(first), int(end)) {
+					if !yield(o, err) || err != nil {
+						return
+					}
 				}
 			}
 		}
 	}
-}
-
-// locate finds the oldest form of id in the packs, selected or not.
-func (s Selection) locate(id git.ID) (place, git.Type, bool, error) {
-	for i, f := range s.files {
-		if o, ok, err := f.Find(id); ok || err != nil {
-			return place{file: uint32(i), row: o.Row}, o.Type, ok, err
-		}
-	}
-	return place{}, 0, false, nil
 }

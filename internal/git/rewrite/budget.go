@@ -45,6 +45,18 @@ func NewBudget(storedBytes, spareWorkBytes int64) *Budget {
 	return &Budget{workBytes: spareWorkBytes + workRatio*storedBytes, outputBytes: spareOutputBytes + growthRatio*storedBytes}
 }
 
+// Split returns equal shares of what is left, for jobs that run side by side.
+func (b *Budget) Split(jobs int) []*Budget {
+	if jobs == 1 {
+		return []*Budget{b}
+	}
+	shares, n := make([]*Budget, jobs), int64(jobs)
+	for i := range shares {
+		shares[i] = &Budget{MayHold: b.MayHold, workBytes: (b.workBytes - b.spent) / n, outputBytes: b.outputBytes / n}
+	}
+	return shares
+}
+
 // Work implements [cost.Meter].
 func (b *Budget) Work(bytes int64) error {
 	b.spent += bytes

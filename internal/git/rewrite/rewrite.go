@@ -33,6 +33,9 @@ type Job struct {
 	Source *pack.Set
 	// Before is the packs that will precede the new one. Any of their objects may become a base.
 	Before *pack.Set
+	// Coming, unless nil, reports whether an object is in a pack that is being written at the same time, and will
+	// precede this one. It is for a Verbatim job. Before must have those packs by the time that it is verified.
+	Coming func(git.ID) (bool, error)
 	// Searched has the packs that a Job wrote, whose objects have been compared with each other.
 	Searched map[*pack.File]bool
 	// Tip is the default branch's value, if it has one.

@@ -53,12 +53,17 @@ func (p *plan) copyOne(w *pack.Writer, scanner *pack.Scanner, o pack.Object) err
 	}
 	if o.Depth > 0 && p.Before != nil {
 		e, err := p.Source.Entry(o)
-		_, added := w.Depth(e.BaseID)
-		_, earlier, errFind := p.Before.Find(e.BaseID)
-		if err := cmp.Or(err, errFind); err != nil {
+		_, precedes := w.Depth(e.BaseID)
+		if !precedes && err == nil {
+			_, precedes, err = p.Before.Find(e.BaseID)
+		}
+		if !precedes && err == nil && p.Coming != nil {
+			precedes, err = p.Coming(e.BaseID)
+		}
+		if err != nil {
 			return err
 		}
-		if !added && !earlier {
+		if !precedes {
 			return w.Copy(o, p.Source, p.Before)
 		}
 	}

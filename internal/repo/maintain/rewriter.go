@@ -198,7 +198,10 @@ func (w *rewriter) startsAgain(err error) bool {
 
 func (w *rewriter) keep(selections ...prune.Selection) error {
 	for _, selection := range selections {
-		parts, err := selection.Split(maxPackBytes)
+		parts, err := selection.Split(w.stagedPackBytes)
+		if err == nil && w.copies && len(parts) > 1 {
+			err, parts = w.copySideBySide(parts), nil
+		}
 		for i := 0; err == nil && i < len(parts); i++ {
 			if len(parts) > 1 {
 				w.Progressf("  pack %d of %d", i+1, len(parts))
@@ -210,6 +213,41 @@ func (w *rewriter) keep(selections ...prune.Selection) error {
 		}
 	}
 	return nil
+}
+
+// copySideBySide is write for each of some parts. Unlike a search, a copy needs to know only which objects the earlier parts have.
+func (w *rewriter) copySideBySide(parts []prune.Selection) error {
+	copies, made := make([]rewrite.Job, len(parts)), make([]draft, len(parts))
+	for i, budget := range w.budget.Split(len(parts)) {
+		copies[i] = w.jobFor(parts[i].All(), parts[i].Len())
+		copies[i].Budget = budget
+		copies[i].Coming = func(id git.ID) (has bool, err error) {
+			for k := 0; k < i && !has && err == nil; k++ {
+				has, err = parts[k].Has(id)
+			}
+			return has, err
+		}
+	}
+	err := w.InParallel(w.ctx, len(parts), func(ctx context.Context, i int) (err error) {
+		made[i], err = w.produce(func(out io.Writer, work *scratch.Space) error { return copies[i].Write(ctx, out, work) })
+		return err
+	})
+	outputs := make([][]*pack.File, len(parts))
+	for i := 0; i < len(parts) && err == nil; i++ {
+		copies[i].Before = w.preceding()
+		outputs[i], err = w.add(made[i])
+	}
+	if err != nil {
+		return err
+	}
+	return w.InParallel(w.ctx, len(parts), func(ctx context.Context, i int) error { return blame(copies[i].Verify(ctx, outputs[i]...)) })
+}
+
+func (w *rewriter) jobFor(forms iter.Seq2[pack.Object, error], count int) rewrite.Job {
+	return rewrite.Job{
+		Forms: forms, Count: count, Source: w.source, Before: w.preceding(), Searched: w.searched,
+		Budget: w.budget, Verbatim: w.copies, LosesBases: w.losesBases,
+	}
 }
 
 // preceding returns the live packs that precede the next draft, if they are known.
@@ -228,10 +266,8 @@ func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
 		return err
 	}
 	w.reverse = w.reverse && !tip.ID.IsZero()
-	job := rewrite.Job{
-		Forms: forms, Count: count, Source: w.source, Before: w.preceding(), Searched: w.searched, Tip: tip.ID,
-		Reverse: w.reverse, Budget: w.budget, Verbatim: w.copies, LosesBases: w.losesBases,
-	}
+	job := w.jobFor(forms, count)
+	job.Tip, job.Reverse = tip.ID, w.reverse
 	all, err := w.produce(func(out io.Writer, work *scratch.Space) error { return job.Write(w.ctx, out, work) })
 	if err != nil {
 		return err
@@ -304,13 +340,31 @@ func (w *rewriter) verifyLater() error {
 		}
 		return true, nil
 	}
-	for _, f := range w.later {
-		if err := w.source.Metered(w.budget).Verify(w.ctx, before, f, wasReplaced); err != nil && !errors.Is(err, rewrite.ErrCostly) {
-			return err
+	// Each goroutine takes a run of about a large pack's size. Prefixes has the packs before each run.
+	var runs [][]*pack.File
+	var prefixes []*pack.Set
+	for rest := w.later; len(rest) > 0; {
+		n := 0
+		for bytes := int64(0); n < len(rest) && bytes < min(largePackBytes, w.stagedPackBytes); n++ {
+			bytes += rest[n].Size()
 		}
-		before = before.With(f)
+		runs, prefixes = append(runs, rest[:n]), append(prefixes, before)
+		before, rest = before.With(rest[:n]...), rest[n:]
 	}
-	return nil
+	if w.isFold && len(runs) > 1 { // Its budget lends memory to one goroutine.
+		runs = [][]*pack.File{w.later}
+	}
+	budgets := w.budget.Split(len(runs))
+	return w.InParallel(w.ctx, len(runs), func(ctx context.Context, i int) error {
+		prefix := prefixes[i]
+		for _, f := range runs[i] {
+			if err := w.source.Metered(budgets[i]).Verify(ctx, prefix, f, wasReplaced); err != nil && !errors.Is(err, rewrite.ErrCostly) {
+				return err
+			}
+			prefix = prefix.With(f)
+		}
+		return nil
+	})
 }
 
 func blame(err error) error {

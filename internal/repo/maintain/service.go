@@ -55,6 +55,8 @@ type env struct {
 	Forks *fork.Service
 	// markedWithin is how long a sweep allows for marks. It is [replica.MarkedWithin], except in tests.
 	markedWithin func(retain time.Duration) time.Duration
+	// stagedPackBytes caps the packs that a collection writes. It is maxPackBytes, except in tests.
+	stagedPackBytes int64
 	// largeFold is the turn of the one fold that may hold large bodies. Nobody waits for it.
 	largeFold sync.Mutex
 	requested requested
@@ -101,6 +103,7 @@ func New(config Config) *Service {
 	}
 	s.Forks = fork.New(shared, fork.Upkeep{AwaitCheckpoint: s.awaitCheckpoint, HastenRound: s.hastenRound})
 	s.Verifier = &verify.Service{Env: shared, Forks: s.Forks, MaySweep: s.maySweep}
+	s.stagedPackBytes = maxPackBytes
 	s.markedWithin = replica.MarkedWithin
 	s.requests.next = make(map[runKey]*sharedRun)
 	s.ctx, s.stop = context.WithCancel(context.Background())
