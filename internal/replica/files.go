@@ -39,6 +39,8 @@ type Files struct {
 	busy atomic.Bool
 	// readsSparsely reports whether a reader of one object from a pack is unlikely to want the others.
 	readsSparsely func() bool
+	// scans counts the snapshots that have had [Snapshot.NoteScan].
+	scans atomic.Int32
 	// readsWholeTables says that a table which was read on demand has failed.
 	readsWholeTables atomic.Bool
 	// heapBytes is the replica's part of [Set.heapBytes], but for folded packs.

@@ -79,7 +79,18 @@ func (f *Files) openPack(link bucket.Link, tail []byte, shared func() bool) (*bl
 // isShared spares a modest push the owners. Few servers fetch one before it is folded, and the bucket could serve all.
 func (p *storedPack) isShared() bool {
 	modestPush := !p.Repacked && !p.isDerived && p.Link.Size <= modestPushBytes
-	return !modestPush && p.files.isShared()
+	scanned := p.Link.Size > youngPackBytes && p.files.scans.Load() > 0
+	return !modestPush && !scanned && p.files.isShared()
+}
+
+// NoteScan says that most of the packs will be read before s is released. No other server wants those blocks,
+// so meanwhile large packs come straight from the bucket, and flush no owner's cache.
+func (s *Snapshot) NoteScan() {
+	scans := &s.replica.scans
+	scans.Add(1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pins = append(s.pins, newHolding(func() { scans.Add(-1) }))
 }
 
 // setTail returns the tail, which may be one that came first.

@@ -30,6 +30,9 @@ type File struct {
 	// keys is those of a small pack in memory, once it has joined a group. Each fold indexes it again, while every request waits.
 	keys atomic.Pointer[[]groupKey]
 
+	// bases has the offsets and rows of some bases of deltas. Many branches rest on one tree, far back in the pack.
+	bases [8]atomic.Uint64
+
 	// The rest is set once, before opened is.
 	opening sync.Mutex
 	opened  atomic.Bool
@@ -404,17 +407,25 @@ func (f *File) before(ctx context.Context, n int, offset int64) (o Object, err e
 		}
 		return getOffset(b)
 	}
-	span := 1 // Bases are usually near.
-	for span < n && offsetOf(n-span) > offset {
-		span *= 2
+	hint := &f.bases[offset%int64(len(f.bases))]
+	known := hint.Load()
+	row := int(uint32(known))
+	if known == 0 || int64(known>>32) != offset {
+		span := 1 // Bases are usually near.
+		for span < n && offsetOf(n-span) > offset {
+			span *= 2
+		}
+		low := max(n-span, 0)
+		row = low + sort.Search(n-low, func(i int) bool { return err != nil || offsetOf(low+i) >= offset })
 	}
-	low := max(n-span, 0)
-	row := low + sort.Search(n-low, func(i int) bool { return err != nil || offsetOf(low+i) >= offset })
 	if err == nil {
 		err = f.loadOnce(ctx, row, &o)
 	}
 	if err == nil && o.Offset != offset {
 		err = f.corrupt("rows before", n)
+	}
+	if err == nil && n-row > maxScannedRows && offset>>32 == 0 {
+		hint.Store(uint64(offset)<<32 | uint64(row))
 	}
 	return o, err
 }

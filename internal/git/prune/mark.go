@@ -28,11 +28,14 @@ import (
 // minPart is the fewest roots, or objects, that are worth a goroutine. No work is cut into more than
 // maxParts, since each part begins with none of its deltas' bases at hand.
 const (
-	minPart  = 1024
+	minPart  = 64
 	maxParts = 256
 	// rootsAtOnce bounds those that are held.
-	rootsAtOnce = minPart * maxParts
+	rootsAtOnce = 1024 * maxParts
 )
+
+// windowBytes is about how much of a run is read at a time, in any order. So it should fit in a server's cache.
+const windowBytes = 256 << 20
 
 // A Marker marks the objects of a run that are needed and that the packs before
 // it cannot supply. Between calls, those packs and the marked objects are
@@ -48,6 +51,9 @@ type Marker struct {
 	numbers map[*pack.File]uint32
 	// marks has a bit for each row of the run.
 	marks [][]atomic.Uint32
+	// unread has, for each pack, the marked objects whose links are yet to be followed.
+	unread      [][]place
+	windowBytes int64
 	// keepsBases makes a delta need its base.
 	keepsBases bool
 }
@@ -57,14 +63,15 @@ type place struct{ file, row uint32 }
 // A walker does one part of a Marker's work. Whoever marks an object sees to it that its links are followed.
 type walker struct {
 	*Marker
-	// It follows commits and tags itself. The others are put off, to be read in the order in which they are stored.
+	// It follows the commits and tags of the packs from window on. The others are put off, to be read in the order in which they are stored.
+	window          int
 	commits, others []place
 }
 
 // NewMarker returns a Marker for run, which follows the packs before. Source
 // resolves the deltas of every pack that the Marker is shown.
 func NewMarker(before *pack.Set, run []*pack.File, source *pack.Set) *Marker {
-	m := &Marker{InParallel: inTurn, before: before, source: source, run: Selection{files: run}}
+	m := &Marker{windowBytes: windowBytes, InParallel: inTurn, unread: make([][]place, len(run)), before: before, source: source, run: Selection{files: run}}
 	m.inRun, m.numbers = pack.NewSet(nil, run...), make(map[*pack.File]uint32, len(run))
 	for i, f := range slices.Backward(run) {
 		m.numbers[f] = uint32(i)
@@ -104,7 +111,7 @@ func (m *Marker) Reach(ctx context.Context, roots iter.Seq2[git.ID, error]) erro
 	need := oneByOne(func(w *walker, i int) error { return w.need(batch[i]) })
 	for id, err := range cost.Each(ctx, roots) {
 		if batch = append(batch, id); err == nil && len(batch) == rootsAtOnce {
-			err = m.walk(ctx, len(batch), need)
+			err = m.step(ctx, len(m.unread), len(batch), need)
 			batch = batch[:0]
 		}
 		if err != nil {
@@ -126,26 +133,49 @@ func oneByOne(work func(*walker, int) error) task {
 	}
 }
 
-// walk does a task for the numbers below n, and then follows the links of all that has marked, a level of trees at a time.
+// walk does a task for the numbers below n, and then follows the links of all that is marked.
+//
+// No object names one of a later pack. So it takes a window of packs at a time, newest first, and
+// never returns to one. Within a window it goes a level of trees at a time.
 func (m *Marker) walk(ctx context.Context, n int, begin task) error {
-	for n > 0 {
-		parts := min(max(n/minPart, 1), maxParts)
-		putOff := make([][]place, parts)
-		err := m.InParallel(ctx, parts, func(ctx context.Context, part int) (err error) {
-			w := walker{Marker: m}
-			err = begin(ctx, &w, part*n/parts, (part+1)*n/parts)
-			putOff[part] = w.others
-			return err
-		})
-		if err != nil {
+	if err := m.step(ctx, len(m.unread), n, begin); err != nil {
+		return err
+	}
+	for window := len(m.unread); ; {
+		next := slices.Concat(m.unread[window:]...)
+		if len(next) == 0 {
+			if window == 0 {
+				return nil
+			}
+			for bytes := int64(0); window > 0 && bytes < m.windowBytes; window-- {
+				bytes += m.run.files[window-1].Size()
+			}
+			continue
+		}
+		clear(m.unread[window:])
+		slices.SortFunc(next, func(a, b place) int { return cmp.Or(cmp.Compare(a.file, b.file), cmp.Compare(a.row, b.row)) })
+		if err := m.step(ctx, window, len(next), oneByOne(func(w *walker, i int) error { return w.visit(next[i]) })); err != nil {
 			return err
 		}
-		next := slices.Concat(putOff...)
-		slices.SortFunc(next, func(a, b place) int { return cmp.Or(cmp.Compare(a.file, b.file), cmp.Compare(a.row, b.row)) })
-		n = len(next)
-		begin = oneByOne(func(w *walker, i int) error { return w.visit(next[i]) })
 	}
-	return nil
+}
+
+// step does a task for the numbers below n, side by side, and notes what the walkers have put off.
+func (m *Marker) step(ctx context.Context, window, n int, do task) error {
+	parts := min(max(n/minPart, 1), maxParts)
+	putOff := make([][]place, parts)
+	err := m.InParallel(ctx, parts, func(ctx context.Context, part int) error {
+		w := walker{Marker: m, window: window}
+		err := do(ctx, &w, part*n/parts, (part+1)*n/parts)
+		putOff[part] = w.others
+		return err
+	})
+	for _, places := range putOff {
+		for _, at := range places {
+			m.unread[at.file] = append(m.unread[at.file], at)
+		}
+	}
+	return err
 }
 
 // WithBases returns s, which is closed together with the packs before, and also the stored bases of
@@ -222,9 +252,9 @@ func (w *walker) need(id git.ID) error {
 	}
 	switch bit := uint32(1) << (at.row % 32); {
 	case w.marks[at.file][at.row/32].Or(bit)&bit != 0: // Another walker was first.
-	case t == git.TypeCommit || t == git.TypeTag:
+	case (t == git.TypeCommit || t == git.TypeTag) && int(at.file) >= w.window:
 		w.commits = append(w.commits, at)
-	case t == git.TypeTree || w.keepsBases:
+	case t != git.TypeBlob || w.keepsBases:
 		w.others = append(w.others, at)
 	}
 	return nil

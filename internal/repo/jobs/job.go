@@ -107,6 +107,16 @@ func (j *Job) Close() {
 // InParallel calls work for each number below n, on as many processors as it may. Each goroutine
 // takes its own turns, so together they use only what requests leave free. The first error ends the others.
 func (j *Job) InParallel(ctx context.Context, n int, work func(ctx context.Context, i int) error) error {
+	return j.inParallel(ctx, j.Processors, n, work)
+}
+
+// WaitInParallel is InParallel for work that holds little memory, and may mostly wait for blocks.
+func (j *Job) WaitInParallel(ctx context.Context, n int, work func(ctx context.Context, i int) error) error {
+	const waitersPerProcessor = 4
+	return j.inParallel(ctx, waitersPerProcessor*j.Processors, n, work)
+}
+
+func (j *Job) inParallel(ctx context.Context, width, n int, work func(ctx context.Context, i int) error) error {
 	var next atomic.Int64
 	count := &parts{all: n}
 	worker := func(ctx context.Context) (err error) {
@@ -122,7 +132,7 @@ func (j *Job) InParallel(ctx context.Context, n int, work func(ctx context.Conte
 		}
 		return err
 	}
-	width := min(n, j.Processors)
+	width = min(n, width)
 	if width <= 1 {
 		return worker(ctx)
 	}

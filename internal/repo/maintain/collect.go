@@ -169,6 +169,7 @@ func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
 	if start == end {
 		return nil
 	}
+	snap.NoteScan()
 	c.Progressf("Rescuing what is still needed from %d condemned packs", end-start)
 	w, err := newRewriter(ctx, c.job, snap, &repack{inputs: snap.Packs[start:end]})
 	if err != nil {

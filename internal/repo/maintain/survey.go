@@ -36,6 +36,7 @@ type survey struct {
 // first up to end.
 func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, end int, horizon wal.Position) (v *survey, err error) {
 	v = &survey{state: snap.State, horizon: horizon, packs: snap.Packs[first:end], first: first}
+	snap.NoteScan()
 	c.Progressf("Marking in %d packs of %d bytes", len(v.packs), sum(sizes(v.packs)))
 	if v.files, err = snap.Files(ctx, snap.Packs); err != nil {
 		return nil, err
@@ -61,7 +62,7 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, en
 
 func (c collector) newMarker(before *pack.Set, run []*pack.File, source *pack.Set) *prune.Marker {
 	m := prune.NewMarker(before, run, source)
-	m.InParallel = c.InParallel
+	m.InParallel = c.WaitInParallel
 	return m
 }
 

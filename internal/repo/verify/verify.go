@@ -66,6 +66,7 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 		if snap.Life == wal.Unborn && snap.Deleted == 0 {
 			return jobs.ErrNoRepository // A refusal can begin a log, even where one has been lost.
 		}
+		snap.NoteScan()
 		checker := &verifier{Job: j, snap: snap, forks: s.Forks}
 		err := checker.verify(ctx)
 		v = checker.found
