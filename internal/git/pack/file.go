@@ -483,6 +483,17 @@ func (o Object) raw(ctx context.Context) ([]byte, error) {
 	return raw, o.File.source.ReadAt(ctx, raw, o.Offset)
 }
 
+// Body is Raw for the body of an object that is no delta. If it reports false, call [Set.Body].
+func (s *Scanner) Body(o Object) ([]byte, bool) {
+	raw := s.Raw(o)
+	h, n, err := ParseHeader(raw)
+	if raw == nil || err != nil || h.IsDelta() {
+		return nil, false
+	}
+	body, err := inflateEntry(o, Entry{Header: h, Data: raw[n:]})
+	return body, err == nil
+}
+
 func (o Object) parse(ctx context.Context, raw []byte) (Entry, error) {
 	h, n, err := ParseHeader(raw)
 	if err != nil || checksum(0, raw) != o.crc || h.IsDelta() != (o.Depth > 0) {

@@ -207,11 +207,12 @@ func (m *Marker) Support(ctx context.Context, later []*pack.File) error {
 		ends[i] = total
 	}
 	return m.walk(ctx, total, func(ctx context.Context, w *walker, first, end int) error {
+		scanner := m.source.Scan()
 		for i, _ := slices.BinarySearch(ends, first+1); first < end; i++ {
 			start := ends[i] - later[i].Len()
 			for o, err := range later[i].Rows(ctx, first-start, min(end, ends[i])-start) {
 				if err == nil {
-					err = cmp.Or(w.support(o), w.drain(ctx))
+					err = cmp.Or(w.support(o, scanner), w.drain(ctx))
 				}
 				if err != nil {
 					return err
@@ -223,9 +224,9 @@ func (m *Marker) Support(ctx context.Context, later []*pack.File) error {
 	})
 }
 
-func (w *walker) support(o pack.Object) error {
+func (w *walker) support(o pack.Object, scanner *pack.Scanner) error {
 	if o.Depth == 0 {
-		return w.follow(o, git.ID{})
+		return w.followWhole(o, scanner)
 	}
 	e, err := o.Entry()
 	if err != nil {
@@ -239,6 +240,17 @@ func (w *walker) support(o pack.Object) error {
 	// An earlier form of the base is now marked, or before the run, or in a
 	// later pack. In each case its own links are, or will be, followed.
 	return w.follow(o, e.BaseID)
+}
+
+// followWhole is follow for one of many objects that lie side by side, and are not worth caching.
+func (w *walker) followWhole(o pack.Object, scanner *pack.Scanner) error {
+	if o.Type == git.TypeBlob {
+		return nil
+	}
+	if body, ok := scanner.Body(o); ok {
+		return w.needLinks(o, nil, body)
+	}
+	return w.follow(o, git.ID{})
 }
 
 // need marks id, unless the run lacks it or the packs before have it.
@@ -334,6 +346,10 @@ func (w *walker) follow(o pack.Object, baseTree git.ID) error {
 			return err
 		}
 	}
+	return w.needLinks(o, shared, body)
+}
+
+func (w *walker) needLinks(o pack.Object, shared, body []byte) error {
 	if err := Links(o.Type, shared, body, w.need); err != nil {
 		return fmt.Errorf("%v %v: %w", o.Type, o.ID, err)
 	}

@@ -152,7 +152,7 @@ func TestSurvivorsCanReplaceTheirRun(t *testing.T) {
 		}
 
 		marker := NewMarker(before, u.files[start:end], source)
-		marker.windowBytes >>= 10 * (seed % 4)
+		marker.windowBytes >>= 9 * (seed % 4)
 		marker.InParallel = func(ctx context.Context, n int, work func(context.Context, int) error) error {
 			var group errgroup.Group
 			for i := range n {
