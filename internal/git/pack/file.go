@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"runtime/debug"
 	"sort"
 	"sync"
@@ -273,53 +272,6 @@ func (f *File) decode(n int, row []byte, o *Object) error {
 	return nil
 }
 
-// All yields every object in pack order, and stops after an error.
-func (f *File) All() iter.Seq2[Object, error] {
-	return func(yield func(Object, error) bool) {
-		if err := f.loadIndex(context.Background()); err != nil {
-			yield(Object{}, err)
-			return
-		}
-		f.Rows(context.Background(), 0, f.count)(yield)
-	}
-}
-
-// stepRows are read and checked at once, which is several times quicker than one by one.
-const stepRows = 1 << 10
-
-// Rows yields the objects of an open pack from row first up to end, and stops after an error.
-func (f *File) Rows(ctx context.Context, first, end int) iter.Seq2[Object, error] {
-	return func(yield func(Object, error) bool) {
-		var step []byte
-		for n := first; n < end; n++ {
-			inStep := (n - first) % stepRows
-			var o Object
-			var err error
-			if inStep == 0 && !f.hasIndexInTail() {
-				step, err = f.appendRows(ctx, step[:0], n, min(stepRows, end-n))
-			}
-			if step != nil {
-				err = f.decode(n, step[inStep*rowBytes:], &o)
-			}
-			if (step == nil && err == nil) || errors.Is(err, ErrCorrupt) {
-				err = f.load(ctx, n, &o) // That repairs.
-			}
-			if !yield(o, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
-func (f *File) appendRows(ctx context.Context, to []byte, n, count int) (_ []byte, err error) {
-	defer f.recoverFault(debug.SetPanicOnFault(true), &err)
-	rows, err := f.viewRows(ctx, n, count)
-	if err != nil {
-		return nil, err
-	}
-	return append(to, rows...), nil
-}
-
 // Find looks id up in this pack alone.
 func (f *File) Find(id git.ID) (Object, bool, error) {
 	var o Object
@@ -481,17 +433,6 @@ func (o Object) raw(ctx context.Context) ([]byte, error) {
 	}
 	raw := make([]byte, o.Length)
 	return raw, o.File.source.ReadAt(ctx, raw, o.Offset)
-}
-
-// Body is Raw for the body of an object that is no delta. If it reports false, call [Set.Body].
-func (s *Scanner) Body(o Object) ([]byte, bool) {
-	raw := s.Raw(o)
-	h, n, err := ParseHeader(raw)
-	if raw == nil || err != nil || h.IsDelta() {
-		return nil, false
-	}
-	body, err := inflateEntry(o, Entry{Header: h, Data: raw[n:]})
-	return body, err == nil
 }
 
 func (o Object) parse(ctx context.Context, raw []byte) (Entry, error) {

@@ -42,3 +42,14 @@ func (s *Scanner) Raw(o Object) []byte {
 	}
 	return nil
 }
+
+// Body is Raw for the body of an object that is no delta. If it reports false, call [Set.Body].
+func (s *Scanner) Body(o Object) ([]byte, bool) {
+	raw := s.Raw(o)
+	h, n, err := ParseHeader(raw)
+	if raw == nil || err != nil || h.IsDelta() {
+		return nil, false
+	}
+	body, err := inflateEntry(o, Entry{Header: h, Data: raw[n:]})
+	return body, err == nil
+}
