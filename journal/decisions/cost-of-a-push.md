@@ -2,7 +2,7 @@
 
 Topic: refs and objects.
 
-2027-01-08. This stands.
+2027-01-08. This stands. [Later rates](../measurements/rates.md) replace those on 32 cores.
 
 ## The problem
 

@@ -23,7 +23,7 @@ The rows through the committer are from a build in which it refused receivers' r
 
 On 32 cores, with four servers and upkeep running, **both targets were missed.** Of 20,000 such pushes a second, 17,400 to 18,700 were accepted for 15 s, with a p99 of 1.3 to 2.2 s.
 Of 15,200 of 12 KB, 11,200 to 13,000 were. The servers used 12 and 19 cores, so the machine was not full, and we did not find the limit.
-Each replica applies the log on one core, which took 22 µs an entry at lower rates, so we would look there first.
+Each replica applies the log on one core, which took 22 µs an entry at lower rates, so we would look there first. [That was it.](ceilings-of-the-log.md)
 
 Such records fill the index's tail quickly, so it is spilled from 32 of them and not from 84. At 333 records a second it then peaks at 97, and otherwise at 123, where proposers begin to suspect a loss.
 

@@ -9,7 +9,7 @@ No push was lost or applied twice, and no read was stale.
 - [While the tail was nearly full, every push read the whole index](../bugs/fixed/busy-tail-costs-each-push-a-read.md).
 - [Receivers' records kept every other entry out of the log](../bugs/fixed/stored-records-take-the-whole-tail.md).
 - **A limit that stays.** On the tests' store of 30 ms writes an index links about 680 receivers' records a second, and 500 when 2,000 are offered. A busy receiver
-  writes at least 20, so about 35 of them reach that.
+  writes at least 20, so about 35 of them reach that. [Gatherers](../decisions/ceilings-of-the-log.md#gatherers) have since bounded what is offered.
 
 The check read `OwnHead`'s wider window and thought it safe. It was not: a test of landings showed that a read from before a request could vouch for its answer (5657b72c).
 
