@@ -152,7 +152,7 @@ func (b builder) replay(ctx context.Context, next *step, from wal.Fingerprint, p
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ahead := int64(readAheadRecords)
-	if prepare != nil {
+	if prepare != nil || next.state.Lead > wal.Window { // Such a log has hundreds of records a second.
 		ahead = coldReadAheadRecords
 	}
 	records := b.readRecords(ctx, next.head.Index, from, ahead)

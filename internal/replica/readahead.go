@@ -28,12 +28,21 @@ func (s *Set) SpreadLink(repo wal.Repo, link bucket.Link) {
 	}
 }
 
-// A replica that is maxLagSwaps behind would lose a record from memory before its turn. Reading each twice, it might never catch up.
-const maxLagSwaps = 16
+// A replica that is behind by one part in lagShare of the memory would lose a record before its turn. Reading each twice, it might never catch up.
+const lagShare = 64
 
 func (f *follower) readsAhead() bool {
 	p := f.observe()
-	return f.index.SinceSent() < servingGap && p.current != nil && p.head.Index.Swaps < p.current.head.Index.Swaps+maxLagSwaps
+	if f.index.SinceSent() >= servingGap || p.current == nil {
+		return false
+	}
+	var bytes, entries float64
+	for _, record := range p.head.Index.Tail {
+		bytes += float64(record.Size)
+		entries += float64(record.Entries)
+	}
+	behind := float64(p.head.Index.Position) - float64(p.current.state.Position)
+	return behind*bytes <= entries*float64(f.set.config.MemoryBytes/lagShare)
 }
 
 func (s *Set) receiveLink(repo wal.Repo, message []byte) error {

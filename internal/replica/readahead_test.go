@@ -31,12 +31,20 @@ func TestRecordIsReadAheadOnlyByAServerThatIsServing(t *testing.T) {
 	}
 }
 
-func TestReplicaThatIsFarBehindReadsNothingAhead(t *testing.T) {
-	inWorld(t, func(t *testing.T, writer, reader *server) {
+func TestReplicaReadsAheadOnlyWhatItCanKeepUntilItsTurn(t *testing.T) {
+	t.Run("behind by little", func(t *testing.T) { testReadingAhead(t, 10, 1) })
+	t.Run("behind by much", func(t *testing.T) { testReadingAhead(t, 100<<10, 0) })
+}
+
+func testReadingAhead(t *testing.T, pushBytes int, wantReads int64) {
+	inWorld(t, func(t *testing.T, writer, _ *server) {
+		reader, set := startWithMemory(t, writer.store, 64<<20)
+		reader.Proposer = set.Open(testRepo)
+		defer reader.Close()
 		writer.tick()
 		reader.confirm().Release()
-		for range 20 {
-			writer.tick()
+		for i := range 20 {
+			writer.push(newBlob(byte(i), pushBytes))
 		}
 		link := must(bucket.Write(t.Context(), writer.store, testRepo.NewKey(0, wal.KindRecord), []byte("a receiver's record")))
 		var reads atomic.Int64
@@ -52,10 +60,10 @@ func TestReplicaThatIsFarBehindReadsNothingAhead(t *testing.T) {
 			return apply()
 		})
 		must(reader.ConfirmHead(t.Context()))
-		reader.set.SpreadLink(testRepo, link)
+		set.SpreadLink(testRepo, link)
 		synctest.Wait()
-		if reads.Load() > 0 {
-			t.Error("the record was read ahead")
+		if reads.Load() != wantReads {
+			t.Errorf("the record was read ahead %d times, want %d", reads.Load(), wantReads)
 		}
 	})
 }
