@@ -58,5 +58,6 @@ A push that waits for its verdict also no longer loses its socket to a newcomer,
 - **That collections stalled the follower.** Confirmations tripled around each, so we allowed a quarter of the memory for garbage (d74d52a4, since undone). The stalls then came *before* each
   collection. They were first touches of memory, at about 4 ms a MB on these virtual machines, and a larger heap only had more of them.
 - **That reading ahead could not hurt.** A replica that was seconds behind lost each record from memory before its turn, read it twice, filled its link and never caught up: 2,206 outcomes were unknown.
-  It now reads ahead only within 16 swaps. It also no longer starts again from the checkpoint when that would read as much as replaying.
+  A bound of 16 swaps was worse for small pushes, since a replica that reads 16 records at a time cannot keep up.
+  It now reads ahead while its backlog fits in a 64th of the memory, and replays a fast log 64 records at a time. Pushes of 12 KB still leave servers behind. It also no longer starts again from the checkpoint when that would read as much as replaying.
 - **That the order of folded tails was free.** An independent check showed that newest first lets bases lead in a circle (47b1d497).
