@@ -23,16 +23,16 @@ No run had a wrong answer, and each ended by checking every acknowledged branch 
 
 | row | measured | |
 |---|---|---|
-| 20,000 small for five minutes | 19,641 accepted a second; p50 302 ms; **1.8% refused; p99 of 486 to 1,670 ms** by intervals of 10 s. No outcome was unknown. Packs, nearly all unfolded, stayed near 45,000, and peaked at 55,000. | missed |
+| 20,000 small for five minutes, with the larger room for garbage that was then undone | 19,641 accepted a second; p50 302 ms; **1.8% refused; p99 of 486 to 1,670 ms** by intervals of 10 s. No outcome was unknown. Packs, nearly all unfolded, stayed near 45,000, and peaked at 55,000. | missed |
 | The same, with a wrong bound on reading ahead | 18,784; 3,599 unknown, since a starved server could not catch up | |
 | The same on the last build, for 70 s | 19,610; p50 302; 2% refused; none unknown | |
 | 15,200 of 12 KB for a minute | **9,293 and 8,831, with 2,206 and 4,769 unknown.** Of 12,000 for 16 s it took 10,601. At 7,600 the p99 was 340 to 420 ms in one run of four; the others refused some. | missed |
-| The committer killed at 10,000 small | Only the victim's requests failed. The p99 was 320 ms in the second second after it, and in another run 482, where it had been 302 to 875. | met |
+| The committer killed at 10,000 small | Only the victim's requests failed. A second later the p99 was 320 ms. In another run it stayed at 440 to 675 for 5 s, where it had mostly been near 330. | met in one run of two |
 | The primary killed at 10,000 small | The same; 364 ms. | met |
 | The primary killed at 7,600 of 12 KB | The p99 held for 3 s, and then was **0.8 to 1.7 s for 5 s** while the next caught up. 246 were refused. | missed |
 | The committer killed at 7,600 of 12 KB | Both runs, and another of the primary, were refusing pushes before the kill. | not shown |
 | 80,000 offered, with a peak of about 24,500 | 21,700 to 29,000 for 10 s, **and then 6,100 and 13,700,** with 410,000 pushes unfolded. Refusals had a p99 of 1 to 5 s, servers ran out of their 10,000 sockets, and **641 outcomes were unknown.** | missed |
-| One server of 4 cores, at 3.5 times its peak | **40 to 50%** of the peak, and less on a starved host | missed |
+| One server of 4 cores, at 3.5 times its peak | **About half** of the peak, on the least starved of three hosts | missed |
 | 5,000 API commits with keys, for 13 s | 5,012; none failed; p99 411 ms. An hour of them still needs `--memory 35GiB`. | met |
 
 ## The roofline of each stage
