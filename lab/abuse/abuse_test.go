@@ -115,6 +115,7 @@ var meantToFail = map[string]string{
 	"tree-bomb-searches": `^413`,
 	"json-bomb":          `needs either new or delete`,
 	"hooks":              `hook not found`,
+	"waiting-landings":   `no landing of .* is waiting`,
 	"consent-flood":      `no restore with that ticket`,
 	// This answer comes only once the revocation has been logged.
 	"revocation-flood":   `its token may still work`,

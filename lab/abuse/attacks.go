@@ -266,7 +266,7 @@ var onChanges = []*attack{
 		return marshal(object{"commit": t.tip.String(), "name": fmt.Sprint(t.n), "state": "failure", "url": "http://localhost:9/" + strings.Repeat("x", 2000)})
 	}},
 	{name: "waiting-landings", needs: auth.Write, clients: 128, lines: lines(
-		"GET "+api+"/merges?limit=1000", "DELETE "+api+"/merges/{n}", "GET "+api+"/checks", "GET "+console+"/landings",
+		"GET "+api+"/merges?limit=1000", "DELETE "+api+"/merges/"+badRefs+"{n}", "GET "+api+"/checks", "GET "+console+"/landings",
 	)},
 	// Each makes the one folder longer for the next.
 	{name: "small-landings", on: landable, needs: auth.Write, clients: 1000, most: 10_000, lines: lines(receivePack), body: func(t turn) []byte {
