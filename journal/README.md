@@ -242,6 +242,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 ## Reviews
 
 1. [What the benchmark let pass, and how it now measures flow control](reviews/benchmark-audit.md)
+1. [Cheap forks and the new collection under faults](reviews/cheap-forks-and-collection-under-faults.md)
 1. [An independent check of import, export and the commands](reviews/checked-admin.md)
 1. [An independent check of the fixes for another file's bytes](reviews/checked-another-files-bytes.md)
 1. [An independent check of the fixes to the API, protections, revocation and webhooks](reviews/checked-api.md)
