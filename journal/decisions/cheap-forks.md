@@ -67,3 +67,8 @@ It deletes a name among the forks of a deleted parent, by the rule that a purged
 
 `sweeps.pml` has two pins, generations and revival, with a join as one step. Spin finds no loss in 20 million states, and finds each of six planted mistakes. [One of those was in the code.](../bugs/fixed/files-come-back-behind-a-sweep.md)
 The tests run it in two halves, which is 2.8 million states. `TestForkJoinsNoPinThatWasNeverChecked` and `TestForkPinsNoGenerationThatHasClosed` each lose a file when their step is removed.
+
+## Five minutes on 2 million refs
+
+One run of a3c61891 on 32 cores, with `--forks 100 --duration 300s`. Nothing failed, and 29,853 forks had a p50 of 183 ms and a p99 of 372.
+The loop's p99 was 511 ms, and 411 in a minute without forks. The host withheld about two cores in both, so that ratio is no result. One server's memory reached 6.3 GiB, against 1.4 without forks.
