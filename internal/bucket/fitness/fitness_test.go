@@ -2,6 +2,7 @@ package fitness_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -65,7 +66,13 @@ func TestConformance(t *testing.T) {
 					t.Errorf("%s\n%v", r.Promise, r.Err)
 				}
 			}
-			if left, err := bucket.ListAll(t.Context(), b, ""); err != nil || len(left) != 1 || left[0].Key != "other" {
+			left, err := bucket.ListAll(t.Context(), b, "")
+			// Ceph now and then goes on listing a key that it has deleted. A read tells what is really left.
+			left = slices.DeleteFunc(left, func(listed bucket.Info) bool {
+				_, _, err := b.Get(t.Context(), listed.Key, bucket.Absent)
+				return errors.Is(err, bucket.ErrNotFound)
+			})
+			if err != nil || len(left) != 1 || left[0].Key != "other" {
 				t.Errorf("want the bucket as it was, got %v, %v", left, err)
 			}
 		})
