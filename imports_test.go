@@ -17,7 +17,7 @@ const module = "kedge.dev/kedge/"
 // that is below it. It may import itself and the layers under its own, but not
 // its neighbours.
 var layers = [][]string{
-	{"cmd/kedge", "cmd/kedge-lab"},
+	{"cmd/kedge", "cmd/kedge-lab", "clients"},
 	{"lab", "internal/dev"},
 	{"internal/server", "internal/admin", "internal/clone"},
 	{"internal/server/api", "internal/server/console", "internal/server/lfs", "internal/server/smarthttp"},
@@ -108,7 +108,7 @@ func TestImportsPointDown(t *testing.T) {
 		}
 		return nil
 	}
-	for _, root := range []string{"cmd", "internal", "lab", "client", "token"} {
+	for _, root := range []string{"cmd", "internal", "lab", "client", "clients", "token"} {
 		if err := filepath.WalkDir(root, check); err != nil {
 			t.Fatal(err)
 		}

@@ -26,7 +26,7 @@ func eachFile(t *testing.T, visit func(path string, data []byte)) {
 			return err
 		}
 		hidden := strings.HasPrefix(entry.Name(), ".") && path != "." && path != ".ci"
-		if entry.IsDir() && (hidden || path == "bin" || entry.Name() == "testdata") {
+		if entry.IsDir() && (hidden || path == "bin" || entry.Name() == "testdata" || entry.Name() == "node_modules") {
 			return fs.SkipDir
 		}
 		if !entry.Type().IsRegular() {

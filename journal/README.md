@@ -153,6 +153,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Around Git
 
 1. [One path for the administrative commands](decisions/admin-commands.md)
+1. [The TypeScript and Python clients are generated as they are built](decisions/api-clients.md)
 1. [Attributes are heeded, and merges follow the renames that are certain](decisions/attributes.md)
 1. [A parent that is forked often is folded often](decisions/cheap-forks.md)
 1. [The console's live pages poll, and every list says where it ends](decisions/console-tells.md)

@@ -1,0 +1,184 @@
+import contextlib
+import itertools
+import json
+import secrets
+import time
+from dataclasses import dataclass, field, replace
+from typing import Any, Iterable, Iterator, Literal, Mapping, Self
+from urllib.parse import quote, urlencode
+
+import httpx
+
+from ._error import KedgeError, is_answer, not_sent, unknown_outcome
+
+MAX_ATTEMPTS = 8
+FIRST_PAUSE_SECONDS = 0.1
+# A long poll is silent for up to 300 s.
+TIMEOUT = httpx.Timeout(330, connect=10)
+
+Guard = Literal["harmless", "key", "repeat", "since", "free_since", "none"]
+"""How a late or repeated request is kept from applying.
+
+harmless: it stores nothing. key: it has an idempotency key, and is repeated until it is answered. repeat: the same,
+and it needs no key. since, free_since: it is sent once, with the log's position as that parameter. none: nothing can.
+"""
+
+
+@dataclass(frozen=True)
+class Request:
+    method: str
+    path: str
+    guard: Guard
+    names: Mapping[str, str]
+    query: Mapping[str, object] = field(default_factory=dict)
+    body: Mapping[str, Any] | None = None
+    content: bytes | Iterable[bytes] | None = None
+
+    def with_default(self, parameter: str, value: object) -> "Request":
+        if self.query.get(parameter) is not None:
+            return self
+        return replace(self, query={**self.query, parameter: value})
+
+    def target(self) -> str:
+        # Any of these could lead to another repository, or another route, than the caller named.
+        for name, value in self.names.items():
+            parts = value.split("/")
+            if ".." in parts:
+                raise not_sent(f'{value!r} has ".." for a name')
+            if name == "repo" and (len(parts) != 2 or "" in parts or "." in parts):
+                raise not_sent(f"{value!r} is not OWNER/NAME")
+        path = self.path.format_map({name: quote(v, errors="surrogateescape") for name, v in self.names.items()})
+        given = {name: json.dumps(v) if isinstance(v, bool) else v for name, v in self.query.items() if v is not None}
+        return f"{path}?{urlencode(given, doseq=True, errors='surrogateescape')}".removesuffix("?")
+
+
+def pause(attempt: int) -> None:
+    time.sleep(FIRST_PAUSE_SECONDS * 2 ** (min(attempt, MAX_ATTEMPTS) - 1))
+
+
+class Transport:
+    def __init__(self, server: str, token: str | None = None, *, http: httpx.Client | None = None) -> None:
+        """The server is a URL with no path, such as http://127.0.0.1:7401. Give http for other timeouts or trust."""
+        if not server.startswith(("http://", "https://")):
+            raise ValueError("the server must be a URL that starts with http:// or https://")
+        self.server = server.removesuffix("/")
+        self.token = token
+        self._http = http or httpx.Client(timeout=TIMEOUT)
+        self._owns_http = http is None
+
+    def close(self) -> None:
+        """Close the connections, unless they are the caller's."""
+        if self._owns_http:
+            self._http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _bytes(self, request: Request) -> httpx.Response:
+        """Send a request once, and return a successful answer with its body unread."""
+        headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+        if request.guard == "key":
+            headers["Idempotency-Final"] = "true"
+        url = f"{self.server}/api/v1/{request.target()}"
+        sent = self._http.build_request(
+            request.method, url, headers=headers, json=request.body, content=request.content
+        )
+        # A redirect may turn a change into a GET, whose success would say nothing of the change.
+        response = self._http.send(sent, stream=True, follow_redirects=False)
+        if response.is_success:
+            return response
+        try:
+            refusal = KedgeError(json.loads(response.read())["error"])
+        except (ValueError, LookupError, TypeError):
+            advice = "; give the server's final address" if response.is_redirect else ""
+            message = f"not the API's answer: {response.status_code}{advice}"
+            raise httpx.HTTPStatusError(message, request=sent, response=response) from None
+        raise refusal
+
+    def _once(self, request: Request) -> Any:
+        response = self._bytes(request)
+        try:
+            return json.loads(response.read())
+        except ValueError as error:
+            raise httpx.DecodingError(f"not the API's answer: {error}", request=response.request) from error
+
+    def _json(self, request: Request) -> Any:
+        if request.guard == "harmless":
+            return self._once(request)
+        body = request.body or {}
+        if request.guard == "key" and body.get("dry_run"):
+            return self._once(replace(request, guard="harmless"))
+        if request.guard == "key":
+            return self._until_answered(replace(request, body={"idempotency_key": secrets.token_urlsafe(), **body}))
+        if request.guard == "repeat":
+            return self._until_answered(request)
+        if request.guard == "since":
+            request = request.with_default("since", self._describe(request.names["repo"]))
+        if request.guard == "free_since":
+            position, is_free = self._position(body.get("name", request.names.get("repo", "")))
+            request = request.with_default("free_since", position)
+            if not is_free:
+                return self._once(request)  # Every copy of it must be refused.
+        try:
+            return self._once(request)
+        except KedgeError as refusal:
+            # A token's scope never changes. But a fork may read a repository that was public a moment ago.
+            out_of_scope = refusal.code == "forbidden" and not request.path.endswith("/forks")
+            if out_of_scope or refusal.code in ("invalid", "unknown_outcome"):
+                raise
+            raise unknown_outcome(refusal)  # A proxy may have sent the request twice.
+
+    def _describe(self, repo: str) -> int:
+        return int(self._once(Request("GET", "repos/{repo}", "harmless", {"repo": repo}))["position"])
+
+    def _position(self, repo: str) -> tuple[int, bool]:
+        """Return the end of a name's log, or 0 if the token does not cover it, and whether the name is free."""
+        try:
+            return self._describe(repo), False
+        except KedgeError as refusal:
+            # A token that one server refuses may still be good on another, so nothing more is sent with it.
+            if refusal.code == "unauthenticated" or not is_answer(refusal, 1):
+                raise
+            return refusal.details.get("position", 0), refusal.status == 404
+
+    def _until_answered(self, request: Request) -> Any:
+        sent = 0
+        for attempt in itertools.count(1):
+            try:
+                position, _ = self._position(request.names["repo"])
+                sent += 1
+                return self._once(request.with_default("since", position or None))
+            except (KedgeError, httpx.HTTPError) as error:
+                # A token that was good a moment ago may also have been good for a copy, which a proxy sent.
+                just_ended = sent > 0 and isinstance(error, KedgeError) and error.code == "unauthenticated"
+                if is_answer(error, sent) and not just_ended:
+                    raise
+                if just_ended or attempt == MAX_ATTEMPTS:
+                    raise unknown_outcome(error) if sent else error
+            pause(attempt)
+
+    def _items(self, request: Request, name: str, *, pins: bool) -> Iterator[Any]:
+        while True:
+            page = self._once(request)
+            yield from page[name]
+            if "next" not in page:
+                return
+            request = replace(request, query={**request.query, "after": page["next"]})
+            if pins:
+                request = request.with_default("at", page["position"])
+
+    def _job(self, request: Request) -> Any:
+        while True:
+            last = {}
+            with contextlib.closing(self._bytes(request)) as response:
+                for line in filter(str.strip, response.iter_lines()):
+                    last = json.loads(line)
+            if "report" in last:
+                return last["report"]
+            if "error" not in last:
+                raise httpx.ReadError("the answer ended before the job did", request=response.request)
+            if last["error"]["code"] != "queued":  # Asking again keeps its place in the queue.
+                raise KedgeError(last["error"])

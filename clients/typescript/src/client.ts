@@ -1,0 +1,50 @@
+import { API } from "./api.js";
+import { hasCode, isAnswer, KedgeError, notSent } from "./error.js";
+import { type Abortable, pause } from "./transport.js";
+import type * as types from "./types.js";
+
+const pollSeconds = "30";
+const pageEvents = 1000;
+
+/**
+ * Calls one server.
+ *
+ * A refusal is a KedgeError. After any other error, as after "unknown_outcome", a change may have been made.
+ */
+export class Client extends API {
+  /** Merges now, and returns the target's new value. A conflict is a KedgeError that has the paths. */
+  async land(repo: string, landing: types.NewMerge, options: Abortable = {}): Promise<types.Committed> {
+    if (landing.dry_run || landing.wait_for_checks) throw notSent("for dry_run or wait_for_checks, call merge");
+    return (await this.merge(repo, landing, options)) as types.Committed;
+  }
+
+  /** Yields each event after a position, once and in order, for ever. Once it has begun, it outlasts outages. */
+  async *follow(
+    repo: string,
+    options: { after?: number; ref?: string } & Abortable = {},
+  ): AsyncGenerator<types.Event, never> {
+    let page = await this.events(repo, { ...options, limit: pageEvents });
+    yield* page.events;
+    for (let failures = 0; ;) {
+      try {
+        page = await this.events(repo, { ...options, after: page.cursor, limit: pageEvents, wait: pollSeconds });
+      } catch (error) {
+        if (isAnswer(error, 1) || hasCode(error, "damaged") || options.signal?.aborted) throw error;
+        await pause(++failures, options.signal);
+        continue;
+      }
+      failures = 0;
+      yield* page.events;
+    }
+  }
+
+  /** Resolves once the landing that began to wait for its checks at a position has landed or been dropped. */
+  async outcome(repo: string, source: string, position: number, options: Abortable = {}): Promise<types.Wait> {
+    for await (const event of this.follow(repo, { ...options, after: position, ref: source })) {
+      const wait = event.waits?.find((wait) => wait.position === position);
+      if (wait) return wait;
+      if (event.kind === "undelete") break;
+    }
+    throw new KedgeError({ status: 404, code: "not_found", message: "the repository was deleted meanwhile" });
+  }
+}

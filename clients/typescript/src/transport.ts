@@ -1,0 +1,186 @@
+import { randomUUID } from "node:crypto";
+import { setTimeout } from "node:timers/promises";
+import { hasCode, isAnswer, KedgeError, notSent, unknownOutcome } from "./error.js";
+import type * as types from "./types.js";
+
+const maxAttempts = 8;
+const firstPauseMilliseconds = 100;
+
+export type Abortable = { signal?: AbortSignal };
+
+interface Call {
+  method: string;
+  path: string;
+  /**
+   * How a late or repeated request is kept from applying.
+   *
+   * harmless: it stores nothing. key: it has an idempotency key, and is repeated until it is answered. repeat: the same,
+   * and it needs no key. since, free_since: it is sent once, with the log's position as that parameter. none: nothing can.
+   */
+  guard: "harmless" | "key" | "repeat" | "since" | "free_since" | "none";
+  names: Record<string, string>;
+  /** All but the signal go in the query. */
+  options: Abortable & Record<string, unknown>;
+  body?: Record<string, unknown>;
+  content?: Blob;
+}
+
+function withDefault(call: Call, parameter: string, value: unknown): Call {
+  return { ...call, options: { ...call.options, [parameter]: call.options[parameter] ?? value } };
+}
+
+function encode(value: unknown): string {
+  try {
+    return encodeURIComponent(String(value));
+  } catch {
+    throw notSent(`${JSON.stringify(value)} is not Unicode`);
+  }
+}
+
+function target({ path, names, options }: Call): string {
+  const filled = path.replace(/\{(\w+)\}/g, (_, name: string) => {
+    const value = names[name];
+    if (typeof value !== "string") throw notSent(`${name} must be a string`);
+    // Any of these could lead to another repository, or another route, than the caller named.
+    const parts = value.split("/");
+    if (parts.includes("..")) throw notSent(`"${value}" has ".." for a name`);
+    if (name === "repo" && (parts.length !== 2 || parts.includes("") || parts.includes("."))) {
+      throw notSent(`"${value}" is not OWNER/NAME`);
+    }
+    return parts.map(encode).join("/");
+  });
+  const query = Object.entries(options)
+    .filter(([name, value]) => name !== "signal" && value !== undefined && value !== null)
+    .flatMap(([name, values]) => [values].flat().map((value) => `${encode(name)}=${encode(value)}`));
+  return query.length > 0 ? `${filled}?${query.join("&")}` : filled;
+}
+
+export function pause(attempt: number, signal?: AbortSignal): Promise<void> {
+  return setTimeout(firstPauseMilliseconds * 2 ** (Math.min(attempt, maxAttempts) - 1), undefined, { signal });
+}
+
+export class Transport {
+  readonly server: string;
+  readonly #token: string | undefined;
+  readonly #fetch: typeof fetch;
+
+  /** The server is a URL with no path, such as http://127.0.0.1:7401. Give a fetch for other timeouts or trust. */
+  constructor(server: string, token?: string, options: { fetch?: typeof fetch } = {}) {
+    if (!/^https?:\/\//.test(server))
+      throw new TypeError("the server must be a URL that starts with http:// or https://");
+    this.server = server.replace(/\/$/, "");
+    this.#token = token;
+    this.#fetch = options.fetch ?? fetch;
+  }
+
+  /** Sends a request once, and returns a successful answer with its body unread. */
+  protected async bytes(call: Call): Promise<Response> {
+    const headers = new Headers();
+    if (this.#token) headers.set("Authorization", `Bearer ${this.#token}`);
+    if (call.body) headers.set("Content-Type", "application/json");
+    if (call.guard === "key") headers.set("Idempotency-Final", "true");
+    const response = await this.#fetch(`${this.server}/api/v1/${target(call)}`, {
+      method: call.method,
+      headers,
+      body: call.content ?? JSON.stringify(call.body),
+      signal: call.options.signal,
+      // A redirect may turn a change into a GET, whose success would say nothing of the change.
+      redirect: "manual",
+    });
+    if (response.ok) return response;
+    const failure = (await response.json().catch(() => undefined)) as Partial<types.Failure> | undefined;
+    if (failure?.error?.code && failure.error.status) throw new KedgeError(failure.error);
+    const advice = response.headers.has("Location") ? "; give the server's final address" : "";
+    throw new Error(`not the API's answer: ${response.status}${advice}`);
+  }
+
+  async #once<T>(call: Call): Promise<T> {
+    return (await (await this.bytes(call)).json()) as T;
+  }
+
+  protected async json<T>(call: Call): Promise<T> {
+    switch (call.guard) {
+      case "harmless":
+        return this.#once(call);
+      case "key":
+        if (call.body?.dry_run) return this.#once({ ...call, guard: "harmless" });
+        call = { ...call, body: { ...call.body, idempotency_key: call.body?.idempotency_key ?? randomUUID() } };
+        return this.#untilAnswered(call);
+      case "repeat":
+        return this.#untilAnswered(call);
+      case "since":
+        call = withDefault(call, "since", await this.#describe(call));
+        break;
+      case "free_since": {
+        const repo = String(call.body?.name ?? call.names.repo);
+        const { position, isFree } = await this.#position({ ...call, names: { repo } });
+        call = withDefault(call, "free_since", position);
+        if (!isFree) return this.#once(call); // Every copy of it must be refused.
+      }
+    }
+    try {
+      return await this.#once(call);
+    } catch (error) {
+      // A token's scope never changes. But a fork may read a repository that was public a moment ago.
+      const outOfScope = hasCode(error, "forbidden") && !call.path.endsWith("/forks");
+      if (outOfScope || hasCode(error, "invalid", "unknown_outcome") || !(error instanceof KedgeError)) throw error;
+      throw unknownOutcome(error); // A proxy may have sent the request twice.
+    }
+  }
+
+  async #describe({ names, options: { signal } }: Call): Promise<number> {
+    const call: Call = { method: "GET", path: "repos/{repo}", guard: "harmless", names, options: { signal } };
+    return (await this.#once<types.Repo>(call)).position;
+  }
+
+  /** Returns the end of a name's log, or 0 if the token does not cover it. */
+  async #position(call: Call): Promise<{ position: number; isFree: boolean }> {
+    try {
+      return { position: await this.#describe(call), isFree: false };
+    } catch (error) {
+      // A token that one server refuses may still be good on another, so nothing more is sent with it.
+      if (!(error instanceof KedgeError) || error.code === "unauthenticated" || !isAnswer(error, 1)) throw error;
+      return { position: error.details.position ?? 0, isFree: error.status === 404 };
+    }
+  }
+
+  async #untilAnswered<T>(asked: Call): Promise<T> {
+    // Each attempt must be the same request, even if the caller goes on to change the body.
+    const call = { ...asked, body: JSON.parse(JSON.stringify(asked.body)) };
+    const { signal } = call.options;
+    let sent = 0;
+    for (let attempt = 1; ; attempt++) {
+      try {
+        if (attempt > 1) await pause(attempt - 1, signal);
+        const { position } = await this.#position(call);
+        sent++;
+        return await this.#once(withDefault(call, "since", position || undefined));
+      } catch (error) {
+        // A token that was good a moment ago may also have been good for a copy, which a proxy sent.
+        const justEnded = sent > 0 && hasCode(error, "unauthenticated");
+        if (isAnswer(error, sent) && !justEnded) throw error;
+        if (justEnded || attempt === maxAttempts || signal?.aborted) throw sent > 0 ? unknownOutcome(error) : error;
+      }
+    }
+  }
+
+  protected async *items<T>(call: Call, field: string, pins: boolean): AsyncGenerator<T, void> {
+    for (;;) {
+      const page = await this.#once<Record<string, unknown>>(call);
+      yield* page[field] as T[];
+      if (page.next === undefined) return;
+      call = { ...call, options: { ...call.options, after: page.next } };
+      if (pins) call = withDefault(call, "at", page.position);
+    }
+  }
+
+  protected async job<T>(call: Call): Promise<T> {
+    for (;;) {
+      const lines = (await (await this.bytes(call)).text()).trim().split("\n");
+      const last: { report?: T; error?: types.Error } = JSON.parse(lines.at(-1) || "{}");
+      if (last.report) return last.report;
+      if (!last.error) throw new Error("the answer ended before the job did");
+      if (last.error.code !== "queued") throw new KedgeError(last.error); // Asking again keeps its place in the queue.
+    }
+  }
+}
