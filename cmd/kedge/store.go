@@ -31,8 +31,8 @@ type storeCommand struct {
 	// journal/measurements/ceph.md for what a real store did differently.
 	Upstream string `placeholder:"URL" help:"Keep the objects in this real bucket, http(s)://HOST/NAME/PREFIX, and only add latency and faults. It takes credentials from AWS_*."`
 	// Fault shows how servers bear a store that misbehaves. The gain was not measured. It is off because it makes
-	// requests fail or wait. Turn it on only in tests. No journal entry covers the flag; see docs/store.md.
-	Fault []string `sep:"none" placeholder:"KIND,..." help:"A fault to start with, such as late,ops=put+swap,probability=0.01,delay=2s. See docs/store.md."`
+	// requests fail or wait. Turn it on only in tests. No journal entry covers the flag; see lab/store.md.
+	Fault []string `sep:"none" placeholder:"KIND,..." help:"A fault to start with, such as late,ops=put+swap,probability=0.01,delay=2s. See lab/store.md."`
 }
 
 func (c *storeCommand) Run(ctx context.Context) error {

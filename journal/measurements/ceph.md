@@ -81,3 +81,58 @@ We then tried eight servers with no peers and 25 pushes a second, under `commit`
 
 So the timeouts are not the cause, and none of these was kept. The wait grows in step with the store's latency: a lost swap, a marker, a listing, a read, a record
 and a swap come one after another. A cure must shorten that chain, or wait longer than 12 s on a slow store. [A later entry](../decisions/slow-store.md) found the cause elsewhere.
+
+## The reference load on Ceph
+
+Eight servers of 4 cores, three load machines, and three machines of 8 cores that each ran a monitor, an OSD and a gateway.
+The stand-in ran on one of those three. The round trip was 2 ms. The load was that of [real histories](earlier-builds.md#real-histories-on-separate-machines) on curl, under field
+conditions: 250 pushes and 333 reads a second, 20,000 refs, 20 s a run, the two stores in turn. No request failed.
+
+| three runs each | Ceph | the stand-in, at 30 and 10 ms |
+|---|---|---|
+| idle read, write, ms | 2.6, 19 | 12.7, 33 |
+| floor by `bucket check`, ms | 46 | 105 |
+| loop p50, ms | 121, 136, 130 | 149, 161\*, 158 |
+| loop p99, ms | 327, 407, 432 | 376, 327\*, 327 |
+| p99 as a multiple of that floor, by the median | 8.8 | 3.1 |
+| server cores | 4.8, 4.8, 4.7 | 4.8, 4.9\*, 4.9 |
+
+\* The lab blamed this run on a load machine's link. So it did a first pair of runs, on two load machines, whose p99s were 284 ms on Ceph and 432 ms on the stand-in.
+
+Ceph is quicker at the median and slower in the tail. The machines were virtual, and differ from run to run.
+
+## The fault check on Ceph
+
+On the same machines, one run of 14 minutes, with collections throughout:
+
+    kedge-lab torture record --seed 28 --duration 860s --teams 96 --rate 2500 --bulk 1 --assets 1 --retain 10s …
+
+It had 38 faults. OSDs, gateways, monitors and servers were killed. Ceph's machines were cut off, paused, and lost power: one, two and all
+three at once, once together with all servers. Servers were split, cut off, paused, and lost power.
+
+**In 1,229,568 operations no push was lost and no answer was wrong.** Every repository verified, and was read back with all caches gone.
+
+**The run fails the rules of availability:** 2,355 requests failed, and 43 waited over 15 s, on servers that counted as healthy.
+Before the run, we had ruled that killing one of Ceph's daemons excuses nothing, and that Ceph has 20 s to recover from anything else.
+
+- About 2,100 failed around three kills of an OSD. Each time, Ceph was still copying part of the bucket's index to another OSD, after an earlier fault. That left one whole copy,
+  and Ceph writes only to two. The other three kills of an OSD failed no request, nor did any kill of a gateway or a monitor alone.
+- About 250 failed because Ceph took over 20 s to recover from a partition.
+- 25 pushes to one repository failed while the servers were split three ways, and Ceph was recovering. Swaps were timing out.
+
+The run has not been repeated on separate machines. These later runs were on one shared machine, with Ceph in memory behind the stand-in's faults.
+Ceph's daemons waited for a processor for longer than they ran. No safety rule was broken in any.
+
+| `torture --bucket URL --tier none` | build | operations | faults | violations |
+|---|---|---|---|---|
+| `--seed 2801 --servers 5 --teams 8 --rate 300 --bulk 0.5` | as above | 21,181 | 95 | none |
+| `--seed 2804 --servers 6 --teams 16 --rate 500 --bulk 0.5 --duration 3m` | with hedged requests | 72,336 | 123 | **fails**: 9, of availability, while a listing took 4 s and two other runs had just begun |
+| the same again, to measure Ceph meanwhile. The failure stands. | the same | 74,863 | 124 | none |
+| `--seed 2805 --teams 32 --rate 800 --bulk 0.3 --gap 12s --only split,isolate-all` | the same | 64,169 | 11 | **fails**: 28, of availability |
+| the same command | with most of the [rules for a slow store](../../docs/design.md#committing) | 73,686 | 11 | **fails**: 2, of availability. No push failed, but two forks took 15.5 and 18.1 s. |
+
+**A split on a slow store leaves little time.** A push that cannot reach the committer [goes through the bucket](../../docs/design.md#committing), and has 12 s for its verdict.
+We infer that this failed the first run of seed 2805, and the 25 pushes above. In a simulation of 25 pushes a second it now takes the time of three writes at the median, and the slowest
+takes six to eight. In the last run above, the slowest push took 11 s. One thing is open:
+
+- **[A push can still miss the 12 s during a split:](../bugs/open/no-peers-on-a-slow-store.md)** very rarely at a second a write, and as a rule at over two.

@@ -5,7 +5,7 @@ Topic: upkeep (replaced).
 Replaced by [one cache](../decisions/one-cache.md).
 
 `kedge-lab rebuild` loads 30 GB and 2 million refs, keeps the reference load and `gc` running on one server, and has
-another rebuild from the bucket. The commands and every round are in [docs/upkeep.md](../../docs/upkeep.md). The cold
+another rebuild from the bucket. The commands and every round are in [docs/operations.md](../../docs/operations.md#repacking-and-collection). The cold
 server is given another secret, which cuts it off from its peers with no switch in the product.
 
 ## The first run met the goals and was still bad

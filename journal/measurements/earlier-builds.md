@@ -59,7 +59,7 @@ and `--retain 1m`. Each push is small, and is fetched through another server. On
 The last row shows that the earlier code is no faster there.
 
 **Upkeep saturates first, at 4,000 a second or less.** Folds and checkpoints kept up. Merges copy 9 MB a second on one core, and 5,000 pushes bring 11, so packs slowly pile up. At 2,500, on the busy hosts, they about held their ground.
-Above 1,000 a second [nothing looks for garbage or deltas](../../docs/upkeep.md). [The journal](../decisions/five-thousand.md) has the bottlenecks.
+Above 1,000 a second [nothing looks for garbage or deltas](../../docs/operations.md#repacking-and-collection). [The journal](../decisions/five-thousand.md) has the bottlenecks.
 
 ## Plain URLs
 

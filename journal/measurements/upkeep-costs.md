@@ -132,3 +132,22 @@ bucket with a mirror after `git gc --prune=now`. Each was run once.
 | `--scale reference --duration 180s` | 2,387 MB | 239 MB | 299 MB | 0.80 |
 
 "Before" is what would stay until the next pushes or the weekly sweep.
+
+## In sum, up to 21e623dc
+
+Two goals are **missed** in some settings:
+
+- Upkeep should write at most 5 times the bytes pushed. With no large pushes at all it wrote 3.5 times over 25 minutes. But with the log's own writes, of which half overwrite the index, that is 6.8.
+- The bucket should hold at most 1.5 times what `git gc` leaves. A checkpoint remembers the verdicts of the last 16,384
+  entries, about 400 KB, so a repository of 200 KB that has had that many pushes holds 2.85 times.
+
+| | |
+|---|---|
+| upkeep on the primary, at 250 pushes a second | under 0.6 cores on an overloaded machine; on an earlier build, 0.14 to 0.27 and up to 524 MB |
+| the loop's p99 at that load, with upkeep and without, on an earlier build | 166 to 176 ms; 173 to 226 ms |
+| all writes at that load, over 90 s, on an earlier build | 2.1 times the bytes pushed |
+| an import's CPU, on three real histories | 0.8 to 0.9 times `git index-pack --strict`; then about twice as much again, in upkeep |
+| the bucket afterwards, or after single pushes or API commits, with no `gc` | 0.8 to 1.2 times what `git repack -adbf` leaves |
+| upkeep after an import of 500,000 commits | about 35 minutes on one core. It rewrites the 1.5 GB once, and leaves 0.7 times stock's bytes |
+| `gc` when nothing has changed, or after a small push | about 0.1 s of CPU or less. The first after an import marks everything: 16 s for Git's history |
+| a push of 2.2 GB | 160 MiB of heap |

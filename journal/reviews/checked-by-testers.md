@@ -17,7 +17,7 @@ Each bug's entry says who found it. **The last testers were still finding bugs,*
 | Fixes to folders, LFS and `repair` | 56616e4 | 4 | 298 kills lost nothing. |
 | The seal in a push's URL | b09f18e | 4 | One run held. About 950 cases of clients and proxies. |
 | Later fixes to forks and webhooks | a70038e | 4 | Four runs held. One find lost data, and [that fix was undone](../bugs/fixed/parents-loss-stops-forks.md). |
-| Later fixes to the seal | d6ab5af | 3 | Two runs held. Beside dcdfa21, behind one balancer, 18 of 80 pushes failed, [as the guide warns](../../docs/operations.md#upgrades-and-keys). |
+| Later fixes to the seal | d6ab5af | 3 | Two runs held. Beside dcdfa21, behind one balancer, 18 of 80 pushes failed, [as the guide warns](../../docs/operations.md#upgrades). |
 | The last small fixes | d6ab5af | 4 | Up to 21 of 180 pushes ended as unknown with [three slow servers](../bugs/open/slow-store-makes-rivals.md). |
 | That undoing | ba36569 | 2 | Two runs held. One find lost data, on dcdfa21 too. |
 | The fix for that | 878a1b6 | 2 | No load was run. One find [lost data, by that fix](../bugs/fixed/namesakes-hold-hides-a-copy.md). |

@@ -8,7 +8,7 @@
   A deletion refused it, also after an undelete or a new repository of the name. Of two copies with one ticket, one applied. Every pause lapsed.
 - **Only read, and nothing found:** `Apply` uses no clock for a pause. A consent needs the ticket and an administrator of all refs, who could restore anyway. The count of refs.
 - **Beside older servers:** two of `9998b44` ran with one of this build, after a restore that was made and one that was given up. They refused each request for the repository as "written by a newer Kedge",
-  from a record and from a checkpoint. The newer one went on taking pushes and landings, and `verify` passed. [What an operator sees](../../docs/operations.md#upgrades-and-keys).
+  from a record and from a checkpoint. The newer one went on taking pushes and landings, and `verify` passed. [What an operator sees](../../docs/operations.md#upgrades).
 - **`TestRestoreUnderPushesClonesAndCollections`** takes 20 s longer since `gc` waits 10 s before it deletes a large file, and the test waits for a `gc` before each restore. Nothing is starved: meanwhile no push, clone or restore took over 1.5 s.
   A requested sweep waits outside the lanes, and a routine one has already waited 15 s before it enters one.
 

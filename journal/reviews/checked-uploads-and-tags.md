@@ -3,7 +3,7 @@
 2027-01-05. It had written none of them: [uploads that a stack links](../bugs/fixed/refused-landing-served.md), [tags on only some reads](../bugs/fixed/metadata-on-some-reads.md) and [a slow landing during a restore](../bugs/fixed/slow-landing-voids-a-restore.md).
 It found no lost data and no wrong answer.
 
-- **Found, and fixed:** [a large landing could panic](../bugs/fixed/landing-with-nothing-to-upload.md). The guide told operators not to use large landings during an upgrade, which clients decide. It now says [what to do](../../docs/operations.md#upgrades-and-keys).
+- **Found, and fixed:** [a large landing could panic](../bugs/fixed/landing-with-nothing-to-upload.md). The guide told operators not to use large landings during an upgrade, which clients decide. It now says [what to do](../../docs/operations.md#upgrades).
 - **Beside older servers:** two of `37349c4` ran with one of this build, on four repositories. Large landings through either build landed. After the first through the newer, the older refused each request for that repository as "written by a newer Kedge".
   One that started cold from a later checkpoint served it again. Both builds collected. After the upgrade, each repository and a fork had just the acknowledged landings, and passed `fsck`, `verify` and `export`.
 - **A server that reaches no peer** was timed in 400 simulated schedules with every pack uploaded, against a busy stacker, at up to 65 ms a write. Every landing landed, well within the 15 s that the fault check allows a request.

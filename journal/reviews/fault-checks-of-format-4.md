@@ -107,14 +107,14 @@ With the builds in that order:
 
 ### Failures that stand
 
-**Open: four runs [on Ceph](../../docs/stores.md#the-fault-check-on-ceph) broke the rules of availability,** while it was degraded or slow. None broke another rule. In the latest, two forks took
+**Open: four runs [on Ceph](../measurements/ceph.md#the-fault-check-on-ceph) broke the rules of availability,** while it was degraded or slow. None broke another rule. In the latest, two forks took
 15.5 and 18.1 s. Those runs were no part of this check, and were not repeated on 0c7acc1 or 53d9ed1.
 
 **Changed, but not proven: a running `gc` could hold up a drain.** In `--seed 6113 $HEAVY` on 7896fea, a server had not stopped 45 s after SIGTERM. It left no stacks. Another slow drain was
 waiting for a `gc`, whose checkpoint had to beat a busy committer. From 69fba41 a drain cancelled a `gc`, which broke `drain`. Now a `gc` [runs on](../bugs/fixed/drain-ends-jobs.md), and `--drain-timeout` bounds the wait.
 
 **Changed, but not proven: a push's listing could wait over 15 s when storage went silent.** In `long-outages` on 7896fea two took 15.9 and 17.6 s. By the code, each lookup of a
-[remembered commit](../../docs/ci.md#agents-that-work-for-hours) waited to hear of the outage. Since 0b00ca6 the listing stops at the first error. The drill has passed since, but had also passed before.
+[remembered commit](../../docs/git.md#agents-that-work-for-hours) waited to hear of the outage. Since 0b00ca6 the listing stops at the first error. The drill has passed since, but had also passed before.
 
 **Not explained, and not seen since: a server whose cache was too small refused requests.** In `--seed 5102 $DIRECT` on c03480a, one with a limit of 1 MB refused two
 fetches and a push. A ref table of 644 KB fitted neither its cache nor the memory that stands in for a disk. The cache has been rebuilt since.

@@ -46,7 +46,7 @@ func adviceFor(err error) string {
 	case code == "QuotaExceeded":
 		return "" // Its status is 403, but it passes once there is room.
 	case status == http.StatusForbidden || status == http.StatusUnauthorized:
-		return "check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and that they allow what docs/operations.md lists"
+		return "check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and that they allow what docs/deploying.md lists"
 	}
 	return ""
 }

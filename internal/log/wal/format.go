@@ -93,7 +93,7 @@ func cutHeader(magic string, data []byte) ([]byte, error) {
 	switch version := formatOf(data); {
 	case version < Format4:
 		return nil, fmt.Errorf("%w (version %d, and the oldest that opens is %d): run kedge export on each repository, through a server of that build; "+
-			"then run this build's kedge import, into a new bucket, and copy the settings, as \"Upgrades and keys\" in docs/operations.md shows", ErrOldVersion, version, Format4)
+			"then run this build's kedge import, into a new bucket, and copy the settings, as \"Upgrades\" in docs/operations.md shows", ErrOldVersion, version, Format4)
 	case version > NewestFormat:
 		return nil, fmt.Errorf("%w: %s has version %d and this server knows only %d; upgrade it",
 			ErrVersion, magic, version, NewestFormat)

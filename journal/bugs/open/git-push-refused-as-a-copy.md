@@ -31,7 +31,7 @@
 - **Test:** `TestGitIsNotToldThatAPushWhichWasMadeIsRefused`, `TestCopyOfARefusedPushDoesNotApply`, `TestCopyOfAPushThatTheLogNeverSawDoesNotApply`, `TestCopyThatIsCutShortIsNotRefused` and `TestCopyOfAPushThroughAViewIsToldFromARival` in `lab/e2e`.
   `TestCopyIsNotRefusedAfterItsLabelIsForgotten`, `TestRefusalBeforeTheLogLooksForACopyAndStopsAnother`, `TestRefusalStopsACopyThatHasArrived`, `TestRefusalAndACopyThatItCrossesAgree` and `TestFailedServerAnswersPromptlyFromWhatItKnows` in `access`.
   `TestNoCopyOfAPushAppliesIfGitSaysRejected` and `TestNoCopyOfARefusedPushApplies` are expected to fail.
-- **Cost:** A change of protocol: the URL ends in `/~POSITION-LABEL`. The form without a label still works. Older servers answer 400 to the new one, so [pushes fail while a balancer has both](../../../docs/operations.md#upgrades-and-keys).
+- **Cost:** A change of protocol: the URL ends in `/~POSITION-LABEL`. The form without a label still works. Older servers answer 400 to the new one, so [pushes fail while a balancer has both](../../../docs/operations.md#upgrades).
   A redirected push looks twice through the verdicts that are stamped after its listing, in memory. Above 700 pushes a second to one repository, stamps lie ahead, and that is up to 12 s of pushes.
   One look through 52,000, as at 5,000 a second, took 0.9 ms. That would be about 9 more cores in all. No load was run.
   Once labels are forgotten, a refusal also reads those events, and a rival with the same subject and change gets an unknown outcome.

@@ -98,7 +98,7 @@ func (c *Cluster) Mint(g auth.Grant) string {
 }
 
 // Fault puts a fault of the store in force, such as "hang,client=s0", as
-// docs/store.md describes it. It lasts until End is called or the test ends.
+// lab/store.md describes it. It lasts until End is called or the test ends.
 func (c *Cluster) Fault(text string) *Fault {
 	c.t.Helper()
 	fault, err := control.ParseFault(text)

@@ -1,6 +1,6 @@
 // Package control is the stand-in store's control API: its JSON types, and a
 // client. It is separate from the store so that a program which only drives one
-// does not link its database. docs/store.md describes the API.
+// does not link its database. lab/store.md describes the API.
 //
 // Every key and prefix here starts with the bucket's name: "BUCKET/KEY".
 package control
