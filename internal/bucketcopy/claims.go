@@ -47,12 +47,12 @@ func (n *needs) claims() claims {
 	for _, key := range fork.ListedKeys(n.State) {
 		c.fixed[key] = nil
 	}
-	for _, hook := range slices.Concat(n.Hooks, n.Parting) {
+	for _, hook := range slices.Concat(n.Hooks, n.Log.Parting) {
 		if hook.Shared == "" {
 			c.fixed[n.Repo.HookKey(hook.ID)] = nil
 		}
 	}
-	if id := n.WaitCounts.Marker; id != "" {
+	if id := n.Gate.WaitCounts.Marker; id != "" {
 		c.fixed[n.Repo.HookKey(id)] = nil
 	}
 	return c
@@ -61,7 +61,7 @@ func (n *needs) claims() claims {
 // borrowed returns, by owner, the files that the owner's log need not name. After an undelete, some are under the repository's own name.
 func (n *needs) borrowed() map[wal.Repo]wal.FileSet {
 	keys, lfsBefore := wal.SharedKeys(nil, n.KeptPast(), nil), map[wal.Repo]wal.Position{}
-	replaysFork := n.Forked > n.head.Index.Checkpoint.Position
+	replaysFork := n.Log.Forked > n.head.Index.Checkpoint.Position
 	for key := range n.files {
 		if wal.OwnerOf(key) != n.Repo || (replaysFork && wal.KindOf(key) == wal.KindTable) {
 			keys = append(keys, key)

@@ -51,7 +51,7 @@ func (l *logs) needs(ctx context.Context, repo wal.Repo) (*needs, error) {
 	// The source keeps the rest by pins. Until a checkpoint, no link above leads to an undelete's past,
 	// or to the tables of a fork that has been deleted, which a cold start still replays.
 	n.add(snap.KeptPast(), false)
-	if min(snap.Forked, snap.Deleted) > ix.Checkpoint.Position {
+	if min(snap.Log.Forked, snap.Log.Deleted) > ix.Checkpoint.Position {
 		if links, err = loss.ReplayedTables(ctx, repo, r, ix, false); err != nil {
 			return nil, err
 		}

@@ -38,9 +38,9 @@ type borrowChecks struct {
 
 // await runs the guard for the log and the fork of base. If afresh is false, any earlier run will do.
 func (b *borrowChecks) await(ctx context.Context, base *wal.State, afresh bool) error {
-	isFork := base.Life == wal.Alive && len(base.Ancestors) > 0
+	isFork := base.Life == wal.Alive && len(base.Descent.Ancestors) > 0
 	// Until its own checkpoint, a repository's cold start reads the ref tables of a fork that had its name.
-	followsFork := base.Forked > 0 && (base.Life != wal.Alive || base.Base < base.Born)
+	followsFork := base.Log.Forked > 0 && (base.Life != wal.Alive || base.Base < base.Born)
 	if !isFork && (!followsFork || !afresh) {
 		return nil
 	}

@@ -161,7 +161,7 @@ func (d *dater) isDated(repo wal.Repo, at wal.Position) bool {
 		return false
 	}
 	_, s := p.Latest()
-	return s != nil && max(s.Dates.Last(), s.Purged) >= at
+	return s != nil && max(s.Dates.Last(), s.Log.Purged) >= at
 }
 
 func (d *dater) settle(repo wal.Repo, at wal.Fingerprint) {

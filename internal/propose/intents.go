@@ -44,7 +44,7 @@ func (p *Proposer) revoke(ctx context.Context, keys []string) error {
 		return err
 	}
 	defer snap.Release()
-	if !slices.ContainsFunc(keys, snap.Intends) {
+	if !slices.ContainsFunc(keys, snap.Log.Intends) {
 		return nil
 	}
 	_, err = p.Propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{Keys: keys}})

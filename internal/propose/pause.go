@@ -24,10 +24,10 @@ type pause struct {
 func (p *pause) await(ctx context.Context, e *wal.Entry, latest time.Time) error {
 	_, state := p.replica.Latest()
 	held := e.Push != nil || e.Check != nil || e.BeginWait != nil || e.DropWait != nil
-	if !held || state == nil || state.Waiting.Paused == 0 {
+	if !held || state == nil || state.Restores.Waiting.Paused == 0 {
 		return nil
 	}
-	began, ends := state.Waiting.Paused, p.endOf(state)
+	began, ends := state.Restores.Waiting.Paused, p.endOf(state)
 	if !latest.IsZero() && latest.Before(ends) {
 		ends = latest
 	}
@@ -35,7 +35,7 @@ func (p *pause) await(ctx context.Context, e *wal.Entry, latest time.Time) error
 	cost.Of(ctx).Pause()
 	brief, cancel := context.WithDeadline(ctx, ends)
 	defer cancel()
-	err := p.replica.Watch(brief, func(s *wal.State, _ *wal.Index) bool { return s.Waiting.Paused != began })
+	err := p.replica.Watch(brief, func(s *wal.State, _ *wal.Index) bool { return s.Restores.Waiting.Paused != began })
 	if err != nil && ctx.Err() == nil && brief.Err() != nil {
 		if e.Push != nil {
 			push := *e.Push
@@ -51,9 +51,9 @@ func (p *pause) await(ctx context.Context, e *wal.Entry, latest time.Time) error
 func (p *pause) endOf(s *wal.State) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.began != s.Waiting.Paused {
-		p.began = s.Waiting.Paused
-		p.ends = time.Now().Add(s.Waiting.PauseLimit())
+	if p.began != s.Restores.Waiting.Paused {
+		p.began = s.Restores.Waiting.Paused
+		p.ends = time.Now().Add(s.Restores.Waiting.PauseLimit())
 	}
 	return p.ends
 }

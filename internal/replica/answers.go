@@ -59,13 +59,13 @@ func (s *Snapshot) KeepObjects() {
 // goOnIn takes over the present snapshot, and returns the one in which an answer from s goes on. If the repository
 // has been deleted, that has the packs which the log keeps for undeleting it, whatever has become of its name.
 func (s *Snapshot) goOnIn(present *Snapshot) *Snapshot {
-	i := slices.IndexFunc(present.Recoverable, func(d wal.DeletedRepo) bool { return d.Fork.Ancestors[0].Born == s.Born })
+	i := slices.IndexFunc(present.Log.Recoverable, func(d wal.DeletedRepo) bool { return d.Fork.Ancestors[0].Born == s.Born })
 	if i < 0 {
 		present.KeepObjects() // For its own files and its own successor.
 		return present
 	}
 	defer present.Release()
-	return s.withPacksOf(present.Recoverable[i])
+	return s.withPacksOf(present.Log.Recoverable[i])
 }
 
 func (s *Snapshot) withPacksOf(d wal.DeletedRepo) *Snapshot {

@@ -152,7 +152,7 @@ func (b builder) replay(ctx context.Context, next *step, from wal.Fingerprint, p
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ahead := int64(readAheadRecords)
-	if prepare != nil || next.state.Lead > wal.Window { // Such a log has hundreds of records a second.
+	if prepare != nil || next.state.Pushes.Lead > wal.Window { // Such a log has hundreds of records a second.
 		ahead = coldReadAheadRecords
 	}
 	records := b.readRecords(ctx, next.head.Index, from, ahead)
@@ -169,7 +169,7 @@ func (b builder) replay(ctx context.Context, next *step, from wal.Fingerprint, p
 			if err := b.apply(ctx, next.state, e); err != nil {
 				return err
 			}
-			if next.state.Forked == next.state.Position {
+			if next.state.Log.Forked == next.state.Position {
 				if err := b.inheritTables(ctx, next); err != nil {
 					return err
 				}

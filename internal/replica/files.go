@@ -43,7 +43,7 @@ type Files struct {
 	scans atomic.Int32
 	// readsWholeTables says that a table which was read on demand has failed.
 	readsWholeTables atomic.Bool
-	// heapBytes is the replica's part of [Set.heapBytes], but for folded packs.
+	// heapBytes is the replica's part of [memoryUse.heapBytes], but for folded packs.
 	heapBytes atomic.Int64
 	// receiptBytes is the [wal.State.ReceiptBytes] of its read state, or of the one that is being built.
 	receiptBytes atomic.Int64

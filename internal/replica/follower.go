@@ -198,7 +198,7 @@ func (f *follower) updateFeedLocked() {
 		return
 	}
 	busy := f.heads >= busyHeads && time.Since(f.lastActivity) < quietTime
-	isYoungFork := f.current.state.Forked > f.current.state.Base // Its bytes are its parent's, and there may be a million.
+	isYoungFork := f.current.state.Log.Forked > f.current.state.Base // Its bytes are its parent's, and there may be a million.
 	costly := busy || (!isYoungFork && sizeOf(f.current.state, largeBytes) >= largeBytes)
 	f.busy.Store(busy)
 	f.costly.Store(costly)

@@ -33,7 +33,7 @@ func (s *Snapshot) FindLFS(ctx context.Context, oids []string, evenDeleted bool)
 	switch {
 	case unreadable.IsLostBy(now.State):
 		return nil, unreadable
-	case now.Born != s.Born || now.Deleted != s.Deleted || now.Settings.Revision != s.Settings.Revision:
+	case now.Born != s.Born || now.Log.Deleted != s.Log.Deleted || now.Settings.Revision != s.Settings.Revision:
 		return nil, ErrOvertaken // Whoever was given s may have no right to it.
 	}
 	return now.FindLFS(ctx, oids, evenDeleted)

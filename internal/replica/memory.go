@@ -3,7 +3,8 @@ package replica
 import (
 	"fmt"
 	"path"
-	"time"
+	"strings"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
@@ -23,48 +24,52 @@ var (
 	errReceipts = fmt.Errorf("the repositories in use here have too many idempotency keys: %w", cost.ErrBusy)
 )
 
-func (f *Files) countHeap(bytes int64) {
-	f.heapBytes.Add(bytes)
-	f.set.heapBytes.Add(bytes)
+// memoryUse is what all the replicas of a server keep in memory.
+type memoryUse struct {
+	// heapBytes is the size of the files that replicas keep in memory, and headBytes that of their indexes.
+	heapBytes, headBytes atomic.Int64
+	// foldedBytes is the part of that which is in [packList.folded].
+	foldedBytes atomic.Int64
+	// stateBytes and receiptBytes are the sums of theirs.
+	stateBytes, receiptBytes atomic.Int64
 }
 
-// evictCostly bounds the replicas that no flood of others pushes out, since anyone can make one by pushing a few
-// times. Those that have been idle longest go first, and one that is between two requests stays.
-func (s *Set) evictCostly() {
-	s.evict(&s.idleCostly, func(*resident) bool { return s.idleCostly.Len() > s.maxReplicas() })
-	s.mu.Lock()
-	var evicted []*resident
-	roomBytes := s.config.MemoryBytes / 8
-	for e := s.idleCostly.Back(); e != nil; e = e.Prev() {
-		r := e.Value.(*resident)
-		bytes := r.heapBytes.Load()
-		if time.Since(r.idleSince) >= tickInterval && bytes > roomBytes {
-			evicted = append(evicted, r)
-		} else {
-			roomBytes = max(0, roomBytes-bytes)
-		}
-	}
-	for _, r := range evicted {
-		s.idleCostly.Remove(r.idleElement)
-		delete(s.byRepo, r.repo)
-	}
-	s.mu.Unlock()
-	for _, r := range evicted {
-		r.drop()
-	}
+func (f *Files) countHeap(bytes int64) {
+	f.heapBytes.Add(bytes)
+	f.set.memory.heapBytes.Add(bytes)
 }
 
 // DropIfHeavy drops a replica that nobody has open, if its state takes more memory than the rest of it.
-func (s *Set) DropIfHeavy(repo wal.Repo) {
-	s.mu.Lock()
-	r := s.byRepo[repo]
-	if r == nil || r.users > 0 || r.log.stateBytes.Load() <= replicaBytes {
-		s.mu.Unlock()
-		return
+func (s *Set) DropIfHeavy(repo wal.Repo) { s.residents.evictIfHeavy(repo) }
+
+// HasRoomForKey reports whether this server should take a new idempotency key for the repository.
+// The receipts of one owner's replicas may have an eighth of its memory. New keys are also refused well
+// before [Files.claimReceipts] would refuse the whole repository, whose log cannot be followed without them.
+func (s *Snapshot) HasRoomForKey() bool {
+	set := s.replica.set
+	freeBytes := set.config.MemoryBytes / 8
+	if set.memory.receiptBytes.Load() <= freeBytes || s.hasOverdueKey() {
+		return true
 	}
-	s.idle.MoveToFront(r.idleElement)
-	s.mu.Unlock()
-	s.evict(&s.idle, func(oldest *resident) bool { return oldest == r })
+	owner, _, _ := strings.Cut(string(s.replica.repo), "/")
+	prefix := owner + "/"
+	for _, r := range set.residents.all() {
+		if strings.HasPrefix(string(r.repo), prefix) {
+			freeBytes -= r.receiptBytes.Load()
+		}
+	}
+	return freeBytes >= 0 && !s.replica.crowdsOutReceipts(s.replica.receiptBytes.Load(), set.config.MemoryBytes/5, func(int64) {})
+}
+
+// hasOverdueKey reports whether another entry would forget a key, or at last give it a date. Only
+// a log that grows does either, so refusing every key would keep the old ones for ever.
+func (s *Snapshot) hasOverdueKey() bool {
+	const overdue = wal.KeyLifetime + wal.KeyLifetime/6 // A busy log's oldest key is always just due.
+	config := &s.replica.set.config
+	if s.HasKeyThrough(s.Dates.Last()) {
+		return s.HasKeyThrough(config.Clock.Now().Add(-overdue).Reached(s.Dates))
+	}
+	return s.HasKeyThrough(s.Timeline.Reached(config.Now().Add(-overdue)))
 }
 
 // KeyRoomMiB is this server's [wal.Key.RoomMiB]. A token's quarter of it takes most of what [Snapshot.HasRoomForKey] leaves its owner.
@@ -87,14 +92,14 @@ func (f *Files) claimReceipts(bytes int64) error {
 // of limitBytes. If not it calls take, before any other replica can ask.
 func (f *Files) crowdsOutReceipts(bytes, limitBytes int64, take func(bytes int64)) bool {
 	s := f.set
-	if s.receiptBytes.Load()+bytes-f.receiptBytes.Load() <= limitBytes {
+	if s.memory.receiptBytes.Load()+bytes-f.receiptBytes.Load() <= limitBytes {
 		return false
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.residents.mu.Lock()
+	defer s.residents.mu.Unlock()
 	owner := path.Dir(string(f.repo))
 	byOwner, total, most := map[string]int64{owner: bytes}, bytes, bytes
-	for _, r := range s.byRepo {
+	for _, r := range s.residents.byRepo {
 		if has := r.receiptBytes.Load(); has > 0 && r.users > 0 && r.Files != f {
 			byOwner[path.Dir(string(r.repo))] += has
 			total, most = total+has, max(most, has)
@@ -108,7 +113,7 @@ func (f *Files) crowdsOutReceipts(bytes, limitBytes int64, take func(bytes int64
 }
 
 func (f *Files) countReceipts(bytes int64) {
-	f.set.receiptBytes.Add(bytes - f.receiptBytes.Swap(bytes))
+	f.set.memory.receiptBytes.Add(bytes - f.receiptBytes.Swap(bytes))
 }
 
 // recountReceiptsLocked ends any claim that the read state has not made good.

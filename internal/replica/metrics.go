@@ -24,8 +24,8 @@ func newMetrics(s *Set) metrics {
 	seconds := func(name, help string) prometheus.Observer {
 		return with.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.002, 2, 14)})
 	}
-	gauge("kedge_replicas", "Repositories of which this server has a replica.", func() int64 { return int64(len(s.all())) })
-	gauge("kedge_replica_heap_bytes", "Small files that replicas keep in memory.", s.heapBytes.Load)
+	gauge("kedge_replicas", "Repositories of which this server has a replica.", func() int64 { return int64(len(s.residents.all())) })
+	gauge("kedge_replica_heap_bytes", "Small files that replicas keep in memory.", s.memory.heapBytes.Load)
 	gauge("kedge_lost_files", "Files that a log links, and that this server found missing or damaged in the bucket.", s.losses.Lost)
 	gauge("kedge_cache_bytes", "Blocks that are kept on disk.", s.config.Cache.Usage)
 	with.NewCounterFunc(prometheus.CounterOpts{
@@ -33,7 +33,7 @@ func newMetrics(s *Set) metrics {
 	}, func() float64 { return float64(s.storage.Twins()) })
 	largest := func(measure func(*readState) int) func() int64 {
 		return func() (most int64) {
-			for _, r := range s.all() {
+			for _, r := range s.residents.all() {
 				if v := r.log.observe().current; v != nil {
 					most = max(most, int64(measure(v)))
 				}

@@ -149,7 +149,7 @@ func (l packList) relist(files *Files, state *wal.State, inline map[string][]byt
 		p.release()
 	}
 	if l.of != nil && keepsLiveObjects(l.of, state) {
-		othersBytes := files.set.foldedBytes.Load() - l.folded.Bytes()
+		othersBytes := files.set.memory.foldedBytes.Load() - l.folded.Bytes()
 		wantedBytes := max(foldsKept*foldedBytes, minFoldedBytes)
 		if foldedBytes == 0 {
 			wantedBytes = max(wantedBytes, l.folded.Bytes()) // This is no fold.
@@ -180,8 +180,8 @@ func (l packList) keptEnd(later *wal.State) (kept []*localPack, from int) {
 }
 
 func (s *Set) countFolded(bytes int64) {
-	s.foldedBytes.Add(bytes)
-	s.heapBytes.Add(bytes)
+	s.memory.foldedBytes.Add(bytes)
+	s.memory.heapBytes.Add(bytes)
 }
 
 // relistLocked makes the pack list of the read state anew.
@@ -204,7 +204,7 @@ func (f *follower) dropFoldedIfQuietLocked() {
 // keepsLiveObjects reports whether every object of a state's live packs is in those of a later state. A repack of live
 // packs keeps all their objects. Whatever else takes a pack from a living repository first closes the generation.
 func keepsLiveObjects(old, later *wal.State) bool {
-	sameLife := old.Life == wal.Alive && later.Born == old.Born && later.Forked == old.Forked
+	sameLife := old.Life == wal.Alive && later.Born == old.Born && later.Log.Forked == old.Log.Forked
 	return sameLife && later.Generation == old.Generation && later.Continues(old)
 }
 

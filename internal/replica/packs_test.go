@@ -30,8 +30,8 @@ func TestRefsAreServedWithNoPack(t *testing.T) {
 		snap := reader.confirm()
 		defer snap.Release()
 		synctest.Wait()
-		if snap.RefCount != 1 || downloads.Load() > 0 {
-			t.Fatalf("%d refs cost %d downloads", snap.RefCount, downloads.Load())
+		if snap.RefStats.Count != 1 || downloads.Load() > 0 {
+			t.Fatalf("%d refs cost %d downloads", snap.RefStats.Count, downloads.Load())
 		}
 	})
 }

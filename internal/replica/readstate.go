@@ -60,7 +60,7 @@ func pin(packs []*localPack, tables []*localTable) *holding {
 func (f *follower) setCurrentLocked(v *readState) {
 	if f.current != nil {
 		f.current.pin.release()
-		f.set.headBytes.Add(-int64(f.current.head.Size()))
+		f.set.memory.headBytes.Add(-int64(f.current.head.Size()))
 	}
 	f.current = v
 	var named []wal.Derived
@@ -68,10 +68,10 @@ func (f *follower) setCurrentLocked(v *readState) {
 	if v != nil {
 		named = v.state.Derived
 		stateBytes = v.state.MemoryBytes()
-		f.set.headBytes.Add(int64(v.head.Size()))
-		f.set.wake(f.repo)
+		f.set.memory.headBytes.Add(int64(v.head.Size()))
+		f.set.residents.wake(f.repo)
 	}
-	f.set.stateBytes.Add(stateBytes - f.stateBytes.Swap(stateBytes))
+	f.set.memory.stateBytes.Add(stateBytes - f.stateBytes.Swap(stateBytes))
 	f.recountReceiptsLocked()
 	if !f.running {
 		f.settleRestoresLocked()

@@ -213,9 +213,9 @@ func (s *Snapshot) ObjectsAtDeletion(ctx context.Context) (count int, _ error) {
 
 // WithDeleted lends fn the packs and the refs of the i'th recoverable repository.
 func (s *Snapshot) WithDeleted(ctx context.Context, i int, fn func([]*pack.File, *refs.Map) error) error {
-	kept := s.withPacksOf(s.Recoverable[i])
+	kept := s.withPacksOf(s.Log.Recoverable[i])
 	defer kept.Release()
-	files, err := kept.Files(ctx, s.Recoverable[i].Fork.Packs)
+	files, err := kept.Files(ctx, s.Log.Recoverable[i].Fork.Packs)
 	if err != nil {
 		return err
 	}

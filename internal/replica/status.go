@@ -33,7 +33,7 @@ type Status struct {
 // Statuses describes up to limit replicas, those that changed last.
 func (s *Set) Statuses(limit int) []Status {
 	var all []Status
-	for _, r := range s.all() {
+	for _, r := range s.residents.all() {
 		if status := r.status(); status.Position > 0 || status.Role != Resting {
 			all = append(all, status)
 		}

@@ -467,7 +467,7 @@ var plantedAtTheDoor = []struct {
 		New: "if s, err := take(ctx); err != nil {\nreturn result, err\n} else {\ns.Release()\n}",
 	}}},
 	{"upload is for whatever has the name", "^PUT.*lfs/remade", []gotool.Edit{{
-		File: "internal/repo/access/door.go", Old: "s.Deleted > d.since", New: "false",
+		File: "internal/repo/access/door.go", Old: "s.Log.Deleted > d.since", New: "false",
 	}}},
 	{"push forgets when it arrived", "^POST.*git-receive-pack$/remade", []gotool.Edit{{
 		File: "internal/repo/access/door.go", Old: "d.arrival = d.replica.BeginConfirm()", New: "",

@@ -334,8 +334,8 @@ func (s *scene) factsOf(repo wal.Repo) string {
 	}
 	main, _, _ := now.Refs.Get("refs/heads/main")
 	objects := must(s.other.bucket.List(s.Context(), now.Incarnation().LFSPrefix(), "", 10))
-	return fmt.Sprintln(repo, "born", now.Born, main.Name, main.ID, now.RefCount, now.Settings, len(now.Hooks), "hooks", len(objects), "in LFS",
-		now.Reports, now.WaitCounts)
+	return fmt.Sprintln(repo, "born", now.Born, main.Name, main.ID, now.RefStats.Count, now.Settings, len(now.Hooks), "hooks", len(objects), "in LFS",
+		now.Gate.Reports, now.Gate.WaitCounts)
 }
 
 // pushPack is too large to ride in a record, so that the push also waits for an upload.

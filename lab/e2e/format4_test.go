@@ -244,10 +244,10 @@ func replayFormat4(t *testing.T, b *oldBucket) string {
 				}
 				verdict, err := state.Apply(e)
 				check(err)
-				if state.Forked == state.Position {
+				if state.Log.Forked == state.Position {
 					state.OpenTables(open(state.Tables...))
 				}
-				fmt.Fprintf(&lines, "%s %d: code %d, %d refs, %d packs\n", name, state.Position, verdict.Code, state.RefCount, len(state.Packs))
+				fmt.Fprintf(&lines, "%s %d: code %d, %d refs, %d packs\n", name, state.Position, verdict.Code, state.RefStats.Count, len(state.Packs))
 			}
 			state.EndRecord(record)
 		}

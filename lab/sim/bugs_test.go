@@ -188,7 +188,7 @@ var bugs = []bug{
 var operatorBugs = []bug{
 	{
 		"late-entry-acts-on-later-repository", regexp.MustCompile(`acts on a later repository`),
-		[]edit{{"log/wal/state.go", "case s.Deleted <= e.Since || ", "case true || "}, {"log/wal/life.go", " && s.Born <= p", ""}},
+		[]edit{{"log/wal/state.go", "case s.Log.Deleted <= e.Since || ", "case true || "}, {"log/wal/life.go", " && s.Born <= p", ""}},
 	},
 	{
 		"late-push-after-its-repeat", regexp.MustCompile(`had changed at`),
@@ -220,7 +220,7 @@ var operatorBugs = []bug{
 var recoveryBugs = []bug{
 	{
 		"restore-is-no-fence", regexp.MustCompile(`was applied after the restore`),
-		[]edit{{"log/wal/restore.go", "\ts.Restored = s.Position\n", ""}, {"log/wal/entry.go", " || e.Restore != nil\n", "\n"}},
+		[]edit{{"log/wal/restore.go", "\ts.Restores.Last = s.Position\n", ""}, {"log/wal/entry.go", " || e.Restore != nil\n", "\n"}},
 	},
 	{
 		"restore-forgets-what-it-replaced", regexp.MustCompile(`cannot be fetched|only what is retained|has a gap|history ends at`),
@@ -241,7 +241,7 @@ var recoveryBugs = []bug{
 	},
 	{
 		"checkpoint-drops-deleted-events", regexp.MustCompile(`two histories`),
-		[]edit{{"log/wal/hook.go", " || f.keepsDeletedEvents(first, last)", ""}},
+		[]edit{{"log/wal/hook.go", " || f.Log.keepsDeletedEvents(first, last)", ""}},
 	},
 	{
 		"undelete-lacks-last-pushes", regexp.MustCompile(`are served as|has the refs|had its old value`),

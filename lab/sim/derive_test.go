@@ -72,7 +72,7 @@ func (r *referee) derivedLinksLocked() (links []bucket.Link) {
 		}
 	}
 	for _, d := range s.KeptDerived() {
-		if !r.stored[d.Link.Key] && !r.named[d.Link.Key] && len(s.Ancestors) > 0 {
+		if !r.stored[d.Link.Key] && !r.named[d.Link.Key] && len(s.Descent.Ancestors) > 0 {
 			continue // A fork does not wait to see that its hold on one came in time.
 		}
 		links = append(links, d.Link)

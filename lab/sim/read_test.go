@@ -82,7 +82,7 @@ func (c *client) checkState(ctx context.Context, repository *propose.Proposer, s
 	if err != nil {
 		return err
 	}
-	if snap.Life == wal.Alive && (!maps.Equal(refs, m.refs) || snap.RefCount != int64(len(refs))) {
+	if snap.Life == wal.Alive && (!maps.Equal(refs, m.refs) || snap.RefStats.Count != int64(len(refs))) {
 		c.violation("the refs at %d are served as %v, but were %v", snap.Position, refs, m.refs)
 	}
 	if got, want := must(json.Marshal(snap.Facts)), must(json.Marshal(m.state.Facts)); plain(got) != plain(want) {

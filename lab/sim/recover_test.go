@@ -202,7 +202,7 @@ func (r *referee) judgeRecoveryLocked(e *wal.Entry) {
 		r.replaceRefsLocked(r.deletedRepos[e.Fork.Ancestors[0].Through].refs)
 	}
 	for at, d := range r.deletedRepos {
-		if _, kept := s.FindDeleted(at); !kept && !d.forgotten {
+		if _, kept := s.Log.FindDeleted(at); !kept && !d.forgotten {
 			d.forgotten = true
 			r.w.count("forgotten deletion", 1)
 			if age := r.w.now() - d.time; age < r.w.retain {

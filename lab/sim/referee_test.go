@@ -70,7 +70,7 @@ type moment struct {
 // events returns those that the repository has retained.
 func (m *moment) events() []wal.Event {
 	events := slices.DeleteFunc(slices.Clone(m.state.Events()), func(e wal.Event) bool { return e.Position < m.state.Born })
-	if m.state.Forked == m.state.Born {
+	if m.state.Log.Forked == m.state.Born {
 		events = slices.Concat(m.past, events)
 	}
 	return slices.DeleteFunc(events, func(e wal.Event) bool { return e.Position <= m.state.Expired })

@@ -42,7 +42,7 @@ func began(s *wal.State) wal.Position {
 
 // CheckReadable fails with [ErrExpired] unless a client may read the refs at a position that the log has reached.
 func CheckReadable(s *wal.State, at wal.Position) error {
-	if s.Skipped.Has(at) {
+	if s.Log.Skipped.Has(at) {
 		return fmt.Errorf("%w: %d is of the log from which this repository was exported or copied", ErrExpired, at)
 	}
 	if oldest := OldestReadable(s); at < oldest {
@@ -58,7 +58,7 @@ func CheckReadable(s *wal.State, at wal.Position) error {
 // CheckCursor fails with [ErrExpired] if a cursor is of another log, or of a repository that had the name while this one was deleted.
 func CheckCursor(s *wal.State, after wal.Position) error {
 	was := func(d wal.DeletedRepo) bool { return d.Fork.Ancestors[0].Born <= after && after < d.Position }
-	if s.Skipped.Has(after) || (after > Oldest(s) && after < s.Born && slices.ContainsFunc(s.Recoverable, was)) {
+	if s.Log.Skipped.Has(after) || (after > Oldest(s) && after < s.Born && slices.ContainsFunc(s.Log.Recoverable, was)) {
 		return CheckReadable(s, after)
 	}
 	return nil
@@ -140,9 +140,9 @@ func expired(s *wal.State, oldest, at wal.Position) error {
 
 // adviseUndelete adds to an error if a position is another repository's, which can be undeleted.
 func adviseUndelete(s *wal.State, at wal.Position, err error) error {
-	for _, d := range s.Recoverable {
+	for _, d := range s.Log.Recoverable {
 		was := d.Fork.Ancestors[0]
-		isSelf := slices.ContainsFunc(s.Ancestors, func(a wal.Ancestor) bool { return a.Undeleted && a.Incarnation == was.Incarnation })
+		isSelf := slices.ContainsFunc(s.Descent.Ancestors, func(a wal.Ancestor) bool { return a.Undeleted && a.Incarnation == was.Incarnation })
 		if max(was.Born, d.FirstEvent) <= at && at <= d.Position && d.Position < s.Born && !isSelf {
 			return fmt.Errorf("%w; that position is of a repository that was deleted. "+
 				"An administrator can bring it back with: kedge repo undelete %s --deletion %d --as OWNER/NEW", err, s.Repo, d.Position)

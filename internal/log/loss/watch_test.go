@@ -156,7 +156,7 @@ func TestPushThatDoesNotNeedTheFileIsAdmitted(t *testing.T) {
 	inWorld(t, func(w *world) {
 		watch := w.start("a")
 		_ = w.read(watch)
-		w.state.Recoverable = []wal.DeletedRepo{{Fork: wal.Fork{Packs: w.state.Packs}}}
+		w.state.Log.Recoverable = []wal.DeletedRepo{{Fork: wal.Fork{Packs: w.state.Packs}}}
 		w.state.Packs = nil
 		if err := watch.AdmitPush(w.Context(), w.state); err != nil {
 			w.Errorf("the next repository of the name got %v", err)

@@ -88,9 +88,9 @@ func (c *Check) apply(s *State, e *Entry) (Verdict, error) {
 		}
 	}
 	s.setRow(stored.key(), stored)
-	s.Reports.Count++
-	if s.Reports.Count >= KeptReports {
-		s.Reports = Reports{Forgotten: s.Reports.Since, Since: s.Version(s.Position)}
+	s.Gate.Reports.Count++
+	if s.Gate.Reports.Count >= KeptReports {
+		s.Gate.Reports = Reports{Forgotten: s.Gate.Reports.Since, Since: s.Version(s.Position)}
 	}
 	return s.accept(e, Event{Kind: EventCheck, Check: c})
 }
@@ -112,9 +112,9 @@ func (s *State) setRow(key string, value any) {
 // HasForgotten reports whether a row no longer counts, so that a checkpoint may leave it out. None of a parent's counts in its fork.
 func (f *Facts) HasForgotten(row refs.Row) bool {
 	if row.Key[:1] == checkRows {
-		return row.Version <= f.Reports.Forgotten
+		return row.Version <= f.Gate.Reports.Forgotten
 	}
-	return row.Version <= f.Inherited
+	return row.Version <= f.Descent.Inherited
 }
 
 // rowsOf yields the values of the rows that count, from a first key on. An error ends it.

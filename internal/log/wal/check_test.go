@@ -40,7 +40,7 @@ func (s story) attemptAt(waited Position, code Code) Landing {
 
 func (s story) wantWaits(all, ready int64) {
 	s.Helper()
-	if got := s.WaitCounts; got.All != all || got.Ready != ready {
+	if got := s.Gate.WaitCounts; got.All != all || got.Ready != ready {
 		s.Fatalf("%d landings wait and %d are ready; want %d and %d", got.All, got.Ready, all, ready)
 	}
 }
@@ -127,7 +127,7 @@ func TestOnlyTheLatestReportsCount(t *testing.T) {
 	s := newGatedStory(t)
 	s.log(reportOf("ci", valueB, "test", CheckSuccess), Accepted)
 	for _, want := range []Code{Accepted, ChecksPending} {
-		s.Reports.Count = KeptReports - 1
+		s.Gate.Reports.Count = KeptReports - 1
 		s.log(reportOf("ci", valueC, "test", CheckSuccess), Accepted)
 		if got, _, err := s.Checks().Judge(main, valueB); got != want || err != nil {
 			t.Errorf("the old commit is judged %q, %v; want %q", got, err, want)
@@ -158,8 +158,8 @@ func drawWithChecks(t *rapid.T, s *State) *Entry {
 		}
 	}
 	ready := must(s.Waits().Ready(0, 10))
-	if counts.All != s.WaitCounts.All || counts.Ready != s.WaitCounts.Ready || int(counts.Ready) != len(ready) {
-		t.Fatalf("the log counts %+v, and has %+v ready; want %+v", s.WaitCounts, ready, counts)
+	if counts.All != s.Gate.WaitCounts.All || counts.Ready != s.Gate.WaitCounts.Ready || int(counts.Ready) != len(ready) {
+		t.Fatalf("the log counts %+v, and has %+v ready; want %+v", s.Gate.WaitCounts, ready, counts)
 	}
 	e := drawWithRecoveries(t, s)
 	source := rapid.SampledFrom([]string{topic, topic + "/x", "refs/tags/v1"}).Draw(t, "source")

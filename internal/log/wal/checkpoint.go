@@ -80,7 +80,7 @@ func (s *State) MemoryBytes() int64 {
 // had not folded, which on a busy one are thousands, and may never be written to again.
 func (s *State) inheritedBytes() int64 {
 	const packBytes, changeBytes = 1000, 200
-	if s.Forked <= s.Base {
+	if s.Log.Forked <= s.Base {
 		return 0
 	}
 	return int64(packBytes*len(s.Packs) + changeBytes*s.Refs.Changes())
@@ -152,8 +152,8 @@ func (c Checkpoint) Manifest(ctx context.Context, fetch ReadFile) (*Manifest, er
 }
 
 func (m *Manifest) valid() bool {
-	return !slices.Contains(m.Facts.Packs, nil) && len(m.DeletedTables) == len(m.Facts.Recoverable) &&
-		!slices.ContainsFunc(m.Facts.Recoverable, func(d DeletedRepo) bool { return !d.Fork.valid() })
+	return !slices.Contains(m.Facts.Packs, nil) && len(m.DeletedTables) == len(m.Facts.Log.Recoverable) &&
+		!slices.ContainsFunc(m.Facts.Log.Recoverable, func(d DeletedRepo) bool { return !d.Fork.valid() })
 }
 
 // Load returns the state that a manifest stores, given its tables, opened,

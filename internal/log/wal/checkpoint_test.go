@@ -162,7 +162,7 @@ func checkCheckpoints(t *testing.T, drawEntry func(*rapid.T, *State) *Entry) {
 			if !bytes.Equal(meaning(earlier), was) {
 				t.Fatal("a state was changed through its clone")
 			}
-			if twin.Deleted == twin.Position {
+			if twin.Log.Deleted == twin.Position {
 				deleted[twin.Position] = maps.Clone(plain)
 			}
 			if twin.Born == twin.Position {

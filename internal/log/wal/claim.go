@@ -18,10 +18,10 @@ type Claim struct {
 }
 
 func (c *Claim) apply(s *State, _ *Entry) (Verdict, error) {
-	if s.Life == Alive || c.Revision != s.Claim.Revision {
+	if s.Life == Alive || c.Revision != s.Log.Claim.Revision {
 		return verdict(Outdated)
 	}
-	s.Claim = Claim{Repo: c.Repo, Closing: c.Closing, Revision: s.Position}
+	s.Log.Claim = Claim{Repo: c.Repo, Closing: c.Closing, Revision: s.Position}
 	return verdict(Accepted)
 }
 
@@ -36,5 +36,5 @@ func (s *State) mayLackClaim(e *Entry) bool {
 	if !e.Creates(s) || e.Format == Format4 {
 		return false
 	}
-	return s.Claim.Repo != "" || (s.Repo != s.Repo.Lower() && e.Generation != s.Generation)
+	return s.Log.Claim.Repo != "" || (s.Repo != s.Repo.Lower() && e.Generation != s.Generation)
 }

@@ -33,12 +33,12 @@ func (w WaitingRestore) PauseLimit() time.Duration { return firstPause << w.Paus
 
 // HasConsent reports whether the client of the restore with a ticket has seen every change.
 func (f *Facts) HasConsent(ticket string) bool {
-	return f.Waiting.Ticket == ticket && f.Waiting.Seen >= f.Changed
+	return f.Restores.Waiting.Ticket == ticket && f.Restores.Waiting.Seen >= f.Changed
 }
 
 // NeedsConsent reports whether the restore with a ticket waits for its client, and can still have a pause.
 func (f *Facts) NeedsConsent(ticket string) bool {
-	w := f.Waiting
+	w := f.Restores.Waiting
 	return w.Ticket == ticket && w.Seen < f.Changed && (w.Paused > 0 || w.Pauses < maxPauses)
 }
 
@@ -51,8 +51,8 @@ func (a *Ask) apply(s *State, e *Entry) (Verdict, error) {
 	if !s.aliveSince(e.Since) {
 		return verdict(NoRepository)
 	}
-	if s.Waiting.Ticket != a.Ticket {
-		s.Waiting = WaitingRestore{Ticket: a.Ticket}
+	if s.Restores.Waiting.Ticket != a.Ticket {
+		s.Restores.Waiting = WaitingRestore{Ticket: a.Ticket}
 	}
 	return verdict(Accepted)
 }
@@ -64,7 +64,7 @@ type Consent struct {
 }
 
 func (c *Consent) apply(s *State, e *Entry) (Verdict, error) {
-	w := &s.Waiting
+	w := &s.Restores.Waiting
 	if !s.aliveSince(e.Since) {
 		return verdict(NoRepository)
 	}

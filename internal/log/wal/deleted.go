@@ -54,7 +54,7 @@ func (f *LogFacts) searchDeleted(at Position) (int, bool) {
 
 // TablesOf returns the ref tables of the repository that was deleted at a position.
 func (m *Manifest) TablesOf(deleted Position) []bucket.Link {
-	if i, found := m.Facts.searchDeleted(deleted); found {
+	if i, found := m.Facts.Log.searchDeleted(deleted); found {
 		return m.DeletedTables[i]
 	}
 	return nil
@@ -68,11 +68,11 @@ func (s *State) keepDeleted(e *Entry) {
 	if e.Format != Format4 {
 		firstEvent = max(s.Born, s.Expired+1)
 	}
-	s.Recoverable = append(slices.Clip(s.Recoverable), DeletedRepo{
+	s.Log.Recoverable = append(slices.Clip(s.Log.Recoverable), DeletedRepo{
 		Position: s.Position, UnixMillis: e.UnixMillis, Actor: e.Actor, FirstEvent: firstEvent,
 		Fork: Fork{
-			Ancestors: lineage, Pins: s.Pins, Packs: s.PacksToFork(),
-			RefCount: s.RefCount, BranchesAndTags: s.BranchesAndTags, Version: s.Version(s.Position), Reports: s.Reports,
+			Ancestors: lineage, Pins: s.Descent.Pins, Packs: s.PacksToFork(),
+			RefCount: s.RefStats.Count, BranchesAndTags: s.RefStats.BranchesAndTags, Version: s.Version(s.Position), Reports: s.Gate.Reports,
 			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.OwnHooks(), Derived: s.Derived, Past: s.retainedPast(),
 		},
 	})
@@ -83,7 +83,7 @@ func (s *State) keepDeleted(e *Entry) {
 // tables of the older one may now be swept.
 func (s *State) rebaseDeleted(m *Manifest) {
 	s.DeletedRefs = slices.Clone(s.DeletedRefs)
-	for i, d := range s.Recoverable {
+	for i, d := range s.Log.Recoverable {
 		switch kept := &s.DeletedRefs[i]; {
 		case m.Position >= d.Position:
 			*kept = DeletedRefs{Tables: m.TablesOf(d.Position)}
@@ -105,13 +105,13 @@ func (f *Forget) apply(s *State, _ *Entry) (Verdict, error) {
 }
 
 func (s *State) forgetDeleted(through Position) {
-	n, _ := s.searchDeleted(through + 1)
-	s.Recoverable, s.DeletedRefs = s.Recoverable[n:], s.DeletedRefs[n:]
+	n, _ := s.Log.searchDeleted(through + 1)
+	s.Log.Recoverable, s.DeletedRefs = s.Log.Recoverable[n:], s.DeletedRefs[n:]
 }
 
 // Parent returns the repository that this one was forked from, if any.
 func (f Facts) Parent() (Repo, bool) {
-	parent, forked := ParentIn(f.Ancestors)
+	parent, forked := ParentIn(f.Descent.Ancestors)
 	return parent.Repo, forked
 }
 

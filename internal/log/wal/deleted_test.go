@@ -37,14 +37,14 @@ func (b fakeBucket) openTables(links []bucket.Link) (tables []*refs.Table) {
 func (b fakeBucket) deletedRefs(s *State) map[Position]map[string]git.ID {
 	all := map[Position]map[string]git.ID{}
 	for i, links := range b.flushDeleted(s) {
-		all[s.Recoverable[i].Position] = refsOf(&State{Refs: refs.NewMap(b.openTables(links)...)})
+		all[s.Log.Recoverable[i].Position] = refsOf(&State{Refs: refs.NewMap(b.openTables(links)...)})
 	}
 	return all
 }
 
 // undelete returns the entry that brings back the repository that was deleted at a position.
 func (s story) undelete(b fakeBucket, deleted Position) Entry {
-	d, found := s.FindDeleted(deleted)
+	d, found := s.State.Log.FindDeleted(deleted)
 	if !found {
 		s.Fatalf("the repository deleted at %d is not recoverable", deleted)
 	}
@@ -115,15 +115,15 @@ func TestUndeletedRepositoryIsWholeAndNew(t *testing.T) {
 func TestDeletionsAreBoundedByTheirSize(t *testing.T) {
 	s := newStory(t)
 	bulky := Settings{Protections: []Protection{{Pattern: main, Writers: []string{strings.Repeat("x", 60<<10)}}}}
-	for s.RoomForDeletion() {
+	for s.State.Log.RoomForDeletion() {
 		s.log(Entry{Create: &Create{Settings: bulky}}, Accepted)
 		s.log(Entry{Delete: &Delete{}}, Accepted)
 		if size := len(seal(magicManifest, s.Facts)); size > 10<<20 {
-			t.Fatalf("%d deletions make a manifest of %d bytes", len(s.Recoverable), size)
+			t.Fatalf("%d deletions make a manifest of %d bytes", len(s.State.Log.Recoverable), size)
 		}
 	}
 	s.log(Entry{Forget: &Forget{Through: s.Position / 2}}, Accepted)
-	if !s.RoomForDeletion() {
+	if !s.State.Log.RoomForDeletion() {
 		t.Error("there is no room once half have been forgotten")
 	}
 }

@@ -40,7 +40,7 @@ func (l *PackList) DerivedOf(kind Kind) []Derived {
 // KeptDerived returns the derived files of a repository, and of the recoverable ones of its name.
 func (f Facts) KeptDerived() []Derived {
 	files := slices.Clip(f.Derived)
-	for _, d := range f.Recoverable {
+	for _, d := range f.Log.Recoverable {
 		files = append(files, d.Fork.Derived...)
 	}
 	return files

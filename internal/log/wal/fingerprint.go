@@ -76,7 +76,7 @@ func (a *ancestry) Fingerprint() Fingerprint { return a.fingerprints.last() }
 
 // EndRecord must be called once the entries of a record have been applied.
 func (s *State) EndRecord(record RecordRef) {
-	floor := max(s.Purged, s.reach())
+	floor := max(s.Log.Purged, s.reach())
 	s.fingerprints.push(s.Fingerprint().with(record))
 	s.fingerprints.dropWhile(func(f Fingerprint) bool { return f.Position < floor })
 }

@@ -26,7 +26,7 @@ type Fork struct {
 	Pins    []Membership `cbor:"141,keyasint,omitempty"`
 	// LifetimeSeconds, unless zero, is how long after this entry the repository is deleted. If it is undeleted, it has none.
 	LifetimeSeconds int64 `cbor:"142,keyasint,omitempty"`
-	// BranchesAndTags is as in [Facts].
+	// BranchesAndTags is as in [RefStats].
 	BranchesAndTags int64 `cbor:"60,keyasint,omitempty"`
 	// Version is the highest that a ref can have.
 	Version  uint64   `cbor:"16,keyasint,omitempty"`
@@ -61,13 +61,13 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.erase()
 	s.inheritLFS(f.Ancestors)
 	s.begin()
-	s.BranchesAndTags = f.BranchesAndTags
-	s.Forked = s.Position
-	s.Packs, s.Tables, s.RefCount = slices.Clip(f.Packs), f.Tables, f.RefCount
+	s.RefStats.BranchesAndTags = f.BranchesAndTags
+	s.Log.Forked = s.Position
+	s.Packs, s.Tables, s.RefStats.Count = slices.Clip(f.Packs), f.Tables, f.RefCount
 	s.Refs.SetChanges(f.Changes, uint64(s.Position))
-	s.Pins = f.Pins
-	s.LifetimeSeconds = f.LifetimeSeconds
-	s.Inherited = f.Version
+	s.Descent.Pins = f.Pins
+	s.Descent.LifetimeSeconds = f.LifetimeSeconds
+	s.Descent.Inherited = f.Version
 	s.Derived = f.Derived
 	s.Past = f.Past
 	if f.CopiesLFS {
@@ -76,11 +76,11 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.changeTags(e)
 	s.configure(f.Settings)
 	s.setDefaultBranch(f.DefaultBranch)
-	s.Reports = Reports{Forgotten: f.Version, Since: f.Version}
+	s.Gate.Reports = Reports{Forgotten: f.Version, Since: f.Version}
 	kind := EventFork
 	if f.Ancestors[0].Undeleted {
 		kind = EventUndelete
-		s.Reports = f.Reports
+		s.Gate.Reports = f.Reports
 	}
 	s.record(e, Event{Kind: kind})
 	for _, hook := range f.Hooks {

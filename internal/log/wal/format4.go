@@ -38,20 +38,28 @@ func (old *index4) translate() Index {
 
 type manifest4 struct {
 	Manifest
-	Facts facts4 `cbor:"2,keyasint"`
+	Facts fromFacts4 `cbor:"2,keyasint"`
 	// DatedReceipts only kept earlier builds out.
 	DatedReceipts bool `cbor:"8,keyasint"`
 }
 
 type facts4 struct {
-	Facts
+	storedFacts
 	InheritedUnix int64  `cbor:"98,keyasint"`
 	Tally         tally4 `cbor:"97,keyasint,omitzero"`
 }
 
+// fromFacts4 is facts that are decoded from a [facts4].
+type fromFacts4 Facts
+
+// UnmarshalCBOR implements [cbor.Unmarshaler].
+func (f *fromFacts4) UnmarshalCBOR(data []byte) error {
+	return decoding.Unmarshal(data, &facts4{storedFacts: (*Facts)(f).stored()})
+}
+
 func (old *manifest4) translate() Manifest {
 	m := old.Manifest
-	m.Facts = old.Facts.Facts
+	m.Facts = Facts(old.Facts)
 	m.Facts.translateLFS4()
 	return m
 }

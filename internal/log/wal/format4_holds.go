@@ -42,7 +42,7 @@ type Hold struct {
 }
 
 func (h *Hold) apply(s *State, _ *Entry) (Verdict, error) {
-	holds := withHolder(s.Holds, h.Holder, slices.Compact(slices.Sorted(slices.Values(h.Keys))), max(s.Position, h.Through+1))
+	holds := withHolder(s.Log.Holds, h.Holder, slices.Compact(slices.Sorted(slices.Values(h.Keys))), max(s.Position, h.Through+1))
 	holders, keys := 0, 0
 	for _, share := range holds {
 		holders, keys = holders+len(share.Holders), keys+len(share.Keys)
@@ -50,7 +50,7 @@ func (h *Hold) apply(s *State, _ *Entry) (Verdict, error) {
 	if eighths := 8 + int(h.Reserve); holders > maxHolders/8*eighths || keys > maxHeldKeys/8*eighths {
 		return verdict(Full)
 	}
-	s.Holds = holds
+	s.Log.Holds = holds
 	return verdict(Accepted)
 }
 
@@ -78,18 +78,18 @@ type Release struct {
 }
 
 func (r *Release) apply(s *State, _ *Entry) (Verdict, error) {
-	for i, share := range s.Holds {
+	for i, share := range s.Log.Holds {
 		k := slices.Index(share.Holders, r.Holder)
 		if k < 0 {
 			continue
 		}
-		holds := slices.Clone(s.Holds)
+		holds := slices.Clone(s.Log.Holds)
 		holds[i].Holders = slices.Concat(share.Holders[:k], share.Holders[k+1:])
 		if len(holds[i].Holders) == 0 {
 			holds = slices.Delete(holds, i, i+1)
 		}
 		kept := slices.DeleteFunc(slices.Clone(share.Keys), func(key string) bool { return !slices.Contains(r.Keep, key) })
-		s.Holds = withHolder(holds, r.Holder, kept, share.Latest)
+		s.Log.Holds = withHolder(holds, r.Holder, kept, share.Latest)
 		break
 	}
 	return verdict(Accepted)

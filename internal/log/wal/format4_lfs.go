@@ -29,7 +29,7 @@ func (i Incarnation) NotePrefix() string {
 	return i.Repo.notePrefix() + strconv.FormatUint(uint64(i.Born), 10) + "/"
 }
 
-// maxUnfinished bounds [Facts.Unfinished]. Beyond it the oldest upload counts as finished.
+// maxUnfinished bounds [Uploads4.Unfinished]. Beyond it the oldest upload counts as finished.
 const maxUnfinished = 4096
 
 // BeginUpload came before an LFS object was written.
@@ -39,7 +39,7 @@ func (*BeginUpload) apply(s *State, e *Entry) (Verdict, error) {
 	if !s.aliveSince(e.Since) {
 		return verdict(NoRepository)
 	}
-	s.Unfinished = append(slices.Clip(s.Unfinished[max(0, len(s.Unfinished)+1-maxUnfinished):]), s.Position)
+	s.Uploads4.Unfinished = append(slices.Clip(s.Uploads4.Unfinished[max(0, len(s.Uploads4.Unfinished)+1-maxUnfinished):]), s.Position)
 	s.LFS.Partial = true
 	return verdict(Accepted)
 }
@@ -56,10 +56,10 @@ func (f *FinishUpload) apply(s *State, _ *Entry) (Verdict, error) {
 	if !s.aliveSince(f.Stamp) {
 		return verdict(NoRepository)
 	}
-	if i := slices.Index(s.Unfinished, f.Stamp); i >= 0 {
-		s.Unfinished = slices.Concat(s.Unfinished[:i], s.Unfinished[i+1:])
+	if i := slices.Index(s.Uploads4.Unfinished, f.Stamp); i >= 0 {
+		s.Uploads4.Unfinished = slices.Concat(s.Uploads4.Unfinished[:i], s.Uploads4.Unfinished[i+1:])
 		if !f.NoKey {
-			s.Uploads++
+			s.Uploads4.Finished++
 		}
 	}
 	return verdict(Accepted)
@@ -73,7 +73,7 @@ func (*tally4) UnmarshalCBOR([]byte) error { return nil }
 
 func (f *Facts) translateLFS4() {
 	f.LFS.Partial = f.Life != Unborn
-	for _, d := range f.Recoverable {
+	for _, d := range f.Log.Recoverable {
 		d.Fork.translateLFS4()
 	}
 }

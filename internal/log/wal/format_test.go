@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -195,11 +196,37 @@ func FuzzParseRepo(f *testing.F) {
 // The parts of Facts are stored as one map, from which fields that share a key would silently vanish.
 func TestEachFactHasItsOwnKey(t *testing.T) {
 	owners := map[string]string{}
-	for _, field := range reflect.VisibleFields(reflect.TypeFor[Facts]()) {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[storedFacts]()) {
 		key, _, _ := strings.Cut(field.Tag.Get("cbor"), ",")
-		if other, taken := owners[key]; !field.Anonymous && (taken || key == "") {
+		if other, taken := owners[key]; !field.Anonymous && key != "-" && (taken || key == "") {
 			t.Errorf("%s needs a key of its own; it has %q, as does %s", field.Name, key, other)
 		}
 		owners[key] = field.Name
+	}
+	for field := range reflect.TypeFor[Facts]().Fields() {
+		if part, _ := reflect.TypeFor[storedFacts]().FieldByName(field.Type.Name()); field.Tag.Get("cbor") == "-" && !part.Anonymous {
+			t.Errorf("%s is missing from storedFacts", field.Name)
+		}
+	}
+}
+
+// The first release of format 5 wrote the file. It has all 44 facts, and each holds the number of its key.
+func TestReleasedFactsKeepTheirBytes(t *testing.T) {
+	stored := must(os.ReadFile("testdata/format5.manifest"))
+	var m Manifest
+	if err := unseal(magicManifest, stored, &m); err != nil {
+		t.Fatal(err)
+	}
+	if again := seal(magicManifest, m); !bytes.Equal(again, stored) {
+		t.Errorf("the manifest is now stored as\n%x, want\n%x", again, stored)
+	}
+	f := m.Facts
+	got := []any{f.Generation, f.Log.Deleted, f.Log.Purged, f.RefStats, f.Pushes.Lead, f.Restores.Last, f.Descent.Inherited, f.Uploads4}
+	want := []any{
+		Generation(1), Position(40), Position(11), RefStats{Count: 6, BranchesAndTags: 60, TagsVersion: 5, ForgottenDeletion: 41},
+		Position(75), Position(44), uint64(42), Uploads4{Unfinished: []Position{26}, Finished: 93},
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("the facts read as %v, want %v", got, want)
 	}
 }

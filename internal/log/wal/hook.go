@@ -58,7 +58,7 @@ const maxParting = 65 * MaxHooks
 // RoomForPartingHooks reports whether a [Delete] may be proposed without costing an earlier repository's hook
 // its events. It leaves room for hooks that are added meanwhile.
 func (f *Facts) RoomForPartingHooks() bool {
-	return len(f.Hooks) == 0 || len(f.Parting)+len(f.Hooks) <= maxParting-MaxHooks
+	return len(f.Hooks) == 0 || len(f.Log.Parting)+len(f.Hooks) <= maxParting-MaxHooks
 }
 
 // continues reports whether a hook is a later self of a parting one, whose secret it then has.
@@ -68,7 +68,7 @@ func (h Hook) continues(earlier Hook) bool {
 
 // markMissed follows the removal of a hook that had events to deliver. Its next self tells the receiver.
 func (f *Facts) markMissed(gone Hook) {
-	for _, hooks := range []*[]Hook{&f.Parting, &f.Hooks} {
+	for _, hooks := range []*[]Hook{&f.Log.Parting, &f.Hooks} {
 		if i := slices.IndexFunc(*hooks, func(h Hook) bool { return h.continues(gone) }); i >= 0 {
 			*hooks = slices.Clone(*hooks)
 			(*hooks)[i].Missed = true
@@ -80,12 +80,12 @@ func (f *Facts) markMissed(gone Hook) {
 // keepPartingHooks lets the hooks of a deleted repository finish once its name is used again.
 func (s *State) keepPartingHooks() {
 	for _, h := range s.Hooks {
-		if h.Cursor < s.Deleted {
-			h.Until, h.Oldest = s.Deleted, s.OldestFor(h)
-			s.Parting = append(slices.Clip(s.Parting), h)
+		if h.Cursor < s.Log.Deleted {
+			h.Until, h.Oldest = s.Log.Deleted, s.OldestFor(h)
+			s.Log.Parting = append(slices.Clip(s.Log.Parting), h)
 		}
 	}
-	s.Parting = s.Parting[max(0, len(s.Parting)-maxParting):]
+	s.Log.Parting = s.Log.Parting[max(0, len(s.Log.Parting)-maxParting):]
 }
 
 // OldestFor returns the position after which a hook's events are kept.
@@ -105,14 +105,14 @@ func (f *Facts) expire(through, keepForHooks Position) {
 
 // Retains reports whether any event from first to last must be kept, for readers, for an undelete or for a hook.
 func (f *Facts) Retains(first, last Position) bool {
-	return (last > f.Expired-f.KeptForHooks && last >= f.Born) || f.keepsDeletedEvents(first, last) ||
-		slices.ContainsFunc(f.Parting, func(h Hook) bool { return last > max(h.Done(), h.Oldest) && first <= h.Until })
+	return (last > f.Expired-f.KeptForHooks && last >= f.Born) || f.Log.keepsDeletedEvents(first, last) ||
+		slices.ContainsFunc(f.Log.Parting, func(h Hook) bool { return last > max(h.Done(), h.Oldest) && first <= h.Until })
 }
 
 // Behind returns the hooks that have events to deliver now. An undeleted repository's hook
 // waits for its earlier self, so that its receiver gets all events in order.
 func (f *Facts) Behind() (behind []Hook) {
-	for _, h := range slices.Concat(f.Parting, f.Hooks) {
+	for _, h := range slices.Concat(f.Log.Parting, f.Hooks) {
 		if h.Cursor < cmp.Or(h.Until, f.Changed) && !slices.ContainsFunc(behind, h.continues) {
 			behind = append(behind, h)
 		}
@@ -152,7 +152,7 @@ func (f *Facts) findHook(id string) (hooks *[]Hook, i int) {
 	if i := slices.IndexFunc(f.Hooks, named); i >= 0 {
 		return &f.Hooks, i
 	}
-	return &f.Parting, slices.IndexFunc(f.Parting, named)
+	return &f.Log.Parting, slices.IndexFunc(f.Log.Parting, named)
 }
 
 // Subscribe adds a hook for the events after it. It is tied to a generation, so

@@ -81,7 +81,7 @@ func (s *State) Answer(l *Landing) (Outcome, *Receipt) {
 	switch receipt, answered := s.receipts.get(l.ID); {
 	case answered:
 		return Decided, receipt
-	case l.Since < max(s.Purged, s.Timeline.Ago(LandingLifetime)):
+	case l.Since < max(s.Log.Purged, s.Timeline.Ago(LandingLifetime)):
 		return Forgotten, nil
 	case !s.aliveSince(l.Since):
 		return Decided, &Receipt{Verdict: Verdict{Code: NoRepository}}
@@ -140,7 +140,7 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 		return Verdict{}, err
 	case current.ID != u.Old:
 		if i := slices.IndexFunc(p.Stack.Landings, s.isPending); i >= 0 {
-			s.LostStack = LostStack{Branch: u.Name, Position: s.Position, ID: p.Stack.Landings[i].ID, Since: p.Stack.Landings[i].Since}
+			s.Pushes.LostStack = LostStack{Branch: u.Name, Position: s.Position, ID: p.Stack.Landings[i].ID, Since: p.Stack.Landings[i].Since}
 		}
 		return verdict(Moved)
 	case !u.Old.IsZero() && s.ChangedAt(current) > e.Since:

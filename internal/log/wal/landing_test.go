@@ -180,7 +180,7 @@ func TestStackLinksNoUploadThatMayBeSwept(t *testing.T) {
 	s.log(stack(protected, revoked), Stale)
 	s.log(stack(protected), Accepted)
 	s.wantPacks(protected)
-	if len(s.Intents) > 0 {
-		t.Errorf("intents are left: %v", s.Intents)
+	if len(s.State.Log.Intents) > 0 {
+		t.Errorf("intents are left: %v", s.State.Log.Intents)
 	}
 }

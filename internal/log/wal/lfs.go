@@ -22,9 +22,9 @@ type Ancestor struct {
 	Through Position `cbor:"2,keyasint"`
 	// Undeleted says that this is the repository's earlier self, and Through its deletion.
 	Undeleted bool `cbor:"3,keyasint,omitempty"`
-	// Unfinished is what [Facts.Unfinished] was at Through.
+	// Unfinished is what [Uploads4.Unfinished] was at Through.
 	Unfinished []Position `cbor:"4,keyasint,omitempty"`
-	// Uploads is what [Facts.Uploads] was then.
+	// Uploads is what [Uploads4.Finished] was then.
 	Uploads int64  `cbor:"5,keyasint,omitempty"`
 	Tally   tally4 `cbor:"6,keyasint,omitzero"`
 	// LFS is what [Facts.LFS] was then. A fork takes its parent's over, so only the first of a lineage has more than its Folder.
@@ -36,7 +36,7 @@ type Ancestor struct {
 // Lineage returns the repository itself, and then its ancestors. They are where its LFS objects are stored, and are
 // the ancestors of a fork that is made now.
 func (s *State) Lineage() []Ancestor {
-	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: s.Position, Unfinished: s.Unfinished, Uploads: s.Uploads, LFS: s.LFS}}, s.Ancestors...)
+	return append([]Ancestor{{Incarnation: s.Incarnation(), Through: s.Position, Unfinished: s.Uploads4.Unfinished, Uploads: s.Uploads4.Finished, LFS: s.LFS}}, s.Descent.Ancestors...)
 }
 
 // LineageToPush is the lineage of the repository that a push would land in. If the name is free, that has the pending objects.
@@ -44,7 +44,7 @@ func (s *State) LineageToPush() []Ancestor {
 	if s.Life == Alive {
 		return s.Lineage()
 	}
-	return []Ancestor{{Incarnation: Incarnation{Repo: s.Repo, Born: s.LFSFolder()}, Through: s.Position, LFS: s.PendingLFS}}
+	return []Ancestor{{Incarnation: Incarnation{Repo: s.Repo, Born: s.LFSFolder()}, Through: s.Position, LFS: s.Log.PendingLFS}}
 }
 
 // LFSPrefixes returns what a fork pins to keep the LFS objects that were uploaded to the ancestor.
@@ -82,8 +82,8 @@ func (c Catalog) TableKeys() (keys []string) {
 
 // KeptCatalog joins the catalogs of the repository, of the recoverable ones of its name, and of the pending objects.
 func (f *Facts) KeptCatalog() (all Catalog) {
-	catalogs := []Catalog{f.LFS, f.PendingLFS}
-	for _, d := range f.Recoverable {
+	catalogs := []Catalog{f.LFS, f.Log.PendingLFS}
+	for _, d := range f.Log.Recoverable {
 		catalogs = append(catalogs, d.Fork.Ancestors[0].LFS)
 	}
 	for _, c := range catalogs {
@@ -101,13 +101,13 @@ func (f *Facts) openCatalog() *Catalog {
 	if f.Life == Alive {
 		return &f.LFS
 	}
-	return &f.PendingLFS
+	return &f.Log.PendingLFS
 }
 
 // LFSFolder returns what stands for Born in the key of an object that is uploaded now. It is the first position at which the
 // name was free, since Git uploads before it pushes, and so before it is known where the repository will begin.
 func (f *Facts) LFSFolder() Position {
-	return cmp.Or(f.openCatalog().Folder, max(f.Deleted, f.Purged)+1)
+	return cmp.Or(f.openCatalog().Folder, max(f.Log.Deleted, f.Log.Purged)+1)
 }
 
 // OldestLFSFolder returns the first folder that is not an earlier repository's. It never falls.
@@ -118,25 +118,25 @@ func (f *Facts) OldestLFSFolder() Position {
 // adoptPendingLFS gives a repository that has just begun the objects that were uploaded while its name was free.
 // They stay first among the recent ones, where a [RewriteLFS] that is on its way expects them.
 func (s *State) adoptPendingLFS() {
-	s.LFS.Tables = slices.Concat(s.LFS.Tables, s.PendingLFS.Tables)
-	s.LFS.Recent = slices.Concat(s.PendingLFS.Recent, s.LFS.Recent)
-	s.LFS.Folder = s.PendingLFS.Folder
-	s.PendingLFS = Catalog{}
+	s.LFS.Tables = slices.Concat(s.LFS.Tables, s.Log.PendingLFS.Tables)
+	s.LFS.Recent = slices.Concat(s.Log.PendingLFS.Recent, s.LFS.Recent)
+	s.LFS.Folder = s.Log.PendingLFS.Folder
+	s.Log.PendingLFS = Catalog{}
 }
 
 // inheritLFS gives a fork its ancestors, and the catalog of the first.
 func (s *State) inheritLFS(ancestors []Ancestor) {
 	s.LFS = ancestors[0].LFS
-	s.Ancestors = slices.Clone(ancestors)
-	s.Ancestors[0].LFS = Catalog{Folder: s.LFS.Folder}
+	s.Descent.Ancestors = slices.Clone(ancestors)
+	s.Descent.Ancestors[0].LFS = Catalog{Folder: s.LFS.Folder}
 }
 
 // purgePendingLFS ends a purge. Objects that came after a deletion are younger than it, and wait for a purge of their own.
 func (s *State) purgePendingLFS(was Life) {
-	if was == Deleted && s.PendingLFS.Folder != 0 {
+	if was == Deleted && s.Log.PendingLFS.Folder != 0 {
 		s.Changed = s.Position
 	} else {
-		s.PendingLFS = Catalog{}
+		s.Log.PendingLFS = Catalog{}
 	}
 }
 

@@ -18,8 +18,8 @@ func TestOnlyTheOldestUnfinishedUploadsAreForgotten(t *testing.T) {
 	for range maxUnfinished + 1 {
 		s.log(Entry{BeginUpload: &BeginUpload{}}, Accepted)
 	}
-	if len(s.Unfinished) != maxUnfinished || has(first+1) {
-		t.Errorf("%d uploads are unfinished; want the latest %d", len(s.Unfinished), maxUnfinished)
+	if len(s.Uploads4.Unfinished) != maxUnfinished || has(first+1) {
+		t.Errorf("%d uploads are unfinished; want the latest %d", len(s.Uploads4.Unfinished), maxUnfinished)
 	}
 	for _, stamp := range []Position{first, first + 2} {
 		s.log(Entry{FinishUpload: &FinishUpload{Stamp: stamp}}, Accepted)
@@ -47,7 +47,7 @@ func TestPendingLFSObjectsOutlastOnlyThePurgeOfAnEarlierRepository(t *testing.T)
 	s := newStory(t)
 	purge := func() {
 		must(s.Apply(s.prepared(Entry{Purge: &Purge{Deleted: s.Changed}})))
-		if s.Purged != s.Position {
+		if s.State.Log.Purged != s.Position {
 			t.Fatal("the purge was refused")
 		}
 	}
@@ -86,8 +86,8 @@ func TestRecentLFSKeysAreBoundedAndAbsorbedOnce(t *testing.T) {
 	}
 	s.log(s.uploadOf(-1), Outdated)
 	rewrite := func(absorbed uint32) *Entry {
-		table, _ := NewLFSTable(testRepo.NewKey(s.Generation, KindLFSTable), s.PendingLFS.Recent[:1])
-		return s.prepared(Entry{RewriteLFS: &RewriteLFS{Old: s.PendingLFS.TableKeys(), Absorbed: absorbed, New: []LFSTable{table}}})
+		table, _ := NewLFSTable(testRepo.NewKey(s.Generation, KindLFSTable), s.State.Log.PendingLFS.Recent[:1])
+		return s.prepared(Entry{RewriteLFS: &RewriteLFS{Old: s.State.Log.PendingLFS.TableKeys(), Absorbed: absorbed, New: []LFSTable{table}}})
 	}
 	rival := rewrite(1)
 	s.lands(rewrite(MaxRecentLFS-1), Accepted)

@@ -45,7 +45,7 @@ func (*Delete) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(NoRepository)
 	}
 	s.keepDeleted(e)
-	s.Life, s.Deleted = Deleted, s.Position
+	s.Life, s.Log.Deleted = Deleted, s.Position
 	s.record(e, Event{Kind: EventDelete})
 	return verdict(Accepted)
 }
@@ -69,17 +69,17 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	s.forgetDeleted(s.Position)
 	if e.Format == Format4 {
-		s.Hooks, s.Parting = nil, nil
+		s.Hooks, s.Log.Parting = nil, nil
 	}
 	was := s.Life
 	s.erase()
 	s.purgePendingLFS(was)
-	s.Purged = s.Position
+	s.Log.Purged = s.Position
 	for _, name := range []shelfName{ofEntries, ofLandings, ofRefusals} {
 		s.receipts.forgetBefore(name, math.MaxUint64) // A stamp may lie ahead of the purge.
 	}
 	s.forgetKeys(p.ExpiredKeys, e)
-	if s.receipts.shelves[ofKeys].len() == 0 && len(s.Parting) == 0 {
+	if s.receipts.shelves[ofKeys].len() == 0 && len(s.Log.Parting) == 0 {
 		s.Timeline, s.Dates = Timeline{}, nil // Nothing is left whose age it could tell.
 	}
 	return verdict(Accepted)
@@ -97,10 +97,10 @@ func (s *State) begin() {
 // erase forgets the repository. What belongs to the log itself stays.
 func (s *State) erase() {
 	s.keepPartingHooks()
-	if len(s.Parting) == 0 && !s.keepsDeletedEvents(0, s.Position) {
+	if len(s.Log.Parting) == 0 && !s.Log.keepsDeletedEvents(0, s.Position) {
 		s.History, s.events = nil, queue[Event]{}
 	}
-	s.Facts = Facts{LogFacts: s.LogFacts, Born: s.Position}
+	s.Facts = Facts{Generation: s.Generation, Log: s.Log, Born: s.Position}
 	s.Refs, s.Tables = refs.NewMap(), nil
 	s.deletions = deletions{}
 	s.Recent = newRecent()

@@ -36,5 +36,5 @@ const MaxLifetimeSeconds = 1 << 32
 
 // Lifetime returns how long after its birth a fork is deleted, or zero.
 func (f *Facts) Lifetime() time.Duration {
-	return time.Duration(min(f.LifetimeSeconds, MaxLifetimeSeconds)) * time.Second
+	return time.Duration(min(f.Descent.LifetimeSeconds, MaxLifetimeSeconds)) * time.Second
 }

@@ -13,7 +13,7 @@ import (
 // is what a sweep spares and a copy of the bucket takes.
 func (s *State) Links(ctx context.Context, ix *Index, fetch ReadFile) ([]bucket.Link, error) {
 	links, err := ix.Links(ctx, s.Repo, fetch)
-	if ix.Checkpoint.Position < s.Forked {
+	if ix.Checkpoint.Position < s.Log.Forked {
 		links = append(links, s.Tables...)
 	}
 	return slices.Concat(links, s.PackLinks(), s.TablesToReplay(ix.Checkpoint.Position)), err
@@ -65,7 +65,7 @@ func (m *Manifest) KeptTables() []bucket.Link {
 // KeptPacks is the same for packs.
 func (f Facts) KeptPacks() []*Pack {
 	packs := slices.Clip(f.Packs)
-	for _, d := range f.Recoverable {
+	for _, d := range f.Log.Recoverable {
 		packs = append(packs, d.Fork.Packs...)
 	}
 	return packs

@@ -136,7 +136,7 @@ func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Stale)
 	}
 	start, end, ok := s.findRun(r.Inputs)
-	if !ok || r.Forked != s.Forked {
+	if !ok || r.Forked != s.Log.Forked {
 		return verdict(Outdated)
 	}
 	if from, to := s.Condemned(); start < to && from < end && (r.Stage || r.KeepLargeBlobs || start != from || end != to) {
@@ -147,7 +147,7 @@ func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	kept := slices.DeleteFunc(slices.Clone(s.Packs[start:end]), func(p *Pack) bool { return !p.LargeBlobs || !r.KeepLargeBlobs })
 	s.Packs = slices.Concat(s.Packs[:start], kept, r.Outputs, s.Packs[end:])
-	s.dropIntents(r.Outputs...)
+	s.Log.dropIntents(r.Outputs...)
 	s.dropDerived(func(d Derived) bool { return d.Packs > start })
 	return verdict(Accepted)
 }
@@ -248,10 +248,10 @@ func (i *Intend) apply(s *State, e *Entry) (Verdict, error) {
 	if !s.isCurrent(i.Key) {
 		return verdict(Stale)
 	}
-	s.Intents = append(slices.Clip(s.Intents), Intent{Key: i.Key, Position: s.Position, Actor: e.Actor, Repack: i.Repack})
-	rivals := slices.DeleteFunc(slices.Clone(s.Intents), func(other Intent) bool { return other.Repack != i.Repack })
+	s.Log.Intents = append(slices.Clip(s.Log.Intents), Intent{Key: i.Key, Position: s.Position, Actor: e.Actor, Repack: i.Repack})
+	rivals := slices.DeleteFunc(slices.Clone(s.Log.Intents), func(other Intent) bool { return other.Repack != i.Repack })
 	if len(rivals) > maxIntents {
-		s.dropIntent(oldestOfBusiest(rivals).Key)
+		s.Log.dropIntent(oldestOfBusiest(rivals).Key)
 	}
 	return verdict(Accepted)
 }
@@ -272,13 +272,13 @@ type Revoke struct {
 
 func (r *Revoke) apply(s *State, _ *Entry) (Verdict, error) {
 	for _, key := range r.Keys {
-		s.dropIntent(key)
+		s.Log.dropIntent(key)
 	}
 	return verdict(Accepted)
 }
 
 // MayLink reports whether no sweep can have touched the pack.
-func (s *State) MayLink(p *Pack) bool { return s.isCurrent(p.Link.Key) || s.Intends(p.Link.Key) }
+func (s *State) MayLink(p *Pack) bool { return s.isCurrent(p.Link.Key) || s.Log.Intends(p.Link.Key) }
 
 func (s *State) isCurrent(key string) bool {
 	g, ok := s.Repo.GenerationOf(key)

@@ -76,8 +76,8 @@ func TestOnlyAnIntentCarriesAKeyIntoTheNextGeneration(t *testing.T) {
 		s.log(repackOf(input, p), Stale)
 	}
 	s.log(pushOfPack(protected), Accepted)
-	if len(s.Intents) > 0 {
-		t.Fatalf("intents are left: %v", s.Intents)
+	if len(s.State.Log.Intents) > 0 {
+		t.Fatalf("intents are left: %v", s.State.Log.Intents)
 	}
 }
 
@@ -93,17 +93,17 @@ func TestIntentsAreBoundedAtTheCostOfWhoeverHasMost(t *testing.T) {
 	for range 2 * maxIntents {
 		intend("mallory", false)
 	}
-	if late := intend("bob", false); !s.Intends(early) || !s.Intends(late) {
+	if late := intend("bob", false); !s.State.Log.Intends(early) || !s.State.Log.Intends(late) {
 		t.Error("one actor's uploads displaced another's")
 	}
 	for i := range 2 * maxIntents {
 		intend(strconv.Itoa(i), false)
 		intend("kedge", false)
 	}
-	if !s.Intends(repacks[0]) || !s.Intends(repacks[1]) {
+	if !s.State.Log.Intends(repacks[0]) || !s.State.Log.Intends(repacks[1]) {
 		t.Error("pushes displaced a repack")
 	}
-	if len(s.Intents) != maxIntents+len(repacks) {
-		t.Errorf("there are %d intents", len(s.Intents))
+	if len(s.State.Log.Intents) != maxIntents+len(repacks) {
+		t.Errorf("there are %d intents", len(s.State.Log.Intents))
 	}
 }

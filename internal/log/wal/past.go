@@ -15,7 +15,7 @@ type Past []PastSegment
 // A PastSegment is part of the events of one of a repository's earlier selves.
 type PastSegment struct {
 	Segment
-	// Inherited is what [Facts.Inherited] was then.
+	// Inherited is what [Descent.Inherited] was then.
 	Inherited uint64 `cbor:"120,keyasint,omitempty"`
 }
 
@@ -40,7 +40,7 @@ func (p Past) Links() (links []bucket.Link) {
 // KeptPast returns the files of the repository's past, and of the pasts of the recoverable ones of its name.
 func (f *Facts) KeptPast() []bucket.Link {
 	links := f.Past.Links()
-	for _, d := range f.Recoverable {
+	for _, d := range f.Log.Recoverable {
 		links = append(links, d.Fork.Past.Links()...)
 	}
 	slices.SortFunc(links, func(a, b bucket.Link) int { return strings.Compare(a.Key, b.Key) })
@@ -50,7 +50,7 @@ func (f *Facts) KeptPast() []bucket.Link {
 // PastOf returns the retained events of a repository that was deleted by the manifest's position.
 func (m *Manifest) PastOf(d DeletedRepo) Past {
 	past, first := slices.Clip(d.Fork.Past), d.FirstEvent
-	if first == 0 && m.Facts.Life == Deleted && m.Facts.Deleted == d.Position {
+	if first == 0 && m.Facts.Life == Deleted && m.Facts.Log.Deleted == d.Position {
 		first = max(m.Facts.Born, m.Facts.Expired+1) // Format 4 kept them until the name was used again.
 	}
 	for _, segment := range m.History {

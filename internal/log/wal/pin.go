@@ -134,8 +134,8 @@ func (p PinName) ParseMemberKey(key string) (Membership, bool) {
 
 // KeptPins returns the memberships of a repository, and of the recoverable ones of its name.
 func (f *Facts) KeptPins() []Membership {
-	pins := slices.Clone(f.Pins)
-	for _, d := range f.Recoverable {
+	pins := slices.Clone(f.Descent.Pins)
+	for _, d := range f.Log.Recoverable {
 		pins = append(pins, d.Fork.Pins...)
 	}
 	return pins
@@ -150,7 +150,7 @@ func (r *Repin) apply(s *State, e *Entry) (Verdict, error) {
 	if !s.aliveSince(e.Since) {
 		return verdict(NoRepository)
 	}
-	s.Pins = r.Pins
+	s.Descent.Pins = r.Pins
 	return verdict(Accepted)
 }
 

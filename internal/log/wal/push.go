@@ -54,9 +54,9 @@ func (u Update) needsForce() bool {
 
 // apply decides a push. Only the first final verdict of its request counts.
 func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
-	s.Lead = min(p.Lead, maxLead)
-	if p.Lapsed == s.Waiting.Paused {
-		s.Waiting.Paused = 0
+	s.Pushes.Lead = min(p.Lead, maxLead)
+	if p.Lapsed == s.Restores.Waiting.Paused {
+		s.Restores.Waiting.Paused = 0
 	}
 	if p.Stack != nil {
 		return p.applyStack(s, e)
@@ -133,7 +133,7 @@ func (p *Push) checkObjects(s *State, e *Entry) Code {
 func (s *State) appendPack(p *Pack) {
 	if p != nil {
 		s.Packs = append(s.Packs, p)
-		s.dropIntents(p)
+		s.Log.dropIntents(p)
 	}
 }
 
@@ -233,5 +233,5 @@ func (s *State) update(u Update, e *Entry) {
 // changeTags needs the nonce since a restored log repeats positions, and the position
 // since a client can repeat a nonce.
 func (s *State) changeTags(e *Entry) {
-	s.TagsVersion = binary.BigEndian.Uint64(e.ID.Nonce[:]) + uint64(s.Position)
+	s.RefStats.TagsVersion = binary.BigEndian.Uint64(e.ID.Nonce[:]) + uint64(s.Position)
 }

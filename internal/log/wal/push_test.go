@@ -66,9 +66,9 @@ func TestProtectionBindsThePushesOrderedAfterIt(t *testing.T) {
 	s.log(pushOf(set(main, valueA, none)), ProtectedFromDelete)
 	s.log(pushOf(set(main, valueA, valueB), set(main+"line", valueA, none)), Accepted)
 	s.log(by("agent", set("refs/tags/v1", none, valueA)), ProtectedFromWriter)
-	untagged := s.TagsVersion
+	untagged := s.RefStats.TagsVersion
 	s.log(by("release", set("refs/tags/v1", none, valueA)), Accepted)
-	if s.TagsVersion == untagged {
+	if s.RefStats.TagsVersion == untagged {
 		t.Fatal("the change of a tag was not noted")
 	}
 }
@@ -105,12 +105,12 @@ func TestTagsVersionDoesNotRecur(t *testing.T) {
 	s := newStory(t)
 	first := s.prepared(pushOf(set("refs/tags/v1", none, valueA)))
 	s.lands(first, Accepted)
-	version := s.TagsVersion
+	version := s.RefStats.TagsVersion
 	s.log(pushOf(set("refs/tags/v1", valueA, none), set("refs/tags/v2", none, valueB)), Accepted)
 	again := s.prepared(pushOf(first.Push.Updates...))
 	again.ID.Nonce = first.ID.Nonce
 	s.lands(again, Accepted)
-	if s.TagsVersion == version {
+	if s.RefStats.TagsVersion == version {
 		t.Error("two sets of tags have one version")
 	}
 }

@@ -64,7 +64,7 @@ func TestFloodOfKeysHarmsOnlyItsSender(t *testing.T) {
 		}
 	}
 	k.log(keyedPush(keyFor(1<<30, platform, root, agent, 8), set("refs/heads/new", none, valueA)), NoRoomForKey)
-	if k.RefCount != 1 {
+	if k.RefStats.Count != 1 {
 		t.Error("a push was applied with no room for its key")
 	}
 

@@ -42,16 +42,16 @@ type Recent struct {
 	listed []listedPrefix
 }
 
-// IsBranchOrTag reports whether a ref counts toward [Facts.BranchesAndTags].
+// IsBranchOrTag reports whether a ref counts toward [RefStats.BranchesAndTags].
 func IsBranchOrTag(name string) bool {
 	return strings.HasPrefix(name, "refs/heads/") || strings.HasPrefix(name, "refs/tags/")
 }
 
 // countRef adds n to the counts that a ref of that name belongs to.
 func (f *Facts) countRef(name string, n int64) {
-	f.RefCount += n
+	f.RefStats.Count += n
 	if IsBranchOrTag(name) {
-		f.BranchesAndTags += n
+		f.RefStats.BranchesAndTags += n
 	}
 }
 

@@ -100,7 +100,7 @@ func (s *State) admit(r Request, refusal []byte) Code {
 		return Accepted
 	case s.receipts.has(r.ID):
 		return Repeated
-	case r.Key == nil && r.Since != nil && *r.Since < s.ForgottenRefusal:
+	case r.Key == nil && r.Since != nil && *r.Since < s.Log.ForgottenRefusal:
 		return TooOld
 	case r.Key != nil && !s.receipts.shelves[ofKeys].hasRoom(&Receipt{Refusal: refusal, Accounts: r.Key.Accounts}, r.Key.roomBytes()):
 		return NoRoomForKey
@@ -142,7 +142,7 @@ func (s *State) answer(e *Entry, r Request, receipt Receipt) {
 func (s *State) makeRoomForRefusal() bool {
 	refusals := &s.receipts.shelves[ofRefusals]
 	if oldest, _ := refusals.oldest(); refusals.len() >= maxRefusals && oldest <= s.Timeline.Ago(refusalLifetime) {
-		s.ForgottenRefusal = oldest
+		s.Log.ForgottenRefusal = oldest
 		s.receipts.forgetBefore(ofRefusals, oldest+1)
 	}
 	return refusals.len() < maxRefusals

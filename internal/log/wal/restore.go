@@ -69,8 +69,8 @@ func (r *Restore) valid() bool {
 
 func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 	// The fence stands whatever the verdict, which [Index.Alive] cannot work out.
-	s.Restored = s.Position
-	s.Waiting = WaitingRestore{}
+	s.Restores.Last = s.Position
+	s.Restores.Waiting = WaitingRestore{}
 	files := append([]*Pack{{Link: r.Refs}, {Link: r.Ancestors}}, r.Packs...)
 	switch {
 	case s.Life != Alive:
@@ -96,7 +96,7 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 		}
 	}
 	s.Packs = append(s.Packs, r.Packs...)
-	s.dropIntents(files...)
+	s.Log.dropIntents(files...)
 	for _, u := range updates {
 		s.update(u, e)
 	}

@@ -87,7 +87,7 @@ func TestRestoreIsAFenceAndRewindsNothing(t *testing.T) {
 	}
 	s.wantRefs(backup)
 	_, answered := s.Receipt(keyFor(1, 1).ID)
-	if s.wantOutcome(acknowledged, Decided) != first || !answered || len(s.Holds) != 1 || !s.Settings.ListAllOnPush {
+	if s.wantOutcome(acknowledged, Decided) != first || !answered || len(s.State.Log.Holds) != 1 || !s.Settings.ListAllOnPush {
 		t.Errorf("a verdict, a key's answer, a hold or a setting is lost: %+v", s.Facts)
 	}
 }
@@ -170,24 +170,24 @@ func TestConsentCoversOneRestoreAndNoLaterChange(t *testing.T) {
 	consent("another", s.Position, Outdated)
 	consent("ours", s.Position+1, Outdated)
 	for pause := range maxPauses {
-		if s.HasConsent("ours") || !s.NeedsConsent("ours") || s.Waiting.Paused != 0 {
-			t.Fatalf("want a restore that waits, and no pause: %+v", s.Waiting)
+		if s.HasConsent("ours") || !s.NeedsConsent("ours") || s.Restores.Waiting.Paused != 0 {
+			t.Fatalf("want a restore that waits, and no pause: %+v", s.Restores.Waiting)
 		}
 		consent("ours", s.Position, Accepted)
 		if !s.HasConsent("ours") || s.HasConsent("another") {
-			t.Fatalf("want consent for one restore: %+v", s.Waiting)
+			t.Fatalf("want consent for one restore: %+v", s.Restores.Waiting)
 		}
 		name := topic + string(rune('a'+pause))
 		s.log(pushOf(set(name, none, valueA)), Accepted)
-		if s.HasConsent("ours") || s.Waiting.Paused == 0 {
-			t.Fatalf("a push that was under way should void the consent, and leave the pause: %+v", s.Waiting)
+		if s.HasConsent("ours") || s.Restores.Waiting.Paused == 0 {
+			t.Fatalf("a push that was under way should void the consent, and leave the pause: %+v", s.Restores.Waiting)
 		}
 		held := pushOf(set(name, valueA, valueB))
-		held.Push.Lapsed = s.Waiting.Paused
+		held.Push.Lapsed = s.Restores.Waiting.Paused
 		s.log(held, Accepted)
 	}
 	consent("ours", 1, Accepted)
-	if s.NeedsConsent("ours") || s.Waiting.Paused != 0 {
-		t.Errorf("want no more pauses: %+v", s.Waiting)
+	if s.NeedsConsent("ours") || s.Restores.Waiting.Paused != 0 {
+		t.Errorf("want no more pauses: %+v", s.Restores.Waiting)
 	}
 }

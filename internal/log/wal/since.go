@@ -58,13 +58,13 @@ func (s *State) latestChange(name string, current refs.Ref, deleted deletedNames
 	if !current.ID.IsZero() {
 		return s.ChangedAt(current)
 	}
-	return max(deleted.at(name), s.ForgottenDeletion)
+	return max(deleted.at(name), s.RefStats.ForgottenDeletion)
 }
 
 // ChangedAt returns the position at which a ref took its value. For one that came
 // with a fork, that is the fork's.
 func (f Facts) ChangedAt(ref refs.Ref) Position {
-	return max(f.Born, Position(ref.Version-min(ref.Version, f.Inherited)))
+	return max(f.Born, Position(ref.Version-min(ref.Version, f.Descent.Inherited)))
 }
 
 // Version returns the [refs.Ref.Version] of a ref that is written at this position.
@@ -76,7 +76,7 @@ func (f Facts) Version(at Position) uint64 {
 			}
 		}
 	}
-	return f.Inherited + uint64(at)
+	return f.Descent.Inherited + uint64(at)
 }
 
 // A deletion is the names that one entry deleted, as sorted hashes.

@@ -231,7 +231,7 @@ func TestNameThatIsDeletedTwiceIsRememberedFromTheSecondTime(t *testing.T) {
 	createAndDelete()
 	s.idleUntil(Window + 10)
 	s.log(pushOf(set(main, valueA, valueB)), Accepted)
-	if s.ForgottenDeletion == 0 {
+	if s.RefStats.ForgottenDeletion == 0 {
 		t.Fatal("the first deletions are still remembered")
 	}
 	s.lands(late, Stale)

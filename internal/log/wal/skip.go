@@ -62,7 +62,7 @@ func (k *Skip) gapAt(p Position) Gap { return Gap{After: p - 1, Before: p + k.By
 
 func (k *Skip) apply(s *State, _ *Entry) (Verdict, error) {
 	if !k.ForPast {
-		s.Skipped = append(slices.Clip(s.Skipped[max(0, len(s.Skipped)+1-maxGaps):]), k.gapAt(s.Position))
+		s.Log.Skipped = append(slices.Clip(s.Log.Skipped[max(0, len(s.Log.Skipped)+1-maxGaps):]), k.gapAt(s.Position))
 	}
 	return verdict(Accepted)
 }
@@ -97,6 +97,6 @@ func (k *Skip) by() Position {
 // SkippedTo returns the index of a log that has had no entry, and has left every position before one to another log.
 func SkippedTo(p Position) *Index {
 	m := &Manifest{Position: p}
-	m.Facts.Skipped = Gaps{{Before: p}}
+	m.Facts.Log.Skipped = Gaps{{Before: p}}
 	return &Index{Position: p, Checkpoint: Checkpoint{Position: p, Inline: seal(magicManifest, m)}}
 }

@@ -44,88 +44,6 @@ type State struct {
 	gaps Gaps
 }
 
-// Facts is the part of a state that a manifest stores as it is. Its slices are
-// shared between states, so they are replaced or appended to, never edited.
-type Facts struct {
-	LogFacts
-	PackList
-	Webhooks
-
-	Life Life `cbor:"2,keyasint,omitempty"`
-	// Born is where the repository was last created. A name can be used again
-	// after a deletion, and nothing from before then belongs to it.
-	Born Position `cbor:"3,keyasint,omitempty"`
-	// Changed is the position of the last [Event]. While there is no repository, it is
-	// that of the last [Refuse].
-	Changed Position `cbor:"4,keyasint,omitempty"`
-	// TagsVersion takes a random value whenever refs/tags/ changes.
-	TagsVersion uint64 `cbor:"5,keyasint,omitempty"`
-	RefCount    int64  `cbor:"6,keyasint,omitempty"`
-	// DefaultBranch is the full name of the default branch, or empty before there is one.
-	DefaultBranch string   `cbor:"7,keyasint,omitempty"`
-	Settings      Settings `cbor:"8,keyasint,omitzero"`
-	// Expired is the position up to which events are no longer retained.
-	Expired Position `cbor:"12,keyasint,omitempty"`
-	// Past has the retained events before Born, if the repository was undeleted.
-	Past Past `cbor:"120,keyasint,omitempty"`
-	// ForgottenDeletion is the position of the last deletion of a ref whose name is
-	// no longer remembered.
-	ForgottenDeletion Position `cbor:"41,keyasint,omitempty"`
-	// Inherited is the highest version that a ref from the parent of a fork can have.
-	Inherited uint64 `cbor:"42,keyasint,omitempty"`
-	// Restored is the position of the last [Restore], accepted or not.
-	Restored Position       `cbor:"44,keyasint,omitempty"`
-	Waiting  WaitingRestore `cbor:"45,keyasint,omitzero"`
-
-	// Ancestors is what the repository was forked from, its parent first.
-	Ancestors []Ancestor `cbor:"20,keyasint,omitempty"`
-	// LifetimeSeconds is that of [Fork].
-	LifetimeSeconds int64 `cbor:"142,keyasint,omitempty"`
-	// Pins is where it has its claims on their files.
-	Pins []Membership `cbor:"141,keyasint,omitempty"`
-	LFS  Catalog      `cbor:"110,keyasint,omitzero"`
-	// Unfinished is the stamps of format 4's LFS uploads that never finished, and Uploads counts those that did, with a key of their own.
-	Unfinished []Position `cbor:"26,keyasint,omitempty"`
-	Uploads    int64      `cbor:"93,keyasint,omitempty"`
-
-	// BranchesAndTags is how many of the refs are either.
-	BranchesAndTags int64 `cbor:"60,keyasint,omitempty"`
-	// LostStack is the last that was refused for its old value.
-	LostStack LostStack `cbor:"70,keyasint,omitzero"`
-	// Lead is that of the last push.
-	Lead Position `cbor:"75,keyasint,omitempty"`
-
-	Reports    Reports    `cbor:"170,keyasint,omitzero"`
-	WaitCounts WaitCounts `cbor:"172,keyasint,omitzero"`
-}
-
-// LogFacts belong to the log, and so outlast each repository that has its name.
-type LogFacts struct {
-	Generation Generation `cbor:"1,keyasint,omitempty"`
-	// Deleted is the position of the last accepted [Delete], even of an earlier repository.
-	Deleted Position `cbor:"40,keyasint,omitempty"`
-	// Forked is the position of the last accepted [Fork], even of an earlier repository.
-	Forked Position `cbor:"21,keyasint,omitempty"`
-	// Purged is the position of the last purge. No verdict from before it is
-	// remembered, so a tombstone needs nothing beside its index.
-	Purged  Position `cbor:"11,keyasint,omitempty"`
-	Intents []Intent `cbor:"10,keyasint,omitempty"`
-	// Holds is what format 4's forks use of this log's files, even an earlier repository's.
-	Holds []Share `cbor:"22,keyasint,omitempty"`
-	// Recoverable is the deleted repositories of the name that can be undeleted, oldest first.
-	Recoverable []DeletedRepo `cbor:"24,keyasint,omitempty"`
-	// ForgottenRefusal is the position of the last refusal that has given way to another.
-	ForgottenRefusal Position `cbor:"88,keyasint,omitempty"`
-	// Skipped is the positions that the latest imports left to other logs.
-	Skipped Gaps `cbor:"101,keyasint,omitempty"`
-	// Parting is the hooks of the name's earlier repositories that still have events to deliver.
-	Parting []Hook `cbor:"87,keyasint,omitempty"`
-	// PendingLFS is what has been uploaded since the name became free. It goes to the next repository, unless a purge comes first.
-	PendingLFS Catalog `cbor:"111,keyasint,omitzero"`
-	// Claim says which spelling of the name may be created.
-	Claim Claim `cbor:"130,keyasint,omitzero"`
-}
-
 // NewState returns the state of an empty log.
 func NewState(repo Repo) *State {
 	return &State{
@@ -177,7 +95,7 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 	}
 	s.receipts.forgetBefore(ofEntries, s.memoryFloor())
 	s.forgetOldReceipts(e)
-	s.ForgottenDeletion = max(s.ForgottenDeletion, s.deletions.forgetOld(s.reach(), s.Timeline))
+	s.RefStats.ForgottenDeletion = max(s.RefStats.ForgottenDeletion, s.deletions.forgetOld(s.reach(), s.Timeline))
 	return verdict, nil
 }
 
@@ -189,11 +107,11 @@ func (s *State) judge(e *Entry) (Verdict, error) {
 	}
 	s.noteTime(e)
 	switch {
-	case s.Deleted <= e.Since && s.mayLackClaim(e):
+	case s.Log.Deleted <= e.Since && s.mayLackClaim(e):
 		return verdict(Stale)
-	case s.Deleted <= e.Since && s.Restored > e.Since && !e.outlastsDeletion():
+	case s.Log.Deleted <= e.Since && s.Restores.Last > e.Since && !e.outlastsDeletion():
 		return verdict(Stale)
-	case s.Deleted <= e.Since || e.outlastsDeletion():
+	case s.Log.Deleted <= e.Since || e.outlastsDeletion():
 		return e.operations()[0].apply(s, e)
 	case e.Push != nil:
 		return verdict(Stale) // Only its receiver knows if the push came after the deletion.

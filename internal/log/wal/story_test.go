@@ -54,8 +54,8 @@ func (s story) idleUntil(p Position) {
 
 func (s story) wantRefs(want map[string]git.ID) {
 	s.Helper()
-	if got := refsOf(s.State); !maps.Equal(got, want) || s.RefCount != int64(len(want)) {
-		s.Fatalf("the %d refs are %v; want %v", s.RefCount, got, want)
+	if got := refsOf(s.State); !maps.Equal(got, want) || s.RefStats.Count != int64(len(want)) {
+		s.Fatalf("the %d refs are %v; want %v", s.RefStats.Count, got, want)
 	}
 }
 

@@ -17,7 +17,7 @@ func (s *State) LeadFor(d time.Duration) Position {
 }
 
 // reach returns the earliest position from which an entry may still be landing.
-func (s *State) reach() Position { return s.Position - min(s.Position, Window+s.Lead) }
+func (s *State) reach() Position { return s.Position - min(s.Position, Window+s.Pushes.Lead) }
 
 // A Code says what became of an entry.
 type Code uint8
@@ -145,7 +145,7 @@ func (s *State) Outcome(id EntryID) (Outcome, Verdict) {
 // OutcomeSince is Outcome for the proposer, who sent the entry when the log had reached a position. A purge
 // forgets even the verdicts whose stamps lie ahead of it. Such an entry is stale if it lands again, but that is not its answer.
 func (s *State) OutcomeSince(id EntryID, sent Position) (Outcome, Verdict) {
-	if s.Purged > sent {
+	if s.Log.Purged > sent {
 		return Forgotten, Verdict{}
 	}
 	return s.Outcome(id)
@@ -154,10 +154,10 @@ func (s *State) OutcomeSince(id EntryID, sent Position) (Outcome, Verdict) {
 // OutcomeOf is OutcomeSince for a proposal, of which the state can sometimes tell more. A push, a creation or a fork
 // that is accepted leaves a repository, which must be deleted before it is purged. So with no deletion since, no purge has forgotten that.
 func (s *State) OutcomeOf(p Proposal, sent Position) (Outcome, Verdict) {
-	if !p.leavesAlive || s.Purged <= sent || s.Deleted > min(sent, p.after.Position) {
+	if !p.leavesAlive || s.Log.Purged <= sent || s.Log.Deleted > min(sent, p.after.Position) {
 		return s.OutcomeSince(p.ID, sent)
 	}
-	if p.ID.Stamp < s.Purged {
+	if p.ID.Stamp < s.Log.Purged {
 		return Decided, Verdict{Code: Void, Position: s.Position}
 	}
 	return s.Outcome(p.ID)
@@ -167,5 +167,5 @@ func (s *State) OutcomeOf(p Proposal, sent Position) (Outcome, Verdict) {
 // kept for a second window after they turn void, so that a proposer who is slow
 // to look can still tell "void" from "applied long ago".
 func (s *State) memoryFloor() Position {
-	return max(s.Purged, s.Position-min(s.Position, 2*Window))
+	return max(s.Log.Purged, s.Position-min(s.Position, 2*Window))
 }

@@ -56,7 +56,7 @@ type WaitCounts struct {
 }
 
 // HasReadyLandings reports whether there is work for a server.
-func (f *Facts) HasReadyLandings() bool { return f.Life == Alive && f.WaitCounts.Ready > 0 }
+func (f *Facts) HasReadyLandings() bool { return f.Life == Alive && f.Gate.WaitCounts.Ready > 0 }
 
 func waitKey(source string) string   { return waitRows + source + "\x00" }
 func commitKey(commit git.ID) string { return commitRows + string(commit[:]) }
@@ -128,10 +128,10 @@ func (q Waits) setReady(w Wait, ready bool) error {
 	switch {
 	case ready && n == 0:
 		s.setRow(key, w.Source)
-		s.WaitCounts.Ready++
+		s.Gate.WaitCounts.Ready++
 	case !ready && n > 0:
 		s.Refs.DeleteRow(key, uint64(s.Position))
-		s.WaitCounts.Ready--
+		s.Gate.WaitCounts.Ready--
 	}
 	return err
 }
@@ -142,7 +142,7 @@ func (q Waits) end(event *Event, how WaitChange) error {
 	s.Refs.DeleteRow(waitKey(how.Source), uint64(s.Position))
 	s.Refs.DeleteRow(commitKey(how.Commit)+positionKey(how.Position), uint64(s.Position))
 	s.Refs.DeleteRow(branchKey(how.Branch)+positionKey(how.Position), uint64(s.Position))
-	s.WaitCounts.All--
+	s.Gate.WaitCounts.All--
 	how.Order = nil
 	event.Waits = append(event.Waits, how)
 	return q.setReady(how.Wait, false)
@@ -225,7 +225,7 @@ func (q Waits) answered(event *Event, branch string, l *Landing) error {
 
 // accept records an event that may bear on waiting landings.
 func (s *State) accept(e *Entry, event Event) (Verdict, error) {
-	if s.WaitCounts.All > 0 {
+	if s.Gate.WaitCounts.All > 0 {
 		if err := s.Waits().review(&event); err != nil {
 			return Verdict{}, err
 		}
@@ -280,9 +280,9 @@ func (b *BeginWait) attempt(s *State, e *Entry) (Verdict, error) {
 	s.setRow(waitKey(w.Source), w)
 	s.setRow(commitKey(w.Commit)+positionKey(w.Position), w.Source)
 	s.setRow(branchKey(w.Branch)+positionKey(w.Position), w.Source)
-	s.WaitCounts.All++
-	if s.WaitCounts.Marker == "" {
-		s.WaitCounts.Marker = b.Marker
+	s.Gate.WaitCounts.All++
+	if s.Gate.WaitCounts.Marker == "" {
+		s.Gate.WaitCounts.Marker = b.Marker
 	}
 	w.Order = nil
 	event.Waits = append(event.Waits, WaitChange{Wait: w})
@@ -297,7 +297,7 @@ func (b *BeginWait) check(s *State, e *Entry, earlier Wait) (Code, error) {
 	source, _, errSource := s.Refs.Get(w.Source)
 	rivals, errRivals := s.Waits().count(commitKey(w.Commit))
 	checks, _, errChecks := s.Checks().Judge(w.Branch, w.Commit)
-	marked := s.WaitCounts.Marker != "" || (b.Marker != "" && e.Generation == s.Generation)
+	marked := s.Gate.WaitCounts.Marker != "" || (b.Marker != "" && e.Generation == s.Generation)
 	switch err := cmp.Or(errSource, errRivals, errChecks); {
 	case err != nil:
 		return 0, err

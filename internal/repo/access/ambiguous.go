@@ -32,7 +32,7 @@ func (c *Caller) checkAmbiguous(ctx context.Context, doubts func(*wal.State) ([]
 		return nil
 	}
 	return c.WithSnapshot(ctx, c.ReadToWrite, nil, func(s *replica.Snapshot) error {
-		if s.Life == wal.Deleted || len(s.Recoverable) > 0 {
+		if s.Life == wal.Deleted || len(s.Log.Recoverable) > 0 {
 			return &Ambiguous{s.Position}
 		}
 		doubtful, err := doubts(s.State)

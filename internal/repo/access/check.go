@@ -27,7 +27,7 @@ func (c *Caller) Report(ctx context.Context, base *wal.State, check wal.Check) (
 		return wal.Verdict{}, err
 	}
 	// A restore makes every earlier entry stale, and changes no check.
-	e := wal.Entry{Actor: c.Actor(), Agent: c.Grant.Agent, Since: max(c.door.since, base.Restored), Check: &check}
+	e := wal.Entry{Actor: c.Actor(), Agent: c.Grant.Agent, Since: max(c.door.since, base.Restores.Last), Check: &check}
 	verdict, err := c.door.Submit(ctx, propose.Submission{Base: base, Entry: e})
 	if err == nil && verdict.Code == wal.Stale {
 		err = replica.ErrOvertaken

@@ -131,7 +131,7 @@ func (c *Caller) settle(ctx context.Context, r sending, refusal error) (copied b
 		copied, err = r.wasApplied(ctx, s)
 		_, answered := s.Receipt(r.ID)
 		// A refusal begins no log, and a deletion stops the copies anyway.
-		if copied || err != nil || answered || !mayLog || s.Life != wal.Alive || s.Deleted > *r.Since {
+		if copied || err != nil || answered || !mayLog || s.Life != wal.Alive || s.Log.Deleted > *r.Since {
 			return err
 		}
 		mayLog = c.logRefusal(ctx, s.State, r.Request) == wal.Stale
@@ -172,7 +172,7 @@ func (r sending) wasApplied(ctx context.Context, s *replica.Snapshot) (bool, err
 		return true, nil
 	}
 	after, forgotten := max(*r.Since+1, s.Born)-1, s.AcceptancesForgotten(*r.Since)
-	if forgotten <= after || s.Deleted > *r.Since {
+	if forgotten <= after || s.Log.Deleted > *r.Since {
 		return false, nil
 	}
 	if after < history.Oldest(s.State) {

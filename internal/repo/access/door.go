@@ -112,10 +112,10 @@ func (d *door) check(ctx context.Context, s *replica.Snapshot) error {
 	if err := d.checkPublic(s); err != nil {
 		return err
 	}
-	if s.Skipped.Has(d.since) {
+	if s.Log.Skipped.Has(d.since) {
 		return &Denial{Cause: Conflict, Reason: "the request names a position of the log from which this repository was exported or copied; read it before you try again"}
 	}
-	if s.Deleted > d.since {
+	if s.Log.Deleted > d.since {
 		return ErrDeleted
 	}
 	if d.uploads && s.Life != wal.Alive {

@@ -11,7 +11,7 @@ import (
 // ReadForLFS is [Caller.ReadEvenDeleted], but also gives a free name that has pending LFS objects. No such name is public.
 func (c *Caller) ReadForLFS(ctx context.Context) (*replica.Snapshot, error) {
 	s, err := c.door.Confirm(ctx)
-	if err == nil && (s.PendingLFS.Folder != 0 || (s.Life == wal.Deleted && c.Require(auth.Admin) == nil)) {
+	if err == nil && (s.Log.PendingLFS.Folder != 0 || (s.Life == wal.Deleted && c.Require(auth.Admin) == nil)) {
 		return s, nil
 	}
 	return ifAlive(s, err)
@@ -21,7 +21,7 @@ func (c *Caller) ReadForLFS(ctx context.Context) (*replica.Snapshot, error) {
 // it fails with [ErrNotFound], unless the repository exists.
 func (c *Caller) CreateForPendingLFS(ctx context.Context) error {
 	_, err := c.Change(ctx, func(s *replica.Snapshot) (wal.Entry, error) {
-		if s.Life == wal.Deleted || (s.Life == wal.Unborn && s.PendingLFS.Folder == 0) {
+		if s.Life == wal.Deleted || (s.Life == wal.Unborn && s.Log.PendingLFS.Folder == 0) {
 			return wal.Entry{}, ErrNotFound
 		}
 		return wal.Entry{Create: &wal.Create{}}, nil // It does not matter if a rival's comes first.

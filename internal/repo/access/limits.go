@@ -56,7 +56,7 @@ func effectOf(base *wal.State, e *wal.Entry) (added, freed limit.Amounts) {
 	}
 	var refs int64
 	if e.Restore != nil {
-		refs = e.Restore.RefCount - base.RefCount
+		refs = e.Restore.RefCount - base.RefStats.Count
 	}
 	if e.Push != nil {
 		added[limit.Bytes] = int64(len(e.Inline))
@@ -87,7 +87,7 @@ func (d *door) withinLimits(ctx context.Context, base *wal.State, e *wal.Entry, 
 	takeAt := func(s *wal.State) error {
 		var refs int64
 		if s.Life == wal.Alive {
-			refs = s.RefCount
+			refs = s.RefStats.Count
 		}
 		return overLimit(take(ctx, d.token, d.Repo(), refs, added))
 	}

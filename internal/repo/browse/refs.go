@@ -268,12 +268,12 @@ func (r *Repository) Ref(name string) (refs.Ref, error) {
 
 // Advice tells an owner what to do if Git's lists of refs have grown long. Otherwise it is empty.
 func (r *Repository) Advice() string {
-	if r.Now.BranchesAndTags <= wal.MaxOrdinaryRefs || r.Now.Settings.ActiveByDefault || !r.view.IsZero() {
+	if r.Now.RefStats.BranchesAndTags <= wal.MaxOrdinaryRefs || r.Now.Settings.ActiveByDefault || !r.view.IsZero() {
 		return ""
 	}
 	return fmt.Sprintf("Lists of refs have grown long: Git reads up to %d branches and tags at each fetch, clone or push. "+
 		"The active view lists those that were used last, and still answers any by name. "+
 		"Add /active to the URL, or mint CI's token with --view active, or make it the default: "+
 		"kedge repo set %s active_by_default=true. Then git ls-remote, --bare, --tags, --prune and describe see fewer refs.",
-		r.Now.BranchesAndTags, r.Now.Repo)
+		r.Now.RefStats.BranchesAndTags, r.Now.Repo)
 }

@@ -50,7 +50,7 @@ func (c copier) replacePacks(ctx context.Context, snap *replica.Snapshot) error 
 			run = c.state.Packs[i : n+1]
 		}
 		i += len(run)
-		repack := &wal.Repack{Inputs: wal.PackNames(run), Outputs: make([]*wal.Pack, len(run)), Forked: c.state.Forked}
+		repack := &wal.Repack{Inputs: wal.PackNames(run), Outputs: make([]*wal.Pack, len(run)), Forked: c.state.Log.Forked}
 		files, err := snap.Files(ctx, run)
 		for n := 0; n < len(run) && err == nil; n++ {
 			repack.Outputs[n], err = c.copyPack(ctx, run[n], func(w io.Writer) error { return writePack(ctx, w, files[n]) })

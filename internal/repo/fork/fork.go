@@ -205,7 +205,7 @@ func (f *forker) parentIn(snap *replica.Snapshot) (wal.Repo, bool) {
 	if f.deleted == 0 {
 		return snap.Repo, true
 	}
-	deleted, _ := snap.FindDeleted(f.deleted)
+	deleted, _ := snap.Log.FindDeleted(f.deleted)
 	parent, forked := wal.ParentIn(deleted.Fork.Ancestors)
 	return parent.Repo, forked
 }
@@ -256,7 +256,7 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 
 // prepare returns a fork of the snapshot, with the parent's memberships.
 func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork, error) {
-	if len(snap.Ancestors) >= wal.MaxAncestors {
+	if len(snap.Descent.Ancestors) >= wal.MaxAncestors {
 		return nil, ErrTooManyAncestors
 	}
 	if !f.checkpointed && !f.DefaultBranchOnly && snap.Refs.Changes() > fewChanges+changesPerEntry*int(snap.Position-snap.Base) {
@@ -270,7 +270,7 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 	}
 	f.countLoosePacks(snap)
 	fork := &wal.Fork{
-		Ancestors: snap.Lineage(), Pins: snap.Pins, Packs: snap.PacksToFork(), Derived: snap.Derived, Version: snap.Version(snap.Position),
+		Ancestors: snap.Lineage(), Pins: snap.Descent.Pins, Packs: snap.PacksToFork(), Derived: snap.Derived, Version: snap.Version(snap.Position),
 		DefaultBranch: cmp.Or(f.Settings.DefaultBranch, snap.DefaultBranch), Settings: f.Settings, Hooks: f.Hooks, LifetimeSeconds: f.LifetimeSeconds,
 	}
 	fork.Settings.DefaultBranch = fork.DefaultBranch
@@ -305,11 +305,11 @@ func (f *forker) takeRefs(fork *wal.Fork, snap *replica.Snapshot) error {
 		case found:
 			taken.Set(ref, 0)
 			fork.RefCount, fork.BranchesAndTags = 1, 1
-		case snap.RefCount > 0:
+		case snap.RefStats.Count > 0:
 			return ErrNoDefaultBranch
 		}
 	} else {
-		fork.Tables, fork.RefCount, fork.BranchesAndTags = snap.Tables, snap.RefCount, snap.BranchesAndTags
+		fork.Tables, fork.RefCount, fork.BranchesAndTags = snap.Tables, snap.RefStats.Count, snap.RefStats.BranchesAndTags
 	}
 	fork.Changes = taken.EncodeChanges()
 	if f.CheckRefs == nil {
@@ -352,7 +352,7 @@ func (f *forker) doWithout(ctx context.Context, fork *wal.Fork, child *wal.State
 	}
 	// The deleted repository may have been forgotten since the snapshot, and its pins released.
 	err := f.parent.Confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
-		if _, found := snap.FindDeleted(f.deleted); !found {
+		if _, found := snap.Log.FindDeleted(f.deleted); !found {
 			return ErrNotRecoverable
 		}
 		return nil

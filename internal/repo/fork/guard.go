@@ -36,15 +36,15 @@ func (s *Service) Guard(ctx context.Context, repo wal.Repo) error {
 // startsFromEarlierFork reports whether a cold start may read the ref tables of a fork that had the name before.
 func startsFromEarlierFork(snap *replica.Snapshot) bool {
 	checkpoint := snap.Head.Index.Checkpoint.Position
-	startsPurged := snap.Deleted < snap.Purged && snap.Purged <= checkpoint
-	return snap.Life == wal.Alive && snap.Forked > 0 && snap.Deleted > 0 && checkpoint < snap.Born && !startsPurged
+	startsPurged := snap.Log.Deleted < snap.Log.Purged && snap.Log.Purged <= checkpoint
+	return snap.Life == wal.Alive && snap.Log.Forked > 0 && snap.Log.Deleted > 0 && checkpoint < snap.Born && !startsPurged
 }
 
 // isSafe reports whether the pins of a repository keep all that it borrows, for as long as it uses that.
 func (s *Service) isSafe(ctx context.Context, snap *replica.Snapshot) (bool, error) {
 	wanted, err := borrowed(ctx, snap)
 	if err == nil {
-		_, err = s.strikePinned(ctx, wanted, snap.Pins, s.relyOn)
+		_, err = s.strikePinned(ctx, wanted, snap.Descent.Pins, s.relyOn)
 	}
 	// A push would have moved the log on. So this is only to repeat an answer of format 4, or to spare a client an unknown outcome.
 	if err == nil && snap.Head.Index.Format == wal.Format4 {
@@ -93,7 +93,7 @@ func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snaps
 	if err != nil {
 		return err
 	}
-	pins, err := s.strikePinned(ctx, wanted, snap.Pins, s.relyOn)
+	pins, err := s.strikePinned(ctx, wanted, snap.Descent.Pins, s.relyOn)
 	if err != nil || len(wanted) == 0 {
 		return err
 	}
@@ -103,7 +103,7 @@ func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snaps
 		}
 	}
 	holder := wal.Holder{Repo: snap.Repo, Generation: snap.Generation, Nonce: wal.NewNonce()}
-	joined, err := s.secure(ctx, holder, wanted, snap.Pins, snap.Repo)
+	joined, err := s.secure(ctx, holder, wanted, snap.Descent.Pins, snap.Repo)
 	if err == nil && len(wanted) > 0 {
 		s.Log.Warn("a fork has lost its pin on files of another repository, and is copying them", "repo", snap.Repo, "keys", wanted.keys())
 		var folders []wal.Membership
@@ -223,14 +223,14 @@ func (s *Service) unpinned(ctx context.Context, snap *replica.Snapshot) ([]strin
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.strikePinned(ctx, wanted, snap.Pins, func(ctx context.Context, name wal.PinName) (wal.FileSet, error) {
+	_, err = s.strikePinned(ctx, wanted, snap.Descent.Pins, func(ctx context.Context, name wal.PinName) (wal.FileSet, error) {
 		p, err := s.readPin(ctx, name)
 		if isDamage(err) {
 			err = nil
 		}
 		return p.vouched(), err
 	})
-	if err == nil && len(snap.Pins) == 0 {
+	if err == nil && len(snap.Descent.Pins) == 0 {
 		err = s.strikeHeld(ctx, wanted, snap.Repo)
 	}
 	return wanted.keys(), err

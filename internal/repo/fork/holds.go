@@ -30,12 +30,12 @@ func heldFor(shares []wal.Share, fork wal.Repo) wal.FileSet {
 // holds returns a state's shares, and then the holds of which there is only a copy, as after its index has been put back.
 func (s *Service) holds(ctx context.Context, state *wal.State) (shares []wal.Share, damage error) {
 	logged := map[string]bool{}
-	for _, share := range state.Holds {
+	for _, share := range state.Log.Holds {
 		for _, holder := range share.Holders {
 			logged[state.Repo.HoldKey(holder)] = true
 		}
 	}
-	shares = slices.Clone(state.Holds)
+	shares = slices.Clone(state.Log.Holds)
 	for o, err := range bucket.Objects(ctx, s.Bucket, state.Repo.HoldPrefix(), "") {
 		if err != nil {
 			return nil, err

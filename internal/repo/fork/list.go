@@ -48,7 +48,7 @@ func ListedKeys(s *wal.State) (keys []string) {
 	for _, parent := range parentsOf(s) {
 		keys = append(keys, listKey(parent, s.Repo, 0))
 	}
-	if s.Life == wal.Alive && s.LifetimeSeconds > 0 {
+	if s.Life == wal.Alive && s.Descent.LifetimeSeconds > 0 {
 		keys = append(keys, wal.ExpiryNote{Repo: s.Repo}.Key())
 	}
 	return keys
@@ -140,7 +140,7 @@ func (s *Service) listedNames(ctx context.Context, parent *wal.State, patterns [
 		if len(keys) > limit && (!more || names[len(names)-1] < last) {
 			more, last = true, names[len(names)-1]
 		}
-		for _, share := range parent.Holds { // Format 4 wrote no keys.
+		for _, share := range parent.Log.Holds { // Format 4 wrote no keys.
 			for _, holder := range share.Holders {
 				if name := string(holder.Repo); name > after && wal.Matches(pattern, name) {
 					names = append(names, name)
@@ -158,16 +158,16 @@ func (s *Service) readListed(ctx context.Context, parent *wal.State, repo wal.Re
 	j := s.NewJob(repo, jobs.BackgroundAttempts, nil)
 	defer j.Close()
 	err := j.Step(ctx, jobs.TaskFork, func(_ context.Context, snap *replica.Snapshot) error {
-		from, forked := wal.ParentIn(snap.Ancestors)
+		from, forked := wal.ParentIn(snap.Descent.Ancestors)
 		isSelf := from.Incarnation == parent.Incarnation()
-		for _, a := range parent.Ancestors {
+		for _, a := range parent.Descent.Ancestors {
 			if !a.Undeleted {
 				break
 			}
 			isSelf = isSelf || from.Incarnation == a.Incarnation
 		}
 		if snap.Life == wal.Alive && forked && isSelf {
-			l = Listed{Name: repo, Position: snap.Position, ParentPosition: from.Through, LifetimeSeconds: snap.LifetimeSeconds}
+			l = Listed{Name: repo, Position: snap.Position, ParentPosition: from.Through, LifetimeSeconds: snap.Descent.LifetimeSeconds}
 		}
 		return nil
 	})

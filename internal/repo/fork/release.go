@@ -261,7 +261,7 @@ func (s *Service) ask(ctx context.Context, fork wal.Holder, mayClose bool) (a an
 			return cmp.Or(j.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}}), errOvertaken)
 		}
 		// The state does not have the tables of an earlier fork that a cold start replays.
-		a.needsCheckpoint = replaysFork(snap) && snap.Deleted > snap.Head.Index.Checkpoint.Position
+		a.needsCheckpoint = replaysFork(snap) && snap.Log.Deleted > snap.Head.Index.Checkpoint.Position
 		a.unknown = mayBeMade || a.needsCheckpoint
 		a.pins, a.optional = snap.KeptPins(), slices.Sorted(slices.Values(wal.DerivedKeys(snap.KeptDerived())))
 		a.uses, err = used(ctx, snap)

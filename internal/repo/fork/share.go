@@ -219,7 +219,7 @@ func (p pinner) safe(ctx context.Context, snap *replica.Snapshot, want wal.FileS
 	if p.source != nil && snap.Continues(p.source.State) {
 		open = snap.Repo.GenerationPrefix(snap.Generation)
 	}
-	held := heldFor(snap.Holds, p.heldFor)
+	held := heldFor(snap.Log.Holds, p.heldFor)
 	safe = wal.FileSet{LFSBefore: want.LFSBefore}
 	for _, key := range want.Keys {
 		inUse := uses[snap.Repo].Has(key)

@@ -32,7 +32,7 @@ func (s *Service) Undelete(ctx context.Context, parent, child *access.Caller, de
 
 // prepareUndelete returns the fork of a deleted repository, once a checkpoint has stored its refs.
 func (f *forker) prepareUndelete(ctx context.Context, snap *replica.Snapshot, child *wal.State) (*wal.Fork, error) {
-	deleted, found := snap.FindDeleted(f.deleted)
+	deleted, found := snap.Log.FindDeleted(f.deleted)
 	if !found {
 		return nil, ErrNotRecoverable
 	}
@@ -47,7 +47,7 @@ func (f *forker) prepareUndelete(ctx context.Context, snap *replica.Snapshot, ch
 	fork := &deleted.Fork
 	fork.Tables = m.TablesOf(f.deleted)
 	fork.Past = m.PastOf(deleted)
-	if child.Repo != snap.Repo && (child.Deleted != 0 || child.Position < f.deleted) {
+	if child.Repo != snap.Repo && (child.Log.Deleted != 0 || child.Position < f.deleted) {
 		fork.Past = nil // The child's log has other uses for those positions.
 	}
 	fork.Ancestors, err = f.usefulAncestors(ctx, fork.Ancestors)
@@ -57,12 +57,12 @@ func (f *forker) prepareUndelete(ctx context.Context, snap *replica.Snapshot, ch
 // makeRoomForPast moves on the log of a name that no repository has had, so that the deleted repository's
 // events can keep their positions. It returns errOvertaken if that has outdated the snapshot.
 func (f *forker) makeRoomForPast(ctx context.Context, child *replica.Snapshot) error {
-	if child.Deleted != 0 || child.Position >= f.deleted {
+	if child.Log.Deleted != 0 || child.Position >= f.deleted {
 		return nil
 	}
 	// An undelete that is refused must begin no log.
 	err := f.parent.Step(ctx, jobs.TaskFork, func(_ context.Context, parent *replica.Snapshot) error {
-		if _, found := parent.FindDeleted(f.deleted); !found {
+		if _, found := parent.Log.FindDeleted(f.deleted); !found {
 			return ErrNotRecoverable
 		}
 		return nil

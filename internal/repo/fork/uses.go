@@ -58,7 +58,7 @@ func keysOf(fork *wal.Fork) []string {
 
 // replaysFork reports whether a cold start replays the last fork, and so reads its tables.
 func replaysFork(snap *replica.Snapshot) bool {
-	return snap.Forked > snap.Head.Index.Checkpoint.Position
+	return snap.Log.Forked > snap.Head.Index.Checkpoint.Position
 }
 
 // used returns the files that a log may ever read again, of those that can be shared. Retained positions need no
@@ -79,7 +79,7 @@ func used(ctx context.Context, snap *replica.Snapshot) (usage, error) {
 
 // borrowed returns the files of other repositories without which a living one cannot be read.
 func borrowed(ctx context.Context, snap *replica.Snapshot) (usage, error) {
-	if snap.Life != wal.Alive || len(snap.Ancestors) == 0 {
+	if snap.Life != wal.Alive || len(snap.Descent.Ancestors) == 0 {
 		return nil, nil
 	}
 	tables := snap.Tables

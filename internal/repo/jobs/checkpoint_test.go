@@ -119,7 +119,7 @@ func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
 			}
 			before := s.StoredReceipts()
 			pending = &wal.Manifest{Position: s.Position, Facts: s.Facts, Receipts: must(flushReceipts(s, write))}
-			pending.DeletedTables = make([][]bucket.Link, len(s.Recoverable))
+			pending.DeletedTables = make([][]bucket.Link, len(s.Log.Recoverable))
 			cold := must(wal.Load(s.Repo, pending, nil, nil))
 			must(0, cold.LoadReceipts(t.Context(), func(_ context.Context, link bucket.Link) ([]byte, error) { return files[link.Key], nil }))
 			live := wal.EncodeReceipts(s.ReceiptsFrom(0))

@@ -84,7 +84,7 @@ func KeptLineage(s *wal.State) []wal.Ancestor { return slices.Concat(KeptLineage
 // KeptLineages is keptLineage with one for each of those repositories.
 func KeptLineages(s *wal.State) [][]wal.Ancestor {
 	lineages := [][]wal.Ancestor{s.Lineage()}
-	for _, d := range s.Recoverable {
+	for _, d := range s.Log.Recoverable {
 		lineages = append(lineages, d.Fork.Ancestors)
 	}
 	return lineages

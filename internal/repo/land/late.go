@@ -53,7 +53,7 @@ func (o *order) catchUp(ctx context.Context, s *replica.Snapshot) error {
 	if o.Checked == 0 || o.Checked >= s.Position || o.Overtaken || o.races(s.State) {
 		return nil
 	}
-	if s.Deleted > o.Checked {
+	if s.Log.Deleted > o.Checked {
 		return refusal(wal.NoRepository)
 	}
 	ref, exists, err := s.Refs.Get(o.Branch)

@@ -73,7 +73,7 @@ func TestNextStackerCountsHowLongALandingHasWaitedForARestore(t *testing.T) {
 		must(r.Propose(t.Context(), stateOf(t, r), wal.Entry{Consent: &wal.Consent{Ticket: "ticket", Seen: 1}}))
 		o := l.newOrder(r.Repo(), Request{Change: Change{Branch: "refs/heads/absent", Strategy: Merge}, Arrived: time.Now().Add(-maxHeld)})
 		o.Landing.Since, o.Landing.ID[0], o.sent = stateOf(t, r).Position, 1, o.began
-		limit, called := stateOf(t, r).Waiting.PauseLimit(), time.Now()
+		limit, called := stateOf(t, r).Restores.Waiting.PauseLimit(), time.Now()
 		if err := l.call(t.Context(), l.peers.Self(), must(o.encode())); err != nil || time.Since(called) >= limit {
 			t.Errorf("it was held for %v more, in a pause of %v: %v", time.Since(called), limit, err)
 		}

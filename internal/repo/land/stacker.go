@@ -210,7 +210,7 @@ func (k *stacker) judge(err error, landings int) error {
 // yield waits, and reports true, if a rival has lost a race for the branch. A server that
 // reaches no peer is always slower than the committer, and would otherwise never land anything.
 func (k *stacker) yield(s *replica.Snapshot, waiters []*waiter) bool {
-	lost := s.LostStack
+	lost := s.Pushes.LostStack
 	rival := k.started && lost.Branch == k.name && lost.Position > k.lost && s.Awaits(lost)
 	k.started = true
 	k.lost = max(k.lost, lost.Position)

@@ -155,7 +155,7 @@ func (w *world) sweep() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, key := range w.packs {
-		kept := s.Intends(key)
+		kept := s.Log.Intends(key)
 		for _, p := range s.Packs {
 			kept = kept || p.Link.Key == key
 		}

@@ -55,10 +55,10 @@ func (l *Lander) beginWait(ctx context.Context, t Target, r Request) (result Res
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) (err error) {
 		begin := &wal.BeginWait{Wait: wal.Wait{Source: r.WaitingRef, Commit: r.Source, Branch: r.Branch, Order: order}}
 		e := wal.Entry{Actor: r.Grant.Subject, Agent: r.Grant.Agent, Since: r.Since, Request: r.Identity, BeginWait: begin}
-		if s.Restored > r.Since {
+		if s.Restores.Last > r.Since {
 			return refusal(wal.Outdated)
 		}
-		if s.WaitCounts.Marker == "" {
+		if s.Gate.WaitCounts.Marker == "" {
 			if begin.Marker, err = l.Mark(ctx, s.State); err != nil {
 				return err
 			}

@@ -93,7 +93,7 @@ func (c *collector) awaitMarks(ctx context.Context, s *wal.State, isLate bool) e
 // lastDiscard returns the last position after one and up to another that may have made something unreachable, or zero.
 func (c collector) lastDiscard(ctx context.Context, s *wal.State, after, through wal.Position) (last wal.Position) {
 	after = max(after, history.Oldest(s))
-	if slices.ContainsFunc(s.Recoverable, func(d wal.DeletedRepo) bool { return d.Position <= through }) {
+	if slices.ContainsFunc(s.Log.Recoverable, func(d wal.DeletedRepo) bool { return d.Position <= through }) {
 		return through
 	}
 	if after >= through {
@@ -168,7 +168,7 @@ func (p *sweepPlan) heedAnswers(ctx context.Context, page []bucket.Info) error {
 // records whether they have expired objects, so it is silent only if nothing can have expired.
 func (p *sweepPlan) noteSpared() {
 	s := p.state
-	isNew := s.Life == wal.Alive && s.Deleted == 0 && s.Purged == 0 && len(s.Ancestors) == 0 && p.clock.Now().Add(-p.retain).Reached(s.Dates) == 0
+	isNew := s.Life == wal.Alive && s.Log.Deleted == 0 && s.Log.Purged == 0 && len(s.Descent.Ancestors) == 0 && p.clock.Now().Add(-p.retain).Reached(s.Dates) == 0
 	if p.thorough && !p.report.DryRun && !isNew && !slices.Contains(p.report.HeldBack, heldByClone) {
 		p.report.HeldBack = append(p.report.HeldBack, heldByClone)
 	}

@@ -173,7 +173,7 @@ func TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll(t *testing.T) {
 				fork.push("other", git.ID{}, adding(blob(2, 10)))
 				fork.gc() // With a ref table of its own, its log can be read whatever is swept.
 				fork.log(wal.Entry{Delete: &wal.Delete{}})
-				deleted := fork.state().Deleted
+				deleted := fork.state().Log.Deleted
 				restore := fork.backUp()
 				w.outliveRetention()
 				fork.gc()

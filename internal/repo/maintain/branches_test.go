@@ -145,7 +145,7 @@ func TestExpiryYieldsToAPushAndToANewRule(t *testing.T) {
 					return
 				}
 				rival.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Revision: rival.state().Settings.Revision}}})
-				saved = rival.state().RefCount == 2
+				saved = rival.state().RefStats.Count == 2
 			})
 			paused.gc()
 			stopped := reached()
@@ -203,7 +203,7 @@ func TestPartingHookKeepsItsEventsForAWhile(t *testing.T) {
 		}
 		time.Sleep(hookGrace)
 		s.gc()
-		if state := s.state(); len(state.Parting)+len(state.History) > 0 || state.Life != wal.Unborn {
+		if state := s.state(); len(state.Log.Parting)+len(state.History) > 0 || state.Life != wal.Unborn {
 			t.Error("a receiver that is gone keeps events for ever")
 		}
 	})

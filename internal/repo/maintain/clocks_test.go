@@ -116,12 +116,12 @@ func TestStoreWhoseClockIsWrongPurgesNoRepository(t *testing.T) {
 			}
 			s.date()
 			clock.set(25 * time.Hour)
-			if report := s.gc(); report.Purged || len(s.state().Recoverable) != 1 || !slices.Contains(report.HeldBack, heldByTicks) {
+			if report := s.gc(); report.Purged || len(s.state().Log.Recoverable) != 1 || !slices.Contains(report.HeldBack, heldByTicks) {
 				w.Errorf("a repository that has just been deleted is gone, or gc does not say why not: %+v", report)
 			}
 			w.outliveRetention()
 			s.gc()
-			if len(s.state().Recoverable) > 0 {
+			if len(s.state().Log.Recoverable) > 0 {
 				w.Error("a deleted repository has outlived the window")
 			}
 		})
@@ -235,7 +235,7 @@ func TestDeletedRepositoryIsItsOwnWitness(t *testing.T) {
 		s.date()
 		clock.set(25 * time.Hour)
 		s.gc()
-		if len(s.state().Recoverable) != 1 {
+		if len(s.state().Log.Recoverable) != 1 {
 			w.Error("a repository that has just been deleted is gone")
 		}
 	})

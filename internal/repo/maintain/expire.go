@@ -31,7 +31,7 @@ func (c collector) expire(ctx context.Context) error {
 // forgetDeleted gives up the repositories that have been deleted for the retention window.
 func (c collector) forgetDeleted(s *wal.State) *wal.Entry {
 	through := c.unread(s)
-	if len(s.Recoverable) == 0 || s.Recoverable[0].Position > through {
+	if len(s.Log.Recoverable) == 0 || s.Log.Recoverable[0].Position > through {
 		return nil
 	}
 	return &wal.Entry{Forget: &wal.Forget{Through: through}}
@@ -40,12 +40,12 @@ func (c collector) forgetDeleted(s *wal.State) *wal.Entry {
 // endPartingHooks gives up the hooks of deleted repositories once their last events have had their grace.
 func (c collector) endPartingHooks(ctx context.Context) error {
 	return c.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
-		hooks := snap.Parting
+		hooks := snap.Log.Parting
 		if snap.Life == wal.Deleted {
 			hooks = slices.Concat(hooks, snap.Hooks)
 		}
 		for _, hook := range hooks {
-			if cmp.Or(hook.Until, snap.Deleted) > c.olderThan(snap.State, c.retain+hookGrace) {
+			if cmp.Or(hook.Until, snap.Log.Deleted) > c.olderThan(snap.State, c.retain+hookGrace) {
 				break
 			}
 			if err := c.Propose(ctx, snap.State, wal.Entry{Unsubscribe: &wal.Unsubscribe{ID: hook.ID}}); err != nil {
@@ -59,7 +59,7 @@ func (c collector) endPartingHooks(ctx context.Context) error {
 // revokeAbandoned revokes the intents that their servers never withdrew. An upload that is only slow starts again.
 func (c collector) revokeAbandoned(s *wal.State) *wal.Entry {
 	var keys []string
-	for _, intent := range s.Intents {
+	for _, intent := range s.Log.Intents {
 		if intent.Position <= c.olderThan(s, abandonedAfter) {
 			keys = append(keys, intent.Key)
 		}

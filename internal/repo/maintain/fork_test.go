@@ -114,7 +114,7 @@ func TestForkCostDoesNotGrowWithTheParent(t *testing.T) {
 			_, after := w.usage("")
 			calls, written = count.Load(), after-before
 			w.checkFork(child, main)
-			if got := s.on(child).state().RefCount; got != int64(branches)+1 {
+			if got := s.on(child).state().RefStats.Count; got != int64(branches)+1 {
 				t.Errorf("the fork has %d refs", got)
 			}
 		})

@@ -158,7 +158,7 @@ func (c collector) purge(ctx context.Context) (purged bool, err error) {
 	var proposedAt wal.Position
 	err = c.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		// An accepted purge forgets its own verdict, so only the state can tell.
-		purged = proposedAt > 0 && snap.Purged > proposedAt
+		purged = proposedAt > 0 && snap.Log.Purged > proposedAt
 		if purged || snap.Life == wal.Alive || snap.Changed > c.horizon(snap.State) {
 			return nil
 		}
@@ -265,7 +265,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 
 // noteKeptGarbage follows the collection of a deleted repository. That is kept with the packs that it had, whatever has been dropped since.
 func (c collector) noteKeptGarbage(ctx context.Context, snap *replica.Snapshot) error {
-	if _, kept := snap.FindDeleted(snap.Deleted); !kept || snap.Life != wal.Deleted {
+	if _, kept := snap.Log.FindDeleted(snap.Log.Deleted); !kept || snap.Life != wal.Deleted {
 		return nil
 	}
 	files, err := snap.Files(ctx, snap.Packs)
@@ -284,10 +284,10 @@ func (c collector) noteKeptGarbage(ctx context.Context, snap *replica.Snapshot) 
 // their last refs do not reach counts, unless nothing in them can have expired.
 func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapshot) error {
 	due := c.due(snap.State)
-	for i, d := range snap.Recoverable {
+	for i, d := range snap.Log.Recoverable {
 		isNew := d.Fork.Ancestors[0].Born > due && len(d.Fork.Ancestors) == 1
 		// One whose own window has passed is kept for a clone, of which noteHeldBack has told.
-		if isNew || d.Position <= due || (snap.Life == wal.Deleted && d.Position == snap.Deleted) {
+		if isNew || d.Position <= due || (snap.Life == wal.Deleted && d.Position == snap.Log.Deleted) {
 			continue
 		}
 		c.Progressf("Marking in the repository that was deleted at position %d", d.Position)
@@ -324,10 +324,10 @@ func (c collector) noteHeldBack(ctx context.Context, s *wal.State) {
 	}
 	due := c.due(s)
 	isUncounted := func(d wal.DeletedRepo) bool { return due < d.Position && d.Position <= c.expected }
-	if slices.ContainsFunc(s.Recoverable, isUncounted) || c.lastDiscard(ctx, s, due, min(c.expected, s.Changed)) > due {
+	if slices.ContainsFunc(s.Log.Recoverable, isUncounted) || c.lastDiscard(ctx, s, due, min(c.expected, s.Changed)) > due {
 		c.report.HeldBack = append(c.report.HeldBack, heldByTicks)
 	}
-	keepsDeleted := c.answering > 0 && len(s.Recoverable) > 0 && s.Recoverable[0].Position <= due
+	keepsDeleted := c.answering > 0 && len(s.Log.Recoverable) > 0 && s.Log.Recoverable[0].Position <= due
 	if keepsDeleted || (c.horizon(s) < due && c.lastDiscard(ctx, s, c.horizon(s), due) > 0) {
 		c.report.HeldBack = append(c.report.HeldBack, heldByClone)
 	}
@@ -354,7 +354,7 @@ func (c collector) mendEmptyDeltas(ctx context.Context, snap *replica.Snapshot) 
 func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Position) (int, error) {
 	last := s.Collected
 	// The sweep leaves garbage in a fork's borrowed packs, and a merge can then copy it into any of its own.
-	if last.Position < s.Born || (c.thorough && len(s.Ancestors) > 0) {
+	if last.Position < s.Born || (c.thorough && len(s.Descent.Ancestors) > 0) {
 		return 0, nil
 	}
 	if min(horizon, s.Changed) > last.Horizon {

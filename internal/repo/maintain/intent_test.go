@@ -50,8 +50,8 @@ func TestPushThatDoesNotLandWithdrawsItsIntent(t *testing.T) {
 					t.Fatal("the push landed")
 				}
 				time.Sleep(10 * time.Minute)
-				if state := w.start().state(); len(state.Intents) > 0 || state.Position == 0 {
-					t.Errorf("at position %d the intents are %v", state.Position, state.Intents)
+				if state := w.start().state(); len(state.Log.Intents) > 0 || state.Position == 0 {
+					t.Errorf("at position %d the intents are %v", state.Position, state.Log.Intents)
 				}
 			})
 		})
@@ -70,14 +70,14 @@ func TestUploadsCannotStopACollection(t *testing.T) {
 		for i := range uploads {
 			s.log(wal.Entry{Actor: fmt.Sprint(i), Intend: &wal.Intend{Key: testRepo.NewKey(s.state().Generation, wal.KindPack)}})
 		}
-		before := len(s.state().Intents)
+		before := len(s.state().Log.Intents)
 
 		s.failPackUploads(time.Minute)
 		if _, err := s.GC(w.Context(), testRepo, Options{}, func(string) {}); err == nil {
 			t.Fatal("the collection uploaded no pack")
 		}
 		time.Sleep(10 * time.Minute)
-		if left := len(s.state().Intents); left != before {
+		if left := len(s.state().Log.Intents); left != before {
 			t.Errorf("a repack that failed left %d intents", left-before)
 		}
 
@@ -101,12 +101,12 @@ func TestIntentsAgeByTheBucketsClock(t *testing.T) {
 			skewed.log(wal.Entry{Intend: &wal.Intend{Key: key}})
 			time.Sleep(abandonedAfter - time.Hour)
 			primary.gc()
-			if !primary.state().Intends(key) {
+			if !primary.state().Log.Intends(key) {
 				t.Errorf("with a skew of %v, a young intent was revoked", skew)
 			}
 			time.Sleep(2 * time.Hour)
 			primary.gc()
-			if primary.state().Intends(key) {
+			if primary.state().Log.Intends(key) {
 				t.Errorf("with a skew of %v, an abandoned intent stays", skew)
 			}
 		})

@@ -25,8 +25,8 @@ const (
 
 // endLifetime deletes a fork that has had its time, as its administrator might.
 func (c collector) endLifetime(s *wal.State) *wal.Entry {
-	isOver := s.Life == wal.Alive && s.LifetimeSeconds > 0 && s.Born <= c.olderThan(s, s.Lifetime())
-	if !isOver || !s.RoomForDeletion() || !s.RoomForPartingHooks() {
+	isOver := s.Life == wal.Alive && s.Descent.LifetimeSeconds > 0 && s.Born <= c.olderThan(s, s.Lifetime())
+	if !isOver || !s.Log.RoomForDeletion() || !s.RoomForPartingHooks() {
 		return nil
 	}
 	return &wal.Entry{Delete: &wal.Delete{}}
@@ -72,7 +72,7 @@ func (s *Service) heedExpiry(ctx context.Context, note wal.ExpiryNote, written t
 		return err
 	}
 	return j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
-		if snap.Life == wal.Alive && snap.LifetimeSeconds > 0 {
+		if snap.Life == wal.Alive && snap.Descent.LifetimeSeconds > 0 {
 			if err := s.Forks.NoteExpiry(ctx, snap.State, snap.Lifetime()/expiryLooks); err != nil {
 				return err
 			}

@@ -45,7 +45,7 @@ func TestForkIsDeletedAfterItsLifetimeAndCanBeUndeleted(t *testing.T) {
 		if notes, _ := w.usage(wal.ExpiryPrefix); notes > 0 {
 			t.Errorf("%d notes are left", notes)
 		}
-		must(0, fork.undelete(fork.state().Deleted, child))
+		must(0, fork.undelete(fork.state().Log.Deleted, child))
 		time.Sleep(2 * testLifetime)
 		fork.gc()
 		w.checkFork(child, main)

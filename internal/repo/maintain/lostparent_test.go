@@ -100,7 +100,7 @@ func TestReleaseBindsAForkWhoseAncestorsLogIsDamaged(t *testing.T) {
 	inWorld(t, func(w *world) {
 		root := w.start()
 		main := root.pushWithLFS(1)
-		must(0, w.bucket.Delete(w.Context(), root.fork(child).state().Pins[0].Pin.Key()))
+		must(0, w.bucket.Delete(w.Context(), root.fork(child).state().Descent.Pins[0].Pin.Key()))
 		w.spoil(root.newRecord())
 		root.replicas.Close()
 		w.start().on(child).push("topic", git.ID{}, change{id: main})
@@ -189,7 +189,7 @@ func TestMemberIsNotMissedBetweenPages(t *testing.T) {
 		inWorld(t, func(w *world) {
 			root := w.start()
 			main := root.push("main", git.ID{}, adding(blob(1, 10)))
-			pin := root.fork(first).state().Pins[0].Pin
+			pin := root.fork(first).state().Descent.Pins[0].Pin
 			for i := range 300 {
 				must(bucket.Write(w.Context(), w.bucket, fmt.Sprint(pin.MemberPrefix(), "m", i), nil))
 			}

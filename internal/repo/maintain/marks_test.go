@@ -310,7 +310,7 @@ func TestPeerWritesAndDeletesNothingButMarks(t *testing.T) {
 
 // The plan is made, and then the sweep waits for marks, outside its pool.
 func TestSweepThatHasWaitedDeletesNothingThatCameIntoUse(t *testing.T) {
-	undelete := func(s *server, as wal.Repo) { must(0, s.undelete(s.state().Deleted, as)) }
+	undelete := func(s *server, as wal.Repo) { must(0, s.undelete(s.state().Log.Deleted, as)) }
 	for name, meanwhile := range map[string]func(*server, littered) wal.Repo{
 		"a fork": func(s *server, _ littered) wal.Repo { s.fork(child); s.deleteRepository(); return child },
 		"an undelete": func(s *server, _ littered) wal.Repo {

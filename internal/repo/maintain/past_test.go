@@ -54,7 +54,7 @@ func TestUndeletedRepositoryKeepsItsPastForTheWindow(t *testing.T) {
 					maybeCollect()
 				}
 				s.log(wal.Entry{Delete: &wal.Delete{}})
-				deleted := s.state().Deleted
+				deleted := s.state().Log.Deleted
 				maybeCollect()
 				if dice.IntN(2) == 0 {
 					s.push("newcomer", git.ID{}, adding(blob(round, 100)))
@@ -114,7 +114,7 @@ func TestPastOutlivesTheLogThatItCameFrom(t *testing.T) {
 		s.log(wal.Entry{Delete: &wal.Delete{}})
 		s.gc()
 		w.outliveRetention()
-		must(0, s.undelete(s.state().Deleted, child))
+		must(0, s.undelete(s.state().Log.Deleted, child))
 		s.on(child).push("next", git.ID{}, adding(blob(3, 100)))
 		s.on(child).gc()
 		if !s.gc().Purged {

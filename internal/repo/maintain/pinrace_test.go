@@ -53,7 +53,7 @@ func TestDeletedForkKeepsNothingThatItsParentGotLater(t *testing.T) {
 			t.Errorf("the bucket holds %d bytes, with what was pushed after the forks; the report says %q", size, report.HeldBack)
 		}
 		s.destroy()
-		must(0, fork.undelete(fork.state().Deleted, grandchild))
+		must(0, fork.undelete(fork.state().Log.Deleted, grandchild))
 		w.checkFork(grandchild, main)
 	})
 }
@@ -124,7 +124,7 @@ func TestSuccessorOfAForkOutlivesThatForksParent(t *testing.T) {
 		main := other.pushMany(git.ID{}, 10, 1)
 		fork := parent.fork(child)
 		fork.log(wal.Entry{Delete: &wal.Delete{}})
-		fork.log(wal.Entry{Forget: &wal.Forget{Through: fork.state().Deleted}})
+		fork.log(wal.Entry{Forget: &wal.Forget{Through: fork.state().Log.Deleted}})
 		killed := w.start().on(other.repo)
 		killed.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			if call.Op == buckettest.Put && wal.KindOf(call.Key) != wal.KindRecord && wal.OwnerOf(call.Key) == child {
@@ -145,7 +145,7 @@ func TestForkIsPutBackAtEveryWriteOfDeletingItsMembership(t *testing.T) {
 		parent, sweeper := w.start(), w.start()
 		main := parent.pushWithLFS(1)
 		fork := parent.fork(child)
-		membership, restore := fork.state().Pins[0], fork.backUp()
+		membership, restore := fork.state().Descent.Pins[0], fork.backUp()
 		fork.destroy()
 		must(bucket.Write(w.Context(), w.bucket, membership.Key(), nil))
 		parent.log(wal.Entry{Delete: &wal.Delete{}})
@@ -186,7 +186,7 @@ func TestLateWithdrawalDeletesNoLaterMembership(t *testing.T) {
 		main := s.pushWithLFS(1)
 		second, first := s.forkAsFormat4(grandchild), s.forkAsFormat4(child) // The later one has the wider pin.
 		must(0, s.Forks.Guard(w.Context(), child))
-		key := first.state().Pins[0].Pin.Key()
+		key := first.state().Descent.Pins[0].Pin.Key()
 		data, _, err := w.bucket.Get(w.Context(), key, bucket.Absent)
 		pin := must(wal.DecodePin(must(data, err)))
 		pin.State = wal.PinClosing

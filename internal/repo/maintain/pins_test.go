@@ -60,7 +60,7 @@ func TestForkLogsNothingInItsParent(t *testing.T) {
 		s.destroy()
 		for i, main := range mains {
 			w.checkFork(nthFork(i), main)
-			if got := s.on(nthFork(i)).state().RefCount; got != 1 {
+			if got := s.on(nthFork(i)).state().RefStats.Count; got != 1 {
 				t.Errorf("the fork has %d refs; want none that its parent had deleted", got)
 			}
 		}
@@ -82,7 +82,7 @@ func TestParentOfManyForksCostsNoMoreThanOfTen(t *testing.T) {
 				switch name := wal.Repo(fmt.Sprint("later/app", i)); {
 				case i < 10:
 					fork := s.fork(nthFork(i))
-					m = fork.state().Pins[0]
+					m = fork.state().Descent.Pins[0]
 					fork.pushMany(main, 100, 1)
 					fork.round() // It needs less than the whole pin, so no one member settles the matter.
 				case i < *realForks:
@@ -171,7 +171,7 @@ func TestForksThatAreMadeTogetherShareTheReadsOfTheirPin(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.pushMany(git.ID{}, 0, 1)
-		pin, born := s.fork(child).state().Pins[0].Pin, s.state().Born
+		pin, born := s.fork(child).state().Descent.Pins[0].Pin, s.state().Born
 		var reads atomic.Int64
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			if call.Key == pin.Key() {
@@ -196,7 +196,7 @@ func TestDamagedPinStopsTheSweepUntilItIsMadeAgain(t *testing.T) {
 		s := w.start()
 		main := s.pushWithLFS(1)
 		fork := s.fork(child)
-		w.spoil(fork.state().Pins[0].Pin.Key())
+		w.spoil(fork.state().Descent.Pins[0].Pin.Key())
 		fork.checkUnpinned()
 		s.runJob(func(ctx context.Context, j *job) error {
 			if _, err := planSweep(ctx, j); !errors.Is(err, wal.ErrFormat) {
@@ -223,7 +223,7 @@ func TestForkOfFormat4MovesFromItsHoldToAPinWithoutCopying(t *testing.T) {
 			t.Errorf("the fork has stored %d bytes", size)
 		}
 		s.gc()
-		if holds := s.state().Holds; len(holds) != 1 || len(holds[0].Holders) != 1 {
+		if holds := s.state().Log.Holds; len(holds) != 1 || len(holds[0].Holders) != 1 {
 			t.Errorf("the holds are %v; want only the idle fork's", holds)
 		}
 		w.checkForkWithLFS(grandchild, main, 1)

@@ -126,7 +126,7 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 		out.Link = link
 	}
 	e := wal.Entry{Repack: &wal.Repack{
-		Inputs: wal.PackNames(w.inputs), Outputs: w.outputs, Stage: w.stage, KeepLargeBlobs: w.keepLargeBlobs, Forked: w.base.Forked,
+		Inputs: wal.PackNames(w.inputs), Outputs: w.outputs, Stage: w.stage, KeepLargeBlobs: w.keepLargeBlobs, Forked: w.base.Log.Forked,
 	}}
 	for i, out := range w.outputs {
 		if err := e.AttachTail(out, w.drafts[i].file, w.drafts[i].Spool); err != nil {

@@ -85,7 +85,7 @@ func TestOneCollectionTakesAnUndeletedRepositorysGarbageOutOfTheBucket(t *testin
 		s := w.start()
 		main := s.litter().main
 		s.log(wal.Entry{Delete: &wal.Delete{}})
-		must(0, s.undelete(s.state().Deleted, testRepo))
+		must(0, s.undelete(s.state().Log.Deleted, testRepo))
 		w.outliveRetention()
 		s.gc()
 		w.checkFreed()
@@ -100,7 +100,7 @@ func TestUndeleteForgetsNoLostLFSObject(t *testing.T) {
 		must(0, w.bucket.Delete(w.Context(), s.uploadLFS("model")))
 		for range 2 {
 			s.log(wal.Entry{Delete: &wal.Delete{}})
-			must(0, s.undelete(s.state().Deleted, testRepo))
+			must(0, s.undelete(s.state().Log.Deleted, testRepo))
 		}
 		if _, err := s.Verify(w.Context(), testRepo, nil); !errors.Is(err, jobs.ErrDamaged) {
 			t.Errorf("verify gives %v", err)
@@ -170,7 +170,7 @@ func TestCollectionSaysThatAnUndeleteWouldBringGarbageBack(t *testing.T) {
 				t.Errorf("with garbage: %q", held)
 			}
 		}
-		must(0, s.undelete(s.state().Deleted, testRepo))
+		must(0, s.undelete(s.state().Log.Deleted, testRepo))
 		if !s.stores(l.garbage) {
 			t.Fatal("the undelete brought no garbage back")
 		}

@@ -22,7 +22,7 @@ func (s *server) purge() {
 	s.with(func(r *propose.Proposer, snap *replica.Snapshot) {
 		_, _ = r.Propose(s.Context(), snap.State, wal.Entry{Purge: &wal.Purge{Deleted: snap.Changed}}) // It forgets its own verdict.
 	})
-	if s.state().Purged <= before.Position {
+	if s.state().Log.Purged <= before.Position {
 		s.Errorf("%s was not purged", s.repo)
 	}
 }
@@ -76,7 +76,7 @@ func TestPurgeDoesNotBreakOffAPushThatLogsAnIntent(t *testing.T) {
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			if swaps(call) {
 				first.Do(collector.purge)
-				if !purgedAgain && collector.state().Position > collector.state().Purged+1 {
+				if !purgedAgain && collector.state().Position > collector.state().Log.Purged+1 {
 					purgedAgain = true
 					collector.purge()
 				}

@@ -103,7 +103,7 @@ func TestRepairPassesOnceAnUndeletedRepositoryIsMendedByAPush(t *testing.T) {
 			s.pointToLFS("model")
 			must(0, w.bucket.Delete(w.Context(), s.uploadLFS("model")))
 			s.log(wal.Entry{Delete: &wal.Delete{}})
-			deleted := s.state().Deleted
+			deleted := s.state().Log.Deleted
 			want("before the undelete", true, false)
 			if as != testRepo {
 				s.pointToLFS("next")

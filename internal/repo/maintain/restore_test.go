@@ -33,7 +33,7 @@ func TestLFSOfAForkOfAForkOutlivesARestore(t *testing.T) {
 				parent.gc()
 				w.checkFork(grandchild, main)
 				if keys, _ := w.usage(large); keys != 1 {
-					t.Errorf("%s is gone, but a fork sees %+v", large, second.state().Ancestors)
+					t.Errorf("%s is gone, but a fork sees %+v", large, second.state().Descent.Ancestors)
 				}
 			})
 		})

@@ -30,7 +30,7 @@ func (s *Service) AwaitRoom(ctx context.Context, c *access.Caller) error {
 	return c.WithSnapshot(ctx, c.Read, nil, func(snap *replica.Snapshot) error {
 		checkpoint := snap.Head.Index.Checkpoint.Position
 		entries, refs := 0, 0
-		for i, d := range snap.Recoverable {
+		for i, d := range snap.Log.Recoverable {
 			if d.Position > checkpoint {
 				entries++
 				refs += snap.DeletedRefs[i].Changes.Changes()

@@ -135,7 +135,7 @@ func TestSweepSparesWhatACheckpointKeepsAfterARestore(t *testing.T) {
 		parent, fork := access.Own(cold.replicas, testRepo, ""), access.Own(cold.replicas, child, "")
 		defer parent.Close()
 		defer fork.Close()
-		if _, err := cold.Forks.Undelete(w.Context(), parent, fork, s.state().Deleted, nil); err != nil {
+		if _, err := cold.Forks.Undelete(w.Context(), parent, fork, s.state().Log.Deleted, nil); err != nil {
 			w.Fatal(err)
 		}
 		w.checkFork(child, main)

@@ -12,7 +12,7 @@ import (
 // forkTwice makes a fork, and leaves what a second attempt may that loses the race: another membership.
 func (s *server) forkTwice(name wal.Repo) *server {
 	fork := s.fork(name)
-	loser := fork.state().Pins[0]
+	loser := fork.state().Descent.Pins[0]
 	loser.Fork.Nonce = wal.NewNonce()
 	must(bucket.Write(s.Context(), s.bucket, loser.Key(), nil))
 	return fork
@@ -26,7 +26,7 @@ func (s *server) forkAsFormat4(name wal.Repo) *server {
 	must(bucket.Write(s.Context(), s.bucket, s.repo.HoldKey(hold.Holder), hold.Encode()))
 	fork.log(wal.Entry{Fork: &wal.Fork{
 		Ancestors: parent.Lineage(), Packs: parent.PacksToFork(), Tables: parent.Tables, Version: parent.Version(parent.Position),
-		RefCount: parent.RefCount, BranchesAndTags: parent.BranchesAndTags, DefaultBranch: parent.DefaultBranch,
+		RefCount: parent.RefStats.Count, BranchesAndTags: parent.RefStats.BranchesAndTags, DefaultBranch: parent.DefaultBranch,
 	}})
 	return fork
 }

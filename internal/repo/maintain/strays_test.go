@@ -18,7 +18,7 @@ func TestSweepDeletesWhatAFailedForkLeftBehind(t *testing.T) {
 		s := w.start()
 		s.pushMany(git.ID{}, 0, 1)
 		fork := s.fork(child)
-		late := fork.state().Pins[0]
+		late := fork.state().Descent.Pins[0]
 		late.Fork.Repo = grandchild
 		fork.destroy()
 		s.destroy()
@@ -36,7 +36,7 @@ func TestSweepOfStraysLeavesTheKeysThatAForkNames(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.pushMany(git.ID{}, 0, 1)
-		pin := s.fork(child).state().Pins[0].Pin
+		pin := s.fork(child).state().Descent.Pins[0].Pin
 		deleted := s.fork(grandchild)
 		s.destroy()
 		s.on(child).log(wal.Entry{Condemn: &wal.Condemn{}})
@@ -58,7 +58,7 @@ func TestSweepOfStraysPassesOverTheForksOfALivingParent(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.pushMany(git.ID{}, 0, 1)
-		m := s.fork(child).state().Pins[0]
+		m := s.fork(child).state().Descent.Pins[0]
 		for i := range many {
 			m.Fork.Repo = nthFork(i)
 			must(bucket.Write(w.Context(), w.bucket, m.Key(), nil))

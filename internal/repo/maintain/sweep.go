@@ -83,7 +83,7 @@ func (p *sweepPlan) spareForks(ctx context.Context, s *wal.State) error {
 		return err
 	}
 	return p.Confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
-		if now.Forked != s.Forked {
+		if now.Log.Forked != s.Log.Forked {
 			return errOvertaken
 		}
 		return nil
@@ -119,7 +119,7 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 	}
 	plan.lfsBefore = make(map[string]wal.Position)
 	plan.generations = make(map[string]bool)
-	for _, d := range snap.Recoverable {
+	for _, d := range snap.Log.Recoverable {
 		for _, prefix := range d.Fork.Ancestors[0].LFSPrefixes() {
 			plan.lfsBefore[prefix] = math.MaxUint64
 		}
@@ -127,7 +127,7 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 	for _, link := range snap.OptionalLinks() {
 		plan.named[link.Key] = true
 	}
-	for _, intent := range snap.Intents {
+	for _, intent := range snap.Log.Intents {
 		plan.named[intent.Key] = true
 	}
 	return plan, nil

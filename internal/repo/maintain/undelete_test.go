@@ -21,7 +21,7 @@ import (
 func (s *server) deleteAndReuse() wal.Position {
 	s.log(wal.Entry{Delete: &wal.Delete{}})
 	s.push("agent", git.ID{}, adding(blob(9, 100)))
-	return s.state().Deleted
+	return s.state().Log.Deleted
 }
 
 func (s *server) undelete(deleted wal.Position, as wal.Repo) error {
@@ -128,7 +128,7 @@ func TestForksCannotKeepARepositoryFromBeingUndeleted(t *testing.T) {
 		parent.fork(grandchild)
 		for _, s := range []*server{fork, parent} {
 			s.log(wal.Entry{Delete: &wal.Delete{}})
-			if err := s.undelete(s.state().Deleted, s.repo); err != nil {
+			if err := s.undelete(s.state().Log.Deleted, s.repo); err != nil {
 				t.Fatalf("undelete %s: %v", s.repo, err)
 			}
 			w.checkFork(s.repo, main)
@@ -145,7 +145,7 @@ func TestUndeletingOftenLeavesARepositoryFitToFork(t *testing.T) {
 		must(bucket.Write(w.Context(), w.bucket, object, []byte("large")))
 		for range wal.MaxAncestors + 1 {
 			s.log(wal.Entry{Delete: &wal.Delete{}})
-			must(0, s.undelete(s.state().Deleted, testRepo))
+			must(0, s.undelete(s.state().Log.Deleted, testRepo))
 		}
 		fork := s.fork(child)
 		s.destroy()

@@ -68,7 +68,7 @@ func TestUndeleteThatIsCutOffLosesNothing(t *testing.T) {
 			atEveryStep(t, func(w *world, n int) bool {
 				fork, main := w.forkWithPin(c.lost)
 				fork.log(wal.Entry{Delete: &wal.Delete{}})
-				deleted, victim := fork.state().Deleted, w.start()
+				deleted, victim := fork.state().Log.Deleted, w.start()
 				from, to := access.Own(victim.replicas, child, ""), access.Own(victim.replicas, c.name, "")
 				_, killed := victim.Forks.Undelete(victim.killAt(n), from, to, deleted, nil)
 				from.Close()

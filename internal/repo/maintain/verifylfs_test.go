@@ -286,7 +286,7 @@ func TestLFSObjectsAndTheirNamesLastAsLongAsTheyAreKept(t *testing.T) {
 		"reused":  func(s *server) *server { s.deleteAndReuse(); return s },
 		"undeleted": func(s *server) *server {
 			s.log(wal.Entry{Delete: &wal.Delete{}})
-			must(0, s.undelete(s.state().Deleted, testRepo))
+			must(0, s.undelete(s.state().Log.Deleted, testRepo))
 			return s
 		},
 		"fork of a purged parent": func(s *server) *server {

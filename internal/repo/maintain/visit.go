@@ -157,7 +157,7 @@ func (s *Service) expireBranchesOf(ctx context.Context, repo wal.Repo, ix *wal.I
 // expireNow deletes the branches, or the fork, that have had their time.
 func (j *job) expireNow(ctx context.Context) error {
 	err := j.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
-		if snap.Life != wal.Alive || (len(snap.Settings.Expiries) == 0 && snap.LifetimeSeconds == 0) {
+		if snap.Life != wal.Alive || (len(snap.Settings.Expiries) == 0 && snap.Descent.LifetimeSeconds == 0) {
 			return nil
 		}
 		dates, err := j.dateAll(ctx, snap.State)
@@ -211,10 +211,10 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 	if inv.LFSBorn != 0 && inv.LFSBorn < m.Facts.OldestLFSFolder() {
 		return false, nil
 	}
-	if len(m.Facts.Holds) > 0 || len(m.Facts.Recoverable) > 0 || len(m.Facts.Intents) > 0 || len(m.Facts.Settings.Expiries) > 0 {
+	if len(m.Facts.Log.Holds) > 0 || len(m.Facts.Log.Recoverable) > 0 || len(m.Facts.Log.Intents) > 0 || len(m.Facts.Settings.Expiries) > 0 {
 		return false, nil
 	}
-	if len(m.Facts.Parting) > 0 || m.Facts.KeptForHooks > 0 || m.Facts.LifetimeSeconds > 0 {
+	if len(m.Facts.Log.Parting) > 0 || m.Facts.KeptForHooks > 0 || m.Facts.Descent.LifetimeSeconds > 0 {
 		return false, nil
 	}
 	named := 0

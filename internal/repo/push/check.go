@@ -137,7 +137,7 @@ func (p *pusher) recheck(ctx context.Context) error {
 		return err
 	}
 	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Copyable(ctx))
-	if p.uploaded != nil && (changed || !p.snapshot.Intends(p.uploaded.Link.Key) || p.replica.Lacks(ctx, p.uploaded.Link.Key)) {
+	if p.uploaded != nil && (changed || !p.snapshot.Log.Intends(p.uploaded.Link.Key) || p.replica.Lacks(ctx, p.uploaded.Link.Key)) {
 		p.uploaded = nil
 	}
 	if err == nil {

@@ -31,7 +31,7 @@ func (p *pusher) bind(ctx context.Context) error {
 		return nil
 	}
 	return p.judge(ctx, func(s *replica.Snapshot) error {
-		if s.Deleted > *listed {
+		if s.Log.Deleted > *listed {
 			return ErrDeleted
 		}
 		// The client may have been shown a later position than that. So a ref may have
@@ -42,7 +42,7 @@ func (p *pusher) bind(ctx context.Context) error {
 
 // advanceSince moves Since to a snapshot's position, or refuses the push for what has happened in between.
 func (p *pusher) advanceSince(ctx context.Context, s *replica.Snapshot) error {
-	if s.Deleted > p.Since {
+	if s.Log.Deleted > p.Since {
 		return ErrDeleted
 	}
 	if i, err := s.FirstChanged(p.Since, p.Updates); err != nil {
@@ -50,7 +50,7 @@ func (p *pusher) advanceSince(ctx context.Context, s *replica.Snapshot) error {
 	} else if i >= 0 {
 		return p.refuseChanged(s, i)
 	}
-	if s.ForgottenDeletion > p.Since {
+	if s.RefStats.ForgottenDeletion > p.Since {
 		if err := p.findChange(ctx, s, p.Since); err != nil {
 			return err
 		}

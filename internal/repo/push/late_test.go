@@ -29,7 +29,7 @@ func TestLateCreationIsJudgedAfterItsDeletionIsForgotten(t *testing.T) {
 					do(push.Request{Updates: []wal.Update{{Name: made.Updates[0].Name, Old: made.Updates[0].New}}})
 					passWindows(t, c, 2)
 					s, err := c.Confirm(t.Context())
-					if err != nil || s.ForgottenDeletion == 0 {
+					if err != nil || s.RefStats.ForgottenDeletion == 0 {
 						t.Errorf("the deletion has not been forgotten: %v", err)
 						return
 					}

@@ -51,7 +51,7 @@ func TestStackWithAnUploadIsNotPreparedAgainAfterACollection(t *testing.T) {
 			s, err := c.Confirm(ctx)
 			check(s, err)
 			defer s.Release()
-			if !s.Intends(u.Pack.Link.Key) {
+			if !s.Log.Intends(u.Pack.Link.Key) {
 				t.Error("the upload has no intent")
 			}
 			uploaded, err := s.Unlisted(ctx, u.Pack, u.Tail)

@@ -170,11 +170,11 @@ func (r *restorer) receive(ctx context.Context) error {
 // checkWanted refuses the restore for what has happened since it was asked for.
 func (r *restorer) checkWanted(s *wal.State) error {
 	switch {
-	case s.Deleted > r.Since:
+	case s.Log.Deleted > r.Since:
 		return ErrDeleted
 	case s.Life != wal.Alive:
 		return refusalOf(wal.Verdict{Code: wal.NoRepository})
-	case s.Restored > r.Since && !slices.Contains(r.attempts, s.Restored):
+	case s.Restores.Last > r.Since && !slices.Contains(r.attempts, s.Restores.Last):
 		return errRivalRestore
 	case r.Exclusive && s.Changed > r.Since, r.left > 0 && s.Overtakes(r.left, false):
 		return overtaken(s)
@@ -293,7 +293,7 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (wal.Verdic
 	}
 	if r.Ticket != "" {
 		restore.Exclusive = true
-		restore.Sent = s.Waiting.Seen
+		restore.Sent = s.Restores.Waiting.Seen
 		return r.propose(ctx, s.State, e)
 	}
 	// The work above may have taken longer than an entry may.
@@ -325,7 +325,7 @@ func (r *restorer) awaitConsent(ctx context.Context, base *wal.State) (*replica.
 		switch err := r.checkWanted(s); {
 		case err != nil:
 			return nil, err
-		case s.Waiting.Ticket != r.Ticket:
+		case s.Restores.Waiting.Ticket != r.Ticket:
 			return nil, errRivalRestore
 		case !s.NeedsConsent(r.Ticket) || time.Now().After(deadline):
 			refusal := overtaken(s)
@@ -368,7 +368,7 @@ func (r *restorer) plan(ctx context.Context, s *replica.Snapshot) iter.Seq2[git.
 
 // store uploads a file under an intent, unless u is nil or s still protects an earlier upload.
 func (r *restorer) store(ctx context.Context, s *wal.State, u *upload) error {
-	if u == nil || (s.Intends(u.link.Key) && !r.target.Lacks(ctx, u.link.Key)) {
+	if u == nil || (s.Log.Intends(u.link.Key) && !r.target.Lacks(ctx, u.link.Key)) {
 		return nil
 	}
 	key := s.Repo.NewKey(s.Generation, u.kind)

@@ -71,8 +71,8 @@ func TestRestoreThatLeavesLateUndoesNoPushAfterItsConsent(t *testing.T) {
 		c.asked = func() { c.consent(seen) }
 		c.leaving = func() { c.tag("later") }
 		err := c.restore()
-		if refusal, _ := errors.AsType[*push.Refusal](err); refusal == nil || refusal.Verdict.Code != wal.Moved || c.now().RefCount != 2 {
-			t.Errorf("got %v and %d refs; want a refusal, and both tags", err, c.now().RefCount)
+		if refusal, _ := errors.AsType[*push.Refusal](err); refusal == nil || refusal.Verdict.Code != wal.Moved || c.now().RefStats.Count != 2 {
+			t.Errorf("got %v and %d refs; want a refusal, and both tags", err, c.now().RefStats.Count)
 		}
 	})
 }
@@ -86,8 +86,8 @@ func TestRestoreOutlastsACollectionInEveryWaitForConsent(t *testing.T) {
 			c.log(wal.Entry{Condemn: &wal.Condemn{}})
 			c.consent(c.now().Position)
 		}
-		if err := c.restore(); err != nil || c.now().RefCount != 1 {
-			t.Errorf("got %v and %d refs; want the backup's one", err, c.now().RefCount)
+		if err := c.restore(); err != nil || c.now().RefStats.Count != 1 {
+			t.Errorf("got %v and %d refs; want the backup's one", err, c.now().RefStats.Count)
 		}
 	})
 }

@@ -198,7 +198,7 @@ func (r *Remains) applyRecord(ctx context.Context, record wal.RecordRef) error {
 		if err := r.apply(e); err != nil {
 			return err
 		}
-		if r.Forked == r.Position {
+		if r.Log.Forked == r.Position {
 			tables, err := r.openTables(ctx, r.Tables)
 			if err != nil {
 				return err

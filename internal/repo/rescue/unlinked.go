@@ -73,7 +73,7 @@ func (r *Remains) loadUnlinkedTables(ctx context.Context, c wal.Checkpoint) erro
 		if table, version, err := scanTable(data); err == nil {
 			tables = append(tables, table)
 			latest[table] = version
-			facts.Inherited = max(facts.Inherited, version)
+			facts.Descent.Inherited = max(facts.Descent.Inherited, version)
 		}
 	}
 	slices.SortStableFunc(tables, func(a, b *refs.Table) int { return cmp.Compare(latest[a], latest[b]) })

@@ -62,7 +62,7 @@ func (k *Keeper) Claim(ctx context.Context, base *wal.State) (rival wal.Repo, er
 			return rival, err
 		}
 	}
-	if want == want.Lower() && base.Claim.Repo == "" {
+	if want == want.Lower() && base.Log.Claim.Repo == "" {
 		return "", nil
 	}
 	lower := k.replicas.Open(want.Lower())
@@ -79,7 +79,7 @@ func (k *Keeper) take(ctx context.Context, lower *propose.Proposer, s *wal.State
 	if want == s.Repo {
 		want = ""
 	}
-	holder, revision := s.Claim.Repo, s.Claim.Revision
+	holder, revision := s.Log.Claim.Repo, s.Log.Claim.Revision
 	replace := func(next wal.Claim) error {
 		next.Revision = revision
 		verdict, err := lower.Propose(ctx, s, wal.Entry{Claim: &next})
@@ -90,7 +90,7 @@ func (k *Keeper) take(ctx context.Context, lower *propose.Proposer, s *wal.State
 		return err
 	}
 	switch {
-	case holder == want && !s.Claim.Closing:
+	case holder == want && !s.Log.Claim.Closing:
 		return "", nil
 	case s.Life == wal.Alive:
 		return s.Repo, nil

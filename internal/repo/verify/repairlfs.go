@@ -178,8 +178,8 @@ func (r *repair) undeleted(ctx context.Context, users []wal.Repo) (map[wal.Incar
 	for i := 0; i < len(users) && r.lacksLFS; i++ {
 		j := r.NewJob(users[i], jobs.RequestedAttempts, r.progress)
 		err := j.Step(ctx, jobs.TaskVerify, func(_ context.Context, snap *replica.Snapshot) error {
-			earlier := slices.Clip(snap.Ancestors)
-			for _, d := range snap.Recoverable {
+			earlier := slices.Clip(snap.Descent.Ancestors)
+			for _, d := range snap.Log.Recoverable {
 				earlier = append(earlier, d.Fork.Ancestors[1:]...)
 			}
 			for _, a := range earlier {
@@ -205,8 +205,8 @@ func (r *repair) checkNoLFSLost(ctx context.Context, repo wal.Repo, undeleted ma
 		if err == nil && (snap.Life == wal.Alive || !undeleted[snap.Incarnation()]) {
 			err = unlessPurged(ctx, v.Job, snap.Incarnation(), v.verifyNoLFSLost(ctx, lost))
 		}
-		for i := 0; i < len(snap.Recoverable) && r.lacksLFS && err == nil; i++ {
-			if !undeleted[snap.Recoverable[i].Fork.Ancestors[0].Incarnation] {
+		for i := 0; i < len(snap.Log.Recoverable) && r.lacksLFS && err == nil; i++ {
+			if !undeleted[snap.Log.Recoverable[i].Fork.Ancestors[0].Incarnation] {
 				err = r.checkDeletedLFS(ctx, v, i)
 			}
 		}
@@ -216,7 +216,7 @@ func (r *repair) checkNoLFSLost(ctx context.Context, repo wal.Repo, undeleted ma
 
 // checkDeletedLFS does the same for one of the name's repositories that can be undeleted.
 func (r *repair) checkDeletedLFS(ctx context.Context, v *verifier, i int) error {
-	d := v.snap.Recoverable[i]
+	d := v.snap.Log.Recoverable[i]
 	lost, err := r.lostLFS(ctx, v.Job, d.Fork.Ancestors)
 	if lost.count() == 0 || err != nil {
 		return err

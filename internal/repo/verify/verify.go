@@ -63,7 +63,7 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 	j := s.NewJob(repo, jobs.RequestedAttempts, progress)
 	defer j.Close()
 	err = j.Step(ctx, jobs.TaskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
-		if snap.Life == wal.Unborn && snap.Deleted == 0 {
+		if snap.Life == wal.Unborn && snap.Log.Deleted == 0 {
 			return jobs.ErrNoRepository // A refusal can begin a log, even where one has been lost.
 		}
 		snap.NoteScan()
@@ -170,7 +170,7 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 		return err
 	}
 	stored := storedCheck{Job: v.Job, objects: pack.NewSet(nil, files...)}
-	v.Progressf("Checking %d refs and their history", s.RefCount)
+	v.Progressf("Checking %d refs and their history", s.RefStats.Count)
 	values := make(map[string]git.ID)
 	for event, err := range history.After(ctx, s, v.Replica.ReadFile, history.Oldest(s)) {
 		if err != nil {
@@ -208,8 +208,8 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 			return fmt.Errorf("%w: %s is %v, but its history ends at %v", jobs.ErrDamaged, name, ref.ID, last)
 		}
 	}
-	if v.found.Refs != s.RefCount {
-		return fmt.Errorf("%w: there are %d refs, but the log counts %d", jobs.ErrDamaged, v.found.Refs, s.RefCount)
+	if v.found.Refs != s.RefStats.Count {
+		return fmt.Errorf("%w: there are %d refs, but the log counts %d", jobs.ErrDamaged, v.found.Refs, s.RefStats.Count)
 	}
 	return nil
 }

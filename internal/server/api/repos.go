@@ -63,8 +63,8 @@ func sendRepo(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
 		repo := Repo{
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
-			Refs: r.Now.RefCount, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings), Advice: r.Advice(),
-			ExactDefaultBranch: charset.Exact(r.DefaultBranch()), LifetimeSeconds: r.Now.LifetimeSeconds,
+			Refs: r.Now.RefStats.Count, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings), Advice: r.Advice(),
+			ExactDefaultBranch: charset.Exact(r.DefaultBranch()), LifetimeSeconds: r.Now.Descent.LifetimeSeconds,
 		}
 		if lost := r.Now.KnownLoss(x.ctx); lost != nil {
 			repo.Damage = lost.ForClient()
@@ -144,7 +144,7 @@ func deleteRepo(x *exchange) error {
 			full.Message = "too many webhooks of this name's deleted repositories have events left: delete this repository's webhooks first"
 			return wal.Entry{}, full
 		}
-		if !s.RoomForDeletion() {
+		if !s.Log.RoomForDeletion() {
 			full := refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
 			full.Message = "the name has been deleted too often; it can be again once earlier deletions have left the retention window"
 			return wal.Entry{}, full

@@ -44,7 +44,7 @@ func consentToRestore(x *exchange) error {
 	}
 	if seen > 0 {
 		_, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
-			if s.Waiting.Ticket != ticket || seen > s.Position {
+			if s.Restores.Waiting.Ticket != ticket || seen > s.Position {
 				return wal.Entry{}, problem(http.StatusConflict, "no restore with that ticket is waiting, or the log has not reached that position")
 			}
 			return wal.Entry{Consent: &wal.Consent{Ticket: ticket, Seen: seen}}, nil

@@ -34,9 +34,9 @@ func skipPositions(x *exchange) error {
 		to := wal.PositionNotReachedBy(x.Now(), request.Above)
 		answer.Position = s.Position
 		switch {
-		case (len(s.Skipped) > 0 && s.Position >= request.Above) || s.Position >= to:
+		case (len(s.Log.Skipped) > 0 && s.Position >= request.Above) || s.Position >= to:
 			return wal.Entry{}, errSkipped
-		case s.Life == wal.Alive && s.RefCount > 0 && need(x.grant.Access) < admin:
+		case s.Life == wal.Alive && s.RefStats.Count > 0 && need(x.grant.Access) < admin:
 			return wal.Entry{}, problem(http.StatusForbidden, "to skip positions of a repository that has refs needs admin access")
 		}
 		return wal.Entry{Skip: &wal.Skip{By: to - s.Position}}, nil

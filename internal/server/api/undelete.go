@@ -66,7 +66,7 @@ func listDeletions(x *exchange) error {
 		return err
 	}
 	answer := Deletions{[]Deletion{}}
-	for _, d := range slices.Backward(facts.Recoverable) {
+	for _, d := range slices.Backward(facts.Log.Recoverable) {
 		answer.Deletions = append(answer.Deletions, deletionOf(d))
 	}
 	return x.reply(http.StatusOK, answer)
@@ -99,7 +99,7 @@ func undeleteRepo(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	deleted, found := facts.FindDeleted(cmp.Or(request.Deletion, facts.Deleted))
+	deleted, found := facts.Log.FindDeleted(cmp.Or(request.Deletion, facts.Log.Deleted))
 	if !found {
 		return fork.ErrNotRecoverable
 	}

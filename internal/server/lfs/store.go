@@ -60,7 +60,7 @@ type object struct {
 }
 
 func (x *exchange) storeOf(s *replica.Snapshot) store {
-	found := store{maxBytes: cmp.Or(x.MaxObjectBytes, defaultMaxBytes), position: s.Position, everDeleted: s.Deleted > 0, growth: limit.Amounts{}}
+	found := store{maxBytes: cmp.Or(x.MaxObjectBytes, defaultMaxBytes), position: s.Position, everDeleted: s.Log.Deleted > 0, growth: limit.Amounts{}}
 	if s.Life != wal.Alive {
 		found.growth[limit.Repositories] = 1
 	} else if s.Settings.MaxPushBytes > 0 {

@@ -28,7 +28,7 @@ func (x *exchange) shortens(s *wal.State) bool {
 func activeView(repo viewedRepo, asked []string) shortList {
 	s := repo.snapshot.State
 	whole := slices.DeleteFunc(slices.Clone(asked), func(p string) bool { return p == "refs/heads/" || p == "refs/tags/" })
-	if s.BranchesAndTags <= activeRefs {
+	if s.RefStats.BranchesAndTags <= activeRefs {
 		whole = append(whole, "refs/heads/", "refs/tags/")
 	}
 	since := s.Recent.Since(activeRefs)

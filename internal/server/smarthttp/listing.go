@@ -15,7 +15,7 @@ import (
 func (x *exchange) list(s access.Confirmed, repo upload.Repository, write func(io.Writer) error) error {
 	s.KeepTables()
 	whole, unshortened := repo.(viewedRepo)
-	mayBeLong := unshortened && whole.snapshot.RefCount > wal.MaxOrdinaryRefs && len(x.view.Prefix) <= len("refs/heads/")
+	mayBeLong := unshortened && whole.snapshot.RefStats.Count > wal.MaxOrdinaryRefs && len(x.view.Prefix) <= len("refs/heads/")
 	if !mayBeLong || !x.gainsFromGzip() {
 		return write(x.uploadWriter())
 	}

@@ -32,7 +32,7 @@ func (x *exchange) trims(s *wal.State) bool { return x.shortens(s) && x.mayTrim(
 
 // mayTrim reports whether it would be, with the active view.
 func (x *exchange) mayTrim(s *wal.State) bool {
-	return x.view.IsZero() && s.RefCount > wal.MaxOrdinaryRefs && !s.Settings.ListAllOnPush
+	return x.view.IsZero() && s.RefStats.Count > wal.MaxOrdinaryRefs && !s.Settings.ListAllOnPush
 }
 
 // listForPush answers GET info/refs?service=git-receive-pack, the first request of a
@@ -47,7 +47,7 @@ func (x *exchange) listForPush() error {
 		if x.givePosition(s.State) {
 			return nil
 		}
-		if s.Deleted > 0 && x.NewPush != nil {
+		if s.Log.Deleted > 0 && x.NewPush != nil {
 			x.NewPush(x.r, s.Repo)
 		}
 		if s.Life != wal.Alive {
@@ -67,7 +67,9 @@ func (x *exchange) listForPush() error {
 }
 
 // listsBranchesAndTags reports whether even a trimmed listing has all of them.
-func listsBranchesAndTags(s *wal.State) bool { return s.BranchesAndTags <= wal.MaxOrdinaryRefs }
+func listsBranchesAndTags(s *wal.State) bool {
+	return s.RefStats.BranchesAndTags <= wal.MaxOrdinaryRefs
+}
 
 // trimmed returns what the caller's push is shown.
 func (x *exchange) trimmed(repo viewedRepo) shortList {

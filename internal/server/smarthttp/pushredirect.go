@@ -85,7 +85,7 @@ func (x *exchange) givePosition(s *wal.State) (redirected bool) {
 
 // wasKept reports whether the URL is not new, but one that someone has kept from Git's warning.
 func (x *exchange) wasKept(s *wal.State) bool {
-	at, oldest := x.origin.position, max(s.Deleted, history.Oldest(s), s.Position-min(s.Position, maxListedLag))
+	at, oldest := x.origin.position, max(s.Log.Deleted, history.Oldest(s), s.Position-min(s.Position, maxListedLag))
 	return at > s.Position || at < oldest || s.LabelIsUsed(x.caller.Actor(), x.origin.label, at)
 }
 

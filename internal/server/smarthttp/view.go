@@ -134,5 +134,5 @@ func (s viewedRepo) TagsVersion() uint64 {
 	}
 	hash := fnv.New64a()
 	hash.Write([]byte(prefix))
-	return hash.Sum64()<<1 + 1 + s.snapshot.TagsVersion<<1
+	return hash.Sum64()<<1 + 1 + s.snapshot.RefStats.TagsVersion<<1
 }

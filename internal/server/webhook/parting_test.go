@@ -38,7 +38,7 @@ func hooked(t *testing.T) name {
 
 func (n name) deleteAndUndelete(hook string) {
 	n.apply(wal.Entry{Delete: &wal.Delete{}})
-	fork := n.Recoverable[len(n.Recoverable)-1].Fork
+	fork := n.State.Log.Recoverable[len(n.State.Log.Recoverable)-1].Fork
 	fork.Hooks = slices.Clone(fork.Hooks)
 	fork.Hooks[0].ID = hook
 	n.apply(wal.Entry{Fork: &fork})

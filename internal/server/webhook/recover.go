@@ -88,7 +88,7 @@ func (s *Service) check(repo wal.Repo, id string) error {
 		digits, _, _ := strings.Cut(id, "-")
 		generation, _ := strconv.ParseUint(digits, 10, 64)
 		switch {
-		case id == state.WaitCounts.Marker:
+		case id == state.Gate.WaitCounts.Marker:
 			s.startLandings(state)
 		case exists && hook.Cursor < cmp.Or(hook.Until, state.Changed):
 			s.start(task{repo: repo, hook: id}, s.sender(repo, id))
