@@ -25,8 +25,8 @@ func (r *roster) absent() (all []Absence) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.peers {
-		if p.silent() || r.failures >= isolationFailures {
-			all = append(all, Absence{p.status.member(), cmp.Or(p.silentSince, r.failingSince), p.status.Draining})
+		if p.silent() || r.lostLocked(p.status.Zone) {
+			all = append(all, Absence{p.status.member(), cmp.Or(p.silentSince, r.outages[p.status.Zone].since), p.status.Draining})
 		}
 	}
 	for name, a := range r.dropped {

@@ -134,8 +134,7 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 	c.tasks.Go(func() { finder{c}.discover(running, sync.OnceFunc(func() { close(met) })) })
 	probes := prober{c, time.NewTicker(probeTurnInterval)}
 	c.tasks.Go(func() { probes.probeDoubtful(running) })
-	c.tasks.Go(func() { probes.probePassedOver(running) })
-	c.tasks.Go(func() { probes.testIsolation(running) })
+	c.tasks.Go(func() { probes.testOutages(running) })
 	c.tasks.Go(func() { c.gossip.publish(running) })
 	c.tasks.Go(func() { c.gossip.rejoin(running) })
 	c.tasks.Go(func() { c.hints.send(running, c.gossip) })
@@ -209,8 +208,7 @@ func (c *Cluster) SetWarm(repo string, warm bool) { c.roster.setWarm(repo, warm)
 func (c *Cluster) Suspect(member Member) { c.roster.suspect(member.Name) }
 
 // Isolated reports whether this server knows of peers and reaches none. A few
-// different peers failing in a row are taken to stand for all, so that a caller
-// does not wait for hundreds in turn. Any answer ends it.
+// different peers failing in a row are taken to stand for all of their zone. Any answer ends it.
 func (c *Cluster) Isolated() bool { return c.roster.ranking().isolated }
 
 // SetReady says whether this server can do its work. One that cannot, because

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -232,21 +231,6 @@ func TestHintsReachWarmPeers(t *testing.T) {
 		a.Hint("acme/other", 1)
 		a.Hint(testRepo, 7)
 		return heard.Load() == 7
-	})
-}
-
-func TestHintFromASuccessorHasTheFirstRankedPinged(t *testing.T) {
-	t.Parallel()
-	nodes := startNodes(t, buckettest.NewMemory(), 3)
-	seed := hashName(testRepo)
-	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(Score(seed, b.Self()), Score(seed, a.Self())) })
-	first, successor, idle := nodes[0], nodes[1], nodes[2]
-	idle.SetWarm(testRepo, true)
-	first.cutOff()
-	eventually(t, "a server that calls nobody stops ranking the first", func() bool {
-		successor.Suspect(first.Self())
-		successor.Hint(testRepo, 7)
-		return !idle.ranks(first)
 	})
 }
 

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+
+	"kedge.dev/kedge/internal/base/cost"
 )
 
 const (
@@ -57,6 +59,9 @@ func (c *Cluster) serve(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this path is for the servers of this cluster", http.StatusForbidden)
 		return
 	}
+	// A first call waits for the bucket, and a new committer gets hundreds at once. If each held
+	// a processor meanwhile, the last would take it for stopped, and turn to a rival.
+	cost.Of(r.Context()).Pause()
 	callKey, err := c.admit(r.Context(), e, callKey)
 	if err != nil {
 		refuse(w, err)

@@ -27,23 +27,19 @@ const (
 type hint struct {
 	Repo     string `cbor:"1,keyasint"`
 	Position uint64 `cbor:"2,keyasint"`
-	// First is the name of the server that the sender ranks first.
-	First string `cbor:"3,keyasint,omitempty"`
 }
 
 // hints holds the latest position to be told for each repository.
 type hints struct {
 	onHint func(repo string, position uint64)
 	added  signal
-	// heard has a recent hint from a peer, or none.
-	heard chan hint
 
 	mu      sync.Mutex
 	pending map[string]uint64
 }
 
 func newHints(onHint func(string, uint64)) *hints {
-	return &hints{onHint: onHint, added: newSignal(), heard: make(chan hint, 1), pending: make(map[string]uint64)}
+	return &hints{onHint: onHint, added: newSignal(), pending: make(map[string]uint64)}
 }
 
 // Hint tells the repository's other warm peers that its log has reached a
@@ -69,15 +65,8 @@ func (h *hints) take() map[string]uint64 {
 
 func (h *hints) receive(message []byte) {
 	var got hint
-	if cbor.Unmarshal(message, &got) != nil {
-		return
-	}
-	if h.onHint != nil {
+	if cbor.Unmarshal(message, &got) == nil && h.onHint != nil {
 		h.onHint(got.Repo, got.Position)
-	}
-	select {
-	case h.heard <- got:
-	default:
 	}
 }
 
@@ -100,9 +89,8 @@ func (h *hints) send(ctx context.Context, g *gossip) {
 func (g *gossip) sendRound(ctx context.Context, round map[string]uint64) bool {
 	var pause time.Duration
 	for repo, position := range round {
-		order := g.roster.ranking().order(repo)
-		message := encode(hint{Repo: repo, Position: position, First: order.all[0].Name})
-		for _, member := range order.warm {
+		message := encode(hint{Repo: repo, Position: position})
+		for _, member := range g.roster.ranking().order(repo).warm {
 			if peer, _ := g.roster.lookup(member.Name); peer.Name != "" {
 				g.send(peer, message)
 				pause += hintPausePerPacket

@@ -27,7 +27,7 @@ const (
 	eagerProbes       = 4
 	probeTurnInterval = 200 * time.Millisecond
 
-	// isolationProbes is how many peers a server that seems cut off tries at once.
+	// isolationProbes is how many peers of a zone in doubt are tried at once.
 	isolationProbes = 3
 )
 
@@ -89,6 +89,11 @@ func (c prober) probe(ctx context.Context, p *peer) {
 		if !doubtful {
 			return
 		}
+		if failures == 0 && c.roster.lost(s.Zone) {
+			failures = eagerProbes // Gossip is about to report all of that zone.
+			await(ctx, p.wake, c.turns.C)
+			continue
+		}
 		pause, eager := maxProbePause, false
 		if c.ping(ctx, s.member(), closeConnection) == nil {
 			failures = 0
@@ -109,46 +114,30 @@ func (c prober) probe(ctx context.Context, p *peer) {
 	}
 }
 
-// probePassedOver pings the server that this one ranks first, when a hint shows that the committer does not. Otherwise each
-// server of a fleet would make one of its own pushes wait to find that out, and the last would do so only after many seconds.
-func (c prober) probePassedOver(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case h := <-c.hints.heard:
-			first := c.Rank(h.Repo)[0]
-			if h.First == "" || h.First == first.Name || first == c.self {
-				continue
-			}
-			brief, cancel := context.WithTimeout(ctx, pingTimeout)
-			if c.Ping(brief, first) == nil {
-				<-brief.Done() // The two may go on disagreeing.
-			} else if ctx.Err() == nil {
-				c.Suspect(first)
-			}
-			cancel()
+// testOutages keeps one goroutine testing each zone that is in doubt.
+func (c prober) testOutages(ctx context.Context) {
+	for c.roster.cutOff.wait(ctx) {
+		for _, zone := range c.roster.claimOutages() {
+			c.tasks.Go(func() { c.testZone(ctx, zone) })
 		}
 	}
 }
 
-// testIsolation keeps pinging while this server believes that it is cut off. It tries
-// peers that have not yet failed, since those that have may simply be dead.
-func (c prober) testIsolation(ctx context.Context) {
-	for c.roster.cutOff.wait(ctx) {
-		for untried := c.roster.untried(); len(untried) > 0; untried = c.roster.untried() {
-			var pings sync.WaitGroup
-			for _, i := range rand.Perm(len(untried))[:min(isolationProbes, len(untried))] {
-				pings.Go(func() {
-					if err := c.ping(ctx, untried[i].member(), closeConnection); err != nil {
-						c.log.Debug("still cut off", "error", err)
-					}
-				})
-			}
-			pings.Wait()
-			if len(c.roster.untried()) > 0 && !clock.Sleep(ctx, isolationProbes*probeTurnInterval) {
-				return
-			}
+// testZone pings until the zone answers. It tries peers that have not yet failed, since those that have may simply be dead.
+func (c prober) testZone(ctx context.Context, zone string) {
+	for untried := c.roster.untried(zone); len(untried) > 0 && ctx.Err() == nil; untried = c.roster.untried(zone) {
+		var pings sync.WaitGroup
+		for _, i := range rand.Perm(len(untried))[:min(isolationProbes, len(untried))] {
+			pings.Go(func() {
+				err := c.ping(ctx, untried[i].member(), closeConnection)
+				if err != nil && ctx.Err() == nil && !c.roster.lost(zone) {
+					c.roster.suspect(untried[i].Name)
+				}
+			})
+		}
+		pings.Wait()
+		if c.roster.lost(zone) {
+			clock.Sleep(ctx, isolationProbes*probeTurnInterval)
 		}
 	}
 }

@@ -8,17 +8,10 @@ import (
 	"time"
 )
 
-const (
-	// isolationFailures is how many different peers must fall silent, with no
-	// answer from anyone in between, for a server to conclude that the fault
-	// is its own.
-	isolationFailures = 3
-
-	// wakesPerRecovery is how many silent peers are probed early when one comes
-	// back. Peers that fell silent together tend to return together, and this
-	// finds them all in a few round trips, at a cost bounded by the successes.
-	wakesPerRecovery = 2
-)
+// wakesPerRecovery is how many silent peers are probed early when one comes
+// back. Peers that fell silent together tend to return together, and this
+// finds them all in a few round trips, at a cost bounded by the successes.
+const wakesPerRecovery = 2
 
 // A roster is all that a server believes about itself and its peers. It does no I/O: it
 // takes in evidence, and signals the goroutines that ping and gossip.
@@ -27,7 +20,7 @@ type roster struct {
 
 	selfChanged signal // gossip should publish the status
 	doubted     signal // a peer needs a probe
-	cutOff      signal // peers should be tried, to test the isolation
+	cutOff      signal // peers should be tried, to test an outage
 
 	// current is nil after a change, until someone asks.
 	current atomic.Pointer[ranking]
@@ -38,10 +31,8 @@ type roster struct {
 	peers map[string]*peer
 	// dropped has the servers that were lately removed from peers.
 	dropped map[string]Absence
-	// failures counts the peers that fell silent since anyone last answered,
-	// the first of them at failingSince.
-	failures     int
-	failingSince time.Time
+	// outages is by zone.
+	outages map[string]outage
 }
 
 type peer struct {
@@ -77,6 +68,7 @@ func newRoster(self Member, zone string, log *slog.Logger) *roster {
 		cutOff:      newSignal(),
 		self:        status{Name: self.Name, URL: self.URL, Zone: zone, Run: uint64(time.Now().UnixMicro())},
 		peers:       make(map[string]*peer),
+		outages:     make(map[string]outage),
 		dropped:     make(map[string]Absence),
 	}
 }
@@ -88,10 +80,7 @@ func (r *roster) ranking() *ranking {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.current.Load() == nil {
-		var reachable []status
-		if r.failures < isolationFailures {
-			reachable = r.reachableLocked()
-		}
+		reachable := slices.DeleteFunc(r.reachableLocked(), func(s status) bool { return r.lostLocked(s.Zone) })
 		r.current.Store(newRanking(r.self, reachable, len(reachable) == 0 && len(r.peers) > 0))
 	}
 	return r.current.Load()
@@ -194,7 +183,7 @@ func (r *roster) gossipAlive(s status) {
 }
 
 // gossipDead takes gossip's word that a run of a server has ended. That only makes the
-// peer doubtful, unless it had said that it was draining.
+// peer doubtful, unless it had said that it was draining, or its zone is lost.
 func (r *roster) gossipDead(s status) {
 	r.update(s, func(p *peer) {
 		delete(p.runs, s.Run)
@@ -204,6 +193,9 @@ func (r *roster) gossipDead(s status) {
 		}
 		for _, other := range p.runs {
 			p.status = other
+		}
+		if r.lostLocked(p.status.Zone) && !p.gossiped() && !p.silent() {
+			p.silentSince = time.Now()
 		}
 		if p.status.Draining {
 			r.dropLocked(p)
@@ -228,11 +220,12 @@ func (r *roster) pinged(s status) {
 func (r *roster) answered(name string, sent time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	recovered := false
-	if !sent.Before(r.failingSince) {
-		recovered, r.failures = r.failures >= isolationFailures, 0
+	p := r.peers[name]
+	if p == nil {
+		return
 	}
-	if p := r.peers[name]; p != nil && !sent.Before(p.silentSince) && r.markReachableLocked(p) {
+	recovered := r.countAnswerLocked(p.status.Zone, sent)
+	if !sent.Before(p.silentSince) && r.markReachableLocked(p) {
 		recovered = true
 	}
 	if !recovered {
@@ -256,7 +249,7 @@ func (r *roster) markReachableLocked(p *peer) bool {
 	p.silentSince = time.Time{}
 	r.current.Store(nil)
 	r.log.Debug("peer is reachable", "peer", p.status.Name)
-	if r.failures >= isolationFailures {
+	if r.lostLocked(p.status.Zone) {
 		r.cutOff.raise() // there is someone new to try
 	}
 	return true
@@ -284,27 +277,10 @@ func (r *roster) suspect(name string) {
 	p.wake.raise()
 	r.doubted.raise()
 	// Others miss this one too. When a zone is lost, every server fails to reach a hundred such in a row.
-	if p.deadRun == p.status.Run && !p.gossiped() {
-		return
+	foretold := p.deadRun == p.status.Run && !p.gossiped()
+	if !foretold && !p.status.Draining {
+		r.countFailureLocked(p)
 	}
-	r.failures++
-	switch r.failures {
-	case 1:
-		r.failingSince = p.silentSince
-	case isolationFailures:
-		r.cutOff.raise()
-	}
-}
-
-// untried returns, while the server believes it is cut off, the peers that it
-// has given up on without trying them.
-func (r *roster) untried() []status {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.failures < isolationFailures {
-		return nil
-	}
-	return r.reachableLocked()
 }
 
 // claimDoubtful returns the peers that need a probe and have none. The caller

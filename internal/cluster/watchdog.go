@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -17,6 +18,8 @@ const (
 	quietTime       = 100 * time.Millisecond
 	watchdogTimeout = 250 * time.Millisecond
 	latePingTime    = 80 * time.Millisecond
+	// A stream is steady after steadyMessages with no pause of quietTime.
+	steadyMessages = 32
 )
 
 // When processors or links are short, all peers are slow, and giving them up only adds work: rival
@@ -70,7 +73,7 @@ func (w *Watchdog) Heard(member Member) { w.lastHeard.Store(member.Name, time.No
 // nothing if it is stopped within quietTime.
 func (w *Watchdog) Watch(member Member, silent func()) (stop func()) {
 	ctx, cancel := context.WithCancel(w.ctx)
-	timer := time.AfterFunc(quietTime, func() {
+	timer := time.AfterFunc(w.untilWatched(member), func() {
 		for w.Alive(member) {
 			if !clock.Sleep(ctx, quietTime) {
 				return
@@ -84,6 +87,29 @@ func (w *Watchdog) Watch(member Member, silent func()) (stop func()) {
 		timer.Stop()
 		cancel()
 	}
+}
+
+// untilWatched has a caller join a ping that is under way. If that failed first, the caller would wait for another.
+func (w *Watchdog) untilWatched(member Member) time.Duration {
+	if _, ok := w.pinged.Load(member.Name); ok {
+		return time.Nanosecond
+	}
+	return quietTime
+}
+
+// WatchStream calls stalled whenever a steady stream of messages pauses. The caller reports each message to heard.
+func (w *Watchdog) WatchStream(stalled func()) (heard, stop func()) {
+	var messages atomic.Int64
+	timer := time.AfterFunc(quietTime, func() {
+		if messages.Swap(0) >= steadyMessages {
+			stalled()
+		}
+	})
+	heard = func() {
+		messages.Add(1)
+		timer.Reset(w.Stretch(quietTime))
+	}
+	return heard, func() { timer.Stop() }
 }
 
 // Stretch returns the time to allow a peer for what takes a healthy one well under d.
@@ -114,7 +140,7 @@ func (w *Watchdog) noteAnswer(member Member, sent time.Time) {
 // ping has taken latePingTime, though the peer is suspected only if the ping goes on to fail.
 func (w *Watchdog) WatchClosely(member Member, silent func()) (stop func()) {
 	ctx, cancel := context.WithCancel(w.ctx)
-	timer := time.AfterFunc(quietTime, func() {
+	timer := time.AfterFunc(w.untilWatched(member), func() {
 		for clock.Sleep(ctx, quietTime-w.sinceHeard(member)) {
 			late := time.AfterFunc(max(w.untilLate(member), time.Nanosecond), func() {
 				if ctx.Err() == nil && w.sinceHeard(member) > latePingTime {

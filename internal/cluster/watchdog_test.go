@@ -139,3 +139,36 @@ func TestCallersStopLeavingPeersThatAllAnswerALittleLate(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyASteadyStreamStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stalls atomic.Int64
+		heard, stop := NewWatchdog(t.Context(), new(pausablePeer)).WatchStream(func() { stalls.Add(1) })
+		defer stop()
+		for _, messages := range []int{steadyMessages - 1, steadyMessages - 1, 3 * steadyMessages, 1} {
+			for range messages {
+				heard()
+				time.Sleep(quietTime / 2)
+			}
+			time.Sleep(time.Second)
+		}
+		if stalls.Load() != 1 {
+			t.Errorf("%d stalls, want one", stalls.Load())
+		}
+	})
+}
+
+func TestCallerJoinsAPingThatIsAboutToFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pausablePeer
+		p.paused.Store(true)
+		w, b, silent := NewWatchdog(t.Context(), &p), Member{Name: "b"}, make(chan struct{})
+		go w.Alive(b)
+		time.Sleep(watchdogTimeout - quietTime/2)
+		defer w.Watch(b, func() { close(silent) })()
+		<-silent
+		if p.pings.Load() != 1 {
+			t.Errorf("%d pings, want one", p.pings.Load())
+		}
+	})
+}

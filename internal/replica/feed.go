@@ -151,7 +151,7 @@ func (s *Set) spreadHead(repo wal.Repo, head commit.Head) {
 	s.learn(repo, head)
 }
 
-// SpreadOwnHead tells the replica and the peers of a head that this server has written.
+// SpreadOwnHead tells the replica and the peers of a head that this server has written, or read as their committer.
 func (s *Set) SpreadOwnHead(repo wal.Repo, head commit.Head) {
 	if s.feeds.fed(repo) && len(s.config.Peers.WarmPeers(string(repo))) > manyReplicas {
 		s.feeds.withhold(repo, head)
@@ -174,8 +174,8 @@ func (s *Set) serveFeed(ctx context.Context, _ cluster.Member, body []byte, w io
 		return err
 	}
 	child := s.feeds.join(repo)
-	s.childrenChanged(repo)
-	defer s.childrenChanged(repo)
+	s.chooseParent(repo)
+	defer s.chooseParent(repo)
 	defer s.feeds.leave(repo, child)
 	for {
 		select {
@@ -194,7 +194,7 @@ func (s *Set) serveFeed(ctx context.Context, _ cluster.Member, body []byte, w io
 	}
 }
 
-func (s *Set) childrenChanged(repo wal.Repo) {
+func (s *Set) chooseParent(repo wal.Repo) {
 	if r := s.peek(repo); r != nil {
 		r.log.feed.chooseParent()
 	}
@@ -210,6 +210,8 @@ func (s *Set) readFeed(ctx context.Context, repo wal.Repo, parent cluster.Member
 		return err
 	}
 	defer stream.Close()
+	heard, stop := s.watchdog.WatchStream(func() { s.findStopped(ctx, repo, parent) })
+	defer stop()
 	for r := bufio.NewReader(stream); ; {
 		size, err := binary.ReadUvarint(r)
 		if err != nil {
@@ -222,10 +224,28 @@ func (s *Set) readFeed(ctx context.Context, repo wal.Repo, parent cluster.Member
 		if _, err := io.ReadFull(r, message); err != nil {
 			return err
 		}
+		heard()
 		if err := s.receive(repo, message[0], message[1:]); err != nil {
 			return err
 		}
 	}
+}
+
+// findStopped pings those who can have stalled a feed. Otherwise each server of a fleet
+// would make one of its own pushes wait to find out that the committer has stopped.
+func (s *Set) findStopped(ctx context.Context, repo wal.Repo, parent cluster.Member) {
+	var pings sync.WaitGroup
+	pings.Go(func() { s.watchdog.Alive(parent) })
+	peers := s.config.Peers
+	for tried := (cluster.Member{}); ctx.Err() == nil; {
+		ranked := peers.Rank(string(repo))
+		if len(ranked) == 0 || ranked[0] == tried || ranked[0] == peers.Self() || s.watchdog.Alive(ranked[0]) {
+			break
+		}
+		tried = ranked[0]
+	}
+	pings.Wait()
+	s.chooseParent(repo)
 }
 
 func (s *Set) receive(repo wal.Repo, kind byte, body []byte) error {

@@ -34,6 +34,7 @@ var (
 	faultAt        = flag.Duration("fault-at", 11*time.Second, "when to strike; bursts come 4 s after the warm-up begins, and every 10 s")
 	duration       = flag.Duration("duration", 30*time.Second, "how long to measure")
 	pushes         = flag.Float64("pushes", 250, "pushes a second; reads are in proportion")
+	logLevel       = flag.Int("log-level", int(slog.LevelWarn), "the servers' least level, as in log/slog")
 	ownConnections = flag.Bool("own-connections", false, "the servers' flag")
 )
 
@@ -87,7 +88,7 @@ func (f *fleet) start(i int) {
 		Keys: f.keys, Bucket: newStore(f.bucket, h, f.bill), CacheDir: f.TempDir(), OwnConnections: *ownConnections,
 		MemoryBytes: 1 << 40, // Each sees the heap of all.
 		IdleAfter:   10 * time.Minute, Retain: 24 * time.Hour, DrainGrace: time.Second, DrainTimeout: time.Minute, Now: time.Now,
-		Log: slog.New(slog.NewTextHandler(lifeLog{h}, &slog.HandlerOptions{Level: slog.LevelWarn})).With("server", i),
+		Log: slog.New(slog.NewTextHandler(lifeLog{h}, &slog.HandlerOptions{Level: slog.Level(*logLevel)})).With("server", i),
 	}
 	ctx, cancel := context.WithCancel(h.alive)
 	var running sync.WaitGroup

@@ -239,6 +239,16 @@ func (b *batcher) takeLanded(index *wal.Index) []*batch {
 	return extract(&b.written, func(w *batch) bool { return index.Has(w.record) })
 }
 
+// takeLogged returns the proposals that a rival has logged. Those of a written record go only together.
+func (b *batcher) takeLogged(logged func(*request) bool) []*request {
+	taken := extract(&b.queue, logged)
+	waits := func(r *request) bool { return !logged(r) }
+	for _, w := range extract(&b.written, func(w *batch) bool { return !slices.ContainsFunc(w.requests, waits) }) {
+		taken = append(taken, w.requests...)
+	}
+	return taken
+}
+
 // giveUp takes files that a read-back did not find, or with an error, could not read. A missing record is written again.
 // An entry whose own files are missing is logged as stale, so that its proposer uploads them again.
 // The maker of such a checkpoint gets the head, which lacks it.

@@ -61,6 +61,8 @@ func (c *committer) handle(e event) bool {
 			a.to <- a.result
 		case publish:
 			s.config.OnCommit(c.repo, a.head, a.added)
+		case passOn:
+			s.config.OnRival(c.repo, a.head)
 		case retire:
 			c.retireLocked()
 			go s.forget(c)

@@ -25,6 +25,8 @@ const (
 	maxYield    = 2 * time.Second
 	// A committer that has announced goes on yielding as long as others make steadySwaps swaps during each yield.
 	steadySwaps = 2
+	// In a split fleet it races only once in splitRaceGap, in case the winner's other proposers are announcers too.
+	splitRaceGap = 30 * time.Second
 )
 
 // A swap that takes swapTimeoutWrites times the usual write, within these bounds, is
@@ -54,7 +56,9 @@ type contest struct {
 	failed wal.Nonce
 	// lastForward is when a peer last chose this server as its committer.
 	lastForward time.Time
-	yieldUntil  time.Time
+	// lastShared is when a rival was last seen to log this server's proposals together with others.
+	lastShared time.Time
+	yieldUntil time.Time
 	// yieldedAt is the head with which the last yield began, until the read that follows it.
 	yieldedAt Head
 	// mayDate allows one read of the index during a yield.
@@ -84,6 +88,9 @@ func (c *contest) smooth() bool { return c.busy() && c.unanswered == 0 }
 func (c *contest) leading(now time.Time) bool {
 	return c.wins > 0 && c.losses == 0 && (c.wins >= busyWins || now.Sub(c.lastLoss) > linger)
 }
+
+// split reports whether the winner has proposers of its own, and adopts this server's. A race would then only delay both.
+func (c *contest) split() bool { return c.since(c.lastShared) < busyGap }
 
 func (c *contest) yielding() bool { return !c.due(c.yieldUntil) }
 
@@ -155,7 +162,11 @@ func (c *contest) arrived(from origin, idle bool) reaction {
 	switch {
 	case from == forwarded:
 		c.lastForward = c.now
-		if c.losses > 0 && c.since(c.lastLoss) > busyGap && !c.writes.slow() {
+		gap := busyGap
+		if c.split() {
+			gap = splitRaceGap
+		}
+		if c.losses > 0 && c.since(c.lastLoss) > gap && !c.writes.slow() {
 			// The yield ends too. Only a loser announces, so nobody would commit during the rest of it.
 			c.losses, c.setbacks = 0, 0
 			c.yieldUntil = time.Time{}

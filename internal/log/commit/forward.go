@@ -28,8 +28,10 @@ const (
 	// Slow peers stretch that to at most maxForwardTimeout, which leaves a proposer time for the next committer.
 	maxForwardTimeout = 8 * time.Second
 
-	// maxForwards is how many peers are tried before a server commits by itself.
-	maxForwards = 3
+	// maxForwards is how many peers are tried before a server commits by itself. Those that have since left
+	// the ranking count only towards maxUnreached, or hundreds would race when the first three are of a lost zone.
+	maxForwards  = 3
+	maxUnreached = 8
 	// retryPause follows a round in which everyone failed.
 	retryPause = 200 * time.Millisecond
 )
@@ -98,12 +100,16 @@ func (s *Service) IsFirst(repo wal.Repo) bool {
 }
 
 func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.Member {
-	if len(tried) < maxForwards {
-		for _, m := range s.config.Peers.Rank(string(repo)) {
-			late := s.config.Watchdog.Late(m) && s.answers.steady()
-			if !late && !slices.Contains(tried, m) {
-				return m
-			}
+	failed := 0
+	for _, m := range s.config.Peers.Rank(string(repo)) {
+		late := s.config.Watchdog.Late(m) && s.answers.steady()
+		switch {
+		case failed == maxForwards || len(tried) == maxUnreached:
+			return s.config.Peers.Self()
+		case slices.Contains(tried, m):
+			failed++
+		case !late:
+			return m
 		}
 	}
 	return s.config.Peers.Self()

@@ -39,12 +39,13 @@ type machine struct {
 	settler   *settler
 	contest   *contest
 	announcer *announcer
+	relay     relay
 }
 
 // An event is something that has happened: an [arrival], a [warning], an [alarm], or a [call] that has ended.
 type event interface{ apply(m *machine) }
 
-// An action is for the driver to do, in order: a [start], an [answer], a [publish] or a [retire].
+// An action is for the driver to do, in order: a [start], an [answer], a [publish], a [passOn] or a [retire].
 type action any
 
 type (
@@ -63,6 +64,8 @@ type (
 		head  Head
 		added Added
 	}
+	// passOn tells it of a rival's.
+	passOn struct{ head Head }
 	// retire ends the committer.
 	retire struct{}
 )
@@ -149,6 +152,7 @@ func (m *machine) advance() {
 	case m.contest.yielding():
 		m.announce()
 		m.dateDuringYield()
+		m.followWinner()
 	case m.swapping:
 		m.writeApart()
 	case m.reading:
@@ -300,7 +304,7 @@ func (r *readIndex) apply(m *machine) {
 	// A proposal that came as the yield ended has no marker yet. Were it to race, a crowd would change its committer every second.
 	markers := m.waiting.markers(m.now)
 	joinsCrowd := r.head.Index.ForCrowd && len(m.waiting.proposals()) > 0
-	if m.contest.awaitsAdoption(r.head, len(markers) > 0 || joinsCrowd) {
+	if m.contest.awaitsAdoption(r.head, len(markers) > 0 || joinsCrowd || m.contest.split()) {
 		m.announcer.remind(markers)
 		m.react(yield)
 	}

@@ -8,7 +8,8 @@
 // The log rests on no file until it has been read back in a way that no rollback of the bucket can undo
 // (settle.go, readback.go). Rivals decide by their wins and losses who goes on (contest.go). A
 // server that reaches no peer would lose every race with that busy committer, so it leaves
-// its proposals in the bucket for the winner to adopt (announce.go). When the store is slow,
+// its proposals in the bucket for the winner to adopt (announce.go), and
+// one that has peers of its own tells them what the winner does (relay.go). When the store is slow,
 // everyone waits longer and races less (slow.go).
 //
 // All of this only decides how fast things happen. The swap orders the log, and an entry
@@ -59,6 +60,8 @@ type Config struct {
 	OnLink func(repo wal.Repo, link bucket.Link)
 	// OnCommit is called for each swap that this server wins.
 	OnCommit func(repo wal.Repo, head Head, added Added)
+	// OnRival is called for the swaps of another that this server passes on to its peers.
+	OnRival func(repo wal.Repo, head Head)
 }
 
 // ErrBusy means that too much is waiting to be committed.

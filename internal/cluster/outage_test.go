@@ -1,0 +1,74 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+)
+
+func TestZoneIsGivenUpAndTakenBackWhole(t *testing.T) {
+	const each = 10
+	r := rosterOf(each - 1)
+	for i := range each {
+		r.gossipAlive(status{Name: fmt.Sprint("west", i), Zone: "west", Run: 1})
+	}
+	for i := range isolationFailures {
+		if got := len(r.ranking().members); got != 2*each-i {
+			t.Fatalf("%d members after %d failures, want only those gone", got, i)
+		}
+		r.suspect(fmt.Sprint("west", i))
+		r.answered("10.0.0.0:7401", time.Now())
+	}
+	if got := r.ranking(); got.isolated || !slices.Equal(got.members, got.neighbours) || len(got.members) != each {
+		t.Fatalf("the members are %v, want this server's zone", got.members)
+	}
+	r.answered("west9", time.Now())
+	if got := len(r.ranking().members); got != 2*each-isolationFailures {
+		t.Errorf("%d members after an answer, want all that have not failed", got)
+	}
+}
+
+func TestOneFailureInAnotherZoneHasItsOthersPinged(t *testing.T) {
+	t.Parallel()
+	b := buckettest.NewMemory()
+	west := startNodes(t, b, isolationFailures, func(c *Config, _ *httptest.Server) { c.Zone = "west" })
+	self := startNode(t, b, "self")
+	awaitAgreement(t, append(west, self)...)
+	for _, n := range west {
+		n.cutOff() // Gossip goes on, so it reports no death.
+	}
+	eventually(t, "the zone is given up", func() bool {
+		self.Suspect(west[0].Self())
+		return self.Isolated()
+	})
+	for _, n := range west {
+		n.heal()
+	}
+	awaitAgreement(t, append(west, self)...)
+}
+
+type pausingMeter struct {
+	cost.Free
+	paused *atomic.Bool
+}
+
+func (m pausingMeter) Pause() { m.paused.Store(true) }
+
+func TestPeersCallGivesUpItsProcessor(t *testing.T) {
+	t.Parallel()
+	a, b := startPair(t)
+	var paused atomic.Bool
+	b.intercept(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		next.ServeHTTP(w, r.WithContext(cost.With(r.Context(), pausingMeter{paused: &paused})))
+	})
+	if err := a.Ping(t.Context(), b.Self()); err != nil || !paused.Load() {
+		t.Errorf("want a pause, since the caller's password may have to be read; the ping's error is %v", err)
+	}
+}
