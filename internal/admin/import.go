@@ -28,9 +28,11 @@ const ImportRef = "refs/kedge/import"
 const (
 	// batchRefs bounds the refs of one push.
 	batchRefs = 20_000
-	// Of the tips that have arrived, Git is told of the last recentTips and of sampleTips others.
-	recentTips = 1000
-	sampleTips = 10_000
+	// Of the tips that have arrived, Git is told of the last recentTips and of as many others. It takes a sixth of a second to read
+	// sampleTips, so it is given that many only if they might spare a pack of over smallPackBytes, or an LFS object.
+	recentTips     = 500
+	sampleTips     = 10_000
+	smallPackBytes = 16 << 20
 	// A slice starts at firstSliceCommits, and grows by up to sliceGrowth a step.
 	firstSliceCommits = 256
 	sliceGrowth       = 4
@@ -300,7 +302,7 @@ func (m *importer) sendAll(ctx context.Context, missing []git.Ref) error {
 
 // boundary returns known objects at which Git may stop when it looks for what some refs add. Git reads each of
 // them every time, so of very many it gets the likeliest and a sample. That can only make a pack larger.
-func (m *importer) boundary(refs []git.Ref) map[git.ID]bool {
+func (m *importer) boundary(refs []git.Ref, sample int) map[git.ID]bool {
 	chosen := make(map[git.ID]bool)
 	likely := slices.Concat([]git.ID{m.target[m.source.defaultBranch], m.target[m.sliceRef]}, m.recent, m.parts)
 	for _, ref := range refs {
@@ -311,7 +313,7 @@ func (m *importer) boundary(refs []git.Ref) map[git.ID]bool {
 			chosen[id] = true
 		}
 	}
-	bound := len(chosen) + sampleTips
+	bound := len(chosen) + sample
 	for id := range m.known {
 		if len(chosen) == bound {
 			break
@@ -325,8 +327,13 @@ func (m *importer) isDefaultBranch(ref git.Ref) bool { return ref.Name == m.sour
 
 // sendRefs halves the refs until they fit into a push.
 func (m *importer) sendRefs(ctx context.Context, refs []git.Ref) error {
-	all := contents{tips: idsOf(refs), known: m.boundary(refs)}
-	switch size, err := m.source.estimatePackSize(ctx, all); {
+	all := contents{tips: idsOf(refs), known: m.boundary(refs, recentTips)}
+	size, err := m.source.estimatePackSize(ctx, all)
+	if size > min(smallPackBytes, m.SliceBytes) && len(all.known) < len(m.known) {
+		all.known = m.boundary(refs, sampleTips)
+		size, err = m.source.estimatePackSize(ctx, all)
+	}
+	switch {
 	case err != nil:
 		return err
 	case size == 0:
@@ -348,7 +355,7 @@ func (m *importer) sendRefs(ctx context.Context, refs []git.Ref) error {
 // sendRef pushes a long history in slices, moving [ImportRef] along the ref's
 // first parents. The last slice updates the ref itself.
 func (m *importer) sendRef(ctx context.Context, ref git.Ref) error {
-	known := m.boundary([]git.Ref{ref})
+	known := m.boundary([]git.Ref{ref}, sampleTips)
 	commits, err := m.source.firstParents(ctx, ref.ID, known)
 	if err != nil {
 		return err

@@ -122,7 +122,7 @@ func (k *kedgeTarget) doubtLFS(ctx context.Context) error {
 			refs = append(refs, git.Ref{Name: name, ID: id})
 		}
 	}
-	if err := k.from.fetch(ctx, refs); err != nil {
+	if err := k.from.fetch(ctx, refs, nil); err != nil {
 		return err
 	}
 	all, err := k.cache.reachablePointers(ctx, revisions(idsOf(refs), nil))

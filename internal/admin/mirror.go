@@ -128,7 +128,7 @@ func (r *Remote) Mirror(o MirrorOptions) (*Mirror, error) {
 	m.from = &origin{cache: m.cache, location: other, repo: o.Repo}
 	m.to = &kedgeTarget{Mirror: m, remote: r.patient()}
 	if o.Push {
-		m.to = &otherHost{Mirror: m, location: other}
+		m.to = &otherHost{Mirror: m, location: other, written: make(map[string]git.ID)}
 		err = m.from.useKedge(r)
 	} else if o.Other != nil {
 		err = m.from.useKedge(o.Other)
@@ -205,7 +205,7 @@ func (m *Mirror) follow(ctx context.Context) error {
 	if len(pending) == 0 {
 		return nil
 	}
-	if err := m.from.fetch(ctx, pending); err != nil {
+	if err := m.from.fetch(ctx, pending, m.sender.target); err != nil {
 		return err
 	}
 	if err := m.copy(ctx, m.unlessTooMany(pending), nil); err != nil {
@@ -256,7 +256,7 @@ func (m *Mirror) listBoth(ctx context.Context, force bool) (err error) {
 	}
 	m.nextSurvey = time.Now().Add(max(minSurveyGap, time.Since(began)*surveyShare))
 	m.cache.defaultBranch = m.from.head
-	if err := m.from.fetch(ctx, m.allDiffering()); err != nil {
+	if err := m.from.fetch(ctx, m.allDiffering(), m.sender.target); err != nil {
 		return err
 	}
 	return m.sender.weighTarget(ctx)
@@ -403,12 +403,13 @@ func (m *Mirror) send(ctx context.Context, refs []git.Ref) error {
 }
 
 // copyLFS goes before the refs, so that no client finds a pointer without its object.
-func (m *Mirror) copyLFS(ctx context.Context, updates []git.Ref, lacking pointers) (err error) {
-	needed := make(pointers)
-	if tips := idsOf(updates); len(tips) > 0 {
-		if needed, err = m.cache.reachablePointers(ctx, revisions(tips, m.sender.boundary(updates))); err != nil {
-			return err
-		}
+func (m *Mirror) copyLFS(ctx context.Context, updates []git.Ref, lacking pointers) error {
+	needed, err := m.addedPointers(ctx, updates, recentTips)
+	if len(needed) > 0 && len(m.sender.known) > recentTips {
+		needed, err = m.addedPointers(ctx, updates, sampleTips)
+	}
+	if err != nil {
+		return err
 	}
 	maps.Copy(needed, lacking)
 	if len(needed) == 0 {
@@ -445,6 +446,15 @@ func (m *Mirror) copyLFS(ctx context.Context, updates []git.Ref, lacking pointer
 		}
 	}
 	return m.cache.setLacking(missing)
+}
+
+// addedPointers returns at least the pointers that some updates bring. A larger sample of the target's tips rules out more.
+func (m *Mirror) addedPointers(ctx context.Context, updates []git.Ref, sample int) (pointers, error) {
+	tips := idsOf(updates)
+	if len(tips) == 0 {
+		return make(pointers), nil
+	}
+	return m.cache.reachablePointers(ctx, revisions(tips, m.sender.boundary(updates, sample)))
 }
 
 func (r *Remote) gitURL(repo wal.Repo) string {

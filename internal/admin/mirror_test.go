@@ -433,3 +433,53 @@ func TestReplacedMirrorChangesNothingMore(t *testing.T) {
 		t.Error("it deleted a ref that had been given to Kedge")
 	}
 }
+
+func TestSurveyLooksUpNoValueThatTheMirrorWrote(t *testing.T) {
+	c, w, work := oneCommit(t)
+	here, old := c.Servers[0].Remote("acme/web"), newHost(t, work)
+	work.Git("push", here, "main")
+	var lookups atomic.Int64
+	m := w.intercepted(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "/events") && r.URL.Query().Has("ref") {
+			lookups.Add(1)
+		}
+		return false
+	}).mirror(admin.MirrorOptions{URL: old.dir, Push: true})
+	onePass(t, m)
+	work.Git("commit", "--amend", "--allow-empty", "-m", "again")
+	work.Git("push", "-f", here, "main")
+	w.run("repo", "set", "acme/web", "max_object_bytes=1MB") // That needs a survey.
+	onePass(t, m)
+	checkEqual(t, work, here, old.dir)
+	if lookups.Load() != 0 {
+		t.Errorf("it searched the log %d times; want none", lookups.Load())
+	}
+}
+
+func TestMirrorOfManyRefsSendsALargeFileOnce(t *testing.T) {
+	_, w, work := oneCommit(t)
+	old := newHost(t, work)
+	var branches strings.Builder
+	for i := range 4000 {
+		fmt.Fprintf(&branches, "commit refs/heads/z\nmark :%d\ncommitter a <a@b> %[1]d +0000\ndata 0\nfrom %s\n\nget-mark :%[1]d\n", i+1, "main")
+	}
+	work.Git("push", old.dir, "main")
+	ids, err := work.Try([]byte(branches.String()), "-C", old.dir, "fast-import", "--quiet")
+	if err != nil {
+		t.Fatal(err)
+	}
+	branches.Reset()
+	for id := range strings.FieldsSeq(string(ids)) {
+		fmt.Fprintf(&branches, "%s refs/heads/z%[1]s\n", id)
+	}
+	write(t, filepath.Join(old.dir, "packed-refs"), branches.String())
+	work.Commit(map[string]string{"large": noise(1, 2<<20)})
+	work.Git("push", old.dir, "main:release")
+	m := w.mirror(admin.MirrorOptions{URL: old.dir})
+	onePass(t, m)
+	work.Commit(nil)
+	work.Git("push", old.dir, "main:fix", "main:fix2")
+	if done := onePass(t, m); done.Updated != 2 || done.SentBytes > 10_000 {
+		t.Errorf("got %+v; want two refs, without the large file", done)
+	}
+}

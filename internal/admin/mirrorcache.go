@@ -115,17 +115,19 @@ func (c *mirrorCache) hasLFS(oid string) bool {
 
 func (c *mirrorCache) dropLFS() error { return os.RemoveAll(c.path("lfs")) }
 
-// noteFetched gives refs to the objects that were fetched last, and to those before them while there is room.
-func (c *mirrorCache) noteFetched(ctx context.Context, ids []git.ID) error {
+// remember gives refs to some objects, and keeps the newest of its other refs. They are few, since each fetch reads them all twice.
+func (c *mirrorCache) remember(ids []git.ID) error {
 	var lines []string
 	for _, id := range ids {
 		lines = append(lines, fmt.Sprintf("%s refs/fetched/%[1]s\n", id))
 	}
 	earlier, _ := os.ReadFile(c.path("packed-refs")) // Without them, fetches only bring more.
 	lines = distinct(slices.AppendSeq(lines, strings.Lines(string(earlier))))
-	if err := c.replaceFile("packed-refs", []byte(strings.Join(lines[:min(len(lines), sampleTips)], ""))); err != nil {
-		return err
-	}
+	kept := min(len(lines), min(len(ids), sampleTips)+recentTips)
+	return c.replaceFile("packed-refs", []byte(strings.Join(lines[:kept], "")))
+}
+
+func (c *mirrorCache) mergePacks(ctx context.Context) error {
 	packs, err := fs.Glob(os.DirFS(string(c.gitDir)), "objects/pack/*.pack")
 	if err != nil || len(packs) < maxCachedPacks {
 		return err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -120,8 +121,21 @@ func (o *origin) once(ctx context.Context, name string, id git.ID) (bool, error)
 	return false, nil
 }
 
-// fetch brings the objects of some refs to the cache, by their ids.
-func (o *origin) fetch(ctx context.Context, refs []git.Ref) error {
+// fetch brings the objects of some refs to the cache, by their ids. It tells the source which of their earlier values are there.
+func (o *origin) fetch(ctx context.Context, refs []git.Ref, earlier map[string]git.ID) error {
+	var bases []git.ID
+	for _, ref := range refs {
+		if id := earlier[ref.Name]; !id.IsZero() && len(bases) < sampleTips {
+			bases = append(bases, id)
+		}
+	}
+	cached, err := o.cache.existing(ctx, bases)
+	if err != nil {
+		return err
+	}
+	if err := o.cache.remember(slices.Collect(maps.Keys(cached))); err != nil {
+		return err
+	}
 	// Most refs add little to the default branch, so it goes with each fetch, and stays among the cache's refs.
 	for batch := range slices.Chunk(distinct(idsOf(refs)), batchRefs) {
 		if trunk := o.refs[o.head]; !trunk.IsZero() {
@@ -136,7 +150,7 @@ func (o *origin) fetch(ctx context.Context, refs []git.Ref) error {
 		if _, err := os.Stat(o.cache.path("shallow")); err == nil {
 			return errors.Join(errors.New("the source is a shallow clone; mirror a repository that has all its history"), o.cache.remove())
 		}
-		if err := o.cache.noteFetched(ctx, batch); err != nil {
+		if err := cmp.Or(o.cache.remember(batch), o.cache.mergePacks(ctx)); err != nil {
 			return err
 		}
 	}

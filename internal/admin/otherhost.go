@@ -31,6 +31,8 @@ type otherHost struct {
 	location
 	// head is the default branch that was copied last.
 	head string
+	// written has the values that this process has given to refs there, which need no lookup in the log.
+	written map[string]git.ID
 }
 
 func (h *otherHost) list(ctx context.Context, force bool) (refs map[string]git.ID, err error) {
@@ -59,7 +61,10 @@ func (h *otherHost) claim(ctx context.Context, force bool) ([]git.Ref, error) {
 	if force {
 		return nil, nil
 	}
-	suspects := slices.DeleteFunc(h.allDiffering(), func(ref git.Ref) bool { return h.sender.target[ref.Name].IsZero() })
+	suspects := slices.DeleteFunc(h.allDiffering(), func(ref git.Ref) bool {
+		present := h.sender.target[ref.Name]
+		return present.IsZero() || present == h.written[ref.Name]
+	})
 	var lookups errgroup.Group
 	lookups.SetLimit(logLookups)
 	for i, ref := range suspects {
@@ -87,7 +92,13 @@ func (h *otherHost) push(ctx context.Context, updates []wal.Update, pack *io.Sec
 	for _, u := range updates {
 		values[u.Name] = u.New
 	}
-	accepted := func(name string) { h.sender.setTarget(name, values[name]) }
+	accepted := func(name string) {
+		h.sender.setTarget(name, values[name])
+		h.written[name] = values[name]
+		if values[name].IsZero() {
+			delete(h.written, name)
+		}
+	}
 	if !slices.ContainsFunc(updates, func(u wal.Update) bool { return !u.New.IsZero() }) {
 		pack = io.NewSectionReader(pack, 0, 0)
 	}
