@@ -37,7 +37,7 @@ Single runs on one machine of 32 cores, with a load of 20 to 27 from other work.
 | the same to a folder, with Git 2.39 | 3.5 to 5.2 s | **2** |
 
 The lag is two passes, since a change can just miss one. A pass to the folder took 1.8 s: the fetch 0.8, three walks 0.35, and the target 0.7. Each walk first reads 10,000 known tips.
-Fetching the next changes while the last are pushed would save about a third. It is not built.
+[The lag was later halved](mirror-lag.md).
 
 The first version made three pushes in a pass, each of which cost the target half a second. With one push in a hundred carrying megabytes, its lag was 9 to 25 s. We did not repeat that load.
 
