@@ -15,12 +15,13 @@ type Options struct {
 	// FirstBytes is set by [FirstBytes].
 	FirstBytes int
 
-	hedge    bool
-	twin     *Twin
-	isOurs   func(data []byte) bool
-	listed   Version
-	anyStore bool
-	noteTag  func(Tag)
+	hedge       bool
+	twin        *Twin
+	isOurs      func(data []byte) bool
+	listed      Version
+	anyStore    bool
+	noteTag     func(Tag)
+	besideCheck func()
 }
 
 // OptionsOf applies the options in order.
@@ -64,6 +65,10 @@ func Listed(version Version) Option { return func(o *Options) { o.listed = versi
 
 // AnyStore spares a Get that check whatever its answer, since nothing rests on it.
 func AnyStore() Option { return func(o *Options) { o.anyStore = true } }
+
+// BesideCheck gives a Swap something to do during that check, if it needs one. Fn is called
+// once the store has accepted the swap, and has returned by the time the call does.
+func BesideCheck(fn func()) Option { return func(o *Options) { o.besideCheck = fn } }
 
 func retryOnlyIf(mayRetry func() bool) Option { return func(o *Options) { o.MayRetry = mayRetry } }
 

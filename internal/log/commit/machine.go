@@ -33,6 +33,8 @@ type machine struct {
 	// stale says that the index must be read before the next swap.
 	stale, reading, swapping bool
 	lastSwap, lastActive     time.Time
+	// inherited is what the last committer left, until the first event.
+	inherited handover
 
 	writes    *estimate
 	waiting   *batcher
@@ -67,7 +69,7 @@ type (
 	// passOn tells it of a rival's.
 	passOn struct{ head Head }
 	// retire ends the committer.
-	retire struct{}
+	retire struct{ handover handover }
 )
 
 // A step is what the parts of a machine share while it handles one event.
@@ -130,7 +132,7 @@ func (m *machine) Step(e event, now time.Time) (actions []action, wake time.Time
 	}
 	m.announcer.advance(m.contest, m.head)
 	if !m.hasWork() && m.calls == 0 && m.due(m.lastActive.Add(linger)) {
-		m.do(retire{})
+		m.do(retire{m.handOver()})
 	}
 	for _, a := range m.actions {
 		if s, ok := a.(*start); ok {
@@ -204,6 +206,7 @@ type arrival struct {
 }
 
 func (a arrival) apply(m *machine) {
+	m.takeOver(a.known)
 	if a.known.After(m.head) && (!m.head.Known() || a.known.Version != m.head.Version) {
 		m.setHead(a.known, true)
 	}
@@ -226,9 +229,10 @@ func (a arrival) apply(m *machine) {
 type warning struct{ known Head }
 
 func (w warning) apply(m *machine) {
+	tookOver := m.takeOver(w.known)
 	arrival{known: w.known}.apply(m)
 	switch {
-	case !m.contest.newcomer() || m.calls > 0:
+	case tookOver || !m.contest.newcomer() || m.calls > 0:
 	case m.head.Index.Abridged:
 		m.read()
 	default:

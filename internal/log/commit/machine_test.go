@@ -96,7 +96,7 @@ func TestEntryWithAFileIsCarriedOnceThatIsSettled(t *testing.T) {
 	s.on(&readTags{request: ends[*readTags](s).request, found: make([]finding, 1)}, "swap")
 	s.on(s.swapEnds(nil), "readFiles")
 	read := ends[*readFiles](s)
-	read.found = make([]finding, 1)
+	read.found = [][]finding{{{}}}
 	s.on(read, "swap")
 	s.on(s.swapEnds(nil), "publish answer")
 }
@@ -109,7 +109,7 @@ func TestPackWithATagIsReadOnlyOnceAndMustHaveIt(t *testing.T) {
 		for range swaps {
 			s.on(s.swapEnds(nil), "readFiles")
 			read := ends[*readFiles](s)
-			read.found = []finding{{write: wal.Write{Tag: found}}}
+			read.found = [][]finding{{{write: wal.Write{Tag: found}}}}
 			s.on(read, "swap")
 		}
 		s.on(s.swapEnds(nil), "publish answer")

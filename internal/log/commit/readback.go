@@ -133,8 +133,7 @@ type readFiles struct {
 	// head is the answer for a checkpoint whose files are missing.
 	head Head
 
-	// found has one for each key of each set.
-	found []finding
+	found [][]finding
 }
 
 // restsOnHint reports whether files would be settled by a head that is only someone's word. It may
@@ -155,29 +154,37 @@ func (m *machine) readBackFiles() {
 	m.start(&readFiles{readBack: m.beginReadBack(), sets: due, head: m.answerHead()})
 }
 
-func (r *readFiles) run(ctx context.Context, s store) {
-	var reads []func() finding
-	for _, f := range r.sets {
-		for _, key := range f.keys {
-			reads = append(reads, func() finding { return s.find(ctx, key, f.nonceAt) })
+func (r *readFiles) run(ctx context.Context, s store) { r.found = s.findAll(ctx, r.sets) }
+
+// findAll returns a finding for each key of each set.
+func (s store) findAll(ctx context.Context, sets []*fileSet) [][]finding {
+	found := make([][]finding, len(sets))
+	var reads []func()
+	for i, f := range sets {
+		found[i] = make([]finding, len(f.keys))
+		for j, key := range f.keys {
+			reads = append(reads, func() { found[i][j] = s.find(ctx, key, f.nonceAt) })
 		}
 	}
-	r.found = make([]finding, len(reads))
-	inParallel(len(reads), func(i int) { r.found[i] = reads[i]() })
+	inParallel(len(reads), func(i int) { reads[i]() })
+	return found
+}
+
+func (f *fileSet) isIntact(found []finding) bool {
+	missing, rewritten, err := f.compare(found)
+	return err == nil && !missing && !rewritten
 }
 
 func (r *readFiles) apply(m *machine) {
 	m.settler.fileReads--
-	rest := r.found
-	for _, f := range r.sets {
-		found := rest[:len(f.keys)]
-		rest = rest[len(f.keys):]
+	for i, f := range r.sets {
+		found := r.found[i]
 		f.reading = false
-		missing, rewritten, err := f.compare(found)
-		if err == nil && !missing && !rewritten {
+		if f.isIntact(found) {
 			f.settledIn = r.lineage
 			continue
 		}
+		missing, _, err := f.compare(found)
 		requests := append(m.waiting.proposals(), m.waiting.checkpoints...)
 		owner := slices.IndexFunc(requests, func(r *request) bool { return r.files == f })
 		if err == nil && !missing && owner >= 0 {

@@ -51,6 +51,9 @@ type Config struct {
 	Watchdog *cluster.Watchdog
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
+	// IdleBytes and IdleAfter bound what is remembered of repositories that have no committer.
+	IdleBytes int64
+	IdleAfter time.Duration
 	// OnRecord is called for each record as it is sent to the bucket, so that replicas can
 	// have it by the time it is committed, if it ever is.
 	OnRecord func(repo wal.Repo, key string, data []byte)
@@ -76,7 +79,8 @@ type Service struct {
 	nonce   wal.Nonce
 	answers streak
 	// hinted has the routes on which a head was sent within linger.
-	hinted sync.Map
+	hinted    sync.Map
+	handovers handovers
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -93,6 +97,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, metrics: newMetrics(config.Metrics), nonce: wal.NewNonce(),
+		handovers:  handovers{maxBytes: config.IdleBytes, maxAge: config.IdleAfter},
 		committers: map[wal.Repo]*committer{}, outboxes: map[route]*outbox{}, peersSwaps: estimate{firstWriteTime},
 	}
 	s.storage = bucket.Monitored(config.Bucket)

@@ -47,13 +47,13 @@ func (s store) readHead(ctx context.Context, known Head) (Head, error) {
 }
 
 // swapIndex gives a hedged request an index with another nonce, so that no version can land twice.
-func (s store) swapIndex(ctx context.Context, old bucket.Version, index *wal.Index) (Head, time.Duration, error) {
+func (s store) swapIndex(ctx context.Context, old bucket.Version, index *wal.Index, besideCheck func()) (Head, time.Duration, error) {
 	begun := time.Now()
 	encoded := index.Encode()
 	other := *index
 	other.Nonce = wal.NewNonce()
 	twin := &bucket.Twin{Body: other.Encode}
-	version, err := s.config.Bucket.Swap(ctx, s.repo.IndexKey(), old, encoded, s.hedge, bucket.WithTwin(twin))
+	version, err := s.config.Bucket.Swap(ctx, s.repo.IndexKey(), old, encoded, s.hedge, bucket.WithTwin(twin), bucket.BesideCheck(besideCheck))
 	if twin.Won {
 		index, encoded = &other, other.Encode()
 	}

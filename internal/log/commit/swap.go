@@ -34,6 +34,8 @@ type swap struct {
 	write            wal.Write
 	took, recordTook time.Duration
 	err, recordErr   error
+	// found, unless nil, is a read-back of written that began after the swap.
+	found [][]finding
 }
 
 // swap begins one if anything is ready, or needs a later version of the index to become so.
@@ -114,7 +116,11 @@ func (w *swap) run(ctx context.Context, s store) {
 			}
 		})
 	}
-	w.head, w.took, w.err = s.swapIndex(ctx, w.old.Version, w.index)
+	w.head, w.took, w.err = s.swapIndex(ctx, w.old.Version, w.index, func() {
+		if w.empty() { // A fork would otherwise wait for the check of the store, and then for this.
+			w.found = s.findAll(ctx, w.written)
+		}
+	})
 	beside.Wait()
 	s.count(&w.attempt, cmp.Or(w.err, w.recordErr))
 }
@@ -161,6 +167,11 @@ func (w *swap) commit(m *machine) {
 	m.announcer.unlisted = !m.contest.newcomer() || !m.hasPeers()
 	m.contest.won(w.empty())
 	date(w.written, w.old)
+	for i, found := range w.found {
+		if f := w.written[i]; f.isIntact(found) { // Any other is read back again.
+			f.settledIn = w.lineage
+		}
+	}
 	if !m.head.After(w.head) || m.head.Version == w.head.Version {
 		m.head = w.head
 		m.hinted = false

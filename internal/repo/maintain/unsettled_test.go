@@ -113,15 +113,27 @@ func TestQuietLogIsWholeWithARecordThatOnlyItsIndexHas(t *testing.T) {
 	}
 }
 
-// Each push has a new committer, whose first read-back follows a head without the records' bytes.
+// Each push has a new committer. One that has a handover believes the last record to be written, and so first reads it back
+// at the push after. The index has its bytes until then. Any other begins with a head that lacks the records' bytes.
 func TestNextPushToAQuietLogWritesAMissingRecordAgain(t *testing.T) {
-	for n := range 2 {
+	for _, c := range []struct {
+		record, pushes int
+		handover       bool
+	}{{0, 1, false}, {1, 1, false}, {0, 1, true}, {1, 2, true}} {
 		inWorld(t, func(w *world) {
-			q := w.withoutRecord(n)
-			q.warm.push("main", q.tip, adding(blob(3, 100), q.tip))
-			time.Sleep(quietGap)
+			q := w.withoutRecord(c.record)
+			if !c.handover {
+				kept := q.warm.replicas.Open(testRepo)
+				time.Sleep(q.warm.replicas.Config().IdleAfter)
+				defer kept.Close()
+			}
+			for i := range c.pushes {
+				q.tip = q.warm.push("main", q.tip, adding(blob(3+i, 100), q.tip))
+				time.Sleep(quietGap)
+				w.start().with(func(_ *propose.Proposer, snap *replica.Snapshot) { must(0, read(snap.Objects(w.Context()), q.tip)) })
+			}
 			if _, err := bucket.Read(w.Context(), w.bucket, q.pack); err != nil {
-				w.Errorf("record %d: %v", n, err)
+				w.Errorf("%+v: %v", c, err)
 			}
 		})
 	}

@@ -1,0 +1,122 @@
+package commit
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// pushQuietly pushes once the last committer has retired.
+func (s *server) pushQuietly() {
+	time.Sleep(2 * linger)
+	known := s.w.head().stored()
+	s.Warn(s.w.Context(), testRepo, known)
+	if _, _, err := s.Submit(s.w.Context(), testRepo, newPush(100, nil), known); err != nil {
+		s.w.Fatal(err)
+	}
+}
+
+func TestQuietPushCostsItsCommitterOneRead(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		var reads atomic.Int64
+		w.servers[0].fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op != buckettest.Put && call.Op != buckettest.Swap {
+				reads.Add(1)
+			}
+			return apply()
+		}
+		for i := range 20 {
+			w.servers[i%2].pushQuietly()
+			if n, kept := reads.Swap(0), len(w.head().Index.Unsettled); n > 1 || kept > 3 {
+				w.Fatalf("push %d made %d reads and left %d records unsettled, want at most 1 and 3", i, n, kept)
+			}
+		}
+	})
+}
+
+// A backup can have a version of the index, and not the record that it carries. The handover then says too much.
+func TestHandoverLosesNoRecordToARollback(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		a := w.servers[0]
+		for range 4 {
+			a.pushQuietly()
+		}
+		record, _ := w.head().Index.Carried()
+		key := record.Link(testRepo).Key
+		must(0, w.bucket.Delete(w.Context(), key))
+		for i := 0; w.head().Index.Carries(testRepo, key); i++ {
+			if i == 10 {
+				w.Fatal("the record is never settled")
+			}
+			a.pushQuietly()
+		}
+		if err := bucket.Look(w.Context(), w.bucket, key); err != nil {
+			w.Errorf("the index has let go of a record that the bucket lacks: %v", err)
+		}
+	})
+}
+
+func TestHandoverOfAnotherVersionIsNotUsed(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		a, b := w.servers[0], w.servers[1]
+		b.Suspect(a.self)
+		for range 4 {
+			a.pushQuietly()
+			b.pushQuietly()
+		}
+		if swaps, index := a.swaps.Load()+b.swaps.Load(), w.head().Index; swaps != 8 || index.Position != 8 || len(index.Unsettled) > 2 {
+			w.Errorf("%d swaps reached position %d and left %d records unsettled, want 8, 8 and 2", swaps, index.Position, len(index.Unsettled))
+		}
+	})
+}
+
+func TestHandoversAreBoundedInSizeAndAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room, repos = 10, 100
+		h := &handovers{maxBytes: room * 2 * handoverBytes, maxAge: time.Minute}
+		for i := range repos {
+			h.put(wal.Repo(fmt.Sprint(i)), handover{index: make([]byte, handoverBytes)})
+		}
+		if kept := len(h.newer) + len(h.older); kept > room || h.take(wal.Repo(fmt.Sprint(repos-1))).index == nil {
+			t.Errorf("%d are kept, want the latest, and at most %d", kept, room)
+		}
+		time.Sleep(h.maxAge)
+		synctest.Wait()
+		if h.newer != nil || h.older != nil || h.timer != nil {
+			t.Error("idle repositories still have memory or a timer")
+		}
+	})
+}
+
+func TestFirstSwapsReadBackRunsBesideItsCheck(t *testing.T) {
+	const idKey = "cluster/id"
+	for _, lost := range []string{"nothing", "the file", "the store"} {
+		inWorld(t, 1, func(w *world) {
+			a := w.servers[0]
+			must(bucket.Write(w.Context(), w.bucket, idKey, []byte("ours")))
+			pinned := bucket.NewPinned(a.config.Bucket)
+			pinned.Pin(idKey, "ours")
+			a.config.Bucket = pinned
+			file := a.write(wal.KindPack)
+			must(0, w.bucket.Delete(w.Context(), map[string]string{"nothing": "none", "the file": file.Key, "the store": idKey}[lost]))
+			ctx, cancel := context.WithTimeout(w.Context(), time.Second)
+			defer cancel()
+			begun := time.Now()
+			_, _, err := a.Submit(ctx, testRepo, proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: file}}}), w.head())
+			took, entries := time.Since(begun), w.entriesOf(w.head())
+			if linked := len(entries) > 0 && entries[0].Push != nil; linked != (lost == "nothing") {
+				w.Errorf("with %s lost, the file was linked: %t (%v)", lost, linked, err)
+			}
+			if want := readTime + readTime + 2*writeTime; lost == "nothing" && (took != want || err != nil) {
+				w.Errorf("it took %v (%v), want %v: a read of the file's tag, two swaps, and one read between them", took, err, want)
+			}
+		})
+	}
+}
