@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"iter"
 	"net/http"
 	"net/url"
@@ -102,34 +101,10 @@ func (c *Client) Outcome(ctx context.Context, repo string, w Wait) (Wait, error)
 
 // Waiting yields the landings that wait for their checks, in order of source. An error ends it.
 func (c *Client) Waiting(ctx context.Context, repo string) iter.Seq2[Wait, error] {
-	return pages[Wait](ctx, c, "repos/"+repo+"/merges", "waits")
+	return pages[Wait](ctx, c, "repos/"+repo+"/merges", "waits", nil)
 }
 
 // CancelLanding drops the landing of a source branch that is waiting.
 func (c *Client) CancelLanding(ctx context.Context, repo, source string) error {
 	return c.do(ctx, http.MethodDelete, "repos/"+repo+"/merges/"+source, nil)
-}
-
-// pages yields the items in one field of each page of a listing.
-func pages[T any](ctx context.Context, c *Client, path, field string) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		for after, more := "", true; more; {
-			var items []T
-			page, err := Call[map[string]json.RawMessage](ctx, c, http.MethodGet, path, url.Values{"after": {after}}, nil)
-			more = page["next"] != nil
-			if more {
-				err = json.Unmarshal(page["next"], &after)
-			}
-			if err := cmp.Or(err, json.Unmarshal(page[field], &items)); err != nil {
-				var none T
-				yield(none, err)
-				return
-			}
-			for _, item := range items {
-				if !yield(item, nil) {
-					return
-				}
-			}
-		}
-	}
 }

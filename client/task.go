@@ -96,7 +96,7 @@ func (c *Client) ForkWith(ctx context.Context, parent, child string, o ForkOptio
 // Forks yields the names of those of a repository's forks that the token covers, in order. An error ends it.
 func (c *Client) Forks(ctx context.Context, parent string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		for fork, err := range pages[struct{ Name string }](ctx, c, "repos/"+parent+"/forks", "forks") {
+		for fork, err := range pages[struct{ Name string }](ctx, c, "repos/"+parent+"/forks", "forks", nil) {
 			if !yield(fork.Name, err) {
 				return
 			}

@@ -50,7 +50,7 @@ func (r *Repository) ResolveIn(ctx context.Context, other *access.Caller, revisi
 func (r *Repository) Compare(target, source Commit, skip, limit int) (c Comparison, err error) {
 	c = Comparison{Source: source, Target: target}
 	relate := func() (merge.Relation, error) {
-		return merge.Relate(r.ctx, r.graph(), target.ID, source.ID, func(id git.ID) error {
+		return merge.Relate(r.ctx, graphOf(r), target.ID, source.ID, func(id git.ID) error {
 			skip--
 			if skip >= 0 || r.pageIsFull(len(c.Commits), limit) {
 				return nil

@@ -11,7 +11,7 @@ type graph struct {
 	commits *history.Graph
 }
 
-func (r *Repository) graph() graph {
+func graphOf(r *Repository) graph {
 	var layers history.Layers
 	if !r.isJoined {
 		layers = r.Now.GraphLayers(r.ctx)

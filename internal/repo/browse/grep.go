@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/attributes"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
@@ -48,6 +49,8 @@ type GrepQuery struct {
 	Tree    git.ID
 	// Path is a folder or a file. The empty one is the whole tree.
 	Path string
+	// Files selects among those under Path.
+	Files attributes.Pathspec
 	// After is where the page before ended.
 	After Place
 	Limit int
@@ -72,7 +75,7 @@ func (r *Repository) Grep(q GrepQuery) (page []Match, next Place, err error) {
 	}
 	s := &search{Repository: r, GrepQuery: q, rules: textRulesOf(r, q.Tree), blobs: r.Objects().Through(pack.NewCache(searchCacheBytes))}
 	path := strings.Join(splitPath(q.Path), "/")
-	w := &walker{Repository: r, after: q.After.Path, resumes: q.After.Line > 0, visit: s.add}
+	w := &walker{Repository: r, after: q.After.Path, resumes: q.After.Line > 0, files: q.Files, visit: s.add}
 	if path == "" {
 		err = w.trees("", git.ID{}, root.ID)
 	} else {
@@ -176,9 +179,11 @@ func (s *search) flush() error {
 
 // file searches one file, until its end or until its own matches would fill a page.
 func (s *search) file(f *searched, purpose string) error {
-	if f.nature.binary {
+	selected, steps := s.Files.Selects(f.path)
+	s.readBytes.Add(int64(steps))
+	if !selected || f.nature.binary {
 		f.done = true
-		return nil
+		return cost.Check(s.ctx)
 	}
 	o, err := s.blobs.Get(f.id)
 	if err != nil {

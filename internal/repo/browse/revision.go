@@ -42,7 +42,7 @@ func (r *Repository) Resolve(revision string) (Commit, error) {
 	} else if err != nil {
 		return Commit{}, err
 	}
-	graph := r.graph()
+	graph := graphOf(r)
 	for _, s := range step.FindAllString(suffix, -1) {
 		n, _ := strconv.Atoi(cmp.Or(s[1:], "1"))
 		generations, parent, parentsOf := n, 0, graph.Parents

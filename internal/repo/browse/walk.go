@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/attributes"
 )
 
 const (
@@ -38,8 +39,10 @@ type walker struct {
 	after string
 	// resumes says that the path after is visited too.
 	resumes bool
-	visit   visitor
-	steps   int
+	// files spares the walk some folders. The visitor must still choose among the files.
+	files attributes.Pathspec
+	visit visitor
+	steps int
 	// sortedBytes is the memory of the trees that it has had to sort.
 	sortedBytes int64
 }
@@ -107,7 +110,7 @@ func (w *walker) entries(prefix string, before, after git.TreeEntry) error {
 		return fmt.Errorf("a path is %w", ErrTooLarge)
 	case either.Mode.Type() == git.TypeTree:
 		path += "/"
-		if path < w.after && !strings.HasPrefix(w.after, path) {
+		if passed := path < w.after && !strings.HasPrefix(w.after, path); passed || w.files.Skips(path) {
 			return nil
 		}
 		return w.trees(path, before.ID, after.ID)

@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/attributes"
 	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/repo/browse"
 )
@@ -93,6 +94,9 @@ type Match struct {
 func grep(x *exchange) (err error) {
 	q := browse.GrepQuery{Path: x.query.Get("path"), Limit: x.limit()}
 	if q.Pattern, err = browse.ParsePattern(x.query.Get("pattern"), x.flag("fixed"), x.flag("ignore_case")); err != nil {
+		return invalid("%v", err)
+	}
+	if q.Files, err = attributes.ParsePathspec(x.query["glob"], x.query["exclude"]); err != nil {
 		return invalid("%v", err)
 	}
 	if x.after() != "" {

@@ -192,3 +192,31 @@ func TestGeneratedLandingsAreGits(t *testing.T) {
 		t.Error("want many clean landings, and at most 5% of them refused")
 	}
 }
+
+func TestGeneratedGlobsSelectWhatGitsDo(t *testing.T) {
+	r, a, names := generate(t, func(g gittest.Generator, s *gittest.Script, name string) {
+		tree := g.Tree()
+		tree.Put(g.Pick("*/x.go", "a/*", "[ab]/y.go"), gittest.File{Mode: "100644", Content: "line\n"})
+		s.Commit(name, "", "", tree)
+	})
+	g, matched := gittest.NewGenerator(*treeSeed), 0
+	for _, name := range slices.Repeat(names, 5) {
+		query, args := url.Values{}, []string{"grep", "-Ilz", "line", name, "--"}
+		for range 1 + g.IntN(3) {
+			glob := g.Pick("", "", "**/", "*/", "a/", "./a/**/", "a*/", "[ab]/", "c/d e/../", "*/*/") +
+				g.Pick("*", "**", "*.go", "?.txt", "[!x].*", "a", "b/", "c", `\x.go`, "é*", "*[[:space:]]*", "*/")
+			kind := g.Pick("glob", "glob", "exclude")
+			query.Add(kind, glob)
+			args = append(args, ":(glob,"+kind+")"+glob)
+		}
+		want, _ := r.Try(nil, args...)
+		found := get[Matches](a, "%s/grep?pattern=line&limit=1000&ref=%s&%s", web, name, query.Encode())
+		paths := slices.Compact(each(found.Matches, func(m Match) string { return name + ":" + m.Path + "\x00" }))
+		equal(t, fmt.Sprint(args), strings.Join(paths, ""), string(want))
+		matched += len(paths)
+	}
+	equal(t, "some files match", matched > len(names), true)
+	for _, query := range []string{"glob=[a", "glob=a&glob=", "exclude=../a", "glob=" + strings.Repeat("*a", 2000), strings.Repeat("&glob=a", 65)} {
+		a.fails("invalid", "GET "+web+"/grep?pattern=a&"+query, "")
+	}
+}

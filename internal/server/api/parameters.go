@@ -52,6 +52,9 @@ var valueChecks = map[string]*valueCheck{
 // mayBeEmpty names the parameters for which no text is a value: the first page, the root, the default branch, or no filter.
 var mayBeEmpty = strings.Fields("after path ref prefix search default_branch admit")
 
+// mayRepeat names the parameters that are lists.
+var mayRepeat = []string{"glob", "exclude"}
+
 // readParameters refuses any parameter that would have no effect. The request
 // would otherwise do something that its sender did not ask for.
 func (x *exchange) readParameters(allowed []string) (err error) {
@@ -64,9 +67,9 @@ func (x *exchange) readParameters(allowed []string) (err error) {
 		switch {
 		case name == keyHeader || !slices.Contains(allowed, name):
 			return invalid("unknown query parameter %.100q; see %sopenapi.json", name, Prefix)
-		case len(values) > 1:
+		case len(values) > 1 && !slices.Contains(mayRepeat, name):
 			return invalid("the query parameter %s is given more than once", name)
-		case values[0] == "":
+		case slices.Contains(values, ""):
 			// A name alone turns a switch on. But "break_clones=" is a value that went missing.
 			isOn := check == &boolean && (reads || !strings.Contains("&"+x.r.URL.RawQuery, "&"+name+"="))
 			if !isOn && !slices.Contains(mayBeEmpty, name) {

@@ -61,7 +61,7 @@ var routes = []route{
 	{"GET", repoPath + "/files/{path...}", read, getFile, "ref at"},
 	{"GET", repoPath + "/diff", read, getDiff, "to ref from merge_base renames at after limit"},
 	{"GET", repoPath + "/compare", read, getComparison, "source source_repo target at after limit"},
-	{"GET", repoPath + "/grep", read, grep, "pattern fixed ignore_case ref path at after limit"},
+	{"GET", repoPath + "/grep", read, grep, "pattern fixed ignore_case ref path glob exclude at after limit"},
 	{"GET", repoPath + "/archive", read, getArchive, "ref format at"},
 	{"GET", repoPath + "/bundle", read, getBundle, "at"},
 	{"GET", repoPath + "/events", read, listEvents, "after wait stream ref order before limit"},

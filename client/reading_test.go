@@ -1,0 +1,32 @@
+package client_test
+
+import (
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/client"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+func TestReadingWithoutAClone(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	work, words := c.Init(t), strings.Repeat("word\n", 150)
+	work.Commit(map[string]string{"a/x.go": words, "a/x.txt": words, "vendor/x.go": words})
+	work.Git("push", c.Servers[0].Remote("acme/web"), "main")
+
+	found := 0
+	for m, err := range k.Grep(t.Context(), "acme/web", client.Search{Pattern: "word", Globs: []string{"**/*.go"}, Exclude: []string{"vendor"}}) {
+		found++
+		if err != nil || m.Path != "a/x.go" || m.Line != found {
+			t.Fatalf("got %+v, %v; want line %d of a/x.go", m, err, found)
+		}
+		if found == 1 {
+			work.Commit(map[string]string{"a/x.go": "word\nnew\n"})
+			work.Git("push", c.Servers[0].Remote("acme/web"), "main")
+		}
+	}
+	if found != 150 {
+		t.Errorf("got %d matches; want the first commit's 150, though the branch has moved", found)
+	}
+}
