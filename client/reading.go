@@ -1,11 +1,61 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"iter"
+	"net/http"
 	"net/url"
 	"strconv"
 )
+
+// File opens a file at a ref or a commit, and says which commit that is. The empty ref is the default branch.
+func (c *Client) File(ctx context.Context, repo, ref, path string) (content io.ReadCloser, commit string, err error) {
+	return c.FileWith(ctx, repo, ref, path, FileOptions{})
+}
+
+// FileOptions choose a part of a file, by lines or by bytes. One that begins beyond the end is refused as "out_of_range".
+type FileOptions struct {
+	Lines Lines
+	// A Length of zero means to the end.
+	Offset, Length uint64
+}
+
+// Lines is a range, counted from 1, with both its ends. An end that is zero is the file's own.
+type Lines struct{ First, Last int }
+
+// query returns the parameters that ask for the lines at a ref.
+func (l Lines) query(ref string) url.Values {
+	query := url.Values{"ref": {ref}}
+	if l.Last != 0 {
+		query.Set("lines", fmt.Sprint(cmp.Or(l.First, 1), "-", l.Last))
+	} else if l.First != 0 {
+		query.Set("lines", fmt.Sprint(l.First, "-"))
+	}
+	return query
+}
+
+// FileWith is [Client.File] with options.
+func (c *Client) FileWith(ctx context.Context, repo, ref, path string, o FileOptions) (content io.ReadCloser, commit string, err error) {
+	query, header := o.Lines.query(ref), http.Header{}
+	if o.Length > 0 {
+		header.Set("Range", fmt.Sprintf("bytes=%d-%d", o.Offset, o.Offset+o.Length-1))
+	} else if o.Offset > 0 {
+		header.Set("Range", fmt.Sprintf("bytes=%d-", o.Offset))
+	}
+	response, err := c.open(ctx, http.MethodGet, "repos/"+repo+"/files/"+path, query, header, nil)
+	if err != nil {
+		return nil, "", err
+	}
+	if header.Get("Range") != "" && response.StatusCode != http.StatusPartialContent {
+		response.Body.Close()
+		return nil, "", errors.New("the server, or a proxy, ignored the range of bytes")
+	}
+	return response.Body, response.Header.Get("Kedge-Commit"), nil
+}
 
 // A Search asks for the lines of a commit's text files that match a pattern.
 type Search struct {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"io"
 	"strings"
 	"testing"
 
@@ -28,5 +29,17 @@ func TestReadingWithoutAClone(t *testing.T) {
 	}
 	if found != 150 {
 		t.Errorf("got %d matches; want the first commit's 150, though the branch has moved", found)
+	}
+	for want, o := range map[string]client.FileOptions{
+		"new\n": {Lines: client.Lines{First: 2}}, "word\n": {Lines: client.Lines{Last: 1}}, "or": {Offset: 1, Length: 2}, "w\n": {Offset: 7},
+	} {
+		content, _, err := k.FileWith(t.Context(), "acme/web", "", "a/x.go", o)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := io.ReadAll(content); err != nil || string(got) != want {
+			t.Errorf("%+v: got %q, %v; want %q", o, got, err, want)
+		}
+		content.Close()
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"io"
 	"iter"
 	"net/http"
 	"net/url"
@@ -132,15 +131,6 @@ func (c *Client) Narrow(ctx context.Context, scope token.Scope, life time.Durati
 // Revoke ends a token, and all that were narrowed from it.
 func (c *Client) Revoke(ctx context.Context, text string) error {
 	return c.do(ctx, http.MethodPost, "tokens/revoke", map[string]string{"token": text})
-}
-
-// File opens a file at a ref or a commit, and says which commit that is. The empty ref is the default branch.
-func (c *Client) File(ctx context.Context, repo, ref, path string) (content io.ReadCloser, commit string, err error) {
-	response, err := c.Open(ctx, http.MethodGet, "repos/"+repo+"/files/"+path, url.Values{"ref": {ref}}, nil)
-	if err != nil {
-		return nil, "", err
-	}
-	return response.Body, response.Header.Get("Kedge-Commit"), nil
 }
 
 // A Commit asks for a commit on a branch, which is made if need be.

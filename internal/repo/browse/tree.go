@@ -191,15 +191,6 @@ func (r *Repository) Content(file Entry, limit int64) ([]byte, error) {
 	return r.Objects().Body(o)
 }
 
-// Stream writes a file of any size.
-func (r *Repository) Stream(w io.Writer, file Entry) error {
-	o, err := r.blob(file)
-	if err != nil {
-		return err
-	}
-	return r.Objects().Stream(output{r, w}, o)
-}
-
 func (r *Repository) blob(file Entry) (pack.Object, error) {
 	if file.Mode.Type() != git.TypeBlob {
 		return pack.Object{}, fmt.Errorf("file %.200q %w: it is a %s", file.Name, ErrNotFound, file.Kind())

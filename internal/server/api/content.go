@@ -127,22 +127,6 @@ func grep(x *exchange) (err error) {
 	})
 }
 
-// getFile never sends a file's real content type, so that no browser runs it.
-func getFile(x *exchange) error {
-	return x.browse(func(r *browse.Repository) error {
-		c, file, err := locate(x, r)
-		if err != nil {
-			return err
-		}
-		header := x.w.Header()
-		header.Set("Content-Type", "application/octet-stream")
-		header.Set("Content-Length", strconv.FormatInt(file.Size, 10))
-		header.Set("ETag", strconv.Quote(file.ID.String()))
-		header.Set("Kedge-Commit", c.ID.String())
-		return r.Stream(x.w, file)
-	})
-}
-
 var archiveTypes = map[browse.Format]string{browse.TarGz: "application/gzip", browse.Zip: "application/zip"}
 
 func getArchive(x *exchange) error {

@@ -49,17 +49,18 @@ type Error = client.Error
 type Failure = client.Failure
 
 var statusCodes = map[int]string{
-	http.StatusBadRequest:            "invalid",
-	http.StatusUnauthorized:          "unauthenticated",
-	http.StatusForbidden:             codeForbidden,
-	http.StatusNotFound:              "not_found",
-	http.StatusConflict:              CodeConflict,
-	http.StatusGone:                  "expired",
-	http.StatusRequestEntityTooLarge: "too_large",
-	http.StatusUnprocessableEntity:   "refused",
-	http.StatusTooManyRequests:       "too_many_keys",
-	http.StatusServiceUnavailable:    "unavailable",
-	http.StatusGatewayTimeout:        CodeUnknown,
+	http.StatusBadRequest:                   "invalid",
+	http.StatusUnauthorized:                 "unauthenticated",
+	http.StatusForbidden:                    codeForbidden,
+	http.StatusNotFound:                     "not_found",
+	http.StatusConflict:                     CodeConflict,
+	http.StatusGone:                         "expired",
+	http.StatusRequestEntityTooLarge:        "too_large",
+	http.StatusRequestedRangeNotSatisfiable: "out_of_range",
+	http.StatusUnprocessableEntity:          "refused",
+	http.StatusTooManyRequests:              "too_many_keys",
+	http.StatusServiceUnavailable:           "unavailable",
+	http.StatusGatewayTimeout:               CodeUnknown,
 }
 
 func problem(status int, format string, args ...any) *Error {
@@ -123,6 +124,8 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusNotFound, "%v", err)
 	case errors.Is(err, browse.ErrTooLarge):
 		return problem(http.StatusRequestEntityTooLarge, "%v", err)
+	case errors.Is(err, browse.ErrOutOfRange):
+		return problem(http.StatusRequestedRangeNotSatisfiable, "%v", err)
 	case errors.Is(err, history.ErrExpired):
 		return problem(http.StatusGone, "%v", err)
 	case errors.Is(err, compose.ErrPatch), errors.Is(err, maintain.ErrGarbageKept):
@@ -173,6 +176,9 @@ func (x *exchange) hideAncestors(text string) string {
 func (x *exchange) fail(err error) {
 	e := x.explain(err)
 	x.w.Retract()
+	if e.Status != http.StatusRequestedRangeNotSatisfiable {
+		x.w.Header().Del("Content-Range")
+	}
 	switch e.Status {
 	case http.StatusUnauthorized:
 		x.w.Header().Set("WWW-Authenticate", `Basic realm="Kedge"`)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"kedge.dev/kedge/internal/repo/browse"
 )
 
 // keyHeader carries an idempotency key.
@@ -30,6 +32,10 @@ var (
 		n, err := strconv.ParseInt(value, 10, 64)
 		return err == nil && n > 0
 	}, "a whole number from 1 up"}
+	lineRange = valueCheck{func(value string) bool {
+		_, ok := browse.ParseLines(value)
+		return ok
+	}, "a line from 1 up, or a range such as 7-9 or 7-"}
 )
 
 // valueChecks covers the parameters for which a bad value would otherwise be read as the default.
@@ -46,6 +52,7 @@ var valueChecks = map[string]*valueCheck{
 	"limit":          &positive,
 	"at":             &positive,
 	"since":          &positive,
+	"lines":          &lineRange,
 	"order":          {func(value string) bool { return value == "asc" || value == "desc" }, "asc or desc"},
 }
 

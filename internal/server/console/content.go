@@ -140,6 +140,10 @@ func (v *visit) raw() error {
 		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": entry.Name}))
 		header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
 		header.Set("Content-Length", strconv.FormatInt(entry.Size, 10))
-		return r.Stream(v.w, entry)
+		file, err := browse.OpenFile(r, entry)
+		if err != nil {
+			return err
+		}
+		return file.WriteBytes(v.w, 0, file.Size)
 	})
 }
