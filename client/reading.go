@@ -22,6 +22,8 @@ type FileOptions struct {
 	Lines Lines
 	// A Length of zero means to the end.
 	Offset, Length uint64
+	// LFS reads the content that a pointer of Git LFS stands for.
+	LFS bool
 }
 
 // Lines is a range, counted from 1, with both its ends. An end that is zero is the file's own.
@@ -41,6 +43,9 @@ func (l Lines) query(ref string) url.Values {
 // FileWith is [Client.File] with options.
 func (c *Client) FileWith(ctx context.Context, repo, ref, path string, o FileOptions) (content io.ReadCloser, commit string, err error) {
 	query, header := o.Lines.query(ref), http.Header{}
+	if o.LFS {
+		query.Set("lfs", "true")
+	}
 	if o.Length > 0 {
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", o.Offset, o.Offset+o.Length-1))
 	} else if o.Offset > 0 {

@@ -31,7 +31,7 @@ func TestReadingWithoutAClone(t *testing.T) {
 		t.Errorf("got %d matches; want the first commit's 150, though the branch has moved", found)
 	}
 	for want, o := range map[string]client.FileOptions{
-		"new\n": {Lines: client.Lines{First: 2}}, "word\n": {Lines: client.Lines{Last: 1}}, "or": {Offset: 1, Length: 2}, "w\n": {Offset: 7},
+		"new\n": {Lines: client.Lines{First: 2}}, "word\n": {Lines: client.Lines{Last: 1}}, "or": {Offset: 1, Length: 2}, "w\n": {Offset: 7, LFS: true},
 	} {
 		content, _, err := k.FileWith(t.Context(), "acme/web", "", "a/x.go", o)
 		if err != nil {

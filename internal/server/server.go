@@ -322,7 +322,7 @@ func (s *server) assemble(others peers) {
 		PushSeconds: smarthttp.NewPushSeconds(s.metrics),
 	}
 	s.api = api.New(api.Config{
-		Gate: s.gate, Bucket: s.bucket, Maintain: s.maintenance, Revocations: s.revoked,
+		Gate: s.gate, Bucket: s.bucket, LFS: s.lfs, Maintain: s.maintenance, Revocations: s.revoked,
 		DataKey: s.dataKey, AsUpkeep: func(ctx context.Context) context.Context { return s.flow.Upkeep(ctx, false) },
 		Peers: others, Limits: s.Limits, Now: s.Now, Log: s.Log,
 	})

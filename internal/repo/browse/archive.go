@@ -38,18 +38,25 @@ const (
 	Zip   Format = "zip"
 )
 
-// Archive writes a commit's files as git archive does, under a folder of the given name.
-// The bounds on what is stored are checked before any output.
-func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format) error {
+// Archive writes a commit's files as git archive does, under a folder of the given name. Unless lfs is nil, pointers
+// give way to their objects. The bounds on what is stored are checked, and those objects are looked up, before any output.
+func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format, lfs LFS) error {
 	x := newExport(r, c, folder)
+	x.large.lfs = lfs
 	var entries, pathBytes, bytes, largest int64
 	err := x.each(func(e member) error {
 		entries, pathBytes, bytes = entries+1, pathBytes+int64(len(e.Name)), bytes+e.Size
 		largest = max(largest, e.Size)
+		if e.pointer != nil {
+			bytes += min(e.pointer.size, maxArchiveBytes)
+		}
 		tooLarge := entries > maxArchiveEntries || pathBytes > maxArchivePathBytes || bytes > maxArchiveBytes
 		longLink := e.Mode == git.ModeSymlink && e.Size > maxPathBytes
 		if tooLarge || longLink || len(e.Name) > maxPathBytes {
 			return errTreeTooLarge
+		}
+		if e.pointer != nil {
+			return x.large.add(r.ctx, e.pointer)
 		}
 		if e.substitutes { // It may need a long walk of the history.
 			_, err := x.convert(e)
@@ -57,6 +64,9 @@ func (r *Repository) Archive(w io.Writer, c Commit, folder string, format Format
 		}
 		return checkUnpackable(r, e.Entry)
 	})
+	if err == nil {
+		err = findObjects(r, x.large.pointers...)
+	}
 	if err != nil {
 		return err
 	}

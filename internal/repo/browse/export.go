@@ -27,6 +27,8 @@ type export struct {
 	waiting []member
 	// grownBytes is what conversions have added.
 	grownBytes int64
+	// large has no reader if pointers are to stay.
+	large lfsQueue
 }
 
 // A member is one entry of an archive. A folder's name ends in a slash, and a submodule is an empty folder.
@@ -34,6 +36,8 @@ type member struct {
 	Entry
 	checkout    attributes.Checkout
 	substitutes bool
+	// pointer, unless nil, names the content, which is not converted.
+	pointer *pointer
 }
 
 func (m member) isConverted() bool {
@@ -41,7 +45,7 @@ func (m member) isConverted() bool {
 }
 
 func newExport(r *Repository, c Commit, folder string) *export {
-	names := append([]string{"export-ignore", "export-subst"}, attributes.CheckoutNames...)
+	names := append([]string{"export-ignore", "export-subst", "filter"}, attributes.CheckoutNames...)
 	return &export{Repository: r, folder: folder + "/", root: c.Tree, rules: rulesOf(r, c.Tree, names...), format: newFormatter(r, c)}
 }
 
@@ -93,15 +97,23 @@ func (x *export) entry(path string, e Entry, visit func(member) error) error {
 	if err != nil || ignored {
 		return err
 	}
-	if isRegular(e.Mode) {
+	if x.large.lfs != nil {
+		if m.pointer, err = pointerAt(x.Repository, path, e, values[2]); err != nil {
+			return err
+		}
+	}
+	if isRegular(e.Mode) && m.pointer == nil {
 		m.substitutes = values[1] == attributes.Set
-		m.checkout = attributes.CheckoutOf(values[2:])
+		m.checkout = attributes.CheckoutOf(values[3:])
 	}
 	return visit(m)
 }
 
 // open returns the length of a file or link, and a function that writes it.
 func (x *export) open(m member) (size int64, write func(io.Writer) error, err error) {
+	if m.pointer != nil {
+		return m.pointer.size, func(w io.Writer) error { return x.large.writeNext(x.ctx, cost.Writer(x.ctx, w)) }, nil
+	}
 	if !m.isConverted() {
 		o, err := x.blob(m.Entry)
 		return m.Size, func(w io.Writer) error { return x.Objects().Stream(cost.Writer(x.ctx, w), o) }, err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -74,7 +73,7 @@ func (r *Repository) Grep(q GrepQuery) (page []Match, next Place, err error) {
 		return nil, next, err
 	}
 	s := &search{Repository: r, GrepQuery: q, rules: textRulesOf(r, q.Tree), blobs: r.Objects().Through(pack.NewCache(searchCacheBytes))}
-	path := strings.Join(splitPath(q.Path), "/")
+	path := cleanPath(q.Path)
 	w := &walker{Repository: r, after: q.After.Path, resumes: q.After.Line > 0, files: q.Files, visit: s.add}
 	if path == "" {
 		err = w.trees("", git.ID{}, root.ID)

@@ -101,6 +101,8 @@ func splitPath(spelled string) []string {
 	}
 }
 
+func cleanPath(spelled string) string { return strings.Join(splitPath(spelled), "/") }
+
 // child returns what a folder has under a name, or the zero entry.
 func (r *Repository) child(folder git.TreeEntry, name string) (git.TreeEntry, error) {
 	if folder.Mode.Type() != git.TypeTree {

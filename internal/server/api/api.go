@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/server/revocation"
 )
@@ -30,6 +31,7 @@ const Prefix = "/api/v1/"
 type Config struct {
 	Gate        *access.Gate
 	Bucket      bucket.Bucket
+	LFS         browse.LFS
 	Maintain    *maintain.Service
 	Revocations *revocation.List
 	Limits      ingest.Limits

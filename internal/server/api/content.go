@@ -148,6 +148,10 @@ func getArchive(x *exchange) error {
 		if x.r.Method == http.MethodHead {
 			return nil
 		}
-		return r.Archive(x.w, c, folder, format)
+		var lfs browse.LFS
+		if x.flag("lfs") {
+			lfs = x.LFS
+		}
+		return r.Archive(x.w, c, folder, format, lfs)
 	})
 }

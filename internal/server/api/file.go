@@ -23,6 +23,9 @@ func getFile(x *exchange) error {
 			return err
 		}
 		file, err := browse.OpenFile(r, entry)
+		if err == nil && x.flag("lfs") {
+			file, err = browse.OpenLFS(r, x.LFS, c.Tree, x.r.PathValue("path"))
+		}
 		if err != nil {
 			return err
 		}

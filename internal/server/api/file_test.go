@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/http"
@@ -63,8 +64,13 @@ func TestRangesOfAFile(t *testing.T) {
 	r.Commit(map[string]string{"empty": ""})
 	r.Git("push", c.Servers[0].Remote("acme/web"), "main")
 	a.commit("main", "small", "later")
+	a.commit("main", ".gitattributes", "*.bin filter=lfs\n")
 	for name, content := range files {
 		sameRanges(a, web+"/files/"+name+"?at=1", content, r.Git("rev-parse", "main:"+name))
+		oid := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
+		a.server.Do(http.MethodPut, "/acme/web.git/info/lfs/objects/"+oid, a.token, strings.NewReader(content))
+		a.commit("main", name+".bin", fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, len(content)))
+		sameRanges(a, web+"/files/"+name+".bin?lfs", content, oid)
 	}
 	a.fails("out_of_range", "GET "+web+"/files/empty?lines=1", "")
 	a.fails("out_of_range", "GET "+web+"/files/empty", "", "Range", "bytes=0-")

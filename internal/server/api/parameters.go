@@ -49,6 +49,7 @@ var valueChecks = map[string]*valueCheck{
 	"recursive":      &boolean,
 	"fixed":          &boolean,
 	"ignore_case":    &boolean,
+	"lfs":            &boolean,
 	"limit":          &positive,
 	"at":             &positive,
 	"since":          &positive,

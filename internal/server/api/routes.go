@@ -58,11 +58,11 @@ var routes = []route{
 	{"GET", repoPath + "/commits/{ref...}", read, getCommit, "at"},
 	{"GET", repoPath + "/tree", read, listTree, "ref path recursive at after limit"},
 	{"GET", repoPath + "/tree/{path...}", read, listTree, "ref recursive at after limit"},
-	{"GET", repoPath + "/files/{path...}", read, getFile, "ref lines at"},
+	{"GET", repoPath + "/files/{path...}", read, getFile, "ref lines lfs at"},
 	{"GET", repoPath + "/diff", read, getDiff, "to ref from merge_base renames at after limit"},
 	{"GET", repoPath + "/compare", read, getComparison, "source source_repo target at after limit"},
 	{"GET", repoPath + "/grep", read, grep, "pattern fixed ignore_case ref path glob exclude at after limit"},
-	{"GET", repoPath + "/archive", read, getArchive, "ref format at"},
+	{"GET", repoPath + "/archive", read, getArchive, "ref format lfs at"},
 	{"GET", repoPath + "/bundle", read, getBundle, "at"},
 	{"GET", repoPath + "/events", read, listEvents, "after wait stream ref order before limit"},
 

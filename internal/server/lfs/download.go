@@ -25,7 +25,7 @@ func (x *exchange) download() error {
 	keys, err := x.keysOf(ctx, snapshot, x.oid)
 	var object *object
 	if key, named := keys[x.oid]; named && err == nil {
-		if content := x.readSmall(ctx, key); content != nil {
+		if content := x.readSmall(ctx, key, x.linkedSize()); content != nil {
 			x.writeHeader(0, int64(len(content)))
 			_, _ = x.w.Write(content) // A client that has gone needs no answer.
 			return nil
@@ -61,14 +61,22 @@ func (x *exchange) download() error {
 	return err
 }
 
-// readSmall saves a small object its listing, by trying the size in its link. It returns nil unless
-// the bytes have their hash. So a false size does no harm, and all that can go wrong is left to the longer way.
-func (x *exchange) readSmall(ctx context.Context, key wal.LFSKey) []byte {
+// linkedSize returns the size in the link of a download, or zero unless the whole object is asked for.
+func (x *exchange) linkedSize() int64 {
+	if x.r.Method != http.MethodGet || x.r.Header.Get("Range") != "" {
+		return 0
+	}
 	size, _ := strconv.ParseInt(x.r.URL.Query().Get(sizeParameter), 10, 64)
-	if size <= 0 || size > minReadBytes || x.r.Method != http.MethodGet || x.r.Header.Get("Range") != "" {
+	return size
+}
+
+// readSmall saves a small object its listing, by trying the size that it is said to have. It returns nil unless
+// the bytes have their hash. So a false size does no harm, and all that can go wrong is left to the longer way.
+func (h *Handler) readSmall(ctx context.Context, key wal.LFSKey, size int64) []byte {
+	if size <= 0 || size > minReadBytes {
 		return nil
 	}
-	content, err := (&object{bucket: x.Bucket, key: key}).read(ctx, nil, 0, size)
+	content, err := (&object{bucket: h.Bucket, key: key}).read(ctx, nil, 0, size)
 	if sum := sha256.Sum256(content); err != nil || hex.EncodeToString(sum[:]) != key.OID {
 		return nil
 	}

@@ -103,15 +103,15 @@ func (x *exchange) findAll(ctx context.Context, s *replica.Snapshot, oids ...str
 }
 
 // stat returns the object with a key, or nil. One listing gives both its size and its marker.
-func (x *exchange) stat(ctx context.Context, key wal.LFSKey) (*object, error) {
-	listed, err := bucket.ListAll(ctx, x.Bucket, key.String())
+func (h *Handler) stat(ctx context.Context, key wal.LFSKey) (*object, error) {
+	listed, err := bucket.ListAll(ctx, h.Bucket, key.String())
 	if err != nil {
 		return nil, fmt.Errorf("look up %s: %w", key.OID, err)
 	}
 	var found *object
 	for _, info := range listed {
 		if info.Key == key.String() {
-			found = &object{bucket: x.Bucket, key: key, size: info.Size}
+			found = &object{bucket: h.Bucket, key: key, size: info.Size}
 		} else if found != nil && info.Key == found.markKey().String() {
 			found.marked = true
 		}
