@@ -221,9 +221,9 @@ func (c *Cluster) SetReady(ready bool) {
 	})
 }
 
-// Drain takes this server out of the rankings for good. It tells each peer
-// directly, so when it returns, those that can be reached send no new work. The
-// server goes on answering calls and making them.
+// Drain takes this server out of the rankings for good. It tells the peers that
+// use it directly, so when it returns, those that can be reached send no new work. Gossip
+// tells the rest. The server goes on answering calls and making them.
 func (c *Cluster) Drain(ctx context.Context) {
 	began := c.roster.updateSelf(func(self *status) bool {
 		changed := !self.Draining
@@ -237,8 +237,11 @@ func (c *Cluster) Drain(ctx context.Context) {
 	defer cancel()
 	var calls errgroup.Group
 	calls.SetLimit(maxDrainCalls)
-	for _, member := range c.Members() {
-		if member != c.self {
+	members := c.Members()
+	for _, member := range members {
+		// A first call costs a handshake and two reads. If a tenth of 400 drain, that would make 32,000.
+		acquainted := len(members) <= smallCluster || c.passwords.known(member.Name) != nil
+		if member != c.self && acquainted {
 			calls.Go(func() error { return c.ping(ctx, member, closeConnection) })
 		}
 	}

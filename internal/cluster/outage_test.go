@@ -72,3 +72,22 @@ func TestPeersCallGivesUpItsProcessor(t *testing.T) {
 		t.Errorf("want a pause, since the caller's password may have to be read; the ping's error is %v", err)
 	}
 }
+
+func TestDrainInALargeFleetCallsOnlyPeersThatItKnows(t *testing.T) {
+	t.Parallel()
+	a, b := startPair(t)
+	var calls atomic.Int64
+	strangers := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { calls.Add(1) }))
+	defer strangers.Close()
+	for i := range smallCluster {
+		a.roster.gossipAlive(status{Name: fmt.Sprint(i), URL: strangers.URL, Run: 1})
+	}
+	if err := b.Ping(t.Context(), a.Self()); err != nil {
+		t.Fatal(err)
+	}
+	a.Drain(t.Context())
+	eventually(t, "its peer knows", func() bool { return !b.ranks(a) })
+	if calls.Load() > 0 {
+		t.Errorf("%d others were called, want none", calls.Load())
+	}
+}
