@@ -39,7 +39,7 @@ func FindRepos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, q RepoQu
 			unread = slices.DeleteFunc(names, func(name listedName) bool { return !q.Wants(name.text) })
 		}
 		n := min(len(unread), roundReads)
-		found, err := readAllListed(ctx, b, grant, unread[:n])
+		found, err := readAllListed(ctx, b, grant, slices.Values(unread[:n]))
 		if err != nil {
 			return nil, "", err
 		}

@@ -1,9 +1,9 @@
 package browse
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -20,9 +20,11 @@ import (
 
 const (
 	// listReads bounds the indexes that one listing reads at once.
-	listReads = 256
-	// batchNames is how many names are listed at once. Only the operator's pages can have more.
-	batchNames = 1000
+	listReads = 400
+	// Only the operator's pages can have over maxTenantNames. They are listed batchNames at a time,
+	// which with the name that shows whether more follow is one page of S3's.
+	maxTenantNames = 1000
+	batchNames     = 999
 	// maxLifeAttempts bounds the sweeps that may overtake the read of one log.
 	maxLifeAttempts = 3
 )
@@ -41,34 +43,42 @@ type Listed struct {
 // with a prefix, and the name after which the next page starts, if there is one.
 // Deleted ones are left out, so a page may be short, or empty. It builds no replica.
 func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, after string, limit int) (page []Listed, next string, err error) {
-	if !isOperator(grant) || limit <= batchNames {
-		names, next, err := nextNames(ctx, b, grant, prefix, after, min(limit, batchNames))
+	if !isOperator(grant) || limit <= maxTenantNames {
+		names, next, err := nextNames(ctx, b, grant, prefix, after, min(limit, maxTenantNames))
 		if err != nil {
 			return nil, "", err
 		}
-		page, err = readAllListed(ctx, b, grant, names)
+		page, err = readAllListed(ctx, b, grant, slices.Values(names))
 		return page, next, err
 	}
-	// Each batch is listed while the indexes of the one before are read.
-	ctx = withoutTurns(ctx)
-	var reading errgroup.Group
-	for next = after; limit > 0; {
+	// The listing runs ahead of the reads, so that those never pause.
+	group, ctx := errgroup.WithContext(withoutTurns(ctx))
+	listed := make(chan listedName, limit)
+	group.Go(func() (err error) {
+		defer close(listed)
 		var names []listedName
-		names, next, err = nextNames(ctx, b, grant, prefix, next, min(limit, batchNames))
-		if err := cmp.Or(reading.Wait(), err); err != nil {
-			return nil, "", err
+		for next = after; limit > 0; limit -= len(names) {
+			names, next, err = nextNames(ctx, b, grant, prefix, next, min(limit, batchNames))
+			for _, name := range names {
+				listed <- name
+			}
+			if err != nil || next == "" {
+				break
+			}
 		}
-		reading.Go(func() error {
-			batch, err := readAllListed(ctx, b, grant, names)
-			page = append(page, batch...)
-			return err
+		return err
+	})
+	group.Go(func() (err error) {
+		page, err = readAllListed(ctx, b, grant, func(yield func(listedName) bool) {
+			for name := range listed {
+				if !yield(name) {
+					return
+				}
+			}
 		})
-		limit -= len(names)
-		if next == "" {
-			break
-		}
-	}
-	err = reading.Wait()
+		return err
+	})
+	err = group.Wait()
 	return page, next, err
 }
 
@@ -95,36 +105,48 @@ type listedName struct {
 }
 
 // readAllListed returns those of the named repositories that exist.
-func readAllListed(ctx context.Context, b bucket.Bucket, grant *auth.Grant, names []listedName) ([]Listed, error) {
-	page := make([]Listed, len(names))
+func readAllListed(ctx context.Context, b bucket.Bucket, grant *auth.Grant, names iter.Seq[listedName]) (page []Listed, _ error) {
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(listReads)
 	if isOperator(grant) {
 		reading = withoutTurns(reading)
 	}
-	for i, name := range names {
-		repo, err := wal.ParseRepo(name.text)
-		if err != nil || repo.Reserved() {
-			continue
-		}
+	var all []*Listed
+	for name := range names {
+		one := new(Listed)
+		all = append(all, one)
 		group.Go(func() (err error) {
-			guard.GrowStack()
-			for range maxLifeAttempts {
-				page[i], err = readListed(reading, b, repo, name.version)
-				if !errors.Is(err, bucket.ErrNotFound) {
-					break
-				}
-			}
-			// One repository's loss must not hide the others, which a backup finds by this list.
-			if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) || errors.Is(err, wal.ErrFormat) {
-				page[i] = Listed{Name: repo, Unreadable: true}
-				return nil
-			}
+			*one, err = readNamed(reading, b, name)
 			return err
 		})
 	}
 	err := group.Wait()
-	return slices.DeleteFunc(page, func(l Listed) bool { return l.Name == "" }), err
+	for _, one := range all {
+		if one.Name != "" {
+			page = append(page, *one)
+		}
+	}
+	return page, err
+}
+
+// readNamed returns the zero Listed unless the name has a repository.
+func readNamed(ctx context.Context, b bucket.Bucket, name listedName) (listed Listed, err error) {
+	repo, errName := wal.ParseRepo(name.text)
+	if isRepo := errName == nil && !repo.Reserved(); !isRepo {
+		return Listed{}, nil
+	}
+	guard.GrowStack()
+	for range maxLifeAttempts {
+		listed, err = readListed(ctx, b, repo, name.version)
+		if !errors.Is(err, bucket.ErrNotFound) {
+			break
+		}
+	}
+	// One repository's loss must not hide the others, which a backup finds by this list.
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) || errors.Is(err, wal.ErrFormat) {
+		return Listed{Name: repo, Unreadable: true}, nil
+	}
+	return listed, err
 }
 
 // coveredNames lists by the grant's own patterns, so that neither the time it
