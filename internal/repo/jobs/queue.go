@@ -33,6 +33,8 @@ type Entry struct {
 	// A repository has one job of each task at a time, but for folds and merges, which take separate packs.
 	Task Task
 	Pool *Pool
+	// Slots is how many it takes, if that is more than one. They must not be more than its owner may have.
+	Slots int
 	// Place, unless zero, is one that the job had earlier.
 	Place Place
 }
@@ -53,6 +55,7 @@ type repoTask struct {
 }
 
 type owner struct {
+	// running counts slots.
 	running int
 	// waiting is in order of place.
 	waiting []*waiter
@@ -68,11 +71,12 @@ type waiter struct {
 // Run waits for a job's turn, and runs it.
 func (q *Queue) Run(ctx context.Context, e Entry, job func() error) error {
 	e.Place = cmp.Or(e.Place, NewPlace())
+	e.Slots = max(1, e.Slots)
 	w := &waiter{e, make(chan struct{})}
 	defer q.change(e, func(o *owner) {
 		select {
 		case <-w.began:
-			o.running--
+			o.running -= w.Slots
 		default:
 			o.remove(w)
 		}
@@ -107,7 +111,7 @@ func (q *Queue) Aside(ctx context.Context, repo wal.Repo, task Task, wait func()
 		return wait()
 	}
 	q.change(w.Entry, func(o *owner) {
-		o.running--
+		o.running -= w.Slots
 		w.began = make(chan struct{})
 	})
 	if err := wait(); err != nil {
@@ -157,7 +161,7 @@ func (q *Queue) change(e Entry, edit func(*owner)) {
 		}
 		for o, w := q.nextLocked(pool); w != nil; o, w = q.nextLocked(pool) {
 			o.remove(w)
-			o.running++
+			o.running += w.Slots
 			o.served = NewPlace()
 			if w.Task != TaskFold && w.Task != TaskMerge {
 				q.exclusive[repoTask{w.Repo, w.Task}] = w
@@ -183,7 +187,7 @@ func (q *Queue) nextLocked(pool *Pool) (of *owner, next *waiter) {
 			of, next = o, w
 		}
 	}
-	if running >= pool.Slots {
+	if next != nil && running+next.Slots > pool.Slots {
 		return nil, nil
 	}
 	return of, next

@@ -30,9 +30,6 @@ type inventory struct {
 	Oldest, Newest, Checkpointed time.Time
 }
 
-// mayBeSmall cannot tell what a fork borrows, or what the objects expand to.
-func (inv *inventory) mayBeSmall() bool { return inv.Bytes <= smallStoredBytes }
-
 func (inv *inventory) add(o bucket.Info) {
 	if _, isNote := inv.Repo.ParseDateKey(o.Key); isNote || wal.KindOf(o.Key) == wal.KindRollup {
 		return

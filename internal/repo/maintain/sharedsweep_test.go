@@ -81,6 +81,9 @@ func TestSweepOfLargerRepositoriesIsSharedAmongServers(t *testing.T) {
 		const repos = 16
 		w.idleRepos("idle", repos, smallStoredBytes)
 		servers, peers := w.startFleet(8)
+		for _, s := range servers {
+			s.pools = newPools(littleMemory)
+		}
 		begun := time.Now()
 		report := must(servers[0].SweepAll(w.Context(), DefaultSweepRate, func(string) {}))
 		if took := time.Since(begun); took > 15*time.Second || report.Collected != repos || report.DeletedBytes == 0 {

@@ -41,12 +41,17 @@ func (w *world) startOnSlowStore() *server {
 	return s
 }
 
-func sweepsInTime(t *testing.T, repos, size int) (err error) {
+// With littleMemory, a small repository has one slot.
+const littleMemory = minSmallJobs * 16 * smallJobBytes
+
+func sweepsInTime(t *testing.T, repos, size int, memory int64) (err error) {
 	const limit = 15 * time.Second
 	inWorld(t, func(w *world) {
 		w.idleRepos("idle", repos, size)
 		begun := time.Now()
-		report := must(w.startOnSlowStore().SweepAll(w.Context(), 1000, func(string) {}))
+		s := w.startOnSlowStore()
+		s.pools = newPools(memory)
+		report := must(s.SweepAll(w.Context(), 1000, func(string) {}))
 		if report.Visited != repos || report.Collected != repos {
 			w.Fatalf("the sweep did %+v", report)
 		}
@@ -58,13 +63,19 @@ func sweepsInTime(t *testing.T, repos, size int) (err error) {
 }
 
 func TestSweepOfManyIdleRepositoriesEndsInTime(t *testing.T) {
-	if err := sweepsInTime(t, 40, 10); err != nil {
+	if err := sweepsInTime(t, 40, 10, 16<<30); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestSweepOfManyLargerRepositoriesEndsInTime(t *testing.T) {
-	knownbug.Shows(t, "slow-sweep", sweepsInTime(t, 16, smallStoredBytes))
+	if err := sweepsInTime(t, 16, smallStoredBytes, 16<<30); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSweepOfManyRepositoriesThatAreLargeForItsMemoryEndsInTime(t *testing.T) {
+	knownbug.Shows(t, "slow-sweep", sweepsInTime(t, 16, smallStoredBytes, littleMemory))
 }
 
 // expanding returns a commit, sent with deltas, that stores little and weighs more than a small repository may.
@@ -81,24 +92,31 @@ func expanding() change {
 func TestSweepCollectsOnlyWhatIsSmallOutsideTheHeavyLane(t *testing.T) {
 	for name, c := range map[string]struct {
 		prepare func(*server)
+		slots   int64
 		small   bool
 	}{
-		"small":     {func(*server) {}, true},
-		"large":     {func(s *server) { s.push("big", git.ID{}, adding(blob(9, smallStoredBytes))) }, false},
-		"expanding": {func(s *server) { s.push("big", git.ID{}, expanding()) }, false},
+		"small":                {func(*server) {}, 1, true},
+		"large":                {func(s *server) { s.push("big", git.ID{}, adding(blob(9, smallStoredBytes))) }, 1, false},
+		"expanding":            {func(s *server) { s.push("big", git.ID{}, expanding()) }, 1, false},
+		"expanding, with room": {func(s *server) { s.push("big", git.ID{}, expanding()) }, 4, true},
 		"borrowing": {func(s *server) {
 			parent := s.on("other/parent")
 			parent.push("big", git.ID{}, adding(blob(9, smallStoredBytes)))
 			parent.fork(testRepo)
-		}, false},
+		}, 1, false},
 		"growing meanwhile": {func(s *server) {
 			other := s.start()
 			s.pauseAt(0, func(c buckettest.Call) bool { return c.Key == retentionKey }, func() { other.push("big", git.ID{}, expanding()) })
-		}, false},
+		}, 1, false},
+		"growing meanwhile, with room": {func(s *server) {
+			other := s.start()
+			s.pauseAt(0, func(c buckettest.Call) bool { return c.Key == retentionKey }, func() { other.push("big", git.ID{}, expanding()) })
+		}, 4, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				s := w.start()
+				s.pools = newPools(c.slots * littleMemory)
 				c.prepare(s)
 				garbage := s.push("main", git.ID{}, adding(blob(2, 10)))
 				main := s.push("main", garbage, adding(blob(3, 10)))
@@ -127,9 +145,13 @@ func TestSweepCollectsOnlyWhatIsSmallOutsideTheHeavyLane(t *testing.T) {
 }
 
 func TestSweepCollectsAsManyAtOnceAsMemoryAllows(t *testing.T) {
+	collectsAtOnce(t, 1<<30, 10, 4)
+	collectsAtOnce(t, 11<<28, smallStoredBytes, 5) // Each takes two of 11 slots.
+}
+
+func collectsAtOnce(t *testing.T, memory int64, size int, slots int64) {
 	inWorld(t, func(w *world) {
-		const memory, slots = 1 << 30, 4
-		w.idleRepos("idle", 3*slots, 10)
+		w.idleRepos("idle", 12, size)
 		s := w.start()
 		s.pools = newPools(memory)
 		var begun atomic.Int64
@@ -184,6 +206,7 @@ func TestRequestDoesNotWaitBehindAllOfASweep(t *testing.T) {
 		w.idleRepos("acme", repos, smallStoredBytes)
 		time.Sleep(time.Minute)
 		s := w.start()
+		s.pools = newPools(littleMemory)
 		var begun atomic.Int64
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			if call.Key == retentionKey {
@@ -217,6 +240,7 @@ func TestSweepEndsInALongOutageAndSkipsNothing(t *testing.T) {
 					c.Bucket = storage
 				})
 				s.config.Bucket = storage
+				s.pools = newPools(littleMemory)
 				for i := range repos {
 					s.on(wal.Repo(fmt.Sprint("clean/", i))).push("main", git.ID{}, adding(blob(i, c.size)))
 				}
@@ -279,6 +303,7 @@ func TestSweepWaitsForNoCollectionThatIsItselfWaiting(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.retain = 10 * time.Second
 		dying, s := w.start(), w.start()
+		s.pools = newPools(littleMemory)
 		var deleted []wal.Repo
 		for i := range heavySlots {
 			r := dying.on(wal.Repo(fmt.Sprint("acme/deleted", i)))

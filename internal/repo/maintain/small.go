@@ -16,15 +16,16 @@ import (
 // The collection of a small repository is some sixty calls to the bucket, one after another, and little else.
 // So the sweep of idle repositories runs many at once, in a pool of their own.
 const (
-	// A small repository stores at most smallStoredBytes. Its weight, which is its objects' bodies and objectWeight
+	// For each slot that it takes, a small repository stores at most smallStoredBytes. Its weight, which is its objects' bodies and objectWeight
 	// for each, is at most smallWeight. Its collection may double both, since it stages a copy.
 	smallStoredBytes = 512 << 10
 	smallWeight      = 2 << 20
 	objectWeight     = 256
 
-	// Such collections share a sixteenth of the server's memory, at smallJobBytes each.
+	// Such collections share a sixteenth of the server's memory, at smallJobBytes a slot. None is so large that fewer than minSmallJobs would fit.
 	smallJobBytes = 16 << 20
 	maxSmallSlots = 64
+	minSmallJobs  = 4
 )
 
 // errNotSmall means that a repository needs an ordinary collection.
@@ -34,17 +35,25 @@ func smallSlots(memoryBytes int64) int64 {
 	return min(max(1, cmp.Or(memoryBytes/16, maxSmallSlots*smallJobBytes)/smallJobBytes), maxSmallSlots)
 }
 
-// runSmall is runOnBudget in the small pool. It gives up with errNotSmall before any step that finds too much, as after a push.
-func (j *job) runSmall(ctx context.Context, files int, fn func(context.Context) error) error {
-	weights, factor := map[string]int64{}, int64(1)
+// runSmall is runOnBudget in the small pool, with as many slots as the repository's size calls for. A listing cannot tell what a fork
+// borrows, or what the objects expand to. So before any step that finds too much, it starts again with more, and in the end gives up with errNotSmall.
+func (j *job) runSmall(ctx context.Context, inv inventory, fn func(context.Context) error) error {
+	var factor int64
+	weights := map[string]int64{}
 	j.Admit = func(ctx context.Context, snap *replica.Snapshot) error { return checkSmall(ctx, snap, weights, factor) }
 	defer func() { j.Admit = nil }()
-	return j.queue.Run(ctx, jobs.Entry{Repo: j.Repo, Task: jobs.TaskCollect, Pool: &j.pools.small}, func() error {
-		return j.onBudget(ctx, files, func(ctx context.Context) error {
-			factor = 2
-			return fn(ctx)
+	most := int64(max(1, j.pools.small.Slots/minSmallJobs))
+	err := errNotSmall
+	for slots := 1 + max(0, inv.Bytes-1)/smallStoredBytes; slots <= most && errors.Is(err, errNotSmall); slots = max(slots+1, min(4*slots, most)) {
+		factor = slots
+		err = j.queue.Run(ctx, jobs.Entry{Repo: j.Repo, Task: jobs.TaskCollect, Pool: &j.pools.small, Slots: int(slots)}, func() error {
+			return j.onBudget(ctx, inv.Keys, func(ctx context.Context) error {
+				factor = 2 * slots
+				return fn(ctx)
+			})
 		})
-	})
+	}
+	return err
 }
 
 // checkSmall remembers the weights of packs, by name. It leaves what it cannot read to an ordinary collection's steps, which know what to do.

@@ -125,10 +125,10 @@ func (s *Service) visitHere(ctx context.Context, v visit) (*Report, error) {
 			})
 		})
 	}
-	if inv.mayBeSmall() {
-		err = planIn(j.runSmall)
-	}
-	if !inv.mayBeSmall() || errors.Is(err, errNotSmall) {
+	err = planIn(func(ctx context.Context, _ int, fn func(context.Context) error) error {
+		return j.runSmall(ctx, inv, fn)
+	})
+	if errors.Is(err, errNotSmall) {
 		err = s.visitors.inTurn(planning, func() error { return planIn(j.runOnBudget) })
 	}
 	if err != nil && planning.Err() != nil && ctx.Err() == nil {
@@ -268,8 +268,8 @@ func (v *visitors) await(ctx context.Context, asked bool, work func(_ context.Co
 	}
 	var begun int64
 	err := work(ctx, func() {
+		v.begun.Add(1 - begun) // One that outgrows its slots begins again.
 		begun = 1
-		v.begun.Add(1)
 	})
 	v.ended.Add(begun)
 	if cause := context.Cause(ctx); err != nil && errors.Is(cause, ErrQueued) {
