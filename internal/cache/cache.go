@@ -132,7 +132,7 @@ func (c *Cache) File(link bucket.Link, blockBytes int64) (*File, error) {
 	case c.closed.Load():
 		return nil, ErrClosed
 	case f == nil:
-		f = &File{cache: c, name: n, key: link.Key, size: link.Size, blockBytes: blockBytes, leftover: c.leftovers[n]}
+		f = &File{cache: c, name: n, key: link.Key, layout: layout{link.Size, blockBytes}, leftover: c.leftovers[n]}
 		if f.leftover.path != "" {
 			f.inherited = true
 			c.heirs[f] = true

@@ -30,11 +30,11 @@ const (
 // here, but the disk may have changed them since. So a reader checks what it uses, by
 // checksums of its own or with [File.Intact].
 type File struct {
-	cache            *Cache
-	name             name
-	key              string
-	size, blockBytes int64
-	inherited        bool
+	cache *Cache
+	name  name
+	key   string
+	layout
+	inherited bool
 
 	// These belong to the cache's lock. Lingers, unless zero, is the tick at which one reference ends.
 	refs    int
@@ -68,14 +68,17 @@ type block struct {
 	ticksRead, lastRead atomic.Uint32
 }
 
-func (f *File) start(i int) int64  { return int64(i) * f.blockBytes }
-func (f *File) length(i int) int64 { return min(f.blockBytes, f.size-f.start(i)) }
+// A layout divides a file into blocks.
+type layout struct{ size, blockBytes int64 }
 
-func (f *File) tierOf(i int) *tier {
-	if f.blocks[i].memory.Load() != nil {
-		return &f.cache.memory
+func (l layout) start(i int) int64  { return int64(i) * l.blockBytes }
+func (l layout) length(i int) int64 { return min(l.blockBytes, l.size-l.start(i)) }
+
+func (b *block) tierIn(c *Cache) *tier {
+	if b.memory.Load() != nil {
+		return &c.memory
 	}
-	return &f.cache.disk
+	return &c.disk
 }
 
 func (f *File) bytesOf(i int) []byte {
@@ -168,7 +171,7 @@ func (f *File) Pin(i int, onDisk bool) bool {
 
 func (f *File) pinLocked(i int) {
 	if b := &f.blocks[i]; b.state.Swap(pinned) != pinned {
-		f.tierOf(i).withdraw(b.slot, 0, f.length(i))
+		b.tierIn(f.cache).withdraw(b.slot, 0, f.length(i))
 		b.slot = nil
 	}
 }
@@ -206,7 +209,7 @@ func (f *File) hold(first, stop, change int) {
 		}
 		b.holds += change
 		if b.holds == 0 && b.slot != nil {
-			f.tierOf(i).enter(b.slot)
+			b.tierIn(f.cache).enter(b.slot)
 		}
 	}
 }
@@ -290,7 +293,7 @@ func (f *File) enterLocked(i int, state uint32) {
 	b := &f.blocks[i]
 	b.slot = &slot{file: f, index: i}
 	b.state.Store(state)
-	f.tierOf(i).enter(b.slot)
+	b.tierIn(f.cache).enter(b.slot)
 }
 
 // uncountLocked gives back the room of a block.
@@ -298,9 +301,9 @@ func (f *File) uncountLocked(i int) {
 	switch b := &f.blocks[i]; b.state.Load() {
 	case absent:
 	case pinned, reserved:
-		f.tierOf(i).withdraw(nil, -f.length(i), -f.length(i))
+		b.tierIn(f.cache).withdraw(nil, -f.length(i), -f.length(i))
 	default:
-		f.tierOf(i).withdraw(b.slot, -f.length(i), 0)
+		b.tierIn(f.cache).withdraw(b.slot, -f.length(i), 0)
 		b.slot = nil
 	}
 }

@@ -27,7 +27,7 @@ func (c *Caller) LosePosition() { c.lostPosition = true }
 
 // checkAmbiguous refuses such a request if the name was deleted within the window, or the retained
 // events have any of the departures that doubts returns.
-func (c *Caller) checkAmbiguous(ctx context.Context, doubts func(*wal.State) ([]history.Departure, error)) error {
+func (c copies) checkAmbiguous(ctx context.Context, doubts func(*wal.State) ([]history.Departure, error)) error {
 	if !c.lostPosition {
 		return nil
 	}
@@ -62,7 +62,7 @@ func doubtsOfPush(r push.Request) func(*wal.State) ([]history.Departure, error) 
 
 // checkAmbiguousLanding doubts a branch that has been rewritten, or has had the source landed. If the last
 // of those was the caller's own landing, this may be Git's second POST of it, and must not be called refused.
-func (c *Caller) checkAmbiguousLanding(ctx context.Context, r land.Request) error {
+func (c copies) checkAmbiguousLanding(ctx context.Context, r land.Request) error {
 	doubtful := []history.Departure{{Ref: r.Branch, From: history.Rewritten}, {Ref: r.Branch, From: r.Source}}
 	refusal := c.checkAmbiguous(ctx, func(*wal.State) ([]history.Departure, error) { return doubtful, nil })
 	if _, ambiguous := errors.AsType[*Ambiguous](refusal); !ambiguous {

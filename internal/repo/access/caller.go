@@ -2,7 +2,6 @@ package access
 
 import (
 	"context"
-	"errors"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
@@ -169,15 +168,15 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 		r.Arrived = func() wal.Position { return c.door.since }
 	}
 	position, err := c.push(ctx, r)
-	return position, c.unlessCopied(ctx, c.sendingOfPush(r), err)
+	return position, c.copies().unlessCopied(ctx, c.copies().sendingOfPush(r), err)
 }
 
 func (c *Caller) push(ctx context.Context, r push.Request) (wal.Position, error) {
-	if err := c.checkAmbiguous(ctx, doubtsOfPush(r)); err != nil {
+	if err := c.copies().checkAmbiguous(ctx, doubtsOfPush(r)); err != nil {
 		return 0, err
 	}
 	if onlyDeletes(r.Updates) {
-		return c.deleteRefs(ctx, r)
+		return c.door.deleteRefs(ctx, r, c.overRate)
 	}
 	return push.Do(ctx, &c.door, r)
 }
@@ -237,47 +236,6 @@ func (d *door) checkUnchanged(s *wal.State, e wal.Entry) error {
 		return conflict("waiting landings")
 	}
 	return nil
-}
-
-// Refuse makes a refusal the answer to an idempotency key, unless the key has one, and returns
-// the key's answer. Own is the position of the entry that it logged for that, if any. Keys belong
-// to the name and outlast a deletion, so this alone is not bound to one repository.
-func (c *Caller) Refuse(ctx context.Context, request wal.Request, refusal []byte) (answer *wal.Receipt, own wal.Position, err error) {
-	err = c.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) error {
-		if receipt, ok := s.Receipt(request.ID); ok {
-			if receipt.Verdict.Code == wal.Accepted {
-				if err := c.Vouch(ctx, s.State, receipt); err != nil {
-					return err
-				}
-			}
-			answer = receipt
-			return c.door.checkToken(ctx)
-		}
-		verdict, err := wal.Verdict{Code: wal.NoRoomForKey}, error(nil)
-		if s.HasRoomForKey() {
-			verdict, err = c.Propose(ctx, s.State, wal.Entry{Request: request, Refuse: &wal.Refuse{Answer: refusal}})
-		}
-		own = verdict.Position
-		switch {
-		case errors.Is(err, propose.ErrForgotten):
-			return replica.ErrOvertaken // A receipt outlasts a purge, so the next snapshot tells.
-		case err != nil:
-			return err
-		case verdict.Code == wal.NoRoomForKey:
-			answer = &wal.Receipt{Digest: request.Key.Digest, Verdict: verdict}
-			return nil
-		}
-		return replica.ErrOvertaken // The next snapshot has the key's answer, whoever gave it.
-	})
-	return answer, own, err
-}
-
-// KeyRoomMiB is [replica.Files.KeyRoomMiB].
-func (c *Caller) KeyRoomMiB() uint32 { return c.door.replica.KeyRoomMiB() }
-
-// Vouch is [propose.Proposer.Vouch].
-func (c *Caller) Vouch(ctx context.Context, state *wal.State, receipt *wal.Receipt) error {
-	return c.door.replica.Vouch(ctx, state, receipt)
 }
 
 // Actor names the caller in the log.

@@ -10,8 +10,14 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
+// Checks is a caller as a reporter of those.
+type Checks struct{ *Caller }
+
+// Checks returns that side of the caller.
+func (c *Caller) Checks() Checks { return Checks{c} }
+
 // MayReport fails unless the caller's token may report a check.
-func (c *Caller) MayReport(name string) error {
+func (c Checks) MayReport(name string) error {
 	if err := c.Require(auth.Read); err != nil {
 		return err
 	}
@@ -22,7 +28,7 @@ func (c *Caller) MayReport(name string) error {
 }
 
 // Report logs a check in the caller's name. Base must have come from this caller, within [Caller.WithSnapshot].
-func (c *Caller) Report(ctx context.Context, base *wal.State, check wal.Check) (wal.Verdict, error) {
+func (c Checks) Report(ctx context.Context, base *wal.State, check wal.Check) (wal.Verdict, error) {
 	if err := c.MayReport(check.Name); err != nil {
 		return wal.Verdict{}, err
 	}

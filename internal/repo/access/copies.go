@@ -33,6 +33,11 @@ const (
 	refusalBytes = 256
 )
 
+// copies is what a caller finds out about other copies of its request, and does to stop them.
+type copies struct{ *Caller }
+
+func (c *Caller) copies() copies { return copies{c} }
+
 // A sending is a request that may have copies.
 type sending struct {
 	wal.Request
@@ -45,7 +50,7 @@ type sending struct {
 // isLabelled is false for an idempotency key, whose first answer the API repeats.
 func (r sending) isLabelled() bool { return r.ID != wal.RequestID{} && r.Key == nil }
 
-func (c *Caller) sendingOfPush(r push.Request) sending {
+func (c copies) sendingOfPush(r push.Request) sending {
 	same := func(a, b wal.Update) bool { return a.Name == b.Name && a.Old == b.Old && a.New == b.New }
 	sent := sending{Request: r.Identity, madeBy: func(e wal.Event) bool {
 		return e.Actor == c.Actor() && slices.EqualFunc(e.Updates, r.Updates, same)
@@ -56,7 +61,7 @@ func (c *Caller) sendingOfPush(r push.Request) sending {
 	return sent
 }
 
-func (c *Caller) sendingOfLanding(r land.Request) sending {
+func (c copies) sendingOfLanding(r land.Request) sending {
 	same := func(l wal.Landed) bool { return l.Actor == c.Actor() && l.Source == r.Source }
 	return sending{
 		Request: r.Identity, departure: history.Departure{Ref: r.Branch, From: r.Source},
@@ -66,12 +71,12 @@ func (c *Caller) sendingOfLanding(r land.Request) sending {
 
 // RefusePush is for a push that is refused before [Caller.Push]. It returns the refusal, or [ErrCopy].
 func (c *Caller) RefusePush(ctx context.Context, r push.Request, refusal error) error {
-	return c.unlessCopiedPromptly(ctx, c.sendingOfPush(r), refusal)
+	return c.copies().unlessCopiedPromptly(ctx, c.copies().sendingOfPush(r), refusal)
 }
 
 // unlessCopied returns a request's error, or [ErrCopy] if that is a refusal which may not be true of all its copies.
 // If it can, it has the log refuse the request first, which stops every copy that is not yet in the log.
-func (c *Caller) unlessCopied(ctx context.Context, r sending, err error) error {
+func (c copies) unlessCopied(ctx context.Context, r sending, err error) error {
 	if err == nil || errors.Is(err, replica.ErrUnknown) {
 		return err
 	} else if !r.isLabelled() {
@@ -93,7 +98,7 @@ func (c *Caller) unlessCopied(ctx context.Context, r sending, err error) error {
 }
 
 // unlessCopiedPromptly is unlessCopied for the server's own failure, and for a refusal that needed no storage.
-func (c *Caller) unlessCopiedPromptly(ctx context.Context, r sending, err error) error {
+func (c copies) unlessCopiedPromptly(ctx context.Context, r sending, err error) error {
 	if !r.isLabelled() {
 		return err
 	}
@@ -121,7 +126,7 @@ func (c *Caller) unlessCopiedPromptly(ctx context.Context, r sending, err error)
 
 // settle reports whether a copy has been applied. If none has, it tries to have the request refused, and looks again.
 // A failure to write is no error, since the request is refused in any case.
-func (c *Caller) settle(ctx context.Context, r sending, refusal error) (copied bool, err error) {
+func (c copies) settle(ctx context.Context, r sending, refusal error) (copied bool, err error) {
 	if err := c.door.bindToArrival(ctx); err != nil {
 		return false, err
 	}
@@ -144,14 +149,14 @@ func (c *Caller) settle(ctx context.Context, r sending, refusal error) (copied b
 }
 
 // mayLog is false for a request that is past a limit, since that must spare the bucket.
-func (c *Caller) mayLog(refusal error) bool {
+func (c copies) mayLog(refusal error) bool {
 	denial, ok := errors.AsType[*Denial](refusal)
 	return c.overRate == nil && (!ok || denial.Limit == nil)
 }
 
 // logRefusal is charged as any other write is, so that a token's limit still protects its owner's room.
 // The code is [wal.Void] if there is no verdict.
-func (c *Caller) logRefusal(ctx context.Context, base *wal.State, request wal.Request) wal.Code {
+func (c copies) logRefusal(ctx context.Context, base *wal.State, request wal.Request) wal.Code {
 	ctx, cancel := context.WithTimeout(ctx, failedPatience)
 	defer cancel()
 	entry := wal.Entry{Actor: c.Actor(), Since: base.Position, Request: request, Refuse: &wal.Refuse{}}
@@ -194,7 +199,7 @@ func (r sending) isAmongEvents(ctx context.Context, s *replica.Snapshot, after, 
 
 // unlessMadeAlready is unlessCopied for a request with no label. One that has lost its label with its position may
 // have been posted again by Git itself, so the same change by the same caller counts as its copy.
-func (c *Caller) unlessMadeAlready(ctx context.Context, r sending, refusal error) error {
+func (c copies) unlessMadeAlready(ctx context.Context, r sending, refusal error) error {
 	if !c.lostPosition || !mayBeByCopy(codeOf(refusal)) {
 		return refusal
 	}

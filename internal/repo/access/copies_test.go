@@ -70,7 +70,7 @@ func TestCopyIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 			request.Identity = wal.LabelledRequest(actor, label, 0, request.Updates[0])
 			_, err = push.Do(t.Context(), r, request)
 			c := &Caller{Grant: &auth.Grant{Subject: actor}, door: door{gate: new(Gate), replica: r}}
-			return c.unlessCopied(t.Context(), c.sendingOfPush(request), err)
+			return c.copies().unlessCopied(t.Context(), c.copies().sendingOfPush(request), err)
 		}
 		check := func(who string, err error, unknown bool) {
 			t.Helper()
@@ -118,7 +118,7 @@ func TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted(t *testing.T) 
 			}
 			position, err := push.Do(t.Context(), r, request)
 			c := &Caller{Grant: new(auth.Grant), door: door{gate: new(Gate), replica: r}}
-			return position, c.unlessCopied(t.Context(), c.sendingOfPush(request), err)
+			return position, c.copies().unlessCopied(t.Context(), c.copies().sendingOfPush(request), err)
 		}
 		must := func(position wal.Position, err error) wal.Position {
 			t.Helper()
@@ -182,7 +182,7 @@ func TestCopyOfALandingIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 		c := &Caller{Grant: &auth.Grant{Subject: "ann"}, door: door{gate: new(Gate), replica: r}}
 		for id, copied := range map[git.ID]bool{source: true, {3}: false} {
 			request := land.Request{Change: land.Change{Branch: branch, Source: id}, Identity: wal.LabelledRequest("ann", label, listed, wal.Update{New: id})}
-			if err := c.unlessCopied(t.Context(), c.sendingOfLanding(request), &land.Refusal{}); errors.Is(err, ErrCopy) != copied {
+			if err := c.copies().unlessCopied(t.Context(), c.copies().sendingOfLanding(request), &land.Refusal{}); errors.Is(err, ErrCopy) != copied {
 				t.Errorf("the landing of %v got %v", id, err)
 			}
 		}

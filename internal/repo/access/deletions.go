@@ -36,35 +36,34 @@ func weigh(r push.Request) (useful, wasted int64) {
 	return useful, wasted
 }
 
-// deleteRefs is [push.Do] for a push that only deletes.
-func (c *Caller) deleteRefs(ctx context.Context, r push.Request) (position wal.Position, err error) {
-	limits := c.door.gate.Limits
+// deleteRefs is [push.Do] for a push that only deletes. Past is nil unless the caller is already past a limit.
+func (d *door) deleteRefs(ctx context.Context, r push.Request, past error) (position wal.Position, err error) {
+	limits := d.gate.Limits
 	useful, wasted := weigh(r)
-	past := c.overRate
 	if past == nil {
-		past = overLimit(limits.Take(ctx, c.door.token, c.Repo(), 0, limit.Amounts{limit.Bytes: useful + wasted}))
+		past = overLimit(limits.Take(ctx, d.token, d.Repo(), 0, limit.Amounts{limit.Bytes: useful + wasted}))
 	}
 	if past != nil {
-		return c.deletePastLimit(ctx, r, past)
+		return d.deletePastLimit(ctx, r, past)
 	}
-	position, err = push.Do(ctx, &c.door, r)
+	position, err = push.Do(ctx, d, r)
 	refusal, _ := errors.AsType[*push.Refusal](err)
 	switch logged := refusal != nil && refusal.Verdict.Position > 0; {
 	case err == nil:
-		limits.Give(c.door.token, c.Repo(), limit.Amounts{limit.Bytes: useful})
+		limits.Give(d.token, d.Repo(), limit.Amounts{limit.Bytes: useful})
 	case !logged && !errors.Is(err, replica.ErrUnknown):
-		limits.Give(c.door.token, c.Repo(), limit.Amounts{limit.Bytes: useful + wasted})
+		limits.Give(d.token, d.Repo(), limit.Amounts{limit.Bytes: useful + wasted})
 	}
 	return position, err
 }
 
-func (c *Caller) deletePastLimit(ctx context.Context, r push.Request, past error) (wal.Position, error) {
-	position, err := push.Try(ctx, &c.door, r)
+func (d *door) deletePastLimit(ctx context.Context, r push.Request, past error) (wal.Position, error) {
+	position, err := push.Try(ctx, d, r)
 	switch useful, wasted := weigh(r); {
 	case err != nil || useful == 0:
 		return position, err
 	case wasted > useful+spareBytes:
 		return 0, past
 	}
-	return push.Do(ctx, &c.door, r)
+	return push.Do(ctx, d, r)
 }

@@ -29,17 +29,17 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 		err = c.door.bindToArrival(ctx)
 	}
 	if err != nil {
-		return land.Result{}, c.unlessCopiedPromptly(ctx, c.sendingOfLanding(r), err)
+		return land.Result{}, c.copies().unlessCopiedPromptly(ctx, c.copies().sendingOfLanding(r), err)
 	}
 	r = c.bound(r)
 	r.Grant, r.Administers = c.Grant, c.administers()
 	r.Accounts = AccountsOf(c.Grant)
 	var result land.Result
-	err = c.checkAmbiguousLanding(ctx, r)
+	err = c.copies().checkAmbiguousLanding(ctx, r)
 	if err == nil {
 		result, err = c.door.gate.Lander.Do(ctx, &c.door, r)
 	}
-	return result, c.unlessCopied(ctx, c.sendingOfLanding(r), err)
+	return result, c.copies().unlessCopied(ctx, c.copies().sendingOfLanding(r), err)
 }
 
 // CheckLate is [land.Lander.CheckLate] for the caller's request, which the snapshot must have come from.

@@ -150,11 +150,6 @@ func (c *Caller) CheckRoom(ctx context.Context, growth limit.Amounts) error {
 	return overLimit(c.door.gate.Limits.Check(ctx, c.door.token, c.Repo(), 0, growth))
 }
 
-// StoreOutsideLog charges for a file that no entry names, and calls store if there is room.
-func (c *Caller) StoreOutsideLog(ctx context.Context, bytes int64, store func() error) error {
-	return c.door.storeWithinLimits(ctx, bytes, store)
-}
-
 func (d *door) storeWithinLimits(ctx context.Context, bytes int64, store func() error) error {
 	growth := limit.Amounts{limit.Bytes: bytes}
 	if err := d.gate.Limits.Take(ctx, d.token, d.Repo(), 0, growth); err != nil {

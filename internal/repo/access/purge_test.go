@@ -22,7 +22,7 @@ func TestPurgeDoesNotBreakOffTheRefusalOfAKey(t *testing.T) {
 		deleted := log(wal.Entry{Delete: &wal.Delete{}})
 		w.before(buckettest.Swap, func() { log(wal.Entry{Purge: &wal.Purge{Deleted: deleted}}) })
 		request := wal.Request{ID: wal.RequestID{1}, Key: &wal.Key{Digest: wal.Digest{2}}}
-		if answer, _, err := w.caller(1).Refuse(w.Context(), request, []byte("no such repository")); err != nil || answer.Digest != request.Key.Digest {
+		if answer, _, err := w.caller(1).Keys().Refuse(w.Context(), request, []byte("no such repository")); err != nil || answer.Digest != request.Key.Digest {
 			w.Errorf("got %v, %v; want the refusal as the key's answer", answer, err)
 		}
 	})

@@ -17,7 +17,7 @@ const pollInterval = 250 * time.Millisecond
 // an error. It does not check that the caller may still read: [Caller.Read] does.
 func (c *Caller) AwaitChange(ctx context.Context, after wal.Position) error {
 	for {
-		changed, err := c.poll(ctx, after)
+		changed, err := c.door.poll(ctx, after)
 		if changed || ctx.Err() != nil {
 			return nil
 		} else if err != nil {
@@ -27,15 +27,15 @@ func (c *Caller) AwaitChange(ctx context.Context, after wal.Position) error {
 }
 
 // poll waits briefly for the repository to change after a position.
-func (c *Caller) poll(ctx context.Context, after wal.Position) (changed bool, err error) {
-	snapshot, err := c.door.replica.Recent(ctx)
+func (d *door) poll(ctx context.Context, after wal.Position) (changed bool, err error) {
+	snapshot, err := d.replica.Recent(ctx)
 	if err != nil {
 		return false, err
 	}
 	snapshot.Release()
 	brief, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
-	snapshot, err = c.door.replica.Await(brief, func(s *wal.State) bool { return s.Changed > after || s.Life != wal.Alive })
+	snapshot, err = d.replica.Await(brief, func(s *wal.State) bool { return s.Changed > after || s.Life != wal.Alive })
 	if err == nil {
 		snapshot.Release()
 	} else if errors.Is(err, brief.Err()) {

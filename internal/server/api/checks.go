@@ -94,7 +94,7 @@ func reportCheck(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := x.caller.MayReport(check.Name); err != nil {
+	if err := x.caller.Checks().MayReport(check.Name); err != nil {
 		return err
 	}
 	findCommit := func(r *browse.Repository) error {
@@ -119,7 +119,7 @@ func reportCheck(x *exchange) error {
 			err = findCommit(r)
 		}
 		if err == nil {
-			verdict, err = x.caller.Report(x.ctx, r.Now.State, check)
+			verdict, err = x.caller.Checks().Report(x.ctx, r.Now.State, check)
 		}
 		return err
 	})

@@ -33,7 +33,7 @@ func identify(x *exchange, c change) (none wal.Request, _ error) {
 	request, err := json.Marshal(c.request)
 	return wal.Request{
 		ID:  wal.RequestID(digest(fmt.Appendf(nil, "%q%q", x.grant.Holder(), key))),
-		Key: &wal.Key{Digest: digest(request), AnyOld: c.anyOld, Accounts: access.AccountsOf(x.grant), RoomMiB: x.caller.KeyRoomMiB()},
+		Key: &wal.Key{Digest: digest(request), AnyOld: c.anyOld, Accounts: access.AccountsOf(x.grant), RoomMiB: x.caller.Keys().KeyRoomMiB()},
 	}, err
 }
 
@@ -67,7 +67,7 @@ func logRefusal(x *exchange, identity wal.Request, refused Error) (*wal.Receipt,
 	if err != nil {
 		return nil, err
 	}
-	receipt, own, err := x.caller.Refuse(x.ctx, identity, answer)
+	receipt, own, err := x.caller.Keys().Refuse(x.ctx, identity, answer)
 	if _, denied := errors.AsType[*access.Denial](err); denied {
 		return nil, err
 	} else if err != nil {

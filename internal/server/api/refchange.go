@@ -102,7 +102,7 @@ func answerChange(x *exchange, c change) (*wal.Receipt, error) {
 	}
 	receipt, err := applyOrReplay(x, c, identity)
 	if c.isCommit && errors.Is(err, access.ErrNotFound) {
-		if err = x.caller.CreateForPendingLFS(x.ctx); err == nil {
+		if err = x.caller.LFS().CreateForPendingLFS(x.ctx); err == nil {
 			receipt, err = applyOrReplay(x, c, identity)
 		}
 	}
@@ -139,7 +139,7 @@ func applyOrReplay(x *exchange, c change, identity wal.Request) (receipt *wal.Re
 	err = browse.Read(x.ctx, x.caller, 0, func(r *browse.Repository) error {
 		if identity.Key != nil {
 			if first, ok := r.Now.Receipt(identity.ID); ok {
-				if err := x.caller.Vouch(x.ctx, r.Now.State, first); err != nil {
+				if err := x.caller.Keys().Vouch(x.ctx, r.Now.State, first); err != nil {
 					return err
 				}
 				receipt = first

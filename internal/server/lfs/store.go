@@ -74,7 +74,7 @@ func (x *exchange) snapshot(ctx context.Context) (*replica.Snapshot, error) {
 	if x.uploading {
 		return x.caller.ReadToUpload(ctx)
 	}
-	return x.caller.ReadForLFS(ctx)
+	return x.caller.LFS().ReadForLFS(ctx)
 }
 
 func (x *exchange) keysOf(ctx context.Context, s *replica.Snapshot, oids ...string) (map[string]wal.LFSKey, error) {

@@ -53,7 +53,7 @@ func (x *exchange) add(ctx context.Context, content *scratch.Spool) error {
 		}
 		if add.Folder != s.LFSFolder() {
 			add.Folder = s.LFSFolder()
-			err = x.caller.StoreOutsideLog(ctx, content.Len(), func() (err error) {
+			err = x.caller.LFS().StoreOutsideLog(ctx, content.Len(), func() (err error) {
 				add.Key, err = x.put(ctx, s, content, content.Len())
 				return err
 			})
