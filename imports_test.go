@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/server/api", "internal/server/console", "internal/server/lfs", "internal/server/smarthttp"},
 	{"internal/bucketcopy", "internal/server/webhook", "internal/server/revocation"},
 	{"internal/server/flow", "internal/server/reply"},
-	{"internal/repo/browse", "internal/repo/maintain", "internal/repo/rescue"},
+	{"internal/repo/browse", "internal/repo/maintain", "internal/repo/rescue", "internal/repo/usage"},
 	{"internal/repo/verify"},
 	{"internal/repo/derive", "internal/repo/fork"},
 	{"internal/repo/access"},

@@ -180,6 +180,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Revocations are refs, pushed to all servers and polled only while in use](decisions/revocation.md)
 1. [The slow routes, and a benchmark of all of them](decisions/slow-routes.md)
 1. [What the API will not overwrite](decisions/stale-base.md)
+1. [Usage is a listing of the bucket](decisions/usage.md)
 1. [Webhooks: a cursor in the log, and a marker for each hook](decisions/webhooks.md)
 
 #### The code

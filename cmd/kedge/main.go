@@ -35,6 +35,7 @@ type commands struct {
 	Bucket  bucketCommand  `cmd:"" help:"Check a store, copy a bucket, or raise its format level."`
 	Token   tokenCommand   `cmd:"" help:"Print a new token, or revoke one."`
 	Hook    hookCommand    `cmd:"" help:"Add, list and delete the webhooks of a repository, an owner or the cluster."`
+	Usage   usageCommand   `cmd:"" help:"Show the bytes that repositories and owners store."`
 	Limits  limitsCommand  `cmd:"" help:"Show or change the limits on owners and tokens."`
 }
 

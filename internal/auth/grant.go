@@ -94,6 +94,9 @@ func (g *Grant) Allows(repo string, access Access) bool {
 	return access <= g.Access && g.coversRepo(repo)
 }
 
+// Administers reports whether the grant has admin access to every ref of a repository, or of all that match a prefix and a star.
+func (g *Grant) Administers(repos string) bool { return g.Allows(repos, Admin) && g.CoversAllRefs() }
+
 // MayWrite reports whether the grant may change the ref, in a repository that
 // it allows.
 func (g *Grant) MayWrite(ref string) bool {

@@ -157,10 +157,13 @@ var doorRows = map[string]doorRow{
 	"GET /api/v1/hooks":                              {effect: tokenOnly, target: "/api/v1/hooks"},
 	"POST /api/v1/hooks":                             {effect: tokenOnly, target: "/api/v1/hooks", body: text(`{"repos": "{owner}-none/*", "url": "http://127.0.0.1:1/"}`)},
 	"DELETE /api/v1/hooks/{id}":                      {effect: tokenOnly, target: "/api/v1/hooks/{hook}"},
+	"GET /api/v1/usage":                              {effect: tokenOnly, target: "/api/v1/usage?repos={owner}/*"},
 	"GET /api/v1/limits":                             {effect: tokenOnly, target: "/api/v1/limits"},
 	"PATCH /api/v1/limits":                           {effect: tokenOnly, target: "/api/v1/limits", body: text(`{"account": "subject:{owner}", "limits": {"refs": 1}}`)},
 
 	"GET /-/{$}":                               {effect: tokenOnly, target: "/-/?q={owner}"},
+	"GET /-/usage":                             {effect: tokenOnly, target: "/-/usage?repos={owner}/*"},
+	"GET /-/hooks":                             {effect: tokenOnly, target: "/-/hooks"},
 	"GET /-/cluster":                           {effect: tokenOnly, target: "/-/cluster"},
 	"GET /-/cluster/report":                    {effect: tokenOnly, target: "/-/cluster/report"},
 	"GET /-/repos/{owner}/{name}":              {effect: reads, target: consoleRepo},

@@ -84,7 +84,7 @@ func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 	s.cache = must(cache.Open(w.TempDir(), 0))
 	s.assemble(others)
 	s.console = console.New(console.Config{
-		Gate: s.gate, Bucket: s.server.bucket, Log: s.Log,
+		Gate: s.gate, Bucket: s.server.bucket, Log: s.Log, Revocations: s.revoked,
 		Surveyor: survey.New(survey.Config{
 			Peers: noPeers{}, Metrics: s.metrics, Statuses: s.replicas.Statuses, Unready: func(context.Context) string { return "" },
 		}),

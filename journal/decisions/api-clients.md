@@ -30,3 +30,8 @@ The price: an editor finds the generated modules missing in the checkout.
 - TypeScript copies a keyed body before its first attempt. A caller that reuses the object would otherwise get `key_reused` for a change that had applied.
 
 Python's tools are Debian's, so their versions are the distribution's, and only the oldest `httpx` and `PyJWT` that the package allows are tested. There is no asynchronous Python client.
+
+## Figures
+
+The median of 50 commits to `kedge dev --servers 1`, on two cores: 53 ms by a bare request, 66 in TypeScript, which first reads the position, and 96 in Python.
+Python's extra 30 ms is Nagle's algorithm, which Debian's `httpx` 0.23 leaves on: with `TCP_NODELAY` patched in, it took 65. We do not work around the library.

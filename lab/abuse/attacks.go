@@ -284,6 +284,7 @@ var onChanges = []*attack{
 	{name: "repository-flood", needs: auth.Write, clients: 256, most: 2000, lines: lines("POST /api/v1/repos", "PUT "+api+"-{n}"),
 		body: func(t turn) []byte { return marshal(object{"name": fmt.Sprint(t.repo, "-", t.n)}) }},
 	// This comes after the flood, which gives it something to list.
+	{name: "usage", needs: auth.Admin, clients: 128, lines: lines("GET /api/v1/usage?limit=10000", "GET /-/usage?by=owner", "GET /-/hooks")},
 	{name: "repository-lists", needs: auth.Read, clients: 128, lines: lines("GET /api/v1/repos?limit=1000", "GET /-/")},
 	{name: "token-flood", needs: auth.Read, clients: 256, lines: lines("POST /api/v1/tokens"),
 		body: func(t turn) []byte { return marshal(object{"repos": slices.Repeat([]string{t.repo}, 50)}) }},

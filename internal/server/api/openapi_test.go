@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/repo/usage"
 	"kedge.dev/kedge/internal/repo/verify"
 	"kedge.dev/kedge/internal/server/webhook"
 )
@@ -106,7 +107,7 @@ var bodies = map[string]any{
 	"CreatedHook": CreatedHook{}, "Delivery": webhook.Delivery{}, "NewToken": NewToken{}, "Token": Token{},
 	"Revocation": Revocation{}, "Revoked": Revoked{}, "GCOptions": gcOptions{},
 	"ReportLine": JobLine[maintain.Report]{}, "VerificationLine": JobLine[verify.Verification]{},
-	"NewSharedHook": NewSharedHook{}, "SharedHook": SharedHook{}, "SharedHooks": SharedHooks{},
+	"NewSharedHook": NewSharedHook{}, "SharedHook": SharedHook{}, "SharedHooks": SharedHooks{}, "UsagePage": usage.Page{},
 	"Deletions": Deletions{}, "Undelete": Undelete{}, "Undeleted": Undeleted{}, "Limits": Limits{}, "LimitChange": LimitChange{},
 	"SweepReportLine": JobLine[maintain.SweepReport]{},
 }

@@ -50,6 +50,7 @@ var valueChecks = map[string]*valueCheck{
 	"fixed":          &boolean,
 	"ignore_case":    &boolean,
 	"lfs":            &boolean,
+	"by_owner":       &boolean,
 	"limit":          &positive,
 	"at":             &positive,
 	"since":          &positive,

@@ -90,6 +90,7 @@ var routes = []route{
 	{"GET", "tokens/self", anyToken, describeToken, ""},
 	{"POST", "tokens/revoke", anyToken, revokeToken, ""},
 
+	{"GET", "usage", anyToken, listUsage, "repos by_owner after limit"},
 	{"GET", "limits", anyToken, listLimits, ""},
 	{"PATCH", "limits", anyToken, changeLimits, ""},
 }

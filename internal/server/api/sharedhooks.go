@@ -40,11 +40,6 @@ func sharedHookOf(h wal.SharedHook) SharedHook {
 	return SharedHook{ID: h.Hook.ID, Repos: h.Repos, URL: h.Hook.URL, Ref: h.Hook.Pattern}
 }
 
-// administers relies on a grant's pattern matching a narrower pattern as it would a name.
-func (x *exchange) administers(repos string) bool {
-	return x.grant.Allows(repos, auth.Admin) && x.grant.CoversAllRefs()
-}
-
 func ownSharedHooks(x *exchange) ([]SharedHook, error) {
 	if x.grant.Access != auth.Admin {
 		return nil, errHooksNeedAdmin
@@ -52,7 +47,7 @@ func ownSharedHooks(x *exchange) ([]SharedHook, error) {
 	all, err := x.Revocations.SharedHooks(x.ctx, 0)
 	own := []SharedHook{}
 	for _, h := range all {
-		if x.administers(h.Repos) {
+		if x.grant.Administers(h.Repos) {
 			own = append(own, sharedHookOf(h))
 		}
 	}
@@ -88,7 +83,7 @@ func createSharedHook(x *exchange) error {
 	if repo, err := wal.ParseRepo(owner + "/x"); request.Repos != "*" && (!ofOwner || err != nil || repo.Reserved()) {
 		return invalid(`repos must be "OWNER/*" or "*"; one repository has hooks of its own`)
 	}
-	if !x.administers(request.Repos) {
+	if !x.grant.Administers(request.Repos) {
 		return problem(http.StatusForbidden, "this needs admin access to all of %s, and all refs", request.Repos)
 	}
 	hook, err := request.check()

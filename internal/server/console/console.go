@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/server/console/survey"
+	"kedge.dev/kedge/internal/server/revocation"
 )
 
 // Prefix is what every path of the console starts with.
@@ -37,6 +38,8 @@ type Config struct {
 	Bucket   bucket.Bucket
 	Surveyor *survey.Surveyor
 	Log      *slog.Logger
+	// Revocations has the webhooks of owners too.
+	Revocations *revocation.List
 }
 
 // A Handler serves the paths under [Prefix].
@@ -55,6 +58,8 @@ var routes = []struct {
 	{"GET", "sign-in", (*visit).allowAnyone, (*visit).signInForm},
 	{"POST", "sign-in", (*visit).allowAnyone, (*visit).signIn},
 	{"POST", "sign-out", (*visit).allowAnyone, (*visit).signOut},
+	{"GET", "usage", (*visit).requireAdmin, (*visit).usage},
+	{"GET", "hooks", (*visit).requireAdmin, (*visit).hooks},
 	{"GET", "cluster", (*visit).requireOperator, (*visit).cluster},
 	{"GET", "cluster/report", (*visit).requireOperator, (*visit).clusterReport},
 	{"GET", "repos/{owner}/{name}", (*visit).requireReader, (*visit).files},

@@ -14,6 +14,7 @@ var formats = template.FuncMap{
 	"shortID":  shortID,
 	"shortRef": shortRef,
 	"isTag":    func(name string) bool { return strings.HasPrefix(name, tagPrefix) },
+	"isAdmin":  isAdmin,
 	"size":     size,
 	"ago":      func(t time.Time) string { return ago(time.Since(t), t) },
 	"unix":     func(seconds int64) time.Time { return time.Unix(seconds, 0) },

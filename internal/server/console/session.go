@@ -57,6 +57,16 @@ func (v *visit) requireToken() (err error) {
 	return v.Gate.CountRequest(v.grant)
 }
 
+func (v *visit) requireAdmin() error {
+	if err := v.requireToken(); err != nil || isAdmin(v.grant) {
+		return err
+	}
+	return &reply.Refusal{Status: http.StatusForbidden, Reason: "this page needs a token with admin access to all refs"}
+}
+
+// isAdmin reports whether a grant administers all the repositories that it covers.
+func isAdmin(g *auth.Grant) bool { return g != nil && g.Access == auth.Admin && g.CoversAllRefs() }
+
 func (v *visit) requireOperator() error {
 	if err := v.requireToken(); err != nil || isOperator(v.grant) {
 		return err

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+
+	"kedge.dev/kedge/client"
+	"kedge.dev/kedge/internal/admin"
+)
+
+type usageCommand struct {
+	Repos   string `arg:"" optional:"" help:"OWNER/NAME, or a prefix and a star, such as 'OWNER/*'. Default: all that the token covers."`
+	ByOwner bool   `help:"Add up each owner's repositories."`
+	remoteFlags
+}
+
+func (c *usageCommand) Run(ctx context.Context) error {
+	c.onlyReads = true
+	list := (*client.Client).Usage
+	if c.ByOwner {
+		list = (*client.Client).UsageByOwner
+	}
+	return c.with(ctx, func(r *admin.Remote) error {
+		for u, err := range list((*client.Client)(&r.Client), ctx, c.Repos) {
+			if err != nil {
+				return err
+			}
+			if err := c.print(u, "%9s  %9s in LFS  %s", byteSize(u.Bytes), byteSize(u.LFSBytes), u.Name); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
