@@ -80,7 +80,7 @@ func (f *follower) advance() {
 		f.mu.Lock()
 		if !again {
 			f.failure = fmt.Errorf("follow the log of %s: %w", f.repo, err)
-			f.notifyLocked()
+			f.waiters.notify()
 			return
 		}
 	}

@@ -50,7 +50,7 @@ type follower struct {
 	// heads counts the new heads since the log was last quiet.
 	heads int
 	// waiters are checked whenever current or failure changes.
-	waiters []*waiter
+	waiters waiters
 	poller  poller
 	// failure is why the replica last could not advance. Each is a new value.
 	failure error

@@ -77,7 +77,7 @@ func (f *follower) setCurrentLocked(v *readState) {
 		f.settleRestoresLocked()
 	}
 	f.derived.keepOnly(named)
-	f.notifyLocked()
+	f.waiters.notify()
 }
 
 // sizeOf returns the size of a state's packs and ref tables, or stops counting

@@ -193,7 +193,7 @@ func (f *follower) failRebase(err error, resets int) {
 	defer f.mu.Unlock()
 	if f.resets == resets && !errors.Is(err, bucket.ErrNotFound) {
 		f.rebaseFailure = fmt.Errorf("load the checkpoint of %s: %w", f.repo, err)
-		f.notifyLocked()
+		f.waiters.notify()
 	}
 }
 

@@ -25,10 +25,12 @@ type waiter struct {
 	gone  bool
 }
 
-// notifyLocked wakes the waiters whose condition is true. Under load thousands are
+type waiters []*waiter
+
+// notify wakes those whose condition is true. Under load thousands are
 // waiting, and waking them all to check for themselves would swamp the lock.
-func (f *follower) notifyLocked() {
-	f.waiters = slices.DeleteFunc(f.waiters, func(w *waiter) bool {
+func (all *waiters) notify() {
+	*all = slices.DeleteFunc(*all, func(w *waiter) bool {
 		if !w.gone && !w.done() {
 			return false
 		}
@@ -91,7 +93,7 @@ func (f *follower) watch(ctx context.Context, done func(*wal.State, *wal.Index) 
 	if isDone() {
 		return nil
 	}
-	defer f.pollLocked()()
+	defer f.poller.startLocked(f)()
 	return f.waitLocked(ctx, isDone)
 }
 
@@ -102,12 +104,12 @@ type poller struct {
 	timer *time.Timer
 }
 
-// pollLocked counts a watcher until it is stopped. Stop needs the lock too.
-func (f *follower) pollLocked() (stop func()) {
-	p, begun := &f.poller, time.Now()
+// startLocked counts a watcher until it is stopped. Stop needs the follower's lock too.
+func (p *poller) startLocked(f *follower) (stop func()) {
+	begun := time.Now()
 	p.since = append(p.since, &begun)
 	if p.timer == nil {
-		p.timer = time.AfterFunc(firstPoll, f.poll)
+		p.timer = time.AfterFunc(firstPoll, func() { p.poll(f) })
 	}
 	return func() {
 		begun = time.Time{}
@@ -119,10 +121,9 @@ func (f *follower) pollLocked() (stop func()) {
 
 // poll reads nothing while the log is heard to move, and little beyond the server's maxPolls. Under overload every watch is
 // long, and polls would add to the load.
-func (f *follower) poll() {
+func (p *poller) poll(f *follower) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	p := &f.poller
 	if len(p.since) == 0 {
 		*p = poller{}
 		return
