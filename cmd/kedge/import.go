@@ -29,7 +29,7 @@ type importCommand struct {
 
 // sendingFlags are shared by import and mirror.
 type sendingFlags struct {
-	SliceBytes byteSize `default:"256MiB" placeholder:"SIZE" help:"About how much to send in one push, and so the most that an interruption wastes."`
+	SliceBytes byteSize `default:"256MiB" help:"About how much to send in one push, and so the most that an interruption wastes."`
 	// Admit lets in an old history with objects that the checks refuse. The gain was not measured. It is off because
 	// such objects may harm clients. Turn it on for an object that a refusal names, once you have looked at it. See
 	// journal/decisions/waivers.md.

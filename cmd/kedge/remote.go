@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/alecthomas/kong"
@@ -181,12 +183,15 @@ func advise(err error) error {
 		refusal = refusal.Refusal()
 	}
 	_, unanswered := errors.AsType[*url.Error](err)
+	_, untrusted := errors.AsType[x509.UnknownAuthorityError](err)
 	var next string
 	switch {
 	case errors.Is(err, admin.ErrDoNotRepeat):
 		return err
 	case errors.Is(err, context.Canceled):
 		return errors.New("interrupted; nothing is damaged, and the command can be run again")
+	case untrusted:
+		next = "if the authority is yours, add its certificate to the system's, or on Linux name it in SSL_CERT_FILE"
 	case unanswered:
 		next = "check --server, or try another server of the cluster"
 	case !refused:
@@ -195,6 +200,8 @@ func advise(err error) error {
 		next = "give --token; to make one, see kedge token --help"
 	case refusal.Code == api.CodeOverLimit:
 		next = "see kedge limits"
+	case refusal.Status == http.StatusForbidden && strings.HasPrefix(refusal.Message, `subject "`):
+		next = "a narrowed token keeps its subject; for another, mint one with --secret or --private-key"
 	case refusal.Status == http.StatusForbidden && refusal.Code != "protected":
 		next = "use a token that allows it, such as one from kedge token --access admin"
 	case refusal.Status == http.StatusNotFound && refusal.Message == "repository not found":
@@ -202,7 +209,7 @@ func advise(err error) error {
 	case refusal.Status == http.StatusGone:
 		next = "kedge log shows the positions that are left"
 	case refusal.Code == api.CodeDamaged:
-		next = `see "When things fail" in docs/operations.md`
+		next = `see "When the bucket loses a file" in docs/recovery.md`
 	default:
 		return err
 	}

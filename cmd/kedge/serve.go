@@ -87,8 +87,8 @@ type serveCommand struct {
 	ShortenRetainFrom time.Duration `placeholder:"DURATION" help:"The bucket's present retention, to say that a shorter --retain is meant."`
 	SweepEvery        time.Duration `default:"168h" help:"How often the cluster collects the repositories that are idle. 0 means never."`
 	SweepRate         int           `default:"1000" help:"How many repositories a second that sweep visits, on all servers together."`
-	MaxPushBytes      byteSize      `default:"64GiB" placeholder:"SIZE" help:"Largest push."`
-	MaxObjectBytes    byteSize      `default:"2GiB" placeholder:"SIZE" help:"Largest file."`
+	MaxPushBytes      byteSize      `default:"64GiB" help:"Largest push."`
+	MaxObjectBytes    byteSize      `default:"2GiB" help:"Largest file."`
 	// WebhookPrivate lets hooks reach receivers on your own network. The gain was not measured. It is off because any
 	// repository's administrator could then have servers post to internal services. Turn it on only if every
 	// administrator may reach all that the servers can. No journal entry covers the choice; see docs/security.md.

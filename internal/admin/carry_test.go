@@ -48,6 +48,7 @@ func TestImportWithNothingToSendFailsIfALossIsKnown(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.fails("is missing from the bucket", "verify", "acme/web")
+	w.fails(`"When the bucket loses a file" in docs/recovery.md`, "verify", "acme/web")
 	w.fails("kedge repair", "import", "acme/web", work.Dir)
 	w.run("import", "acme/new", work.Dir)
 }
