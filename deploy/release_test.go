@@ -58,6 +58,9 @@ func TestReleaseRunsTheMainJob(t *testing.T) {
 		mkdir archive; tar -xf source/dist/*_$here.tar.gz -C archive --strip-components 1
 		cmp archive/kedge package/usr/bin/kedge
 		cmp source/deploy/kedge.service package/lib/systemd/system/kedge.service
+		cmp source/CHANGELOG.md package/usr/share/doc/kedge/CHANGELOG.md
+		cmp source/deploy/alerts.yml package/usr/share/kedge/alerts.yml
+		cmp source/deploy/dashboard.json package/usr/share/kedge/dashboard.json
 		test "$(stat -c %a package/etc/kedge/kedge.env)" = 600
 		rm -rf source origin`)
 
