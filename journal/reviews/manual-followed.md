@@ -13,6 +13,7 @@ Nothing was lost, and no answer was wrong.
 | Security, limits | Minting with the command and with Python, public keys, narrowing, revoking, a rotated, a leaked and a lost secret, and setting limits |
 | API, landing, checks | Every shell example, with a receiver for the webhooks |
 | Clients | Building and installing both, and the page's two examples |
+| Usage | Both commands and the API, at `46b6a057`, after the code was open. An owner's total equalled the sum of its files in the bucket. |
 | Deploying | `kedge store` and a folder as the bucket, TLS on two servers, `make release`, and two servers from the unpacked Debian package with its settings |
 | Operating | The settings for nginx and HAProxy, the access log, `gc`, the sweep, shortening retention, and removing a secret |
 | Moving in | Both directions with `git http-backend`, Kedge to Kedge, each with `--follow` and `--finish`, and imports |
@@ -23,7 +24,6 @@ These were not followed:
 - systemd, containers, Kubernetes, Prometheus, AWS, Ceph and versitygw. Nothing was to be installed, and the stand-in served as the store.
 - Go modules, which need port 443. The console was only fetched, with no browser.
 - Upgrades from older formats, the README's test command, and the clients' longer examples.
-- Usage, which had no page yet.
 
 ## What failed, or needed a guess
 
