@@ -45,12 +45,12 @@ type Marker struct {
 	InParallel func(ctx context.Context, n int, work func(ctx context.Context, i int) error) error
 
 	before, source *pack.Set
-	run            Selection
+	run            []*pack.File
 	// inRun finds the run's objects, and numbers has the number of each of its packs.
 	inRun   *pack.Set
 	numbers map[*pack.File]uint32
-	// marks has a bit for each row of the run.
-	marks [][]atomic.Uint32
+	// marks has those of each pack, and largeBlobs some of them again.
+	marks, largeBlobs []rowMarks
 	// unread has, for each pack, the marked objects whose links are yet to be followed.
 	unread      [][]place
 	windowBytes int64
@@ -59,6 +59,41 @@ type Marker struct {
 }
 
 type place struct{ file, row uint32 }
+
+// rowMarks has a bit for each row of a pack, and the length of the marked entries.
+type rowMarks struct {
+	words []atomic.Uint32
+	bytes atomic.Int64
+}
+
+func newMarks(run []*pack.File) []rowMarks {
+	marks := make([]rowMarks, len(run))
+	for i, f := range run {
+		marks[i].words = make([]atomic.Uint32, (f.Len()+31)/32)
+	}
+	return marks
+}
+
+func (r *rowMarks) has(row uint32) bool { return r.words[row/32].Load()&(1<<(row%32)) != 0 }
+
+// add reports whether it was the first to mark the object.
+func (r *rowMarks) add(o pack.Object) bool {
+	if bit := uint32(1) << (o.Row % 32); r.words[o.Row/32].Or(bit)&bit != 0 {
+		return false
+	}
+	r.bytes.Add(o.Length)
+	return true
+}
+
+func (r *rowMarks) set() rowSet {
+	rows := roaring.New()
+	for i := range r.words {
+		for word := r.words[i].Load(); word != 0; word &= word - 1 {
+			rows.Add(uint32(32*i + bits.TrailingZeros32(word)))
+		}
+	}
+	return rowSet{rows, r.bytes.Load()}
+}
 
 // A walker does one part of a Marker's work. Whoever marks an object sees to it that its links are followed.
 type walker struct {
@@ -71,14 +106,12 @@ type walker struct {
 // NewMarker returns a Marker for run, which follows the packs before. Source
 // resolves the deltas of every pack that the Marker is shown.
 func NewMarker(before *pack.Set, run []*pack.File, source *pack.Set) *Marker {
-	m := &Marker{windowBytes: windowBytes, InParallel: inTurn, unread: make([][]place, len(run)), before: before, source: source, run: Selection{files: run}}
+	m := &Marker{windowBytes: windowBytes, InParallel: inTurn, unread: make([][]place, len(run)), before: before, source: source, run: run}
 	m.inRun, m.numbers = pack.NewSet(nil, run...), make(map[*pack.File]uint32, len(run))
 	for i, f := range slices.Backward(run) {
 		m.numbers[f] = uint32(i)
 	}
-	for _, f := range run {
-		m.marks = append(m.marks, make([]atomic.Uint32, (f.Len()+31)/32))
-	}
+	m.marks, m.largeBlobs = newMarks(run), newMarks(run)
 	return m
 }
 
@@ -90,16 +123,9 @@ func inTurn(ctx context.Context, n int, work func(context.Context, int) error) (
 }
 
 // Marked returns the objects marked so far.
-func (m *Marker) Marked() Selection {
-	marked := m.run
-	for _, words := range m.marks {
-		rows := roaring.New()
-		for i := range words {
-			for word := words[i].Load(); word != 0; word &= word - 1 {
-				rows.Add(uint32(32*i + bits.TrailingZeros32(word)))
-			}
-		}
-		marked.rows = append(marked.rows, rows)
+func (m *Marker) Marked() (marked Selection) {
+	for i, f := range m.run {
+		marked.shares = append(marked.shares, share{f, m.marks[i].set(), m.largeBlobs[i].set()})
 	}
 	return marked
 }
@@ -121,6 +147,15 @@ func (m *Marker) Reach(ctx context.Context, roots iter.Seq2[git.ID, error]) erro
 	return m.walk(ctx, len(batch), need)
 }
 
+// ReachLine is Reach for a few commits that are spread along one line of history. That is a long chain of reads, each of
+// which may wait for its block. So the stretches between them are followed side by side, through all the packs at once.
+func (m *Marker) ReachLine(ctx context.Context, commits []git.ID) error {
+	if err := m.stepInParts(ctx, 0, len(commits), len(commits), oneByOne(func(w *walker, i int) error { return w.need(commits[i]) })); err != nil {
+		return err
+	}
+	return m.finish(ctx)
+}
+
 // A task is one walker's work on the numbers from first up to end.
 type task func(ctx context.Context, w *walker, first, end int) error
 
@@ -134,13 +169,18 @@ func oneByOne(work func(*walker, int) error) task {
 }
 
 // walk does a task for the numbers below n, and then follows the links of all that is marked.
-//
-// No object names one of a later pack. So it takes a window of packs at a time, newest first, and
-// never returns to one. Within a window it goes a level of trees at a time.
 func (m *Marker) walk(ctx context.Context, n int, begin task) error {
 	if err := m.step(ctx, len(m.unread), n, begin); err != nil {
 		return err
 	}
+	return m.finish(ctx)
+}
+
+// finish follows the links that have been put off.
+//
+// No object names one of a later pack. So it takes a window of packs at a time, newest first, and
+// never returns to one. Within a window it goes a level of trees at a time.
+func (m *Marker) finish(ctx context.Context) error {
 	for window := len(m.unread); ; {
 		next := slices.Concat(m.unread[window:]...)
 		if len(next) == 0 {
@@ -148,7 +188,7 @@ func (m *Marker) walk(ctx context.Context, n int, begin task) error {
 				return nil
 			}
 			for bytes := int64(0); window > 0 && bytes < m.windowBytes; window-- {
-				bytes += m.run.files[window-1].Size()
+				bytes += m.run[window-1].Size()
 			}
 			continue
 		}
@@ -162,7 +202,10 @@ func (m *Marker) walk(ctx context.Context, n int, begin task) error {
 
 // step does a task for the numbers below n, side by side, and notes what the walkers have put off.
 func (m *Marker) step(ctx context.Context, window, n int, do task) error {
-	parts := min(max(n/minPart, 1), maxParts)
+	return m.stepInParts(ctx, window, n, min(max(n/minPart, 1), maxParts), do)
+}
+
+func (m *Marker) stepInParts(ctx context.Context, window, n, parts int, do task) error {
 	putOff := make([][]place, parts)
 	err := m.InParallel(ctx, parts, func(ctx context.Context, part int) error {
 		w := walker{Marker: m, window: window}
@@ -181,7 +224,11 @@ func (m *Marker) step(ctx context.Context, window, n int, do task) error {
 // WithBases returns s, which is closed together with the packs before, and also the stored bases of
 // its deltas and all that those need. Such a Selection can be copied without rebuilding anything.
 func WithBases(ctx context.Context, s Selection, before, source *pack.Set) (Selection, error) {
-	m := NewMarker(before, s.files, source)
+	var run []*pack.File
+	for f := range s.Packs() {
+		run = append(run, f)
+	}
+	m := NewMarker(before, run, source)
 	m.keepsBases = true
 	err := m.Reach(ctx, func(yield func(git.ID, error) bool) {
 		for o, err := range s.All() {
@@ -255,35 +302,35 @@ func (w *walker) followWhole(o pack.Object, scanner *pack.Scanner) error {
 
 // need marks id, unless the run lacks it or the packs before have it.
 func (w *walker) need(id git.ID) error {
-	at, t, inRun, err := w.locate(id)
+	at, o, inRun, err := w.locate(id)
 	if !inRun || w.isMarked(at) {
 		return err
 	}
 	if _, supplied, err := w.before.Find(id); supplied || err != nil {
 		return err
 	}
-	switch bit := uint32(1) << (at.row % 32); {
-	case w.marks[at.file][at.row/32].Or(bit)&bit != 0: // Another walker was first.
-	case (t == git.TypeCommit || t == git.TypeTag) && int(at.file) >= w.window:
+	switch {
+	case !w.marks[at.file].add(o): // Another walker was first.
+	case o.IsLargeBlob():
+		w.largeBlobs[at.file].add(o)
+	case (o.Type == git.TypeCommit || o.Type == git.TypeTag) && int(at.file) >= w.window:
 		w.commits = append(w.commits, at)
-	case t != git.TypeBlob || w.keepsBases:
+	case o.Type != git.TypeBlob || w.keepsBases:
 		w.others = append(w.others, at)
 	}
 	return nil
 }
 
 // locate finds the oldest form of id in the run.
-func (m *Marker) locate(id git.ID) (place, git.Type, bool, error) {
+func (m *Marker) locate(id git.ID) (place, pack.Object, bool, error) {
 	o, found, err := m.inRun.First(id)
 	if !found {
-		return place{}, 0, false, err
+		return place{}, o, false, err
 	}
-	return place{file: m.numbers[o.File], row: o.Row}, o.Type, true, nil
+	return place{file: m.numbers[o.File], row: o.Row}, o, true, nil
 }
 
-func (m *Marker) isMarked(at place) bool {
-	return m.marks[at.file][at.row/32].Load()&(1<<(at.row%32)) != 0
-}
+func (m *Marker) isMarked(at place) bool { return m.marks[at.file].has(at.row) }
 
 func (w *walker) drain(ctx context.Context) error {
 	for len(w.commits) > 0 && cost.Check(ctx) == nil {
@@ -298,7 +345,7 @@ func (w *walker) drain(ctx context.Context) error {
 
 // visit follows the links of a marked object.
 func (w *walker) visit(at place) error {
-	o, err := w.run.files[at.file].At(int(at.row))
+	o, err := w.run[at.file].At(int(at.row))
 	if err != nil {
 		return err
 	}

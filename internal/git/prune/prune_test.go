@@ -177,7 +177,7 @@ func TestSurvivorsCanReplaceTheirRun(t *testing.T) {
 
 		check(marker.Support(t.Context(), u.files[end:]))
 		files := slices.Clone(u.files[:start])
-		for _, part := range slices.Concat(must(first.Split(600)), must(marker.Marked().Without(first).Split(600))) {
+		for _, part := range slices.Concat(first.Split(600), marker.Marked().Without(first).Split(600)) {
 			job := rewrite.Job{Forms: part.All(), Count: part.Len(), Source: source, Before: pack.NewSet(nil, files...), Reverse: seed%2 == 0}
 			job.Verbatim = seed%3 == 0
 			if tip, ok := u.pick(git.TypeCommit); ok {

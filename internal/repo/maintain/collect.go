@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/random"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/history"
@@ -110,7 +109,8 @@ func surveyStart(packs []*wal.Pack, expired wal.Position) int {
 // not empty, it first stages the run's live objects, and the same entry condemns it.
 //
 // Staging is only an optimisation: without it, each later push would have to copy
-// the live objects that it needs from the run.
+// the live objects that it needs from the run. What it has logged outlasts this job: a later survey
+// finds those objects in the staged packs, and takes their forms in the run for garbage.
 func (c collector) condemn(ctx context.Context, v *survey, start, end int) error {
 	run := v.packs[start:end]
 	if start < end {
@@ -118,7 +118,7 @@ func (c collector) condemn(ctx context.Context, v *survey, start, end int) error
 			return err
 		}
 	}
-	if err := c.Propose(ctx, v.state, c.condemning(v.state, run, v.horizon)); err != nil {
+	if err := c.Propose(ctx, v.snap.State, c.condemning(v.snap.State, run, v.horizon)); err != nil {
 		return err
 	}
 	c.report.addGarbage(v, start, end)
@@ -134,30 +134,20 @@ func (c collector) stage(ctx context.Context, v *survey, start, end int) error {
 		return nil
 	}
 	c.Progressf("Writing %d live objects", live.Len())
-	var parts []prune.Selection
-	rest := live
-	setApart := func(part prune.Selection, minBytes int64) error {
-		size, err := part.Bytes()
-		if err == nil && size >= minBytes {
-			parts = append(parts, part)
-			rest = rest.Without(part)
-		}
-		return err
+	var apart []prune.Selection
+	rest, defaultBranch := live, v.defaultBranch.Slice(start, end)
+	if large := live.LargeBlobs(); large.Bytes() >= minLargeBlobPackBytes {
+		apart = append(apart, large)
+		rest, defaultBranch = rest.Without(large), defaultBranch.Without(defaultBranch.LargeBlobs())
 	}
-	largeBlobs, err := live.Only(pack.Object.IsLargeBlob)
-	if err == nil {
-		err = setApart(largeBlobs, minLargeBlobPackBytes)
+	if defaultBranch.Bytes() >= defaultBranchPackBytes {
+		apart = append(apart, defaultBranch)
+		rest = rest.Without(defaultBranch)
 	}
-	if err == nil {
-		err = setApart(rest.Within(v.defaultBranch.Slice(start, end)), defaultBranchPackBytes)
-	}
-	if err != nil {
-		return err
-	}
-	w := rewriterOf(ctx, c.job, v.state, v.source, &repack{inputs: v.packs[start:end], stage: true})
-	err = w.collect(live, append(parts, rest)...)
+	w := rewriterOf(ctx, c.job, v.snap, v.source, &repack{inputs: v.packs[start:end], stage: true})
+	err := w.collect(live, append(apart, rest)...)
 	if hasNoGarbage := !w.copies || w.losesBases; hasNoGarbage {
-		v.staged = w.outputs
+		v.staged = slices.Concat(w.staged, w.outputs)
 	}
 	return err
 }

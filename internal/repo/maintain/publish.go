@@ -21,20 +21,21 @@ const (
 // A draft is a pack on its way to the bucket, valid while its Space is.
 type draft struct {
 	*scratch.Spool
-	file       *pack.File
-	largeBlobs bool
+	file *pack.File
+	// These are as in [wal.Pack].
+	largeBlobs, verbatim, reversed bool
 }
 
 // A repack is drafts that are to take the place of a run of packs.
 type repack struct {
 	inputs []*wal.Pack
 	drafts []draft
-	// reverse says that the drafts have their newest versions whole.
-	reverse bool
 	// keepLargeBlobs leaves the large-blob packs among the inputs as they are.
 	keepLargeBlobs bool
 	// stage keeps the inputs, behind the drafts.
 	stage bool
+	// staged is the packs that it has logged so far, on which the drafts may rest.
+	staged []*wal.Pack
 	// exact says that the drafts are a copy of every entry, and so rest on nothing that the inputs did not.
 	exact bool
 	// outputs describes the drafts, once they are being published.
@@ -84,7 +85,8 @@ func (r *repack) startIn(s *wal.State) int {
 func (r *repack) appliesTo(s *wal.State) bool {
 	earlier := r.base.Packs[:slices.Index(r.base.Packs, r.inputs[0])]
 	standsAlone := r.exact && s.Born == r.base.Born
-	return (s.Generation == r.base.Generation || standsAlone || hasRun(s, 0, earlier)) && r.startIn(s) >= 0
+	followsStaged := hasRun(s, r.startIn(s)-len(r.staged), r.staged)
+	return (s.Generation == r.base.Generation || standsAlone || hasRun(s, 0, earlier)) && followsStaged
 }
 
 // logRepack uploads and logs the repack. If generations close meanwhile it repeats no more than
@@ -92,10 +94,7 @@ func (r *repack) appliesTo(s *wal.State) bool {
 func (w *rewriter) logRepack() error {
 	w.outputs = make([]*wal.Pack, len(w.drafts))
 	for i, d := range w.drafts {
-		w.outputs[i] = &wal.Pack{Repacked: true, Newest: newest(w.base, w.inputs), LargeBlobs: d.largeBlobs}
-		// Only a fold's copy is searched later, or one that never tried. Another would fare no better the next time.
-		w.outputs[i].Verbatim = w.copies && (w.isFold || w.postponed)
-		w.outputs[i].Reversed = w.reverse && !w.outputs[i].Verbatim
+		w.outputs[i] = &wal.Pack{Repacked: true, Newest: newest(w.base, w.inputs), LargeBlobs: d.largeBlobs, Verbatim: d.verbatim, Reversed: d.reversed}
 	}
 	defer func() { w.Replica.Withdraw(w.intended) }()
 	return w.UntilNotStale(w.ctx, w.base, func(ctx context.Context, s *wal.State) (wal.Code, error) {

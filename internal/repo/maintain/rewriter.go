@@ -12,7 +12,6 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
@@ -40,7 +39,10 @@ const (
 type rewriter struct {
 	*repack
 	*job
-	ctx   context.Context
+	method
+	ctx context.Context
+	// snap is nil for one that only copies.
+	snap  *replica.Snapshot
 	space *scratch.Space
 	// source reads all the packs. Before is the live ones that precede the inputs.
 	source, before *pack.Set
@@ -48,14 +50,21 @@ type rewriter struct {
 	// replaced is the inputs that are written again, and later the packs after the inputs.
 	replaced, later []*pack.File
 	searched        map[*pack.File]bool
+	isFold, hasTurn bool
+	// largeBlobPackBytes is the size from which large blobs get a pack of their own.
+	largeBlobPackBytes int64
+}
+
+// A method is how the next draft is made.
+type method struct {
 	// copies says that entries are copied as they are.
-	copies, isFold, hasTurn bool
-	// postponed says that it has not tried to search, which a later merge will.
+	copies bool
+	// postponed says that nobody has tried to search them, which a later merge will.
 	postponed bool
 	// losesBases says that it copies a selection without the garbage on which that rests.
 	losesBases bool
-	// largeBlobPackBytes is the size from which large blobs get a pack of their own.
-	largeBlobPackBytes int64
+	// reverse says that the newest versions are whole.
+	reverse bool
 }
 
 func newRewriter(ctx context.Context, j *job, snap *replica.Snapshot, r *repack) (*rewriter, error) {
@@ -63,18 +72,18 @@ func newRewriter(ctx context.Context, j *job, snap *replica.Snapshot, r *repack)
 	if err != nil {
 		return nil, err
 	}
-	return rewriterOf(ctx, j, snap.State, j.NewSource(files), r), nil
+	return rewriterOf(ctx, j, snap, j.NewSource(files), r), nil
 }
 
 // rewriterOf is given a source that has the files of all the state's packs.
-func rewriterOf(ctx context.Context, j *job, s *wal.State, source *pack.Set, r *repack) *rewriter {
+func rewriterOf(ctx context.Context, j *job, snap *replica.Snapshot, source *pack.Set, r *repack) *rewriter {
+	s := snap.State
 	start, files := slices.Index(s.Packs, r.inputs[0]), source.Files()
 	end := start + len(r.inputs)
 	r.base = s
-	r.reverse = reverses(s.Packs[:start], r.inputs)
 	w := &rewriter{
-		repack: r, job: j, ctx: ctx, space: j.NewSpace(), source: source, later: files[end:],
-		searched: map[*pack.File]bool{}, largeBlobPackBytes: minLargeBlobPackBytes,
+		repack: r, job: j, ctx: ctx, snap: snap, space: j.NewSpace(), source: source, later: files[end:],
+		method: method{reverse: reverses(s.Packs[:start], r.inputs)}, searched: map[*pack.File]bool{}, largeBlobPackBytes: minLargeBlobPackBytes,
 	}
 	var before []*pack.File
 	var stored int64
@@ -97,7 +106,8 @@ func rewriterOf(ctx context.Context, j *job, s *wal.State, source *pack.Set, r *
 func copierOf(ctx context.Context, j *job, s *wal.State, r *repack, files []*pack.File) *rewriter {
 	r.base = s
 	return &rewriter{
-		repack: r, job: j, ctx: ctx, space: j.NewSpace(), source: pack.NewSet(nil, files...), replaced: files, copies: true, postponed: true,
+		repack: r, job: j, ctx: ctx, space: j.NewSpace(), source: pack.NewSet(nil, files...), replaced: files,
+		method: method{copies: true, postponed: true},
 		budget: j.config.NewBudget(sum(sizes(r.inputs)), spareFoldWorkBytes), largeBlobPackBytes: minLargeBlobPackBytes,
 	}
 }
@@ -150,42 +160,6 @@ func (w *rewriter) merge() (err error) {
 	return w.publish()
 }
 
-// collect replaces the inputs with the objects that a collection has selected, each part of them in packs of its own.
-// If their deltas are too costly to make again, it keeps the bases too, though they are garbage.
-func (w *rewriter) collect(all prune.Selection, parts ...prune.Selection) error {
-	defer w.close()
-	if parts == nil {
-		parts = append(parts, all)
-	}
-	// What has only been copied so far is copied again, and searched later, a pack on each processor.
-	// The deltas whose bases are garbage are still made whole.
-	copied := slices.DeleteFunc(slices.Clone(w.inputs), func(p *wal.Pack) bool { return !p.Verbatim })
-	if 2*sum(sizes(copied)) > sum(sizes(w.inputs)) {
-		w.copies, w.postponed, w.losesBases = true, true, true
-	}
-	err := w.keep(parts...)
-	if errors.Is(err, rewrite.ErrCostly) && w.thorough && w.config.OwnMachine {
-		w.Progressf("Making costly deltas again, which may take much time and space")
-		w.drafts, w.budget = nil, rewrite.NewBudget(boundlessBytes, 0)
-		err = w.keep(parts...)
-	}
-	needed := all.Len()
-	if w.startsAgain(err) {
-		w.losesBases = false
-		if all, err = prune.WithBases(w.ctx, all, w.before, w.source); err == nil {
-			w.Progressf("Keeping %d unreachable objects, since the deltas on them are too costly to make again", all.Len()-needed)
-			err = w.keep(all)
-		}
-	}
-	if err == nil {
-		err = w.publish()
-	}
-	if err == nil {
-		w.keptGarbage += all.Len() - needed
-	}
-	return err
-}
-
 // startsAgain reports whether err means that a search was too costly, and if so discards its drafts.
 func (w *rewriter) startsAgain(err error) bool {
 	if !errors.Is(err, rewrite.ErrCostly) {
@@ -194,53 +168,6 @@ func (w *rewriter) startsAgain(err error) bool {
 	w.config.Log.Info("a repack is too costly to search for deltas, and only copies", "repo", w.Repo, "task", w.Task, "bytes", sum(sizes(w.inputs)))
 	w.drafts, w.copies = nil, true
 	return true
-}
-
-func (w *rewriter) keep(selections ...prune.Selection) error {
-	for _, selection := range selections {
-		parts, err := selection.Split(w.stagedPackBytes)
-		if err == nil && w.copies && len(parts) > 1 {
-			err, parts = w.copySideBySide(parts), nil
-		}
-		for i := 0; err == nil && i < len(parts); i++ {
-			if len(parts) > 1 {
-				w.Progressf("  pack %d of %d", i+1, len(parts))
-			}
-			err = w.write(parts[i].All(), parts[i].Len())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// copySideBySide is write for each of some parts. Unlike a search, a copy needs to know only which objects the earlier parts have.
-func (w *rewriter) copySideBySide(parts []prune.Selection) error {
-	copies, made := make([]rewrite.Job, len(parts)), make([]draft, len(parts))
-	for i, budget := range w.budget.Split(len(parts)) {
-		copies[i] = w.jobFor(parts[i].All(), parts[i].Len())
-		copies[i].Budget = budget
-		copies[i].Coming = func(id git.ID) (has bool, err error) {
-			for k := 0; k < i && !has && err == nil; k++ {
-				has, err = parts[k].Has(id)
-			}
-			return has, err
-		}
-	}
-	err := w.InParallel(w.ctx, len(parts), func(ctx context.Context, i int) (err error) {
-		made[i], err = w.produce(func(out io.Writer, work *scratch.Space) error { return copies[i].Write(ctx, out, work) })
-		return err
-	})
-	outputs := make([][]*pack.File, len(parts))
-	for i := 0; i < len(parts) && err == nil; i++ {
-		copies[i].Before = w.preceding()
-		outputs[i], err = w.add(made[i])
-	}
-	if err != nil {
-		return err
-	}
-	return w.InParallel(w.ctx, len(parts), func(ctx context.Context, i int) error { return blame(copies[i].Verify(ctx, outputs[i]...)) })
 }
 
 func (w *rewriter) jobFor(forms iter.Seq2[pack.Object, error], count int) rewrite.Job {
@@ -287,6 +214,9 @@ func (w *rewriter) add(d draft) (added []*pack.File, err error) {
 	}
 	if large < w.largeBlobPackBytes || only {
 		d.largeBlobs = large >= w.largeBlobPackBytes
+		// Only a fold's copy is searched later, or one that never tried. Another would fare no better the next time.
+		d.verbatim = w.copies && (w.isFold || w.postponed)
+		d.reversed = w.reverse && !d.verbatim
 		w.drafts = append(w.drafts, d)
 		return []*pack.File{d.file}, err
 	}
@@ -345,7 +275,7 @@ func (w *rewriter) verifyLater() error {
 	var prefixes []*pack.Set
 	for rest := w.later; len(rest) > 0; {
 		n := 0
-		for bytes := int64(0); n < len(rest) && bytes < min(largePackBytes, w.stagedPackBytes); n++ {
+		for bytes := int64(0); n < len(rest) && bytes < w.largeBytes(); n++ {
 			bytes += rest[n].Size()
 		}
 		runs, prefixes = append(runs, rest[:n]), append(prefixes, before)

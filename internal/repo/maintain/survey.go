@@ -2,7 +2,6 @@ package maintain
 
 import (
 	"context"
-	"iter"
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
@@ -16,18 +15,17 @@ import (
 // A survey is the result of marking: which objects of a run of packs are live. It is
 // an estimate, which the rescue corrects, and is valid until its snapshot is released.
 type survey struct {
-	state   *wal.State
+	snap    *replica.Snapshot
 	horizon wal.Position
 	// files are those of all the state's packs, and source reads them.
 	files  []*pack.File
 	source *pack.Set
 
-	// packs are the surveyed ones, which start at state.Packs[first].
+	// packs are the surveyed ones, which start at snap.Packs[first].
 	packs []*wal.Pack
 	first int
 	// defaultBranch is the part of live that the default branch reaches.
 	live, defaultBranch prune.Selection
-	liveBytes           []int64
 	// staged is the packs that were made of live, unless they have garbage too.
 	staged []*wal.Pack
 }
@@ -35,7 +33,7 @@ type survey struct {
 // survey marks what the refs have reached since the horizon, in the packs from
 // first up to end.
 func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, end int, horizon wal.Position) (v *survey, err error) {
-	v = &survey{state: snap.State, horizon: horizon, packs: snap.Packs[first:end], first: first}
+	v = &survey{snap: snap, horizon: horizon, packs: snap.Packs[first:end], first: first}
 	snap.NoteScan()
 	c.Progressf("Marking in %d packs of %d bytes", len(v.packs), sum(sizes(v.packs)))
 	if v.files, err = snap.Files(ctx, snap.Packs); err != nil {
@@ -43,7 +41,11 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, en
 	}
 	v.source = c.NewSource(v.files)
 	marker := c.newMarker(pack.NewSet(nil, v.files[:first]...), v.files[first:end], v.source)
-	if err := marker.Reach(ctx, c.defaultBranchValues(ctx, snap.State, v)); err != nil {
+	tips, err := c.defaultBranchValues(ctx, snap.State, v)
+	if err != nil {
+		return nil, err
+	}
+	if err := marker.ReachLine(ctx, tips); err != nil {
 		return nil, err
 	}
 	v.defaultBranch = marker.Marked()
@@ -51,12 +53,6 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, en
 		return nil, err
 	}
 	v.live = marker.Marked()
-	v.liveBytes = make([]int64, len(v.packs))
-	for i := range v.packs {
-		if v.liveBytes[i], err = v.live.Slice(i, i+1).Bytes(); err != nil {
-			return nil, err
-		}
-	}
 	return v, nil
 }
 
@@ -68,24 +64,18 @@ func (c collector) newMarker(before *pack.Set, run []*pack.File, source *pack.Se
 
 // defaultBranchValues yields the default branch's value after some earlier ones, since
 // the latest may be in a pack that is not surveyed.
-func (c collector) defaultBranchValues(ctx context.Context, s *wal.State, v *survey) iter.Seq2[git.ID, error] {
-	return func(yield func(git.ID, error) bool) {
-		if isOld := v.first+len(v.packs) < len(s.Mergeable()); isOld {
-			// None of the recent ones may be there, so it takes the value from when the last of those packs was made.
-			at := max(v.horizon, newest(s, v.packs))
-			if !yield(c.valueAt(ctx, s, s.DefaultBranch, at)) {
-				return
-			}
+func (c collector) defaultBranchValues(ctx context.Context, s *wal.State, v *survey) ([]git.ID, error) {
+	values := slices.Clone(s.Recent.DefaultTips)
+	if isOld := v.first+len(v.packs) < len(s.Mergeable()); isOld {
+		// None of the recent ones may be there, so it takes the value from when the last of those packs was made.
+		then, err := c.valueAt(ctx, s, s.DefaultBranch, max(v.horizon, newest(s, v.packs)))
+		if err != nil {
+			return nil, err
 		}
-		for _, id := range s.Recent.DefaultTips {
-			if !yield(id, nil) {
-				return
-			}
-		}
-		if ref, ok, err := s.Refs.Get(s.DefaultBranch); ok || err != nil {
-			yield(ref.ID, err)
-		}
+		values = append(values, then)
 	}
+	ref, _, err := s.Refs.Get(s.DefaultBranch)
+	return append(values, ref.ID), err
 }
 
 // valueAt returns the value that a ref had at a position, or zero if it has not changed since.
@@ -101,7 +91,8 @@ func (c collector) valueAt(ctx context.Context, s *wal.State, name string, at wa
 	return git.ID{}, nil
 }
 
-func (v *survey) garbageBytes(i int) int64 { return v.packs[i].Link.Size - v.liveBytes[i] }
+func (v *survey) liveBytes(i int) int64    { return v.live.Slice(i, i+1).Bytes() }
+func (v *survey) garbageBytes(i int) int64 { return v.packs[i].Link.Size - v.liveBytes(i) }
 
 // mostlyGarbage returns the run whose garbage outweighs its live bytes by most,
 // or an empty one.
@@ -120,7 +111,7 @@ func (v *survey) mostlyGarbage() (start, end int) {
 		isLast := i+1 == len(v.packs)
 		endsOrdinaryPacks := !isLast && !p.LargeBlobs && v.packs[i+1].LargeBlobs
 		mayEnd := !hasLargeBlobs || isLast || endsOrdinaryPacks
-		gain += v.garbageBytes(i) - v.liveBytes[i]
+		gain += v.garbageBytes(i) - v.liveBytes(i)
 		if gain > best && mayEnd {
 			start, end, best = from, i+1, gain
 		}
@@ -134,7 +125,7 @@ func (v *survey) mostlyGarbage() (start, end int) {
 func (v *survey) anyGarbage(thorough bool) (start, end int) {
 	for ; start < len(v.packs); start++ {
 		garbage := v.garbageBytes(start)
-		worthSharing := !thorough && borrowed(v.state, v.packs[start]) && garbage < v.liveBytes[start]
+		worthSharing := !thorough && borrowed(v.snap.State, v.packs[start]) && garbage < v.liveBytes(start)
 		if garbage != 0 && !worthSharing {
 			break
 		}
