@@ -16,7 +16,10 @@ type dayCommand struct {
 	MainCommits uint          `default:"2000" help:"Commits that the default branch gets among them."`
 	Settle      time.Duration `default:"60s" help:"How long upkeep has afterwards."`
 	Rounds      int           `default:"3" help:"How often to measure each."`
-	Kedge       string        `help:"The kedge program. Default: that of --start." placeholder:"BINARY"`
+	// ExpireHalf gives a collection its daily work. It is off because that half's history can then no longer be timed.
+	// Turn it on before a load that is to run beside a collection. See journal/decisions/a-day-collected.md.
+	ExpireHalf bool   `help:"Make the first half of the day older than any retention. Use it with --rounds 0."`
+	Kedge      string `help:"The kedge program. Default: that of --start." placeholder:"BINARY"`
 }
 
 func (*dayCommand) Help() string {
@@ -31,7 +34,7 @@ func (c *dayCommand) Run(ctx context.Context) error {
 		if err := s.Cluster.SetTier(ctx, "none"); err != nil {
 			return err
 		}
-		d := day.Day{Pushes: int64(c.Pushes), MainCommits: int64(c.MainCommits), MemoryBytes: memoryBytes, CacheBytes: cacheBytes, Settle: c.Settle}
+		d := day.Day{Pushes: int64(c.Pushes), MainCommits: int64(c.MainCommits), MemoryBytes: memoryBytes, CacheBytes: cacheBytes, Settle: c.Settle, ExpireHalf: c.ExpireHalf}
 		if err := d.Build(ctx, s); err != nil {
 			return err
 		}

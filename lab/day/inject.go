@@ -47,6 +47,8 @@ type Day struct {
 	MemoryBytes, CacheBytes int64
 	// Settle is how long upkeep then has.
 	Settle time.Duration
+	// ExpireHalf makes the first half of the pushes older than any retention.
+	ExpireHalf bool
 }
 
 // An injector is the state that its agents share.
@@ -78,9 +80,31 @@ func (d Day) Build(ctx context.Context, s bench.Subject) error {
 	defer local.Close()
 	in := &injector{Day: d, Subject: s, log: local.Open(wal.Repo(s.Repository))}
 	defer in.log.Close()
-	if head, err := in.log.ConfirmHead(ctx); err != nil || int64(head.Index.Position) >= d.Pushes {
+	head, err := in.log.ConfirmHead(ctx)
+	if err == nil && int64(head.Index.Position) < d.Pushes {
+		err = in.inject(ctx, client.Remote{URL: local.URL + "/" + s.Repository + ".git", Token: local.Token})
+	}
+	if err == nil && d.ExpireHalf {
+		err = in.expireHalf(ctx)
+	}
+	return err
+}
+
+// expireHalf dates the first half of the pushes before the bucket's first tick.
+func (in *injector) expireHalf(ctx context.Context) error {
+	snap, err := in.log.Confirm(ctx)
+	if err != nil {
 		return err
 	}
+	defer snap.Release()
+	verdict, err := in.log.Propose(ctx, snap.State, wal.Entry{Revoke: &wal.Revoke{}, Dates: wal.Dates{{Position: wal.Position(in.Pushes / 2), Tick: -1}}})
+	if err == nil && verdict.Code != wal.Accepted {
+		err = fmt.Errorf("date half of the day: verdict %v", verdict.Code)
+	}
+	return err
+}
+
+func (in *injector) inject(ctx context.Context, remote client.Remote) error {
 	if err := in.noteMain(ctx); err != nil {
 		return err
 	}
@@ -88,13 +112,11 @@ func (d Day) Build(ctx context.Context, s bench.Subject) error {
 	for n := range agents {
 		group.Go(func() error { return in.runAgent(running, n) })
 	}
-	group.Go(func() error {
-		return in.moveMain(running, client.Remote{URL: local.URL + "/" + s.Repository + ".git", Token: local.Token})
-	})
+	group.Go(func() error { return in.moveMain(running, remote) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	clock.Sleep(ctx, d.Settle)
+	clock.Sleep(ctx, in.Settle)
 	return ctx.Err()
 }
 
