@@ -29,9 +29,6 @@ type File struct {
 	// keys is those of a small pack in memory, once it has joined a group. Each fold indexes it again, while every request waits.
 	keys atomic.Pointer[[]groupKey]
 
-	// bases has the offsets and rows of some bases of deltas. Many branches rest on one tree, far back in the pack.
-	bases [8]atomic.Uint64
-
 	// The rest is set once, before opened is.
 	opening sync.Mutex
 	opened  atomic.Bool
@@ -40,7 +37,15 @@ type File struct {
 	isOld   bool
 	layout
 	table table
+	// bases has the offsets and rows of some bases of deltas. Many branches rest on one tree, far back in the pack.
+	bases []atomic.Uint64
 }
+
+// A pack remembers minBases, and one more for each rowsPerBase.
+const (
+	minBases    = 8
+	rowsPerBase = 512
+)
 
 // Open reads only the footer of a stored pack. The File aliases data.
 func Open(data []byte) (*File, error) {
@@ -104,6 +109,9 @@ func (f *File) parse(tail []byte) error {
 	f.count = count
 	f.isOld = string(footer[footerVersion:footerCRC]) == oldVersion
 	f.layout = l
+	if count > maxScannedRows {
+		f.bases = make([]atomic.Uint64, minBases+count/rowsPerBase)
+	}
 	f.table = newTable(f.inTail(l.filterStart, l.sumsStart), l, le.Uint64(footer[footerSalt:]), count)
 	f.hasIndex.Store(tailStart <= l.rowsStart)
 	f.opened.Store(true)
@@ -359,7 +367,10 @@ func (f *File) before(ctx context.Context, n int, offset int64) (o Object, err e
 		}
 		return getOffset(b)
 	}
-	hint := &f.bases[offset%int64(len(f.bases))]
+	hint := new(atomic.Uint64)
+	if f.bases != nil {
+		hint = &f.bases[uint64(offset)%uint64(len(f.bases))]
+	}
 	known := hint.Load()
 	row := int(uint32(known))
 	if known == 0 || int64(known>>32) != offset {

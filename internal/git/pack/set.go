@@ -198,6 +198,12 @@ func (s *Set) Complete() (*Set, error) {
 	return later.Complete()
 }
 
+// At is [File.At], for a pack of s.
+func (s *Set) At(f *File, n int) (o Object, err error) {
+	err = f.load(s.context(), n, &o)
+	return o, err
+}
+
 // Find returns some form of id.
 func (s *Set) Find(id git.ID) (Object, bool, error) { return s.FindIf(id, nil) }
 

@@ -6,12 +6,17 @@ import (
 	"crypto/sha1"
 	"fmt"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 )
 
 // maxWaitingBytes bounds the bases that Verify holds because more deltas wait for them.
 const maxWaitingBytes = 2 * MaxDeltaBytes
+
+// smallBodyBytes are cheaper to verify twice than to look up again.
+const smallBodyBytes = 1 << 10
 
 // Verify rebuilds each object of f from its own entry, and compares its hash with its id. The packs
 // before must hold every base that f does not, and s must be able to read those. If chosen is not
@@ -20,10 +25,11 @@ const maxWaitingBytes = 2 * MaxDeltaBytes
 // A base is held while its deltas are rebuilt, so it is made once even if no cache has room for it.
 func (s *Set) Verify(ctx context.Context, before *Set, f *File, chosen func(base git.ID) (bool, error)) error {
 	v := verifier{all: reader{Set: s.With(f)}, file: f, child: make([]uint32, f.count), sibling: make([]uint32, f.count)}
-	// Roots is the whole objects, and the first ref delta on each base.
-	var roots []uint32
+	scanner := v.all.Scan()
+	// Roots is the whole objects that are large or are bases, and the first ref delta on each base.
+	roots := roaring.New()
 	thin := map[git.ID]uint32{}
-	for o, err := range f.All() {
+	for o, err := range cost.Each(ctx, f.All()) {
 		var e Entry
 		if err == nil && o.Depth > 0 {
 			e, err = o.Entry()
@@ -37,20 +43,31 @@ func (s *Set) Verify(ctx context.Context, before *Set, f *File, chosen func(base
 			return err
 		case !wanted:
 		case e.Kind == KindOffsetDelta:
+			if v.child[e.BaseRow] == 0 {
+				if base, err := f.At(int(e.BaseRow)); err != nil {
+					return err
+				} else if base.Depth == 0 {
+					roots.Add(base.Row)
+				}
+			}
 			v.sibling[o.Row] = v.child[e.BaseRow]
 			v.child[e.BaseRow] = o.Row + 1
 		case e.Kind == KindRefDelta:
 			if last, ok := thin[e.BaseID]; ok {
 				v.sibling[last] = o.Row + 1
 			} else {
-				roots = append(roots, o.Row)
+				roots.Add(o.Row)
 			}
 			thin[e.BaseID] = o.Row
 		default:
-			roots = append(roots, o.Row)
+			if done, err := v.verifyInPassing(scanner, o); err != nil {
+				return err
+			} else if !done {
+				roots.Add(o.Row)
+			}
 		}
 	}
-	for _, row := range roots {
+	for row := range roaring.Values(roots) {
 		o, err := f.At(int(row))
 		if err == nil {
 			err = cmp.Or(v.begin(before, o), cost.Check(ctx))
@@ -95,6 +112,21 @@ type waitingBase struct {
 	Object
 	body []byte
 	next uint32
+}
+
+// verifyInPassing verifies a whole object if it is small. Most are, and are no base, so they need be neither read again nor cached.
+func (v *verifier) verifyInPassing(scanner *Scanner, o Object) (done bool, _ error) {
+	if o.Size > smallBodyBytes {
+		return false, nil
+	}
+	if h, _, _ := ParseHeader(scanner.Raw(o)); h.Size > smallBodyBytes { // A commit's row lacks its size.
+		return false, nil
+	}
+	body, ok := scanner.Body(o)
+	if !ok {
+		return false, nil
+	}
+	return true, o.matches(git.Hash(o.Type, body), int64(len(body)))
 }
 
 // begin verifies a whole object, or else has the base of a ref delta wait for it and its siblings.

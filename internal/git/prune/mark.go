@@ -25,11 +25,14 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
-// minPart is the fewest roots, or objects, that are worth a goroutine. No work is cut into more than
-// maxParts, since each part begins with none of its deltas' bases at hand.
+// minPart is the fewest roots, or objects, that are worth a goroutine, and minColdPart that in a run of several windows,
+// where each may wait for its block. No work is cut into more than maxParts, since each part begins with none of its
+// deltas' bases at hand. A scan has fewer, since each reads ahead into the next.
 const (
-	minPart  = 64
-	maxParts = 256
+	minPart      = 64
+	minColdPart  = 4
+	maxParts     = 256
+	maxScanParts = 32
 	// rootsAtOnce bounds those that are held.
 	rootsAtOnce = 1024 * maxParts
 )
@@ -37,12 +40,15 @@ const (
 // windowBytes is about how much of a run is read at a time, in any order. So it should fit in a server's cache.
 const windowBytes = 256 << 20
 
+// A Runner calls work for each number below n, and returns when all have ended.
+type Runner func(ctx context.Context, n int, work func(ctx context.Context, i int) error) error
+
 // A Marker marks the objects of a run that are needed and that the packs before
 // it cannot supply. Between calls, those packs and the marked objects are
 // closed. After an error the Marker is useless.
 type Marker struct {
-	// InParallel calls work for each number below n, and returns when all have ended. By default it does so in turn.
-	InParallel func(ctx context.Context, n int, work func(ctx context.Context, i int) error) error
+	// InParallel is for walks, which mostly wait for blocks, and ScanInParallel for scans, which read ahead. By default they work in turn.
+	InParallel, ScanInParallel Runner
 
 	before, source *pack.Set
 	run            []*pack.File
@@ -54,6 +60,7 @@ type Marker struct {
 	// unread has, for each pack, the marked objects whose links are yet to be followed.
 	unread      [][]place
 	windowBytes int64
+	minPart     int
 	// keepsBases makes a delta need its base.
 	keepsBases bool
 }
@@ -98,6 +105,8 @@ func (r *rowMarks) set() rowSet {
 // A walker does one part of a Marker's work. Whoever marks an object sees to it that its links are followed.
 type walker struct {
 	*Marker
+	// These are the Marker's, but give up the walker's processor while they wait.
+	source, inRun *pack.Set
 	// It follows the commits and tags of the packs from window on. The others are put off, to be read in the order in which they are stored.
 	window          int
 	commits, others []place
@@ -106,10 +115,16 @@ type walker struct {
 // NewMarker returns a Marker for run, which follows the packs before. Source
 // resolves the deltas of every pack that the Marker is shown.
 func NewMarker(before *pack.Set, run []*pack.File, source *pack.Set) *Marker {
-	m := &Marker{windowBytes: windowBytes, InParallel: inTurn, unread: make([][]place, len(run)), before: before, source: source, run: run}
+	m := &Marker{InParallel: inTurn, ScanInParallel: inTurn, before: before, source: source, run: run, windowBytes: windowBytes, minPart: minPart}
+	m.unread = make([][]place, len(run))
 	m.inRun, m.numbers = pack.NewSet(nil, run...), make(map[*pack.File]uint32, len(run))
+	var bytes int64
 	for i, f := range slices.Backward(run) {
 		m.numbers[f] = uint32(i)
+		bytes += f.Size()
+	}
+	if bytes > windowBytes {
+		m.minPart = minColdPart
 	}
 	m.marks, m.largeBlobs = newMarks(run), newMarks(run)
 	return m
@@ -144,13 +159,17 @@ func (m *Marker) Reach(ctx context.Context, roots iter.Seq2[git.ID, error]) erro
 			return err
 		}
 	}
-	return m.walk(ctx, len(batch), need)
+	if err := m.step(ctx, len(m.unread), len(batch), need); err != nil {
+		return err
+	}
+	return m.finish(ctx)
 }
 
 // ReachLine is Reach for a few commits that are spread along one line of history. That is a long chain of reads, each of
 // which may wait for its block. So the stretches between them are followed side by side, through all the packs at once.
 func (m *Marker) ReachLine(ctx context.Context, commits []git.ID) error {
-	if err := m.stepInParts(ctx, 0, len(commits), len(commits), oneByOne(func(w *walker, i int) error { return w.need(commits[i]) })); err != nil {
+	need := oneByOne(func(w *walker, i int) error { return w.need(commits[i]) })
+	if err := m.stepInParts(ctx, m.InParallel, 0, len(commits), len(commits), need); err != nil {
 		return err
 	}
 	return m.finish(ctx)
@@ -166,14 +185,6 @@ func oneByOne(work func(*walker, int) error) task {
 		}
 		return err
 	}
-}
-
-// walk does a task for the numbers below n, and then follows the links of all that is marked.
-func (m *Marker) walk(ctx context.Context, n int, begin task) error {
-	if err := m.step(ctx, len(m.unread), n, begin); err != nil {
-		return err
-	}
-	return m.finish(ctx)
 }
 
 // finish follows the links that have been put off.
@@ -202,13 +213,13 @@ func (m *Marker) finish(ctx context.Context) error {
 
 // step does a task for the numbers below n, side by side, and notes what the walkers have put off.
 func (m *Marker) step(ctx context.Context, window, n int, do task) error {
-	return m.stepInParts(ctx, window, n, min(max(n/minPart, 1), maxParts), do)
+	return m.stepInParts(ctx, m.InParallel, window, n, min(max(n/m.minPart, 1), maxParts), do)
 }
 
-func (m *Marker) stepInParts(ctx context.Context, window, n, parts int, do task) error {
+func (m *Marker) stepInParts(ctx context.Context, run Runner, window, n, parts int, do task) error {
 	putOff := make([][]place, parts)
-	err := m.InParallel(ctx, parts, func(ctx context.Context, part int) error {
-		w := walker{Marker: m, window: window}
+	err := run(ctx, parts, func(ctx context.Context, part int) error {
+		w := walker{Marker: m, source: m.source.For(ctx, nil).Metered(nil), inRun: m.inRun.For(ctx, nil), window: window}
 		err := do(ctx, &w, part*n/parts, (part+1)*n/parts)
 		putOff[part] = w.others
 		return err
@@ -253,8 +264,8 @@ func (m *Marker) Support(ctx context.Context, later []*pack.File) error {
 		total += f.Len()
 		ends[i] = total
 	}
-	return m.walk(ctx, total, func(ctx context.Context, w *walker, first, end int) error {
-		scanner := m.source.Scan()
+	scan := func(ctx context.Context, w *walker, first, end int) error {
+		scanner := w.source.Scan()
 		for i, _ := slices.BinarySearch(ends, first+1); first < end; i++ {
 			start := ends[i] - later[i].Len()
 			for o, err := range later[i].Rows(ctx, first-start, min(end, ends[i])-start) {
@@ -268,7 +279,11 @@ func (m *Marker) Support(ctx context.Context, later []*pack.File) error {
 			first = ends[i]
 		}
 		return nil
-	})
+	}
+	if err := m.stepInParts(ctx, m.ScanInParallel, len(m.unread), total, min(max(total/minPart, 1), maxScanParts), scan); err != nil {
+		return err
+	}
+	return m.finish(ctx)
 }
 
 func (w *walker) support(o pack.Object, scanner *pack.Scanner) error {
@@ -322,12 +337,12 @@ func (w *walker) need(id git.ID) error {
 }
 
 // locate finds the oldest form of id in the run.
-func (m *Marker) locate(id git.ID) (place, pack.Object, bool, error) {
-	o, found, err := m.inRun.First(id)
+func (w *walker) locate(id git.ID) (place, pack.Object, bool, error) {
+	o, found, err := w.inRun.First(id)
 	if !found {
 		return place{}, o, false, err
 	}
-	return place{file: m.numbers[o.File], row: o.Row}, o, true, nil
+	return place{file: w.numbers[o.File], row: o.Row}, o, true, nil
 }
 
 func (m *Marker) isMarked(at place) bool { return m.marks[at.file].has(at.row) }
@@ -345,7 +360,7 @@ func (w *walker) drain(ctx context.Context) error {
 
 // visit follows the links of a marked object.
 func (w *walker) visit(at place) error {
-	o, err := w.run[at.file].At(int(at.row))
+	o, err := w.inRun.At(w.run[at.file], int(at.row))
 	if err != nil {
 		return err
 	}
@@ -363,7 +378,7 @@ func (w *walker) coveredBase(o pack.Object) (git.ID, error) {
 	if o.Depth == 0 || (o.Type != git.TypeTree && !w.keepsBases) {
 		return git.ID{}, nil
 	}
-	e, err := o.Entry()
+	e, err := w.source.Entry(o)
 	if err != nil {
 		return git.ID{}, err
 	}

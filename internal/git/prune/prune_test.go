@@ -160,7 +160,12 @@ func TestSurvivorsCanReplaceTheirRun(t *testing.T) {
 			}
 			return group.Wait()
 		}
-		check(marker.Reach(t.Context(), maps.All(roots)))
+		marker.ScanInParallel = marker.InParallel
+		if seed%5 == 0 {
+			check(marker.ReachLine(t.Context(), slices.Collect(maps.Keys(roots))))
+		} else {
+			check(marker.Reach(t.Context(), maps.All(roots)))
+		}
 		reached, want := map[git.ID]error{}, 0
 		for id := range roots {
 			check(reach(source, id, reached))

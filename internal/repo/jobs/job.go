@@ -104,16 +104,26 @@ func (j *Job) Close() {
 	j.Replica.Close()
 }
 
+// Width returns how many processors the job may use. Taking turns at them does not share the
+// caches, the link or the garbage collector, so work for which nothing waits keeps to a few.
+func (j *Job) Width() int {
+	const leisurelyShare = 4
+	if j.Unasked && !j.Urgent {
+		return max(j.Processors/leisurelyShare, 1)
+	}
+	return max(j.Processors, 1)
+}
+
 // InParallel calls work for each number below n, on as many processors as it may. Each goroutine
 // takes its own turns, so together they use only what requests leave free. The first error ends the others.
 func (j *Job) InParallel(ctx context.Context, n int, work func(ctx context.Context, i int) error) error {
-	return j.inParallel(ctx, j.Processors, n, work)
+	return j.inParallel(ctx, j.Width(), n, work)
 }
 
 // WaitInParallel is InParallel for work that holds little memory, and may mostly wait for blocks.
 func (j *Job) WaitInParallel(ctx context.Context, n int, work func(ctx context.Context, i int) error) error {
 	const waitersPerProcessor = 4
-	return j.inParallel(ctx, waitersPerProcessor*j.Processors, n, work)
+	return j.inParallel(ctx, waitersPerProcessor*j.Width(), n, work)
 }
 
 func (j *Job) inParallel(ctx context.Context, width, n int, work func(ctx context.Context, i int) error) error {

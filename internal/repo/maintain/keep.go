@@ -106,7 +106,7 @@ func (k *keeper) writeParts() (err error) {
 		}
 		k.method = k.parts[start].method
 		batch := []prune.Selection{k.parts[start].Selection}
-		width := min(k.Processors, maxMergesAtOnce)
+		width := min(k.Width(), maxMergesAtOnce)
 		for end = start + 1; k.copies && end < min(len(k.parts), start+width) && k.parts[end].method == k.method; end++ {
 			batch = append(batch, k.parts[end].Selection)
 		}

@@ -59,6 +59,7 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, en
 func (c collector) newMarker(before *pack.Set, run []*pack.File, source *pack.Set) *prune.Marker {
 	m := prune.NewMarker(before, run, source)
 	m.InParallel = c.WaitInParallel
+	m.ScanInParallel = c.InParallel
 	return m
 }
 

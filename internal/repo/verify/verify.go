@@ -298,9 +298,10 @@ func HasEmptyDelta(f *pack.File) (bool, error) {
 
 // verifyClosed checks that prefix, which ends with f, holds all that f's objects name.
 func verifyClosed(ctx context.Context, prefix *pack.Set, f *pack.File) error {
+	scanner := prefix.Scan()
 	for o, err := range f.All() {
 		if err == nil && o.Type != git.TypeBlob {
-			err = verifyNamed(prefix, o)
+			err = verifyNamed(prefix, scanner, o)
 		}
 		if err := cmp.Or(err, cost.Check(ctx)); err != nil {
 			return fmt.Errorf("%v: %w", o.ID, err)
@@ -309,16 +310,25 @@ func verifyClosed(ctx context.Context, prefix *pack.Set, f *pack.File) error {
 	return nil
 }
 
-func verifyNamed(prefix *pack.Set, o pack.Object) error {
+// readWithBase returns an object's body and, if it is a tree that is stored as a delta, its base's.
+func readWithBase(prefix *pack.Set, scanner *pack.Scanner, o pack.Object) (body, base []byte, _ error) {
+	if o.Depth == 0 {
+		if body, ok := scanner.Body(o); ok {
+			return body, nil, nil
+		}
+	}
 	e, err := o.Entry()
-	var base []byte
 	if err == nil && e.IsDelta() && o.Type == git.TypeTree {
-		_, base, err = prefix.Read(e.BaseID) // The base's entries are checked in its own turn.
+		_, base, err = prefix.Read(e.BaseID)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		body, err = prefix.Body(o)
 	}
-	body, err := prefix.Body(o)
+	return body, base, err
+}
+
+func verifyNamed(prefix *pack.Set, scanner *pack.Scanner, o pack.Object) error {
+	body, base, err := readWithBase(prefix, scanner, o) // The base's entries are checked in its own turn.
 	if err != nil {
 		return err
 	}

@@ -410,6 +410,12 @@ type upkeep struct {
 	ticket *Ticket
 }
 
+// UseBucket leaves the processor to requests during the call.
+func (u upkeep) UseBucket(ctx context.Context) (func(), error) {
+	u.Pause()
+	return u.Free.UseBucket(ctx)
+}
+
 func (u upkeep) Work(bytes int64) error { return u.ticket.Work(bytes) }
 func (u upkeep) Widen(goroutines int)   { u.ticket.Widen(goroutines) }
 func (u upkeep) Pause()                 { u.ticket.Pause() }
