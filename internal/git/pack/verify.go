@@ -29,7 +29,9 @@ func (s *Set) Verify(ctx context.Context, before *Set, f *File, chosen func(base
 	// Roots is the whole objects that are large or are bases, and the first ref delta on each base.
 	roots := roaring.New()
 	thin := map[git.ID]uint32{}
+	done := cost.Tally(ctx, "objects checked", f.count)
 	for o, err := range cost.Each(ctx, f.All()) {
+		done.Add(1)
 		var e Entry
 		if err == nil && o.Depth > 0 {
 			e, err = o.Entry()
@@ -67,12 +69,14 @@ func (s *Set) Verify(ctx context.Context, before *Set, f *File, chosen func(base
 			}
 		}
 	}
+	done = cost.Tally(ctx, "deltas rebuilt", 0)
 	for row := range roaring.Values(roots) {
 		o, err := f.At(int(row))
 		if err == nil {
 			err = cmp.Or(v.begin(before, o), cost.Check(ctx))
 		}
 		for err == nil && len(v.waiting) > 0 {
+			done.Add(1)
 			err = cmp.Or(v.verifyNext(), cost.Check(ctx))
 		}
 		if err != nil {

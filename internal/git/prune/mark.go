@@ -110,6 +110,7 @@ type walker struct {
 	// It follows the commits and tags of the packs from window on. The others are put off, to be read in the order in which they are stored.
 	window          int
 	commits, others []place
+	marked          *atomic.Int64
 }
 
 // NewMarker returns a Marker for run, which follows the packs before. Source
@@ -149,7 +150,11 @@ func (m *Marker) Marked() (marked Selection) {
 // packs, so a root that is only there marks nothing.
 func (m *Marker) Reach(ctx context.Context, roots iter.Seq2[git.ID, error]) error {
 	var batch []git.ID
-	need := oneByOne(func(w *walker, i int) error { return w.need(batch[i]) })
+	done := cost.Tally(ctx, "values of refs looked up", 0)
+	need := oneByOne(func(w *walker, i int) error {
+		done.Add(1)
+		return w.need(batch[i])
+	})
 	for id, err := range cost.Each(ctx, roots) {
 		if batch = append(batch, id); err == nil && len(batch) == rootsAtOnce {
 			err = m.step(ctx, len(m.unread), len(batch), need)
@@ -218,8 +223,10 @@ func (m *Marker) step(ctx context.Context, window, n int, do task) error {
 
 func (m *Marker) stepInParts(ctx context.Context, run Runner, window, n, parts int, do task) error {
 	putOff := make([][]place, parts)
+	marked := cost.Tally(ctx, "objects marked", 0)
 	err := run(ctx, parts, func(ctx context.Context, part int) error {
 		w := walker{Marker: m, source: m.source.For(ctx, nil).Metered(nil), inRun: m.inRun.For(ctx, nil), window: window}
+		w.marked = marked
 		err := do(ctx, &w, part*n/parts, (part+1)*n/parts)
 		putOff[part] = w.others
 		return err
@@ -264,6 +271,7 @@ func (m *Marker) Support(ctx context.Context, later []*pack.File) error {
 		total += f.Len()
 		ends[i] = total
 	}
+	done := cost.Tally(ctx, "later objects read", total)
 	scan := func(ctx context.Context, w *walker, first, end int) error {
 		scanner := w.source.Scan()
 		for i, _ := slices.BinarySearch(ends, first+1); first < end; i++ {
@@ -276,6 +284,7 @@ func (m *Marker) Support(ctx context.Context, later []*pack.File) error {
 					return err
 				}
 			}
+			done.Add(int64(min(end, ends[i]) - first))
 			first = ends[i]
 		}
 		return nil
@@ -324,8 +333,11 @@ func (w *walker) need(id git.ID) error {
 	if _, supplied, err := w.before.Find(id); supplied || err != nil {
 		return err
 	}
+	if !w.marks[at.file].add(o) {
+		return nil // Another walker was first.
+	}
+	w.marked.Add(1)
 	switch {
-	case !w.marks[at.file].add(o): // Another walker was first.
 	case o.IsLargeBlob():
 		w.largeBlobs[at.file].add(o)
 	case (o.Type == git.TypeCommit || o.Type == git.TypeTag) && int(at.file) >= w.window:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -110,7 +111,9 @@ func (p *plan) search() error {
 	p.sortByPath()
 	s := searcher{plan: p, heirs: map[git.ID]number{}}
 	var candidates []number
+	done := cost.Tally(p.ctx, "objects searched", len(p.order))
 	for i, n := range p.order {
+		done.Add(1)
 		at, recent := p.node(n), p.order[max(0, i-window):i]
 		isHead := i == 0 || p.node(p.order[i-1]).path != at.path
 		if !at.kept && p.isSpent() {

@@ -29,10 +29,12 @@ func (p *plan) copyAll(out io.Writer) error {
 		return err
 	}
 	scanner, next := p.Source.Scan(), 0
+	done := cost.Tally(p.ctx, "objects written", ids.Len())
 	for o, err := range p.Forms {
 		// The ids are in the order of their first forms.
 		if err == nil && next < ids.Len() && o.ID == ids.At(next) {
 			next++
+			done.Add(1)
 			err = p.copyOne(w, scanner, o)
 		}
 		if err := cmp.Or(err, cost.Check(p.ctx)); err != nil {
@@ -82,7 +84,9 @@ func scanWhole(scanner *pack.Scanner, o pack.Object) []byte {
 // so both are read from start to end, and only bases and repeated objects are looked up.
 func (j Job) verifyRows(ctx context.Context, f *pack.File) error {
 	inputs, output, row := j.Source.Scan(), pack.NewSet(nil, f).Scan(), 0
+	done := cost.Tally(ctx, "objects checked", j.Count)
 	for original, err := range j.Forms {
+		done.Add(1)
 		var o pack.Object
 		if err == nil && row < f.Len() {
 			o, err = f.At(row)

@@ -31,12 +31,13 @@ func (p *plan) walk() error {
 	if err := p.mark(tip, onDefaultBranch); err != nil {
 		return err
 	}
-	w := walker{plan: p}
+	w, done := walker{plan: p}, cost.Tally(p.ctx, "commits walked", len(commits))
 	for _, c := range []class{onDefaultBranch, elsewhere} {
 		for _, n := range commits {
 			if p.node(n).class != c {
 				continue
 			}
+			done.Add(1)
 			if err := w.visitCommit(n); err != nil {
 				return err
 			}
@@ -56,6 +57,13 @@ func (p *plan) walk() error {
 func (p *plan) body(id git.ID) ([]byte, error) {
 	if p.hasReadEnough() {
 		return nil, errSpent
+	}
+	if n := p.find(id); n != 0 { // The source would try the filters of hundreds of packs.
+		o, err := p.form(n)
+		if err != nil {
+			return nil, err
+		}
+		return p.Source.Body(o)
 	}
 	_, body, err := p.Source.Read(id)
 	return body, cmp.Or(err, cost.Check(p.ctx))

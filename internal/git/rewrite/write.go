@@ -25,7 +25,9 @@ func (p *plan) write(out io.Writer) error {
 		return err
 	}
 	p.sort(func(n *node) [2]uint64 { return [2]uint64{sections[n.typ]<<8 | uint64(n.class), uint64(^n.born)} })
+	done := cost.Tally(p.ctx, "objects written", len(p.order))
 	for _, n := range p.order {
+		done.Add(1)
 		if err := p.writeOne(w, made, n, 0); err != nil {
 			return err
 		}

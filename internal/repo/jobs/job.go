@@ -128,16 +128,14 @@ func (j *Job) WaitInParallel(ctx context.Context, n int, work func(ctx context.C
 
 func (j *Job) inParallel(ctx context.Context, width, n int, work func(ctx context.Context, i int) error) error {
 	var next atomic.Int64
-	count := &parts{all: n}
 	worker := func(ctx context.Context) (err error) {
-		ctx = j.progress.during(ctx, count)
+		ctx = j.progress.during(ctx)
 		for i := int(next.Add(1) - 1); i < n && err == nil; i = int(next.Add(1) - 1) {
 			if err = ctx.Err(); err == nil {
 				err = work(ctx, i)
 			}
 			if err == nil {
-				count.done.Add(1)
-				j.progress.remind(count)
+				j.progress.remind()
 			}
 		}
 		return err
@@ -176,8 +174,9 @@ func (j *Job) Step(ctx context.Context, t Task, fn func(context.Context, *replic
 	defer func(start time.Time) {
 		j.Metrics.seconds.WithLabelValues(string(t)).Add(time.Since(start).Seconds())
 	}(time.Now())
-	ctx = j.progress.during(ctx, &parts{})
+	ctx = j.progress.during(ctx)
 	for attempt := 1; ; attempt++ {
+		j.progress.forgetTallies()
 		err := j.Confirmed(ctx, fn)
 		if err == nil {
 			return nil

@@ -140,11 +140,11 @@ func (c collector) stage(ctx context.Context, v *survey, start, end int) error {
 		apart = append(apart, large)
 		rest, defaultBranch = rest.Without(large), defaultBranch.Without(defaultBranch.LargeBlobs())
 	}
-	if defaultBranch.Bytes() >= defaultBranchPackBytes {
+	w := rewriterOf(ctx, c.job, v.snap, v.source, &repack{inputs: v.packs[start:end], stage: true})
+	if w.defaultApart = defaultBranch.Bytes() >= defaultBranchPackBytes; w.defaultApart {
 		apart = append(apart, defaultBranch)
 		rest = rest.Without(defaultBranch)
 	}
-	w := rewriterOf(ctx, c.job, v.snap, v.source, &repack{inputs: v.packs[start:end], stage: true})
 	err := w.collect(live, append(apart, rest)...)
 	if hasNoGarbage := !w.copies || w.losesBases; hasNoGarbage {
 		v.staged = slices.Concat(w.staged, w.outputs)

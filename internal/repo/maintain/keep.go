@@ -58,9 +58,10 @@ func (w *rewriter) collect(all prune.Selection, selections ...prune.Selection) e
 
 // planParts cuts selections into parts. Each is made by the method that suits most of its bytes.
 func (w *rewriter) planParts(all prune.Selection, selections []prune.Selection) (parts []part) {
-	for _, selection := range selections {
+	for i, selection := range selections {
 		for _, objects := range selection.Split(w.stagedPackBytes) {
-			methods := w.methods(all, objects.Bytes() >= w.largeBytes())
+			isLarge := objects.Bytes() >= w.largeBytes()
+			methods := w.methods(all, isLarge)
 			best, votes := w.method, map[method]int64{}
 			for f, share := range objects.Packs() {
 				votes[methods[f]] += share.Bytes()
@@ -68,6 +69,7 @@ func (w *rewriter) planParts(all prune.Selection, selections []prune.Selection) 
 					best = methods[f]
 				}
 			}
+			best.isOffDefault = best.copies && isLarge && w.defaultApart && i == len(selections)-1
 			parts = append(parts, part{objects, best})
 		}
 	}
@@ -153,7 +155,7 @@ func (k *keeper) writeWithBases(all prune.Selection) (garbage int, _ error) {
 		garbage -= p.Len()
 	}
 	k.Progressf("Keeping %d unreachable objects, since the deltas on them are too costly to make again", garbage)
-	k.losesBases = false
+	k.losesBases, k.isOffDefault = false, false
 	k.parts = k.parts[:k.logged]
 	for _, objects := range kept.Split(k.stagedPackBytes) {
 		k.parts = append(k.parts, part{objects, k.method})

@@ -132,3 +132,27 @@ func TestLargePacksWithLittleGarbageAreCopiedAndNotSearchedAgain(t *testing.T) {
 		w.check(tip)
 	})
 }
+
+func TestLargeCopiesOfYoungBranchesAreSearchedOnlyOnceTheyHaveExpired(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.stagedPackBytes = 1
+		tip := s.push("main", git.ID{}, adding(blob(1, defaultBranchPackBytes)))
+		s.delete("old", s.push("old", git.ID{}, adding(blob(2, 10))))
+		s.outliveRetention()
+		young := s.push("young", git.ID{}, adding(blob(3, 10)))
+		s.runJob(func(ctx context.Context, j *job) error {
+			j.fast = true
+			return j.Step(ctx, jobs.TaskFold, merger{j}.fold)
+		})
+		for _, isYoung := range []bool{true, false} {
+			s.gc()
+			if packs := s.state().Packs; len(packs) != 2 || packs[0].Verbatim || packs[1].Verbatim != isYoung {
+				t.Fatalf("want the default branch searched, and the other only copied: %t; got %d packs, the last %+v", isYoung, len(packs), packs[len(packs)-1])
+			}
+			s.outliveRetention()
+		}
+		w.check(tip, young)
+	})
+}

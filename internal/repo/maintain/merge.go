@@ -186,11 +186,17 @@ func planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool) []*
 	}
 	var searches []*repack
 	for i, p := range packs {
-		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) {
+		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) && !isShortLived(s, p) {
 			searches = append(searches, &repack{inputs: packs[i : i+1]})
 		}
 	}
 	return searches
+}
+
+// isShortLived reports whether a pack that was only copied is of young branches, most of which will be garbage
+// before a search has paid. Only a collection calls a copy reversed, when it has taken the default branch out of it.
+func isShortLived(s *wal.State, p *wal.Pack) bool {
+	return p.Verbatim && p.Reversed && p.Newest > s.Expired
 }
 
 // reverses reports whether a run that follows some packs is written with its newest versions whole.
@@ -203,7 +209,7 @@ func reverses(before, run []*wal.Pack) bool {
 // which enough has not been reversed. A fork's copy of a pack that it borrows would cost more than it saves.
 func planReversals(s *wal.State, packs []*wal.Pack) (merges []*repack) {
 	isDone := func(p *wal.Pack) bool {
-		return borrowed(s, p) || (p.Reversed && !p.LargeBlobs && p.Link.Size > fullPackBytes)
+		return borrowed(s, p) || isShortLived(s, p) || (p.Reversed && !p.LargeBlobs && p.Link.Size > fullPackBytes)
 	}
 	var end int
 	for start := 0; start < len(packs); start = max(end, start+1) {

@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
@@ -51,6 +52,8 @@ type rewriter struct {
 	replaced, later []*pack.File
 	searched        map[*pack.File]bool
 	isFold, hasTurn bool
+	// defaultApart says that a collection's last selection has nothing of the default branch.
+	defaultApart bool
 	// largeBlobPackBytes is the size from which large blobs get a pack of their own.
 	largeBlobPackBytes int64
 }
@@ -65,6 +68,8 @@ type method struct {
 	losesBases bool
 	// reverse says that the newest versions are whole.
 	reverse bool
+	// isOffDefault says that a large copy has nothing of the default branch, and so nothing to reverse.
+	isOffDefault bool
 }
 
 func newRewriter(ctx context.Context, j *job, snap *replica.Snapshot, r *repack) (*rewriter, error) {
@@ -139,7 +144,7 @@ func (w *rewriter) close() {
 // merge replaces the inputs with all their objects.
 func (w *rewriter) merge() (err error) {
 	defer w.close()
-	w.Progressf("Merging %d packs", len(w.replaced))
+	w.Progressf("Merging %d packs of %d objects", len(w.replaced), jobs.CountObjects(w.replaced))
 	if !w.copies {
 		if err = w.write(rewrite.All(w.replaced)); w.startsAgain(err) && w.isFold {
 			w.largeBlobPackBytes = math.MaxInt64 // Set apart by a copy, they would never be searched.
@@ -216,7 +221,7 @@ func (w *rewriter) add(d draft) (added []*pack.File, err error) {
 		d.largeBlobs = large >= w.largeBlobPackBytes
 		// Only a fold's copy is searched later, or one that never tried. Another would fare no better the next time.
 		d.verbatim = w.copies && (w.isFold || w.postponed)
-		d.reversed = w.reverse && !d.verbatim
+		d.reversed = w.isOffDefault || (w.reverse && !d.verbatim)
 		w.drafts = append(w.drafts, d)
 		return []*pack.File{d.file}, err
 	}

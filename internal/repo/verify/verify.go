@@ -133,9 +133,18 @@ func (v *verifier) verifyRecordsInIndex(ctx context.Context) error {
 func verifyLinks(ctx context.Context, j *jobs.Job, links []bucket.Link) error {
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(verifyReads)
+	chunks := 0
+	for _, link := range links {
+		chunks += len(link.Sums)
+	}
+	done := cost.Tally(ctx, "chunks read", chunks)
 	for _, link := range links {
 		for i := range link.Sums {
-			group.Go(func() error { return verifyChunk(reading, j, link, i) })
+			group.Go(func() error {
+				defer j.Remind()
+				defer done.Add(1)
+				return verifyChunk(reading, j, link, i)
+			})
 		}
 	}
 	return group.Wait()
@@ -243,6 +252,7 @@ func (c *storedCheck) flush(ctx context.Context) error {
 				return cmp.Or(err, fmt.Errorf("%w: %v, a retained value of %s, is not stored", jobs.ErrDamaged, ref.ID, ref.Name))
 			}
 		}
+		cost.Tally(ctx, "values of refs looked up", 0).Add(int64(len(parts[i])))
 		return cost.Check(ctx)
 	})
 }
@@ -254,7 +264,7 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	v.Progressf("Checking the objects of %d packs", len(packs))
+	v.Progressf("Checking the %d objects of %d packs", jobs.CountObjects(files), len(packs))
 	// Prefixes has the packs before each, and last all of them.
 	prefixes := []*pack.Set{v.NewSource(nil)}
 	for i, f := range files {
@@ -298,8 +308,9 @@ func HasEmptyDelta(f *pack.File) (bool, error) {
 
 // verifyClosed checks that prefix, which ends with f, holds all that f's objects name.
 func verifyClosed(ctx context.Context, prefix *pack.Set, f *pack.File) error {
-	scanner := prefix.Scan()
+	scanner, done := prefix.Scan(), cost.Tally(ctx, "objects' links followed", f.Len())
 	for o, err := range f.All() {
+		done.Add(1)
 		if err == nil && o.Type != git.TypeBlob {
 			err = verifyNamed(prefix, scanner, o)
 		}
