@@ -25,51 +25,11 @@ const smallBodyBytes = 1 << 10
 // A base is held while its deltas are rebuilt, so it is made once even if no cache has room for it.
 func (s *Set) Verify(ctx context.Context, before *Set, f *File, chosen func(base git.ID) (bool, error)) error {
 	v := verifier{all: reader{Set: s.With(f)}, file: f, child: make([]uint32, f.count), sibling: make([]uint32, f.count)}
-	scanner := v.all.Scan()
-	// Roots is the whole objects that are large or are bases, and the first ref delta on each base.
-	roots := roaring.New()
-	thin := map[git.ID]uint32{}
-	done := cost.Tally(ctx, "objects checked", f.count)
-	for o, err := range cost.Each(ctx, f.All()) {
-		done.Add(1)
-		var e Entry
-		if err == nil && o.Depth > 0 {
-			e, err = o.Entry()
-		}
-		wanted := chosen == nil
-		if err == nil && chosen != nil && e.Kind == KindRefDelta {
-			wanted, err = chosen(e.BaseID)
-		}
-		switch {
-		case err != nil:
-			return err
-		case !wanted:
-		case e.Kind == KindOffsetDelta:
-			if v.child[e.BaseRow] == 0 {
-				if base, err := f.At(int(e.BaseRow)); err != nil {
-					return err
-				} else if base.Depth == 0 {
-					roots.Add(base.Row)
-				}
-			}
-			v.sibling[o.Row] = v.child[e.BaseRow]
-			v.child[e.BaseRow] = o.Row + 1
-		case e.Kind == KindRefDelta:
-			if last, ok := thin[e.BaseID]; ok {
-				v.sibling[last] = o.Row + 1
-			} else {
-				roots.Add(o.Row)
-			}
-			thin[e.BaseID] = o.Row
-		default:
-			if done, err := v.verifyInPassing(scanner, o); err != nil {
-				return err
-			} else if !done {
-				roots.Add(o.Row)
-			}
-		}
+	roots, err := v.findRoots(ctx, chosen)
+	if err != nil {
+		return err
 	}
-	done = cost.Tally(ctx, "deltas rebuilt", 0)
+	done := cost.Tally(ctx, "deltas rebuilt", 0)
 	for row := range roaring.Values(roots) {
 		o, err := f.At(int(row))
 		if err == nil {
@@ -116,6 +76,58 @@ type waitingBase struct {
 	Object
 	body []byte
 	next uint32
+}
+
+// findRoots lists the deltas on each base. It returns the whole objects that are large or are bases, and the first ref delta on each base.
+func (v *verifier) findRoots(ctx context.Context, chosen func(base git.ID) (bool, error)) (*roaring.Bitmap, error) {
+	scanner, roots, thin := v.all.Scan(), roaring.New(), map[git.ID]uint32{}
+	done := cost.Tally(ctx, "objects checked", v.file.count)
+	for o, err := range cost.Each(ctx, v.file.All()) {
+		done.Add(1)
+		var e Entry
+		if err == nil && o.Depth > 0 {
+			e, err = o.Entry()
+		}
+		wanted := chosen == nil
+		if err == nil && chosen != nil && e.Kind == KindRefDelta {
+			wanted, err = chosen(e.BaseID)
+		}
+		switch {
+		case err != nil, !wanted:
+		case e.Kind == KindOffsetDelta:
+			err = v.listDelta(o.Row, e.BaseRow, roots)
+		case e.Kind == KindRefDelta:
+			if last, ok := thin[e.BaseID]; ok {
+				v.sibling[last] = o.Row + 1
+			} else {
+				roots.Add(o.Row)
+			}
+			thin[e.BaseID] = o.Row
+		default:
+			var verified bool
+			if verified, err = v.verifyInPassing(scanner, o); !verified {
+				roots.Add(o.Row)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return roots, nil
+}
+
+// listDelta adds one to those of a base in the same pack, which is a root if it is whole.
+func (v *verifier) listDelta(row, baseRow uint32, roots *roaring.Bitmap) error {
+	v.sibling[row] = v.child[baseRow]
+	v.child[baseRow] = row + 1
+	if v.sibling[row] != 0 {
+		return nil
+	}
+	base, err := v.file.At(int(baseRow))
+	if base.Depth == 0 {
+		roots.Add(baseRow)
+	}
+	return err
 }
 
 // verifyInPassing verifies a whole object if it is small. Most are, and are no base, so they need be neither read again nor cached.

@@ -99,7 +99,8 @@ func (w *rewriter) methods(all prune.Selection, isLarge bool) map[*pack.File]met
 
 // writeParts makes the drafts of the parts that are not logged.
 func (k *keeper) writeParts() (err error) {
-	for start, end := k.logged, 0; start < len(k.parts) && err == nil; start = end {
+	var end int
+	for start := k.logged; start < len(k.parts) && err == nil; start = end {
 		if k.stage && k.bytes() >= k.largeBytes() {
 			if err := k.stageDrafts(); err != nil {
 				return err
