@@ -24,7 +24,7 @@ func TestEveryRouteAndCommandIsTimed(t *testing.T) {
 			t.Errorf("nothing times %s; add a case to lab/routes/cases.go, and run that package's test", entry)
 		}
 	}
-	for _, entry := range []string{"GET /api/v1/repos/{owner}/{name}/blame", "PUT /api/v1/repos/{owner}/{name}/refs", "GET /api/v1/{$}", "kedge repo blame"} {
+	for _, entry := range []string{"GET /api/v1/repos/{owner}/{name}/bisect", "PUT /api/v1/repos/{owner}/{name}/refs", "GET /api/v1/{$}", "kedge repo blame"} {
 		if routes.IsTimed(entry) {
 			t.Errorf("%s passes for timed", entry)
 		}

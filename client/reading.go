@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 )
 
 // File opens a file at a ref or a commit, and says which commit that is. The empty ref is the default branch.
@@ -91,4 +92,46 @@ func (c *Client) Grep(ctx context.Context, repo string, s Search) iter.Seq2[Matc
 		"pattern": {s.Pattern}, "fixed": {strconv.FormatBool(s.Fixed)}, "ignore_case": {strconv.FormatBool(s.IgnoreCase)},
 		"ref": {s.Ref}, "glob": s.Globs, "exclude": s.Exclude,
 	})
+}
+
+// A Blame says which commit last changed each of some lines of a file in Commit.
+type Blame struct {
+	Commit  string         `json:"commit"`
+	Hunks   []BlamedHunk   `json:"hunks"`
+	Commits []BlamedCommit `json:"commits"`
+	// RenamesIncomplete says that a commit deleted too much to search, so a rename may have been missed.
+	RenamesIncomplete bool `json:"renames_incomplete"`
+}
+
+// A BlamedHunk is Count lines from Line on, and where they were in the commit that wrote them.
+type BlamedHunk struct {
+	Line         int    `json:"line"`
+	Count        int    `json:"count"`
+	Text         string `json:"text"`
+	Commit       string `json:"commit"`
+	OriginalPath string `json:"original_path"`
+	OriginalLine int    `json:"original_line"`
+	// These are nil unless the text or the path is not UTF-8.
+	ExactText         []byte `json:"text_base64"`
+	ExactOriginalPath []byte `json:"original_path_base64"`
+}
+
+// A BlamedCommit is a commit in brief.
+type BlamedCommit struct {
+	ID        string    `json:"id"`
+	Author    Signature `json:"author"`
+	Committer Signature `json:"committer"`
+	Subject   string    `json:"subject"`
+}
+
+// A Signature is who wrote or committed a change, and when.
+type Signature struct {
+	Name  string    `json:"name"`
+	Email string    `json:"email"`
+	Time  time.Time `json:"time"`
+}
+
+// Blame answers as git blame does, for a file at a ref or a commit. The empty ref is the default branch.
+func (c *Client) Blame(ctx context.Context, repo, ref, path string, lines Lines) (Blame, error) {
+	return Call[Blame](ctx, c, http.MethodGet, "repos/"+repo+"/blame/"+path, lines.query(ref), nil)
 }

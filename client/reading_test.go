@@ -42,4 +42,8 @@ func TestReadingWithoutAClone(t *testing.T) {
 		}
 		content.Close()
 	}
+	blame, err := k.Blame(t.Context(), "acme/web", "", "a/x.go", client.Lines{First: 2})
+	if err != nil || len(blame.Hunks) != 1 || blame.Hunks[0].Text != "new\n" || blame.Commits[0].ID != work.Git("rev-parse", "main") {
+		t.Errorf("got %+v, %v; want the new line, from the last commit", blame, err)
+	}
 }

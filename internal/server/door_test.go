@@ -122,6 +122,7 @@ var doorRows = map[string]doorRow{
 	"GET /api/v1/repos/{owner}/{name}/files/{path...}":  {effect: reads, target: apiRepo + "/files/d/f"},
 	"GET /api/v1/repos/{owner}/{name}/diff":             {effect: reads, target: apiRepo + "/diff"},
 	"GET /api/v1/repos/{owner}/{name}/compare":          {effect: reads, target: apiRepo + "/compare?source=main&target=main~1&source_repo={repo}"},
+	"GET /api/v1/repos/{owner}/{name}/blame/{path...}":  {effect: reads, target: apiRepo + "/blame/d/f"},
 	"GET /api/v1/repos/{owner}/{name}/grep":             {effect: reads, target: apiRepo + "/grep?pattern=."},
 	"GET /api/v1/repos/{owner}/{name}/archive":          {effect: reads, target: apiRepo + "/archive"},
 	"GET /api/v1/repos/{owner}/{name}/bundle":           {effect: reads, target: apiRepo + "/bundle"},

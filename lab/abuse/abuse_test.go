@@ -80,7 +80,7 @@ func TestEveryRouteHasAnAttack(t *testing.T) {
 			t.Errorf("no attack asks for %s; add its costliest request to attacks.go", route)
 		}
 	}
-	for _, route := range []string{"GET /api/v1/repos/{owner}/{name}/blame", "PUT /api/v1/repos/{owner}/{name}/refs", "GET /api/v1/{$}"} {
+	for _, route := range []string{"GET /api/v1/repos/{owner}/{name}/bisect", "PUT /api/v1/repos/{owner}/{name}/refs", "GET /api/v1/{$}"} {
 		if isAttacked(route) {
 			t.Errorf("%s passes for attacked", route)
 		}

@@ -230,6 +230,7 @@ var onReads = []*attack{
 		"GET "+console+"/commits?path=stays",
 	)},
 	{name: "diffs", on: shuffled, clients: 128, lines: lines("GET "+api+"/diff?to=main&limit=1000", "GET "+console+"/commits/{tip}")},
+	{name: "blames", on: shuffled, clients: 128, lines: lines("GET "+api+"/blame/00.html", "GET "+api+"/blame/01.html?lines=1")},
 	{name: "tree-bomb-reads", on: treeBomb, clients: 128, lines: lines(
 		"GET "+api+"/diff?to=main&limit=1000", "GET "+api+"/archive", "GET "+console+"/commits/{tip}",
 	)},
@@ -242,6 +243,7 @@ var onReads = []*attack{
 	)},
 	{name: "tree-bomb-searches", on: treeBomb, clients: 128, lines: lines(
 		"GET "+api+"/grep?pattern=absent", "GET "+api+"/tree?recursive&limit=1000", "GET "+api+"/diff?to=main&renames",
+		"GET "+api+"/grep?pattern=absent&glob="+strings.Repeat("**/", 300)+"x*",
 	)},
 	{name: "archives", on: zeros, clients: 64, lines: lines("GET "+api+"/archive?format=tar.gz", "GET "+api+"/archive?format=zip")},
 	{name: "bundles", on: manyBranches, clients: 128, lines: lines("GET " + api + "/bundle")},

@@ -64,6 +64,7 @@ var Cases = []Case{
 	{Name: "tree", Run: "GET $api/tree\nGET $api/tree/$folder", Peer: stock + "ls-tree -l HEAD . $folder/"},
 	{Name: "tree-recursive", Run: "PAGES $api/tree?recursive&limit=50000", Peer: stock + "ls-tree -r -l HEAD"},
 	{Name: "file", Run: "GET $api/files/$file", Peer: stock + "cat-file blob HEAD:$file"},
+	{Name: "blame", Run: "GET $api/blame/$file", Peer: stock + "blame --porcelain HEAD -- $file"},
 	{Name: "diff", Run: "PAGES $api/diff?renames&limit=1000", Peer: stock + "diff HEAD~ HEAD"},
 	{Name: "merge-base", Run: "GET $api/diff?from=$tip&to=$far&merge_base", Peer: stock + "merge-base --all $tip $far"},
 	{

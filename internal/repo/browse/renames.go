@@ -44,6 +44,8 @@ type renames struct {
 	Sources    map[string]*moved
 	Gone       map[string]bool
 	Incomplete bool
+	// These count the content that has been read, and its fingerprints.
+	readBytes, memoryBytes int
 }
 
 func (f *renames) pair(old, new *moved) {
@@ -55,29 +57,9 @@ func (f *renames) pair(old, new *moved) {
 
 func (f *renames) isPaired(m *moved) bool { return f.Gone[m.Path] || f.Sources[m.Path] != nil }
 
-func findRenames(r *Repository, from, to git.ID, rules textRules) (f renames, err error) {
-	const purpose = "renames"
-	f = renames{Sources: make(map[string]*moved), Gone: make(map[string]bool)}
-	var deleted, added []*moved
-	movedBytes := 0
-	f.Incomplete, err = r.walkChanges(from, to, "", func(path string, before, after git.TreeEntry) error {
-		switch {
-		case movedBytes > maxMovedBytes:
-			return errPageFull
-		case after.ID.IsZero():
-			deleted = append(deleted, &moved{Path: path, Mode: before.Mode.Canonical(), ID: before.ID})
-		case before.ID.IsZero():
-			added = append(added, &moved{Path: path, Mode: after.Mode.Canonical(), ID: after.ID})
-		default:
-			return nil
-		}
-		movedBytes += 2*itemBytes + len(path)
-		return cost.Of(r.ctx).Reserve(purpose, int64(movedBytes|(pageStepBytes-1)))
-	})
-	// A diff that is too large to be walked whole can still be paged.
-	if errors.Is(err, ErrTooLarge) {
-		f.Incomplete = true
-	} else if err != nil {
+func findRenames(r *Repository, from, to git.ID, rules textRules) (renames, error) {
+	f, deleted, added, err := findMoved(r, from, to, true)
+	if err != nil {
 		return f, err
 	}
 	f.pairEqual(deleted, added)
@@ -86,7 +68,7 @@ func findRenames(r *Repository, from, to git.ID, rules textRules) (f renames, er
 		return f, nil
 	}
 	defer cost.Of(r.ctx).Release(similarPurpose)
-	if err := takeFingerprints(r, &f, slices.Concat(deleted, added), rules); err != nil {
+	if err := takeFingerprints(r, &f, slices.Concat(deleted, added), rules, anySize); err != nil {
 		return f, err
 	}
 	differ := diff.New(r.ctx)
@@ -99,6 +81,61 @@ func findRenames(r *Repository, from, to git.ID, rules textRules) (f renames, er
 		return f, nil
 	}
 	return f, err
+}
+
+// findSource is findRenames for one added file, as if there were no other. It reads that one's namesakes first, and no file of a hopeless size.
+func findSource(r *Repository, differ *diff.Differ, from, to git.ID, v version, rules textRules) (renames, error) {
+	f, deleted, _, err := findMoved(r, from, to, false)
+	added := []*moved{{Path: v.path, Mode: v.Mode, ID: v.ID}}
+	deleted = slices.DeleteFunc(deleted, func(m *moved) bool { return m.Mode.Type() != git.TypeBlob })
+	f.pairEqual(deleted, added)
+	if err != nil || len(deleted) == 0 || f.isPaired(added[0]) {
+		return f, err
+	}
+	defer cost.Of(r.ctx).Release(similarPurpose)
+	byName := make(map[bool][]*moved)
+	for _, m := range slices.Concat(added, deleted) {
+		same := m.name() == v.Name
+		byName[same] = append(byName[same], m)
+	}
+	mayBeSource := func(size int64) bool { return 2*min(size, v.Size) >= max(size, v.Size) }
+	if err := takeFingerprints(r, &f, byName[true], rules, mayBeSource); err != nil {
+		return f, err
+	}
+	if err := f.pairNamesakes(differ, deleted, added); err != nil || f.isPaired(added[0]) {
+		return f, err
+	}
+	if err := takeFingerprints(r, &f, byName[false], rules, mayBeSource); err != nil {
+		return f, err
+	}
+	return f, f.pairSimilar(differ, deleted, added)
+}
+
+// findMoved returns no renames yet, the deleted files, and perhaps the added ones.
+func findMoved(r *Repository, from, to git.ID, withAdded bool) (f renames, deleted, added []*moved, err error) {
+	const purpose = "renames"
+	f = renames{Sources: make(map[string]*moved), Gone: make(map[string]bool)}
+	movedBytes := 0
+	f.Incomplete, err = r.walkChanges(from, to, "", func(path string, before, after git.TreeEntry) error {
+		switch {
+		case movedBytes > maxMovedBytes:
+			return errPageFull
+		case after.ID.IsZero():
+			deleted = append(deleted, &moved{Path: path, Mode: before.Mode.Canonical(), ID: before.ID})
+		case before.ID.IsZero() && withAdded:
+			added = append(added, &moved{Path: path, Mode: after.Mode.Canonical(), ID: after.ID})
+		default:
+			return nil
+		}
+		movedBytes += 2*itemBytes + len(path)
+		return cost.Of(r.ctx).Reserve(purpose, int64(movedBytes|(pageStepBytes-1)))
+	})
+	// A diff that is too large to be walked whole can still be paged.
+	if errors.Is(err, ErrTooLarge) {
+		f.Incomplete = true
+		err = nil
+	}
+	return f, deleted, added, err
 }
 
 // pairEqual gives each added file a deleted one with the same content, and if it can, the same name.
@@ -125,23 +162,27 @@ func (f *renames) pairEqual(deleted, added []*moved) {
 
 const similarPurpose = "similar files"
 
-// takeFingerprints takes the fingerprints of the regular files.
-func takeFingerprints(r *Repository, f *renames, files []*moved, rules textRules) error {
-	readBytes, memoryBytes := 0, 0
+func anySize(int64) bool { return true }
+
+// takeFingerprints takes the fingerprints of the regular files whose size is wanted.
+func takeFingerprints(r *Repository, f *renames, files []*moved, rules textRules, wanted func(size int64) bool) error {
 	for _, m := range slices.DeleteFunc(files, func(m *moved) bool { return !isRegular(m.Mode) }) {
 		e, err := r.entryOf(m.entry())
 		nature, errRules := rules.natureOf(m.Path, m.Mode)
 		if err := cmp.Or(err, errRules); err != nil {
 			return err
 		}
-		if e.Size > maxPatchedFileBytes || readBytes > maxSimilarBytes {
+		if !wanted(e.Size) {
+			continue
+		}
+		if e.Size > maxPatchedFileBytes || f.readBytes > maxSimilarBytes {
 			f.Incomplete = true
 			continue
 		}
 		content, err := r.Content(e, maxPatchedFileBytes)
-		readBytes += itemBytes + len(content)
-		memoryBytes += diff.FingerprintBytes(content)
-		if err := cmp.Or(err, cost.Of(r.ctx).Reserve(similarPurpose, int64(memoryBytes)), cost.Check(r.ctx)); err != nil {
+		f.readBytes += itemBytes + len(content)
+		f.memoryBytes += diff.FingerprintBytes(content)
+		if err := cmp.Or(err, cost.Of(r.ctx).Reserve(similarPurpose, int64(f.memoryBytes)), cost.Check(r.ctx)); err != nil {
 			return err
 		}
 		m.fingerprint = diff.FingerprintOf(content, nature.isBinary(content))

@@ -13,7 +13,7 @@ import (
 
 // getFile never sends a file's real content type, so that no browser runs it.
 func getFile(x *exchange) error {
-	lines, byLine := browse.ParseLines(x.query.Get("lines"))
+	byLine := x.query.Has("lines")
 	if byLine && x.r.Header.Get("Range") != "" {
 		return invalid("give lines or a Range, not both")
 	}
@@ -34,10 +34,18 @@ func getFile(x *exchange) error {
 		header.Set("ETag", strconv.Quote(file.Hash))
 		header.Set("Kedge-Commit", c.ID.String())
 		if byLine {
-			return file.WriteLines(x.w, lines)
+			return file.WriteLines(x.w, linesOf(x))
 		}
 		return sendBytes(x, file)
 	})
+}
+
+// linesOf returns the lines that a request asks for, which have been checked.
+func linesOf(x *exchange) browse.Lines {
+	if lines, given := browse.ParseLines(x.query.Get("lines")); given {
+		return lines
+	}
+	return browse.Lines{}
 }
 
 func sendBytes(x *exchange, file browse.File) error {

@@ -59,6 +59,7 @@ var routes = []route{
 	{"GET", repoPath + "/tree", read, listTree, "ref path recursive at after limit"},
 	{"GET", repoPath + "/tree/{path...}", read, listTree, "ref recursive at after limit"},
 	{"GET", repoPath + "/files/{path...}", read, getFile, "ref lines lfs at"},
+	{"GET", repoPath + "/blame/{path...}", read, getBlame, "ref lines at"},
 	{"GET", repoPath + "/diff", read, getDiff, "to ref from merge_base renames at after limit"},
 	{"GET", repoPath + "/compare", read, getComparison, "source source_repo target at after limit"},
 	{"GET", repoPath + "/grep", read, grep, "pattern fixed ignore_case ref path glob exclude at after limit"},

@@ -43,6 +43,9 @@ type file struct {
 	IsImage  bool
 	Document template.HTML
 	Lines    []template.HTML
+	// Origins has the first line of each hunk of a blame, if one was asked for.
+	Origins           map[int]*origin
+	RenamesIncomplete bool
 
 	text string
 }
@@ -79,6 +82,29 @@ func (f *file) setContent(content []byte) {
 	default:
 		f.text = text
 	}
+}
+
+// IsText reports whether the file can be shown by line.
+func (f *file) IsText() bool { return f.text != "" }
+
+// An origin is the commit that last changed some lines.
+type origin struct {
+	*browse.BlamedCommit
+	Lines int
+}
+
+func (f *file) blame(r *browse.Repository, c browse.Commit) error {
+	blame, err := browse.BlameFile(r, c, f.Path, browse.Lines{})
+	commits := make(map[git.ID]*browse.BlamedCommit)
+	for i, c := range blame.Commits {
+		commits[c.ID] = &blame.Commits[i]
+	}
+	f.Origins = make(map[int]*origin)
+	for _, h := range blame.Hunks {
+		f.Origins[h.Line] = &origin{commits[h.Commit], h.Count}
+	}
+	f.RenamesIncomplete = blame.RenamesIncomplete
+	return err
 }
 
 // IsMarkdown reports whether the file can be shown as a document.

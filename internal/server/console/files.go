@@ -68,13 +68,16 @@ func (v *visit) files() error {
 			return v.readFolder(r, entry, page)
 		}
 		page.File, err = readFile(r, entry, page.Path)
+		if err == nil && page.File.IsText() && v.query.Has("blame") {
+			err = page.File.blame(r, commit)
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	if page.File != nil {
-		if err := page.File.render(v.ctx, v.location, v.query.Has("source")); err != nil {
+		if err := page.File.render(v.ctx, v.location, v.query.Has("source") || v.query.Has("blame")); err != nil {
 			return err
 		}
 	}

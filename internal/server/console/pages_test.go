@@ -44,6 +44,7 @@ func TestFiles(t *testing.T) {
 		"?path=README.md":          `<h1 id="md-welcome">`,
 		"?path=README.md&source=1": "# Welcome",
 		"?path=../src//main.go":    `<span class="keyword">package</span>`,
+		"?path=README.md&blame=1":  `<td class="origin" rowspan=`,
 		"?path=binary":             "This file is binary.",
 		"?path=huge.txt":           "too large to show",
 		"?path=link":               "symbolic link to &lt;script&gt;",
