@@ -5,7 +5,6 @@
 package diff
 
 import (
-	"bytes"
 	"context"
 	"errors"
 
@@ -71,6 +70,9 @@ type Differ struct {
 	// Steps is the work done so far.
 	Steps   int
 	numbers map[string]int32
+	// numberedBytes is the memory of numbers, and last the text that was numbered last.
+	numberedBytes int
+	last          Text
 	// counts is room to count each number in two texts. It is all zero between uses.
 	counts [2][]int32
 }
@@ -83,37 +85,6 @@ const purpose = "diff"
 // Close gives back the memory.
 func (d *Differ) Close() { cost.Of(d.ctx).Release(purpose) }
 
-// Split makes texts that can be compared with each other, until the next call.
-func (d *Differ) Split(contents ...[]byte) ([]Text, error) {
-	var memoryBytes int64
-	for _, content := range contents {
-		memoryBytes += int64(4*len(content) + lineBytes*bytes.Count(content, []byte("\n")))
-	}
-	if err := cost.Of(d.ctx).Reserve(purpose, memoryBytes); err != nil {
-		return nil, err
-	}
-	if err := cost.Of(d.ctx).Work(memoryBytes); err != nil {
-		return nil, err
-	}
-	d.numbers = make(map[string]int32)
-	texts := make([]Text, len(contents))
-	for i, content := range contents {
-		t := Text{content: content, offsets: []int32{0}}
-		for line := range bytes.Lines(content) {
-			number, known := d.numbers[string(line)]
-			if !known {
-				number = int32(len(d.numbers))
-				d.numbers[string(line)] = number
-			}
-			t.lines = append(t.lines, number)
-			t.offsets = append(t.offsets, t.offsets[len(t.offsets)-1]+int32(len(line)))
-		}
-		texts[i] = t
-	}
-	d.counts = [2][]int32{make([]int32, len(d.numbers)), make([]int32, len(d.numbers))}
-	return texts, nil
-}
-
 // Myers returns the hunks that git diff shows.
 func (d *Differ) Myers(old, new Text) ([]Hunk, error) {
 	return d.hunks(old, new, d.markMyers, indentsOf(old), indentsOf(new))
@@ -124,7 +95,7 @@ func (d *Differ) Histogram(old, new Text) ([]Hunk, error) {
 	return d.hunks(old, new, d.markHistogram, nil, nil)
 }
 
-func (d *Differ) hunks(old, new Text, mark func(old, new marks) error, oldShape, newShape indents) (hunks []Hunk, err error) {
+func (d *Differ) hunks(old, new Text, mark func(old, new marks) error, oldShape, newShape *indents) (hunks []Hunk, err error) {
 	removed := marks{lines: old.lines, changed: make([]bool, old.Len())}
 	added := marks{lines: new.lines, changed: make([]bool, new.Len())}
 	if err := mark(removed, added); err != nil {
@@ -136,7 +107,7 @@ func (d *Differ) hunks(old, new Text, mark func(old, new marks) error, oldShape,
 	if err := d.settle(&added, &removed, newShape); err != nil {
 		return nil, err
 	}
-	for more := removed.rewind() && added.rewind(); more; more = removed.forward() && added.forward() {
+	for more := removed.rewind() && added.rewind(); more; more = removed.nextChange(&added) {
 		if removed.at.Len()+added.at.Len() > 0 {
 			hunks = append(hunks, Hunk{removed.at, added.at})
 		}

@@ -25,15 +25,20 @@ var (
 
 type steps struct{ in, outAndIn, out int }
 
-// indents has the column at which each line of a text begins, or blank.
-type indents []int16
+// indents tells the column at which each line of a text begins, or blank. Few are ever asked for.
+type indents struct {
+	Text
+	// known has each answer so far, plus 2.
+	known []uint8
+}
 
-func indentsOf(t Text) indents {
-	all := make(indents, t.Len())
-	for i := range all {
-		all[i] = indentOf(t.Line(i))
+func indentsOf(t Text) *indents { return &indents{t, make([]uint8, t.Len())} }
+
+func (s *indents) at(i int) int {
+	if s.known[i] == 0 {
+		s.known[i] = uint8(indentOf(s.Line(i)) + 2)
 	}
-	return all
+	return int(s.known[i]) - 2
 }
 
 func indentOf(line []byte) (column int16) {
@@ -55,7 +60,7 @@ func indentOf(line []byte) (column int16) {
 }
 
 // bestStart returns where a group should start, from top down to where it is.
-func (s indents) bestStart(top int, group Span) (best int) {
+func (s *indents) bestStart(top int, group Span) (best int) {
 	if top == group.Start {
 		return top
 	}
@@ -74,10 +79,10 @@ func (s indents) bestStart(top int, group Span) (best int) {
 }
 
 // nearest goes from a line to the first that is not blank, and returns its indent and the lines passed.
-func (s indents) nearest(i, direction int) (indent, blanks int) {
-	for ; 0 <= i && i < len(s); i += direction {
-		if s[i] != blank {
-			return int(s[i]), blanks
+func (s *indents) nearest(i, direction int) (indent, blanks int) {
+	for ; 0 <= i && i < s.Len(); i += direction {
+		if s.at(i) != blank {
+			return s.at(i), blanks
 		}
 		blanks++
 		if blanks == maxBlanks {
@@ -88,11 +93,11 @@ func (s indents) nearest(i, direction int) (indent, blanks int) {
 }
 
 // edge judges an edge just above a line.
-func (s indents) edge(i int) (indent, penalty int) {
+func (s *indents) edge(i int) (indent, penalty int) {
 	above, blanksAbove := s.nearest(i-1, -1)
 	next, blanksBelow := s.nearest(i+1, 1)
-	if i < len(s) && s[i] != blank {
-		indent, blanksBelow = int(s[i]), 0
+	if i < s.Len() && s.at(i) != blank {
+		indent, blanksBelow = s.at(i), 0
 	} else {
 		indent, blanksBelow = next, blanksBelow+1
 	}
@@ -100,7 +105,7 @@ func (s indents) edge(i int) (indent, penalty int) {
 	if i == 0 {
 		penalty += atStartPenalty
 	}
-	if i == len(s) {
+	if i == s.Len() {
 		penalty += atEndPenalty
 	}
 	step := tight

@@ -43,6 +43,16 @@ func (m *marks) rewind() bool  { return m.moveTo(0) }
 func (m *marks) forward() bool { return m.at.End < len(m.lines) && m.moveTo(m.at.End+1) }
 func (m *marks) back() bool    { return m.at.Start > 0 && m.moveTo(m.at.Start-1) }
 
+// nextChange moves both texts forward, past the groups that are empty in both.
+func (m *marks) nextChange(other *marks) bool {
+	ours, theirs := m.changed[m.at.End:], other.changed[other.at.End:]
+	left, passed := min(len(ours), len(theirs)), 1
+	for passed < left && !ours[passed] && !theirs[passed] {
+		passed++
+	}
+	return left > 0 && m.moveTo(m.at.End+passed) && other.moveTo(other.at.End+passed)
+}
+
 // slideUp moves the present group by a line, if that describes the same change. It joins any group that it meets.
 func (m *marks) slideUp() bool {
 	if m.at.Start == 0 || m.lines[m.at.Start-1] != m.lines[m.at.End-1] {
@@ -66,8 +76,8 @@ func (m *marks) slideDown() bool {
 
 // settle joins the groups of one text that can slide together. It leaves each at the lowest place where it
 // faces a change in the other text. Failing that, it goes by the indents, if it is given any, or else to the lowest place.
-func (d *Differ) settle(m, other *marks, shape indents) error {
-	for more := m.rewind() && other.rewind(); more; more = m.forward() && other.forward() {
+func (d *Differ) settle(m, other *marks, shape *indents) error {
+	for more := m.rewind() && other.rewind(); more; more = m.nextChange(other) {
 		found, top, faces := m.at, m.at.Start, false
 		for size := 0; size != m.at.Len(); {
 			size = m.at.Len()
