@@ -98,9 +98,6 @@ func TestGeneratedBlamesAreGits(t *testing.T) {
 				}
 			}
 		}
-		if lines == "" {
-			a.collect(web) // That makes the changed-path filters.
-		}
 	}
 	equal(t, "some lines have been renamed", renamed > 0, true)
 }

@@ -228,6 +228,7 @@ func TestTheHistoryOfAPathComesInFullPagesWithOrWithoutFilters(t *testing.T) {
 			})
 			equal(t, path, sorted(got), sorted(r.Git("rev-list", "main", "--", path)))
 		}
+		sameBlame(r, admins[1], "main", "src/d1/e1/file1.go", "")
 	}
 	check()
 	admins[0].ok("POST "+web+"/gc", "")

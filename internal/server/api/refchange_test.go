@@ -146,7 +146,7 @@ func TestNoParameterIsIgnored(t *testing.T) {
 		refused("unknown query parameter", request+"?"+keyHeader+"=k")
 		refused("malformed query", request+"?at=1;x")
 		for name := range strings.FieldsSeq(r.parameters) {
-			if name != keyHeader {
+			if name != keyHeader && !slices.Contains(mayRepeat, name) {
 				refused("more than once", request+"?"+name+"=1&"+name+"=1")
 			}
 		}
