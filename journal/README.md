@@ -120,6 +120,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Large blobs are written once more, and then left alone](decisions/freight.md)
 1. [An intent is never refused](decisions/intents.md)
 1. [When to merge packs](decisions/merge-policy.md)
+1. [A purge is a ban, and then the collection that we already had](decisions/purge.md)
 1. [Repacks get an allowance](decisions/repack-allowance.md)
 1. [A repack has a budget, and beyond it only copies](decisions/repack-budget.md)
 1. [A replaced pack stays only while all its objects exist](decisions/replaced-packs.md) (replaced)

@@ -24,6 +24,7 @@ type repoCommand struct {
 	Undelete undeleteCommand `cmd:"" help:"Bring a deleted repository back."`
 	Restore  restoreCommand  `cmd:"" help:"Undo a force-push, or the deletion of a ref."`
 	GC       gcCommand       `cmd:"" name:"gc" help:"Repack and collect a repository now."`
+	Purge    purgeCommand    `cmd:"" help:"Remove a leaked secret from a repository and its forks, for good."`
 	Sweep    sweepCommand    `cmd:"" help:"Collect all the repositories that are idle."`
 }
 

@@ -6,7 +6,7 @@
 //     those which it borrows (claims.go). So no repository depends on when another was copied.
 //   - Each index ends in a [wal.Skip], and a name with no index begins far ahead (serve.go). So no position
 //     that the source went on to use is used again.
-//   - A file is deleted only if the source has long lacked it, and no index in the copy needs it (prune.go).
+//   - A file is deleted only if the source has long lacked it (prune.go) or has purged it (purge.go), and no index in the copy needs it.
 //   - The first server claims the copy's marker (marker.go). A key is replaced only by a swap, of a version
 //     that was read before the marker was last found unclaimed. So nothing that a server wrote is replaced.
 //

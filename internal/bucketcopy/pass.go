@@ -55,6 +55,8 @@ type pass struct {
 	mu     sync.Mutex
 	report Report
 	pages  []pageEnd
+	// purges has the notes of purges that the copy lacks.
+	purges map[wal.Repo][]pair
 }
 
 // Pass copies what has changed. It goes on after the failure of one repository.
@@ -85,6 +87,9 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 	}
 	if p.report.Failed == 0 || !p.AsOf().IsZero() {
 		if err := p.copySpan(ctx, span{prefix: wal.IndexPrefix}); err != nil {
+			return err
+		}
+		if err := p.carryPurges(ctx); err != nil {
 			return err
 		}
 		p.memo.endPass(cutsOf(p.pages))
@@ -172,6 +177,8 @@ func repoOf(key string) (_ wal.Repo, isIndex bool) {
 func (p *pass) copyKey(ctx context.Context, k pair) (err error) {
 	if repo, isIndex := repoOf(k.key); isIndex {
 		err = p.copyRepo(ctx, &repoCopy{Copier: p.Copier, repo: repo, pair: k})
+	} else if repo, isNote := wal.ParsePurgeNote(k.key); isNote && k.to.Key == "" {
+		p.notePurge(repo, k)
 	} else {
 		err = p.copyPlain(ctx, k)
 	}

@@ -125,14 +125,20 @@ func ownerOf(key string) wal.Repo {
 
 // deleteUnneeded spares what the source has not deleted but lost.
 func (p *pruning) deleteUnneeded(ctx context.Context, keys []string) error {
-	if owner := ownerOf(keys[0]); owner != "" {
-		needed, err := p.needed(ctx, owner)
-		if err != nil {
-			p.Log.Warn("cannot tell which files of a repository the copy still needs, so it keeps them all", "repo", owner, "error", err)
-			return ctx.Err()
-		}
-		keys = slices.DeleteFunc(keys, func(key string) bool { return needed[key] })
+	owner := ownerOf(keys[0])
+	if owner == "" {
+		return p.deleteAllBut(ctx, keys, nil)
 	}
+	needed, err := p.needed(ctx, owner)
+	if err != nil {
+		p.Log.Warn("cannot tell which files of a repository the copy still needs, so it keeps them all", "repo", owner, "error", err)
+		return ctx.Err()
+	}
+	return p.deleteAllBut(ctx, keys, needed)
+}
+
+func (p *pruning) deleteAllBut(ctx context.Context, keys []string, needed map[string]bool) error {
+	keys = slices.DeleteFunc(keys, func(key string) bool { return needed[key] })
 	for some := range slices.Chunk(keys, pageKeys/2) {
 		var notes []string
 		for _, key := range some {

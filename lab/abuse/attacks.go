@@ -34,6 +34,9 @@ var attacks = slices.Concat(onConnections, onFetches, onPushes, onLFS, onReads, 
 // Names lists the attacks.
 func Names() []string { return repeat(len(attacks), func(i int) string { return attacks[i].name }) }
 
+// Level is the format level at which every attack reaches its work.
+const Level = 6
+
 func lines(each ...string) []string { return each }
 
 var onConnections = []*attack{
@@ -311,6 +314,10 @@ var onChanges = []*attack{
 	{name: "skips", on: manyTags, needs: auth.Admin, clients: 128, most: 2000, lines: lines("POST " + api + "/skip"),
 		body: func(t turn) []byte { return marshal(object{"above": min(int64(t.n)+1, 64) << 42}) }},
 	{name: "maintenance", on: history, needs: auth.Admin, clients: 64, lines: lines("POST "+api+"/gc", "POST "+api+"/verify")},
+	// Every other one names the tip, and is refused. The rest ban an id, and sweep.
+	{name: "purges", on: history, needs: auth.Admin, clients: 64, most: 2000, lines: lines("POST " + api + "/purge"), body: func(t turn) []byte {
+		return marshal(object{"objects": []string{[]string{fmt.Sprintf("%040x", t.n+1), fmt.Sprint(t.tip)}[t.n%2]}})
+	}},
 	{name: "settings", needs: auth.Admin, clients: 128, most: 5000, lines: lines("PATCH " + api + "/settings"), body: func(t turn) []byte {
 		rule := func(i int) object { return object{"pattern": fmt.Sprint("a/", t.n, "/", i, "/*"), "no_force": true} }
 		return marshal(object{"protections": repeat(64, rule)})

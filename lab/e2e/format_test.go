@@ -23,9 +23,9 @@ func TestNewerFormatIsNamed(t *testing.T) {
 
 	store := buckettest.Open(t, c.Bucket, "test")
 	for name, index := range map[string]string{
-		"acme/version": "KIDX\x06\xa0",
+		"acme/version": "KIDX\x7f\xa0",
 		"acme/field":   "KIDX\x04\xa1\x18\x63\x01", // {99: 1}
-		"acme/web":     "KIDX\x06\xa0",
+		"acme/web":     "KIDX\x7f\xa0",
 	} {
 		data := binary.BigEndian.AppendUint32([]byte(index), crc32.Checksum([]byte(index), crc32.MakeTable(crc32.Castagnoli)))
 		if err := store.Put(t.Context(), "index/"+name, bytes.NewReader(data), int64(len(data))); err != nil {

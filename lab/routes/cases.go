@@ -165,6 +165,12 @@ var Cases = []Case{
 		Before: `POST $api/refs {"updates": [{"ref": "$n", "new": "$tip"}]}
 			POST $api/refs {"updates": [{"ref": "$n", "old": "$tip", "delete": true}]}`,
 	},
+	{
+		Name: "repo-purge", Run: "kedge repo purge $new $(printf secret-$n | git hash-object --stdin)", Covers: []string{"POST /api/v1/repos/{owner}/{name}/purge"},
+		Before: `POST $api/forks {"name": "$new"}
+			POST $newapi/commits {"branch": "$n", "message": "m", "files": [{"path": "$n", "content": "secret-$n"}]}
+			POST $newapi/refs {"updates": [{"ref": "$n", "old": "$id", "delete": true}]}`,
+	},
 	{Name: "check-report", Run: "kedge check report $repo $tip $n success"},
 	{Name: "check-list", Run: "kedge check list $repo $tip"},
 	{Name: "landing-add", Before: newGate + newCheck, Run: "kedge landing add $new topic main --follow"},

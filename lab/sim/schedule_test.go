@@ -29,6 +29,9 @@ func (w *world) run() {
 	if w.lands() {
 		w.landings = w.newClient("founder").beginLandings()
 	}
+	if w.purges() {
+		w.leaks = w.newClient("founder").beginLeaks()
+	}
 	if w.restores {
 		backup := w.backUpDuringStorm()
 		w.weatherStorm()
@@ -45,6 +48,9 @@ func (w *world) run() {
 	}
 	if w.lands() {
 		c.checkLandings(w.landings)
+	}
+	if w.purges() {
+		c.checkLeaks(w.leaks)
 	}
 	if w.peerless {
 		c.raceBusyCommitter()
@@ -81,6 +87,12 @@ func (w *world) weatherStorm() (forks []*fork) {
 	}
 	for i := 0; w.isCrowded() && i < 2; i++ {
 		actors.Go(func() { w.newClient(fmt.Sprint("rush", i)).rush(ctx) })
+	}
+	for i := 0; w.purges() && i < 2; i++ {
+		actors.Go(func() { w.newClient(fmt.Sprint("leaker", i)).leakAround(ctx, w.leaks) })
+	}
+	if w.purges() {
+		actors.Go(func() { w.newClient("purger").purgeAround(ctx, w.leaks) })
 	}
 	if w.derives() {
 		actors.Go(func() { w.newClient("deriver").deriveAround(ctx) })

@@ -104,6 +104,8 @@ type world struct {
 	machines []*machine
 	// landings is nil unless the schedule has them.
 	landings *landings
+	// leaks is nil unless the schedule has purges.
+	leaks *leaks
 	// era is part of each client's name, since a second storm has new ones.
 	era string
 	// stormy says that faults may be about, so that requests may fail.

@@ -80,9 +80,10 @@ func (l *Level) Raise(ctx context.Context, to wal.Format) error {
 	}
 }
 
-// Watch follows the bucket's level until ctx ends, or there is no newer format for this build to write.
+// Watch follows the bucket's level until ctx ends, or this build has no newer format of index to write.
+// A purge reads the level for itself.
 func (l *Level) Watch(ctx context.Context) {
-	for l.Format() < wal.NewestFormat && clock.Sleep(ctx, watchGap) {
+	for l.Format().OfIndex() < wal.NewestFormat.OfIndex() && clock.Sleep(ctx, watchGap) {
 		_, _ = l.read(ctx) // The next look will do.
 	}
 }

@@ -111,6 +111,7 @@ type Entry struct {
 	FinishUpload *FinishUpload `cbor:"51,keyasint,omitempty"`
 
 	Claim *Claim `cbor:"130,keyasint,omitempty"`
+	Ban   *Ban   `cbor:"180,keyasint,omitempty"`
 
 	Check     *Check     `cbor:"22,keyasint,omitempty"`
 	BeginWait *BeginWait `cbor:"23,keyasint,omitempty"`
@@ -131,7 +132,7 @@ func (e *Entry) operations() []operation {
 	return slices.Concat(
 		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Ask), ifSet(e.Consent), ifSet(e.Touch), ifSet(e.Refuse), ifSet(e.Abandon),
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget), ifSet(e.Claim), ifSet(e.Skip),
-		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive),
+		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive), ifSet(e.Ban),
 		ifSet(e.Fork), ifSet(e.Repin), ifSet(e.Hold), ifSet(e.Release),
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge), ifSet(e.ShareHook),
 		ifSet(e.Check), ifSet(e.BeginWait), ifSet(e.DropWait),
@@ -155,13 +156,13 @@ func (e *Entry) ChangesRefs() bool { return e.Push != nil || e.Restore != nil }
 // closesGeneration depends on the entry's form alone and not on its verdict,
 // so that a committer can keep the index's generation without any state.
 func (e *Entry) closesGeneration() bool {
-	return e.Condemn != nil || e.Delete != nil || e.Purge != nil || e.Restore != nil
+	return e.Condemn != nil || e.Delete != nil || e.Purge != nil || e.Ban != nil || e.Restore != nil
 }
 
 // outlastsDeletion reports whether the entry is about the log's files or keys, which
 // all the repositories of one name share.
 func (e *Entry) outlastsDeletion() bool {
-	return e.Abandon != nil || e.Hold != nil || e.Release != nil || e.Revoke != nil || e.Refuse != nil || e.Forget != nil || e.Skip != nil
+	return e.Abandon != nil || e.Hold != nil || e.Release != nil || e.Revoke != nil || e.Refuse != nil || e.Forget != nil || e.Skip != nil || e.Ban != nil
 }
 
 // packs returns those that a push links. It may be nil.

@@ -60,6 +60,8 @@ type LogFacts struct {
 	PendingLFS Catalog `cbor:"111,keyasint,omitzero"`
 	// Claim says which spelling of the name may be created.
 	Claim Claim `cbor:"130,keyasint,omitzero"`
+	// Banned is what no repository of the name may be given again.
+	Banned Bans `cbor:"180,keyasint,omitzero"`
 }
 
 // RefStats is what is known of all the refs together, without a reading of them.

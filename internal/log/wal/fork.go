@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
 )
 
@@ -43,6 +44,8 @@ type Fork struct {
 	Reports Reports `cbor:"170,keyasint,omitzero"`
 	// CopiesLFS says that its catalog names keys in the folder that takes this log's uploads.
 	CopiesLFS bool `cbor:"121,keyasint,omitempty"`
+	// Banned is what the source's name had banned. A [DeletedRepo] leaves it out.
+	Banned []git.ID `cbor:"180,keyasint,omitempty"`
 }
 
 func (f *Fork) valid() bool {
@@ -57,6 +60,9 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Exists)
 	case e.Generation != s.Generation:
 		return verdict(Stale)
+	}
+	if added := s.Log.Banned.add(f.Banned, s.Position); !added {
+		return verdict(Full)
 	}
 	s.erase()
 	s.inheritLFS(f.Ancestors)

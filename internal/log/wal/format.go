@@ -20,9 +20,19 @@ const (
 	Format4 Format = 4
 	// Format5 is the oldest that is written.
 	Format5 Format = 5
+	// Format6 adds [Bans]. Only the entries and manifests that have some are written in it.
+	Format6 Format = 6
 	// NewestFormat is the newest that this build can read and write.
-	NewestFormat = Format5
+	NewestFormat = Format6
 )
+
+// OfIndex returns the format in which indexes are written at a level. Format 6 has changed nothing in them.
+func (f Format) OfIndex() Format {
+	if f == Format6 {
+		return Format5
+	}
+	return f
+}
 
 // A Hash is a kind of object id.
 type Hash uint8

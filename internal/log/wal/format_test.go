@@ -87,7 +87,7 @@ func TestDamagedOrNewerIndexIsRefused(t *testing.T) {
 	if _, err := DecodeIndex((&Index{Hash: SHA1 + 1}).Encode()); !errors.Is(err, ErrVersion) {
 		t.Errorf("an unknown hash: %v", err)
 	}
-	good[len(magicIndex)]++
+	good[len(magicIndex)] = byte(NewestFormat + 1)
 	if _, err := DecodeIndex(good); err == nil || !strings.Contains(err.Error(), "upgrade") {
 		t.Errorf("a newer version: %v", err)
 	}

@@ -130,7 +130,7 @@ func Propose(e *Entry) (Proposal, error) {
 	if err := e.validate(); err != nil {
 		return Proposal{}, err
 	}
-	e.Format = Format5
+	e.Format = e.format()
 	data := AppendField(AppendField(nil, must(encoding.Marshal(e))), e.Inline)
 	if len(data) > MaxProposalBytes {
 		return Proposal{}, fmt.Errorf("an entry of %d bytes is over the limit of %d", len(data), MaxProposalBytes)

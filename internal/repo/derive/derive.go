@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -110,7 +111,7 @@ func Publish(ctx context.Context, j *jobs.Job, base *wal.State, drop []wal.Deriv
 		Kind: add.Kind, Had: wal.DerivedKeys(base.DerivedOf(add.Kind)), Drop: wal.DerivedKeys(drop), Packs: wal.PackNames(base.Packs[:add.Packs]),
 	}
 	return j.UntilNotStale(ctx, base, func(ctx context.Context, s *wal.State) (code wal.Code, err error) {
-		if s.Born != base.Born || !derive.AppliesTo(s) {
+		if s.Born != base.Born || s.Log.Banned.Position != base.Log.Banned.Position || !derive.AppliesTo(s) {
 			return wal.Outdated, nil
 		}
 		if content != nil {
@@ -126,9 +127,11 @@ func Publish(ctx context.Context, j *jobs.Job, base *wal.State, drop []wal.Deriv
 // A Check tests one derived file. See [isBadFile] for its errors.
 type Check func(context.Context, *jobs.Job, *replica.Snapshot, wal.Derived) error
 
+var errCollected = errors.New("it has objects that have been collected")
+
 // IsBadFile reports whether a check has found fault with its file, and has not just failed.
 func IsBadFile(err error) bool {
-	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) || errors.Is(err, jobs.ErrDamaged)
+	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) || errors.Is(err, jobs.ErrDamaged) || errors.Is(err, errCollected)
 }
 
 // DropBad drops the files that fail a check, so that they are made again.
@@ -162,6 +165,25 @@ func SeemsSound(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.
 		return Matches(ctx, j, snap, d)
 	}
 	return j.Bucket.ReadAt(ctx, d.Link.Key, make([]byte, 1), d.Link.Size-1)
+}
+
+// IsOfStored is the Check that a file has no object which the packs lack. They are closed, so it need only look for the file's root.
+func IsOfStored(ctx context.Context, _ *jobs.Job, snap *replica.Snapshot, d wal.Derived) error {
+	root := noteOf(d).Root
+	if d.Kind == wal.KindTrunk {
+		root = d.TrunkNote().Tip
+	}
+	if isEmpty := d.Kind == wal.KindTrunk && d.TrunkNote().TriedMiB > 0; isEmpty || d.Packs > 0 {
+		return nil
+	}
+	files, err := snap.Files(ctx, snap.Packs)
+	if err != nil {
+		return err
+	}
+	if _, found, err := pack.NewSet(nil, files...).Find(root); found || err != nil {
+		return err
+	}
+	return errCollected
 }
 
 // Matches is the Check that the bucket has the bytes of the link.

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -141,6 +142,8 @@ type forker struct {
 type draft struct {
 	*wal.Fork
 	from wal.Position
+	// source is the parent's state, of which only the facts may be used.
+	source *wal.State
 	// own is for the files of the parent itself.
 	own joining
 	// copies is the files that were written for the entry.
@@ -152,6 +155,8 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 		d        draft
 		notes    errgroup.Group
 		enlisted bool
+		// listed is the parent's index, as it was once the fork could be found.
+		listed commit.Head
 	)
 	if f.LifetimeSeconds > 0 {
 		notes.Go(func() error { return f.NoteExpiry(ctx, child, time.Duration(f.LifetimeSeconds)*time.Second) })
@@ -159,16 +164,25 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 	err := f.parent.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 		if parent, forked := f.parentIn(snap); forked && !enlisted {
 			enlisted = true
-			notes.Go(func() error { return f.enlist(ctx, parent, child) })
+			notes.Go(func() (err error) {
+				if err = f.enlist(ctx, parent, child); err == nil && f.deleted == 0 {
+					listed, err = f.parent.Replica.ConfirmHead(ctx)
+				}
+				return err
+			})
 		}
 		d, err = f.draft(ctx, snap, child)
 		return jobs.Definite(err)
 	})
-	if errNotes := notes.Wait(); err == nil && errNotes != nil {
-		f.withdraw(ctx, d.Pins...)
-		err = errNotes
+	errNotes := notes.Wait()
+	if err != nil {
+		return Result{}, err
+	}
+	if err = errNotes; err == nil {
+		err = f.checkBans(ctx, d, listed)
 	}
 	if err != nil {
+		f.withdraw(ctx, d.Pins...)
 		return Result{}, err
 	}
 	// Each membership was written after its pin and its files, so a backup that has it has those.
@@ -200,6 +214,22 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 	return Result{Verdict: verdict, From: d.from, Settings: d.Settings, Hooks: d.Hooks}, err
 }
 
+// checkBans returns errOvertaken if the parent has logged a ban since the draft. A purge that logs one later will find the fork.
+func (f *forker) checkBans(ctx context.Context, d draft, listed commit.Head) error {
+	if listed.Known() && listed.Index.Generation <= d.source.Generation {
+		return nil
+	}
+	snap, err := f.parent.Replica.Confirm(ctx)
+	if err != nil {
+		return err
+	}
+	defer snap.Release()
+	if snap.Log.Banned.Position != d.source.Log.Banned.Position {
+		return errOvertaken
+	}
+	return nil
+}
+
 // parentIn returns what the new repository will be a fork of, if anything.
 func (f *forker) parentIn(snap *replica.Snapshot) (wal.Repo, bool) {
 	if f.deleted == 0 {
@@ -229,6 +259,8 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 	if err != nil {
 		return d, err
 	}
+	d.source = snap.State
+	d.Banned = snap.Log.Banned.Objects
 	d.Hooks = slices.Clone(d.Hooks)
 	for i := range d.Hooks {
 		if d.Hooks[i].ID, err = f.MarkHook(ctx, f.Bucket, child); err != nil {

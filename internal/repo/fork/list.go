@@ -64,23 +64,66 @@ func parentsOf(s *wal.State) (parents []wal.Repo) {
 	return parents
 }
 
-// delist deletes a log's keys under the parents that it no longer has. A fork that is being made has one of the open generation.
+// delist deletes a log's keys under the parents that it no longer has, and then those of the ancestors that were listed only for its sake.
 func (s *Service) delist(ctx context.Context, earlier, now *wal.State) error {
-	for _, parent := range parentsOf(earlier) {
-		if slices.Contains(parentsOf(now), parent) {
+	for _, lineage := range jobs.KeptLineages(earlier) {
+		first, forked := wal.ParentIn(lineage[1:])
+		if !forked || slices.Contains(parentsOf(now), first.Repo) {
 			continue
 		}
-		keys, err := bucket.ListAll(ctx, s.Bucket, listPrefix(parent)+string(now.Repo)+generationMark)
-		for _, o := range keys {
-			if fork, ok := parseListKey(parent, o.Key); ok && fork.Generation < now.Generation {
-				err = errors.Join(err, s.Bucket.Delete(ctx, o.Key))
-			}
-		}
-		if err != nil {
+		if err := s.delistFrom(ctx, first.Repo, now); err != nil {
 			return err
+		}
+		for i := 1; i < len(lineage); i++ {
+			if parent, forked := wal.ParentIn(lineage[i+1:]); forked {
+				// If that fails, the key is only passed over by each listing.
+				s.logShows(ctx, lineage[i].Repo, func(ancestor *wal.State) bool { return s.delistFrom(ctx, parent.Repo, ancestor) == nil })
+			}
 		}
 	}
 	return nil
+}
+
+// delistFrom deletes a log's keys under a parent, unless they are needed. A fork that is being made has one of the open generation.
+func (s *Service) delistFrom(ctx context.Context, parent wal.Repo, now *wal.State) error {
+	if slices.Contains(parentsOf(now), parent) || !s.hasNoForks(ctx, now.Repo) {
+		return nil
+	}
+	keys, err := bucket.ListAll(ctx, s.Bucket, listPrefix(parent)+string(now.Repo)+generationMark)
+	for _, o := range keys {
+		if fork, ok := parseListKey(parent, o.Key); ok && fork.Generation < now.Generation {
+			err = errors.Join(err, s.Bucket.Delete(ctx, o.Key))
+		}
+	}
+	return err
+}
+
+// Candidates returns every name that may have a fork of a job's repository, or be about to, or that may use its files.
+func (s *Service) Candidates(ctx context.Context, j *jobs.Job) ([]wal.Repo, error) {
+	names, errPins := s.Borrowers(ctx, j.Repo)
+	for o, err := range bucket.Objects(ctx, s.Bucket, listPrefix(j.Repo), "") {
+		if err != nil {
+			return names, err
+		}
+		if fork, ok := parseListKey(j.Repo, o.Key); ok {
+			names = append(names, fork.Repo)
+		}
+	}
+	if _, state := j.Replica.Latest(); state != nil {
+		for _, share := range state.Log.Holds { // Format 4 wrote no keys.
+			for _, holder := range share.Holders {
+				names = append(names, holder.Repo)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), errPins
+}
+
+// hasNoForks is false if it cannot tell. A name that has forks stays listed when it is gone, since a purge finds them only through it.
+func (s *Service) hasNoForks(ctx context.Context, repo wal.Repo) bool {
+	keys, err := s.Bucket.List(ctx, listPrefix(repo), "", 1)
+	return err == nil && len(keys) == 0
 }
 
 // A Listed fork is a living one.

@@ -39,6 +39,9 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 	if err != nil {
 		return cmp.Or(p.settle(true), err)
 	}
+	if err := checkBans(p.snapshot.State, p.result); err != nil {
+		return cmp.Or(p.settle(true), err)
+	}
 	for {
 		if err = p.describeUpdates(ctx); err == nil {
 			err = p.requireLFS(ctx)
@@ -54,6 +57,21 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 			return err
 		}
 	}
+}
+
+// checkBans refuses a pack that has a purged object, whether its client sent that or it was copied from a condemned pack.
+func checkBans(s *wal.State, r *ingest.Result) error {
+	if r.File == nil {
+		return nil
+	}
+	for _, id := range s.Log.Banned.Objects {
+		if _, found, err := r.File.Find(id); err != nil {
+			return err
+		} else if found {
+			return refuse(AllUpdates, "%v has been purged from this repository; rewrite your commits without it", id)
+		}
+	}
+	return nil
 }
 
 // live returns the objects on which the push may depend.

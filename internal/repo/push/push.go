@@ -219,6 +219,9 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 	if _, answered := p.snapshot.Receipt(p.Identity.ID); answered && p.Identity.Key == nil {
 		return wal.Verdict{Code: wal.Repeated}, nil
 	}
+	if err := checkBans(p.snapshot.State, p.result); err != nil { // The snapshot may be later than the one that received the pack.
+		return wal.Verdict{}, err
+	}
 	e := wal.Entry{Actor: p.Actor, Agent: p.Agent, Request: p.Identity, Tails: maps.Clone(p.Tails), Push: &wal.Push{
 		Updates: p.Updates, Options: p.Options, Revision: p.Revision, Rights: p.Rights, Stack: p.Stack,
 	}}

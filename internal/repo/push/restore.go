@@ -250,6 +250,9 @@ func (r *restorer) catchUp(ctx context.Context, s *replica.Snapshot) (err error)
 		}
 	}
 	r.checked = s.State
+	if err := checkBans(s.State, r.result); err != nil {
+		return err
+	}
 	if r.ancestors == nil {
 		if r.ancestors, _, err = r.writeTable(r.plan(ctx, s)); err != nil {
 			r.ancestors = nil

@@ -190,6 +190,9 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 			if last, known := values[u.Name]; known && last != u.Old {
 				return fmt.Errorf("%w: the history of %s has a gap before position %d", jobs.ErrDamaged, u.Name, event.Position)
 			}
+			if event.Position < s.Log.Banned.Position {
+				u.Old = git.ID{} // It may have been purged.
+			}
 			if err := cmp.Or(stored.add(ctx, u.Name, u.Old), cost.Check(ctx)); err != nil {
 				return err
 			}

@@ -75,6 +75,7 @@ func New(config Config) *Handler {
 	})
 	if h.Peers != nil {
 		h.Peers.HandleStream(collectCall, h.collectForPeer)
+		h.Peers.HandleStream(purgeCall, h.collectForPeer)
 	}
 	return h
 }

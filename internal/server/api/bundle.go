@@ -47,6 +47,18 @@ func sendBundle(x *exchange, s *replica.Snapshot, at wal.Position) error {
 	if err != nil {
 		return err
 	}
+	if at < s.Log.Banned.Position {
+		objects := s.ObjectsEvenDeleted(x.ctx)
+		for name, id := range undone {
+			_, found, err := objects.Find(id)
+			if err := cmp.Or(err, cost.Check(x.ctx)); err != nil {
+				return err
+			}
+			if !found && !id.IsZero() {
+				return problem(http.StatusGone, "the value of %s at position %d has been purged", name, at)
+			}
+		}
+	}
 	x.setPosition(at)
 	x.w.Header().Set(DefaultBranchHeader, s.Facts.DefaultBranch)
 	x.w.Stream("application/x-git-bundle")

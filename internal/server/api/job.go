@@ -52,6 +52,9 @@ func streamJob[Report any](x *exchange, work job[Report], send func(line []byte)
 		sending.Lock()
 		defer sending.Unlock()
 		data, _ := json.Marshal(line)
+		if line.Report != nil {
+			data = []byte(x.hideAncestors(string(data)))
+		}
 		send(append(data, '\n'))
 	}
 	say(JobLine[Report]{})

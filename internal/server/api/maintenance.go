@@ -26,6 +26,8 @@ import (
 const (
 	// collectCall asks the primary to collect. The client's token has been checked, and does not travel.
 	collectCall = "collect"
+	// maxJobLineBytes has room for a purge's report on a million forks.
+	maxJobLineBytes = 256 << 20
 	// primaryTimeout is how long the primary has to accept that.
 	primaryTimeout = 3 * time.Second
 	// codeNoStorage tells the server that relayed a collection to make it itself. No client sees it.
@@ -51,10 +53,13 @@ func collectRepo(x *exchange) error {
 	if err := x.decodeOptional(&request); err != nil {
 		return err
 	}
+	return collect(x, collection{Repo: x.caller.Repo(), DryRun: request.DryRun || x.flag("dry_run"), BreakClones: request.BreakClones || x.flag("break_clones")})
+}
+
+func collect(x *exchange, c collection) error {
 	if err := requireLog(x); err != nil {
 		return err
 	}
-	c := collection{x.caller.Repo(), request.DryRun || x.flag("dry_run"), request.BreakClones || x.flag("break_clones")}
 	if relayed, err := relayToPrimary(x, c); relayed {
 		return err
 	}
@@ -67,12 +72,24 @@ type collection struct {
 	Repo        wal.Repo
 	DryRun      bool
 	BreakClones bool
+	// Purge, unless nil, makes it a purgeCall.
+	Purge *maintain.PurgeRequest `json:",omitempty"`
+}
+
+func (c collection) call() string {
+	if c.Purge != nil {
+		return purgeCall
+	}
+	return collectCall
 }
 
 // collector is called when the request arrives, even if the job is to run only should the primary fail.
-func (h *Handler) collector(c collection) job[maintain.Report] {
+func (h *Handler) collector(c collection) job[any] {
 	askedAt := time.Now()
-	return func(ctx context.Context, progress func(string)) (maintain.Report, error) {
+	return func(ctx context.Context, progress func(string)) (any, error) {
+		if c.Purge != nil {
+			return h.purge(ctx, c, progress)
+		}
 		o := maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones}
 		return h.Maintain.GCAskedAt(ctx, c.Repo, o, askedAt, progress)
 	}
@@ -85,7 +102,7 @@ func (h *Handler) collectForPeer(ctx context.Context, from cluster.Member, body 
 		return err
 	}
 	if primary, elsewhere := h.Maintain.Primary(c.Repo); elsewhere && primary != from {
-		if answer, err := h.Peers.Stream(ctx, primary, collectCall, body); err == nil {
+		if answer, err := h.Peers.Stream(ctx, primary, c.call(), body); err == nil {
 			defer answer.Close()
 			_, err = io.Copy(w, answer)
 			return err
@@ -95,8 +112,8 @@ func (h *Handler) collectForPeer(ctx context.Context, from cluster.Member, body 
 	}
 	ctx = h.AsUpkeep(ctx)
 	defer cost.Of(ctx).Pause()
-	x := &exchange{Handler: h, ctx: ctx, r: &http.Request{Pattern: collectCall, URL: &url.URL{Path: string(c.Repo)}}}
-	work := func(ctx context.Context, progress func(string)) (maintain.Report, error) {
+	x := &exchange{Handler: h, ctx: ctx, r: &http.Request{Pattern: c.call(), URL: &url.URL{Path: string(c.Repo)}}}
+	work := func(ctx context.Context, progress func(string)) (any, error) {
 		report, err := h.collector(c)(ctx, progress)
 		if errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, replica.ErrUnconfirmed) || errors.Is(err, replica.ErrUnknown) {
 			err = &Error{Status: http.StatusServiceUnavailable, Code: codeNoStorage, Message: x.explain(err).Message}
@@ -135,15 +152,16 @@ func relayToPrimary(x *exchange, c collection) (bool, error) {
 	defer cancel()
 	watchdog := time.AfterFunc(primaryTimeout, cancel)
 	defer watchdog.Stop()
-	body, _ := json.Marshal(c) // It has only a string and a flag.
+	body, _ := json.Marshal(c) // It has only strings and flags.
 	cost.Of(ctx).Pause()
-	answer, err := x.Peers.Stream(ctx, primary, collectCall, body)
+	answer, err := x.Peers.Stream(ctx, primary, c.call(), body)
 	if err != nil {
 		return false, nil
 	}
 	defer answer.Close()
 	x.w.Stream(jobLinesType)
 	lines := bufio.NewScanner(answer)
+	lines.Buffer(nil, maxJobLineBytes)
 	for watchdog.Reset(3 * keepAliveGap); lines.Scan(); watchdog.Reset(3 * keepAliveGap) {
 		var line JobLine[struct{}]
 		if json.Unmarshal(lines.Bytes(), &line) != nil || isServersOwn(line.Error) {

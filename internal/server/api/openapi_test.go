@@ -109,7 +109,7 @@ var bodies = map[string]any{
 	"ReportLine": JobLine[maintain.Report]{}, "VerificationLine": JobLine[verify.Verification]{},
 	"NewSharedHook": NewSharedHook{}, "SharedHook": SharedHook{}, "SharedHooks": SharedHooks{}, "UsagePage": usage.Page{},
 	"Deletions": Deletions{}, "Undelete": Undelete{}, "Undeleted": Undeleted{}, "Limits": Limits{}, "LimitChange": LimitChange{},
-	"SweepReportLine": JobLine[maintain.SweepReport]{},
+	"SweepReportLine": JobLine[maintain.SweepReport]{}, "Purge": purgeRequest{}, "PurgeReportLine": JobLine[maintain.PurgeReport]{},
 }
 
 func TestOpenAPISchemasAreTheTypes(t *testing.T) {

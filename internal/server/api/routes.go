@@ -48,6 +48,7 @@ var routes = []route{
 	{"GET", repoPath + "/settings", read, getSettings, ""},
 	{"PATCH", repoPath + "/settings", admin, changeSettings, "since keep_namesakes"},
 	{"POST", repoPath + "/gc", admin, collectRepo, "dry_run break_clones"},
+	{"POST", repoPath + "/purge", admin, purgeObjects, ""},
 	{"POST", repoPath + "/skip", write, skipPositions, ""},
 	{"POST", repoPath + "/verify", admin, verifyRepo, ""},
 	{"POST", "sweep", anyToken, sweepBucket, "rate"},

@@ -2,13 +2,11 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"io"
-	"net/http"
 	"net/url"
 	"strconv"
 
+	"kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/repo/verify"
 	"kedge.dev/kedge/internal/server/api"
@@ -39,25 +37,6 @@ func (c *Client) Sweep(ctx context.Context, perSecond int, progress func(string)
 	return runJob[maintain.SweepReport](ctx, c, "sweep", url.Values{"rate": {strconv.Itoa(perSecond)}}, progress)
 }
 
-func runJob[Report any](ctx context.Context, c *Client, path string, query url.Values, progress func(string)) (none Report, err error) {
-	response, err := c.Open(ctx, http.MethodPost, path, query, nil)
-	if err != nil {
-		return none, err
-	}
-	defer response.Body.Close()
-	for lines := json.NewDecoder(response.Body); ; {
-		var line api.JobLine[Report]
-		switch err := lines.Decode(&line); {
-		case errors.Is(err, io.EOF):
-			return none, io.ErrUnexpectedEOF
-		case err != nil:
-			return none, err
-		case line.Error != nil:
-			return none, line.Error
-		case line.Report != nil:
-			return *line.Report, nil
-		case line.Progress != "":
-			progress(line.Progress)
-		}
-	}
+func runJob[Report any](ctx context.Context, c *Client, path string, query url.Values, progress func(string)) (Report, error) {
+	return client.RunJob[Report](ctx, (*client.Client)(c), path, query, nil, progress)
 }

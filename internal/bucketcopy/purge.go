@@ -1,0 +1,74 @@
+package bucketcopy
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A purge leaves a note for each repository that it has swept. A pass copies that note last, once it has
+// deleted the same files. So a note that the copy lacks is work to do, even after a kill.
+
+func (p *pass) notePurge(repo wal.Repo, note pair) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.purges == nil {
+		p.purges = map[wal.Repo][]pair{}
+	}
+	p.purges[repo] = append(p.purges[repo], note)
+}
+
+// carryPurges must follow the copying of the indexes, which were read after the notes, and so need none of those files.
+func (p *pass) carryPurges(ctx context.Context) error {
+	if len(p.purges) == 0 {
+		return nil
+	}
+	copies, err := openLogs(p.To, p.Dir+"/purge")
+	if err != nil {
+		return err
+	}
+	defer copies.close()
+	pruner := &pruning{Copier: p.Copier, logs: copies}
+	var group errgroup.Group
+	group.SetLimit(ownersAtOnce)
+	for repo, notes := range p.purges {
+		group.Go(func() error {
+			err := pruner.deleteSwept(ctx, repo)
+			// A fork that could not be copied may still have needed some.
+			for i := 0; i < len(notes) && err == nil && p.report.Failed == 0; i++ {
+				err = p.copyPlain(ctx, notes[i])
+			}
+			if err != nil {
+				return fmt.Errorf("carry the purge of %s: %w", repo, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// deleteSwept deletes the files with Git objects that the source no longer has of a repository, whatever [Config.Keep] says.
+func (p *pruning) deleteSwept(ctx context.Context, repo wal.Repo) error {
+	var swept []string
+	for page, err := range p.pairs(ctx, span{prefix: repo.DataPrefix()}) {
+		if err != nil {
+			return err
+		}
+		for _, k := range page {
+			if k.from.Key == "" && wal.MayHoldObjects(k.key) {
+				swept = append(swept, k.key)
+			}
+		}
+	}
+	if len(swept) == 0 {
+		return nil
+	}
+	needed, err := p.needed(ctx, repo)
+	if err != nil {
+		return err
+	}
+	return p.deleteAllBut(ctx, swept, needed)
+}

@@ -1,0 +1,58 @@
+package bucketcopy_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/bucketcopy"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+func TestPurgeIsCarriedAtOnceWhateverIsKept(t *testing.T) {
+	source, to := newSource(t), buckettest.NewMemory()
+	write(source.bucket, "format/level", "6")
+	write(source.bucket, "maintain/retention", "1h")
+	const leak = `{"branch": "leak", "message": "m", "files": [{"path": "env", "content": "secret"}]}`
+	source.commit("acme/app", "first")
+	var leaked struct{ ID string }
+	must(0, json.Unmarshal([]byte(source.do("POST", "acme/app/commits", leak)), &leaked))
+	source.do("POST", "acme/app/refs", fmt.Sprintf(`{"updates": [{"ref": "leak", "old": %q, "delete": true}]}`, leaked.ID))
+	source.fork("acme/app", "ann/app")
+	source.commit("acme/other", "first")
+	kept := wal.Repo("acme/other").NewKey(0, wal.KindPack)
+	copyOnce := func() {
+		c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: source.bucket, To: to, Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
+		defer c.Close()
+		pass(t, c)
+	}
+	copyOnce()
+	before := keysOf(to, wal.Repo("acme/app").DataPrefix())
+	write(to, kept, "what the source has collected")
+
+	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte("secret"))))
+	copyOnce()
+	after, records := keysOf(to, wal.DataPrefix), 0
+	for key := range before {
+		if wal.KindOf(key) != wal.KindRecord {
+			continue
+		}
+		records++
+		if after[key] != "" {
+			t.Errorf("the copy still has %s", key)
+		}
+	}
+	if records < 3 || after[kept] == "" {
+		t.Errorf("the copy had %d records, and has %v; want at least 3, and %s", records, after, kept)
+	}
+	wantSame(t, factsOf(t, to), source.verified())
+	served := serve(t, to)
+	defer served.Close()
+	if _, answer := served.try("POST", "ann/app/commits", leak); !strings.Contains(answer, "has been purged") {
+		t.Errorf("the copy answers a commit of the secret with %s", answer)
+	}
+}

@@ -1,0 +1,102 @@
+package wal
+
+import (
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// MaxBanned bounds the objects that one name has banned. They are in every manifest, and in each fork's entry.
+const MaxBanned = 4096
+
+// Bans is the objects that an administrator has purged.
+//
+// No entry that was prepared in the knowledge of them links a pack with one. The stored objects are closed, so
+// once the packs lack them, they lack for good whatever reaches one too.
+type Bans struct {
+	// Objects is sorted.
+	Objects []git.ID `cbor:"1,keyasint"`
+	// Position is where they were last logged. The events before it keep no old value that reaches one.
+	Position Position `cbor:"2,keyasint"`
+}
+
+// With returns the banned objects and some more, sorted.
+func (b Bans) With(more []git.ID) []git.ID {
+	all := slices.Concat(b.Objects, more)
+	slices.SortFunc(all, git.ID.Compare)
+	return slices.Compact(all)
+}
+
+// add reports false, and changes nothing, if there would be too many.
+func (b *Bans) add(more []git.ID, at Position) bool {
+	all := b.With(more)
+	if len(all) > MaxBanned {
+		return false
+	}
+	if len(more) > 0 {
+		*b = Bans{Objects: all, Position: at}
+	}
+	return true
+}
+
+// Ban adds to a name's [Bans], whether or not it has a repository. It closes the generation,
+// so every push that is accepted after it was checked against them.
+type Ban struct {
+	Objects []git.ID `cbor:"1,keyasint"`
+	// Gone says that no pack has them any more. The entry then gives up the files that nobody can check:
+	// unfinished uploads, and the derived files of deleted repositories.
+	Gone bool `cbor:"2,keyasint,omitempty"`
+}
+
+func (b *Ban) apply(s *State, _ *Entry) (Verdict, error) {
+	if added := s.Log.Banned.add(b.Objects, s.Position); !added {
+		return verdict(Full)
+	}
+	if b.Gone {
+		s.Log.Intents = nil
+		s.Log.Recoverable = slices.Clone(s.Log.Recoverable)
+		for i := range s.Log.Recoverable {
+			s.Log.Recoverable[i].Fork.Derived = nil
+		}
+	}
+	return verdict(Accepted)
+}
+
+// format returns the oldest that can express the entry.
+func (e *Entry) format() Format {
+	if e.Ban != nil || (e.Fork != nil && len(e.Fork.Banned) > 0) {
+		return Format6
+	}
+	return Format5
+}
+
+// format is the same for a manifest.
+func (m *Manifest) format() Format {
+	if len(m.Facts.Log.Banned.Objects) > 0 {
+		return Format6
+	}
+	return Format5
+}
+
+// MayHoldObjects reports whether a key is of a file that can have the content of Git objects.
+func MayHoldObjects(key string) bool {
+	return IsDataKey(key) && slices.Contains([]Kind{KindRecord, KindPack, KindRollup, KindSnapshot, KindTrunk, KindGraph}, KindOf(key))
+}
+
+// purgedPrefix is where a purge leaves an empty key for each repository that it has swept. That tells a
+// copy of the bucket not to keep the deleted files.
+const purgedPrefix = "purged/"
+
+// NewPurgeNote returns such a key.
+func (r Repo) NewPurgeNote() string { return purgedPrefix + string(r) + "/" + NewNonce().String() }
+
+// ParsePurgeNote undoes [Repo.NewPurgeNote]. It reports false for any other key.
+func ParsePurgeNote(key string) (Repo, bool) {
+	rest, ok := strings.CutPrefix(key, purgedPrefix)
+	if !ok {
+		return "", false
+	}
+	repo, err := ParseRepo(rest[:max(0, strings.LastIndexByte(rest, '/'))])
+	return repo, err == nil
+}
