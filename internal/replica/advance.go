@@ -24,7 +24,8 @@ type advancing struct {
 	resting bool
 	// resets counts the times that the read state was thrown away. Work that was
 	// begun before one is thrown away too.
-	resets int
+	resets  int
+	backlog backlog
 	rebasing
 }
 
@@ -74,6 +75,7 @@ func (f *follower) advance() {
 			attempts = 0
 			continue
 		}
+		f.backlog.reach(nil) // An earlier head's files may be gone.
 		f.mu.Unlock()
 		attempts++
 		again := attempts < maxAdvanceAttempts && f.worthRetrying(err)
@@ -118,7 +120,7 @@ func (f *follower) advanceOnceLocked() error {
 		from = nil
 		f.resets++
 	}
-	head, resets := f.head, f.resets
+	head, resets := f.backlog.begin(f.head), f.resets
 	f.mu.Unlock()
 	next, err := b.catchUp(f.tasks.Context(), from, head)
 	if err == nil {

@@ -157,6 +157,12 @@ func (f *follower) setHeadLocked(head commit.Head) {
 		f.noteActivityLocked()
 	}
 	f.head = head
+	if f.current != nil && f.wanted && !f.resting {
+		f.backlog.add(head, f.lastActivity)
+	} else {
+		f.backlog.reach(nil)
+	}
+	f.judgeBacklogLocked()
 	// Until it has a state, a replica cannot tell that the log is busy by watching it.
 	if f.current == nil && head.Index.Position >= head.Index.Checkpoint.Position+sharedReplayPositions {
 		f.busy.Store(true)

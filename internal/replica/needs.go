@@ -93,6 +93,9 @@ func (r *Replica) CheckRoom(e *wal.Entry) error {
 		r.reportOverdue(true)
 		return errUnfolded
 	}
+	if e.Push != nil && r.log.isHopeless() {
+		return errLagging
+	}
 	if e.Restore != nil {
 		if _, awaited := r.set.restores.isAwaited(r.repo); awaited {
 			return errRestores

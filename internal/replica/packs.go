@@ -62,8 +62,8 @@ type packList struct {
 	// folded is what was in memory of the packs that repacks have lately replaced. Their
 	// objects are still served from there, so that a fold makes no request wait.
 	folded pack.Tails
-	// unfoldedBytes is the size of the pushed packs that are small enough to be kept in memory.
-	unfoldedBytes int64
+	// unfolded counts the pushed packs that are small enough to be kept in memory.
+	unfolded, unfoldedBytes int64
 }
 
 // next returns the list for a later state, and lets go of the packs that it lacks.
@@ -93,6 +93,7 @@ func (l packList) next(files *Files, state *wal.State, inline map[string][]byte)
 
 func (l *packList) add(listed *wal.Pack, p *localPack) *localPack {
 	if !listed.Repacked && listed.Link.Size <= smallFileBytes {
+		l.unfolded++
 		l.unfoldedBytes += listed.Link.Size
 	}
 	l.listed = append(l.listed, p)

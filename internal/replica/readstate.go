@@ -63,6 +63,8 @@ func (f *follower) setCurrentLocked(v *readState) {
 		f.set.memory.headBytes.Add(-int64(f.current.head.Size()))
 	}
 	f.current = v
+	f.backlog.reach(v)
+	f.judgeBacklogLocked()
 	var named []wal.Derived
 	var stateBytes int64
 	if v != nil {

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/flow"
@@ -100,7 +101,7 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 	web = &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn)}
 	s.flow = flow.New(flow.Config{
 		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink,
-		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, Metrics: s.metrics,
+		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, IsBehind: s.isBehind, Metrics: s.metrics,
 	})
 	s.conns = s.flow.Guard(web, s.identify)
 	if counted := web.ConnContext; s.OwnConnections {
@@ -154,6 +155,13 @@ func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) 
 		stage = flow.Continues
 	}
 	return account, stage
+}
+
+// isBehind is [flow.Config.IsBehind].
+func (s *server) isBehind(r *http.Request) bool {
+	owner, rest, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(r.URL.Path, api.Prefix+"repos"), "/"), "/")
+	name, _, _ := strings.Cut(rest, "/")
+	return s.assembled.Load() && s.replicas.IsBehind(wal.Repo(owner+"/"+strings.TrimSuffix(name, ".git")))
 }
 
 // isSmallPost reports whether a request has a body of the size that Git sends at once.

@@ -22,6 +22,7 @@ package flow
 import (
 	"context"
 	"iter"
+	"net/http"
 	"runtime"
 	"sync"
 	"time"
@@ -57,7 +58,9 @@ type Config struct {
 	Wait func(context.Context) (_ context.Context, done func())
 	// SinceOutage, unless nil, returns the time since the bucket last kept all requests waiting.
 	SinceOutage func() time.Duration
-	Metrics     prometheus.Registerer
+	// IsBehind, unless nil, reports whether a push's repository has too long a backlog from earlier ones.
+	IsBehind func(*http.Request) bool
+	Metrics  prometheus.Registerer
 }
 
 // A Controller shares one server among its clients. It is safe for concurrent use.

@@ -118,6 +118,7 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	t := conn.renew(r.Context(), account, false, stage == Urgent && conn.ticket.Load().peer)
 	defer func() { conn.renew(context.Background(), account, true, t.peer) }()
+	t.logIsBehind = stage == StartsPush && t.c.config.IsBehind != nil && t.c.config.IsBehind(r)
 	if err := t.begin(stage, headerBytes); err != nil {
 		t.turnedAway()
 		w.Header().Set("Retry-After", "1")

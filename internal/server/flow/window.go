@@ -111,7 +111,7 @@ func (t *Ticket) admitPush(stage Stage) error {
 	defer t.c.mu.Unlock()
 	switch {
 	case t.account == nil, t.account.entrances[StartsPush].isCatchingUp():
-	case stage == StartsPush && t.c.isWindowFullLocked() && !t.account.isBelowShare(leastOpenPerPlace*t.c.queues[processors].places):
+	case stage == StartsPush && (t.logIsBehind || t.c.isWindowFullLocked()) && !t.account.isBelowShare(leastOpenPerPlace*t.c.queues[processors].places):
 		t.c.window.overloadedUntil = now() + overloadTime
 		t.c.cuts.WithLabelValues("time").Inc()
 		return cost.ErrBusy

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A push's work does not end with its answer: every replica must apply it, and the primary must fold it. A log
+// commits faster than either, and both slow down as they fall behind. So that backlog holds back new pushes.
+const (
+	// One step applies the heads of stepTime, so a replica that is catching up still gives verdicts.
+	stepTime = 500 * time.Millisecond
+	// After maxSteps those are too late, and the shortest way to the latest head is best.
+	maxSteps = 24
+
+	// A replica is behind with a lag of behindLag, and from hopelessLag it might give no verdict in time.
+	// A stall does not count unless it leaves minLagEntries, since fewer are applied in a moment.
+	behindLag     = 2 * stepTime
+	hopelessLag   = 8 * stepTime
+	minLagEntries = 2048
+
+	// Folds are behind once the packs that await them weigh one part in unfoldedShare of the memory. Each weighs
+	// its size and packWeightBytes, since every step and checkpoint goes through their list.
+	unfoldedShare   = 16
+	packWeightBytes = 8 << 10
+)
+
+var errLagging = fmt.Errorf("this server is far behind the repository's log: %w", cost.ErrBusy)
+
+// A backlog is the heads that a replica has yet to apply.
+type backlog struct {
+	// stops are the ends of the next steps, oldest first. If there are any, the last is the latest head.
+	stops []stop
+	// stepping says that the step to the first has begun.
+	stepping bool
+	// tooLong is [Set.IsBehind]. It needs no lock, so that no refusal waits for a step.
+	tooLong atomic.Bool
+}
+
+type stop struct {
+	head commit.Head
+	// since is when the step's first head came.
+	since time.Time
+}
+
+func (b *backlog) add(head commit.Head, now time.Time) {
+	last := len(b.stops) - 1
+	mayGrow := last > 0 || (last == 0 && !b.stepping)
+	if mayGrow && (now.Sub(b.stops[last].since) < stepTime || last >= maxSteps) {
+		b.stops[last].head = head
+	} else {
+		b.stops = append(b.stops, stop{head, now})
+	}
+}
+
+// join leaves one step, to the latest head.
+func (b *backlog) join() {
+	if n := len(b.stops); n > 1 {
+		b.stops = []stop{{b.stops[n-1].head, b.stops[0].since}}
+	}
+	b.stepping = false
+}
+
+// begin returns the head for the next step.
+func (b *backlog) begin(latest commit.Head) commit.Head {
+	if len(b.stops) == 0 {
+		return latest
+	}
+	if len(b.stops) > maxSteps {
+		b.join()
+	}
+	b.stepping = true
+	return b.stops[0].head
+}
+
+// reach drops the stops that a read state has passed. Without a state there is no backlog.
+func (b *backlog) reach(v *readState) {
+	for len(b.stops) > 0 && (v == nil || !b.stops[0].head.After(v.head)) {
+		b.stops = slices.Delete(b.stops, 0, 1)
+		b.stepping = false
+	}
+}
+
+// lagLocked returns for how long the log has moved on without the replica. It does not grow while storage is out.
+func (f *follower) lagLocked() time.Duration {
+	if len(f.backlog.stops) == 0 || f.head.Index.Position < f.current.state.Position+minLagEntries {
+		return 0
+	}
+	return f.lastActivity.Sub(f.backlog.stops[0].since)
+}
+
+func (f *follower) isHopeless() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.lagLocked() >= hopelessLag
+}
+
+// judgeBacklogLocked follows each change of the head or the read state.
+func (f *follower) judgeBacklogLocked() {
+	var weight int64
+	if v := f.current; v != nil {
+		weight = v.packs.unfoldedBytes + packWeightBytes*v.packs.unfolded
+	}
+	limit := max(2*overdueBytes, f.set.config.MemoryBytes/unfoldedShare)
+	f.backlog.tooLong.Store(weight >= limit || f.lagLocked() >= behindLag)
+}
+
+// IsBehind reports whether a repository is taking pushes faster than this server applies them, or its primary folds them.
+func (s *Set) IsBehind(repo wal.Repo) bool {
+	r := s.peek(repo)
+	return r != nil && r.log.backlog.tooLong.Load()
+}
