@@ -31,7 +31,8 @@ const (
 	fleetGatherers = 8
 	firstGatherer  = 2
 	// A push has fastLead if its log has lately taken 2,000 entries a second.
-	fastLead = 2 * wal.Window
+	fastLead   = 2 * wal.Window
+	heavyBytes = 8 << 10
 
 	gatherCall = "commit-gathered"
 )
@@ -39,6 +40,10 @@ const (
 func isSmallPush(p wal.Proposal) bool {
 	return p.IsPush && len(p.Files) == 0 && len(p.Bytes) <= wal.MaxInlinePackBytes
 }
+
+// isHeavy reports whether a push is too large for the index of its log to carry. The committer would send each byte about six
+// times, and every server that reads the index would get it as often. A push has a lead from 700 entries a second.
+func isHeavy(p wal.Proposal) bool { return p.Lead > 0 && len(p.Bytes) >= heavyBytes }
 
 func gatherersOf(rank []cluster.Member) []cluster.Member {
 	if len(rank) <= smallFleet {
@@ -148,7 +153,7 @@ func (s *Service) join(r route, p wal.Proposal, known Head) *sharedCall {
 	}
 	box.underWay++
 	// Pushes end in waves, after which few are under way. In a fast log those that follow would fill the index.
-	if box.underWay <= manyUnderWay && box.next == nil && p.Lead < fastLead {
+	if box.underWay <= manyUnderWay && box.next == nil && p.Lead < fastLead && !isHeavy(p) {
 		return nil
 	}
 	if box.next == nil || box.next.bytes+len(p.Bytes) > maxGatheredBytes {
@@ -189,7 +194,8 @@ func (s *Service) leave(r route) {
 func (s *Service) deliverShared(r route, call *sharedCall) (Head, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, 2*maxForwardTimeout) // No proposer waits so long.
 	defer cancel()
-	if call.bytes >= wal.MinStoredBytes || (len(call.proposals) >= wal.MinStoredEntries && call.proposals[0].Lead >= fastLead) {
+	isCrowd := len(call.proposals) >= wal.MinStoredEntries && call.proposals[0].Lead >= fastLead
+	if call.bytes >= wal.MinStoredBytes || isCrowd || slices.ContainsFunc(call.proposals, isHeavy) {
 		record, data := wal.NewRecord(call.generation, call.proposals)
 		s.config.OnStored(record.Link(r.repo).Key, data)
 		if write, _, err := s.storeOf(r.repo, bucket.HedgeIf(true)).putRecord(ctx, record, data); err == nil {
