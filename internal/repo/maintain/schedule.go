@@ -27,7 +27,7 @@ const (
 	urgentEntries = 4096
 	urgentBytes   = 32 << 20
 
-	// A log is fast from fastEntries a second, which is about what one processor can search for deltas. Its merges only
+	// A log is fast from fastEntries a second, or 8 MiB, which is about what one processor can search for deltas. Its merges only
 	// copy, and its primary is another server than its committer.
 	fastEntries = 1000
 
@@ -66,6 +66,13 @@ func (b backlog) due() bool {
 }
 
 func (b backlog) urgent() bool { return b.entries >= urgentEntries || b.bytes >= urgentBytes }
+
+// isFast judges a log by a round that took some time. A fast one stays so while its rounds are hurried: under
+// overload its rate dips, and dearer folds, which every replica reads whole, would keep it down.
+func (b backlog) isFast(took time.Duration, wasFast bool) bool {
+	entries := max(float64(b.entries), float64(b.bytes)*urgentEntries/urgentBytes)
+	return entries >= max(urgentEntries/2, fastEntries*took.Seconds()) || (wasFast && took < roundGap/2)
+}
 
 // overdue means that no server has led for long enough to run a round, so any may.
 func (b backlog) overdue() bool { return b.entries >= 4*urgentEntries || b.bytes >= 2*urgentBytes }
@@ -207,8 +214,9 @@ func (p *pacer) runRounds() {
 		wanted = p.awaitRound(r)
 		p.mu.Lock()
 		after, isCommitting := p.unstored.position(), time.Since(p.lastCommit) < urgentGap
+		round := backlog{entries: after - min(after, before), bytes: p.unordered.bytes}
 		p.mu.Unlock()
-		fast = after >= before+urgentEntries/2 && float64(after-before) >= fastEntries*time.Since(began).Seconds()
+		fast = round.isFast(time.Since(began), fast)
 		if wanted && isCommitting {
 			continue
 		}
