@@ -75,7 +75,7 @@ func (w *listWriter) writeOne(i int, withBlobs bool) error {
 // files, archives and media above all, are seldom like their previous versions,
 // and finding that out takes ten times as long as sending them.
 func isIncompressible(whole pack.Object) bool {
-	return whole.Size > 64<<10 && whole.Length > whole.Size-whole.Size/16
+	return whole.Size > 8<<10 && whole.Length > whole.Size-whole.Size/16
 }
 
 // mayShrink reports whether a whole object is worth the search for a delta.
