@@ -36,6 +36,8 @@ const (
 	connBytes        = 64 << 10
 	usualHeaderBytes = 6 << 10
 	recordBytes      = 16 << 10
+	// A client that has shown a token takes no turn for headers of up to briefHeaderBytes that arrive in one piece.
+	briefHeaderBytes = 4 << 10
 )
 
 // A pace measures a client in one direction.
@@ -107,13 +109,13 @@ type Conn struct {
 	loopback bool
 	raw      syscall.RawConn
 	ticket   atomic.Pointer[Ticket]
-	// greeted says that the client has sent something.
-	greeted atomic.Bool
+	// greeted says that the client has sent something, and hadToken that its last request had a valid token.
+	greeted, hadToken atomic.Bool
 	// inRequest holds from the first byte of a request to the last of its answer, and listening while a read waits for a request.
 	inRequest, listening atomic.Bool
 	// asked says that it has made a request. Only handlers use it.
 	asked bool
-	// unpaid is the processors' time that its handshake took, until a request has an account for that.
+	// unpaid is the processors' time that its handshake or its token took, until a request has an account for that.
 	unpaid time.Duration
 	// stopped makes every read fail, so that package http closes the connection once it has answered.
 	stopped atomic.Bool
@@ -189,6 +191,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	defer func(since time.Duration) { t.queued += now() - since }(now())
 	t.received += int64(n)
+	if c.hadToken.Load() && t.received == int64(n) && n <= briefHeaderBytes {
+		return n, err // A turn would double the cost of a refusal. The guard charges for the token.
+	}
 	var handicap time.Duration
 	if !c.greeted.Swap(true) {
 		handicap = slice // The handshakes that have begun go first.

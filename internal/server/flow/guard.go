@@ -109,7 +109,11 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		turnAway(w, conn, http.StatusRequestHeaderFieldsTooLarge, tooManyHeaders)
 		return
 	}
+	begun := now()
 	account, stage := g.identify(r)
+	if conn.hadToken.Swap(account != nil) {
+		conn.unpaid += min(now()-begun, slice)
+	}
 	switch {
 	case account == nil && stage.isNewcomers():
 		account = conn.byAddress(newcomers)
