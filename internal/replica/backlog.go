@@ -22,7 +22,7 @@ const (
 	// A replica is behind with a lag of behindLag, and from hopelessLag it might give no verdict in time.
 	// A stall does not count unless it leaves minLagEntries, since fewer are applied in a moment.
 	behindLag     = 2 * stepTime
-	hopelessLag   = 8 * stepTime
+	hopelessLag   = 6 * stepTime
 	minLagEntries = 2048
 
 	// Folds are behind once the packs that await them weigh one part in unfoldedShare of the memory. Each weighs
@@ -39,8 +39,8 @@ type backlog struct {
 	stops []stop
 	// stepping says that the step to the first has begun.
 	stepping bool
-	// tooLong is [Set.IsBehind]. It needs no lock, so that no refusal waits for a step.
-	tooLong atomic.Bool
+	// These need no lock, so that no refusal waits for a step.
+	behind, hopeless atomic.Bool
 }
 
 type stop struct {
@@ -87,32 +87,26 @@ func (b *backlog) reach(v *readState) {
 	}
 }
 
-// lagLocked returns for how long the log has moved on without the replica. It does not grow while storage is out.
-func (f *follower) lagLocked() time.Duration {
-	if len(f.backlog.stops) == 0 || f.head.Index.Position < f.current.state.Position+minLagEntries {
+// lag returns for how long the log has moved on without the replica. It does not grow while storage is out.
+func (b *backlog) lag(p progress) time.Duration {
+	if len(b.stops) == 0 || p.head.Index.Position < p.current.state.Position+minLagEntries {
 		return 0
 	}
-	return f.lastActivity.Sub(f.backlog.stops[0].since)
+	return p.lastActivity.Sub(b.stops[0].since)
 }
 
-func (f *follower) isHopeless() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.lagLocked() >= hopelessLag
-}
-
-// judgeBacklogLocked follows each change of the head or the read state.
-func (f *follower) judgeBacklogLocked() {
+// judge follows each change of the head or the read state.
+func (b *backlog) judge(p progress, memoryBytes int64) {
 	var weight int64
-	if v := f.current; v != nil {
-		weight = v.packs.unfoldedBytes + packWeightBytes*v.packs.unfolded
+	if p.current != nil {
+		weight = p.current.packs.unfoldedBytes + packWeightBytes*p.current.packs.unfolded
 	}
-	limit := max(2*overdueBytes, f.set.config.MemoryBytes/unfoldedShare)
-	f.backlog.tooLong.Store(weight >= limit || f.lagLocked() >= behindLag)
+	b.behind.Store(b.lag(p) >= behindLag || weight >= max(2*overdueBytes, memoryBytes/unfoldedShare))
+	b.hopeless.Store(b.lag(p) >= hopelessLag)
 }
 
 // IsBehind reports whether a repository is taking pushes faster than this server applies them, or its primary folds them.
 func (s *Set) IsBehind(repo wal.Repo) bool {
 	r := s.peek(repo)
-	return r != nil && r.log.backlog.tooLong.Load()
+	return r != nil && r.log.backlog.behind.Load()
 }

@@ -162,7 +162,7 @@ func (f *follower) setHeadLocked(head commit.Head) {
 	} else {
 		f.backlog.reach(nil)
 	}
-	f.judgeBacklogLocked()
+	f.backlog.judge(f.progress, f.set.config.MemoryBytes)
 	// Until it has a state, a replica cannot tell that the log is busy by watching it.
 	if f.current == nil && head.Index.Position >= head.Index.Checkpoint.Position+sharedReplayPositions {
 		f.busy.Store(true)

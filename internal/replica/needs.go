@@ -93,7 +93,7 @@ func (r *Replica) CheckRoom(e *wal.Entry) error {
 		r.reportOverdue(true)
 		return errUnfolded
 	}
-	if e.Push != nil && r.log.isHopeless() {
+	if e.Push != nil && r.log.backlog.hopeless.Load() {
 		return errLagging
 	}
 	if e.Restore != nil {

@@ -64,7 +64,7 @@ func (f *follower) setCurrentLocked(v *readState) {
 	}
 	f.current = v
 	f.backlog.reach(v)
-	f.judgeBacklogLocked()
+	f.backlog.judge(f.progress, f.set.config.MemoryBytes)
 	var named []wal.Derived
 	var stateBytes int64
 	if v != nil {

@@ -124,3 +124,11 @@ func TestRequestsOfTheOwnerPeerAreNotTakenForPeersCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryWayToPushNamesItsRepository(t *testing.T) {
+	for _, path := range []string{"/acme/web.git/info/refs", "/acme/web/info/refs", "/acme/web.git/only/x/~/info/refs", "/api/v1/repos/acme/web/commits"} {
+		if got := pushedRepo(path); got != "acme/web" {
+			t.Errorf("%s is of %q, want acme/web", path, got)
+		}
+	}
+}

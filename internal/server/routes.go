@@ -159,9 +159,14 @@ func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) 
 
 // isBehind is [flow.Config.IsBehind].
 func (s *server) isBehind(r *http.Request) bool {
-	owner, rest, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(r.URL.Path, api.Prefix+"repos"), "/"), "/")
+	return s.assembled.Load() && s.replicas.IsBehind(pushedRepo(r.URL.Path))
+}
+
+// pushedRepo returns the name in the path of a push or an API commit, unchecked.
+func pushedRepo(path string) wal.Repo {
+	owner, rest, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(path, api.Prefix+"repos"), "/"), "/")
 	name, _, _ := strings.Cut(rest, "/")
-	return s.assembled.Load() && s.replicas.IsBehind(wal.Repo(owner+"/"+strings.TrimSuffix(name, ".git")))
+	return wal.Repo(owner + "/" + strings.TrimSuffix(name, ".git"))
 }
 
 // isSmallPost reports whether a request has a body of the size that Git sends at once.

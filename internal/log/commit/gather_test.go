@@ -214,3 +214,27 @@ func TestPushPassesOverASilentGatherer(t *testing.T) {
 		}
 	})
 }
+
+func TestHeavyPushOfAFastLogDoesNotCrossItsCommitter(t *testing.T) {
+	for _, c := range []struct {
+		lead          wal.Position
+		size, crosses int
+	}{{0, 12_000, 1}, {1, 1000, 1}, {1, 12_000, 0}} {
+		inWorld(t, 2, func(w *world) {
+			var crossed atomic.Int64
+			committer := w.servers[0]
+			committer.Handle(commitCall, func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error) {
+				_, _, p, _ := parseCommitCall(body)
+				crossed.Add(int64(len(p.proposals)))
+				return committer.serveCommit(ctx, from, body)
+			})
+			committer.warmUp()
+			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.ID{1}}}, Lead: c.lead}
+			p := proposalOf(wal.Entry{Push: push, Inline: make([]byte, c.size)})
+			head, _, err := w.servers[1].Submit(w.Context(), testRepo, p, Head{})
+			if err != nil || !slices.Contains(w.logOf(head), p.ID) || crossed.Load() != int64(c.crosses) {
+				t.Errorf("%+v: want it logged; it crossed %d times, and got %v", c, crossed.Load(), err)
+			}
+		})
+	}
+}

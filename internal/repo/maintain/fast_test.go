@@ -174,3 +174,20 @@ func TestRoutineCollectionSurveysOnlyWhatHasExpired(t *testing.T) {
 		w.check(l.main, late)
 	})
 }
+
+func TestLogIsFastByItsBytesTooAndThroughADip(t *testing.T) {
+	for name, c := range map[string]struct {
+		round         backlog
+		took          time.Duration
+		wasFast, want bool
+	}{
+		"pushes of 64 KiB":       {backlog{entries: 512, bytes: urgentBytes}, time.Second, false, true},
+		"the same, slowly":       {backlog{entries: 512, bytes: urgentBytes}, roundGap - time.Second, true, false},
+		"a dip":                  {backlog{entries: 300}, urgentGap, true, true},
+		"a hurried, small round": {backlog{entries: 300}, urgentGap, false, false},
+	} {
+		if c.round.isFast(c.took, c.wasFast) != c.want {
+			t.Errorf("%s: want fast: %t", name, c.want)
+		}
+	}
+}

@@ -25,6 +25,8 @@ const (
 	// A merge's growth is how many times larger than its largest input it is. The more that is, the less
 	// often a byte is rewritten. One is due once its growth and the number of packs add up to mergePatience.
 	mergePatience = 40
+	// While folds are far behind, up to maxRushPacks are left unmerged. Each costs every lookup a filter.
+	maxRushPacks = 10 * mergePatience
 	// Any merge that writes at most trivialBytes is worth a request saved on
 	// each cold start.
 	trivialBytes = 256 << 10
@@ -119,6 +121,9 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 		}
 		packs := snap.Mergeable()
 		plan := func(taken []bool) []*repack {
+			if m.fast && foldsComeFirst(snap.Packs, taken) {
+				return nil
+			}
 			if slices.Contains(taken, true) {
 				outcome = othersAtWork
 			} else if quiet && !snap.Collecting() {
@@ -139,6 +144,20 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 		})
 	})
 	return outcome, err
+}
+
+// foldsComeFirst reports whether merges should leave the primary's link to the folds, for which pushes wait.
+// A merge sends each byte a second time, and can do that after the rush.
+func foldsComeFirst(packs []*wal.Pack, taken []bool) bool {
+	var looseBytes, unmerged int64
+	for i, p := range packs {
+		if p.Loose() {
+			looseBytes += p.Link.Size
+		} else if !taken[i] && !p.LargeBlobs && p.Link.Size <= fullPackBytes {
+			unmerged++
+		}
+	}
+	return looseBytes >= 2*urgentBytes && unmerged < maxRushPacks
 }
 
 // mergeAll is for a collection that was asked for. It merges until no merge is worthwhile, or a collection is found open.

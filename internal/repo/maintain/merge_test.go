@@ -110,3 +110,18 @@ func TestFastLogsFoldsAreMergedOnlyOnce(t *testing.T) {
 		t.Errorf("%d packs are left", len(packs))
 	}
 }
+
+func TestMergesWaitForARushOnlyUntilPacksAbound(t *testing.T) {
+	for _, c := range []struct {
+		folded, merging, looseMiB int
+		want                      bool
+	}{{100, 0, 8, false}, {100, 0, 128, true}, {maxRushPacks, 0, 128, false}, {maxRushPacks, 20, 128, true}} {
+		packs := slices.Concat(
+			slices.Repeat([]*wal.Pack{{Repacked: true, Link: bucket.Link{Size: urgentBytes}}}, c.folded),
+			slices.Repeat([]*wal.Pack{{Link: bucket.Link{Size: 16 << 10}}}, 64*c.looseMiB))
+		taken := append(slices.Repeat([]bool{true}, c.merging), make([]bool, len(packs)-c.merging)...)
+		if foldsComeFirst(packs, taken) != c.want {
+			t.Errorf("%+v: got the opposite", c)
+		}
+	}
+}

@@ -24,8 +24,9 @@ type Ticket struct {
 	c    *Controller
 	conn *Conn
 	// idle says that there is no request: the connection is new, or between two.
-	idle        bool
-	arrived     time.Duration
+	idle    bool
+	arrived time.Duration
+	// logIsBehind is what [Config.IsBehind] said of the request.
 	logIsBehind bool
 	// large, unless zero, is the pool that it uses in place of largeMemory.
 	large  poolKind

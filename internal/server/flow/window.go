@@ -24,7 +24,8 @@ const (
 
 // A window bounds the requests of small pushes that are in progress, by the rate at which they end. So it holds whatever
 // is short: processors, the log or the bucket. A push that finds it full is turned away at once, since a wait would
-// take memory and serve no more of them. It is guarded by Controller.mu.
+// take memory and serve no more of them. It is also full for a repository whose replica or primary is behind with
+// the pushes that have ended. It is guarded by Controller.mu.
 type window struct {
 	// arrivals is the sum of the times at which those in progress arrived. It may wrap around.
 	arrivals time.Duration

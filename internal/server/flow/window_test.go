@@ -2,6 +2,8 @@ package flow
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -174,6 +176,41 @@ func TestWavesOfWorkDoNotKeepTheWindowClosedAfterAStall(t *testing.T) {
 			r.runnable.Store(1000)
 			r.pass(wave.lasts)
 			r.expectPush(fmt.Sprint("a push in a wave of ", wave.lasts), "a", StartsPush, wave.want)
+		}
+	})
+}
+
+func TestRepositoryThatIsBehindTakesOnlyAFewPushesAtATime(t *testing.T) {
+	onSite(t, func(s *site) {
+		s.config.IsBehind = func(r *http.Request) bool { return r.URL.Query().Has("behind") }
+		var few []client
+		for range leastOpenPerPlace {
+			few = append(few, s.begin("/push?as=a&behind&sleep=1"))
+		}
+		s.expect("one more", s.begin("/push?as=a&behind"), http.StatusServiceUnavailable)
+		s.expectAtOnce("a push to another repository", "/push?as=a")
+		s.expectAtOnce("another tenant's", "/push?as=b&behind")
+		s.expectAtOnce("a fetch", "as=a&behind")
+		for _, c := range few {
+			s.expect("one of the few", c, http.StatusOK)
+		}
+	})
+}
+
+func TestOnlyAKnownClientIsRefusedWithoutATurn(t *testing.T) {
+	onSite(t, func(s *site) {
+		s.config.IsBehind = func(*http.Request) bool { return true }
+		known, stranger := s.begin("as=a"), s.begin("")
+		s.expect("a request with a token", known, http.StatusOK)
+		s.expect("one without", stranger, http.StatusOK)
+		for range leastOpenPerPlace {
+			s.expectPush("one of a few", "a", StartsPush, nil)
+		}
+		s.request("a").Work(0) // It has the only processor.
+		for c, want := range map[client]int{known: http.StatusServiceUnavailable, stranger: broken} {
+			io.WriteString(c, post("/push?as=a"))
+			c.SetReadDeadline(time.Now().Add(1))
+			s.expect("a push", c, want)
 		}
 	})
 }
