@@ -49,7 +49,8 @@ func (a *announcer) advance(c *contest, head Head) {
 		a.start(&readMarker{key: a.unread[0]})
 	}
 	// On a slow store the losers cannot wait until this server is busy, and their markers come a write after its win.
-	contested := c.justWon() && (a.since(c.lastLoss) < linger || a.writes.slow())
+	lostLately := a.since(c.lastLoss) < linger
+	contested := c.justWon() && (lostLately || a.writes.slow())
 	// Losers wait for as long as the log moves, and many servers may each win once and never lose. So nearly every win looks.
 	unchecked := c.justWon() && a.unlisted
 	eager := contested || a.since(a.lastFound) < eagerTime
@@ -57,8 +58,14 @@ func (a *announcer) advance(c *contest, head Head) {
 	if a.listing || !winning || len(a.unread) > 0 {
 		return
 	}
-	if (eager || a.due(a.lastList.Add(listGap))) && a.due(a.lastList.Add(a.recordGap()/3)) {
+	isDue := (eager || a.due(a.lastList.Add(listGap))) && a.due(a.lastList.Add(a.recordGap()/3))
+	hasCause := unchecked || lostLately || c.busy() || a.since(a.lastFound) < eagerTime
+	switch {
+	case !isDue:
+	case hasCause || a.mayGuess():
 		a.list(head.Index.Position)
+	default:
+		a.due(a.now.Add(listGap))
 	}
 }
 

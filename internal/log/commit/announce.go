@@ -19,6 +19,9 @@ const (
 	// eagerTime after it has found one.
 	listGap   = 250 * time.Millisecond
 	eagerTime = 5 * time.Second
+	// maxGuesses is how many listings a server makes in a second only because writes are slow. When it is overloaded
+	// they all seem so, and each of its hundreds of committers would add a dozen listings to the load.
+	maxGuesses = 100
 	// maxListedMarkers bounds the markers that are listed at once, and maxMarkerReads those that
 	// are read at once. A committer that takes over a long backlog must go on swapping meanwhile.
 	maxListedMarkers = 1000
@@ -68,6 +71,8 @@ type announcer struct {
 	repo   wal.Repo
 	// server tells this server's markers from others'.
 	server wal.Nonce
+	// mayGuess reports whether the server can spare a listing for which a slow write is the only cause.
+	mayGuess func() bool
 
 	listing, deleting   bool
 	lastList, lastFound time.Time

@@ -31,6 +31,7 @@ type call interface {
 func newCommitter(s *Service, repo wal.Repo) *committer {
 	m := newMachine(repo, s.nonce, s.config.Level.Format, s.config.Peers.Isolated)
 	m.hasPeers = func() bool { return len(s.config.Peers.Rank(string(repo))) > 1 }
+	m.announcer.mayGuess = s.guesses.Allow
 	m.inherited = s.handovers.take(repo)
 	return &committer{service: s, repo: repo, machine: m}
 }

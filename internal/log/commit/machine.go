@@ -108,10 +108,12 @@ func newMachine(repo wal.Repo, server wal.Nonce, format func() wal.Format, isola
 	writes := &estimate{time: firstWriteTime}
 	return &machine{
 		step: s, repo: repo, format: format, isolated: isolated, hasPeers: func() bool { return false }, writes: writes,
-		waiting:   new(batcher),
-		settler:   newSettler(),
-		contest:   &contest{step: s, writes: writes},
-		announcer: &announcer{step: s, writes: writes, repo: repo, server: server, adopted: map[string]time.Time{}},
+		waiting: new(batcher),
+		settler: newSettler(),
+		contest: &contest{step: s, writes: writes},
+		announcer: &announcer{
+			step: s, writes: writes, repo: repo, server: server, adopted: map[string]time.Time{}, mayGuess: func() bool { return true },
+		},
 	}
 }
 

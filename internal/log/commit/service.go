@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
@@ -81,6 +82,7 @@ type Service struct {
 	// hinted has the routes on which a head was sent within linger.
 	hinted    sync.Map
 	handovers handovers
+	guesses   *rate.Limiter
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -97,7 +99,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, metrics: newMetrics(config.Metrics), nonce: wal.NewNonce(),
-		handovers:  handovers{maxBytes: config.IdleBytes, maxAge: config.IdleAfter},
+		handovers: handovers{maxBytes: config.IdleBytes, maxAge: config.IdleAfter}, guesses: rate.NewLimiter(maxGuesses, maxGuesses),
 		committers: map[wal.Repo]*committer{}, outboxes: map[route]*outbox{}, peersSwaps: estimate{firstWriteTime},
 	}
 	s.storage = bucket.Monitored(config.Bucket)

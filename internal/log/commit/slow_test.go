@@ -321,3 +321,33 @@ func TestSlowWritesAndThenUnansweredSwapsDoNotPauseACommitterForLong(t *testing.
 		}
 	})
 }
+
+func TestManyQuietLogsWithSlowWritesListLittle(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		const repos = 500
+		var lists atomic.Int64
+		a := w.servers[0]
+		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Swap {
+				time.Sleep(slowWrite)
+			}
+			if call.Op == buckettest.List {
+				lists.Add(1)
+			}
+			return apply()
+		}
+		var pushes sync.WaitGroup
+		for i := range repos {
+			pushes.Go(func() {
+				if _, _, err := a.Submit(w.Context(), wal.Repo(fmt.Sprint("acme/", i)), newProposal(), Head{}); err != nil {
+					w.Error(err)
+				}
+			})
+		}
+		pushes.Wait()
+		time.Sleep(2 * linger)
+		if n := lists.Load(); n == 0 || n > 2*maxGuesses {
+			w.Errorf("%d pushes made %d listings, want some, and at most %d", repos, n, 2*maxGuesses)
+		}
+	})
+}
