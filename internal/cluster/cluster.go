@@ -160,12 +160,12 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 		log:          log,
 		roster:       newRoster(config.Self, config.Zone, log),
 		onCall:       config.OnCall,
-		hints:        newHints(config.OnHint),
 		peerKeys:     config.Keys.Derive("calls of " + id),
 		transport:    newTransport(config.TLS, config.Dial),
 		challenged:   newSignal(),
 		warnUnproved: rate.Sometimes{Interval: time.Minute},
 	}
+	c.hints = newHints(config.OnHint, c.roster.doubt)
 	c.directory = newDirectory(config.Bucket, c.roster, cmp.Or(config.ForgetAfter, defaultForgetAfter))
 	c.Handle(pingPath, c.answerPing)
 	c.gossip, err = startGossip(config.Gossip, config.Keys.Derive("gossip of "+id), c.roster, c.hints.receive, log)

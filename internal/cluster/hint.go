@@ -27,19 +27,22 @@ const (
 type hint struct {
 	Repo     string `cbor:"1,keyasint"`
 	Position uint64 `cbor:"2,keyasint"`
+	// Silent, in place of those, is a zone that does not answer the sender.
+	Silent string `cbor:"4,keyasint,omitempty"`
 }
 
 // hints holds the latest position to be told for each repository.
 type hints struct {
-	onHint func(repo string, position uint64)
-	added  signal
+	onHint   func(repo string, position uint64)
+	onSilent func(zone string)
+	added    signal
 
 	mu      sync.Mutex
 	pending map[string]uint64
 }
 
-func newHints(onHint func(string, uint64)) *hints {
-	return &hints{onHint: onHint, added: newSignal(), pending: make(map[string]uint64)}
+func newHints(onHint func(string, uint64), onSilent func(string)) *hints {
+	return &hints{onHint: onHint, onSilent: onSilent, added: newSignal(), pending: make(map[string]uint64)}
 }
 
 // Hint tells the repository's other warm peers that its log has reached a
@@ -65,7 +68,11 @@ func (h *hints) take() map[string]uint64 {
 
 func (h *hints) receive(message []byte) {
 	var got hint
-	if cbor.Unmarshal(message, &got) == nil && h.onHint != nil {
+	switch err := cbor.Unmarshal(message, &got); {
+	case err != nil:
+	case got.Silent != "":
+		h.onSilent(got.Silent)
+	case h.onHint != nil:
 		h.onHint(got.Repo, got.Position)
 	}
 }

@@ -9,10 +9,13 @@ import (
 // zone in between, for a server to give up on all of it. A caller then does not wait for hundreds in turn.
 const isolationFailures = 3
 
+// A warning is ignored for doubtPause after the last doubt. Otherwise warnings about a zone that is only slow would go round for ever.
+const doubtPause = 10 * time.Second
+
 // An outage is the peers of one zone that have fallen silent since any of them last answered.
 type outage struct {
 	failures int
-	// since is when the first did.
+	// since is when the first did. It outlasts the outage.
 	since time.Time
 	// testing is set while a goroutine pings the zone's other peers.
 	testing bool
@@ -27,14 +30,30 @@ func (r *roster) lost(zone string) bool {
 	return r.lostLocked(zone)
 }
 
-func (r *roster) countFailureLocked(p *peer) {
-	o := r.outages[p.status.Zone]
+// inDoubt reports whether a zone has failed, and has neither answered since nor been given up.
+func (r *roster) inDoubt(zone string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.outages[zone].failures > 0 && !r.lostLocked(zone)
+}
+
+func (r *roster) countFailureLocked(zone string) {
+	o := r.outages[zone]
 	o.failures++
 	if o.failures == 1 {
-		o.since = p.silentSince
+		o.since = time.Now()
 	}
-	r.outages[p.status.Zone] = o
+	r.outages[zone] = o
 	r.cutOff.raise()
+}
+
+// doubt takes a neighbour's word that a zone does not answer. That only has it tested.
+func (r *roster) doubt(zone string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if o := r.outages[zone]; o.failures == 0 && time.Since(o.since) > doubtPause {
+		r.countFailureLocked(zone)
+	}
 }
 
 // countAnswerLocked reports whether the answer brings back a lost zone.
@@ -43,7 +62,7 @@ func (r *roster) countAnswerLocked(zone string, sent time.Time) bool {
 	if o.failures == 0 || sent.Before(o.since) {
 		return false
 	}
-	r.outages[zone] = outage{testing: o.testing}
+	r.outages[zone] = outage{since: o.since, testing: o.testing}
 	return o.failures >= isolationFailures
 }
 

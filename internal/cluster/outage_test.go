@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -52,6 +53,34 @@ func TestOneFailureInAnotherZoneHasItsOthersPinged(t *testing.T) {
 		n.heal()
 	}
 	awaitAgreement(t, append(west, self)...)
+}
+
+func TestNeighboursWarningHasAZoneTested(t *testing.T) {
+	t.Parallel()
+	a, b := startPair(t)
+	west := httptest.NewServer(http.NotFoundHandler())
+	defer west.Close()
+	b.roster.gossipAlive(status{Name: "west", URL: west.URL, Zone: "west", Run: 1})
+	a.roster.doubt("west")
+	eventually(t, "a server that calls nobody stops ranking that zone", func() bool {
+		prober{Cluster: a.Cluster}.warnNeighbours("west")
+		return !slices.Contains(b.Members(), Member{Name: "west", URL: west.URL})
+	})
+}
+
+func TestWarningsAboutAZoneThatAnswersDieOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := rosterOf(1)
+		r.gossipAlive(status{Name: "far", Zone: "west", Run: 1})
+		for i, want := range []bool{true, false, true} {
+			r.doubt("west")
+			if got := r.inDoubt("west"); got != want {
+				t.Errorf("warning %d was heeded: %v, want %v", i, got, want)
+			}
+			r.answered("far", time.Now())
+			time.Sleep(doubtPause * 3 / 4)
+		}
+	})
 }
 
 type pausingMeter struct {

@@ -29,6 +29,8 @@ const (
 
 	// isolationProbes is how many peers of a zone in doubt are tried at once.
 	isolationProbes = 3
+	// If they are late, warnedNeighbours are told to try too.
+	warnedNeighbours = 8
 )
 
 // Ping checks that a peer is running, and exchanges statuses with it. It is for a peer
@@ -126,6 +128,7 @@ func (c prober) testOutages(ctx context.Context) {
 // testZone pings until the zone answers. It tries peers that have not yet failed, since those that have may simply be dead.
 func (c prober) testZone(ctx context.Context, zone string) {
 	for untried := c.roster.untried(zone); len(untried) > 0 && ctx.Err() == nil; untried = c.roster.untried(zone) {
+		late := time.AfterFunc(watchdogTimeout, func() { c.warnNeighbours(zone) })
 		var pings sync.WaitGroup
 		for _, i := range rand.Perm(len(untried))[:min(isolationProbes, len(untried))] {
 			pings.Go(func() {
@@ -136,8 +139,21 @@ func (c prober) testZone(ctx context.Context, zone string) {
 			})
 		}
 		pings.Wait()
+		late.Stop()
 		if c.roster.lost(zone) {
 			clock.Sleep(ctx, isolationProbes*probeTurnInterval)
 		}
+	}
+}
+
+// warnNeighbours spares each a request that waits to find out, which for the last of a fleet comes only after many seconds.
+func (c prober) warnNeighbours(zone string) {
+	if !c.roster.inDoubt(zone) {
+		return
+	}
+	neighbours := c.Neighbours()
+	for _, i := range rand.Perm(len(neighbours))[:min(warnedNeighbours, len(neighbours))] {
+		peer, _ := c.roster.lookup(neighbours[i].Name)
+		c.gossip.send(peer, encode(hint{Silent: zone}))
 	}
 }

@@ -279,7 +279,7 @@ func (r *roster) suspect(name string) {
 	// Others miss this one too. When a zone is lost, every server fails to reach a hundred such in a row.
 	foretold := p.deadRun == p.status.Run && !p.gossiped()
 	if !foretold && !p.status.Draining {
-		r.countFailureLocked(p)
+		r.countFailureLocked(p.status.Zone)
 	}
 }
 

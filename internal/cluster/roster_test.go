@@ -183,7 +183,7 @@ func FuzzGossipMessages(f *testing.F) {
 	f.Add(encode(status{Name: "a", URL: "http://a:1", Run: 1, Warm: []repoTag{1}}))
 	f.Add(encode(hint{Repo: testRepo, Position: 1}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		newHints(func(string, uint64) {}).receive(data)
+		newHints(func(string, uint64) {}, rosterOf(1).doubt).receive(data)
 		if s, err := decodeStatus(data); err == nil {
 			r := rosterOf(1)
 			r.gossipAlive(s)
