@@ -202,6 +202,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Other
 
+1. [Blame, ranges, globs and LFS content, without a clone](decisions/blame-and-ranges.md)
 1. [A mirror tells Git of few tips](decisions/mirror-lag.md)
 1. [A mirror whose ownership is in the log](decisions/mirror.md)
 1. [One webhook for an owner](decisions/shared-hooks.md)
