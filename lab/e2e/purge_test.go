@@ -58,7 +58,7 @@ func TestPurgedSecretLeavesByNoRouteAndReturnsByNone(t *testing.T) {
 	routes := []string{"acme/web/files/conf/env?" + at, "acme/web/archive?" + at, "acme/web/bundle?" + at, "acme/web/commits?" + at, "acme/web/tree?" + at}
 	for _, name := range names {
 		ann.Git("push", "--force", first.Remote(name), "main~1:refs/heads/main", ":v1")
-		routes = append(routes, name+"/files/conf/env?ref="+bad, name+"/archive?ref="+bad, name+"/diff?to="+bad, name+"/commits/"+bad, name+"/grep?pattern=a&ref="+bad)
+		routes = append(routes, name+"/files/conf/env?ref="+bad, name+"/archive?ref="+bad, name+"/diff?to="+bad, name+"/commits/"+bad, name+"/grep?pattern=a&ref="+bad, name+"/blame/a?ref="+bad)
 	}
 	checkRoutes := func(allowed ...int) {
 		t.Helper()
