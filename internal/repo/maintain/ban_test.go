@@ -265,6 +265,10 @@ func TestBanOutlastsItsRepository(t *testing.T) {
 			w.Errorf("one ban too many: %v", err)
 		}
 		s.destroy()
+		for range 2 {
+			w.outliveRetention()
+			must(s.SweepAll(w.Context(), DefaultSweepRate, func(string) {}))
+		}
 		if err := w.start().tryPush("main", git.ID{}, l.bad.id, slices.Concat(l.base.objects, l.bad.objects)...); !strings.Contains(fmt.Sprint(err), "has been purged") {
 			w.Errorf("a push of the secret to the free name: %v", err)
 		}
