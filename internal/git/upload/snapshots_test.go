@@ -232,3 +232,34 @@ func TestASnapshotsChainsOfDeltasAreBounded(t *testing.T) {
 		t.Errorf("want the longest chain to have %d deltas:\n%s", pack.MaxDepth, chains)
 	}
 }
+
+func TestACheckoutIsCopiedFromTheSnapshotPack(t *testing.T) {
+	t.Parallel()
+	origin, text, files := gittest.New(t), noise(600), map[string]string{}
+	for i := range 1200 {
+		files[fmt.Sprintf("d%d/f%d", i%7, i)] = fmt.Sprint(text, i)
+	}
+	h := newHost(t, origin)
+	h.store(origin.Commit(files).String())
+	h.derive("main")
+	old := h.snapshot().objects.Files()
+	h.store(origin.Commit(map[string]string{"d0/f0": "changed", "new": "new"}).String())
+	blobs := strings.Fields(origin.Git("ls-tree", "-r", "--format=%(objectname)", "main"))
+	checkOut := func(ids []string) {
+		t.Helper()
+		request := []string{"filter blob:none"}
+		for _, id := range ids {
+			request = append(request, "want "+id)
+		}
+		h.checkPack(strings.Join(ids, " "), request...)
+	}
+	checkOut(blobs[600:]) // A sparse one lacks the bases of some deltas.
+
+	for _, stored := range old {
+		for o := range stored.All() {
+			clear(stored.Bytes()[o.Offset:][:o.Length])
+		}
+	}
+	h.snapshot().objects.Cache().Clear()
+	checkOut(blobs)
+}

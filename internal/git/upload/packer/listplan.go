@@ -20,6 +20,9 @@ const (
 // maxStoredCommits is how many commits of the stored graph make a bitmapPlan the cheaper one.
 const maxStoredCommits = 64
 
+// minCheckoutBlobs is how many blobs must be wanted by id for the snapshot pack to be worth reading.
+const minCheckoutBlobs = 512
+
 var errTooLarge = errors.New("too large for a plan")
 
 // A listPlan lists the objects of a pack: first the snapshot, if there is one, and
@@ -43,9 +46,14 @@ func (j *job) listPlan() (*listPlan, error) {
 	j.rereads = pack.NewRereads(j.Objects)
 	p := &listPlan{job: j}
 	var file SnapshotFile
-	if j.startsWithSnapshot(commits) && j.Snapshot != nil {
+	switch {
+	case j.Snapshot == nil:
+	case j.startsWithSnapshot(commits):
 		file = j.Snapshot()
 		p.kept = newSelection(file, j.Filter)
+	case j.isCheckout():
+		file = j.Snapshot()
+		p.kept = newSelection(file, Filter{}) // No filter applies to what is wanted by id.
 	}
 	if err = p.fill(commits); !p.kept.isSound() {
 		p = &listPlan{job: j}
@@ -59,6 +67,13 @@ func (j *job) listPlan() (*listPlan, error) {
 
 func (j *job) startsWithSnapshot(commits []*history.Commit) bool {
 	return len(commits) > 0 && len(j.Span.Haves) == 0 && j.Filter.needsTrees()
+}
+
+// isCheckout reports whether a partial clone is asking for the files of a working tree. In a long
+// history they lie a few to each block of the stored packs, and side by side in the snapshot pack.
+func (j *job) isCheckout() bool {
+	isOther := func(n Named) bool { return n.Type != git.TypeBlob }
+	return len(j.Span.Wants) == 0 && len(j.Named) >= minCheckoutBlobs && !slices.ContainsFunc(j.Named, isOther)
 }
 
 func (p *listPlan) fill(commits []*history.Commit) error {
@@ -78,8 +93,11 @@ func (p *listPlan) fill(commits []*history.Commit) error {
 			lastRoot = commit.Tree
 		}
 	}
+	isCheckout := p.isCheckout()
 	for _, object := range p.Named {
-		p.append(object.ID, git.ID{})
+		if !isCheckout || !p.kept.choose(object.ID) {
+			p.append(object.ID, git.ID{})
+		}
 	}
 	return p.addTags()
 }
