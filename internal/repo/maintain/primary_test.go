@@ -146,6 +146,23 @@ func TestFastLogHasAnotherPrimaryThanItsCommitter(t *testing.T) {
 	})
 }
 
+func TestLargeFleetHasAnotherPrimaryThanItsCommitter(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		servers := w.startCluster(smallFleet + 1)
+		committer, next := servers[0], servers[1]
+		tip := committer.pushRounds(git.ID{}, 0, 2)
+		if committer.wrote(jobs.TaskFold) > 0 || next.wrote(jobs.TaskFold) == 0 || committer.wrote(jobs.TaskCheckpoint) == 0 {
+			w.Error("want the second in rank to fold, and the committer to write the checkpoints")
+		}
+		time.Sleep(time.Minute)
+		if slices.ContainsFunc(servers, (*server).busy) {
+			w.Error("a quiet repository has work under way")
+		}
+		w.check(tip)
+	})
+}
+
 func TestReplacedPrimaryStops(t *testing.T) {
 	t.Parallel()
 	for name, quietFirst := range map[string]time.Duration{"during its rounds": 0, "after they have ended": 3 * roundGap} {

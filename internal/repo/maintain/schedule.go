@@ -30,6 +30,8 @@ const (
 	// A log is fast from fastEntries a second, or 8 MiB, which is about what one processor can search for deltas. Its merges only
 	// copy, and its primary is another server than its committer.
 	fastEntries = 1000
+	// So it is in a fleet of over smallFleet, where every server waits for the committer's link and cache.
+	smallFleet = 8
 
 	// callTimeout bounds an order to another server, which answers within urgentGap.
 	callTimeout = 3 * urgentGap
@@ -316,7 +318,7 @@ func (p *pacer) choosePrimary(self cluster.Member, ranked []cluster.Member, fast
 		return p.deputy, true
 	}
 	p.deputy = cluster.Member{}
-	if i := slices.IndexFunc(ranked, isFit); i >= 0 && fast {
+	if i := slices.IndexFunc(ranked, isFit); i >= 0 && (fast || len(ranked) > smallFleet) {
 		p.deputy = ranked[i]
 	}
 	return p.deputy, p.deputy != cluster.Member{}
