@@ -104,3 +104,29 @@ func TestFleetSoonLearnsOfAChangeByEach(t *testing.T) {
 		}
 	})
 }
+
+// Now and then gossip loses a few statuses until the next exchange of whole lists, so this asks for only three in four.
+func TestBurstOfChangesDoesNotQueueUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts dozens of gossipers")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const servers = 64
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.Sleep(5 * time.Minute)
+		defer cancel()
+		all := startGossipers(ctx, t, servers)
+		time.Sleep(20 * time.Second)
+		for _, g := range all {
+			g.roster.setWarm(testRepo, true)
+		}
+		time.Sleep(time.Second)
+		known := 0
+		for _, g := range all {
+			known += len(g.roster.ranking().order(testRepo).warm)
+		}
+		if known < servers*servers*3/4 {
+			t.Errorf("the servers know of %d changes in all, want nearly %d", known, servers*servers)
+		}
+	})
+}

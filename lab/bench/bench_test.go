@@ -285,6 +285,16 @@ func TestAHugeCloneIsCheckedAsItArrives(t *testing.T) {
 	}
 }
 
+func TestAHugeCloneThatLacksObjectsIsCaught(t *testing.T) {
+	subject := serve(t, nil)
+	tip, session := subject.Model.Tip(), subject.Cluster.Remote(0, subject.Repository).Open(t.Context())
+	defer session.Close()
+	wrong, err := subject.Model.CheckArriving(session, client.Request{Wants: []wire.ID{tip.ID}, Filter: "blob:none"}, gen.Fetch{Want: tip})
+	if err != nil || !strings.Contains(fmt.Sprint(wrong), "is missing") {
+		t.Errorf("got %v and the error %v, want a blob to be missing", wrong, err)
+	}
+}
+
 // A push without an answer is a failure, but whether it landed or not is no
 // wrong answer.
 func TestUnansweredPushesOnlyFail(t *testing.T) {

@@ -66,3 +66,14 @@ func FuzzListingShortCut(f *testing.F) {
 		}
 	})
 }
+
+func TestAnswerThatIsKeptIsBounded(t *testing.T) {
+	buffer, release, err := Reserve()
+	if err != nil {
+		t.Skip(err)
+	}
+	defer release()
+	if _, err := readBands(reader(packets("\x01more")), buffer[:MaxAnswerBytes-len("more")], nil, nil); err == nil {
+		t.Errorf("an answer of %d bytes was kept", MaxAnswerBytes)
+	}
+}

@@ -2,7 +2,9 @@ package commit
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -73,6 +75,41 @@ func TestHandoverOfAnotherVersionIsNotUsed(t *testing.T) {
 		}
 		if swaps, index := a.swaps.Load()+b.swaps.Load(), w.head().Index; swaps != 8 || index.Position != 8 || len(index.Unsettled) > 2 {
 			w.Errorf("%d swaps reached position %d and left %d records unsettled, want 8, 8 and 2", swaps, index.Position, len(index.Unsettled))
+		}
+	})
+}
+
+// The hint is as old as the handover, so only the swap can show that the log has moved on.
+func TestHandoverThatARivalHasOvertakenUndoesNothing(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		a, b := w.servers[0], w.servers[1]
+		b.Suspect(a.self)
+		for range 3 {
+			a.pushQuietly()
+		}
+		old, rivals, own := w.head(), newApart(), newProposal()
+		b.submit(rivals)
+		swept := old.Index.Tail[2].Link(testRepo).Key
+		data, _, err := w.bucket.Get(w.Context(), swept, bucket.Absent)
+		must(0, errors.Join(err, w.bucket.Delete(w.Context(), swept)))
+		time.Sleep(2 * linger)
+		if _, _, err := a.Submit(w.Context(), testRepo, own, old.stored()); err != nil || bucket.Look(w.Context(), w.bucket, swept) == nil {
+			w.Fatalf("want a commit that leaves %s deleted, got %v", swept, err)
+		}
+		must(bucket.Write(w.Context(), w.bucket, swept, data))
+		if log := w.logOf(w.head()); !slices.Equal(log[3:], []wal.EntryID{rivals.ID, own.ID}) {
+			w.Errorf("the log ends in %v, want the rival's entry and then this one", log[3:])
+		}
+	})
+}
+
+func TestQuietLogSpillsItsTailThroughHandovers(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		for i := range 300 {
+			w.servers[i%2].pushQuietly()
+			if index := w.head().Index; len(index.Unsettled) > 3 || len(index.Tail) > 100 {
+				w.Fatalf("push %d left %d of %d records unsettled", i, len(index.Unsettled), len(index.Tail))
+			}
 		}
 	})
 }
