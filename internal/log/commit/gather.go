@@ -45,6 +45,8 @@ func isSmallPush(p wal.Proposal) bool {
 // times, and every server that reads the index would get it as often. A push has a lead from 700 entries a second.
 func isHeavy(p wal.Proposal) bool { return p.Lead > 0 && len(p.Bytes) >= heavyBytes }
 
+func isAlwaysGathered(p wal.Proposal) bool { return p.Lead >= fastLead || isHeavy(p) }
+
 func gatherersOf(rank []cluster.Member) []cluster.Member {
 	if len(rank) <= smallFleet {
 		return rank
@@ -55,7 +57,7 @@ func gatherersOf(rank []cluster.Member) []cluster.Member {
 // submitToGatherer returns no head if the proposal is to go straight to the committer, as it does if the gatherer has failed.
 // Each push draws its own gatherer, since one server may receive a third of them.
 func (s *Service) submitToGatherer(ctx context.Context, repo wal.Repo, p wal.Proposal) Head {
-	if !isSmallPush(p) || p.Lead < fastLead {
+	if !isSmallPush(p) || !isAlwaysGathered(p) {
 		return Head{}
 	}
 	gatherers := gatherersOf(s.config.Peers.Rank(string(repo)))
@@ -153,7 +155,7 @@ func (s *Service) join(r route, p wal.Proposal, known Head) *sharedCall {
 	}
 	box.underWay++
 	// Pushes end in waves, after which few are under way. In a fast log those that follow would fill the index.
-	if box.underWay <= manyUnderWay && box.next == nil && p.Lead < fastLead && !isHeavy(p) {
+	if box.underWay <= manyUnderWay && box.next == nil && !isAlwaysGathered(p) {
 		return nil
 	}
 	if box.next == nil || box.next.bytes+len(p.Bytes) > maxGatheredBytes {

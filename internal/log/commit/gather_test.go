@@ -238,3 +238,29 @@ func TestHeavyPushOfAFastLogDoesNotCrossItsCommitter(t *testing.T) {
 		})
 	}
 }
+
+// Every replica reads every record, and an index can link only some hundreds a second.
+func TestHeavyPushesOfALargeFleetShareRecords(t *testing.T) {
+	const servers, perSecond = 400, 1500
+	inWorld(t, servers, func(w *world) {
+		w.servers[0].warmUp()
+		var all sync.WaitGroup
+		begun := time.Now()
+		for i := range perSecond {
+			time.Sleep(time.Second / perSecond)
+			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.ID{1}}}, Lead: fastLead / 2}
+			p := proposalOf(wal.Entry{Push: push, Inline: make([]byte, heavyBytes)})
+			all.Go(func() {
+				if head, _, err := w.servers[i%servers].Submit(w.Context(), testRepo, p, Head{}); err != nil || !head.Known() {
+					w.Errorf("push %d got no head: %v", i, err)
+				}
+			})
+		}
+		all.Wait()
+		fetch := func(ctx context.Context, link bucket.Link) ([]byte, error) { return bucket.Read(ctx, w.bucket, link) }
+		records, _, err := w.head().Index.RecordsAfter(w.Context(), wal.Fingerprint{}, fetch)
+		if took := time.Since(begun); err != nil || len(records) > perSecond/3 || took > 1500*time.Millisecond {
+			t.Errorf("a second's %d pushes took %v and made %d records (%v), want at most a third as many, and no queue", perSecond, took, len(records), err)
+		}
+	})
+}
