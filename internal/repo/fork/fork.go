@@ -166,7 +166,7 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 			enlisted = true
 			notes.Go(func() (err error) {
 				if err = f.enlist(ctx, parent, child); err == nil && f.deleted == 0 {
-					listed, err = f.parent.Replica.ConfirmHead(ctx)
+					listed, err = f.parent.Replica.BeginConfirmPatiently().Head(ctx) // Or each fork of a template would read its index.
 				}
 				return err
 			})
