@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"iter"
+	"log/slog"
 	"strings"
 	"sync"
 	"time"
@@ -60,9 +61,15 @@ type span struct {
 	err    error
 }
 
+// A lister takes the inventories of a whole bucket.
+type lister struct {
+	bucket bucket.Bucket
+	log    *slog.Logger
+}
+
 // inventories lists the data and not the indexes, which skips tombstones and
 // finds what a first push left behind if its server died before the swap.
-func (s *Service) inventories(ctx context.Context, after string, now time.Time) iter.Seq2[inventory, error] {
+func (l lister) inventories(ctx context.Context, after string, now time.Time) iter.Seq2[inventory, error] {
 	return func(yield func(inventory, error) bool) {
 		var work sync.WaitGroup
 		defer work.Wait()
@@ -71,9 +78,9 @@ func (s *Service) inventories(ctx context.Context, after string, now time.Time) 
 		spans := make(chan *span, spansAtOnce)
 		work.Go(func() {
 			defer close(spans)
-			for p := range s.spans(ctx, after) {
+			for p := range l.spans(ctx, after) {
 				spans <- p
-				work.Go(func() { s.listSpan(ctx, p, now) })
+				work.Go(func() { l.listSpan(ctx, p, now) })
 			}
 		})
 		wanted := true
@@ -95,10 +102,10 @@ func (s *Service) inventories(ctx context.Context, after string, now time.Time) 
 
 // spans divides the data after a key, since one listing cannot be made side by side. Each page of indexes gives
 // a place to cut.
-func (s *Service) spans(ctx context.Context, after string) iter.Seq[*span] {
+func (l lister) spans(ctx context.Context, after string) iter.Seq[*span] {
 	return func(yield func(*span) bool) {
 		from := wal.IndexPrefix + strings.TrimPrefix(after, wal.DataPrefix)
-		for page, err := range bucket.Pages(ctx, s.config.Bucket, wal.IndexPrefix, from) {
+		for page, err := range bucket.Pages(ctx, l.bucket, wal.IndexPrefix, from) {
 			if err != nil {
 				yield(&span{err: err, listed: make(chan struct{})})
 				return
@@ -119,18 +126,18 @@ func (s *Service) spans(ctx context.Context, after string) iter.Seq[*span] {
 	}
 }
 
-func (s *Service) listSpan(ctx context.Context, p *span, now time.Time) {
+func (l lister) listSpan(ctx context.Context, p *span, now time.Time) {
 	defer close(p.listed)
 	if p.err != nil {
 		return
 	}
-	for page, err := range bucket.Pages(ctx, s.config.Bucket, wal.DataPrefix, p.after) {
+	for page, err := range bucket.Pages(ctx, l.bucket, wal.DataPrefix, p.after) {
 		if err != nil {
 			p.found = p.found[:max(0, len(p.found)-1)] // The last may have more keys.
 			p.err = err
 			return
 		}
-		s.deleteLapsedStops(ctx, page, now)
+		l.deleteLapsedStops(ctx, page, now)
 		for _, o := range page {
 			if p.end != "" && o.Key > p.end {
 				return
@@ -147,7 +154,7 @@ func (s *Service) listSpan(ctx context.Context, p *span, now time.Time) {
 }
 
 // deleteLapsedStops needs no plan. A stop comes with no entry, so its name may never be collected again.
-func (s *Service) deleteLapsedStops(ctx context.Context, page []bucket.Info, now time.Time) {
+func (l lister) deleteLapsedStops(ctx context.Context, page []bucket.Info, now time.Time) {
 	var keys []string
 	for _, o := range page {
 		if repo := wal.OwnerOf(o.Key); repo != "" && repo.IsStopKey(o.Key) && now.Sub(o.Modified) > wal.StopLife {
@@ -157,7 +164,7 @@ func (s *Service) deleteLapsedStops(ctx context.Context, page []bucket.Info, now
 	if len(keys) == 0 {
 		return
 	}
-	if err := s.config.Bucket.Delete(ctx, keys...); err != nil {
-		s.config.Log.Warn("cannot delete lapsed stops; the next sweep will try again", "error", err)
+	if err := l.bucket.Delete(ctx, keys...); err != nil {
+		l.log.Warn("cannot delete lapsed stops; the next sweep will try again", "error", err)
 	}
 }

@@ -71,7 +71,8 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 	v := newVisits(ctx, &report, len(peers.Rank("")), string(after), progress)
 	defer v.abandon()
 	var savedAt time.Time
-	for inv, err := range s.inventories(ctx, string(after), now) {
+	all := lister{s.config.Bucket, s.config.Log}
+	for inv, err := range all.inventories(ctx, string(after), now) {
 		if err != nil {
 			return report, err
 		}

@@ -132,7 +132,7 @@ func (c *Conn) byAddress(branch string) []string { return []string{branch, c.add
 
 // renew ends the connection's ticket, and gives it another, which is cut off if there is no room for it.
 func (c *Conn) renew(ctx context.Context, path []string, idle, peer bool) *Ticket {
-	t := &Ticket{c: c.c, conn: c, idle: idle, peer: peer, arrived: now(), waitingSince: now(), width: 1}
+	t := &Ticket{c: c.c, conn: c, idle: idle, peer: peer, arrived: now(), waiting: waitState{since: now()}, width: 1}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	c.c.mu.Lock()
 	defer c.c.mu.Unlock()
@@ -181,17 +181,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 	c.listening.Store(true)
 	n, err := c.Conn.Read(p)
 	c.listening.Store(false)
-	if errors.Is(err, os.ErrDeadlineExceeded) && t == c.ticket.Load() && t.queued > 0 {
-		_ = c.SetReadDeadline(time.Now().Add(t.queued)) // If the connection is closed, the read says so.
-		t.queued = 0
+	if errors.Is(err, os.ErrDeadlineExceeded) && t == c.ticket.Load() && t.traffic.queued > 0 {
+		_ = c.SetReadDeadline(time.Now().Add(t.traffic.queued)) // If the connection is closed, the read says so.
+		t.traffic.queued = 0
 		return c.Read(p)
 	}
 	if n == 0 || t.peer {
 		return n, err
 	}
-	defer func(since time.Duration) { t.queued += now() - since }(now())
-	t.received += int64(n)
-	if c.hadToken.Load() && t.received == int64(n) && n <= briefHeaderBytes {
+	defer func(since time.Duration) { t.traffic.queued += now() - since }(now())
+	t.traffic.received += int64(n)
+	if c.hadToken.Load() && t.traffic.received == int64(n) && n <= briefHeaderBytes {
 		return n, err // A turn would double the cost of a refusal. The guard charges for the token.
 	}
 	var handicap time.Duration
@@ -199,7 +199,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 		handicap = slice // The handshakes that have begun go first.
 	}
 	// Any other error means that a request has taken the ticket's place during the read.
-	if errors.Is(cmp.Or(t.admitHeaders(t.received-recordBytes), t.work(handicap, 0, 0)), cost.ErrBusy) {
+	if errors.Is(cmp.Or(t.admitHeaders(t.traffic.received-recordBytes), t.work(handicap, 0, 0)), cost.ErrBusy) {
 		return 0, io.EOF // Package http would blame the request for any other error.
 	}
 	return n, err
@@ -239,9 +239,9 @@ func (c *Conn) Write(p []byte) (int, error) {
 // Send calls write, which makes one system call that does not block, until it has sent length bytes.
 func (c *Conn) Send(length int, write func(socket uintptr, sent int) (int, error)) (sent int, err error) {
 	t := c.ticket.Load()
-	t.sent += int64(length)
-	if unpaced := t.sent - max(t.paced, StepBytes); unpaced >= linkStepBytes && !t.peer {
-		t.paced = t.sent
+	t.traffic.sent += int64(length)
+	if unpaced := t.traffic.sent - max(t.traffic.paced, StepBytes); unpaced >= linkStepBytes && !t.peer {
+		t.traffic.paced = t.traffic.sent
 		if err := t.awaitLink(unpaced); err != nil {
 			return 0, err
 		}
@@ -252,17 +252,17 @@ func (c *Conn) Send(length int, write func(socket uintptr, sent int) (int, error
 		for sent < length && err == nil {
 			n, errWrite := write(socket, sent)
 			sent += max(n, 0)
-			t.sending.noteSent(max(n, 0))
+			t.traffic.sending.noteSent(max(n, 0))
 			if resume != nil {
 				resume(max(n, 0))
 				resume = nil
 			} else {
-				t.sending.note(0, max(n, 0))
+				t.traffic.sending.note(0, max(n, 0))
 			}
 			switch {
 			case errors.Is(errWrite, syscall.EAGAIN):
 				waited = true
-				resume, err = t.awaitClient(&t.sending, c.Conn.SetWriteDeadline)
+				resume, err = t.awaitClient(&t.traffic.sending, c.Conn.SetWriteDeadline)
 				return err != nil
 			case errWrite == nil && n == 0:
 				err = io.ErrUnexpectedEOF
@@ -290,20 +290,20 @@ func (t *Ticket) awaitClient(p *pace, setDeadline func(time.Time) error) (resume
 	}
 	t.pauseLocked()
 	t.demoteLocked()
-	t.onClient++
+	t.waiting.onClient++
 	begun := now()
-	t.waitingSince = begun - p.lag
-	if p == &t.sending {
-		t.unreadUntil = begun + StallTime
+	t.waiting.since = begun - p.lag
+	if p == &t.traffic.sending {
+		t.waiting.unreadUntil = begun + StallTime
 	}
 	_ = setDeadline(p.deadline()) // It fails only if the connection is closed.
 	return func(bytes int) {
 		p.note(now()-begun, bytes)
 		t.c.mu.Lock()
 		defer t.c.mu.Unlock()
-		t.onClient--
-		if p == &t.sending {
-			t.unreadUntil = 0
+		t.waiting.onClient--
+		if p == &t.traffic.sending {
+			t.waiting.unreadUntil = 0
 		}
 	}, nil
 }

@@ -265,7 +265,7 @@ type body struct {
 
 func newBody(t *Ticket, r *http.Request) *body {
 	if r.ContentLength < 0 {
-		t.reading.maxSaved = maxSavedTime
+		t.traffic.reading.maxSaved = maxSavedTime
 	}
 	return &body{ticket: t, source: r.Body, unread: r.ContentLength, ended: r.ContentLength == 0}
 }
@@ -289,7 +289,7 @@ func (b *body) Read(p []byte) (int, error) {
 
 func (b *body) receive(p []byte) (int, error) {
 	t := b.ticket
-	resume, err := t.awaitClient(&t.reading, t.conn.SetReadDeadline)
+	resume, err := t.awaitClient(&t.traffic.reading, t.conn.SetReadDeadline)
 	if err != nil {
 		return 0, err
 	}

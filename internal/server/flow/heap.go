@@ -91,7 +91,7 @@ func (c *Controller) watchHeapLocked() {
 // A request that has been small and quick is never among them, whatever else fills the heap.
 func (c *Controller) culpritsLocked() (tickets []*Ticket) {
 	for t := range c.root.tickets() {
-		stalled := t.onClient > 0 && now()-t.arrived > time.Second
+		stalled := t.waiting.onClient > 0 && now()-t.arrived > time.Second
 		if t.used[processors] > slice || t.held[smallMemory] > suspectBytes || stalled {
 			tickets = append(tickets, t)
 		}
@@ -122,7 +122,7 @@ func (c *Controller) culpritsLocked() (tickets []*Ticket) {
 
 func (t *Ticket) suspected() int64 {
 	bytes := t.held[smallMemory] + t.held[largeMemory] + t.held[stackMemory] + int64(min(t.used[processors], suspectTime).Seconds()*workBytesPerSecond)
-	if t.onClient > 0 {
+	if t.waiting.onClient > 0 {
 		return bytes
 	}
 	return max(bytes, minSuspectedBytes)

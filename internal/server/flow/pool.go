@@ -120,15 +120,15 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 	patience, tenant := c.pools[kind].patience, t.account.at(1)
 	catchingUp := kind == smallMemory && !c.pools[kind].isJammedFor(t.account) && c.wasLatelyOut()
 	victim := t.account.mostWasteful(kind, func(other *Ticket) bool {
-		if catchingUp && other.onClient == 0 && other.waited() <= catchUpPatience {
+		if catchingUp && other.waiting.onClient == 0 && other.waited() <= catchUpPatience {
 			return false
 		}
-		if kind == sockets && other.inWindow && other.onClient == 0 {
+		if kind == sockets && other.inWindow && other.waiting.onClient == 0 {
 			return false // Its outcome might be unknown. The window bounds such pushes.
 		}
 		// Everyone's connection begins as a newcomer, so one always gets a socket.
 		newcomer := kind == sockets && tenant.name == newcomers
-		stalled := other.waited() > patience && (kind.isNeededByAll() || other.onClient > 0)
+		stalled := other.waited() > patience && (kind.isNeededByAll() || other.waiting.onClient > 0)
 		return other != t && (newcomer || stalled)
 	})
 	if victim != nil {
@@ -136,7 +136,7 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 	}
 	return tenant.mostWasteful(kind, func(other *Ticket) bool {
 		longIdle := other.idle && other.waited() > patience
-		onCredit := other.unreadUntil != 0 && now() >= other.unreadUntil
+		onCredit := other.waiting.unreadUntil != 0 && now() >= other.waiting.unreadUntil
 		return other != t && (longIdle || onCredit)
 	})
 }
@@ -203,7 +203,7 @@ func (c *Controller) grantWaitersLocked(kind poolKind) {
 			return false
 		}
 		moved = true
-		t.waitingSince = now() // It has not stalled by waiting here.
+		t.waiting.since = now() // It has not stalled by waiting here.
 		close(w.granted)
 		return true
 	})

@@ -33,7 +33,7 @@ func (r *rig) hold(account string, count int, bytes int64) (tickets []*Ticket) {
 }
 
 // stall makes a request wait for its client.
-func stall(t *Ticket) { t.awaitClient(&t.reading, func(time.Time) error { return nil }) }
+func stall(t *Ticket) { t.awaitClient(&t.traffic.reading, func(time.Time) error { return nil }) }
 
 func TestWhoGivesWayInAFullPool(t *testing.T) {
 	type holding struct {

@@ -33,7 +33,7 @@ func TestReaderThatHasStoppedGivesWayToItsOwnersOtherTokens(t *testing.T) {
 		r.pools[largeMemory].capacity = 30 * mib
 		stopped, slow, packing := r.hold("a/1", 1, 10*mib)[0], r.hold("a/2", 1, 10*mib)[0], r.hold("a/3", 1, 10*mib)[0]
 		block := func(t *Ticket) func(int) {
-			resume, _ := t.awaitClient(&t.sending, func(time.Time) error { return nil })
+			resume, _ := t.awaitClient(&t.traffic.sending, func(time.Time) error { return nil })
 			return resume
 		}
 		stall(packing)

@@ -35,14 +35,8 @@ type Ticket struct {
 	// sliceEnds is when Work has to ask again.
 	sliceEnds atomic.Int64
 	// asking lets one goroutine at a time wait for the request's turn.
-	asking           sync.Mutex
-	sending, reading pace
-	// sent counts the bytes of the answer, and paced those that have had their turn at the link.
-	sent, paced int64
-	// While it is idle, received counts the bytes that arrive. Queued is the time that the server
-	// has taken to get to them, which does not count against the client.
-	received int64
-	queued   time.Duration
+	asking  sync.Mutex
+	traffic traffic
 
 	// The rest is guarded by c.mu. Account is nil once nothing is counted:
 	// the ticket has ended, been cut off, or is a peer's.
@@ -58,10 +52,26 @@ type Ticket struct {
 	used     [queueCount]time.Duration
 	held     [poolCount]int64
 	purposes []reservation
-	// waitingSince is zero while it computes. OnClient counts its waits for the client, each of
+	waiting  waitState
+}
+
+// traffic is the bytes that have passed between a ticket and its client.
+type traffic struct {
+	sending, reading pace
+	// sent counts the bytes of the answer, and paced those that have had their turn at the link.
+	sent, paced int64
+	// While it is idle, received counts the bytes that arrive. Queued is the time that the server
+	// has taken to get to them, which does not count against the client.
+	received int64
+	queued   time.Duration
+}
+
+// A waitState says whether a ticket waits, and for whom.
+type waitState struct {
+	// since is zero while it computes. OnClient counts its waits for the client, each of
 	// which is taken to begin when the client falls behind the honest rate.
-	waitingSince time.Duration
-	onClient     int
+	since    time.Duration
+	onClient int
 	// unreadUntil is zero unless a write is blocked. From then on only saved credit keeps the request.
 	unreadUntil time.Duration
 }
@@ -116,7 +126,7 @@ func (t *Ticket) workUnless(ctx context.Context, handicap, maxWait, long time.Du
 		t.turn = turn
 	}
 	if err == nil {
-		t.waitingSince = 0
+		t.waiting.since = 0
 		t.sliceEnds.Store(int64(now() + slice))
 	}
 	return err
@@ -194,16 +204,16 @@ func (t *Ticket) pauseLocked() {
 		t.c.queues[longSteps].leave(t.c.root, t.longStep)
 		t.longStep = nil
 	}
-	if t.waitingSince == 0 {
-		t.waitingSince = now()
+	if t.waiting.since == 0 {
+		t.waiting.since = now()
 	}
 }
 
 func (t *Ticket) waited() time.Duration {
-	if t.waitingSince == 0 {
+	if t.waiting.since == 0 {
 		return 0
 	}
-	return max(0, now()-t.waitingSince)
+	return max(0, now()-t.waiting.since)
 }
 
 // UseBucket implements [cost.Meter].
@@ -367,7 +377,7 @@ func (t *Ticket) cutLocked(short string) {
 	t.cut = true
 	t.cancel(cost.ErrBusy)
 	t.endLocked()
-	if t.idle || t.onClient > 0 {
+	if t.idle || t.waiting.onClient > 0 {
 		go t.conn.abort() // Closing waits for a write, which may need the lock.
 	}
 }

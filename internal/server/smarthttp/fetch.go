@@ -91,10 +91,10 @@ func (x *exchange) fetch() error {
 		x.caller.Warmup().Preload()
 		s.NoteDemand()
 		// This seldom has anything to log, but then it waits for a commit.
-		if err := x.logFetchedRefs(s, request); err != nil {
+		if err := x.toucher().logFetchedRefs(s, request); err != nil {
 			return err
 		}
-		defer x.logBases(s, request)()
+		defer x.toucher().logBases(s, request)()
 		var repo upload.Repository = x.viewOf(s)
 		serve := func(w io.Writer) error { return x.UploadPack.Serve(x.ctx, w, repo, request, s.UploadCache()) }
 		if request.Command != upload.CommandListRefs {

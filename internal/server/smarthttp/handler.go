@@ -129,10 +129,10 @@ func (x *exchange) serve() error {
 	case x.moved != "":
 		return x.redirectToRepository(x.moved)
 	}
-	if x.beginsPush() && !repo.Reserved() {
-		return x.redirectStranger(repo)
+	if x.sealer().beginsPush() && !repo.Reserved() {
+		return x.sealer().redirectStranger(repo)
 	}
-	x.openSeal()
+	x.sealer().openSeal()
 	if x.beside != "" {
 		if meant, err := x.findSubmodule(repo); err != nil {
 			return err

@@ -158,7 +158,7 @@ func (x *exchange) explainUnlisted(updates []wal.Update, refusal *push.Refusal, 
 			}
 		}
 		if x.trims(s.State) {
-			widened, err = x.widenListing(s.State, updates, errors.Is(refusal, push.ErrTooManyRefs))
+			widened, err = x.toucher().widenListing(s.State, updates, errors.Is(refusal, push.ErrTooManyRefs))
 		}
 		return err
 	})

@@ -44,7 +44,7 @@ func (x *exchange) listForPush() error {
 		if x.sealFailed {
 			return errSealFailed
 		}
-		if x.givePosition(s.State) {
+		if x.sealer().givePosition(s.State) {
 			return nil
 		}
 		if s.Log.Deleted > 0 && x.NewPush != nil {
@@ -59,7 +59,7 @@ func (x *exchange) listForPush() error {
 		if x.trims(s.State) {
 			repo = x.trimmed(x.viewOf(s))
 		}
-		haves := slices.Concat(x.storedBases(s), s.Recent.DefaultTips)
+		haves := slices.Concat(x.toucher().storedBases(s), s.Recent.DefaultTips)
 		return x.list(s, repo, func(w io.Writer) error {
 			return x.UploadPack.AdvertisePush(x.ctx, w, repo, s.UploadCache(), pushCapabilities, haves)
 		})

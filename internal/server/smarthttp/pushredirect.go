@@ -34,7 +34,12 @@ const maxListedLag wal.Position = 16 * wal.Window
 
 var errSealFailed = &reply.Refusal{Status: http.StatusServiceUnavailable, Reason: "the server could not read the repository when this push began; push again"}
 
-func (x *exchange) cipher() cipher.Block {
+// A sealer is the part of an exchange that gives a listing its position, and takes that from a URL.
+type sealer struct{ *exchange }
+
+func (x *exchange) sealer() sealer { return sealer{x} }
+
+func (x sealer) cipher() cipher.Block {
 	mac := hmac.New(sha256.New, x.SealKey)
 	mac.Write([]byte("push to " + x.repo))
 	block, _ := aes.NewCipher(mac.Sum(nil)) // The key has a valid length.
@@ -42,7 +47,7 @@ func (x *exchange) cipher() cipher.Block {
 }
 
 // openSeal takes the origin from the URL's seal, if it has one that this cluster made.
-func (x *exchange) openSeal() {
+func (x sealer) openSeal() {
 	if x.seal == nil {
 		return
 	}
@@ -56,13 +61,13 @@ func (x *exchange) openSeal() {
 }
 
 // beginsPush reports whether the request may be the first of a push by Git, which has yet to find its token, and needs a redirect.
-func (x *exchange) beginsPush() bool {
+func (x sealer) beginsPush() bool {
 	return x.listing && x.service == receivePack && x.seal == nil && x.origin == nil && !x.direct &&
 		x.connection() == nil && reply.RequestOf(x.r).Token == "" && stockGit.MatchString(x.r.UserAgent())
 }
 
 // redirectStranger answers such a request, in the same way whether or not the repository exists.
-func (x *exchange) redirectStranger(repo wal.Repo) error {
+func (x sealer) redirectStranger(repo wal.Repo) error {
 	position, err := x.Gate.PositionToSeal(x.ctx, repo)
 	if err == nil {
 		x.redirectToSeal(position)
@@ -71,7 +76,7 @@ func (x *exchange) redirectStranger(repo wal.Repo) error {
 }
 
 // givePosition sees to it that the POST which follows a listing has a position. It reports whether that took a redirect.
-func (x *exchange) givePosition(s *wal.State) (redirected bool) {
+func (x sealer) givePosition(s *wal.State) (redirected bool) {
 	switch c := x.connection(); {
 	case !x.getsPosition():
 	case c != nil:
@@ -84,12 +89,12 @@ func (x *exchange) givePosition(s *wal.State) (redirected bool) {
 }
 
 // wasKept reports whether the URL is not new, but one that someone has kept from Git's warning.
-func (x *exchange) wasKept(s *wal.State) bool {
+func (x sealer) wasKept(s *wal.State) bool {
 	at, oldest := x.origin.position, max(s.Log.Deleted, history.Oldest(s), s.Position-min(s.Position, maxListedLag))
 	return at > s.Position || at < oldest || s.LabelIsUsed(x.caller.Actor(), x.origin.label, at)
 }
 
-func (x *exchange) redirectToSeal(position wal.Position) {
+func (x sealer) redirectToSeal(position wal.Position) {
 	var s seal
 	binary.BigEndian.PutUint64(s[:], uint64(position))
 	_, _ = rand.Read(s[8:]) // It cannot fail.

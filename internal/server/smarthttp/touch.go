@@ -34,10 +34,15 @@ const (
 	baseGrace = 3 * time.Second
 )
 
+// A toucher is the part of an exchange that has the log remember what its client holds, for later listings.
+type toucher struct{ *exchange }
+
+func (x *exchange) toucher() toucher { return toucher{x} }
+
 // logFetchedRefs gets the branches that a writer fetches by name into the trimmed
 // push listing, on every server, before the fetch ends. The push that follows
 // then knows their old values.
-func (x *exchange) logFetchedRefs(s access.Confirmed, request *upload.Request) error {
+func (x toucher) logFetchedRefs(s access.Confirmed, request *upload.Request) error {
 	if !x.mayTrim(s.State) || x.caller.Require(auth.Write) != nil {
 		return nil
 	}
@@ -95,7 +100,7 @@ func isListedForAll(s *wal.State, name string) bool {
 
 // touch logs a touch of those names that are existing refs, that the caller may write,
 // and that might not be listed.
-func (x *exchange) touch(s *wal.State, names []string) error {
+func (x toucher) touch(s *wal.State, names []string) error {
 	var unlisted []string
 	for _, name := range names {
 		if !strings.HasPrefix(name, "refs/") || !x.caller.Grant.MayWrite(name) {
@@ -129,7 +134,7 @@ func (x *exchange) touch(s *wal.State, names []string) error {
 // The refs are logged as a few prefixes, for this caller alone. So a push of any
 // size adds little to the state, and displaces nothing from the listings of others.
 // If more says that the push has refs which were not read, all refs are listed.
-func (x *exchange) widenListing(s *wal.State, updates []wal.Update, more bool) (widened bool, err error) {
+func (x toucher) widenListing(s *wal.State, updates []wal.Update, more bool) (widened bool, err error) {
 	var names []string
 	for _, u := range updates {
 		_, exists, err := s.Refs.Get(u.Name)
@@ -153,14 +158,14 @@ func (x *exchange) widenListing(s *wal.State, updates []wal.Update, more bool) (
 }
 
 // writer names the caller, if it has a token, for its bases.
-func (x *exchange) writer() wal.Writer {
+func (x toucher) writer() wal.Writer {
 	return wal.NewWriter(x.caller.Grant.Holder(), cmp.Or(x.view.Name, x.view.Prefix), x.caller.Grant.ID)
 }
 
 // logBases remembers the commits of a writer's shallow fetch. Its next push uploads the whole tree
 // unless it is shown one of them, however far their branch has moved by then. The touch is logged
 // while the pack is sent, and the caller must not be used again until wait has returned.
-func (x *exchange) logBases(s access.Confirmed, request *upload.Request) (wait func()) {
+func (x toucher) logBases(s access.Confirmed, request *upload.Request) (wait func()) {
 	concerned := request.IsShallow() || request.FromShallowClone()
 	if !concerned || x.caller.Require(auth.Write) != nil || s.Bytes() < minBytesForBases {
 		return func() {}
@@ -208,7 +213,7 @@ func newBases(s *wal.State, writer wal.Writer, request *upload.Request) (bases [
 
 // storedBases returns the caller's bases, but for those that have been collected. A push
 // that counted on one of those would be refused every time.
-func (x *exchange) storedBases(s access.Confirmed) []git.ID {
+func (x toucher) storedBases(s access.Confirmed) []git.ID {
 	if bases := s.Recent.Bases(x.writer()); len(bases) > 0 {
 		return storedOf(s.Objects(x.ctx), bases)
 	}
