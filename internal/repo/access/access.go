@@ -162,7 +162,7 @@ func (g *Gate) Authorize(ctx context.Context, r Request, repo wal.Repo, need aut
 	c := &Caller{request: r, door: door{gate: g, replica: g.Replicas.Open(repo), token: grant, unlessPublic: denial}}
 	if denial == nil {
 		c.Grant = grant
-	} else if err := c.checkPublic(ctx); err != nil {
+	} else if err := c.door.admitIfPublic(ctx); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -223,7 +223,7 @@ func Own(replicas *propose.Set, repo wal.Repo, actor string) *Caller {
 	return &Caller{Grant: grant, door: door{gate: new(Gate), replica: replicas.Open(repo)}}
 }
 
-// checkPublic may still deny for [replica.RecentAge] after a repository is made public.
+// admitIfPublic may still deny for [replica.RecentAge] after a repository is made public.
 // Every Git fetch starts with a request that has no token, and a fresh read of the
 // index to refuse it would add a read to each fetch. Success only admits the caller:
 // [Caller.Read] checks again, against the snapshot that is served.
@@ -231,18 +231,18 @@ func Own(replicas *propose.Set, repo wal.Repo, actor string) *Caller {
 // An outage is reported as such, since after a denial Git would send its token and wait
 // as long again. Any other failure becomes a denial, since it would show that the
 // repository exists.
-func (c *Caller) checkPublic(ctx context.Context) error {
-	head, err := c.door.replica.LatelyConfirmedHead(ctx)
+func (d *door) admitIfPublic(ctx context.Context) error {
+	head, err := d.replica.LatelyConfirmedHead(ctx)
 	if errors.Is(err, replica.ErrUnconfirmed) {
 		return err
 	}
 	if err != nil || !head.Index.MaybePublic {
-		return c.door.unlessPublic
+		return d.unlessPublic
 	}
-	snapshot, err := c.door.replica.Recent(ctx)
+	snapshot, err := d.replica.Recent(ctx)
 	if err != nil {
-		return c.door.unlessPublic
+		return d.unlessPublic
 	}
 	defer snapshot.Release()
-	return c.door.checkPublic(snapshot)
+	return d.checkPublic(snapshot)
 }

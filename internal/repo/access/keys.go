@@ -18,7 +18,7 @@ func (c *Caller) Keys() Keys { return Keys{c} }
 // Refuse makes a refusal the answer to an idempotency key, unless the key has one, and returns
 // the key's answer. Own is the position of the entry that it logged for that, if any. Keys belong
 // to the name and outlast a deletion, so this alone is not bound to one repository.
-func (c *Caller) Refuse(ctx context.Context, request wal.Request, refusal []byte) (answer *wal.Receipt, own wal.Position, err error) {
+func (c Keys) Refuse(ctx context.Context, request wal.Request, refusal []byte) (answer *wal.Receipt, own wal.Position, err error) {
 	err = c.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) error {
 		if receipt, ok := s.Receipt(request.ID); ok {
 			if receipt.Verdict.Code == wal.Accepted {
@@ -49,9 +49,9 @@ func (c *Caller) Refuse(ctx context.Context, request wal.Request, refusal []byte
 }
 
 // KeyRoomMiB is [replica.Files.KeyRoomMiB].
-func (c *Caller) KeyRoomMiB() uint32 { return c.door.replica.KeyRoomMiB() }
+func (c Keys) KeyRoomMiB() uint32 { return c.door.replica.KeyRoomMiB() }
 
 // Vouch is [propose.Proposer.Vouch].
-func (c *Caller) Vouch(ctx context.Context, state *wal.State, receipt *wal.Receipt) error {
+func (c Keys) Vouch(ctx context.Context, state *wal.State, receipt *wal.Receipt) error {
 	return c.door.replica.Vouch(ctx, state, receipt)
 }

@@ -165,7 +165,7 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 		if parent, forked := f.parentIn(snap); forked && !enlisted {
 			enlisted = true
 			notes.Go(func() (err error) {
-				if err = f.enlist(ctx, parent, child); err == nil && f.deleted == 0 {
+				if err = f.forkList().enlist(ctx, parent, child); err == nil && f.deleted == 0 {
 					listed, err = f.parent.Replica.BeginConfirmPatiently().Head(ctx) // Or each fork of a template would read its index.
 				}
 				return err

@@ -98,7 +98,7 @@ func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snaps
 		return err
 	}
 	if parent, forked := snap.Parent(); forked { // It is of format 4, or has been purged.
-		if err := s.enlist(ctx, parent, snap.State); err != nil {
+		if err := s.forkList().enlist(ctx, parent, snap.State); err != nil {
 			return err
 		}
 	}

@@ -25,8 +25,13 @@ func listPrefix(parent wal.Repo) string { return ListPrefix + string(parent) + "
 // A key is the fork's name, this, and the generation in which it was written. It sorts before all that a name can have, so keys are in order of name.
 const generationMark = "!"
 
+// A forkList is the part of the service that keeps the list of each repository's forks.
+type forkList struct{ *Service }
+
+func (s *Service) forkList() forkList { return forkList{s} }
+
 // enlist writes the key of the fork that a log has, or is about to have.
-func (s *Service) enlist(ctx context.Context, parent wal.Repo, fork *wal.State) error {
+func (s forkList) enlist(ctx context.Context, parent wal.Repo, fork *wal.State) error {
 	_, err := bucket.Write(ctx, s.Bucket, listKey(parent, fork.Repo, fork.Generation), nil)
 	return err
 }
@@ -65,7 +70,7 @@ func parentsOf(s *wal.State) (parents []wal.Repo) {
 }
 
 // delist deletes a log's keys under the parents that it no longer has, and then those of the ancestors that were listed only for its sake.
-func (s *Service) delist(ctx context.Context, earlier, now *wal.State) error {
+func (s forkList) delist(ctx context.Context, earlier, now *wal.State) error {
 	for _, lineage := range jobs.KeptLineages(earlier) {
 		first, forked := wal.ParentIn(lineage[1:])
 		if !forked || slices.Contains(parentsOf(now), first.Repo) {
@@ -77,7 +82,7 @@ func (s *Service) delist(ctx context.Context, earlier, now *wal.State) error {
 		for i := 1; i < len(lineage); i++ {
 			if parent, forked := wal.ParentIn(lineage[i+1:]); forked {
 				// If that fails, the key is only passed over by each listing.
-				s.logShows(ctx, lineage[i].Repo, func(ancestor *wal.State) bool { return s.delistFrom(ctx, parent.Repo, ancestor) == nil })
+				s.strays().logShows(ctx, lineage[i].Repo, func(ancestor *wal.State) bool { return s.delistFrom(ctx, parent.Repo, ancestor) == nil })
 			}
 		}
 	}
@@ -85,7 +90,7 @@ func (s *Service) delist(ctx context.Context, earlier, now *wal.State) error {
 }
 
 // delistFrom deletes a log's keys under a parent, unless they are needed. A fork that is being made has one of the open generation.
-func (s *Service) delistFrom(ctx context.Context, parent wal.Repo, now *wal.State) error {
+func (s forkList) delistFrom(ctx context.Context, parent wal.Repo, now *wal.State) error {
 	if slices.Contains(parentsOf(now), parent) || !s.hasNoForks(ctx, now.Repo) {
 		return nil
 	}
@@ -121,7 +126,7 @@ func (s *Service) Candidates(ctx context.Context, j *jobs.Job) ([]wal.Repo, erro
 }
 
 // hasNoForks is false if it cannot tell. A name that has forks stays listed when it is gone, since a purge finds them only through it.
-func (s *Service) hasNoForks(ctx context.Context, repo wal.Repo) bool {
+func (s forkList) hasNoForks(ctx context.Context, repo wal.Repo) bool {
 	keys, err := s.Bucket.List(ctx, listPrefix(repo), "", 1)
 	return err == nil && len(keys) == 0
 }
@@ -140,7 +145,7 @@ type Listed struct {
 // List returns the forks of a repository among the next limit names that match some patterns, which are a token's. Next,
 // unless empty, is the name after which the next page starts. Deleted ones are left out, so a page may be short, or empty.
 func (s *Service) List(ctx context.Context, parent *wal.State, patterns []string, after string, limit int) (page []Listed, next string, _ error) {
-	names, more, err := s.listedNames(ctx, parent, patterns, after, limit)
+	names, more, err := s.forkList().listedNames(ctx, parent, patterns, after, limit)
 	if err != nil {
 		return nil, "", err
 	}
@@ -153,7 +158,7 @@ func (s *Service) List(ctx context.Context, parent *wal.State, patterns []string
 	for i, name := range names {
 		if repo, err := wal.ParseRepo(name); err == nil {
 			group.Go(func() (err error) {
-				page[i], err = s.readListed(ctx, parent, repo)
+				page[i], err = s.forkList().readListed(ctx, parent, repo)
 				return err
 			})
 		}
@@ -163,7 +168,7 @@ func (s *Service) List(ctx context.Context, parent *wal.State, patterns []string
 }
 
 // listedNames lists by the patterns, so that neither the time that it takes nor the end of a page says anything of other forks.
-func (s *Service) listedNames(ctx context.Context, parent *wal.State, patterns []string, after string, limit int) (names []string, more bool, _ error) {
+func (s forkList) listedNames(ctx context.Context, parent *wal.State, patterns []string, after string, limit int) (names []string, more bool, _ error) {
 	prefix := listPrefix(parent.Repo)
 	var last string // If there are more, no later name is sure to have been listed.
 	for _, pattern := range patterns {
@@ -197,7 +202,7 @@ func (s *Service) listedNames(ctx context.Context, parent *wal.State, patterns [
 }
 
 // readListed returns the zero Listed unless the repository is a fork of this very parent, or of an earlier self.
-func (s *Service) readListed(ctx context.Context, parent *wal.State, repo wal.Repo) (l Listed, _ error) {
+func (s forkList) readListed(ctx context.Context, parent *wal.State, repo wal.Repo) (l Listed, _ error) {
 	j := s.NewJob(repo, jobs.BackgroundAttempts, nil)
 	defer j.Close()
 	err := j.Step(ctx, jobs.TaskFork, func(_ context.Context, snap *replica.Snapshot) error {

@@ -78,7 +78,7 @@ func (s *Service) Leave(ctx context.Context, j *jobs.Job, earlier *wal.State) er
 			return err
 		}
 	}
-	return s.delist(ctx, earlier, now)
+	return s.forkList().delist(ctx, earlier, now)
 }
 
 func sample[T any](all []T, thorough bool) []T {

@@ -155,8 +155,8 @@ func (p *pusher) recheck(ctx context.Context) error {
 		return err
 	}
 	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Copyable(ctx))
-	if p.uploaded != nil && (changed || !p.snapshot.Log.Intends(p.uploaded.Link.Key) || p.replica.Lacks(ctx, p.uploaded.Link.Key)) {
-		p.uploaded = nil
+	if p.upload.pack != nil && (changed || !p.snapshot.Log.Intends(p.upload.pack.Link.Key) || p.replica.Lacks(ctx, p.upload.pack.Link.Key)) {
+		p.upload.pack = nil
 	}
 	if err == nil {
 		err = p.requireLFS(ctx) // A purge may have taken pending objects.

@@ -18,22 +18,22 @@ import (
 
 // begin takes the first snapshot, and sets Since.
 func (p *pusher) begin(ctx context.Context) (err error) {
-	p.snapshot, p.confirm, err = p.replica.ConfirmOptimistically(ctx)
+	p.snapshot, p.unconfirmed.confirm, err = p.replica.ConfirmOptimistically(ctx)
 	if err == nil && p.Since == 0 {
-		p.Since, p.sinceUnconfirmed = p.snapshot.Position, p.confirm != nil
+		p.Since, p.unconfirmed.since = p.snapshot.Position, p.unconfirmed.confirm != nil
 	}
-	if err != nil || p.confirm == nil || effectiveLimits(p.Limits, p.snapshot.Settings) == p.Limits {
+	if err != nil || p.unconfirmed.confirm == nil || effectiveLimits(p.Limits, p.snapshot.Settings) == p.Limits {
 		return err
 	}
 	// A pack can be read only once, so no unconfirmed limit may cut it short.
-	snapshot, began, err := p.confirm(true)
+	snapshot, began, err := p.unconfirmed.confirm(true)
 	if err != nil {
 		return err
 	}
 	p.snapshot.Release()
-	p.snapshot, p.confirm = snapshot, nil
-	if p.sinceUnconfirmed {
-		p.Since, p.sinceUnconfirmed = began, false
+	p.snapshot, p.unconfirmed.confirm = snapshot, nil
+	if p.unconfirmed.since {
+		p.Since, p.unconfirmed.since = began, false
 	}
 	return nil
 }
@@ -42,7 +42,7 @@ func (p *pusher) begin(ctx context.Context) (err error) {
 // those under which the push was read. A failure is remembered. If a later call could
 // succeed, a refusal based on the unconfirmed snapshot would seem to be confirmed.
 func (p *pusher) confirmed(sure bool) (*replica.Snapshot, error) {
-	snapshot, began, err := p.confirm(sure)
+	snapshot, began, err := p.unconfirmed.confirm(sure)
 	if err == nil && effectiveLimits(p.Limits, snapshot.Settings) != p.limits {
 		snapshot.Release()
 		err = errLimitsChanged
@@ -51,11 +51,11 @@ func (p *pusher) confirmed(sure bool) (*replica.Snapshot, error) {
 		return p.confirmed(true)
 	}
 	if err != nil {
-		p.confirm = func(bool) (*replica.Snapshot, wal.Position, error) { return nil, 0, err }
+		p.unconfirmed.confirm = func(bool) (*replica.Snapshot, wal.Position, error) { return nil, 0, err }
 		return nil, err
 	}
-	if p.sinceUnconfirmed {
-		p.Since, p.sinceUnconfirmed = began, false
+	if p.unconfirmed.since {
+		p.Since, p.unconfirmed.since = began, false
 	}
 	return snapshot, nil
 }
@@ -63,7 +63,7 @@ func (p *pusher) confirmed(sure bool) (*replica.Snapshot, error) {
 // useConfirmedSnapshot reports whether an unconfirmed snapshot has been replaced by a
 // confirmed one, against which the push has yet to be checked.
 func (p *pusher) useConfirmedSnapshot() bool {
-	if p.confirm == nil {
+	if p.unconfirmed.confirm == nil {
 		return false
 	}
 	snapshot, err := p.confirmed(true)
@@ -71,7 +71,7 @@ func (p *pusher) useConfirmedSnapshot() bool {
 		return false // awaitConfirmation will say why.
 	}
 	p.snapshot.Release()
-	p.snapshot, p.confirm = snapshot, nil
+	p.snapshot, p.unconfirmed.confirm = snapshot, nil
 	return true
 }
 
@@ -80,13 +80,13 @@ func (p *pusher) useConfirmedSnapshot() bool {
 func (p *pusher) awaitConfirmation() error { return p.settle(false) }
 
 func (p *pusher) settle(sure bool) error {
-	if p.confirm == nil {
+	if p.unconfirmed.confirm == nil {
 		return nil
 	}
 	snapshot, err := p.confirmed(sure)
 	if err == nil {
 		snapshot.Release()
-		p.confirm = nil
+		p.unconfirmed.confirm = nil
 	}
 	return err
 }

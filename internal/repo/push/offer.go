@@ -71,7 +71,7 @@ func (u *Upload) Suits(s *wal.State) bool {
 // It is then given nil if the repository has come to have them all.
 func (o *Offer) Upload(ctx context.Context, use func(*Upload) (withdrawn bool)) error {
 	o.pusher.replica = handingOver{o.pusher.replica, use}
-	o.pusher.neverInline = true
+	o.pusher.upload.neverInline = true
 	_, err := o.pusher.log(ctx)
 	return err
 }

@@ -154,7 +154,7 @@ func (p *pusher) log(ctx context.Context) (wal.Position, error) {
 func (p *pusher) untilDecided(ctx context.Context) (verdict wal.Verdict, err error) {
 	take := func(ctx context.Context) (*replica.Snapshot, error) {
 		if verdict.Code == wal.Stale {
-			p.overtaken = true
+			p.upload.overtaken = true
 			if err := p.recheck(ctx); err != nil {
 				return nil, err
 			}
@@ -184,26 +184,36 @@ type pusher struct {
 	snapshot *replica.Snapshot
 	result   *ingest.Result
 	// limits are those under which it was read.
-	limits ingest.Limits
-	// confirm, unless nil, waits for the snapshot that is to replace an unconfirmed one.
-	confirm replica.Pending
-	// sinceUnconfirmed says that Since is the unconfirmed snapshot's position.
-	sinceUnconfirmed bool
+	limits      ingest.Limits
+	unconfirmed unconfirmed
 	// bound says that Since is final, but for being moved over what does not concern the push.
-	bound bool
-	// uploaded is the result's pack, if that is in the bucket.
-	uploaded *wal.Pack
+	bound   bool
+	repairs int
+	upload  packUpload
+}
+
+// unconfirmed is what a pusher has taken from a snapshot that has yet to be confirmed.
+type unconfirmed struct {
+	// confirm, unless nil, waits for the snapshot that is to replace it.
+	confirm replica.Pending
+	// since says that [Request.Since] is its position.
+	since bool
+}
+
+// A packUpload is how far a pusher has come with storing its pack apart from its entry.
+type packUpload struct {
+	// pack is the result's, if that is in the bucket.
+	pack *wal.Pack
 	// intended is the keys for which an intent may have been logged.
 	intended []string
-	repairs  int
-	// overtaken says that the push has had a stale verdict.
+	// overtaken says that the push has had a stale verdict, and so needs one.
 	overtaken bool
 	// neverInline says that even a small pack is uploaded.
 	neverInline bool
 }
 
 func (p *pusher) close() {
-	p.replica.Withdraw(p.intended)
+	p.replica.Withdraw(p.upload.intended)
 	if p.result != nil {
 		p.result.Close()
 		p.result = nil
@@ -227,15 +237,15 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 	}}
 	data := p.result.Bytes()
 	switch {
-	case len(data) == 0 || (len(data) <= wal.MaxInlinePackBytes && !p.neverInline):
+	case len(data) == 0 || (len(data) <= wal.MaxInlinePackBytes && !p.upload.neverInline):
 		e.Inline = data
 		return p.logEntry(ctx, e, nil)
-	case p.uploaded != nil:
-		e.Push.Pack = p.uploaded
+	case p.upload.pack != nil:
+		e.Push.Pack = p.upload.pack
 		return p.logEntry(ctx, e, nil)
 	}
 	key := p.replica.Repo().NewKey(p.snapshot.Generation, wal.KindPack)
-	if p.overtaken || len(data) >= intentBytes {
+	if p.upload.overtaken || len(data) >= intentBytes {
 		if stale, err := p.intend(ctx, key); stale || err != nil {
 			return wal.Verdict{Code: wal.Stale}, err
 		}
@@ -256,14 +266,14 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 		if err := cmp.Or(p.replica.Store(ctx, link, stored, bucket.TagInto(&e.Push.PackTag)), summing.Wait()); err != nil {
 			return fmt.Errorf("store the pack: %w", err)
 		}
-		p.uploaded = e.Push.Pack
+		p.upload.pack = e.Push.Pack
 		return nil
 	})
 }
 
 // intend protects a key from the sweep, unless its generation has closed.
 func (p *pusher) intend(ctx context.Context, key string) (stale bool, err error) {
-	p.intended = append(p.intended, key)
+	p.upload.intended = append(p.upload.intended, key)
 	intent := wal.Entry{Actor: p.Actor, Since: p.snapshot.Position, Intend: &wal.Intend{Key: key}}
 	verdict, err := p.replica.Submit(ctx, propose.Submission{Base: p.snapshot.State, Entry: intent})
 	if errors.Is(err, propose.ErrForgotten) {
