@@ -380,3 +380,16 @@ func TestPatientRequestsShareReadsAndDelayNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestSharesAddUpToTheDirectReads(t *testing.T) {
+	inWorld(t, 400, func(w *world) {
+		total := 0
+		for _, s := range w.servers {
+			s.service.config.DirectReads = DefaultDirectReads
+			total += s.router.share()
+		}
+		if total != DefaultDirectReads {
+			t.Errorf("the shares come to %d, want %d", total, DefaultDirectReads)
+		}
+	})
+}

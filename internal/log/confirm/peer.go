@@ -97,7 +97,15 @@ func (r *router) ownGap() time.Duration {
 	return time.Second / time.Duration(max(ownReads/len(r.config.Peers.Rank(string(r.repo))), 1))
 }
 
-func (r *router) share() int { return r.config.DirectReads / len(r.config.Peers.Rank(string(r.repo))) }
+// share gives the remainder to the first in rank. Among 400 servers that is 260 reads of 660.
+func (r *router) share() int {
+	rank := r.config.Peers.Rank(string(r.repo))
+	share := r.config.DirectReads / len(rank)
+	if share > 0 && slices.Contains(rank[:r.config.DirectReads%len(rank)], r.config.Peers.Self()) {
+		share++
+	}
+	return share
+}
 
 // mayHedge is true of an index that is read steadily, with room in the share for the twins.
 // On a busier server the next read soon answers for a slow one.
