@@ -25,11 +25,15 @@ type bucketCopyCommand struct {
 	From string `arg:"" help:"The bucket, as its servers are given it. It is only read."`
 	To   string `arg:"" help:"An empty bucket or file:///DIR, or an earlier copy."`
 
-	Follow    time.Duration `placeholder:"GAP" help:"Keep running, and copy again this long after each pass, such as 10s."`
-	Keep      time.Duration `default:"24h" help:"How long a file stays in the copy, at least, once the source has deleted it."`
-	Metrics   string        `placeholder:"ADDRESS" help:"Serve /metrics here, such as :7410."`
-	ToProfile string        `placeholder:"NAME" help:"The AWS profile for TO, if that needs other credentials than FROM."`
-	WorkDir   string        `type:"path" placeholder:"DIR" help:"For the logs and ref tables that it reads. Default: in your cache folder."`
+	// Follow keeps the copy fresh: with 10s, under 250 pushes a second, it was at most 17.6 s old. It is off so that
+	// the command ends. Turn it on for a standby. See journal/decisions/bucket-copy.md.
+	Follow time.Duration `placeholder:"GAP" help:"Keep running, and copy again this long after each pass, such as 10s."`
+	Keep   time.Duration `default:"24h" help:"How long a file stays in the copy, at least, once the source has deleted it."`
+	// Metrics lets an alert watch the copy's age. The gain was not measured. It is off because it opens a port that
+	// asks for no token. Turn it on with Follow. No journal entry covers it; see docs/recovery.md.
+	Metrics   string `placeholder:"ADDRESS" help:"Serve /metrics here, such as :7410."`
+	ToProfile string `placeholder:"NAME" help:"The AWS profile for TO, if that needs other credentials than FROM."`
+	WorkDir   string `type:"path" placeholder:"DIR" help:"For the logs and ref tables that it reads. Default: in your cache folder."`
 }
 
 func (*bucketCopyCommand) Help() string {

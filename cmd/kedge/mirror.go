@@ -20,13 +20,16 @@ type mirrorCommand struct {
 	Repo string `arg:"" help:"OWNER/NAME. To take many from another Kedge, a prefix and a star, such as 'acme/*' or '*'."`
 	URL  string `arg:"" name:"url" help:"The URL or path of the other repository, or the URL of a server of another Kedge."`
 
-	Push       bool          `xor:"finish,other" help:"Copy from Kedge to the other host, where the repository must exist."`
-	Only       []string      `placeholder:"PATTERN" help:"Copy only these refs: a name, or a prefix and a star. One that does not start with refs/ is of branches."`
-	Except     []string      `placeholder:"PATTERN" help:"Leave these refs to the side that is copied to."`
-	Follow     time.Duration `placeholder:"INTERVAL" help:"Keep running, and look for changes this often, such as 1s."`
-	Finish     bool          `xor:"finish" env:"-" help:"Copy a last time, and then let Kedge take pushes to every ref. Stop the pushes to the other host first."`
-	Force      bool          `env:"-" help:"In the first pass, overwrite refs that have work which the source lacks, and delete however many it no longer lists."`
-	OtherToken string        `xor:"other" help:"A token of the other Kedge. Its repositories keep their names, and bring their settings."`
+	Push   bool          `xor:"finish,other" help:"Copy from Kedge to the other host, where the repository must exist."`
+	Only   []string      `placeholder:"PATTERN" help:"Copy only these refs: a name, or a prefix and a star. One that does not start with refs/ is of branches."`
+	Except []string      `placeholder:"PATTERN" help:"Leave these refs to the side that is copied to."`
+	Follow time.Duration `placeholder:"INTERVAL" help:"Keep running, and look for changes this often, such as 1s."`
+	Finish bool          `xor:"finish" env:"-" help:"Copy a last time, and then let Kedge take pushes to every ref. Stop the pushes to the other host first."`
+	// Force lets a mirror take over refs that have diverged, or follow a source that has lost many. The gain was not
+	// measured. It is off because a wrong URL would then destroy work. Turn it on once you have looked at the refs
+	// that a pass refused. See journal/decisions/mirror.md.
+	Force      bool   `env:"-" help:"In the first pass, overwrite refs that have work which the source lacks, and delete however many it no longer lists."`
+	OtherToken string `xor:"other" help:"A token of the other Kedge. Its repositories keep their names, and bring their settings."`
 	sendingFlags
 	remoteFlags
 }

@@ -163,12 +163,17 @@ func (c *setCommand) Run(ctx context.Context) error {
 }
 
 type forkCommand struct {
-	Parent            repoName      `arg:"" help:"OWNER/NAME of the repository to fork."`
-	Repo              repoName      `arg:"" help:"OWNER/NAME of the new one."`
-	Settings          []string      `arg:"" optional:"" sep:"none" help:"NAME=VALUE, as for kedge repo set."`
-	DefaultBranchOnly bool          `help:"Leave out every other ref."`
-	Lifetime          time.Duration `help:"Delete it after this long, such as 2h."`
-	Hook              []string      `sep:"none" placeholder:"URL" help:"Send its events there, signed with a new secret. Repeat it for more."`
+	Parent   repoName `arg:"" help:"OWNER/NAME of the repository to fork."`
+	Repo     repoName `arg:"" help:"OWNER/NAME of the new one."`
+	Settings []string `arg:"" optional:"" sep:"none" help:"NAME=VALUE, as for kedge repo set."`
+	// DefaultBranchOnly keeps the fork's listings short. The gain was not measured. It is off because a fork is
+	// expected to have its parent's refs. Turn it on for an agent's fork of a repository with very many. No journal
+	// entry covers the choice.
+	DefaultBranchOnly bool `help:"Leave out every other ref."`
+	// Lifetime keeps abandoned forks from piling up. The gain was not measured. It is off because it deletes work.
+	// Set it for a fork that serves one task. No journal entry covers the choice.
+	Lifetime time.Duration `help:"Delete it after this long, such as 2h."`
+	Hook     []string      `sep:"none" placeholder:"URL" help:"Send its events there, signed with a new secret. Repeat it for more."`
 	remoteFlags
 }
 

@@ -61,10 +61,10 @@ type serveCommand struct {
 	// zones. The flag's own share of that was not measured. It is off because a server cannot tell its zone. Set it on
 	// every server if they are in several. See journal/decisions/one-cache.md.
 	Zone string `placeholder:"NAME" help:"The availability zone, such as us-east-1a. Servers with none form one zone."`
-	// OwnConnections saves each push a round trip, a read of the index and Git's warning of a redirect. It is off
-	// because behind a proxy that pools connections and sets no header, a push that its client gave up could apply
-	// late. Turn it on if clients reach the server directly, or through a TCP balancer. See
-	// journal/decisions/push-position.md.
+	// OwnConnections saves each push a round trip, a read of the index and Git's warning of a redirect. The loop's
+	// median was 126 to 136 ms with it, and 146 without. It is off because behind a proxy that pools connections and
+	// sets no header, a push that its client gave up could apply late. Turn it on if clients reach the server directly,
+	// or through a TCP balancer. See journal/decisions/push-position.md and journal/decisions/loop-at-its-floor.md.
 	OwnConnections bool `help:"No proxy shares a connection between clients, so pushes need no redirect."`
 	// TLSCert, with TLSKey, keeps tokens and code from being read on the way. That is a gain in safety, and was not
 	// measured. It is off because it needs a certificate. Turn it on unless a proxy ends TLS and the network behind it

@@ -68,7 +68,8 @@ const (
 	sweepRankKey = "sweep"
 )
 
-// Config describes one server.
+// Config describes one server. The flags in cmd/kedge/serve.go set it, and say of each switch that is off by default
+// what it gains, why it is off and when to turn it on.
 type Config struct {
 	Listener net.Listener
 	Self     cluster.Member

@@ -48,9 +48,9 @@ type Settings struct {
 	// ref lengthens those lists. Set it for refs that clients must see without naming them. See
 	// journal/decisions/active-view.md.
 	Pinned []string `cbor:"10,keyasint,omitempty"`
-	// ExternalLFS lets pushes point to LFS objects that the repository lacks. It is off because Git LFS can skip its
-	// uploads without a word. Turn it on if clients keep the objects on another server, and no .lfsconfig says so. See
-	// journal/bugs/fixed/lfs-after-set-url.md.
+	// ExternalLFS lets pushes point to LFS objects that the repository lacks. The gain was not measured. It is off
+	// because Git LFS can skip its uploads without a word. Turn it on if clients keep the objects on another server,
+	// and no .lfsconfig says so. See journal/bugs/fixed/lfs-after-set-url.md.
 	ExternalLFS bool `cbor:"110,keyasint,omitempty"`
 	// Mirror is set by kedge mirror. See journal/decisions/mirror.md.
 	Mirror *Mirror `cbor:"170,keyasint,omitempty"`
@@ -69,8 +69,9 @@ type Protection struct {
 	// because it refuses pushes, deletions and restores. Turn it on for a branch on which many agents land. See
 	// journal/decisions/landing.md for landings.
 	LandingsOnly bool `cbor:"5,keyasint,omitempty"`
-	// Checks must have passed on a ref's new value, or on the source of a [Landing]. There are none by default, since
-	// only the owner knows what its CI reports. See journal/decisions/checks.md.
+	// Checks must have passed on a ref's new value, or on the source of a [Landing]. So a branch waits for CI, with no
+	// bot as its only writer. There are none by default, since only the owner knows what its CI reports. Set them for
+	// a branch that must take only tested changes. See journal/decisions/checks.md.
 	Checks []RequiredCheck `cbor:"6,keyasint,omitempty"`
 }
 
