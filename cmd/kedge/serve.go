@@ -11,7 +11,6 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"os"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -24,10 +23,6 @@ import (
 // minRetention is the least time that a client is promised between listing a ref
 // and asking for its objects.
 const minRetention = 10 * time.Minute
-
-// gcPercent is half of Go's default. A server's heap is mostly caches of plain
-// bytes, which cost little to mark, so collecting more often is cheap.
-const gcPercent = 50
 
 // retiredFlags do nothing. They are taken because scripts that start servers still give them.
 type retiredFlags struct {
@@ -165,9 +160,6 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 		return fmt.Errorf("--memory must be at least %d MiB", server.MinMemoryBytes>>20)
 	}
 	server.LimitProcess(memory)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	config := server.Config{
 		Zone: c.Zone, AnySecret: c.AnySecret, OwnConnections: c.OwnConnections,
 		Gossip: cluster.GossipConfig{
