@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -136,18 +135,11 @@ func pushFailure(output string, err error) error {
 func inScratch(server string, f func(ctx context.Context, git client.Git, proxy string) error) error {
 	ctx, cancel := requestContext()
 	defer cancel()
-	dir, err := os.MkdirTemp("", "kedge-torture-git")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	git, err := client.InitBare(ctx, dir)
-	if err != nil {
-		return err
-	}
-	proxy, err := tunnel(ctx, server)
-	if err != nil {
-		return err
-	}
-	return f(ctx, git, "http.proxy="+proxy)
+	return inFolder(ctx, func(git client.Git) error {
+		proxy, err := tunnel(ctx, server)
+		if err != nil {
+			return err
+		}
+		return f(ctx, git, "http.proxy="+proxy)
+	})
 }
