@@ -25,7 +25,7 @@ lint: ## Check formatting, style and the direction of imports.
 	go test .
 
 sim: ## Simulate thousands of schedules with faults, and catch the planted bugs.
-	go test ./lab/sim -thorough -timeout 30m
+	KEDGE_TEST_LONG=true go test ./lab/sim -thorough -timeout 30m
 
 torture: build ## Check every answer of real servers that fail under load.
 	bin/kedge-lab torture --kedge bin/kedge

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/repo/verify"
 	"kedge.dev/kedge/internal/server/api"
@@ -97,6 +98,7 @@ func TestImportFollowsItsSourceAndDropsNoCommit(t *testing.T) {
 
 // Each version is stored whole, so a few bytes of deltas cost the server too much at once.
 func TestImportOfManyEditsOfALargeFile(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
 	source, w, large := c.Init(t), viaServer(t, c), noise(1, pack.MaxDeltaBytes+1)
@@ -134,6 +136,7 @@ func TestImportNamesAnUnusableRefBeforeItSendsAnything(t *testing.T) {
 // Each run is stopped in the middle of an upload, outlasts a whole collection
 // there, goes on to a later upload, and is killed.
 func TestImportOutlastsCollectionsAndKills(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Flags: []string{"--retain", "1s"}})
 	source, w, collector := c.Init(t), viaBucket(t, c), viaServer(t, c)

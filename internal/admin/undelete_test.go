@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/server/api"
@@ -34,6 +35,7 @@ func checkLFS(t *testing.T, c *testcluster.Cluster, repo, content string, want i
 }
 
 func TestUndeleteAfterPushesToTheNameAndACollection(t *testing.T) {
+	long.Test(t)
 	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
 		s, work, agent := c.Servers[0], c.Init(t), c.Init(t)
 		remote := s.Remote("acme/web")

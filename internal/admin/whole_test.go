@@ -19,6 +19,7 @@ import (
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -372,6 +373,7 @@ func TestImportChecksWhatTheServerHas(t *testing.T) {
 
 // If Git were told of every tip that has arrived for each push, the work would grow as their square.
 func TestImportTellsGitOfFewOfTheTipsThatHaveArrived(t *testing.T) {
+	long.Test(t)
 	c, w, source := oneCommit(t)
 	const tips = 25_000
 	var script, refs bytes.Buffer

@@ -222,6 +222,7 @@ var (
 )
 
 func TestDoor(t *testing.T) {
+	long.Test(t)
 	if testing.Short() {
 		t.Skip("holds hundreds of requests")
 	}

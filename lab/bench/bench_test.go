@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/gen"
 	"kedge.dev/kedge/lab/report"
@@ -181,6 +182,7 @@ func ignoringIncludeTag(request string, honest func(string) string) string {
 }
 
 func TestHiddenRefsAndTagsAreCaught(t *testing.T) {
+	long.Test(t)
 	for name, test := range map[string]struct {
 		lie   lie
 		plain bool

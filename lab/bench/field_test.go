@@ -108,6 +108,7 @@ func TestEventsHappen(t *testing.T) {
 }
 
 func TestSlowClonesAreHeldAndMetered(t *testing.T) {
+	long.Test(t)
 	subject, load := startField(t), testLoad
 	// A tree that outlasts what a slow client may read at once.
 	model := gen.New(gen.Spec{Seed: 3, Files: 2000, Commits: 5})
@@ -127,6 +128,7 @@ func TestSlowClonesAreHeldAndMetered(t *testing.T) {
 }
 
 func TestOverloadMultipliesTheLoad(t *testing.T) {
+	long.Test(t)
 	load := testLoad
 	load.WarmUp, load.Duration, load.Steady, load.Pushes, load.Reads = 4*time.Second, 2*time.Second, true, 0, 5
 	load.Event = Event{Kind: Overload, For: time.Second, Times: []float64{40}}
@@ -155,6 +157,7 @@ func TestASlowStoreIsBlamed(t *testing.T) {
 }
 
 func TestRealGitClonesAloneAndBesideTheGenerator(t *testing.T) {
+	long.Test(t)
 	load := testLoad
 	load.Pushes, load.Reads, load.Branches = 0, 600, 1000
 	load.Field.GitClones = true

@@ -148,6 +148,7 @@ func TestChainOfTagsIsFollowedOnce(t *testing.T) {
 // A request looks light until its objects are read. If all of them loaded a large
 // tree at once, a reader could run the server out of memory.
 func TestSmallRequestsForLargeObjectsTakeTurns(t *testing.T) {
+	long.Test(t)
 	const clients, folderBytes = 200, 24 << 20
 	commit, pack := nestedTrees(1, folderBytes)
 	for name, ask := range map[string]func(*server, string, int) string{

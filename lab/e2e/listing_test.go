@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/lab/wire"
@@ -168,6 +169,7 @@ func TestPushThroughAViewHarmsNoNeighbour(t *testing.T) {
 
 // TestUploadsAfterMainMoved prints the sizes that journal/decisions/push-listing.md quotes.
 func TestUploadsAfterMainMoved(t *testing.T) {
+	long.Test(t)
 	const treeBytes, smallBytes = 2 << 20, 8 << 10
 	c := start(t, config{Servers: 2})
 	here, there := c.Servers[0].Remote("acme/mono"), c.Servers[1].Remote("acme/mono")
@@ -378,6 +380,7 @@ func TestFewBranchesAndTagsAreAllListed(t *testing.T) {
 }
 
 func TestPushOfManyUnlistedTagsWorksTheSecondTime(t *testing.T) {
+	long.Test(t)
 	c, ann := startTrimmed(t, 0)
 	const tags = 2000 // Git's time is quadratic in this.
 	createRefs(t, c, "acme/mono", "refs/tags/v%d", tags, ann.ID("main"))

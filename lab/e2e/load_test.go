@@ -28,6 +28,7 @@ func checkHeap(t *testing.T, s *server, limitBytes float64) {
 }
 
 func TestHugePushTakesLittleHeap(t *testing.T) {
+	long.Test(t)
 	c := start(t, config{Servers: 2})
 	content := files{"large": noise(60 << 20)}
 	for n := range 400 {

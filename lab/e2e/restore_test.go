@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -42,6 +43,7 @@ func readFeed(t *testing.T, c *cluster, name string) (events []feedEvent) {
 // Two unrelated backups take turns, while agents push new branches, clients clone and collections
 // run. A clone must have all of one backup, and the feed must account for every acknowledged push.
 func TestRestoreUnderPushesClonesAndCollections(t *testing.T) {
+	long.Test(t)
 	const restores = 4
 	c := start(t, config{Servers: 3})
 	var backups [2]*repo

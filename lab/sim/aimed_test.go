@@ -62,6 +62,7 @@ var slowRestoreBugs = []bug{
 }
 
 func TestSchedulesWithSlowRestores(t *testing.T) {
+	long.Test(t)
 	const leastSeeds = 8
 	tally := runSchedules(t, firstSlowRestoreSeed+*first, max(leastSeeds, seedCount()/largeBlobEvery))
 	if !t.Failed() && tally["restored export"] == 0 {

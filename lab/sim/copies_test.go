@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/access"
@@ -30,6 +31,7 @@ var copyBugs = []bug{
 }
 
 func TestSchedulesWithCopies(t *testing.T) {
+	long.Test(t)
 	const leastSeeds = 8
 	tally := runSchedules(t, firstCopySeed+*first, max(leastSeeds, seedCount()/largeBlobEvery))
 	for _, event := range []string{"logged refusal", "copy of an accepted push", "verdict: " + wal.Repeated.String()} {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -32,6 +33,7 @@ var crowdedBugs = []bug{
 }
 
 func TestSchedulesWithRushes(t *testing.T) {
+	long.Test(t)
 	const leastSeeds = 6
 	tally := runSchedules(t, firstCrowdedSeed+*first, max(leastSeeds, seedCount()/(4*largeBlobEvery)))
 	if !t.Failed() && tally["receiver's record"] == 0 {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/pack"
@@ -33,6 +34,7 @@ const landers = 6
 func (w *world) lands() bool { return w.seed >= firstLandingSeed && w.seed < 2*firstLandingSeed }
 
 func TestSchedulesWithLandings(t *testing.T) {
+	long.Test(t)
 	const leastSeeds = 8
 	tally := runSchedules(t, firstLandingSeed+*first, max(leastSeeds, seedCount()/largeBlobEvery))
 	for _, event := range []string{"landing", "landing in conflict", "landing with no answer", "peerless landing"} {

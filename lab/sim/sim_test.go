@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -166,6 +167,7 @@ func TestSchedulesWithLargeBlobs(t *testing.T) {
 }
 
 func TestSchedulesWithSweptPacks(t *testing.T) {
+	long.Test(t)
 	const leastSeeds = 8
 	tally := runSchedules(t, firstSweptSeed+*first, max(leastSeeds, seedCount()/largeBlobEvery))
 	for _, event := range []string{"slow clone", "outlasted sweep", "half an answer with blocks"} {
@@ -212,6 +214,7 @@ func TestSchedulesWithDerivedFiles(t *testing.T) {
 }
 
 func TestSchedulesWithDerivedFilesAmongOtherThings(t *testing.T) {
+	long.Test(t)
 	const leastSeeds = 12 // One of each kind and size.
 	count := max(leastSeeds, seedCount()/operatorEvery)
 	tally := runSchedules(t, firstMixedSeed+*first, count)

@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git/rewrite"
 )
 
@@ -19,6 +20,7 @@ func (w *world) newBudget(storedBytes, spareWorkBytes int64) *rewrite.Budget {
 }
 
 func TestSchedulesWithStarvedRepacks(t *testing.T) {
+	long.Test(t)
 	const leastSeeds = 16
 	tally := runSchedules(t, firstStarvedSeed+*first, max(leastSeeds, seedCount()/largeBlobEvery))
 	for _, event := range []string{"copy in a fold", "copy in a merge", "copy in a collect"} {

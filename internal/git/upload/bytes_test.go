@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git/gittest"
 )
 
@@ -103,6 +104,7 @@ func (r requester) fetch(version int) []byte {
 
 // Clients are tested against stock Git, and some take less than the protocol allows.
 func TestBytesMatchStockGit(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/paths"
@@ -49,6 +50,7 @@ func longHost(t *testing.T) *host {
 }
 
 func TestAnswersAreTheSameWhateverTheLayers(t *testing.T) {
+	long.Test(t)
 	for name, prepare := range map[string]func(*host){
 		"none":  func(*host) {},
 		"all":   func(h *host) { h.addLayer(0, 1); h.addLayer(1, 4) },

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -228,6 +229,7 @@ func TestForkThatLostPartOfItsPinIsMadeSafe(t *testing.T) {
 }
 
 func TestForkKilledAtEveryStepOfCopyingIsNotTakenForSound(t *testing.T) {
+	longest.Test(t)
 	atEveryStep(t, func(w *world, n int) bool {
 		line, main := w.unpinnedForkOfFork()
 		victim := w.start()

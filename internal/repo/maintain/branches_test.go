@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
@@ -180,6 +181,7 @@ func TestUndeliveredEventsAreRetainedForAWhile(t *testing.T) {
 }
 
 func TestPartingHookKeepsItsEventsForAWhile(t *testing.T) {
+	longest.Test(t)
 	inWorld(t, func(w *world) {
 		s := w.start()
 		main := s.push("main", git.ID{}, adding(blob(1, 10)))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -62,6 +63,7 @@ func (s *server) fold() {
 }
 
 func TestSmallPushCannotMakeItsFoldOrItsMergeLong(t *testing.T) {
+	longest.Test(t)
 	if testing.Short() {
 		t.Skip("long")
 	}

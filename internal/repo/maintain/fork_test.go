@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -436,6 +437,7 @@ func TestForkerKilledAtEveryStepLeavesNoPin(t *testing.T) {
 // A second fork of one parent has the packs of the first, under the same names,
 // and needs objects in them that the first did not.
 func TestCollectorPausedAtEveryStepWhileItsForkIsMadeAgain(t *testing.T) {
+	longest.Test(t)
 	t.Parallel()
 	for name, condemnAgain := range map[string]bool{"live": false, "condemned again": true} {
 		t.Run(name, func(t *testing.T) {

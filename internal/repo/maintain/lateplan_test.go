@@ -3,12 +3,14 @@ package maintain
 import (
 	"testing"
 
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // A sweep waits for seconds after its plan, so the work that it overtook can end before anything is deleted.
 func TestSweepThatIsPlannedAtAnyStepAndEndsLastTakesNothingNeeded(t *testing.T) {
+	longest.Test(t)
 	long(t)
 	for name, work := range map[string]func(s *server, main git.ID) (check func()){
 		"a push": func(s *server, main git.ID) func() {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -36,6 +37,7 @@ var revivals = map[string]func(littered) change{
 }
 
 func TestPushRevivesGarbageAtEveryStep(t *testing.T) {
+	longest.Test(t)
 	for name, revive := range revivals {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

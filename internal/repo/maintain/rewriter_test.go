@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"kedge.dev/kedge/internal/base/gotool"
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -277,6 +278,7 @@ var plantedInTheRewrite = map[string]gotool.Edit{
 }
 
 func TestBugInTheRewriteLosesNothing(t *testing.T) {
+	longest.Test(t)
 	if os.Getenv(plantedVariable) != "" {
 		inWorld(t, func(w *world) {
 			s := w.start()

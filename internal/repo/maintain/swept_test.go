@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
@@ -355,6 +356,7 @@ func accept(client *gittest.Repo, scratch string, answer []byte, want git.ID) er
 }
 
 func TestPacksAreSweptAtEveryReadOfAFetch(t *testing.T) {
+	longest.Test(t)
 	long(t)
 	p := newProject(t)
 	for name, c := range map[string]struct {
@@ -427,6 +429,7 @@ func TestSlowCloneOutlastsARebuildOfItsReplica(t *testing.T) {
 }
 
 func TestPacksAreSweptAtEveryReadOfAPush(t *testing.T) {
+	longest.Test(t)
 	long(t)
 	p := newProject(t)
 	thin := p.tip

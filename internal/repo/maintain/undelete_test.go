@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -85,6 +86,7 @@ func TestDeletedForkKeepsItsPins(t *testing.T) {
 
 // The window ends, and a collection runs, at each step of an undelete.
 func TestUndeleteAgainstTheEndOfTheWindow(t *testing.T) {
+	longest.Test(t)
 	long(t)
 	for _, as := range []wal.Repo{testRepo, child} {
 		atEveryStep(t, func(w *world, n int) bool {

@@ -3,6 +3,7 @@ package maintain
 import (
 	"testing"
 
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -53,6 +54,7 @@ func (w *world) checkOutlivesParent(name wal.Repo, main git.ID) {
 
 // The administrator repeats a request that got no answer, and may be told that the repository exists.
 func TestUndeleteThatIsCutOffLosesNothing(t *testing.T) {
+	longest.Test(t)
 	long(t)
 	for story, c := range map[string]struct {
 		name           wal.Repo
@@ -87,6 +89,7 @@ func TestUndeleteThatIsCutOffLosesNothing(t *testing.T) {
 }
 
 func TestForkOfAForkWithNoPinThatIsCutOffLosesNothing(t *testing.T) {
+	longest.Test(t)
 	long(t)
 	atEveryStep(t, func(w *world, n int) bool {
 		fork, main := w.forkWithPin(true)
