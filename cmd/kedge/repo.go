@@ -171,7 +171,7 @@ type forkCommand struct {
 	// entry covers the choice.
 	DefaultBranchOnly bool `help:"Leave out every other ref."`
 	// Lifetime keeps abandoned forks from piling up. The gain was not measured. It is off because it deletes work.
-	// Set it for a fork that serves one task. No journal entry covers the choice.
+	// Set it for a fork that serves one task. See journal/decisions/pins.md.
 	Lifetime time.Duration `help:"Delete it after this long, such as 2h."`
 	Hook     []string      `sep:"none" placeholder:"URL" help:"Send its events there, signed with a new secret. Repeat it for more."`
 	remoteFlags
