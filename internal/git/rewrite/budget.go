@@ -1,8 +1,10 @@
 package rewrite
 
 import (
+	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/pack"
@@ -18,6 +20,9 @@ const (
 	spareOutputBytes = pack.MaxDeltaBytes * 3 / 2
 	// The walk and the search get one part in searchShare of a budget.
 	searchShare = 3
+	// Beyond the first spareFetches, waiting for a block counts as the work of about that time.
+	spareFetches   = 64
+	fetchWorkBytes = 16 << 20
 )
 
 // ErrCostly means that a budget has run out. A Verbatim job is then the way to go on.
@@ -38,6 +43,7 @@ type Budget struct {
 	MayHold func(bytes int64) bool
 
 	workBytes, spent, outputBytes int64
+	fetches                       atomic.Int64
 }
 
 // NewBudget returns the budget for rewriting storedBytes, with spareWorkBytes of work whatever their number.
@@ -60,11 +66,20 @@ func (b *Budget) Split(jobs int) []*Budget {
 // Work implements [cost.Meter].
 func (b *Budget) Work(bytes int64) error {
 	b.spent += bytes
-	if b.spent > b.workBytes {
+	if b.spent+b.waited() > b.workBytes {
 		return ErrCostly
 	}
 	return nil
 }
+
+// UseBucket implements [cost.Meter]. A source that has the budget in its context ends a search
+// whose bases do not fit in the cache, and which would fetch the same blocks for hours.
+func (b *Budget) UseBucket(context.Context) (func(), error) {
+	b.fetches.Add(1)
+	return func() {}, nil
+}
+
+func (b *Budget) waited() int64 { return max(b.fetches.Load()-spareFetches, 0) * fetchWorkBytes }
 
 // Reserve implements [cost.Meter].
 func (b *Budget) Reserve(_ string, bytes int64) error {
@@ -74,7 +89,7 @@ func (b *Budget) Reserve(_ string, bytes int64) error {
 	return nil
 }
 
-func (p *plan) hasReadEnough() bool { return p.read > p.Budget.workBytes/searchShare }
+func (p *plan) hasReadEnough() bool { return p.read+p.Budget.waited() > p.Budget.workBytes/searchShare }
 
 func (p *plan) isSpent() bool {
 	return p.hasReadEnough() || p.spool.Len() > p.Budget.outputBytes/searchShare

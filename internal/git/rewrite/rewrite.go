@@ -146,6 +146,7 @@ func (j Job) Verify(ctx context.Context, outputs ...*pack.File) error {
 	err := j.verify(ctx, outputs, j.Verbatim)
 	if errors.Is(err, ErrCostly) {
 		j.Budget.spent = 0
+		j.Budget.fetches.Store(0)
 		return j.Compare(ctx, outputs...)
 	}
 	return err

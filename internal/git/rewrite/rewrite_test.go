@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 // packOf returns the pack that Git makes of revs with some options.
@@ -85,6 +86,30 @@ func TestHistoryIsAsSmallAsGitMakesItHoweverItArrived(t *testing.T) {
 			}
 			gittest.New(t).Pipe(merged.Files()[0].GitPack(), "index-pack", "--stdin", "--strict")
 		}
+	}
+}
+
+func TestSearchEndsOnceItHasFetchedTooMuch(t *testing.T) {
+	t.Parallel()
+	repo := gittest.New(t)
+	edit(repo, "main", "", 3, 40)
+	set := arrive(t, repo, 20, 10, "--window=0")
+	sizeAfter := func(fetches int) int {
+		job := rewrite.Job{Source: set, Before: pack.NewSet(nil), Tip: repo.ID("main"), Budget: rewrite.NewBudget(0, rewrite.AmpleWorkBytes)}
+		job.Forms, job.Count = rewrite.All(set.Files())
+		for range fetches {
+			_, _ = job.Budget.UseBucket(t.Context())
+		}
+		space := scratch.NewSpace(t.TempDir(), 1<<30)
+		defer space.Close()
+		var out bytes.Buffer
+		if err := job.Write(t.Context(), &out, space); err != nil {
+			t.Fatal(err)
+		}
+		return out.Len()
+	}
+	if warm, cold, thrashing := sizeAfter(0), sizeAfter(64), sizeAfter(90); cold != warm || thrashing < 3*warm {
+		t.Errorf("wrote %d, %d and %d bytes, want only the last not to be searched", warm, cold, thrashing)
 	}
 }
 

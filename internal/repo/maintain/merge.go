@@ -276,9 +276,6 @@ func (m merger) merge(ctx context.Context, snap *replica.Snapshot, r *repack) er
 		}
 		return copierOf(ctx, m.job, snap.State, r, files).merge()
 	}
-	if sum(sizes(r.inputs)) >= largePackBytes {
-		snap.NoteScan() // Its branches may come from all over the history.
-	}
 	w, err := newRewriter(ctx, m.job, snap, r)
 	if err != nil {
 		return err

@@ -17,6 +17,9 @@ import (
 // orderCall has an order for its body.
 const orderCall = "upkeep"
 
+// A fold that searches may take coldRounds before its server is replaced. The next one's cache would be colder still.
+const coldRounds = 3
+
 // An order is what a repository's committer tells its primary, which is often the same server.
 // Unless it says otherwise, it asks for a round.
 type order struct {
@@ -112,8 +115,12 @@ func (s *Service) begin(from cluster.Member, o order) (fold *queuedJob, err erro
 	p.from = from
 	p.orders++
 	p.mergeFailed = false
+	patience := roundGap
+	if !o.Fast {
+		patience *= coldRounds
+	}
 	for _, since := range p.folding {
-		if time.Since(since) > roundGap {
+		if time.Since(since) > patience {
 			err = errors.New("its folds are far behind")
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
@@ -146,9 +147,14 @@ func (w *rewriter) merge() (err error) {
 	defer w.close()
 	w.Progressf("Merging %d packs of %d objects", len(w.replaced), jobs.CountObjects(w.replaced))
 	if !w.copies {
+		source := w.source
+		if w.Unasked {
+			w.source = source.For(cost.With(w.ctx, w.budget), nil)
+		}
 		if err = w.write(rewrite.All(w.replaced)); w.startsAgain(err) && w.isFold {
 			w.largeBlobPackBytes = math.MaxInt64 // Set apart by a copy, they would never be searched.
 		}
+		w.source = source
 	}
 	if w.copies {
 		w.before, w.later = nil, nil // A copy of every entry needs neither.
