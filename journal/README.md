@@ -56,6 +56,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An imported log skips the positions of the old one](decisions/imported-positions.md)
 1. [Landing: the server merges, many changes to one entry](decisions/landing.md)
 1. [Deleted names are forgotten by age, never to make room](decisions/large-deletions.md)
+1. [Splitting the largest types](decisions/large-types.md)
 1. [Entries that land late](decisions/late-entries.md)
 1. [The loop near its floor](decisions/loop-at-its-floor.md)
 1. [One spelling of a name: the log in lower case decides](decisions/names-in-another-case.md)
@@ -67,6 +68,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One write in a push's way](decisions/one-write.md) (replaced)
 1. [The log orders LFS uploads, but names no object](decisions/ordered-uploads.md) (replaced)
 1. [One place that gives up on storage](decisions/outages.md)
+1. [What a quiet push, a first push and a fork wait for](decisions/quiet-push-reads.md)
 1. [The replica only reads, and a proposer above it writes](decisions/reader-and-proposer.md)
 1. [Under load, receivers write the records](decisions/receivers-write-records.md)
 1. [When the committer begins a record](decisions/record-pacing.md)

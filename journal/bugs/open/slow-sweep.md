@@ -19,9 +19,10 @@
   Another trace, with seed 63011, showed visits that waited 12 s for a slot. Someone's `kedge repo gc` of the same repository was asleep until a window ended, and kept its slot meanwhile.
   Now a collection gives up its slot while it waits for ticks or marks, and a visit leaves a repository to a `gc` that is running. On four cores the longest sweep fell from 13.7 and 14.6 s
   to 10.1 and 11.7 with that seed, and took 10.6 to 11.3 with three others. Of that, up to 4 s are the wait for marks, and 5 s the wait before a large file is deleted.
-- **Left:** Each server collects larger repositories two at a time, at over a second each, since that is what memory allows. So one server with many of those can still take over 15 s.
+  Since 2027-01-08 a repository takes one slot of the small lane for each 512 KiB, up to a quarter of the slots, which is 8 MiB with 16 GiB of memory. Sixteen of 512 KiB now end in time, by a fake clock. The drill was not run again for that.
+- **Left:** Each server collects repositories that are larger still, or have 256 commits, two at a time, at over a second each, since that is what memory allows. So one server with many of those can still take over 15 s.
   Neither the rule nor the drill was changed.
 - **Test:** In `maintain`: `TestSweepWaitsForNoCollectionThatIsItselfWaiting`, `TestSweepOfLargerRepositoriesIsSharedAmongServers`, `TestSweepDoesNotWaitOutAWindowThatItHasJustBegun`, `TestSweepOfManyIdleRepositoriesEndsInTime`, `TestSweepCollectsOnlyWhatIsSmallOutsideTheHeavyLane`, `TestSweepCollectsAsManyAtOnceAsMemoryAllows`,
-  `TestInterruptedSweepResumesBeforeWhatItWasCollecting` and `TestRequestDoesNotWaitBehindAllOfASweep`. `TestSweepOfManyLargerRepositoriesEndsInTime` is expected to fail.
+  `TestInterruptedSweepResumesBeforeWhatItWasCollecting` and `TestRequestDoesNotWaitBehindAllOfASweep`. `TestSweepOfManyLargerRepositoriesEndsInTime` now passes too. `TestSweepOfManyRepositoriesThatAreLargeForItsMemoryEndsInTime` is expected to fail.
 - **Cost:** A sweep that finds garbage everywhere makes up to about 2,000 calls to the store a second, where it made 30. A lower rate bounds that.
   Its work now has upkeep's share of the processors. Up to 128 collections that each take over 10 s can be queued ahead of a `gc`, where there were 64.
