@@ -120,3 +120,19 @@ func TestDrainInALargeFleetCallsOnlyPeersThatItKnows(t *testing.T) {
 		t.Errorf("%d others were called, want none", calls.Load())
 	}
 }
+
+func TestZoneThatRestartsIsNotPingedByEveryone(t *testing.T) {
+	r := rosterOf(2 * smallCluster)
+	for name, p := range r.peers {
+		r.gossipDead(p.status)
+		r.suspect(name)
+		<-p.wake
+	}
+	r.answered("10.0.0.0:7401", time.Now())
+	for name, p := range r.peers {
+		r.gossipAlive(status{Name: name, Run: 2})
+		if len(p.wake) > 0 || p.doubtful() {
+			t.Fatalf("want %s ranked on gossip's word, with no ping", name)
+		}
+	}
+}

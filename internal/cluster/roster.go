@@ -58,6 +58,9 @@ func (p *peer) gossiped() bool {
 	return ok
 }
 
+// reportedDead is true from gossip's word of a death until its word of a life.
+func (p *peer) reportedDead() bool { return p.deadRun == p.status.Run && !p.gossiped() }
+
 func (p *peer) doubtful() bool { return p.silent() || !p.gossiped() }
 
 func newRoster(self Member, zone string, log *slog.Logger) *roster {
@@ -175,9 +178,12 @@ func (r *roster) heardOf(s status) {
 // failed to answer: gossip may get through where calls do not.
 func (r *roster) gossipAlive(s status) {
 	r.update(s, func(p *peer) {
+		revived := p.reportedDead()
 		p.runs[s.Run] = s
 		if s.Run == p.status.Run && s.Run != p.failedRun {
 			r.markReachableLocked(p)
+		} else if revived {
+			p.wake.raise()
 		}
 	})
 }
@@ -234,7 +240,9 @@ func (r *roster) answered(name string, sent time.Time) {
 	r.current.Store(nil)
 	woken := 0
 	for _, p := range r.peers {
-		if p.silent() && woken < wakesPerRecovery {
+		// Gossip will tell of those. When a third of 400 restart, a ping of each by all the others would cost 100,000 reads of passwords.
+		leftToGossip := len(r.peers) >= smallCluster && p.reportedDead()
+		if p.silent() && !leftToGossip && woken < wakesPerRecovery {
 			p.wake.raise()
 			woken++
 		}
@@ -277,8 +285,7 @@ func (r *roster) suspect(name string) {
 	p.wake.raise()
 	r.doubted.raise()
 	// Others miss this one too. When a zone is lost, every server fails to reach a hundred such in a row.
-	foretold := p.deadRun == p.status.Run && !p.gossiped()
-	if !foretold && !p.status.Draining {
+	if !p.reportedDead() && !p.status.Draining {
 		r.countFailureLocked(p.status.Zone)
 	}
 }

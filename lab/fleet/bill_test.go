@@ -60,6 +60,9 @@ func (b *bill) count(call buckettest.Call) {
 	}
 	parts := strings.SplitN(call.Key, "/", 4)
 	prefix := strings.Join(parts[:min(len(parts), 3)], "/")
+	if strings.HasPrefix(prefix, "cluster/members/") {
+		prefix = "cluster/members"
+	}
 	b.perSecond[prefixSecond{prefix, isRead(call.Op) || call.Op == buckettest.List, time.Since(b.from).Truncate(time.Second)}]++
 	if !strings.HasSuffix(prefix, string(repo)) {
 		prefix = parts[0]

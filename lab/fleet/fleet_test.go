@@ -140,7 +140,7 @@ func (f *fleet) story() (victims []int, strike func()) {
 			for _, i := range zone {
 				f.nodes[i].kill()
 			}
-			time.Sleep(faultTime / 2)
+			time.Sleep(faultTime)
 			for _, i := range zone {
 				f.start(i)
 			}
