@@ -126,6 +126,9 @@ func (q *Queue) find(repo wal.Repo, task Task) *waiter {
 	return q.exclusive[repoTask{repo, task}]
 }
 
+// IsRunning reports whether a repository has a job under way, of a task other than folds and merges.
+func (q *Queue) IsRunning(repo wal.Repo, task Task) bool { return q.find(repo, task) != nil }
+
 // IsEmpty reports whether no job is waiting or running.
 func (q *Queue) IsEmpty() bool {
 	q.mu.Lock()

@@ -314,6 +314,10 @@ func (p *pacer) choosePrimary(self cluster.Member, ranked []cluster.Member, fast
 	defer p.mu.Unlock()
 	isFit := func(m cluster.Member) bool { return m != self && time.Since(p.shunned[m]) > time.Minute }
 	hadDeputy := p.deputy != cluster.Member{}
+	// A committer's successor is most often its deputy, whose collection could otherwise begin again with each failover.
+	if !hadDeputy && !fast && p.queue.IsRunning(p.repo, jobs.TaskCollect) {
+		return cluster.Member{}, false
+	}
 	if hadDeputy && isFit(p.deputy) {
 		return p.deputy, true
 	}
