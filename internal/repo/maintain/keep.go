@@ -77,21 +77,26 @@ func (w *rewriter) planParts(all prune.Selection, selections []prune.Selection) 
 }
 
 // largeBytes is largePackBytes, except in tests.
-func (w *rewriter) largeBytes() int64 { return min(largePackBytes, w.stagedPackBytes) }
+func (w *rewriter) largeBytes() int64 { return max(w.stagedPackBytes/(maxPackBytes/largePackBytes), 1) }
 
 // methods says how each input's share of a selection is best written, as some of a large part or of a small one.
 //
-// Parts are searched in turn, since each may rest on the one before, and a large one takes minutes. So it copies wherever
-// that loses little. What has never been searched is left to the merges, which take a pack on each processor.
+// A search reads all over the inputs, so they must fit in the cache, and takes its parts in turn, since each may rest on the
+// one before. So a long run is copied. What needs a search is left to the merges, which take a pack on each processor.
 func (w *rewriter) methods(all prune.Selection, isLarge bool) map[*pack.File]method {
 	methods, inputs := map[*pack.File]method{}, w.inputs
+	isLong := sum(sizes(inputs)) > w.stagedPackBytes
 	for f, live := range all.Packs() {
 		p := inputs[0]
 		inputs = inputs[1:]
-		methods[f] = w.method
 		losesLittle := p.LargeBlobs || f.Size()-live.Bytes() <= f.Size()/thinGarbageShare
-		if p.Verbatim || (isLarge && losesLittle) {
-			methods[f] = method{copies: true, losesBases: true, postponed: !w.searched[f], reverse: p.Reversed}
+		switch {
+		case isLarge && losesLittle && w.searched[f]:
+			methods[f] = method{copies: true, losesBases: true, reverse: p.Reversed}
+		case isLong || p.Verbatim:
+			methods[f] = method{copies: true, losesBases: true, postponed: true}
+		default:
+			methods[f] = w.method
 		}
 	}
 	return methods

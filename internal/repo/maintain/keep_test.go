@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/jobs"
@@ -18,6 +20,7 @@ const stagedParts = 3
 // litterPacks makes a searched pack for each commit of the default branch, whose file rests on the one before. Each also has expired garbage.
 func (s *server) litterPacks(fileBytes, garbageBytes int) (tip git.ID, garbage []git.ID) {
 	s.stagedPackBytes = 1
+	s.jobs.Processors = 1
 	file := blob(100, fileBytes)
 	var parents []git.ID
 	for i := range stagedParts {
@@ -118,6 +121,7 @@ func TestLargePacksWithLittleGarbageAreCopiedAndNotSearchedAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		tip, garbage := s.litterPacks(16<<10, 10)
+		s.jobs.Processors = stagedParts
 		before := s.state().Packs
 		err := errors.New("no packs were written side by side")
 		must(s.collectOnce(w.Context(), 1, func(line string) {
@@ -131,6 +135,27 @@ func TestLargePacksWithLittleGarbageAreCopiedAndNotSearchedAgain(t *testing.T) {
 		}
 		w.check(tip)
 	})
+}
+
+func TestOnlyARunThatFitsInOnePackIsSearchedAsItIsCollected(t *testing.T) {
+	t.Parallel()
+	for packBytes, isCopied := range map[int64]bool{2 * defaultBranchPackBytes: true, 4 * defaultBranchPackBytes: false} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			s.stagedPackBytes = packBytes
+			file := blob(1, defaultBranchPackBytes)
+			tip := s.push("main", git.ID{}, adding(file))
+			s.delete("old", s.push("old", git.ID{}, adding(blob(2, defaultBranchPackBytes))))
+			topic := s.push("topic", git.ID{}, adding(file.edited("more"), tip))
+			s.outliveRetention()
+			must(s.collectOnce(w.Context(), 1, func(string) {}))
+			packs := s.state().Packs
+			if len(packs) != 2 || packs[1].Verbatim != isCopied || packs[1].Link.Size > defaultBranchPackBytes/2 {
+				t.Errorf("want a second pack with a delta on the first, only copied: %t; got %d, the last %+v", isCopied, len(packs), packs[len(packs)-1])
+			}
+			w.check(topic)
+		})
+	}
 }
 
 func TestLargeCopiesOfYoungBranchesAreSearchedOnlyOnceTheyHaveExpired(t *testing.T) {
@@ -154,5 +179,34 @@ func TestLargeCopiesOfYoungBranchesAreSearchedOnlyOnceTheyHaveExpired(t *testing
 			s.outliveRetention()
 		}
 		w.check(tip, young)
+	})
+}
+
+func TestDeputyThatBecomesTheCommitterEndsItsCollectionBeforeItHandsOver(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		old := w.start()
+		old.push("first", git.ID{}, adding(blob(5, 10)))
+		old.delete("older", old.push("older", git.ID{}, adding(blob(4, litterBytes))))
+		l := old.litter()
+		old.log(wal.Entry{Revoke: &wal.Revoke{}})
+		old.runRound()
+		time.Sleep(time.Minute) // The next entry then gives those a time.
+		old.log(wal.Entry{Revoke: &wal.Revoke{}})
+		servers := w.startCluster(smallFleet + 1)
+		deputy, next := servers[0], servers[1]
+		staging, release := deputy.holdUploads(jobs.TaskCollect)
+		must(deputy.begin(cluster.Member{Name: "dead"}, order{Repo: testRepo}))
+		time.Sleep(urgentGap)
+		l.main = deputy.pushRounds(l.main, 100, 2)
+		if staging.Load() != 1 {
+			w.Fatalf("%d collections are under way, want one", staging.Load())
+		}
+		release()
+		l.main = deputy.pushRounds(l.main, 1000, 2)
+		if deputy.stores(l.garbage) || next.wrote(jobs.TaskFold) == 0 {
+			w.Error("want the garbage gone, and then another server to fold")
+		}
+		w.check(l.main)
 	})
 }
