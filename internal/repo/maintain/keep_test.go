@@ -193,6 +193,11 @@ func TestDeputyThatBecomesTheCommitterEndsItsCollectionBeforeItHandsOver(t *test
 		old.runRound()
 		time.Sleep(time.Minute) // The next entry then gives those a time.
 		old.log(wal.Entry{Revoke: &wal.Revoke{}})
+		old.tend(order{}) // It logs their dates.
+		w.outlive(2 * maxClosingGap)
+		for range 2 { // The second entry gives a time to the first.
+			w.start().log(wal.Entry{Revoke: &wal.Revoke{}})
+		}
 		servers := w.startCluster(smallFleet + 1)
 		deputy, next := servers[0], servers[1]
 		staging, release := deputy.holdUploads(jobs.TaskCollect)
