@@ -67,8 +67,8 @@ type stock struct {
 	objects []git.ID
 	// deleted, unless zero, is the position of the last deletion that has kept any.
 	deleted wal.Position
-	// lenders is the other repositories in whose files they are.
-	lenders []wal.Repo
+	// keys is the files that have them, which may be another repository's.
+	keys []string
 }
 
 func (r remover) takeStock(ctx context.Context, snap *replica.Snapshot) (has stock, _ error) {
@@ -79,7 +79,7 @@ func (r remover) takeStock(ctx context.Context, snap *replica.Snapshot) (has sto
 					return err
 				} else if found {
 					has.objects = including(has.objects, id)
-					has.lenders = including(has.lenders, wal.OwnerOf(packs[i].Link.Key))
+					has.keys = including(has.keys, packs[i].Link.Key)
 					has.deleted = max(has.deleted, deleted)
 				}
 			}

@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // A leak is a repository whose main has been rewritten to be rid of a secret.
@@ -249,6 +250,63 @@ func TestPurgeOfARenamedRepositorySweepsItsOldName(t *testing.T) {
 		s.destroy()
 		renamed.purgeWholly(l.request())
 		s.checkPurged(l, child)
+	})
+}
+
+// forkWithOwnCopy makes the child, with the secret in a pack of its own.
+func (s *server) forkWithOwnCopy(l leak) *server {
+	forked := s.fork(child)
+	forked.push("kept", git.ID{}, change{id: l.bad.id})
+	forked.gc()
+	forked.delete("kept", l.bad.id)
+	return forked
+}
+
+func TestPurgeSweepsAnErasedForkThatKeptFilesForItsOwn(t *testing.T) {
+	for _, covered := range []bool{true, false} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			l := s.leakAndRewrite(100)
+			s.forkWithOwnCopy(l).fork(grandchild)
+			s.on(child).destroy()
+			narrow := l.request()
+			narrow.Repos = []string{string(testRepo), string(grandchild)}
+			if !covered && must(s.tryPurge(w.Context(), narrow)).Hidden != 1 {
+				w.Error("the report does not count the erased fork")
+			}
+			s.purgeWholly(l.request())
+			s.checkPurged(l, testRepo, grandchild)
+		})
+	}
+}
+
+func TestPurgeSweepsTheForksThatAnInterruptedOneErased(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		l := s.leakAndRewrite(100)
+		for _, erased := range []*server{s.forkWithOwnCopy(l), s.fork(grandchild)} {
+			erased.deleteRepository()
+			j := s.newJob(erased.repo, jobs.RequestedAttempts, nil)
+			must(0, remover{collector: collector{job: j}}.giveUpDeleted(w.Context(), erased.state().Log.Deleted))
+			j.Close()
+		}
+		s.purgeWholly(l.request())
+		s.checkPurged(l, testRepo)
+	})
+}
+
+func TestPurgeOfARenamedRepositoryTellsOfItsOldNamesForks(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		l := s.leakAndRewrite(100)
+		s.fork(grandchild)
+		renamed := s.fork(child)
+		s.destroy()
+		if report := must(renamed.tryPurge(w.Context(), l.request())); len(report.Unreached) != 1 || report.Unreached[0].Repo != testRepo {
+			w.Errorf("the old name still has the secret, and the report is %+v", report)
+		}
+		s.purgeWholly(l.request())
+		s.checkPurged(l, child, grandchild)
 	})
 }
 

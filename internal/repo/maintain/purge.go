@@ -83,6 +83,8 @@ type relative struct {
 	isKin     bool
 	has       stock
 	ancestors []wal.Repo
+	// lent is the keys of its files in which kin had the objects.
+	lent []string
 	// forks is the names that may be its own.
 	forks   []wal.Repo
 	cleared clearance
@@ -108,19 +110,23 @@ type family struct {
 //  2. In each repository, parents first: log the ban, and collect until no pack has them. Then look for its forks
 //     again, since only those that were made before now can have them.
 //  3. Sweep each, and count the old files that are left, and that no repository has shown to be free of them.
+//  4. Sweep their ancestors, and the forks that have been erased.
 //
 // It keeps no state of its own, so it can be stopped and run again. Progress may be called from several goroutines.
 func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, progress func(string)) (PurgeReport, error) {
 	if present, err := level.Open(ctx, s.config.Bucket); err != nil || present.Format() < wal.Format6 {
 		return PurgeReport{}, cmp.Or(err, ErrFormatLevel)
 	}
-	root := &relative{repo: repo}
-	f := &family{Service: s, PurgeRequest: r, progress: progress, members: []*relative{root}, byName: map[wal.Repo]*relative{repo: root}}
+	f := &family{Service: s, PurgeRequest: r, progress: progress, byName: map[wal.Repo]*relative{}}
+	root := f.meet(repo)
 	if err := cmp.Or(f.descend(ctx, f.inspect), f.refusal(), root.err); err != nil {
 		return PurgeReport{}, err
 	}
 	for range purgeRounds {
 		if err := cmp.Or(f.descend(ctx, f.clear), root.err); err != nil {
+			return PurgeReport{}, err
+		}
+		if err := f.each(ctx, f.outsiders(), f.closeOutsider); err != nil {
 			return PurgeReport{}, err
 		}
 		if err := cmp.Or(f.sweepAll(ctx), root.err); err != nil {
@@ -130,13 +136,21 @@ func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, prog
 			break
 		}
 	}
-	ancestors := f.ancestors()
-	if err := f.each(ctx, ancestors, f.sweepAncestor); err != nil {
+	if err := f.each(ctx, f.outsiders(), f.sweepOutsider); err != nil {
 		return PurgeReport{}, err
 	}
-	report := f.report(ancestors)
+	report := f.report()
 	s.config.Log.Info("purged objects", "repo", repo, "objects", len(r.Objects), "repos", len(report.Purged), "unreached", len(report.Unreached)+report.Hidden)
 	return report, nil
+}
+
+// meet returns a name's relative, and makes one if it is new.
+func (f *family) meet(name wal.Repo) *relative {
+	if f.byName[name] == nil {
+		f.byName[name] = &relative{repo: name}
+		f.members = append(f.members, f.byName[name])
+	}
+	return f.byName[name]
 }
 
 func (f *family) covers(repo wal.Repo) bool {
@@ -191,13 +205,9 @@ func (f *family) descend(ctx context.Context, do chore) error {
 		var children []*relative
 		for _, parent := range parents {
 			for _, name := range parent.forks {
-				if f.byName[name] == nil {
-					f.byName[name] = &relative{repo: name}
-					f.members = append(f.members, f.byName[name])
-				}
 				if !met[name] {
 					met[name] = true
-					children = append(children, f.byName[name])
+					children = append(children, f.meet(name))
 				}
 			}
 		}
@@ -292,23 +302,38 @@ func (f *family) sweepAll(ctx context.Context) error {
 	})
 }
 
-// ancestors returns what the purged repository was forked from.
-func (f *family) ancestors() (all []*relative) {
-	for _, name := range f.members[0].ancestors {
-		if m := f.byName[name]; m == nil || !m.isKin {
-			all = append(all, &relative{repo: name})
+// outsiders returns the names that are not kin, but may have files with the objects: the ancestors of kin, and the forks that have been erased.
+func (f *family) outsiders() []*relative {
+	for _, m := range f.members {
+		if !m.isKin {
+			continue
+		}
+		for _, name := range m.ancestors {
+			f.meet(name)
+		}
+		for _, key := range m.has.keys {
+			owner := f.meet(wal.OwnerOf(key))
+			owner.lent = including(owner.lent, key)
 		}
 	}
-	return all
+	return slices.DeleteFunc(slices.Clone(f.members), func(m *relative) bool { return m.isKin || m.err != nil })
 }
 
-var errAncestorHas = errors.New("the repository was forked or undeleted from this one, which has the objects too; purge it")
-
-// sweepAncestor deletes the files that an ancestor kept only for the purged repository, as after a renaming.
-func (f *family) sweepAncestor(ctx context.Context, r remover, m *relative) error {
+// closeOutsider precedes every sweep, since an erased fork keeps its ancestors' files until its next checkpoint.
+func (f *family) closeOutsider(ctx context.Context, r remover, m *relative) error {
 	if !f.covers(m.repo) {
-		if slices.Contains(f.members[0].has.lenders, m.repo) {
-			return errAncestorHas
+		return nil
+	}
+	return r.closeGeneration(ctx)
+}
+
+var errOutsiderHas = errors.New("it is an ancestor or a former fork, and it or its own forks have the objects too; purge it")
+
+// sweepOutsider deletes the files that a name kept only for kin, as after a renaming, or that are left of an erased fork.
+func (f *family) sweepOutsider(ctx context.Context, r remover, m *relative) error {
+	if !f.covers(m.repo) {
+		if len(m.lent) > 0 {
+			return errOutsiderHas
 		}
 		return nil
 	}
@@ -317,17 +342,22 @@ func (f *family) sweepAncestor(ctx context.Context, r remover, m *relative) erro
 		return err
 	})
 	if err != nil || len(m.has.objects) > 0 {
-		return cmp.Or(err, errAncestorHas)
+		return cmp.Or(err, errOutsiderHas)
 	}
-	if err := r.closeGeneration(ctx); err != nil {
+	if err := r.sweepNow(ctx); err != nil {
 		return err
 	}
-	return r.sweepNow(ctx)
+	for _, key := range m.lent {
+		if err := r.Bucket.ReadAt(ctx, key, make([]byte, 1), 0); !errors.Is(err, bucket.ErrNotFound) {
+			return cmp.Or(err, errOutsiderHas)
+		}
+	}
+	return nil
 }
 
-func (f *family) report(ancestors []*relative) PurgeReport {
+func (f *family) report() PurgeReport {
 	report := PurgeReport{Purged: []wal.Repo{}, Absent: wal.Bans{}.With(f.Objects)}
-	for _, m := range slices.Concat(f.members, ancestors) {
+	for _, m := range f.members {
 		report.Absent = slices.DeleteFunc(report.Absent, func(id git.ID) bool { return slices.Contains(m.has.objects, id) })
 		switch {
 		case !m.isKin && m.err == nil:
