@@ -48,6 +48,15 @@ The loser no longer races every second while the winner has proposers of its own
 
 The first row is partly luck. The 431 and 413 were large pushes that met the pause, and we changed nothing that would spare such a push the 180 ms of finding out.
 
+## After the run on 400 real servers
+
+- **Only 42% of confirming reads were direct.** A share was 660 divided by 400, which is one. The remainder now goes to the first in rank.
+  In 3 s of 400 simulated servers, calls to read the index fell from 1,910 a second to 1,571, and the loop's median from 174.5 ms to 172.8. A token bucket would save more, but saved tokens could be spent in one second, beyond the promised 1,000 reads.
+- **When a zone returned, each server pinged all of it,** at up to three reads of passwords a pair. The simulation of 400 read 56,000. A large fleet now leaves to gossip those that gossip reported dead. We did not run 400 again.
+  The simulated zone now stays off for 20 s, where the table above had 10.
+- **The store throttled 113,000 reads on that return, and the simulation does not show why.** We blamed the passwords, as the commit of that fix says, but the stand-in limits each server's entry apart.
+  Then we blamed the back-off after a slow owner. With 30 servers returning on one full link, it never began. Under 200 records fell back from a parent to the bucket.
+
 ## What stays open
 
 - **Rolling restarts.** All 400 restarted with empty disks in 35 s, a tenth at a time. Nothing failed, but the p99 was 892 ms, and 1,383 in the worst second.
