@@ -5,7 +5,11 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 )
+
+// maxIdleTime is well under the two minutes after which a server closes an idle connection.
+const maxIdleTime = time.Minute
 
 // A Pool keeps the connections to one server between commands, as a program does that has Git as a library.
 // Its sessions send their token unasked. The zero Pool is ready.
@@ -18,6 +22,8 @@ type Pool struct {
 type pooled struct {
 	conn net.Conn
 	link *link
+	// kept is when it last became idle.
+	kept time.Time
 }
 
 // take gives s an idle connection, if there is one.
@@ -27,6 +33,10 @@ func (p *Pool) take(s *Session) bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for len(p.idle) > 0 && time.Since(p.idle[0].kept) > maxIdleTime {
+		_ = p.idle[0].link.Close()
+		p.idle = p.idle[1:]
+	}
 	if len(p.idle) == 0 {
 		return false
 	}
@@ -44,6 +54,7 @@ func (p *Pool) keep(s *Session) {
 	case s.ctx.Err() == nil && s.unwatch():
 		p.mu.Lock()
 		defer p.mu.Unlock()
+		s.kept = time.Now()
 		p.idle = append(p.idle, s.pooled)
 		s.pooled, s.response = pooled{}, nil
 	}
