@@ -58,6 +58,8 @@ Its pushes then get no verdict. When the primary is behind, other servers stand 
 
 ## What would move them
 
+The second has [since been built](../decisions/backlog.md), apart from its last sentence.
+
 - Send followers only the entries, commits and trees, and leave larger blobs in the receiver's record. That changes the format, and the primary would still move 185 MB/s each way.
 - Let the window close on the primary's backlog and a replica's lag, and not only on its own requests' age. Keep clients' pushes away from the primary.
 - A refusal costs 45 µs of a push's 700 on a kept connection. So where processors are short, three times the load leaves at most 86%.
