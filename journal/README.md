@@ -248,6 +248,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A simulated fleet, and what it used before the block cache](measurements/fleet-simulation.md)
 1. [Each kind of read against stock Git, before this round](measurements/reads-before.md)
 
+#### Other
+
+1. [The README's tests on 2 cores and on 16](measurements/everyday-tests.md)
+
 ## Reviews
 
 1. [What the benchmark let pass, and how it now measures flow control](reviews/benchmark-audit.md)

@@ -21,7 +21,7 @@
 //	go test ./lab/sim                                    a few seeds
 //	go test ./lab/sim -run Schedules -first 100000 -seeds 50000
 //	go test ./lab/sim -run Replay -seed 17 -v            one, with its story
-//	go test ./lab/sim -thorough -v                       what CI runs
+//	KEDGE_TEST_LONG=true go test ./lab/sim -thorough     what CI runs
 //
 // Go leaves a few orders to chance, such as that of two timers that are due in
 // the same instant. So most runs of a seed are the same to the nanosecond, but

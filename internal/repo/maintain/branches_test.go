@@ -161,6 +161,7 @@ func TestExpiryYieldsToAPushAndToANewRule(t *testing.T) {
 }
 
 func TestUndeliveredEventsAreRetainedForAWhile(t *testing.T) {
+	longest.Test(t)
 	inWorld(t, func(w *world) {
 		s := w.start()
 		main := s.push("main", git.ID{}, adding(blob(1, 10)))

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -72,6 +73,7 @@ func TestCollectionKilledAtEveryStepKeepsWhatItHasStaged(t *testing.T) {
 }
 
 func TestCollectionPausedBetweenItsStagedPacks(t *testing.T) {
+	longest.Test(t)
 	for name, meanwhile := range map[string]func(*server){
 		"a rival collects": func(s *server) { s.gc() },
 		"a rival sweeps":   (*server).closeAndSweep,

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -137,6 +138,7 @@ func TestRoutineCollectionFreesLargeBlobs(t *testing.T) {
 }
 
 func TestMergeAroundLargeBlobsRacesACollectionAtEveryStep(t *testing.T) {
+	longest.Test(t)
 	for name, c := range map[string]struct{ paused, meanwhile func(*server) }{
 		"merge paused":      {(*server).tryMerge, (*server).tryCollect},
 		"collection paused": {(*server).tryCollect, (*server).tryMerge},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -57,6 +58,7 @@ func TestCollectionFinishesBesideACommitterThatNeverPauses(t *testing.T) {
 
 // The rival's horizon is earlier, so what it stages is partly garbage by the other's.
 func TestCollectionDoesNotVouchForWhatARivalStaged(t *testing.T) {
+	longest.Test(t)
 	atEveryStep(t, func(w *world, n int) bool {
 		s, rival := w.start(), w.start()
 		l := s.litter()
