@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
@@ -230,6 +231,16 @@ func (f *forker) checkBans(ctx context.Context, d draft, listed commit.Head) err
 	return nil
 }
 
+// mayBringBans keeps a writer from banning objects of a deleted repository, which would lose the history that reaches them once it is undeleted.
+func (f *forker) mayBringBans(parent, child *wal.State) error {
+	had := child.Log.Banned
+	if len(child.Log.Recoverable) == 0 || len(had.With(parent.Log.Banned.Objects)) == len(had.Objects) || f.child.Require(auth.Admin) == nil {
+		return nil
+	}
+	return &access.Denial{Cause: access.Forbidden, Reason: fmt.Sprintf(
+		"the bans of %s would also bind the deleted %s; fork under another name, or with admin access to that one", parent.Repo, child.Repo)}
+}
+
 // parentIn returns what the new repository will be a fork of, if anything.
 func (f *forker) parentIn(snap *replica.Snapshot) (wal.Repo, bool) {
 	if f.deleted == 0 {
@@ -249,6 +260,9 @@ func (s *Service) NoteExpiry(ctx context.Context, fork *wal.State, after time.Du
 }
 
 func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.State) (d draft, err error) {
+	if err := f.mayBringBans(snap.State, child); err != nil {
+		return d, err
+	}
 	if f.deleted != 0 {
 		d.from = f.deleted
 		d.Fork, err = f.prepareUndelete(ctx, snap, child)

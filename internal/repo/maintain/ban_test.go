@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -20,7 +21,9 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/derive"
+	forks "kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -329,6 +332,28 @@ func TestBanOutlastsItsRepository(t *testing.T) {
 		}
 		if err := w.start().tryPush("main", git.ID{}, l.bad.id, slices.Concat(l.base.objects, l.bad.objects)...); !strings.Contains(fmt.Sprint(err), "has been purged") {
 			w.Errorf("a push of the secret to the free name: %v", err)
+		}
+	})
+}
+
+func TestWritersForkPutsNoBanOnADeletedRepository(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		l := s.leakAndRewrite(100)
+		s.on(child).leakAndRewrite(100)
+		s.on(child).deleteRepository()
+		s.fork(grandchild)
+		s.purgeWholly(l.request())
+		s.on(grandchild).deleteRepository()
+		for name, allowed := range map[wal.Repo]bool{child: false, grandchild: true, "cat/app": true} {
+			parent, writer := access.Own(s.replicas, testRepo, ""), access.Own(s.replicas, name, "")
+			writer.Grant.Access = auth.Write
+			_, err := s.Forks.Fork(w.Context(), parent, writer, forks.Options{})
+			if denied := errors.As(err, new(*access.Denial)); denied == allowed || (allowed && err != nil) {
+				w.Errorf("a writer's fork as %s ended with %v", name, err)
+			}
+			parent.Close()
+			writer.Close()
 		}
 	})
 }
