@@ -48,7 +48,8 @@ func TestPurgedSecretLeavesByNoRouteAndReturnsByNone(t *testing.T) {
 	run("repo", "fork", "acme/web", "ann/web")
 	names := []string{"acme/web", "ann/web"}
 
-	checkSays(t, try("repo", "purge", "acme/web", id), "kedge bucket format BUCKET-URL 6")
+	most := slices.Repeat([]string{id}, wal.MaxBanned)
+	checkSays(t, try(append([]string{"repo", "purge", "acme/web"}, most...)...), "kedge bucket format BUCKET-URL 6")
 	if _, err := c.Kedge("bucket", "format", c.Bucket, "6"); err != nil {
 		t.Fatal(err)
 	}

@@ -21,7 +21,7 @@ type purgeRequest struct {
 
 func purgeObjects(x *exchange) error {
 	var request purgeRequest
-	if err := x.decode(&request); err != nil {
+	if err := x.decodeChange(&request); err != nil {
 		return err
 	}
 	if n := len(request.Objects); n == 0 || n > wal.MaxBanned {
