@@ -307,6 +307,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An attempt to break the committer that has one path](reviews/one-way-to-commit.md)
 1. [The store's connection pool, gatherers and reading ahead](reviews/own-pool-and-gatherers.md)
 1. [Pins, upkeep's queue and the new commit path under faults](reviews/pins-and-the-queue-under-faults.md)
+1. [Purge, and collection in stages, were checked for lost data and leaks](reviews/purge-and-staged-collection.md)
 1. [Receivers' records, the shorter loop and the indexed history](reviews/receivers-records.md)
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
