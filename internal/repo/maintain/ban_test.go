@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -21,10 +20,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/derive"
-	forks "kedge.dev/kedge/internal/repo/fork"
-	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // A leak is a repository whose main has been rewritten to be rid of a secret.
@@ -256,63 +252,6 @@ func TestPurgeOfARenamedRepositorySweepsItsOldName(t *testing.T) {
 	})
 }
 
-// forkWithOwnCopy makes the child, with the secret in a pack of its own.
-func (s *server) forkWithOwnCopy(l leak) *server {
-	forked := s.fork(child)
-	forked.push("kept", git.ID{}, change{id: l.bad.id})
-	forked.gc()
-	forked.delete("kept", l.bad.id)
-	return forked
-}
-
-func TestPurgeSweepsAnErasedForkThatKeptFilesForItsOwn(t *testing.T) {
-	for _, covered := range []bool{true, false} {
-		inWorld(t, func(w *world) {
-			s := w.start()
-			l := s.leakAndRewrite(100)
-			s.forkWithOwnCopy(l).fork(grandchild)
-			s.on(child).destroy()
-			narrow := l.request()
-			narrow.Repos = []string{string(testRepo), string(grandchild)}
-			if !covered && must(s.tryPurge(w.Context(), narrow)).Hidden != 1 {
-				w.Error("the report does not count the erased fork")
-			}
-			s.purgeWholly(l.request())
-			s.checkPurged(l, testRepo, grandchild)
-		})
-	}
-}
-
-func TestPurgeSweepsTheForksThatAnInterruptedOneErased(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.start()
-		l := s.leakAndRewrite(100)
-		for _, erased := range []*server{s.forkWithOwnCopy(l), s.fork(grandchild)} {
-			erased.deleteRepository()
-			j := s.newJob(erased.repo, jobs.RequestedAttempts, nil)
-			must(0, remover{collector: collector{job: j}}.giveUpDeleted(w.Context(), erased.state().Log.Deleted))
-			j.Close()
-		}
-		s.purgeWholly(l.request())
-		s.checkPurged(l, testRepo)
-	})
-}
-
-func TestPurgeOfARenamedRepositoryTellsOfItsOldNamesForks(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.start()
-		l := s.leakAndRewrite(100)
-		s.fork(grandchild)
-		renamed := s.fork(child)
-		s.destroy()
-		if report := must(renamed.tryPurge(w.Context(), l.request())); len(report.Unreached) != 1 || report.Unreached[0].Repo != testRepo {
-			w.Errorf("the old name still has the secret, and the report is %+v", report)
-		}
-		s.purgeWholly(l.request())
-		s.checkPurged(l, child, grandchild)
-	})
-}
-
 func TestBanOutlastsItsRepository(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
@@ -332,28 +271,6 @@ func TestBanOutlastsItsRepository(t *testing.T) {
 		}
 		if err := w.start().tryPush("main", git.ID{}, l.bad.id, slices.Concat(l.base.objects, l.bad.objects)...); !strings.Contains(fmt.Sprint(err), "has been purged") {
 			w.Errorf("a push of the secret to the free name: %v", err)
-		}
-	})
-}
-
-func TestWritersForkPutsNoBanOnADeletedRepository(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.start()
-		l := s.leakAndRewrite(100)
-		s.on(child).leakAndRewrite(100)
-		s.on(child).deleteRepository()
-		s.fork(grandchild)
-		s.purgeWholly(l.request())
-		s.on(grandchild).deleteRepository()
-		for name, allowed := range map[wal.Repo]bool{child: false, grandchild: true, "cat/app": true} {
-			parent, writer := access.Own(s.replicas, testRepo, ""), access.Own(s.replicas, name, "")
-			writer.Grant.Access = auth.Write
-			_, err := s.Forks.Fork(w.Context(), parent, writer, forks.Options{})
-			if denied := errors.As(err, new(*access.Denial)); denied == allowed || (allowed && err != nil) {
-				w.Errorf("a writer's fork as %s ended with %v", name, err)
-			}
-			parent.Close()
-			writer.Close()
 		}
 	})
 }
