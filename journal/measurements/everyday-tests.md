@@ -18,3 +18,6 @@ Four more of them were then moved, to leave a margin. That gain was not measured
 
 On a machine that was busy with other work, 3211a094 took 20 minutes, some compiling included. Only `TestNoParameterIsIgnored` failed, as it did on 16 cores:
 it did not know that `glob` may repeat. 3def3b9d fixed that.
+
+f7634af6 took 19 minutes on a busier machine, and no test failed. Eleven packages did not compile, because a file vanished from Go's shared build cache during the run.
+They passed in a second command, on the same two cores.
