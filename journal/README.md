@@ -283,6 +283,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An independent check of three fixes for outages, and two for labels](reviews/checked-outages-and-labels.md)
 1. [An independent check of the fixes to peers and to the store's answers](reviews/checked-peers-and-bucket.md)
 1. [Pins, and upkeep's queue, were checked for lost data](reviews/checked-pins-and-the-queue.md)
+1. [Relays, handovers and the backlog were checked for wrong answers](reviews/checked-relays-and-handovers.md)
 1. [An independent check of a restore's consent](reviews/checked-restore-consent.md)
 1. [An independent check of the checksums of temporary files, and of what earlier checks suspected](reviews/checked-sealed-bytes-again.md)
 1. [An independent check of the fixes for sealed bytes, and of four others](reviews/checked-sealed-bytes.md)
