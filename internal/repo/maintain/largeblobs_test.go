@@ -66,12 +66,12 @@ func TestCollectionKeepsLargeBlobsApart(t *testing.T) {
 func TestLargeBlobPacksAreMergedOnlyWhenTooMany(t *testing.T) {
 	var packs []*wal.Pack
 	for i := range maxLargeBlobPacks + 1 {
-		if planMerge(packs) != nil {
+		if planMerge(packs, maxPackBytes) != nil {
 			t.Fatalf("%d large-blob packs would be merged", i)
 		}
 		packs = append(packs, &wal.Pack{Link: bucket.Link{Key: fmt.Sprint(i), Size: minLargeBlobPackBytes}, LargeBlobs: true})
 	}
-	if r := planMerge(packs); r == nil || r.keepLargeBlobs || sum(sizes(r.inputs)) != maxPackBytes {
+	if r := planMerge(packs, maxPackBytes); r == nil || r.keepLargeBlobs || sum(sizes(r.inputs)) != maxPackBytes {
 		t.Errorf("too many large-blob packs are merged by %+v", r)
 	}
 }

@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -131,7 +132,7 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 				return all[:min(1, len(all))]
 			}
 			for start, end := range freeRuns(packs, taken, func(p *wal.Pack) bool { return !p.Condemned }) {
-				if r := planMerge(packs[start:end]); r != nil {
+				if r := planMerge(packs[start:end], busyMergeBytes(m.config.CacheBytes)); r != nil {
 					return []*repack{r}
 				}
 			}
@@ -200,7 +201,7 @@ func planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool) []*
 	if reversals := planReversals(s, packs); hasDefaultBranch && len(reversals) > 0 {
 		return reversals
 	}
-	if r := planMerge(packs); r != nil {
+	if r := planMerge(packs, maxPackBytes); r != nil {
 		return []*repack{r}
 	}
 	var searches []*repack
@@ -253,15 +254,21 @@ func planReversals(s *wal.State, packs []*wal.Pack) (merges []*repack) {
 	return merges
 }
 
-// planMerge returns a merge that is worthwhile, with no drafts yet, or nil.
-func planMerge(packs []*wal.Pack) *repack {
+// busyMergeBytes caps a merge that runs beside requests. Its scratch files, of about three times its size, take the room of their blocks.
+func busyMergeBytes(cacheBytes int64) int64 {
+	const cacheShare = 8
+	return min(max(cmp.Or(cacheBytes/cacheShare, maxPackBytes), largePackBytes), maxPackBytes)
+}
+
+// planMerge returns a merge of up to limitBytes that is worthwhile, with no drafts yet, or nil.
+func planMerge(packs []*wal.Pack, limitBytes int64) *repack {
 	ordinary := withoutLargeBlobPacks(packs)
-	if start, end := chooseMerge(sizes(ordinary)); start < end {
+	if start, end := chooseMerge(sizes(ordinary), limitBytes); start < end {
 		run := packs[slices.Index(packs, ordinary[start]) : slices.Index(packs, ordinary[end-1])+1]
 		return &repack{inputs: run, keepLargeBlobs: true}
 	}
 	if len(packs)-len(ordinary) > maxLargeBlobPacks {
-		if start, end := chooseMerge(sizes(packs)); start < end {
+		if start, end := chooseMerge(sizes(packs), limitBytes); start < end {
 			return &repack{inputs: packs[start:end]}
 		}
 	}
@@ -284,12 +291,12 @@ func (m merger) merge(ctx context.Context, snap *replica.Snapshot, r *repack) er
 }
 
 // chooseMerge returns the run that would grow most, if merging it is due, or else an empty one.
-func chooseMerge(sizes []int64) (start, end int) {
+func chooseMerge(sizes []int64, limitBytes int64) (start, end int) {
 	var best float64
 	joinable := 0
 	for i, total := range sizes {
 		largest := total
-		for k := i + 1; k < len(sizes) && max(largest, sizes[k]) <= fullPackBytes && total+sizes[k] <= maxPackBytes; k++ {
+		for k := i + 1; k < len(sizes) && max(largest, sizes[k]) <= limitBytes/2 && total+sizes[k] <= limitBytes; k++ {
 			total += sizes[k]
 			largest = max(largest, sizes[k])
 			growth := float64(total) / float64(largest)
@@ -307,7 +314,7 @@ func chooseMerge(sizes []int64) (start, end int) {
 	// A pack that is large but not full would be written again for little growth, so that merge waits for more.
 	// The output is a few percent smaller than the inputs, since deltas name their bases by offset.
 	total := sum(sizes[start:end])
-	nearlyFull := total > largePackBytes && total-total/8 <= fullPackBytes && joinable < 2*mergePatience
+	nearlyFull := total > largePackBytes && total-total/8 <= limitBytes/2 && joinable < 2*mergePatience
 	if nearlyFull || best+float64(joinable) < mergePatience {
 		return 0, 0
 	}

@@ -34,7 +34,7 @@ func TestMergingWritesLittleAndLeavesFewPacks(t *testing.T) {
 		foldBytes float64
 		maxWrites float64
 	}{{180, 57e6, 2}, {180, 2.5e6, 2}, {8640, 2.5e6, 3}, {8640, 3e5, 4}} {
-		writes, packs := simulate(load.folds, load.foldBytes, chooseMerge)
+		writes, packs := simulate(load.folds, load.foldBytes, func(sizes []int64) (int, int) { return chooseMerge(sizes, maxPackBytes) })
 		result := fmt.Sprintf("%d folds of %.1f MB write %.2f times the bytes, with up to %d packs", load.folds, load.foldBytes/1e6, writes, packs)
 		t.Log(result)
 		if writes > load.maxWrites || packs > 64 {
@@ -47,7 +47,7 @@ func TestOldPacksDoNotCauseEarlyMergesOfNewOnes(t *testing.T) {
 	for _, old := range []int{34, 46, 60} {
 		large := slices.Repeat([]int64{maxPackBytes}, old)
 		writes, packs := simulate(720, 2.5e6, func(young []int64) (int, int) {
-			start, end := chooseMerge(slices.Concat(large, young))
+			start, end := chooseMerge(slices.Concat(large, young), maxPackBytes)
 			return start - old, end - old
 		})
 		t.Logf("after %d large packs: writes %.2f times, with up to %d more packs", old, writes, packs)
@@ -59,7 +59,7 @@ func TestOldPacksDoNotCauseEarlyMergesOfNewOnes(t *testing.T) {
 
 func TestLargePacksAreLeftAlone(t *testing.T) {
 	for _, packs := range [][]int64{{30 << 30, 1 << 20, 1 << 20}, {500 << 20, 1 << 10}, slices.Repeat([]int64{600 << 20}, 100)} {
-		if start, end := chooseMerge(packs); start < end {
+		if start, end := chooseMerge(packs, maxPackBytes); start < end {
 			t.Errorf("%v would be merged", packs[start:end])
 		}
 	}
@@ -93,12 +93,21 @@ func TestQuietRepositoryIsReversedOnlyWhereEnoughHasChanged(t *testing.T) {
 	}
 }
 
+func TestMergeBesideRequestsLeavesThemMostOfTheCache(t *testing.T) {
+	packs := slices.Repeat([]int64{32 << 20}, 100)
+	for cacheBytes, want := range map[int64]int64{0: maxPackBytes, 1 << 20: largePackBytes, 2 << 30: 256 << 20, 64 << 30: maxPackBytes} {
+		if start, end := chooseMerge(packs, busyMergeBytes(cacheBytes)); sum(packs[start:end]) != want {
+			t.Errorf("with a cache of %d bytes, merged %d, want %d", cacheBytes, sum(packs[start:end]), want)
+		}
+	}
+}
+
 // A fold of a fast log has 20 MB, and a merge saves a twentieth of that.
 func TestFastLogsFoldsAreMergedOnlyOnce(t *testing.T) {
 	var packs []int64
 	for range 200 {
 		packs = append(packs, 20e6)
-		if start, end := chooseMerge(packs); start < end {
+		if start, end := chooseMerge(packs, maxPackBytes); start < end {
 			size := sum(packs[start:end]) * 19 / 20
 			if size <= fullPackBytes {
 				t.Fatalf("%d packs make one of %d MiB, which would be merged again", end-start, size>>20)

@@ -31,6 +31,8 @@ type Config struct {
 	Retain time.Duration
 	// MemoryBytes is the server's budget, of which each step's cache gets a share. Zero is ample.
 	MemoryBytes int64
+	// CacheBytes is the limit on its disk, which scratch files share with the cache. Zero is ample.
+	CacheBytes int64
 	// TakeTurns, unless nil, gives background work the meter by which it shares the processors.
 	TakeTurns func(_ context.Context, urgent bool) context.Context
 	// Processors bounds the goroutines that one job computes on. Zero is one.
