@@ -115,6 +115,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Upkeep
 
+1. [A day's collection that ends](decisions/a-day-collected.md)
 1. [Filling the cache: buffers and pwrite, not a writable mapping](decisions/cache-downloads.md) (replaced)
 1. [Building a whole day, and collecting half of it](decisions/collecting-a-day.md)
 1. [Collection that never takes what someone still needs](decisions/collection.md)

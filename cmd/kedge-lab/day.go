@@ -17,7 +17,7 @@ type dayCommand struct {
 	Settle      time.Duration `default:"60s" help:"How long upkeep has afterwards."`
 	Rounds      int           `default:"3" help:"How often to measure each."`
 	// ExpireHalf gives a collection its daily work. It is off because that half's history can then no longer be timed.
-	// Turn it on before a load that is to run beside a collection. See journal/decisions/collecting-a-day.md.
+	// Turn it on before a load that is to run beside a collection. See journal/decisions/a-day-collected.md.
 	ExpireHalf bool   `help:"Make the first half of the day older than any retention. Use it with --rounds 0."`
 	Kedge      string `help:"The kedge program. Default: that of --start." placeholder:"BINARY"`
 }

@@ -2,7 +2,7 @@
 
 Topic: upkeep.
 
-2027-01-08. This stands. It goes on from [upkeep-queue.md](upkeep-queue.md) and [reading-a-day.md](reading-a-day.md).
+2027-01-08. This stands. It goes on from [upkeep-queue.md](upkeep-queue.md) and [reading-a-day.md](reading-a-day.md). [A later entry](a-day-collected.md) has the collection that ended.
 
 ## The problem
 

@@ -45,7 +45,7 @@ type Pack struct {
 	// holds just that, and reads the rest when it is asked for. A pack without one is read whole.
 	Tail bucket.Link `cbor:"6,keyasint,omitzero"`
 	// Reversed says that the newest versions in a repack's output are whole, and the older ones
-	// deltas on them.
+	// deltas on them. Together with Verbatim, it says that the pack has nothing of the default branch.
 	Reversed bool `cbor:"7,keyasint,omitempty"`
 }
 

@@ -10,6 +10,7 @@
   The first wait was needless. It is for windows that ended just before the run began, and the request was far older than those.
 - **Fix:** Rather than wait, a collection counts the window back from when it was last asked for, or from 10 s ago if that is later. So time in a queue, or with a primary that fails, counts towards that wait.
   By the record, 10 s less would have been enough for that request.
+  A large collection also [logs its staged packs as it goes](../../decisions/a-day-collected.md), and the next keeps those: `TestCollectionKilledAtEveryStepKeepsWhatItHasStaged`.
 - **Left:** Nothing bounds a run's time, and a rewrite whose server dies begins again on the next. Its unfinished pack was on the dead server's disk, and the bucket has no part of it that the log names.
   The last wait cannot simply overlap the checkpoint. It counts from the state that no longer names a file, and the checkpoint itself replaces ref tables, as do folds and released holds meanwhile.
   A requested `gc` keeps upkeep's share of the processors, so that asking for many slows no tenant. The record does not show whether that share held it up.
