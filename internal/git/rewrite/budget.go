@@ -20,9 +20,9 @@ const (
 	spareOutputBytes = pack.MaxDeltaBytes * 3 / 2
 	// The walk and the search get one part in searchShare of a budget.
 	searchShare = 3
-	// Beyond the first spareFetches, waiting for a block counts as the work of about that time.
+	// Beyond the first spareFetches, each wait for a block counts as work. A search may so fetch about five times what it replaces.
 	spareFetches   = 64
-	fetchWorkBytes = 16 << 20
+	fetchWorkBytes = 48 << 20
 )
 
 // ErrCostly means that a budget has run out. A Verbatim job is then the way to go on.
@@ -44,6 +44,8 @@ type Budget struct {
 
 	workBytes, spent, outputBytes int64
 	fetches                       atomic.Int64
+	// searched says that a search has ended. Fetches must not then fail its repetition, or its check.
+	searched bool
 }
 
 // NewBudget returns the budget for rewriting storedBytes, with spareWorkBytes of work whatever their number.
@@ -73,13 +75,19 @@ func (b *Budget) Work(bytes int64) error {
 }
 
 // UseBucket implements [cost.Meter]. A source that has the budget in its context ends a search
-// whose bases do not fit in the cache, and which would fetch the same blocks for hours.
+// whose bases do not fit in the cache, and which would fetch the same blocks for hours. It ends with [ErrCostly],
+// and is never just cut short: the output must not depend on what was cached.
 func (b *Budget) UseBucket(context.Context) (func(), error) {
 	b.fetches.Add(1)
 	return func() {}, nil
 }
 
-func (b *Budget) waited() int64 { return max(b.fetches.Load()-spareFetches, 0) * fetchWorkBytes }
+func (b *Budget) waited() int64 {
+	if b.searched {
+		return 0
+	}
+	return max(b.fetches.Load()-spareFetches, 0) * fetchWorkBytes
+}
 
 // Reserve implements [cost.Meter].
 func (b *Budget) Reserve(_ string, bytes int64) error {
@@ -89,7 +97,7 @@ func (b *Budget) Reserve(_ string, bytes int64) error {
 	return nil
 }
 
-func (p *plan) hasReadEnough() bool { return p.read+p.Budget.waited() > p.Budget.workBytes/searchShare }
+func (p *plan) hasReadEnough() bool { return p.read > p.Budget.workBytes/searchShare }
 
 func (p *plan) isSpent() bool {
 	return p.hasReadEnough() || p.spool.Len() > p.Budget.outputBytes/searchShare

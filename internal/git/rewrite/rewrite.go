@@ -126,6 +126,7 @@ func (j Job) Write(ctx context.Context, out io.Writer, space *scratch.Space) err
 			return err
 		}
 	}
+	j.Budget.searched = true
 	return p.within(out, p.write)
 }
 
@@ -145,8 +146,7 @@ func (p *plan) within(out io.Writer, write func(io.Writer) error) error {
 func (j Job) Verify(ctx context.Context, outputs ...*pack.File) error {
 	err := j.verify(ctx, outputs, j.Verbatim)
 	if errors.Is(err, ErrCostly) {
-		j.Budget.spent = 0
-		j.Budget.fetches.Store(0)
+		j.Budget.spent, j.Budget.searched = 0, true
 		return j.Compare(ctx, outputs...)
 	}
 	return err

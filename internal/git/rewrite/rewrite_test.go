@@ -93,23 +93,30 @@ func TestSearchEndsOnceItHasFetchedTooMuch(t *testing.T) {
 	t.Parallel()
 	repo := gittest.New(t)
 	edit(repo, "main", "", 3, 40)
-	set := arrive(t, repo, 20, 10, "--window=0")
-	sizeAfter := func(fetches int) int {
-		job := rewrite.Job{Source: set, Before: pack.NewSet(nil), Tip: repo.ID("main"), Budget: rewrite.NewBudget(0, rewrite.AmpleWorkBytes)}
+	set := pack.NewSet(nil, arrive(t, repo, 20, 10, "--window=0").Files()...)
+	writeAfter := func(budget *rewrite.Budget, fetches int) ([]byte, error) {
+		job := rewrite.Job{Source: set, Before: pack.NewSet(nil), Tip: repo.ID("main"), Budget: budget}
 		job.Forms, job.Count = rewrite.All(set.Files())
 		for range fetches {
-			_, _ = job.Budget.UseBucket(t.Context())
+			_, _ = budget.UseBucket(t.Context())
 		}
 		space := scratch.NewSpace(t.TempDir(), 1<<30)
 		defer space.Close()
 		var out bytes.Buffer
-		if err := job.Write(t.Context(), &out, space); err != nil {
-			t.Fatal(err)
-		}
-		return out.Len()
+		err := job.Write(t.Context(), &out, space)
+		return out.Bytes(), err
 	}
-	if warm, cold, thrashing := sizeAfter(0), sizeAfter(64), sizeAfter(90); cold != warm || thrashing < 3*warm {
-		t.Errorf("wrote %d, %d and %d bytes, want only the last not to be searched", warm, cold, thrashing)
+	fresh := func() *rewrite.Budget { return rewrite.NewBudget(0, rewrite.AmpleWorkBytes) }
+	if _, err := writeAfter(fresh(), 100); !errors.Is(err, rewrite.ErrCostly) {
+		t.Errorf("a search that thrashes ends with %v", err)
+	}
+	// A large pack is written twice and compared, whatever is cached each time.
+	used := fresh()
+	warm, _ := writeAfter(used, 0)
+	for budget, fetches := range map[*rewrite.Budget]int{fresh(): 78, used: 100} {
+		if cold, err := writeAfter(budget, fetches); err != nil || !bytes.Equal(cold, warm) {
+			t.Errorf("after %d fetches, wrote %d bytes and not the same %d: %v", fetches, len(cold), len(warm), err)
+		}
 	}
 }
 
