@@ -293,6 +293,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An independent check of changed tests](reviews/checked-strictness.md)
 1. [An independent check of the quicker sweep and the longer backlog](reviews/checked-sweep-and-backlog.md)
 1. [An independent check of changed and removed tests](reviews/checked-tests.md)
+1. [Checkouts, deputies and the budget for fetches were checked](reviews/checked-the-last-changes.md)
 1. [An independent check of the fixes that nobody else had read](reviews/checked-third-fixes.md)
 1. [An independent check of the fixes to upkeep and to a replica's memory](reviews/checked-upkeep.md)
 1. [An independent check of large landings, remembered tags and a landing's wait](reviews/checked-uploads-and-tags.md)
