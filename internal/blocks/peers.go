@@ -54,16 +54,7 @@ type call struct {
 	Lane lane `cbor:"4,keyasint,omitempty"`
 }
 
-// askPeers reports whether a peer has filled dst with the right bytes. When a large zone starts at
-// once, no holder has the log's records, and all reading them would exceed the store's limit for a prefix.
-func (s *Store) askPeers(ctx context.Context, c call, l lane, via Route, dst []byte) bool {
-	if s.askPeer(ctx, c, l, via, dst) {
-		return true
-	}
-	return via.Holder.Name != "" && via.Shared && len(s.config.Neighbours()) > smallZone && s.askPeer(ctx, c, l, Route{Shared: true}, dst)
-}
-
-// askPeer asks the holder, if there is one, and otherwise an owner.
+// askPeer reports whether a peer has filled dst with the right bytes.
 func (s *Store) askPeer(ctx context.Context, c call, l lane, via Route, dst []byte) bool {
 	peer, patience, resume := via.Holder, holderPatience+time.Duration(len(dst))*ownerPatience/bucket.ChunkBytes, &s.holdersResume
 	if peer.Name == "" && via.Shared && l != forZone {

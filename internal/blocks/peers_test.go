@@ -63,21 +63,6 @@ func TestHolderThatLacksAFileDoesNotReadIt(t *testing.T) {
 	})
 }
 
-func TestLargeZoneReadsOnceWhatItsHolderLacks(t *testing.T) {
-	inWorld(t, 3*smallZone, func(t *testing.T, w *world, holder *server) {
-		file, reads := w.put(100, blockBytes), 0
-		for _, s := range w.servers {
-			must(s.Read(t.Context(), file.link, Route{Holder: holder.self, Shared: true}))
-		}
-		for _, s := range w.servers {
-			reads += int(s.reads.Load())
-		}
-		if reads != 1 {
-			t.Errorf("the zone read the file %d times", reads)
-		}
-	})
-}
-
 func TestRequestWaitsForAStuckPeerOnlyOnceEvenAmongManyServers(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, _ *world, s *server) {
 		s.view, s.answer = named(400), stuck

@@ -138,7 +138,7 @@ func (s *Store) Tick() {
 
 // A Route says who may be asked for some bytes before the bucket.
 type Route struct {
-	// Holder, if it has a name, is likely to have them in memory, and is asked first.
+	// Holder, if it has a name, is likely to have them in memory. Nobody else is asked.
 	Holder cluster.Member
 	// Shared says that other servers will want them too, so their owner should read them.
 	Shared bool
@@ -191,7 +191,7 @@ func (s *Store) readPiece(ctx context.Context, piece bucket.Link, l lane, via Ro
 // fetch is the one function that reads stored bytes from outside this server.
 func (s *Store) fetch(ctx context.Context, c call, l lane, via Route) ([]byte, error) {
 	data := make([]byte, c.Piece.Size)
-	if s.askPeers(ctx, c, l, via, data) {
+	if s.askPeer(ctx, c, l, via, data) {
 		s.fromPeers.Add(float64(len(data)))
 		return data, nil
 	}
