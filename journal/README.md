@@ -240,6 +240,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A real store: what Ceph does differently](measurements/ceph.md)
 1. [What is in the tail on 400 servers](measurements/fleet-tail.md) (open)
 1. [The full size, rehearsed on one machine](measurements/full-size-rehearsal.md)
+1. [The full size](measurements/full-size.md)
 1. [Three million idle repositories](measurements/long-tail.md)
 
 #### Checking
@@ -346,8 +347,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
+1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
+1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [On a folder store, a paused server can stop the other servers' pushes](bugs/open/paused-writer-holds-folder-lock.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
@@ -356,6 +359,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
+1. [A zone that starts all at once has the store throttle everyone](bugs/open/zone-returns-at-once.md)
 
 #### Test
 

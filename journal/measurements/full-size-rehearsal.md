@@ -3,7 +3,7 @@
 Topic: storage and the cluster.
 
 2027-01-08. The question for a cluster: does the loop stay near its floor with 400 servers, 30 GB with 2 million refs, and 3 million idle repositories, while machines fail?
-[The recipe](../../lab/benchmark.md#the-full-size) is ready. Nothing here ran at that size. [A later entry](../decisions/failover-in-a-fleet.md) takes up what this one leaves open.
+[The recipe](../../lab/benchmark.md#the-full-size) is ready. Nothing here ran at that size; [the run itself](full-size.md) came later. [A later entry](../decisions/failover-in-a-fleet.md) takes up what this one leaves open.
 
 ## Whole servers on a fake clock
 
