@@ -35,6 +35,27 @@ No run had a wrong answer, and each ended by checking every acknowledged branch 
 | One server of 4 cores, at 3.5 times its peak | **About half** of the peak, on the least starved of three hosts | missed |
 | 5,000 API commits with keys, for 13 s | 5,012; none failed; p99 411 ms. An hour of them still needs `--memory 35GiB`. | met |
 
+## Again, with the backlog's limit
+
+The question was whether [holding back new pushes](../decisions/backlog.md) helps at these rates. The rig was the same, with 12 servers. No answer was wrong.
+
+| offered a second | seconds | 1168ba40: accepted; unknown | 21e623dc, in turn | cores withheld |
+|---|--:|---|---|---|
+| 15,200 of 12 KB | 60 | 1,408; 26,221 | | 4.7 and 3.6 from two stores |
+| 72,000 small | 60 | 8,305; 91,132 | | 1.8 from the first store |
+| 36,000 of 12 KB | 60 | 3,689; 4,408 | | under 1 from any server or store |
+| 15,200 of 12 KB | 20 | 9,469; 0 | 9,282; 269 | up to 1.5 from a server |
+| the same | 20 | 10,066; 9 | 7,387; 0 | up to 2.8 from a server |
+| 72,000 small | 20 | **9,318; 9,652** | 12,579; 267 | 1.1 from a server |
+| 20,000 small | 100 | **15,005; 101** | | 3.2 from the first store |
+
+Another run of the last row never began, since the rig's processes did not all come up. In this one the best 10 s took 19,997, with a p99 of 858 ms.
+
+- **12 KB pushes reach their roofline** of about 10,000, which is the primary's link.
+- **Overload still collapses, and may have become worse.** In both builds the committer's swaps fell to none for seconds on end. We think that refusing its own share of the load starves it, and did not check. One pair of runs cannot rank the builds.
+- **The earlier 19,641 was not reproduced.** The store of the index was starved, but a loss from the new limit is not ruled out.
+- **At 10,000 small pushes,** killing the primary left the p99 at 310 to 460 ms, from about 320. Killing the committer left it at **380 to 600** for the remaining 7 s, from about 285. Requests failed only in the moment of the kill.
+
 ## The roofline of each stage
 
 | stage | cost of a small push | most a second | of 12 KB |
