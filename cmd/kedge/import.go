@@ -33,7 +33,7 @@ type sendingFlags struct {
 	// Admit lets in an old history with objects that the checks refuse. The gain was not measured. It is off because
 	// such objects may harm clients. Turn it on for an object that a refusal names, once you have looked at it. See
 	// journal/decisions/waivers.md.
-	Admit []string `placeholder:"ID|CHECK" help:"Accept this object, or all that fail this check, although they may harm clients. A refusal names both. Needs an administrator's token."`
+	Admit []string `sep:"," placeholder:"ID|CHECK" help:"Accept this object, or all that fail this check, although they may harm clients. A refusal names both. Needs an administrator's token."`
 }
 
 func (*importCommand) Help() string {

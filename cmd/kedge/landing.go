@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -35,9 +34,6 @@ func (*addLandingCommand) Help() string {
 }
 
 func (c *addLandingCommand) Run(ctx context.Context) error {
-	if c.given["old"] && c.Old == "" {
-		return errors.New("--old is empty; for no such condition, leave it out")
-	}
 	return c.with(ctx, func(r *admin.Remote) error {
 		landing := client.Landing{Source: c.Source, Target: c.Target, Strategy: c.Strategy, Message: c.Message, Old: c.Old}
 		w, err := publicClient(r).LandAfterChecks(ctx, string(c.Repo), landing)

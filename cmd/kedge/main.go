@@ -42,7 +42,12 @@ type commands struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	command := kong.Parse(&commands{},
+	command := kong.Parse(&commands{}, parserOptions(ctx)...)
+	command.FatalIfErrorf(command.Run())
+}
+
+func parserOptions(ctx context.Context) []kong.Option {
+	return []kong.Option{
 		kong.Name("kedge"),
 		kong.Description("Git hosting with one ordered log in object storage. Try: kedge dev"),
 		kong.DefaultEnvars("KEDGE"),
@@ -51,6 +56,8 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
 		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
-	)
-	command.FatalIfErrorf(command.Run())
+		kong.NamedMapper("exclusion", kong.MapperFunc(decodeExclusion)),
+		kong.PostBuild(strictArguments),
+		kong.WithBeforeReset(skipEmptyVariables),
+	}
 }

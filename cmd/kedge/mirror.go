@@ -22,7 +22,7 @@ type mirrorCommand struct {
 
 	Push   bool          `xor:"finish,other" help:"Copy from Kedge to the other host, where the repository must exist."`
 	Only   []string      `placeholder:"PATTERN" help:"Copy only these refs: a name, or a prefix and a star. One that does not start with refs/ is of branches."`
-	Except []string      `placeholder:"PATTERN" help:"Leave these refs to the side that is copied to."`
+	Except []string      `type:"exclusion" placeholder:"PATTERN" help:"Leave these refs to the side that is copied to."`
 	Follow time.Duration `placeholder:"INTERVAL" help:"Keep running, and look for changes this often, such as 1s."`
 	Finish bool          `xor:"finish" env:"-" help:"Copy a last time, and then let Kedge take pushes to every ref. Stop the pushes to the other host first."`
 	// Force lets a mirror take over refs that have diverged, or follow a source that has lost many. The gain was not

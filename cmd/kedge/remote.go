@@ -45,12 +45,7 @@ type remoteFlags struct {
 
 // AfterApply is called by the parser.
 func (f *remoteFlags) AfterApply(parsed *kong.Context) error {
-	f.given = make(map[string]bool)
-	for _, step := range parsed.Path {
-		if step.Flag != nil {
-			f.given[step.Flag.Name] = true
-		}
-	}
+	f.given = givenFlags(parsed)
 	return nil
 }
 
@@ -79,11 +74,9 @@ func (f *remoteFlags) with(ctx context.Context, command func(*admin.Remote) erro
 // command to another cluster.
 func (f *remoteFlags) resolve() error {
 	chosen := ""
-	for name, value := range map[string]string{"server": f.Server, "bucket": f.Bucket, "cluster": f.Cluster} {
+	for _, name := range []string{"server", "bucket", "cluster"} {
 		switch {
 		case !f.given[name]:
-		case value == "":
-			return fmt.Errorf("--%s is empty", name)
 		case chosen != "":
 			return errors.New("give only one of --server, --bucket and --cluster")
 		default:

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -36,7 +35,7 @@ type mintCommand struct {
 	TokenAudience string      `placeholder:"NAME" help:"With --private-key: the servers' --token-audience."`
 	Subject       string      `help:"Who holds the token, as the log will show it. Default: operator."`
 	Agent         string      `placeholder:"NAME" help:"Which of the subject's agents holds it. Each has its own idempotency keys."`
-	Repo          []string    `placeholder:"PATTERN" help:"A repository (acme/web), or a prefix and a star (acme/*). May be repeated. Default: all."`
+	Repo          []string    `sep:"," placeholder:"PATTERN" help:"A repository (acme/web), or a prefix and a star (acme/*). May be repeated. Default: all."`
 	Access        auth.Access `help:"One of read, write and admin. Default: write, or with --check, read."`
 	Check         []string    `placeholder:"NAME" help:"Allow reports of this check, or of a prefix and a star. For CI, and never for an agent. May be repeated."`
 	// RefPrefix keeps an agent from writing others' refs. That is a gain in safety, and was not measured. It is off
@@ -65,9 +64,6 @@ func (c *mintCommand) Run(ctx context.Context) error {
 	if c.TTL <= 0 {
 		return errors.New("--ttl must be positive")
 	}
-	if err := c.checkLimits(); err != nil {
-		return err
-	}
 	narrows := c.given["token"] || c.given["server"] || c.given["cluster"]
 	if narrows && (c.given["secret"] || c.given["private-key"]) {
 		return errors.New("give --secret or --private-key to mint a token, or --server and --token to narrow one, not both")
@@ -91,18 +87,6 @@ func (c *mintCommand) Run(ctx context.Context) error {
 		}
 		return c.print(minted, "%s", minted.Token)
 	})
-}
-
-// checkLimits refuses a limit that is empty, as an unset shell variable leaves it. It would be taken for no limit.
-func (c *mintCommand) checkLimits() error {
-	for name, values := range map[string][]string{"repo": c.Repo, "ref-prefix": c.RefPrefix, "view": {c.View}, "check": c.Check} {
-		_, inEnvironment := os.LookupEnv("KEDGE_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_")))
-		asked := c.given[name] || inEnvironment
-		if asked && (len(values) == 0 || slices.Contains(values, "")) {
-			return fmt.Errorf("--%s is empty; for no such limit, leave it out", name)
-		}
-	}
-	return nil
 }
 
 func (c *mintCommand) mintOffline(s api.Scope) (err error) {
