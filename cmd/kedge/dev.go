@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/dev"
-	"kedge.dev/kedge/internal/log/wal"
 )
 
 // devCommand runs a whole cluster on this machine. A flag that is a pointer is
@@ -59,7 +58,6 @@ func (c *devCommand) Run(ctx context.Context) error {
 		Port:        c.Port,
 		StoreFlags:  store,
 		ServerFlags: server,
-		FormatLevel: int(wal.NewestFormat),
 		Output:      os.Stdout,
 	})
 }

@@ -13,11 +13,11 @@ import (
 
 type bucketFormatCommand struct {
 	URL   string      `arg:"" help:"The bucket, as the servers are given it."`
-	Level *wal.Format `arg:"" optional:"" help:"Raise the level to this. That cannot be undone."`
+	Level *wal.Format `arg:"" optional:"" help:"Raise the level to at least this. That cannot be undone."`
 }
 
 func (*bucketFormatCommand) Help() string {
-	return `Servers write no format above the bucket's level, so they can be upgraded one at a time, and go back. Raise it once they all run the new build. Each repository then moves on at its next write.`
+	return `Servers write no format above the bucket's level, so they can be upgraded one at a time, and go back. Raise it once they all run the new build. Each repository then moves on at its next write. A new bucket begins at the newest level.`
 }
 
 func (c *bucketFormatCommand) Run(ctx context.Context) error {

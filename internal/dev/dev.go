@@ -19,7 +19,6 @@ import (
 	"log"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -52,8 +51,6 @@ type Config struct {
 	Port int
 	// StoreFlags and ServerFlags are added to the children's command lines.
 	StoreFlags, ServerFlags []string
-	// FormatLevel, unless zero, is given to a bucket that is new, and that no older build can therefore be using.
-	FormatLevel int
 	// Output receives instructions and status messages for the user.
 	Output io.Writer
 }
@@ -106,8 +103,6 @@ type cluster struct {
 	out     *log.Logger
 	// restarted is signalled when a child is ready again under a new process id.
 	restarted chan struct{}
-	// raiseLevel, unless nil, returns the command that gives the bucket its format level.
-	raiseLevel func(context.Context) *exec.Cmd
 }
 
 func newCluster(config Config, folder *folder) (*cluster, error) {
@@ -125,13 +120,6 @@ func newCluster(config Config, folder *folder) (*cluster, error) {
 		return c.newNode(name, address(port), readyPath, dir, argv, env)
 	}
 	c.store = newNode("store", config.Port, "/_standin/health", "store", "--dir", folder.path("store"), config.StoreFlags)
-	if stored, _ := os.ReadDir(c.store.dir); len(stored) == 0 && config.FormatLevel > 0 { // The store reports any fault of its folder.
-		c.raiseLevel = func(ctx context.Context) *exec.Cmd {
-			command := exec.CommandContext(ctx, config.Executable, "bucket", "format", c.bucketURL(), strconv.Itoa(config.FormatLevel))
-			command.Env = env
-			return command
-		}
-	}
 	flags := append([]string{"--dev", "--webhook-private", "--drain-grace=0s", "--bucket", c.bucketURL()}, config.ServerFlags...)
 	for i := 1; i <= config.Servers; i++ {
 		n := strconv.Itoa(i)
@@ -192,11 +180,6 @@ func (c *cluster) run(ctx context.Context) error {
 func (c *cluster) start(ctx context.Context) error {
 	if err := c.store.start(ctx); err != nil {
 		return err
-	}
-	if c.raiseLevel != nil {
-		if out, err := c.raiseLevel(ctx).CombinedOutput(); err != nil {
-			return fmt.Errorf("set the format level: %w: %s", err, out)
-		}
 	}
 	starts, ctx := errgroup.WithContext(ctx)
 	starts.SetLimit(maxStarting)

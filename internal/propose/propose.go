@@ -122,6 +122,15 @@ func (s *Set) Open(repo wal.Repo) *Proposer {
 	return p
 }
 
+// Format returns the newest that may be written to the log. An entry that is submitted later has at least that.
+func (p *Proposer) Format() wal.Format {
+	format := p.set.config.Level.Format()
+	if head, _ := p.Latest(); head.Known() {
+		format = max(format, head.Index.Format) // Its writer has seen the level raised.
+	}
+	return format
+}
+
 func (s *Set) forget(p *Proposer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -168,7 +168,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer stop()
 	defer web.Close()
-	go s.level.Watch(ctx)
+	go s.level.Watch(ctx, s.Log)
 	// Whoever finds the server ready can then read all that its start has logged.
 	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL, "release", version.Release)
 	s.startup.finish(s.routes())
@@ -194,6 +194,9 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 			return err
 		}
 		if err := bucket.Probe(ctx, s.bucket); err != nil {
+			return err
+		}
+		if err := s.level.Begin(ctx); err != nil {
 			return err
 		}
 		s.dataKey, err = openDataKey(ctx, s.bucket, s.Keys, s.PreviousKeys)

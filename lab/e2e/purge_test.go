@@ -18,7 +18,7 @@ import (
 )
 
 func TestPurgedSecretLeavesByNoRouteAndReturnsByNone(t *testing.T) {
-	c := start(t, config{Servers: 3})
+	c := start(t, config{Servers: 3, Level: 5})
 	first, paused := c.Servers[0], c.Servers[2]
 	try := func(args ...string) string {
 		out, err := c.Kedge(append(args, "--server", first.URL, "--token", c.Token)...)

@@ -83,7 +83,7 @@ func TestLoadedClusterRollsToAHigherFormatLevel(t *testing.T) {
 	long.Test(t)
 	c := start(t, config{Servers: 3})
 	present, next := testcluster.Program(t), buildNextRelease(t)
-	const low, high = wal.Format5, wal.NewestFormat + 1
+	const low, high = wal.NewestFormat, wal.NewestFormat + 1
 	setLevel := func(to wal.Format) string {
 		out, _ := exec.Command(next, "bucket", "format", c.Bucket, fmt.Sprint(to)).CombinedOutput()
 		return string(out)
@@ -125,7 +125,7 @@ func TestLoadedClusterRollsToAHigherFormatLevel(t *testing.T) {
 	if got := formatOf("acme/idle"); got != low {
 		t.Errorf("an idle repository has moved to format %d", got)
 	}
-	checkSays(t, setLevel(low), "cannot be lowered")
+	checkSays(t, setLevel(wal.Format5), "cannot be lowered")
 	_, err := c.Kedge("serve", "--listen", "127.0.0.1:0", "--cache", t.TempDir(), "--secret", c.Secret, "--bucket", c.Bucket)
 	checkSays(t, fmt.Sprint(err), "upgrade it")
 	_, err = c.Kedge("repo", "create", "acme/new", "--bucket", c.Bucket)

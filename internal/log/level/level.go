@@ -1,13 +1,14 @@
 // Package level keeps a bucket's format level: the newest format that its servers may write.
 //
 // A new build can read a newer format than it finds, but goes on writing the bucket's. So servers
-// are upgraded one at a time, and can go back, until an operator raises the level.
+// are upgraded one at a time, and can go back, until an operator raises the level. A new bucket begins at the newest.
 package level
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -25,10 +26,15 @@ const (
 	watchGap = 2 * time.Second
 )
 
+// signsOfUse has the prefixes under which a server, a command or a copier of any build writes first.
+var signsOfUse = []string{wal.IndexPrefix, "keys/", "copy/"}
+
 // A Level is a server's knowledge of the bucket's. It may lag, which only puts the new format off.
 type Level struct {
 	bucket bucket.Bucket
 	format atomic.Uint32
+	// unused says that the bucket was new when it was last read, so that format is not stored yet.
+	unused atomic.Bool
 }
 
 // Open reads a bucket's level, and fails if this build cannot work at it. It writes nothing.
@@ -46,44 +52,104 @@ func (l *Level) Format() wal.Format {
 	return wal.Format(l.format.Load())
 }
 
-func (l *Level) read(ctx context.Context) (bucket.Version, error) {
-	data, info, err := l.bucket.Get(ctx, key, bucket.Absent)
-	format := uint64(wal.Format5)
-	if err == nil {
-		format, err = strconv.ParseUint(strings.TrimSpace(string(data)), 10, 8)
+// Begin stores the level of a new bucket. It must come before any other write that shows the bucket to be in use.
+func (l *Level) Begin(ctx context.Context) error {
+	for l != nil && l.unused.Load() {
+		if _, err := l.read(ctx); err != nil || !l.unused.Load() {
+			return err
+		}
+		if err := l.write(ctx, bucket.Absent, wal.NewestFormat); err != nil {
+			return err
+		}
 	}
-	switch {
-	case err != nil && !errors.Is(err, bucket.ErrNotFound):
-		return "", fmt.Errorf("read %s: %w", key, err)
-	case format > uint64(wal.NewestFormat):
-		return "", fmt.Errorf("%w: the bucket's format level is %d, and this build knows only %d; upgrade it", wal.ErrVersion, format, wal.NewestFormat)
-	}
-	l.format.Store(uint32(format))
-	return info.Version, nil
+	return nil
 }
 
-// Raise sets the bucket's level. Every server must be able to read that format.
+func (l *Level) read(ctx context.Context) (bucket.Version, error) {
+	format, version, err := l.stored(ctx)
+	unused := false
+	if err == nil && version == bucket.Absent {
+		if unused, err = l.isUnused(ctx); err == nil && !unused {
+			format, version, err = l.stored(ctx) // Its first user may have begun it meanwhile.
+		}
+	}
+	if err != nil {
+		return "", fmt.Errorf("read %s: %w", key, err)
+	}
+	if unused {
+		format = wal.NewestFormat
+	}
+	l.format.Store(uint32(format))
+	l.unused.Store(unused)
+	return version, nil
+}
+
+func (l *Level) stored(ctx context.Context) (wal.Format, bucket.Version, error) {
+	data, info, err := l.bucket.Get(ctx, key, bucket.Absent)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return wal.Format5, bucket.Absent, nil
+	} else if err != nil {
+		return 0, "", err
+	}
+	format, err := strconv.ParseUint(strings.TrimSpace(string(data)), 10, 8)
+	if err == nil && format > uint64(wal.NewestFormat) {
+		err = fmt.Errorf("%w: the bucket's format level is %d, and this build knows only %d; upgrade it", wal.ErrVersion, format, wal.NewestFormat)
+	}
+	return wal.Format(format), info.Version, err
+}
+
+func (l *Level) isUnused(ctx context.Context) (bool, error) {
+	for _, prefix := range signsOfUse {
+		if keys, err := l.bucket.List(ctx, prefix, "", 1); err != nil || len(keys) > 0 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// write does not say whether it won. The next read does.
+func (l *Level) write(ctx context.Context, old bucket.Version, to wal.Format) error {
+	if _, err := l.bucket.Swap(ctx, key, old, fmt.Appendln(nil, to)); err != nil && !errors.Is(err, bucket.ErrConflict) {
+		return fmt.Errorf("write %s: %w", key, err)
+	}
+	return nil
+}
+
+// Raise makes the bucket's level at least to. Every server must be able to read that format.
+// A new bucket can be given any level, so that older builds can share it.
 func (l *Level) Raise(ctx context.Context, to wal.Format) error {
 	for {
 		version, err := l.read(ctx)
-		switch {
-		case err != nil || to == l.Format():
+		switch used := !l.unused.Load(); {
+		case err != nil:
 			return err
-		case to < l.Format():
-			return fmt.Errorf("the format level is %d, and cannot be lowered", l.Format())
 		case to > wal.NewestFormat:
 			return fmt.Errorf("this build knows formats only up to %d", wal.NewestFormat)
+		case to < wal.Format5, used && to == wal.Format5 && to < l.Format(): // No bucket is ever raised to that.
+			return fmt.Errorf("the format level is %d, and cannot be lowered", l.Format())
+		case used && to <= l.Format():
+			return nil
 		}
-		if _, err := l.bucket.Swap(ctx, key, version, fmt.Appendln(nil, to)); err != nil && !errors.Is(err, bucket.ErrConflict) {
-			return fmt.Errorf("write %s: %w", key, err)
+		if err := l.write(ctx, version, to); err != nil {
+			return err
 		}
 	}
 }
 
-// Watch follows the bucket's level until ctx ends, or this build has no newer format of index to write.
-// A purge reads the level for itself.
-func (l *Level) Watch(ctx context.Context) {
-	for l.Format().OfIndex() < wal.NewestFormat.OfIndex() && clock.Sleep(ctx, watchGap) {
-		_, _ = l.read(ctx) // The next look will do.
+// Watch follows the bucket's level until ctx ends, or it is this build's newest. It says that an older one should be raised.
+func (l *Level) Watch(ctx context.Context, log *slog.Logger) {
+	if l.Format() < wal.NewestFormat {
+		log.Warn(fmt.Sprintf("the bucket's format level is %d, so the rules of format %d do not bind yet; once every server "+
+			"runs this build, run: kedge bucket format BUCKET-URL %[2]d", l.Format(), wal.NewestFormat))
+	}
+	for said := false; l.Format() < wal.NewestFormat && clock.Sleep(ctx, watchGap); {
+		format, _, err := l.stored(ctx)
+		if err == nil && format > l.Format() {
+			l.format.Store(uint32(format))
+			log.Info("the bucket's format level has been raised", "level", format)
+		} else if err != nil && !said && ctx.Err() == nil && !errors.Is(err, bucket.ErrUnavailable) {
+			log.Error("the bucket's format level cannot be followed", "key", key, "error", err)
+			said = true
+		}
 	}
 }

@@ -65,7 +65,7 @@ type Entry struct {
 	// Since is the position of the log when the change was requested. The entry does not
 	// apply if the repository has been deleted since, or one of its refs has changed.
 	Since Position `cbor:"8,keyasint,omitempty"`
-	// Format is that of the rules by which the entry is judged. [Propose] sets it.
+	// Format is that of the rules by which the entry is judged. Its proposer sets it from the bucket's level.
 	Format Format `cbor:"9,keyasint,omitempty"`
 	// Request is the one that a [Push] or a [Refuse] answers.
 	Request Request `cbor:"20,keyasint,omitzero"`

@@ -22,12 +22,15 @@ const (
 	Format5 Format = 5
 	// Format6 adds [Bans]. Only the entries and manifests that have some are written in it.
 	Format6 Format = 6
+	// Format7 adds rules for late requests, mirrors and purges. At that level every entry is written in it, so
+	// each of its rules asks for the entry's format, and only such an entry may set one of its [Facts].
+	Format7 Format = 7
 	// NewestFormat is the newest that this build can read and write.
-	NewestFormat = Format6
+	NewestFormat = Format7
 )
 
-// OfIndex returns the format in which indexes are written at a level. Format 6 has changed nothing in them.
-func (f Format) OfIndex() Format {
+// Usual returns the format in which indexes and ordinary entries are written at a level. Format 6 has changed nothing in them.
+func (f Format) Usual() Format {
 	if f == Format6 {
 		return Format5
 	}

@@ -125,12 +125,12 @@ func newProposal(e *Entry, data []byte) Proposal {
 	}
 }
 
-// Propose encodes an entry.
+// Propose encodes an entry, in its own format or the oldest that can express it.
 func Propose(e *Entry) (Proposal, error) {
 	if err := e.validate(); err != nil {
 		return Proposal{}, err
 	}
-	e.Format = e.format()
+	e.Format = max(e.Format, e.format())
 	data := AppendField(AppendField(nil, must(encoding.Marshal(e))), e.Inline)
 	if len(data) > MaxProposalBytes {
 		return Proposal{}, fmt.Errorf("an entry of %d bytes is over the limit of %d", len(data), MaxProposalBytes)

@@ -10,6 +10,7 @@ package testcluster
 import (
 	"cmp"
 	"net/url"
+	"strconv"
 	"testing"
 	"time"
 
@@ -32,6 +33,8 @@ type Config struct {
 	Flags, Env []string
 	// Bucket is the URL of a bucket to use in place of a new stand-in.
 	Bucket string
+	// Level, unless zero, is the format level at which the bucket begins.
+	Level int
 	// Secret is given to each server when it starts. The default is a new one.
 	Secret string
 	// TLS gives the servers a certificate, which this package's clients trust.
@@ -62,6 +65,10 @@ func Start(t testing.TB, config Config) *Cluster {
 	c := &Cluster{Config: config, t: t, trust: newTrust(t, config.TLS)}
 	if c.Bucket == "" {
 		c.Bucket, c.Store = buckettest.StartStandinBefore(t, buckettest.Given(t))
+	}
+	if c.Level > 0 {
+		_, err := c.Kedge("bucket", "format", c.Bucket, strconv.Itoa(c.Level))
+		must(t, err)
 	}
 	c.Token = c.Mint(auth.Grant{Subject: "admin", Access: auth.Admin})
 	for range cmp.Or(config.Servers, 1) {
