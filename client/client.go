@@ -116,11 +116,16 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 // Call is [Client.Open] for an answer in JSON. A refusal that may not hold for every copy of the request is an unknown outcome.
 func Call[T any](ctx context.Context, c *Client, method, path string, query url.Values, body any) (T, error) {
 	answer, err := decode[T](c.Open(ctx, method, path, query, body))
+	return answer, doubt(method, path, body, err)
+}
+
+// doubt makes an unknown outcome of a refusal that may not hold for every copy of its request.
+func doubt(method, path string, body any, err error) error {
 	if refusal, ok := errors.AsType[*Error](err); ok && mayHaveChanged(method, path, body, refusal) {
-		message := refusal.Message + "; but if a proxy sent the request twice, the other copy may have made the change, or may yet"
-		err = &Error{Status: http.StatusGatewayTimeout, Code: codeUnknown, Message: message, Cause: refusal}
+		message := refusal.Message + "; but if the request was sent twice, the other copy may have made the change, or may yet"
+		return &Error{Status: http.StatusGatewayTimeout, Code: codeUnknown, Message: message, Cause: refusal}
 	}
-	return answer, err
+	return err
 }
 
 // mayHaveChanged reports whether another copy of a request may apply, though this one was refused.
@@ -133,12 +138,16 @@ func mayHaveChanged(method, path string, body any, refusal *Error) bool {
 		// A token's scope never changes. But these routes may read a repository that was public a moment ago.
 		return strings.HasSuffix(path, "/forks") || strings.HasSuffix(path, "/merges")
 	}
+	return !hasKey(body) || !refusal.isAnswer(2)
+}
+
+func hasKey(body any) bool {
 	var keyed struct {
 		Key string `json:"idempotency_key"`
 	}
 	data, _ := json.Marshal(body)    // It has been sent.
 	_ = json.Unmarshal(data, &keyed) // Then it has no key.
-	return keyed.Key == "" || !refusal.isAnswer(2)
+	return keyed.Key != ""
 }
 
 func decode[T any](response *http.Response, err error) (answer T, _ error) {

@@ -353,3 +353,40 @@ func TestForksAreMadeWithOptionsAndListed(t *testing.T) {
 		t.Errorf("the client lists %q, and the command %q, %v", names, printed, err)
 	}
 }
+
+// A report applies, and its answer is lost. Something else happens before the client tries again.
+func TestARetryIsNoNewRequest(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	ctx, direct := t.Context(), &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	for name, meanwhile := range map[string]func(repo string, check client.Check) error{
+		"failed": func(repo string, check client.Check) error {
+			check.State = "failure"
+			_, err := direct.Report(ctx, repo, check)
+			return err
+		},
+		"deleted": func(repo string, _ client.Check) error { return direct.Delete(ctx, repo) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			repo, work := "acme/"+name, c.Init(t)
+			check := client.Check{Commit: work.Commit(map[string]string{"a": "1"}).String(), Name: "test", State: "success"}
+			work.Git("push", c.Servers[0].Remote(repo), "main")
+			lossy := &losing{}
+			k := &client.Client{Server: direct.Server, Token: c.Token, HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+				answer, err := lossy.RoundTrip(r)
+				if err != nil {
+					if err := meanwhile(repo, check); err != nil {
+						t.Error(err)
+					}
+				}
+				return answer, err
+			})}}
+			_, err := k.Report(ctx, repo, check)
+			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code != "unknown_outcome" {
+				t.Errorf("a report that was recorded is called %s", refusal.Code)
+			}
+			if checks, _ := direct.Checks(ctx, repo, check.Commit); name == "failed" && (len(checks) != 1 || checks[0].State != "failure") {
+				t.Errorf("the checks are %+v; want the later failure", checks)
+			}
+		})
+	}
+}

@@ -50,8 +50,8 @@ func CallToCreate[T any](ctx context.Context, c *Client, repo, method, path stri
 	}
 	answer, err = Call[T](ctx, c, method, path, url.Values{"free_since": {strconv.FormatUint(now, 10)}}, body)
 	// If the name was taken, or the token does not cover it, then that holds for every copy.
-	if doubt, ok := errors.AsType[*Error](err); ok && !isFree {
-		err = doubt.Refusal()
+	if unknown, ok := errors.AsType[*Error](err); ok && !isFree {
+		err = unknown.Refusal()
 	}
 	return answer, err
 }
@@ -198,22 +198,31 @@ func (c *Client) Land(ctx context.Context, repo string, landing Landing) (Commit
 	return c.change(ctx, repo, "merges", landing)
 }
 
-// change repeats a request that has a key until it is answered. Until then, any attempt may have applied.
+// change repeats a request until it is answered. Until then, any attempt may have applied.
+// All attempts name one position, so that none passes for a new request.
 func (c *Client) change(ctx context.Context, repo, route string, request any) (done Committed, _ error) {
+	path := "repos/" + repo + "/" + route
+	var now uint64
 	for attempt, sent := 1, 0; ; attempt++ {
-		now, err := c.Position(ctx, repo)
+		var err error
+		if sent == 0 {
+			now, err = c.Position(ctx, repo)
+		}
 		if err == nil {
 			sent++
 			query, header := url.Values{}, http.Header{"Idempotency-Final": {"true"}}
 			if now > 0 {
 				query.Set("since", strconv.FormatUint(now, 10))
 			}
-			done, err = decode[Committed](c.open(ctx, http.MethodPost, "repos/"+repo+"/"+route, query, header, request))
+			done, err = decode[Committed](c.open(ctx, http.MethodPost, path, query, header, request))
 		}
 		refusal, _ := errors.AsType[*Error](err)
 		// A token that was good a moment ago may also have been good for a copy of the request, which a proxy sent.
 		justEnded := refusal != nil && refusal.Code == "unauthenticated" && sent > 0
 		if err == nil || (refusal != nil && refusal.isAnswer(sent) && !justEnded) {
+			if err != nil && sent > 0 && !hasKey(request) {
+				err = doubt(http.MethodPost, path, request, err)
+			}
 			return done, err
 		}
 		if sent > 0 {

@@ -64,8 +64,13 @@ type Claims struct {
 }
 
 // UnmarshalJSON refuses unknown claims. A limit that is misspelled, or newer
-// than the server, would otherwise be no limit at all.
+// than the server, would otherwise be no limit at all. It also refuses times
+// that are text, which is what a script makes by adding a quoted lifetime to the present.
 func (c *Claims) UnmarshalJSON(data []byte) error {
+	var times struct{ Exp, Nbf, Iat float64 }
+	if err := json.Unmarshal(data, &times); err != nil {
+		return err
+	}
 	type plain Claims
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()

@@ -100,18 +100,19 @@ func TestForgeriesAreRefused(t *testing.T) {
 		t.Fatalf("the honest token gives %+v, %v", grant, err)
 	}
 	for name, token := range map[string]string{
-		"unsigned":              sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, "", nil),
-		"another algorithm":     sign(jwt.SigningMethodHS512, key, "", nil),
-		"the bare secret":       sign(hs256, []byte(oldSecret), "", nil),
-		"another purpose's key": sign(hs256, keys.Derive("gossip")[0], "", nil),
-		"no expiry":             sign(hs256, key, "exp", nil),
-		"no repositories":       sign(hs256, key, "repos", nil),
-		"no access":             sign(hs256, key, "access", nil),
-		"unknown access":        sign(hs256, key, "access", "root"),
-		"misspelled limit":      sign(hs256, key, "ref_prefix", []string{"refs/heads/x"}),
-		"star in the middle":    sign(hs256, key, "repos", []string{"*/web"}),
-		"not yet valid":         sign(hs256, key, "nbf", noon.Unix()+1),
-		"too long":              sign(hs256, key, "view", strings.Repeat("x", 4096)),
+		"unsigned":               sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, "", nil),
+		"another algorithm":      sign(jwt.SigningMethodHS512, key, "", nil),
+		"the bare secret":        sign(hs256, []byte(oldSecret), "", nil),
+		"another purpose's key":  sign(hs256, keys.Derive("gossip")[0], "", nil),
+		"an expiry that is text": sign(hs256, key, "exp", "17999999992"),
+		"no expiry":              sign(hs256, key, "exp", nil),
+		"no repositories":        sign(hs256, key, "repos", nil),
+		"no access":              sign(hs256, key, "access", nil),
+		"unknown access":         sign(hs256, key, "access", "root"),
+		"misspelled limit":       sign(hs256, key, "ref_prefix", []string{"refs/heads/x"}),
+		"star in the middle":     sign(hs256, key, "repos", []string{"*/web"}),
+		"not yet valid":          sign(hs256, key, "nbf", noon.Unix()+1),
+		"too long":               sign(hs256, key, "view", strings.Repeat("x", 4096)),
 	} {
 		if _, err := keys.Verify(token); !errors.Is(err, ErrInvalid) {
 			t.Errorf("%s: %v", name, err)

@@ -71,6 +71,31 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(posts[0].headers["Idempotency-Final"], "true")
         self.assertGreaterEqual(int(posts[0].url.params["since"]), self.first["position"])
 
+    def test_a_retry_is_no_new_request(self) -> None:
+        def report_losing_first(meanwhile: Callable[[], object]) -> None:
+            turns = itertools.count()
+
+            def proxy(request: httpx.Request) -> httpx.Response:
+                response = forward(request)
+                if request.method == "GET" or next(turns) > 0:
+                    return response
+                meanwhile()
+                raise httpx.ReadError("cut")
+
+            self.fails("unknown_outcome", lambda: through(proxy).report_check(self.repo, success))
+
+        success: kedge.types.NewCheck = {"commit": self.first["id"], "name": "test", "state": "success"}
+        later: kedge.types.NewCheck = {"commit": self.first["id"], "name": "test", "state": "failure"}
+        report_losing_first(lambda: admin.report_check(self.repo, later))
+        self.assertEqual(admin.list_checks(self.repo, commit=self.first["id"])["checks"][0]["state"], "failure")
+        report_losing_first(lambda: admin.delete_repo(self.repo))
+
+    def test_a_jobs_line_ends_only_at_a_line_feed(self) -> None:
+        line = '{"error": {"status": 409, "code": "in_use", "message": "a\x85b\u2028c"}}\n'.encode()
+        self.fails("in_use", lambda: answering(httpx.Response(200, content=line)).collect(self.repo))
+        with self.assertRaises(httpx.ReadError):
+            answering(httpx.Response(200, content=line[:20])).collect(self.repo)
+
     def test_only_a_refusal_of_every_copy_is_an_answer(self) -> None:
         def commit(*answers: httpx.Response) -> Callable[[], object]:
             return lambda: answering(*answers).create_commit(self.repo, edit("a"))

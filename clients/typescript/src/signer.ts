@@ -48,8 +48,11 @@ export class Signer {
 
   /** Returns a token with a random id. */
   async mint({ subject, ttl_seconds, ...scope }: Grant): Promise<string> {
-    if (!scope.repos?.length || !["read", "write", "admin"].includes(scope.access) || !(ttl_seconds > 0)) {
-      throw new TypeError("a token needs repositories, a level of access and a lifetime");
+    if (!scope.repos?.length || !["read", "write", "admin"].includes(scope.access)) {
+      throw new TypeError("a token needs repositories and a level of access");
+    }
+    if (!Number.isFinite(ttl_seconds) || ttl_seconds <= 0) {
+      throw new TypeError("a token needs a lifetime, which is a number of seconds above zero");
     }
     if (scope.ref_prefixes?.length === 0) {
       throw new TypeError("the list of ref prefixes is empty: leave it out for no limit, or give read access");

@@ -55,6 +55,14 @@ function target({ path, names, options }: Call): string {
   return query.length > 0 ? `${filled}?${query.join("&")}` : filled;
 }
 
+/** Returns the outcome of a failed change that has no key. Another copy of it may have applied. */
+function doubt(call: Call, error: unknown): unknown {
+  // A token's scope never changes. But a fork may read a repository that was public a moment ago.
+  const outOfScope = hasCode(error, "forbidden") && !call.path.endsWith("/forks");
+  if (outOfScope || hasCode(error, "invalid", "unknown_outcome") || !(error instanceof KedgeError)) return error;
+  return unknownOutcome(error);
+}
+
 export function pause(attempt: number, signal?: AbortSignal): Promise<void> {
   return setTimeout(firstPauseMilliseconds * 2 ** (Math.min(attempt, maxAttempts) - 1), undefined, { signal });
 }
@@ -121,10 +129,7 @@ export class Transport {
     try {
       return await this.#once(call);
     } catch (error) {
-      // A token's scope never changes. But a fork may read a repository that was public a moment ago.
-      const outOfScope = hasCode(error, "forbidden") && !call.path.endsWith("/forks");
-      if (outOfScope || hasCode(error, "invalid", "unknown_outcome") || !(error instanceof KedgeError)) throw error;
-      throw unknownOutcome(error); // A proxy may have sent the request twice.
+      throw doubt(call, error);
     }
   }
 
@@ -146,19 +151,20 @@ export class Transport {
 
   async #untilAnswered<T>(asked: Call): Promise<T> {
     // Each attempt must be the same request, even if the caller goes on to change the body.
-    const call = { ...asked, body: JSON.parse(JSON.stringify(asked.body)) };
+    let call: Call = { ...asked, body: JSON.parse(JSON.stringify(asked.body)) };
     const { signal } = call.options;
     let sent = 0;
     for (let attempt = 1; ; attempt++) {
       try {
         if (attempt > 1) await pause(attempt - 1, signal);
-        const { position } = await this.#position(call);
+        // All attempts name one position, so that none passes for a new request.
+        if (sent === 0) call = withDefault(call, "since", (await this.#position(call)).position || undefined);
         sent++;
-        return await this.#once(withDefault(call, "since", position || undefined));
+        return await this.#once(call);
       } catch (error) {
         // A token that was good a moment ago may also have been good for a copy, which a proxy sent.
         const justEnded = sent > 0 && hasCode(error, "unauthenticated");
-        if (isAnswer(error, sent) && !justEnded) throw error;
+        if (isAnswer(error, sent) && !justEnded) throw sent > 0 && call.guard === "repeat" ? doubt(call, error) : error;
         if (justEnded || attempt === maxAttempts || signal?.aborted) throw sent > 0 ? unknownOutcome(error) : error;
       }
     }

@@ -74,6 +74,25 @@ test("a commit whose answers are lost applies once", async () => {
   assert.match(String(posts[0]), /idempotency_key/);
 });
 
+test("a retry is no new request", async () => {
+  const check = { commit: first.id, name: "test" };
+  const loseFirst = (meanwhile: () => Promise<unknown>) => {
+    let lost = false;
+    return through(async (request) => {
+      const response = await fetch(request);
+      if (request.method === "GET" || lost) return response;
+      lost = true;
+      await meanwhile();
+      throw new TypeError("cut");
+    });
+  };
+  const fail = () => admin.reportCheck(repo, { ...check, state: "failure" });
+  await fails("unknown_outcome", loseFirst(fail).reportCheck(repo, { ...check, state: "success" }));
+  assert.equal((await admin.listChecks(repo, { commit: first.id })).checks[0]?.state, "failure");
+  const remove = () => admin.deleteRepo(repo);
+  await fails("unknown_outcome", loseFirst(remove).reportCheck(repo, { ...check, state: "success" }));
+});
+
 test("only a refusal of every copy is an answer", async () => {
   const commit = (...answers: Response[]) => answering(...answers).createCommit(repo, edit("a"));
   const busy = () => failure(503, "unavailable");
@@ -212,6 +231,8 @@ test("servers take minted tokens", async () => {
     const got = await new Client(server, await mint(["refs/heads/a/"])).describeToken();
     assert.deepEqual([got.subject, got.access, got.ref_prefixes], ["ann", "write", ["refs/heads/a/"]]);
     await assert.rejects(mint([]), /empty/);
+    const ttl_seconds = JSON.parse('"2"');
+    await assert.rejects(signer.mint({ subject: "ann", repos: ["a/*"], access: "read", ttl_seconds }), /lifetime/);
   }
 });
 

@@ -52,6 +52,22 @@ class Request:
         return f"{path}?{urlencode(given, doseq=True, errors='surrogateescape')}".removesuffix("?")
 
 
+def doubt(request: Request, refusal: KedgeError) -> KedgeError:
+    """Return the outcome of a refused change that has no key. Another copy of it may have applied."""
+    # A token's scope never changes. But a fork may read a repository that was public a moment ago.
+    out_of_scope = refusal.code == "forbidden" and not request.path.endswith("/forks")
+    return refusal if out_of_scope or refusal.code in ("invalid", "unknown_outcome") else unknown_outcome(refusal)
+
+
+def lines(chunks: Iterable[bytes]) -> Iterator[bytes]:
+    """Split at line feeds only. httpx's iter_lines also splits at characters that JSON does not escape."""
+    rest = b""
+    for chunk in chunks:
+        *whole, rest = (rest + chunk).split(b"\n")
+        yield from whole
+    yield rest
+
+
 def pause(attempt: int) -> None:
     time.sleep(FIRST_PAUSE_SECONDS * 2 ** (min(attempt, MAX_ATTEMPTS) - 1))
 
@@ -113,8 +129,6 @@ class Transport:
             return self._once(replace(request, guard="harmless"))
         if request.guard == "key":
             return self._until_answered(replace(request, body={"idempotency_key": secrets.token_urlsafe(), **body}))
-        if request.guard == "repeat":
-            return self._until_answered(request)
         if request.guard == "since":
             request = request.with_default("since", self._describe(request.names["repo"]))
         if request.guard == "free_since":
@@ -122,14 +136,12 @@ class Transport:
             request = request.with_default("free_since", position)
             if not is_free:
                 return self._once(request)  # Every copy of it must be refused.
+        if request.guard == "repeat":
+            return self._until_answered(request)
         try:
             return self._once(request)
         except KedgeError as refusal:
-            # A token's scope never changes. But a fork may read a repository that was public a moment ago.
-            out_of_scope = refusal.code == "forbidden" and not request.path.endswith("/forks")
-            if out_of_scope or refusal.code in ("invalid", "unknown_outcome"):
-                raise
-            raise unknown_outcome(refusal)  # A proxy may have sent the request twice.
+            raise doubt(request, refusal)
 
     def _describe(self, repo: str) -> int:
         return int(self._once(Request("GET", "repos/{repo}", "harmless", {"repo": repo}))["position"])
@@ -148,13 +160,18 @@ class Transport:
         sent = 0
         for attempt in itertools.count(1):
             try:
-                position, _ = self._position(request.names["repo"])
+                # All attempts name one position, so that none passes for a new request.
+                if sent == 0:
+                    position, _ = self._position(request.names["repo"])
+                    request = request.with_default("since", position or None)
                 sent += 1
-                return self._once(request.with_default("since", position or None))
+                return self._once(request)
             except (KedgeError, httpx.HTTPError) as error:
                 # A token that was good a moment ago may also have been good for a copy, which a proxy sent.
                 just_ended = sent > 0 and isinstance(error, KedgeError) and error.code == "unauthenticated"
                 if is_answer(error, sent) and not just_ended:
+                    if sent > 0 and request.guard == "repeat" and isinstance(error, KedgeError):
+                        raise doubt(request, error)
                     raise
                 if just_ended or attempt == MAX_ATTEMPTS:
                     raise unknown_outcome(error) if sent else error
@@ -174,8 +191,11 @@ class Transport:
         while True:
             last = {}
             with contextlib.closing(self._bytes(request)) as response:
-                for line in filter(str.strip, response.iter_lines()):
-                    last = json.loads(line)
+                for line in filter(bytes.strip, lines(response.iter_bytes())):
+                    try:
+                        last = json.loads(line)
+                    except ValueError as error:
+                        raise httpx.ReadError("the answer ended within a line", request=response.request) from error
             if "report" in last:
                 return last["report"]
             if "error" not in last:
