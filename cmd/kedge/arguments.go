@@ -65,7 +65,10 @@ func skipEmptyVariables(parsed *kong.Context) error {
 	given := givenFlags(parsed)
 	for _, flag := range parsed.Flags() {
 		if given[flag.Name] || flag.Name == "secret" || flag.Group != nil && flag.Group.Key == "Where" {
-			flag.Tag.Envs = slices.DeleteFunc(slices.Clone(flag.Tag.Envs), func(name string) bool { return os.Getenv(name) == "" })
+			flag.Tag.Envs = slices.DeleteFunc(slices.Clone(flag.Tag.Envs), func(name string) bool {
+				value, set := os.LookupEnv(name)
+				return set && value == ""
+			})
 		}
 	}
 	return nil
