@@ -142,7 +142,7 @@ func expired(s *wal.State, oldest, at wal.Position) error {
 func adviseUndelete(s *wal.State, at wal.Position, err error) error {
 	for _, d := range s.Log.Recoverable {
 		was := d.Fork.Ancestors[0]
-		isSelf := slices.ContainsFunc(s.Descent.Ancestors, func(a wal.Ancestor) bool { return a.Undeleted && a.Incarnation == was.Incarnation })
+		isSelf := s.Identity().Is(d.Line().Repos[0])
 		if max(was.Born, d.FirstEvent) <= at && at <= d.Position && d.Position < s.Born && !isSelf {
 			return fmt.Errorf("%w; that position is of a repository that was deleted. "+
 				"An administrator can bring it back with: kedge repo undelete %s --deletion %d --as OWNER/NEW", err, s.Repo, d.Position)

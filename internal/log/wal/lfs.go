@@ -18,7 +18,7 @@ func (s *State) Incarnation() Incarnation { return Incarnation{Repo: s.Repo, Bor
 type Ancestor struct {
 	Incarnation `cbor:"1,keyasint"`
 	// Through is a position of its log that was confirmed after the fork was asked for.
-	// The fork has the LFS objects that it had there.
+	// The fork has the LFS objects that it had there. [Shorten] adds to that of an earlier self which had none.
 	Through Position `cbor:"2,keyasint"`
 	// Undeleted says that this is the repository's earlier self, and Through its deletion.
 	Undeleted bool `cbor:"3,keyasint,omitempty"`

@@ -302,7 +302,8 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 
 // prepare returns a fork of the snapshot, with the parent's memberships.
 func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork, error) {
-	if len(snap.Descent.Ancestors) >= wal.MaxAncestors {
+	isOnlyAName := func(a wal.Ancestor) bool { return a.Undeleted && a.Copied }
+	if len(slices.DeleteFunc(slices.Clone(snap.Descent.Ancestors), isOnlyAName)) >= wal.MaxAncestors {
 		return nil, ErrTooManyAncestors
 	}
 	if !f.checkpointed && !f.DefaultBranchOnly && snap.Refs.Changes() > fewChanges+changesPerEntry*int(snap.Position-snap.Base) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
@@ -50,7 +49,7 @@ func (f *forker) prepareUndelete(ctx context.Context, snap *replica.Snapshot, ch
 	if child.Repo != snap.Repo && (child.Log.Deleted != 0 || child.Position < f.deleted) {
 		fork.Past = nil // The child's log has other uses for those positions.
 	}
-	fork.Ancestors, err = f.usefulAncestors(ctx, fork.Ancestors)
+	fork.Ancestors, err = f.shorten(ctx, fork.Ancestors)
 	return fork, err
 }
 
@@ -78,21 +77,19 @@ func (f *forker) makeRoomForPast(ctx context.Context, child *replica.Snapshot) e
 	return jobs.Definite(err)
 }
 
-// usefulAncestors leaves out a deleted repository's earlier selves that have no LFS objects.
-// Otherwise each undelete would lengthen the line for good, until it was too long to fork.
-func (s *Service) usefulAncestors(ctx context.Context, ancestors []wal.Ancestor) ([]wal.Ancestor, error) {
-	useful := slices.Clip(ancestors[:1])
-	for _, a := range ancestors[1:] {
-		if a.Undeleted && a.Uploads == 0 && a.LFS.Folder == 0 { // If it had uploads and has no objects, those are lost, and can be put back.
+// shorten is [wal.Shorten] for a deleted repository's lineage.
+func (s *Service) shorten(ctx context.Context, lineage []wal.Ancestor) ([]wal.Ancestor, error) {
+	idle := make([]bool, len(lineage))
+	for i, a := range lineage {
+		// If it had uploads and has no objects, those are lost, and can be put back.
+		idle[i] = i > 0 && a.Undeleted && a.Uploads == 0 && a.LFS.Folder == 0
+		if idle[i] && !a.Copied {
 			objects, err := s.Bucket.List(ctx, a.LFSPrefix(), "", 1)
 			if err != nil {
 				return nil, err
 			}
-			if len(objects) == 0 {
-				continue
-			}
+			idle[i] = len(objects) == 0
 		}
-		useful = append(useful, a)
 	}
-	return useful, nil
+	return wal.Shorten(lineage, idle), nil
 }

@@ -390,7 +390,7 @@ func (c collector) dryRun(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		horizon := max(c.horizon(snap.State), c.now.Add(-c.retain-c.answering).Reached(noted))
+		horizon := max(c.horizon(snap.State), c.now.Add(-c.retain-c.answering).Reached(snap.DatesOfAge(noted)))
 		if snap.Life != wal.Alive && snap.Changed <= horizon {
 			c.report.Purged, c.report.GarbageBytes = true, sum(sizes(snap.Packs))
 			return nil

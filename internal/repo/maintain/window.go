@@ -87,6 +87,9 @@ func (c *collector) awaitWindow(ctx context.Context, snap *replica.Snapshot) err
 		late = time.Since(c.askedAt).Truncate(time.Second)
 	}
 	c.expected = snap.Timeline.Reached(c.storeTime.Add(-c.retain - late))
+	if c.expected < snap.FirstDatable() {
+		c.expected = 0
+	}
 	if err := c.awaitTicks(ctx, snap.State); err != nil {
 		return err
 	}
@@ -96,7 +99,7 @@ func (c *collector) awaitWindow(ctx context.Context, snap *replica.Snapshot) err
 
 // awaitTicks serves whoever has waited out the window by a watch. Ticks lag a little behind that.
 func (c *collector) awaitTicks(ctx context.Context, s *wal.State) error {
-	dueIn := func(d time.Duration) wal.Position { return c.clock.Now().Add(d - c.retain).Reached(s.Dates) }
+	dueIn := func(d time.Duration) wal.Position { return c.clock.Now().Add(d - c.retain).Reached(s.DatesOfAge(s.Dates)) }
 	goal := min(c.expected, s.Changed)
 	patience := maxTickWait
 	if !c.thorough && !c.config.OwnMachine { // A sweep leaves the rest to the next.
@@ -138,7 +141,7 @@ func (c collector) tickUntil(ctx context.Context, isDue func() bool) error {
 
 // olderThan returns a position that is at least so old.
 func (c collector) olderThan(s *wal.State, age time.Duration) wal.Position {
-	return c.now.Add(-age).Reached(s.Dates)
+	return c.now.Add(-age).Reached(s.DatesOfAge(s.Dates))
 }
 
 // due returns the position up to which the window has passed.

@@ -1,0 +1,160 @@
+package wal
+
+import "slices"
+
+// Names are deleted, used again and changed, so no name says which repository is meant. An [Identity] does.
+
+// An Identity is a repository through all its undeletes, under any name: its selves, the latest first. It has at least
+// the latest, the earliest, and one of each name.
+type Identity []Incarnation
+
+// Origin returns the earliest self, which no later undelete changes.
+func (id Identity) Origin() Incarnation { return id[len(id)-1] }
+
+// Is reports whether two are the same repository.
+func (id Identity) Is(other Identity) bool {
+	return slices.ContainsFunc(id, func(self Incarnation) bool { return slices.Contains(other, self) })
+}
+
+// Names returns those that the repository has had, the latest first.
+func (id Identity) Names() (names []Repo) {
+	for _, self := range id {
+		if !slices.Contains(names, self.Repo) {
+			names = append(names, self.Repo)
+		}
+	}
+	return names
+}
+
+// A Line is a repository, and those that it was forked from.
+type Line struct {
+	// Repos has the repository first, and then its parent.
+	Repos []Identity
+	// Deleted is the position of the repository's deletion, if the line is that of a [DeletedRepo].
+	Deleted Position
+	// Gapped says that a build from before format 7 has left earlier selves out.
+	Gapped bool
+	// lenders is the names that a gapped line lacks, though it uses their files.
+	lenders []Repo
+}
+
+// Line returns that of the state's repository, living or deleted.
+func (s *State) Line() Line {
+	return newLine(s.Lineage(), s.Version(s.Position), s.Packs, s.Past)
+}
+
+// Line returns that of the deleted repository.
+func (d DeletedRepo) Line() Line {
+	l := newLine(d.Fork.Ancestors, d.Fork.Version, d.Fork.Packs, d.Fork.Past)
+	l.Deleted = d.Position
+	return l
+}
+
+// Identity returns that of the state's repository.
+func (s *State) Identity() Identity { return identities(s.Lineage())[0] }
+
+func identities(lineage []Ancestor) (repos []Identity) {
+	for i, a := range lineage {
+		if i == 0 || !a.Undeleted {
+			repos = append(repos, nil)
+		}
+		repos[len(repos)-1] = append(repos[len(repos)-1], a.Incarnation)
+	}
+	return repos
+}
+
+// newLine finds gaps by the version, which is the sum of the positions at which each ancestor was forked or deleted.
+func newLine(lineage []Ancestor, version uint64, packs []*Pack, past Past) Line {
+	for _, a := range lineage {
+		version -= uint64(a.Through)
+	}
+	l := Line{Repos: identities(lineage), Gapped: version != 0}
+	if !l.Gapped {
+		return l
+	}
+	for _, key := range SharedKeys(packs, past.Links(), nil) {
+		owner := OwnerOf(key)
+		if !slices.Contains(l.lenders, owner) && !slices.ContainsFunc(lineage, func(a Ancestor) bool { return a.Repo == owner }) {
+			l.lenders = append(l.lenders, owner)
+		}
+	}
+	return l
+}
+
+// Names returns those that the repository has had, or may have had.
+func (l Line) Names() []Repo { return append(l.Repos[0].Names(), l.lenders...) }
+
+// AllNames is Names with those of its ancestors.
+func (l Line) AllNames() []Repo { return append(slices.Concat(l.Repos...).Names(), l.lenders...) }
+
+// A Kinship says whether one repository is another, or descends from it.
+type Kinship uint8
+
+// The kinships.
+const (
+	Unrelated Kinship = iota
+	// Doubtful means that only the selves which a gapped line lacks could tell.
+	Doubtful
+	Related
+)
+
+// From says how the line's repository descends from another line's, and by how many forks. With none, they are the same.
+func (l Line) From(other Line) (_ Kinship, forks int) {
+	wanted := other.Repos[0]
+	if forks = slices.IndexFunc(l.Repos, wanted.Is); forks >= 0 {
+		return Related, forks
+	}
+	for forks, id := range l.Repos {
+		if other.mayLack(wanted, id) || l.mayLack(id, wanted) {
+			return Doubtful, forks
+		}
+	}
+	return Unrelated, 0
+}
+
+// mayLack reports whether one of the line's repositories may have had one of some selves.
+func (l Line) mayLack(own, selves Identity) bool {
+	return l.Gapped && slices.ContainsFunc(selves, func(self Incarnation) bool {
+		isLater := func(known Incarnation) bool { return known.Repo == self.Repo && known.Born > self.Born }
+		return slices.ContainsFunc(own, isLater) || (slices.Contains(l.lenders, self.Repo) && len(own) > 1)
+	})
+}
+
+// Shorten returns a lineage with at most one idle self for each name that a repository has had. Otherwise each undelete would lengthen
+// it for good. Idle says which ancestors are earlier selves with no LFS objects. The earliest stays, and takes in the others' Through.
+func Shorten(lineage []Ancestor, idle []bool) (short []Ancestor) {
+	stays := map[Repo]int{}
+	for i, a := range slices.Backward(lineage) {
+		if at, found := stays[a.Repo]; idle[i] && found {
+			short[at].Through += a.Through
+			continue
+		}
+		if idle[i] {
+			a.Copied = true
+			stays[a.Repo] = len(short)
+		}
+		if !a.Undeleted {
+			clear(stays) // What follows is another repository.
+		}
+		short = append(short, a)
+	}
+	slices.Reverse(short)
+	return short
+}
+
+// DatesOfAge returns the dates by which the age of the repository's events may be judged. A past that came from another log has
+// positions that this one may have passed long before.
+func (s *State) DatesOfAge(dates Dates) Dates {
+	if first := s.FirstDatable(); first > 0 {
+		return slices.DeleteFunc(slices.Clone(dates), func(d Date) bool { return d.Position < first })
+	}
+	return dates
+}
+
+// FirstDatable returns the first position whose age this log can tell, or zero if it can tell them all.
+func (s *State) FirstDatable() Position {
+	if slices.ContainsFunc(s.Past, func(g PastSegment) bool { return OwnerOf(g.Link.Key) != s.Repo }) {
+		return s.Born
+	}
+	return 0
+}
