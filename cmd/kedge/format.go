@@ -21,7 +21,8 @@ func (*bucketFormatCommand) Help() string {
 }
 
 func (c *bucketFormatCommand) Run(ctx context.Context) error {
-	store, err := openBucket(ctx, c.URL, "admin")
+	// Only an older level means anything to a new bucket.
+	store, err := openUsedBucket(ctx, c.URL, c.Level != nil && *c.Level < wal.NewestFormat)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -35,6 +36,9 @@ func (*addLandingCommand) Help() string {
 
 func (c *addLandingCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) error {
+		if c.Server == "" {
+			return errors.New("a landing waits on behalf of a token, and only servers land it: give --server and --token in place of --bucket")
+		}
 		landing := client.Landing{Source: c.Source, Target: c.Target, Strategy: c.Strategy, Message: c.Message, Old: c.Old}
 		w, err := publicClient(r).LandAfterChecks(ctx, string(c.Repo), landing)
 		if err == nil && c.Follow {

@@ -3,8 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/url"
+	"os"
 	"strings"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -12,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/retry"
 	"kedge.dev/kedge/internal/bucket/s3"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/level"
 )
 
 // An openedBucket is in S3 or in a folder.
@@ -44,6 +48,43 @@ func openBucketAs(ctx context.Context, address, name, profile string) (openedBuc
 		return nil, fmt.Errorf("bucket %q: %w", address, err)
 	}
 	return store, nil
+}
+
+// openUsedBucket is openBucket for a command that is to work on what is there, unless it may begin a bucket. Any
+// mistyped address is an empty bucket, where a revocation or a limit would succeed and bind nobody.
+func openUsedBucket(ctx context.Context, address string, mayBegin bool) (openedBucket, error) {
+	if mayBegin {
+		return openBucket(ctx, address, "admin")
+	}
+	store, err := openPresentBucket(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	present, err := level.Open(ctx, store)
+	if err != nil {
+		err = fmt.Errorf("read the bucket: %w", err)
+	} else if present.Unused() {
+		err = notInUse(address)
+	}
+	if err != nil {
+		store.Close()
+		return nil, err
+	}
+	return store, nil
+}
+
+// openPresentBucket is openBucket, but makes no folder.
+func openPresentBucket(ctx context.Context, address string) (openedBucket, error) {
+	if u, err := url.Parse(address); err == nil && u.Scheme == "file" && u.Host == "" && u.Path != "" {
+		if _, err := os.Stat(u.Path); errors.Is(err, fs.ErrNotExist) {
+			return nil, notInUse(address)
+		}
+	}
+	return openBucket(ctx, address, "admin")
+}
+
+func notInUse(address string) error {
+	return fmt.Errorf("nothing was changed: %s has no repository, and no server has run on it; give the servers' own --bucket, with its prefix", address)
 }
 
 // probe makes a server's checks. A command may reach the bucket by another way than the servers do.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -41,11 +42,14 @@ type remoteFlags struct {
 	given map[string]bool
 	// onlyReads is set by a command that must work with no permission to write to the bucket.
 	onlyReads bool
+	// mayBegin says that the command brings a repository in, which may be a bucket's first.
+	mayBegin bool
 }
 
 // AfterApply is called by the parser.
 func (f *remoteFlags) AfterApply(parsed *kong.Context) error {
 	f.given = givenFlags(parsed)
+	f.mayBegin = slices.Contains([]string{"import", "mirror", "repo create"}, parsed.Selected().Path()) && !f.given["push"]
 	return nil
 }
 
@@ -131,7 +135,7 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 	if f.Bucket == "" {
 		return errors.New("this works on the bucket itself: give --bucket in place of --server")
 	}
-	store, err := openBucket(ctx, f.Bucket, "admin")
+	store, err := openUsedBucket(ctx, f.Bucket, f.mayBegin)
 	if err != nil {
 		return err
 	}

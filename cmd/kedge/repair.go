@@ -31,7 +31,7 @@ func (c *repairCommand) Run(ctx context.Context) error {
 	}
 	var from verify.Source = admin.FolderSource(c.From)
 	if strings.Contains(c.From, "://") {
-		copied, err := openBucket(ctx, c.From, "admin")
+		copied, err := openPresentBucket(ctx, c.From)
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/folder"
 	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -29,8 +30,13 @@ func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from verify.Sou
 		return verify.Repaired{}, err
 	}
 	defer disk.Close()
+	present, err := level.Open(ctx, b)
+	if err != nil {
+		return verify.Repaired{}, err
+	}
 	var service *maintain.Service
 	replicas := propose.New(replica.Config{Bucket: b, Cache: disk}, propose.Config{
+		Level:     present,
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return service.Forks.Guard(ctx, repo) },
 	})
 	defer replicas.Close()

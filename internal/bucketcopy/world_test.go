@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
@@ -48,7 +49,8 @@ func newSource(t *testing.T) *site {
 }
 
 func serve(t *testing.T, b *buckettest.Memory) *site {
-	return &site{t, must(server.StartLocal(t.Context(), b, t.TempDir(), "ann", quiet)), b}
+	config := server.Config{Bucket: b, CacheDir: t.TempDir(), Log: quiet, LocalDataKey: auth.Sealer{make([]byte, 32)}}
+	return &site{t, must(server.StartLocalWith(t.Context(), config, "ann")), b}
 }
 
 func write(b bucket.Bucket, key, content string) {

@@ -43,11 +43,11 @@ func StartLocal(ctx context.Context, b bucket.Bucket, cacheDir, actor string, lo
 	return StartLocalWith(ctx, Config{Bucket: b, CacheDir: cacheDir, Log: log}, actor)
 }
 
-// StartLocalWith is StartLocal for one that may have a config's MemoryBytes and CacheBytes too.
+// StartLocalWith is StartLocal for one that may have a config's MemoryBytes, CacheBytes and LocalDataKey too.
 func StartLocalWith(ctx context.Context, config Config, actor string) (l *Local, err error) {
 	config.Now = time.Now
 	s, b := &server{Config: config, metrics: prometheus.NewRegistry()}, config.Bucket
-	s.dataKey = auth.Sealer{newDataKey()} // No command makes a webhook.
+	s.dataKey = config.LocalDataKey
 	served := &bucketcopy.Served{Bucket: bucket.NewMetered(b, s.metrics)}
 	s.bucket = bucket.Monitored(served)
 	if err := commit.CheckFormat(ctx, b); err != nil {

@@ -80,6 +80,8 @@ type Config struct {
 	Keys *auth.Keys
 	// PreviousKeys, unless nil, are secrets that the bucket may still expect, and that are trusted for nothing.
 	PreviousKeys *auth.Keys
+	// LocalDataKey lets a [Local] server add webhooks. It must be the cluster's, which no command has.
+	LocalDataKey auth.Sealer
 	// AnySecret is for benchmarks that keep a bucket between runs, or keep a server from its peers.
 	AnySecret bool
 	// OwnConnections says that no proxy shares a connection between clients.
@@ -321,8 +323,12 @@ func (s *server) assemble(others peers) {
 		},
 	})
 	s.lfs = &lfs.Handler{Gate: s.gate, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
+	sealKey := newDataKey() // A [Local] server has no data key, and nobody else reads what it seals for its own pushes.
+	if s.dataKey != nil {
+		sealKey = s.dataKey[0]
+	}
 	s.git = &smarthttp.Handler{
-		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log, SealKey: s.dataKey[0], NewPush: s.lfs.Resume,
+		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log, SealKey: sealKey, NewPush: s.lfs.Resume,
 		PushSeconds: smarthttp.NewPushSeconds(s.metrics),
 	}
 	s.api = api.New(api.Config{

@@ -52,6 +52,9 @@ func (l *Level) Format() wal.Format {
 	return wal.Format(l.format.Load())
 }
 
+// Unused reports whether no server or command had written to the bucket when it was last read.
+func (l *Level) Unused() bool { return l.unused.Load() }
+
 // Begin stores the level of a new bucket. It must come before any other write that shows the bucket to be in use.
 func (l *Level) Begin(ctx context.Context) error {
 	for l != nil && l.unused.Load() {

@@ -37,7 +37,7 @@ type Config struct {
 	Limits      ingest.Limits
 	Now         func() time.Time
 	Log         *slog.Logger
-	// DataKey seals the secrets of webhooks.
+	// DataKey seals the secrets of webhooks. It is nil outside a cluster.
 	DataKey auth.Sealer
 	// AsUpkeep returns a context whose work takes turns as the server's own upkeep does.
 	AsUpkeep func(context.Context) context.Context

@@ -60,7 +60,9 @@ func (n NewFork) options(x *exchange, child *access.Caller) (o fork.Options, sec
 			return o, nil, err
 		}
 		secrets = append(secrets, hook.Secret)
-		hook.Secret = x.DataKey.Seal(hook.Secret)
+		if hook.Secret, err = x.seal(hook.Secret); err != nil {
+			return o, nil, err
+		}
 		o.Hooks = append(o.Hooks, hook)
 	}
 	if (n.Settings != nil || len(n.Hooks) > 0) && child.Require(auth.Admin) != nil {

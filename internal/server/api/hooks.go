@@ -61,6 +61,14 @@ func (n NewHook) check() (hook wal.Hook, err error) {
 	return hook, err
 }
 
+// seal returns a hook's secret as the log has it. Under any key but the cluster's, no server could sign the hook's events.
+func (x *exchange) seal(secret string) (string, error) {
+	if x.DataKey == nil {
+		return "", invalid("only a server has the key that seals a webhook's secret: give --server and --token in place of --bucket")
+	}
+	return x.DataKey.Seal(secret), nil
+}
+
 func createHook(x *exchange) error {
 	var request NewHook
 	if err := x.decode(&request); err != nil {
@@ -71,7 +79,9 @@ func createHook(x *exchange) error {
 		return err
 	}
 	secret := hook.Secret
-	hook.Secret = x.DataKey.Seal(secret)
+	if hook.Secret, err = x.seal(secret); err != nil {
+		return err
+	}
 	verdict, err := x.propose(ifAlive(func(s *wal.State) (_ wal.Entry, err error) {
 		if len(s.OwnHooks()) >= wal.MaxHooks {
 			return wal.Entry{}, refusal(wal.Verdict{Code: wal.Full, Position: s.Position})

@@ -94,7 +94,9 @@ func createSharedHook(x *exchange) error {
 	shared := wal.SharedHook{Repos: request.Repos, Hook: hook}
 	answer := sharedHookOf(shared)
 	answer.Secret = hook.Secret
-	shared.Hook.Secret = x.DataKey.Seal(hook.Secret)
+	if shared.Hook.Secret, err = x.seal(hook.Secret); err != nil {
+		return err
+	}
 	return share(x, wal.ShareHook{Add: &shared}, http.StatusCreated, answer)
 }
 

@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/dev/standin/control"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
@@ -66,7 +67,7 @@ func Start(t testing.TB, config Config) *Cluster {
 	if c.Bucket == "" {
 		c.Bucket, c.Store = buckettest.StartStandinBefore(t, buckettest.Given(t))
 	}
-	if c.Level > 0 {
+	if c.Level > 0 && c.Level < int(wal.NewestFormat) {
 		_, err := c.Kedge("bucket", "format", c.Bucket, strconv.Itoa(c.Level))
 		must(t, err)
 	}
