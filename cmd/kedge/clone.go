@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"kedge.dev/kedge/internal/clone"
 )
@@ -27,6 +29,11 @@ func (*cloneCommand) Help() string {
 }
 
 func (c *cloneCommand) Run(ctx context.Context) error {
+	if !signal.Ignored(syscall.SIGHUP) { // Under nohup it stays ignored.
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	stderr, err := os.Stderr.Stat()
 	onTerminal := err == nil && stderr.Mode()&os.ModeCharDevice != 0
 	return clone.Run(ctx, clone.Options{

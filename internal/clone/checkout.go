@@ -1,10 +1,13 @@
 package clone
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"os"
+	"path"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -23,7 +26,12 @@ func (j *job) setSparse(ctx context.Context) error {
 		return nil
 	}
 	folders := slices.DeleteFunc(slices.Clone(j.Sparse), func(folder string) bool { return folder == "." })
-	return j.git.run(ctx, slices.Concat(allCores, []string{"sparse-checkout", "set", "--cone", "--"}, folders))
+	set := []string{"sparse-checkout", "set", "--cone"}
+	// Git takes a name such as [id] for a mistaken pattern. One with a wildcard most likely is.
+	if !strings.ContainsAny(strings.Join(folders, ""), "*?") {
+		set = append(set, "--skip-checks")
+	}
+	return j.git.run(ctx, slices.Concat(allCores, set, []string{"--"}, folders))
 }
 
 // findConverted asks Git which files have an attribute that may make them differ from their blobs.
@@ -56,14 +64,26 @@ func (c config) converts(attribute, value string) bool {
 	return attribute == "ident" || attribute == "working-tree-encoding"
 }
 
+// hasOddAttributes reports whether Git may read a file of attributes otherwise on the disk, where it
+// is for the steps here, than in the index, where it is for git clone.
+func (j *job) hasOddAttributes(paths []string) bool {
+	return slices.ContainsFunc(paths, func(name string) bool {
+		if path.Base(name) != git.Gitattributes.String() {
+			return false
+		}
+		content, err := os.ReadFile(filepath.Join(j.git.dir, name))
+		return err != nil || bytes.HasPrefix(content, []byte("\ufeff")) || bytes.IndexByte(content, 0) >= 0
+	})
+}
+
 // finishCheckout has Git write the files that are left to it, and writes the index.
 func (j *job) finishCheckout(ctx context.Context, tree *worktree.Tree, converted []string) error {
 	// Unlike checkout-index, this lets a filter such as LFS fetch its files in batches.
 	checkOut := slices.Concat(allCores, []string{"read-tree", "--reset", "-u", "--no-recurse-submodules", "HEAD"})
-	if path := tree.Collision(); path != "" {
-		j.warn("this file system takes %q and another path for one, so only one of them is checked out", path)
+	if name := tree.Collision(); name != "" {
+		j.warn("this file system takes %q and another path for one, so only one of them is checked out", name)
 	}
-	if tree.IsLeftToGit() {
+	if tree.IsLeftToGit() || j.hasOddAttributes(tree.Paths()) {
 		return j.git.run(ctx, checkOut)
 	}
 	draft := j.gitPath("index.draft")

@@ -2,8 +2,8 @@
 //
 // It does itself only what takes the time: indexing the pack (package indexpack) and writing the files (package
 // worktree). The installed Git does the rest: it makes the repository, carries the requests with its own
-// credentials, proxies and certificates, and writes the files that need a filter or a conversion. Where this
-// package would not give the same result as git clone, it runs that instead.
+// credentials, proxies and certificates, and writes the files that need a filter or a conversion. Unless this
+// package is known to give the same result as git clone, it runs that instead.
 package clone
 
 import (
@@ -46,13 +46,13 @@ func Run(ctx context.Context, o Options) error {
 	if err := o.check(); err != nil {
 		return err
 	}
-	dir, err := filepath.Abs(o.Dir)
+	undo, err := claim(o.Dir)
 	if err != nil {
 		return err
 	}
-	undo, err := claim(dir)
+	dir, err := realPath(o.Dir)
 	if err != nil {
-		return err
+		return errors.Join(err, undo())
 	}
 	j := &job{Options: o, git: newRunner(dir, o.Env, o.Stderr)}
 	if err = j.clone(ctx); errors.Is(err, errUseGit) {
@@ -96,23 +96,36 @@ func (o *Options) check() error {
 	return nil
 }
 
-// claim makes sure of an empty folder. Undo leaves it as it was found.
+// realPath returns the absolute path of a folder that exists. Unlike [filepath.Abs], it follows links before it follows "..".
+func realPath(dir string) (string, error) {
+	if !filepath.IsAbs(dir) {
+		here, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		dir = here + "/" + dir
+	}
+	return filepath.EvalSymlinks(dir)
+}
+
+// claim makes sure of an empty folder. Undo leaves it as it was found. Neither cleans the path, which could change its meaning.
 func claim(dir string) (undo func() error, err error) {
 	entries, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		// Of two clones that race, only one makes the folder.
-		err = cmp.Or(os.MkdirAll(filepath.Dir(dir), 0o777), os.Mkdir(dir, 0o777))
+		parent, _ := filepath.Split(strings.TrimRight(dir, "/"))
+		err = cmp.Or(os.MkdirAll(cmp.Or(parent, "."), 0o777), os.Mkdir(dir, 0o777))
 		return func() error { return os.RemoveAll(dir) }, err
 	}
 	if err == nil && len(entries) == 0 {
-		err = os.Mkdir(filepath.Join(dir, ".git"), 0o777)
+		err = os.Mkdir(dir+"/.git", 0o777)
 	} else if err == nil {
 		err = fmt.Errorf("%s already exists, and is not empty", dir)
 	}
 	return func() error {
 		entries, err := os.ReadDir(dir)
 		for _, entry := range entries {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+			err = errors.Join(err, os.RemoveAll(dir+"/"+entry.Name()))
 		}
 		return err
 	}, err
@@ -137,8 +150,7 @@ func (j *job) runGitClone(ctx context.Context, undo func() error) error {
 			args = append(args, flag.text)
 		}
 	}
-	command := j.git.command(ctx, slices.Concat(allCores, args, []string{"--", j.URL, j.git.dir})...)
-	command.Dir = "" // The URL may be a relative path.
+	command := j.git.commandOutside(ctx, slices.Concat(allCores, args, []string{"--", j.URL, j.git.dir})...)
 	if err := command.Run(); err != nil {
 		return explain(ctx, fmt.Errorf("git clone: %w", err))
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -81,6 +82,11 @@ func TestTheUsersSettings(t *testing.T) {
 		"formats":    "[init]\ndefaultRefFormat = reftable\n[feature]\nmanyFiles",
 		"shared":     "[core]\nsharedRepository = all",
 		"version 0":  "[protocol]\nversion = 0",
+		"refspec":    "[remote \"origin\"]\nfetch = +refs/pull/*:refs/pull/*",
+		"no tags":    "[remote \"origin\"]\ntagOpt = --no-tags",
+		"on branch":  "[includeIf \"onbranch:main\"]\npath = ~/crlf",
+		"sparse":     "[core]\nsparseCheckout\nsparseCheckoutCone",
+		"no reflogs": "[core]\nlogAllRefUpdates = false",
 		"by URL":     "[includeIf \"hasconfig:remote.*.url:http://**\"]\npath = ~/crlf",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -197,8 +203,9 @@ func TestOddTreesAreLeftToGit(t *testing.T) {
 	file := func(name string) git.TreeEntry { return git.TreeEntry{Mode: 0o100664, Name: []byte(name), ID: blob} }
 	hollow := b.Commit(b.Tree(file("a"), git.TreeEntry{Mode: git.ModeTree, Name: []byte("empty"), ID: b.Tree()}))
 	unsorted := b.Commit(b.Tree(file("b"), file("a")))
+	repeated := b.Commit(b.Tree(file("a"), file("a")))
 	r.origin.Pipe(b.Pack(), "index-pack", "--stdin")
-	for _, commit := range []git.ID{hollow, unsorted} {
+	for _, commit := range []git.ID{hollow, unsorted, repeated} {
 		r.origin.Git("update-ref", "refs/heads/main", commit.String())
 		dir, stderr, err := r.clone(t.Context(), clone.Options{})
 		if got, want := fmt.Sprint(r.describe(dir)), fmt.Sprint(r.describe(r.stockClone(clone.Options{}))); err != nil || got != want {
@@ -260,5 +267,91 @@ func TestProgress(t *testing.T) {
 	}
 	if _, stderr, err := r.clone(t.Context(), clone.Options{Quiet: true}); err != nil || stderr != "" {
 		t.Errorf("a quiet clone gave the error %v, and %q", err, stderr)
+	}
+}
+
+func TestOnlyKnownSettingsAreNotLeftToGit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.origin.Commit(map[string]string{"a": "text"})
+	for settings, byGit := range map[string]bool{
+		"[user]\nname = Ann\n[alias]\nco = checkout\n[http]\npostBuffer = 2000000": false,
+		"[core]\nofALaterGit":       true,
+		"[sectionOfALaterGit]\nany": true,
+	} {
+		r.write(".gitconfig", settings+"\n")
+		if _, stderr := r.compare(clone.Options{}); strings.Contains(stderr, "using git clone") != byGit {
+			t.Errorf("%q: want Git to clone: %v; got %s", settings, byGit, stderr)
+		}
+	}
+	r.write(".gitconfig", "")
+	r.env = append(r.env, "GIT_OF_A_LATER_GIT=1")
+	if _, stderr := r.compare(clone.Options{}); !strings.Contains(stderr, "using git clone") {
+		t.Errorf("an unknown variable was not left to Git: %s", stderr)
+	}
+}
+
+func TestPathsMeanWhatTheyDoToGit(t *testing.T) {
+	r := newRig(t)
+	r.origin.Commit(map[string]string{"a": "text\n"})
+	r.write("disk/job/settings", "[core]\nautocrlf\n")
+	r.write("disk/job/template/hooks/pre-push", "")
+	if err := os.Symlink("disk/job", r.home+"/job"); err != nil {
+		t.Fatal(err)
+	}
+	r.home += "/job"
+	t.Chdir(r.home)
+	if _, stderr, err := r.clone(t.Context(), clone.Options{Dir: "../beside"}); err != nil || r.git(r.home+"/../beside", "ls-files") != "a\n" {
+		t.Errorf("a clone into ../beside: %v: %s", err, stderr)
+	}
+	plain := r.env
+	for _, variable := range []string{"GIT_CONFIG_GLOBAL=settings", "GIT_TEMPLATE_DIR=template"} {
+		r.env = append(slices.Clip(plain), variable)
+		dir, stderr, err := r.clone(t.Context(), clone.Options{})
+		if got, want := r.describe(dir), r.describe(r.stockClone(clone.Options{})); err != nil || !slices.Equal(got, want) {
+			t.Errorf("with %s: got %v, %s:\n%s\nwant:\n%s", variable, err, stderr, got, want)
+		}
+	}
+}
+
+func TestTheFolderMayBeAnotherUsers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.origin.Commit(map[string]string{"a/b": "text"})
+	dir := t.TempDir()
+	if err := os.Chown(dir, 12345, 12345); err != nil {
+		t.Skip("only root can give a folder away")
+	}
+	_, stderr, err := r.clone(t.Context(), clone.Options{Dir: dir, Sparse: []string{"a"}})
+	if content, _ := os.ReadFile(dir + "/a/b"); err != nil || string(content) != "text" {
+		t.Errorf("got %q, %v: %s", content, err, stderr)
+	}
+}
+
+func TestOddNames(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.origin.Commit(map[string]string{"app/[id]/page": "text", "app/i/page": "text"})
+	r.origin.Git("branch", "release")
+	r.origin.Git("update-ref", "refs/remotes/up/x", "main")
+	r.origin.Git("checkout", "-q", "-b", "release\u30002")
+	r.origin.Commit(map[string]string{"new": "text"})
+	r.compare(clone.Options{})
+	r.compare(clone.Options{Sparse: []string{"app/[id]"}})
+	if dir, stderr, err := r.clone(t.Context(), clone.Options{Revision: "up/x"}); err != nil || r.git(dir, "rev-parse", "HEAD") != r.origin.Git("rev-parse", "main")+"\n" {
+		t.Errorf("the revision up/x: %v: %s", err, stderr)
+	}
+	r.origin.Git("tag", "blob", "HEAD:new")
+	r.fails(clone.Options{Branch: "blob"}, "cannot check out")
+}
+
+func TestAttributesWithAByteOrderMark(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.origin.Commit(map[string]string{"a/b": "text\n", "c": "text\n"})
+	r.origin.Commit(map[string]string{"a/.gitattributes": "\ufeffb eol=crlf\n"})
+	dir, stderr, err := r.clone(t.Context(), clone.Options{})
+	if got, want := r.describe(dir), r.describe(r.stockClone(clone.Options{})); err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %v, %s:\n%s\nwant:\n%s", err, stderr, got, want)
 	}
 }

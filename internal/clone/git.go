@@ -44,9 +44,16 @@ func (r runner) with(variable string) runner {
 	return r
 }
 
+// command names the repository, as git clone does for its own steps. Git would not trust one that it found in another user's folder.
 func (r runner) command(ctx context.Context, args ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, "git", args...)
+	command := r.with("GIT_DIR="+r.dir+"/.git").with("GIT_WORK_TREE="+r.dir).commandOutside(ctx, args...)
 	command.Dir = r.dir
+	return command
+}
+
+// commandOutside is for Git in the caller's folder, with no repository.
+func (r runner) commandOutside(ctx context.Context, args ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, "git", args...)
 	command.Env = r.env
 	command.Stderr = r.stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // Git then ends its own children.
@@ -75,45 +82,6 @@ func (r runner) run(ctx context.Context, commands ...[]string) error {
 	for _, args := range commands {
 		if _, err := r.output(ctx, nil, args...); err != nil {
 			return err
-		}
-	}
-	return nil
-}
-
-// A config is Git's settings, by their names in lower case.
-type config map[string]string
-
-func (r runner) readConfig(ctx context.Context) (config, error) {
-	out, err := r.output(ctx, nil, "config", "--list", "-z")
-	c := config{}
-	for setting := range strings.SplitSeq(out, "\x00") {
-		name, value, hasValue := strings.Cut(setting, "\n")
-		if !hasValue {
-			value = "true"
-		}
-		c[name] = value
-	}
-	return c, err
-}
-
-// isOn reports whether a setting has any value but false.
-func (c config) isOn(name string) bool {
-	return !slices.Contains([]string{"", "0", "false", "no", "off"}, strings.ToLower(c[name]))
-}
-
-// convertsEveryFile reports whether a checkout depends on more than a file's attributes.
-func (c config) convertsEveryFile() bool {
-	_, knowsLinks := c["core.symlinks"]
-	_, hasAttributesTree := c["attr.tree"]
-	addsCR := c.isOn("core.autocrlf") && !strings.EqualFold(c["core.autocrlf"], "input")
-	return addsCR || strings.EqualFold(c["core.eol"], "crlf") || (knowsLinks && !c.isOn("core.symlinks")) || hasAttributesTree
-}
-
-// checkSupported returns errUseGit for the settings that only git clone obeys.
-func (c config) checkSupported() error {
-	for _, name := range []string{"transfer.fsckobjects", "fetch.fsckobjects", "clone.rejectshallow", "core.sharedrepository", "core.ignorestat"} {
-		if c.isOn(name) {
-			return fmt.Errorf("%w, since %s is set", errUseGit, name)
 		}
 	}
 	return nil

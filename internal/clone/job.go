@@ -3,6 +3,7 @@ package clone
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -70,7 +71,9 @@ func (j *job) clone(ctx context.Context) error {
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	j.commit = tree.Commit()
+	if j.commit = tree.Commit(); j.commit.IsZero() && !p.head.IsZero() {
+		return fmt.Errorf("cannot check out %s, which leads to no commit", p.head)
+	}
 	if err := j.writeRefs(ctx, p, objects, shallow); err != nil {
 		return err
 	}
@@ -83,6 +86,9 @@ func (j *job) clone(ctx context.Context) error {
 
 // initialize makes an empty repository, and returns the URL as the user's settings rewrite it.
 func (j *job) initialize(ctx context.Context) (url string, err error) {
+	if err := checkVariables(j.git.env); err != nil {
+		return "", err
+	}
 	if err := j.git.with("GIT_DEFAULT_HASH=sha1").run(ctx, []string{"init", "--quiet"}); err != nil {
 		return "", err
 	}
@@ -91,6 +97,9 @@ func (j *job) initialize(ctx context.Context) (url string, err error) {
 		return "", err
 	}
 	j.origin = cmp.Or(j.config["clone.defaultremotename"], "origin")
+	if _, taken := j.config["remote."+j.origin+".url"]; taken {
+		return "", fmt.Errorf("%w, since the remote %s has a URL already", errUseGit, j.origin)
+	}
 	if err := j.git.run(ctx, []string{"config", "--", "remote." + j.origin + ".url", j.URL}); err != nil {
 		return "", err
 	}
@@ -100,7 +109,7 @@ func (j *job) initialize(ctx context.Context) (url string, err error) {
 		return err
 	})
 	url, err = j.git.output(ctx, nil, "ls-remote", "--get-url", "--", j.origin)
-	return strings.TrimSuffix(url, "\n"), cmp.Or(g.Wait(), err, j.config.checkSupported())
+	return strings.TrimSuffix(url, "\n"), cmp.Or(g.Wait(), err, j.config.check(j.origin))
 }
 
 func (j *job) initialBranch() string {

@@ -12,6 +12,7 @@ import (
 const (
 	branches = "refs/heads/"
 	tags     = "refs/tags/"
+	remotes  = "refs/remotes/"
 )
 
 // A plan is what git clone would make of a server's refs. All its names are the server's.
@@ -81,7 +82,7 @@ func (j *job) planRevision(r *remote) (plan, error) {
 	if id, err := git.ParseID(j.Revision); err == nil && !id.IsZero() {
 		return plan{head: id}, nil
 	}
-	names := []string{j.Revision, "refs/" + j.Revision, tags + j.Revision, branches + j.Revision}
+	names := []string{j.Revision, "refs/" + j.Revision, tags + j.Revision, branches + j.Revision, remotes + j.Revision, remotes + j.Revision + "/HEAD"}
 	l, err := r.list(names)
 	ref, _ := l.find(names...)
 	p := plan{head: cmp.Or(l.head, ref.ID)}

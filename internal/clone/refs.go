@@ -16,7 +16,7 @@ import (
 // localName returns the clone's name for one of the server's branches or tags.
 func (j *job) localName(name string) string {
 	if branch, ok := strings.CutPrefix(name, branches); ok {
-		return "refs/remotes/" + j.origin + "/" + branch
+		return remotes + j.origin + "/" + branch
 	}
 	return name
 }

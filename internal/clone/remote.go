@@ -41,7 +41,7 @@ func connect(ctx context.Context, g runner, name, url string, quiet bool) (_ *re
 		return nil, fmt.Errorf("%w, since the URL is not HTTP", errUseGit)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	helper := g.with("GIT_DIR="+g.dir+"/.git").command(ctx, "remote-"+scheme, name, url)
+	helper := g.command(ctx, "remote-"+scheme, name, url)
 	helper.Dir = "" // The user's settings may name files by relative paths.
 	requests, errIn := helper.StdinPipe()
 	answers, errOut := helper.StdoutPipe()
@@ -177,7 +177,7 @@ func (l *listing) add(line string) error {
 		return nil
 	}
 	l.head = id
-	for attribute := range strings.FieldsSeq(attributes) {
+	for attribute := range strings.SplitSeq(attributes, " ") {
 		if target, ok := strings.CutPrefix(attribute, "symref-target:"); ok && git.CheckRefName(target) == nil {
 			l.headTarget = target
 		}

@@ -120,7 +120,7 @@ func (r *rig) stockClone(o clone.Options) string {
 	}
 	r.git(r.home, args...)
 	if o.Sparse != nil {
-		r.git(dir, append([]string{"sparse-checkout", "set", "--cone"}, o.Sparse...)...)
+		r.git(dir, append([]string{"sparse-checkout", "set", "--cone", "--skip-checks"}, o.Sparse...)...)
 		r.git(dir, "read-tree", "--reset", "-u", "HEAD")
 	}
 	return dir

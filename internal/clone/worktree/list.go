@@ -19,7 +19,7 @@ import (
 
 const (
 	// refused is the faults of a tree that could reach outside the clone, or into .git, on some system.
-	refused = git.RuleDot | git.RuleDotDot | git.RuleDotGit | git.RuleSlash | git.RuleDuplicate | git.RuleModulesLink
+	refused = git.RuleDot | git.RuleDotDot | git.RuleDotGit | git.RuleSlash | git.RuleModulesLink
 	// maxListBytes bounds the list of paths, each counted with itemBytes. A few small trees can name billions.
 	maxListBytes = 2 << 30
 	itemBytes    = 160
