@@ -347,3 +347,13 @@ func TestDeepenInProtocolV2SparesRefsThatAreNotNamed(t *testing.T) {
 	}
 	knownbug.Shows(t, "deepen-cuts-other-refs", wrong)
 }
+
+// Scripts give the epoch for "no date yet". It is sent as a zero.
+func TestShallowSinceTheEpochBringsAllHistory(t *testing.T) {
+	h := pushedHost(t, newOrigin(t, 1, 20))
+	for _, version := range []string{"0", "2"} {
+		p := newPair(t, h, version)
+		p.do("clone --depth 1")
+		p.do("fetch --shallow-since=1970-01-01T00:00:00Z")
+	}
+}

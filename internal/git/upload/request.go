@@ -55,6 +55,7 @@ type Request struct {
 	wants, haves, shallows []git.ID
 	distinctIDs            int            // when repeats were last dropped
 	deepen                 history.Deepen // its Not is filled in from excludedRefs
+	hasSince               bool           // deepen.Since may still be zero
 	excludedRefs           []string
 	filter                 packer.Filter
 	thin, offsetDeltas     bool
@@ -79,8 +80,10 @@ func (r *Request) FromShallowClone() bool { return len(r.shallows) > 0 }
 func (r *Request) Wants() []git.ID { return r.wants }
 
 func (r *Request) deepens() bool {
-	return r.deepen.Depth > 0 || r.deepen.Since > 0 || len(r.excludedRefs) > 0
+	return r.deepen.Depth > 0 || r.excludesCommits()
 }
+
+func (r *Request) excludesCommits() bool { return r.hasSince || len(r.excludedRefs) > 0 }
 
 // ReadRequest parses a request in protocol version 2, or else version 0. Any
 // error is the client's, and its text is fit to send back.
@@ -108,7 +111,7 @@ func ReadRequest(body io.Reader, version int) (*Request, error) {
 }
 
 func (r *Request) check() error {
-	if r.deepen.Depth > 0 && (r.deepen.Since > 0 || len(r.excludedRefs) > 0) {
+	if r.deepen.Depth > 0 && r.excludesCommits() {
 		return errors.New("deepen cannot be used with deepen-since or deepen-not")
 	}
 	if len(r.excludedRefs) > maxExcludedRefs {
@@ -148,6 +151,7 @@ func (r *Request) readFetchLine(key, value []byte) (err error) {
 		var since uint64
 		since, err = strconv.ParseUint(string(value), 10, 63)
 		r.deepen.Since = int64(since)
+		r.hasSince = true
 	case "deepen-not":
 		r.excludedRefs = append(r.excludedRefs, string(value))
 		err = r.check()
