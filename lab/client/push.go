@@ -57,6 +57,7 @@ func (s *Session) Push(updates []Update, pack []byte) error {
 // PushUnlisted streams a push without asking for a listing first. It is for
 // loading data, where the old values are known. WritePack may be nil.
 func (r Remote) PushUnlisted(ctx context.Context, updates []Update, writePack func(io.Writer) error, options ...string) error {
+	r.URL += "/~" // It has no position, and is to be bound when it arrives.
 	s := r.Open(ctx)
 	defer s.Close()
 	s.challenged = true

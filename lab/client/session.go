@@ -25,9 +25,7 @@ import (
 )
 
 const (
-	agent = "git/2.39.5"
-	// Git posts no push without listing first, so a session that does gives this name.
-	unlistedAgent   = "kedge-lab"
+	agent           = "git/2.39.5"
 	maxMessageBytes = 500
 	maxRedirects    = 20
 )
@@ -115,7 +113,6 @@ type Session struct {
 	ctx        context.Context
 	remote     Remote
 	challenged bool
-	listed     bool
 	redirects  int
 	pooled
 	unwatch  func() bool
@@ -171,7 +168,6 @@ func (s *Session) connect(u *url.URL) error {
 
 // discover asks for a service's first answer, again if it is challenged or redirected.
 func (s *Session) discover(service string, header http.Header) error {
-	s.listed = true
 	return s.discoverAt(s.remote.URL+"/info/refs?service="+service, service, header)
 }
 
@@ -235,9 +231,6 @@ func (s *Session) request(method, target string, header http.Header, body io.Rea
 	}
 	req.Header = header
 	header.Set("User-Agent", agent)
-	if !s.listed && strings.HasSuffix(target, receivePack) {
-		header.Set("User-Agent", unlistedAgent)
-	}
 	header.Set("Accept-Encoding", "deflate, gzip")
 	if s.challenged {
 		header.Set("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte("lab:"+s.remote.Token)))

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -179,10 +180,13 @@ func TestClientThatChangesConnectionsKeepsItsPosition(t *testing.T) {
 			_, path, _ := strings.Cut(listed, "/acme/")
 			post := s.URL + "/acme/" + strings.Replace(path, "info/refs?service=", "", 1)
 			answer, _ := send(http.MethodPost, post, creation)
-			checkSays(t, answer, "ok refs/heads/topic")
 			if redirected := strings.Contains(post, "/~"); redirected != (host == s.Address) {
 				t.Errorf("%s, with the host %s, posts to %s", agent, host, post)
+			} else if !redirected { // It cannot be told from a late copy of the first creation.
+				checkRef(t, r, remote, "refs/heads/topic", "")
+				answer, _ = send(http.MethodPost, strings.Replace(post, ".git/", ".git"+advisedMark(t, answer)+"/", 1), creation)
 			}
+			checkSays(t, answer, "ok refs/heads/topic")
 		}
 	}
 }
@@ -212,4 +216,67 @@ func TestPushKeepsItsPositionOnADrainingServer(t *testing.T) {
 		r.Git("-c", helper, "push", s.URL+"/acme/web.git", refspec)
 	}
 	checkRef(t, r, c.Servers[0].Remote("acme/web"), "refs/heads/topic", "main")
+}
+
+// Git takes any name from http.userAgent. A client that is not known at all gets no position, and is doubted.
+func TestLatePushIsRefusedWhateverItsUserAgent(t *testing.T) {
+	for mode, flags := range map[string][]string{"own": {"--own-connections"}, "shared": nil} {
+		t.Run(mode, func(t *testing.T) {
+			c := start(t, config{Servers: 1, Flags: flags})
+			s := c.Servers[0]
+			remote := s.Remote("acme/web")
+			r := seed(t, c, remote, files{"f": "1"})
+			r.Git("config", "http.userAgent", "build-agent/1.0")
+			r.Git("push", remote, "main:topic")
+			late := holdPost(t, c, r, ":topic")
+			r.Git("push", remote, ":topic")
+			r.Git("push", remote, "main:topic")
+			checkSays(t, late.sendOn(late.upstream), "changed back")
+
+			// The same POST, as from a client that is given no position.
+			late.request = seal.ReplaceAll(late.request, []byte("/"))
+			answer := late.sendOn(dial(t, s))
+			checkSays(t, answer, "could be a late copy")
+			checkRef(t, r, remote, "refs/heads/topic", "main")
+
+			late.request = bytes.Replace(late.request, []byte(".git/"), []byte(".git"+advisedMark(t, answer)+"/"), 1)
+			checkSays(t, late.sendOn(dial(t, s)), "ok refs/heads/topic")
+		})
+	}
+}
+
+// It may post on a connection whose last listing was another push's, so that position only clears what came before it.
+func TestUnknownClientIsDoubtedSinceItsConnectionsListing(t *testing.T) {
+	c := start(t, config{Servers: 1, Flags: []string{"--own-connections"}})
+	s := c.Servers[0]
+	remote := s.Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	creation := holdPost(t, c, r, "main:topic")
+	listed := func() net.Conn {
+		conn := dial(t, s)
+		listing := "GET /acme/web.git/info/refs?service=git-receive-pack HTTP/1.1\r\nHost: kedge\r\nAuthorization: Bearer " + c.Token + "\r\n\r\n"
+		checkSays(t, heldPost{request: []byte(listing)}.sendOn(conn), "refs/heads/main")
+		return conn
+	}
+	before := listed()
+	r.Git("push", remote, "main:topic")
+	r.Git("push", remote, ":topic")
+	checkSays(t, creation.sendOn(before), "could be a late copy")
+	checkSays(t, creation.sendOn(listed()), "ok refs/heads/topic")
+
+	r.Commit(files{"f": "2"})
+	before = listed()
+	r.Git("push", remote, "main")
+	r.Commit(files{"f": "3"})
+	checkSays(t, holdPost(t, c, r, "main").sendOn(before), "ok refs/heads/main")
+}
+
+// advisedMark returns what a refusal tells the client to end its URL in.
+func advisedMark(t *testing.T, answer string) string {
+	t.Helper()
+	advised := regexp.MustCompile(`in (/~\d+)`).FindStringSubmatch(answer)
+	if advised == nil {
+		t.Fatalf("the refusal names no URL: %s", answer)
+	}
+	return advised[1]
 }

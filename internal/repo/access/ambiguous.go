@@ -21,25 +21,26 @@ func (*Ambiguous) Error() string {
 	return "this could be a late copy of an earlier push, since a ref has changed and changed back, or the repository was deleted"
 }
 
-// LosePosition says that the request should have come with the position of its listing, and has not.
-// It may then be as old as the retention window.
-func (c *Caller) LosePosition() { c.lostPosition = true }
+// LosePosition says that the request has come without the position of its listing. All that is known is that it
+// was sent after a position. If that is zero, it may be as old as the retention window.
+func (c *Caller) LosePosition(sentAfter wal.Position) { c.lostPosition, c.sentAfter = true, sentAfter }
 
-// checkAmbiguous refuses such a request if the name was deleted within the window, or the retained
-// events have any of the departures that doubts returns.
+// checkAmbiguous refuses such a request if the name was deleted since then, or the retained
+// events since then have any of the departures that doubts returns.
 func (c copies) checkAmbiguous(ctx context.Context, doubts func(*wal.State) ([]history.Departure, error)) error {
 	if !c.lostPosition {
 		return nil
 	}
 	return c.WithSnapshot(ctx, c.ReadToWrite, nil, func(s *replica.Snapshot) error {
-		if s.Life == wal.Deleted || len(s.Log.Recoverable) > 0 {
+		deletedLately := s.Life == wal.Deleted || len(s.Log.Recoverable) > 0
+		if deletedLately && (c.sentAfter == 0 || s.Log.Deleted > c.sentAfter) {
 			return &Ambiguous{s.Position}
 		}
 		doubtful, err := doubts(s.State)
 		if err != nil || len(doubtful) == 0 {
 			return err
 		}
-		for _, err := range history.Find(ctx, s.State, s.ReadFile, 0, doubtful) {
+		for _, err := range history.Find(ctx, s.State, s.ReadFile, c.sentAfter, doubtful) {
 			if err != nil {
 				return err
 			}
@@ -70,7 +71,7 @@ func (c copies) checkAmbiguousLanding(ctx context.Context, r land.Request) error
 	}
 	var last wal.Event
 	err := c.door.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) (err error) {
-		for last, err = range history.Find(ctx, s.State, s.ReadFile, 0, doubtful) {
+		for last, err = range history.Find(ctx, s.State, s.ReadFile, c.sentAfter, doubtful) {
 			if err != nil {
 				return err
 			}

@@ -24,6 +24,7 @@ type Caller struct {
 	// named is the position that the client gave, if any.
 	named        wal.Position
 	lostPosition bool
+	sentAfter    wal.Position
 }
 
 // Repo returns the name of the repository.

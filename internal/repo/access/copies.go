@@ -205,7 +205,7 @@ func (c copies) unlessMadeAlready(ctx context.Context, r sending, refusal error)
 	}
 	var copied bool
 	err := c.door.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) (err error) {
-		copied, err = r.isAmongEvents(ctx, s, 0, s.Position)
+		copied, err = r.isAmongEvents(ctx, s, c.sentAfter, s.Position)
 		return err
 	})
 	if copied || err != nil {

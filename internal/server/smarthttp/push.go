@@ -133,7 +133,8 @@ func (x *exchange) refusal(c *commands, err error, report *report) *push.Refusal
 
 func advisePosition(a *access.Ambiguous) string {
 	return fmt.Sprintf("This push came without the position of its listing. If you mean it, push again.\n"+
-		"If that is refused too, add: -o %s%d-%.12s\n", sinceOption, a.Position, wal.NewNonce())
+		"If that is refused too, add: -o %s%d-%.12s\n"+
+		"A client that has no push options can end this one push's URL in /~%[2]d\n", sinceOption, a.Position, wal.NewNonce())
 }
 
 // explainUnlisted advises a client whose push may have been refused because the listing

@@ -21,6 +21,8 @@ import (
 //   - on the connection, if that is the client's own;
 //   - in the URL, to which the listing is otherwise redirected (pushredirect.go);
 //   - in a push option, which the user is told to give if those have failed and it matters.
+//
+// Every POST that has none is doubted, whoever sent it, unless its URL ends in "/~".
 
 // sinceOption and an origin make that option.
 const sinceOption = "kedge-since="
@@ -56,34 +58,39 @@ func (o *origin) identity(actor string, first wal.Update) wal.Request {
 	return wal.LabelledRequest(actor, o.label, o.position, first)
 }
 
-// These match the User-Agents of the clients that are known to keep a position. Any other is given none.
+// How a client can be given a position depends on what it is. One that is mistaken for an unknown one is only doubted more.
 var (
 	stockGit = regexp.MustCompile(`^git/[2-9]\.\d+\.\w`)
 	// otherClients follow no URL that is relative to the path.
 	otherClients = regexp.MustCompile(`^(JGit/|go-git/|git/dulwich/|git/[\d.]+ \(libgit2 )`)
 )
 
-// changesConnections reports whether a client may post on another than that of its listing: JGit opens a new one, and go-git shares a pool.
-func changesConnections(agent string) bool {
-	return strings.HasPrefix(agent, "JGit/") || strings.HasPrefix(agent, "go-git/")
+// isStockGit reports whether a listing is for Git itself. Its User-Agent is a setting, but the headers that it and libcurl add are not.
+func isStockGit(r *http.Request) bool {
+	hasItsHeaders := r.Header.Get("Pragma") == "no-cache" && strings.HasPrefix(r.Header.Get("Accept-Encoding"), "deflate, gzip")
+	return stockGit.MatchString(r.UserAgent()) || (hasItsHeaders && !otherClients.MatchString(r.UserAgent()))
 }
 
-// getsPosition reports whether the listing of such a request is given a position.
-func (x *exchange) getsPosition() bool {
-	switch agent := x.r.UserAgent(); {
-	case x.direct:
-		return false
-	case otherClients.MatchString(agent):
-		return x.connection() != nil || knowsOwnURL(x.r)
-	default:
-		return stockGit.MatchString(agent)
-	}
+// keepsConnection reports whether a client is known to post on the connection of its listing. JGit opens a new one, and go-git shares a pool.
+func keepsConnection(r *http.Request) bool {
+	agent := r.UserAgent()
+	changes := strings.HasPrefix(agent, "JGit/") || strings.HasPrefix(agent, "go-git/")
+	return isStockGit(r) || (otherClients.MatchString(agent) && !changes)
+}
+
+// followsRedirect reports whether a client is known to post to where its listing can be redirected.
+func followsRedirect(r *http.Request) bool {
+	return isStockGit(r) || (otherClients.MatchString(r.UserAgent()) && knowsOwnURL(r))
 }
 
 // identify returns the identity of a POST, and takes any position out of its options.
 func (x *exchange) identify(c *commands) (_ wal.Request, err error) {
-	if remembered := x.connection().take(x.repo); remembered != nil {
-		x.origin = remembered
+	var sentAfter wal.Position
+	if listed := x.connection().take(x.repo); listed != nil {
+		sentAfter = listed.position
+		if listed.isOfNextPost {
+			x.origin = &listed.origin
+		}
 	}
 	c.options = slices.DeleteFunc(c.options, func(option string) bool {
 		text, found := strings.CutPrefix(option, sinceOption)
@@ -94,8 +101,8 @@ func (x *exchange) identify(c *commands) (_ wal.Request, err error) {
 		}
 		return found
 	})
-	if x.origin == nil && x.getsPosition() {
-		x.caller.LosePosition()
+	if x.origin == nil && !x.direct {
+		x.caller.LosePosition(sentAfter)
 	}
 	return x.origin.identity(x.caller.Actor(), c.updates[0]), err
 }
@@ -108,6 +115,8 @@ type connection struct {
 type listing struct {
 	repo string
 	origin
+	// isOfNextPost is false if the client may share the connection among its pushes. The next POST was then only sent after this listing.
+	isOfNextPost bool
 }
 
 type connectionKey struct{}
@@ -117,13 +126,13 @@ func OwnConnection(ctx context.Context) context.Context {
 	return context.WithValue(ctx, connectionKey{}, new(connection))
 }
 
-// connection returns nil unless the request's is its client's own, and serves the whole push. A proxy's header shows
+// connection returns nil unless the request's is its client's own. A proxy's header shows
 // that the operator is mistaken about that. The lack of one shows nothing.
 func (x *exchange) connection() *connection {
 	c, _ := x.r.Context().Value(connectionKey{}).(*connection)
 	// No POST will follow a listing on a connection that is closing, as each is in a drain.
 	closing := x.listing && (x.r.Close || x.w.Header().Get("Connection") == "close")
-	if c == nil || closing || isProxied(x.r) || changesConnections(x.r.UserAgent()) {
+	if c == nil || closing || isProxied(x.r) {
 		return nil
 	}
 	return c
@@ -138,17 +147,17 @@ func isProxied(r *http.Request) bool {
 	return !r.ProtoAtLeast(1, 1)
 }
 
-func (c *connection) remember(repo string, position wal.Position) {
-	c.last.Store(&listing{repo, origin{position, rand.Text()}})
+func (c *connection) remember(repo string, position wal.Position, isOfNextPost bool) {
+	c.last.Store(&listing{repo, origin{position, rand.Text()}, isOfNextPost})
 }
 
 // take returns nil unless there is a connection, and its last listing was of the repository.
-func (c *connection) take(repo string) *origin {
+func (c *connection) take(repo string) *listing {
 	if c == nil {
 		return nil
 	}
 	if last := c.last.Swap(nil); last != nil && last.repo == repo {
-		return &last.origin
+		return last
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func (x sealer) openSeal() {
 // beginsPush reports whether the request may be the first of a push by Git, which has yet to find its token, and needs a redirect.
 func (x sealer) beginsPush() bool {
 	return x.listing && x.service == receivePack && x.seal == nil && x.origin == nil && !x.direct &&
-		x.connection() == nil && reply.RequestOf(x.r).Token == "" && stockGit.MatchString(x.r.UserAgent())
+		x.connection() == nil && reply.RequestOf(x.r).Token == "" && isStockGit(x.r)
 }
 
 // redirectStranger answers such a request, in the same way whether or not the repository exists.
@@ -75,13 +75,13 @@ func (x sealer) redirectStranger(repo wal.Repo) error {
 	return err
 }
 
-// givePosition sees to it that the POST which follows a listing has a position. It reports whether that took a redirect.
+// givePosition sees to it, if it can, that the POST which follows a listing has a position. It reports whether that took a redirect.
 func (x sealer) givePosition(s *wal.State) (redirected bool) {
 	switch c := x.connection(); {
-	case !x.getsPosition():
-	case c != nil:
-		c.remember(x.repo, s.Position)
-	case x.origin == nil || x.wasKept(s):
+	case x.direct:
+	case c != nil && (keepsConnection(x.r) || !followsRedirect(x.r)):
+		c.remember(x.repo, s.Position, keepsConnection(x.r))
+	case followsRedirect(x.r) && (x.origin == nil || x.wasKept(s)):
 		x.redirectToSeal(s.Position)
 		return true
 	}
