@@ -47,27 +47,27 @@ func (m *merger) content(path string, v versions) ([]byte, error) {
 	if driver == attributes.Unset || driver == "=binary" {
 		return nil, errUnclean
 	}
-	base, errBase := m.text(v.base)
-	ours, errOurs := m.text(v.ours)
-	theirs, errTheirs := m.text(v.theirs)
-	if err := cmp.Or(errBase, errOurs, errTheirs); err != nil {
-		return nil, err
+	var contents [3][]byte
+	for i, one := range []version{v.base, v.ours, v.theirs} {
+		if contents[i], err = m.text(one); err != nil {
+			return nil, err
+		}
 	}
-	texts, err := m.differ.Split(base, ours, theirs)
+	texts, err := m.differ.Split(contents[:]...)
 	if err != nil {
 		return nil, err
 	}
 	return (&lineMerger{Differ: m.differ, base: texts[0], ours: texts[1], theirs: texts[2]}).merge(driver == "=union")
 }
 
-// text returns a file's content, unless it is large or binary.
+// text returns a file's content, unless it is binary.
 func (m *merger) text(v version) ([]byte, error) {
 	if v.absent() {
 		return nil, nil
 	}
 	size, err := m.objects.Size(v.id)
-	if err != nil || size > maxFileBytes {
-		return nil, cmp.Or(err, errUnclean)
+	if err != nil || m.readBytes+size > maxReadBytes {
+		return nil, cmp.Or(err, ErrTooLarge)
 	}
 	content, err := m.read(v)
 	if git.IsBinary(content) {

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// One merge reads at most maxReadBytes of trees and files, and merges no file
-	// of over maxFileBytes by line.
+	// One merge reads at most maxReadBytes of trees and files, and looks for no rename
+	// of a changed file of over maxFileBytes.
 	maxReadBytes = 64 << 20
 	maxFileBytes = 4 << 20
 	// maxConflicts bounds the paths that are reported.
@@ -58,17 +58,19 @@ func Trees(ctx context.Context, objects Objects, base, ours, theirs git.ID) (git
 	m := &merger{ctx: ctx, objects: objects, differ: diff.New(ctx), attributes: attributes.New(ctx, objects, ours, "merge")}
 	defer m.differ.Close()
 	defer cost.Of(ctx).Release(purpose)
-	root := versions{folder(base), folder(ours), folder(theirs)}
-	merged := root.ours
+	defer cost.Of(ctx).Release(renamePurpose)
+	m.root = versions{folder(base), folder(ours), folder(theirs)}
+	m.moves = make(map[version]*moves)
+	merged := m.root.ours
 	var err error
 	if ours != theirs {
-		merged, err = m.entry("", root)
+		merged, err = m.entry("", m.root)
 	}
 	if err == nil && len(m.losses) > 0 {
-		merged, err = m.again(root)
+		merged, err = m.again()
 	}
 	switch {
-	case err != nil:
+	case err != nil && (!errors.Is(err, ErrTooLarge) || len(m.conflicts) == 0):
 		return git.ID{}, err
 	case len(m.conflicts) > 0:
 		slices.Sort(m.conflicts)
@@ -80,9 +82,8 @@ func Trees(ctx context.Context, objects Objects, base, ours, theirs git.ID) (git
 }
 
 // again merges with renames followed. If they take too much work to find, the conflicts stand.
-func (m *merger) again(root versions) (version, error) {
-	defer cost.Of(m.ctx).Release(renamePurpose)
-	switch err := m.followRenames(root); {
+func (m *merger) again() (version, error) {
+	switch err := m.followRenames(); {
 	case errors.Is(err, ErrTooLarge), errors.Is(err, diff.ErrTooLarge):
 		m.renamed, m.aboveRenamed = map[string]rename{}, nil
 	case err != nil:
@@ -90,7 +91,7 @@ func (m *merger) again(root versions) (version, error) {
 	}
 	m.conflicts, m.losses = nil, nil
 	m.readBytes, m.differ.Steps = 0, 0
-	return m.entry("", root)
+	return m.entry("", m.root)
 }
 
 // A version is what one tree has at a path. It is zero if that is nothing.
@@ -108,12 +109,30 @@ func folder(id git.ID) version {
 
 func (v version) absent() bool    { return v.id.IsZero() }
 func (v version) isFolder() bool  { return v.mode == git.ModeTree }
-func (v version) isNotFile() bool { return v.absent() || v.isFolder() }
+func (v version) isFile() bool    { return !v.absent() && !v.isFolder() }
+func (v version) isNotFile() bool { return !v.isFile() }
 func (v version) isRegular() bool { return v.mode == git.ModeFile || v.mode == git.ModeExecutable }
 
 type versions struct{ base, ours, theirs version }
 
 func (v versions) all(is func(version) bool) bool { return is(v.base) && is(v.ours) && is(v.theirs) }
+
+// only returns the versions of one kind.
+func (v versions) only(is func(version) bool) versions {
+	for _, one := range []*version{&v.base, &v.ours, &v.theirs} {
+		if !is(*one) {
+			*one = version{}
+		}
+	}
+	return v
+}
+
+// addsPaths reports whether a side has a file or a folder where the base has none.
+func (v versions) addsPaths() bool {
+	return slices.ContainsFunc([]versions{v.only(version.isFile), v.only(version.isFolder)}, func(kind versions) bool {
+		return kind.base.absent() && kind != versions{}
+	})
+}
 
 // These name a merge's memory.
 const (
@@ -128,7 +147,12 @@ type merger struct {
 	differ     *diff.Differ
 	attributes *attributes.Tree
 
+	root      versions
 	conflicts []string
+	// removed is the highest folder above the path in hand that a side has removed, if any.
+	removed removal
+	// moves has what each side's tree has deleted and added, once that is needed.
+	moves map[version]*moves
 
 	// losses is what a first pass found. For the second, renamed has the versions of each file at its
 	// new path and none at its old, and aboveRenamed has the folders above the new paths.
@@ -143,15 +167,11 @@ func (m *merger) conflict(path string) (version, error) {
 	return version{}, nil
 }
 
-// entry merges one path.
+// entry merges one path. Where it is a file in some trees and a folder in others, each is merged alone, and only one may be left.
 func (m *merger) entry(path string, v versions) (version, error) {
-	switch followed, isRenamed := m.renamed[path]; {
-	case isRenamed:
-		return m.renamedEntry(path, v, followed)
-	case m.aboveRenamed[path] && v.all(version.isNotFile):
-		return m.folder(path, v)
-	case m.aboveRenamed[path]:
-		return m.conflict(path)
+	_, isRenamed := m.renamed[path]
+	switch {
+	case isRenamed || m.aboveRenamed[path]:
 	case v.ours == v.base:
 		return v.theirs, nil
 	case v.theirs == v.base:
@@ -160,12 +180,26 @@ func (m *merger) entry(path string, v versions) (version, error) {
 		return version{}, nil
 	case len(path) > git.MaxPathBytes:
 		return version{}, ErrTooLarge
-	case v.ours == v.theirs && v.base.absent():
-		return v.ours, nil
-	case v.all(version.isNotFile):
-		return m.folder(path, v)
-	case v.base.isFolder() || v.ours.isFolder() || v.theirs.isFolder():
+	}
+	file, err := m.fileEntry(path, v.only(version.isFile))
+	if err != nil {
+		return version{}, err
+	}
+	folder, err := m.folderEntry(path, v.only(version.isFolder))
+	if err == nil && !file.absent() && !folder.absent() {
 		return m.conflict(path)
+	}
+	return cmp.Or(file, folder), err
+}
+
+func (m *merger) fileEntry(path string, v versions) (version, error) {
+	switch followed, isRenamed := m.renamed[path]; {
+	case isRenamed:
+		return m.renamedEntry(path, v, followed)
+	case v.ours == v.base:
+		return v.theirs, nil
+	case v.theirs == v.base:
+		return v.ours, nil
 	case v.ours.absent() || v.theirs.absent():
 		return m.lose(path, v)
 	case v.ours == v.theirs:
@@ -174,6 +208,17 @@ func (m *merger) entry(path string, v versions) (version, error) {
 		return m.file(path, v)
 	}
 	return m.conflict(path)
+}
+
+func (m *merger) folderEntry(path string, v versions) (version, error) {
+	switch {
+	case m.aboveRenamed[path]:
+	case v.ours == v.base:
+		return v.theirs, nil
+	case v.theirs == v.base, v.ours == v.theirs && v.base.absent():
+		return v.ours, nil
+	}
+	return m.folder(path, v)
 }
 
 // folder merges a folder that both sides have changed. It returns zero for an empty one.
@@ -187,13 +232,26 @@ func (m *merger) folder(path string, v versions) (version, error) {
 	}
 	// A folder that one side removed may have been renamed, and then Git moves the other's additions too.
 	removed := path != "" && !v.base.absent() && (v.ours.absent() || v.theirs.absent())
+	if removed && m.removed.path == "" {
+		m.removed = removal{path: path, side: m.root.theirs}
+		if v.ours.absent() {
+			m.removed.side = m.root.ours
+		}
+		defer func() { m.removed = removal{} }()
+	}
 	entries := make([]git.TreeEntry, 0, len(names))
 	for _, name := range names {
 		child := children[name]
 		merged := child.ours
-		if removed && child.base.absent() {
+		var mayMove bool
+		if removed && child.addsPaths() {
+			mayMove, err = m.removedMayHaveMoved()
+		}
+		switch {
+		case err != nil:
+		case mayMove:
 			merged, err = m.conflict(path + name)
-		} else if child.theirs != child.base || m.renamed != nil {
+		case child.theirs != child.base || m.renamed != nil:
 			merged, err = m.entry(path+name, *child)
 		}
 		if err != nil {

@@ -331,6 +331,7 @@ func TestConflictsNameTheirPaths(t *testing.T) {
 	text := func(lines ...string) file { return file{"644", strings.Join(lines, "\n") + "\n"} }
 	base, ours, theirs := text("a", "b", "c"), text("A", "b", "c"), text("a", "b", "C")
 	digits := func(s string) file { return text(strings.Split(s, "")...) }
+	long := strings.Repeat(strings.Repeat("x", 1<<20)+"\n", 5)
 	with := func(rules string) [3]files {
 		rule := text(rules)
 		return [3]files{{".gitattributes": rule, "d/f.lock": base}, {".gitattributes": rule, "d/f.lock": ours}, {".gitattributes": rule, "d/f.lock": theirs}}
@@ -355,6 +356,12 @@ func TestConflictsNameTheirPaths(t *testing.T) {
 		"deleted beside an addition": {[3]files{{"f": base}, {"g": text("other")}, {}}, nil},
 		"renamed and edited":         {[3]files{{"f": base}, {"d/g": base}, {"f": theirs}}, nil},
 		"renamed to one of two":      {[3]files{{"f": base}, {"g": base, "h": base}, {"f": theirs}}, []string{"f"}},
+		"added to an emptied one":    {[3]files{{"d/f": base, "g": ours}, {"g": ours}, {"d/f": base, "d/h": text("other"), "g": ours}}, nil},
+		"added below a moved one":    {[3]files{{"d/f": base, "d/e/g": text("g")}, {"x/f": base}, {"d/f": base, "d/e/g": text("g"), "d/e/h": ours}}, []string{"d/e/h"}},
+		"made a folder by both":      {[3]files{{"f": base}, {"f/g": text("other"), "h": text("h")}, {"f/g": text("other")}}, nil},
+		"made a file by both":        {[3]files{{"f/g": base}, {"f": text("other"), "h": text("h")}, {"f": text("other")}}, nil},
+		"a file and a folder":        {[3]files{{"g": base}, {"f": text("other"), "g": base}, {"f/g": text("h"), "g": base}}, []string{"f"}},
+		"a long text":                {[3]files{{"f": text("a", long, "c")}, {"f": text("A", long, "c")}, {"f": text("a", long, "C")}}, nil},
 		"deleted and edited":         {[3]files{{"f": base}, {}, {"f": theirs}}, []string{"f"}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -51,29 +51,26 @@ type moves struct {
 
 // followRenames prepares to merge again, with each lost file at the path that it was renamed to. Git breaks ties by
 // the order of its own walk, so a rename is followed only if neither of its ends could be paired with anything else.
-func (m *merger) followRenames(root versions) error {
+func (m *merger) followRenames() error {
 	m.renamed = make(map[string]rename)
 	m.aboveRenamed = make(map[string]bool)
 	m.readBytes = 0
-	bySide := make(map[version]*moves)
 	// follow returns where a side has moved a file, which is zero if it has kept or deleted it.
 	follow := func(side, kept version, l loss) (placed, error) {
 		if !kept.absent() {
 			return placed{}, nil
 		}
-		if bySide[side] == nil {
-			bySide[side] = &moves{equal: make(map[git.ID]moves)}
-			if err := m.listMoves(bySide[side], "", root.base, side); err != nil {
-				return placed{}, err
-			}
+		all, err := m.movesOf(side)
+		if err != nil {
+			return placed{}, err
 		}
-		return m.destination(bySide[side], &placed{path: l.path, version: l.base})
+		return m.destination(all, &placed{path: l.path, version: l.base})
 	}
 	for _, l := range m.losses {
-		ours, err := follow(root.ours, l.ours, l)
+		ours, err := follow(m.root.ours, l.ours, l)
 		var theirs placed
 		if err == nil {
-			theirs, err = follow(root.theirs, l.theirs, l)
+			theirs, err = follow(m.root.theirs, l.theirs, l)
 		}
 		if err == nil {
 			m.settle(l, ours, theirs)
@@ -82,6 +79,45 @@ func (m *merger) followRenames(root versions) error {
 		}
 	}
 	return nil
+}
+
+func (m *merger) movesOf(side version) (*moves, error) {
+	if m.moves[side] == nil {
+		all := &moves{equal: make(map[git.ID]moves)}
+		if err := m.listMoves(all, "", m.root.base, side); err != nil {
+			return nil, err
+		}
+		m.moves[side] = all
+	}
+	return m.moves[side], nil
+}
+
+// A removal is a folder that one side's tree no longer has.
+type removal struct {
+	path string
+	side version
+	// mayHaveMoved is set once isJudged is.
+	isJudged, mayHaveMoved bool
+}
+
+// removedMayHaveMoved reports false only if no file of the removed folder can have been renamed.
+func (m *merger) removedMayHaveMoved() (bool, error) {
+	r := &m.removed
+	if r.isJudged {
+		return r.mayHaveMoved, nil
+	}
+	all, err := m.movesOf(r.side)
+	var to placed
+	for i := 0; err == nil && to.absent() && i < len(all.deleted); i++ {
+		if from := all.deleted[i]; strings.HasPrefix(from.path, r.path) {
+			to, err = m.destination(all, &placed{path: from.path, version: from.version})
+		}
+	}
+	r.isJudged, r.mayHaveMoved = true, err != nil || !to.absent()
+	if errors.Is(err, errUnclean) || errors.Is(err, ErrTooLarge) || errors.Is(err, diff.ErrTooLarge) {
+		err = nil
+	}
+	return r.mayHaveMoved, err
 }
 
 // settle records what became of a lost file, unless the two sides disagree.
