@@ -20,6 +20,8 @@ func TestLandings(t *testing.T) {
 		"strategies":    landByEachStrategy,
 		"conflict":      landConflict,
 		"reverted":      landWhatWasReverted,
+		"amended":       landAmendedChangeTwice,
+		"long messages": landLongMessages,
 		"criss-cross":   landWithSeveralBases,
 		"large":         landLargeFile,
 		"shallow":       landFromShallowClone,
@@ -114,6 +116,43 @@ func landWhatWasReverted(t *testing.T, s scene) {
 	if got := bob.Git("ls-tree", "--name-only", id); got != "README\nkept\nother" {
 		t.Errorf("main has %q", got)
 	}
+}
+
+// Merged alone onto a branch that has both, the first commit would look new.
+func landAmendedChangeTwice(t *testing.T, s scene) {
+	s.ann.Commit(files{".gitattributes": "NEWS merge=union\n", "NEWS": "head\n"})
+	s.ann.Git("push", s.here, "main")
+	for _, path := range []string{"NEWS", "new"} {
+		s.ann.Git("pull", "--ff-only", s.here, "main")
+		bob := s.diverge(t, files{"other": path})
+		bob.Commit(files{path: "head\nsecret\n"})
+		bob.Commit(files{path: "head\nredacted\n"})
+		id := land(t, bob, s.there, "strategy=rebase")
+		if again := land(t, bob, s.here, "strategy=rebase"); again != id {
+			t.Errorf("a repeat of the changes to %s moves main from %s to %s", path, id, again)
+		}
+	}
+}
+
+func landLongMessages(t *testing.T, s scene) {
+	bob := s.diverge(t, files{"other": "x"})
+	commit := func(name string, messageBytes int) {
+		bob.Commit(files{name: "x"})
+		bob.Pipe([]byte(strings.Repeat("m", messageBytes)+"\n\nEnd of "+name), "commit", "--amend", "--file=-")
+	}
+	commit("first", 70_000)
+	commit("second", 10)
+	id := land(t, bob, s.there, "strategy=squash")
+	bob.Git("fetch")
+	for _, end := range []string{"End of first", "End of second"} {
+		if !strings.Contains(bob.Git("log", "-1", "--format=%B", id), end) {
+			t.Errorf("the squash's message lacks %q", end)
+		}
+	}
+	bob.Git("reset", "--hard", id)
+	commit("third", 3<<20)
+	commit("fourth", 3<<20)
+	bob.Fails("give it a message", "push", "-o", "strategy=squash", s.there, forMain)
 }
 
 func landWithSeveralBases(t *testing.T, s scene) {

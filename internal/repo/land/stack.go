@@ -24,8 +24,8 @@ const (
 	// maxSourceCommits bounds the commits that a source has and its branch has not, and maxRebasedCommits those of a rebase.
 	maxSourceCommits  = 10_000
 	maxRebasedCommits = 250
-	// maxMessageBytes bounds the message that is made for a squash.
-	maxMessageBytes = 64 << 10
+	// maxMessageBytes bounds the message that is made for a squash. It leaves room for the rest within a commit's 4 MiB.
+	maxMessageBytes = 3 << 20
 )
 
 // errNotNow means that a landing is refused on top of others, and may not be by itself.
@@ -260,6 +260,9 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt) (commitAt, error) {
 		return commitAt{}, unlandable("over %d commits cannot be rebased; land them by merge or squash", maxRebasedCommits)
 	}
 	tip := k.tip
+	if has, err := k.hasWhole(d, own); has || err != nil {
+		return tip, err
+	}
 	for _, next := range slices.Backward(own) {
 		parent, err := d.commit(next.Parents[0])
 		if err := cmp.Or(err, next.checkText()); err != nil {
@@ -281,6 +284,20 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt) (commitAt, error) {
 	return tip, nil
 }
 
+// hasWhole reports whether the branch already has what a line of commits changes in all. By itself,
+// a commit that a later one amends would look new.
+func (k *stack) hasWhole(d *draft, own []commitAt) (bool, error) {
+	base, err := d.commit(own[len(own)-1].Parents[0])
+	if err != nil || len(own) == 1 || base.Tree == own[0].Tree {
+		return false, err
+	}
+	tree, err := merge.Trees(k.ctx, d, base.Tree, k.tip.Tree, own[0].Tree)
+	if _, conflicts := errors.AsType[*merge.Conflict](err); conflicts || errors.Is(err, merge.ErrTooLarge) {
+		return false, nil
+	}
+	return tree == k.tip.Tree, err
+}
+
 // squash gives a commit the author of the source, and the messages of its commits, unless it has its own.
 func (k *stack) squash(d *draft, next commitAt, own []commitAt) (commitAt, error) {
 	if next.Tree == k.tip.Tree {
@@ -297,9 +314,10 @@ func (k *stack) squash(d *draft, next commitAt, own []commitAt) (commitAt, error
 			if err := c.checkText(); err != nil {
 				return next, err
 			}
-			if len(next.Message)+len(c.Message) <= maxMessageBytes {
-				next.Message = fmt.Appendf(next.Message, "%s\n\n", bytes.TrimSpace(c.Message))
+			if len(next.Message)+len(c.Message) > maxMessageBytes {
+				return next, unlandable("the messages of a squash may have %d MiB together; give it a message of its own", maxMessageBytes>>20)
 			}
+			next.Message = fmt.Appendf(next.Message, "%s\n\n", bytes.TrimSpace(c.Message))
 		}
 		next.Message = bytes.TrimSpace(next.Message)
 	}
