@@ -107,7 +107,9 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 	}
 	defer response.Body.Close()
 	var failure Failure
-	if json.NewDecoder(io.LimitReader(response.Body, maxFailureBytes)).Decode(&failure) != nil || failure.Error == nil {
+	err = json.NewDecoder(io.LimitReader(response.Body, maxFailureBytes)).Decode(&failure)
+	// A gateway's own errors may be JSON too.
+	if err != nil || failure.Error == nil || failure.Error.Status != response.StatusCode {
 		return nil, &url.Error{Op: method, URL: request.URL.Redacted(), Err: fmt.Errorf("not the API's answer: %s", response.Status)}
 	}
 	return nil, failure.Error

@@ -390,3 +390,22 @@ func TestARetryIsNoNewRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestAGatewaysErrorIsNoRefusal(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	if err := k.Create(t.Context(), "acme/web"); err != nil {
+		t.Fatal(err)
+	}
+	lossy := &losing{}
+	k.HTTP = &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+		if answer, err := lossy.RoundTrip(r); err == nil {
+			return answer, nil
+		}
+		body := strings.NewReader(`{"error": {"code": "GatewayTimeout", "message": "no answer"}}`)
+		return &http.Response{StatusCode: http.StatusGatewayTimeout, Body: io.NopCloser(body)}, nil
+	})}
+	if _, err := k.Commit(t.Context(), "acme/web", client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: "a", Content: []byte{}}}}); err != nil {
+		t.Errorf("got %#v for a commit that was made", err)
+	}
+}

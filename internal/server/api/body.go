@@ -39,7 +39,8 @@ func (x *exchange) body(limit int64) ([]byte, error) {
 	case errors.Is(err, cost.ErrBusy), errors.Is(err, bucket.ErrUnavailable):
 		return nil, err
 	case err != nil:
-		return nil, invalid("cannot read the body: %v", err)
+		// The link failed, and not the request, of which an earlier copy may have applied.
+		return nil, problem(http.StatusServiceUnavailable, "the body did not arrive whole: %v", err)
 	}
 	return data, x.Gate.Recheck(x.ctx, x.grant) // For the routes that have no caller to do it.
 }

@@ -2,6 +2,8 @@ package api
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"strings"
 	"testing"
 
@@ -100,4 +102,21 @@ func TestTokenAsOtherHostsTakeIt(t *testing.T) {
 		equal(t, "the clone's tip", c.Clone(t, remote).ID("HEAD"), tip)
 	}
 	admins[0].with("").ok("GET "+web, "", "Authorization", "token "+c.Token)
+}
+
+// Clients take "invalid" for the outcome of all their attempts, of which an earlier one may have applied.
+func TestBodyThatBreaksOffIsNotCalledInvalid(t *testing.T) {
+	c, admins := start(t, 1)
+	admins[0].create()
+	conn, err := net.Dial("tcp", c.Servers[0].Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	fmt.Fprintf(conn, "POST /api/v1/%s/commits HTTP/1.1\r\nHost: kedge\r\nAuthorization: Bearer %s\r\nContent-Length: 100\r\n\r\n{", web, c.Token)
+	conn.(*net.TCPConn).CloseWrite()
+	answer, _ := io.ReadAll(conn)
+	if !strings.Contains(string(answer), `"unavailable"`) {
+		t.Errorf("got %s, want unavailable", answer)
+	}
 }
