@@ -29,6 +29,9 @@ type File struct {
 	// keys is those of a small pack in memory, once it has joined a group. Each fold indexes it again, while every request waits.
 	keys atomic.Pointer[[]groupKey]
 
+	// soundRows is nil unless the File is from [Salvage].
+	soundRows func() map[git.ID]int
+
 	// The rest is set once, before opened is.
 	opening sync.Mutex
 	opened  atomic.Bool
@@ -297,6 +300,9 @@ func (f *File) find(ctx context.Context, id *git.ID, o *Object) (bool, error) {
 	found, err := f.findOnce(ctx, id, o)
 	if f.tryRepair(ctx, err) {
 		found, err = f.findOnce(ctx, id, o)
+	}
+	if f.soundRows != nil && errors.Is(err, ErrCorrupt) {
+		return f.findInSoundRows(id, o)
 	}
 	if found && o.Offset < f.tailStart() && !o.IsLargeBlob() {
 		f.source.Found()

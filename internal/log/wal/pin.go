@@ -121,6 +121,15 @@ func (m Membership) Key() string {
 }
 
 // ParseMemberKey undoes [Membership.Key]. It reports false for any other key.
+func ParseMemberKey(key string) (Membership, bool) {
+	parts := strings.SplitN(strings.TrimPrefix(key, MemberPrefix), "/", 4)
+	if len(parts) < 4 {
+		return Membership{}, false
+	}
+	return PinName{Owner: Repo(parts[0] + "/" + parts[1]), ID: parts[2]}.ParseMemberKey(key)
+}
+
+// ParseMemberKey is [ParseMemberKey] for the memberships of one pin.
 func (p PinName) ParseMemberKey(key string) (Membership, bool) {
 	rest := strings.TrimPrefix(key, p.MemberPrefix())
 	end := strings.LastIndexByte(rest, '/')

@@ -92,10 +92,12 @@ func (s *server) fill() map[string]git.ID {
 }
 
 // rescued returns the branches that can be rescued, and whether any loss was reported.
-func (w *world) rescued() (tips map[string]git.ID, incomplete bool) {
+func (w *world) rescued() (tips map[string]git.ID, incomplete bool) { return w.rescuedOf(testRepo) }
+
+func (w *world) rescuedOf(repo wal.Repo) (tips map[string]git.ID, incomplete bool) {
 	space := scratch.NewSpace(w.TempDir(), math.MaxInt64)
 	defer space.Close()
-	remains := must(rescue.Read(w.Context(), w.bucket, testRepo, space))
+	remains := must(rescue.Read(w.Context(), w.bucket, repo, space))
 	whole, broken, err := remains.Sort(w.Context(), remains.Position)
 	must(0, err)
 	must(0, remains.WritePack(w.Context(), io.Discard, whole))

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
@@ -152,6 +153,46 @@ func TestRescueDoesNotBlameTheBucketForItsOwnDisk(t *testing.T) {
 		}
 		if whole, broken, err := remains.Sort(w.Context(), remains.Position); !errors.Is(err, scratch.ErrDamaged) {
 			w.Errorf("%v are whole, and %v are broken: %v", whole, broken, err)
+		}
+	})
+}
+
+func TestRescueLosesOnlyWhatADamagedPackHeld(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(0, 100)))
+		s.push("side", git.ID{}, adding(blob(1, 100), main))
+		link := s.state().Packs[1].Link
+		other := s.push("other", git.ID{}, adding(blob(2, 100), main))
+		s.settle()
+		good, _, err := w.bucket.Get(w.Context(), link.Key, bucket.Absent)
+		must(0, err)
+		for at := link.Offset; at < link.Offset+link.Size; at += 7 {
+			damaged := slices.Clone(good)
+			damaged[at] ^= 4
+			must(bucket.Write(w.Context(), w.bucket, link.Key, damaged))
+			if saved, _ := w.rescued(); saved["main"] != main || saved["other"] != other {
+				w.Fatalf("with byte %d of %d damaged, only %v is rescued", at-link.Offset, link.Size, saved)
+			}
+		}
+	})
+}
+
+func TestRescueOfAForkFindsItsParentsObjectsWithoutItsFirstRecord(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(0, 100)))
+		s.settle()
+		fork := s.fork("acme/fork")
+		fork.settle()
+		first := must(bucket.ListAll(w.Context(), w.bucket, fork.repo.DataPrefix()))
+		work := fork.push("work", git.ID{}, adding(blob(1, 100), main))
+		fork.settle()
+		for _, object := range first {
+			must(0, w.bucket.Delete(w.Context(), object.Key))
+		}
+		if saved, incomplete := w.rescuedOf(fork.repo); saved["work"] != work || !incomplete {
+			w.Errorf("rescued %v, with a loss reported: %v; want the fork's own branch", saved, incomplete)
 		}
 	})
 }

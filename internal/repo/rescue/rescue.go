@@ -44,7 +44,7 @@ type Remains struct {
 
 	files   *files
 	objects *pack.Set
-	// stored is all the repository's keys, newest first. It is nil unless changes are lost.
+	// stored is all the repository's keys, newest first, and in the end those that it borrows. It is nil unless changes are lost.
 	stored []bucket.Info
 	// incarnations is those that have LFS objects among them.
 	incarnations map[wal.Incarnation]bool
@@ -248,6 +248,9 @@ func (r *Remains) openPacks(ctx context.Context) error {
 		links = append(links, p.Link)
 	}
 	// After a gap the list of packs may be wrong, and one too many does no harm.
+	if err := r.listBorrowed(ctx); err != nil {
+		return err
+	}
 	for _, link := range r.unlinked(wal.KindPack) {
 		if !slices.ContainsFunc(r.Packs, func(p *wal.Pack) bool { return p.Link.Key == link.Key }) {
 			links = append(links, link)
@@ -263,7 +266,7 @@ func (r *Remains) openPacks(ctx context.Context) error {
 	}
 	var packs []*pack.File
 	for _, data := range append(contents, inline...) {
-		if file, err := pack.Open(data); err == nil {
+		if file, err := pack.Salvage(data); err == nil {
 			packs = append(packs, file)
 		} else if errors.Is(err, pack.ErrVersion) {
 			return err

@@ -34,6 +34,40 @@ func (r *Remains) list(ctx context.Context) error {
 	return err
 }
 
+// listBorrowed adds the files of other repositories that are pinned for this one, if the log no longer says whether it is a fork.
+func (r *Remains) listBorrowed(ctx context.Context) error {
+	if r.stored == nil || len(r.Descent.Ancestors) > 0 {
+		return nil
+	}
+	members, err := bucket.ListAll(ctx, r.files.bucket, wal.MemberPrefix)
+	if err != nil {
+		return err
+	}
+	for _, member := range members {
+		if m, ok := wal.ParseMemberKey(member.Key); ok && m.Fork.Repo == r.Repo {
+			if err := r.listPinned(ctx, m.Pin); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Remains) listPinned(ctx context.Context, name wal.PinName) error {
+	data, _, err := r.files.bucket.Get(ctx, name.Key(), bucket.Absent)
+	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	pin, _ := wal.DecodePin(data) // One that is lost or damaged has no files.
+	owners, err := bucket.ListAll(ctx, r.files.bucket, name.Owner.DataPrefix())
+	for _, object := range owners {
+		if pin.Files.Has(object.Key) {
+			r.stored = append(r.stored, object)
+		}
+	}
+	return err
+}
+
 // unlinked returns links with no sums to the listed files of a kind.
 func (r *Remains) unlinked(kind wal.Kind) (links []bucket.Link) {
 	for _, object := range r.stored {
