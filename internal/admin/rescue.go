@@ -64,7 +64,8 @@ func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
 		leftOut.Refs[ref.Name] = ref.ID.String()
 	}
 	x.done = Exported{Repo: x.Repo, Dir: x.Dir, Position: at, Refs: len(whole), LeftOut: leftOut}
-	if err := x.create(ctx, remains.Facts.DefaultBranch); err != nil {
+	defaultBranch, _ := remains.DefaultBranchAt(at)
+	if err := x.create(ctx, defaultBranch); err != nil {
 		return err
 	}
 	objects, w := io.Pipe()

@@ -69,3 +69,34 @@ func (s *State) setDefaultBranch(name string) {
 		s.DefaultBranch, s.Recent.DefaultTips = name, nil
 	}
 }
+
+// maxFormerDefaults bounds the changes of the default branch that are remembered.
+const maxFormerDefaults = 64
+
+// A FormerDefault is the branch that was the default before a position. Its name is empty if that has been forgotten.
+type FormerDefault struct {
+	_      struct{} `cbor:",toarray"`
+	Before Position
+	Name   string
+}
+
+// noteFormerDefault follows an entry that has replaced a living repository's default branch.
+func (s *State) noteFormerDefault(name string) {
+	kept := slices.DeleteFunc(slices.Clone(s.FormerDefaults), func(f FormerDefault) bool { return f.Before <= s.Expired })
+	if len(kept) == maxFormerDefaults {
+		kept = kept[1:]
+		kept[0].Name = ""
+	}
+	s.FormerDefaults = append(kept, FormerDefault{Before: s.Position, Name: name})
+}
+
+// DefaultBranchAt is DefaultBranch at a retained position. It reports false if that has been forgotten.
+// The changes that formats before 7 logged are not seen.
+func (f *Facts) DefaultBranchAt(at Position) (name string, known bool) {
+	for _, former := range f.FormerDefaults {
+		if at < former.Before {
+			return former.Name, former.Name != ""
+		}
+	}
+	return f.DefaultBranch, true
+}

@@ -74,6 +74,7 @@ func (s *State) keepDeleted(e *Entry) {
 			Ancestors: lineage, Pins: s.Descent.Pins, Packs: s.PacksToFork(),
 			RefCount: s.RefStats.Count, BranchesAndTags: s.RefStats.BranchesAndTags, Version: s.Version(s.Position), Reports: s.Gate.Reports,
 			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.OwnHooks(), Derived: s.Derived, Past: s.retainedPast(),
+			FormerDefaults: s.FormerDefaults,
 		},
 	})
 	s.DeletedRefs = append(slices.Clip(s.DeletedRefs), DeletedRefs{Tables: s.Tables, Changes: s.Refs.Rebase(nil, 0)})

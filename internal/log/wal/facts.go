@@ -28,6 +28,8 @@ type Facts struct {
 	// DefaultBranch is the full name of the default branch, or empty before there is one.
 	DefaultBranch string   `cbor:"7,keyasint,omitempty"`
 	Settings      Settings `cbor:"8,keyasint,omitzero"`
+	// FormerDefaults is the earlier default branches, oldest first.
+	FormerDefaults []FormerDefault `cbor:"300,keyasint,omitempty"`
 	// Expired is the position up to which events are no longer retained.
 	Expired Position `cbor:"12,keyasint,omitempty"`
 	// Past has the retained events before Born, if the repository was undeleted.

@@ -40,6 +40,8 @@ type Fork struct {
 	Dated bool `cbor:"20,keyasint,omitempty"`
 	// Past is empty but in an undelete. Its positions are before the entry's, and its files are pinned as derived ones are.
 	Past Past `cbor:"120,keyasint,omitempty"`
+	// FormerDefaults is as in [Facts], for the positions of Past.
+	FormerDefaults []FormerDefault `cbor:"300,keyasint,omitempty"`
 	// Reports is for an undelete, which keeps its checks.
 	Reports Reports `cbor:"170,keyasint,omitzero"`
 	// CopiesLFS says that its catalog names keys in the folder that takes this log's uploads.
@@ -76,6 +78,9 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.Descent.Inherited = f.Version
 	s.Derived = f.Derived
 	s.Past = f.Past
+	if len(f.Past) > 0 {
+		s.FormerDefaults = f.FormerDefaults
+	}
 	if f.CopiesLFS {
 		s.LFS.Folder = s.LFSFolder()
 	}

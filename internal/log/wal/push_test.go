@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -112,5 +113,17 @@ func TestTagsVersionDoesNotRecur(t *testing.T) {
 	s.lands(again, Accepted)
 	if s.RefStats.TagsVersion == version {
 		t.Error("two sets of tags have one version")
+	}
+}
+
+func TestForgottenDefaultBranchIsNotGuessed(t *testing.T) {
+	s := NewState("acme/web")
+	for s.Position = 1; s.Position <= 2*maxFormerDefaults; s.Position++ {
+		s.noteFormerDefault(fmt.Sprint(s.Position - 1))
+	}
+	for at := range Position(2 * maxFormerDefaults) {
+		if name, known := s.DefaultBranchAt(at); known != (at > maxFormerDefaults) || (known && name != fmt.Sprint(at)) {
+			t.Errorf("at %d the default branch is %q, and known: %v", at, name, known)
+		}
 	}
 }

@@ -79,9 +79,13 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 	switch outcome {
 	case Pending:
 		var err error
+		born, branch := s.Born, s.DefaultBranch
 		verdict, err = s.judge(e)
 		if err != nil {
 			return Verdict{}, fmt.Errorf("apply position %d: %w", s.Position, err)
+		}
+		if e.Format >= Format7 && s.Born == born && branch != "" && s.DefaultBranch != branch {
+			s.noteFormerDefault(branch)
 		}
 		verdict.Position = s.Position
 		s.receipts.add(ofEntries, e.ID.Stamp, row{id: e.ID.key(), verdict: verdict})

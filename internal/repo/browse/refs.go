@@ -35,9 +35,10 @@ func (q RefQuery) matches(name string) bool {
 	return name > q.After && strings.HasPrefix(name, q.Prefix) && strings.Contains(name, q.Search) && (q.Wants == nil || q.Wants(name))
 }
 
-// DefaultBranch returns the full name of the present default branch. It may not exist.
+// DefaultBranch returns the full name of the default branch at the position. It may not exist.
 func (r *Repository) DefaultBranch() string {
-	return cmp.Or(r.Now.Facts.DefaultBranch, git.DefaultBranch)
+	name, _ := r.Now.DefaultBranchAt(r.Position)
+	return cmp.Or(name, r.Now.Facts.DefaultBranch, git.DefaultBranch)
 }
 
 // shows reports whether a ref is in the caller's view.
@@ -225,6 +226,9 @@ func (r *Repository) pastRef(name string, id git.ID) (refs.Ref, error) {
 // The empty name and HEAD mean the default branch.
 func (r *Repository) Ref(name string) (refs.Ref, error) {
 	if name == "" || name == "HEAD" {
+		if _, known := r.Now.DefaultBranchAt(r.Position); !known {
+			return refs.Ref{}, fmt.Errorf("the default branch has changed too often since position %d, so name the ref: %w", r.Position, ErrNotFound)
+		}
 		name = r.DefaultBranch()
 	}
 	names := []string{name, "refs/heads/" + name, "refs/tags/" + name, "refs/" + name}

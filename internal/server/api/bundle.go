@@ -60,7 +60,8 @@ func sendBundle(x *exchange, s *replica.Snapshot, at wal.Position) error {
 		}
 	}
 	x.setPosition(at)
-	x.w.Header().Set(DefaultBranchHeader, s.Facts.DefaultBranch)
+	defaultBranch, _ := s.DefaultBranchAt(at) // If it has been forgotten, the bundle names none.
+	x.w.Header().Set(DefaultBranchHeader, defaultBranch)
 	x.w.Stream("application/x-git-bundle")
 	if x.r.Method == http.MethodHead {
 		return nil
@@ -70,7 +71,7 @@ func sendBundle(x *exchange, s *replica.Snapshot, at wal.Position) error {
 	if err := cost.Of(x.ctx).Reserve("tips", 2*git.IDBytes*s.RefStats.Count); err != nil {
 		return err
 	}
-	tips, err := writeBundleRefs(out, cost.Each(x.ctx, history.Refs(s.State, undone)), s.Facts.DefaultBranch)
+	tips, err := writeBundleRefs(out, cost.Each(x.ctx, history.Refs(s.State, undone)), defaultBranch)
 	if err != nil {
 		return err
 	}

@@ -234,3 +234,28 @@ func TestTheHistoryOfAPathComesInFullPagesWithOrWithoutFilters(t *testing.T) {
 	admins[0].ok("POST "+web+"/gc", "")
 	check()
 }
+
+func TestAnEarlierPositionHasItsOwnDefaultBranch(t *testing.T) {
+	c, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	a.commit("main", "f", "first")
+	a.commit("next", "f", "second")
+	at := fmt.Sprint("?at=", get[Repo](a, web).Position)
+	a.ok("PATCH "+web+"/settings", `{"default_branch": "next"}`)
+	check := func() {
+		equal(t, "the file then", a.ok("GET "+web+"/files/f"+at, ""), "first")
+		equal(t, "the file now", a.ok("GET "+web+"/files/f", ""), "second")
+	}
+	check()
+	a.collect(web)
+	a.ok("DELETE "+web, "")
+	a.ok("POST "+web+"/undelete", "")
+	check()
+	exported := c.Init(t)
+	dir := exported.Dir + "/then.git"
+	if out, err := c.Kedge("export", "acme/web", dir, "--at", at[len("?at="):], "--server", c.Servers[0].URL, "--token", c.Token); err != nil {
+		t.Fatal(out, err)
+	}
+	equal(t, "the export's HEAD", exported.Git("--git-dir", dir, "symbolic-ref", "HEAD"), "refs/heads/main")
+}
