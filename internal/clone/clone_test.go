@@ -348,8 +348,8 @@ func TestOddNames(t *testing.T) {
 func TestAttributesWithAByteOrderMark(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	r.origin.Commit(map[string]string{"a/b": "text\n", "c": "text\n"})
-	r.origin.Commit(map[string]string{"a/.gitattributes": "\ufeffb eol=crlf\n"})
+	r.origin.Commit(map[string]string{"a/b": "text\n", ".gitattributes": "b eol=crlf\n"})
+	r.origin.Commit(map[string]string{"a/.gitattributes": "\ufeffb eol=lf\n"})
 	dir, stderr, err := r.clone(t.Context(), clone.Options{})
 	if got, want := r.describe(dir), r.describe(r.stockClone(clone.Options{})); err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %v, %s:\n%s\nwant:\n%s", err, stderr, got, want)

@@ -319,7 +319,7 @@ func (s *stage) load(ctx context.Context, owner string, f *fixture) (string, err
 func (s *stage) push(ctx context.Context, owner, name string, c *content, public bool) error {
 	remote := s.Cluster.Remote(len(s.Cluster.Servers)-1, name)
 	remote.Token = s.Tokens[owner]
-	err := remote.PushUnlisted(ctx, c.refs, func(w io.Writer) error {
+	err := remote.PushOnArrival(ctx, c.refs, func(w io.Writer) error {
 		_, err := w.Write(c.pack)
 		return err
 	}, "admit=largeTree,largePathname")

@@ -57,7 +57,6 @@ func (s *Session) Push(updates []Update, pack []byte) error {
 // PushUnlisted streams a push without asking for a listing first. It is for
 // loading data, where the old values are known. WritePack may be nil.
 func (r Remote) PushUnlisted(ctx context.Context, updates []Update, writePack func(io.Writer) error, options ...string) error {
-	r.URL += "/~" // It has no position, and is to be bound when it arrives.
 	s := r.Open(ctx)
 	defer s.Close()
 	s.challenged = true
@@ -68,6 +67,12 @@ func (r Remote) PushUnlisted(ctx context.Context, updates []Update, writePack fu
 		body = io.MultiReader(body, pack)
 	}
 	return s.send(updates, body)
+}
+
+// PushOnArrival is PushUnlisted for Kedge alone. The push is bound when it arrives, and is never doubted as a late copy.
+func (r Remote) PushOnArrival(ctx context.Context, updates []Update, writePack func(io.Writer) error, options ...string) error {
+	r.URL += "/~"
+	return r.PushUnlisted(ctx, updates, writePack, options...)
 }
 
 // stream returns what write writes. Closing it makes the writes fail.

@@ -241,7 +241,7 @@ func isPassing(verdict wal.Verdict, err error) bool {
 // pushCommits tries again while the server is too busy to begin.
 func pushCommits(ctx context.Context, remote client.Remote, update client.Update, commits []*gen.Commit) (err error) {
 	for range 60 {
-		err = remote.PushUnlisted(ctx, []client.Update{update}, func(w io.Writer) error { return gen.WriteThinPack(w, commits...) })
+		err = remote.PushOnArrival(ctx, []client.Update{update}, func(w io.Writer) error { return gen.WriteThinPack(w, commits...) })
 		if err == nil || !clock.Sleep(ctx, time.Second) {
 			break
 		}

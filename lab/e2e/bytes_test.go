@@ -29,7 +29,11 @@ func (w twins) compare(service, protocol string, body []byte) {
 	if body == nil {
 		method, path, query = http.MethodGet, "/info/refs", "service="+service
 	}
-	_, ours := w.c.Servers[0].Do(method, "/"+w.name+".git"+path+"?"+query, w.c.Token, bytes.NewReader(body),
+	mark := "" // A push here has no listing, and often puts a ref back.
+	if service == "git-receive-pack" && body != nil {
+		mark = "/~"
+	}
+	_, ours := w.c.Servers[0].Do(method, "/"+w.name+".git"+mark+path+"?"+query, w.c.Token, bytes.NewReader(body),
 		"Content-Type", contentType, "Git-Protocol", protocol)
 	backend := *w.stock
 	backend.Env = []string{

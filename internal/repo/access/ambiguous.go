@@ -25,6 +25,9 @@ func (*Ambiguous) Error() string {
 // was sent after a position. If that is zero, it may be as old as the retention window.
 func (c *Caller) LosePosition(sentAfter wal.Position) { c.lostPosition, c.sentAfter = true, sentAfter }
 
+// LoseLabel says that such a request's client is one that is given a label with its position, and may have posted it before.
+func (c *Caller) LoseLabel() { c.lostLabel = true }
+
 // checkAmbiguous refuses such a request if the name was deleted since then, or the retained
 // events since then have any of the departures that doubts returns.
 func (c copies) checkAmbiguous(ctx context.Context, doubts func(*wal.State) ([]history.Departure, error)) error {

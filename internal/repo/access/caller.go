@@ -25,6 +25,7 @@ type Caller struct {
 	named        wal.Position
 	lostPosition bool
 	sentAfter    wal.Position
+	lostLabel    bool
 }
 
 // Repo returns the name of the repository.

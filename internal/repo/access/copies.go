@@ -200,7 +200,7 @@ func (r sending) isAmongEvents(ctx context.Context, s *replica.Snapshot, after, 
 // unlessMadeAlready is unlessCopied for a request with no label. One that has lost its label with its position may
 // have been posted again by Git itself, so the same change by the same caller counts as its copy.
 func (c copies) unlessMadeAlready(ctx context.Context, r sending, refusal error) error {
-	if !c.lostPosition || !mayBeByCopy(codeOf(refusal)) {
+	if !c.lostLabel || !mayBeByCopy(codeOf(refusal)) {
 		return refusal
 	}
 	var copied bool

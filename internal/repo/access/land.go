@@ -22,7 +22,7 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 	}
 	if r.DryRun {
 		r.Identity.ID = wal.RequestID{} // None of its copies applies.
-		c.lostPosition = false
+		c.lostPosition, c.lostLabel = false, false
 	}
 	err := cmp.Or(c.BeginUpload(ctx), c.overRate)
 	if err == nil {

@@ -65,9 +65,10 @@ var (
 	otherClients = regexp.MustCompile(`^(JGit/|go-git/|git/dulwich/|git/[\d.]+ \(libgit2 )`)
 )
 
-// isStockGit reports whether a listing is for Git itself. Its User-Agent is a setting, but the headers that it and libcurl add are not.
+// isStockGit reports whether a request is from Git itself. Its User-Agent is a setting, but the headers that it and libcurl add are not.
 func isStockGit(r *http.Request) bool {
-	hasItsHeaders := r.Header.Get("Pragma") == "no-cache" && strings.HasPrefix(r.Header.Get("Accept-Encoding"), "deflate, gzip")
+	asksAsGit := r.Method == http.MethodPost || r.Header.Get("Pragma") == "no-cache"
+	hasItsHeaders := asksAsGit && strings.HasPrefix(r.Header.Get("Accept-Encoding"), "deflate, gzip")
 	return stockGit.MatchString(r.UserAgent()) || (hasItsHeaders && !otherClients.MatchString(r.UserAgent()))
 }
 
@@ -103,6 +104,9 @@ func (x *exchange) identify(c *commands) (_ wal.Request, err error) {
 	})
 	if x.origin == nil && !x.direct {
 		x.caller.LosePosition(sentAfter)
+		if keepsConnection(x.r) || followsRedirect(x.r) {
+			x.caller.LoseLabel()
+		}
 	}
 	return x.origin.identity(x.caller.Actor(), c.updates[0]), err
 }

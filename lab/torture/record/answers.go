@@ -154,7 +154,7 @@ func (s *script) repeatRefusals() {
 		{"/refs", creating("early", c.id.String()), func(to route) error {
 			ctx, cancel := requestContext()
 			defer cancel()
-			return s.remote(to).PushUnlisted(ctx, []client.Update{{Ref: "refs/heads/late", New: c.id}}, writes(pack(c.objects, nil)))
+			return s.remote(to).PushOnArrival(ctx, []client.Update{{Ref: "refs/heads/late", New: c.id}}, writes(pack(c.objects, nil)))
 		}},
 	} {
 		request.body["idempotency_key"] = "key" + request.path

@@ -178,7 +178,7 @@ func (s *script) moveMainTo(c, base *node) bool {
 		}
 		ctx, cancel := requestContext()
 		defer cancel()
-		return s.remote(to).PushUnlisted(ctx, []client.Update{{Ref: mainRef, Old: parseID(listing.Value(mainRef)), New: c.id}}, func(w io.Writer) error {
+		return s.remote(to).PushOnArrival(ctx, []client.Update{{Ref: mainRef, Old: parseID(listing.Value(mainRef)), New: c.id}}, func(w io.Writer) error {
 			_, err := w.Write(data)
 			return err
 		})

@@ -201,7 +201,7 @@ func (q *quitter) push(ref string, from, to *commit) bool {
 	}
 	return q.giveUp(p.event(), func(ctx context.Context, proxy route) error {
 		if !q.hidden {
-			return q.remote(proxy).PushUnlisted(ctx, p.updates, writes(p.pack()))
+			return q.remote(proxy).PushOnArrival(ctx, p.updates, writes(p.pack()))
 		}
 		return inFolder(ctx, func(git client.Git) error {
 			if err := git.Feed(ctx, writes(pack(to.since(nil), nil)), "unpack-objects", "-q"); err != nil {

@@ -72,7 +72,7 @@ func (c *tagSet) move(a *actor, refs []string) bool {
 	e := a.call(to, "crowd-push", func() error {
 		ctx, cancel := requestContext()
 		defer cancel()
-		return a.remote(to).PushUnlisted(ctx, p.updates, func(w io.Writer) error {
+		return a.remote(to).PushOnArrival(ctx, p.updates, func(w io.Writer) error {
 			_, err := w.Write(p.pack())
 			return err
 		})

@@ -93,7 +93,7 @@ func (s *script) pushOddPack(odd oddPack) bool {
 		to := s.anywhere(s.repo)
 		e = &history.Event{Kind: history.Push, How: "odd-pack", Updates: []history.Update{{Ref: ref, New: first.id.String()}}}
 		s.perform(to, e, func() error {
-			err := s.remote(to).PushUnlisted(s.ctx, []client.Update{{Ref: ref, New: first.id}}, writes(sent))
+			err := s.remote(to).PushOnArrival(s.ctx, []client.Update{{Ref: ref, New: first.id}}, writes(sent))
 			if verdict := outcome(history.Push, err); verdict == history.Conflict || verdict == history.Missing {
 				return errUnsent // It was refused for the pack's form, which no rule judges.
 			}
@@ -133,7 +133,7 @@ func (s *script) mirrorOverManyRefs() bool {
 		updates, local = append(updates, client.Update{Ref: ref, New: old.id}), fmt.Appendf(local, "%v %s\n", old.id, ref)
 	}
 	create := func(updates ...client.Update) bool {
-		return s.expect("prepare", "", func(to route) error { return s.remote(to).PushUnlisted(s.ctx, updates, writes(pack(old.objects, nil))) })
+		return s.expect("prepare", "", func(to route) error { return s.remote(to).PushOnArrival(s.ctx, updates, writes(pack(old.objects, nil))) })
 	}
 	return create(client.Update{Ref: mainRef, New: old.id}) && create(updates...) && s.inFolder(func(git client.Git) bool {
 		err := git.Feed(s.ctx, writes(pack(next.since(nil), nil)), "unpack-objects", "-q")

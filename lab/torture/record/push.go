@@ -123,7 +123,7 @@ func (a *actor) pushBlind(to route, p *proposal) *history.Event {
 	a.perform(to, e, func() error {
 		ctx, cancel := requestContext()
 		defer cancel()
-		return a.remote(to).PushUnlisted(ctx, p.updates, writes(pack))
+		return a.remote(to).PushOnArrival(ctx, p.updates, writes(pack))
 	})
 	p.family.learn(e)
 	return e

@@ -181,7 +181,7 @@ func (l *ledger) pushOn() {
 	l.expect("revive-abandoned", history.Abandoned, func(to route) error {
 		ctx, cancel := requestContext()
 		defer cancel()
-		return mustLack(history.Push, l.remote(to).PushUnlisted(ctx, []client.Update{{Ref: "refs/heads/revived", New: l.b.id}}, writes(pack(nil, nil))))
+		return mustLack(history.Push, l.remote(to).PushOnArrival(ctx, []client.Update{{Ref: "refs/heads/revived", New: l.b.id}}, writes(pack(nil, nil))))
 	})
 	l.moveThrough(topicRef, l.a, l.c)
 	uploaded := insist(l.ctx, func() *history.Event { return l.uploadLFS(l.repo, l.b.text.body()) })

@@ -95,7 +95,7 @@ func (s *script) transferLongLists() {
 	push := func(to route, updates []client.Update, pause time.Duration) error {
 		ctx, cancel := requestContext()
 		defer cancel()
-		return s.remote(to).PushUnlisted(ctx, updates, func(w io.Writer) error {
+		return s.remote(to).PushOnArrival(ctx, updates, func(w io.Writer) error {
 			time.Sleep(pause)
 			return writes(pack(c.objects, nil))(w)
 		})
