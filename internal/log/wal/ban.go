@@ -19,6 +19,26 @@ type Bans struct {
 	Objects []git.ID `cbor:"1,keyasint"`
 	// Position is where they were last logged. The events before it keep no old value that reaches one.
 	Position Position `cbor:"2,keyasint"`
+	// Inherited is those of the objects that the living repository was forked with. Any writer can fork, so they bind it, and not its name.
+	Inherited []git.ID `cbor:"240,keyasint,omitempty"`
+	// Lenders is the other names in whose files a purge has found its objects. It may be run again, when no pack shows that any more.
+	Lenders []Repo `cbor:"241,keyasint,omitempty"`
+}
+
+// OfName returns the bans without the inherited ones.
+func (b Bans) OfName() Bans {
+	b.Objects, b.Inherited = without(b.Objects, b.Inherited), nil
+	return b
+}
+
+// without returns some objects but for others, which are sorted.
+func without(ids, others []git.ID) (rest []git.ID) {
+	for _, id := range ids {
+		if _, found := slices.BinarySearchFunc(others, id, git.ID.Compare); !found {
+			rest = append(rest, id)
+		}
+	}
+	return rest
 }
 
 // With returns the banned objects and some more, sorted.
@@ -35,7 +55,7 @@ func (b *Bans) add(more []git.ID, at Position) bool {
 		return false
 	}
 	if len(more) > 0 {
-		*b = Bans{Objects: all, Position: at}
+		b.Objects, b.Position = all, at
 	}
 	return true
 }
@@ -47,19 +67,38 @@ type Ban struct {
 	// Gone says that no pack has them any more. The entry then gives up the files that nobody can check:
 	// unfinished uploads, and the derived files of deleted repositories.
 	Gone bool `cbor:"2,keyasint,omitempty"`
+	// Only, unless empty, is the deletions whose repositories get the ban in place of the name, which a stranger has taken.
+	Only []Position `cbor:"240,keyasint,omitempty"`
+	// Lenders is added to [Bans.Lenders].
+	Lenders []Repo `cbor:"241,keyasint,omitempty"`
 }
 
 func (b *Ban) apply(s *State, _ *Entry) (Verdict, error) {
-	if added := s.Log.Banned.add(b.Objects, s.Position); !added {
-		return verdict(Full)
-	}
-	if b.Gone {
-		s.Log.Intents = nil
-		s.Log.Recoverable = slices.Clone(s.Log.Recoverable)
-		for i := range s.Log.Recoverable {
-			s.Log.Recoverable[i].Fork.Derived = nil
+	deleted := slices.Clone(s.Log.Recoverable)
+	for i := range deleted {
+		d := &deleted[i]
+		isNamed := slices.Contains(b.Only, d.Position)
+		if isNamed {
+			d.Fork.Banned = Bans{Objects: d.Fork.Banned}.With(b.Objects)
+		}
+		if len(d.Fork.Banned) > MaxBanned {
+			return verdict(Full)
+		}
+		if b.Gone && (isNamed || len(b.Only) == 0) {
+			d.Fork.Derived = nil
 		}
 	}
+	if bans := &s.Log.Banned; len(b.Only) == 0 {
+		if added := bans.add(b.Objects, s.Position); !added {
+			return verdict(Full)
+		}
+		bans.Inherited = without(bans.Inherited, Bans{}.With(b.Objects))
+		bans.Lenders = slices.Compact(slices.Sorted(slices.Values(slices.Concat(bans.Lenders, b.Lenders))))
+		if b.Gone {
+			s.Log.Intents = nil
+		}
+	}
+	s.Log.Recoverable = deleted
 	return verdict(Accepted)
 }
 

@@ -75,8 +75,10 @@ func (s *State) keepDeleted(e *Entry) {
 			RefCount: s.RefStats.Count, BranchesAndTags: s.RefStats.BranchesAndTags, Version: s.Version(s.Position), Reports: s.Gate.Reports,
 			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.OwnHooks(), Derived: s.Derived, Past: s.retainedPast(),
 			FormerDefaults: s.FormerDefaults,
+			Banned: s.Log.Banned.Inherited,
 		},
 	})
+	s.Log.Banned = s.Log.Banned.OfName()
 	s.DeletedRefs = append(slices.Clip(s.DeletedRefs), DeletedRefs{Tables: s.Tables, Changes: s.Refs.Rebase(nil, 0)})
 }
 
@@ -98,11 +100,24 @@ func (s *State) rebaseDeleted(m *Manifest) {
 // proposes it when their retention window has passed.
 type Forget struct {
 	Through Position `cbor:"1,keyasint"`
+	// Alone spares those that were deleted earlier.
+	Alone bool `cbor:"240,keyasint,omitempty"`
 }
 
 func (f *Forget) apply(s *State, _ *Entry) (Verdict, error) {
-	s.forgetDeleted(f.Through)
+	if f.Alone {
+		s.forgetOne(f.Through)
+	} else {
+		s.forgetDeleted(f.Through)
+	}
 	return verdict(Accepted)
+}
+
+func (s *State) forgetOne(at Position) {
+	if i, found := s.Log.searchDeleted(at); found {
+		s.Log.Recoverable = slices.Concat(s.Log.Recoverable[:i], s.Log.Recoverable[i+1:])
+		s.DeletedRefs = slices.Concat(s.DeletedRefs[:i], s.DeletedRefs[i+1:])
+	}
 }
 
 func (s *State) forgetDeleted(through Position) {

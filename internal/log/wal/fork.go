@@ -32,7 +32,7 @@ type Fork struct {
 	// Version is the highest that a ref can have.
 	Version  uint64   `cbor:"16,keyasint,omitempty"`
 	Settings Settings `cbor:"17,keyasint,omitzero"`
-	// Hooks are given the events after the fork. Each has a marker of the entry's generation.
+	// Hooks are given the events after the fork, or from the undelete on. Each has a marker of the entry's generation.
 	Hooks []Hook `cbor:"18,keyasint,omitempty"`
 	// Derived files are pinned too, but nothing checks that they still are.
 	Derived []Derived `cbor:"19,keyasint,omitempty"`
@@ -46,7 +46,7 @@ type Fork struct {
 	Reports Reports `cbor:"170,keyasint,omitzero"`
 	// CopiesLFS says that its catalog names keys in the folder that takes this log's uploads.
 	CopiesLFS bool `cbor:"121,keyasint,omitempty"`
-	// Banned is what the source's name had banned. A [DeletedRepo] leaves it out.
+	// Banned is what the source had banned. A [DeletedRepo] has only what its name has not.
 	Banned []git.ID `cbor:"180,keyasint,omitempty"`
 }
 
@@ -63,8 +63,13 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	case e.Generation != s.Generation:
 		return verdict(Stale)
 	}
+	inherited := without(Bans{}.With(f.Banned), s.Log.Banned.Objects)
 	if added := s.Log.Banned.add(f.Banned, s.Position); !added {
 		return verdict(Full)
+	}
+	source := f.Ancestors[0]
+	if isRename := source.Undeleted && source.Repo != s.Repo; e.Format >= Format7 && !isRename { // That takes an administrator of the name.
+		s.Log.Banned.Inherited = inherited
 	}
 	s.erase()
 	s.inheritLFS(f.Ancestors)
@@ -88,14 +93,17 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.configure(f.Settings)
 	s.setDefaultBranch(f.DefaultBranch)
 	s.Gate.Reports = Reports{Forgotten: f.Version, Since: f.Version}
-	kind := EventFork
-	if f.Ancestors[0].Undeleted {
+	kind, cursor := EventFork, s.Position
+	if source.Undeleted {
 		kind = EventUndelete
+		if e.Format >= Format7 {
+			cursor-- // Its receivers were told of the deletion.
+		}
 		s.Gate.Reports = f.Reports
 	}
 	s.record(e, Event{Kind: kind})
 	for _, hook := range f.Hooks {
-		hook.Cursor, hook.Quiet, hook.Missed = s.Position, 0, false
+		hook.Cursor, hook.Quiet, hook.Missed = cursor, 0, false
 		s.Hooks = append(s.Hooks, hook)
 	}
 	return verdict(Accepted)

@@ -3,7 +3,7 @@ package wal
 import "slices"
 
 // Format 4 had no pins. A fork logged a hold in the log of each repository whose files it used, and stored a copy beside it.
-// No new hold is made. An old one stands until its fork has joined a pin, or has no more use for the files.
+// No new hold is made. An old one shrinks, and stands until its fork has joined a pin, or has no more use for the files.
 
 // maxHolders bounded the forks that shared one repository's files, and maxHeldKeys the keys of all its shares together.
 const (

@@ -61,13 +61,19 @@ type Purge struct {
 	// ExpiredKeys is the position up to which receipts have had their [KeyLifetime].
 	// Younger ones are left for a later purge.
 	ExpiredKeys Position `cbor:"2,keyasint,omitempty"`
+	// Alone spares the name's earlier repositories. They wait for a purge of their own.
+	Alone bool `cbor:"240,keyasint,omitempty"`
 }
 
 func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 	if s.Life == Alive || s.Changed != p.Deleted {
 		return verdict(Outdated)
 	}
-	s.forgetDeleted(s.Position)
+	if p.Alone {
+		s.forgetOne(s.Log.Deleted)
+	} else {
+		s.forgetDeleted(s.Position)
+	}
 	if e.Format == Format4 {
 		s.Hooks, s.Log.Parting = nil, nil
 	}
@@ -75,11 +81,14 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 	s.erase()
 	s.purgePendingLFS(was)
 	s.Log.Purged = s.Position
+	if len(s.Log.Recoverable) > 0 {
+		s.Changed = s.Position
+	}
 	for _, name := range []shelfName{ofEntries, ofLandings, ofRefusals} {
 		s.receipts.forgetBefore(name, math.MaxUint64) // A stamp may lie ahead of the purge.
 	}
 	s.forgetKeys(p.ExpiredKeys, e)
-	if s.receipts.shelves[ofKeys].len() == 0 && len(s.Log.Parting) == 0 {
+	if s.receipts.shelves[ofKeys].len() == 0 && len(s.Log.Parting)+len(s.Log.Recoverable) == 0 {
 		s.Timeline, s.Dates = Timeline{}, nil // Nothing is left whose age it could tell.
 	}
 	return verdict(Accepted)

@@ -102,6 +102,15 @@ func (c *Caller) ReadEvenDeleted(ctx context.Context) (*replica.Snapshot, error)
 	return ifAlive(s, err)
 }
 
+// ReadDeletions is ReadEvenDeleted for undeleting, which goes on after a purge has erased only the name's last repository.
+func (c *Caller) ReadDeletions(ctx context.Context) (*replica.Snapshot, error) {
+	s, err := c.door.Confirm(ctx)
+	if err == nil && (s.Life == wal.Deleted || len(s.Log.Recoverable) > 0) && c.Require(auth.Admin) == nil {
+		return s, nil
+	}
+	return ifAlive(s, err)
+}
+
 // ReadToWrite is Read for a caller who may write, and so may create the repository:
 // the snapshot need not have one.
 func (c *Caller) ReadToWrite(ctx context.Context) (*replica.Snapshot, error) {

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
@@ -163,10 +162,10 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 		notes.Go(func() error { return f.NoteExpiry(ctx, child, time.Duration(f.LifetimeSeconds)*time.Second) })
 	}
 	err := f.parent.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
-		if parent, forked := f.parentIn(snap); forked && !enlisted {
+		if ancestors := f.ancestorsIn(snap); !enlisted && len(ancestors) > 0 {
 			enlisted = true
 			notes.Go(func() (err error) {
-				if err = f.forkList().enlist(ctx, parent, child); err == nil && f.deleted == 0 {
+				if err = f.forkList().enlist(ctx, child, ancestors); err == nil && f.deleted == 0 {
 					listed, err = f.parent.Replica.BeginConfirmPatiently().Head(ctx) // Or each fork of a template would read its index.
 				}
 				return err
@@ -215,40 +214,13 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 	return Result{Verdict: verdict, From: d.from, Settings: d.Settings, Hooks: d.Hooks}, err
 }
 
-// checkBans returns errOvertaken if the parent has logged a ban since the draft. A purge that logs one later will find the fork.
-func (f *forker) checkBans(ctx context.Context, d draft, listed commit.Head) error {
-	if listed.Known() && listed.Index.Generation <= d.source.Generation {
-		return nil
-	}
-	snap, err := f.parent.Replica.Confirm(ctx)
-	if err != nil {
-		return err
-	}
-	defer snap.Release()
-	if snap.Log.Banned.Position != d.source.Log.Banned.Position {
-		return errOvertaken
-	}
-	return nil
-}
-
-// mayBringBans keeps a writer from banning objects of a deleted repository, which would lose the history that reaches them once it is undeleted.
-func (f *forker) mayBringBans(parent, child *wal.State) error {
-	had := child.Log.Banned
-	if len(child.Log.Recoverable) == 0 || len(had.With(parent.Log.Banned.Objects)) == len(had.Objects) || f.child.Require(auth.Admin) == nil {
-		return nil
-	}
-	return &access.Denial{Cause: access.Forbidden, Reason: fmt.Sprintf(
-		"the bans of %s would also bind the deleted %s; fork under another name, or with admin access to that one", parent.Repo, child.Repo)}
-}
-
-// parentIn returns what the new repository will be a fork of, if anything.
-func (f *forker) parentIn(snap *replica.Snapshot) (wal.Repo, bool) {
+// ancestorsIn returns those that the new repository will have, or none if it cannot be made.
+func (f *forker) ancestorsIn(snap *replica.Snapshot) []wal.Ancestor {
 	if f.deleted == 0 {
-		return snap.Repo, true
+		return snap.Lineage()
 	}
 	deleted, _ := snap.Log.FindDeleted(f.deleted)
-	parent, forked := wal.ParentIn(deleted.Fork.Ancestors)
-	return parent.Repo, forked
+	return deleted.Fork.Ancestors
 }
 
 // NoteExpiry has the fork that a log has, or is about to have, looked at once the ticks have counted a time.
@@ -260,9 +232,6 @@ func (s *Service) NoteExpiry(ctx context.Context, fork *wal.State, after time.Du
 }
 
 func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.State) (d draft, err error) {
-	if err := f.mayBringBans(snap.State, child); err != nil {
-		return d, err
-	}
 	if f.deleted != 0 {
 		d.from = f.deleted
 		d.Fork, err = f.prepareUndelete(ctx, snap, child)
@@ -274,7 +243,10 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 		return d, err
 	}
 	d.source = snap.State
-	d.Banned = snap.Log.Banned.Objects
+	d.Banned = f.bansIn(snap.State)
+	if err := cmp.Or(f.mayBringBans(d.Banned, child), f.checkNameBans(ctx, snap, child)); err != nil {
+		return d, err
+	}
 	d.Hooks = slices.Clone(d.Hooks)
 	for i := range d.Hooks {
 		if d.Hooks[i].ID, err = f.MarkHook(ctx, f.Bucket, child); err != nil {

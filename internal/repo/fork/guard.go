@@ -97,10 +97,8 @@ func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snaps
 	if err != nil || len(wanted) == 0 {
 		return err
 	}
-	if parent, forked := snap.Parent(); forked { // It is of format 4, or has been purged.
-		if err := s.forkList().enlist(ctx, parent, snap.State); err != nil {
-			return err
-		}
+	if err := s.forkList().enlist(ctx, snap.State, snap.Descent.Ancestors); err != nil { // It is of format 4, or has been purged.
+		return err
 	}
 	holder := wal.Holder{Repo: snap.Repo, Generation: snap.Generation, Nonce: wal.NewNonce()}
 	joined, err := s.secure(ctx, holder, wanted, snap.Descent.Pins, snap.Repo)

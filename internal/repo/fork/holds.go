@@ -77,7 +77,7 @@ func (s *Service) strikeHeld(ctx context.Context, wanted usage, fork wal.Repo) e
 	return nil
 }
 
-// releaseHolds ends each hold whose fork has pins for all that it uses of it. A hold is never narrowed.
+// releaseHolds ends each hold whose fork has pins for all that it uses of it, and narrows the others to what their forks use.
 func (r releaser) releaseHolds(ctx context.Context, snap *replica.Snapshot) error {
 	shares, err := r.holds(ctx, snap.State)
 	if err != nil && !errors.Is(err, wal.ErrFormat) { // The sweep will report that.
@@ -90,25 +90,34 @@ func (r releaser) releaseHolds(ctx context.Context, snap *replica.Snapshot) erro
 		}
 	}
 	return inParallel(ctx, sample(holds, r.thorough), func(hold wal.Hold) error {
-		if r.restsOn(ctx, hold) {
+		keep := r.needs(ctx, hold)
+		if len(keep) == len(hold.Keys) {
 			return nil
 		}
-		if err := r.Bucket.Delete(ctx, snap.Repo.HoldKey(hold.Holder)); err != nil {
+		var err error
+		if key := snap.Repo.HoldKey(hold.Holder); len(keep) == 0 {
+			err = r.Bucket.Delete(ctx, key)
+		} else {
+			_, err = bucket.Write(ctx, r.Bucket, key, (&wal.Hold{Holder: hold.Holder, Keys: keep}).Encode())
+		}
+		if err != nil {
 			return err
 		}
-		return r.owner.Propose(ctx, snap.State, wal.Entry{Release: &wal.Release{Holder: hold.Holder}})
+		return r.owner.Propose(ctx, snap.State, wal.Entry{Release: &wal.Release{Holder: hold.Holder, Keep: keep}})
 	})
 }
 
-// restsOn reports whether a fork may need its hold.
-func (r releaser) restsOn(ctx context.Context, hold wal.Hold) bool {
+// needs returns the keys of a hold on which its fork may rest.
+func (r releaser) needs(ctx context.Context, hold wal.Hold) []string {
 	u := r.ask(ctx, hold.Holder, true)
 	if u.unknown {
-		return true
+		return hold.Keys
 	}
 	owner := r.owner.Repo
-	wanted := usage{owner: u.files(owner).Within(wal.FileSet{Keys: hold.Keys})}
-	wanted[owner] = wanted[owner].Without(wal.FileSet{Keys: u.optional})
-	_, err := r.strikePinned(ctx, wanted, u.pins, r.relyOn)
-	return err != nil || len(wanted[owner].Keys) > 0
+	uses := u.files(owner).Within(wal.FileSet{Keys: hold.Keys})
+	wanted := usage{owner: uses.Without(wal.FileSet{Keys: u.optional})}
+	if _, err := r.strikePinned(ctx, wanted, u.pins, r.relyOn); err == nil && len(wanted[owner].Keys) == 0 {
+		return nil
+	}
+	return uses.Keys
 }

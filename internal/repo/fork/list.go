@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
@@ -16,8 +17,8 @@ import (
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
-// ListPrefix is where each fork has an empty key under its parent's name. That is written before the fork, and
-// deleted after its purge, so only the fork's log says whether it exists.
+// ListPrefix is where each fork has an empty key under its parent's name, and each renamed repository under its last name. That is
+// written before the fork, and deleted after its purge, so only the fork's log says whether it exists, and whose fork it is.
 const ListPrefix = "forks/"
 
 func listPrefix(parent wal.Repo) string { return ListPrefix + string(parent) + "/" }
@@ -30,10 +31,51 @@ type forkList struct{ *Service }
 
 func (s *Service) forkList() forkList { return forkList{s} }
 
-// enlist writes the key of the fork that a log has, or is about to have.
-func (s forkList) enlist(ctx context.Context, parent wal.Repo, fork *wal.State) error {
-	_, err := bucket.Write(ctx, s.Bucket, listKey(parent, fork.Repo, fork.Generation), nil)
-	return err
+// An entry is a name that is listed under another.
+type entry struct{ under, name wal.Repo }
+
+func (e entry) prefix() string { return listPrefix(e.under) + string(e.name) + generationMark }
+
+func (e entry) key(g wal.Generation) string { return e.prefix() + strconv.FormatUint(uint64(g), 10) }
+
+// entriesIn returns those by which a lineage's repository is found from any of its ancestors, its own first.
+func entriesIn(lineage []wal.Ancestor) (entries []entry) {
+	for i, a := range lineage[:len(lineage)-1] {
+		var under []wal.Repo
+		if last := lineage[i+1]; last.Undeleted && last.Repo != a.Repo {
+			under = append(under, last.Repo)
+		}
+		if parent, forked := wal.ParentIn(lineage[i+1:]); forked {
+			under = append(under, parent.Repo)
+		}
+		for _, name := range under {
+			if e := (entry{name, a.Repo}); !slices.Contains(entries, e) {
+				entries = append(entries, e)
+			}
+		}
+	}
+	return entries
+}
+
+// entriesOf is entriesIn for a repository, and for the recoverable ones of its name.
+func entriesOf(s *wal.State) (entries []entry) {
+	for _, lineage := range jobs.KeptLineages(s) {
+		entries = append(entries, entriesIn(lineage)...)
+	}
+	return entries
+}
+
+// enlist writes the keys of the repository that a log has, or is about to have.
+func (s forkList) enlist(ctx context.Context, fork *wal.State, ancestors []wal.Ancestor) error {
+	for _, e := range entriesIn(slices.Concat(fork.Lineage()[:1], ancestors)) {
+		if e.name != fork.Repo {
+			continue
+		}
+		if _, err := bucket.Write(ctx, s.Bucket, e.key(fork.Generation), nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // parseListKey undoes the naming of [Service.enlist]. It reports false for any other key.
@@ -44,14 +86,10 @@ func parseListKey(parent wal.Repo, key string) (wal.Holder, bool) {
 	return wal.Holder{Repo: repo, Generation: wal.Generation(g)}, errRepo == nil && err == nil
 }
 
-func listKey(parent, fork wal.Repo, g wal.Generation) string {
-	return listPrefix(parent) + string(fork) + generationMark + strconv.FormatUint(uint64(g), 10)
-}
-
 // ListedKeys returns empty keys with which a copy of the bucket lists a log's forks under their parents, and ends their lifetimes.
 func ListedKeys(s *wal.State) (keys []string) {
-	for _, parent := range parentsOf(s) {
-		keys = append(keys, listKey(parent, s.Repo, 0))
+	for _, e := range entriesOf(s) {
+		keys = append(keys, e.key(0))
 	}
 	if s.Life == wal.Alive && s.Descent.LifetimeSeconds > 0 {
 		keys = append(keys, wal.ExpiryNote{Repo: s.Repo}.Key())
@@ -59,30 +97,23 @@ func ListedKeys(s *wal.State) (keys []string) {
 	return keys
 }
 
-// parentsOf returns those of a repository, and of the recoverable ones of its name.
-func parentsOf(s *wal.State) (parents []wal.Repo) {
-	for _, lineage := range jobs.KeptLineages(s) {
-		if parent, forked := wal.ParentIn(lineage[1:]); forked {
-			parents = append(parents, parent.Repo)
-		}
-	}
-	return parents
+// isListedUnder reports whether a log needs its keys under a name.
+func isListedUnder(s *wal.State, name wal.Repo) bool {
+	return slices.Contains(entriesOf(s), entry{name, s.Repo})
 }
 
-// delist deletes a log's keys under the parents that it no longer has, and then those of the ancestors that were listed only for its sake.
+// delist deletes a log's keys under the names that it no longer comes from, and then those of the ancestors that were listed only for its sake.
 func (s forkList) delist(ctx context.Context, earlier, now *wal.State) error {
-	for _, lineage := range jobs.KeptLineages(earlier) {
-		first, forked := wal.ParentIn(lineage[1:])
-		if !forked || slices.Contains(parentsOf(now), first.Repo) {
-			continue
-		}
-		if err := s.delistFrom(ctx, first.Repo, now); err != nil {
-			return err
-		}
-		for i := 1; i < len(lineage); i++ {
-			if parent, forked := wal.ParentIn(lineage[i+1:]); forked {
-				// If that fails, the key is only passed over by each listing.
-				s.strays().logShows(ctx, lineage[i].Repo, func(ancestor *wal.State) bool { return s.delistFrom(ctx, parent.Repo, ancestor) == nil })
+	needed := entriesOf(now)
+	for _, e := range entriesOf(earlier) {
+		switch {
+		case slices.Contains(needed, e):
+		case e.name != now.Repo:
+			// If that fails, the key is only passed over by each listing.
+			s.strays().logShows(ctx, e.name, func(ancestor *wal.State) bool { return s.delistFrom(ctx, e.under, ancestor) == nil })
+		default:
+			if err := s.delistFrom(ctx, e.under, now); err != nil {
+				return err
 			}
 		}
 	}
@@ -91,10 +122,10 @@ func (s forkList) delist(ctx context.Context, earlier, now *wal.State) error {
 
 // delistFrom deletes a log's keys under a parent, unless they are needed. A fork that is being made has one of the open generation.
 func (s forkList) delistFrom(ctx context.Context, parent wal.Repo, now *wal.State) error {
-	if slices.Contains(parentsOf(now), parent) || !s.hasNoForks(ctx, now.Repo) {
+	if isListedUnder(now, parent) || !s.hasNoForks(ctx, now.Repo) {
 		return nil
 	}
-	keys, err := bucket.ListAll(ctx, s.Bucket, listPrefix(parent)+string(now.Repo)+generationMark)
+	keys, err := bucket.ListAll(ctx, s.Bucket, entry{parent, now.Repo}.prefix())
 	for _, o := range keys {
 		if fork, ok := parseListKey(parent, o.Key); ok && fork.Generation < now.Generation {
 			err = errors.Join(err, s.Bucket.Delete(ctx, o.Key))
@@ -115,11 +146,7 @@ func (s *Service) Candidates(ctx context.Context, j *jobs.Job) ([]wal.Repo, erro
 		}
 	}
 	if _, state := j.Replica.Latest(); state != nil {
-		for _, share := range state.Log.Holds { // Format 4 wrote no keys.
-			for _, holder := range share.Holders {
-				names = append(names, holder.Repo)
-			}
-		}
+		names = append(names, holdersIn(state)...)
 	}
 	slices.Sort(names)
 	return slices.Compact(names), errPins
@@ -145,7 +172,8 @@ type Listed struct {
 // List returns the forks of a repository among the next limit names that match some patterns, which are a token's. Next,
 // unless empty, is the name after which the next page starts. Deleted ones are left out, so a page may be short, or empty.
 func (s *Service) List(ctx context.Context, parent *wal.State, patterns []string, after string, limit int) (page []Listed, next string, _ error) {
-	names, more, err := s.forkList().listedNames(ctx, parent, patterns, after, limit)
+	kin := s.KinOf(parent)
+	names, more, err := s.forkList().listedNames(ctx, kin.Names(), patterns, after, limit)
 	if err != nil {
 		return nil, "", err
 	}
@@ -153,12 +181,13 @@ func (s *Service) List(ctx context.Context, parent *wal.State, patterns []string
 		next = names[len(names)-1]
 	}
 	page = make([]Listed, len(names))
-	group, ctx := errgroup.WithContext(ctx)
+	cost.Of(ctx).Pause()
+	group, ctx := errgroup.WithContext(cost.With(ctx, cost.Free{})) // A meter is for one goroutine.
 	group.SetLimit(readsAtOnce)
 	for i, name := range names {
 		if repo, err := wal.ParseRepo(name); err == nil {
 			group.Go(func() (err error) {
-				page[i], err = s.forkList().readListed(ctx, parent, repo)
+				page[i], err = s.forkList().readListed(ctx, kin, repo)
 				return err
 			})
 		}
@@ -168,29 +197,29 @@ func (s *Service) List(ctx context.Context, parent *wal.State, patterns []string
 }
 
 // listedNames lists by the patterns, so that neither the time that it takes nor the end of a page says anything of other forks.
-func (s forkList) listedNames(ctx context.Context, parent *wal.State, patterns []string, after string, limit int) (names []string, more bool, _ error) {
-	prefix := listPrefix(parent.Repo)
+func (s forkList) listedNames(ctx context.Context, parents []wal.Repo, patterns []string, after string, limit int) (names []string, more bool, _ error) {
 	var last string // If there are more, no later name is sure to have been listed.
-	for _, pattern := range patterns {
-		start, wild := strings.CutSuffix(pattern, "*")
-		if !wild {
-			start += generationMark
-		}
-		// All of one name's keys sort before it and a quote.
-		keys, err := s.Bucket.List(ctx, prefix+start, prefix+after+`"`, limit+1)
-		if err != nil {
-			return nil, false, err
-		}
-		for _, o := range keys {
-			name, _, _ := strings.Cut(strings.TrimPrefix(o.Key, prefix), generationMark)
-			names = append(names, name)
-		}
-		if len(keys) > limit && (!more || names[len(names)-1] < last) {
-			more, last = true, names[len(names)-1]
-		}
-		for _, share := range parent.Log.Holds { // Format 4 wrote no keys.
-			for _, holder := range share.Holders {
-				if name := string(holder.Repo); name > after && wal.Matches(pattern, name) {
+	for _, parent := range parents {
+		prefix, holders := listPrefix(parent), s.holdersOf(ctx, parent)
+		for _, pattern := range patterns {
+			start, wild := strings.CutSuffix(pattern, "*")
+			if !wild {
+				start += generationMark
+			}
+			// All of one name's keys sort before it and a quote.
+			keys, err := s.Bucket.List(ctx, prefix+start, prefix+after+`"`, limit+1)
+			if err != nil {
+				return nil, false, err
+			}
+			for _, o := range keys {
+				name, _, _ := strings.Cut(strings.TrimPrefix(o.Key, prefix), generationMark)
+				names = append(names, name)
+			}
+			if len(keys) > limit && (!more || names[len(names)-1] < last) {
+				more, last = true, names[len(names)-1]
+			}
+			for _, holder := range holders {
+				if name := string(holder); name > after && wal.Matches(pattern, name) {
 					names = append(names, name)
 				}
 			}
@@ -201,23 +230,37 @@ func (s forkList) listedNames(ctx context.Context, parent *wal.State, patterns [
 	return names[:min(len(names), limit)], more || len(names) > limit, nil
 }
 
-// readListed returns the zero Listed unless the repository is a fork of this very parent, or of an earlier self.
-func (s forkList) readListed(ctx context.Context, parent *wal.State, repo wal.Repo) (l Listed, _ error) {
+// holdersOf returns a name's forks of format 4, which have no keys until [Service.Relist] has run. If its log cannot be read, that is none.
+func (s forkList) holdersOf(ctx context.Context, name wal.Repo) (holders []wal.Repo) {
+	s.strays().logShows(ctx, name, func(state *wal.State) bool {
+		holders = holdersIn(state)
+		return true
+	})
+	return holders
+}
+
+func holdersIn(s *wal.State) (holders []wal.Repo) {
+	for _, share := range s.Log.Holds {
+		for _, holder := range share.Holders {
+			holders = append(holders, holder.Repo)
+		}
+	}
+	return holders
+}
+
+// readListed returns the zero Listed unless the repository is a fork of this very parent, under any of its names.
+func (s forkList) readListed(ctx context.Context, parent *Kin, repo wal.Repo) (l Listed, _ error) {
 	j := s.NewJob(repo, jobs.BackgroundAttempts, nil)
 	defer j.Close()
-	err := j.Step(ctx, jobs.TaskFork, func(_ context.Context, snap *replica.Snapshot) error {
-		from, forked := wal.ParentIn(snap.Descent.Ancestors)
-		isSelf := from.Incarnation == parent.Incarnation()
-		for _, a := range parent.Descent.Ancestors {
-			if !a.Undeleted {
-				break
-			}
-			isSelf = isSelf || from.Incarnation == a.Incarnation
+	err := j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
+		if snap.Life != wal.Alive {
+			return nil
 		}
-		if snap.Life == wal.Alive && forked && isSelf {
+		isKin, forks, err := parent.Has(ctx, snap, snap.Line())
+		if from, _ := wal.ParentIn(snap.Descent.Ancestors); isKin && forks == 1 {
 			l = Listed{Name: repo, Position: snap.Position, ParentPosition: from.Through, LifetimeSeconds: snap.Descent.LifetimeSeconds}
 		}
-		return nil
+		return err
 	})
 	if loss.Is(err) || errors.Is(err, wal.ErrFormat) {
 		return Listed{Name: repo, Unreadable: true}, nil

@@ -35,6 +35,8 @@ type releaser struct {
 	*Service
 	owner    *jobs.Job
 	thorough bool
+	// hasty leaves no time to the forks that are being made.
+	hasty bool
 	// telling is held while progress is told.
 	telling *sync.Mutex
 }
@@ -42,15 +44,24 @@ type releaser struct {
 // Release shrinks the pins on the files of a job's repository to what their members use. Unless it is
 // thorough it looks at only some. A fork that cannot be read keeps its pins, and does not stop it.
 func (s *Service) Release(ctx context.Context, j *jobs.Job, thorough bool) error {
-	r := releaser{Service: s, owner: j, thorough: thorough, telling: new(sync.Mutex)}
+	return releaser{Service: s, owner: j, thorough: thorough, telling: new(sync.Mutex)}.release(ctx)
+}
+
+// ReleaseNow is a thorough [Service.Release] that makes each fork which is being made begin again. So a fork that has failed keeps nothing.
+func (s *Service) ReleaseNow(ctx context.Context, j *jobs.Job) error {
+	return releaser{Service: s, owner: j, thorough: true, hasty: true, telling: new(sync.Mutex)}.release(ctx)
+}
+
+func (r releaser) release(ctx context.Context) error {
+	j := r.owner
 	if err := j.Step(ctx, jobs.TaskRelease, r.releaseHolds); err != nil {
 		return err
 	}
-	names, err := s.pinsOn(ctx, j.Repo)
+	names, err := r.pinsOn(ctx, j.Repo)
 	if err != nil {
 		return err
 	}
-	return inParallel(ctx, sample(names, thorough), func(name wal.PinName) error {
+	return inParallel(ctx, sample(names, r.thorough), func(name wal.PinName) error {
 		if err := r.shrink(ctx, name); !errors.Is(err, errOvertaken) {
 			return err
 		}
@@ -108,7 +119,7 @@ func (r releaser) shrink(ctx context.Context, name wal.PinName) error {
 		p.Pin = wal.Pin{Files: wal.FileSet{Generation: everything, LFSBefore: math.MaxUint64}}
 	case err != nil || p.info.Version == bucket.Absent:
 		return err
-	case p.State == wal.PinUnchecked && len(p.Files.Keys) > 0 && isYoung(p.info):
+	case p.State == wal.PinUnchecked && len(p.Files.Keys) > 0 && isYoung(p.info) && !r.hasty:
 		return nil
 	default:
 		if _, fewer, err := r.survey(ctx, p); err != nil || !fewer {
@@ -178,7 +189,7 @@ func (r releaser) survey(ctx context.Context, p pin) (needed wal.FileSet, fewer 
 		if !ok {
 			return nil
 		}
-		a, err := r.askOrRemove(ctx, p, m, !isYoung(o))
+		a, err := r.askOrRemove(ctx, p, m, r.hasty || !isYoung(o))
 		t.add(a)
 		return err
 	}

@@ -81,7 +81,7 @@ func (s strays) sweepListed(ctx context.Context, folder string) error {
 	return s.deleteWhere(ctx, listPrefix(parent), func(o bucket.Info) bool {
 		fork, ok := parseListKey(parent, o.Key)
 		return ok && !s.ask(ctx, fork, !isYoung(o)).unknown && s.logShows(ctx, fork.Repo, func(now *wal.State) bool {
-			return fork.Generation < now.Generation && !slices.Contains(parentsOf(now), parent) && s.forkList().hasNoForks(ctx, fork.Repo)
+			return fork.Generation < now.Generation && !isListedUnder(now, parent) && s.forkList().hasNoForks(ctx, fork.Repo)
 		})
 	})
 }

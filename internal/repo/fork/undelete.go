@@ -26,7 +26,7 @@ type HookMarker func(context.Context, bucket.Bucket, *wal.State) (id string, err
 // Undelete is [Service.Fork] for the parent that was deleted at a position. Its webhooks
 // come back too, under ids from markHook.
 func (s *Service) Undelete(ctx context.Context, parent, child *access.Caller, deleted wal.Position, markHook HookMarker) (Result, error) {
-	return s.fork(ctx, parent.Repo(), parent.ReadEvenDeleted, &forker{child: child, deleted: deleted, Options: Options{MarkHook: markHook}})
+	return s.fork(ctx, parent.Repo(), parent.ReadDeletions, &forker{child: child, deleted: deleted, Options: Options{MarkHook: markHook}})
 }
 
 // prepareUndelete returns the fork of a deleted repository, once a checkpoint has stored its refs.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 
@@ -14,10 +13,10 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/history"
-	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -30,81 +29,89 @@ const (
 	banPasses = 6
 )
 
-// roots is [history.Roots] without the old values that a ban has given up. Source has all the state's packs.
-// A present value is a root whatever it reaches, so no ban can break a ref.
-func (c collector) roots(ctx context.Context, s *wal.State, source *pack.Set, from wal.Position) iter.Seq2[git.ID, error] {
-	return func(yield func(git.ID, error) bool) {
-		tracer, err := prune.NewTracer(source, s.Log.Banned.Objects)
-		if err != nil {
-			yield(git.ID{}, err)
-			return
-		}
-		if tracer == nil {
-			history.Roots(ctx, s, c.Replica.ReadFile, from)(yield)
-			return
-		}
-		for id, err := range history.Roots(ctx, s, c.Replica.ReadFile, from) {
-			isBanned := false
-			if err == nil {
-				isBanned, err = tracer.Reaches(ctx, id)
-			}
-			if !isBanned && !yield(id, err) {
-				return
-			}
-		}
-		history.Roots(ctx, s, c.Replica.ReadFile, max(from, s.Log.Banned.Position))(yield)
-	}
-}
-
-// A remover rids one repository of some objects.
+// A remover rids one name of some objects.
 type remover struct {
 	collector
 	PurgeRequest
+	// format is the bucket's level.
+	format wal.Format
+	// kinOf says which of the name's repositories are meant.
+	kinOf func(context.Context, *replica.Snapshot) (kinfolk, error)
 }
 
-// A stock is what a name has of the objects.
+// kinfolk is the repositories of one name that a purge is for.
+type kinfolk struct {
+	lines []wal.Line
+	// isWhole says that the name itself is to have the ban. Otherwise only some deleted repositories are.
+	isWhole bool
+}
+
+func (k kinfolk) deletions() (positions []wal.Position) {
+	for _, line := range k.lines {
+		if line.Deleted != 0 {
+			positions = append(positions, line.Deleted)
+		}
+	}
+	return positions
+}
+
+// A stock is what some repositories have of the objects.
 type stock struct {
 	objects []git.ID
-	// deleted, unless zero, is the position of the last deletion that has kept any.
-	deleted wal.Position
-	// keys is the files that have them, which may be another repository's.
-	keys []string
+	// deleted is the positions of the deletions that have kept any.
+	deleted []wal.Position
+	// keys is the files that have them, which may be another repository's. Searched is all of their files.
+	keys, searched []string
 }
 
-func (r remover) takeStock(ctx context.Context, snap *replica.Snapshot) (has stock, _ error) {
-	search := func(packs []*wal.Pack, files []*pack.File, deleted wal.Position) error {
-		for i, f := range files {
-			for _, id := range r.Objects {
-				if _, found, err := f.Find(id); err != nil {
-					return err
-				} else if found {
+// takeStock searches the packs of some of a snapshot's lines.
+func (r remover) takeStock(ctx context.Context, snap *replica.Snapshot, lines []wal.Line) (has stock, _ error) {
+	for _, line := range lines {
+		deleted := line.Deleted
+		if deleted == 0 && snap.Life == wal.Deleted {
+			deleted = snap.Log.Deleted
+		}
+		if d, found := snap.Log.FindDeleted(line.Deleted); found {
+			has.searched = append(has.searched, wal.DerivedKeys(d.Fork.Derived)...)
+		} else {
+			has.searched = append(has.searched, wal.DerivedKeys(snap.Derived)...)
+		}
+		err := fork.WithPacks(ctx, snap, line, func(packs []*wal.Pack, files []*pack.File) error {
+			for i, f := range files {
+				has.searched = append(has.searched, packs[i].Link.Key)
+				for _, id := range r.Objects {
+					if _, found, err := f.Find(id); err != nil {
+						return err
+					} else if !found {
+						continue
+					}
 					has.objects = including(has.objects, id)
 					has.keys = including(has.keys, packs[i].Link.Key)
-					has.deleted = max(has.deleted, deleted)
+					if deleted != 0 {
+						has.deleted = including(has.deleted, deleted)
+					}
+				}
+				if err := cost.Check(ctx); err != nil {
+					return err
 				}
 			}
-			if err := cost.Check(ctx); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	for i, d := range snap.Log.Recoverable {
-		err := snap.WithDeleted(ctx, i, func(files []*pack.File, _ *refs.Map) error { return search(d.Fork.Packs, files, d.Position) })
+			return nil
+		})
 		if err != nil {
 			return has, err
 		}
 	}
-	files, err := snap.Files(ctx, snap.Packs)
-	if err != nil {
-		return has, err
+	return has, nil
+}
+
+// lenders returns the other names in whose files the objects are.
+func (s stock) lenders(own wal.Repo) (names []wal.Repo) {
+	for _, key := range s.keys {
+		if owner := wal.OwnerOf(key); owner != own {
+			names = including(names, owner)
+		}
 	}
-	var deleted wal.Position
-	if snap.Life == wal.Deleted {
-		deleted = snap.Log.Deleted
-	}
-	err = search(snap.Packs, files, deleted)
-	return has, err
+	return names
 }
 
 func including[T comparable](set []T, item T) []T {
@@ -115,16 +122,17 @@ func including[T comparable](set []T, item T) []T {
 }
 
 // checkUnused returns an [ErrInUse] if a ref reaches one of the objects, or a deleted repository has one and must be kept.
-func (r remover) checkUnused(ctx context.Context, snap *replica.Snapshot, has stock) error {
-	var uses []string
-	if names, err := r.reachingRefs(ctx, snap); err != nil {
-		return err
-	} else if len(names) > 0 {
-		uses = append(uses, fmt.Sprintf("%s: reached from %s", r.Repo, strings.Join(names, ", ")))
+func (r remover) checkUnused(ctx context.Context, snap *replica.Snapshot, k kinfolk, has stock) error {
+	var uses, kept []string
+	if k.isWhole {
+		if names, err := r.reachingRefs(ctx, snap); err != nil {
+			return err
+		} else if len(names) > 0 {
+			uses = append(uses, fmt.Sprintf("%s: reached from %s", r.Repo, strings.Join(names, ", ")))
+		}
 	}
-	var kept []string
 	for _, d := range snap.Log.Recoverable {
-		if d.Position <= has.deleted && !r.ForgetDeleted {
+		if slices.Contains(has.deleted, d.Position) && !r.ForgetDeleted {
 			kept = append(kept, fmt.Sprint(d.Position))
 		}
 	}
@@ -134,6 +142,13 @@ func (r remover) checkUnused(ctx context.Context, snap *replica.Snapshot, has st
 	}
 	if len(uses) > 0 {
 		return inUse(uses)
+	}
+	// Before format 7 a deleted repository goes with all the earlier ones of its name.
+	isBystander := func(d wal.DeletedRepo) bool {
+		return len(has.deleted) > 0 && d.Position < slices.Max(has.deleted) && !slices.Contains(has.deleted, d.Position)
+	}
+	if r.format < wal.Format7 && slices.ContainsFunc(snap.Log.Recoverable, isBystander) {
+		return needsLevel{wal.Format7, fmt.Sprintf("sparing the other deleted repositories of %s", r.Repo)}
 	}
 	return nil
 }
@@ -175,13 +190,17 @@ type clearance struct {
 	from wal.Generation
 }
 
-// remove bans the objects, and returns once no file that the log names has one. It can stop anywhere.
+// remove bans the objects, and returns once no file that the log names for kin has one. It can stop anywhere.
 func (r remover) remove(ctx context.Context) (cleared clearance, err error) {
 	defer r.unreserve()
+	var k kinfolk
 	for pass := 0; cleared.from == 0; pass++ {
-		if cleared, err = r.removeOnce(ctx, pass == banPasses); err != nil {
+		if k, cleared, err = r.removeOnce(ctx, pass >= banPasses); err != nil {
 			return cleared, err
 		}
+	}
+	if !k.isWhole {
+		return cleared, nil
 	}
 	err = derive.DropBad(ctx, r.Job, func(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Derived) error {
 		err := derive.IsOfStored(ctx, j, snap, d)
@@ -208,60 +227,98 @@ func (r remover) foldIfAlive(ctx context.Context, snap *replica.Snapshot) error 
 }
 
 // removeOnce logs the ban. If the objects were gone before that it returns a clearance, and otherwise it tries to drop them.
-func (r remover) removeOnce(ctx context.Context, isLast bool) (cleared clearance, _ error) {
+func (r remover) removeOnce(ctx context.Context, isLast bool) (k kinfolk, cleared clearance, _ error) {
 	var has stock
-	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) (err error) {
-		if has, err = r.takeStock(ctx, snap); err != nil {
+	look := func(ctx context.Context, snap *replica.Snapshot) (err error) {
+		if k, err = r.kinOf(ctx, snap); err == nil {
+			has, err = r.takeStock(ctx, snap, k.lines)
+		}
+		return err
+	}
+	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		if err := look(ctx, snap); err != nil {
 			return err
 		}
-		ban := &wal.Ban{Objects: r.Objects, Gone: len(has.objects) == 0}
-		switch err := r.checkUnused(ctx, snap, has); {
+		switch err := r.checkUnused(ctx, snap, k, has); {
 		case err != nil:
 			return err
-		case len(snap.Log.Banned.With(r.Objects)) > wal.MaxBanned:
-			return ErrTooManyBans
-		case ban.Gone:
-			cleared = clearance{keys: wal.SharedKeys(snap.KeptPacks(), nil, nil)}
+		case len(has.objects) == 0:
+			cleared = clearance{keys: wal.SharedKeys(snap.Packs, nil, nil)}
 		case r.keptGarbage > 0:
 			return fmt.Errorf("%w: the deltas on the objects are too costly for a server to make again; purge with --bucket URL", ErrGarbageKept)
 		case isLast:
 			return fmt.Errorf("%w: pushes or another collection have kept saving the objects; purge again", ErrGarbageKept)
 		}
-		if err := r.Propose(ctx, snap.State, wal.Entry{Ban: ban}); err != nil || !ban.Gone {
+		if err := r.ban(ctx, snap.State, k, has); err != nil || len(has.objects) > 0 {
 			return err
 		}
 		// Until a first ban, a push or a fork can bring the objects.
 		return r.Confirmed(ctx, func(ctx context.Context, now *replica.Snapshot) error {
-			if since, err := r.takeStock(ctx, now); err != nil || len(since.objects) > 0 {
+			before := k
+			if err := look(ctx, now); err != nil || len(has.objects) > 0 || k.isWhole != before.isWhole {
 				return cmp.Or(err, errOvertaken)
 			}
-			cleared.keys = append(cleared.keys, wal.SharedKeys(now.KeptPacks(), nil, nil)...)
+			if !k.isWhole {
+				cleared.keys = nil // They are a stranger's.
+			}
+			derived := wal.DerivedKeys(now.Derived)
+			cleared.keys = append(cleared.keys, slices.DeleteFunc(has.searched, func(key string) bool { return slices.Contains(derived, key) })...)
 			cleared.from = now.Generation
 			return nil
 		})
 	})
 	if err != nil || cleared.from > 0 {
-		return cleared, err
+		return k, cleared, err
 	}
-	if has.deleted > 0 {
-		return cleared, r.giveUpDeleted(ctx, has.deleted)
+	for _, deleted := range has.deleted {
+		if err := r.giveUpDeleted(ctx, deleted); err != nil {
+			return k, cleared, err
+		}
+	}
+	if len(has.deleted) > 0 {
+		return k, cleared, nil
 	}
 	if err := r.Step(ctx, jobs.TaskFold, r.foldIfAlive); err != nil {
-		return cleared, err
+		return k, cleared, err
 	}
 	if err := r.Step(ctx, jobs.TaskCollect, r.condemnHolders); err != nil {
-		return cleared, err
+		return k, cleared, err
 	}
-	return cleared, r.Step(ctx, jobs.TaskRescue, r.drop)
+	return k, cleared, r.Step(ctx, jobs.TaskRescue, r.drop)
 }
 
-// giveUpDeleted ends the retention of the repositories that were deleted up to a position.
-func (r remover) giveUpDeleted(ctx context.Context, through wal.Position) error {
+// ban logs one for the name, or for those of its deleted repositories that are kin.
+func (r remover) ban(ctx context.Context, s *wal.State, k kinfolk, has stock) error {
+	ban := &wal.Ban{Objects: r.Objects, Gone: len(has.objects) == 0}
+	switch {
+	case k.isWhole && r.format >= wal.Format7:
+		ban.Lenders = has.lenders(r.Repo)
+	case k.isWhole:
+	case len(k.lines) == 0 || (r.format < wal.Format7 && !ban.Gone):
+		return r.Propose(ctx, s, wal.Entry{Condemn: &wal.Condemn{}})
+	case r.format < wal.Format7:
+		return needsLevel{wal.Format7, fmt.Sprintf("a ban on a deleted %s, whose name is in use again,", r.Repo)}
+	default:
+		ban.Only = k.deletions()
+	}
+	code, err := r.Submit(ctx, s, wal.Entry{Ban: ban})
+	switch {
+	case err != nil || code == wal.Accepted:
+		return err
+	case code == wal.Full:
+		return ErrTooManyBans
+	}
+	return errOvertaken
+}
+
+// giveUpDeleted ends the retention of the repository that was deleted at a position. Before format 7, the earlier ones of its name go too.
+func (r remover) giveUpDeleted(ctx context.Context, deleted wal.Position) error {
+	alone := r.format >= wal.Format7
 	return r.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
-		if snap.Life != wal.Deleted || snap.Log.Deleted != through {
-			return r.Propose(ctx, snap.State, wal.Entry{Forget: &wal.Forget{Through: through}})
+		if snap.Life != wal.Deleted || snap.Log.Deleted != deleted {
+			return r.Propose(ctx, snap.State, wal.Entry{Forget: &wal.Forget{Through: deleted, Alone: alone}})
 		}
-		_, err := r.Submit(ctx, snap.State, wal.Entry{Purge: &wal.Purge{Deleted: snap.Changed}})
+		_, err := r.Submit(ctx, snap.State, wal.Entry{Purge: &wal.Purge{Deleted: snap.Changed, Alone: alone}})
 		return cmp.Or(err, errOvertaken) // That entry forgets its own verdict.
 	})
 }
@@ -298,8 +355,14 @@ func (r remover) closeGeneration(ctx context.Context) error {
 }
 
 // sweepNow deletes the files that neither the repository nor a fork uses, and tells the copies of the bucket.
-func (r remover) sweepNow(ctx context.Context) error {
-	if err := r.Forks.Release(ctx, r.Job, true); err != nil {
+// If it is hasty, the forks that are being made have to begin again.
+func (r remover) sweepNow(ctx context.Context, hasty bool) (err error) {
+	if hasty {
+		err = r.Forks.ReleaseNow(ctx, r.Job)
+	} else {
+		err = r.Forks.Release(ctx, r.Job, true)
+	}
+	if err != nil {
 		return err
 	}
 	plan, err := planSweep(ctx, r.job)
@@ -310,17 +373,4 @@ func (r remover) sweepNow(ctx context.Context) error {
 		_, err = bucket.Write(ctx, r.Bucket, r.Repo.NewPurgeNote(), nil)
 	}
 	return err
-}
-
-// countUncleared counts the files, from before a generation, that may still have the objects.
-func (r remover) countUncleared(ctx context.Context, before wal.Generation, cleared map[string]bool) (count int, _ error) {
-	for o, err := range bucket.Objects(ctx, r.Bucket, r.Repo.DataPrefix(), "") {
-		if err != nil {
-			return 0, err
-		}
-		if g, inLog := r.Repo.GenerationOf(o.Key); inLog && g < before && wal.MayHoldObjects(o.Key) && !cleared[o.Key] {
-			count++
-		}
-	}
-	return count, nil
 }

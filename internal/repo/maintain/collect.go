@@ -166,7 +166,7 @@ func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
 		return err
 	}
 	marker := c.newMarker(w.before, w.replaced, w.source)
-	if err := marker.Reach(ctx, c.roots(ctx, snap.State, w.source, history.Oldest(snap.State))); err != nil {
+	if err := marker.Reach(ctx, c.roots(ctx, snap.State, w.source, w.replaced, history.Oldest(snap.State))); err != nil {
 		return err
 	}
 	if err := marker.Support(ctx, w.later); err != nil {

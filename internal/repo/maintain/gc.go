@@ -183,6 +183,9 @@ func (c collector) collectAll(ctx context.Context) error {
 		}
 		collected, err = c.collectOnce(ctx)
 	}
+	if c.thorough && c.keptForPurge {
+		c.report.HeldBack = append(c.report.HeldBack, heldByPurge)
+	}
 	if err == nil && c.thorough {
 		err = errors.Join(c.Step(ctx, jobs.TaskCollect, c.noteKeptGarbage), c.Step(ctx, jobs.TaskCollect, c.noteEarlierGarbage))
 	}

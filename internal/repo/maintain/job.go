@@ -29,6 +29,8 @@ type job struct {
 	thorough bool
 	// keptGarbage counts the unreachable objects that its repacks could not afford to drop.
 	keptGarbage int
+	// keptForPurge says that its last marking took everything for live, though something may have expired.
+	keptForPurge bool
 	// mayHaveMissed says that its last collection was not seen to drop all the garbage that it found.
 	mayHaveMissed bool
 	// hasSlot says that the queue is running it as the repository's collection.

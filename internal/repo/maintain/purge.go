@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -34,9 +35,21 @@ var (
 	ErrInUse = errors.New("the objects are still in use")
 	// ErrTooManyBans means that a purge would pass [wal.MaxBanned].
 	ErrTooManyBans = fmt.Errorf("a repository can have at most %d purged objects", wal.MaxBanned)
-	// ErrFormatLevel means that a server which knows no bans may still use the bucket.
-	ErrFormatLevel = fmt.Errorf("a purge needs format level %d; once every server runs this build, run: kedge bucket format BUCKET-URL %[1]d", wal.Format6)
+	// ErrFormatLevel means that a server which cannot read what the purge has to log may still use the bucket.
+	ErrFormatLevel = errors.New("the format level is too low")
 )
+
+// needsLevel is an [ErrFormatLevel].
+type needsLevel struct {
+	level wal.Format
+	what  string
+}
+
+func (needsLevel) Unwrap() error { return ErrFormatLevel }
+
+func (n needsLevel) Error() string {
+	return fmt.Sprintf("%s needs format level %d; once every server runs this build, run: kedge bucket format BUCKET-URL %d", n.what, n.level, wal.NewestFormat)
+}
 
 // inUse is an [ErrInUse] with a line for each use.
 type inUse []string
@@ -53,7 +66,7 @@ func (u inUse) Error() string {
 // A PurgeRequest asks for [Service.Purge].
 type PurgeRequest struct {
 	Objects []git.ID
-	// ForgetDeleted gives up each deleted repository that has one of them, with the earlier ones of its name.
+	// ForgetDeleted gives up each deleted repository that has one of them.
 	ForgetDeleted bool
 	// Repos is the patterns of a token. Other repositories are neither changed nor named.
 	Repos []string
@@ -79,17 +92,23 @@ type Unreached struct {
 // A relative is a name that a purge has met.
 type relative struct {
 	repo wal.Repo
-	// isKin says that it is the purged repository, or has a fork of that, however distant, even a deleted one.
-	isKin     bool
-	has       stock
-	ancestors []wal.Repo
-	// lent is the keys of its files in which kin had the objects.
-	lent []string
+	// isKin says that it has had the purged repository, or a fork of that, however distant, during the purge. IsWhole is as in [kinfolk].
+	isKin, isWhole bool
+	// isAlive says that it has a living repository, and isFirst that it has never had another.
+	isAlive, isFirst bool
+	// isAncestor says that kin came from it, and isLender that they may have had the objects in its files.
+	isAncestor, isLender bool
+	// has is what its kin had, and others what is left in all its repositories.
+	has, others stock
+	// ancestors and lenders are those of its kin.
+	ancestors, lenders []wal.Repo
 	// forks is the names that may be its own.
-	forks   []wal.Repo
+	forks []wal.Repo
+	// isRid says that its kin no longer have the objects.
+	isRid   bool
 	cleared clearance
-	// uncleared counts its files that may still have the objects.
-	uncleared int
+	// left, unless empty, says why it may still have them.
+	left string
 	// err ends all work on it.
 	err error
 }
@@ -97,28 +116,37 @@ type relative struct {
 // A family is the state of one purge.
 type family struct {
 	*Service
-	PurgeRequest
+	request  PurgeRequest
+	level    wal.Format
 	progress func(string)
+	kin      *fork.Kin
 	// members begins with the purged repository.
 	members []*relative
 	byName  map[wal.Repo]*relative
 }
 
-// Purge removes objects that no ref reaches from a repository and its forks, and bans them. Its steps are:
+// Purge removes objects that no ref reaches from a repository and its forks, under whatever names, and bans them. Its steps are:
 //
-//  1. Find the forks, and refuse if any of them uses the objects. Nothing is written so far.
+//  1. Find the forks, and refuse if any of them uses the objects. No log is written so far.
 //  2. In each repository, parents first: log the ban, and collect until no pack has them. Then look for its forks
 //     again, since only those that were made before now can have them.
-//  3. Sweep each, and count the old files that are left, and that no repository has shown to be free of them.
-//  4. Sweep their ancestors, and the forks that have been erased.
+//  3. Search the other repositories that were met, and the ancestors. Those lose nothing.
+//  4. Sweep each name, and look for old files that no repository has shown to be free of the objects.
 //
 // It keeps no state of its own, so it can be stopped and run again. Progress may be called from several goroutines.
 func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, progress func(string)) (PurgeReport, error) {
-	if present, err := level.Open(ctx, s.config.Bucket); err != nil || present.Format() < wal.Format6 {
-		return PurgeReport{}, cmp.Or(err, ErrFormatLevel)
+	present, err := level.Open(ctx, s.config.Bucket)
+	if err != nil || present.Format() < wal.Format6 {
+		return PurgeReport{}, cmp.Or(err, error(needsLevel{wal.Format6, "a purge"}))
 	}
-	f := &family{Service: s, PurgeRequest: r, progress: progress, byName: map[wal.Repo]*relative{}}
+	f := &family{Service: s, request: r, level: present.Format(), progress: progress, byName: map[wal.Repo]*relative{}}
 	root := f.meet(repo)
+	if err := cmp.Or(f.each(ctx, f.members, f.identify), root.err); err != nil {
+		return PurgeReport{}, err
+	}
+	if err := s.Forks.Relist(ctx, progress); err != nil {
+		return PurgeReport{}, err
+	}
 	if err := cmp.Or(f.descend(ctx, f.inspect), f.refusal(), root.err); err != nil {
 		return PurgeReport{}, err
 	}
@@ -126,22 +154,27 @@ func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, prog
 		if err := cmp.Or(f.descend(ctx, f.clear), root.err); err != nil {
 			return PurgeReport{}, err
 		}
-		if err := f.each(ctx, f.outsiders(), f.closeOutsider); err != nil {
+		f.meetAncestors()
+		if err := f.each(ctx, f.members, f.searchOthers); err != nil {
 			return PurgeReport{}, err
 		}
-		if err := cmp.Or(f.sweepAll(ctx), root.err); err != nil {
+		if err := cmp.Or(f.auditAll(ctx), root.err); err != nil {
 			return PurgeReport{}, err
 		}
-		if !slices.ContainsFunc(f.members, func(m *relative) bool { return m.uncleared > 0 }) {
+		if !slices.ContainsFunc(f.members, func(m *relative) bool { return m.left != "" }) {
 			break
 		}
-	}
-	if err := f.each(ctx, f.outsiders(), f.sweepOutsider); err != nil {
-		return PurgeReport{}, err
 	}
 	report := f.report()
 	s.config.Log.Info("purged objects", "repo", repo, "objects", len(r.Objects), "repos", len(report.Purged), "unreached", len(report.Unreached)+report.Hidden)
 	return report, nil
+}
+
+func (f *family) identify(ctx context.Context, r remover, _ *relative) error {
+	return r.Step(ctx, jobs.TaskCollect, func(_ context.Context, snap *replica.Snapshot) error {
+		f.kin = f.Forks.KinOf(snap.State)
+		return nil
+	})
 }
 
 // meet returns a name's relative, and makes one if it is new.
@@ -154,7 +187,7 @@ func (f *family) meet(name wal.Repo) *relative {
 }
 
 func (f *family) covers(repo wal.Repo) bool {
-	return slices.ContainsFunc(f.Repos, func(pattern string) bool { return wal.Matches(pattern, string(repo)) })
+	return slices.ContainsFunc(f.request.Repos, func(pattern string) bool { return wal.Matches(pattern, string(repo)) })
 }
 
 // A chore is one step of a purge, on one repository.
@@ -176,9 +209,11 @@ func (f *family) each(ctx context.Context, some []*relative, do chore) error {
 			j.thorough = true
 			ctx := j.WithTurns(ctx)
 			defer cost.Of(ctx).Pause()
-			err := guard.Run(func() error { return do(ctx, remover{collector{job: j, now: f.clock.Now()}, f.PurgeRequest}, m) })
+			r := remover{collector: collector{job: j, now: f.clock.Now()}, PurgeRequest: f.request, format: f.level}
+			r.kinOf = func(ctx context.Context, snap *replica.Snapshot) (kinfolk, error) { return f.relate(ctx, m, snap) }
+			err := guard.Run(func() error { return do(ctx, r, m) })
 			m.err = cmp.Or(m.err, err)
-			if errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, replica.ErrUnconfirmed) {
+			if endsPurge(err) {
 				return err
 			}
 			return context.Cause(ctx)
@@ -187,10 +222,19 @@ func (f *family) each(ctx context.Context, some []*relative, do chore) error {
 	return group.Wait()
 }
 
-// descend does a chore for the purged repository, and then for every name under it. It lists a repository's forks after its chore.
+func endsPurge(err error) bool {
+	return errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, replica.ErrUnconfirmed)
+}
+
+// descend does a chore for each name of the purged repository, and then for every name under those. It lists a repository's forks after its chore.
 func (f *family) descend(ctx context.Context, do chore) error {
-	met := map[wal.Repo]bool{f.members[0].repo: true}
-	for parents := f.members[:1]; len(parents) > 0; {
+	met := map[wal.Repo]bool{}
+	var parents []*relative
+	for _, name := range f.kin.Names() {
+		met[name] = true
+		parents = append(parents, f.meet(name))
+	}
+	for len(parents) > 0 {
 		err := f.each(ctx, parents, func(ctx context.Context, r remover, m *relative) (err error) {
 			if m.err == nil {
 				err = do(ctx, r, m)
@@ -216,28 +260,47 @@ func (f *family) descend(ctx context.Context, do chore) error {
 	return nil
 }
 
-// relate notes a relative's ancestors, and reports whether it is to be purged.
-func (f *family) relate(m *relative, s *wal.State) bool {
-	for _, a := range jobs.KeptLineage(s) {
-		m.ancestors = including(m.ancestors, a.Repo)
+// relate returns which of a name's repositories are to be purged, and notes what they came from. All that the purged name has are.
+func (f *family) relate(ctx context.Context, m *relative, snap *replica.Snapshot) (k kinfolk, _ error) {
+	isRoot := m == f.members[0]
+	k.isWhole = isRoot || (m.isWhole && snap.Life == wal.Unborn)
+	for _, line := range fork.Lines(snap.State) {
+		isKin, _, err := f.kin.Has(ctx, snap, line)
+		if err != nil {
+			return k, err
+		}
+		if !isKin && !isRoot {
+			continue
+		}
+		k.lines = append(k.lines, line)
+		k.isWhole = k.isWhole || line.Deleted == 0
+		for _, name := range line.AllNames() {
+			m.ancestors = including(m.ancestors, name)
+		}
 	}
-	// An undelete may leave earlier names out of a lineage, and still use their packs.
-	for _, p := range s.KeptPacks() {
-		m.ancestors = including(m.ancestors, wal.OwnerOf(p.Link.Key))
-	}
-	m.isKin = slices.Contains(m.ancestors, f.members[0].repo)
-	return m.isKin && f.covers(m.repo)
+	m.isWhole, m.isKin = k.isWhole, m.isKin || k.isWhole || len(k.lines) > 0
+	return k, nil
 }
 
 func (f *family) inspect(ctx context.Context, r remover, m *relative) error {
-	return r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) (err error) {
-		if isPurged := f.relate(m, snap.State); !isPurged {
-			return nil
-		}
-		if m.has, err = r.takeStock(ctx, snap); err != nil {
+	return r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		k, err := r.kinOf(ctx, snap)
+		if err != nil || !m.isKin || !f.covers(m.repo) {
 			return err
 		}
-		return r.checkUnused(ctx, snap, m.has)
+		if m.has, err = r.takeStock(ctx, snap, k.lines); err != nil {
+			return err
+		}
+		m.lenders = m.has.lenders(m.repo)
+		if bans := snap.Log.Banned; k.isWhole && len(bans.With(r.Objects)) > wal.MaxBanned {
+			return ErrTooManyBans
+		} else if isRepeat := slices.ContainsFunc(r.Objects, func(id git.ID) bool { return slices.Contains(bans.Objects, id) }); isRepeat {
+			m.lenders = append(m.lenders, bans.Lenders...)
+			if f.level < wal.Format7 { // Nothing has recorded them.
+				m.lenders = append(m.lenders, m.ancestors...)
+			}
+		}
+		return r.checkUnused(ctx, snap, k, m.has)
 	})
 }
 
@@ -256,119 +319,99 @@ func (f *family) refusal() error {
 }
 
 func (f *family) clear(ctx context.Context, r remover, m *relative) error {
-	if m.cleared.from > 0 {
+	if m.isRid {
 		return nil
 	}
-	var isPurged, closed bool
-	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		isPurged = f.relate(m, snap.State)
-		if m.isKin || snap.Life == wal.Alive || closed {
-			return nil
+	var k kinfolk
+	closed := false
+	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+		if k, err = r.kinOf(ctx, snap); err != nil || m.isKin || snap.Life == wal.Alive || closed {
+			return err
 		}
 		// A fork that is being made here may have been drafted before the ban. This makes it begin again, as a release does.
-		err := r.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
+		err = r.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
 		closed = err == nil
 		return cmp.Or(err, errOvertaken)
 	})
-	if err != nil || !isPurged {
+	if err != nil || !m.isKin || !f.covers(m.repo) {
 		return err
 	}
-	f.claims.abandonCollection(m.repo)
+	if k.isWhole {
+		f.claims.abandonCollection(m.repo)
+	}
 	return f.queue.Run(ctx, f.entry(m.repo, jobs.TaskCollect), func() (err error) {
 		defer f.requested.begin(m.repo)()
 		m.cleared, err = r.remove(ctx)
+		m.isRid = err == nil
 		return err
 	})
 }
 
-func (f *family) sweepAll(ctx context.Context) error {
-	cleared := map[string]bool{}
-	var done []*relative
+func (f *family) meetAncestors() {
 	for _, m := range f.members {
-		if m.cleared.from == 0 || m.err != nil {
-			continue
-		}
-		done = append(done, m)
-		for _, key := range m.cleared.keys {
-			cleared[key] = true
+		for _, name := range slices.Concat(m.ancestors, m.lenders) {
+			if name != m.repo {
+				other := f.meet(name)
+				other.isAncestor = true
+				other.isLender = other.isLender || slices.Contains(m.lenders, name)
+			}
 		}
 	}
-	return f.each(ctx, done, func(ctx context.Context, r remover, m *relative) (err error) {
-		r.breaksClones = true
-		if err = r.sweepNow(ctx); err == nil {
-			m.uncleared, err = r.countUncleared(ctx, m.cleared.from, cleared)
-		}
-		return err
-	})
 }
 
-// outsiders returns the names that are not kin, but may have files with the objects: the ancestors of kin, and the forks that have been erased.
-func (f *family) outsiders() []*relative {
-	for _, m := range f.members {
-		if !m.isKin {
-			continue
-		}
-		for _, name := range m.ancestors {
-			f.meet(name)
-		}
-		for _, key := range m.has.keys {
-			owner := f.meet(wal.OwnerOf(key))
-			owner.lent = including(owner.lent, key)
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(f.members), func(m *relative) bool { return m.isKin || m.err != nil })
-}
-
-// closeOutsider precedes every sweep, since an erased fork keeps its ancestors' files until its next checkpoint.
-func (f *family) closeOutsider(ctx context.Context, r remover, m *relative) error {
-	if !f.covers(m.repo) {
+// searchOthers looks for the objects in all of a name's repositories, of which only strangers should have any by now.
+// It readies for its sweep a name that may have files of kin.
+// It precedes every sweep, since an erased fork keeps its ancestors' files until its next checkpoint.
+func (f *family) searchOthers(ctx context.Context, r remover, m *relative) error {
+	if m.err != nil {
 		return nil
 	}
-	return r.closeGeneration(ctx)
-}
-
-var errOutsiderHas = errors.New("it is an ancestor or a former fork, and it or its own forks have the objects too; purge it")
-
-// sweepOutsider deletes the files that a name kept only for kin, as after a renaming, or that are left of an erased fork.
-func (f *family) sweepOutsider(ctx context.Context, r remover, m *relative) error {
-	if !f.covers(m.repo) {
-		if len(m.lent) > 0 {
-			return errOutsiderHas
-		}
-		return nil
-	}
+	var open wal.Generation
+	isCovered, wasKin := f.covers(m.repo), m.isKin
 	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) (err error) {
-		m.has, err = r.takeStock(ctx, snap)
+		open, m.isAlive, m.isFirst = snap.Generation, snap.Life == wal.Alive, snap.Log.Deleted == 0
+		if !wasKin {
+			_, err = r.kinOf(ctx, snap)
+		}
+		if err != nil || !isCovered { // To search it would tell the token what it has.
+			return err
+		}
+		m.others, err = r.takeStock(ctx, snap, fork.Lines(snap.State))
 		return err
 	})
-	if err != nil || len(m.has.objects) > 0 {
-		return cmp.Or(err, errOutsiderHas)
-	}
-	if err := r.sweepNow(ctx); err != nil {
+	switch {
+	case m.isKin && !wasKin:
+		m.cleared, m.others, m.left = clearance{}, stock{}, "it was made during the purge; purge again"
 		return err
-	}
-	for _, key := range m.lent {
-		if err := r.Bucket.ReadAt(ctx, key, make([]byte, 1), 0); !errors.Is(err, bucket.ErrNotFound) {
-			return cmp.Or(err, errOutsiderHas)
-		}
+	case err != nil || m.isWhole:
+		return err
+	case !isCovered && (m.isAncestor || m.isKin):
+	case !m.isAncestor && m.isAlive && m.isFirst:
+	case !isCovered:
+		m.cleared.from = open
+	default:
+		m.cleared.from = open + 1
+		return r.closeGeneration(ctx)
 	}
 	return nil
 }
 
 func (f *family) report() PurgeReport {
-	report := PurgeReport{Purged: []wal.Repo{}, Absent: wal.Bans{}.With(f.Objects)}
+	report := PurgeReport{Purged: []wal.Repo{}, Absent: wal.Bans{}.With(f.request.Objects)}
 	for _, m := range f.members {
 		report.Absent = slices.DeleteFunc(report.Absent, func(id git.ID) bool { return slices.Contains(m.has.objects, id) })
-		switch {
-		case !m.isKin && m.err == nil:
-		case !f.covers(m.repo):
+		reason := m.left
+		if m.err != nil {
+			reason = m.err.Error()
+		} else if len(m.others.objects) > 0 {
+			reason = errOutsiderHas.Error()
+		}
+		switch isCovered := f.covers(m.repo); {
+		case !isCovered && (m.isKin || m.isLender || reason != ""):
 			report.Hidden++
-		case m.err != nil:
-			report.Unreached = append(report.Unreached, Unreached{m.repo, m.err.Error()})
-		case m.uncleared > 0:
-			report.Unreached = append(report.Unreached, Unreached{m.repo, fmt.Sprintf("it no longer gives the objects out, but %d of its files "+
-				"may have them, and are kept for a fork that was not reached or is being made; purge again in a minute", m.uncleared)})
-		default:
+		case reason != "":
+			report.Unreached = append(report.Unreached, Unreached{m.repo, reason})
+		case m.isKin:
 			report.Purged = append(report.Purged, m.repo)
 		}
 	}

@@ -49,7 +49,7 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, en
 		return nil, err
 	}
 	v.defaultBranch = marker.Marked()
-	if err := marker.Reach(ctx, c.roots(ctx, snap.State, v.source, horizon)); err != nil {
+	if err := marker.Reach(ctx, c.roots(ctx, snap.State, v.source, v.files[first:end], horizon)); err != nil {
 		return nil, err
 	}
 	v.live = marker.Marked()

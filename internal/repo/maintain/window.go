@@ -99,7 +99,9 @@ func (c *collector) awaitWindow(ctx context.Context, snap *replica.Snapshot) err
 
 // awaitTicks serves whoever has waited out the window by a watch. Ticks lag a little behind that.
 func (c *collector) awaitTicks(ctx context.Context, s *wal.State) error {
-	dueIn := func(d time.Duration) wal.Position { return c.clock.Now().Add(d - c.retain).Reached(s.DatesOfAge(s.Dates)) }
+	dueIn := func(d time.Duration) wal.Position {
+		return c.clock.Now().Add(d - c.retain).Reached(s.DatesOfAge(s.Dates))
+	}
 	goal := min(c.expected, s.Changed)
 	patience := maxTickWait
 	if !c.thorough && !c.config.OwnMachine { // A sweep leaves the rest to the next.

@@ -131,7 +131,7 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusGone, "%v", err)
 	case errors.Is(err, compose.ErrPatch), errors.Is(err, maintain.ErrGarbageKept):
 		return problem(http.StatusConflict, "%v", err)
-	case errors.Is(err, compose.ErrEdit):
+	case errors.Is(err, compose.ErrEdit), errors.Is(err, fork.ErrBanned):
 		return problem(http.StatusUnprocessableEntity, "%v", err)
 	case errors.Is(err, fork.ErrTooManyAncestors):
 		return &Error{Status: http.StatusConflict, Code: "full", Message: err.Error()}

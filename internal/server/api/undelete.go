@@ -52,7 +52,7 @@ func deletionOf(d wal.DeletedRepo) Deletion {
 }
 
 func recoverableFacts(x *exchange) (wal.Facts, error) {
-	snapshot, err := x.caller.ReadEvenDeleted(x.ctx)
+	snapshot, err := x.caller.ReadDeletions(x.ctx)
 	if err != nil {
 		return wal.Facts{}, err
 	}

@@ -1,0 +1,78 @@
+package fork
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
+)
+
+// ErrBanned means that a fork, or an undelete, would give a name an object that has been purged from it.
+var ErrBanned = errors.New("has been purged")
+
+// bansIn returns those that the new repository takes from its source.
+func (f *forker) bansIn(source *wal.State) []git.ID {
+	if f.deleted == 0 {
+		return source.Log.Banned.Objects
+	}
+	deleted, _ := source.Log.FindDeleted(f.deleted)
+	return source.Log.Banned.OfName().With(deleted.Fork.Banned)
+}
+
+// checkNameBans looks in the packs that would be shared. A later ban closes the generation in which the fork must land.
+// A name's own deleted repository has such an object only if its purge did not end, and must not be lost for that.
+func (f *forker) checkNameBans(ctx context.Context, source *replica.Snapshot, child *wal.State) error {
+	banned := child.Log.Banned.Objects
+	if len(banned) == 0 || child.Repo == source.Repo {
+		return nil
+	}
+	return WithPacks(ctx, source, wal.Line{Deleted: f.deleted}, func(_ []*wal.Pack, files []*pack.File) error {
+		objects := pack.NewSet(nil, files...)
+		for _, id := range banned {
+			if _, found, err := objects.Find(id); err != nil {
+				return err
+			} else if found {
+				return fmt.Errorf("%v %w from %s, and %s still stores it; purge it there too, or choose another name", id, ErrBanned, child.Repo, source.Repo)
+			}
+		}
+		return nil
+	})
+}
+
+// checkBans returns errOvertaken if the source has been given a ban since the draft, or is gone. A purge that comes later will find the fork.
+func (f *forker) checkBans(ctx context.Context, d draft, listed commit.Head) error {
+	if listed.Known() && listed.Index.Generation <= d.source.Generation {
+		return nil
+	}
+	snap, err := f.parent.Replica.Confirm(ctx)
+	if err != nil {
+		return err
+	}
+	defer snap.Release()
+	isThere := snap.Log.Deleted == d.source.Log.Deleted
+	if f.deleted != 0 {
+		_, isThere = snap.Log.FindDeleted(f.deleted)
+	}
+	if !isThere || snap.Log.Banned.Position != d.source.Log.Banned.Position || len(f.bansIn(snap.State)) != len(d.Banned) {
+		return errOvertaken
+	}
+	return nil
+}
+
+// mayBringBans keeps a writer from banning objects of a deleted repository, which would lose the history that reaches them once it is undeleted.
+// From format 7 on, a fork's bans are its own, and bind no other repository of its name.
+func (f *forker) mayBringBans(bans []git.ID, child *wal.State) error {
+	had := child.Log.Banned
+	if f.parent.Replica.Format() >= wal.Format7 || len(child.Log.Recoverable) == 0 || len(had.With(bans)) == len(had.Objects) || f.child.Require(auth.Admin) == nil {
+		return nil
+	}
+	return &access.Denial{Cause: access.Forbidden, Reason: fmt.Sprintf(
+		"the bans of %s would also bind the deleted %s; fork under another name, or with admin access to that one", f.parent.Repo, child.Repo)}
+}

@@ -1,0 +1,101 @@
+package fork
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/level"
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
+)
+
+// Format 4 listed no forks, and formats 5 and 6 no undelete under another name. So every log is read once, after the last such build has gone.
+
+const (
+	// relistedKey has the last index key up to which that has been done.
+	relistedKey = "maintain/listed"
+	// relistedAll sorts after every index key.
+	relistedAll = "~"
+)
+
+// Relist returns once every repository is listed under the names that it came from. Below format level 7 it has to read every log each time.
+func (s *Service) Relist(ctx context.Context, progress func(string)) error {
+	cost.Of(ctx).Pause()
+	ctx = cost.With(ctx, cost.Free{}) // Many goroutines use it.
+	after, _, err := s.Bucket.Get(ctx, relistedKey, bucket.Absent)
+	if (err != nil && !errors.Is(err, bucket.ErrNotFound)) || string(after) == relistedAll {
+		return err
+	}
+	present, err := level.Open(ctx, s.Bucket)
+	if err != nil {
+		return err
+	}
+	var again atomic.Bool
+	again.Store(present.Format() < wal.Format7)
+	save := func(through string) (err error) {
+		if !again.Load() {
+			_, err = bucket.Write(ctx, s.Bucket, relistedKey, []byte(through))
+		}
+		return err
+	}
+	read := 0
+	for page, err := range bucket.Pages(ctx, s.Bucket, wal.IndexPrefix, string(after)) {
+		if err != nil {
+			return err
+		}
+		if read > 0 {
+			progress(fmt.Sprintf("Looking for forks that an older build did not list: %d repositories read", read))
+		}
+		var group errgroup.Group
+		group.SetLimit(readsAtOnce)
+		for _, o := range page {
+			group.Go(func() error {
+				err := s.forkList().relist(ctx, o.Key)
+				if loss.Is(err) || errors.Is(err, wal.ErrFormat) { // It serves nothing until it has been repaired.
+					again.Store(true)
+					return nil
+				}
+				return err
+			})
+		}
+		if err = group.Wait(); err == nil && len(page) > 0 {
+			err = save(page[len(page)-1].Key)
+		}
+		if err != nil {
+			return err
+		}
+		read += len(page)
+	}
+	return save(relistedAll)
+}
+
+func (s forkList) relist(ctx context.Context, indexKey string) error {
+	repo, err := wal.ParseRepo(strings.TrimPrefix(indexKey, wal.IndexPrefix))
+	if isRepo := err == nil; !isRepo {
+		return nil
+	}
+	j := s.NewJob(repo, jobs.BackgroundAttempts, nil)
+	defer s.Replicas.DropIfHeavy(repo)
+	defer j.Close()
+	return j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
+		for _, e := range entriesOf(snap.State) {
+			keys, err := s.Bucket.List(ctx, e.prefix(), "", 1)
+			if err == nil && len(keys) == 0 {
+				_, err = bucket.Write(ctx, s.Bucket, e.key(0), nil)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
