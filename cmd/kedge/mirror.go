@@ -24,12 +24,12 @@ type mirrorCommand struct {
 	Only   []string      `placeholder:"PATTERN" help:"Copy only these refs: a name, or a prefix and a star. One that does not start with refs/ is of branches."`
 	Except []string      `type:"exclusion" placeholder:"PATTERN" help:"Leave these refs to the side that is copied to."`
 	Follow time.Duration `placeholder:"INTERVAL" help:"Keep running, and look for changes this often, such as 1s."`
-	Finish bool          `xor:"finish" env:"-" help:"Copy a last time, and then let Kedge take pushes to every ref. Stop the pushes to the other host first."`
+	Finish bool          `xor:"finish" env:"-" help:"Compare both sides afresh, copy what differs, and then let Kedge take pushes to every ref. Stop the pushes to the other host first."`
 	// Force lets a mirror take over refs that have diverged, or follow a source that has lost many. The gain was not
 	// measured. It is off because a wrong URL would then destroy work. Turn it on once you have looked at the refs
 	// that a pass refused. See journal/decisions/mirror.md.
-	Force      bool   `env:"-" help:"In the first pass, overwrite refs that have work which the source lacks, and delete however many it no longer lists."`
-	OtherToken string `xor:"other" help:"A token of the other Kedge. Its repositories keep their names, and bring their settings."`
+	Force      bool   `env:"-" help:"Make the first pass even if it is held back: overwrite work that the source lacks, and delete whatever it no longer lists."`
+	OtherToken string `xor:"other" help:"A token of the other Kedge. Its repositories keep their names, and bring their settings, bans and lifetimes."`
 	sendingFlags
 	remoteFlags
 }
@@ -69,7 +69,7 @@ func (c *mirrorCommand) Run(ctx context.Context) error {
 			o.Other = &admin.Remote{Client: client.Client{Server: c.URL, Token: c.OtherToken}}
 		}
 		if prefix, many := strings.CutSuffix(c.Repo, "*"); many {
-			return c.runMany(ctx, &admin.Mirrors{Remote: r, Options: o, Prefix: prefix})
+			return c.runMany(ctx, r, prefix, o)
 		}
 		if o.Repo, err = wal.ParseRepo(c.Repo); err != nil {
 			return err
@@ -91,12 +91,15 @@ func (c *mirrorCommand) pass(ctx context.Context, m *admin.Mirror, first bool) (
 
 // show prints what a pass did, and returns what it left out.
 func (c *mirrorCommand) show(done admin.Mirrored, first bool) (err error) {
-	if first || done.Updated+done.Deleted+done.LFSObjects > 0 {
+	if (first && (done.Held == "" || c.JSON)) || done.Updated+done.Deleted+done.LFSObjects > 0 {
 		err = c.print(done, "Mirrored %s: %d refs updated, %d deleted; sent %s and %d LFS objects; lag %.1f s",
 			done.Repo, done.Updated, done.Deleted, byteSize(done.SentBytes), done.LFSObjects, done.LagSeconds)
 	}
 	if err := cmp.Or(err, done.Difference()); err != nil || len(done.LFSMissing) == 0 {
 		return err
+	}
+	if c.Push {
+		return lfsLeftOut{done.LFSMissing, string(done.Repo) + " lacks them, or the other host does not speak Git LFS"}
 	}
 	return lfsLeftOut{done.LFSMissing, "the source of " + string(done.Repo) + " lacks them"}
 }
@@ -137,28 +140,58 @@ func (c *mirrorCommand) runOne(ctx context.Context, m *admin.Mirror) error {
 	})
 }
 
-func (c *mirrorCommand) runMany(ctx context.Context, all *admin.Mirrors) error {
-	return c.repeat(ctx, func(first bool) (leftOut, failure error) {
-		visited, troubled := 0, 0
-		pass := func(m *admin.Mirror) (admin.Mirrored, error) { return c.pass(ctx, m, first) }
-		failure = all.Each(ctx, pass, func(done admin.Mirrored, err error) {
-			visited++
-			if err == nil {
-				err = c.show(done, first)
-			} else {
-				err = fmt.Errorf("%s: %w", done.Repo, err)
-			}
-			if err != nil && ctx.Err() == nil && (c.Finish || !errors.Is(err, admin.ErrMirrorEnded)) {
-				troubled++
-				progress(err.Error())
-			}
-		})
-		switch {
-		case first && visited == 0 && c.Follow == 0:
-			leftOut = fmt.Errorf("--other-token can read no repository that matches %s", c.Repo)
-		case troubled > 0:
-			leftOut = fmt.Errorf("%d of %d repositories are not equal to their sources", troubled, visited)
+// runMany says each trouble of a repository once. A follower waits for no pass, so that a slow repository holds up no other.
+func (c *mirrorCommand) runMany(ctx context.Context, r *admin.Remote, prefix string, o admin.MirrorOptions) error {
+	troubles := make(map[wal.Repo]error)
+	all := r.Mirrors(prefix, o, func(done admin.Mirrored, first bool, err error) {
+		if err == nil {
+			err = c.show(done, first)
+		} else {
+			err = fmt.Errorf("%s: %w", done.Repo, err)
 		}
-		return leftOut, cmp.Or(failure, ctx.Err())
+		if err == nil || ctx.Err() != nil || (errors.Is(err, admin.ErrMirrorEnded) && !c.Finish) {
+			delete(troubles, done.Repo)
+			return
+		}
+		if said := troubles[done.Repo]; said == nil || said.Error() != err.Error() {
+			progress(err.Error())
+		}
+		troubles[done.Repo] = err
 	})
+	defer all.Wait()
+	if c.Follow > 0 {
+		return c.repeat(ctx, func(first bool) (leftOut, failure error) {
+			_, err := all.Start(ctx, c.Force && first)
+			return nil, err
+		})
+	}
+	round := all.Start
+	if c.Finish {
+		round = all.Finish
+	}
+	listed, err := round(ctx, c.Force)
+	all.Wait()
+	switch {
+	case err != nil, ctx.Err() != nil:
+		return cmp.Or(err, ctx.Err())
+	case listed == 0:
+		return fmt.Errorf("--other-token can read no repository that matches %s", c.Repo)
+	}
+	return sumUp(troubles)
+}
+
+// sumUp has status 3 if all that is wrong is that the sources lack LFS objects.
+func sumUp(troubles map[wal.Repo]error) error {
+	var lacking []string
+	for _, err := range troubles {
+		leftOut, ok := errors.AsType[lfsLeftOut](err)
+		if !ok {
+			return fmt.Errorf("%d repositories are not equal to their sources", len(troubles))
+		}
+		lacking = append(lacking, leftOut.oids...)
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	return lfsLeftOut{lacking, fmt.Sprintf("the sources of %d repositories lack them", len(troubles))}
 }

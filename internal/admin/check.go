@@ -9,12 +9,10 @@ import (
 	"slices"
 	"strings"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/api"
-	"kedge.dev/kedge/internal/server/api/client"
 )
 
 // An import asks the server what it has before it says that it has succeeded.
@@ -25,12 +23,12 @@ func (m *importer) checkRefs(ctx context.Context) error {
 	if err != nil || len(absent) == 0 {
 		return err
 	}
-	token, err := client.Call[api.Token](ctx, &m.remote.Client, http.MethodGet, "tokens/self", nil, nil)
+	grant, err := m.remote.grant(ctx)
 	if err != nil {
 		return err
 	}
 	// For what a view hides, the server's acknowledgement is all that there is.
-	shown := (&auth.Grant{View: token.View}).Shown()
+	shown := grant.Shown()
 	absent = slices.DeleteFunc(absent, func(ref git.Ref) bool { return !shown.Has(ref.Name) })
 	if len(absent) == 0 {
 		return nil
@@ -87,14 +85,18 @@ func (m *importer) checkReplaced(ctx context.Context, at wal.Position) error {
 	return fmt.Errorf("the repository differs from the source in %d refs: %s", len(differing), nameSome(slices.Collect(maps.Values(differing))))
 }
 
+// maxNamed bounds the things that one message names.
+const maxNamed = 20
+
 func nameSome(refs []git.Ref) string {
-	const namedRefs = 20
 	var names []string
-	for _, ref := range refs[:min(len(refs), namedRefs)] {
+	for _, ref := range refs[:min(len(refs), maxNamed)] {
 		names = append(names, ref.Name)
 	}
-	return strings.Join(names, " ")
+	return joinSome(names)
 }
+
+func joinSome(names []string) string { return strings.Join(names[:min(len(names), maxNamed)], " ") }
 
 // checkLFS notes the LFS objects that the source's refs need and the server lacks.
 func (m *importer) checkLFS(ctx context.Context) error {
@@ -111,7 +113,11 @@ func (m *importer) checkLFS(ctx context.Context) error {
 		if needed, err = m.source.reachablePointers(ctx, revisions(idsOf(m.wanted), nil)); err != nil {
 			return err
 		}
-		absent = slices.DeleteFunc(absent, func(oid string) bool { return needed[oid] == 0 })
+		elsewhere, err := m.source.keptElsewhere(ctx, idsOf(m.wanted))
+		if err != nil {
+			return err
+		}
+		absent = slices.DeleteFunc(absent, func(oid string) bool { return needed[oid] == 0 || elsewhere[oid] != 0 })
 	}
 	m.done.LFSMissing = absent
 	return nil

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"kedge.dev/kedge/internal/git"
 )
@@ -27,7 +28,7 @@ const (
 	exportedKey = "kedge.exported"
 )
 
-func (x *exporter) create(ctx context.Context, defaultBranch string) error {
+func (x *exporter) create(ctx context.Context, defaultBranch string, banned []string) error {
 	if err := os.MkdirAll(x.Dir, 0o750); err != nil {
 		return err
 	}
@@ -44,6 +45,11 @@ func (x *exporter) create(ctx context.Context, defaultBranch string) error {
 	}
 	for key, value := range map[string]string{exportedKey: "true", positionKey: fmt.Sprint(x.done.Position)} {
 		if err := x.git.run(ctx, nil, io.Discard, "config", "--local", key, value); err != nil {
+			return err
+		}
+	}
+	for some := range slices.Chunk(banned, namesPerOption) {
+		if err := x.git.run(ctx, nil, io.Discard, "config", "--local", "--add", bansKey, strings.Join(some, " ")); err != nil {
 			return err
 		}
 	}

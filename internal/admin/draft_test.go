@@ -17,7 +17,7 @@ import (
 func finished(t *testing.T, tip git.ID, pack []byte) *exporter {
 	x := &exporter{ExportOptions: ExportOptions{Dir: filepath.Join(t.TempDir(), "web.git"), Progress: func(string) {}}}
 	for _, step := range []func() error{
-		func() error { return x.create(t.Context(), "") },
+		func() error { return x.create(t.Context(), "", nil) },
 		func() error {
 			return x.git.run(t.Context(), bytes.NewReader(pack), io.Discard, "index-pack", "--stdin")
 		},

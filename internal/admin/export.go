@@ -98,7 +98,11 @@ func (x *exporter) attempt(ctx context.Context) error {
 		return fmt.Errorf("the answer names no position: %w", err)
 	}
 	x.done.Position = wal.Position(position)
-	if err := x.create(ctx, answer.Header.Get(api.DefaultBranchHeader)); err != nil {
+	name, err := x.remote.name(ctx, x.Repo)
+	if err != nil {
+		return err
+	}
+	if err := x.create(ctx, answer.Header.Get(api.DefaultBranchHeader), name.Banned); err != nil {
 		return err
 	}
 
@@ -162,9 +166,15 @@ func (x *exporter) saveLFSObjects(ctx context.Context, save func(ctx context.Con
 	if err != nil {
 		return err
 	}
+	elsewhere := sync.OnceValues(func() (pointers, error) { return x.keptElsewhere(ctx) })
 	var reporting sync.Mutex
 	err = transferEach(ctx, oids, func(ctx context.Context, oid string) error {
 		err := save(ctx, oid)
+		if isNotFound(err) { // A rescue, which reads a damaged bucket, names them all.
+			if away, err := elsewhere(); err != nil || away[oid] != 0 {
+				return err
+			}
+		}
 		reporting.Lock()
 		defer reporting.Unlock()
 		return x.noteLFSObject(oid, err, len(oids))
@@ -174,6 +184,20 @@ func (x *exporter) saveLFSObjects(ctx context.Context, save func(ctx context.Con
 		slices.Sort(left.LFSObjects)
 	}
 	return err
+}
+
+func (x *exporter) keptElsewhere(ctx context.Context) (pointers, error) {
+	text, err := os.ReadFile(x.git.path(draftRefs))
+	if err != nil {
+		return nil, err
+	}
+	var tips []git.ID
+	for line := range strings.Lines(string(text)) {
+		if ref, err := parseRef(line); err == nil { // The header is none.
+			tips = append(tips, ref.ID)
+		}
+	}
+	return x.git.keptElsewhere(ctx, distinct(tips))
 }
 
 func (x *exporter) noteLFSObject(oid string, err error, all int) error {

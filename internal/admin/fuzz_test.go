@@ -18,7 +18,7 @@ func FuzzAnswers(f *testing.F) {
 		_, _ = copyRefs(io.Discard, bufio.NewReader(bytes.NewReader(data)))
 		make(pointers).add(data)
 		_, _ = NewSettings([]string{string(data)})
-		if readReport(bytes.NewReader(data), func(string) {}) == nil && !bytes.Contains(data, []byte("0000")) {
+		if readReport(bytes.NewReader(data)) == nil && !bytes.Contains(data, []byte("0000")) {
 			t.Error("half a report passed for success")
 		}
 	})

@@ -93,9 +93,9 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 		return Imported{}, err
 	}
 	m := &importer{ImportOptions: o, remote: r.patient(), source: from, wanted: from.refs, done: Imported{Repo: o.Repo}}
-	m.deliver = func(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error {
+	m.deliver = m.inPacks(func(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error {
 		return m.remote.push(ctx, o.Repo, updates, admitOptions(o.Admit), pack)
-	}
+	})
 	m.done.Refs = len(m.wanted)
 	if m.done.Refs == 0 {
 		return m.done, errors.New("the source has no refs; to make an empty repository, use kedge repo create")
@@ -122,6 +122,9 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	} else {
 		err = retry(ctx, o.Progress, func() int { return m.done.Pushes + m.done.LFSObjects }, m.attempt)
 	}
+	if err == nil {
+		err = retry(ctx, o.Progress, func() int { return 0 }, m.carryBans)
+	}
 	if err == nil && from.mirror {
 		err = os.RemoveAll(string(from.gitDir))
 	}
@@ -130,12 +133,11 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 
 type importer struct {
 	ImportOptions
-	remote *Remote
-	source *source
-	wanted []git.Ref
-	done   Imported
-	// deliver makes one push.
-	deliver func(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error
+	remote  *Remote
+	source  *source
+	wanted  []git.Ref
+	done    Imported
+	deliver delivery
 
 	// target is the repository's refs, and known is those of their values that
 	// the source has too. Pushes leave out the objects that those reach.
@@ -213,7 +215,7 @@ func (m *importer) weighTarget(ctx context.Context) (err error) {
 
 // chooseSliceRef gives the same name each time, so that an import can resume. Any writer may have made a ref that is in its way.
 func (m *importer) chooseSliceRef() {
-	const folder = "refs/kedge"
+	const folder = wal.SlicePrefix
 	taken := make(map[string]bool)
 	take := func(name string) {
 		for ; strings.HasPrefix(name, folder); name = path.Dir(name) {
@@ -420,34 +422,41 @@ type contents struct {
 	noDeltas bool
 }
 
-// push updates refs, and sends a pack. The pack goes to
-// a file first, since Git can pause for longer than a server waits for a client.
+// A delivery makes one push, and returns the size of its pack.
+type delivery func(ctx context.Context, c contents, updates []wal.Update) (int64, error)
+
+// inPacks returns the delivery to a Kedge. The pack goes to a file first, since Git can pause for longer than a server waits for a client.
+func (m *importer) inPacks(push func(context.Context, []wal.Update, *io.SectionReader) error) delivery {
+	return func(ctx context.Context, c contents, updates []wal.Update) (int64, error) {
+		pack, err := os.CreateTemp(m.WorkDir, "pack")
+		if err != nil {
+			return 0, err
+		}
+		defer pack.Close()
+		_ = os.Remove(pack.Name()) // Once unlinked, it cannot outlive the process.
+		if len(c.tips) == 0 {
+			_, err = io.Copy(pack, emptyPack())
+		} else {
+			err = m.source.writePack(ctx, pack, c)
+		}
+		if err != nil {
+			return 0, err
+		}
+		size, err := pack.Seek(0, io.SeekEnd)
+		if err != nil {
+			return 0, err
+		}
+		return size, pushPatiently(ctx, func() error { return push(ctx, updates, io.NewSectionReader(pack, 0, size)) })
+	}
+}
+
+// push updates refs, and sends their objects.
 func (m *importer) push(ctx context.Context, c contents, refs ...git.Ref) error {
-	pack, err := os.CreateTemp(m.WorkDir, "pack")
-	if err != nil {
-		return err
-	}
-	defer pack.Close()
-	_ = os.Remove(pack.Name()) // Once unlinked, it cannot outlive the process.
-	if len(c.tips) == 0 {
-		_, err = io.Copy(pack, emptyPack())
-	} else {
-		err = m.source.writePack(ctx, pack, c)
-	}
-	if err != nil {
-		return err
-	}
-	size, err := pack.Seek(0, io.SeekEnd)
-	if err != nil {
-		return err
-	}
 	updates := make([]wal.Update, len(refs))
 	for i, ref := range refs {
 		updates[i] = wal.Update{Name: ref.Name, Old: m.target[ref.Name], New: ref.ID}
 	}
-	err = pushPatiently(ctx, func() error {
-		return m.deliver(ctx, updates, io.NewSectionReader(pack, 0, size))
-	})
+	size, err := m.deliver(ctx, c, updates)
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,11 @@
 package admin
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
+	"slices"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -18,14 +16,53 @@ import (
 var ErrMirrorEnded = errors.New("the mirror has been finished, changed or deleted")
 
 // A kedgeTarget has its log refuse everyone else's pushes to the source's refs. So it needs consent only once, when it takes them over.
+// Its log also has all that a mirror must remember: which source it follows, and which mirrors have ended.
 type kedgeTarget struct {
 	*Mirror
+	gitRemote
 	remote *Remote
-	// settings are those that were seen last.
-	settings api.Settings
-	exists   bool
-	// claimed says that this process has found the mirror active.
-	claimed bool
+	// described is the repository as it was seen last, with the settings that the mirror has given it since.
+	described api.Repo
+	exists    bool
+	// ended is the name's earlier mirrors. It is read only while this one is not active.
+	ended []api.EndedMirror
+	// cannotRecord says that the bucket's format has no place for [wal.MirrorSource].
+	cannotRecord bool
+}
+
+func newKedgeTarget(m *Mirror) (_ *kedgeTarget, err error) {
+	k := &kedgeTarget{Mirror: m, remote: m.sender.remote}
+	k.gitRemote, err = m.newKedgeRemote("target", k.remote)
+	m.sender.deliver = m.sender.inPacks(k.push)
+	return k, err
+}
+
+func (k *kedgeTarget) defaultBranch() string { return k.described.DefaultBranch }
+
+func (k *kedgeTarget) hasExternalLFS() bool { return k.described.Settings.ExternalLFS }
+
+func (k *kedgeTarget) present() *api.Mirror { return k.described.Settings.Mirror }
+
+func (k *kedgeTarget) isActive() bool {
+	return k.isThis(k.present()) && k.present().State == wal.MirrorActive
+}
+
+func (k *kedgeTarget) isThis(m *api.Mirror) bool {
+	return m != nil && m.Logged().Option() == k.owned.Option()
+}
+
+func (k *kedgeTarget) describe(ctx context.Context) (err error) {
+	if k.described, err = k.remote.Describe(ctx, string(k.Repo)); err != nil && !isNotFound(err) {
+		return err
+	}
+	k.exists = err == nil
+	k.ended = nil
+	if k.isActive() {
+		return nil
+	}
+	name, err := k.remote.name(ctx, k.Repo)
+	k.ended = name.EndedMirrors
+	return err
 }
 
 // list reads the settings afterwards. If the mirror is active then, no other push is in the listing.
@@ -34,40 +71,120 @@ func (k *kedgeTarget) list(ctx context.Context, force bool) (map[string]git.ID, 
 	if err != nil {
 		return nil, err
 	}
-	described, err := k.remote.Describe(ctx, string(k.Repo))
-	if err != nil && !isNotFound(err) {
+	if err := k.describe(ctx); err != nil {
 		return nil, err
 	}
-	k.exists = err == nil
-	k.settings = described.Settings
-	switch present := k.settings.Mirror; {
-	case k.claimed && !k.isActive():
-		return nil, ErrMirrorEnded
-	case present != nil && present.State == wal.MirrorFinished && !force:
-		return nil, fmt.Errorf("%w; to begin again, and overwrite what was pushed here since, give --force", ErrMirrorEnded)
+	if err := k.checkMayRun(force); err != nil {
+		return nil, err
+	}
+	if !k.isActive() || k.described.ID != k.targetID {
+		*k.memory = memory{claimed: k.isActive(), targetID: k.described.ID}
+	}
+	// The record outlasts a change of the patterns or the URL, since it says whose history is here.
+	if present := k.present(); present != nil && present.Source != (api.MirrorSource{}) {
+		k.source = wal.MirrorSource(present.Source)
+		if present.Of != k.owned.Of {
+			k.source.Credentials = ""
+		}
 	}
 	return refs, nil
 }
 
-func (k *kedgeTarget) claim(ctx context.Context, force bool) (_ []git.Ref, err error) {
-	switch {
+// checkMayRun returns [ErrMirrorEnded] for a mirror that has been finished, replaced or deleted, in this process's time or before.
+func (k *kedgeTarget) checkMayRun(force bool) error {
+	switch present := k.present(); {
 	case k.isActive():
-	case !k.exists:
-		err = k.create(ctx)
+		return nil
+	case k.claimed:
+		return ErrMirrorEnded
 	case force:
-		err = k.takeOver(ctx, wal.MirrorActive)
-	default:
-		err = k.adopt(ctx)
+		return nil
+	case k.wasFinished(), slices.ContainsFunc(k.ended, func(e api.EndedMirror) bool { return e.Option == k.owned.Option() }):
+		return fmt.Errorf("%w; to begin again, and overwrite what was pushed here since, give --force", ErrMirrorEnded)
+	case k.ofMany && present != nil && !k.isThis(present) && (present.Of != k.owned.Of || !k.owned.Within(present.Logged())):
+		return fmt.Errorf("%w: the repository has a mirror of its own, of %s; finish that one, or give --force to replace it", ErrMirrorEnded, present.Of)
 	}
-	k.claimed = err == nil
-	return nil, err
+	return nil
 }
 
-func (k *kedgeTarget) isActive() bool { return k.hasState(k.settings, wal.MirrorActive) }
+// wasFinished reports whether the name's last mirror was, even if its repository is gone.
+func (k *kedgeTarget) wasFinished() bool {
+	if present := k.present(); present != nil {
+		return present.State == wal.MirrorFinished
+	}
+	return slices.ContainsFunc(k.ended, func(e api.EndedMirror) bool { return e.Finished })
+}
 
-// hasState reports whether some settings name this very mirror, in a state.
-func (k *kedgeTarget) hasState(s api.Settings, state string) bool {
-	return s.Mirror != nil && s.Mirror.State == state && wal.Mirror(*s.Mirror).Option() == k.owned.Option()
+// foreign finds none while the mirror is active. Before that, one ref that would lose a commit or a tag holds back all.
+func (k *kedgeTarget) foreign(ctx context.Context, p plan) ([]git.Ref, error) {
+	if k.isActive() {
+		return nil, nil
+	}
+	lossy := p.without(func(ref git.Ref) bool {
+		return k.sender.target[ref.Name].IsZero() || (!ref.ID.IsZero() && k.sender.isBehind(ctx, ref))
+	})
+	if len(lossy) > 0 {
+		return nil, &hold{refs: lossy, reason: changedAtTarget}
+	}
+	return nil, nil
+}
+
+func (k *kedgeTarget) claim(ctx context.Context, p plan, c consent) (_ plan, err error) {
+	if err := k.checkWorthCopying(c); err != nil {
+		return nil, err
+	}
+	if c.stranger {
+		k.source = wal.MirrorSource{}
+	}
+	switch {
+	case k.exists && c.stranger && k.Other != nil:
+		p, err = k.makeAnew(ctx)
+	case !k.exists:
+		err = k.create(ctx)
+	case !k.isActive():
+		p, err = k.takeOver(ctx, c)
+	}
+	if err != nil {
+		return nil, err
+	}
+	k.claimed = true
+	k.targetID = k.described.ID
+	return p, k.prepare(ctx)
+}
+
+// checkWorthCopying has the guards that apply to Kedge as a target alone.
+func (k *kedgeTarget) checkWorthCopying(c consent) error {
+	recorded := k.isActive() && (k.source.ID != "" || k.source.Position != 0)
+	switch {
+	case c.force:
+	case len(k.Only) > 0 && !k.ofMany && (k.finishing || !k.isActive()) && len(k.ownedOf(k.from.refs))+len(k.ownedOf(k.sender.target)) == 0:
+		return &hold{reason: "--only matches no ref of either side; give --force if that is meant"}
+	case k.finishing && len(k.Only) == 0 && k.from.credentials.view != "":
+		return &hold{reason: "the token for the source has a view, which hides refs; use one with none, or give --force"}
+	case k.Other != nil && k.exists && !recorded && k.described.Bytes > 0 && k.from.described.Settings.PublicRead && !k.described.Settings.PublicRead:
+		return &hold{reason: "the source is public, and the repository here is private, with a history that may not be the source's; " +
+			"to publish that, run kedge repo set " + string(k.Repo) + " public_read=true"}
+	}
+	return nil
+}
+
+// makeAnew is for a source that has taken another's name. Its settings must not apply to the other's history, retained or not.
+func (k *kedgeTarget) makeAnew(ctx context.Context) (plan, error) {
+	for name := range k.sender.target {
+		if !k.owned.Covers(name) && sliceRefOf(name) != k.sender.sliceRef {
+			return nil, fmt.Errorf("the source is another repository than the one here, which has refs of its own, such as %s; delete it yourself, and give --force again", name)
+		}
+	}
+	if err := k.remote.deleteAt(ctx, k.Repo, k.described.Position); err != nil {
+		return nil, err
+	}
+	k.Progress(fmt.Sprintf("Deleted %s, whose source is now another repository. For the retention window, kedge repo undelete can bring it back under another name.", k.Repo))
+	*k.memory = memory{}
+	p, _, err := k.decide(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	return p, k.create(ctx)
 }
 
 func (k *kedgeTarget) create(ctx context.Context) error {
@@ -76,159 +193,67 @@ func (k *kedgeTarget) create(ctx context.Context) error {
 			return err
 		}
 	}
-	settings := api.Settings{Mirror: (*api.Mirror)(&k.owned)}
+	settings := api.Settings{PublicRead: k.from.described.Settings.PublicRead}
 	if k.owns(k.from.head) {
 		settings.DefaultBranch = k.from.head
 	}
-	created, err := k.remote.Create(ctx, string(k.Repo), &settings)
-	k.settings = created.Settings
-	return err
+	return k.record(wal.MirrorActive, func(m *api.Mirror) (err error) {
+		settings.Mirror = m
+		k.described, err = k.remote.Create(ctx, string(k.Repo), &settings)
+		k.exists = err == nil
+		return raced(err)
+	})
 }
 
-// adopt takes over the refs if that drops nothing. It looks again once pushes are refused, since one may have come between.
-func (k *kedgeTarget) adopt(ctx context.Context) error {
-	check := func() error {
-		k.leftAlone = make(map[string]string)
-		k.leaveAlone(k.lossy(ctx, k.allDiffering()), changedAtTarget)
-		return Mirrored{Repo: k.Repo, LeftAlone: k.leftAlone}.Difference()
+// takeOver decides again once other pushes are refused, since one may have come between.
+func (k *kedgeTarget) takeOver(ctx context.Context, c consent) (plan, error) {
+	before := k.present()
+	if err := k.setState(ctx, wal.MirrorChecking); err != nil {
+		return nil, err
 	}
-	if err := check(); err != nil {
-		return fmt.Errorf("nothing was changed: %w", err)
+	p, _, err := k.decide(ctx, c.force)
+	if _, held := errors.AsType[*hold](err); held {
+		return nil, fmt.Errorf("a push came meanwhile, and further ones are refused until you choose: %w", err)
+	} else if err != nil {
+		return nil, err
 	}
-	if err := k.takeOver(ctx, wal.MirrorChecking); err != nil {
-		return err
+	// Under another address, a repository gives itself away by the setting that it has just got.
+	if theirs := k.from.described.Settings; k.isThis(theirs.Mirror) && theirs.Revision == k.described.Settings.Revision {
+		return nil, errors.Join(errItself, k.change(ctx, map[string]any{"mirror": before}))
 	}
-	if err := check(); err != nil {
-		return fmt.Errorf("a push came meanwhile, and further ones are refused until you choose: %w", err)
-	}
-	return k.setState(ctx, wal.MirrorActive)
+	return p, k.setState(ctx, wal.MirrorActive)
 }
 
-func (k *kedgeTarget) takeOver(ctx context.Context, state string) error {
-	if err := k.doubtLFS(ctx); err != nil {
-		return err
+// confirm returns a position at which the repository was still the one that the plan was made for. A change that names it cannot reach a successor.
+func (k *kedgeTarget) confirm(ctx context.Context) (wal.Position, error) {
+	now, err := k.remote.Describe(ctx, string(k.Repo))
+	if isNotFound(err) || (err == nil && (now.ID != k.described.ID || !k.isThis(now.Settings.Mirror) || now.Settings.Mirror.State != wal.MirrorActive)) {
+		return 0, fmt.Errorf("%w: the mirror of %s was changed during the pass", errInterrupted, k.Repo)
 	}
-	if err := k.setState(ctx, state); err != nil {
-		return err
-	}
-	return k.listBoth(ctx, false)
+	return now.Position, err
 }
 
-// doubtLFS has the pass look for every LFS object. Whatever brought the refs that are here may have left those out.
-func (k *kedgeTarget) doubtLFS(ctx context.Context) error {
-	var refs []git.Ref
-	for name, id := range k.from.refs {
-		if k.owns(name) {
-			refs = append(refs, git.Ref{Name: name, ID: id})
-		}
-	}
-	if err := k.from.fetch(ctx, refs, nil); err != nil {
-		return err
-	}
-	all, err := k.cache.reachablePointers(ctx, revisions(idsOf(refs), nil))
+func (k *kedgeTarget) send(ctx context.Context, refs plan) error { return k.sender.sendAll(ctx, refs) }
+
+func (k *kedgeTarget) push(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error {
+	now, err := k.confirm(ctx)
 	if err != nil {
 		return err
 	}
-	return k.cache.setLacking(all)
-}
-
-func (k *kedgeTarget) setState(ctx context.Context, state string) error {
-	next := api.Mirror(k.owned)
-	next.State = state
-	return k.change(ctx, map[string]any{"mirror": next})
-}
-
-// change is refused if anyone else has changed the settings, and so perhaps ended the mirror.
-func (k *kedgeTarget) change(ctx context.Context, changes map[string]any) error {
-	if len(changes) == 0 {
-		return nil
-	}
-	changes["revision"] = k.settings.Revision
-	changed, err := k.remote.Configure(ctx, string(k.Repo), changes, "keep_namesakes")
-	k.settings = changed.Settings
-	return err
-}
-
-func (k *kedgeTarget) push(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error {
-	return k.remote.push(ctx, k.Repo, updates, append(admitOptions(k.Admit), k.owned.Option()), pack)
+	return k.remote.pushAt(ctx, k.Repo, now, updates, append(admitOptions(k.Admit), k.owned.Option()), pack)
 }
 
 func (k *kedgeTarget) wantsLFS(ctx context.Context, needed pointers) ([]string, error) {
-	if k.settings.ExternalLFS || k.from.described.Settings.ExternalLFS {
-		return nil, nil
-	}
 	return k.remote.absentLFSObjects(ctx, k.Repo, needed)
 }
 
-func (k *kedgeTarget) sendLFS(ctx context.Context, _ []string) error {
-	return k.sender.sendLFSFolder(ctx, k.cache.path("lfs"), nil)
-}
-
-func (k *kedgeTarget) configure(ctx context.Context) error {
-	wanted := k.settings
-	if k.Other != nil {
-		wanted = k.from.described.Settings
-		wanted.Revision, wanted.Mirror, wanted.DefaultBranch = k.settings.Revision, k.settings.Mirror, k.settings.DefaultBranch
-		for i, p := range wanted.Protections {
-			if len(p.Writers) == 0 {
-				wanted.Protections[i].Writers = nil
-			}
-		}
-	}
-	if k.from.head != "" && k.owns(k.from.head) {
-		wanted.DefaultBranch = k.from.head
-	}
-	next, errNext := fieldsOf(wanted)
-	present, errPresent := fieldsOf(k.settings)
-	if err := errors.Join(errNext, errPresent); err != nil {
+func (k *kedgeTarget) sendLFS(ctx context.Context, objects pointers) error {
+	if _, err := k.confirm(ctx); err != nil {
 		return err
 	}
-	changes := make(map[string]any)
-	for name, value := range next {
-		if !bytes.Equal(value, present[name]) {
-			changes[name] = value
-		}
-	}
-	return k.change(ctx, changes)
-}
-
-func fieldsOf(s api.Settings) (fields map[string]json.RawMessage, err error) {
-	text, err := json.Marshal(s)
-	if err == nil {
-		err = json.Unmarshal(text, &fields)
-	}
-	maps.DeleteFunc(fields, func(_ string, value json.RawMessage) bool { return string(value) == "null" })
-	return fields, err
-}
-
-// Finish makes a last pass, and then gives the source's refs to Kedge. It refuses while any of them differs.
-func (m *Mirror) Finish(ctx context.Context, force bool) (Mirrored, error) {
-	k, toKedge := m.to.(*kedgeTarget)
-	if !toKedge {
-		return Mirrored{}, errors.New("a mirror to another host has nothing to finish; just stop it")
-	}
-	described, err := k.remote.Describe(ctx, string(m.Repo))
-	if err == nil && k.hasState(described.Settings, wal.MirrorFinished) {
-		return Mirrored{Repo: m.Repo}, nil
-	}
-	done, err := m.Pass(ctx, force)
-	if err != nil {
-		return done, err
-	}
-	if err := done.Difference(); err != nil {
-		return done, fmt.Errorf("the mirror is not finished: %w", err)
-	}
-	if err := k.setState(ctx, wal.MirrorFinished); err != nil {
-		return done, err
-	}
-	return done, m.dropCache(ctx)
-}
-
-func (m *Mirror) dropCache(ctx context.Context) error {
-	unlock, _, err := m.cache.open(ctx)
-	if err != nil {
+	return transferEach(ctx, objects, func(ctx context.Context, oid string) error {
+		path := k.Mirror.cache.path(lfsPath(oid))
+		_, err := k.sender.sendLFSObject(ctx, path, objects[oid])
 		return err
-	}
-	defer unlock()
-	return m.cache.remove()
+	})
 }

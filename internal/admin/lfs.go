@@ -163,7 +163,7 @@ func (r *Remote) absentLFSObjects(ctx context.Context, repo wal.Repo, needed poi
 			return nil, err
 		}
 		for _, o := range objects {
-			if o.Error.Code == http.StatusNotFound || o.Error.Code == http.StatusInternalServerError { // Lost, or known to be damaged.
+			if o.Error.Code == http.StatusNotFound || o.Error.Code >= http.StatusInternalServerError { // Lost, damaged, or in doubt.
 				absent = append(absent, o.OID)
 			}
 		}
@@ -224,7 +224,7 @@ func isDamagedLFS(err error) bool {
 }
 
 func saveLFSObject(content io.Reader, oid, dir string) error {
-	path := filepath.Join(dir, "lfs", "objects", oid[:2], oid[2:4], oid)
+	path := filepath.Join(dir, lfsPath(oid))
 	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
 		return err
 	}

@@ -1,11 +1,9 @@
 package admin
 
 import (
-	"context"
 	"errors"
-	"io"
 	"net/url"
-	"os/exec"
+	"os"
 	"path/filepath"
 	"strings"
 )
@@ -14,9 +12,10 @@ import (
 type location struct {
 	// url is for Git, and shown is the same without credentials.
 	url, shown string
-	// web is set for HTTP. A folder has only a path, and SSH a host too.
-	web              *url.URL
-	path, host, port string
+	// user is the URL's, with its password.
+	user *url.Userinfo
+	// folder is set if the repository is on this machine.
+	folder string
 }
 
 func parseLocation(text string) (l location, err error) {
@@ -26,41 +25,67 @@ func parseLocation(text string) (l location, err error) {
 	case text == "", strings.HasPrefix(text, "-"), strings.ContainsAny(text, "\n\x00"):
 		return l, errors.New("the other repository must be a URL or a path")
 	case !hasColon, strings.Contains(before, "/"):
-		l.path, err = filepath.Abs(text)
-		l.url, l.shown = l.path, l.path
+		l.folder, err = absolute(text)
+		l.url, l.shown = l.folder, l.folder
 		return l, err
 	case !strings.HasPrefix(after, "//"):
-		l.host, l.path = before, after
 		return l, nil
 	}
 	u, err := url.Parse(l.shown)
 	if err != nil {
 		return l, errors.New("the other repository's URL is malformed; escape any special characters of its password")
 	}
-	switch u.Scheme {
-	case "http", "https":
-		l.web = new(*u)
-	case "file":
-		l.path = u.Path
-	case "ssh":
-		l.host = strings.TrimPrefix(u.User.Username()+"@"+u.Hostname(), "@")
-		l.port = u.Port()
-		l.path = strings.Replace(u.Path, "/~", "~", 1)
+	if u.Scheme == "file" {
+		l.folder = u.Path
 	}
-	u.User = nil
+	l.user, u.User = u.User, nil
 	l.shown = u.String()
 	return l, nil
 }
 
-// lfs runs Git LFS, whose errors can have the whole URL.
-func (l location) lfs(ctx context.Context, c *mirrorCache, args ...string) error {
-	if _, err := exec.LookPath("git-lfs"); err != nil {
-		return errors.New("the repository has LFS objects, so this command needs git-lfs; install it")
+// absolute is [filepath.Abs], except that ".." after a symbolic link leads where the system takes it.
+// Other links stay, since the result names a mirror.
+func absolute(path string) (string, error) {
+	end := strings.LastIndex("/"+path+"/", "/../")
+	if end < 0 {
+		return filepath.Abs(path)
 	}
-	settings := []string{"-c", "lfs.storage=lfs", "-c", "lfs.fetchinclude=", "-c", "lfs.fetchexclude=", "-c", "lfs.locksverify=false", "lfs"}
-	err := c.run(ctx, nil, io.Discard, append(settings, args...)...)
-	if err != nil && l.web != nil && l.web.User != nil {
-		return errors.New(strings.ReplaceAll(err.Error(), l.web.User.String()+"@", ""))
+	head, rest := path[:end+len("..")], path[end+len(".."):]
+	if !filepath.IsAbs(head) {
+		here, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		head = here + "/" + head
 	}
-	return err
+	if sameFolder(head, filepath.Clean(head)) {
+		return filepath.Join(head, rest), nil
+	}
+	head, err := filepath.EvalSymlinks(head)
+	return filepath.Join(head, rest), err
+}
+
+// gitDir returns the repository that Git would find for a folder, which may be a work tree or lack its ".git".
+func (l location) gitDir() (gitDir, bool) {
+	if l.folder == "" {
+		return "", false
+	}
+	for _, suffix := range []string{"/.git", "", ".git/.git", ".git"} {
+		info, err := os.Stat(l.folder + suffix)
+		if err == nil && !info.IsDir() && strings.HasSuffix(suffix, "/.git") { // It names the real folder.
+			return gitDir(filepath.Dir(l.folder + suffix)), true
+		}
+		if _, err := os.Stat(l.folder + suffix + "/HEAD"); err == nil {
+			return gitDir(l.folder + suffix), true
+		}
+	}
+	return "", false
+}
+
+// redact is for the words of Git LFS, which can have the whole URL.
+func (l location) redact(text string) string {
+	if l.user == nil {
+		return text
+	}
+	return strings.ReplaceAll(text, l.user.String()+"@", "")
 }

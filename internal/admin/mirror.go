@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/git"
@@ -20,8 +20,6 @@ const (
 	// They are at least minSurveyGap apart, and their listings take at most one part in surveyShare of the time.
 	minSurveyGap = 10 * time.Second
 	surveyShare  = 100
-	// More than fewDeletions need consent, if they are over half of the refs.
-	fewDeletions = 4
 	// maxRefusedPushes bounds a pass's search for the refs that the target objects to.
 	maxRefusedPushes = 64
 )
@@ -31,12 +29,14 @@ type MirrorOptions struct {
 	Repo wal.Repo
 	// URL is the repository on the other host.
 	URL string
-	// Other, unless nil, is another Kedge, and stands for URL. Its repository has the same name, and its settings come along.
+	// Other, unless nil, is another Kedge, and stands for URL. Its repository has the same name, and its settings, bans and lifetime come along.
 	Other *Remote
 	// Push makes the other host the target.
 	Push bool
 	// Only and Except select the refs that the source owns, as in a [wal.Mirror].
 	Only, Except []string
+	// Silence, unless zero, replaces the time for which a host may at first leave a request unanswered.
+	Silence time.Duration
 	// These are as for an import.
 	WorkDir    string
 	SliceBytes int64
@@ -53,14 +53,21 @@ type Mirrored struct {
 	LFSObjects int      `json:"lfs_objects"`
 	// LagSeconds is the longest that a change which this pass copied can have waited, since the mirror started.
 	LagSeconds float64 `json:"lag_seconds"`
+	// Held, unless empty, is why the pass changed nothing.
+	Held string `json:"held,omitempty"`
 	// LeftAlone gives the reason for each ref that still differs.
 	LeftAlone map[string]string `json:"left_alone,omitempty"`
-	// LFSMissing has the LFS objects that the refs need, and that the source lacks.
+	// Unequal says what else still differs.
+	Unequal []string `json:"unequal,omitempty"`
+	// LFSMissing has the LFS objects that the refs need, and that the source lacks or the target has no place for.
 	LFSMissing []string `json:"lfs_missing,omitempty"`
 }
 
-// Difference returns an error that names the refs which were left alone, if there are any.
+// Difference returns an error that names what the target still lacks of the source, if anything.
 func (m Mirrored) Difference() error {
+	if m.Held != "" {
+		return fmt.Errorf("%s: %s", m.Repo, m.Held)
+	}
 	byReason := make(map[string][]git.Ref)
 	for _, name := range slices.Sorted(maps.Keys(m.LeftAlone)) {
 		byReason[m.LeftAlone[name]] = append(byReason[m.LeftAlone[name]], git.Ref{Name: name})
@@ -69,47 +76,78 @@ func (m Mirrored) Difference() error {
 	for _, reason := range slices.Sorted(maps.Keys(byReason)) {
 		all = append(all, fmt.Errorf("%s: %d refs were left alone (%s): %s", m.Repo, len(byReason[reason]), nameSome(byReason[reason]), reason))
 	}
+	for _, what := range m.Unequal {
+		all = append(all, fmt.Errorf("%s: %s", m.Repo, what))
+	}
 	return errors.Join(all...)
 }
 
 // A target is the side that a mirror writes to.
 type target interface {
+	// These only read.
 	list(ctx context.Context, force bool) (map[string]git.ID, error)
-	// claim follows a listing. It makes sure that the mirror may replace what was listed, and returns the refs of which that is not so.
-	claim(ctx context.Context, force bool) (foreign []git.Ref, err error)
-	push(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error
-	// wantsLFS returns those that it may lack, and sendLFS takes them from the cache.
+	fetch(ctx context.Context, ids []git.ID, trunk git.ID) error
+	defaultBranch() string
+	hasExternalLFS() bool
+	// foreign returns the refs of a plan whose present values may not be replaced without consent.
+	foreign(ctx context.Context, p plan) ([]git.Ref, error)
+	// wantsLFS returns those that it may lack.
 	wantsLFS(ctx context.Context, needed pointers) ([]string, error)
-	sendLFS(ctx context.Context, oids []string) error
-	// configure copies the default branch, and any settings.
-	configure(ctx context.Context) error
+
+	// claim comes between the judgement and the first change. It may list both sides again, and returns the plan to carry out.
+	claim(ctx context.Context, p plan, c consent) (plan, error)
+	// sendLFS and send take their objects from the cache.
+	sendLFS(ctx context.Context, objects pointers) error
+	send(ctx context.Context, refs plan) error
+	// setDefaultBranch comes before the deletions, and settle after them.
+	setDefaultBranch(ctx context.Context) error
+	settle(ctx context.Context) error
 }
 
-// A Mirror keeps some refs of a target equal to those of a source. Objects go through a cache, which may be lost at any time.
+// A consent is what --force has allowed.
+type consent struct{ force, stranger bool }
+
+// A Mirror keeps some refs of a target equal to those of a source. Each pass makes a [plan], judges it, and only then carries it out.
 // Each update names the value that it replaces, so no race overwrites anything.
 type Mirror struct {
 	MirrorOptions
-	owned  wal.Mirror
-	from   *origin
-	to     target
-	cache  *mirrorCache
-	sender *importer
+	*memory
+	owned    wal.Mirror
+	from     *origin
+	to       target
+	cache    *mirrorCache
+	sender   *importer
+	watchdog *watchdog
+	// ofMany says that a pattern chose the repository, and finishing that this is the cut-over.
+	ofMany, finishing bool
+	// warnOfBans is shared by the mirrors of one command.
+	warnOfBans *sync.Once
 
 	// nextSurvey is zero while sender.target cannot be trusted.
 	nextSurvey time.Time
-	// leftAlone is [Mirrored.LeftAlone].
+	// leftAlone and unequal are those of [Mirrored].
 	leftAlone map[string]string
+	unequal   []string
 	// caughtUp is when the last pass began that ended well.
 	caughtUp time.Time
 	done     Mirrored
 	refusals int
 }
 
-// Reasons to leave a ref alone.
-const (
-	changedAtTarget = "they have values that did not come from the source; give --force to replace or delete them, or --except to keep them"
-	tooManyDeleted  = "the source lists far fewer refs than the target has; give --force to delete them"
-)
+// A memory is what one process has learnt of a mirror. A new process works it out again from the two sides.
+type memory struct {
+	// claimed says that the target has been found to be this mirror's, and targetID is its id then.
+	claimed  bool
+	targetID string
+	// source is what the target's log has recorded. If that can record nothing, it is what this process last copied from.
+	source wal.MirrorSource
+	// lacking is the LFS objects that could not be copied. It is nil until the whole history has been looked at.
+	lacking pointers
+	// purged is how many bans the last whole purge of the target was for, or -1 after one that did not end well.
+	purged int
+	// written has the values that refs on another host are known to have had from Kedge.
+	written map[string]git.ID
+}
 
 // Mirror returns a mirror that has done nothing yet.
 func (r *Remote) Mirror(o MirrorOptions) (*Mirror, error) {
@@ -120,95 +158,158 @@ func (r *Remote) Mirror(o MirrorOptions) (*Mirror, error) {
 	if err != nil {
 		return nil, err
 	}
+	if strings.TrimSuffix(other.shown, ".git") == strings.TrimSuffix(r.gitURL(o.Repo), ".git") {
+		return nil, errItself
+	}
 	owned, err := api.Mirror{Of: other.shown, State: wal.MirrorActive, Only: o.Only, Except: o.Except}.Check()
 	if err != nil {
 		return nil, err
 	}
-	m := &Mirror{MirrorOptions: o, owned: *owned, cache: newMirrorCache(o, other.shown), caughtUp: time.Now()}
-	m.from = &origin{cache: m.cache, location: other, repo: o.Repo}
-	m.to = &kedgeTarget{Mirror: m, remote: r.patient()}
-	if o.Push {
-		m.to = &otherHost{Mirror: m, location: other, written: make(map[string]git.ID)}
-		err = m.from.useKedge(r)
-	} else if o.Other != nil {
-		err = m.from.useKedge(o.Other)
-	}
-	m.cache.set("remote", "source", "url", m.from.url)
-	m.cache.set("remote", "target", "url", other.url)
-	m.sender = &importer{remote: r.patient(), source: &m.cache.source, deliver: m.to.push}
+	m := &Mirror{MirrorOptions: o, memory: new(memory), owned: *owned, cache: newMirrorCache(o, other.shown), caughtUp: time.Now()}
+	m.watchdog = &watchdog{first: o.Silence}
+	m.warnOfBans = new(sync.Once)
+	m.sender = &importer{remote: m.watchdog.guard(r), source: &m.cache.source}
 	m.sender.ImportOptions = ImportOptions{Repo: o.Repo, WorkDir: o.WorkDir, SliceBytes: o.SliceBytes, Progress: func(line string) {
 		if time.Since(m.caughtUp) > minSurveyGap && m.sender.done.Pushes+m.sender.done.LFSObjects > 1 {
 			o.Progress(line)
 		}
 	}}
+	from := o.Other
+	if o.Push {
+		from = r
+		m.to = newOtherHost(m, other)
+	} else if m.to, err = newKedgeTarget(m); err != nil {
+		return nil, err
+	}
+	m.from = &origin{repo: o.Repo}
+	if from == nil {
+		m.from.gitRemote = m.newRemote("source", other)
+		return m, nil
+	}
+	m.from.kedge = m.watchdog.guard(from)
+	m.from.gitRemote, err = m.newKedgeRemote("source", from)
 	return m, err
 }
+
+var errItself = errors.New("a repository cannot be a mirror of itself")
 
 // Behind returns the age of the oldest change that the target may lack, those of refs that are left alone aside.
 func (m *Mirror) Behind() time.Duration { return time.Since(m.caughtUp) }
 
-// Pass copies what has changed. Force is the consent to overwrite work that the source lacks, and to delete most refs.
+// Pass copies what has changed. Force is the consent to a plan that would be held back.
 func (m *Mirror) Pass(ctx context.Context, force bool) (Mirrored, error) {
+	return m.run(ctx, func(ctx context.Context) error {
+		if !force && time.Now().Before(m.nextSurvey) {
+			if err := m.follow(ctx); !errors.Is(err, errSurvey) {
+				return err
+			}
+		}
+		if err := m.survey(ctx, force); err != nil || !m.wasOvertaken() {
+			return err
+		}
+		return m.survey(ctx, force)
+	})
+}
+
+// wasOvertaken reports whether a ref was refused because it had moved, as when another process runs the same mirror.
+func (m *Mirror) wasOvertaken() bool {
+	for _, reason := range m.leftAlone {
+		if isMoved(reason) {
+			return true
+		}
+	}
+	return false
+}
+
+func isMoved(refusal string) bool {
+	return strings.Contains(refusal, wal.Moved.String()) || strings.HasSuffix(refusal, "stale info")
+}
+
+// run repeats an attempt while it fails for a reason that may pass. A mirror that has been running reports a hold, and goes on.
+func (m *Mirror) run(ctx context.Context, attempt func(context.Context) error) (Mirrored, error) {
 	m.done = Mirrored{Repo: m.Repo}
 	m.sender.done = Imported{}
 	began := time.Now()
-	err := retry(ctx, m.Progress, func() int { return m.sender.done.Pushes }, func(ctx context.Context) error {
-		err := m.attempt(ctx, force)
-		if err != nil {
-			m.nextSurvey = time.Time{}
-		}
-		return err
+	err := retry(ctx, m.Progress, func() int { return m.sender.done.Pushes + m.done.LFSObjects }, func(ctx context.Context) error {
+		return m.inCache(ctx, attempt)
 	})
-	if err != nil {
+	if held, ok := errors.AsType[*hold](err); ok && m.claimed && !m.finishing {
+		m.done.Held = held.Error()
+		m.leftAlone = make(map[string]string)
+		m.leaveAlone(held.refs, held.reason)
+	} else if err != nil {
 		return m.done, err
 	}
+	m.watchdog.relax()
 	m.done.SentBytes = m.sender.done.SentBytes
 	m.done.LagSeconds = m.Behind().Seconds()
 	m.done.LeftAlone = maps.Clone(m.leftAlone)
-	m.done.LFSMissing = slices.Sorted(maps.Keys(m.cache.lacking))
-	m.caughtUp = began
+	m.done.Unequal = m.unequal
+	m.done.LFSMissing = slices.Sorted(maps.Keys(m.lacking))
+	if m.done.Held == "" {
+		m.caughtUp = began
+	}
 	return m.done, nil
 }
 
-// errSurvey says that one side is not as the mirror remembers it.
-var errSurvey = errors.New("a survey is needed")
-
-func (m *Mirror) attempt(ctx context.Context, force bool) error {
+// inCache makes an attempt with the cache locked. If Git cannot read a cache that was there before, the next attempt has a new one.
+func (m *Mirror) inCache(ctx context.Context, attempt func(context.Context) error) error {
 	unlock, isNew, err := m.cache.open(ctx)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	if !isNew && !force && time.Now().Before(m.nextSurvey) {
-		if err := m.follow(ctx); !errors.Is(err, errSurvey) {
-			return err
-		}
+	if isNew {
+		m.nextSurvey = time.Time{}
 	}
-	if err = m.survey(ctx, force); errors.Is(err, ErrMirrorEnded) {
-		return errors.Join(err, m.cache.remove())
+	if err = attempt(ctx); err != nil {
+		m.nextSurvey = time.Time{}
+	}
+	switch {
+	case ctx.Err() != nil:
+	case err == nil && m.finishing, errors.Is(err, ErrMirrorEnded):
+		_ = m.cache.remove() // It only takes room.
+	case !isNew && m.cache.isDamaged(ctx, err):
+		return errors.Join(fmt.Errorf("%w: the cache is damaged, and is made anew: %w", errInterrupted, err), m.cache.remove())
 	}
 	return err
 }
 
-// follow copies the refs that the source has changed since the last pass.
+// errSurvey says that one side is not as the mirror remembers it.
+var errSurvey = errors.New("a survey is needed")
+
+// follow copies the refs that the source has changed since the last pass. It leaves all that is unusual to a survey.
 func (m *Mirror) follow(ctx context.Context) error {
 	names, err := m.from.changes(ctx)
 	if err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return m.leftAlone[name] == changedAtTarget })
-	wasLeftAlone := maps.Clone(m.leftAlone)
-	for _, name := range names {
-		delete(m.leftAlone, name)
-	}
-	pending := m.differing(names)
-	if len(pending) == 0 {
+	p := m.planFor(names)
+	switch {
+	case len(m.from.damaged) > 0, slices.ContainsFunc(names, func(name string) bool { return m.leftAlone[name] != "" && m.from.refs[name] == m.sender.target[name] }):
+		return errSurvey
+	case len(p) == 0:
 		return nil
+	case len(p.deletions()) > 0 && m.from.kedge == nil:
+		if err := m.from.identify(ctx); err != nil {
+			return err
+		}
 	}
-	if err := m.from.fetch(ctx, pending, m.sender.target); err != nil {
+	p = p.without(func(ref git.Ref) bool { return m.leftAlone[ref.Name] == changedAtTarget })
+	if err := m.from.fetchRefs(ctx, p, m.sender.target); err != nil {
 		return err
 	}
-	if err := m.copy(ctx, m.unlessTooMany(pending), nil); err != nil {
+	if err := m.judge(ctx, p); err != nil {
+		return errSurvey
+	}
+	wasLeftAlone := maps.Clone(m.leftAlone)
+	for _, ref := range p {
+		delete(m.leftAlone, ref.Name)
+	}
+	if err := m.copyLFS(ctx, p); err != nil {
+		return err
+	}
+	if err := m.copyRefs(ctx, p); err != nil {
 		return err
 	}
 	for name := range m.leftAlone {
@@ -220,86 +321,82 @@ func (m *Mirror) follow(ctx context.Context) error {
 }
 
 func (m *Mirror) survey(ctx context.Context, force bool) error {
-	if err := m.listBoth(ctx, force); err != nil {
-		return err
-	}
-	foreign, err := m.to.claim(ctx, force)
+	p, c, err := m.decide(ctx, force)
 	if err != nil {
 		return err
 	}
-	m.leftAlone = make(map[string]string)
-	m.leaveAlone(foreign, changedAtTarget)
-	pending := slices.DeleteFunc(m.allDiffering(), func(ref git.Ref) bool { return m.leftAlone[ref.Name] != "" })
-	if !force {
-		pending = m.unlessTooMany(pending)
+	if p, err = m.to.claim(ctx, p, c); err != nil {
+		return err
+	}
+	if err := m.surveyLFS(ctx, p); err != nil {
+		return err
 	}
 	// A host may refuse to delete its default branch, so most deletions wait until that has changed.
-	clashes := clashesWithUpdates(pending)
-	first := slices.DeleteFunc(slices.Clone(pending), func(ref git.Ref) bool { return ref.ID.IsZero() && !clashes(ref) })
-	if err := m.copy(ctx, first, m.cache.lacking); err != nil {
+	inTheWay := p.inTheWay()
+	mayWait := func(ref git.Ref) bool { return ref.ID.IsZero() && !inTheWay(ref) }
+	if err := m.copyRefs(ctx, p.without(mayWait)); err != nil {
 		return err
 	}
-	if err := m.to.configure(ctx); err != nil {
+	if err := m.to.setDefaultBranch(ctx); err != nil {
 		return err
 	}
-	return m.copy(ctx, deletionsOf(m.unsent(pending)), nil)
+	if err := m.copyRefs(ctx, p.without(func(ref git.Ref) bool { return !mayWait(ref) })); err != nil {
+		return err
+	}
+	return m.to.settle(ctx)
 }
 
-// listBoth lists the target first. Another mirror then cannot make it newer than the source seems to be.
-func (m *Mirror) listBoth(ctx context.Context, force bool) (err error) {
+// decide makes the whole plan, and judges it. It changes neither side.
+func (m *Mirror) decide(ctx context.Context, force bool) (p plan, c consent, err error) {
+	// The target is listed first. Another mirror then cannot make it newer than the source seems to be.
 	began := time.Now()
 	if m.sender.target, err = m.to.list(ctx, force); err != nil {
-		return err
+		return nil, c, err
 	}
 	if err := m.from.list(ctx); err != nil {
-		return err
+		return nil, c, err
 	}
 	m.nextSurvey = time.Now().Add(max(minSurveyGap, time.Since(began)*surveyShare))
+	if m.from.kedge == nil {
+		if err := m.from.identify(ctx); err != nil {
+			return nil, c, err
+		}
+	}
 	m.cache.defaultBranch = m.from.head
-	if err := m.from.fetch(ctx, m.allDiffering(), m.sender.target); err != nil {
-		return err
+	m.sender.chooseSliceRef()
+	p = m.planAll()
+	if err := m.from.fetchRefs(ctx, p, m.sender.target); err != nil {
+		return nil, c, err
 	}
-	return m.sender.weighTarget(ctx)
+	if err := m.sender.weighTarget(ctx); err != nil {
+		return nil, c, err
+	}
+	m.leftAlone = make(map[string]string)
+	m.unequal = nil
+	if !force {
+		foreign, err := m.to.foreign(ctx, p)
+		if err != nil {
+			return nil, c, err
+		}
+		m.leaveAlone(foreign, changedAtTarget)
+	}
+	err = m.judge(ctx, p.without(func(ref git.Ref) bool { return ref.ID.IsZero() && m.leftAlone[ref.Name] != "" }))
+	if _, held := errors.AsType[*hold](err); held && force {
+		return p, consent{force: true, stranger: isStranger(err)}, nil
+	}
+	return p.without(func(ref git.Ref) bool { return m.leftAlone[ref.Name] != "" }), consent{force: force}, err
 }
 
-func (m *Mirror) owns(name string) bool {
-	return m.owned.Covers(name) && sliceRefOf(name) != m.sender.sliceRef
-}
-
-// differing returns the source's values of those refs that it owns and that differ. Zero means absent.
-func (m *Mirror) differing(names []string) (refs []git.Ref) {
-	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
-		if id := m.from.refs[name]; id != m.sender.target[name] && m.owns(name) {
-			refs = append(refs, git.Ref{Name: name, ID: id})
+// sourceNow returns what is to be recorded of a source that has been judged.
+func (m *Mirror) sourceNow() wal.MirrorSource {
+	now := wal.MirrorSource{ID: m.from.described.ID, Credentials: m.from.credentials.digest, LifetimeSeconds: m.from.described.LifetimeSeconds}
+	if now.ID == "" {
+		now.Position = m.from.described.Position
+		if m.source.Position != 0 {
+			now.Position = m.source.Position
 		}
 	}
-	return refs
-}
-
-func (m *Mirror) allDiffering() []git.Ref {
-	return m.differing(difference(m.from.refs, m.sender.target))
-}
-
-func difference(a, b map[string]git.ID) (names []string) {
-	for name, id := range a {
-		if b[name] != id {
-			names = append(names, name)
-		}
-	}
-	for name := range b {
-		if a[name].IsZero() {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-// lossy returns those of the updates that would drop a commit or a tag.
-func (m *Mirror) lossy(ctx context.Context, refs []git.Ref) []git.Ref {
-	return slices.DeleteFunc(refs, func(ref git.Ref) bool {
-		return m.sender.target[ref.Name].IsZero() || (!ref.ID.IsZero() && m.sender.isBehind(ctx, ref))
-	})
+	return now
 }
 
 func (m *Mirror) leaveAlone(refs []git.Ref, reason string) {
@@ -308,85 +405,36 @@ func (m *Mirror) leaveAlone(refs []git.Ref, reason string) {
 	}
 }
 
-func deletionsOf(refs []git.Ref) []git.Ref {
-	return slices.DeleteFunc(slices.Clone(refs), func(ref git.Ref) bool { return !ref.ID.IsZero() })
-}
-
-// clashesWithUpdates returns a function that reports whether a ref is in the way of one that is to be written.
-func clashesWithUpdates(pending []git.Ref) func(git.Ref) bool {
-	written := make(map[string]git.ID)
-	for _, ref := range pending {
-		if !ref.ID.IsZero() {
-			written[ref.Name] = ref.ID
-		}
-	}
-	clashes := clashesWith(written)
-	return func(ref git.Ref) bool { return clashes(ref.Name) }
-}
-
-// copy makes some changes, whose objects are in the cache. It also looks again for some LFS objects.
-func (m *Mirror) copy(ctx context.Context, pending []git.Ref, lacking pointers) error {
+// copyRefs makes some changes, whose objects are in the cache.
+func (m *Mirror) copyRefs(ctx context.Context, p plan) error {
 	m.refusals = 0
-	m.sender.wanted = pending
-	m.sender.left = len(pending)
-	if err := m.copyLFS(ctx, pending, lacking); err != nil {
-		return err
-	}
-	clashes := clashesWithUpdates(pending)
-	inTheWay := slices.DeleteFunc(deletionsOf(pending), func(ref git.Ref) bool { return !clashes(ref) })
-	for _, refs := range [][]git.Ref{inTheWay, pending} {
+	m.sender.wanted = p
+	m.sender.left = len(p)
+	inTheWay := p.inTheWay()
+	for _, refs := range []plan{p.deletions().without(func(ref git.Ref) bool { return !inTheWay(ref) }), p} {
 		if err := m.send(ctx, refs); err != nil {
 			return err
 		}
 	}
-	unsent := m.unsent(pending)
-	deleted := len(deletionsOf(pending)) - len(deletionsOf(unsent))
+	unsent := m.unsent(p)
+	deleted := len(p.deletions()) - len(unsent.deletions())
 	m.done.Deleted += deleted
-	m.done.Updated += len(pending) - len(unsent) - deleted
+	m.done.Updated += len(p) - len(unsent) - deleted
 	err := m.sender.deleteOwnRefs(ctx)
 	m.sender.parts = nil
+	if err != nil && isMoved(err.Error()) {
+		return fmt.Errorf("%w: %s", errInterrupted, err.Error())
+	}
 	return err
 }
 
-// unlessTooMany leaves the deletions alone, if they need consent.
-func (m *Mirror) unlessTooMany(pending []git.Ref) []git.Ref {
-	deletions := deletionsOf(pending)
-	if !m.deletesTooMany(deletions) {
-		return pending
-	}
-	m.leaveAlone(deletions, tooManyDeleted)
-	return slices.DeleteFunc(pending, func(ref git.Ref) bool { return ref.ID.IsZero() })
-}
-
-// deletesTooMany reports whether the source looks emptied or replaced. Deletions that are waiting for consent count too.
-func (m *Mirror) deletesTooMany(deletions []git.Ref) bool {
-	gone, all := len(deletions), 0
-	for _, reason := range m.leftAlone {
-		if reason == tooManyDeleted {
-			gone++
-		}
-	}
-	if len(m.from.refs) == 0 || gone <= fewDeletions {
-		return len(m.from.refs) == 0
-	}
-	for name := range m.sender.target {
-		if m.owns(name) {
-			all++
-		}
-		if all >= 2*gone {
-			return false
-		}
-	}
-	return true
-}
-
-func (m *Mirror) unsent(refs []git.Ref) []git.Ref {
-	return slices.DeleteFunc(slices.Clone(refs), func(ref git.Ref) bool { return m.sender.target[ref.Name] == ref.ID })
+func (m *Mirror) unsent(p plan) plan {
+	return p.without(func(ref git.Ref) bool { return m.sender.target[ref.Name] == ref.ID })
 }
 
 // send halves the refs of a refused push, so that one bad ref holds up no other.
-func (m *Mirror) send(ctx context.Context, refs []git.Ref) error {
-	err := m.sender.sendAll(ctx, m.unsent(refs))
+func (m *Mirror) send(ctx context.Context, refs plan) error {
+	err := m.to.send(ctx, m.unsent(refs))
 	if !errors.Is(err, errRefused) || isTransient(err) {
 		return err
 	}
@@ -400,61 +448,6 @@ func (m *Mirror) send(ctx context.Context, refs []git.Ref) error {
 		return err
 	}
 	return m.send(ctx, refs[len(refs)/2:])
-}
-
-// copyLFS goes before the refs, so that no client finds a pointer without its object.
-func (m *Mirror) copyLFS(ctx context.Context, updates []git.Ref, lacking pointers) error {
-	needed, err := m.addedPointers(ctx, updates, recentTips)
-	if len(needed) > 0 && len(m.sender.known) > recentTips {
-		needed, err = m.addedPointers(ctx, updates, sampleTips)
-	}
-	if err != nil {
-		return err
-	}
-	maps.Copy(needed, lacking)
-	if len(needed) == 0 {
-		return nil
-	}
-	wanted, err := m.to.wantsLFS(ctx, needed)
-	if err != nil {
-		return err
-	}
-	missing := maps.Clone(m.cache.lacking)
-	maps.DeleteFunc(missing, func(oid string, _ int64) bool { return needed[oid] != 0 })
-	for oids := range slices.Chunk(wanted, lfsBatchObjects) {
-		batch := make(pointers)
-		for _, oid := range oids {
-			batch[oid] = needed[oid]
-		}
-		if err := m.from.fetchLFS(ctx, batch); err != nil {
-			return err
-		}
-		var arrived []string
-		for _, oid := range oids {
-			if m.cache.hasLFS(oid) {
-				arrived = append(arrived, oid)
-			} else {
-				missing[oid] = needed[oid]
-			}
-		}
-		if err := m.to.sendLFS(ctx, arrived); err != nil {
-			return err
-		}
-		m.done.LFSObjects += len(arrived)
-		if err := m.cache.dropLFS(); err != nil {
-			return err
-		}
-	}
-	return m.cache.setLacking(missing)
-}
-
-// addedPointers returns at least the pointers that some updates bring. A larger sample of the target's tips rules out more.
-func (m *Mirror) addedPointers(ctx context.Context, updates []git.Ref, sample int) (pointers, error) {
-	tips := idsOf(updates)
-	if len(tips) == 0 {
-		return make(pointers), nil
-	}
-	return m.cache.reachablePointers(ctx, revisions(tips, m.sender.boundary(updates, sample)))
 }
 
 func (r *Remote) gitURL(repo wal.Repo) string {

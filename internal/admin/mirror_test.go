@@ -20,7 +20,6 @@ import (
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -159,7 +158,7 @@ func TestEachRefHasOneOwnerUntilTheMirrorIsFinished(t *testing.T) {
 	work.Fails(refusal, "push", here, "main")
 	work.Fails(refusal, "push", here, "main:other")
 	work.Fails(refusal, "push", here, "main:refs/for/main")
-	option := wal.Mirror(*result[api.Repo](w, "repo", "show", "acme/web").Settings.Mirror).Option()
+	option := result[api.Repo](w, "repo", "show", "acme/web").Settings.Mirror.Logged().Option()
 	work.Fails(refusal, "push", "-o", option, writer, "main")
 	w.fails(refusal, "import", "--replace", "acme/web", work.Dir)
 	work.Git("push", writer, "main:agent/1", "main:agent/2", "main:agent/3")
@@ -187,6 +186,7 @@ func TestEachRefHasOneOwnerUntilTheMirrorIsFinished(t *testing.T) {
 	w.run("mirror", "acme/web", old.url, "--except=agent/*", "--finish")
 	checkEqual(t, work, here, old.dir)
 	work.Git("push", writer, "main:other")
+	w.run("mirror", "acme/web", old.url, "--except=agent/*", "--finish")
 	before := work.Listed(here)
 	work.Commit(nil)
 	work.Git("push", old.dir, "main", "main:late")
@@ -194,7 +194,7 @@ func TestEachRefHasOneOwnerUntilTheMirrorIsFinished(t *testing.T) {
 		t.Errorf("the mirror that was left running got %v; want it ended", err)
 	}
 	w.fails("has been finished", "mirror", "acme/web", old.url, "--except=agent/*")
-	w.run("mirror", "acme/web", old.url, "--except=agent/*", "--finish")
+	w.fails("refs/heads/late", "mirror", "acme/web", old.url, "--except=agent/*", "--finish", "--force")
 	if after := work.Listed(here); !maps.Equal(after, before) {
 		t.Errorf("a finished mirror changed %v to %v", before, after)
 	}
@@ -206,14 +206,15 @@ func TestMirrorDeletesNothingWhenItsSourceShrinks(t *testing.T) {
 	work.Git("push", old.dir, "main", "main:1", "main:2", "main:3", "main:4", "main:5", "main:6")
 	m := w.mirror(admin.MirrorOptions{URL: old.dir})
 	onePass(t, m)
+	before := work.Listed(here)
 	tip := work.Commit(nil).String()
 	work.Git("push", old.dir, "main", ":1", ":2", ":3", ":4", ":5")
 	onePass(t, m, "1", "2", "3", "4", "5")
 	work.Git("push", old.dir, ":6")
 	onePass(t, m, "1", "2", "3", "4", "5", "6")
 	w.fails("is not finished", "mirror", "acme/web", old.dir, "--finish")
-	if got := work.Listed(here); got["refs/heads/6"] == "" || got["refs/heads/main"] != tip {
-		t.Fatalf("got %v; want main moved, and no deletion", got)
+	if got := work.Listed(here); !maps.Equal(got, before) {
+		t.Fatalf("got %v; want nothing changed", got)
 	}
 	w.run("mirror", "acme/web", old.dir, "--force")
 	checkEqual(t, work, here, old.dir)
@@ -410,7 +411,7 @@ func TestMirrorRefusesATokenThatSeesOnlySomeRefs(t *testing.T) {
 func TestFinishingSomeRefsIsNotFinishingAll(t *testing.T) {
 	other, old, work := oneCommit(t)
 	w := viaServer(t, testcluster.Start(t, testcluster.Config{}))
-	work.Git("push", other.Servers[0].Remote("acme/web"), "main:agent/1")
+	work.Git("push", other.Servers[0].Remote("acme/web"), "main:agent/1", "main:left")
 	for _, repos := range []string{"acme/web", "acme/*"} {
 		finish := []string{"mirror", repos, old.flags[1], "--other-token", other.Token, "--finish"}
 		w.run(append(finish, "--only=agent/*")...)

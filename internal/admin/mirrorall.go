@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/api"
 )
 
@@ -19,38 +22,95 @@ const (
 	minCachedBytes = 1 << 20
 )
 
-// Mirrors copies every repository of another Kedge whose name has a prefix. It deletes none.
+// Mirrors copies every repository of another Kedge whose name has a prefix. It copies no deletion of one.
 type Mirrors struct {
-	Remote *Remote
-	// Options has all but the name.
-	Options MirrorOptions
-	Prefix  string
+	remote *Remote
+	// options has all but the name.
+	options MirrorOptions
+	prefix  string
+	// report is called for one outcome at a time. It is told whether this was the repository's first.
+	report     func(done Mirrored, first bool, err error)
+	watchdog   *watchdog
+	passes     errgroup.Group
+	warnOfBans sync.Once
 
 	mutex sync.Mutex
-	// copied has the positions at which repositories were found equal.
-	copied map[wal.Repo]wal.Position
+	seen  map[wal.Repo]*oneOfMany
 }
 
-// Each calls pass for the repositories that have changed since it last succeeded for them, and report for one outcome at a time.
-func (a *Mirrors) Each(ctx context.Context, pass func(*Mirror) (Mirrored, error), report func(Mirrored, error)) (err error) {
-	if a.copied == nil {
-		a.copied = make(map[wal.Repo]wal.Position)
+type oneOfMany struct {
+	memory
+	// copied is the source's position when the two were last found equal, or the mirror ended.
+	copied          wal.Position
+	running, passed bool
+}
+
+// Mirrors returns mirrors that have done nothing yet.
+func (r *Remote) Mirrors(prefix string, o MirrorOptions, report func(done Mirrored, first bool, err error)) *Mirrors {
+	a := &Mirrors{remote: r, options: o, prefix: prefix, report: report, watchdog: &watchdog{first: o.Silence}, seen: make(map[wal.Repo]*oneOfMany)}
+	a.passes.SetLimit(mirrorsAtOnce)
+	return a
+}
+
+// Start begins a pass for each repository that has changed, and is not in one. It does not wait for them, so a slow one holds up no other.
+// It returns how many the source has.
+func (a *Mirrors) Start(ctx context.Context, force bool) (int, error) {
+	return a.start(ctx, func(m *Mirror) (Mirrored, error) { return m.Pass(ctx, force) })
+}
+
+// Wait waits for the passes that have begun.
+func (a *Mirrors) Wait() { _ = a.passes.Wait() } // Their errors have been reported.
+
+// Finish finishes the mirror of each repository, and then those whose sources have been deleted. It returns how many the source has.
+func (a *Mirrors) Finish(ctx context.Context, force bool) (int, error) {
+	// To a narrower token, the repositories that it may not read would seem absent.
+	if grant, err := a.watchdog.guard(a.options.Other).grant(ctx); err != nil {
+		return 0, fmt.Errorf("ask %s about the token: %w", a.options.Other.Server, err)
+	} else if !grant.Allows(a.prefix+"*", auth.Read) {
+		return 0, fmt.Errorf("--other-token covers only %s, and not all of %s*; finish those by name, or use another token", joinSome(grant.Repos), a.prefix)
 	}
-	var group errgroup.Group
-	group.SetLimit(mirrorsAtOnce)
-	defer func() { err = errors.Join(err, group.Wait()) }()
-	for page := (api.Repos{}); ; {
-		if page, err = a.Options.Other.Repos(ctx, a.Prefix, page.Next); err != nil {
-			return fmt.Errorf("list the repositories of %s: %w", a.Options.Other.Server, err)
+	listed, err := a.start(ctx, func(m *Mirror) (Mirrored, error) { return m.Finish(ctx, force) })
+	a.Wait()
+	if err != nil || listed == 0 {
+		return listed, err
+	}
+	defer a.Wait()
+	return listed, a.each(ctx, a.remote, func(here browse.Listed) error {
+		if a.seen[here.Name] != nil {
+			return nil
 		}
+		m, err := a.mirror(here.Name)
+		if err != nil {
+			return err
+		}
+		a.passes.Go(func() error {
+			if found, err := m.finishOrphan(ctx); found || err != nil {
+				a.mutex.Lock()
+				defer a.mutex.Unlock()
+				a.report(Mirrored{Repo: m.Repo}, true, err)
+			}
+			return nil
+		})
+		return nil
+	})
+}
+
+func (a *Mirrors) each(ctx context.Context, r *Remote, visit func(browse.Listed) error) error {
+	r = a.watchdog.guard(r)
+	for page := (api.Repos{}); ; {
+		after := page.Next
+		err := retry(ctx, a.options.Progress, func() int { return 0 }, func(ctx context.Context) (err error) {
+			page, err = r.Repos(ctx, a.prefix, after)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("list the repositories of %s: %w", r.Server, err)
+		}
+		a.watchdog.relax()
 		for _, listed := range page.Repos {
-			o := a.Options
-			o.Repo = listed.Name
-			m, err := a.Remote.Mirror(o)
-			if err != nil {
+			if err := errors.Join(ctx.Err(), visit(listed)); err != nil {
 				return err
 			}
-			group.Go(func() error { return a.visit(ctx, m, listed.Position, pass, report) })
 		}
 		if page.Next == "" {
 			return nil
@@ -58,22 +118,70 @@ func (a *Mirrors) Each(ctx context.Context, pass func(*Mirror) (Mirrored, error)
 	}
 }
 
-func (a *Mirrors) visit(ctx context.Context, m *Mirror, at wal.Position, pass func(*Mirror) (Mirrored, error), report func(Mirrored, error)) error {
+func (a *Mirrors) mirror(repo wal.Repo) (*Mirror, error) {
+	o := a.options
+	o.Repo = repo
+	m, err := a.remote.Mirror(o)
+	if err == nil {
+		m.ofMany = true
+		m.warnOfBans = &a.warnOfBans
+	}
+	return m, err
+}
+
+func (a *Mirrors) start(ctx context.Context, pass func(*Mirror) (Mirrored, error)) (count int, err error) {
+	err = a.each(ctx, a.options.Other, func(listed browse.Listed) error {
+		count++
+		one := a.begin(listed)
+		if one == nil {
+			return nil
+		}
+		m, err := a.mirror(listed.Name)
+		if err != nil {
+			return err
+		}
+		m.memory = &one.memory
+		a.passes.Go(func() error {
+			done, err := pass(m)
+			if !m.finishing && m.from.described.Name != "" && m.from.described.Bytes < minCachedBytes && !errors.Is(err, ErrMirrorEnded) {
+				_ = m.dropCache(ctx) // It only takes room.
+			}
+			a.end(one, listed.Position, done, err)
+			return nil
+		})
+		return nil
+	})
+	return count, err
+}
+
+// begin returns nil if the repository needs no pass now.
+func (a *Mirrors) begin(listed browse.Listed) *oneOfMany {
 	a.mutex.Lock()
-	copied, known := a.copied[m.Repo]
-	a.mutex.Unlock()
-	if known && copied == at {
+	defer a.mutex.Unlock()
+	one := a.seen[listed.Name]
+	if one == nil {
+		one = new(oneOfMany)
+		a.seen[listed.Name] = one
+	}
+	if one.running || (one.copied != 0 && one.copied == listed.Position) {
 		return nil
 	}
-	done, err := pass(m)
+	one.running = true
+	return one
+}
+
+func (a *Mirrors) end(one *oneOfMany, at wal.Position, done Mirrored, err error) {
 	a.mutex.Lock()
-	if errors.Is(err, ErrMirrorEnded) || (err == nil && len(done.LeftAlone)+len(done.LFSMissing) == 0) {
-		a.copied[m.Repo] = at
+	defer a.mutex.Unlock()
+	if errors.Is(err, ErrMirrorEnded) || (err == nil && done.Difference() == nil && len(done.LFSMissing) == 0) {
+		one.copied = at
 	}
-	report(done, err)
-	a.mutex.Unlock()
-	if m.from.described.Bytes >= minCachedBytes || len(m.cache.lacking) > 0 || (err != nil && m.from.described.Name == "") {
-		return nil
-	}
-	return m.dropCache(ctx)
+	a.report(done, !one.passed, err)
+	one.running = false
+	one.passed = true
+}
+
+// isOf reports whether a mirror's source is a repository of a Kedge.
+func isOf(m *api.Mirror, other *Remote) bool {
+	return strings.HasPrefix(m.Of, strings.TrimSuffix(other.Server, "/")+"/")
 }

@@ -3,40 +3,41 @@ package admin
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"kedge.dev/kedge/internal/git"
 )
 
 const (
-	// lackingFile keeps [mirrorCache.lacking] from one run to the next.
-	lackingFile = "lacking-lfs.json"
 	// Each fetch adds a pack. They are merged once there are maxCachedPacks.
 	maxCachedPacks = 32
+	// A wait for another process's pass is reported after lockNotice, and given up after maxLockWait.
+	lockNotice  = 5 * time.Second
+	maxLockWait = 10 * time.Minute
 )
 
-// A mirrorCache is a bare repository that objects pass through. It has none of the source's refs, so a kill leaves none locked,
-// and no two names clash. Its own refs only tell a fetch what it need not bring.
+// A mirrorCache is a bare repository that objects pass through. It only saves downloads: no decision depends on what it has.
+// It has none of the source's refs, so a kill leaves none locked, and no two names clash. Its own refs only tell a fetch what it need not bring.
 type mirrorCache struct {
 	source
 	// config is Git's, during a pass. It names both sides as remotes, and keeps Kedge's token off command lines.
-	config []byte
-	// lacking is the LFS objects that the source did not have.
-	lacking pointers
+	config   []byte
+	progress func(string)
 }
 
 func newMirrorCache(o MirrorOptions, other string) *mirrorCache {
 	name := fmt.Sprintf("mirror-%.12x.git", sha256.Sum256(fmt.Append(nil, o.Repo, " ", other, " ", o.Push)))
-	return &mirrorCache{source: source{gitDir: gitDir(filepath.Join(o.WorkDir, name))}, config: []byte(cacheConfig)}
+	return &mirrorCache{source: source{gitDir: gitDir(filepath.Join(o.WorkDir, name))}, config: []byte(cacheConfig), progress: o.Progress}
 }
 
 // cacheConfig has each fetch kept as a pack, which appears whole or not at all.
@@ -49,48 +50,119 @@ func (c *mirrorCache) set(section, subsection, name, value string) {
 
 // open waits until no other process is in a pass of this mirror.
 func (c *mirrorCache) open(ctx context.Context) (unlock func(), isNew bool, err error) {
-	if err := os.MkdirAll(string(c.gitDir), 0o700); err != nil {
-		return nil, false, err
-	}
-	dir, err := os.Open(string(c.gitDir))
+	dir, err := c.lock(ctx)
 	if err != nil {
 		return nil, false, err
 	}
-	if err = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err == nil {
-		isNew, err = c.load(ctx)
-	}
-	if err == nil {
+	if isNew, err = c.load(ctx); err == nil {
 		err = c.replaceFile("config", c.config)
 	}
 	if err != nil {
 		return nil, false, errors.Join(err, dir.Close())
 	}
 	return func() {
-		_ = os.Remove(c.path("config")) // Only its owner could read it.
+		if c.isAt(dir) {
+			_ = os.Remove(c.path("config")) // Only its owner could read it.
+		}
 		dir.Close()
 	}, isNew, nil
 }
 
+// lock begins again if the folder has been removed by the process that it waited for.
+func (c *mirrorCache) lock(ctx context.Context) (*os.File, error) {
+	for ctx.Err() == nil {
+		if err := os.MkdirAll(filepath.Dir(string(c.gitDir)), 0o700); err != nil {
+			return nil, err
+		}
+		if err := os.Mkdir(string(c.gitDir), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, err
+		}
+		dir, err := os.Open(string(c.gitDir))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if err := c.await(ctx, dir); err != nil {
+			return nil, err
+		}
+		if c.isAt(dir) {
+			return dir, nil
+		}
+		dir.Close()
+	}
+	return nil, ctx.Err()
+}
+
+// await closes the folder if it fails. It blocks rather than polls, since a busy follower lets go only for an instant.
+func (c *mirrorCache) await(ctx context.Context, dir *os.File) error {
+	locked := make(chan error, 1)
+	go func() { locked <- syscall.Flock(int(dir.Fd()), syscall.LOCK_EX) }()
+	ctx, cancel := context.WithTimeoutCause(ctx, maxLockWait,
+		fmt.Errorf("another process has been in a pass of this mirror for %v; let it end, stop it, or give another --work-dir", maxLockWait))
+	defer cancel()
+	for notice := time.After(lockNotice); ; {
+		select {
+		case err := <-locked:
+			if err != nil {
+				dir.Close()
+			}
+			return err
+		case <-notice:
+			c.progress("Waiting for another process, which is in a pass of this mirror in " + string(c.gitDir))
+		case <-ctx.Done():
+			go func() {
+				<-locked
+				dir.Close()
+			}()
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (c *mirrorCache) isAt(dir *os.File) bool {
+	held, errHeld := dir.Stat()
+	named, errNamed := os.Stat(string(c.gitDir))
+	return errHeld == nil && errNamed == nil && os.SameFile(held, named)
+}
+
+// load begins anew unless the cache is complete. Its refs are written last, and removed first.
 func (c *mirrorCache) load(ctx context.Context) (isNew bool, err error) {
-	c.lacking = make(pointers)
-	text, err := os.ReadFile(c.path(lackingFile))
-	if err == nil && json.Unmarshal(text, &c.lacking) == nil {
+	has := func(name string) bool {
+		_, err := os.Stat(c.path(name))
+		return err == nil
+	}
+	if has("packed-refs") && has("HEAD") && has("refs") && has("objects") && !has("shallow") {
 		return false, c.dropLFS() // A kill may have cut one short.
+	}
+	if err := c.empty(); err != nil {
+		return true, err
+	}
+	if err := c.initBare(ctx); err != nil {
+		return true, err
+	}
+	return true, c.remember(nil)
+}
+
+// empty keeps the folder, and so the lock.
+func (c *mirrorCache) empty() error {
+	if err := os.RemoveAll(c.path("packed-refs")); err != nil {
+		return err
 	}
 	left, err := os.ReadDir(string(c.gitDir))
 	for _, entry := range left {
 		err = errors.Join(err, os.RemoveAll(c.path(entry.Name())))
 	}
-	if err == nil {
-		err = c.initBare(ctx)
-	}
-	if err != nil {
-		return true, err
-	}
-	return true, c.setLacking(make(pointers))
+	return err
 }
 
-func (c *mirrorCache) remove() error { return os.RemoveAll(string(c.gitDir)) }
+// remove must be the last use of the lock, since another process can make the folder again at once.
+func (c *mirrorCache) remove() error {
+	if err := c.empty(); err != nil {
+		return err
+	}
+	return os.Remove(string(c.gitDir))
+}
 
 func (c *mirrorCache) replaceFile(name string, content []byte) error {
 	if err := os.WriteFile(c.path(name+".draft"), content, 0o600); err != nil {
@@ -99,17 +171,10 @@ func (c *mirrorCache) replaceFile(name string, content []byte) error {
 	return os.Rename(c.path(name+".draft"), c.path(name))
 }
 
-func (c *mirrorCache) setLacking(lacking pointers) error {
-	c.lacking = lacking
-	text, err := json.Marshal(lacking)
-	if err != nil {
-		return err
-	}
-	return c.replaceFile(lackingFile, text)
-}
+func lfsPath(oid string) string { return filepath.Join("lfs", "objects", oid[:2], oid[2:4], oid) }
 
-func (c *mirrorCache) hasLFS(oid string) bool {
-	_, err := os.Stat(c.path(filepath.Join("lfs", "objects", oid[:2], oid[2:4], oid)))
+func (d gitDir) hasLFS(oid string) bool {
+	_, err := os.Stat(d.path(lfsPath(oid)))
 	return err == nil
 }
 
@@ -144,3 +209,17 @@ func distinct[T comparable](all []T) []T {
 		return was
 	})
 }
+
+// errUnreadable marks a failure to read the cache that is not Git's own.
+var errUnreadable = errors.New("read the cache")
+
+// isDamaged reports whether a failure is the cache's fault. It checks the cache only if the failure was about objects.
+func (c *mirrorCache) isDamaged(ctx context.Context, err error) bool {
+	_, ofGit := errors.AsType[*gitError](err)
+	if suspect := errors.Is(err, errUnreadable) || (ofGit && ofObjects.MatchString(err.Error())); !suspect {
+		return false
+	}
+	return c.run(ctx, nil, io.Discard, "fsck", "--no-dangling", "--no-progress") != nil && ctx.Err() == nil
+}
+
+var ofObjects = regexp.MustCompile(`corrupt|bad (\w+ )?object|packfile|index file|inflate|unable to read|missing (blob|tree|commit)|packed-refs|necessary objects|unresolved delta|not a git repository \(`)

@@ -1,16 +1,13 @@
 package admin
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,63 +15,123 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/api/client"
 )
 
 // An origin is the side that a mirror reads from. Stock Git does that. A Kedge also tells what has changed, so it is seldom listed.
 type origin struct {
-	location
-	cache *mirrorCache
-	refs  map[string]git.ID
+	gitRemote
+	refs map[string]git.ID
 	// head is the default branch, if it is known.
 	head string
+	// damaged is the refs that have no value, and complaint what Git said of those that it left out.
+	damaged   []git.Ref
+	complaint string
+	// credentials are those with which any host but a Kedge was listed.
+	credentials credentials
 
 	// kedge is nil for any other host.
-	kedge     *Remote
-	repo      wal.Repo
+	kedge *Remote
+	repo  wal.Repo
+	// described was true before and after the listing, but for its counts and its position.
 	described api.Repo
 	// cursor is a position that refs is no older than.
 	cursor wal.Position
 }
 
-func (o *origin) useKedge(r *Remote) (err error) {
-	o.kedge = r.patient()
-	o.location, err = parseLocation(r.gitURL(o.repo))
-	o.cache.set("http", o.url, "extraHeader", "Authorization: Bearer "+r.Token)
-	return err
+func (o *origin) list(ctx context.Context) error {
+	if o.kedge == nil {
+		return o.listRefs(ctx)
+	}
+	before, err := o.describe(ctx)
+	if err != nil {
+		return err
+	}
+	if err := o.checkSeesAll(ctx); err != nil {
+		return err
+	}
+	if err := o.listRefs(ctx); err != nil {
+		return err
+	}
+	// Otherwise the refs might be another repository's, or be newer than the setting that made it private.
+	after, err := o.describe(ctx)
+	switch {
+	case err != nil:
+		return err
+	case after.ID != before.ID || after.Settings.Revision != before.Settings.Revision || after.Oldest > before.Position:
+		return fmt.Errorf("%w: %s was changed while it was listed", errInterrupted, o.shown)
+	case after.Position == before.Position && int64(len(o.refs)) < after.Refs:
+		return fmt.Errorf("%s has %d refs, but Git was shown only %d; look for another token or view in Git's configuration", o.shown, after.Refs, len(o.refs))
+	}
+	o.described = before
+	o.cursor = before.Position
+	o.head = cmp.Or(o.head, before.Settings.DefaultBranch)
+	return nil
 }
 
-func (o *origin) list(ctx context.Context) (err error) {
-	if o.kedge != nil {
-		if o.described, err = o.kedge.Describe(ctx, string(o.repo)); err != nil {
-			return fmt.Errorf("read %s: %w", o.shown, err)
-		}
-		o.cursor = o.described.Position
-		if err := o.checkSeesAll(ctx); err != nil {
-			return err
-		}
-	}
-	refs, head, err := o.cache.list(ctx, "source")
+func (o *origin) describe(ctx context.Context) (api.Repo, error) {
+	described, err := o.kedge.Describe(ctx, string(o.repo))
 	if err != nil {
-		return fmt.Errorf("list %s: %w", o.shown, err)
+		return described, fmt.Errorf("read %s: %w", o.shown, err)
 	}
-	o.refs = refs
-	o.head = cmp.Or(head.Name, o.described.Settings.DefaultBranch)
+	return described, nil
+}
+
+func (o *origin) listRefs(ctx context.Context) error {
+	if dir, ok := o.gitDir(); ok {
+		if err := dir.checkReadable(ctx); err != nil {
+			return fmt.Errorf("list %s: %v", o.shown, err) //nolint:errorlint // It must not pass for a fault of the cache.
+		}
+	}
+	listed, err := o.gitRemote.list(ctx, 0)
+	if err != nil {
+		return err
+	}
+	o.refs = listed.refs
+	o.complaint = listed.complaint
+	o.damaged = nil
+	for name, id := range o.refs {
+		if id.IsZero() {
+			o.damaged = append(o.damaged, git.Ref{Name: name})
+			delete(o.refs, name)
+		}
+	}
+	o.head = listed.head.Name
 	if !isBranch(o.head) {
 		o.head = ""
 	}
 	return nil
 }
 
+// grant returns what the Remote's token may do.
+func (r *Remote) grant(ctx context.Context) (*auth.Grant, error) {
+	token, err := client.Call[api.Token](ctx, &r.Client, http.MethodGet, "tokens/self", nil, nil)
+	return &auth.Grant{Repos: token.Repos, Access: auth.Read, View: token.View}, err
+}
+
 // checkSeesAll refuses a token with a view, since the refs that it hides would seem to have been deleted.
 func (o *origin) checkSeesAll(ctx context.Context) error {
-	token, err := client.Call[api.Token](ctx, &o.kedge.Client, http.MethodGet, "tokens/self", nil, nil)
-	if err == nil && !(&auth.Grant{View: token.View}).Shown().IsZero() {
+	grant, err := o.kedge.grant(ctx)
+	if err == nil && !grant.Shown().IsZero() {
 		return fmt.Errorf("the token for %s has a view, which hides refs; use one with none, and choose refs with --only", o.shown)
 	}
 	return err
+}
+
+// isNot reports whether a Kedge's repository is another than the one that a mirror has recorded.
+func (o *origin) isNot(ctx context.Context, known wal.MirrorSource) (bool, error) {
+	switch now := o.described; {
+	case o.kedge == nil:
+		return false, nil
+	case known.ID != "" && now.ID != "":
+		return known.ID != now.ID, nil
+	case known.Position == 0 || now.Oldest <= known.Position:
+		return false, nil
+	}
+	// An earlier release tells no id. If the oldest position has an event, the repository began there, and nothing has expired.
+	first, err := o.kedge.Events(ctx, string(o.repo), url.Values{"limit": {"1"}})
+	return len(first.Events) > 0 && first.Events[0].Position == o.described.Oldest, err
 }
 
 // changes brings refs up to date, and names those that have changed. For any other change it returns [errSurvey].
@@ -110,19 +167,27 @@ func (o *origin) changes(ctx context.Context) (names []string, err error) {
 	return names, nil
 }
 
-// once reports whether the retained log of a Kedge shows that a ref had a value.
-func (o *origin) once(ctx context.Context, name string, id git.ID) (bool, error) {
+// once reports whether the retained log shows that a ref had a value. If since is not zero, it must have had it after that one.
+func (r *Remote) once(ctx context.Context, repo wal.Repo, ref git.Ref, since git.ID) (bool, error) {
 	const usualEvents = 16
-	for e, err := range o.kedge.newestFirst(ctx, o.repo, name, usualEvents) {
-		if err != nil || slices.ContainsFunc(e.Updates, func(u browse.Update) bool { return u.Old == id }) {
-			return err == nil, err
+	for e, err := range r.newestFirst(ctx, repo, ref.Name, usualEvents) {
+		if err != nil {
+			return false, err
+		}
+		for _, u := range e.Updates {
+			if !since.IsZero() && u.New == since {
+				return false, nil
+			}
+			if u.Old == ref.ID {
+				return true, nil
+			}
 		}
 	}
 	return false, nil
 }
 
-// fetch brings the objects of some refs to the cache, by their ids. It tells the source which of their earlier values are there.
-func (o *origin) fetch(ctx context.Context, refs []git.Ref, earlier map[string]git.ID) error {
+// fetchRefs brings the objects of some refs to the cache, by their ids. It tells the source which of their earlier values are there.
+func (o *origin) fetchRefs(ctx context.Context, refs []git.Ref, earlier map[string]git.ID) error {
 	var bases []git.ID
 	for _, ref := range refs {
 		if id := earlier[ref.Name]; !id.IsZero() && len(bases) < sampleTips {
@@ -136,26 +201,11 @@ func (o *origin) fetch(ctx context.Context, refs []git.Ref, earlier map[string]g
 	if err := o.cache.remember(slices.Collect(maps.Keys(cached))); err != nil {
 		return err
 	}
-	// Most refs add little to the default branch, so it goes with each fetch, and stays among the cache's refs.
-	for batch := range slices.Chunk(distinct(idsOf(refs)), batchRefs) {
-		if trunk := o.refs[o.head]; !trunk.IsZero() {
-			batch = distinct(append([]git.ID{trunk}, batch...))
-		}
-		// Without --update-shallow, Git accepts a history that is cut.
-		err := o.cache.run(ctx, revisions(batch, nil), io.Discard,
-			"fetch", "--quiet", "--no-tags", "--no-prune", "--update-shallow", "--no-auto-gc", "--no-write-fetch-head", "--stdin", "source")
-		if err != nil {
-			return fmt.Errorf("fetch from %s: %w", o.shown, err)
-		}
-		if _, err := os.Stat(o.cache.path("shallow")); err == nil {
-			return errors.Join(errors.New("the source is a shallow clone; mirror a repository that has all its history"), o.cache.remove())
-		}
-		if err := cmp.Or(o.cache.remember(batch), o.cache.mergePacks(ctx)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return o.fetch(ctx, idsOf(refs), o.refs[o.head]) // Most refs add little to the default branch.
 }
+
+// noLFSObject matches how Git LFS says that an object is absent or damaged, and not just out of reach.
+var noLFSObject = regexp.MustCompile(`.*(\[404\]|\[410\]|remote missing object|Repository or object not found|[Ee]xpected OID).*`)
 
 // fetchLFS brings to the cache those that the source has.
 func (o *origin) fetchLFS(ctx context.Context, wanted pointers) error {
@@ -168,30 +218,21 @@ func (o *origin) fetchLFS(ctx context.Context, wanted pointers) error {
 			return err
 		})
 	}
-	// Git LFS fetches what a commit points to, so it is given one with only these pointers.
-	commit := bytes.NewBufferString("commit refs/lfs\nmark :1\ncommitter kedge <> 0 +0000\ndata 0\n")
-	for oid, size := range wanted {
-		pointer := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, size)
-		fmt.Fprintf(commit, "M 644 inline %s\ndata %d\n%s", oid, len(pointer), pointer)
-	}
-	commit.WriteString("\nget-mark :1\nreset refs/lfs\n")
-	id, err := o.cache.output(ctx, commit, "fast-import", "--quiet")
-	if err == nil {
-		err = o.lfs(ctx, o.cache, "fetch", "source", id)
-	}
-	if err == nil || strings.Contains(err.Error(), noLFSServer) {
+	err := o.lfs(ctx, "fetch", wanted)
+	if err == nil || errors.Is(err, errNoLFS) {
 		return nil
 	}
 	absences := strings.Join(noLFSObject.FindAllString(err.Error(), -1), "\n")
-	for oid := range wanted {
-		if !o.cache.hasLFS(oid) && !strings.Contains(absences, oid) {
-			return err
+	if absences == "" {
+		return err
+	}
+	// A link need not have its object's id in it. So whatever is not accounted for is asked for by itself.
+	for oid, size := range wanted {
+		if len(wanted) > 1 && !o.cache.hasLFS(oid) && !strings.Contains(absences, oid) {
+			if err := o.fetchLFS(ctx, pointers{oid: size}); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
-
-// These are how Git LFS says that something is absent, and not just out of reach.
-const noLFSServer = "batch response: Repository or object not found"
-
-var noLFSObject = regexp.MustCompile(`.*(\[404\]|\[410\]|remote missing object).*`)

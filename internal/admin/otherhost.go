@@ -1,23 +1,18 @@
 package admin
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
-	"net/url"
-	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -25,208 +20,267 @@ import (
 const logLookups = 16
 
 // An otherHost is a target that cannot refuse other pushes. So a value there is replaced only if Kedge's log shows that it came from here.
-// The mirror speaks the protocol itself, since git push compares each ref that it is given with each that the host lists.
 type otherHost struct {
 	*Mirror
-	location
-	// head is the default branch that was copied last.
-	head string
-	// written has the values that this process has given to refs there, which need no lookup in the log.
-	written map[string]git.ID
+	// gitRemote is listed and fetched from. Once the first listing has resolved it, it is the place that git push reaches.
+	gitRemote
+	pushes gitRemote
+	// head is the host's default branch, and told the one that it was last to be given.
+	head, told string
+	// aliases has the host's symbolic refs, and their targets. A push to one would change its target, so none is made.
+	aliases map[string]string
 }
 
-func (h *otherHost) list(ctx context.Context, force bool) (refs map[string]git.ID, err error) {
-	if h.web == nil {
-		err = h.converse(ctx, func(requests io.Writer, _ io.Reader, listed map[string]git.ID) error {
-			refs = listed
-			_, err := io.WriteString(requests, pktline.Flush)
-			return err
-		})
-		return refs, err
+func newOtherHost(m *Mirror, at location) *otherHost {
+	h := &otherHost{Mirror: m, pushes: m.newRemote("target", at), aliases: make(map[string]string)}
+	m.written = make(map[string]git.ID)
+	m.sender.deliver = func(ctx context.Context, _ contents, updates []wal.Update) (int64, error) {
+		return h.push(ctx, updates)
 	}
-	answer, err := h.request(ctx, http.MethodGet, "/info/refs?service=git-receive-pack", nil, 0)
-	if errors.Is(err, errUnauthorized) && h.web.User == nil {
-		if err := h.fillCredentials(ctx); err != nil {
+	return h
+}
+
+func (h *otherHost) defaultBranch() string { return h.head }
+
+func (h *otherHost) hasExternalLFS() bool { return false }
+
+// resolve follows url.*.pushInsteadOf, which git ls-remote would not.
+func (h *otherHost) resolve(ctx context.Context) error {
+	h.gitRemote = h.pushes
+	fetched, errFetched := h.Mirror.cache.output(ctx, nil, "remote", "get-url", h.pushes.name)
+	pushed, errPushed := h.Mirror.cache.output(ctx, nil, "remote", "get-url", "--push", h.pushes.name)
+	if err := errors.Join(errFetched, errPushed); err != nil {
+		return err
+	}
+	at, err := parseLocation(pushed)
+	h.folder = at.folder
+	h.pushes.folder = at.folder
+	if pushed != fetched {
+		h.name = pushed
+	}
+	return err
+}
+
+func (h *otherHost) list(ctx context.Context, _ bool) (map[string]git.ID, error) {
+	if h.name == "" {
+		if err := h.resolve(ctx); err != nil {
+			h.name = ""
 			return nil, err
 		}
-		return h.list(ctx, force)
+	}
+	listed, err := h.gitRemote.list(ctx, 0)
+	if err != nil && h.isMadeByPush(ctx, err) {
+		return make(map[string]git.ID), nil
 	} else if err != nil {
+		return nil, fmt.Errorf("%w; the repository must exist there, and you must be allowed to read and write it", err)
+	}
+	named, err := h.gitRemote.list(ctx, 2)
+	if err != nil {
 		return nil, err
 	}
-	defer answer.Close()
-	return readListing(answer)
+	maps.DeleteFunc(listed.refs, func(_ string, id git.ID) bool { return id.IsZero() })
+	// One that a push has given away stays known for as long as it looks like one.
+	maps.DeleteFunc(h.aliases, func(name, target string) bool {
+		return listed.refs[name].IsZero() || listed.refs[name] != listed.refs[target]
+	})
+	maps.Copy(h.aliases, named.aliases)
+	h.head = listed.head.Name
+	return listed.refs, nil
 }
 
-func (h *otherHost) claim(ctx context.Context, force bool) ([]git.Ref, error) {
-	if force {
-		return nil, nil
+// isMadeByPush reports whether a host that has no such repository would take a first push, as a Kedge does.
+func (h *otherHost) isMadeByPush(ctx context.Context, listing error) bool {
+	if !noRepository.MatchString(listing.Error()) {
+		return false
 	}
-	suspects := slices.DeleteFunc(h.allDiffering(), func(ref git.Ref) bool {
+	_, _, err := h.pushes.run(ctx, nil, "push", "--dry-run", "--no-verify", h.pushes.name, ":"+ImportRef)
+	return err == nil
+}
+
+var noRepository = regexp.MustCompile(`(?i)(repository|project).* (not found|could not be found|does not exist)`)
+
+// foreign takes a value for Kedge's if its log shows that the ref had it, and no earlier than the last one that is known to have arrived.
+func (h *otherHost) foreign(ctx context.Context, p plan) ([]git.Ref, error) {
+	suspects := p.without(func(ref git.Ref) bool {
 		present := h.sender.target[ref.Name]
-		return present.IsZero() || present == h.written[ref.Name]
+		return present.IsZero() || present == h.written[ref.Name] || h.aliases[ref.Name] != ""
 	})
 	var lookups errgroup.Group
 	lookups.SetLimit(logLookups)
 	for i, ref := range suspects {
 		lookups.Go(func() error {
-			ours, err := h.from.once(ctx, ref.Name, h.sender.target[ref.Name])
+			ours, err := h.from.kedge.once(ctx, h.Repo, git.Ref{Name: ref.Name, ID: h.sender.target[ref.Name]}, h.written[ref.Name])
 			if ours {
 				suspects[i] = git.Ref{}
 			}
 			return err
 		})
 	}
-	if err := lookups.Wait(); err != nil {
-		return nil, err
-	}
-	foreign := h.lossy(ctx, suspects)
-	// With nothing in common, the URL may well be another repository's.
-	if len(foreign) > 0 && len(foreign) == len(h.sender.target) && len(h.sender.known) == 0 {
-		return nil, fmt.Errorf("nothing was changed, since every ref of %s is in the way (%s): %s", h.shown, nameSome(foreign), changedAtTarget)
-	}
-	return foreign, nil
+	err := lookups.Wait()
+	return suspects.without(func(ref git.Ref) bool { return ref.Name == "" }), err
 }
 
-func (h *otherHost) push(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error {
-	values := make(map[string]git.ID)
-	for _, u := range updates {
-		values[u.Name] = u.New
+func (h *otherHost) claim(_ context.Context, p plan, c consent) (plan, error) {
+	if !h.claimed && len(h.Only) > 0 && len(h.ownedOf(h.from.refs)) == 0 {
+		h.Progress("Warning: --only matches no ref of " + string(h.Repo))
 	}
-	accepted := func(name string) {
-		h.sender.setTarget(name, values[name])
-		h.written[name] = values[name]
-		if values[name].IsZero() {
-			delete(h.written, name)
+	if c.stranger {
+		*h.memory = memory{written: make(map[string]git.ID)}
+	}
+	h.claimed = true
+	h.source = h.sourceNow()
+	for name, id := range h.sender.target {
+		if id == h.from.refs[name] && h.owns(name) {
+			h.written[name] = id
 		}
 	}
-	if !slices.ContainsFunc(updates, func(u wal.Update) bool { return !u.New.IsZero() }) {
-		pack = io.NewSectionReader(pack, 0, 0)
+	return p, nil
+}
+
+// send makes one push of as much as it can, as a user would. Only a long history that the host does not take whole goes in slices.
+func (h *otherHost) send(ctx context.Context, refs plan) error {
+	refs = refs.without(func(ref git.Ref) bool { return h.aliases[ref.Name] != "" })
+	if len(refs) == 0 {
+		h.noteAliases()
+		return nil
 	}
-	commands := pushCommands(updates, nil)
-	body := io.MultiReader(bytes.NewReader(commands), pack)
-	if h.web == nil {
-		return h.converse(ctx, func(requests io.Writer, answers io.Reader, _ map[string]git.ID) error {
-			go io.Copy(requests, body) //nolint:errcheck // If the host stops reading, its answer says why.
-			return readReport(answers, accepted)
-		})
-	}
-	answer, err := h.request(ctx, http.MethodPost, "/git-receive-pack", body, int64(len(commands))+pack.Size())
-	if err != nil {
+	before := h.bystanders(refs)
+	if err := h.keep(ctx, before); err != nil {
 		return err
 	}
-	defer answer.Close()
-	return readReport(answer, accepted)
-}
-
-var errUnauthorized = errors.New("give a user and a password in its URL, or through Git's credential helper")
-
-func (h *otherHost) request(ctx context.Context, method, path string, body io.Reader, size int64) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, h.shown+path, body)
-	if err != nil {
-		return nil, err
+	err := h.sender.push(ctx, contents{tips: idsOf(refs)}, refs...)
+	if left := h.unsent(refs); err != nil && ctx.Err() == nil && len(idsOf(left)) > 0 {
+		size, errSize := h.Mirror.cache.estimatePackSize(ctx, contents{tips: idsOf(left), known: h.sender.boundary(left, sampleTips)})
+		if errSize == nil && size > h.SliceBytes {
+			err = h.sender.sendAll(ctx, left)
+		}
 	}
-	if body != nil {
-		request.ContentLength = size
-		request.Header.Set("Content-Type", "application/x-git-receive-pack-request")
+	if errUndo := h.undoAliased(ctx, before); errUndo != nil {
+		return errUndo
 	}
-	if user := h.web.User; user != nil {
-		password, _ := user.Password()
-		request.SetBasicAuth(user.Username(), password)
-	}
-	answer, err := patientTransport{}.RoundTrip(request)
-	if err != nil {
-		return nil, fmt.Errorf("reach %s: %w", h.shown, err)
-	}
-	if answer.StatusCode == http.StatusOK && strings.HasPrefix(answer.Header.Get("Content-Type"), "application/x-git-receive-pack-") {
-		return answer.Body, nil
-	}
-	answer.Body.Close()
-	if answer.StatusCode == http.StatusUnauthorized {
-		return nil, fmt.Errorf("%s answers %s: %w", h.shown, answer.Status, errUnauthorized)
-	}
-	if moved, err := answer.Location(); err == nil {
-		return nil, fmt.Errorf("%s redirects to %s; give the final URL", h.shown, moved.Redacted())
-	}
-	return nil, fmt.Errorf("%s takes no push, and answers %s; the repository must exist there, and you must be allowed to write it", h.shown, answer.Status)
-}
-
-func (h *otherHost) fillCredentials(ctx context.Context) error {
-	told := make(map[string]string)
-	err := h.cache.lines(ctx, strings.NewReader("url="+h.shown+"\n"), func(line string) error {
-		name, value, _ := strings.Cut(line, "=")
-		told[name] = value
-		return nil
-	}, "credential", "fill")
-	if err == nil {
-		h.web.User = url.UserPassword(told["username"], told["password"])
-	}
+	h.noteAliases()
 	return err
 }
 
-// converse runs git receive-pack, on this machine or through SSH, and calls talk once that has listed its refs.
-func (h *otherHost) converse(ctx context.Context, talk func(requests io.Writer, answers io.Reader, listed map[string]git.ID) error) error {
-	cmd := h.cache.command(ctx, "receive-pack", h.path)
-	if h.host != "" {
-		args := []string{"-c", `eval "${GIT_SSH_COMMAND:-ssh}" '"$@"'`, "ssh"}
-		if h.port != "" {
-			args = append(args, "-p", h.port)
+// noteAliases gives each symbolic ref its target's value, and names those that then differ from the source.
+func (h *otherHost) noteAliases() {
+	for name, target := range h.aliases {
+		h.sender.setTarget(name, h.sender.target[target])
+		delete(h.leftAlone, name)
+		if h.owns(name) && h.sender.target[name] != h.from.refs[name] {
+			h.leftAlone[name] = "they are symbolic refs on the other host, so a push would change their targets; change them there, or give --except"
 		}
-		cmd = exec.CommandContext(ctx, "sh", append(args, "--", h.host, "git-receive-pack '"+strings.ReplaceAll(h.path, "'", `'\''`)+"'")...)
 	}
-	var said bytes.Buffer
-	cmd.Stderr = &said
-	requests, errIn := cmd.StdinPipe()
-	output, errOut := cmd.StdoutPipe()
-	if err := errors.Join(errIn, errOut); err != nil {
-		return err
-	}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	// Only HTTP names the service first.
-	answers := bufio.NewReader(io.MultiReader(strings.NewReader(pktline.Flush), output))
-	listed, err := readListing(answers)
-	if err == nil {
-		err = talk(requests, answers, listed)
-	}
-	requests.Close()
-	_, _ = io.Copy(io.Discard, answers)
-	if cmd.Wait() != nil && errors.Is(err, errInterrupted) {
-		return fmt.Errorf("push to %s: %s", h.shown, bytes.TrimSpace(said.Bytes()))
-	}
-	return err
 }
 
-func (h *otherHost) wantsLFS(_ context.Context, needed pointers) ([]string, error) {
-	if h.from.described.Settings.ExternalLFS {
-		return nil, nil
-	}
-	return slices.Sorted(maps.Keys(needed)), nil
+// A bystander is a branch that a push does not name, but that has the value of one that it does.
+type bystander struct {
+	git.Ref
+	// twins is the refs of the push that had its value.
+	twins plan
 }
 
-func (h *otherHost) sendLFS(ctx context.Context, oids []string) error {
-	if len(oids) == 0 {
+// bystanders returns the branches that a push would change, if one of its refs were a symbolic ref that the host has not named.
+// Only protocol v2 names them. Other writers' branches are left out, since they may follow ours on purpose.
+func (h *otherHost) bystanders(refs plan) (found []bystander) {
+	twins, named := make(map[git.ID]plan), make(map[string]bool)
+	for _, ref := range refs {
+		named[ref.Name] = true
+		if id := h.sender.target[ref.Name]; !id.IsZero() && isBranch(ref.Name) && ref.Name != h.head {
+			twins[id] = append(twins[id], ref)
+		}
+	}
+	if len(twins) == 0 {
 		return nil
 	}
-	return h.lfs(ctx, h.cache, append([]string{"push", "--object-id", "target"}, oids...)...)
+	for name, id := range h.sender.target {
+		if twins[id] != nil && !named[name] && isBranch(name) && h.aliases[name] == "" && (name == h.head || h.owns(name)) {
+			found = append(found, bystander{git.Ref{Name: name, ID: id}, twins[id]})
+		}
+	}
+	return found
 }
 
-// configure can set the default branch only of a folder. Git's protocol has no way to.
-func (h *otherHost) configure(ctx context.Context) error {
+// keep gives the cache the bystanders' values, which Git needs to push them.
+func (h *otherHost) keep(ctx context.Context, bystanders []bystander) error {
+	var absent []git.ID
+	for _, b := range bystanders {
+		if !h.sender.known[b.ID] {
+			absent = append(absent, b.ID)
+		}
+	}
+	return h.fetch(ctx, absent, git.ID{})
+}
+
+// undoAliased puts back the bystanders that have taken the new value of a twin, unless the source has given them that value too.
+func (h *otherHost) undoAliased(ctx context.Context, bystanders []bystander) error {
+	if len(bystanders) == 0 {
+		return nil
+	}
+	now, err := h.gitRemote.list(ctx, 0)
+	if err != nil {
+		return err
+	}
+	for _, b := range bystanders {
+		value := now.refs[b.Name]
+		i := slices.IndexFunc(b.twins, func(twin git.Ref) bool { return twin.ID == value && h.sender.target[twin.Name] == value })
+		if i < 0 || (h.owns(b.Name) && h.from.refs[b.Name] == value) {
+			continue
+		}
+		if _, err := h.push(ctx, []wal.Update{{Name: b.Name, Old: value, New: b.ID}}); err != nil {
+			return fmt.Errorf("%s was changed through the symbolic ref %s; put it back to %s: %v", b.Name, b.twins[i].Name, b.ID, err) //nolint:errorlint // It refuses no ref of the plan.
+		}
+		h.aliases[b.twins[i].Name] = b.Name
+	}
+	return nil
+}
+
+// wantsLFS offers the objects without having them. Git LFS then fails unless the host has them all.
+func (h *otherHost) wantsLFS(ctx context.Context, needed pointers) (wanted []string, err error) {
+	all := slices.Sorted(maps.Keys(needed))
+	if dir, ok := h.gitDir(); ok {
+		return slices.DeleteFunc(all, dir.hasLFS), nil
+	}
+	for oids := range slices.Chunk(all, lfsBatchObjects) {
+		if err := h.pushes.lfs(ctx, "push", needed.only(oids)); isTransient(err) || ctx.Err() != nil {
+			return nil, err
+		} else if err != nil {
+			wanted = append(wanted, oids...)
+		}
+	}
+	return wanted, nil
+}
+
+func (h *otherHost) sendLFS(ctx context.Context, objects pointers) error {
+	return h.pushes.lfs(ctx, "push", objects)
+}
+
+// setDefaultBranch can do so only in a bare repository on this machine. Git's protocol has no way to, and a work tree's HEAD is its user's.
+func (h *otherHost) setDefaultBranch(ctx context.Context) error {
 	head := h.from.head
-	if head == "" || head == h.head || !h.owns(head) {
+	if head == "" || head == h.head || head == h.told || !h.owns(head) {
 		return nil
 	}
-	_, present, err := h.cache.list(ctx, "target")
-	switch {
-	case err != nil, present.Name == head:
-	case h.path != "" && h.host == "":
-		err = gitDir(h.path).run(ctx, nil, io.Discard, "--git-dir=.", "symbolic-ref", "HEAD", head)
-	default:
-		h.Progress(fmt.Sprintf("Make %s the default branch of %s. No push can do that.", head, h.shown))
+	if dir, ok := h.gitDir(); ok {
+		if bare, _ := dir.output(ctx, nil, "rev-parse", "--is-bare-repository"); bare == "true" {
+			err := dir.run(ctx, nil, io.Discard, "symbolic-ref", "HEAD", head)
+			if err == nil {
+				h.head = head
+			}
+			return err
+		}
 	}
-	if err == nil {
-		h.head = head
+	h.told = head
+	if h.head == "" { // Its branch may have just arrived.
+		if listed, err := h.gitRemote.list(ctx, 0); err != nil || listed.head.Name == head {
+			return err
+		}
 	}
-	return err
+	h.Progress(fmt.Sprintf("Make %s the default branch of %s. No push can do that.", strings.TrimPrefix(head, "refs/heads/"), h.shown))
+	return nil
+}
+
+func (h *otherHost) settle(context.Context) error {
+	h.noteAliases()
+	return nil
 }

@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,6 +22,9 @@ import (
 // minPointerBytes is less than any Git LFS pointer has.
 const minPointerBytes = 110
 
+// A longer .lfsconfig than maxLFSConfigBytes is not read, as in a push.
+const maxLFSConfigBytes = 1 << 20
+
 // pointers are the sizes of LFS objects, by their oids.
 type pointers map[string]int64
 
@@ -28,6 +33,25 @@ func (p pointers) add(blob []byte) {
 	if oid, size, ok := git.ParseLFSPointer(blob); ok {
 		p[oid] = size
 	}
+}
+
+// only returns some of the objects, and except the others.
+func (p pointers) only(oids []string) pointers {
+	chosen := make(pointers)
+	for _, oid := range oids {
+		chosen[oid] = p[oid]
+	}
+	return chosen
+}
+
+func (p pointers) except(others pointers) pointers {
+	left := make(pointers)
+	for oid, size := range p {
+		if _, found := others[oid]; !found {
+			left[oid] = size
+		}
+	}
+	return left
 }
 
 // allPointers looks at every blob of a repository, which is far faster than to walk its history.
@@ -61,20 +85,98 @@ func (d gitDir) pointersAmong(ctx context.Context, ids io.Reader, flags ...strin
 // evenPaddedPointers looks at every packed blob, however long. Git LFS neither makes, pushes nor fetches a long pointer,
 // but a checkout follows it, so a backup needs its object.
 func (d gitDir) evenPaddedPointers(ctx context.Context) (pointers, error) {
-	indexes, err := fs.Glob(os.DirFS(string(d)), "objects/pack/*.idx")
-	var candidates []byte
-	for i := 0; i < len(indexes) && err == nil; i++ {
-		err = d.blobStarts(ctx, d.path(indexes[i]), func(id git.ID, start []byte) error {
-			if git.MayBeLFSPointer(start) {
-				candidates = append(id.AppendHex(candidates), '\n')
-			}
-			return ctx.Err()
-		})
+	candidates, err := d.mayBePointers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return d.readPointers(ctx, revisions(candidates, nil))
+}
+
+// pointersOfTips is evenPaddedPointers for what some tips reach. It walks their history only if there is a pointer at all.
+func (d gitDir) pointersOfTips(ctx context.Context, tips []git.ID) (pointers, error) {
+	found := make(pointers)
+	// Git's dumb protocol brings loose objects.
+	loose, err := fs.Glob(os.DirFS(string(d)), "objects/??/*")
+	if len(loose) > 0 {
+		found, err = d.reachablePointers(ctx, revisions(tips, nil))
 	}
 	if err != nil {
 		return nil, err
 	}
-	return d.readPointers(ctx, bytes.NewReader(candidates))
+	candidates, err := d.mayBePointers(ctx)
+	if err != nil || len(candidates) == 0 {
+		return found, err
+	}
+	slices.SortFunc(candidates, git.ID.Compare)
+	var reached []git.ID
+	err = d.lines(ctx, revisions(tips, nil), func(hex string) error {
+		id, err := git.ParseID(hex)
+		if _, found := slices.BinarySearchFunc(candidates, id, git.ID.Compare); found {
+			reached = append(reached, id)
+		}
+		return err
+	}, "rev-list", "--objects", "--no-object-names", "--stdin")
+	if err != nil {
+		return nil, err
+	}
+	packed, err := d.readPointers(ctx, revisions(reached, nil))
+	maps.Copy(found, packed)
+	return found, err
+}
+
+// keptElsewhere returns the objects that only such tips point to as name an LFS server in their .lfsconfig.
+func (d gitDir) keptElsewhere(ctx context.Context, tips []git.ID) (pointers, error) {
+	var names strings.Builder
+	for _, id := range tips {
+		fmt.Fprintf(&names, "%s:.lfsconfig\n", id)
+	}
+	var configs []string
+	err := d.lines(ctx, strings.NewReader(names.String()), func(line string) error {
+		id, size := parseBlobLine(line)
+		if size == 0 || size > maxLFSConfigBytes {
+			id = ""
+		}
+		configs = append(configs, id)
+		return nil
+	}, "cat-file", "--buffer", "--batch-check")
+	if err != nil {
+		return nil, err
+	}
+	namesServer := map[string]bool{"": false}
+	var away, here []git.ID
+	for i, id := range configs {
+		if _, read := namesServer[id]; !read {
+			text, err := d.output(ctx, nil, "cat-file", "blob", id)
+			if err != nil {
+				return nil, err
+			}
+			namesServer[id] = git.NamesLFSServer([]byte(text))
+		}
+		if namesServer[id] {
+			away = append(away, tips[i])
+		} else {
+			here = append(here, tips[i])
+		}
+	}
+	if len(away) == 0 {
+		return nil, nil
+	}
+	elsewhere, errAway := d.reachablePointers(ctx, revisions(away, nil))
+	expected, errHere := d.reachablePointers(ctx, revisions(here, nil))
+	return elsewhere.except(expected), cmp.Or(errAway, errHere)
+}
+
+func (d gitDir) mayBePointers(ctx context.Context) (candidates []git.ID, err error) {
+	indexes, err := fs.Glob(os.DirFS(string(d)), "objects/pack/*.idx")
+	for i := 0; i < len(indexes) && err == nil; i++ {
+		err = d.blobStarts(ctx, d.path(indexes[i]), func(id git.ID, start []byte) error {
+			if git.MayBeLFSPointer(start) {
+				candidates = append(candidates, id)
+			}
+			return ctx.Err()
+		})
+	}
+	return candidates, err
 }
 
 func (d gitDir) blobStarts(ctx context.Context, indexPath string, fn func(git.ID, []byte) error) error {

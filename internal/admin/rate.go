@@ -18,16 +18,16 @@ const (
 // patient returns a Remote whose requests wait out a limit on their rate.
 func (r *Remote) patient() *Remote {
 	patient := *r
-	patient.HTTP = &http.Client{Transport: patientTransport{}}
+	patient.HTTP = &http.Client{Transport: patientTransport{http.DefaultTransport}}
 	return &patient
 }
 
-type patientTransport struct{}
+type patientTransport struct{ next http.RoundTripper }
 
-func (patientTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+func (p patientTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	repeatable := request.Body == nil || request.Body == http.NoBody || request.GetBody != nil
 	for waits := 0; ; waits++ {
-		answer, err := http.DefaultTransport.RoundTrip(request)
+		answer, err := p.next.RoundTrip(request)
 		if err != nil || answer.StatusCode != http.StatusTooManyRequests || !repeatable {
 			return answer, err
 		}

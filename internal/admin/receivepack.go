@@ -63,23 +63,27 @@ func readListing(body io.Reader) (map[string]git.ID, error) {
 
 // push writes the refs that it names, and so never lands.
 func (r *Remote) push(ctx context.Context, repo wal.Repo, updates []wal.Update, options []string, objects io.Reader) error {
+	now, err := r.Position(ctx, string(repo))
+	if err != nil {
+		return err
+	}
+	return r.pushAt(ctx, repo, wal.Position(now), updates, options, objects)
+}
+
+// pushAt has a position in its URL, so that the push cannot apply late.
+func (r *Remote) pushAt(ctx context.Context, repo wal.Repo, now wal.Position, updates []wal.Update, options []string, objects io.Reader) error {
 	if slices.ContainsFunc(updates, func(u wal.Update) bool { return strings.HasPrefix(u.Name, land.RefPrefix) }) {
 		options = append([]string{land.LiteralOption}, options...)
 	}
 	options = append([]string{push.AllowMissingLFSOption}, options...) // The import names them at its end.
 	body := io.MultiReader(bytes.NewReader(pushCommands(updates, options)), objects)
 	header := http.Header{"Content-Type": {"application/x-git-receive-pack-request"}}
-	// With the present position in its URL, the push cannot apply late.
-	now, err := r.Position(ctx, string(repo))
-	if err != nil {
-		return err
-	}
 	answer, err := r.send(ctx, http.MethodPost, fmt.Sprintf("/%s.git/~%d/git-receive-pack", repo, now), header, body)
 	if err != nil {
 		return err
 	}
 	defer answer.Body.Close()
-	return readReport(answer.Body, func(string) {})
+	return readReport(answer.Body)
 }
 
 // pushCommands returns the part of a push that comes before its pack.
@@ -107,8 +111,8 @@ func emptyPack() io.Reader {
 	return bytes.NewReader(append(header, sum[:]...))
 }
 
-// readReport returns the first refusal. Another host may have accepted other refs all the same.
-func readReport(body io.Reader, accepted func(name string)) error {
+// readReport returns the first refusal.
+func readReport(body io.Reader) error {
 	var report bytes.Buffer
 	for packets := pktline.NewReader(bufio.NewReader(body)); ; {
 		kind, data, err := packets.Next()
@@ -116,7 +120,7 @@ func readReport(body io.Reader, accepted func(name string)) error {
 		case err != nil:
 			return fmt.Errorf("%w: read the answer to a push: %w", errInterrupted, err)
 		case kind == pktline.KindFlush:
-			return checkReport(&report, accepted)
+			return checkReport(&report)
 		case len(data) == 0:
 		case pktline.Band(data[0]) == pktline.BandData:
 			report.Write(data[1:])
@@ -126,7 +130,7 @@ func readReport(body io.Reader, accepted func(name string)) error {
 	}
 }
 
-func checkReport(report io.Reader, accepted func(name string)) (refusal error) {
+func checkReport(report io.Reader) (refusal error) {
 	for lines := pktline.NewReader(report); ; {
 		kind, line, err := lines.Line()
 		verb, detail, _ := strings.Cut(string(line), " ")
@@ -135,8 +139,6 @@ func checkReport(report io.Reader, accepted func(name string)) (refusal error) {
 			return fmt.Errorf("%w: read the report of a push: %w", errInterrupted, err)
 		case kind == pktline.KindFlush:
 			return refusal
-		case verb == "ok":
-			accepted(detail)
 		case verb == "unpack" && detail != "ok":
 			return fmt.Errorf("%w: %s", errRefused, detail)
 		case verb == "ng" && !strings.HasSuffix(detail, " atomic push failed"):

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"kedge.dev/kedge/internal/log/wal"
@@ -66,6 +67,12 @@ func (r *Remote) call(ctx context.Context, method, path string, body io.Reader) 
 func isNotFound(err error) bool {
 	refusal, ok := errors.AsType[*api.Error](err)
 	return ok && refusal.Refusal().Status == http.StatusNotFound
+}
+
+// deleteAt deletes a repository, unless it has changed since a position.
+func (r *Remote) deleteAt(ctx context.Context, repo wal.Repo, at wal.Position) error {
+	_, err := client.Call[api.Logged](ctx, &r.Client, http.MethodDelete, "repos/"+string(repo), url.Values{"since": {fmt.Sprint(at)}}, nil)
+	return err
 }
 
 // setDefaultBranch changes the setting only if it differs, since that needs admin access.

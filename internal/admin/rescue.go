@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/repo/rescue"
+	"kedge.dev/kedge/internal/server/api"
 )
 
 // LeftOut is what an export lacks.
@@ -65,7 +66,7 @@ func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
 	}
 	x.done = Exported{Repo: x.Repo, Dir: x.Dir, Position: at, Refs: len(whole), LeftOut: leftOut}
 	defaultBranch, _ := remains.DefaultBranchAt(at)
-	if err := x.create(ctx, defaultBranch); err != nil {
+	if err := x.create(ctx, defaultBranch, api.HexIDs(remains.Facts.Log.Banned.Objects)); err != nil {
 		return err
 	}
 	objects, w := io.Pipe()

@@ -56,8 +56,8 @@ func openSource(ctx context.Context, o ImportOptions) (*source, error) {
 }
 
 // checkReadable fails for a folder of refs that cannot be read, which Git takes for an empty one.
-func (s *source) checkReadable(ctx context.Context) error {
-	dir, err := s.commonDir(ctx)
+func (d gitDir) checkReadable(ctx context.Context) error {
+	dir, err := d.commonDir(ctx)
 	if err != nil {
 		return err
 	}
@@ -69,8 +69,8 @@ func (s *source) checkReadable(ctx context.Context) error {
 	})
 }
 
-func (s *source) commonDir(ctx context.Context) (string, error) {
-	return s.output(ctx, nil, "rev-parse", "--path-format=absolute", "--git-common-dir")
+func (d gitDir) commonDir(ctx context.Context) (string, error) {
+	return d.output(ctx, nil, "rev-parse", "--path-format=absolute", "--git-common-dir")
 }
 
 // fetchSource mirrors a URL, in a folder where a second attempt will find it.
@@ -79,7 +79,7 @@ func fetchSource(ctx context.Context, o ImportOptions) (*source, error) {
 	isNew := os.Mkdir(dir, 0o700) == nil
 	from := o.From
 	if _, err := os.Stat(from); err == nil { // A bundle, which Git will look for from inside dir.
-		if from, err = filepath.Abs(from); err != nil {
+		if from, err = absolute(from); err != nil {
 			return nil, err
 		}
 	}
@@ -117,24 +117,42 @@ func fetchSource(ctx context.Context, o ImportOptions) (*source, error) {
 // list returns a URL's refs, and its HEAD, which has a name only if the URL says which.
 // It uses protocol v0, whose list a Kedge never shortens.
 func (d gitDir) list(ctx context.Context, url string) (refs map[string]git.ID, head git.Ref, err error) {
-	refs = make(map[string]git.ID)
-	err = d.lines(ctx, nil, func(line string) error {
-		value, name, _ := strings.Cut(line, "\t")
-		id, err := git.ParseID(value)
-		switch target, symbolic := strings.CutPrefix(value, "ref: "); {
-		case name == "HEAD" && symbolic:
-			head.Name = target
-		case symbolic:
-		case err != nil:
-			return errors.New("only SHA-1 repositories can be imported")
-		case name == "HEAD":
-			head.ID = id
-		case strings.HasPrefix(name, "refs/") && !strings.HasSuffix(name, "^{}"):
-			refs[name] = id
-		}
-		return nil
-	}, "-c", "protocol.version=0", "ls-remote", "--symref", "--", url)
-	return refs, head, err
+	l := newListing()
+	err = d.lines(ctx, nil, l.add, "-c", "protocol.version=0", "ls-remote", "--symref", "--", url)
+	return l.refs, l.head, err
+}
+
+// A listing is what git ls-remote --symref prints.
+type listing struct {
+	// refs has a zero value for one that is damaged.
+	refs map[string]git.ID
+	head git.Ref
+	// aliases has the targets of the other symbolic refs.
+	aliases map[string]string
+	// complaint is what Git said of refs that it left out.
+	complaint string
+}
+
+func newListing() listing {
+	return listing{refs: make(map[string]git.ID), aliases: make(map[string]string)}
+}
+
+func (l *listing) add(line string) error {
+	value, name, _ := strings.Cut(line, "\t")
+	id, err := git.ParseID(value)
+	switch target, symbolic := strings.CutPrefix(value, "ref: "); {
+	case name == "HEAD" && symbolic:
+		l.head.Name = target
+	case symbolic:
+		l.aliases[name] = target
+	case err != nil:
+		return errors.New("only SHA-1 repositories can be imported")
+	case name == "HEAD":
+		l.head.ID = id
+	case strings.HasPrefix(name, "refs/") && !strings.HasSuffix(name, "^{}"):
+		l.refs[name] = id
+	}
+	return nil
 }
 
 // checkFetched fails if the mirror lacks a ref that the URL offered before the fetch, and still does.

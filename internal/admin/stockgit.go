@@ -53,20 +53,31 @@ func (d gitDir) run(ctx context.Context, stdin io.Reader, stdout io.Writer, args
 	var stderr bytes.Buffer
 	cmd := d.command(ctx, args...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, &stderr
-	for args[0] == "-c" {
-		args = args[2:]
+	if err := cmd.Run(); err != nil {
+		return failureOf(args, err, stderr.String())
 	}
-	switch err := cmd.Run(); {
-	case errors.Is(err, exec.ErrNotFound):
-		return errors.New("this command needs git; install it")
-	case err != nil && stderr.Len() > 0:
-		return fmt.Errorf("git %s: %s", args[0], bytes.TrimSpace(stderr.Bytes()))
-	case err != nil:
-		return fmt.Errorf("git %s: %w", args[0], err)
-	case args[0] == "for-each-ref" && skipped.Match(stderr.Bytes()):
+	if args[0] == "for-each-ref" && skipped.Match(stderr.Bytes()) {
 		return fmt.Errorf("git cannot read every ref of %s; mend or delete these: %s", d, bytes.TrimSpace(stderr.Bytes()))
 	}
 	return nil
+}
+
+// A gitError is what a command of Git's said when it failed.
+type gitError struct{ command, said string }
+
+func (e *gitError) Error() string { return "git " + e.command + ": " + e.said }
+
+func failureOf(args []string, err error, stderr string) error {
+	if errors.Is(err, exec.ErrNotFound) {
+		return errors.New("this command needs git; install it")
+	}
+	for args[0] == "-c" {
+		args = args[2:]
+	}
+	if strings.TrimSpace(stderr) == "" {
+		return fmt.Errorf("git %s: %w", args[0], err)
+	}
+	return &gitError{args[0], strings.TrimSpace(stderr)}
 }
 
 // eachRef hands read a line "ID NAME" for each ref, in order. It fails if Git skips a damaged one.

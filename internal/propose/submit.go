@@ -57,6 +57,9 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 		return wal.Verdict{}, err
 	}
 	e.Format = p.Format().Usual()
+	if err := e.CheckMirror(); err != nil {
+		return wal.Verdict{}, err
+	}
 	if s.Upload != nil {
 		if err := s.Upload(); err != nil {
 			return wal.Verdict{}, err

@@ -106,6 +106,7 @@ var doorRows = map[string]doorRow{
 	"DELETE /api/v1/repos/{owner}/{name}":            {effect: changes, target: apiRepo, deletes: true},
 	"GET /api/v1/repos/{owner}/{name}/deletions":     {effect: maintains, target: apiRepo + "/deletions"},
 	"POST /api/v1/repos/{owner}/{name}/undelete":     {effect: undeletes, target: apiRepo + "/undelete", body: text(`{"name": "{other}"}`)},
+	"GET /api/v1/repos/{owner}/{name}/name":          {effect: reads, target: apiRepo + "/name"},
 	"GET /api/v1/repos/{owner}/{name}/settings":      {effect: reads, target: apiRepo + "/settings"},
 	"PATCH /api/v1/repos/{owner}/{name}/settings":    {effect: changes, target: apiRepo + "/settings", body: text(`{"list_all_on_push": true}`)},
 	"POST /api/v1/repos/{owner}/{name}/gc":           {effect: maintains, target: apiRepo + "/gc", body: text(`{"dry_run": true}`)},

@@ -91,6 +91,7 @@ var Cases = []Case{
 	{Name: "forks", Run: "GET $api/forks"},
 	{Name: "set", Before: newRepo, Run: `PATCH $newapi/settings {"max_object_bytes": 1000000}`},
 	{Name: "delete", Before: newRepo, Run: "DELETE $newapi"},
+	{Name: "name", Run: "GET $api/name"},
 	{Name: "deletions", Before: newRepo + "DELETE $newapi", Run: "GET $newapi/deletions"},
 	{Name: "undelete", Before: newRepo + "DELETE $newapi", Run: "POST $newapi/undelete"},
 	{Name: "skip", Before: "PUT $newapi", Run: `POST $newapi/skip {"above": 1000}`},

@@ -229,7 +229,8 @@ func (e *Entry) settings() Settings {
 // addsHooksOrExpiry reports whether the entry asks for work in the background.
 func (e *Entry) addsHooksOrExpiry() bool {
 	return e.Subscribe != nil || len(e.Attach) > 0 || e.BeginWait != nil ||
-		(e.Fork != nil && (len(e.Fork.Hooks) > 0 || e.Fork.LifetimeSeconds > 0)) || len(e.settings().Expiries) > 0
+		(e.Fork != nil && (len(e.Fork.Hooks) > 0 || e.Fork.LifetimeSeconds > 0)) || len(e.settings().Expiries) > 0 ||
+		e.settings().Mirror.source().LifetimeSeconds > 0
 }
 
 func (e *Entry) validate() error {

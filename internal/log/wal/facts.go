@@ -64,6 +64,8 @@ type LogFacts struct {
 	Claim Claim `cbor:"130,keyasint,omitzero"`
 	// Banned is what no repository of the name may be given again.
 	Banned Bans `cbor:"180,keyasint,omitzero"`
+	// EndedMirrors keeps a mirror that is started again from taking the name back.
+	EndedMirrors []EndedMirror `cbor:"220,keyasint,omitempty"`
 }
 
 // RefStats is what is known of all the refs together, without a reading of them.
@@ -103,6 +105,8 @@ type Descent struct {
 	Inherited uint64 `cbor:"42,keyasint,omitempty"`
 	// LifetimeSeconds is that of [Fork].
 	LifetimeSeconds int64 `cbor:"142,keyasint,omitempty"`
+	// LifetimeFrom, unless zero, is where a mirror gave it. It then counts from there, and not from Born.
+	LifetimeFrom Position `cbor:"221,keyasint,omitempty"`
 }
 
 // Gate sums up the checks that have been reported, and the landings that wait for them.

@@ -31,6 +31,7 @@ func (c *Create) apply(s *State, e *Entry) (Verdict, error) {
 		s.erase()
 	}
 	s.begin()
+	s.changeMirror(e, c.Settings.Mirror)
 	s.configure(c.Settings)
 	s.record(e, Event{Kind: EventCreate})
 	return verdict(Accepted)
@@ -45,6 +46,7 @@ func (*Delete) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(NoRepository)
 	}
 	s.keepDeleted(e)
+	s.changeMirror(e, nil)
 	s.Life, s.Log.Deleted = Deleted, s.Position
 	s.record(e, Event{Kind: EventDelete})
 	return verdict(Accepted)

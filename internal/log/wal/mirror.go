@@ -2,13 +2,20 @@ package wal
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 )
 
-// mirrorOption starts each [Mirror.Option].
-const mirrorOption = "kedge-mirror="
+const (
+	// mirrorOption starts each [Mirror.Option].
+	mirrorOption = "kedge-mirror="
+	// SlicePrefix starts the names of the refs under which an import or a mirror sends a long history.
+	SlicePrefix = "refs/kedge"
+	// maxEndedMirrors bounds those that a name remembers.
+	maxEndedMirrors = 64
+)
 
 // The states of a [Mirror]. They are stored.
 const (
@@ -20,6 +27,9 @@ const (
 	MirrorFinished = "finished"
 )
 
+// ErrSourceNeedsFormat7 refuses a [MirrorSource] while a server that cannot read one may use the bucket.
+var ErrSourceNeedsFormat7 = errors.New("a mirror's source can be recorded only from format 7; once every server is upgraded, run kedge bucket format BUCKET-URL 7")
+
 // A Mirror says which refs belong to another host.
 type Mirror struct {
 	// Of is that host's URL, with no credentials. No server uses it.
@@ -28,12 +38,40 @@ type Mirror struct {
 	// Only and Except are patterns, as in a [Protection]. An empty Only is every ref.
 	Only   []string `cbor:"3,keyasint,omitempty"`
 	Except []string `cbor:"4,keyasint,omitempty"`
+	// Source is from format 7.
+	Source MirrorSource `cbor:"220,keyasint,omitzero"`
+}
+
+// A MirrorSource is what a mirror knows of the repository that it has copied. A URL alone may come to name another.
+type MirrorSource struct {
+	// ID is the one that another Kedge tells. Of a release that tells none, Position is one at which the repository existed.
+	ID       string   `cbor:"1,keyasint,omitempty"`
+	Position Position `cbor:"2,keyasint,omitempty"`
+	// Credentials is a short digest of those with which any other host was read.
+	Credentials string `cbor:"3,keyasint,omitempty"`
+	// LifetimeSeconds is that of a fork. The copy gets it too, from the entry that records it.
+	LifetimeSeconds int64 `cbor:"4,keyasint,omitempty"`
+}
+
+// An EndedMirror is one that has left the settings: it was replaced or removed, or its repository was deleted.
+type EndedMirror struct {
+	Option string `cbor:"1,keyasint"`
+	// Finished says that it had been, and that no mirror has begun since.
+	Finished bool `cbor:"2,keyasint,omitempty"`
 }
 
 // Covers reports whether the patterns select a ref.
 func (m Mirror) Covers(name string) bool {
 	matches := func(pattern string) bool { return Matches(pattern, name) }
 	return (len(m.Only) == 0 || slices.ContainsFunc(m.Only, matches)) && !slices.ContainsFunc(m.Except, matches)
+}
+
+// Within reports whether the patterns plainly select no ref that another mirror's leave out.
+func (m Mirror) Within(other Mirror) bool {
+	hasAll := func(patterns, some []string) bool {
+		return !slices.ContainsFunc(some, func(pattern string) bool { return !slices.Contains(patterns, pattern) })
+	}
+	return hasAll(m.Except, other.Except) && (len(other.Only) == 0 || (len(m.Only) > 0 && hasAll(other.Only, m.Only)))
 }
 
 // Option returns the push option of the mirror's own pushes. It depends on the URL and the
@@ -46,12 +84,79 @@ func (m *Mirror) reserves(name string) bool {
 	return m != nil && m.State != MirrorFinished && m.Covers(name)
 }
 
-// guard returns false for a push that claims to be a mirror's, and is not. No protection binds one that is,
-// since it only repeats what the refs' owner has accepted.
-func (p *Push) guard(s *State, actor string) (Guard, bool) {
-	m := s.Settings.Mirror
-	if m == nil || !slices.ContainsFunc(p.Options, func(o string) bool { return strings.HasPrefix(o, mirrorOption) }) {
-		return s.guardOfPush(actor, p.Rights), true
+func (m *Mirror) source() MirrorSource {
+	if m == nil {
+		return MirrorSource{}
 	}
-	return Guard{}, m.State == MirrorActive && p.Rights == MayChangeDefault && slices.Contains(p.Options, m.Option())
+	return m.Source
+}
+
+// CheckMirror fails if the entry's format has no place for its mirror.
+func (e *Entry) CheckMirror() error {
+	if e.Format < Format7 && e.settings().Mirror.source() != (MirrorSource{}) {
+		return ErrSourceNeedsFormat7
+	}
+	return nil
+}
+
+// guard returns false for a push that claims to be a mirror's, and is not. No protection binds one that is,
+// since it only repeats what the refs' owner has accepted. Before format 7 it could name any ref, and outlive its setting.
+func (p *Push) guard(s *State, e *Entry) (Guard, bool) {
+	m := s.Settings.Mirror
+	claims := slices.ContainsFunc(p.Options, func(o string) bool { return strings.HasPrefix(o, mirrorOption) })
+	if !claims || (m == nil && e.Format < Format7) {
+		return s.guardOfPush(e.Actor, p.Rights), true
+	}
+	if m == nil || m.State != MirrorActive || p.Rights != MayChangeDefault || !slices.Contains(p.Options, m.Option()) {
+		return Guard{}, false
+	}
+	isAnothers := func(u Update) bool { return !m.Covers(u.Name) && !strings.HasPrefix(u.Name, SlicePrefix) }
+	return Guard{}, e.Format < Format7 || !slices.ContainsFunc(p.Updates, isAnothers)
+}
+
+// changeMirror comes before an entry gives the name another mirror, or none.
+func (s *State) changeMirror(e *Entry, next *Mirror) {
+	if e.Format < Format7 {
+		return
+	}
+	present := s.Settings.Mirror
+	ended := slices.Clone(s.Log.EndedMirrors)
+	forget := func(m *Mirror) {
+		ended = slices.DeleteFunc(ended, func(one EndedMirror) bool { return one.Option == m.Option() })
+	}
+	if present != nil && present.State != MirrorChecking && (next == nil || next.Option() != present.Option()) {
+		forget(present)
+		ended = append(ended, present.ended())
+	}
+	if next != nil && next.State != MirrorFinished {
+		forget(next)
+		for i := range ended {
+			ended[i].Finished = false
+		}
+		if lifetime := next.Source.LifetimeSeconds; lifetime != present.source().LifetimeSeconds {
+			s.Descent.LifetimeSeconds = lifetime
+			s.Descent.LifetimeFrom = s.Position
+		}
+	}
+	s.Log.EndedMirrors = nil
+	if len(ended) > 0 {
+		s.Log.EndedMirrors = ended[max(0, len(ended)-maxEndedMirrors):]
+	}
+}
+
+func (m *Mirror) ended() EndedMirror {
+	return EndedMirror{Option: m.Option(), Finished: m.State == MirrorFinished}
+}
+
+// EndedMirrors returns the name's. Of one that was deleted before format 7, it knows only while that can be undeleted.
+func (f *Facts) EndedMirrors() []EndedMirror {
+	if len(f.Log.EndedMirrors) > 0 {
+		return f.Log.EndedMirrors
+	}
+	for _, d := range slices.Backward(f.Log.Recoverable) {
+		if m := d.Fork.Settings.Mirror; m != nil && m.State != MirrorChecking {
+			return []EndedMirror{m.ended()}
+		}
+	}
+	return nil
 }

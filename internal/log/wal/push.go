@@ -139,7 +139,7 @@ func (s *State) appendPack(p *Pack) {
 
 // check finds the first update that cannot be made, if there is one.
 func (p *Push) check(s *State, e *Entry) (Verdict, error) {
-	guard, allowed := p.guard(s, e.Actor)
+	guard, allowed := p.guard(s, e)
 	if !allowed {
 		return refuseUpdate(0, Mirrored)
 	}

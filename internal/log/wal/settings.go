@@ -146,6 +146,7 @@ func (c *Configure) apply(s *State, e *Entry) (Verdict, error) {
 	if c.Settings.Revision != s.Settings.Revision {
 		return verdict(Outdated)
 	}
+	s.changeMirror(e, c.Settings.Mirror)
 	s.configure(c.Settings)
 	return s.accept(e, Event{Kind: EventConfigure})
 }

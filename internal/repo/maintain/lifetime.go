@@ -25,7 +25,7 @@ const (
 
 // endLifetime deletes a fork that has had its time, as its administrator might.
 func (c collector) endLifetime(s *wal.State) *wal.Entry {
-	isOver := s.Life == wal.Alive && s.Descent.LifetimeSeconds > 0 && s.Born <= c.olderThan(s, s.Lifetime())
+	isOver := s.Life == wal.Alive && s.Descent.LifetimeSeconds > 0 && max(s.Born, s.Descent.LifetimeFrom) <= c.olderThan(s, s.Lifetime())
 	if !isOver || !s.Log.RoomForDeletion() || !s.RoomForPartingHooks() {
 		return nil
 	}

@@ -135,6 +135,8 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusUnprocessableEntity, "%v", err)
 	case errors.Is(err, fork.ErrTooManyAncestors):
 		return &Error{Status: http.StatusConflict, Code: "full", Message: err.Error()}
+	case errors.Is(err, wal.ErrSourceNeedsFormat7):
+		return &Error{Status: http.StatusConflict, Code: "format_level", Message: err.Error()}
 	case errors.Is(err, maintain.ErrQueued):
 		return &Error{Status: http.StatusServiceUnavailable, Code: CodeQueued, Message: err.Error()}
 	case errors.Is(err, jobs.ErrDamaged):

@@ -17,6 +17,8 @@ import (
 type Repo struct {
 	Name     wal.Repo     `json:"name"`
 	Position wal.Position `json:"position"`
+	// ID tells it from other repositories that have had the name. An undelete keeps it.
+	ID string `json:"id,omitempty"`
 	// Oldest is the earliest position that can still be read.
 	Oldest wal.Position `json:"oldest_position"`
 	// Parent is what it was forked from, if anything.
@@ -64,7 +66,7 @@ func sendRepo(x *exchange) error {
 		repo := Repo{
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
 			Refs: r.Now.RefStats.Count, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings), Advice: r.Advice(),
-			ExactDefaultBranch: charset.Exact(r.DefaultBranch()), LifetimeSeconds: r.Now.Descent.LifetimeSeconds,
+			ID: idOf(r.Now.Identity().Origin()), ExactDefaultBranch: charset.Exact(r.DefaultBranch()), LifetimeSeconds: r.Now.Descent.LifetimeSeconds,
 		}
 		if lost := r.Now.KnownLoss(x.ctx); lost != nil {
 			repo.Damage = lost.ForClient()
@@ -120,7 +122,7 @@ func createAs(x *exchange, request NewRepo) (err error) {
 		if s.Life == wal.Alive {
 			return wal.Entry{}, refusal(wal.Verdict{Code: wal.Exists, Position: s.Position})
 		}
-		return wal.Entry{Create: &wal.Create{Settings: settings}}, nil
+		return wal.Entry{Create: &wal.Create{Settings: settings}}, x.noteLifetime(s, settings)
 	})
 	if err != nil {
 		return err
@@ -129,6 +131,7 @@ func createAs(x *exchange, request NewRepo) (err error) {
 	awaitPublic(settings)
 	created := Repo{
 		Name: x.caller.Repo(), Position: verdict.Position, Oldest: verdict.Position,
+		ID:            idOf(wal.Incarnation{Repo: x.caller.Repo(), Born: verdict.Position}),
 		DefaultBranch: cmp.Or(settings.DefaultBranch, git.DefaultBranch), Settings: settingsOf(settings),
 	}
 	return x.reply(http.StatusCreated, created)

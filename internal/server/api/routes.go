@@ -43,6 +43,7 @@ var routes = []route{
 	{"PUT", repoPath, write, createRepo, "free_since"},
 	{"GET", repoPath, read, describeRepo, ""},
 	{"DELETE", repoPath, admin, deleteRepo, "since"},
+	{"GET", repoPath + "/name", read, describeName, ""},
 	{"GET", repoPath + "/deletions", admin, listDeletions, ""},
 	{"POST", repoPath + "/undelete", admin, undeleteRepo, "free_since"},
 	{"GET", repoPath + "/settings", read, getSettings, ""},

@@ -23,6 +23,9 @@ const (
 	maxWriters = 256
 )
 
+// maxSourceBytes bounds the text in a [MirrorSource].
+const maxSourceBytes = 256
+
 // maxNamesakes bounds those that one refusal names.
 const maxNamesakes = 10
 
@@ -53,12 +56,46 @@ type Mirror struct {
 	State  string   `json:"state"`
 	Only   []string `json:"only,omitempty"`
 	Except []string `json:"except,omitempty"`
+
+	Source MirrorSource `json:"source,omitzero"`
+}
+
+// A MirrorSource is a [wal.MirrorSource].
+type MirrorSource struct {
+	ID              string       `json:"id,omitempty"`
+	Position        wal.Position `json:"position,omitempty"`
+	Credentials     string       `json:"credentials,omitempty"`
+	LifetimeSeconds int64        `json:"lifetime_seconds,omitempty"`
+}
+
+// MirrorOf returns a mirror as the API shows it, or nil.
+func MirrorOf(m *wal.Mirror) *Mirror {
+	if m == nil {
+		return nil
+	}
+	return &Mirror{Of: m.Of, State: m.State, Only: m.Only, Except: m.Except, Source: MirrorSource(m.Source)}
+}
+
+// Logged undoes [MirrorOf].
+func (m Mirror) Logged() wal.Mirror {
+	return wal.Mirror{Of: m.Of, State: m.State, Only: m.Only, Except: m.Except, Source: wal.MirrorSource(m.Source)}
+}
+
+// noteLifetime comes before the entry in which a mirror gives a lifetime, as it does before a fork's.
+func (x *exchange) noteLifetime(s *wal.State, next wal.Settings) error {
+	if next.Mirror == nil || next.Mirror.Source.LifetimeSeconds == 0 || (s.Life == wal.Alive && s.Descent.LifetimeSeconds > 0) {
+		return nil
+	}
+	return x.Maintain.Forks.NoteExpiry(x.ctx, s, time.Duration(next.Mirror.Source.LifetimeSeconds)*time.Second)
 }
 
 // Check returns the mirror as it is logged, with its patterns in their full form.
 func (m Mirror) Check() (_ *wal.Mirror, err error) {
 	if !slices.Contains([]string{wal.MirrorChecking, wal.MirrorActive, wal.MirrorFinished}, m.State) {
 		return nil, invalid("a mirror's state is checking, active or finished")
+	}
+	if s := m.Source; len(s.ID)+len(s.Credentials) > maxSourceBytes || s.LifetimeSeconds < 0 || s.LifetimeSeconds > wal.MaxLifetimeSeconds {
+		return nil, invalid("a mirror's source is not one that kedge mirror has recorded")
 	}
 	patterns := slices.Concat(m.Only, m.Except)
 	if len(patterns) > maxRules {
@@ -69,7 +106,8 @@ func (m Mirror) Check() (_ *wal.Mirror, err error) {
 			return nil, err
 		}
 	}
-	return &wal.Mirror{Of: m.Of, State: m.State, Only: patterns[:len(m.Only)], Except: patterns[len(m.Only):]}, nil
+	m.Only, m.Except = patterns[:len(m.Only)], patterns[len(m.Only):]
+	return new(m.Logged()), nil
 }
 
 // An Expiry deletes the branches under a prefix that have had no push for a time.
@@ -137,7 +175,7 @@ func settingsOf(s wal.Settings) Settings {
 	out := Settings{
 		Revision: s.Revision, DefaultBranch: s.DefaultBranch, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush, ExternalLFS: s.ExternalLFS,
 		MaxPushBytes: s.MaxPushBytes, MaxObjectBytes: s.MaxObjectBytes, Protections: []Protection{}, Expiries: []Expiry{},
-		ActiveByDefault: s.ActiveByDefault, Pinned: append([]string{}, s.Pinned...), Mirror: (*Mirror)(s.Mirror),
+		ActiveByDefault: s.ActiveByDefault, Pinned: append([]string{}, s.Pinned...), Mirror: MirrorOf(s.Mirror),
 	}
 	for _, e := range s.Expiries {
 		out.Expiries = append(out.Expiries, Expiry(e))
@@ -306,6 +344,9 @@ func changeSettings(x *exchange) error {
 		settings, err = next.check()
 		if err == nil && vouches {
 			err = checkNamesakes(x, settings, s.Refs)
+		}
+		if err == nil {
+			err = x.noteLifetime(s, settings)
 		}
 		return wal.Entry{Configure: &wal.Configure{Settings: settings}}, err
 	}))

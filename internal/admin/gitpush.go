@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/land"
+)
+
+// maxArgumentBytes bounds the refs of one git push, which takes them only as arguments.
+const maxArgumentBytes = 256 << 10
+
+var (
+	bytesWritten = regexp.MustCompile(`Writing objects: 100% \(\d+/\d+\), ([\d.]+ \w+).*done`)
+	hostsWords   = regexp.MustCompile(`remote: +(\S.*\S)`)
+)
+
+// push runs git push, and notes each update that the host has made. It returns the first refusal.
+func (h *otherHost) push(ctx context.Context, updates []wal.Update) (sent int64, refusal error) {
+	for len(updates) > 0 {
+		n := 0
+		for size := 0; n < len(updates) && size < maxArgumentBytes; n++ {
+			size += 2*len(updates[n].Name) + 128
+		}
+		err := pushPatiently(ctx, func() error {
+			size, err := h.pushBatch(ctx, updates[:n])
+			sent += size
+			return err
+		})
+		if err != nil && !errors.Is(err, errRefused) {
+			return sent, err
+		}
+		refusal = cmp.Or(refusal, err)
+		updates = updates[n:]
+	}
+	return sent, refusal
+}
+
+// pushBatch keeps the user's configuration from adding refs or running hooks. Each lease is the value that the update replaces.
+func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update) (sent int64, err error) {
+	args := []string{"push", "--porcelain", "--progress", "--no-verify", "--no-follow-tags", "--recurse-submodules=no", h.pushes.name}
+	pending := make(map[string]wal.Update)
+	for _, u := range updates {
+		value := func(id fmt.Stringer, absent bool) string {
+			if absent {
+				return ""
+			}
+			return id.String()
+		}
+		args = append(args, "--force-with-lease="+u.Name+":"+value(u.Old, u.Old.IsZero()), value(u.New, u.New.IsZero())+":"+u.Name)
+		pending[u.Name] = u
+	}
+	// Without the option, a Kedge would land such a ref on a branch.
+	var options []string
+	if slices.ContainsFunc(updates, func(u wal.Update) bool { return strings.HasPrefix(u.Name, land.RefPrefix) }) {
+		options = []string{"--push-option=" + land.LiteralOption}
+	}
+	report, said, err := h.pushes.run(ctx, nil, slices.Concat(args, options)...)
+	if err != nil && options != nil && strings.Contains(said, "does not support push options") {
+		report, said, err = h.pushes.run(ctx, nil, args...)
+	}
+	if found := bytesWritten.FindStringSubmatch(said); found != nil {
+		size, _ := humanize.ParseBytes(strings.TrimSuffix(found[1], " bytes"))
+		sent = int64(size) //nolint:gosec // Git has counted it.
+	}
+	refusal := h.readReport(report, pending, said)
+	switch {
+	case refusal != nil:
+		return sent, refusal
+	case len(pending) == 0:
+		return sent, nil
+	case err != nil && strings.Contains(said, "error: dst refspec"): // Git takes one name for several.
+		return sent, fmt.Errorf("%w: %w", errRefused, err)
+	case err != nil:
+		return sent, fmt.Errorf("push to %s: %w", h.shown, err)
+	}
+	return sent, fmt.Errorf("%w: git push said nothing of %d refs", errInterrupted, len(pending))
+}
+
+// readReport takes the updates that were made out of pending. Its lines are "FLAG\tFROM:TO\tSUMMARY (REASON)".
+func (h *otherHost) readReport(report string, pending map[string]wal.Update, said string) (refusal error) {
+	for line := range strings.Lines(report) {
+		fields := strings.SplitN(strings.TrimSuffix(line, "\n"), "\t", 3)
+		if len(fields) < 3 {
+			continue
+		}
+		_, name, _ := strings.Cut(fields[1], ":")
+		u, named := pending[name]
+		_, reason, _ := strings.Cut(strings.TrimSuffix(fields[2], ")"), " (")
+		switch {
+		case !named:
+		case fields[0] != "!":
+			delete(pending, name)
+			h.sender.setTarget(name, u.New)
+			h.written[name] = u.New
+			if u.New.IsZero() {
+				delete(h.written, name)
+			}
+		case strings.HasPrefix(fields[2], "[remote failure]"):
+			refusal = fmt.Errorf("%w: %s: %s", errInterrupted, name, reason)
+		case refusal == nil || strings.HasSuffix(refusal.Error(), "atomic push failed"):
+			if words := hostsWords.FindStringSubmatch(progressLine.ReplaceAllString(strings.ReplaceAll(said, "\r", "\n"), "")); words != nil && strings.HasSuffix(reason, "declined") {
+				reason += " (" + words[1] + ")"
+			}
+			refusal = fmt.Errorf("%w: %s: %s", errRefused, name, reason)
+		}
+	}
+	return refusal
+}

@@ -1,0 +1,143 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// exitDelay is how long Git and its helpers get to exit.
+const exitDelay = 2 * time.Second
+
+// A gitRemote is one side of a mirror, as stock Git reaches it from the cache. So credentials and transports are the user's.
+type gitRemote struct {
+	location
+	// name is the remote's, in the cache's configuration.
+	name     string
+	cache    *mirrorCache
+	watchdog *watchdog
+}
+
+func (m *Mirror) newRemote(name string, at location) gitRemote {
+	m.cache.set("remote", name, "url", at.url)
+	return gitRemote{location: at, name: name, cache: m.cache, watchdog: m.watchdog}
+}
+
+// newKedgeRemote sends only the Remote's token. The empty header drops those of the user's configuration.
+func (m *Mirror) newKedgeRemote(name string, r *Remote) (gitRemote, error) {
+	at, err := parseLocation(r.gitURL(m.Repo))
+	m.cache.set("http", at.url, "extraHeader", "")
+	m.cache.set("http", at.url, "extraHeader", "Authorization: Bearer "+r.Token)
+	return m.newRemote(name, at), err
+}
+
+// progressLine matches what Git and Git LFS print only to show that they are at work.
+var progressLine = regexp.MustCompile(`(?m)^(remote: )?([A-Z][A-Za-z ]+: +\d+(%|,| *$)|Total \d|Delta compression).*\n?`)
+
+// run runs a command of Git's that talks to the remote, and ends it if it is silent for too long.
+func (r gitRemote) run(ctx context.Context, stdin io.Reader, args ...string) (stdout, stderr string, err error) {
+	watch := r.watchdog.start(ctx, r.shown)
+	defer watch.stop()
+	// Git's HTTP helper outlives it, so that gets a limit of its own.
+	limits := []string{"-c", "http.lowSpeedLimit=1", "-c", fmt.Sprint("http.lowSpeedTime=", int((watch.limit + exitDelay).Seconds()))}
+	var out, said bytes.Buffer
+	cmd := r.cache.command(watch.ctx, append(limits, args...)...)
+	cmd.Stdin = stdin
+	cmd.Stdout = io.MultiWriter(&out, watch)
+	cmd.Stderr = io.MultiWriter(&said, watch)
+	cmd.Env = append(cmd.Env, "GIT_LFS_FORCE_PROGRESS=1")
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.WaitDelay = exitDelay
+	switch err = cmd.Run(); {
+	case errors.Is(err, exec.ErrWaitDelay):
+		err = fmt.Errorf("%w: %w", errInterrupted, err)
+	case err != nil:
+		err = failureOf(args, err, progressLine.ReplaceAllString(r.redact(strings.ReplaceAll(said.String(), "\r", "\n")), ""))
+	}
+	return out.String(), said.String(), cmp.Or(ctx.Err(), watch.explain(err))
+}
+
+// list uses protocol v0, whose list a Kedge never shortens. Only v2 names every symbolic ref.
+func (r gitRemote) list(ctx context.Context, protocol int) (listing, error) {
+	out, said, err := r.run(ctx, nil, "-c", fmt.Sprint("protocol.version=", protocol), "ls-remote", "--symref", "--", r.name)
+	if err != nil {
+		return listing{}, fmt.Errorf("list %s: %w", r.shown, err)
+	}
+	l := newListing()
+	for line := range strings.Lines(out) {
+		if err := l.add(strings.TrimSuffix(line, "\n")); err != nil {
+			return l, err
+		}
+	}
+	l.complaint = strings.Join(skipped.FindAllString(said, maxNamed), "; ")
+	return l, nil
+}
+
+// fetch brings objects to the cache, with all that they reach. Trunk, unless zero, goes with each batch, and so stays among the cache's refs.
+func (r gitRemote) fetch(ctx context.Context, ids []git.ID, trunk git.ID) error {
+	for batch := range slices.Chunk(distinct(ids), batchRefs) {
+		if !trunk.IsZero() {
+			batch = distinct(append([]git.ID{trunk}, batch...))
+		}
+		// Without --update-shallow, Git accepts a history that is cut.
+		_, _, err := r.run(ctx, revisions(batch, nil),
+			"fetch", "--progress", "--no-tags", "--no-prune", "--update-shallow", "--no-auto-gc", "--no-write-fetch-head", "--stdin", r.name)
+		if err != nil {
+			return fmt.Errorf("fetch from %s: %w", r.shown, err)
+		}
+		if _, err := os.Stat(r.cache.path("shallow")); err == nil {
+			return fmt.Errorf("%s is a shallow clone; mirror a repository that has all its history", r.shown)
+		}
+		if err := cmp.Or(r.cache.remember(batch), r.cache.mergePacks(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// errNoLFS says that a host has no LFS server at all, and is not just out of reach.
+var errNoLFS = errors.New("the host does not speak Git LFS")
+
+var noLFSServer = regexp.MustCompile(`batch response: Repository or object not found|git-lfs-authenticate.*not found|unrecognized command 'git-lfs-authenticate`)
+
+// lfs runs a command of Git LFS on some objects. It works on what a commit points to, so it is given one with only these pointers.
+func (r gitRemote) lfs(ctx context.Context, command string, objects pointers) error {
+	if _, err := exec.LookPath("git-lfs"); err != nil {
+		return errors.New("the repository has LFS objects, so this command needs git-lfs; install it")
+	}
+	commit := bytes.NewBufferString("commit refs/lfs\nmark :1\ncommitter kedge <> 0 +0000\ndata 0\n")
+	for _, oid := range slices.Sorted(maps.Keys(objects)) {
+		pointer := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, objects[oid])
+		fmt.Fprintf(commit, "M 644 inline %s\ndata %d\n%s", oid, len(pointer), pointer)
+	}
+	commit.WriteString("\nget-mark :1\nreset refs/lfs\n")
+	id, err := r.cache.output(ctx, commit, "fast-import", "--quiet")
+	if err != nil {
+		return err
+	}
+	var args []string
+	for _, setting := range []string{"storage=lfs", "fetchinclude=", "fetchexclude=", "fetchrecentalways=false", "locksverify=false", "allowincompletepush=false"} {
+		args = append(args, "-c", "lfs."+setting)
+	}
+	if dir, ok := r.gitDir(); ok {
+		args = append(args, "-c", "remote."+r.name+".lfsurl=file://"+string(dir))
+	}
+	_, _, err = r.run(ctx, nil, append(args, "lfs", command, r.name, id)...)
+	if err != nil && noLFSServer.MatchString(err.Error()) {
+		return errNoLFS
+	}
+	return err
+}

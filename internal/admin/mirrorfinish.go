@@ -1,0 +1,163 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
+)
+
+// finishSurveys is how often a cut-over looks for a source that has come to rest.
+const finishSurveys = 4
+
+// Finish gives the source's refs to Kedge, once a fresh look at both sides has found nothing to copy. It trusts nothing that an earlier
+// pass has learnt. For a mirror that is finished it only checks that the source has nothing which Kedge never had.
+func (m *Mirror) Finish(ctx context.Context, force bool) (Mirrored, error) {
+	k, toKedge := m.to.(*kedgeTarget)
+	if !toKedge {
+		return Mirrored{}, errors.New("a mirror to another host has nothing to finish; just stop it")
+	}
+	m.finishing = true
+	m.lacking = nil
+	return m.run(ctx, func(ctx context.Context) error {
+		if err := k.describe(ctx); err != nil {
+			return err
+		}
+		// A job that is run again must not overwrite what was pushed after its first run, whatever flags it has.
+		again := k.isThis(k.present()) || slices.Contains(k.ended, api.EndedMirror{Option: k.owned.Option(), Finished: true})
+		if k.wasFinished() && (again || !force) {
+			return k.recheck(ctx)
+		}
+		err := k.finish(ctx, force)
+		if errors.Is(err, ErrMirrorEnded) && k.wasFinished() { // Another process was first.
+			return k.recheck(ctx)
+		} else if err != nil {
+			return fmt.Errorf("the mirror is not finished: %w", err)
+		}
+		return nil
+	})
+}
+
+// finish needs a second survey, since the first may have taken long, and has only been told that its changes were made.
+func (k *kedgeTarget) finish(ctx context.Context, force bool) error {
+	for i := range finishSurveys {
+		changes, revision := k.done.Updated+k.done.Deleted+k.done.LFSObjects, k.described.Settings.Revision
+		if err := k.survey(ctx, force); err != nil {
+			return err
+		}
+		if k.described.Damage != "" {
+			k.unequal = append(k.unequal, "it is damaged here: "+k.described.Damage)
+		}
+		if i == 0 || changes != k.done.Updated+k.done.Deleted+k.done.LFSObjects || revision != k.described.Settings.Revision {
+			continue
+		}
+		if err := (Mirrored{Repo: k.Repo, LeftAlone: k.leftAlone, Unequal: k.unequal}).Difference(); err != nil {
+			return err
+		}
+		if k.Other != nil && k.from.described.ID == "" {
+			k.warnOfBans.Do(func() {
+				k.Progress("Warning: the old cluster's release cannot list its bans. If you have purged objects there, purge them here too.")
+			})
+		}
+		return k.setState(ctx, wal.MirrorFinished)
+	}
+	return errors.New("the source is still changing; stop the pushes to it, and run the same command again")
+}
+
+// recheck changes no ref and no setting. It does copy LFS objects that have reached the source late.
+func (k *kedgeTarget) recheck(ctx context.Context) (err error) {
+	k.leftAlone = make(map[string]string)
+	k.unequal = nil
+	if k.present() == nil {
+		k.Progress(fmt.Sprintf("The mirror of %s was finished, and has been removed since", k.Repo))
+		return nil
+	}
+	if k.sender.target, err = k.remote.listAll(ctx, k.Repo); err != nil {
+		return err
+	}
+	if err := k.from.list(ctx); err != nil {
+		return fmt.Errorf("the mirror has been finished, but cannot be compared with its source: %w", err)
+	}
+	k.sender.chooseSliceRef()
+	var never []git.Ref
+	for _, ref := range k.planAll() {
+		if had, err := k.hasHad(ctx, ref); err != nil {
+			return err
+		} else if !had {
+			never = append(never, ref)
+		}
+	}
+	if len(never) > 0 {
+		return fmt.Errorf("the mirror has been finished, but %d refs of the source have values that the retained log here does not show (%s); "+
+			"push them yourself, if they came after the cut-over", len(never), nameSome(never))
+	}
+	if k.Other != nil {
+		name, err := k.from.kedge.name(ctx, k.Repo)
+		if err != nil {
+			return err
+		}
+		if objects, err := k.remote.notBanned(ctx, k.Repo, name.Banned); err != nil {
+			return err
+		} else if len(objects) > 0 {
+			return fmt.Errorf("the mirror has been finished, but the source's %s", advisePurge(k.Repo, objects, "are not banned here"))
+		}
+	}
+	return k.surveyLFS(ctx, nil)
+}
+
+// hasHad reports whether a ref here has gone on from the source's value.
+func (k *kedgeTarget) hasHad(ctx context.Context, ref git.Ref) (bool, error) {
+	if ref.ID.IsZero() {
+		return true, nil
+	}
+	if !k.sender.target[ref.Name].IsZero() {
+		if ahead, err := k.sender.isAhead(ctx, ref); ahead || err != nil {
+			return ahead, err
+		}
+	}
+	return k.remote.once(ctx, k.Repo, ref, git.ID{})
+}
+
+// finishOrphan ends the mirror of a repository that the other Kedge no longer lists. It reports false if there is none of that Kedge.
+func (m *Mirror) finishOrphan(ctx context.Context) (found bool, err error) {
+	k := m.to.(*kedgeTarget) //nolint:forcetypeassert // Only a Kedge takes many.
+	err = retry(ctx, m.Progress, func() int { return 0 }, func(ctx context.Context) error {
+		if err := k.describe(ctx); err != nil {
+			return err
+		}
+		present := k.present()
+		if present == nil || present.State == wal.MirrorFinished || !isOf(present, m.Other) {
+			return nil
+		}
+		found = true
+		if !k.isThis(present) {
+			return fmt.Errorf("it is still a mirror of %s, with other arguments; finish that one", present.Of)
+		}
+		if _, err := m.from.describe(ctx); err == nil {
+			return errors.New("its source has appeared meanwhile; run the same command again")
+		} else if !isNotFound(err) {
+			return err
+		}
+		next := *present
+		next.State = wal.MirrorFinished
+		return k.change(ctx, map[string]any{"mirror": next})
+	})
+	if found && err == nil {
+		m.Progress(fmt.Sprintf("%s has been deleted at the source, and stays here as it is", m.Repo))
+		err = m.dropCache(ctx)
+	}
+	return found, err
+}
+
+func (m *Mirror) dropCache(ctx context.Context) error {
+	dir, err := m.cache.lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return m.cache.remove()
+}

@@ -1,0 +1,126 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// LFS objects go before their refs, so that no client finds a pointer without its object.
+
+// surveyLFS copies the objects that a plan needs, and looks again for those that were lacking. The first time, it looks at the
+// whole history: that the target has a ref says nothing of its objects, and only the two sides can tell what is owed.
+func (m *Mirror) surveyLFS(ctx context.Context, p plan) error {
+	if m.lacking != nil {
+		needed, err := m.addedPointers(ctx, p)
+		if err != nil {
+			return err
+		}
+		maps.Copy(needed, m.lacking)
+		return m.transferLFS(ctx, needed, m.lacking)
+	}
+	tips, err := m.fetchAll(ctx)
+	if err != nil || len(tips) == 0 {
+		return err
+	}
+	needed, err := m.cache.pointersOfTips(ctx, tips)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	return m.transferLFS(ctx, needed, nil)
+}
+
+// copyLFS copies the objects that a plan adds.
+func (m *Mirror) copyLFS(ctx context.Context, p plan) error {
+	if m.lacking == nil {
+		return m.surveyLFS(ctx, p)
+	}
+	needed, err := m.addedPointers(ctx, p)
+	if err != nil {
+		return err
+	}
+	return m.transferLFS(ctx, needed, m.lacking)
+}
+
+// fetchAll gives the cache every ref that the source owns, and returns their values.
+func (m *Mirror) fetchAll(ctx context.Context) ([]git.ID, error) {
+	tips := distinct(idsOf(m.ownedOf(m.from.refs)))
+	cached, err := m.cache.existing(ctx, tips)
+	if err != nil {
+		return nil, err
+	}
+	absent := slices.DeleteFunc(slices.Clone(tips), func(id git.ID) bool { return cached[id] })
+	if len(absent) == 0 {
+		return tips, nil
+	}
+	if err := m.from.fetch(ctx, absent, m.from.refs[m.from.head]); err != nil {
+		return nil, err
+	}
+	return tips, m.sender.weighTarget(ctx)
+}
+
+// addedPointers returns at least the pointers that a plan brings. A larger sample of the target's tips rules out more.
+func (m *Mirror) addedPointers(ctx context.Context, p plan) (pointers, error) {
+	tips := idsOf(p)
+	if len(tips) == 0 {
+		return make(pointers), nil
+	}
+	needed, err := m.cache.reachablePointers(ctx, revisions(tips, m.sender.boundary(p, recentTips)))
+	if len(needed) > 0 && len(m.sender.known) > recentTips {
+		return m.cache.reachablePointers(ctx, revisions(tips, m.sender.boundary(p, sampleTips)))
+	}
+	return needed, err
+}
+
+// transferLFS copies whatever the source has and the target lacks, and then brings lacking up to date.
+func (m *Mirror) transferLFS(ctx context.Context, needed, known pointers) error {
+	wanted, err := m.to.wantsLFS(ctx, needed)
+	if err != nil {
+		return err
+	}
+	missing := make(pointers)
+	for oids := range slices.Chunk(wanted, lfsBatchObjects) {
+		batch := needed.only(oids)
+		if err := m.from.fetchLFS(ctx, batch); err != nil {
+			return err
+		}
+		arrived := needed.only(slices.DeleteFunc(slices.Clone(oids), func(oid string) bool { return !m.cache.hasLFS(oid) }))
+		if len(arrived) > 0 {
+			if err := m.to.sendLFS(ctx, arrived); errors.Is(err, errNoLFS) {
+				clear(arrived)
+			} else if err != nil {
+				return err
+			}
+		}
+		m.done.LFSObjects += len(arrived)
+		maps.Copy(missing, batch.except(arrived))
+		if err := m.cache.dropLFS(); err != nil {
+			return err
+		}
+	}
+	if len(missing.except(known)) > 0 {
+		if missing, err = m.expected(ctx, missing); err != nil {
+			return err
+		}
+	}
+	maps.Copy(missing, known.except(needed))
+	m.lacking = missing
+	return nil
+}
+
+// expected returns those of some objects that the source should have had. A repository may say that it keeps them elsewhere.
+func (m *Mirror) expected(ctx context.Context, missing pointers) (pointers, error) {
+	if m.from.described.Settings.ExternalLFS || m.to.hasExternalLFS() {
+		return make(pointers), nil
+	}
+	tips, err := m.fetchAll(ctx)
+	if err != nil {
+		return nil, err
+	}
+	elsewhere, err := m.cache.keptElsewhere(ctx, tips)
+	return missing.except(elsewhere), err
+}

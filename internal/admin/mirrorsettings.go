@@ -1,0 +1,150 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
+)
+
+// prepare makes the changes that must come before the refs: it takes access away, and raises the limits on sizes.
+func (k *kedgeTarget) prepare(ctx context.Context) error {
+	if now := k.sourceNow(); !k.cannotRecord && wal.MirrorSource(k.present().Source) != now {
+		if err := k.setState(ctx, wal.MirrorActive); err != nil {
+			return err
+		}
+	}
+	k.source = k.sourceNow()
+	if k.Other == nil {
+		return nil
+	}
+	looser := func(a, b int64) int64 {
+		if a == 0 || b == 0 { // The server's own limit.
+			return 0
+		}
+		return max(a, b)
+	}
+	wanted, theirs := k.described.Settings, k.from.described.Settings
+	wanted.PublicRead = wanted.PublicRead && theirs.PublicRead
+	wanted.MaxPushBytes = looser(wanted.MaxPushBytes, theirs.MaxPushBytes)
+	wanted.MaxObjectBytes = looser(wanted.MaxObjectBytes, theirs.MaxObjectBytes)
+	return k.changeTo(ctx, wanted)
+}
+
+func (k *kedgeTarget) setDefaultBranch(ctx context.Context) error {
+	if k.from.head == "" || !k.owns(k.from.head) {
+		return nil
+	}
+	wanted := k.described.Settings
+	wanted.DefaultBranch = k.from.head
+	return k.changeTo(ctx, wanted)
+}
+
+// settle copies another Kedge's bans and settings. It gives access last, and only to a repository that has nothing which the source has got rid of.
+func (k *kedgeTarget) settle(ctx context.Context) error {
+	if k.Other == nil {
+		return nil
+	}
+	present, wanted := k.described.Settings, k.from.described.Settings
+	widens := wanted.PublicRead && !present.PublicRead
+	if err := k.carryBans(ctx, widens || k.finishing); err != nil {
+		return err
+	}
+	wanted.Revision, wanted.Mirror, wanted.DefaultBranch = present.Revision, present.Mirror, present.DefaultBranch
+	wanted.Protections = slices.Clone(wanted.Protections)
+	for i, p := range wanted.Protections {
+		if len(p.Writers) == 0 {
+			wanted.Protections[i].Writers = nil
+		}
+	}
+	if widens && len(k.leftAlone)+len(k.unequal) > 0 {
+		wanted.PublicRead = false
+		k.unequal = append(k.unequal, "it stays private until it is equal to its source")
+	}
+	if k.cannotRecord && k.from.described.LifetimeSeconds > 0 {
+		k.unequal = append(k.unequal, "its lifetime cannot be copied until the bucket is at format 7; see kedge bucket format")
+	}
+	return k.changeTo(ctx, wanted)
+}
+
+func (k *kedgeTarget) setState(ctx context.Context, state string) error {
+	return k.record(state, func(m *api.Mirror) error {
+		if present := k.present(); k.cannotRecord && k.isThis(present) && present.State == state {
+			return nil
+		}
+		return k.change(ctx, map[string]any{"mirror": m})
+	})
+}
+
+// record has write store the mirror's setting, with its source if the bucket's format has a place for that.
+// A mirror that is only checking has copied nothing, so it keeps the record of the one before.
+func (k *kedgeTarget) record(state string, write func(*api.Mirror) error) error {
+	next := api.MirrorOf(&k.owned)
+	next.State = state
+	if k.cannotRecord {
+		return write(next)
+	}
+	next.Source = api.MirrorSource(k.sourceNow())
+	if state == wal.MirrorChecking {
+		next.Source = api.MirrorSource(k.source)
+	}
+	err := write(next)
+	// A server of an earlier release calls the field invalid.
+	if refusal, ok := errors.AsType[*api.Error](err); ok && slices.Contains([]string{"format_level", "invalid"}, refusal.Refusal().Code) {
+		k.cannotRecord = true
+		return k.record(state, write)
+	}
+	return err
+}
+
+func (k *kedgeTarget) changeTo(ctx context.Context, wanted api.Settings) error {
+	next, errNext := fieldsOf(wanted)
+	present, errPresent := fieldsOf(k.described.Settings)
+	if err := errors.Join(errNext, errPresent); err != nil {
+		return err
+	}
+	changes := make(map[string]any)
+	for name, value := range next {
+		if !bytes.Equal(value, present[name]) {
+			changes[name] = value
+		}
+	}
+	return k.change(ctx, changes)
+}
+
+// change is refused if anyone else has changed the settings, and so perhaps ended the mirror.
+func (k *kedgeTarget) change(ctx context.Context, changes map[string]any) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	changes["revision"] = k.described.Settings.Revision
+	changed, err := k.remote.Configure(ctx, string(k.Repo), changes, "keep_namesakes")
+	if err == nil {
+		k.described.Settings = changed.Settings
+	}
+	return raced(err)
+}
+
+// raced has the pass begin again if another process was first.
+func raced(err error) error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Refusal().Status == http.StatusConflict && refusal.Refusal().Code != "format_level" {
+		return fmt.Errorf("%w: %s", errInterrupted, refusal.Refusal().Message)
+	}
+	return err
+}
+
+func fieldsOf(s api.Settings) (fields map[string]json.RawMessage, err error) {
+	text, err := json.Marshal(s)
+	if err == nil {
+		err = json.Unmarshal(text, &fields)
+	}
+	maps.DeleteFunc(fields, func(_ string, value json.RawMessage) bool { return string(value) == "null" })
+	return fields, err
+}
