@@ -43,21 +43,20 @@ func (l *logs) needs(ctx context.Context, repo wal.Repo) (*needs, error) {
 	}
 	defer snap.Release()
 	n, ix := &needs{State: snap.State, head: snap.Head, files: map[string]*file{}}, snap.Head.Index
-	links, err := snap.Links(ctx, ix, r.ReadFile)
+	all, err := snap.Needs(ctx, ix, r.ReadFile)
 	if err != nil {
 		return nil, err
 	}
-	n.add(links, false)
-	// The source keeps the rest by pins. Until a checkpoint, no link above leads to an undelete's past,
-	// or to the tables of a fork that has been deleted, which a cold start still replays.
-	n.add(snap.KeptPast(), false)
+	n.add(all.Required(), false)
+	// Until a checkpoint, a cold start still replays the tables of a fork that has been deleted. The source keeps all its pins for that.
 	if min(snap.Log.Forked, snap.Log.Deleted) > ix.Checkpoint.Position {
-		if links, err = loss.ReplayedTables(ctx, repo, r, ix, false); err != nil {
+		links, err := loss.ReplayedTables(ctx, repo, r, ix, false)
+		if err != nil {
 			return nil, err
 		}
 		n.add(links, true) // Some may be of forks that were refused.
 	}
-	n.add(snap.OptionalLinks(), true)
+	n.add(all.Optional, true)
 	for _, record := range ix.Tail {
 		if f := n.files[record.Link(repo).Key]; f != nil {
 			f.carried = record.Carried

@@ -24,7 +24,7 @@ func (r *Replica) ConfirmPacks(ctx context.Context) ([]bucket.Link, error) {
 		return nil, err
 	}
 	defer s.Release()
-	return s.PackLinks(), nil
+	return append(s.PackLinks(), s.KeptPast()...), nil
 }
 
 // CheckWhole fails if the bucket is known to have lost a file that a push to a state would build on.

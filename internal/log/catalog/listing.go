@@ -75,6 +75,34 @@ func Salvage(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wa
 	return firstOfEach(append(keys, stored...)), err
 }
 
+// Restores reports whether keys that were found without the unreadable tables are sure to include all that those named.
+// That is known only if there is one, and the keys that nothing else names give a table of its hash.
+func Restores(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor, found []wal.LFSKey) (bool, error) {
+	r := newReader(b, lineage)
+	var lost []wal.LFSTable
+	named := map[wal.LFSKey]bool{}
+	for _, key := range lineage[0].LFS.Recent {
+		named[key] = true
+	}
+	for _, table := range lineage[0].LFS.Tables {
+		keys, err := r.whole(ctx, table)
+		if errors.As(err, new(*Unreadable)) {
+			lost = append(lost, table)
+		} else if err != nil {
+			return false, err
+		}
+		for _, key := range keys {
+			named[key] = true
+		}
+	}
+	if len(lost) != 1 {
+		return len(lost) == 0, nil
+	}
+	rest := firstOfEach(slices.DeleteFunc(slices.Clone(found), func(key wal.LFSKey) bool { return named[key] }))
+	again, _ := wal.NewLFSTable(lost[0].Link.Key, rest)
+	return slices.Equal(again.Link.Sums, lost[0].Link.Sums), nil
+}
+
 // Nameless counts the uploads of format 4 that have neither an object nor a note. While there are any, a catalog stays partial.
 func Nameless(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) (n int64, _ error) {
 	for _, a := range lineage {

@@ -98,6 +98,7 @@ func ReadChunk(ctx context.Context, b bucket.Bucket, link bucket.Link, i int, ds
 // A Log is one repository's log, open.
 type Log interface {
 	// ConfirmIndex and ConfirmPacks answer from a read of the index that is sent after the call.
+	// The latter also returns the history that undeletes have brought, to which an index does not lead until a checkpoint.
 	ConfirmIndex(context.Context) (*wal.Index, error)
 	ConfirmPacks(context.Context) ([]bucket.Link, error)
 	ReadFile(context.Context, bucket.Link) ([]byte, error)
@@ -158,7 +159,7 @@ func isPack(link bucket.Link) bool {
 
 var errReached = errors.New("the index leads to the file")
 
-// Linked reports whether an index that is read now links a file. Only for a pack does it
+// Linked reports whether an index that is read now links a file. Only for a pack or history does it
 // need the repository's state, so it can be asked about any file from which that is built.
 func Linked(ctx context.Context, repo wal.Repo, log Log, link bucket.Link) (bool, error) {
 	linked, err := find(ctx, repo, log, link)
@@ -192,10 +193,13 @@ func find(ctx context.Context, repo wal.Repo, log Log, link bucket.Link) (found 
 	switch {
 	case errors.Is(err, errReached), among(links...):
 		return found, nil
-	case err != nil, !strings.HasSuffix(link.Key, string(wal.KindTable)):
+	case err != nil:
 		return found, err
+	case wal.KindOf(link.Key) == wal.KindHistory:
+		links, err = log.ConfirmPacks(ctx)
+	case wal.KindOf(link.Key) == wal.KindTable:
+		links, err = ReplayedTables(ctx, repo, log, index, strings.HasPrefix(link.Key, repo.DataPrefix()))
 	}
-	links, err = ReplayedTables(ctx, repo, log, index, strings.HasPrefix(link.Key, repo.DataPrefix()))
 	among(links...)
 	return found, err
 }

@@ -9,27 +9,6 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 )
 
-// Links returns all that a cold start from the state's index would read. With [Facts.OptionalLinks], that
-// is what a sweep spares and a copy of the bucket takes.
-func (s *State) Links(ctx context.Context, ix *Index, fetch ReadFile) ([]bucket.Link, error) {
-	links, err := ix.Links(ctx, s.Repo, fetch)
-	if ix.Checkpoint.Position < s.Log.Forked {
-		links = append(links, s.Tables...)
-	}
-	return slices.Concat(links, s.PackLinks(), s.TablesToReplay(ix.Checkpoint.Position)), err
-}
-
-// OptionalLinks returns the kept files without which refs and objects can still be read.
-func (f *Facts) OptionalLinks() (links []bucket.Link) {
-	for _, t := range f.KeptCatalog().Tables {
-		links = append(links, t.Link)
-	}
-	for _, d := range f.KeptDerived() {
-		links = append(links, d.Link)
-	}
-	return links
-}
-
 // Links returns the files of the index's checkpoint, and the pages and records since.
 // The checkpoint's own list of packs is not among it, since later records may have replaced them.
 func (ix *Index) Links(ctx context.Context, repo Repo, fetch ReadFile) ([]bucket.Link, error) {
@@ -37,11 +16,18 @@ func (ix *Index) Links(ctx context.Context, repo Repo, fetch ReadFile) ([]bucket
 	if err != nil {
 		return nil, err
 	}
+	links, err := ix.linksSinceCheckpoint(ctx, repo, fetch)
+	if err != nil {
+		return nil, err
+	}
+	return append(ix.Checkpoint.Links(m), links...), nil
+}
+
+func (ix *Index) linksSinceCheckpoint(ctx context.Context, repo Repo, fetch ReadFile) ([]bucket.Link, error) {
 	records, links, err := ix.RecordsAfter(ctx, ix.Checkpoint.Fingerprint(), fetch)
 	if err != nil {
 		return nil, err
 	}
-	links = append(links, ix.Checkpoint.Links(m)...)
 	for _, record := range records {
 		links = append(links, record.Link(repo))
 	}

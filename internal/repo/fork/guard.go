@@ -221,15 +221,20 @@ func (s *Service) unpinned(ctx context.Context, snap *replica.Snapshot) ([]strin
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.strikePinned(ctx, wanted, snap.Descent.Pins, func(ctx context.Context, name wal.PinName) (wal.FileSet, error) {
+	return s.notKept(ctx, wanted, snap.Descent.Pins, snap.Repo)
+}
+
+// notKept returns the wanted files that neither a fork's memberships nor its holds keep.
+func (s *Service) notKept(ctx context.Context, wanted usage, pins []wal.Membership, fork wal.Repo) ([]string, error) {
+	_, err := s.strikePinned(ctx, wanted, pins, func(ctx context.Context, name wal.PinName) (wal.FileSet, error) {
 		p, err := s.readPin(ctx, name)
 		if isDamage(err) {
 			err = nil
 		}
 		return p.vouched(), err
 	})
-	if err == nil && len(snap.Descent.Pins) == 0 {
-		err = s.strikeHeld(ctx, wanted, snap.Repo)
+	if err == nil && len(pins) == 0 {
+		err = s.strikeHeld(ctx, wanted, fork)
 	}
 	return wanted.keys(), err
 }

@@ -64,17 +64,12 @@ func replaysFork(snap *replica.Snapshot) bool {
 // used returns the files that a log may ever read again, of those that can be shared. Retained positions need no
 // others, and its deleted repositories count. That is not all if a cold start replays a fork that has been deleted.
 func used(ctx context.Context, snap *replica.Snapshot) (usage, error) {
-	checkpoint := snap.Head.Index.Checkpoint
-	m, err := checkpoint.Manifest(ctx, snap.ReadFile)
+	needs, err := snap.ShareableNeeds(ctx, snap.Head.Index.Checkpoint, snap.ReadFile)
 	if err != nil {
 		return nil, err
 	}
-	links := slices.Concat(checkpoint.Links(m), snap.KeptPast())
-	if replaysFork(snap) {
-		links = append(links, snap.Tables...)
-	}
 	lineage := jobs.KeptLineage(snap.State)
-	return usageOf(append(wal.SharedKeys(snap.KeptPacks(), links, lineage), wal.DerivedKeys(snap.KeptDerived())...), lineage), nil
+	return usageOf(wal.SharedKeys(nil, slices.Concat(needs.Shareable, needs.Optional), lineage), lineage), nil
 }
 
 // borrowed returns the files of other repositories without which a living one cannot be read.

@@ -285,15 +285,15 @@ func (j *Job) NewSource(files []*pack.File) *pack.Set {
 	return pack.NewSet(pack.NewCache(min(maxCacheBytes, cmp.Or(j.MemoryBytes/32, maxCacheBytes))), files...)
 }
 
-// Links returns all that a cold start from the snapshot's index would read.
-func (j *Job) Links(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link, error) {
-	return snap.Links(ctx, snap.Head.Index, j.Replica.ReadFile)
+// Needs returns the files that a snapshot needs.
+func (j *Job) Needs(ctx context.Context, snap *replica.Snapshot) (wal.Needs, error) {
+	return snap.Needs(ctx, snap.Head.Index, j.Replica.ReadFile)
 }
 
-// StoredLinks leaves out a carried record and the packs in it, which the bucket need not have yet.
+// StoredLinks returns the required files, but for a carried record and the packs in it, which the bucket need not have yet.
 func (j *Job) StoredLinks(ctx context.Context, snap *replica.Snapshot) ([]bucket.Link, error) {
-	links, err := j.Links(ctx, snap)
-	return slices.DeleteFunc(links, func(link bucket.Link) bool { return snap.Head.Index.Carries(j.Repo, link.Key) }), err
+	needs, err := j.Needs(ctx, snap)
+	return slices.DeleteFunc(needs.Required(), func(link bucket.Link) bool { return snap.Head.Index.Carries(j.Repo, link.Key) }), err
 }
 
 // CountObjects returns how many some packs have.

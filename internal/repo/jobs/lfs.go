@@ -129,15 +129,14 @@ func (j *Job) ReplaceLFS(ctx context.Context, s *wal.State, keys []wal.LFSKey) e
 // CopyUnpinnedLFS returns the keys of a lineage, once those under an unpinned prefix have been copied to the folder that takes
 // the uploads of s. A lost object keeps its key, where a repair can put it back.
 func (j *Job) CopyUnpinnedLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.State, unpinned []string) ([]wal.LFSKey, error) {
-	keys, err := catalog.Salvage(ctx, j.Bucket, lineage)
+	keys, err := j.SalvageLFS(ctx, lineage, s, nil)
 	if err != nil {
 		return nil, err
 	}
 	objects, err := StatLFS(ctx, j.Bucket, keys)
 	for i := 0; i < len(objects) && err == nil; i++ {
 		if object := objects[i]; !object.Lost && slices.Contains(unpinned, object.LFSPrefix()) {
-			keys[i] = s.NewLFSKey(object.OID)
-			keys[i].Stamp = 0 // So another attempt writes the same key.
+			keys[i] = unstampedLFSKey(s, object.OID)
 			err = j.copyLFSObject(ctx, object, keys[i])
 		}
 	}

@@ -71,7 +71,7 @@ func (s *server) linkedKeys() (keys []string) {
 	j := s.newJob(s.repo, 1, nil)
 	defer j.Close()
 	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
-		for _, link := range must(j.Links(s.Context(), snap)) {
+		for _, link := range must(j.Needs(s.Context(), snap)).Required() {
 			keys = append(keys, link.Key)
 		}
 	})

@@ -105,7 +105,7 @@ func planSweep(ctx context.Context, j *job) (plan *sweepPlan, err error) {
 
 // planWithoutForks spares only what the repository itself needs.
 func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*sweepPlan, error) {
-	links, err := j.Links(ctx, snap)
+	needs, err := j.Needs(ctx, snap)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +114,7 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 		open: snap.Generation, born: snap.OldestLFSFolder(), named: make(map[string]bool),
 		now: time.Unix(snap.Timeline.Latest.Unix, 0), made: time.Now(),
 	}
-	for _, link := range links {
+	for _, link := range append(needs.Required(), needs.Optional...) {
 		plan.named[link.Key] = true
 	}
 	plan.lfsBefore = make(map[string]wal.Position)
@@ -123,9 +123,6 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 		for _, prefix := range d.Fork.Ancestors[0].LFSPrefixes() {
 			plan.lfsBefore[prefix] = math.MaxUint64
 		}
-	}
-	for _, link := range snap.OptionalLinks() {
-		plan.named[link.Key] = true
 	}
 	for _, intent := range snap.Log.Intents {
 		plan.named[intent.Key] = true

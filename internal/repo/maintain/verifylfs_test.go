@@ -271,7 +271,10 @@ func TestNamesOfLFSObjectsOutlastCheckpointsForksAndUndeleting(t *testing.T) {
 		fork.gc()
 
 		s.loseLFS(key)
-		verify(testRepo, false)
+		verify(testRepo, true)
+		if _, err := w.start().Verify(w.Context(), testRepo, nil); !strings.Contains(fmt.Sprint(err), "in the repository that was deleted") {
+			t.Errorf("the loss is the deleted repository's, and not the next one's; verify gave %v", err)
+		}
 		for _, heir := range []*server{fork, s.on(undeleted)} {
 			verify(heir.repo, true)
 			heir.uploadLFS("model")

@@ -56,6 +56,9 @@ func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDi
 	if err != nil || len(r.done.Lost) > 0 {
 		return r.done, err
 	}
+	if err := r.pins(ctx); err != nil {
+		return r.done, err
+	}
 	if err := r.derivedFiles(ctx); err != nil {
 		return r.done, err
 	}
@@ -143,6 +146,8 @@ type repair struct {
 	// so those keys are never checked. For each that is damaged, damagedFor has a repository that needs it, and its link is first.
 	parts      map[string][]bucket.Link
 	damagedFor map[string]wal.Repo
+	// unpinned has the forks that need files of the repository which no pin keeps for them.
+	unpinned []wal.Repo
 	// lacksLFS says that an LFS object is lost, and the source has no copy.
 	lacksLFS bool
 }
@@ -263,7 +268,7 @@ func (r *repair) linkedFile(ctx context.Context, j *jobs.Job, links []bucket.Lin
 	if !areWhole(links) {
 		parts = links
 	}
-	found, err = r.putBack(ctx, key, parts, func(content *scratch.Spool) bool {
+	found, err = r.putBack(ctx, key, nil, parts, func(content *scratch.Spool) bool {
 		return !slices.ContainsFunc(links, func(link bucket.Link) bool {
 			actual, err := bucket.LinkOf(key, io.NewSectionReader(content, link.Offset, link.Size), link.Size, link.ChunkBytes())
 			return err != nil || !slices.Equal(actual.Sums, link.Sums)
@@ -283,11 +288,11 @@ func (r *repair) keepIfWanted(ctx context.Context, j *jobs.Job, link bucket.Link
 	return r.deleteIfSwept(ctx, link.Key)
 }
 
-// putBack stores the source's first good copy of a key. If good checks only some parts, only those replace stored bytes.
-func (r *repair) putBack(ctx context.Context, key string, parts []bucket.Link, good func(*scratch.Spool) bool) (found bool, err error) {
+// putBack stores the source's first good copy of a key, or of one of its aliases. If good checks only some parts, only those replace stored bytes.
+func (r *repair) putBack(ctx context.Context, key string, aliases []string, parts []bucket.Link, good func(*scratch.Spool) bool) (found bool, err error) {
 	space := scratch.NewSpace(r.tempDir, math.MaxInt64)
 	defer space.Close()
-	for candidate, err := range r.from.Copies(ctx, key) {
+	for candidate, err := range r.copies(ctx, key, aliases) {
 		// The source may change, so the bytes that are checked are kept to be stored.
 		content := space.Spool()
 		if err == nil {
@@ -309,6 +314,21 @@ func (r *repair) putBack(ctx context.Context, key string, parts []bucket.Link, g
 		r.done.Lost = append(r.done.Lost, key)
 	}
 	return false, nil
+}
+
+func (r *repair) copies(ctx context.Context, key string, aliases []string) iter.Seq2[io.Reader, error] {
+	return func(yield func(io.Reader, error) bool) {
+		for i, name := range append([]string{key}, aliases...) {
+			if i > 0 && name == key {
+				continue
+			}
+			for candidate, err := range r.from.Copies(ctx, name) {
+				if !yield(candidate, err) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (r *repair) put(ctx context.Context, key string, content *scratch.Spool) error {
@@ -369,17 +389,35 @@ func (r *repair) pinnedFiles(ctx context.Context, state *wal.State) (forks []wal
 			if claim.Files.Generation == "" && !slices.ContainsFunc(claim.Files.Keys, unchecked) {
 				break
 			}
-			fork, err := r.files(ctx, member)
-			if fork != nil && err == nil {
-				err = r.allLFS(ctx, fork)
-			}
-			if err != nil && !errors.Is(err, jobs.ErrNoRepository) {
+			if err := r.borrowedFiles(ctx, member); err != nil {
 				return nil, err
 			}
+		}
+	}
+	// A fork that has lost its pin, or its membership, is in no claim.
+	if r.unpinned, err = r.unpinnedForks(ctx); err != nil {
+		return nil, err
+	}
+	for _, fork := range r.unpinned {
+		if err := r.borrowedFiles(ctx, fork); err != nil {
+			return nil, err
 		}
 	}
 	if !r.lacksLFS {
 		return nil, nil
 	}
+	forks = append(forks, r.unpinned...)
 	return slices.Compact(slices.Sorted(slices.Values(forks))), nil
+}
+
+// borrowedFiles repairs what a fork uses of the repository's files.
+func (r *repair) borrowedFiles(ctx context.Context, fork wal.Repo) error {
+	state, err := r.files(ctx, fork)
+	if state != nil && err == nil {
+		err = r.allLFS(ctx, state)
+	}
+	if errors.Is(err, jobs.ErrNoRepository) {
+		return nil
+	}
+	return err
 }

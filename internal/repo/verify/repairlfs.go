@@ -6,15 +6,13 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/catalog"
-	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
@@ -25,11 +23,7 @@ func (r *repair) allLFS(ctx context.Context, state *wal.State) error {
 	j := r.NewJob(state.Repo, jobs.RequestedAttempts, r.progress)
 	defer j.Close()
 	return j.Step(ctx, jobs.TaskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
-		lineages := jobs.KeptLineages(snap.State)
-		if snap.Life != wal.Alive {
-			lineages = slices.Insert(lineages, 0, snap.LineageToPush())
-		}
-		for i, lineage := range lineages {
+		for i, lineage := range lfsLineages(snap.State) {
 			if err := r.lfsTables(ctx, j, lineage[0].LFS.Tables); err != nil {
 				return err
 			}
@@ -76,15 +70,15 @@ func (r *repair) lfsTables(ctx context.Context, j *jobs.Job, tables []wal.LFSTab
 // rebuildLFS also names what only the source has, since objects may have been lost with their table.
 func (r *repair) rebuildLFS(ctx context.Context, j *jobs.Job, s *wal.State) error {
 	j.Progressf("A table of the LFS objects of %s has no good copy; naming those that are in the bucket or its copy instead", j.Repo)
-	keys, err := catalog.Salvage(ctx, r.Bucket, s.LineageToPush())
-	if err != nil {
-		return err
-	}
 	copied, err := r.copiedLFS(ctx, s.LineageToPush())
 	if err != nil {
 		return err
 	}
-	return j.ReplaceLFS(ctx, s, append(keys, copied...))
+	keys, err := j.SalvageLFS(ctx, s.LineageToPush(), s, copied)
+	if err != nil {
+		return err
+	}
+	return j.ReplaceLFS(ctx, s, keys)
 }
 
 // lfsObjects repairs those of a lineage.
@@ -92,6 +86,17 @@ func (r *repair) lfsObjects(ctx context.Context, j *jobs.Job, lineage []wal.Ance
 	unnamed, err := r.unnamedLFS(ctx, lineage)
 	if err != nil {
 		return err
+	}
+	// An object that was lost with its table has a new key, and the source has it under the old one.
+	aliases := map[string][]string{}
+	if slices.ContainsFunc(objects, func(o jobs.LFSObject) bool { return o.Lost }) {
+		copied, err := r.copiedLFS(ctx, lineage)
+		if err != nil {
+			return err
+		}
+		for _, key := range copied {
+			aliases[key.OID] = append(aliases[key.OID], key.String())
+		}
 	}
 	for _, object := range slices.Concat(objects, unnamed) {
 		if r.skips(j.Repo, object.String()) {
@@ -105,7 +110,7 @@ func (r *repair) lfsObjects(ctx context.Context, j *jobs.Job, lineage []wal.Ance
 			err = unlessPurged(ctx, j, lineage[0].Incarnation, err)
 		}
 		if errors.Is(err, jobs.ErrDamaged) {
-			err = r.putBackLFS(ctx, j, object)
+			err = r.putBackLFS(ctx, j, object, aliases[object.OID])
 		}
 		if err != nil {
 			return err
@@ -145,10 +150,10 @@ func (r *repair) unnamedLFS(ctx context.Context, lineage []wal.Ancestor) ([]jobs
 	return jobs.StatLFS(ctx, r.Bucket, slices.DeleteFunc(keys, func(key wal.LFSKey) bool { return !key.Format4 }))
 }
 
-func (r *repair) putBackLFS(ctx context.Context, j *jobs.Job, object jobs.LFSObject) error {
+func (r *repair) putBackLFS(ctx context.Context, j *jobs.Job, object jobs.LFSObject, aliases []string) error {
 	lostBefore := len(r.done.Lost)
 	hasCopy := false
-	found, err := r.putBack(ctx, object.String(), nil, func(content *scratch.Spool) bool {
+	found, err := r.putBack(ctx, object.String(), aliases, nil, func(content *scratch.Spool) bool {
 		hasCopy = true
 		hash := sha256.New()
 		_, err := io.Copy(hash, content.Reader())
@@ -172,19 +177,13 @@ func (r *repair) putBackLFS(ctx context.Context, j *jobs.Job, object jobs.LFSObj
 	return cmp.Or(err, r.Bucket.Delete(ctx, marker.String()))
 }
 
-// undeleted returns the deleted repositories that live on in one of some others. Each is checked there, where a push can mend it.
+// undeleted is [undeletedIn] for several names.
 func (r *repair) undeleted(ctx context.Context, users []wal.Repo) (map[wal.Incarnation]bool, error) {
 	found := map[wal.Incarnation]bool{}
 	for i := 0; i < len(users) && r.lacksLFS; i++ {
 		j := r.NewJob(users[i], jobs.RequestedAttempts, r.progress)
 		err := j.Step(ctx, jobs.TaskVerify, func(_ context.Context, snap *replica.Snapshot) error {
-			earlier := slices.Clip(snap.Descent.Ancestors)
-			for _, d := range snap.Log.Recoverable {
-				earlier = append(earlier, d.Fork.Ancestors[1:]...)
-			}
-			for _, a := range earlier {
-				found[a.Incarnation] = found[a.Incarnation] || a.Undeleted
-			}
+			maps.Copy(found, undeletedIn(snap.State))
 			return nil
 		})
 		j.Close()
@@ -201,31 +200,22 @@ func (r *repair) checkNoLFSLost(ctx context.Context, repo wal.Repo, undeleted ma
 	defer j.Close()
 	return j.Step(ctx, jobs.TaskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
 		v := &verifier{Job: j, snap: snap}
-		lost, err := r.lostLFS(ctx, j, snap.Lineage())
-		if err == nil && (snap.Life == wal.Alive || !undeleted[snap.Incarnation()]) {
-			err = unlessPurged(ctx, v.Job, snap.Incarnation(), v.verifyNoLFSLost(ctx, lost))
-		}
-		for i := 0; i < len(snap.Log.Recoverable) && r.lacksLFS && err == nil; i++ {
-			if !undeleted[snap.Log.Recoverable[i].Fork.Ancestors[0].Incarnation] {
-				err = r.checkDeletedLFS(ctx, v, i)
+		livesOn := undeletedIn(snap.State)
+		for _, lineage := range lfsLineages(snap.State) {
+			of := lineage[0].Incarnation
+			if undeleted[of] || livesOn[of] {
+				continue
+			}
+			lost, err := r.lostLFS(ctx, j, lineage)
+			if err == nil {
+				err = v.verifyNoLFSLost(ctx, of, lost)
+			}
+			if err := unlessPurged(ctx, j, of, err); err != nil {
+				return inDeletion(snap.State, of, err)
 			}
 		}
-		return err
+		return nil
 	})
-}
-
-// checkDeletedLFS does the same for one of the name's repositories that can be undeleted.
-func (r *repair) checkDeletedLFS(ctx context.Context, v *verifier, i int) error {
-	d := v.snap.Log.Recoverable[i]
-	lost, err := r.lostLFS(ctx, v.Job, d.Fork.Ancestors)
-	if lost.count() == 0 || err != nil {
-		return err
-	}
-	err = v.snap.WithDeleted(ctx, i, func(files []*pack.File, _ *refs.Map) error { return v.verifyPointers(ctx, files, lost, false) })
-	if err := unlessPurged(ctx, v.Job, d.Fork.Ancestors[0].Incarnation, err); err != nil {
-		return fmt.Errorf("in the repository that was deleted at position %d, and can be undeleted: %w", d.Position, err)
-	}
-	return nil
 }
 
 func (r *repair) lostLFS(ctx context.Context, j *jobs.Job, lineage []wal.Ancestor) (lfsLosses, error) {

@@ -162,15 +162,6 @@ func verifyChunk(ctx context.Context, j *jobs.Job, link bucket.Link, i int) erro
 	return err
 }
 
-func (v *verifier) verifyPins(ctx context.Context) error {
-	unpinned, err := v.forks.Unpinned(ctx, v.Job, v.snap)
-	if err != nil || len(unpinned) == 0 {
-		return err
-	}
-	return fmt.Errorf("%w: it has lost its pin on %s, which a sweep of %s may delete; to make it safe, run: kedge repo gc %s",
-		jobs.ErrDamaged, unpinned[0], wal.OwnerOf(unpinned[0]), v.Repo)
-}
-
 // verifyRefs replays the events. It holds a value for each ref that they change.
 func (v *verifier) verifyRefs(ctx context.Context) error {
 	s := v.snap.State

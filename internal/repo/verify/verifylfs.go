@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -15,8 +14,6 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -25,31 +22,81 @@ import (
 
 const maxNamedPointers = 10
 
-// verifyLFS checks that each LFS object which the repository would serve has the
-// hash in its key, and that none is lost.
-func (v *verifier) verifyLFS(ctx context.Context) (err error) {
-	defer func() { err = unlessPurged(ctx, v.Job, v.snap.Incarnation(), err) }()
+// verifyLFS checks that each LFS object which the repository would serve, or an undelete
+// would bring back, has the hash in its key, and that none is lost.
+func (v *verifier) verifyLFS(ctx context.Context) error {
 	v.Progressf("Checking LFS objects")
-	objects, err := v.LFSObjects(ctx, v.snap.Lineage())
+	read, livesOn := map[wal.LFSKey]bool{}, undeletedIn(v.snap.State)
+	for _, lineage := range lfsLineages(v.snap.State) {
+		of := lineage[0].Incarnation
+		lost, err := v.verifyLFSObjects(ctx, lineage, read)
+		if err == nil && !livesOn[of] {
+			err = v.verifyNoLFSLost(ctx, of, lost)
+		}
+		if err := unlessPurged(ctx, v.Job, of, err); err != nil {
+			return inDeletion(v.snap.State, of, err)
+		}
+	}
+	return nil
+}
+
+// lfsLineages returns those whose objects a state keeps, each once. The first is the one that takes uploads.
+func lfsLineages(s *wal.State) [][]wal.Ancestor {
+	lineages := [][]wal.Ancestor{s.LineageToPush()}
+	kept := jobs.KeptLineages(s)
+	lineages = append(lineages, kept[1:]...)
+	if !slices.ContainsFunc(lineages, func(l []wal.Ancestor) bool { return l[0].Incarnation == s.Incarnation() }) {
+		lineages = append(lineages, kept[0])
+	}
+	return lineages
+}
+
+// undeletedIn returns the deleted repositories that live on in one of a name's. Each is checked there, where a push can mend it.
+func undeletedIn(s *wal.State) map[wal.Incarnation]bool {
+	found := map[wal.Incarnation]bool{}
+	for _, lineage := range jobs.KeptLineages(s) {
+		for _, a := range lineage[1:] {
+			if a.Undeleted {
+				found[a.Incarnation] = true
+			}
+		}
+	}
+	return found
+}
+
+// inDeletion says which repository a fault is in, if that is a deleted one.
+func inDeletion(s *wal.State, of wal.Incarnation, fault error) error {
+	for _, d := range s.Log.Recoverable {
+		if d.Fork.Ancestors[0].Incarnation == of {
+			return fmt.Errorf("in the repository that was deleted at position %d, and can be undeleted: %w", d.Position, fault)
+		}
+	}
+	return fault
+}
+
+// verifyLFSObjects reads those of a lineage that have not been read yet, and returns the ones that are gone.
+func (v *verifier) verifyLFSObjects(ctx context.Context, lineage []wal.Ancestor, read map[wal.LFSKey]bool) (lost lfsLosses, _ error) {
+	objects, err := v.LFSObjects(ctx, lineage)
 	if err != nil {
-		return err
+		return lost, err
 	}
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(verifyReads)
 	for _, object := range objects {
-		if !object.Lost {
+		if !object.Lost && lineage[0].Incarnation == v.snap.Incarnation() {
 			v.found.LFSObjects++
+		}
+		if !object.Lost && !read[object.LFSKey] {
+			read[object.LFSKey] = true
 			group.Go(func() error { return verifyLFSObject(reading, v.Bucket, object) })
 		}
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return lost, err
 	}
-	lost := lossesAmong(objects, func(wal.LFSKey) bool { return true })
-	if lost.nameless, err = catalog.Nameless(ctx, v.Bucket, v.snap.Lineage()); err != nil {
-		return err
-	}
-	return v.verifyNoLFSLost(ctx, lost)
+	lost = lossesAmong(objects, func(wal.LFSKey) bool { return true })
+	lost.nameless, err = catalog.Nameless(ctx, v.Bucket, lineage)
+	return lost, err
 }
 
 // lfsLosses is the LFS objects that the bucket has lost.
@@ -84,48 +131,30 @@ func unlessPurged(ctx context.Context, j *jobs.Job, of wal.Incarnation, fault er
 		return fault
 	}
 	return j.Confirmed(ctx, func(_ context.Context, now *replica.Snapshot) error {
-		if slices.ContainsFunc(jobs.KeptLineage(now.State), func(a wal.Ancestor) bool { return a.Incarnation == of }) {
+		if slices.ContainsFunc(slices.Concat(lfsLineages(now.State)...), func(a wal.Ancestor) bool { return a.Incarnation == of }) {
 			return fault
 		}
 		return replica.ErrOvertaken
 	})
 }
 
-// verifyNoLFSLost passes over the lost objects that nothing points to, since no push would send them again.
-func (v *verifier) verifyNoLFSLost(ctx context.Context, lost lfsLosses) error {
+// verifyNoLFSLost fails if one of the name's repositories points to a lost object. It passes over
+// the others, since no push would send them again.
+func (v *verifier) verifyNoLFSLost(ctx context.Context, of wal.Incarnation, lost lfsLosses) error {
 	if lost.count() == 0 {
 		return nil
 	}
-	files, err := v.snap.Files(ctx, v.snap.Packs)
-	if err != nil {
+	dangling := map[string]bool{}
+	err := v.EachLFSPointer(ctx, v.snap, of, func(oid string) {
+		if lost.mayHave(oid) {
+			dangling[oid] = true
+		}
+	})
+	if err != nil || len(dangling) == 0 {
 		return err
 	}
-	return v.verifyPointers(ctx, files, lost, v.snap.Life == wal.Alive)
-}
-
-// verifyPointers fails if some packs point to a lost object. A push can mend only a living repository.
-func (v *verifier) verifyPointers(ctx context.Context, files []*pack.File, lost lfsLosses, alive bool) error {
-	source := v.NewSource(files)
-	dangling := map[string]bool{}
-	for _, f := range files {
-		for o, err := range f.All() {
-			var body []byte
-			if err == nil && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
-				body, err = source.Body(o)
-			}
-			if err := cmp.Or(err, cost.Check(ctx)); err != nil {
-				return err
-			}
-			if oid, _, ok := git.ParseLFSPointer(body); ok && lost.mayHave(oid) {
-				dangling[oid] = true
-			}
-		}
-	}
-	if len(dangling) == 0 {
-		return nil
-	}
 	otherwise := "or from a clone with: git lfs push --all origin"
-	if !alive {
+	if v.snap.Life != wal.Alive || of != v.snap.Incarnation() {
 		otherwise = "or upload them again after an undelete"
 	}
 	if lost.nameless > 0 {

@@ -1,0 +1,84 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/catalog"
+	"kedge.dev/kedge/internal/log/refs"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// SalvageLFS returns keys for a new catalog of a lineage, whose tables may be lost: those that the bucket shows, and some more.
+// An object that was lost with its table would be forgotten. So unless none can have been, each other one that the
+// repository points to gets a key in the folder that takes the uploads of s, where it counts as lost.
+func (j *Job) SalvageLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.State, more []wal.LFSKey) ([]wal.LFSKey, error) {
+	keys, err := catalog.Salvage(ctx, j.Bucket, lineage)
+	if err != nil {
+		return nil, err
+	}
+	keys = append(keys, more...)
+	if whole, err := catalog.Restores(ctx, j.Bucket, lineage, keys); whole || err != nil {
+		return keys, err
+	}
+	named := map[string]bool{}
+	for _, key := range keys {
+		named[key.OID] = true
+	}
+	owner := j.NewJob(lineage[0].Repo, 1, nil)
+	defer owner.Close()
+	err = owner.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+		return owner.EachLFSPointer(ctx, snap, lineage[0].Incarnation, func(oid string) {
+			if !named[oid] {
+				named[oid] = true
+				keys = append(keys, unstampedLFSKey(s, oid))
+			}
+		})
+	})
+	return keys, err
+}
+
+// unstampedLFSKey is the same in every attempt.
+func unstampedLFSKey(s *wal.State, oid string) wal.LFSKey {
+	key := s.NewLFSKey(oid)
+	key.Stamp = 0
+	return key
+}
+
+// EachLFSPointer calls fn for each pointer that is stored in one of a name's repositories, living or deleted.
+func (j *Job) EachLFSPointer(ctx context.Context, snap *replica.Snapshot, of wal.Incarnation, fn func(oid string)) error {
+	scan := func(files []*pack.File, _ *refs.Map) error {
+		source := j.NewSource(files)
+		for _, f := range files {
+			for o, err := range f.All() {
+				var body []byte
+				if err == nil && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
+					body, err = source.Body(o)
+				}
+				if err := cmp.Or(err, cost.Check(ctx)); err != nil {
+					return err
+				}
+				if oid, _, ok := git.ParseLFSPointer(body); ok {
+					fn(oid)
+				}
+			}
+		}
+		return nil
+	}
+	if i := slices.IndexFunc(snap.Log.Recoverable, func(d wal.DeletedRepo) bool { return d.Fork.Ancestors[0].Incarnation == of }); i >= 0 {
+		return snap.WithDeleted(ctx, i, scan)
+	}
+	if snap.Incarnation() != of {
+		return nil
+	}
+	files, err := snap.Files(ctx, snap.Packs)
+	if err != nil {
+		return err
+	}
+	return scan(files, nil)
+}
