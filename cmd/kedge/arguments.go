@@ -44,16 +44,18 @@ type strictMapper struct {
 func (m strictMapper) Decode(ctx *kong.DecodeContext, target reflect.Value) error {
 	text, isText := ctx.Scan.Peek().Value.(string)
 	// The parser drops an empty last part of a list.
-	if isText && (text == "" || ctx.Value.Tag.Sep == ',' && strings.HasSuffix(text, ",")) {
+	endsEmpty := ctx.Value.Tag.Sep == ',' && strings.HasSuffix(text, ",")
+	if isText && (text == "" || endsEmpty) {
 		return errEmpty
 	}
 	if err := m.Mapper.Decode(ctx, target); err != nil {
 		return err
 	}
+	notPositive := (target.CanInt() && target.Int() <= 0) || (target.CanUint() && target.Uint() == 0)
 	switch list, _ := target.Interface().([]string); {
 	case slices.Contains(list, ""):
 		return errEmpty
-	case !m.takesZero && (target.CanInt() && target.Int() <= 0 || target.CanUint() && target.Uint() == 0):
+	case !m.takesZero && notPositive:
 		return errors.New("it must be above 0; give such a value, or leave it out")
 	}
 	return nil
@@ -64,7 +66,7 @@ func (m strictMapper) Decode(ctx *kong.DecodeContext, target reflect.Value) erro
 func skipEmptyVariables(parsed *kong.Context) error {
 	given := givenFlags(parsed)
 	for _, flag := range parsed.Flags() {
-		if given[flag.Name] || flag.Name == "secret" || flag.Group != nil && flag.Group.Key == "Where" {
+		if given[flag.Name] || flag.Name == "secret" || (flag.Group != nil && flag.Group.Key == "Where") {
 			flag.Tag.Envs = slices.DeleteFunc(slices.Clone(flag.Tag.Envs), func(name string) bool {
 				value, set := os.LookupEnv(name)
 				return set && value == ""

@@ -80,7 +80,7 @@ func TestEmptyVariableIsRefusedUnlessItIsHarmless(t *testing.T) {
 	t.Setenv("KEDGE_ONLY", "")
 	for line, want := range map[string]error{"mirror a/b url": errEmpty, "mirror a/b url --only main": nil, "repo list": nil} {
 		parser := newParser(t)
-		if _, err := parser.Parse(strings.Fields(line)); (err == nil) != (want == nil) || err != nil && !strings.Contains(err.Error(), want.Error()) {
+		if _, err := parser.Parse(strings.Fields(line)); (err == nil) != (want == nil) || (err != nil && !strings.Contains(err.Error(), want.Error())) {
 			t.Errorf("kedge %s: %v, want %v", line, err, want)
 		}
 	}
