@@ -77,7 +77,7 @@ func TestOtherClientsPushThroughAProxyThatRewrites(t *testing.T) {
 				t.Skipf("%s is not here (%s)", test.client, client.install)
 			}
 			if err := test.push(t, c, client, fmt.Sprint("acme/web", i)); test.open {
-				knownbug.Shows(t, "redirect-behind-proxy", err)
+				knownbug.ShowsAs(t, "redirect-behind-proxy", err, map[string]string{"libgit2": "status code: 404", "dulwich": "NotGitRepository"}[test.client])
 			} else if err != nil {
 				t.Error(err)
 			}

@@ -299,7 +299,7 @@ func TestStaleTokenGivesWayToAGoodOne(t *testing.T) {
 			t.Error("a push in one user's name was made with another's token")
 		}
 		r.Git("-c", helper, "push", remote+"/~", "main")
-		knownbug.Shows(t, "stale-netrc-hides-a-token", w.deletesOnce(t, remote, helper))
+		knownbug.ShowsAs(t, "stale-netrc-hides-a-token", w.deletesOnce(t, remote, helper), "Authentication failed")
 	})
 }
 

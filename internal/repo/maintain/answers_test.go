@@ -335,3 +335,15 @@ func TestCollectionSaysThatAReaderHoldsItBack(t *testing.T) {
 		})
 	})
 }
+
+func TestNothingExpiredIsLeftWhenCollectionReturnsBesideAClone(t *testing.T) {
+	var heldBack []string
+	inWorld(t, func(w *world) {
+		w.retain = 2 * time.Minute
+		w.underAnswer(func(primary, _ *server, _ *replica.Snapshot, _ git.ID) {
+			primary.outliveAndCollect()
+			heldBack = primary.gc().HeldBack
+		})
+	})
+	knownbug.ShowsIf(t, "gc-returns-with-garbage", len(heldBack) > 0, fmt.Sprint(heldBack))
+}

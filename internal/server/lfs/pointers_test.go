@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -153,4 +154,15 @@ func TestImportsAndRestoresBringPointersWithoutObjects(t *testing.T) {
 			t.Errorf("import %v leaves main at %q and says %v; want the refs, and the name of the missing object", flags, got, err)
 		}
 	}
+}
+
+func TestPointerThatALaterPushTracksNeedsItsObject(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	work, remote := c.Init(t), c.Servers[0].Remote("acme/web")
+	work.Commit(map[string]string{"x.bin": pointerTo("missing")})
+	work.Git("push", remote, "main")
+	work.Commit(map[string]string{".gitattributes": tracked})
+	_, err := work.Try(nil, "push", remote, "main")
+	knownbug.ShowsIf(t, "pointer-tracked-later", err == nil, "main cannot be checked out")
 }

@@ -259,5 +259,5 @@ func TestRevocationOutlastsARestoreThoughATableTooLargeForMemoryIsDamaged(t *tes
 	if running, _ := harmAndRestore(t, littleMemoryBytes, damageRoot); running == nil {
 		wrong = errors.New("the server that knew admits the revoked token")
 	}
-	knownbug.Shows(t, "revocation-lost-with-bucket", wrong)
+	knownbug.Shows(t, "damaged-root-forgets-revocations", wrong)
 }

@@ -12,6 +12,6 @@
   The hook still said that they were kept, so the new build would not even have said `missed`. The week's limit was lost too, and `TestOnlyAnExpiredEventIsMissed` failed: the entry that gives events up is the same as the one that would keep them.
   No other way is safe beside such a server, or after a return to it. It drops every event up to that one position, and takes the objects of every later one for stored. So to move the position loses events, and to drop objects
   without moving it leaves retained positions that cannot be read or restored. It would not post a copy of the events from elsewhere, and it refuses a log with a new field. A fix takes a new format, to which all servers move at once.
-- **Test:** `TestNothingExpiredIsServedOnceCollectionReturns` in `maintain`.
+- **Test:** `TestNothingExpiredIsServedOnceCollectionReturns` in `maintain`. `TestNothingExpiredIsLeftWhenCollectionReturnsBesideAClone` is expected to fail.
 - **Fixed for webhooks** on 2027-01-08, with format 5. The entry that ends a window says how many of its last positions keep their events, and a purge leaves hooks that are behind to finish, as a new use of the name does.
   Objects go on time. Events go a week later, and the next post says `missed`. `TestReceiverThatWasDownThroughCollectionsGetsItsEventsOrIsTold` in `webhook` shows both. A clone that is under way still holds garbage back.

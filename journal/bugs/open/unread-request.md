@@ -14,6 +14,6 @@
   The same holds within the 12 s, for a client that gives up sooner. To ask the connection for a sign of life shows only that a proxy is there.
   To apply neither is to refuse every plain `curl` call, and every push by a client that follows no redirect. Only the client can tell the two apart: with a key, with `?since=`, or with the position in a push's URL.
   Our own commands do, and Git [with few exceptions](../fixed/helper-push-has-no-position.md). [All other cases are fixed](../fixed/late-requests.md).
-- **Test:** `TestRequestThatLayUnreadForLongNeedsAKeyOrAPosition` and `TestRequestWithAPositionMayLieUnread` in `server`. `TestUnreadRequestWithNoKeyAndNoPosition` holds the request on its way, and is expected to fail.
+- **Test:** `TestRequestThatLayUnreadForLongNeedsAKeyOrAPosition` and `TestRequestWithAPositionMayLieUnread` in `server`. `TestUnreadRequestWithNoKeyAndNoPosition` holds the request on its way, and is expected to fail. So is `TestLatePushToAURLThatAsksForNoPositionIsRefused`, for a push to `/~`.
 - **Cost:** A client that has waited out such a pause must send its request again. So must one whose key is in the body and not in the header,
   and one that pipelines a change behind a request that takes 12 s.

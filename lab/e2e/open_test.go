@@ -1,0 +1,150 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/base/long"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+// The tests of this file show bugs that are open. Each moves to its subject's file once its bug is fixed.
+
+func TestSubmoduleWithNoSuffixIsNotItsParent(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote
+	seed(t, c, remote("acme/lib"), files{"name": "lib"})
+	app := seed(t, c, remote("acme/app"), files{"name": "app"})
+	app.Git("remote", "add", "origin", remote("acme/app"))
+	app.Git("submodule", "add", "../lib.git", "lib")
+	app.Git("config", "--file", ".gitmodules", "submodule.lib.url", "../lib")
+	app.Commit(nil)
+	app.Git("push", "origin", "main")
+
+	clone := c.Clone(t, remote("acme/app")+"/only/agent/42")
+	_, err := clone.Try(nil, "submodule", "update", "--init", "--remote")
+	knownbug.ShowsIf(t, "submodule-without-suffix", err == nil && clone.Git("-C", "lib", "show", "HEAD:name") == "app", "lib/ has the parent's files")
+}
+
+func TestMirrorPushLandsNothing(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Git("checkout", "--detach")
+	abandoned := r.Commit(files{"f": "abandoned"}).String()
+	r.Git("update-ref", "refs/for/main", abandoned)
+	r.Try(nil, "push", "--mirror", remote)
+	knownbug.ShowsIf(t, "mirror-push-of-a-new-ref-lands", r.Listed(remote)["refs/heads/main"] == abandoned, "main has the commit")
+}
+
+func TestLatePushToAURLThatAsksForNoPositionIsRefused(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Git("push", remote, "main:topic")
+	late := holdPost(t, c, r, ":topic")
+	late.request = seal.ReplaceAll(late.request, []byte("/~/"))
+	r.Git("push", remote, ":topic")
+	r.Git("push", remote, "main:topic")
+	late.sendOn(late.upstream)
+	knownbug.ShowsIf(t, "unread-request", r.Listed(remote)["refs/heads/topic"] == "", "the branch is gone")
+}
+
+// The proxy gives the held POST a connection on which another client has listed since.
+func TestLatePushThroughAPoolingProxyIsRefusedDespiteOwnConnections(t *testing.T) {
+	c := start(t, config{Flags: []string{"--own-connections"}})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Git("push", remote, "main:topic")
+	late := holdPost(t, c, r, ":topic")
+	r.Git("push", remote, ":topic")
+	r.Git("push", remote, "main:topic")
+	late.sendOn(holdPost(t, c, r, "main:other").upstream)
+	knownbug.ShowsIf(t, "own-connections-behind-a-pool", r.Listed(remote)["refs/heads/topic"] == "", "the branch is gone")
+}
+
+func TestMirrorPushAfterAPruneThroughTheActiveViewDeletesNothing(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	createRefs(t, c, "acme/web", "refs/heads/idle/%d", 5000, r.ID("main"))
+	mirror := c.Clone(t, "--mirror", remote)
+	mirror.Git("fetch", "--prune", remote+"/active", "+refs/heads/*:refs/heads/*")
+	mirror.Try(nil, "push", "--mirror", remote)
+	knownbug.ShowsIf(t, "prune-through-the-active-view", r.Listed(remote)["refs/heads/idle/7"] == "", "the idle branches are gone")
+}
+
+func TestWriterDoesNotShedProtectionsWithADeletedName(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	configure(t, c, "acme/web", `{"protections": [{"pattern": "main", "writers": ["release"]}]}`)
+	writer := testcluster.WithToken(s.Remote("acme/web"), c.Mint(auth.Grant{Subject: "agent", Access: auth.Write}))
+	r.Commit(files{"f": "2"})
+	r.Fails("protected", "push", writer, "main")
+	s.Do(http.MethodDelete, "/api/v1/repos/acme/web", c.Token, nil)
+	_, err := r.Try(nil, "push", writer, "main")
+	knownbug.ShowsIf(t, "writer-takes-a-deleted-name", err == nil, "the name has the writer's main")
+}
+
+func TestHelperThatGoesByPathGivesItsTokenToAPush(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	store := filepath.Join(t.TempDir(), "store")
+	if err := os.WriteFile(store, []byte(s.Remote("acme/web")+"\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	withHelper := []string{"-c", "credential.helper=store --file=" + store, "-c", "credential.useHttpPath=true"}
+	r.Git(append(withHelper, "ls-remote", s.URL+"/acme/web.git")...)
+	_, err := r.Try(nil, append(withHelper, "push", s.URL+"/acme/web.git", "main:topic")...)
+	knownbug.ShowsAs(t, "redirect-hides-the-path", err, "could not read Username")
+}
+
+func TestFetchSendsNoCopiedFileAgain(t *testing.T) {
+	c := start(t, config{})
+	remote, content := c.Servers[0].Remote("acme/web"), noise(1<<20)
+	r := seed(t, c, remote, files{"v1/f": content})
+	clone, trace := c.Clone(t, remote), filepath.Join(t.TempDir(), "pack")
+	r.Commit(files{"v2/f": content, "v2/g": "new"})
+	r.Git("push", remote, "main")
+	clone.Env = append(clone.Env, "GIT_TRACE_PACKFILE="+trace)
+	clone.Git("fetch")
+	sent, err := os.ReadFile(trace)
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ShowsIf(t, "copied-files-sent-again", len(sent) > len(content)/2, fmt.Sprint("the pack has ", len(sent), " bytes"))
+}
+
+func TestSmallChangeToALargeFileFindsDisk(t *testing.T) {
+	long.Test(t)
+	c := start(t, config{Flags: []string{"--cache-limit", "256MiB"}})
+	remote, r := c.Servers[0].Remote("acme/web"), c.Init(t)
+	table := string(bytes.Repeat([]byte("some,rows,of,a,table\n"), 132_000_000/21))
+	r.Commit(files{"table": table})
+	r.Git("push", remote, "main")
+	r.Commit(files{"table": table + "one more\n"})
+	_, err := r.Try(nil, "push", remote, "main")
+	knownbug.ShowsAs(t, "small-push-finds-no-disk", err, "no more disk space")
+}
+
+func TestGarbageCanBeCollectedFromAFullStore(t *testing.T) {
+	long.Test(t)
+	c := start(t, config{})
+	seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
+	c.Servers[0].Stop()
+	c.Fault("quota")
+	out, err := c.Kedge("repo", "gc", "acme/web", "--bucket", c.Bucket)
+	if err != nil {
+		err = errors.New(out + err.Error())
+	}
+	knownbug.ShowsAs(t, "full-store-cannot-be-freed", err, "full")
+}
