@@ -92,6 +92,9 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	if err != nil {
 		return Imported{}, err
 	}
+	if from.locked != nil {
+		defer from.locked.Close()
+	}
 	m := &importer{ImportOptions: o, remote: r.patient(), source: from, wanted: from.refs, done: Imported{Repo: o.Repo}}
 	m.deliver = m.inPacks(func(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error {
 		return m.remote.push(ctx, o.Repo, updates, admitOptions(o.Admit), pack)
@@ -125,7 +128,7 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	if err == nil {
 		err = retry(ctx, o.Progress, func() int { return 0 }, m.carryBans)
 	}
-	if err == nil && from.mirror {
+	if err == nil && from.locked != nil {
 		err = os.RemoveAll(string(from.gitDir))
 	}
 	return m.done, err
@@ -262,10 +265,10 @@ func (m *importer) attempt(ctx context.Context) error {
 		return err
 	}
 	if err := m.sendAll(ctx, missing); err != nil {
-		return err
+		return ifOvertaken(err)
 	}
 	if err := m.deleteOwnRefs(ctx); err != nil {
-		return err
+		return ifOvertaken(err)
 	}
 	if m.done.Pushes > 0 {
 		err = m.checkRefs(ctx)
@@ -284,6 +287,14 @@ func (m *importer) attempt(ctx context.Context) error {
 	}
 	m.done.DefaultBranch = m.source.defaultBranch
 	return m.remote.setDefaultBranch(ctx, m.Repo, m.source.defaultBranch)
+}
+
+// ifOvertaken has an attempt begin again if another process has moved a ref first, as one that copies the same source does.
+func ifOvertaken(err error) error {
+	if errors.Is(err, errRefused) && isMoved(err.Error()) {
+		return fmt.Errorf("%w: %s", errInterrupted, err.Error())
+	}
+	return err
 }
 
 // sendAll sends a default branch that is new first. Most other refs then add little to it. A ref with no value is deleted.

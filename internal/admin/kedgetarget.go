@@ -207,7 +207,9 @@ func (k *kedgeTarget) create(ctx context.Context) error {
 
 // takeOver decides again once other pushes are refused, since one may have come between.
 func (k *kedgeTarget) takeOver(ctx context.Context, c consent) (plan, error) {
-	before := k.present()
+	if err := k.checkNotItself(ctx); err != nil {
+		return nil, err
+	}
 	if err := k.setState(ctx, wal.MirrorChecking); err != nil {
 		return nil, err
 	}
@@ -217,20 +219,35 @@ func (k *kedgeTarget) takeOver(ctx context.Context, c consent) (plan, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	// Under another address, a repository gives itself away by the setting that it has just got.
-	if theirs := k.from.described.Settings; k.isThis(theirs.Mirror) && theirs.Revision == k.described.Settings.Revision {
-		return nil, errors.Join(errItself, k.change(ctx, map[string]any{"mirror": before}))
-	}
 	return p, k.setState(ctx, wal.MirrorActive)
+}
+
+// checkNotItself is for another address of this cluster. A copy of its bucket looks the same, until one of them is written to.
+func (k *kedgeTarget) checkNotItself(ctx context.Context) error {
+	if theirs := k.from.described; k.Other == nil || theirs.ID != k.described.ID || theirs.Settings.Revision != k.described.Settings.Revision {
+		return nil
+	}
+	if err := k.change(ctx, map[string]any{"public_read": k.described.Settings.PublicRead}); err != nil {
+		return err
+	}
+	theirs, err := k.from.describe(ctx)
+	if err == nil && theirs.Settings.Revision == k.described.Settings.Revision {
+		return errItself
+	}
+	return err
 }
 
 // confirm returns a position at which the repository was still the one that the plan was made for. A change that names it cannot reach a successor.
 func (k *kedgeTarget) confirm(ctx context.Context) (wal.Position, error) {
 	now, err := k.remote.Describe(ctx, string(k.Repo))
-	if isNotFound(err) || (err == nil && (now.ID != k.described.ID || !k.isThis(now.Settings.Mirror) || now.Settings.Mirror.State != wal.MirrorActive)) {
+	if isNotFound(err) || (err == nil && (now.ID != k.described.ID || !isSame(now.Settings.Mirror, k.present()))) {
 		return 0, fmt.Errorf("%w: the mirror of %s was changed during the pass", errInterrupted, k.Repo)
 	}
 	return now.Position, err
+}
+
+func isSame(a, b *api.Mirror) bool {
+	return a != nil && b != nil && a.State == b.State && a.Logged().Option() == b.Logged().Option()
 }
 
 func (k *kedgeTarget) send(ctx context.Context, refs plan) error { return k.sender.sendAll(ctx, refs) }

@@ -422,10 +422,7 @@ func (m *Mirror) copyRefs(ctx context.Context, p plan) error {
 	m.done.Updated += len(p) - len(unsent) - deleted
 	err := m.sender.deleteOwnRefs(ctx)
 	m.sender.parts = nil
-	if err != nil && isMoved(err.Error()) {
-		return fmt.Errorf("%w: %s", errInterrupted, err.Error())
-	}
-	return err
+	return ifOvertaken(err)
 }
 
 func (m *Mirror) unsent(p plan) plan {

@@ -12,19 +12,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
-	"time"
 
 	"kedge.dev/kedge/internal/git"
 )
 
-const (
-	// Each fetch adds a pack. They are merged once there are maxCachedPacks.
-	maxCachedPacks = 32
-	// A wait for another process's pass is reported after lockNotice, and given up after maxLockWait.
-	lockNotice  = 5 * time.Second
-	maxLockWait = 10 * time.Minute
-)
+// Each fetch adds a pack. They are merged once there are maxCachedPacks.
+const maxCachedPacks = 32
 
 // A mirrorCache is a bare repository that objects pass through. It only saves downloads: no decision depends on what it has.
 // It has none of the source's refs, so a kill leaves none locked, and no two names clash. Its own refs only tell a fetch what it need not bring.
@@ -50,7 +43,7 @@ func (c *mirrorCache) set(section, subsection, name, value string) {
 
 // open waits until no other process is in a pass of this mirror.
 func (c *mirrorCache) open(ctx context.Context) (unlock func(), isNew bool, err error) {
-	dir, err := c.lock(ctx)
+	dir, err := c.lock(ctx, c.progress)
 	if err != nil {
 		return nil, false, err
 	}
@@ -66,64 +59,6 @@ func (c *mirrorCache) open(ctx context.Context) (unlock func(), isNew bool, err 
 		}
 		dir.Close()
 	}, isNew, nil
-}
-
-// lock begins again if the folder has been removed by the process that it waited for.
-func (c *mirrorCache) lock(ctx context.Context) (*os.File, error) {
-	for ctx.Err() == nil {
-		if err := os.MkdirAll(filepath.Dir(string(c.gitDir)), 0o700); err != nil {
-			return nil, err
-		}
-		if err := os.Mkdir(string(c.gitDir), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-			return nil, err
-		}
-		dir, err := os.Open(string(c.gitDir))
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if err := c.await(ctx, dir); err != nil {
-			return nil, err
-		}
-		if c.isAt(dir) {
-			return dir, nil
-		}
-		dir.Close()
-	}
-	return nil, ctx.Err()
-}
-
-// await closes the folder if it fails. It blocks rather than polls, since a busy follower lets go only for an instant.
-func (c *mirrorCache) await(ctx context.Context, dir *os.File) error {
-	locked := make(chan error, 1)
-	go func() { locked <- syscall.Flock(int(dir.Fd()), syscall.LOCK_EX) }()
-	ctx, cancel := context.WithTimeoutCause(ctx, maxLockWait,
-		fmt.Errorf("another process has been in a pass of this mirror for %v; let it end, stop it, or give another --work-dir", maxLockWait))
-	defer cancel()
-	for notice := time.After(lockNotice); ; {
-		select {
-		case err := <-locked:
-			if err != nil {
-				dir.Close()
-			}
-			return err
-		case <-notice:
-			c.progress("Waiting for another process, which is in a pass of this mirror in " + string(c.gitDir))
-		case <-ctx.Done():
-			go func() {
-				<-locked
-				dir.Close()
-			}()
-			return context.Cause(ctx)
-		}
-	}
-}
-
-func (c *mirrorCache) isAt(dir *os.File) bool {
-	held, errHeld := dir.Stat()
-	named, errNamed := os.Stat(string(c.gitDir))
-	return errHeld == nil && errNamed == nil && os.SameFile(held, named)
 }
 
 // load begins anew unless the cache is complete. Its refs are written last, and removed first.

@@ -73,7 +73,7 @@ func (k *kedgeTarget) recheck(ctx context.Context) (err error) {
 	k.leftAlone = make(map[string]string)
 	k.unequal = nil
 	if k.present() == nil {
-		k.Progress(fmt.Sprintf("The mirror of %s was finished, and has been removed since", k.Repo))
+		k.Progress(fmt.Sprintf("The mirror of %s was finished, and its repository has been deleted since", k.Repo))
 		return nil
 	}
 	if k.sender.target, err = k.remote.listAll(ctx, k.Repo); err != nil {
@@ -154,7 +154,7 @@ func (m *Mirror) finishOrphan(ctx context.Context) (found bool, err error) {
 }
 
 func (m *Mirror) dropCache(ctx context.Context) error {
-	dir, err := m.cache.lock(ctx)
+	dir, err := m.cache.lock(ctx, m.Progress)
 	if err != nil {
 		return err
 	}

@@ -117,7 +117,7 @@ func (m *Mirror) judge(ctx context.Context, p plan) error {
 		}
 	}
 	if damaged := plan(m.from.damaged).without(func(ref git.Ref) bool { return !m.owns(ref.Name) }); len(damaged) > 0 {
-		return &hold{refs: damaged, reason: "the source lists them with no value, so it is damaged; mend it, or give --force to go on without them"}
+		return &hold{refs: damaged, reason: "the source lists them with no value, so it is damaged; mend or delete them there, or give --force to make one pass without them"}
 	}
 	switch {
 	case m.from.complaint != "" && (len(deletions) > 0 || m.finishing):

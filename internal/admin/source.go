@@ -25,8 +25,8 @@ type source struct {
 	refs []git.Ref
 	// defaultBranch is a full ref name, or empty if HEAD is detached. The branch need not exist.
 	defaultBranch string
-	// mirror says that the folder is our own copy of a URL.
-	mirror bool
+	// locked is set if the folder is our own copy of a URL.
+	locked *os.File
 }
 
 func openSource(ctx context.Context, o ImportOptions) (*source, error) {
@@ -74,7 +74,7 @@ func (d gitDir) commonDir(ctx context.Context) (string, error) {
 }
 
 // fetchSource mirrors a URL, in a folder where a second attempt will find it.
-func fetchSource(ctx context.Context, o ImportOptions) (*source, error) {
+func fetchSource(ctx context.Context, o ImportOptions) (_ *source, err error) {
 	dir := filepath.Join(o.WorkDir, fmt.Sprintf("import-%.12x.git", sha256.Sum256([]byte(string(o.Repo)+" "+o.From))))
 	isNew := os.Mkdir(dir, 0o700) == nil
 	from := o.From
@@ -83,7 +83,18 @@ func fetchSource(ctx context.Context, o ImportOptions) (*source, error) {
 			return nil, err
 		}
 	}
-	s := &source{gitDir: gitDir(dir), mirror: true}
+	s := &source{gitDir: gitDir(dir)}
+	if s.locked, err = s.lock(ctx, o.Progress); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			s.locked.Close()
+		}
+	}()
+	if err := s.removeStaleLocks(); err != nil {
+		return nil, err
+	}
 	if err := s.initBare(ctx); err != nil {
 		return nil, err
 	}

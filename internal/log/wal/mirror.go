@@ -53,7 +53,7 @@ type MirrorSource struct {
 	LifetimeSeconds int64 `cbor:"4,keyasint,omitempty"`
 }
 
-// An EndedMirror is one that has left the settings: it was replaced or removed, or its repository was deleted.
+// An EndedMirror is one that has left the settings: it was replaced, or its repository was deleted.
 type EndedMirror struct {
 	Option string `cbor:"1,keyasint"`
 	// Finished says that it had been, and that no mirror has begun since.
