@@ -18,6 +18,8 @@ const (
 	maxTraceBytes = 64 << 20
 	runBytes      = 192
 	versionFactor = 1 + git.IDBytes
+	// Comparing counts as work too, since it is quadratic at worst.
+	stepsPerByte = 2
 )
 
 // A version is a file in some commit.
@@ -221,7 +223,9 @@ func (t *tracer) compare(parent git.ID, old version, s *suspect) error {
 	if err := cmp.Or(errBefore, errAfter, t.spend(len(before)+len(after)+len(s.runs)*runBytes)); err != nil {
 		return err
 	}
+	t.differ.Steps = 0 // Its bound is for one comparison.
 	hunks, err := t.differ.ForBlame(before, after)
+	t.workBytes += t.differ.Steps / stepsPerByte
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/url"
 	"regexp"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -125,4 +127,25 @@ func TestBlameHeedsViewsPositionsAndBounds(t *testing.T) {
 	a.commit("main", path, strings.ReplaceAll(numbered("old", 0, 2000), "\n", "\nnew\n"))
 	a.fails("too_large", "GET "+web+"/blame/"+path, "")
 	equal(t, "a part of it", len(get[Blame](a, "%s/blame/%s?lines=1-10", web, path).Hunks), 10)
+}
+
+// Its comparisons together take more steps than one may.
+func TestBlameOfAFileThatChangesAllOver(t *testing.T) {
+	long.Test(t)
+	c, admins := start(t, 1)
+	r, random := c.Init(t), rand.New(rand.NewPCG(1, 0))
+	lines := make([]string, 20_000)
+	for i := range lines {
+		lines[i] = fmt.Sprintln(random.IntN(1000))
+	}
+	var script gittest.Script
+	for range 200 {
+		for range 1000 {
+			lines[100+random.IntN(len(lines)-100)] = fmt.Sprintln(random.IntN(1000))
+		}
+		script.Commit("main", "", "m", gittest.Files{"f": {Mode: "100644", Content: strings.Join(lines, "")}})
+	}
+	r.Run(&script)
+	r.Git("push", c.Servers[0].Remote("acme/web"), "main")
+	equal(t, "the lines that never changed", get[Blame](admins[0], web+"/blame/f?lines=1-100").Hunks[0].Commit, r.ID("main~199"))
 }
