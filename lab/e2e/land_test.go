@@ -24,6 +24,7 @@ func TestLandings(t *testing.T) {
 		"long messages": landLongMessages,
 		"criss-cross":   landWithSeveralBases,
 		"large":         landLargeFile,
+		"large squash":  landLargeSquash,
 		"shallow":       landFromShallowClone,
 		"hostile merge": landHostileMerge,
 		"refusals":      landRefusals,
@@ -178,6 +179,21 @@ func landLargeFile(t *testing.T, s scene) {
 		id := land(t, bob, s.there, "strategy=rebase")
 		checkSays(t, s.Clone(t, s.here).Git("rev-parse", id+":"+name), bob.Git("rev-parse", "HEAD:"+name))
 	}
+}
+
+func landLargeSquash(t *testing.T, s scene) {
+	bob := s.diverge(t, files{"other": "x"})
+	leak := bob.Commit(files{"key": "secret", "large": noise(2 << 20)})
+	source := bob.Commit(files{"key": "redacted"})
+	bob.Git("fetch")
+	tree := bob.Git("merge-tree", "--write-tree", "origin/main", "HEAD")
+	id := land(t, bob, s.there, "strategy=squash")
+	checkSays(t, land(t, bob, s.here, "strategy=squash"), id)
+	for _, left := range []string{leak.String(), source.String(), bob.Git("rev-parse", "HEAD~:key")} {
+		s.ann.Fails("not our ref", "fetch", s.here, left)
+	}
+	s.ann.Git("pull", "--ff-only", s.here, "main")
+	checkSays(t, s.ann.Git("log", "-1", "--format=%T %B"), tree+" change\n\nchange")
 }
 
 func landFromShallowClone(t *testing.T, s scene) {

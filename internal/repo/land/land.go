@@ -299,6 +299,14 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		})
 		return result, err
 	}
+	if r.Strategy == Squash && offer.Exceeds(maxSentBytes) {
+		if offer, err = l.flatten(ctx, t, o, r); err != nil {
+			return Result{}, err
+		}
+		defer offer.Close()
+		o.file = offer.File()
+		endTrial(ctx)
+	}
 	var receipt *wal.Receipt
 	if offer.Exceeds(maxSentBytes) {
 		receipt, err = l.uploadAndSend(ctx, t, o, offer) // The upload is charged for.

@@ -105,7 +105,7 @@ func (o *order) isOvertakenBy(ctx context.Context, objects *pack.Set, u wal.Upda
 	case u.Forced || u.New.IsZero():
 		return true, nil
 	case o.Strategy != Edit:
-		return slices.ContainsFunc(landed, func(l wal.Landed) bool { return l.Source == o.Source }), nil
+		return slices.ContainsFunc(landed, func(l wal.Landed) bool { return l.Source == o.Landing.Source }), nil
 	}
 	var trees [2]git.ID
 	for i, id := range []git.ID{u.Old, u.New} {

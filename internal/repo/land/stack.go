@@ -129,7 +129,7 @@ func (k *stack) add(o *order) error {
 	case o.Old != nil && *o.Old != k.tip.id:
 		return refusal(wal.Moved)
 	case k.tip.id.IsZero():
-		return unlandable("the branch %s does not exist; push it first", k.branch)
+		return k.errNoBranch()
 	}
 	d, err := k.newDraft(o)
 	if err != nil {
@@ -183,6 +183,10 @@ func (k *stack) add(o *order) error {
 	return nil
 }
 
+func (k *stack) errNoBranch() error {
+	return unlandable("the branch %s does not exist; push it first", k.branch)
+}
+
 // explain turns the errors that are a change's own fault into refusals.
 func explain(err error) error {
 	if c, ok := errors.AsType[*merge.Conflict](err); ok {
@@ -228,7 +232,10 @@ func (k *stack) make(d *draft, c Change) (tip commitAt, merged []commitAt, err e
 		return tip, nil, err
 	}
 	if c.Strategy == Squash {
-		tip, err = k.squash(d, next, p.own)
+		if next.Tree == k.tip.Tree {
+			return k.tip, nil, nil
+		}
+		tip, err = squash(d, next, p.own)
 		return tip, nil, err
 	}
 	next.Parents = append(next.Parents, source.id)
@@ -299,10 +306,7 @@ func (k *stack) hasWhole(d *draft, own []commitAt) (bool, error) {
 }
 
 // squash gives a commit the author of the source, and the messages of its commits, unless it has its own.
-func (k *stack) squash(d *draft, next commitAt, own []commitAt) (commitAt, error) {
-	if next.Tree == k.tip.Tree {
-		return k.tip, nil
-	}
+func squash(d *draft, next commitAt, own []commitAt) (commitAt, error) {
 	if next.Author == nil {
 		if err := own[0].checkText(); err != nil {
 			return next, err

@@ -29,6 +29,8 @@ const uploadedTo wal.Repo = "acme/app"
 
 // A world is a server that lands, and another that does the rest. Its default branch has one commit, root.
 type world struct {
+	// trees has that of each commit that was made.
+	trees sync.Map
 	*testing.T
 	store  *buckettest.Memory
 	lander *Lander
@@ -123,7 +125,9 @@ func (w *world) commit(from git.ID, path string, content []byte) (git.ID, *bytes
 		c.Tree = must(newDraft(w.Context(), objects, nil, nil).commit(from)).Tree
 	}
 	c.Tree = must(made.Tree(objects, c.Tree, []compose.Edit{{Path: path, Content: content}}))
-	return must(made.Commit(c)), bytes.NewReader(made.Bytes())
+	id := must(made.Commit(c))
+	w.trees.Store(id, c.Tree)
+	return id, bytes.NewReader(made.Bytes())
 }
 
 func (w *world) push(ref, path string) git.ID {
@@ -141,6 +145,15 @@ func (w *world) large(from git.ID, path string, seed byte, strategy Strategy) Re
 	}
 	source, data := w.commit(from, path, content)
 	return Request{Change: Change{Branch: git.DefaultBranch, Strategy: strategy, Source: source}, Pack: data, Grant: &auth.Grant{}}
+}
+
+// uploaded returns an object that only a landing's upload has. That of a squash lacks the source.
+func (w *world) uploaded(r Request) git.ID {
+	if r.Strategy != Squash {
+		return r.Source
+	}
+	tree, _ := w.trees.Load(r.Source)
+	return tree.(git.ID)
 }
 
 func (w *world) land(r Request) error {
@@ -266,7 +279,7 @@ func TestLargeLandingThatNeedsAFileWhichGoesAtAnyStepIsRefused(t *testing.T) {
 				}
 				err := w.land(r)
 				_, refused := errors.AsType[*push.Refusal](err)
-				if _, served := w.check(r.Source); refused != gone || (err == nil) == gone || (served == 0) != gone {
+				if _, served := w.check(w.uploaded(r)); refused != gone || (err == nil) == gone || (served == 0) != gone {
 					w.Errorf("gone: %v, served: %d, and the landing was told: %v", gone, served, err)
 				}
 			})
@@ -284,7 +297,7 @@ func TestLargeLandingThatMeetsAConflictAtAnyStepLeavesNothing(t *testing.T) {
 		r := w.large(w.root, "large", seed, strategy)
 		err := w.land(r)
 		_, refused := errors.AsType[*Refusal](err)
-		if _, served := w.check(r.Source); refused != rival || (served == 0) != rival {
+		if _, served := w.check(w.uploaded(r)); refused != rival || (served == 0) != rival {
 			w.Errorf("a rival: %v, served: %d, and the landing was told: %v", rival, served, err)
 		}
 	})
@@ -302,7 +315,7 @@ func TestStacksLinkOnlyTheUploadsThatTheyAccept(t *testing.T) {
 		)
 		for i := range 2 * files {
 			r := w.large(w.root, fmt.Sprint("file", i%files), byte(i), []Strategy{Merge, Rebase, Squash}[i%3])
-			sources = append(sources, r.Source)
+			sources = append(sources, w.uploaded(r))
 			all.Go(func() {
 				err := w.land(r)
 				if refused, ok := errors.AsType[*Refusal](err); err == nil {
