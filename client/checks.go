@@ -104,7 +104,8 @@ func (c *Client) Waiting(ctx context.Context, repo string) iter.Seq2[Wait, error
 	return pages[Wait](ctx, c, "repos/"+repo+"/merges", "waits", nil)
 }
 
-// CancelLanding drops the landing of a source branch that is waiting.
+// CancelLanding drops the landing of a source branch that is waiting. However late the request arrives, it drops no later one.
 func (c *Client) CancelLanding(ctx context.Context, repo, source string) error {
-	return c.do(ctx, http.MethodDelete, "repos/"+repo+"/merges/"+source, nil)
+	_, err := CallSince[struct{}](ctx, c, http.MethodDelete, "repos/"+repo+"/merges/"+source, nil)
+	return err
 }

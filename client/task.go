@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/token"
@@ -106,11 +107,26 @@ func (c *Client) Forks(ctx context.Context, parent string) iter.Seq2[string, err
 // Delete deletes a repository. An administrator can undo that within the retention window.
 // However late the request arrives, it does nothing to a later repository of the name.
 func (c *Client) Delete(ctx context.Context, repo string) error {
-	now, err := Call[struct{ Position uint64 }](ctx, c, http.MethodGet, "repos/"+repo, nil, nil)
-	if err == nil {
-		_, err = Call[struct{}](ctx, c, http.MethodDelete, "repos/"+repo, url.Values{"since": {strconv.FormatUint(now.Position, 10)}}, nil)
-	}
+	_, err := CallSince[struct{}](ctx, c, http.MethodDelete, "repos/"+repo, nil)
 	return err
+}
+
+// CallSince is [Call] for a route that takes since. It first reads the position of the path's repository, or else
+// of the path itself, as for hooks and limits. However late the request then arrives, it undoes no newer change.
+func CallSince[T any](ctx context.Context, c *Client, method, path string, body any) (answer T, _ error) {
+	parts := strings.SplitN(path, "/", 4)
+	now, err := Call[struct{ Position uint64 }](ctx, c, http.MethodGet, strings.Join(parts[:min(len(parts), 3)], "/"), nil, nil)
+	if err != nil {
+		return answer, err
+	}
+	query := url.Values{"since": {strconv.FormatUint(now.Position, 10)}}
+	answer, err = Call[T](ctx, c, method, path, query, body)
+	// A busy repository has always changed. Only a caller who is still waiting sends the request that may pass that.
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Refusal().Code == "conflict" && method == http.MethodDelete && len(parts) == 3 {
+		answer, err = decode[T](c.open(ctx, method, path, query, http.Header{"Kedge-May-Race": {"true"}}, body))
+		err = doubt(method, path, body, err)
+	}
+	return answer, err
 }
 
 func (c *Client) do(ctx context.Context, method, path string, body any) error {
@@ -210,7 +226,7 @@ func (c *Client) change(ctx context.Context, repo, route string, request any) (d
 		}
 		if err == nil {
 			sent++
-			query, header := url.Values{}, http.Header{"Idempotency-Final": {"true"}}
+			query, header := url.Values{}, http.Header{"Idempotency-Final": {"true"}, "Kedge-May-Race": {"true"}}
 			if now > 0 {
 				query.Set("since", strconv.FormatUint(now, 10))
 			}

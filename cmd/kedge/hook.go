@@ -51,7 +51,7 @@ func (c *addHookCommand) Run(ctx context.Context) error {
 		if shared {
 			request = api.NewSharedHook{Repos: c.Repos, NewHook: hook}
 		}
-		made, err := client.Call[api.SharedHook](ctx, k, http.MethodPost, path, nil, request)
+		made, err := client.CallSince[api.SharedHook](ctx, k, http.MethodPost, path, request)
 		if err != nil {
 			return err
 		}

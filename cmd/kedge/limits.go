@@ -45,12 +45,13 @@ func (c *limitsCommand) Run(ctx context.Context) error {
 			change.Limits[limit.Resource(name)] = new(int64(n))
 		}
 	}
-	method, body := http.MethodPatch, any(change)
-	if len(c.Changes) == 0 {
-		method, body = http.MethodGet, nil
-	}
-	return c.with(ctx, func(r *admin.Remote) error {
-		limits, err := client.Call[api.Limits](ctx, &r.Client, method, "limits", nil, body)
+	return c.with(ctx, func(r *admin.Remote) (err error) {
+		var limits api.Limits
+		if len(c.Changes) == 0 {
+			limits, err = client.Call[api.Limits](ctx, &r.Client, http.MethodGet, "limits", nil, nil)
+		} else {
+			limits, err = client.CallSince[api.Limits](ctx, &r.Client, http.MethodPatch, "limits", change)
+		}
 		if err != nil {
 			return err
 		}

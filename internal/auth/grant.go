@@ -32,6 +32,9 @@ const (
 	// same name is the view "refs/heads/active".
 	ActiveView = "active"
 
+	// LandingPrefix and the short name of a branch make the ref that stands for landing on it.
+	LandingPrefix = "refs/for/"
+
 	// maxNameBytes bounds a grant's id, subject and agent.
 	maxNameBytes = 256
 )
@@ -72,6 +75,7 @@ type Grant struct {
 
 	// ancestor, unless empty, is the issuer's token that this is, or was narrowed from.
 	ancestor string
+	signers  []Signer
 }
 
 // Payer returns the owner whose share of a server the token uses: by default, that of its first repository.
@@ -122,9 +126,12 @@ func covers(patterns []string, name string) bool {
 	})
 }
 
-// coversRef reports whether a ref, or a prefix of refs, is within g's prefixes.
+// coversRef reports whether a ref, or a prefix of refs, is within g's prefixes. The right to land names one branch, or a folder of them.
 func (g *Grant) coversRef(ref string) bool {
 	return len(g.RefPrefixes) == 0 || slices.ContainsFunc(g.RefPrefixes, func(prefix string) bool {
+		if strings.HasPrefix(prefix, LandingPrefix) && !strings.HasSuffix(prefix, "/") {
+			return ref == prefix
+		}
 		return strings.HasPrefix(ref, prefix)
 	})
 }

@@ -75,6 +75,7 @@ func within(ancestor, claimed *Grant) (*Grant, error) {
 	if !descends || !ownAgent {
 		return nil, fmt.Errorf("its parents or its agent: %w", ErrWider)
 	}
+	grant.signers = slices.Concat(ancestor.signers, claimed.signers)
 	grant.ID = claimed.ID
 	grant.Parents = claimed.Parents
 	grant.Agent = claimed.Agent

@@ -85,6 +85,7 @@ func TestAServerCannotWidenAToken(t *testing.T) {
 	} {
 		forged := got(parent.Narrow(Grant{}))
 		honest := forged
+		honest.signers = []Signer{parent.signers[0], signerOf(keys.tokenKeys[0], nil)}
 		forge(&forged)
 		if grant, err := keys.Verify(got(keys.Mint(forged))); err == nil && fmt.Sprint(*grant) != fmt.Sprint(honest) {
 			t.Errorf("%s: got %+v, want an error or %+v", name, grant, honest)

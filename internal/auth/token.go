@@ -159,6 +159,7 @@ func (k *Keys) parse(text string, issuer *Issuer, early bool) (*Grant, error) {
 		Parents:     c.Parents,
 		ChargedTo:   c.ChargedTo,
 	}
+	grant.signers = []Signer{k.signerOfToken(parsed, text[:strings.LastIndexByte(text, '.')], issuer)}
 	switch err := grant.check(); {
 	case err != nil:
 		return nil, err

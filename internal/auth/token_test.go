@@ -50,6 +50,7 @@ func mint(t testing.TB, keys *Keys, g Grant) string {
 func TestTokenCarriesItsGrantUntilItExpires(t *testing.T) {
 	keys, want := keysAtNoon(t, oldSecret), agentGrant()
 	token := mint(t, keys, want)
+	want.signers = []Signer{signerOf(keys.tokenKeys[0], nil)}
 	if got, err := keys.Verify(token); err != nil || !reflect.DeepEqual(*got, want) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
@@ -165,10 +166,12 @@ func TestDocumentedPythonMintsAValidToken(t *testing.T) {
 func FuzzVerify(f *testing.F) {
 	keys := keysAtNoon(f, oldSecret)
 	honest := mint(f, keys, agentGrant())
+	want := agentGrant()
+	want.signers = []Signer{signerOf(keys.tokenKeys[0], nil)}
 	f.Add(honest)
 	f.Add("e30.e30.")
 	f.Fuzz(func(t *testing.T, token string) {
-		if grant, err := keys.Verify(token); err == nil && !reflect.DeepEqual(*grant, agentGrant()) {
+		if grant, err := keys.Verify(token); err == nil && !reflect.DeepEqual(*grant, want) {
 			t.Errorf("%q was taken for %+v", token, grant)
 		}
 	})

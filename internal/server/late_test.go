@@ -236,7 +236,7 @@ func TestRequestWithAPositionMayLieUnread(t *testing.T) {
 		s.fill(s.other)
 	}
 	cases := map[string]lateCase{
-		"deletion":            {method: "DELETE", row: doorRow{effect: pushes, target: apiRepo}, moveOn: remade},
+		"deletion":            {method: "DELETE", row: doorRow{effect: pushes, target: apiRepo, headers: []string{"Kedge-May-Race: true"}}, moveOn: remade},
 		"push to the next":    {method: "POST", row: all["push creates"].row, moveOn: remade},
 		"landing in the next": {method: "POST", row: moreDoorRows["POST /{owner}/{name}.git/git-receive-pack for main"], moveOn: remade},
 	}

@@ -1,8 +1,11 @@
 package server
 
 import (
+	"bufio"
 	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/auth"
 )
 
 func TestAWaitingLandingDoesNotOutlastItsToken(t *testing.T) {
@@ -16,5 +19,55 @@ func TestAWaitingLandingDoesNotOutlastItsToken(t *testing.T) {
 	must(0, s.other.gate.Lander.LandReady(t.Context(), s.repo))
 	if events := s.do(s.other, "GET", s.expand(apiRepo+"/events"), ""); !strings.Contains(events, "token expired") || s.valueOf("main") != s.tip {
 		t.Errorf("the events are %s; want the landing to be dropped", events)
+	}
+}
+
+// The force-push is logged after the landing has been tried, and before its entry.
+func TestLandingDoesNotBeginToWaitAcrossARewrite(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*scene){
+		"rewrite":  func(s *scene) { s.force("gated", s.first) },
+		"deletion": func(s *scene) { s.force("gated", "") },
+		"advance":  func(s *scene) { s.force("gated", s.valueOf("main")) },
+	} {
+		row := doorRow{effect: pushes, topic: true, target: apiRepo + "/merges", body: text(waitOnGated)}
+		h := &held{scene: newWorld(t).newScene(row, doorEvent{}), method: "POST", row: row}
+		withGate(h.scene)
+		for _, commit := range []string{h.first, h.writeFile("main", "other", "x")} {
+			h.post("/checks", `{"commit": "`+commit+`", "name": "ci", "state": "success"}`)
+		}
+		release := h.holdWrites()
+		meanwhile(h.scene)
+		release()
+		succeeded, answer := h.answer(bufio.NewReader(h.conn))
+		waits := strings.Contains(h.call("GET", apiRepo+"/merges", ""), "topic")
+		if want := name == "advance"; succeeded != want || waits != want {
+			t.Errorf("after the target's %s, the landing waits: %v; its answer was %s", name, waits, answer)
+		}
+	}
+}
+
+func TestAWaitingLandingDoesNotOutlastItsSecret(t *testing.T) {
+	t.Parallel()
+	leaked, fresh := auth.NewSecret(), auth.NewSecret()
+	for secrets, lands := range map[string]bool{fresh: false, fresh + "," + leaked: true} {
+		w := newWorld(t)
+		s := w.newScene(doorRow{effect: pushes, topic: true}, doorEvent{})
+		withGate(s)
+		grant := must(w.keys.Verify(w.admin))
+		restart := func(secrets string) {
+			w.keys = must(auth.ParseKeys(secrets))
+			w.admin = must(w.keys.Mint(*grant))
+			w.other = w.start(w.other.bucket.Client(), nil)
+		}
+		restart(leaked)
+		s.post("/merges", waitOnGated)
+		restart(secrets)
+		s.post("/checks", `{"commit": "`+s.valueOf("topic")+`", "name": "ci", "state": "success"}`)
+		must(0, w.other.gate.Lander.LandReady(t.Context(), s.repo))
+		events := s.call("GET", apiRepo+"/events", "")
+		if (s.valueOf("gated") != s.tip) != lands || strings.Contains(events, "no longer trusted") == lands {
+			t.Errorf("the events are %s; want the landing to land: %v", events, lands)
+		}
 	}
 }

@@ -29,6 +29,7 @@ import (
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
@@ -80,6 +81,7 @@ func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 	config := Config{Keys: w.keys, Retain: time.Hour, Now: time.Now, Log: slog.New(slog.DiscardHandler)}
 	s := &testServer{server: &server{Config: config, metrics: prometheus.NewRegistry()}, bucket: b}
 	s.server.bucket = bucket.Monitored(b)
+	s.level = newestLevel(w.Context(), b)
 	s.dataKey = auth.Sealer{newDataKey()}
 	s.cache = must(cache.Open(w.TempDir(), 0))
 	s.assemble(others)
@@ -104,6 +106,11 @@ func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 		_ = (&Local{server: s.server, web: web}).Close()
 	})
 	return s
+}
+
+func newestLevel(ctx context.Context, b bucket.Bucket) *level.Level {
+	l := must(level.Open(ctx, b))
+	return must(l, l.Raise(ctx, wal.NewestFormat))
 }
 
 // noPeers is a cluster in which no call arrives.

@@ -71,6 +71,29 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(posts[0].headers["Idempotency-Final"], "true")
         self.assertGreaterEqual(int(posts[0].url.params["since"]), self.first["position"])
 
+    def test_only_a_position_that_the_caller_names_binds_at_once(self) -> None:
+        def proxy(request: httpx.Request) -> httpx.Response:
+            if request.method != "GET":
+                admin.create_commit(self.repo, edit("a", secrets.token_hex()))
+            return forward(request)
+
+        busy = through(proxy)
+        since = busy.create_commit(self.repo, edit("a"))["position"]
+        self.fails("conflict", lambda: busy.create_commit(self.repo, edit("a"), since=since))
+        self.fails("unknown_outcome", lambda: busy.delete_repo(self.repo, since=since))
+        busy.delete_repo(self.repo)
+
+    def test_limits_are_changed_from_a_position(self) -> None:
+        account = f"subject:{self.repo}"
+
+        def proxy(request: httpx.Request) -> httpx.Response:
+            if request.method != "GET":
+                admin.change_limits({"account": account, "limits": {"refs": 2}})
+            return forward(request)
+
+        self.fails("unknown_outcome", lambda: through(proxy).change_limits({"account": account, "limits": {"refs": 1}}))
+        self.assertEqual(admin.list_limits()["accounts"][account]["limits"], {"refs": 2})
+
     def test_a_retry_is_no_new_request(self) -> None:
         def report_losing_first(meanwhile: Callable[[], object]) -> None:
             turns = itertools.count()

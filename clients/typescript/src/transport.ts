@@ -23,6 +23,8 @@ interface Call {
   options: Abortable & Record<string, unknown>;
   body?: Record<string, unknown>;
   content?: Blob;
+  /** The caller has named no position, so the client's own only dates the request. */
+  mayRace?: boolean;
 }
 
 function withDefault(call: Call, parameter: string, value: unknown): Call {
@@ -87,6 +89,7 @@ export class Transport {
     if (this.#token) headers.set("Authorization", `Bearer ${this.#token}`);
     if (call.body) headers.set("Content-Type", "application/json");
     if (call.guard === "key") headers.set("Idempotency-Final", "true");
+    if (call.mayRace) headers.set("Kedge-May-Race", "true");
     const response = await this.#fetch(`${this.server}/api/v1/${target(call)}`, {
       method: call.method,
       headers,
@@ -107,13 +110,14 @@ export class Transport {
   }
 
   protected async json<T>(call: Call): Promise<T> {
+    const namesNoPosition = (call.options.since ?? null) === null;
     switch (call.guard) {
       case "harmless":
         return this.#once(call);
       case "key":
         if (call.body?.dry_run) return this.#once({ ...call, guard: "harmless" });
         call = { ...call, body: { ...call.body, idempotency_key: call.body?.idempotency_key ?? randomUUID() } };
-        return this.#untilAnswered(call);
+        return this.#untilAnswered({ ...call, mayRace: namesNoPosition });
       case "repeat":
         return this.#untilAnswered(call);
       case "since":
@@ -129,12 +133,17 @@ export class Transport {
     try {
       return await this.#once(call);
     } catch (error) {
-      throw doubt(call, error);
+      const deletes = call.method === "DELETE" && call.path === "repos/{repo}";
+      if (!deletes || !namesNoPosition || !hasCode(error, "conflict")) throw doubt(call, error);
     }
+    // A busy repository has always changed. Only a caller who is still waiting sends the request that may pass that.
+    return this.json({ ...call, guard: "none", mayRace: true });
   }
 
-  async #describe({ names, options: { signal } }: Call): Promise<number> {
-    const call: Call = { method: "GET", path: "repos/{repo}", guard: "harmless", names, options: { signal } };
+  /** Shared hooks and limits belong to no repository, and their lists have positions of their own. */
+  async #describe({ path: changed, names, options: { signal } }: Call): Promise<number> {
+    const path = "repo" in names ? "repos/{repo}" : changed;
+    const call: Call = { method: "GET", path, guard: "harmless", names, options: { signal } };
     return (await this.#once<types.Repo>(call)).position;
   }
 

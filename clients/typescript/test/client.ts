@@ -248,3 +248,24 @@ test("forged and old posts are refused", () => {
     assert.throws(() => verifyWebhook("secret", signature, "{}"), SignatureError);
   }
 });
+
+test("only a position that the caller names binds at once", async () => {
+  const busy = through(async (request) => {
+    if (request.method !== "GET") await admin.createCommit(repo, edit("a", crypto.randomUUID()));
+    return fetch(request);
+  });
+  const { position: since } = await busy.createCommit(repo, edit("a"));
+  await fails("conflict", busy.createCommit(repo, edit("a"), { since }));
+  await fails("unknown_outcome", busy.deleteRepo(repo, { since }));
+  await busy.deleteRepo(repo);
+});
+
+test("limits are changed from a position", async () => {
+  const account = `subject:${repo}`;
+  const late = through(async (request) => {
+    if (request.method !== "GET") await admin.changeLimits({ account, limits: { refs: 2 } });
+    return fetch(request);
+  });
+  await fails("unknown_outcome", late.changeLimits({ account, limits: { refs: 1 } }));
+  assert.deepEqual((await admin.listLimits()).accounts[account]?.limits, { refs: 2 });
+});

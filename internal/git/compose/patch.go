@@ -12,7 +12,6 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/pack"
 )
 
 const (
@@ -60,8 +59,14 @@ func ParsePatch(ctx context.Context, text string) (Patch, error) {
 	return files, nil
 }
 
+// Files is where a patch reads those that it changes.
+type Files interface {
+	Reader
+	Size(id git.ID) (int64, error)
+}
+
 // Edits returns what the patch makes of the files of a tree. Each hunk must match at exactly its line.
-func (p Patch) Edits(ctx context.Context, objects *pack.Set, tree git.ID) (edits []Edit, err error) {
+func (p Patch) Edits(ctx context.Context, objects Files, tree git.ID) (edits []Edit, err error) {
 	s := source{ctx: ctx, objects: objects, root: tree, folders: make(map[git.ID]map[string]git.TreeEntry)}
 	vacated := make(map[string]bool)
 	for _, f := range p {
@@ -90,7 +95,7 @@ func (p Patch) Edits(ctx context.Context, objects *pack.Set, tree git.ID) (edits
 // A source is the tree that a patch is applied to.
 type source struct {
 	ctx     context.Context
-	objects *pack.Set
+	objects Files
 	root    git.ID
 	folders map[git.ID]map[string]git.TreeEntry
 	// reader only bounds the bytes that are read.
@@ -118,14 +123,14 @@ func (s *source) read(path string) (git.Mode, []byte, error) {
 	if err != nil || entry.ID.IsZero() || entry.Mode.Type() != git.TypeBlob {
 		return 0, nil, cmp.Or(err, fmt.Errorf("%w: there is no file %.200q", ErrPatch, path))
 	}
-	o, err := s.objects.Get(entry.ID)
+	size, err := s.objects.Size(entry.ID)
 	if err == nil {
-		err = s.reader.charge(int(o.Size))
+		err = s.reader.charge(int(size))
 	}
 	if err != nil {
 		return 0, nil, err
 	}
-	content, err := s.objects.Body(o)
+	_, content, err := s.objects.Read(entry.ID)
 	return entry.Mode.Canonical(), content, err
 }
 

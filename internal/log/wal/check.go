@@ -79,12 +79,18 @@ func (c *Check) apply(s *State, e *Entry) (Verdict, error) {
 	stored := *c
 	stored.Actor, stored.Agent = e.Actor, e.Agent
 	stored.Version, stored.UnixMillis = s.Version(s.Position), e.UnixMillis
-	for last, err := range s.Checks().under(stored.key()) {
-		if err != nil {
-			return Verdict{}, err
+	if e.Format >= Format7 {
+		if code, isCopy, err := s.Checks().JudgeReport(stored, e.decidedAt()); err != nil || code != Accepted || isCopy {
+			return Verdict{Code: code}, err
 		}
-		if last.Version > s.Version(e.Since) && last.State != c.State {
-			return verdict(Superseded)
+	} else {
+		for last, err := range s.Checks().under(stored.key()) {
+			if err != nil {
+				return Verdict{}, err
+			}
+			if last.Version > s.Version(e.Since) && last.State != c.State {
+				return verdict(Superseded)
+			}
 		}
 	}
 	s.setRow(stored.key(), stored)
@@ -93,6 +99,46 @@ func (c *Check) apply(s *State, e *Entry) (Verdict, error) {
 		s.Gate.Reports = Reports{Forgotten: s.Gate.Reports.Since, Since: s.Version(s.Position)}
 	}
 	return s.accept(e, Event{Kind: EventCheck, Check: c})
+}
+
+// JudgeReport returns what the reports after a position say to one that was decided then. It may outrank none that differs.
+// A copy of one of them is accepted, and must change nothing.
+func (c Checks) JudgeReport(report Check, decided Position) (_ Code, isCopy bool, _ error) {
+	known := c.state.Version(decided)
+	if known < c.state.Gate.Reports.Forgotten {
+		return Superseded, false, nil
+	}
+	for other, err := range c.under(namedChecksKey(report.Commit, report.Name)) {
+		own := other.Actor == report.Actor
+		switch {
+		case err != nil:
+			return 0, false, err
+		case other.Version <= known:
+		case own && other.State == report.State && other.URL == report.URL:
+			isCopy = true
+		case own || (other.State != report.State && c.state.Settings.weighs(report.Name, report.Actor, other.Actor)):
+			return Superseded, false, nil
+		}
+	}
+	return Accepted, isCopy, nil
+}
+
+// weighs reports whether two actors' words on a check are rivals. A reporter that a protection leaves out cannot hold up one that it names.
+func (s Settings) weighs(name, one, other string) bool {
+	required := false
+	for _, p := range s.Protections {
+		for _, check := range p.Checks {
+			if check.Name == name && check.counts(one) && check.counts(other) {
+				return true
+			}
+			required = required || check.Name == name
+		}
+	}
+	return !required
+}
+
+func (r RequiredCheck) counts(actor string) bool {
+	return len(r.Reporters) == 0 || slices.Contains(r.Reporters, actor)
 }
 
 // fitsRow reports whether the row that an entry makes, of its sender and of some text, is sure to fit in a table.
@@ -176,8 +222,7 @@ func (c Checks) StateOf(commit git.ID, required RequiredCheck) (CheckState, erro
 		if err != nil {
 			return CheckPending, err
 		}
-		counts := len(required.Reporters) == 0 || slices.Contains(required.Reporters, check.Actor)
-		if counts && check.Version > latest.Version {
+		if required.counts(check.Actor) && check.Version > latest.Version {
 			latest = check
 		}
 	}

@@ -162,6 +162,10 @@ func drawWithChecks(t *rapid.T, s *State) *Entry {
 		t.Fatalf("the log counts %+v, and has %+v ready; want %+v", s.Gate.WaitCounts, ready, counts)
 	}
 	e := drawWithRecoveries(t, s)
+	e.Format = rapid.SampledFrom([]Format{Format5, Format7}).Draw(t, "format")
+	if e.Delete != nil {
+		e.Delete.Exclusive = e.Format == Format7
+	}
 	source := rapid.SampledFrom([]string{topic, topic + "/x", "refs/tags/v1"}).Draw(t, "source")
 	commit := refsOf(s)[source]
 	var drawn Entry
@@ -175,7 +179,7 @@ func drawWithChecks(t *rapid.T, s *State) *Entry {
 	default:
 		drawn = gateOf(s, RequiredCheck{Name: "test"})
 	}
-	return story{State: s}.prepared(drawn)
+	return story{State: s}.prepared(in(e.Format, drawn))
 }
 
 func TestCheckpointsChangeNoCheckOrWait(t *testing.T) { checkCheckpoints(t, drawWithChecks) }

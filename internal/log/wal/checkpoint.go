@@ -62,6 +62,7 @@ type memory struct {
 	// Fingerprints leaves out the last fingerprint, which is the manifest's.
 	Fingerprints []Fingerprint  `cbor:"16,keyasint,omitempty"`
 	Deletions    []deletion     `cbor:"19,keyasint,omitempty"`
+	Setbacks     []deletion     `cbor:"200,keyasint,omitempty"`
 	Prefixes     []listedPrefix `cbor:"60,keyasint,omitempty"`
 	Bases        []*RecentRef   `cbor:"61,keyasint,omitempty"`
 	Landings     []*Receipt     `cbor:"70,keyasint,omitempty"`
@@ -72,7 +73,7 @@ type memory struct {
 func (s *State) MemoryBytes() int64 {
 	const itemBytes, deletedNameBytes = 112, 8
 	items := s.rowsInMemory() + s.Recent.Len() + s.Recent.bases.Len()
-	return int64(itemBytes*items+s.Recent.nameBytes+s.Recent.bases.nameBytes+deletedNameBytes*s.deletions.names) +
+	return int64(itemBytes*items+s.Recent.nameBytes+s.Recent.bases.nameBytes+deletedNameBytes*(s.deletions.names+s.setbacks.names)) +
 		s.receipts.shelves[ofKeys].bytes + s.receipts.shelves[ofLandings].bytes + s.inheritedBytes()
 }
 
@@ -96,7 +97,7 @@ func (s *State) rowsInMemory() int {
 func (s *State) EncodeMemory() []byte {
 	fingerprints := s.fingerprints.items[:max(0, len(s.fingerprints.items)-1)]
 	recent := s.Recent.Len() + s.Recent.bases.Len() + len(s.Recent.DefaultTips) + len(s.Recent.listed)
-	if s.rowsInMemory()+recent+len(fingerprints)+s.deletions.names == 0 && s.Timeline.Latest.Position+s.Dates.Last() == 0 {
+	if s.rowsInMemory()+recent+len(fingerprints)+s.deletions.names+s.setbacks.names == 0 && s.Timeline.Latest.Position+s.Dates.Last() == 0 {
 		return nil
 	}
 	return seal(magicMemory, memory{
@@ -110,6 +111,7 @@ func (s *State) EncodeMemory() []byte {
 		TipMoves:     s.Recent.tipMoves,
 		Fingerprints: fingerprints,
 		Deletions:    s.deletions.items,
+		Setbacks:     s.setbacks.items,
 		Landings:     s.receipts.detailsFrom(ofLandings, 0),
 		Refusals:     s.receipts.stored(ofRefusals),
 	})
@@ -180,6 +182,9 @@ func Load(repo Repo, m *Manifest, tables []*refs.Table, memoryBytes []byte) (*St
 	}
 	for _, one := range mem.Deletions {
 		s.deletions.add(one)
+	}
+	for _, one := range mem.Setbacks {
+		s.setbacks.add(one)
 	}
 	s.receipts.load(ofEntries, mem.Verdicts)
 	s.receipts.load(ofRefusals, mem.Refusals)

@@ -67,7 +67,7 @@ type Entry struct {
 	Since Position `cbor:"8,keyasint,omitempty"`
 	// Format is that of the rules by which the entry is judged. Its proposer sets it from the bucket's level.
 	Format Format `cbor:"9,keyasint,omitempty"`
-	// Request is the one that a [Push] or a [Refuse] answers.
+	// Request is the one that a [Push], a [BeginWait] or a [Refuse] answers. A [Check] or a [ShareHook] has only its Since.
 	Request Request `cbor:"20,keyasint,omitzero"`
 	// Needs is the keys that must be settled before the entry is linked, besides the files that were written for its links.
 	Needs []string `cbor:"90,keyasint,omitempty"`

@@ -113,6 +113,8 @@ type Descent struct {
 type Gate struct {
 	Reports    Reports    `cbor:"170,keyasint,omitzero"`
 	WaitCounts WaitCounts `cbor:"172,keyasint,omitzero"`
+	// ForgottenSetback is the position of the last that is no longer remembered. See setback.go.
+	ForgottenSetback Position `cbor:"200,keyasint,omitempty"`
 }
 
 // Uploads4 is what format 4 knew of LFS uploads.

@@ -24,6 +24,8 @@ type Webhooks struct {
 	KeptForHooks Position `cbor:"100,keyasint,omitempty"`
 	// Shared is empty but in the one log that defines them.
 	Shared []SharedHook `cbor:"171,keyasint,omitempty"`
+	// SharedChanges has the last change of each of the patterns whose shared hooks changed last, oldest first.
+	SharedChanges []SharedChange `cbor:"201,keyasint,omitempty"`
 }
 
 // A Hook asks for events to be sent to a URL.

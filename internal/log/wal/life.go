@@ -39,11 +39,18 @@ func (c *Create) apply(s *State, e *Entry) (Verdict, error) {
 
 // Delete hides a repository, and keeps it as a [DeletedRepo]. It closes the generation,
 // so that no push that was checked against the old objects can land in a successor.
-type Delete struct{}
+type Delete struct {
+	// Exclusive, from format 7 on, makes the entry stale unless it directly follows its Since. Its receiver
+	// can then tell whether what came between was a change, which [Index.Alive] could not.
+	Exclusive bool `cbor:"200,keyasint,omitempty"`
+}
 
-func (*Delete) apply(s *State, e *Entry) (Verdict, error) {
+func (d *Delete) apply(s *State, e *Entry) (Verdict, error) {
 	if !s.aliveSince(e.Since) {
 		return verdict(NoRepository)
+	}
+	if d.Exclusive && s.Position != e.Since+1 {
+		return verdict(Stale)
 	}
 	s.keepDeleted(e)
 	s.changeMirror(e, nil)
@@ -113,6 +120,6 @@ func (s *State) erase() {
 	}
 	s.Facts = Facts{Generation: s.Generation, Log: s.Log, Born: s.Position}
 	s.Refs, s.Tables = refs.NewMap(), nil
-	s.deletions = deletions{}
+	s.deletions, s.setbacks = deletions{}, deletions{}
 	s.Recent = newRecent()
 }

@@ -33,15 +33,50 @@ func (h *ShareHook) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(NoRepository)
 	}
 	if h.Add == nil {
-		s.Shared = slices.DeleteFunc(slices.Clone(s.Shared), func(other SharedHook) bool { return other.Hook.ID == h.Remove })
+		if i := slices.IndexFunc(s.Shared, func(other SharedHook) bool { return other.Hook.ID == h.Remove }); i >= 0 {
+			s.noteSharedChange(e, s.Shared[i].Repos)
+			s.Shared = slices.Delete(slices.Clone(s.Shared), i, i+1)
+		}
 		return verdict(Accepted)
+	}
+	if e.Format >= Format7 && s.sharedChanged(h.Add.Repos) > e.decidedAt() {
+		return verdict(Superseded)
 	}
 	alike := slices.DeleteFunc(slices.Clone(s.Shared), func(other SharedHook) bool { return other.Repos != h.Add.Repos })
 	if len(s.Shared) >= MaxSharedHooks || len(alike) >= MaxHooksOfScope {
 		return verdict(Full)
 	}
 	s.Shared = append(slices.Clip(s.Shared), *h.Add)
+	s.noteSharedChange(e, h.Add.Repos)
 	return verdict(Accepted)
+}
+
+// A SharedChange is where a pattern last gained or lost a shared hook.
+type SharedChange struct {
+	_        struct{} `cbor:",toarray"`
+	Repos    string
+	Position Position
+}
+
+// maxSharedChanges is how many other patterns may change before a request is taken to be late.
+const maxSharedChanges = 256
+
+func (s *State) noteSharedChange(e *Entry, repos string) {
+	if e.Format >= Format7 {
+		others := slices.DeleteFunc(slices.Clone(s.SharedChanges), func(c SharedChange) bool { return c.Repos == repos })
+		s.SharedChanges = append(others[max(0, len(others)+1-maxSharedChanges):], SharedChange{Repos: repos, Position: s.Position})
+	}
+}
+
+// sharedChanged returns a position after which a pattern's shared hooks have not changed.
+func (w *Webhooks) sharedChanged(repos string) Position {
+	if i := slices.IndexFunc(w.SharedChanges, func(c SharedChange) bool { return c.Repos == repos }); i >= 0 {
+		return w.SharedChanges[i].Position
+	}
+	if len(w.SharedChanges) < maxSharedChanges {
+		return 0
+	}
+	return w.SharedChanges[0].Position
 }
 
 // MakesEvent reports whether the entry is of a kind that can be one.

@@ -26,6 +26,14 @@ const (
 	deletionLifetime = time.Minute
 )
 
+// decidedAt returns the earliest position that is known for an entry. Its receiver may have moved its Since past what does not concern it.
+func (e *Entry) decidedAt() Position {
+	if e.Request.Since != nil {
+		return min(*e.Request.Since, e.Since)
+	}
+	return e.Since
+}
+
 // FirstChanged returns the first update whose ref is known to have changed after a position, or -1.
 func (s *State) FirstChanged(since Position, updates []Update) (int, error) {
 	deleted := s.deletions.after(since, updates)

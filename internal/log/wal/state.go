@@ -38,6 +38,7 @@ type State struct {
 	// receiptSegments hold the receipts of keys up to Base.
 	receiptSegments []Segment
 	deletions       deletions
+	setbacks        deletions
 	// restoreTables is for the restores after Base.
 	restoreTables []restoreTables
 	// gaps is what each [Skip] after Base left out, whatever its verdict.
@@ -100,6 +101,7 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 	s.receipts.forgetBefore(ofEntries, s.memoryFloor())
 	s.forgetOldReceipts(e)
 	s.RefStats.ForgottenDeletion = max(s.RefStats.ForgottenDeletion, s.deletions.forgetOld(s.reach(), s.Timeline))
+	s.Gate.ForgottenSetback = max(s.Gate.ForgottenSetback, s.setbacks.forgetOld(s.reach(), s.Timeline))
 	return verdict, nil
 }
 

@@ -70,7 +70,7 @@ const (
 	// ChecksPending and ChecksFailed: a commit lacks a success for a [RequiredCheck].
 	ChecksPending
 	ChecksFailed
-	// Superseded: the entry would replace a check or a waiting landing that is newer than its request.
+	// Superseded: the entry would undo a change of checks, waiting landings or shared hooks that is newer than its request.
 	Superseded
 )
 

@@ -205,6 +205,23 @@ func (q Waits) review(event *Event) error {
 	return err
 }
 
+// endLanded ends the landings whose commits other requests have landed. They could otherwise land again, over a revert.
+func (q Waits) endLanded(event *Event) error {
+	for i := 0; i < len(event.Landed) && q.state.Gate.WaitCounts.All > 0; i++ {
+		l := event.Landed[i]
+		waits, err := q.named(commitKey(l.Source), "", maxWaitsOnCommit)
+		for _, w := range waits {
+			if err == nil && w.Branch == event.Updates[0].Name {
+				err = q.end(event, WaitChange{Wait: w, New: l.New})
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // answered ends the wait, if any, of a landing that a stack has tried.
 func (q Waits) answered(event *Event, branch string, l *Landing) error {
 	if l.Waited == 0 || l.Code == Withdrawn {
@@ -229,6 +246,12 @@ func (s *State) accept(e *Entry, event Event) (Verdict, error) {
 		if err := s.Waits().review(&event); err != nil {
 			return Verdict{}, err
 		}
+	}
+	if e.Format >= Format7 {
+		if err := s.Waits().endLanded(&event); err != nil {
+			return Verdict{}, err
+		}
+		s.noteSetbacks(&event)
 	}
 	s.record(e, event)
 	return verdict(Accepted)
@@ -307,6 +330,8 @@ func (b *BeginWait) check(s *State, e *Entry, earlier Wait) (Code, error) {
 		return Moved, nil
 	case earlier.Position > e.Since:
 		return Superseded, nil
+	case e.Format >= Format7 && s.mayHaveSetback(w, e.Since):
+		return Stale, nil
 	case checks == ChecksFailed:
 		return checks, nil
 	case rivals >= maxWaitsOnCommit:

@@ -123,7 +123,12 @@ func (g *Gate) Recheck(ctx context.Context, grant *auth.Grant) error {
 }
 
 // Ended is [land.Config.Ended].
-func (g *Gate) Ended(ctx context.Context, grant *auth.Grant) (reason string, _ error) {
+func (g *Gate) Ended(ctx context.Context, grant *auth.Grant, signers []auth.Signer) (reason string, _ error) {
+	if len(signers) > 0 { // Before format 7 none were stored.
+		if err := g.Keys.CheckSigners(signers); err != nil {
+			return err.Error(), nil
+		}
+	}
 	err := g.Recheck(ctx, grant)
 	if denial, ok := errors.AsType[*Denial](err); ok && denial.Cause == Unauthenticated {
 		return denial.Reason, nil

@@ -161,6 +161,10 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 			prefixes := strings.Join(c.Grant.RefPrefixes, " or ")
 			return 0, &push.Refusal{Update: i, Reason: "the token may only write refs that start with " + prefixes}
 		}
+		// A stored ref of such a name stops everyone's landings by Git.
+		if strings.HasPrefix(u.Name, auth.LandingPrefix) && !u.New.IsZero() && !c.Grant.MayWrite("refs/") {
+			return 0, &push.Refusal{Update: i, Reason: "only a token that may write every ref can store one under " + auth.LandingPrefix}
+		}
 	}
 	c.door.uploads = true
 	allRefs := len(c.Grant.RefPrefixes) == 0
@@ -230,12 +234,22 @@ func (c *Caller) ChangeFrom(ctx context.Context, take replica.Source, draft func
 	return verdict, err
 }
 
+// Deletion drafts that of the repository. It destroys no change that came after the position which its client has named.
+// A busy repository could then never be deleted, so one that may race is refused only once the position is old.
+func (c *Caller) Deletion(s *wal.State, mayRace bool) (wal.Entry, error) {
+	binds := c.named > 0 && (!mayRace || c.named < s.Timeline.Ago(wal.LandingLifetime))
+	if binds && s.Born <= c.named && s.Changed > c.named {
+		return wal.Entry{}, &Denial{Cause: Conflict, Reason: "the repository has changed since the position that the request names; read it before you try again"}
+	}
+	return wal.Entry{Delete: &wal.Delete{Exclusive: binds && c.door.Format() >= wal.Format7}}, nil
+}
+
 // checkUnchanged refuses an entry that could undo what its client has done since giving it up.
 func (d *door) checkUnchanged(s *wal.State, e wal.Entry) error {
 	conflict := func(what string) error {
 		return &Denial{Cause: Conflict, Reason: "the " + what + " have changed since the request was made, perhaps by a copy of it; read them before you try again"}
 	}
-	needsRepository := e.Delete != nil || e.Configure != nil || e.Subscribe != nil
+	needsRepository := e.Delete != nil || e.Configure != nil || e.Subscribe != nil || e.DropWait != nil
 	switch {
 	case needsRepository && s.Born > d.since:
 		return ErrNotFound

@@ -32,8 +32,17 @@ func (c Checks) Report(ctx context.Context, base *wal.State, check wal.Check) (w
 	if err := c.MayReport(check.Name); err != nil {
 		return wal.Verdict{}, err
 	}
+	// The log judges this again, from format 7 on.
+	check.Actor = c.Actor()
+	if code, isCopy, err := base.Checks().JudgeReport(check, c.door.since); err != nil || code != wal.Accepted || isCopy {
+		return wal.Verdict{Code: code, Position: base.Position}, err
+	}
+	check.Actor = ""
 	// A restore makes every earlier entry stale, and changes no check.
-	e := wal.Entry{Actor: c.Actor(), Agent: c.Grant.Agent, Since: max(c.door.since, base.Restores.Last), Check: &check}
+	e := wal.Entry{
+		Actor: c.Actor(), Agent: c.Grant.Agent, Check: &check,
+		Since: max(c.door.since, base.Restores.Last), Request: wal.Request{Since: new(c.door.since)},
+	}
 	verdict, err := c.door.Submit(ctx, propose.Submission{Base: base, Entry: e})
 	if err == nil && verdict.Code == wal.Stale {
 		err = replica.ErrOvertaken

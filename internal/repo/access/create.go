@@ -30,7 +30,8 @@ func (c *Caller) ReadToUpload(ctx context.Context) (*replica.Snapshot, error) {
 func (d *door) checkCreation(base *wal.State, e *wal.Entry) error {
 	undeletes := e.Fork != nil && e.Fork.Ancestors[0].Undeleted && e.Fork.Ancestors[0].Repo == base.Repo
 	preparesName := base.Life != wal.Alive && (e.AddLFS != nil || e.Skip != nil)
-	if preparesName || (e.Creates(base) && !undeletes) {
+	beginsLog := base.Position == 0 // Even a refusal would.
+	if preparesName || beginsLog || (e.Creates(base) && !undeletes) {
 		return d.requireCreate()
 	}
 	return nil

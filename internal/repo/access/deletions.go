@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -25,7 +24,7 @@ func onlyDeletes(updates []wal.Update) bool {
 
 // weigh divides the bytes of a deletion's entry into those of the refs that it expects to delete, and the rest.
 func weigh(r push.Request) (useful, wasted int64) {
-	wasted = int64(len(strings.Join(r.Options, "")))
+	wasted = push.OptionBytes(r.Options)
 	for _, u := range r.Updates {
 		if size := refBytes + int64(len(u.Name)); u.Old.IsZero() {
 			wasted += size

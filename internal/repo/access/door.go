@@ -205,6 +205,7 @@ func (d *door) Store(ctx context.Context, link bucket.Link, content *scratch.Spo
 // The rest give a client nothing, and change no repository.
 
 func (d *door) Repo() wal.Repo         { return d.replica.Repo() }
+func (d *door) Format() wal.Format     { return d.replica.Format() }
 func (d *door) TempDir() string        { return d.replica.TempDir() }
 func (d *door) Withdraw(keys []string) { d.replica.Withdraw(keys) }
 func (d *door) Repair(err error) bool  { return d.replica.Repair(err) }

@@ -9,10 +9,15 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/limit"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
-// refBytes is about what the log stores of a ref's update, besides its name.
-const refBytes = 64
+const (
+	// refBytes is about what the log stores of a ref's update, besides its name.
+	refBytes = 64
+	// logBytes is about what a log of one small entry takes.
+	logBytes = 1024
+)
 
 // overLimit turns the refusal of a limit into a denial.
 func overLimit(err error) error {
@@ -48,6 +53,9 @@ func effectOf(base *wal.State, e *wal.Entry) (added, freed limit.Amounts) {
 	if e.Fork != nil && path.Dir(string(e.Fork.Ancestors[0].Repo)) != path.Dir(string(base.Repo)) {
 		added[limit.Bytes] = refBytes // So an owner that has no room cannot go on borrowing.
 	}
+	if base.Position == 0 && (e.Refuse != nil || e.Skip != nil) {
+		added[limit.Bytes] = logBytes
+	}
 	if e.Delete != nil {
 		freed[limit.Repositories] = 1
 	}
@@ -57,9 +65,13 @@ func effectOf(base *wal.State, e *wal.Entry) (added, freed limit.Amounts) {
 	var refs int64
 	if e.Restore != nil {
 		refs = e.Restore.RefCount - base.RefStats.Count
+		added[limit.Bytes] = push.OptionBytes(e.Restore.Options)
 	}
 	if e.Push != nil {
 		added[limit.Bytes] = int64(len(e.Inline))
+		if !onlyDeletes(e.Push.Updates) { // A deletion has been weighed.
+			added[limit.Bytes] += push.OptionBytes(e.Push.Options)
+		}
 		for _, u := range e.Push.Updates {
 			if !u.Old.IsZero() {
 				refs--

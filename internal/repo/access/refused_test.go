@@ -248,7 +248,7 @@ func (w *twins) has(ref string) bool {
 func (w *twins) limit(r limit.Resource, most int64) {
 	w.limits = limit.New(limit.Config{Bucket: buckettest.NewMemory(), Log: slog.New(slog.DiscardHandler)})
 	w.Cleanup(w.limits.Close)
-	if err := w.limits.Set(w.Context(), "subject:ann", map[limit.Resource]*int64{r: &most}); err != nil {
+	if err := w.limits.Set(w.Context(), "subject:ann", 0, map[limit.Resource]*int64{r: &most}); err != nil {
 		w.Fatal(err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 var (
@@ -63,6 +64,23 @@ func (r *Repository) Resolve(revision string) (Commit, error) {
 		}
 	}
 	return r.commit(id)
+}
+
+// ResolveEarlier is Resolve at a position, or at the latest if that is zero. The position need be retained only if the revision's ref has changed since.
+func (r *Repository) ResolveEarlier(revision string, at wal.Position) (Commit, error) {
+	name := revision
+	if i := strings.IndexAny(revision, "~^"); i > 0 {
+		name = revision[:i]
+	}
+	ref, err := r.Ref(name)
+	if at == 0 || at < r.Now.Born || errors.Is(err, ErrNotFound) || (err == nil && r.Now.ChangedAt(ref) <= at) {
+		return r.Resolve(revision)
+	}
+	earlier := &Repository{Now: r.Now, ctx: r.ctx, fetch: r.fetch, view: r.view}
+	if err := cmp.Or(err, rewind(earlier, at)); err != nil {
+		return Commit{}, err
+	}
+	return earlier.Resolve(revision)
 }
 
 // listedParents has a parent as often as the commit names it, which the graph does not.

@@ -47,7 +47,7 @@ import (
 
 const (
 	// RefPrefix and the short name of a branch make the ref to which Git pushes a landing.
-	RefPrefix = "refs/for/"
+	RefPrefix = auth.LandingPrefix
 	// LiteralOption is the push option with which such a ref is a ref like any other.
 	LiteralOption = "no-landing"
 	// Objects of up to maxSentBytes in all travel with their landing. More are uploaded first, and linked by the stack that accepts it.
@@ -95,6 +95,9 @@ type Change struct {
 	Edits             []compose.Edit
 	// Base, unless zero, is the tree that Edits were made against. They may touch nothing that has changed since.
 	Base git.ID
+	// Patch, unless empty, made the first Patched of Edits from Base. If those paths have changed it is applied again, and the rest overwrite.
+	Patch   string `cbor:",omitempty"`
+	Patched int    `cbor:",omitempty"`
 }
 
 // A Request is a landing. Unless it has a Pack or is From elsewhere, its source is in
@@ -117,6 +120,8 @@ type Request struct {
 	// Since, unless zero, is the earliest position that is known for the request, and Arrived is when this server got it. See late.go.
 	Since   wal.Position
 	Arrived time.Time
+	// MayRace says that the position in Identity only dates the request, as one does that a client has read by itself.
+	MayRace bool
 	// Grant and Accounts are the sender's, and Administers is as in a [wal.Landing].
 	Grant       *auth.Grant
 	Accounts    []wal.Account
@@ -177,6 +182,8 @@ func RefusalOf(receipt *wal.Receipt) *Refusal {
 // A Target is a repository as the sender of a landing may use it.
 type Target interface {
 	push.Target
+	// Format is [propose.Proposer.Format].
+	Format() wal.Format
 	// Charge charges for the bytes that a landing adds, and calls send if there is room.
 	Charge(ctx context.Context, bytes int64, send func() error) error
 }
@@ -193,7 +200,7 @@ type Config struct {
 	// Revoked fails for a token that is revoked, or may be, or whose key has been removed.
 	Revoked func(context.Context, *auth.Grant) error
 	// Ended says why a token is no longer valid, or else nothing. It fails if it cannot tell.
-	Ended func(context.Context, *auth.Grant) (reason string, _ error)
+	Ended func(context.Context, *auth.Grant, []auth.Signer) (reason string, _ error)
 	// Mark stores a marker by which servers find a repository's waiting landings, and returns its id.
 	Mark func(context.Context, *wal.State) (string, error)
 	// TakeTurns returns a context in which one part of a stacker's work is metered, until done. It ends if the work is cut off.
@@ -292,9 +299,10 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		return result, err
 	}
 	endTrial(ctx)
+	options := push.OptionBytes(r.Options)
 	if r.WaitingRef != "" {
-		err = t.Charge(ctx, adds+int64(len(r.WaitingRef)+len(r.Message)), func() (err error) {
-			result, err = l.beginWait(ctx, t, r)
+		err = t.Charge(ctx, adds+options+int64(len(r.WaitingRef)+len(r.Message)), func() (err error) {
+			result, err = l.beginWait(ctx, t, o, r)
 			return err
 		})
 		return result, err
@@ -309,12 +317,15 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	}
 	var receipt *wal.Receipt
 	if offer.Exceeds(maxSentBytes) {
-		receipt, err = l.uploadAndSend(ctx, t, o, offer) // The upload is charged for.
+		err = t.Charge(ctx, options, func() (err error) { // The upload is charged for as it is stored.
+			receipt, err = l.uploadAndSend(ctx, t, o, offer)
+			return err
+		})
 	} else {
 		if o.file != nil {
 			o.Pack = o.file.Bytes()
 		}
-		err = t.Charge(ctx, adds, func() (err error) {
+		err = t.Charge(ctx, adds+options, func() (err error) {
 			receipt, err = l.untilTried(ctx, t, o)
 			return err
 		})

@@ -23,7 +23,9 @@ import (
 //   - one with an old value does not apply once the branch has left that;
 //   - one with a source does not apply once the branch has been rewritten, or has had that source landed;
 //   - edits with no old value and no key do not overwrite a file that was written after they arrived, if they are late;
-//   - edits that name a position do not overwrite a file that was written after it, though with a key only once that is old.
+//   - edits that name a position do not follow a rewrite of the branch, or overwrite a file that was written after it.
+//     If they have a key, and may race, the latter holds only once the position is old;
+//   - one that is to wait does not begin to once its source's waiting landing has changed.
 
 // CheckLate refuses edits with no old value and no key, if they would overwrite what was written while they lay waiting.
 func (l *Lander) CheckLate(ctx context.Context, s *replica.Snapshot, r Request) error {
@@ -48,9 +50,10 @@ func (l *Lander) checkAge(ctx context.Context, o *order) error {
 	return withdrawn("the landing was delayed for so long that you may have given it up; nothing was changed, so try again")
 }
 
-// catchUp sets Overtaken if the events up to a snapshot call for that. It reads each of them once.
+// catchUp sets Overtaken if the events up to a snapshot call for that. It reads each of them once, unless the order races.
 func (o *order) catchUp(ctx context.Context, s *replica.Snapshot) error {
-	if o.Checked == 0 || o.Checked >= s.Position || o.Overtaken || o.races(s.State) {
+	races := o.races(s.State)
+	if o.Checked == 0 || o.Checked >= s.Position || o.Overtaken || (races && o.Landing.Request.Since == nil) {
 		return nil
 	}
 	if s.Log.Deleted > o.Checked {
@@ -58,19 +61,19 @@ func (o *order) catchUp(ctx context.Context, s *replica.Snapshot) error {
 	}
 	ref, exists, err := s.Refs.Get(o.Branch)
 	if err == nil && (!exists || s.ChangedAt(ref) > o.Checked) {
-		o.Overtaken, err = o.findOvertaking(ctx, s)
+		o.Overtaken, err = o.findOvertaking(ctx, s, races)
 	}
-	if err == nil {
+	if err == nil && !races {
 		o.Checked = s.Position
 	}
 	return err
 }
 
-// races reports whether the order is of edits that may overwrite whatever the branch has.
+// races reports whether the order is of edits that may overwrite whatever files the branch has.
 func (o *order) races(s *wal.State) bool {
 	r := o.Landing.Request
 	switch {
-	case o.Strategy != Edit || o.Old != nil:
+	case o.Strategy != Edit || o.Old != nil || o.Binding:
 		return false
 	case r.Since != nil:
 		return r.Key != nil && *r.Since >= s.Timeline.Ago(wal.LandingLifetime)
@@ -78,17 +81,46 @@ func (o *order) races(s *wal.State) bool {
 	return r.Key != nil || time.Since(o.began) < o.lateAfter
 }
 
-func (o *order) findOvertaking(ctx context.Context, s *replica.Snapshot) (bool, error) {
+// checkStillMeant refuses a landing that is to wait, for any event up to a snapshot that would have dropped it.
+func (o *order) checkStillMeant(ctx context.Context, s *replica.Snapshot, r Request) error {
+	switch err := o.catchUp(ctx, s); {
+	case err != nil:
+		return err
+	case o.Overtaken:
+		return o.tooLate()
+	case s.Restores.Last > r.Since:
+		return refusal(wal.Outdated)
+	case s.Gate.WaitCounts.Marker == "" || s.Changed <= r.Since:
+		return nil
+	}
+	for event, err := range history.After(ctx, s.State, s.ReadFile, max(r.Since+1, s.Born)-1) {
+		if err != nil {
+			return o.explainExpiry(err)
+		}
+		if slices.ContainsFunc(event.Waits, func(w wal.WaitChange) bool { return w.Source == r.WaitingRef }) {
+			return refusal(wal.Superseded)
+		}
+	}
+	return nil
+}
+
+func (o *order) explainExpiry(err error) error {
+	switch {
+	case !errors.Is(err, history.ErrExpired):
+		return err
+	case o.Landing.Request.Since != nil:
+		return &Refusal{Verdict: wal.Verdict{Code: wal.Outdated}, Reason: "the position that the request names is before the retention window"}
+	}
+	return withdrawn("the request began before the retention window; try again")
+}
+
+func (o *order) findOvertaking(ctx context.Context, s *replica.Snapshot, races bool) (bool, error) {
 	for event, err := range history.After(ctx, s.State, s.ReadFile, max(o.Checked+1, s.Born)-1) {
-		if errors.Is(err, history.ErrExpired) && o.Landing.Request.Since != nil {
-			return false, &Refusal{Verdict: wal.Verdict{Code: wal.Outdated}, Reason: "the position that the request names is before the retention window"}
-		} else if errors.Is(err, history.ErrExpired) {
-			return false, withdrawn("the request began before the retention window; try again")
-		} else if err != nil {
-			return false, err
+		if err != nil {
+			return false, o.explainExpiry(err)
 		}
 		i := slices.IndexFunc(event.Updates, func(u wal.Update) bool { return u.Name == o.Branch && u.Old != u.New })
-		if i < 0 {
+		if i < 0 || (races && !event.Updates[i].Rewrites()) {
 			continue
 		}
 		if overtakes, err := o.isOvertakenBy(ctx, s.Objects(ctx), event.Updates[i], event.Landed); overtakes || err != nil {
@@ -102,13 +134,17 @@ func (o *order) isOvertakenBy(ctx context.Context, objects *pack.Set, u wal.Upda
 	switch {
 	case o.Old != nil:
 		return u.Old == *o.Old, nil
-	case u.Forced || u.New.IsZero():
+	case u.Rewrites():
 		return true, nil
 	case o.Strategy != Edit:
 		return slices.ContainsFunc(landed, func(l wal.Landed) bool { return l.Source == o.Landing.Source }), nil
 	}
-	var trees [2]git.ID
-	for i, id := range []git.ID{u.Old, u.New} {
+	values := []git.ID{u.Old, u.New}
+	for _, l := range landed[:max(0, len(landed)-1)] {
+		values = slices.Insert(values, len(values)-1, l.New)
+	}
+	trees := make([]git.ID, len(values))
+	for i, id := range values {
 		if id.IsZero() {
 			continue
 		}
@@ -118,8 +154,29 @@ func (o *order) isOvertakenBy(ctx context.Context, objects *pack.Set, u wal.Upda
 		}
 		trees[i] = c.Tree
 	}
-	paths, err := compose.Conflicts(objects, trees[0], trees[1], o.Edits)
-	return len(paths) > 0, err
+	return o.overwrites(objects, trees)
+}
+
+// overwrites reports whether edits touch a path that differs between any of a branch's successive trees.
+func (o *order) overwrites(objects compose.Reader, trees []git.ID) (bool, error) {
+	for i := 1; i < len(trees); i++ {
+		if paths, err := compose.Conflicts(objects, trees[i-1], trees[i], o.Edits); len(paths) > 0 || err != nil {
+			return len(paths) > 0, err
+		}
+	}
+	return false, nil
+}
+
+// checkStacked leaves edits for the next stack if an earlier landing of this one overtakes them. The events will then show that.
+func (k *stack) checkStacked(o *order) error {
+	if o.Strategy != Edit || o.Checked == 0 || o.races(k.snapshot.State) {
+		return nil
+	}
+	overwrites, err := o.overwrites(newDraft(k.ctx, k.stored, nil, k.added), k.trees)
+	if overwrites || errors.Is(err, errTooLarge) {
+		return errNotNow
+	}
+	return err
 }
 
 // tooLate is the refusal of an order that has been overtaken.

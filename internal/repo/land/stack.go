@@ -46,6 +46,8 @@ type stack struct {
 
 	// tip is zero if the branch does not exist.
 	tip commitAt
+	// trees has that of each value that the stack has given the branch, after the one that it had.
+	trees []git.ID
 	// merged is the commits that the stack has added to the history.
 	merged map[git.ID]bool
 	// objects is what the repository lacks of that history. Added is the same by id, and bytes is about their stored size.
@@ -88,6 +90,7 @@ func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string)
 	}
 	k.line = once(func() (*line, error) { return l.lines.of(ctx, branch{s.Repo, name}, s.Position, k.stored, k.start) })
 	k.tip, err = newDraft(ctx, k.stored, nil, nil).commit(ref.ID)
+	k.trees = []git.ID{k.tip.Tree}
 	return k, err
 }
 
@@ -131,6 +134,9 @@ func (k *stack) add(o *order) error {
 	case k.tip.id.IsZero():
 		return k.errNoBranch()
 	}
+	if err := k.checkStacked(o); err != nil {
+		return err
+	}
 	d, err := k.newDraft(o)
 	if err != nil {
 		return err
@@ -162,6 +168,7 @@ func (k *stack) add(o *order) error {
 		return explain(err)
 	}
 	k.tip = tip
+	k.trees = append(k.trees, tip.Tree)
 	k.heldBytes = heldBytes
 	if links {
 		k.stored = d.stored
@@ -249,10 +256,11 @@ func (k *stack) make(d *draft, c Change) (tip commitAt, merged []commitAt, err e
 func (k *stack) edit(d *draft, c Change) (next commitAt, err error) {
 	if !c.Base.IsZero() {
 		paths, err := compose.Conflicts(d, c.Base, k.tip.Tree, c.Edits)
+		if err == nil && len(paths) > 0 {
+			c.Edits, err = k.patchAgain(d, c, paths)
+		}
 		if err != nil {
 			return next, err
-		} else if len(paths) > 0 {
-			return next, conflict(paths)
 		}
 	}
 	next.Commit = git.Commit{Parents: []git.ID{k.tip.id}, Author: c.Author, Committer: c.Committer, Message: []byte(c.Message)}
@@ -260,6 +268,24 @@ func (k *stack) edit(d *draft, c Change) (next commitAt, err error) {
 		return next, err
 	}
 	return d.addCommit(next)
+}
+
+// patchAgain returns the edits of a change, some of whose paths differ from its base's.
+func (k *stack) patchAgain(d *draft, c Change, paths []string) ([]compose.Edit, error) {
+	if c.Patch == "" {
+		return nil, conflict(paths)
+	}
+	patch, err := compose.ParsePatch(k.ctx, c.Patch)
+	if err != nil {
+		return nil, err
+	}
+	edits, err := patch.Edits(k.ctx, d, k.tip.Tree)
+	if errors.Is(err, compose.ErrPatch) {
+		r := conflict(paths)
+		r.Reason = err.Error()
+		return nil, r
+	}
+	return append(edits, c.Edits[c.Patched:]...), err
 }
 
 func (k *stack) rebase(d *draft, c Change, own []commitAt) (commitAt, error) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -45,7 +44,7 @@ type stacker struct {
 	// lost is the last [wal.LostStack] that needs no yielding to, once started is set.
 	lost    wal.Position
 	started bool
-	// thorough says that the last stack's objects were refused, so each landing's must be checked by itself.
+	// thorough says that the last stack was refused, and not by the log, so each landing's must be checked by itself.
 	thorough bool
 }
 
@@ -191,7 +190,7 @@ func (k *stacker) unlessIdle() error {
 // judge returns an error unless a stack applied. After [replica.ErrOvertaken] it is worth making another at once.
 func (k *stacker) judge(err error, landings int) error {
 	refused, isRefusal := errors.AsType[*push.Refusal](err)
-	k.thorough = isRefusal && refused.BadPack
+	k.thorough = isRefusal && refused.Verdict == wal.Verdict{}
 	if err == nil {
 		k.stacks.WithLabelValues("true").Inc()
 		k.stacked.Add(float64(landings))
@@ -271,7 +270,7 @@ func (k *stacker) fill(s *replica.Snapshot, stack *stack, waiters []*waiter) (la
 		if l.Code != wal.Accepted {
 			l.Options = nil
 		}
-		textBytes += int64(len(l.Refusal) + len(strings.Join(l.Options, "")))
+		textBytes += int64(len(l.Refusal)) + push.OptionBytes(l.Options)
 		l.New = stack.tip.id
 		landings = append(landings, l)
 		if l.Code != wal.Withdrawn {

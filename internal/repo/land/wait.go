@@ -38,14 +38,20 @@ type storedOrder struct {
 	Parents     []string      `cbor:"9,keyasint,omitempty"`
 	ExpiresUnix int64         `cbor:"10,keyasint"`
 	Accounts    []wal.Account `cbor:"11,keyasint,omitempty"`
+	// Signers is stored from format 7 on.
+	Signers []auth.Signer `cbor:"200,keyasint,omitempty"`
 }
 
 // beginWait logs a landing that has been tried, and is to wait for its checks.
-func (l *Lander) beginWait(ctx context.Context, t Target, r Request) (result Result, _ error) {
-	order, err := cbor.Marshal(storedOrder{
+func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request) (result Result, _ error) {
+	stored := storedOrder{
 		Strategy: r.Strategy, Old: r.Old, Message: r.Message, Author: r.Author, Committer: r.Committer, Options: r.Options,
 		Administers: r.Administers, Token: r.Grant.ID, Parents: r.Grant.Parents, ExpiresUnix: r.Grant.Expires.Unix(), Accounts: r.Accounts,
-	})
+	}
+	if t.Format() >= wal.Format7 {
+		stored.Signers = r.Grant.Signers()
+	}
+	order, err := cbor.Marshal(stored)
 	if err != nil {
 		return result, err
 	}
@@ -53,11 +59,12 @@ func (l *Lander) beginWait(ctx context.Context, t Target, r Request) (result Res
 		return result, unlandable("the message and options are %d bytes too long for a landing that waits", over)
 	}
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) (err error) {
-		begin := &wal.BeginWait{Wait: wal.Wait{Source: r.WaitingRef, Commit: r.Source, Branch: r.Branch, Order: order}}
-		e := wal.Entry{Actor: r.Grant.Subject, Agent: r.Grant.Agent, Since: r.Since, Request: r.Identity, BeginWait: begin}
-		if s.Restores.Last > r.Since {
-			return refusal(wal.Outdated)
+		// The log answers for what comes after this snapshot.
+		if err := o.checkStillMeant(ctx, s, r); err != nil {
+			return err
 		}
+		begin := &wal.BeginWait{Wait: wal.Wait{Source: r.WaitingRef, Commit: r.Source, Branch: r.Branch, Order: order}}
+		e := wal.Entry{Actor: r.Grant.Subject, Agent: r.Grant.Agent, Since: s.Position, Request: r.Identity, BeginWait: begin}
 		if s.Gate.WaitCounts.Marker == "" {
 			if begin.Marker, err = l.Mark(ctx, s.State); err != nil {
 				return err
@@ -129,7 +136,7 @@ func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State
 	}
 	grant := &auth.Grant{ID: stored.Token, Parents: stored.Parents, Subject: w.Actor, Expires: time.Unix(stored.ExpiresUnix, 0)}
 	// A revocation is forgotten once its token has expired, so no landing may outlast that.
-	if reason, err := l.Ended(ctx, grant); err != nil {
+	if reason, err := l.Ended(ctx, grant, stored.Signers); err != nil {
 		return err
 	} else if reason != "" {
 		_, err := p.Propose(ctx, s, wal.Entry{Actor: ownActor, DropWait: &wal.DropWait{Source: w.Source, Position: w.Position, Reason: reason}})

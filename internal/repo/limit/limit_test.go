@@ -58,7 +58,7 @@ func withFleet(t *testing.T, servers int, test func(*fleet)) {
 
 // set also lets every server's table grow too old to use.
 func (f *fleet) set(a Account, r Resource, n int64) {
-	if err := f.servers[0].Set(f.Context(), a, map[Resource]*int64{r: &n}); err != nil {
+	if err := f.servers[0].Set(f.Context(), a, 0, map[Resource]*int64{r: &n}); err != nil {
 		f.Fatal(err)
 	}
 	time.Sleep(maxAge + time.Second)
@@ -109,7 +109,7 @@ func TestBytesThatOnlyAForkNeedsCountForItsOwnerUntilItLetsGo(t *testing.T) {
 		if retry() == nil {
 			t.Error("the fork's owner is not charged, or a count has forgotten it")
 		}
-		if table, _ := f.servers[0].Table(f.Context()); table["owner:acme"].Used[Bytes] != 1100 {
+		if table, _, _ := f.servers[0].Table(f.Context()); table["owner:acme"].Used[Bytes] != 1100 {
 			t.Errorf("after several counts of each, want 1,100 bytes used, got %+v", table["owner:acme"])
 		}
 		f.lent.Store(0)

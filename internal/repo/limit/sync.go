@@ -68,10 +68,10 @@ func (k *Keeper) Close() {
 	k.work.Wait()
 }
 
-// Table returns the present table, with the defaults filled in.
-func (k *Keeper) Table(ctx context.Context) (Table, error) {
+// Table returns the present table, with the defaults filled in, and its position.
+func (k *Keeper) Table(ctx context.Context) (_ Table, position uint64, _ error) {
 	if err := k.sync(ctx, nil); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -84,29 +84,21 @@ func (k *Keeper) Table(ctx context.Context) (Table, error) {
 		maps.Copy(limits, table[a].Limits)
 		table[a] = Row{Limits: limits}
 	}
-	return table, nil
+	return table, k.table.position(), nil
 }
 
 // Set changes some of an account's limits, and tells the other servers. Nil takes a limit
 // away, so that the default applies. The count of a large owner goes on after it returns.
-// After an error other than [ErrInvalid] the change may have been made.
-func (k *Keeper) Set(ctx context.Context, a Account, changes map[Resource]*int64) error {
+// Since, unless zero, is a position of the table. After an error other than [ErrInvalid] and [ErrChanged] the change may have been made.
+func (k *Keeper) Set(ctx context.Context, a Account, since uint64, changes map[Resource]*int64) error {
 	if err := a.check(changes); err != nil {
 		return err
 	}
-	err := k.sync(ctx, func(t Table) {
-		row := t[a]
-		row.Limits = row.Limits.plus(0, nil)
-		for r, n := range changes {
-			delete(row.Limits, r)
-			if n != nil {
-				row.Limits[r] = *n
-			}
-		}
-		t[a] = row
-	})
-	if err != nil {
+	var refused error
+	if err := k.sync(ctx, func(t Table) { refused = t.set(a, since, changes) }); err != nil {
 		return err
+	} else if refused != nil {
+		return refused
 	}
 	if name, isOwner := a.owner(); isOwner && name != "*" {
 		// The table lacks its use if it was far from its limits.

@@ -104,6 +104,9 @@ type Row struct {
 	Since time.Time `json:"since,omitzero"`
 	// NextCount is the earliest time at which a server counts the owner again.
 	NextCount time.Time `json:"next_count,omitzero"`
+	// Changed is the table's position at the last change of Limits. See late.go for it and Cleared.
+	Changed uint64 `json:"changed,omitempty"`
+	Cleared uint64 `json:"cleared,omitempty"`
 }
 
 func (r Row) borrowed() Amounts {
@@ -132,7 +135,7 @@ func (t Table) limit(a Account, r Resource) int64 {
 func (t Table) row(a Account, now time.Time) Row {
 	row := t[a]
 	if _, isOwner := a.owner(); !isOwner && row.Since.Before(now.Truncate(day)) {
-		return Row{Limits: row.Limits, Since: now.Truncate(day).UTC()}
+		return Row{Limits: row.Limits, Since: now.Truncate(day).UTC(), Changed: row.Changed, Cleared: row.Cleared}
 	}
 	return row
 }
@@ -180,7 +183,7 @@ func (t Table) share(a Account, amounts Amounts) (share float64) {
 
 // trim forgets the use of those furthest from a limit. An owner is counted again when it returns.
 func (t Table) trim(now time.Time) {
-	counted := slices.DeleteFunc(slices.Collect(maps.Keys(t)), func(a Account) bool { return len(t[a].Limits) > 0 })
+	counted := slices.DeleteFunc(slices.Collect(maps.Keys(t)), func(a Account) bool { return len(t[a].Limits) > 0 || a == keeperOfCleared })
 	slices.SortFunc(counted, func(a, b Account) int {
 		return cmp.Compare(t.share(b, t.row(b, now).Used), t.share(a, t.row(a, now).Used))
 	})

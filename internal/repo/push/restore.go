@@ -98,6 +98,8 @@ type restorer struct {
 	// result has been checked against checked, of which only the facts may be used.
 	result  *ingest.Result
 	checked *wal.State
+	// limits are those under which it was read.
+	limits ingest.Limits
 	// wanted is the backup's refs, and refs their table.
 	wanted   *refs.Map
 	refCount int64
@@ -141,6 +143,7 @@ func (r *restorer) receive(ctx context.Context) error {
 	if err := r.checkWanted(s.State); err != nil {
 		return err
 	}
+	r.limits = effectiveLimits(r.Limits, s.Settings)
 	bundle := bufio.NewReaderSize(r.Bundle, 64<<10)
 	_, listed, err := r.writeTable(cost.Each(ctx, bundleRefs(bundle)))
 	if err != nil {
@@ -157,7 +160,7 @@ func (r *restorer) receive(ctx context.Context) error {
 	}
 	r.result, err = ingest.Receive(ctx, bundle, ingest.Options{
 		Live: s.Live(ctx), Copyable: s.Copyable(ctx), Tips: tips,
-		TempDir: r.target.TempDir, Limits: r.Limits, Admitted: admitted,
+		TempDir: r.target.TempDir, Limits: r.limits, Admitted: admitted,
 	})
 	if err != nil {
 		return err
@@ -239,6 +242,9 @@ func peeled(ctx context.Context, objects *pack.Set, m *refs.Map) iter.Seq2[git.R
 func (r *restorer) catchUp(ctx context.Context, s *replica.Snapshot) (err error) {
 	if err := r.checkWanted(s.State); err != nil {
 		return err
+	}
+	if effectiveLimits(r.Limits, s.Settings) != r.limits {
+		return errLimitsChanged
 	}
 	if s.Generation != r.checked.Generation || !s.Continues(r.checked) {
 		changed, err := r.result.Check(ctx, s.Live(ctx), s.Copyable(ctx))

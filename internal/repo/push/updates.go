@@ -39,6 +39,9 @@ func CheckOptions(options []string) error {
 	return nil
 }
 
+// OptionBytes returns how much some options add to the log.
+func OptionBytes(options []string) int64 { return int64(len(strings.Join(options, ""))) }
+
 // checkForm refuses what can be seen to be wrong without the repository.
 func checkForm(r Request) error {
 	if len(r.Updates) == 0 {

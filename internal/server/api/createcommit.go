@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/attributes"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -150,7 +151,7 @@ func draftCommit(x *exchange, r *browse.Repository, request NewCommit, edits []c
 		return l, parent, err
 	}
 	l.Change = land.Change{Branch: request.Branch, Strategy: land.Edit, Old: &old, Message: request.Message}
-	l.Options = request.Options
+	l.Options, l.MayRace = request.Options, x.mayRace()
 	if l.Edits, err = withPatch(x, r, request, parent, edits); err != nil {
 		return l, parent, err
 	}
@@ -158,6 +159,7 @@ func draftCommit(x *exchange, r *browse.Repository, request NewCommit, edits []c
 		l.Base, err = request.checkBase(r, parent, l.Edits)
 	} else if request.Patch != "" {
 		l.Base = parent.Tree
+		l.Patch, l.Patched = request.Patch, len(l.Edits)-len(edits)
 	}
 	if err == nil {
 		l.Author, err = identOf(x, request.Author)
@@ -203,7 +205,7 @@ func withPatch(x *exchange, r *browse.Repository, request NewCommit, against bro
 	if err != nil {
 		return nil, err
 	}
-	patched, err := patch.Edits(x.ctx, r.Objects(), against.Tree)
+	patched, err := patch.Edits(x.ctx, attributes.Packs{Set: r.Objects()}, against.Tree)
 	return append(patched, edits...), err
 }
 

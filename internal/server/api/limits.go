@@ -13,6 +13,8 @@ import (
 
 // Limits has the limits and the use of accounts.
 type Limits struct {
+	// Position is for the since of a change.
+	Position uint64      `json:"position"`
 	Accounts limit.Table `json:"accounts"`
 }
 
@@ -28,11 +30,11 @@ func listLimits(x *exchange) error {
 	if !revocation.Unlimited(x.grant) {
 		return errNotOperator
 	}
-	table, err := x.Gate.Limits.Table(x.ctx)
+	table, position, err := x.Gate.Limits.Table(x.ctx)
 	if err != nil {
 		return err
 	}
-	return x.reply(http.StatusOK, Limits{table})
+	return x.reply(http.StatusOK, Limits{position, table})
 }
 
 func changeLimits(x *exchange) error {
@@ -46,12 +48,15 @@ func changeLimits(x *exchange) error {
 	if err := hangup.Check(x.ctx); err != nil {
 		return err
 	}
-	err := x.Gate.Limits.Set(x.ctx, request.Account, request.Limits)
+	since, _ := x.position("since") // bind has checked it.
+	err := x.Gate.Limits.Set(x.ctx, request.Account, uint64(since), request.Limits)
 	if err == nil {
 		err = listLimits(x)
 	}
 	if errors.Is(err, limit.ErrInvalid) {
 		return invalid("%v", err)
+	} else if errors.Is(err, limit.ErrChanged) {
+		return problem(http.StatusConflict, "%v", err)
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", replica.ErrUnknown, err)
 	}

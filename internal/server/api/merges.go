@@ -2,9 +2,11 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/land"
@@ -74,7 +76,11 @@ func createMerge(x *exchange) error {
 	}
 	var result land.Result
 	landFrom := func(r *browse.Repository) error {
-		commit, err := r.Resolve(cmp.Or(landing.WaitingRef, request.Source))
+		revision := cmp.Or(landing.WaitingRef, request.Source)
+		commit, err := r.Resolve(revision)
+		if err == nil && source == x.caller {
+			commit, err = sourceAsMeant(x, r, revision, commit, x.mayRace() && !request.WaitForChecks)
+		}
 		if err != nil {
 			return err
 		}
@@ -113,6 +119,22 @@ func createMerge(x *exchange) error {
 		return x.reply(http.StatusAccepted, Logged{receipt.Verdict.Position})
 	}
 	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New})
+}
+
+// sourceAsMeant keeps a request that names a position from landing what its source has gained since.
+// If it may race it lands what the source was then, and otherwise it is refused.
+func sourceAsMeant(x *exchange, r *browse.Repository, revision string, now browse.Commit, mayRace bool) (browse.Commit, error) {
+	since, _ := x.position("since") // bind has checked it.
+	then, err := r.ResolveEarlier(revision, since)
+	switch {
+	case errors.Is(err, browse.ErrNotFound): // It has been made since.
+		return now, nil
+	case errors.Is(err, history.ErrExpired), err == nil && then.ID != now.ID && !mayRace:
+		e := refusal(wal.Verdict{Code: wal.Moved, Position: r.Position})
+		e.Message = "the source has moved since the position that the request names"
+		return now, e
+	}
+	return then, err
 }
 
 // landingOf returns all of a landing but its source.

@@ -17,6 +17,11 @@ const keyHeader = "Idempotency-Key"
 // finalHeader asks that even a refusal for a limit or for access be the key's answer, so that no copy of the request can apply after it.
 const finalHeader = "Idempotency-Final"
 
+// raceHeader says that a request's since is one that its client has read by itself, and that the caller has not chosen.
+const raceHeader = "Kedge-May-Race"
+
+func (x *exchange) mayRace() bool { return x.r.Header.Get(raceHeader) == "true" }
+
 // A valueCheck says which values a parameter may have.
 type valueCheck struct {
 	passes func(string) bool
@@ -101,13 +106,16 @@ func checkChangeHeaders(header http.Header, takesKey bool) error {
 			return invalid("a change takes no %s: give old, revision, since or free_since as its condition", name)
 		}
 	}
-	switch final := header[finalHeader]; {
+	for _, name := range []string{finalHeader, raceHeader} {
+		if header[name] != nil && !slices.Equal(header[name], []string{"true"}) {
+			return invalid("%s must be true, or be left out", name)
+		}
+	}
+	switch {
 	case header[keyHeader] != nil && !takesKey:
 		return invalid("this route takes no %s: only changes of refs and commits do", keyHeader)
 	case slices.Contains(header[keyHeader], ""):
 		return invalid("%s is empty: give a value, or leave it out", keyHeader)
-	case final != nil && !slices.Equal(final, []string{"true"}):
-		return invalid("%s must be true, or be left out", finalHeader)
 	}
 	return nil
 }

@@ -80,13 +80,13 @@ var routes = []route{
 	{"GET", repoPath + "/checks", read, listChecks, "commit"},
 	{"POST", repoPath + "/checks", read, reportCheck, "since"},
 	{"GET", repoPath + "/merges", read, listWaits, "prefix after limit"},
-	{"DELETE", repoPath + "/merges/{ref...}", write, cancelWait, ""},
+	{"DELETE", repoPath + "/merges/{ref...}", write, cancelWait, "since"},
 
 	{"GET", repoPath + "/hooks", admin, listHooks, ""},
 	{"POST", repoPath + "/hooks", admin, createHook, "since"},
 	{"DELETE", repoPath + "/hooks/{id}", admin, deleteHook, ""},
 	{"GET", "hooks", anyToken, listSharedHooks, ""},
-	{"POST", "hooks", anyToken, createSharedHook, ""},
+	{"POST", "hooks", anyToken, createSharedHook, "since"},
 	{"DELETE", "hooks/{id}", anyToken, deleteSharedHook, ""},
 
 	{"POST", "tokens", anyToken, mintToken, ""},
@@ -95,7 +95,7 @@ var routes = []route{
 
 	{"GET", "usage", anyToken, listUsage, "repos by_owner after limit"},
 	{"GET", "limits", anyToken, listLimits, ""},
-	{"PATCH", "limits", anyToken, changeLimits, ""},
+	{"PATCH", "limits", anyToken, changeLimits, "since"},
 }
 
 // Routes returns the method and pattern of every route.
@@ -133,7 +133,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, route route) {
 // bind lets a client say when it made its request, which may have lain unread since.
 func (x *exchange) bind() error {
 	since, err := x.position("since")
-	if since > 0 {
+	if since > 0 && x.caller != nil {
 		x.caller.Bind(since)
 	}
 	return err

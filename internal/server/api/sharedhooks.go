@@ -31,7 +31,9 @@ type SharedHook struct {
 
 // SharedHooks is those that a token may administer.
 type SharedHooks struct {
-	Hooks []SharedHook `json:"hooks"`
+	// Position is for the since of a new one.
+	Position wal.Position `json:"position"`
+	Hooks    []SharedHook `json:"hooks"`
 }
 
 var errHooksNeedAdmin = problem(http.StatusForbidden, "hooks need admin access")
@@ -54,16 +56,18 @@ func ownSharedHooks(x *exchange) ([]SharedHook, error) {
 	return own, err
 }
 
-func share(x *exchange, change wal.ShareHook, status int, answer SharedHook) error {
+func share(x *exchange, since wal.Position, change wal.ShareHook, status int, answer SharedHook) error {
 	if err := hangup.Check(x.ctx); err != nil {
 		return err
 	}
-	verdict, unheard, err := x.Revocations.Share(x.ctx, x.grant.Subject, change)
+	verdict, unheard, err := x.Revocations.Share(x.ctx, x.grant.Subject, since, change)
 	switch {
 	case err != nil:
 		return err
 	case verdict.Code == wal.Full:
 		return problem(http.StatusConflict, "an owner may have %d shared hooks, and the cluster %d in all", wal.MaxHooksOfScope, wal.MaxSharedHooks)
+	case verdict.Code == wal.Superseded:
+		return refusal(verdict)
 	case verdict.Code != wal.Accepted:
 		return refusal(wal.Verdict{Code: verdict.Code})
 	}
@@ -74,6 +78,13 @@ func share(x *exchange, change wal.ShareHook, status int, answer SharedHook) err
 func createSharedHook(x *exchange) error {
 	if x.grant.Access != auth.Admin {
 		return errHooksNeedAdmin
+	}
+	since, err := x.position("since")
+	if err == nil && since == 0 {
+		since, err = x.Revocations.Position(x.ctx)
+	}
+	if err != nil {
+		return err
 	}
 	var request NewSharedHook
 	if err := x.decode(&request); err != nil {
@@ -97,15 +108,22 @@ func createSharedHook(x *exchange) error {
 	if shared.Hook.Secret, err = x.seal(hook.Secret); err != nil {
 		return err
 	}
-	return share(x, wal.ShareHook{Add: &shared}, http.StatusCreated, answer)
+	return share(x, since, wal.ShareHook{Add: &shared}, http.StatusCreated, answer)
 }
 
 func listSharedHooks(x *exchange) error {
+	if x.grant.Access != auth.Admin {
+		return errHooksNeedAdmin
+	}
+	position, err := x.Revocations.Position(x.ctx)
+	if err != nil {
+		return err
+	}
 	own, err := ownSharedHooks(x)
 	if err != nil {
 		return err
 	}
-	return x.reply(http.StatusOK, SharedHooks{own})
+	return x.reply(http.StatusOK, SharedHooks{position, own})
 }
 
 func deleteSharedHook(x *exchange) error {
@@ -117,5 +135,5 @@ func deleteSharedHook(x *exchange) error {
 	if i < 0 {
 		return problem(http.StatusNotFound, "hook not found")
 	}
-	return share(x, wal.ShareHook{Remove: own[i].ID}, http.StatusOK, own[i])
+	return share(x, 0, wal.ShareHook{Remove: own[i].ID}, http.StatusOK, own[i])
 }

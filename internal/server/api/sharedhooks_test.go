@@ -135,7 +135,7 @@ func TestOnlyAnOwnersAdministratorSeesOrChangesItsHooks(t *testing.T) {
 			{"DELETE", "hooks/" + hook.ID}, {"DELETE", fmt.Sprint(web, "/hooks/", hook.ID, "@", created.Position)},
 		} {
 			status, answer := c.Servers[0].Do(r[0], Prefix+r[1], c.Mint(grant), strings.NewReader(r[2]))
-			if status != http.StatusForbidden && status != http.StatusNotFound && !strings.HasPrefix(answer, `{"hooks":[]}`) {
+			if status != http.StatusForbidden && status != http.StatusNotFound && !strings.HasPrefix(answer, `{"position":2,"hooks":[]}`) {
 				t.Errorf("%+v got %d for %q: %s; want nothing", grant, status, r, answer)
 			}
 		}

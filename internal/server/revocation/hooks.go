@@ -25,8 +25,19 @@ func (l *List) SharedHooks(ctx context.Context, maxAge time.Duration) ([]wal.Sha
 	return l.cached.snapshot.Shared, nil
 }
 
-// Share logs a change of the shared webhooks, and tells every server.
-func (l *List) Share(ctx context.Context, actor string, change wal.ShareHook) (verdict wal.Verdict, unheard int, err error) {
+// Position returns one for [List.Share]. Hooks that are read afterwards are at least as new. No hook is added at position 1.
+func (l *List) Position(ctx context.Context) (wal.Position, error) {
+	c := l.config.Replicas.Open(logRepo)
+	defer c.Close()
+	head, err := c.ConfirmHead(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return max(head.Index.Position, 1), nil
+}
+
+// Share logs a change of the shared webhooks, and tells every server. No hook is added if those of its pattern have changed after since.
+func (l *List) Share(ctx context.Context, actor string, since wal.Position, change wal.ShareHook) (verdict wal.Verdict, unheard int, err error) {
 	c := l.config.Replicas.Open(logRepo)
 	defer c.Close()
 	if _, err := l.relog(ctx); err != nil {
@@ -39,7 +50,7 @@ func (l *List) Share(ctx context.Context, actor string, change wal.ShareHook) (v
 			}
 			return replica.ErrOvertaken
 		}
-		verdict, err = c.Propose(ctx, s.State, wal.Entry{Actor: actor, ShareHook: &change})
+		verdict, err = c.Propose(ctx, s.State, wal.Entry{Actor: actor, Request: wal.Request{Since: &since}, ShareHook: &change})
 		return err
 	})
 	if err == nil && verdict.Code == wal.Accepted {

@@ -47,14 +47,6 @@ func (c *commands) checkLanding() error {
 	return &push.Refusal{Update: push.AllUpdates, Reason: reason}
 }
 
-// checkLiteral keeps a token that may only land from storing a ref of that name, which would stop everyone's landings.
-func (x *exchange) checkLiteral(updates []wal.Update) error {
-	if i := slices.IndexFunc(updates, writesLandingRef); i >= 0 && !x.caller.Grant.MayWrite("refs/") {
-		return &push.Refusal{Update: i, Reason: "only a token that may write every ref can store one under " + land.RefPrefix}
-	}
-	return nil
-}
-
 // land is push for one to refs/for/BRANCH.
 func (x *exchange) land(c *commands, identity wal.Request, pack io.Reader, report *report) error {
 	request := c.landingRequest()

@@ -83,9 +83,6 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	if c.lands() {
 		return c, x.land(c, identity, body, report)
 	}
-	if err := x.checkLiteral(c.updates); err != nil {
-		return c, err
-	}
 	_, err = x.caller.Push(x.ctx, push.Request{
 		Updates: c.updates, Options: c.options, Identity: identity,
 		MayWaiveChecks: true, // If the caller is an administrator, which Push checks.

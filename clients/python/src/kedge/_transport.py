@@ -33,6 +33,8 @@ class Request:
     query: Mapping[str, object] = field(default_factory=dict)
     body: Mapping[str, Any] | None = None
     content: bytes | Iterable[bytes] | None = None
+    may_race: bool = False
+    """The caller has named no position, so the client's own only dates the request."""
 
     def with_default(self, parameter: str, value: object) -> "Request":
         if self.query.get(parameter) is not None:
@@ -98,6 +100,8 @@ class Transport:
         headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
         if request.guard == "key":
             headers["Idempotency-Final"] = "true"
+        if request.may_race:
+            headers["Kedge-May-Race"] = "true"
         url = f"{self.server}/api/v1/{request.target()}"
         sent = self._http.build_request(
             request.method, url, headers=headers, json=request.body, content=request.content
@@ -128,9 +132,14 @@ class Transport:
         if request.guard == "key" and body.get("dry_run"):
             return self._once(replace(request, guard="harmless"))
         if request.guard == "key":
-            return self._until_answered(replace(request, body={"idempotency_key": secrets.token_urlsafe(), **body}))
+            body = {"idempotency_key": secrets.token_urlsafe(), **body}
+            return self._until_answered(replace(request, body=body, may_race=request.query.get("since") is None))
+        may_race = (request.method, request.path) == ("DELETE", "repos/{repo}") and request.query.get("since") is None
         if request.guard == "since":
-            request = request.with_default("since", self._describe(request.names["repo"]))
+            # Shared hooks and limits belong to no repository, and their lists have positions of their own.
+            path = "repos/{repo}" if "repo" in request.names else request.path
+            listed = self._once(Request("GET", path, "harmless", request.names))
+            request = request.with_default("since", listed["position"])
         if request.guard == "free_since":
             position, is_free = self._position(body.get("name", request.names.get("repo", "")))
             request = request.with_default("free_since", position)
@@ -141,7 +150,10 @@ class Transport:
         try:
             return self._once(request)
         except KedgeError as refusal:
-            raise doubt(request, refusal)
+            if not may_race or refusal.code != "conflict":
+                raise doubt(request, refusal)
+        # A busy repository has always changed. Only a caller who is still waiting sends the request that may pass that.
+        return self._json(replace(request, guard="none", may_race=True))
 
     def _describe(self, repo: str) -> int:
         return int(self._once(Request("GET", "repos/{repo}", "harmless", {"repo": repo}))["position"])

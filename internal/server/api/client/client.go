@@ -26,6 +26,11 @@ func Call[T any](ctx context.Context, c *Client, method, path string, query url.
 	return client.Call[T](ctx, (*client.Client)(c), method, path, query, body)
 }
 
+// CallSince is [client.CallSince].
+func CallSince[T any](ctx context.Context, c *Client, method, path string, body any) (T, error) {
+	return client.CallSince[T](ctx, (*client.Client)(c), method, path, body)
+}
+
 // Repos returns a page of repositories.
 func (c *Client) Repos(ctx context.Context, prefix, after string) (api.Repos, error) {
 	return Call[api.Repos](ctx, c, http.MethodGet, "repos", url.Values{"prefix": {prefix}, "after": {after}, "limit": {"10000"}}, nil)
@@ -58,11 +63,7 @@ func (c *Client) Describe(ctx context.Context, repo string) (api.Repo, error) {
 
 // Delete deletes a repository.
 func (c *Client) Delete(ctx context.Context, repo string) (api.Logged, error) {
-	since, err := c.fromNow(ctx, repo)
-	if err != nil {
-		return api.Logged{}, err
-	}
-	return Call[api.Logged](ctx, c, http.MethodDelete, "repos/"+repo, since, nil)
+	return CallSince[api.Logged](ctx, c, http.MethodDelete, "repos/"+repo, nil)
 }
 
 // fromNow returns the query that keeps a change from applying late, or twice.

@@ -1,0 +1,161 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+const landingsOnly = `{"protections": [{"pattern": "main", "landings_only": true}]}`
+
+// together sends n requests at once, and counts their statuses.
+func together(n int, send func(i int) (int, string)) map[int]int {
+	var (
+		mu       sync.Mutex
+		work     sync.WaitGroup
+		statuses = map[int]int{}
+	)
+	for i := range n {
+		work.Go(func() {
+			status, _ := send(i)
+			mu.Lock()
+			defer mu.Unlock()
+			statuses[status]++
+		})
+	}
+	work.Wait()
+	return statuses
+}
+
+// startStacking returns a repository whose commits are all landed, on a store so slow that those which race share a stack.
+func startStacking(t *testing.T) caller {
+	c, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	a.ok("PATCH "+web+"/settings", landingsOnly)
+	c.Fault("slow,ops=put+swap,delay=100ms")
+	return a
+}
+
+func TestOfCommitsThatNameOnePositionOneWritesAFile(t *testing.T) {
+	a := startStacking(t)
+	for _, race := range []bool{false, true} {
+		request := fmt.Sprintf("POST %s/commits?since=%d", web, get[Repo](a, web).Position)
+		got := together(12, func(i int) (int, string) {
+			headers := []string{keyHeader, fmt.Sprint(race, i)}
+			if race {
+				headers = append(headers, raceHeader, "true")
+			}
+			// Every other one has a file to itself, so that some stack has several of the rivals.
+			return a.try(request, commitBody("main", fmt.Sprint("file", i%2*i), fmt.Sprint(race, i)), headers...)
+		})
+		want := map[int]int{http.StatusCreated: 7, http.StatusConflict: 5}
+		if race {
+			want = map[int]int{http.StatusCreated: 12}
+		}
+		equal(t, fmt.Sprint("the statuses, if they may race: ", race), fmt.Sprint(got), fmt.Sprint(want))
+	}
+}
+
+func TestRequestThatMayRaceIsStillBound(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	meant := a.commit("topic", "meant", "x")
+	a.commit("topic", "later", "x")
+	since := fmt.Sprint("?since=", meant.Position)
+	landed := call[Committed](a, "POST "+web+"/merges"+since, `{"source": "topic", "target": "main"}`, raceHeader, "true")
+	equal(t, "what has landed", landed.ID, meant.ID)
+
+	a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "topic", "old": "%s", "delete": true}]}`, a.value("topic")))
+	a.fails(CodeConflict, "POST "+web+"/commits"+since, commitBody("topic", "f", "x"), raceHeader, "true", keyHeader, "k")
+
+	a.fails(CodeConflict, "DELETE "+web+since, "")
+	a.ok("DELETE "+web+since, "", raceHeader, "true")
+}
+
+func TestPatchesThatRaceForAFileAllLand(t *testing.T) {
+	a := startStacking(t)
+	const n = 6
+	lines := func(word string) (text string) {
+		for i := range n {
+			text += fmt.Sprint("above\n", word, i, "\nbelow\n")
+		}
+		return text
+	}
+	a.commit("main", "f", lines("old"))
+	got := together(n+1, func(i int) (int, string) {
+		i %= n // Two change the same line.
+		patch := fmt.Sprintf("diff --git a/f b/f\n--- a/f\n+++ b/f\n@@ -%d,3 +%[1]d,3 @@\n above\n-old%d\n+new%[2]d\n below\n", 3*i+1, i)
+		return a.try("POST "+web+"/commits", fmt.Sprintf(`{"branch": "main", "message": "m", "patch": %q}`, patch))
+	})
+	equal(t, "the statuses", fmt.Sprint(got), fmt.Sprint(map[int]int{http.StatusCreated: n, http.StatusConflict: 1}))
+	equal(t, "the file", a.ok("GET "+web+"/files/f", ""), lines("new"))
+}
+
+func TestLandingOfPurgedContentIsRefusedAlone(t *testing.T) {
+	a := startStacking(t)
+	a.ok("POST "+web+"/purge", fmt.Sprintf(`{"objects": ["%s"]}`, git.Hash(git.TypeBlob, []byte("0"))))
+	got := together(6, func(i int) (int, string) {
+		return a.try("POST "+web+"/commits", commitBody("main", fmt.Sprint("file", i), fmt.Sprint(i)))
+	})
+	equal(t, "the statuses", fmt.Sprint(got), fmt.Sprint(map[int]int{http.StatusCreated: 5, http.StatusUnprocessableEntity: 1}))
+}
+
+func TestRestoreMeetsTheRepositorysSizeLimits(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	a.commit("main", "large", strings.Repeat("x", 5000))
+	bundle := a.ok("GET "+web+"/bundle", "")
+	a.ok("PUT repos/acme/small", `{"settings": {"max_object_bytes": 2000}}`)
+	a.fails("refused", "PUT repos/acme/small/bundle", bundle)
+	a.ok("PATCH repos/acme/small/settings", `{"max_object_bytes": 6000}`)
+	a.ok("PUT repos/acme/small/bundle", bundle)
+}
+
+func TestOptionsAndNewLogsAreChargedFor(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	first := a.create()
+	a.commit("topic", "f", "x")
+	noCreate := a.narrowed(`{"no_create": true}`)
+	noCreate.fails(codeForbidden, "POST repos/acme/typo/commits", commitBody("main", "f", "x"), keyHeader, "k")
+
+	small := call[Token](a, "POST tokens", `{}`)
+	a.ok("PATCH limits", fmt.Sprintf(`{"account": "token:%s", "limits": {"bytes": 1000}}`, small.ID))
+	limited := a.with(small.Token)
+	options := fmt.Sprintf(`"options": [%q]}`, strings.Repeat("o", 1001))
+	for _, r := range [][2]string{
+		{"POST " + web + "/refs", fmt.Sprintf(`{"updates": [{"ref": "new", "new": "%s"}], `, first.ID) + options},
+		{"POST " + web + "/merges", `{"source": "topic", "target": "main", ` + options},
+		{"POST " + web + "/merges", `{"source": "topic", "target": "main", "wait_for_checks": true, ` + options},
+		{"POST repos/acme/typo/commits", `{"branch": "main", "message": "m", "idempotency_key": "k"}`},
+		{"POST repos/acme/typo/skip", `{}`},
+	} {
+		limited.fails(CodeOverLimit, r[0], r[1])
+	}
+	equal(t, "the position of the unused name", a.fails("not_found", "GET repos/acme/typo", "").Position, 0)
+	limited.ok("POST "+web+"/merges", `{"source": "topic", "target": "main"}`)
+}
+
+func TestRightToLandNamesOneBranchAndStoresNothing(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	for _, branch := range []string{"maintenance", "release/1", "topic"} {
+		a.commit(branch, branch, "x")
+	}
+	agent := a.narrowed(`{"ref_prefixes": ["refs/for/main", "refs/for/release/"]}`)
+	merge := func(target string) string { return fmt.Sprintf(`{"source": "topic", "target": %q}`, target) }
+	agent.fails(codeForbidden, "POST "+web+"/merges", merge("maintenance"))
+	agent.fails(codeForbidden, "POST tokens", `{"ref_prefixes": ["refs/for/maintenance"]}`)
+	agent.fails("refused", "POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "refs/for/main", "new": "%s"}]}`, a.value("main")))
+	agent.fails("refused", "POST "+web+"/commits", commitBody("refs/for/main", "f", "x"))
+	agent.ok("POST "+web+"/merges", merge("main"))
+	agent.ok("POST "+web+"/merges", merge("release/1"))
+}
