@@ -66,8 +66,9 @@ spec:
             - name: POD_IP
               valueFrom:
                 fieldRef: {fieldPath: status.podIP}
-            - {name: KEDGE_ADVERTISE, value: "http://$(POD_IP):7401"}
-            - {name: KEDGE_GOSSIP_ADVERTISE, value: "$(POD_IP):7402"}
+            # An IPv6 address needs the brackets, and Kedge takes them around an IPv4 one too.
+            - {name: KEDGE_ADVERTISE, value: "http://[$(POD_IP)]:7401"}
+            - {name: KEDGE_GOSSIP_ADVERTISE, value: "[$(POD_IP)]:7402"}
             - {name: KEDGE_CACHE_LIMIT, value: 80GiB}
             - {name: KEDGE_MAX_PUSH_BYTES, value: 10GiB}
             - {name: KEDGE_DRAIN_GRACE, value: 15s}

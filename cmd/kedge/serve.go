@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -222,6 +223,9 @@ func (c *serveCommand) logger() *slog.Logger {
 	return slog.New(server.WithRequestIDs(handler))
 }
 
+// bracketedIPv4 comes from a template that must fit addresses of both kinds, as that for Kubernetes must.
+var bracketedIPv4 = regexp.MustCompile(`//\[([0-9.]+)\]`)
+
 func (c *serveCommand) member(listening *net.TCPAddr) (cluster.Member, error) {
 	own := url.URL{Scheme: "http", Host: listening.String()}
 	if c.TLSCert != "" {
@@ -234,7 +238,7 @@ func (c *serveCommand) member(listening *net.TCPAddr) (cluster.Member, error) {
 		}
 		own.Host = fmt.Sprintf("%s:%d", host, listening.Port)
 	}
-	advertised, err := url.Parse(cmp.Or(c.Advertise, own.String()))
+	advertised, err := url.Parse(bracketedIPv4.ReplaceAllString(cmp.Or(c.Advertise, own.String()), "//$1"))
 	if err != nil || advertised.Host == "" || (advertised.Scheme != "http" && advertised.Scheme != "https") {
 		return cluster.Member{}, fmt.Errorf("--advertise must be a URL such as %s", &own)
 	}

@@ -70,7 +70,7 @@ type Bucket interface {
 	Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...Option) error
 
 	// Swap replaces the object if it has the version old, or creates it if old
-	// is Absent. It never repeats a request that may have landed. After any error
+	// is Absent. It repeats only a request that the store has turned away. After any error
 	// other than ErrConflict the outcome is unknown: the write may have
 	// landed, and may yet.
 	Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (Version, error)

@@ -273,7 +273,7 @@ func TestStoreThatSendsInterimRepliesIsUsed(t *testing.T) {
 
 func TestRefusedCheckOfAConnectionIsNoOutage(t *testing.T) {
 	for code, status := range map[string]int{
-		"InvalidAccessKeyId": http.StatusForbidden, "ExpiredToken": http.StatusBadRequest, "PreconditionFailed": http.StatusPreconditionFailed,
+		"InvalidAccessKeyId": http.StatusForbidden, "InvalidArgument": http.StatusBadRequest, "PreconditionFailed": http.StatusPreconditionFailed,
 	} {
 		b := behindFront(t, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
 			w.WriteHeader(status)

@@ -46,13 +46,30 @@ func TestSwapIsOneRequest(t *testing.T) {
 				b, store := startFaulty(t, control.Fault{Kind: kind, Ops: []control.Op{control.Swap}, Count: 1})
 				// net/http repeats requests only on a connection that it has used before.
 				put(t, b, "other", nil)
-				_, err := b.Swap(t.Context(), "k", bucket.Absent, []byte(body))
+				var opts []bucket.Option
+				if kind == control.Throttle { // Only a committer's is left to its caller.
+					opts = append(opts, bucket.WithTwin(new(bucket.Twin)))
+				}
+				_, err := b.Swap(t.Context(), "k", bucket.Absent, []byte(body), opts...)
 				if err == nil || errors.Is(err, bucket.ErrConflict) != (kind == control.Conflict) {
 					t.Errorf("got error %v", err)
 				}
 				wantRequests(t, store, control.Swap, 1)
 			})
 		}
+	}
+}
+
+func TestSwapThatIsPutOffIsRepeatedAndNeverCalledAConflict(t *testing.T) {
+	t.Parallel()
+	b, store := startFaulty(t, control.Fault{Kind: control.Throttle, Ops: []control.Op{control.Swap}, Count: 3})
+	_, err := b.Swap(t.Context(), "k", bucket.Absent, []byte("first"))
+	must(t, err)
+	wantRequests(t, store, control.Swap, 4)
+	_, err = store.AddFault(t.Context(), control.Fault{Kind: control.Throttle, Ops: []control.Op{control.Swap}, Count: 1})
+	must(t, err)
+	if _, err := b.Swap(t.Context(), "k", bucket.Absent, []byte("second")); err == nil || errors.Is(err, bucket.ErrConflict) {
+		t.Errorf("got %v; want an unknown outcome, since the key may have changed by this very swap", err)
 	}
 }
 

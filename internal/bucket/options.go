@@ -54,6 +54,9 @@ type Twin struct {
 	Won bool
 }
 
+// HasTwin reports whether a swap's caller sends it again itself, and never with the same bytes.
+func (o Options) HasTwin() bool { return o.twin != nil }
+
 // WithTwin is for one Swap.
 func WithTwin(t *Twin) Option { return func(o *Options) { o.twin = t } }
 

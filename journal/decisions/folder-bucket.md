@@ -11,7 +11,7 @@ process reads the new index then, and answers a client, a loss of power takes ba
    listing would need every lock.
 2. **Whoever reads a file syncs the folders above it.** Chosen, without building the first. It needs no lock and no mark. A read that finds the index unchanged, which is most reads, syncs nothing.
 
-A swap compares hashes of the content, under a file lock. Times and inode numbers are cheaper, but both can repeat. The folder's layout is the bucket's, with capitals and odd
+A swap compares hashes of the content, under a lock that [can be taken from a paused holder](../bugs/fixed/paused-writer-holds-folder-lock.md). Times and inode numbers are cheaper, but both can repeat. The folder's layout is the bucket's, with capitals and odd
 characters escaped, since some file systems ignore case.
 
 On a virtual machine, four `git` clients pushed for 75 s while the server's machine lost power ten times, and with it all that was not synced. All 2,094 acknowledged pushes, to 79 repositories, were

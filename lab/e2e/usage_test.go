@@ -96,3 +96,32 @@ func TestUsageIsWhatTheBucketHolds(t *testing.T) {
 	_, err := c.Kedge("usage", "acme", "--server", s.URL, "--token", c.Token)
 	checkSays(t, fmt.Sprint(err), "such as OWNER/*")
 }
+
+func TestUsageListsNoNameThatWasOnlyClaimed(t *testing.T) {
+	c := start(t, config{})
+	where := []string{"--server", c.Servers[0].URL, "--token", c.Token}
+	kedge := func(args ...string) string {
+		t.Helper()
+		out, err := c.Kedge(append(args, where...)...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return out
+	}
+	for _, name := range []string{"Acme/Web", "ann/Web", "ann/empty", "ann/gone"} {
+		kedge("repo", "create", name)
+	}
+	kedge("repo", "delete", "ann/gone")
+	for _, when := range []string{"at first", "after a sweep"} {
+		for query, want := range map[string]string{"": "Acme/Web ann/Web ann/empty ann/gone", "--by-owner": "Acme ann", "acme/*": ""} {
+			var names []string
+			for line := range strings.Lines(kedge(strings.Fields("usage " + query)...)) {
+				names = append(names, strings.TrimSpace(line[strings.LastIndexByte(line, ' '):]))
+			}
+			if got := strings.Join(names, " "); got != want {
+				t.Errorf("%s, kedge usage %s lists %q; want %q", when, query, got, want)
+			}
+		}
+		kedge("repo", "sweep")
+	}
+}

@@ -4,7 +4,7 @@
 // durable, and its writer may die in between. So whoever reads a file first syncs the folders above
 // it, as its writer does, and no answer rests on what a loss of power could undo.
 //
-// Several processes may share the folder: each key is changed under a file lock. Reads take none.
+// Several processes may share the folder: each key is changed under a lock (lock.go). Reads take none.
 // Only the folder's owner may write.
 package folder
 
@@ -16,7 +16,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -26,17 +25,12 @@ import (
 	"syscall"
 	"time"
 
-	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
 )
 
 const (
 	// No key's path starts with a dot.
 	tempDir = ".kedge/temp"
-	lockDir = ".kedge/locks"
-	// Keys share lockFiles locks.
-	lockFiles = 256
-	lockPause = time.Millisecond
 	// A temporary file that has not been written to for abandonedAfter has lost its writer.
 	abandonedAfter = time.Hour
 	// A version is a hash. But a listing does not read files of over maxHashedBytes, and gives them one that no swap matches.
@@ -48,6 +42,10 @@ var tempName = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
 // A Folder is safe for concurrent use.
 type Folder struct {
+	// AllWritersFence, unless nil, reports whether every build that may write to the folder obeys the rule of
+	// [Folder.locked]. Earlier ones know only the file lock, so until then nobody goes on without it.
+	AllWritersFence func(context.Context) bool
+
 	root *os.Root
 	// dir is the absolute path that led to opened.
 	dir    string
@@ -70,7 +68,7 @@ func Open(dir string) (*Folder, error) {
 	if err := cmp.Or(errAbs, err); err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	f := &Folder{root, abs, opened}
+	f := &Folder{root: root, dir: abs, opened: opened}
 	if parent, err := os.Open(filepath.Dir(filepath.Clean(dir))); err == nil {
 		_ = syncAndClose(parent) // It may be another file system's, which is not ours to sync.
 	}
@@ -193,6 +191,10 @@ func (f *Folder) Swap(ctx context.Context, key string, old bucket.Version, body 
 
 // write stores body if check passes. Nobody else changes the key between the two.
 func (f *Folder) write(ctx context.Context, key string, body *io.SectionReader, check func() error) error {
+	return untilNotEvicted(ctx, func() error { return f.writeOnce(ctx, key, io.NewSectionReader(body, 0, body.Size()), check) })
+}
+
+func (f *Folder) writeOnce(ctx context.Context, key string, body *io.SectionReader, check func() error) error {
 	temp, name := path.Join(tempDir, rand.Text()), pathOf(key)
 	file, err := f.create(temp, os.O_EXCL)
 	if err != nil {
@@ -206,17 +208,21 @@ func (f *Folder) write(ctx context.Context, key string, body *io.SectionReader, 
 	if err := cmp.Or(err, syncAndClose(file)); err != nil {
 		return err
 	}
-	err = f.locked(ctx, key, func() error {
+	err = f.locked(ctx, key, func(seat string) error {
 		if err := check(); err != nil {
 			return err
+		}
+		seated := path.Join(seat, "new")
+		if err := f.root.Rename(temp, seated); err != nil {
+			return f.unlessEvicted(seat, err)
 		}
 		// A deletion removes the folders that it empties, perhaps between these two steps.
 		for {
 			err := f.root.MkdirAll(path.Dir(name), 0o700)
 			if err == nil {
-				err = f.root.Rename(temp, name)
+				err = f.root.Rename(seated, name)
 			}
-			if _, errTemp := f.root.Stat(temp); !errors.Is(err, fs.ErrNotExist) || errTemp != nil || ctx.Err() != nil {
+			if err := f.unlessEvicted(seated, err); !errors.Is(err, fs.ErrNotExist) || ctx.Err() != nil {
 				return err
 			}
 		}
@@ -254,31 +260,6 @@ func (f *Folder) create(name string, flags int) (*os.File, error) {
 	return file, err
 }
 
-// locked calls change while no other goroutine or process can change the key. A lock ends with its process.
-func (f *Folder) locked(ctx context.Context, key string, change func() error) error {
-	lock, err := f.create(fmt.Sprint(lockDir, "/", crc32.ChecksumIEEE([]byte(key))%lockFiles), 0)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	for ctx.Err() == nil {
-		err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-		if err == nil {
-			// A child process that is being started shares the lock, so closing the file may not end it.
-			defer syscall.Flock(int(lock.Fd()), syscall.LOCK_UN) //nolint:errcheck // Closing follows.
-			if err := f.checkPlace(); err != nil {
-				return err
-			}
-			return change()
-		}
-		if !errors.Is(err, syscall.EWOULDBLOCK) {
-			return err
-		}
-		clock.Sleep(ctx, lockPause)
-	}
-	return context.Cause(ctx)
-}
-
 // syncAbove makes durable whatever has been seen at a path, be that a file or its absence.
 func (f *Folder) syncAbove(name string) error {
 	for name != "." {
@@ -307,11 +288,13 @@ func (f *Folder) Delete(ctx context.Context, keys ...string) error {
 	lastIn := make(map[string]string)
 	for _, key := range keys {
 		name := pathOf(key)
-		err := f.locked(ctx, key, func() error {
-			if stat, err := f.root.Lstat(name); err != nil || stat.IsDir() {
-				return err
-			}
-			return f.root.Remove(name)
+		err := untilNotEvicted(ctx, func() error {
+			return f.locked(ctx, key, func(seat string) error {
+				if stat, err := f.root.Lstat(name); err != nil || stat.IsDir() {
+					return err
+				}
+				return f.unlessEvicted(seat, f.root.Rename(name, path.Join(seat, "old")))
+			})
 		})
 		if err != nil && !isAbsent(err) {
 			return describe("delete", key, err)

@@ -3,6 +3,7 @@
 package retry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,10 +81,27 @@ func (b *Bucket) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 	}))
 }
 
-// Swap implements Bucket. Only ctx limits how long it waits.
-func (b *Bucket) Swap(ctx context.Context, key string, old bucket.Version, body []byte, _ ...bucket.Option) (bucket.Version, error) {
-	version, err := b.driver.Swap(ctx, key, old, body)
+// Swap implements Bucket. Only ctx limits how long it waits for an answer.
+func (b *Bucket) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
+	version, err := b.swapUntilTaken(ctx, key, old, body, bucket.OptionsOf(opts).HasTwin())
 	return version, describe("swap", key, err)
+}
+
+// swapUntilTaken repeats a swap that the store has put off, unless its caller repeats it with other bytes.
+func (b *Bucket) swapUntilTaken(ctx context.Context, key string, old bucket.Version, body []byte, once bool) (version bucket.Version, err error) {
+	var putOff error
+	gaveUp := b.retry(ctx, briefStallTimeout, nil, func(*Attempt) error {
+		if version, err = b.driver.Swap(ctx, key, old, body); once || !errors.Is(err, ErrNotNow) {
+			return nil
+		}
+		putOff = err
+		return err
+	})
+	// A gateway may have passed the first request on all the same, and a conflict says that nothing was written.
+	if putOff != nil && errors.Is(err, bucket.ErrConflict) {
+		err = putOff
+	}
+	return version, cmp.Or(gaveUp, err)
 }
 
 // List implements Bucket.

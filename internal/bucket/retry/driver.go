@@ -16,8 +16,10 @@ var (
 	ErrStalled = errors.New("storage went silent")
 	// ErrGatewayTimeout means that something in front of the store gave up waiting for it.
 	ErrGatewayTimeout = errors.New("a gateway timed out")
-	// ErrUploadGone means that an upload in parts has been completed or aborted.
+	// ErrUploadGone means that an upload in parts has been completed or aborted, or no longer has the parts that were sent.
 	ErrUploadGone = errors.New("the upload is gone")
+	// ErrNotNow means that the store has turned a request away for the moment, to shed load or for credentials that are due for renewal.
+	ErrNotNow = errors.New("storage put the request off")
 )
 
 // A Driver speaks a store's protocol. Each method makes one attempt, and has its [Attempt]
@@ -27,7 +29,7 @@ type Driver interface {
 	Get(ctx context.Context, a *Attempt, key string, known bucket.Version, firstBytes int) ([]byte, bucket.Info, bucket.Tag, error)
 	ReadAt(ctx context.Context, a *Attempt, key string, dst []byte, offset int64) (bucket.Tag, error)
 	Put(ctx context.Context, a *Attempt, key string, body *io.SectionReader, tag bucket.Tag) error
-	// Swap is never repeated, so only ctx limits how long it waits.
+	// Swap is repeated only after [ErrNotNow], so only ctx limits how long it waits.
 	Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error)
 	// List returns one page. The cursor is empty for the first, and next is after the last.
 	List(ctx context.Context, a *Attempt, prefix, after, cursor string, limit int) (page []bucket.Info, next string, _ error)

@@ -136,7 +136,14 @@ func (r *direct) send(client s3.HTTPClient, req *http.Request, bodySHA256 string
 		return resp, nil
 	}
 	defer resp.Body.Close()
-	return nil, failureOf(resp, req.Method == http.MethodGet && req.URL.RawQuery == "")
+	err = failureOf(resp, req.Method == http.MethodGet && req.URL.RawQuery == "")
+	if cache, ok := r.credentials.(*aws.CredentialsCache); ok && isStaleToken(codeOf(err)) {
+		// InvalidateCredentials does nothing to those of a credential_process.
+		if cached, _ := cache.Retrieve(ctx); cached.SessionToken == credentials.SessionToken {
+			cache.Invalidate()
+		}
+	}
+	return nil, err
 }
 
 // failureOf returns the error in resp as the SDK would. Only a read of a missing key is
@@ -147,7 +154,9 @@ func failureOf(resp *http.Response, readsObject bool) error {
 	}
 	var api smithy.GenericAPIError
 	// A proxy may answer with anything. The status is then all there is to go on.
-	_ = xml.NewDecoder(io.LimitReader(resp.Body, maxErrorBytes)).Decode(&api)
+	// It is read to the end, or the connection would not be used again.
+	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes))
+	_ = xml.Unmarshal(body, &api)
 	switch {
 	case !readsObject:
 	case api.Code == "NoSuchKey":

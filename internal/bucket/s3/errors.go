@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 
+	sdkretry "github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -20,7 +21,7 @@ func classify(err error) error {
 	switch status, code := statusOf(err), codeOf(err); {
 	case code == "QuotaExceeded" || status == http.StatusInsufficientStorage:
 		err = fmt.Errorf("%w: %w", bucket.ErrNoWrites, err)
-	case code == "NoSuchUpload":
+	case code == "NoSuchUpload", code == "InvalidPart": // Under KMS, a late copy of a part has replaced it with another ETag.
 		return retry.Final(fmt.Errorf("%w: %w", retry.ErrUploadGone, err))
 	case status == http.StatusGatewayTimeout:
 		err = fmt.Errorf("%w: %w", retry.ErrGatewayTimeout, err)
@@ -28,7 +29,10 @@ func classify(err error) error {
 	if advice := adviceFor(err); advice != "" {
 		err = bucket.SettingError{Err: err, Advice: advice}
 	}
-	if !isTransient(err) {
+	switch {
+	case isDeferral(codeOf(err)) || statusOf(err) == http.StatusTooManyRequests:
+		return fmt.Errorf("%w: %w", retry.ErrNotNow, err)
+	case !isTransient(err):
 		return retry.Final(err)
 	}
 	return err
@@ -51,6 +55,17 @@ func adviceFor(err error) string {
 	return ""
 }
 
+// isDeferral reports whether a code says that the store did not take the request, and soon will.
+func isDeferral(code string) bool {
+	_, throttled := sdkretry.DefaultThrottleErrorCodes[code]
+	return throttled || strings.HasPrefix(code, "SlowDown") || isStaleToken(code)
+}
+
+// isStaleToken reports whether a code refuses temporary credentials, which the store's clock may end before this machine's does.
+func isStaleToken(code string) bool {
+	return code == "ExpiredToken" || code == "InvalidToken" || code == "TokenRefreshRequired"
+}
+
 // isTransient reports whether err could be gone on the next attempt. That is so of
 // all but a refusal: even a 200 can end in an error, or be cut short.
 func isTransient(err error) bool {
@@ -60,7 +75,8 @@ func isTransient(err error) bool {
 	case http.StatusNotImplemented:
 		return false
 	default:
-		return status < 300 || status >= 500 || codeOf(err) == "RequestTimeout" || isDamaged(err)
+		_, sdkRetries := sdkretry.DefaultRetryableErrorCodes[codeOf(err)]
+		return status < 300 || status >= 500 || sdkRetries || isDamaged(err)
 	}
 }
 
@@ -70,7 +86,7 @@ func isTransientCode(code string) bool {
 	case "", "InternalError", "UnknownError", "ServiceUnavailable", "RequestTimeout", "OperationAborted":
 		return true
 	}
-	return strings.HasPrefix(code, "SlowDown")
+	return isDeferral(code)
 }
 
 // isDamaged reports whether the store has refused a body that did not match its checksum.

@@ -1,6 +1,7 @@
 // Package usage adds up the bytes that repositories have in the bucket, for billing.
 //
-// It only lists keys. Each file counts for the name that it is stored under, so one that forks share counts once,
+// It lists keys, and reads only the logs that are so small that they may be no repository's.
+// Each file counts for the name that it is stored under, so one that forks share counts once,
 // and goes on counting for as long as a pin keeps it.
 package usage
 
@@ -12,13 +13,22 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// pageKeys is how many keys a page lists before it ends, with the row that it has begun.
-const pageKeys = 50_000
+const (
+	// pageKeys is how many keys a page lists before it ends, with the row that it has begun.
+	pageKeys = 50_000
+	// A claim takes about 150 bytes, so a log of over maxClaimsBytes has more than those, or is about to be collected.
+	maxClaimsBytes = 8 << 10
+	// logReads is how many logs are read at once.
+	logReads = 64
+)
 
 // These are the caller's mistakes.
 var (
@@ -51,7 +61,7 @@ type Query struct {
 	Limit   int
 }
 
-// Read returns a page. A name that stores nothing has no row.
+// Read returns a page. A name that stores nothing has no row, and nor has one that was only claimed. So a page may be short, or empty.
 func Read(ctx context.Context, b bucket.Bucket, grant *auth.Grant, q Query) (Page, error) {
 	patterns, err := q.patterns(grant)
 	if err != nil {
@@ -61,7 +71,12 @@ func Read(ctx context.Context, b bucket.Bucket, grant *auth.Grant, q Query) (Pag
 	if q.After != "" {
 		after = wal.DataPrefix + q.After + string('/'+1)
 	}
-	rows, keys, last := []Row{}, 0, ""
+	var (
+		names      []stored
+		rows, keys int
+		last, next string
+	)
+listing:
 	for _, prefix := range keyPrefixes(patterns) {
 		for o, err := range bucket.Objects(ctx, b, prefix, after) {
 			if err != nil {
@@ -73,23 +88,91 @@ func Read(ctx context.Context, b bucket.Bucket, grant *auth.Grant, q Query) (Pag
 				continue
 			}
 			if name := q.rowOf(repo); name != last {
-				if last != "" && (len(rows) >= q.Limit || keys > pageKeys) {
-					return Page{rows, last}, nil
+				if last != "" && (rows >= q.Limit || keys > pageKeys) {
+					next = last
+					break listing
 				}
-				rows = append(rows, Row{Name: name})
+				rows++
 				last = name
 			}
-			rows[len(rows)-1].add(repo, o)
+			if len(names) == 0 || names[len(names)-1].repo != repo {
+				names = append(names, stored{repo: repo})
+			}
+			names[len(names)-1].add(o)
 		}
 	}
-	return Page{Usage: rows}, nil
+	if names, err = dropUnused(ctx, b, names); err != nil {
+		return Page{}, err
+	}
+	return Page{q.rowsOf(names), next}, nil
 }
 
-func (r *Row) add(repo wal.Repo, o bucket.Info) {
-	r.Bytes += o.Size
-	if _, isLFS := repo.ParseLFSKey(o.Key); isLFS {
-		r.LFSBytes += o.Size
+// stored is what the bucket has under one name.
+type stored struct {
+	repo            wal.Repo
+	bytes, lfsBytes int64
+	// hasContent says that it has a pack or an LFS object.
+	hasContent bool
+}
+
+func (s *stored) add(o bucket.Info) {
+	s.bytes += o.Size
+	_, isLFS := s.repo.ParseLFSKey(o.Key)
+	if isLFS {
+		s.lfsBytes += o.Size
 	}
+	s.hasContent = s.hasContent || isLFS || wal.KindOf(o.Key) == wal.KindPack
+}
+
+// dropUnused leaves out the names that have never had a repository, and store no content. The log of a name in
+// lower case holds the claim of any other spelling, whose owner may be another.
+func dropUnused(ctx context.Context, b bucket.Bucket, names []stored) ([]stored, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(logReads)
+	for i, name := range names {
+		if name.hasContent || name.bytes > maxClaimsBytes {
+			continue
+		}
+		group.Go(func() error {
+			unused, err := isUnused(ctx, b, name.repo)
+			if unused {
+				names[i].repo = ""
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(names, func(s stored) bool { return s.repo == "" }), err
+}
+
+// isUnused is false for a log that is damaged, so that one stops no bill.
+func isUnused(ctx context.Context, b bucket.Bucket, repo wal.Repo) (bool, error) {
+	for attempt := 1; ; attempt++ {
+		head, err := commit.ReadHead(ctx, b, repo, commit.Head{})
+		used := true
+		if err == nil {
+			used, err = head.Index.EverAlive(ctx, repo, func(ctx context.Context, link bucket.Link) ([]byte, error) { return bucket.Read(ctx, b, link) })
+		}
+		switch {
+		case errors.Is(err, bucket.ErrNotFound) && attempt == 1: // A sweep may have taken the file since the index was read.
+		case errors.Is(err, bucket.ErrNotFound), errors.Is(err, bucket.ErrMismatch), errors.Is(err, wal.ErrFormat):
+			return false, nil
+		default:
+			return err == nil && !used, err
+		}
+	}
+}
+
+func (q Query) rowsOf(names []stored) []Row {
+	rows := []Row{}
+	for _, s := range names {
+		if name := q.rowOf(s.repo); len(rows) == 0 || rows[len(rows)-1].Name != name {
+			rows = append(rows, Row{Name: name})
+		}
+		rows[len(rows)-1].Bytes += s.bytes
+		rows[len(rows)-1].LFSBytes += s.lfsBytes
+	}
+	return rows
 }
 
 func (q Query) rowOf(repo wal.Repo) string {
