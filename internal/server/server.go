@@ -317,7 +317,7 @@ func (s *server) assemble(others peers) {
 		},
 	})
 	s.gate.Limits = limit.New(limit.Config{
-		Bucket: s.bucket, Peers: others, Log: s.Log,
+		Bucket: s.bucket, Peers: others, Fleeting: others == nil, Log: s.Log,
 		Count: func(ctx context.Context, owner string) (limit.Usage, error) {
 			return browse.Usage(ctx, s.bucket, owner, s.maintenance.KeptForOthers)
 		},

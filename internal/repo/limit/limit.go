@@ -73,7 +73,9 @@ type Config struct {
 	Count  func(ctx context.Context, owner string) (Usage, error)
 	// Peers is nil outside a cluster.
 	Peers Peers
-	Log   *slog.Logger
+	// Fleeting says that the process ends with its request, so it must leave nothing to the background.
+	Fleeting bool
+	Log      *slog.Logger
 }
 
 // A Keeper is one server's knowledge of the limits. A nil one limits nothing.
@@ -237,7 +239,7 @@ func (k *Keeper) judge(ctx context.Context, token *auth.Grant, repo wal.Repo, re
 			k.syncSoonLocked() // So may a deletion on another server.
 			return exceeded
 		}
-		if isOwner && row.Used != nil && now.Sub(row.Since) > day {
+		if isOwner && (row.Uncounted || (row.Used != nil && now.Sub(row.Since) > day)) {
 			k.countSoonLocked(a, now)
 		}
 	}

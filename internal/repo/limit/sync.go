@@ -31,11 +31,6 @@ const (
 	// and syncs at most once in syncGap.
 	noticeableShare = 0.001
 	syncGap         = time.Second
-	// After a count, the owner rests for restFactor times as long as that took, and at
-	// least minRest. A count that has not ended in countTimeout may be begun again.
-	restFactor   = 20
-	minRest      = 10 * time.Second
-	countTimeout = time.Hour
 )
 
 // Peers is what a Keeper needs of a [cluster.Cluster].
@@ -88,7 +83,7 @@ func (k *Keeper) Table(ctx context.Context) (_ Table, position uint64, _ error) 
 }
 
 // Set changes some of an account's limits, and tells the other servers. Nil takes a limit
-// away, so that the default applies. The count of a large owner goes on after it returns.
+// away, so that the default applies. In a cluster, the count of a large owner goes on after it returns.
 // Since, unless zero, is a position of the table. After an error other than [ErrInvalid] and [ErrChanged] the change may have been made.
 func (k *Keeper) Set(ctx context.Context, a Account, since uint64, changes map[Resource]*int64) error {
 	if err := a.check(changes); err != nil {
@@ -101,11 +96,9 @@ func (k *Keeper) Set(ctx context.Context, a Account, since uint64, changes map[R
 		return refused
 	}
 	if name, isOwner := a.owner(); isOwner && name != "*" {
-		// The table lacks its use if it was far from its limits.
-		k.mu.Lock()
-		counted := k.beginCountLocked(a, true)
-		k.mu.Unlock()
-		awaitBriefly(ctx, counted)
+		if err := k.recount(ctx, a); err != nil {
+			return err
+		}
 	}
 	k.notify()
 	return nil
@@ -162,6 +155,7 @@ func (k *Keeper) syncSoonLocked() {
 		k.syncedAt = began
 		close(k.syncing)
 		k.syncing = nil
+		k.takeUpCountLocked(time.Now())
 		if err == nil && len(k.dueLocked(time.Now())) > 0 {
 			k.syncSoonLocked()
 		}
@@ -259,68 +253,4 @@ func (k *Keeper) write(ctx context.Context, edit func(Table)) error {
 		}
 	}
 	return err
-}
-
-// countSoonLocked lets a server count one owner at a time. Only a lender's count can show that
-// an owner has stopped borrowing, so its lenders take turns with it.
-func (k *Keeper) countSoonLocked(a Account, now time.Time) {
-	for lender := range k.table[a].Borrowed {
-		if k.table[lender].NextCount.Before(k.table[a].NextCount) {
-			a = lender
-		}
-	}
-	if k.counts == 0 && !now.Before(k.table[a].NextCount) {
-		k.beginCountLocked(a, false)
-	}
-}
-
-func (k *Keeper) beginCountLocked(a Account, evenResting bool) (ended <-chan struct{}) {
-	if k.ctx.Err() != nil {
-		return k.ctx.Done()
-	}
-	done := make(chan struct{})
-	k.counts++
-	k.work.Go(func() {
-		k.warn("cannot count what an owner has", k.count(a, evenResting))
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.counts--
-		close(done)
-	})
-	return done
-}
-
-// count replaces an owner's use by what the bucket has. What is added meanwhile may be
-// counted twice. That is the safer error, since a refusal brings another count.
-func (k *Keeper) count(a Account, evenResting bool) error {
-	var (
-		began  time.Time
-		before Amounts
-		ours   bool
-	)
-	err := k.sync(k.ctx, func(t Table) {
-		row := t[a]
-		began = time.Now()
-		before = row.Used.plus(-1, row.borrowed())
-		ours = evenResting || !began.Before(row.NextCount)
-		if ours {
-			row.NextCount = began.Add(countTimeout)
-		}
-		t[a] = row
-	})
-	if err != nil || !ours {
-		return err
-	}
-	owner, _ := a.owner()
-	counted, errCount := k.config.Count(k.ctx, owner)
-	return errors.Join(errCount, k.sync(k.ctx, func(t Table) {
-		row := t[a]
-		row.NextCount = time.Now().Add(max(minRest, restFactor*time.Since(began)))
-		if errCount == nil && began.After(row.Since) {
-			row.Used = counted.Own.plus(1, row.Used).plus(-1, before)
-			row.Since = began
-			t.lend(a, counted.Lent)
-		}
-		t[a] = row
-	}))
 }

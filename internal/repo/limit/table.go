@@ -104,6 +104,8 @@ type Row struct {
 	Since time.Time `json:"since,omitzero"`
 	// NextCount is the earliest time at which a server counts the owner again.
 	NextCount time.Time `json:"next_count,omitzero"`
+	// Uncounted says that no count has ended since the owner's limits were set, so Used may lack much.
+	Uncounted bool `json:"uncounted,omitempty"`
 	// Changed is the table's position at the last change of Limits. See late.go for it and Cleared.
 	Changed uint64 `json:"changed,omitempty"`
 	Cleared uint64 `json:"cleared,omitempty"`
