@@ -24,6 +24,17 @@ import (
 // ErrExpired means that a position is older than the retention window.
 var ErrExpired = errors.New("position is no longer retained")
 
+// ErrPurged is the ErrExpired of a ref's old value that a purge has taken.
+var ErrPurged error = purgedError{}
+
+type purgedError struct{}
+
+func (purgedError) Error() string { return "has been purged" }
+func (purgedError) Unwrap() error { return ErrExpired }
+
+// MayBePurged reports whether the values that refs had at a position may no longer be stored.
+func MayBePurged(s *wal.State, at wal.Position) bool { return at < s.Log.Banned.Position }
+
 // Oldest returns the earliest position whose refs can be rebuilt. Every event
 // after it is retained.
 func Oldest(s *wal.State) wal.Position { return max(s.Expired, max(began(s), 1)-1) }

@@ -45,6 +45,9 @@ func (g *stretch) isPlain() bool { return g.Index.IsZero() }
 
 func (g *stretch) has(p wal.Position) bool { return g.First <= p && p <= g.Last }
 
+// pageAt returns the number of the event page in which a position would be.
+func (g *stretch) pageAt(p wal.Position) int { return g.eventPage(p - g.Shift) }
+
 // A part is a page of a stretch, or with a zero page, all of a plain one.
 type part struct {
 	*stretch
@@ -162,6 +165,9 @@ func (q *queue) nextEvents() (events []wal.Event, _ error) {
 			return nil, err
 		}
 		events, err = wal.DecodeEvents(q.ctx, data)
+		for i := range events {
+			events[i].Position += p.Shift
+		}
 	}
 	from := func(position wal.Position) int {
 		i, _ := slices.BinarySearchFunc(events, position, func(e wal.Event, p wal.Position) int { return cmp.Compare(e.Position, p) })
@@ -193,7 +199,7 @@ func (q *queue) eachChange(g *stretch, visit func(Change)) (err error) {
 			return err
 		}
 		for _, c := range changes {
-			if g.has(c.Position) {
+			if c.Position += g.Shift; g.has(c.Position) {
 				visit(c)
 			}
 		}
@@ -292,12 +298,12 @@ func (q *queue) eventPartsOf(g *stretch, chosen selection) (parts []part, err er
 		return []part{{stretch: g}}, nil
 	}
 	isWanted := make([]bool, len(g.events))
-	for i := g.eventPage(g.First); chosen.wants == nil && i <= g.eventPage(g.Last); i++ {
+	for i := g.pageAt(g.First); chosen.wants == nil && i <= g.pageAt(g.Last); i++ {
 		isWanted[i] = true
 	}
 	err = q.eachChange(g, func(c Change) {
 		if chosen.wants(c) {
-			isWanted[g.eventPage(c.Position)] = true
+			isWanted[g.pageAt(c.Position)] = true
 		}
 	})
 	for i, p := range inOrder(g.events, chosen.backward) {

@@ -66,6 +66,8 @@ type Segment struct {
 	Last  Position    `cbor:"3,keyasint"`
 	// Index, unless zero, is the end of the file, which says where its pages are. Package history has the format.
 	Index bucket.Link `cbor:"4,keyasint,omitzero"`
+	// Shift is added to the positions in the file. It is zero but in a [Past] whose own positions another repository had.
+	Shift Position `cbor:"240,keyasint,omitempty"`
 }
 
 // EncodeEvents returns a page of events.

@@ -153,7 +153,7 @@ func (s *State) DatesOfAge(dates Dates) Dates {
 
 // FirstDatable returns the first position whose age this log can tell, or zero if it can tell them all.
 func (s *State) FirstDatable() Position {
-	if slices.ContainsFunc(s.Past, func(g PastSegment) bool { return OwnerOf(g.Link.Key) != s.Repo }) {
+	if slices.ContainsFunc(s.Past, func(g PastSegment) bool { return g.IsForeignTo(s.Repo) }) {
 		return s.Born
 	}
 	return 0

@@ -19,6 +19,31 @@ type PastSegment struct {
 	Inherited uint64 `cbor:"120,keyasint,omitempty"`
 }
 
+// IsForeignTo reports whether the segment's positions were not given out by a name's log.
+func (g PastSegment) IsForeignTo(name Repo) bool { return g.Shift != 0 || OwnerOf(g.Link.Key) != name }
+
+// ShiftFor returns by how much the past must be moved in another name's log, so that no position is also one
+// that a repository of that name has had. If it must be, none is one that it has had itself either.
+func (p Past) ShiftFor(to *State) Position {
+	isComingBack := func(g PastSegment) bool { return !g.IsForeignTo(to.Repo) && g.Last == to.Log.Deleted }
+	if len(p) == 0 || p[0].First > to.Log.Deleted || slices.ContainsFunc(p, isComingBack) {
+		return 0
+	}
+	return max(to.Log.Deleted, p[len(p)-1].Last) + 2 - p[0].First // A cursor may be just before the first.
+}
+
+// Shifted returns the past at later positions.
+func (p Past) Shifted(by Position) Past {
+	p = slices.Clone(p)
+	for i := range p {
+		p[i].First += by
+		p[i].Last += by
+		p[i].Shift += by
+		p[i].Inherited -= uint64(by) // It may wrap round, and wraps back when a position is added.
+	}
+	return p
+}
+
 // After returns the segments that have positions after one.
 func (p Past) After(position Position) Past {
 	for i, segment := range p {

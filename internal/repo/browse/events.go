@@ -32,6 +32,8 @@ type Event struct {
 	Actor    string       `json:"actor"`
 	Agent    string       `json:"agent,omitempty"`
 	Updates  []Update     `json:"updates,omitempty"`
+	// Created says that a push or a restore has made the repository, which then has no event of the kind "create".
+	Created bool `json:"created,omitempty"`
 	// Omitted counts the wanted updates of a restore that are beyond the size of any push.
 	Omitted int      `json:"omitted_updates,omitempty"`
 	Options []string `json:"options,omitempty"`
@@ -74,6 +76,8 @@ type EventPage struct {
 	// Shown, unless zero, is how many updates of an event are kept after the first Skip. The rest are counted.
 	// Forced updates then come first, and deletions next, so that no harmless one hides them.
 	Shown, Skip int
+	// Born is the position at which the repository was made.
+	Born wal.Position
 
 	Events []Event
 	// Through is the position of the last event that was offered.
@@ -96,6 +100,7 @@ func (p *EventPage) Offer(ctx context.Context, e wal.Event) error {
 	event := Event{
 		Position: e.Position, Kind: eventKinds[e.Kind], Time: time.UnixMilli(e.UnixMillis).UTC(),
 		Actor: e.Actor, Agent: e.Agent, Options: slices.Clone(e.Options),
+		Created: e.Position == p.Born && (e.Kind == wal.EventPush || e.Kind == wal.EventRestore),
 	}
 	kept := 0
 	for u, err := range p.wanted(ctx, e) {
@@ -196,6 +201,9 @@ func (r *Repository) Events(q EventQuery) (*EventPage, error) {
 	page := &EventPage{repo: r, Limit: q.Limit, Shown: q.Shown, Skip: q.Skip, Wants: func(ref string) bool {
 		return r.shows(ref) && (q.Ref == "" || wal.Matches(q.Ref, ref))
 	}}
+	if origin := r.Now.Identity().Origin(); origin.Born <= r.Now.Born {
+		page.Born = origin.Born
+	}
 	if q.After == 0 && (!q.FromStart || r.Now.Expired < r.Now.Born) {
 		q.After = history.Oldest(r.Now.State)
 	}

@@ -3,6 +3,7 @@ package browse
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/refs"
@@ -216,6 +218,9 @@ func (r *Repository) pastRef(name string, id git.ID) (refs.Ref, error) {
 		return ref, nil
 	}
 	target, _, err := walk.Peel(r.Objects(), id)
+	if errors.Is(err, pack.ErrMissing) && history.MayBePurged(r.Now.State, r.Position) {
+		return ref, nil // It is listed as a branch is, and whoever reads it is told.
+	}
 	if target != id {
 		ref.Peeled = target
 	}

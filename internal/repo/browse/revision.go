@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
+	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -96,6 +97,11 @@ func idOf(r *Repository, name string) (git.ID, error) {
 	ref, err := r.Ref(name)
 	if errors.Is(err, ErrNotFound) && shortID.MatchString(name) {
 		return completeID(r, name)
+	}
+	if err == nil && history.MayBePurged(r.Now.State, r.Position) {
+		if _, stored, err := r.Objects().Find(ref.ID); err != nil || !stored {
+			return git.ID{}, cmp.Or(err, fmt.Errorf("the value of %s at position %d %w", ref.Name, r.Position, history.ErrPurged))
+		}
 	}
 	return ref.ID, err
 }

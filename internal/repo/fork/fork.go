@@ -115,10 +115,10 @@ func (s *Service) fork(ctx context.Context, parent wal.Repo, take replica.Source
 				return err
 			}
 		}
-		if err := f.makeRoomForPast(ctx, snap); err != nil {
-			return err
-		}
 		result, err = f.attempt(ctx, snap.State)
+		if short, ok := errors.AsType[shortLog](err); ok {
+			return f.makeRoomForPast(ctx, snap, short)
+		}
 		if err == nil && result.Verdict.Code == wal.Stale {
 			return errOvertaken
 		}
@@ -159,7 +159,8 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 		listed commit.Head
 	)
 	if f.LifetimeSeconds > 0 {
-		notes.Go(func() error { return f.NoteExpiry(ctx, child, time.Duration(f.LifetimeSeconds)*time.Second) })
+		// It is due at once, so that the fork gets a date even if this server dies.
+		notes.Go(func() error { return f.NoteExpiry(ctx, child, 0) })
 	}
 	err := f.parent.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 		if ancestors := f.ancestorsIn(snap); !enlisted && len(ancestors) > 0 {
@@ -225,8 +226,7 @@ func (f *forker) ancestorsIn(snap *replica.Snapshot) []wal.Ancestor {
 
 // NoteExpiry has the fork that a log has, or is about to have, looked at once the ticks have counted a time.
 func (s *Service) NoteExpiry(ctx context.Context, fork *wal.State, after time.Duration) error {
-	clock := s.Replicas.Config().Clock
-	due := clock.Now().Add(after + clock.Lag()).Since(0)
+	due := s.Replicas.Config().Clock.Now().Add(after).Since(0)
 	_, err := bucket.Write(ctx, s.Bucket, wal.ExpiryNote{Due: wal.Tick(due.Milliseconds()), Repo: fork.Repo, Generation: fork.Generation}.Key(), nil)
 	return err
 }
@@ -244,7 +244,7 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 	}
 	d.source = snap.State
 	d.Banned = f.bansIn(snap.State)
-	if err := cmp.Or(f.mayBringBans(d.Banned, child), f.checkNameBans(ctx, snap, child)); err != nil {
+	if err := cmp.Or(f.mayBringBans(d.Banned, child), f.checkNameBans(ctx, snap, child), f.checkRoomForPast(d.Past, child)); err != nil {
 		return d, err
 	}
 	d.Hooks = slices.Clone(d.Hooks)

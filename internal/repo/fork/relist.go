@@ -99,3 +99,11 @@ func (s forkList) relist(ctx context.Context, indexKey string) error {
 		return nil
 	})
 }
+
+// RelistOnce is [Service.Relist], unless the level is too low for that to last.
+func (s *Service) RelistOnce(ctx context.Context) error {
+	if present, err := level.Open(ctx, s.Bucket); err != nil || present.Format() < wal.Format7 {
+		return err
+	}
+	return s.Relist(ctx, func(string) {})
+}

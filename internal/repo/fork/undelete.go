@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
@@ -46,31 +47,39 @@ func (f *forker) prepareUndelete(ctx context.Context, snap *replica.Snapshot, ch
 	fork := &deleted.Fork
 	fork.Tables = m.TablesOf(f.deleted)
 	fork.Past = m.PastOf(deleted)
-	if child.Repo != snap.Repo && (child.Log.Deleted != 0 || child.Position < f.deleted) {
-		fork.Past = nil // The child's log has other uses for those positions.
+	if shift := fork.Past.ShiftFor(child); child.Repo != snap.Repo && shift > 0 {
+		fork.Past = fork.Past.Shifted(shift)
+		if f.parent.Replica.Format() < wal.Format7 {
+			fork.Past = nil
+		}
 	}
 	fork.Ancestors, err = f.shorten(ctx, fork.Ancestors)
 	return fork, err
 }
 
-// makeRoomForPast moves on the log of a name that no repository has had, so that the deleted repository's
-// events can keep their positions. It returns errOvertaken if that has outdated the snapshot.
-func (f *forker) makeRoomForPast(ctx context.Context, child *replica.Snapshot) error {
-	if child.Log.Deleted != 0 || child.Position >= f.deleted {
-		return nil
+// A shortLog is one that has to reach a position before an undelete.
+type shortLog struct{ needs wal.Position }
+
+func (s shortLog) Error() string { return fmt.Sprintf("the log has yet to reach position %d", s.needs) }
+
+// checkRoomForPast returns a shortLog unless the positions of the deleted repository's events lie behind the child's.
+func (f *forker) checkRoomForPast(past wal.Past, child *wal.State) error {
+	var needs wal.Position
+	if len(past) > 0 {
+		needs = past[len(past)-1].Last
+	} else if child.Log.Deleted == 0 {
+		needs = f.deleted
 	}
-	// An undelete that is refused must begin no log.
-	err := f.parent.Step(ctx, jobs.TaskFork, func(_ context.Context, parent *replica.Snapshot) error {
-		if _, found := parent.Log.FindDeleted(f.deleted); !found {
-			return ErrNotRecoverable
-		}
-		return nil
-	})
-	if err != nil {
-		return err
+	if child.Position < needs {
+		return shortLog{needs}
 	}
-	skip := &wal.Skip{By: min(f.deleted-child.Position-1, wal.MaxSkip), ForPast: true}
-	_, err = f.child.Propose(ctx, child.State, wal.Entry{Skip: skip})
+	return nil
+}
+
+// makeRoomForPast moves a log on. It returns errOvertaken if that has outdated the snapshot.
+func (f *forker) makeRoomForPast(ctx context.Context, child *replica.Snapshot, short shortLog) error {
+	skip := &wal.Skip{By: min(short.needs-child.Position-1, wal.MaxSkip), ForPast: true}
+	_, err := f.child.Propose(ctx, child.State, wal.Entry{Skip: skip})
 	if err == nil || errors.Is(err, propose.ErrForgotten) { // A long skip forgets its own verdict.
 		return errOvertaken
 	}

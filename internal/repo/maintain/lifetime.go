@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,9 +16,9 @@ import (
 
 const (
 	// The forks whose lifetimes have passed are looked for once in expiryTicks, and expiriesAtOnce are deleted side by side.
-	expiryTicks    = 6
+	expiryTicks    = 3
 	expiriesAtOnce = 128
-	// One that is not yet old enough is looked at again after one part in expiryLooks of its lifetime.
+	// One that is old enough, and cannot be deleted yet, is looked at again after one part in expiryLooks of its lifetime.
 	expiryLooks = 16
 	// The note of a fork that has not been made is kept for unmadeNoteAge. A slower one is left to the sweep of idle repositories.
 	unmadeNoteAge = 10 * time.Minute
@@ -73,7 +74,7 @@ func (s *Service) heedExpiry(ctx context.Context, note wal.ExpiryNote, written t
 	}
 	return j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Life == wal.Alive && snap.Descent.LifetimeSeconds > 0 {
-			if err := s.Forks.NoteExpiry(ctx, snap.State, snap.Lifetime()/expiryLooks); err != nil {
+			if err := s.Forks.NoteExpiry(ctx, snap.State, s.untilNextLook(snap.State)); err != nil {
 				return err
 			}
 		}
@@ -82,4 +83,17 @@ func (s *Service) heedExpiry(ctx context.Context, note wal.ExpiryNote, written t
 		}
 		return s.config.Bucket.Delete(ctx, note.Key())
 	})
+}
+
+// untilNextLook returns the time that a fork has left.
+func (s *Service) untilNextLook(fork *wal.State) time.Duration {
+	dated := slices.IndexFunc(fork.Dates, func(d wal.Date) bool { return d.Position >= fork.Born })
+	if dated < 0 {
+		return 0
+	}
+	left := fork.Lifetime() + s.clock.Lag() - s.clock.Now().Since(fork.Dates[dated].Tick)
+	if left < -fork.Lifetime()/expiryLooks {
+		return fork.Lifetime() / expiryLooks
+	}
+	return max(left, s.clock.Interval())
 }

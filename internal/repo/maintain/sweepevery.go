@@ -1,37 +1,102 @@
 package maintain
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // DefaultSweepRate visits three million repositories in under an hour.
 const DefaultSweepRate = 1000
 
-// SweepEvery runs [Service.SweepAll] in the background once a period, if ours
-// says that it is this server's turn. In between it makes no storage request.
+const (
+	// periodKey says when the last period began whose sweep was begun, and whether that has ended.
+	periodKey    = "maintain/period"
+	periodFormat = "%d %t\n"
+	// Until a period's sweep has ended, it is looked at sweepLooks times in the period, or once in maxSweepLookGap.
+	sweepLooks      = 10
+	maxSweepLookGap = 5 * time.Minute
+)
+
+// SweepEvery runs [Service.SweepAll] in the background once a period, if ours says that it is this server's turn. One that
+// was missed or interrupted is made up for. Once it has ended, no storage request is made until the next period.
 //
 // Periods are aligned to the clock and not to the start of the process, so that
 // frequent restarts cannot postpone a sweep for ever.
 func (s *Service) SweepEvery(period time.Duration, perSecond float64, ours func() bool) {
 	s.work.Go(func() {
-		for clock.Sleep(s.ctx, time.Until(time.Now().Truncate(period).Add(period))) {
-			if !ours() {
+		first := time.Now().Truncate(period)
+		var ended time.Time
+		for clock.Sleep(s.ctx, min(period/sweepLooks, maxSweepLookGap, time.Until(time.Now().Truncate(period).Add(period)))) {
+			now := time.Now().Truncate(period)
+			if now.Equal(ended) || !ours() {
 				continue
 			}
-			log := s.config.Log
-			report, err := s.sweepRepos(s.ctx, perSecond, false, func(line string) { log.Debug("sweeping", "progress", line) })
-			result := []any{"visited", report.Visited, "collected", report.Collected, "failed", report.Failed, "deleted_bytes", report.DeletedBytes}
-			switch {
-			case s.ctx.Err() != nil:
-			case err != nil || report.Failed > 0:
+			// With the lists complete, a purge need not read every log first.
+			switch err := errors.Join(s.sweepPeriod(s.ctx, first, now, perSecond), s.Forks.RelistOnce(s.ctx)); {
+			case err == nil:
+				ended = now
+			case s.ctx.Err() == nil:
 				s.jobs.Metrics.Failures.WithLabelValues(string(jobs.TaskSweep)).Inc()
-				log.Warn("the sweep of idle repositories was incomplete", append(result, "error", err)...)
-			default:
-				log.Info("swept idle repositories", result...)
+				s.config.Log.Warn("the sweep of idle repositories was interrupted; will carry on", "error", err)
 			}
 		}
 	})
+}
+
+// sweepPeriod returns once every name has been visited in the period that began at now. If the bucket has no record, that of first has been.
+func (s *Service) sweepPeriod(ctx context.Context, first, now time.Time, perSecond float64) error {
+	note := func(ended bool) error {
+		_, err := bucket.Write(ctx, s.config.Bucket, periodKey, fmt.Appendf(nil, periodFormat, now.UnixMilli(), ended))
+		return err
+	}
+	var (
+		last  int64
+		ended bool
+	)
+	data, _, err := s.config.Bucket.Get(ctx, periodKey, bucket.Absent)
+	if errors.Is(err, bucket.ErrNotFound) && now.Equal(first) {
+		return note(true)
+	} else if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	if _, err := fmt.Sscanf(string(data), periodFormat, &last, &ended); err != nil || last != now.UnixMilli() {
+		// The rest of an earlier sweep comes first, or the last names might never get their turn.
+		cursor, _, err := s.config.Bucket.Get(ctx, cursorKey, bucket.Absent)
+		if len(cursor) > 0 {
+			err = s.sweepAndTell(ctx, perSecond)
+		}
+		if err == nil || errors.Is(err, bucket.ErrNotFound) {
+			err = note(false)
+		}
+		if err != nil {
+			return err
+		}
+	} else if ended {
+		return nil
+	}
+	if err := s.sweepAndTell(ctx, perSecond); err != nil {
+		return err
+	}
+	return note(true)
+}
+
+func (s *Service) sweepAndTell(ctx context.Context, perSecond float64) error {
+	log := s.config.Log
+	report, err := s.sweepRepos(ctx, perSecond, false, func(line string) { log.Debug("sweeping", "progress", line) })
+	result := []any{"visited", report.Visited, "collected", report.Collected, "failed", report.Failed, "deleted_bytes", report.DeletedBytes}
+	switch {
+	case err != nil:
+	case report.Failed > 0:
+		s.jobs.Metrics.Failures.WithLabelValues(string(jobs.TaskSweep)).Inc()
+		log.Warn("the sweep of idle repositories was incomplete", result...)
+	default:
+		log.Info("swept idle repositories", result...)
+	}
+	return err
 }

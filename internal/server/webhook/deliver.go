@@ -159,7 +159,7 @@ func collect(ctx context.Context, state *wal.State, fetch wal.ReadFile, hook wal
 	if hook.Done() < oldest {
 		d.After, d.Missed = oldest, true
 	}
-	page := browse.EventPage{Limit: maxDeliveryEvents, Events: []browse.Event{}, Wants: func(ref string) bool {
+	page := browse.EventPage{Limit: maxDeliveryEvents, Born: hook.Born, Events: []browse.Event{}, Wants: func(ref string) bool {
 		return hook.Pattern == "" || wal.Matches(hook.Pattern, ref)
 	}}
 	for event, err := range history.Between(ctx, state, fetch, max(d.After, oldest), d.Through) {
