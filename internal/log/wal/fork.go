@@ -48,6 +48,8 @@ type Fork struct {
 	CopiesLFS bool `cbor:"121,keyasint,omitempty"`
 	// Banned is what the source had banned. A [DeletedRepo] has only what its name has not.
 	Banned []git.ID `cbor:"180,keyasint,omitempty"`
+	// Replaces ends the [DeletedRepo] that this log undeletes. That had lost its pins, so only the entry's copies of its files will last.
+	Replaces bool `cbor:"240,keyasint,omitempty"`
 }
 
 func (f *Fork) valid() bool {
@@ -68,10 +70,14 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Full)
 	}
 	source := f.Ancestors[0]
-	if isRename := source.Undeleted && source.Repo != s.Repo; e.Format >= Format7 && !isRename { // That takes an administrator of the name.
+	// A rename takes an administrator of the new name, so its bans are the name's, unless they could then bind another repository.
+	if isRename := source.Undeleted && source.Repo != s.Repo; e.Format >= Format7 && (!isRename || len(s.Log.Recoverable) > 0) {
 		s.Log.Banned.Inherited = inherited
 	}
 	s.erase()
+	if f.Replaces {
+		s.forgetOne(source.Through)
+	}
 	s.inheritLFS(f.Ancestors)
 	s.begin()
 	s.RefStats.BranchesAndTags = f.BranchesAndTags

@@ -5,7 +5,7 @@ import "slices"
 // Names are deleted, used again and changed, so no name says which repository is meant. An [Identity] does.
 
 // An Identity is a repository through all its undeletes, under any name: its selves, the latest first. It has at least
-// the latest, the earliest, and one of each name.
+// the earliest, and the latest of each name.
 type Identity []Incarnation
 
 // Origin returns the earliest self, which no later undelete changes.
@@ -14,6 +14,11 @@ func (id Identity) Origin() Incarnation { return id[len(id)-1] }
 // Is reports whether two are the same repository.
 func (id Identity) Is(other Identity) bool {
 	return slices.ContainsFunc(id, func(self Incarnation) bool { return slices.Contains(other, self) })
+}
+
+// Was reports whether a self of the same repository lies in its past. One deletion can be undone several times, and the results go their own ways.
+func (id Identity) Was(self Incarnation) bool {
+	return slices.ContainsFunc(id, func(own Incarnation) bool { return own.Repo == self.Repo && own.Born >= self.Born })
 }
 
 // Names returns those that the repository has had, the latest first.
@@ -120,12 +125,17 @@ func (l Line) mayLack(own, selves Identity) bool {
 	})
 }
 
-// Shorten returns a lineage with at most one idle self for each name that a repository has had. Otherwise each undelete would lengthen
-// it for good. Idle says which ancestors are earlier selves with no LFS objects. The earliest stays, and takes in the others' Through.
+// Shorten returns a lineage without the idle selves that no [Identity] needs. Otherwise each undelete would lengthen it for good.
+// Idle says which ancestors are earlier selves with no LFS objects. The latest of a name stays, and takes in the others' Through.
 func Shorten(lineage []Ancestor, idle []bool) (short []Ancestor) {
 	stays := map[Repo]int{}
-	for i, a := range slices.Backward(lineage) {
-		if at, found := stays[a.Repo]; idle[i] && found {
+	for i, a := range lineage {
+		if !a.Undeleted {
+			clear(stays) // It is another repository.
+		}
+		at, found := stays[a.Repo]
+		isOrigin := i == len(lineage)-1 || !lineage[i+1].Undeleted
+		if idle[i] && found && !isOrigin {
 			short[at].Through += a.Through
 			continue
 		}
@@ -133,12 +143,8 @@ func Shorten(lineage []Ancestor, idle []bool) (short []Ancestor) {
 			a.Copied = true
 			stays[a.Repo] = len(short)
 		}
-		if !a.Undeleted {
-			clear(stays) // What follows is another repository.
-		}
 		short = append(short, a)
 	}
-	slices.Reverse(short)
 	return short
 }
 

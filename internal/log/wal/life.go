@@ -87,6 +87,12 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 		s.Hooks, s.Log.Parting = nil, nil
 	}
 	was := s.Life
+	if was == Deleted {
+		s.Log.Erased = nil
+		if line := s.Line(); e.Format >= Format7 && !line.Gapped {
+			s.Log.Erased = line.Repos
+		}
+	}
 	s.erase()
 	s.purgePendingLFS(was)
 	s.Log.Purged = s.Position

@@ -1,9 +1,11 @@
 package fork
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
@@ -26,24 +28,29 @@ func (f *forker) bansIn(source *wal.State) []git.ID {
 	return source.Log.Banned.OfName().With(deleted.Fork.Banned)
 }
 
-// checkNameBans looks in the packs that would be shared. A later ban closes the generation in which the fork must land.
-// A name's own deleted repository has such an object only if its purge did not end, and must not be lost for that.
-func (f *forker) checkNameBans(ctx context.Context, source *replica.Snapshot, child *wal.State) error {
-	banned := child.Log.Banned.Objects
-	if len(banned) == 0 || child.Repo == source.Repo {
-		return nil
-	}
-	return WithPacks(ctx, source, wal.Line{Deleted: f.deleted}, func(_ []*wal.Pack, files []*pack.File) error {
-		objects := pack.NewSet(nil, files...)
-		for _, id := range banned {
-			if _, found, err := objects.Find(id); err != nil {
-				return err
-			} else if found {
-				return fmt.Errorf("%v %w from %s, and %s still stores it; purge it there too, or choose another name", id, ErrBanned, child.Repo, source.Repo)
+// takeBans returns those that the new repository begins with. It refuses one with an object that its name bans; a later ban closes the generation
+// in which the fork must land. A name's own deleted repository has such an object only if no purge has ended in it, and must not be lost for that.
+func (f *forker) takeBans(ctx context.Context, source *replica.Snapshot, child *wal.State) (bans []git.ID, err error) {
+	bans = f.bansIn(source.State)
+	isRename := f.deleted != 0 && len(bans) > 0
+	if child.Repo != source.Repo && (isRename || len(child.Log.Banned.Objects) > 0) {
+		err = WithPacks(ctx, source, wal.Line{Deleted: f.deleted}, func(_ []*wal.Pack, files []*pack.File) error {
+			objects := pack.NewSet(nil, files...)
+			for _, id := range child.Log.Banned.With(bans) {
+				_, found, err := objects.Find(id)
+				switch {
+				case err != nil:
+					return err
+				case found && slices.Contains(child.Log.Banned.Objects, id):
+					return fmt.Errorf("%v %w from %s, and %s still stores it; purge it there too, or choose another name", id, ErrBanned, child.Repo, source.Repo)
+				case found && isRename: // The ban was for another repository of its old name.
+					bans = slices.DeleteFunc(bans, func(banned git.ID) bool { return banned == id })
+				}
 			}
-		}
-		return nil
-	})
+			return nil
+		})
+	}
+	return bans, cmp.Or(err, f.mayBringBans(bans, child))
 }
 
 // checkBans returns errOvertaken if the source has been given a ban since the draft, or is gone. A purge that comes later will find the fork.
@@ -60,7 +67,7 @@ func (f *forker) checkBans(ctx context.Context, d draft, listed commit.Head) err
 	if f.deleted != 0 {
 		_, isThere = snap.Log.FindDeleted(f.deleted)
 	}
-	if !isThere || snap.Log.Banned.Position != d.source.Log.Banned.Position || len(f.bansIn(snap.State)) != len(d.Banned) {
+	if !isThere || snap.Log.Banned.Position != d.source.Log.Banned.Position || len(f.bansIn(snap.State)) != len(f.bansIn(d.source)) {
 		return errOvertaken
 	}
 	return nil

@@ -202,7 +202,7 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 		if verdict.Code == wal.Stale && len(d.own.unsettled) > 0 {
 			err = nudge(ctx, f.parent)
 		}
-	case d.own.created:
+	case d.own.created || d.Replaces:
 		if err = f.Guard(ctx, child.Repo); err != nil {
 			err = fmt.Errorf("%w: %w", replica.ErrUnknown, err)
 		}
@@ -243,8 +243,8 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 		return d, err
 	}
 	d.source = snap.State
-	d.Banned = f.bansIn(snap.State)
-	if err := cmp.Or(f.mayBringBans(d.Banned, child), f.checkNameBans(ctx, snap, child), f.checkRoomForPast(d.Past, child)); err != nil {
+	d.Banned, err = f.takeBans(ctx, snap, child)
+	if err = cmp.Or(err, f.checkRoomForPast(d.Past, child)); err != nil {
 		return d, err
 	}
 	d.Hooks = slices.Clone(d.Hooks)
@@ -265,6 +265,7 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 	}
 	if err == nil && len(wanted) > 0 {
 		d.copies, err = f.doWithout(ctx, d.Fork, child, wal.FileSet{Keys: wanted.keys()})
+		d.Replaces = len(d.copies) > 0 && child.Repo == snap.Repo && f.parent.Replica.Format() >= wal.Format7
 	}
 	if err != nil {
 		f.withdraw(ctx, d.Pins...)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -226,14 +227,24 @@ func (s *Service) unpinned(ctx context.Context, snap *replica.Snapshot) ([]strin
 
 // notKept returns the wanted files that neither a fork's memberships nor its holds keep.
 func (s *Service) notKept(ctx context.Context, wanted usage, pins []wal.Membership, fork wal.Repo) ([]string, error) {
-	_, err := s.strikePinned(ctx, wanted, pins, func(ctx context.Context, name wal.PinName) (wal.FileSet, error) {
-		p, err := s.readPin(ctx, name)
-		if isDamage(err) {
-			err = nil
+	for _, m := range pins {
+		if len(wanted[m.Pin.Owner].Keys) == 0 {
+			continue
 		}
-		return p.vouched(), err
-	})
-	if err == nil && len(pins) == 0 {
+		// No push may rest on a membership with a mark, but for as long as it is there its pin keeps what the fork uses.
+		if err := bucket.Look(ctx, s.Bucket, m.Key()); errors.Is(err, bucket.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		p, err := s.readPin(ctx, m.Pin)
+		if err != nil && !isDamage(err) {
+			return nil, err
+		}
+		wanted.strike(m.Pin.Owner, p.vouched())
+	}
+	var err error
+	if len(pins) == 0 {
 		err = s.strikeHeld(ctx, wanted, fork)
 	}
 	return wanted.keys(), err

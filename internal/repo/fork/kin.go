@@ -20,26 +20,35 @@ type Kin struct {
 	service *Service
 	repo    wal.Repo
 	line    wal.Line
-	// erased says that the name has no repository, and so stands for each that it has had.
-	erased bool
+	// isForgotten says that an older build has erased the repository. The name then stands for each that it has had.
+	isForgotten bool
 
 	mu sync.Mutex
 	// firstCommit is nil until a doubt has called for it.
 	firstCommit *git.ID
 }
 
-// KinOf returns that of a state's repository, living or deleted.
+// KinOf returns that of a name's last repository, be it living, deleted or erased.
 func (s *Service) KinOf(state *wal.State) *Kin {
-	return &Kin{service: s, repo: state.Repo, line: state.Line(), erased: state.Life == wal.Unborn}
+	k := &Kin{service: s, repo: state.Repo, line: state.Line()}
+	if state.Life == wal.Unborn {
+		if k.isForgotten = len(state.Log.Erased) == 0; !k.isForgotten {
+			k.line = wal.Line{Repos: state.Log.Erased}
+		}
+	}
+	return k
 }
 
 // Names returns those under which its kin are listed.
 func (k *Kin) Names() []wal.Repo { return k.line.Names() }
 
+// Ancestors returns those, and the names of what it was forked from.
+func (k *Kin) Ancestors() []wal.Repo { return k.line.AllNames() }
+
 // Has reports whether one of a snapshot's [Lines] is kin, and how many forks lie between the two.
 // If an older build has left out the selves that would tell, it is kin if it has the repository's first commit.
 func (k *Kin) Has(ctx context.Context, snap *replica.Snapshot, line wal.Line) (isKin bool, forks int, _ error) {
-	if k.erased {
+	if k.isForgotten {
 		return slices.Contains(line.AllNames(), k.repo), 0, nil
 	}
 	kinship, forks := line.From(k.line)

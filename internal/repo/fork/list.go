@@ -257,7 +257,8 @@ func (s forkList) readListed(ctx context.Context, parent *Kin, repo wal.Repo) (l
 			return nil
 		}
 		isKin, forks, err := parent.Has(ctx, snap, snap.Line())
-		if from, _ := wal.ParentIn(snap.Descent.Ancestors); isKin && forks == 1 {
+		from, _ := wal.ParentIn(snap.Descent.Ancestors)
+		if isKin && forks == 1 && (parent.line.Gapped || parent.line.Repos[0].Was(from.Incarnation)) {
 			l = Listed{Name: repo, Position: snap.Position, ParentPosition: from.Through, LifetimeSeconds: snap.Descent.LifetimeSeconds}
 		}
 		return err

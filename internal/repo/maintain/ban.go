@@ -347,7 +347,11 @@ func (r remover) condemnHolders(ctx context.Context, snap *replica.Snapshot) err
 }
 
 // closeGeneration lets the next sweep take all that has been replaced so far.
+// A rollup copies the packs that the checkpoint names, so the next generation must begin with one that names none of those.
 func (r remover) closeGeneration(ctx context.Context) error {
+	if err := r.Checkpoint(ctx); err != nil {
+		return err
+	}
 	if err := r.LogEntry(ctx, jobs.TaskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{}} }); err != nil {
 		return err
 	}

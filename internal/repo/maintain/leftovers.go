@@ -104,7 +104,8 @@ func (a audit) leftovers(ctx context.Context, snap *replica.Snapshot) (left []st
 		}
 		g, inLog := a.Repo.GenerationOf(o.Key)
 		isClean := a.clean[o.Key] || (!a.m.isWhole && own.named[o.Key])
-		if inLog && wal.MayHoldObjects(o.Key) && (a.dirty[o.Key] || (g < a.m.cleared.from && !isClean)) {
+		isOld := g < a.m.cleared.from || (a.m.isWhole && g == a.m.cleared.from && wal.KindOf(o.Key) == wal.KindRollup)
+		if inLog && wal.MayHoldObjects(o.Key) && (a.dirty[o.Key] || (isOld && !isClean)) {
 			left = append(left, o.Key)
 		}
 	}

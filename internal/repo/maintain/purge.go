@@ -170,9 +170,10 @@ func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, prog
 	return report, nil
 }
 
-func (f *family) identify(ctx context.Context, r remover, _ *relative) error {
+func (f *family) identify(ctx context.Context, r remover, root *relative) error {
 	return r.Step(ctx, jobs.TaskCollect, func(_ context.Context, snap *replica.Snapshot) error {
 		f.kin = f.Forks.KinOf(snap.State)
+		root.ancestors = f.kin.Ancestors()
 		return nil
 	})
 }
@@ -275,7 +276,9 @@ func (f *family) relate(ctx context.Context, m *relative, snap *replica.Snapshot
 		k.lines = append(k.lines, line)
 		k.isWhole = k.isWhole || line.Deleted == 0
 		for _, name := range line.AllNames() {
-			m.ancestors = including(m.ancestors, name)
+			if isKin {
+				m.ancestors = including(m.ancestors, name)
+			}
 		}
 	}
 	m.isWhole, m.isKin = k.isWhole, m.isKin || k.isWhole || len(k.lines) > 0
@@ -415,5 +418,6 @@ func (f *family) report() PurgeReport {
 			report.Purged = append(report.Purged, m.repo)
 		}
 	}
+	slices.SortFunc(report.Unreached, func(a, b Unreached) int { return cmp.Compare(a.Repo, b.Repo) })
 	return report
 }

@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -48,6 +49,8 @@ type world struct {
 	retain time.Duration
 	// precise has the servers tick five times a second, for a story that is timed to the second.
 	precise bool
+	// level, unless nil, is the bucket's. Otherwise the servers write format 5.
+	level *level.Level
 	// While hasty is above zero, no sweep waits for the marks of answers that have just begun.
 	hasty atomic.Int64
 }
@@ -55,6 +58,16 @@ type world struct {
 func inWorld(t *testing.T, story func(*world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) { story(&world{T: t, bucket: buckettest.NewMemory(), retain: testRetain}) })
+}
+
+// inNewWorld is inWorld at the newest format level.
+func inNewWorld(t *testing.T, story func(*world)) {
+	t.Helper()
+	inWorld(t, func(w *world) {
+		w.level = must(level.Open(w.Context(), w.bucket))
+		must(0, w.level.Begin(w.Context()))
+		story(w)
+	})
 }
 
 // long marks a test that takes a while under the race detector.
@@ -106,6 +119,7 @@ func (w *world) startWith(adjust func(*server, *replica.Config)) *server {
 	config := replica.Config{Bucket: s.client, Cache: disk, Clock: w.newClock()}
 	adjust(s, &config)
 	s.replicas = propose.New(config, propose.Config{
+		Level:     w.level,
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.Forks.Guard(ctx, repo) },
 		OnCommit: func(repo wal.Repo, head commit.Head, n commit.Added) {
 			if s.tends {
