@@ -166,7 +166,9 @@ func (g *saga) commit(name wal.Repo) {
 	}
 	g.Logf("push to %s of %s: %.8s", name, branch, k.file.id())
 	err := g.move(r, branch, k)
-	if refused := strings.Contains(fmt.Sprint(err), "has been purged"); refused != k.reaches(r.banned) || (err != nil && !refused) {
+	// A stranger that is undeleted under a name with a ban keeps what it had, and may go on using that.
+	isKept := slices.ContainsFunc(g.secrets, func(o object) bool { return r.had[o.id()] && r.banned[o.id()] })
+	if refused := strings.Contains(fmt.Sprint(err), "has been purged"); (refused != k.reaches(r.banned) && (refused || !isKept)) || (err != nil && !refused) {
 		g.Fatalf("the push ended with %v; is it banned: %v", err, k.reaches(r.banned))
 	}
 	r.had[k.file.id()] = r.had[k.file.id()] || err == nil

@@ -87,7 +87,7 @@ func (s *Service) heedExpiry(ctx context.Context, note wal.ExpiryNote, written t
 
 // untilNextLook returns the time that a fork has left.
 func (s *Service) untilNextLook(fork *wal.State) time.Duration {
-	dated := slices.IndexFunc(fork.Dates, func(d wal.Date) bool { return d.Position >= fork.Born })
+	dated := slices.IndexFunc(fork.Dates, func(d wal.Date) bool { return d.Position >= max(fork.Born, fork.Descent.LifetimeFrom) })
 	if dated < 0 {
 		return 0
 	}
