@@ -43,7 +43,7 @@ func TestEveryFolderOfARepositoryIsDecided(t *testing.T) {
 // After a collection, all that is left is needed.
 func TestEveryKeyIsCopiedOrLeftOutOnPurpose(t *testing.T) {
 	t.Parallel()
-	leftOut := regexp.MustCompile(`^(cluster|announce)/|^maintain/spellings$|/(answers|stopped|dates)/|\.rollup$`)
+	leftOut := regexp.MustCompile(`^(cluster|announce)/|^maintain/(spellings|listed)$|/(answers|stopped|dates)/|\.rollup$`)
 	source, to := newSource(t), buckettest.NewMemory()
 	life[0](source)
 	life[1](source)

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/fork"
 )
 
 const (
@@ -28,6 +29,7 @@ const (
 var leftOut = []string{
 	"cluster/", wal.MarkerPrefix, // With these, the two clusters would merge.
 	"maintain/spellings", // It is taken again, since a copy can have a repository without its claim to the name.
+	fork.RelistedKey,     // The same: a copy can have it before the keys that it vouches for.
 	ownPrefix,
 }
 

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/fork"
 )
 
 // A purge leaves a note for each repository that it has swept. A pass copies that note last, once it has
@@ -36,7 +37,7 @@ func (p *pass) carryPurges(ctx context.Context) error {
 	group.SetLimit(ownersAtOnce)
 	for repo, notes := range p.purges {
 		group.Go(func() error {
-			err := pruner.deleteSwept(ctx, repo)
+			err := pruner.deleteSweptWithForks(ctx, repo, map[wal.Repo]bool{})
 			// A fork that could not be copied may still have needed some.
 			for i := 0; i < len(notes) && err == nil && p.report.Failed == 0; i++ {
 				err = p.copyPlain(ctx, notes[i])
@@ -48,6 +49,32 @@ func (p *pass) carryPurges(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// deleteSweptWithForks also covers the forks that were erased before the purge. The source has forgotten those, but the
+// copy lists them for as long as it keeps their files.
+func (p *pruning) deleteSweptWithForks(ctx context.Context, repo wal.Repo, met map[wal.Repo]bool) error {
+	met[repo] = true
+	inSource := map[wal.Repo]bool{}
+	for page, err := range p.pairs(ctx, span{prefix: fork.ListPrefix + string(repo) + "/"}) {
+		if err != nil {
+			return err
+		}
+		for _, k := range page {
+			if name, ok := fork.ListedIn(repo, k.key); ok {
+				inSource[name] = inSource[name] || k.from.Key != ""
+			}
+		}
+	}
+	for name, isListed := range inSource {
+		if isListed || met[name] {
+			continue
+		}
+		if err := p.deleteSweptWithForks(ctx, name, met); err != nil {
+			return err
+		}
+	}
+	return p.deleteSwept(ctx, repo)
 }
 
 // deleteSwept deletes the files with Git objects that the source no longer has of a repository, whatever [Config.Keep] says.

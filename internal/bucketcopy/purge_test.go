@@ -56,3 +56,32 @@ func TestPurgeIsCarriedAtOnceWhateverIsKept(t *testing.T) {
 		t.Errorf("the copy answers a commit of the secret with %s", answer)
 	}
 }
+
+func TestPurgeTakesFromTheCopyTheFilesOfAForkThatWasErasedBefore(t *testing.T) {
+	t.Parallel()
+	source, to := newSource(t), buckettest.NewMemory()
+	write(source.bucket, "format/level", "7")
+	source.commit("acme/app", "first")
+	copyOnce := func() {
+		c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: source.bucket, To: to, Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
+		defer c.Close()
+		pass(t, c)
+	}
+	copyOnce()
+	// The source has erased a fork and its fork, and a stranger.
+	write(to, "forks/acme/app/ann/app!0", "")
+	write(to, "forks/ann/app/bob/app!0", "")
+	stays := map[string]bool{}
+	for _, name := range []wal.Repo{"ann/app", "bob/app", "zed/app"} {
+		key := name.NewKey(0, wal.KindPack)
+		stays[key] = name == "zed/app"
+		write(to, key, "secret")
+	}
+	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte("secret"))))
+	copyOnce()
+	for key, want := range stays {
+		if got := keysOf(to, wal.DataPrefix)[key] != ""; got != want {
+			t.Errorf("the copy has %s: %v; want %v", key, got, want)
+		}
+	}
+}

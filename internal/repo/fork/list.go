@@ -78,6 +78,12 @@ func (s forkList) enlist(ctx context.Context, fork *wal.State, ancestors []wal.A
 	return nil
 }
 
+// ListedIn returns the name that a key lists under a parent. It reports false for any other key.
+func ListedIn(parent wal.Repo, key string) (wal.Repo, bool) {
+	fork, ok := parseListKey(parent, key)
+	return fork.Repo, ok
+}
+
 // parseListKey undoes the naming of [Service.enlist]. It reports false for any other key.
 func parseListKey(parent wal.Repo, key string) (wal.Holder, bool) {
 	name, number, _ := strings.Cut(strings.TrimPrefix(key, listPrefix(parent)), generationMark)

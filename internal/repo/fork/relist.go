@@ -21,8 +21,8 @@ import (
 // Format 4 listed no forks, and formats 5 and 6 no undelete under another name. So every log is read once, after the last such build has gone.
 
 const (
-	// relistedKey has the last index key up to which that has been done.
-	relistedKey = "maintain/listed"
+	// RelistedKey has the last index key up to which that has been done.
+	RelistedKey = "maintain/listed"
 	// relistedAll sorts after every index key.
 	relistedAll = "~"
 )
@@ -31,7 +31,7 @@ const (
 func (s *Service) Relist(ctx context.Context, progress func(string)) error {
 	cost.Of(ctx).Pause()
 	ctx = cost.With(ctx, cost.Free{}) // Many goroutines use it.
-	after, _, err := s.Bucket.Get(ctx, relistedKey, bucket.Absent)
+	after, _, err := s.Bucket.Get(ctx, RelistedKey, bucket.Absent)
 	if (err != nil && !errors.Is(err, bucket.ErrNotFound)) || string(after) == relistedAll {
 		return err
 	}
@@ -43,7 +43,7 @@ func (s *Service) Relist(ctx context.Context, progress func(string)) error {
 	again.Store(present.Format() < wal.Format7)
 	save := func(through string) (err error) {
 		if !again.Load() {
-			_, err = bucket.Write(ctx, s.Bucket, relistedKey, []byte(through))
+			_, err = bucket.Write(ctx, s.Bucket, RelistedKey, []byte(through))
 		}
 		return err
 	}

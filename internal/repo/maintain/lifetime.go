@@ -89,7 +89,7 @@ func (s *Service) heedExpiry(ctx context.Context, note wal.ExpiryNote, written t
 func (s *Service) untilNextLook(fork *wal.State) time.Duration {
 	dated := slices.IndexFunc(fork.Dates, func(d wal.Date) bool { return d.Position >= max(fork.Born, fork.Descent.LifetimeFrom) })
 	if dated < 0 {
-		return 0
+		return s.clock.Interval()
 	}
 	left := fork.Lifetime() + s.clock.Lag() - s.clock.Now().Since(fork.Dates[dated].Tick)
 	if left < -fork.Lifetime()/expiryLooks {

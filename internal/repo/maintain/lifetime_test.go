@@ -85,3 +85,18 @@ func TestForkWhoseNoteIsLostEndsInASweep(t *testing.T) {
 		w.checkLife(child, wal.Deleted)
 	})
 }
+
+func TestForkWhoseServerDiesLivesNoLonger(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		maker := w.start()
+		w.start().ExpireForks(func() bool { return true })
+		maker.pushMany(git.ID{}, 0, 1)
+		maker.forkWithLifetime(child)
+		maker.killAt(0)
+		time.Sleep(testLifetime - time.Second)
+		w.checkLife(child, wal.Alive)
+		time.Sleep(2 * time.Minute)
+		w.checkLife(child, wal.Deleted)
+	})
+}

@@ -1,0 +1,38 @@
+package maintain
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// The waits are by the world's fake clock.
+func TestPeriodicSweepThatIsInterruptedOrMissedIsMadeUpFor(t *testing.T) {
+	t.Parallel()
+	const period, repos = 24 * time.Hour, 6
+	for story, stopAt := range map[string]time.Duration{"interrupted": 25 * time.Second, "missed": -time.Minute} {
+		inWorld(t, func(w *world) {
+			s, first := w.start(), w.start()
+			name := func(i int) wal.Repo { return wal.Repo(fmt.Sprint("acme/r", i)) }
+			for i := range repos {
+				s.on(name(i)).push("main", git.ID{}, adding(blob(i, 100)))
+				s.on(name(i)).deleteRepository()
+			}
+			first.SweepEvery(period, 0.1, func() bool { return true })
+			time.Sleep(time.Until(time.Now().Truncate(period).Add(period + stopAt)))
+			first.Close()
+			time.Sleep(2 * time.Minute)
+			w.checkLife(name(repos-1), wal.Deleted)
+			w.start().SweepEvery(period, 0.1, func() bool { return true })
+			time.Sleep(2 * maxSweepLookGap)
+			for i := range repos {
+				if life := s.on(name(i)).state().Life; life != wal.Unborn {
+					t.Errorf("%s: %s has not been swept", story, name(i))
+				}
+			}
+		})
+	}
+}
