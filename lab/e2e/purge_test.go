@@ -89,6 +89,10 @@ func TestPurgedSecretLeavesByNoRouteAndReturnsByNone(t *testing.T) {
 		run("verify", name)
 	}
 	checkRoutes(http.StatusNotFound, http.StatusGone)
+	for route, want := range map[string]string{"refs?": `"refs/tags/v1"`, "refs/v1?": `"refs/tags/v1"`, "files/a?": "has been purged", "commits/v1?": "has been purged"} {
+		_, answer := first.Do(http.MethodGet, "/api/v1/repos/acme/web/"+route+at, c.Token, nil)
+		checkSays(t, answer, want)
+	}
 
 	run("repo", "delete", "ann/web")
 	run("repo", "undelete", "ann/web", "--as", "ann/back")
@@ -101,7 +105,7 @@ func TestPurgedSecretLeavesByNoRouteAndReturnsByNone(t *testing.T) {
 	}
 	checkSays(t, try("import", "acme/web", backup), "has been purged")
 	checkSays(t, try("import", "--replace", "acme/web", backup), "has been purged")
-	checkSays(t, try("repo", "restore", "acme/web", "main"), "neither in the pack nor in the repository")
+	checkSays(t, try("repo", "restore", "acme/web", "main"), "has been purged")
 	checkRef(t, ann, remote, "refs/heads/main", "main~1")
 
 	run("repo", "gc", "acme/other")

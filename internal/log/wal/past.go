@@ -32,16 +32,19 @@ func (p Past) ShiftFor(to *State) Position {
 	return max(to.Log.Deleted, p[len(p)-1].Last) + 2 - p[0].First // A cursor may be just before the first.
 }
 
-// Shifted returns the past at later positions.
-func (p Past) Shifted(by Position) Past {
-	p = slices.Clone(p)
-	for i := range p {
-		p[i].First += by
-		p[i].Last += by
-		p[i].Shift += by
-		p[i].Inherited -= uint64(by) // It may wrap round, and wraps back when a position is added.
+// ShiftPast moves an undelete's past to later positions.
+func (f *Fork) ShiftPast(by Position) {
+	f.Past, f.FormerDefaults = slices.Clone(f.Past), slices.Clone(f.FormerDefaults)
+	for i := range f.Past {
+		g := &f.Past[i]
+		g.First += by
+		g.Last += by
+		g.Shift += by
+		g.Inherited -= uint64(by) // It may wrap round, and wraps back when a position is added.
 	}
-	return p
+	for i := range f.FormerDefaults {
+		f.FormerDefaults[i].Before += by
+	}
 }
 
 // After returns the segments that have positions after one.

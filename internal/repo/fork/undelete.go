@@ -48,7 +48,7 @@ func (f *forker) prepareUndelete(ctx context.Context, snap *replica.Snapshot, ch
 	fork.Tables = m.TablesOf(f.deleted)
 	fork.Past = m.PastOf(deleted)
 	if shift := fork.Past.ShiftFor(child); child.Repo != snap.Repo && shift > 0 {
-		fork.Past = fork.Past.Shifted(shift)
+		fork.ShiftPast(shift)
 		if f.parent.Replica.Format() < wal.Format7 {
 			fork.Past = nil
 		}

@@ -36,12 +36,14 @@ func hooked(t *testing.T) name {
 	return n
 }
 
-func (n name) deleteAndUndelete(hook string) {
+func (n name) deleteAndUndelete(hook string) { n.deleteAndUndeleteIn(wal.Format5, hook) }
+
+func (n name) deleteAndUndeleteIn(format wal.Format, hook string) {
 	n.apply(wal.Entry{Delete: &wal.Delete{}})
 	fork := n.State.Log.Recoverable[len(n.State.Log.Recoverable)-1].Fork
 	fork.Hooks = slices.Clone(fork.Hooks)
 	fork.Hooks[0].ID = hook
-	n.apply(wal.Entry{Fork: &fork})
+	n.apply(wal.Entry{Format: format, Fork: &fork})
 }
 
 // sendAll describes each post until no hook is behind. Of those that are, the newest goes first.
@@ -108,4 +110,22 @@ func TestUndeletedHookSaysThatItsEarlierSelfWasGivenUp(t *testing.T) {
 	n.wantPosts("h4: missed push")
 	n.push("g")
 	n.wantPosts("h4: push")
+}
+
+func TestUndeletedHookIsToldOfTheUndelete(t *testing.T) {
+	t.Parallel()
+	n := hooked(t)
+	n.deleteAndUndeleteIn(wal.Format7, "h2")
+	n.wantPosts("h: push delete", "h2: undelete")
+}
+
+func TestPushThatMakesARepositorySaysSo(t *testing.T) {
+	t.Parallel()
+	n := name{t, wal.NewState("team/app")}
+	n.apply(wal.Entry{Attach: []string{"owner"}, Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/a", New: git.ID{1}}}}})
+	n.push("b")
+	d, err := collect(t.Context(), n.State, nil, n.Hooks[0])
+	if err != nil || len(d.Events) != 2 || !d.Events[0].Created || d.Events[1].Created {
+		t.Errorf("the events are %+v, %v; want only the first to say that it created the repository", d.Events, err)
+	}
 }
