@@ -44,10 +44,12 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 	if err = r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, nil, emptyPack()); err == nil {
 		return done, nil
 	}
-	path := "repos/" + string(repo) + "/commits/" + url.PathEscape(done.Ref)
-	_, errRead := client.Call[struct{}](ctx, &r.Client, http.MethodGet, path, client.At(done.From, url.Values{}), nil)
-	if gone, ok := errors.AsType[*api.Error](errRead); ok && gone.Status == http.StatusGone && errors.Is(err, errRefused) {
-		return done, errRead // It has been purged, or has just expired.
+	if errors.Is(err, errRefused) {
+		path := "repos/" + string(repo) + "/commits/" + done.Ref
+		_, err := client.Call[struct{}](ctx, &r.Client, http.MethodGet, path, client.At(done.From, url.Values{}), nil)
+		if gone, ok := errors.AsType[*api.Error](err); ok && gone.Status == http.StatusGone {
+			return done, err // It has been purged, or has just expired.
+		}
 	}
 	// With no position, a second run would take this push for the one to undo.
 	advice := fmt.Sprintf("see: kedge log %s --ref %s; try again only with --at=%d", repo, done.Ref, done.From)

@@ -48,7 +48,7 @@ type needsLevel struct {
 func (needsLevel) Unwrap() error { return ErrFormatLevel }
 
 func (n needsLevel) Error() string {
-	return fmt.Sprintf("%s needs format level %d; once every server runs this build, run: kedge bucket format BUCKET-URL %d", n.what, n.level, wal.NewestFormat)
+	return fmt.Sprintf("%s needs format level %d; once every server runs this build, run: kedge bucket format BUCKET-URL %[2]d", n.what, n.level)
 }
 
 // inUse is an [ErrInUse] with a line for each use.
