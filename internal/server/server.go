@@ -234,6 +234,10 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	if err != nil {
 		return nil, errors.Join(err, s.cache.Close())
 	}
+	// Whoever raised the level while this server was starting could not see it.
+	if err := s.untilStorageAnswers(ctx, func() error { return s.level.Reread(ctx) }); err != nil {
+		return nil, errors.Join(err, s.cluster.Leave(ctx), s.cache.Close())
+	}
 	s.pinned.Pin(cluster.IDKey, s.cluster.ID())
 	s.pinned.SetWitness(s.cluster.Witness())
 	if foreign := s.cache.Bind(s.cluster.ID()); foreign > 0 {

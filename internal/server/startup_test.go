@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -11,9 +12,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // The store answers the monitor's reads, so there is no outage. It is the start that does not end.
@@ -52,4 +58,23 @@ func TestStartThatFailsSaysWhy(t *testing.T) {
 		}
 		time.Sleep(time.Minute) // The monitor's timer ends.
 	})
+}
+
+func TestServerDoesNotStartIfTheLevelPassesItMeanwhile(t *testing.T) {
+	t.Parallel()
+	operator := buckettest.NewMemory()
+	store := operator.Client()
+	store.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
+		if call.Key == cluster.IDKey {
+			must(bucket.Write(ctx, operator, "format/level", fmt.Append(nil, wal.NewestFormat+1)))
+		}
+		return apply()
+	})
+	s := &server{metrics: prometheus.NewRegistry(), pinned: bucket.NewPinned(store), bucket: bucket.Monitored(store), startup: new(startup), Config: Config{
+		Self: cluster.Member{Name: "late", URL: "http://127.0.0.1:1"}, Gossip: cluster.GossipConfig{Listen: "127.0.0.1:0"},
+		Keys: must(auth.ParseKeys(auth.NewSecret())), CacheDir: t.TempDir(), Retain: time.Hour, Now: time.Now, Log: slog.New(slog.DiscardHandler),
+	}}
+	if _, err := s.start(t.Context()); !errors.Is(err, wal.ErrVersion) {
+		t.Errorf("got %v, want it to say that the build is too old", err)
+	}
 }

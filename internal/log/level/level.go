@@ -68,6 +68,12 @@ func (l *Level) Begin(ctx context.Context) error {
 	return nil
 }
 
+// Reread fails if the level has been raised beyond this build.
+func (l *Level) Reread(ctx context.Context) error {
+	_, _, err := l.stored(ctx)
+	return err
+}
+
 func (l *Level) read(ctx context.Context) (bucket.Version, error) {
 	format, version, err := l.stored(ctx)
 	unused := false
