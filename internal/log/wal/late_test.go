@@ -53,7 +53,8 @@ func TestCopyOfAReportChangesNothing(t *testing.T) {
 	report := in(Format7, reportOf("ci", valueB, "test", CheckSuccess))
 	again := s.prepared(report)
 	first := s.log(report, Accepted)
-	if s.lands(again, Accepted); s.Changed != first.Position {
+	s.lands(again, Accepted)
+	if s.Changed != first.Position {
 		t.Error("the copy made an event")
 	}
 }
@@ -128,4 +129,18 @@ func TestExclusiveDeletionFollowsNothing(t *testing.T) {
 	s.log(pushOf(set(topic, valueB, valueC)), Accepted)
 	s.lands(late, Stale)
 	s.log(deletion, Accepted)
+}
+
+func TestWriterGivesNoRefTheNameByWhichClonesKnowAProtectedBranch(t *testing.T) {
+	for name, want := range map[string]Code{
+		"refs/tags/HEAD": ProtectedFromShadow, "refs/tags/origin": ProtectedFromShadow, "refs/tags/origin/HEAD": ProtectedFromShadow,
+		"refs/heads/origin/main": ProtectedFromShadow, "refs/heads/remotes/origin/main": ProtectedFromShadow,
+		"refs/heads/origin/topic": Accepted, "refs/remotes/origin/HEAD": Accepted, "refs/heads/original": Accepted,
+	} {
+		for rights, want := range map[DefaultBranchRights]Code{MayChooseDefault: want, MayChangeDefault: Accepted} {
+			inBothFormats(t, want, Accepted, func(s story, format Format) *Entry {
+				return s.prepared(in(format, Entry{Push: &Push{Updates: []Update{set(name, none, valueB)}, Rights: rights}}))
+			})
+		}
+	}
 }

@@ -60,6 +60,33 @@ func (n Namesakes) Forbid(u Update, before, after *refs.Map) (bool, error) {
 	return n.forbidIn(u, shadowed, after, trusted)
 }
 
+// forbidAlias reports whether a new ref has a name by which a clone knows a protected branch. An administrator
+// may bring one, as an import does. It is a rule of format 7.
+func (n Namesakes) forbidAlias(name, defaultBranch string, present *refs.Map) (bool, error) {
+	short, isBranch := strings.CutPrefix(name, branchPrefix)
+	if !isBranch {
+		short = strings.TrimPrefix(strings.TrimPrefix(name, tagPrefix), "refs/")
+	}
+	tracked, tracks := strings.CutPrefix(strings.TrimPrefix(short, "remotes/"), "origin/")
+	var branch string
+	switch {
+	case !isBranch && strings.HasPrefix(name, "refs/remotes/"): // No clone fetches it.
+		return false, nil
+	case short == "HEAD", short == "origin", tracks && tracked == "HEAD":
+		branch = defaultBranch
+	case tracks && isBranch:
+		branch = branchPrefix + tracked
+	default:
+		return false, nil
+	}
+	guards := func(p Protection) bool { return p.guardsValue() && Matches(p.Pattern, branch) }
+	if n.admin || !slices.ContainsFunc(n.binding, guards) {
+		return false, nil
+	}
+	_, exists, err := present.Get(branch)
+	return exists, err
+}
+
 // forbidMove judges a move of a branch, which may be older than its tag, or than the tag's protection.
 // A branch that is protected too is left to its own rules, so that work on a release can go on.
 func (n Namesakes) forbidMove(branch, tag string, present *refs.Map) (bool, error) {
