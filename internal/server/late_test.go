@@ -368,18 +368,25 @@ func (h *held) afterItsArrival() *bufio.Reader {
 	return bufio.NewReader(h.conn)
 }
 
-// Its position is old, but so is that of a landing whose client has taken its time.
+// The position of one that may race is its date. Any other's may be old because its client has taken its time.
 func TestLandingThatWasHeldOnItsWayForItsLifetimeIsRefused(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long")
 	}
 	t.Parallel()
 	w := newWorld(t)
-	h := lateCases()["merge"].hold(w)
+	h, dated := lateCases()["merge"].hold(w), lateCases()["merge"].hold(w)
+	dated.row.headers = []string{"Kedge-May-Race: true"}
 	h.from()
+	dated.from()
 	for given := time.Now(); time.Since(given) < w.tested.gate.Lander.MaxAge+5*time.Second; time.Sleep(time.Second) {
-		h.post("/commits", `{"branch": "main", "message": "m", "files": [{"path": "other", "content": "x"}]}`)
+		h.writeFile("main", "other", "x")
+		dated.writeFile("main", "other", "x")
 	}
+	dated.before = dated.facts()
+	dated.send(whole)
+	dated.wantNoChange("on its way, with a date")
+
 	var wrong error
 	h.send(whole)
 	if succeeded, _ := h.answer(bufio.NewReader(h.conn)); succeeded {

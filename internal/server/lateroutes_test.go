@@ -299,7 +299,8 @@ func TestNoLateRequestUndoesANewerChange(t *testing.T) {
 				w := newWorld(t)
 				for what, after := range afterTheNewerChange {
 					for _, twice := range []bool{false, true} {
-						if story.tell(w.newScene(doorRow{effect: pushes, topic: true}, doorEvent{}), method, twice, after); t.Failed() {
+						story.tell(w.newScene(doorRow{effect: pushes, topic: true}, doorEvent{}), method, twice, after)
+						if t.Failed() {
 							t.Fatalf("that was after %s; sent twice: %v", what, twice)
 						}
 					}

@@ -223,6 +223,7 @@ type Lander struct {
 	peers    Peers
 	watchdog *cluster.Watchdog
 	lines    lines
+	stalls   stalls
 	stacks   *prometheus.CounterVec
 	stacked  prometheus.Counter
 
@@ -247,6 +248,8 @@ func New(config Config) *Lander {
 	l := &Lander{Config: config, LateAfter: answerTimeout, MaxAge: wal.LandingLifetime, stackers: make(map[branch]*stacker)}
 	l.peers, l.watchdog = config.Replicas.Peers()
 	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.stalls.beat = time.Now()
+	l.work.Go(func() { l.stalls.watch(l.ctx) })
 	metrics := promauto.With(config.Metrics)
 	l.stacks = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "kedge_stacks_total", Help: "Stacks of landings that this server proposed, by whether they applied.",
@@ -284,7 +287,7 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	o.Landing.Actor, o.Landing.Agent = r.Grant.Subject, r.Grant.Agent
 	var adds int64
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
-		if err := r.checkNamesNoRef(s); err != nil {
+		if err := cmp.Or(r.checkNamesNoRef(s), r.checkDate(s.State)); err != nil {
 			return err
 		}
 		k, err := l.try(ctx, t, s, o, r)

@@ -44,10 +44,19 @@ func (l *Lander) checkAge(ctx context.Context, o *order) error {
 	if o.Upload == nil {
 		age = max(age, hangup.Silence(ctx))
 	}
-	if age < l.MaxAge {
+	stalled := !o.began.IsZero() && l.stalls.lastEnded().After(o.began)
+	if age < l.MaxAge && !stalled {
 		return nil
 	}
 	return withdrawn("the landing was delayed for so long that you may have given it up; nothing was changed, so try again")
+}
+
+// checkDate refuses a landing whose client has dated it, if the log has gone on for its lifetime since. No repeat of it could pass.
+func (r *Request) checkDate(s *wal.State) error {
+	if since := r.Identity.Since; !r.MayRace || r.Strategy == Edit || since == nil || *since >= s.Timeline.Ago(wal.LandingLifetime) {
+		return nil
+	}
+	return &Refusal{Verdict: wal.Verdict{Code: wal.Outdated}, Reason: "the landing was sent over 30 s ago, and may have been given up; send it anew if you still mean it"}
 }
 
 // catchUp sets Overtaken if the events up to a snapshot call for that. It reads each of them once, unless the order races.

@@ -139,7 +139,7 @@ func sourceAsMeant(x *exchange, r *browse.Repository, revision string, now brows
 
 // landingOf returns all of a landing but its source.
 func landingOf(x *exchange, m NewMerge) (r land.Request, err error) {
-	r = land.Request{Change: land.Change{Branch: m.Target, Old: m.Old, Message: m.Message}, Options: m.Options, DryRun: m.DryRun}
+	r = land.Request{Change: land.Change{Branch: m.Target, Old: m.Old, Message: m.Message}, Options: m.Options, DryRun: m.DryRun, MayRace: x.mayRace()}
 	if m.Source == "" || !land.IsBranch(m.Target) {
 		return r, invalid("a landing needs a source, and a branch for its target")
 	}
