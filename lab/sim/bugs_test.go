@@ -228,7 +228,7 @@ var recoveryBugs = []bug{
 	},
 	{
 		"sweep-takes-tables-of-restore", regexp.MustCompile(`\.refs was deleted while the log names it`),
-		[]edit{{"log/wal/links.go", "s.TablesToReplay(ix.Checkpoint.Position)", "nil"}},
+		[]edit{{"log/wal/needs.go", "s.TablesToReplay(ix.Checkpoint.Position)...", "nil..."}},
 	},
 	{
 		"sweep-takes-deleted-repository", regexp.MustCompile(`while the log names it`),

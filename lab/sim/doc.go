@@ -8,7 +8,7 @@
 // (schedule_test.go). Some schedules add an administrator who uses the name again
 // (late_test.go), one who restores exports and undeletes (recover_test.go), a client
 // that publishes derived files (derive_test.go), clones whose packs are swept under them (swept_test.go),
-// agents who land changes (land_test.go), purges of secrets (purge_test.go), repacks that run out of budget (starved_test.go), or an older
+// agents who land changes (land_test.go) or have them wait for checks (gate_test.go), purges of secrets (purge_test.go), repacks that run out of budget (starved_test.go), or an older
 // bucket that is put back by hand (restore_test.go). Others aim at what is too rare elsewhere (twins_test.go, aimed_test.go, copies_test.go, crowded_test.go).
 //
 // A referee (referee_test.go) stands inside the store and sees every swap as it

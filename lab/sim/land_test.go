@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
+	"kedge.dev/kedge/internal/server/webhook"
 )
 
 // From firstLandingSeed on, agents land changes on a second repository. The referee does not follow its log:
@@ -65,6 +66,8 @@ func (s *server) newLander(log *slog.Logger) *land.Lander {
 	return land.New(land.Config{
 		Replicas: s.replicas, Now: time.Now, Log: log,
 		Revoked:   func(context.Context, *auth.Grant) error { return nil },
+		Ended:     func(context.Context, *auth.Grant, []auth.Signer) (string, error) { return "", nil },
+		Mark:      func(ctx context.Context, state *wal.State) (string, error) { return webhook.Mark(ctx, s.store, state) },
 		TakeTurns: func(ctx context.Context, _, _ string) (context.Context, func()) { return ctx, func() {} },
 	})
 }

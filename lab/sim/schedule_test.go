@@ -29,6 +29,9 @@ func (w *world) run() {
 	if w.lands() {
 		w.landings = w.newClient("founder").beginLandings()
 	}
+	if w.hasGates() {
+		w.gates = w.newClient("founder").beginGates()
+	}
 	if w.purges() {
 		w.leaks = w.newClient("founder").beginLeaks()
 	}
@@ -48,6 +51,9 @@ func (w *world) run() {
 	}
 	if w.lands() {
 		c.checkLandings(w.landings)
+	}
+	if w.hasGates() {
+		c.checkGates(w.gates)
 	}
 	if w.purges() {
 		c.checkLeaks(w.leaks)
@@ -81,6 +87,9 @@ func (w *world) weatherStorm() (forks []*fork) {
 	}
 	for i := 0; w.lands() && i < landers; i++ {
 		actors.Go(func() { w.newClient(fmt.Sprint("lander", i)).landAround(ctx, w.landings) })
+	}
+	for i := 0; w.hasGates() && i < landers; i++ {
+		actors.Go(func() { w.newClient(fmt.Sprint("gater", i)).gateAround(ctx, w.gates) })
 	}
 	for i := 0; w.hasCopies() && i < 3; i++ {
 		actors.Go(func() { w.newClient(fmt.Sprint("proxy", i)).pushCopies(ctx) })

@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -102,8 +103,9 @@ type world struct {
 	referee *referee
 	// machines is in order of rank.
 	machines []*machine
-	// landings is nil unless the schedule has them.
+	// landings and gates are nil unless the schedule has them.
 	landings *landings
+	gates    *gates
 	// leaks is nil unless the schedule has purges.
 	leaks *leaks
 	// era is part of each client's name, since a second storm has new ones.
@@ -249,11 +251,14 @@ func (w *world) boot(m *machine) {
 	log := slog.New(slog.NewTextHandler(s, nil))
 	skew := w.dice(m.Name, "skew").between(-time.Hour, time.Hour)
 	s.cache = must(cache.Open(m.disk, int64(w.cacheBytes)))
+	newest := must(level.Open(s.alive, w.bucket))
+	must(0, newest.Raise(s.alive, wal.NewestFormat))
 	s.replicas = propose.New(replica.Config{
 		Bucket: s.store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter,
 		DirectReads: w.directReads, Clock: age.NewClock(s.store, w.tickedWindow()), Log: log, Metrics: s.metrics,
 		Now: func() time.Time { s.stagger(); return time.Now().Add(skew) },
 	}, propose.Config{
+		Level:     newest,
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.upkeep.Forks.Guard(ctx, repo) },
 		OnCommit:  func(r wal.Repo, head commit.Head, n commit.Added) { s.upkeep.OnCommit(r, head, n) },
 	})

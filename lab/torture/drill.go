@@ -70,6 +70,10 @@ var drills = []drill{
 		},
 	},
 	{
+		name: "gates", script: (*record.Recorder).Gates, alone: true, faults: &rig.Schedule{Gap: time.Second, Pause: 10 * time.Second},
+		needs: []string{"judge-gate-passes", "judge-gate-rewritten", "judge-gate-fails"},
+	},
+	{
 		name: "other-buckets", script: (*record.Recorder).OtherBuckets, gateway: true,
 		needs: []string{"commit-in-copy", "delete-in-copy", "namesake", "misdirected-call"},
 	},

@@ -24,7 +24,7 @@ func TestPromisesHoldUnderFaultsWithAssets(t *testing.T) { tryFaults(t, 2, 1) }
 
 var (
 	// shortDrills need few cores too.
-	shortDrills = []string{"late-entries", "restored-index", "restored-bucket", "restored-in-mid-push", "skewed-clocks", "damaged-spools", "answers", "landings"}
+	shortDrills = []string{"late-entries", "restored-index", "restored-bucket", "restored-in-mid-push", "skewed-clocks", "damaged-spools", "answers", "landings", "gates"}
 	// mishapDrills are short too. They have a turn of their own, so as not to starve the others.
 	mishapDrills = []string{"other-buckets", "false-answers", "given-up", "ways-back", "odd-requests"}
 	// longDrills checks the drills that the other tests leave out. The gain was not measured. It is off because they

@@ -133,7 +133,9 @@ func (s *script) mirrorOverManyRefs() bool {
 		updates, local = append(updates, client.Update{Ref: ref, New: old.id}), fmt.Appendf(local, "%v %s\n", old.id, ref)
 	}
 	create := func(updates ...client.Update) bool {
-		return s.expect("prepare", "", func(to route) error { return s.remote(to).PushOnArrival(s.ctx, updates, writes(pack(old.objects, nil))) })
+		return s.expect("prepare", "", func(to route) error {
+			return s.remote(to).PushOnArrival(s.ctx, updates, writes(pack(old.objects, nil)))
+		})
 	}
 	return create(client.Update{Ref: mainRef, New: old.id}) && create(updates...) && s.inFolder(func(git client.Git) bool {
 		err := git.Feed(s.ctx, writes(pack(next.since(nil), nil)), "unpack-objects", "-q")

@@ -181,7 +181,7 @@ func (r *Rig) SkewClocks(ctx context.Context, skews ...time.Duration) (err error
 
 // Mint returns a token with which a subject may write to some repositories.
 func (r *Rig) Mint(ctx context.Context, subject, repos string) (string, error) {
-	return r.kedge(ctx, "token", "--secret", r.secret, "--subject", subject, "--repo", repos, "--access", "write", "--ttl", "72h")
+	return r.kedge(ctx, "token", "--secret", r.secret, "--subject", subject, "--repo", repos, "--access", "write", "--check", "ci", "--ttl", "72h")
 }
 
 // Pause stops a server while meanwhile runs.
