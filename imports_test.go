@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"internal/log/loss", "internal/log/confirm", "internal/log/rollup"},
 	{"internal/log/commit", "internal/blocks"},
 	{"internal/cluster"},
-	{"internal/log/history", "internal/log/level", "internal/log/age", "internal/log/catalog"},
+	{"internal/log/history", "internal/log/level", "internal/log/age", "internal/log/catalog", "internal/datakey"},
 	{"internal/log/wal"},
 	{"internal/log/refs", "internal/cache", "internal/auth"},
 	{"internal/git"},

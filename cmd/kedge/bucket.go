@@ -10,9 +10,11 @@ import (
 )
 
 type bucketCommand struct {
-	Check  bucketCheckCommand  `cmd:"" help:"Say whether a store is fit for Kedge, and how fast it is."`
-	Copy   bucketCopyCommand   `cmd:"" help:"Keep a second bucket, on which servers can start."`
-	Format bucketFormatCommand `cmd:"" help:"Show or raise the bucket's format level."`
+	Check      bucketCheckCommand      `cmd:"" help:"Say whether a store is fit for Kedge, and how fast it is."`
+	Copy       bucketCopyCommand       `cmd:"" help:"Keep a second bucket, on which servers can start."`
+	TakeBack   bucketTakeBackCommand   `cmd:"" help:"Put an index or another key back from a copy of the bucket."`
+	BeginAgain bucketBeginAgainCommand `cmd:"" help:"Give up a repository whose index is lost, and free its name."`
+	Format     bucketFormatCommand     `cmd:"" help:"Show or raise the bucket's format level."`
 }
 
 type bucketCheckCommand struct {

@@ -29,6 +29,8 @@ type bucketCopyCommand struct {
 	// the command ends. Turn it on for a standby. See journal/decisions/bucket-copy.md.
 	Follow time.Duration `placeholder:"GAP" help:"Keep running, and copy again this long after each pass, such as 10s."`
 	Keep   time.Duration `default:"24h" help:"How long a file stays in the copy, at least, once the source has deleted it."`
+	// Accept is off because it gives up the last good version of a key. See journal/decisions/copy-never-gets-worse.md.
+	Accept []string `placeholder:"KEY" help:"Give up the copy's version of a key that a pass has named, and take the source's. May be repeated."`
 	// Metrics lets an alert watch the copy's age. The gain was not measured. It is off because it opens a port that
 	// asks for no token. Turn it on with Follow. No journal entry covers it; see docs/recovery.md.
 	Metrics   string `placeholder:"ADDRESS" help:"Serve /metrics here, such as :7410."`
@@ -37,7 +39,7 @@ type bucketCopyCommand struct {
 }
 
 func (*bucketCopyCommand) Help() string {
-	return `Servers can start on the copy, with the same secret. Each repository in it is whole, even if this command is killed. Pushes that are later than the copy are lost with the source. Once a server has run on it, nothing more is copied there. Example:
+	return `Servers can start on the copy, with the same secret. Each repository in it is whole, even if this command is killed. Pushes that are later than the copy are lost with the source. If the source has lost or damaged a key, or has an older one, the copy keeps its own, and each pass fails. Once a server has run on it, nothing more is copied there. Example:
 
     kedge bucket copy s3://acme-git s3://acme-git-copy --follow 10s`
 }
@@ -65,7 +67,7 @@ func (c *bucketCopyCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	copier, err := bucketcopy.Open(ctx, bucketcopy.Config{From: from, To: to, Dir: dir, Keep: c.Keep, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))})
+	copier, err := bucketcopy.Open(ctx, bucketcopy.Config{From: from, To: to, Dir: dir, Keep: c.Keep, Accept: c.Accept, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))})
 	if err != nil {
 		return advise(err)
 	}
@@ -122,7 +124,7 @@ func reporter(copier *bucketcopy.Copier, metrics promauto.Factory) func(bucketco
 		Name: "kedge_copy_repositories", Help: "Repositories that the last pass listed, copied, failed to copy, or found damaged in the source.",
 	}, []string{"outcome"})
 	return func(r bucketcopy.Report) {
-		for outcome, n := range map[string]int{"listed": r.Repos, "copied": r.Copied, "failed": r.Failed, "damaged": r.Damaged} {
+		for outcome, n := range map[string]int{"listed": r.Repos, "copied": r.Copied, "failed": r.Failed + r.Held, "damaged": r.Damaged} {
 			repos.WithLabelValues(outcome).Set(float64(n))
 		}
 		age := "The copy is not complete yet."

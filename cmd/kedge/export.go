@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 )
@@ -33,7 +34,15 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	var done admin.Exported
 	options := admin.ExportOptions{Repo: wal.Repo(c.Repo), At: c.At, Dir: c.Dir, Progress: progress}
 	err := c.with(ctx, func(r *admin.Remote) (err error) {
-		done, err = r.Export(ctx, options)
+		if c.Server == "" {
+			err = c.onBucket(ctx, func(store bucket.Bucket, _ string) (err error) {
+				options.MaxPosition, err = bucketcopy.CopiedPosition(ctx, store, options.Repo)
+				return err
+			})
+		}
+		if err == nil {
+			done, err = r.Export(ctx, options)
+		}
 		return err
 	})
 	refusal, refused := errors.AsType[*api.Error](err)

@@ -89,6 +89,11 @@ type serveCommand struct {
 	// repository's administrator could then have servers post to internal services. Turn it on only if every
 	// administrator may reach all that the servers can. No journal entry covers the choice; see docs/security.md.
 	WebhookPrivate bool `help:"Let webhooks reach loopback and private networks."`
+	// NotARehearsal is off because a trial push would reach the real receivers, which then ignore every real event.
+	// Turn it on when the real cluster is gone. See journal/decisions/copy-never-gets-worse.md.
+	NotARehearsal bool `name:"not-a-rehearsal" help:"On a copy of a copy, post to webhooks from now on. Give it only if this cluster replaces the real one."`
+	// ReplaceLostDataKey is off because it ends every webhook. Turn it on once, if no copy has the key. The same entry covers it.
+	ReplaceLostDataKey bool `help:"If the bucket has lost keys/data, make a new one. Every webhook must then be made again."`
 	// DrainGrace outlasts HAProxy's default checks, three 2 s apart, and ends before Docker's default 10 s.
 	DrainGrace   time.Duration `default:"7s" help:"After SIGTERM, keep taking requests for this long, so that a load balancer can see /readyz fail."`
 	DrainTimeout time.Duration `default:"10m" help:"Then wait this long for running requests."`
@@ -162,7 +167,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	}
 	server.LimitProcess(memory)
 	config := server.Config{
-		Zone: c.Zone, AnySecret: c.AnySecret, OwnConnections: c.OwnConnections,
+		Zone: c.Zone, NotARehearsal: c.NotARehearsal, ReplaceLostDataKey: c.ReplaceLostDataKey, AnySecret: c.AnySecret, OwnConnections: c.OwnConnections,
 		Gossip: cluster.GossipConfig{
 			Listen: c.GossipListen, Advertise: c.GossipAdvertise,
 			Loss: c.GossipLoss, Duplicate: c.GossipDuplicate, Delay: c.GossipDelay,

@@ -43,7 +43,7 @@ func (x *exporter) create(ctx context.Context, defaultBranch string, banned []st
 	if err := x.git.initBare(ctx); err != nil {
 		return err
 	}
-	for key, value := range map[string]string{exportedKey: "true", positionKey: fmt.Sprint(x.done.Position)} {
+	for key, value := range map[string]string{exportedKey: "true", positionKey: fmt.Sprint(x.namedPosition())} {
 		if err := x.git.run(ctx, nil, io.Discard, "config", "--local", key, value); err != nil {
 			return err
 		}

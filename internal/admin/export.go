@@ -33,6 +33,8 @@ type ExportOptions struct {
 	Repo wal.Repo
 	// At is a retained position, or zero for the latest.
 	At wal.Position
+	// MaxPosition, unless zero, is the last position that a client can have been given. An import need skip no further.
+	MaxPosition wal.Position
 	// Dir must be absent or empty.
 	Dir      string
 	Progress func(string)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -14,6 +15,11 @@ import (
 
 // positionKey, in an export's configuration, has the position that was exported. Earlier releases wrote none.
 const positionKey = "kedge.position"
+
+// namedPosition returns the value of positionKey.
+func (x *exporter) namedPosition() wal.Position {
+	return min(x.done.Position, cmp.Or(x.MaxPosition, x.done.Position))
+}
 
 // skipOldPositions keeps the positions of an export's log from meaning anything in the target's, unless that may be the same log.
 func (m *importer) skipOldPositions(ctx context.Context) error {

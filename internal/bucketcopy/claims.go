@@ -43,6 +43,9 @@ func (n *needs) claims() claims {
 			c.fixed[owner.HoldKey(hold.Holder)] = hold.Encode()
 		}
 	}
+	if ix := n.head.Index.BeforeBareSkips(); ix.Generation == 0 && ix.Older.IsZero() && len(ix.Tail) == 1 {
+		c.fixed[n.Repo.BegunKey()] = new(wal.Page).Encode()
+	}
 	// A pass copies these too, but lists them before it reads the log.
 	for _, key := range fork.ListedKeys(n.State) {
 		c.fixed[key] = nil

@@ -22,8 +22,7 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// lead is how far a log in the copy skips past its source's. At 20,000 entries a second, that lasts for 600 days.
-const lead wal.Position = 1 << 40
+const lead = wal.CopyLead
 
 // cacheBytes bounds the files that are kept on the disk for each bucket.
 const cacheBytes = 8 << 30
@@ -35,6 +34,8 @@ type Config struct {
 	Dir string
 	// Keep is how long a key stays in the copy, at least, once the source has deleted it.
 	Keep time.Duration
+	// Accept has the keys that the first pass makes as the source has them, even if that is lost or worse than the copy's. It never takes damage.
+	Accept []string
 	// Log is told of each failure.
 	Log *slog.Logger
 }
@@ -48,7 +49,12 @@ type Copier struct {
 	// marker is the copy's, as this copier last wrote it.
 	marker atomic.Pointer[marker]
 	memo   *memo
-	source *logs
+	// source reads the logs of From, and copy those of To.
+	source, copy *logs
+	// accepted is [Config.Accept] until a pass has used it.
+	accepted atomic.Pointer[[]string]
+	// takesBack says that To is the bucket of which From is the copy.
+	takesBack bool
 	// prunedAt is when the last pruning was, in nanoseconds, if that is known.
 	prunedAt int64
 
@@ -58,6 +64,7 @@ type Copier struct {
 	flights singleflight.Group
 	// borrowed has the files that this pass has found or put in the copy for forks, and pins has a *pin for each that it has read.
 	borrowed, pins sync.Map
+	checked        checkedLinks
 	written        atomic.Int64
 }
 
@@ -71,10 +78,15 @@ func Open(ctx context.Context, config Config) (_ *Copier, err error) {
 		return nil, fmt.Errorf("read the source: %w", err)
 	}
 	c := &Copier{Config: config, writer: rand.Text(), sourceFloor: source.Floor, memory: semaphore.NewWeighted(memoryBytes)}
+	c.accepted.Store(&config.Accept)
+	if err := c.checkAccept(ctx); err != nil {
+		return nil, err
+	}
 	err = c.mark(ctx, func(m *marker) error {
-		if err := c.mayTakeOver(ctx, *m, source.Source); err != nil {
+		if err := c.mayTakeOver(ctx, *m, source); err != nil {
 			return err
 		}
+		m.Rehearsal = source.isUnusedCopy() || source.Rehearsal
 		m.Source = source.Source
 		m.Writer = c.writer
 		return nil
@@ -85,8 +97,42 @@ func Open(ctx context.Context, config Config) (_ *Copier, err error) {
 	if c.memo, err = loadMemo(ctx, c.To); err != nil {
 		return nil, err
 	}
-	c.source, err = openLogs(c.From, c.Dir+"/source")
-	return c, err
+	return c, c.openLogs()
+}
+
+func (c *Copier) openLogs() (err error) {
+	if c.source, err = openLogs(c.From, c.Dir+"/source"); err != nil {
+		return err
+	}
+	if c.copy, err = openLogs(c.To, c.Dir+"/compare"); err != nil {
+		c.source.close()
+	}
+	return err
+}
+
+// checkAccept refuses a mistyped key.
+func (c *Copier) checkAccept(ctx context.Context) error {
+	for _, key := range c.Accept {
+		if key == cluster.IDKey {
+			continue
+		}
+		if err := bucket.Look(ctx, c.To, key); errors.Is(err, bucket.ErrNotFound) || prefixAmong(neverDeleted, key) == "" {
+			return fmt.Errorf("cannot accept %q: the copy holds no such key; give it as a pass has named it, such as index/acme/web", key)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ClusterOf returns the id of the cluster whose data a bucket has, or nothing if no server has run on it or on its source.
+func ClusterOf(ctx context.Context, b bucket.Bucket) (string, error) {
+	id, _, err := readIfAny(ctx, b, cluster.IDKey)
+	if err != nil || len(id) > 0 {
+		return string(id), err
+	}
+	m, err := readMarker(ctx, b)
+	return m.Source, err
 }
 
 // identify returns the marker of a source, with its cluster's id. A copy on which no server has run has that of its own source.
@@ -96,7 +142,7 @@ func identify(ctx context.Context, b bucket.Bucket) (marker, error) {
 		return marker{}, err
 	}
 	m, err := readMarker(ctx, b)
-	m.Source = cmp.Or(string(id), m.Source)
+	m.Source, m.served = cmp.Or(string(id), m.Source), id != nil
 	if err == nil && m.Source == "" {
 		var indexes []bucket.Info
 		if indexes, err = b.List(ctx, wal.IndexPrefix, "", 1); err == nil && len(indexes) == 0 {
@@ -109,7 +155,7 @@ func identify(ctx context.Context, b bucket.Bucket) (marker, error) {
 	return m, commit.CheckFormat(ctx, b)
 }
 
-func (c *Copier) mayTakeOver(ctx context.Context, m marker, source string) error {
+func (c *Copier) mayTakeOver(ctx context.Context, m, source marker) error {
 	if m.Writer == "" {
 		for o, err := range bucket.Objects(ctx, c.To, "", "") {
 			if err != nil {
@@ -121,8 +167,15 @@ func (c *Copier) mayTakeOver(ctx context.Context, m marker, source string) error
 		}
 		return bucket.Probe(ctx, c.To)
 	}
-	if !m.Claimed && m.Source != "" && m.Source != source {
-		return fmt.Errorf("%w: the destination is a copy of another cluster's bucket", ErrRefused)
+	isOther := m.Source != "" && m.Source != source.Source
+	isBehind := source.AsOf.Before(m.AsOf) || (source.AsOf.Equal(m.AsOf) && source.Rehearsal && !m.Rehearsal)
+	switch {
+	case m.Claimed:
+	case isOther && !c.accepts(cluster.IDKey):
+		return fmt.Errorf("%w: the destination is a copy of another cluster's bucket. If instead the source has lost or changed %[2]s, "+
+			"run: kedge bucket take-back COPY SOURCE %[2]s. To go on with its new id, copy once with --accept %[2]s", ErrRefused, cluster.IDKey)
+	case source.Writer != "" && !source.served && isBehind:
+		return fmt.Errorf("%w: the source is itself a copy, and no later than the destination; are the two the wrong way round?", ErrRefused)
 	}
 	return m.allows(m.Writer)
 }
@@ -141,6 +194,9 @@ func (c *Copier) mark(ctx context.Context, change func(*marker) error) error {
 
 // checkMarker fails if this copier may no longer write.
 func (c *Copier) checkMarker(ctx context.Context) error {
+	if c.takesBack {
+		return nil
+	}
 	m, err := readMarker(ctx, c.To)
 	return cmp.Or(err, m.allows(c.writer))
 }
@@ -160,7 +216,10 @@ func (c *Copier) Save(ctx context.Context) error {
 }
 
 // Close writes nothing.
-func (c *Copier) Close() { c.source.close() }
+func (c *Copier) Close() {
+	c.source.close()
+	c.copy.close()
+}
 
 // logs reads a bucket's repositories as a server does.
 type logs struct {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -117,6 +119,9 @@ func TestForksOutliveCollectionWhateverTheirParentsAge(t *testing.T) {
 				}
 				if passes%2 == 1 {
 					s := serve(t, to.Copy())
+					if len(keysOf(to, "index/acme/web")) == 0 { // A name with no log cannot be collected.
+						s.do("PUT", "acme/web", "")
+					}
 					want := s.verified()
 					s.collect(append([]string{"acme/web"}, s.names()...)...)
 					s.Close()
@@ -301,16 +306,26 @@ func TestCopyKeepsWhatTheSourceLoses(t *testing.T) {
 	from := source.bucket.Copy()
 	c := open(t, from, to)
 	pass(t, c)
+	// The passes notice no loss of these, so they go on to prune.
+	had, unpruned := keysOf(to, ""), regexp.MustCompile(`^(index|cluster|format|limits|maintain)/`)
 	for key := range keysOf(from, "") {
-		if key != cluster.IDKey {
+		if !unpruned.MatchString(key) {
 			must(0, from.Delete(t.Context(), key))
 		}
 	}
 	prune(t, c)
 	wantSame(t, factsOf(t, to), source.verified())
-	if report := pass(t, c); report.Damaged != len(source.names()) {
-		t.Errorf("%+v, want every repository counted as damaged", report)
+	if len(keysOf(to, "forks/acme/web/bob/web")) == 0 || len(keysOf(to, wal.ExpiryPrefix)) == 0 {
+		t.Errorf("the copy had %v, and has lost a fork's listing or its lifetime", had)
 	}
+	must(0, from.Delete(t.Context(), slices.Collect(maps.Keys(keysOf(from, wal.IndexPrefix)))...))
+	for range 3 {
+		if report, err := c.Pass(t.Context()); err == nil || report.Damaged != len(source.names()) {
+			t.Errorf("%+v, %v; want a failure, and every repository counted as damaged", report, err)
+		}
+		must(c.Prune(t.Context()))
+	}
+	wantSame(t, factsOf(t, to), source.verified())
 }
 
 func TestDamageIsNeverCopied(t *testing.T) {
@@ -329,7 +344,7 @@ func TestDamageIsNeverCopied(t *testing.T) {
 		write(from, key, strings.Repeat("x", len(good)))
 		c := open(t, from, to)
 		// Without LFS, the rest is still worth having.
-		if report, _ := c.Pass(t.Context()); report.Failed+report.Damaged != 1 || isPack != (report.Copied == 0) || len(keysOf(to, key)) > 0 {
+		if report, err := c.Pass(t.Context()); err == nil || report.Failed+report.Damaged != 1 || isPack != (report.Copied == 0) || len(keysOf(to, key)) > 0 {
 			t.Errorf("with %s damaged: %+v, and the copy has %v", key, report, keysOf(to, key))
 		}
 		write(from, key, string(good))

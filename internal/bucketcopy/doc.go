@@ -4,6 +4,8 @@
 //
 //   - A repository's index is written last, after its files (files.go) and after the pins that keep
 //     those which it borrows (claims.go). So no repository depends on when another was copied.
+//   - An index is replaced only by one whose log continues it (continues.go), and any other key only by sound bytes
+//     that follow from its own (held.go). The way back from a loss is in takeback.go.
 //   - Each index ends in a [wal.Skip], and a name with no index begins far ahead (serve.go). So no position
 //     that the source went on to use is used again.
 //   - A file is deleted only if the source has long lacked it (prune.go) or has purged it (purge.go), and no index in the copy needs it.

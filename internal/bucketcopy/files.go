@@ -49,7 +49,7 @@ func (c *Copier) once(key string, call func() error) error {
 	return err
 }
 
-// ensure calls write unless the copy has a key. Whatever it has was checked before it was written.
+// ensure calls write unless the copy has a key. Whatever it has was checked before it was written, but see records.go.
 func (r *repoCopy) ensure(ctx context.Context, key string, write func() error) error {
 	if _, known := r.borrowed.Load(key); known {
 		return nil
@@ -66,12 +66,25 @@ func (r *repoCopy) ensure(ctx context.Context, key string, write func() error) e
 	return err
 }
 
+// isNew reports whether a file is so small, and so unlikely to be in the copy, that it is not worth a request to ask.
+func (r *repoCopy) isNew(f *file) bool {
+	return r.to.Version == bucket.Absent && r.doubted == nil && wal.OwnerOf(f.key) == r.repo && f.size <= requestBytes
+}
+
 func (r *repoCopy) ensureFile(ctx context.Context, f *file) error {
-	isNew := r.to.Version == bucket.Absent && r.doubted == nil && wal.OwnerOf(f.key) == r.repo
-	if isNew && f.size <= requestBytes { // It is not worth a request to ask.
+	switch {
+	case wal.KindOf(f.key) == wal.KindRecord:
+		return r.ensureRecord(ctx, f)
+	case r.isNew(f):
 		return r.copyFile(ctx, f)
 	}
 	return r.ensure(ctx, f.key, func() error { return r.copyFile(ctx, f) })
+}
+
+// matches reports whether data has all that the links vouch for.
+func (f *file) matches(data []byte) bool {
+	differs := func(l bucket.Link) bool { return l.Check(data[l.Offset:][:l.Size]) != nil }
+	return int64(len(data)) >= f.size && !slices.ContainsFunc(f.links, differs)
 }
 
 // copyFile writes nothing unless the bytes match the links.
@@ -79,10 +92,7 @@ func (c *Copier) copyFile(ctx context.Context, f *file) error {
 	if f.size > windowBytes && f.links[0].Size == f.size {
 		return c.stream(ctx, f.links[0])
 	}
-	return c.copyWhole(ctx, f, func(data []byte) bool {
-		differs := func(l bucket.Link) bool { return l.Check(data[l.Offset:][:l.Size]) != nil }
-		return !slices.ContainsFunc(f.links, differs)
-	})
+	return c.copyWhole(ctx, f, f.matches)
 }
 
 func (c *Copier) copyWhole(ctx context.Context, f *file, isRight func([]byte) bool) error {
@@ -91,7 +101,15 @@ func (c *Copier) copyWhole(ctx context.Context, f *file, isRight func([]byte) bo
 		return err
 	}
 	defer release()
-	var data []byte
+	data, err := c.readWhole(ctx, f, isRight)
+	if err != nil {
+		return err
+	}
+	c.written.Add(int64(len(data)))
+	return put(ctx, c.To, f.key, data)
+}
+
+func (c *Copier) readWhole(ctx context.Context, f *file, isRight func([]byte) bool) (data []byte, err error) {
 	switch {
 	case f.carried != nil:
 		data = wal.NewWriteNonce().After(f.carried)
@@ -101,14 +119,10 @@ func (c *Copier) copyWhole(ctx context.Context, f *file, isRight func([]byte) bo
 		data = make([]byte, f.size)
 		_, err = io.ReadFull(bucket.Stream(ctx, c.From, bucket.Info{Key: f.key, Size: f.size}), data)
 	}
-	if err == nil && (int64(len(data)) < f.size || !isRight(data)) {
+	if err == nil && !isRight(data) {
 		err = bucket.ErrMismatch
 	}
-	if err != nil {
-		return ofSource(f.key, err)
-	}
-	c.written.Add(int64(len(data)))
-	return put(ctx, c.To, f.key, data)
+	return data, ofSource(f.key, err)
 }
 
 // copyLFSObject checks an object against its name. It reads a large one twice, since parts are not sent in order.

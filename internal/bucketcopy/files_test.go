@@ -51,8 +51,7 @@ func TestSkipFitsInAFullIndex(t *testing.T) {
 		added = source.Append(record)
 	}
 	r := &repoCopy{Copier: &Copier{Config: Config{To: buckettest.NewMemory()}}, repo: "acme/web"}
-	r.marker.Store(new(marker))
-	ix, err := r.withSkip(t.Context(), source)
+	ix, err := r.withSkip(t.Context(), source, source.Position+lead)
 	if err != nil {
 		t.Fatal(err)
 	}

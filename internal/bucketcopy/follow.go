@@ -65,9 +65,6 @@ func (r *repoCopy) whileBusy(ctx context.Context, gap time.Duration) error {
 		if errors.Is(err, bucket.ErrUnchanged) {
 			break
 		}
-		if r.to.Version, err = r.replaceable(ctx, r.key); err != nil {
-			return err
-		}
 		if err := r.run(ctx); err != nil {
 			return err
 		}

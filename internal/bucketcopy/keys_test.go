@@ -67,7 +67,11 @@ func TestSharedHooksAreCopiedWithoutMarkers(t *testing.T) {
 	pass(t, open(t, source.bucket, to))
 	s := serve(t, to)
 	defer s.Close()
-	if got, want := s.do("GET", "/api/v1/hooks", ""), source.do("GET", "/api/v1/hooks", ""); got != want {
+	hooksOf := func(s *site) string {
+		_, hooks, _ := strings.Cut(s.do("GET", "/api/v1/hooks", ""), `"hooks"`) // The position before them has skipped.
+		return hooks
+	}
+	if got, want := hooksOf(s), hooksOf(source); got != want || want == "" {
 		t.Errorf("the copy has the hooks %s, want %s", got, want)
 	}
 	if markers := keysOf(to, wal.HookPrefix); len(markers) > 0 {

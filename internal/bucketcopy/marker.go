@@ -15,8 +15,6 @@ const (
 	// ownPrefix has the keys that only a copy has.
 	ownPrefix = "copy/"
 	markerKey = ownPrefix + "marker"
-	// maxSwaps bounds the attempts to change one key.
-	maxSwaps = 8
 )
 
 // ErrRefused means that a pass would do harm, so it is no use to try again.
@@ -32,8 +30,15 @@ type marker struct {
 	AsOf time.Time `json:"as_of,omitzero"`
 	// Floor is above every position that the source can give a name which the copy lacks.
 	Floor wal.Position `json:"floor"`
-	// Claimed says that servers use the bucket. The marker then never changes.
+	// Claimed says that servers use the bucket. Only Rehearsal can then change.
 	Claimed bool `json:"claimed,omitempty"`
+	// Rehearsal says that the source was itself a copy. The cluster that made the webhooks is then taken to be running.
+	Rehearsal bool `json:"rehearsal,omitempty"`
+	// Whole says that the last pass had no failure, and that none has begun since. So no file still waits for its index.
+	Whole bool `json:"whole,omitempty"`
+
+	// served is set by [identify], if a server has run on the bucket.
+	served bool
 }
 
 // readMarker returns the zero marker if there is none.
@@ -68,6 +73,9 @@ func updateMarker(ctx context.Context, b bucket.Bucket, change func(*marker) err
 	return m, err
 }
 
+// isUnusedCopy reports whether the bucket is a copy that nothing but a copier has changed.
+func (m marker) isUnusedCopy() bool { return m.Writer != "" && !m.Claimed }
+
 // allows fails unless a copier may write.
 func (m marker) allows(writer string) error {
 	switch {
@@ -77,29 +85,4 @@ func (m marker) allows(writer string) error {
 		return fmt.Errorf("%w: another kedge bucket copy has taken the copy over, or it has been emptied", ErrRefused)
 	}
 	return nil
-}
-
-// readIfAny returns nil for a key that names nothing.
-func readIfAny(ctx context.Context, b bucket.Bucket, key string) ([]byte, bucket.Version, error) {
-	data, info, err := b.Get(ctx, key, bucket.Absent)
-	if errors.Is(err, bucket.ErrNotFound) {
-		return nil, bucket.Absent, nil
-	}
-	return data, info.Version, err
-}
-
-// update swaps a key to what change makes of it, unless that is nil. A swap that failed may have landed, so it reads again.
-func update(ctx context.Context, b bucket.Bucket, key string, change func(old []byte) ([]byte, error)) error {
-	for swaps := 1; ; swaps++ {
-		data, version, err := readIfAny(ctx, b, key)
-		if err == nil {
-			data, err = change(data)
-		}
-		if err != nil || data == nil {
-			return err
-		}
-		if _, err := b.Swap(ctx, key, version, data); err == nil || swaps == maxSwaps {
-			return err
-		}
-	}
 }

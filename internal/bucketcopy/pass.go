@@ -42,7 +42,9 @@ type Report struct {
 	Repos, Copied int
 	// Failed counts the repositories and other keys that could not be copied. They stay as they were.
 	Failed int
-	// Damaged counts the repositories of which the source has lost the index, an LFS object or a derived file.
+	// Held counts those that are lost, damaged or older in the source. They stay as they were too.
+	Held int
+	// Damaged counts them again, and the repositories of which the source has lost an LFS object or a derived file.
 	Damaged int
 	Bytes   int64
 	Took    time.Duration
@@ -57,6 +59,10 @@ type pass struct {
 	mu     sync.Mutex
 	report Report
 	pages  []pageEnd
+	// first is the first failure, or the first key to be held.
+	first error
+	// lackingLFS has the repositories that were copied without some LFS objects.
+	lackingLFS []wal.Repo
 	// purges has the notes of purges that the copy lacks.
 	purges map[wal.Repo][]pair
 }
@@ -73,16 +79,24 @@ func (p *pass) run(ctx context.Context) (Report, error) {
 }
 
 func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
-	if _, err := level.Open(ctx, p.From); err != nil {
+	if _, err := level.Open(ctx, p.From); errors.Is(err, wal.ErrVersion) { // Any other fault of it is met below.
 		return err
 	}
 	if m, err := readMarker(ctx, p.From); err != nil {
 		return err
-	} else if m.Writer != "" && !m.Claimed {
+	} else if m.isUnusedCopy() {
 		asOf = m.AsOf
 	}
 	p.borrowed.Clear()
 	p.pins.Clear()
+	p.checked.beginPass()
+	err := p.mark(ctx, func(m *marker) error {
+		m.Whole = false
+		return m.allows(p.writer)
+	})
+	if err != nil {
+		return err
+	}
 	// Logs are no use without the data key, and unsafe without the revocations.
 	if err := p.copySpan(ctx, span{except: slices.Concat(ofRepos, leftOut)}); err != nil {
 		return err
@@ -96,13 +110,19 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 		}
 		p.memo.endPass(cutsOf(p.pages))
 	}
-	if p.report.Failed > 0 {
-		return fmt.Errorf("%d repositories or other keys could not be copied", p.report.Failed)
+	p.accepted.Store(nil)
+	if p.first != nil {
+		return fmt.Errorf("%d repositories or other keys were not copied. The first: %w", p.report.Failed+p.report.Held, p.first)
 	}
-	return p.mark(ctx, func(m *marker) error {
-		m.AsOf = asOf.UTC()
+	err = p.mark(ctx, func(m *marker) error {
+		m.AsOf, m.Whole = asOf.UTC(), true
 		return m.allows(p.writer)
 	})
+	if err == nil && len(p.lackingLFS) > 0 {
+		return fmt.Errorf("%d repositories were copied without LFS objects that the source has lost or damaged; see kedge verify %s",
+			len(p.lackingLFS), slices.Min(p.lackingLFS))
+	}
+	return err
 }
 
 func (p *pass) copySpan(ctx context.Context, whole span) error {
@@ -137,15 +157,13 @@ func (p *pass) findChanged(ctx context.Context, s span, found func(pair)) error 
 		}
 		var add Report
 		for _, k := range page {
-			repo, isIndex := repoOf(k.key)
+			_, isIndex := repoOf(k.key)
 			inSource := k.from.Key != ""
 			if isIndex && inSource {
 				add.Repos++
-			} else if isIndex {
-				add.Damaged++
-				p.Log.Warn("the source has lost an index, so the copy keeps its own", "repo", repo)
 			}
-			if known := p.memo.meet(k); inSource && !known {
+			isLost := !inSource && prefixAmong(neverDeleted, k.key) != ""
+			if known := p.memo.meet(k); isLost || (inSource && !known) {
 				found(k)
 			}
 		}
@@ -162,6 +180,7 @@ func (p *pass) note(add Report, pages ...pageEnd) {
 	p.report.Repos += add.Repos
 	p.report.Copied += add.Copied
 	p.report.Failed += add.Failed
+	p.report.Held += add.Held
 	p.report.Damaged += add.Damaged
 	p.pages = append(p.pages, pages...)
 }
@@ -177,7 +196,9 @@ func repoOf(key string) (_ wal.Repo, isIndex bool) {
 
 // copyKey fails only if every other key would too.
 func (p *pass) copyKey(ctx context.Context, k pair) (err error) {
-	if repo, isIndex := repoOf(k.key); isIndex {
+	if repo, isIndex := repoOf(k.key); k.from.Key == "" {
+		err = p.keepLost(ctx, k)
+	} else if isIndex {
 		err = p.copyRepo(ctx, &repoCopy{Copier: p.Copier, repo: repo, pair: k})
 	} else if repo, isNote := wal.ParsePurgeNote(k.key); isNote && k.to.Key == "" {
 		p.notePurge(repo, k)
@@ -187,9 +208,34 @@ func (p *pass) copyKey(ctx context.Context, k pair) (err error) {
 	if err == nil || ctx.Err() != nil || errors.Is(err, ErrRefused) || errors.Is(err, bucket.ErrUnavailable) {
 		return err
 	}
-	p.note(Report{Failed: 1})
+	if _, isHeld := errors.AsType[*heldError](err); isHeld {
+		p.note(Report{Held: 1, Damaged: 1})
+	} else {
+		p.note(Report{Failed: 1})
+		err = fmt.Errorf("%s: %w", k.key, err)
+	}
 	p.Log.Error("cannot copy", "key", k.key, "error", err)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.first == nil {
+		p.first = err
+	}
 	return nil
+}
+
+// keepLost is for a key that no server deletes, and that the source's listing lacks.
+func (p *pass) keepLost(ctx context.Context, k pair) error {
+	// A busy repository may have been copied between the two listings.
+	if err := bucket.Look(ctx, p.From, k.key); !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	if !p.accepts(k.key) {
+		return &heldError{k.key, errLost}
+	}
+	if err := p.checkMarker(ctx); err != nil {
+		return err
+	}
+	return p.To.Delete(ctx, k.key)
 }
 
 func (p *pass) copyRepo(ctx context.Context, r *repoCopy) error {
@@ -197,6 +243,11 @@ func (p *pass) copyRepo(ctx context.Context, r *repoCopy) error {
 		return err
 	}
 	p.note(Report{Copied: 1, Damaged: min(1, len(r.lost))})
+	if slices.ContainsFunc(r.lost, isOfLFS) {
+		p.mu.Lock()
+		p.lackingLFS = append(p.lackingLFS, r.repo)
+		p.mu.Unlock()
+	}
 	if p.copied != nil {
 		p.copied(r)
 	}
@@ -214,30 +265,48 @@ func (p *pass) copyPlain(ctx context.Context, k pair) error {
 		return err
 	}
 	defer release()
-	var data []byte
+	data := []byte{}
 	if k.from.Size > 0 {
 		data, k.from, err = p.From.Get(ctx, k.key, bucket.Absent, bucket.Listed(k.from.Version))
 	}
 	if errors.Is(err, bucket.ErrNotFound) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	for swaps := 1; err == nil; swaps++ {
-		if k.to.Version, err = p.To.Swap(ctx, k.key, k.to.Version, data); err == nil {
-			p.written.Add(int64(len(data)))
-			p.memo.add(k)
-			return nil
-		} else if swaps < maxSwaps {
-			k.to.Version, err = p.replaceable(ctx, k.key)
+	mustRead := successors[k.key] != nil && k.to.Version != bucket.Absent
+	return swapping(ctx, func() (again bool, err error) {
+		var old []byte
+		if mustRead {
+			if old, k.to.Version, err = p.replaceable(ctx, k.key); err != nil {
+				return false, err
+			}
 		}
-	}
-	return err
+		if mustRead = true; p.accepts(k.key) {
+			old = nil
+		}
+		if err := checkSuccessor(k.key, old, data); err != nil {
+			return false, &heldError{k.key, err}
+		}
+		if k.to.Version, err = p.To.Swap(ctx, k.key, k.to.Version, data); err != nil {
+			return true, err
+		}
+		p.written.Add(int64(len(data)))
+		p.memo.add(k)
+		return false, nil
+	})
 }
 
-// replaceable returns the version of a key in the copy, if no server can have written that.
-func (c *Copier) replaceable(ctx context.Context, key string) (bucket.Version, error) {
-	_, version, err := readIfAny(ctx, c.To, key)
+// replaceable returns what the copy has under a key, if no server can have written that.
+func (c *Copier) replaceable(ctx context.Context, key string) ([]byte, bucket.Version, error) {
+	data, version, err := readIfAny(ctx, c.To, key)
 	if err != nil {
-		return version, err
+		return nil, version, err
 	}
-	return version, c.checkMarker(ctx)
+	return data, version, c.checkMarker(ctx)
+}
+
+func isOfLFS(key string) bool {
+	_, isObject := wal.OwnerOf(key).ParseLFSKey(key)
+	return isObject || wal.KindOf(key) == wal.KindLFSTable
 }

@@ -115,8 +115,14 @@ func (p *pruning) run(ctx context.Context, last []uint64) (next []uint64, err er
 	return next, cmp.Or(group.Wait(), p.abortUploads(ctx))
 }
 
-// ownerOf returns the repository whose file, pin or webhook a key is about, if any.
+// ownerOf returns the repository whose file, pin, webhook or being a fork a key is about, if any.
 func ownerOf(key string) wal.Repo {
+	if note, ok := wal.ParseExpiryKey(key); ok {
+		return note.Repo
+	}
+	if repo, ok := fork.ListedBy(key); ok {
+		return repo
+	}
 	if prefix := prefixAmong([]string{wal.DataPrefix, wal.MemberPrefix, wal.HookPrefix}, key); prefix != "" {
 		return wal.OwnerOf(wal.DataPrefix + key[len(prefix):])
 	}

@@ -39,7 +39,7 @@ func (p *pass) carryPurges(ctx context.Context) error {
 		group.Go(func() error {
 			err := pruner.deleteSweptWithForks(ctx, repo, map[wal.Repo]bool{})
 			// A fork that could not be copied may still have needed some.
-			for i := 0; i < len(notes) && err == nil && p.report.Failed == 0; i++ {
+			for i := 0; i < len(notes) && err == nil && p.report.Failed+p.report.Held == 0; i++ {
 				err = p.copyPlain(ctx, notes[i])
 			}
 			if err != nil {

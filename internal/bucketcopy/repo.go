@@ -35,6 +35,8 @@ type repoCopy struct {
 	pair
 	// isLong says that the log has outgrown its index.
 	isLong bool
+	// mayHaveChanged says that a swap of it has failed.
+	mayHaveChanged bool
 
 	// doubted has the keys that the last attempt could not read.
 	doubted []string
@@ -43,29 +45,25 @@ type repoCopy struct {
 	unread, lost []string
 }
 
-func (r *repoCopy) run(ctx context.Context) (err error) {
-	for range maxAttempts {
-		var index []byte
-		if index, err = r.prepare(ctx); errors.Is(err, errOvertaken) {
-			continue
-		} else if err != nil {
-			return err
+func (r *repoCopy) run(ctx context.Context) error {
+	return swapping(ctx, func() (again bool, _ error) {
+		index, err := r.prepare(ctx)
+		for attempts := 1; errors.Is(err, errOvertaken) && attempts < maxAttempts; attempts++ {
+			index, err = r.prepare(ctx)
 		}
-		var version bucket.Version
-		if version, err = r.To.Swap(ctx, r.key, r.to.Version, index); err == nil {
-			r.to.Version = version
-			r.written.Add(int64(len(index)))
-			r.remember()
-			return nil
+		if err != nil {
+			return false, err
 		}
-		// The source is read again after this, so the copy never goes back.
-		version, errRead := r.replaceable(ctx, r.key)
-		if errRead != nil {
-			return errRead
+		version, err := r.To.Swap(ctx, r.key, r.to.Version, index)
+		if err != nil {
+			r.mayHaveChanged = true
+			return true, err
 		}
 		r.to.Version = version
-	}
-	return err
+		r.written.Add(int64(len(index)))
+		r.remember()
+		return false, nil
+	})
 }
 
 // remember leaves a repository that lacks files to the next pass, in case they have been put back by then.
@@ -79,18 +77,62 @@ func (r *repoCopy) remember() {
 
 // prepare gives the copy all that the source's present position needs, and returns its index.
 func (r *repoCopy) prepare(ctx context.Context) ([]byte, error) {
-	r.doubted, r.unread, r.lost = r.unread, nil, nil
-	n, err := r.source.needs(ctx, r.repo)
-	if errors.Is(err, bucket.ErrNotFound) {
-		return nil, fmt.Errorf("%w (%s)", errOvertaken, err.Error())
-	} else if err != nil {
+	copied, err := r.readCopy(ctx) // The source is read after this, so it can be behind only if it has gone back.
+	if err != nil {
 		return nil, err
 	}
-	if n.head.Version == bucket.Absent {
-		return nil, errors.New("the source has lost the index")
+	n, err := r.source.needs(ctx, r.repo)
+	switch {
+	case isLoss(err) && r.hasGoneBack(ctx, copied): // Its files were swept, and are not what to put back.
+		return nil, &heldError{r.key, errDiverged}
+	case errors.Is(err, bucket.ErrNotFound):
+		return nil, fmt.Errorf("%w (%s)", errOvertaken, err.Error())
+	case err != nil && r.to.Version != bucket.Absent && errors.Is(err, wal.ErrFormat):
+		return nil, &heldError{r.key, err}
+	case err != nil:
+		return nil, err
+	case n.head.Version == bucket.Absent:
+		return nil, &heldError{r.key, errLost}
+	}
+	if !r.accepts(r.key) {
+		if err := r.checkContinues(ctx, n, copied); err != nil {
+			return nil, err
+		}
 	}
 	r.from.Version = n.head.Version
 	r.isLong = !n.head.Index.Older.IsZero()
+	if err := r.copyFiles(ctx, n); err != nil {
+		return nil, err
+	}
+	if err := r.writeClaims(ctx, n); err != nil {
+		return nil, err
+	}
+	index, err := r.withSkip(ctx, n.head.Index, max(r.marker.Load().Floor, n.head.Index.Position+lead))
+	if err != nil {
+		return nil, err
+	}
+	// The swap's condition keeps it safe. This is to stop soon once servers have started, however long ago the page was listed.
+	return index.Encode(), r.once(markerKey, func() error { return r.checkMarker(ctx) })
+}
+
+// readCopy returns the fingerprint of the log that the copy has, and makes that the version to replace, if no server can have written it.
+func (r *repoCopy) readCopy(ctx context.Context) (wal.Fingerprint, error) {
+	if r.to.Version == bucket.Absent && !r.mayHaveChanged {
+		return wal.Fingerprint{}, nil
+	}
+	stored, version, err := readIfAny(ctx, r.To, r.key)
+	if err == nil && version != r.to.Version {
+		err = r.checkMarker(ctx)
+	}
+	if err != nil {
+		return wal.Fingerprint{}, err
+	}
+	r.to.Version = version
+	return copiedLog(stored)
+}
+
+func (r *repoCopy) copyFiles(ctx context.Context, n *needs) error {
+	r.doubted, r.unread, r.lost = r.unread, nil, nil
 	// One file that has been swept must not end the copying of a large one that has not.
 	var group errgroup.Group
 	group.SetLimit(filesAtOnce)
@@ -98,21 +140,11 @@ func (r *repoCopy) prepare(ctx context.Context) ([]byte, error) {
 		group.Go(func() error { return r.judge(f.key, f.optional, r.ensureFile(ctx, f)) })
 	}
 	group.Go(func() error { return r.copyLFS(ctx, n) })
-	if err := group.Wait(); err != nil {
-		return nil, err
+	err := group.Wait()
+	if err == nil && len(r.unread) > len(r.lost) {
+		return errOvertaken
 	}
-	if len(r.unread) > len(r.lost) {
-		return nil, errOvertaken
-	}
-	if err := r.writeClaims(ctx, n); err != nil {
-		return nil, err
-	}
-	index, err := r.withSkip(ctx, n.head.Index)
-	if err != nil {
-		return nil, err
-	}
-	// The swap's condition keeps it safe. This is to stop soon once servers have started, however long ago the page was listed.
-	return index.Encode(), r.once(markerKey, func() error { return r.checkMarker(ctx) })
+	return err
 }
 
 // judge passes on the failure to copy a file, unless another attempt is due, or the copy can do without it.
@@ -130,7 +162,7 @@ func (r *repoCopy) judge(key string, optional bool, err error) error {
 		r.lost = append(r.lost, key)
 		return nil
 	}
-	return err
+	return fmt.Errorf("%w; see kedge verify and kedge repair", err)
 }
 
 // copyLFS reads only the tables that no earlier copy has finished with.
@@ -155,7 +187,7 @@ func (r *repoCopy) copyLFSTable(ctx context.Context, table wal.LFSTable) error {
 	if err != nil {
 		return err
 	}
-	if whole, err := r.copyLFSKeys(ctx, keys); !whole || err != nil {
+	if whole, err := r.copyLFSKeys(ctx, keys); !whole || err != nil || r.takesBack {
 		return err
 	}
 	return put(ctx, r.To, wholePrefix+table.Link.Key, nil)
@@ -175,14 +207,13 @@ func (r *repoCopy) copyLFSKeys(ctx context.Context, keys []wal.LFSKey) (whole bo
 	return errors.Join(errs...) == nil, err
 }
 
-// withSkip returns an index with one more entry, which leaves to the source every position that it may go on to use.
-func (r *repoCopy) withSkip(ctx context.Context, source *wal.Index) (*wal.Index, error) {
+// withSkip returns an index with one more entry, which leaves every position up to one to another log.
+func (r *repoCopy) withSkip(ctx context.Context, source *wal.Index, to wal.Position) (*wal.Index, error) {
 	ix := source.Next()
 	for _, u := range source.Unsettled {
 		ix.LetGo(u.Record) // The copy has its file.
 	}
-	by := max(r.marker.Load().Floor, ix.Position+lead) - ix.Position
-	skip, err := wal.Propose(&wal.Entry{ID: wal.EntryID{Stamp: ix.Position, Nonce: wal.NewNonce()}, Skip: &wal.Skip{By: by}})
+	skip, err := wal.Propose(&wal.Entry{ID: wal.EntryID{Stamp: ix.Position, Nonce: wal.NewNonce()}, Skip: &wal.Skip{By: to - ix.Position}})
 	if err != nil {
 		return nil, err
 	}

@@ -48,9 +48,12 @@ func newSource(t *testing.T) *site {
 	return s
 }
 
-func serve(t *testing.T, b *buckettest.Memory) *site {
+func serve(t *testing.T, b *buckettest.Memory) *site { return must(tryServe(t, b)) }
+
+func tryServe(t *testing.T, b *buckettest.Memory) (*site, error) {
 	config := server.Config{Bucket: b, CacheDir: t.TempDir(), Log: quiet, LocalDataKey: auth.Sealer{make([]byte, 32)}}
-	return &site{t, must(server.StartLocalWith(t.Context(), config, "ann")), b}
+	local, err := server.StartLocalWith(t.Context(), config, "ann")
+	return &site{t, local, b}, err
 }
 
 func write(b bucket.Bucket, key, content string) {

@@ -91,7 +91,11 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 		if err != nil {
 			return wal.Verdict{}, err
 		}
+		head, _ := p.Latest()
 		verdict, err := p.decide(ctx, proposal)
+		if err == nil && head.Index.Unused() {
+			p.set.commits.MarkBegun(ctx, p.Repo())
+		}
 		if err == nil && verdict.Code == wal.Accepted {
 			p.set.dater.owe(p, e)
 		}
@@ -119,6 +123,10 @@ func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry) err
 		if err := p.borrowed.await(ctx, base, false); err != nil {
 			return err
 		}
+	}
+	head, _ := p.Latest()
+	if err := p.set.commits.CheckBeginning(ctx, p.Repo(), head); err != nil {
+		return err
 	}
 	if err := p.checkTail(ctx, e); err != nil {
 		return err

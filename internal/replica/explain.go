@@ -24,6 +24,8 @@ func Explain(err error) string {
 		return lost.Error()
 	}
 	switch {
+	case errors.Is(err, wal.ErrLostIndex):
+		return wal.ErrLostIndex.Error()
 	case errors.Is(err, wal.ErrVersion), errors.Is(err, refs.ErrVersion), errors.Is(err, pack.ErrVersion):
 		return "the repository was written by a newer Kedge, in a format that this server does not know; the server must be upgraded"
 	case errors.Is(err, wal.ErrOldVersion):

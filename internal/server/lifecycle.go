@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/datakey"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/server/flow"
@@ -90,7 +91,8 @@ func (s *server) untilStorageAnswers(ctx context.Context, step func() error) err
 			cause = err
 		}
 		switch {
-		case err == nil, errors.Is(err, bucket.ErrUnsafe), errors.Is(err, wal.ErrOldVersion), errors.Is(err, wal.ErrVersion), errors.Is(err, errWrongSecret):
+		case err == nil, errors.Is(err, bucket.ErrUnsafe), errors.Is(err, wal.ErrOldVersion), errors.Is(err, wal.ErrVersion),
+			errors.Is(err, datakey.ErrWrongSecret), errors.Is(err, datakey.ErrLost):
 			return err
 		case errors.Is(err, cluster.ErrGossipAddress):
 			return fmt.Errorf("%w: give another --gossip-listen, or stop what is using it", err)

@@ -42,6 +42,7 @@ func TestVerifyFindsDamageToEveryFileOfTheLatestCommits(t *testing.T) {
 		}
 		slow.stop()
 		files := must(bucket.ListAll(s.Context(), s.bucket, parent.DataPrefix()))
+		files = slices.DeleteFunc(files, func(o bucket.Info) bool { return o.Key == parent.BegunKey() }) // Nothing reads it.
 		for _, file := range files {
 			mend := s.backUpKeys(file.Key)
 			data, _, err := s.bucket.Get(s.Context(), file.Key, bucket.Absent)

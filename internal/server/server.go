@@ -37,6 +37,7 @@ import (
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/datakey"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
@@ -84,6 +85,10 @@ type Config struct {
 	LocalDataKey auth.Sealer
 	// AnySecret is for benchmarks that keep a bucket between runs, or keep a server from its peers.
 	AnySecret bool
+	// ReplaceLostDataKey is [datakey.Config.ReplaceLost].
+	ReplaceLostDataKey bool
+	// NotARehearsal lets a cluster on a copy of a copy post to webhooks, from now on.
+	NotARehearsal bool
 	// OwnConnections says that no proxy shares a connection between clients.
 	OwnConnections bool
 	// TLS, unless nil, is used both to listen and to dial peers.
@@ -187,7 +192,10 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		return nil, fmt.Errorf("open the cache: %w", err)
 	}
 	s.shareCache()
-	var replicas atomic.Pointer[propose.Set]
+	var (
+		replicas    atomic.Pointer[propose.Set]
+		isRehearsal bool
+	)
 	err = s.untilStorageAnswers(ctx, func() (err error) {
 		if err := commit.CheckFormat(ctx, s.bucket); err != nil {
 			return err
@@ -201,17 +209,15 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		if err := s.level.Begin(ctx); err != nil {
 			return err
 		}
-		s.dataKey, err = openDataKey(ctx, s.bucket, s.Keys, s.PreviousKeys)
-		if s.AnySecret && errors.Is(err, errWrongSecret) {
-			s.dataKey = auth.Sealer{newDataKey()}
-		} else if err != nil {
+		if s.dataKey, err = s.openDataKey(ctx); err != nil {
 			return err
 		}
 		// This follows the check of the secret, so that a server which cannot start leaves a copy alone.
 		if served, ok := bucket.As[*bucketcopy.Served](s.bucket); ok {
-			if err := served.Claim(ctx, s.Log); err != nil {
+			if err := served.Claim(ctx, s.Log, s.NotARehearsal); err != nil {
 				return err
 			}
+			isRehearsal = served.IsRehearsal()
 		}
 		if kept, err := maintain.PublishRetention(ctx, s.bucket, s.Retain, s.ShortenRetainFrom); err != nil {
 			return err
@@ -247,7 +253,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	s.assemble(s.cluster)
 	s.replicas.KeepTime()
 	s.hooks = webhook.New(webhook.Config{
-		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks, LandReady: s.gate.Lander.LandReady,
+		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks, LandReady: s.gate.Lander.LandReady, Rehearsal: isRehearsal,
 		Bucket: s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
 	})
 	replicas.Store(s.replicas)
@@ -261,6 +267,19 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		s.maintenance.SweepEvery(s.SweepEvery, float64(s.SweepRate), sweeps)
 	}
 	return s.stop, nil
+}
+
+// openDataKey makes none where a server has run, or on a copy of such a bucket. Each makes the key before the cluster's id.
+func (s *server) openDataKey(ctx context.Context) (auth.Sealer, error) {
+	id, err := bucketcopy.ClusterOf(ctx, s.bucket)
+	if err != nil {
+		return nil, err
+	}
+	key, err := datakey.Open(ctx, s.bucket, datakey.Config{Keys: s.Keys, Previous: s.PreviousKeys, Expected: id != "", ReplaceLost: s.ReplaceLostDataKey})
+	if s.AnySecret && errors.Is(err, datakey.ErrWrongSecret) {
+		return datakey.Random(), nil
+	}
+	return key, err
 }
 
 // peers is what the parts need of a cluster.
@@ -327,7 +346,7 @@ func (s *server) assemble(others peers) {
 		},
 	})
 	s.lfs = &lfs.Handler{Gate: s.gate, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
-	sealKey := newDataKey() // A [Local] server has no data key, and nobody else reads what it seals for its own pushes.
+	sealKey := datakey.Random()[0] // A [Local] server has no data key, and nobody else reads what it seals for its own pushes.
 	if s.dataKey != nil {
 		sealKey = s.dataKey[0]
 	}

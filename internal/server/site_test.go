@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/datakey"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/flow"
 )
@@ -92,7 +93,7 @@ func (s *site) start() *node {
 	inner := &server{
 		Config:  Config{Keys: s.keys, Retain: siteRetain, Now: time.Now, Log: slog.New(slog.DiscardHandler)},
 		metrics: prometheus.NewRegistry(), bucket: bucket.Monitored(n.store),
-		dataKey: auth.Sealer{newDataKey()}, cache: must(cache.Open(s.TempDir(), 0)),
+		dataKey: datakey.Random(), cache: must(cache.Open(s.TempDir(), 0)),
 	}
 	inner.flow = flow.New(flow.Config{
 		MemoryBytes: inner.memoryBytes(), DiskBytes: inner.diskBytes, Shrink: inner.shrink,

@@ -25,6 +25,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/datakey"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/pack"
@@ -82,7 +83,7 @@ func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 	s := &testServer{server: &server{Config: config, metrics: prometheus.NewRegistry()}, bucket: b}
 	s.server.bucket = bucket.Monitored(b)
 	s.level = newestLevel(w.Context(), b)
-	s.dataKey = auth.Sealer{newDataKey()}
+	s.dataKey = datakey.Random()
 	s.cache = must(cache.Open(w.TempDir(), 0))
 	s.assemble(others)
 	s.console = console.New(console.Config{

@@ -189,10 +189,12 @@ var Cases = []Case{
 
 // Untimed has the routes and commands that no case can time, and why.
 var Untimed = map[string]string{
-	"kedge dev":   "it runs until it is stopped, and is what the cases are sent to",
-	"kedge serve": "kedge dev runs it, and kedge-lab cold times its start",
-	"kedge store": "kedge dev runs it",
-	"GET /-/":     "it only says that there is no such page",
+	"kedge dev":                "it runs until it is stopped, and is what the cases are sent to",
+	"kedge serve":              "kedge dev runs it, and kedge-lab cold times its start",
+	"kedge store":              "kedge dev runs it",
+	"kedge bucket take-back":   "it refuses unless the bucket has lost a key",
+	"kedge bucket begin-again": "it refuses unless the bucket has lost an index",
+	"GET /-/":                  "it only says that there is no such page",
 }
 
 var (

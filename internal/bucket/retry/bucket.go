@@ -84,6 +84,9 @@ func (b *Bucket) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 // Swap implements Bucket. Only ctx limits how long it waits for an answer.
 func (b *Bucket) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
 	version, err := b.swapUntilTaken(ctx, key, old, body, bucket.OptionsOf(opts).HasTwin())
+	if err != nil && !errors.As(err, new(finalError)) && !errors.Is(err, ErrNotNow) {
+		err = transientError{err}
+	}
 	return version, describe("swap", key, err)
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kedge.dev/kedge/internal/bucket"
 )
 
 // A pausing context stops whoever first waits on it.
@@ -31,6 +33,36 @@ func TestPauseBetweenAttemptsIsNotSilenceOfTheStore(t *testing.T) {
 			return nil
 		})
 		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// A slowBody is read from another store.
+type slowBody struct{}
+
+func (slowBody) ReadAt(p []byte, _ int64) (int, error) {
+	time.Sleep(time.Minute)
+	return len(p), nil
+}
+
+// A hashingDriver reads the body before it sends it, and its first request fails.
+type hashingDriver struct {
+	Driver
+	puts int
+}
+
+func (d *hashingDriver) Put(_ context.Context, _ *Attempt, _ string, body *io.SectionReader, _ bucket.Tag) error {
+	d.puts++
+	if _, err := io.ReadAll(body); err != nil || d.puts > 1 {
+		return err
+	}
+	return io.ErrUnexpectedEOF
+}
+
+func TestSlowBodyIsNotSilenceOfTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if err := Wrap(new(hashingDriver)).Put(t.Context(), "key", slowBody{}, 1); err != nil {
 			t.Error(err)
 		}
 	})

@@ -48,6 +48,20 @@ func (b localBody) ReadAt(p []byte, offset int64) (int, error) {
 	return n, err
 }
 
+// A timedBody may be slow, as one from another store is. A driver reads all of it for its hash before it sends
+// anything, and that time says nothing of this store.
+type timedBody struct {
+	io.ReaderAt
+	attempt *Attempt
+}
+
+func (b timedBody) ReadAt(p []byte, offset int64) (int, error) {
+	if b.attempt.latestEnd().IsZero() {
+		defer b.attempt.excuse(time.Now())
+	}
+	return b.ReaderAt.ReadAt(p, offset)
+}
+
 func (b *Bucket) putWhole(ctx context.Context, key string, body io.ReaderAt, size int64, o bucket.Options) error {
 	stallTimeout := briefStallTimeout
 	if size > briefPutBytes {
@@ -55,7 +69,7 @@ func (b *Bucket) putWhole(ctx context.Context, key string, body io.ReaderAt, siz
 	}
 	return b.retry(ctx, stallTimeout, nil, func(a *Attempt) error {
 		tag := bucket.Tag(rand.Text())
-		err := b.driver.Put(ctx, a, key, io.NewSectionReader(body, 0, size), tag)
+		err := b.driver.Put(ctx, a, key, io.NewSectionReader(timedBody{body, a}, 0, size), tag)
 		if err == nil {
 			o.NoteTag(tag)
 		}
@@ -106,7 +120,7 @@ func (b *Bucket) sendParts(ctx context.Context, upload bucket.Upload, body io.Re
 				return err
 			}
 			return b.retry(ctx, bulkStallTimeout, nil, func(a *Attempt) (err error) {
-				parts[i], err = b.driver.PutPart(ctx, a, upload, i+1, io.NewSectionReader(body, start, min(partBytes, size-start)))
+				parts[i], err = b.driver.PutPart(ctx, a, upload, i+1, io.NewSectionReader(timedBody{body, a}, start, min(partBytes, size-start)))
 				return err
 			})
 		})

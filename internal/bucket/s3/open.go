@@ -29,7 +29,7 @@ type Config struct {
 	// Name is the access key id for a store other than AWS, unless the
 	// SDK finds credentials. The stand-in tells clients apart by it.
 	Name string
-	// Profile, unless empty, is the AWS profile to use. It takes precedence over credentials in the environment.
+	// Profile, unless empty, is the AWS profile to use. It takes precedence over credentials and a region in the environment.
 	Profile string
 	// NoSharedFiles keeps a developer's ~/.aws out of a test.
 	NoSharedFiles bool
@@ -126,6 +126,11 @@ func loadSettings(ctx context.Context, at location, c Config) (aws.Config, error
 		}
 		return nil
 	})
+	for _, source := range settings.ConfigSources { // The SDK lets AWS_REGION outrank even a profile that is named.
+		if profile, ok := source.(config.SharedConfig); ok && c.Profile != "" {
+			settings.Region = cmp.Or(profile.Region, settings.Region)
+		}
+	}
 	asked := c.Profile != "" || os.Getenv("AWS_PROFILE") != "" || os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT") != ""
 	if err != nil || at.atAWS || asked || !isMachineRole(settings.Credentials) {
 		return settings, err

@@ -28,6 +28,26 @@ func TestWhereReadsGo(t *testing.T) {
 	}
 }
 
+func TestNamedProfileGivesItsRegion(t *testing.T) {
+	file := t.TempDir() + "/config"
+	const key = "aws_access_key_id = a\naws_secret_access_key = b\n"
+	if err := os.WriteFile(file, []byte("[default]\nregion = ap-south-1\n"+key+"[profile far]\nregion = us-west-2\n"+key+"[profile near]\n"+key), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("AWS_CONFIG_FILE", file)
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
+	t.Setenv("AWS_REGION", "eu-west-1")
+	for profile, want := range map[string]string{"far": "us-west-2", "near": "eu-west-1", "": "eu-west-1"} {
+		b, err := Open(t.Context(), Config{URL: "s3://name", Profile: profile})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := b.client.Options().Region; got != want {
+			t.Errorf("the profile %q gives the region %s, want %s", profile, got, want)
+		}
+	}
+}
+
 func TestOpenRefusesBadURLs(t *testing.T) {
 	for _, url := range []string{"", "name", "s3://", "http://host", "http://host/", "ftp://host/name", "http://u:p@host/name", "s3://name?x=1"} {
 		if _, err := Open(t.Context(), Config{URL: url}); err == nil {

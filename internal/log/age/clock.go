@@ -58,6 +58,12 @@ func NewClock(b bucket.Bucket, retain time.Duration) *Clock {
 	return &Clock{bucket: b, interval: min(max(retain/ticksPerWindow, minInterval), maxInterval)}
 }
 
+// CheckStored fails if the stored bytes are not a counter.
+func CheckStored(data []byte) error {
+	_, err := decode(data)
+	return err
+}
+
 // Interval returns how often a server should call [Clock.Read] and then [Clock.RaiseIfDue].
 func (c *Clock) Interval() time.Duration { return c.interval }
 

@@ -103,6 +103,12 @@ func (w *swap) run(ctx context.Context, s store) {
 	defer cancel()
 	deadline := time.AfterFunc(w.timeout, cancel)
 	defer deadline.Stop()
+	if w.old.Index.Unused() && w.followsEntries() {
+		if w.err = s.checkBeginning(ctx, w.old); w.err != nil {
+			w.recordErr = w.err
+			return
+		}
+	}
 	var beside sync.WaitGroup
 	if b := w.carried; b != nil {
 		if w.patient {
@@ -152,6 +158,10 @@ func (w *swap) retry(m *machine, err error) {
 	m.waiting.written = slices.Concat(w.batches, m.waiting.written)
 	m.waiting.checkpoints = slices.Concat(w.checkpoints, m.waiting.checkpoints)
 	m.stale = true
+	if errors.Is(err, wal.ErrLostIndex) {
+		m.fail(err)
+		return
+	}
 	if errors.Is(err, bucket.ErrConflict) {
 		m.lose()
 		return

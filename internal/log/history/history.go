@@ -53,23 +53,32 @@ func began(s *wal.State) wal.Position {
 
 // CheckReadable fails with [ErrExpired] unless a client may read the refs at a position that the log has reached.
 func CheckReadable(s *wal.State, at wal.Position) error {
-	if s.Log.Skipped.Has(at) {
+	if isSkipped(s, at) {
 		return fmt.Errorf("%w: %d is of the log from which this repository was exported or copied", ErrExpired, at)
 	}
 	if oldest := OldestReadable(s); at < oldest {
 		return expired(s, oldest, at)
 	}
-	existed := func(g wal.PastSegment) bool { return g.First <= at && at <= g.Last }
-	if at < s.Born && !slices.ContainsFunc(s.Past, existed) {
+	if at < s.Born && !s.Past.Has(at) {
 		return adviseUndelete(s, at, fmt.Errorf("%w: at %d the repository had been deleted, and not yet undeleted", ErrExpired, at))
 	}
 	return nil
 }
 
+// isSkipped reports whether a position is another log's. In a copy of a bucket, a new name's log begins with a gap,
+// and a repository that is undeleted under that name has its past there.
+func isSkipped(s *wal.State, at wal.Position) bool {
+	gaps := s.Log.Skipped
+	if len(gaps) > 0 && gaps[0].After == 0 && s.Past.Has(at) {
+		gaps = gaps[1:]
+	}
+	return gaps.Has(at)
+}
+
 // CheckCursor fails with [ErrExpired] if a cursor is of another log, or of a repository that had the name while this one was deleted.
 func CheckCursor(s *wal.State, after wal.Position) error {
 	was := func(d wal.DeletedRepo) bool { return d.Fork.Ancestors[0].Born <= after && after < d.Position }
-	if s.Log.Skipped.Has(after) || (after > Oldest(s) && after < s.Born && slices.ContainsFunc(s.Log.Recoverable, was)) {
+	if (isSkipped(s, after) && (len(s.Past) == 0 || after != Oldest(s))) || (after > Oldest(s) && after < s.Born && slices.ContainsFunc(s.Log.Recoverable, was)) {
 		return CheckReadable(s, after)
 	}
 	return nil

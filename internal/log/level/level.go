@@ -9,8 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -100,11 +98,8 @@ func (l *Level) stored(ctx context.Context) (wal.Format, bucket.Version, error) 
 	} else if err != nil {
 		return 0, "", err
 	}
-	format, err := strconv.ParseUint(strings.TrimSpace(string(data)), 10, 8)
-	if err == nil && format > uint64(wal.NewestFormat) {
-		err = fmt.Errorf("%w: the bucket's format level is %d, and this build knows only %d; upgrade it", wal.ErrVersion, format, wal.NewestFormat)
-	}
-	return wal.Format(format), info.Version, err
+	format, err := parse(data)
+	return format, info.Version, err
 }
 
 func (l *Level) isUnused(ctx context.Context) (bool, error) {

@@ -90,6 +90,11 @@ func (a *ancestry) Includes(f Fingerprint) bool {
 	return f == Fingerprint{} || (found && a.fingerprints.items[i] == f)
 }
 
+// Remembers reports whether Includes can also tell that the state does not continue a log that ended at a position.
+func (a *ancestry) Remembers(p Position) bool {
+	return len(a.fingerprints.items) > 0 && a.fingerprints.items[0].Position <= p
+}
+
 // Continues reports whether s is known to be old or a later state of its log.
 // Unlike Includes it has no limit of age if this process derived one from the
 // other, so it must not decide a verdict.

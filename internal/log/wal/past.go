@@ -9,7 +9,7 @@ import (
 
 // A Past is the events that an undeleted repository had before its deletion, oldest first. It shares the deleted
 // repository's segments, which may have other repositories' events too: only those from First to Last count.
-// Those ranges cover every position at which the repository existed, so between two that do not meet it was deleted.
+// Those ranges cover every position at which the repository existed, so between two that do not meet it was deleted, or its log skipped.
 type Past []PastSegment
 
 // A PastSegment is part of the events of one of a repository's earlier selves.
@@ -57,6 +57,11 @@ func (p Past) After(position Position) Past {
 	return nil
 }
 
+// Has reports whether the repository existed at a position.
+func (p Past) Has(at Position) bool {
+	return slices.ContainsFunc(p, func(g PastSegment) bool { return g.First <= at && at <= g.Last })
+}
+
 // Links returns the files of the segments.
 func (p Past) Links() (links []bucket.Link) {
 	for _, segment := range p {
@@ -83,8 +88,9 @@ func (m *Manifest) PastOf(d DeletedRepo) Past {
 	}
 	for _, segment := range m.History {
 		if last := min(segment.Last, d.Position); first != 0 && first <= last {
-			segment.First, segment.Last = first, last
-			past = append(past, PastSegment{Segment: segment, Inherited: d.Fork.Version - uint64(d.Position)})
+			for segment.First, segment.Last = range m.Facts.Log.Skipped.around(first, last) {
+				past = append(past, PastSegment{Segment: segment, Inherited: d.Fork.Version - uint64(d.Position)})
+			}
 			first = last + 1
 		}
 	}

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"iter"
 	"slices"
 	"time"
 )
@@ -16,6 +17,10 @@ const (
 	// No log began before firstLogUnixMillis, and none gains as many as skipPerMilli positions in a millisecond.
 	firstLogUnixMillis = 1_767_225_600_000
 	skipPerMilli       = 100
+	// CopyLead is how far a log in a copy of the bucket skips past its source's. At 20,000 entries a second, that lasts for 600 days.
+	CopyLead Position = 1 << 40
+	// aheadMargin is what a log that is ahead of the clock is taken to gain at most. It is less, so that a copy stays ahead of an import.
+	aheadMargin = CopyLead / 4
 	// maxGaps bounds [LogFacts.Skipped].
 	maxGaps = 16
 )
@@ -25,7 +30,7 @@ const (
 func PositionNotReachedBy(t time.Time, known Position) Position {
 	bound := Position(max(0, t.UnixMilli()-firstLogUnixMillis)) * skipPerMilli
 	if known > bound {
-		bound += known // Skips that race add up, and leave a log ahead of the clock.
+		bound = known + aheadMargin // Racing skips, or a move to a copy of the bucket, have left the log ahead of the clock.
 	}
 	return min(bound, MaxSkip)
 }
@@ -44,6 +49,25 @@ func (ix *Index) SkipsTooFar(record RecordRef) bool {
 	return record.Entries > uint64(record.Size) && record.Entries > uint64(MaxSkippedTo-min(ix.Position, MaxSkippedTo))
 }
 
+// maxBareSkipBytes bounds a record that has only a skip with no actor, as each index in a copy of a bucket ends in.
+const maxBareSkipBytes = 64
+
+// BeforeBareSkips returns the index without such records at its end: in a copy, that of the log which was copied.
+func (ix *Index) BeforeBareSkips() *Index {
+	before := *ix
+	for len(before.Tail) > 0 && before.Position > before.Checkpoint.Position {
+		last := before.Tail[len(before.Tail)-1]
+		if last.Size > maxBareSkipBytes || last.Entries <= uint64(last.Size) {
+			break
+		}
+		before.LetGo(last.Nonce)
+		end := before.Fingerprint().without(last)
+		before.Tail = before.Tail[:len(before.Tail)-1]
+		before.Position, before.Sum = end.Position, end.Sum
+	}
+	return &before
+}
+
 // A Gap is the positions between two.
 type Gap struct {
 	_             struct{} `cbor:",toarray"`
@@ -56,6 +80,21 @@ type Gaps []Gap
 // Has reports whether a position is in one of the gaps.
 func (gaps Gaps) Has(p Position) bool {
 	return slices.ContainsFunc(gaps, func(g Gap) bool { return g.After < p && p < g.Before })
+}
+
+// around yields the first and last position of each part of a range that is in no gap.
+func (gaps Gaps) around(first, last Position) iter.Seq2[Position, Position] {
+	return func(yield func(first, last Position) bool) {
+		for _, g := range gaps {
+			if first <= min(g.After, last) && !yield(first, min(g.After, last)) {
+				return
+			}
+			first = max(first, g.Before)
+		}
+		if first <= last {
+			yield(first, last)
+		}
+	}
 }
 
 func (k *Skip) gapAt(p Position) Gap { return Gap{After: p - 1, Before: p + k.By} }

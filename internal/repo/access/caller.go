@@ -143,6 +143,12 @@ func (c *Caller) Position(ctx context.Context) (wal.Position, error) {
 	return head.Index.Position, nil
 }
 
+// HasLog reports whether anything has ever been logged under the name. In a copy of a bucket, its position does not tell.
+func (c *Caller) HasLog(ctx context.Context) (bool, error) {
+	head, err := c.door.confirmHead(ctx)
+	return err == nil && !head.Index.Unused(), err
+}
+
 // Push applies a push in the caller's name, with the caller's rights. Its errors are those of
 // [push.Do], or a [*Denial]. MayWaiveChecks is honoured only for an administrator of all refs.
 // It is bound to the request's arrival, unless the server has chosen its old values and gives their Since.

@@ -92,6 +92,12 @@ func parseListKey(parent wal.Repo, key string) (wal.Holder, bool) {
 	return wal.Holder{Repo: repo, Generation: wal.Generation(g)}, errRepo == nil && err == nil
 }
 
+// ListedBy returns the fork that a key lists, under whichever parent.
+func ListedBy(key string) (wal.Repo, bool) {
+	holder, ok := parseListKey(wal.OwnerOf(strings.TrimPrefix(key, ListPrefix)), key)
+	return holder.Repo, ok && strings.HasPrefix(key, ListPrefix)
+}
+
 // ListedKeys returns empty keys with which a copy of the bucket lists a log's forks under their parents, and ends their lifetimes.
 func ListedKeys(s *wal.State) (keys []string) {
 	for _, e := range entriesOf(s) {

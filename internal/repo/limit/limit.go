@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/stamp"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -88,9 +89,10 @@ type Keeper struct {
 	stop   context.CancelFunc
 	work   sync.WaitGroup
 
-	// storing lets one sync run at a time, and guards version, which is the table's.
+	// storing lets one sync run at a time, and guards version and stamp, which are the table's.
 	storing *semaphore.Weighted
 	version bucket.Version
+	stamp   stamp.Stamp
 
 	mu      sync.Mutex
 	table   Table

@@ -2,7 +2,6 @@ package limit
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/random"
+	"kedge.dev/kedge/internal/base/stamp"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 )
@@ -199,17 +199,18 @@ func (k *Keeper) sync(ctx context.Context, edit func(Table)) error {
 }
 
 func (k *Keeper) read(ctx context.Context) error {
-	table := Table{}
+	table, stamped := Table{}, stamp.Stamp{}
 	data, info, err := k.config.Bucket.Get(ctx, tableKey, k.version)
 	if errors.Is(err, bucket.ErrUnchanged) {
 		return nil
 	} else if err == nil {
-		err = json.Unmarshal(data, &table)
+		table, stamped, err = decodeTable(data)
 	}
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
 	k.version = info.Version
+	k.stamp = stamped
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.table = table
@@ -233,7 +234,7 @@ func (k *Keeper) write(ctx context.Context, edit func(Table)) error {
 		edit(next)
 	}
 	next.trim(now)
-	data, err := json.Marshal(next)
+	data, stamped, err := next.encodeAfter(last, k.stamp)
 	if err != nil {
 		return err
 	}
@@ -244,6 +245,7 @@ func (k *Keeper) write(ctx context.Context, edit func(Table)) error {
 	// A swap with no answer is taken to have landed, so that no tally is added twice.
 	// It leaves no version, so the next read finds out.
 	k.version = version
+	k.stamp = stamped
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.table = next

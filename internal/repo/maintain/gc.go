@@ -82,7 +82,7 @@ func (s *Service) GC(ctx context.Context, repo wal.Repo, o Options, progress fun
 func (s *Service) GCAskedAt(ctx context.Context, repo wal.Repo, o Options, at time.Time, progress func(string)) (Report, error) {
 	r := s.config.Replicas.Open(repo)
 	defer r.Close()
-	if head, err := r.ConfirmHead(ctx); err != nil || head.Index.Position == 0 {
+	if head, err := r.ConfirmHead(ctx); err != nil || head.Index.Unused() {
 		return Report{}, cmp.Or(err, jobs.ErrNoRepository)
 	}
 	if !o.DryRun {

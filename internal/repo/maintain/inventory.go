@@ -32,7 +32,7 @@ type inventory struct {
 }
 
 func (inv *inventory) add(o bucket.Info) {
-	if _, isNote := inv.Repo.ParseDateKey(o.Key); isNote || wal.KindOf(o.Key) == wal.KindRollup {
+	if _, isNote := inv.Repo.ParseDateKey(o.Key); isNote || o.Key == inv.Repo.BegunKey() || wal.KindOf(o.Key) == wal.KindRollup {
 		return
 	}
 	if k, isLFS := inv.Repo.ParseLFSKey(o.Key); !isLFS {

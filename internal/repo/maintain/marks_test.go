@@ -298,7 +298,7 @@ func TestPeerWritesAndDeletesNothingButMarks(t *testing.T) {
 		helper := &onePeer{name: "helper"}
 		w.startWith(func(_ *server, c *replica.Config) { c.Peers = helper })
 		caller := &onePeer{other: helper}
-		for _, key := range []string{"", retentionKey, testRepo.NewKey(0, wal.KindPack), testRepo.NewFileMark() + "/x"} {
+		for _, key := range []string{"", RetentionKey, testRepo.NewKey(0, wal.KindPack), testRepo.NewFileMark() + "/x"} {
 			for _, call := range []string{"mark", "unmark"} {
 				if _, err := caller.Call(w.Context(), helper.Self(), call, []byte(key)); err == nil || !strings.Contains(err.Error(), "not the key of a mark") {
 					t.Errorf("%s %q: %v", call, key, err)

@@ -12,14 +12,14 @@ import (
 const (
 	// defaultRetention is the retention of a bucket on which no server has run.
 	defaultRetention = 24 * time.Hour
-	// retentionKey holds the longest retention with which a server has started, until it is shortened on purpose.
+	// RetentionKey holds the longest retention with which a server has started, until it is shortened on purpose.
 	// Every collection honours it, so that no server or tool takes what another has promised to keep.
-	retentionKey = "maintain/retention"
+	RetentionKey = "maintain/retention"
 	// retentionAttempts bounds the servers that may change it while one is starting.
 	retentionAttempts = 16
 )
 
-var errBadRetention = errors.New(retentionKey + " does not hold a duration; start a server to rewrite it")
+var errBadRetention = errors.New(RetentionKey + " does not hold a duration; start a server to rewrite it")
 
 // PublishRetention records a server's retention, and returns the bucket's. A longer one
 // stays as it is, unless it is shortenFrom.
@@ -30,7 +30,7 @@ func PublishRetention(ctx context.Context, b bucket.Bucket, retain, shortenFrom 
 		case err == nil && version != bucket.Absent && stays:
 			return stored, nil
 		case err == nil, errors.Is(err, errBadRetention):
-			_, err = b.Swap(ctx, retentionKey, version, []byte(retain.String()))
+			_, err = b.Swap(ctx, RetentionKey, version, []byte(retain.String()))
 		}
 		if err == nil {
 			return retain, nil
@@ -52,17 +52,23 @@ func ReadRetention(ctx context.Context, b bucket.Bucket) (time.Duration, error) 
 
 // storedRetention returns zero if there is none.
 func storedRetention(ctx context.Context, b bucket.Bucket) (time.Duration, bucket.Version, error) {
-	text, info, err := b.Get(ctx, retentionKey, bucket.Absent)
+	text, info, err := b.Get(ctx, RetentionKey, bucket.Absent)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return 0, bucket.Absent, nil
 	} else if err != nil {
 		return 0, bucket.Absent, err
 	}
+	retain, err := ParseRetention(text)
+	return retain, info.Version, err
+}
+
+// ParseRetention takes the bytes of [RetentionKey].
+func ParseRetention(text []byte) (time.Duration, error) {
 	retain, err := time.ParseDuration(string(text))
 	if err != nil || retain < 0 {
-		return 0, info.Version, errBadRetention
+		return 0, errBadRetention
 	}
-	return retain, info.Version, nil
+	return retain, nil
 }
 
 // readRetention comes before a collection, since a server with a longer window may have started after this one.

@@ -106,11 +106,11 @@ func TestSweepCollectsOnlyWhatIsSmallOutsideTheHeavyLane(t *testing.T) {
 		}, 1, false},
 		"growing meanwhile": {func(s *server) {
 			other := s.start()
-			s.pauseAt(0, func(c buckettest.Call) bool { return c.Key == retentionKey }, func() { other.push("big", git.ID{}, expanding()) })
+			s.pauseAt(0, func(c buckettest.Call) bool { return c.Key == RetentionKey }, func() { other.push("big", git.ID{}, expanding()) })
 		}, 1, false},
 		"growing meanwhile, with room": {func(s *server) {
 			other := s.start()
-			s.pauseAt(0, func(c buckettest.Call) bool { return c.Key == retentionKey }, func() { other.push("big", git.ID{}, expanding()) })
+			s.pauseAt(0, func(c buckettest.Call) bool { return c.Key == RetentionKey }, func() { other.push("big", git.ID{}, expanding()) })
 		}, 4, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -156,7 +156,7 @@ func collectsAtOnce(t *testing.T, memory int64, size int, slots int64) {
 		s.pools = newPools(memory)
 		var begun atomic.Int64
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if call.Key == retentionKey {
+			if call.Key == RetentionKey {
 				begun.Add(1)
 				time.Sleep(2 * time.Second)
 			}
@@ -209,7 +209,7 @@ func TestRequestDoesNotWaitBehindAllOfASweep(t *testing.T) {
 		s.pools = newPools(littleMemory)
 		var begun atomic.Int64
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if call.Key == retentionKey {
+			if call.Key == RetentionKey {
 				begun.Add(1)
 				time.Sleep(2 * time.Second)
 			}

@@ -126,8 +126,8 @@ func (h *Handler) collectForPeer(ctx context.Context, from cluster.Member, body 
 
 // requireLog fails if the repository never existed. A deleted one passes.
 func requireLog(x *exchange) error {
-	position, err := x.caller.Position(x.ctx)
-	if err == nil && position == 0 {
+	hasLog, err := x.caller.HasLog(x.ctx)
+	if err == nil && !hasLog {
 		return jobs.ErrNoRepository
 	}
 	return err

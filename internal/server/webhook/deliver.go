@@ -189,6 +189,9 @@ func (s *Service) post(hook wal.Hook, body []byte) (err error) {
 		}
 		s.sent.WithLabelValues(result).Inc()
 	}()
+	if s.config.Rehearsal {
+		return errors.New("nothing is posted from a rehearsal; if this cluster has replaced the real one, see kedge serve --not-a-rehearsal")
+	}
 	secret, err := s.config.DataKey.Open(hook.Secret)
 	if err != nil {
 		return fmt.Errorf("the hook must be made again, since its secret is %w", err)

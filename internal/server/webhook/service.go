@@ -75,9 +75,11 @@ type Config struct {
 	LandReady func(context.Context, wal.Repo) error
 	// AllowPrivate lets hooks reach loopback and private networks.
 	AllowPrivate bool
-	Now          func() time.Time
-	Log          *slog.Logger
-	Metrics      prometheus.Registerer
+	// Rehearsal says that the hooks' receivers are another cluster's. Every post then fails, unsent.
+	Rehearsal bool
+	Now       func() time.Time
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 // A Service is one server's sender.

@@ -1,0 +1,203 @@
+package bucketcopy
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// ErrNeedsForce means that taking a key back would lose changes that the copy does not have.
+var ErrNeedsForce = errors.New("it has been changed in the bucket since it went wrong, and taking it back would lose those changes")
+
+var errNotWorse = errors.New("the bucket has all that the copy has of it, so there is nothing to take back")
+
+// TakeBack gives the bucket config.To the version of a key that its copy, config.From, has. An index comes with the files that it needs.
+// It only reads the copy, and returns that copy's time.
+func TakeBack(ctx context.Context, config Config, key string, force bool) (asOf time.Time, _ error) {
+	m, err := readMarker(ctx, config.From)
+	if err != nil {
+		return asOf, err
+	}
+	id, err := ClusterOf(ctx, config.To)
+	switch {
+	case err != nil:
+		return asOf, err
+	case !m.isUnusedCopy():
+		return asOf, errors.New("the first bucket is not a copy, or a server or a command has used it")
+	case key != cluster.IDKey && id != m.Source:
+		return asOf, fmt.Errorf("the second bucket is not the one that was copied, or has lost its id; if so, first take back %s", cluster.IDKey)
+	}
+	if target, err := readMarker(ctx, config.To); err != nil {
+		return asOf, err
+	} else if target.isUnusedCopy() {
+		return asOf, errors.New("the second bucket is itself a copy, which only kedge bucket copy may change")
+	}
+	if _, err := identify(ctx, config.To); err != nil {
+		return asOf, fmt.Errorf("read the second bucket: %w", err)
+	}
+	if err := bucket.Probe(ctx, config.To); err != nil {
+		return asOf, err
+	}
+	c := &Copier{Config: config, takesBack: true, memory: semaphore.NewWeighted(memoryBytes)}
+	if repo, isIndex := repoOf(key); isIndex {
+		err = c.takeIndexBack(ctx, repo, force)
+	} else {
+		err = c.takePlainBack(ctx, m, key, force)
+	}
+	if err != nil {
+		return asOf, fmt.Errorf("%s: %w", key, err)
+	}
+	return m.AsOf, nil
+}
+
+func (c *Copier) takePlainBack(ctx context.Context, m marker, key string, force bool) error {
+	good := []byte(m.Source)
+	if key != cluster.IDKey {
+		if prefixAmong(neverDeleted, key) == "" || prefixAmong(leftOut, key) != "" {
+			return errors.New("only an index, or a key of the whole cluster, is taken back; for a repository's files, see kedge repair")
+		}
+		var err error
+		if good, _, err = c.From.Get(ctx, key, bucket.Absent); err != nil {
+			return fmt.Errorf("read the copy: %w", err)
+		}
+	}
+	if err := checkSuccessor(key, nil, good); err != nil {
+		return fmt.Errorf("the copy's is damaged: %w", err)
+	}
+	swapped := false
+	return update(ctx, c.To, key, func(present []byte) ([]byte, error) {
+		isID := key == cluster.IDKey
+		switch {
+		case bytes.Equal(present, good) && present != nil && swapped:
+			return nil, nil
+		case bytes.Equal(present, good) && (present != nil || isID), present != nil && !isID && checkSuccessor(key, good, present) == nil:
+			return nil, errNotWorse
+		case present != nil && !force && (isID || checkSuccessor(key, present, good) != nil):
+			return nil, ErrNeedsForce
+		}
+		swapped = true
+		return append([]byte{}, good...), nil
+	})
+}
+
+func (c *Copier) takeIndexBack(ctx context.Context, repo wal.Repo, force bool) (err error) {
+	if err := c.openLogs(); err != nil {
+		return err
+	}
+	defer c.Close()
+	n, err := c.source.needs(ctx, repo)
+	if err != nil {
+		return fmt.Errorf("read the copy: %w", err)
+	} else if n.head.Version == bucket.Absent {
+		return errors.New("the copy does not have it")
+	}
+	present, version, err := readIfAny(ctx, c.To, repo.IndexKey())
+	if err != nil {
+		return err
+	}
+	reached, err := c.checkWorse(ctx, n, present, force)
+	if err != nil {
+		return err
+	}
+	// The pins come first, since a parent's collection may be running.
+	r := &repoCopy{Copier: c, repo: repo, pair: pair{key: repo.IndexKey(), to: bucket.Info{Version: version}}}
+	if err := r.writeClaims(ctx, n); err != nil {
+		return err
+	}
+	if err = r.copyFiles(ctx, n); errors.Is(err, errOvertaken) {
+		err = r.copyFiles(ctx, n) // It now knows which files the copy does without.
+	}
+	if err != nil {
+		return fmt.Errorf("copy its files: %w", err)
+	}
+	// The log goes on above what the lost one can have reached, and below what the copy would use.
+	copied := n.head.Index.BeforeBareSkips()
+	ix, err := r.withSkip(ctx, copied, max(n.Position-min(n.Position, lead/2), copied.Position, reached)+1+wal.Window)
+	if err != nil {
+		return err
+	}
+	return replaceOnce(ctx, c.To, r.key, version, ix.Encode())
+}
+
+// checkWorse fails unless the index that a bucket has should give way to the copy's. It returns that index's position.
+func (c *Copier) checkWorse(ctx context.Context, copied *needs, present []byte, force bool) (wal.Position, error) {
+	theirs, err := copiedLog(present)
+	if err != nil || theirs == (wal.Fingerprint{}) {
+		return 0, err
+	}
+	ours := copied.head.Index.BeforeBareSkips().Fingerprint()
+	n, err := c.copy.needs(ctx, copied.Repo)
+	if err == nil {
+		err = cmp.Or(n.continues(ctx, c.To, ours), errNotWorse)
+	}
+	if !isLoss(err) && !errors.Is(err, errDiverged) && !errors.Is(err, errNoProof) {
+		return 0, err
+	}
+	err = copied.continues(ctx, c.From, theirs)
+	if !errors.Is(err, errDiverged) && !errors.Is(err, errNoProof) {
+		return theirs.Position, err
+	} else if !force {
+		return 0, ErrNeedsForce
+	}
+	return theirs.Position, nil
+}
+
+// replaceOnce swaps a key, unless anyone else has since it had a version.
+func replaceOnce(ctx context.Context, b bucket.Bucket, key string, version bucket.Version, data []byte) error {
+	return swapping(ctx, func() (again bool, _ error) {
+		_, err := b.Swap(ctx, key, version, data)
+		if err == nil {
+			return false, nil
+		}
+		switch present, now, errRead := readIfAny(ctx, b, key); {
+		case errRead != nil || bytes.Equal(present, data):
+			return false, errRead
+		case now != version:
+			return false, errors.New("it has changed meanwhile; look at the repository, and try again")
+		}
+		return true, err
+	})
+}
+
+// BeginAgain gives up a log whose index is lost or damaged. It leaves an empty one, which will use none of that log's positions.
+func BeginAgain(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
+	m, err := readMarker(ctx, b)
+	if err != nil {
+		return err
+	} else if m.isUnusedCopy() {
+		return errors.New("the bucket is a copy, which only kedge bucket copy may change")
+	}
+	present, version, err := readIfAny(ctx, b, repo.IndexKey())
+	if err != nil {
+		return err
+	}
+	if version == bucket.Absent {
+		err = commit.CheckNoLostLog(ctx, b, repo)
+	} else {
+		_, err = wal.DecodeIndex(present)
+	}
+	isDamaged := errors.Is(err, wal.ErrFormat) && !errors.Is(err, wal.ErrVersion) && !errors.Is(err, wal.ErrOldVersion)
+	if err == nil {
+		return fmt.Errorf("the bucket has not lost an index of %s", repo)
+	} else if !isDamaged && !errors.Is(err, wal.ErrLostIndex) {
+		return err
+	}
+	if err := bucket.Probe(ctx, b); err != nil {
+		return err
+	}
+	position := wal.PositionNotReachedBy(time.Now(), 0)
+	if m.Floor > 0 {
+		position = max(position, m.Floor+lead/2)
+	}
+	return replaceOnce(ctx, b, repo.IndexKey(), version, wal.SkippedTo(position).Next().Encode())
+}

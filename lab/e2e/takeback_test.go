@@ -1,0 +1,146 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+// A backedUp is a cluster on a folder, with a copy in another.
+type backedUp struct {
+	*drillLoad
+	dir, copied string
+}
+
+func startBackedUp(t *testing.T) backedUp {
+	dir := t.TempDir()
+	c := start(t, config{Servers: 1, Bucket: "file://" + dir, Flags: []string{"--webhook-private"}})
+	b := backedUp{&drillLoad{t: t, c: c}, dir, "file://" + t.TempDir()}
+	b.call("PUT", "acme/web", "")
+	return b
+}
+
+// says runs a command, which must fail with some text unless that is empty.
+func (b backedUp) says(text string, args ...string) {
+	b.t.Helper()
+	if _, err := b.c.Kedge(args...); text != "" {
+		checkSays(b.t, fmt.Sprint(err), text)
+	} else if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b backedUp) copy(text string, flags ...string) {
+	b.t.Helper()
+	b.says(text, append([]string{"bucket", "copy", b.c.Bucket, b.copied, "--work-dir", b.t.TempDir()}, flags...)...)
+}
+
+func (b backedUp) lose(key string) {
+	if err := os.Remove(filepath.Join(b.dir, key)); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func TestOperatorTakesBackWhatTheBucketHasLost(t *testing.T) {
+	b := startBackedUp(t)
+	c, s := b.c, b.c.Servers[0]
+	saved := b.commit("acme/web")
+	b.copy("")
+	b.lose("index/acme/web")
+	work := c.Init(t)
+	work.Git("commit", "--allow-empty", "-m", "an agent's")
+	work.Fails("has lost this repository's index", "push", s.Remote("acme/web"), "HEAD:refs/heads/agent")
+	b.copy("take-back COPY SOURCE index/acme/web")
+	b.copy("holds no such key", "--accept", "index/acme/wbe")
+	b.says("is not a copy", "bucket", "take-back", c.Bucket, b.copied, "index/acme/web")
+	b.says("", "bucket", "take-back", b.copied, c.Bucket, "index/acme/web", "--work-dir", t.TempDir())
+	work.Git("push", s.Remote("acme/web"), "HEAD:refs/heads/agent")
+	checkSays(t, b.call("GET", "acme/web/refs", ""), saved.ID)
+	b.copy("")
+
+	s.Stop()
+	b.lose("keys/data")
+	b.says("keys/data is missing", "serve", "--listen=127.0.0.1:0", "--cache", t.TempDir(), "--secret", c.Secret, "--bucket", c.Bucket)
+	b.copy("take-back COPY SOURCE keys/data")
+	b.says("", "bucket", "take-back", b.copied, c.Bucket, "keys/data", "--work-dir", t.TempDir())
+	s.Start()
+	s.Stop()
+
+	// With no wish to have them back, the operator gives both up.
+	b.lose("keys/data")
+	b.lose("index/acme/web")
+	s.Flags = append(s.Flags, "--replace-lost-data-key")
+	s.Start()
+	b.says("has not lost an index", "bucket", "begin-again", c.Bucket, "acme/wbe")
+	b.says("", "bucket", "begin-again", c.Bucket, "acme/web")
+	work.Git("push", s.Remote("acme/web"), "HEAD:refs/heads/agent")
+	b.copy("2 repositories or other keys were not copied")
+	b.copy("", "--accept", "keys/data", "--accept", "index/acme/web")
+	b.copy("")
+}
+
+func TestRehearsalPostsNothing(t *testing.T) {
+	var posted sync.Map
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		posted.Store(string(body), nil)
+	}))
+	defer receiver.Close()
+	wasPosted := func(a ack) (found bool) {
+		for body := range posted.Range {
+			found = found || strings.Contains(body.(string), a.ID)
+		}
+		return found
+	}
+	b, spare := startBackedUp(t), "file://"+t.TempDir()
+	b.call("POST", "acme/web/hooks", fmt.Sprintf(`{"url": %q}`, receiver.URL))
+	b.copy("")
+	b.says("", "bucket", "copy", b.copied, spare, "--work-dir", t.TempDir())
+	c := testcluster.Start(t, config{Servers: 1, Bucket: spare, Secret: b.c.Secret, Flags: b.c.Flags})
+	s, trial := c.Servers[0], (&drillLoad{t: t, c: c}).commit("acme/web")
+	testcluster.Eventually(t, "the webhook has had its turn", func() bool { return s.Metric("kedge_webhook_deliveries_total") > 0 })
+	if wasPosted(trial) {
+		t.Fatal("the real receiver got the trial push")
+	}
+	checkSays(t, s.Log(), "taken for a rehearsal")
+	s.Stop()
+	s.Flags = append(s.Flags, "--not-a-rehearsal")
+	s.Start()
+	testcluster.Eventually(t, "the event that has waited is posted", func() bool { return wasPosted(trial) })
+}
+
+func TestRestoreFromACopyLeavesTheCopyAhead(t *testing.T) {
+	b, export := startBackedUp(t), t.TempDir()+"/good.git"
+	b.commit("acme/web")
+	b.copy("")
+	b.says("", "export", "acme/web", export, "--bucket", b.copied)
+	b.says("", "import", "--replace", "acme/web", export, "--server", b.c.Servers[0].URL, "--token", b.c.Token)
+	last := b.commit("acme/web")
+
+	// On the copy every log is ahead of the clock. An import must stay below the next copy too.
+	c := testcluster.Start(t, config{Servers: 1, Bucket: b.copied, Secret: b.c.Secret})
+	moved := backedUp{&drillLoad{t: t, c: c}, "", "file://" + t.TempDir()}
+	if first := moved.commit("acme/web"); first.Position <= last.Position {
+		t.Errorf("the copy goes on at %d, and the source had reached %d", first.Position, last.Position)
+	}
+	moved.copy("")
+	where := []string{"--server", c.Servers[0].URL, "--token", c.Token}
+	moved.says("", append([]string{"export", "acme/web", export + "2"}, where...)...)
+	moved.says("", append([]string{"import", "acme/new", export + "2"}, where...)...)
+	last = moved.commit("acme/new")
+	out, err := c.Kedge("repo", "create", "acme/new", "--bucket", moved.copied, "--json")
+	var first struct{ Position uint64 }
+	json.Unmarshal([]byte(out), &first)
+	if err != nil || first.Position <= last.Position {
+		t.Errorf("the second copy goes on with %s (%v), and its source had reached %d", out, err, last.Position)
+	}
+}
