@@ -23,6 +23,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/api/client"
+	"kedge.dev/kedge/internal/server/lfs"
 )
 
 // progressBytes is how much of an export arrives between two lines of progress.
@@ -203,7 +204,9 @@ func (x *exporter) keptElsewhere(ctx context.Context) (pointers, error) {
 }
 
 func (x *exporter) noteLFSObject(oid string, err error, all int) error {
-	switch {
+	switch refusal, refused := errors.AsType[*api.Error](err); {
+	case refused && refusal.Code == lfs.CodeLostTable: // Waiting does not help, but a rescue finds the objects without it.
+		return &api.Error{Status: refusal.Status, Code: api.CodeDamaged, Message: refusal.Message}
 	case isNotFound(err), errors.Is(err, bucket.ErrNotFound):
 		x.done.LFSMissing++
 		x.leftOut().LFSMissing = append(x.leftOut().LFSMissing, oid)

@@ -15,6 +15,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -153,6 +154,39 @@ func TestRestartedServerKeepsTheOnlyCopyOfAnUnusedRepository(t *testing.T) {
 	testcluster.Eventually(t, "the loss is found", func() bool { return s.Metric("kedge_lost_files") == 1 })
 	if _, err := c.Kedge("repair", "acme/web", "--bucket", c.Bucket, "--work-dir", t.TempDir(), "--from", s.Cache); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestExportRescuesLFSObjectsWhoseTableIsLost(t *testing.T) {
+	c := start(t, config{})
+	s, pointers := c.Servers[0], files{}
+	for i := range catalog.DueKeys + 8 {
+		content := fmt.Sprint(i)
+		pointers[content] = fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%x\nsize %d\n", sha256.Sum256([]byte(content)), len(content))
+	}
+	seed(t, c, s.Remote("acme/web"), pointers)
+	for content := range pointers {
+		if status, text := s.Do(http.MethodPut, lfsPath("acme/web", content), c.Token, strings.NewReader(content)); status != http.StatusOK {
+			t.Fatal(status, text)
+		}
+	}
+	if status, text := s.Do(http.MethodPost, "/api/v1/repos/acme/web/gc", c.Token, nil); status != http.StatusOK {
+		t.Fatal(status, text)
+	}
+	s.Stop()
+	store := buckettest.Open(t, c.Bucket, "test")
+	stored, err := bucket.ListAll(t.Context(), store, "data/acme/web/")
+	tables := slices.DeleteFunc(stored, func(o bucket.Info) bool { return !strings.HasSuffix(o.Key, ".lfs") })
+	for _, o := range tables {
+		err = errors.Join(err, store.Delete(t.Context(), o.Key))
+	}
+	if err != nil || len(tables) == 0 {
+		t.Fatalf("%d tables were deleted: %v", len(tables), err)
+	}
+	dir := filepath.Join(t.TempDir(), "web.git")
+	_, err = c.Kedge("export", "acme/web", dir, "--bucket", c.Bucket, "--work-dir", t.TempDir())
+	if saved, _ := filepath.Glob(filepath.Join(dir, "lfs/objects/*/*/*")); err != nil || len(saved) != len(pointers) {
+		t.Errorf("the export has %d of %d LFS objects: %v", len(saved), len(pointers), err)
 	}
 }
 

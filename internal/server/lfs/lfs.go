@@ -32,6 +32,9 @@ import (
 	"kedge.dev/kedge/internal/server/reply"
 )
 
+// CodeLostTable is the code of a refusal because the bucket has lost a table of objects. Each of those may still be whole.
+const CodeLostTable = "lost_table"
+
 const (
 	mediaType = "application/vnd.git-lfs+json"
 	rootPath  = "/info/lfs/"
@@ -207,6 +210,8 @@ func (x *exchange) fail(err error) {
 	body := map[string]string{"message": denial.Reason}
 	if errors.Is(err, errDamaged) {
 		body["code"] = "damaged" // As in the API, so that an export can carry on without the object.
+	} else if errors.As(err, new(*catalog.Unreadable)) {
+		body["code"] = CodeLostTable
 	}
 	// With its length, the answer is whole even while the rest of an upload is being read.
 	text, _ := json.Marshal(body) // It is made of strings.
