@@ -31,7 +31,8 @@ func TestWriterThatIsPausedStopsNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, checks := openFenced(t, true), 0
 		err := f.write(t.Context(), "index", io.NewSectionReader(bytes.NewReader([]byte("late")), 0, 4), func() error {
-			if checks++; checks > 1 {
+			checks++
+			if checks > 1 {
 				return bucket.ErrConflict
 			}
 			// The first writer has found the key absent, and stands still here.

@@ -59,7 +59,7 @@ type transientError struct{ error }
 
 func (t transientError) Unwrap() error { return t.error }
 
-func (transientError) Is(target error) bool { return target == ErrTransient } //nolint:errorlint // errors.Is unwraps.
+func (transientError) Is(target error) bool { return target == ErrTransient }
 
 type finalError struct{ error }
 
