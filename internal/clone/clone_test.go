@@ -98,7 +98,7 @@ func TestTheUsersSettings(t *testing.T) {
 			r.write("upper", "*.go filter=upper\n")
 			r.write("crlf", "[core]\nautocrlf\n")
 			r.write("template/info/attributes", "*.txt filter=upper\n")
-			r.write("template/hooks/post-checkout", "#!/bin/sh\necho \"$@\" >> .git/info/checked-out\n")
+			r.write("template/hooks/post-checkout", "#!/bin/sh\necho \"$@\" $GIT_WORK_TREE >> .git/info/checked-out\n")
 			r.compare(clone.Options{})
 		})
 	}
@@ -276,8 +276,10 @@ func TestOnlyKnownSettingsAreNotLeftToGit(t *testing.T) {
 	r.origin.Commit(map[string]string{"a": "text"})
 	for settings, byGit := range map[string]bool{
 		"[user]\nname = Ann\n[alias]\nco = checkout\n[http]\npostBuffer = 2000000": false,
-		"[core]\nofALaterGit":       true,
-		"[sectionOfALaterGit]\nany": true,
+		"[protocol]\nallow = always":     true,
+		"[core]\nattributesFile = rules": true,
+		"[core]\nofALaterGit":            true,
+		"[sectionOfALaterGit]\nany":      true,
 	} {
 		r.write(".gitconfig", settings+"\n")
 		if _, stderr := r.compare(clone.Options{}); strings.Contains(stderr, "using git clone") != byGit {

@@ -46,7 +46,7 @@ func (r runner) with(variable string) runner {
 
 // command names the repository, as git clone does for its own steps. Git would not trust one that it found in another user's folder.
 func (r runner) command(ctx context.Context, args ...string) *exec.Cmd {
-	command := r.with("GIT_DIR="+r.dir+"/.git").with("GIT_WORK_TREE="+r.dir).commandOutside(ctx, args...)
+	command := r.with("GIT_DIR="+r.dir+"/.git").commandOutside(ctx, args...)
 	command.Dir = r.dir
 	return command
 }

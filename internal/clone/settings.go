@@ -14,19 +14,22 @@ import (
 var (
 	harmlessSections = strings.Fields(`add advice alias am apply author blame branch browser color column commit committer
 		credential delta diff difftool filter format gc gitflow github gpg grep gui help http i18n imap include instaweb
-		interactive lfs log mailinfo mailmap maintenance man merge mergetool notes pager pretty protocol pull push rebase
+		interactive lfs log mailinfo mailmap maintenance man merge mergetool notes pager pretty pull push rebase
 		receive rerere revert safe sendemail sequence showbranch ssh stash status tag trace2 uploadpack url user
 		versionsort web worktree`)
 	harmlessSettings = strings.Fields(`attr.tree checkout.defaultremote checkout.guess checkout.thresholdforparallelism
-		checkout.workers clone.defaultremotename core.abbrev core.askpass core.attributesfile core.autocrlf core.bare
+		checkout.workers clone.defaultremotename core.abbrev core.askpass core.autocrlf core.bare
 		core.commentchar core.commitgraph core.compression core.editor core.eol core.excludesfile core.filemode
-		core.hookspath core.ignorecase core.logallrefupdates core.longpaths core.pager core.precomposeunicode
+		core.ignorecase core.logallrefupdates core.longpaths core.pager core.precomposeunicode
 		core.preloadindex core.quotepath core.repositoryformatversion core.safecrlf core.sshcommand core.symlinks
 		core.whitespace extensions.refstorage fetch.all fetch.output fetch.parallel fetch.prune fetch.prunetags
-		fetch.showforcedupdates init.defaultbranch init.defaultrefformat init.templatedir pack.threads
+		fetch.showforcedupdates init.defaultbranch init.defaultrefformat pack.threads
+		protocol.ext.allow protocol.file.allow protocol.git.allow protocol.ssh.allow protocol.version
 		remote.pushdefault submodule.fetchjobs submodule.recurse submodule.stickyrecursiveclone`)
+	// pathSettings are harmless unless they are relative.
+	pathSettings = []string{"core.attributesfile", "core.hookspath", "init.templatedir"}
 	// harmlessVariables are prefixes. The last three lines are set by CI systems, and mean nothing to Git.
-	harmlessVariables = strings.Fields(`GIT_ALLOW_PROTOCOL GIT_ASKPASS GIT_ATTR_NOSYSTEM GIT_AUTHOR_ GIT_CEILING_DIRECTORIES
+	harmlessVariables = strings.Fields(`GIT_ASKPASS GIT_ATTR_NOSYSTEM GIT_AUTHOR_ GIT_CEILING_DIRECTORIES
 		GIT_COMMITTER_ GIT_CONFIG_ GIT_CURL_VERBOSE GIT_DEFAULT_REF_FORMAT GIT_DISCOVERY_ACROSS_FILESYSTEM GIT_EDITOR GIT_EXEC_PATH
 		GIT_HTTP_ GIT_LFS_ GIT_OPTIONAL_LOCKS GIT_PAGER GIT_PREFIX GIT_PROXY_SSL_ GIT_SEQUENCE_EDITOR GIT_SSH GIT_SSL_
 		GIT_TEMPLATE_DIR GIT_TERMINAL_PROMPT GIT_TRACE
@@ -85,7 +88,7 @@ func (c config) isHarmless(name string) bool {
 	switch {
 	case section == "includeif":
 		return !strings.HasPrefix(rest, "onbranch:") // Git would read it at other moments than the steps here do.
-	case name == "init.templatedir":
+	case slices.Contains(pathSettings, name):
 		return !isRelative(c[name]) || strings.HasPrefix(c[name], "~")
 	}
 	return slices.Contains(harmlessSections, section) || slices.Contains(harmlessSettings, name)
