@@ -21,6 +21,7 @@ func TestLandings(t *testing.T) {
 		"conflict":      landConflict,
 		"reverted":      landWhatWasReverted,
 		"amended":       landAmendedChangeTwice,
+		"undone":        landCommitThatUndoesALandedOne,
 		"long messages": landLongMessages,
 		"criss-cross":   landWithSeveralBases,
 		"large":         landLargeFile,
@@ -132,6 +133,20 @@ func landAmendedChangeTwice(t *testing.T, s scene) {
 		if again := land(t, bob, s.here, "strategy=rebase"); again != id {
 			t.Errorf("a repeat of the changes to %s moves main from %s to %s", path, id, again)
 		}
+	}
+}
+
+// As a whole the source adds only what the branch has. But its second commit is new.
+func landCommitThatUndoesALandedOne(t *testing.T, s scene) {
+	bob := s.diverge(t, files{"other": "x"})
+	bob.Commit(files{"feature": "x", "secret": "x"})
+	land(t, bob, s.there, "strategy=rebase")
+	bob.Git("rm", "secret")
+	bob.Commit(nil)
+	id := land(t, bob, s.there, "strategy=rebase")
+	bob.Git("fetch")
+	if got := bob.Git("ls-tree", "--name-only", id); got != "README\nfeature\nother" {
+		t.Errorf("main has %q", got)
 	}
 }
 

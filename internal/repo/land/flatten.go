@@ -3,59 +3,92 @@ package land
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-// flatten gives a large squash a source of one commit, with the same base, tree and message, and returns an offer of only that.
-// The log links an upload whole, so readers could otherwise fetch the history that the squash is there to leave out.
-func (l *Lander) flatten(ctx context.Context, t Target, o *order, r Request) (*push.Offer, error) {
-	var (
-		flat git.ID
-		data []byte
-	)
-	err := t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
-		k, err := l.newStack(ctx, s, o.Branch)
-		if err != nil {
+// The log links an upload whole, so readers could fetch the history that a squash is there to leave out. A large
+// squash is therefore flattened first: its source becomes one commit, with the same merge base, tree and message.
+// That base holds only while the branch has none of the source's own commits, so the order names the oldest of them.
+
+const baseMoved = "the branch has gained a part of the source"
+
+func baseHasMoved(receipt *wal.Receipt) bool {
+	return receipt.Verdict.Code == wal.Withdrawn && RefusalOf(receipt).Reason == baseMoved
+}
+
+// checkBase withdraws a flattened order whose merge base has moved.
+func (k *stack) checkBase(o *order) error {
+	for _, id := range o.FirstCommits {
+		if has, err := k.has(id); err != nil {
 			return err
+		} else if has {
+			return withdrawn(baseMoved)
 		}
-		flat, data, err = k.flatten(o)
-		return explain(err)
-	})
+	}
+	return nil
+}
+
+// sendFlat flattens a squash and sends it, again each time that its base has moved.
+func (l *Lander) sendFlat(ctx context.Context, t Target, o *order, send func(*order, *push.Offer) (*wal.Receipt, error)) (*wal.Receipt, error) {
+	for confirm := t.Recent; ; confirm = t.Confirm {
+		flat := *o
+		var data []byte
+		err := t.WithSnapshot(ctx, confirm, nil, func(s *replica.Snapshot) error {
+			k, err := l.newStack(ctx, s, o.Branch)
+			if err == nil {
+				flat = *o
+				data, err = k.flatten(&flat)
+			}
+			return explain(err)
+		})
+		if err != nil {
+			return nil, err
+		}
+		offer, err := push.Receive(ctx, t, push.Request{Actor: o.Landing.Actor, Pack: bytes.NewReader(data), Limits: l.Limits}, flat.Source)
+		if err != nil {
+			return nil, err
+		}
+		flat.file = offer.File()
+		endTrial(ctx)
+		receipt, err := send(&flat, offer)
+		offer.Close()
+		if err != nil || !baseHasMoved(receipt) {
+			return receipt, err
+		}
+	}
+}
+
+// flatten gives an order its new source, and returns a pack of what the repository lacks of that.
+func (k *stack) flatten(o *order) ([]byte, error) {
+	if k.tip.id.IsZero() {
+		return nil, k.errNoBranch()
+	}
+	all, err := k.newDraft(o)
 	if err != nil {
 		return nil, err
 	}
-	o.Source = flat
-	return push.Receive(ctx, t, push.Request{Actor: r.Grant.Subject, Pack: bytes.NewReader(data), Limits: l.Limits}, flat)
-}
-
-// flatten returns that commit, and a pack of what the repository lacks of it.
-func (k *stack) flatten(o *order) (git.ID, []byte, error) {
-	if k.tip.id.IsZero() {
-		return git.ID{}, nil, k.errNoBranch()
+	// No condemned object is left out, since it may be gone before the pack is checked.
+	d := newDraft(k.ctx, k.snapshot.Live(k.ctx), all.all, nil)
+	p, err := k.part(d, o.Source)
+	if err == nil && len(p.own) > 0 {
+		o.FirstCommits = p.firstCommits()
+		o.Source, err = k.flatCommit(d, o.Change, p)
 	}
-	d, err := k.newDraft(o)
-	if err != nil {
-		return git.ID{}, nil, err
-	}
-	flat, err := k.flatCommit(d, o.Change)
 	if err == nil {
-		err = d.collect(flat)
+		err = d.collect(o.Source)
 	}
 	if err != nil {
-		return git.ID{}, nil, err
+		return nil, err
 	}
-	data, err := packOf(d.objects)
-	return flat, data, err
+	return packOf(d.objects)
 }
 
-func (k *stack) flatCommit(d *draft, c Change) (git.ID, error) {
-	p, err := k.part(d, c.Source)
-	if err != nil || len(p.own) == 0 {
-		return c.Source, err
-	}
+func (k *stack) flatCommit(d *draft, c Change, p parting) (git.ID, error) {
 	base, err := k.base(d, p.bases)
 	if err != nil {
 		return git.ID{}, err
@@ -63,4 +96,18 @@ func (k *stack) flatCommit(d *draft, c Change) (git.ID, error) {
 	next := git.Commit{Tree: p.own[0].Tree, Parents: []git.ID{base.id}, Author: c.Author, Committer: c.Committer, Message: []byte(c.Message)}
 	flat, err := squash(d, commitAt{Commit: next}, p.own)
 	return flat.id, err
+}
+
+// firstCommits returns the source's own commits that have no parent among those. Each of the others descends from one.
+func (p parting) firstCommits() (ids []git.ID) {
+	isOwn := make(map[git.ID]bool)
+	for _, c := range p.own {
+		isOwn[c.id] = true
+	}
+	for _, c := range p.own {
+		if !slices.ContainsFunc(c.Parents, func(parent git.ID) bool { return isOwn[parent] }) {
+			ids = append(ids, c.id)
+		}
+	}
+	return ids
 }

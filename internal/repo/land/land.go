@@ -310,28 +310,14 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		})
 		return result, err
 	}
-	if r.Strategy == Squash && offer.Exceeds(maxSentBytes) {
-		if offer, err = l.flatten(ctx, t, o, r); err != nil {
-			return Result{}, err
-		}
-		defer offer.Close()
-		o.file = offer.File()
-		endTrial(ctx)
+	send := func(o *order, offer *push.Offer) (*wal.Receipt, error) {
+		return l.sendOffer(ctx, t, o, offer, adds, options)
 	}
 	var receipt *wal.Receipt
-	if offer.Exceeds(maxSentBytes) {
-		err = t.Charge(ctx, options, func() (err error) { // The upload is charged for as it is stored.
-			receipt, err = l.uploadAndSend(ctx, t, o, offer)
-			return err
-		})
+	if r.Strategy == Squash && offer.Exceeds(maxSentBytes) {
+		receipt, err = l.sendFlat(ctx, t, o, send)
 	} else {
-		if o.file != nil {
-			o.Pack = o.file.Bytes()
-		}
-		err = t.Charge(ctx, adds+options, func() (err error) {
-			receipt, err = l.untilTried(ctx, t, o)
-			return err
-		})
+		receipt, err = send(o, offer)
 	}
 	switch {
 	case err != nil:
@@ -340,6 +326,25 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		return Result{}, RefusalOf(receipt)
 	}
 	return Result{Position: receipt.Verdict.Position, ID: receipt.New}, nil
+}
+
+// sendOffer has a landing answered, and charges for its objects and its options.
+func (l *Lander) sendOffer(ctx context.Context, t Target, o *order, offer *push.Offer, objectBytes, optionBytes int64) (receipt *wal.Receipt, _ error) {
+	if offer.Exceeds(maxSentBytes) {
+		err := t.Charge(ctx, optionBytes, func() (err error) { // The upload is charged for as it is stored.
+			receipt, err = l.uploadAndSend(ctx, t, o, offer)
+			return err
+		})
+		return receipt, err
+	}
+	if o.file != nil {
+		o.Pack = o.file.Bytes()
+	}
+	err := t.Charge(ctx, objectBytes+optionBytes, func() (err error) {
+		receipt, err = l.untilTried(ctx, t, o)
+		return err
+	})
+	return receipt, err
 }
 
 // checkNamesNoRef refuses a push to a name that a stored ref has too. It may be a mirror's update of that ref.

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/hangup"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -52,6 +53,8 @@ type order struct {
 	// Upload, unless nil, has those objects instead. Lost says that the bucket was found to lack it.
 	Upload *push.Upload `cbor:",omitempty"`
 	lost   bool
+	// FirstCommits is the oldest commits of a source that has been flattened. See flatten.go.
+	FirstCommits []git.ID `cbor:",omitempty"`
 	// Overtaken says that an event up to Checked keeps the landing from changing the branch. See late.go.
 	Checked   wal.Position
 	Overtaken bool
@@ -88,7 +91,7 @@ func (l *Lander) uploadAndSend(ctx context.Context, t Target, o *order, offer *p
 		o.Upload = u
 		endTrial(ctx)
 		receipt, err = l.untilTried(ctx, t, o)
-		return err == nil && receipt.Verdict.Code == wal.Withdrawn
+		return err == nil && receipt.Verdict.Code == wal.Withdrawn && !baseHasMoved(receipt)
 	})
 	return receipt, cmp.Or(err, errUpload)
 }

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/git/merge"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
+	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
@@ -50,6 +51,8 @@ type stack struct {
 	trees []git.ID
 	// merged is the commits that the stack has added to the history.
 	merged map[git.ID]bool
+	// sources is those of the landings that it has taken.
+	sources map[git.ID]bool
 	// objects is what the repository lacks of that history. Added is the same by id, and bytes is about their stored size.
 	objects []object
 	added   map[git.ID]object
@@ -81,6 +84,7 @@ func (c commitAt) checkText() error {
 
 func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string) (*stack, error) {
 	k := &stack{ctx: ctx, snapshot: s, stored: s.Objects(ctx), branch: name, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
+	k.sources = make(map[git.ID]bool)
 	ref, exists, err := s.Refs.Get(name)
 	if err != nil || !exists {
 		return k, err
@@ -137,6 +141,9 @@ func (k *stack) add(o *order) error {
 	if err := k.checkStacked(o); err != nil {
 		return err
 	}
+	if err := k.checkBase(o); err != nil {
+		return err
+	}
 	d, err := k.newDraft(o)
 	if err != nil {
 		return err
@@ -168,6 +175,7 @@ func (k *stack) add(o *order) error {
 		return explain(err)
 	}
 	k.tip = tip
+	k.sources[o.Source] = true
 	k.trees = append(k.trees, tip.Tree)
 	k.heldBytes = heldBytes
 	if links {
@@ -293,7 +301,7 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt) (commitAt, error) {
 		return commitAt{}, unlandable("over %d commits cannot be rebased; land them by merge or squash", maxRebasedCommits)
 	}
 	tip := k.tip
-	if has, err := k.hasWhole(d, own); has || err != nil {
+	if repeats, err := k.isRepeat(d, own); repeats || err != nil {
 		return tip, err
 	}
 	for _, next := range slices.Backward(own) {
@@ -317,18 +325,30 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt) (commitAt, error) {
 	return tip, nil
 }
 
-// hasWhole reports whether the branch already has what a line of commits changes in all. By itself,
-// a commit that a later one amends would look new.
-func (k *stack) hasWhole(d *draft, own []commitAt) (bool, error) {
-	base, err := d.commit(own[len(own)-1].Parents[0])
-	if err != nil || len(own) == 1 || base.Tree == own[0].Tree {
-		return false, err
-	}
-	tree, err := merge.Trees(k.ctx, d, base.Tree, k.tip.Tree, own[0].Tree)
-	if _, conflicts := errors.AsType[*merge.Conflict](err); conflicts || errors.Is(err, merge.ErrTooLarge) {
+// isRepeat reports whether this very source has been landed, and the branch still has all that its commits change together.
+// By itself, a commit that a later one amends would look new.
+func (k *stack) isRepeat(d *draft, own []commitAt) (bool, error) {
+	if len(own) == 1 {
 		return false, nil
 	}
-	return tree == k.tip.Tree, err
+	trial := newDraft(k.ctx, d.all, nil, k.added) // The rebase keeps all of its own allowance.
+	base, err := trial.commit(own[len(own)-1].Parents[0])
+	if err != nil {
+		return false, err
+	}
+	tree, err := merge.Trees(k.ctx, trial, base.Tree, k.tip.Tree, own[0].Tree)
+	if _, refused := errors.AsType[*Refusal](explain(err)); refused {
+		return false, nil
+	} else if err != nil || tree != k.tip.Tree {
+		return false, err
+	}
+	if k.sources[own[0].id] {
+		return true, nil
+	}
+	for _, err := range history.Find(k.ctx, k.snapshot.State, k.snapshot.ReadFile, 0, []history.Departure{{Ref: k.branch, From: own[0].id}}) {
+		return err == nil, err
+	}
+	return false, nil
 }
 
 // squash gives a commit the author of the source, and the messages of its commits, unless it has its own.

@@ -351,3 +351,28 @@ func TestLargeLandingWhoseObjectsArePushedAtAnyStepLands(t *testing.T) {
 		}
 	})
 }
+
+// The source's second commit deletes the file of its first, which the branch may gain meanwhile.
+func TestLargeSquashWhoseFirstCommitLandsAtAnyStepHasGitsResult(t *testing.T) {
+	atEveryStep(t, func(w *world, strategy Strategy, seed byte) {
+		first := w.push("refs/heads/first", "scaffold")
+		large := make([]byte, maxSentBytes+1)
+		rand.NewChaCha8([32]byte{seed}).Read(large)
+		s := must(w.other.Confirm(w.Context()))
+		var made compose.Pack
+		c := must(newDraft(w.Context(), s.Objects(w.Context()), nil, nil).commit(first)).Commit
+		c.Parents = []git.ID{first}
+		c.Tree = must(made.Tree(s.Objects(w.Context()), c.Tree, []compose.Edit{{Path: "large", Content: large}, {Path: "scaffold", Delete: true}}))
+		s.Release()
+		change := Change{Branch: git.DefaultBranch, Strategy: strategy, Source: must(made.Commit(c))}
+		w.happen = func() { // It is refused if the landing came first.
+			push.Do(w.Context(), w.other, push.Request{Updates: []wal.Update{{Name: git.DefaultBranch, Old: w.root, New: first}}})
+		}
+		if err := w.land(Request{Change: change, Pack: bytes.NewReader(made.Bytes()), Grant: &auth.Grant{}}); err != nil {
+			w.Fatal(err)
+		}
+		if files, _ := w.check(); files != 2 {
+			w.Errorf("the branch has %d files, want the root's and the large one", files)
+		}
+	})
+}
