@@ -279,6 +279,7 @@ func TestWhoIsRedirected(t *testing.T) {
 	c := start(t, config{Servers: 1})
 	s := c.Servers[0]
 	const path, end = "/acme/web.git/only/agent", "/~SEAL/info/refs?service=git-receive-pack"
+	byName := strings.Replace(s.Address, "127.0.0.1", "localhost", 1)
 	for _, test := range []struct{ agent, host, header, want string }{
 		{"git/2.39.5", "git.example.com", "", ".." + end},
 		{"git/2.55.GIT", s.Address, "", ".." + end},
@@ -288,6 +289,9 @@ func TestWhoIsRedirected(t *testing.T) {
 		{"git/dulwich/0.21.2", "git.example.com", "X-Forwarded-Proto", "https://git.example.com" + path + end},
 		{"git/2.0 (libgit2 1.5.1)", s.Address, "", s.URL + path + end},
 		{"git/2.0 (libgit2 1.5.1)", "git.example.com", "X-Forwarded-Proto", path + end},
+		{"git/dulwich/0.21.2", byName, "", "http://" + byName + path + end},
+		{"git/2.0 (libgit2 1.5.1)", "git.example.com", "", path + end},
+		{"go-git/5.x", "git.example.com", "", path + end},
 		{"JGit/6.10.0", "git.example.com", "", ""},
 		{"JGit/6.10.0", s.Address, "X-Forwarded-For", ""},
 		{"git/isomorphic-git@1.27.1", s.Address, "", ""},

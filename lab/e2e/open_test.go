@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
@@ -147,4 +148,18 @@ func TestGarbageCanBeCollectedFromAFullStore(t *testing.T) {
 		err = errors.New(out + err.Error())
 	}
 	knownbug.ShowsAs(t, "full-store-cannot-be-freed", err, "full")
+}
+
+func TestClientWithNoPositionMakesADeletedBranchAgain(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	creation := pushBody(nil, fmt.Sprint(zero, " ", r.ID("main"), " refs/heads/topic"))
+	checkSays(t, postPush(s, c.Token, "acme/web", creation), "ok refs/heads/topic")
+	r.Git("push", s.Remote("acme/web"), ":topic")
+	var refusal error
+	if answer := postPush(s, c.Token, "acme/web", creation); !strings.Contains(answer, "ok refs/heads/topic") {
+		refusal = errors.New(answer)
+	}
+	knownbug.ShowsAs(t, "client-without-a-position-is-doubted", refusal, "could be a late copy")
 }

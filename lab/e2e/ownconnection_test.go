@@ -180,7 +180,7 @@ func TestClientThatChangesConnectionsKeepsItsPosition(t *testing.T) {
 			_, path, _ := strings.Cut(listed, "/acme/")
 			post := s.URL + "/acme/" + strings.Replace(path, "info/refs?service=", "", 1)
 			answer, _ := send(http.MethodPost, post, creation)
-			if redirected := strings.Contains(post, "/~"); redirected != (host == s.Address) {
+			if redirected := strings.Contains(post, "/~"); redirected != (host == s.Address || agent == "go-git/5.x") {
 				t.Errorf("%s, with the host %s, posts to %s", agent, host, post)
 			} else if !redirected { // It cannot be told from a late copy of the first creation.
 				checkRef(t, r, remote, "refs/heads/topic", "")

@@ -20,6 +20,8 @@ import (
 type rewriting struct {
 	prefix                 string
 	namesPrefix, dropsPort bool
+	// isSilent says that it adds no header.
+	isSilent bool
 }
 
 // push has a client push through such a proxy, and fails unless that names a position.
@@ -28,7 +30,9 @@ func (w rewriting) push(t *testing.T, c *cluster, client otherClient, name strin
 	var bound atomic.Bool
 	proxy := httptest.NewServer(fullDuplex(http.StripPrefix(w.prefix, &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		r.SetURL(server)
-		r.SetXForwarded()
+		if !w.isSilent {
+			r.SetXForwarded()
+		}
 		r.Out.Host = r.In.Host
 		if w.dropsPort {
 			r.Out.Host = "127.0.0.1"
@@ -79,6 +83,22 @@ func TestOtherClientsPushThroughAProxyThatRewrites(t *testing.T) {
 			if err := test.push(t, c, client, fmt.Sprint("acme/web", i)); test.open {
 				knownbug.ShowsAs(t, "redirect-behind-proxy", err, map[string]string{"libgit2": "status code: 404", "dulwich": "NotGitRepository"}[test.client])
 			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// Such a request does not show its scheme, which these clients do without.
+func TestOtherClientsAreGivenAPositionBehindASilentProxy(t *testing.T) {
+	c, clients := start(t, config{Servers: 1}), otherClients(t)
+	for _, name := range []string{"libgit2", "go-git"} {
+		t.Run(name, func(t *testing.T) {
+			client := clients[name]
+			if err := exec.CommandContext(t.Context(), client.probe[0], client.probe[1:]...).Run(); err != nil {
+				t.Skipf("%s is not here (%s)", name, client.install)
+			}
+			if err := (rewriting{isSilent: true}).push(t, c, client, "acme/"+name); err != nil {
 				t.Error(err)
 			}
 		})

@@ -81,7 +81,12 @@ func keepsConnection(r *http.Request) bool {
 
 // followsRedirect reports whether a client is known to post to where its listing can be redirected.
 func followsRedirect(r *http.Request) bool {
-	return isStockGit(r) || (otherClients.MatchString(r.UserAgent()) && knowsOwnURL(r))
+	return isStockGit(r) || followsPath(r) || (otherClients.MatchString(r.UserAgent()) && knowsOwnURL(r))
+}
+
+// followsPath reports whether one of the other clients can do without a redirect's scheme and host.
+func followsPath(r *http.Request) bool {
+	return strings.Contains(r.UserAgent(), "(libgit2 ") || strings.HasPrefix(r.UserAgent(), "go-git/")
 }
 
 // identify returns the identity of a POST, and takes any position out of its options.

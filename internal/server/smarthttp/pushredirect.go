@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"strconv"
 	"strings"
 
 	"kedge.dev/kedge/internal/log/history"
@@ -125,8 +126,9 @@ func (x *exchange) redirect(location string) {
 func ownURL(r *http.Request) *url.URL {
 	// The request's own path is not cleaned, since a view that ends in a slash would lose it.
 	own := &url.URL{Path: strings.TrimSuffix(path.Join("/", r.Header.Get("X-Forwarded-Prefix")), "/") + r.URL.Path}
-	// A proxy may have dropped the port from Host. Only libgit2 is known to do without one.
-	if r.Header.Get("X-Forwarded-Proto") == "" || !strings.Contains(r.UserAgent(), "(libgit2 ") {
+	// A proxy may have dropped the port from Host.
+	isDirect := knowsOwnURL(r) && r.Header.Get("X-Forwarded-Proto") == ""
+	if isDirect || !followsPath(r) {
 		own.Scheme, own.Host = reply.Scheme(r), r.Host
 	}
 	return own
@@ -138,7 +140,11 @@ func knowsOwnURL(r *http.Request) bool {
 	if r.Header.Get("X-Forwarded-Proto") != "" {
 		return true
 	}
-	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
 	unproxied := r.ProtoAtLeast(1, 1) && r.Header.Get("X-Forwarded-For") == ""
-	return unproxied && (r.TLS != nil || (local != nil && local.String() == r.Host))
+	return unproxied && (r.TLS != nil || (local != nil && namesAddress(r.Host, local)))
+}
+
+func namesAddress(host string, address *net.TCPAddr) bool {
+	return host == address.String() || (address.IP.IsLoopback() && host == "localhost:"+strconv.Itoa(address.Port))
 }
