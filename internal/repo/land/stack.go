@@ -52,7 +52,7 @@ type stack struct {
 	// merged is the commits that the stack has added to the history.
 	merged map[git.ID]bool
 	// sources is those of the landings that it has taken.
-	sources map[git.ID]bool
+	sources []git.ID
 	// objects is what the repository lacks of that history. Added is the same by id, and bytes is about their stored size.
 	objects []object
 	added   map[git.ID]object
@@ -84,7 +84,6 @@ func (c commitAt) checkText() error {
 
 func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string) (*stack, error) {
 	k := &stack{ctx: ctx, snapshot: s, stored: s.Objects(ctx), branch: name, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
-	k.sources = make(map[git.ID]bool)
 	ref, exists, err := s.Refs.Get(name)
 	if err != nil || !exists {
 		return k, err
@@ -175,7 +174,7 @@ func (k *stack) add(o *order) error {
 		return explain(err)
 	}
 	k.tip = tip
-	k.sources[o.Source] = true
+	k.sources = append(k.sources, o.Source)
 	k.trees = append(k.trees, tip.Tree)
 	k.heldBytes = heldBytes
 	if links {
@@ -342,7 +341,7 @@ func (k *stack) isRepeat(d *draft, own []commitAt) (bool, error) {
 	} else if err != nil || tree != k.tip.Tree {
 		return false, err
 	}
-	if k.sources[own[0].id] {
+	if slices.Contains(k.sources, own[0].id) {
 		return true, nil
 	}
 	for _, err := range history.Find(k.ctx, k.snapshot.State, k.snapshot.ReadFile, 0, []history.Departure{{Ref: k.branch, From: own[0].id}}) {
