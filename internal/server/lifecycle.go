@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/datakey"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/flow"
 )
 
@@ -54,12 +56,20 @@ func (s *startup) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	switch err := s.await(r.Context()); {
 	case errors.Is(err, errStarting):
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		refuseUnavailable(w, r, err.Error())
 	case err != nil:
-		http.Error(w, replica.Explain(err), http.StatusServiceUnavailable)
+		refuseUnavailable(w, r, replica.Explain(err))
 	default:
 		s.routes.ServeHTTP(w, r)
 	}
+}
+
+func refuseUnavailable(w http.ResponseWriter, r *http.Request, reason string) {
+	if strings.HasPrefix(r.URL.Path, api.Prefix) {
+		api.RefuseUnavailable(w, reason)
+		return
+	}
+	http.Error(w, reason, http.StatusServiceUnavailable)
 }
 
 func (s *startup) await(ctx context.Context) error {

@@ -78,3 +78,14 @@ func TestServerDoesNotStartIfTheLevelPassesItMeanwhile(t *testing.T) {
 		t.Errorf("got %v, want it to say that the build is too old", err)
 	}
 }
+
+func TestStartingServerRefusesTheAPIInItsOwnForm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &startup{storage: bucket.Monitored(buckettest.NewMemory()), done: make(chan struct{})}
+		w := httptest.NewRecorder()
+		s.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/api/v1/repos/acme/web", nil))
+		if w.Code != http.StatusServiceUnavailable || !strings.Contains(w.Body.String(), `{"error":{"status":503,"code":"unavailable"`) {
+			t.Errorf("got %d %q, want the API's error", w.Code, w.Body)
+		}
+	})
+}

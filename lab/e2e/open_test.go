@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -162,4 +163,30 @@ func TestClientWithNoPositionMakesADeletedBranchAgain(t *testing.T) {
 		refusal = errors.New(answer)
 	}
 	knownbug.ShowsAs(t, "client-without-a-position-is-doubted", refusal, "could be a late copy")
+}
+
+func TestRepeatedSquashAddsNoLineTwiceToAUnion(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "NEWS": "head\n"})
+	bob := c.Clone(t, remote)
+	bob.Commit(files{"NEWS": "head\nmine\n"})
+	land(t, bob, remote, "strategy=squash")
+	ann.Git("pull", "--ff-only", remote, "main")
+	ann.Commit(files{"NEWS": "head\nabove\nmine\nbelow\n"})
+	ann.Git("push", remote, "main")
+	bob.Try(nil, "push", "-o", "strategy=squash", remote, forMain)
+	ann.Git("pull", "--ff-only", remote, "main")
+	knownbug.ShowsIf(t, "repeated-squash-doubles-a-line", strings.Count(ann.Git("show", "HEAD:NEWS"), "mine") > 1, "the line is there twice")
+}
+
+func TestCommandFollowsNoRedirectOfAChange(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	moved := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.Redirect(w, r, s.URL+r.URL.RequestURI(), http.StatusTemporaryRedirect)
+	}))
+	defer moved.Close()
+	_, err := c.Kedge("repo", "create", "acme/web", "--server", moved.URL, "--token", c.Token)
+	knownbug.ShowsIf(t, "command-follows-307", err == nil, "the change was made at the other address")
 }
