@@ -15,8 +15,12 @@ import (
 	"kedge.dev/kedge/internal/repo/land"
 )
 
-// maxArgumentBytes bounds the refs of one git push, which takes them only as arguments.
-const maxArgumentBytes = 256 << 10
+const (
+	// maxArgumentBytes bounds the refs of one git push, which takes them only as arguments.
+	maxArgumentBytes = 256 << 10
+	// Git silently compares each of them with each that the host lists. It needs about 20 s for maxComparisons.
+	maxComparisons = 20_000_000
+)
 
 var (
 	bytesWritten = regexp.MustCompile(`Writing objects: 100% \(\d+/\d+\), ([\d.]+ \w+).*done`)
@@ -26,8 +30,8 @@ var (
 // push runs git push, and notes each update that the host has made. It returns the first refusal.
 func (h *otherHost) push(ctx context.Context, updates []wal.Update) (sent int64, refusal error) {
 	for len(updates) > 0 {
-		n := 0
-		for size := 0; n < len(updates) && size < maxArgumentBytes; n++ {
+		n, most := 0, min(len(updates), 1+maxComparisons/(1+len(h.sender.target)))
+		for size := 0; n < most && size < maxArgumentBytes; n++ {
 			size += 2*len(updates[n].Name) + 128
 		}
 		err := pushPatiently(ctx, func() error {
@@ -39,7 +43,9 @@ func (h *otherHost) push(ctx context.Context, updates []wal.Update) (sent int64,
 			return sent, err
 		}
 		refusal = cmp.Or(refusal, err)
-		updates = updates[n:]
+		if updates = updates[n:]; len(updates) > 0 {
+			h.Progress(fmt.Sprintf("%d refs are left to push", len(updates)))
+		}
 	}
 	return sent, refusal
 }

@@ -435,6 +435,9 @@ func (m *Mirror) send(ctx context.Context, refs plan) error {
 	if !errors.Is(err, errRefused) || isTransient(err) {
 		return err
 	}
+	if m.refusals == 0 && m.cache.isDamaged(ctx, err) { // Git sends a cached object without checking it.
+		return fmt.Errorf("%w: %s", errUnreadable, err.Error())
+	}
 	m.refusals++
 	refs = m.unsent(refs)
 	if len(refs) <= 1 || m.refusals >= maxRefusedPushes {

@@ -145,16 +145,22 @@ func distinct[T comparable](all []T) []T {
 	})
 }
 
-// errUnreadable marks a failure to read the cache that is not Git's own.
+// errUnreadable marks a failure to read the cache that Git has not reported.
 var errUnreadable = errors.New("read the cache")
 
 // isDamaged reports whether a failure is the cache's fault. It checks the cache only if the failure was about objects.
 func (c *mirrorCache) isDamaged(ctx context.Context, err error) bool {
 	_, ofGit := errors.AsType[*gitError](err)
-	if suspect := errors.Is(err, errUnreadable) || (ofGit && ofObjects.MatchString(err.Error())); !suspect {
+	mayName := ofGit || errors.Is(err, errRefused)
+	if suspect := errors.Is(err, errUnreadable) || (mayName && ofObjects.MatchString(err.Error())); !suspect {
 		return false
 	}
-	return c.run(ctx, nil, io.Discard, "fsck", "--no-dangling", "--no-progress") != nil && ctx.Err() == nil
+	// A whole fsck would also object to what the source's own objects say.
+	err = c.run(ctx, nil, io.Discard, "fsck", "--connectivity-only", "--no-dangling", "--no-progress")
+	if indexes, _ := fs.Glob(os.DirFS(string(c.gitDir)), "objects/pack/*.idx"); err == nil && len(indexes) > 0 {
+		err = c.run(ctx, nil, io.Discard, append([]string{"verify-pack"}, indexes...)...)
+	}
+	return err != nil && ctx.Err() == nil
 }
 
-var ofObjects = regexp.MustCompile(`corrupt|bad (\w+ )?object|packfile|index file|inflate|unable to read|missing (blob|tree|commit)|packed-refs|necessary objects|unresolved delta|not a git repository \(`)
+var ofObjects = regexp.MustCompile(`corrupt|unpacker error|bad (\w+ )?object|packfile|index file|inflate|unable to read|missing (blob|tree|commit)|packed-refs|necessary objects|unresolved delta|not a git repository \(`)

@@ -186,11 +186,14 @@ func TestMirrorMakesADamagedCacheAnew(t *testing.T) {
 	work.Commit(map[string]string{"large": noise(1, 10_000)})
 	w.run("mirror", "acme/web", work.Dir)
 	packs, _ := filepath.Glob(filepath.Join(w.flags[len(w.flags)-1], "*/objects/pack/*.pack"))
-	if err := errors.Join(os.Chmod(packs[0], 0o600), os.Truncate(packs[0], 100)); err != nil {
-		t.Fatal(err)
+	pack, err := os.ReadFile(packs[0])
+	if err != nil || os.Remove(packs[0]) != nil {
+		t.Fatal("cannot damage the pack", err)
 	}
-	work.Commit(nil)
-	w.run("mirror", "acme/web", work.Dir, "--finish")
+	pack[len(pack)/2] ^= 1 // That is in the large file, which no fetch reads.
+	write(t, packs[0], string(pack))
+	w.run("repo", "delete", "acme/web")
+	w.run("mirror", "acme/web", work.Dir, "--force")
 	checkEqual(t, work, w.url("acme/web"), work.Dir)
 }
 

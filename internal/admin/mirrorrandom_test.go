@@ -20,7 +20,7 @@ type history struct {
 	*rand.Rand
 	work   *testcluster.Repo
 	source string
-	// store gives the source an LFS object. Some come only after their refs, and wait in late.
+	// store gives the source an LFS object, unless it is nil. Some come only after their refs, and wait in late.
 	store func(content string)
 	late  []string
 	made  int
@@ -41,6 +41,9 @@ func (h *history) step() {
 	case n == 2:
 		h.work.Git("commit", "--amend", "--allow-empty", "-m", fmt.Sprint(h.made))
 		push("main")
+	case h.store == nil:
+		h.work.Commit(map[string]string{"file": fmt.Sprint(h.made)})
+		push("main:refs/heads/" + []string{"main", "a", "b"}[h.IntN(3)])
 	default:
 		content := fmt.Sprint("object ", h.made)
 		h.work.Commit(map[string]string{"large": lfsPointer(content)})
@@ -73,7 +76,7 @@ func contentsOf(t *testing.T, work *testcluster.Repo, url string) string {
 func TestMirrorOfARandomHistoryEndsEqual(t *testing.T) {
 	needsLFS(t)
 	t.Parallel()
-	for seed, kind := range []string{"from a folder", "from a Kedge", "to a Kedge's URL"} {
+	for seed, kind := range []string{"from a folder", "from a Kedge", "to a Kedge's URL", "from http-backend", "to http-backend"} {
 		t.Run(kind, func(t *testing.T) {
 			m := newMove(t, testcluster.Config{})
 			m.work.Commit(nil)
@@ -81,7 +84,7 @@ func TestMirrorOfARandomHistoryEndsEqual(t *testing.T) {
 			h.store = func(content string) {
 				m.old.c.Servers[0].Do(http.MethodPut, "/acme/web.git/info/lfs/objects/"+oidOf(content), m.old.c.Token, strings.NewReader(content))
 			}
-			args, last, runner := m.args("*"), "--finish", m.way
+			args, last, runner, target := m.args("*"), "--finish", m.way, m.url("acme/web")
 			switch kind {
 			case "from a folder":
 				dir := newHost(t, m.work).dir
@@ -90,6 +93,14 @@ func TestMirrorOfARandomHistoryEndsEqual(t *testing.T) {
 				args = []string{"mirror", "acme/web", h.source}
 			case "to a Kedge's URL":
 				args, last, runner = []string{"mirror", "acme/web", m.url("acme/web"), "--push"}, "--json", m.old
+			case "from http-backend":
+				old := newHost(t, m.work)
+				h.source, h.store = old.dir, nil
+				args = []string{"mirror", "acme/web", old.url}
+			case "to http-backend":
+				other := newHost(t, m.work)
+				target, h.store = other.dir, nil
+				args, last, runner = []string{"mirror", "acme/web", other.url, "--push"}, "--json", m.old
 			}
 			m.work.Git("push", h.source, "main")
 
@@ -127,7 +138,7 @@ func TestMirrorOfARandomHistoryEndsEqual(t *testing.T) {
 			h.storeLate()
 			requestsLeft.Store(1 << 30)
 			faulty.run(append(args, last)...)
-			if got, want := contentsOf(t, m.work, m.url("acme/web")), contentsOf(t, m.work, h.source); got != want || !strings.Contains(want, "lfs/objects") {
+			if got, want := contentsOf(t, m.work, target), contentsOf(t, m.work, h.source); got != want || strings.Contains(want, "lfs/objects") != (h.store != nil) {
 				t.Errorf("the target has\n%s\nand the source\n%s", got, want)
 			}
 		})

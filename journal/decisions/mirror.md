@@ -22,7 +22,7 @@ Another host refuses nothing. There, Kedge's retained log is the file that we di
 Git lists and fetches, and Git LFS transfers, so credentials and transports are the user's. The cache is fetched into by object id, and has none of the source's refs.
 It is listed with protocol v0, since a Kedge with `active_by_default` shortens a v2 list, which would look like deletions.
 
-`git push` is not used. By its source, it compares each refspec with each listed ref, and over HTTP does that twice. We did not time that. The price is that Git's `http.*` settings do not apply to `--push`.
+`git push` was not used, [until that was found to fail where Git works](mirror-plan.md). By its source, it compares each refspec with each listed ref, and over HTTP does that twice. We did not time that. The price is that Git's `http.*` settings do not apply to `--push`.
 
 ## Figures
 
