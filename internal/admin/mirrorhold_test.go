@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -37,19 +39,30 @@ func (w way) url(repo string) string { return w.c.Servers[0].Remote(repo) }
 
 func (w way) show(repo string) api.Repo { return result[api.Repo](w, "repo", "show", repo) }
 
+// lastEvent returns the position of the last change. The log's own moves with upkeep too.
+func (w way) lastEvent(repo string) wal.Position {
+	w.t.Helper()
+	var page api.Events
+	_, body := w.c.Servers[0].Do(http.MethodGet, "/api/v1/repos/"+repo+"/events?order=desc&limit=1", w.c.Token, nil)
+	if err := json.Unmarshal([]byte(body), &page); err != nil || len(page.Events) != 1 {
+		w.t.Fatalf("got %s; want one event", body)
+	}
+	return page.Events[0].Position
+}
+
 // afresh is a way that has lost its work folder.
 func (w way) afresh() way {
 	w.flags = append(w.flags[:len(w.flags)-1:len(w.flags)-1], w.t.TempDir())
 	return w
 }
 
-// changesNothing requires that a command fails, and fails again with no work folder, and that acme/web's log has not moved.
+// changesNothing requires that a command fails, and fails again with no work folder, and that acme/web has not changed.
 func (w way) changesNothing(text string, args ...string) {
 	w.t.Helper()
-	before := w.show("acme/web").Position
+	before := w.lastEvent("acme/web")
 	w.fails(text, args...)
 	w.afresh().fails(text, args...)
-	if after := w.show("acme/web").Position; after != before {
+	if after := w.lastEvent("acme/web"); after != before {
 		w.t.Fatalf("the log went from %d to %d; want nothing changed", before, after)
 	}
 }
@@ -83,17 +96,17 @@ func TestMirrorHoldsBackAllOfAPlanThatLooksLikeAnAccident(t *testing.T) {
 			old := newHost(t, work)
 			work.Git("push", old.dir, "main", "main:old-0", "main:old-1", "main:old-2", "main:old-3", "main:old-4", "main:old-5")
 			w.run("mirror", repo, old.dir)
-			before := w.show(repo).Position
+			before := w.lastEvent(repo)
 			work.Commit(nil)
 			work.Git("push", old.dir, "main")
 			accident(t, work, old.dir)
 			w.fails(reason, "mirror", repo, old.dir)
 			w.afresh().fails(reason, "mirror", repo, old.dir, "--finish")
-			if after := w.show(repo).Position; after != before {
+			if after := w.lastEvent(repo); after != before {
 				t.Fatalf("the log went from %d to %d; want nothing changed", before, after)
 			}
 			w.run("mirror", repo, old.dir, "--force")
-			if w.show(repo).Position == before {
+			if w.lastEvent(repo) == before {
 				t.Error("--force changed nothing")
 			}
 		})
@@ -197,14 +210,17 @@ func TestEndedMirrorStaysEnded(t *testing.T) {
 	m.run(m.args("acme/web", "--except=agent/*")...)
 	m.work.Git("push", m.url("acme/web"), ":agent/0")
 
-	before := m.run("repo", "list", "--json")
+	state := func() string {
+		return fmt.Sprint(m.run("repo", "list"), m.lastEvent("acme/web"), m.lastEvent("done/anew"))
+	}
+	before := state()
 	m.afresh().run(m.args("*")...)
 	m.run(m.args("done/*", "--finish")...)
 	m.fails("has been finished, changed or deleted", m.args("*", "--finish")...)
 	for _, repo := range []string{"acme/web", "done/gone", "done/anew"} {
 		m.fails("give --force", m.args(repo)...)
 	}
-	if after := m.run("repo", "list", "--json"); after != before {
+	if after := state(); after != before {
 		t.Fatalf("the repositories went from\n%s\nto\n%s", before, after)
 	}
 	m.run(m.args("done/gone", "--force")...)

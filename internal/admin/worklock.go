@@ -61,7 +61,7 @@ func (d gitDir) await(ctx context.Context, dir *os.File, progress func(string)) 
 			progress("Waiting for another process, which is using " + string(d))
 		case <-ctx.Done():
 			go func() {
-				<-locked
+				<-locked //nolint:errcheck // The wait has been given up.
 				dir.Close()
 			}()
 			return context.Cause(ctx)
