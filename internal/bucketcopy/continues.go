@@ -27,29 +27,29 @@ var (
 )
 
 // copiedLog returns the fingerprint of the log from which an index was copied. One that is absent or damaged gives that of the empty log.
-func copiedLog(stored []byte) (wal.Fingerprint, error) {
+func copiedLog(stored []byte) wal.Fingerprint {
 	ix, err := wal.DecodeIndex(stored)
-	switch {
-	case errors.Is(err, wal.ErrVersion) && ix.Position > 0:
-		return wal.Fingerprint{}, err
-	case err != nil:
-		return wal.Fingerprint{}, nil //nolint:nilerr // Anything is better.
+	if err != nil {
+		return wal.Fingerprint{}
 	}
-	return ix.BeforeBareSkips().Fingerprint(), nil
+	return ix.BeforeBareSkips().Fingerprint()
 }
 
 // CopiedPosition returns the position that a log had in the source, if the bucket is a copy that nothing has used, and else zero.
 // No client has had a later one of that copy, so an export names this. Its import would otherwise take the source beyond the copy.
 func CopiedPosition(ctx context.Context, b bucket.Bucket, repo wal.Repo) (wal.Position, error) {
-	if m, err := readMarker(ctx, b); err != nil || !m.isUnusedCopy() {
+	m, err := readMarker(ctx, b)
+	if err != nil || !m.isUnusedCopy() {
 		return 0, err
 	}
-	stored, _, err := readIfAny(ctx, b, repo.IndexKey())
-	if err != nil {
+	head, err := commit.ReadHead(ctx, b, repo, commit.Head{})
+	switch {
+	case err != nil || len(head.Index.Tail) == 0:
 		return 0, err
+	case m.Rehearsal: // Its source's skip is no client's either.
+		return head.Index.BeforeBareSkips().Position, nil
 	}
-	copied, err := copiedLog(stored)
-	return copied.Position, err
+	return head.Index.Position - wal.Position(head.Index.Tail[len(head.Index.Tail)-1].Entries), nil
 }
 
 // continues fails with errDiverged or errNoProof unless the log that a bucket has continues one with a fingerprint.

@@ -25,7 +25,7 @@ type heldError struct {
 
 func (e *heldError) Error() string {
 	return fmt.Sprintf("the copy keeps what it has of %[1]s, since that is wrong in the source: %[2]v. "+
-		"To put the copy's back, run: kedge bucket take-back COPY SOURCE %[1]s. To give it up, copy once with --accept %[1]s", e.key, e.cause)
+		"To put the copy's back, run: kedge bucket take-back COPY SOURCE %[1]s. To give it up, unless the source's is damaged, copy once with --accept %[1]s", e.key, e.cause)
 }
 
 func (e *heldError) Unwrap() error { return e.cause }

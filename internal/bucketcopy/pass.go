@@ -1,6 +1,7 @@
 package bucketcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,7 @@ func (p *pass) run(ctx context.Context) (Report, error) {
 }
 
 func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
-	if _, err := level.Open(ctx, p.From); errors.Is(err, wal.ErrVersion) { // Any other fault of it is met below.
+	if err := cmp.Or(checkLevel(ctx, p.From), checkLevel(ctx, p.To)); err != nil {
 		return err
 	}
 	if m, err := readMarker(ctx, p.From); err != nil {
@@ -121,6 +122,15 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 	if err == nil && len(p.lackingLFS) > 0 {
 		return fmt.Errorf("%d repositories were copied without LFS objects that the source has lost or damaged; see kedge verify %s",
 			len(p.lackingLFS), slices.Min(p.lackingLFS))
+	}
+	return err
+}
+
+// checkLevel fails if a bucket may have formats that this build would take for damage. A level that is itself damaged is held, as any key is.
+func checkLevel(ctx context.Context, b bucket.Bucket) error {
+	stored, _, err := readIfAny(ctx, b, level.Key)
+	if fault := level.CheckSuccessor(nil, stored); errors.Is(fault, wal.ErrVersion) {
+		return fault
 	}
 	return err
 }

@@ -128,7 +128,7 @@ func (r *repoCopy) readCopy(ctx context.Context) (wal.Fingerprint, error) {
 		return wal.Fingerprint{}, err
 	}
 	r.to.Version = version
-	return copiedLog(stored)
+	return copiedLog(stored), nil
 }
 
 func (r *repoCopy) copyFiles(ctx context.Context, n *needs) error {

@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -44,6 +45,9 @@ func TakeBack(ctx context.Context, config Config, key string, force bool) (asOf 
 	}
 	if _, err := identify(ctx, config.To); err != nil {
 		return asOf, fmt.Errorf("read the second bucket: %w", err)
+	}
+	if err := checkLevel(ctx, config.To); err != nil && key != level.Key {
+		return asOf, err
 	}
 	if err := bucket.Probe(ctx, config.To); err != nil {
 		return asOf, err
@@ -131,9 +135,9 @@ func (c *Copier) takeIndexBack(ctx context.Context, repo wal.Repo, force bool) (
 
 // checkWorse fails unless the index that a bucket has should give way to the copy's. It returns that index's position.
 func (c *Copier) checkWorse(ctx context.Context, copied *needs, present []byte, force bool) (wal.Position, error) {
-	theirs, err := copiedLog(present)
-	if err != nil || theirs == (wal.Fingerprint{}) {
-		return 0, err
+	theirs := copiedLog(present)
+	if theirs == (wal.Fingerprint{}) {
+		return 0, nil
 	}
 	ours := copied.head.Index.BeforeBareSkips().Fingerprint()
 	n, err := c.copy.needs(ctx, copied.Repo)

@@ -104,7 +104,7 @@ func kindsOfKey(t *testing.T, b bucket.Bucket) []string {
 			t.Errorf("the source has no key of the kind %s", row[1])
 		}
 	}
-	return append(slices.Collect(maps.Values(chosen)), "index/acme/web", "index/bob/web")
+	return slices.Concat(slices.Collect(maps.Values(chosen)), slices.Collect(maps.Keys(keysOf(b, "index/_kedge/"))), []string{"index/acme/web", "index/bob/web"})
 }
 
 func TestCopyNeverGetsWorse(t *testing.T) {
@@ -163,16 +163,18 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 					must(c.Prune(t.Context()))
 				}
 				check()
-				// The cluster goes on, unless no server starts on it. A new counter is as good as the old.
+				// The cluster goes on, unless no server starts on it or no token works. A new counter is as good as the old.
 				mustFail = mustFail && key != "maintain/ticks"
+				status := 0
 				if s, err := tryServe(t, from); err == nil {
 					s.branch("acme/web", "agent")
 					s.branch("bob/web", "agent")
-					s.branch("eve/other", "last")
+					status, _ = s.branch("eve/other", "last")
 					s.limit("owner:eve", 10)
 					s.Close()
 					_, _ = datakey.Open(t.Context(), from, datakey.Config{Keys: secret, Expected: true, ReplaceLost: true})
-				} else {
+				}
+				if status != http.StatusCreated && mustFail {
 					from.Become(withCommit(t, from, whole, key))
 				}
 				for range 3 {
@@ -240,6 +242,20 @@ func TestEditsOfTheClustersKeysAreCopied(t *testing.T) {
 				t.Errorf("after %d edits, the copy has another %s", edits, key)
 			}
 		}
+	}
+}
+
+// An older build would take the copy's indexes for damaged ones.
+func TestCopyOfANewerFormatIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	source, to := newSource(t), buckettest.NewMemory()
+	source.commit("acme/web", "one")
+	c := open(t, source.bucket, to)
+	pass(t, c)
+	write(to, "format/level", fmt.Sprint(wal.NewestFormat+1))
+	had := keysOf(to, "")
+	if _, err := c.Pass(t.Context()); !errors.Is(err, wal.ErrVersion) || !maps.Equal(had, keysOf(to, "")) {
+		t.Errorf("a pass gives %v, want an error about the format, and no change", err)
 	}
 }
 
@@ -341,7 +357,7 @@ func TestNoLogBeginsOverALostOne(t *testing.T) {
 					t.Error("a sound log was given up")
 				}
 				must(0, s.bucket.Delete(t.Context(), "index/acme/web"))
-				for _, request := range [][3]string{{"PUT", "acme/web"}, {"POST", "eve/web/forks", `{"name": "acme/web"}`}} {
+				for _, request := range [][3]string{{"PUT", "acme/web"}, {"POST", "acme/web/verify"}, {"POST", "eve/web/forks", `{"name": "acme/web"}`}} {
 					if status, answer := s.try(request[0], request[1], request[2]); !strings.Contains(answer, "has lost this repository's index") {
 						t.Errorf("%v gives %d %s, want a refusal", request, status, answer)
 					}

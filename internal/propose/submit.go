@@ -91,11 +91,7 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 		if err != nil {
 			return wal.Verdict{}, err
 		}
-		head, _ := p.Latest()
 		verdict, err := p.decide(ctx, proposal)
-		if err == nil && head.Index.Unused() {
-			p.set.commits.MarkBegun(ctx, p.Repo())
-		}
 		if err == nil && verdict.Code == wal.Accepted {
 			p.set.dater.owe(p, e)
 		}

@@ -68,6 +68,9 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 	if err != nil {
 		return wal.Verdict{}, fmt.Errorf("no verdict from storage: %w", err)
 	}
+	if known.Index.Unused() {
+		p.set.commits.MarkBegun(ctx, p.Repo())
+	}
 	if outcome == wal.Forgotten {
 		return wal.Verdict{}, ErrForgotten
 	}

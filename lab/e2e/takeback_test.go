@@ -60,6 +60,7 @@ func TestOperatorTakesBackWhatTheBucketHasLost(t *testing.T) {
 	work.Git("commit", "--allow-empty", "-m", "an agent's")
 	work.Fails("has lost this repository's index", "push", s.Remote("acme/web"), "HEAD:refs/heads/agent")
 	b.copy("take-back COPY SOURCE index/acme/web")
+	b.says("kedge bucket take-back", "repair", "acme/web", "--bucket", c.Bucket, "--from", b.copied)
 	b.copy("holds no such key", "--accept", "index/acme/wbe")
 	b.says("is not a copy", "bucket", "take-back", c.Bucket, b.copied, "index/acme/web")
 	b.says("", "bucket", "take-back", b.copied, c.Bucket, "index/acme/web", "--work-dir", t.TempDir())
@@ -132,6 +133,7 @@ func TestRestoreFromACopyLeavesTheCopyAhead(t *testing.T) {
 	if first := moved.commit("acme/web"); first.Position <= last.Position {
 		t.Errorf("the copy goes on at %d, and the source had reached %d", first.Position, last.Position)
 	}
+	moved.says("not found", "repair", "acme/wbe", "--bucket", c.Bucket, "--from", b.c.Bucket)
 	moved.copy("")
 	where := []string{"--server", c.Servers[0].URL, "--token", c.Token}
 	moved.says("", append([]string{"export", "acme/web", export + "2"}, where...)...)

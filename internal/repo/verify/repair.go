@@ -187,8 +187,8 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 			return nil, err
 		}
 	}
-	if state.Position == 0 {
-		return nil, jobs.ErrNoRepository
+	if state.Fingerprint().Sum == 0 { // In a copy of a bucket, an empty log is not at position 0.
+		return nil, cmp.Or(commit.CheckNoLostLog(ctx, j.Bucket, j.Repo), jobs.ErrNoRepository)
 	}
 	if err := r.recordsInIndex(ctx, j); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
@@ -128,7 +130,7 @@ func (h *Handler) collectForPeer(ctx context.Context, from cluster.Member, body 
 func requireLog(x *exchange) error {
 	hasLog, err := x.caller.HasLog(x.ctx)
 	if err == nil && !hasLog {
-		return jobs.ErrNoRepository
+		return cmp.Or(commit.CheckNoLostLog(x.ctx, x.Bucket, x.caller.Repo()), jobs.ErrNoRepository)
 	}
 	return err
 }
