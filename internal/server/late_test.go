@@ -52,7 +52,7 @@ func (s *scene) move(ref, from, to string) {
 	if to != "" {
 		update["new"] = to
 	}
-	s.post("/refs", `{"updates": [`+string(must(json.Marshal(update)))+`]}`)
+	s.post(fmt.Sprint("/refs?since=", s.position().Position), `{"updates": [`+string(must(json.Marshal(update)))+`]}`)
 }
 
 func pushRow(ref string, values func(*scene) (from, to string)) doorRow {
@@ -395,9 +395,17 @@ func TestLandingThatWasHeldOnItsWayForItsLifetimeIsRefused(t *testing.T) {
 	knownbug.Shows(t, "landing-outlives-its-lifetime", wrong)
 }
 
+func TestUnreadForcedUpdateWithNoKeyAndNoPosition(t *testing.T) {
+	t.Parallel()
+	h := lateCases()["refs"].hold(newWorld(t))
+	h.happen(h.other)
+	h.send(whole)
+	h.wantNoChange("on its way")
+}
+
 // This request was held on its way, so no server can tell it from a new one.
 func TestUnreadRequestWithNoKeyAndNoPosition(t *testing.T) {
-	for name, bug := range map[string]string{"refs": "unread-request", "commit": "late-landings"} {
+	for name, bug := range map[string]string{"settings": "unread-request", "commit": "late-landings"} {
 		t.Run(name, func(t *testing.T) {
 			c := lateCases()[name]
 			c.slow = false

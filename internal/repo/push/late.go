@@ -61,28 +61,37 @@ func (p *pusher) advanceSince(ctx context.Context, s *replica.Snapshot) error {
 
 // findChange refuses the push if the events after a position show that a ref has left its old value, and has it again.
 func (p *pusher) findChange(ctx context.Context, s *replica.Snapshot, after wal.Position) error {
-	doubtful, err := s.MayHaveReturned(after, p.Updates)
-	if err != nil || len(doubtful) == 0 {
+	i, err := FirstReturned(ctx, s, after, p.Updates)
+	if err != nil || i < 0 {
 		return err
 	}
+	return p.refuseChanged(s, i)
+}
+
+// FirstReturned returns an update whose ref has left its old value after a position, and has it again, or else -1.
+func FirstReturned(ctx context.Context, s *replica.Snapshot, after wal.Position, updates []wal.Update) (int, error) {
+	doubtful, err := s.MayHaveReturned(after, updates)
+	if err != nil || len(doubtful) == 0 {
+		return -1, err
+	}
 	if max(after+1, s.Born)-1 < history.Oldest(s.State) {
-		return errTooOld
+		return -1, errTooOld
 	}
 	var departures []history.Departure
 	for name, i := range doubtful {
-		departures = append(departures, history.Departure{Ref: name, From: p.Updates[i].Old})
+		departures = append(departures, history.Departure{Ref: name, From: updates[i].Old})
 	}
 	for event, err := range history.Find(ctx, s.State, s.ReadFile, after, departures) {
 		if err != nil {
-			return err
+			return -1, err
 		}
 		for _, u := range event.Updates {
-			if i, ok := doubtful[u.Name]; ok && u.Old == p.Updates[i].Old && u.New != u.Old {
-				return p.refuseChanged(s, i)
+			if i, ok := doubtful[u.Name]; ok && u.Old == updates[i].Old && u.New != u.Old {
+				return i, nil
 			}
 		}
 	}
-	return nil
+	return -1, nil
 }
 
 // refuseChanged refuses an update whose ref has changed. The refusal is not the log's, so it has no position.

@@ -159,3 +159,19 @@ func TestRightToLandNamesOneBranchAndStoresNothing(t *testing.T) {
 	agent.ok("POST "+web+"/merges", merge("main"))
 	agent.ok("POST "+web+"/merges", merge("release/1"))
 }
+
+func TestUndatedChangeThatCouldBeLateDropsNoCommits(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	first := a.create()
+	create := fmt.Sprintf(`{"updates": [{"ref": "x", "new": "%s"}]}`, first.ID)
+	remove := fmt.Sprintf(`{"updates": [{"ref": "x", "old": "%s", "delete": true}]}`, first.ID)
+	const refs = "POST " + web + "/refs"
+	a.ok(refs, create)
+	a.ok(refs, remove)
+	a.ok(refs, create)
+	refusal := a.fails(CodeConflict, refs, remove)
+	a.ok(fmt.Sprint(refs, "?since=", refusal.Position), remove)
+	a.ok(refs, create)
+	a.ok(refs, remove, keyHeader, "k")
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/base64"
 	"fmt"
 	"net"
@@ -105,8 +106,9 @@ func TestProtectedTagCannotMoveForward(t *testing.T) {
 	a.fails("protected", "PUT "+web+"/bundle", a.ok("GET repos/acme/copy/bundle", ""))
 }
 
+// forcing has a key, since tests move refs back and forth.
 func forcing(ref string, from, to git.ID) string {
-	return fmt.Sprintf(`{"updates": [{"ref": %q, "old": "%s", "new": "%s", "force": true}]}`, ref, from, to)
+	return fmt.Sprintf(`{"updates": [{"ref": %q, "old": "%s", "new": "%s", "force": true}], "idempotency_key": %q}`, ref, from, to, rand.Text())
 }
 
 func TestNoRefShadowsAProtectedOne(t *testing.T) {

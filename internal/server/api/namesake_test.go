@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"strings"
@@ -97,7 +98,7 @@ func TestEarlierBranchWithAProtectedTagsNameIsNotMoved(t *testing.T) {
 				bot.ok(postRefs, forcing("v1", second, first))
 				bot.ok(postRefs, forcing("v1", first, second))
 			}
-			agent.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": "v1", "old": "%s", "delete": true}]}`, second))
+			agent.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": "v1", "old": "%s", "delete": true}]}`, second), keyHeader, rand.Text())
 		})
 	}
 }

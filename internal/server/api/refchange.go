@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
@@ -58,6 +60,11 @@ func updateRefs(x *exchange) error {
 	request.IdempotencyKey = ""
 	c.request = request
 	c.apply = func(r *browse.Repository, identity wal.Request) (*wal.Receipt, error) {
+		if identity.Key == nil && !x.query.Has("since") {
+			if err := checkUndated(x, r, updates); err != nil {
+				return nil, err
+			}
+		}
 		return pushChange(x, c, r, push.Request{Updates: updates, Options: request.Options, Identity: identity})
 	}
 	receipt, err := makeChange(x, c)
@@ -65,6 +72,21 @@ func updateRefs(x *exchange) error {
 		return err
 	}
 	return x.reply(http.StatusOK, Logged{receipt.Verdict.Position})
+}
+
+// checkUndated is for updates with no key and no position. One that can drop commits is refused if its ref has had the
+// old value before, since it may have been sent then, and given up.
+func checkUndated(x *exchange, r *browse.Repository, updates []wal.Update) error {
+	keepsAll := func(u wal.Update) bool { return u.Old.IsZero() || u.Old == u.New || (u.ForwardOnly && !u.New.IsZero()) }
+	updates = slices.DeleteFunc(slices.Clone(updates), keepsAll)
+	i, err := push.FirstReturned(x.ctx, r.Now, history.Oldest(r.Now.State), updates)
+	if err != nil || i < 0 {
+		return err
+	}
+	e := problem(http.StatusConflict, "the ref has had that value before, so this could be a late copy of an earlier request; "+
+		"if you mean it, add ?since=%d or an idempotency key", r.Now.Position)
+	e.Ref, e.Position = updates[i].Name, uint64(r.Now.Position)
+	return e
 }
 
 // A change is a request that becomes a push or a landing.
