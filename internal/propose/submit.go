@@ -56,10 +56,6 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 	if err := p.check(ctx, base, e); err != nil {
 		return wal.Verdict{}, err
 	}
-	e.Format = p.Format().Usual()
-	if err := e.CheckMirror(); err != nil {
-		return wal.Verdict{}, err
-	}
 	if s.Upload != nil {
 		if err := s.Upload(); err != nil {
 			return wal.Verdict{}, err
@@ -107,12 +103,16 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 	}
 }
 
-// check refuses an entry that could only time out, before anything is uploaded for it.
+// check gives an entry its format, and refuses one that could only time out, before anything is uploaded for it.
 func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry) error {
 	if err := p.set.writable.Check(ctx, p.set.storage); err != nil {
 		return err
 	}
 	if err := p.set.config.Level.Begin(ctx); err != nil {
+		return err
+	}
+	e.Format = p.Format().Usual()
+	if err := e.CheckMirror(); err != nil {
 		return err
 	}
 	if e.ChangesRefs() {

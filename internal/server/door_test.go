@@ -185,14 +185,6 @@ var doorRows = map[string]doorRow{
 	"GET /{owner}/{name}.git": {}, "GET /{owner}/{name}/{package...}?go-get=1": {},
 }
 
-// moreDoorRows are second requests for a route, which take another way through the server.
-var moreDoorRows = map[string]doorRow{
-	"POST /{owner}/{name}.git/git-receive-pack for main": {
-		effect: pushes, target: "/{repo}.git/git-receive-pack", body: (*scene).landBody, said: func(s *scene) int { return strings.Index(s.landBody(), "PACK") },
-		headers: []string{"Content-Type: application/x-git-receive-pack-request"},
-	},
-}
-
 // A doorEvent takes a right away from requests that are under way.
 type doorEvent struct {
 	name   string

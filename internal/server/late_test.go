@@ -395,14 +395,6 @@ func TestLandingThatWasHeldOnItsWayForItsLifetimeIsRefused(t *testing.T) {
 	knownbug.Shows(t, "landing-outlives-its-lifetime", wrong)
 }
 
-func TestUnreadForcedUpdateWithNoKeyAndNoPosition(t *testing.T) {
-	t.Parallel()
-	h := lateCases()["refs"].hold(newWorld(t))
-	h.happen(h.other)
-	h.send(whole)
-	h.wantNoChange("on its way")
-}
-
 // This request was held on its way, so no server can tell it from a new one.
 func TestUnreadRequestWithNoKeyAndNoPosition(t *testing.T) {
 	for name, bug := range map[string]string{"settings": "unread-request", "commit": "late-landings"} {

@@ -309,3 +309,11 @@ func TestNoLateRequestUndoesANewerChange(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreadForcedUpdateWithNoKeyAndNoPosition(t *testing.T) {
+	t.Parallel()
+	h := lateCases()["refs"].hold(newWorld(t))
+	h.happen(h.other)
+	h.send(whole)
+	h.wantNoChange("on its way")
+}

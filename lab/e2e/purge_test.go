@@ -49,7 +49,7 @@ func TestPurgedSecretLeavesByNoRouteAndReturnsByNone(t *testing.T) {
 	names := []string{"acme/web", "ann/web"}
 
 	most := slices.Repeat([]string{id}, wal.MaxBanned)
-	checkSays(t, try(append([]string{"repo", "purge", "acme/web"}, most...)...), fmt.Sprint("kedge bucket format BUCKET-URL ", wal.NewestFormat))
+	checkSays(t, try(append([]string{"repo", "purge", "acme/web"}, most...)...), "kedge bucket format BUCKET-URL 6")
 	if _, err := c.Kedge("bucket", "format", c.Bucket, "6"); err != nil {
 		t.Fatal(err)
 	}

@@ -75,7 +75,7 @@ func (s *State) keepDeleted(e *Entry) {
 			RefCount: s.RefStats.Count, BranchesAndTags: s.RefStats.BranchesAndTags, Version: s.Version(s.Position), Reports: s.Gate.Reports,
 			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.OwnHooks(), Derived: s.Derived, Past: s.retainedPast(),
 			FormerDefaults: s.FormerDefaults,
-			Banned: s.Log.Banned.Inherited,
+			Banned:         s.Log.Banned.Inherited,
 		},
 	})
 	s.Log.Banned = s.Log.Banned.OfName()

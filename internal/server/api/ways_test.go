@@ -122,7 +122,7 @@ func TestProtectionsBindEveryWayToWriteABranch(t *testing.T) {
 						t.Errorf("%s, by %s: moved is %t, want %t: %s", who, way, moved, want, told)
 					}
 					if at != old && test.absent {
-						a.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": "v1", "old": "%s", "delete": true}]}`, at))
+						a.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": "v1", "old": "%s", "delete": true}]}`, at), keyHeader, who+way)
 						at = old
 					} else if at != old {
 						reset()
