@@ -2,9 +2,11 @@ package admin_test
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -36,7 +38,18 @@ func checkLFS(t *testing.T, c *testcluster.Cluster, repo, content string, want i
 
 func TestUndeleteAfterPushesToTheNameAndACollection(t *testing.T) {
 	long.Test(t)
-	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
+	bothWays(t, testcluster.Config{Flags: []string{"--webhook-private"}}, func(t *testing.T, c *testcluster.Cluster, w way) {
+		receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			var post struct {
+				Repo   string
+				Events []struct{ Kind string }
+			}
+			_ = json.NewDecoder(r.Body).Decode(&post) // A server that is killed may cut it short.
+			if post.Repo == "acme/old" && fmt.Sprint(post.Events) != "[{undelete}]" {
+				t.Errorf("the undeleted hook was sent %v; want only its undelete", post.Events)
+			}
+		}))
+		defer receiver.Close()
 		s, work, agent := c.Servers[0], c.Init(t), c.Init(t)
 		remote := s.Remote("acme/web")
 		work.Commit(map[string]string{"a": noise(1, 300<<10)})
@@ -46,7 +59,7 @@ func TestUndeleteAfterPushesToTheNameAndACollection(t *testing.T) {
 		work.Git("tag", "-am", "first", "v1")
 		work.Git("push", remote, "main", "v1", ":gone")
 		w.run("repo", "set", "acme/web", `protections=[{"pattern": "main", "no_force": true}]`)
-		s.Do(http.MethodPost, "/api/v1/repos/acme/web/hooks", c.Token, strings.NewReader(`{"url": "https://ci.example/web", "ref": "none"}`))
+		s.Do(http.MethodPost, "/api/v1/repos/acme/web/hooks", c.Token, strings.NewReader(`{"url": "`+receiver.URL+`", "ref": "none"}`))
 		putLFS(t, c, "acme/web", "old")
 		w.run("repo", "fork", "acme/web", "ann/web")
 		w.fails("no such deleted repository", "repo", "undelete", "acme/web", "--as", "acme/old")
@@ -79,9 +92,10 @@ func TestUndeleteAfterPushesToTheNameAndACollection(t *testing.T) {
 			work.Fails("protected", "push", "--force", s.Remote(name), "main~1:refs/heads/main")
 			checkLFS(t, c, name, "old", http.StatusOK)
 			checkLFS(t, c, name, "the successor's", http.StatusNotFound)
-			if _, hooks := s.Do(http.MethodGet, "/api/v1/repos/"+name+"/hooks", c.Token, nil); !strings.Contains(hooks, `"pending":false`) {
-				t.Errorf("the webhooks of %s are %s; want one with nothing to send", name, hooks)
-			}
+			testcluster.Eventually(t, "the webhook of "+name+" to have nothing to send", func() bool {
+				_, hooks := s.Do(http.MethodGet, "/api/v1/repos/"+name+"/hooks", c.Token, nil)
+				return strings.Contains(hooks, `"pending":false`)
+			})
 		}
 		checkLFS(t, c, "acme/agent", "the successor's", http.StatusOK)
 		putLFS(t, c, "acme/web", "later")

@@ -62,8 +62,8 @@ type LogFacts struct {
 	PendingLFS Catalog `cbor:"111,keyasint,omitzero"`
 	// Claim says which spelling of the name may be created.
 	Claim Claim `cbor:"130,keyasint,omitzero"`
-	// Erased is the [Line] of the last repository that a [Purge] has erased, unless that came before format 7, or the line was gapped.
-	Erased []Identity `cbor:"240,keyasint,omitempty"`
+	// Erased is the lineage of the last repository that a [Purge] has erased, unless that came before format 7, or its [Line] was gapped.
+	Erased []Ancestor `cbor:"240,keyasint,omitempty"`
 	// Banned is what no repository of the name may be given again.
 	Banned Bans `cbor:"180,keyasint,omitzero"`
 	// EndedMirrors keeps a mirror that is started again from taking the name back.

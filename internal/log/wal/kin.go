@@ -39,6 +39,8 @@ type Line struct {
 	Deleted Position
 	// Gapped says that a build from before format 7 has left earlier selves out.
 	Gapped bool
+	// forkedAt has, for each repository but the last, the position of its parent at which it was forked. No build has left those out.
+	forkedAt []Position
 	// lenders is the names that a gapped line lacks, though it uses their files.
 	lenders []Repo
 }
@@ -53,6 +55,29 @@ func (d DeletedRepo) Line() Line {
 	l := newLine(d.Fork.Ancestors, d.Fork.Version, d.Fork.Packs, d.Fork.Past)
 	l.Deleted = d.Position
 	return l
+}
+
+// LastLine is Line for the last repository that the name has had, even an erased one. It reports false if that is not known.
+func (s *State) LastLine() (_ Line, known bool) {
+	if s.Life != Unborn || len(s.Log.Erased) == 0 {
+		return s.Line(), s.Life != Unborn
+	}
+	var version uint64
+	for _, a := range s.Log.Erased {
+		version += uint64(a.Through)
+	}
+	return newLine(s.Log.Erased, version, nil, nil), true
+}
+
+// noteErased precedes the erasure of a deleted repository.
+func (s *State) noteErased(e *Entry) {
+	s.Log.Erased = nil
+	if e.Format < Format7 || s.Line().Gapped {
+		return
+	}
+	for _, a := range s.Lineage() {
+		s.Log.Erased = append(s.Log.Erased, Ancestor{Incarnation: a.Incarnation, Through: a.Through, Undeleted: a.Undeleted})
+	}
 }
 
 // Identity returns that of the state's repository.
@@ -74,6 +99,11 @@ func newLine(lineage []Ancestor, version uint64, packs []*Pack, past Past) Line 
 		version -= uint64(a.Through)
 	}
 	l := Line{Repos: identities(lineage), Gapped: version != 0}
+	for _, a := range lineage[1:] {
+		if !a.Undeleted {
+			l.forkedAt = append(l.forkedAt, a.Through)
+		}
+	}
 	if !l.Gapped {
 		return l
 	}
@@ -110,11 +140,27 @@ func (l Line) From(other Line) (_ Kinship, forks int) {
 		return Related, forks
 	}
 	for forks, id := range l.Repos {
-		if other.mayLack(wanted, id) || l.mayLack(id, wanted) {
+		if l.beganAs(forks, other) && (other.mayLack(wanted, id) || l.mayLack(id, wanted)) {
 			return Doubtful, forks
 		}
 	}
 	return Unrelated, 0
+}
+
+// MayBeFrom is wider than From. It reports whether the line would be kin if the other's had once had a name that it has forgotten.
+func (l Line) MayBeFrom(other Line) bool {
+	for forks, id := range l.Repos {
+		if other.Gapped && (forks > 0 || len(id) > 1) && l.beganAs(forks, other) {
+			return true
+		}
+	}
+	return false
+}
+
+// beganAs reports whether one of the line's repositories and another line's were forked from the same at the same position, or neither was forked.
+func (l Line) beganAs(i int, other Line) bool {
+	isSame := func(a, b Identity) bool { return a[0] == b[0] }
+	return slices.Equal(l.forkedAt[i:], other.forkedAt) && slices.EqualFunc(l.Repos[i+1:], other.Repos[1:], isSame)
 }
 
 // mayLack reports whether one of the line's repositories may have had one of some selves.

@@ -88,10 +88,7 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	was := s.Life
 	if was == Deleted {
-		s.Log.Erased = nil
-		if line := s.Line(); e.Format >= Format7 && !line.Gapped {
-			s.Log.Erased = line.Repos
-		}
+		s.noteErased(e)
 	}
 	s.erase()
 	s.purgePendingLFS(was)

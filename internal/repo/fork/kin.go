@@ -30,13 +30,8 @@ type Kin struct {
 
 // KinOf returns that of a name's last repository, be it living, deleted or erased.
 func (s *Service) KinOf(state *wal.State) *Kin {
-	k := &Kin{service: s, repo: state.Repo, line: state.Line()}
-	if state.Life == wal.Unborn {
-		if k.isForgotten = len(state.Log.Erased) == 0; !k.isForgotten {
-			k.line = wal.Line{Repos: state.Log.Erased}
-		}
-	}
-	return k
+	line, known := state.LastLine()
+	return &Kin{service: s, repo: state.Repo, line: line, isForgotten: !known}
 }
 
 // Names returns those under which its kin are listed.
@@ -55,15 +50,46 @@ func (k *Kin) Has(ctx context.Context, snap *replica.Snapshot, line wal.Line) (i
 	if kinship != wal.Doubtful {
 		return kinship == wal.Related, forks, nil
 	}
+	isKin, err := k.sharesFirstCommit(ctx, snap, line)
+	return isKin, forks, err
+}
+
+func (k *Kin) sharesFirstCommit(ctx context.Context, snap *replica.Snapshot, line wal.Line) (shares bool, _ error) {
 	first, err := k.first(ctx)
 	if err != nil {
-		return false, 0, err
+		return false, err
 	}
 	err = WithPacks(ctx, snap, line, func(_ []*wal.Pack, files []*pack.File) (err error) {
-		_, isKin, err = pack.NewSet(nil, files...).Find(first)
+		_, shares, err = pack.NewSet(nil, files...).Find(first)
 		return err
 	})
-	return isKin, forks, err
+	return shares, err
+}
+
+// Suspects returns the names that may have kin which nothing leads to, since an older build has left one of the repository's
+// names out of its line. They may as well be strangers with the same history. If the line has a gap, it reads every log.
+func (k *Kin) Suspects(ctx context.Context, progress func(string)) (names []wal.Repo, _ error) {
+	if !k.line.Gapped {
+		return nil, nil
+	}
+	var mu sync.Mutex
+	visit := func(ctx context.Context, snap *replica.Snapshot) error {
+		for _, line := range Lines(snap.State) {
+			if !line.MayBeFrom(k.line) {
+				continue
+			}
+			if shares, err := k.sharesFirstCommit(ctx, snap, line); err != nil {
+				return err
+			} else if shares {
+				mu.Lock()
+				names = append(names, snap.Repo)
+				mu.Unlock()
+			}
+		}
+		return nil
+	}
+	err := k.service.eachLog(ctx, "", progress, visit, func(string, bool) error { return nil })
+	return slices.Compact(slices.Sorted(slices.Values(names))), err
 }
 
 // first returns the commit with which the default branch begins, or zero.

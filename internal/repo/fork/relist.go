@@ -29,8 +29,6 @@ const (
 
 // Relist returns once every repository is listed under the names that it came from. Below format level 7 it has to read every log each time.
 func (s *Service) Relist(ctx context.Context, progress func(string)) error {
-	cost.Of(ctx).Pause()
-	ctx = cost.With(ctx, cost.Free{}) // Many goroutines use it.
 	after, _, err := s.Bucket.Get(ctx, RelistedKey, bucket.Absent)
 	if (err != nil && !errors.Is(err, bucket.ErrNotFound)) || string(after) == relistedAll {
 		return err
@@ -39,65 +37,78 @@ func (s *Service) Relist(ctx context.Context, progress func(string)) error {
 	if err != nil {
 		return err
 	}
-	var again atomic.Bool
-	again.Store(present.Format() < wal.Format7)
-	save := func(through string) (err error) {
-		if !again.Load() {
+	lasts := present.Format() >= wal.Format7
+	save := func(through string, allRead bool) (err error) {
+		if lasts = lasts && allRead; lasts {
 			_, err = bucket.Write(ctx, s.Bucket, RelistedKey, []byte(through))
 		}
 		return err
 	}
-	read := 0
-	for page, err := range bucket.Pages(ctx, s.Bucket, wal.IndexPrefix, string(after)) {
+	if err := s.eachLog(ctx, string(after), progress, s.forkList().relist, save); err != nil {
+		return err
+	}
+	return save(relistedAll, true)
+}
+
+func (s forkList) relist(ctx context.Context, snap *replica.Snapshot) error {
+	for _, e := range entriesOf(snap.State) {
+		keys, err := s.Bucket.List(ctx, e.prefix(), "", 1)
+		if err == nil && len(keys) == 0 {
+			_, err = bucket.Write(ctx, s.Bucket, e.key(0), nil)
+		}
 		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachLog visits, many at once, the logs whose index keys come after one. It calls done after each page of them.
+// It passes over a damaged one, which serves nothing until it has been repaired.
+func (s *Service) eachLog(ctx context.Context, after string, progress func(string),
+	visit func(context.Context, *replica.Snapshot) error, done func(through string, allRead bool) error,
+) error {
+	cost.Of(ctx).Pause()
+	ctx = cost.With(ctx, cost.Free{}) // Many goroutines use it.
+	read := 0
+	for page, err := range bucket.Pages(ctx, s.Bucket, wal.IndexPrefix, after) {
+		if err != nil || len(page) == 0 {
 			return err
 		}
 		if read > 0 {
 			progress(fmt.Sprintf("Looking for forks that an older build did not list: %d repositories read", read))
 		}
-		var group errgroup.Group
+		var (
+			group   errgroup.Group
+			damaged atomic.Bool
+		)
 		group.SetLimit(readsAtOnce)
 		for _, o := range page {
+			repo, err := wal.ParseRepo(strings.TrimPrefix(o.Key, wal.IndexPrefix))
+			if err != nil {
+				continue
+			}
 			group.Go(func() error {
-				err := s.forkList().relist(ctx, o.Key)
-				if loss.Is(err) || errors.Is(err, wal.ErrFormat) { // It serves nothing until it has been repaired.
-					again.Store(true)
+				j := s.NewJob(repo, jobs.BackgroundAttempts, nil)
+				defer s.Replicas.DropIfHeavy(repo)
+				defer j.Close()
+				err := j.Step(ctx, jobs.TaskFork, visit)
+				if loss.Is(err) || errors.Is(err, wal.ErrFormat) {
+					damaged.Store(true)
 					return nil
 				}
 				return err
 			})
 		}
-		if err = group.Wait(); err == nil && len(page) > 0 {
-			err = save(page[len(page)-1].Key)
+		if err = group.Wait(); err == nil {
+			err = done(page[len(page)-1].Key, !damaged.Load())
 		}
 		if err != nil {
 			return err
 		}
 		read += len(page)
 	}
-	return save(relistedAll)
-}
-
-func (s forkList) relist(ctx context.Context, indexKey string) error {
-	repo, err := wal.ParseRepo(strings.TrimPrefix(indexKey, wal.IndexPrefix))
-	if isRepo := err == nil; !isRepo {
-		return nil
-	}
-	j := s.NewJob(repo, jobs.BackgroundAttempts, nil)
-	defer s.Replicas.DropIfHeavy(repo)
-	defer j.Close()
-	return j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
-		for _, e := range entriesOf(snap.State) {
-			keys, err := s.Bucket.List(ctx, e.prefix(), "", 1)
-			if err == nil && len(keys) == 0 {
-				_, err = bucket.Write(ctx, s.Bucket, e.key(0), nil)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return nil
 }
 
 // RelistOnce is [Service.Relist], unless the level is too low for that to last.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -25,7 +26,7 @@ func (s *server) rename(to wal.Repo) *server {
 	return s.on(to)
 }
 
-// undeleteAsFormat6 keeps only the last self in the lineage.
+// undeleteAsFormat6 leaves the earlier selves out of the lineage.
 func (s *server) undeleteAsFormat6() {
 	s.deleteRepository()
 	j := s.newJob(s.repo, 1, nil)
@@ -34,7 +35,7 @@ func (s *server) undeleteAsFormat6() {
 	head, state := j.Replica.Latest()
 	d, _ := state.Log.FindDeleted(state.Log.Deleted)
 	d.Fork.Tables = must(head.Index.Checkpoint.Manifest(s.Context(), j.Replica.ReadFile)).TablesOf(d.Position)
-	d.Fork.Ancestors = d.Fork.Ancestors[:1]
+	d.Fork.Ancestors = append(d.Fork.Ancestors[:1:1], slices.DeleteFunc(slices.Clone(d.Fork.Ancestors), func(a wal.Ancestor) bool { return a.Undeleted })...)
 	s.log(wal.Entry{Fork: &d.Fork})
 }
 
@@ -336,4 +337,62 @@ func TestPastComesAlongToANameThatHasBeenUsed(t *testing.T) {
 
 func readFrom(b *buckettest.Memory) wal.ReadFile {
 	return func(ctx context.Context, link bucket.Link) ([]byte, error) { return bucket.Read(ctx, b, link) }
+}
+
+// forgetOldName leaves a repository that an older build has renamed and then undeleted, and a fork from before.
+func (w *world) forgetOldName() (*server, leak) {
+	s := w.start()
+	l := s.leakAndRewrite(100)
+	s.fork(child).push("kept", git.ID{}, change{id: l.bad.id})
+	s = s.rename(renamed)
+	s.undeleteAsFormat6()
+	s.push("more", git.ID{}, adding(blob(5, 100), l.main))
+	for range 2 {
+		w.outliveRetention()
+		s.gc()
+		s.on(testRepo).gc()
+	}
+	return s, l
+}
+
+func TestPurgeTellsOfAForkUnderANameThatAnOlderBuildHasForgotten(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s, l := w.forgetOldName()
+		for range 2 {
+			if report := must(s.tryPurge(w.Context(), l.request())); len(report.Unreached) != 1 || report.Unreached[0].Repo != child {
+				t.Errorf("the report is %+v; want it to name the fork", report)
+			}
+		}
+		s.on(child).delete("kept", l.bad.id)
+		s.on(child).purgeWholly(l.request())
+		s.purgeWholly(l.request())
+		s.checkPurged(l, renamed, child)
+	})
+}
+
+func TestForkUnderANameThatAnOlderBuildHasForgottenIsListed(t *testing.T) {
+	t.Parallel()
+	listed := 0
+	inWorld(t, func(w *world) {
+		s, _ := w.forgetOldName()
+		page, _, err := s.Forks.List(w.Context(), s.state(), []string{"*"}, "", 100)
+		listed = len(must(page, err))
+	})
+	knownbug.ShowsIf(t, "fork-of-a-forgotten-name-unlisted", listed == 0, "the list is empty")
+}
+
+func TestForksOfOneParentAreToldApartThoughAnOlderBuildHasShortenedTheLine(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(1, 100)))
+		s.fork(child).fork(grandchild)
+		s.on(child).destroy()
+		s.push("main", main, adding(blob(2, 100), main))
+		second := s.fork(child)
+		second.undeleteAsFormat6()
+		second.undeleteAsFormat6()
+		second.checkForks()
+	})
 }

@@ -16,7 +16,7 @@ import (
 
 // A purge ends by looking at what is in the bucket, so a second run finds whatever the first has found.
 
-var errOutsiderHas = errors.New("it, or a deleted repository of its name, has the objects too, and is no fork of this one; purge it")
+var errOutsiderHas = errors.New("it, or a deleted repository of its name, has the objects too, and is not known to be a fork of this one; purge it")
 
 // An audit looks at the files of one name.
 type audit struct {

@@ -98,6 +98,8 @@ type relative struct {
 	isAlive, isFirst bool
 	// isAncestor says that kin came from it, and isLender that they may have had the objects in its files.
 	isAncestor, isLender bool
+	// isSuspect says that it may be kin, though no lineage shows that.
+	isSuspect bool
 	// has is what its kin had, and others what is left in all its repositories.
 	has, others stock
 	// ancestors and lenders are those of its kin.
@@ -149,6 +151,13 @@ func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, prog
 	}
 	if err := cmp.Or(f.descend(ctx, f.inspect), f.refusal(), root.err); err != nil {
 		return PurgeReport{}, err
+	}
+	suspects, err := f.kin.Suspects(ctx, progress)
+	if err != nil {
+		return PurgeReport{}, err
+	}
+	for _, name := range suspects {
+		f.meet(name).isSuspect = true
 	}
 	for range purgeRounds {
 		if err := cmp.Or(f.descend(ctx, f.clear), root.err); err != nil {
@@ -410,7 +419,7 @@ func (f *family) report() PurgeReport {
 			reason = errOutsiderHas.Error()
 		}
 		switch isCovered := f.covers(m.repo); {
-		case !isCovered && (m.isKin || m.isLender || reason != ""):
+		case !isCovered && (m.isKin || m.isLender || m.isSuspect || reason != ""):
 			report.Hidden++
 		case reason != "":
 			report.Unreached = append(report.Unreached, Unreached{m.repo, reason})
