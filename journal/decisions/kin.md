@@ -29,6 +29,8 @@ Only the first option of each row was built. The others are reasoned.
 - One deletion can be undone twice. Each result listed the other's forks, if a stale key led there.
 - A rename brought its bans to the deleted strangers of the new name, and a stranger that was undeleted elsewhere took its old name's.
 
+With 24 seeds it also failed for each of seven sets of planted bugs, among them kin by name, no clean history, dropped selves, bans that stay on a name, and erasing earlier deletions.
+
 Histories on the programs of formats 4 to 6 then showed that a first commit tells nothing within a family, where all share it. The position of the fork does.
 
 ## What is left

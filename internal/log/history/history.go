@@ -65,14 +65,11 @@ func CheckReadable(s *wal.State, at wal.Position) error {
 	return nil
 }
 
-// isSkipped reports whether a position is another log's. In a copy of a bucket, a new name's log begins with a gap,
-// and a repository that is undeleted under that name has its past there.
+// isSkipped reports whether a position is another log's. A log that has skipped, as in a copy of a bucket, may
+// have in its gap the past of a repository that was undeleted from another name.
 func isSkipped(s *wal.State, at wal.Position) bool {
-	gaps := s.Log.Skipped
-	if len(gaps) > 0 && gaps[0].After == 0 && s.Past.Has(at) {
-		gaps = gaps[1:]
-	}
-	return gaps.Has(at)
+	isBrought := func(g wal.PastSegment) bool { return g.First <= at && at <= g.Last && g.IsForeignTo(s.Repo) }
+	return s.Log.Skipped.Has(at) && !slices.ContainsFunc(s.Past, isBrought)
 }
 
 // CheckCursor fails with [ErrExpired] if a cursor is of another log, or of a repository that had the name while this one was deleted.

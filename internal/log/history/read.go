@@ -199,7 +199,8 @@ func (q *queue) eachChange(g *stretch, visit func(Change)) (err error) {
 			return err
 		}
 		for _, c := range changes {
-			if c.Position += g.Shift; g.has(c.Position) {
+			c.Position += g.Shift
+			if g.has(c.Position) {
 				visit(c)
 			}
 		}

@@ -78,20 +78,7 @@ func (r remover) takeStock(ctx context.Context, snap *replica.Snapshot, lines []
 		}
 		err := fork.WithPacks(ctx, snap, line, func(packs []*wal.Pack, files []*pack.File) error {
 			for i, f := range files {
-				has.searched = append(has.searched, packs[i].Link.Key)
-				for _, id := range r.Objects {
-					if _, found, err := f.Find(id); err != nil {
-						return err
-					} else if !found {
-						continue
-					}
-					has.objects = including(has.objects, id)
-					has.keys = including(has.keys, packs[i].Link.Key)
-					if deleted != 0 {
-						has.deleted = including(has.deleted, deleted)
-					}
-				}
-				if err := cost.Check(ctx); err != nil {
+				if err := cmp.Or(has.search(f, packs[i].Link.Key, r.Objects, deleted), cost.Check(ctx)); err != nil {
 					return err
 				}
 			}
@@ -102,6 +89,24 @@ func (r remover) takeStock(ctx context.Context, snap *replica.Snapshot, lines []
 		}
 	}
 	return has, nil
+}
+
+// search adds what one pack has. Deleted is zero if its repository lives.
+func (s *stock) search(f *pack.File, key string, objects []git.ID, deleted wal.Position) error {
+	s.searched = append(s.searched, key)
+	for _, id := range objects {
+		if _, found, err := f.Find(id); err != nil {
+			return err
+		} else if !found {
+			continue
+		}
+		s.objects = including(s.objects, id)
+		s.keys = including(s.keys, key)
+		if deleted != 0 {
+			s.deleted = including(s.deleted, deleted)
+		}
+	}
+	return nil
 }
 
 // lenders returns the other names in whose files the objects are.

@@ -14,6 +14,8 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
 	forks "kedge.dev/kedge/internal/repo/fork"
 )
 
@@ -89,7 +91,8 @@ func TestPurgeLeavesTheForksOfAnEarlierRepositoryOfTheName(t *testing.T) {
 			s.push("first", git.ID{}, adding(blob(9, 100)))
 			l := s.fork(child).leakAndRewrite(100)
 			s.fork(grandchild).leakAndRewrite(100)
-			if s.deleteRepository(); erased {
+			s.deleteRepository()
+			if erased {
 				w.outliveRetention()
 				s.gc()
 			}
@@ -304,6 +307,9 @@ func TestPastComesAlongToANameThatHasBeenUsed(t *testing.T) {
 			s.on(renamed).pushMany(git.ID{}, 900, 3)
 			strangers := s.on(renamed).state().Changed
 			s.on(renamed).deleteRepository()
+			s.on(renamed).with(func(p *propose.Proposer, snap *replica.Snapshot) {
+				_, _ = p.Propose(w.Context(), snap.State, wal.Entry{Skip: &wal.Skip{By: 100}}) // As in a copy. It forgets its own verdict.
+			})
 			values := map[wal.Position]git.ID{}
 			var main git.ID
 			for i := range pushes {

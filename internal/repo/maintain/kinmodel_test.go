@@ -396,7 +396,8 @@ func (g *saga) checkKept(r *self) {
 		for _, fork := range must(page, err) {
 			got = append(got, fork.Name)
 		}
-		if slices.Sort(want); !slices.Equal(got, want) {
+		slices.Sort(want)
+		if !slices.Equal(got, want) {
 			g.Fatalf("%s lists the forks %v; want %v", r.name, got, want)
 		}
 	})
@@ -453,7 +454,8 @@ func TestRandomHistoriesWithPurges(t *testing.T) {
 	var mu sync.Mutex
 	tally := map[string]int{}
 	t.Cleanup(func() {
-		if t.Log(tally); *kinSeeds >= 24 && len(tally) < 5 && !t.Failed() {
+		t.Log(tally)
+		if *kinSeeds >= 24 && len(tally) < 5 && !t.Failed() {
 			t.Error("some outcome was never met")
 		}
 	})
