@@ -78,7 +78,7 @@ var doorRows = map[string]doorRow{
 	"GET /{owner}/{name}.git/info/refs?service=git-receive-pack": {effect: changes, target: "/{repo}.git/info/refs?service=git-receive-pack"},
 	"GET /{owner}/{name}.git/info/refs?service=git-upload-pack":  {effect: reads, target: "/{repo}.git/info/refs?service=git-upload-pack"},
 	"POST /{owner}/{name}.git/git-receive-pack": {
-		effect: pushes, target: "/{repo}.git/git-receive-pack", body: (*scene).pushBody, said: func(s *scene) int { return len(s.pushCommands()) },
+		effect: pushes, target: "/{repo}.git/~/git-receive-pack", body: (*scene).pushBody, said: func(s *scene) int { return len(s.pushCommands()) },
 		headers: []string{"Content-Type: application/x-git-receive-pack-request"},
 	},
 	"POST /{owner}/{name}.git/git-upload-pack": {

@@ -9,7 +9,7 @@ import (
 // moreDoorRows are second requests for a route, which take another way through the server.
 var moreDoorRows = map[string]doorRow{
 	"POST /{owner}/{name}.git/git-receive-pack for main": {
-		effect: pushes, target: "/{repo}.git/git-receive-pack", body: (*scene).landBody, said: func(s *scene) int { return strings.Index(s.landBody(), "PACK") },
+		effect: pushes, target: "/{repo}.git/~/git-receive-pack", body: (*scene).landBody, said: func(s *scene) int { return strings.Index(s.landBody(), "PACK") },
 		headers: []string{"Content-Type: application/x-git-receive-pack-request"},
 	},
 }

@@ -223,7 +223,7 @@ func (s *scene) position() (now struct{ Position int }) {
 // from gives the request the present position, in the way that its route takes one.
 func (h *held) from() {
 	if before, after, ok := strings.Cut(h.row.target, ".git/"); ok {
-		h.row.target = fmt.Sprintf("%s.git/~%d/%s", before, h.position().Position, after)
+		h.row.target = fmt.Sprintf("%s.git/~%d/%s", before, h.position().Position, strings.TrimPrefix(after, "~/"))
 	} else {
 		h.row.target += fmt.Sprint("?since=", h.position().Position)
 	}
