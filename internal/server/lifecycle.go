@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"kedge.dev/kedge/internal/datakey"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/flow"
 )
 
@@ -56,20 +54,12 @@ func (s *startup) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	switch err := s.await(r.Context()); {
 	case errors.Is(err, errStarting):
-		refuseUnavailable(w, r, err.Error())
+		flow.SayUnavailable(w, r, err.Error())
 	case err != nil:
-		refuseUnavailable(w, r, replica.Explain(err))
+		flow.SayUnavailable(w, r, replica.Explain(err))
 	default:
 		s.routes.ServeHTTP(w, r)
 	}
-}
-
-func refuseUnavailable(w http.ResponseWriter, r *http.Request, reason string) {
-	if strings.HasPrefix(r.URL.Path, api.Prefix) {
-		api.RefuseUnavailable(w, reason)
-		return
-	}
-	http.Error(w, reason, http.StatusServiceUnavailable)
 }
 
 func (s *startup) await(ctx context.Context) error {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -196,12 +195,4 @@ func (x *exchange) fail(err error) {
 		x.setPosition(wal.Position(e.Position))
 	}
 	_ = x.reply(e.Status, Failure{Error: e}) // There is nobody left to tell.
-}
-
-// RefuseUnavailable answers a call that the server cannot yet pass to a [Handler].
-func RefuseUnavailable(w http.ResponseWriter, reason string) {
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Retry-After", "1")
-	w.WriteHeader(http.StatusServiceUnavailable)
-	_ = json.NewEncoder(w).Encode(Failure{Error: problem(http.StatusServiceUnavailable, "%s", reason)}) // There is nobody left to tell.
 }

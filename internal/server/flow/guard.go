@@ -130,7 +130,7 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if r.ContentLength != 0 || t.ctx.Err() != nil {
 			closeAfterAnswer(w, conn)
 		}
-		sayBusy(w, r)
+		SayUnavailable(w, r, cost.ErrBusy.Error())
 		return
 	}
 	// Otherwise package http would read the rest of a body by itself, unmeasured, when the answer begins.
@@ -174,16 +174,16 @@ func BusyStatus(r *http.Request) int {
 	return http.StatusServiceUnavailable
 }
 
-// sayBusy answers a client of the API in the form that all its errors have.
-func sayBusy(w http.ResponseWriter, r *http.Request) {
+// SayUnavailable refuses a request that may be sent again. A client of the API gets the form that all its errors have.
+func SayUnavailable(w http.ResponseWriter, r *http.Request, reason string) {
 	const status = http.StatusServiceUnavailable
 	if !strings.HasPrefix(r.URL.Path, "/api/v1/") {
-		http.Error(w, cost.ErrBusy.Error(), BusyStatus(r))
+		http.Error(w, reason, BusyStatus(r))
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_, _ = fmt.Fprintf(w, `{"error":{"status":%d,"code":"unavailable","message":%q}}`+"\n", status, cost.ErrBusy)
+	_, _ = fmt.Fprintf(w, `{"error":{"status":%d,"code":"unavailable","message":%q}}`+"\n", status, reason)
 }
 
 func (t *Ticket) begin(stage Stage, headerBytes int64) error {
