@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
@@ -266,7 +267,10 @@ func (s *Store) fly(ctx context.Context, l lane, bytes int64, ids []chunkID, rea
 		}
 		var claimed []chunkID
 		if f, claimed = s.claim(ids); len(claimed) > 0 {
-			f.data, f.err = read(cost.With(ctx, cost.Free{}), len(claimed))
+			f.err = guard.Run(func() (err error) { // The lane is every repository's, so it must be left.
+				f.data, err = read(cost.With(ctx, cost.Free{}), len(claimed))
+				return err
+			})
 			f.abandoned = f.err != nil && ctx.Err() != nil
 			s.land(f, claimed)
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -84,7 +85,7 @@ func (b *borrowChecks) run(before, check *borrowCheck) {
 	b.mu.Lock()
 	check.begun = true
 	b.mu.Unlock()
-	err := b.set.config.GuardFork(b.replica.Context(), b.replica.Repo())
+	err := guard.Run(func() error { return b.set.config.GuardFork(b.replica.Context(), b.replica.Repo()) })
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	check.err = err

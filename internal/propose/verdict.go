@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -48,7 +49,7 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 	defer answered()
 	p.set.tasks.Go(func() {
 		defer answered()
-		p.send(sending, proposal, known)
+		_ = guard.Run(func() error { p.send(sending, proposal, known); return nil }) // Only the log can tell what became of it.
 	})
 	var (
 		outcome wal.Outcome

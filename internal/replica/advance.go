@@ -69,7 +69,11 @@ func (f *follower) advance() {
 		f.settleRestoresLocked() // It may have been dropped between two steps.
 	}()
 	for attempts := 0; f.behindLocked() && f.tasks.Context().Err() == nil; {
-		err := f.advanceOnceLocked()
+		var err error
+		if failure := guard.Run(func() error { err = f.advanceOnceLocked(); return nil }); failure != nil {
+			err = failure
+			f.resetLocked() // It may be half published.
+		}
 		f.settleRestoresLocked()
 		if err == nil {
 			attempts = 0
@@ -122,15 +126,19 @@ func (f *follower) advanceOnceLocked() error {
 	}
 	head, resets := f.backlog.begin(f.head), f.resets
 	f.mu.Unlock()
-	next, err := b.catchUp(f.tasks.Context(), from, head)
-	if err == nil {
-		if err = b.claimReceipts(next.state.ReceiptBytes()); err != nil {
-			releaseTables(next.tables)
+	var next step
+	err := guard.Run(func() (err error) {
+		next, err = b.catchUp(f.tasks.Context(), from, head)
+		if err == nil {
+			if err = b.claimReceipts(next.state.ReceiptBytes()); err != nil {
+				releaseTables(next.tables)
+			}
 		}
-	}
-	if from == nil && err == nil {
-		f.suspectInherited(next.state)
-	}
+		if from == nil && err == nil {
+			f.suspectInherited(next.state)
+		}
+		return err
+	})
 	f.mu.Lock()
 	defer f.recountReceiptsLocked()
 	if errors.Is(err, errReceipts) {

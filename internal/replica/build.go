@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/commit"
@@ -52,14 +53,15 @@ func (s *step) keepInline(e *wal.Entry) {
 	maps.Copy(s.inline, e.Tails)
 }
 
-// catchUp computes the state at head, from an earlier one if that will do.
+// catchUp computes the state at head, from an earlier one if that will do. Every server replays the same
+// entries, so one that causes a panic must fail only its repository.
 func (b builder) catchUp(ctx context.Context, from *wal.State, head commit.Head) (step, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	checkpoint := head.Index.Checkpoint.Fingerprint()
 	if from != nil && from.Position+max(maxReplayPositions, wal.Position(len(from.Packs))) >= checkpoint.Position {
 		next := step{head: head, state: from.Clone()}
-		err := b.replay(ctx, &next, from.Fingerprint(), nil)
+		err := guard.Run(func() error { return b.replay(ctx, &next, from.Fingerprint(), nil) })
 		if err != nil {
 			releaseTables(next.tables)
 		}
@@ -74,7 +76,8 @@ func (b builder) catchUp(ctx context.Context, from *wal.State, head commit.Head)
 		}
 	}
 	next := step{head: head}
-	err := b.replay(ctx, &next, checkpoint, func() error { return b.restore(ctx, &next) })
+	restore := func() error { return b.restore(ctx, &next) }
+	err := guard.Run(func() error { return b.replay(ctx, &next, checkpoint, restore) })
 	if err != nil {
 		releaseTables(next.tables)
 	}
@@ -92,16 +95,16 @@ func (b builder) restore(ctx context.Context, next *step) error {
 		memory []byte
 	)
 	if !manifest.Memory.IsZero() {
-		group.Go(func() (err error) {
+		group.Go(guard.Func(func() (err error) {
 			memory, err = b.ReadFile(ctx, manifest.Memory)
 			return err
-		})
+		}))
 	}
 	if len(manifest.Facts.Packs) > pack.MaxOpenings {
-		group.Go(func() error {
+		group.Go(guard.Func(func() error {
 			b.readYoungPacks(ctx, next, manifest.Facts.Packs)
 			return nil
-		})
+		}))
 	}
 	next.tables, err = b.loadTables(ctx, manifest.Tables)
 	if err := errors.Join(err, group.Wait()); err != nil {
@@ -133,7 +136,7 @@ func (b builder) readYoungPacks(ctx context.Context, next *step, packs []*wal.Pa
 	)
 	group.SetLimit(coldReadAheadRecords)
 	for _, record := range next.head.Index.RecordsHolding(ctx, b.repo, packs, fetch) {
-		group.Go(func() error {
+		group.Go(guard.Func(func() error {
 			entries, _ := record.Read(ctx, b.repo, fetch)
 			mu.Lock()
 			defer mu.Unlock()
@@ -141,7 +144,7 @@ func (b builder) readYoungPacks(ctx context.Context, next *step, packs []*wal.Pa
 				next.keepInline(e)
 			}
 			return nil
-		})
+		}))
 	}
 	_ = group.Wait()
 }
@@ -196,10 +199,10 @@ func (b builder) loadTables(ctx context.Context, links []bucket.Link) ([]*localT
 			tables[i].retain()
 			continue
 		}
-		group.Go(func() (err error) {
+		group.Go(guard.Func(func() (err error) {
 			tables[i], err = b.openTable(ctx, link, b.isCold)
 			return err
-		})
+		}))
 	}
 	if err := group.Wait(); err != nil {
 		releaseTables(tables)

@@ -43,7 +43,10 @@ func (b builder) readRecords(ctx context.Context, index *wal.Index, from wal.Fin
 	go func() {
 		defer close(reads)
 		var records []wal.RecordRef
-		records, _, failure = index.RecordsAfter(ctx, from, b.ReadFile)
+		failure = guard.Run(func() (err error) {
+			records, _, err = index.RecordsAfter(ctx, from, b.ReadFile)
+			return err
+		})
 		for _, record := range records {
 			// The least weight keeps the channel from ever being full.
 			weight := min(readAheadBytes, max(record.Size, readAheadBytes/ahead))
@@ -77,7 +80,10 @@ func (b builder) readRecord(ctx context.Context, index *wal.Index, read *recordR
 	if index.IsUnsettled(read.record.Nonce) {
 		fetch = b.readUnsettled
 	}
-	read.entries, read.err = read.record.Read(ctx, b.repo, fetch)
+	read.err = guard.Run(func() (err error) {
+		read.entries, err = read.record.Read(ctx, b.repo, fetch)
+		return err
+	})
 }
 
 // readUnsettled reads a record whose bytes were left out of an abridged head. While the whole index has them, it is not lost.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -170,7 +171,11 @@ func (s *residents) tickAwake() {
 		r := s.byRepo[repo]
 		inUse := r != nil && r.users > 0
 		s.mu.Unlock()
-		if r != nil && (r.tick() || inUse) {
+		more := false
+		if r != nil {
+			_ = guard.Run(func() error { more = r.tick(); return nil }) // It has been logged, and the others must have their turns.
+		}
+		if more || inUse {
 			s.wake(repo)
 		}
 	}

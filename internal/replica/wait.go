@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -23,6 +24,8 @@ type waiter struct {
 	done  func() bool
 	woken chan struct{}
 	gone  bool
+	// err is set before woken is closed, if done has panicked.
+	err error
 }
 
 type waiters []*waiter
@@ -31,7 +34,11 @@ type waiters []*waiter
 // waiting, and waking them all to check for themselves would swamp the lock.
 func (all *waiters) notify() {
 	*all = slices.DeleteFunc(*all, func(w *waiter) bool {
-		if !w.gone && !w.done() {
+		over := true
+		if !w.gone {
+			w.err = guard.Run(func() error { over = w.done(); return nil })
+		}
+		if !over {
 			return false
 		}
 		close(w.woken)
@@ -56,7 +63,7 @@ func (f *follower) waitLocked(ctx context.Context, done func() bool) error {
 	defer stop()
 	select {
 	case <-w.woken:
-		return nil
+		return w.err
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	case <-f.tasks.Context().Done():

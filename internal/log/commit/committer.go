@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -15,6 +16,8 @@ type committer struct {
 	service *Service
 	repo    wal.Repo
 	retired atomic.Bool
+	// failed is closed if it has retired because of a panic. Its requests then get no answer from it.
+	failed chan struct{}
 
 	mu      sync.Mutex
 	machine *machine
@@ -33,7 +36,7 @@ func newCommitter(s *Service, repo wal.Repo) *committer {
 	m.hasPeers = func() bool { return len(s.config.Peers.Rank(string(repo))) > 1 }
 	m.announcer.mayGuess = s.guesses.Allow
 	m.inherited = s.handovers.take(repo)
-	return &committer{service: s, repo: repo, machine: m}
+	return &committer{service: s, repo: repo, machine: m, failed: make(chan struct{})}
 }
 
 // handle gives the machine an event and does what it asks, unless the committer has retired.
@@ -43,6 +46,13 @@ func (c *committer) handle(e event) bool {
 	if c.retired.Load() {
 		return false
 	}
+	if guard.Run(func() error { c.stepLocked(e); return nil }) != nil {
+		c.failLocked()
+	}
+	return true
+}
+
+func (c *committer) stepLocked(e event) {
 	actions, wake := c.machine.Step(e, time.Now())
 	switch {
 	case wake.IsZero():
@@ -55,10 +65,7 @@ func (c *committer) handle(e event) bool {
 	for _, a := range actions {
 		switch a := a.(type) {
 		case *start:
-			s.work.Go(func() {
-				a.call.run(s.ctx, s.storeOf(c.repo, bucket.HedgeIf(a.hedge)))
-				c.handle(a.call)
-			})
+			s.work.Go(func() { c.run(a) })
 		case answer:
 			a.to <- a.result
 		case publish:
@@ -71,7 +78,27 @@ func (c *committer) handle(e event) bool {
 			go s.forget(c)
 		}
 	}
-	return true
+}
+
+func (c *committer) run(a *start) {
+	s := c.service
+	if guard.Run(func() error { a.call.run(s.ctx, s.storeOf(c.repo, bucket.HedgeIf(a.hedge))); return nil }) == nil {
+		c.handle(a.call)
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.failLocked()
+}
+
+// failLocked throws away a machine that has stopped half-way, and all that it knew. For the
+// repository that is as if the server had died: its swaps may yet land, and only the log can tell.
+func (c *committer) failLocked() {
+	if !c.retired.Load() {
+		c.retireLocked()
+		close(c.failed)
+		go c.service.forget(c)
+	}
 }
 
 func (c *committer) retireLocked() {

@@ -78,7 +78,7 @@ func (s *Service) submitToCommitter(ctx context.Context, repo wal.Repo, p wal.Pr
 func (s *Service) Warn(ctx context.Context, repo wal.Repo, known Head) {
 	to := s.nextCommitter(repo, nil)
 	if to == s.config.Peers.Self() {
-		_ = s.handle(repo, warning{known}) // The proposal will meet any error.
+		_, _ = s.handle(repo, warning{known}) // The proposal will meet any error.
 	} else if hint := s.hint(route{repo, to}, known); hint.Known() {
 		ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 		defer cancel()
@@ -91,7 +91,8 @@ func (s *Service) serveWarning(_ context.Context, _ cluster.Member, body []byte)
 	if err != nil || !known.Known() {
 		return nil, err
 	}
-	return nil, s.handle(repo, warning{known})
+	_, err = s.handle(repo, warning{known})
+	return nil, err
 }
 
 // IsFirst reports whether this server is the first that [Service.Submit] would try.

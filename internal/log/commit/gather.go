@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
@@ -169,7 +170,10 @@ func (s *Service) join(r route, p wal.Proposal, known Head) *sharedCall {
 				box.next = nil
 			}
 			s.mu.Unlock()
-			call.head, call.err = s.deliverShared(r, call)
+			call.err = guard.Run(func() (err error) {
+				call.head, err = s.deliverShared(r, call)
+				return err
+			})
 		})
 	}
 	call := box.next

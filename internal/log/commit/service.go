@@ -29,6 +29,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/level"
@@ -155,7 +156,8 @@ func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, request
 			s.config.OnLink(repo, r.stored.Record.Link(repo))
 		}
 	}
-	if err := s.handle(repo, arrival{requests, known}); err != nil {
+	c, err := s.handle(repo, arrival{requests, known})
+	if err != nil {
 		return Head{}, err
 	}
 	for range requests {
@@ -167,6 +169,8 @@ func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, request
 			if res.head.After(latest) {
 				latest = res.head
 			}
+		case <-c.failed:
+			return Head{}, guard.ErrBug
 		case <-ctx.Done():
 			return Head{}, ctx.Err()
 		case <-s.ctx.Done():
@@ -177,13 +181,13 @@ func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, request
 }
 
 // handle gives an event to the repository's committer, which it starts if need be.
-func (s *Service) handle(repo wal.Repo, e event) error {
+func (s *Service) handle(repo wal.Repo, e event) (*committer, error) {
 	for s.ctx.Err() == nil {
-		if s.committerOf(repo).handle(e) {
-			return nil
+		if c := s.committerOf(repo); c.handle(e) {
+			return c, nil
 		}
 	}
-	return s.ctx.Err()
+	return nil, s.ctx.Err()
 }
 
 // peek returns the repository's committer, or nil.

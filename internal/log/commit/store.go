@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -34,12 +35,14 @@ func inParallel(n int, read func(i int)) {
 	var group errgroup.Group
 	group.SetLimit(maxReads)
 	for i := range n {
-		group.Go(func() error {
+		group.Go(guard.Func(func() error {
 			read(i)
 			return nil
-		})
+		}))
 	}
-	_ = group.Wait() // Each has a result of its own.
+	if err := group.Wait(); err != nil {
+		panic(err) // A result is missing, so the caller's guard must end the call.
+	}
 }
 
 func (s store) readHead(ctx context.Context, known Head) (Head, error) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -116,7 +117,10 @@ func (w *swap) run(ctx context.Context, s store) {
 		}
 		s.config.OnRecord(s.repo, b.record.Link(s.repo).Key, b.data)
 		beside.Go(func() {
-			w.write, w.recordTook, w.recordErr = s.putRecord(ctx, b.record, b.data)
+			w.recordErr = guard.Run(func() (err error) {
+				w.write, w.recordTook, err = s.putRecord(ctx, b.record, b.data)
+				return err
+			})
 			if w.patient {
 				deadline.Reset(max(w.timeout, min(w.recordTook, maxYield)))
 			}

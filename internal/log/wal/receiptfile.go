@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/guard"
 )
 
 // A checkpoint stores the receipts of keys in segments, so that it need write only the
@@ -66,13 +68,13 @@ func (s *State) LoadReceipts(ctx context.Context, fetch ReadFile) error {
 	var group errgroup.Group
 	loaded := make([][]*Receipt, len(s.receiptSegments))
 	for i, segment := range s.receiptSegments {
-		group.Go(func() error {
+		group.Go(guard.Func(func() error {
 			data, err := fetch(ctx, segment.Link)
 			if err != nil {
 				return fmt.Errorf("read receipts: %w", err)
 			}
 			return unsealAny(magicReceipts, data, &loaded[i], (*receipts4).translate)
-		})
+		}))
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -100,7 +101,11 @@ func checksRefusal(s *wal.State, o *order) error {
 }
 
 // LandReady makes one attempt at each of a repository's landings whose checks have passed. Any number of servers may do so at once.
-func (l *Lander) LandReady(ctx context.Context, repo wal.Repo) (failure error) {
+func (l *Lander) LandReady(ctx context.Context, repo wal.Repo) error {
+	return guard.Run(func() error { return l.landReady(ctx, repo) })
+}
+
+func (l *Lander) landReady(ctx context.Context, repo wal.Repo) (failure error) {
 	p := l.Replicas.Open(repo)
 	defer p.Close()
 	for after := wal.Position(0); ; {
@@ -120,7 +125,7 @@ func (l *Lander) LandReady(ctx context.Context, repo wal.Repo) (failure error) {
 		var attempts errgroup.Group
 		for _, w := range ready {
 			after = w.Position
-			attempts.Go(func() error { return l.landWait(ctx, p, state, w) })
+			attempts.Go(guard.Func(func() error { return l.landWait(ctx, p, state, w) }))
 		}
 		failure = cmp.Or(attempts.Wait(), failure)
 		if len(ready) < maxReadyAtOnce {
