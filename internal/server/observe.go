@@ -15,6 +15,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/server/flow"
 )
 
 const requestIDHeader = "X-Request-Id"
@@ -73,8 +74,38 @@ func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, ha
 		o.log.DebugContext(ctx, "request", "kind", kind, "path", r.URL.Path, "status", status, "took", took)
 	}()
 	o.open.Inc()
+	defer o.explainAfter(ctx, longRequest, kind, r.URL.Path)()
 	handler(recorder, r.WithContext(ctx))
 	status = strconv.Itoa(cmp.Or(recorder.status, http.StatusOK))
+}
+
+// longRequest is when a request first logs what it awaits. It does so again whenever its age has doubled.
+const longRequest = 15 * time.Second
+
+// explainAfter leaves out the requests that are long by their nature: those of slow clients, and the API's streams and polls.
+func (o *observer) explainAfter(ctx context.Context, patience time.Duration, kind, path string) (stop func()) {
+	awaits := flow.Watch(ctx)
+	if awaits == nil {
+		return func() {}
+	}
+	begun, ended := time.Now(), make(chan struct{})
+	timer := time.AfterFunc(patience, func() {
+		for {
+			age := time.Since(begun)
+			if wait, reads := awaits(); wait != flow.OnClient && (wait != flow.OnOthers || kind != "api") {
+				o.log.InfoContext(ctx, "a request is taking long", "kind", kind, "path", path, "for", age.Round(time.Second), "awaits", wait, "reads", reads)
+			}
+			select {
+			case <-time.After(age):
+			case <-ended:
+				return
+			}
+		}
+	})
+	return func() {
+		close(ended)
+		timer.Stop()
+	}
 }
 
 type statusRecorder struct {

@@ -74,6 +74,11 @@ type waitState struct {
 	onClient int
 	// unreadUntil is zero unless a write is blocked. From then on only saved credit keeps the request.
 	unreadUntil time.Duration
+	// queued counts its waits for each queue, and onMemory those for a pool.
+	queued   [queueCount]int
+	onMemory int
+	// calls counts its reads of stored files that are under way, and allCalls all that it has begun.
+	calls, allCalls int
 }
 
 type reservation struct {
@@ -154,6 +159,8 @@ func (t *Ticket) awaitTurnLocked(ctx context.Context, kind queueKind, width int,
 		t.c.window.queued++
 		defer func() { t.c.window.queued-- }()
 	}
+	t.waiting.queued[kind]++
+	defer func() { t.waiting.queued[kind]-- }()
 	var timeout <-chan time.Time
 	if maxWait > 0 {
 		timeout = time.After(maxWait)
@@ -242,10 +249,17 @@ func (t *Ticket) AwaitTurnToRevoke(ownToken bool) error {
 func (t *Ticket) useLocked(ctx context.Context, kind queueKind, rank, maxWait time.Duration) (done func(), err error) {
 	t.pauseLocked()
 	turn, err := t.awaitTurnLocked(ctx, kind, 1, rank, maxWait)
+	calls := 0
+	if turn != nil && kind == bucketCalls {
+		calls = 1
+	}
+	t.waiting.calls += calls
+	t.waiting.allCalls += calls
 	return func() {
 		if turn != nil {
 			t.c.mu.Lock()
 			defer t.c.mu.Unlock()
+			t.waiting.calls -= calls
 			t.c.queues[kind].leave(t.c.root, turn)
 		}
 	}, err
@@ -310,7 +324,9 @@ func (t *Ticket) awaitHoldLocked(kind poolKind, bytes int64) error {
 	t.c.wakeLocked()
 	ctx, done := t.c.config.Wait(t.ctx)
 	defer done()
+	t.waiting.onMemory++
 	err := t.awaitLocked(ctx, w.granted, w.timeout.C, kind.String())
+	t.waiting.onMemory--
 	if slices.Contains(p.waiters, w) {
 		p.waiters = without(p.waiters, w)
 	}
