@@ -106,12 +106,27 @@ func (c *Cache) Room() int64 { return c.disk.roomBytes() }
 
 // Spare returns the room for blocks that nobody needs yet. They may evict nothing, and with
 // them the cache may have only half of what the disk would have free without it, since uploads need the rest.
-func (c *Cache) Spare() int64 {
+func (c *Cache) Spare() int64 { return min(c.Room()-c.Usage(), (c.freeBytes()-c.Usage())/2) }
+
+func (c *Cache) freeBytes() int64 {
 	var disk syscall.Statfs_t
 	if syscall.Statfs(c.TempDir(), &disk) != nil {
 		return 0
 	}
-	return min(c.Room()-c.Usage(), (int64(disk.Bavail*uint64(disk.Bsize))-c.Usage())/2)
+	return int64(disk.Bavail * uint64(disk.Bsize))
+}
+
+// Lend is for a job that reads to and fro among so many stored bytes, while its temporary files take their room. Until
+// end is called, blocks may have that much of the disk, even beyond the limit, as those files may. [Cache.Room] does not
+// count it, so nothing is pinned there. A disk with little free space lends less, since the job cannot do without its files.
+func (c *Cache) Lend(bytes int64) (end func()) {
+	const freeShare = 4
+	bytes = max(0, min(bytes, c.freeBytes()/freeShare-c.disk.lentBytes.Load()))
+	c.disk.lentBytes.Add(bytes)
+	return func() {
+		c.disk.lentBytes.Add(-bytes)
+		c.reserveDisk(0)
+	}
 }
 
 // TempDir returns a folder for scratch files, which Open empties. Call it for each

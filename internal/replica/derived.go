@@ -90,11 +90,8 @@ func (s *Snapshot) FailedToRead(d wal.Derived) bool {
 // GraphLayers returns the stored parts of the snapshot's commit graph.
 func (s *Snapshot) GraphLayers(ctx context.Context) history.Layers {
 	return func() (layers []history.Layer) {
-		stored := s.DerivedOf(wal.KindGraph)
-		if bytesBeyond(stored, s.Packs) >= unpreparedBytes {
-			s.tellUnprepared()
-		}
-		for _, d := range stored {
+		s.NoteLongRead()
+		for _, d := range s.DerivedOf(wal.KindGraph) {
 			layers = append(layers, history.Layer{First: d.From, End: d.Packs, Partial: d.IsPartial(), Read: func() (history.LayerFile, error) {
 				packs, err := s.Files(ctx, s.Packs[:d.Packs])
 				if err != nil {
@@ -105,6 +102,13 @@ func (s *Snapshot) GraphLayers(ctx context.Context) history.Layers {
 			}})
 		}
 		return layers
+	}
+}
+
+// NoteLongRead says that a request is going through many commits, or a whole tree with no snapshot pack. If upkeep is unfinished, it is told.
+func (s *Snapshot) NoteLongRead() {
+	if bytesBeyond(s.DerivedOf(wal.KindGraph), s.Packs) >= unpreparedBytes {
+		s.tellUnprepared()
 	}
 }
 
@@ -128,7 +132,7 @@ func (s *Snapshot) tellUnprepared() {
 		files.toldUnprepared = time.Now()
 	}
 	files.mu.Unlock()
-	if ranked := config.Peers.Rank(string(s.Repo)); due && len(ranked) > 0 && ranked[0].Name == config.Peers.Self().Name {
+	if due {
 		config.OnUnprepared(s.Repo)
 	}
 }

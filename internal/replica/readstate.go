@@ -37,6 +37,7 @@ func (f *follower) publishLocked(next step) {
 	if keepsTables && slices.Equal(f.current.packs.stored, f.packs.stored) {
 		v.pin = f.current.pin.retain()
 	} else {
+		rankByAge(f.packs.stored)
 		v.pin = pin(f.packs.stored, v.tables)
 	}
 	f.setCurrentLocked(v)

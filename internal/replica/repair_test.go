@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // unlink takes away the files' names, as a wipe does.
@@ -86,16 +87,19 @@ func (s *server) pushManyRefs() *wal.Push {
 
 // list counts the refs, and calls begun once it has the first.
 func (s *server) list(begun func()) (n int, failure error) {
-	snap := s.confirm()
-	defer snap.Release()
-	snap.KeepTables()
-	for _, err := range snap.Refs.Scan("", "") {
-		n, failure = n+1, err
-		if n == 1 {
-			begun()
+	err := s.WithSnapshot(s.t.Context(), s.Confirm, nil, func(snap *replica.Snapshot) error {
+		if err := snap.KeepTables(s.t.Context()); err != nil {
+			return err
 		}
-	}
-	return n, failure
+		for _, err := range snap.Refs.Scan("", "") {
+			n, failure = n+1, err
+			if n == 1 {
+				begun()
+			}
+		}
+		return nil
+	})
+	return n, errors.Join(failure, err)
 }
 
 func TestCorruptRefTableIsRepairedUnderAListing(t *testing.T) {

@@ -65,8 +65,7 @@ type Config struct {
 	MemoryBytes int64
 	// Leading reports whether this server is a repository's primary, whose replica never rests. By default it is not.
 	Leading func(wal.Repo) bool
-	// OnUnprepared is called now and then, on a repository's first-ranked server, if reads
-	// lack derived files. It must not block.
+	// OnUnprepared is called now and then if reads lack derived files. It must not block.
 	OnUnprepared func(wal.Repo)
 	// Rollups says that servers write those, so a cold start looks for one.
 	Rollups bool

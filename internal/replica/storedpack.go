@@ -29,7 +29,7 @@ const (
 	// Every replica of a busy repository does so at about the same time. So all together read a MiB in each stripeGap: the
 	// more they are, the longer each has until its next request. See journal/measurements/full-size-rehearsal.md.
 	stripeGap = 2 * time.Millisecond
-	// The indexes of larger packs are pinned only within one part in pinnedShare of the cache.
+	// The indexes of other packs are pinned only within one part in pinnedShare of the cache.
 	pinnedShare = 4
 
 	modestPushBytes = 4 << 20
@@ -56,6 +56,8 @@ type storedPack struct {
 	// unlisted says that the replica's state no longer names the pack, and swept that the bucket then lacked it.
 	unlisted, swept atomic.Bool
 	prefetched      atomic.Bool
+	// newerBytes is the size of the later packs of up to youngPackBytes.
+	newerBytes atomic.Int64
 
 	// Head reads all that has block sums. It is set before the tail is handed out, if that is not the whole pack.
 	head *blocks.File
@@ -165,7 +167,24 @@ func (p *storedPack) View(ctx context.Context, start, end int64) (data []byte, e
 // mayPin reports whether more of the index may be kept from eviction. The indexes of a day's pushes can be larger than the cache.
 func (p *storedPack) mayPin(bytes int64) bool {
 	disk := p.files.set.config.Cache
-	return p.Link.Size <= youngPackBytes || disk.PinnedUsage()+bytes <= disk.Room()/pinnedShare
+	return p.isYoung() || disk.PinnedUsage()+bytes <= disk.Room()/pinnedShare
+}
+
+// isYoung reports whether the pack is small, and the cache has room for all of it and the later ones. An import can leave
+// more such packs than that. Each would then evict the others whenever it was read, and their indexes would pin all the disk.
+func (p *storedPack) isYoung() bool {
+	return p.Link.Size <= youngPackBytes && p.newerBytes.Load() <= p.files.set.config.Cache.Room()/youngShare
+}
+
+// rankByAge sets each pack's newerBytes.
+func rankByAge(stored []*localPack) {
+	var newer int64
+	for _, p := range slices.Backward(stored) {
+		p.stored.newerBytes.Store(newer)
+		if p.stored.Link.Size <= youngPackBytes {
+			newer += p.stored.Link.Size
+		}
+	}
 }
 
 // Keep implements [pack.Source].
@@ -242,7 +261,7 @@ func (p *storedPack) prefetch() {
 	if p.head == nil || p.prefetched.Load() {
 		return
 	}
-	isSmall := p.Link.Size <= youngPackBytes && !p.LargeBlobs
+	isSmall := p.isYoung() && !p.LargeBlobs
 	if isSmall && !p.isDerived && p.files.readsSparsely() {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
@@ -93,10 +94,29 @@ func readPatiently(ctx context.Context, file *blocks.File, dst []byte, offset in
 }
 
 // KeepTables is [Snapshot.KeepObjects] for a listing of refs. That needs it only if it may have to read a table from the bucket.
-func (s *Snapshot) KeepTables() {
-	if slices.ContainsFunc(s.current.tables, func(t *localTable) bool { return t.onDemand != nil }) {
-		s.KeepObjects()
+//
+// A sweep hears only of the answers that began before it was planned. So if the latest checkpoint has replaced such
+// a table, the listing must not begin: the error has [Replica.WithSnapshot] wait until the replica has moved to that checkpoint.
+func (s *Snapshot) KeepTables(ctx context.Context) error {
+	onDemand := slices.DeleteFunc(slices.Clone(s.current.tables), func(t *localTable) bool { return t.onDemand == nil })
+	if len(onDemand) == 0 {
+		return nil
 	}
+	s.KeepObjects()
+	checkpoint := s.Head.Index.Checkpoint
+	if checkpoint.Position <= s.Base || checkpoint.Position < s.Born {
+		return nil
+	}
+	manifest, err := checkpoint.Manifest(ctx, s.replica.ReadFile)
+	if err != nil {
+		return err
+	}
+	for _, t := range onDemand {
+		if !slices.ContainsFunc(manifest.Tables, func(link bucket.Link) bool { return link.Name() == t.name }) {
+			return fmt.Errorf("a checkpoint has replaced %s: %w", t.name, bucket.ErrNotFound)
+		}
+	}
+	return nil
 }
 
 // complete brings the rest of a table here, if there is room. Whoever needs a block will meet any error.
@@ -155,14 +175,13 @@ func (f *follower) startRebaseLocked() {
 	resets, old := f.resets, f.current.retain()
 	begun := f.tasks.Go(func() {
 		defer old.release()
-		var (
-			next rebase
-			err  error
-		)
-		next.manifest, err = checkpoint.Manifest(f.tasks.Context(), f.ReadFile)
-		if err == nil {
-			next.tables, err = builder{Files: f.Files, tables: old.tables}.loadTables(f.tasks.Context(), next.manifest.Tables)
-		}
+		var next rebase
+		err := guard.Run(func() (err error) {
+			if next.manifest, err = checkpoint.Manifest(f.tasks.Context(), f.ReadFile); err == nil {
+				next.tables, err = builder{Files: f.Files, tables: old.tables}.loadTables(f.tasks.Context(), next.manifest.Tables)
+			}
+			return err
+		})
 		if err != nil {
 			f.set.config.Log.Debug("cannot load checkpoint", "repo", f.repo, "error", err)
 			f.failRebase(err, resets)

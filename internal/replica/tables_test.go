@@ -124,3 +124,27 @@ func TestListingOutlastsABriefFailureToReadATable(t *testing.T) {
 		}
 	})
 }
+
+func TestListingBeginsOnNoTableThatACheckpointHasReplaced(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		refs := writer.pushLargeTable()
+		reader.mustHave(refs[0])
+		for i := range refs[:6000] {
+			refs[i].Old, refs[i].New = refs[i].New, refs[i].Old
+		}
+		writer.log(wal.Entry{Push: &wal.Push{Updates: refs[:6000]}})
+		old := reader.confirm()
+		defer old.Release()
+		letGo := reader.holdBack(func(call buckettest.Call) bool { return tableReads(call) && call.Key != old.Tables[0].Key })
+		writer.when(func(call buckettest.Call) bool { return call.Op == buckettest.Delete }, func(_ context.Context, apply func() error) error {
+			reader.confirm().Release() // So it needs none of the records that are swept.
+			return apply()
+		})
+		writer.gc()
+		time.AfterFunc(time.Second, letGo)
+		if n, err := reader.list(func() {}); err != nil || n != len(refs)+1-6000 {
+			t.Errorf("%d refs of %d are listed: %v", n, len(refs)+1-6000, err)
+		}
+	})
+}

@@ -49,9 +49,18 @@ var derivations = []derivation{
 
 // All brings the derived files up to date, but for the [SnapshotPack]. Only the packs that lasting returns get files that refer to their rows.
 // It makes about one of a kind for each pack that it first found, since packs can come faster than that and other work is waiting.
-func All(ctx context.Context, j *jobs.Job, quiet bool, lasting func(*wal.State) []*wal.Pack) (err error) {
+func All(ctx context.Context, j *jobs.Job, quiet bool, lasting func(*wal.State) []*wal.Pack) error {
+	return update(ctx, j, derivations, quiet, lasting)
+}
+
+// Graph is [All] for the commit graph alone, as far as a busy repository has one.
+func Graph(ctx context.Context, j *jobs.Job, lasting func(*wal.State) []*wal.Pack) error {
+	return update(ctx, j, []derivation{{kind: wal.KindGraph, update: deriver.updateGraph}}, false, lasting)
+}
+
+func update(ctx context.Context, j *jobs.Job, due []derivation, quiet bool, lasting func(*wal.State) []*wal.Pack) (err error) {
 	var packs int
-	for made, due := 0, derivations; len(due) > 0 && made <= packs; made++ {
+	for made := 0; len(due) > 0 && made <= packs; made++ {
 		var again []derivation
 		err = errors.Join(err, j.Step(ctx, jobs.TaskDerive, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 			again = nil
@@ -80,6 +89,7 @@ func All(ctx context.Context, j *jobs.Job, quiet bool, lasting func(*wal.State) 
 
 // replace puts the file that write makes, and describes, in the place of some of its kind. If it describes none, they are only dropped.
 func (r deriver) replace(ctx context.Context, old []wal.Derived, write func(io.Writer) (wal.Derived, error)) error {
+	defer r.LendForWalk(r.snap)()
 	space := r.NewSpace()
 	defer space.Close()
 	content := space.Spool()

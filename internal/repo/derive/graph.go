@@ -85,6 +85,7 @@ func (r deriver) isYoung(layer wal.Derived) bool {
 }
 
 func (r deriver) makeLayers(ctx context.Context, files []*pack.File, layers []wal.Derived) error {
+	defer r.LendForWalk(r.snap)()
 	objects := forScan(r.snap.Objects(ctx))
 	tip, err := defaultTip(r.snap, objects)
 	var commits [][]git.ID

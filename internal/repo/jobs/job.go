@@ -266,6 +266,13 @@ func (j *Job) NewSpace() *scratch.Space {
 	return scratch.NewSpace(j.Replica.TempDir(), maxScratchBytes)
 }
 
+// LendForWalk makes room for the blocks of a step that reads trees from all over a snapshot, until end is called.
+// Such a step works on a few packs at a time, so the room does not grow with the repository.
+func (j *Job) LendForWalk(snap *replica.Snapshot) (end func()) {
+	const walkBytes = 512 << 20
+	return j.Replica.LendDisk(min(snap.Bytes(), walkBytes))
+}
+
 // Upload stores a file in the bucket, and in the cache.
 func (j *Job) Upload(ctx context.Context, key string, content *scratch.Spool) (bucket.Link, error) {
 	link, err := wal.LinkOf(key, content, content.Len())

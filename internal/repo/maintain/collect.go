@@ -160,6 +160,7 @@ func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
 		return nil
 	}
 	snap.NoteScan()
+	defer c.LendForWalk(snap)()
 	c.Progressf("Rescuing what is still needed from %d condemned packs", end-start)
 	w, err := newRewriter(ctx, c.job, snap, &repack{inputs: snap.Packs[start:end]})
 	if err != nil {

@@ -209,6 +209,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 	if err := c.Step(ctx, jobs.TaskFold, merger{c.job}.fold); err != nil {
 		return collected, err
 	}
+	c.graphFirst(ctx)
 	var known []string // The packs that a survey has seen, or has made of live objects alone.
 	err = c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Collecting() {

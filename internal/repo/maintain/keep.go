@@ -76,9 +76,6 @@ func (w *rewriter) planParts(all prune.Selection, selections []prune.Selection) 
 	return parts
 }
 
-// largeBytes is largePackBytes, except in tests.
-func (w *rewriter) largeBytes() int64 { return max(w.stagedPackBytes/(maxPackBytes/largePackBytes), 1) }
-
 // methods says how each input's share of a selection is best written, as some of a large part or of a small one.
 //
 // A search reads all over the inputs, so they must fit in the cache, and takes its parts in turn, since each may rest on the

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/derive"
@@ -17,6 +18,9 @@ import (
 
 // A replica stands in for a primary that has got nowhere in roundGap, and standInGap for each replica before it.
 const standInGap = 3 * time.Second
+
+// prepareCall has a repository's name for its body.
+const prepareCall = "prepare"
 
 // meetNeeds starts the work that frees the replicas' memory.
 func (s *Service) meetNeeds() {
@@ -40,13 +44,42 @@ func (s *Service) CheckpointSoon(repo wal.Repo, position wal.Position) {
 	}
 }
 
-// OnUnprepared is called when reads lack derived files.
+// OnUnprepared is called when reads lack derived files. The first-ranked server makes them, or this one if that does not answer.
 func (s *Service) OnUnprepared(repo wal.Repo) {
+	peers, _ := s.config.Replicas.Peers()
+	first := peers.Rank(string(repo))[0]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil || s.config.OwnMachine {
 		return
 	}
+	if first == peers.Self() {
+		s.prepareLocked(repo)
+		return
+	}
+	s.work.Go(func() {
+		ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+		defer cancel()
+		if _, err := peers.Call(ctx, first, prepareCall, []byte(repo)); err != nil {
+			s.prepare(repo)
+		}
+	})
+}
+
+func (s *Service) prepareForPeer(_ context.Context, _ cluster.Member, body []byte) ([]byte, error) {
+	s.prepare(wal.Repo(body))
+	return nil, nil
+}
+
+func (s *Service) prepare(repo wal.Repo) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() == nil && !s.config.OwnMachine {
+		s.prepareLocked(repo)
+	}
+}
+
+func (s *Service) prepareLocked(repo wal.Repo) {
 	busy := s.pacers[repo] != nil
 	work := func(ctx context.Context, r routine) error {
 		if busy { // Its rounds will make whatever the log does not name.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -37,7 +39,7 @@ type order struct {
 //	round → fold → snapshot
 //	             → collect → sweep
 //	             → merge → merge ... → derive
-//	quiet → fold → merge → merge ... → close the generation → derive, sweep
+//	quiet → fold → graph → merge → merge ... → close the generation → derive, sweep
 type primary struct {
 	*Service
 	repo wal.Repo
@@ -55,6 +57,8 @@ type primary struct {
 	folding map[*queuedJob]time.Time
 	// mergeFailed keeps a merge from being tried again before the next order.
 	mergeFailed bool
+	// graphed needs no lock. It is done before the first quiet merge, and not between them, which would cost the square of their number.
+	graphed sync.Once
 }
 
 type queuedKey struct {
@@ -258,6 +262,10 @@ func (p *primary) merge(ctx context.Context, r routine) error {
 	p.mu.Lock()
 	quiet, failed := p.last.Quiet, p.mergeFailed
 	p.mu.Unlock()
+	if quiet {
+		cost.Of(ctx).Pause()
+		p.graphed.Do(func() { r.graphFirst(ctx) })
+	}
 	var outcome mergeOutcome
 	var err error
 	if !failed {

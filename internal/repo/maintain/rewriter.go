@@ -146,9 +146,10 @@ func (w *rewriter) close() {
 func (w *rewriter) merge() (err error) {
 	defer w.close()
 	w.Progressf("Merging %d packs of %d objects", len(w.replaced), jobs.CountObjects(w.replaced))
+	w.later = firstFiles(w.later, w.stagedPackBytes)
 	if !w.copies {
 		source := w.source
-		if w.Unasked {
+		if !w.config.OwnMachine {
 			w.source = source.For(cost.With(w.ctx, w.budget), nil)
 		}
 		if err = w.write(rewrite.All(w.replaced)); w.startsAgain(err) && w.isFold {
@@ -169,6 +170,16 @@ func (w *rewriter) merge() (err error) {
 		return err
 	}
 	return w.publish()
+}
+
+// firstFiles returns the files that begin within so many bytes. A merge's output is verified to have every object of its inputs, so
+// its check of the later packs is a second one. Were it of them all, the merges after an import would read the square of its size.
+func firstFiles(files []*pack.File, bytes int64) []*pack.File {
+	n := 0
+	for ; n < len(files) && bytes > 0; n++ {
+		bytes -= files[n].Size()
+	}
+	return files[:n]
 }
 
 // startsAgain reports whether err means that a search was too costly, and if so discards its drafts.
@@ -206,6 +217,9 @@ func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
 	w.reverse = w.reverse && !tip.ID.IsZero()
 	job := w.jobFor(forms, count)
 	job.Tip, job.Reverse = tip.ID, w.reverse
+	if !w.copies {
+		defer w.Replica.LendDisk(w.searchedBytes())()
+	}
 	all, err := w.produce(func(out io.Writer, work *scratch.Space) error { return job.Write(w.ctx, out, work) })
 	if err != nil {
 		return err
@@ -215,6 +229,14 @@ func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
 		return err
 	}
 	return blame(job.Verify(w.ctx, files...))
+}
+
+// searchedBytes is the room that a search needs for blocks: its inputs, and as much again for the bases in earlier packs.
+func (w *rewriter) searchedBytes() (total int64) {
+	for _, f := range w.replaced {
+		total += f.Size()
+	}
+	return 2 * min(total, maxPackBytes)
 }
 
 // add makes a pack the next draft, unless it has enough large blobs and something else. Then it makes two.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/rewrite"
@@ -113,6 +114,7 @@ func New(config Config) *Service {
 	peers, _ := config.Replicas.Peers()
 	peers.Handle(visitCall, s.visitForPeer)
 	peers.Handle(orderCall, s.answerOrder)
+	peers.Handle(prepareCall, s.prepareForPeer)
 	peers.Handle(hastenCall, s.hastenForPeer)
 	s.work.Go(s.meetNeeds)
 	return s
@@ -160,7 +162,7 @@ func (s *Service) unasked(ctx context.Context, repo wal.Repo, urgent bool, work 
 	defer j.abandon()
 	ctx = j.WithTurns(ctx)
 	defer cost.Of(ctx).Pause()
-	err := work(ctx, routine{j})
+	err := guard.Run(func() error { return work(ctx, routine{j}) })
 	if err != nil && ctx.Err() == nil {
 		s.config.Log.Warn("maintenance failed and will be tried again later", "repo", repo, "error", err)
 	}

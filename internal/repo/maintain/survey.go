@@ -35,6 +35,7 @@ type survey struct {
 func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, end int, horizon wal.Position) (v *survey, err error) {
 	v = &survey{snap: snap, horizon: horizon, packs: snap.Packs[first:end], first: first}
 	snap.NoteScan()
+	defer c.LendForWalk(snap)()
 	c.Progressf("Marking in %d packs of %d bytes", len(v.packs), sum(sizes(v.packs)))
 	if v.files, err = snap.Files(ctx, snap.Packs); err != nil {
 		return nil, err

@@ -13,7 +13,9 @@ import (
 
 // list has write make a listing of repo, in the way that suits its length and the link.
 func (x *exchange) list(s access.Confirmed, repo upload.Repository, write func(io.Writer) error) error {
-	s.KeepTables()
+	if err := s.KeepTables(x.ctx); err != nil {
+		return err
+	}
 	whole, unshortened := repo.(viewedRepo)
 	mayBeLong := unshortened && whole.snapshot.RefStats.Count > wal.MaxOrdinaryRefs && len(x.view.Prefix) <= len("refs/heads/")
 	if !mayBeLong || !x.gainsFromGzip() {

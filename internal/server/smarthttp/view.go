@@ -60,6 +60,7 @@ func (s viewedRepo) SnapshotPack() packer.SnapshotFile {
 			return packer.SnapshotFile(file)
 		}
 	}
+	s.snapshot.NoteLongRead()
 	return packer.SnapshotFile{}
 }
 

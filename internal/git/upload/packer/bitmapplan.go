@@ -30,6 +30,8 @@ type bitmapPlanner struct {
 	commits, effort int
 	// flood has the commits that are not yet marked: those of the span, and then the client's.
 	flood *history.Flood
+	// unstored is the commits of the span that no layer has.
+	unstored roaring.Bitmap
 	// wholeTrees is those that must be marked in full, and edges the trees of the client's
 	// commits that are next to the span.
 	wholeTrees, edges []git.ID
@@ -96,13 +98,41 @@ func (p *bitmapPlanner) markSpan() (err error) {
 	for err == nil && p.flood.InSpan() {
 		err = p.markNext()
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return p.addUnstored()
+}
+
+// addUnstored takes the commits that no layer has in the order of storage. Each delta then comes soon after its base, and each
+// pack is read once. In the flood's order, every tree would be rebuilt from a chain of deltas that leads through the older packs.
+func (p *bitmapPlanner) addUnstored() error {
+	for at := range roaring.Values(&p.unstored) {
+		object, err := p.places.At(place(at))
+		if err != nil {
+			return err
+		}
+		commit, err := p.Graph.Commit(object.ID)
+		if err == nil {
+			err = p.addCommit(commit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // markNext marks the changes of the next commit, in send or in clientHas.
 func (p *bitmapPlanner) markNext() error {
 	s, isEdge, err := p.flood.Next()
 	if err = cmp.Or(err, p.step(0)); err != nil {
+		return err
+	}
+	_, stored := s.Stored()
+	if !s.ClientHas && !stored && p.Filter.needsTrees() {
+		at, err := p.places.Find(s.ID)
+		p.unstored.Add(uint32(at))
 		return err
 	}
 	if !s.ClientHas {
@@ -112,7 +142,6 @@ func (p *bitmapPlanner) markNext() error {
 		p.edges = append(p.edges, s.Tree)
 	}
 	p.effort++
-	_, stored := s.Stored()
 	switch {
 	case !p.Filter.needsTrees():
 	case p.Backfills && p.Span.Shallow[s.ID]:

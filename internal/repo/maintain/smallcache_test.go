@@ -1,0 +1,215 @@
+package maintain
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
+)
+
+// startCold returns a server whose disk takes a fifteenth of the repository, and what it has since read of it.
+func (w *world) startCold() (s *server, readBytes func() int64) {
+	disk := must(cache.Open(w.TempDir(), sum(sizes(w.start().state().Packs))/15))
+	disk.Share(2*bucket.BlockBytes, func() int64 { return 0 })
+	w.Cleanup(func() { _ = disk.Close() })
+	metrics := prometheus.NewRegistry()
+	s = w.startWith(func(_ *server, c *replica.Config) {
+		c.Cache = disk
+		c.Metrics = metrics
+	})
+	s.jobs.MemoryBytes = 8 << 20
+	return s, func() (total int64) {
+		synctest.Wait()
+		for _, family := range must(metrics.Gather()) {
+			if family.GetName() == "kedge_replica_range_read_bytes_total" {
+				total += int64(family.GetMetric()[0].GetCounter().GetValue())
+			}
+		}
+		return total
+	}
+}
+
+// A folder makes commits of many files, whose trees are each a delta on the last.
+type folder struct {
+	files []object
+	tree  *object
+	tip   git.ID
+}
+
+// commit adds to a push the commit that has a new version of some files.
+func (f *folder) commit(to *change, changed ...int) {
+	tree := object{kind: git.TypeTree, base: f.tree}
+	for i, file := range f.files {
+		tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%04d", i), ID: file.id()}.Append(tree.body)
+	}
+	body := fmt.Appendf(nil, "tree %v\n", tree.id())
+	if !f.tip.IsZero() {
+		body = fmt.Appendf(body, "parent %v\n", f.tip)
+	}
+	c := object{kind: git.TypeCommit, body: append(body, "author A <a@example.com> 1 +0000\ncommitter A <a@example.com> 1 +0000\n\nwork\n"...)}
+	to.objects = append(to.objects, c, tree)
+	for _, i := range changed {
+		to.objects = append(to.objects, f.files[i])
+	}
+	f.tree = &tree
+	f.tip = c.id()
+	to.id = f.tip
+}
+
+// A search goes path by path, and so to and fro among the packs, each of which has one version of every file.
+func TestGCOnASmallCacheReadsInProportionAndStillSearches(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		const files, versions = 256, 8
+		writer, f := w.start(), folder{files: make([]object, files)}
+		for version := range versions {
+			var c change
+			from, order := f.tip, rand.New(rand.NewPCG(uint64(version), 0)).Perm(files)
+			for i := range f.files {
+				f.files[i] = blob(i, 4<<10).edited(fmt.Sprint(version))
+				f.files[i].base = nil
+			}
+			f.commit(&c, order...)
+			writer.push("main", from, c)
+		}
+		stored := sum(sizes(writer.state().Packs))
+		s, readBytes := w.startCold()
+		after := s.gc().PackBytes
+		if read := readBytes(); read > 5*stored || after > stored/2 {
+			t.Errorf("gc read %d bytes, and left %d of %d; want a few readings, and the versions as deltas", read, after, stored)
+		}
+		w.check(f.tip)
+	})
+}
+
+func TestOneObjectCostsNoWholePackOfThoseThatOutgrowTheCache(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		writer, tips := w.start(), []git.ID{{}}
+		for range 8 {
+			tip := tips[len(tips)-1]
+			tips = append(tips, writer.push("main", tip, chain(tip, 128, 32<<10)))
+		}
+		s, readBytes := w.startCold()
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+			for _, id := range tips[1:] {
+				if _, _, err := snap.Objects(w.Context()).Read(id); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if read := readBytes(); read > snap.Bytes()/2 {
+				t.Errorf("a commit from each pack cost %d bytes of %d", read, snap.Bytes())
+			}
+		})
+	})
+}
+
+func TestCloneWithNoGraphRebuildsEachTreeAboutOnce(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		const files, commits = 200, 400
+		s, f := w.start(), folder{}
+		var c change
+		for i := range files {
+			f.files = append(f.files, blob(i, 8))
+		}
+		f.commit(&c, rand.Perm(files)...)
+		for i := range commits {
+			f.files[i%files] = blob(files+i, 8)
+			f.commit(&c, i%files)
+		}
+		s.push("main", git.ID{}, c)
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+			treeBytes, rebuilt := int64(len(f.tree.body)), int64(0)
+			objects := snap.Objects(w.Context()).Through(pack.NewCache(40 * treeBytes)).Counting(&rebuilt)
+			must(0, upload.WritePack(w.Context(), io.Discard, objects, nil, []git.ID{f.tip}))
+			if times := float64(rebuilt) / float64(commits*treeBytes); times > 2.5 {
+				t.Errorf("each tree was read %.1f times; want once as itself, and once as a parent's", times)
+			}
+		})
+	})
+}
+
+// pushUnprepared leaves what an import does if its server dies: packs that are to be merged, and no derived file.
+func (w *world) pushUnprepared() (tip git.ID) {
+	s := w.start()
+	for range 2 {
+		tip = s.push("main", tip, chain(tip, derive.MinGraphObjects/4, 1024))
+		s.runJob(func(ctx context.Context, j *job) error {
+			j.fast = true
+			return routine{j}.round(ctx)
+		})
+	}
+	return tip
+}
+
+func TestGraphIsMadeBeforeTheMergesOfALargeRepository(t *testing.T) {
+	t.Parallel()
+	for name, begin := range map[string]func(*server){
+		"gc":      func(s *server) { s.gc() },
+		"unasked": func(s *server) { s.OnUnprepared(testRepo) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inWorld(t, func(w *world) {
+				w.pushUnprepared()
+				s, other := w.startTending(), w.start()
+				s.stagedPackBytes = 16 << 20
+				var merges atomic.Int64
+				s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+					if call.Op == buckettest.Put && wal.KindOf(call.Key) == wal.KindPack && merges.Add(1) == 1 {
+						if len(other.state().DerivedOf(wal.KindGraph)) == 0 {
+							t.Error("the first merge began with no graph")
+						}
+					}
+					return apply()
+				})
+				begin(s)
+				time.Sleep(time.Minute)
+				if s.checkCovered(); merges.Load() == 0 {
+					t.Error("nothing was merged")
+				}
+			})
+		})
+	}
+}
+
+// rankedSecond is the peers of a server that comes after one which does not answer.
+type rankedSecond struct{ replica.Peers }
+
+func (p rankedSecond) Rank(repo string) []cluster.Member {
+	return slices.Concat([]cluster.Member{{Name: "first"}}, p.Peers.Rank(repo))
+}
+
+func TestACloneOnAnyServerHasAMissingGraphMade(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		tip := w.pushUnprepared()
+		alone, _ := w.start().replicas.Peers()
+		s := w.startWith(func(s *server, c *replica.Config) {
+			c.Peers = rankedSecond{alone}
+			c.OnUnprepared = func(repo wal.Repo) { s.OnUnprepared(repo) }
+		})
+		s.cloneAndWait(tip)
+		s.checkCovered()
+	})
+}
