@@ -185,7 +185,8 @@ func TestGraphIsMadeBeforeTheMergesOfALargeRepository(t *testing.T) {
 				})
 				begin(s)
 				time.Sleep(time.Minute)
-				if s.checkCovered(); merges.Load() == 0 {
+				s.checkCovered()
+				if merges.Load() == 0 {
 					t.Error("nothing was merged")
 				}
 			})
