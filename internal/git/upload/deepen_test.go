@@ -350,7 +350,7 @@ func TestDeepenInProtocolV2SparesRefsThatAreNotNamed(t *testing.T) {
 
 // Scripts give the epoch for "no date yet". It is sent as a zero.
 func TestShallowSinceTheEpochBringsAllHistory(t *testing.T) {
-	h := pushedHost(t, newOrigin(t, 1, 20))
+	h := pushedHost(t, newOrigin(t, 1, 80))
 	for _, version := range []string{"0", "2"} {
 		p := newPair(t, h, version)
 		p.do("clone --depth 1")
