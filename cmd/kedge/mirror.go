@@ -149,7 +149,8 @@ func (c *mirrorCommand) runMany(ctx context.Context, r *admin.Remote, prefix str
 		} else {
 			err = fmt.Errorf("%s: %w", done.Repo, err)
 		}
-		if err == nil || ctx.Err() != nil || (errors.Is(err, admin.ErrMirrorEnded) && !c.Finish) {
+		isOver := errors.Is(err, admin.ErrMirrorEnded) && !errors.Is(err, admin.ErrCopyDeleted) && !c.Finish
+		if err == nil || ctx.Err() != nil || isOver {
 			delete(troubles, done.Repo)
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/land"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
 const (
@@ -64,10 +66,16 @@ func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update) (sent i
 		args = append(args, "--force-with-lease="+u.Name+":"+value(u.Old, u.Old.IsZero()), value(u.New, u.New.IsZero())+":"+u.Name)
 		pending[u.Name] = u
 	}
+	options := admitOptions(h.Admit)
+	if h.allowsMissingLFS {
+		options = append(options, push.AllowMissingLFSOption)
+	}
 	// Without the option, a Kedge would land such a ref on a branch.
-	var options []string
 	if slices.ContainsFunc(updates, func(u wal.Update) bool { return strings.HasPrefix(u.Name, land.RefPrefix) }) {
-		options = []string{"--push-option=" + land.LiteralOption}
+		options = append(options, land.LiteralOption)
+	}
+	for i, option := range options {
+		options[i] = "--push-option=" + option
 	}
 	report, said, err := h.pushes.run(ctx, nil, slices.Concat(args, options)...)
 	if err != nil && options != nil && strings.Contains(said, "does not support push options") {
@@ -79,6 +87,9 @@ func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update) (sent i
 	}
 	refusal := h.readReport(report, pending, said)
 	switch {
+	case refusal != nil && !h.allowsMissingLFS && strings.Contains(report, push.AllowMissingLFSOption): // All that the source has have been sent.
+		h.allowsMissingLFS = true
+		return h.pushBatch(ctx, slices.Collect(maps.Values(pending)))
 	case refusal != nil:
 		return sent, refusal
 	case len(pending) == 0:

@@ -29,6 +29,7 @@ type gitRemote struct {
 	name     string
 	cache    *mirrorCache
 	watchdog *watchdog
+	env      []string
 }
 
 func (m *Mirror) newRemote(name string, at location) gitRemote {
@@ -58,7 +59,7 @@ func (r gitRemote) run(ctx context.Context, stdin io.Reader, args ...string) (st
 	cmd.Stdin = stdin
 	cmd.Stdout = io.MultiWriter(&out, watch)
 	cmd.Stderr = io.MultiWriter(&said, watch)
-	cmd.Env = append(cmd.Env, "GIT_LFS_FORCE_PROGRESS=1")
+	cmd.Env = slices.Concat(cmd.Env, r.env, []string{"GIT_LFS_FORCE_PROGRESS=1"})
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = exitDelay
 	switch err = cmd.Run(); {
@@ -92,18 +93,33 @@ func (r gitRemote) fetch(ctx context.Context, ids []git.ID, trunk git.ID) error 
 		if !trunk.IsZero() {
 			batch = distinct(append([]git.ID{trunk}, batch...))
 		}
-		// Without --update-shallow, Git accepts a history that is cut.
-		_, _, err := r.run(ctx, revisions(batch, nil),
-			"fetch", "--progress", "--no-tags", "--no-prune", "--update-shallow", "--no-auto-gc", "--no-write-fetch-head", "--stdin", r.name)
-		if err != nil {
-			return fmt.Errorf("fetch from %s: %w", r.shown, err)
-		}
-		if _, err := os.Stat(r.cache.path("shallow")); err == nil {
-			return fmt.Errorf("%s is a shallow clone; mirror a repository that has all its history", r.shown)
+		if err := r.fetchOnce(ctx, revisions(batch, nil)); err != nil {
+			return err
 		}
 		if err := cmp.Or(r.cache.remember(batch), r.cache.mergePacks(ctx)); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// errMoved says that a ref has changed since it was listed.
+var errMoved = fmt.Errorf("%w: a ref has moved", errInterrupted)
+
+var notOffered = regexp.MustCompile(`unadvertised object|not our ref|couldn't find remote ref`)
+
+// fetchOnce takes a line for each id or name.
+func (r gitRemote) fetchOnce(ctx context.Context, wanted io.Reader) error {
+	// Without --update-shallow, Git accepts a history that is cut.
+	_, said, err := r.run(ctx, wanted,
+		"fetch", "--progress", "--no-tags", "--no-prune", "--update-shallow", "--no-auto-gc", "--no-write-fetch-head", "--stdin", r.name)
+	if err != nil && notOffered.MatchString(said) {
+		return fmt.Errorf("fetch from %s: %w, or is damaged: %w", r.shown, errMoved, err)
+	} else if err != nil {
+		return fmt.Errorf("fetch from %s: %w", r.shown, err)
+	}
+	if _, err := os.Stat(r.cache.path("shallow")); err == nil {
+		return fmt.Errorf("%s is a shallow clone; mirror a repository that has all its history", r.shown)
 	}
 	return nil
 }

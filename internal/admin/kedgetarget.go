@@ -15,6 +15,9 @@ import (
 // ErrMirrorEnded says that the refs no longer belong to a mirror's source.
 var ErrMirrorEnded = errors.New("the mirror has been finished, changed or deleted")
 
+// ErrCopyDeleted goes with [ErrMirrorEnded] if Kedge no longer has the repository that was copied.
+var ErrCopyDeleted = errors.New("its copy here has been deleted")
+
 // A kedgeTarget has its log refuse everyone else's pushes to the source's refs. So it needs consent only once, when it takes them over.
 // Its log also has all that a mirror must remember: which source it follows, and which mirrors have ended.
 type kedgeTarget struct {
@@ -74,6 +77,9 @@ func (k *kedgeTarget) list(ctx context.Context, force bool) (map[string]git.ID, 
 	if err := k.describe(ctx); err != nil {
 		return nil, err
 	}
+	if err := k.forgetPredecessor(ctx); err != nil {
+		return nil, err
+	}
 	if err := k.checkMayRun(force); err != nil {
 		return nil, err
 	}
@@ -92,14 +98,16 @@ func (k *kedgeTarget) list(ctx context.Context, force bool) (map[string]git.ID, 
 
 // checkMayRun returns [ErrMirrorEnded] for a mirror that has been finished, replaced or deleted, in this process's time or before.
 func (k *kedgeTarget) checkMayRun(force bool) error {
+	stopped := slices.ContainsFunc(k.ended, func(e api.EndedMirror) bool { return e.Option == k.owned.Option() })
+	finished := slices.ContainsFunc(k.ended, func(e api.EndedMirror) bool { return e.Finished })
 	switch present := k.present(); {
-	case k.isActive():
+	case k.isActive(), force && !k.claimed:
 		return nil
+	case present == nil && (stopped || finished || k.claimed):
+		return fmt.Errorf("%w: %w; delete it at the source too, or give --force to copy it again", ErrMirrorEnded, ErrCopyDeleted)
 	case k.claimed:
 		return ErrMirrorEnded
-	case force:
-		return nil
-	case k.wasFinished(), slices.ContainsFunc(k.ended, func(e api.EndedMirror) bool { return e.Option == k.owned.Option() }):
+	case k.isFinished(), stopped:
 		return fmt.Errorf("%w; to begin again, and overwrite what was pushed here since, give --force", ErrMirrorEnded)
 	case k.ofMany && present != nil && !k.isThis(present) && (present.Of != k.owned.Of || !k.owned.Within(present.Logged())):
 		return fmt.Errorf("%w: the repository has a mirror of its own, of %s; finish that one, or give --force to replace it", ErrMirrorEnded, present.Of)
@@ -107,12 +115,22 @@ func (k *kedgeTarget) checkMayRun(force bool) error {
 	return nil
 }
 
-// wasFinished reports whether the name's last mirror was, even if its repository is gone.
-func (k *kedgeTarget) wasFinished() bool {
-	if present := k.present(); present != nil {
-		return present.State == wal.MirrorFinished
+func (k *kedgeTarget) isFinished() bool {
+	return k.present() != nil && k.present().State == wal.MirrorFinished
+}
+
+// forgetPredecessor lets a mirror of many copy a new repository under a name that is free on both sides in turn, as a fork's is after its lifetime.
+func (k *kedgeTarget) forgetPredecessor(ctx context.Context) error {
+	i := slices.IndexFunc(k.ended, func(e api.EndedMirror) bool { return e.Option == k.owned.Option() && !e.Finished && e.SourceID != "" })
+	if !k.ofMany || k.exists || i < 0 {
+		return nil
 	}
-	return slices.ContainsFunc(k.ended, func(e api.EndedMirror) bool { return e.Finished })
+	theirs, err := k.from.describe(ctx)
+	if err == nil && theirs.ID != "" && theirs.ID != k.ended[i].SourceID {
+		k.ended = slices.Delete(k.ended, i, i+1)
+		k.claimed = false
+	}
+	return err
 }
 
 // foreign finds none while the mirror is active. Before that, one ref that would lose a commit or a tag holds back all.

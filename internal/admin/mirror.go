@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,6 +95,8 @@ type target interface {
 	// wantsLFS returns those that it may lack.
 	wantsLFS(ctx context.Context, needed pointers) ([]string, error)
 
+	// withdraw takes away the access that the source has. It is the one change that a hold does not stop.
+	withdraw(ctx context.Context) error
 	// claim comes between the judgement and the first change. It may list both sides again, and returns the plan to carry out.
 	claim(ctx context.Context, p plan, c consent) (plan, error)
 	// sendLFS and send take their objects from the cache.
@@ -212,9 +215,10 @@ func (m *Mirror) Pass(ctx context.Context, force bool) (Mirrored, error) {
 }
 
 // wasOvertaken reports whether a ref was refused because it had moved, as when another process runs the same mirror.
+// A default branch that has just moved also tells its aliases from its twins.
 func (m *Mirror) wasOvertaken() bool {
 	for _, reason := range m.leftAlone {
-		if isMoved(reason) {
+		if isMoved(reason) || (reason == mayBeAlias && m.done.Updated > 0) {
 			return true
 		}
 	}
@@ -322,7 +326,9 @@ func (m *Mirror) follow(ctx context.Context) error {
 
 func (m *Mirror) survey(ctx context.Context, force bool) error {
 	p, c, err := m.decide(ctx, force)
-	if err != nil {
+	if _, held := errors.AsType[*hold](err); held && !isStranger(err) {
+		return cmp.Or(m.to.withdraw(ctx), err)
+	} else if err != nil {
 		return err
 	}
 	if p, err = m.to.claim(ctx, p, c); err != nil {

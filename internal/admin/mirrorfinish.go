@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/server/api"
 )
 
 // finishSurveys is how often a cut-over looks for a source that has come to rest.
@@ -28,12 +26,11 @@ func (m *Mirror) Finish(ctx context.Context, force bool) (Mirrored, error) {
 			return err
 		}
 		// A job that is run again must not overwrite what was pushed after its first run, whatever flags it has.
-		again := k.isThis(k.present()) || slices.Contains(k.ended, api.EndedMirror{Option: k.owned.Option(), Finished: true})
-		if k.wasFinished() && (again || !force) {
+		if k.isFinished() && (k.isThis(k.present()) || !force) {
 			return k.recheck(ctx)
 		}
 		err := k.finish(ctx, force)
-		if errors.Is(err, ErrMirrorEnded) && k.wasFinished() { // Another process was first.
+		if errors.Is(err, ErrMirrorEnded) && k.isFinished() { // Another process was first.
 			return k.recheck(ctx)
 		} else if err != nil {
 			return fmt.Errorf("the mirror is not finished: %w", err)
@@ -72,10 +69,6 @@ func (k *kedgeTarget) finish(ctx context.Context, force bool) error {
 func (k *kedgeTarget) recheck(ctx context.Context) (err error) {
 	k.leftAlone = make(map[string]string)
 	k.unequal = nil
-	if k.present() == nil {
-		k.Progress(fmt.Sprintf("The mirror of %s was finished, and its repository has been deleted since", k.Repo))
-		return nil
-	}
 	if k.sender.target, err = k.remote.listAll(ctx, k.Repo); err != nil {
 		return err
 	}

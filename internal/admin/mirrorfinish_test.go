@@ -276,3 +276,30 @@ func TestImportThatAnotherOvertakesCarriesOn(t *testing.T) {
 	}).run("import", "acme/web", work.Dir, "--slice-bytes=20KB")
 	checkEqual(t, work, w.url("acme/web"), work.Dir)
 }
+
+func TestMirrorKeepsUpWithABusySourceOverProtocolV0(t *testing.T) {
+	c, w, work := oneCommit(t)
+	old, script := newHost(t, work), filepath.Join(t.TempDir(), "ssh")
+	work.Git("push", old.dir, "main")
+	// The branch moves before each connection.
+	write(t, script, `for last; do :; done; unset GIT_PROTOCOL
+g() { git --git-dir="$OLD" -c user.name=a -c user.email=a@b "$@"; }
+g update-ref refs/heads/main $(g commit-tree -p main -m next main^{tree}) && exec sh -c "$last"`)
+	c.Env = []string{"GIT_SSH_COMMAND=sh " + script, "GIT_SSH_VARIANT=ssh", "OLD=" + old.dir}
+	w.run("mirror", "acme/web", "old.invalid:"+old.dir)
+	work.Git("-C", old.dir, "merge-base", "--is-ancestor", work.Listed(w.url("acme/web"))["refs/heads/main"], "main")
+}
+
+func TestMoveNamesADamagedLFSObjectThatMightBeKeptElsewhere(t *testing.T) {
+	m := newMove(t, testcluster.Config{})
+	m.work.Commit(map[string]string{".lfsconfig": "[lfs]\nurl = https://lfs.invalid/\n", "logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
+	m.old.run("import", "acme/web", m.work.Dir)
+	m.old = m.old.intercepted(func(answer http.ResponseWriter, r *http.Request) bool {
+		damaged := strings.HasSuffix(r.URL.Path, oidOf("logo"))
+		if damaged {
+			fmt.Fprint(answer, "lego")
+		}
+		return damaged
+	})
+	m.incomplete(oidOf("logo"), m.args("*", "--finish")...)
+}

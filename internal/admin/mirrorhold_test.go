@@ -197,6 +197,31 @@ func TestMirrorTakesAccessAwayFirstAndGivesItLast(t *testing.T) {
 	}
 }
 
+func TestMirrorThatIsHeldBackStillTakesAccessAway(t *testing.T) {
+	m := newMove(t, testcluster.Config{})
+	m.work.Git("push", m.old.url("acme/web"), "main", "main:1", "main:2", "main:3", "main:4", "main:5")
+	m.old.run("repo", "set", "acme/web", "public_read=true")
+	m.run(m.args("*")...)
+	m.old.run("repo", "set", "acme/web", "public_read=false")
+	m.work.Git("push", m.old.url("acme/web"), ":1", ":2", ":3", ":4", ":5")
+	m.fails("far fewer refs", m.args("*")...)
+	if got := m.show("acme/web"); got.Settings.PublicRead || got.Refs != 6 {
+		t.Errorf("got %+v; want it private, with all its refs", got)
+	}
+}
+
+func TestMirrorOfManyCopiesANewRepositoryUnderANameThatBothSidesHaveFreed(t *testing.T) {
+	m := newMove(t, testcluster.Config{})
+	m.work.Git("push", m.old.url("acme/web"), "main")
+	m.run(m.args("*")...)
+	m.run("repo", "delete", "acme/web")
+	m.fails("its copy here has been deleted", m.args("*")...)
+	m.old.run("repo", "delete", "acme/web")
+	m.work.Git("push", m.old.url("acme/web"), "main:next")
+	m.run(m.args("*")...)
+	checkEqual(t, m.work, m.url("acme/web"), m.old.url("acme/web"))
+}
+
 func TestEndedMirrorStaysEnded(t *testing.T) {
 	m := newMove(t, testcluster.Config{})
 	for _, repo := range []string{"acme/web", "done/gone", "done/anew"} {
@@ -214,8 +239,10 @@ func TestEndedMirrorStaysEnded(t *testing.T) {
 		return fmt.Sprint(m.run("repo", "list"), m.lastEvent("acme/web"), m.lastEvent("done/anew"))
 	}
 	before := state()
-	m.afresh().run(m.args("*")...)
-	m.run(m.args("done/*", "--finish")...)
+	m.afresh().run(m.args("acme/*")...)
+	m.afresh().fails("its copy here has been deleted", m.args("*")...)
+	m.fails("its copy here has been deleted", m.args("done/*", "--finish")...)
+	m.fails("its copy here has been deleted", "mirror", "done/gone", m.work.Dir, "--finish")
 	m.fails("has been finished, changed or deleted", m.args("*", "--finish")...)
 	for _, repo := range []string{"acme/web", "done/gone", "done/anew"} {
 		m.fails("give --force", m.args(repo)...)
@@ -223,8 +250,7 @@ func TestEndedMirrorStaysEnded(t *testing.T) {
 	if after := state(); after != before {
 		t.Fatalf("the repositories went from\n%s\nto\n%s", before, after)
 	}
-	m.run(m.args("done/gone", "--force")...)
-	m.run(m.args("done/gone")...)
+	m.run(m.args("done/gone", "--force", "--finish")...)
 	checkEqual(t, m.work, m.url("done/gone"), m.old.url("done/gone"))
 }
 

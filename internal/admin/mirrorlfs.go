@@ -112,15 +112,21 @@ func (m *Mirror) transferLFS(ctx context.Context, needed, known pointers) error 
 	return nil
 }
 
-// expected returns those of some objects that the source should have had. A repository may say that it keeps them elsewhere.
+// expected returns those of some objects that the source should have had. A repository may say that it keeps them elsewhere,
+// but that does not excuse one that it has stored.
 func (m *Mirror) expected(ctx context.Context, missing pointers) (pointers, error) {
+	damaged := maps.Clone(missing)
+	maps.DeleteFunc(damaged, func(oid string, _ int64) bool {
+		_, found := m.from.damagedLFS.Load(oid)
+		return !found
+	})
 	if m.from.described.Settings.ExternalLFS || m.to.hasExternalLFS() {
-		return make(pointers), nil
+		return damaged, nil
 	}
 	tips, err := m.fetchAll(ctx)
 	if err != nil {
 		return nil, err
 	}
 	elsewhere, err := m.cache.keptElsewhere(ctx, tips)
-	return missing.except(elsewhere), err
+	return missing.except(elsewhere.except(damaged)), err
 }

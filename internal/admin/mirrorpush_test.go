@@ -87,7 +87,7 @@ func TestPushWorksWhereGitPushDoes(t *testing.T) {
 	write(t, script, `for last; do :; done; exec sh -c "$last"`)
 	ways := map[string]func(host) (url, config string){
 		"a user with no password": func(h host) (string, string) {
-			return strings.Replace(h.url, ":hunter2", "", 1), "[credential]\nhelper = \"!echo password=hunter2 #\""
+			return strings.Replace(h.url, ":hunter2", "", 1), "[credential]\nhelper = \"!echo username=git; echo password=hunter2 #\""
 		},
 		"an extra header": func(h host) (string, string) {
 			return strings.Replace(h.url, "git:hunter2@", "", 1), "[http]\nextraHeader = Authorization: Basic Z2l0Omh1bnRlcjI="
@@ -125,4 +125,35 @@ func TestPushTouchesOnlyTheRefsThatItNames(t *testing.T) {
 		w.run("mirror", "acme/web", to, "--push", "--slice-bytes=20KB")
 		checkEqual(t, work, w.url("acme/web"), to)
 	}
+}
+
+func TestPushLeavesADefaultBranchThatMovesWithOneOfItsRefs(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here, old := w.url("acme/web"), newHost(t, work)
+	work.Git("push", old.dir, "main")
+	work.Git("push", here, "main", "main:agent/1")
+	m := w.mirror(admin.MirrorOptions{URL: old.dir, Only: []string{"agent/*"}, Push: true})
+	onePass(t, m)
+	tip := work.Commit(nil).String()
+	work.Git("push", old.dir, "main")
+	work.Git("push", here, "main:agent/1")
+	onePass(t, m)
+	if got := work.Listed(old.dir); got["refs/heads/main"] != tip || got["refs/heads/agent/1"] != tip {
+		t.Errorf("got %v; want both at %s", got, tip)
+	}
+}
+
+func TestPushToAKedgeGivesTheOptionsThatItNeeds(t *testing.T) {
+	needsLFS(t)
+	_, w, work := oneCommit(t)
+	work.Commit(map[string]string{".gitattributes": "*.bin filter=lfs -text\n", "lost.bin": lfsPointer("lost")})
+	tree, err := work.Try([]byte("040000 tree "+work.Git("rev-parse", "HEAD^{tree}")+"\t.git\n"), "mktree")
+	if err != nil {
+		t.Fatal(err)
+	}
+	harmful := strings.TrimSpace(string(tree))
+	work.Git("branch", "harmful", work.Git("commit-tree", "-m", "harm", harmful))
+	w.incomplete(oidOf("lost"), "import", "acme/web", work.Dir, "--admit", harmful)
+	w.incomplete(oidOf("lost"), "mirror", "acme/web", w.url("next/web"), "--push", "--admit", harmful)
+	checkEqual(t, work, w.url("acme/web"), w.url("next/web"))
 }

@@ -14,6 +14,14 @@ import (
 	"kedge.dev/kedge/internal/server/api"
 )
 
+func (k *kedgeTarget) withdraw(ctx context.Context) error {
+	if k.Other == nil || !k.isActive() || !k.described.Settings.PublicRead || k.from.described.Settings.PublicRead {
+		return nil
+	}
+	k.Progress(fmt.Sprintf("Making %s private, as its source is", k.Repo))
+	return k.change(ctx, map[string]any{"public_read": false})
+}
+
 // prepare makes the changes that must come before the refs: it takes access away, and raises the limits on sizes.
 func (k *kedgeTarget) prepare(ctx context.Context) error {
 	if now := k.sourceNow(); !k.cannotRecord && wal.MirrorSource(k.present().Source) != now {

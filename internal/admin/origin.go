@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
@@ -28,6 +29,8 @@ type origin struct {
 	// damaged is the refs that have no value, and complaint what Git said of those that it left out.
 	damaged   []git.Ref
 	complaint string
+	// damagedLFS has the LFS objects that a Kedge should have, and cannot serve.
+	damagedLFS sync.Map
 	// credentials are those with which any host but a Kedge was listed.
 	credentials credentials
 
@@ -204,6 +207,35 @@ func (o *origin) fetchRefs(ctx context.Context, refs []git.Ref, earlier map[stri
 	return o.fetch(ctx, idsOf(refs), o.refs[o.head]) // Most refs add little to the default branch.
 }
 
+// fetch asks by name if it must. Protocol v0 serves only present values, and a busy branch's listed one is in the history of that.
+func (o *origin) fetch(ctx context.Context, ids []git.ID, trunk git.ID) error {
+	if err := o.gitRemote.fetch(ctx, ids, trunk); !errors.Is(err, errMoved) {
+		return err
+	}
+	all := append(slices.Clip(ids), trunk)
+	cached, err := o.cache.existing(ctx, all)
+	if err != nil {
+		return err
+	}
+	absent := make(map[git.ID]bool)
+	for _, id := range all {
+		absent[id] = !cached[id]
+	}
+	var names []string
+	for name, id := range o.refs {
+		if absent[id] {
+			absent[id] = false
+			names = append(names, name+"\n")
+		}
+	}
+	for batch := range slices.Chunk(names, recentTips) {
+		if err := o.fetchOnce(ctx, strings.NewReader(strings.Join(batch, ""))); err != nil {
+			return err
+		}
+	}
+	return o.gitRemote.fetch(ctx, ids, trunk)
+}
+
 // noLFSObject matches how Git LFS says that an object is absent or damaged, and not just out of reach.
 var noLFSObject = regexp.MustCompile(`.*(\[404\]|\[410\]|remote missing object|Repository or object not found|[Ee]xpected OID).*`)
 
@@ -212,6 +244,9 @@ func (o *origin) fetchLFS(ctx context.Context, wanted pointers) error {
 	if o.kedge != nil {
 		return transferEach(ctx, wanted, func(ctx context.Context, oid string) error {
 			err := o.kedge.fetchLFSObject(ctx, o.repo, oid, string(o.cache.gitDir))
+			if isDamagedLFS(err) {
+				o.damagedLFS.Store(oid, true)
+			}
 			if isNotFound(err) || isDamagedLFS(err) {
 				return nil
 			}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,9 @@ import (
 // logLookups run at once.
 const logLookups = 16
 
+const mayBeAlias = "they have the value of the other host's default branch, and may be symbolic refs to it, which only protocol v2 would show; " +
+	"change them there, enable that protocol, or wait until the default branch has moved"
+
 // An otherHost is a target that cannot refuse other pushes. So a value there is replaced only if Kedge's log shows that it came from here.
 type otherHost struct {
 	*Mirror
@@ -29,6 +33,11 @@ type otherHost struct {
 	head, told string
 	// aliases has the host's symbolic refs, and their targets. A push to one would change its target, so none is made.
 	aliases map[string]string
+	// doubtful may be aliases. Only protocol v2 names them, and namesAliases is nil until it matters whether the host speaks that.
+	doubtful     map[string]bool
+	namesAliases *bool
+	// allowsMissingLFS says that the host is a Kedge that has asked for the option.
+	allowsMissingLFS bool
 }
 
 func newOtherHost(m *Mirror, at location) *otherHost {
@@ -41,6 +50,8 @@ func newOtherHost(m *Mirror, at location) *otherHost {
 }
 
 func (h *otherHost) defaultBranch() string { return h.head }
+
+func (h *otherHost) withdraw(context.Context) error { return nil }
 
 func (h *otherHost) hasExternalLFS() bool { return false }
 
@@ -79,11 +90,10 @@ func (h *otherHost) list(ctx context.Context, _ bool) (map[string]git.ID, error)
 		return nil, err
 	}
 	maps.DeleteFunc(listed.refs, func(_ string, id git.ID) bool { return id.IsZero() })
-	// One that a push has given away stays known for as long as it looks like one.
-	maps.DeleteFunc(h.aliases, func(name, target string) bool {
-		return listed.refs[name].IsZero() || listed.refs[name] != listed.refs[target]
-	})
-	maps.Copy(h.aliases, named.aliases)
+	if err := h.doubt(ctx, listed); err != nil {
+		return nil, err
+	}
+	h.aliases = named.aliases
 	h.head = listed.head.Name
 	return listed.refs, nil
 }
@@ -139,14 +149,11 @@ func (h *otherHost) claim(_ context.Context, p plan, c consent) (plan, error) {
 
 // send makes one push of as much as it can, as a user would. Only a long history that the host does not take whole goes in slices.
 func (h *otherHost) send(ctx context.Context, refs plan) error {
-	refs = refs.without(func(ref git.Ref) bool { return h.aliases[ref.Name] != "" })
+	h.leaveAlone(refs.without(func(ref git.Ref) bool { return !h.doubtful[ref.Name] }), mayBeAlias)
+	refs = refs.without(func(ref git.Ref) bool { return h.aliases[ref.Name] != "" || h.doubtful[ref.Name] })
 	if len(refs) == 0 {
 		h.noteAliases()
 		return nil
-	}
-	before := h.bystanders(refs)
-	if err := h.keep(ctx, before); err != nil {
-		return err
 	}
 	err := h.sender.push(ctx, contents{tips: idsOf(refs)}, refs...)
 	if left := h.unsent(refs); err != nil && ctx.Err() == nil && len(idsOf(left)) > 0 {
@@ -154,9 +161,6 @@ func (h *otherHost) send(ctx context.Context, refs plan) error {
 		if errSize == nil && size > h.SliceBytes {
 			err = h.sender.sendAll(ctx, left)
 		}
-	}
-	if errUndo := h.undoAliased(ctx, before); errUndo != nil {
-		return errUndo
 	}
 	h.noteAliases()
 	return err
@@ -173,64 +177,29 @@ func (h *otherHost) noteAliases() {
 	}
 }
 
-// A bystander is a branch that a push does not name, but that has the value of one that it does.
-type bystander struct {
-	git.Ref
-	// twins is the refs of the push that had its value.
-	twins plan
-}
-
-// bystanders returns the branches that a push would change, if one of its refs were a symbolic ref that the host has not named.
-// Only protocol v2 names them. Other writers' branches are left out, since they may follow ours on purpose.
-func (h *otherHost) bystanders(refs plan) (found []bystander) {
-	twins, named := make(map[git.ID]plan), make(map[string]bool)
-	for _, ref := range refs {
-		named[ref.Name] = true
-		if id := h.sender.target[ref.Name]; !id.IsZero() && isBranch(ref.Name) && ref.Name != h.head {
-			twins[id] = append(twins[id], ref)
+// doubt finds the branches that may be aliases of the default one, on a host that names none. They have had its value
+// for as long as this process has known them. Only a write could tell, and that might take the default branch.
+func (h *otherHost) doubt(ctx context.Context, listed listing) error {
+	was := h.doubtful
+	h.doubtful = make(map[string]bool)
+	trunk := listed.refs[listed.head.Name]
+	for name, id := range listed.refs {
+		isNew := h.sender.target[name].IsZero() || listed.head.Name != h.head
+		if id == trunk && name != listed.head.Name && isBranch(name) && h.owns(name) && (isNew || was[name]) {
+			h.doubtful[name] = true
 		}
 	}
-	if len(twins) == 0 {
-		return nil
-	}
-	for name, id := range h.sender.target {
-		if twins[id] != nil && !named[name] && isBranch(name) && h.aliases[name] == "" && (name == h.head || h.owns(name)) {
-			found = append(found, bystander{git.Ref{Name: name, ID: id}, twins[id]})
+	if len(h.doubtful) > 0 && h.namesAliases == nil {
+		traced := h.gitRemote
+		traced.env = []string{"GIT_TRACE_PACKET=1"}
+		_, trace, err := traced.run(ctx, nil, "-c", "protocol.version=2", "ls-remote", "--tags", "--", h.name)
+		if err != nil {
+			return cmp.Or(ctx.Err(), fmt.Errorf("%w: list %s again", errInterrupted, h.shown))
 		}
+		h.namesAliases = new(strings.Contains(trace, "< version 2"))
 	}
-	return found
-}
-
-// keep gives the cache the bystanders' values, which Git needs to push them.
-func (h *otherHost) keep(ctx context.Context, bystanders []bystander) error {
-	var absent []git.ID
-	for _, b := range bystanders {
-		if !h.sender.known[b.ID] {
-			absent = append(absent, b.ID)
-		}
-	}
-	return h.fetch(ctx, absent, git.ID{})
-}
-
-// undoAliased puts back the bystanders that have taken the new value of a twin, unless the source has given them that value too.
-func (h *otherHost) undoAliased(ctx context.Context, bystanders []bystander) error {
-	if len(bystanders) == 0 {
-		return nil
-	}
-	now, err := h.gitRemote.list(ctx, 0)
-	if err != nil {
-		return err
-	}
-	for _, b := range bystanders {
-		value := now.refs[b.Name]
-		i := slices.IndexFunc(b.twins, func(twin git.Ref) bool { return twin.ID == value && h.sender.target[twin.Name] == value })
-		if i < 0 || (h.owns(b.Name) && h.from.refs[b.Name] == value) {
-			continue
-		}
-		if _, err := h.push(ctx, []wal.Update{{Name: b.Name, Old: value, New: b.ID}}); err != nil {
-			return fmt.Errorf("%s was changed through the symbolic ref %s; put it back to %s: %v", b.Name, b.twins[i].Name, b.ID, err) //nolint:errorlint // It refuses no ref of the plan.
-		}
-		h.aliases[b.twins[i].Name] = b.Name
+	if h.namesAliases != nil && *h.namesAliases {
+		clear(h.doubtful)
 	}
 	return nil
 }

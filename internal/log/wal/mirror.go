@@ -58,6 +58,8 @@ type EndedMirror struct {
 	Option string `cbor:"1,keyasint"`
 	// Finished says that it had been, and that no mirror has begun since.
 	Finished bool `cbor:"2,keyasint,omitempty"`
+	// SourceID is that of its [MirrorSource].
+	SourceID string `cbor:"3,keyasint,omitempty"`
 }
 
 // Covers reports whether the patterns select a ref.
@@ -145,7 +147,7 @@ func (s *State) changeMirror(e *Entry, next *Mirror) {
 }
 
 func (m *Mirror) ended() EndedMirror {
-	return EndedMirror{Option: m.Option(), Finished: m.State == MirrorFinished}
+	return EndedMirror{Option: m.Option(), Finished: m.State == MirrorFinished, SourceID: m.Source.ID}
 }
 
 // EndedMirrors returns the name's. Of one that was deleted before format 7, it knows only while that can be undeleted.

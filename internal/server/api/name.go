@@ -23,6 +23,7 @@ type Name struct {
 type EndedMirror struct {
 	Option   string `json:"option"`
 	Finished bool   `json:"finished"`
+	SourceID string `json:"source_id,omitempty"`
 }
 
 // HexIDs returns ids as the API shows them.
