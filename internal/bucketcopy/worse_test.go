@@ -443,6 +443,7 @@ func TestForkCarriesNoDamageToItsParent(t *testing.T) {
 	t.Parallel()
 	source, to := newSource(t), buckettest.NewMemory()
 	source.commit("acme/web", "one")
+	pass(t, open(t, source.bucket, to))
 	source.branch("acme/web", "marked")
 	source.fork("acme/web", "bob/web")
 	for i := range 4 { // The index no longer carries the record.
