@@ -12,8 +12,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
@@ -279,7 +281,7 @@ func TestLostClusterID(t *testing.T) {
 	pass(t, open(t, from, to))
 }
 
-// goFar logs more entries than a state remembers, and collects the records.
+// goFar logs more entries than a state remembers, and collects the records. If nothing is retained, the events go too.
 func (s *site) goFar(repo wal.Repo) {
 	s.commit(string(repo), "far")
 	log := s.Open(repo)
@@ -292,8 +294,18 @@ func (s *site) goFar(repo wal.Repo) {
 			s.collect(string(repo))
 		}
 	}
-	s.commit(string(repo), "farther")
+	last := s.commit(string(repo), "farther")
+	s.commit(string(repo), "farthest")
 	s.collect(string(repo))
+	for tries := 0; read(s.bucket, "maintain/retention") == "1ms"; tries++ {
+		if status, _ := s.try("GET", fmt.Sprint(repo, "/refs?at=", last), ""); status == http.StatusGone {
+			return
+		} else if tries == 300 {
+			s.Fatal("the events do not expire")
+		}
+		time.Sleep(100 * time.Millisecond) // The store's clock counts seconds.
+		s.collect(string(repo))
+	}
 }
 
 func TestRollbackIsNoticedHoweverFarTheLogHasGoneOn(t *testing.T) {
@@ -301,7 +313,7 @@ func TestRollbackIsNoticedHoweverFarTheLogHasGoneOn(t *testing.T) {
 	for _, c := range []struct {
 		retention             string
 		rolledBack, seenEarly bool
-	}{{"1h", false, false}, {"0s", false, false}, {"1h", true, false}, {"0s", true, true}} {
+	}{{"1h", false, false}, {"1ms", false, false}, {"1h", true, false}, {"1ms", true, true}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			source, to := newSource(t), buckettest.NewMemory()
@@ -328,6 +340,20 @@ func TestRollbackIsNoticedHoweverFarTheLogHasGoneOn(t *testing.T) {
 			wantSame(t, factsOf(t, to), s.verified())
 		})
 	}
+}
+
+func TestRollbackIsNoticedAfterItsHistoryHasExpired(t *testing.T) {
+	t.Parallel()
+	source, to := newSource(t), buckettest.NewMemory()
+	write(source.bucket, "maintain/retention", "1ms")
+	source.commit("acme/web", "one")
+	s := serve(t, source.bucket.Copy())
+	defer s.Close()
+	source.commit("acme/web", "two")
+	pass(t, open(t, source.bucket, to))
+	s.goFar("acme/web")
+	_, err := open(t, s.bucket, to).Pass(t.Context())
+	knownbug.ShowsIf(t, "copy-misses-an-expired-rollback", err == nil, "the copy has given up the commit that the source lost")
 }
 
 func TestNoLogBeginsOverALostOne(t *testing.T) {

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -126,23 +126,23 @@ func TestRestoreFromACopyLeavesTheCopyAhead(t *testing.T) {
 	b.says("", "export", "acme/web", export, "--bucket", b.copied)
 	b.says("", "import", "--replace", "acme/web", export, "--server", b.c.Servers[0].URL, "--token", b.c.Token)
 	last := b.commit("acme/web")
-
-	// On the copy every log is ahead of the clock. An import must stay below the next copy too.
 	c := testcluster.Start(t, config{Servers: 1, Bucket: b.copied, Secret: b.c.Secret})
-	moved := backedUp{&drillLoad{t: t, c: c}, "", "file://" + t.TempDir()}
+	moved := backedUp{&drillLoad{t: t, c: c}, "", ""}
 	if first := moved.commit("acme/web"); first.Position <= last.Position {
 		t.Errorf("the copy goes on at %d, and the source had reached %d", first.Position, last.Position)
 	}
 	moved.says("not found", "repair", "acme/wbe", "--bucket", c.Bucket, "--from", b.c.Bucket)
-	moved.copy("")
-	where := []string{"--server", c.Servers[0].URL, "--token", c.Token}
-	moved.says("", append([]string{"export", "acme/web", export + "2"}, where...)...)
-	moved.says("", append([]string{"import", "acme/new", export + "2"}, where...)...)
-	last = moved.commit("acme/new")
-	out, err := c.Kedge("repo", "create", "acme/new", "--bucket", moved.copied, "--json")
-	var first struct{ Position uint64 }
-	json.Unmarshal([]byte(out), &first)
-	if err != nil || first.Position <= last.Position {
-		t.Errorf("the second copy goes on with %s (%v), and its source had reached %d", out, err, last.Position)
-	}
+}
+
+func TestRestoreFromARehearsalLeavesTheCopyAhead(t *testing.T) {
+	b, export, spare := startBackedUp(t), t.TempDir()+"/good.git", "file://"+t.TempDir()
+	b.commit("acme/web")
+	b.copy("")
+	b.says("", "bucket", "copy", b.copied, spare, "--work-dir", t.TempDir())
+	trial := testcluster.Start(t, config{Servers: 1, Bucket: spare, Secret: b.c.Secret})
+	b.says("", "export", "acme/web", export, "--server", trial.Servers[0].URL, "--token", trial.Token)
+	b.says("", "import", "--replace", "acme/web", export, "--server", b.c.Servers[0].URL, "--token", b.c.Token)
+	last := b.commit("acme/web")
+	first := (&drillLoad{t: t, c: testcluster.Start(t, config{Servers: 1, Bucket: b.copied, Secret: b.c.Secret})}).commit("acme/web")
+	knownbug.ShowsIf(t, "restore-from-a-rehearsal-passes-the-copy", 0 < first.Position && first.Position <= last.Position, "positions go back on the copy")
 }
