@@ -88,10 +88,19 @@ func (s *Service) MarkBegun(ctx context.Context, repo wal.Repo) {
 	}
 }
 
-// followsEntries reports whether an attempt has an entry whose proposer knew of a log, and so has not called [Service.CheckBeginning].
-func (a *attempt) followsEntries() bool {
-	follows := func(b *batch) bool {
-		return b != nil && (b.stored() || slices.ContainsFunc(b.requests, func(r *request) bool { return r.proposal.FollowsEntries() }))
+// beginsUnchecked reports whether a swap would create the index for someone who knew of a log, and so has not called
+// [Service.CheckBeginning], or for nobody. One that links nothing creates it all the same, for those who are waiting.
+func (m *machine) beginsUnchecked(a *attempt) bool {
+	if !m.head.Index.Unused() {
+		return false
 	}
-	return follows(a.carried) || slices.ContainsFunc(a.batches, follows)
+	requests := slices.Concat(m.waiting.proposals(), m.waiting.checkpoints, a.checkpoints)
+	for _, b := range slices.Concat([]*batch{a.carried}, a.batches, m.waiting.written) {
+		if b != nil {
+			requests = append(requests, b.requests...)
+		}
+	}
+	return len(requests) == 0 || slices.ContainsFunc(requests, func(r *request) bool {
+		return r.stored != nil || r.checkpoint != nil || r.proposal.FollowsEntries()
+	})
 }

@@ -33,6 +33,23 @@ func TestCommitterBeginsNoLogOverALostOne(t *testing.T) {
 	})
 }
 
+// An entry with files of its own is preceded by a swap that links nothing.
+func TestEmptySwapBeginsNoLogOverALostOne(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a := w.servers[0]
+		a.submit(newProposal())
+		a.submit(proposalOf(wal.Entry{Abandon: &wal.Abandon{}, After: w.head().Index.Fingerprint()}))
+		last := w.head()
+		push := proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: a.write(wal.KindPack)}}, After: last.Index.Fingerprint()})
+		must(0, w.bucket.Delete(w.Context(), testRepo.IndexKey()))
+		ctx, cancel := context.WithTimeout(w.Context(), 10*time.Second)
+		defer cancel()
+		if _, _, err := a.Submit(ctx, testRepo, push, last); err == nil || w.head().Version != bucket.Absent {
+			w.Errorf("the push gives %v, and the index has the version %q; want an error and no index", err, w.head().Version)
+		}
+	})
+}
+
 func TestFailedBeginningIsNotALoss(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		a := w.servers[0]

@@ -30,6 +30,8 @@ type swap struct {
 	timeout time.Duration
 	// patient says that the store's speed is in doubt. The timeout then counts from the end of the record's write.
 	patient bool
+	// unchecked says that it would create the index, and that nobody has looked for the files of a lost one.
+	unchecked bool
 
 	head             Head
 	write            wal.Write
@@ -60,7 +62,7 @@ func (m *machine) swap() {
 	m.lastSwap = m.now
 	m.start(&swap{
 		attempt: a, old: m.head, lineage: m.settler.lineage, written: written,
-		timeout: m.contest.swapTimeout(), patient: !m.contest.smooth(),
+		timeout: m.contest.swapTimeout(), patient: !m.contest.smooth(), unchecked: m.beginsUnchecked(&a),
 	})
 }
 
@@ -104,7 +106,7 @@ func (w *swap) run(ctx context.Context, s store) {
 	defer cancel()
 	deadline := time.AfterFunc(w.timeout, cancel)
 	defer deadline.Stop()
-	if w.old.Index.Unused() && w.followsEntries() {
+	if w.unchecked {
 		if w.err = s.checkBeginning(ctx, w.old); w.err != nil {
 			w.recordErr = w.err
 			return
