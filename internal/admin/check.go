@@ -113,7 +113,7 @@ func (m *importer) checkLFS(ctx context.Context) error {
 		if needed, err = m.source.reachablePointers(ctx, revisions(idsOf(m.wanted), nil)); err != nil {
 			return err
 		}
-		elsewhere, err := m.source.keptElsewhere(ctx, idsOf(m.wanted))
+		elsewhere, err := m.source.keptElsewhere(ctx, idsOf(m.wanted), "/"+string(m.Repo))
 		if err != nil {
 			return err
 		}

@@ -200,7 +200,7 @@ func (x *exporter) keptElsewhere(ctx context.Context) (pointers, error) {
 			tips = append(tips, ref.ID)
 		}
 	}
-	return x.git.keptElsewhere(ctx, distinct(tips))
+	return x.git.keptElsewhere(ctx, distinct(tips), "/"+string(x.Repo))
 }
 
 func (x *exporter) noteLFSObject(oid string, err error, all int) error {

@@ -113,6 +113,8 @@ func (h *otherHost) readReport(report string, pending map[string]wal.Update, sai
 		u, named := pending[name]
 		_, reason, _ := strings.Cut(strings.TrimSuffix(fields[2], ")"), " (")
 		switch {
+		case !named && fields[0] == "!":
+			refusal = cmp.Or(refusal, fmt.Errorf("%w: Git takes a name for the other host's %s", errRefused, name))
 		case !named:
 		case fields[0] != "!":
 			delete(pending, name)

@@ -172,7 +172,7 @@ func (k *kedgeTarget) claim(ctx context.Context, p plan, c consent) (_ plan, err
 
 // checkWorthCopying has the guards that apply to Kedge as a target alone.
 func (k *kedgeTarget) checkWorthCopying(c consent) error {
-	recorded := k.isActive() && (k.source.ID != "" || k.source.Position != 0)
+	recorded := k.isActive() && k.source.ID != ""
 	switch {
 	case c.force:
 	case len(k.Only) > 0 && !k.ofMany && (k.finishing || !k.isActive()) && len(k.ownedOf(k.from.refs))+len(k.ownedOf(k.sender.target)) == 0:

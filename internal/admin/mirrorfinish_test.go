@@ -302,4 +302,8 @@ func TestMoveNamesADamagedLFSObjectThatMightBeKeptElsewhere(t *testing.T) {
 		return damaged
 	})
 	m.incomplete(oidOf("logo"), m.args("*", "--finish")...)
+
+	m.work.Commit(map[string]string{".lfsconfig": "[lfs]\nurl = https://kedge.invalid/acme/own.git/info/lfs\n", "icon": lfsPointer("icon")})
+	m.incomplete(oidOf("icon"), "import", "acme/own", m.work.Dir)
+	m.incomplete(oidOf("icon"), "export", "acme/own", filepath.Join(t.TempDir(), "export"))
 }

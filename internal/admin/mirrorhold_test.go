@@ -278,6 +278,7 @@ func TestMirrorsOptionServesOnlyItsRefsAndOnlyWhileItIsSet(t *testing.T) {
 
 func TestMirrorGoesOnInABucketOfAnEarlierFormat(t *testing.T) {
 	m := newMove(t, testcluster.Config{Level: 6})
+	m.work.Commit(nil)
 	m.work.Git("push", m.old.url("acme/web"), "main")
 	m.work.Git("push", m.old.url("acme/done"), "main")
 	m.old.run("repo", "fork", "acme/web", "acme/brief", "--lifetime=1h")
@@ -287,10 +288,8 @@ func TestMirrorGoesOnInABucketOfAnEarlierFormat(t *testing.T) {
 	m.fails("give --force", m.args("acme/done")...)
 
 	m.old.run("repo", "delete", "acme/web")
-	stranger := m.c.Init(t)
-	stranger.Commit(map[string]string{"another": "project"})
-	stranger.Git("push", m.old.url("acme/web"), "main")
-	m.changesNothing("no commit in common", m.args("acme/web")...)
+	m.work.Git("push", m.old.url("acme/web"), "main~:refs/heads/main") // The successor shares a commit.
+	m.changesNothing("may be another repository", m.args("acme/web")...)
 
 	if _, err := m.c.Kedge("bucket", "format", m.c.Bucket, "7"); err != nil {
 		t.Fatal(err)

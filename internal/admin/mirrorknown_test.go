@@ -49,3 +49,13 @@ func TestMoveFromAReleaseThatListsNoBansKeepsThem(t *testing.T) {
 	_, err := m.work.Try(nil, "push", m.url("acme/web"), "main:leak")
 	knownbug.ShowsIf(t, "old-release-lists-no-bans", err == nil, "the purged file was pushed again")
 }
+
+func TestPushCopiesARefThatGitTakesForAnother(t *testing.T) {
+	_, w, work := oneCommit(t)
+	old := newHost(t, work)
+	work.Git("push", old.dir, "main", "main:refs/heads/refs/heads/agent/1")
+	work.Commit(nil)
+	work.Git("push", w.url("acme/web"), "main:agent/1")
+	_, err := w.c.Kedge(append([]string{"mirror", "acme/web", old.dir, "--push", "--only=agent/*"}, w.flags...)...)
+	knownbug.ShowsAs(t, "push-mirror-cannot-name-a-namesake", err, "Git takes a name for")
+}

@@ -127,6 +127,6 @@ func (m *Mirror) expected(ctx context.Context, missing pointers) (pointers, erro
 	if err != nil {
 		return nil, err
 	}
-	elsewhere, err := m.cache.keptElsewhere(ctx, tips)
+	elsewhere, err := m.cache.keptElsewhere(ctx, tips, "/"+string(m.Repo), m.from.shown)
 	return missing.except(elsewhere.except(damaged)), err
 }

@@ -108,6 +108,11 @@ func (m *Mirror) judge(ctx context.Context, p plan) error {
 	} else if replaced {
 		return m.stranger(p, "the source has been deleted, and another repository has its name")
 	}
+	if explained, err := m.isExplained(ctx, p); err != nil {
+		return err
+	} else if !explained {
+		return m.stranger(p, "the source's retained log does not show that it ever had the values here, so it may be another repository")
+	}
 	deletions := p.deletions()
 	if len(idsOf(p)) > 0 {
 		if related, err := m.isRelated(ctx, p); err != nil {
@@ -145,6 +150,23 @@ func (m *Mirror) stranger(p plan, evidence string) error {
 func isStranger(err error) bool {
 	held, ok := errors.AsType[*hold](err)
 	return ok && held.stranger
+}
+
+// isExplained stands in for the id of another Kedge's repository, if none is known. A plan that would drop a commit
+// needs that Kedge's log to show one of the values that it replaces.
+func (m *Mirror) isExplained(ctx context.Context, p plan) (bool, error) {
+	if m.Other == nil || m.source.ID != "" {
+		return true, nil
+	}
+	replacing := p.without(func(ref git.Ref) bool { return m.sender.target[ref.Name].IsZero() })
+	dropsNothing := true
+	for _, ref := range replacing[:min(len(replacing), sampleRefs)] {
+		if had, err := m.from.kedge.once(ctx, m.Repo, git.Ref{Name: ref.Name, ID: m.sender.target[ref.Name]}, git.ID{}); had || err != nil {
+			return had, err
+		}
+		dropsNothing = dropsNothing && !ref.ID.IsZero() && m.sender.isBehind(ctx, ref)
+	}
+	return dropsNothing || !m.claimed, nil // Before a mirror is active, any such plan is held back anyway.
 }
 
 // deletesTooMany reports whether the source looks emptied or replaced.

@@ -157,3 +157,12 @@ func TestPushToAKedgeGivesTheOptionsThatItNeeds(t *testing.T) {
 	w.incomplete(oidOf("lost"), "mirror", "acme/web", w.url("next/web"), "--push", "--admit", harmful)
 	checkEqual(t, work, w.url("acme/web"), w.url("next/web"))
 }
+
+func TestPushNamesARefThatGitTakesForAnother(t *testing.T) {
+	_, w, work := oneCommit(t)
+	old := newHost(t, work)
+	work.Git("push", old.dir, "main", "main:refs/heads/refs/heads/agent/1")
+	work.Commit(nil)
+	work.Git("push", w.url("acme/web"), "main:agent/1", "main:agent/2")
+	onePass(t, w.mirror(admin.MirrorOptions{URL: old.dir, Only: []string{"agent/*"}, Push: true}), "agent/1")
+}

@@ -125,7 +125,8 @@ func (d gitDir) pointersOfTips(ctx context.Context, tips []git.ID) (pointers, er
 }
 
 // keptElsewhere returns the objects that only such tips point to as name an LFS server in their .lfsconfig.
-func (d gitDir) keptElsewhere(ctx context.Context, tips []git.ID) (pointers, error) {
+// A file that has one of the repository's own addresses or names in it does not count.
+func (d gitDir) keptElsewhere(ctx context.Context, tips []git.ID, own ...string) (pointers, error) {
 	var names strings.Builder
 	for _, id := range tips {
 		fmt.Fprintf(&names, "%s:.lfsconfig\n", id)
@@ -150,7 +151,11 @@ func (d gitDir) keptElsewhere(ctx context.Context, tips []git.ID) (pointers, err
 			if err != nil {
 				return nil, err
 			}
-			namesServer[id] = git.NamesLFSServer([]byte(text))
+			isOwn := func(name string) bool {
+				name = strings.TrimSuffix(name, ".git")
+				return strings.Contains(text, name+".git") || strings.Contains(text, name+"/info/lfs")
+			}
+			namesServer[id] = git.NamesLFSServer([]byte(text)) && !slices.ContainsFunc(own, isOwn)
 		}
 		if namesServer[id] {
 			away = append(away, tips[i])

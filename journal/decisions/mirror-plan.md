@@ -13,7 +13,7 @@ A pass now lists both sides, fetches, judges all its changes, and only then writ
 | Is a pass held back? | A flag in the log until `--force`; or no state | No state. A held plan changes nothing, so the next judgement is the same. A flag would outlast an outage of the source that has ended, and needs format 7. |
 | Which LFS objects are owed? | A file in the cache; a list in the log; or look again | Look again, once in each process. The file was lost with the folder. The list has no bound, and misses refs that came another way. |
 | Which repository is the source? | Its URL; a shared commit; its id in the log | The id, and a shared commit as well. A clean successor can share its first commit, and two clusters can give the same id. |
-| The same, for a release that tells no id | Nothing; or a position at which it existed | The position. If the oldest retained event is a birth, and is later, the name has been used again. That was tried against formats 1, 2, 4 and 6. |
+| The same, for a release that tells no id | Nothing; or a position at which it existed | The position. If the oldest retained event is a birth, and is later, the name has been used again. That was tried against formats 1, 2, 4 and 6. A birth expires, so without an id a plan that drops commits also needs the source's log to explain it, and access is never widened. |
 | Has this mirror ended? | Refuse any name that was ever deleted; or keep ended mirrors with the name | Keep them. The first cannot tell a cut-over that is done from a repository that never came, so `'*' --finish` would fail for good, or lie. |
 | Are the credentials the same? | The user's name; or a digest of all of them | The digest, of 24 bits after 200,000 rounds, since readers see it. One name with two passwords can see different refs. Kedge's tokens count only by their view. |
 
@@ -29,6 +29,8 @@ If a source is made public, its copy's retained history is published with it, as
 
 - A cache that was cut short mends itself, so we took damage for harmless. One flipped bit does not: Git sends a cached object unchecked, and the target refused that ref in every pass. The cache is now checked after such a refusal.
 - `git ls-remote` fails where a first push would create the repository. A dry run tells the two apart.
+- For a host that names no symbolic refs, we first pushed, listed again, and put back a branch that had moved along. An independent check showed that this [rewound a `main`](../bugs/fixed/faults-of-the-rebuilt-mirror.md) that had moved for its own reasons. No write is made on a guess now.
+- A finished mirror whose repository was deleted counted as a success. After a trial move, the real one then exited with 0 and copied nothing.
 - To notice a mirror of itself, the first version looked at the source after setting `checking`. That setting cannot be removed again, so it now makes a change that changes nothing.
 
 ## What it costs
