@@ -59,6 +59,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Deleted names are forgotten by age, never to make room](decisions/large-deletions.md)
 1. [Splitting the largest types](decisions/large-types.md)
 1. [Entries that land late](decisions/late-entries.md)
+1. [Every change names a position, and the log judges it](decisions/late-requests-in-format-7.md)
 1. [The loop near its floor](decisions/loop-at-its-floor.md)
 1. [One spelling of a name: the log in lower case decides](decisions/names-in-another-case.md)
 1. [Three hundred servers that cannot reach each other](decisions/no-peers.md) (corrected by [a later entry](decisions/crowds.md))
@@ -123,6 +124,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The packs of a burst are folded after it ends](decisions/folds-after-a-burst.md)
 1. [Large blobs are written once more, and then left alone](decisions/freight.md)
 1. [An intent is never refused](decisions/intents.md)
+1. [A repository's identity is its lineage](decisions/kin.md)
 1. [When to merge packs](decisions/merge-policy.md)
 1. [A purge is a ban, and then the collection that we already had](decisions/purge.md)
 1. [Repacks get an allowance](decisions/repack-allowance.md)
@@ -138,6 +140,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A copy of the bucket is a sound bucket after every write](decisions/bucket-copy.md)
 1. [The bucket: options as arguments, drivers and wrappers](decisions/bucket-layers.md)
 1. [One identity of the store, and connections that outlast a burst](decisions/checked-connections.md)
+1. [A copy replaces a key only with one that follows from its own](decisions/copy-never-gets-worse.md)
 1. [Failover and partitions in a large fleet](decisions/failover-in-a-fleet.md)
 1. [A fold makes nobody wait, and a cold push waits for its bases together](decisions/folded-objects.md)
 1. [In a folder, readers sync too](decisions/folder-bucket.md)
@@ -177,6 +180,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A lost file is named, stops pushes, and can be put back](decisions/lost-files.md)
 1. [A fork that has lost its hold copies what it borrows](decisions/lost-holds.md)
 1. [Merging as Git does, or not at all](decisions/merging.md)
+1. [A mirror's pass is a plan that is judged whole](decisions/mirror-plan.md)
 1. [A token can lack the right to create repositories](decisions/no-create.md)
 1. [Forks share pins, which shrink in place](decisions/pins.md)
 1. [Public keys, and one file that tells a wrong secret](decisions/public-keys.md)
@@ -327,7 +331,13 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Lost data
 
 1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/open/address-moves-to-a-copy.md)
+1. [A copy misses a rollback whose traces have all expired](bugs/open/copy-misses-an-expired-rollback.md)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
+1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/open/mirror-deletes-what-its-host-hides.md)
+1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/open/own-connections-behind-a-pool.md)
+1. [A push is acknowledged without an LFS object, if an earlier push brought its pointer](bugs/open/pointer-tracked-later.md)
+1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/open/prune-through-the-active-view.md)
+1. [Rollbacks by hand can leave a log that names a missing file](bugs/open/rollbacks-to-and-fro.md)
 1. [An address that leads now to one store and now to another is not always noticed](bugs/open/store-changes-and-changes-back.md) (partly fixed)
 1. [A request with no key and no position, unread and never closed, can apply late](bugs/open/unread-request.md) (partly fixed)
 1. [A write that lands a second time, between two restores, can leave the log without its file](bugs/open/write-that-lands-twice.md) (partly fixed)
@@ -335,29 +345,44 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Wrong answer
 
 1. [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bugs/open/deepen-cuts-other-refs.md)
+1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/open/fork-of-a-forgotten-name-unlisted.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
+1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
+1. [A `--push` that is started again does not know what it had copied](bugs/open/push-mirror-has-no-record.md)
+1. [A squash that is pushed again can land twice in a `merge=union` file](bugs/open/repeated-squash-doubles-a-line.md)
+1. [A restore from a rehearsal takes a log beyond the backup's positions](bugs/open/restore-from-a-rehearsal-passes-the-copy.md)
+1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md)
 
 #### Security
 
 1. [One damaged spot on a disk still made a running server forget revocations](bugs/open/damaged-root-forgets-revocations.md) (partly fixed)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
+1. [A move from a release of format 6 drops its bans](bugs/open/old-release-lists-no-bans.md)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
+1. [An LFS object that is uploaded to a free name goes to whoever creates it](bugs/open/upload-to-a-free-name.md)
+1. [A writer sheds a repository's protections by taking its name once it is deleted](bugs/open/writer-takes-a-deleted-name.md)
 
 #### Broken promise
 
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
+1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md)
+1. [Commands follow a 307 or 308 of a change, though the changelog says that they follow none](bugs/open/command-follows-307.md)
+1. [A fetch sends again the files that a commit copies](bugs/open/copied-files-sent-again.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md)
+1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
-1. [On a folder store, a paused server can stop the other servers' pushes](bugs/open/paused-writer-holds-folder-lock.md)
+1. [`--push` cannot create `refs/heads/x` on a host that has `refs/heads/refs/heads/x`](bugs/open/push-mirror-cannot-name-a-namesake.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
+1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [One owner's slow receivers stopped another's large deliveries](bugs/open/slow-hooks-take-the-room.md) (partly fixed)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
+1. [A small change to a very large file is refused for want of disk](bugs/open/small-push-finds-no-disk.md)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A zone that starts all at once has the store throttle everyone](bugs/open/zone-returns-at-once.md)
 
@@ -375,6 +400,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A command with `--bucket` wrote through a gateway that ignores conditions](bugs/fixed/bucket-command-skips-the-probe.md)
 1. [A flag that repeated its variable was ignored, and the command went to another cluster](bugs/fixed/bucket-flag-ignored.md)
 1. [The loop for upgrades lost a fork's default branch that is not UTF-8](bugs/fixed/carried-default-branch-not-utf8.md)
+1. [A client's retry passed for a new request](bugs/fixed/client-retry-takes-new-position.md)
 1. [Eight connections that ended together let a write go unchecked](bugs/fixed/connections-closed-together-end-the-check.md)
 1. [A server on a copy of the bucket joined the live cluster](bugs/fixed/copied-bucket-joins.md)
 1. [A stale copy of a hold vouched for a swept file](bugs/fixed/copy-vouches-for-swept.md)
@@ -382,14 +408,20 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A page of another pack's buckets passed every check, and a collection dropped live objects](bugs/fixed/crc-of-sealed-bytes.md)
 1. [Damage to a parent's log hid a release from a fork that was put back](bugs/fixed/damage-hides-a-release.md)
 1. [A disk that gave a wrong byte once could make a push store it](bugs/fixed/damage-that-comes-and-goes.md)
+1. [One flipped bit of the data key left no server able to start on the backup](bugs/fixed/damaged-key-spoils-the-backup.md)
+1. [Damaged limits were copied over the good ones](bugs/fixed/damaged-limits-spoil-the-backup.md)
 1. [One push made a mistaken deletion permanent](bugs/fixed/delete-then-push.md)
+1. [A late deletion took work that came after its position](bugs/fixed/deletion-ignores-since.md)
 1. [The empty file, pushed as a delta, made a repository that nobody could clone](bugs/fixed/empty-file-as-delta.md)
+1. [A swap that linked nothing began a new log over a lost index](bugs/fixed/empty-swap-begins-a-log-over-a-lost-one.md)
 1. [An export rescued nothing if it met a loss after its bundle had begun](bugs/fixed/export-breaks-off-unrescued.md)
 1. [A failed export erased whatever else had been put into its folder](bugs/fixed/export-erases-what-it-did-not-write.md)
 1. [An export said that it had succeeded, and lacked data](bugs/fixed/export-leaves-data-out.md)
+1. [The rebuilt mirror could rewind another host's `main`, and finish with nothing](bugs/fixed/faults-of-the-rebuilt-mirror.md)
 1. [One or two connections that ended let a write go unchecked](bugs/fixed/few-closed-connections-end-the-check.md)
 1. [A slow sweep took files that had come back to their owner and been forked](bugs/fixed/files-come-back-behind-a-sweep.md)
 1. [A fork was acknowledged on a file that a restore of the bucket had removed](bugs/fixed/fork-across-a-restore.md)
+1. [A fork carried a damaged record into the backup](bugs/fixed/fork-carries-damage-into-the-backup.md)
 1. [A landing from a fork, and an export, dropped LFS objects whose pointers were unusual](bugs/fixed/forms-of-lfs-pointers.md)
 1. [A sweep that could not read a pin went on without it](bugs/fixed/half-made-sweep-plan.md)
 1. [Git with a credential helper posted with no position, so a push could apply twice](bugs/fixed/helper-push-has-no-position.md)
@@ -397,19 +429,37 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An import said that it had succeeded, and lacked data](bugs/fixed/import-leaves-data-out.md)
 1. [A warm or restarted server built on what the bucket no longer had](bugs/fixed/index-ahead-of-files.md)
 1. [Two restores in a row could leave the log without a record that the index had kept](bugs/fixed/kept-record-and-two-restores.md)
+1. [A commit with a key and a position overwrote a newer file](bugs/fixed/keyed-commit-ignores-since.md)
 1. [An older server took a push's label for the end of its view](bugs/fixed/label-taken-for-a-view.md)
 1. [A request that its client had given up applied later, and undid newer work](bugs/fixed/late-requests.md)
 1. [A restore that its client had given up wiped the pushes that came after](bugs/fixed/late-restore.md)
 1. [After `git remote set-url`, a push succeeded without its LFS objects](bugs/fixed/lfs-after-set-url.md)
+1. [A lost index and one push erased a repository from the backup](bugs/fixed/lost-index-erases-the-backup.md)
+1. [A lost data key was made anew, and then replaced the good one in the backup](bugs/fixed/lost-key-ends-webhooks-in-the-backup.md)
 1. [Rows of another pack's index made a merge drop a push](bugs/fixed/merge-trusts-another-index.md)
+1. [A mirror deleted a ref whose file on the source was empty](bugs/fixed/mirror-deletes-damaged-ref.md)
+1. [A mirror of a plain URL deleted the refs that narrower credentials hid](bugs/fixed/mirror-deletes-hidden-refs.md)
+1. [With `external_lfs`, a move left every stored LFS object behind](bugs/fixed/mirror-drops-stored-lfs.md)
+1. [A mirror that lost its work folder forgot the LFS objects that it owed](bugs/fixed/mirror-forgets-lacking-lfs.md)
+1. [Deletions that were held back were made by the next pass](bugs/fixed/mirror-hold-back-lapses.md)
+1. [A header in Git's configuration replaced `--other-token`](bugs/fixed/mirror-reads-with-another-token.md)
 1. [Servers went on acknowledging pushes into a folder bucket that had been moved aside](bugs/fixed/moved-folder-loses-pushes.md)
 1. [The hold of a namesake hid a good copy, and an undeleted repository was swept away](bugs/fixed/namesakes-hold-hides-a-copy.md)
+1. [An older copy could be copied over the backup](bugs/fixed/older-copy-overwrites-the-backup.md)
+1. [An older index rolled the backup back](bugs/fixed/older-index-rolls-the-backup-back.md)
 1. [A server whose address for the bucket led to an empty store went on working](bugs/fixed/one-server-on-another-store.md)
 1. [One wrong date from the store ended the retention window](bugs/fixed/one-wrong-date.md)
+1. [A purge reached the forks of an unrelated repository of the name](bugs/fixed/purge-reaches-unrelated-forks.md)
+1. [A purge destroyed the clean commits before a secret](bugs/fixed/purge-takes-clean-history.md)
 1. [A push dropped the only good copy of a damaged record](bugs/fixed/push-drops-a-good-record.md)
+1. [`--push` deleted the other host's `main` through a symbolic ref](bugs/fixed/push-mirror-deletes-main.md)
+1. [`--push` sent no LFS objects for refs that the other host had already](bugs/fixed/push-mirror-skips-lfs.md)
+1. [`--push` undid a rollback that was made on the other host](bugs/fixed/push-mirror-undoes-a-rollback.md)
+1. [Commits that named one position overwrote each other](bugs/fixed/racing-since-commits-overwrite.md)
 1. [A fork that is put back while its hold is being narrowed loses the released files](bugs/fixed/release-overtakes-restored-fork.md)
 1. [A renewed copy of a hold vouched for a file that had been swept](bugs/fixed/renewed-copy-vouches-for-swept.md)
 1. [A repair forgets the LFS objects that were lost with their table](bugs/fixed/repair-forgets-objects-of-a-lost-table.md)
+1. [`repair` succeeded though a fork had lost its pin](bugs/fixed/repair-passes-a-lost-pin.md)
 1. [`kedge repair` of a fork destroyed another fork's pack in a record that they share](bugs/fixed/repair-spoils-a-shared-record.md)
 1. [`kedge repair` of a fork wrote back stale or garbled bytes of another fork's pack](bugs/fixed/repair-writes-back-stale-bytes.md)
 1. [A new build replayed an old log to other verdicts, and dropped an acknowledged branch](bugs/fixed/replay-changes-verdicts.md)
@@ -417,7 +467,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A restore took refs from another table on its disk](bugs/fixed/restore-reads-another-table.md)
 1. [A fork that was put back was destroyed by its parent's sweep](bugs/fixed/restored-fork-swept.md)
 1. [A push was acknowledged on top of a file that a restore of the bucket had removed](bugs/fixed/restored-in-mid-push.md)
+1. [A report that was sent again undid a later failure](bugs/fixed/retried-check-undoes-failure.md)
+1. [A second `--finish` succeeded without the LFS objects that the first had named](bugs/fixed/second-finish-hides-missing-lfs.md)
 1. [One server with a shorter `--retain` shortened everyone's window](bugs/fixed/shorter-retain-destroys-history.md)
+1. [A squash dropped messages in silence](bugs/fixed/squash-drops-messages.md)
 1. [Kedge deleted files on a disk that it had not made](bugs/fixed/store-deletes-users-files.md)
 1. [A store whose clock was wrong ended the retention window early](bugs/fixed/stores-clock-is-believed.md)
 1. [A new repository needs a ref table of the restored fork that had its name](bugs/fixed/successor-needs-unheld-table.md)
@@ -426,17 +479,27 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The sweep deleted keys that Kedge had not written](bugs/fixed/sweep-deletes-foreign-keys.md)
 1. [A sweep that was paused missed a fork of a fork](bugs/fixed/sweep-misses-a-fork-of-a-fork.md)
 1. [An undelete that was cut off left a fork that its parent's purge destroyed](bugs/fixed/undelete-cut-off.md)
+1. [After a rename, collection took history that was inside its window](bugs/fixed/undeleted-history-expires-early.md)
 1. [An upload that was damaged behind a gateway was acknowledged](bugs/fixed/upload-without-checksum.md)
+1. [Git with another User-Agent had no position, and its late push applied](bugs/fixed/user-agent-loses-position.md)
 1. [The documented way from an older bucket lost settings and LFS objects](bugs/fixed/way-across-formats.md)
 1. [A fork joined a pin again under a membership that it had withdrawn](bugs/fixed/withdrawn-membership-used-again.md)
 
 #### Wrong answer
 
+1. [A limit that was set with `--bucket` did not bind](bugs/fixed/abandoned-count-leaves-limit-unbound.md)
 1. [A push whose upload had been swept was refused as "repository not found"](bugs/fixed/abandoned-entry-after-a-deletion.md)
 1. [Another pack's index made a lookup find an object that was not there](bugs/fixed/another-index-invents-an-object.md)
 1. [A clone that had begun still broke in three ways](bugs/fixed/answer-gaps.md)
+1. [An earlier position was read with today's default branch](bugs/fixed/at-takes-todays-default-branch.md)
 1. [A batch offered an LFS object that was known to be damaged, so a client deleted the last good copy](bugs/fixed/batch-vouches-for-damaged.md)
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
+1. [`kedge clone URL ../x` cloned elsewhere after a symbolic link](bugs/fixed/clone-dot-dot-through-a-link.md)
+1. [`kedge clone` ignored settings that nobody had thought of](bugs/fixed/clone-ignores-fetch-setting.md)
+1. [`kedge clone` missed settings and templates at relative paths](bugs/fixed/clone-misses-relative-settings.md)
+1. [`kedge clone` obeyed a line of attributes that Git skips](bugs/fixed/clone-reads-attributes-otherwise.md)
+1. [`kedge clone` mistook odd names](bugs/fixed/clone-takes-another-branch.md)
+1. [Landings found conflicts where Git has none, with no rename](bugs/fixed/conflicts-that-git-has-not.md)
 1. [The console cut lists and names without a word](bugs/fixed/console-cuts-lists.md)
 1. [The console hid a stopped server, its own silence and refused pushes](bugs/fixed/console-hides-trouble.md)
 1. [`git fetch --deepen` shortened the branches that it fetched](bugs/fixed/deepen-shortens-branches.md)
@@ -444,8 +507,14 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A draining server refused right pushes as late copies](bugs/fixed/drain-loses-position.md)
 1. [The feed, newest first, left out expired events without a word](bugs/fixed/expired-events-newest-first.md)
 1. [An export at the position of a deletion gave the refs of the name's next repository](bugs/fixed/export-at-the-deletion.md)
+1. [`--finish` failed beside the follower of many repositories](bugs/fixed/finish-fails-beside-follower.md)
+1. [No event said that a push had made a repository](bugs/fixed/first-push-is-no-creation.md)
+1. [A name in a flag was split at its commas](bugs/fixed/flag-split-at-comma.md)
 1. [A requested `gc` that kept garbage reported success](bugs/fixed/gc-keeps-garbage.md)
+1. [The Go client took a gateway's error for a refusal](bugs/fixed/go-client-believes-a-gateway.md)
 1. [On versitygw, a repository named `.sgwtmp` worked and was never listed](bugs/fixed/hidden-repository-name.md)
+1. [A webhook that was added with `--bucket` never got an event](bugs/fixed/hook-made-on-the-bucket.md)
+1. [A repository's own hook was never told of its undelete](bugs/fixed/hook-misses-undelete.md)
 1. [The API ignored some bodies, and let a field in another case replace the first](bugs/fixed/ignored-fields.md)
 1. [The new checks of import and export failed where nothing was wrong, or left a backup's LFS objects out](bugs/fixed/import-checks-refuse-too-much.md)
 1. [An import made a branch that it had left out the default one](bugs/fixed/import-clash-takes-default-branch.md)
@@ -456,9 +525,16 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [JGit's push through `/only/agent/4%2F` was shown `agent/42`](bugs/fixed/jgit-loses-a-views-slash.md)
 1. [A server that started from a checkpoint remembered a key that the others had forgotten](bugs/fixed/keys-of-a-stack-forgotten-apart.md)
 1. [`-o dry_run` really landed](bugs/fixed/landing-option-misread.md)
+1. [A late copy brought back a cancelled landing](bugs/fixed/late-copy-revives-cancelled-landing.md)
+1. [A late merge landed what its source had gained since](bugs/fixed/late-merge-lands-later-commits.md)
 1. [The Go client said `over_limit` of a commit that was made](bugs/fixed/limit-refuses-a-copy.md)
+1. [`verify` said that a fork had lost a pin that it still had](bugs/fixed/marked-membership-called-lost.md)
+1. [A `.lfsconfig` that names another server gave status 3 for good](bugs/fixed/mirror-fails-on-lfsconfig.md)
 1. [`git push --mirror` landed a stored ref named `refs/for/main`](bugs/fixed/mirror-push-lands.md)
+1. [A mirror took another folder than Git, itself, or patterns that match nothing](bugs/fixed/mirror-takes-wrong-arguments.md)
+1. [A mistyped collection on the backup ended the copying](bugs/fixed/mistyped-gc-ends-the-backup.md)
 1. [`gc` of a new repository failed while it was being cloned](bugs/fixed/new-repository-held-back.md)
+1. [One flipped bit in one pack's index made a rescue export nothing](bugs/fixed/one-bit-empties-the-rescue.md)
 1. [A folder's next page was empty after a deletion, and a short prefix listed every ref](bugs/fixed/pages-and-prefixes.md)
 1. [Pages skipped the files of a tree that was out of order](bugs/fixed/pages-of-unsorted-trees.md)
 1. [Another derived file's bytes were read as good](bugs/fixed/part-of-another-derived-file.md)
@@ -466,14 +542,19 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A patch could join two lines, or overwrite a file that it did not match](bugs/fixed/patch-joins-lines.md)
 1. [A patch with no prefixes committed `src/new.py` as `new.py`](bugs/fixed/path-in-another-spelling.md)
 1. [With --own-connections, right pushes by JGit and go-git were refused](bugs/fixed/position-on-another-connection.md)
+1. [A restore from the backup took a log beyond the backup's positions](bugs/fixed/positions-go-back-on-a-copy.md)
+1. [A purge blamed a fork that did not exist](bugs/fixed/purge-blames-a-missing-fork.md)
+1. [After a purge, an earlier listing answered 503 for good](bugs/fixed/purge-breaks-earlier-listings.md)
 1. [A store that mishandled a range of the index was not refused](bugs/fixed/ranges-of-the-index.md)
 1. [Behind a redirect, the commands and the Go client reported changes that were never sent](bugs/fixed/redirect-acknowledges.md)
 1. [A ref's name that is not UTF-8 was silently changed](bugs/fixed/ref-name-not-utf8.md)
 1. [The limit on refs was judged by a count that was out of date](bugs/fixed/refs-counted-too-early.md)
+1. [A rehearsal posted to the real webhooks](bugs/fixed/rehearsal-posts-to-real-webhooks.md)
 1. [`kedge repair` failed for an LFS object that was another repository's, or had been uploaded again](bugs/fixed/repair-fails-for-other-lfs.md)
 1. [`kedge repair` said that a file was missing which it had just put back](bugs/fixed/repair-fails-on-a-late-report.md)
 1. [`kedge repair` stopped at damage that it had just mended](bugs/fixed/repair-fails-on-mended-damage.md)
 1. [`kedge repair` found nothing in a copy of a folder store, if the name had a capital or a leading dot](bugs/fixed/repair-from-folder-copy.md)
+1. [`repair` forgot an LFS object that was lost with its table](bugs/fixed/repair-hides-an-lfs-loss.md)
 1. [`kedge repair` of a parent succeeded while an LFS object that only a fork points to was lost](bugs/fixed/repair-misses-a-forks-lfs.md)
 1. [`kedge repair` succeeded while an LFS object of a repository that can be undeleted was lost](bugs/fixed/repair-misses-deleted-lfs.md)
 1. [`kedge repair` of a parent succeeded while a second fork's pack in one record was damaged](bugs/fixed/repair-skips-a-second-pack.md)
@@ -481,23 +562,34 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge repair` succeeded while an LFS object was listed and could not be read](bugs/fixed/repair-skips-listed-lfs.md)
 1. [`kedge repair` of a parent succeeded while a file that only its forks use was damaged](bugs/fixed/repair-skips-what-forks-hold.md)
 1. [`kedge repair` succeeded while an LFS object was still lost](bugs/fixed/repair-succeeds-without-lfs.md)
+1. [A rebase that was pushed again landed again](bugs/fixed/repeated-rebase-lands-again.md)
+1. [A mirror of `'*'` took a repository back from the mirror that had replaced it](bugs/fixed/replaced-mirror-takes-back.md)
 1. [A landing that was posted again was called rejected, though it had landed](bugs/fixed/reposted-landing-called-rejected.md)
+1. [A rescue of a fork that had lost its first record found no objects](bugs/fixed/rescue-of-a-fork-finds-nothing.md)
 1. [An interrupted `kedge repo restore` advised a second run, which undid the first](bugs/fixed/restore-again-undoes-it.md)
 1. [`kedge repo restore` of a ref under `refs/for/` landed its commit](bugs/fixed/restore-lands.md)
 1. [A read that began after a restore was served from the abandoned log](bugs/fixed/restore-missed.md)
 1. [Servers started on stores that the check rejects](bugs/fixed/server-starts-on-unfit-store.md)
 1. [A clone that was cut by date or by a ref could not be deepened](bugs/fixed/shallow-commit-never-sent.md)
+1. [`--shallow-since` of the epoch brought no history](bugs/fixed/shallow-since-epoch.md)
 1. [A refused push's copy applied if its label was shared](bugs/fixed/shared-label-hides-a-refusal.md)
 1. [The start of a record of the commit graph passed for all of it](bugs/fixed/shorter-record-of-another-layer.md)
 1. [Collection broke a clone that outlasted the retention window](bugs/fixed/slow-clone-collected.md)
+1. [A retry whose body stalled made the clients call a commit refused](bugs/fixed/stalled-retry-called-refused.md)
 1. [A token's view that ended in a star showed only the default branch](bugs/fixed/star-in-a-tokens-view.md)
 1. [Through a view's URL, a submodule got its parent's files](bugs/fixed/submodule-through-view.md)
 1. [A landing garbled a commit in Latin-1, and two files were listed under one name](bugs/fixed/text-that-is-not-utf8.md)
+1. [A second undelete emptied the list of forks](bugs/fixed/twice-undeleted-parent-lists-no-forks.md)
 1. [Calls no longer shared connections with the pings and checks that guarded them](bugs/fixed/two-pools-of-connections.md)
 1. [A second undelete hid the loss of an LFS object](bugs/fixed/undelete-forgets-lost-lfs.md)
+1. [On a copy, a repository that was undeleted under a new name lost its past](bugs/fixed/undelete-on-a-copy-hides-its-past.md)
+1. [A fork that was put back, deleted and undeleted was called damaged](bugs/fixed/undeleted-fork-names-lost-files.md)
+1. [Undoing a restore left the wrong default branch](bugs/fixed/undoing-a-restore-loses-default-branch.md)
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
+1. [`kedge usage` listed a repository that had never existed](bugs/fixed/usage-lists-claimed-names.md)
 1. [`verify` goes on failing after a lost LFS object has been uploaded again](bugs/fixed/verify-after-lfs-upload-again.md)
 1. [`verify` could call a right commit graph damaged](bugs/fixed/verify-false-graph-damage.md)
+1. [`verify` passed over what an undelete needs](bugs/fixed/verify-misses-earlier-deletions.md)
 1. [`verify` misses an LFS object of format 4 that is lost with its note](bugs/fixed/verify-misses-format-4-lfs.md)
 1. [`verify` called a repository sound that had lost an LFS object](bugs/fixed/verify-misses-lost-lfs.md)
 1. [`verify` took the purge of a deleted repository for a loss of its LFS objects](bugs/fixed/verify-overtaken-by-purge.md)
@@ -513,11 +605,17 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A repository's administrator could waive a check that protects the server](bugs/fixed/admit-expansion.md)
 1. [Access was checked when a request arrived, and acted on later](bugs/fixed/checked-early-used-late.md)
 1. [A path with `..` took the Go client to another repository](bugs/fixed/client-path-leaves-repository.md)
+1. [A revocation that was sent to a mistyped bucket was confirmed](bugs/fixed/command-succeeds-on-an-empty-bucket.md)
+1. [The copy of a bucket kept a purged secret in the files of an erased fork](bugs/fixed/copy-keeps-an-erased-forks-secret.md)
 1. [A server with a damaged disk forgot revocations in a restore of the bucket](bugs/fixed/damaged-list-forgets-revocations.md)
 1. [A writer could take the default branch from a protected main](bugs/fixed/default-branch-late.md)
 1. [A ref that had a protected ref's short name before the protection was still taken for it](bugs/fixed/earlier-namesake.md)
+1. [An empty flag was taken for an absent one](bugs/fixed/empty-flag-means-everything.md)
 1. [An empty list allowed everything](bugs/fixed/empty-list.md)
 1. [An escaped letter took a stranger past HAProxy to the metrics](bugs/fixed/escaped-path-passes-proxy.md)
+1. [A restarted follower brought back a repository that was deleted after its cut-over](bugs/fixed/finished-mirror-revives-repository.md)
+1. [A fork gave a name an object that it had banned](bugs/fixed/fork-brings-back-purged-object.md)
+1. [A writer's fork left its bans on a free name](bugs/fixed/fork-leaves-bans-on-a-name.md)
 1. [A restore during a fork removed the key that says how far the fork sees](bugs/fixed/forked-key-removed.md)
 1. [`kedge repo gc` succeeded, and kept garbage that a push or a rival had saved meanwhile](bugs/fixed/gc-outrun-by-a-push.md)
 1. [`kedge repo gc` succeeded, and kept what a deleted repository should have lost](bugs/fixed/gc-silent-about-deleted.md)
@@ -527,27 +625,43 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Given a folder that is no repository, an import published the one around it](bugs/fixed/import-enclosing-repo.md)
 1. [A missing value was read as no limit, and a key that could not be read was dropped](bugs/fixed/input-that-was-ignored.md)
 1. [A landing moved a branch that had a protected tag's name](bugs/fixed/landing-on-a-namesake.md)
+1. [A waiting landing outlived the secret that signed its token](bugs/fixed/landing-outlives-its-secret.md)
+1. [A large squash published the history that it left out](bugs/fixed/large-squash-publishes-history.md)
+1. [A late success outranked another reporter's failure](bugs/fixed/late-check-copy-hides-a-failure.md)
+1. [After a restore, a late success replaced a newer failure](bugs/fixed/late-check-crosses-a-restore.md)
+1. [Owners' hooks, cancellations and limits took no position](bugs/fixed/late-command-undoes-newer-change.md)
 1. [A late undelete, fork or creation brought back a repository that had been deleted](bugs/fixed/late-creations.md)
 1. [A live log in the console went on after sign-out](bugs/fixed/live-log-outlasts-sign-out.md)
 1. [A lost file named a fork's hidden parent to the fork's readers](bugs/fixed/loss-names-the-parent.md)
 1. [After a merge, `kedge repo gc` again left a secret in a fork that had inherited it](bugs/fixed/merge-hides-forks-garbage.md)
 1. [`kedge token` printed a token for every repository when it was asked for a narrow one](bugs/fixed/mint-wider-than-asked.md)
+1. [The mirror's push option lifted the protections of refs that it did not cover](bugs/fixed/mirror-option-lifts-other-protections.md)
+1. [A mirror published a private repository whose name a public one had taken](bugs/fixed/mirror-publishes-deleted-repository.md)
+1. [After a move to a copy, a purge of a mistyped name succeeded](bugs/fixed/mistyped-purge-succeeds-after-a-move.md)
+1. [A move, or an export and an import, dropped bans and lifetimes](bugs/fixed/move-drops-bans.md)
 1. [A token with an id such as `token:7` could not be revoked by that id](bugs/fixed/odd-id-cannot-be-revoked.md)
 1. [After an older index was put back, a revoked token worked, and a fork read private LFS objects](bugs/fixed/older-index-opens-doors.md)
 1. [One repository decided the bytes of another's answers](bugs/fixed/other-tenants-bytes.md)
 1. [Any writer could move a protected tag to a descendant](bugs/fixed/protected-tag-moved.md)
+1. [A purge missed renamed repositories, and the forks from before a rename](bugs/fixed/purge-misses-renames.md)
+1. [What format 4 had undeleted could never be purged](bugs/fixed/purge-never-ends-after-an-old-undelete.md)
 1. [A landing that waited for its turn was applied after its token's key had been removed](bugs/fixed/queued-landing-outlives-key.md)
+1. [A lifetime in quotes made a token that lasted for centuries](bugs/fixed/quoted-lifetime-lasts-centuries.md)
 1. [A slow reader could keep a secret from being purged](bugs/fixed/reader-delays-purge.md)
 1. [A token whose key had been removed went on working in the requests that it held open](bugs/fixed/removed-key-keeps-working.md)
 1. [A sweep deleted a stop of LFS uploads that had just been renewed](bugs/fixed/renewed-stop-swept.md)
+1. [A second purge exited 0 where the first had warned](bugs/fixed/repeated-purge-drops-its-warning.md)
 1. [Calls between servers could be recorded and replayed](bugs/fixed/replayed-call.md)
 1. [A revocation was confirmed and did nothing, and an early token could not be revoked](bugs/fixed/revocation-that-did-nothing.md)
 1. [`kedge token revoke` said "Revoked" of a token with something before it](bugs/fixed/revoke-takes-pasted-token-for-id.md)
+1. [A token for `refs/for/main` could land on `maintenance`](bugs/fixed/right-to-land-covers-other-branches.md)
 1. [Root gave a folder store's owner a file that it had not made](bugs/fixed/root-gives-away-through-links.md)
 1. [`kedge repo gc` left a secret in a fork that had inherited it](bugs/fixed/secret-stays-in-fork.md)
 1. [A tag could take the place of a protected branch](bugs/fixed/shadowed-branch.md)
 1. [A token that an older build had narrowed to the view `refs*` listed more than its parent](bugs/fixed/star-widens-an-older-token.md)
 1. [One token could pile up stops of LFS uploads, which each of its batches then listed](bugs/fixed/stops-pile-up.md)
+1. [A waiting landing brought back what a force-push had removed](bugs/fixed/waiting-landing-undoes-force-push.md)
+1. [A writer could make `refs/tags/HEAD` and `refs/heads/origin/main`](bugs/fixed/writer-takes-a-clones-name-for-main.md)
 
 #### Crash or hang
 
@@ -572,9 +686,11 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One push could hold every replica of its repository for 19 s, in the rule on namesakes](bugs/fixed/namesakes-costly-to-judge.md)
 1. [One long entry of a tree was parsed again for each entry of another](bugs/fixed/padded-mode-spins.md)
 1. [A padded object cost every later reader memory that nobody counted](bugs/fixed/padded-stream.md)
+1. [A commit of purged content held up its branch](bugs/fixed/purged-content-stalls-landings.md)
 1. [A writer's own push id made a server spin for ever, and a shared refusal was written to](bugs/fixed/push-id-spins.md)
 1. [Strangers and readers used up others' places, the bucket's bytes, and the disk for uploads](bugs/fixed/readers-take-others-places.md)
 1. [Tiny restores of large forks took a server past six times its memory](bugs/fixed/restores-fill-memory.md)
+1. [One unanswered request stopped a mirror for good, in silence](bugs/fixed/stalled-source-hangs-mirror.md)
 1. [A starting server held every request for minutes if the store answered reads but not swaps](bugs/fixed/starting-server-holds-requests.md)
 1. [One repository could stop the sweep of all, and a requested `gc` could lose its turn](bugs/fixed/sweep-never-ends.md)
 1. [Putting an older index back could stop a repository's upkeep for good](bugs/fixed/upkeep-stuck-after-restore.md)
@@ -583,6 +699,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [A link with a NUL in it kept a commit from being archived](bugs/fixed/archive-of-a-link-with-nul.md)
 1. [One large damaged LFS object kept the sound ones of its batch from being fetched](bugs/fixed/batch-waits-for-damaged.md)
+1. [Blame refused 15 MB of history](bugs/fixed/blame-refuses-small-history.md)
 1. [An overloaded server answered the API in plain text, and the commands blamed `--server`](bugs/fixed/busy-is-not-json.md)
 1. [While the tail was nearly full, every push read the whole index](bugs/fixed/busy-tail-costs-each-push-a-read.md)
 1. [A page of another file's records passed in the cache](bugs/fixed/cache-crc-of-a-clients-records.md)
@@ -592,8 +709,12 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The check of a new connection failed on stores that had worked, and hid a refusal](bugs/fixed/check-of-a-connection-misreads-the-store.md)
 1. [An upgraded server with no clients shut the earlier ones out of repositories](bugs/fixed/checkpoint-shuts-out-earlier-build.md)
 1. [The checksums of mapped files were in no budget](bugs/fixed/checksums-in-no-budget.md)
+1. [`kedge clone` failed in another user's folder](bugs/fixed/clone-into-anothers-folder.md)
 1. [A repository with a million distinct tips could not be cloned](bugs/fixed/clone-of-many-tips.md)
+1. [SIGHUP left half a clone](bugs/fixed/clone-outlives-a-hangup.md)
 1. [A cold server answered a fetch with a whole clone](bugs/fixed/cold-haves.md)
+1. [The copier gave up on a brief SlowDown](bugs/fixed/copy-gives-up-when-throttled.md)
+1. [The copier ignored the region of the copy's profile](bugs/fixed/copy-ignores-profiles-region.md)
 1. [A server whose disk refused its copy read the bucket for as long as it was in demand](bugs/fixed/copy-on-a-refusing-disk.md)
 1. [A crowd changed its committer every second, and three could take turns for ever](bugs/fixed/crowd-changes-its-committer.md)
 1. [A history of many landings could not be paged through the guide's proxies](bugs/fixed/cursor-too-long-for-proxies.md)
@@ -606,9 +727,11 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A peer said that it had written an earlier build's list of files in use, and had not](bugs/fixed/earlier-builds-list-not-written.md)
 1. [Deletions that delete nothing are logged past every limit](bugs/fixed/empty-deletions-pass-limits.md)
 1. [Every server that was in demand copied the large blobs](bugs/fixed/every-server-copies-large-blobs.md)
+1. [The store's `ExpiredToken` failed pushes and fetches](bugs/fixed/expired-token-fails-requests.md)
 1. [Branches did not expire in a repository that was pushed to seldom but steadily](bugs/fixed/expiry-never-due.md)
 1. [An interrupted request began the retention window of an idle repository again](bugs/fixed/failed-read-begins-a-window-again.md)
 1. [When a paused committer woke, pushes through other servers could take over a second](bugs/fixed/failover-over-a-second.md)
+1. [`'*' --finish` left a repository locked that had been deleted at the source](bugs/fixed/finish-leaves-repository-locked.md)
 1. [A second `--finish` reported success for refs that were never copied](bugs/fixed/finish-with-other-patterns.md)
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)
 1. [A cache that was full for a moment stopped copying for ten minutes](bugs/fixed/full-cache-pauses-the-copy.md)
@@ -621,15 +744,23 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An import made parts that it did not need, and gave up on a folder that had moved](bugs/fixed/import-parts-needless-or-missing.md)
 1. [Any writer could make a repository's backups fail to import](bugs/fixed/import-ref-clashes.md)
 1. [One ref that was in another's way stopped every later import](bugs/fixed/import-stuck-on-a-clash.md)
+1. [An import of a URL that was interrupted could never be resumed](bugs/fixed/interrupted-import-never-resumes.md)
+1. [A refusal or a skip began a log, past every limit](bugs/fixed/keyed-refusals-pass-limits.md)
+1. [One kill doubled a fork's lifetime](bugs/fixed/kill-doubles-fork-lifetime.md)
 1. [A command of root's that is killed can leave a folder that the server cannot use](bugs/fixed/killed-root-leaves-a-folder.md)
+1. [The manifest for Kubernetes could not start on IPv6](bugs/fixed/kubernetes-manifest-fails-on-ipv6.md)
 1. [Under a limit of a few bytes on pushes, a landing got no answer](bugs/fixed/landing-under-a-tiny-limit.md)
 1. [A slow store could never delete a thousand keys](bugs/fixed/large-deletion-on-a-slow-store.md)
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
+1. [A part that landed twice under KMS failed its push](bugs/fixed/late-part-fails-push.md)
 1. [Git LFS did not work through `URL/active`](bugs/fixed/lfs-through-the-active-view.md)
 1. [Every depth-1 clone by libgit2 1.9 failed](bugs/fixed/libgit2-shallow-clone.md)
 1. [A cold server's listing of refs broke off if it could not read the rest of a table](bugs/fixed/listing-loses-its-table.md)
+1. [A long export from the backup ended the copying](bugs/fixed/long-export-ends-the-backup.md)
+1. [After one table of LFS objects was lost, the rescue exported nothing](bugs/fixed/lost-lfs-table-stops-every-export.md)
 1. [After a loss in a parent with many forks, pushes to them got no answer](bugs/fixed/many-forks-hang-on-a-loss.md)
 1. [Pushes timed out if only some reads of the store had an object's metadata](bugs/fixed/metadata-on-some-reads.md)
+1. [One LFS object that was lost behind its link failed every pass](bugs/fixed/mirror-stuck-on-lost-lfs-object.md)
 1. [A mirror finished without the refs that its token could not see](bugs/fixed/mirror-through-a-view.md)
 1. [Large requests were cut off in a line for memory that was moving](bugs/fixed/moving-line-for-memory-refused.md)
 1. [A cold server that was in demand built no copy](bugs/fixed/never-warms.md)
@@ -643,6 +774,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A file that only the parent has lost stops all its forks](bugs/fixed/parents-loss-stops-forks.md)
 1. [A restore's pause could fail a landing](bugs/fixed/pause-fails-landings.md)
 1. [A server took its own pause for an outage of storage](bugs/fixed/pause-taken-for-outage.md)
+1. [On a folder store, a paused server can stop the other servers' pushes](bugs/fixed/paused-writer-holds-folder-lock.md)
 1. [A server with no peers never landed a push, and a committer could pause for too long](bugs/fixed/peerless-server-starves.md)
 1. [The same few logs got all of a server's polls](bugs/fixed/polls-starve-some-logs.md)
 1. [A primary could take its own swap for another server's](bugs/fixed/primary-replaced-by-itself.md)
@@ -650,9 +782,13 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A purge broke off an LFS download that had begun](bugs/fixed/purge-breaks-lfs-download.md)
 1. [A purge broke off a push, a fork or an undelete that used the name again](bugs/fixed/purge-breaks-off-a-push.md)
 1. [A push from a clone with over 100,000 shallow commits was called malformed](bugs/fixed/push-limits.md)
+1. [`--push` failed where `git push` worked](bugs/fixed/push-mirror-has-its-own-transport.md)
+1. [Push options were stored past the limit on bytes](bugs/fixed/push-options-pass-the-bytes-limit.md)
+1. [The Python client broke on a job's line with U+0085](bugs/fixed/python-client-splits-job-line.md)
 1. [Forks that waited for a checkpoint outlasted an outage of storage by up to 30 s](bugs/fixed/queued-forks-outlast-an-outage.md)
 1. [Large pushes, and reads of the limits, ended one by one in an outage](bugs/fixed/queued-pushes-outlast-an-outage.md)
 1. [A server that started on a full store blamed its credentials](bugs/fixed/quota-taken-for-wrong-credentials.md)
+1. [Patches that raced for one file got a false conflict](bugs/fixed/racing-patches-refused.md)
 1. [A limit on requests made a repository with many LFS objects impossible to back up](bugs/fixed/rate-limit-ends-export.md)
 1. [The read before an acknowledgement could starve, and had no bound](bugs/fixed/reads-before-acknowledging.md)
 1. [Pushes that a limit refused were logged, and used up the owner's room](bugs/fixed/refusals-fill-the-owner.md)
@@ -662,11 +798,14 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork that was made during its ancestor's damage acknowledged no push after the repair](bugs/fixed/renewed-copies-hang-a-fork.md)
 1. [Repeated uploads of one LFS object held up other clients' pushes](bugs/fixed/repeated-lfs-uploads-hold-up-pushes.md)
 1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
+1. [One restart cost a whole sweep](bugs/fixed/restart-costs-a-sweep.md)
+1. [A restore passed the repository's size limits](bugs/fixed/restore-ignores-size-limits.md)
 1. [A repository that was larger than one push could not be restored](bugs/fixed/restore-sends-all-history.md)
 1. [After an upgrade, a server that was given `--full-copies` did not start](bugs/fixed/retired-flag-stops-server.md)
 1. [`gc` could return while a rollup had a collected object](bugs/fixed/rollup-keeps-swept-records.md)
 1. [An export by root left files in a folder store that its server could not open](bugs/fixed/root-owns-files-in-folder.md)
 1. [A push to unlisted refs did not always work the second time](bugs/fixed/second-try-refused.md)
+1. [A server that was held while it started came up below the level](bugs/fixed/server-starts-below-the-level.md)
 1. [A server's wrong clock kept a secret, and nothing could overrule it](bugs/fixed/servers-clock-puts-off-collection.md)
 1. [A push was taken for a copy of another at the same URL](bugs/fixed/shared-label-stops-a-push.md)
 1. [Pushes are refused as too many after a log has skipped positions](bugs/fixed/skip-counts-as-a-backlog.md)
@@ -675,12 +814,14 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [On an overloaded machine, a fork of a busy repository can take over 15 s](bugs/fixed/slow-forks-under-overload.md)
 1. [Any writer could keep a restore from being made, by sending landings slowly](bugs/fixed/slow-landing-voids-a-restore.md)
 1. [An upload to the store over a slow link was cut off as stalled](bugs/fixed/slow-link-to-store.md)
+1. [With a slow source, one failure of the target ended the copy of a large file](bugs/fixed/slow-source-spends-copys-retries.md)
 1. [After an outage, a slow store was never used again](bugs/fixed/slow-store-never-recovers.md)
 1. [Five owners' huge webhook bodies filled the heap, and another's requests were cut off](bugs/fixed/spare-room-fills-the-heap.md)
 1. [A released copy of a hold charged an owner for a stranger's fork](bugs/fixed/stale-copy-charges-owner.md)
 1. [A server that had stood in for the committer rewrote a busy repository, and pushes waited for seconds](bugs/fixed/stand-in-rewrites-a-busy-repository.md)
 1. [A server that could not start did not say why](bugs/fixed/start-hides-its-cause.md)
 1. [In a long outage, an overloaded server took 20 s to refuse a request](bugs/fixed/start-waits-out-a-long-outage.md)
+1. [A server that was starting refused API calls in plain text](bugs/fixed/starting-server-answers-in-text.md)
 1. [A clone that was read steadily at 5 to 20 KB/s was cut off](bugs/fixed/steady-reader-cut.md)
 1. [A few readers that had stopped kept their owner's other agents out for 11 minutes](bugs/fixed/stopped-readers-keep-others-out.md)
 1. [Stops of LFS uploads could stay in the bucket for ever](bugs/fixed/stops-never-swept.md)
@@ -692,6 +833,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A writer can push a tree that no client can check out](bugs/fixed/tree-that-cannot-be-checked-out.md)
 1. [Two servers with slow reads broke off pushes to the healthy ones](bugs/fixed/two-slow-committers.md)
 1. [An undelete drops the history if its new name has a log, though it never had a repository](bugs/fixed/undelete-into-a-begun-log.md)
+1. [An undelete under a name that had been used left its history behind](bugs/fixed/undelete-to-a-used-name-drops-history.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)
@@ -715,6 +857,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An import gave up when a push was refused with "try again shortly"](bugs/fixed/import-gave-up-in-an-outage.md)
 1. [Tests of import, export and collection could fail with nothing wrong](bugs/fixed/import-test-bound.md)
 1. [A test waited 90 s for an import that did nothing](bugs/fixed/import-test-waited-in-vain.md)
+1. [Two expected failures took any error for their bug](bugs/fixed/known-bugs-took-any-error.md)
 1. [The lab's client did not answer a challenge to a POST](bugs/fixed/lab-client-ignores-late-challenge.md)
 1. [A newcomer fought the committer of a crowd whenever one swap was late](bugs/fixed/newcomer-fights-a-late-committer.md)
 1. [The race detector crashed in a test with a fake clock](bugs/fixed/race-detector-crashes-in-a-bubble.md)
