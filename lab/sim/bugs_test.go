@@ -90,7 +90,7 @@ var bugs = []bug{
 			{"log/commit/swap.go", "\tm.contest.noAnswer(", "m.fail(bucket.ErrConflict)\nm.contest.noAnswer("},
 			{"log/commit/forward.go", "if err == nil || ctx.Err() != nil ||", "if err == nil || errors.Is(err, bucket.ErrConflict) || ctx.Err() != nil ||"},
 			{"propose/verdict.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
-			{"propose/verdict.go", "p.set.tasks.Go(func() {\n\t\tdefer answered()\n\t\tp.send(sending, proposal, known)\n\t})", `
+			{"propose/verdict.go", "p.set.tasks.Go(func() {\n\t\tdefer answered()\n\t\t_ = guard.Run(func() error { p.send(sending, proposal, known); return nil }) // Only the log can tell what became of it.\n\t})", `
 				deciding, lose := context.WithCancelCause(deciding)
 				p.set.tasks.Go(func() {
 					head, committer, err := p.set.commits.Submit(sending, p.Repo(), proposal, known)
@@ -116,7 +116,7 @@ var bugs = []bug{
 	{
 		// The committer takes the swap's success for that of both writes.
 		"ignore-carried-write", regexp.MustCompile(`before its record was written|the bucket lacks`),
-		[]edit{{"log/commit/swap.go", "w.recordErr = s.putRecord(", "_ = s.putRecord("}},
+		[]edit{{"log/commit/swap.go", "w.recordErr = guard.Run(", "_ = guard.Run("}},
 	},
 	{
 		// A committer drops the bytes of a record that nobody has written.
