@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
@@ -39,6 +40,7 @@ func checkLFS(t *testing.T, c *testcluster.Cluster, repo, content string, want i
 func TestUndeleteAfterPushesToTheNameAndACollection(t *testing.T) {
 	long.Test(t)
 	bothWays(t, testcluster.Config{Flags: []string{"--webhook-private"}}, func(t *testing.T, c *testcluster.Cluster, w way) {
+		var told atomic.Bool
 		receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			var post struct {
 				Repo   string
@@ -48,6 +50,7 @@ func TestUndeleteAfterPushesToTheNameAndACollection(t *testing.T) {
 			if post.Repo == "acme/old" && fmt.Sprint(post.Events) != "[{undelete}]" {
 				t.Errorf("the undeleted hook was sent %v; want only its undelete", post.Events)
 			}
+			told.CompareAndSwap(false, post.Repo == "acme/old")
 		}))
 		defer receiver.Close()
 		s, work, agent := c.Servers[0], c.Init(t), c.Init(t)
@@ -97,6 +100,7 @@ func TestUndeleteAfterPushesToTheNameAndACollection(t *testing.T) {
 				return strings.Contains(hooks, `"pending":false`)
 			})
 		}
+		testcluster.Eventually(t, "the undeleted hook is told of its undelete", told.Load)
 		checkLFS(t, c, "acme/agent", "the successor's", http.StatusOK)
 		putLFS(t, c, "acme/web", "later")
 		checkLFS(t, c, "ann/web", "later", http.StatusNotFound)
@@ -205,5 +209,23 @@ func TestDeletingAndRemakingWaitsForCheckpoints(t *testing.T) {
 	b := buckettest.Open(t, c.Bucket, "test")
 	if head, err := commit.ReadHead(t.Context(), b, "acme/web", commit.Head{}); err != nil || head.Index.Checkpoint.Position == 0 {
 		t.Errorf("no checkpoint was written: %v", err)
+	}
+}
+
+func TestFirstPushIsStillTheCreationUnderANameThatHasBeenUsed(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, w, work := c.Servers[0], viaServer(t, c), c.Init(t)
+	work.Commit(map[string]string{"a": "1"})
+	for _, name := range []string{"acme/web", "acme/new"} {
+		work.Git("push", s.Remote(name), "main")
+		work.Git("push", s.Remote(name), "main:topic")
+		w.run("repo", "delete", name)
+	}
+	w.run("repo", "undelete", "acme/web", "--as", "acme/new")
+	var page struct{ Events []struct{ Created bool } }
+	_, answer := s.Do(http.MethodGet, "/api/v1/repos/acme/new/events?after=0", c.Token, nil)
+	if err := json.Unmarshal([]byte(answer), &page); err != nil || fmt.Sprint(page.Events) != "[{true} {false} {false} {false}]" {
+		t.Errorf("the events are %s; want only the first to have created it", answer)
 	}
 }

@@ -155,3 +155,6 @@ func (s *Set) committed(repo wal.Repo, head commit.Head, added commit.Added) {
 		s.config.OnCommit(repo, head, added)
 	}
 }
+
+// Format returns the bucket's format level, as this server last read it.
+func (s *Set) Format() wal.Format { return s.config.Level.Format() }

@@ -25,6 +25,6 @@ By reading only: a push finds objects in the trunk only while no pack is condemn
 ## What is left
 
 - A rollup whose write lands after its generation was swept stays until the next sweep of all repositories. That sweep does not count rollups,
-  and comes only because it collects once more anyway. `TestRollupThatLandsAfterItsSweepIsTakenByTheNext` holds it to that.
+  and comes only because it collects once more anyway. `TestRollupDoesNotLandAfterItsSweep` holds it to that.
 - By reading, a listing can still break off if it begins on a replica that has not yet loaded the new checkpoint, 10 s or more after a sweep was planned.
 - That Git's listings ask for the mark is not tested through HTTP. The fault check was not run on the forced build.

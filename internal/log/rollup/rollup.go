@@ -1,7 +1,8 @@
 // Package rollup lets a small repository be started with one read. A rollup is a copy of the small files that a cold
 // server would read one by one. It is only a cache: no log names it, and each file in it is checked against its link.
 //
-// It has one key in each generation. So the sweep takes it along with the files that it has copied.
+// It has one key in each generation. So the sweep takes it along with the files that it has copied. It is only ever swapped
+// for a version that was there while its generation was open, so none lands behind that sweep.
 package rollup
 
 import (
@@ -30,11 +31,16 @@ func isUseful(ix *wal.Index) bool {
 
 // Read returns the files of a repository's rollup, unchecked and by [bucket.Link.Name]. It returns none after any failure.
 func Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, ix *wal.Index) map[string][]byte {
-	files := map[string][]byte{}
 	if !isUseful(ix) {
-		return files
+		return map[string][]byte{}
 	}
-	data, _, err := b.Get(ctx, repo.RollupKey(ix.Generation), bucket.Absent, bucket.AnyStore())
+	files, _ := read(ctx, b, repo, ix)
+	return files
+}
+
+func read(ctx context.Context, b bucket.Bucket, repo wal.Repo, ix *wal.Index) (map[string][]byte, bucket.Version) {
+	files := map[string][]byte{}
+	data, info, err := b.Get(ctx, repo.RollupKey(ix.Generation), bucket.Absent, bucket.AnyStore())
 	for err == nil && len(data) > 0 {
 		var name, file []byte
 		if name, data, err = wal.CutField(data); err == nil {
@@ -42,7 +48,7 @@ func Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, ix *wal.Index) ma
 			files[string(name)] = bytes.Clone(file) // Or one file that is kept would keep them all.
 		}
 	}
-	return files
+	return files, info.Version
 }
 
 // Write brings a repository's rollup up to date. Known is a version of its index that this server has written.
@@ -52,7 +58,8 @@ func Write(ctx context.Context, b bucket.Bucket, repo wal.Repo, known bucket.Ver
 		return err // If another server has committed since, the rollup is that one's to write.
 	}
 	ix := head.Index
-	s := &source{bucket: b, files: Read(ctx, b, repo, ix)}
+	files, old := read(ctx, b, repo, ix)
+	s := &source{bucket: b, files: files}
 	for _, record := range ix.Tail {
 		if record.Carried != nil {
 			s.files[record.Link(repo).Name()] = record.Carried
@@ -72,7 +79,18 @@ func Write(ctx context.Context, b bucket.Bucket, repo wal.Repo, known bucket.Ver
 			data = wal.AppendField(wal.AppendField(data, []byte(link.Name())), file)
 		}
 	}
-	return b.Put(ctx, repo.RollupKey(ix.Generation), bytes.NewReader(data), int64(len(data)), bucket.BackgroundIf(true))
+	key := repo.RollupKey(ix.Generation)
+	if old == bucket.Absent {
+		// One empty file with a random name, so that the version never recurs.
+		if old, err = b.Swap(ctx, key, old, wal.AppendField(wal.AppendField(nil, []byte(wal.NewNonce().String())), nil)); err != nil {
+			return err
+		}
+	}
+	if now, err := commit.ReadHead(ctx, b, repo, head); err != nil || now.Index.Generation != ix.Generation {
+		return err
+	}
+	_, err = b.Swap(ctx, key, old, data, bucket.BackgroundIf(true))
+	return err
 }
 
 // startingLinks returns the small files that a cold clone reads.

@@ -95,7 +95,9 @@ func (w *Writer) writeIfQuiet(repo wal.Repo) {
 	if !quiet {
 		return
 	}
-	if err := Write(w.ctx, w.bucket, repo, version); err != nil {
+	ctx, cancel := context.WithTimeout(w.ctx, QuietTime) // Nothing else ends a swap that gets no answer.
+	defer cancel()
+	if err := Write(ctx, w.bucket, repo, version); err != nil {
 		w.log.Debug("cannot write a rollup", "repo", repo, "error", err)
 	}
 }

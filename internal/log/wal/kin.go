@@ -1,6 +1,9 @@
 package wal
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Names are deleted, used again and changed, so no name says which repository is meant. An [Identity] does.
 
@@ -37,13 +40,20 @@ type Line struct {
 	Repos []Identity
 	// Deleted is the position of the repository's deletion, if the line is that of a [DeletedRepo].
 	Deleted Position
-	// Gapped says that a build from before format 7 has left earlier selves out.
-	Gapped bool
+	// gap is the sum of the positions at which the selves that it lacks were deleted.
+	gap uint64
+	// isForgotten says that the repository was erased below format level 7. Only its last name is known, and where it ended.
+	isForgotten bool
+	endedAt     Position
+	lineage     []Ancestor
 	// forkedAt has, for each repository but the last, the position of its parent at which it was forked. No build has left those out.
 	forkedAt []Position
 	// lenders is the names that a gapped line lacks, though it uses their files.
 	lenders []Repo
 }
+
+// Gapped reports whether a build from before format 7 has left earlier selves out.
+func (l Line) Gapped() bool { return l.gap != 0 }
 
 // Line returns that of the state's repository, living or deleted.
 func (s *State) Line() Line {
@@ -57,22 +67,29 @@ func (d DeletedRepo) Line() Line {
 	return l
 }
 
-// LastLine is Line for the last repository that the name has had, even an erased one. It reports false if that is not known.
-func (s *State) LastLine() (_ Line, known bool) {
-	if s.Life != Unborn || len(s.Log.Erased) == 0 {
-		return s.Line(), s.Life != Unborn
+// LastLine is Line for the last repository that the name has had, even an erased one.
+func (s *State) LastLine() Line {
+	if s.Life != Unborn {
+		return s.Line()
+	}
+	if len(s.Log.Erased) == 0 {
+		l := Line{Repos: []Identity{{{Repo: s.Repo, Born: math.MaxUint64}}}, isForgotten: true, endedAt: s.Log.Deleted}
+		if s.Log.Forked != 0 { // It may have had other names.
+			l.gap = math.MaxUint64
+		}
+		return l
 	}
 	var version uint64
 	for _, a := range s.Log.Erased {
 		version += uint64(a.Through)
 	}
-	return newLine(s.Log.Erased, version, nil, nil), true
+	return newLine(s.Log.Erased, version, nil, nil)
 }
 
 // noteErased precedes the erasure of a deleted repository.
 func (s *State) noteErased(e *Entry) {
 	s.Log.Erased = nil
-	if e.Format < Format7 || s.Line().Gapped {
+	if e.Format < Format7 || s.Line().Gapped() {
 		return
 	}
 	for _, a := range s.Lineage() {
@@ -98,13 +115,13 @@ func newLine(lineage []Ancestor, version uint64, packs []*Pack, past Past) Line 
 	for _, a := range lineage {
 		version -= uint64(a.Through)
 	}
-	l := Line{Repos: identities(lineage), Gapped: version != 0}
+	l := Line{Repos: identities(lineage), gap: version, lineage: lineage}
 	for _, a := range lineage[1:] {
 		if !a.Undeleted {
 			l.forkedAt = append(l.forkedAt, a.Through)
 		}
 	}
-	if !l.Gapped {
+	if !l.Gapped() {
 		return l
 	}
 	for _, key := range SharedKeys(packs, past.Links(), nil) {
@@ -136,26 +153,41 @@ const (
 // From says how the line's repository descends from another line's, and by how many forks. With none, they are the same.
 func (l Line) From(other Line) (_ Kinship, forks int) {
 	wanted := other.Repos[0]
+	for _, a := range l.lineage {
+		// Another repository would have taken two positions between them: for this one's deletion, and its own creation.
+		wasLast := a.Through == other.endedAt || (!a.Undeleted && a.Through < other.endedAt && other.endedAt <= a.Through+2)
+		if other.isForgotten && a.Repo == wanted[0].Repo && wasLast {
+			wanted = Identity{a.Incarnation}
+		}
+	}
 	if forks = slices.IndexFunc(l.Repos, wanted.Is); forks >= 0 {
 		return Related, forks
 	}
 	for forks, id := range l.Repos {
-		if l.beganAs(forks, other) && (other.mayLack(wanted, id) || l.mayLack(id, wanted)) {
+		hadName := other.isForgotten && slices.Contains(id.Names(), wanted[0].Repo)
+		if hadName || (l.beganAs(forks, other) && (other.mayLack(wanted, id) || l.mayLack(id, wanted))) {
 			return Doubtful, forks
 		}
 	}
 	return Unrelated, 0
 }
 
-// MayBeFrom is wider than From. It reports whether the line would be kin if the other's had once had a name that it has forgotten.
-func (l Line) MayBeFrom(other Line) bool {
+// MayHaveBeen is wider than From. It returns the origins of those of the line's repositories that would be another line's,
+// if either had once had a name that it has forgotten.
+func (l Line) MayHaveBeen(other Line) (origins []Incarnation) {
+	wanted := other.Repos[0]
 	for forks, id := range l.Repos {
-		if other.Gapped && (forks > 0 || len(id) > 1) && l.beganAs(forks, other) {
-			return true
+		cameBefore := (forks > 0 || len(id) > 1) && other.hasRoomFor(id.Origin())
+		cameAfter := len(id) > 1 && l.Gapped() && (other.isForgotten || other.Gapped() || l.hasRoomFor(wanted.Origin()))
+		if (cameBefore || cameAfter) && (other.isForgotten || l.beganAs(forks, other)) {
+			origins = append(origins, id.Origin())
 		}
 	}
-	return false
+	return origins
 }
+
+// hasRoomFor reports whether a self's deletion can be a part of the gap.
+func (l Line) hasRoomFor(self Incarnation) bool { return uint64(self.Born) < l.gap }
 
 // beganAs reports whether one of the line's repositories and another line's were forked from the same at the same position, or neither was forked.
 func (l Line) beganAs(i int, other Line) bool {
@@ -165,9 +197,9 @@ func (l Line) beganAs(i int, other Line) bool {
 
 // mayLack reports whether one of the line's repositories may have had one of some selves.
 func (l Line) mayLack(own, selves Identity) bool {
-	return l.Gapped && slices.ContainsFunc(selves, func(self Incarnation) bool {
+	return slices.ContainsFunc(selves, func(self Incarnation) bool {
 		isLater := func(known Incarnation) bool { return known.Repo == self.Repo && known.Born > self.Born }
-		return slices.ContainsFunc(own, isLater) || (slices.Contains(l.lenders, self.Repo) && len(own) > 1)
+		return l.hasRoomFor(self) && (slices.ContainsFunc(own, isLater) || (slices.Contains(l.lenders, self.Repo) && len(own) > 1))
 	})
 }
 

@@ -204,6 +204,9 @@ func (r *Repository) Events(q EventQuery) (*EventPage, error) {
 	if origin := r.Now.Identity().Origin(); origin.Born <= r.Now.Born {
 		page.Born = origin.Born
 	}
+	if past := r.Now.Past; len(past) > 0 {
+		page.Born += past[0].Shift
+	}
 	if q.After == 0 && (!q.FromStart || r.Now.Expired < r.Now.Born) {
 		q.After = history.Oldest(r.Now.State)
 	}

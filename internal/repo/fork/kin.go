@@ -20,18 +20,16 @@ type Kin struct {
 	service *Service
 	repo    wal.Repo
 	line    wal.Line
-	// isForgotten says that an older build has erased the repository. The name then stands for each that it has had.
-	isForgotten bool
-
-	mu sync.Mutex
-	// firstCommit is nil until a doubt has called for it.
-	firstCommit *git.ID
+	// wasDeleted says that the repository may have been undeleted elsewhere.
+	wasDeleted bool
+	// proven has each [wal.Incarnation] that was in doubt, and shared a commit. A purge may take that commit.
+	proven sync.Map
 }
 
 // KinOf returns that of a name's last repository, be it living, deleted or erased.
 func (s *Service) KinOf(state *wal.State) *Kin {
-	line, known := state.LastLine()
-	return &Kin{service: s, repo: state.Repo, line: line, isForgotten: !known}
+	line := state.LastLine()
+	return &Kin{service: s, repo: state.Repo, line: line, wasDeleted: len(line.Repos[0]) > 1 || (state.Life != wal.Alive && state.Log.Deleted != 0)}
 }
 
 // Names returns those under which its kin are listed.
@@ -40,94 +38,60 @@ func (k *Kin) Names() []wal.Repo { return k.line.Names() }
 // Ancestors returns those, and the names of what it was forked from.
 func (k *Kin) Ancestors() []wal.Repo { return k.line.AllNames() }
 
-// Has reports whether one of a snapshot's [Lines] is kin, and how many forks lie between the two.
-// If an older build has left out the selves that would tell, it is kin if it has the repository's first commit.
-func (k *Kin) Has(ctx context.Context, snap *replica.Snapshot, line wal.Line) (isKin bool, forks int, _ error) {
-	if k.isForgotten {
-		return slices.Contains(line.AllNames(), k.repo), 0, nil
-	}
+// WasLastOf reports whether the repository has had a name that no other has had since.
+func (k *Kin) WasLastOf(name *wal.State) bool {
+	return slices.Contains(k.line.Repos[0], name.LastLine().Repos[0][0])
+}
+
+// Judge says whether one of a snapshot's [Lines] is kin, and how many forks lie between the two.
+// If an older build has left out the selves that would tell, it is kin if both store the same commit, and otherwise stays in doubt.
+func (k *Kin) Judge(ctx context.Context, snap *replica.Snapshot, line wal.Line) (_ wal.Kinship, forks int, _ error) {
 	kinship, forks := line.From(k.line)
 	if kinship != wal.Doubtful {
-		return kinship == wal.Related, forks, nil
+		return kinship, forks, nil
 	}
-	isKin, err := k.sharesFirstCommit(ctx, snap, line)
-	return isKin, forks, err
-}
-
-func (k *Kin) sharesFirstCommit(ctx context.Context, snap *replica.Snapshot, line wal.Line) (shares bool, _ error) {
-	first, err := k.first(ctx)
-	if err != nil {
-		return false, err
-	}
-	err = WithPacks(ctx, snap, line, func(_ []*wal.Pack, files []*pack.File) (err error) {
-		_, shares, err = pack.NewSet(nil, files...).Find(first)
-		return err
-	})
-	return shares, err
-}
-
-// Suspects returns the names that may have kin which nothing leads to, since an older build has left one of the repository's
-// names out of its line. They may as well be strangers with the same history. If the line has a gap, it reads every log.
-func (k *Kin) Suspects(ctx context.Context, progress func(string)) (names []wal.Repo, _ error) {
-	if !k.line.Gapped {
-		return nil, nil
-	}
-	var mu sync.Mutex
-	visit := func(ctx context.Context, snap *replica.Snapshot) error {
-		for _, line := range Lines(snap.State) {
-			if !line.MayBeFrom(k.line) {
-				continue
-			}
-			if shares, err := k.sharesFirstCommit(ctx, snap, line); err != nil {
-				return err
-			} else if shares {
-				mu.Lock()
-				names = append(names, snap.Repo)
-				mu.Unlock()
-			}
+	if _, isProven := k.proven.Load(line.Repos[0][0]); !isProven {
+		if shares, err := k.sharesACommit(ctx, snap, line); err != nil || !shares {
+			return kinship, forks, err
 		}
-		return nil
+		k.proven.Store(line.Repos[0][0], true)
 	}
-	err := k.service.eachLog(ctx, "", progress, visit, func(string, bool) error { return nil })
-	return slices.Compact(slices.Sorted(slices.Values(names))), err
+	return wal.Related, forks, nil
 }
 
-// first returns the commit with which the default branch begins, or zero.
-func (k *Kin) first(ctx context.Context) (git.ID, error) {
-	cost.Of(ctx).Pause()
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.firstCommit != nil {
-		return *k.firstCommit, nil
-	}
+func (k *Kin) sharesACommit(ctx context.Context, snap *replica.Snapshot, line wal.Line) (shares bool, _ error) {
 	j := k.service.NewJob(k.repo, jobs.BackgroundAttempts, nil)
 	defer j.Close()
+	cost.Of(ctx).Pause()
 	defer cost.Of(ctx).Pause()
-	var id git.ID
-	err := j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
-		tip, found, err := snap.Refs.Get(cmp.Or(snap.DefaultBranch, git.DefaultBranch))
-		if err != nil || !found || !snap.Identity().Is(k.line.Repos[0]) {
-			return err
-		}
-		objects := snap.Objects(ctx)
-		for parents := []git.ID{tip.ID}; len(parents) > 0; {
-			id = parents[0]
-			_, body, err := objects.Read(id)
-			if err = cmp.Or(err, cost.Check(ctx)); err != nil {
-				return err
+	var errOurs error // It calls for a newer snapshot from the caller, and not from the job.
+	err := WithPacks(ctx, snap, line, func(_ []*wal.Pack, ours []*pack.File) error {
+		return j.Step(ctx, jobs.TaskFork, func(ctx context.Context, root *replica.Snapshot) error {
+			if !root.Identity().Is(k.line.Repos[0]) {
+				return nil
 			}
-			commit, err := git.ParseCommit(body)
+			files, err := root.Files(ctx, root.Packs)
 			if err != nil {
 				return err
 			}
-			parents = commit.Parents
-		}
-		return nil
+			theirs := pack.NewSet(nil, files...)
+			for _, f := range ours {
+				for o, err := range cost.Each(ctx, f.All()) {
+					if errOurs = err; err != nil {
+						return nil //nolint:nilerr // It is returned below.
+					}
+					if o.Type != git.TypeCommit {
+						continue
+					}
+					if _, shares, err = theirs.Find(o.ID); shares || err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
 	})
-	if err == nil {
-		k.firstCommit = &id
-	}
-	return id, err
+	return shares, cmp.Or(err, errOurs)
 }
 
 // Lines returns those of a name's deleted repositories, oldest first, and then that of its own packs, if it has a repository.

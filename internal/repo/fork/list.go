@@ -268,9 +268,9 @@ func (s forkList) readListed(ctx context.Context, parent *Kin, repo wal.Repo) (l
 		if snap.Life != wal.Alive {
 			return nil
 		}
-		isKin, forks, err := parent.Has(ctx, snap, snap.Line())
+		kinship, forks, err := parent.Judge(ctx, snap, snap.Line())
 		from, _ := wal.ParentIn(snap.Descent.Ancestors)
-		if isKin && forks == 1 && (parent.line.Gapped || parent.line.Repos[0].Was(from.Incarnation)) {
+		if kinship == wal.Related && forks == 1 && (parent.line.Gapped() || parent.line.Repos[0].Was(from.Incarnation)) {
 			l = Listed{Name: repo, Position: snap.Position, ParentPosition: from.Through, LifetimeSeconds: snap.Descent.LifetimeSeconds}
 		}
 		return err

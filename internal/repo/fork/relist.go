@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -25,6 +26,8 @@ const (
 	RelistedKey = "maintain/listed"
 	// relistedAll sorts after every index key.
 	relistedAll = "~"
+	// gappedPrefix has an empty key for each name that then had a gapped line. It goes wherever RelistedKey does.
+	gappedPrefix = RelistedKey + "-gapped/"
 )
 
 // Relist returns once every repository is listed under the names that it came from. Below format level 7 it has to read every log each time.
@@ -60,16 +63,17 @@ func (s forkList) relist(ctx context.Context, snap *replica.Snapshot) error {
 			return err
 		}
 	}
-	return nil
+	if !slices.ContainsFunc(Lines(snap.State), wal.Line.Gapped) {
+		return nil
+	}
+	_, err := bucket.Write(ctx, s.Bucket, gappedPrefix+string(snap.Repo), nil)
+	return err
 }
 
 // eachLog visits, many at once, the logs whose index keys come after one. It calls done after each page of them.
-// It passes over a damaged one, which serves nothing until it has been repaired.
 func (s *Service) eachLog(ctx context.Context, after string, progress func(string),
 	visit func(context.Context, *replica.Snapshot) error, done func(through string, allRead bool) error,
 ) error {
-	cost.Of(ctx).Pause()
-	ctx = cost.With(ctx, cost.Free{}) // Many goroutines use it.
 	read := 0
 	for page, err := range bucket.Pages(ctx, s.Bucket, wal.IndexPrefix, after) {
 		if err != nil || len(page) == 0 {
@@ -78,30 +82,15 @@ func (s *Service) eachLog(ctx context.Context, after string, progress func(strin
 		if read > 0 {
 			progress(fmt.Sprintf("Looking for forks that an older build did not list: %d repositories read", read))
 		}
-		var (
-			group   errgroup.Group
-			damaged atomic.Bool
-		)
-		group.SetLimit(readsAtOnce)
+		var names []wal.Repo
 		for _, o := range page {
-			repo, err := wal.ParseRepo(strings.TrimPrefix(o.Key, wal.IndexPrefix))
-			if err != nil {
-				continue
+			if name, err := wal.ParseRepo(strings.TrimPrefix(o.Key, wal.IndexPrefix)); err == nil {
+				names = append(names, name)
 			}
-			group.Go(func() error {
-				j := s.NewJob(repo, jobs.BackgroundAttempts, nil)
-				defer s.Replicas.DropIfHeavy(repo)
-				defer j.Close()
-				err := j.Step(ctx, jobs.TaskFork, visit)
-				if loss.Is(err) || errors.Is(err, wal.ErrFormat) {
-					damaged.Store(true)
-					return nil
-				}
-				return err
-			})
 		}
-		if err = group.Wait(); err == nil {
-			err = done(page[len(page)-1].Key, !damaged.Load())
+		allRead, err := s.visitLogs(ctx, names, visit)
+		if err == nil {
+			err = done(page[len(page)-1].Key, allRead)
 		}
 		if err != nil {
 			return err
@@ -111,10 +100,28 @@ func (s *Service) eachLog(ctx context.Context, after string, progress func(strin
 	return nil
 }
 
-// RelistOnce is [Service.Relist], unless the level is too low for that to last.
-func (s *Service) RelistOnce(ctx context.Context) error {
-	if present, err := level.Open(ctx, s.Bucket); err != nil || present.Format() < wal.Format7 {
-		return err
+// visitLogs passes over a damaged one, which serves nothing until it has been repaired.
+func (s *Service) visitLogs(ctx context.Context, names []wal.Repo, visit func(context.Context, *replica.Snapshot) error) (allRead bool, _ error) {
+	cost.Of(ctx).Pause()
+	ctx = cost.With(ctx, cost.Free{}) // Many goroutines use it.
+	var (
+		group   errgroup.Group
+		damaged atomic.Bool
+	)
+	group.SetLimit(readsAtOnce)
+	for _, repo := range names {
+		group.Go(func() error {
+			j := s.NewJob(repo, jobs.BackgroundAttempts, nil)
+			defer s.Replicas.DropIfHeavy(repo)
+			defer j.Close()
+			err := j.Step(ctx, jobs.TaskFork, visit)
+			if loss.Is(err) || errors.Is(err, wal.ErrFormat) {
+				damaged.Store(true)
+				return nil
+			}
+			return err
+		})
 	}
-	return s.Relist(ctx, func(string) {})
+	err := group.Wait()
+	return !damaged.Load(), err
 }

@@ -257,7 +257,7 @@ func TestForksAreListedThroughAnyUndeletes(t *testing.T) {
 		}
 		s.fork(grandchild)
 		s.rename(renamed).checkForks(child, grandchild)
-		if line := s.state().Line(); line.Gapped || len(line.Repos[0]) > 5 {
+		if line := s.state().Line(); line.Gapped() || len(line.Repos[0]) > 5 {
 			t.Errorf("the line is %+v; want it whole and short", line)
 		}
 	})

@@ -53,6 +53,11 @@ func (r *self) was(other *self) bool {
 	return r != nil && r.line[0] == other.line[0] && ((r.name == other.name && r.born >= other.born) || r.earlier.was(other))
 }
 
+// cameFrom reports whether another self is one that the repository was undeleted from.
+func (r *self) cameFrom(other *self) bool {
+	return r.earlier != nil && (r.earlier == other || r.earlier.cameFrom(other))
+}
+
 // A work is a commit of one file.
 type work struct {
 	change
@@ -310,7 +315,7 @@ func (g *saga) purge(name wal.Repo) {
 	}
 	var wholes []wal.Repo
 	for _, other := range sagaNames {
-		if r := g.present(other); other == name || (r != nil && isKin(r)) {
+		if r := g.present(other); other == name || (r != nil && isKin(r)) || root.cameFrom(g.last[other]) {
 			wholes = append(wholes, other)
 		}
 	}

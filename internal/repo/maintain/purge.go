@@ -152,7 +152,7 @@ func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, prog
 	if err := cmp.Or(f.descend(ctx, f.inspect), f.refusal(), root.err); err != nil {
 		return PurgeReport{}, err
 	}
-	suspects, err := f.kin.Suspects(ctx, progress)
+	suspects, err := f.kin.Suspects(ctx, r.Objects, progress)
 	if err != nil {
 		return PurgeReport{}, err
 	}
@@ -273,12 +273,14 @@ func (f *family) descend(ctx context.Context, do chore) error {
 // relate returns which of a name's repositories are to be purged, and notes what they came from. All that the purged name has are.
 func (f *family) relate(ctx context.Context, m *relative, snap *replica.Snapshot) (k kinfolk, _ error) {
 	isRoot := m == f.members[0]
-	k.isWhole = isRoot || (m.isWhole && snap.Life == wal.Unborn)
+	k.isWhole = isRoot || (snap.Life == wal.Unborn && (m.isWhole || (f.covers(m.repo) && f.kin.WasLastOf(snap.State))))
 	for _, line := range fork.Lines(snap.State) {
-		isKin, _, err := f.kin.Has(ctx, snap, line)
+		kinship, _, err := f.kin.Judge(ctx, snap, line)
 		if err != nil {
 			return k, err
 		}
+		isKin := kinship == wal.Related
+		m.isSuspect = m.isSuspect || kinship == wal.Doubtful
 		if !isKin && !isRoot {
 			continue
 		}

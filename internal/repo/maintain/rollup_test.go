@@ -36,21 +36,18 @@ func (w *world) keysWith(o object) (keys []string) {
 	return keys
 }
 
-func TestRollupThatLandsAfterItsSweepIsTakenByTheNext(t *testing.T) {
+func TestRollupDoesNotLandAfterItsSweep(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s, collector := w.start(), w.start()
 		secret := s.leak()
 		s.pauseAt(0, isWrite, func() { collector.sweepAll() })
 		s.rollUp()
-		if keys := w.keysWith(secret); len(keys) != 1 {
-			t.Fatalf("the file is in %v, want only the late rollup", keys)
+		if keys := w.keysWith(secret); len(keys) > 0 {
+			t.Errorf("what was collected is still in %v", keys)
 		}
 		for range 3 {
 			w.outliveRetention()
 			collector.sweepAll()
-		}
-		if keys := w.keysWith(secret); len(keys) > 0 {
-			t.Errorf("what was collected is still in %v", keys)
 		}
 		collector.rollUp()
 		w.outliveRetention()
@@ -71,4 +68,26 @@ func TestRollupThatIsWrittenAtAnyStepOfACollectionKeepsNoGarbage(t *testing.T) {
 		}
 		return reached()
 	})
+}
+
+func TestRollupThatIsPausedOverAPurgeKeepsNoSecret(t *testing.T) {
+	t.Parallel()
+	for _, isFirst := range []bool{true, false} {
+		atEveryStep(t, func(w *world, n int) bool {
+			s, purger := w.start(), w.start()
+			l := s.leakAndRewrite(100)
+			s.pushMany(l.main, 10, 4)
+			if !isFirst {
+				s.rollUp()
+			}
+			reached := s.pauseAt(n, anyCall, func() { purger.purgeWholly(l.request()) })
+			head := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{}))
+			_ = rollup.Write(w.Context(), s.client, testRepo, head.Version) // What it reads may be gone.
+			wasPaused := reached()
+			if keys := w.keysWithPartOf(l.secret); wasPaused && len(keys) > 0 {
+				w.Errorf("the secret is still in %v", keys)
+			}
+			return wasPaused
+		})
+	}
 }

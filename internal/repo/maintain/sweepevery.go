@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -32,13 +33,20 @@ func (s *Service) SweepEvery(period time.Duration, perSecond float64, ours func(
 	s.work.Go(func() {
 		first := time.Now().Truncate(period)
 		var ended time.Time
+		relisted := false
 		for clock.Sleep(s.ctx, min(period/sweepLooks, maxSweepLookGap, time.Until(time.Now().Truncate(period).Add(period)))) {
 			now := time.Now().Truncate(period)
-			if now.Equal(ended) || !ours() {
+			// With the lists complete, a purge need not read every log first.
+			relists := !relisted && s.config.Replicas.Format() >= wal.Format7
+			if (now.Equal(ended) && !relists) || !ours() {
 				continue
 			}
-			// With the lists complete, a purge need not read every log first.
-			switch err := errors.Join(s.sweepPeriod(s.ctx, first, now, perSecond), s.Forks.RelistOnce(s.ctx)); {
+			var errRelist error
+			if relists {
+				errRelist = s.Forks.Relist(s.ctx, func(string) {})
+				relisted = errRelist == nil
+			}
+			switch err := errors.Join(errRelist, s.sweepPeriod(s.ctx, first, now, perSecond)); {
 			case err == nil:
 				ended = now
 			case s.ctx.Err() == nil:
