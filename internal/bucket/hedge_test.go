@@ -102,7 +102,7 @@ func TestFirstWriteOfANewServerIsSentAgainIfItIsSlow(t *testing.T) {
 			wrong = errors.New("the first swap was waited for until it failed")
 		}
 	})
-	knownbug.Shows(t, "fleet-test-fails-now-and-then", wrong)
+	knownbug.ShowsAs(t, "fleet-test-fails-now-and-then", wrong, "was waited for")
 }
 
 func TestHedgingAddsLittleToAnOverload(t *testing.T) {

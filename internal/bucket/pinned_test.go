@@ -311,11 +311,8 @@ func TestStoreThatChangesAndChangesBackIsNoticed(t *testing.T) {
 	})
 	b := bucket.NewPinned(address)
 	b.Pin("id", "ours")
-	var wrong error
-	if _, _, err := b.Get(t.Context(), "k", bucket.Absent); errors.Is(err, bucket.ErrNotFound) {
-		wrong = errors.New("an object that exists is said not to")
-	}
-	knownbug.Shows(t, "store-changes-and-changes-back", wrong)
+	_, _, err := b.Get(t.Context(), "k", bucket.Absent)
+	knownbug.ShowsIf(t, "store-changes-and-changes-back", errors.Is(err, bucket.ErrNotFound), "an object that exists is said not to")
 }
 
 // A context can end because something else was not found, and a read that it cuts off then fails with that cause.

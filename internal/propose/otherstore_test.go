@@ -130,7 +130,7 @@ func TestServerThatMovesToACopyAcknowledgesNothing(t *testing.T) {
 			wrong = errors.New("an entry that is only in the copy was acknowledged")
 		}
 	})
-	knownbug.Shows(t, "address-moves-to-a-copy", wrong)
+	knownbug.ShowsAs(t, "address-moves-to-a-copy", wrong, "only in the copy was acknowledged")
 }
 
 func TestStoreWhoseClockWasWrongAgesNothingInTheLog(t *testing.T) {

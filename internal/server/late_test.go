@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -387,12 +386,9 @@ func TestLandingThatWasHeldOnItsWayForItsLifetimeIsRefused(t *testing.T) {
 	dated.send(whole)
 	dated.wantNoChange("on its way, with a date")
 
-	var wrong error
 	h.send(whole)
-	if succeeded, _ := h.answer(bufio.NewReader(h.conn)); succeeded {
-		wrong = errors.New("it lands after its client could rule that out")
-	}
-	knownbug.Shows(t, "landing-outlives-its-lifetime", wrong)
+	succeeded, _ := h.answer(bufio.NewReader(h.conn))
+	knownbug.ShowsIf(t, "landing-outlives-its-lifetime", succeeded, "it lands after its client could rule that out")
 }
 
 // This request was held on its way, so no server can tell it from a new one.
@@ -405,11 +401,7 @@ func TestUnreadRequestWithNoKeyAndNoPosition(t *testing.T) {
 			h.happen(h.other)
 			h.send(whole)
 			h.answer(bufio.NewReader(h.conn))
-			var wrong error
-			if h.facts() != h.before {
-				wrong = errors.New("it undoes what its client did after giving it up")
-			}
-			knownbug.Shows(t, bug, wrong)
+			knownbug.ShowsIf(t, bug, h.facts() != h.before, "it undoes what its client did after giving it up")
 		})
 	}
 }

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -214,11 +213,7 @@ func TestNoCopyOfAPushAppliesIfGitSaysRejected(t *testing.T) {
 			setLimit(t, c, resource+"=1")
 			path, body := refusedPost(t, c, r, "main:second")
 			setLimit(t, c, resource+"=default")
-			var wrong error
-			if strings.Contains(postAgain(c, 0, path, body), "ok refs/heads/second") {
-				wrong = errors.New("the later copy has applied")
-			}
-			knownbug.Shows(t, "git-push-refused-as-a-copy", wrong)
+			knownbug.ShowsIf(t, "git-push-refused-as-a-copy", strings.Contains(postAgain(c, 0, path, body), "ok refs/heads/second"), "the later copy has applied")
 		})
 	}
 	t.Run("no label without a redirect", func(t *testing.T) {
@@ -228,10 +223,7 @@ func TestNoCopyOfAPushAppliesIfGitSaysRejected(t *testing.T) {
 		r.Commit(files{"f": "2"})
 		_, err := r.Try(nil, "push", beforePost(t, c, "acme/web", func(path string, body []byte) { postAgain(c, 0, path, body) })+"/~", "main")
 		checkRef(t, r, remote, "refs/heads/main", "main")
-		if err != nil && !strings.Contains(err.Error(), "[remote rejected]") {
-			err = nil // An unknown outcome is true.
-		}
-		knownbug.Shows(t, "git-push-refused-as-a-copy", err)
+		knownbug.ShowsAs(t, "git-push-refused-as-a-copy", err, "[remote rejected]")
 	})
 }
 

@@ -321,11 +321,8 @@ func TestDeepenInProtocolV0SparesRefsThatAreNotFetched(t *testing.T) {
 	h.publish()
 	client.Git("fetch", "--tags")
 	client.Git("-c", "protocol.version=0", "fetch", "--deepen=3")
-	var wrong error
-	if got := client.Git("rev-list", "--count", "v1"); got != "8" {
-		wrong = fmt.Errorf("the tag has %s of its 8 commits", got)
-	}
-	knownbug.Shows(t, "deepen-cuts-other-refs", wrong)
+	got := client.Git("rev-list", "--count", "v1")
+	knownbug.ShowsIf(t, "deepen-cuts-other-refs", len(got) == 1 && got < "8", fmt.Sprintf("the tag has %s of its 8 commits", got))
 }
 
 // Git names its newest commits first, and gives up after about 500 once any has been acknowledged.
@@ -341,11 +338,8 @@ func TestDeepenInProtocolV2SparesRefsThatAreNotNamed(t *testing.T) {
 	h.publish()
 	client.Git("fetch", "--tags", "origin", "refs/heads/topic/*:refs/remotes/topic/*")
 	client.Git("-c", "protocol.version=2", "fetch", "--deepen=3")
-	var wrong error
-	if got := client.Git("rev-list", "--count", "v1"); got != "8" {
-		wrong = fmt.Errorf("the tag has %s of its 8 commits", got)
-	}
-	knownbug.Shows(t, "deepen-cuts-other-refs", wrong)
+	got := client.Git("rev-list", "--count", "v1")
+	knownbug.ShowsIf(t, "deepen-cuts-other-refs", len(got) == 1 && got < "8", fmt.Sprintf("the tag has %s of its 8 commits", got))
 }
 
 // Scripts give the epoch for "no date yet". It is sent as a zero.

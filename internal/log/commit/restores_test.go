@@ -368,7 +368,7 @@ func TestWriteThatLandsAgainBetweenTwoRestoresLosesNoFile(t *testing.T) {
 		a.send(newApart())
 		wrong = w.checkReadable()
 	})
-	knownbug.Shows(t, "write-that-lands-twice", wrong)
+	knownbug.ShowsAs(t, "write-that-lands-twice", wrong, bucket.ErrNotFound.Error())
 }
 
 // forgetful is a store with two gateways, of which one passes no metadata on.

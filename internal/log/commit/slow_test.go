@@ -80,7 +80,7 @@ func TestServerWithoutPeersCommitsInTimeWhereOthersDo(t *testing.T) {
 	if err := commitWithoutPeers(t, 2500*time.Millisecond); err != nil {
 		t.Error(err)
 	}
-	knownbug.Shows(t, "no-peers-on-a-slow-store", commitWithoutPeers(t, 3500*time.Millisecond))
+	knownbug.ShowsAs(t, "no-peers-on-a-slow-store", commitWithoutPeers(t, 3500*time.Millisecond), "is not in the log")
 }
 
 func commitWithoutPeers(t *testing.T, write time.Duration) (err error) {
@@ -205,7 +205,7 @@ func TestCommitterIsWaitedForIfEveryWriteIsVerySlow(t *testing.T) {
 			err = errors.New("a second server has become the rival of a committer that was working")
 		}
 	})
-	knownbug.Shows(t, "slow-store-makes-rivals", err)
+	knownbug.ShowsAs(t, "slow-store-makes-rivals", err, "has become the rival")
 }
 
 // The record is held up, so its server takes the store for slow when it loses the swap. Nobody adopts its marker.

@@ -210,9 +210,6 @@ func TestPeerOnACopyIsSoonFoundOut(t *testing.T) {
 }
 
 func TestPeerOnACopyConfirmsNothing(t *testing.T) {
-	var wrong error
-	if stale := staleReads(t); stale > 0 {
-		wrong = fmt.Errorf("an old index was confirmed for %v", stale)
-	}
-	knownbug.Shows(t, "address-moves-to-a-copy", wrong)
+	stale := staleReads(t)
+	knownbug.ShowsIf(t, "address-moves-to-a-copy", stale > 0, fmt.Sprintf("an old index was confirmed for %v", stale))
 }

@@ -398,7 +398,7 @@ func TestNoCopyOfARefusedPushApplies(t *testing.T) {
 				}
 			})
 			if !test.logged {
-				knownbug.Shows(t, "git-push-refused-as-a-copy", wrong)
+				knownbug.ShowsAs(t, "git-push-refused-as-a-copy", wrong, "the other copy has applied")
 			} else if wrong != nil {
 				t.Error(wrong)
 			}

@@ -298,7 +298,7 @@ func TestAnswerEndsWholeThoughItsServerCannotWrite(t *testing.T) {
 			wrong = w.sends(snap, tip)
 		})
 	})
-	knownbug.Shows(t, "answer-that-cannot-be-marked", wrong)
+	knownbug.ShowsAs(t, "answer-that-cannot-be-marked", wrong, "that has been collected")
 }
 
 func TestCollectionCanBeToldNotToWaitForAReader(t *testing.T) {

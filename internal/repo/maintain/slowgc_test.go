@@ -146,5 +146,5 @@ func TestCollectionWhoseServerDiesEndsInTime(t *testing.T) {
 			err = fmt.Errorf("the collection took %v, of which the second server took %v", took, time.Since(again))
 		}
 	})
-	knownbug.Shows(t, "slow-gc", err)
+	knownbug.ShowsAs(t, "slow-gc", err, "the collection took")
 }

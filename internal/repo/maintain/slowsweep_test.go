@@ -75,7 +75,7 @@ func TestSweepOfManyLargerRepositoriesEndsInTime(t *testing.T) {
 }
 
 func TestSweepOfManyRepositoriesThatAreLargeForItsMemoryEndsInTime(t *testing.T) {
-	knownbug.Shows(t, "slow-sweep", sweepsInTime(t, 16, smallStoredBytes, littleMemory))
+	knownbug.ShowsAs(t, "slow-sweep", sweepsInTime(t, 16, smallStoredBytes, littleMemory), "the sweep took")
 }
 
 // expanding returns a commit, sent with deltas, that stores little and weighs more than a small repository may.

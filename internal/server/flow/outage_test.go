@@ -153,7 +153,7 @@ func TestBacklogOfABriefOutageWaitsForMemory(t *testing.T) {
 }
 
 func TestBacklogOfMoreRequestsThanMemoryHoldsIsNotTurnedAway(t *testing.T) {
-	knownbug.Shows(t, "backlog-after-an-outage", backlogWithBodies(t, 4000))
+	knownbug.ShowsAs(t, "backlog-after-an-outage", backlogWithBodies(t, 4000), "requests were refused")
 }
 
 // backlogWithBodies sends requests during an outage of 5 s. Each takes half a MiB, and waits for storage with that. They keep the processor a tenth busy.

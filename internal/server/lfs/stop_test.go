@@ -2,7 +2,6 @@ package lfs_test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -182,11 +181,7 @@ func TestDeletionJustBeforeABatchEndsAPush(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
 	contents := pushAcrossDeletion(t, c, func() { change(t, c, "PUT", "acme/web") })
-	var wrong error
-	if served(c, "acme/web", contents) > 0 {
-		wrong = errors.New("the successor has an object that was meant for the deleted repository")
-	}
-	knownbug.Shows(t, "lfs-push-outlives-repository", wrong)
+	knownbug.ShowsIf(t, "lfs-push-outlives-repository", served(c, "acme/web", contents) > 0, "the successor has an object that was meant for the deleted repository")
 }
 
 func TestPushOfADamagedObjectFails(t *testing.T) {

@@ -1,6 +1,7 @@
 package revocation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -162,10 +163,10 @@ func TestRevocationOutlastsARestoreThatNoServerOutlasts(t *testing.T) {
 		backup := b.Copy()
 		revoke(t, l, token.ID, "")
 		if err := start(t, backup).Check(t.Context(), token); !errors.Is(err, errRevoked) {
-			wrong = errors.Join(errors.New("the revoked token is not refused"), err)
+			wrong = cmp.Or(err, errors.New("the revoked token is admitted"))
 		}
 	})
-	knownbug.Shows(t, "revocation-lost-with-bucket", wrong)
+	knownbug.ShowsAs(t, "revocation-lost-with-bucket", wrong, "the revoked token is admitted")
 }
 
 // The restore takes the table too, so it cannot be repaired.
@@ -255,9 +256,6 @@ func TestRevocationOutlastsARestoreWhateverTheDiskDoes(t *testing.T) {
 }
 
 func TestRevocationOutlastsARestoreThoughATableTooLargeForMemoryIsDamaged(t *testing.T) {
-	var wrong error
-	if running, _ := harmAndRestore(t, littleMemoryBytes, damageRoot); running == nil {
-		wrong = errors.New("the server that knew admits the revoked token")
-	}
-	knownbug.Shows(t, "damaged-root-forgets-revocations", wrong)
+	running, _ := harmAndRestore(t, littleMemoryBytes, damageRoot)
+	knownbug.ShowsIf(t, "damaged-root-forgets-revocations", running == nil, "the server that knew admits the revoked token")
 }

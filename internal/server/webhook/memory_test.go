@@ -93,5 +93,5 @@ func TestOneOwnersSlowReceiverLeavesRoomForAnothersLargestDelivery(t *testing.T)
 		t.Fatal(err)
 	}
 	_, wrong := m.keep("other", maxLargeBytes+1)
-	knownbug.Shows(t, "slow-hooks-take-the-room", wrong)
+	knownbug.ShowsAs(t, "slow-hooks-take-the-room", wrong, errNoRoom.Error())
 }
