@@ -76,7 +76,7 @@ func BesideCheck(fn func()) Option { return func(o *Options) { o.besideCheck = f
 func retryOnlyIf(mayRetry func() bool) Option { return func(o *Options) { o.MayRetry = mayRetry } }
 
 // A Tag tells one attempt at a Put from its retries and its twin, which have the same key and bytes.
-// It is stored as the object's metadata. An object has none if an earlier build wrote it, or if its store keeps no metadata.
+// It is stored as the object's metadata. An object has none if an earlier build or another program wrote it. [Probe] refuses a store that keeps none.
 type Tag string
 
 // TagInto has a call that succeeds set tag to that of the write which it has made or read.

@@ -50,6 +50,7 @@ func Probe(ctx context.Context, b Bucket) error {
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.Go(func() error { return p.checkSwaps(ctx) })
 	checks.Go(func() error { return p.checkListing(ctx) })
+	checks.Go(func() error { return p.checkTag(ctx) })
 	if err := checks.Wait(); err != nil {
 		return fmt.Errorf("probe storage: %w", err)
 	}
@@ -99,6 +100,20 @@ func (p *probe) checkListing(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// checkTag makes sure that a write which lands late can be told from the one that was confirmed. Any tag will do, since this write may be such a one.
+func (p *probe) checkTag(ctx context.Context) error {
+	key := p.key + ".tag"
+	defer p.remove(ctx, key)
+	if _, err := Write(ctx, p.bucket, key, []byte(key)); err != nil {
+		return err
+	}
+	var tag Tag
+	if err := Look(ctx, p.bucket, key, TagInto(&tag)); err != nil || tag != "" {
+		return err
+	}
+	return fmt.Errorf("%w: it drops or alters the metadata x-amz-meta-write, which guards against late writes", ErrUnsafe)
 }
 
 func (p *probe) checkSwaps(ctx context.Context) error {

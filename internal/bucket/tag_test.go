@@ -71,6 +71,7 @@ func TestTagThatTheStoreAltersCountsAsNone(t *testing.T) {
 	store, err := url.Parse(address)
 	must(t, err)
 	for name, alter := range map[string]func(string) string{
+		"dropped":    func(string) string { return "" },
 		"lower case": strings.ToLower,
 		"quoted":     strconv.Quote,
 		"cut short":  func(tag string) string { return tag[:16] },
@@ -90,5 +91,6 @@ func TestTagThatTheStoreAltersCountsAsNone(t *testing.T) {
 		if found := seenTag(t, b); found != "" {
 			t.Errorf("%s: found the tag %q", name, found)
 		}
+		wantError(t, bucket.Probe(t.Context(), b), bucket.ErrUnsafe)
 	}
 }

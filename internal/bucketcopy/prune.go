@@ -24,8 +24,6 @@ const (
 	// ownersAtOnce bounds the repositories that are pruned side by side, and usersAtOnce the forks of each that are read.
 	ownersAtOnce = 16
 	usersAtOnce  = 16
-	// An upload that is unfinished after abandonedAfter is that of a copier which was killed.
-	abandonedAfter = 24 * time.Hour
 )
 
 // neverDeleted has the prefixes from which no server deletes. If the source lacks such a key, the copy is the way back.
@@ -221,8 +219,7 @@ func (p *pruning) eachNeeded(ctx context.Context, repo wal.Repo, need func(key s
 func (p *pruning) abortUploads(ctx context.Context) error {
 	uploads, err := p.To.Uploads(ctx, wal.DataPrefix)
 	for _, u := range uploads {
-		// Ceph can go on listing an upload that has become an object. Aborting it would destroy that.
-		if err == nil && time.Since(u.Begun) > abandonedAfter && errors.Is(bucket.Look(ctx, p.To, u.Key), bucket.ErrNotFound) {
+		if err == nil && bucket.IsAbandoned(ctx, p.To, u, time.Now()) {
 			err = p.To.Abort(ctx, u)
 		}
 	}

@@ -25,7 +25,7 @@ var checks = []struct {
 	{"Over a thousand keys can be listed and deleted.", checkPages},
 	{"A key may have any characters.", checkNames},
 	{"Objects are dated by one clock, which is within an hour of this machine's.", checkClock},
-	{"An object's metadata comes with every read, or with none.", checkMetadata},
+	{"An object's metadata comes with every read.", checkMetadata},
 	{"A write that is damaged on its way is refused, by its checksum.", checkChecksum},
 }
 
@@ -183,7 +183,7 @@ func checkMetadata(t *trial) {
 	t.together(len(tags), func(t *trial, i int) {
 		t.call("a read", nil, func() error { return bucket.Look(t.ctx, t.bucket, t.prefix+"k", bucket.TagInto(&tags[i])) })
 	})
-	t.require(slices.Min(tags) != "" || slices.Max(tags) == "", "only some reads have x-amz-meta-write as it was written, so the others cannot guard against late writes")
+	t.require(slices.Min(tags) != "", "some reads lack x-amz-meta-write as it was written, so they cannot guard against late writes")
 }
 
 // checkChecksum passes a store whose bytes cross no network.

@@ -122,7 +122,7 @@ func isAbsent(err error) bool {
 }
 
 // read describes an object, and returns its bytes if they are few or wanted.
-func (f *Folder) read(key string, wanted bool) (body []byte, info bucket.Info, err error) {
+func (f *Folder) read(key string, wanted bool, opts ...bucket.Option) (body []byte, info bucket.Info, err error) {
 	file, info, err := f.open(key)
 	if err != nil {
 		return nil, info, err
@@ -135,6 +135,7 @@ func (f *Folder) read(key string, wanted bool) (body []byte, info bucket.Info, e
 	} else {
 		info.Version = bucket.Version(fmt.Sprintf("%d-%d", info.Size, info.Modified.UnixNano()))
 	}
+	bucket.OptionsOf(opts).NoteTag(tagOf(info.Modified))
 	info.Modified = info.Modified.Truncate(time.Second)
 	return body, info, err
 }
@@ -145,8 +146,8 @@ func versionOf(body []byte) bucket.Version {
 }
 
 // Get implements Bucket.
-func (f *Folder) Get(ctx context.Context, key string, known bucket.Version, _ ...bucket.Option) ([]byte, bucket.Info, error) {
-	body, info, err := f.read(key, true)
+func (f *Folder) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
+	body, info, err := f.read(key, true, opts...)
 	if err == nil && info.Version == known {
 		// Whoever learned that version made it durable.
 		return nil, bucket.Info{}, describe("get", key, cmp.Or(ctx.Err(), f.checkPlace(), bucket.ErrUnchanged))
@@ -155,10 +156,11 @@ func (f *Folder) Get(ctx context.Context, key string, known bucket.Version, _ ..
 }
 
 // ReadAt implements Bucket.
-func (f *Folder) ReadAt(ctx context.Context, key string, dst []byte, offset int64, _ ...bucket.Option) error {
-	file, _, err := f.open(key)
+func (f *Folder) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
+	file, info, err := f.open(key)
 	if err == nil {
 		defer file.Close()
+		bucket.OptionsOf(opts).NoteTag(tagOf(info.Modified))
 		if _, err = file.ReadAt(dst, offset); errors.Is(err, io.EOF) {
 			err = bucket.ErrMismatch
 		}
@@ -167,8 +169,8 @@ func (f *Folder) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 }
 
 // Put implements Bucket.
-func (f *Folder) Put(ctx context.Context, key string, body io.ReaderAt, size int64, _ ...bucket.Option) error {
-	return describe("put", key, f.write(ctx, key, io.NewSectionReader(body, 0, size), func() error { return nil }))
+func (f *Folder) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
+	return describe("put", key, f.write(ctx, key, io.NewSectionReader(body, 0, size), func() error { return nil }, opts...))
 }
 
 // Swap implements Bucket.
@@ -190,11 +192,11 @@ func (f *Folder) Swap(ctx context.Context, key string, old bucket.Version, body 
 }
 
 // write stores body if check passes. Nobody else changes the key between the two.
-func (f *Folder) write(ctx context.Context, key string, body *io.SectionReader, check func() error) error {
-	return untilNotEvicted(ctx, func() error { return f.writeOnce(ctx, key, io.NewSectionReader(body, 0, body.Size()), check) })
+func (f *Folder) write(ctx context.Context, key string, body *io.SectionReader, check func() error, opts ...bucket.Option) error {
+	return untilNotEvicted(ctx, func() error { return f.writeOnce(ctx, key, io.NewSectionReader(body, 0, body.Size()), check, opts...) })
 }
 
-func (f *Folder) writeOnce(ctx context.Context, key string, body *io.SectionReader, check func() error) error {
+func (f *Folder) writeOnce(ctx context.Context, key string, body *io.SectionReader, check func() error, opts ...bucket.Option) error {
 	temp, name := path.Join(tempDir, rand.Text()), pathOf(key)
 	file, err := f.create(temp, os.O_EXCL)
 	if err != nil {
@@ -205,7 +207,10 @@ func (f *Folder) writeOnce(ctx context.Context, key string, body *io.SectionRead
 		_, err = io.CopyN(file, body, min(left, maxHashedBytes))
 		err = cmp.Or(err, ctx.Err())
 	}
-	if err := cmp.Or(err, syncAndClose(file)); err != nil {
+	_ = f.root.Chtimes(temp, time.Time{}, time.Now()) // The kernel's own time is coarser, so twins could share it.
+	err = cmp.Or(err, syncAndClose(file))
+	written, errStat := f.root.Stat(temp)
+	if err := cmp.Or(err, errStat); err != nil {
 		return err
 	}
 	err = f.locked(ctx, key, func(seat string) error {
@@ -230,8 +235,12 @@ func (f *Folder) writeOnce(ctx context.Context, key string, body *io.SectionRead
 	if err != nil {
 		return err
 	}
+	bucket.OptionsOf(opts).NoteTag(tagOf(written.ModTime()))
 	return cmp.Or(f.syncAbove(name), f.checkPlace())
 }
+
+// tagOf tells the writes of a key apart by their files' times.
+func tagOf(modified time.Time) bucket.Tag { return bucket.Tag(fmt.Sprint(modified.UnixNano())) }
 
 // checkOwner fails for another user's folder. That user's server could not read what this one wrote.
 func (f *Folder) checkOwner() error {

@@ -1,9 +1,11 @@
 package retry
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -79,6 +81,7 @@ func (b *Bucket) putWhole(ctx context.Context, key string, body io.ReaderAt, siz
 
 func (b *Bucket) putParts(ctx context.Context, key string, body io.ReaderAt, size int64, o bucket.Options) error {
 	var upload bucket.Upload
+	begun := time.Now()
 	tag := bucket.Tag(rand.Text()) // An upload is completed only once.
 	err := b.retry(ctx, bulkStallTimeout, nil, func(a *Attempt) (err error) {
 		upload, err = b.driver.Begin(ctx, a, key, tag)
@@ -88,7 +91,7 @@ func (b *Bucket) putParts(ctx context.Context, key string, body io.ReaderAt, siz
 		return err
 	}
 	parts, err := b.sendParts(ctx, upload, body, size, o)
-	if err != nil {
+	if err := cmp.Or(err, checkAge(begun)); err != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 		defer cancel()
 		_ = b.Abort(ctx, upload) // if this fails too, Uploads finds what is left
@@ -99,10 +102,19 @@ func (b *Bucket) putParts(ctx context.Context, key string, body io.ReaderAt, siz
 	// No abort may follow this, even if it fails. It may yet land, and Ceph would then
 	// keep an object whose parts are gone.
 	err = b.retry(ctx, stallTimeout, nil, func(a *Attempt) error { return b.driver.Complete(ctx, a, upload, parts) })
-	if err == nil {
-		o.NoteTag(tag)
+	if err := cmp.Or(err, checkAge(begun)); err != nil {
+		return err
 	}
-	return err
+	o.NoteTag(tag)
+	return nil
+}
+
+// checkAge fails if a sweep may be aborting the upload. The wall clock counts too, since only it runs while a machine is suspended.
+func checkAge(begun time.Time) error {
+	if max(time.Since(begun), time.Since(begun.Round(0))) > bucket.MaxUploadTime {
+		return fmt.Errorf("%w: it has taken over %v", ErrUploadGone, bucket.MaxUploadTime)
+	}
+	return nil
 }
 
 func (b *Bucket) sendParts(ctx context.Context, upload bucket.Upload, body io.ReaderAt, size int64, o bucket.Options) ([]bucket.Version, error) {

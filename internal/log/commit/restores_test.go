@@ -39,6 +39,8 @@ type operator struct {
 	broken error
 	// tagged says that the store keeps tags, and that backups do.
 	tagged bool
+	// trace is nil unless restores may go to and fro, among the latest backups of any history.
+	trace *trace
 }
 
 // watched is one server's way to the bucket. It sends no twins.
@@ -80,8 +82,14 @@ func (o *operator) call(_ context.Context, call buckettest.Call, apply func() er
 	defer o.mu.Unlock()
 	if o.left > 0 && o.dice.IntN(12) == 0 {
 		o.left, o.made = o.left-1, o.made+1
-		o.history = o.history[:max(1, len(o.history)-1-o.dice.IntN(1+o.dice.IntN(5)))]
-		if backup := o.history[len(o.history)-1]; o.tagged {
+		kept := max(1, len(o.history)-1-o.dice.IntN(1+o.dice.IntN(5)))
+		backup := o.history[kept-1]
+		if o.trace == nil {
+			o.history = o.history[:kept]
+		} else {
+			o.trace.restore(o.w, backup)
+		}
+		if o.tagged {
 			o.w.bucket.Become(backup)
 		} else {
 			o.w.become(backup)
@@ -90,6 +98,9 @@ func (o *operator) call(_ context.Context, call buckettest.Call, apply func() er
 	err := apply()
 	if err == nil && (call.Op == buckettest.Put || call.Op == buckettest.Swap) {
 		o.backUpLocked()
+	}
+	if err == nil && o.trace != nil {
+		o.trace.call(o.w, call)
 	}
 	if mishap == 4 {
 		return errStore
@@ -109,7 +120,7 @@ func (o *operator) backUpLocked() {
 func (o *operator) try(old bucket.Version, index []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.broken != nil || (o.made > 1 && !slices.Contains(o.history, o.first[old])) {
+	if o.broken != nil || o.trace != nil || (o.made > 1 && !slices.Contains(o.history, o.first[old])) {
 		return
 	}
 	after := &world{T: o.w.T, bucket: o.first[old].Copy()}
@@ -163,6 +174,25 @@ func (o *operator) act(ctx context.Context, s *server) {
 	}
 }
 
+// play has the servers act for a while, and waits until all is quiet.
+func (o *operator) play() {
+	o.backUpLocked()
+	ctx, cancel := context.WithTimeout(o.w.Context(), 50*writeTime)
+	defer cancel()
+	var load sync.WaitGroup
+	for i, s := range o.w.servers {
+		s.peerless.Store(true)
+		s.config.Bucket = o.client()
+		load.Go(func() {
+			for clock.Sleep(ctx, o.upTo(time.Duration(2+4*i)*writeTime)) {
+				load.Go(func() { o.act(ctx, s) })
+			}
+		})
+	}
+	load.Wait()
+	time.Sleep(time.Minute)
+}
+
 func TestLogOutlastsAnyNumberOfRestores(t *testing.T) {
 	const stories = 30
 	for _, restores := range []int{1, 2, 4, 20} {
@@ -172,21 +202,7 @@ func TestLogOutlastsAnyNumberOfRestores(t *testing.T) {
 				inWorld(t, 2, func(w *world) {
 					w.servers[0].warmUp()
 					o := &operator{w: w, dice: rand.New(rand.NewPCG(seed, uint64(restores))), left: restores, first: map[bucket.Version]*buckettest.Memory{}}
-					o.backUpLocked()
-					ctx, cancel := context.WithTimeout(w.Context(), 50*writeTime)
-					defer cancel()
-					var load sync.WaitGroup
-					for i, s := range w.servers {
-						s.peerless.Store(true)
-						s.config.Bucket = o.client()
-						load.Go(func() {
-							for clock.Sleep(ctx, o.upTo(time.Duration(2+4*i)*writeTime)) {
-								load.Go(func() { o.act(ctx, s) })
-							}
-						})
-					}
-					load.Wait()
-					time.Sleep(time.Minute)
+					o.play()
 					o.mu.Lock()
 					defer o.mu.Unlock()
 					if err := cmp.Or(o.broken, w.checkReadable()); err != nil {

@@ -361,7 +361,7 @@ func TestSweepAllAbortsNoUploadThatHasBecomeAnObject(t *testing.T) {
 		s := w.start()
 		completed := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack), Begun: time.Now()}
 		abandoned := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack), Begun: time.Now()}
-		time.Sleep(2 * abandonedAfter)
+		time.Sleep(2 * bucket.AbandonedAge)
 		must(bucket.Write(w.Context(), w.bucket, completed.Key, []byte("x")))
 		parts := &unfinished{s.client, []bucket.Upload{completed, abandoned}}
 		s.config.Bucket = parts

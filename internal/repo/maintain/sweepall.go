@@ -97,13 +97,7 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 		}
 	}
 	v.awaitAll()
-	isAbandoned := func(u bucket.Upload) bool {
-		if now.Sub(u.Begun) <= abandonedAfter {
-			return false
-		}
-		// Ceph can go on listing an upload that has become an object. Aborting it would destroy that.
-		return errors.Is(s.config.Bucket.ReadAt(ctx, u.Key, make([]byte, 1), 0), bucket.ErrNotFound)
-	}
+	isAbandoned := func(u bucket.Upload) bool { return bucket.IsAbandoned(ctx, s.config.Bucket, u, now) }
 	if err := sweepUnlisted(ctx, s.env, wal.MarkerPrefix, wal.DataPrefix, now, isAbandoned, new(Report)); err != nil {
 		return report, err
 	}

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -476,4 +477,22 @@ func TestColdPrimaryPausedAtEveryStepWhileARivalCollects(t *testing.T) {
 		defer func() { w.check(l.main) }()
 		return reached()
 	})
+}
+
+// The backup needs files that the later log had done with.
+func TestRollbackOutlastsADeletionThatIsOnItsWay(t *testing.T) {
+	var lost error
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.litter()
+		backup, pack := w.bucket.Copy(), s.state().Packs[0].Link
+		deletesPack := func(c buckettest.Call) bool { return c.Op == buckettest.Delete && c.Key == pack.Key }
+		reached := s.pauseAt(0, deletesPack, func() { w.bucket.Become(backup) })
+		_, err := s.GC(w.Context(), testRepo, Options{}, nil)
+		if !reached() {
+			w.Fatalf("the pack was not swept: %v", err)
+		}
+		_, lost = bucket.Read(w.Context(), w.bucket, pack)
+	})
+	knownbug.ShowsAs(t, "rollback-meets-a-deletion", lost, bucket.ErrNotFound.Error())
 }

@@ -2,6 +2,7 @@ package revocation
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // If the whole bucket is put back, the copies are lost too, and only the running servers know the latest
@@ -24,6 +26,9 @@ const (
 	// lastLookTimeout bounds what a store that does not answer adds to a stop.
 	lastLookTimeout = 2 * time.Second
 )
+
+var errForgot = fmt.Errorf("%w: the bucket was rolled back, and this server's disk has damaged its copy of the revocations; "+
+	"revoke again the tokens that were revoked since the backup, with --bucket if no server admits you, and restart this server", replica.ErrUnconfirmed)
 
 // watch reads the list though no request needs it, for as long as this server may be the last to know of an entry.
 func (l *List) watch() {
@@ -89,8 +94,10 @@ func (l *List) lostIn(s *wal.State, own []entry) (lost []entry, _ error) {
 	if s.Continues(known.State) {
 		return lost, nil
 	}
-	for e := range readableIn(known.Refs, oldest) {
-		if err := look(e); err != nil {
+	for e, err := range readableIn(known.Refs, oldest) {
+		if err != nil {
+			l.forgot.Store(true)
+		} else if err := look(e); err != nil {
 			return nil, err
 		}
 	}
@@ -99,12 +106,13 @@ func (l *List) lostIn(s *wal.State, own []entry) (lost []entry, _ error) {
 
 // readableIn yields at least the entries that expire from oldest on, as far as the disk has left them. A table that it has damaged may
 // be gone from the bucket. So each is read by itself, and if need be by the entries' other names too. Only those that expire are ever deleted.
-func readableIn(list *refs.Map, oldest string) iter.Seq[entry] {
-	return func(yield func(entry) bool) {
+// An error stands for entries that neither name leads to.
+func readableIn(list *refs.Map, oldest string) iter.Seq2[entry, error] {
+	return func(yield func(entry, error) bool) {
 		for _, layer := range list.Layers() {
 			damaged := false
 			for ref, err := range layer.From(byExpiry, byExpiry+oldest) {
-				if damaged = err != nil; !damaged && !yield(entryOf(ref.Name)) {
+				if damaged = err != nil; !damaged && !yield(entryOf(ref.Name), nil) {
 					return
 				}
 			}
@@ -113,7 +121,7 @@ func readableIn(list *refs.Map, oldest string) iter.Seq[entry] {
 			}
 			for ref, err := range layer.Scan(byKey, "") {
 				key, until, _ := strings.Cut(strings.TrimPrefix(ref.Name, byKey), "-")
-				if err == nil && !yield(entry{key, until}) {
+				if !yield(entry{key, until}, err) {
 					return
 				}
 			}

@@ -203,6 +203,9 @@ func TestRevocationOutlastsARestoreThoughATableIsDamaged(t *testing.T) {
 				if entries := countRefs(t, running) / 2; entries != c.want {
 					t.Errorf("%d entries are back, want %d", entries, c.want)
 				}
+				if err := running.Check(t.Context(), of("innocent")); (err == nil) != (c.want > inTable) {
+					t.Errorf("another token gets %v, want it admitted only if every entry is back", err)
+				}
 			})
 		})
 	}
@@ -255,7 +258,8 @@ func TestRevocationOutlastsARestoreWhateverTheDiskDoes(t *testing.T) {
 	}
 }
 
-func TestRevocationOutlastsARestoreThoughATableTooLargeForMemoryIsDamaged(t *testing.T) {
-	running, _ := harmAndRestore(t, littleMemoryBytes, damageRoot)
-	knownbug.ShowsIf(t, "damaged-root-forgets-revocations", running == nil, "the server that knew admits the revoked token")
+func TestServerThatHasLostRevocationsAdmitsNobody(t *testing.T) {
+	if running, _ := harmAndRestore(t, littleMemoryBytes, damageRoot); !errors.Is(running, errForgot) {
+		t.Errorf("the server that knew says %v, want %v", running, errForgot)
+	}
 }

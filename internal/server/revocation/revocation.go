@@ -71,6 +71,8 @@ type List struct {
 	refreshing atomic.Bool
 	// liveUntil is the expiry of some entry. Until then nobody need look for one that is live.
 	liveUntil atomic.Pointer[string]
+	// forgot says that this server knew of entries that the list may have lost, and cannot tell which. It then admits nobody.
+	forgot    atomic.Bool
 	recent    recent
 	notifying notifying
 	pruning   pruning
@@ -128,8 +130,11 @@ func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
 	if err != nil {
 		revoked, err = l.repair(ctx, grant)
 	}
-	if revoked {
+	switch {
+	case revoked:
 		return errRevoked
+	case l.forgot.Load():
+		return errForgot
 	}
 	return err
 }

@@ -11,7 +11,7 @@
   The look after that version must find the same tags. If not, the record or page is made again, and a checkpoint's files must be seen again after a later version. No entry becomes stale, so nobody uploads again.
   A key for each attempt was not built: a key is in the log before a large upload begins, so every retry would begin the push again.
 
-  Tags do nothing for an object that shows none. That is so on a store that keeps no metadata, and for the writes of an earlier build.
+  Tags do nothing for an object that shows none. That is so for the writes of an earlier build. A store that keeps no metadata [is refused](../fixed/store-without-metadata.md).
   It is also so for an empty object, such as a webhook's marker, since a ranged read of it has no metadata. No log is unreadable for want of one of those.
 
   **Still open, and no fix is possible,** if something between Kedge and the store repeats a request. Take any way of committing, and let it run on a sound bucket up to the swap that links a file.
