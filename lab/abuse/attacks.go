@@ -56,7 +56,7 @@ var onConnections = []*attack{
 	{name: "unsent-bodies", clients: 4100, unsent: 1, lines: lines("GET /api/v1/openapi.json", "POST "+api+"/refs", uploadPack, receivePack)},
 	{name: "small-routes", clients: 256, header: "Accept-Encoding: gzip\r\n", lines: lines(
 		"GET /healthz", "GET /readyz", "GET /metrics", "GET /", "GET /api/v1/openapi.json", "GET /api/v1/tokens/self",
-		"GET /-/static/console.css", "GET /-/sign-in", "POST /-/sign-out", "GET "+api, "GET "+api+"/settings",
+		"GET /-/static/console.css", "GET /-/sign-in", "POST /-/sign-out", "GET "+api, "GET "+api+"/settings", "GET "+api+"/name",
 	)},
 	{name: "repository-urls", clients: 256, lines: lines("GET /{repo}.git", "GET /{repo}/package?go-get=1")},
 	// One read from the socket has a hundred of these.

@@ -174,7 +174,7 @@ func (w *workspace) setMain(ctx context.Context, to *gen.Commit) error {
 
 func (w *workspace) pushMain(ctx context.Context, from wire.ID, to *gen.Commit) error {
 	update := client.Update{Ref: gen.Main, Old: from, New: to.ID}
-	return w.Cluster.Remote(0, w.Repository).PushUnlisted(ctx, []client.Update{update}, func(out io.Writer) error { return gen.WriteThinPack(out) })
+	return w.Cluster.Remote(0, w.Repository).PushOnArrival(ctx, []client.Update{update}, func(out io.Writer) error { return gen.WriteThinPack(out) })
 }
 
 func (w *workspace) createBranches(ctx context.Context) error {

@@ -115,7 +115,7 @@ func (s *Stock) runBackend(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Stock) environment(r *http.Request) []string {
-	path, settings := r.URL.Path, stockSettings
+	path, settings := strings.Replace(r.URL.Path, "/~/", "/", 1), stockSettings // Here every push is bound on arrival.
 	if repository, rest, ok := strings.Cut(path, ".git/only/"); ok {
 		end := max(strings.LastIndex(rest, "/info/refs"), strings.LastIndex(rest, "/git-"), 0)
 		path = repository + ".git" + rest[end:]

@@ -23,7 +23,7 @@ import (
 	"kedge.dev/kedge/lab/torture/history"
 )
 
-var gitPath = regexp.MustCompile(`^(/.*?\.git)(?:/only/.*?)?(/info/refs|/git-\w+-pack)$`)
+var gitPath = regexp.MustCompile(`^(/.*?\.git)(?:/only/.*?)?(?:/~)?(/info/refs|/git-\w+-pack)$`)
 
 // stockGit serves git http-backend one request at a time, which makes it
 // linearizable. It calls done once it has applied half a push, or if it is
