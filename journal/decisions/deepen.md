@@ -38,3 +38,9 @@ those ended in a refusal.
 
 In protocol v2, 24 random histories were each deepened four times. In 22 the clients stayed equal throughout. In two, Kedge
 left out one cut that Git made.
+
+## The differences from stock Git, traced
+
+2027-01-09. An independent check had got other commits than Git 2.39's server gave in 4 of 90 deepenings. `TestDeepenAgainstStockGit` now compares eight deepenings in each of
+its histories, whose four branches have different depths. With Git 2.39 it asks for the `--depth` that the newer rule gives. In 60 histories, with Git 2.39 and with 2.56,
+Kedge never gave fewer commits. It gave more only where it spares what the client holds, or in v0 may hold. So the rest of the difference is that between the two Gits' rules.

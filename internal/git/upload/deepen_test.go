@@ -220,9 +220,7 @@ func twinOf(t *testing.T, client *gittest.Repo, h *host) *gittest.Repo {
 // Every deepening succeeds, takes nothing from the branches that it fetches, and leaves the client sound. It gives
 // the same refs as stock Git does, and all the commits. Versions before 2.55 count in another way, and are not compared.
 func TestDeepenInProtocolV0KeepsWhatItFetches(t *testing.T) {
-	var major, minor int
-	fmt.Sscanf(gittest.New(t).Git("version"), "git version %d.%d", &major, &minor)
-	countsAlike := major > 2 || minor >= 55
+	countsAlike := countsFromNearest(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
