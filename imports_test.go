@@ -44,7 +44,7 @@ var layers = [][]string{
 	{"internal/base"},
 	{"client"},
 	{"token"},
-	{"internal/keyfile"},
+	{"internal/keyfile", "internal/redirect"},
 }
 
 // partOf returns the innermost part that holds a package, and its layer.

@@ -17,6 +17,8 @@ import (
 	strict "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	compatible "github.com/go-json-experiment/json/v1"
+
+	"kedge.dev/kedge/internal/redirect"
 )
 
 // An Error is why a request failed.
@@ -58,7 +60,7 @@ const maxFailureBytes = 64 << 10
 // A proxy may send a request twice, and the refusal of one copy does not stop the other. So a change that has no
 // idempotency key ends with "unknown_outcome", unless every copy must be refused. [Error.Refusal] then tells why this one was.
 type Client struct {
-	// Server is a URL with no path, such as http://127.0.0.1:7401. A change fails if that redirects with 301, 302 or 303.
+	// Server is a URL with no path, such as http://127.0.0.1:7401. A change fails if that redirects.
 	Server string
 	Token  string
 	// HTTP defaults to [http.DefaultClient].
@@ -95,13 +97,7 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
-	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
-	// After a 301, 302 or 303, package http sends a GET, whose answer says nothing of a change.
-	if err == nil && response.Request != nil && response.Request.Method != request.Method {
-		response.Body.Close()
-		moved := fmt.Errorf("a redirect to %s made it a GET; give the server's final address", response.Request.URL.Redacted())
-		return nil, &url.Error{Op: method, URL: request.URL.Redacted(), Err: moved}
-	}
+	response, err := redirect.Do(c.HTTP, request)
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return response, err
 	}

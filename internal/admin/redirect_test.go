@@ -16,11 +16,11 @@ func TestARedirectMakesNoReadOfAChange(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	for status, keepsMethod := range map[int]bool{301: false, 302: false, 303: false, 307: true, 308: true} {
+	for _, status := range []int{301, 302, 303, 307, 308} {
 		r := new(Remote)
 		r.Server = server.URL + "/" + strconv.Itoa(status)
 		for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
-			want := keepsMethod || method == http.MethodGet
+			want := method == http.MethodGet
 			if err := r.call(t.Context(), method, "/path", nil); (err == nil) != want {
 				t.Errorf("a %s of Git's or LFS's, after %d: got %v, want success: %t", method, status, err, want)
 			}

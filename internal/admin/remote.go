@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/redirect"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/api/client"
 )
@@ -37,12 +38,7 @@ func (r *Remote) send(ctx context.Context, method, path string, header http.Head
 	if file, ok := body.(*io.SectionReader); ok {
 		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(file.Outer())), nil }
 	}
-	answer, err := cmp.Or(r.HTTP, http.DefaultClient).Do(request)
-	// After a 301, 302 or 303, package http sends a GET, whose answer says nothing of a change.
-	if err == nil && answer.Request.Method != method {
-		answer.Body.Close()
-		return nil, fmt.Errorf("a redirect to %s made a GET of a %s; give --server the final address", answer.Request.URL.Redacted(), method)
-	}
+	answer, err := redirect.Do(r.HTTP, request)
 	if err != nil || answer.StatusCode == http.StatusOK {
 		return answer, err
 	}

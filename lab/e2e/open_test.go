@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -178,15 +177,4 @@ func TestRepeatedSquashAddsNoLineTwiceToAUnion(t *testing.T) {
 	bob.Try(nil, "push", "-o", "strategy=squash", remote, forMain)
 	ann.Git("pull", "--ff-only", remote, "main")
 	knownbug.ShowsIf(t, "repeated-squash-doubles-a-line", strings.Count(ann.Git("show", "HEAD:NEWS"), "mine") > 1, "the line is there twice")
-}
-
-func TestCommandFollowsNoRedirectOfAChange(t *testing.T) {
-	c := start(t, config{})
-	s := c.Servers[0]
-	moved := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		http.Redirect(w, r, s.URL+r.URL.RequestURI(), http.StatusTemporaryRedirect)
-	}))
-	defer moved.Close()
-	_, err := c.Kedge("repo", "create", "acme/web", "--server", moved.URL, "--token", c.Token)
-	knownbug.ShowsIf(t, "command-follows-307", err == nil, "the change was made at the other address")
 }
