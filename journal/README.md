@@ -367,7 +367,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md)
-1. [Commands follow a 307 or 308 of a change, though the changelog says that they follow none](bugs/open/command-follows-307.md)
 1. [A fetch sends again the files that a commit copies](bugs/open/copied-files-sent-again.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md)
@@ -452,6 +451,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A purge reached the forks of an unrelated repository of the name](bugs/fixed/purge-reaches-unrelated-forks.md)
 1. [A purge destroyed the clean commits before a secret](bugs/fixed/purge-takes-clean-history.md)
 1. [A push dropped the only good copy of a damaged record](bugs/fixed/push-drops-a-good-record.md)
+1. [`--push --follow` deleted again a branch that was restored on the other host](bugs/fixed/push-follower-deletes-restored-branch.md)
 1. [`--push` deleted the other host's `main` through a symbolic ref](bugs/fixed/push-mirror-deletes-main.md)
 1. [`--push` sent no LFS objects for refs that the other host had already](bugs/fixed/push-mirror-skips-lfs.md)
 1. [`--push` undid a rollback that was made on the other host](bugs/fixed/push-mirror-undoes-a-rollback.md)
@@ -639,6 +639,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A mirror published a private repository whose name a public one had taken](bugs/fixed/mirror-publishes-deleted-repository.md)
 1. [After a move to a copy, a purge of a mistyped name succeeded](bugs/fixed/mistyped-purge-succeeds-after-a-move.md)
 1. [A move, or an export and an import, dropped bans and lifetimes](bugs/fixed/move-drops-bans.md)
+1. [A move kept a purged secret in the copy of a repository that its source had deleted](bugs/fixed/move-keeps-purged-secret.md)
 1. [A token with an id such as `token:7` could not be revoked by that id](bugs/fixed/odd-id-cannot-be-revoked.md)
 1. [After an older index was put back, a revoked token worked, and a fork read private LFS objects](bugs/fixed/older-index-opens-doors.md)
 1. [One repository decided the bytes of another's answers](bugs/fixed/other-tenants-bytes.md)
@@ -713,6 +714,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A repository with a million distinct tips could not be cloned](bugs/fixed/clone-of-many-tips.md)
 1. [SIGHUP left half a clone](bugs/fixed/clone-outlives-a-hangup.md)
 1. [A cold server answered a fetch with a whole clone](bugs/fixed/cold-haves.md)
+1. [Commands followed a 307 or 308 of a change](bugs/fixed/command-follows-307.md)
 1. [The copier gave up on a brief SlowDown](bugs/fixed/copy-gives-up-when-throttled.md)
 1. [The copier ignored the region of the copy's profile](bugs/fixed/copy-ignores-profiles-region.md)
 1. [A server whose disk refused its copy read the bucket for as long as it was in demand](bugs/fixed/copy-on-a-refusing-disk.md)

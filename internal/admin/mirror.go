@@ -150,6 +150,8 @@ type memory struct {
 	purged int
 	// written has the values that refs on another host are known to have had from Kedge.
 	written map[string]git.ID
+	// settled is the source's position in the last pass that ended well. A ref that is not in written had no value of Kedge's then.
+	settled wal.Position
 }
 
 // Mirror returns a mirror that has done nothing yet.
@@ -252,6 +254,7 @@ func (m *Mirror) run(ctx context.Context, attempt func(context.Context) error) (
 	m.done.LFSMissing = slices.Sorted(maps.Keys(m.lacking))
 	if m.done.Held == "" {
 		m.caughtUp = began
+		m.settled = m.from.cursor
 	}
 	return m.done, nil
 }

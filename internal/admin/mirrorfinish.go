@@ -112,7 +112,7 @@ func (k *kedgeTarget) hasHad(ctx context.Context, ref git.Ref) (bool, error) {
 			return ahead, err
 		}
 	}
-	return k.remote.once(ctx, k.Repo, ref, git.ID{})
+	return k.remote.once(ctx, k.Repo, ref, 0, git.ID{})
 }
 
 // finishOrphan ends the mirror of a repository that the other Kedge no longer lists. It reports false if there is none of that Kedge.
@@ -134,6 +134,12 @@ func (m *Mirror) finishOrphan(ctx context.Context) (found bool, err error) {
 			return errors.New("its source has appeared meanwhile; run the same command again")
 		} else if !isNotFound(err) {
 			return err
+		}
+		k.unequal = nil
+		if err := k.carryBans(ctx, true); err != nil {
+			return err
+		} else if len(k.unequal) > 0 {
+			return fmt.Errorf("%s; it has been deleted at the source, so delete it here too, and purge it with --forget-deleted", k.unequal[0])
 		}
 		next := *present
 		next.State = wal.MirrorFinished

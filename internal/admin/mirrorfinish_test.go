@@ -307,3 +307,24 @@ func TestMoveNamesADamagedLFSObjectThatMightBeKeptElsewhere(t *testing.T) {
 	m.incomplete(oidOf("icon"), "import", "acme/own", m.work.Dir)
 	m.incomplete(oidOf("icon"), "export", "acme/own", filepath.Join(t.TempDir(), "export"))
 }
+
+func TestFinishOfManyHeedsThePurgeOfARepositoryThatWasRenamed(t *testing.T) {
+	m := newMove(t, testcluster.Config{})
+	m.work.Git("push", m.old.url("acme/web"), "main")
+	m.work.Commit(map[string]string{"key": "hunter2"})
+	secret := m.work.Git("rev-parse", "main:key")
+	m.work.Git("push", m.old.url("acme/web"), "main:leak")
+	reader := m.old.c.Mint(auth.Grant{Subject: "mover", Repos: []string{"*"}, Access: auth.Read})
+	move := []string{"mirror", "*", m.old.flags[1], "--other-token", reader}
+	m.run(move...)
+	m.old.run("repo", "delete", "acme/web")
+	m.old.run("repo", "undelete", "acme/web", "--as", "acme/site")
+	m.work.Git("push", m.old.url("acme/site"), ":leak")
+	m.old.run("repo", "purge", "acme/site", secret, "--forget-deleted")
+	for range 2 {
+		m.fails("could not be purged here", append(move, "--finish")...)
+	}
+	m.run("repo", "delete", "acme/web")
+	m.run("repo", "purge", "acme/web", secret, "--forget-deleted")
+	m.run(append(move, "--finish")...)
+}

@@ -161,7 +161,7 @@ func (m *Mirror) isExplained(ctx context.Context, p plan) (bool, error) {
 	replacing := p.without(func(ref git.Ref) bool { return m.sender.target[ref.Name].IsZero() })
 	dropsNothing := true
 	for _, ref := range replacing[:min(len(replacing), sampleRefs)] {
-		if had, err := m.from.kedge.once(ctx, m.Repo, git.Ref{Name: ref.Name, ID: m.sender.target[ref.Name]}, git.ID{}); had || err != nil {
+		if had, err := m.from.kedge.once(ctx, m.Repo, git.Ref{Name: ref.Name, ID: m.sender.target[ref.Name]}, 0, git.ID{}); had || err != nil {
 			return had, err
 		}
 		dropsNothing = dropsNothing && !ref.ID.IsZero() && m.sender.isBehind(ctx, ref)
@@ -209,7 +209,7 @@ func (m *Mirror) isRelated(ctx context.Context, p plan) (bool, error) {
 			return true, nil
 		}
 		if m.from.kedge != nil {
-			if had, err := m.from.kedge.once(ctx, m.Repo, ref, git.ID{}); had || err != nil {
+			if had, err := m.from.kedge.once(ctx, m.Repo, ref, 0, git.ID{}); had || err != nil {
 				return had, err
 			}
 		}

@@ -166,3 +166,22 @@ func TestPushNamesARefThatGitTakesForAnother(t *testing.T) {
 	work.Git("push", w.url("acme/web"), "main:agent/1", "main:agent/2")
 	onePass(t, w.mirror(admin.MirrorOptions{URL: old.dir, Only: []string{"agent/*"}, Push: true}), "agent/1")
 }
+
+func TestPushLeavesABranchThatIsRestoredOnTheOtherHost(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here, old := w.url("acme/web"), newHost(t, work)
+	work.Commit(nil)
+	work.Git("push", here, "main~:refs/heads/main", "main:release")
+	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true})
+	onePass(t, m)
+	work.Git("push", here, ":release")
+	onePass(t, m)
+	work.Git("push", old.dir, "main:release")
+	for _, public := range []string{"true", "false"} {
+		w.run("repo", "set", "acme/web", "public_read="+public) // That makes the next pass list both sides.
+		onePass(t, m, "release")
+	}
+	if work.Listed(old.dir)["refs/heads/release"] == "" {
+		t.Error("the restored branch was deleted again")
+	}
+}

@@ -170,11 +170,12 @@ func (o *origin) changes(ctx context.Context) (names []string, err error) {
 	return names, nil
 }
 
-// once reports whether the retained log shows that a ref had a value. If since is not zero, it must have had it after that one.
-func (r *Remote) once(ctx context.Context, repo wal.Repo, ref git.Ref, since git.ID) (bool, error) {
+// once reports whether the retained log shows that a ref had a value. It must have had it at a position or later, and after
+// the value since, unless that is zero.
+func (r *Remote) once(ctx context.Context, repo wal.Repo, ref git.Ref, at wal.Position, since git.ID) (bool, error) {
 	const usualEvents = 16
 	for e, err := range r.newestFirst(ctx, repo, ref.Name, usualEvents) {
-		if err != nil {
+		if err != nil || e.Position <= at {
 			return false, err
 		}
 		for _, u := range e.Updates {

@@ -117,17 +117,27 @@ func (h *otherHost) foreign(ctx context.Context, p plan) ([]git.Ref, error) {
 	})
 	var lookups errgroup.Group
 	lookups.SetLimit(logLookups)
+	ours := make([]bool, len(suspects))
 	for i, ref := range suspects {
-		lookups.Go(func() error {
-			ours, err := h.from.kedge.once(ctx, h.Repo, git.Ref{Name: ref.Name, ID: h.sender.target[ref.Name]}, h.written[ref.Name])
-			if ours {
-				suspects[i] = git.Ref{}
-			}
+		var absentAt wal.Position
+		if h.written[ref.Name].IsZero() {
+			absentAt = h.settled
+		}
+		lookups.Go(func() (err error) {
+			ours[i], err = h.from.kedge.once(ctx, h.Repo, git.Ref{Name: ref.Name, ID: h.sender.target[ref.Name]}, absentAt, h.written[ref.Name])
 			return err
 		})
 	}
 	err := lookups.Wait()
-	return suspects.without(func(ref git.Ref) bool { return ref.Name == "" }), err
+	var foreign []git.Ref
+	for i, ref := range suspects {
+		if ours[i] {
+			h.written[ref.Name] = h.sender.target[ref.Name]
+		} else {
+			foreign = append(foreign, ref)
+		}
+	}
+	return foreign, err
 }
 
 func (h *otherHost) claim(_ context.Context, p plan, c consent) (plan, error) {

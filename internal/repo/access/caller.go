@@ -84,6 +84,16 @@ func (c *Caller) ReadRecent(ctx context.Context) (*replica.Snapshot, error) {
 	return ifAlive(c.door.Recent(ctx))
 }
 
+// ReadName is Read for what outlasts a name's repositories. While there is none, an administrator gets the
+// snapshot, and so does a token that may read if the name has bans.
+func (c *Caller) ReadName(ctx context.Context) (*replica.Snapshot, error) {
+	s, err := c.door.Confirm(ctx)
+	if err == nil && (c.Require(auth.Admin) == nil || (c.Require(auth.Read) == nil && len(s.Log.Banned.Objects) > 0)) {
+		return s, nil
+	}
+	return ifAlive(s, err)
+}
+
 func ifAlive(s *replica.Snapshot, err error) (*replica.Snapshot, error) {
 	if err == nil && s.Life != wal.Alive {
 		s.Release()

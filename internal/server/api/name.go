@@ -34,19 +34,13 @@ func HexIDs(ids []git.ID) (all []string) {
 	return all
 }
 
-// describeName answers an administrator even while the name has no repository.
 func describeName(x *exchange) error {
-	administers := x.caller.Require(auth.Admin) == nil
-	take := x.caller.Read
-	if administers {
-		take = x.caller.ReadToWrite
-	}
-	return x.caller.WithSnapshot(x.ctx, take, nil, func(s *replica.Snapshot) error {
+	return x.caller.WithSnapshot(x.ctx, x.caller.ReadName, nil, func(s *replica.Snapshot) error {
 		var name Name
 		if x.caller.Require(auth.Read) == nil && x.grant.Shown().IsZero() {
 			name.Banned = HexIDs(s.Log.Banned.Objects)
 		}
-		if administers {
+		if x.caller.Require(auth.Admin) == nil {
 			for _, ended := range s.EndedMirrors() {
 				name.EndedMirrors = append(name.EndedMirrors, EndedMirror(ended))
 			}
