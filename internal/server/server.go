@@ -253,7 +253,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	s.assemble(s.cluster)
 	s.replicas.KeepTime()
 	s.hooks = webhook.New(webhook.Config{
-		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks, LandReady: s.gate.Lander.LandReady, Rehearsal: isRehearsal,
+		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks, LandReady: s.gate.Lander.LandReady, Rehearsal: isRehearsal, TempDir: s.cache.TempDir,
 		Bucket: s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
 	})
 	replicas.Store(s.replicas)

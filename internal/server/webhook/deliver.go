@@ -51,10 +51,15 @@ type Delivery struct {
 
 // Sign returns the signature of a body that is sent at a time.
 func Sign(secret string, unix int64, body []byte) string {
+	signature, _ := sign(secret, unix, bytes.NewReader(body)) // Reading memory cannot fail.
+	return signature
+}
+
+func sign(secret string, unix int64, body io.Reader) (string, error) {
 	mac := hmac.New(sha256.New, []byte(secret))
 	fmt.Fprintf(mac, "%d.", unix)
-	mac.Write(body)
-	return fmt.Sprintf("t=%d,v1=%x", unix, mac.Sum(nil))
+	_, err := io.Copy(mac, body)
+	return fmt.Sprintf("t=%d,v1=%x", unix, mac.Sum(nil)), err
 }
 
 // sender returns a task that delivers until a hook has caught up. It hands over
@@ -144,7 +149,7 @@ func (s *Service) deliver(state *wal.State, fetch wal.ReadFile, hook *wal.Hook) 
 		return err
 	}
 	defer release()
-	if body != nil {
+	if body.Size() > 0 {
 		err = s.post(*hook, body)
 	}
 	if err == nil {
@@ -181,7 +186,7 @@ func collect(ctx context.Context, state *wal.State, fetch wal.ReadFile, hook wal
 	return d, nil
 }
 
-func (s *Service) post(hook wal.Hook, body []byte) (err error) {
+func (s *Service) post(hook wal.Hook, body *io.SectionReader) (err error) {
 	defer func() {
 		result := "ok"
 		if err != nil {
@@ -196,13 +201,20 @@ func (s *Service) post(hook wal.Hook, body []byte) (err error) {
 	if err != nil {
 		return fmt.Errorf("the hook must be made again, since its secret is %w", err)
 	}
-	request, err := http.NewRequestWithContext(s.ctx, http.MethodPost, hook.URL, bytes.NewReader(body))
+	open := func() io.ReadCloser { return io.NopCloser(io.NewSectionReader(body, 0, body.Size())) }
+	signature, err := sign(secret, s.config.Now().Unix(), open())
 	if err != nil {
 		return err
 	}
+	request, err := http.NewRequestWithContext(s.ctx, http.MethodPost, hook.URL, open())
+	if err != nil {
+		return err
+	}
+	request.ContentLength = body.Size()
+	request.GetBody = func() (io.ReadCloser, error) { return open(), nil }
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("User-Agent", "Kedge")
-	request.Header.Set(SignatureHeader, Sign(secret, s.config.Now().Unix(), body))
+	request.Header.Set(SignatureHeader, signature)
 	response, err := s.client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return failure.Err // The URL may hold a secret, and errors are logged.

@@ -1,13 +1,17 @@
 package webhook
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
+	"math"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 // One event can be tens of megabytes, and every hook of its repository makes a body of it.
@@ -15,8 +19,7 @@ import (
 // at most maxLargeBytes while they wait for their endpoints. Small ones wait for neither.
 //
 // One owner's slow endpoints may fill all that. So there is as much spare room again, for owners that
-// keep no more than maxOwnerSpareBytes. A body that is larger by itself counts as that much there,
-// and such bodies together keep at most maxLargeBytes. So the largest get no spare room.
+// keep no more than maxOwnerSpareBytes. A body that is larger by itself counts as that much there, and waits on the disk.
 const (
 	smallBytes    = 128 << 10
 	maxBuilding   = 2
@@ -29,72 +32,74 @@ var errNoRoom = errors.New("other large deliveries are under way")
 
 // memory is the room for large deliveries.
 type memory struct {
-	building, bodies, spare, oversized *semaphore.Weighted
+	building, bodies, spare *semaphore.Weighted
+	tempDir                 func() string
 
 	mu sync.Mutex
 	// byOwner has what each keeps, in either room.
 	byOwner map[string]int64
 }
 
-func newMemory() *memory {
+func newMemory(tempDir func() string) *memory {
 	return &memory{
 		building: semaphore.NewWeighted(maxBuilding), bodies: semaphore.NewWeighted(maxLargeBytes),
-		spare: semaphore.NewWeighted(maxLargeBytes), oversized: semaphore.NewWeighted(maxLargeBytes), byOwner: map[string]int64{},
+		spare: semaphore.NewWeighted(maxLargeBytes), tempDir: tempDir, byOwner: map[string]int64{},
 	}
 }
 
 // build returns the body that write makes, and a function to call once that has been sent.
-func (m *memory) build(ctx context.Context, owner string, write func(context.Context) ([]byte, error)) (body []byte, release func(), err error) {
+func (m *memory) build(ctx context.Context, owner string, write func(context.Context) ([]byte, error)) (body *io.SectionReader, release func(), err error) {
 	b := &builder{ctx: ctx, places: m.building}
-	body, err = write(cost.With(ctx, b))
+	data, err := write(cost.With(ctx, b))
 	if b.large {
 		defer m.building.Release(1)
 	}
-	if err != nil || len(body) <= smallBytes {
+	body = io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
+	if err != nil || body.Size() <= smallBytes {
 		return body, func() {}, err
 	}
 	// To wait here would let a slow endpoint keep others from building.
-	if release, err = m.keep(owner, int64(len(body))); err != nil {
+	leave, onDisk, err := m.keep(owner, body.Size())
+	if err != nil || !onDisk {
+		return body, leave, err
+	}
+	space := scratch.NewSpaceFor(ctx, m.tempDir, math.MaxInt64)
+	release = func() {
+		space.Close()
+		leave()
+	}
+	spool := space.Spool()
+	if _, err := spool.Write(data); err != nil {
+		release()
 		return nil, nil, err
 	}
-	return body, release, nil
+	return spool.Reader(), release, nil
 }
 
 // keep takes room for a body, if there is any now.
-func (m *memory) keep(owner string, size int64) (release func(), err error) {
+func (m *memory) keep(owner string, size int64) (release func(), onDisk bool, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	room := m.bodies
-	bytes := min(size, maxLargeBytes)
-	var oversized int64
-	if !room.TryAcquire(bytes) {
+	counted := min(size, maxLargeBytes)
+	if !room.TryAcquire(counted) {
 		room = m.spare
-		if size > maxOwnerSpareBytes {
-			oversized = size
-		}
-		bytes = min(bytes, maxOwnerSpareBytes)
-		if m.byOwner[owner]+bytes > maxOwnerSpareBytes {
-			return nil, errNoRoom
-		}
-		if !room.TryAcquire(bytes) {
-			return nil, errNoRoom
-		}
-		if !m.oversized.TryAcquire(oversized) {
-			room.Release(bytes)
-			return nil, errNoRoom
+		counted = min(size, maxOwnerSpareBytes)
+		onDisk = size > counted
+		if m.byOwner[owner]+counted > maxOwnerSpareBytes || !room.TryAcquire(counted) {
+			return nil, false, errNoRoom
 		}
 	}
-	m.byOwner[owner] += bytes
+	m.byOwner[owner] += counted
 	return func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		room.Release(bytes)
-		m.oversized.Release(oversized)
-		m.byOwner[owner] -= bytes
+		room.Release(counted)
+		m.byOwner[owner] -= counted
 		if m.byOwner[owner] == 0 {
 			delete(m.byOwner, owner)
 		}
-	}, nil
+	}, onDisk, nil
 }
 
 // A builder is the [cost.Meter] of one delivery, for one goroutine.

@@ -1,16 +1,20 @@
 package webhook
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
+	"runtime"
 	"testing"
+	"weak"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 func TestLargeDeliveriesShareTheirRoomAndSmallOnesPass(t *testing.T) {
-	m := newMemory()
+	m := newMemory(t.TempDir)
 	build := func(bytes int64) (func(), error) {
 		_, release, err := m.build(t.Context(), "acme", func(ctx context.Context) ([]byte, error) {
 			return make([]byte, bytes), cost.Of(ctx).Reserve("page", bytes)
@@ -37,7 +41,7 @@ func TestLargeDeliveriesShareTheirRoomAndSmallOnesPass(t *testing.T) {
 
 func TestSlowReceiversOfThreeOwnersLeaveRoomForAnothersLargeDelivery(t *testing.T) {
 	for _, bytes := range []int64{smallBytes + 1, maxOwnerSpareBytes + 1} {
-		m := newMemory()
+		m := newMemory(t.TempDir)
 		body := make([]byte, bytes)
 		build := func(owner string) (func(), error) {
 			_, release, err := m.build(t.Context(), owner, func(context.Context) ([]byte, error) { return body, nil })
@@ -65,33 +69,59 @@ func TestSlowReceiversOfThreeOwnersLeaveRoomForAnothersLargeDelivery(t *testing.
 	}
 }
 
+// buildOf also returns a function that tells whether the bytes are still on the heap.
+func buildOf(t *testing.T, m *memory, owner string, size int64) (body *io.SectionReader, release func(), inMemory func() bool, err error) {
+	data := bytes.Repeat([]byte(owner), int(size))
+	first := weak.Make(&data[0])
+	body, release, err = m.build(t.Context(), owner, func(context.Context) ([]byte, error) { return data, nil })
+	return body, release, func() bool {
+		defer runtime.KeepAlive(body)
+		runtime.GC()
+		return first.Value() != nil
+	}, err
+}
+
 func TestManyOwnersKeepBoundedBytesOfHugeBodies(t *testing.T) {
-	for size, want := range map[int64]int{maxLargeBytes: 2, maxLargeBytes + 1: 1} {
-		m := newMemory()
+	for _, size := range []int64{maxLargeBytes, maxLargeBytes + 1} {
+		m := newMemory(t.TempDir)
 		var releases []func()
-		for _, owner := range []string{"a", "b", "c", "d", "e"} {
-			if release, err := m.keep(owner, size); err == nil {
-				releases = append(releases, release)
+		before := scratch.DiskBytes()
+		for i, owner := range []string{"a", "b", "c", "d"} {
+			_, release, inMemory, err := buildOf(t, m, owner, size)
+			if err != nil || inMemory() != (i == 0) {
+				t.Fatalf("body %d: %v; want only the first in memory", i, err)
 			}
+			releases = append(releases, release)
 		}
-		if len(releases) != want {
-			t.Fatalf("%d bodies of %d bytes are kept, want %d", len(releases), size, want)
+		if spooled := scratch.DiskBytes() - before; spooled < 3*(size-scratch.HeapBytes) {
+			t.Errorf("the disk has %d bytes, want three bodies", spooled)
 		}
-		if _, err := m.keep("f", maxOwnerSpareBytes); err != nil {
+		if _, _, err := m.keep("f", maxOwnerSpareBytes); err != nil {
 			t.Errorf("they leave no room for a smaller one: %v", err)
 		}
-		releases[want-1]()
-		if _, err := m.keep("e", size); err != nil {
-			t.Errorf("once the last has been sent: %v", err)
+		if _, _, err := m.keep("e", size); !errors.Is(err, errNoRoom) {
+			t.Errorf("one more: got %v, want it to be put off", err)
+		}
+		for _, release := range releases {
+			release()
+		}
+		if _, _, err := m.keep("e", size); err != nil || scratch.DiskBytes() > before {
+			t.Errorf("once they have been sent: %v, and %d bytes are left on the disk", err, scratch.DiskBytes()-before)
 		}
 	}
 }
 
 func TestOneOwnersSlowReceiverLeavesRoomForAnothersLargestDelivery(t *testing.T) {
-	m := newMemory()
-	if _, err := m.keep("slow", smallBytes+1); err != nil {
+	m := newMemory(t.TempDir)
+	if _, _, err := m.keep("slow", smallBytes+1); err != nil {
 		t.Fatal(err)
 	}
-	_, wrong := m.keep("other", maxLargeBytes+1)
-	knownbug.ShowsAs(t, "slow-hooks-take-the-room", wrong, errNoRoom.Error())
+	body, release, _, err := buildOf(t, m, "x", maxLargeBytes+1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	if data, err := io.ReadAll(body); err != nil || !bytes.Equal(data, bytes.Repeat([]byte("x"), maxLargeBytes+1)) {
+		t.Errorf("got %d bytes, %v; want the body", len(data), err)
+	}
 }

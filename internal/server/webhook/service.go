@@ -73,6 +73,8 @@ type Config struct {
 	SharedHooks func(context.Context, time.Duration) ([]wal.SharedHook, error)
 	// LandReady makes an attempt at each landing of a repository that need wait no longer.
 	LandReady func(context.Context, wal.Repo) error
+	// TempDir returns the folder in which large bodies may wait. By default it is the system's.
+	TempDir func() string
 	// AllowPrivate lets hooks reach loopback and private networks.
 	AllowPrivate bool
 	// Rehearsal says that the hooks' receivers are another cluster's. Every post then fails, unsent.
@@ -126,7 +128,7 @@ func New(config Config) *Service {
 	}
 	s := &Service{
 		config: config, client: newClient(config.AllowPrivate), next: make(map[task]func() error),
-		memory: newMemory(), tasksOf: make(map[string]int), maxTasks: maxTasks,
+		memory: newMemory(config.TempDir), tasksOf: make(map[string]int), maxTasks: maxTasks,
 		posts: posts{all: semaphore.NewWeighted(maxPosts), byOwner: map[string]*ownerPosts{}},
 		sent: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "kedge_webhook_deliveries_total", Help: `Posts to webhooks, by result: "ok" or "failed".`,
