@@ -105,6 +105,7 @@ func (x *exporter) attempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	x.MaxPosition = cmp.Or(x.MaxPosition, name.RehearsedFrom)
 	if err := x.create(ctx, answer.Header.Get(api.DefaultBranchHeader), name.Banned); err != nil {
 		return err
 	}

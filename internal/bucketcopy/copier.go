@@ -64,8 +64,10 @@ type Copier struct {
 	flights singleflight.Group
 	// borrowed has the files that this pass has found or put in the copy for forks, and pins has a *pin for each that it has read.
 	borrowed, pins sync.Map
-	checked        checkedLinks
-	written        atomic.Int64
+	// lfsSearches has an [lfsSearch] for each repository that has lost LFS objects.
+	lfsSearches sync.Map
+	checked     checkedLinks
+	written     atomic.Int64
 }
 
 // Open takes a copy over from any earlier copier, or begins one in an empty bucket.
@@ -86,7 +88,7 @@ func Open(ctx context.Context, config Config) (_ *Copier, err error) {
 		if err := c.mayTakeOver(ctx, *m, source); err != nil {
 			return err
 		}
-		m.Rehearsal = source.isUnusedCopy() || source.Rehearsal
+		m.Rehearsal = source.makesRehearsals()
 		m.Source = source.Source
 		m.Writer = c.writer
 		return nil

@@ -333,6 +333,7 @@ func TestDamageIsNeverCopied(t *testing.T) {
 	source := newSource(t)
 	source.commit("acme/web", noise(1))
 	source.upload("acme/web", "tabled")
+	source.pointTo("acme/web", "tabled")
 	source.tableLFS("acme/web")
 	for key := range keysOf(source.bucket, wal.DataPrefix) {
 		isPack := wal.KindOf(key) == wal.KindPack

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kedge.dev/kedge/internal/base/stamp"
 	"kedge.dev/kedge/internal/datakey"
 	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/level"
@@ -59,4 +60,15 @@ func checkSuccessor(key string, old, next []byte) error {
 func (c *Copier) accepts(key string) bool {
 	accepted := c.accepted.Load()
 	return accepted != nil && slices.Contains(*accepted, key)
+}
+
+// vitalKeys are never given up for nothing. No server starts without the first, and without the second an older build would.
+var vitalKeys = []string{datakey.Key, level.Key}
+
+// forgives reports whether the copy takes a key that has failed [checkSuccessor].
+func (c *Copier) forgives(key string, fault error) bool {
+	if errors.Is(fault, stamp.ErrUnstamped) {
+		return c.accepts(key) || !c.marker.Load().Stamped
+	}
+	return errors.Is(fault, stamp.ErrUnrelated) && c.accepts(key)
 }

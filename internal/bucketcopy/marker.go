@@ -36,6 +36,8 @@ type marker struct {
 	Rehearsal bool `json:"rehearsal,omitempty"`
 	// Whole says that the last pass had no failure, and that none has begun since. So no file still waits for its index.
 	Whole bool `json:"whole,omitempty"`
+	// Stamped says that the cluster's keys were copied at format level 7, so no server that drops their stamps can have written since.
+	Stamped bool `json:"stamped,omitempty"`
 
 	// served is set by [identify], if a server has run on the bucket.
 	served bool
@@ -75,6 +77,9 @@ func updateMarker(ctx context.Context, b bucket.Bucket, change func(*marker) err
 
 // isUnusedCopy reports whether the bucket is a copy that nothing but a copier has changed.
 func (m marker) isUnusedCopy() bool { return m.Writer != "" && !m.Claimed }
+
+// makesRehearsals reports whether a copy of the bucket is one.
+func (m marker) makesRehearsals() bool { return m.isUnusedCopy() || m.Rehearsal }
 
 // allows fails unless a copier may write.
 func (m marker) allows(writer string) error {

@@ -45,7 +45,7 @@ type Report struct {
 	Failed int
 	// Held counts those that are lost, damaged or older in the source. They stay as they were too.
 	Held int
-	// Damaged counts them again, and the repositories of which the source has lost an LFS object or a derived file.
+	// Damaged counts them again, and the repositories of which the source has lost an LFS object that is in use, or a derived file.
 	Damaged int
 	Bytes   int64
 	Took    time.Duration
@@ -83,23 +83,25 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 	if err := cmp.Or(checkLevel(ctx, p.From), checkLevel(ctx, p.To)); err != nil {
 		return err
 	}
-	if m, err := readMarker(ctx, p.From); err != nil {
+	source, err := readMarker(ctx, p.From)
+	if err != nil {
 		return err
-	} else if m.isUnusedCopy() {
-		asOf = m.AsOf
+	} else if source.isUnusedCopy() {
+		asOf = source.AsOf
 	}
 	p.borrowed.Clear()
 	p.pins.Clear()
 	p.checked.beginPass()
-	err := p.mark(ctx, func(m *marker) error {
+	err = p.mark(ctx, func(m *marker) error {
 		m.Whole = false
+		m.Rehearsal = source.makesRehearsals()
 		return m.allows(p.writer)
 	})
 	if err != nil {
 		return err
 	}
 	// Logs are no use without the data key, and unsafe without the revocations.
-	if err := p.copySpan(ctx, span{except: slices.Concat(ofRepos, leftOut)}); err != nil {
+	if err := p.copyClustersKeys(ctx); err != nil {
 		return err
 	}
 	if p.report.Failed == 0 || !p.AsOf().IsZero() {
@@ -124,6 +126,20 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 			len(p.lackingLFS), slices.Min(p.lackingLFS))
 	}
 	return err
+}
+
+func (p *pass) copyClustersKeys(ctx context.Context) error {
+	stored, _, err := readIfAny(ctx, p.From, level.Key)
+	if err == nil {
+		err = p.copySpan(ctx, span{except: slices.Concat(ofRepos, leftOut)})
+	}
+	if err != nil || p.first != nil || p.marker.Load().Stamped || !level.Reaches(stored, wal.Format7) {
+		return err
+	}
+	return p.mark(ctx, func(m *marker) error {
+		m.Stamped = true
+		return m.allows(p.writer)
+	})
 }
 
 // checkLevel fails if a bucket may have formats that this build would take for damage. A level that is itself damaged is held, as any key is.
@@ -239,7 +255,7 @@ func (p *pass) keepLost(ctx context.Context, k pair) error {
 	if err := bucket.Look(ctx, p.From, k.key); !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
-	if !p.accepts(k.key) {
+	if !p.accepts(k.key) || slices.Contains(vitalKeys, k.key) {
 		return &heldError{k.key, errLost}
 	}
 	if err := p.checkMarker(ctx); err != nil {
@@ -252,8 +268,15 @@ func (p *pass) copyRepo(ctx context.Context, r *repoCopy) error {
 	if err := r.run(ctx); err != nil {
 		return err
 	}
-	p.note(Report{Copied: 1, Damaged: min(1, len(r.lost))})
-	if slices.ContainsFunc(r.lost, isOfLFS) {
+	lacksLFS, err := r.lacksLFS(ctx)
+	if err != nil {
+		return fmt.Errorf("look for pointers to its lost LFS objects: %w", err)
+	}
+	p.note(Report{Copied: 1})
+	if lacksLFS || slices.ContainsFunc(r.lost, func(key string) bool { return !isLFSObject(key) }) {
+		p.note(Report{Damaged: 1})
+	}
+	if lacksLFS {
 		p.mu.Lock()
 		p.lackingLFS = append(p.lackingLFS, r.repo)
 		p.mu.Unlock()
@@ -292,10 +315,8 @@ func (p *pass) copyPlain(ctx context.Context, k pair) error {
 				return false, err
 			}
 		}
-		if mustRead = true; p.accepts(k.key) {
-			old = nil
-		}
-		if err := checkSuccessor(k.key, old, data); err != nil {
+		mustRead = true
+		if err := checkSuccessor(k.key, old, data); err != nil && !p.forgives(k.key, err) {
 			return false, &heldError{k.key, err}
 		}
 		if k.to.Version, err = p.To.Swap(ctx, k.key, k.to.Version, data); err != nil {
@@ -316,7 +337,7 @@ func (c *Copier) replaceable(ctx context.Context, key string) ([]byte, bucket.Ve
 	return data, version, c.checkMarker(ctx)
 }
 
-func isOfLFS(key string) bool {
+func isLFSObject(key string) bool {
 	_, isObject := wal.OwnerOf(key).ParseLFSKey(key)
-	return isObject || wal.KindOf(key) == wal.KindLFSTable
+	return isObject
 }

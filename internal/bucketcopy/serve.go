@@ -48,7 +48,7 @@ func (s *Served) Open(ctx context.Context) error {
 	m, err := decodeMarker(data)
 	if err == nil && m.Floor > 0 {
 		s.opened.Store(&storedMarker{m, info.Modified})
-		s.unused.Store(new(wal.SkippedTo(m.Floor).Encode()))
+		s.unused.Store(new(wal.SkippedTo(m.Floor, 0).Encode()))
 		s.claimed.Store(m.Claimed)
 	}
 	return err

@@ -126,7 +126,11 @@ func (c *Copier) takeIndexBack(ctx context.Context, repo wal.Repo, force bool) (
 	}
 	// The log goes on above what the lost one can have reached, and below what the copy would use.
 	copied := n.head.Index.BeforeBareSkips()
-	ix, err := r.withSkip(ctx, copied, max(n.Position-min(n.Position, lead/2), copied.Position, reached)+1+wal.Window)
+	position, err := reservePosition(ctx, c.To, repo, max(n.Position-min(n.Position, lead/2), copied.Position, reached)+1+wal.Window)
+	if err != nil {
+		return err
+	}
+	ix, err := r.withSkip(ctx, copied, position)
 	if err != nil {
 		return err
 	}
@@ -203,5 +207,12 @@ func BeginAgain(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
 	if m.Floor > 0 {
 		position = max(position, m.Floor+lead/2)
 	}
-	return replaceOnce(ctx, b, repo.IndexKey(), version, wal.SkippedTo(position).Next().Encode())
+	if position, err = reservePosition(ctx, b, repo, position); err != nil {
+		return err
+	}
+	last, err := commit.LastGeneration(ctx, b, repo)
+	if err != nil {
+		return err
+	}
+	return replaceOnce(ctx, b, repo.IndexKey(), version, wal.SkippedTo(position, last+1).Next().Encode())
 }

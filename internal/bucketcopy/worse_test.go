@@ -79,6 +79,7 @@ var documentedKinds = map[string]string{
 	"graph":     "not made: a derived file is copied by its hash, as a table of LFS objects is",
 	"holds/":    "not made: it is written from what the forks use, as a pin is",
 	"purged/":   "not made: it is empty, and only lets the copy delete what no index there needs",
+	"erased/":   "not made: it is empty",
 	"cluster/":  "not made: see TestLostClusterID",
 	"copy/":     "not made: a source has none",
 	"rollup":    "not made: it is never copied",
@@ -222,6 +223,7 @@ func TestEditsOfTheClustersKeysAreCopied(t *testing.T) {
 	source, to, secret := newSource(t), buckettest.NewMemory(), newSecret()
 	source.commit("acme/web", "one")
 	// These are as an older build wrote them.
+	write(source.bucket, "format/level", "6")
 	openKey(source.bucket, datakey.Config{Keys: secret})
 	write(source.bucket, datakey.Key, strings.Split(read(source.bucket, datakey.Key), "#")[0])
 	write(source.bucket, "limits/table", `{"owner:old":{"limits":{"refs":1}}}`)

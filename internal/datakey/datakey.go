@@ -70,6 +70,9 @@ func Open(ctx context.Context, b bucket.Bucket, c Config) (auth.Sealer, error) {
 		stored, damage := decode(data)
 		lines := strings.Fields(string(stored.Value))
 		key, found := openAny(openers, lines)
+		if !stored.Stamped() {
+			stored = stamp.Adopt(stored.Value)
+		}
 		next := stored.Edit
 		switch {
 		case found:
@@ -134,5 +137,28 @@ func CheckSuccessor(old, next []byte) error {
 		return err
 	}
 	then, err := decode(old)
-	return cmp.Or(err, now.CheckFollows(then))
+	if err = cmp.Or(err, now.CheckFollows(then)); !errors.Is(err, stamp.ErrUnrelated) {
+		return err
+	}
+	lines, oldLines := bytes.Fields(now.Value), bytes.Fields(then.Value)
+	switch {
+	case !now.Stamped() && sharesBytes(now.Value, then.Value):
+		return errAltered
+	case now.MayFollowUnstamped(then) && max(len(lines), len(oldLines)) > 1: // The secret is being rotated.
+		return stamp.ErrUnstamped
+	}
+	return err
+}
+
+var errAltered = errors.New("it differs from the copy's only in part, so one of them is damaged; if that is the copy's, delete it there")
+
+// sharesBytes reports whether two values have a run in common. Each write seals every line anew, so no two sound ones do.
+func sharesBytes(a, b []byte) bool {
+	const run = 16
+	for part := range slices.Chunk(a, run) {
+		if len(part) == run && bytes.Contains(b, part) {
+			return true
+		}
+	}
+	return false
 }

@@ -37,5 +37,4 @@ These are counted in requests, and were not timed.
 - [A rollback is missed](../bugs/open/copy-misses-an-expired-rollback.md) if, between two passes, the log gains over 8,192 entries, the retention window passes, and a collection runs.
 - A log of one record that an older build began, or whose server died just after its first swap, leaves no proof. Its name can be taken, and the copy then holds its index.
 - The list of revocations may begin again, since no token works without it. The copy holds its index.
-- An older server that rewrites `keys/data`, or edits the limits beside newer ones, drops the stamp. The copy then holds a sound key until it is accepted.
-- [An export from a *claimed* copy,](../bugs/open/restore-from-a-rehearsal-passes-the-copy.md) such as a rehearsal, names that copy's position. Importing it takes the source beyond the backup until the next pass.
+- An older server drops the stamp, so [below level 7 the copy can tell less.](../bugs/fixed/upgrade-stalls-the-backup.md)

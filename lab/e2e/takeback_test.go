@@ -11,7 +11,6 @@ import (
 	"sync"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -144,5 +143,7 @@ func TestRestoreFromARehearsalLeavesTheCopyAhead(t *testing.T) {
 	b.says("", "import", "--replace", "acme/web", export, "--server", b.c.Servers[0].URL, "--token", b.c.Token)
 	last := b.commit("acme/web")
 	first := (&drillLoad{t: t, c: testcluster.Start(t, config{Servers: 1, Bucket: b.copied, Secret: b.c.Secret})}).commit("acme/web")
-	knownbug.ShowsIf(t, "restore-from-a-rehearsal-passes-the-copy", 0 < first.Position && first.Position <= last.Position, "positions go back on the copy")
+	if first.Position <= last.Position {
+		t.Errorf("the copy goes on at %d, and the source had reached %d", first.Position, last.Position)
+	}
 }

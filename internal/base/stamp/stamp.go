@@ -18,6 +18,8 @@ var (
 	ErrDamaged = errors.New("it fails its checksum")
 	// ErrUnrelated means that no edits have led from one value to another.
 	ErrUnrelated = errors.New("it is an older one, or was made anew after a loss, or was changed by an older Kedge")
+	// ErrUnstamped means the same, where an edit by an older build is the likely cause.
+	ErrUnstamped = errors.New("it is an older one, or was changed by an older Kedge")
 )
 
 // A Stamp goes with one version of a value. The zero Stamp is that of a value which an older build wrote.
@@ -26,6 +28,8 @@ type Stamp struct {
 	// Earlier has the sums of the last versions, oldest first. Edits counts them all.
 	Earlier []string `json:"earlier,omitempty"`
 	Edits   int      `json:"edits,omitempty"`
+	// Adopted says that the first version was an older build's, and so had a past that is unknown.
+	Adopted bool `json:"adopted,omitempty"`
 }
 
 // A Version is a value and its stamp.
@@ -41,6 +45,9 @@ func sumOf(value []byte) string {
 
 // First returns the first version of a value.
 func First(value []byte) Version { return Version{value, Stamp{Sum: sumOf(value)}} }
+
+// Adopt stamps a value that an older build wrote.
+func Adopt(value []byte) Version { return Version{value, Stamp{Sum: sumOf(value), Adopted: true}} }
 
 // Stamped is false if an older build wrote the version.
 func (v Version) Stamped() bool { return v.Stamp.Sum != "" }
@@ -60,7 +67,7 @@ func (v Version) Edit(value []byte) Version {
 		last = First(v.Value).Stamp
 	}
 	earlier := append(slices.Clip(last.Earlier), last.Sum)
-	return Version{value, Stamp{Sum: sumOf(value), Earlier: earlier[max(0, len(earlier)-maxEarlier):], Edits: last.Edits + 1}}
+	return Version{value, Stamp{Sum: sumOf(value), Earlier: earlier[max(0, len(earlier)-maxEarlier):], Edits: last.Edits + 1, Adopted: last.Adopted}}
 }
 
 // CheckFollows fails with [ErrUnrelated] unless v has old's value, or came from that by edits. After more edits than a stamp lists, only their number can tell.
@@ -73,4 +80,14 @@ func (v Version) CheckFollows(old Version) error {
 		return nil
 	}
 	return ErrUnrelated
+}
+
+// MayFollowUnstamped reports whether an older build may have written between old and v, so that the stamps cannot tell.
+func (v Version) MayFollowUnstamped(old Version) bool {
+	return !v.Stamped() || (v.Stamp.Adopted && !v.isInPastOf(old))
+}
+
+func (v Version) isInPastOf(later Version) bool {
+	i := len(later.Stamp.Earlier) - (later.Stamp.Edits - v.Stamp.Edits)
+	return 0 <= i && i < len(later.Stamp.Earlier) && later.Stamp.Earlier[i] == v.Stamp.Sum
 }

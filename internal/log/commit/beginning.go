@@ -1,11 +1,14 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
@@ -19,7 +22,17 @@ type copied interface {
 
 // CheckNoLostLog fails with [wal.ErrLostIndex] if a name has no index, and its files show that it has had one.
 func CheckNoLostLog(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
-	key, err := signOfIndex(ctx, b, repo)
+	var (
+		group errgroup.Group
+		note  string
+	)
+	group.Go(func() (err error) {
+		note, err = noteOfErasure(ctx, b, repo)
+		return err
+	})
+	file, err := signOfIndex(ctx, b, repo)
+	err = cmp.Or(err, group.Wait())
+	key := cmp.Or(file, note)
 	if err != nil || key == "" {
 		return err
 	}
@@ -30,6 +43,33 @@ func CheckNoLostLog(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
 	return err
 }
 
+// noteOfErasure returns [wal.Repo.ErasedKey], if the bucket has it.
+func noteOfErasure(ctx context.Context, b bucket.Bucket, repo wal.Repo) (string, error) {
+	_, note, err := b.Get(ctx, repo.ErasedKey(), bucket.Absent)
+	if asCopy, isCopy := bucket.As[copied](b); errors.Is(err, bucket.ErrNotFound) || (err == nil && isCopy && asCopy.MayPrecedeIndex(note)) {
+		return "", nil
+	}
+	return repo.ErasedKey(), err
+}
+
+// LastGeneration returns the latest in which a name has a file.
+func LastGeneration(ctx context.Context, b bucket.Bucket, repo wal.Repo) (last wal.Generation, _ error) {
+	for o, err := range bucket.Objects(ctx, b, repo.DataPrefix(), "") {
+		if err != nil || followsGenerations(repo, o.Key) {
+			return last, err
+		}
+		if g, inLog := repo.GenerationOf(o.Key); inLog && wal.IsDataKey(o.Key) {
+			last = max(last, g)
+		}
+	}
+	return last, nil
+}
+
+// followsGenerations reports whether a listing of a name's data has passed the log's files, which sort first.
+func followsGenerations(repo wal.Repo, key string) bool {
+	return strings.TrimPrefix(key, repo.DataPrefix()) > ":"
+}
+
 // signOfIndex returns the key of a file that shows that a name has had an index, if there is one.
 func signOfIndex(ctx context.Context, b bucket.Bucket, repo wal.Repo) (string, error) {
 	asCopy, isCopy := bucket.As[copied](b)
@@ -38,7 +78,7 @@ func signOfIndex(ctx context.Context, b bucket.Bucket, repo wal.Repo) (string, e
 		if err != nil {
 			return "", err
 		}
-		if rest := strings.TrimPrefix(o.Key, repo.DataPrefix()); rest > ":" { // The generations sort first.
+		if followsGenerations(repo, o.Key) {
 			break
 		}
 		if !wal.IsDataKey(o.Key) || (isCopy && asCopy.MayPrecedeIndex(o)) {

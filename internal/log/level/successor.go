@@ -20,6 +20,12 @@ func CheckSuccessor(old, next []byte) error {
 	return err
 }
 
+// Reaches reports whether stored bytes are a level that allows a format.
+func Reaches(stored []byte, f wal.Format) bool {
+	level, err := parse(stored)
+	return err == nil && level >= f
+}
+
 func parse(data []byte) (wal.Format, error) {
 	format, err := strconv.ParseUint(strings.TrimSpace(string(data)), 10, 8)
 	if err == nil && format > uint64(wal.NewestFormat) {

@@ -82,6 +82,14 @@ func (gaps Gaps) Has(p Position) bool {
 	return slices.ContainsFunc(gaps, func(g Gap) bool { return g.After < p && p < g.Before })
 }
 
+// BeforeLast returns the position before the last gap, and before those that lead straight into it. It is zero if there is none.
+func (gaps Gaps) BeforeLast() (p Position) {
+	for i := len(gaps) - 1; i >= 0 && (i == len(gaps)-1 || gaps[i].Before == p); i-- {
+		p = gaps[i].After
+	}
+	return p
+}
+
 // around yields the first and last position of each part of a range that is in no gap.
 func (gaps Gaps) around(first, last Position) iter.Seq2[Position, Position] {
 	return func(yield func(first, last Position) bool) {
@@ -133,9 +141,10 @@ func (k *Skip) by() Position {
 	return k.By
 }
 
-// SkippedTo returns the index of a log that has had no entry, and has left every position before one to another log.
-func SkippedTo(p Position) *Index {
+// SkippedTo returns the index of a log that has had no entry, and has left the earlier positions and generations to another log.
+func SkippedTo(p Position, g Generation) *Index {
 	m := &Manifest{Position: p}
+	m.Facts.Generation = g
 	m.Facts.Log.Skipped = Gaps{{Before: p}}
-	return &Index{Position: p, Checkpoint: Checkpoint{Position: p, Inline: seal(magicManifest, m)}}
+	return &Index{Position: p, Generation: g, Checkpoint: Checkpoint{Position: p, Generation: g, Inline: seal(magicManifest, m)}}
 }

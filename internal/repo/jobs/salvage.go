@@ -55,17 +55,8 @@ func (j *Job) EachLFSPointer(ctx context.Context, snap *replica.Snapshot, of wal
 	scan := func(files []*pack.File, _ *refs.Map) error {
 		source := j.NewSource(files)
 		for _, f := range files {
-			for o, err := range f.All() {
-				var body []byte
-				if err == nil && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
-					body, err = source.Body(o)
-				}
-				if err := cmp.Or(err, cost.Check(ctx)); err != nil {
-					return err
-				}
-				if oid, _, ok := git.ParseLFSPointer(body); ok {
-					fn(oid)
-				}
+			if err := EachLFSPointerIn(ctx, source, f, fn); err != nil {
+				return err
 			}
 		}
 		return nil
@@ -81,4 +72,21 @@ func (j *Job) EachLFSPointer(ctx context.Context, snap *replica.Snapshot, of wal
 		return err
 	}
 	return scan(files, nil)
+}
+
+// EachLFSPointerIn calls fn for each pointer in one of a set's packs.
+func EachLFSPointerIn(ctx context.Context, source *pack.Set, f *pack.File, fn func(oid string)) error {
+	for o, err := range f.All() {
+		var body []byte
+		if err == nil && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
+			body, err = source.Body(o)
+		}
+		if err := cmp.Or(err, cost.Check(ctx)); err != nil {
+			return err
+		}
+		if oid, _, ok := git.ParseLFSPointer(body); ok {
+			fn(oid)
+		}
+	}
+	return nil
 }

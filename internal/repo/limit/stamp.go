@@ -32,6 +32,8 @@ func (t Table) version(s stamp.Stamp) stamp.Version {
 	return stamp.Version{Value: value, Stamp: s}
 }
 
+func hasNone(v stamp.Version) bool { return bytes.Equal(v.Value, Table{}.version(v.Stamp).Value) }
+
 func decodeTable(data []byte) (Table, stamp.Stamp, error) {
 	var rows map[Account]storedRow
 	err := json.Unmarshal(data, &rows)
@@ -45,10 +47,15 @@ func decodeTable(data []byte) (Table, stamp.Stamp, error) {
 
 // encodeAfter also returns the stamp of a table that replaces another.
 func (t Table) encodeAfter(last Table, s stamp.Stamp) ([]byte, stamp.Stamp, error) {
+	switch then := last.version(s); {
+	case then.Stamped():
+	case hasNone(then): // That may be a table which has been lost.
+		s = stamp.First(then.Value).Stamp
+	default:
+		s = stamp.Adopt(then.Value).Stamp
+	}
 	if then, now := last.version(s), t.version(s); !bytes.Equal(then.Value, now.Value) {
 		s = then.Edit(now.Value).Stamp
-	} else if !now.Stamped() {
-		s = stamp.First(now.Value).Stamp
 	}
 	rows := map[Account]storedRow{stampRow: {Stamp: s}}
 	for a, row := range t {
@@ -68,10 +75,9 @@ func CheckSuccessor(old, next []byte) error {
 	earlier, s, err := decodeTable(old)
 	then := earlier.version(s)
 	err = cmp.Or(err, now.CheckFollows(then))
-	// Where only older builds write, all that can be told is whether some limit is left.
-	hasNone := bytes.Equal(now.Value, Table{}.version(s).Value)
-	if errors.Is(err, stamp.ErrUnrelated) && !now.Stamped() && !then.Stamped() && !hasNone {
-		return nil
+	// Where an older build has written, all that can be told is whether some limit is left.
+	if errors.Is(err, stamp.ErrUnrelated) && now.MayFollowUnstamped(then) && !hasNone(now) {
+		return stamp.ErrUnstamped
 	}
 	return err
 }

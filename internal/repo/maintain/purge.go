@@ -355,6 +355,9 @@ func (f *family) clear(ctx context.Context, r remover, m *relative) error {
 	}
 	return f.queue.Run(ctx, f.entry(m.repo, jobs.TaskCollect), func() (err error) {
 		defer f.requested.begin(m.repo)()
+		if err := r.overtakeFiles(ctx); err != nil {
+			return err
+		}
 		m.cleared, err = r.remove(ctx)
 		m.isRid = err == nil
 		return err
@@ -382,6 +385,11 @@ func (f *family) searchOthers(ctx context.Context, r remover, m *relative) error
 	}
 	var open wal.Generation
 	isCovered, wasKin := f.covers(m.repo), m.isKin
+	if isCovered && !wasKin {
+		if err := r.overtakeFiles(ctx); err != nil {
+			return err
+		}
+	}
 	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 		open, m.isAlive, m.isFirst = snap.Generation, snap.Life == wal.Alive, snap.Log.Deleted == 0
 		if !wasKin {

@@ -162,6 +162,9 @@ func (s *Service) KeptForOthers(ctx context.Context, repo wal.Repo) map[string]i
 // sweep carries out a plan.
 func (p *sweepPlan) sweep(ctx context.Context) error {
 	p.Progressf("Sweeping the bucket")
+	if err := p.noteErasure(ctx); err != nil {
+		return err
+	}
 	spared := 0
 	shouldDelete := func(o bucket.Info) bool {
 		if p.mayDelete(o.Key) && p.inUse[o.Key] {
@@ -186,6 +189,18 @@ func (p *sweepPlan) sweep(ctx context.Context) error {
 	}
 	err := sweepUnlisted(ctx, p.env, p.Repo.MarkerPrefix(), p.Repo.DataPrefix(), p.now, isDead, &p.report)
 	return cmp.Or(err, invalid)
+}
+
+// noteErasure leaves a sign of the index, if the sweep may take every other.
+func (p *sweepPlan) noteErasure(ctx context.Context) error {
+	if p.state.Life == wal.Alive || p.state.Log.Purged == 0 || p.report.DryRun {
+		return nil
+	}
+	err := bucket.Look(ctx, p.Bucket, p.Repo.ErasedKey())
+	if errors.Is(err, bucket.ErrNotFound) {
+		_, err = bucket.Write(ctx, p.Bucket, p.Repo.ErasedKey(), nil)
+	}
+	return err
 }
 
 // sweepUnlisted removes what no listing of data shows: old announcements, and unfinished uploads.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -17,6 +18,8 @@ type Name struct {
 	Banned []string `json:"banned,omitempty"`
 	// EndedMirrors is told only to an administrator.
 	EndedMirrors []EndedMirror `json:"ended_mirrors,omitempty"`
+	// RehearsedFrom is set only in a rehearsal. It is the last position that the real cluster is known to have given out.
+	RehearsedFrom wal.Position `json:"rehearsed_from,omitempty"`
 }
 
 // An EndedMirror is a [wal.EndedMirror].
@@ -44,6 +47,9 @@ func describeName(x *exchange) error {
 			for _, ended := range s.EndedMirrors() {
 				name.EndedMirrors = append(name.EndedMirrors, EndedMirror(ended))
 			}
+		}
+		if b, ok := bucket.As[interface{ IsRehearsal() bool }](x.Bucket); ok && b.IsRehearsal() {
+			name.RehearsedFrom = max(s.Log.Skipped.BeforeLast(), 1)
 		}
 		x.setPosition(s.Position)
 		return x.reply(http.StatusOK, name)
