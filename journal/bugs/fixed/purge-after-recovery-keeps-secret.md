@@ -1,6 +1,6 @@
 # After a recovery, a purge left the secret in the lost log's files
 
-2027-01-09. **Fixed.** Class: security hole.
+2027-01-09. **Fixed.** Class: security.
 
 - **Found by:** An independent check of the backup's fixes.
 - **Showed:** An index was taken back from the copy. A purge then exited 0, and a pack that the lost log had written still had the secret. The same followed `begin-again`, and a start on a copy whose last pass was killed.
