@@ -67,7 +67,7 @@ func TestDeletedRepositoryLeavesOnlyItsIndex(t *testing.T) {
 		w.outliveRetention()
 		for range 2 {
 			purged := s.gc().Purged
-			if keys, _ := w.usage(""); !purged || keys != 1 {
+			if keys, _ := w.usage(""); !purged || keys != 2 || len(w.keysUnder(testRepo.ErasedKey())) != 1 {
 				w.Fatalf("purged is %v, and the bucket has %v", purged, must(w.bucket.List(w.Context(), "", "", 10)))
 			}
 		}
