@@ -163,18 +163,3 @@ func TestClientWithNoPositionMakesADeletedBranchAgain(t *testing.T) {
 	}
 	knownbug.ShowsAs(t, "client-without-a-position-is-doubted", refusal, "could be a late copy")
 }
-
-func TestRepeatedSquashAddsNoLineTwiceToAUnion(t *testing.T) {
-	c := start(t, config{})
-	remote := c.Servers[0].Remote("acme/web")
-	ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "NEWS": "head\n"})
-	bob := c.Clone(t, remote)
-	bob.Commit(files{"NEWS": "head\nmine\n"})
-	land(t, bob, remote, "strategy=squash")
-	ann.Git("pull", "--ff-only", remote, "main")
-	ann.Commit(files{"NEWS": "head\nabove\nmine\nbelow\n"})
-	ann.Git("push", remote, "main")
-	bob.Try(nil, "push", "-o", "strategy=squash", remote, forMain)
-	ann.Git("pull", "--ff-only", remote, "main")
-	knownbug.ShowsIf(t, "repeated-squash-doubles-a-line", strings.Count(ann.Git("show", "HEAD:NEWS"), "mine") > 1, "the line is there twice")
-}

@@ -57,7 +57,14 @@ func (m *merger) content(path string, v versions) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return (&lineMerger{Differ: m.differ, base: texts[0], ours: texts[1], theirs: texts[2]}).merge(driver == "=union")
+	lines := lineMerger{Differ: m.differ, base: texts[0], ours: texts[1], theirs: texts[2]}
+	merged, err := lines.merge(driver == "=union")
+	if err == nil && lines.united {
+		if taken, err := m.wasTaken(); taken || err != nil {
+			return nil, cmp.Or(err, errUnclean)
+		}
+	}
+	return merged, err
 }
 
 // text returns a file's content, unless it is binary.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
@@ -223,6 +224,7 @@ func (k *stack) make(d *draft, c Change) (tip commitAt, merged []commitAt, err e
 		return k.tip, nil, err
 	}
 	source := p.own[0]
+	hasLanded := sync.OnceValues(func() (bool, error) { return k.hasLanded(source.id) })
 	isMerge := func(c commitAt) bool { return len(c.Parents) != 1 }
 	switch {
 	case c.Strategy == Rebase && slices.ContainsFunc(p.own, isMerge):
@@ -234,7 +236,7 @@ func (k *stack) make(d *draft, c Change) (tip commitAt, merged []commitAt, err e
 		r.Reason = "the source does not descend from the branch, so it is not a fast-forward"
 		return tip, nil, r
 	case c.Strategy == Rebase:
-		tip, err = k.rebase(d, c, p.own)
+		tip, err = k.rebase(d, c, p.own, hasLanded)
 		return tip, nil, err
 	}
 	base, err := k.base(d, p.bases)
@@ -242,7 +244,7 @@ func (k *stack) make(d *draft, c Change) (tip commitAt, merged []commitAt, err e
 		return tip, nil, err
 	}
 	next := commitAt{Commit: git.Commit{Parents: []git.ID{k.tip.id}, Author: c.Author, Committer: c.Committer, Message: []byte(c.Message)}}
-	if next.Tree, err = merge.Trees(k.ctx, d, base.Tree, k.tip.Tree, source.Tree); err != nil {
+	if next.Tree, err = merge.TreesOnce(k.ctx, d, base.Tree, k.tip.Tree, source.Tree, hasLanded); err != nil {
 		return tip, nil, err
 	}
 	if c.Strategy == Squash {
@@ -295,7 +297,7 @@ func (k *stack) patchAgain(d *draft, c Change, paths []string) ([]compose.Edit, 
 	return append(edits, c.Edits[c.Patched:]...), err
 }
 
-func (k *stack) rebase(d *draft, c Change, own []commitAt) (commitAt, error) {
+func (k *stack) rebase(d *draft, c Change, own []commitAt, hasLanded func() (bool, error)) (commitAt, error) {
 	if len(own) > maxRebasedCommits {
 		return commitAt{}, unlandable("over %d commits cannot be rebased; land them by merge or squash", maxRebasedCommits)
 	}
@@ -309,7 +311,7 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt) (commitAt, error) {
 			return tip, err
 		}
 		wasEmpty := next.Tree == parent.Tree
-		if next.Tree, err = merge.Trees(k.ctx, d, parent.Tree, tip.Tree, next.Tree); err != nil {
+		if next.Tree, err = merge.TreesOnce(k.ctx, d, parent.Tree, tip.Tree, next.Tree, hasLanded); err != nil {
 			return tip, err
 		}
 		if next.Tree == tip.Tree && !wasEmpty {
@@ -341,10 +343,15 @@ func (k *stack) isRepeat(d *draft, own []commitAt) (bool, error) {
 	} else if err != nil || tree != k.tip.Tree {
 		return false, err
 	}
-	if slices.Contains(k.sources, own[0].id) {
+	return k.hasLanded(own[0].id)
+}
+
+// hasLanded reports whether the stack or the retained events show a landing of a source on the branch.
+func (k *stack) hasLanded(source git.ID) (bool, error) {
+	if slices.Contains(k.sources, source) {
 		return true, nil
 	}
-	for _, err := range history.Find(k.ctx, k.snapshot.State, k.snapshot.ReadFile, 0, []history.Departure{{Ref: k.branch, From: own[0].id}}) {
+	for _, err := range history.Find(k.ctx, k.snapshot.State, k.snapshot.ReadFile, 0, []history.Departure{{Ref: k.branch, From: source}}) {
 		return err == nil, err
 	}
 	return false, nil

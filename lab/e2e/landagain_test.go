@@ -1,0 +1,24 @@
+package e2e
+
+import "testing"
+
+func TestRepeatedLandingAddsNoLineTwiceToAUnion(t *testing.T) {
+	c := start(t, config{})
+	for _, strategy := range []string{"squash", "rebase"} {
+		remote := c.Servers[0].Remote("acme/" + strategy)
+		ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "NEWS": "head\n"})
+		bob := c.Clone(t, remote)
+		edit := func(news string) {
+			ann.Git("pull", "--ff-only", remote, "main")
+			ann.Commit(files{"NEWS": news})
+			ann.Git("push", remote, "main")
+		}
+		edit("head\nabove\n")
+		bob.Commit(files{"NEWS": "head\nmine\n"})
+		land(t, bob, remote, "strategy="+strategy)
+		bob.Git("push", "-o", "strategy="+strategy, remote, forMain)
+		edit("head\nabove\nmine\nbelow\n")
+		bob.Fails("NEWS", "push", "-o", "strategy="+strategy, remote, forMain)
+		checkRef(t, ann, remote, "refs/heads/main", "main")
+	}
+}
