@@ -46,6 +46,5 @@ A suspect outside the token is counted only if it has an object. That tells an a
 
 ## What is left
 
-- A ban binds a name. A deleted stranger that has the object, and is undeleted under that same name, keeps its refs, but loses the earlier values that reach it. The purge reports that stranger, and `--as` avoids it.
 - Two repositories that an older build undeleted twice are taken for one, if they had one name in turn, and the same origin, and have a commit in common.
 - [A name that an older build has forgotten](../bugs/open/fork-of-a-forgotten-name-unlisted.md).

@@ -29,11 +29,12 @@ func (f *forker) bansIn(source *wal.State) []git.ID {
 }
 
 // takeBans returns those that the new repository begins with. It refuses one with an object that its name bans; a later ban closes the generation
-// in which the fork must land. A name's own deleted repository has such an object only if no purge has ended in it, and must not be lost for that.
+// in which the fork must land. One that was deleted amid its own purge can come back to its name, where that purge can end.
 func (f *forker) takeBans(ctx context.Context, source *replica.Snapshot, child *wal.State) (bans []git.ID, err error) {
 	bans = f.bansIn(source.State)
-	isRename := f.deleted != 0 && len(bans) > 0
-	if child.Repo != source.Repo && (isRename || len(child.Log.Banned.Objects) > 0) {
+	isRename := f.deleted != 0 && child.Repo != source.Repo && len(bans) > 0
+	livedUnderBans := child.Repo == source.Repo && f.deleted > child.Log.Banned.Position
+	if !livedUnderBans && (isRename || len(child.Log.Banned.Objects) > 0) {
 		err = WithPacks(ctx, source, wal.Line{Deleted: f.deleted}, func(_ []*wal.Pack, files []*pack.File) error {
 			objects := pack.NewSet(nil, files...)
 			for _, id := range child.Log.Banned.With(bans) {

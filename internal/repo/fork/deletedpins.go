@@ -38,5 +38,33 @@ func (s *Service) unpinnedOfDeleted(ctx context.Context, snap *replica.Snapshot,
 	}
 	wanted := usageOf(wal.SharedKeys(d.Fork.Packs, tables, d.Fork.Ancestors), d.Fork.Ancestors)
 	delete(wanted, snap.Repo)
-	return s.notKept(ctx, wanted, d.Fork.Pins, snap.Repo)
+	if unpinned, err := s.notKept(ctx, wanted, d.Fork.Pins, snap.Repo); err != nil || len(d.Fork.Pins) > 0 {
+		return unpinned, err
+	}
+	// A hold of format 4 ends once a later repository of the name has pins. Those then keep whatever the name uses.
+	var pins []wal.Membership
+	for owner := range wanted {
+		more, err := s.membershipsOf(ctx, snap.Repo, owner)
+		if err != nil {
+			return nil, err
+		}
+		pins = append(pins, more...)
+	}
+	return s.notKept(ctx, wanted, pins, snap.Repo)
+}
+
+// membershipsOf finds those that a name has in an owner's pins, even if its log has forgotten them.
+func (s *Service) membershipsOf(ctx context.Context, fork, owner wal.Repo) (found []wal.Membership, _ error) {
+	names, err := s.pinsOn(ctx, owner)
+	for _, name := range names {
+		for o, err := range bucket.Objects(ctx, s.Bucket, name.MemberPrefix(), "") {
+			if err != nil {
+				return nil, err
+			}
+			if m, ok := name.ParseMemberKey(o.Key); ok && m.Fork.Repo == fork {
+				found = append(found, m)
+			}
+		}
+	}
+	return found, err
 }

@@ -402,3 +402,25 @@ func TestForksOfOneParentAreToldApartThoughAnOlderBuildHasShortenedTheLine(t *te
 		second.checkForks()
 	})
 }
+
+func TestStrangerWithTheObjectIsNotUndeletedUnderANameThatBansIt(t *testing.T) {
+	t.Parallel()
+	inNewWorld(t, func(w *world) {
+		s := w.start()
+		stranger := s.on(child)
+		stranger.leakAndRewrite(100)
+		stranger.deleteRepository()
+		deleted := stranger.state().Log.Deleted
+		l := s.leakAndRewrite(100)
+		s.fork(child)
+		must(s.tryPurge(w.Context(), l.request()))
+		s.on(child).deleteRepository()
+		if err := stranger.undelete(deleted, child); !errors.Is(err, forks.ErrBanned) {
+			t.Fatalf("the undelete ended with %v", err)
+		}
+		must(0, stranger.undelete(deleted, grandchild))
+		if s.on(grandchild).gc(); !s.on(grandchild).stores(l.bad.id) {
+			t.Error("under another name, the stranger has lost its history")
+		}
+	})
+}

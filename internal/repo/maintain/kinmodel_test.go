@@ -171,9 +171,7 @@ func (g *saga) commit(name wal.Repo) {
 	}
 	g.Logf("push to %s of %s: %.8s", name, branch, k.file.id())
 	err := g.move(r, branch, k)
-	// A stranger that is undeleted under a name with a ban keeps what it had, and may go on using that.
-	isKept := slices.ContainsFunc(g.secrets, func(o object) bool { return r.had[o.id()] && r.banned[o.id()] })
-	if refused := strings.Contains(fmt.Sprint(err), "has been purged"); (refused != k.reaches(r.banned) && (refused || !isKept)) || (err != nil && !refused) {
+	if refused := strings.Contains(fmt.Sprint(err), "has been purged"); refused != k.reaches(r.banned) || (err != nil && !refused) {
 		g.Fatalf("the push ended with %v; is it banned: %v", err, k.reaches(r.banned))
 	}
 	r.had[k.file.id()] = r.had[k.file.id()] || err == nil
@@ -214,7 +212,7 @@ func (g *saga) derive(from *self, name wal.Repo) {
 		}
 		g.selves, g.last[name] = append(g.selves, r), r
 		for id := range g.bans[name] {
-			if from.name != name && g.on(name).stores(id) {
+			if g.on(name).stores(id) {
 				g.Fatalf("%s has been given %v, which it bans", name, id)
 			}
 		}

@@ -127,3 +127,18 @@ func TestPurgeBansAFormerNameThatHasBeenErased(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletedForkOfFormat4IsSoundOnThePinsOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(1, litterBytes)))
+		s.gc()
+		s.forkAsFormat4(child)
+		s.on(child).rename(child).gc()
+		if s.gc(); len(s.state().Log.Holds) > 0 {
+			t.Fatal("the hold has not been released")
+		}
+		w.checkFork(child, main)
+	})
+}
