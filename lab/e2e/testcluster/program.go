@@ -74,7 +74,7 @@ func (c *Cluster) Background(log string, args ...string) *child.Process {
 func (c *Cluster) environment() []string {
 	return append([]string{
 		"PATH=" + os.Getenv("PATH"), "TMPDIR=" + os.TempDir(), "KEDGE_MEMORY=" + memory,
-		"AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
+		"AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull, "AWS_EC2_METADATA_DISABLED=true",
 	}, c.Env...)
 }
 
