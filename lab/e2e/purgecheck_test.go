@@ -79,6 +79,7 @@ func (g *tale) purge(fault func(*tale, func())) {
 	has := func(l *life) bool { _, has := l.leakOf(g.secret); return has }
 	for _, l := range g.where(func(l *life) bool { return isKin(l) && has(l) && l.deleted == 0 }) {
 		g.work.Git("push", g.c.Servers[0].Remote(l.name), ":"+g.branch)
+		l.leave(g.branch)
 	}
 	g.Logf("%s is rewritten and purged", name)
 	g.beginMain(root)

@@ -49,12 +49,19 @@ func (l *life) leakOf(secret string) (madeCommit, bool) {
 	return madeCommit{}, false
 }
 
+func (l *life) leave(branch string) {
+	for i, c := range l.commits {
+		l.commits[i].isOld = c.isOld || c.branch == branch
+	}
+}
+
 type madeCommit struct {
 	ID             string
 	Position       uint64
 	in             *life
 	branch, secret string
-	isPurged       bool
+	// isOld says that only an earlier value of a ref reaches it, so that a fork need not keep it.
+	isPurged, isOld bool
 }
 
 // A tale is one random history. Each of its chapters has a secret of its own, and ends with a purge. It lies within one
@@ -119,7 +126,8 @@ func (g *tale) beginMain(l *life) {
 	g.work.Git("checkout", "--orphan", fmt.Sprint("root", g.made))
 	id := g.work.Commit(files{"env": fmt.Sprint(g.made)})
 	g.work.Git("push", "--force", oneOf(g, g.c.Servers).Remote(l.name), "HEAD:refs/heads/main")
-	l.commits = append(l.commits, madeCommit{ID: id.String()})
+	l.leave("main")
+	l.commits = append(l.commits, madeCommit{ID: id.String(), branch: "main"})
 }
 
 func (g *tale) leak(l *life) {
@@ -149,6 +157,7 @@ func (g *tale) begin(name string) *life {
 	} else if from := oneOf(g, g.lives); from.deleted == 0 {
 		g.Logf("%s is forked as %s", from.name, name)
 		l.line, l.parent, l.commits = append(l.line, from.line...), from, slices.Clone(from.commits)
+		l.commits = slices.DeleteFunc(l.commits, func(c madeCommit) bool { return c.isOld && !c.isPurged })
 		if g.isRefused(from, "forks", map[string]any{"name": name}) {
 			return g.begin(name)
 		}

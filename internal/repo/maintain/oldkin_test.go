@@ -46,20 +46,25 @@ func (s *server) checkTellsOf(request PurgeRequest, names ...wal.Repo) {
 
 func TestOldForkIsKinAfterItsParentHasBeenRewritten(t *testing.T) {
 	t.Parallel()
-	inWorld(t, func(w *world) {
-		s := w.start()
-		l := s.leakInFirstCommit()
-		theirs := s.fork(child).push("main", l.bad.id, adding(blob(2, 100)))
-		s.undeleteAsFormat6()
-		s.undeleteAsFormat6()
-		s.push("main", l.bad.id, l.base)
-		s.checkForks(child)
-		request := l.request()
-		request.ForgetDeleted = true
-		s.purgeWholly(request)
-		s.on(child).push("main", theirs, l.base)
-		s.checkPurged(l, testRepo, child)
-	})
+	for _, isDeleted := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			l := s.leakInFirstCommit()
+			theirs := s.fork(child).push("main", l.bad.id, adding(blob(2, 100)))
+			s.undeleteAsFormat6()
+			s.undeleteAsFormat6()
+			s.push("main", l.bad.id, l.base)
+			s.checkForks(child)
+			if isDeleted {
+				s.deleteRepository()
+			}
+			request := l.request()
+			request.ForgetDeleted = true
+			s.purgeWholly(request)
+			s.on(child).push("main", theirs, l.base)
+			s.checkPurged(l, child)
+		})
+	}
 }
 
 func TestPurgeTellsOfAnOldForkThatSharesNoCommitAnyMore(t *testing.T) {
@@ -135,7 +140,9 @@ func TestDeletedForkOfFormat4IsSoundOnThePinsOfItsSuccessor(t *testing.T) {
 		main := s.push("main", git.ID{}, adding(blob(1, litterBytes)))
 		s.gc()
 		s.forkAsFormat4(child)
-		s.on(child).rename(child).gc()
+		s.on(child).deleteRepository()
+		s.forkAsFormat4(child).push("more", git.ID{}, adding(blob(2, 100), main))
+		s.on(child).gc()
 		if s.gc(); len(s.state().Log.Holds) > 0 {
 			t.Fatal("the hold has not been released")
 		}
