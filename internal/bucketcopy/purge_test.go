@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/git"
@@ -84,4 +85,21 @@ func TestPurgeTakesFromTheCopyTheFilesOfAForkThatWasErasedBefore(t *testing.T) {
 			t.Errorf("the copy has %s: %v; want %v", key, got, want)
 		}
 	}
+}
+
+func TestPurgeLeavesInTheCopyWhatAnErasedForksSuccessorHasCollected(t *testing.T) {
+	t.Parallel()
+	source, to := newSource(t), buckettest.NewMemory()
+	write(source.bucket, "format/level", "7")
+	source.commit("acme/app", "first")
+	source.commit("ann/app", "a stranger's")
+	c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: source.bucket, To: to, Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
+	defer c.Close()
+	pass(t, c)
+	collected := wal.Repo("ann/app").NewKey(0, wal.KindPack)
+	write(to, "forks/acme/app/ann/app!0", "")
+	write(to, collected, "no secret")
+	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte("secret"))))
+	pass(t, c)
+	knownbug.ShowsIf(t, "purge-shortens-a-strangers-keep", keysOf(to, wal.DataPrefix)[collected] == "", "the copy has deleted it")
 }

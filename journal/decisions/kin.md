@@ -33,6 +33,8 @@ With 24 seeds it also failed for each of seven sets of planted bugs, among them 
 
 Histories on the programs of formats 4 to 6 then showed that a first commit tells nothing within a family, where all share it. The position of the fork does.
 
+`TestRandomHistoriesOfRealServersWithPurges` has a second model, for real processes: kills, pauses, faults of the store, a move to a copy, and each way in. With `-purge.older` its histories begin on earlier programs, which CI does not have. `-kin.planted` runs the first model against six planted bugs.
+
 ## Where an older build has left doubt
 
 The first version also let commits decide who was *not* kin, and a rewrite then [hid a fork](../bugs/fixed/purge-misses-forks-after-a-rewrite.md). Now a purge changes a repository only on evidence, and passes one over only if the lines rule it out. All between is searched, and reported if it has an object.

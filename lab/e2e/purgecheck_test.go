@@ -144,12 +144,14 @@ func (g *tale) checkLife(l *life, isKin bool) {
 		Forks     []struct{ Name string }
 	}
 	if l.deleted != 0 {
-		if g.call("GET", l.name+"/deletions", nil, &answer); !slices.Contains(answer.Deletions, struct{ Position uint64 }{l.deleted}) {
+		g.call("GET", l.name+"/deletions", nil, &answer)
+		if !slices.Contains(answer.Deletions, struct{ Position uint64 }{l.deleted}) {
 			g.Fatalf("%s, deleted at %d, has been erased", l.name, l.deleted)
 		}
 		return
 	}
-	if g.call("GET", l.name+"/name", nil, &answer); slices.Contains(answer.Banned, idOfBlob(g.secret)) != isKin {
+	g.call("GET", l.name+"/name", nil, &answer)
+	if slices.Contains(answer.Banned, idOfBlob(g.secret)) != isKin {
 		g.Fatalf("%s bans %v; is it kin: %v", l.name, answer.Banned, isKin)
 	}
 	for _, c := range l.commits {
@@ -161,7 +163,8 @@ func (g *tale) checkLife(l *life, isKin bool) {
 			want = append(want, struct{ Name string }{name})
 		}
 	}
-	if g.call("GET", l.name+"/forks", nil, &answer); !slices.Equal(answer.Forks, want) {
+	g.call("GET", l.name+"/forks", nil, &answer)
+	if !slices.Equal(answer.Forks, want) {
 		g.Errorf("%s lists the forks %v; want %v", l.name, answer.Forks, want)
 	}
 	g.succeeds(g.kedge("verify", l.name))

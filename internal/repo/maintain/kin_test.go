@@ -419,7 +419,8 @@ func TestStrangerWithTheObjectIsNotUndeletedUnderANameThatBansIt(t *testing.T) {
 			t.Fatalf("the undelete ended with %v", err)
 		}
 		must(0, stranger.undelete(deleted, grandchild))
-		if s.on(grandchild).gc(); !s.on(grandchild).stores(l.bad.id) {
+		s.on(grandchild).gc()
+		if !s.on(grandchild).stores(l.bad.id) {
 			t.Error("under another name, the stranger has lost its history")
 		}
 	})

@@ -143,7 +143,8 @@ func TestDeletedForkOfFormat4IsSoundOnThePinsOfItsSuccessor(t *testing.T) {
 		s.on(child).deleteRepository()
 		s.forkAsFormat4(child).push("more", git.ID{}, adding(blob(2, 100), main))
 		s.on(child).gc()
-		if s.gc(); len(s.state().Log.Holds) > 0 {
+		s.gc()
+		if len(s.state().Log.Holds) > 0 {
 			t.Fatal("the hold has not been released")
 		}
 		w.checkFork(child, main)

@@ -1,6 +1,6 @@
 # Old forks are listed only a week after the level is raised
 
-2027-01-09. **Fixed.** Class: other promise.
+2027-01-09. **Fixed.** Class: broken promise.
 
 - **Found by:** An independent check of the fixes to purges.
 - **Showed:** The manual says minutes. Until then the first purge had to read every log.
