@@ -10,6 +10,7 @@ import (
 	"weak"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git/scratch"
 )
 
@@ -67,6 +68,17 @@ func TestSlowReceiversOfThreeOwnersLeaveRoomForAnothersLargeDelivery(t *testing.
 			t.Errorf("with nothing under way it remembers %v", m.byOwner)
 		}
 	}
+}
+
+func TestSlowReceiversOfFiveOwnersLeaveRoomForAnothersLargeDelivery(t *testing.T) {
+	m := newMemory(t.TempDir)
+	for _, owner := range []string{"a", "b", "c", "d", "e"} {
+		for err := error(nil); err == nil; {
+			_, _, err = m.keep(owner, maxOwnerSpareBytes)
+		}
+	}
+	_, _, err := m.keep("other", smallBytes+1)
+	knownbug.ShowsAs(t, "many-tenants-together", err, errNoRoom.Error())
 }
 
 // buildOf also returns a function that tells whether the bytes are still on the heap.

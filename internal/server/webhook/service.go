@@ -25,7 +25,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/clock"
@@ -38,7 +37,7 @@ import (
 
 const (
 	// maxTasks bounds the repositories and hooks that have a goroutine, maxPosts the
-	// deliveries under way, and maxOwnerPosts those of one owner, whose endpoints
+	// deliveries in each kind of place, and maxOwnerPosts those of one owner, whose endpoints
 	// may all be slow.
 	maxTasks      = 32768
 	maxPosts      = 256
@@ -88,7 +87,7 @@ type Config struct {
 type Service struct {
 	config Config
 	client *http.Client
-	posts  posts
+	posts  *posts
 	memory *memory
 	sent   *prometheus.CounterVec
 
@@ -129,7 +128,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, client: newClient(config.AllowPrivate), next: make(map[task]func() error),
 		memory: newMemory(config.TempDir), tasksOf: make(map[string]int), maxTasks: maxTasks,
-		posts: posts{all: semaphore.NewWeighted(maxPosts), byOwner: map[string]*ownerPosts{}},
+		posts: newPosts(),
 		sent: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "kedge_webhook_deliveries_total", Help: `Posts to webhooks, by result: "ok" or "failed".`,
 		}, []string{"result"}),

@@ -168,6 +168,27 @@ func TestSlowHooksDoNotHoldUpAnotherOwner(t *testing.T) {
 	})
 }
 
+func TestSlowHooksOfManyOwnersDoNotHoldUpAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hooks = 3
+		s := &server{t: t}
+		s.first = s
+		s.run(buckettest.NewMemory())
+		s.fallBehind("prompt/app", promptURL, hooks)
+		for i := range 2 * maxPosts / wal.MaxHooks {
+			repo := wal.Repo(fmt.Sprint("slow", i%8, "/app", i))
+			s.fallBehind(repo, slowURL, wal.MaxHooks)
+			s.committed(repo)
+		}
+		time.Sleep(time.Second)
+		s.committed("prompt/app")
+		time.Sleep(2 * time.Second)
+		if got := s.delivered.Load(); got != hooks {
+			t.Errorf("%d deliveries were made, want %d", got, hooks)
+		}
+	})
+}
+
 func TestPauseGrowsOnlyWhileNothingIsDelivered(t *testing.T) {
 	const batches = 8
 	// Pauses that double from firstPause leave time for six posts.
