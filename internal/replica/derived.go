@@ -40,10 +40,11 @@ type DerivedFile struct {
 
 // derivedFiles is those of a state's derived files that have been asked for.
 type derivedFiles struct {
-	mu    sync.Mutex
-	named []wal.Derived
-	byKey map[string]localDerived
-	trunk trunkFiles
+	mu      sync.Mutex
+	named   []wal.Derived
+	byKey   map[string]localDerived
+	trunk   trunkFiles
+	spooled *spooledFile
 	// toldUnprepared is when OnUnprepared was last called.
 	toldUnprepared time.Time
 }
@@ -60,6 +61,11 @@ type localDerived struct {
 func (s *Snapshot) ReadDerived(ctx context.Context, d wal.Derived) (DerivedFile, error) {
 	r := s.replica
 	file, err := r.log.derived.load(ctx, r.Files, d.Link)
+	if errors.Is(err, ErrNoRoom) && d.Kind == wal.KindSnapshot {
+		if spooled, ok := r.log.derived.loadSpooled(ctx, r.Files, d.Link); ok {
+			file, err = spooled, nil
+		}
+	}
 	if err != nil {
 		if s.FailedToRead(d) {
 			s.tellUnprepared()
@@ -180,6 +186,9 @@ func (d *derivedFiles) keepOnly(named []wal.Derived) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.named = named
+	if d.spooled != nil && !names(named, d.spooled.key) {
+		d.dropSpooledLocked()
+	}
 	for key, local := range d.byKey {
 		if names(named, key) {
 			continue

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,6 +64,8 @@ type Config struct {
 	Neighbours func() []cluster.Member
 	// MemoryBytes is the server's budget, of which the caches take up to a quarter. The default is 2 GiB.
 	MemoryBytes int64
+	// SpoolBytes is the room among the temporary files for snapshot packs that the cache cannot take.
+	SpoolBytes int64
 	// Leading reports whether this server is a repository's primary, whose replica never rests. By default it is not.
 	Leading func(wal.Repo) bool
 	// OnUnprepared is called now and then if reads lack derived files. It must not block.
@@ -97,6 +100,9 @@ type Set struct {
 	ctx, feeding      context.Context
 	stop, stopFeeding context.CancelFunc
 	work              sync.WaitGroup
+
+	// spooledBytes is what is taken of Config.SpoolBytes.
+	spooledBytes atomic.Int64
 }
 
 // New returns an empty set of replicas, which answers its peers' calls.

@@ -85,10 +85,12 @@ const (
 
 func (s *server) memoBytes() int64 { return min(maxMemoBytes, cmp.Or(s.CacheBytes, math.MaxInt64)/8) }
 
+func (s *server) sureScratchBytes() int64 { return max(s.CacheBytes/4, minScratchBytes) }
+
 func (s *server) shareCache() {
 	s.cache.Share(s.memoryBytes()/8, func() int64 { return s.memoBytes() + max(s.CacheBytes/4, scratch.DiskBytes()) })
 	// A push takes twice its size in temporary files.
-	if sure := max(s.CacheBytes/4, minScratchBytes) / 2; s.CacheBytes > 0 && sure < s.Limits.PackBytes {
+	if sure := s.sureScratchBytes() / 2; s.CacheBytes > 0 && sure < s.Limits.PackBytes {
 		s.Log.Warn("--max-push-bytes allows pushes that --cache-limit may have no room for; those will be refused", "sure_bytes", sure)
 	}
 }
@@ -105,7 +107,7 @@ func (s *server) diskBytes(usedBytes int64) int64 {
 	if s.CacheBytes > 0 {
 		upkeepBytes := max(0, scratch.DiskBytes()-usedBytes)
 		left := s.CacheBytes - s.memoBytes() - max(s.CacheBytes/4, s.cache.PinnedUsage()) - upkeepBytes
-		return min(room, max(left, s.CacheBytes/4, minScratchBytes))
+		return min(room, max(left, s.sureScratchBytes()))
 	}
 	return room
 }

@@ -1,11 +1,14 @@
 package maintain
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,12 +16,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -160,6 +165,59 @@ func (w *world) pushUnprepared() (tip git.ID) {
 		})
 	}
 	return tip
+}
+
+func TestCloneWithNoGraphBeginsBeforeItHasReadEveryTree(t *testing.T) {
+	t.Parallel()
+	var read, stored int64
+	inWorld(t, func(w *world) {
+		tip := w.pushUnprepared()
+		s, readBytes := w.startCold()
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+			client, answer := io.Pipe()
+			client.Close() // The clone ends at its first byte.
+			if err := upload.WritePack(w.Context(), answer, snap.Objects(w.Context()), nil, []git.ID{tip}); !errors.Is(err, io.ErrClosedPipe) {
+				w.Fatalf("got %v, want the first write to fail", err)
+			}
+			read = readBytes()
+			stored = snap.Bytes()
+		})
+	})
+	knownbug.ShowsIf(t, "full-clone-without-a-graph", read > stored/2, fmt.Sprint(read, " bytes were read first, of ", stored))
+}
+
+func TestSnapshotPackThatTheCacheCannotTakeIsReadOnceIntoATemporaryFile(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		const size = 8 << 20
+		writer, tiny := w.start(), must(cache.Open(w.TempDir(), size/2))
+		w.Cleanup(func() { _ = tiny.Close() })
+		s := w.startWith(func(_ *server, c *replica.Config) {
+			c.Cache = tiny
+			c.SpoolBytes = size
+		})
+		writer.push("main", git.ID{}, adding(blob(1, 10)))
+		for version := range byte(2) { // The second needs the room of the first.
+			content := make([]byte, size)
+			_, _ = rand.NewChaCha8([32]byte{version}).Read(content)
+			writer.runJob(func(ctx context.Context, j *job) error {
+				state := writer.state()
+				return derive.Publish(ctx, j.Job, state, state.Derived, wal.Derived{Kind: wal.KindSnapshot}, scratch.SpoolOf(content))
+			})
+			s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+				var clones sync.WaitGroup
+				for range 4 {
+					clones.Go(func() {
+						file, err := snap.ReadDerived(w.Context(), snap.Derived[0])
+						if err != nil || !bytes.Equal(file.Bytes, content) || !file.IsAsPut(content[size-9:], size-9) {
+							t.Errorf("version %d: got %d bytes, %v; want the file", version, len(file.Bytes), err)
+						}
+					})
+				}
+				clones.Wait()
+			})
+		}
+	})
 }
 
 func TestGraphIsMadeBeforeTheMergesOfALargeRepository(t *testing.T) {
