@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/retry"
 	"kedge.dev/kedge/internal/cluster"
@@ -81,6 +82,19 @@ func TestRecordsAreReadWhileAFleetWantsMoreThanTheStoreGives(t *testing.T) {
 			t.Errorf("%d records took %d attempts, want fewer than two each", records, attempts)
 		}
 	})
+}
+
+func TestServersWithoutPeersReadABlockOnlyOnce(t *testing.T) {
+	const servers = 8
+	var reads atomic.Int64
+	inWorld(t, servers, func(t *testing.T, w *world, _ *server) {
+		f := w.put(blockBytes, blockBytes)
+		w.throttle(func(string) bool { return reads.Add(1) > 0 })
+		for _, s := range w.servers {
+			must(0, s.open(f).read(t.Context(), 0, 1))
+		}
+	})
+	knownbug.ShowsIf(t, "large-fleet-without-peers", reads.Load() >= servers, "the store's load grows with the fleet")
 }
 
 func TestShortReadPassesTheScansOfAThrottledRepository(t *testing.T) {

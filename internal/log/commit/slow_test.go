@@ -164,6 +164,26 @@ func TestCommittersWhoseOwnReadsAreSlowAreLeftInTime(t *testing.T) {
 	})
 }
 
+// The receiver takes its own slow reads for the store's, and gives each of two slower committers more time.
+func TestReceiverWithSlowReadsLeavesTwoSlowerCommittersInTime(t *testing.T) {
+	var took time.Duration
+	inWorld(t, 3, func(w *world) {
+		for i, delay := range []time.Duration{4 * forwardTimeout, 4 * forwardTimeout, time.Second} {
+			w.servers[i].fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+				if call.Op != buckettest.Put && call.Op != buckettest.Swap {
+					time.Sleep(delay)
+				}
+				return apply()
+			}
+			w.servers[i].readAsReplicasDo()
+		}
+		begun := time.Now()
+		w.servers[2].submit(newProposal())
+		took = time.Since(begun)
+	})
+	knownbug.ShowsIf(t, "slow-store-makes-rivals", took > 12*time.Second, fmt.Sprint("the commit took ", took))
+}
+
 func TestCommitterIsWaitedForIfEveryonesReadsAreSlow(t *testing.T) {
 	for _, busyBefore := range []bool{false, true} {
 		inWorld(t, 2, func(w *world) {

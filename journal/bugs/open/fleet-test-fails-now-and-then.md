@@ -12,4 +12,5 @@
 - **Since then:** With [timed reads](../../decisions/loop-at-its-floor.md) that p99 is about 230 ms, so the open cause no longer comes near its ceiling. In 35 runs two other figures did.
   Once 18.3 MB were written as a tenth restarted, where 18.1 are allowed: one marker of the stand-in committer had stopped the pauses for read-backs for 5 s. It now does for one.
   And in a collection the committer sent up to 47.6 MB of 50, since beside its feeds it owned blocks by chance. In a large zone it now owns none. In 20 runs the worst were then 17.2 and 39.5.
+- **Tried:** Taking the usual time from the probe at the start. As processes, two first pushes with one slow record took 1.23 s with that and without, and 0.16 s after twelve pushes. A committer asks for no repeat until it has won four swaps in a row, which is its guard against rivals. So the change was not kept.
 - **Test:** `TestZonesOwnerDoesNotServeItsGroupToo` in `blocks`. `TestFirstWriteOfANewServerIsSentAgainIfItIsSlow` in `bucket` forces the open cause, and is expected to fail.

@@ -12,6 +12,7 @@
   To give it 8 s changed nothing: 51 pushes failed. Never to leave a committer that says it is slow brought that to 10 and 11. It was not kept, since a committer whose own link is slow would then fail pushes that the next would take.
   **A new fault of this fix is open too.** An independent tester of it ran five servers. The receiver's reads took 0.8 s, those of two committers 3.5 s, and two servers were healthy. 4 to 6 of 180 pushes ended as unknown, and none at `dcdfa21`.
   The receiver gives each committer in turn 2 s and four of its own reads: twice 5.2 s of a push's 12. Nothing is lost, and none failed with one slow committer or with a receiver at 0.4 s.
-  The fix is kept, since the old bug was worse. [Two changes](../../decisions/failover-in-a-fleet.md#what-stays-open) each mend this case and harm another. No test shows it.
-- **Test:** `TestCommitterIsWaitedForIfEveryonesReadsAreSlow` in `commit`. `TestCommitterIsWaitedForIfEveryWriteIsVerySlow` is expected to fail.
+  The fix is kept, since the old bug was worse. [Two changes](../../decisions/failover-in-a-fleet.md#what-stays-open) each mend this case and harm another.
+  On format 4, with one server's writes slowed, [5% of the pushes to another ended as unknown](../../reviews/checked-by-testers.md). That was not staged again.
+- **Test:** `TestCommitterIsWaitedForIfEveryonesReadsAreSlow` in `commit`. `TestCommitterIsWaitedForIfEveryWriteIsVerySlow` and `TestReceiverWithSlowReadsLeavesTwoSlowerCommittersInTime` are expected to fail.
 - **Cost:** A server whose last reads were slow leaves a committer that is stuck after up to 6 s in place of 2.
