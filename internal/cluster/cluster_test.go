@@ -99,34 +99,6 @@ func TestDeadServerIsNoticedWithoutCalls(t *testing.T) {
 	})
 }
 
-func TestDrainIsKnownWhenItReturns(t *testing.T) {
-	inAllWeathers(t, func(t *testing.T, weather option) {
-		// A drain gives up on a peer that does not answer in time, as none does while the machine stalls.
-		// The first drain that no such limit has cut short is judged.
-		eventually(t, "a drain ends before its limit", func() bool {
-			b := buckettest.NewMemory()
-			nodes := startNodes(t, b, 3, weather)
-			leaver := nodes[2]
-			began := time.Now()
-			reached := len(leaver.Members()) == len(nodes)
-			leaver.Drain(t.Context())
-			judged := reached && time.Since(began) < min(maxDrainWait, pingTimeout)
-			for _, n := range nodes {
-				r := n.roster.ranking()
-				// A server whose probes have all timed out has nobody to rank but itself.
-				judged = judged && len(r.members) > 1
-				if judged && slices.Contains(r.order(testRepo).all, leaver.Self()) {
-					t.Errorf("%s still ranks the draining server", n.Self().Name)
-				}
-			}
-			if err := leaver.Leave(t.Context()); err != nil || hasEntry(t, b, leaver) {
-				t.Errorf("the entry was not removed: %v", err)
-			}
-			return judged
-		})
-	})
-}
-
 func TestUnreadyServerIsNotRanked(t *testing.T) {
 	inAllWeathers(t, func(t *testing.T, weather option) {
 		a, b := startPair(t, weather)

@@ -73,6 +73,8 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 		p.set.commits.MarkBegun(ctx, p.Repo())
 	}
 	if outcome == wal.Forgotten {
+		// Another skip may have come first. If this one landed after its answer, the client's next change would lose its verdict.
+		_ = p.Watch(unanswered, func(_ *wal.State, index *wal.Index) bool { return !proposal.CanSkipFrom(index.Position) })
 		return wal.Verdict{}, ErrForgotten
 	}
 	return verdict, p.witness(deciding, judge, sent)

@@ -213,13 +213,20 @@ func TestLFSBatchesDoNotFloodTheBucket(t *testing.T) {
 	c := start(t, config{})
 	s, reader := c.Servers[0], c.Mint(auth.Grant{Subject: "greedy", Access: auth.Read})
 	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
-	object := lfsPath("acme/web", "x")
-	if status, body := s.Do(http.MethodPut, object, c.Token, strings.NewReader("x")); status != http.StatusOK {
-		t.Fatalf("the upload gets %d %s", status, body)
-	}
 	pointers := make([]string, 1000)
+	var uploads sync.WaitGroup
 	for i := range pointers {
-		pointers[i] = fmt.Sprintf(`{"oid": %q, "size": 1}`, path.Base(object))
+		content := fmt.Sprint(i)
+		object := lfsPath("acme/web", content)
+		pointers[i] = fmt.Sprintf(`{"oid": %q, "size": %d}`, path.Base(object), len(content))
+		uploads.Go(func() {
+			if status, body := s.Do(http.MethodPut, object, c.Token, strings.NewReader(content)); status != http.StatusOK {
+				t.Errorf("an upload gets %d %s", status, body)
+			}
+		})
+		if (i+1)%40 == 0 {
+			uploads.Wait()
+		}
 	}
 	body := []byte(`{"operation": "download", "objects": [` + strings.Join(pointers, ",") + `]}`)
 	const batches = 400

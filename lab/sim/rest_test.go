@@ -51,3 +51,22 @@ func TestServerWithNoRequestsStopsFollowingAndCatchesUpInTime(t *testing.T) {
 		}
 	})
 }
+
+// A server that feeds nobody need not wait for any other to rest.
+func TestLeafWithNoRequestsStopsFollowingWhileAllOthersAreBusy(t *testing.T) {
+	inFleet(t, 8, unshared, func(f *fleet) {
+		traffic := f.newTraffic(1)
+		defer f.arrive("loops", 100, traffic.loop)()
+		time.Sleep(2 * time.Second)
+		idle := f.node(f.members[7])
+		traffic.balanced = f.members[:7]
+		following := f.during(5*time.Second, func() {})
+		time.Sleep(10 * time.Second)
+		resting := f.during(30*time.Second, func() {})
+		logBytes := func(m *meter) float64 { return m.perSecond(m.received[idle.Name] - m.passedOn[idle.Name]) }
+		f.t.Logf("following: %.0f bytes a second; resting: %.0f", logBytes(following), logBytes(resting))
+		if logBytes(resting) >= logBytes(following)/10 {
+			f.t.Error("want an unused server to take in under a tenth")
+		}
+	})
+}

@@ -34,7 +34,7 @@ func (t sender) roundTrip(req *http.Request, onConnection func(httptrace.GotConn
 	if t.isCheck || t.identity.Load() == nil {
 		return t.RoundTrip(traced())
 	}
-	if proxy, err := t.Proxy(req); proxy != nil || err != nil {
+	if proxy, err := t.Proxy(req); err != nil || (proxy != nil && !canTunnel(proxy, req.URL)) {
 		return t.RoundTrip(traced())
 	}
 	for {

@@ -47,7 +47,7 @@ type connection struct {
 }
 
 func (t *transport) dial(ctx context.Context, to *url.URL) (*connection, error) {
-	socket, err := t.DialContext(ctx, "tcp", net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme)))
+	socket, err := t.dialSocket(ctx, to)
 	if err != nil {
 		return nil, err
 	}

@@ -1,11 +1,17 @@
 package commit
 
 import (
+	"context"
+	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -73,4 +79,36 @@ func TestRestoresToAndFroLoseOnlyAFileThatCameBackForItsReadBack(t *testing.T) {
 		})
 	}
 	t.Logf("%d of %d stories lost a file", losses, *toAndFroStories)
+}
+
+// Every call for a file meets one history, and every call for the index another. Each answer is what a sound bucket would give.
+func TestLogOutlastsRestoresToAndFroBetweenTwoHistories(t *testing.T) {
+	var wrong error
+	inWorld(t, 1, func(w *world) {
+		s := w.servers[0]
+		s.warmUp()
+		time.Sleep(time.Minute)
+		var mu sync.Mutex
+		other, hasFiles := w.bucket.Copy(), false
+		switchTo := func(files bool) {
+			if files != hasFiles {
+				present := w.bucket.Copy()
+				w.become(other)
+				other, hasFiles = present, files
+			}
+		}
+		s.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			mu.Lock()
+			defer mu.Unlock()
+			switchTo(call.Key != testRepo.IndexKey())
+			return apply()
+		}
+		s.send(newApart())
+		time.Sleep(time.Minute)
+		mu.Lock()
+		defer mu.Unlock()
+		switchTo(false)
+		wrong = w.checkReadable()
+	})
+	knownbug.ShowsIf(t, "rollbacks-to-and-fro", errors.Is(wrong, bucket.ErrNotFound), fmt.Sprint(wrong))
 }

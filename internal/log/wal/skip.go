@@ -43,6 +43,9 @@ type Skip struct {
 	ForPast bool `cbor:"120,keyasint,omitempty"`
 }
 
+// CanSkipFrom reports whether the entry is a [Skip] that a log at some position could still take.
+func (p Proposal) CanSkipFrom(at Position) bool { return p.skips > 0 && at+p.skips < MaxSkippedTo }
+
 // SkipsTooFar reports whether a record's skips would pass [MaxSkippedTo], so that no later index can link it either.
 // Only a record with skips takes more positions than bytes.
 func (ix *Index) SkipsTooFar(record RecordRef) bool {

@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -286,11 +287,41 @@ func TestFoldsResumeAfterAnOlderIndexIsPutBack(t *testing.T) {
 		must(0, err)
 		must(w.bucket.Swap(w.Context(), testRepo.IndexKey(), present.Version, older))
 		tip = s.pushRounds(s.tipOf("main"), 500, 2)
-		// A round can begin at any push, and so leave one too few for the next. Upkeep adds a few packs and entries of its own.
-		const limit = dueEntries + 8
-		if state := w.start().state(); len(state.Packs) >= limit || state.Position-state.Base >= limit {
-			w.Errorf("at position %d the checkpoint is at %d, and %d packs are not folded", state.Position, state.Base, len(state.Packs)-len(state.Mergeable()))
+		state := w.start().state()
+		if unfolded := len(state.Packs) - len(state.Mergeable()); unfolded >= dueEntries || len(state.Mergeable()) > 8 || w.pushesAfter(state.Base) >= dueEntries {
+			w.Errorf("at position %d the checkpoint is at %d, and %d of %d packs are not folded", state.Position, state.Base, unfolded, len(state.Packs))
 		}
 		w.check(tip)
 	})
+}
+
+// pushesAfter leaves out upkeep's own entries, which may follow a checkpoint.
+func (w *world) pushesAfter(base wal.Position) (pushes int) {
+	fetch := func(ctx context.Context, link bucket.Link) ([]byte, error) { return bucket.Read(ctx, w.bucket, link) }
+	index := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index
+	at := index.Position
+	for _, record := range slices.Backward(index.Tail) {
+		if at <= base {
+			break
+		}
+		for _, e := range must(record.Read(w.Context(), testRepo, fetch)) {
+			if e.Push != nil {
+				pushes++
+			}
+		}
+		at -= wal.Position(record.Entries)
+	}
+	return pushes + int(at-min(at, base)) // Those in pages all count.
+}
+
+// The checkpoint's backlog would start the rounds too, so only the pacer's own count shows this.
+func TestPacerCountsFromAnOlderIndexThatIsPutBack(t *testing.T) {
+	p := &pacer{unordered: backlog{from: 200}}
+	s := &Service{pacers: map[wal.Repo]*pacer{testRepo: p}}
+	for _, position := range []wal.Position{100, 110} {
+		s.OnCommit(testRepo, commit.Head{Index: &wal.Index{Position: position}}, commit.Added{})
+	}
+	if p.unordered.entries != 10 {
+		t.Errorf("%d entries are counted toward the next round, want 10", p.unordered.entries)
+	}
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
 	"sync"
@@ -66,18 +65,7 @@ func TestRacingSkipsLeavePositionsExact(t *testing.T) {
 		racers.Go(func() { admins[i%2].try("POST "+web+"/skip", fmt.Sprintf(`{"above": %d}`, 1<<48)) })
 	}
 	racers.Wait()
-	// A request is answered once any skip has landed. Its own can land later, and leave a commit with no answer.
-	a := admins[1]
-	for {
-		before := get[Repo](a, web).Position
-		status, answer := a.try("POST "+web+"/commits", commitBody("main", "a", fmt.Sprint(before)))
-		switch after := get[Repo](a, web).Position; {
-		case after >= 1<<53:
-			t.Fatalf("the log is at position %d, want under 2^53", after)
-		case status == http.StatusCreated:
-			return
-		case status != http.StatusGatewayTimeout || after-before < 1<<47:
-			t.Fatalf("between positions %d and %d a commit got %d %s", before, after, status, answer)
-		}
+	if got := admins[1].commit("main", "a", "later").Position; got >= 1<<53 {
+		t.Errorf("the next commit has position %d, want under 2^53", got)
 	}
 }
