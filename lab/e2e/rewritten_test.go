@@ -20,8 +20,8 @@ import (
 type rewriting struct {
 	prefix                 string
 	namesPrefix, dropsPort bool
-	// isSilent says that it adds no header.
-	isSilent bool
+	// isSilent says that it adds no header, and hidesScheme that it adds only those that do not tell the URL.
+	isSilent, hidesScheme bool
 }
 
 // push has a client push through such a proxy, and fails unless that names a position.
@@ -32,6 +32,9 @@ func (w rewriting) push(t *testing.T, c *cluster, client otherClient, name strin
 		r.SetURL(server)
 		if !w.isSilent {
 			r.SetXForwarded()
+		}
+		if w.hidesScheme {
+			r.Out.Header.Del("X-Forwarded-Proto")
 		}
 		r.Out.Host = r.In.Host
 		if w.dropsPort {
@@ -56,7 +59,7 @@ func (w rewriting) push(t *testing.T, c *cluster, client otherClient, name strin
 		return fmt.Errorf("%w: %s", err, out)
 	}
 	checkRef(t, r, c.Servers[0].Remote(name), "refs/heads/main", "main")
-	if !bound.Load() {
+	if !bound.Load() && !w.hidesScheme {
 		t.Error("the push named no position")
 	}
 	return nil
@@ -91,6 +94,15 @@ func TestOtherClientsPushThroughAProxyThatRewrites(t *testing.T) {
 
 // Such a request does not show its scheme, which these clients do without.
 func TestOtherClientsAreGivenAPositionBehindASilentProxy(t *testing.T) {
+	rewriting{isSilent: true}.pushByPath(t)
+}
+
+func TestOtherClientsPushThroughAProxyThatTellsNoScheme(t *testing.T) {
+	rewriting{prefix: "/git", hidesScheme: true}.pushByPath(t)
+}
+
+// pushByPath is for the clients that can follow a redirect to a path.
+func (w rewriting) pushByPath(t *testing.T) {
 	c, clients := start(t, config{Servers: 1}), otherClients(t)
 	for _, name := range []string{"libgit2", "go-git"} {
 		t.Run(name, func(t *testing.T) {
@@ -98,7 +110,7 @@ func TestOtherClientsAreGivenAPositionBehindASilentProxy(t *testing.T) {
 			if err := exec.CommandContext(t.Context(), client.probe[0], client.probe[1:]...).Run(); err != nil {
 				t.Skipf("%s is not here (%s)", name, client.install)
 			}
-			if err := (rewriting{isSilent: true}).push(t, c, client, "acme/"+name); err != nil {
+			if err := w.push(t, c, client, "acme/"+name); err != nil {
 				t.Error(err)
 			}
 		})

@@ -80,8 +80,9 @@ func keepsConnection(r *http.Request) bool {
 }
 
 // followsRedirect reports whether a client is known to post to where its listing can be redirected.
+// A proxy that does not tell the scheme may not tell its prefix either.
 func followsRedirect(r *http.Request) bool {
-	return isStockGit(r) || followsPath(r) || (otherClients.MatchString(r.UserAgent()) && knowsOwnURL(r))
+	return isStockGit(r) || (followsPath(r) && !isProxied(r)) || (otherClients.MatchString(r.UserAgent()) && knowsOwnURL(r))
 }
 
 // followsPath reports whether one of the other clients can do without a redirect's scheme and host.
