@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/url"
 	"os"
 	"os/exec"
 	"regexp"
@@ -149,7 +150,7 @@ func (r gitRemote) lfs(ctx context.Context, command string, objects pointers) er
 		args = append(args, "-c", "lfs."+setting)
 	}
 	if dir, ok := r.gitDir(); ok {
-		args = append(args, "-c", "remote."+r.name+".lfsurl=file://"+string(dir))
+		args = append(args, "-c", "remote."+r.name+".lfsurl="+(&url.URL{Scheme: "file", Path: string(dir)}).String())
 	}
 	_, _, err = r.run(ctx, nil, append(args, "lfs", command, r.name, id)...)
 	if err != nil && noLFSServer.MatchString(err.Error()) {

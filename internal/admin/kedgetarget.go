@@ -101,6 +101,8 @@ func (k *kedgeTarget) checkMayRun(force bool) error {
 	stopped := slices.ContainsFunc(k.ended, func(e api.EndedMirror) bool { return e.Option == k.owned.Option() })
 	finished := slices.ContainsFunc(k.ended, func(e api.EndedMirror) bool { return e.Finished })
 	switch present := k.present(); {
+	case k.ofMany && k.isFinished(): // Any --force was meant for another.
+		return fmt.Errorf("%w; to begin again, and overwrite what was pushed here since, mirror it by its name with --force", ErrMirrorEnded)
 	case k.isActive(), force && !k.claimed:
 		return nil
 	case present == nil && (stopped || finished || k.claimed):
@@ -111,6 +113,8 @@ func (k *kedgeTarget) checkMayRun(force bool) error {
 		return fmt.Errorf("%w; to begin again, and overwrite what was pushed here since, give --force", ErrMirrorEnded)
 	case k.ofMany && present != nil && !k.isThis(present) && (present.Of != k.owned.Of || !k.owned.Within(present.Logged())):
 		return fmt.Errorf("%w: the repository has a mirror of its own, of %s; finish that one, or give --force to replace it", ErrMirrorEnded, present.Of)
+	case k.finishing && present != nil && !k.isThis(present): // If it failed later, it would have ended the follower.
+		return &hold{reason: "its mirror of " + present.Of + " has another URL or other patterns; give the same ones, or --force to replace it"}
 	}
 	return nil
 }

@@ -61,17 +61,46 @@ func lfsObjectURL(repo wal.Repo, oid string) string {
 	return "/" + string(repo) + ".git/info/lfs/objects/" + oid
 }
 
+// lfsFolders returns a repository's own folder of LFS objects, and the one that lfs.storage names, if any.
+// The setting may be the user's and not the repository's. An export has its objects in its own in any case.
+func (d gitDir) lfsFolders(ctx context.Context) (own, storage string, _ error) {
+	dir, err := d.commonDir(ctx)
+	if err != nil {
+		return "", "", err
+	}
+	storage, err = d.output(ctx, nil, "config", "--default=", "--get", "lfs.storage")
+	if storage != "" && !filepath.IsAbs(storage) {
+		storage = filepath.Join(dir, storage)
+	}
+	return filepath.Join(dir, "lfs"), storage, err
+}
+
+// copyLFS gives another repository those of some objects that this one has undamaged.
+func (d gitDir) copyLFS(ctx context.Context, wanted pointers, to gitDir) error {
+	own, storage, err := d.lfsFolders(ctx)
+	if err != nil {
+		return err
+	}
+	return transferEach(ctx, wanted, func(_ context.Context, oid string) error {
+		for _, folder := range distinct([]string{cmp.Or(storage, own), own}) {
+			file, err := os.Open(filepath.Join(folder, strings.TrimPrefix(lfsPath(oid), "lfs")))
+			if err == nil {
+				err = errors.Join(saveLFSObject(file, oid, string(to)), file.Close())
+			}
+			if !errors.Is(err, fs.ErrNotExist) && !isDamagedLFS(err) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // sendLFSObjects uploads the LFS objects that are in the source's folder.
 func (m *importer) sendLFSObjects(ctx context.Context) error {
-	dir, err := m.source.commonDir(ctx)
+	own, storage, err := m.source.lfsFolders(ctx)
 	if err != nil {
 		return err
 	}
-	storage, err := m.source.output(ctx, nil, "config", "--default=", "--get", "lfs.storage")
-	if err != nil {
-		return err
-	}
-	own := filepath.Join(dir, "lfs")
 	if storage == "" {
 		return m.sendLFSFolder(ctx, own, nil)
 	}
@@ -79,15 +108,11 @@ func (m *importer) sendLFSObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !filepath.IsAbs(storage) {
-		storage = filepath.Join(dir, storage)
-	}
 	// Such a folder is often shared, and the objects of other repositories are not ours to publish.
 	err = m.sendLFSFolder(ctx, storage, func(oid string) bool { return needed[oid] == 0 })
 	if err != nil || sameFolder(own, storage) {
 		return err
 	}
-	// The setting may be the user's and not the source's. An export has its objects here in any case.
 	return m.sendLFSFolder(ctx, own, nil)
 }
 

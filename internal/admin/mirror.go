@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -21,7 +22,7 @@ const (
 	// They are at least minSurveyGap apart, and their listings take at most one part in surveyShare of the time.
 	minSurveyGap = 10 * time.Second
 	surveyShare  = 100
-	// maxRefusedPushes bounds a pass's search for the refs that the target objects to.
+	// maxRefusedPushes in a row end a pass's search for the refs that the target objects to.
 	maxRefusedPushes = 64
 )
 
@@ -134,7 +135,9 @@ type Mirror struct {
 	// caughtUp is when the last pass began that ended well.
 	caughtUp time.Time
 	done     Mirrored
-	refusals int
+	// refusals counts the pushes that were refused in a row, and cacheChecked says that the cache was not their cause.
+	refusals     int
+	cacheChecked bool
 }
 
 // A memory is what one process has learnt of a mirror. A new process works it out again from the two sides.
@@ -417,6 +420,7 @@ func (m *Mirror) leaveAlone(refs []git.Ref, reason string) {
 // copyRefs makes some changes, whose objects are in the cache.
 func (m *Mirror) copyRefs(ctx context.Context, p plan) error {
 	m.refusals = 0
+	m.cacheChecked = false
 	m.sender.wanted = p
 	m.sender.left = len(p)
 	inTheWay := p.inTheWay()
@@ -440,23 +444,30 @@ func (m *Mirror) unsent(p plan) plan {
 
 // send halves the refs of a refused push, so that one bad ref holds up no other.
 func (m *Mirror) send(ctx context.Context, refs plan) error {
-	err := m.to.send(ctx, m.unsent(refs))
+	refs = m.unsent(refs)
+	err := m.to.send(ctx, refs)
+	if len(m.unsent(refs)) < len(refs) {
+		m.refusals = 0
+	}
 	if !errors.Is(err, errRefused) || isTransient(err) {
 		return err
 	}
-	if m.refusals == 0 && m.cache.isDamaged(ctx, err) { // Git sends a cached object without checking it.
+	if !m.cacheChecked && m.cache.isDamaged(ctx, err) { // Git sends a cached object without checking it.
 		return fmt.Errorf("%w: %s", errUnreadable, err.Error())
 	}
+	m.cacheChecked = true
 	m.refusals++
 	refs = m.unsent(refs)
 	if len(refs) <= 1 || m.refusals >= maxRefusedPushes {
 		m.leaveAlone(refs, err.Error())
 		return nil
 	}
-	if err := m.send(ctx, refs[:len(refs)/2]); err != nil {
+	// Otherwise every pass would end its search among the same refs.
+	halves, first := [2]plan{refs[:len(refs)/2], refs[len(refs)/2:]}, rand.IntN(2)
+	if err := m.send(ctx, halves[first]); err != nil {
 		return err
 	}
-	return m.send(ctx, refs[len(refs)/2:])
+	return m.send(ctx, halves[1-first])
 }
 
 func (r *Remote) gitURL(repo wal.Repo) string {

@@ -26,7 +26,7 @@ func (m *Mirror) Finish(ctx context.Context, force bool) (Mirrored, error) {
 			return err
 		}
 		// A job that is run again must not overwrite what was pushed after its first run, whatever flags it has.
-		if k.isFinished() && (k.isThis(k.present()) || !force) {
+		if k.isFinished() {
 			return k.recheck(ctx)
 		}
 		err := k.finish(ctx, force)
@@ -42,6 +42,9 @@ func (m *Mirror) Finish(ctx context.Context, force bool) (Mirrored, error) {
 // finish needs a second survey, since the first may have taken long, and has only been told that its changes were made.
 func (k *kedgeTarget) finish(ctx context.Context, force bool) error {
 	for i := range finishSurveys {
+		if err := k.from.checkNoneWaits(ctx); err != nil { // One that has landed meanwhile is in the survey.
+			return err
+		}
 		changes, revision := k.done.Updated+k.done.Deleted+k.done.LFSObjects, k.described.Settings.Revision
 		if err := k.survey(ctx, force); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
@@ -88,7 +89,12 @@ func (m *Mirror) transferLFS(ctx context.Context, needed, known pointers) error 
 		if err := m.from.fetchLFS(ctx, batch); err != nil {
 			return err
 		}
-		arrived := needed.only(slices.DeleteFunc(slices.Clone(oids), func(oid string) bool { return !m.cache.hasLFS(oid) }))
+		arrived := make(pointers)
+		for _, oid := range oids {
+			if info, err := os.Stat(m.cache.path(lfsPath(oid))); err == nil {
+				arrived[oid] = info.Size() // A pointer's may be wrong.
+			}
+		}
 		if len(arrived) > 0 {
 			if err := m.to.sendLFS(ctx, arrived); errors.Is(err, errNoLFS) {
 				clear(arrived)

@@ -117,6 +117,8 @@ func (m *Mirror) judge(ctx context.Context, p plan) error {
 	if len(idsOf(p)) > 0 {
 		if related, err := m.isRelated(ctx, p); err != nil {
 			return err
+		} else if !related && m.source.ID != "" && m.source.ID == m.from.described.ID && m.Other != nil {
+			return &hold{refs: p, reason: "the source's new history has no commit in common with the one here; give --force to overwrite that"}
 		} else if !related {
 			return m.stranger(p, "the two sides have no commit in common")
 		}
@@ -186,7 +188,7 @@ func (m *Mirror) deletesTooMany(deletions plan) bool {
 	return true
 }
 
-// isRelated reports whether the target's refs came from the source's history, or the plan has none to replace.
+// isRelated reports whether the target's refs came from the source's history, or it has neither a default branch nor a ref to replace.
 // It tries the cheapest evidence first.
 func (m *Mirror) isRelated(ctx context.Context, p plan) (bool, error) {
 	for name, id := range m.sender.target {
@@ -195,14 +197,14 @@ func (m *Mirror) isRelated(ctx context.Context, p plan) (bool, error) {
 		}
 	}
 	sample := m.ownedOf(m.sender.target)
-	if len(sample) == 0 {
-		return true, nil
-	}
 	sample = sample[:min(len(sample), sampleRefs)]
 	for _, name := range []string{m.from.head, m.to.defaultBranch()} {
 		if id := m.sender.target[name]; !id.IsZero() {
 			sample = slices.Insert(sample, 0, git.Ref{Name: name, ID: id})
 		}
+	}
+	if len(sample) == 0 {
+		return true, nil
 	}
 	for _, ref := range distinct(sample) {
 		if next := m.from.refs[ref.Name]; !next.IsZero() && m.sender.isBehind(ctx, git.Ref{Name: ref.Name, ID: next}) {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 
+	public "kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -120,6 +121,20 @@ func (o *origin) checkSeesAll(ctx context.Context) error {
 		return fmt.Errorf("the token for %s has a view, which hides refs; use one with none, and choose refs with --only", o.shown)
 	}
 	return err
+}
+
+// checkNoneWaits fails if a Kedge has acknowledged a landing that a cut-over would leave behind.
+func (o *origin) checkNoneWaits(ctx context.Context) error {
+	if o.kedge == nil {
+		return nil
+	}
+	for _, err := range (*public.Client)(&o.kedge.Client).Waiting(ctx, string(o.repo)) {
+		if isNotFound(err) { // An earlier release has no such landings.
+			break
+		}
+		return cmp.Or(err, fmt.Errorf("landings wait for checks at the source; see kedge landing list %s there, and let them land or cancel them", o.repo))
+	}
+	return nil
 }
 
 // isNot reports whether a Kedge's repository is another than the one that a mirror has recorded.
@@ -253,6 +268,9 @@ func (o *origin) fetchLFS(ctx context.Context, wanted pointers) error {
 			}
 			return err
 		})
+	}
+	if dir, ok := o.gitDir(); ok {
+		return dir.copyLFS(ctx, wanted, o.cache.gitDir)
 	}
 	err := o.lfs(ctx, "fetch", wanted)
 	if err == nil || errors.Is(err, errNoLFS) {

@@ -1,0 +1,116 @@
+package admin_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+func TestForceThatIsMeantForAnotherSparesAFinishedMirror(t *testing.T) {
+	m := newMove(t, testcluster.Config{})
+	m.work.Git("push", m.old.url("acme/web"), "main")
+	m.run(m.args("acme/web", "--except=agent/*", "--finish")...)
+	m.work.Commit(nil)
+	m.work.Git("push", m.url("acme/web"), "main", "main:agent/1")
+	want := m.work.Git("ls-remote", m.url("acme/web"))
+	for _, args := range [][]string{m.args("*", "--finish", "--force"), m.args("acme/web", "--finish", "--force"), m.args("*", "--force")} {
+		m.run(args...)
+		if got := m.work.Git("ls-remote", m.url("acme/web")); got != want {
+			t.Fatalf("%q left\n%s\nof\n%s", args, got, want)
+		}
+	}
+}
+
+func TestFinishWithOtherPatternsLeavesTheMirrorAsItWas(t *testing.T) {
+	_, w, work := oneCommit(t)
+	follower := w.mirror(admin.MirrorOptions{URL: work.Dir, Except: []string{"agent/*"}})
+	onePass(t, follower)
+	w.fails("other patterns", "mirror", "acme/web", work.Dir, "--finish")
+	work.Git("push", w.url("acme/web"), "main:agent/1")
+	work.Commit(nil)
+	if done := onePass(t, follower); done.Updated != 1 {
+		t.Errorf("got %+v; want the follower to go on", done)
+	}
+}
+
+func TestFinishWaitsForTheSourcesLandings(t *testing.T) {
+	m := newMove(t, testcluster.Config{})
+	m.work.Git("push", m.old.url("acme/web"), "main")
+	m.work.Commit(map[string]string{"x": "1"})
+	m.work.Git("push", m.old.url("acme/web"), "main:x")
+	m.old.run("repo", "set", "acme/web", `protections=[{"pattern": "main", "required_checks": [{"name": "ci"}]}]`)
+	m.old.run("landing", "add", "acme/web", "x", "main")
+	m.fails("landings wait", m.args("*", "--finish")...)
+	m.old.run("landing", "cancel", "acme/web", "x")
+	m.run(m.args("*", "--finish")...)
+}
+
+func TestMirrorOfSomeRefsHoldsBackAtAStranger(t *testing.T) {
+	c, w, work := oneCommit(t)
+	work.Git("push", w.url("acme/web"), "main", "main:ours/1")
+	stranger := c.Init(t)
+	stranger.Commit(map[string]string{"another": "project"})
+	stranger.Git("branch", "theirs/1")
+	w.fails("no commit in common", "mirror", "acme/web", stranger.Dir, "--only=ours/*", "--push")
+	w.fails("no commit in common", "mirror", "acme/web", stranger.Dir, "--only=theirs/*")
+}
+
+func TestSourceWithANewRootStillTakesAccessAway(t *testing.T) {
+	m := newMove(t, testcluster.Config{})
+	m.old = viaServer(t, testcluster.Start(t, testcluster.Config{Flags: []string{"--retain", "1s"}}))
+	m.work.Git("push", m.old.url("acme/web"), "main")
+	m.old.run("repo", "set", "acme/web", "public_read=true")
+	m.run(m.args("*")...)
+	m.old.run("repo", "set", "acme/web", "public_read=false")
+	m.work.Git("commit", "--amend", "-m", "another root")
+	m.work.Git("push", "-f", m.old.url("acme/web"), "main")
+	replaced := m.old.show("acme/web").Position
+	testcluster.Eventually(t, "the force-push to expire", func() bool {
+		m.old.run("repo", "gc", "acme/web")
+		return m.old.show("acme/web").Oldest > replaced
+	})
+	m.fails("no commit in common", m.args("*")...)
+	if m.show("acme/web").Settings.PublicRead {
+		t.Error("the copy is still public")
+	}
+}
+
+func TestManyRefusedRefsHoldUpNoOther(t *testing.T) {
+	_, w, work := oneCommit(t)
+	tree, err := work.Try([]byte("040000 tree "+work.Git("rev-parse", "HEAD^{tree}")+"\t.git\n"), "mktree")
+	if err != nil {
+		t.Fatal(err)
+	}
+	harmful := work.Git("commit-tree", "-m", "harm", strings.TrimSpace(string(tree)))
+	var refused []string
+	for i := range 32 {
+		refused = append(refused, fmt.Sprintf("%02d/bad", i))
+		work.Git("branch", refused[i], harmful)
+		work.Git("branch", fmt.Sprintf("%02d/good", i))
+	}
+	onePass(t, w.mirror(admin.MirrorOptions{URL: work.Dir}), refused...)
+}
+
+func TestMirrorFindsLFSObjectsWhereACheckoutDoes(t *testing.T) {
+	m := newMove(t, testcluster.Config{})
+	storage, files := filepath.Join(t.TempDir(), "shared"), map[string]string{}
+	m.work.Git("config", "lfs.storage", storage)
+	for i := range 8 { // Which of two pointers is read last depends on their ids.
+		content := fmt.Sprint("logo", i)
+		write(t, lfsFile(storage, content), content)
+		files[content] = lfsPointer(content)
+		files[content+"-wrong"] = strings.Replace(lfsPointer(content), "size 5", "size 4", 1)
+	}
+	m.work.Commit(files)
+	m.old.run("mirror", "acme/web", m.work.Dir, "--finish")
+	m.run(m.args("*", "--finish")...)
+	for i := range 8 {
+		if !m.hasLFS("acme/web", fmt.Sprint("logo", i)) {
+			t.Errorf("object %d has not arrived", i)
+		}
+	}
+}
