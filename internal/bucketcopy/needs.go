@@ -102,7 +102,7 @@ func (n *needs) untabledLFS(ctx context.Context, b bucket.Bucket) ([]wal.LFSKey,
 }
 
 func tabledLFS(ctx context.Context, b bucket.Bucket, table wal.LFSTable) ([]wal.LFSKey, error) {
-	keys, err := catalog.All(ctx, b, []wal.Ancestor{{LFS: wal.Catalog{Tables: []wal.LFSTable{table}}}})
+	keys, err := catalog.InTable(ctx, b, table)
 	if _, unreadable := errors.AsType[*catalog.Unreadable](err); unreadable {
 		err = fmt.Errorf("%s %w", table.Link.Key, errUnreadable)
 	}

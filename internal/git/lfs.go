@@ -48,3 +48,6 @@ func NamesLFSServer(config []byte) (names bool) {
 	})
 	return names
 }
+
+// MayTrackLFS reports whether a .gitattributes can give a path to Git LFS.
+func MayTrackLFS(rules []byte) bool { return bytes.Contains(rules, []byte("filter=lfs")) }

@@ -12,10 +12,12 @@ import (
 )
 
 // FindLFS is [catalog.Find] in the repository, or in the pending objects if the name is free.
-// With evenDeleted it also looks in a deleted repository.
-func (s *Snapshot) FindLFS(ctx context.Context, oids []string, evenDeleted bool) (map[string]wal.LFSKey, error) {
+// It also finds what is still one uploader's alone. With evenDeleted it also looks in a deleted repository.
+func (s *Snapshot) FindLFS(ctx context.Context, by wal.Uploader, oids []string, evenDeleted bool) (map[string]wal.LFSKey, error) {
 	b := s.replica.set.config.Bucket
-	found, err := catalog.FindThrough(ctx, b, s.replica.set.readLFSTable, s.LineageToPush(), oids)
+	lineage := s.LineageToPush()
+	lineage[0].LFS = lineage[0].LFS.ClaimedBy(by)
+	found, err := catalog.FindThrough(ctx, b, s.replica.set.readLFSTable, lineage, oids)
 	if err == nil && evenDeleted && s.Life == wal.Deleted {
 		var deleted map[string]wal.LFSKey
 		deleted, err = catalog.FindThrough(ctx, b, s.replica.set.readLFSTable, s.Lineage(), oids)
@@ -36,7 +38,7 @@ func (s *Snapshot) FindLFS(ctx context.Context, oids []string, evenDeleted bool)
 	case now.Born != s.Born || now.Log.Deleted != s.Log.Deleted || now.Settings.Revision != s.Settings.Revision:
 		return nil, ErrOvertaken // Whoever was given s may have no right to it.
 	}
-	return now.FindLFS(ctx, oids, evenDeleted)
+	return now.FindLFS(ctx, by, oids, evenDeleted)
 }
 
 // readLFSTable keeps a part of a table for a while, since each download of a batch looks in it again.

@@ -10,10 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/base/long"
-	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 // The tests of this file show bugs that are open. Each moves to its subject's file once its bug is fixed.
@@ -80,19 +78,6 @@ func TestMirrorPushAfterAPruneThroughTheActiveViewDeletesNothing(t *testing.T) {
 	mirror.Git("fetch", "--prune", remote+"/active", "+refs/heads/*:refs/heads/*")
 	mirror.Try(nil, "push", "--mirror", remote)
 	knownbug.ShowsIf(t, "prune-through-the-active-view", r.Listed(remote)["refs/heads/idle/7"] == "", "the idle branches are gone")
-}
-
-func TestWriterDoesNotShedProtectionsWithADeletedName(t *testing.T) {
-	c := start(t, config{})
-	s := c.Servers[0]
-	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
-	configure(t, c, "acme/web", `{"protections": [{"pattern": "main", "writers": ["release"]}]}`)
-	writer := testcluster.WithToken(s.Remote("acme/web"), c.Mint(auth.Grant{Subject: "agent", Access: auth.Write}))
-	r.Commit(files{"f": "2"})
-	r.Fails("protected", "push", writer, "main")
-	s.Do(http.MethodDelete, "/api/v1/repos/acme/web", c.Token, nil)
-	_, err := r.Try(nil, "push", writer, "main")
-	knownbug.ShowsIf(t, "writer-takes-a-deleted-name", err == nil, "the name has the writer's main")
 }
 
 func TestHelperThatGoesByPathGivesItsTokenToAPush(t *testing.T) {

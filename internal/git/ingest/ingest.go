@@ -94,6 +94,8 @@ type Result struct {
 	File *pack.File
 	// HasLFSPointers says that one of the new blobs is a pointer of Git LFS.
 	HasLFSPointers bool
+	// TracksLFS says that one of the new trees has rules that can give paths to Git LFS.
+	TracksLFS bool
 
 	options Options
 	needs   *needs
@@ -204,6 +206,7 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 	}
 	r.needs = trees.needs
 	r.HasLFSPointers = next.HasLFSPointers
+	r.TracksLFS = trees.tracksLFS
 	if !changed {
 		output.Close()
 		return false, nil

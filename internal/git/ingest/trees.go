@@ -15,6 +15,8 @@ const maxSpecials = 1 << 20
 type treeCheck struct {
 	*job
 	specials map[link]struct{}
+	// tracksLFS is [Result.TracksLFS].
+	tracksLFS bool
 	// suspects has the new trees that may be beyond the limits.
 	suspects []git.ID
 	// hasLongPaths says that checkNewPaths may find something.
@@ -81,6 +83,7 @@ func (tc *treeCheck) checkSpecials(set *pack.Set) error {
 		if err := l.special.Check(content, tc.Admitted.For(l.id)); err != nil {
 			return refuseObject(o.Type, l.id, err)
 		}
+		tc.tracksLFS = tc.tracksLFS || git.MayTrackLFS(content)
 	}
 	return nil
 }

@@ -96,7 +96,7 @@ func (s *search) offer(keys ...wal.LFSKey) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, key := range keys {
-		if s.wanted[key.OID] {
+		if s.wanted[key.OID] && !s.lineage[0].LFS.Hides(key) {
 			s.found[key.OID] = key
 			delete(s.wanted, key.OID)
 		}
@@ -118,7 +118,9 @@ func (s *search) inTable(ctx context.Context, table wal.LFSTable) error {
 	needed := map[int]bool{}
 	for oid := range s.wanted {
 		i, _ := slices.BinarySearchFunc(pages, oid, func(p wal.LFSPage, oid string) int { return strings.Compare(p.LastOID, oid) })
-		needed[i] = true
+		for needed[i] = true; i < len(pages) && pages[i].LastOID == oid; i++ {
+			needed[i+1] = true // Several uploaders may each have a key.
+		}
 	}
 	delete(needed, len(pages))
 	group, ctx := errgroup.WithContext(ctx)
@@ -137,7 +139,7 @@ func (s *search) inTable(ctx context.Context, table wal.LFSTable) error {
 	return group.Wait()
 }
 
-// All returns the key of each object that a repository has, in order of oid.
+// All returns the key of each object that a repository has, in order of oid, and the keys that its catalog hides.
 func All(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wal.LFSKey, error) {
 	r, c := newReader(b, lineage), lineage[0].LFS
 	keys, err := r.named(ctx, c.Tables)
@@ -145,7 +147,12 @@ func All(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wal.LF
 		return keys, err
 	}
 	unnamed, err := r.listed(ctx, func(key wal.LFSKey) bool { return key.Format4 })
-	return firstOfEach(append(keys, unnamed...)), err
+	return firstOfEach(c, append(keys, unnamed...)), err
+}
+
+// InTable returns every key of one table.
+func InTable(ctx context.Context, b bucket.Bucket, table wal.LFSTable) ([]wal.LFSKey, error) {
+	return newReader(b, []wal.Ancestor{{}}).whole(ctx, table)
 }
 
 // named returns the recent keys merged with those of some tables.
@@ -159,7 +166,7 @@ func (r reader) named(ctx context.Context, tables []wal.LFSTable) ([]wal.LFSKey,
 		}
 		keys = append(keys, more...)
 	}
-	return firstOfEach(keys), nil
+	return firstOfEach(r.lineage[0].LFS, keys), nil
 }
 
 func (r reader) whole(ctx context.Context, table wal.LFSTable) (keys []wal.LFSKey, _ error) {
@@ -182,8 +189,22 @@ func (r reader) whole(ctx context.Context, table wal.LFSTable) (keys []wal.LFSKe
 	return keys, err
 }
 
-// firstOfEach sorts keys by oid, and keeps the first that was given for each.
-func firstOfEach(keys []wal.LFSKey) []wal.LFSKey {
+// firstOfEach sorts keys by oid, and keeps the first that was given for each. One that the catalog hides displaces no other.
+func firstOfEach(c wal.Catalog, keys []wal.LFSKey) []wal.LFSKey {
 	slices.SortStableFunc(keys, func(a, b wal.LFSKey) int { return strings.Compare(a.OID, b.OID) })
-	return slices.CompactFunc(keys, func(a, b wal.LFSKey) bool { return a.OID == b.OID })
+	var settled string
+	hidden := map[wal.LFSKey]bool{}
+	kept := keys[:0]
+	for _, key := range keys {
+		switch {
+		case key.OID == settled || hidden[key]:
+			continue
+		case c.Hides(key):
+			hidden[key] = true
+		default:
+			settled = key.OID
+		}
+		kept = append(kept, key)
+	}
+	return kept
 }

@@ -72,7 +72,7 @@ func Salvage(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wa
 		return nil, err
 	}
 	stored, err := newReader(b, lineage).listed(ctx, func(wal.LFSKey) bool { return true })
-	return firstOfEach(append(keys, stored...)), err
+	return firstOfEach(lineage[0].LFS, append(keys, stored...)), err
 }
 
 // Restores reports whether keys that were found without the unreadable tables are sure to include all that those named.
@@ -98,7 +98,7 @@ func Restores(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor, foun
 	if len(lost) != 1 {
 		return len(lost) == 0, nil
 	}
-	rest := firstOfEach(slices.DeleteFunc(slices.Clone(found), func(key wal.LFSKey) bool { return named[key] }))
+	rest := firstOfEach(lineage[0].LFS, slices.DeleteFunc(slices.Clone(found), func(key wal.LFSKey) bool { return named[key] }))
 	again, _ := wal.NewLFSTable(lost[0].Link.Key, rest)
 	return slices.Equal(again.Link.Sums, lost[0].Link.Sums), nil
 }

@@ -41,7 +41,7 @@ func Flush(ctx context.Context, b bucket.Bucket, s *wal.State) (wal.Entry, error
 
 // Replace is Flush for tables that replace the whole catalog. Keys must name all its objects. Of several for one, the first counts.
 func Replace(ctx context.Context, b bucket.Bucket, s *wal.State, keys []wal.LFSKey) (wal.Entry, error) {
-	keys = firstOfEach(slices.Clone(keys))
+	keys = firstOfEach(s.LineageToPush()[0].LFS, slices.Clone(keys))
 	copies := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return !key.Format4 && key.Incarnation == s.NewLFSKey("").Incarnation })
 	nameless, err := Nameless(ctx, b, s.LineageToPush())
 	if err != nil {

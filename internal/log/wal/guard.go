@@ -8,7 +8,11 @@ import (
 )
 
 // A Guard is all that the protections say to one actor. Every entry that writes a ref asks one:
-// a push, each landing of a stack, and a restore. A new rule belongs in [Guard.Judge].
+// a push, each landing of a stack, and a restore. A new rule belongs in [Guard.Judge]. These are the exceptions:
+//
+//   - a mirror's push gets the zero Guard, since the other host has judged it;
+//   - a landing passes LandingsOnly, and its checks are those of its source;
+//   - an administrator, and so an import or a restore, may bring namesakes and stand-ins: see [Namesakes].
 type Guard struct {
 	settings  Settings
 	namesakes Namesakes
@@ -17,10 +21,13 @@ type Guard struct {
 	lands     bool
 	// source is the landing's. If that is of edits it is zero, which has no checks.
 	source git.ID
+	// standIns turns on format 7's rules for the refs that Git uses in place of a protected one. Only a push can break them.
+	standIns      bool
+	defaultBranch string
 }
 
 func (s *State) guardOfPush(actor string, rights DefaultBranchRights) Guard {
-	return Guard{settings: s.Settings.For(actor), namesakes: s.Settings.NamesakesOfPush(actor, rights), checks: s.Checks(), actor: actor}
+	return Guard{settings: s.Settings.For(actor), namesakes: s.Settings.NamesakesOfPush(actor, rights), checks: s.Checks(), actor: actor, defaultBranch: s.DefaultBranch}
 }
 
 func (s *State) guardOfLanding(l *Landing) Guard {
@@ -44,6 +51,14 @@ func (g Guard) Judge(u Update, before, after *refs.Map) (Code, error) {
 	}
 	if shadows, err := g.namesakes.Forbid(u, before, after); shadows || err != nil {
 		return ProtectedFromShadow, err
+	}
+	if g.standIns && !u.New.IsZero() && u.New != u.Old {
+		if g.namesakes.forbidReplacement(u.Name) {
+			return ProtectedFromReplacement, nil
+		}
+		if alias, err := g.namesakes.forbidAlias(u.Name, g.defaultBranch, after); err != nil || (alias && u.Old.IsZero()) {
+			return ProtectedFromShadow, err
+		}
 	}
 	checked := cmp.Or(u.Peeled, u.New)
 	if g.lands {

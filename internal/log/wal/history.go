@@ -54,6 +54,7 @@ func (s *State) record(e *Entry, event Event) {
 	event.Position, event.UnixMillis = s.Position, e.UnixMillis
 	event.Actor, event.Agent = e.Actor, e.Agent
 	s.events.push(event)
+	s.claimLFS(event)
 	s.attach(e.Attach)
 	s.markHooksQuiet(s.Changed, s.Position)
 	s.Changed = s.Position

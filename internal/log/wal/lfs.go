@@ -70,6 +70,8 @@ type Catalog struct {
 	Folder Position `cbor:"3,keyasint,omitempty"`
 	// Partial says that format 4 may have stored more, which only a listing finds: see [Ancestor.HasUnnamed].
 	Partial bool `cbor:"4,keyasint,omitempty"`
+	// Unclaimed says which keys are only their uploaders'. See lfsclaim.go.
+	Unclaimed []Unclaimed `cbor:"200,keyasint,omitempty"`
 }
 
 // TableKeys returns the keys of the tables.
@@ -120,6 +122,7 @@ func (f *Facts) OldestLFSFolder() Position {
 func (s *State) adoptPendingLFS() {
 	s.LFS.Tables = slices.Concat(s.LFS.Tables, s.Log.PendingLFS.Tables)
 	s.LFS.Recent = slices.Concat(s.Log.PendingLFS.Recent, s.LFS.Recent)
+	s.LFS.Unclaimed = slices.Concat(s.LFS.Unclaimed, s.Log.PendingLFS.Unclaimed)
 	s.LFS.Folder = s.Log.PendingLFS.Folder
 	s.Log.PendingLFS = Catalog{}
 }
@@ -147,13 +150,19 @@ type AddLFS struct {
 	Folder Position `cbor:"2,keyasint"`
 }
 
-func (a *AddLFS) apply(s *State, _ *Entry) (Verdict, error) {
+func (a *AddLFS) apply(s *State, e *Entry) (Verdict, error) {
 	c := s.openCatalog()
+	by := UploaderOf(e.Actor)
 	switch {
-	case a.Folder != s.LFSFolder():
+	case !a.Suits(s, by):
 		return verdict(Stale)
 	case len(c.Recent) >= MaxRecentLFS:
 		return verdict(Outdated) // Its proposer makes room.
+	case e.Format < Format7 || s.Life == Alive || c.Hides(a.Key):
+	case len(c.Unclaimed) >= maxUnclaimed:
+		return verdict(Full)
+	default:
+		c.Unclaimed = append(slices.Clip(c.Unclaimed), Unclaimed{By: by, Folder: a.Key.Incarnation, Stamp: a.Key.Stamp})
 	}
 	c.Folder = a.Folder
 	c.Recent = append(slices.Clip(c.Recent), a.Key)

@@ -107,7 +107,9 @@ func (p *Push) guard(s *State, e *Entry) (Guard, bool) {
 	m := s.Settings.Mirror
 	claims := slices.ContainsFunc(p.Options, func(o string) bool { return strings.HasPrefix(o, mirrorOption) })
 	if !claims || (m == nil && e.Format < Format7) {
-		return s.guardOfPush(e.Actor, p.Rights), true
+		g := s.guardOfPush(e.Actor, p.Rights)
+		g.standIns = e.Format >= Format7
+		return g, true
 	}
 	if m == nil || m.State != MirrorActive || p.Rights != MayChangeDefault || !slices.Contains(p.Options, m.Option()) {
 		return Guard{}, false

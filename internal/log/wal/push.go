@@ -192,13 +192,6 @@ func (p *Push) checkNames(s *State, e *Entry, guard Guard) (Verdict, error) {
 		if !creates(u) {
 			continue
 		}
-		if e.Format >= Format7 {
-			if alias, err := guard.namesakes.forbidAlias(u.Name, s.DefaultBranch, after); err != nil {
-				return Verdict{}, err
-			} else if alias {
-				return refuseUpdate(i, ProtectedFromShadow)
-			}
-		}
 		other, err := after.Conflict(u.Name, cleared)
 		if err != nil {
 			return Verdict{}, err

@@ -87,6 +87,11 @@ func (n Namesakes) forbidAlias(name, defaultBranch string, present *refs.Map) (b
 	return exists, err
 }
 
+// forbidReplacement reports whether a ref would have Git show another object in place of one, which a protected ref may reach.
+func (n Namesakes) forbidReplacement(name string) bool {
+	return strings.HasPrefix(name, "refs/replace/") && !n.admin && !n.isWriterOf(name) && slices.ContainsFunc(n.binding, Protection.guardsValue)
+}
+
 // forbidMove judges a move of a branch, which may be older than its tag, or than the tag's protection.
 // A branch that is protected too is left to its own rules, so that work on a release can go on.
 func (n Namesakes) forbidMove(branch, tag string, present *refs.Map) (bool, error) {

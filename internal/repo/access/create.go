@@ -31,8 +31,17 @@ func (d *door) checkCreation(base *wal.State, e *wal.Entry) error {
 	undeletes := e.Fork != nil && e.Fork.Ancestors[0].Undeleted && e.Fork.Ancestors[0].Repo == base.Repo
 	preparesName := base.Life != wal.Alive && (e.AddLFS != nil || e.Skip != nil)
 	beginsLog := base.Position == 0 // Even a refusal would.
+	if e.Creates(base) && wasProtected(base) && !d.administers() {
+		return &Denial{Cause: Forbidden, Reason: fmt.Sprintf("%s had protections, so only an administrator may use its name while it can be undeleted", d.Repo())}
+	}
 	if preparesName || beginsLog || (e.Creates(base) && !undeletes) {
 		return d.requireCreate()
 	}
 	return nil
+}
+
+// wasProtected reports whether a free name's last repository had protections, and can be undeleted. Its clones still trust the name.
+func wasProtected(s *wal.State) bool {
+	last, _ := s.Log.FindDeleted(s.Log.Deleted)
+	return len(last.Fork.Settings.Protections) > 0
 }

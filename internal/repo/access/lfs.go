@@ -14,6 +14,14 @@ type LFS struct{ *Caller }
 // LFS returns that side of the caller.
 func (c *Caller) LFS() LFS { return LFS{c} }
 
+// Uploader returns nobody for a caller who is there only because the repository is public.
+func (c LFS) Uploader() wal.Uploader {
+	if c.Grant == nil {
+		return wal.Uploader{}
+	}
+	return wal.UploaderOf(c.Actor())
+}
+
 // ReadForLFS is [Caller.ReadEvenDeleted], but also gives a free name that has pending LFS objects. No such name is public.
 func (c LFS) ReadForLFS(ctx context.Context) (*replica.Snapshot, error) {
 	s, err := c.door.Confirm(ctx)

@@ -62,7 +62,7 @@ func findObjects(r *Repository, pointers ...*pointer) error {
 		for i, p := range some {
 			oids[i] = p.oid
 		}
-		keys, err := r.Now.FindLFS(r.ctx, oids, false)
+		keys, err := r.Now.FindLFS(r.ctx, wal.Uploader{}, oids, false)
 		if err != nil {
 			return err
 		}

@@ -5,13 +5,15 @@ import (
 	"errors"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
 // requireLFS refuses a landing, which is alone on the stack, if it needs an LFS object that the target lacks. It goes by
 // the result of the merge, whose .gitattributes may be the branch's.
-func (k *stack) requireLFS(ctx context.Context, t Target, r Request) error {
-	a := push.Addition{Pointers: map[git.ID]string{}, FromAnother: r.From != nil}
+func (k *stack) requireLFS(ctx context.Context, t push.Target, r Request) error {
+	a := push.Addition{Actor: r.Grant.Subject, Pointers: map[git.ID]string{}, FromAnother: r.From != nil}
 	for _, o := range k.objects {
 		if o.kind == git.TypeCommit {
 			a.Commits = append(a.Commits, o.id)
@@ -19,10 +21,12 @@ func (k *stack) requireLFS(ctx context.Context, t Target, r Request) error {
 			a.Pointers[o.id] = oid
 		}
 	}
-	if len(a.Pointers) == 0 {
-		return nil
+	objects := searched{newDraft(ctx, k.stored, nil, k.added)}
+	if tracks, err := k.tracksLFS(objects); err != nil || (!tracks && len(a.Pointers) == 0) {
+		return err
 	}
-	a.Objects = newDraft(ctx, k.stored, nil, k.added)
+	a.Objects = objects
+	a.Origins = []git.ID{r.Source}
 	a.Tips = map[git.ID]bool{k.tip.id: true}
 	a.IsNew = func(id git.ID) (bool, error) {
 		_, added := k.added[id]
@@ -32,5 +36,59 @@ func (k *stack) requireLFS(ctx context.Context, t Target, r Request) error {
 	if refused, ok := errors.AsType[*push.Refusal](err); ok {
 		return unlandable("%s", refused.Reason)
 	}
+	if errors.Is(err, push.ErrSearchTooLarge) {
+		return errTooLarge
+	}
 	return err
+}
+
+// tracksLFS reports whether one of the stack's new trees has rules that can give paths to Git LFS.
+func (k *stack) tracksLFS(objects searched) (bool, error) {
+	seen := map[git.ID]bool{}
+	for _, o := range k.objects {
+		for it := git.IterTree(o.body); o.kind == git.TypeTree && it.Next(); {
+			if it.Entry.Special() != git.Gitattributes || seen[it.Entry.ID] {
+				continue
+			}
+			seen[it.Entry.ID] = true
+			if _, rules, err := objects.draft.Read(it.Entry.ID); err != nil || git.MayTrackLFS(rules) {
+				return true, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// searched is a draft that is read in search of pointers.
+type searched struct{ *draft }
+
+func (s searched) Read(id git.ID) (git.Type, []byte, error) {
+	kind, body, err := s.draft.Read(id)
+	if errors.Is(err, errTooLarge) {
+		err = push.ErrSearchTooLarge
+	}
+	return kind, body, err
+}
+
+// lacksLFS says why a waiting landing would now be refused for an LFS object, if it would. Its target's rules may have changed
+// since it was tried. Any other fault of the landing is left to its stacker.
+func (l *Lander) lacksLFS(ctx context.Context, p *propose.Proposer, o *order, r Request) (reason string, _ error) {
+	ctx, done := l.TakeTurns(ctx, branch{repo: o.Repo}.owner(), "orders")
+	defer done()
+	err := p.WithSnapshot(ctx, p.Recent, nil, func(s *replica.Snapshot) error {
+		k, err := l.try(ctx, p, s, o, r)
+		tried := err == nil
+		if tried {
+			err = k.requireLFS(ctx, p, r)
+		}
+		refused, ok := errors.AsType[*Refusal](err)
+		if !ok {
+			return err
+		}
+		if tried {
+			reason = refused.Reason
+		}
+		return nil
+	})
+	return reason, err
 }

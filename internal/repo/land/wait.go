@@ -140,25 +140,34 @@ func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State
 		return fmt.Errorf("read the landing of %s: %w", w.Source, err)
 	}
 	grant := &auth.Grant{ID: stored.Token, Parents: stored.Parents, Subject: w.Actor, Expires: time.Unix(stored.ExpiresUnix, 0)}
-	// A revocation is forgotten once its token has expired, so no landing may outlast that.
-	if reason, err := l.Ended(ctx, grant, stored.Signers); err != nil {
-		return err
-	} else if reason != "" {
-		_, err := p.Propose(ctx, s, wal.Entry{Actor: ownActor, DropWait: &wal.DropWait{Source: w.Source, Position: w.Position, Reason: reason}})
-		return err
-	}
-	o := l.newOrder(s.Repo, Request{
+	r := Request{
 		Change: Change{
 			Branch: w.Branch, Source: w.Commit, Strategy: stored.Strategy, Old: stored.Old,
 			Message: stored.Message, Author: stored.Author, Committer: stored.Committer,
 		},
 		Options: stored.Options, Identity: w.Request(), Arrived: time.Now(),
 		Grant: grant, Accounts: stored.Accounts, Administers: stored.Administers,
-	})
-	o.Landing.Actor, o.Landing.Agent = w.Actor, w.Agent
-	o.Landing.Since = s.Position
-	o.Landing.Waited = w.Position
+	}
+	newOrder := func() *order {
+		o := l.newOrder(s.Repo, r)
+		o.Landing.Actor, o.Landing.Agent = w.Actor, w.Agent
+		o.Landing.Since = s.Position
+		o.Landing.Waited = w.Position
+		return o
+	}
+	// A revocation is forgotten once its token has expired, so no landing may outlast that.
+	reason, err := l.Ended(ctx, grant, stored.Signers)
+	if err == nil && reason == "" {
+		reason, err = l.lacksLFS(ctx, p, newOrder(), r)
+	}
+	if err != nil {
+		return err
+	} else if reason != "" {
+		_, err := p.Propose(ctx, s, wal.Entry{Actor: ownActor, DropWait: &wal.DropWait{Source: w.Source, Position: w.Position, Reason: reason}})
+		return err
+	}
+	o := newOrder()
 	rand.Read(o.Landing.ID[:])
-	_, err := l.send(ctx, o)
+	_, err = l.send(ctx, o)
 	return err
 }

@@ -28,10 +28,13 @@ const (
 	lfsItemBytes = 256
 	// maxLFSFolders bounds the search for a path, since a few trees can make millions. Beyond it, any path counts.
 	maxLFSFolders = 1 << 20
+	// maxLFSRulesBytes bounds a .lfsconfig or a .gitattributes that is read.
+	maxLFSRulesBytes = 1 << 20
 )
 
 // An Addition is what a change adds to a repository, as far as [Addition.RequireLFS] needs to know.
 type Addition struct {
+	Actor string
 	// Objects has all that the commits reach.
 	Objects attributes.Objects
 	// Pointers has the oids of the new blobs that are LFS pointers.
@@ -40,27 +43,32 @@ type Addition struct {
 	Commits []git.ID
 	Tips    map[git.ID]bool
 	IsNew   func(git.ID) (bool, error)
+	// Origins is other commits, whose tracked pointers the change only carries over.
+	Origins []git.ID
 	// FromAnother says that the change comes from another repository, with which its LFS objects could be deleted. Any path then counts.
 	FromAnother bool
 }
 
-// requireLFS costs nothing unless the pack has a pointer. A landing is checked by its receiver, once it has been merged.
+// requireLFS costs nothing unless the pack has a pointer, or rules for Git LFS. A landing is checked by its receiver, once it has been merged.
 func (p *pusher) requireLFS(ctx context.Context) error {
-	if !p.result.HasLFSPointers || len(p.Updates) == 0 || p.Stack != nil {
+	if p.result.File == nil || (!p.result.HasLFSPointers && !p.result.TracksLFS) || len(p.Updates) == 0 || p.Stack != nil {
 		return nil
 	}
 	file, objects := p.result.File, withPack(p.snapshot.Objects(ctx), p.result)
-	a := Addition{Objects: attributes.Packs{Set: objects}, Pointers: map[git.ID]string{}, Tips: map[git.ID]bool{}}
+	a := Addition{Actor: p.Actor, Objects: attributes.Packs{Set: objects}, Pointers: map[git.ID]string{}, Tips: map[git.ID]bool{}}
 	a.IsNew = func(id git.ID) (bool, error) {
 		_, found, err := file.Find(id)
 		return found, err
 	}
 	for _, u := range p.Updates {
 		a.Tips[cmp.Or(u.Peeled, u.New)] = true
+		if u.Forced {
+			a.Origins = append(a.Origins, u.Old)
+		}
 	}
 	for o, err := range file.All() {
 		var body []byte
-		if err == nil && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
+		if err == nil && p.result.HasLFSPointers && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
 			body, err = objects.Body(o)
 		}
 		if oid, _, ok := git.ParseLFSPointer(body); ok {
@@ -82,19 +90,28 @@ func (a *Addition) spend(ctx context.Context, moreItems int) error {
 	return cmp.Or(cost.Of(ctx).Reserve(lfsPurpose, int64(lfsItemBytes*(len(a.Pointers)+len(a.Commits)+moreItems))), cost.Check(ctx))
 }
 
-// RequireLFS returns a [*Refusal] if a new pointer, at a path with filter=lfs, is to an object that the repository
+// RequireLFS returns a [*Refusal] if a pointer that is new at a path with filter=lfs is to an object that the repository
 // lacks. S need not be confirmed, since only a confirmed snapshot refuses.
 func (a *Addition) RequireLFS(ctx context.Context, t Target, s *replica.Snapshot, options []string) error {
 	defer cost.Of(ctx).Release(lfsPurpose)
 	if slices.Contains(options, AllowMissingLFSOption) {
 		return nil
 	}
+	paths, err := a.addNewlyTracked(ctx)
+	if err != nil || len(a.Pointers) == 0 {
+		return err
+	}
 	if err := a.keepMissing(ctx, s); err != nil || len(a.Pointers) == 0 {
 		return err
 	}
-	err := t.WithSnapshot(ctx, t.Confirm, nil, func(s *replica.Snapshot) error { return a.keepMissing(ctx, s) })
+	err = t.WithSnapshot(ctx, t.Confirm, nil, func(s *replica.Snapshot) error { return a.keepMissing(ctx, s) })
 	if err != nil || len(a.Pointers) == 0 {
 		return err
+	}
+	for pointer, path := range paths {
+		if a.Pointers[pointer] != "" {
+			return a.refusal(pointer, fmt.Sprintf(" of %.100q", path))
+		}
 	}
 	w := &lfsSearch{Addition: a, ctx: ctx, leads: map[git.ID]bool{}, seen: map[folder]bool{}}
 	// Tips come first. One that has its objects elsewhere speaks for the history too, which Git LFS fetches from the same place.
@@ -119,7 +136,7 @@ func (a *Addition) keepMissing(ctx context.Context, s *replica.Snapshot) error {
 	if s.Life == wal.Alive && s.Settings.ExternalLFS {
 		clear(a.Pointers)
 	}
-	found, err := s.FindLFS(ctx, slices.Collect(maps.Values(a.Pointers)), false)
+	found, err := s.FindLFS(ctx, wal.UploaderOf(a.Actor), slices.Collect(maps.Values(a.Pointers)), false)
 	maps.DeleteFunc(a.Pointers, func(_ git.ID, oid string) bool { return found[oid].OID != "" })
 	return err
 }
@@ -166,18 +183,25 @@ func (w *lfsSearch) inCommit(id git.ID) (elsewhere bool, _ error) {
 	return false, w.inFolder(folder{tree: commit.Tree}, "", attributes.New(w.ctx, w.Objects, commit.Tree, "filter"))
 }
 
-func (w *lfsSearch) saysElsewhere(root git.ID) (bool, error) {
-	const maxConfigBytes = 1 << 20
-	_, tree, err := w.Objects.Read(root)
-	id := fileNamed(tree, ".lfsconfig")
-	if err != nil || id.IsZero() {
+func (a *Addition) saysElsewhere(root git.ID) (bool, error) {
+	_, tree, err := a.Objects.Read(root)
+	if err != nil {
 		return false, err
 	}
-	if size, err := w.Objects.Size(id); err != nil || size > maxConfigBytes {
-		return false, err
-	}
-	_, config, err := w.Objects.Read(id)
+	config, err := a.readSmall(fileNamed(tree, ".lfsconfig"), maxLFSRulesBytes)
 	return git.NamesLFSServer(config), err
+}
+
+// readSmall returns nothing for the zero ID, or for a blob that is too long.
+func (a *Addition) readSmall(id git.ID, maxBytes int64) ([]byte, error) {
+	if id.IsZero() {
+		return nil, nil
+	}
+	if size, err := a.Objects.Size(id); err != nil || size > maxBytes {
+		return nil, err
+	}
+	_, body, err := a.Objects.Read(id)
+	return body, err
 }
 
 // fileNamed returns the zero ID if a tree has no such file.

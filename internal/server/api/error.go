@@ -88,7 +88,8 @@ func refusal(v wal.Verdict) *Error {
 		status = http.StatusTooManyRequests
 	case wal.Full:
 		code = "full"
-	case wal.ProtectedFromWriter, wal.ProtectedFromForce, wal.ProtectedFromDelete, wal.ProtectedFromPush, wal.ProtectedFromShadow, wal.DeletesDefault,
+	case wal.ProtectedFromWriter, wal.ProtectedFromForce, wal.ProtectedFromDelete, wal.ProtectedFromPush, wal.ProtectedFromShadow, wal.ProtectedFromReplacement,
+		wal.DeletesDefault,
 		wal.Mirrored, wal.ChecksPending, wal.ChecksFailed:
 		status, code = http.StatusForbidden, "protected"
 	case wal.Unlandable:

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -159,10 +159,72 @@ func TestImportsAndRestoresBringPointersWithoutObjects(t *testing.T) {
 func TestPointerThatALaterPushTracksNeedsItsObject(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
-	work, remote := c.Init(t), c.Servers[0].Remote("acme/web")
-	work.Commit(map[string]string{"x.bin": pointerTo("missing")})
-	work.Git("push", remote, "main")
+	type commit = map[string]string
+	const rules, elsewhere = ".gitattributes", "[lfs]\n\turl = https://lfs.example.com/\n"
+	pointer := pointerTo("missing")
+	for name, test := range map[string]struct {
+		stored, later commit
+		// refused is the path that the refusal names.
+		refused string
+	}{
+		"new-rule":        {commit{"a/x.bin": pointer}, commit{rules: tracked}, "a/x.bin"},
+		"nested-rule":     {commit{"a/b/x.bin": pointer}, commit{"a/" + rules: tracked}, "a/b/x.bin"},
+		"exception-ends":  {commit{rules: tracked, "a/" + rules: "* -filter", "a/x.bin": pointer}, commit{"a/" + rules: "#"}, "a/x.bin"},
+		"moved-under-one": {commit{rules: tracked, "x.txt": pointer}, commit{"x.txt": "gone", "x.bin": pointer}, "x.bin"},
+		"moved-here":      {commit{rules: tracked, "x.bin": pointer, ".lfsconfig": elsewhere}, commit{".lfsconfig": "#"}, "x.bin"},
+		"still-elsewhere": {commit{"x.bin": pointer, ".lfsconfig": elsewhere}, commit{rules: tracked}, ""},
+		"lost-before":     {commit{rules: tracked, "x.bin": pointer}, commit{rules: tracked + "*.png filter=lfs"}, ""},
+		"lost-and-moved":  {commit{rules: tracked, "x.bin": pointer}, commit{"x.bin": "gone", "a/y.bin": pointer}, ""},
+	} {
+		for door, to := range map[string]string{"push": "main", "landing": "HEAD:refs/for/main"} {
+			t.Run(name+"-"+door, func(t *testing.T) {
+				t.Parallel()
+				repo := "acme/" + name + "-" + door
+				work, remote := c.Init(t), c.Servers[0].Remote(repo)
+				work.Commit(test.stored)
+				work.Git("push", "-o", "allow-missing-lfs", remote, "main")
+				work.Commit(test.later)
+				if test.refused != "" {
+					work.Fails(fmt.Sprintf("%s of %q", oidOf("missing"), test.refused), "push", remote, to)
+					put(t, c.Servers[0], c.Token, repo, "missing", http.StatusOK)
+				}
+				work.Git("push", remote, to)
+			})
+		}
+	}
+}
+
+func TestWaitingLandingNeedsTheObjectsThatItsTargetHasComeToTrack(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, work := c.Servers[0], c.Init(t)
+	call := func(method, path, body string) string {
+		status, answer := s.Do(method, "/api/v1/repos/acme/web/"+path, c.Token, strings.NewReader(body))
+		if status >= http.StatusMultipleChoices {
+			t.Fatalf("%s %s gets %d %s", method, path, status, answer)
+		}
+		return answer
+	}
+	pass := func(branch string) {
+		call("POST", "checks", fmt.Sprintf(`{"commit": %q, "name": "ci", "state": "success"}`, work.Git("rev-parse", branch)))
+	}
+	work.Commit(map[string]string{"README": "x"})
+	work.Git("branch", "topic")
+	work.Git("push", s.Remote("acme/web"), "main")
 	work.Commit(map[string]string{".gitattributes": tracked})
-	_, err := work.Try(nil, "push", remote, "main")
-	knownbug.ShowsIf(t, "pointer-tracked-later", err == nil, "main cannot be checked out")
+	work.Git("checkout", "topic")
+	work.Commit(map[string]string{"x.bin": pointerTo("missing")})
+	work.Git("push", s.Remote("acme/web"), "topic", "main:rules")
+	admin(t, c, "repo", "set", "acme/web", `protections=[{"pattern": "main", "required_checks": [{"name": "ci"}]}]`)
+
+	call("POST", "merges", `{"source": "topic", "target": "main", "wait_for_checks": true}`)
+	pass("main")
+	work.Git("push", s.Remote("acme/web"), "main")
+	pass("topic")
+	for strings.Contains(call("GET", "merges", ""), "topic") {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if events := call("GET", "events?after=0", ""); !strings.Contains(events, "lacks the LFS object "+oidOf("missing")) {
+		t.Errorf("the landing was not dropped for its object: %s", events)
+	}
 }

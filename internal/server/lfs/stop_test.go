@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -195,12 +194,4 @@ func TestPushOfADamagedObjectFails(t *testing.T) {
 	if _, err := work.Try(nil, "-c", "lfs.transfer.maxretries=1", "push", c.Servers[0].Remote("acme/web"), "main"); err == nil {
 		t.Error("the push succeeded without its object")
 	}
-}
-
-func TestUploadToAFreeNameDoesNotReachAStrangersRepository(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{})
-	put(t, c.Servers[0], c.Mint(auth.Grant{Subject: "ann"}), "acme/web", "private", http.StatusOK)
-	change(t, c, "PUT", "acme/web")
-	knownbug.ShowsIf(t, "upload-to-a-free-name", served(c, "acme/web", []string{"private"}) > 0, "another's repository has Ann's object")
 }

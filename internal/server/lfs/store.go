@@ -79,7 +79,11 @@ func (x *exchange) snapshot(ctx context.Context) (*replica.Snapshot, error) {
 
 func (x *exchange) keysOf(ctx context.Context, s *replica.Snapshot, oids ...string) (map[string]wal.LFSKey, error) {
 	valid := slices.DeleteFunc(slices.Clone(oids), func(oid string) bool { return !wal.ValidOID(oid) })
-	return s.FindLFS(ctx, valid, !x.uploading && x.caller.Require(auth.Admin) == nil)
+	by := x.caller.LFS().Uploader()
+	if s.Life != wal.Alive && !x.uploading {
+		by = wal.Everyone // Whoever may read the name could have read the repository that they were meant for.
+	}
+	return s.FindLFS(ctx, by, valid, !x.uploading && x.caller.Require(auth.Admin) == nil)
 }
 
 // findAll returns the object for each oid, or nil if it was never uploaded or the bucket has lost it.
@@ -128,13 +132,13 @@ func (o *object) markKey() wal.LFSKey {
 // put stores content whose hash has been checked. If the repository itself has had the
 // object already it takes the same key, which repairs the object for its forks too.
 func (x *exchange) put(ctx context.Context, s *replica.Snapshot, content io.ReaderAt, size int64) (wal.LFSKey, error) {
-	keys, err := s.FindLFS(ctx, []string{x.oid}, false)
+	keys, err := s.FindLFS(ctx, x.caller.LFS().Uploader(), []string{x.oid}, false)
 	key, named := keys[x.oid]
 	var o *object
 	if err == nil && named && key.Repo == s.Repo && key.Born >= s.OldestLFSFolder() {
 		o, err = x.stat(ctx, key)
 	} else {
-		key = s.NewLFSKey(x.oid)
+		key = s.LFSKeyFor(x.caller.LFS().Uploader(), x.oid)
 	}
 	if err != nil {
 		return key, err

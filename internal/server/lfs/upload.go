@@ -51,7 +51,7 @@ func (x *exchange) add(ctx context.Context, content *scratch.Spool) error {
 		if err := x.makeRoom(ctx, s); err != nil {
 			return wal.Entry{}, err
 		}
-		if add.Folder != s.LFSFolder() {
+		if !add.Suits(s.State, x.caller.LFS().Uploader()) {
 			add.Folder = s.LFSFolder()
 			err = x.caller.LFS().StoreOutsideLog(ctx, content.Len(), func() (err error) {
 				add.Key, err = x.put(ctx, s, content, content.Len())
@@ -67,6 +67,8 @@ func (x *exchange) add(ctx context.Context, content *scratch.Spool) error {
 		return err
 	case verdict.Code == wal.NoRepository:
 		return access.ErrDeleted
+	case verdict.Code == wal.Full:
+		return refuse(http.StatusConflict, "too many subjects have uploaded to this free name; create the repository first")
 	case verdict.Code != wal.Accepted:
 		return replica.ErrOvertaken
 	}
