@@ -352,7 +352,7 @@ func (s *server) assemble(others peers) {
 		sealKey = s.dataKey[0]
 	}
 	s.git = &smarthttp.Handler{
-		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log, SealKey: sealKey, NewPush: s.lfs.Resume,
+		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log, SealKey: sealKey, NewPush: s.lfs.NewPush,
 		PushSeconds: smarthttp.NewPushSeconds(s.metrics),
 	}
 	s.api = api.New(api.Config{

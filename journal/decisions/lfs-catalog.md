@@ -29,7 +29,7 @@ Only the last was built this time.
 - **The sweep goes by folder, as before.** Going by the tables would also collect failed uploads, but would make deletion depend on files that can be lost or put back.
 - **A download still lists its one key.** That gives the size and the damage marker, and lets a push send an object that is named and lost.
 - **Pending objects go to whoever begins the repository.** Giving them only to their uploader would keep a stray batch out of a successor. But a push that was checked
-  against them could then land just after another's creation had dropped them.
+  against them could then land just after another's creation had dropped them. [Format 7 hides them instead](../bugs/fixed/upload-to-a-free-name.md).
 - **An API commit creates the repository that objects are waiting for.** The first version answered 404, which broke a client that uploads and then commits.
 - **A rebuilt table may have too much.** With no copy, `repair` names every key that is early enough. That includes failed uploads, and for a fork, its parent's that were under way.
 - **Format 4's tally is not read.** An object that loses both its key and its note before the first collection names it is known only by [the count of uploads](../bugs/fixed/verify-misses-format-4-lfs.md). The tally could name 32 of those.

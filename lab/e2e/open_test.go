@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,22 +15,6 @@ import (
 
 // The tests of this file show bugs that are open. Each moves to its subject's file once its bug is fixed.
 
-func TestSubmoduleWithNoSuffixIsNotItsParent(t *testing.T) {
-	c := start(t, config{})
-	remote := c.Servers[0].Remote
-	seed(t, c, remote("acme/lib"), files{"name": "lib"})
-	app := seed(t, c, remote("acme/app"), files{"name": "app"})
-	app.Git("remote", "add", "origin", remote("acme/app"))
-	app.Git("submodule", "add", "../lib.git", "lib")
-	app.Git("config", "--file", ".gitmodules", "submodule.lib.url", "../lib")
-	app.Commit(nil)
-	app.Git("push", "origin", "main")
-
-	clone := c.Clone(t, remote("acme/app")+"/only/agent/42")
-	_, err := clone.Try(nil, "submodule", "update", "--init", "--remote")
-	knownbug.ShowsIf(t, "submodule-without-suffix", err == nil && clone.Git("-C", "lib", "show", "HEAD:name") == "app", "lib/ has the parent's files")
-}
-
 func TestMirrorPushLandsNothing(t *testing.T) {
 	c := start(t, config{})
 	remote := c.Servers[0].Remote("acme/web")
@@ -41,19 +24,6 @@ func TestMirrorPushLandsNothing(t *testing.T) {
 	r.Git("update-ref", "refs/for/main", abandoned)
 	r.Try(nil, "push", "--mirror", remote)
 	knownbug.ShowsIf(t, "mirror-push-of-a-new-ref-lands", r.Listed(remote)["refs/heads/main"] == abandoned, "main has the commit")
-}
-
-func TestLatePushToAURLThatAsksForNoPositionIsRefused(t *testing.T) {
-	c := start(t, config{})
-	remote := c.Servers[0].Remote("acme/web")
-	r := seed(t, c, remote, files{"f": "1"})
-	r.Git("push", remote, "main:topic")
-	late := holdPost(t, c, r, ":topic")
-	late.request = seal.ReplaceAll(late.request, []byte("/~/"))
-	r.Git("push", remote, ":topic")
-	r.Git("push", remote, "main:topic")
-	late.sendOn(late.upstream)
-	knownbug.ShowsIf(t, "unread-request", r.Listed(remote)["refs/heads/topic"] == "", "the branch is gone")
 }
 
 // The proxy gives the held POST a connection on which another client has listed since.
@@ -69,6 +39,7 @@ func TestLatePushThroughAPoolingProxyIsRefusedDespiteOwnConnections(t *testing.T
 	knownbug.ShowsIf(t, "own-connections-behind-a-pool", r.Listed(remote)["refs/heads/topic"] == "", "the branch is gone")
 }
 
+// The push comes by another URL than the fetch did, so nothing in it tells of the view.
 func TestMirrorPushAfterAPruneThroughTheActiveViewDeletesNothing(t *testing.T) {
 	c := start(t, config{})
 	remote := c.Servers[0].Remote("acme/web")
@@ -147,4 +118,11 @@ func TestClientWithNoPositionMakesADeletedBranchAgain(t *testing.T) {
 		refusal = errors.New(answer)
 	}
 	knownbug.ShowsAs(t, "client-without-a-position-is-doubted", refusal, "could be a late copy")
+}
+
+func TestSubmoduleThatOnlyABranchHasIsNotItsParent(t *testing.T) {
+	c := start(t, config{})
+	clone := c.Clone(t, "-b", "agent/42/x", withBareSubmodule(t, c, "agent/42/x")+"/only/agent/42")
+	_, err := clone.Try(nil, "submodule", "update", "--init", "--remote")
+	knownbug.ShowsIf(t, "submodule-without-suffix", err == nil && clone.Git("-C", "lib", "show", "HEAD:name") == "app", "lib/ has the parent's files")
 }

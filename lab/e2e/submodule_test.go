@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
@@ -63,4 +65,38 @@ func TestSubmoduleOfACloneFromAView(t *testing.T) {
 
 	parentOnly := c.Mint(auth.Grant{Repos: []string{"acme/sibling"}})
 	c.Clone(t, testcluster.WithToken(remote("acme/sibling")+view, parentOnly)).Fails("access to acme/lib", update...)
+}
+
+func TestSubmoduleWithNoSuffixIsNotItsParent(t *testing.T) {
+	c := start(t, config{})
+	parent := withBareSubmodule(t, c, "main")
+	for _, version := range []string{"0", "2"} {
+		clone := c.Clone(t, parent+"/only/agent/42")
+		clone.Fails("could be a view, or the submodule", "-c", "protocol.version="+version, "submodule", "update", "--init", "--remote")
+		clone.Git("config", "submodule.lib.url", c.Servers[0].Remote("acme/lib"))
+		clone.Git("submodule", "update", "--remote")
+		checkSays(t, clone.Git("-C", "lib", "show", "HEAD:name"), "lib")
+		clone.Git("ls-remote", parent+"/only/agent/lib%2F")
+		clone.Git("ls-remote", parent+"/only/agent/lib*")
+	}
+	for view, want := range map[string]int{"lib": http.StatusNotFound, "42": http.StatusOK} {
+		status, body := c.Servers[0].Do(http.MethodPost, "/acme/app.git/only/agent/"+view+".git/info/lfs/objects/batch", c.Token,
+			strings.NewReader(`{"operation": "upload", "objects": []}`), "Content-Type", "application/vnd.git-lfs+json")
+		if status != want {
+			t.Errorf("an LFS batch under agent/%s gets %d %s, want %d", view, status, body, want)
+		}
+	}
+}
+
+// withBareSubmodule returns the URL of a repository that has the submodule ../lib on one branch.
+func withBareSubmodule(t *testing.T, c *testcluster.Cluster, branch string) string {
+	remote := c.Servers[0].Remote
+	seed(t, c, remote("acme/lib"), files{"name": "lib"})
+	app := seed(t, c, remote("acme/app"), files{"name": "app"})
+	app.Git("remote", "add", "origin", remote("acme/app"))
+	app.Git("submodule", "add", "../lib.git", "lib")
+	app.Git("config", "--file", ".gitmodules", "submodule.lib.url", "../lib")
+	app.Commit(nil)
+	app.Git("push", "origin", "main:"+branch)
+	return remote("acme/app")
 }

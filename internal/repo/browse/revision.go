@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -67,21 +68,57 @@ func (r *Repository) Resolve(revision string) (Commit, error) {
 	return r.commit(id)
 }
 
-// ResolveEarlier is Resolve at a position, or at the latest if that is zero. The position need be retained only if the revision's ref has changed since.
+// ResolveEarlier is Resolve at a retained position.
 func (r *Repository) ResolveEarlier(revision string, at wal.Position) (Commit, error) {
-	name := revision
-	if i := strings.IndexAny(revision, "~^"); i > 0 {
-		name = revision[:i]
-	}
-	ref, err := r.Ref(name)
-	if at == 0 || at < r.Now.Born || errors.Is(err, ErrNotFound) || (err == nil && r.Now.ChangedAt(ref) <= at) {
-		return r.Resolve(revision)
-	}
 	earlier := &Repository{Now: r.Now, ctx: r.ctx, fetch: r.fetch, view: r.view}
-	if err := cmp.Or(err, rewind(earlier, at)); err != nil {
+	if err := rewind(earlier, at); err != nil {
 		return Commit{}, err
 	}
 	return earlier.Resolve(revision)
+}
+
+func refIn(revision string) string {
+	if i := strings.IndexAny(revision, "~^"); i > 0 {
+		return revision[:i]
+	}
+	return revision
+}
+
+// FormerValues returns those that the refs which a revision could name have left after a position, as far as that is retained.
+func FormerValues(r *Repository, revision string, after wal.Position) (map[git.ID]bool, error) {
+	name := refIn(revision)
+	if name == "HEAD" {
+		name = r.DefaultBranch()
+	}
+	names := []string{name, "refs/" + name, "refs/heads/" + name, "refs/tags/" + name}
+	var ranges []history.Range
+	for _, full := range names {
+		ranges = append(ranges, history.Exactly(full))
+	}
+	after = min(max(after, history.Oldest(r.Now.State), r.Now.Born-1), r.Now.Position)
+	q := history.Query{After: after, Through: r.Now.Position, Refs: history.NamesIn(ranges...)}
+	left := map[git.ID]bool{}
+	for event, err := range history.Select(r.ctx, r.Now.State, r.fetch, q) {
+		if err != nil {
+			return nil, err
+		}
+		for _, u := range event.Updates {
+			if slices.Contains(names, u.Name) && r.shows(u.Name) && !u.Old.IsZero() && u.Old != u.New {
+				left[u.Old] = true
+			}
+		}
+	}
+	return left, nil
+}
+
+// MayHaveMoved reports whether a revision may have named something else after a position. To be made is not to move.
+func MayHaveMoved(r *Repository, revision string, after wal.Position) (bool, error) {
+	ref, err := r.Ref(refIn(revision))
+	if err == nil && r.Now.Born <= after && after < history.Oldest(r.Now.State) && r.Now.ChangedAt(ref) > after {
+		return true, nil
+	}
+	left, err := FormerValues(r, revision, after)
+	return len(left) > 0, err
 }
 
 // listedParents has a parent as often as the commit names it, which the graph does not.

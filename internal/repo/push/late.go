@@ -2,6 +2,7 @@ package push
 
 import (
 	"context"
+	"slices"
 
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
@@ -105,4 +106,29 @@ func (p *pusher) refuseChanged(s *replica.Snapshot, update int) error {
 		refusal.Reason = ChangedBack
 	}
 	return refusal
+}
+
+// FirstDoubtful is for updates that can drop commits, and have no key and no position. It returns one whose ref has had
+// the old value before, since it may have been sent then and given up, or else -1.
+func FirstDoubtful(ctx context.Context, s *replica.Snapshot, updates []wal.Update, canDrop func(wal.Update) bool) (int, error) {
+	some := slices.DeleteFunc(slices.Clone(updates), func(u wal.Update) bool { return !canDrop(u) })
+	i, err := FirstReturned(ctx, s, history.Oldest(s.State), some)
+	if err != nil || i < 0 {
+		return -1, err
+	}
+	return slices.Index(updates, some[i]), nil
+}
+
+func (p *pusher) checkUndated(ctx context.Context) error {
+	if !p.Undated || !slices.ContainsFunc(p.Updates, wal.Update.Rewrites) {
+		return nil
+	}
+	return p.replica.WithSnapshot(ctx, p.replica.Recent, nil, func(s *replica.Snapshot) error {
+		i, err := FirstDoubtful(ctx, s, p.Updates, wal.Update.Rewrites)
+		if i < 0 {
+			return err
+		}
+		return refuse(i, "the ref has had that value before, so this could be a late copy of an earlier push; "+
+			"if you mean it, end this one push's URL in /~%d", s.Position)
+	})
 }

@@ -6,7 +6,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -174,4 +176,67 @@ func TestUndatedChangeThatCouldBeLateDropsNoCommits(t *testing.T) {
 	a.ok(fmt.Sprint(refs, "?since=", refusal.Position), remove)
 	a.ok(refs, create)
 	a.ok(refs, remove, keyHeader, "k")
+}
+
+func TestOldRequestPassesNothingThoughTheLogWasQuiet(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	since := fmt.Sprint("?since=", a.commit("main", "f", "first").Position)
+	a.commit("main", "f", "newer")
+	ago := func(age time.Duration) string { return time.Now().Add(-age).UTC().Format(http.TimeFormat) }
+	body := commitBody("main", "f", "given up")
+	a.fails(CodeConflict, "POST "+web+"/commits"+since, body, raceHeader, "true", keyHeader, "old", seenHeader, ago(time.Minute))
+	a.fails(CodeConflict, "DELETE "+web+since, "", raceHeader, "true", seenHeader, ago(time.Minute))
+	a.ok("POST "+web+"/commits"+since, body, raceHeader, "true", keyHeader, "new", seenHeader, ago(0))
+}
+
+func TestMergeLandsNoOtherSourceThanItsPositionHad(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	const squash = `{"source": "fix", "target": "main", "strategy": "squash"}`
+	other := a.commit("other", "wip", "x")
+	early := fmt.Sprint("POST ", web, "/merges?since=", other.Position)
+	a.commit("fix", "a", "1")
+	a.ok(early, squash)
+	a.commit("fix", "wip", "unfinished")
+	a.fails(CodeConflict, early, squash)
+
+	a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "refs/tags/fix", "new": "%s"}]}`, other.ID))
+	last := a.commit("fix", "b", "2")
+	a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "refs/heads/fix", "old": "%s", "delete": true}]}`, last.ID))
+	a.fails(CodeConflict, fmt.Sprint("POST ", web, "/merges?since=", last.Position), squash)
+}
+
+// mergeFromAFork returns a request that names a position, its body, and a way to add a commit to its source.
+func mergeFromAFork(a caller) (request, body string, gain func(path string)) {
+	a.create()
+	a.ok("POST "+web+"/forks", `{"name": "acme/fork"}`)
+	gain = func(path string) {
+		a.ok("POST "+strings.Replace(web, "web", "fork", 1)+"/commits", commitBody("fix", path, "x"))
+	}
+	gain("meant")
+	since := a.commit("main", "f", "x").Position
+	return fmt.Sprint("POST ", web, "/merges?since=", since), `{"source": "fix", "source_repo": "acme/fork", "target": "main", "strategy": "squash"}`, gain
+}
+
+func TestCopyOfAMergeFromAForkLandsNoLaterCommit(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	request, body, gain := mergeFromAFork(a)
+	landed := call[Committed](a, request, body)
+	gain("unfinished")
+	a.fails(CodeConflict, request, body)
+	a.ok(fmt.Sprint("POST ", web, "/merges?since=", landed.Position), body)
+}
+
+func TestHeldMergeFromAForkLandsNoLaterCommit(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	request, body, gain := mergeFromAFork(a)
+	gain("unfinished")
+	before := a.value("main")
+	a.do(request, body)
+	knownbug.ShowsIf(t, "late-merge-from-a-fork", a.value("main") != before, "main has what the source gained afterwards")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
@@ -100,7 +101,12 @@ func createMerge(x *exchange) error {
 		case source == x.caller:
 			err = landFrom(r)
 		default:
-			err = browse.Read(x.ctx, source, 0, landFrom)
+			err = browse.Read(x.ctx, source, 0, func(fork *browse.Repository) error {
+				if err := checkForksSource(x, r, fork, request); err != nil {
+					return err
+				}
+				return landFrom(fork)
+			})
 		}
 		return accepted(result.Position, result.ID), c.explain(err)
 	}
@@ -125,16 +131,49 @@ func createMerge(x *exchange) error {
 // If it may race it lands what the source was then, and otherwise it is refused.
 func sourceAsMeant(x *exchange, r *browse.Repository, revision string, now browse.Commit, mayRace bool) (browse.Commit, error) {
 	since, _ := x.position("since") // bind has checked it.
-	then, err := r.ResolveEarlier(revision, since)
-	switch {
-	case errors.Is(err, browse.ErrNotFound): // It has been made since.
+	if since == 0 {
 		return now, nil
-	case errors.Is(err, history.ErrExpired), err == nil && then.ID != now.ID && !mayRace:
-		e := refusal(wal.Verdict{Code: wal.Moved, Position: r.Position})
-		e.Message = "the source has moved since the position that the request names"
-		return now, e
+	}
+	if moved, err := browse.MayHaveMoved(r, revision, since); !moved || err != nil {
+		return now, err
+	}
+	then, err := r.ResolveEarlier(revision, since)
+	if errors.Is(err, browse.ErrNotFound) || errors.Is(err, history.ErrExpired) || (err == nil && then.ID != now.ID && !mayRace) {
+		return now, sourceMoved(r)
 	}
 	return then, err
+}
+
+func sourceMoved(r *browse.Repository) error {
+	e := refusal(wal.Verdict{Code: wal.Moved, Position: r.Position})
+	e.Message = "the source has moved since the position that the request names"
+	return e
+}
+
+// checkForksSource is sourceAsMeant for a source in another log, where the position means nothing. It is known to have
+// moved only if an earlier value of it has been landed since, as by a copy of this request.
+func checkForksSource(x *exchange, target, fork *browse.Repository, m NewMerge) error {
+	since, _ := x.position("since") // bind has checked it.
+	if since == 0 || since >= target.Now.Changed {
+		return nil
+	}
+	left, err := browse.FormerValues(fork, m.Source, 0)
+	if err != nil || len(left) == 0 {
+		return err
+	}
+	var landings []history.Departure
+	for id := range left {
+		landings = append(landings, history.Departure{Ref: m.Target, From: id})
+	}
+	for event, err := range history.Find(x.ctx, target.Now.State, target.Now.ReadFile, since, landings) {
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(event.Landed, func(l wal.Landed) bool { return left[l.Source] }) {
+			return sourceMoved(target)
+		}
+	}
+	return nil
 }
 
 // landingOf returns all of a landing but its source.

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
@@ -21,6 +23,16 @@ const finalHeader = "Idempotency-Final"
 const raceHeader = "Kedge-May-Race"
 
 func (x *exchange) mayRace() bool { return x.r.Header.Get(raceHeader) == "true" }
+
+// seenHeader repeats the Date of the last answer that a client had when it sent the request. A quiet log's position does not show its age.
+const seenHeader = "Kedge-Seen-At"
+
+// mayOverwrite is mayRace for a request that would destroy what it passes. Once it is old, its position binds it.
+// So a wrong clock costs only the refusal of a request that has lost a race.
+func (x *exchange) mayOverwrite() bool {
+	seen, err := http.ParseTime(x.r.Header.Get(seenHeader))
+	return x.mayRace() && (err != nil || time.Since(seen) < wal.LandingLifetime)
+}
 
 // A valueCheck says which values a parameter may have.
 type valueCheck struct {

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
@@ -77,9 +75,10 @@ func updateRefs(x *exchange) error {
 // checkUndated is for updates with no key and no position. One that can drop commits is refused if its ref has had the
 // old value before, since it may have been sent then, and given up.
 func checkUndated(x *exchange, r *browse.Repository, updates []wal.Update) error {
-	keepsAll := func(u wal.Update) bool { return u.Old.IsZero() || u.Old == u.New || (u.ForwardOnly && !u.New.IsZero()) }
-	updates = slices.DeleteFunc(slices.Clone(updates), keepsAll)
-	i, err := push.FirstReturned(x.ctx, r.Now, history.Oldest(r.Now.State), updates)
+	canDrop := func(u wal.Update) bool {
+		return !u.Old.IsZero() && u.Old != u.New && (!u.ForwardOnly || u.New.IsZero())
+	}
+	i, err := push.FirstDoubtful(x.ctx, r.Now, updates, canDrop)
 	if err != nil || i < 0 {
 		return err
 	}

@@ -152,7 +152,7 @@ func deleteRepo(x *exchange) error {
 			full.Message = "the name has been deleted too often; it can be again once earlier deletions have left the retention window"
 			return wal.Entry{}, full
 		}
-		return x.caller.Deletion(s, x.mayRace())
+		return x.caller.Deletion(s, x.mayOverwrite())
 	}))
 	if err != nil {
 		return err

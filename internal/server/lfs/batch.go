@@ -18,6 +18,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/server/reply"
 )
@@ -139,8 +140,9 @@ func (x *exchange) lookUp(request *batchRequest) (objects []*object, from store,
 	}
 	defer s.Release()
 	from = x.storeOf(s)
-	if from.everDeleted && x.uploading && x.byGitLFS() {
-		err = x.checkStop(x.r.Context())
+	err = browse.CheckView(x.r.Context(), x.caller, s, x.view)
+	if err == nil && from.everDeleted && x.uploading && x.byGitLFS() {
+		err = cmp.Or(x.checkStop(x.r.Context()), x.checkBegunSince(x.r.Context(), s))
 	}
 	if err != nil {
 		return nil, from, err

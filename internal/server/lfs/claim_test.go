@@ -48,3 +48,21 @@ func TestUploadToAFreeNameDoesNotReachAStrangersRepository(t *testing.T) {
 		t.Errorf("after Ann's push, the repository has %d of her %d objects", n, len(anns))
 	}
 }
+
+func TestUploadsOfAPushDoNotReachAnotherSubjectsSuccessor(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Servers: 2})
+	contents := pushAcrossDeletion(t, c, func() { c.Servers[0].Do("PUT", "/api/v1/repos/acme/web", c.Mint(auth.Grant{Subject: "stranger"}), nil) })
+	if served(c, "acme/web", contents) > 0 {
+		t.Error("the successor has an object that was meant for the deleted repository")
+	}
+
+	work, contents := withFiles(t, c, 1)
+	work.Git("remote", "add", "origin", c.Servers[0].Remote("acme/web"))
+	work.Fails("--dry-run is enough", "lfs", "push", "origin", "main")
+	work.Git("push", "--dry-run", "--no-verify", "origin", "main")
+	work.Git("lfs", "push", "origin", "main")
+	if served(c, "acme/web", contents) == 0 {
+		t.Error("the refusal's advice does not work")
+	}
+}

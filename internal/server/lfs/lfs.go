@@ -56,11 +56,11 @@ type Handler struct {
 }
 
 // A Route is what a request's URL asks for.
-type Route struct{ repo, endpoint string }
+type Route struct{ repo, view, endpoint string }
 
 // Match reports whether a request is for LFS: whether its path is
 // /OWNER/NAME.git, then perhaps /only/PREFIX or /active, and then /info/lfs/. A view limits
-// only listings of refs, so it makes no difference here.
+// only listings of refs, so it matters here only if it could be a submodule.
 func Match(r *http.Request) (Route, bool) {
 	at := strings.LastIndex(r.URL.Path, rootPath)
 	if at < 0 {
@@ -74,6 +74,7 @@ func Match(r *http.Request) (Route, bool) {
 		return Route{}, false
 	}
 	return Route{
+		view:     strings.Join(parts[min(3, len(parts)):], ""),
 		repo:     parts[0] + "/" + strings.TrimSuffix(parts[1], ".git"),
 		endpoint: r.URL.Path[at+len(rootPath):],
 	}, true
@@ -85,6 +86,7 @@ type exchange struct {
 	w    *reply.Writer
 	r    *http.Request
 	repo wal.Repo
+	view string
 	// oid is empty in a batch, and caller until the request has been let in.
 	oid    string
 	caller *access.Caller
@@ -95,7 +97,7 @@ type exchange struct {
 // Serve answers a request.
 func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
 	w.Header().Set("Cache-Control", "no-store")
-	x := &exchange{Handler: h, w: reply.NewWriter(w), r: r}
+	x := &exchange{Handler: h, w: reply.NewWriter(w), r: r, view: route.view}
 	defer func() {
 		if x.caller != nil {
 			x.caller.Close()

@@ -2,15 +2,19 @@ package lfs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // The uploads of one push must end when its repository is deleted, or they would revive the name or land in its
@@ -58,8 +62,8 @@ func (h *Handler) stopsOf(ctx context.Context, r *http.Request, repo wal.Repo) (
 	return slices.DeleteFunc(stops, func(o bucket.Info) bool { return !repo.IsStopKey(o.Key) }), err
 }
 
-func (x *exchange) touch(ctx context.Context, key string) error {
-	return x.Bucket.Put(ctx, key, strings.NewReader(""), 0)
+func (h *Handler) touch(ctx context.Context, key string) error {
+	return h.Bucket.Put(ctx, key, strings.NewReader(""), 0)
 }
 
 // stop is for an upload, or a batch of them, whose repository has been deleted. The new stop replaces those that
@@ -96,10 +100,44 @@ func (x *exchange) checkStop(ctx context.Context) error {
 	return nil
 }
 
-// Resume removes the stops of a request's token, which is beginning a new push. If that fails, the push is told to try again.
-func (h *Handler) Resume(r *http.Request, repo wal.Repo) {
-	stops, _ := h.stopsOf(r.Context(), r, repo)
+// NewPush is told that a request's token is beginning a push. It removes that token's stops, and notes that the push
+// follows a recent deletion. If either fails, the push is told to try again.
+func (h *Handler) NewPush(r *http.Request, s *wal.State) {
+	stops, _ := h.stopsOf(r.Context(), r, s.Repo)
 	h.removeStops(r.Context(), stops)
+	if wasJustDeleted(s) {
+		_ = h.touch(r.Context(), begunKey(r, s))
+	}
+}
+
+// begunKey says that a token has begun a push since the name's last deletion. It has a stop's form, and so is swept as one.
+func begunKey(r *http.Request, s *wal.State) string {
+	return s.Repo.StopKey(fmt.Sprint(s.Log.Deleted, " ", auth.FromRequest(r)))
+}
+
+func wasJustDeleted(s *wal.State) bool {
+	last, found := s.Log.FindDeleted(s.Log.Deleted)
+	return found && time.Since(time.UnixMilli(last.UnixMillis)) < wal.StopLife
+}
+
+// checkBegunSince is for a push that met no refusal, since the deletion fell just before one of its batches. That batch looks like
+// the first of a git lfs push. So it is refused only if it would give the objects to a repository that another subject has just made.
+func (x *exchange) checkBegunSince(ctx context.Context, s *replica.Snapshot) error {
+	if s.Life != wal.Alive || !wasJustDeleted(s.State) || history.Oldest(s.State) >= s.Born {
+		return nil
+	}
+	for birth, err := range history.Select(ctx, s.State, s.ReadFile, history.Query{After: s.Born - 1, Through: s.Born}) {
+		isBack := birth.Kind == wal.EventUndelete && s.Descent.Ancestors[0].Repo == s.Repo
+		if err != nil || isBack || birth.Actor == x.caller.Actor() {
+			return err
+		}
+	}
+	err := bucket.Look(ctx, x.Bucket, begunKey(x.r, s.State))
+	if errors.Is(err, bucket.ErrNotFound) {
+		return refuse(http.StatusConflict, "the repository was just deleted, and another has taken its name; "+
+			"to upload to that one, run git push (--dry-run is enough), or wait %.0f minutes", wal.StopLife.Minutes())
+	}
+	return err
 }
 
 func (h *Handler) removeStops(ctx context.Context, stops []bucket.Info) {

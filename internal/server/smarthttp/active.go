@@ -10,6 +10,8 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
 // activeRefs is how many of the refs that were used last are in the active view.
@@ -135,4 +137,47 @@ func (l shortList) RangeVersion(first, end string) ([]byte, bool, error) {
 		return l.viewedRepo.RangeVersion(first, end)
 	}
 	return nil, false, nil
+}
+
+// checkPruned refuses a push through the active view that deletes a ref which the view leaves out. A fetch with --prune
+// drops its copies of those, and a push with --mirror or --prune would then delete the originals.
+func (x *exchange) checkPruned(updates []wal.Update) error {
+	deletes := func(u wal.Update) bool { return u.New.IsZero() && !u.Old.IsZero() }
+	if !x.view.IsZero() || !slices.ContainsFunc(updates, deletes) {
+		return nil
+	}
+	return x.caller.WithSnapshot(x.ctx, x.caller.ReadToWrite, nil, func(s *replica.Snapshot) error {
+		if s.Life != wal.Alive || !x.shortens(s.State) || s.Settings.ListAllOnPush {
+			return nil
+		}
+		listed := activeView(viewedRepo{x.ctx, s, x.view}, nil)
+		for i, u := range updates {
+			// A fetch asks for any other ref by a prefix that is listed whole.
+			if !deletes(u) || (!strings.HasPrefix(u.Name, "refs/heads/") && !strings.HasPrefix(u.Name, "refs/tags/")) {
+				continue
+			}
+			if hidden, err := listed.leavesOut(u.Name); err != nil {
+				return err
+			} else if hidden {
+				return &push.Refusal{Update: i, Reason: "the active view leaves this ref out, so a prune may have dropped your copy; " +
+					"to delete it, fetch it by name first, or push to URL/only/refs"}
+			}
+		}
+		return nil
+	})
+}
+
+// leavesOut reports whether a ref exists, and is not listed.
+func (l shortList) leavesOut(name string) (bool, error) {
+	if l.whole.has(name) {
+		return false, nil
+	}
+	for recent := range l.snapshot.Recent.From(name, name) {
+		if recent.Name == name && l.shows(recent) {
+			return false, nil
+		}
+		break
+	}
+	_, exists, err := l.Ref(name)
+	return exists, err
 }

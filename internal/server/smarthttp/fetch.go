@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/browse"
 )
 
 // The lines of a request are kept in memory, and a few kilobytes of gzip can inflate to a million. So
@@ -49,6 +50,9 @@ func (x *exchange) listForFetch() error {
 	return x.caller.Serve(x.ctx, x.answering, func(s access.Confirmed) error {
 		x.caller.Warmup().Preload()
 		s.NoteDemand()
+		if err := browse.CheckView(x.ctx, x.caller, s.Snapshot(), x.Route.view); err != nil {
+			return err
+		}
 		// Protocol v0 does not say what it is for. It may be a backup, so it never gets the active view.
 		repo := x.viewOf(s)
 		return x.list(s, repo, func(w io.Writer) error { return x.UploadPack.AdvertiseV0(x.ctx, w, repo, s.UploadCache()) })
@@ -100,6 +104,9 @@ func (x *exchange) fetch() error {
 		if request.Command != upload.CommandListRefs {
 			s.KeepObjects()
 			return serve(x.w)
+		}
+		if err := browse.CheckView(x.ctx, x.caller, s.Snapshot(), x.Route.view); err != nil {
+			return err
 		}
 		if x.shortens(s.State) {
 			repo = activeView(x.viewOf(s), request.Prefixes)

@@ -83,8 +83,11 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	if c.lands() {
 		return c, x.land(c, identity, body, report)
 	}
+	if err := cmp.Or(x.caller.BeginUpload(x.ctx), x.checkPruned(c.updates)); err != nil {
+		return c, x.caller.RefusePush(x.ctx, push.Request{Updates: c.updates, Identity: identity}, err)
+	}
 	_, err = x.caller.Push(x.ctx, push.Request{
-		Updates: c.updates, Options: c.options, Identity: identity,
+		Updates: c.updates, Options: c.options, Identity: identity, Undated: x.origin == nil && x.direct,
 		MayWaiveChecks: true, // If the caller is an administrator, which Push checks.
 
 		Pack: body, Limits: x.Limits, Progress: report.progress(c),

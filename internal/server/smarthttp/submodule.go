@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/reply"
@@ -21,9 +20,6 @@ import (
 // That is redirected, since a repository is only ever served under its own name. The redirect comes before the
 // token, or Git would not keep it, and so must be made from the path alone. But ../../agent/lib.git, of another
 // owner, makes the same path. So the redirect is to /acme/lib.git/beside/app/agent, where the parent is asked.
-
-// maxGitmodulesBytes bounds the .gitmodules that is read to tell those two apart.
-const maxGitmodulesBytes = 1 << 20
 
 // submodulePath returns the path of the repository that a path stands for, if it is a submodule's in a clone from a view.
 func submodulePath(asked string) (meant string, ok bool) {
@@ -80,7 +76,7 @@ func (x *exchange) findSubmodule(sibling wal.Repo) (meant string, err error) {
 	}
 	defer caller.Close()
 	err = browse.Read(x.ctx, caller, 0, func(r *browse.Repository) error {
-		urls, err := submoduleURLs(r)
+		urls, err := browse.SubmoduleURLs(r)
 		if err != nil {
 			return err
 		}
@@ -101,25 +97,6 @@ func (x *exchange) findSubmodule(sibling wal.Repo) (meant string, err error) {
 		return unclearSubmodule("it could be " + strings.Join(named, " or "))
 	})
 	return meant, err
-}
-
-// submoduleURLs returns those of the default branch.
-func submoduleURLs(r *browse.Repository) ([]string, error) {
-	var (
-		file    browse.Entry
-		content []byte
-	)
-	tip, err := r.Resolve(r.DefaultBranch())
-	if err == nil {
-		file, err = r.Entry(tip.Tree, git.Gitmodules.String())
-	}
-	if err == nil {
-		content, err = r.Content(file, maxGitmodulesBytes)
-	}
-	if errors.Is(err, browse.ErrNotFound) {
-		return nil, nil
-	}
-	return git.SubmoduleURLs(content), err
 }
 
 // checkViewsFolder is for a submodule that the default branch lacks. It can only have come from a branch in the

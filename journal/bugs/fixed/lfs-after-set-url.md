@@ -15,6 +15,6 @@
 - **Not chosen:**
   - *Any pointer, at any path.* It needs no search, but refuses the test data and manuals of tools that handle pointers. A landing from another repository keeps that stricter rule.
   - *Any `.lfsconfig` in the push excuses it.* Removing that file is how a team moves its objects here, and that push is the one to check.
-  - *Pointers that are stored already.* An imported history with lost objects could then never be merged or renamed. So a pointer that is pushed untracked, and tracked by a later push, passes.
+  - *Pointers that are stored already.* An imported history with lost objects could then never be merged or renamed. So a pointer that is pushed untracked, and tracked by a later push, passed, [until that was fixed](pointer-tracked-later.md).
 - **Test:** `TestPushAfterSetURLIsRefusedAndItsAdviceWorks`, `TestWhichPointersNeedTheirObjects`, `TestEveryDoorChecksPointers` and `TestImportsAndRestoresBringPointersWithoutObjects` in `internal/server/lfs`.
 - **Cost:** Step 1 takes 0.2 µs for a source file, and is all that a push with no pointers pays. `git push --mirror` is the same bytes as any push, so it too needs the objects first, or the option.

@@ -14,6 +14,7 @@
   The API's clients now [mark a position that only dates their request](../../decisions/late-requests-in-format-7.md). Such a merge gets 409 once the log has gone on for 30 s, wherever it was held.
 
   **Still open** for any other landing that is held on its way, as in a proxy. Its position is old, but so is that of a push with a slow hook or upload, and the API takes the position of any earlier answer.
-  To refuse old positions would refuse those every time. And one that is sent on after less than 30 s has the log's 30 s on top, if its stacker is then paused too.
+  Take a Git that lists, runs a `pre-push` hook for a minute and then posts, and one that posts at once to a proxy that holds it for a minute. The server gets the same bytes at the same times.
+  Git sends no date, and repeats no POST that is refused. So to refuse the second is to refuse the first on every busy branch, every time. And one that is sent on after less than 30 s has the log's 30 s on top, if its stacker is then paused too.
 - **Test:** `TestLandingThatLayInItsServerForItsLifetimeIsRefused` in `server`, and `TestLandingThatSpansAStallOfItsServerIsRefused` in `land`. `TestLandingThatWasHeldOnItsWayForItsLifetimeIsRefused` is expected to fail for a position that its caller chose.
 - **Cost:** A client that has waited 30 s for a paused or overloaded server to begin on its landing must send it again. A client's merge that is still being repeated 30 s later gets 409, if the log has gone on meanwhile.

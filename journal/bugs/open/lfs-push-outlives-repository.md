@@ -13,16 +13,20 @@
   - On the way: an object whose bytes did not match its id got 422, so `git push` succeeded without it. git-lfs now gets 400.
   - Since 2027-01-08 [an upload to a free name is pending](../../decisions/lfs-catalog.md), so none revives a name, or keeps it from being undeleted.
     The stops stay. Without them, the rest of a refused push's objects would reach a successor.
+  - Since 2027-01-09 [another subject's later repository does not show them](../fixed/upload-to-a-free-name.md). And for 5 minutes after a deletion, a successor that another subject has made
+    takes git-lfs's batches only from a token that has since listed for a push.
 
-  **Still open:** the objects reach a successor, one that has the name already or takes it within the retention window, after a deletion that none of the push's requests meets. It falls before the first batch, between two, or while every upload fails for another reason. The next batch is then taken for a new push.
+  **Still open:** the objects reach a successor that the pusher's own subject makes or writes to, or any that has the name when a client resumes after 5 minutes. That takes a deletion that none of the push's requests meets. It falls before the first batch, between two, or while every upload fails for another reason. The next batch is then taken for a new push.
   So it is if the stop cannot be stored, or if the same token lists for another push between the last refusal and that batch.
   A batch has the token, a ref's name and the pointers. git-lfs keeps no cookie and no redirect, and a proxy hides its connection. So that batch is, byte for byte, the first of a
   `git lfs push` that began after the deletion, which sends no push's listing first. An independent check recorded both from git-lfs 3.3, and found the same headers and body.
   That alone does not rule out a fix: a server could remember that the token had listed for a push before the deletion, and refuse its batches until it lists again. That would close the test's case, where the token does nothing else.
   But a listing does not say that a push will follow, or when it has been given up. So it would cost a write for each push's listing, and refuse the `git lfs push` of whoever deletes a repository and fills it again. No while is long enough for a client that is paused.
   And no server can close the case of a token that two clients share. One lists before the deletion and one after, then one of them dies, and a batch arrives. It must be refused if the second died, and taken if the first did, and the server has seen the same bytes.
+  For the same reason those clients share a stop: one's stale push gets the other's batches refused, and the other's new push ends the stop.
   To take the objects and hide them until a push points to them would break `lfs`, by which an accepted object is served.
-- **Test:** `TestUploadsOfAPushEndWithItsRepository`, `TestUploadsDoNotReviveADeletedName`, `TestRefusalOfALinkIsFinal`, `TestLinksAreForOneRepository`, `TestStopBindsOneTokenAndLapses` and `TestPushOfADamagedObjectFails` in `lfs`;
+- **Test:** `TestUploadsOfAPushEndWithItsRepository`, `TestUploadsDoNotReviveADeletedName`, `TestRefusalOfALinkIsFinal`, `TestUploadsOfAPushDoNotReachAnotherSubjectsSuccessor`, `TestLinksAreForOneRepository`, `TestStopBindsOneTokenAndLapses` and `TestPushOfADamagedObjectFails` in `lfs`;
   `TestSweepDeletesOnlyLapsedStops` in `maintain`. `TestDeletionJustBeforeABatchEndsAPush` is expected to fail.
 - **Cost:** git-lfs prints only "Invalid status for PUT …: 300" for such an upload. A stopped token's `git lfs push` is refused for 5 minutes, and so may be a new `git push` of its own while the old one still runs.
   Under a name that has ever been deleted, each push and each batch of uploads reads one more key.
+  In the 5 minutes after a deletion, a bare `git lfs push` to another subject's successor must follow a `git push --dry-run`.

@@ -1,10 +1,14 @@
 # A prune through the active view, and then `git push --mirror`, deletes the idle refs
 
-2027-01-09. **Open.** Class: lost data.
+2027-01-09. **Partly fixed.** Class: lost data.
 
 - **Found by:** An independent reading of the journal and the manual, which admitted it.
 - **Showed:** `git fetch --prune` drops its copies of the refs that the view leaves out, and the push deletes the originals. They can be restored within the window.
   Above 10,000 refs a push's own list is shortened, so `--prune`, `--mirror` and `:` skip refs in silence.
 - **Cause:** Git takes a listing for complete.
-- **Left:** Nothing has been tried. The push is the same bytes as a deletion that is meant.
-- **Test:** `TestMirrorPushAfterAPruneThroughTheActiveViewDeletesNothing` is expected to fail.
+- **Fix:** A push through the active view is refused if it deletes a branch or a tag that the view leaves out. That covers a view in the remote, in the token and in the settings.
+- **Left:** A push by another URL or token than the fetch's, or with `list_all_on_push`, which asks for just this. A fetch does not say that it prunes, and the push is the same bytes as a deletion that is meant.
+  An idle ref that someone uses between the fetch and the push is deleted too, as a new one would be by any host.
+  A push's listing does not say that `--prune` will follow, so only a whole list skips nothing, and that is what the view's user has declined.
+- **Cost:** To delete an idle ref through the view, fetch it by name first. A push that deletes waits for a confirmed snapshot before its pack is read.
+- **Test:** `TestPushThroughTheActiveViewDeletesNoRefThatAPruneDropped`. `TestMirrorPushAfterAPruneThroughTheActiveViewDeletesNothing` is expected to fail.
