@@ -65,6 +65,15 @@ type Client struct {
 	Token  string
 	// HTTP defaults to [http.DefaultClient].
 	HTTP *http.Client
+	// seen, unless nil, has the Date of one call's last answer.
+	seen *string
+}
+
+// forOneCall returns a copy that dates its requests, so that a server can tell when one that may race has grown old.
+func (c *Client) forOneCall() *Client {
+	dated := *c
+	dated.seen = new("")
+	return &dated
 }
 
 // Open sends a request to a path under /api/v1/, with a body in JSON unless
@@ -94,10 +103,16 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 	}
 	request.Header = header
 	request.Header.Set("Content-Type", "application/json")
+	if c.seen != nil && header.Get("Kedge-May-Race") != "" {
+		request.Header.Set("Kedge-Seen-At", *c.seen)
+	}
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
 	response, err := redirect.Do(c.HTTP, request)
+	if err == nil && c.seen != nil {
+		*c.seen = cmp.Or(response.Header.Get("Date"), *c.seen)
+	}
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return response, err
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/auth"
@@ -407,5 +408,38 @@ func TestAGatewaysErrorIsNoRefusal(t *testing.T) {
 	})}
 	if _, err := k.Commit(t.Context(), "acme/web", client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: "a", Content: []byte{}}}}); err != nil {
 		t.Errorf("got %#v for a commit that was made", err)
+	}
+}
+
+// delaying lets a commit arrive a minute after its date, and after something else has happened.
+type delaying struct{ meanwhile func() }
+
+func (p delaying) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method != http.MethodGet {
+		p.meanwhile()
+	}
+	answer, err := http.DefaultTransport.RoundTrip(r)
+	if err == nil {
+		answer.Header.Set("Date", time.Now().Add(-time.Minute).UTC().Format(http.TimeFormat))
+	}
+	return answer, err
+}
+
+func TestOldCallDestroysNothingInAQuietRepository(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	ctx, direct := t.Context(), &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	write := func(k *client.Client) error {
+		_, err := k.Commit(ctx, "acme/web", client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: "f", Content: []byte(rand.Text())}}})
+		return err
+	}
+	if err := errors.Join(direct.Create(ctx, "acme/web"), write(direct)); err != nil {
+		t.Fatal(err)
+	}
+	late := &client.Client{Server: direct.Server, Token: c.Token, HTTP: &http.Client{Transport: delaying{func() { _ = write(direct) }}}}
+	if write(late) == nil {
+		t.Error("an old commit has overwritten a newer file")
+	}
+	if late.Delete(ctx, "acme/web") == nil {
+		t.Error("an old deletion has passed a newer commit")
 	}
 }

@@ -114,6 +114,7 @@ func (c *Client) Delete(ctx context.Context, repo string) error {
 // CallSince is [Call] for a route that takes since. It first reads the position of the path's repository, or else
 // of the path itself, as for hooks and limits. However late the request then arrives, it undoes no newer change.
 func CallSince[T any](ctx context.Context, c *Client, method, path string, body any) (answer T, _ error) {
+	c = c.forOneCall()
 	parts := strings.SplitN(path, "/", 4)
 	now, err := Call[struct{ Position uint64 }](ctx, c, http.MethodGet, strings.Join(parts[:min(len(parts), 3)], "/"), nil, nil)
 	if err != nil {
@@ -217,6 +218,7 @@ func (c *Client) Land(ctx context.Context, repo string, landing Landing) (Commit
 // change repeats a request until it is answered. Until then, any attempt may have applied.
 // All attempts name one position, so that none passes for a new request.
 func (c *Client) change(ctx context.Context, repo, route string, request any) (done Committed, _ error) {
+	c = c.forOneCall()
 	path := "repos/" + repo + "/" + route
 	var now uint64
 	for attempt, sent := 1, 0; ; attempt++ {

@@ -73,6 +73,8 @@ export class Transport {
   readonly server: string;
   readonly #token: string | undefined;
   readonly #fetch: typeof fetch;
+  /** The Date of the last answer. */
+  #seen = "";
 
   /** The server is a URL with no path, such as http://127.0.0.1:7401. Give a fetch for other timeouts or trust. */
   constructor(server: string, token?: string, options: { fetch?: typeof fetch } = {}) {
@@ -90,6 +92,7 @@ export class Transport {
     if (call.body) headers.set("Content-Type", "application/json");
     if (call.guard === "key") headers.set("Idempotency-Final", "true");
     if (call.mayRace) headers.set("Kedge-May-Race", "true");
+    if (call.mayRace) headers.set("Kedge-Seen-At", this.#seen);
     const response = await this.#fetch(`${this.server}/api/v1/${target(call)}`, {
       method: call.method,
       headers,
@@ -98,6 +101,7 @@ export class Transport {
       // A redirect may turn a change into a GET, whose success would say nothing of the change.
       redirect: "manual",
     });
+    this.#seen = response.headers.get("Date") ?? this.#seen;
     if (response.ok) return response;
     const failure = (await response.json().catch(() => undefined)) as Partial<types.Failure> | undefined;
     if (failure?.error?.code && failure.error.status) throw new KedgeError(failure.error);

@@ -212,11 +212,7 @@ func (c *Caller) push(ctx context.Context, r push.Request) (wal.Position, error)
 	return push.Do(ctx, &c.door, r)
 }
 
-func (c *Caller) administers() bool { return c.door.administers() }
-
-func (d *door) administers() bool {
-	return d.token != nil && d.token.CoversAllRefs() && d.token.Allows(string(d.Repo()), auth.Admin)
-}
+func (c *Caller) administers() bool { return c.Grant.CoversAllRefs() && c.Require(auth.Admin) == nil }
 
 // Propose logs any other entry in the caller's name, once, as [propose.Proposer.Propose] does.
 // Base must have come from this caller.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -30,8 +31,9 @@ func (c *Caller) ReadToUpload(ctx context.Context) (*replica.Snapshot, error) {
 func (d *door) checkCreation(base *wal.State, e *wal.Entry) error {
 	undeletes := e.Fork != nil && e.Fork.Ancestors[0].Undeleted && e.Fork.Ancestors[0].Repo == base.Repo
 	preparesName := base.Life != wal.Alive && (e.AddLFS != nil || e.Skip != nil)
-	beginsLog := base.Position == 0 // Even a refusal would.
-	if e.Creates(base) && wasProtected(base) && !d.administers() {
+	beginsLog := base.Position == 0                                                                            // Even a refusal would.
+	administers := d.token == nil || (d.token.CoversAllRefs() && d.token.Allows(string(d.Repo()), auth.Admin)) // See [Own].
+	if e.Creates(base) && wasProtected(base) && !administers {
 		return &Denial{Cause: Forbidden, Reason: fmt.Sprintf("%s had protections, so only an administrator may use its name while it can be undeleted", d.Repo())}
 	}
 	if preparesName || beginsLog || (e.Creates(base) && !undeletes) {

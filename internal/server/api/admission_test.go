@@ -237,6 +237,6 @@ func TestHeldMergeFromAForkLandsNoLaterCommit(t *testing.T) {
 	request, body, gain := mergeFromAFork(a)
 	gain("unfinished")
 	before := a.value("main")
-	a.do(request, body)
+	a.try(request, body)
 	knownbug.ShowsIf(t, "late-merge-from-a-fork", a.value("main") != before, "main has what the source gained afterwards")
 }

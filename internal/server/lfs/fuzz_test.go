@@ -12,9 +12,9 @@ import (
 
 func TestMatch(t *testing.T) {
 	for path, want := range map[string]Route{
-		"/acme/web.git/info/lfs/objects/batch":                   {"acme/web", "objects/batch"},
-		"/acme/web.git/only/agent/42.git/info/lfs/objects/batch": {"acme/web", "objects/batch"},
-		"/acme/web.git/only/info/lfs/x.git/info/lfs/locks":       {"acme/web", "locks"},
+		"/acme/web.git/info/lfs/objects/batch":                   {"acme/web", "", "objects/batch"},
+		"/acme/web.git/only/agent/42.git/info/lfs/objects/batch": {"acme/web", "agent/42.git", "objects/batch"},
+		"/acme/web.git/only/info/lfs/x.git/info/lfs/locks":       {"acme/web", "info/lfs/x.git", "locks"},
 		"/api/v1/repos/acme/web/raw/info/lfs/objects/batch":      {},
 		"/acme/web.git/info/refs":                                {},
 	} {

@@ -83,6 +83,7 @@ class Transport:
         self.token = token
         self._http = http or httpx.Client(timeout=TIMEOUT)
         self._owns_http = http is None
+        self._seen = ""  # The Date of the last answer.
 
     def close(self) -> None:
         """Close the connections, unless they are the caller's."""
@@ -102,12 +103,14 @@ class Transport:
             headers["Idempotency-Final"] = "true"
         if request.may_race:
             headers["Kedge-May-Race"] = "true"
+            headers["Kedge-Seen-At"] = self._seen
         url = f"{self.server}/api/v1/{request.target()}"
         sent = self._http.build_request(
             request.method, url, headers=headers, json=request.body, content=request.content
         )
         # A redirect may turn a change into a GET, whose success would say nothing of the change.
         response = self._http.send(sent, stream=True, follow_redirects=False)
+        self._seen = response.headers.get("Date", self._seen)
         if response.is_success:
             return response
         try:
