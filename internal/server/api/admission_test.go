@@ -201,12 +201,12 @@ func TestMergeLandsNoOtherSourceThanItsPositionHad(t *testing.T) {
 	a.commit("fix", "a", "1")
 	a.ok(early, squash)
 	a.commit("fix", "wip", "unfinished")
-	a.fails(CodeConflict, early, squash)
+	a.fails("moved", early, squash)
 
 	a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "refs/tags/fix", "new": "%s"}]}`, other.ID))
 	last := a.commit("fix", "b", "2")
 	a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "refs/heads/fix", "old": "%s", "delete": true}]}`, last.ID))
-	a.fails(CodeConflict, fmt.Sprint("POST ", web, "/merges?since=", last.Position), squash)
+	a.fails("moved", fmt.Sprint("POST ", web, "/merges?since=", last.Position), squash)
 }
 
 // mergeFromAFork returns a request that names a position, its body, and a way to add a commit to its source.
@@ -227,7 +227,7 @@ func TestCopyOfAMergeFromAForkLandsNoLaterCommit(t *testing.T) {
 	request, body, gain := mergeFromAFork(a)
 	landed := call[Committed](a, request, body)
 	gain("unfinished")
-	a.fails(CodeConflict, request, body)
+	a.fails("moved", request, body)
 	a.ok(fmt.Sprint("POST ", web, "/merges?since=", landed.Position), body)
 }
 

@@ -53,7 +53,7 @@ func tablesOf(t *testing.T, b bucket.Bucket, repo string) (keys []string) {
 func TestUploadsDoNotReviveADeletedName(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
-	pushAcrossDeletion(t, c, func() {})
+	pushAcrossDeletion(t, c, "deleted during the push", func() {})
 	if exists(c, "acme/web") {
 		t.Fatal("the uploads have revived the name")
 	}

@@ -52,7 +52,7 @@ func TestUploadToAFreeNameDoesNotReachAStrangersRepository(t *testing.T) {
 func TestUploadsOfAPushDoNotReachAnotherSubjectsSuccessor(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Servers: 2})
-	contents := pushAcrossDeletion(t, c, func() { c.Servers[0].Do("PUT", "/api/v1/repos/acme/web", c.Mint(auth.Grant{Subject: "stranger"}), nil) })
+	contents := pushAcrossDeletion(t, c, "another has taken its name", func() { c.Servers[0].Do("PUT", "/api/v1/repos/acme/web", c.Mint(auth.Grant{Subject: "stranger"}), nil) })
 	if served(c, "acme/web", contents) > 0 {
 		t.Error("the successor has an object that was meant for the deleted repository")
 	}

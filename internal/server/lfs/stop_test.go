@@ -160,7 +160,7 @@ func TestLinksAreForOneRepository(t *testing.T) {
 }
 
 // pushAcrossDeletion deletes acme/web just before the first batch of a push, and returns the contents of its objects.
-func pushAcrossDeletion(t *testing.T, c *testcluster.Cluster, then func()) []string {
+func pushAcrossDeletion(t *testing.T, c *testcluster.Cluster, refusal string, then func()) []string {
 	work, contents := withFiles(t, c, 1)
 	change(t, c, "PUT", "acme/web")
 	var batches atomic.Int64
@@ -170,7 +170,7 @@ func pushAcrossDeletion(t *testing.T, c *testcluster.Cluster, then func()) []str
 			then()
 		}
 	})
-	work.Fails("deleted during the push", "push", remote, "main")
+	work.Fails(refusal, "push", remote, "main")
 	return contents
 }
 
@@ -179,7 +179,7 @@ func pushAcrossDeletion(t *testing.T, c *testcluster.Cluster, then func()) []str
 func TestDeletionJustBeforeABatchEndsAPush(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
-	contents := pushAcrossDeletion(t, c, func() { change(t, c, "PUT", "acme/web") })
+	contents := pushAcrossDeletion(t, c, "deleted during the push", func() { change(t, c, "PUT", "acme/web") })
 	knownbug.ShowsIf(t, "lfs-push-outlives-repository", served(c, "acme/web", contents) > 0, "the successor has an object that was meant for the deleted repository")
 }
 

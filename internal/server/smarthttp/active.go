@@ -24,6 +24,11 @@ func (x *exchange) shortens(s *wal.State) bool {
 	return x.view.IsZero() && (x.active || inToken || s.Settings.ActiveByDefault)
 }
 
+// hidesIdleRefs reports whether those lists can leave out a branch or a tag.
+func (x *exchange) hidesIdleRefs(s *wal.State) bool {
+	return x.shortens(s) && s.RefStats.BranchesAndTags > activeRefs
+}
+
 // activeView returns the answer to a request for some prefixes. Git asks for all branches, all
 // tags or no prefix when it does not know what it needs, so only those lists are shortened.
 // Any other prefix is a name, or a mirror's "refs/", and is listed whole.
@@ -147,13 +152,13 @@ func (x *exchange) checkPruned(updates []wal.Update) error {
 		return nil
 	}
 	return x.caller.WithSnapshot(x.ctx, x.caller.ReadToWrite, nil, func(s *replica.Snapshot) error {
-		if s.Life != wal.Alive || !x.shortens(s.State) || s.Settings.ListAllOnPush {
+		if s.Life != wal.Alive || !x.hidesIdleRefs(s.State) || s.Settings.ListAllOnPush {
 			return nil
 		}
 		listed := activeView(viewedRepo{x.ctx, s, x.view}, nil)
 		for i, u := range updates {
 			// A fetch asks for any other ref by a prefix that is listed whole.
-			if !deletes(u) || (!strings.HasPrefix(u.Name, "refs/heads/") && !strings.HasPrefix(u.Name, "refs/tags/")) {
+			if !deletes(u) || !wal.IsBranchOrTag(u.Name) {
 				continue
 			}
 			if hidden, err := listed.leavesOut(u.Name); err != nil {
@@ -169,14 +174,8 @@ func (x *exchange) checkPruned(updates []wal.Update) error {
 
 // leavesOut reports whether a ref exists, and is not listed.
 func (l shortList) leavesOut(name string) (bool, error) {
-	if l.whole.has(name) {
+	if l.whole.has(name) || isActive(l.snapshot.State, name) {
 		return false, nil
-	}
-	for recent := range l.snapshot.Recent.From(name, name) {
-		if recent.Name == name && l.shows(recent) {
-			return false, nil
-		}
-		break
 	}
 	_, exists, err := l.Ref(name)
 	return exists, err

@@ -43,7 +43,7 @@ func (x *exchange) toucher() toucher { return toucher{x} }
 // push listing, on every server, before the fetch ends. The push that follows
 // then knows their old values.
 func (x toucher) logFetchedRefs(s access.Confirmed, request *upload.Request) error {
-	if !x.mayTrim(s.State) || x.caller.Require(auth.Write) != nil {
+	if (!x.mayTrim(s.State) && !x.hidesIdleRefs(s.State)) || x.caller.Require(auth.Write) != nil {
 		return nil
 	}
 	names := request.Prefixes
@@ -94,6 +94,10 @@ func isListedForAll(s *wal.State, name string) bool {
 	if name == s.DefaultBranch || (listsBranchesAndTags(s) && wal.IsBranchOrTag(name)) {
 		return true
 	}
+	return isActive(s, name)
+}
+
+func isActive(s *wal.State, name string) bool {
 	ref, ok := s.Recent.Get(name)
 	return ok && ref.Used >= s.Recent.Since(activeRefs)
 }
@@ -106,7 +110,7 @@ func (x toucher) touch(s *wal.State, names []string) error {
 		if !strings.HasPrefix(name, "refs/") || !x.caller.Grant.MayWrite(name) {
 			continue
 		}
-		if isListedForAll(s, name) {
+		if isListedForAll(s, name) && (!x.hidesIdleRefs(s) || name == s.DefaultBranch || isActive(s, name)) {
 			continue
 		}
 		_, exists, err := s.Refs.Get(name)
