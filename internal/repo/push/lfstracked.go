@@ -104,7 +104,8 @@ func (t *tracking) commit(id git.ID) (none git.Commit, _ error) {
 }
 
 func (t *tracking) step(steps int) error {
-	if t.steps += steps; t.steps > maxTrackingSteps {
+	t.steps += steps
+	if t.steps > maxTrackingSteps {
 		return ErrSearchTooLarge
 	}
 	return t.spend(t.ctx, len(t.sides)+len(t.oids))
