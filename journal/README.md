@@ -335,11 +335,12 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
 1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/open/mirror-deletes-what-its-host-hides.md)
 1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/open/own-connections-behind-a-pool.md)
-1. [A push is acknowledged without an LFS object, if an earlier push brought its pointer](bugs/open/pointer-tracked-later.md)
-1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/open/prune-through-the-active-view.md)
-1. [Rollbacks by hand can leave a log that names a missing file](bugs/open/rollbacks-to-and-fro.md)
+1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/open/prune-through-the-active-view.md) (partly fixed)
+1. [A sweep's deletion that lands after a rollback removes a file that the older log needs](bugs/open/rollback-meets-a-deletion.md)
+1. [Three rollbacks during one commit can leave a log that names a missing file](bugs/open/rollbacks-to-and-fro.md)
 1. [An address that leads now to one store and now to another is not always noticed](bugs/open/store-changes-and-changes-back.md) (partly fixed)
 1. [A request with no key and no position, unread and never closed, can apply late](bugs/open/unread-request.md) (partly fixed)
+1. [Ceph loses an object whose upload is aborted as it completes](bugs/open/upload-aborted-as-it-completes.md) (partly fixed)
 1. [A write that lands a second time, between two restores, can leave the log without its file](bugs/open/write-that-lands-twice.md) (partly fixed)
 
 #### Wrong answer
@@ -347,20 +348,21 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bugs/open/deepen-cuts-other-refs.md)
 1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/open/fork-of-a-forgotten-name-unlisted.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
+1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
 1. [A `--push` that is started again does not know what it had copied](bugs/open/push-mirror-has-no-record.md)
-1. [A squash that is pushed again can land twice in a `merge=union` file](bugs/open/repeated-squash-doubles-a-line.md)
-1. [A restore from a rehearsal takes a log beyond the backup's positions](bugs/open/restore-from-a-rehearsal-passes-the-copy.md)
-1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md)
+1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
 
 #### Security
 
-1. [One damaged spot on a disk still made a running server forget revocations](bugs/open/damaged-root-forgets-revocations.md) (partly fixed)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
 1. [A move from a release of format 6 drops its bans](bugs/open/old-release-lists-no-bans.md)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
-1. [An LFS object that is uploaded to a free name goes to whoever creates it](bugs/open/upload-to-a-free-name.md)
-1. [A writer sheds a repository's protections by taking its name once it is deleted](bugs/open/writer-takes-a-deleted-name.md)
+
+#### Crash or hang
+
+1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md)
+1. [Some long waits were seen once, and never traced](bugs/open/waits-that-were-not-traced.md)
 
 #### Broken promise
 
@@ -368,22 +370,25 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md)
 1. [A fetch sends again the files that a commit copies](bugs/open/copied-files-sent-again.md)
-1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md)
+1. [Three faults that cost time](bugs/open/costs-that-stay.md)
+1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
-1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md)
+1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
+1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
+1. [Under overload a cluster finishes less, and can leave outcomes unknown](bugs/open/overload-slows-the-committer.md)
+1. [A purge ends `--keep` early for a stranger with an erased fork's name](bugs/open/purge-shortens-a-strangers-keep.md)
 1. [`--push` cannot create `refs/heads/x` on a host that has `refs/heads/refs/heads/x`](bugs/open/push-mirror-cannot-name-a-namesake.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
-1. [One owner's slow receivers stopped another's large deliveries](bugs/open/slow-hooks-take-the-room.md) (partly fixed)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A small change to a very large file is refused for want of disk](bugs/open/small-push-finds-no-disk.md)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
-1. [A zone that starts all at once has the store throttle everyone](bugs/open/zone-returns-at-once.md)
+1. [A zone that starts all at once has the store throttle everyone](bugs/open/zone-returns-at-once.md) (partly fixed)
 
 #### Test
 
@@ -393,6 +398,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Lost data
 
+1. [`--accept` took a damaged key](bugs/fixed/accept-takes-a-damaged-key.md)
 1. [A landing or a repeated key was acknowledged without the checks that a push waits for](bugs/fixed/acknowledged-by-a-bystander.md)
 1. [Any status of 200 was taken for the store's success](bugs/fixed/any-answer-taken-for-success.md)
 1. [With the guide's settings, nginx repeated a deletion, and took the name's next repository](bugs/fixed/balancer-repeats-delete.md)
@@ -405,6 +411,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A stale copy of a hold vouched for a swept file](bugs/fixed/copy-vouches-for-swept.md)
 1. [A page of another file's records passed in an LFS upload](bugs/fixed/crc-of-a-clients-records.md)
 1. [A page of another pack's buckets passed every check, and a collection dropped live objects](bugs/fixed/crc-of-sealed-bytes.md)
+1. [A cut-over left LFS objects and waiting landings behind, or replaced the mirror and failed](bugs/fixed/cut-over-leaves-things-behind.md)
 1. [Damage to a parent's log hid a release from a fork that was put back](bugs/fixed/damage-hides-a-release.md)
 1. [A disk that gave a wrong byte once could make a push store it](bugs/fixed/damage-that-comes-and-goes.md)
 1. [One flipped bit of the data key left no server able to start on the backup](bugs/fixed/damaged-key-spoils-the-backup.md)
@@ -419,6 +426,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The rebuilt mirror could rewind another host's `main`, and finish with nothing](bugs/fixed/faults-of-the-rebuilt-mirror.md)
 1. [One or two connections that ended let a write go unchecked](bugs/fixed/few-closed-connections-end-the-check.md)
 1. [A slow sweep took files that had come back to their owner and been forked](bugs/fixed/files-come-back-behind-a-sweep.md)
+1. [`--force` for one repository of a move undid the cut-over of another](bugs/fixed/forced-finish-undoes-a-cut-over.md)
 1. [A fork was acknowledged on a file that a restore of the bucket had removed](bugs/fixed/fork-across-a-restore.md)
 1. [A fork carried a damaged record into the backup](bugs/fixed/fork-carries-damage-into-the-backup.md)
 1. [A landing from a fork, and an export, dropped LFS objects whose pointers were unusual](bugs/fixed/forms-of-lfs-pointers.md)
@@ -435,6 +443,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [After `git remote set-url`, a push succeeded without its LFS objects](bugs/fixed/lfs-after-set-url.md)
 1. [A lost index and one push erased a repository from the backup](bugs/fixed/lost-index-erases-the-backup.md)
 1. [A lost data key was made anew, and then replaced the good one in the backup](bugs/fixed/lost-key-ends-webhooks-in-the-backup.md)
+1. [In a quiet repository, a request that may race never grew old](bugs/fixed/may-race-outlasts-its-time.md)
 1. [Rows of another pack's index made a merge drop a push](bugs/fixed/merge-trusts-another-index.md)
 1. [A mirror deleted a ref whose file on the source was empty](bugs/fixed/mirror-deletes-damaged-ref.md)
 1. [A mirror of a plain URL deleted the refs that narrower credentials hid](bugs/fixed/mirror-deletes-hidden-refs.md)
@@ -448,6 +457,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An older index rolled the backup back](bugs/fixed/older-index-rolls-the-backup-back.md)
 1. [A server whose address for the bucket led to an empty store went on working](bugs/fixed/one-server-on-another-store.md)
 1. [One wrong date from the store ended the retention window](bugs/fixed/one-wrong-date.md)
+1. [A push was acknowledged without an LFS object, if an earlier push had brought its pointer](bugs/fixed/pointer-tracked-later.md)
+1. [Below level 7, a purge of an erased name reaches strangers](bugs/fixed/purge-of-an-erased-name-reaches-strangers.md)
 1. [A purge reached the forks of an unrelated repository of the name](bugs/fixed/purge-reaches-unrelated-forks.md)
 1. [A purge destroyed the clean commits before a secret](bugs/fixed/purge-takes-clean-history.md)
 1. [A push dropped the only good copy of a damaged record](bugs/fixed/push-drops-a-good-record.md)
@@ -472,6 +483,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One server with a shorter `--retain` shortened everyone's window](bugs/fixed/shorter-retain-destroys-history.md)
 1. [A squash dropped messages in silence](bugs/fixed/squash-drops-messages.md)
 1. [Kedge deleted files on a disk that it had not made](bugs/fixed/store-deletes-users-files.md)
+1. [A store that kept no metadata was accepted, and had no guard against late writes](bugs/fixed/store-without-metadata.md)
 1. [A store whose clock was wrong ended the retention window early](bugs/fixed/stores-clock-is-believed.md)
 1. [A new repository needs a ref table of the restored fork that had its name](bugs/fixed/successor-needs-unheld-table.md)
 1. [A sweep aborted a live upload after a restore of the bucket](bugs/fixed/sweep-aborts-a-live-upload.md)
@@ -502,9 +514,12 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Landings found conflicts where Git has none, with no rename](bugs/fixed/conflicts-that-git-has-not.md)
 1. [The console cut lists and names without a word](bugs/fixed/console-cuts-lists.md)
 1. [The console hid a stopped server, its own silence and refused pushes](bugs/fixed/console-hides-trouble.md)
+1. [The copy of a promoted rehearsal posted to no webhook](bugs/fixed/copy-stays-a-rehearsal.md)
 1. [`git fetch --deepen` shortened the branches that it fetched](bugs/fixed/deepen-shortens-branches.md)
+1. [`verify` calls a deleted fork of format 4 damaged](bugs/fixed/deleted-fork-of-format-4-called-unpinned.md)
 1. [A command could deny a change that had been made](bugs/fixed/denied-though-made.md)
 1. [A draining server refused right pushes as late copies](bugs/fixed/drain-loses-position.md)
+1. [A new log began over the lost index of an erased repository](bugs/fixed/erased-repository-loses-its-index.md)
 1. [The feed, newest first, left out expired events without a word](bugs/fixed/expired-events-newest-first.md)
 1. [An export at the position of a deletion gave the refs of the name's next repository](bugs/fixed/export-at-the-deletion.md)
 1. [`--finish` failed beside the follower of many repositories](bugs/fixed/finish-fails-beside-follower.md)
@@ -529,6 +544,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A late merge landed what its source had gained since](bugs/fixed/late-merge-lands-later-commits.md)
 1. [The Go client said `over_limit` of a commit that was made](bugs/fixed/limit-refuses-a-copy.md)
 1. [`verify` said that a fork had lost a pin that it still had](bugs/fixed/marked-membership-called-lost.md)
+1. [A late merge landed a source that was made or deleted after its position](bugs/fixed/merge-lands-another-source.md)
 1. [A `.lfsconfig` that names another server gave status 3 for good](bugs/fixed/mirror-fails-on-lfsconfig.md)
 1. [`git push --mirror` landed a stored ref named `refs/for/main`](bugs/fixed/mirror-push-lands.md)
 1. [A mirror took another folder than Git, itself, or patterns that match nothing](bugs/fixed/mirror-takes-wrong-arguments.md)
@@ -563,16 +579,20 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge repair` of a parent succeeded while a file that only its forks use was damaged](bugs/fixed/repair-skips-what-forks-hold.md)
 1. [`kedge repair` succeeded while an LFS object was still lost](bugs/fixed/repair-succeeds-without-lfs.md)
 1. [A rebase that was pushed again landed again](bugs/fixed/repeated-rebase-lands-again.md)
+1. [A squash or a rebase that was pushed again landed twice in a `merge=union` file](bugs/fixed/repeated-squash-doubles-a-line.md)
 1. [A mirror of `'*'` took a repository back from the mirror that had replaced it](bugs/fixed/replaced-mirror-takes-back.md)
 1. [A landing that was posted again was called rejected, though it had landed](bugs/fixed/reposted-landing-called-rejected.md)
 1. [A rescue of a fork that had lost its first record found no objects](bugs/fixed/rescue-of-a-fork-finds-nothing.md)
 1. [An interrupted `kedge repo restore` advised a second run, which undid the first](bugs/fixed/restore-again-undoes-it.md)
+1. [A restore from a rehearsal takes a log beyond the backup's positions](bugs/fixed/restore-from-a-rehearsal-passes-the-copy.md)
 1. [`kedge repo restore` of a ref under `refs/for/` landed its commit](bugs/fixed/restore-lands.md)
 1. [A read that began after a restore was served from the abandoned log](bugs/fixed/restore-missed.md)
+1. [A second take-back used the positions of the first](bugs/fixed/second-take-back-reuses-positions.md)
 1. [Servers started on stores that the check rejects](bugs/fixed/server-starts-on-unfit-store.md)
 1. [A clone that was cut by date or by a ref could not be deepened](bugs/fixed/shallow-commit-never-sent.md)
 1. [`--shallow-since` of the epoch brought no history](bugs/fixed/shallow-since-epoch.md)
 1. [A refused push's copy applied if its label was shared](bugs/fixed/shared-label-hides-a-refusal.md)
+1. [A first push is no creation after an undelete under a used name](bugs/fixed/shifted-past-loses-its-creation.md)
 1. [The start of a record of the commit graph passed for all of it](bugs/fixed/shorter-record-of-another-layer.md)
 1. [Collection broke a clone that outlasted the retention window](bugs/fixed/slow-clone-collected.md)
 1. [A retry whose body stalled made the clients call a commit refused](bugs/fixed/stalled-retry-called-refused.md)
@@ -586,6 +606,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork that was put back, deleted and undeleted was called damaged](bugs/fixed/undeleted-fork-names-lost-files.md)
 1. [Undoing a restore left the wrong default branch](bugs/fixed/undoing-a-restore-loses-default-branch.md)
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
+1. [The loss of an LFS object that nothing used failed every pass](bugs/fixed/unused-lfs-loss-fails-every-pass.md)
+1. [An edit through an older server failed every later pass](bugs/fixed/upgrade-stalls-the-backup.md)
 1. [`kedge usage` listed a repository that had never existed](bugs/fixed/usage-lists-claimed-names.md)
 1. [`verify` goes on failing after a lost LFS object has been uploaded again](bugs/fixed/verify-after-lfs-upload-again.md)
 1. [`verify` could call a right commit graph damaged](bugs/fixed/verify-false-graph-damage.md)
@@ -608,10 +630,12 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A revocation that was sent to a mistyped bucket was confirmed](bugs/fixed/command-succeeds-on-an-empty-bucket.md)
 1. [The copy of a bucket kept a purged secret in the files of an erased fork](bugs/fixed/copy-keeps-an-erased-forks-secret.md)
 1. [A server with a damaged disk forgot revocations in a restore of the bucket](bugs/fixed/damaged-list-forgets-revocations.md)
+1. [One damaged spot on a disk still made a running server forget revocations](bugs/fixed/damaged-root-forgets-revocations.md)
 1. [A writer could take the default branch from a protected main](bugs/fixed/default-branch-late.md)
 1. [A ref that had a protected ref's short name before the protection was still taken for it](bugs/fixed/earlier-namesake.md)
 1. [An empty flag was taken for an absent one](bugs/fixed/empty-flag-means-everything.md)
 1. [An empty list allowed everything](bugs/fixed/empty-list.md)
+1. [A former name gets no ban once it has been erased](bugs/fixed/erased-former-name-gets-no-ban.md)
 1. [An escaped letter took a stranger past HAProxy to the metrics](bugs/fixed/escaped-path-passes-proxy.md)
 1. [A restarted follower brought back a repository that was deleted after its cut-over](bugs/fixed/finished-mirror-revives-repository.md)
 1. [A fork gave a name an object that it had banned](bugs/fixed/fork-brings-back-purged-object.md)
@@ -635,6 +659,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A lost file named a fork's hidden parent to the fork's readers](bugs/fixed/loss-names-the-parent.md)
 1. [After a merge, `kedge repo gc` again left a secret in a fork that had inherited it](bugs/fixed/merge-hides-forks-garbage.md)
 1. [`kedge token` printed a token for every repository when it was asked for a narrow one](bugs/fixed/mint-wider-than-asked.md)
+1. [A mirror of some refs sent a history to a stranger, and took its own source for one](bugs/fixed/mirror-misjudges-a-stranger.md)
 1. [The mirror's push option lifted the protections of refs that it did not cover](bugs/fixed/mirror-option-lifts-other-protections.md)
 1. [A mirror published a private repository whose name a public one had taken](bugs/fixed/mirror-publishes-deleted-repository.md)
 1. [After a move to a copy, a purge of a mistyped name succeeded](bugs/fixed/mistyped-purge-succeeds-after-a-move.md)
@@ -644,6 +669,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [After an older index was put back, a revoked token worked, and a fork read private LFS objects](bugs/fixed/older-index-opens-doors.md)
 1. [One repository decided the bytes of another's answers](bugs/fixed/other-tenants-bytes.md)
 1. [Any writer could move a protected tag to a descendant](bugs/fixed/protected-tag-moved.md)
+1. [After a recovery, a purge left the secret in the lost log's files](bugs/fixed/purge-after-recovery-keeps-secret.md)
+1. [A purge misses an old fork once history has been rewritten](bugs/fixed/purge-misses-forks-after-a-rewrite.md)
 1. [A purge missed renamed repositories, and the forks from before a rename](bugs/fixed/purge-misses-renames.md)
 1. [What format 4 had undeleted could never be purged](bugs/fixed/purge-never-ends-after-an-old-undelete.md)
 1. [A landing that waited for its turn was applied after its token's key had been removed](bugs/fixed/queued-landing-outlives-key.md)
@@ -656,19 +683,24 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A revocation was confirmed and did nothing, and an early token could not be revoked](bugs/fixed/revocation-that-did-nothing.md)
 1. [`kedge token revoke` said "Revoked" of a token with something before it](bugs/fixed/revoke-takes-pasted-token-for-id.md)
 1. [A token for `refs/for/main` could land on `maintenance`](bugs/fixed/right-to-land-covers-other-branches.md)
+1. [A rollup that is written during a purge keeps the secret](bugs/fixed/rollup-lands-after-a-purge.md)
 1. [Root gave a folder store's owner a file that it had not made](bugs/fixed/root-gives-away-through-links.md)
 1. [`kedge repo gc` left a secret in a fork that had inherited it](bugs/fixed/secret-stays-in-fork.md)
 1. [A tag could take the place of a protected branch](bugs/fixed/shadowed-branch.md)
 1. [A token that an older build had narrowed to the view `refs*` listed more than its parent](bugs/fixed/star-widens-an-older-token.md)
 1. [One token could pile up stops of LFS uploads, which each of its batches then listed](bugs/fixed/stops-pile-up.md)
+1. [An undelete gives a name an object that it bans](bugs/fixed/undelete-brings-back-purged-object.md)
+1. [An LFS object that was uploaded to a free name went to whoever created it](bugs/fixed/upload-to-a-free-name.md)
 1. [A waiting landing brought back what a force-push had removed](bugs/fixed/waiting-landing-undoes-force-push.md)
 1. [A writer could make `refs/tags/HEAD` and `refs/heads/origin/main`](bugs/fixed/writer-takes-a-clones-name-for-main.md)
+1. [A writer shed a repository's protections by taking its name once it was deleted](bugs/fixed/writer-takes-a-deleted-name.md)
 
 #### Crash or hang
 
 1. [A few small requests took a server past 6 GB](bugs/fixed/answers-fill-memory.md)
 1. [After a brief outage, requests waited a minute for each other's memory](bugs/fixed/backlog-jams-memory.md)
 1. [Slow readers of an earlier position's bundle filled a server's memory](bugs/fixed/bundles-of-many-refs.md)
+1. [Hundreds of large API commits at once were served one at a time](bugs/fixed/burst-of-large-commits.md)
 1. [A mapped file that was cut short ended the process](bugs/fixed/cache-cut.md)
 1. [A checkpoint that could not be read was awaited for ever](bugs/fixed/checkpoint-awaited-for-ever.md)
 1. [A fork could wait for its parent's checkpoint without a bound](bugs/fixed/fork-waits-without-bound.md)
@@ -683,24 +715,30 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A large landing panicked if nothing was left to upload when it was checked again](bugs/fixed/landing-with-nothing-to-upload.md)
 1. [One large folder was read again for each of thousands of small ones](bugs/fixed/large-folder-reread.md)
 1. [One late look stopped a repository's swaps, and a fleet without peers fell apart](bugs/fixed/late-look-stops-swaps.md)
+1. [A request that hung left nothing by which to find the cause](bugs/fixed/long-request-says-nothing.md)
 1. [One client's large deletions starved another's new branches](bugs/fixed/mass-deletions.md)
 1. [One push could hold every replica of its repository for 19 s, in the rule on namesakes](bugs/fixed/namesakes-costly-to-judge.md)
 1. [One long entry of a tree was parsed again for each entry of another](bugs/fixed/padded-mode-spins.md)
 1. [A padded object cost every later reader memory that nobody counted](bugs/fixed/padded-stream.md)
+1. [A panic in one repository's log would have ended every server](bugs/fixed/panic-ends-every-server.md)
 1. [A commit of purged content held up its branch](bugs/fixed/purged-content-stalls-landings.md)
 1. [A writer's own push id made a server spin for ever, and a shared refusal was written to](bugs/fixed/push-id-spins.md)
 1. [Strangers and readers used up others' places, the bucket's bytes, and the disk for uploads](bugs/fixed/readers-take-others-places.md)
 1. [Tiny restores of large forks took a server past six times its memory](bugs/fixed/restores-fill-memory.md)
+1. [With no room for the snapshot pack, a depth-1 clone read the history many times](bugs/fixed/shallow-clone-without-room.md)
 1. [One unanswered request stopped a mirror for good, in silence](bugs/fixed/stalled-source-hangs-mirror.md)
 1. [A starting server held every request for minutes if the store answered reads but not swaps](bugs/fixed/starting-server-holds-requests.md)
 1. [One repository could stop the sweep of all, and a requested `gc` could lose its turn](bugs/fixed/sweep-never-ends.md)
+1. [On a small cache, gc and large merges did not end](bugs/fixed/upkeep-never-ends-on-a-small-cache.md)
 1. [Putting an older index back could stop a repository's upkeep for good](bugs/fixed/upkeep-stuck-after-restore.md)
 
 #### Broken promise
 
 1. [A link with a NUL in it kept a commit from being archived](bugs/fixed/archive-of-a-link-with-nul.md)
+1. [Many refused refs kept a mirror from copying others](bugs/fixed/bad-refs-starve-good-ones.md)
 1. [One large damaged LFS object kept the sound ones of its batch from being fetched](bugs/fixed/batch-waits-for-damaged.md)
 1. [Blame refused 15 MB of history](bugs/fixed/blame-refuses-small-history.md)
+1. [When the store throttled, reads of blocks starved the log](bugs/fixed/blocks-starve-the-log.md)
 1. [An overloaded server answered the API in plain text, and the commands blamed `--server`](bugs/fixed/busy-is-not-json.md)
 1. [While the tail was nearly full, every push read the whole index](bugs/fixed/busy-tail-costs-each-push-a-read.md)
 1. [A page of another file's records passed in the cache](bugs/fixed/cache-crc-of-a-clients-records.md)
@@ -735,7 +773,9 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [When a paused committer woke, pushes through other servers could take over a second](bugs/fixed/failover-over-a-second.md)
 1. [`'*' --finish` left a repository locked that had been deleted at the source](bugs/fixed/finish-leaves-repository-locked.md)
 1. [A second `--finish` reported success for refs that were never copied](bugs/fixed/finish-with-other-patterns.md)
+1. [A server's first listing of refs could break off](bugs/fixed/first-listing-breaks-off.md)
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)
+1. [Four owners' slow receivers delayed everyone's webhooks](bugs/fixed/four-owners-fill-the-senders.md)
 1. [A cache that was full for a moment stopped copying for ten minutes](bugs/fixed/full-cache-pauses-the-copy.md)
 1. [Very small and very busy repositories kept their garbage for ever](bugs/fixed/garbage-never-collected.md)
 1. [A `gc` through a healthy server failed if the primary could not write to the bucket](bugs/fixed/gc-fails-with-its-primary.md)
@@ -756,6 +796,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
 1. [A part that landed twice under KMS failed its push](bugs/fixed/late-part-fails-push.md)
 1. [Git LFS did not work through `URL/active`](bugs/fixed/lfs-through-the-active-view.md)
+1. [Pushes by libgit2 and go-git failed behind nginx with a prefix and no header](bugs/fixed/libgit2-fails-behind-plain-nginx.md)
 1. [Every depth-1 clone by libgit2 1.9 failed](bugs/fixed/libgit2-shallow-clone.md)
 1. [A cold server's listing of refs broke off if it could not read the rest of a table](bugs/fixed/listing-loses-its-table.md)
 1. [A long export from the backup ended the copying](bugs/fixed/long-export-ends-the-backup.md)
@@ -797,6 +838,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The objects of a refused landing were served, if they were over 1 MiB](bugs/fixed/refused-landing-served.md)
 1. [A clone from a healthy server failed when another server died](bugs/fixed/relayed-clone-breaks.md)
 1. [A `gc` failed when another server died](bugs/fixed/relayed-gc.md)
+1. [Old forks are listed only a week after the level is raised](bugs/fixed/relisting-waits-a-period.md)
 1. [A fork that was made during its ancestor's damage acknowledged no push after the repair](bugs/fixed/renewed-copies-hang-a-fork.md)
 1. [Repeated uploads of one LFS object held up other clients' pushes](bugs/fixed/repeated-lfs-uploads-hold-up-pushes.md)
 1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
@@ -811,9 +853,11 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server's wrong clock kept a secret, and nothing could overrule it](bugs/fixed/servers-clock-puts-off-collection.md)
 1. [A push was taken for a copy of another at the same URL](bugs/fixed/shared-label-stops-a-push.md)
 1. [Pushes are refused as too many after a log has skipped positions](bugs/fixed/skip-counts-as-a-backlog.md)
+1. [A skip could land after its answer, and leave the next change without a verdict](bugs/fixed/skip-lands-after-its-answer.md)
 1. [Slow clones were cut off for memory that they could do without](bugs/fixed/slow-clones-fill-memory.md)
 1. [On a slow store that closes each connection, a server never got past its checks](bugs/fixed/slow-closing-store.md)
 1. [On an overloaded machine, a fork of a busy repository can take over 15 s](bugs/fixed/slow-forks-under-overload.md)
+1. [One owner's slow receivers stopped another's large deliveries](bugs/fixed/slow-hooks-take-the-room.md)
 1. [Any writer could keep a restore from being made, by sending landings slowly](bugs/fixed/slow-landing-voids-a-restore.md)
 1. [An upload to the store over a slow link was cut off as stalled](bugs/fixed/slow-link-to-store.md)
 1. [With a slow source, one failure of the target ended the copy of a large file](bugs/fixed/slow-source-spends-copys-retries.md)

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -279,4 +280,20 @@ func advisedMark(t *testing.T, answer string) string {
 		t.Fatalf("the refusal names no URL: %s", answer)
 	}
 	return advised[1]
+}
+
+// A proxy that pools connections and sets no header makes the flag untrue.
+func TestPushTakesNoPositionFromAnotherTokensListing(t *testing.T) {
+	c := start(t, config{Servers: 1, Flags: []string{"--own-connections"}})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Git("push", remote, "main:topic")
+	late := holdPost(t, c, r, ":topic")
+	r.Git("push", remote, ":topic")
+	r.Git("push", remote, "main:topic")
+	pooled, other := dial(t, c.Servers[0]), c.Mint(auth.Grant{Subject: "other", Access: auth.Write})
+	listing := "GET /acme/web.git/info/refs?service=git-receive-pack HTTP/1.1\r\nHost: kedge\r\nAuthorization: Bearer " + other + "\r\n\r\n"
+	checkSays(t, heldPost{request: []byte(listing)}.sendOn(pooled), "refs/heads/topic")
+	checkSays(t, late.sendOn(pooled), "late copy")
+	checkRef(t, r, remote, "refs/heads/topic", "main")
 }

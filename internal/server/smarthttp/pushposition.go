@@ -3,6 +3,7 @@ package smarthttp
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"net/http"
 	"regexp"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/push"
+	"kedge.dev/kedge/internal/server/reply"
 )
 
 // A push's POST can lie unread in a paused server or a proxy while Git posts it again, or its user moves
@@ -93,7 +95,7 @@ func followsPath(r *http.Request) bool {
 // identify returns the identity of a POST, and takes any position out of its options.
 func (x *exchange) identify(c *commands) (_ wal.Request, err error) {
 	var sentAfter wal.Position
-	if listed := x.connection().take(x.repo); listed != nil {
+	if listed := x.connection().take(x.lister()); listed != nil {
 		sentAfter = listed.position
 		if listed.isOfNextPost {
 			x.origin = &listed.origin
@@ -122,8 +124,18 @@ type connection struct {
 	last atomic.Pointer[listing]
 }
 
+// A lister is what a POST must share with its listing. Another token shows that the connection is not one client's after all.
+type lister struct {
+	repo  string
+	token [sha256.Size]byte
+}
+
+func (x *exchange) lister() lister {
+	return lister{x.repo, sha256.Sum256([]byte(reply.RequestOf(x.r).Token))}
+}
+
 type listing struct {
-	repo string
+	by lister
 	origin
 	// isOfNextPost is false if the client may share the connection among its pushes. The next POST was then only sent after this listing.
 	isOfNextPost bool
@@ -157,16 +169,16 @@ func isProxied(r *http.Request) bool {
 	return !r.ProtoAtLeast(1, 1)
 }
 
-func (c *connection) remember(repo string, position wal.Position, isOfNextPost bool) {
-	c.last.Store(&listing{repo, origin{position, rand.Text()}, isOfNextPost})
+func (c *connection) remember(by lister, position wal.Position, isOfNextPost bool) {
+	c.last.Store(&listing{by, origin{position, rand.Text()}, isOfNextPost})
 }
 
-// take returns nil unless there is a connection, and its last listing was of the repository.
-func (c *connection) take(repo string) *listing {
+// take returns nil unless there is a connection, and its last listing was that lister's.
+func (c *connection) take(by lister) *listing {
 	if c == nil {
 		return nil
 	}
-	if last := c.last.Swap(nil); last != nil && last.repo == repo {
+	if last := c.last.Swap(nil); last != nil && last.by == by {
 		return last
 	}
 	return nil

@@ -81,7 +81,7 @@ func (x sealer) givePosition(s *wal.State) (redirected bool) {
 	switch c := x.connection(); {
 	case x.direct:
 	case c != nil && (keepsConnection(x.r) || !followsRedirect(x.r)):
-		c.remember(x.repo, s.Position, keepsConnection(x.r))
+		c.remember(x.lister(), s.Position, keepsConnection(x.r))
 	case followsRedirect(x.r) && (x.origin == nil || x.wasKept(s)):
 		x.redirectToSeal(s.Position)
 		return true
