@@ -2,7 +2,9 @@ package admin_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
@@ -120,4 +122,38 @@ func TestImportOfACommitThatMakesADeepFolderTheRoot(t *testing.T) {
 	w.run("import", "acme/web", source.Dir)
 	source.Git("update-ref", "HEAD", source.Git("commit-tree", "-p", "HEAD", "-m", "up", "HEAD:x/y/z"))
 	w.run("import", "acme/web", source.Dir)
+}
+
+// The second import deletes the first's refs of parts, which it takes for an earlier run's.
+func TestImportOutlastsAnotherThatDeletesItsParts(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Flags: []string{"--max-push-bytes", "100KiB"}})
+	source, other, w := c.Init(t), c.Init(t), viaServer(t, c)
+	other.Commit(map[string]string{"other": "1"})
+	other.Git("branch", "-m", "other")
+	files := map[string]string{}
+	for i := range 6 {
+		files[fmt.Sprint(i, "/a")] = noise(byte(i), 40<<10)
+	}
+	source.Commit(files)
+	hasParts := func() bool {
+		_, refs := c.Servers[0].Do("GET", "/api/v1/repos/acme/web/refs", c.Token, nil)
+		return strings.Contains(refs, admin.ImportRef)
+	}
+	var interfered atomic.Bool
+	w.intercepted(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPost && hasParts() && !interfered.Swap(true) {
+			if out, err := w.command("import", "acme/web", other.Dir).CombinedOutput(); err != nil || hasParts() {
+				t.Errorf("the second import gives %v, or has left the parts: %s", err, out)
+			}
+		}
+		return false
+	}).run("import", "acme/web", source.Dir)
+	if !interfered.Load() {
+		t.Fatal("the import had no parts")
+	}
+	dir := t.TempDir()
+	source.Git("fetch", other.Dir, "other:other")
+	w.run("export", "acme/web", dir)
+	checkExport(t, source, dir, refsOf(source, "."))
 }

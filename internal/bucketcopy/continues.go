@@ -119,8 +119,10 @@ func (r *repoCopy) compareStates(ctx context.Context, now *wal.State, copied wal
 		return errDiverged
 	case then.Life == wal.Alive && !isSame && now.Log.Deleted <= copied:
 		return errDiverged
-	case then.Life != wal.Alive || !isSame || then.Changed <= max(history.Oldest(now), history.Oldest(then)):
+	case then.Life != wal.Alive || !isSame:
 		return nil
+	case then.Changed <= max(history.Oldest(now), history.Oldest(then)):
+		return r.compareRefs(ctx, copied)
 	}
 	ours, err := eventAt(ctx, r.To, then, then.Changed)
 	if err != nil {

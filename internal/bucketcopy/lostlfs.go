@@ -8,6 +8,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -64,21 +65,17 @@ func (r *repoCopy) searchPacks(ctx context.Context, s lfsSearch, known map[strin
 		}
 		return err
 	}
-	log := r.copy.Open(r.repo) // The source may sweep its packs meanwhile.
-	defer log.Close()
-	snap, err := log.Confirm(ctx)
-	if err != nil {
-		return err
-	}
-	defer snap.Release()
-	for i, d := range snap.Log.Recoverable {
-		if err := snap.WithDeleted(ctx, i, func(files []*pack.File, _ *refs.Map) error { return search(d.Fork.Packs, files) }); err != nil {
+	// It reads the copy, since the source may sweep its packs meanwhile.
+	return r.copy.withSnapshot(ctx, r.repo, func(snap *replica.Snapshot) error {
+		for i, d := range snap.Log.Recoverable {
+			if err := snap.WithDeleted(ctx, i, func(files []*pack.File, _ *refs.Map) error { return search(d.Fork.Packs, files) }); err != nil {
+				return err
+			}
+		}
+		files, err := snap.Files(ctx, snap.Packs)
+		if err != nil {
 			return err
 		}
-	}
-	files, err := snap.Files(ctx, snap.Packs)
-	if err != nil {
-		return err
-	}
-	return search(snap.Packs, files)
+		return search(snap.Packs, files)
+	})
 }

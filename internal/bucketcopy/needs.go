@@ -8,7 +8,6 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/commit"
-	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
@@ -48,14 +47,6 @@ func (l *logs) needs(ctx context.Context, repo wal.Repo) (*needs, error) {
 		return nil, err
 	}
 	n.add(all.Required(), false)
-	// Until a checkpoint, a cold start still replays the tables of a fork that has been deleted. The source keeps all its pins for that.
-	if min(snap.Log.Forked, snap.Log.Deleted) > ix.Checkpoint.Position {
-		links, err := loss.ReplayedTables(ctx, repo, r, ix, false)
-		if err != nil {
-			return nil, err
-		}
-		n.add(links, true) // Some may be of forks that were refused.
-	}
 	n.add(all.Optional, true)
 	for _, record := range ix.Tail {
 		if f := n.files[record.Link(repo).Key]; f != nil {

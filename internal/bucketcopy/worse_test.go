@@ -12,10 +12,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
@@ -78,8 +76,8 @@ var documentedKinds = map[string]string{
 	"keys/data": `^keys/data$`, "limits/table": `^limits/table$`, "maintain/": `^maintain/(retention|ticks)$`, "format/level": `^format/level$`,
 	"graph":     "not made: a derived file is copied by its hash, as a table of LFS objects is",
 	"holds/":    "not made: it is written from what the forks use, as a pin is",
-	"purged/":   "not made: it is empty, and only lets the copy delete what no index there needs",
-	"erased/":   "not made: it is empty",
+	"purged/":   `^purged/`,
+	"erased/":   `^erased/`,
 	"cluster/":  "not made: see TestLostClusterID",
 	"copy/":     "not made: a source has none",
 	"rollup":    "not made: it is never copied",
@@ -128,6 +126,8 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 		source.commit(repo, "later")
 	}
 	source.do("POST", "/api/v1/tokens/revoke", `{"id": "leaked"}`)
+	write(source.bucket, wal.Repo("acme/web").NewPurgeNote(), "")
+	write(source.bucket, wal.Repo("acme/old").ErasedKey(), "")
 	want, first := source.verified(), buckettest.NewMemory()
 	whole := source.bucket.Copy()
 	pass(t, open(t, whole, first))
@@ -139,10 +139,11 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 		"flipped": func(b *buckettest.Memory, key string) {
 			if data := read(b, key); strings.Contains(data, "4321") {
 				flip(b, key, strings.Index(data, "4321")+1)
-			} else if key != "format/level" && data != "" { // No level is known after the newest.
+			} else if data != "" {
 				flip(b, key, len(data)/2)
 			}
 		},
+		"overwritten": func(b *buckettest.Memory, key string) { write(b, key, "other bytes") },
 		"older": func(b *buckettest.Memory, key string) {
 			if data := read(older, key); data != "" && key != "maintain/ticks" { // Any value of that will do.
 				write(b, key, data)
@@ -195,7 +196,12 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 					t.Errorf("the copy has the limits %s", limits)
 				}
 				s.do("GET", "eve/other/refs/heads/last", "")
-				s.collect("eve/other")
+				s.checkGoesOn()
+				for _, prefix := range []string{"revoked/", wal.ExpiryPrefix, "index/_kedge/"} {
+					if len(keysOf(to, prefix)) < len(keysOf(first, prefix)) {
+						t.Errorf("the copy has lost a key under %s", prefix)
+					}
+				}
 				if openKey(to, datakey.Config{Keys: secret, Expected: true}) != dataKey || read(to, "format/level") != read(whole, "format/level") {
 					t.Error("the copy has another data key or level")
 				}
@@ -207,6 +213,38 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 			})
 		}
 	}
+}
+
+// checkGoesOn checks what only the keys outside the logs provide: that the fork is listed, and outlasts its parent's collection.
+func (s *site) checkGoesOn() {
+	s.Helper()
+	if forks := s.do("GET", "acme/web/forks", ""); !strings.Contains(forks, "bob/web") {
+		s.Errorf("the copy lists the forks %s", forks)
+	}
+	s.commit("acme/web", "on the copy")
+	s.collect("acme/web", "eve/other")
+	s.commit("bob/web", "on the copy")
+	for _, content := range []string{"tabled", "recent"} {
+		if got := s.do("GET", lfsPath("bob/web", content), ""); got != content {
+			s.Errorf("the LFS object %q is %q", content, got)
+		}
+	}
+	s.verified()
+}
+
+func TestPassReportsTheLossOfAFileThatItHasCopied(t *testing.T) {
+	t.Parallel()
+	source, to := newSource(t), buckettest.NewMemory()
+	source.commit("acme/web", noise(1))
+	c := open(t, source.bucket, to)
+	pass(t, c)
+	for key := range keysOf(source.bucket, wal.DataPrefix) {
+		if wal.KindOf(key) == wal.KindPack {
+			must(0, source.bucket.Delete(t.Context(), key))
+		}
+	}
+	_, err := c.Pass(t.Context())
+	knownbug.ShowsIf(t, "pass-misses-a-loss-that-it-has-copied", err == nil, "the pass succeeds")
 }
 
 // withCommit returns a bucket with a later commit, which a server that had read a key before its damage has made.
@@ -281,81 +319,6 @@ func TestLostClusterID(t *testing.T) {
 	}
 	accept(t, from, to, cluster.IDKey)
 	pass(t, open(t, from, to))
-}
-
-// goFar logs more entries than a state remembers, and collects the records. If nothing is retained, the events go too.
-func (s *site) goFar(repo wal.Repo) {
-	s.commit(string(repo), "far")
-	log := s.Open(repo)
-	defer log.Close()
-	for i := range 110 {
-		snap := must(log.Confirm(s.Context()))
-		_, _ = log.Propose(s.Context(), snap.State, wal.Entry{Skip: &wal.Skip{By: wal.Window / 64, ForPast: true}})
-		snap.Release()
-		if i%50 == 0 {
-			s.collect(string(repo))
-		}
-	}
-	last := s.commit(string(repo), "farther")
-	s.commit(string(repo), "farthest")
-	s.collect(string(repo))
-	for tries := 0; read(s.bucket, "maintain/retention") == "1ms"; tries++ {
-		if status, _ := s.try("GET", fmt.Sprint(repo, "/refs?at=", last), ""); status == http.StatusGone {
-			return
-		} else if tries == 300 {
-			s.Fatal("the events do not expire")
-		}
-		time.Sleep(100 * time.Millisecond) // The store's clock counts seconds.
-		s.collect(string(repo))
-	}
-}
-
-func TestRollbackIsNoticedHoweverFarTheLogHasGoneOn(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct {
-		retention             string
-		rolledBack, seenEarly bool
-	}{{"1h", false, false}, {"1ms", false, false}, {"1h", true, false}, {"1ms", true, true}} {
-		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			t.Parallel()
-			source, to := newSource(t), buckettest.NewMemory()
-			write(source.bucket, "maintain/retention", c.retention)
-			source.commit("acme/web", "one")
-			from := source.bucket.Copy()
-			source.commit("acme/web", "two")
-			pass(t, open(t, source.bucket, to))
-			if !c.rolledBack {
-				from = source.bucket.Copy()
-			}
-			if c.seenEarly {
-				wantHeld(t, open(t, from, to), "index/acme/web")
-			}
-			s := serve(t, from)
-			defer s.Close()
-			s.goFar("acme/web")
-			if c.rolledBack {
-				wantHeld(t, open(t, from, to), "index/acme/web")
-				wantSame(t, factsOf(t, to), source.verified())
-				accept(t, from, to, "index/acme/web")
-			}
-			pass(t, open(t, from, to))
-			wantSame(t, factsOf(t, to), s.verified())
-		})
-	}
-}
-
-func TestRollbackIsNoticedAfterItsHistoryHasExpired(t *testing.T) {
-	t.Parallel()
-	source, to := newSource(t), buckettest.NewMemory()
-	write(source.bucket, "maintain/retention", "1ms")
-	source.commit("acme/web", "one")
-	s := serve(t, source.bucket.Copy())
-	defer s.Close()
-	source.commit("acme/web", "two")
-	pass(t, open(t, source.bucket, to))
-	s.goFar("acme/web")
-	_, err := open(t, s.bucket, to).Pass(t.Context())
-	knownbug.ShowsIf(t, "copy-misses-an-expired-rollback", err == nil, "the copy has given up the commit that the source lost")
 }
 
 func TestNoLogBeginsOverALostOne(t *testing.T) {

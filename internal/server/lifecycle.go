@@ -172,6 +172,7 @@ func (s *server) drain(acceptEnded <-chan error) {
 	defer cancelBrief()
 	s.cluster.Drain(brief)
 	time.Sleep(s.DrainGrace)
+	s.api.AwaitRestores(ctx)
 	s.replicas.StopFeeding()
 	s.api.StopWatching()
 	if err := flow.ClosePort(ctx, s.Listener); err != nil {

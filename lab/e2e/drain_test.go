@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -173,5 +176,42 @@ func TestRollingRestartWithDefaultSettings(t *testing.T) {
 	work.Wait()
 	for n, agent := range agents {
 		checkRef(t, agent, remote, fmt.Sprint("refs/heads/agent/", n), "HEAD")
+	}
+}
+
+// A restore needs further requests of its client, which a closed port would refuse.
+func TestDrainLetsARunningRestoreGetItsConsent(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, work := c.Servers[0], c.Init(t)
+	work.Git("commit", "--allow-empty", "-m", "one")
+	work.Git("push", s.Remote("acme/web"), "HEAD:refs/heads/main")
+	const path, ticket = "/api/v1/repos/acme/web/bundle", "?ticket=0123456789abcdef"
+	bundle := fmt.Sprintf("# v2 git bundle\n%s refs/heads/main\n%[1]s refs/heads/restored\n\n", work.Git("rev-parse", "HEAD"))
+	conn := dial(t, s)
+	answers := bufio.NewReader(conn)
+	wantStatus := func(want int) {
+		t.Helper()
+		answer, err := http.ReadResponse(answers, nil)
+		if err != nil || answer.StatusCode != want {
+			t.Fatalf("the restore gets %v, %v; want %d", answer, err, want)
+		}
+		answer.Body.Close()
+	}
+	fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: kedge\r\nAuthorization: Bearer %s\r\nContent-Type: application/x-git-bundle\r\n"+
+		"Expect: 100-continue\r\nContent-Length: %d\r\n\r\n", path+ticket, c.Token, len(bundle))
+	wantStatus(http.StatusContinue)
+	s.Signal(syscall.SIGTERM)
+	testcluster.Eventually(t, "the drain waits", func() bool { return strings.Contains(s.Log(), "keeping the port open") })
+	fmt.Fprint(conn, bundle)
+	var asked api.Asked
+	testcluster.Eventually(t, "the restore asks", func() bool {
+		_, answer := s.Do("POST", path+"/consent"+ticket, c.Token, nil)
+		return json.Unmarshal([]byte(answer), &asked) == nil && asked.Asked
+	})
+	s.Do("POST", fmt.Sprint(path, "/consent", ticket, "&since=", asked.Position), c.Token, nil)
+	wantStatus(http.StatusOK)
+	if err := s.Wait(); err != nil {
+		t.Error(err)
 	}
 }

@@ -118,6 +118,9 @@ func (s *State) begin() {
 // erase forgets the repository. What belongs to the log itself stays.
 func (s *State) erase() {
 	s.keepPartingHooks()
+	if s.Log.Forked > s.Base && s.Log.Forked == s.Born {
+		s.restoreTables = append(slices.Clip(s.restoreTables), restoreTables{s.Log.Forked, s.Tables})
+	}
 	if len(s.Log.Parting) == 0 && !s.Log.keepsDeletedEvents(0, s.Position) {
 		s.History, s.events = nil, queue[Event]{}
 	}

@@ -13,7 +13,7 @@ import (
 type Needs struct {
 	// Shareable is the packs, the checkpoint, and the tables and history that a fork or an undelete began with.
 	Shareable []bucket.Link
-	// Replay is what else a cold start reads: pages, records, and the tables of restores. Only [State.Needs] fills it in.
+	// Replay is what else a cold start reads: pages, records, and the tables of restores and erased forks. Only [State.Needs] fills it in.
 	Replay []bucket.Link
 	// Optional is the files without which refs and Git objects can still be read: tables of LFS objects, and derived files.
 	Optional []bucket.Link
@@ -30,7 +30,8 @@ func (s *State) Needs(ctx context.Context, ix *Index, fetch ReadFile) (Needs, er
 	return n, err
 }
 
-// ShareableNeeds leaves out [Needs.Replay], which no other repository can own, and so reads only the manifest.
+// ShareableNeeds leaves out [Needs.Replay], and so reads only the manifest. Of those, another repository can
+// own only an erased fork's tables, and that fork keeps all its pins until a checkpoint.
 func (s *State) ShareableNeeds(ctx context.Context, c Checkpoint, fetch ReadFile) (Needs, error) {
 	m, err := c.Manifest(ctx, fetch)
 	if err != nil {

@@ -198,13 +198,13 @@ func Differences(from, to *refs.Map) iter.Seq2[Update, error] {
 	}
 }
 
-// restoreTables is those that the [Restore] at a position has read.
+// restoreTables is those that the [Restore] at a position has read, or a [Fork] that has since been erased.
 type restoreTables struct {
 	position Position
 	links    []bucket.Link
 }
 
-// TablesToReplay returns the tables that a replay from a checkpoint reads for restores.
+// TablesToReplay returns the tables that a replay from a checkpoint reads for restores and erased forks.
 // The checkpoint must not be older than the state's own.
 func (s *State) TablesToReplay(checkpoint Position) (links []bucket.Link) {
 	for _, read := range s.restoreTables {

@@ -44,3 +44,13 @@ func (s *State) mayHaveSetback(w Wait, since Position) bool {
 	names := []Update{{Name: rewriteOf(w.Branch)}, {Name: endOfWait(w.Source)}, {Name: landingOf(w.Commit, w.Branch)}}
 	return s.Gate.ForgottenSetback > since || len(s.setbacks.after(since, names)) > 0
 }
+
+// MayHaveRewritten is false only if no entry of format 7 or later has taken commits out of a ref's history after a position.
+func (s *State) MayHaveRewritten(ref string, since Position) bool {
+	return s.Gate.ForgottenSetback > since || len(s.setbacks.after(since, []Update{{Name: rewriteOf(ref)}})) > 0
+}
+
+// MayHaveDeleted is false only if a ref has not been deleted after a position.
+func (s *State) MayHaveDeleted(ref string, since Position) bool {
+	return s.RefStats.ForgottenDeletion > since || len(s.deletions.after(since, []Update{{Name: ref}})) > 0
+}

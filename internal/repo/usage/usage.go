@@ -1,6 +1,6 @@
 // Package usage adds up the bytes that repositories have in the bucket, for billing.
 //
-// It lists keys, and reads only the logs that are so small that they may be no repository's.
+// It lists keys, and reads only the logs that have no pack or LFS object, and so may be no repository's.
 // Each file counts for the name that it is stored under, so one that forks share counts once,
 // and goes on counting for as long as a pin keeps it.
 package usage
@@ -24,8 +24,6 @@ import (
 const (
 	// pageKeys is how many keys a page lists before it ends, with the row that it has begun.
 	pageKeys = 50_000
-	// A claim takes about 150 bytes, so a log of over maxClaimsBytes has more than those, or is about to be collected.
-	maxClaimsBytes = 8 << 10
 	// logReads is how many logs are read at once.
 	logReads = 64
 )
@@ -130,7 +128,7 @@ func dropUnused(ctx context.Context, b bucket.Bucket, names []stored) ([]stored,
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(logReads)
 	for i, name := range names {
-		if name.hasContent || name.bytes > maxClaimsBytes {
+		if name.hasContent {
 			continue
 		}
 		group.Go(func() error {

@@ -115,3 +115,13 @@ func TestALongPageEndsWithAWholeRow(t *testing.T) {
 		t.Errorf("got %v, %v; want %v and a next page", page, err, want)
 	}
 }
+
+func TestNameThatNeverHadARepositoryIsNotListedWhateverItsLogTakes(t *testing.T) {
+	b := buckettest.NewMemory()
+	if _, err := bucket.Write(t.Context(), b, wal.Repo("a/x").NewKey(0, wal.KindRecord), make([]byte, 1<<20)); err != nil {
+		t.Fatal(err)
+	}
+	if page, err := Read(t.Context(), b, adminOf("*"), Query{Limit: 10}); err != nil || len(page.Usage) > 0 {
+		t.Errorf("got %v, %v; want no row", page, err)
+	}
+}

@@ -67,7 +67,7 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 			return jobs.ErrNoRepository // A refusal can begin a log, even where one has been lost.
 		}
 		snap.NoteScan()
-		checker := &verifier{Job: j, snap: snap, forks: s.Forks}
+		checker := &verifier{Job: j, snap: snap, forks: s.Forks, checked: map[string]bool{}, readLFS: map[wal.LFSKey]bool{}, livesOn: undeletedIn(snap.State)}
 		err := checker.verify(ctx)
 		v = checker.found
 		return err
@@ -84,6 +84,13 @@ type verifier struct {
 	snap  *replica.Snapshot
 	found Verification
 	forks *fork.Service
+	// checked has the keys that have been read whole, and the names of all links that have been read.
+	checked map[string]bool
+	readLFS map[wal.LFSKey]bool
+	// lacksLFS says that an LFS object is lost, to which any fork may point.
+	lacksLFS bool
+	// livesOn is [undeletedIn] of the name, and of the forks that have been read.
+	livesOn map[wal.Incarnation]bool
 }
 
 func (v *verifier) verify(ctx context.Context) error {
@@ -110,6 +117,10 @@ func (v *verifier) verifyFiles(ctx context.Context) error {
 	}
 	if err := verifyLinks(ctx, v.Job, links); err != nil {
 		return err
+	}
+	v.noteChecked(links)
+	for _, key := range slices.Concat(wal.DerivedKeys(v.snap.Derived), v.snap.KeptCatalog().TableKeys()) {
+		v.checked[key] = true // Later steps read them.
 	}
 	return v.verifyRecordsInIndex(ctx)
 }

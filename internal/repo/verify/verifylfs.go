@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -23,17 +24,35 @@ import (
 const maxNamedPointers = 10
 
 // verifyLFS checks that each LFS object which the repository would serve, or an undelete
-// would bring back, has the hash in its key, and that none is lost.
+// would bring back, has the hash in its key, and that none is lost. It includes verifyLent.
 func (v *verifier) verifyLFS(ctx context.Context) error {
 	v.Progressf("Checking LFS objects")
-	read, livesOn := map[wal.LFSKey]bool{}, undeletedIn(v.snap.State)
+	losses := map[wal.Incarnation]lfsLosses{}
+	err := v.eachLineage(ctx, func(of wal.Incarnation, lineage []wal.Ancestor) error {
+		lost, err := v.verifyLFSObjects(ctx, lineage, func(wal.LFSKey) bool { return true })
+		if err == nil {
+			lost.nameless, err = catalog.Nameless(ctx, v.Bucket, lineage)
+		}
+		losses[of] = lost
+		v.lacksLFS = v.lacksLFS || lost.count() > 0
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	errLent := v.verifyLent(ctx) // It finds which deleted repositories live on under other names.
+	return cmp.Or(v.eachLineage(ctx, func(of wal.Incarnation, _ []wal.Ancestor) error {
+		if v.livesOn[of] {
+			return nil
+		}
+		return v.verifyNoLFSLost(ctx, of, losses[of])
+	}), errLent)
+}
+
+func (v *verifier) eachLineage(ctx context.Context, check func(wal.Incarnation, []wal.Ancestor) error) error {
 	for _, lineage := range lfsLineages(v.snap.State) {
 		of := lineage[0].Incarnation
-		lost, err := v.verifyLFSObjects(ctx, lineage, read)
-		if err == nil && !livesOn[of] {
-			err = v.verifyNoLFSLost(ctx, of, lost)
-		}
-		if err := unlessPurged(ctx, v.Job, of, err); err != nil {
+		if err := unlessPurged(ctx, v.Job, of, check(of, lineage)); err != nil {
 			return inDeletion(v.snap.State, of, err)
 		}
 	}
@@ -75,7 +94,7 @@ func inDeletion(s *wal.State, of wal.Incarnation, fault error) error {
 }
 
 // verifyLFSObjects reads those of a lineage that have not been read yet, and returns the ones that are gone.
-func (v *verifier) verifyLFSObjects(ctx context.Context, lineage []wal.Ancestor, read map[wal.LFSKey]bool) (lost lfsLosses, _ error) {
+func (v *verifier) verifyLFSObjects(ctx context.Context, lineage []wal.Ancestor, matters func(wal.LFSKey) bool) (lost lfsLosses, _ error) {
 	objects, err := v.LFSObjects(ctx, lineage)
 	if err != nil {
 		return lost, err
@@ -86,17 +105,15 @@ func (v *verifier) verifyLFSObjects(ctx context.Context, lineage []wal.Ancestor,
 		if !object.Lost && lineage[0].Incarnation == v.snap.Incarnation() {
 			v.found.LFSObjects++
 		}
-		if !object.Lost && !read[object.LFSKey] {
-			read[object.LFSKey] = true
+		if !object.Lost && matters(object.LFSKey) && !v.readLFS[object.LFSKey] {
+			v.readLFS[object.LFSKey] = true
 			group.Go(func() error { return verifyLFSObject(reading, v.Bucket, object) })
 		}
 	}
 	if err := group.Wait(); err != nil {
 		return lost, err
 	}
-	lost = lossesAmong(objects, func(wal.LFSKey) bool { return true })
-	lost.nameless, err = catalog.Nameless(ctx, v.Bucket, lineage)
-	return lost, err
+	return lossesAmong(objects, matters), nil
 }
 
 // lfsLosses is the LFS objects that the bucket has lost.
@@ -138,11 +155,10 @@ func unlessPurged(ctx context.Context, j *jobs.Job, of wal.Incarnation, fault er
 	})
 }
 
-// verifyNoLFSLost fails if one of the name's repositories points to a lost object. It passes over
-// the others, since no push would send them again.
-func (v *verifier) verifyNoLFSLost(ctx context.Context, of wal.Incarnation, lost lfsLosses) error {
+// danglingLFS returns the lost objects to which one of the name's repositories points.
+func (v *verifier) danglingLFS(ctx context.Context, of wal.Incarnation, lost lfsLosses) ([]string, error) {
 	if lost.count() == 0 {
-		return nil
+		return nil, nil
 	}
 	dangling := map[string]bool{}
 	err := v.EachLFSPointer(ctx, v.snap, of, func(oid string) {
@@ -150,6 +166,13 @@ func (v *verifier) verifyNoLFSLost(ctx context.Context, of wal.Incarnation, lost
 			dangling[oid] = true
 		}
 	})
+	return slices.Sorted(maps.Keys(dangling)), err
+}
+
+// verifyNoLFSLost fails if one of the name's repositories points to a lost object. It passes over
+// the others, since no push would send them again.
+func (v *verifier) verifyNoLFSLost(ctx context.Context, of wal.Incarnation, lost lfsLosses) error {
+	dangling, err := v.danglingLFS(ctx, of, lost)
 	if err != nil || len(dangling) == 0 {
 		return err
 	}
@@ -160,7 +183,7 @@ func (v *verifier) verifyNoLFSLost(ctx context.Context, of wal.Incarnation, lost
 	if lost.nameless > 0 {
 		otherwise += "; not all the lost ones have names, so if these were never uploaded, export the repository and import it under a new name"
 	}
-	examples := slices.Sorted(maps.Keys(dangling))[:min(len(dangling), maxNamedPointers)]
+	examples := dangling[:min(len(dangling), maxNamedPointers)]
 	return fmt.Errorf("%w: the bucket has lost %d of its LFS objects, and %d that it points to are not there, such as %s; "+
 		"put them back with: kedge repair %s --bucket URL --from COPY, %s", jobs.ErrDamaged, lost.count(), len(dangling), strings.Join(examples, ", "), v.Repo, otherwise)
 }

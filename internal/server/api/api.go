@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
@@ -57,6 +58,8 @@ type Handler struct {
 	// working ends when the drain has no more time for jobs.
 	working     context.Context
 	stopWorking context.CancelFunc
+	// consenting has a channel for each running restore that needs consents, which is closed when that ends.
+	consenting sync.Map
 }
 
 // New returns a Handler.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -75,6 +76,12 @@ func restoreBundle(x *exchange) error {
 		return err
 	}
 	request.Exclusive = since > 0 && request.Ticket == ""
+	if request.Ticket != "" {
+		ended := make(chan struct{})
+		x.consenting.Store(ended, nil)
+		defer x.consenting.Delete(ended)
+		defer close(ended)
+	}
 	if err := x.Maintain.AwaitRoom(x.ctx, x.caller); err != nil {
 		return err
 	}
@@ -102,4 +109,15 @@ func restoreBundle(x *exchange) error {
 	x.Maintain.CheckpointSoon(x.caller.Repo(), position)
 	x.setPosition(position)
 	return x.reply(http.StatusOK, Logged{position})
+}
+
+// AwaitRestores waits for the running restores whose clients have yet to send requests, so that a drain does not shut those out.
+func (h *Handler) AwaitRestores(ctx context.Context) {
+	for ended := range h.consenting.Range {
+		h.Log.Info("keeping the port open for a running restore")
+		select {
+		case <-ended.(chan struct{}):
+		case <-ctx.Done():
+		}
+	}
 }

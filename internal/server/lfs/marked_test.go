@@ -1,8 +1,10 @@
 package lfs
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -44,4 +46,34 @@ func TestBatchDoesNotWaitLongForLargeMarkedObjects(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A garbling bucket changes a byte of its first read.
+type garbling struct {
+	bucket.Bucket
+	done bool
+}
+
+func (b *garbling) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
+	err := b.Bucket.ReadAt(ctx, key, dst, offset, opts...)
+	if !b.done {
+		b.done = true
+		dst[0]++
+	}
+	return err
+}
+
+func TestOneBadReadMarksNoSoundObject(t *testing.T) {
+	store := buckettest.NewMemory()
+	o := &object{bucket: &garbling{Bucket: store}, key: wal.LFSKey{OID: fmt.Sprintf("%x", sha256.Sum256([]byte("whole")))}, size: 5}
+	if _, err := bucket.Write(t.Context(), store, o.key.String(), []byte("whole")); err != nil {
+		t.Fatal(err)
+	}
+	var sent bytes.Buffer
+	if err := o.copyTo(t.Context(), &sent, 0); err == nil || errors.Is(err, errDamaged) || sent.Len() > 0 {
+		t.Errorf("a download gives %q, %v; want a failure that does not blame the object", &sent, err)
+	}
+	if err := bucket.Look(t.Context(), store, o.markKey().String()); !errors.Is(err, bucket.ErrNotFound) {
+		t.Errorf("a look for the mark gives %v, want none", err)
+	}
 }

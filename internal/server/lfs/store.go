@@ -37,6 +37,9 @@ const (
 // errDamaged means that a stored object does not have the hash in its key.
 var errDamaged = errors.New("the stored object is damaged")
 
+// errGarbled means that it has, and that one read gave other bytes.
+var errGarbled = fmt.Errorf("%w: a read gave wrong bytes", bucket.ErrUnavailable)
+
 const repairAdvice = "; anyone who has it can repair it with: git lfs push --all origin"
 
 // A store is what a request needs to know of its repository, as of one confirmed position.
@@ -171,12 +174,27 @@ func (o *object) setMark(ctx context.Context, damaged bool) {
 }
 
 // check reads the whole object, and returns errDamaged unless it has its hash.
-func (o *object) check(ctx context.Context) error { return o.copyTo(ctx, io.Discard, 0) }
+func (o *object) check(ctx context.Context) error {
+	if err := o.copyTo(ctx, io.Discard, 0); !errors.Is(err, errGarbled) {
+		return err
+	}
+	return nil
+}
 
 // copyTo writes an object to w from an offset on. It writes the last piece only if
 // the whole object has its hash, and otherwise returns errDamaged. The exception is a
 // download that resumes past the first piece: the client must check that.
 func (o *object) copyTo(ctx context.Context, w io.Writer, from int64) error {
+	wasMarked := o.marked
+	err := o.copyOnce(ctx, w, from)
+	// A batch has no time to find that a large object's mark came of one bad read. Nor may this client wait for that.
+	if errors.Is(err, errDamaged) && !wasMarked && o.copyOnce(context.WithoutCancel(ctx), io.Discard, 0) == nil {
+		return errGarbled
+	}
+	return err
+}
+
+func (o *object) copyOnce(ctx context.Context, w io.Writer, from int64) error {
 	at, checked := int64(0), from < minReadBytes
 	if !checked {
 		at = from

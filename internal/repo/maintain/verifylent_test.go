@@ -1,0 +1,166 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
+)
+
+func TestVerifyOfAParentReadsWhatOnlyItsForksNeed(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, litterBytes)))
+		s.fork(grandchild)
+		lfs := s.uploadLFS("model")
+		s.push("side", git.ID{}, adding(blob(2, 100)))
+		fork := s.fork(child)
+		packs := fork.state().Packs
+		fork.pointToLFS("model")
+		fork.push("own", git.ID{}, adding(blob(3, litterBytes)))
+		own := fork.state().Packs[len(fork.state().Packs)-1].Link.Key
+		s.destroy()
+		good := w.backUp()
+		damage := func(key string) { must(bucket.Write(w.Context(), w.bucket, key, good.damaged()[key])) }
+		lose := func(key string) { must(0, w.bucket.Delete(w.Context(), key)) }
+		for _, key := range []string{packs[0].Link.Key, packs[len(packs)-1].Link.Key, lfs, own} {
+			for _, harm := range []func(string){damage, lose} {
+				harm(key)
+				_, err := w.start().Verify(w.Context(), testRepo, nil)
+				if errors.Is(err, jobs.ErrDamaged) != (key != own) || (err != nil && (key == own || strings.Contains(err.Error(), string(child)))) {
+					t.Errorf("without %s, verify gives %v; want a failure only for the parent's own file, and no fork named", key, err)
+				}
+				must(bucket.Write(w.Context(), w.bucket, key, good[key]))
+			}
+		}
+	})
+}
+
+func TestVerifyAndRepairAgreeOnARepositoryThatWasUndeletedElsewhere(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pointToLFS("model")
+		must(0, w.bucket.Delete(w.Context(), s.uploadLFS("model")))
+		must(0, s.undelete(s.deleteAndReuse(), child))
+		for _, isMended := range []bool{false, true} {
+			if isMended {
+				s.on(child).uploadLFS("model")
+			}
+			_, err := s.Verify(w.Context(), testRepo, nil)
+			if errRepair := s.repairWithNoCopy(); (err == nil) != isMended || (errRepair == nil) != isMended {
+				t.Errorf("mended: %v; verify gives %v, and repair %v", isMended, err, errRepair)
+			}
+		}
+	})
+}
+
+func TestVerifyReadsTheTablesThatAReplayOfAnErasedForkOpens(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		s.round()
+		fork := s.fork(child)
+		table := fork.state().Tables[0].Key
+		fork.log(wal.Entry{Forget: &wal.Forget{Through: fork.deleteAndReuse()}})
+		j := fork.newJob(child, 1, nil)
+		defer j.Close()
+		must(0, j.Confirmed(w.Context(), func(ctx context.Context, snap *replica.Snapshot) error {
+			if !slices.ContainsFunc(must(j.Needs(ctx, snap)).Required(), func(l bucket.Link) bool { return l.Key == table }) {
+				t.Error("the state does not name the table among its needs")
+			}
+			return nil
+		}))
+		good := w.backUp()
+		must(0, w.bucket.Delete(w.Context(), table))
+		fork.findLoss()
+		fork.repair(good)
+		must(w.start().Verify(w.Context(), child, nil))
+	})
+}
+
+func TestUncountedLFSKeyOfFormat4HidesNoLoss(t *testing.T) {
+	t.Parallel()
+	var err error
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pointToLFS("model")
+		key := s.uploadAsFormat4("model")
+		must(bucket.Write(w.Context(), w.bucket, strings.Replace(key, oidOf("model"), oidOf("cut off"), 1), []byte("cut off")))
+		s.loseLFS(key, strings.Replace(key, "/lfs/", "/uploaded/", 1))
+		_, err = s.Verify(w.Context(), testRepo, nil)
+	})
+	knownbug.ShowsIf(t, "uncounted-lfs-key-hides-a-loss", err == nil, "verify passes")
+}
+
+func TestRescueGivesNoRefTheValueOfARefusedPush(t *testing.T) {
+	t.Parallel()
+	var saved map[string]git.ID
+	refused := adding(blob(4, 100))
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		s.push("side", git.ID{}, adding(blob(2, 100)))
+		s.loseLastRecord()
+		if s.tryPush("main", adding(blob(3, 100)).id, refused.id, refused.objects...) == nil {
+			w.Fatal("a push with a wrong old value was accepted")
+		}
+		saved, _ = w.rescued()
+	})
+	knownbug.ShowsIf(t, "rescue-guesses-a-ref", saved["main"] == refused.id, "main has the value of a push that was refused")
+}
+
+func TestCacheKeepsTheOnlyCopyOfALostFile(t *testing.T) {
+	t.Parallel()
+	const fileBytes = 1 << 20
+	var err error
+	inWorld(t, func(w *world) {
+		disk := must(cache.Open(w.TempDir(), 4*fileBytes))
+		disk.Share(2*bucket.BlockBytes, func() int64 { return 0 })
+		w.Cleanup(func() { _ = disk.Close() })
+		writer, s := w.start(), w.startWith(func(_ *server, c *replica.Config) { c.Cache = disk })
+		readAll := func(s *server) error {
+			j := s.newJob(s.repo, 1, nil)
+			defer j.Close()
+			return j.Confirmed(w.Context(), func(ctx context.Context, snap *replica.Snapshot) error {
+				files, err := snap.Files(ctx, snap.Packs)
+				for i := 0; i < len(files) && err == nil; i++ {
+					objects := j.NewSource(files)
+					for o, errRow := range files[i].All() {
+						if err = cmp.Or(err, errRow); err == nil {
+							_, err = objects.Body(o)
+						}
+					}
+				}
+				return err
+			})
+		}
+		writer.push("main", git.ID{}, adding(blob(1, fileBytes)))
+		must(0, readAll(s))
+		must(0, w.bucket.Delete(w.Context(), s.state().Packs[0].Link.Key))
+		s.findLoss()
+		must(0, readAll(s))
+		for i := range 16 {
+			writer.on(child).push(fmt.Sprint(i), git.ID{}, adding(blob(2+i, fileBytes)))
+			must(0, readAll(s.on(child)))
+			time.Sleep(10 * time.Second)
+			disk.Tick()
+		}
+		err = readAll(s)
+	})
+	knownbug.ShowsAs(t, "cache-evicts-the-only-copy", err, "is missing from the bucket")
+}
