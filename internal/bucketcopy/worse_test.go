@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"math"
+	"slices"
 
 	"kedge.dev/kedge/internal/log/refs"
 )

@@ -76,9 +76,10 @@ func TestVerifyReadsTheTablesThatAReplayOfAnErasedForkOpens(t *testing.T) {
 		s.round()
 		fork := s.fork(child)
 		table := fork.state().Tables[0].Key
-		fork.log(wal.Entry{Forget: &wal.Forget{Through: fork.deleteAndReuse()}})
 		j := fork.newJob(child, 1, nil)
 		defer j.Close()
+		fork.log(wal.Entry{Delete: &wal.Delete{}})
+		_, _ = j.Submit(w.Context(), fork.state(), wal.Entry{Purge: &wal.Purge{Deleted: fork.state().Changed}}) // It forgets its own verdict.
 		must(0, j.Confirmed(w.Context(), func(ctx context.Context, snap *replica.Snapshot) error {
 			if !slices.ContainsFunc(must(j.Needs(ctx, snap)).Required(), func(l bucket.Link) bool { return l.Key == table }) {
 				t.Error("the state does not name the table among its needs")
