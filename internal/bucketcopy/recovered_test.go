@@ -173,3 +173,19 @@ func TestCopyOfARehearsalFollowsItsPromotion(t *testing.T) {
 		}
 	}
 }
+
+func TestTakeBackBringsLFSObjectsToABucketThatBeganAsACopy(t *testing.T) {
+	t.Parallel()
+	source, moved, to := newSource(t), buckettest.NewMemory(), buckettest.NewMemory()
+	source.commit("acme/web", "one")
+	source.upload("acme/web", "tabled")
+	source.tableLFS("acme/web")
+	pass(t, open(t, source.bucket, moved))
+	must(0, (&bucketcopy.Served{Bucket: moved}).Claim(t.Context(), quiet, false))
+	pass(t, open(t, moved, to))
+	for key := range keysOf(moved, "data/acme/web/") {
+		must(0, moved.Delete(t.Context(), key, "index/acme/web"))
+	}
+	must(0, takeBack(t, to, moved, "index/acme/web", false))
+	wantSame(t, factsOf(t, moved), source.verified())
+}

@@ -180,8 +180,10 @@ func (r *repoCopy) copyLFS(ctx context.Context, n *needs) error {
 }
 
 func (r *repoCopy) copyLFSTable(ctx context.Context, table wal.LFSTable) error {
-	if err := bucket.Look(ctx, r.To, wholePrefix+table.Link.Key); !errors.Is(err, bucket.ErrNotFound) {
-		return err
+	if !r.takesBack { // A bucket that began as a copy has notes which are no longer true.
+		if err := bucket.Look(ctx, r.To, wholePrefix+table.Link.Key); !errors.Is(err, bucket.ErrNotFound) {
+			return err
+		}
 	}
 	keys, err := tabledLFS(ctx, r.From, table)
 	if err != nil {

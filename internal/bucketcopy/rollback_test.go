@@ -121,6 +121,6 @@ func TestRollbackIsNoticedAfterItsHistoryHasExpired(t *testing.T) {
 
 func TestExpiredRollbackOfANewBranchIsNoticedAmongDeletions(t *testing.T) {
 	t.Parallel()
-	err := passAfterExpiry(t, func(s *site) { s.branch("acme/web", "new") }, (*site).deleteQuiet, true)
+	err := passAfterExpiry(t, func(s *site) { s.branch("acme/web", "new") }, func(s *site) { s.collect("acme/web"); s.deleteQuiet() }, true)
 	knownbug.ShowsIf(t, "copy-misses-an-expired-rollback", err == nil, "the copy has given up the branch that the source lost")
 }

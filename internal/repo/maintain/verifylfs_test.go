@@ -83,9 +83,10 @@ func TestVerifyFindsALostLFSObject(t *testing.T) {
 		verify(testRepo, "model")
 		verify(child, "model")
 		upload(s, "model")
-		verify(testRepo, "")
+		verify(testRepo, "model") // The fork still needs the key that was lost.
 		verify(child, "model")
 		upload(fork, "model")
+		verify(testRepo, "")
 		verify(child, "")
 	})
 }

@@ -107,7 +107,7 @@ func (l listed) List(_ context.Context, _, after string, limit int) ([]bucket.In
 func TestALongPageEndsWithAWholeRow(t *testing.T) {
 	var b listed
 	for i := range pageKeys + 10 {
-		b.keys = append(b.keys, bucket.Info{Key: fmt.Sprintf("data/a/large/0/%024d.record", i), Size: 1})
+		b.keys = append(b.keys, bucket.Info{Key: fmt.Sprintf("data/a/large/0/%024d.pack", i), Size: 1})
 	}
 	b.keys = append(b.keys, bucket.Info{Key: wal.Repo("a/small").NewKey(0, wal.KindRecord), Size: 1})
 	page, err := Read(t.Context(), b, adminOf("*"), Query{Limit: 100})

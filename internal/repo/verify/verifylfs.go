@@ -41,6 +41,9 @@ func (v *verifier) verifyLFS(ctx context.Context) error {
 		return err
 	}
 	errLent := v.verifyLent(ctx) // It finds which deleted repositories live on under other names.
+	if errLent != nil {
+		v.livesOn = undeletedIn(v.snap.State)
+	}
 	return cmp.Or(v.eachLineage(ctx, func(of wal.Incarnation, _ []wal.Ancestor) error {
 		if v.livesOn[of] {
 			return nil
