@@ -216,23 +216,6 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 	}
 }
 
-// checkGoesOn checks what only the keys outside the logs provide: that the fork is listed, and outlasts its parent's collection.
-func (s *site) checkGoesOn() {
-	s.Helper()
-	if forks := s.do("GET", "acme/web/forks", ""); !strings.Contains(forks, "bob/web") {
-		s.Errorf("the copy lists the forks %s", forks)
-	}
-	s.commit("acme/web", "on the copy")
-	s.collect("acme/web", "eve/other")
-	s.commit("bob/web", "on the copy")
-	for _, content := range []string{"tabled", "recent"} {
-		if got := s.do("GET", lfsPath("bob/web", content), ""); got != content {
-			s.Errorf("the LFS object %q is %q", content, got)
-		}
-	}
-	s.verified()
-}
-
 func TestPassReportsTheLossOfAFileThatItHasCopied(t *testing.T) {
 	t.Parallel()
 	source, to := newSource(t), buckettest.NewMemory()

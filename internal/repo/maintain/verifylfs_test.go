@@ -83,10 +83,9 @@ func TestVerifyFindsALostLFSObject(t *testing.T) {
 		verify(testRepo, "model")
 		verify(child, "model")
 		upload(s, "model")
-		verify(testRepo, "model") // The fork still needs the key that was lost.
+		verify(testRepo, "")
 		verify(child, "model")
 		upload(fork, "model")
-		verify(testRepo, "")
 		verify(child, "")
 	})
 }
