@@ -334,7 +334,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A copy misses a rollback whose traces have all expired](bugs/open/copy-misses-an-expired-rollback.md)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
 1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/open/mirror-deletes-what-its-host-hides.md)
-1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/open/own-connections-behind-a-pool.md)
+1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/open/own-connections-behind-a-pool.md) (partly fixed)
 1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/open/prune-through-the-active-view.md) (partly fixed)
 1. [A sweep's deletion that lands after a rollback removes a file that the older log needs](bugs/open/rollback-meets-a-deletion.md)
 1. [Three rollbacks during one commit can leave a log that names a missing file](bugs/open/rollbacks-to-and-fro.md)
@@ -350,6 +350,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
+1. [A log at position 2⁴⁸ shares positions with its import](bugs/open/positions-run-out.md)
 1. [A `--push` that is started again does not know what it had copied](bugs/open/push-mirror-has-no-record.md)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
 
@@ -379,6 +380,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [Under overload a cluster finishes less, and can leave outcomes unknown](bugs/open/overload-slows-the-committer.md)
+1. [Some promises are wider than the manual, and than the system](bugs/open/promises-wider-than-the-manual.md)
 1. [A purge ends `--keep` early for a stranger with an erased fork's name](bugs/open/purge-shortens-a-strangers-keep.md)
 1. [`--push` cannot create `refs/heads/x` on a host that has `refs/heads/refs/heads/x`](bugs/open/push-mirror-cannot-name-a-namesake.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)

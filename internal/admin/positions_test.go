@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -142,6 +143,18 @@ func TestExportOfALogThatIsAheadOfTheClockIsImported(t *testing.T) {
 			checkRefused(t, c, cursor)
 		}
 	}
+}
+
+func TestImportOfALogAtTheLimitSharesNoPosition(t *testing.T) {
+	t.Parallel()
+	lost, backup := testcluster.Start(t, testcluster.Config{}), filepath.Join(t.TempDir(), "web.git")
+	commitMany(t, lost, 1)
+	skip(t, lost, wal.MaxSkip)
+	viaServer(t, lost).run("export", "acme/web", backup)
+	cursor := commitMany(t, lost, 50)
+	c := testcluster.Start(t, testcluster.Config{})
+	viaServer(t, c).run("import", "acme/web", backup)
+	knownbug.ShowsIf(t, "positions-run-out", commitMany(t, c, 1) <= cursor, "a new event has a position of the old log")
 }
 
 func TestSkippedPositionsAreNoBacklog(t *testing.T) {
