@@ -118,10 +118,10 @@ func createMerge(x *exchange) error {
 		return x.reply(http.StatusOK, Mergeable{result.Position, request.Target, result.Tree})
 	}
 	receipt, err := answerChange(x, c)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	}
-	if request.WaitForChecks {
+	case request.WaitForChecks:
 		return x.reply(http.StatusAccepted, Logged{receipt.Verdict.Position})
 	}
 	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New})

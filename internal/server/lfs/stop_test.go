@@ -195,3 +195,16 @@ func TestPushOfADamagedObjectFails(t *testing.T) {
 		t.Error("the push succeeded without its object")
 	}
 }
+
+func TestStalePushStopsNoOtherClientOfItsToken(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s := c.Servers[0]
+	change(t, c, "PUT", "acme/web")
+	stale := linkFor(t, c, "upload", "late")
+	change(t, c, "DELETE", "acme/web")
+	change(t, c, "PUT", "acme/web")
+	s.Do("PUT", stale, c.Token, strings.NewReader("late"), "User-Agent", "git-lfs/3")
+	status, _ := s.Do("POST", "/acme/web.git/info/lfs/objects/batch", c.Token, batchOf("upload", "new"), "Content-Type", mediaType, "User-Agent", "git-lfs/3")
+	knownbug.ShowsIf(t, "lfs-push-outlives-repository", status == http.StatusConflict, "another client's new upload is refused")
+}

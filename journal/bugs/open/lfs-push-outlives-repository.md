@@ -26,7 +26,7 @@
   For the same reason those clients share a stop: one's stale push gets the other's batches refused, and the other's new push ends the stop.
   To take the objects and hide them until a push points to them would break `lfs`, by which an accepted object is served.
 - **Test:** `TestUploadsOfAPushEndWithItsRepository`, `TestUploadsDoNotReviveADeletedName`, `TestRefusalOfALinkIsFinal`, `TestUploadsOfAPushDoNotReachAnotherSubjectsSuccessor`, `TestLinksAreForOneRepository`, `TestStopBindsOneTokenAndLapses` and `TestPushOfADamagedObjectFails` in `lfs`;
-  `TestSweepDeletesOnlyLapsedStops` in `maintain`. `TestDeletionJustBeforeABatchEndsAPush` is expected to fail.
+  `TestSweepDeletesOnlyLapsedStops` in `maintain`. `TestDeletionJustBeforeABatchEndsAPush` and `TestStalePushStopsNoOtherClientOfItsToken` are expected to fail.
 - **Cost:** git-lfs prints only "Invalid status for PUT …: 300" for such an upload. A stopped token's `git lfs push` is refused for 5 minutes, and so may be a new `git push` of its own while the old one still runs.
   Under a name that has ever been deleted, each push and each batch of uploads reads one more key.
   In the 5 minutes after a deletion, a bare `git lfs push` to another subject's successor must follow a `git push --dry-run`.
