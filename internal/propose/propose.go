@@ -158,3 +158,6 @@ func (s *Set) committed(repo wal.Repo, head commit.Head, added commit.Added) {
 
 // Format returns the bucket's format level, as this server last read it.
 func (s *Set) Format() wal.Format { return s.config.Level.Format() }
+
+// CatchUpWithLevel precedes a step that gives something up at a lower format level.
+func (s *Set) CatchUpWithLevel(ctx context.Context) error { return s.config.Level.CatchUp(ctx) }

@@ -140,6 +140,18 @@ func (l *Level) Raise(ctx context.Context, to wal.Format) error {
 	}
 }
 
+// CatchUp takes up a raise that [Level.Watch] has yet to see.
+func (l *Level) CatchUp(ctx context.Context) error {
+	if l == nil || l.Format() == wal.NewestFormat {
+		return nil
+	}
+	format, _, err := l.stored(ctx)
+	if err == nil && format > l.Format() {
+		l.format.Store(uint32(format))
+	}
+	return err
+}
+
 // Watch follows the bucket's level until ctx ends, or it is this build's newest. It says that an older one should be raised.
 func (l *Level) Watch(ctx context.Context, log *slog.Logger) {
 	if l.Format() < wal.NewestFormat {

@@ -49,6 +49,9 @@ func (f *forker) prepareUndelete(ctx context.Context, snap *replica.Snapshot, ch
 	fork.Past = m.PastOf(deleted)
 	if shift := fork.Past.ShiftFor(child); child.Repo != snap.Repo && shift > 0 {
 		fork.ShiftPast(shift)
+		if err := f.Replicas.CatchUpWithLevel(ctx); err != nil {
+			return nil, err
+		}
 		if f.parent.Replica.Format() < wal.Format7 {
 			fork.Past = nil
 		}

@@ -1,0 +1,45 @@
+package maintain
+
+import (
+	"testing"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/level"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+func TestUndeleteJustAfterTheLevelIsRaisedKeepsItsPast(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		w.level = must(level.Open(w.Context(), w.bucket))
+		must(0, w.level.Raise(w.Context(), wal.Format6))
+		s := w.start()
+		s.pushMany(git.ID{}, 0, 2)
+		s.on(renamed).pushMany(git.ID{}, 2, 2)
+		s.on(renamed).deleteRepository()
+		must(0, must(level.Open(w.Context(), w.bucket)).Raise(w.Context(), wal.Format7))
+		if len(s.rename(renamed).state().Past) == 0 {
+			t.Error("its history has been left behind")
+		}
+	})
+}
+
+func TestDepartureFromBeforeAnUndeleteIsFound(t *testing.T) {
+	t.Parallel()
+	inNewWorld(t, func(w *world) {
+		s := w.start()
+		old := s.push("topic", git.ID{}, adding(blob(1, 100)))
+		s.delete("topic", old)
+		for _, name := range []wal.Repo{testRepo, renamed} {
+			s = s.rename(name)
+			found := 0
+			for e, err := range history.Find(w.Context(), s.state(), readFrom(w.bucket), 0, []history.Departure{{Ref: "refs/heads/topic", From: old}}) {
+				found += len(must(e, err).Updates)
+			}
+			if found != 1 {
+				t.Errorf("%s has %d departures; want the branch's deletion", name, found)
+			}
+		}
+	})
+}
