@@ -331,7 +331,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Lost data
 
 1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/open/address-moves-to-a-copy.md)
-1. [A copy misses a rollback whose traces have all expired](bugs/open/copy-misses-an-expired-rollback.md)
+1. [A cache evicts the only copy of a file that the bucket has lost](bugs/open/cache-evicts-the-only-copy.md)
+1. [A copy can miss a rollback whose traces have all expired](bugs/open/copy-misses-an-expired-rollback.md)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
 1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/open/mirror-deletes-what-its-host-hides.md)
 1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/open/own-connections-behind-a-pool.md) (partly fixed)
@@ -349,10 +350,13 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/open/fork-of-a-forgotten-name-unlisted.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
+1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/open/log-at-the-limit-shares-positions.md)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
-1. [A log at position 2⁴⁸ shares positions with its import](bugs/open/positions-run-out.md)
+1. [A pass does not report the source's loss of a file that the copy has](bugs/open/pass-misses-a-loss-that-it-has-copied.md)
 1. [A `--push` that is started again does not know what it had copied](bugs/open/push-mirror-has-no-record.md)
+1. [A rescue can give a ref the value of a refused push](bugs/open/rescue-guesses-a-ref.md)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
+1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md)
 
 #### Security
 
@@ -493,6 +497,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The sweep deleted keys that Kedge had not written](bugs/fixed/sweep-deletes-foreign-keys.md)
 1. [A sweep that was paused missed a fork of a fork](bugs/fixed/sweep-misses-a-fork-of-a-fork.md)
 1. [An undelete that was cut off left a fork that its parent's purge destroyed](bugs/fixed/undelete-cut-off.md)
+1. [An undelete just after the raise to level 7 drops its history](bugs/fixed/undelete-just-after-raise-drops-history.md)
 1. [After a rename, collection took history that was inside its window](bugs/fixed/undeleted-history-expires-early.md)
 1. [An upload that was damaged behind a gateway was acknowledged](bugs/fixed/upload-without-checksum.md)
 1. [Git with another User-Agent had no position, and its late push applied](bugs/fixed/user-agent-loses-position.md)
@@ -506,6 +511,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Another pack's index made a lookup find an object that was not there](bugs/fixed/another-index-invents-an-object.md)
 1. [A clone that had begun still broke in three ways](bugs/fixed/answer-gaps.md)
 1. [An earlier position was read with today's default branch](bugs/fixed/at-takes-todays-default-branch.md)
+1. [One bad read marked a sound LFS object as damaged](bugs/fixed/bad-read-marks-an-lfs-object.md)
 1. [A batch offered an LFS object that was known to be damaged, so a client deleted the last good copy](bugs/fixed/batch-vouches-for-damaged.md)
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
 1. [`kedge clone URL ../x` cloned elsewhere after a symbolic link](bugs/fixed/clone-dot-dot-through-a-link.md)
@@ -551,6 +557,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`git push --mirror` landed a stored ref named `refs/for/main`](bugs/fixed/mirror-push-lands.md)
 1. [A mirror took another folder than Git, itself, or patterns that match nothing](bugs/fixed/mirror-takes-wrong-arguments.md)
 1. [A mistyped collection on the backup ended the copying](bugs/fixed/mistyped-gc-ends-the-backup.md)
+1. [A state's needs left out the tables of an erased fork](bugs/fixed/needs-omit-an-erased-forks-tables.md)
 1. [`gc` of a new repository failed while it was being cloned](bugs/fixed/new-repository-held-back.md)
 1. [One flipped bit in one pack's index made a rescue export nothing](bugs/fixed/one-bit-empties-the-rescue.md)
 1. [A folder's next page was empty after a deletion, and a short prefix listed every ref](bugs/fixed/pages-and-prefixes.md)
@@ -600,10 +607,12 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A retry whose body stalled made the clients call a commit refused](bugs/fixed/stalled-retry-called-refused.md)
 1. [A token's view that ended in a star showed only the default branch](bugs/fixed/star-in-a-tokens-view.md)
 1. [Through a view's URL, a submodule got its parent's files](bugs/fixed/submodule-through-view.md)
+1. [After a move, `take-back` left out the LFS objects](bugs/fixed/take-back-skips-lfs-after-a-move.md)
 1. [A landing garbled a commit in Latin-1, and two files were listed under one name](bugs/fixed/text-that-is-not-utf8.md)
 1. [A second undelete emptied the list of forks](bugs/fixed/twice-undeleted-parent-lists-no-forks.md)
 1. [Calls no longer shared connections with the pings and checks that guarded them](bugs/fixed/two-pools-of-connections.md)
 1. [A second undelete hid the loss of an LFS object](bugs/fixed/undelete-forgets-lost-lfs.md)
+1. [The guards against repeats do not see events from before an undelete](bugs/fixed/undelete-hides-earlier-events.md)
 1. [On a copy, a repository that was undeleted under a new name lost its past](bugs/fixed/undelete-on-a-copy-hides-its-past.md)
 1. [A fork that was put back, deleted and undeleted was called damaged](bugs/fixed/undeleted-fork-names-lost-files.md)
 1. [Undoing a restore left the wrong default branch](bugs/fixed/undoing-a-restore-loses-default-branch.md)
@@ -618,6 +627,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`verify` called a repository sound that had lost an LFS object](bugs/fixed/verify-misses-lost-lfs.md)
 1. [`verify` took the purge of a deleted repository for a loss of its LFS objects](bugs/fixed/verify-overtaken-by-purge.md)
 1. [`verify` passed a damaged record whose bytes the index still had](bugs/fixed/verify-skips-kept-record.md)
+1. [`verify` of a parent skipped the files that only its forks needed](bugs/fixed/verify-skips-what-forks-need.md)
 1. [One refused push made `verify` call a lost repository sound](bugs/fixed/verify-sound-after-refused-push.md)
 1. [`verify` called a fork sound whose inherited ref table was lost](bugs/fixed/verify-young-fork.md)
 1. [Under a view with `|` or `{`, Git said "rejected" of a push that was made](bugs/fixed/view-loses-its-label.md)
@@ -766,6 +776,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A gateway's timeout failed every deletion of many keys](bugs/fixed/deletion-behind-a-gateway.md)
 1. [A busy server's drain closes, with no answer, requests that it had not yet read](bugs/fixed/drain-drops-unread.md)
 1. [SIGTERM failed a running `gc`, `verify` or `sweep`](bugs/fixed/drain-ends-jobs.md)
+1. [A drain failed a running `import --replace`](bugs/fixed/drain-fails-a-restore.md)
 1. [A peer said that it had written an earlier build's list of files in use, and had not](bugs/fixed/earlier-builds-list-not-written.md)
 1. [Deletions that delete nothing are logged past every limit](bugs/fixed/empty-deletions-pass-limits.md)
 1. [Every server that was in demand copied the large blobs](bugs/fixed/every-server-copies-large-blobs.md)

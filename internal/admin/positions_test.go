@@ -154,7 +154,7 @@ func TestImportOfALogAtTheLimitSharesNoPosition(t *testing.T) {
 	cursor := commitMany(t, lost, 50)
 	c := testcluster.Start(t, testcluster.Config{})
 	viaServer(t, c).run("import", "acme/web", backup)
-	knownbug.ShowsIf(t, "positions-run-out", commitMany(t, c, 1) <= cursor, "a new event has a position of the old log")
+	knownbug.ShowsIf(t, "log-at-the-limit-shares-positions", commitMany(t, c, 1) <= cursor, "a new event has a position of the old log")
 }
 
 func TestSkippedPositionsAreNoBacklog(t *testing.T) {

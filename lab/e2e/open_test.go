@@ -132,13 +132,13 @@ func TestInvalidRequestsKeyKeepsItsAnswer(t *testing.T) {
 	c := start(t, config{})
 	s := c.Servers[0]
 	seed(t, c, s.Remote("acme/web"), files{"f": "1"})
-	create := func(ref string) int {
-		body := strings.NewReader(fmt.Sprintf(`{"branch": %q, "message": "m", "files": [{"path": "f", "content": "2"}]}`, ref))
+	create := func(field string) int {
+		body := strings.NewReader(fmt.Sprintf(`{%q: "main", "message": "m", "files": [{"path": "f", "content": "2"}]}`, field))
 		status, _ := s.Do(http.MethodPost, "/api/v1/repos/acme/web/commits", c.Token, body, "Idempotency-Key", "k")
 		return status
 	}
-	if status := create("a..b"); status != http.StatusBadRequest {
-		t.Fatalf("a bad name got %d", status)
+	if status := create("brunch"); status != http.StatusBadRequest {
+		t.Fatalf("a bad field got %d", status)
 	}
-	knownbug.ShowsIf(t, "promises-wider-than-the-manual", create("main") == http.StatusCreated, "the key got a second answer")
+	knownbug.ShowsIf(t, "promises-wider-than-the-manual", create("branch") == http.StatusCreated, "the key got a second answer")
 }
