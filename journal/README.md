@@ -366,6 +366,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Crash or hang
 
+1. [Hundreds of large API commits at once are served one at a time](bugs/open/burst-of-large-commits.md)
 1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md)
 1. [Some long waits were seen once, and never traced](bugs/open/waits-that-were-not-traced.md)
 
@@ -712,7 +713,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A few small requests took a server past 6 GB](bugs/fixed/answers-fill-memory.md)
 1. [After a brief outage, requests waited a minute for each other's memory](bugs/fixed/backlog-jams-memory.md)
 1. [Slow readers of an earlier position's bundle filled a server's memory](bugs/fixed/bundles-of-many-refs.md)
-1. [Hundreds of large API commits at once were served one at a time](bugs/fixed/burst-of-large-commits.md)
 1. [A mapped file that was cut short ended the process](bugs/fixed/cache-cut.md)
 1. [A checkpoint that could not be read was awaited for ever](bugs/fixed/checkpoint-awaited-for-ever.md)
 1. [A fork could wait for its parent's checkpoint without a bound](bugs/fixed/fork-waits-without-bound.md)

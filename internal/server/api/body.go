@@ -13,7 +13,6 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/repo/push"
-	"kedge.dev/kedge/internal/server/flow"
 )
 
 const (
@@ -32,7 +31,7 @@ const (
 
 // body reads the request's body, whatever its Content-Type says. A byte-order mark, as Windows saves one, gives its encoding.
 func (x *exchange) body(limit int64) ([]byte, error) {
-	sent := flow.KeptBody(x.ctx, http.MaxBytesReader(x.w, x.r.Body, limit), x.r.ContentLength, limit, bodyMemoryFactor)
+	sent := cost.Reader(x.ctx, http.MaxBytesReader(x.w, x.r.Body, limit), bodyMemoryFactor, bodyMemoryFactor*limit)
 	data, err := io.ReadAll(transform.NewReader(sent, unicode.BOMOverride(transform.Nop)))
 	switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {
 	case tooLarge:

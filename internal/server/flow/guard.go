@@ -32,7 +32,6 @@ const (
 	freeWriteBytes = 4 << 10
 	// Whatever a handler does with a body, it keeps about bodyFactor times its first maxKeptBodyBytes in memory.
 	bodyFactor       = 3
-	bodyPurpose      = "body"
 	maxKeptBodyBytes = 1 << 20
 )
 
@@ -278,7 +277,7 @@ func (b *body) Read(p []byte) (int, error) {
 	t := b.ticket
 	n, err := b.receive(p)
 	if b.read-int64(n) < maxKeptBodyBytes && b.read > freeWriteBytes {
-		err = cmp.Or(t.Reserve(bodyPurpose, bodyFactor*min(b.read, maxKeptBodyBytes)), err)
+		err = cmp.Or(t.Reserve("body", bodyFactor*min(b.read, maxKeptBodyBytes)), err)
 	}
 	// TLS gives a long body a record at a time. A turn for each would be a wait for each.
 	if n > freeWriteBytes && (b.read < bodyStepBytes || b.read-b.lastTurn >= bodyStepBytes) {

@@ -74,9 +74,6 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err == nil && query.Has("read") {
 		_, err = io.Copy(io.Discard, cost.Reader(r.Context(), r.Body, number("factor"), 80*mib))
 	}
-	if err == nil && query.Has("keep") {
-		_, err = io.Copy(io.Discard, KeptBody(r.Context(), r.Body, r.ContentLength, 16*mib, 4))
-	}
 	if err = cmp.Or(err, compute(t, time.Duration(number("work"))*time.Second, new(atomic.Int64))); err != nil {
 		w.WriteHeader(http.StatusTeapot)
 		return
