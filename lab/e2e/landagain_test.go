@@ -20,5 +20,21 @@ func TestRepeatedLandingAddsNoLineTwiceToAUnion(t *testing.T) {
 		edit("head\nabove\nmine\nbelow\n")
 		bob.Fails("NEWS", "push", "-o", "strategy="+strategy, remote, forMain)
 		checkRef(t, ann, remote, "refs/heads/main", "main")
+		edit("head\nabove\n") // Once reverted, it can land again.
+		land(t, bob, remote, "strategy="+strategy)
 	}
+}
+
+// A copy of the first line makes the second merge clean.
+func TestRepeatedSquashThatMergesCleanlyAddsNoLineTwiceToAUnion(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "NEWS": "h1\nh2\n"})
+	bob := c.Clone(t, remote)
+	bob.Commit(files{"NEWS": "m2\nh1\nm1\nh2\n"})
+	land(t, bob, remote, "strategy=squash")
+	ann.Git("pull", "--ff-only", remote, "main")
+	ann.Commit(files{"NEWS": "h1\na3\nm2\nh1\nm1\nh2\nb5\n"})
+	ann.Git("push", remote, "main")
+	bob.Fails("NEWS", "push", "-o", "strategy=squash", remote, forMain)
 }

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 
@@ -59,7 +60,7 @@ func (m *merger) content(path string, v versions) ([]byte, error) {
 	}
 	lines := lineMerger{Differ: m.differ, base: texts[0], ours: texts[1], theirs: texts[2]}
 	merged, err := lines.merge(driver == "=union")
-	if err == nil && lines.united {
+	if err == nil && driver == "=union" && doublesALine(contents[0], contents[1], contents[2], merged) {
 		if taken, err := m.wasTaken(); taken || err != nil {
 			return nil, cmp.Or(err, errUnclean)
 		}
@@ -81,4 +82,25 @@ func (m *merger) text(v version) ([]byte, error) {
 		return nil, errUnclean
 	}
 	return content, err
+}
+
+// doublesALine reports whether a merge adds once more a line that they added, and that we have already. Blank ones do not count.
+func doublesALine(base, ours, theirs, merged []byte) bool {
+	counts := make(map[string]*[4]int)
+	for i, text := range [][]byte{theirs, base, ours, merged} {
+		for line := range bytes.Lines(text) {
+			line = bytes.TrimSpace(line)
+			if n := counts[string(line)]; n != nil {
+				n[i]++
+			} else if i == 0 && len(line) > 0 {
+				counts[string(line)] = &[4]int{1}
+			}
+		}
+	}
+	for _, n := range counts {
+		if inTheirs, inBase, inOurs, inMerged := n[0], n[1], n[2], n[3]; min(inTheirs, inOurs) > inBase && inMerged > inOurs {
+			return true
+		}
+	}
+	return false
 }
