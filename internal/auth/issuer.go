@@ -3,6 +3,7 @@ package auth
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -28,12 +29,19 @@ type Issuer struct {
 }
 
 // Trust makes the issuer's tokens, and those narrowed from them, the only valid ones. It may be called again with other keys.
-func (k *Keys) Trust(issuer *Issuer) { k.trusted.Store(&trust{issuer: issuer}) }
+func (k *Keys) Trust(issuer *Issuer) {
+	next := &trust{issuer: issuer, since: time.Now()}
+	if last := k.trusted.Load(); last != nil && reflect.DeepEqual(last.issuer, issuer) {
+		next.since = last.since
+	}
+	k.trusted.Store(next)
+}
 
 // trust is who may sign, with the tokens that have passed under those rules.
 type trust struct {
 	// issuer is nil if the cluster's secret signs.
 	issuer   *Issuer
+	since    time.Time
 	verified grantCache
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 )
@@ -19,21 +20,26 @@ func (g *Grant) Signers() []Signer { return g.signers }
 // CheckSigners fails unless a token that rests on those keys would still be taken.
 func (k *Keys) CheckSigners(signers []Signer) error {
 	issuer := k.trusted.Load().issuer
-	var secrets, public []Signer
-	for _, key := range k.tokenKeys {
-		secrets = append(secrets, signerOf(key, nil))
-	}
+	var public []Signer
 	if issuer != nil {
 		for _, key := range issuer.Keys {
 			public = append(public, signerOf(key.Key, issuer))
 		}
 	}
 	isPublic := func(s Signer) bool { return slices.Contains(public, s) }
-	removed := func(s Signer) bool { return !isPublic(s) && !slices.Contains(secrets, s) }
+	removed := func(s Signer) bool { return !isPublic(s) && !k.HasSecret([]Signer{s}) }
 	if slices.ContainsFunc(signers, removed) || (issuer != nil && !slices.ContainsFunc(signers, isPublic)) {
 		return fmt.Errorf("%w: the key that signed it is no longer trusted", ErrInvalid)
 	}
 	return nil
+}
+
+// SetAt returns when the keys last changed. They cannot tell whether one that was in use later has been removed, or is new.
+func (k *Keys) SetAt() time.Time { return k.trusted.Load().since }
+
+// HasSecret reports whether one of the signers is among the secrets. The keys may be nil.
+func (k *Keys) HasSecret(signers []Signer) bool {
+	return k != nil && slices.ContainsFunc(k.tokenKeys, func(key []byte) bool { return slices.Contains(signers, signerOf(key, nil)) })
 }
 
 // signerOfToken is for a token that has been verified.

@@ -327,7 +327,7 @@ func (s *server) assemble(others peers) {
 	s.revoked = revocation.New(revocation.Config{Bucket: s.bucket, Replicas: s.replicas, Peers: others, Passive: others == nil})
 
 	s.uploadPack = upload.NewServer(s.cache.TempDir(), s.memoBytes())
-	s.gate = &access.Gate{Keys: s.Keys, Replicas: s.replicas, Revoked: s.revoked.Check}
+	s.gate = &access.Gate{Keys: s.Keys, PreviousKeys: s.PreviousKeys, Replicas: s.replicas, Revoked: s.revoked.Check}
 	s.gate.Spellings = spelling.New(s.bucket, s.replicas, s.Log)
 	s.gate.Lander = land.New(land.Config{
 		Replicas: s.replicas, Limits: s.Limits, Now: s.Now, Log: s.Log, Metrics: s.metrics,

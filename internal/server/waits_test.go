@@ -71,3 +71,31 @@ func TestAWaitingLandingDoesNotOutlastItsSecret(t *testing.T) {
 		}
 	}
 }
+
+// Both servers run before the landing waits, as in the middle of a change of the secret.
+func TestAWaitingLandingIsDroppedOnlyForASecretThatWasRemoved(t *testing.T) {
+	t.Parallel()
+	for _, removed := range []bool{false, true} {
+		w := newWorld(t)
+		s := w.newScene(doorRow{effect: pushes, topic: true}, doorEvent{})
+		withGate(s)
+		stranger, grant := w.other.gate, must(w.keys.Verify(w.admin))
+		w.keys = must(auth.ParseKeys(auth.NewSecret()))
+		if removed {
+			stranger.PreviousKeys = w.keys
+		}
+		first, firstToken := w.other, w.admin
+		second, secondToken := w.start(w.other.bucket.Client(), nil), must(w.keys.Mint(*grant))
+		w.other, w.admin = second, secondToken
+		s.post("/merges", waitOnGated)
+		w.other, w.admin = first, firstToken
+		s.post("/checks", `{"commit": "`+s.valueOf("topic")+`", "name": "ci", "state": "success"}`)
+		_ = stranger.Lander.LandReady(t.Context(), s.repo) // It fails if it cannot tell.
+		w.other, w.admin = second, secondToken
+		s.position() // No hint passes between them.
+		must(0, second.gate.Lander.LandReady(t.Context(), s.repo))
+		if dropped := s.valueOf("gated") == s.tip; dropped != removed {
+			t.Errorf("the events are %s; want the landing to be dropped: %v", s.call("GET", apiRepo+"/events", ""), removed)
+		}
+	}
+}

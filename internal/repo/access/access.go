@@ -79,6 +79,8 @@ type Gate struct {
 	Replicas *propose.Set
 	// Revoked fails for a token that is revoked, or may be. It may be nil.
 	Revoked func(context.Context, *auth.Grant) error
+	// PreviousKeys has the secrets that were replaced. It may be nil.
+	PreviousKeys *auth.Keys
 	// Limits may be nil.
 	Limits *limit.Keeper
 	Lander *land.Lander
@@ -122,10 +124,15 @@ func (g *Gate) Recheck(ctx context.Context, grant *auth.Grant) error {
 	return g.checkRevoked(ctx, grant)
 }
 
+var errUnknownSigner = errors.New("another server took its token, and this one has yet to be given the key that signed it")
+
 // Ended is [land.Config.Ended].
-func (g *Gate) Ended(ctx context.Context, grant *auth.Grant, signers []auth.Signer) (reason string, _ error) {
+func (g *Gate) Ended(ctx context.Context, grant *auth.Grant, signers []auth.Signer, validAt time.Time) (reason string, _ error) {
 	if len(signers) > 0 { // Before format 7 none were stored.
 		if err := g.Keys.CheckSigners(signers); err != nil {
+			if g.Keys.SetAt().Before(validAt) && !g.PreviousKeys.HasSecret(signers) {
+				return "", errUnknownSigner
+			}
 			return err.Error(), nil
 		}
 	}

@@ -39,8 +39,9 @@ type storedOrder struct {
 	Parents     []string      `cbor:"9,keyasint,omitempty"`
 	ExpiresUnix int64         `cbor:"10,keyasint"`
 	Accounts    []wal.Account `cbor:"11,keyasint,omitempty"`
-	// Signers is stored from format 7 on.
-	Signers []auth.Signer `cbor:"200,keyasint,omitempty"`
+	// Signers, and when a server still trusted them, are stored from format 7 on.
+	Signers           []auth.Signer `cbor:"200,keyasint,omitempty"`
+	TrustedUnixMicros int64         `cbor:"201,keyasint,omitempty"`
 }
 
 // beginWait logs a landing that has been tried, and is to wait for its checks.
@@ -51,6 +52,7 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request) (
 	}
 	if t.Format() >= wal.Format7 {
 		stored.Signers = r.Grant.Signers()
+		stored.TrustedUnixMicros = r.Arrived.UnixMicro()
 	}
 	order, err := cbor.Marshal(stored)
 	if err != nil {
@@ -156,7 +158,7 @@ func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State
 		return o
 	}
 	// A revocation is forgotten once its token has expired, so no landing may outlast that.
-	reason, err := l.Ended(ctx, grant, stored.Signers)
+	reason, err := l.Ended(ctx, grant, stored.Signers, time.UnixMicro(stored.TrustedUnixMicros))
 	if err == nil && reason == "" {
 		reason, err = l.lacksLFS(ctx, p, newOrder(), r)
 	}
