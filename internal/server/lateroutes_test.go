@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -9,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/pktline"
@@ -316,4 +319,21 @@ func TestUnreadForcedUpdateWithNoKeyAndNoPosition(t *testing.T) {
 	h.happen(h.other)
 	h.send(whole)
 	h.wantNoChange("on its way")
+}
+
+// Only a conflict has a client send the deletion that may race.
+func TestDeletionThatRefusalsOvertakeIsAConflict(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).newScene(doorRow{effect: pushes}, doorEvent{})
+	s.configure(s.other, wal.Settings{Protections: []wal.Protection{{Pattern: "refs/*", Writers: []string{"nobody"}}}})
+	// The token is checked after each snapshot is taken.
+	s.tested.gate.Revoked = func(context.Context, *auth.Grant) error {
+		change := fmt.Sprintf(`{"updates": [{"ref": "new", "new": "{tip}"}], "idempotency_key": %q}`, rand.Text())
+		_, _ = s.try(s.other, "POST", s.expand(apiRepo+"/refs"), s.expand(change)) // It is refused.
+		return nil
+	}
+	_, err := s.try(s.tested, "DELETE", s.expand(fmt.Sprint(apiRepo, "?since=", s.position().Position)), "")
+	if err == nil || !strings.Contains(err.Error(), `"conflict"`) {
+		t.Errorf("got %v, want a conflict", err)
+	}
 }

@@ -137,10 +137,14 @@ func createAs(x *exchange, request NewRepo) (err error) {
 	return x.reply(http.StatusCreated, created)
 }
 
+// exclusiveAttempts bounds the tries of a deletion that must directly follow its snapshot. Logged refusals can overtake every one.
+const exclusiveAttempts = 4
+
 func deleteRepo(x *exchange) error {
 	if err := x.Maintain.AwaitRoom(x.ctx, x.caller); err != nil {
 		return err
 	}
+	attempts := 0
 	verdict, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
 		if !s.RoomForPartingHooks() {
 			full := refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
@@ -152,7 +156,12 @@ func deleteRepo(x *exchange) error {
 			full.Message = "the name has been deleted too often; it can be again once earlier deletions have left the retention window"
 			return wal.Entry{}, full
 		}
-		return x.caller.Deletion(s, x.mayOverwrite())
+		e, err := x.caller.Deletion(s, x.mayOverwrite())
+		attempts++
+		if err == nil && e.Delete.Exclusive && attempts > exclusiveAttempts {
+			err = &access.Denial{Cause: access.Conflict, Reason: "the repository is too busy to delete at a position; stop its writers, or add the header " + raceHeader}
+		}
+		return e, err
 	}))
 	if err != nil {
 		return err
