@@ -44,17 +44,46 @@ func (c *Client) Create(ctx context.Context, repo string) error {
 }
 
 // CallToCreate is [Call] for a route that gives a name a repository. The request does nothing once the name has had another.
+// Nor does a fork or an undelete take a later repository of its source's name.
 func CallToCreate[T any](ctx context.Context, c *Client, repo, method, path string, body any) (answer T, _ error) {
 	now, isFree, err := c.position(ctx, repo)
 	if err != nil {
 		return answer, err
 	}
-	answer, err = Call[T](ctx, c, method, path, url.Values{"free_since": {strconv.FormatUint(now, 10)}}, body)
+	var source struct{ Position uint64 }
+	if from := subjectOf(path); from != path && from != "repos/"+repo {
+		source, err = Call[struct{ Position uint64 }](ctx, c, http.MethodGet, from, nil, nil)
+		if deleted, ok := errors.AsType[*Error](err); ok && deleted.Position > 0 {
+			source.Position = deleted.Position
+		} else if err != nil {
+			return answer, err
+		}
+	}
+	answer, err = callDated[T](ctx, c, method, path, url.Values{"free_since": {strconv.FormatUint(now, 10)}}, source.Position, body)
 	// If the name was taken, or the token does not cover it, then that holds for every copy.
 	if unknown, ok := errors.AsType[*Error](err); ok && !isFree {
 		err = unknown.Refusal()
 	}
 	return answer, err
+}
+
+// subjectOf returns the path that gives a change's position: its repository's, or else its own.
+func subjectOf(path string) string {
+	parts := strings.SplitN(path, "/", 4)
+	return strings.Join(parts[:min(len(parts), 3)], "/")
+}
+
+// callDated adds since to the query, unless it is zero. In mid-upgrade a server may not yet take one on the route.
+func callDated[T any](ctx context.Context, c *Client, method, path string, query url.Values, since uint64, body any) (T, error) {
+	if since > 0 {
+		query.Set("since", strconv.FormatUint(since, 10))
+		answer, err := Call[T](ctx, c, method, path, query, body)
+		if refusal, ok := errors.AsType[*Error](err); !ok || !strings.HasPrefix(refusal.Message, `unknown query parameter "since"`) {
+			return answer, err
+		}
+		query.Del("since")
+	}
+	return Call[T](ctx, c, method, path, query, body)
 }
 
 // Fork makes a repository with the refs of another. It copies no objects, so it is quick whatever their size.
@@ -115,15 +144,14 @@ func (c *Client) Delete(ctx context.Context, repo string) error {
 // of the path itself, as for hooks and limits. However late the request then arrives, it undoes no newer change.
 func CallSince[T any](ctx context.Context, c *Client, method, path string, body any) (answer T, _ error) {
 	c = c.forOneCall()
-	parts := strings.SplitN(path, "/", 4)
-	now, err := Call[struct{ Position uint64 }](ctx, c, http.MethodGet, strings.Join(parts[:min(len(parts), 3)], "/"), nil, nil)
+	now, err := Call[struct{ Position uint64 }](ctx, c, http.MethodGet, subjectOf(path), nil, nil)
 	if err != nil {
 		return answer, err
 	}
-	query := url.Values{"since": {strconv.FormatUint(now.Position, 10)}}
-	answer, err = Call[T](ctx, c, method, path, query, body)
+	query := url.Values{}
+	answer, err = callDated[T](ctx, c, method, path, query, now.Position, body)
 	// A busy repository has always changed. Only a caller who is still waiting sends the request that may pass that.
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Refusal().Code == "conflict" && method == http.MethodDelete && len(parts) == 3 {
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Refusal().Code == "conflict" && method == http.MethodDelete && path == subjectOf(path) {
 		answer, err = decode[T](c.open(ctx, method, path, query, http.Header{"Kedge-May-Race": {"true"}}, body))
 		err = doubt(method, path, body, err)
 	}

@@ -132,10 +132,10 @@ func (a *api) readParameters(o *operation) {
 		o.Guard = "key"
 	case o.ID == "reportCheck": // It takes no key, since saying the same again changes nothing.
 		o.Guard = "repeat"
-	case o.has("since") && o.ID != "consent": // There it is the consent itself.
-		o.Guard = "since"
 	case o.has("free_since"):
 		o.Guard = "free_since"
+	case o.has("since") && o.ID != "consent": // There it is the consent itself.
+		o.Guard = "since"
 	default:
 		o.Guard = "none"
 	}

@@ -113,8 +113,19 @@ export class Transport {
     return (await (await this.bytes(call)).json()) as T;
   }
 
+  /** Sends a request with the client's own since. In mid-upgrade a server may not yet take one on the route. */
+  async #dated<T>(call: Call): Promise<T> {
+    try {
+      return await this.#once(call);
+    } catch (error) {
+      if (!(error instanceof KedgeError) || !error.message.startsWith('unknown query parameter "since"')) throw error;
+    }
+    return this.#once({ ...call, options: { ...call.options, since: undefined } });
+  }
+
   protected async json<T>(call: Call): Promise<T> {
     const namesNoPosition = (call.options.since ?? null) === null;
+    const send = () => (namesNoPosition ? this.#dated<T>(call) : this.#once<T>(call));
     switch (call.guard) {
       case "harmless":
         return this.#once(call);
@@ -131,11 +142,14 @@ export class Transport {
         const repo = String(call.body?.name ?? call.names.repo);
         const { position, isFree } = await this.#position({ ...call, names: { repo } });
         call = withDefault(call, "free_since", position);
-        if (!isFree) return this.#once(call); // Every copy of it must be refused.
+        if (call.path.startsWith("repos/{repo}/") && repo !== call.names.repo && namesNoPosition) {
+          call = withDefault(call, "since", (await this.#position(call)).position || (await this.#describe(call)));
+        }
+        if (!isFree) return send(); // Every copy of it must be refused.
       }
     }
     try {
-      return await this.#once(call);
+      return await send();
     } catch (error) {
       const deletes = call.method === "DELETE" && call.path === "repos/{repo}";
       if (!deletes || !namesNoPosition || !hasCode(error, "conflict")) throw doubt(call, error);

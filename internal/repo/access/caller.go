@@ -79,6 +79,16 @@ func (c *Caller) Read(ctx context.Context) (*replica.Snapshot, error) {
 	return ifAlive(c.door.Confirm(ctx))
 }
 
+// ReadAsMeant is Read, but finds no repository that was made after the position which the client has named.
+func (c *Caller) ReadAsMeant(ctx context.Context) (*replica.Snapshot, error) {
+	s, err := c.Read(ctx)
+	if err == nil && c.named > 0 && s.Born > c.named {
+		s.Release()
+		return nil, ErrNotFound
+	}
+	return s, err
+}
+
 // ReadRecent is Read for a snapshot that was fresh a moment ago.
 func (c *Caller) ReadRecent(ctx context.Context) (*replica.Snapshot, error) {
 	return ifAlive(c.door.Recent(ctx))

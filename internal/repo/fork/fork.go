@@ -94,7 +94,7 @@ type Options struct {
 // Fork makes a repository that shares the packs and ref tables of its parent, as they were at some moment during the call.
 // An error that wraps [replica.ErrUnknown] means that the child may have been created.
 func (s *Service) Fork(ctx context.Context, parent, child *access.Caller, o Options) (Result, error) {
-	return s.fork(ctx, parent.Repo(), parent.Read, &forker{child: child, Options: o})
+	return s.fork(ctx, parent.Repo(), parent.ReadAsMeant, &forker{child: child, Options: o})
 }
 
 // fork takes every snapshot of the parent from take, so that it gets only what its caller may read.

@@ -45,7 +45,7 @@ var routes = []route{
 	{"DELETE", repoPath, admin, deleteRepo, "since"},
 	{"GET", repoPath + "/name", read, describeName, ""},
 	{"GET", repoPath + "/deletions", admin, listDeletions, ""},
-	{"POST", repoPath + "/undelete", admin, undeleteRepo, "free_since"},
+	{"POST", repoPath + "/undelete", admin, undeleteRepo, "since free_since"},
 	{"GET", repoPath + "/settings", read, getSettings, ""},
 	{"PATCH", repoPath + "/settings", admin, changeSettings, "since keep_namesakes"},
 	{"POST", repoPath + "/gc", admin, collectRepo, "dry_run break_clones"},
@@ -75,7 +75,7 @@ var routes = []route{
 	{"PUT", repoPath + "/bundle", admin, restoreBundle, "default_branch admit since ticket"},
 	{"POST", repoPath + "/bundle/consent", admin, consentToRestore, "ticket since"},
 	{"GET", repoPath + "/forks", read, listForks, "after limit"},
-	{"POST", repoPath + "/forks", read, createFork, "free_since keep_namesakes"},
+	{"POST", repoPath + "/forks", read, createFork, "since free_since keep_namesakes"},
 
 	{"GET", repoPath + "/checks", read, listChecks, "commit"},
 	{"POST", repoPath + "/checks", read, reportCheck, "since"},
@@ -141,9 +141,11 @@ func (x *exchange) bind() error {
 
 // isUndated reports whether a request could say when it was made, and does not.
 func (x *exchange) isUndated(route route) bool {
+	if strings.Contains(route.parameters, "free_since") {
+		return x.query.Get("free_since") == ""
+	}
 	since, _ := x.position("since") // bind has checked it.
-	return strings.Contains(route.parameters, "since") && since == 0 &&
-		x.query.Get("free_since") == "" && x.query.Get("ticket") == "" && x.r.Header.Get(keyHeader) == ""
+	return strings.Contains(route.parameters, "since") && since == 0 && x.query.Get("ticket") == "" && x.r.Header.Get(keyHeader) == ""
 }
 
 // bindNew is bind for the name that a request gives a repository. Zero is a position too: that of a name that was never used.

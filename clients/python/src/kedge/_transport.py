@@ -128,6 +128,15 @@ class Transport:
         except ValueError as error:
             raise httpx.DecodingError(f"not the API's answer: {error}", request=response.request) from error
 
+    def _dated(self, request: Request) -> Any:
+        """Send a request with the client's own since. In mid-upgrade a server may not yet take one on the route."""
+        try:
+            return self._once(request)
+        except KedgeError as refusal:
+            if not refusal.details["message"].startswith('unknown query parameter "since"'):
+                raise
+        return self._once(replace(request, query={**request.query, "since": None}))
+
     def _json(self, request: Request) -> Any:
         if request.guard == "harmless":
             return self._once(request)
@@ -137,21 +146,26 @@ class Transport:
         if request.guard == "key":
             body = {"idempotency_key": secrets.token_urlsafe(), **body}
             return self._until_answered(replace(request, body=body, may_race=request.query.get("since") is None))
-        may_race = (request.method, request.path) == ("DELETE", "repos/{repo}") and request.query.get("since") is None
+        names_no_position = request.query.get("since") is None
+        may_race = (request.method, request.path) == ("DELETE", "repos/{repo}") and names_no_position
+        send = self._dated if names_no_position else self._once
         if request.guard == "since":
             # Shared hooks and limits belong to no repository, and their lists have positions of their own.
             path = "repos/{repo}" if "repo" in request.names else request.path
             listed = self._once(Request("GET", path, "harmless", request.names))
-            request = request.with_default("since", listed["position"])
+            request = request.with_default("since", listed.get("position"))
         if request.guard == "free_since":
-            position, is_free = self._position(body.get("name", request.names.get("repo", "")))
+            source = request.names.get("repo", "")
+            position, is_free = self._position(body.get("name", source))
             request = request.with_default("free_since", position)
+            if request.path.startswith("repos/{repo}/") and body.get("name", source) != source and names_no_position:
+                request = request.with_default("since", self._position(source)[0] or self._describe(source))
             if not is_free:
-                return self._once(request)  # Every copy of it must be refused.
+                return send(request)  # Every copy of it must be refused.
         if request.guard == "repeat":
             return self._until_answered(request)
         try:
-            return self._once(request)
+            return send(request)
         except KedgeError as refusal:
             if not may_race or refusal.code != "conflict":
                 raise doubt(request, refusal)

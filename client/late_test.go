@@ -1,0 +1,79 @@
+package client_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/client"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+// A gateway is shown each change first. It passes on those that it does not answer.
+type gateway func(*http.Request) *http.Response
+
+func (g gateway) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method != http.MethodGet {
+		if answer := g(r); answer != nil {
+			return answer, nil
+		}
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func through(direct *client.Client, g gateway) *client.Client {
+	return &client.Client{Server: direct.Server, Token: direct.Token, HTTP: &http.Client{Transport: g}}
+}
+
+func succeed(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startWithWeb(t *testing.T) *client.Client {
+	c := testcluster.Start(t, testcluster.Config{})
+	direct := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	succeed(t, direct.Create(t.Context(), "acme/web"))
+	return direct
+}
+
+func TestLateForkOrUndeleteTakesNoSuccessor(t *testing.T) {
+	ctx, direct := t.Context(), startWithWeb(t)
+	late := through(direct, func(*http.Request) *http.Response {
+		succeed(t, direct.Delete(ctx, "acme/web"), direct.Create(ctx, "acme/web"))
+		return nil
+	})
+	if late.Fork(ctx, "acme/web", "ann/fork") == nil {
+		t.Error("a late fork has taken the next repository of its parent's name")
+	}
+	succeed(t, direct.Fork(ctx, "acme/web", "ann/timely"), direct.Delete(ctx, "acme/web"))
+
+	undelete := func(k *client.Client) error {
+		_, err := client.CallToCreate[struct{}](ctx, k, "ann/back", http.MethodPost, "repos/acme/web/undelete", map[string]string{"name": "ann/back"})
+		return err
+	}
+	late = through(direct, func(*http.Request) *http.Response {
+		succeed(t, direct.Create(ctx, "acme/web"), direct.Delete(ctx, "acme/web"))
+		return nil
+	})
+	if undelete(late) == nil {
+		t.Error("a late undelete has taken the next repository of the name")
+	}
+	succeed(t, undelete(direct))
+}
+
+func TestCallsWorkOnAServerThatIsNotYetUpgraded(t *testing.T) {
+	k := through(startWithWeb(t), func(r *http.Request) *http.Response {
+		if !r.URL.Query().Has("since") {
+			return nil
+		}
+		const refusal = `{"error": {"status": 400, "code": "invalid", "message": "unknown query parameter \"since\"; see /api/v1/openapi.json"}}`
+		return &http.Response{StatusCode: http.StatusBadRequest, Request: r, Body: io.NopCloser(strings.NewReader(refusal))}
+	})
+	_, err := client.CallSince[struct{}](t.Context(), k, http.MethodPost, "hooks", map[string]string{"repos": "none/*", "url": "http://127.0.0.1:1/"})
+	succeed(t, err, k.Fork(t.Context(), "acme/web", "ann/web"))
+}
