@@ -42,7 +42,7 @@ type Departure struct {
 var Rewritten = git.ID{19: 1}
 
 // Find yields the retained events after a position that have any of some departures,
-// oldest first. Only zero takes in those before an undelete, since no request that is dated before one applies after it.
+// oldest first. Only a search of them all takes in those before an undelete, since no request that is dated before one applies after it.
 func Find(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Position, wanted []Departure) iter.Seq2[wal.Event, error] {
 	isWanted := make(map[Departure]bool, len(wanted))
 	var ranges []Range
@@ -53,7 +53,7 @@ func Find(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Posit
 	chosen := selection{names: NamesIn(ranges...), wants: func(c Change) bool {
 		return (c.kind != unmoved && isWanted[Departure{c.Name, c.From}]) || (c.kind == rewritten && isWanted[Departure{c.Name, Rewritten}])
 	}}
-	if after > 0 {
+	if after > Oldest(s) {
 		after = max(after, max(s.Born, 1)-1)
 	}
 	return reader{ctx, s, fetch}.events(between(ownSegments(s), max(after, Oldest(s)), s.Position), chosen)

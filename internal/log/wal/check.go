@@ -80,8 +80,10 @@ func (c *Check) apply(s *State, e *Entry) (Verdict, error) {
 	stored.Actor, stored.Agent = e.Actor, e.Agent
 	stored.Version, stored.UnixMillis = s.Version(s.Position), e.UnixMillis
 	if e.Format >= Format7 {
-		if code, isCopy, err := s.Checks().JudgeReport(stored, e.decidedAt()); err != nil || code != Accepted || isCopy {
+		if code, original, err := s.Checks().JudgeReport(stored, e.decidedAt()); err != nil || code != Accepted {
 			return Verdict{Code: code}, err
+		} else if original > 0 {
+			return verdict(Outdated) // Its receiver then finds the original, and answers with that one's position.
 		}
 	} else {
 		for last, err := range s.Checks().under(stored.key()) {
@@ -102,25 +104,25 @@ func (c *Check) apply(s *State, e *Entry) (Verdict, error) {
 }
 
 // JudgeReport returns what the reports after a position say to one that was decided then. It may outrank none that differs.
-// A copy of one of them is accepted, and must change nothing.
-func (c Checks) JudgeReport(report Check, decided Position) (_ Code, isCopy bool, _ error) {
+// A copy of one of them is accepted, and must change nothing. Original is then where that one was logged.
+func (c Checks) JudgeReport(report Check, decided Position) (_ Code, original Position, _ error) {
 	known := c.state.Version(decided)
 	if known < c.state.Gate.Reports.Forgotten {
-		return Superseded, false, nil
+		return Superseded, 0, nil
 	}
 	for other, err := range c.under(namedChecksKey(report.Commit, report.Name)) {
 		own := other.Actor == report.Actor
 		switch {
 		case err != nil:
-			return 0, false, err
+			return 0, 0, err
 		case other.Version <= known:
 		case own && other.State == report.State && other.URL == report.URL:
-			isCopy = true
+			original = c.state.ChangedAt(refs.Ref{Version: other.Version})
 		case own || (other.State != report.State && c.state.Settings.weighs(report.Name, report.Actor, other.Actor)):
-			return Superseded, false, nil
+			return Superseded, 0, nil
 		}
 	}
-	return Accepted, isCopy, nil
+	return Accepted, original, nil
 }
 
 // weighs reports whether two actors' words on a check are rivals. A reporter that a protection leaves out cannot hold up one that it names.

@@ -22,12 +22,11 @@ type Guard struct {
 	// source is the landing's. If that is of edits it is zero, which has no checks.
 	source git.ID
 	// standIns turns on format 7's rules for the refs that Git uses in place of a protected one. Only a push can break them.
-	standIns      bool
-	defaultBranch string
+	standIns bool
 }
 
 func (s *State) guardOfPush(actor string, rights DefaultBranchRights) Guard {
-	return Guard{settings: s.Settings.For(actor), namesakes: s.Settings.NamesakesOfPush(actor, rights), checks: s.Checks(), actor: actor, defaultBranch: s.DefaultBranch}
+	return Guard{settings: s.Settings.For(actor), namesakes: s.Settings.NamesakesOfPush(actor, rights), checks: s.Checks(), actor: actor}
 }
 
 func (s *State) guardOfLanding(l *Landing) Guard {
@@ -56,7 +55,12 @@ func (g Guard) Judge(u Update, before, after *refs.Map) (Code, error) {
 		if g.namesakes.forbidReplacement(u.Name) {
 			return ProtectedFromReplacement, nil
 		}
-		if alias, err := g.namesakes.forbidAlias(u.Name, g.defaultBranch, after); err != nil || (alias && u.Old.IsZero()) {
+	}
+	if g.standIns && u.Old.IsZero() && !u.New.IsZero() {
+		if alias, err := g.namesakes.forbidAlias(u.Name, after); alias || err != nil {
+			return ProtectedFromShadow, err
+		}
+		if planted, err := g.namesakes.forbidBehindAlias(u.Name, before); planted || err != nil {
 			return ProtectedFromShadow, err
 		}
 	}

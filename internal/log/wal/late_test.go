@@ -53,7 +53,7 @@ func TestCopyOfAReportChangesNothing(t *testing.T) {
 	report := in(Format7, reportOf("ci", valueB, "test", CheckSuccess))
 	again := s.prepared(report)
 	first := s.log(report, Accepted)
-	s.lands(again, Accepted)
+	s.lands(again, Outdated)
 	if s.Changed != first.Position {
 		t.Error("the copy made an event")
 	}

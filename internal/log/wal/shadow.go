@@ -60,33 +60,6 @@ func (n Namesakes) Forbid(u Update, before, after *refs.Map) (bool, error) {
 	return n.forbidIn(u, shadowed, after, trusted)
 }
 
-// forbidAlias reports whether a new ref has a name by which a clone knows a protected branch. An administrator
-// may bring one, as an import does. It is a rule of format 7.
-func (n Namesakes) forbidAlias(name, defaultBranch string, present *refs.Map) (bool, error) {
-	short, isBranch := strings.CutPrefix(name, branchPrefix)
-	if !isBranch {
-		short = strings.TrimPrefix(strings.TrimPrefix(name, tagPrefix), "refs/")
-	}
-	tracked, tracks := strings.CutPrefix(strings.TrimPrefix(short, "remotes/"), "origin/")
-	var branch string
-	switch {
-	case !isBranch && strings.HasPrefix(name, "refs/remotes/"): // No clone fetches it.
-		return false, nil
-	case short == "HEAD", short == "origin", tracks && tracked == "HEAD":
-		branch = defaultBranch
-	case tracks && isBranch:
-		branch = branchPrefix + tracked
-	default:
-		return false, nil
-	}
-	guards := func(p Protection) bool { return p.guardsValue() && Matches(p.Pattern, branch) }
-	if n.admin || !slices.ContainsFunc(n.binding, guards) {
-		return false, nil
-	}
-	_, exists, err := present.Get(branch)
-	return exists, err
-}
-
 // forbidReplacement reports whether a ref would have Git show another object in place of one, which a protected ref may reach.
 func (n Namesakes) forbidReplacement(name string) bool {
 	return strings.HasPrefix(name, "refs/replace/") && !n.admin && !n.isWriterOf(name) && slices.ContainsFunc(n.binding, Protection.guardsValue)
@@ -185,10 +158,13 @@ func (p Protection) forbidsShadow(u Update, name string, exists, release bool) b
 		// A release's branch may be tagged with its own name, or be made from its tag.
 		return excluded || !release
 	}
-	// A shadow could be planted before its ref is made. But only a folder of names, such as release/*,
-	// is kept free of that: to protect every branch or tag, or v*, must not forbid all of the other kind.
-	folder := strings.HasSuffix(p.Pattern, "/*") && strings.Count(p.Pattern, "/") > strings.Count(branchPrefix, "/")
-	return excluded && folder && !strings.HasPrefix(u.Name, branchPrefix)
+	return p.reservesFolder() && !strings.HasPrefix(u.Name, branchPrefix)
+}
+
+// reservesFolder reports whether no shadow may be planted before its ref is made. Only a folder of names, such as release/*,
+// is kept free of that: to protect every branch or tag, or v*, must not forbid all of the other kind.
+func (p Protection) reservesFolder() bool {
+	return len(p.Writers) > 0 && strings.HasSuffix(p.Pattern, "/*") && strings.Count(p.Pattern, "/") > strings.Count(branchPrefix, "/")
 }
 
 // Guards reports whether a protection limits the values that a ref can be given.
@@ -202,11 +178,16 @@ type Shadow struct{ Name, Protected string }
 // shadowFolders pairs the folders of refs that can be protected with those of their namesakes.
 var shadowFolders = []Shadow{
 	{"refs/", branchPrefix}, {tagPrefix, branchPrefix}, {tagPrefix + "origin/", branchPrefix}, {tagPrefix + "remotes/origin/", branchPrefix},
+	{branchPrefix + "origin/", branchPrefix}, {branchPrefix + "remotes/origin/", branchPrefix},
 	{"refs/", tagPrefix}, {branchPrefix, tagPrefix},
 }
 
 // Shadows returns the refs that would be taken for ones which the settings guard, up to a limit.
-func (s Settings) Shadows(ctx context.Context, present *refs.Map, limit int) (found []Shadow, _ error) {
+func (s Settings) Shadows(ctx context.Context, present *refs.Map, limit int) ([]Shadow, error) {
+	found, err := s.shadowsOfHead(present, limit)
+	if err != nil {
+		return nil, err
+	}
 	for _, p := range s.Protections {
 		for _, folders := range shadowFolders {
 			short, wild, guards := p.guardsIn(folders.Protected)

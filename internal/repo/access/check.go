@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -34,8 +35,8 @@ func (c Checks) Report(ctx context.Context, base *wal.State, check wal.Check) (w
 	}
 	// The log judges this again, from format 7 on.
 	check.Actor = c.Actor()
-	if code, isCopy, err := base.Checks().JudgeReport(check, c.door.since); err != nil || code != wal.Accepted || isCopy {
-		return wal.Verdict{Code: code, Position: base.Position}, err
+	if code, original, err := base.Checks().JudgeReport(check, c.door.since); err != nil || code != wal.Accepted || original > 0 {
+		return wal.Verdict{Code: code, Position: cmp.Or(original, base.Position)}, err
 	}
 	check.Actor = ""
 	// A restore makes every earlier entry stale, and changes no check.
@@ -44,7 +45,7 @@ func (c Checks) Report(ctx context.Context, base *wal.State, check wal.Check) (w
 		Since: max(c.door.since, base.Restores.Last), Request: wal.Request{Since: new(c.door.since)},
 	}
 	verdict, err := c.door.Submit(ctx, propose.Submission{Base: base, Entry: e})
-	if err == nil && verdict.Code == wal.Stale {
+	if err == nil && (verdict.Code == wal.Stale || verdict.Code == wal.Outdated) {
 		err = replica.ErrOvertaken
 	}
 	return verdict, err

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestUndeleteKeepsTheEventsThatGuardsRead(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	a.ok("DELETE "+web, "") // Its oldest position is then not zero.
+	a.create()
+	a.commit("main", ".gitattributes", "f merge=union\n")
+	a.ok(postRefs, creating("topic", a.commit("main", "f", "a\n").ID))
+	a.commit("topic", "f", "a\nsecret\n")
+	tip := a.commit("topic", "f", "a\nb\n").ID
+	a.commit("main", "other", "x")
+	const rebase = `{"source": "topic", "target": "main", "strategy": "rebase"}`
+	a.ok("POST "+web+"/merges", rebase)
+	deleting := fmt.Sprintf(`{"updates": [{"ref": "again", "old": "%s", "delete": true}]}`, tip)
+	for _, change := range []string{creating("again", tip), deleting, creating("again", tip)} {
+		a.ok(postRefs, change)
+	}
+	a.ok("DELETE "+web, "")
+	a.ok("POST "+web+"/undelete", "{}")
+
+	a.try("POST "+web+"/merges", rebase)
+	equal(t, "the file", a.ok("GET "+web+"/files/f", ""), "a\nb\n")
+	a.fails(CodeConflict, postRefs, deleting)
+}
+
+func TestCopiesOfACheckGetItsPosition(t *testing.T) {
+	c, admins := start(t, 1)
+	a := admins[0]
+	first := a.create()
+	c.Fault("slow,ops=put+swap,delay=100ms")
+	report := func(int) (int, string) {
+		status, body := a.try(fmt.Sprint("POST ", web, "/checks?since=", first.Position), fmt.Sprintf(`{"commit": "%s", "name": "ci", "state": "success"}`, first.ID))
+		events := get[Events](a, web+"/events?after=%d", first.Position).Events
+		equal(t, "the answer", body, fmt.Sprintf("{\"position\":%d}\n", events[0].Position))
+		return status, body
+	}
+	together(4, report)
+	a.commit("main", "later", "x")
+	report(0)
+}
+
+func TestNoAliasIsPlantedBeforeItsBranchOrItsProtection(t *testing.T) {
+	a, bot, agent, first, second := protectedWeb(t, `[{"pattern": "release/*", "writers": ["bot"]}, {"pattern": "stable-*", "writers": ["bot"]},
+		{"pattern": "next", "no_force": true}]`)
+	for _, ref := range []string{"origin/release/1", "remotes/origin/release/1", "origin/next", "refs/tags/HEAD"} {
+		agent.fails("protected", postRefs, creating(ref, second))
+	}
+	agent.ok(postRefs, creating("origin/stable-1", second))
+	bot.fails("protected", postRefs, creating("stable-1", first))
+
+	a.ok(protecting, `{"protections": []}`)
+	for _, ref := range []string{"refs/tags/HEAD", "refs/tags/origin/HEAD", "origin/main"} {
+		agent.ok(postRefs, creating(ref, second))
+		a.fails("protected", protecting, landingsOnly)
+		a.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": %q, "old": "%s", "delete": true}]}`, ref, second))
+	}
+	a.ok(protecting, landingsOnly)
+}
