@@ -53,8 +53,9 @@ func CallToCreate[T any](ctx context.Context, c *Client, repo, method, path stri
 	var source struct{ Position uint64 }
 	if from := subjectOf(path); from != path && from != "repos/"+repo {
 		source, err = Call[struct{ Position uint64 }](ctx, c, http.MethodGet, from, nil, nil)
-		if deleted, ok := errors.AsType[*Error](err); ok && deleted.Position > 0 {
-			source.Position = deleted.Position
+		// If the token does not cover the source, the request itself is refused with a better reason.
+		if refusal, ok := errors.AsType[*Error](err); ok && (refusal.Position > 0 || refusal.Code == "forbidden") {
+			source.Position = refusal.Position
 		} else if err != nil {
 			return answer, err
 		}
