@@ -428,13 +428,7 @@ func (f *File) fetchFrom(ctx context.Context, first, stop int, l lane, wasHere b
 	for i := first; i == first || (i < stop && !f.isHere(i, toCopy)); i++ {
 		ids = append(ids, chunkID{key: f.link.Key, offset: f.link.Offset + int64(i)*f.blockBytes})
 	}
-	wanted := f.link.Slice(first, first+len(ids))
-	leave, err := f.store.admit(ctx, call{Piece: wanted, File: f.whole}, l)
-	if err != nil {
-		return nil, err
-	}
-	defer leave()
-	return f.store.fly(ctx, l, wanted.Size, ids, func(ctx context.Context, count int) ([]byte, error) {
+	return f.store.fly(ctx, l, f.link.Slice(first, first+len(ids)).Size, ids, func(ctx context.Context, count int) ([]byte, error) {
 		if !wasHere && f.local.Has(f.base+first) {
 			return nil, nil // It came while this read waited for room.
 		}

@@ -8,13 +8,11 @@
 //
 // Each part of a busy or large repository has an owner in each zone, which reads it from the bucket
 // once for everyone (peers.go). One limiter bounds all that a server asks of peers and the bucket.
-// If the store throttles a repository, its blocks give way to its log (pace.go).
 package blocks
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -78,7 +76,6 @@ type Store struct {
 	ctx    context.Context
 	work   sync.WaitGroup
 	recent recentFiles
-	paces  paces
 
 	limits    [lanes]*semaphore.Weighted
 	laneBytes int64
@@ -100,7 +97,6 @@ type Store struct {
 // New returns a Store that works until ctx ends, and answers its peers' calls.
 func New(ctx context.Context, config Config) *Store {
 	s := &Store{config: config, ctx: ctx, flights: map[chunkID]*flight{}, warming: semaphore.NewWeighted(1)}
-	s.paces.byPrefix = map[string]*pace{}
 	s.recent.limitBytes = int(max(config.MemoryBytes/2, 2*MaxRecentFileBytes))
 	s.laneBytes = min(max(config.MemoryBytes/int64(lanes), bucket.ChunkBytes), 2*maxStripes*stripeBytes)
 	for i := range s.limits {
@@ -138,7 +134,6 @@ func (s *Store) spawn(work func()) (begun bool) {
 // Tick must be called once a second.
 func (s *Store) Tick() {
 	s.recent.expire()
-	s.paces.expire()
 	s.config.Cache.Tick()
 }
 
@@ -201,12 +196,8 @@ func (s *Store) fetch(ctx context.Context, c call, l lane, via Route) ([]byte, e
 		s.fromPeers.Add(float64(len(data)))
 		return data, nil
 	}
-	pace := s.paces.of(c, l)
-	hedge := bucket.HedgeIf(via.Shared && l != forLater && !pace.isThrottled())
-	if err := s.config.Bucket.ReadAt(ctx, c.Piece.Key, data, c.Piece.Offset, hedge, bucket.PacedBy(pace)); err != nil {
-		if errors.Is(err, bucket.ErrUnavailable) {
-			pace.noteFailure()
-		}
+	hedge := bucket.HedgeIf(via.Shared && l != forLater)
+	if err := s.config.Bucket.ReadAt(ctx, c.Piece.Key, data, c.Piece.Offset, hedge); err != nil {
 		return nil, err
 	}
 	s.fromBucket.Add(float64(len(data)))

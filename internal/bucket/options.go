@@ -1,9 +1,6 @@
 package bucket
 
-import (
-	"context"
-	"sync"
-)
+import "sync"
 
 // An Option changes how one call is made. A wrapper passes all of them on.
 type Option func(*Options)
@@ -17,8 +14,6 @@ type Options struct {
 	MayRetry func() bool
 	// FirstBytes is set by [FirstBytes].
 	FirstBytes int
-	// Pacer is set by [PacedBy].
-	Pacer Pacer
 
 	hedge       bool
 	twin        *Twin
@@ -43,17 +38,6 @@ func BackgroundIf(background bool) Option { return func(o *Options) { o.Backgrou
 
 // FirstBytes lets a Get of an object that is not empty return only its first n bytes. [Info.Size] may then be theirs. Zero asks for all.
 func FirstBytes(n int) Option { return func(o *Options) { o.FirstBytes = n } }
-
-// A Pacer spaces the attempts of many reads, while a store turns some away to shed load.
-type Pacer interface {
-	// Await returns when an attempt may be sent, and reports whether others have succeeded meanwhile.
-	Await(ctx context.Context) (moved bool, err error)
-	// Note is told of each attempt that succeeds or is turned away.
-	Note(turnedAway bool)
-}
-
-// PacedBy is for a ReadAt.
-func PacedBy(p Pacer) Option { return func(o *Options) { o.Pacer = p } }
 
 // HedgeIf lets a [Monitor] send a call a second time if it is overdue, and take the first success. The twin
 // that loses is cancelled, but may still land, like any write that got no answer. So a Put may

@@ -72,35 +72,13 @@ func (b *Bucket) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 	if len(dst) == 0 {
 		return nil
 	}
-	o := bucket.OptionsOf(opts)
-	return describe("read", key, b.retry(ctx, briefStallTimeout, nil, paced(ctx, o.Pacer, func(a *Attempt) error {
+	return describe("read", key, b.retry(ctx, briefStallTimeout, nil, func(a *Attempt) error {
 		tag, err := b.driver.ReadAt(ctx, a, key, dst, offset)
 		if err == nil {
-			o.NoteTag(tag)
+			bucket.OptionsOf(opts).NoteTag(tag)
 		}
 		return err
-	})))
-}
-
-// paced has each attempt wait for a pacer, unless that is nil. A wait in a line that moves is not the store's silence.
-func paced(ctx context.Context, pacer bucket.Pacer, send func(*Attempt) error) func(*Attempt) error {
-	if pacer == nil {
-		return send
-	}
-	return func(a *Attempt) error {
-		begun := time.Now()
-		moved, err := pacer.Await(ctx)
-		if err != nil {
-			return Final(err)
-		}
-		if moved {
-			a.excuse(begun)
-		}
-		if err = send(a); err == nil || errors.Is(err, ErrNotNow) {
-			pacer.Note(err != nil)
-		}
-		return err
-	}
+	}))
 }
 
 // Swap implements Bucket. Only ctx limits how long it waits for an answer.
