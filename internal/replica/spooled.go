@@ -106,10 +106,21 @@ func (f *Files) spool(ctx context.Context, link bucket.Link, damaged *atomic.Boo
 	check := spool.Checker()
 	whole.isAsPut = func(part []byte, offset int64) bool { return check(part, int(offset)) }
 	whole.repair = func() bool {
-		damaged.Store(true) // The next request makes another copy.
-		return false
+		err := f.mendSpool(ctx, spool, link)
+		f.set.config.Log.Warn("local file is damaged", "repo", f.repo, "repaired", err == nil, "error", err)
+		damaged.Store(err != nil) // The next request then makes another copy.
+		return err == nil
 	}
 	room.retain()
 	whole.holding = room
 	return whole, nil
+}
+
+func (f *Files) mendSpool(ctx context.Context, spool *scratch.Spool, link bucket.Link) error {
+	file, err := f.set.blocks.Open(link, nil, f.isShared)
+	if err != nil {
+		return err
+	}
+	defer file.Release()
+	return spool.Mend(func(dst []byte, offset int64) error { return file.ReadChecked(ctx, dst, offset) })
 }

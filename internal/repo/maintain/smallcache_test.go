@@ -24,6 +24,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -217,6 +218,47 @@ func TestSnapshotPackThatTheCacheCannotTakeIsReadOnceIntoATemporaryFile(t *testi
 				clones.Wait()
 			})
 		}
+	})
+}
+
+func TestSnapshotPackInATemporaryFileIsMendedUnderItsReaders(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		const size = 8<<20 + 100
+		writer, tiny := w.start(), must(cache.Open(w.TempDir(), size/2))
+		w.Cleanup(func() { _ = tiny.Close() })
+		s := w.startWith(func(_ *server, c *replica.Config) {
+			c.Cache = tiny
+			c.SpoolBytes = size
+		})
+		writer.push("main", git.ID{}, adding(blob(1, 10)))
+		content := make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+		writer.runJob(func(ctx context.Context, j *job) error {
+			state := writer.state()
+			return derive.Publish(ctx, j.Job, state, state.Derived, wal.Derived{Kind: wal.KindSnapshot}, scratch.SpoolOf(content))
+		})
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+			file := must(snap.ReadDerived(w.Context(), snap.Derived[0]))
+			for name, harm := range map[string]func() bool{
+				"cut short":     func() bool { return scratchtest.Cut(w, tiny.TempDir()) },
+				"a middle byte": func() bool { return scratchtest.Flip(w, tiny.TempDir(), size/2) },
+				"the last byte": func() bool { return scratchtest.Flip(w, tiny.TempDir(), size-1) },
+			} {
+				if !harm() {
+					w.Fatalf("%s: found no temporary file to damage", name)
+				}
+				var clones sync.WaitGroup
+				for range 4 {
+					clones.Go(func() {
+						if !file.Repair() || !file.IsAsPut(content, 0) || !bytes.Equal(file.Bytes, content) {
+							t.Errorf("%s: the file is still damaged, want it mended in place", name)
+						}
+					})
+				}
+				clones.Wait()
+			}
+		})
 	})
 }
 

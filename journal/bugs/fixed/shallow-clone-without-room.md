@@ -7,4 +7,4 @@
 - **Cause:** A snapshot pack must be pinned whole in the cache. Without it, the tree's files are rebuilt from deltas all over the history, whose blocks evict each other.
 - **Fix:** It then goes to one temporary file, which the repository's clones share until the log replaces it. That clone then read 37 MB, and began after 0.8 s.
 - **Test:** `TestSnapshotPackThatTheCacheCannotTakeIsReadOnceIntoATemporaryFile` in `maintain`.
-- **Cost:** Such files take up to an eighth of `--cache-limit`, or 48 MiB, and can exceed the limit. Beyond that, clones are as slow as before. One that the disk damages is not mended in place, but copied again for the next request.
+- **Cost:** Such files take up to an eighth of `--cache-limit`, or 48 MiB, and can exceed the limit. Beyond that, clones are as slow as before. One that the disk damages is [mended in place](spooled-snapshot-cut-under-clone.md).
