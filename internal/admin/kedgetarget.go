@@ -59,6 +59,9 @@ func (k *kedgeTarget) describe(ctx context.Context) (err error) {
 		return err
 	}
 	k.exists = err == nil
+	if k.firstSeen == nil {
+		k.firstSeen = new(k.described)
+	}
 	k.ended = nil
 	if k.isActive() {
 		return nil
@@ -80,6 +83,12 @@ func (k *kedgeTarget) list(ctx context.Context, force bool) (map[string]git.ID, 
 	if err := k.forgetPredecessor(ctx); err != nil {
 		return nil, err
 	}
+	if why := k.whyNotForce(); force && why != "" {
+		force = false
+		if !k.isFinished() { // That has an error of its own.
+			k.Progress(fmt.Sprintf("--force does not apply to %s, since %s", k.Repo, why))
+		}
+	}
 	if err := k.checkMayRun(force); err != nil {
 		return nil, err
 	}
@@ -99,18 +108,15 @@ func (k *kedgeTarget) list(ctx context.Context, force bool) (map[string]git.ID, 
 // checkMayRun returns [ErrMirrorEnded] for a mirror that has been finished, replaced or deleted, in this process's time or before.
 func (k *kedgeTarget) checkMayRun(force bool) error {
 	stopped := slices.ContainsFunc(k.ended, func(e api.EndedMirror) bool { return e.Option == k.owned.Option() })
-	finished := slices.ContainsFunc(k.ended, func(e api.EndedMirror) bool { return e.Finished })
 	switch present := k.present(); {
-	case k.ofMany && k.isFinished(): // Any --force was meant for another.
-		return fmt.Errorf("%w; to begin again, and overwrite what was pushed here since, mirror it by its name with --force", ErrMirrorEnded)
 	case k.isActive(), force && !k.claimed:
 		return nil
-	case present == nil && (stopped || finished || k.claimed):
+	case present == nil && (stopped || k.wasFinished() || k.claimed):
 		return fmt.Errorf("%w: %w; delete it at the source too, or give --force to copy it again", ErrMirrorEnded, ErrCopyDeleted)
 	case k.claimed:
 		return ErrMirrorEnded
 	case k.isFinished(), stopped:
-		return fmt.Errorf("%w; to begin again, and overwrite what was pushed here since, give --force", ErrMirrorEnded)
+		return fmt.Errorf("%w; to begin again, and overwrite what was pushed here since, give --force and the repository's name", ErrMirrorEnded)
 	case k.ofMany && present != nil && !k.isThis(present) && (present.Of != k.owned.Of || !k.owned.Within(present.Logged())):
 		return fmt.Errorf("%w: the repository has a mirror of its own, of %s; finish that one, or give --force to replace it", ErrMirrorEnded, present.Of)
 	case k.finishing && present != nil && !k.isThis(present): // If it failed later, it would have ended the follower.
@@ -121,6 +127,11 @@ func (k *kedgeTarget) checkMayRun(force bool) error {
 
 func (k *kedgeTarget) isFinished() bool {
 	return k.present() != nil && k.present().State == wal.MirrorFinished
+}
+
+// wasFinished reports whether the name has had a cut-over, in this repository or an earlier one.
+func (k *kedgeTarget) wasFinished() bool {
+	return slices.ContainsFunc(k.ended, func(e api.EndedMirror) bool { return e.Finished })
 }
 
 // forgetPredecessor lets a mirror of many copy a new repository under a name that is free on both sides in turn, as a fork's is after its lifetime.
@@ -154,6 +165,17 @@ func (k *kedgeTarget) foreign(ctx context.Context, p plan) ([]git.Ref, error) {
 func (k *kedgeTarget) claim(ctx context.Context, p plan, c consent) (_ plan, err error) {
 	if err := k.checkWorthCopying(c); err != nil {
 		return nil, err
+	}
+	if !c.stranger {
+		name, err := k.unpublished(ctx, p)
+		if err != nil {
+			return nil, err
+		}
+		if name != "" && !c.force {
+			return nil, &hold{reason: "the source is public, and no longer has a history of " + name + " that is kept here in private; give --force to " +
+				"delete the repository here and copy it anew, or publish that history with kedge repo set " + string(k.Repo) + " public_read=true"}
+		}
+		c.stranger = name != ""
 	}
 	if c.stranger {
 		k.source = wal.MirrorSource{}
@@ -190,17 +212,22 @@ func (k *kedgeTarget) checkWorthCopying(c consent) error {
 	return nil
 }
 
-// makeAnew is for a source that has taken another's name. Its settings must not apply to the other's history, retained or not.
+// makeAnew is for a source that has taken another's name, or shed a private history. Its settings must not apply to the history here, retained or not.
 func (k *kedgeTarget) makeAnew(ctx context.Context) (plan, error) {
 	for name := range k.sender.target {
 		if !k.owned.Covers(name) && sliceRefOf(name) != k.sender.sliceRef {
-			return nil, fmt.Errorf("the source is another repository than the one here, which has refs of its own, such as %s; delete it yourself, and give --force again", name)
+			return nil, fmt.Errorf("the repository here must be made anew, but has refs of its own, such as %s; delete it yourself, and give --force again", name)
 		}
+	}
+	if now, err := k.remote.Describe(ctx, string(k.Repo)); err != nil && !isNotFound(err) {
+		return nil, err
+	} else if !isAsItWas(now, k.described) {
+		return nil, fmt.Errorf("%w: %s was changed during the pass", errInterrupted, k.Repo)
 	}
 	if err := k.remote.deleteAt(ctx, k.Repo, k.described.Position); err != nil {
 		return nil, err
 	}
-	k.Progress(fmt.Sprintf("Deleted %s, whose source is now another repository. For the retention window, kedge repo undelete can bring it back under another name.", k.Repo))
+	k.Progress(fmt.Sprintf("Deleted %s, whose history is not its source's. For the retention window, kedge repo undelete can bring it back under another name.", k.Repo))
 	*k.memory = memory{}
 	p, _, err := k.decide(ctx, true)
 	if err != nil {

@@ -91,6 +91,8 @@ type target interface {
 	fetch(ctx context.Context, ids []git.ID, trunk git.ID) error
 	defaultBranch() string
 	hasExternalLFS() bool
+	// whyNotForce is empty if --force counts for the repository that was listed.
+	whyNotForce() string
 	// foreign returns the refs of a plan whose present values may not be replaced without consent.
 	foreign(ctx context.Context, p plan) ([]git.Ref, error)
 	// wantsLFS returns those that it may lack.
@@ -107,9 +109,6 @@ type target interface {
 	setDefaultBranch(ctx context.Context) error
 	settle(ctx context.Context) error
 }
-
-// A consent is what --force has allowed.
-type consent struct{ force, stranger bool }
 
 // A Mirror keeps some refs of a target equal to those of a source. Each pass makes a [plan], judges it, and only then carries it out.
 // Each update names the value that it replaces, so no race overwrites anything.
@@ -135,6 +134,8 @@ type Mirror struct {
 	// caughtUp is when the last pass began that ended well.
 	caughtUp time.Time
 	done     Mirrored
+	// firstSeen is Kedge's repository as the present pass or cut-over first found it.
+	firstSeen *api.Repo
 	// refusals counts the pushes that were refused in a row, and cacheChecked says that the cache was not their cause.
 	refusals     int
 	cacheChecked bool
@@ -153,8 +154,17 @@ type memory struct {
 	purged int
 	// written has the values that refs on another host are known to have had from Kedge.
 	written map[string]git.ID
-	// settled is the source's position in the last pass that ended well. A ref that is not in written had no value of Kedge's then.
-	settled wal.Position
+	// settled is the source's position in the last pass that ended well. Unsettled has an earlier one for each ref that it left alone.
+	settled   wal.Position
+	unsettled map[string]wal.Position
+}
+
+// lastEqual returns the source's position when a ref was last the same on both sides, or zero if that is not known.
+func (m *memory) lastEqual(name string) wal.Position {
+	if at, found := m.unsettled[name]; found {
+		return at
+	}
+	return m.settled
 }
 
 // Mirror returns a mirror that has done nothing yet.
@@ -238,6 +248,7 @@ func isMoved(refusal string) bool {
 func (m *Mirror) run(ctx context.Context, attempt func(context.Context) error) (Mirrored, error) {
 	m.done = Mirrored{Repo: m.Repo}
 	m.sender.done = Imported{}
+	m.firstSeen = nil
 	began := time.Now()
 	err := retry(ctx, m.Progress, func() int { return m.sender.done.Pushes + m.done.LFSObjects }, func(ctx context.Context) error {
 		return m.inCache(ctx, attempt)
@@ -257,6 +268,11 @@ func (m *Mirror) run(ctx context.Context, attempt func(context.Context) error) (
 	m.done.LFSMissing = slices.Sorted(maps.Keys(m.lacking))
 	if m.done.Held == "" {
 		m.caughtUp = began
+		unsettled := make(map[string]wal.Position)
+		for name := range m.leftAlone {
+			unsettled[name] = m.lastEqual(name)
+		}
+		m.unsettled = unsettled
 		m.settled = m.from.cursor
 	}
 	return m.done, nil
@@ -365,6 +381,7 @@ func (m *Mirror) decide(ctx context.Context, force bool) (p plan, c consent, err
 	if m.sender.target, err = m.to.list(ctx, force); err != nil {
 		return nil, c, err
 	}
+	force = force && m.to.whyNotForce() == ""
 	if err := m.from.list(ctx); err != nil {
 		return nil, c, err
 	}

@@ -188,7 +188,7 @@ func (m *Mirror) deletesTooMany(deletions plan) bool {
 	return true
 }
 
-// isRelated reports whether the target's refs came from the source's history, or it has neither a default branch nor a ref to replace.
+// isRelated reports whether the target's refs came from the source's history, or it has none.
 // It tries the cheapest evidence first.
 func (m *Mirror) isRelated(ctx context.Context, p plan) (bool, error) {
 	for name, id := range m.sender.target {
@@ -201,6 +201,13 @@ func (m *Mirror) isRelated(ctx context.Context, p plan) (bool, error) {
 	for _, name := range []string{m.from.head, m.to.defaultBranch()} {
 		if id := m.sender.target[name]; !id.IsZero() {
 			sample = slices.Insert(sample, 0, git.Ref{Name: name, ID: id})
+		}
+	}
+	if len(sample) == 0 {
+		for _, name := range slices.Sorted(maps.Keys(m.sender.target)) {
+			if len(sample) < sampleRefs && sliceRefOf(name) != m.sender.sliceRef {
+				sample = append(sample, git.Ref{Name: name, ID: m.sender.target[name]})
+			}
 		}
 	}
 	if len(sample) == 0 {

@@ -53,6 +53,8 @@ func (h *otherHost) defaultBranch() string { return h.head }
 
 func (h *otherHost) withdraw(context.Context) error { return nil }
 
+func (h *otherHost) whyNotForce() string { return "" }
+
 func (h *otherHost) hasExternalLFS() bool { return false }
 
 // resolve follows url.*.pushInsteadOf, which git ls-remote would not.
@@ -121,7 +123,7 @@ func (h *otherHost) foreign(ctx context.Context, p plan) ([]git.Ref, error) {
 	for i, ref := range suspects {
 		var absentAt wal.Position
 		if h.written[ref.Name].IsZero() {
-			absentAt = h.settled
+			absentAt = h.lastEqual(ref.Name)
 		}
 		lookups.Go(func() (err error) {
 			ours[i], err = h.from.kedge.once(ctx, h.Repo, git.Ref{Name: ref.Name, ID: h.sender.target[ref.Name]}, absentAt, h.written[ref.Name])
@@ -149,6 +151,8 @@ func (h *otherHost) claim(_ context.Context, p plan, c consent) (plan, error) {
 	}
 	h.claimed = true
 	h.source = h.sourceNow()
+	// Where the two sides are equal, if only in lacking a ref, no earlier value is lag any more.
+	maps.DeleteFunc(h.written, func(name string, _ git.ID) bool { return h.sender.target[name] == h.from.refs[name] })
 	for name, id := range h.sender.target {
 		if id == h.from.refs[name] && h.owns(name) {
 			h.written[name] = id

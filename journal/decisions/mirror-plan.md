@@ -23,7 +23,7 @@ Bans go through the purge route, and not into the settings. The target may have 
 
 `--finish` ends a mirror whose source lacks LFS objects, with status 3. To refuse would make that cut-over impossible.
 
-If a source is made public, its copy's retained history is published with it, as the source's is. A copy with a longer window then shows history that has expired at the source.
+If a source is made public, its copy's retained history is published with it, as the source's is. A copy that retains more [is held back](../bugs/fixed/mirror-publishes-a-shed-history.md). To make it anew unasked would delete its webhooks.
 
 ## Wrong guesses
 
@@ -31,6 +31,7 @@ If a source is made public, its copy's retained history is published with it, as
 - `git ls-remote` fails where a first push would create the repository. A dry run tells the two apart.
 - For a host that names no symbolic refs, we first pushed, listed again, and put back a branch that had moved along. An independent check showed that this [rewound a `main`](../bugs/fixed/faults-of-the-rebuilt-mirror.md) that had moved for its own reasons. No write is made on a guess now.
 - A finished mirror whose repository was deleted counted as a success. After a trial move, the real one then exited with 0 and copied nothing.
+- `--force` first counted everywhere, less some exceptions. Each check found another, so [one rule now says where it counts](../bugs/fixed/force-reaches-another-repository.md).
 - To notice a mirror of itself, the first version looked at the source after setting `checking`. That setting cannot be removed again, so it now makes a change that changes nothing.
 
 ## What it costs

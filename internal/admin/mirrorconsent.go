@@ -1,0 +1,92 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
+)
+
+// A consent is what --force has allowed.
+type consent struct{ force, stranger bool }
+
+// whyNotForce is the one rule for which repository --force counts. Refs that Kedge may have taken pushes to are given up
+// only by a command that names the repository, and only as that command first found it.
+func (k *kedgeTarget) whyNotForce() string {
+	switch present := k.present(); {
+	case !k.exists, k.isActive(), present != nil && present.State == wal.MirrorActive && k.owned.Within(present.Logged()):
+		return ""
+	case k.ofMany:
+		return "it may have taken pushes here; mirror it by its name"
+	case k.isThis(present) && present.State == wal.MirrorChecking:
+		return ""
+	case !isAsItWas(k.described, *k.firstSeen):
+		return "the repository here was changed after the command began"
+	case k.finishing && present == nil && k.wasFinished(): // This may be the same job, run again.
+		return "this name has been cut over already; leave out --finish"
+	}
+	return ""
+}
+
+func isAsItWas(now, then api.Repo) bool {
+	return now.ID == then.ID && now.Settings.Revision == then.Settings.Revision
+}
+
+// unpublished names a ref, if any, with a former value that the repository would show once it is public, and that its public source does not.
+// Retained history is published too, and the source's may have expired sooner.
+func (k *kedgeTarget) unpublished(ctx context.Context, p plan) (string, error) {
+	if k.Other == nil || !k.exists || k.described.Settings.PublicRead || !k.from.described.Settings.PublicRead {
+		return "", nil
+	}
+	former, err := k.formerValues(ctx, p)
+	if err != nil || len(former) == 0 {
+		return "", err
+	}
+	tips, err := k.fetchAll(ctx)
+	if err != nil {
+		return "", err
+	}
+	reached, err := k.Mirror.cache.existing(ctx, idsOf(former))
+	if err != nil {
+		return "", err
+	}
+	public := make(map[git.ID]bool)
+	for _, id := range tips {
+		public[id] = true
+	}
+	cached := former.without(func(ref git.Ref) bool { return !reached[ref.ID] })
+	err = k.Mirror.cache.lines(ctx, revisions(idsOf(cached), public), func(hex string) error {
+		id, err := git.ParseID(hex)
+		delete(reached, id)
+		return err
+	}, "rev-list", "--objects", "--no-object-names", "--stdin")
+	if err != nil {
+		return "", err
+	}
+	for _, ref := range former.without(func(ref git.Ref) bool { return reached[ref.ID] }) {
+		if had, err := k.from.kedge.once(ctx, k.Repo, ref, 0, git.ID{}); !had || err != nil {
+			return ref.Name, err
+		}
+	}
+	return "", nil
+}
+
+// formerValues returns the values that a plan replaces, and those that the retained log shows to have been dropped.
+func (k *kedgeTarget) formerValues(ctx context.Context, p plan) (former plan, _ error) {
+	for _, ref := range p {
+		former = append(former, git.Ref{Name: ref.Name, ID: k.sender.target[ref.Name]})
+	}
+	for e, err := range k.remote.newestFirst(ctx, k.Repo, "", pageEvents) {
+		if err != nil {
+			return nil, err
+		}
+		for _, u := range e.Updates {
+			if u.Forced || u.New.IsZero() || !isBranch(u.Ref) {
+				former = append(former, git.Ref{Name: u.Ref, ID: u.Old})
+			}
+		}
+	}
+	return slices.DeleteFunc(former, func(ref git.Ref) bool { return ref.ID.IsZero() || !k.owns(ref.Name) }), nil
+}
