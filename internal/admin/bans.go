@@ -2,10 +2,12 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	public "kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/log/wal"
@@ -49,10 +51,60 @@ func (r *Remote) purge(ctx context.Context, repo wal.Repo, objects []string) err
 	return nil
 }
 
+// sourceBans is what a command has learnt of the bans of another Kedge's repositories.
+type sourceBans struct {
+	objects sync.Map
+	// warning is for a release that cannot list them.
+	warning sync.Once
+}
+
+func (b *sourceBans) all() (objects []string) {
+	for id := range b.objects.Range {
+		objects = append(objects, fmt.Sprint(id))
+	}
+	return objects
+}
+
+func (k *kedgeTarget) sourceName(ctx context.Context) (api.Name, error) {
+	name, err := k.from.kedge.name(ctx, k.Repo)
+	for _, id := range name.Banned {
+		k.bans.objects.Store(id, true)
+	}
+	return name, err
+}
+
+// checkServesNone is for a repository that is gone at the source. A purge of its kin there may have left no ban under its own name.
+func (k *kedgeTarget) checkServesNone(ctx context.Context, banned []string) error {
+	name, err := k.sourceName(ctx)
+	if banned = distinct(slices.Concat(banned, name.Banned)); err != nil || len(banned) == 0 {
+		return err
+	}
+	if err := k.dropCache(ctx); err != nil { // Git does not ask for an object that it has.
+		return err
+	}
+	unlock, _, err := k.Mirror.cache.open(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	var served []string
+	for _, id := range banned {
+		if err := k.fetchOnce(ctx, strings.NewReader(id+"\n")); err == nil {
+			served = append(served, id)
+		} else if !errors.Is(err, errMoved) {
+			return err
+		}
+	}
+	if len(served) > 0 {
+		return fmt.Errorf("it has been deleted at the source, whose %s; purge them or delete it", advisePurge(k.Repo, served, "are still served here"))
+	}
+	return nil
+}
+
 // carryBans purges what the target has not banned yet. A ban does not show that its purge came to an end,
 // so when much depends on that, the whole purge is repeated.
 func (k *kedgeTarget) carryBans(ctx context.Context, muchDepends bool) error {
-	name, err := k.from.kedge.name(ctx, k.Repo)
+	name, err := k.sourceName(ctx)
 	if err != nil || len(name.Banned) == 0 {
 		return err
 	}

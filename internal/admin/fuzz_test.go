@@ -6,6 +6,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/git"
 )
 
 func FuzzAnswers(f *testing.F) {
@@ -16,7 +18,7 @@ func FuzzAnswers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = readListing(bytes.NewReader(data))
 		_, _ = copyRefs(io.Discard, bufio.NewReader(bytes.NewReader(data)))
-		make(pointers).add(data)
+		git.ParseLFSPointer(data)
 		_, _ = NewSettings([]string{string(data)})
 		if readReport(bytes.NewReader(data)) == nil && !bytes.Contains(data, []byte("0000")) {
 			t.Error("half a report passed for success")

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -61,28 +62,39 @@ func lfsObjectURL(repo wal.Repo, oid string) string {
 	return "/" + string(repo) + ".git/info/lfs/objects/" + oid
 }
 
-// lfsFolders returns a repository's own folder of LFS objects, and the one that lfs.storage names, if any.
+// lfsFolders returns a repository's own folder of LFS objects, and the others that Git LFS looks in: that of lfs.storage, and those of its alternates.
 // The setting may be the user's and not the repository's. An export has its objects in its own in any case.
-func (d gitDir) lfsFolders(ctx context.Context) (own, storage string, _ error) {
+func (d gitDir) lfsFolders(ctx context.Context) (own string, shared []string, _ error) {
 	dir, err := d.commonDir(ctx)
 	if err != nil {
-		return "", "", err
+		return "", nil, err
 	}
-	storage, err = d.output(ctx, nil, "config", "--default=", "--get", "lfs.storage")
-	if storage != "" && !filepath.IsAbs(storage) {
-		storage = filepath.Join(dir, storage)
+	switch storage, err := d.output(ctx, nil, "config", "--default=", "--get", "lfs.storage"); {
+	case err != nil:
+		return "", nil, err
+	case filepath.IsAbs(storage):
+		shared = append(shared, storage)
+	case storage != "":
+		shared = append(shared, filepath.Join(dir, storage))
 	}
-	return filepath.Join(dir, "lfs"), storage, err
+	err = d.lines(ctx, nil, func(line string) error {
+		if objects, ok := strings.CutPrefix(line, "alternate: "); ok {
+			unquoted, _ := strconv.Unquote(objects) // Git quotes only an unusual path.
+			shared = append(shared, filepath.Join(filepath.Dir(cmp.Or(unquoted, objects)), "lfs"))
+		}
+		return nil
+	}, "count-objects", "--verbose")
+	return filepath.Join(dir, "lfs"), shared, err
 }
 
 // copyLFS gives another repository those of some objects that this one has undamaged.
 func (d gitDir) copyLFS(ctx context.Context, wanted pointers, to gitDir) error {
-	own, storage, err := d.lfsFolders(ctx)
+	own, shared, err := d.lfsFolders(ctx)
 	if err != nil {
 		return err
 	}
 	return transferEach(ctx, wanted, func(_ context.Context, oid string) error {
-		for _, folder := range distinct([]string{cmp.Or(storage, own), own}) {
+		for _, folder := range slices.Concat([]string{own}, shared) {
 			file, err := os.Open(filepath.Join(folder, strings.TrimPrefix(lfsPath(oid), "lfs")))
 			if err == nil {
 				err = errors.Join(saveLFSObject(file, oid, string(to)), file.Close())
@@ -97,11 +109,11 @@ func (d gitDir) copyLFS(ctx context.Context, wanted pointers, to gitDir) error {
 
 // sendLFSObjects uploads the LFS objects that are in the source's folder.
 func (m *importer) sendLFSObjects(ctx context.Context) error {
-	own, storage, err := m.source.lfsFolders(ctx)
+	own, shared, err := m.source.lfsFolders(ctx)
 	if err != nil {
 		return err
 	}
-	if storage == "" {
+	if len(shared) == 0 {
 		return m.sendLFSFolder(ctx, own, nil)
 	}
 	needed, err := m.pointers(ctx)
@@ -109,9 +121,13 @@ func (m *importer) sendLFSObjects(ctx context.Context) error {
 		return err
 	}
 	// Such a folder is often shared, and the objects of other repositories are not ours to publish.
-	err = m.sendLFSFolder(ctx, storage, func(oid string) bool { return needed[oid] == 0 })
-	if err != nil || sameFolder(own, storage) {
-		return err
+	for _, folder := range shared {
+		if err := m.sendLFSFolder(ctx, folder, func(oid string) bool { return needed[oid] == 0 }); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(shared, func(folder string) bool { return sameFolder(own, folder) }) {
+		return nil
 	}
 	return m.sendLFSFolder(ctx, own, nil)
 }

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"kedge.dev/kedge/internal/git"
@@ -123,8 +122,8 @@ type Mirror struct {
 	watchdog *watchdog
 	// ofMany says that a pattern chose the repository, and finishing that this is the cut-over.
 	ofMany, finishing bool
-	// warnOfBans is shared by the mirrors of one command.
-	warnOfBans *sync.Once
+	// bans is shared by the mirrors of one command.
+	bans *sourceBans
 
 	// nextSurvey is zero while sender.target cannot be trusted.
 	nextSurvey time.Time
@@ -185,7 +184,7 @@ func (r *Remote) Mirror(o MirrorOptions) (*Mirror, error) {
 	}
 	m := &Mirror{MirrorOptions: o, memory: new(memory), owned: *owned, cache: newMirrorCache(o, other.shown), caughtUp: time.Now()}
 	m.watchdog = &watchdog{first: o.Silence}
-	m.warnOfBans = new(sync.Once)
+	m.bans = new(sourceBans)
 	m.sender = &importer{remote: m.watchdog.guard(r), source: &m.cache.source}
 	m.sender.ImportOptions = ImportOptions{Repo: o.Repo, WorkDir: o.WorkDir, SliceBytes: o.SliceBytes, Progress: func(line string) {
 		if time.Since(m.caughtUp) > minSurveyGap && m.sender.done.Pushes+m.sender.done.LFSObjects > 1 {

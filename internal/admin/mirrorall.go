@@ -29,10 +29,10 @@ type Mirrors struct {
 	options MirrorOptions
 	prefix  string
 	// report is called for one outcome at a time. It is told whether this was the repository's first.
-	report     func(done Mirrored, first bool, err error)
-	watchdog   *watchdog
-	passes     errgroup.Group
-	warnOfBans sync.Once
+	report   func(done Mirrored, first bool, err error)
+	watchdog *watchdog
+	passes   errgroup.Group
+	bans     sourceBans
 
 	mutex sync.Mutex
 	seen  map[wal.Repo]*oneOfMany
@@ -75,6 +75,7 @@ func (a *Mirrors) Finish(ctx context.Context, force bool) (int, error) {
 		return listed, err
 	}
 	defer a.Wait()
+	banned := a.bans.all()
 	return listed, a.each(ctx, a.remote, func(here browse.Listed) error {
 		if a.seen[here.Name] != nil {
 			return nil
@@ -84,7 +85,7 @@ func (a *Mirrors) Finish(ctx context.Context, force bool) (int, error) {
 			return err
 		}
 		a.passes.Go(func() error {
-			if found, err := m.finishOrphan(ctx); found || err != nil {
+			if found, err := m.finishOrphan(ctx, banned); found || err != nil {
 				a.mutex.Lock()
 				defer a.mutex.Unlock()
 				a.report(Mirrored{Repo: m.Repo}, true, err)
@@ -124,7 +125,7 @@ func (a *Mirrors) mirror(repo wal.Repo) (*Mirror, error) {
 	m, err := a.remote.Mirror(o)
 	if err == nil {
 		m.ofMany = true
-		m.warnOfBans = &a.warnOfBans
+		m.bans = &a.bans
 	}
 	return m, err
 }

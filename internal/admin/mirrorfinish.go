@@ -59,7 +59,7 @@ func (k *kedgeTarget) finish(ctx context.Context, force bool) error {
 			return err
 		}
 		if k.Other != nil && k.from.described.ID == "" {
-			k.warnOfBans.Do(func() {
+			k.bans.warning.Do(func() {
 				k.Progress("Warning: the old cluster's release cannot list its bans. If you have purged objects there, purge them here too.")
 			})
 		}
@@ -92,7 +92,7 @@ func (k *kedgeTarget) recheck(ctx context.Context) (err error) {
 			"push them yourself, if they came after the cut-over", len(never), nameSome(never))
 	}
 	if k.Other != nil {
-		name, err := k.from.kedge.name(ctx, k.Repo)
+		name, err := k.sourceName(ctx)
 		if err != nil {
 			return err
 		}
@@ -119,17 +119,21 @@ func (k *kedgeTarget) hasHad(ctx context.Context, ref git.Ref) (bool, error) {
 }
 
 // finishOrphan ends the mirror of a repository that the other Kedge no longer lists. It reports false if there is none of that Kedge.
-func (m *Mirror) finishOrphan(ctx context.Context) (found bool, err error) {
+// Finished or not, it must serve nothing that is banned there.
+func (m *Mirror) finishOrphan(ctx context.Context, banned []string) (found bool, err error) {
 	k := m.to.(*kedgeTarget) //nolint:forcetypeassert // Only a Kedge takes many.
 	err = retry(ctx, m.Progress, func() int { return 0 }, func(ctx context.Context) error {
 		if err := k.describe(ctx); err != nil {
 			return err
 		}
 		present := k.present()
-		if present == nil || present.State == wal.MirrorFinished || !isOf(present, m.Other) {
+		if present == nil || !isOf(present, m.Other) {
 			return nil
 		}
 		found = true
+		if k.isFinished() {
+			return k.checkServesNone(ctx, banned)
+		}
 		if !k.isThis(present) {
 			return fmt.Errorf("it is still a mirror of %s, with other arguments; finish that one", present.Of)
 		}
@@ -143,6 +147,9 @@ func (m *Mirror) finishOrphan(ctx context.Context) (found bool, err error) {
 			return err
 		} else if len(k.unequal) > 0 {
 			return fmt.Errorf("%s; it has been deleted at the source, so delete it here too, and purge it with --forget-deleted", k.unequal[0])
+		}
+		if err := k.checkServesNone(ctx, banned); err != nil {
+			return err
 		}
 		next := *present
 		next.State = wal.MirrorFinished

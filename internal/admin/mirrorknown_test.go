@@ -59,3 +59,10 @@ func TestPushCopiesARefThatGitTakesForAnother(t *testing.T) {
 	_, err := w.c.Kedge(append([]string{"mirror", "acme/web", old.dir, "--push", "--only=agent/*"}, w.flags...)...)
 	knownbug.ShowsAs(t, "push-mirror-cannot-name-a-namesake", err, "Git takes a name for")
 }
+
+func TestFinishOfOneOwnerHeedsThePurgeOfAnother(t *testing.T) {
+	m, _ := purgeAfterAForkIsForgotten(t)
+	_, err := m.c.Kedge(append(m.args("ann/*", "--finish"), m.flags...)...)
+	status, _ := m.c.Servers[0].Do(http.MethodGet, "/api/v1/repos/ann/web/files/key", m.c.Token, nil)
+	knownbug.ShowsIf(t, "move-misses-a-purge-outside-its-pattern", err == nil && status == http.StatusOK, "the copy still serves the secret")
+}

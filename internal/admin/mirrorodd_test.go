@@ -114,3 +114,68 @@ func TestMirrorFindsLFSObjectsWhereACheckoutDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestMirrorAndImportFindLFSObjectsThroughAlternates(t *testing.T) {
+	_, w, work := oneCommit(t)
+	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
+	clone := filepath.Join(t.TempDir(), "clone")
+	work.Git("clone", "--bare", "--shared", ".", clone)
+	for _, command := range []string{"mirror", "import"} {
+		w.run(command, "acme/"+command, clone)
+		if !w.hasLFS("acme/"+command, "logo") {
+			t.Errorf("the %s left the object behind", command)
+		}
+	}
+}
+
+func TestMirrorOfAURLTriesEachSizeOfAnLFSObject(t *testing.T) {
+	needsLFS(t)
+	_, w, work := oneCommit(t)
+	files := map[string]string{}
+	for i := range 8 { // Which of two pointers is read last depends on their ids.
+		content := fmt.Sprint("logo", i)
+		files[lfsFile(".git/lfs", content)] = content
+		files[content] = lfsPointer(content)
+		files[content+"-wrong"] = strings.Replace(lfsPointer(content), "size 5", "size 4", 1)
+	}
+	work.Commit(files)
+	w.run("mirror", "old/web", work.Dir)
+	if done := result[admin.Mirrored](w, "mirror", "acme/web", w.url("old/web")); done.LFSObjects != 8 {
+		t.Errorf("got %+v; want 8 LFS objects", done)
+	}
+}
+
+// purgeAfterAForkIsForgotten copies acme/web and its fork ann/web with a secret. The source then forgets the fork, and purges the secret.
+func purgeAfterAForkIsForgotten(t *testing.T, flags ...string) (_ move, secret string) {
+	m := newMove(t, testcluster.Config{})
+	m.work.Git("push", m.old.url("ann/other"), "main")
+	m.work.Commit(map[string]string{"key": "hunter2"})
+	secret = m.work.Git("rev-parse", "main:key")
+	m.work.Git("push", m.old.url("acme/web"), "main~:refs/heads/main", "main:leak")
+	// To a purge, a forgotten fork is no more than a repository that had the same objects.
+	m.work.Git("push", m.old.url("ann/web"), "main")
+	m.run(m.args("*")...)
+	m.run(m.args("ann/*", flags...)...)
+	m.old.run("repo", "delete", "ann/web")
+	m.work.Git("push", m.old.url("acme/web"), ":leak")
+	m.old.run("repo", "purge", "acme/web", secret, "--forget-deleted")
+	return m, secret
+}
+
+func TestFinishOfManyHeedsAPurgeThatLeftNoBanUnderADeletedName(t *testing.T) {
+	for _, flags := range [][]string{nil, {"--finish"}} {
+		t.Run(fmt.Sprint(flags), func(t *testing.T) {
+			m, secret := purgeAfterAForkIsForgotten(t, flags...)
+			m.fails("purge ann/web "+secret, m.args("*", "--finish")...)
+			if flags == nil {
+				m.run("repo", "delete", "ann/web")
+			} else {
+				m.work.Git("push", "-f", m.url("ann/web"), "main~:main")
+				m.fails("still served here", m.args("*", "--finish")...)
+				m.run("repo", "purge", "ann/web", secret)
+			}
+			m.old.run("repo", "delete", "ann/other") // That one never had it.
+			m.run(m.args("*", "--finish")...)
+		})
+	}
+}

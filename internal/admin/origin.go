@@ -252,8 +252,8 @@ func (o *origin) fetch(ctx context.Context, ids []git.ID, trunk git.ID) error {
 	return o.gitRemote.fetch(ctx, ids, trunk)
 }
 
-// noLFSObject matches how Git LFS says that an object is absent or damaged, and not just out of reach.
-var noLFSObject = regexp.MustCompile(`.*(\[404\]|\[410\]|remote missing object|Repository or object not found|[Ee]xpected OID).*`)
+// noLFSObject matches how Git LFS says that an object is absent, damaged or of another size, and not just out of reach.
+var noLFSObject = regexp.MustCompile(`.*(\[404\]|\[410\]|\[422\]|remote missing object|Repository or object not found|[Ee]xpected OID).*`)
 
 // fetchLFS brings to the cache those that the source has.
 func (o *origin) fetchLFS(ctx context.Context, wanted pointers) error {
@@ -272,21 +272,40 @@ func (o *origin) fetchLFS(ctx context.Context, wanted pointers) error {
 	if dir, ok := o.gitDir(); ok {
 		return dir.copyLFS(ctx, wanted, o.cache.gitDir)
 	}
+	wrongSize, err := o.askForLFS(ctx, wanted)
+	if !wrongSize || err != nil {
+		return err
+	}
+	// Pointers can disagree about an object's size, and a host serves it only for the right one.
+	candidates, err := o.cache.mayBePointers(ctx)
+	if err != nil {
+		return err
+	}
+	return o.cache.eachPointer(ctx, revisions(distinct(candidates), nil), func(oid string, size int64) (err error) {
+		if tried, ok := wanted[oid]; ok && tried != size && !o.cache.hasLFS(oid) {
+			_, err = o.askForLFS(ctx, pointers{oid: size})
+		}
+		return err
+	})
+}
+
+// askForLFS has Git LFS fetch some objects. It reports whether the host objected to a size.
+func (o *origin) askForLFS(ctx context.Context, wanted pointers) (wrongSize bool, _ error) {
 	err := o.lfs(ctx, "fetch", wanted)
 	if err == nil || errors.Is(err, errNoLFS) {
-		return nil
+		return false, nil
 	}
 	absences := strings.Join(noLFSObject.FindAllString(err.Error(), -1), "\n")
 	if absences == "" {
-		return err
+		return false, err
 	}
 	// A link need not have its object's id in it. So whatever is not accounted for is asked for by itself.
 	for oid, size := range wanted {
 		if len(wanted) > 1 && !o.cache.hasLFS(oid) && !strings.Contains(absences, oid) {
-			if err := o.fetchLFS(ctx, pointers{oid: size}); err != nil {
-				return err
+			if _, err := o.askForLFS(ctx, pointers{oid: size}); err != nil {
+				return false, err
 			}
 		}
 	}
-	return nil
+	return strings.Contains(absences, "[422]"), nil
 }

@@ -28,13 +28,6 @@ const maxLFSConfigBytes = 1 << 20
 // pointers are the sizes of LFS objects, by their oids.
 type pointers map[string]int64
 
-// add notes the object that a blob points to, if any.
-func (p pointers) add(blob []byte) {
-	if oid, size, ok := git.ParseLFSPointer(blob); ok {
-		p[oid] = size
-	}
-}
-
 // only returns some of the objects, and except the others.
 func (p pointers) only(oids []string) pointers {
 	chosen := make(pointers)
@@ -214,7 +207,14 @@ func (d gitDir) blobStarts(ctx context.Context, indexPath string, fn func(git.ID
 
 func (d gitDir) readPointers(ctx context.Context, ids io.Reader) (pointers, error) {
 	found := make(pointers)
-	return found, d.stream(ctx, ids, func(r *bufio.Reader) error {
+	return found, d.eachPointer(ctx, ids, func(oid string, size int64) error {
+		found[oid] = size
+		return nil
+	})
+}
+
+func (d gitDir) eachPointer(ctx context.Context, ids io.Reader, visit func(oid string, size int64) error) error {
+	return d.stream(ctx, ids, func(r *bufio.Reader) error {
 		for {
 			line, err := r.ReadString('\n')
 			if errors.Is(err, io.EOF) {
@@ -227,8 +227,8 @@ func (d gitDir) readPointers(ctx context.Context, ids io.Reader) (pointers, erro
 				return fmt.Errorf("git cat-file: %.120q", line)
 			}
 			start, err := r.Peek(min(size, git.LFSPointerBytes+1))
-			if err == nil && strings.Contains(line, " blob ") {
-				found.add(start)
+			if oid, objectSize, ok := git.ParseLFSPointer(start); ok && err == nil && strings.Contains(line, " blob ") {
+				err = visit(oid, objectSize)
 			}
 			if _, failure := r.Discard(size + len("\n")); err != nil || failure != nil {
 				return cmp.Or(err, failure)
