@@ -1,9 +1,9 @@
 package e2e
 
 import (
-	"fmt"
-	"regexp"
 	"testing"
+
+	"kedge.dev/kedge/internal/base/knownbug"
 )
 
 func TestLatePushToAURLThatAsksForNoPositionIsRefused(t *testing.T) {
@@ -16,12 +16,7 @@ func TestLatePushToAURLThatAsksForNoPositionIsRefused(t *testing.T) {
 	r.Git("push", remote+"/~", ":topic")
 	r.Git("push", remote+"/~", "main:topic")
 	late.sendOn(late.upstream)
-	if r.Listed(remote)["refs/heads/topic"] == "" {
-		t.Fatal("the late push has deleted the branch")
-	}
-
-	out, err := r.Try(nil, "push", remote+"/~", ":topic")
-	r.Git("push", remote+regexp.MustCompile(`/~\d+`).FindString(fmt.Sprint(out, err)), ":topic")
+	knownbug.ShowsIf(t, "unread-request", r.Listed(remote)["refs/heads/topic"] == "", "the late push has deleted the branch")
 }
 
 func TestPushThroughTheActiveViewDeletesNoRefThatAPruneDropped(t *testing.T) {

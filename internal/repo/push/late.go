@@ -118,17 +118,3 @@ func FirstDoubtful(ctx context.Context, s *replica.Snapshot, updates []wal.Updat
 	}
 	return slices.Index(updates, some[i]), nil
 }
-
-func (p *pusher) checkUndated(ctx context.Context) error {
-	if !p.Undated || !slices.ContainsFunc(p.Updates, wal.Update.Rewrites) {
-		return nil
-	}
-	return p.replica.WithSnapshot(ctx, p.replica.Recent, nil, func(s *replica.Snapshot) error {
-		i, err := FirstDoubtful(ctx, s, p.Updates, wal.Update.Rewrites)
-		if i < 0 {
-			return err
-		}
-		return refuse(i, "the ref has had that value before, so this could be a late copy of an earlier push; "+
-			"if you mean it, end this one push's URL in /~%d", s.Position)
-	})
-}

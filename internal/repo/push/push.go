@@ -76,8 +76,6 @@ type Request struct {
 	MayWaiveChecks bool
 	// Identity may be zero. The client was shown its old values at some position after the identity's Since.
 	Identity wal.Request
-	// Undated says that nothing shows when the request was made. See [FirstDoubtful].
-	Undated bool
 	// Revision is as in a [wal.Push].
 	Revision wal.Position
 	// Stack, unless nil, is the landings that the push answers.
@@ -140,9 +138,6 @@ func Try(ctx context.Context, c Target, r Request) (position wal.Position, err e
 // log has the log accept a push that has been checked.
 func (p *pusher) log(ctx context.Context) (wal.Position, error) {
 	if err := p.bind(ctx); err != nil {
-		return 0, err
-	}
-	if err := p.checkUndated(ctx); err != nil {
 		return 0, err
 	}
 	verdict, err := p.untilDecided(ctx)

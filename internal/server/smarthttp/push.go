@@ -87,7 +87,7 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 		return c, x.caller.RefusePush(x.ctx, push.Request{Updates: c.updates, Identity: identity}, err)
 	}
 	_, err = x.caller.Push(x.ctx, push.Request{
-		Updates: c.updates, Options: c.options, Identity: identity, Undated: x.origin == nil && x.direct,
+		Updates: c.updates, Options: c.options, Identity: identity,
 		MayWaiveChecks: true, // If the caller is an administrator, which Push checks.
 
 		Pack: body, Limits: x.Limits, Progress: report.progress(c),

@@ -24,7 +24,7 @@ import (
 //   - in the URL, to which the listing is otherwise redirected (pushredirect.go);
 //   - in a push option, which the user is told to give if those have failed and it matters.
 //
-// Every POST that has none is doubted, whoever sent it. If its URL ends in "/~", it is only where it would drop commits.
+// Every POST that has none is doubted, whoever sent it, unless its URL ends in "/~".
 
 // sinceOption and an origin make that option.
 const sinceOption = "kedge-since="

@@ -9,7 +9,7 @@
 - **Fix:** The kernel knows when its bytes came, even if the process was paused. On Linux a push, or a change by the API, that has lain unread for 12 s gets 503, unless it has a key or a position.
   A shorter limit would refuse requests that only met a busy machine.
 
-  Since 2027-01-09 a deletion or a forced update through `POST ~/refs` gets 409 if its ref has had the old value before. That is the case above, wherever it was held. So is such a push to `/~`.
+  Since 2027-01-09 a deletion or a forced update through `POST ~/refs` gets 409 if its ref has had the old value before. That is the case above, wherever it was held. The same rule for a push to `/~` was tried, and undone: it refused honest pushes whose old values were right, and twelve fault tests failed on that.
   The same was not done for a ref's creation, settings, hooks, checks, limits or a repository's deletion. They name no old value, so every such call after the first change would be refused.
   Nor does it help to refuse only those that put an earlier value back: that is each rerun of a failed check, and the late request may as well bring a new value.
 
@@ -18,6 +18,6 @@
   The same holds within the 12 s, for a client that gives up sooner. To ask the connection for a sign of life shows only that a proxy is there.
   To apply neither is to refuse every plain `curl` call, and every push by a client that follows no redirect. Only the client can tell the two apart: with a key, with `?since=`, or with the position in a push's URL.
   Our own commands do, and Git [with few exceptions](../fixed/helper-push-has-no-position.md). [All other cases are fixed](../fixed/late-requests.md).
-- **Test:** `TestRequestThatLayUnreadForLongNeedsAKeyOrAPosition` and `TestRequestWithAPositionMayLieUnread` in `server`. `TestUnreadForcedUpdateWithNoKeyAndNoPosition` and `TestUndatedChangeThatCouldBeLateDropsNoCommits` show the refusal. `TestUnreadRequestWithNoKeyAndNoPosition` holds a change of settings on its way, and is expected to fail. `TestLatePushToAURLThatAsksForNoPositionIsRefused` covers `/~`.
+- **Test:** `TestRequestThatLayUnreadForLongNeedsAKeyOrAPosition` and `TestRequestWithAPositionMayLieUnread` in `server`. `TestUnreadForcedUpdateWithNoKeyAndNoPosition` and `TestUndatedChangeThatCouldBeLateDropsNoCommits` show the refusal. `TestUnreadRequestWithNoKeyAndNoPosition` holds a change of settings on its way, and is expected to fail. So is `TestLatePushToAURLThatAsksForNoPositionIsRefused`, for a push to `/~`.
 - **Cost:** A plain call that deletes a branch for the second time at one commit must add a position or a key. A client that has waited out such a pause must send its request again. So must one whose key is in the body and not in the header,
   and one that pipelines a change behind a request that takes 12 s.
