@@ -147,6 +147,8 @@ func (s *server) unready(ctx context.Context) string {
 		return "draining"
 	case s.flow.Exhausted():
 		return "out of memory"
+	case s.revoked.HasForgotten():
+		return "its disk has damaged the revocations: repeat any that a rollback of the bucket lost, and restart it"
 	}
 	switch err := s.bucket.Ready(ctx); {
 	case s.pinned.Astray():

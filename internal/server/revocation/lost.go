@@ -27,8 +27,12 @@ const (
 	lastLookTimeout = 2 * time.Second
 )
 
-var errForgot = fmt.Errorf("%w: the bucket was rolled back, and this server's disk has damaged its copy of the revocations; "+
-	"revoke again the tokens that were revoked since the backup, with --bucket if no server admits you, and restart this server", replica.ErrUnconfirmed)
+var errForgot = fmt.Errorf("%w: this server's disk has damaged its copy of the revocations, and it cannot tell whether the bucket has them all; "+
+	"if that was rolled back, revoke again the tokens that were revoked since the backup, with --bucket if no server admits you; "+
+	"then restart this server", replica.ErrUnconfirmed)
+
+// HasForgotten reports whether the list admits nobody until the server is restarted.
+func (l *List) HasForgotten() bool { return l.forgot.Load() }
 
 // watch reads the list though no request needs it, for as long as this server may be the last to know of an entry.
 func (l *List) watch() {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // putBack leaves a bucket with exactly the keys and bytes of a backup.
@@ -239,6 +241,9 @@ func harmAndRestore(t *testing.T, memoryBytes int64, harm func(*os.File) error) 
 			t.Fatal("cannot damage the table", err)
 		}
 		running = l.Check(t.Context(), token)
+		if l.HasForgotten() != errors.Is(running, errForgot) {
+			t.Errorf("a token gets %v, but HasForgotten is %v", running, l.HasForgotten())
+		}
 		_ = l.refresh(t.Context(), time.Now())
 		restarted = start(t, b).Check(t.Context(), token)
 	})
@@ -262,4 +267,41 @@ func TestServerThatHasLostRevocationsAdmitsNobody(t *testing.T) {
 	if running, _ := harmAndRestore(t, littleMemoryBytes, damageRoot); !errors.Is(running, errForgot) {
 		t.Errorf("the server that knew says %v, want %v", running, errForgot)
 	}
+}
+
+func TestServerThatIsFarBehindOutlastsADamagedTable(t *testing.T) {
+	var refusal error
+	synctest.Test(t, func(t *testing.T) {
+		b, dir := buckettest.NewMemory(), t.TempDir()
+		other, own := start(t, b), b.Client()
+		fill(t, other, 0, 5000)
+		l := startIn(t, own, dir, littleMemoryBytes)
+		countRefs(t, l)
+		own.Intercept(func(context.Context, buckettest.Call, func() error) error { return errors.New("cut off") })
+		old, err := bucket.ListAll(t.Context(), b, "")
+		c := other.config.Replicas.Open(logRepo)
+		defer c.Close()
+		err = errors.Join(err, c.WithSnapshot(t.Context(), c.Confirm, nil, func(s *replica.Snapshot) error {
+			_, _ = c.Propose(t.Context(), s.State, wal.Entry{Skip: &wal.Skip{By: 2 * wal.Window}}) // It forgets its own verdict.
+			return nil
+		}))
+		time.Sleep(time.Hour / 2)
+		fill(t, other, 5000, 10_000)
+		for _, o := range old { // A sweep does this after the retention window.
+			if strings.HasSuffix(o.Key, ".refs") {
+				err = errors.Join(err, b.Delete(t.Context(), o.Key))
+			}
+		}
+		tables, _ := filepath.Glob(filepath.Join(dir, "*", "*.refs,*"))
+		if err != nil || len(tables) != 1 {
+			t.Fatalf("the disk has %q, want one table: %v", tables, err)
+		}
+		if err := errors.Join(os.Truncate(tables[0], 0), start(t, b).Check(t.Context(), token)); err != nil {
+			t.Fatal(err)
+		}
+		own.Intercept(nil)
+		time.Sleep(2 * MaxAge)
+		refusal = l.Check(t.Context(), token)
+	})
+	knownbug.ShowsAs(t, "damaged-revocations-need-a-restart", refusal, errForgot.Error())
 }
