@@ -94,7 +94,7 @@ func (p *pruning) run(ctx context.Context, last []uint64) (next []uint64, err er
 			return nil, errors.Join(err, group.Wait())
 		}
 		for _, k := range page {
-			if k.from.Key != "" {
+			if k.from.Key != "" || wal.RevokesAt(k.key, time.Now()) { // No server deletes the latter, so the source has lost it.
 				continue
 			}
 			hash := xxhash.Sum64String(k.key)

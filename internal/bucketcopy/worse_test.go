@@ -198,7 +198,7 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 				}
 				s.do("GET", "eve/other/refs/heads/last", "")
 				s.checkGoesOn()
-				for _, prefix := range []string{wal.ExpiryPrefix, "index/_kedge/"} { // The latter has each revocation, of which revoked/ is only a spare.
+				for _, prefix := range []string{wal.ExpiryPrefix, "index/_kedge/", "revoked/"} {
 					if len(keysOf(to, prefix)) < len(keysOf(first, prefix)) {
 						t.Errorf("the copy has lost a key under %s", prefix)
 					}

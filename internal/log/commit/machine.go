@@ -223,6 +223,8 @@ func (a arrival) apply(m *machine) {
 		}
 		if r.checkpoint == nil {
 			m.react(m.contest.arrived(r.origin, idle))
+		} else if a.known.Known() && !a.known.Within(m.head) {
+			m.stale = true // One of the two is of a lost log. A refusal makes no swap, which would tell.
 		}
 	}
 }

@@ -32,18 +32,25 @@ func (p Past) ShiftFor(to *State) Position {
 	return max(to.Log.Deleted, p[len(p)-1].Last) + 2 - p[0].First // A cursor may be just before the first.
 }
 
-// ShiftPast moves an undelete's past to later positions.
+// ShiftPast moves the beginning of an undelete's past to a later position, and the rest behind it. Long gaps are shortened:
+// a log that repeated a skip would pass the positions that are kept for the bucket's copy.
 func (f *Fork) ShiftPast(by Position) {
-	f.Past, f.FormerDefaults = slices.Clone(f.Past), slices.Clone(f.FormerDefaults)
+	was, defaults := f.Past, f.FormerDefaults
+	f.Past, f.FormerDefaults = slices.Clone(was), slices.Clone(defaults)
 	for i := range f.Past {
 		g := &f.Past[i]
+		if i > 0 && g.First > was[i-1].Last+Window {
+			by -= g.First - (was[i-1].Last + Window)
+		}
+		for n, former := range defaults {
+			if i == 0 || former.Before >= g.First {
+				f.FormerDefaults[n].Before = former.Before + by
+			}
+		}
 		g.First += by
 		g.Last += by
 		g.Shift += by
 		g.Inherited -= uint64(by) // It may wrap round, and wraps back when a position is added.
-	}
-	for i := range f.FormerDefaults {
-		f.FormerDefaults[i].Before += by
 	}
 }
 

@@ -3,6 +3,7 @@
 package derive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -198,9 +199,17 @@ func IsOfStored(ctx context.Context, _ *jobs.Job, snap *replica.Snapshot, d wal.
 
 // Matches is the Check that the bucket has the bytes of the link.
 func Matches(ctx context.Context, j *jobs.Job, _ *replica.Snapshot, d wal.Derived) error {
-	for i := range d.Link.Sums {
-		start, end := d.Link.Chunk(i)
-		if err := bucket.ReadChunk(ctx, j.Bucket, d.Link, i, make([]byte, end-start)); err != nil {
+	return download(ctx, j.Bucket, d.Link, io.Discard)
+}
+
+func download(ctx context.Context, b bucket.Bucket, link bucket.Link, w io.Writer) error {
+	for i := range link.Sums {
+		start, end := link.Chunk(i)
+		chunk := make([]byte, end-start)
+		if err := bucket.ReadChunk(ctx, b, link, i, chunk); err != nil {
+			return err
+		}
+		if _, err := w.Write(chunk); err != nil {
 			return err
 		}
 	}
@@ -219,9 +228,23 @@ func IsRight(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Der
 	var file replica.DerivedFile
 	if d.Kind != wal.KindTrunk { // That is read as a pack is.
 		var err error
-		if file, err = snap.ReadDerived(ctx, d); err != nil {
+		if file, err = snap.ReadDerived(ctx, d); errors.Is(err, replica.ErrNoRoom) {
+			return derivations[i].checkInScratch(ctx, j, snap, d)
+		} else if err != nil {
 			return err
 		}
 	}
 	return derivations[i].check(ctx, snap, d, file.Bytes)
+}
+
+// checkInScratch is for a file that the cache cannot take. Its making needed as much scratch space.
+func (k derivation) checkInScratch(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Derived) error {
+	space := j.NewSpace()
+	defer space.Close()
+	content, err := space.Produce(func(w io.Writer, _ *scratch.Space) error { return download(ctx, j.Bucket, d.Link, w) })
+	if err != nil {
+		return err
+	}
+	err = k.check(ctx, snap, d, content.Bytes())
+	return cmp.Or(content.Check(), err) // The disk's damage is no fault of the file.
 }

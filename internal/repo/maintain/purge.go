@@ -391,7 +391,8 @@ func (f *family) searchOthers(ctx context.Context, r remover, m *relative) error
 		}
 	}
 	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) (err error) {
-		open, m.isAlive, m.isFirst = snap.Generation, snap.Life == wal.Alive, snap.Log.Deleted == 0
+		open, m.isAlive = snap.Generation, snap.Life == wal.Alive
+		m.isFirst = snap.Log.Deleted == 0 && len(snap.Log.Skipped) == 0 // A log that has skipped may stand where a fork's was lost.
 		if !wasKin {
 			_, err = r.kinOf(ctx, snap)
 		}

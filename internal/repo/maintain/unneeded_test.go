@@ -116,3 +116,21 @@ func TestACloneOfFewObjectsStartsNoUpkeep(t *testing.T) {
 		}
 	})
 }
+
+func TestVerifyChecksADerivedFileThatTheCacheCannotTake(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.startTending()
+		s.push("main", git.ID{}, chain(git.ID{}, 4*derive.MinGraphObjects, 64))
+		time.Sleep(time.Minute)
+		size := s.checkCovered()[0].Link.Size
+		if size <= bucket.BlockBytes {
+			w.Fatalf("the graph has only %d bytes, so it needs no disk", size)
+		}
+		tiny := must(cache.Open(w.TempDir(), size-1))
+		w.Cleanup(func() { _ = tiny.Close() })
+		small := w.startWith(func(_ *server, c *replica.Config) { c.Cache = tiny })
+		if _, err := small.Verify(w.Context(), testRepo, func(string) {}); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/catalog"
@@ -431,4 +432,19 @@ func TestRepairPutsBackOrRebuildsAnLFSTable(t *testing.T) {
 			w.checkForkWithLFS(child, main, 2)
 		})
 	}
+}
+
+func TestParentIsSoundOnlyIfItsForkHasWhatItLent(t *testing.T) {
+	var errParent, errFork error
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.pointToLFS("model")
+		key := s.uploadLFS("model")
+		s.fork(child)
+		must(0, w.bucket.Delete(w.Context(), key))
+		s.uploadLFS("model")
+		_, errParent = s.Verify(w.Context(), testRepo, func(string) {})
+		_, errFork = s.Verify(w.Context(), child, func(string) {})
+	})
+	knownbug.ShowsIf(t, "parent-verify-misses-a-forks-lfs", errParent == nil && errors.Is(errFork, jobs.ErrDamaged), "only the fork is called damaged")
 }

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"kedge.dev/kedge/internal/base/knownbug"
 )
 
 // Buffers that have grown, or a proxy's, take megabytes at once and then nothing until much of that has been read.
@@ -51,4 +53,21 @@ func TestReaderThatHasStoppedGivesWayToItsOwnersOtherTokens(t *testing.T) {
 			t.Errorf("want only the reader that has taken nothing for a minute to be cut; the claim got %v", result())
 		}
 	})
+}
+
+func TestReaderThatHasStoppedIsSoonCutOff(t *testing.T) {
+	var errRest error
+	onSite(t, func(s *site) {
+		response, err := http.ReadResponse(s.begin("write=9000000").in, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if _, err := io.CopyN(io.Discard, response.Body, 2*mib); err != nil {
+			t.Fatal(err)
+		}
+		s.pass(maxSavedTime)
+		_, errRest = io.Copy(io.Discard, response.Body)
+	})
+	knownbug.ShowsIf(t, "stopped-reader-holds-a-drain", errRest == nil, "its answer is still running after ten minutes")
 }

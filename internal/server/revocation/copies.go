@@ -21,7 +21,7 @@ import (
 // Only this package changes the list, and it first logs again what lies beyond the list's last
 // change. So the lost ones are always there, and one listing, usually empty, finds them.
 const (
-	copyPrefix = "revoked/"
+	copyPrefix = wal.RevokedPrefix
 	// maxRelogged bounds the entries that go into one push.
 	maxRelogged = 100_000
 )

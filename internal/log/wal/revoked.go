@@ -1,0 +1,16 @@
+package wal
+
+import (
+	"fmt"
+	"time"
+)
+
+// RevokedPrefix begins the keys from which revocations are logged again if an older index is put back. The rest is POSITION-UNTIL-KEY.
+const RevokedPrefix = "revoked/"
+
+// RevokesAt reports whether a key is that of a revocation whose token has not expired by a time.
+func RevokesAt(key string, t time.Time) bool {
+	var position, until int64
+	_, err := fmt.Sscanf(key, RevokedPrefix+"%d-%d-", &position, &until)
+	return err == nil && until >= t.Unix()
+}

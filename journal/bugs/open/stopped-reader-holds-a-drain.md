@@ -1,0 +1,9 @@
+# A reader that has stopped holds up a drain or a collection for 11 minutes
+
+2027-01-09. **Open.** Class: broken promise.
+
+- **Found by:** [An independent check](../../reviews/checked-by-testers.md), as a lead.
+- **Shows:** A client takes 2 MiB of an answer, and stops. Its request goes on for 11 minutes. By reading, a drain waits for it up to `--drain-timeout`, and `gc` [keeps what it may need](gc-returns-with-garbage.md) and exits with status 3.
+- **Cause:** A reader saves up to ten minutes of credit. From the server, one that has stopped looks the same as a slow one behind large buffers.
+- **Tried:** Nothing new was built. The limit was once a minute, which [cut off steady readers](../fixed/steady-reader-cut.md), and an answer that has begun is promised to end whole.
+- **Test:** `TestReaderThatHasStoppedIsSoonCutOff` in `flow`, expected to fail.
