@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,25 +32,31 @@ const (
 
 // Relist returns once every repository is listed under the names that it came from. Below format level 7 it has to read every log each time.
 func (s *Service) Relist(ctx context.Context, progress func(string)) error {
+	_, err := s.RelistSound(ctx, progress)
+	return err
+}
+
+// RelistSound is Relist, and returns the names that may be unlisted since their logs are damaged.
+func (s *Service) RelistSound(ctx context.Context, progress func(string)) (damaged []wal.Repo, _ error) {
 	after, _, err := s.Bucket.Get(ctx, RelistedKey, bucket.Absent)
 	if (err != nil && !errors.Is(err, bucket.ErrNotFound)) || string(after) == relistedAll {
-		return err
+		return nil, err
 	}
 	present, err := level.Open(ctx, s.Bucket)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	lasts := present.Format() >= wal.Format7
-	save := func(through string, allRead bool) (err error) {
-		if lasts = lasts && allRead; lasts {
+	save := func(through string, unread []wal.Repo) (err error) {
+		damaged = append(damaged, unread...)
+		if len(damaged) == 0 && present.Format() >= wal.Format7 {
 			_, err = bucket.Write(ctx, s.Bucket, RelistedKey, []byte(through))
 		}
 		return err
 	}
 	if err := s.eachLog(ctx, string(after), progress, s.forkList().relist, save); err != nil {
-		return err
+		return nil, err
 	}
-	return save(relistedAll, true)
+	return damaged, save(relistedAll, nil)
 }
 
 func (s forkList) relist(ctx context.Context, snap *replica.Snapshot) error {
@@ -72,7 +78,7 @@ func (s forkList) relist(ctx context.Context, snap *replica.Snapshot) error {
 
 // eachLog visits, many at once, the logs whose index keys come after one. It calls done after each page of them.
 func (s *Service) eachLog(ctx context.Context, after string, progress func(string),
-	visit func(context.Context, *replica.Snapshot) error, done func(through string, allRead bool) error,
+	visit func(context.Context, *replica.Snapshot) error, done func(through string, damaged []wal.Repo) error,
 ) error {
 	read := 0
 	for page, err := range bucket.Pages(ctx, s.Bucket, wal.IndexPrefix, after) {
@@ -88,9 +94,9 @@ func (s *Service) eachLog(ctx context.Context, after string, progress func(strin
 				names = append(names, name)
 			}
 		}
-		allRead, err := s.visitLogs(ctx, names, visit)
+		damaged, err := s.visitLogs(ctx, names, visit)
 		if err == nil {
-			err = done(page[len(page)-1].Key, allRead)
+			err = done(page[len(page)-1].Key, damaged)
 		}
 		if err != nil {
 			return err
@@ -100,13 +106,13 @@ func (s *Service) eachLog(ctx context.Context, after string, progress func(strin
 	return nil
 }
 
-// visitLogs passes over a damaged one, which serves nothing until it has been repaired.
-func (s *Service) visitLogs(ctx context.Context, names []wal.Repo, visit func(context.Context, *replica.Snapshot) error) (allRead bool, _ error) {
+// visitLogs returns the damaged ones, which serve nothing until they have been repaired.
+func (s *Service) visitLogs(ctx context.Context, names []wal.Repo, visit func(context.Context, *replica.Snapshot) error) (damaged []wal.Repo, _ error) {
 	cost.Of(ctx).Pause()
 	ctx = cost.With(ctx, cost.Free{}) // Many goroutines use it.
 	var (
-		group   errgroup.Group
-		damaged atomic.Bool
+		group errgroup.Group
+		mu    sync.Mutex
 	)
 	group.SetLimit(readsAtOnce)
 	for _, repo := range names {
@@ -116,12 +122,14 @@ func (s *Service) visitLogs(ctx context.Context, names []wal.Repo, visit func(co
 			defer j.Close()
 			err := j.Step(ctx, jobs.TaskFork, visit)
 			if loss.Is(err) || errors.Is(err, wal.ErrFormat) {
-				damaged.Store(true)
+				mu.Lock()
+				defer mu.Unlock()
+				damaged = append(damaged, repo)
 				return nil
 			}
 			return err
 		})
 	}
 	err := group.Wait()
-	return !damaged.Load(), err
+	return damaged, err
 }

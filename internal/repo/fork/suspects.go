@@ -23,15 +23,24 @@ type search struct {
 }
 
 // Suspects returns the names that have one of some objects in a repository that may be such kin. It may as well be a stranger.
-// If the repository's own line has a gap, it reads every log.
+// If the repository's own line has a gap, it reads every log. One that is damaged is a suspect too.
 func (k *Kin) Suspects(ctx context.Context, objects []git.ID, progress func(string)) (_ []wal.Repo, err error) {
 	s := &search{Kin: k, objects: objects}
 	if k.line.Gapped() {
-		err = k.service.eachLog(ctx, "", progress, s.visit, func(string, bool) error { return nil })
+		err = k.service.eachLog(ctx, "", progress, s.visit, func(_ string, damaged []wal.Repo) error {
+			s.suspect(damaged...)
+			return nil
+		})
 	} else if k.wasDeleted {
 		err = s.visitGapped(ctx)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(s.found))), err
+}
+
+func (s *search) suspect(names ...wal.Repo) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.found = append(s.found, names...)
 }
 
 func (s *search) visit(ctx context.Context, snap *replica.Snapshot) error {
@@ -54,9 +63,7 @@ func (s *search) visit(ctx context.Context, snap *replica.Snapshot) error {
 			return !s.service.strays().logShows(ctx, self.Repo, func(now *wal.State) bool { return now.Life == wal.Alive && now.Born == self.Born })
 		}
 		if has && slices.ContainsFunc(origins, hasEnded) {
-			s.mu.Lock()
-			s.found = append(s.found, snap.Repo)
-			s.mu.Unlock()
+			s.suspect(snap.Repo)
 		}
 	}
 	return nil
@@ -82,7 +89,8 @@ func (s *search) visitGapped(ctx context.Context) error {
 	for err == nil && len(next) > 0 {
 		names := next
 		next = nil
-		_, err = s.service.visitLogs(ctx, names, func(ctx context.Context, snap *replica.Snapshot) error {
+		var damaged []wal.Repo
+		damaged, err = s.service.visitLogs(ctx, names, func(ctx context.Context, snap *replica.Snapshot) error {
 			for o, err := range bucket.Objects(ctx, s.service.Bucket, listPrefix(snap.Repo), "") {
 				if err != nil {
 					return err
@@ -91,6 +99,7 @@ func (s *search) visitGapped(ctx context.Context) error {
 			}
 			return s.visit(ctx, snap)
 		})
+		s.suspect(damaged...)
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
@@ -149,4 +150,24 @@ func TestDeletedForkOfFormat4IsSoundOnThePinsOfItsSuccessor(t *testing.T) {
 		}
 		w.checkFork(child, main)
 	})
+}
+
+func TestPurgeTellsOfADamagedLogThatMayBeAnOldFork(t *testing.T) {
+	t.Parallel()
+	for _, isRelisted := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			l := s.leakInFirstCommit()
+			moved := s.rename(renamed)
+			moved.undeleteAsFormat6()
+			moved.push("more", git.ID{}, adding(blob(5, 100), l.bad.id))
+			s.collectAway(renamed, testRepo)
+			must(0, must(level.Open(w.Context(), w.bucket)).Raise(w.Context(), wal.Format7))
+			if isRelisted {
+				must(0, s.Forks.Relist(w.Context(), func(string) {}))
+			}
+			must(bucket.Write(w.Context(), w.bucket, renamed.IndexKey(), []byte("damaged")))
+			w.start().checkTellsOf(l.request(), renamed)
+		})
+	}
 }

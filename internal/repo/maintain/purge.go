@@ -146,7 +146,8 @@ func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, prog
 	if err := cmp.Or(f.each(ctx, f.members, f.identify), root.err); err != nil {
 		return PurgeReport{}, err
 	}
-	if err := s.Forks.Relist(ctx, progress); err != nil {
+	damaged, err := s.Forks.RelistSound(ctx, progress)
+	if err != nil {
 		return PurgeReport{}, err
 	}
 	if err := cmp.Or(f.descend(ctx, f.inspect), f.refusal(), root.err); err != nil {
@@ -156,7 +157,7 @@ func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, prog
 	if err != nil {
 		return PurgeReport{}, err
 	}
-	for _, name := range suspects {
+	for _, name := range slices.Concat(suspects, damaged) {
 		f.meet(name).isSuspect = true
 	}
 	for range purgeRounds {
