@@ -1,6 +1,10 @@
 package e2e
 
 import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/base/knownbug"
@@ -35,5 +39,35 @@ func TestPushThroughTheActiveViewDeletesNoRefThatAPruneDropped(t *testing.T) {
 	r.Git("push", remote+"/only/refs", ":idle/2")
 	if n := len(r.Listed(remote)); n < 4999 {
 		t.Errorf("only %d refs are left", n)
+	}
+}
+
+func TestPrunedRefsOutliveAFallToTheActiveViewsSize(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	createRefs(t, c, "acme/web", "refs/heads/idle/%d", 4096, r.ID("main"))
+	pruned := c.Clone(t, "--bare", remote+"/active")
+	r.Git("push", remote, ":idle/1")
+	pruned.Fails("fetch it by name first", "push", "--mirror", remote+"/active")
+	r.Git("fetch", remote+"/active", "idle/2")
+	r.Git("push", remote+"/active", ":idle/2")
+}
+
+func TestCopyOfAMergeFromAForksTagLandsNoLaterCommit(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	s.Do(http.MethodPost, "/api/v1/repos/acme/web/forks", c.Token, strings.NewReader(`{"name": "acme/fork"}`))
+	_, repo := s.Do(http.MethodGet, "/api/v1/repos/acme/web", c.Token, nil)
+	path := "/api/v1/repos/acme/web/merges?since=" + regexp.MustCompile(`"position": ?(\d+)`).FindStringSubmatch(repo)[1]
+	for i, want := range []int{http.StatusCreated, http.StatusConflict} {
+		r.Commit(files{fmt.Sprint(i): "x"})
+		r.Git("tag", "-fam", "m", "v1")
+		r.Git("push", "-f", s.Remote("acme/fork"), "v1")
+		merge := strings.NewReader(`{"source": "v1", "source_repo": "acme/fork", "target": "main", "strategy": "squash"}`)
+		if status, body := s.Do(http.MethodPost, path, c.Token, merge); status != want {
+			t.Fatalf("copy %d gets %d %s, want %d", i, status, body, want)
+		}
 	}
 }

@@ -24,6 +24,8 @@ func TestWriterDoesNotShedProtectionsWithADeletedName(t *testing.T) {
 		}
 	}
 	r.Git("push", s.Remote("acme/web"), "main")
+	s.Do(http.MethodDelete, "/api/v1/repos/acme/web", c.Token, nil) // That one had no protections, but the first can still be undeleted.
+	r.Fails("only an administrator may use its name", "push", testcluster.WithToken(s.Remote("acme/web"), token), "main")
 
 	s.Do(http.MethodDelete, "/api/v1/repos/acme/plain", c.Token, nil)
 	r.Git("push", testcluster.WithToken(s.Remote("acme/plain"), token), "main")

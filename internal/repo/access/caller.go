@@ -296,3 +296,6 @@ func (c *Caller) Actor() string {
 	}
 	return c.Grant.Subject
 }
+
+// Format returns the format in which this server writes entries.
+func (c *Caller) Format() wal.Format { return c.door.Format() }

@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
@@ -42,8 +43,7 @@ func (d *door) checkCreation(base *wal.State, e *wal.Entry) error {
 	return nil
 }
 
-// wasProtected reports whether a free name's last repository had protections, and can be undeleted. Its clones still trust the name.
+// wasProtected reports whether one of a free name's repositories had protections, and can be undeleted. Its clones still trust the name.
 func wasProtected(s *wal.State) bool {
-	last, _ := s.Log.FindDeleted(s.Log.Deleted)
-	return len(last.Fork.Settings.Protections) > 0
+	return slices.ContainsFunc(s.Log.Recoverable, func(d wal.DeletedRepo) bool { return len(d.Fork.Settings.Protections) > 0 })
 }

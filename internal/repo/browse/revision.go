@@ -84,7 +84,7 @@ func refIn(revision string) string {
 	return revision
 }
 
-// FormerValues returns those that the refs which a revision could name have left after a position, as far as that is retained.
+// FormerValues returns those that the refs which a revision could name have left after a position, as far as that is retained. Tags are peeled.
 func FormerValues(r *Repository, revision string, after wal.Position) (map[git.ID]bool, error) {
 	name := refIn(revision)
 	if name == "HEAD" {
@@ -104,18 +104,43 @@ func FormerValues(r *Repository, revision string, after wal.Position) (map[git.I
 		}
 		for _, u := range event.Updates {
 			if slices.Contains(names, u.Name) && r.shows(u.Name) && !u.Old.IsZero() && u.Old != u.New {
-				left[u.Old] = true
+				peeled, err := peelOld(r, u)
+				if err != nil {
+					return nil, err
+				}
+				left[peeled] = true
 			}
 		}
 	}
 	return left, nil
 }
 
-// MayHaveMoved reports whether a revision may have named something else after a position. To be made is not to move.
+// peelOld returns what an update's old value led to, or that value if it is no longer stored.
+func peelOld(r *Repository, u wal.Update) (git.ID, error) {
+	if strings.HasPrefix(u.Name, "refs/heads/") {
+		return u.Old, nil
+	}
+	id, _, err := walk.Peel(r.Objects(), u.Old)
+	if errors.Is(err, pack.ErrMissing) || errors.Is(err, walk.ErrTagChain) {
+		return u.Old, nil
+	}
+	return id, err
+}
+
+// MayHaveMoved reports whether a revision may have named something else after a position. To be made is not to move,
+// unless the name stood for something before.
 func MayHaveMoved(r *Repository, revision string, after wal.Position) (bool, error) {
-	ref, err := r.Ref(refIn(revision))
-	if err == nil && r.Now.Born <= after && after < history.Oldest(r.Now.State) && r.Now.ChangedAt(ref) > after {
+	name := refIn(revision)
+	if then, _ := r.Now.DefaultBranchAt(after); name == "HEAD" && then != r.Now.DefaultBranch {
 		return true, nil
+	}
+	if ref, err := r.Ref(name); err == nil && r.Now.Born <= after && r.Now.ChangedAt(ref) > after {
+		if after < history.Oldest(r.Now.State) {
+			return true, nil
+		}
+		if _, err := r.ResolveEarlier(name, after); !errors.Is(err, ErrNotFound) {
+			return true, nil
+		}
 	}
 	left, err := FormerValues(r, revision, after)
 	return len(left) > 0, err

@@ -240,3 +240,34 @@ func TestHeldMergeFromAForkLandsNoLaterCommit(t *testing.T) {
 	a.try(request, body)
 	knownbug.ShowsIf(t, "late-merge-from-a-fork", a.value("main") != before, "main has what the source gained afterwards")
 }
+
+func TestMergeLandsNoRefThatHasTakenItsSourcesName(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	meant := a.commit("meant", "a", "x")
+	a.commit("other", "b", "x")
+	a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "refs/tags/v1", "new": "%s"}]}`, meant.ID))
+	a.ok("PATCH "+web+"/settings", `{"default_branch": "meant"}`)
+	request := fmt.Sprint("POST ", web, "/merges?since=", get[Repo](a, web).Position)
+	short := meant.ID.String()[:10]
+	a.commit("v1", "c", "x")
+	a.commit(short, "d", "x")
+	a.ok("PATCH "+web+"/settings", `{"default_branch": "other"}`)
+	for _, source := range []string{"v1", short, "HEAD"} {
+		a.fails("moved", request, fmt.Sprintf(`{"source": %q, "target": "main"}`, source))
+	}
+	equal(t, "what has landed", call[Committed](a, request, `{"source": "v1", "target": "main"}`, raceHeader, "true").ID, meant.ID)
+}
+
+func TestCopyOfAMergeLandsNothingOfALaterFork(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	request, body, gain := mergeFromAFork(a)
+	a.ok(request, body)
+	a.ok("DELETE repos/acme/fork", "")
+	a.ok("POST "+web+"/forks", `{"name": "acme/fork"}`)
+	gain("unfinished")
+	a.fails("moved", request, body)
+	a.ok(fmt.Sprint("POST ", web, "/merges?since=", get[Repo](a, web).Position), body)
+}

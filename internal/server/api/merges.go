@@ -154,8 +154,12 @@ func sourceMoved(r *browse.Repository) error {
 // moved only if an earlier value of it has been landed since, as by a copy of this request.
 func checkForksSource(x *exchange, target, fork *browse.Repository, m NewMerge) error {
 	since, _ := x.position("since") // bind has checked it.
-	if since == 0 || since >= target.Now.Changed {
+	if _, err := git.ParseID(m.Source); err == nil || since == 0 || since >= target.Now.Changed {
 		return nil
+	}
+	// If the name was deleted, and forked anew after the position, the values of the source that was meant are gone with it.
+	if from := fork.Now.Descent.Ancestors; fork.Now.Log.Deleted > 0 && len(from) > 0 && from[0].Repo == target.Now.Repo && from[0].Through > since {
+		return sourceMoved(target)
 	}
 	left, err := browse.FormerValues(fork, m.Source, 0)
 	if err != nil || len(left) == 0 {

@@ -66,3 +66,41 @@ func TestUploadsOfAPushDoNotReachAnotherSubjectsSuccessor(t *testing.T) {
 		t.Error("the refusal's advice does not work")
 	}
 }
+
+func TestUploadToALivingRepositoryIsNotHiddenByAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, ann := c.Servers[0], c.Mint(auth.Grant{Subject: "ann"})
+	work, contents := withFiles(t, c, 1)
+	for _, content := range []string{contents[0], "plain", "private"} {
+		put(t, s, ann, "acme/web", content, http.StatusOK)
+	}
+	change(t, c, "PUT", "acme/web")
+	work.Git("remote", "add", "origin", testcluster.WithToken(s.Remote("acme/web"), ann))
+	work.Git("lfs", "push", "--all", "origin")
+	put(t, s, ann, "acme/web", "plain", http.StatusOK)
+	get(t, s, c.Token, "acme/web", contents[0], http.StatusOK)
+	get(t, s, c.Token, "acme/web", "plain", http.StatusOK)
+	get(t, s, c.Token, "acme/web", "private", http.StatusNotFound)
+}
+
+func TestNewPushToASuccessorIsLetIn(t *testing.T) {
+	t.Parallel()
+	for _, level := range []int{6, 7} {
+		c := testcluster.Start(t, testcluster.Config{Level: level})
+		s := c.Servers[0]
+		for _, method := range []string{"PUT", "DELETE", "PUT"} {
+			change(t, c, method, "acme/web")
+		}
+		fresh := func(id string) string {
+			return testcluster.WithToken(s.Remote("acme/web"), c.Mint(auth.Grant{Subject: "agent", ID: id}))
+		}
+		work, contents := withFiles(t, c, 1)
+		if level == 7 { // Below that, a release that notes no listing may have served it.
+			work.Git("push", "--dry-run", "--no-verify", fresh("listing"), "main")
+		}
+		work.Git("remote", "add", "origin", fresh("batch"))
+		work.Git("lfs", "push", "origin", "main")
+		get(t, s, c.Token, "acme/web", contents[0], http.StatusOK)
+	}
+}

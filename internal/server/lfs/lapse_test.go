@@ -53,7 +53,7 @@ func TestStopOutlastsTheSweepOfAnEarlierOne(t *testing.T) {
 			t.Errorf("after the sweep, the token gets %v", err)
 		}
 		x.stop()
-		x.NewPush(r, wal.NewState(x.repo))
+		x.NewPush(r, "", wal.NewState(x.repo))
 		if err := x.checkStop(t.Context()); err != nil {
 			t.Errorf("in a new push, the token gets %v", err)
 		}

@@ -102,17 +102,18 @@ func (x *exchange) checkStop(ctx context.Context) error {
 
 // NewPush is told that a request's token is beginning a push. It removes that token's stops, and notes that the push
 // follows a recent deletion. If either fails, the push is told to try again.
-func (h *Handler) NewPush(r *http.Request, s *wal.State) {
+func (h *Handler) NewPush(r *http.Request, subject string, s *wal.State) {
 	stops, _ := h.stopsOf(r.Context(), r, s.Repo)
 	h.removeStops(r.Context(), stops)
 	if wasJustDeleted(s) {
-		_ = h.touch(r.Context(), begunKey(r, s))
+		_ = h.touch(r.Context(), begunKey(subject, s))
 	}
 }
 
-// begunKey says that a token has begun a push since the name's last deletion. It has a stop's form, and so is swept as one.
-func begunKey(r *http.Request, s *wal.State) string {
-	return s.Repo.StopKey(fmt.Sprint(s.Log.Deleted, " ", auth.FromRequest(r)))
+// begunKey says that a subject has begun a push since the name's last deletion. It has a stop's form, and so is swept as one.
+// It is not by token, since a credential helper may give git-lfs another than it gave Git.
+func begunKey(subject string, s *wal.State) string {
+	return s.Repo.StopKey(fmt.Sprint(s.Log.Deleted, " ", subject))
 }
 
 func wasJustDeleted(s *wal.State) bool {
@@ -123,6 +124,9 @@ func wasJustDeleted(s *wal.State) bool {
 // checkBegunSince is for a push that met no refusal, since the deletion fell just before one of its batches. That batch looks like
 // the first of a git lfs push. So it is refused only if it would give the objects to a repository that another subject has just made.
 func (x *exchange) checkBegunSince(ctx context.Context, s *replica.Snapshot) error {
+	if x.caller.Format() < wal.Format7 {
+		return nil // A release that stores no begunKey may have served the listing.
+	}
 	if s.Life != wal.Alive || !wasJustDeleted(s.State) || history.Oldest(s.State) >= s.Born {
 		return nil
 	}
@@ -132,7 +136,7 @@ func (x *exchange) checkBegunSince(ctx context.Context, s *replica.Snapshot) err
 			return err
 		}
 	}
-	err := bucket.Look(ctx, x.Bucket, begunKey(x.r, s.State))
+	err := bucket.Look(ctx, x.Bucket, begunKey(x.caller.Actor(), s.State))
 	if errors.Is(err, bucket.ErrNotFound) {
 		return refuse(http.StatusConflict, "the repository was just deleted, and another has taken its name; "+
 			"to upload to that one, run git push (--dry-run is enough), or wait %.0f minutes", wal.StopLife.Minutes())

@@ -82,11 +82,18 @@ func (x *exchange) snapshot(ctx context.Context) (*replica.Snapshot, error) {
 
 func (x *exchange) keysOf(ctx context.Context, s *replica.Snapshot, oids ...string) (map[string]wal.LFSKey, error) {
 	valid := slices.DeleteFunc(slices.Clone(oids), func(oid string) bool { return !wal.ValidOID(oid) })
-	by := x.caller.LFS().Uploader()
-	if s.Life != wal.Alive && !x.uploading {
-		by = wal.Everyone // Whoever may read the name could have read the repository that they were meant for.
+	return s.FindLFS(ctx, x.claimant(s), valid, !x.uploading && x.caller.Require(auth.Admin) == nil)
+}
+
+// claimant says whose uploads to the free name the request finds.
+func (x *exchange) claimant(s *replica.Snapshot) wal.Uploader {
+	switch alive := s.Life == wal.Alive; {
+	case alive && x.uploading:
+		return wal.Uploader{} // This upload is for all readers, so a hidden one cannot stand for it.
+	case !alive && !x.uploading:
+		return wal.Everyone // Whoever may read the name could have read the repository that they were meant for.
 	}
-	return s.FindLFS(ctx, by, valid, !x.uploading && x.caller.Require(auth.Admin) == nil)
+	return x.caller.LFS().Uploader()
 }
 
 // findAll returns the object for each oid, or nil if it was never uploaded or the bucket has lost it.
@@ -135,7 +142,7 @@ func (o *object) markKey() wal.LFSKey {
 // put stores content whose hash has been checked. If the repository itself has had the
 // object already it takes the same key, which repairs the object for its forks too.
 func (x *exchange) put(ctx context.Context, s *replica.Snapshot, content io.ReaderAt, size int64) (wal.LFSKey, error) {
-	keys, err := s.FindLFS(ctx, x.caller.LFS().Uploader(), []string{x.oid}, false)
+	keys, err := s.FindLFS(ctx, x.claimant(s), []string{x.oid}, false)
 	key, named := keys[x.oid]
 	var o *object
 	if err == nil && named && key.Repo == s.Repo && key.Born >= s.OldestLFSFolder() {

@@ -24,9 +24,10 @@ func (x *exchange) shortens(s *wal.State) bool {
 	return x.view.IsZero() && (x.active || inToken || s.Settings.ActiveByDefault)
 }
 
-// hidesIdleRefs reports whether those lists can leave out a branch or a tag.
-func (x *exchange) hidesIdleRefs(s *wal.State) bool {
-	return x.shortens(s) && s.RefStats.BranchesAndTags > activeRefs
+// mayHideIdleRefs reports whether those lists can leave out a branch or a tag, or could before some deletions.
+// A push does not say when its client fetched, so this holds until half of the refs have gone.
+func (x *exchange) mayHideIdleRefs(s *wal.State) bool {
+	return x.shortens(s) && s.RefStats.BranchesAndTags > activeRefs/2
 }
 
 // activeView returns the answer to a request for some prefixes. Git asks for all branches, all
@@ -152,10 +153,10 @@ func (x *exchange) checkPruned(updates []wal.Update) error {
 		return nil
 	}
 	return x.caller.WithSnapshot(x.ctx, x.caller.ReadToWrite, nil, func(s *replica.Snapshot) error {
-		if s.Life != wal.Alive || !x.hidesIdleRefs(s.State) || s.Settings.ListAllOnPush {
+		if s.Life != wal.Alive || !x.mayHideIdleRefs(s.State) || s.Settings.ListAllOnPush {
 			return nil
 		}
-		listed := activeView(viewedRepo{x.ctx, s, x.view}, nil)
+		listed := newShortList(viewedRepo{x.ctx, s, x.view}, nil, recency{})
 		for i, u := range updates {
 			// A fetch asks for any other ref by a prefix that is listed whole.
 			if !deletes(u) || !wal.IsBranchOrTag(u.Name) {
@@ -164,7 +165,7 @@ func (x *exchange) checkPruned(updates []wal.Update) error {
 			if hidden, err := listed.leavesOut(u.Name); err != nil {
 				return err
 			} else if hidden {
-				return &push.Refusal{Update: i, Reason: "the active view leaves this ref out, so a prune may have dropped your copy; " +
+				return &push.Refusal{Update: i, Reason: "the active view can leave this ref out, so a prune may have dropped your copy; " +
 					"to delete it, fetch it by name first, or push to URL/only/refs"}
 			}
 		}
@@ -172,7 +173,7 @@ func (x *exchange) checkPruned(updates []wal.Update) error {
 	})
 }
 
-// leavesOut reports whether a ref exists, and is not listed.
+// leavesOut reports whether a ref exists, and is neither active nor in a range that is listed whole.
 func (l shortList) leavesOut(name string) (bool, error) {
 	if l.whole.has(name) || isActive(l.snapshot.State, name) {
 		return false, nil

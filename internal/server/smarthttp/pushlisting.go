@@ -48,7 +48,7 @@ func (x *exchange) listForPush() error {
 			return nil
 		}
 		if s.Log.Deleted > 0 && x.NewPush != nil {
-			x.NewPush(x.r, s.State)
+			x.NewPush(x.r, x.caller.Actor(), s.State)
 		}
 		if s.Life != wal.Alive {
 			return x.UploadPack.AdvertisePush(x.ctx, x.w, x.viewOf(s.Unborn()), s.UploadCache(), pushCapabilities, nil)

@@ -43,7 +43,7 @@ func (x *exchange) toucher() toucher { return toucher{x} }
 // push listing, on every server, before the fetch ends. The push that follows
 // then knows their old values.
 func (x toucher) logFetchedRefs(s access.Confirmed, request *upload.Request) error {
-	if (!x.mayTrim(s.State) && !x.hidesIdleRefs(s.State)) || x.caller.Require(auth.Write) != nil {
+	if (!x.mayTrim(s.State) && !x.mayHideIdleRefs(s.State)) || x.caller.Require(auth.Write) != nil {
 		return nil
 	}
 	names := request.Prefixes
@@ -110,7 +110,7 @@ func (x toucher) touch(s *wal.State, names []string) error {
 		if !strings.HasPrefix(name, "refs/") || !x.caller.Grant.MayWrite(name) {
 			continue
 		}
-		if isListedForAll(s, name) && (!x.hidesIdleRefs(s) || name == s.DefaultBranch || isActive(s, name)) {
+		if isListedForAll(s, name) && (!x.mayHideIdleRefs(s) || name == s.DefaultBranch || isActive(s, name)) {
 			continue
 		}
 		_, exists, err := s.Refs.Get(name)

@@ -14,9 +14,9 @@
   - Since 2027-01-08 [an upload to a free name is pending](../../decisions/lfs-catalog.md), so none revives a name, or keeps it from being undeleted.
     The stops stay. Without them, the rest of a refused push's objects would reach a successor.
   - Since 2027-01-09 [another subject's later repository does not show them](../fixed/upload-to-a-free-name.md). And for 5 minutes after a deletion, a successor that another subject has made
-    takes git-lfs's batches only from a token that has since listed for a push.
+    takes git-lfs's batches only from a subject that has since listed for a push. [That needs format level 7](../fixed/new-lfs-push-to-a-successor-refused.md).
 
-  **Still open:** the objects reach a successor that the pusher's own subject makes or writes to, or any that has the name when a client resumes after 5 minutes. That takes a deletion that none of the push's requests meets. It falls before the first batch, between two, or while every upload fails for another reason. The next batch is then taken for a new push.
+  **Still open:** the objects reach a successor that the pusher's own subject makes or lists for a push, or any that has the name below level 7 or when a client resumes after 5 minutes. That takes a deletion that none of the push's requests meets. It falls before the first batch, between two, or while every upload fails for another reason. The next batch is then taken for a new push.
   So it is if the stop cannot be stored, or if the same token lists for another push between the last refusal and that batch.
   A batch has the token, a ref's name and the pointers. git-lfs keeps no cookie and no redirect, and a proxy hides its connection. So that batch is, byte for byte, the first of a
   `git lfs push` that began after the deletion, which sends no push's listing first. An independent check recorded both from git-lfs 3.3, and found the same headers and body.
