@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -227,4 +228,15 @@ func TestWaitingLandingNeedsTheObjectsThatItsTargetHasComeToTrack(t *testing.T) 
 	if events := call("GET", "events?after=0", ""); !strings.Contains(events, "lacks the LFS object "+oidOf("missing")) {
 		t.Errorf("the landing was not dropped for its object: %s", events)
 	}
+}
+
+func TestEndOfLFSConfigNeedsTheObjectsOfNestedRules(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	work, remote := c.Init(t), c.Servers[0].Remote("acme/web")
+	work.Commit(map[string]string{"a/.gitattributes": tracked, "a/x.bin": pointerTo("missing"), ".lfsconfig": "[lfs]\n\turl = " + c.Servers[0].URL + "/elsewhere\n"})
+	work.Git("push", remote, "main")
+	work.Commit(map[string]string{".lfsconfig": "#"})
+	_, err := work.Try(nil, "push", remote, "main")
+	knownbug.ShowsIf(t, "nested-rules-pass-when-lfsconfig-ends", err == nil, "main cannot be checked out")
 }
