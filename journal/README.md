@@ -335,6 +335,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A copy can miss a rollback whose traces have all expired](bugs/open/copy-misses-an-expired-rollback.md)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
 1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/open/mirror-deletes-what-its-host-hides.md)
+1. [A change that ends `.lfsconfig` needs no LFS objects, if the rules are in a subfolder](bugs/open/nested-rules-pass-when-lfsconfig-ends.md)
 1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/open/own-connections-behind-a-pool.md) (partly fixed)
 1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/open/prune-through-the-active-view.md) (partly fixed)
 1. [A sweep's deletion that lands after a rollback removes a file that the older log needs](bugs/open/rollback-meets-a-deletion.md)
@@ -352,6 +353,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
 1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/open/log-at-the-limit-shares-positions.md)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
+1. [A parent's `verify` passes over a lost LFS object that its fork needs](bugs/open/parent-verify-misses-a-forks-lfs.md)
 1. [A pass does not report the source's loss of a file that the copy has](bugs/open/pass-misses-a-loss-that-it-has-copied.md)
 1. [A `--push` that is started again does not know what it had copied](bugs/open/push-mirror-has-no-record.md)
 1. [A rescue can give a ref the value of a refused push](bugs/open/rescue-guesses-a-ref.md)
@@ -361,6 +363,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Security
 
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
+1. [A move can keep a purged secret in the copy of a forgotten fork](bugs/open/move-misses-a-purge-outside-its-pattern.md)
 1. [A move from a release of format 6 drops its bans](bugs/open/old-release-lists-no-bans.md)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
 
@@ -374,14 +377,16 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
+1. [When the store throttles, reads of blocks starve the log](bugs/open/blocks-starve-the-log.md)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md)
 1. [A fetch sends again the files that a commit copies](bugs/open/copied-files-sent-again.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
+1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/open/damaged-revocations-need-a-restart.md) (partly fixed)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
-1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
+1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [Under overload a cluster finishes less, and can leave outcomes unknown](bugs/open/overload-slows-the-committer.md)
@@ -395,7 +400,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A small change to a very large file is refused for want of disk](bugs/open/small-push-finds-no-disk.md)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
-1. [A zone that starts all at once has the store throttle everyone](bugs/open/zone-returns-at-once.md) (partly fixed)
+1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
+1. [A zone that starts all at once has the store throttle everyone](bugs/open/zone-returns-at-once.md)
 
 #### Test
 
@@ -433,6 +439,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The rebuilt mirror could rewind another host's `main`, and finish with nothing](bugs/fixed/faults-of-the-rebuilt-mirror.md)
 1. [One or two connections that ended let a write go unchecked](bugs/fixed/few-closed-connections-end-the-check.md)
 1. [A slow sweep took files that had come back to their owner and been forked](bugs/fixed/files-come-back-behind-a-sweep.md)
+1. [`--force` overwrote work that it was not given for](bugs/fixed/force-reaches-another-repository.md)
 1. [`--force` for one repository of a move undid the cut-over of another](bugs/fixed/forced-finish-undoes-a-cut-over.md)
 1. [A fork was acknowledged on a file that a restore of the bucket had removed](bugs/fixed/fork-across-a-restore.md)
 1. [A fork carried a damaged record into the backup](bugs/fixed/fork-carries-damage-into-the-backup.md)
@@ -470,6 +477,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A purge destroyed the clean commits before a secret](bugs/fixed/purge-takes-clean-history.md)
 1. [A push dropped the only good copy of a damaged record](bugs/fixed/push-drops-a-good-record.md)
 1. [`--push --follow` deleted again a branch that was restored on the other host](bugs/fixed/push-follower-deletes-restored-branch.md)
+1. [`--push --follow` deleted a restored branch, and stopped copying a forced one](bugs/fixed/push-follower-misjudges-lag.md)
 1. [`--push` deleted the other host's `main` through a symbolic ref](bugs/fixed/push-mirror-deletes-main.md)
 1. [`--push` sent no LFS objects for refs that the other host had already](bugs/fixed/push-mirror-skips-lfs.md)
 1. [`--push` undid a rollback that was made on the other host](bugs/fixed/push-mirror-undoes-a-rollback.md)
@@ -515,6 +523,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One bad read marked a sound LFS object as damaged](bugs/fixed/bad-read-marks-an-lfs-object.md)
 1. [A batch offered an LFS object that was known to be damaged, so a client deleted the last good copy](bugs/fixed/batch-vouches-for-damaged.md)
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
+1. [A repeated check was answered with another event's position](bugs/fixed/check-copy-gives-a-false-position.md)
 1. [`kedge clone URL ../x` cloned elsewhere after a symbolic link](bugs/fixed/clone-dot-dot-through-a-link.md)
 1. [`kedge clone` ignored settings that nobody had thought of](bugs/fixed/clone-ignores-fetch-setting.md)
 1. [`kedge clone` missed settings and templates at relative paths](bugs/fixed/clone-misses-relative-settings.md)
@@ -550,7 +559,9 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server that started from a checkpoint remembered a key that the others had forgotten](bugs/fixed/keys-of-a-stack-forgotten-apart.md)
 1. [`-o dry_run` really landed](bugs/fixed/landing-option-misread.md)
 1. [A late copy brought back a cancelled landing](bugs/fixed/late-copy-revives-cancelled-landing.md)
+1. [A late merge landed a ref that had taken its source's name](bugs/fixed/late-merge-lands-a-newer-namesake.md)
 1. [A late merge landed what its source had gained since](bugs/fixed/late-merge-lands-later-commits.md)
+1. [A mirror left LFS objects that a checkout finds](bugs/fixed/lfs-of-alternates-and-wrong-sizes.md)
 1. [The Go client said `over_limit` of a commit that was made](bugs/fixed/limit-refuses-a-copy.md)
 1. [`verify` said that a fork had lost a pin that it still had](bugs/fixed/marked-membership-called-lost.md)
 1. [A late merge landed a source that was made or deleted after its position](bugs/fixed/merge-lands-another-source.md)
@@ -560,6 +571,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A mistyped collection on the backup ended the copying](bugs/fixed/mistyped-gc-ends-the-backup.md)
 1. [A state's needs left out the tables of an erased fork](bugs/fixed/needs-omit-an-erased-forks-tables.md)
 1. [`gc` of a new repository failed while it was being cloned](bugs/fixed/new-repository-held-back.md)
+1. [A server that lacked a new secret dropped the waiting landings of its tokens](bugs/fixed/new-secrets-landing-dropped.md)
 1. [One flipped bit in one pack's index made a rescue export nothing](bugs/fixed/one-bit-empties-the-rescue.md)
 1. [A folder's next page was empty after a deletion, and a short prefix listed every ref](bugs/fixed/pages-and-prefixes.md)
 1. [Pages skipped the files of a tree that was out of order](bugs/fixed/pages-of-unsorted-trees.md)
@@ -597,6 +609,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A restore from a rehearsal takes a log beyond the backup's positions](bugs/fixed/restore-from-a-rehearsal-passes-the-copy.md)
 1. [`kedge repo restore` of a ref under `refs/for/` landed its commit](bugs/fixed/restore-lands.md)
 1. [A read that began after a restore was served from the abandoned log](bugs/fixed/restore-missed.md)
+1. [An LFS upload to a living repository stayed hidden](bugs/fixed/reupload-stays-hidden.md)
 1. [A second take-back used the positions of the first](bugs/fixed/second-take-back-reuses-positions.md)
 1. [Servers started on stores that the check rejects](bugs/fixed/server-starts-on-unfit-store.md)
 1. [A clone that was cut by date or by a ref could not be deepened](bugs/fixed/shallow-commit-never-sent.md)
@@ -615,6 +628,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A second undelete hid the loss of an LFS object](bugs/fixed/undelete-forgets-lost-lfs.md)
 1. [The guards against repeats do not see events from before an undelete](bugs/fixed/undelete-hides-earlier-events.md)
 1. [On a copy, a repository that was undeleted under a new name lost its past](bugs/fixed/undelete-on-a-copy-hides-its-past.md)
+1. [An undelete after a move took a log beyond its backup](bugs/fixed/undelete-passes-the-copy.md)
 1. [A fork that was put back, deleted and undeleted was called damaged](bugs/fixed/undeleted-fork-names-lost-files.md)
 1. [Undoing a restore left the wrong default branch](bugs/fixed/undoing-a-restore-loses-default-branch.md)
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
@@ -638,6 +652,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Security
 
 1. [A repository's administrator could waive a check that protects the server](bugs/fixed/admit-expansion.md)
+1. [A writer could plant origin/NAME before its branch, or HEAD before a protection](bugs/fixed/alias-made-before-its-protection.md)
 1. [Access was checked when a request arrived, and acted on later](bugs/fixed/checked-early-used-late.md)
 1. [A path with `..` took the Go client to another repository](bugs/fixed/client-path-leaves-repository.md)
 1. [A revocation that was sent to a mistyped bucket was confirmed](bugs/fixed/command-succeeds-on-an-empty-bucket.md)
@@ -668,16 +683,19 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [After a restore, a late success replaced a newer failure](bugs/fixed/late-check-crosses-a-restore.md)
 1. [Owners' hooks, cancellations and limits took no position](bugs/fixed/late-command-undoes-newer-change.md)
 1. [A late undelete, fork or creation brought back a repository that had been deleted](bugs/fixed/late-creations.md)
+1. [A late fork took the next repository of its parent's name](bugs/fixed/late-fork-takes-the-successor.md)
 1. [A live log in the console went on after sign-out](bugs/fixed/live-log-outlasts-sign-out.md)
 1. [A lost file named a fork's hidden parent to the fork's readers](bugs/fixed/loss-names-the-parent.md)
 1. [After a merge, `kedge repo gc` again left a secret in a fork that had inherited it](bugs/fixed/merge-hides-forks-garbage.md)
 1. [`kedge token` printed a token for every repository when it was asked for a narrow one](bugs/fixed/mint-wider-than-asked.md)
 1. [A mirror of some refs sent a history to a stranger, and took its own source for one](bugs/fixed/mirror-misjudges-a-stranger.md)
 1. [The mirror's push option lifted the protections of refs that it did not cover](bugs/fixed/mirror-option-lifts-other-protections.md)
+1. [A mirror published private history that had expired at its source](bugs/fixed/mirror-publishes-a-shed-history.md)
 1. [A mirror published a private repository whose name a public one had taken](bugs/fixed/mirror-publishes-deleted-repository.md)
 1. [After a move to a copy, a purge of a mistyped name succeeded](bugs/fixed/mistyped-purge-succeeds-after-a-move.md)
 1. [A move, or an export and an import, dropped bans and lifetimes](bugs/fixed/move-drops-bans.md)
 1. [A move kept a purged secret in the copy of a repository that its source had deleted](bugs/fixed/move-keeps-purged-secret.md)
+1. [A move kept a purged secret in the copy of a fork that its source had forgotten](bugs/fixed/move-keeps-secret-of-a-forgotten-fork.md)
 1. [A token with an id such as `token:7` could not be revoked by that id](bugs/fixed/odd-id-cannot-be-revoked.md)
 1. [After an older index was put back, a revoked token worked, and a fork read private LFS objects](bugs/fixed/older-index-opens-doors.md)
 1. [One repository decided the bytes of another's answers](bugs/fixed/other-tenants-bytes.md)
@@ -686,6 +704,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A purge misses an old fork once history has been rewritten](bugs/fixed/purge-misses-forks-after-a-rewrite.md)
 1. [A purge missed renamed repositories, and the forks from before a rename](bugs/fixed/purge-misses-renames.md)
 1. [What format 4 had undeleted could never be purged](bugs/fixed/purge-never-ends-after-an-old-undelete.md)
+1. [A purge passed over a damaged old fork in silence](bugs/fixed/purge-passes-over-a-damaged-old-fork.md)
+1. [A purge left the secret in the files of a fork that had been given up](bugs/fixed/purge-skips-a-fork-begun-again.md)
 1. [A landing that waited for its turn was applied after its token's key had been removed](bugs/fixed/queued-landing-outlives-key.md)
 1. [A lifetime in quotes made a token that lasted for centuries](bugs/fixed/quoted-lifetime-lasts-centuries.md)
 1. [A slow reader could keep a secret from being purged](bugs/fixed/reader-delays-purge.md)
@@ -702,6 +722,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A tag could take the place of a protected branch](bugs/fixed/shadowed-branch.md)
 1. [A token that an older build had narrowed to the view `refs*` listed more than its parent](bugs/fixed/star-widens-an-older-token.md)
 1. [One token could pile up stops of LFS uploads, which each of its batches then listed](bugs/fixed/stops-pile-up.md)
+1. [`--push --only` sent a history to a stranger whose HEAD was unborn](bugs/fixed/stranger-with-no-default-branch.md)
 1. [An undelete gives a name an object that it bans](bugs/fixed/undelete-brings-back-purged-object.md)
 1. [An LFS object that was uploaded to a free name went to whoever created it](bugs/fixed/upload-to-a-free-name.md)
 1. [A waiting landing brought back what a force-push had removed](bugs/fixed/waiting-landing-undoes-force-push.md)
@@ -750,7 +771,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Many refused refs kept a mirror from copying others](bugs/fixed/bad-refs-starve-good-ones.md)
 1. [One large damaged LFS object kept the sound ones of its batch from being fetched](bugs/fixed/batch-waits-for-damaged.md)
 1. [Blame refused 15 MB of history](bugs/fixed/blame-refuses-small-history.md)
-1. [When the store throttled, reads of blocks starved the log](bugs/fixed/blocks-starve-the-log.md)
 1. [An overloaded server answered the API in plain text, and the commands blamed `--server`](bugs/fixed/busy-is-not-json.md)
 1. [While the tail was nearly full, every push read the whole index](bugs/fixed/busy-tail-costs-each-push-a-read.md)
 1. [A page of another file's records passed in the cache](bugs/fixed/cache-crc-of-a-clients-records.md)
@@ -759,6 +779,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [No server started on Ceph](bugs/fixed/ceph-if-match.md)
 1. [The check of a new connection failed on stores that had worked, and hid a refusal](bugs/fixed/check-of-a-connection-misreads-the-store.md)
 1. [An upgraded server with no clients shut the earlier ones out of repositories](bugs/fixed/checkpoint-shuts-out-earlier-build.md)
+1. [After a `take-back`, each purge of a fork stalled and exited 3](bugs/fixed/checkpoint-stalls-after-take-back.md)
 1. [The checksums of mapped files were in no budget](bugs/fixed/checksums-in-no-budget.md)
 1. [`kedge clone` failed in another user's folder](bugs/fixed/clone-into-anothers-folder.md)
 1. [A repository with a million distinct tips could not be cloned](bugs/fixed/clone-of-many-tips.md)
@@ -768,6 +789,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The copier gave up on a brief SlowDown](bugs/fixed/copy-gives-up-when-throttled.md)
 1. [The copier ignored the region of the copy's profile](bugs/fixed/copy-ignores-profiles-region.md)
 1. [A server whose disk refused its copy read the bucket for as long as it was in demand](bugs/fixed/copy-on-a-refusing-disk.md)
+1. [The copy deleted a revocation's key that the source had lost](bugs/fixed/copy-prunes-a-lost-revocation.md)
 1. [A crowd changed its committer every second, and three could take turns for ever](bugs/fixed/crowd-changes-its-committer.md)
 1. [A history of many landings could not be paged through the guide's proxies](bugs/fixed/cursor-too-long-for-proxies.md)
 1. [A server took its own store for another, and broke off a clone](bugs/fixed/cut-off-check-finds-another-store.md)
@@ -820,6 +842,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A mirror finished without the refs that its token could not see](bugs/fixed/mirror-through-a-view.md)
 1. [Large requests were cut off in a line for memory that was moving](bugs/fixed/moving-line-for-memory-refused.md)
 1. [A cold server that was in demand built no copy](bugs/fixed/never-warms.md)
+1. [In mid-upgrade, the new command could not cancel a landing](bugs/fixed/new-command-fails-on-old-server.md)
+1. [A new push with LFS files was refused for 5 minutes after its name was reused](bugs/fixed/new-lfs-push-to-a-successor-refused.md)
 1. [With the guide's settings, nginx failed pushes and clones in every rolling restart](bugs/fixed/nginx-fails-rolling-restart.md)
 1. [A refusal advised an option that Git ignores, and an old depth-1 clone uploaded its whole tree](bugs/fixed/no-thin-advice.md)
 1. [An answer from before an outage passed for the store's return, and requests took 18 s](bugs/fixed/old-answer-restarts-the-outage.md)
@@ -848,6 +872,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A limit on requests made a repository with many LFS objects impossible to back up](bugs/fixed/rate-limit-ends-export.md)
 1. [The read before an acknowledgement could starve, and had no bound](bugs/fixed/reads-before-acknowledging.md)
 1. [Pushes that a limit refused were logged, and used up the owner's room](bugs/fixed/refusals-fill-the-owner.md)
+1. [Refused changes kept a repository from being deleted](bugs/fixed/refusals-starve-a-deletion.md)
 1. [The objects of a refused landing were served, if they were over 1 MiB](bugs/fixed/refused-landing-served.md)
 1. [A clone from a healthy server failed when another server died](bugs/fixed/relayed-clone-breaks.md)
 1. [A `gc` failed when another server died](bugs/fixed/relayed-gc.md)
@@ -876,6 +901,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [With a slow source, one failure of the target ended the copy of a large file](bugs/fixed/slow-source-spends-copys-retries.md)
 1. [After an outage, a slow store was never used again](bugs/fixed/slow-store-never-recovers.md)
 1. [Five owners' huge webhook bodies filled the heap, and another's requests were cut off](bugs/fixed/spare-room-fills-the-heap.md)
+1. [Damage to a snapshot pack's temporary file broke the clones under way](bugs/fixed/spooled-snapshot-cut-under-clone.md)
 1. [A released copy of a hold charged an owner for a stranger's fork](bugs/fixed/stale-copy-charges-owner.md)
 1. [A server that had stood in for the committer rewrote a busy repository, and pushes waited for seconds](bugs/fixed/stand-in-rewrites-a-busy-repository.md)
 1. [A server that could not start did not say why](bugs/fixed/start-hides-its-cause.md)
@@ -895,6 +921,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An undelete under a name that had been used left its history behind](bugs/fixed/undelete-to-a-used-name-drops-history.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
+1. [`verify --server` always failed on a small cache](bugs/fixed/verify-needs-room-in-the-cache.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)
 1. [Using a deleted repository's name again dropped its undelivered events](bugs/fixed/webhook-name-reuse.md)
 1. [An event was never delivered if its commit woke no sender](bugs/fixed/webhook-not-woken.md)

@@ -114,6 +114,11 @@ func TestManyOwnersKeepBoundedBytesOfHugeBodies(t *testing.T) {
 		if _, _, err := m.keep("e", size); !errors.Is(err, errNoRoom) {
 			t.Errorf("one more: got %v, want it to be put off", err)
 		}
+		releases[3]()
+		var err error
+		if _, releases[3], _, err = buildOf(t, m, "e", size); err != nil {
+			t.Fatalf("once the last has been sent: %v", err)
+		}
 		for _, release := range releases {
 			release()
 		}
