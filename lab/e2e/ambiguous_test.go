@@ -71,3 +71,16 @@ func TestCopyOfAMergeFromAForksTagLandsNoLaterCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestPrunedRefsOutliveTheDeletionOfMostOthers(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	remote := s.Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	createRefs(t, c, "acme/web", "refs/heads/idle/%d", 300, r.ID("main"))
+	createRefs(t, c, "acme/web", "refs/heads/old/%d", 3800, r.ID("main"))
+	pruned := c.Clone(t, "--bare", remote+"/active")
+	r.Git("push", "-q", "--prune", remote, "refs/heads/old/*:refs/heads/old/*")
+	_, _ = pruned.Try(nil, "push", "--mirror", remote+"/active") // It may be refused.
+	knownbug.ShowsIf(t, "prune-through-the-active-view", r.Listed(remote)["refs/heads/idle/7"] == "", "the idle branches are gone")
+}

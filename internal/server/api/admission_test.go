@@ -271,3 +271,15 @@ func TestCopyOfAMergeLandsNothingOfALaterFork(t *testing.T) {
 	a.fails("moved", request, body)
 	a.ok(fmt.Sprint("POST ", web, "/merges?since=", get[Repo](a, web).Position), body)
 }
+
+func TestCopyOfAMergeFromAForksAncestorLandsNoLaterCommit(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	request, body, _ := mergeFromAFork(a)
+	body = strings.Replace(body, "fix", "next~1", 1)
+	a.ok("POST repos/acme/fork/commits", `{"branch": "next", "base": "fix", "message": "m", "files": [{"path": "unfinished", "content": "x"}]}`)
+	landed := call[Committed](a, request, body)
+	a.ok("POST repos/acme/fork/commits", commitBody("next", "more", "x"))
+	a.try(request, body)
+	knownbug.ShowsIf(t, "late-merge-from-a-fork", a.value("main") != landed.ID, "main has what the source gained afterwards")
+}

@@ -13,4 +13,4 @@
   An idle ref that someone uses between the fetch and the push is deleted too, as a new one would be by any host.
   A push's listing does not say that `--prune` will follow, so only a whole list skips nothing, and that is what the view's user has declined.
 - **Cost:** To delete an idle ref through the view, fetch it by name first, even between 2,049 and 4,096 refs, where it is listed. A push that deletes waits for a confirmed snapshot before its pack is read.
-- **Test:** `TestPushThroughTheActiveViewDeletesNoRefThatAPruneDropped`, `TestPrunedRefsOutliveAFallToTheActiveViewsSize`. `TestMirrorPushAfterAPruneThroughTheActiveViewDeletesNothing` is expected to fail.
+- **Test:** `TestPushThroughTheActiveViewDeletesNoRefThatAPruneDropped`, `TestPrunedRefsOutliveAFallToTheActiveViewsSize`. `TestMirrorPushAfterAPruneThroughTheActiveViewDeletesNothing` and `TestPrunedRefsOutliveTheDeletionOfMostOthers` are expected to fail.
