@@ -91,6 +91,7 @@ var bugs = []bug{
 			{"log/commit/forward.go", "if err == nil || ctx.Err() != nil ||", "if err == nil || errors.Is(err, bucket.ErrConflict) || ctx.Err() != nil ||"},
 			{"propose/verdict.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
 			{"propose/verdict.go", "p.set.tasks.Go(func() {\n\t\tdefer answered()\n\t\t_ = guard.Run(func() error { p.send(sending, proposal, known); return nil }) // Only the log can tell what became of it.\n\t})", `
+				_ = guard.Run
 				deciding, lose := context.WithCancelCause(deciding)
 				p.set.tasks.Go(func() {
 					head, committer, err := p.set.commits.Submit(sending, p.Repo(), proposal, known)
@@ -171,7 +172,7 @@ var bugs = []bug{
 		[]edit{{"repo/maintain/sweep.go", "g < p.open", "g <= p.open"}},
 	},
 	{
-		"sweep-ignores-forks", regexp.MustCompile(`acme/fork-`),
+		"sweep-ignores-forks", regexp.MustCompile(`acme/fork-|in what a fork needs`),
 		[]edit{{"repo/maintain/sweep.go", "range claims {", "range claims[:0] {"}},
 	},
 	{
