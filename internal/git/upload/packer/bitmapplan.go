@@ -30,8 +30,9 @@ type bitmapPlanner struct {
 	commits, effort int
 	// flood has the commits that are not yet marked: those of the span, and then the client's.
 	flood *history.Flood
-	// unstored is the commits of the span that no layer has.
+	// unstored is the commits of the span that no layer has. The first few are in parsed too, and so are read only once.
 	unstored roaring.Bitmap
+	parsed   map[place]*history.Commit
 	// wholeTrees is those that must be marked in full, and edges the trees of the client's
 	// commits that are next to the span.
 	wholeTrees, edges []git.ID
@@ -43,7 +44,7 @@ func (j *job) bitmapPlan() (*bitmapPlan, error) {
 		return nil, err
 	}
 	n := places.Len()
-	p := &bitmapPlanner{lister: j.newLister(places, n)}
+	p := &bitmapPlanner{lister: j.newLister(places, n), parsed: make(map[place]*history.Commit)}
 	defer cost.Of(j.ctx).Release(planning)
 	if err := p.reserve(); err != nil {
 		return nil, err
@@ -64,13 +65,16 @@ func (j *job) bitmapPlan() (*bitmapPlan, error) {
 // unstoredEffort is how many times dearer a commit is to read if no layer has it.
 const unstoredEffort = 64
 
+// A planner keeps up to maxParsedCommits, of about parsedCommitBytes each.
+const maxParsedCommits, parsedCommitBytes = 2048, 256
+
 // planning is the purpose of the memory that is given back before the pack is written.
 const planning = "planning"
 
 // reserve covers the planner's bitmaps and lists, with room for those to double.
 func (p *bitmapPlanner) reserve() error {
 	const step = 64 << 10
-	bytes := p.places.Len()*6/8 + 2*git.IDBytes*(len(p.wholeTrees)+len(p.edges)) + 3*p.versions.heapBytes()
+	bytes := p.places.Len()*6/8 + 2*git.IDBytes*(len(p.wholeTrees)+len(p.edges)) + 3*p.versions.heapBytes() + parsedCommitBytes*len(p.parsed)
 	return cost.Of(p.ctx).Reserve(planning, int64(bytes/step+1)*step)
 }
 
@@ -108,11 +112,7 @@ func (p *bitmapPlanner) markSpan() (err error) {
 // pack is read once. In the flood's order, every tree would be rebuilt from a chain of deltas that leads through the older packs.
 func (p *bitmapPlanner) addUnstored() error {
 	for at := range roaring.Values(&p.unstored) {
-		object, err := p.places.At(place(at))
-		if err != nil {
-			return err
-		}
-		commit, err := p.Graph.Commit(object.ID)
+		commit, err := p.commitAt(place(at))
 		if err == nil {
 			err = p.addCommit(commit)
 		}
@@ -121,6 +121,17 @@ func (p *bitmapPlanner) addUnstored() error {
 		}
 	}
 	return nil
+}
+
+func (p *bitmapPlanner) commitAt(at place) (*history.Commit, error) {
+	if commit := p.parsed[at]; commit != nil {
+		return commit, nil
+	}
+	object, err := p.places.At(at)
+	if err != nil {
+		return nil, err
+	}
+	return p.Graph.Commit(object.ID)
 }
 
 // markNext marks the changes of the next commit, in send or in clientHas.
@@ -133,6 +144,9 @@ func (p *bitmapPlanner) markNext() error {
 	if !s.ClientHas && !stored && p.Filter.needsTrees() {
 		at, err := p.places.Find(s.ID)
 		p.unstored.Add(uint32(at))
+		if len(p.parsed) < maxParsedCommits && len(s.Parents) <= 2 {
+			p.parsed[at] = new(*s.Commit)
+		}
 		return err
 	}
 	if !s.ClientHas {
