@@ -1,6 +1,10 @@
 package e2e
 
-import "testing"
+import (
+	"testing"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+)
 
 func TestRepeatedLandingAddsNoLineTwiceToAUnion(t *testing.T) {
 	c := start(t, config{})
@@ -37,4 +41,18 @@ func TestRepeatedSquashThatMergesCleanlyAddsNoLineTwiceToAUnion(t *testing.T) {
 	ann.Commit(files{"NEWS": "h1\na3\nm2\nh1\nm1\nh2\nb5\n"})
 	ann.Git("push", remote, "main")
 	bob.Fails("NEWS", "push", "-o", "strategy=squash", remote, forMain)
+}
+
+func TestRevertedUnionLandsAgainThoughAnotherHasAddedOneOfItsLines(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "NEWS": "head\n"})
+	bob := c.Clone(t, remote)
+	bob.Commit(files{"NEWS": "head\nFixed:\nmine\n"})
+	land(t, bob, remote, "strategy=squash")
+	ann.Git("pull", "--ff-only", remote, "main")
+	ann.Commit(files{"NEWS": "Fixed:\nhers\nhead\n"})
+	ann.Git("push", remote, "main")
+	_, err := bob.Try(nil, "push", "-o", "strategy=squash", remote, forMain)
+	knownbug.ShowsAs(t, "union-misjudges-a-repeat", err, "NEWS")
 }
