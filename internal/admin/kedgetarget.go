@@ -84,6 +84,9 @@ func (k *kedgeTarget) list(ctx context.Context, force bool) (map[string]git.ID, 
 		return nil, err
 	}
 	if why := k.whyNotForce(); force && why != "" {
+		if k.ofMany && k.present() != nil && !k.isFinished() && !k.isThis(k.present()) { // A pattern would pass over it.
+			return nil, &hold{reason: "it has another mirror, and " + why}
+		}
 		force = false
 		if !k.isFinished() { // That has an error of its own.
 			k.Progress(fmt.Sprintf("--force does not apply to %s, since %s", k.Repo, why))
@@ -118,7 +121,7 @@ func (k *kedgeTarget) checkMayRun(force bool) error {
 	case k.isFinished(), stopped:
 		return fmt.Errorf("%w; to begin again, and overwrite what was pushed here since, give --force and the repository's name", ErrMirrorEnded)
 	case k.ofMany && present != nil && !k.isThis(present) && (present.Of != k.owned.Of || !k.owned.Within(present.Logged())):
-		return fmt.Errorf("%w: the repository has a mirror of its own, of %s; finish that one, or give --force to replace it", ErrMirrorEnded, present.Of)
+		return fmt.Errorf("%w: the repository has a mirror of its own, of %s; finish that one, or give --force and its name to replace it", ErrMirrorEnded, present.Of)
 	case k.finishing && present != nil && !k.isThis(present): // If it failed later, it would have ended the follower.
 		return &hold{reason: "its mirror of " + present.Of + " has another URL or other patterns; give the same ones, or --force to replace it"}
 	}
@@ -166,16 +169,12 @@ func (k *kedgeTarget) claim(ctx context.Context, p plan, c consent) (_ plan, err
 	if err := k.checkWorthCopying(c); err != nil {
 		return nil, err
 	}
+	var shed string
 	if !c.stranger {
-		name, err := k.unpublished(ctx, p)
-		if err != nil {
+		if shed, err = k.unpublished(ctx, p); err != nil {
 			return nil, err
 		}
-		if name != "" && !c.force {
-			return nil, &hold{reason: "the source is public, and no longer has a history of " + name + " that is kept here in private; give --force to " +
-				"delete the repository here and copy it anew, or publish that history with kedge repo set " + string(k.Repo) + " public_read=true"}
-		}
-		c.stranger = name != ""
+		c.stranger = shed != "" && c.force
 	}
 	if c.stranger {
 		k.source = wal.MirrorSource{}
@@ -190,6 +189,10 @@ func (k *kedgeTarget) claim(ctx context.Context, p plan, c consent) (_ plan, err
 	}
 	if err != nil {
 		return nil, err
+	}
+	if shed != "" && !c.force { // That keeps it private. A hold would also stop the source's bans.
+		k.unequal = append(k.unequal, "the source is public, and no longer has a history of "+shed+" that is kept here in private; give --force to "+
+			"delete the repository here and copy it anew, or, if nothing else differs, publish that history with kedge repo set "+string(k.Repo)+" public_read=true")
 	}
 	k.claimed = true
 	k.targetID = k.described.ID

@@ -62,39 +62,44 @@ func lfsObjectURL(repo wal.Repo, oid string) string {
 	return "/" + string(repo) + ".git/info/lfs/objects/" + oid
 }
 
-// lfsFolders returns a repository's own folder of LFS objects, and the others that Git LFS looks in: that of lfs.storage, and those of its alternates.
+// lfsFolders returns a repository's own folder of LFS objects, and the one that lfs.storage names, if any.
 // The setting may be the user's and not the repository's. An export has its objects in its own in any case.
-func (d gitDir) lfsFolders(ctx context.Context) (own string, shared []string, _ error) {
+func (d gitDir) lfsFolders(ctx context.Context) (own, storage string, _ error) {
 	dir, err := d.commonDir(ctx)
 	if err != nil {
-		return "", nil, err
+		return "", "", err
 	}
-	switch storage, err := d.output(ctx, nil, "config", "--default=", "--get", "lfs.storage"); {
-	case err != nil:
-		return "", nil, err
-	case filepath.IsAbs(storage):
-		shared = append(shared, storage)
-	case storage != "":
-		shared = append(shared, filepath.Join(dir, storage))
+	storage, err = d.output(ctx, nil, "config", "--default=", "--get", "lfs.storage")
+	if storage != "" && !filepath.IsAbs(storage) {
+		storage = filepath.Join(dir, storage)
 	}
-	err = d.lines(ctx, nil, func(line string) error {
+	return filepath.Join(dir, "lfs"), storage, err
+}
+
+// alternateLFSFolders returns one for each of a repository's alternates. An import takes nothing from them.
+func (d gitDir) alternateLFSFolders(ctx context.Context) (folders []string, _ error) {
+	err := d.lines(ctx, nil, func(line string) error {
 		if objects, ok := strings.CutPrefix(line, "alternate: "); ok {
 			unquoted, _ := strconv.Unquote(objects) // Git quotes only an unusual path.
-			shared = append(shared, filepath.Join(filepath.Dir(cmp.Or(unquoted, objects)), "lfs"))
+			folders = append(folders, filepath.Join(filepath.Dir(cmp.Or(unquoted, objects)), "lfs"))
 		}
 		return nil
 	}, "count-objects", "--verbose")
-	return filepath.Join(dir, "lfs"), shared, err
+	return folders, err
 }
 
 // copyLFS gives another repository those of some objects that this one has undamaged.
 func (d gitDir) copyLFS(ctx context.Context, wanted pointers, to gitDir) error {
-	own, shared, err := d.lfsFolders(ctx)
+	own, storage, err := d.lfsFolders(ctx)
+	if err != nil {
+		return err
+	}
+	alternates, err := d.alternateLFSFolders(ctx)
 	if err != nil {
 		return err
 	}
 	return transferEach(ctx, wanted, func(_ context.Context, oid string) error {
-		for _, folder := range slices.Concat([]string{own}, shared) {
+		for _, folder := range distinct(slices.Concat([]string{own, cmp.Or(storage, own)}, alternates)) {
 			file, err := os.Open(filepath.Join(folder, strings.TrimPrefix(lfsPath(oid), "lfs")))
 			if err == nil {
 				err = errors.Join(saveLFSObject(file, oid, string(to)), file.Close())
@@ -107,27 +112,33 @@ func (d gitDir) copyLFS(ctx context.Context, wanted pointers, to gitDir) error {
 	})
 }
 
+// ownPointers leaves out those that only the refs of an alternate reach.
+func (m *importer) ownPointers(ctx context.Context) (pointers, error) {
+	if alternates, err := m.source.alternateLFSFolders(ctx); err != nil {
+		return nil, err
+	} else if len(alternates) == 0 {
+		return m.pointers(ctx)
+	}
+	return m.source.reachablePointers(ctx, revisions(idsOf(m.wanted), nil))
+}
+
 // sendLFSObjects uploads the LFS objects that are in the source's folder.
 func (m *importer) sendLFSObjects(ctx context.Context) error {
-	own, shared, err := m.source.lfsFolders(ctx)
+	own, storage, err := m.source.lfsFolders(ctx)
 	if err != nil {
 		return err
 	}
-	if len(shared) == 0 {
+	if storage == "" {
 		return m.sendLFSFolder(ctx, own, nil)
 	}
-	needed, err := m.pointers(ctx)
+	needed, err := m.ownPointers(ctx)
 	if err != nil {
 		return err
 	}
 	// Such a folder is often shared, and the objects of other repositories are not ours to publish.
-	for _, folder := range shared {
-		if err := m.sendLFSFolder(ctx, folder, func(oid string) bool { return needed[oid] == 0 }); err != nil {
-			return err
-		}
-	}
-	if slices.ContainsFunc(shared, func(folder string) bool { return sameFolder(own, folder) }) {
-		return nil
+	err = m.sendLFSFolder(ctx, storage, func(oid string) bool { return needed[oid] == 0 })
+	if err != nil || sameFolder(own, storage) {
+		return err
 	}
 	return m.sendLFSFolder(ctx, own, nil)
 }

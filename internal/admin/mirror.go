@@ -158,7 +158,7 @@ type memory struct {
 	unsettled map[string]wal.Position
 }
 
-// lastEqual returns the source's position when a ref was last the same on both sides, or zero if that is not known.
+// lastEqual returns the source's position when a ref was last the same on both sides, or else that of the first pass. It is zero until that has ended.
 func (m *memory) lastEqual(name string) wal.Position {
 	if at, found := m.unsettled[name]; found {
 		return at
@@ -215,7 +215,7 @@ func (m *Mirror) Behind() time.Duration { return time.Since(m.caughtUp) }
 
 // Pass copies what has changed. Force is the consent to a plan that would be held back.
 func (m *Mirror) Pass(ctx context.Context, force bool) (Mirrored, error) {
-	return m.run(ctx, func(ctx context.Context) error {
+	return m.run(ctx, force, func(ctx context.Context) error {
 		if !force && time.Now().Before(m.nextSurvey) {
 			if err := m.follow(ctx); !errors.Is(err, errSurvey) {
 				return err
@@ -244,12 +244,17 @@ func isMoved(refusal string) bool {
 }
 
 // run repeats an attempt while it fails for a reason that may pass. A mirror that has been running reports a hold, and goes on.
-func (m *Mirror) run(ctx context.Context, attempt func(context.Context) error) (Mirrored, error) {
+func (m *Mirror) run(ctx context.Context, force bool, attempt func(context.Context) error) (Mirrored, error) {
 	m.done = Mirrored{Repo: m.Repo}
 	m.sender.done = Imported{}
 	m.firstSeen = nil
 	began := time.Now()
 	err := retry(ctx, m.Progress, func() int { return m.sender.done.Pushes + m.done.LFSObjects }, func(ctx context.Context) error {
+		if k, toKedge := m.to.(*kedgeTarget); toKedge && force && m.firstSeen == nil { // A cut-over may hold the cache.
+			if err := k.describe(ctx); err != nil {
+				return err
+			}
+		}
 		return m.inCache(ctx, attempt)
 	})
 	if held, ok := errors.AsType[*hold](err); ok && m.claimed && !m.finishing {
@@ -269,7 +274,7 @@ func (m *Mirror) run(ctx context.Context, attempt func(context.Context) error) (
 		m.caughtUp = began
 		unsettled := make(map[string]wal.Position)
 		for name := range m.leftAlone {
-			unsettled[name] = m.lastEqual(name)
+			unsettled[name] = cmp.Or(m.lastEqual(name), m.from.cursor)
 		}
 		m.unsettled = unsettled
 		m.settled = m.from.cursor

@@ -24,8 +24,10 @@ func (k *kedgeTarget) whyNotForce() string {
 		return ""
 	case !isAsItWas(k.described, *k.firstSeen):
 		return "the repository here was changed after the command began"
-	case k.finishing && present == nil && k.wasFinished(): // This may be the same job, run again.
+	case k.finishing && k.wasFinished(): // This may be the same job, run again.
 		return "this name has been cut over already; leave out --finish"
+	case k.finishing && present != nil: // A new mirror erases the record of a cut-over.
+		return "its present mirror may have begun after a cut-over; leave out --finish"
 	}
 	return ""
 }
@@ -73,10 +75,16 @@ func (k *kedgeTarget) unpublished(ctx context.Context, p plan) (string, error) {
 	return "", nil
 }
 
-// formerValues returns the values that a plan replaces, and those that the retained log shows to have been dropped.
+// formerValues returns the values that a plan replaces, the slices of a pass that was cut short, and the values that the retained log shows to have been dropped.
 func (k *kedgeTarget) formerValues(ctx context.Context, p plan) (former plan, _ error) {
 	for _, ref := range p {
 		former = append(former, git.Ref{Name: ref.Name, ID: k.sender.target[ref.Name]})
+	}
+	isSlice := func(name string) bool { return sliceRefOf(name) == k.sender.sliceRef }
+	for name, id := range k.sender.target {
+		if isSlice(name) {
+			former = append(former, git.Ref{Name: name, ID: id})
+		}
 	}
 	for e, err := range k.remote.newestFirst(ctx, k.Repo, "", pageEvents) {
 		if err != nil {
@@ -88,5 +96,5 @@ func (k *kedgeTarget) formerValues(ctx context.Context, p plan) (former plan, _ 
 			}
 		}
 	}
-	return slices.DeleteFunc(former, func(ref git.Ref) bool { return ref.ID.IsZero() || !k.owns(ref.Name) }), nil
+	return slices.DeleteFunc(former, func(ref git.Ref) bool { return ref.ID.IsZero() || (!k.owns(ref.Name) && !isSlice(ref.Name)) }), nil
 }

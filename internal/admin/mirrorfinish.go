@@ -21,7 +21,7 @@ func (m *Mirror) Finish(ctx context.Context, force bool) (Mirrored, error) {
 	}
 	m.finishing = true
 	m.lacking = nil
-	return m.run(ctx, func(ctx context.Context) error {
+	return m.run(ctx, force, func(ctx context.Context) error {
 		if err := k.describe(ctx); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -65,4 +66,22 @@ func TestFinishOfOneOwnerHeedsThePurgeOfAnother(t *testing.T) {
 	_, err := m.c.Kedge(append(m.args("ann/*", "--finish"), m.flags...)...)
 	status, _ := m.c.Servers[0].Do(http.MethodGet, "/api/v1/repos/ann/web/files/key", m.c.Token, nil)
 	knownbug.ShowsIf(t, "move-misses-a-purge-outside-its-pattern", err == nil && status == http.StatusOK, "the copy still serves the secret")
+}
+
+func TestPushLeavesARollbackToAValueThatItNeverCopied(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here, old := w.url("acme/web"), newHost(t, work)
+	work.Git("push", here, "main", "main:release")
+	work.Commit(nil)
+	work.Git("push", old.dir, "main~:refs/heads/main", "main:release")
+	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true})
+	onePass(t, m, "release")
+	work.Git("push", here, ":release")
+	onePass(t, m, "release")
+	work.Git("push", "-f", old.dir, "main~:release")
+	w.run("repo", "set", "acme/web", "public_read=true") // That makes the next pass list both sides.
+	if _, err := m.Pass(t.Context(), false); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ShowsIf(t, "push-follower-takes-a-rollback-for-lag", work.Listed(old.dir)["refs/heads/release"] == "", "the branch was deleted")
 }

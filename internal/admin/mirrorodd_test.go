@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -115,16 +116,41 @@ func TestMirrorFindsLFSObjectsWhereACheckoutDoes(t *testing.T) {
 	}
 }
 
-func TestMirrorAndImportFindLFSObjectsThroughAlternates(t *testing.T) {
+func TestOnlyAMirrorTakesLFSObjectsFromAlternates(t *testing.T) {
 	_, w, work := oneCommit(t)
 	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
 	clone := filepath.Join(t.TempDir(), "clone")
 	work.Git("clone", "--bare", "--shared", ".", clone)
-	for _, command := range []string{"mirror", "import"} {
-		w.run(command, "acme/"+command, clone)
-		if !w.hasLFS("acme/"+command, "logo") {
-			t.Errorf("the %s left the object behind", command)
+	work.Commit(map[string]string{"model": lfsPointer("private"), lfsFile(".git/lfs", "private"): "private"})
+	w.run("mirror", "acme/mirror", clone)
+	if !w.hasLFS("acme/mirror", "logo") {
+		t.Error("the mirror left the object behind")
+	}
+	w.incomplete("LFS", "import", "acme/import", clone)
+	work.Git("-C", clone, "config", "lfs.storage", filepath.Join(work.Dir, ".git/lfs"))
+	w.run("import", "acme/import", clone)
+	if !w.hasLFS("acme/import", "logo") {
+		t.Error("the import left the object behind in lfs.storage")
+	}
+	for _, repo := range []string{"acme/mirror", "acme/import"} {
+		if w.hasLFS(repo, "private") {
+			t.Errorf("%s has an object that only the alternate points to", repo)
 		}
+	}
+}
+
+func TestImportPassesOverADamagedLFSObjectOfAnAlternate(t *testing.T) {
+	_, w, work := oneCommit(t)
+	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
+	clone := filepath.Join(t.TempDir(), "clone")
+	work.Git("clone", "--bare", "--shared", ".", clone)
+	if err := os.Rename(filepath.Join(work.Dir, ".git/lfs"), filepath.Join(clone, "lfs")); err != nil {
+		t.Fatal(err)
+	}
+	work.Commit(map[string]string{"other": "file", lfsFile(".git/lfs", "logo"): "lo"})
+	w.run("import", "acme/web", clone)
+	if !w.hasLFS("acme/web", "logo") {
+		t.Error("the import left its source's own object behind")
 	}
 }
 

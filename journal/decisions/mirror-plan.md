@@ -23,7 +23,7 @@ Bans go through the purge route, and not into the settings. The target may have 
 
 `--finish` ends a mirror whose source lacks LFS objects, with status 3. To refuse would make that cut-over impossible.
 
-If a source is made public, its copy's retained history is published with it, as the source's is. A copy that retains more [is held back](../bugs/fixed/mirror-publishes-a-shed-history.md). To make it anew unasked would delete its webhooks.
+If a source is made public, its copy's retained history is published with it, as the source's is. A copy that retains more [stays private](../bugs/fixed/mirror-publishes-a-shed-history.md). To make it anew unasked would delete its webhooks.
 
 ## Wrong guesses
 
