@@ -4,10 +4,13 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 
 	"kedge.dev/kedge/client"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -76,4 +79,33 @@ func TestCallsWorkOnAServerThatIsNotYetUpgraded(t *testing.T) {
 	})
 	_, err := client.CallSince[struct{}](t.Context(), k, http.MethodPost, "hooks", map[string]string{"repos": "none/*", "url": "http://127.0.0.1:1/"})
 	succeed(t, err, k.Fork(t.Context(), "acme/web", "ann/web"))
+}
+
+// The client of format 6 reads a position, and sends one request with it.
+func TestOldClientDeletesABusyRepository(t *testing.T) {
+	ctx, k := t.Context(), startWithWeb(t)
+	read, err := client.Call[struct{ Position uint64 }](ctx, k, http.MethodGet, "repos/acme/web", nil, nil)
+	succeed(t, err)
+	_, err = client.Call[struct{}](ctx, k, http.MethodPatch, "repos/acme/web/settings", nil, map[string]any{"protections": []any{map[string]any{"pattern": "main", "no_force": true}}})
+	succeed(t, err)
+	_, err = client.Call[struct{}](ctx, k, http.MethodDelete, "repos/acme/web", url.Values{"since": {strconv.FormatUint(read.Position, 10)}}, nil)
+	refusal, ok := errors.AsType[*client.Error](err)
+	knownbug.ShowsIf(t, "old-client-cannot-delete-a-busy-repo", ok && refusal.Refusal().Code == "conflict", "the deletion got 409")
+}
+
+// A tally counts the requests for acme/web.
+type tally int
+
+func (n *tally) RoundTrip(r *http.Request) (*http.Response, error) {
+	if strings.Contains(r.URL.Path, "/repos/acme/web") {
+		*n++
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestForkTakesOneRequestOfItsSource(t *testing.T) {
+	k, requests := startWithWeb(t), new(tally)
+	k.HTTP = &http.Client{Transport: requests}
+	succeed(t, k.Fork(t.Context(), "acme/web", "ann/web"))
+	knownbug.ShowsIf(t, "forks-count-twice-against-a-limit", *requests > 1, "the source got more than one request")
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"strings"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/auth"
 )
@@ -97,5 +98,19 @@ func TestAWaitingLandingIsDroppedOnlyForASecretThatWasRemoved(t *testing.T) {
 		if dropped := s.valueOf("gated") == s.tip; dropped != removed {
 			t.Errorf("the events are %s; want the landing to be dropped: %v", s.call("GET", apiRepo+"/events", ""), removed)
 		}
+	}
+}
+
+func TestExpiryEndsALandingWhoseSignerIsUnknown(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	keys := must(auth.ParseKeys(auth.NewSecret()))
+	grant := *must(keys.Verify(must(keys.Mint(*must(w.keys.Verify(w.admin))))))
+	if reason, err := w.other.gate.Ended(t.Context(), &grant, grant.Signers(), time.Now()); err == nil {
+		t.Errorf("got %q; want a live token to be left to another server", reason)
+	}
+	grant.Expires = time.Unix(1, 0)
+	if reason, err := w.other.gate.Ended(t.Context(), &grant, grant.Signers(), time.Now()); reason != auth.ErrExpired.Error() || err != nil {
+		t.Errorf("got %q, %v; want it to have expired", reason, err)
 	}
 }

@@ -41,14 +41,19 @@ func (n Namesakes) forbidAlias(name string, present *refs.Map) (bool, error) {
 }
 
 // forbidBehindAlias reports whether a new ref is a protected branch for which an alias has been planted.
-func (n Namesakes) forbidBehindAlias(name string, before *refs.Map) (bool, error) {
+// An administrator may make one, as an import or a restore does.
+func (n Namesakes) forbidBehindAlias(name string, before, after *refs.Map) (bool, error) {
 	short, isBranch := strings.CutPrefix(name, branchPrefix)
-	if !isBranch || !(Settings{Protections: n.all}).Guards(name) {
+	if n.admin || !isBranch || !(Settings{Protections: n.all}).Guards(name) {
 		return false, nil
 	}
-	for _, folder := range aliasFolders {
-		if _, exists, err := before.Get(folder + short); exists || err != nil {
-			return exists, err
+	for _, folder := range slices.Concat(aliasFolders, []string{tagPrefix + "origin/", tagPrefix + "remotes/origin/"}) {
+		_, existed, err := before.Get(folder + short)
+		if err != nil {
+			return false, err
+		}
+		if _, stays, err := after.Get(folder + short); (existed && stays) || err != nil {
+			return stays, err
 		}
 	}
 	return false, nil

@@ -60,7 +60,7 @@ func (g Guard) Judge(u Update, before, after *refs.Map) (Code, error) {
 		if alias, err := g.namesakes.forbidAlias(u.Name, after); alias || err != nil {
 			return ProtectedFromShadow, err
 		}
-		if planted, err := g.namesakes.forbidBehindAlias(u.Name, before); planted || err != nil {
+		if planted, err := g.namesakes.forbidBehindAlias(u.Name, before, after); planted || err != nil {
 			return ProtectedFromShadow, err
 		}
 	}

@@ -128,19 +128,20 @@ var errUnknownSigner = errors.New("another server took its token, and this one h
 
 // Ended is [land.Config.Ended].
 func (g *Gate) Ended(ctx context.Context, grant *auth.Grant, signers []auth.Signer, validAt time.Time) (reason string, _ error) {
+	var undecided error
 	if len(signers) > 0 { // Before format 7 none were stored.
 		if err := g.Keys.CheckSigners(signers); err != nil {
-			if g.Keys.SetAt().Before(validAt) && !g.PreviousKeys.HasSecret(signers) {
-				return "", errUnknownSigner
+			if !g.Keys.SetAt().Before(validAt) || g.PreviousKeys.HasSecret(signers) {
+				return err.Error(), nil
 			}
-			return err.Error(), nil
+			undecided = errUnknownSigner // Expiry or revocation ends it, whoever signed it.
 		}
 	}
 	err := g.Recheck(ctx, grant)
 	if denial, ok := errors.AsType[*Denial](err); ok && denial.Cause == Unauthenticated {
 		return denial.Reason, nil
 	}
-	return "", err
+	return "", errors.Join(err, undecided)
 }
 
 func (g *Gate) checkRevoked(ctx context.Context, grant *auth.Grant) error {

@@ -2,7 +2,10 @@ package api
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
+
+	"kedge.dev/kedge/internal/base/knownbug"
 )
 
 func TestUndeleteKeepsTheEventsThatGuardsRead(t *testing.T) {
@@ -62,4 +65,25 @@ func TestNoAliasIsPlantedBeforeItsBranchOrItsProtection(t *testing.T) {
 		a.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": %q, "old": "%s", "delete": true}]}`, ref, second))
 	}
 	a.ok(protecting, landingsOnly)
+}
+
+func TestPlantedTagIsNoRelease(t *testing.T) {
+	_, bot, agent, first, _ := protectedWeb(t, `[{"pattern": "stable-*", "writers": ["bot"]}]`)
+	for branch, folder := range map[string]string{"stable-1": "refs/tags/origin/", "stable-2": "refs/tags/remotes/origin/"} {
+		agent.ok(postRefs, creating(folder+branch, first))
+		bot.fails("protected", postRefs, creating(branch, first))
+	}
+}
+
+func TestAdministratorBringsABranchAfterItsAlias(t *testing.T) {
+	a, _, _, first, second := protectedWeb(t, `[{"pattern": "dev", "no_force": true}]`)
+	a.ok(postRefs, creating("origin/dev", first))
+	a.ok(postRefs, creating("dev", second))
+}
+
+func TestAdministratorIsToldOfAPlantedAlias(t *testing.T) {
+	a, _, agent, first, second := protectedWeb(t, `[{"pattern": "stable-*", "no_force": true}]`)
+	agent.ok(postRefs, creating("origin/stable-1", second))
+	status, _ := a.try(postRefs, creating("stable-1", first))
+	knownbug.ShowsIf(t, "administrator-branches-behind-an-alias", status == http.StatusOK, "the branch was made beside a writer's alias")
 }
