@@ -24,10 +24,8 @@ func (k *kedgeTarget) whyNotForce() string {
 		return ""
 	case !isAsItWas(k.described, *k.firstSeen):
 		return "the repository here was changed after the command began"
-	case k.finishing && k.wasFinished(): // This may be the same job, run again.
-		return "this name has been cut over already; leave out --finish"
-	case k.finishing && present != nil: // A new mirror erases the record of a cut-over.
-		return "its present mirror may have begun after a cut-over; leave out --finish"
+	case k.finishing && (present != nil || len(k.ended) > 0): // This may be the same job, run again. A new mirror erases the record of a cut-over.
+		return "this name may have been cut over already; leave out --finish"
 	}
 	return ""
 }

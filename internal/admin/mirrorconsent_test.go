@@ -166,6 +166,10 @@ func TestForcedFinishSparesACutOverNameThatHasANarrowMirror(t *testing.T) {
 	m.work.Commit(nil)
 	m.work.Git("push", m.url("acme/web"), "main")
 	m.changesNothing("leave out --finish", m.args("acme/web", "--finish", "--force")...)
+
+	m.run("repo", "delete", "acme/web")
+	m.work.Git("push", m.url("acme/web"), "main")
+	m.changesNothing("leave out --finish", m.args("acme/web", "--finish", "--force")...)
 }
 
 func TestForcedPatternFailsWhereItCannotWidenAMirror(t *testing.T) {
