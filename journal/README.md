@@ -338,6 +338,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A change that ends `.lfsconfig` needs no LFS objects, if the rules are in a subfolder](bugs/open/nested-rules-pass-when-lfsconfig-ends.md)
 1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/open/own-connections-behind-a-pool.md) (partly fixed)
 1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/open/prune-through-the-active-view.md) (partly fixed)
+1. [`--push --follow` can undo a rollback of a ref that it is leaving alone](bugs/open/push-follower-takes-a-rollback-for-lag.md)
 1. [A sweep's deletion that lands after a rollback removes a file that the older log needs](bugs/open/rollback-meets-a-deletion.md)
 1. [Three rollbacks during one commit can leave a log that names a missing file](bugs/open/rollbacks-to-and-fro.md)
 1. [An address that leads now to one store and now to another is not always noticed](bugs/open/store-changes-and-changes-back.md) (partly fixed)
@@ -359,9 +360,11 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A rescue can give a ref the value of a refused push](bugs/open/rescue-guesses-a-ref.md)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
 1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md)
+1. [In a `merge=union` file, a repeated landing can still be misjudged](bugs/open/union-misjudges-a-repeat.md)
 
 #### Security
 
+1. [An administrator can make a protected branch beside a writer's origin/NAME](bugs/open/administrator-branches-behind-an-alias.md)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
 1. [A move can keep a purged secret in the copy of a forgotten fork](bugs/open/move-misses-a-purge-outside-its-pattern.md)
 1. [A move from a release of format 6 drops its bans](bugs/open/old-release-lists-no-bans.md)
@@ -382,6 +385,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fetch sends again the files that a commit copies](bugs/open/copied-files-sent-again.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/open/damaged-revocations-need-a-restart.md) (partly fixed)
+1. [A fork takes two of the requests that its source's owner is allowed](bugs/open/forks-count-twice-against-a-limit.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
@@ -389,6 +393,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
+1. [A client of format 6 cannot delete a busy repository](bugs/open/old-client-cannot-delete-a-busy-repo.md)
 1. [Under overload a cluster finishes less, and can leave outcomes unknown](bugs/open/overload-slows-the-committer.md)
 1. [Some promises are wider than the manual, and than the system](bugs/open/promises-wider-than-the-manual.md)
 1. [A purge ends `--keep` early for a stranger with an erased fork's name](bugs/open/purge-shortens-a-strangers-keep.md)
@@ -440,6 +445,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One or two connections that ended let a write go unchecked](bugs/fixed/few-closed-connections-end-the-check.md)
 1. [A slow sweep took files that had come back to their owner and been forked](bugs/fixed/files-come-back-behind-a-sweep.md)
 1. [`--force` overwrote work that it was not given for](bugs/fixed/force-reaches-another-repository.md)
+1. [`--finish --force` overwrote a name that had been cut over](bugs/fixed/forced-finish-overwrites-beside-a-narrow-mirror.md)
 1. [`--force` for one repository of a move undid the cut-over of another](bugs/fixed/forced-finish-undoes-a-cut-over.md)
 1. [A fork was acknowledged on a file that a restore of the bucket had removed](bugs/fixed/fork-across-a-restore.md)
 1. [A fork carried a damaged record into the backup](bugs/fixed/fork-carries-damage-into-the-backup.md)
@@ -478,9 +484,11 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A push dropped the only good copy of a damaged record](bugs/fixed/push-drops-a-good-record.md)
 1. [`--push --follow` deleted again a branch that was restored on the other host](bugs/fixed/push-follower-deletes-restored-branch.md)
 1. [`--push --follow` deleted a restored branch, and stopped copying a forced one](bugs/fixed/push-follower-misjudges-lag.md)
+1. [`--push --follow` undid a rollback of a ref that it had always left alone](bugs/fixed/push-follower-undoes-a-rollback.md)
 1. [`--push` deleted the other host's `main` through a symbolic ref](bugs/fixed/push-mirror-deletes-main.md)
 1. [`--push` sent no LFS objects for refs that the other host had already](bugs/fixed/push-mirror-skips-lfs.md)
 1. [`--push` undid a rollback that was made on the other host](bugs/fixed/push-mirror-undoes-a-rollback.md)
+1. [A `--force` that waited behind `--finish` undid the cut-over](bugs/fixed/queued-force-undoes-a-cut-over.md)
 1. [Commits that named one position overwrote each other](bugs/fixed/racing-since-commits-overwrite.md)
 1. [A fork that is put back while its hold is being narrowed loses the released files](bugs/fixed/release-overtakes-restored-fork.md)
 1. [A renewed copy of a hold vouched for a file that had been swept](bugs/fixed/renewed-copy-vouches-for-swept.md)
@@ -543,6 +551,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`--finish` failed beside the follower of many repositories](bugs/fixed/finish-fails-beside-follower.md)
 1. [No event said that a push had made a repository](bugs/fixed/first-push-is-no-creation.md)
 1. [A name in a flag was split at its commas](bugs/fixed/flag-split-at-comma.md)
+1. [`'*' --force` copied nothing, and exited with 0](bugs/fixed/forced-pattern-passes-over-a-narrower-mirror.md)
 1. [A requested `gc` that kept garbage reported success](bugs/fixed/gc-keeps-garbage.md)
 1. [The Go client took a gateway's error for a refusal](bugs/fixed/go-client-believes-a-gateway.md)
 1. [On versitygw, a repository named `.sgwtmp` worked and was never listed](bugs/fixed/hidden-repository-name.md)
@@ -675,6 +684,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The byte 0xff hid a hostile submodule from the check](bugs/fixed/gitmodules-ff.md)
 1. [A stranger could end a server with two messages to its gossip port](bugs/fixed/gossip-echo-kills.md)
 1. [Given a folder that is no repository, an import published the one around it](bugs/fixed/import-enclosing-repo.md)
+1. [An import uploaded the private LFS objects of an alternate](bugs/fixed/import-publishes-lfs-of-an-alternate.md)
 1. [A missing value was read as no limit, and a key that could not be read was dropped](bugs/fixed/input-that-was-ignored.md)
 1. [A landing moved a branch that had a protected tag's name](bugs/fixed/landing-on-a-namesake.md)
 1. [A waiting landing outlived the secret that signed its token](bugs/fixed/landing-outlives-its-secret.md)
@@ -699,6 +709,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A token with an id such as `token:7` could not be revoked by that id](bugs/fixed/odd-id-cannot-be-revoked.md)
 1. [After an older index was put back, a revoked token worked, and a fork read private LFS objects](bugs/fixed/older-index-opens-doors.md)
 1. [One repository decided the bytes of another's answers](bugs/fixed/other-tenants-bytes.md)
+1. [A planted tag origin/NAME passed for a release](bugs/fixed/planted-tag-freezes-a-branch.md)
 1. [Any writer could move a protected tag to a descendant](bugs/fixed/protected-tag-moved.md)
 1. [After a recovery, a purge left the secret in the lost log's files](bugs/fixed/purge-after-recovery-keeps-secret.md)
 1. [A purge misses an old fork once history has been rewritten](bugs/fixed/purge-misses-forks-after-a-rewrite.md)
@@ -706,6 +717,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [What format 4 had undeleted could never be purged](bugs/fixed/purge-never-ends-after-an-old-undelete.md)
 1. [A purge passed over a damaged old fork in silence](bugs/fixed/purge-passes-over-a-damaged-old-fork.md)
 1. [A purge left the secret in the files of a fork that had been given up](bugs/fixed/purge-skips-a-fork-begun-again.md)
+1. [A mirror's advice published a purged secret](bugs/fixed/purge-then-publish-stops-the-mirror.md)
 1. [A landing that waited for its turn was applied after its token's key had been removed](bugs/fixed/queued-landing-outlives-key.md)
 1. [A lifetime in quotes made a token that lasted for centuries](bugs/fixed/quoted-lifetime-lasts-centuries.md)
 1. [A slow reader could keep a secret from being purged](bugs/fixed/reader-delays-purge.md)
@@ -720,6 +732,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Root gave a folder store's owner a file that it had not made](bugs/fixed/root-gives-away-through-links.md)
 1. [`kedge repo gc` left a secret in a fork that had inherited it](bugs/fixed/secret-stays-in-fork.md)
 1. [A tag could take the place of a protected branch](bugs/fixed/shadowed-branch.md)
+1. [A mirror published the slices of a killed pass](bugs/fixed/slices-publish-a-shed-history.md)
 1. [A token that an older build had narrowed to the view `refs*` listed more than its parent](bugs/fixed/star-widens-an-older-token.md)
 1. [One token could pile up stops of LFS uploads, which each of its batches then listed](bugs/fixed/stops-pile-up.md)
 1. [`--push --only` sent a history to a stranger whose HEAD was unborn](bugs/fixed/stranger-with-no-default-branch.md)
@@ -793,6 +806,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A crowd changed its committer every second, and three could take turns for ever](bugs/fixed/crowd-changes-its-committer.md)
 1. [A history of many landings could not be paged through the guide's proxies](bugs/fixed/cursor-too-long-for-proxies.md)
 1. [A server took its own store for another, and broke off a clone](bugs/fixed/cut-off-check-finds-another-store.md)
+1. [A damaged LFS object in an alternate stopped an import](bugs/fixed/damaged-alternate-stops-an-import.md)
 1. [A clone failed if the disk damaged the index of a pack that had been swept](bugs/fixed/damaged-index-of-swept-pack.md)
 1. [One deleted fork kept all the garbage of its parent's generation](bugs/fixed/deleted-fork-keeps-a-generation.md)
 1. [A gateway's timeout failed every deletion of many keys](bugs/fixed/deletion-behind-a-gateway.md)
@@ -820,12 +834,14 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A backup with one large merge could not be imported](bugs/fixed/import-large-merge.md)
 1. [An import made parts that it did not need, and gave up on a folder that had moved](bugs/fixed/import-parts-needless-or-missing.md)
 1. [Any writer could make a repository's backups fail to import](bugs/fixed/import-ref-clashes.md)
+1. [An import or a restore of a protected branch was refused beside origin/NAME](bugs/fixed/import-stops-behind-an-alias.md)
 1. [One ref that was in another's way stopped every later import](bugs/fixed/import-stuck-on-a-clash.md)
 1. [An import of a URL that was interrupted could never be resumed](bugs/fixed/interrupted-import-never-resumes.md)
 1. [A refusal or a skip began a log, past every limit](bugs/fixed/keyed-refusals-pass-limits.md)
 1. [One kill doubled a fork's lifetime](bugs/fixed/kill-doubles-fork-lifetime.md)
 1. [A command of root's that is killed can leave a folder that the server cannot use](bugs/fixed/killed-root-leaves-a-folder.md)
 1. [The manifest for Kubernetes could not start on IPv6](bugs/fixed/kubernetes-manifest-fails-on-ipv6.md)
+1. [A landing whose key was being removed waited for good](bugs/fixed/landing-stuck-for-good.md)
 1. [Under a limit of a few bytes on pushes, a landing got no answer](bugs/fixed/landing-under-a-tiny-limit.md)
 1. [A slow store could never delete a thousand keys](bugs/fixed/large-deletion-on-a-slow-store.md)
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
