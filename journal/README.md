@@ -312,6 +312,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [What an independent check found in flow control](reviews/flow-checked.md)
 1. [An attempt to break format 5, the table of receipts, a push's position, and ticks](reviews/format-5-and-requests.md)
 1. [Format 5 and the new committer under faults](reviews/format-5-under-faults.md)
+1. [The fixes since 392d35b, and their independent checks](reviews/format-7-checked.md)
 1. [The manual, followed by a newcomer](reviews/manual-followed.md)
 1. [Rollups, the trunk, reading on demand and the new decoder](reviews/new-ways-to-read.md)
 1. [An attempt to break the committer that has one path](reviews/one-way-to-commit.md)
@@ -368,6 +369,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
 1. [A move can keep a purged secret in the copy of a forgotten fork](bugs/open/move-misses-a-purge-outside-its-pattern.md)
 1. [A move from a release of format 6 drops its bans](bugs/open/old-release-lists-no-bans.md)
+1. [A purge passes over an old, unlisted fork whose index is lost](bugs/open/purge-misses-an-old-fork-without-an-index.md)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
 
 #### Crash or hang
@@ -386,6 +388,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/open/damaged-revocations-need-a-restart.md) (partly fixed)
 1. [A fork takes two of the requests that its source's owner is allowed](bugs/open/forks-count-twice-against-a-limit.md)
+1. [A push fails for an LFS object that its pusher had uploaded to the free name](bugs/open/free-names-upload-is-wanted-again.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
@@ -406,6 +409,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A small change to a very large file is refused for want of disk](bugs/open/small-push-finds-no-disk.md)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
+1. [Protocol v0 cannot delete an idle branch through the active view](bugs/open/v0-cannot-delete-an-idle-branch.md)
 1. [A zone that starts all at once has the store throttle everyone](bugs/open/zone-returns-at-once.md)
 
 #### Test

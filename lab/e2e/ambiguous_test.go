@@ -84,3 +84,13 @@ func TestPrunedRefsOutliveTheDeletionOfMostOthers(t *testing.T) {
 	_, _ = pruned.Try(nil, "push", "--mirror", remote+"/active") // It may be refused.
 	knownbug.ShowsIf(t, "prune-through-the-active-view", r.Listed(remote)["refs/heads/idle/7"] == "", "the idle branches are gone")
 }
+
+func TestProtocolV0DeletesAnIdleBranchThatItHasFetched(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	createRefs(t, c, "acme/web", "refs/heads/idle/%d", 2100, r.ID("main"))
+	r.Git("-c", "protocol.version=0", "fetch", remote+"/active", "idle/1")
+	_, err := r.Try(nil, "push", remote+"/active", ":idle/1")
+	knownbug.ShowsAs(t, "v0-cannot-delete-an-idle-branch", err, "fetch it by name first")
+}

@@ -172,7 +172,7 @@ var bugs = []bug{
 		[]edit{{"repo/maintain/sweep.go", "g < p.open", "g <= p.open"}},
 	},
 	{
-		"sweep-ignores-forks", regexp.MustCompile(`acme/fork-|in what a fork needs`),
+		"sweep-ignores-forks", regexp.MustCompile(`acme/fork-|in what a fork needs of it: the file \S+ is missing`),
 		[]edit{{"repo/maintain/sweep.go", "range claims {", "range claims[:0] {"}},
 	},
 	{

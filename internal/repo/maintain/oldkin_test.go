@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/level"
@@ -170,4 +171,21 @@ func TestPurgeTellsOfADamagedLogThatMayBeAnOldFork(t *testing.T) {
 			w.start().checkTellsOf(l.request(), renamed)
 		})
 	}
+}
+
+func TestPurgeTellsOfALostLogThatMayBeAnOldFork(t *testing.T) {
+	t.Parallel()
+	var isSilent bool
+	inWorld(t, func(w *world) {
+		s := w.start()
+		l := s.leakInFirstCommit()
+		moved := s.rename(renamed)
+		moved.undeleteAsFormat6()
+		moved.push("more", git.ID{}, adding(blob(5, 100), l.bad.id))
+		s.collectAway(renamed, testRepo)
+		must(0, must(level.Open(w.Context(), w.bucket)).Raise(w.Context(), wal.Format7))
+		must(0, w.bucket.Delete(w.Context(), renamed.IndexKey()))
+		isSilent = len(must(w.start().tryPurge(w.Context(), l.request())).Unreached) == 0
+	})
+	knownbug.ShowsIf(t, "purge-misses-an-old-fork-without-an-index", isSilent, "the purge reports nothing")
 }

@@ -3,10 +3,12 @@ package lfs_test
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"sync"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -103,4 +105,21 @@ func TestNewPushToASuccessorIsLetIn(t *testing.T) {
 		work.Git("lfs", "push", "origin", "main")
 		get(t, s, c.Token, "acme/web", contents[0], http.StatusOK)
 	}
+}
+
+func TestUploaderToAFreeNamePushesWithoutTheContent(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, ann := c.Servers[0], c.Mint(auth.Grant{Subject: "ann"})
+	work, contents := withFiles(t, c, 1)
+	put(t, s, ann, "acme/web", contents[0], http.StatusOK)
+	change(t, c, "PUT", "acme/web")
+	for _, path := range []string{"/0.bin", "/.git/lfs/objects"} {
+		if err := os.RemoveAll(work.Dir + path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	work.Git("remote", "add", "origin", testcluster.WithToken(s.Remote("acme/web"), ann))
+	_, err := work.Try(nil, "push", "origin", "main")
+	knownbug.ShowsAs(t, "free-names-upload-is-wanted-again", err, "Unable to find source for object")
 }
