@@ -25,8 +25,10 @@ const (
 	// Format7 adds rules for late requests, mirrors and purges. At that level every entry is written in it, so
 	// each of its rules asks for the entry's format, and only such an entry may set one of its [Facts].
 	Format7 Format = 7
+	// Format8 keeps the rules of format 7, and adds those that docs/format.md lists, in the same way.
+	Format8 Format = 8
 	// NewestFormat is the newest that this build can read and write.
-	NewestFormat = Format7
+	NewestFormat = Format8
 )
 
 // Usual returns the format in which indexes and ordinary entries are written at a level. Format 6 has changed nothing in them.

@@ -14,7 +14,7 @@ func in(format Format, e Entry) Entry {
 
 // inBothFormats tells a story whose last verdict is one thing from format 7 on, and stays another before that.
 func inBothFormats(t *testing.T, now, before Code, tell func(s story, format Format) *Entry) {
-	for format, want := range map[Format]Code{Format7: now, Format5: before} {
+	for format, want := range map[Format]Code{NewestFormat: now, Format7: now, Format5: before} {
 		s := newGatedStory(t)
 		late := tell(s, format)
 		m := &Manifest{Memory: bucket.Link{Key: "memory", Size: 1}}
