@@ -333,7 +333,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/open/address-moves-to-a-copy.md)
 1. [A cache evicts the only copy of a file that the bucket has lost](bugs/open/cache-evicts-the-only-copy.md)
-1. [A copy can miss a rollback whose traces have all expired](bugs/open/copy-misses-an-expired-rollback.md)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
 1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/open/mirror-deletes-what-its-host-hides.md)
 1. [A change that ends `.lfsconfig` needs no LFS objects, if the rules are in a subfolder](bugs/open/nested-rules-pass-when-lfsconfig-ends.md)
@@ -356,7 +355,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/open/log-at-the-limit-shares-positions.md)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
 1. [A parent's `verify` passes over a lost LFS object that its fork needs](bugs/open/parent-verify-misses-a-forks-lfs.md)
-1. [A pass does not report the source's loss of a file that the copy has](bugs/open/pass-misses-a-loss-that-it-has-copied.md)
 1. [A `--push` that is started again does not know what it had copied](bugs/open/push-mirror-has-no-record.md)
 1. [A rescue can give a ref the value of a refused push](bugs/open/rescue-guesses-a-ref.md)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
@@ -430,6 +428,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A client's retry passed for a new request](bugs/fixed/client-retry-takes-new-position.md)
 1. [Eight connections that ended together let a write go unchecked](bugs/fixed/connections-closed-together-end-the-check.md)
 1. [A server on a copy of the bucket joined the live cluster](bugs/fixed/copied-bucket-joins.md)
+1. [A copy missed a rollback whose traces had all expired](bugs/fixed/copy-misses-an-expired-rollback.md)
 1. [A stale copy of a hold vouched for a swept file](bugs/fixed/copy-vouches-for-swept.md)
 1. [A page of another file's records passed in an LFS upload](bugs/fixed/crc-of-a-clients-records.md)
 1. [A page of another pack's buckets passed every check, and a collection dropped live objects](bugs/fixed/crc-of-sealed-bytes.md)
@@ -590,6 +589,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Pages skipped the files of a tree that was out of order](bugs/fixed/pages-of-unsorted-trees.md)
 1. [Another derived file's bytes were read as good](bugs/fixed/part-of-another-derived-file.md)
 1. [Part of another pack's index, at the same offset, hid objects](bugs/fixed/part-of-another-index.md)
+1. [A pass did not report the source's loss of a file that the copy had](bugs/fixed/pass-misses-a-loss-that-it-has-copied.md)
 1. [A patch could join two lines, or overwrite a file that it did not match](bugs/fixed/patch-joins-lines.md)
 1. [A patch with no prefixes committed `src/new.py` as `new.py`](bugs/fixed/path-in-another-spelling.md)
 1. [With --own-connections, right pushes by JGit and go-git were refused](bugs/fixed/position-on-another-connection.md)

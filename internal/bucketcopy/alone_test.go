@@ -62,7 +62,7 @@ func TestEachRepositoryIsWholeByItself(t *testing.T) {
 					must(0, from.Delete(t.Context(), key))
 				}
 			}
-			prune(t, open(t, from, to))
+			_ = pruneDespiteLosses(t, open(t, from, to)) // A fork lacks its membership.
 			wantSame(t, factsOf(t, to), want)
 			if repo == "fay/web" {
 				s := serve(t, to)
@@ -74,7 +74,7 @@ func TestEachRepositoryIsWholeByItself(t *testing.T) {
 				continue
 			}
 			to = buckettest.NewMemory()
-			pass(t, open(t, from, to))
+			_ = pruneDespiteLosses(t, open(t, from, to))
 			if len(keysOf(to, fork.ListPrefix+"acme/web/bob/web")) != 1 || len(keysOf(to, wal.ExpiryPrefix)) != 1 {
 				t.Errorf("the copy has %v, want keys that list the fork and end its lifetime", keysOf(to, ""))
 			}

@@ -13,18 +13,12 @@ import (
 )
 
 const (
-	// maxPages bounds the search back through a log.
-	maxPages = 256
 	// divergedPrefix, a name and a fingerprint make an empty key. It says that the source's log has been seen not
 	// to continue that one, since the proof is collected in time.
 	divergedPrefix = ownPrefix + "diverged/"
 )
 
-var (
-	errDiverged = errors.New("its log does not continue the copy's, so it is an older one or was begun anew")
-	// errNoProof means that a log no longer has the records by which to tell.
-	errNoProof = errors.New("the log does not reach back so far")
-)
+var errDiverged = errors.New("its log does not continue the copy's, so it is an older one or was begun anew")
 
 // copiedLog returns the fingerprint of the log from which an index was copied. One that is absent or damaged gives that of the empty log.
 func copiedLog(stored []byte) wal.Fingerprint {
@@ -52,23 +46,13 @@ func CopiedPosition(ctx context.Context, b bucket.Bucket, repo wal.Repo) (wal.Po
 	return head.Index.Position - wal.Position(head.Index.Tail[len(head.Index.Tail)-1].Entries), nil
 }
 
-// continues fails with errDiverged or errNoProof unless the log that a bucket has continues one with a fingerprint.
+// continues fails with errDiverged or history.ErrNoProof unless the log that a bucket has continues one with a fingerprint.
 func (n *needs) continues(ctx context.Context, b bucket.Bucket, earlier wal.Fingerprint) error {
 	if n.Includes(earlier) {
 		return nil
 	}
-	pages := 0
-	_, _, err := n.head.Index.RecordsAfter(ctx, earlier, func(ctx context.Context, page bucket.Link) ([]byte, error) {
-		pages++
-		if pages > maxPages {
-			return nil, errNoProof
-		}
-		return bucket.Read(ctx, b, page)
-	})
-	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) {
-		err = errNoProof
-	}
-	if errors.Is(err, wal.ErrDiverged) || (errors.Is(err, errNoProof) && n.Remembers(earlier.Position)) {
+	err := history.CheckContinues(ctx, b, n.Repo, n.head.Index, earlier)
+	if errors.Is(err, wal.ErrDiverged) || (errors.Is(err, history.ErrNoProof) && n.Remembers(earlier.Position)) {
 		return errDiverged
 	}
 	return err
@@ -78,14 +62,16 @@ func (n *needs) continues(ctx context.Context, b bucket.Bucket, earlier wal.Fing
 func (r *repoCopy) checkContinues(ctx context.Context, n *needs, copied wal.Fingerprint) error {
 	note := fmt.Sprintf("%s%s/%d-%x", divergedPrefix, r.repo, copied.Position, copied.Sum)
 	err := n.continues(ctx, r.From, copied)
-	if errors.Is(err, errNoProof) {
+	if errors.Is(err, history.ErrNoProof) {
 		if err = bucket.Look(ctx, r.To, note); err == nil {
 			err = errDiverged
 		} else if errors.Is(err, bucket.ErrNotFound) {
 			err = r.compareStates(ctx, n.State, copied.Position)
 		}
 	}
-	if !errors.Is(err, errDiverged) {
+	if errors.Is(err, history.ErrNoProof) {
+		return &heldError{r.key, err}
+	} else if !errors.Is(err, errDiverged) {
 		return err
 	}
 	if err := r.ensure(ctx, note, func() error { return put(ctx, r.To, note, nil) }); err != nil {
@@ -105,8 +91,8 @@ func isLoss(err error) bool {
 	return loss.Is(err) || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch)
 }
 
-// compareStates is for a log that has gone far on since the last pass, and been collected. It fails with errDiverged
-// if what the source still knows of the position that was copied is not what the copy has.
+// compareStates is for a log whose fingerprints do not reach back to the last pass. It fails with errDiverged if what the source
+// still knows of the position that was copied is not what the copy has, and with history.ErrNoProof if that is too little.
 func (r *repoCopy) compareStates(ctx context.Context, now *wal.State, copied wal.Position) error {
 	old, err := r.copy.needs(ctx, r.repo)
 	if err != nil {
@@ -114,14 +100,18 @@ func (r *repoCopy) compareStates(ctx context.Context, now *wal.State, copied wal
 	}
 	then := old.State
 	isSame := now.Life == wal.Alive && now.Born == then.Born
+	isOther := then.Life != wal.Alive || !isSame
+	hasExpired := then.Changed <= max(history.Oldest(now), history.Oldest(then))
 	switch {
 	case now.Log.Skipped.Has(copied), now.Generation < then.Generation, now.Log.Deleted < then.Log.Deleted:
 		return errDiverged
 	case then.Life == wal.Alive && !isSame && now.Log.Deleted <= copied:
 		return errDiverged
-	case then.Life != wal.Alive || !isSame:
+	case (isOther || hasExpired) && old.head.Index.Format >= wal.Format8: // Until then, a server that keeps no fingerprints may have swept it.
+		return history.ErrNoProof
+	case isOther:
 		return nil
-	case then.Changed <= max(history.Oldest(now), history.Oldest(then)):
+	case hasExpired:
 		return r.compareRefs(ctx, copied)
 	}
 	ours, err := eventAt(ctx, r.To, then, then.Changed)

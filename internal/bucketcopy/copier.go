@@ -49,6 +49,10 @@ type Copier struct {
 	// marker is the copy's, as this copier last wrote it.
 	marker atomic.Pointer[marker]
 	memo   *memo
+	// audited has the files that an audit has found sound in the source, or unneeded.
+	audited *memo
+	// auditing is the audit whose end no pass has seen yet, and lastAudit the one before. Either may be nil.
+	auditing, lastAudit *audit
 	// source reads the logs of From, and copy those of To.
 	source, copy *logs
 	// accepted is [Config.Accept] until a pass has used it.
@@ -64,10 +68,10 @@ type Copier struct {
 	flights singleflight.Group
 	// borrowed has the files that this pass has found or put in the copy for forks, and pins has a *pin for each that it has read.
 	borrowed, pins sync.Map
-	// lfsSearches has an [lfsSearch] for each repository that has lost LFS objects.
-	lfsSearches sync.Map
-	checked     checkedLinks
-	written     atomic.Int64
+	// lfsSearches has an [lfsSearch] for each repository that has lost LFS objects, and auditSearches for those that the copy has.
+	lfsSearches, auditSearches sync.Map
+	checked                    checkedLinks
+	written                    atomic.Int64
 }
 
 // Open takes a copy over from any earlier copier, or begins one in an empty bucket.
@@ -96,7 +100,10 @@ func Open(ctx context.Context, config Config) (_ *Copier, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.memo, err = loadMemo(ctx, c.To); err != nil {
+	if c.memo, err = loadMemo(ctx, c.To, memoKey); err != nil {
+		return nil, err
+	}
+	if c.audited, err = loadMemo(ctx, c.To, auditMemoKey); err != nil {
 		return nil, err
 	}
 	return c, c.openLogs()
@@ -214,7 +221,7 @@ func (c *Copier) Save(ctx context.Context) error {
 	if err := c.checkMarker(ctx); err != nil {
 		return err
 	}
-	return c.memo.save(ctx, c.To, 0)
+	return cmp.Or(c.memo.save(ctx, c.To, 0), c.audited.save(ctx, c.To, 0))
 }
 
 // Close writes nothing.

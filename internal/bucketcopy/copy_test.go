@@ -306,14 +306,16 @@ func TestCopyKeepsWhatTheSourceLoses(t *testing.T) {
 	from := source.bucket.Copy()
 	c := open(t, from, to)
 	pass(t, c)
-	// The passes notice no loss of these, so they go on to prune.
+	// The loss of a file does not stop the pruning.
 	had, unpruned := keysOf(to, ""), regexp.MustCompile(`^(index|cluster|format|limits|maintain)/`)
 	for key := range keysOf(from, "") {
 		if !unpruned.MatchString(key) {
 			must(0, from.Delete(t.Context(), key))
 		}
 	}
-	prune(t, c)
+	if pruneDespiteLosses(t, c) == nil {
+		t.Error("a pass succeeds, though the source has lost every file")
+	}
 	wantSame(t, factsOf(t, to), source.verified())
 	if len(keysOf(to, "forks/acme/web/bob/web")) == 0 || len(keysOf(to, wal.ExpiryPrefix)) == 0 {
 		t.Errorf("the copy had %v, and has lost a fork's listing or its lifetime", had)

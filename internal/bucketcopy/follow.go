@@ -16,7 +16,7 @@ import (
 const maxWatched = 64
 
 // Follow makes a pass, and another each gap after the last, until ctx ends or one fails with [ErrRefused].
-// A pass can take minutes, so busy repositories do not wait for the next, and pruning runs beside them.
+// A pass can take minutes, so busy repositories do not wait for the next, and pruning and long audits run beside them.
 func (c *Copier) Follow(ctx context.Context, gap time.Duration, done func(Report, error)) error {
 	var (
 		watchers, pruner errgroup.Group
@@ -28,6 +28,10 @@ func (c *Copier) Follow(ctx context.Context, gap time.Duration, done func(Report
 	defer func() {
 		cancel()
 		_, _ = watchers.Wait(), pruner.Wait() // They log their errors.
+		if c.auditing != nil {
+			<-c.auditing.done
+			c.auditing = nil
+		}
 	}()
 	watch := func(r *repoCopy) {
 		if _, isWatched := watched.Load(r.repo); r.isLong && !isWatched {
@@ -40,7 +44,7 @@ func (c *Copier) Follow(ctx context.Context, gap time.Duration, done func(Report
 		}
 	}
 	for {
-		report, err := (&pass{Copier: c, copied: watch}).run(ctx)
+		report, err := (&pass{Copier: c, copied: watch, patience: gap}).run(ctx)
 		if ctx.Err() != nil {
 			return nil
 		} else if errors.Is(err, ErrRefused) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/refs"
@@ -24,7 +25,7 @@ type lfsSearch struct {
 
 // lacksLFS reports whether the copy does without a table of LFS objects, or an object that something points to.
 // Like verify it passes over other objects, since no push would send them again.
-func (r *repoCopy) lacksLFS(ctx context.Context) (bool, error) {
+func (r *repoCopy) lacksLFS(ctx context.Context, searches *sync.Map) (bool, error) {
 	now := lfsSearch{oids: map[string]bool{}, points: map[string]bool{}}
 	for _, key := range r.lost {
 		if wal.KindOf(key) == wal.KindLFSTable {
@@ -34,7 +35,7 @@ func (r *repoCopy) lacksLFS(ctx context.Context) (bool, error) {
 		}
 	}
 	var known map[string]bool
-	if last, ok := r.lfsSearches.LoadAndDelete(r.repo); ok && maps.Equal(last.(lfsSearch).oids, now.oids) {
+	if last, ok := searches.LoadAndDelete(r.repo); ok && maps.Equal(last.(lfsSearch).oids, now.oids) {
 		known = last.(lfsSearch).points
 	}
 	if len(now.oids) == 0 {
@@ -43,7 +44,7 @@ func (r *repoCopy) lacksLFS(ctx context.Context) (bool, error) {
 	if err := r.searchPacks(ctx, now, known); err != nil {
 		return false, err
 	}
-	r.lfsSearches.Store(r.repo, now)
+	searches.Store(r.repo, now)
 	return slices.Contains(slices.Collect(maps.Values(now.points)), true), nil
 }
 

@@ -21,6 +21,8 @@ const (
 
 // A memo remembers which version of each key in the copy was made from which in the source. It only saves work.
 type memo struct {
+	key string
+
 	mu sync.Mutex
 	// pairs has a hash of each key with its two versions, and whether this pass has met it.
 	pairs map[uint64]bool
@@ -39,9 +41,9 @@ func (p pair) hash() uint64 {
 	return xxhash.Sum64String(p.key + "\x00" + string(p.from.Version) + "\x00" + string(p.to.Version))
 }
 
-func loadMemo(ctx context.Context, b bucket.Bucket) (*memo, error) {
-	stored, err := load[storedMemo](ctx, b, memoKey)
-	m := &memo{pairs: make(map[uint64]bool, len(stored.Pairs)), cuts: stored.Cuts, savedAt: time.Now()}
+func loadMemo(ctx context.Context, b bucket.Bucket, key string) (*memo, error) {
+	stored, err := load[storedMemo](ctx, b, key)
+	m := &memo{key: key, pairs: make(map[uint64]bool, len(stored.Pairs)), cuts: stored.Cuts, savedAt: time.Now()}
 	for _, hash := range stored.Pairs {
 		m.pairs[hash] = false
 	}
@@ -92,7 +94,7 @@ func (m *memo) save(ctx context.Context, b bucket.Bucket, gap time.Duration) err
 	m.changed = false
 	m.savedAt = time.Now()
 	m.mu.Unlock()
-	return store(ctx, b, memoKey, stored)
+	return store(ctx, b, m.key, stored)
 }
 
 var decoding, _ = cbor.DecOptions{MaxArrayElements: 1 << 30}.DecMode()

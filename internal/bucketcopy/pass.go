@@ -29,8 +29,9 @@ const (
 // leftOut has the prefixes that are never copied. Every other key is, even of a kind that this build does not know.
 var leftOut = []string{
 	"cluster/", wal.MarkerPrefix, // With these, the two clusters would merge.
-	"maintain/spellings", // It is taken again, since a copy can have a repository without its claim to the name.
-	fork.RelistedKey,     // The same: a copy can have it before the keys that it vouches for.
+	"maintain/spellings",  // It is taken again, since a copy can have a repository without its claim to the name.
+	fork.RelistedKey,      // The same: a copy can have it before the keys that it vouches for.
+	wal.FingerprintPrefix, // They are no use without the pages that lead to them.
 	ownPrefix,
 }
 
@@ -45,7 +46,7 @@ type Report struct {
 	Failed int
 	// Held counts those that are lost, damaged or older in the source. They stay as they were too.
 	Held int
-	// Damaged counts them again, and the repositories of which the source has lost an LFS object that is in use, or a derived file.
+	// Damaged counts them again, and the repositories of which the source has lost a file that is in use.
 	Damaged int
 	Bytes   int64
 	Took    time.Duration
@@ -56,14 +57,20 @@ type pass struct {
 	*Copier
 	// copied, unless nil, is told of each repository that has been.
 	copied func(*repoCopy)
+	// patience, unless zero, bounds the wait for an audit. A later pass then reports it.
+	patience time.Duration
 
 	mu     sync.Mutex
 	report Report
 	pages  []pageEnd
 	// first is the first failure, or the first key to be held.
 	first error
+	// isHeld is by key.
+	isHeld map[string]bool
 	// lackingLFS has the repositories that were copied without some LFS objects.
 	lackingLFS []wal.Repo
+	// damaged has those, and all others of which the source has lost a file.
+	damaged []wal.Repo
 	// purges has the notes of purges that the copy lacks.
 	purges map[wal.Repo][]pair
 }
@@ -74,6 +81,7 @@ func (c *Copier) Pass(ctx context.Context) (Report, error) { return (&pass{Copie
 func (p *pass) run(ctx context.Context) (Report, error) {
 	began, before := time.Now(), p.WrittenBytes()
 	err := p.copyAll(ctx, began)
+	p.report.Damaged += len(slices.Compact(slices.Sorted(slices.Values(p.damaged))))
 	p.report.Bytes = p.WrittenBytes() - before
 	p.report.Took = time.Since(began)
 	return p.report, err
@@ -115,17 +123,44 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 	}
 	p.accepted.Store(nil)
 	if p.first != nil {
-		return fmt.Errorf("%d repositories or other keys were not copied. The first: %w", p.report.Failed+p.report.Held, p.first)
+		return errors.Join(fmt.Errorf("%d repositories or other keys were not copied. The first: %w", p.report.Failed+p.report.Held, p.first), p.checkSource(ctx))
 	}
 	err = p.mark(ctx, func(m *marker) error {
 		m.AsOf, m.Whole = asOf.UTC(), true
 		return m.allows(p.writer)
 	})
-	if err == nil && len(p.lackingLFS) > 0 {
+	if err != nil {
+		return err
+	}
+	err = p.checkSource(ctx)
+	if len(p.lackingLFS) > 0 {
 		return fmt.Errorf("%d repositories were copied without LFS objects that the source has lost or damaged; see kedge verify %s",
 			len(p.lackingLFS), slices.Min(p.lackingLFS))
 	}
 	return err
+}
+
+// checkSource fails if the source has lost a file that the copy has.
+func (p *pass) checkSource(ctx context.Context) error {
+	patience := context.WithoutCancel(ctx)
+	if p.patience > 0 {
+		var cancel context.CancelFunc
+		patience, cancel = context.WithTimeout(patience, p.patience)
+		defer cancel()
+	}
+	a := p.awaitAudit(ctx, patience)
+	if a == nil {
+		return nil
+	}
+	for repo := range a.losses {
+		if !p.isHeld[repo.IndexKey()] {
+			p.damaged = append(p.damaged, repo)
+		}
+	}
+	if err := p.checkMarker(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(a.err, p.audited.save(ctx, p.To, saveGap))
 }
 
 func (p *pass) copyClustersKeys(ctx context.Context) error {
@@ -234,7 +269,8 @@ func (p *pass) copyKey(ctx context.Context, k pair) (err error) {
 	if err == nil || ctx.Err() != nil || errors.Is(err, ErrRefused) || errors.Is(err, bucket.ErrUnavailable) {
 		return err
 	}
-	if _, isHeld := errors.AsType[*heldError](err); isHeld {
+	_, isHeld := errors.AsType[*heldError](err)
+	if isHeld {
 		p.note(Report{Held: 1, Damaged: 1})
 	} else {
 		p.note(Report{Failed: 1})
@@ -245,7 +281,9 @@ func (p *pass) copyKey(ctx context.Context, k pair) (err error) {
 	defer p.mu.Unlock()
 	if p.first == nil {
 		p.first = err
+		p.isHeld = map[string]bool{}
 	}
+	p.isHeld[k.key] = isHeld
 	return nil
 }
 
@@ -268,13 +306,15 @@ func (p *pass) copyRepo(ctx context.Context, r *repoCopy) error {
 	if err := r.run(ctx); err != nil {
 		return err
 	}
-	lacksLFS, err := r.lacksLFS(ctx)
+	lacksLFS, err := r.lacksLFS(ctx, &p.lfsSearches)
 	if err != nil {
 		return fmt.Errorf("look for pointers to its lost LFS objects: %w", err)
 	}
 	p.note(Report{Copied: 1})
 	if lacksLFS || slices.ContainsFunc(r.lost, func(key string) bool { return !isLFSObject(key) }) {
-		p.note(Report{Damaged: 1})
+		p.mu.Lock()
+		p.damaged = append(p.damaged, r.repo)
+		p.mu.Unlock()
 	}
 	if lacksLFS {
 		p.mu.Lock()

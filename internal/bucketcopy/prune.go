@@ -16,7 +16,6 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/fork"
-	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
@@ -163,7 +162,7 @@ func (p *pruning) deleteAllBut(ctx context.Context, keys []string, needed map[st
 
 // needed returns the keys of a repository that it, or any of its forks, needs in the copy.
 func (p *pruning) needed(ctx context.Context, owner wal.Repo) (map[string]bool, error) {
-	users, err := fork.New(&jobs.Env{Bucket: p.To}, fork.Upkeep{}).Borrowers(ctx, owner)
+	users, err := forksIn(p.To).Borrowers(ctx, owner)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -122,5 +121,34 @@ func TestRollbackIsNoticedAfterItsHistoryHasExpired(t *testing.T) {
 func TestExpiredRollbackOfANewBranchIsNoticedAmongDeletions(t *testing.T) {
 	t.Parallel()
 	err := passAfterExpiry(t, func(s *site) { s.branch("acme/web", "new") }, func(s *site) { s.collect("acme/web"); s.deleteQuiet() }, true)
-	knownbug.ShowsIf(t, "copy-misses-an-expired-rollback", err == nil, "the copy has given up the branch that the source lost")
+	if err == nil || !strings.Contains(err.Error(), "does not continue") {
+		t.Errorf("a pass gives %v, want it to hold the index", err)
+	}
+}
+
+func TestLogThatHasLostItsFingerprintsIsHeld(t *testing.T) {
+	t.Parallel()
+	for level, isHeld := range map[string]bool{"7": false, "8": true} {
+		t.Run(level, func(t *testing.T) {
+			t.Parallel()
+			from, to := buckettest.NewMemory(), buckettest.NewMemory()
+			write(from, "format/level", level)
+			write(from, "maintain/retention", "1ms")
+			s := serve(t, from)
+			defer s.Close()
+			s.commit("acme/web", "one")
+			c := open(t, from, to)
+			pass(t, c)
+			s.goFar("acme/web")
+			pass(t, open(t, from, to.Copy()))
+			for key := range keysOf(from, wal.FingerprintPrefix) {
+				flip(from, key, 20)
+			}
+			if isHeld {
+				wantHeld(t, c, "index/acme/web")
+				accept(t, from, to, "index/acme/web")
+			}
+			pass(t, open(t, from, to))
+		})
+	}
 }

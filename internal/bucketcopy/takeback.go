@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -148,11 +149,11 @@ func (c *Copier) checkWorse(ctx context.Context, copied *needs, present []byte, 
 	if err == nil {
 		err = cmp.Or(n.continues(ctx, c.To, ours), errNotWorse)
 	}
-	if !isLoss(err) && !errors.Is(err, errDiverged) && !errors.Is(err, errNoProof) {
+	if !isLoss(err) && !errors.Is(err, errDiverged) && !errors.Is(err, history.ErrNoProof) {
 		return 0, err
 	}
 	err = copied.continues(ctx, c.From, theirs)
-	if !errors.Is(err, errDiverged) && !errors.Is(err, errNoProof) {
+	if !errors.Is(err, errDiverged) && !errors.Is(err, history.ErrNoProof) {
 		return theirs.Position, err
 	} else if !force {
 		return 0, ErrNeedsForce

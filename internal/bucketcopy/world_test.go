@@ -97,6 +97,20 @@ func prune(t *testing.T, c *bucketcopy.Copier) (deleted int64) {
 	return deleted
 }
 
+// pruneDespiteLosses is for a source that has lost files. Nothing else may fail.
+func pruneDespiteLosses(t *testing.T, c *bucketcopy.Copier) (err error) {
+	t.Helper()
+	for range 3 {
+		asOf := c.AsOf()
+		_, err = c.Pass(t.Context())
+		if !c.AsOf().After(asOf) || (err != nil && !strings.HasPrefix(err.Error(), "the source has lost or damaged files")) {
+			t.Fatalf("a pass gives %v, want it to copy everything", err)
+		}
+		must(c.Prune(t.Context()))
+	}
+	return err
+}
+
 // try takes a path after /api/v1/repos/, unless it starts with a slash.
 func (s *site) try(method, path, body string) (int, string) {
 	if !strings.HasPrefix(path, "/") {

@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
@@ -75,17 +74,18 @@ var documentedKinds = map[string]string{
 	"record": `\.record$`, "page": `\.page$`, "pack": `\.pack$`, "manifest": `\.(manifest|refs|memory|history|receipts)$`, "lfs": `\.lfs$`,
 	"lfs/": `/lfs/`, "pins/": `/pins/`, "members/": `^members/`, "forks/": `^(forks|expiring)/`, "hooks/": `^hooks/`, "revoked/": `^revoked/`,
 	"keys/data": `^keys/data$`, "limits/table": `^limits/table$`, "maintain/": `^maintain/(retention|ticks)$`, "format/level": `^format/level$`,
-	"graph":     "not made: a derived file is copied by its hash, as a table of LFS objects is",
-	"holds/":    "not made: it is written from what the forks use, as a pin is",
-	"purged/":   `^purged/`,
-	"erased/":   `^erased/`,
-	"cluster/":  "not made: see TestLostClusterID",
-	"copy/":     "not made: a source has none",
-	"rollup":    "not made: it is never copied",
-	"answers/":  "not made: it is never copied",
-	"dates/":    "not made: it is never copied",
-	"stopped/":  "not made: it is never copied",
-	"announce/": "not made: it is never copied",
+	"graph":         "not made: a derived file is copied by its hash, as a table of LFS objects is",
+	"holds/":        "not made: it is written from what the forks use, as a pin is",
+	"purged/":       `^purged/`,
+	"erased/":       `^erased/`,
+	"cluster/":      "not made: see TestLostClusterID",
+	"copy/":         "not made: a source has none",
+	"fingerprints/": "not made: it is never copied; see TestLogThatHasLostItsFingerprintsIsHeld",
+	"rollup":        "not made: it is never copied",
+	"answers/":      "not made: it is never copied",
+	"dates/":        "not made: it is never copied",
+	"stopped/":      "not made: it is never copied",
+	"announce/":     "not made: it is never copied",
 }
 
 // kindsOfKey returns one key of each kind, the indexes among them.
@@ -214,21 +214,6 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestPassReportsTheLossOfAFileThatItHasCopied(t *testing.T) {
-	t.Parallel()
-	source, to := newSource(t), buckettest.NewMemory()
-	source.commit("acme/web", noise(1))
-	c := open(t, source.bucket, to)
-	pass(t, c)
-	for key := range keysOf(source.bucket, wal.DataPrefix) {
-		if wal.KindOf(key) == wal.KindPack {
-			must(0, source.bucket.Delete(t.Context(), key))
-		}
-	}
-	_, err := c.Pass(t.Context())
-	knownbug.ShowsIf(t, "pass-misses-a-loss-that-it-has-copied", err == nil, "the pass succeeds")
 }
 
 // withCommit returns a bucket with a later commit, which a server that had read a key before its damage has made.

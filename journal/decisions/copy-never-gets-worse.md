@@ -34,7 +34,7 @@ These are counted in requests, and were not timed.
 
 ## What is left
 
-- [A rollback is missed](../bugs/open/copy-misses-an-expired-rollback.md) if, between two passes, the log gains over 8,192 entries, the retention window passes, and a collection runs.
+- A rollback was missed once its traces had expired. [Sweeps now keep the fingerprints,](../bugs/fixed/copy-misses-an-expired-rollback.md) so a pass can fail whenever there is no proof.
 - A log of one record that an older build began, or whose server died just after its first swap, leaves no proof. Its name can be taken, and the copy then holds its index.
 - The list of revocations may begin again, since no token works without it. The copy holds its index.
 - An older server drops the stamp, so [below level 7 the copy can tell less.](../bugs/fixed/upgrade-stalls-the-backup.md)

@@ -27,7 +27,12 @@ func WithNewWriteNonce(object []byte) []byte {
 	if len(object) < headerBytes || len(object) > MaxCarryingBytes+WriteNonceBytes {
 		return object
 	}
-	rest := object[headerBytes:]
+	return NewWriteNonce().After(WithoutWriteNonce(object))
+}
+
+// WithoutWriteNonce returns the record in an object.
+func WithoutWriteNonce(object []byte) []byte {
+	rest := object[min(headerBytes, len(object)):]
 	for len(rest) > 0 && !isWriteNonce(rest) {
 		e, after, err := cutEntry(rest)
 		if err == nil && isWriteNonce4(e) {
@@ -35,5 +40,5 @@ func WithNewWriteNonce(object []byte) []byte {
 		}
 		rest = after
 	}
-	return NewWriteNonce().After(object[:len(object)-len(rest)])
+	return object[:len(object)-len(rest)]
 }

@@ -205,19 +205,20 @@ func (s *Service) pinAnew(ctx context.Context, p pinner, owner wal.Repo, want wa
 
 // Unpinned returns the files of other repositories that the job's needs, and that their sweeps would not keep for it. It writes nothing.
 func (s *Service) Unpinned(ctx context.Context, j *jobs.Job, snap *replica.Snapshot) ([]string, error) {
-	unpinned, err := s.unpinned(ctx, snap)
+	unpinned, err := s.UnpinnedAt(ctx, snap)
 	if err != nil || len(unpinned) == 0 {
 		return nil, err
 	}
 	// Some may have been given up, and released, since the snapshot.
 	err = j.Confirmed(ctx, func(ctx context.Context, now *replica.Snapshot) (err error) {
-		unpinned, err = s.unpinned(ctx, now)
+		unpinned, err = s.UnpinnedAt(ctx, now)
 		return err
 	})
 	return unpinned, err
 }
 
-func (s *Service) unpinned(ctx context.Context, snap *replica.Snapshot) ([]string, error) {
+// UnpinnedAt is Unpinned for one snapshot, so it may return files that have been given up since.
+func (s *Service) UnpinnedAt(ctx context.Context, snap *replica.Snapshot) ([]string, error) {
 	wanted, err := borrowed(ctx, snap)
 	if err != nil {
 		return nil, err
