@@ -332,7 +332,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Lost data
 
 1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/open/address-moves-to-a-copy.md)
-1. [A cache evicts the only copy of a file that the bucket has lost](bugs/open/cache-evicts-the-only-copy.md)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
 1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/open/mirror-deletes-what-its-host-hides.md)
 1. [A change that ends `.lfsconfig` needs no LFS objects, if the rules are in a subfolder](bugs/open/nested-rules-pass-when-lfsconfig-ends.md)
@@ -424,6 +423,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [With the guide's settings, nginx repeated a deletion, and took the name's next repository](bugs/fixed/balancer-repeats-delete.md)
 1. [A command with `--bucket` wrote through a gateway that ignores conditions](bugs/fixed/bucket-command-skips-the-probe.md)
 1. [A flag that repeated its variable was ignored, and the command went to another cluster](bugs/fixed/bucket-flag-ignored.md)
+1. [A cache evicted the only copy of a file that the bucket had lost](bugs/fixed/cache-evicts-the-only-copy.md)
 1. [The loop for upgrades lost a fork's default branch that is not UTF-8](bugs/fixed/carried-default-branch-not-utf8.md)
 1. [A client's retry passed for a new request](bugs/fixed/client-retry-takes-new-position.md)
 1. [Eight connections that ended together let a write go unchecked](bugs/fixed/connections-closed-together-end-the-check.md)

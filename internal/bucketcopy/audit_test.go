@@ -92,7 +92,8 @@ func TestFilesOfUnlikeStoresAreComparedOnceForEachVersion(t *testing.T) {
 	must(0, c.Save(t.Context()))
 	c = open(t, from, to)
 	to.reads.Store(0)
-	if pass(t, c); to.reads.Load() > 0 {
+	pass(t, c)
+	if to.reads.Load() > 0 {
 		t.Errorf("a second pass made %d reads, want none", to.reads.Load())
 	}
 	for key := range keysOf(from, wal.DataPrefix) {

@@ -49,6 +49,7 @@ type Cache struct {
 	mu        sync.Mutex
 	files     map[name]*File
 	leftovers map[name]leftover
+	keeps     map[name][]*keep
 	// heirs are the files that have taken a leftover, which they may not have opened yet.
 	heirs map[*File]bool
 	// overflowed has the blocks that did so in this tick, and in the last.
@@ -65,7 +66,7 @@ func Open(dir string, limitBytes int64) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open cache: %w", err)
 	}
-	c := &Cache{folder: folder, files: map[name]*File{}, heirs: map[*File]bool{}}
+	c := &Cache{folder: folder, files: map[name]*File{}, keeps: map[name][]*keep{}, heirs: map[*File]bool{}}
 	c.checksums.path = filepath.Join(folder.filesDir, checksumsFile)
 	c.checksums.slots = uint64(min(limitBytes/bytesPerSlot+1, maxSlots))
 	c.disk.limitBytes = limitBytes
@@ -229,6 +230,9 @@ func (c *Cache) removeLeftover() bool {
 	var l leftover
 	c.mu.Lock()
 	for n := range c.leftovers {
+		if c.keepsLocked(c.leftovers[n]) {
+			continue
+		}
 		l = c.leftovers[n]
 		delete(c.leftovers, n)
 		break

@@ -94,11 +94,11 @@ func (f *File) Has(i int) bool { return f.blocks[i].state.Load() >= cached }
 // IsPinned reports whether block i is here to stay.
 func (f *File) IsPinned(i int) bool { return f.blocks[i].state.Load() == pinned }
 
-// IsInUse reports whether block i is held, or has been read in more than one tick.
+// IsInUse reports whether block i is held or kept, or has been read in more than one tick.
 func (f *File) IsInUse(i int) bool {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	return f.blocks[i].holds > 0 || f.blocks[i].ticksRead.Load() > 1
+	return f.blocks[i].holds > 0 || f.blocks[i].ticksRead.Load() > 1 || f.isKept(i)
 }
 
 // Copy fills dst from an offset within block i. It fails if that is not here, or the disk fails.
@@ -318,7 +318,9 @@ func (f *File) Drop(i int) {
 func (f *File) evict(s *slot) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if b := &f.blocks[s.index]; b.slot == s && (b.holds == 0 || b.memory.Load() != nil) {
+	b := &f.blocks[s.index]
+	mayLeave := b.holds == 0 && !f.isKept(s.index)
+	if b.slot == s && (mayLeave || b.memory.Load() != nil) {
 		if b.memory.Load() == nil {
 			b.missedUntil = f.cache.now.Load() + 2
 		}

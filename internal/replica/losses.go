@@ -42,6 +42,10 @@ func (s *Snapshot) KnownLoss(ctx context.Context) *loss.Error {
 	return lost
 }
 
+func (s *Set) keepLost(lost loss.Suspect) (release func()) {
+	return s.config.Cache.Keep(lost.Link.Key, lost.Link.Offset+lost.Start, lost.Link.Offset+lost.End)
+}
+
 // suspectLeftovers has the files of an earlier run looked for in the bucket, so that none
 // is pruned while it is the only copy, even if its repository is not used.
 func (s *Set) suspectLeftovers() {

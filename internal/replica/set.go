@@ -140,7 +140,7 @@ func New(config Config) *Set {
 	s.marks = newMarkWriter(s.ctx, &s.config, &s.work)
 	s.losses = loss.NewWatch(s.ctx, loss.Config{
 		Bucket: config.Bucket, Peers: config.Peers, Log: config.Log,
-		Open: func(repo wal.Repo) loss.Log { return s.Open(repo) },
+		Open: func(repo wal.Repo) loss.Log { return s.Open(repo) }, Keep: s.keepLost,
 	})
 	s.metrics = newMetrics(s)
 	s.watchdog = cluster.NewWatchdog(s.ctx, config.Peers)

@@ -38,6 +38,8 @@ type Config struct {
 	// Open must do no I/O. A log stays open while one of its files is in question, so
 	// that the server keeps what may be the only copy.
 	Open func(wal.Repo) Log
+	// Keep, unless nil, spares what the server has of a lost file from eviction. It must do no I/O either.
+	Keep func(Suspect) (release func())
 	Log  *slog.Logger
 }
 
@@ -71,6 +73,8 @@ func (q question) encode() []byte {
 type file struct {
 	question
 	log Log
+	// release, unless nil, ends [Config.Keep].
+	release func()
 	// told says that the suspicion came from a peer, and lost that the rule has confirmed it.
 	told, lost bool
 }
@@ -303,6 +307,10 @@ func (w *Watch) note(f file) (news bool) {
 	if f.log = old.log; !known {
 		f.log = w.config.Open(f.Repo)
 	}
+	f.release = old.release
+	if f.lost && !old.lost && w.config.Keep != nil {
+		f.release = w.config.Keep(f.Suspect)
+	}
 	if f.lost && !old.lost {
 		w.config.Log.Error("the bucket has lost a file; see kedge repair --help", "repo", f.Repo, "key", f.Link.Key)
 	}
@@ -320,6 +328,9 @@ func (w *Watch) forget(q question) {
 	if known && f.Start == q.Start && f.End == q.End {
 		delete(w.byOwner[owner], q.id())
 		defer f.log.Close()
+		if f.release != nil {
+			defer f.release()
+		}
 	}
 	if len(w.byOwner[owner]) == 0 {
 		delete(w.byOwner, owner)

@@ -67,7 +67,8 @@ func TestDeletedRepositoryLeavesOnlyItsIndex(t *testing.T) {
 		w.outliveRetention()
 		for range 2 {
 			purged := s.gc().Purged
-			if keys, _ := w.usage(""); !purged || keys != 2 || len(w.keysUnder(testRepo.ErasedKey())) != 1 {
+			runs := len(w.keysUnder(testRepo.FingerprintPrefix()))
+			if keys, _ := w.usage(""); !purged || keys != 3 || runs != 1 || len(w.keysUnder(testRepo.ErasedKey())) != 1 {
 				w.Fatalf("purged is %v, and the bucket has %v", purged, must(w.bucket.List(w.Context(), "", "", 10)))
 			}
 		}

@@ -163,5 +163,7 @@ func TestCacheKeepsTheOnlyCopyOfALostFile(t *testing.T) {
 		}
 		err = readAll(s)
 	})
-	knownbug.ShowsAs(t, "cache-evicts-the-only-copy", err, "is missing from the bucket")
+	if err != nil {
+		t.Errorf("after other reads have filled the cache: %v", err)
+	}
 }
