@@ -4,8 +4,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"kedge.dev/kedge/internal/bucket"
 )
 
 // A keep is the range of a stored file that the bucket has damaged. It is empty if the file is missing.
