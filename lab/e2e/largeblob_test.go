@@ -3,8 +3,10 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -31,4 +33,15 @@ func TestLargeFilesStayInTheBucketUntilTheyAreFetched(t *testing.T) {
 	for _, s := range c.Servers {
 		checkSame(t, c, ann, s.Remote("acme/web"))
 	}
+}
+
+func TestSmallChangeToALargeFileFindsDisk(t *testing.T) {
+	long.Test(t)
+	c := start(t, config{Flags: []string{"--cache-limit", "256MiB"}})
+	remote, r := c.Servers[0].Remote("acme/web"), c.Init(t)
+	table := strings.Repeat("some,rows,of,a,table\n", 132_000_000/21)
+	r.Commit(files{"table": table})
+	r.Git("push", remote, "main")
+	r.Commit(files{"table": table + "one more\n"})
+	r.Git("push", remote, "main")
 }

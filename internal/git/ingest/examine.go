@@ -14,7 +14,7 @@ import (
 // checked.
 func (w *worker) examine(e *entry, body buffer, checkedBase []byte) error {
 	w.startHash(e)
-	if _, err := cost.Writer(w.ctx, w.hash).Write(body.data); err != nil {
+	if err := body.copyAll(cost.Writer(w.ctx, w.hash)); err != nil {
 		return err
 	}
 	if err := w.identify(e); err != nil || e.live {

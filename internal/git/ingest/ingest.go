@@ -104,6 +104,8 @@ type Result struct {
 	// The client's pack is kept so that Check can start over.
 	input      *scratch.Spool
 	inputSpace *scratch.Space
+	// compact is set once large blobs have found no disk.
+	compact bool
 }
 
 // Receive reads a pack from r, to its end, and checks it and the tips. With a
@@ -181,12 +183,20 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 	var (
 		trees *treeCheck
 		next  Result
+		last  *job
 	)
 	output := scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.scratchBytes())
 	stored, err := output.Produce(func(out io.Writer, work *scratch.Space) (err error) {
-		trees, next.HasLFSPointers, err = newJob(ctx, r.input.Len(), o, work).run(r.input, out)
+		last = newJob(ctx, r.input.Len(), o, work)
+		last.compact = r.compact
+		trees, next.HasLFSPointers, err = last.run(r.input, out)
 		return err
 	})
+	if errors.Is(err, cost.ErrDiskFull) && last.mappedLarge.Load() && !r.compact {
+		output.Close()
+		r.compact = true
+		return r.buildOnce(ctx, o)
+	}
 	if err == nil {
 		err = scratch.Guard(func() (err error) {
 			next.File, err = openStored(stored, trees)

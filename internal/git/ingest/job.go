@@ -37,6 +37,9 @@ type job struct {
 	// expansion is the number of bytes that the pack may still expand by, of maxExpansionBytes.
 	expansion         atomic.Int64
 	maxExpansionBytes int64
+	// compact has large blobs kept compressed. MappedLarge says that this would have saved room.
+	compact     bool
+	mappedLarge atomic.Bool
 
 	progressMu sync.Mutex
 	reported   time.Time

@@ -163,7 +163,7 @@ func (w *worker) fromEntry(i int) error {
 	}
 	root := w.asBase(ref, body)
 	if streamed && !root.done() {
-		if root.body, err = w.inflate(ref); err != nil {
+		if root.body, err = w.inflateBlob(ref); err != nil {
 			return err
 		}
 	}
@@ -232,9 +232,9 @@ func (w *worker) apply(ref entryRef, b *base) (buffer, error) {
 	if err != nil {
 		return buffer{}, err
 	}
-	e.typ, e.size, e.base = b.typ, uint32(len(body.data)), b.ref
-	whole := b.condemned || b.depth >= pack.MaxDepth || max(len(b.body.data), len(body.data)) > pack.MaxDeltaBytes ||
-		len(body.data) < len(b.body.data)/pack.MaxShrinkage || len(body.data) == 0 // See [pack.Object.IsEmptyDelta].
+	e.typ, e.size, e.base = b.typ, uint32(body.size()), b.ref
+	whole := b.condemned || b.depth >= pack.MaxDepth || max(b.body.size(), body.size()) > pack.MaxDeltaBytes ||
+		body.size() < b.body.size()/pack.MaxShrinkage || body.size() == 0 // See [pack.Object.IsEmptyDelta].
 	if !whole {
 		e.depth = uint8(b.depth + 1)
 	}
@@ -247,13 +247,16 @@ func (w *worker) apply(ref entryRef, b *base) (buffer, error) {
 	}
 	if whole && !e.live {
 		e.whole.start = w.spool.Len()
-		err = pack.Deflate(rewriter{w}, body.data)
+		err = pack.DeflateFrom(rewriter{w}, body.copyAll)
 		e.whole.end = w.spool.Len()
 	}
 	return body, err
 }
 
 func (w *worker) patch(ref entryRef, b *base) (buffer, error) {
+	if w.compact && b.typ == git.TypeBlob {
+		return w.patchAsStream(ref, b)
+	}
 	delta, err := w.inflate(ref)
 	if err != nil {
 		return buffer{}, err

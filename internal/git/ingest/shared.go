@@ -37,6 +37,9 @@ func (r *resolver) releaseWorkers() {
 	for _, w := range r.workers {
 		sharedHeap.Release(int64(w.borrowedBytes))
 		w.freeBuffers = nil
+		for c := range w.compactBlobs {
+			c.close()
+		}
 	}
 }
 

@@ -1,11 +1,8 @@
 package ingest
 
 import (
-	"bytes"
-
 	"github.com/pjbgf/sha1cd"
 
-	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 )
@@ -31,11 +28,16 @@ type worker struct {
 	heapBytes, borrowedBytes int
 	freeBuffers              [][]byte
 	buf                      [32]byte
+	// compactBlobs is those that are open.
+	compactBlobs map[*compactBlob]bool
 }
 
 func newWorker(r *resolver, number int) *worker {
 	w := &worker{resolver: r, number: uint8(number), spool: r.space.Spool()}
 	w.hash = sha1cd.New().(sha1cd.CollisionResistantHash)
+	if r.compact {
+		w.compactBlobs = map[*compactBlob]bool{}
+	}
 	w.spool.Grow(2 * linkBytes * len(r.entries))
 	return w
 }
@@ -47,10 +49,15 @@ type buffer struct {
 	// is a file. With neither, data belongs to someone else.
 	counted bool
 	unmap   func()
+	// compact, unless nil, stands for data.
+	compact *compactBlob
 }
 
 func (w *worker) alloc(size int) (buffer, error) {
 	if !w.reserveHeap(size) {
+		if size >= minCompactBytes {
+			w.mappedLarge.Store(true)
+		}
 		data, unmap, err := w.space.Map(size)
 		return buffer{data: data, unmap: unmap}, err
 	}
@@ -68,6 +75,9 @@ func (w *worker) alloc(size int) (buffer, error) {
 func (w *worker) release(b buffer) {
 	if b.unmap != nil {
 		b.unmap()
+	}
+	if b.compact != nil {
+		b.compact.close()
 	}
 	if !b.counted {
 		return
@@ -101,9 +111,9 @@ func (w *worker) readStored(o pack.Object) (buffer, error) {
 		data, err := w.stored.Body(o)
 		return buffer{data: data}, err
 	}
-	b, err := w.alloc(int(o.Size))
+	b, out, err := w.newBody(o.Type, o.Size)
 	if err == nil {
-		err = w.stored.Stream(cost.Writer(w.ctx, bytes.NewBuffer(b.data[:0])), o)
+		err = w.stored.Stream(out, o)
 	}
 	return b, err
 }

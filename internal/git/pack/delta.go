@@ -27,7 +27,8 @@ const (
 	maxSizeBytes = 8
 )
 
-var errDelta = errors.New("malformed delta")
+// ErrDelta means that a delta does not make a result from its base.
+var ErrDelta = errors.New("malformed delta")
 
 // DeltaSizes returns the lengths that a delta declares for its base and result.
 func DeltaSizes(delta []byte) (base, result int64, err error) {
@@ -41,7 +42,7 @@ func splitDelta(delta []byte) (base, result int64, ops []byte, err error) {
 	for i := range sizes {
 		size, n := binary.Uvarint(ops)
 		if n <= 0 || n > maxSizeBytes || len(delta) < minDeltaBytes {
-			return 0, 0, nil, errDelta
+			return 0, 0, nil, ErrDelta
 		}
 		sizes[i], ops = int64(size), ops[n:]
 	}
@@ -52,7 +53,7 @@ func splitDelta(delta []byte) (base, result int64, ops []byte, err error) {
 func ApplyDelta(dst, base, delta []byte) error {
 	baseSize, size, ops, err := splitDelta(delta)
 	if err != nil || baseSize != int64(len(base)) || size != int64(len(dst)) {
-		return errDelta
+		return ErrDelta
 	}
 	for len(ops) > 0 {
 		var op instruction
@@ -62,12 +63,12 @@ func ApplyDelta(dst, base, delta []byte) error {
 			piece = base[op.offset : op.offset+op.length]
 		}
 		if len(piece) == 0 || len(piece) > len(dst) {
-			return errDelta
+			return ErrDelta
 		}
 		dst = dst[copy(dst, piece):]
 	}
 	if len(dst) > 0 {
-		return errDelta
+		return ErrDelta
 	}
 	return nil
 }

@@ -109,11 +109,19 @@ var deflaters = bufpool.Pool[zlib.Writer]{New: func() *zlib.Writer { return zlib
 
 // Deflate writes data to w as one zlib stream.
 func Deflate(w io.Writer, data []byte) error {
+	return DeflateFrom(w, func(z io.Writer) error {
+		_, err := z.Write(data)
+		return err
+	})
+}
+
+// DeflateFrom is Deflate for what source writes.
+func DeflateFrom(w io.Writer, source func(io.Writer) error) error {
 	z := deflaters.Get()
 	defer deflaters.Put(z)
 	defer z.Reset(nil) // A pooled deflater must not keep w alive.
 	z.Reset(w)
-	if _, err := z.Write(data); err != nil {
+	if err := source(z); err != nil {
 		return err
 	}
 	return z.Close()
