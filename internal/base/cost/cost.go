@@ -121,6 +121,13 @@ func Reader(ctx context.Context, source io.Reader, factor, maxBytes int64) io.Re
 	return &reader{meter: Of(ctx), source: source, factor: factor, maxBytes: maxBytes}
 }
 
+const (
+	// Parsed is the purpose for which a [Reader] reserves.
+	Parsed = "parsed"
+	// KeptBody is reserved for every request as its body arrives. A handler that releases it counts the body itself from then on.
+	KeptBody = "body"
+)
+
 // stepBytes spares most reads a reservation.
 const stepBytes = 16 << 10
 
@@ -138,5 +145,14 @@ func (r *reader) Read(p []byte) (int, error) {
 	if r.read/stepBytes == before/stepBytes {
 		return n, err
 	}
-	return n, cmp.Or(r.meter.Reserve("parsed", min(r.factor*r.read, r.maxBytes)), r.meter.Work(0), err)
+	return n, cmp.Or(r.meter.Reserve(Parsed, min(r.factor*r.read, r.maxBytes)), r.meter.Work(0), err)
 }
+
+// Whatever a handler does with a body, it keeps about KeptFactor times its first maxKeptBodyBytes in memory.
+const (
+	KeptFactor       = 3
+	maxKeptBodyBytes = 1 << 20
+)
+
+// KeptBodyBytes returns what [KeptBody] takes for a body of some length.
+func KeptBodyBytes(length int64) int64 { return KeptFactor * min(length, maxKeptBodyBytes) }

@@ -44,6 +44,8 @@ type Config struct {
 	AsUpkeep func(context.Context) context.Context
 	// Peers is nil outside a cluster.
 	Peers Peers
+	// TempDir returns the folder for long bodies. If it is nil, that is the system's.
+	TempDir func() string
 }
 
 // A Handler serves the paths under [Prefix].

@@ -12,6 +12,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -31,8 +32,13 @@ const (
 
 // body reads the request's body, whatever its Content-Type says. A byte-order mark, as Windows saves one, gives its encoding.
 func (x *exchange) body(limit int64) ([]byte, error) {
-	sent := cost.Reader(x.ctx, http.MaxBytesReader(x.w, x.r.Body, limit), bodyMemoryFactor, bodyMemoryFactor*limit)
-	data, err := io.ReadAll(transform.NewReader(sent, unicode.BOMOverride(transform.Nop)))
+	space := scratch.NewSpaceFor(x.ctx, x.TempDir, limit)
+	defer space.Close()
+	var data []byte
+	sent, err := space.AwaitWhole(x.ctx, http.MaxBytesReader(x.w, x.r.Body, limit), bodyMemoryFactor)
+	if err == nil {
+		data, err = io.ReadAll(transform.NewReader(sent, unicode.BOMOverride(transform.Nop)))
+	}
 	switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {
 	case tooLarge:
 		return nil, problem(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)

@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"testing"
 	"time"
-
-	"kedge.dev/kedge/internal/base/knownbug"
 )
 
 func TestBurstOfLongBodiesIsServedSideBySide(t *testing.T) {
@@ -15,9 +13,10 @@ func TestBurstOfLongBodiesIsServedSideBySide(t *testing.T) {
 	onSite(t, func(s *site) {
 		// Each needs 7 MiB for a second, so four fit. Their first steps alone would fill the pool.
 		s.setCapacity(largeMemory, 28*mib)
+		s.diskBytes.Store(requests * mib)
 		var clients []client
 		for range requests {
-			c := s.begin("as=a&read&factor=4&sleep=1", fmt.Sprint("Content-Length: ", mib))
+			c := s.begin("as=a&whole&factor=4&sleep=1", fmt.Sprint("Content-Length: ", mib))
 			clients = append(clients, c)
 			s.running.Go(func() {
 				for range mib / step {
@@ -32,5 +31,7 @@ func TestBurstOfLongBodiesIsServedSideBySide(t *testing.T) {
 		}
 		took = time.Since(begun)
 	})
-	knownbug.ShowsIf(t, "burst-of-large-commits", took > requests*time.Second*2/5, fmt.Sprint("they took ", took))
+	if took > requests*time.Second*2/5 {
+		t.Errorf("they took %v, want about four to be served in each second", took)
+	}
 }

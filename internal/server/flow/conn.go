@@ -213,7 +213,7 @@ func (t *Ticket) admitHeaders(length int64) error {
 	t.c.mu.Lock()
 	t.demoteLocked()
 	t.c.mu.Unlock()
-	return t.Reserve("headers", bodyFactor*(length-usualHeaderBytes))
+	return t.Reserve("headers", cost.KeptFactor*(length-usualHeaderBytes))
 }
 
 // demoteLocked counts a newcomer among the strangers from now on. Everyone's connection passes through

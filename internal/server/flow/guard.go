@@ -30,9 +30,6 @@ const (
 	bodyStepBytes = 128 << 10
 	// A write of up to freeWriteBytes waits for nothing, so that a verdict or an error leaves at once.
 	freeWriteBytes = 4 << 10
-	// Whatever a handler does with a body, it keeps about bodyFactor times its first maxKeptBodyBytes in memory.
-	bodyFactor       = 3
-	maxKeptBodyBytes = 1 << 20
 )
 
 // A Stage says where a request stands in what its client is doing.
@@ -276,8 +273,8 @@ func (b *body) Read(p []byte) (int, error) {
 	}
 	t := b.ticket
 	n, err := b.receive(p)
-	if b.read-int64(n) < maxKeptBodyBytes && b.read > freeWriteBytes {
-		err = cmp.Or(t.Reserve("body", bodyFactor*min(b.read, maxKeptBodyBytes)), err)
+	if kept := cost.KeptBodyBytes(b.read); kept > cost.KeptBodyBytes(b.read-int64(n)) && b.read > freeWriteBytes && !t.countsOwnBody.Load() {
+		err = cmp.Or(t.Reserve(cost.KeptBody, kept), err)
 	}
 	// TLS gives a long body a record at a time. A turn for each would be a wait for each.
 	if n > freeWriteBytes && (b.read < bodyStepBytes || b.read-b.lastTurn >= bodyStepBytes) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	api "kedge.dev/kedge/client"
+	"kedge.dev/kedge/internal/base/cost"
 )
 
 func TestStalledClientHoldsNoPlaceAndIsDropped(t *testing.T) {
@@ -366,7 +367,7 @@ func TestAnnouncedLengthCostsNothingAndSentBytesDo(t *testing.T) {
 		s.pass(time.Second)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if held, want := s.root.memory(), int64((2*bodyFactor+10)*sent); held < want*9/10 || held > want*11/10 {
+		if held, want := s.root.memory(), int64((2*cost.KeptFactor+10)*sent); held < want*9/10 || held > want*11/10 {
 			t.Errorf("they are charged %d bytes, want about %d", held, want)
 		}
 	})

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 // A site is a guarded server on a rig.
@@ -73,6 +74,14 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	err := t.Reserve("test", number("reserve"))
 	if err == nil && query.Has("read") {
 		_, err = io.Copy(io.Discard, cost.Reader(r.Context(), r.Body, number("factor"), 80*mib))
+	}
+	if err == nil && query.Has("whole") {
+		space := scratch.NewSpaceFor(r.Context(), nil, 16*mib)
+		defer space.Close()
+		var body io.Reader
+		if body, err = space.AwaitWhole(r.Context(), r.Body, number("factor")); err == nil {
+			_, err = io.Copy(io.Discard, body)
+		}
 	}
 	if err = cmp.Or(err, compute(t, time.Duration(number("work"))*time.Second, new(atomic.Int64))); err != nil {
 		w.WriteHeader(http.StatusTeapot)

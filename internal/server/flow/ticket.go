@@ -37,6 +37,8 @@ type Ticket struct {
 	// asking lets one goroutine at a time wait for the request's turn.
 	asking  sync.Mutex
 	traffic traffic
+	// countsOwnBody is set once [cost.KeptBody] has been released.
+	countsOwnBody atomic.Bool
 
 	// The rest is guarded by c.mu. Account is nil once nothing is counted:
 	// the ticket has ended, been cut off, or is a peer's.
@@ -335,6 +337,9 @@ func (t *Ticket) awaitHoldLocked(kind poolKind, bytes int64) error {
 
 // Release implements [cost.Meter].
 func (t *Ticket) Release(purpose string) {
+	if purpose == cost.KeptBody {
+		t.countsOwnBody.Store(true)
+	}
 	t.c.mu.Lock()
 	defer t.c.mu.Unlock()
 	if i := slices.IndexFunc(t.purposes, func(r reservation) bool { return r.purpose == purpose }); i >= 0 {
