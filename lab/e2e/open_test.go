@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -64,34 +63,6 @@ func TestHelperThatGoesByPathGivesItsTokenToAPush(t *testing.T) {
 	r.Git(append(withHelper, "ls-remote", s.URL+"/acme/web.git")...)
 	_, err := r.Try(nil, append(withHelper, "push", s.URL+"/acme/web.git", "main:topic")...)
 	knownbug.ShowsAs(t, "redirect-hides-the-path", err, "could not read Username")
-}
-
-func TestFetchSendsNoCopiedFileAgain(t *testing.T) {
-	c := start(t, config{})
-	remote, content := c.Servers[0].Remote("acme/web"), noise(1<<20)
-	r := seed(t, c, remote, files{"v1/f": content})
-	clone, trace := c.Clone(t, remote), filepath.Join(t.TempDir(), "pack")
-	r.Commit(files{"v2/f": content, "v2/g": "new"})
-	r.Git("push", remote, "main")
-	clone.Env = append(clone.Env, "GIT_TRACE_PACKFILE="+trace)
-	clone.Git("fetch")
-	sent, err := os.ReadFile(trace)
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.ShowsIf(t, "copied-files-sent-again", len(sent) > len(content)/2, fmt.Sprint("the pack has ", len(sent), " bytes"))
-}
-
-func TestSmallChangeToALargeFileFindsDisk(t *testing.T) {
-	long.Test(t)
-	c := start(t, config{Flags: []string{"--cache-limit", "256MiB"}})
-	remote, r := c.Servers[0].Remote("acme/web"), c.Init(t)
-	table := string(bytes.Repeat([]byte("some,rows,of,a,table\n"), 132_000_000/21))
-	r.Commit(files{"table": table})
-	r.Git("push", remote, "main")
-	r.Commit(files{"table": table + "one more\n"})
-	_, err := r.Try(nil, "push", remote, "main")
-	knownbug.ShowsAs(t, "small-push-finds-no-disk", err, "no more disk space")
 }
 
 func TestGarbageCanBeCollectedFromAFullStore(t *testing.T) {

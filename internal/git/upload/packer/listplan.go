@@ -36,6 +36,8 @@ type listPlan struct {
 	// previous holds, for each later id of the list, the object that it replaced or
 	// zero. Each is under a commit that the client has or is sent.
 	previous []git.ID
+	// edges is the trees of the client's commits that are next to the span.
+	edges idList
 }
 
 func (j *job) listPlan() (*listPlan, error) {
@@ -92,6 +94,9 @@ func (p *listPlan) fill(commits []*history.Commit) error {
 		if p.Span.IsRoot(commit) {
 			lastRoot = commit.Tree
 		}
+	}
+	if err := p.dropCopies(); err != nil {
+		return err
 	}
 	isCheckout := p.isCheckout()
 	for _, object := range p.Named {
@@ -156,12 +161,18 @@ func (p *listPlan) addSnapshot(commits []*history.Commit) error {
 // are in the plan already.
 func (p *listPlan) oldTrees(commit *history.Commit, lastRoot git.ID) (olds [2]git.ID, err error) {
 	if !p.Span.IsRoot(commit) {
+		if err := p.noteEdges(commit.Parents); err != nil {
+			return olds, err
+		}
 		return p.parentTrees(commit)
 	}
 	if len(p.Span.Haves) == 0 && lastRoot.IsZero() {
 		return [2]git.ID{commit.Tree}, nil // It is the snapshot.
 	}
 	olds, err = p.nearestHaves(commit)
+	if !olds[0].IsZero() {
+		p.edges.add(olds[0])
+	}
 	if !lastRoot.IsZero() {
 		olds[1] = lastRoot
 	}

@@ -1,0 +1,38 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestFetchSendsNoCopiedFileAgain(t *testing.T) {
+	c := start(t, config{})
+	remote, content := c.Servers[0].Remote("acme/web"), noise(1<<20)
+	r := seed(t, c, remote, files{"v1/f": content, "old": "1"})
+	for _, side := range []string{"a", "b"} {
+		r.Git("checkout", "-b", side, "main")
+		r.Commit(files{side: noise(1 << 20)})
+	}
+	r.Git("checkout", "main")
+	r.Git("push", remote, "a", "b")
+	clone, trace := c.Clone(t, remote), filepath.Join(t.TempDir(), "pack")
+	clone.Env = append(clone.Env, "GIT_TRACE_PACKFILE="+trace)
+	fetch := func(what string) {
+		t.Helper()
+		r.Git("push", remote, "main")
+		clone.Git("fetch")
+		clone.Git("fsck")
+		sent, err := os.ReadFile(trace)
+		if err != nil || len(sent) > len(content)/2 {
+			t.Errorf("%s: the pack has %d bytes, %v; want no file that the client has", what, len(sent), err)
+		}
+		os.Remove(trace)
+	}
+	r.Commit(files{"v2/f": content, "v2/g": "new"})
+	fetch("a copy")
+	r.Commit(files{"old": content})
+	fetch("a copy onto an existing name")
+	r.Git("merge", "--no-ff", "-m", "merge", "a", "b")
+	fetch("a third parent")
+}
