@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -84,4 +85,24 @@ func TestLargeRestoresWaitForEachOthersCheckpoints(t *testing.T) {
 		defer maintain.New(maintain.Config{Bucket: reader.store, Replicas: readers, Retain: retain}).Close()
 		reading.Wait()
 	})
+}
+
+func TestRestoreThatALargerServerTookStaysWithinMemory(t *testing.T) {
+	const memoryBytes, changes = 8 << 20, 40_000
+	var keptBytes int64
+	synctest.Test(t, func(t *testing.T) {
+		store, b := buckettest.NewMemory(), newBlob(1, 10)
+		writer, writers := startWithMemory(t, store, 0)
+		_, readers := startWithMemory(t, store, memoryBytes)
+		writer.Proposer = writers.Open("team/app")
+		defer writer.Close()
+		reader := readers.Open("team/app")
+		defer reader.Close()
+		writer.push(b)
+		writer.log(writer.restoreOf(b, changes))
+		snap := must(reader.Confirm(t.Context()))
+		defer snap.Release()
+		keptBytes = int64(snap.Refs.Changes()) * wal.Update{}.RestoredBytes()
+	})
+	knownbug.ShowsIf(t, "memory-is-not-bounded-in-sum", keptBytes > memoryBytes, fmt.Sprint("its changes take ", keptBytes, " bytes"))
 }

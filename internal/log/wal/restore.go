@@ -23,7 +23,7 @@ const (
 const (
 	// A restore asks for room if it has over fewRestoreChanges. Each takes changeBytes and its name.
 	fewRestoreChanges = 4096
-	changeBytes       = 256
+	changeBytes       = 288
 )
 
 // RestoreLifetime is how long the log may go on, by the bucket's clock, before a restore that was sent is late.
@@ -150,10 +150,13 @@ func (r *Restore) askForRoom(from, to *refs.Map) error {
 		if err != nil {
 			return err
 		}
-		bytes += changeBytes + int64(len(u.Name))
+		bytes += u.RestoredBytes()
 	}
 	return r.Room(bytes)
 }
+
+// RestoredBytes is about the memory that one change of a restore takes on a replica, until a checkpoint.
+func (u Update) RestoredBytes() int64 { return changeBytes + int64(len(u.Name)) }
 
 // Differences yields, in order of name, the updates that turn one set of refs into
 // another. It leaves Forced unset, and stops after an error, such as [ErrTooManyChanges].

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -190,4 +191,31 @@ func TestConsentCoversOneRestoreAndNoLaterChange(t *testing.T) {
 	if s.NeedsConsent("ours") || s.Restores.Waiting.Paused != 0 {
 		t.Errorf("want no more pauses: %+v", s.Restores.Waiting)
 	}
+}
+
+func TestRestoreKeepsNoMoreMemoryThanItAsksFor(t *testing.T) {
+	liveBytes := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The first leaves what pools hold.
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	s, wanted := newStory(t), map[string]git.ID{}
+	s.log(pushOf(set(main, none, valueA)), Accepted)
+	for i := range 100_000 {
+		wanted[fmt.Sprint("refs/heads/agent/", i)] = valueA
+	}
+	var askedBytes int64
+	restore := restoreOf(s.State, wanted, nil)
+	restore.Restore.Room = func(bytes int64) error {
+		askedBytes = bytes
+		return nil
+	}
+	before := liveBytes()
+	s.log(restore, Accepted)
+	if kept := liveBytes() - before; kept > askedBytes {
+		t.Errorf("it keeps %d bytes, and asked for %d", kept, askedBytes)
+	}
+	runtime.KeepAlive([]any{s, restore})
 }

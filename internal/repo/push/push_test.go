@@ -22,11 +22,16 @@ import (
 func openCopy(t *testing.T) *propose.Proposer { return openCopyOf(t, buckettest.NewMemory()) }
 
 func openCopyOf(t *testing.T, store *buckettest.Memory) *propose.Proposer {
+	return openCopyWith(t, replica.Config{Bucket: store})
+}
+
+func openCopyWith(t *testing.T, config replica.Config) *propose.Proposer {
 	disk, err := cache.Open(t.TempDir(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	replicas := propose.New(replica.Config{Bucket: store, Cache: disk}, propose.Config{})
+	config.Cache = disk
+	replicas := propose.New(config, propose.Config{})
 	c := replicas.Open("team/app")
 	t.Cleanup(func() {
 		c.Close()

@@ -35,6 +35,8 @@ const (
 	consentTimeout = time.Minute
 )
 
+var errRestoreMemory = errors.New("the restore changes too many refs for this server's --memory, where 2GiB takes any")
+
 var errRivalRestore = &Refusal{
 	Update: AllUpdates, Verdict: wal.Verdict{Code: wal.Outdated},
 	Reason: "another restore has been tried since this one began, or this one was sent twice",
@@ -353,8 +355,13 @@ func (r *restorer) awaitConsent(ctx context.Context, base *wal.State) (*replica.
 func (r *restorer) plan(ctx context.Context, s *replica.Snapshot) iter.Seq2[git.Ref, error] {
 	objects, guard := withPack(s.Objects(ctx), r.result), s.GuardOfRestore(r.Actor)
 	return func(yield func(git.Ref, error) bool) {
+		var memoryBytes int64
 		for u, err := range wal.Differences(s.Refs, r.wanted) {
-			if errors.Is(err, wal.ErrTooManyChanges) {
+			memoryBytes += u.RestoredBytes()
+			if err == nil && memoryBytes > s.MaxRestoreBytes() {
+				err = errRestoreMemory
+			}
+			if errors.Is(err, wal.ErrTooManyChanges) || errors.Is(err, errRestoreMemory) {
 				err = &Refusal{
 					Update: AllUpdates, Verdict: wal.Verdict{Code: wal.Full},
 					Reason: err.Error() + "; first bring most of the refs with kedge import --force, or delete some",

@@ -8,8 +8,10 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -88,6 +90,27 @@ func TestRestoreOutlastsACollectionInEveryWaitForConsent(t *testing.T) {
 		}
 		if err := c.restore(); err != nil || c.now().RefStats.Count != 1 {
 			t.Errorf("got %v and %d refs; want the backup's one", err, c.now().RefStats.Count)
+		}
+	})
+}
+
+func TestServerTakesNoRestoreThatItsMemoryCannotHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &consenting{Proposer: openCopyWith(t, replica.Config{Bucket: buckettest.NewMemory(), MemoryBytes: 8 << 20}), t: t}
+		c.tag("first")
+		restore := func(refs int) error {
+			bundle, id := []byte(push.BundleSignature), tagging(t, "first").Updates[0].New
+			for i := range refs {
+				bundle = fmt.Appendf(bundle, "%v refs/tags/%06d\n", id, i)
+			}
+			_, err := push.Restore(t.Context(), c, push.RestoreRequest{Bundle: strings.NewReader(string(bundle) + "\n")})
+			return err
+		}
+		if err := restore(20_000); err == nil || !strings.Contains(err.Error(), "--memory") || c.now().RefStats.Count != 1 {
+			t.Errorf("one that needs over half of the memory gave %v, want a refusal that names the flag", err)
+		}
+		if err := restore(12_000); err != nil {
+			t.Errorf("one that needs under half gave %v", err)
 		}
 	})
 }

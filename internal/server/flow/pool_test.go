@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -482,4 +483,16 @@ func TestStacksReserveMemoryAndGiveWayToAnotherOwners(t *testing.T) {
 			r.Error("want one of the first owner's stacks to be cut off")
 		}
 	})
+}
+
+func TestRequestsThatOutgrowThePoolStayWithinTheMemoryInSum(t *testing.T) {
+	granted := 0
+	onRig(t, func(r *rig) {
+		for _, tenant := range []string{"a", "b"} {
+			if _, result := r.claim(tenant, r.config.MemoryBytes*2/3); result() == nil {
+				granted++
+			}
+		}
+	})
+	knownbug.ShowsIf(t, "memory-is-not-bounded-in-sum", granted == 2, "two requests have two thirds of the memory each")
 }
