@@ -95,8 +95,15 @@ func (s *Snapshot) FailedToRead(d wal.Derived) bool {
 
 // GraphLayers returns the stored parts of the snapshot's commit graph.
 func (s *Snapshot) GraphLayers(ctx context.Context) history.Layers {
-	return func() (layers []history.Layer) {
+	return func() []history.Layer {
 		s.NoteLongRead()
+		return s.LayersForUpkeep(ctx)()
+	}
+}
+
+// LayersForUpkeep is GraphLayers for a reader that is no reason to make more.
+func (s *Snapshot) LayersForUpkeep(ctx context.Context) history.Layers {
+	return func() (layers []history.Layer) {
 		for _, d := range s.DerivedOf(wal.KindGraph) {
 			layers = append(layers, history.Layer{First: d.From, End: d.Packs, Partial: d.IsPartial(), Read: func() (history.LayerFile, error) {
 				packs, err := s.Files(ctx, s.Packs[:d.Packs])

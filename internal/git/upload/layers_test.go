@@ -325,3 +325,56 @@ func (c *blobCounter) Work(size int64) error {
 	}
 	return nil
 }
+
+func TestAFarFetchSendsNoCopiedFileAgain(t *testing.T) {
+	t.Parallel()
+	origin, content := gittest.New(t), string(noise(200_000))
+	var script []byte
+	commit := func(path, content string) {
+		script = append(script, "commit refs/heads/main\ncommitter A <a@b> 1 +0000\ndata 0\n"...)
+		script = fmt.Appendf(script, "M 100644 inline %s\ndata %d\n%s\n", path, len(content), content)
+	}
+	commit("v1/f", content)
+	for i := range 400 {
+		if i == 300 {
+			script = append(script, "reset refs/heads/old\nfrom refs/heads/main\n"...)
+			commit("v2/g", content)
+		}
+		commit("n", fmt.Sprint(i))
+	}
+	commit("v2/g", content+"edited")
+	origin.Pipe(script, "fast-import", "--quiet")
+	h := newHost(t, origin)
+	h.publish()
+	for _, plan := range []string{"a list", "a bitmap"} {
+		p := newPair(t, h, "2")
+		p.do("clone --single-branch -b old")
+		h.sent.Store(0)
+		p.do("fetch origin main:refs/heads/new")
+		if sent := h.sent.Load(); sent > int64(len(content))/2 {
+			t.Errorf("with %s, the fetch took %d bytes; want no file that the client has", plan, sent)
+		}
+		h = newHost(t, origin) // The last would remember its answer.
+		h.publish()
+		h.addLayer(0, 1)
+	}
+}
+
+func TestLayerIsCarriedOverToOtherPacksWithoutReadingThem(t *testing.T) {
+	t.Parallel()
+	before := longHost(t)
+	before.addLayer(0, 2)
+	before.addLayer(2, 4)
+	after := newHost(t, before.origin)
+	after.publish()
+	var anew, carried int64
+	var layer bytes.Buffer
+	objects := pack.NewSet(pack.NewCache(8<<20), after.snapshot().objects.Files()...)
+	earlier := history.NewGraph(t.Context(), before.snapshot().objects.Counting(&carried), before.snapshot().GraphLayers())
+	if err := errors.Join(packer.WriteLayer(t.Context(), new(bytes.Buffer), objects.Counting(&anew), 0), packer.RewriteLayer(t.Context(), &layer, objects.Counting(&carried), 0, earlier)); err != nil {
+		t.Fatal(err)
+	}
+	if right, err := packer.CheckLayer(t.Context(), objects, 0, false, layer.Bytes()); !right || carried > anew/4 {
+		t.Errorf("the layer is right: %v, %v. It took %d bytes of objects, and %d anew; want only those of new deltas", right, err, carried, anew)
+	}
+}

@@ -25,6 +25,8 @@ type deriver struct {
 	quiet bool
 	// lasting returns the first packs of a state, up to any that is about to be replaced.
 	lasting func(*wal.State) []*wal.Pack
+	// earlier, unless nil, is from before a merge, and has the layers which that dropped.
+	earlier *replica.Snapshot
 }
 
 // A derivation makes and checks one kind of file.
@@ -75,7 +77,7 @@ func update(ctx context.Context, j *jobs.Job, due []derivation, quiet bool, last
 				if d.update == nil {
 					continue
 				}
-				if outcome := d.update(deriver{j, snap, quiet, lasting}, ctx); errors.Is(outcome, errMore) {
+				if outcome := d.update(deriver{Job: j, snap: snap, quiet: quiet, lasting: lasting}, ctx); errors.Is(outcome, errMore) {
 					again = append(again, d)
 				} else {
 					err = errors.Join(err, outcome)

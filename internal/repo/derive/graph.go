@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -18,7 +19,7 @@ import (
 )
 
 // The commit graph is kept in layers, each for a run of packs. A repack drops the layers from
-// its inputs on, and they are made again, so their cost follows that of the repacks.
+// its inputs on, and they are made again. After a large repository's merge that is done at once, from the old ones: see [CarryGraph].
 //
 // Most of a busy repository's young commits are on short branches, which no long walk reads and which are collected
 // when they expire. So until then, or until the pushes stop, a large run's layer has only the default branch's commits.
@@ -79,6 +80,22 @@ func (r deriver) updateGraph(ctx context.Context) error {
 	return r.makeLayers(ctx, files, layers)
 }
 
+// CarryGraph makes again the layers that a merge has just dropped, as far as the first packs that lasting returns.
+// It reads no tree: the snapshot from before the merge has what each commit changed.
+func CarryGraph(ctx context.Context, j *jobs.Job, before *replica.Snapshot, lasting func(*wal.State) []*wal.Pack) error {
+	wasWhole := !slices.ContainsFunc(before.Derived, wal.Derived.IsPartial)
+	err := errMore
+	for steps := 0; steps <= len(before.Packs) && (errors.Is(err, errMore) || errors.Is(err, replica.ErrOvertaken)); steps++ {
+		err = j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+			if !snap.Continues(before.State) || snap.Life != wal.Alive {
+				return nil
+			}
+			return deriver{Job: j, snap: snap, quiet: wasWhole, lasting: lasting, earlier: before}.updateGraph(ctx)
+		})
+	}
+	return err
+}
+
 // isYoung reports whether a layer's packs may be mostly commits that are about to become garbage.
 func (r deriver) isYoung(layer wal.Derived) bool {
 	return !r.quiet && r.snap.Packs[layer.Packs-1].Newest > r.snap.Expired
@@ -86,15 +103,20 @@ func (r deriver) isYoung(layer wal.Derived) bool {
 
 func (r deriver) makeLayers(ctx context.Context, files []*pack.File, layers []wal.Derived) error {
 	defer r.LendForWalk(r.snap)()
-	objects := forScan(r.snap.Objects(ctx))
-	tip, err := defaultTip(r.snap, objects)
+	var known history.Layers
+	if r.earlier != nil {
+		known = r.earlier.LayersForUpkeep(ctx)
+	}
+	walked := cmp.Or(r.earlier, r.snap)
+	objects := forScan(walked.Objects(ctx))
+	tip, err := defaultTip(walked, objects)
 	var commits [][]git.ID
 	for i, layer := range layers {
 		isLarge := jobs.CountObjects(files[layer.From:layer.Packs]) >= MinTrunkObjects
 		if err == nil && !tip.ID.IsZero() && isLarge && r.isYoung(layer) {
 			layers[i].Note = []byte(wal.PartialLayer)
 			if commits == nil {
-				commits, err = commitsByPack(ctx, objects, tip.ID, files, layer.From)
+				commits, err = commitsByPack(ctx, history.NewGraph(ctx, objects, known), tip.ID, files, layer.From)
 			}
 		}
 	}
@@ -106,10 +128,14 @@ func (r deriver) makeLayers(ctx context.Context, files []*pack.File, layers []wa
 	contents := make([]*scratch.Spool, len(layers))
 	err = r.InParallel(ctx, len(layers), func(ctx context.Context, i int) (err error) {
 		contents[i] = space.Spool()
+		var earlier *history.Graph
+		if r.earlier != nil {
+			earlier = history.NewGraph(ctx, r.earlier.Objects(ctx), r.earlier.LayersForUpkeep(ctx))
+		}
 		if d := layers[i]; d.IsPartial() {
-			err = packer.WritePartialLayer(ctx, contents[i], scanOf(files[:d.Packs]), d.From, slices.Concat(commits[d.From:d.Packs]...))
+			err = packer.WritePartialLayer(ctx, contents[i], scanOf(files[:d.Packs]), d.From, earlier, slices.Concat(commits[d.From:d.Packs]...))
 		} else {
-			err = packer.WriteLayer(ctx, contents[i], scanOf(files[:d.Packs]), d.From)
+			err = packer.RewriteLayer(ctx, contents[i], scanOf(files[:d.Packs]), d.From, earlier)
 		}
 		if err == nil {
 			_, err = contents[i].Finish()
@@ -124,9 +150,9 @@ func (r deriver) makeLayers(ctx context.Context, files []*pack.File, layers []wa
 
 // commitsByPack returns, for each of some packs, the commits that a tip reaches and that it is the first to hold.
 // It stops at the highest commit that lies before the first'th pack, and so can miss some of a merged branch.
-func commitsByPack(ctx context.Context, objects *pack.Set, tip git.ID, files []*pack.File, first int) ([][]git.ID, error) {
+func commitsByPack(ctx context.Context, graph *history.Graph, tip git.ID, files []*pack.File, first int) ([][]git.ID, error) {
 	commits, packs := make([][]git.ID, len(files)), pack.NewSet(nil, files...).For(ctx, nil)
-	return commits, history.NewGraph(ctx, objects, nil).Walk(history.Span{Wants: []git.ID{tip}}, func(s history.Step) error {
+	return commits, graph.Walk(history.Span{Wants: []git.ID{tip}}, func(s history.Step) error {
 		o, found, err := packs.First(s.ID)
 		if !found {
 			return err

@@ -104,6 +104,13 @@ func (c *claims) abandonCollection(repo wal.Repo) {
 	}
 }
 
+// hasRivalCollection reports whether another job's collection has reserved packs.
+func (c *claims) hasRivalCollection(j *job) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.byRepo[j.Repo], func(other *claim) bool { return other.packs == nil && other.job != j })
+}
+
 // taken says which of a state's packs other jobs are about to replace.
 func (j *job) taken(s *wal.State) []bool {
 	j.claims.mu.Lock()

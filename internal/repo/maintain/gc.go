@@ -192,6 +192,7 @@ func (c collector) collectAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.graphFirst(ctx)
 	if err := (merger{c.job}).mergeAll(ctx); err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package maintain
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/log/wal"
@@ -49,35 +48,6 @@ func (e *env) newJob(repo wal.Repo, attempts int, progress func(string)) *job {
 // derive brings the derived files up to date, but for the snapshot pack.
 func (j *job) derive(ctx context.Context, quiet bool) error {
 	return derive.All(ctx, j.Job, quiet, j.lasting(quiet))
-}
-
-// graphFirst completes the commit graph of a large repository before work that will replace it. That work can take hours, and be
-// interrupted any number of times, and until it ends a clone would have to compare the trees of every commit that the graph lacks.
-func (j *job) graphFirst(ctx context.Context) {
-	if _, s := j.Replica.Latest(); s != nil && sum(sizes(withoutLargeBlobPacks(s.Packs))) >= j.largeBytes() {
-		_ = derive.Graph(ctx, j.Job, j.lasting(false)) // It is tried again afterwards.
-	}
-}
-
-// largeBytes is largePackBytes, except in tests.
-func (e *env) largeBytes() int64 { return max(e.stagedPackBytes/(maxPackBytes/largePackBytes), 1) }
-
-// lasting returns a function that gives the first packs of a state, up to any that is about to be replaced.
-func (j *job) lasting(quiet bool) func(*wal.State) []*wal.Pack {
-	return func(s *wal.State) []*wal.Pack {
-		packs := s.Mergeable()
-		if quiet {
-			packs = s.Packs
-		}
-		if i := slices.Index(j.taken(s)[:len(packs)], true); i >= 0 {
-			packs = packs[:i]
-		}
-		// In a fast log the packs after the last large one are merged within a minute or two.
-		for j.fast && len(packs) > 0 && packs[len(packs)-1].Link.Size < largePackBytes {
-			packs = packs[:len(packs)-1]
-		}
-		return packs
-	}
 }
 
 func sizes(packs []*wal.Pack) []int64 {

@@ -38,6 +38,8 @@ type repack struct {
 	staged []*wal.Pack
 	// exact says that the drafts are a copy of every entry, and so rest on nothing that the inputs did not.
 	exact bool
+	// carriesGraph has the commit graph made again as soon as the repack is logged.
+	carriesGraph bool
 	// outputs describes the drafts, once they are being published.
 	outputs []*wal.Pack
 	// base is the state from which it was prepared.
@@ -134,6 +136,9 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 		if w.fast && !out.LargeBlobs {
 			w.Replica.Preview(ctx, *out, previewBytesPerObject*int64(w.drafts[i].file.Len()))
 		}
+	}
+	if w.carriesGraph {
+		return w.submitCarryingGraph(ctx, s, e)
 	}
 	return w.Submit(ctx, s, e)
 }

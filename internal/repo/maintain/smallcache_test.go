@@ -314,3 +314,26 @@ func TestACloneOnAnyServerHasAMissingGraphMade(t *testing.T) {
 		s.checkCovered()
 	})
 }
+
+func TestMergeOfALargeRepositoryCarriesItsGraphOver(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		tip := w.pushUnprepared()
+		s := w.start()
+		s.stagedPackBytes = 16 << 20
+		for _, fast := range []bool{true, false} {
+			s.runJob(func(ctx context.Context, j *job) error {
+				j.fast = fast
+				return j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+					j.graphFirst(ctx)
+					s.checkCovered()
+					return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs[:1]})
+				})
+			})
+			s.checkCovered()
+			s.runJob(func(ctx context.Context, j *job) error { return derive.DropBad(ctx, j.Job, derive.IsRight) })
+			s.checkCovered()
+		}
+		w.check(tip)
+	})
+}

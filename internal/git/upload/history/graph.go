@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -136,20 +137,38 @@ func (g *Graph) Stores(id git.ID, at Place) bool { return g.record(id, at) != ni
 // Delta returns the first prepared delta of a whole object whose base suits. It is valid until the next use of the
 // Graph. Its Base is [Nowhere] if there is none, and then covered says whether a layer has had the chance to make one.
 func (g *Graph) Delta(at Place, id git.ID, suits func(Place) bool) (_ Delta, covered bool) {
-	l := g.layerOf(at)
-	if l == nil {
+	deltas := g.Deltas(at, id)
+	if deltas == nil {
 		return Delta{Base: Nowhere}, false
 	}
-	for r, _ := l.find(id, g.places.Start(l.End)+at); len(r) > 0; {
-		d := Delta{Base: at + Place(r.next()), Size: r.next()}
-		length := r.next()
-		d.Stream, r = r[:length], r[length:]
+	for d := range deltas {
 		if suits(d.Base) {
 			return d, true
 		}
 	}
 	return Delta{Base: Nowhere}, true
 }
+
+// Deltas is [Graph.Delta] for them all. It returns nil unless the object is covered.
+func (g *Graph) Deltas(at Place, id git.ID) iter.Seq[Delta] {
+	l := g.layerOf(at)
+	if l == nil {
+		return nil
+	}
+	return func(yield func(Delta) bool) {
+		for r, _ := l.find(id, g.places.Start(l.End)+at); len(r) > 0; {
+			d := Delta{Base: at + Place(r.next()), Size: r.next()}
+			length := r.next()
+			d.Stream, r = r[:length], r[length:]
+			if !yield(d) {
+				return
+			}
+		}
+	}
+}
+
+// StoredCommit returns a commit from a layer, or nil. It must come after [Graph.Places].
+func (g *Graph) StoredCommit(id git.ID) (*Commit, error) { return g.stored(id) }
 
 // Commit returns a commit of the repository.
 func (g *Graph) Commit(id git.ID) (*Commit, error) {

@@ -27,7 +27,8 @@ const (
 // before it, the fourth, and so on. Whoever has one version nearly always has the older ones too.
 type forwarder struct {
 	*job
-	places *history.Places
+	places  *history.Places
+	earlier *earlierGraph
 	// recent is changes that replaced something.
 	recent []history.Change
 }
@@ -54,7 +55,10 @@ func (f *forwarder) write(layer *history.LayerWriter, first place, storedBytes i
 		if c.At < first || object.Depth > 0 || !mayShrink(object) {
 			continue
 		}
-		deltas, err := f.deltasOf(object, c)
+		deltas, known, err := f.earlier.deltas(object.ID)
+		if err == nil && !known {
+			deltas, err = f.deltasOf(object, c)
+		}
 		if err == nil && len(deltas) > 0 {
 			err = layer.AddDeltas(c.At, object.ID, deltas)
 		}

@@ -25,6 +25,7 @@ type lister struct {
 	// allowance is how many more changes it will list.
 	allowance int
 	changes   []history.Change
+	earlier   *earlierGraph
 }
 
 func (j *job) newLister(places *history.Places, objects int) *lister {
@@ -77,7 +78,12 @@ func (l *lister) listTree(commit *history.Commit) ([]history.Change, error) {
 // WriteLayer writes the [history.Layer] of the packs from the first'th on. Every prefix of them must be closed.
 // How much it lists, and which deltas it makes, depends on the build and on what was cached.
 func WriteLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int) error {
-	return writeLayer(ctx, w, objects, first, func(yield func(pack.Object, error) bool) {
+	return RewriteLayer(ctx, w, objects, first, nil)
+}
+
+// RewriteLayer is WriteLayer, and takes what it can from a graph, unless nil, of the same objects in other packs.
+func RewriteLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int, earlier *history.Graph) error {
+	return writeLayer(ctx, w, objects, first, earlier, func(yield func(pack.Object, error) bool) {
 		for _, f := range objects.Files()[first:] {
 			for o, err := range cost.Each(ctx, f.All()) {
 				if (err != nil || o.Type == git.TypeCommit) && !yield(o, err) {
@@ -88,9 +94,9 @@ func WriteLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int) 
 	})
 }
 
-// WritePartialLayer is WriteLayer for some of the commits of those packs.
-func WritePartialLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int, commits []git.ID) error {
-	return writeLayer(ctx, w, objects, first, func(yield func(pack.Object, error) bool) {
+// WritePartialLayer is RewriteLayer for some of the commits of those packs.
+func WritePartialLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int, earlier *history.Graph, commits []git.ID) error {
+	return writeLayer(ctx, w, objects, first, earlier, func(yield func(pack.Object, error) bool) {
 		for _, id := range commits {
 			if !yield(objects.Oldest(id)) {
 				return
@@ -99,7 +105,7 @@ func WritePartialLayer(ctx context.Context, w io.Writer, objects *pack.Set, firs
 	})
 }
 
-func writeLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int, commits iter.Seq2[pack.Object, error]) error {
+func writeLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int, earlier *history.Graph, commits iter.Seq2[pack.Object, error]) error {
 	j := &job{Spec: Spec{Objects: objects, Graph: history.NewGraph(ctx, objects, nil)}, ctx: ctx}
 	places, err := j.Graph.Places()
 	if err != nil {
@@ -127,7 +133,12 @@ func writeLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int, 
 	slices.Sort(order)
 	start := places.Start(first)
 	l, layer := j.newLister(places, objects.Len()-int(start)), history.NewLayerWriter(w, places)
-	forward := forwarder{job: j, places: places}
+	if earlier != nil {
+		if l.earlier, err = newEarlierGraph(earlier, places); err != nil {
+			return err
+		}
+	}
+	forward := forwarder{job: j, places: places, earlier: l.earlier}
 	for _, at := range order {
 		object, err := places.At(at)
 		if err != nil {
@@ -152,7 +163,14 @@ func (l *lister) addCommit(layer *history.LayerWriter, at place, id git.ID) ([]h
 	if first, err := l.places.Find(id); err != nil || first != at {
 		return nil, err
 	}
-	commit, err := l.Graph.Commit(id)
+	commit, changes, err := l.earlier.commit(id, l.changes[:0])
+	if commit != nil {
+		l.changes = changes
+		return changes, errors.Join(layer.Add(at, commit, changes, true), cost.Check(l.ctx))
+	}
+	if err == nil {
+		commit, err = l.Graph.Commit(id)
+	}
 	if err != nil {
 		return nil, err
 	}
