@@ -371,8 +371,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Crash or hang
 
-1. [Hundreds of large API commits at once are served one at a time](bugs/open/burst-of-large-commits.md)
-1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md)
+1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md) (partly fixed)
 1. [Some long waits were seen once, and never traced](bugs/open/waits-that-were-not-traced.md)
 
 #### Broken promise
@@ -381,7 +380,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
 1. [When the store throttles, reads of blocks starve the log](bugs/open/blocks-starve-the-log.md)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md)
-1. [A fetch sends again the files that a commit copies](bugs/open/copied-files-sent-again.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/open/damaged-revocations-need-a-restart.md) (partly fixed)
 1. [A fork takes two of the requests that its source's owner is allowed](bugs/open/forks-count-twice-against-a-limit.md)
@@ -403,7 +401,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
-1. [A small change to a very large file is refused for want of disk](bugs/open/small-push-finds-no-disk.md)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
 1. [Protocol v0 cannot delete an idle branch through the active view](bugs/open/v0-cannot-delete-an-idle-branch.md)
@@ -751,6 +748,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A few small requests took a server past 6 GB](bugs/fixed/answers-fill-memory.md)
 1. [After a brief outage, requests waited a minute for each other's memory](bugs/fixed/backlog-jams-memory.md)
 1. [Slow readers of an earlier position's bundle filled a server's memory](bugs/fixed/bundles-of-many-refs.md)
+1. [Hundreds of large API commits at once were served one at a time](bugs/fixed/burst-of-large-commits.md)
 1. [A mapped file that was cut short ended the process](bugs/fixed/cache-cut.md)
 1. [A checkpoint that could not be read was awaited for ever](bugs/fixed/checkpoint-awaited-for-ever.md)
 1. [A fork could wait for its parent's checkpoint without a bound](bugs/fixed/fork-waits-without-bound.md)
@@ -803,6 +801,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [SIGHUP left half a clone](bugs/fixed/clone-outlives-a-hangup.md)
 1. [A cold server answered a fetch with a whole clone](bugs/fixed/cold-haves.md)
 1. [Commands followed a 307 or 308 of a change](bugs/fixed/command-follows-307.md)
+1. [A fetch sent again the files that a commit copied](bugs/fixed/copied-files-sent-again.md)
 1. [The copier gave up on a brief SlowDown](bugs/fixed/copy-gives-up-when-throttled.md)
 1. [The copier ignored the region of the copy's profile](bugs/fixed/copy-ignores-profiles-region.md)
 1. [A server whose disk refused its copy read the bucket for as long as it was in demand](bugs/fixed/copy-on-a-refusing-disk.md)
@@ -920,6 +919,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An upload to the store over a slow link was cut off as stalled](bugs/fixed/slow-link-to-store.md)
 1. [With a slow source, one failure of the target ended the copy of a large file](bugs/fixed/slow-source-spends-copys-retries.md)
 1. [After an outage, a slow store was never used again](bugs/fixed/slow-store-never-recovers.md)
+1. [A small change to a very large file was refused for want of disk](bugs/fixed/small-push-finds-no-disk.md)
 1. [Five owners' huge webhook bodies filled the heap, and another's requests were cut off](bugs/fixed/spare-room-fills-the-heap.md)
 1. [Damage to a snapshot pack's temporary file broke the clones under way](bugs/fixed/spooled-snapshot-cut-under-clone.md)
 1. [A released copy of a hold charged an owner for a stranger's fork](bugs/fixed/stale-copy-charges-owner.md)
