@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -242,7 +243,7 @@ func openAll(ctx context.Context, packs []*localPack) error {
 	group.SetLimit(pack.MaxOpenings)
 	for _, p := range packs {
 		if !p.file.IsOpen() {
-			group.Go(func() error { return p.file.Open(ctx) })
+			group.Go(guard.Func(func() error { return p.file.Open(ctx) }))
 		}
 	}
 	return group.Wait()

@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -88,7 +89,7 @@ func (s *Set) spreadPreview(repo wal.Repo, message []byte) error {
 	serving := r.log.index.SinceSent() < servingGap
 	r.tasks.Go(func() {
 		if serving {
-			p.readAhead(r.Context(), max(0, listed.Link.Size-sent.Bytes))
+			_ = guard.Run(func() error { p.readAhead(r.Context(), max(0, listed.Link.Size-sent.Bytes)); return nil })
 		}
 		clock.Sleep(r.Context(), previewLife)
 		r.mu.Lock()

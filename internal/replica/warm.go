@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -73,7 +74,7 @@ func (w *warmer) warmIfDue() {
 	steps := w.steps
 	w.steps = 0
 	w.warming = w.tasks.Go(func() {
-		w.warm(steps)
+		_ = guard.Run(func() error { w.warm(steps); return nil }) // Requests read what it has not.
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.warming = false

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
@@ -161,10 +162,10 @@ func (s *source) readAll(ctx context.Context, links []bucket.Link) {
 	var group errgroup.Group
 	group.SetLimit(readsAtOnce)
 	for _, link := range links {
-		group.Go(func() error {
+		group.Go(guard.Func(func() error {
 			_, _ = s.read(ctx, link)
 			return nil
-		})
+		}))
 	}
 	_ = group.Wait()
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
@@ -97,7 +98,7 @@ func (w *Writer) writeIfQuiet(repo wal.Repo) {
 	}
 	ctx, cancel := context.WithTimeout(w.ctx, QuietTime) // Nothing else ends a swap that gets no answer.
 	defer cancel()
-	if err := Write(ctx, w.bucket, repo, version); err != nil {
+	if err := guard.Run(func() error { return Write(ctx, w.bucket, repo, version) }); err != nil {
 		w.log.Debug("cannot write a rollup", "repo", repo, "error", err)
 	}
 }

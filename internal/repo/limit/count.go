@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 )
 
 const (
@@ -84,7 +85,7 @@ func (k *Keeper) beginCountLocked(a Account, evenResting bool) *counting {
 	}
 	k.counts++
 	k.work.Go(func() {
-		c.err = k.count(a, evenResting)
+		c.err = guard.Run(func() error { return k.count(a, evenResting) })
 		k.warn("cannot count what an owner has", c.err)
 		k.mu.Lock()
 		defer k.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -60,7 +61,7 @@ func (s *Service) expireDue(ctx context.Context) error {
 		if ok && now.Since(note.Due) < 0 {
 			break
 		} else if ok {
-			group.Go(func() error { return s.heedExpiry(ctx, note, o.Modified) })
+			group.Go(guard.Func(func() error { return s.heedExpiry(ctx, note, o.Modified) }))
 		}
 	}
 	return group.Wait()

@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -63,7 +64,7 @@ func (s *Service) awaitCheckpoint(ctx context.Context, repo wal.Repo, after wal.
 		s.queuedRounds.Store(repo, true)
 		begin := func() { s.queuedRounds.Delete(repo) }
 		defer begin()
-		return nil, routine{j}.roundOnceBegun(s.ctx, begin)
+		return nil, guard.Run(func() error { return routine{j}.roundOnceBegun(s.ctx, begin) })
 	})
 	cost.Of(ctx).Pause()
 	ctx, stop := bucket.Wait(ctx, s.config.Bucket) // In an outage, each round that is ahead takes seconds to fail.

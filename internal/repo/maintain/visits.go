@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -56,7 +57,11 @@ func (v *visits) run(repo wal.Repo, visit func(context.Context) (*Report, error)
 	v.running = append(v.running, runningVisit{repo, time.Now(), v.last})
 	v.last = repo.DataPrefix() + pastGenerations
 	go func() {
-		collected, err := visit(v.ctx)
+		var collected *Report
+		err := guard.Run(func() (err error) {
+			collected, err = visit(v.ctx)
+			return err
+		})
 		v.ended <- visited{repo, collected, err}
 	}()
 }

@@ -28,6 +28,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
@@ -288,7 +289,7 @@ var errAfterProgress = errors.New("after other deliveries succeeded")
 
 func (s *Service) retry(t task, run func() error) {
 	for pause := firstPause; ; pause = min(2*pause, maxPause) {
-		err := run()
+		err := guard.Run(run)
 		if err == nil || s.ctx.Err() != nil {
 			return
 		}
