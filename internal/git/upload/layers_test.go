@@ -328,15 +328,15 @@ func (c *blobCounter) Work(size int64) error {
 
 func TestAFarFetchSendsNoCopiedFileAgain(t *testing.T) {
 	t.Parallel()
-	origin, content := gittest.New(t), string(noise(200_000))
+	origin, content := gittest.New(t), noise(200_000)
 	var script []byte
 	commit := func(path, content string) {
 		script = append(script, "commit refs/heads/main\ncommitter A <a@b> 1 +0000\ndata 0\n"...)
 		script = fmt.Appendf(script, "M 100644 inline %s\ndata %d\n%s\n", path, len(content), content)
 	}
 	commit("v1/f", content)
-	for i := range 400 {
-		if i == 300 {
+	for i := range 1000 {
+		if i == 600 {
 			script = append(script, "reset refs/heads/old\nfrom refs/heads/main\n"...)
 			commit("v2/g", content)
 		}

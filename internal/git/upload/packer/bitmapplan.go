@@ -52,7 +52,7 @@ func (j *job) bitmapPlan() (*bitmapPlan, error) {
 	for _, m := range []*history.Bitmap{&p.send, &p.clientHas, &p.replaced, &p.known} {
 		*m = history.NewBitmap(n)
 	}
-	for _, stage := range []func() error{p.markSpan, p.markWholeTrees, p.markClientHistory, p.applyFilter, p.addNamed} {
+	for _, stage := range []func() error{p.markSpan, p.markWholeTrees, p.markClientHistory, p.applyFilter, p.dropCopies, p.addNamed} {
 		if err := stage(); err != nil {
 			return nil, err
 		}
