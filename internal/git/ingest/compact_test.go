@@ -31,7 +31,7 @@ func TestDeltasOfLargeFilesNeedOnlyTheirCompressedSize(t *testing.T) {
 	if _, _, err := others.Map(256 << 20); err != nil { // That is all the memory for buffers.
 		t.Fatal(err)
 	}
-	large := blob(strings.Repeat("some,rows,of,a,table\n", 250_000))
+	large := blob(strings.Repeat("some,rows,of,a,table\n", 800_000)) // That is too much for a worker's heap.
 	edited, short := blob(large.body+"edited"), blob(large.body[7:100_000])
 	again := blob("again" + edited.body)
 	set, disk := pack.NewSet(nil), &smallDisk{}
