@@ -83,14 +83,27 @@ func (r deriver) updateGraph(ctx context.Context) error {
 // CarryGraph makes again the layers that a merge has just dropped, as far as the first packs that lasting returns.
 // It reads no tree: the snapshot from before the merge has what each commit changed.
 func CarryGraph(ctx context.Context, j *jobs.Job, before *replica.Snapshot, lasting func(*wal.State) []*wal.Pack) error {
-	wasWhole := !slices.ContainsFunc(before.Derived, wal.Derived.IsPartial)
-	err := errMore
+	files, err := before.Files(ctx, before.Packs)
+	if err != nil {
+		return err
+	}
+	// Each change is looked up in the old indexes and in the new.
+	var indexBytes int64
+	for _, f := range files {
+		if err := f.Open(ctx); err != nil {
+			return err
+		}
+		indexBytes += f.IndexBytes()
+	}
+	defer j.Replica.LendDisk(2 * indexBytes)()
+	whole := !j.Unasked || !slices.ContainsFunc(before.Derived, wal.Derived.IsPartial)
+	err = errMore
 	for steps := 0; steps <= len(before.Packs) && (errors.Is(err, errMore) || errors.Is(err, replica.ErrOvertaken)); steps++ {
 		err = j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 			if !snap.Continues(before.State) || snap.Life != wal.Alive {
 				return nil
 			}
-			return deriver{Job: j, snap: snap, quiet: wasWhole, lasting: lasting, earlier: before}.updateGraph(ctx)
+			return deriver{Job: j, snap: snap, quiet: whole, lasting: lasting, earlier: before}.updateGraph(ctx)
 		})
 	}
 	return err

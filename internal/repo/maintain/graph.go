@@ -11,7 +11,7 @@ import (
 )
 
 // A clone has to compare the trees of every commit that the graph lacks, before its first byte. Upkeep of a large repository
-// can take hours, and be interrupted any number of times. So there the graph comes first, and each merge carries it over.
+// can take hours, and be interrupted any number of times. So there the graph comes first, and merges carry it over.
 
 // A pack is of an import if it has importedEntryBytes for each entry of the log.
 const importedEntryBytes = 64 << 10
@@ -27,6 +27,12 @@ func (e *env) isLarge(s *wal.State) bool {
 	return sum(sizes(withoutLargeBlobPacks(s.Packs))) >= e.largeBytes()
 }
 
+// keepsGraph reports whether merges carry the graph over. That goes to and fro in the old
+// indexes and the new, so on a small cache it reads several times more than a new graph would.
+func (e *env) keepsGraph(s *wal.State) bool {
+	return e.isLarge(s) && (e.config.CacheBytes == 0 || sum(sizes(withoutLargeBlobPacks(s.Packs))) <= 2*e.config.CacheBytes)
+}
+
 // largeBytes is largePackBytes, except in tests.
 func (e *env) largeBytes() int64 { return max(e.stagedPackBytes/(maxPackBytes/largePackBytes), 1) }
 
@@ -40,7 +46,7 @@ func (j *job) lasting(quiet bool) func(*wal.State) []*wal.Pack {
 		if quiet {
 			packs = s.Packs
 		}
-		isCarried := j.isLarge(s) && !j.claims.hasRivalCollection(j)
+		isCarried := j.keepsGraph(s) && !j.claims.hasRivalCollection(j)
 		if i := slices.Index(j.taken(s)[:len(packs)], true); i >= 0 && !isCarried {
 			packs = packs[:i]
 		}
@@ -115,6 +121,7 @@ func (w *rewriter) submitCarryingGraph(ctx context.Context, s *wal.State, e wal.
 	if err != nil || code != wal.Accepted || covered <= w.startIn(before.State) {
 		return code, err
 	}
+	w.space.Close() // The drafts have the room that the old layers need.
 	carried := map[packID]bool{}
 	for _, p := range slices.Concat(before.Packs[:covered], w.inputs, w.outputs) {
 		carried[idOf(p)] = true

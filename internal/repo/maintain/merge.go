@@ -276,7 +276,7 @@ func planMerge(packs []*wal.Pack, limitBytes int64) *repack {
 }
 
 func (m merger) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
-	r.carriesGraph = m.isLarge(snap.State)
+	r.carriesGraph = m.keepsGraph(snap.State)
 	if m.fast {
 		files, err := snap.Files(ctx, r.rewritten())
 		if err != nil {
