@@ -353,7 +353,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
 1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/open/log-at-the-limit-shares-positions.md)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
-1. [A parent's `verify` passes over a lost LFS object that its fork needs](bugs/open/parent-verify-misses-a-forks-lfs.md)
+1. [A parent's `verify` passes over a lost LFS object that its fork needs](bugs/fixed/parent-verify-misses-a-forks-lfs.md)
 1. [A `--push` that is started again does not know what it had copied](bugs/open/push-mirror-has-no-record.md)
 1. [A rescue can give a ref the value of a refused push](bugs/open/rescue-guesses-a-ref.md)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
@@ -366,7 +366,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
 1. [A move can keep a purged secret in the copy of a forgotten fork](bugs/open/move-misses-a-purge-outside-its-pattern.md)
 1. [A move from a release of format 6 drops its bans](bugs/open/old-release-lists-no-bans.md)
-1. [A purge passes over an old, unlisted fork whose index is lost](bugs/open/purge-misses-an-old-fork-without-an-index.md)
+1. [A purge passes over an old, unlisted fork whose index is lost](bugs/fixed/purge-misses-an-old-fork-without-an-index.md)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
 
 #### Crash or hang

@@ -90,6 +90,9 @@ func (e incomplete) Error() string {
 	for _, gap := range e.Log {
 		lines = append(lines, "left out: "+gap+", so some refs may be absent or have another value")
 	}
+	for _, name := range slices.Sorted(maps.Keys(e.Doubtful)) {
+		lines = append(lines, fmt.Sprintf("guessed: %s, which may be %s", name, strings.Join(e.Doubtful[name], " or ")))
+	}
 	for _, oid := range e.LFSObjects {
 		lines = append(lines, "left out: LFS object "+oid+", which is damaged")
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
@@ -24,6 +25,8 @@ type LeftOut struct {
 	Refs map[string]string `json:"refs,omitempty"`
 	// Log has the lost parts of the log. Any ref that they changed is absent or has another value.
 	Log []string `json:"log,omitempty"`
+	// Doubtful maps the refs whose values were guessed to all those that they may have. Zeros stand for no ref.
+	Doubtful map[string][]string `json:"doubtful,omitempty"`
 	// LFSObjects are damaged.
 	LFSObjects []string `json:"lfs_objects,omitempty"`
 	// LFSMissing were never uploaded, have been lost, or went with their repository during the export.
@@ -64,6 +67,12 @@ func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
 	for _, ref := range broken {
 		leftOut.Refs[ref.Name] = ref.ID.String()
 	}
+	doubtful, keepers := remains.Doubtful(ctx, at)
+	leftOut.Doubtful = map[string][]string{}
+	for name, values := range doubtful {
+		leftOut.Doubtful[name] = api.HexIDs(values)
+	}
+	whole = withKeepers(whole, keepers)
 	x.done = Exported{Repo: x.Repo, Dir: x.Dir, Position: at, Refs: len(whole), LeftOut: leftOut}
 	defaultBranch, _ := remains.DefaultBranchAt(at)
 	if err := x.create(ctx, defaultBranch, api.HexIDs(remains.Facts.Log.Banned.Objects)); err != nil {
@@ -94,6 +103,17 @@ func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
 		return err
 	}
 	return x.finish(ctx)
+}
+
+// withKeepers adds those whose values no ref has.
+func withKeepers(refs, keepers []git.Ref) []git.Ref {
+	isKept := map[git.ID]bool{}
+	for _, ref := range refs {
+		isKept[ref.ID] = true
+	}
+	refs = append(refs, slices.DeleteFunc(keepers, func(k git.Ref) bool { return isKept[k.ID] })...)
+	slices.SortFunc(refs, func(a, b git.Ref) int { return cmp.Compare(a.Name, b.Name) })
+	return refs
 }
 
 func packedRefs(refs []git.Ref) []byte {

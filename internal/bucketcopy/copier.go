@@ -44,6 +44,7 @@ type Config struct {
 type Copier struct {
 	Config
 	writer string
+	opened time.Time
 	// sourceFloor is that of the source's marker, if it has one.
 	sourceFloor wal.Position
 	// marker is the copy's, as this copier last wrote it.
@@ -83,7 +84,7 @@ func Open(ctx context.Context, config Config) (_ *Copier, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the source: %w", err)
 	}
-	c := &Copier{Config: config, writer: rand.Text(), sourceFloor: source.Floor, memory: semaphore.NewWeighted(memoryBytes)}
+	c := &Copier{Config: config, writer: rand.Text(), opened: time.Now(), sourceFloor: source.Floor, memory: semaphore.NewWeighted(memoryBytes)}
 	c.accepted.Store(&config.Accept)
 	if err := c.checkAccept(ctx); err != nil {
 		return nil, err

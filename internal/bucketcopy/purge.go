@@ -1,11 +1,15 @@
 package bucketcopy
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/fork"
 )
@@ -74,7 +78,34 @@ func (p *pruning) deleteSweptWithForks(ctx context.Context, repo wal.Repo, met m
 			return err
 		}
 	}
-	return p.deleteSwept(ctx, repo)
+	return cmp.Or(p.deleteSwept(ctx, repo), p.deleteUnfinished(ctx, repo))
+}
+
+// deleteUnfinished deletes what an earlier copier was writing when it was killed, if that is of a swept file. A folder cannot tell of which.
+func (p *pruning) deleteUnfinished(ctx context.Context, repo wal.Repo) error {
+	uploads, err := p.To.Uploads(ctx, repo.DataPrefix())
+	if err = cmp.Or(err, p.checkMarker(ctx)); err != nil {
+		return err
+	}
+	if folder, ok := bucket.As[interface{ RemoveUnfinished(time.Time) }](p.To); ok {
+		folder.RemoveUnfinished(p.opened)
+	}
+	for _, u := range uploads {
+		if !wal.MayHoldObjects(u.Key) || u.Begun.After(p.opened) {
+			continue
+		}
+		err := bucket.Look(ctx, p.From, u.Key)
+		if errors.Is(err, bucket.ErrNotFound) {
+			err = bucket.Look(ctx, p.To, u.Key) // Aborting one that has become an object can destroy that.
+		}
+		if errors.Is(err, bucket.ErrNotFound) {
+			err = p.To.Abort(ctx, u)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // deleteSwept deletes the files with Git objects that the source no longer has of a repository, whatever [Config.Keep] says.

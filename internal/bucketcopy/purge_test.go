@@ -1,14 +1,19 @@
 package bucketcopy_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/bucket/folder"
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -102,4 +107,38 @@ func TestPurgeLeavesInTheCopyWhatAnErasedForksSuccessorHasCollected(t *testing.T
 	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte("secret"))))
 	pass(t, c)
 	knownbug.ShowsIf(t, "purge-shortens-a-strangers-keep", keysOf(to, wal.DataPrefix)[collected] == "", "the copy has deleted it")
+}
+
+// A withUploads is a folder that lists unfinished uploads, as a store does.
+type withUploads struct {
+	*folder.Folder
+	uploads []bucket.Upload
+}
+
+func (b *withUploads) Uploads(context.Context, string) ([]bucket.Upload, error) {
+	return b.uploads, nil
+}
+
+func (b *withUploads) Abort(context.Context, bucket.Upload) error {
+	b.uploads = nil
+	return nil
+}
+
+func TestPurgeTakesWhatAKilledCopierWasWriting(t *testing.T) {
+	t.Parallel()
+	source, dir := newSource(t), t.TempDir()
+	write(source.bucket, "format/level", "7")
+	source.commit("acme/app", "first")
+	to := &withUploads{Folder: must(folder.Open(dir))}
+	defer to.Close()
+	c := open(t, source.bucket, to)
+	left := filepath.Join(dir, ".kedge/temp", strings.Repeat("A", 26))
+	must(0, os.WriteFile(left, []byte("secret"), 0o600))
+	must(0, os.Chtimes(left, time.Time{}, time.Now().Add(-time.Hour/2)))
+	to.uploads = []bucket.Upload{{Key: wal.Repo("acme/app").NewKey(0, wal.KindPack)}}
+	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte("secret"))))
+	pass(t, c)
+	if _, err := os.Stat(left); err == nil || len(to.uploads) > 0 {
+		t.Errorf("the temporary file gives %v, and the uploads are %v; want both gone", err, to.uploads)
+	}
 }

@@ -58,6 +58,11 @@ func (c *Cache) Bind(bucketID string) (foreign int) {
 	return c.fileLeftoversLocked(slices.Collect(maps.Values(c.leftovers)))
 }
 
+// PathFor returns where another package may keep a small file about the bucket between runs. The cache neither counts nor removes it.
+func (c *Cache) PathFor(purpose string) string {
+	return filepath.Join(c.folder.filesDir, purpose+"-"+c.folder.owner)
+}
+
 // fileLeftoversLocked files each under its link's name. One that is of another bucket, or
 // whose name is taken, is filed under its path, where only eviction finds it.
 func (c *Cache) fileLeftoversLocked(found []leftover) (foreign int) {

@@ -324,7 +324,11 @@ func (s *server) assemble(others peers) {
 		// A [Local] server has no flow control until it serves.
 		TakeTurns: func(ctx context.Context, urgent bool) context.Context { return s.flow.Upkeep(ctx, urgent) },
 	})
-	s.revoked = revocation.New(revocation.Config{Bucket: s.bucket, Replicas: s.replicas, Peers: others, Passive: others == nil})
+	revocations := revocation.Config{Bucket: s.bucket, Replicas: s.replicas, Peers: others, Passive: others == nil}
+	if !revocations.Passive {
+		revocations.File = s.cache.PathFor("revoked")
+	}
+	s.revoked = revocation.New(revocations)
 
 	s.uploadPack = upload.NewServer(s.cache.TempDir(), s.memoBytes())
 	s.gate = &access.Gate{Keys: s.Keys, PreviousKeys: s.PreviousKeys, Replicas: s.replicas, Revoked: s.revoked.Check}

@@ -73,16 +73,17 @@ func Open(dir string) (*Folder, error) {
 		_ = syncAndClose(parent) // It may be another file system's, which is not ours to sync.
 	}
 	if f.checkOwner() == nil {
-		removeAbandoned(root)
+		f.RemoveUnfinished(time.Now().Add(-abandonedAfter))
 	}
 	return f, nil
 }
 
-func removeAbandoned(root *os.Root) {
-	left, _ := fs.ReadDir(root.FS(), tempDir) // There may be none yet.
+// RemoveUnfinished removes the temporary files that nobody has written to since a time.
+func (f *Folder) RemoveUnfinished(since time.Time) {
+	left, _ := fs.ReadDir(f.root.FS(), tempDir) // There may be none yet.
 	for _, entry := range left {
-		if info, err := entry.Info(); err == nil && tempName.MatchString(entry.Name()) && time.Since(info.ModTime()) > abandonedAfter {
-			_ = root.Remove(path.Join(tempDir, entry.Name())) // It only takes room.
+		if info, err := entry.Info(); err == nil && tempName.MatchString(entry.Name()) && info.ModTime().Before(since) {
+			_ = f.root.Remove(path.Join(tempDir, entry.Name())) // Another process may have.
 		}
 	}
 }

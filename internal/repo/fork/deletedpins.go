@@ -36,7 +36,7 @@ func (s *Service) unpinnedOfDeleted(ctx context.Context, snap *replica.Snapshot,
 		}
 		tables = m.TablesOf(at)
 	}
-	wanted := usageOf(wal.SharedKeys(d.Fork.Packs, tables, d.Fork.Ancestors), d.Fork.Ancestors)
+	wanted := usageOf(wal.SharedKeys(d.Fork.Packs, append(d.Fork.Past.Links(), tables...), d.Fork.Ancestors), d.Fork.Ancestors)
 	delete(wanted, snap.Repo)
 	if unpinned, err := s.notKept(ctx, wanted, d.Fork.Pins, snap.Repo); err != nil || len(d.Fork.Pins) > 0 {
 		return unpinned, err

@@ -116,6 +116,7 @@ func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snaps
 }
 
 // copyUnpinned returns memberships for the folders whose LFS objects it has copied. Those only record that the copying is done.
+// They also keep its past, which no entry can relink, from every sweep that has yet to be planned.
 func (s *Service) copyUnpinned(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, holder wal.Holder, unpinned usage) (folders []wal.Membership, _ error) {
 	c := copier{Job: j, state: snap.State, unpinned: unpinned.keys()}
 	if err := c.replacePacks(ctx, snap); err != nil {
@@ -131,7 +132,7 @@ func (s *Service) copyUnpinned(ctx context.Context, j *jobs.Job, snap *replica.S
 		}
 	}
 	for owner, files := range unpinned {
-		files.Keys = slices.DeleteFunc(slices.Clone(files.Keys), func(key string) bool { return !wal.IsFolder(key) })
+		files.Keys = slices.DeleteFunc(slices.Clone(files.Keys), func(key string) bool { return !wal.IsFolder(key) && wal.KindOf(key) != wal.KindHistory })
 		if len(files.Keys) == 0 {
 			continue
 		}

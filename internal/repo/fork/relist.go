@@ -12,6 +12,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
@@ -77,13 +78,16 @@ func (s forkList) relist(ctx context.Context, snap *replica.Snapshot) error {
 }
 
 // eachLog visits, many at once, the logs whose index keys come after one. It calls done after each page of them.
+// A log whose index is lost counts as damaged.
 func (s *Service) eachLog(ctx context.Context, after string, progress func(string),
 	visit func(context.Context, *replica.Snapshot) error, done func(through string, damaged []wal.Repo) error,
 ) error {
 	read := 0
 	for page, err := range bucket.Pages(ctx, s.Bucket, wal.IndexPrefix, after) {
-		if err != nil || len(page) == 0 {
+		if err != nil {
 			return err
+		} else if len(page) == 0 {
+			break
 		}
 		if read > 0 {
 			progress(fmt.Sprintf("Looking for forks that an older build did not list: %d repositories read", read))
@@ -95,15 +99,50 @@ func (s *Service) eachLog(ctx context.Context, after string, progress func(strin
 			}
 		}
 		damaged, err := s.visitLogs(ctx, names, visit)
+		if err != nil {
+			return err
+		}
+		last := page[len(page)-1].Key
+		lost, err := s.lostLogs(ctx, after, last, names)
 		if err == nil {
-			err = done(page[len(page)-1].Key, damaged)
+			err = done(last, append(damaged, lost...))
 		}
 		if err != nil {
 			return err
 		}
 		read += len(page)
+		after = last
 	}
-	return nil
+	lost, err := s.lostLogs(ctx, after, wal.IndexPrefix+relistedAll, nil)
+	if err != nil || len(lost) == 0 {
+		return err
+	}
+	return done(after, lost)
+}
+
+// lostLogs returns the names whose index is lost, of those whose files sort between two index keys. It passes over some that have one.
+func (s *Service) lostLogs(ctx context.Context, after, through string, indexed []wal.Repo) (lost []wal.Repo, _ error) {
+	inData := func(indexKey string) string { return wal.DataPrefix + strings.TrimPrefix(indexKey, wal.IndexPrefix) }
+	var last wal.Repo
+	for o, err := range bucket.Objects(ctx, s.Bucket, wal.DataPrefix, inData(after)) {
+		if err != nil || o.Key > inData(through) {
+			return lost, err
+		}
+		name := wal.OwnerOf(o.Key)
+		if name == last || name == "" {
+			continue
+		}
+		last = name
+		if slices.Contains(indexed, name) || name.Reserved() {
+			continue
+		}
+		if err := commit.CheckNoLostLog(ctx, s.Bucket, name); errors.Is(err, wal.ErrLostIndex) {
+			lost = append(lost, name)
+		} else if err != nil && !errors.Is(err, wal.ErrFormat) { // A damaged index is met in its own page.
+			return nil, err
+		}
+	}
+	return lost, nil
 }
 
 // visitLogs returns the damaged ones, which serve nothing until they have been repaired.

@@ -72,7 +72,7 @@ func used(ctx context.Context, snap *replica.Snapshot) (usage, error) {
 	return usageOf(wal.SharedKeys(nil, slices.Concat(needs.Shareable, needs.Optional), lineage), lineage), nil
 }
 
-// borrowed returns the files of other repositories without which a living one cannot be read.
+// borrowed returns the files of other repositories without which a living one, or its past, cannot be read.
 func borrowed(ctx context.Context, snap *replica.Snapshot) (usage, error) {
 	if snap.Life != wal.Alive || len(snap.Descent.Ancestors) == 0 {
 		return nil, nil
@@ -86,7 +86,7 @@ func borrowed(ctx context.Context, snap *replica.Snapshot) (usage, error) {
 		tables = m.Tables
 	}
 	lineage := snap.Lineage()
-	u := usageOf(wal.SharedKeys(snap.Packs, tables, lineage), lineage)
+	u := usageOf(wal.SharedKeys(snap.Packs, slices.Concat(tables, snap.Past.Links()), lineage), lineage)
 	delete(u, snap.Repo)
 	return u, nil
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/level"
@@ -187,5 +186,7 @@ func TestPurgeTellsOfALostLogThatMayBeAnOldFork(t *testing.T) {
 		must(0, w.bucket.Delete(w.Context(), renamed.IndexKey()))
 		isSilent = len(must(w.start().tryPurge(w.Context(), l.request())).Unreached) == 0
 	})
-	knownbug.ShowsIf(t, "purge-misses-an-old-fork-without-an-index", isSilent, "the purge reports nothing")
+	if isSilent {
+		t.Error("the purge reports nothing")
+	}
 }

@@ -14,9 +14,11 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
+	"kedge.dev/kedge/internal/repo/rescue"
 )
 
 func TestVerifyOfAParentReadsWhatOnlyItsForksNeed(t *testing.T) {
@@ -108,6 +110,25 @@ func TestUncountedLFSKeyOfFormat4HidesNoLoss(t *testing.T) {
 	knownbug.ShowsIf(t, "uncounted-lfs-key-hides-a-loss", err == nil, "verify passes")
 }
 
+func TestRescueNamesEachDoubtfulRefAndKeepsItsValues(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s, refused := w.start(), adding(blob(4, 100))
+		right := s.push("main", git.ID{}, adding(blob(1, 100)))
+		s.push("side", git.ID{}, adding(blob(2, 100)))
+		s.loseLastRecord()
+		_ = s.tryPush("main", adding(blob(3, 100)).id, refused.id, refused.objects...)
+		s.push("confirmed", s.push("confirmed", git.ID{}, adding(blob(5, 100))), adding(blob(6, 100)))
+		space := scratch.NewSpace(w.TempDir(), 1<<30)
+		defer space.Close()
+		remains := must(rescue.Read(w.Context(), w.bucket, testRepo, space))
+		values, keepers := remains.Doubtful(w.Context(), remains.Position)
+		if want := (map[string][]git.ID{"refs/heads/main": {right, refused.id}}); fmt.Sprint(values) != fmt.Sprint(want) || len(keepers) != 2 {
+			t.Errorf("the rescue doubts %v and keeps %v; want both of %v", values, keepers, want)
+		}
+	})
+}
+
 func TestRescueGivesNoRefTheValueOfARefusedPush(t *testing.T) {
 	t.Parallel()
 	var saved map[string]git.ID
@@ -165,5 +186,24 @@ func TestCacheKeepsTheOnlyCopyOfALostFile(t *testing.T) {
 	})
 	if err != nil {
 		t.Errorf("after other reads have filled the cache: %v", err)
+	}
+}
+
+func TestRenamedRepositoryThatLostItsPinKeepsItsPast(t *testing.T) {
+	for _, isOwnerDone := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			s.push("main", git.ID{}, adding(blob(1, 100)))
+			moved := s.rename(renamed)
+			if isOwnerDone {
+				s.collectAway(testRepo)
+			}
+			must(0, w.bucket.Delete(w.Context(), w.keysUnder(testRepo.PinPrefix())...))
+			must(0, w.start().Forks.Guard(w.Context(), renamed))
+			s.collectAway(testRepo)
+			if _, err := w.start().Verify(w.Context(), renamed, nil); err != nil || len(moved.state().Past) == 0 {
+				t.Errorf("with the past %v, verify gives %v", moved.state().Past, err)
+			}
+		})
 	}
 }

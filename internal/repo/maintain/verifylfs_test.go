@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/catalog"
@@ -84,9 +83,10 @@ func TestVerifyFindsALostLFSObject(t *testing.T) {
 		verify(testRepo, "model")
 		verify(child, "model")
 		upload(s, "model")
-		verify(testRepo, "")
+		verify(testRepo, "model") // The fork needs the key that was lost.
 		verify(child, "model")
 		upload(fork, "model")
+		verify(testRepo, "")
 		verify(child, "")
 	})
 }
@@ -445,6 +445,11 @@ func TestParentIsSoundOnlyIfItsForkHasWhatItLent(t *testing.T) {
 		s.uploadLFS("model")
 		_, errParent = s.Verify(w.Context(), testRepo, func(string) {})
 		_, errFork = s.Verify(w.Context(), child, func(string) {})
+		must(s.Repair(w.Context(), testRepo, w.backUp(), w.TempDir(), func(string) {}))
+		must(s.Verify(w.Context(), testRepo, nil))
+		must(s.Verify(w.Context(), child, nil))
 	})
-	knownbug.ShowsIf(t, "parent-verify-misses-a-forks-lfs", errParent == nil && errors.Is(errFork, jobs.ErrDamaged), "only the fork is called damaged")
+	if !errors.Is(errParent, jobs.ErrDamaged) || !errors.Is(errFork, jobs.ErrDamaged) {
+		t.Errorf("the parent gives %v, and the fork %v; want both damaged", errParent, errFork)
+	}
 }

@@ -50,6 +50,8 @@ type Remains struct {
 	incarnations map[wal.Incarnation]bool
 	// replaced is the names and old values of the updates that have been applied.
 	replaced map[git.Ref]bool
+	// doubts is by ref, oldest first.
+	doubts map[string][]doubt
 }
 
 // Read reads a repository into space, which must outlast the result.
@@ -59,7 +61,7 @@ func Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, space *scratch.Sp
 	for {
 		before := f.unreadable
 		f.unreadable = map[string]bool{}
-		r := &Remains{files: f, replaced: map[git.Ref]bool{}}
+		r := &Remains{files: f, replaced: map[git.Ref]bool{}, doubts: map[string][]doubt{}}
 		if err := r.replay(ctx, repo); err != nil {
 			return nil, err
 		}
@@ -219,23 +221,30 @@ func (r *Remains) apply(e *wal.Entry) error {
 	if r.stored != nil && e.Push != nil && e.Push.Stack != nil {
 		e.Push.Stack.Believed = true
 	}
-	var olds []git.Ref
+	var (
+		logged  []wal.Update
+		befores []git.ID
+	)
 	for i := 0; e.Push != nil && i < len(e.Push.Updates); i++ {
 		u := &e.Push.Updates[i]
 		old := git.Ref{Name: u.Name, ID: u.Old}
-		olds = append(olds, old)
+		logged = append(logged, *u)
 		current, _, err := r.Refs.Get(u.Name)
 		if err != nil {
 			return err
 		}
+		befores = append(befores, current.ID)
 		if r.stored != nil && current.ID != u.Old && !r.replaced[old] {
 			u.Old, u.New, e.Since = current.ID, cmp.Or(u.New, current.ID), r.Position
 		}
 	}
 	verdict, err := r.Apply(e)
-	if verdict.Code == wal.Accepted {
-		for _, old := range olds {
-			r.replaced[old] = true
+	for i, u := range logged {
+		if verdict.Code == wal.Accepted {
+			r.replaced[git.Ref{Name: u.Name, ID: u.Old}] = true
+		}
+		if len(r.Gaps) > 0 {
+			r.noteVerdict(u, befores[i], verdict.Code == wal.Accepted)
 		}
 	}
 	return err

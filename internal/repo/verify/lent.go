@@ -25,7 +25,8 @@ func (v *verifier) verifyLent(ctx context.Context) error {
 	unchecked := func(key string) bool { return !jobs.KeepsLFS(v.snap.State, key) && !v.checked[key] }
 	for _, claim := range claims {
 		isDone := func() bool {
-			return !v.lacksLFS && claim.Files.Generation == "" && !slices.ContainsFunc(claim.Files.Keys, unchecked)
+			hasLFS := v.lacksLFS || len(v.readLFS) > 0 // A fork may know an object by an earlier key.
+			return !hasLFS && claim.Files.Generation == "" && !slices.ContainsFunc(claim.Files.Keys, unchecked)
 		}
 		if isDone() {
 			continue
@@ -97,17 +98,12 @@ func (v *verifier) verifyLFSFrom(ctx context.Context, lender wal.Repo, lineage [
 	if err != nil || livesOn {
 		return err
 	}
-	if lost.count() > 0 {
-		for key := range v.readLFS { // The lender has these under later keys, so only the fork's own check fails.
-			lost.isLost[key.OID] = false
-		}
-	}
 	dangling, err := v.danglingLFS(ctx, lineage[0].Incarnation, lost)
 	if err != nil || len(dangling) == 0 {
 		return err
 	}
-	return fmt.Errorf("%w: the bucket has lost %d LFS objects, such as %s; put them back with: kedge repair %s --bucket URL --from COPY",
-		jobs.ErrDamaged, len(dangling), dangling[0], lender)
+	return fmt.Errorf("%w: the bucket has lost %d LFS objects, such as %s; put them back with: kedge repair %s --bucket URL --from COPY; "+
+		"if they have been uploaded again, the bucket itself will do as COPY", jobs.ErrDamaged, len(dangling), dangling[0], lender)
 }
 
 // noteChecked takes a link to a pack in a record for no more than that, since another fork may use another of its packs.

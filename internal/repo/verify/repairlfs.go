@@ -87,10 +87,10 @@ func (r *repair) lfsObjects(ctx context.Context, j *jobs.Job, lineage []wal.Ance
 	if err != nil {
 		return err
 	}
-	// An object that was lost with its table has a new key, and the source has it under the old one.
+	// An object that was lost with its table has a new key, and the source has it under the old one. One that was uploaded again may have a later key.
 	aliases := map[string][]string{}
 	if slices.ContainsFunc(objects, func(o jobs.LFSObject) bool { return o.Lost }) {
-		copied, err := r.copiedLFS(ctx, lineage)
+		copied, err := r.copiedLFSWhere(ctx, lineage, func(_ wal.Ancestor, key wal.LFSKey) bool { return !key.Damaged })
 		if err != nil {
 			return err
 		}
@@ -121,7 +121,11 @@ func (r *repair) lfsObjects(ctx context.Context, j *jobs.Job, lineage []wal.Ance
 }
 
 // copiedLFS returns the keys in the source that may be of a lineage's objects, the nearest first.
-func (r *repair) copiedLFS(ctx context.Context, lineage []wal.Ancestor) (keys []wal.LFSKey, _ error) {
+func (r *repair) copiedLFS(ctx context.Context, lineage []wal.Ancestor) ([]wal.LFSKey, error) {
+	return r.copiedLFSWhere(ctx, lineage, wal.Ancestor.MayHave)
+}
+
+func (r *repair) copiedLFSWhere(ctx context.Context, lineage []wal.Ancestor, chosen func(wal.Ancestor, wal.LFSKey) bool) (keys []wal.LFSKey, _ error) {
 	for _, a := range lineage {
 		for _, prefix := range a.LFSPrefixes() {
 			copied, err := r.from.Keys(ctx, prefix)
@@ -129,7 +133,7 @@ func (r *repair) copiedLFS(ctx context.Context, lineage []wal.Ancestor) (keys []
 				return nil, err
 			}
 			for _, name := range copied {
-				if key, ok := a.Repo.ParseLFSKey(name); ok && a.MayHave(key) {
+				if key, ok := a.Repo.ParseLFSKey(name); ok && chosen(a, key) {
 					keys = append(keys, key)
 				}
 			}

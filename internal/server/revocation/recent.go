@@ -40,6 +40,14 @@ func (r *recent) add(k key, e entry) {
 	})
 }
 
+// await is for the entries of an earlier run. It must be the first call.
+func (r *recent) await(entries []entry) {
+	r.times, r.awaited = map[key]int{}, map[entry]bool{}
+	for _, e := range entries {
+		r.awaited[e] = true
+	}
+}
+
 func (r *recent) unseen() []entry {
 	r.mu.RLock()
 	defer r.mu.RUnlock()

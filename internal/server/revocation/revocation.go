@@ -58,6 +58,8 @@ type Config struct {
 	Peers Peers
 	// Passive is for such a tool, which writes nothing until it is asked to revoke.
 	Passive bool
+	// File, unless empty, is where a server keeps the list between its runs. No other cluster may use it.
+	File string
 }
 
 // A List is one server's knowledge of what is revoked.
@@ -76,6 +78,8 @@ type List struct {
 	recent    recent
 	notifying notifying
 	pruning   pruning
+	// unsaved has a value if the cached list is newer than [Config.File].
+	unsaved chan struct{}
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -84,9 +88,13 @@ type List struct {
 
 // New returns a List, and begins to read it.
 func New(config Config) *List {
-	l := &List{config: config, readLock: semaphore.NewWeighted(1)}
+	l := &List{config: config, readLock: semaphore.NewWeighted(1), unsaved: make(chan struct{}, 1)}
 	l.notifying.turn = semaphore.NewWeighted(1)
 	l.ctx, l.stop = context.WithCancel(context.Background())
+	if config.File != "" {
+		l.recent.await(readFile(config.File))
+		l.work.Go(l.keepFile)
+	}
 	if config.Peers != nil {
 		config.Peers.Handle(refreshCall, func(ctx context.Context, _ cluster.Member, _ []byte) ([]byte, error) {
 			return nil, l.refresh(ctx, time.Now())
@@ -230,6 +238,7 @@ func (l *List) loadLocked(ctx context.Context, try func(*replica.Snapshot) error
 			if err = try(s); err == nil {
 				l.cached.replace(s.Clone())
 				l.recent.seen(own)
+				l.saveSoon()
 			}
 			return err
 		})
