@@ -106,7 +106,7 @@ func (x *exporter) attempt(ctx context.Context) error {
 		return err
 	}
 	x.MaxPosition = cmp.Or(x.MaxPosition, name.RehearsedFrom)
-	if err := x.create(ctx, answer.Header.Get(api.DefaultBranchHeader), name.Banned); err != nil {
+	if err := x.create(ctx, answer.Header.Get(api.DefaultBranchHeader), distinct(append(name.Banned, name.BannedInDeleted...))); err != nil {
 		return err
 	}
 

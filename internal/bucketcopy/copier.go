@@ -65,6 +65,8 @@ type Copier struct {
 
 	// memory bounds the bytes of the files that are on their way.
 	memory *semaphore.Weighted
+	// watching is held for reading while a busy repository is copied apart from a pass.
+	watching sync.RWMutex
 	// flights lets those who need the same key share the work.
 	flights singleflight.Group
 	// borrowed has the files that this pass has found or put in the copy for forks, and pins has a *pin for each that it has read.

@@ -69,7 +69,10 @@ func (r *repoCopy) whileBusy(ctx context.Context, gap time.Duration) error {
 		if errors.Is(err, bucket.ErrUnchanged) {
 			break
 		}
-		if err := r.run(ctx); err != nil {
+		r.watching.RLock()
+		err = r.run(ctx)
+		r.watching.RUnlock()
+		if err != nil {
 			return err
 		}
 	}

@@ -31,6 +31,8 @@ func (p *pass) carryPurges(ctx context.Context) error {
 	if len(p.purges) == 0 {
 		return nil
 	}
+	p.watching.Lock() // A busy repository may still be being copied at a position from before its purge.
+	defer p.watching.Unlock()
 	copies, err := openLogs(p.To, p.Dir+"/purge")
 	if err != nil {
 		return err

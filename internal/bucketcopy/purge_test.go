@@ -7,9 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -140,5 +142,69 @@ func TestPurgeTakesWhatAKilledCopierWasWriting(t *testing.T) {
 	pass(t, c)
 	if _, err := os.Stat(left); err == nil || len(to.uploads) > 0 {
 		t.Errorf("the temporary file gives %v, and the uploads are %v; want both gone", err, to.uploads)
+	}
+}
+
+func TestPurgeWaitsForTheCopyingOfABusyRepository(t *testing.T) {
+	t.Parallel()
+	source, to := newSource(t), buckettest.NewMemory()
+	write(source.bucket, "format/level", "7")
+	source.commit("acme/slow", "one")
+	for isLong := false; !isLong; {
+		source.commit("acme/web", time.Now().String())
+		isLong = !must(wal.DecodeIndex([]byte(read(source.bucket, "index/acme/web")))).Older.IsZero()
+	}
+	from := source.bucket.Copy()
+	var leaked struct{ ID string }
+	must(0, json.Unmarshal([]byte(source.do("POST", "acme/web/commits",
+		fmt.Sprintf(`{"branch": "leak", "message": "m", "files": [{"path": "env", "content": %q}]}`, noise(1)))), &leaked))
+	withSecret, pack := source.bucket.Copy(), ""
+	for key := range keysOf(withSecret, "data/acme/web/") {
+		if len(read(withSecret, key)) > wal.MaxInlinePackBytes {
+			pack = key
+		}
+	}
+	source.do("POST", "acme/web/refs", fmt.Sprintf(`{"updates": [{"ref": "leak", "old": %q, "delete": true}]}`, leaked.ID))
+	source.do("POST", "acme/web/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte(noise(1)))))
+
+	c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: from, To: to, Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
+	defer c.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	uploading, begin := context.WithCancel(ctx)
+	defer begin()
+	leak := sync.OnceFunc(func() { from.Become(withSecret) })
+	to.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		switch {
+		case call.Op == buckettest.Swap && call.Key == "index/acme/slow": // So no pass copies the secret.
+			<-uploading.Done()
+		case call.Op == buckettest.Swap && call.Key == "index/acme/web":
+			defer leak()
+		case call.Op == buckettest.Swap && strings.HasPrefix(call.Key, "purged/"):
+			defer stop()
+		case call.Op == buckettest.Put && wal.KindOf(call.Key) == wal.KindPack && len(read(withSecret, call.Key)) > wal.MaxInlinePackBytes:
+			from.Become(source.bucket.Copy())
+			begin()
+			clock.Sleep(ctx, time.Second) // A pass that does not wait ends this early.
+		}
+		return apply()
+	})
+	must(0, c.Follow(ctx, time.Millisecond, func(bucketcopy.Report, error) {}))
+	if read(to, pack) != "" {
+		t.Error("the copy has the secret's pack")
+	}
+}
+
+func TestDeletedForkTellsItsInheritedBans(t *testing.T) {
+	t.Parallel()
+	b, secret := buckettest.NewMemory(), git.Hash(git.TypeBlob, []byte("secret")).String()
+	write(b, "format/level", "7")
+	s := serve(t, b)
+	defer s.Close()
+	s.commit("acme/app", "first")
+	s.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": [%q]}`, secret))
+	s.fork("acme/app", "ann/app")
+	s.do("DELETE", "ann/app", "")
+	if name := s.do("GET", "ann/app/name", ""); !strings.Contains(name, secret) || strings.Contains(name, `"banned"`) {
+		t.Errorf("the name is %s, want the ban for the deleted repository alone", name)
 	}
 }

@@ -198,30 +198,27 @@ func find(ctx context.Context, repo wal.Repo, log Log, link bucket.Link) (found 
 	case wal.KindOf(link.Key) == wal.KindHistory:
 		links, err = log.ConfirmPacks(ctx)
 	case wal.KindOf(link.Key) == wal.KindTable:
-		links, err = ReplayedTables(ctx, repo, log, index, strings.HasPrefix(link.Key, repo.DataPrefix()))
+		links, err = ReplayedTables(ctx, repo, log, index)
 	}
 	among(links...)
 	return found, err
 }
 
 // ReplayedTables returns the ref tables of the forks and restores that are newer than the
-// checkpoint. If only the repository's own matter, it reads only the records that can hold a restore.
-func ReplayedTables(ctx context.Context, repo wal.Repo, log Log, index *wal.Index, own bool) (tables []bucket.Link, err error) {
+// checkpoint. A fork can begin with tables of its own name, which an earlier repository wrote.
+func ReplayedTables(ctx context.Context, repo wal.Repo, log Log, index *wal.Index) (tables []bucket.Link, err error) {
 	records, _, err := index.RecordsAfter(ctx, index.Checkpoint.Fingerprint(), log.ReadFile)
 	if err != nil {
 		return nil, err
 	}
 	for _, record := range records {
-		if own && record.Closes == 0 {
-			continue
-		}
 		entries, err := record.Read(ctx, repo, log.ReadFile)
 		if err != nil {
 			return nil, err
 		}
 		for _, e := range entries {
 			switch {
-			case e.Fork != nil && !own:
+			case e.Fork != nil:
 				tables = append(tables, e.Fork.Tables...)
 			case e.Restore != nil && e.Generation == record.Generation: // Else it is stale, and they are not read.
 				tables = append(tables, e.Restore.Refs, e.Restore.Ancestors)

@@ -139,3 +139,11 @@ func ParsePurgeNote(key string) (Repo, bool) {
 	repo, err := ParseRepo(rest[:max(0, strings.LastIndexByte(rest, '/'))])
 	return repo, err == nil
 }
+
+// BannedInDeleted returns the bans that the repository took with it, if it is deleted.
+func (f *Facts) BannedInDeleted() []git.ID {
+	if d, found := f.Log.FindDeleted(f.Log.Deleted); found && f.Life == Deleted {
+		return d.Fork.Banned
+	}
+	return nil
+}

@@ -3,6 +3,9 @@ package wal
 import (
 	"cmp"
 	"context"
+	"hash/crc32"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
@@ -98,6 +101,24 @@ func DecodeEvents(ctx context.Context, data []byte) ([]Event, error) {
 		}
 	}
 	return events, nil
+}
+
+// SalvageEvents reads a segment's file without its link or index, up to the first damaged page.
+func SalvageEvents(ctx context.Context, data []byte) (events []Event) {
+	for len(data) > headerBytes {
+		after, err := decoding.UnmarshalFirst(data[headerBytes:], new(cbor.RawMessage))
+		if err != nil || len(after) < crc32.Size {
+			break
+		}
+		rest := after[crc32.Size:]
+		page, err := DecodeEvents(ctx, data[:len(data)-len(rest)])
+		if err != nil {
+			break
+		}
+		events = append(events, page...)
+		data = rest
+	}
+	return events
 }
 
 // An encodedUpdate is part of the bytes that are being decoded.

@@ -112,7 +112,10 @@ func (r *Remains) loadUnlinkedTables(ctx context.Context, c wal.Checkpoint) erro
 	}
 	slices.SortStableFunc(tables, func(a, b *refs.Table) int { return cmp.Compare(latest[a], latest[b]) })
 	r.State, err = wal.Load(r.Repo, &wal.Manifest{Position: c.Position, Sum: c.Sum, Facts: facts}, tables, nil)
-	return err
+	if err != nil {
+		return err
+	}
+	return r.dropPredecessorsRefs(ctx)
 }
 
 // scanTable opens a table that has no damage, and returns the highest version in it.

@@ -16,6 +16,8 @@ import (
 type Name struct {
 	// Banned is the purged objects. An export or a mirror needs them, so any token that can read every ref is told.
 	Banned []string `json:"banned,omitempty"`
+	// BannedInDeleted is what the repository had inherited, if it is deleted. Those do not bind the name.
+	BannedInDeleted []string `json:"banned_in_deleted,omitempty"`
 	// EndedMirrors is told only to an administrator.
 	EndedMirrors []EndedMirror `json:"ended_mirrors,omitempty"`
 	// RehearsedFrom is set only in a rehearsal. It is the last position that the real cluster is known to have given out.
@@ -42,6 +44,7 @@ func describeName(x *exchange) error {
 		var name Name
 		if x.caller.Require(auth.Read) == nil && x.grant.Shown().IsZero() {
 			name.Banned = HexIDs(s.Log.Banned.Objects)
+			name.BannedInDeleted = HexIDs(s.BannedInDeleted())
 		}
 		if x.caller.Require(auth.Admin) == nil {
 			for _, ended := range s.EndedMirrors() {
