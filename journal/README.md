@@ -353,7 +353,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
 1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/open/log-at-the-limit-shares-positions.md)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
-1. [A parent's `verify` passes over a lost LFS object that its fork needs](bugs/fixed/parent-verify-misses-a-forks-lfs.md)
 1. [A `--push` that is started again does not know what it had copied](bugs/open/push-mirror-has-no-record.md)
 1. [A rescue can give a ref the value of a refused push](bugs/open/rescue-guesses-a-ref.md)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
@@ -366,7 +365,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
 1. [A move can keep a purged secret in the copy of a forgotten fork](bugs/open/move-misses-a-purge-outside-its-pattern.md)
 1. [A move from a release of format 6 drops its bans](bugs/open/old-release-lists-no-bans.md)
-1. [A purge passes over an old, unlisted fork whose index is lost](bugs/fixed/purge-misses-an-old-fork-without-an-index.md)
+1. [After a lost manifest, a rescue can export the branches of an earlier repository of the name](bugs/open/rescue-exports-a-predecessors-branches.md) (partly fixed)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
 
 #### Crash or hang
@@ -493,6 +492,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork that is put back while its hold is being narrowed loses the released files](bugs/fixed/release-overtakes-restored-fork.md)
 1. [A renewed copy of a hold vouched for a file that had been swept](bugs/fixed/renewed-copy-vouches-for-swept.md)
 1. [A repair forgets the LFS objects that were lost with their table](bugs/fixed/repair-forgets-objects-of-a-lost-table.md)
+1. [After a lost pin, a repair left a renamed repository's history unpinned](bugs/fixed/repair-leaves-history-unpinned.md)
 1. [`repair` succeeded though a fork had lost its pin](bugs/fixed/repair-passes-a-lost-pin.md)
 1. [`kedge repair` of a fork destroyed another fork's pack in a record that they share](bugs/fixed/repair-spoils-a-shared-record.md)
 1. [`kedge repair` of a fork wrote back stale or garbled bytes of another fork's pack](bugs/fixed/repair-writes-back-stale-bytes.md)
@@ -584,6 +584,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One flipped bit in one pack's index made a rescue export nothing](bugs/fixed/one-bit-empties-the-rescue.md)
 1. [A folder's next page was empty after a deletion, and a short prefix listed every ref](bugs/fixed/pages-and-prefixes.md)
 1. [Pages skipped the files of a tree that was out of order](bugs/fixed/pages-of-unsorted-trees.md)
+1. [A parent's `verify` passed over a lost LFS object that its fork needed](bugs/fixed/parent-verify-misses-a-forks-lfs.md)
 1. [Another derived file's bytes were read as good](bugs/fixed/part-of-another-derived-file.md)
 1. [Part of another pack's index, at the same offset, hid objects](bugs/fixed/part-of-another-index.md)
 1. [A pass did not report the source's loss of a file that the copy had](bugs/fixed/pass-misses-a-loss-that-it-has-copied.md)
@@ -676,6 +677,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A former name gets no ban once it has been erased](bugs/fixed/erased-former-name-gets-no-ban.md)
 1. [An escaped letter took a stranger past HAProxy to the metrics](bugs/fixed/escaped-path-passes-proxy.md)
 1. [A restarted follower brought back a repository that was deleted after its cut-over](bugs/fixed/finished-mirror-revives-repository.md)
+1. [A follower could put a secret into the copy after it had carried the purge](bugs/fixed/follower-upload-outlasts-a-purge.md)
 1. [A fork gave a name an object that it had banned](bugs/fixed/fork-brings-back-purged-object.md)
 1. [A writer's fork left its bans on a free name](bugs/fixed/fork-leaves-bans-on-a-name.md)
 1. [A restore during a fork removed the key that says how far the fork sees](bugs/fixed/forked-key-removed.md)
@@ -687,6 +689,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Given a folder that is no repository, an import published the one around it](bugs/fixed/import-enclosing-repo.md)
 1. [An import uploaded the private LFS objects of an alternate](bugs/fixed/import-publishes-lfs-of-an-alternate.md)
 1. [A missing value was read as no limit, and a key that could not be read was dropped](bugs/fixed/input-that-was-ignored.md)
+1. [A copy kept a purged secret in what a killed copier was writing](bugs/fixed/killed-copier-keeps-a-purged-secret.md)
 1. [A landing moved a branch that had a protected tag's name](bugs/fixed/landing-on-a-namesake.md)
 1. [A waiting landing outlived the secret that signed its token](bugs/fixed/landing-outlives-its-secret.md)
 1. [A large squash published the history that it left out](bugs/fixed/large-squash-publishes-history.md)
@@ -713,6 +716,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A planted tag origin/NAME passed for a release](bugs/fixed/planted-tag-freezes-a-branch.md)
 1. [Any writer could move a protected tag to a descendant](bugs/fixed/protected-tag-moved.md)
 1. [After a recovery, a purge left the secret in the lost log's files](bugs/fixed/purge-after-recovery-keeps-secret.md)
+1. [A purge passed over an old, unlisted fork whose index was lost](bugs/fixed/purge-misses-an-old-fork-without-an-index.md)
 1. [A purge misses an old fork once history has been rewritten](bugs/fixed/purge-misses-forks-after-a-rewrite.md)
 1. [A purge missed renamed repositories, and the forks from before a rename](bugs/fixed/purge-misses-renames.md)
 1. [What format 4 had undeleted could never be purged](bugs/fixed/purge-never-ends-after-an-old-undelete.md)
@@ -821,6 +825,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Every server that was in demand copied the large blobs](bugs/fixed/every-server-copies-large-blobs.md)
 1. [The store's `ExpiredToken` failed pushes and fetches](bugs/fixed/expired-token-fails-requests.md)
 1. [Branches did not expire in a repository that was pushed to seldom but steadily](bugs/fixed/expiry-never-due.md)
+1. [The export of a deleted fork dropped its inherited bans](bugs/fixed/export-of-a-deleted-fork-drops-bans.md)
 1. [An interrupted request began the retention window of an idle repository again](bugs/fixed/failed-read-begins-a-window-again.md)
 1. [When a paused committer woke, pushes through other servers could take over a second](bugs/fixed/failover-over-a-second.md)
 1. [`'*' --finish` left a repository locked that had been deleted at the source](bugs/fixed/finish-leaves-repository-locked.md)
@@ -897,6 +902,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A `gc` failed when another server died](bugs/fixed/relayed-gc.md)
 1. [Old forks are listed only a week after the level is raised](bugs/fixed/relisting-waits-a-period.md)
 1. [A fork that was made during its ancestor's damage acknowledged no push after the repair](bugs/fixed/renewed-copies-hang-a-fork.md)
+1. [A lost ref table could not be repaired once its repository had returned to the name that owns it](bugs/fixed/repair-fails-after-a-rename-back.md)
 1. [Repeated uploads of one LFS object held up other clients' pushes](bugs/fixed/repeated-lfs-uploads-hold-up-pushes.md)
 1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
 1. [One restart cost a whole sweep](bugs/fixed/restart-costs-a-sweep.md)
