@@ -160,7 +160,9 @@ func TestVerifyPassesAfterManyLFSObjectsAreMendedAmidOtherUploads(t *testing.T) 
 		fork := s.fork(child)
 		s.wantLostLFS("model0")
 		s.uploadLFS("model0")
-		s.wantLostLFS("")
+		if _, err := s.Verify(w.Context(), testRepo, nil); err == nil || !strings.Contains(err.Error(), "in what a fork needs of it") {
+			w.Errorf("verify gives %v, want only the fork's loss, which comes after all of its own", err)
+		}
 
 		s.log(wal.Entry{Delete: &wal.Delete{}})
 		w.outliveRetention()

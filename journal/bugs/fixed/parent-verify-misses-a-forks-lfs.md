@@ -6,4 +6,4 @@
 - **Showed:** The bucket lost an object that a fork had from its parent, and the parent got it again under a later key, which the fork may not see. The parent's `verify` passed, and the fork could not serve the object.
 - **Cause:** The parent's check passed over every oid that it had read under any key. That was meant to spare an owner who may not mend the fork.
 - **Fix:** The exception is gone. It was seldom needed: an upload writes the lost key again if the catalog names it, and only the tests' own uploads always took a new one. For the rest, a repair of the parent now takes the bytes from any of its keys with that oid, so the bucket can be its own source.
-- **Test:** `TestParentIsSoundOnlyIfItsForkHasWhatItLent` in `maintain`. `TestVerifyFindsALostLFSObject` required the wrong answer, and now requires the failure.
+- **Test:** `TestParentIsSoundOnlyIfItsForkHasWhatItLent` in `maintain`. `TestVerifyFindsALostLFSObject` and `TestVerifyPassesAfterManyLFSObjectsAreMendedAmidOtherUploads` required the wrong answer, and now require the failure.
