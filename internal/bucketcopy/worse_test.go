@@ -140,6 +140,8 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 		"flipped": func(b *buckettest.Memory, key string) {
 			if data := read(b, key); strings.Contains(data, "4321") {
 				flip(b, key, strings.Index(data, "4321")+1)
+			} else if key == "format/level" { // Its last bit would give a newer format, which stops a whole pass.
+				write(b, key, string([]byte{data[0] ^ 8}))
 			} else if data != "" {
 				flip(b, key, len(data)/2)
 			}
