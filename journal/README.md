@@ -392,6 +392,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [A client of format 6 cannot delete a busy repository](bugs/open/old-client-cannot-delete-a-busy-repo.md)
 1. [Under overload a cluster finishes less, and can leave outcomes unknown](bugs/open/overload-slows-the-committer.md)
+1. [A pass does not report the source's loss of an empty key](bugs/open/pass-misses-a-lost-marker.md)
 1. [Some promises are wider than the manual, and than the system](bugs/open/promises-wider-than-the-manual.md)
 1. [A purge ends `--keep` early for a stranger with an erased fork's name](bugs/open/purge-shortens-a-strangers-keep.md)
 1. [`--push` cannot create `refs/heads/x` on a host that has `refs/heads/refs/heads/x`](bugs/open/push-mirror-cannot-name-a-namesake.md)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
@@ -114,4 +115,18 @@ func TestFilesOfUnlikeStoresAreComparedOnceForEachVersion(t *testing.T) {
 			stop()
 		}
 	}))
+}
+
+func TestPassReportsTheLossOfAnEmptyKey(t *testing.T) {
+	t.Parallel()
+	source := newSource(t)
+	life[0](source)
+	from := source.bucket.Copy()
+	c := open(t, from, buckettest.NewMemory())
+	pass(t, c)
+	for key := range keysOf(from, "forks/") {
+		must(0, from.Delete(t.Context(), key))
+	}
+	_, err := c.Pass(t.Context())
+	knownbug.ShowsIf(t, "pass-misses-a-lost-marker", err == nil, "the pass succeeds")
 }
