@@ -267,9 +267,10 @@ func (j *Job) NewSpace() *scratch.Space {
 }
 
 // LendForWalk makes room for the blocks of a step that reads trees from all over a snapshot, until end is called.
-// Such a step works on a few packs at a time, so the room does not grow with the repository.
+// Such a step works on a few packs at a time, so the room does not grow with the repository. It goes
+// to and fro in a whole pack, which can have a gigabyte, and in the one before, which has that pack's bases.
 func (j *Job) LendForWalk(snap *replica.Snapshot) (end func()) {
-	const walkBytes = 512 << 20
+	const walkBytes = 2 << 30
 	return j.Replica.LendDisk(min(snap.Bytes(), walkBytes))
 }
 
