@@ -237,6 +237,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Upkeep
 
 1. [What 30 GB showed](measurements/cold-rebuild.md) (replaced)
+1. [Large reads and upkeep on a small cache](measurements/small-cache.md)
 1. [What upkeep costs](measurements/upkeep-costs.md)
 
 #### Storage and the cluster

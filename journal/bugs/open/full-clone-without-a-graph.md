@@ -4,15 +4,15 @@
 
 - **Found by:** [The run at full size](../../measurements/full-size.md).
 - **Showed:** On 30 GB whose first `gc` had been interrupted, a cold server's full clone sent only keep-alives for over two minutes, even with a cache of 16 GiB. With 2 GiB, one in twenty fetches that deepened a clone, or were thousands of commits behind, took over 30 s.
-- **Cause:** The clone was comparing trees, so the commit graph lacked those commits. A merge drops the layers from its inputs on, and they were made again only when no merge is due. The fetches read every pack's index, and trees from all over the history, which together did not fit in the cache.
-- **Fix:** A large repository's graph is completed before a `gc`, and before the merges that follow its last push. A long read on any server has missing derived files made, in an idle repository too. Commits with no layer are compared in the order of storage, so each pack is read about once. And [`gc` ends on a small cache](../fixed/upkeep-never-ends-on-a-small-cache.md).
-
-  | a full clone of 1.56 GB on a cold server with a cache of 100 MiB, one run each | first byte, s | whole, s | MB read, upkeep's included |
-  |---|--:|--:|--:|
-  | the loading server was killed before upkeep had settled | 17.6 | 21.2 | 2,197 |
-  | after a `gc` | 0.4 | 5.8 | 1,548 |
-
-- **Left:** The clone ends, but it still begins late: in another run, 733 MB had been read when its first megabyte had come, where the release before read 762. A pack begins with its number of objects, so every tree must first be compared. To send whole packs instead would give out objects that no ref reaches. Only a graph that keeps up with an import would help, and that would have to hold back pushes.
-  Far fetches were not measured again, and nothing larger than 1.56 GB was run.
-- **Test:** `TestCloneWithNoGraphRebuildsEachTreeAboutOnce`, `TestGraphIsMadeBeforeTheMergesOfALargeRepository` and `TestACloneOnAnyServerHasAMissingGraphMade` in `maintain`. `TestCloneWithNoGraphBeginsBeforeItHasReadEveryTree` is expected to fail.
-- **Cost:** A large import's graph is made twice.
+- **Cause:** The clone was comparing trees, so the commit graph lacked those commits. A merge drops the layers from its inputs on. They were made again only when no merge was due, never beyond a running one, and not for the last packs of a fast import.
+  The fetches read every pack's index, and trees from all over the history, which together did not fit in the cache.
+- **Fix:** A large repository's graph is completed before a `gc`, and before the merges that follow its last push. A long read on any server has missing derived files made, in an idle repository too. Commits with no layer are compared in the order of storage, so each pack is read about once.
+  Where the primary's cache takes half of the packs that are not large blobs, the graph also keeps up with an import. Layers are made beyond running merges, and each merge at once translates the layers that it drops, with no tree read.
+  [At 1.5 and 6.2 GB](../../measurements/small-cache.md), on a cache of a fifteenth, every clone, far fetch, deepening and `gc` ended.
+- **Tried, and undone:** Translating the layers on such a small cache too. At 6.2 GB that read 8.7 GB.
+- **Left:** A clone with no graph ends, but begins late: after 137 s and 1.9 GB, at 6.2 GB. A pack begins with its number of objects, so every tree must first be compared. To send whole packs instead would give out objects that no ref reaches.
+  There is no graph from when a merge is logged until its layers are, while old packs are being collected, and after merges on a small cache. To close the first gap, a repack's entry would have to bring its layers.
+  A `gc` of 6.2 GB read 21 times what one of 1.5 GB did. Two causes were removed, but it was not run again.
+- **Test:** `TestCloneWithNoGraphRebuildsEachTreeAboutOnce`, `TestGraphIsMadeBeforeTheMergesOfALargeRepository`, `TestMergeOfALargeRepositoryCarriesItsGraphOver` and `TestACloneOnAnyServerHasAMissingGraphMade` in `maintain`; `TestLayerIsCarriedOverToOtherPacksWithoutReadingThem` in `upload`.
+  `TestCloneWithNoGraphBeginsBeforeItHasReadEveryTree` is expected to fail.
+- **Cost:** A large repository's merges are logged one at a time, each after the layers of the last. A walk of upkeep can exceed `--cache-limit` by 2 GiB.

@@ -1,0 +1,62 @@
+# Large reads and upkeep on a small cache
+
+Topic: upkeep.
+
+2027-01-09. Does what a cold server reads grow in proportion to the repository? For a full clone and a merge it does. For a whole `gc` it did not.
+
+## Method
+
+`kedge-lab load --shape real --seed 7 --files 20000` loaded two histories, and the server was killed as each load ended.
+
+| | small | large |
+|---|--:|--:|
+| `--commits`, `--refs`, `--bulk-mib` | 60,000, 100,000, 1,200 | 240,000, 400,000, 4,800 |
+| stored, MB | 1,555 | 6,208 |
+| objects in the largest merge | 1.26 million | 4.99 million |
+| `--cache-limit` | 100MiB | 400MiB |
+
+Each row below had a new `kedge serve --memory 1GiB` with an empty disk, which was killed when the answer ended. So upkeep was interrupted each time.
+The bucket was `kedge store`, with writes of 30 ms and reads of 10. *Read* is all that it sent, upkeep's reads included.
+Each figure is one run, on four cores that other work shared, so the times are rough. The packs were read to their end, but not unpacked.
+
+A far fetch has a commit that is 1,500 levels behind, and a deepening goes from one level to 1,500. That is nearly all of the small history, and a quarter of the large.
+
+## Reads
+
+| MB sent, MB read, seconds to the first byte | small | large |
+|---|--:|--:|
+| before any `gc`: a depth-1 clone | 28, 39, 0.3 | 28, 47, 0.3 |
+| the first megabyte of a full clone | 1, 78, 0.8 | 1, 1,871, 137 |
+| then a full clone | 1,385, 2,077, 0.8 | 5,508, 7,141, 38 |
+| a far fetch | 1,332, 2,102, 3.5 | 1,392, 2,463, 22 |
+| a deepening | 1,346, 2,030, 15 | 1,532, 5,087, 32 |
+| after a `gc`: a full clone | 1,387, 1,561, 0.5 | 5,509, 5,912, 0.9 |
+| a far fetch | 1,349, 1,821, 3.3 | 1,417, 2,697, 14 |
+| a deepening | 1,348, 5,899, 20 | 1,533, 4,710, 20 |
+
+All ended, the slowest in 137 s. The small history's commit graph had kept up with its load, and the large one's [had not](../bugs/open/full-clone-without-a-graph.md).
+A deepening reads up to four and a half times what it sends. No server's anonymous memory passed 950 MiB.
+
+## A gc
+
+A first `gc` was killed after 30 or 120 s. The second ended, in 339 and 1,244 s.
+
+| MB read | small | large |
+|---|--:|--:|
+| the one that was killed | 291 | 1,039 |
+| completing the graph | 301 | 1,777 |
+| marking | 309 | 7,493 |
+| the large merge | 274 | 1,005 |
+| carrying the graph over it | 358 | 8,745 |
+| three small merges, and the graph over them | | 4,220 |
+| the last derived files | | 3,074 |
+| the second in all | 1,242 | 26,314 |
+
+So four times the history cost 21 times the reading. Two things were changed for that:
+
+- **A walk borrowed 512 MiB,** but it goes to and fro in whole packs, of up to a gigabyte. It now borrows 2 GiB. Marking the large history after its merge then read 844 MB, where it had read 1,800.
+- **Carrying the graph** read about nine times what making it anew did. It is now left out on such a cache.
+
+The whole `gc` was not run again. The large history's packs of trees fit in the new loan, so only a larger one can show that a walk's windows keep it in proportion.
+
+During the large `gc`, 240 depth-1 clones in groups of eight all began within 0.3 s.
