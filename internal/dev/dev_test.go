@@ -153,7 +153,10 @@ func TestChildrenInheritOnlyWhatSuitsThem(t *testing.T) {
 	config.ServerFlags = []string{"--retain=5s"}
 	m, _ := startCluster(t, config)
 	got := describe(m.Servers[0])
-	for _, want := range []string{"KEDGE_CACHE_LIMIT=1234", "KEDGE_SECRET=" + m.Secret, "--retain=5s", "--bucket " + m.Bucket, "--cache " + m.Servers[0].Cache} {
+	for _, want := range []string{
+		"KEDGE_CACHE_LIMIT=1234", "KEDGE_SECRET=" + m.Secret, "AWS_EC2_METADATA_DISABLED=true",
+		"--retain=5s", "--bucket " + m.Bucket, "--cache " + m.Servers[0].Cache,
+	} {
 		if !strings.Contains(got, want) {
 			t.Errorf("the server was not given %s", want)
 		}
