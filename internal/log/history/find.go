@@ -44,17 +44,25 @@ var Rewritten = git.ID{19: 1}
 // Find yields the retained events after a position that have any of some departures,
 // oldest first. Only a search of them all takes in those before an undelete, since no request that is dated before one applies after it.
 func Find(ctx context.Context, s *wal.State, fetch wal.ReadFile, after wal.Position, wanted []Departure) iter.Seq2[wal.Event, error] {
+	if after > Oldest(s) {
+		after = max(after, max(s.Born, 1)-1)
+	}
+	return reader{ctx, s, fetch}.events(between(ownSegments(s), max(after, Oldest(s)), s.Position), selectDepartures(wanted))
+}
+
+// FindInDeleted is [Find] among the events that are kept of a deleted repository, which must have a FirstEvent.
+func FindInDeleted(ctx context.Context, s *wal.State, fetch wal.ReadFile, d wal.DeletedRepo, wanted []Departure) iter.Seq2[wal.Event, error] {
+	return reader{ctx, s, fetch}.events(between(logSegments(s), d.FirstEvent-1, d.Position), selectDepartures(wanted))
+}
+
+func selectDepartures(wanted []Departure) selection {
 	isWanted := make(map[Departure]bool, len(wanted))
 	var ranges []Range
 	for _, d := range wanted {
 		isWanted[d] = true
 		ranges = append(ranges, Exactly(d.Ref))
 	}
-	chosen := selection{names: NamesIn(ranges...), wants: func(c Change) bool {
+	return selection{names: NamesIn(ranges...), wants: func(c Change) bool {
 		return (c.kind != unmoved && isWanted[Departure{c.Name, c.From}]) || (c.kind == rewritten && isWanted[Departure{c.Name, Rewritten}])
 	}}
-	if after > Oldest(s) {
-		after = max(after, max(s.Born, 1)-1)
-	}
-	return reader{ctx, s, fetch}.events(between(ownSegments(s), max(after, Oldest(s)), s.Position), chosen)
 }

@@ -213,7 +213,7 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 }
 
 func (c *Caller) push(ctx context.Context, r push.Request) (wal.Position, error) {
-	if err := c.copies().checkAmbiguous(ctx, doubtsOfPush(r)); err != nil {
+	if err := c.CheckAmbiguous(ctx, r); err != nil {
 		return 0, err
 	}
 	if onlyDeletes(r.Updates) {

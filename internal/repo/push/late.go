@@ -2,8 +2,10 @@ package push
 
 import (
 	"context"
+	"maps"
 	"slices"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -117,4 +119,26 @@ func FirstDoubtful(ctx context.Context, s *replica.Snapshot, updates []wal.Updat
 		return -1, err
 	}
 	return slices.Index(updates, some[i]), nil
+}
+
+// WasMade reports whether a retained event after a position may be the request's own: it has the same actor
+// and options, and moves one of the refs in the same way. If none is, the request is no copy of one that has applied.
+func (r Request) WasMade(ctx context.Context, s *replica.Snapshot, after wal.Position) (bool, error) {
+	moves := make(map[history.Departure]git.ID, len(r.Updates))
+	for _, u := range r.Updates {
+		moves[history.Departure{Ref: u.Name, From: u.Old}] = u.New
+	}
+	isOwn := func(u wal.Update) bool {
+		to, found := moves[history.Departure{Ref: u.Name, From: u.Old}]
+		return found && to == u.New
+	}
+	for event, err := range history.Find(ctx, s.State, s.ReadFile, after, slices.Collect(maps.Keys(moves))) {
+		if err != nil {
+			return false, err
+		}
+		if event.Actor == r.Actor && slices.Equal(event.Options, r.Options) && slices.ContainsFunc(event.Updates, isOwn) {
+			return true, nil
+		}
+	}
+	return false, nil
 }

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
+	"kedge.dev/kedge/internal/server/reply"
 )
 
 // A RefUpdate changes one ref. The zero ID, null or nothing means "absent".
@@ -59,7 +60,7 @@ func updateRefs(x *exchange) error {
 	c.request = request
 	c.apply = func(r *browse.Repository, identity wal.Request) (*wal.Receipt, error) {
 		if identity.Key == nil && !x.query.Has("since") {
-			if err := checkUndated(x, r, updates); err != nil {
+			if err := checkUndated(x, r, updates, request.Options); err != nil {
 				return nil, err
 			}
 		}
@@ -73,8 +74,9 @@ func updateRefs(x *exchange) error {
 }
 
 // checkUndated is for updates with no key and no position. One that can drop commits is refused if its ref has had the
-// old value before, since it may have been sent then, and given up.
-func checkUndated(x *exchange, r *browse.Repository, updates []wal.Update) error {
+// old value before, since it may have been sent then, and given up. Unless it may have applied then, the refusal is a
+// redirect, which a client that still waits follows.
+func checkUndated(x *exchange, r *browse.Repository, updates []wal.Update, options []string) error {
 	canDrop := func(u wal.Update) bool {
 		return !u.Old.IsZero() && u.Old != u.New && (!u.ForwardOnly || u.New.IsZero())
 	}
@@ -85,6 +87,17 @@ func checkUndated(x *exchange, r *browse.Repository, updates []wal.Update) error
 	e := problem(http.StatusConflict, "the ref has had that value before, so this could be a late copy of an earlier request; "+
 		"if you mean it, add ?since=%d or an idempotency key", r.Now.Position)
 	e.Ref, e.Position = updates[i].Name, uint64(r.Now.Position)
+	if !reply.Reposts(x.r) {
+		return e
+	}
+	made, err := push.Request{Actor: x.caller.Actor(), Updates: updates, Options: options}.WasMade(x.ctx, r.Now, 0)
+	if err != nil {
+		return err
+	}
+	if !made {
+		e.Status = http.StatusTemporaryRedirect
+		x.w.Header().Set("Location", fmt.Sprint("refs?since=", max(x.caller.Since(), 1)))
+	}
 	return e
 }
 

@@ -27,7 +27,7 @@ func (x *exchange) receivePush() error {
 	// If a connection closes before a byte of the answer, Git's HTTP library
 	// silently sends the push again, and it could apply twice. So the headers are
 	// flushed as soon as the request has ended, which is before its entry is proposed.
-	raw, report := x.rawBody(), &report{w: x.w}
+	raw, report := x.rawBody(), &report{w: x.w, held: x.mayRedirectPost()}
 	raw.atEnd = report.begin
 	defer report.stop()
 	body, err := x.decodePush(raw)
@@ -35,8 +35,14 @@ func (x *exchange) receivePush() error {
 		return x.refuseUnread(err, report)
 	}
 	c, err := x.push(bufio.NewReader(body), report)
-	x.pushed, x.pushErr = len(c.updates) > 0, err
 	_, _ = io.CopyN(io.Discard, raw, maxDrainBytes)
+	if ambiguous, ok := errors.AsType[*access.Ambiguous](err); ok && ambiguous.IfGivenUp && x.mayRedirectPost() {
+		report.stop()
+		x.redirectPost(ambiguous)
+		return nil
+	}
+	_ = report.release() // The next write will fail too.
+	x.pushed, x.pushErr = len(c.updates) > 0, err
 	switch {
 	case err == nil:
 		return report.accept(c)
@@ -79,6 +85,14 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 		if err := x.Gate.CheckUnread(x.ctx); err != nil {
 			return c, err
 		}
+	}
+	if x.mayRedirectPost() && !c.lands() {
+		if err := x.caller.CheckAmbiguous(x.ctx, push.Request{Updates: c.updates, Options: c.options}); err != nil {
+			return c, err
+		}
+	}
+	if err := report.release(); err != nil {
+		return c, err
 	}
 	if c.lands() {
 		return c, x.land(c, identity, body, report)

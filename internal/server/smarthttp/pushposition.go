@@ -24,7 +24,8 @@ import (
 //   - in the URL, to which the listing is otherwise redirected (pushredirect.go);
 //   - in a push option, which the user is told to give if those have failed and it matters.
 //
-// Every POST that has none is doubted, whoever sent it, unless its URL ends in "/~".
+// Every POST that has none is doubted, whoever sent it, unless its URL ends in "/~". If the only doubt is
+// whether its client still waits, an HTTP library is asked that by a redirect of the POST itself.
 
 // sinceOption and an origin make that option.
 const sinceOption = "kedge-since="

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
@@ -120,6 +121,17 @@ func (x *exchange) redirect(location string) {
 	x.w.Header().Set("Location", location)
 	x.w.Header().Set("Cache-Control", "no-store")
 	x.w.ResponseWriter.WriteHeader(http.StatusFound)
+}
+
+// mayRedirectPost reports whether a POST has no position, and its client would post it again to a URL that has one.
+func (x *exchange) mayRedirectPost() bool {
+	return x.origin == nil && x.seal == nil && !x.direct && reply.Reposts(x.r) && !isStockGit(x.r)
+}
+
+// redirectPost refuses a push in such a way that its client repeats it, unless it has given it up.
+func (x *exchange) redirectPost(a *access.Ambiguous) {
+	x.w.Header().Set("Location", fmt.Sprintf("~%d-%.12s/%s", a.Position, wal.NewNonce(), receivePack))
+	http.Error(x.w.ResponseWriter, a.Error()+"; if you mean it, follow this redirect", http.StatusTemporaryRedirect)
 }
 
 // ownURL returns as much of the URL that a request's client used as that client needs in a redirect.

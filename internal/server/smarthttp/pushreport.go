@@ -21,12 +21,29 @@ type report struct {
 	w       *answer
 	timer   *time.Timer
 	stopped bool
+	// held puts the headers off, and due says that they were to be sent meanwhile.
+	held, due bool
 }
 
 // begin sends the headers.
 func (r *report) begin() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.held {
+		r.due = true
+		return nil
+	}
+	return r.w.flush()
+}
+
+// release ends the hold on the headers.
+func (r *report) release() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.held = false
+	if !r.due {
+		return nil
+	}
 	return r.w.flush()
 }
 
