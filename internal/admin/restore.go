@@ -41,7 +41,7 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 	if err != nil || done.New == done.Old {
 		return done, err
 	}
-	if err = r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, nil, emptyPack()); err == nil {
+	if err = r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, []string{wal.KeepNamesakesOption}, emptyPack()); err == nil {
 		return done, nil
 	}
 	if errors.Is(err, errRefused) {

@@ -105,8 +105,9 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 	})
 	s.conns = s.flow.Guard(web, s.identify)
 	if counted := web.ConnContext; s.OwnConnections {
+		pools := new(smarthttp.Pools)
 		web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-			return smarthttp.OwnConnection(counted(ctx, conn))
+			return pools.OwnConnection(counted(ctx, conn), conn.RemoteAddr())
 		}
 	}
 	web.Handler = guard.Handler(web.Handler)

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 func TestLatePushToAURLThatAsksForNoPositionIsRefused(t *testing.T) {
@@ -81,7 +83,32 @@ func TestPrunedRefsOutliveTheDeletionOfMostOthers(t *testing.T) {
 	createRefs(t, c, "acme/web", "refs/heads/old/%d", 3800, r.ID("main"))
 	pruned := c.Clone(t, "--bare", remote+"/active")
 	r.Git("push", "-q", "--prune", remote, "refs/heads/old/*:refs/heads/old/*")
-	_, _ = pruned.Try(nil, "push", "--mirror", remote+"/active") // It may be refused.
+	pruned.Fails("fetch it by name first", "push", "--mirror", remote+"/active")
+	checkRef(t, r, remote, "refs/heads/idle/7", "main")
+}
+
+// The push comes by another URL than the fetch did, so nothing in it tells of the view.
+func TestMirrorPushAfterAPruneThroughTheActiveViewDeletesNothing(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	createRefs(t, c, "acme/web", "refs/heads/idle/%d", 5000, r.ID("main"))
+	mirror := c.Clone(t, "--mirror", remote)
+	mirror.Git("fetch", "--prune", remote+"/active", "+refs/heads/*:refs/heads/*")
+	mirror.Fails("push to URL/only/refs", "push", "--mirror", remote)
+	checkRef(t, r, remote, "refs/heads/idle/7", "main")
+	r.Git("push", remote, ":idle/1")
+	mirror.Git("push", "-q", "--mirror", remote+"/only/refs")
+}
+
+func TestMirrorPushAfterAReadersPruneDeletesNothing(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	remote := s.Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	createRefs(t, c, "acme/web", "refs/heads/idle/%d", 4100, r.ID("main"))
+	reader := c.Mint(auth.Grant{Subject: "reader", Access: auth.Read})
+	_, _ = c.Clone(t, "--bare", testcluster.WithToken(s.URL+"/acme/web.git/active", reader)).Try(nil, "push", "-q", "--mirror", remote) // It may be refused.
 	knownbug.ShowsIf(t, "prune-through-the-active-view", r.Listed(remote)["refs/heads/idle/7"] == "", "the idle branches are gone")
 }
 
@@ -89,8 +116,24 @@ func TestProtocolV0DeletesAnIdleBranchThatItHasFetched(t *testing.T) {
 	c := start(t, config{})
 	remote := c.Servers[0].Remote("acme/web")
 	r := seed(t, c, remote, files{"f": "1"})
+	other := c.Clone(t, remote)
+	fetchAndDelete := func(branch string) error {
+		other.Git("-c", "protocol.version=0", "fetch", remote+"/active", branch)
+		_, err := other.Try(nil, "push", remote+"/active", ":"+branch)
+		return err
+	}
 	createRefs(t, c, "acme/web", "refs/heads/idle/%d", 2100, r.ID("main"))
-	r.Git("-c", "protocol.version=0", "fetch", remote+"/active", "idle/1")
-	_, err := r.Try(nil, "push", remote+"/active", ":idle/1")
-	knownbug.ShowsAs(t, "v0-cannot-delete-an-idle-branch", err, "fetch it by name first")
+	if err := fetchAndDelete("idle/1"); err != nil {
+		t.Errorf("in a repository that has always been listed whole: %v", err)
+	}
+	r.Commit(files{"f": "2"})
+	r.Git("push", remote, "main:brief")
+	createRefs(t, c, "acme/web", "refs/heads/ahead/%d", 2100, r.ID("main"))
+	r.Git("push", remote, ":brief")
+	if err := fetchAndDelete("ahead/1"); err != nil {
+		t.Errorf("after a fetch that brought its commit: %v", err)
+	}
+	t.Run("with nothing to fetch", func(t *testing.T) {
+		knownbug.ShowsAs(t, "v0-cannot-delete-an-idle-branch", fetchAndDelete("idle/2"), "fetch it by name first")
+	})
 }

@@ -39,18 +39,6 @@ func TestLatePushThroughAPoolingProxyIsRefusedDespiteOwnConnections(t *testing.T
 	knownbug.ShowsIf(t, "own-connections-behind-a-pool", r.Listed(remote)["refs/heads/topic"] == "", "the branch is gone")
 }
 
-// The push comes by another URL than the fetch did, so nothing in it tells of the view.
-func TestMirrorPushAfterAPruneThroughTheActiveViewDeletesNothing(t *testing.T) {
-	c := start(t, config{})
-	remote := c.Servers[0].Remote("acme/web")
-	r := seed(t, c, remote, files{"f": "1"})
-	createRefs(t, c, "acme/web", "refs/heads/idle/%d", 5000, r.ID("main"))
-	mirror := c.Clone(t, "--mirror", remote)
-	mirror.Git("fetch", "--prune", remote+"/active", "+refs/heads/*:refs/heads/*")
-	mirror.Try(nil, "push", "--mirror", remote)
-	knownbug.ShowsIf(t, "prune-through-the-active-view", r.Listed(remote)["refs/heads/idle/7"] == "", "the idle branches are gone")
-}
-
 func TestHelperThatGoesByPathGivesItsTokenToAPush(t *testing.T) {
 	c := start(t, config{})
 	s := c.Servers[0]

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -296,4 +298,24 @@ func TestPushTakesNoPositionFromAnotherTokensListing(t *testing.T) {
 	checkSays(t, heldPost{request: []byte(listing)}.sendOn(pooled), "refs/heads/topic")
 	checkSays(t, late.sendOn(pooled), "late copy")
 	checkRef(t, r, remote, "refs/heads/topic", "main")
+}
+
+func TestPoolingProxyIsNoticedDespiteOwnConnections(t *testing.T) {
+	c := start(t, config{Servers: 1, Flags: []string{"--own-connections"}})
+	s := c.Servers[0]
+	pool := &http.Transport{MaxConnsPerHost: 1}
+	defer pool.CloseIdleConnections()
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Transport: pool, Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", s.Address
+		body, _ := io.ReadAll(r.In.Body) // An answer that begins early would close it.
+		r.Out.Body = io.NopCloser(bytes.NewReader(body))
+	}})
+	defer proxy.Close()
+	remote := testcluster.WithToken(proxy.URL+"/acme/web.git", c.Token)
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Git("push", remote, "main:topic")
+	late := holdPost(t, c, r, ":topic")
+	r.Git("push", remote, ":topic")
+	r.Git("push", remote, "main:topic")
+	checkSays(t, late.sendOn(holdPost(t, c, r, "main:other").upstream), "changed back")
 }

@@ -9,6 +9,9 @@ import (
 
 // An alias is a ref with a name by which a clone knows a branch, such as origin/main or HEAD. The log's rules for them are of format 7.
 
+// KeepNamesakesOption is the push option with which an administrator makes a protected branch beside its alias. Before format 8 none was needed.
+const KeepNamesakesOption = "keep-namesakes"
+
 // headAliases stand for the default branch. Any protected branch can become that.
 var headAliases = []string{
 	"refs/HEAD", "refs/origin", "refs/origin/HEAD",
@@ -41,10 +44,9 @@ func (n Namesakes) forbidAlias(name string, present *refs.Map) (bool, error) {
 }
 
 // forbidBehindAlias reports whether a new ref is a protected branch for which an alias has been planted.
-// An administrator may make one, as an import or a restore does.
 func (n Namesakes) forbidBehindAlias(name string, before, after *refs.Map) (bool, error) {
 	short, isBranch := strings.CutPrefix(name, branchPrefix)
-	if n.admin || !isBranch || !(Settings{Protections: n.all}).Guards(name) {
+	if !isBranch || !(Settings{Protections: n.all}).Guards(name) {
 		return false, nil
 	}
 	for _, folder := range slices.Concat(aliasFolders, []string{tagPrefix + "origin/", tagPrefix + "remotes/origin/"}) {

@@ -33,7 +33,8 @@ type Facts struct {
 	// Expired is the position up to which events are no longer retained.
 	Expired Position `cbor:"12,keyasint,omitempty"`
 	// Past has the retained events before Born, if the repository was undeleted.
-	Past Past `cbor:"120,keyasint,omitempty"`
+	Past     Past     `cbor:"120,keyasint,omitempty"`
+	Listings Listings `cbor:"410,keyasint,omitempty"`
 
 	LFS Catalog `cbor:"110,keyasint,omitzero"`
 }

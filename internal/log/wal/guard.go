@@ -23,6 +23,8 @@ type Guard struct {
 	source git.ID
 	// standIns turns on format 7's rules for the refs that Git uses in place of a protected one. Only a push can break them.
 	standIns bool
+	// warnsAdmin refuses even an administrator a protected branch behind an alias, since anyone may have made that.
+	warnsAdmin bool
 }
 
 func (s *State) guardOfPush(actor string, rights DefaultBranchRights) Guard {
@@ -60,8 +62,11 @@ func (g Guard) Judge(u Update, before, after *refs.Map) (Code, error) {
 		if alias, err := g.namesakes.forbidAlias(u.Name, after); alias || err != nil {
 			return ProtectedFromShadow, err
 		}
-		if planted, err := g.namesakes.forbidBehindAlias(u.Name, before, after); planted || err != nil {
+		switch planted, err := g.namesakes.forbidBehindAlias(u.Name, before, after); {
+		case err != nil, planted && !g.namesakes.admin:
 			return ProtectedFromShadow, err
+		case planted && g.warnsAdmin:
+			return ProtectedFromShadow, nil
 		}
 	}
 	checked := cmp.Or(u.Peeled, u.New)

@@ -109,6 +109,7 @@ func (p *Push) guard(s *State, e *Entry) (Guard, bool) {
 	if !claims || (m == nil && e.Format < Format7) {
 		g := s.guardOfPush(e.Actor, p.Rights)
 		g.standIns = e.Format >= Format7
+		g.warnsAdmin = e.Format >= Format8 && !slices.Contains(p.Options, KeepNamesakesOption)
 		return g, true
 	}
 	if m == nil || m.State != MirrorActive || p.Rights != MayChangeDefault || !slices.Contains(p.Options, m.Option()) {

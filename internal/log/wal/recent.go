@@ -73,6 +73,8 @@ type Touch struct {
 	// Bases are commits that Writer has fetched without their history. They may not exist.
 	Writer Writer   `cbor:"3,keyasint,omitzero"`
 	Bases  []git.ID `cbor:"4,keyasint,omitempty"`
+	// Shortened, from format 8 on, says that the actor is being given a list that leaves out branches or tags.
+	Shortened bool `cbor:"410,keyasint,omitempty"`
 }
 
 func (n *Touch) apply(s *State, e *Entry) (Verdict, error) {
@@ -82,6 +84,9 @@ func (n *Touch) apply(s *State, e *Entry) (Verdict, error) {
 			return Verdict{}, err
 		}
 		s.Recent.note(&RecentRef{Name: name, ID: ref.ID, Actor: e.Actor, Used: s.Position})
+	}
+	if n.Shortened && s.Life == Alive {
+		s.Listings = ListingsShortened
 	}
 	s.Recent.addPrefixes(e, n.Prefixes)
 	for _, id := range n.Bases[:min(len(n.Bases), maxWriterBases)] {

@@ -88,6 +88,7 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 		if e.Format >= Format7 && s.Born == born && branch != "" && s.DefaultBranch != branch {
 			s.noteFormerDefault(branch)
 		}
+		s.noteListings(e)
 		verdict.Position = s.Position
 		s.receipts.add(ofEntries, e.ID.Stamp, row{id: e.ID.key(), verdict: verdict})
 	case Forgotten:

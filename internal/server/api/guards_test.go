@@ -2,10 +2,7 @@ package api
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
-
-	"kedge.dev/kedge/internal/base/knownbug"
 )
 
 func TestUndeleteKeepsTheEventsThatGuardsRead(t *testing.T) {
@@ -78,12 +75,15 @@ func TestPlantedTagIsNoRelease(t *testing.T) {
 func TestAdministratorBringsABranchAfterItsAlias(t *testing.T) {
 	a, _, _, first, second := protectedWeb(t, `[{"pattern": "dev", "no_force": true}]`)
 	a.ok(postRefs, creating("origin/dev", first))
-	a.ok(postRefs, creating("dev", second))
+	a.ok(postRefs, keepingNamesakes(creating("dev", second)))
 }
 
 func TestAdministratorIsToldOfAPlantedAlias(t *testing.T) {
 	a, _, agent, first, second := protectedWeb(t, `[{"pattern": "stable-*", "no_force": true}]`)
 	agent.ok(postRefs, creating("origin/stable-1", second))
-	status, _ := a.try(postRefs, creating("stable-1", first))
-	knownbug.ShowsIf(t, "administrator-branches-behind-an-alias", status == http.StatusOK, "the branch was made beside a writer's alias")
+	a.fails("protected", postRefs, creating("stable-1", first))
+	a.fails("protected", "POST "+web+"/commits", `{"branch": "stable-1", "base": "main", "message": "m", "files": [{"path": "new", "content": "x"}]}`)
+	agent.fails("protected", postRefs, keepingNamesakes(creating("stable-1", first)))
 }
+
+func keepingNamesakes(change string) string { return `{"options": ["keep-namesakes"], ` + change[1:] }

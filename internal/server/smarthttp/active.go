@@ -14,8 +14,7 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-// activeRefs is how many of the refs that were used last are in the active view.
-const activeRefs = 4096
+const activeRefs = wal.ActiveRefs
 
 // shortens reports whether the caller's lists are those of the active view. Someone must
 // have chosen that, and a view of a prefix comes first.
@@ -25,9 +24,10 @@ func (x *exchange) shortens(s *wal.State) bool {
 }
 
 // mayHideIdleRefs reports whether those lists can leave out a branch or a tag, or could before some deletions.
-// A push does not say when its client fetched, so this holds until half of the refs have gone.
+// A push does not say when its client fetched, so if the log does not know, this holds until half of the refs have gone.
 func (x *exchange) mayHideIdleRefs(s *wal.State) bool {
-	return x.shortens(s) && s.RefStats.BranchesAndTags > activeRefs/2
+	mayHave := s.Listings == wal.ListingsUnknown && s.RefStats.BranchesAndTags > activeRefs/2
+	return x.shortens(s) && (mayHave || s.Listings == wal.ListingsShortened)
 }
 
 // activeView returns the answer to a request for some prefixes. Git asks for all branches, all
@@ -153,10 +153,13 @@ func (x *exchange) checkPruned(updates []wal.Update) error {
 		return nil
 	}
 	return x.caller.WithSnapshot(x.ctx, x.caller.ReadToWrite, nil, func(s *replica.Snapshot) error {
-		if s.Life != wal.Alive || !x.mayHideIdleRefs(s.State) || s.Settings.ListAllOnPush {
+		if s.Life != wal.Alive {
 			return nil
 		}
 		listed := newShortList(viewedRepo{x.ctx, s, x.view}, nil, recency{})
+		if !x.mayHideIdleRefs(s.State) || s.Settings.ListAllOnPush {
+			return listed.checkSomeAreSpared(updates)
+		}
 		for i, u := range updates {
 			// A fetch asks for any other ref by a prefix that is listed whole.
 			if !deletes(u) || !wal.IsBranchOrTag(u.Name) {
@@ -173,9 +176,51 @@ func (x *exchange) checkPruned(updates []wal.Update) error {
 	})
 }
 
+// checkSomeAreSpared is checkPruned for a push that shows no sign of the view, though its client may have fetched through it.
+// A prune drops every idle branch, or every idle tag. The refs of a mirror are not another's to delete.
+func (l shortList) checkSomeAreSpared(updates []wal.Update) error {
+	if l.snapshot.Listings != wal.ListingsShortened {
+		return nil
+	}
+	deleted := make(map[string]bool)
+	for _, u := range updates {
+		m := l.snapshot.Settings.Mirror
+		deleted[u.Name] = u.New.IsZero() && (m == nil || m.State != wal.MirrorActive || !m.Covers(u.Name))
+	}
+	for _, prefix := range []string{"refs/heads/", "refs/tags/"} {
+		deletesIdle := func(u wal.Update) bool {
+			return deleted[u.Name] && strings.HasPrefix(u.Name, prefix) && l.isIdle(u.Name)
+		}
+		if !slices.ContainsFunc(updates, deletesIdle) {
+			continue
+		}
+		if spares, err := l.hasIdleBesides(prefix, deleted); err != nil {
+			return err
+		} else if !spares {
+			return &push.Refusal{Update: push.AllUpdates, Reason: "this deletes every idle ref under " + prefix + ", as after a prune " +
+				"through the active view; if you mean it, push to URL/only/refs"}
+		}
+	}
+	return nil
+}
+
+// hasIdleBesides passes over no more refs than are deleted, pinned or active.
+func (l shortList) hasIdleBesides(prefix string, deleted map[string]bool) (bool, error) {
+	for ref, err := range l.viewedRepo.Refs(prefix, "") {
+		if err != nil || (!deleted[ref.Name] && l.isIdle(ref.Name)) {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+func (l shortList) isIdle(name string) bool {
+	return !l.whole.has(name) && !isActive(l.snapshot.State, name)
+}
+
 // leavesOut reports whether a ref exists, and is neither active nor in a range that is listed whole.
 func (l shortList) leavesOut(name string) (bool, error) {
-	if l.whole.has(name) || isActive(l.snapshot.State, name) {
+	if !l.isIdle(name) {
 		return false, nil
 	}
 	_, exists, err := l.Ref(name)

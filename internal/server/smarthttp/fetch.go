@@ -109,6 +109,7 @@ func (x *exchange) fetch() error {
 			return err
 		}
 		if x.shortens(s.State) {
+			x.toucher().logShortened(s.State)
 			repo = activeView(x.viewOf(s), request.Prefixes)
 		}
 		return x.list(s, repo, serve)

@@ -78,11 +78,14 @@ type exchange struct {
 func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
 	x := &exchange{Handler: h, Route: route, ctx: r.Context(), r: r, w: newAnswer(w, route)}
 	begun := time.Now()
+	x.noticePool()
 	err := x.serve()
 	x.countPush(begun, err)
 	if err != nil {
 		x.fail(err)
+		return
 	}
+	x.noteListed()
 }
 
 // An endpoint is one of Git's four requests.

@@ -1,7 +1,6 @@
 package smarthttp
 
 import (
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"net/http"
@@ -70,9 +69,12 @@ var (
 
 // isStockGit reports whether a request is from Git itself. Its User-Agent is a setting, but the headers that it and libcurl add are not.
 func isStockGit(r *http.Request) bool {
+	return stockGit.MatchString(r.UserAgent()) || hasGitsHeaders(r)
+}
+
+func hasGitsHeaders(r *http.Request) bool {
 	asksAsGit := r.Method == http.MethodPost || r.Header.Get("Pragma") == "no-cache"
-	hasItsHeaders := asksAsGit && strings.HasPrefix(r.Header.Get("Accept-Encoding"), "deflate, gzip")
-	return stockGit.MatchString(r.UserAgent()) || (hasItsHeaders && !otherClients.MatchString(r.UserAgent()))
+	return asksAsGit && strings.HasPrefix(r.Header.Get("Accept-Encoding"), "deflate, gzip") && !otherClients.MatchString(r.UserAgent())
 }
 
 // keepsConnection reports whether a client is known to post on the connection of its listing. JGit opens a new one, and go-git shares a pool.
@@ -122,7 +124,10 @@ func (x *exchange) identify(c *commands) (_ wal.Request, err error) {
 
 // A connection remembers its last listing, for one POST.
 type connection struct {
-	last atomic.Pointer[listing]
+	last         atomic.Pointer[listing]
+	listedForGit atomic.Bool
+	pools        *Pools
+	host         string
 }
 
 // A lister is what a POST must share with its listing. Another token shows that the connection is not one client's after all.
@@ -143,11 +148,6 @@ type listing struct {
 }
 
 type connectionKey struct{}
-
-// OwnConnection returns the context for a connection that no proxy shares between clients.
-func OwnConnection(ctx context.Context) context.Context {
-	return context.WithValue(ctx, connectionKey{}, new(connection))
-}
 
 // connection returns nil unless the request's is its client's own. A proxy's header shows
 // that the operator is mistaken about that. The lack of one shows nothing.

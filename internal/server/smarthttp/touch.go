@@ -48,6 +48,9 @@ func (x toucher) logFetchedRefs(s access.Confirmed, request *upload.Request) err
 	}
 	names := request.Prefixes
 	if x.version() < 2 {
+		if listsBranchesAndTags(s.State) && !x.mayHideIdleRefs(s.State) {
+			return nil
+		}
 		var err error
 		if names, err = clonedBranches(x.ctx, s.State, request.Wants()); err != nil {
 			return err
@@ -56,11 +59,25 @@ func (x toucher) logFetchedRefs(s access.Confirmed, request *upload.Request) err
 	return x.touch(s.State, names)
 }
 
+// logShortened has the log remember, once for a repository, that a writer's clone may lack the idle refs.
+func (x toucher) logShortened(s *wal.State) {
+	isNews := s.Listings != wal.ListingsShortened && s.RefStats.BranchesAndTags > activeRefs
+	if !isNews || x.caller.Format() < wal.Format8 || x.caller.Require(auth.Write) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(x.ctx, baseGrace)
+	defer cancel()
+	if _, err := x.caller.Propose(ctx, s, wal.Entry{Touch: &wal.Touch{Shortened: true}}); err != nil {
+		// A store that takes no writes still serves fetches. The next one tries again.
+		x.Log.WarnContext(x.ctx, "cannot log a touch", "repo", x.repo, "error", err)
+	}
+}
+
 // clonedBranches finds the branches that a fetch in protocol v0 may be of. It lists every
 // ref and then asks for a commit, so it never names the one it wants. The search costs less
 // than that listing did.
 func clonedBranches(ctx context.Context, s *wal.State, wants []git.ID) (names []string, err error) {
-	if len(wants) > maxCloneWants || listsBranchesAndTags(s) {
+	if len(wants) > maxCloneWants {
 		return nil, nil
 	}
 	wants = slices.Clone(wants)
