@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 
 	strict "github.com/go-json-experiment/json"
@@ -67,6 +68,8 @@ type Client struct {
 	HTTP *http.Client
 	// seen, unless nil, has the Date of one call's last answer.
 	seen *string
+	// source, unless nil, is the second repository that one call reads.
+	source *source
 }
 
 // forOneCall returns a copy that dates its requests, so that a server can tell when one that may race has grown old.
@@ -74,6 +77,36 @@ func (c *Client) forOneCall() *Client {
 	dated := *c
 	dated.seen = new("")
 	return &dated
+}
+
+// A source is what a fork or a merge takes from. Its position comes with the target's, or else is zero.
+type source struct {
+	repo     string
+	position uint64
+}
+
+// from returns a copy for one call that has a source, unless that is empty.
+func (c *Client) from(repo string) *Client {
+	if repo == "" {
+		return c
+	}
+	with := *c
+	with.source = &source{repo: repo}
+	return &with
+}
+
+func (s *source) tell(request http.Header) {
+	if s != nil && s.position > 0 {
+		request.Set("Kedge-Source-Position", strconv.FormatUint(s.position, 10))
+	} else if s != nil {
+		request.Set("Kedge-Source", (&url.URL{Path: s.repo}).EscapedPath())
+	}
+}
+
+func (s *source) hear(answer http.Header) {
+	if s != nil && s.position == 0 {
+		s.position, _ = strconv.ParseUint(answer.Get("Kedge-Source-Position"), 10, 64) // There may be none.
+	}
 }
 
 // Open sends a request to a path under /api/v1/, with a body in JSON unless
@@ -109,7 +142,11 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
+	c.source.tell(request.Header)
 	response, err := redirect.Do(c.HTTP, request)
+	if err == nil {
+		c.source.hear(response.Header)
+	}
 	if err == nil && c.seen != nil {
 		*c.seen = cmp.Or(response.Header.Get("Date"), *c.seen)
 	}

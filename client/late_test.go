@@ -107,5 +107,45 @@ func TestForkTakesOneRequestOfItsSource(t *testing.T) {
 	k, requests := startWithWeb(t), new(tally)
 	k.HTTP = &http.Client{Transport: requests}
 	succeed(t, k.Fork(t.Context(), "acme/web", "ann/web"))
-	knownbug.ShowsIf(t, "forks-count-twice-against-a-limit", *requests > 1, "the source got more than one request")
+	if *requests > 1 {
+		t.Errorf("the source got %d requests; want one", *requests)
+	}
+}
+
+// A beforePost runs while a change is on its way.
+type beforePost func()
+
+func (happen beforePost) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPost {
+		happen()
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestHeldLandingFromAForkTakesNothingLater(t *testing.T) {
+	ctx, k := t.Context(), startWithWeb(t)
+	commit := func(repo, path string) string {
+		done, err := k.Commit(ctx, repo, client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: path, Content: []byte("x")}}})
+		succeed(t, err)
+		return done.ID
+	}
+	landAfter := func(happen func()) (client.Committed, error) {
+		held := *k
+		held.HTTP = &http.Client{Transport: beforePost(happen)}
+		return held.Land(ctx, "acme/web", client.Landing{SourceRepo: "ann/web", Source: "main", Target: "main", Strategy: "fast-forward"})
+	}
+	commit("acme/web", "first")
+	succeed(t, k.Fork(ctx, "acme/web", "ann/web"))
+	meant := commit("ann/web", "meant")
+	if landed, err := landAfter(func() { commit("ann/web", "unfinished") }); err != nil || landed.ID != meant {
+		t.Errorf("%s has landed (%v); want %s", landed.ID, err, meant)
+	}
+	_, err := landAfter(func() {
+		succeed(t, k.Delete(ctx, "ann/web"))
+		succeed(t, k.Fork(ctx, "acme/web", "ann/web"))
+		commit("ann/web", "of a stranger")
+	})
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "moved" {
+		t.Errorf("a landing from a later fork of the name gets %v; want moved", err)
+	}
 }

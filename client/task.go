@@ -46,12 +46,18 @@ func (c *Client) Create(ctx context.Context, repo string) error {
 // CallToCreate is [Call] for a route that gives a name a repository. The request does nothing once the name has had another.
 // Nor does a fork or an undelete take a later repository of its source's name.
 func CallToCreate[T any](ctx context.Context, c *Client, repo, method, path string, body any) (answer T, _ error) {
+	from := subjectOf(path)
+	if from != path && from != "repos/"+repo {
+		c = c.from(strings.TrimPrefix(from, "repos/"))
+	}
 	now, isFree, err := c.position(ctx, repo)
 	if err != nil {
 		return answer, err
 	}
 	var source struct{ Position uint64 }
-	if from := subjectOf(path); from != path && from != "repos/"+repo {
+	if c.source != nil && c.source.position > 0 {
+		source.Position = c.source.position
+	} else if c.source != nil {
 		source, err = Call[struct{ Position uint64 }](ctx, c, http.MethodGet, from, nil, nil)
 		// If the token does not cover the source, the request itself is refused with a better reason.
 		if refusal, ok := errors.AsType[*Error](err); ok && (refusal.Position > 0 || refusal.Code == "forbidden") {
@@ -241,7 +247,7 @@ func (c *Client) Commit(ctx context.Context, repo string, commit Commit) (Commit
 // Land merges on the server, and tries again as Commit does. A conflict is an [*Error] that has the paths.
 func (c *Client) Land(ctx context.Context, repo string, landing Landing) (Committed, error) {
 	landing.Key = cmp.Or(landing.Key, rand.Text())
-	return c.change(ctx, repo, "merges", landing)
+	return c.from(landing.SourceRepo).change(ctx, repo, "merges", landing)
 }
 
 // change repeats a request until it is answered. Until then, any attempt may have applied.

@@ -25,6 +25,8 @@ interface Call {
   content?: Blob;
   /** The caller has named no position, so the client's own only dates the request. */
   mayRace?: boolean;
+  /** The repository which is forked or merged from. One call's requests share this. */
+  source?: { repo: string; position?: string | null };
 }
 
 function withDefault(call: Call, parameter: string, value: unknown): Call {
@@ -93,6 +95,8 @@ export class Transport {
     if (call.guard === "key") headers.set("Idempotency-Final", "true");
     if (call.mayRace) headers.set("Kedge-May-Race", "true");
     if (call.mayRace) headers.set("Kedge-Seen-At", this.#seen);
+    if (call.source) headers.set("Kedge-Source", call.source.repo.split("/").map(encode).join("/"));
+    if (call.source?.position) headers.set("Kedge-Source-Position", call.source.position);
     const response = await this.#fetch(`${this.server}/api/v1/${target(call)}`, {
       method: call.method,
       headers,
@@ -102,6 +106,7 @@ export class Transport {
       redirect: "manual",
     });
     this.#seen = response.headers.get("Date") ?? this.#seen;
+    if (call.source) call.source.position ??= response.headers.get("Kedge-Source-Position");
     if (response.ok) return response;
     const failure = (await response.json().catch(() => undefined)) as Partial<types.Failure> | undefined;
     if (failure?.error?.code && failure.error.status) throw new KedgeError(failure.error);
@@ -132,6 +137,7 @@ export class Transport {
       case "key":
         if (call.body?.dry_run) return this.#once({ ...call, guard: "harmless" });
         call = { ...call, body: { ...call.body, idempotency_key: call.body?.idempotency_key ?? randomUUID() } };
+        if (call.body?.source_repo) call.source = { repo: String(call.body.source_repo) };
         return this.#untilAnswered({ ...call, mayRace: namesNoPosition });
       case "repeat":
         return this.#untilAnswered(call);
@@ -140,10 +146,14 @@ export class Transport {
         break;
       case "free_since": {
         const repo = String(call.body?.name ?? call.names.repo);
+        if (call.path.startsWith("repos/{repo}/") && repo !== call.names.repo && namesNoPosition) {
+          call = { ...call, source: { repo: String(call.names.repo) } };
+        }
         const { position, isFree } = await this.#position({ ...call, names: { repo } });
         call = withDefault(call, "free_since", position);
-        if (call.path.startsWith("repos/{repo}/") && repo !== call.names.repo && namesNoPosition) {
-          call = withDefault(call, "since", (await this.#position(call)).position || (await this.#describe(call)));
+        if (call.source) {
+          const since = call.source.position || (await this.#position(call)).position || (await this.#describe(call));
+          call = withDefault(call, "since", since);
         }
         if (!isFree) return send(); // Every copy of it must be refused.
       }
@@ -159,9 +169,9 @@ export class Transport {
   }
 
   /** Shared hooks and limits belong to no repository, and their lists have positions of their own. */
-  async #describe({ path: changed, names, options: { signal } }: Call): Promise<number> {
+  async #describe({ path: changed, names, options: { signal }, source }: Call): Promise<number> {
     const path = "repo" in names ? "repos/{repo}" : changed;
-    const call: Call = { method: "GET", path, guard: "harmless", names, options: { signal } };
+    const call: Call = { method: "GET", path, guard: "harmless", names, options: { signal }, source };
     return (await this.#once<types.Repo>(call)).position;
   }
 

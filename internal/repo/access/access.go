@@ -38,6 +38,8 @@ type Request struct {
 	// MayDelete says that the request may turn out only to delete, which no limit refuses. If
 	// it is over a rate, it is left to [Caller.Push] to refuse whatever else it does.
 	MayDelete bool
+	// counted says that it has been counted against the rates, as a request for another repository.
+	counted bool
 }
 
 // A Cause is the kind of a denial.
@@ -210,6 +212,24 @@ func (g *Gate) PositionToSeal(ctx context.Context, repo wal.Repo) (wal.Position,
 
 // UnknownPosition is more than any log reaches.
 const UnknownPosition wal.Position = 1<<48 - 1
+
+// PositionOfSource returns that of a second repository, which the caller may read and is about to fork or merge from.
+// It is that request which counts against the source's owner, and not this one.
+func (c *Caller) PositionOfSource(ctx context.Context, repo wal.Repo) (wal.Position, error) {
+	source, err := c.door.gate.Authorize(ctx, Request{Token: c.request.Token, OnlyReads: true, counted: true}, repo, auth.Read)
+	if err != nil {
+		return 0, err
+	}
+	defer source.Close()
+	head, err := source.door.confirmHead(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if alive, err := head.Index.Alive(ctx, repo, source.door.replica.ReadFile); !alive || err != nil {
+		return 0, cmp.Or(err, error(ErrNotFound))
+	}
+	return head.Index.Position, nil
+}
 
 // AlsoRead returns the same request's caller of a second repository, who must be closed.
 // One of the two snapshots must wait for the other, so both callers are bound now.

@@ -36,6 +36,9 @@ func overLimit(err error) error {
 func (g *Gate) CountRequest(token *auth.Grant) error { return overLimit(g.Limits.Request(token, "")) }
 
 func (c *Caller) countRequest() error {
+	if c.request.counted {
+		return nil
+	}
 	c.overRate = overLimit(c.door.gate.Limits.Request(c.door.token, c.Repo()))
 	if c.request.MayDelete {
 		return nil

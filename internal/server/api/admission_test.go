@@ -280,6 +280,6 @@ func TestCopyOfAMergeFromAForksAncestorLandsNoLaterCommit(t *testing.T) {
 	a.ok("POST repos/acme/fork/commits", `{"branch": "next", "base": "fix", "message": "m", "files": [{"path": "unfinished", "content": "x"}]}`)
 	landed := call[Committed](a, request, body)
 	a.ok("POST repos/acme/fork/commits", commitBody("next", "more", "x"))
-	a.try(request, body)
-	knownbug.ShowsIf(t, "late-merge-from-a-fork", a.value("main") != landed.ID, "main has what the source gained afterwards")
+	a.fails("moved", request, body)
+	equal(t, "main", a.value("main"), landed.ID)
 }

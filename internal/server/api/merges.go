@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
@@ -75,12 +76,19 @@ func createMerge(x *exchange) error {
 			return unreadable
 		}
 	}
+	sourceSince, err := x.position("since")
+	if source != x.caller {
+		sourceSince, err = sourcePosition(x)
+	}
+	if err != nil {
+		return err
+	}
 	var result land.Result
 	landFrom := func(r *browse.Repository) error {
 		revision := cmp.Or(landing.WaitingRef, request.Source)
 		commit, err := r.Resolve(revision)
-		if err == nil && source == x.caller {
-			commit, err = sourceAsMeant(x, r, revision, commit, x.mayRace() && !request.WaitForChecks)
+		if err == nil {
+			commit, err = sourceAsMeant(r, sourceSince, revision, commit, x.mayRace() && !request.WaitForChecks)
 		}
 		if err != nil {
 			return err
@@ -102,10 +110,16 @@ func createMerge(x *exchange) error {
 			err = landFrom(r)
 		default:
 			err = browse.Read(x.ctx, source, 0, func(fork *browse.Repository) error {
-				if err := checkForksSource(x, r, fork, request); err != nil {
-					return err
+				if sourceSince == 0 {
+					if err := checkForksSource(x, r, fork, request); err != nil {
+						return err
+					}
 				}
-				return landFrom(fork)
+				err := landFrom(fork)
+				if moved, ok := errors.AsType[*Error](err); ok && moved.Position > 0 {
+					moved.Position = uint64(r.Position) // An answer's position is the target's.
+				}
+				return err
 			})
 		}
 		return accepted(result.Position, result.ID), c.explain(err)
@@ -129,10 +143,12 @@ func createMerge(x *exchange) error {
 
 // sourceAsMeant keeps a request that names a position from landing what its source has gained since.
 // If it may race it lands what the source was then, and otherwise it is refused.
-func sourceAsMeant(x *exchange, r *browse.Repository, revision string, now browse.Commit, mayRace bool) (browse.Commit, error) {
-	since, _ := x.position("since") // bind has checked it.
+func sourceAsMeant(r *browse.Repository, since wal.Position, revision string, now browse.Commit, mayRace bool) (browse.Commit, error) {
 	if since == 0 {
 		return now, nil
+	}
+	if r.Now.Log.Deleted > since {
+		return now, sourceMoved(r)
 	}
 	if moved, err := browse.MayHaveMoved(r, revision, since); !moved || err != nil {
 		return now, err
@@ -150,7 +166,7 @@ func sourceMoved(r *browse.Repository) error {
 	return e
 }
 
-// checkForksSource is sourceAsMeant for a source in another log, where the position means nothing. It is known to have
+// checkForksSource is sourceAsMeant for a source in another log, of which no position is named. It is known to have
 // moved only if an earlier value of it has been landed since, as by a copy of this request.
 func checkForksSource(x *exchange, target, fork *browse.Repository, m NewMerge) error {
 	since, _ := x.position("since") // bind has checked it.
@@ -165,6 +181,11 @@ func checkForksSource(x *exchange, target, fork *browse.Repository, m NewMerge) 
 	if err != nil || len(left) == 0 {
 		return err
 	}
+	if i := strings.IndexAny(m.Source, "~^"); i > 0 {
+		if left, err = formerAncestors(fork, m.Source, m.Source[i:], left); err != nil {
+			return err
+		}
+	}
 	var landings []history.Departure
 	for id := range left {
 		landings = append(landings, history.Departure{Ref: m.Target, From: id})
@@ -178,6 +199,21 @@ func checkForksSource(x *exchange, target, fork *browse.Repository, m NewMerge) 
 		}
 	}
 	return nil
+}
+
+// formerAncestors returns the other commits that a revision such as fix~1 named while its ref had some former values.
+func formerAncestors(r *browse.Repository, revision, steps string, values map[git.ID]bool) (map[git.ID]bool, error) {
+	named := make(map[git.ID]bool)
+	for id := range values {
+		if commit, err := r.Resolve(id.String() + steps); err == nil {
+			named[commit.ID] = true
+		} else if !errors.Is(err, browse.ErrNotFound) {
+			return nil, err
+		}
+	}
+	now, err := r.Resolve(revision)
+	delete(named, now.ID)
+	return named, err
 }
 
 // landingOf returns all of a landing but its source.

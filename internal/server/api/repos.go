@@ -51,6 +51,9 @@ type Logged struct {
 
 // describeRepo tells whoever may create a repository that does not exist the position of its name.
 func describeRepo(x *exchange) error {
+	if err := tellSourcePosition(x); err != nil {
+		return err
+	}
 	err := sendRepo(x)
 	if !errors.Is(err, access.ErrNotFound) || x.caller.Require(auth.Write) != nil {
 		return err

@@ -12,6 +12,7 @@ import httpx
 from ._error import KedgeError, is_answer, not_sent, unknown_outcome
 
 MAX_ATTEMPTS = 8
+SOURCE_POSITION = "Kedge-Source-Position"
 FIRST_PAUSE_SECONDS = 0.1
 # A long poll is silent for up to 300 s.
 TIMEOUT = httpx.Timeout(330, connect=10)
@@ -35,11 +36,16 @@ class Request:
     content: bytes | Iterable[bytes] | None = None
     may_race: bool = False
     """The caller has named no position, so the client's own only dates the request."""
+    source: dict[str, str] = field(default_factory=dict)
+    """The headers that name the repository which is forked or merged from. One call's requests share them."""
 
     def with_default(self, parameter: str, value: object) -> "Request":
         if self.query.get(parameter) is not None:
             return self
         return replace(self, query={**self.query, parameter: value})
+
+    def with_source(self, repo: str | None) -> "Request":
+        return replace(self, source={"Kedge-Source": quote(repo, errors="replace")}) if repo else self
 
     def target(self) -> str:
         # Any of these could lead to another repository, or another route, than the caller named.
@@ -99,6 +105,7 @@ class Transport:
     def _bytes(self, request: Request) -> httpx.Response:
         """Send a request once, and return a successful answer with its body unread."""
         headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+        headers.update(request.source)
         if request.guard == "key":
             headers["Idempotency-Final"] = "true"
         if request.may_race:
@@ -111,6 +118,8 @@ class Transport:
         # A redirect may turn a change into a GET, whose success would say nothing of the change.
         response = self._http.send(sent, stream=True, follow_redirects=False)
         self._seen = response.headers.get("Date", self._seen)
+        if request.source and SOURCE_POSITION in response.headers:
+            request.source.setdefault(SOURCE_POSITION, response.headers[SOURCE_POSITION])
         if response.is_success:
             return response
         try:
@@ -144,6 +153,7 @@ class Transport:
         if request.guard == "key" and body.get("dry_run"):
             return self._once(replace(request, guard="harmless"))
         if request.guard == "key":
+            request = request.with_source(body.get("source_repo"))
             body = {"idempotency_key": secrets.token_urlsafe(), **body}
             return self._until_answered(replace(request, body=body, may_race=request.query.get("since") is None))
         names_no_position = request.query.get("since") is None
@@ -156,10 +166,13 @@ class Transport:
             request = request.with_default("since", listed.get("position"))
         if request.guard == "free_since":
             source = request.names.get("repo", "")
-            position, is_free = self._position(body.get("name", source))
+            has_source = request.path.startswith("repos/{repo}/") and body.get("name", source) != source
+            request = request.with_source(source if has_source and names_no_position else None)
+            position, is_free = self._position(body.get("name", source), request.source)
             request = request.with_default("free_since", position)
-            if request.path.startswith("repos/{repo}/") and body.get("name", source) != source and names_no_position:
-                request = request.with_default("since", self._position(source)[0] or self._describe(source))
+            if request.source:
+                since = request.source.get(SOURCE_POSITION) or self._position(source)[0] or self._describe(source)
+                request = request.with_default("since", since)
             if not is_free:
                 return send(request)  # Every copy of it must be refused.
         if request.guard == "repeat":
@@ -172,13 +185,14 @@ class Transport:
         # A busy repository has always changed. Only a caller who is still waiting sends the request that may pass that.
         return self._json(replace(request, guard="none", may_race=True))
 
-    def _describe(self, repo: str) -> int:
-        return int(self._once(Request("GET", "repos/{repo}", "harmless", {"repo": repo}))["position"])
+    def _describe(self, repo: str, source: dict[str, str] | None = None) -> int:
+        request = Request("GET", "repos/{repo}", "harmless", {"repo": repo}, source=source or {})
+        return int(self._once(request)["position"])
 
-    def _position(self, repo: str) -> tuple[int, bool]:
+    def _position(self, repo: str, source: dict[str, str] | None = None) -> tuple[int, bool]:
         """Return the end of a name's log, or 0 if the token does not cover it, and whether the name is free."""
         try:
-            return self._describe(repo), False
+            return self._describe(repo, source), False
         except KedgeError as refusal:
             # A token that one server refuses may still be good on another, so nothing more is sent with it.
             if refusal.code == "unauthenticated" or not is_answer(refusal, 1):
@@ -191,7 +205,7 @@ class Transport:
             try:
                 # All attempts name one position, so that none passes for a new request.
                 if sent == 0:
-                    position, _ = self._position(request.names["repo"])
+                    position, _ = self._position(request.names["repo"], request.source)
                     request = request.with_default("since", position or None)
                 sent += 1
                 return self._once(request)
