@@ -8,10 +8,12 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
+	"kedge.dev/kedge/token"
 )
 
 // A gateway is shown each change first. It passes on those that it does not answer.
@@ -147,5 +149,21 @@ func TestHeldLandingFromAForkTakesNothingLater(t *testing.T) {
 	})
 	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "moved" {
 		t.Errorf("a landing from a later fork of the name gets %v; want moved", err)
+	}
+}
+
+func TestSourcesPositionIsToldOnlyToItsReaders(t *testing.T) {
+	k := startWithWeb(t)
+	narrow, err := k.Narrow(t.Context(), token.Scope{Repos: []string{"ann/*"}}, time.Hour)
+	succeed(t, err)
+	for bearer, want := range map[string]bool{k.Token: true, narrow: false} {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, k.Server+"/api/v1/repos/ann/web", nil)
+		request.Header = http.Header{"Authorization": {"Bearer " + bearer}, "Kedge-Source": {"acme/web"}}
+		response, err := http.DefaultClient.Do(request)
+		succeed(t, err)
+		response.Body.Close()
+		if told := response.Header.Get("Kedge-Source-Position") != ""; told != want || response.StatusCode != http.StatusNotFound {
+			t.Errorf("got %s, with the position: %v; want 404, and %v", response.Status, told, want)
+		}
 	}
 }

@@ -362,7 +362,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Security
 
-1. [An administrator can make a protected branch beside a writer's origin/NAME](bugs/open/administrator-branches-behind-an-alias.md)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
 1. [A move can keep a purged secret in the copy of a forgotten fork](bugs/open/move-misses-a-purge-outside-its-pattern.md)
 1. [A move from a release of format 6 drops its bans](bugs/open/old-release-lists-no-bans.md)
@@ -382,7 +381,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/open/damaged-revocations-need-a-restart.md) (partly fixed)
-1. [A fork takes two of the requests that its source's owner is allowed](bugs/open/forks-count-twice-against-a-limit.md)
 1. [A push fails for an LFS object that its pusher had uploaded to the free name](bugs/open/free-names-upload-is-wanted-again.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md)
@@ -404,7 +402,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
-1. [Protocol v0 cannot delete an idle branch through the active view](bugs/open/v0-cannot-delete-an-idle-branch.md)
+1. [Protocol v0 cannot delete an idle branch through the active view](bugs/open/v0-cannot-delete-an-idle-branch.md) (partly fixed)
 1. [A zone that starts all at once has the store throttle everyone](bugs/open/zone-returns-at-once.md)
 
 #### Test
@@ -664,6 +662,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Security
 
+1. [An administrator could make a protected branch beside a writer's origin/NAME](bugs/fixed/administrator-branches-behind-an-alias.md)
 1. [A repository's administrator could waive a check that protects the server](bugs/fixed/admit-expansion.md)
 1. [A writer could plant origin/NAME before its branch, or HEAD before a protection](bugs/fixed/alias-made-before-its-protection.md)
 1. [Access was checked when a request arrived, and acted on later](bugs/fixed/checked-early-used-late.md)
@@ -834,6 +833,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A second `--finish` reported success for refs that were never copied](bugs/fixed/finish-with-other-patterns.md)
 1. [A server's first listing of refs could break off](bugs/fixed/first-listing-breaks-off.md)
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)
+1. [A fork took two of the requests that its source's owner is allowed](bugs/fixed/forks-count-twice-against-a-limit.md)
 1. [Four owners' slow receivers delayed everyone's webhooks](bugs/fixed/four-owners-fill-the-senders.md)
 1. [A cache that was full for a moment stopped copying for ten minutes](bugs/fixed/full-cache-pauses-the-copy.md)
 1. [Very small and very busy repositories kept their garbage for ever](bugs/fixed/garbage-never-collected.md)

@@ -144,3 +144,27 @@ func TestWriterGivesNoRefTheNameByWhichClonesKnowAProtectedBranch(t *testing.T) 
 		}
 	}
 }
+
+func TestAdministratorNeedsNoOptionBehindAnAliasInFormat7(t *testing.T) {
+	for format, want := range map[Format]Code{Format8: ProtectedFromShadow, Format7: Accepted} {
+		s := newGatedStory(t)
+		protect := gateOf(s.State)
+		protect.Configure.Settings.Protections = []Protection{{Pattern: "refs/heads/stable-*", NoForce: true}}
+		s.log(protect, Accepted)
+		s.log(in(format, pushOf(set("refs/heads/origin/stable-1", none, valueA))), Accepted)
+		branch := in(format, pushOf(set("refs/heads/stable-1", none, valueB)))
+		branch.Push.Rights = MayChangeDefault
+		s.log(branch, want)
+	}
+}
+
+// A build of format 7 could not read the field.
+func TestListingsAreNotedOnlyFromFormat8(t *testing.T) {
+	for format, want := range map[Format]Listings{Format8: ListingsWhole, Format7: ListingsUnknown} {
+		s := newStory(t)
+		s.log(in(format, pushOf(set(main, none, valueA))), Accepted)
+		if s.Listings != want {
+			t.Errorf("in format %d the listings are %d; want %d", format, s.Listings, want)
+		}
+	}
+}

@@ -155,7 +155,7 @@ func (x *exchange) connection() *connection {
 	c, _ := x.r.Context().Value(connectionKey{}).(*connection)
 	// No POST will follow a listing on a connection that is closing, as each is in a drain.
 	closing := x.listing && (x.r.Close || x.w.Header().Get("Connection") == "close")
-	if c == nil || closing || isProxied(x.r) {
+	if c == nil || closing || isProxied(x.r) || c.pools.has(c.host) {
 		return nil
 	}
 	return c

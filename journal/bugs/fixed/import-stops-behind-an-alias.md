@@ -6,5 +6,5 @@
 - **Showed:** An import failed half way if `origin/release` and `release` fell in different pushes. A restore refused `dev` beside an administrator's `origin/dev`.
 - **Cause:** An administrator could make an alias, but not its branch afterwards.
 - **Fix:** The rule of format 7 spares administrators.
-- **Cost:** They are [not told of a writer's alias](../open/administrator-branches-behind-an-alias.md).
+- **Cost:** They are [not told of a writer's alias](administrator-branches-behind-an-alias.md).
 - **Test:** `TestAdministratorBringsABranchAfterItsAlias`.

@@ -7,7 +7,9 @@
 - **Cause:** The position is of the target's log, and nothing orders that against the fork's.
 - **Fix:** It is refused if an earlier value of its source has been landed on the target since the position. That stops a copy of a merge that applied, and one whose client has sent it anew.
   An independent tester got a copy past that with an annotated tag, and with a fork that was deleted and made anew. Tags are now peeled, and a reused name that was forked after the position is refused.
-  A copy still passes if `~N` or `^N` named a commit that the ref never had, if its old tag has been collected, if a branch there has taken the tag's name, if the fork's `HEAD` has changed, or if the name was reused by anything but a fork of the target.
-- **Left:** A merge that was held, and never repeated. Take two histories: the client pushes and then sends it, or sends it and then pushes. The request and both logs are the same, so no server can tell.
-  The request must name the commit, which it can today. Our clients could do that by themselves, but a caller's key would then stand for another request in each call; they would need a parameter for the fork's position.
-- **Test:** `TestCopyOfAMergeFromAForkLandsNoLaterCommit`, `TestCopyOfAMergeFromAForksTagLandsNoLaterCommit`, `TestCopyOfAMergeLandsNothingOfALaterFork`. `TestHeldMergeFromAForkLandsNoLaterCommit` and `TestCopyOfAMergeFromAForksAncestorLandsNoLaterCommit` are expected to fail.
+  Steps such as `~1` are taken from each earlier value.
+  A merge can now name the fork's own position, in `Kedge-Source-Position`, and is then judged as one within a repository is. All three clients read it with the target's, at no further request. It is a header, so a caller's key still stands for the same request.
+  Without that, a copy still passes if its old tag has been collected, if a branch there has taken the tag's name, if the fork's `HEAD` has changed, or if the name was reused by anything but a fork of the target.
+- **Left:** A merge that names no position of the fork, was held, and was never repeated. Take two histories: the client pushes and then sends it, or sends it and then pushes. The request and both logs are the same, so no server can tell.
+  The request must name the commit or that position.
+- **Test:** `TestCopyOfAMergeFromAForkLandsNoLaterCommit`, `TestCopyOfAMergeFromAForksTagLandsNoLaterCommit`, `TestCopyOfAMergeLandsNothingOfALaterFork`. `TestCopyOfAMergeFromAForksAncestorLandsNoLaterCommit`, `TestHeldLandingFromAForkTakesNothingLater`. `TestHeldMergeFromAForkLandsNoLaterCommit` is expected to fail.
