@@ -36,8 +36,10 @@ type oldAnswer struct {
 	Status                     int
 }
 
-func unpackFormat4(t *testing.T) *oldBucket {
-	archive, err := zip.OpenReader("testdata/format4/bucket.zip")
+func unpackFormat4(t *testing.T) *oldBucket { return unpackOld(t, "testdata/format4/bucket.zip") }
+
+func unpackOld(t *testing.T, path string) *oldBucket {
+	archive, err := zip.OpenReader(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -132,8 +134,9 @@ func servesLFS(s *server, token, name, content string) bool {
 	return got == content
 }
 
-func TestFormat4IsReadInPlace(t *testing.T) {
-	b := unpackFormat4(t)
+func TestFormat4IsReadInPlace(t *testing.T) { unpackFormat4(t).checkReadInPlace(t) }
+
+func (b *oldBucket) checkReadInPlace(t *testing.T) {
 	c := b.serve(t)
 	s := c.Servers[0]
 	indexes, data := b.under("index"), b.under("data")
