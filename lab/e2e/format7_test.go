@@ -7,10 +7,13 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// The bucket is what testdata/format4/write.py made with the program of 4cf4473d, less its server's address.
-func TestFormat7IsReadInPlaceAndGoesOn(t *testing.T) {
-	b := unpackOld(t, "testdata/format7/bucket.zip")
-	t.Run("at its own level", b.checkReadInPlace)
+// format7Bucket is what testdata/format4/write.py made with the program of 4cf4473d, less its server's address.
+const format7Bucket = "testdata/format7/bucket.zip"
+
+func TestFormat7IsReadInPlace(t *testing.T) { unpackOld(t, format7Bucket).checkReadInPlace(t) }
+
+func TestFormat7GoesOnAtTheNewestLevel(t *testing.T) {
+	b := unpackOld(t, format7Bucket)
 	c := b.serve(t)
 	s := c.Servers[0]
 	if _, err := c.Kedge("bucket", "format", c.Bucket, fmt.Sprint(wal.NewestFormat)); err != nil {

@@ -76,10 +76,7 @@ func createMerge(x *exchange) error {
 			return unreadable
 		}
 	}
-	sourceSince, err := x.position("since")
-	if source != x.caller {
-		sourceSince, err = sourcePosition(x)
-	}
+	sourceSince, err := sourcePosition(x, source != x.caller)
 	if err != nil {
 		return err
 	}
@@ -109,18 +106,7 @@ func createMerge(x *exchange) error {
 		case source == x.caller:
 			err = landFrom(r)
 		default:
-			err = browse.Read(x.ctx, source, 0, func(fork *browse.Repository) error {
-				if sourceSince == 0 {
-					if err := checkForksSource(x, r, fork, request); err != nil {
-						return err
-					}
-				}
-				err := landFrom(fork)
-				if moved, ok := errors.AsType[*Error](err); ok && moved.Position > 0 {
-					moved.Position = uint64(r.Position) // An answer's position is the target's.
-				}
-				return err
-			})
+			err = browse.Read(x.ctx, source, 0, fromFork(x, r, request, sourceSince > 0, landFrom))
 		}
 		return accepted(result.Position, result.ID), c.explain(err)
 	}
@@ -139,6 +125,22 @@ func createMerge(x *exchange) error {
 		return x.reply(http.StatusAccepted, Logged{receipt.Verdict.Position})
 	}
 	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New})
+}
+
+// fromFork adapts landFrom to a source in another log.
+func fromFork(x *exchange, target *browse.Repository, m NewMerge, isDated bool, landFrom func(*browse.Repository) error) func(*browse.Repository) error {
+	return func(fork *browse.Repository) error {
+		if !isDated {
+			if err := checkForksSource(x, target, fork, m); err != nil {
+				return err
+			}
+		}
+		err := landFrom(fork)
+		if moved, ok := errors.AsType[*Error](err); ok && moved.Position > 0 {
+			moved.Position = uint64(target.Position) // An answer's position is the target's.
+		}
+		return err
+	}
 }
 
 // sourceAsMeant keeps a request that names a position from landing what its source has gained since.

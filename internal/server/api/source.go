@@ -32,7 +32,10 @@ func tellSourcePosition(x *exchange) error {
 }
 
 // sourcePosition returns zero if the request names none.
-func sourcePosition(x *exchange) (wal.Position, error) {
+func sourcePosition(x *exchange, isOfFork bool) (wal.Position, error) {
+	if !isOfFork {
+		return x.position("since")
+	}
 	text := x.r.Header.Get(sourcePositionHeader)
 	position, err := strconv.ParseUint(text, 10, 63)
 	if text != "" && err != nil {
