@@ -55,7 +55,7 @@ A first `gc` was killed after 30 or 120 s. The second ended, in 339 and 1,244 s.
 So four times the history cost 21 times the reading. Two things were changed for that:
 
 - **A walk borrowed 512 MiB,** but it goes to and fro in whole packs, of up to a gigabyte. It now borrows 2 GiB. Marking the large history after its merge then read 844 MB, where it had read 1,800.
-- **Carrying the graph** read about nine times what making it anew did. It is now left out on such a cache.
+- **Carrying the graph** read about nine times what making it anew did. It is now left out on such a cache. With a cache of 4 GiB, it took 7.5 s for the 1.26 million objects of the small history, where a new layer of 0.28 million took 9.
 
 The whole `gc` was not run again. The large history's packs of trees fit in the new loan, so only a larger one can show that a walk's windows keep it in proportion.
 
