@@ -334,11 +334,9 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/open/address-moves-to-a-copy.md)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
-1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/open/mirror-deletes-what-its-host-hides.md)
-1. [A change that ends `.lfsconfig` needs no LFS objects, if the rules are in a subfolder](bugs/open/nested-rules-pass-when-lfsconfig-ends.md)
+1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/open/mirror-deletes-what-its-host-hides.md) (partly fixed)
 1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/open/own-connections-behind-a-pool.md) (partly fixed)
 1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/open/prune-through-the-active-view.md) (partly fixed)
-1. [`--push --follow` can undo a rollback of a ref that it is leaving alone](bugs/open/push-follower-takes-a-rollback-for-lag.md)
 1. [A sweep's deletion that lands after a rollback removes a file that the older log needs](bugs/open/rollback-meets-a-deletion.md)
 1. [Three rollbacks during one commit can leave a log that names a missing file](bugs/open/rollbacks-to-and-fro.md)
 1. [An address that leads now to one store and now to another is not always noticed](bugs/open/store-changes-and-changes-back.md) (partly fixed)
@@ -352,9 +350,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/open/fork-of-a-forgotten-name-unlisted.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
-1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/open/log-at-the-limit-shares-positions.md)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
-1. [A `--push` that is started again does not know what it had copied](bugs/open/push-mirror-has-no-record.md)
+1. [A `--push` that has lost its work folder does not know what it had copied](bugs/open/push-mirror-has-no-record.md) (partly fixed)
 1. [A rescue can give a ref the value of a refused push](bugs/open/rescue-guesses-a-ref.md)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
 1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md)
@@ -363,8 +360,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Security
 
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
-1. [A move can keep a purged secret in the copy of a forgotten fork](bugs/open/move-misses-a-purge-outside-its-pattern.md)
-1. [A move from a release of format 6 drops its bans](bugs/open/old-release-lists-no-bans.md)
 1. [After a lost manifest, a rescue can export the branches of an earlier repository of the name](bugs/open/rescue-exports-a-predecessors-branches.md) (partly fixed)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
 
@@ -444,6 +439,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One or two connections that ended let a write go unchecked](bugs/fixed/few-closed-connections-end-the-check.md)
 1. [A slow sweep took files that had come back to their owner and been forked](bugs/fixed/files-come-back-behind-a-sweep.md)
 1. [`--force` overwrote work that it was not given for](bugs/fixed/force-reaches-another-repository.md)
+1. [`'*' --force` deleted a copy with a push that had just arrived](bugs/fixed/forced-copy-anew-deletes-a-new-push.md)
 1. [`--finish --force` overwrote a name that had been cut over](bugs/fixed/forced-finish-overwrites-beside-a-narrow-mirror.md)
 1. [`--force` for one repository of a move undid the cut-over of another](bugs/fixed/forced-finish-undoes-a-cut-over.md)
 1. [A fork was acknowledged on a file that a restore of the bucket had removed](bugs/fixed/fork-across-a-restore.md)
@@ -472,6 +468,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A header in Git's configuration replaced `--other-token`](bugs/fixed/mirror-reads-with-another-token.md)
 1. [Servers went on acknowledging pushes into a folder bucket that had been moved aside](bugs/fixed/moved-folder-loses-pushes.md)
 1. [The hold of a namesake hid a good copy, and an undeleted repository was swept away](bugs/fixed/namesakes-hold-hides-a-copy.md)
+1. [A change that ends `.lfsconfig` needs no LFS objects, if the rules are in a subfolder](bugs/fixed/nested-rules-pass-when-lfsconfig-ends.md)
 1. [An older copy could be copied over the backup](bugs/fixed/older-copy-overwrites-the-backup.md)
 1. [An older index rolled the backup back](bugs/fixed/older-index-rolls-the-backup-back.md)
 1. [A server whose address for the bucket led to an empty store went on working](bugs/fixed/one-server-on-another-store.md)
@@ -483,6 +480,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A push dropped the only good copy of a damaged record](bugs/fixed/push-drops-a-good-record.md)
 1. [`--push --follow` deleted again a branch that was restored on the other host](bugs/fixed/push-follower-deletes-restored-branch.md)
 1. [`--push --follow` deleted a restored branch, and stopped copying a forced one](bugs/fixed/push-follower-misjudges-lag.md)
+1. [`--push --follow` can undo a rollback of a ref that it is leaving alone](bugs/fixed/push-follower-takes-a-rollback-for-lag.md)
 1. [`--push --follow` undid a rollback of a ref that it had always left alone](bugs/fixed/push-follower-undoes-a-rollback.md)
 1. [`--push` deleted the other host's `main` through a symbolic ref](bugs/fixed/push-mirror-deletes-main.md)
 1. [`--push` sent no LFS objects for refs that the other host had already](bugs/fixed/push-mirror-skips-lfs.md)
@@ -572,6 +570,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A late merge landed what its source had gained since](bugs/fixed/late-merge-lands-later-commits.md)
 1. [A mirror left LFS objects that a checkout finds](bugs/fixed/lfs-of-alternates-and-wrong-sizes.md)
 1. [The Go client said `over_limit` of a commit that was made](bugs/fixed/limit-refuses-a-copy.md)
+1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/fixed/log-at-the-limit-shares-positions.md)
 1. [`verify` said that a fork had lost a pin that it still had](bugs/fixed/marked-membership-called-lost.md)
 1. [A late merge landed a source that was made or deleted after its position](bugs/fixed/merge-lands-another-source.md)
 1. [A `.lfsconfig` that names another server gave status 3 for good](bugs/fixed/mirror-fails-on-lfsconfig.md)
@@ -707,11 +706,14 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The mirror's push option lifted the protections of refs that it did not cover](bugs/fixed/mirror-option-lifts-other-protections.md)
 1. [A mirror published private history that had expired at its source](bugs/fixed/mirror-publishes-a-shed-history.md)
 1. [A mirror published a private repository whose name a public one had taken](bugs/fixed/mirror-publishes-deleted-repository.md)
+1. [A mirror with `--except` published refs that its source never showed](bugs/fixed/mirror-with-except-publishes-private-refs.md)
 1. [After a move to a copy, a purge of a mistyped name succeeded](bugs/fixed/mistyped-purge-succeeds-after-a-move.md)
 1. [A move, or an export and an import, dropped bans and lifetimes](bugs/fixed/move-drops-bans.md)
 1. [A move kept a purged secret in the copy of a repository that its source had deleted](bugs/fixed/move-keeps-purged-secret.md)
 1. [A move kept a purged secret in the copy of a fork that its source had forgotten](bugs/fixed/move-keeps-secret-of-a-forgotten-fork.md)
+1. [A move can keep a purged secret in the copy of a forgotten fork](bugs/fixed/move-misses-a-purge-outside-its-pattern.md)
 1. [A token with an id such as `token:7` could not be revoked by that id](bugs/fixed/odd-id-cannot-be-revoked.md)
+1. [A move from a release of format 6 drops its bans](bugs/fixed/old-release-lists-no-bans.md)
 1. [After an older index was put back, a revoked token worked, and a fork read private LFS objects](bugs/fixed/older-index-opens-doors.md)
 1. [One repository decided the bytes of another's answers](bugs/fixed/other-tenants-bytes.md)
 1. [A planted tag origin/NAME passed for a release](bugs/fixed/planted-tag-freezes-a-branch.md)
@@ -731,6 +733,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A sweep deleted a stop of LFS uploads that had just been renewed](bugs/fixed/renewed-stop-swept.md)
 1. [A second purge exited 0 where the first had warned](bugs/fixed/repeated-purge-drops-its-warning.md)
 1. [Calls between servers could be recorded and replayed](bugs/fixed/replayed-call.md)
+1. [A resumed import succeeded with its purge half done](bugs/fixed/resumed-import-skips-its-purge.md)
 1. [A revocation was confirmed and did nothing, and an early token could not be revoked](bugs/fixed/revocation-that-did-nothing.md)
 1. [`kedge token revoke` said "Revoked" of a token with something before it](bugs/fixed/revoke-takes-pasted-token-for-id.md)
 1. [A token for `refs/for/main` could land on `maintenance`](bugs/fixed/right-to-land-covers-other-branches.md)

@@ -19,6 +19,7 @@ type exportCommand struct {
 	Repo repoName     `arg:"" help:"OWNER/NAME."`
 	Dir  string       `arg:"" type:"path" help:"A new or empty folder."`
 	At   wal.Position `placeholder:"POSITION" help:"Any retained position; see kedge log. Default: the latest."`
+	banFlags
 	remoteFlags
 }
 
@@ -32,7 +33,7 @@ func (*exportCommand) Help() string {
 func (c *exportCommand) Run(ctx context.Context) error {
 	c.onlyReads = true
 	var done admin.Exported
-	options := admin.ExportOptions{Repo: wal.Repo(c.Repo), At: c.At, Dir: c.Dir, Progress: progress}
+	options := admin.ExportOptions{Repo: wal.Repo(c.Repo), At: c.At, Dir: c.Dir, SkipUnknownBans: c.SkipUnknownBans, Progress: progress}
 	err := c.with(ctx, func(r *admin.Remote) (err error) {
 		if c.Server == "" {
 			err = c.onBucket(ctx, func(store bucket.Bucket, _ string) (err error) {

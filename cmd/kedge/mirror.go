@@ -30,8 +30,15 @@ type mirrorCommand struct {
 	// that a pass refused. See journal/decisions/mirror.md.
 	Force      bool   `env:"-" help:"Make the first pass even if it is held back: overwrite work that the source lacks, and delete whatever it no longer lists."`
 	OtherToken string `xor:"other" help:"A token of the other Kedge. Its repositories keep their names, and bring their settings, bans and lifetimes."`
+	banFlags
 	sendingFlags
 	remoteFlags
+}
+
+type banFlags struct {
+	// SkipUnknownBans lets a repository leave a cluster that cannot be upgraded. It is off because a purged secret could then come back.
+	// Turn it on if nothing was purged there, or you repeat the purges. See journal/bugs/fixed/old-release-lists-no-bans.md.
+	SkipUnknownBans bool `env:"-" help:"Go ahead though the source cannot tell all that has been purged there."`
 }
 
 func (*mirrorCommand) Help() string {
@@ -62,7 +69,7 @@ func (c *mirrorCommand) Validate() error {
 func (c *mirrorCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) (err error) {
 		o := admin.MirrorOptions{
-			URL: c.URL, Push: c.Push, Only: c.Only, Except: c.Except,
+			URL: c.URL, Push: c.Push, Only: c.Only, Except: c.Except, SkipUnknownBans: c.SkipUnknownBans,
 			WorkDir: c.WorkDir, SliceBytes: int64(c.SliceBytes), Admit: c.Admit, Progress: progress,
 		}
 		if c.OtherToken != "" {

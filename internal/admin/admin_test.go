@@ -111,3 +111,5 @@ func checkExport(t *testing.T, r *testcluster.Repo, dir, refs string) {
 		t.Errorf("the export holds more than its refs reach:\n%s", extra)
 	}
 }
+
+func (w way) workDir() string { return w.flags[len(w.flags)-1] }

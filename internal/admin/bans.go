@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 
 	public "kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/log/wal"
@@ -19,12 +18,12 @@ import (
 const bansKey = "kedge.banned"
 
 // name returns what outlasts a name's repositories. A server of an earlier release has no such route, and so seems to keep nothing.
-func (r *Remote) name(ctx context.Context, repo wal.Repo) (api.Name, error) {
+func (r *Remote) name(ctx context.Context, repo wal.Repo) (_ api.Name, told bool, _ error) {
 	name, err := client.Call[api.Name](ctx, &r.Client, http.MethodGet, "repos/"+string(repo)+"/name", nil, nil)
 	if isNotFound(err) {
-		return api.Name{}, nil
+		return api.Name{}, !strings.Contains(err.Error(), "no route for"), nil
 	}
-	return name, err
+	return name, true, err
 }
 
 // notBanned returns those of some objects that a repository would still take.
@@ -32,7 +31,7 @@ func (r *Remote) notBanned(ctx context.Context, repo wal.Repo, objects []string)
 	if len(objects) == 0 {
 		return nil, nil
 	}
-	name, err := r.name(ctx, repo)
+	name, _, err := r.name(ctx, repo)
 	return slices.DeleteFunc(slices.Clone(objects), func(id string) bool { return slices.Contains(name.Banned, id) }), err
 }
 
@@ -51,24 +50,12 @@ func (r *Remote) purge(ctx context.Context, repo wal.Repo, objects []string) err
 	return nil
 }
 
-// sourceBans is what a command has learnt of the bans of another Kedge's repositories.
-type sourceBans struct {
-	objects sync.Map
-	// warning is for a release that cannot list them.
-	warning sync.Once
-}
-
-func (b *sourceBans) all() (objects []string) {
-	for id := range b.objects.Range {
-		objects = append(objects, fmt.Sprint(id))
-	}
-	return objects
-}
-
+// sourceName fails for a cut-over if the source may have bans that it does not tell.
 func (k *kedgeTarget) sourceName(ctx context.Context) (api.Name, error) {
-	name, err := k.from.kedge.name(ctx, k.Repo)
-	for _, id := range name.Banned {
-		k.bans.objects.Store(id, true)
+	name, told, err := k.from.kedge.name(ctx, k.Repo)
+	k.bans.add(name.Banned)
+	if !told && k.finishing && !k.isFinished() && !k.SkipUnknownBans {
+		err = k.bans.checkNoneUntold(ctx, k.from.kedge, k.Repo)
 	}
 	return name, err
 }
@@ -101,21 +88,12 @@ func (k *kedgeTarget) checkServesNone(ctx context.Context, banned []string) erro
 	return nil
 }
 
-// carryBans purges what the target has not banned yet. A ban does not show that its purge came to an end,
-// so when much depends on that, the whole purge is repeated.
-func (k *kedgeTarget) carryBans(ctx context.Context, muchDepends bool) error {
+// carryBans repeats the whole purge once in each process, since a ban here does not show that its purge came to an end.
+func (k *kedgeTarget) carryBans(ctx context.Context) error {
 	name, err := k.sourceName(ctx)
-	if err != nil || len(name.Banned) == 0 {
+	if err != nil || len(name.Banned) == 0 || k.purged == len(name.Banned) {
 		return err
 	}
-	objects, err := k.remote.notBanned(ctx, k.Repo, name.Banned)
-	if err != nil {
-		return err
-	}
-	if inDoubt := k.purged < 0 || (muchDepends && k.purged != len(name.Banned)); len(objects) == 0 && !inDoubt {
-		return nil
-	}
-	k.purged = -1
 	switch err := k.remote.purge(ctx, k.Repo, name.Banned); {
 	case err == nil:
 		k.purged = len(name.Banned)
@@ -136,9 +114,13 @@ func (m *importer) carryBans(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	objects, err := m.remote.notBanned(ctx, m.Repo, strings.Fields(all))
-	if err == nil {
-		err = m.remote.purge(ctx, m.Repo, objects)
+	objects := strings.Fields(all)
+	err = m.remote.purge(ctx, m.Repo, objects)
+	// A writer can have begun no purge, and goes by the administrator's.
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Refusal().Status == http.StatusForbidden {
+		if left, errLeft := m.remote.notBanned(ctx, m.Repo, objects); len(left) == 0 {
+			err = errLeft
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("the refs have arrived, but %w", err)

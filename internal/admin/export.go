@@ -36,6 +36,8 @@ type ExportOptions struct {
 	At wal.Position
 	// MaxPosition, unless zero, is the last position that a client can have been given. An import need skip no further.
 	MaxPosition wal.Position
+	// SkipUnknownBans lets it go ahead though the server cannot tell its bans.
+	SkipUnknownBans bool
 	// Dir must be absent or empty.
 	Dir      string
 	Progress func(string)
@@ -101,7 +103,10 @@ func (x *exporter) attempt(ctx context.Context) error {
 		return fmt.Errorf("the answer names no position: %w", err)
 	}
 	x.done.Position = wal.Position(position)
-	name, err := x.remote.name(ctx, x.Repo)
+	name, told, err := x.remote.name(ctx, x.Repo)
+	if !told && !x.SkipUnknownBans {
+		err = new(sourceBans).checkNoneUntold(ctx, x.remote, x.Repo)
+	}
 	if err != nil {
 		return err
 	}

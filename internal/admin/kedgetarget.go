@@ -40,6 +40,8 @@ func newKedgeTarget(m *Mirror) (_ *kedgeTarget, err error) {
 	return k, err
 }
 
+func (k *kedgeTarget) attempt(pass func() error) error { return pass() }
+
 func (k *kedgeTarget) defaultBranch() string { return k.described.DefaultBranch }
 
 func (k *kedgeTarget) hasExternalLFS() bool { return k.described.Settings.ExternalLFS }
@@ -66,7 +68,7 @@ func (k *kedgeTarget) describe(ctx context.Context) (err error) {
 	if k.isActive() {
 		return nil
 	}
-	name, err := k.remote.name(ctx, k.Repo)
+	name, _, err := k.remote.name(ctx, k.Repo)
 	k.ended = name.EndedMirrors
 	return err
 }
@@ -217,7 +219,11 @@ func (k *kedgeTarget) checkWorthCopying(c consent) error {
 
 // makeAnew is for a source that has taken another's name, or shed a private history. Its settings must not apply to the history here, retained or not.
 func (k *kedgeTarget) makeAnew(ctx context.Context) (plan, error) {
-	for name := range k.sender.target {
+	refs, err := k.remote.listAll(ctx, k.Repo) // The pass's own listing is older than the position that binds the deletion.
+	if err != nil {
+		return nil, err
+	}
+	for name := range refs {
 		if !k.owned.Covers(name) && sliceRefOf(name) != k.sender.sliceRef {
 			return nil, fmt.Errorf("the repository here must be made anew, but has refs of its own, such as %s; delete it yourself, and give --force again", name)
 		}
@@ -241,7 +247,7 @@ func (k *kedgeTarget) makeAnew(ctx context.Context) (plan, error) {
 
 func (k *kedgeTarget) create(ctx context.Context) error {
 	if k.Other != nil { // Its clients' cursors must mean nothing here.
-		if err := k.remote.Skip(ctx, string(k.Repo), min(k.from.described.Position, wal.MaxSkip)); err != nil {
+		if err := k.remote.Skip(ctx, string(k.Repo), k.from.described.Position); err != nil {
 			return err
 		}
 	}

@@ -36,6 +36,8 @@ type MirrorOptions struct {
 	Push bool
 	// Only and Except select the refs that the source owns, as in a [wal.Mirror].
 	Only, Except []string
+	// SkipUnknownBans lets a cut-over go ahead though Other cannot tell all its bans.
+	SkipUnknownBans bool
 	// Silence, unless zero, replaces the time for which a host may at first leave a request unanswered.
 	Silence time.Duration
 	// These are as for an import.
@@ -85,6 +87,9 @@ func (m Mirrored) Difference() error {
 
 // A target is the side that a mirror writes to.
 type target interface {
+	// attempt runs a pass, with the cache locked.
+	attempt(pass func() error) error
+
 	// These only read.
 	list(ctx context.Context, force bool) (map[string]git.ID, error)
 	fetch(ctx context.Context, ids []git.ID, trunk git.ID) error
@@ -124,6 +129,8 @@ type Mirror struct {
 	ofMany, finishing bool
 	// bans is shared by the mirrors of one command.
 	bans *sourceBans
+	// pushed is empty unless the target is another host.
+	pushed pushRecord
 
 	// nextSurvey is zero while sender.target cannot be trusted.
 	nextSurvey time.Time
@@ -149,21 +156,8 @@ type memory struct {
 	source wal.MirrorSource
 	// lacking is the LFS objects that could not be copied. It is nil until the whole history has been looked at.
 	lacking pointers
-	// purged is how many bans the last whole purge of the target was for, or -1 after one that did not end well.
+	// purged is how many bans the last whole purge of the target was for.
 	purged int
-	// written has the values that refs on another host are known to have had from Kedge.
-	written map[string]git.ID
-	// settled is the source's position in the last pass that ended well. Unsettled has an earlier one for each ref that it left alone.
-	settled   wal.Position
-	unsettled map[string]wal.Position
-}
-
-// lastEqual returns the source's position when a ref was last the same on both sides, or else that of the first pass. It is zero until that has ended.
-func (m *memory) lastEqual(name string) wal.Position {
-	if at, found := m.unsettled[name]; found {
-		return at
-	}
-	return m.settled
 }
 
 // Mirror returns a mirror that has done nothing yet.
@@ -272,12 +266,6 @@ func (m *Mirror) run(ctx context.Context, force bool, attempt func(context.Conte
 	m.done.LFSMissing = slices.Sorted(maps.Keys(m.lacking))
 	if m.done.Held == "" {
 		m.caughtUp = began
-		unsettled := make(map[string]wal.Position)
-		for name := range m.leftAlone {
-			unsettled[name] = cmp.Or(m.lastEqual(name), m.from.cursor)
-		}
-		m.unsettled = unsettled
-		m.settled = m.from.cursor
 	}
 	return m.done, nil
 }
@@ -290,10 +278,10 @@ func (m *Mirror) inCache(ctx context.Context, attempt func(context.Context) erro
 	}
 	defer unlock()
 	if isNew {
-		m.nextSurvey = time.Time{}
+		m.distrustTarget()
 	}
-	if err = attempt(ctx); err != nil {
-		m.nextSurvey = time.Time{}
+	if err = m.to.attempt(func() error { return attempt(ctx) }); err != nil {
+		m.distrustTarget()
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -304,6 +292,9 @@ func (m *Mirror) inCache(ctx context.Context, attempt func(context.Context) erro
 	}
 	return err
 }
+
+// distrustTarget makes the next pass a survey.
+func (m *Mirror) distrustTarget() { m.nextSurvey = time.Time{} }
 
 // errSurvey says that one side is not as the mirror remembers it.
 var errSurvey = errors.New("a survey is needed")

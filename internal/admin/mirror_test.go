@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -53,7 +54,7 @@ func (w way) mirror(o admin.MirrorOptions) *admin.Mirror {
 	w.t.Helper()
 	var remote admin.Remote
 	remote.Server, remote.Token = w.flags[1], w.c.Token
-	o.Repo, o.WorkDir, o.SliceBytes, o.Progress = "acme/web", w.t.TempDir(), 1<<20, func(string) {}
+	o.Repo, o.WorkDir, o.SliceBytes, o.Progress = "acme/web", cmp.Or(o.WorkDir, w.t.TempDir()), 1<<20, func(string) {}
 	m, err := remote.Mirror(o)
 	if err != nil {
 		w.t.Fatal(err)

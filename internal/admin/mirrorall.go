@@ -64,7 +64,9 @@ func (a *Mirrors) Wait() { _ = a.passes.Wait() } // Their errors have been repor
 // Finish finishes the mirror of each repository, and then those whose sources have been deleted. It returns how many the source has.
 func (a *Mirrors) Finish(ctx context.Context, force bool) (int, error) {
 	// To a narrower token, the repositories that it may not read would seem absent.
-	if grant, err := a.watchdog.guard(a.options.Other).grant(ctx); err != nil {
+	other := a.watchdog.guard(a.options.Other)
+	grant, err := other.grant(ctx)
+	if err != nil {
 		return 0, fmt.Errorf("ask %s about the token: %w", a.options.Other.Server, err)
 	} else if !grant.Allows(a.prefix+"*", auth.Read) {
 		return 0, fmt.Errorf("--other-token covers only %s, and not all of %s*; finish those by name, or use another token", joinSome(grant.Repos), a.prefix)
@@ -75,7 +77,11 @@ func (a *Mirrors) Finish(ctx context.Context, force bool) (int, error) {
 		return listed, err
 	}
 	defer a.Wait()
-	banned := a.bans.all()
+	err = retry(ctx, a.options.Progress, func() int { return 0 }, func(ctx context.Context) error { return a.bans.gather(ctx, other, grant) })
+	if err != nil {
+		return listed, fmt.Errorf("list the bans of %s: %w", other.Server, err)
+	}
+	banned := a.bans.objects
 	return listed, a.each(ctx, a.remote, func(here browse.Listed) error {
 		if a.seen[here.Name] != nil {
 			return nil

@@ -73,14 +73,13 @@ func (k *kedgeTarget) unpublished(ctx context.Context, p plan) (string, error) {
 	return "", nil
 }
 
-// formerValues returns the values that a plan replaces, the slices of a pass that was cut short, and the values that the retained log shows to have been dropped.
+// formerValues returns the values that a plan replaces, those of slices and other refs that the source does not own, and the values that the retained log shows to have been dropped.
 func (k *kedgeTarget) formerValues(ctx context.Context, p plan) (former plan, _ error) {
 	for _, ref := range p {
 		former = append(former, git.Ref{Name: ref.Name, ID: k.sender.target[ref.Name]})
 	}
-	isSlice := func(name string) bool { return sliceRefOf(name) == k.sender.sliceRef }
 	for name, id := range k.sender.target {
-		if isSlice(name) {
+		if !k.owns(name) {
 			former = append(former, git.Ref{Name: name, ID: id})
 		}
 	}
@@ -94,5 +93,5 @@ func (k *kedgeTarget) formerValues(ctx context.Context, p plan) (former plan, _ 
 			}
 		}
 	}
-	return slices.DeleteFunc(former, func(ref git.Ref) bool { return ref.ID.IsZero() || (!k.owns(ref.Name) && !isSlice(ref.Name)) }), nil
+	return slices.DeleteFunc(former, func(ref git.Ref) bool { return ref.ID.IsZero() || ref.ID == k.from.refs[ref.Name] }), nil
 }

@@ -100,7 +100,7 @@ func TestPushGoesOnAfterAForcedPassBesideIt(t *testing.T) {
 	work.Git("push", here, "main", "main:release")
 	work.Commit(nil)
 	work.Git("push", old.dir, "main~:refs/heads/main", "main:release")
-	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true})
+	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true, WorkDir: w.workDir()})
 	onePass(t, m, "release")
 	w.run("mirror", "acme/web", old.dir, "--push", "--force")
 	work.Commit(nil)

@@ -58,11 +58,6 @@ func (k *kedgeTarget) finish(ctx context.Context, force bool) error {
 		if err := (Mirrored{Repo: k.Repo, LeftAlone: k.leftAlone, Unequal: k.unequal}).Difference(); err != nil {
 			return err
 		}
-		if k.Other != nil && k.from.described.ID == "" {
-			k.bans.warning.Do(func() {
-				k.Progress("Warning: the old cluster's release cannot list its bans. If you have purged objects there, purge them here too.")
-			})
-		}
 		return k.setState(ctx, wal.MirrorFinished)
 	}
 	return errors.New("the source is still changing; stop the pushes to it, and run the same command again")
@@ -122,6 +117,7 @@ func (k *kedgeTarget) hasHad(ctx context.Context, ref git.Ref) (bool, error) {
 // Finished or not, it must serve nothing that is banned there.
 func (m *Mirror) finishOrphan(ctx context.Context, banned []string) (found bool, err error) {
 	k := m.to.(*kedgeTarget) //nolint:forcetypeassert // Only a Kedge takes many.
+	m.finishing = true
 	err = retry(ctx, m.Progress, func() int { return 0 }, func(ctx context.Context) error {
 		if err := k.describe(ctx); err != nil {
 			return err
@@ -143,13 +139,16 @@ func (m *Mirror) finishOrphan(ctx context.Context, banned []string) (found bool,
 			return err
 		}
 		k.unequal = nil
-		if err := k.carryBans(ctx, true); err != nil {
+		if err := k.carryBans(ctx); err != nil {
 			return err
 		} else if len(k.unequal) > 0 {
 			return fmt.Errorf("%s; it has been deleted at the source, so delete it here too, and purge it with --forget-deleted", k.unequal[0])
 		}
 		if err := k.checkServesNone(ctx, banned); err != nil {
 			return err
+		}
+		if m.bans.incomplete != nil && !m.SkipUnknownBans {
+			return m.bans.incomplete
 		}
 		next := *present
 		next.State = wal.MirrorFinished

@@ -138,7 +138,11 @@ func (m *Mirror) judge(ctx context.Context, p plan) error {
 	case m.from.kedge == nil && m.from.head == "" && slices.Contains(deletions, git.Ref{Name: m.to.defaultBranch()}):
 		return &hold{refs: deletions, reason: "the source has lost its default branch, and names no other; give --force to delete them"}
 	}
-	return nil
+	hidden, err := m.from.hidden(ctx, deletions)
+	if len(hidden) > 0 {
+		return &hold{refs: hidden, reason: "the source still has them, and hides them; give --except to keep them, or --force to delete them"}
+	}
+	return err
 }
 
 func (m *Mirror) stranger(p plan, evidence string) error {
@@ -192,7 +196,7 @@ func (m *Mirror) deletesTooMany(deletions plan) bool {
 // It tries the cheapest evidence first.
 func (m *Mirror) isRelated(ctx context.Context, p plan) (bool, error) {
 	for name, id := range m.sender.target {
-		if m.from.refs[name] == id || m.written[name] == id {
+		if m.from.refs[name] == id || m.pushed.Written[name] == id {
 			return true, nil
 		}
 	}

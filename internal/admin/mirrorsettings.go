@@ -62,7 +62,7 @@ func (k *kedgeTarget) settle(ctx context.Context) error {
 	}
 	present, wanted := k.described.Settings, k.from.described.Settings
 	widens := wanted.PublicRead && !present.PublicRead
-	if err := k.carryBans(ctx, widens || k.finishing); err != nil {
+	if err := k.carryBans(ctx); err != nil {
 		return err
 	}
 	wanted.Revision, wanted.Mirror, wanted.DefaultBranch = present.Revision, present.Mirror, present.DefaultBranch

@@ -108,6 +108,32 @@ func (o *origin) listRefs(ctx context.Context) error {
 	return nil
 }
 
+// hidden returns those of some unlisted refs that the source is known to have. Over a network, only HEAD can give one away.
+func (o *origin) hidden(ctx context.Context, unlisted plan) (plan, error) {
+	if o.kedge != nil {
+		return nil, nil
+	}
+	has := map[string]bool{o.head: true}
+	if dir, ok := o.gitDir(); ok {
+		err := dir.lines(ctx, nil, func(name string) error {
+			has[name] = true
+			return nil
+		}, "for-each-ref", "--format=%(refname)")
+		if err != nil {
+			return nil, fmt.Errorf("list %s: %v", o.shown, err) //nolint:errorlint // It must not pass for a fault of the cache.
+		}
+	}
+	hidden := unlisted.without(func(ref git.Ref) bool { return !has[ref.Name] })
+	if len(hidden) == 0 {
+		return nil, nil
+	}
+	now, err := o.gitRemote.list(ctx, 0)
+	if err != nil || slices.ContainsFunc(hidden, func(ref git.Ref) bool { return !now.refs[ref.Name].IsZero() }) {
+		return nil, cmp.Or(err, errMoved) // It has been made again.
+	}
+	return hidden, nil
+}
+
 // grant returns what the Remote's token may do.
 func (r *Remote) grant(ctx context.Context) (*auth.Grant, error) {
 	token, err := client.Call[api.Token](ctx, &r.Client, http.MethodGet, "tokens/self", nil, nil)
@@ -189,15 +215,15 @@ func (o *origin) changes(ctx context.Context) (names []string, err error) {
 // the value since, unless that is zero.
 func (r *Remote) once(ctx context.Context, repo wal.Repo, ref git.Ref, at wal.Position, since git.ID) (bool, error) {
 	const usualEvents = 16
+	var passedSince, found bool // The ref may have had since twice.
 	for e, err := range r.newestFirst(ctx, repo, ref.Name, usualEvents) {
 		if err != nil || e.Position <= at {
 			return false, err
 		}
 		for _, u := range e.Updates {
-			if !since.IsZero() && u.New == since {
-				return false, nil
-			}
-			if u.Old == ref.ID {
+			passedSince = passedSince || (!since.IsZero() && u.New == since)
+			found = found || u.Old == ref.ID
+			if found && (!passedSince || u.Old == since) {
 				return true, nil
 			}
 		}

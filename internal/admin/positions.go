@@ -39,7 +39,7 @@ func (m *importer) skipOldPositions(ctx context.Context) error {
 	case err != nil && m.Replace, target.Refs > 0 && target.Position >= wal.Position(last):
 		return nil
 	}
-	err = m.remote.Skip(ctx, string(m.Repo), min(wal.Position(last), wal.MaxSkip))
+	err = m.remote.Skip(ctx, string(m.Repo), wal.Position(last))
 	if refusal, refused := errors.AsType[*api.Error](err); refused && refusal.Status == http.StatusForbidden {
 		return nil // Such a token restores no repository. It only adds to one, as any push does.
 	}

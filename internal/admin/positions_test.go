@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -139,9 +139,7 @@ func TestExportOfALogThatIsAheadOfTheClockIsImported(t *testing.T) {
 		cursor := commitMany(t, lost, 5)
 		c := testcluster.Start(t, testcluster.Config{Servers: 2})
 		viaServer(t, c).run("import", "acme/web", backup)
-		if above < wal.MaxSkip {
-			checkRefused(t, c, cursor)
-		}
+		checkRefused(t, c, cursor)
 	}
 }
 
@@ -153,8 +151,20 @@ func TestImportOfALogAtTheLimitSharesNoPosition(t *testing.T) {
 	viaServer(t, lost).run("export", "acme/web", backup)
 	cursor := commitMany(t, lost, 50)
 	c := testcluster.Start(t, testcluster.Config{})
+	writer := way{t, c, []string{"--server", c.Servers[0].URL, "--token", c.Mint(auth.Grant{Access: auth.Write})}}
+	writer.fails("needs admin access", "import", "acme/web", backup)
 	viaServer(t, c).run("import", "acme/web", backup)
-	knownbug.ShowsIf(t, "log-at-the-limit-shares-positions", commitMany(t, c, 1) <= cursor, "a new event has a position of the old log")
+	if next := commitMany(t, c, 1); next <= cursor {
+		t.Errorf("a new event is at %d; want it after the old log's %d", next, cursor)
+	}
+	work := c.Init(t)
+	work.Git("-C", backup, "config", "kedge.position", fmt.Sprint(wal.MaxPassed+1))
+	viaServer(t, c).fails("no later position", "import", "acme/last", backup)
+	work.Git("-C", backup, "config", "kedge.position", fmt.Sprint(wal.MaxPassed))
+	viaServer(t, c).run("import", "acme/last", backup)
+	if at := viaServer(t, c).show("acme/last").Position; at <= wal.MaxPassed {
+		t.Errorf("the import is at %d; want it after %d", at, wal.MaxPassed)
+	}
 }
 
 func TestSkippedPositionsAreNoBacklog(t *testing.T) {

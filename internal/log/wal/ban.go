@@ -123,16 +123,16 @@ func MayHoldObjects(key string) bool {
 	return IsDataKey(key) && slices.Contains([]Kind{KindRecord, KindPack, KindRollup, KindSnapshot, KindTrunk, KindGraph}, KindOf(key))
 }
 
-// purgedPrefix is where a purge leaves an empty key for each repository that it has swept. That tells a
+// PurgedPrefix is where a purge leaves an empty key for each repository that it has swept. That tells a
 // copy of the bucket not to keep the deleted files.
-const purgedPrefix = "purged/"
+const PurgedPrefix = "purged/"
 
 // NewPurgeNote returns such a key.
-func (r Repo) NewPurgeNote() string { return purgedPrefix + string(r) + "/" + NewNonce().String() }
+func (r Repo) NewPurgeNote() string { return PurgedPrefix + string(r) + "/" + NewNonce().String() }
 
 // ParsePurgeNote undoes [Repo.NewPurgeNote]. It reports false for any other key.
 func ParsePurgeNote(key string) (Repo, bool) {
-	rest, ok := strings.CutPrefix(key, purgedPrefix)
+	rest, ok := strings.CutPrefix(key, PurgedPrefix)
 	if !ok {
 		return "", false
 	}

@@ -14,6 +14,8 @@ const (
 	MaxSkip Position = 1 << 48
 	// MaxSkippedTo bounds them all, since those that race add up. It leaves as many positions again that are exact in JSON.
 	MaxSkippedTo Position = 1 << 52
+	// MaxPassed is the last position of an earlier log that a new one can be asked to pass.
+	MaxPassed = MaxSkippedTo - CopyLead
 	// No log began before firstLogUnixMillis, and none gains as many as skipPerMilli positions in a millisecond.
 	firstLogUnixMillis = 1_767_225_600_000
 	skipPerMilli       = 100
@@ -28,11 +30,11 @@ const (
 // PositionNotReachedBy returns one that a log had not reached at a time, even if it had skipped to the result for an earlier time.
 // Known is a position that the log has had.
 func PositionNotReachedBy(t time.Time, known Position) Position {
-	bound := Position(max(0, t.UnixMilli()-firstLogUnixMillis)) * skipPerMilli
+	bound := min(Position(max(0, t.UnixMilli()-firstLogUnixMillis))*skipPerMilli, MaxSkip)
 	if known > bound {
 		bound = known + aheadMargin // Racing skips, or a move to a copy of the bucket, have left the log ahead of the clock.
 	}
-	return min(bound, MaxSkip)
+	return bound
 }
 
 // Skip leaves the positions after its own unused. That depends on its form alone and not on its verdict, so that a

@@ -3,11 +3,12 @@ package wal
 import (
 	"testing"
 	"time"
-
-	"kedge.dev/kedge/internal/base/knownbug"
 )
 
 func TestImportOfALogAtTheLimitStaysAhead(t *testing.T) {
-	const known = MaxSkip + 1
-	knownbug.ShowsIf(t, "log-at-the-limit-shares-positions", PositionNotReachedBy(time.Now(), known) <= known, "the import begins below the old log's end")
+	for _, known := range []Position{MaxSkip - 1, MaxSkip + 1, MaxPassed} {
+		if to := PositionNotReachedBy(time.Now(), known); to < known+aheadMargin || to >= MaxSkippedTo {
+			t.Errorf("the import of a log at %d begins at %d; want it ahead, and within the bound", known, to)
+		}
+	}
 }

@@ -82,6 +82,25 @@ func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, afte
 	return page, next, err
 }
 
+// Purged is [Repos] for the names that a purge has covered, whether or not they have a repository.
+func Purged(ctx context.Context, b bucket.Bucket, prefix, after string, limit int) (page []Listed, next string, _ error) {
+	if after != "" {
+		after += "/~" // That passes all its notes.
+	}
+	limit = min(limit, maxTenantNames)
+	notes, err := b.List(ctx, wal.PurgedPrefix+prefix, wal.PurgedPrefix+after, limit)
+	for _, note := range notes {
+		if repo, ok := wal.ParsePurgeNote(note.Key); ok && string(repo) != next {
+			page = append(page, Listed{Name: repo})
+			next = string(repo)
+		}
+	}
+	if len(notes) < limit {
+		next = ""
+	}
+	return page, next, err
+}
+
 func nextNames(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, after string, limit int) (names []listedName, next string, err error) {
 	names, err = coveredNames(ctx, b, grant, prefix, after, limit+1)
 	if len(names) > limit {

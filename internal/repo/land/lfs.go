@@ -22,9 +22,11 @@ func (k *stack) requireLFS(ctx context.Context, t push.Target, r Request) error 
 		}
 	}
 	objects := searched{newDraft(ctx, k.stored, nil, k.added)}
-	if tracks, err := k.tracksLFS(objects); err != nil || (!tracks && len(a.Pointers) == 0) {
+	hasRules, err := k.tracksLFS(objects)
+	if err != nil {
 		return err
 	}
+	a.HasRules = hasRules
 	a.Objects = objects
 	a.Origins = []git.ID{r.Source}
 	a.Tips = map[git.ID]bool{k.tip.id: true}
@@ -32,7 +34,7 @@ func (k *stack) requireLFS(ctx context.Context, t push.Target, r Request) error 
 		_, added := k.added[id]
 		return added, nil
 	}
-	err := a.RequireLFS(ctx, t, k.snapshot, r.Options)
+	err = a.RequireLFS(ctx, t, k.snapshot, r.Options)
 	if refused, ok := errors.AsType[*push.Refusal](err); ok {
 		return unlandable("%s", refused.Reason)
 	}

@@ -39,6 +39,8 @@ type Addition struct {
 	Objects attributes.Objects
 	// Pointers has the oids of the new blobs that are LFS pointers.
 	Pointers map[git.ID]string
+	// HasRules says that a new tree has rules that can give paths to Git LFS.
+	HasRules bool
 	// Commits are the new ones, and Tips the values that refs get.
 	Commits []git.ID
 	Tips    map[git.ID]bool
@@ -49,13 +51,14 @@ type Addition struct {
 	FromAnother bool
 }
 
-// requireLFS costs nothing unless the pack has a pointer, or rules for Git LFS. A landing is checked by its receiver, once it has been merged.
+// requireLFS reads only its bases' root trees, unless it meets a sign of Git LFS. A landing is checked by its receiver, once it has been merged.
 func (p *pusher) requireLFS(ctx context.Context) error {
-	if p.result.File == nil || (!p.result.HasLFSPointers && !p.result.TracksLFS) || len(p.Updates) == 0 || p.Stack != nil {
+	if p.result.File == nil || len(p.Updates) == 0 || p.Stack != nil {
 		return nil
 	}
 	file, objects := p.result.File, withPack(p.snapshot.Objects(ctx), p.result)
 	a := Addition{Actor: p.Actor, Objects: attributes.Packs{Set: objects}, Pointers: map[git.ID]string{}, Tips: map[git.ID]bool{}}
+	a.HasRules = p.result.TracksLFS
 	a.IsNew = func(id git.ID) (bool, error) {
 		_, found, err := file.Find(id)
 		return found, err

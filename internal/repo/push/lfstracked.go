@@ -43,7 +43,11 @@ func (a *Addition) addNewlyTracked(ctx context.Context) (map[git.ID]string, erro
 	t := &tracking{Addition: a, ctx: ctx, sides: map[git.ID]side{}, oids: map[git.ID]string{}}
 	all := map[git.ID]string{}
 	bases, err := t.bases()
-	for i := 0; err == nil && i < len(a.Commits); i++ {
+	mayTrack := a.HasRules || len(a.Pointers) > 0
+	for i := 0; err == nil && !mayTrack && i < len(bases); i++ { // Nothing that is new shows the removal of a .lfsconfig.
+		mayTrack, err = t.keepsElsewhere(bases[i])
+	}
+	for i := 0; err == nil && mayTrack && i < len(a.Commits); i++ {
 		if !a.Tips[a.Commits[i]] {
 			continue
 		}
@@ -109,6 +113,14 @@ func (t *tracking) step(steps int) error {
 		return ErrSearchTooLarge
 	}
 	return t.spend(t.ctx, len(t.sides)+len(t.oids))
+}
+
+func (t *tracking) keepsElsewhere(id git.ID) (bool, error) {
+	commit, err := t.commit(id)
+	if err != nil || commit.Tree.IsZero() {
+		return false, err
+	}
+	return t.saysElsewhere(commit.Tree)
 }
 
 func (t *tracking) sideOf(id git.ID) (side, error) {

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
@@ -18,9 +19,23 @@ func listRepos(x *exchange) error {
 	if owner := x.query.Get("owner"); owner != "" {
 		prefix = owner + "/" + prefix
 	}
+	if x.flag("purged") {
+		return listPurged(x, prefix)
+	}
 	repos, next, err := browse.Repos(x.ctx, x.Bucket, x.grant, prefix, x.query.Get("after"), x.limitUpTo(maxPageRefs))
 	if err != nil {
 		return err
 	}
 	return x.reply(http.StatusOK, Repos{list(repos), next})
+}
+
+func listPurged(x *exchange, prefix string) error {
+	if !x.grant.Allows(prefix+"*", auth.Read) {
+		return problem(http.StatusForbidden, "to list purged names needs read access to all of %.200s*", prefix)
+	}
+	names, next, err := browse.Purged(x.ctx, x.Bucket, prefix, x.query.Get("after"), x.limitUpTo(maxPageRefs))
+	if err != nil {
+		return err
+	}
+	return x.reply(http.StatusOK, Repos{list(names), next})
 }

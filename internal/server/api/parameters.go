@@ -67,6 +67,7 @@ var valueChecks = map[string]*valueCheck{
 	"fixed":          &boolean,
 	"ignore_case":    &boolean,
 	"lfs":            &boolean,
+	"purged":         &boolean,
 	"by_owner":       &boolean,
 	"limit":          &positive,
 	"at":             &positive,

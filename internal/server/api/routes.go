@@ -38,7 +38,7 @@ const repoPath = "repos/{owner}/{name}"
 var routes = []route{
 	{"GET", "openapi.json", anyone, describeAPI, ""},
 
-	{"GET", "repos", anyToken, listRepos, "owner prefix after limit"},
+	{"GET", "repos", anyToken, listRepos, "owner prefix purged after limit"},
 	{"POST", "repos", anyToken, createNamedRepo, "free_since"},
 	{"PUT", repoPath, write, createRepo, "free_since"},
 	{"GET", repoPath, read, describeRepo, ""},

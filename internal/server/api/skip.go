@@ -23,8 +23,8 @@ func skipPositions(x *exchange) error {
 	if err := x.decodeOptional(&request); err != nil {
 		return err
 	}
-	if request.Above > wal.MaxSkip {
-		return invalid("above must be at most %d", wal.MaxSkip)
+	if request.Above > wal.MaxPassed {
+		return invalid("above must be at most %d, since no later position leaves room for a new log", wal.MaxPassed)
 	}
 	if err := x.requireAllRefs(); err != nil {
 		return err
@@ -38,11 +38,14 @@ func skipPositions(x *exchange) error {
 			return wal.Entry{}, errSkipped
 		case s.Life == wal.Alive && s.RefStats.Count > 0 && need(x.grant.Access) < admin:
 			return wal.Entry{}, problem(http.StatusForbidden, "to skip positions of a repository that has refs needs admin access")
+		case to > wal.MaxSkip && need(x.grant.Access) < admin: // The room above is for imports of what a writer can reach.
+			return wal.Entry{}, invalid("to skip past position %d needs admin access", wal.MaxSkip)
 		}
-		return wal.Entry{Skip: &wal.Skip{By: to - s.Position}}, nil
+		// The shortest step comes first, so that only the last passes Above.
+		return wal.Entry{Skip: &wal.Skip{By: (to-s.Position-1)%wal.MaxSkip + 1}}, nil
 	}
 	_, err := x.propose(draft)
-	if err == nil || errors.Is(err, propose.ErrForgotten) {
+	for err == nil || errors.Is(err, propose.ErrForgotten) {
 		_, err = x.propose(draft)
 	}
 	if err != nil && !errors.Is(err, errSkipped) {

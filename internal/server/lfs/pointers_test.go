@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -236,7 +235,17 @@ func TestEndOfLFSConfigNeedsTheObjectsOfNestedRules(t *testing.T) {
 	work, remote := c.Init(t), c.Servers[0].Remote("acme/web")
 	work.Commit(map[string]string{"a/.gitattributes": tracked, "a/x.bin": pointerTo("missing"), ".lfsconfig": "[lfs]\n\turl = " + c.Servers[0].URL + "/elsewhere\n"})
 	work.Git("push", remote, "main")
-	work.Commit(map[string]string{".lfsconfig": "#"})
-	_, err := work.Try(nil, "push", remote, "main")
-	knownbug.ShowsIf(t, "nested-rules-pass-when-lfsconfig-ends", err == nil, "main cannot be checked out")
+	work.Commit(map[string]string{"other": "file"})
+	work.Git("push", remote, "main")
+	request := `{"branch": "main", "message": "m", "files": [{"path": ".lfsconfig", "content": "#"}]}`
+	if _, body := c.Servers[0].Do("POST", "/api/v1/repos/acme/web/commits", c.Token, strings.NewReader(request)); !strings.Contains(body, "a/x.bin") {
+		t.Errorf("a commit got %s; want a refusal that names the file", body)
+	}
+	work.Git("rm", ".lfsconfig")
+	work.Commit(nil)
+	for _, to := range []string{"main", "HEAD:refs/heads/topic", "HEAD:refs/for/main"} {
+		if _, err := work.Try(nil, "push", remote, to); err == nil || !strings.Contains(err.Error(), "a/x.bin") {
+			t.Errorf("a push to %s got %v; want a refusal that names the file", to, err)
+		}
+	}
 }

@@ -9,5 +9,5 @@
   - A writer skipped an empty repository to the limit. No export of that could be imported.
 - **Cause:** A log skipped only once, and no log was thought to be ahead of the clock's bound.
 - **Fix:** A log skips again for an export that is ahead of it, and remembers its last 16 gaps. If the export is ahead of the bound, the two are added. An import asks for no more than the limit.
-- **Left:** A log that has reached the limit, 2⁴⁸, shares positions with its imported copy.
+- **Left:** A log that has reached the limit, 2⁴⁸, [shared positions with its imported copy](log-at-the-limit-shares-positions.md).
 - **Test:** `TestPositionsRiseWhenARepositoryMovesBackAndForth` and `TestExportOfALogThatIsAheadOfTheClockIsImported` in `admin`.

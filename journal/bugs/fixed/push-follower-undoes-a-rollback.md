@@ -5,5 +5,5 @@
 - **Found by:** A third independent check of the fixes to the mirror.
 - **Showed:** The other host went back to a value that Kedge had before the follower began, and the ref was deleted or overwritten. This was a regression.
 - **Cause:** The ref had never been equal on both sides, so the whole log counted as lag.
-- **Fix:** Only the log since the first pass counts. [Later values remain open](../open/push-follower-takes-a-rollback-for-lag.md).
+- **Fix:** Only the log since the first pass counts. [Later values needed a record](../fixed/push-follower-takes-a-rollback-for-lag.md).
 - **Test:** `TestPushLeavesARollbackOfARefThatItHasAlwaysLeftAlone` in `internal/admin`.

@@ -1,9 +1,11 @@
-# A `--push` that is started again does not know what it had copied
+# A `--push` that has lost its work folder does not know what it had copied
 
-2027-01-09. **Open.** Class: wrong answer.
+2027-01-09. **Partly fixed.** Class: wrong answer.
 
 - **Found by:** A review of the fixes to the mirror.
-- **Showed:** It undoes a rollback on the other host to a value that the ref once had in Kedge, since that looks like lag. By reading: if the repository in Kedge has been replaced by one that shares a commit with the other host, it also sends that one's new refs. A follower that keeps running holds both back.
-- **Cause:** `--push` needs only a token that may read, so it can record nothing in the log, and the other host has no place for a record.
-- **Fix:** Not made. It needs a record in Kedge's log for each other host, and a token that may write it.
-- **Test:** `TestPushThatIsStartedAgainLeavesARollback` in `internal/admin`.
+- **Showed:** Each new process undid a rollback on the other host to a value that the ref once had in Kedge, since that looks like lag. If the repository in Kedge had been replaced by one that shares a commit with the other host, it also sent that one's new refs.
+- **Cause:** `--push` needs only a token that may read, so it can record nothing in the log. On the other host it may write only the refs that it copies.
+- **Fix:** A file beside the cache has the repository's id, and each ref's last value on the other host. Processes that share the work folder share it. The log still explains a later value, so a kill between a push and its record stops nothing.
+- **Left:** The first pass in a new work folder. Lag and a rollback then leave both sides in the same state. To refuse both would break the promise that a mirror resumes after that loss.
+- **Test:** `TestPushThatIsStartedAgainLeavesARollback` and `TestPushGoesOnFromARecordThatIsOldOrDamaged` in `internal/admin`. `TestPushThatHasLostItsWorkFolderLeavesARollback` is expected to fail.
+- **Cost:** Each pass that pushes or lists writes and syncs the whole file. After the repository has moved to another cluster, its `--push` may need one `--force`.

@@ -1,0 +1,123 @@
+package admin
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A pushRecord is what was last seen of another host. Without it, a rollback there looks like lag.
+// It is a file beside the cache, under the cache's lock, since --push may write nothing in Kedge, and only its own refs on the host.
+// Mirrors with different patterns share it, and each changes only what concerns its own refs.
+type pushRecord struct {
+	Source wal.MirrorSource
+	// Written has the last value that each ref there is known to have had from Kedge.
+	Written map[string]git.ID
+	// Foreign has the values of the refs that are left alone because someone else has changed them.
+	Foreign map[string]sighting
+	// Settled is Kedge's position in the last pass that ended well, by [wal.Mirror.Option]. Unsettled has an earlier one for each ref that was refused.
+	Settled, Unsettled map[string]wal.Position
+}
+
+// A sighting is a value on the other host, and Kedge's position when it was first seen there.
+type sighting struct {
+	ID git.ID
+	At wal.Position
+}
+
+func newPushRecord() pushRecord {
+	return pushRecord{Written: map[string]git.ID{}, Foreign: map[string]sighting{}, Settled: map[string]wal.Position{}, Unsettled: map[string]wal.Position{}}
+}
+
+func (h *otherHost) recordPath() string {
+	return strings.TrimSuffix(string(h.Mirror.cache.gitDir), ".git") + ".pushed"
+}
+
+// lastSeen returns the position before which no value of a ref can be lag. It is zero until a pass has ended.
+func (h *otherHost) lastSeen(name string) wal.Position {
+	return cmp.Or(h.pushed.Unsettled[name], h.pushed.Settled[h.owned.Option()])
+}
+
+// attempt keeps the record of even a pass that fails, since that may have pushed some refs.
+func (h *otherHost) attempt(pass func() error) error {
+	if err := h.loadRecord(); err != nil {
+		return fmt.Errorf("read the record of what was pushed: %w", err)
+	}
+	err := pass()
+	if err == nil {
+		h.noteSettled()
+	}
+	if h.unsaved {
+		if err := h.saveRecord(); err != nil {
+			return fmt.Errorf("record what was pushed: %w", err)
+		}
+	}
+	return err
+}
+
+func (h *otherHost) noteSettled() {
+	wasRefused := func(name string) bool { return h.leftAlone[name] != "" && h.leftAlone[name] != changedAtTarget }
+	maps.DeleteFunc(h.pushed.Unsettled, func(name string, _ wal.Position) bool { return h.owns(name) && !wasRefused(name) })
+	for name := range h.leftAlone {
+		if wasRefused(name) {
+			h.pushed.Unsettled[name] = cmp.Or(h.lastSeen(name), h.from.cursor)
+		}
+	}
+	h.pushed.Settled[h.owned.Option()] = h.from.cursor
+}
+
+// loadRecord reads only the nonce at the file's start, unless another process has written it.
+func (h *otherHost) loadRecord() error {
+	file, err := os.Open(h.recordPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	var nonce wal.Nonce
+	in, record := gob.NewDecoder(file), newPushRecord()
+	if err = in.Decode(&nonce); err == nil && nonce == h.recordNonce {
+		return nil
+	}
+	if err := cmp.Or(err, in.Decode(&record)); err != nil {
+		h.Progress(fmt.Sprintf("Warning: %s is damaged, and is made anew: %v", h.recordPath(), err))
+		return os.Remove(h.recordPath())
+	}
+	if slices.ContainsFunc(difference(record.Written, h.pushed.Written), h.owns) {
+		h.distrustTarget()
+	}
+	h.pushed = record
+	h.source = record.Source
+	h.recordNonce = nonce
+	return nil
+}
+
+func (h *otherHost) saveRecord() error {
+	file, err := os.OpenFile(h.recordPath()+".draft", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	h.pushed.Source = h.source
+	nonce, buffer := wal.NewNonce(), bufio.NewWriter(file)
+	out := gob.NewEncoder(buffer)
+	if err := cmp.Or(out.Encode(nonce), out.Encode(h.pushed), buffer.Flush(), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), h.recordPath()); err != nil {
+		return err
+	}
+	h.recordNonce = nonce
+	h.unsaved = false
+	return nil
+}

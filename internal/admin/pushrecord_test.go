@@ -1,0 +1,87 @@
+package admin_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kedge.dev/kedge/internal/admin"
+)
+
+func TestPushThatIsStartedAgainLeavesARollback(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here, old := w.url("acme/web"), newHost(t, work)
+	args := []string{"mirror", "acme/web", old.dir, "--push"}
+	for _, other := range []string{"main:release", ":release"} {
+		work.Commit(nil)
+		work.Git("push", here, "main", other)
+		w.run(args...)
+	}
+	work.Git("push", "-f", old.dir, "main~:main", "main~:refs/heads/release")
+	want := work.Git("ls-remote", old.dir)
+	w.fails("2 refs were left alone", args...)
+	w.fails("2 refs were left alone", append(args, "--except=agent/*")...)
+	if got := work.Git("ls-remote", old.dir); got != want {
+		t.Errorf("got\n%s\nwant\n%s", got, want)
+	}
+	w.run(append(args, "--force")...)
+	checkEqual(t, work, here, old.dir)
+
+	w.run("repo", "delete", "acme/web")
+	work.Git("push", here, "main", "main:private")
+	w.fails("another repository has its name", args...)
+	w.run(append(args, "--force")...)
+	w.run(args...)
+}
+
+func TestPushLeavesARollbackToAValueThatItNeverCopied(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here, old := w.url("acme/web"), newHost(t, work)
+	work.Git("push", here, "main", "main:release", "main:adopted")
+	work.Commit(nil)
+	work.Git("push", old.dir, "main~:refs/heads/main", "main:release", "main:adopted")
+	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true})
+	onePass(t, m, "adopted", "release")
+	work.Git("push", here, ":release")
+	onePass(t, m, "adopted", "release")
+	work.Git("push", "-f", old.dir, "main~:release")
+	for range 2 { // Kedge takes the other host's value, and goes on from it.
+		work.Git("push", here, "main:adopted")
+		work.Commit(nil)
+	}
+	for _, public := range []string{"true", "false"} {
+		w.run("repo", "set", "acme/web", "public_read="+public) // That makes the next pass list both sides.
+		onePass(t, m, "release")
+	}
+	if work.Listed(old.dir)["refs/heads/release"] == "" {
+		t.Error("the branch was deleted")
+	}
+}
+
+// A kill can come between a push and its record.
+func TestPushGoesOnFromARecordThatIsOldOrDamaged(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here, old := w.url("acme/web"), newHost(t, work)
+	args := []string{"mirror", "acme/web", old.dir, "--push"}
+	work.Git("push", here, "main", "main:reverted")
+	w.run(args...)
+	records, _ := filepath.Glob(filepath.Join(w.workDir(), "*.pushed"))
+	if len(records) != 1 {
+		t.Fatalf("got %q; want one record", records)
+	}
+	first, err := os.ReadFile(records[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	work.Commit(nil)
+	work.Git("push", here, "main", "main:reverted", "main:brief")
+	w.run(args...)
+	work.Git("push", "-f", here, "main~:reverted", ":brief")
+	for _, record := range [][]byte{first, first[:len(first)/2]} {
+		write(t, records[0], string(record))
+		work.Commit(nil)
+		work.Git("push", here, "main")
+		w.run(args...)
+		checkEqual(t, work, here, old.dir)
+	}
+}
