@@ -389,7 +389,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A pass does not report the source's loss of an empty key](bugs/open/pass-misses-a-lost-marker.md)
 1. [Some promises are wider than the manual, and than the system](bugs/open/promises-wider-than-the-manual.md)
 1. [A purge ends `--keep` early for a stranger with an erased fork's name](bugs/open/purge-shortens-a-strangers-keep.md)
-1. [`--push` cannot create `refs/heads/x` on a host that has `refs/heads/refs/heads/x`](bugs/open/push-mirror-cannot-name-a-namesake.md)
+1. [Over HTTP, `--push` cannot write `refs/heads/x` on a host that has `refs/heads/refs/heads/x`](bugs/open/push-mirror-cannot-name-a-namesake.md) (partly fixed)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
@@ -668,6 +668,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A path with `..` took the Go client to another repository](bugs/fixed/client-path-leaves-repository.md)
 1. [A revocation that was sent to a mistyped bucket was confirmed](bugs/fixed/command-succeeds-on-an-empty-bucket.md)
 1. [The copy of a bucket kept a purged secret in the files of an erased fork](bugs/fixed/copy-keeps-an-erased-forks-secret.md)
+1. [A mirror published a private history that had left its log, and not its packs](bugs/fixed/copy-publishes-uncollected-history.md)
 1. [A server with a damaged disk forgot revocations in a restore of the bucket](bugs/fixed/damaged-list-forgets-revocations.md)
 1. [One damaged spot on a disk still made a running server forget revocations](bugs/fixed/damaged-root-forgets-revocations.md)
 1. [A writer could take the default branch from a protected main](bugs/fixed/default-branch-late.md)
@@ -687,6 +688,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The byte 0xff hid a hostile submodule from the check](bugs/fixed/gitmodules-ff.md)
 1. [A stranger could end a server with two messages to its gossip port](bugs/fixed/gossip-echo-kills.md)
 1. [Given a folder that is no repository, an import published the one around it](bugs/fixed/import-enclosing-repo.md)
+1. [The import of a local clone uploaded LFS objects that none of its refs reach](bugs/fixed/import-of-a-local-clone-uploads-private-lfs.md)
 1. [An import uploaded the private LFS objects of an alternate](bugs/fixed/import-publishes-lfs-of-an-alternate.md)
 1. [A missing value was read as no limit, and a key that could not be read was dropped](bugs/fixed/input-that-was-ignored.md)
 1. [A copy kept a purged secret in what a killed copier was writing](bugs/fixed/killed-copier-keeps-a-purged-secret.md)

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
@@ -56,14 +58,13 @@ func (h *otherHost) push(ctx context.Context, updates []wal.Update) (sent int64,
 func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update) (sent int64, err error) {
 	args := []string{"push", "--porcelain", "--progress", "--no-verify", "--no-follow-tags", "--recurse-submodules=no", h.pushes.name}
 	pending := make(map[string]wal.Update)
+	defer os.RemoveAll(h.Mirror.cache.path(outgoingRefs))
 	for _, u := range updates {
-		value := func(id fmt.Stringer, absent bool) string {
-			if absent {
-				return ""
-			}
-			return id.String()
+		named, err := h.argumentsFor(u)
+		if err != nil {
+			return 0, err
 		}
-		args = append(args, "--force-with-lease="+u.Name+":"+value(u.Old, u.Old.IsZero()), value(u.New, u.New.IsZero())+":"+u.Name)
+		args = append(args, named...)
 		pending[u.Name] = u
 	}
 	options := admitOptions(h.Admit)
@@ -100,6 +101,32 @@ func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update) (sent i
 		return sent, fmt.Errorf("push to %s: %w", h.shown, err)
 	}
 	return sent, fmt.Errorf("%w: git push said nothing of %d refs", errInterrupted, len(pending))
+}
+
+// outgoingRefs has refs in the cache only during a push.
+const outgoingRefs = "refs/outgoing/"
+
+// argumentsFor returns an update's lease and refspec. Git would take even a full name for a branch or a tag that is called so.
+// It takes a pattern literally, and a deletion needs only a name that is too short for those.
+func (h *otherHost) argumentsFor(u wal.Update) ([]string, error) {
+	value := func(id git.ID) string {
+		if id.IsZero() {
+			return ""
+		}
+		return id.String()
+	}
+	lease := func(name string) string { return "--force-with-lease=" + name + ":" + value(u.Old) }
+	hasNamesake := slices.ContainsFunc([]string{"refs/", "refs/heads/", "refs/tags/"}, func(prefix string) bool { return !h.sender.target[prefix+u.Name].IsZero() })
+	switch {
+	case !hasNamesake:
+		return []string{lease(u.Name), value(u.New) + ":" + u.Name}, nil
+	case u.New.IsZero():
+		short := strings.TrimPrefix(u.Name, "refs/")
+		return []string{lease(short), ":" + short}, nil
+	}
+	own := outgoingRefs + wal.NewNonce().String()
+	err := cmp.Or(os.MkdirAll(h.Mirror.cache.path(outgoingRefs), 0o700), h.Mirror.cache.replaceFile(own, fmt.Appendln(nil, u.New)))
+	return []string{lease(u.Name), own + "*:" + u.Name + "*"}, err
 }
 
 // readReport takes the updates that were made out of pending. Its lines are "FLAG\tFROM:TO\tSUMMARY (REASON)".

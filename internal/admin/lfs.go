@@ -112,16 +112,6 @@ func (d gitDir) copyLFS(ctx context.Context, wanted pointers, to gitDir) error {
 	})
 }
 
-// ownPointers leaves out those that only the refs of an alternate reach.
-func (m *importer) ownPointers(ctx context.Context) (pointers, error) {
-	if alternates, err := m.source.alternateLFSFolders(ctx); err != nil {
-		return nil, err
-	} else if len(alternates) == 0 {
-		return m.pointers(ctx)
-	}
-	return m.source.reachablePointers(ctx, revisions(idsOf(m.wanted), nil))
-}
-
 // sendLFSObjects uploads the LFS objects that are in the source's folder.
 func (m *importer) sendLFSObjects(ctx context.Context) error {
 	own, storage, err := m.source.lfsFolders(ctx)
@@ -131,7 +121,7 @@ func (m *importer) sendLFSObjects(ctx context.Context) error {
 	if storage == "" {
 		return m.sendLFSFolder(ctx, own, nil)
 	}
-	needed, err := m.ownPointers(ctx)
+	needed, err := m.source.reachablePointers(ctx, revisions(idsOf(m.wanted), nil))
 	if err != nil {
 		return err
 	}

@@ -2,10 +2,12 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/server/api"
 )
 
@@ -71,6 +73,18 @@ func (k *kedgeTarget) unpublished(ctx context.Context, p plan) (string, error) {
 		}
 	}
 	return "", nil
+}
+
+// dropExpired collects a repository that is about to be published. A history is served until then, though no event is left to show it.
+func (k *kedgeTarget) dropExpired(ctx context.Context) error {
+	report, err := k.remote.GC(ctx, string(k.Repo), maintain.Options{}, func(string) {})
+	if err != nil {
+		return fmt.Errorf("collect %s before it is made public: %w", k.Repo, err)
+	}
+	for _, reason := range report.HeldBack {
+		k.unequal = append(k.unequal, "its expired history cannot be collected yet: "+reason)
+	}
+	return nil
 }
 
 // formerValues returns the values that a plan replaces, those of slices and other refs that the source does not own, and the values that the retained log shows to have been dropped.

@@ -31,12 +31,12 @@ func TestPushThatHasLostItsWorkFolderLeavesARollback(t *testing.T) {
 	knownbug.ShowsIf(t, "push-mirror-has-no-record", undone, "the rollback was undone")
 }
 
-func TestPushCopiesARefThatGitTakesForAnother(t *testing.T) {
+func TestPushOverHTTPCopiesARefThatGitTakesForAnother(t *testing.T) {
 	_, w, work := oneCommit(t)
 	old := newHost(t, work)
 	work.Git("push", old.dir, "main", "main:refs/heads/refs/heads/agent/1")
 	work.Commit(nil)
 	work.Git("push", w.url("acme/web"), "main:agent/1")
-	_, err := w.c.Kedge(append([]string{"mirror", "acme/web", old.dir, "--push", "--only=agent/*"}, w.flags...)...)
+	_, err := w.c.Kedge(append([]string{"mirror", "acme/web", old.url, "--push", "--only=agent/*"}, w.flags...)...)
 	knownbug.ShowsAs(t, "push-mirror-cannot-name-a-namesake", err, "Git takes a name for")
 }

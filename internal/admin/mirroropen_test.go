@@ -74,3 +74,36 @@ func TestBanIsNotTakenForAFinishedPurge(t *testing.T) {
 	way{t, m.c, []string{"--server", m.c.Servers[0].URL, "--token", m.c.Mint(auth.Grant{Access: auth.Write})}}.run("import", "acme/web", backup)
 	m.fails("incomplete", m.args("acme/web")...)
 }
+
+func TestCopyIsCollectedBeforeItIsPublished(t *testing.T) {
+	m := newMove(t, testcluster.Config{})
+	m.work.Git("push", m.old.url("acme/web"), "main")
+	m.run(m.args("*")...)
+	m.old.run("repo", "set", "acme/web", "public_read=true")
+	m.intercepted(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "/gc") {
+			r.URL.Path += "-is-no-route"
+		}
+		return false
+	}).fails("before it is made public", m.args("*")...)
+	if m.show("acme/web").Settings.PublicRead {
+		t.Error("it was published with whatever had expired")
+	}
+	m.run(m.args("*")...)
+	if !m.show("acme/web").Settings.PublicRead {
+		t.Error("it is still private")
+	}
+}
+
+func TestImportOfALocalCloneTakesOnlyItsOwnLFSObjects(t *testing.T) {
+	_, w, work := oneCommit(t)
+	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
+	work.Git("branch", "public")
+	work.Commit(map[string]string{"model": lfsPointer("private"), lfsFile(".git/lfs", "private"): "private"})
+	clone := filepath.Join(t.TempDir(), "clone")
+	work.Git("clone", "--bare", "--single-branch", "-b", "public", "-c", "lfs.storage="+filepath.Join(work.Dir, ".git/lfs"), ".", clone)
+	w.run("import", "acme/import", clone)
+	if !w.hasLFS("acme/import", "logo") || w.hasLFS("acme/import", "private") {
+		t.Error("want only the object that the clone's branch reaches")
+	}
+}

@@ -164,7 +164,7 @@ func TestPushNamesARefThatGitTakesForAnother(t *testing.T) {
 	work.Git("push", old.dir, "main", "main:refs/heads/refs/heads/agent/1")
 	work.Commit(nil)
 	work.Git("push", w.url("acme/web"), "main:agent/1", "main:agent/2")
-	onePass(t, w.mirror(admin.MirrorOptions{URL: old.dir, Only: []string{"agent/*"}, Push: true}), "agent/1")
+	onePass(t, w.mirror(admin.MirrorOptions{URL: old.url, Only: []string{"agent/*"}, Push: true}), "agent/1")
 }
 
 func TestPushLeavesABranchThatIsRestoredOnTheOtherHost(t *testing.T) {
@@ -183,5 +183,21 @@ func TestPushLeavesABranchThatIsRestoredOnTheOtherHost(t *testing.T) {
 	}
 	if work.Listed(old.dir)["refs/heads/release"] == "" {
 		t.Error("the restored branch was deleted again")
+	}
+}
+
+func TestPushCopiesARefThatGitTakesForAnother(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here, old := w.url("acme/web"), newHost(t, work)
+	const name, namesake = "refs/heads/agent/1", "refs/heads/refs/heads/agent/1"
+	work.Git("push", here, "main")
+	work.Git("push", old.dir, "main", "main:"+namesake)
+	for _, change := range []string{"main:", "main:", ":"} {
+		work.Commit(nil)
+		work.Git("push", here, change+name)
+		w.run("mirror", "acme/web", old.dir, "--push", "--only=agent/*")
+		if got := work.Listed(old.dir); got[name] != work.Listed(here)[name] || got[namesake] != got["refs/heads/main"] {
+			t.Errorf("after %s, got %v; want it copied, and its namesake kept", change+name, got)
+		}
 	}
 }

@@ -72,6 +72,11 @@ func (k *kedgeTarget) settle(ctx context.Context) error {
 			wanted.Protections[i].Writers = nil
 		}
 	}
+	if widens && len(k.leftAlone)+len(k.unequal) == 0 {
+		if err := k.dropExpired(ctx); err != nil {
+			return err
+		}
+	}
 	if widens && len(k.leftAlone)+len(k.unequal) > 0 {
 		wanted.PublicRead = false
 		k.unequal = append(k.unequal, "it stays private until it is equal to its source")
