@@ -593,6 +593,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A restore from the backup took a log beyond the backup's positions](bugs/fixed/positions-go-back-on-a-copy.md)
 1. [A purge blamed a fork that did not exist](bugs/fixed/purge-blames-a-missing-fork.md)
 1. [After a purge, an earlier listing answered 503 for good](bugs/fixed/purge-breaks-earlier-listings.md)
+1. [A range of a damaged LFS object was served](bugs/fixed/range-of-a-damaged-lfs-object.md)
 1. [A store that mishandled a range of the index was not refused](bugs/fixed/ranges-of-the-index.md)
 1. [Behind a redirect, the commands and the Go client reported changes that were never sent](bugs/fixed/redirect-acknowledges.md)
 1. [A ref's name that is not UTF-8 was silently changed](bugs/fixed/ref-name-not-utf8.md)
@@ -920,6 +921,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An export by root left files in a folder store that its server could not open](bugs/fixed/root-owns-files-in-folder.md)
 1. [A push to unlisted refs did not always work the second time](bugs/fixed/second-try-refused.md)
 1. [A server that was held while it started came up below the level](bugs/fixed/server-starts-below-the-level.md)
+1. [A server started on a versioned bucket that `bucket check` fails](bugs/fixed/server-starts-on-an-unfit-versioned-bucket.md)
 1. [A server's wrong clock kept a secret, and nothing could overrule it](bugs/fixed/servers-clock-puts-off-collection.md)
 1. [A push was taken for a copy of another at the same URL](bugs/fixed/shared-label-stops-a-push.md)
 1. [Pushes are refused as too many after a log has skipped positions](bugs/fixed/skip-counts-as-a-backlog.md)

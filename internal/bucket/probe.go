@@ -140,7 +140,10 @@ func (p *probe) checkSwaps(ctx context.Context) error {
 	if decided < minProbeRaces {
 		return fmt.Errorf("too few swaps succeed: %w", failure)
 	}
-	return p.checkAtRest(ctx)
+	if err := p.checkAtRest(ctx); err != nil {
+		return err
+	}
+	return p.checkDeleted(ctx)
 }
 
 func (p *probe) race(ctx context.Context) []racer {
@@ -235,6 +238,18 @@ func (p *probe) checkAtRest(ctx context.Context) error {
 		return fmt.Errorf("%w: a read did not recognize the current version", errNotAtomic)
 	}
 	return err
+}
+
+// checkDeleted is for stores with versioning, where a deleted key is not like one that never existed.
+// No late write can bring the last version back, since that was written on the condition of another.
+func (p *probe) checkDeleted(ctx context.Context) error {
+	if err := p.bucket.Delete(ctx, p.key); err != nil {
+		return ctx.Err() // Credentials that may not delete are enough for a copy.
+	}
+	if _, err := p.bucket.Swap(ctx, p.key, p.version, []byte(rand.Text())); err == nil {
+		return fmt.Errorf("%w: it ignores If-Match when the key has been deleted; use a bucket without versioning", ErrUnsafe)
+	}
+	return nil
 }
 
 // IsProbeKey reports whether a key is one that checks of the store write.

@@ -60,6 +60,24 @@ func (b matchesNothing) Swap(ctx context.Context, key string, old bucket.Version
 	return b.Bucket.Swap(ctx, key, old, body)
 }
 
+// matchesDeleted is like versitygw 1.8.0 with versioning, where a deleted object still matches its last version.
+type matchesDeleted struct {
+	bucket.Bucket
+	deleted sync.Map
+}
+
+func (b *matchesDeleted) Delete(ctx context.Context, keys ...string) error {
+	b.deleted.Store(keys[0], true)
+	return b.Bucket.Delete(ctx, keys...)
+}
+
+func (b *matchesDeleted) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
+	if _, isDeleted := b.deleted.Load(key); isDeleted {
+		old = bucket.Absent
+	}
+	return b.Bucket.Swap(ctx, key, old, body, opts...)
+}
+
 // listsByFolder is like SeaweedFS 4.18, in whose listings a slash comes before all other characters.
 type listsByFolder struct{ bucket.Bucket }
 
@@ -81,7 +99,7 @@ func (b listsFromTheStart) List(ctx context.Context, prefix, _ string, limit int
 func TestProbeCatchesUnsafeStores(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := buckettest.NewMemory()
-		for _, b := range []bucket.Bucket{checkThenWrite{m}, staleReads{m}, refusesButWrites{m}, matchesNothing{m}, listsByFolder{m}, listsFromTheStart{m}} {
+		for _, b := range []bucket.Bucket{checkThenWrite{m}, staleReads{m}, refusesButWrites{m}, matchesNothing{m}, &matchesDeleted{Bucket: m}, listsByFolder{m}, listsFromTheStart{m}} {
 			if err := bucket.Probe(t.Context(), b); !errors.Is(err, bucket.ErrUnsafe) {
 				t.Errorf("%T: got error %v", b, err)
 			}

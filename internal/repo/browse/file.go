@@ -16,8 +16,8 @@ import (
 // ErrOutOfRange means that a range begins beyond the end of its file. Errors that wrap it are fit to show to a client.
 var ErrOutOfRange = errors.New("the range is beyond the file's end")
 
-// errEnough ends a copy that has passed the part which is wanted.
-var errEnough = errors.New("the rest is not wanted")
+// ErrEnough ends a copy that has passed the part which is wanted.
+var ErrEnough = errors.New("the rest is not wanted")
 
 // Lines is a range of lines, counted from 1, with both its ends. The zero one is a whole file, even an empty one.
 type Lines struct{ First, Last int }
@@ -62,18 +62,50 @@ func OpenFile(r *Repository, e Entry) (File, error) {
 
 // WriteBytes writes some bytes, which the file must have.
 func (f File) WriteBytes(w io.Writer, offset, length int64) error {
-	return unlessEnough(f.copyFrom(&byteWindow{output{f.r, w}, 0, length}, offset))
+	out := &heldTail{to: output{f.r, w}}
+	return out.end(unlessEnough(f.copyFrom(&byteWindow{out, 0, length}, offset)))
 }
 
 // WriteLines writes some lines, with their newlines.
 func (f File) WriteLines(w io.Writer, lines Lines) error {
-	window := &lineWindow{to: output{f.r, w}, Lines: lines}
+	out := &heldTail{to: output{f.r, w}}
+	window := &lineWindow{to: out, Lines: lines}
 	err := unlessEnough(f.copyFrom(cost.Writer(f.r.ctx, window), 0))
-	return cmp.Or(err, lines.check(window.begun))
+	return out.end(cmp.Or(err, lines.check(window.begun)))
+}
+
+// heldTailBytes is the longest answer that begins only once it has been checked.
+const heldTailBytes = 4 << 10
+
+// A heldTail keeps back the last bytes of an answer. Damage can show after a part has been written, which must then not pass for whole.
+type heldTail struct {
+	to   io.Writer
+	held []byte
+}
+
+func (w *heldTail) Write(p []byte) (int, error) {
+	if len(w.held)+len(p) > heldTailBytes {
+		if err := w.end(nil); err != nil {
+			return 0, err
+		}
+	}
+	sent := max(0, len(p)-heldTailBytes)
+	w.held = append(w.held, p[sent:]...)
+	_, err := writePart(w.to, p[:sent], 0, sent)
+	return len(p), err
+}
+
+// end writes what is held, unless there has been an error.
+func (w *heldTail) end(err error) error {
+	if err == nil {
+		_, err = writePart(w.to, w.held, 0, len(w.held))
+	}
+	w.held = w.held[:0]
+	return err
 }
 
 func unlessEnough(err error) error {
-	if errors.Is(err, errEnough) {
+	if errors.Is(err, ErrEnough) {
 		return nil
 	}
 	return err
@@ -127,7 +159,7 @@ func writePart(w io.Writer, p []byte, start, end int) (_ int, err error) {
 		_, err = w.Write(p[start:end])
 	}
 	if err == nil && end < len(p) {
-		err = errEnough
+		err = ErrEnough
 	}
 	return end, err
 }

@@ -28,6 +28,7 @@ const (
 // LFS reads the objects of Git LFS.
 type LFS interface {
 	// Copy writes an object from an offset to its end. It fails with [ErrNotFound] unless that has the size.
+	// A writer may end it with [ErrEnough]. After any other error, what it has written may be wrong.
 	Copy(ctx context.Context, w io.Writer, key wal.LFSKey, size, offset int64) error
 }
 

@@ -264,3 +264,48 @@ func TestUploadOfAWholeObjectDoesNotWriteItAgain(t *testing.T) {
 		upload()
 	}
 }
+
+func TestNoPartOfADamagedObjectIsServed(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s, work := c.Servers[0], c.Init(t)
+	const file, size = "/api/v1/repos/acme/web/files/f?lfs", 3 << 20
+	content := "first\n" + noise(1, size-6)
+	put(t, s, c.Token, "acme/web", content, http.StatusOK)
+	work.Commit(map[string]string{".gitattributes": "f filter=lfs\n", "f": pointerTo(content)})
+	work.Git("push", "--no-verify", s.Remote("acme/web"), "main")
+	for _, part := range []struct {
+		path, asked string
+		from, to    int
+	}{
+		{file, "bytes=0-9", 0, 10},
+		{file, "bytes=1500000-1500009", 1500000, 1500010},
+		{file, "bytes=1048576-2097151", 1 << 20, 2 << 20},
+		{file, "bytes=-1", size - 1, size},
+		{file + "&lines=1", "", 0, 6},
+		{pathOf("acme/web", content), "bytes=1500000-", 1500000, size},
+	} {
+		read := func() (_ string, whole bool) {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, s.URL+part.path, nil)
+			request.Header = http.Header{"Authorization": {"Bearer " + c.Token}, "Range": {part.asked}}
+			answer, err := http.DefaultClient.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer answer.Body.Close()
+			body, err := io.ReadAll(answer.Body)
+			return string(body), err == nil && answer.StatusCode/100 == 2
+		}
+		// The second time, the server has seen the object sound.
+		for round := range 2 {
+			damage(t, c, content, content[:part.from]+string([]byte{^content[part.from]})+content[part.from+1:])
+			if _, whole := read(); whole {
+				t.Errorf("%+v, round %d: damaged bytes were served", part, round)
+			}
+			damage(t, c, content, content)
+			if got, whole := read(); !whole || got != content[part.from:part.to] {
+				t.Errorf("%+v, round %d: the mended object gives %.80q", part, round, got)
+			}
+		}
+	}
+}

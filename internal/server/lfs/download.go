@@ -1,6 +1,7 @@
 package lfs
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -8,12 +9,20 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 // sizeParameter has the size of a link's object.
 const sizeParameter = "size"
+
+// Git LFS gives up after 30 s of silence. So while the bytes before a resumed download are hashed,
+// it is sent one byte each keepAliveInterval, and up to leadBytes.
+const (
+	keepAliveInterval = 2 * time.Second
+	leadBytes         = 4096
+)
 
 func (x *exchange) download() error {
 	ctx := x.r.Context()
@@ -53,6 +62,12 @@ func (x *exchange) download() error {
 			return err
 		}
 	}
+	if body.from > minStrideBytes {
+		if body.lead, err = object.read(ctx, nil, body.from, min(leadBytes, object.size-body.from)); err != nil {
+			return err
+		}
+		body.active = time.Now()
+	}
 	if err = object.copyTo(ctx, body, body.from); err != nil && body.begun {
 		// The client will ask for the rest, and is then told why it cannot have it.
 		x.warn(err)
@@ -89,14 +104,44 @@ type answerBody struct {
 	x          *exchange
 	from, size int64
 	begun      bool
+	// lead is the answer's start, read ahead. The first early bytes of it have been sent, the latest at active.
+	lead   []byte
+	early  int
+	active time.Time
 }
 
 func (b *answerBody) Write(p []byte) (int, error) {
+	if len(p) == 0 && b.from > 0 {
+		return 0, b.keepAlive()
+	}
+	// What was sent ahead must be what is hashed.
+	n := min(b.early, len(p))
+	if !bytes.Equal(p[:n], b.lead[:n]) {
+		return 0, errGarbled
+	}
+	b.lead = b.lead[n:]
+	b.early -= n
+	b.begin()
+	written, err := b.x.w.Write(p[n:])
+	return n + written, err
+}
+
+func (b *answerBody) begin() {
 	if !b.begun {
 		b.begun = true
 		b.x.writeHeader(b.from, b.size)
 	}
-	return b.x.w.Write(p)
+}
+
+// keepAlive never sends the lead's last byte, which may be the answer's.
+func (b *answerBody) keepAlive() error {
+	if b.early >= len(b.lead)-1 || time.Since(b.active) < keepAliveInterval {
+		return nil
+	}
+	b.begin()
+	b.early++
+	b.active = time.Now()
+	return b.x.w.Send(b.lead[b.early-1 : b.early])
 }
 
 // resumesAt understands the one kind of range that an interrupted client asks

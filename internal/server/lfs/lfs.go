@@ -53,6 +53,7 @@ type Handler struct {
 
 	// flushing has the repositories for which an upload is writing a table.
 	flushing sync.Map
+	hashed   checkpointCache
 }
 
 // A Route is what a request's URL asks for.

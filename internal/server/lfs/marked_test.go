@@ -32,7 +32,7 @@ func TestBatchDoesNotWaitLongForLargeMarkedObjects(t *testing.T) {
 		})
 		var objects []*object
 		for i := range 2 * batchChecks {
-			objects = append(objects, &object{bucket: slow, key: wal.LFSKey{OID: fmt.Sprintf("%064x", i)}, size: 1 << 30, marked: true})
+			objects = append(objects, &object{bucket: slow, key: wal.LFSKey{OID: fmt.Sprintf("%064x", i)}, size: 1 << 30, marked: true, hashed: new(checkpointCache)})
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()

@@ -3,8 +3,6 @@ package lfs
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/repo/limit"
 )
 
@@ -60,6 +59,8 @@ type object struct {
 	// marked says that a reader found it damaged and stored a marker key. That is only a hint,
 	// since a marker can land after a repair. It makes the next push send the object again.
 	marked bool
+	// hashed has the checkpoints of earlier reads.
+	hashed *checkpointCache
 }
 
 func (x *exchange) storeOf(s *replica.Snapshot) store {
@@ -125,7 +126,7 @@ func (h *Handler) stat(ctx context.Context, key wal.LFSKey) (*object, error) {
 	var found *object
 	for _, info := range listed {
 		if info.Key == key.String() {
-			found = &object{bucket: h.Bucket, key: key, size: info.Size}
+			found = &object{bucket: h.Bucket, key: key, size: info.Size, hashed: &h.hashed}
 		} else if found != nil && info.Key == found.markKey().String() {
 			found.marked = true
 		}
@@ -188,9 +189,8 @@ func (o *object) check(ctx context.Context) error {
 	return nil
 }
 
-// copyTo writes an object to w from an offset on. It writes the last piece only if
-// the whole object has its hash, and otherwise returns errDamaged. The exception is a
-// download that resumes past the first piece: the client must check that.
+// copyTo writes an object to w from an offset on, until w says [browse.ErrEnough]. It returns errDamaged unless the hash
+// proves all that it wrote, and writes the object's last piece only after that proof.
 func (o *object) copyTo(ctx context.Context, w io.Writer, from int64) error {
 	wasMarked := o.marked
 	err := o.copyOnce(ctx, w, from)
@@ -202,37 +202,47 @@ func (o *object) copyTo(ctx context.Context, w io.Writer, from int64) error {
 }
 
 func (o *object) copyOnce(ctx context.Context, w io.Writer, from int64) error {
-	at, checked := int64(0), from < minReadBytes
-	if !checked {
-		at = from
-	}
 	defer cost.Of(ctx).Release(o.key.OID)
-	hash, pieceBytes := sha256.New(), int64(minReadBytes)
+	d := newDigest(o.size, o.hashed.get(o.key, o.size))
+	d.seek(from)
+	// They are kept however the read ends, so that a client which gives up and asks again gets further.
+	defer func() { o.hashed.put(o.key, o.size, d.checkpoints) }()
+	// wanted is the offset from which w takes no more.
+	wanted, pieceBytes := o.size, int64(minReadBytes)
 	var piece []byte
 	for last := false; !last; {
-		begun := time.Now()
+		at, begun := d.at, time.Now()
 		var err error
 		if piece, err = o.read(ctx, piece, at, min(pieceBytes, o.size-at)); err != nil {
 			return err
 		}
 		reading := time.Since(begun)
-		if _, err := cost.Writer(ctx, hash).Write(piece); err != nil {
+		if _, err := cost.Writer(ctx, d).Write(piece); err != nil {
 			return err
 		}
-		end := at + int64(len(piece))
-		last = end == o.size
-		if last && checked {
-			damaged := hex.EncodeToString(hash.Sum(nil)) != o.key.OID
-			o.setMark(ctx, damaged)
-			if damaged {
+		last = d.at == o.size
+		if last {
+			d.finish(o.key.OID)
+			o.setMark(ctx, !d.proven)
+			if !d.proven {
 				return fmt.Errorf("%w: %s", errDamaged, o.key)
 			}
 		}
 		begun = time.Now()
-		if _, err := w.Write(piece[max(from-at, 0):]); err != nil {
-			return err
+		if at < wanted {
+			// A piece before the offset makes an empty write, which tells w of the progress.
+			if _, err := w.Write(piece[min(max(from, at), d.at)-at:]); errors.Is(err, browse.ErrEnough) {
+				wanted = d.at
+			} else if err != nil {
+				return err
+			}
 		}
-		at = end
+		if d.agreed >= wanted && d.proven {
+			return nil
+		} else if d.agreed >= wanted && d.last() > d.at {
+			d.seek(o.size - 1)
+			d.agreed = 0
+		}
 		// Large reads are only for a client that would otherwise wait for the bucket.
 		if time.Since(begun) < clientShare*reading {
 			pieceBytes = min(2*pieceBytes, maxReadBytes)

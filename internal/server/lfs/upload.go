@@ -2,8 +2,6 @@ package lfs
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"io"
 	"net/http"
@@ -37,15 +35,16 @@ func (x *exchange) upload() error {
 	space := scratch.NewSpaceFor(ctx, x.caller.TempDir, store.maxBytes+1)
 	defer space.Close()
 	spool := space.Spool()
-	if err := x.receive(spool, x.oid, store.maxBytes); err != nil {
+	hashed, err := x.receive(spool, x.oid, store.maxBytes)
+	if err != nil {
 		return err
 	}
-	return x.add(ctx, spool)
+	return x.add(ctx, spool, hashed)
 }
 
 // add writes an object to the bucket, and then names it in the log. Like a push, it needs no second read
 // of the index, since the log refuses an entry that was made for a repository that has gone.
-func (x *exchange) add(ctx context.Context, content *scratch.Spool) error {
+func (x *exchange) add(ctx context.Context, content *scratch.Spool, hashed checkpoints) error {
 	var add wal.AddLFS
 	verdict, err := x.caller.ChangeFrom(ctx, x.caller.ReadRecentToWrite, func(s *replica.Snapshot) (_ wal.Entry, err error) {
 		if err := x.makeRoom(ctx, s); err != nil {
@@ -71,6 +70,9 @@ func (x *exchange) add(ctx context.Context, content *scratch.Spool) error {
 		return refuse(http.StatusConflict, "too many subjects have uploaded to this free name; create the repository first")
 	case verdict.Code != wal.Accepted:
 		return replica.ErrOvertaken
+	}
+	if x.r.ContentLength == content.Len() { // Otherwise they have another size's stride.
+		x.hashed.put(add.Key, content.Len(), hashed)
 	}
 	return nil
 }
@@ -100,25 +102,29 @@ func (x *exchange) makeRoom(ctx context.Context, s *replica.Snapshot) error {
 	return err
 }
 
-func (x *exchange) receive(dst io.Writer, oid string, maxBytes int64) error {
+func (x *exchange) receive(dst io.Writer, oid string, maxBytes int64) (none checkpoints, _ error) {
 	tooLarge := refuse(http.StatusRequestEntityTooLarge, "the object is over the limit of %d bytes", maxBytes)
-	if x.r.ContentLength > maxBytes {
-		return tooLarge
+	expected := x.r.ContentLength
+	if expected > maxBytes {
+		return none, tooLarge
+	} else if expected < 0 {
+		expected = maxBytes
 	}
 	// A long upload is of no use once storage is down, so it ends then.
 	ctx, done := bucket.Wait(x.r.Context(), x.Bucket)
 	defer done()
-	hash := sha256.New()
+	hash := newDigest(expected, none)
 	size, err := io.Copy(io.MultiWriter(untilDone{ctx}, dst, hash), io.LimitReader(requestBody{x}, maxBytes+1))
-	switch sum := hex.EncodeToString(hash.Sum(nil)); {
+	hash.finish(oid)
+	switch {
 	case err != nil:
-		return err
+		return none, err
 	case size > maxBytes:
-		return tooLarge
-	case sum != oid:
-		return refuse(http.StatusUnprocessableEntity, "the bytes that arrived have the SHA-256 %s; run: git lfs fsck", sum)
+		return none, tooLarge
+	case !hash.proven:
+		return none, refuse(http.StatusUnprocessableEntity, "the bytes that arrived have the SHA-256 %s; run: git lfs fsck", hash.sum())
 	}
-	return nil
+	return hash.checkpoints, nil
 }
 
 // untilDone is a writer that fails once its context has ended.

@@ -9,7 +9,6 @@
   - Four kinds of refusal are not kept as a key's answer, and an erased repository's keys end early.
   - After a 503, an earlier attempt may still apply.
   - `kedge bucket check` cannot show that a store keeps its data.
-  - A range of a damaged LFS object can be served, since only a whole one is hashed.
   - `mirror --push` cannot set another host's default branch.
 - **Cause:** Each limit was written down where it arose, and the promise was left.
 - **Left:** None has been tried yet. No promise was narrowed.
