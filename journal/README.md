@@ -981,6 +981,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Two expected failures took any error for their bug](bugs/fixed/known-bugs-took-any-error.md)
 1. [The lab's client did not answer a challenge to a POST](bugs/fixed/lab-client-ignores-late-challenge.md)
 1. [A newcomer fought the committer of a crowd whenever one swap was late](bugs/fixed/newcomer-fights-a-late-committer.md)
+1. [A test's bucket of format 4 outlived the retention window](bugs/fixed/old-bucket-outlived-its-window.md)
 1. [The race detector crashed in a test with a fake clock](bugs/fixed/race-detector-crashes-in-a-bubble.md)
 1. [Two planted bugs were caught only by luck](bugs/fixed/rare-planted-bugs.md)
 1. [A release did not name its commit](bugs/fixed/release-has-no-commit.md)

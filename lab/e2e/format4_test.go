@@ -56,8 +56,9 @@ func unpackOld(t *testing.T, path string) *oldBucket {
 	return b
 }
 
+// serve retains history for a century, since the bucket's dates are fixed and its history must stay inside the window.
 func (b *oldBucket) serve(t *testing.T) *cluster {
-	c := start(t, config{Bucket: "file://" + b.dir, Secret: b.Secret})
+	c := start(t, config{Bucket: "file://" + b.dir, Secret: b.Secret, Flags: []string{"--retain=876000h"}})
 	c.Token = b.Token
 	return c
 }
