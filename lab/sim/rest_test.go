@@ -70,3 +70,24 @@ func TestLeafWithNoRequestsStopsFollowingWhileAllOthersAreBusy(t *testing.T) {
 		}
 	})
 }
+
+// One that feeds nobody stops at once, while all the others stay busy.
+func TestLeafWithNoRequestsStopsFollowingAmidTraffic(t *testing.T) {
+	inFleet(t, 8, unshared, func(f *fleet) {
+		traffic := f.newTraffic(1)
+		defer f.arrive("loops", 100, traffic.loop)()
+		time.Sleep(2 * time.Second)
+		idle := f.node(f.members[7])
+		traffic.balanced = slices.Clone(f.members[:7])
+		following := f.during(5*time.Second, func() {})
+		leaving := f.during(10*time.Second, func() {})
+		resting := f.during(30*time.Second, func() {})
+		logBytes := func(m *meter) float64 { return m.perSecond(m.received[idle.Name] - m.passedOn[idle.Name]) }
+		if logBytes(resting) > logBytes(following)/10 {
+			f.t.Errorf("an unused server takes in %.0f bytes a second, and %.0f while it follows", logBytes(resting), logBytes(following))
+		}
+		if p99 := leaving.millis("loop", 0.99); p99 > 300 {
+			f.t.Errorf("while it leaves the tree, the loop's p99 is %.0f ms, want at most 300", p99)
+		}
+	})
+}

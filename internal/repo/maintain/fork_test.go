@@ -126,8 +126,9 @@ func TestForkCostDoesNotGrowWithTheParent(t *testing.T) {
 	if calls, written := cost(4<<20, 100_000); calls > smallCalls+3 || written > smallBytes+512 {
 		t.Error("a larger parent with as many files costs more")
 	}
-	// This parent has a second pack, which the pin, the fork's record and its index each name.
-	if calls, written := cost(20<<20, 100_000); calls > smallCalls+3 || written > smallBytes+1024 {
+	// This parent has a second pack, which the pin, the fork's record and its index each name. So it is compared with another that has two.
+	_, twoPackBytes := cost(16<<20, 1)
+	if calls, written := cost(20<<20, 100_000); calls > smallCalls+3 || written > min(twoPackBytes+512, smallBytes+1024) {
 		t.Error("a large parent costs more")
 	}
 }

@@ -288,6 +288,9 @@ func TestFoldsResumeAfterAnOlderIndexIsPutBack(t *testing.T) {
 		must(w.bucket.Swap(w.Context(), testRepo.IndexKey(), present.Version, older))
 		tip = s.pushRounds(s.tipOf("main"), 500, 2)
 		state := w.start().state()
+		if entries := state.Position - state.Base; entries >= dueEntries+8 {
+			w.Errorf("with upkeep's own, %d entries follow the checkpoint", entries)
+		}
 		if unfolded := len(state.Packs) - len(state.Mergeable()); unfolded >= dueEntries || len(state.Mergeable()) > 8 || w.pushesAfter(state.Base) >= dueEntries {
 			w.Errorf("at position %d the checkpoint is at %d, and %d of %d packs are not folded", state.Position, state.Base, unfolded, len(state.Packs))
 		}
