@@ -346,9 +346,11 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Wrong answer
 
+1. [A request can apply though another copy of it got 503](bugs/open/copy-applies-after-a-503.md)
 1. [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bugs/open/deepen-cuts-other-refs.md)
 1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/open/fork-of-a-forgotten-name-unlisted.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
+1. [A key's repeat can get another answer after four kinds of refusal](bugs/open/key-forgets-some-refusals.md)
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
 1. [A `--push` that has lost its work folder does not know what it had copied](bugs/open/push-mirror-has-no-record.md) (partly fixed)
@@ -359,9 +361,11 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Security
 
+1. [A change that is on its way to the log applies though its token has been revoked](bugs/open/change-outruns-a-revocation.md)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
 1. [After a lost manifest, a rescue can export the branches of an earlier repository of the name](bugs/open/rescue-exports-a-predecessors-branches.md) (partly fixed)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
+1. [A server whose clock is slow admits a token that has expired](bugs/open/slow-clock-admits-an-expired-token.md)
 
 #### Crash or hang
 
@@ -373,6 +377,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
 1. [When the store throttles, reads of blocks starve the log](bugs/open/blocks-starve-the-log.md)
+1. [`kedge bucket check` passes a store that later forgets its data](bugs/open/check-passes-a-store-that-forgets.md)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/open/damaged-revocations-need-a-restart.md) (partly fixed)
@@ -383,15 +388,17 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md)
+1. [Protections do not bind a mirror's own refs](bugs/open/mirror-passes-protections.md)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [A client of format 6 cannot delete a busy repository](bugs/open/old-client-cannot-delete-a-busy-repo.md)
 1. [Under overload a cluster finishes less, and can leave outcomes unknown](bugs/open/overload-slows-the-committer.md)
 1. [A pass does not report the source's loss of an empty key](bugs/open/pass-misses-a-lost-marker.md)
-1. [Some promises are wider than the manual, and than the system](bugs/open/promises-wider-than-the-manual.md)
 1. [A purge ends `--keep` early for a stranger with an erased fork's name](bugs/open/purge-shortens-a-strangers-keep.md)
 1. [Over HTTP, `--push` cannot write `refs/heads/x` on a host that has `refs/heads/refs/heads/x`](bugs/open/push-mirror-cannot-name-a-namesake.md) (partly fixed)
+1. [`kedge mirror --push` does not set another host's default branch](bugs/open/push-mirror-leaves-the-default-branch.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
+1. [An answer that has begun is finished though its token has been revoked](bugs/open/revoked-answer-is-finished.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
@@ -975,11 +982,13 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A drill's faults killed the only collection that it had time for](bugs/fixed/drill-lost-its-only-collection.md)
 1. [A test expected an export to fail that could still succeed](bugs/fixed/export-test-expected-a-loss.md)
 1. [The fault check no longer noticed a panic](bugs/fixed/fault-check-misses-panics.md)
+1. [After a handover, a missing record was written again one push late](bugs/fixed/handover-mends-a-record-late.md)
 1. [An import gave up when a push was refused with "try again shortly"](bugs/fixed/import-gave-up-in-an-outage.md)
 1. [Tests of import, export and collection could fail with nothing wrong](bugs/fixed/import-test-bound.md)
 1. [A test waited 90 s for an import that did nothing](bugs/fixed/import-test-waited-in-vain.md)
 1. [Two expected failures took any error for their bug](bugs/fixed/known-bugs-took-any-error.md)
 1. [The lab's client did not answer a challenge to a POST](bugs/fixed/lab-client-ignores-late-challenge.md)
+1. [The manual warned of two faults that Kedge did not have](bugs/fixed/manual-warned-of-what-was-fixed.md)
 1. [A newcomer fought the committer of a crowd whenever one swap was late](bugs/fixed/newcomer-fights-a-late-committer.md)
 1. [A test's bucket of format 4 outlived the retention window](bugs/fixed/old-bucket-outlived-its-window.md)
 1. [The race detector crashed in a test with a fake clock](bugs/fixed/race-detector-crashes-in-a-bubble.md)

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -158,4 +159,8 @@ func TestProbeReportsAnOutage(t *testing.T) {
 	m, down := buckettest.NewMemory(), errors.New("down")
 	m.Intercept(func(context.Context, buckettest.Call, func() error) error { return down })
 	wantError(t, bucket.Probe(t.Context(), m), down)
+}
+
+func TestProbeCatchesAStoreThatIsOnlyInMemory(t *testing.T) {
+	knownbug.ShowsIf(t, "check-passes-a-store-that-forgets", bucket.Probe(t.Context(), buckettest.NewMemory()) == nil, "it passes")
 }

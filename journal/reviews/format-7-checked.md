@@ -47,6 +47,10 @@ Second readers judged these, mostly by reading.
   `TestDamageIsNeverCopied` covers only LFS objects that are pointed to. The planted bug `sweep-ignores-forks` may also show in the parent's `verify`, which now finds it first.
 - **Not read by a second reader:** `TestOnlyAMirrorTakesLFSObjectsFromAlternates`.
 
+Since then the first is [put back](../bugs/fixed/handover-mends-a-record-late.md), and the fork's has its old slack between parents with as many packs. The old test of resting passes for a server that feeds nobody, and its bounds are kept for that one.
+It fails for a server that feeds busy ones, which now goes on receiving by design. The old test of folds is wrong: it failed 1 run in 180 with 63 unfolded packs and 62 entries, where no round is due.
+The test of alternates is as strict for mirrors. For imports it is narrower, with the behaviour.
+
 The tests' cluster dropped `AWS_EC2_METADATA_DISABLED`, so ten starts of the program of format 4 asked the instance metadata address for credentials. They were refused. The cluster now sets it.
 
 ## Next
@@ -54,4 +58,4 @@ The tests' cluster dropped `AWS_EC2_METADATA_DISABLED`, so ten starts of the pro
 1. The open losses and holes that name a fix left to try, and another check of the mirror. Format 7 is now released, so a change of its verdicts needs format 8.
 1. The hangs: a full clone with no graph, priority for the log's reads, and overload.
 1. Fewer refusals for clients that have no position.
-1. [The promises that are wider than the system](../bugs/open/promises-wider-than-the-manual.md), the fleet's test in CI, and timing against 392d35b.
+1. The promises that are wider than the system, the fleet's test in CI, and timing against 392d35b.

@@ -3,7 +3,6 @@ package e2e
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -85,19 +84,4 @@ func TestSubmoduleThatOnlyABranchHasIsNotItsParent(t *testing.T) {
 	clone := c.Clone(t, "-b", "agent/42/x", withBareSubmodule(t, c, "agent/42/x")+"/only/agent/42")
 	_, err := clone.Try(nil, "submodule", "update", "--init", "--remote")
 	knownbug.ShowsIf(t, "submodule-without-suffix", err == nil && clone.Git("-C", "lib", "show", "HEAD:name") == "app", "lib/ has the parent's files")
-}
-
-func TestInvalidRequestsKeyKeepsItsAnswer(t *testing.T) {
-	c := start(t, config{})
-	s := c.Servers[0]
-	seed(t, c, s.Remote("acme/web"), files{"f": "1"})
-	create := func(field string) int {
-		body := strings.NewReader(fmt.Sprintf(`{%q: "main", "message": "m", "files": [{"path": "f", "content": "2"}]}`, field))
-		status, _ := s.Do(http.MethodPost, "/api/v1/repos/acme/web/commits", c.Token, body, "Idempotency-Key", "k")
-		return status
-	}
-	if status := create("brunch"); status != http.StatusBadRequest {
-		t.Fatalf("a bad field got %d", status)
-	}
-	knownbug.ShowsIf(t, "promises-wider-than-the-manual", create("branch") == http.StatusCreated, "the key got a second answer")
 }

@@ -1,0 +1,186 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/knownbug"
+)
+
+// administer runs a command through the first server.
+func administer(t *testing.T, c *cluster, args ...string) string {
+	t.Helper()
+	out, err := c.Kedge(append(args, "--server", c.Servers[0].URL, "--token", c.Token)...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return out
+}
+
+// sendKeyedCommit sends the same request each time.
+func sendKeyedCommit(s *server, token string) (int, string) {
+	body := strings.NewReader(`{"branch": "main", "message": "m", "files": [{"path": "keyed", "content": "2"}]}`)
+	return s.Do(http.MethodPost, "/api/v1/repos/acme/web/commits", token, body, "Idempotency-Key", "k")
+}
+
+func TestCommandFollowsNoRedirectOfAChange(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	for _, status := range []int{http.StatusTemporaryRedirect, http.StatusPermanentRedirect} {
+		moved := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			http.Redirect(w, r, s.URL+r.URL.RequestURI(), status)
+		}))
+		_, err := c.Kedge("repo", "create", "acme/web", "--server", moved.URL, "--token", c.Token)
+		moved.Close()
+		if err == nil || !strings.Contains(err.Error(), s.URL) {
+			t.Errorf("after %d the command gives %v, want a failure that names the other address", status, err)
+		}
+		if got, _ := s.Do(http.MethodGet, "/api/v1/repos/acme/web", c.Token, nil); got != http.StatusNotFound {
+			t.Fatalf("after %d the repository answers %d, want that there is none", status, got)
+		}
+	}
+}
+
+// A test cannot set the machine's clock. So the server and the files are two days slow at first, and then right.
+func TestClockThatIsSetForwardEndsNoRetentionInAFolder(t *testing.T) {
+	const jump = 48 * time.Hour
+	dir := t.TempDir()
+	c := start(t, config{Bucket: "file://" + dir, Flags: []string{"--dev", fmt.Sprint("--clock-skew=", -jump)}})
+	s := c.Servers[0]
+	restartBackdated := func() {
+		s.Stop()
+		err := filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+			if err != nil || time.Since(info.ModTime()) > jump {
+				return err
+			}
+			return os.Chtimes(path, time.Time{}, info.ModTime().Add(-jump))
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Start()
+	}
+	kept := seed(t, c, s.Remote("acme/web"), files{"f": "forced away"})
+	restartBackdated()
+	forced := seed(t, c, s.Remote("acme/deleted"), files{"f": "other"})
+	forced.Git("push", "--force", s.Remote("acme/web"), "main")
+	administer(t, c, "repo", "delete", "acme/deleted")
+	for _, flags := range [][]string{c.Flags, nil} {
+		c.Flags = flags
+		restartBackdated()
+		for _, name := range []string{"acme/web", "acme/deleted"} {
+			_, err := c.Kedge("repo", "gc", name, "--server", s.URL, "--token", c.Token)
+			if err == nil || !strings.Contains(err.Error(), "by the store's clock their window has passed") {
+				t.Fatalf("gc of %s gives %v, want it to doubt the clock", name, err)
+			}
+		}
+	}
+	restartWiped(c)
+	administer(t, c, "repo", "restore", "acme/web", "main", "--at", "1")
+	checkSame(t, c, kept, s.Remote("acme/web"))
+	administer(t, c, "repo", "undelete", "acme/deleted")
+	checkSame(t, c, forced, s.Remote("acme/deleted"))
+}
+
+func TestKeyOutlastsTheErasureOfItsRepository(t *testing.T) {
+	for name, flags := range map[string][]string{"gc": {"--dev", "--retain", "1s"}, "purge": nil} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, config{Flags: flags})
+			s := c.Servers[0]
+			r := seed(t, c, s.Remote("acme/web"), files{"f": "secret"})
+			_, first := sendKeyedCommit(s, c.Token)
+			administer(t, c, "repo", "delete", "acme/web")
+			if name == "gc" {
+				time.Sleep(2 * time.Second)
+				administer(t, c, "repo", "gc", "acme/web")
+			} else {
+				administer(t, c, "repo", "purge", "acme/web", r.Git("rev-parse", "main:f"), "--forget-deleted")
+			}
+			if _, err := c.Kedge("repo", "undelete", "acme/web", "--server", s.URL, "--token", c.Token); err == nil {
+				t.Fatal("the repository was not erased")
+			}
+			restartWiped(c)
+			next := seed(t, c, s.Remote("acme/web"), files{"f": "another"})
+			if status, again := sendKeyedCommit(s, c.Token); status != http.StatusCreated || again != first {
+				t.Errorf("the repeat gets %d %s, want %s", status, again, first)
+			}
+			checkRef(t, next, s.Remote("acme/web"), "refs/heads/main", "main")
+		})
+	}
+}
+
+func TestLimitsRefusalIsTheKeysAnswer(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	administer(t, c, "limits", "owner:acme", "bytes=1")
+	if status, answer := sendKeyedCommit(s, c.Token); !strings.Contains(answer, "over_limit") {
+		t.Fatalf("got %d %s, want the limit's refusal", status, answer)
+	}
+	administer(t, c, "limits", "owner:acme", "bytes=default")
+	status, _ := sendKeyedCommit(s, c.Token)
+	knownbug.ShowsIf(t, "key-forgets-some-refusals", status == http.StatusCreated, "the key got a second answer")
+}
+
+func TestCopyDoesNotApplyAfterItsTwinGot503(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
+	outage := c.Fault("error,client=s1")
+	if status, answer := sendKeyedCommit(c.Servers[1], c.Token); status != http.StatusServiceUnavailable {
+		t.Fatalf("got %d %s, want 503", status, answer)
+	}
+	c.Servers[1].Kill()
+	outage.End()
+	status, _ := sendKeyedCommit(c.Servers[0], c.Token) // A proxy has held this copy.
+	knownbug.ShowsIf(t, "copy-applies-after-a-503", status == http.StatusCreated, "the commit was made")
+}
+
+func TestChangeOnItsWayToTheStoreDoesNotOutliveARevocation(t *testing.T) {
+	c := start(t, config{})
+	s, token := c.Servers[0], c.Mint(auth.Grant{})
+	seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	held := c.Fault("hold,ops=swap,key=index/acme/web")
+	answered := make(chan int, 1)
+	go func() {
+		status, _ := sendKeyedCommit(s, token)
+		answered <- status
+	}()
+	held.Await(1)
+	administer(t, c, "token", "revoke", token)
+	held.End()
+	<-answered
+	status, _ := s.Do(http.MethodGet, "/api/v1/repos/acme/web/files/keyed", c.Token, nil)
+	knownbug.ShowsIf(t, "change-outruns-a-revocation", status == http.StatusOK, "the commit was made after its token had been revoked")
+}
+
+func TestSlowClockAdmitsNoExpiredToken(t *testing.T) {
+	c := start(t, config{Flags: []string{"--dev", "--clock-skew=-26h"}})
+	seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
+	status, _ := c.Servers[0].Do(http.MethodGet, "/api/v1/repos/acme/web", c.Mint(auth.Grant{Expires: time.Now().Add(-time.Hour)}), nil)
+	knownbug.ShowsIf(t, "slow-clock-admits-an-expired-token", status == http.StatusOK, "the token is accepted an hour after it expired")
+}
+
+func TestRevocationEndsAnAnswerThatHasBegun(t *testing.T) {
+	c := start(t, config{})
+	s, token := c.Servers[0], c.Mint(auth.Grant{})
+	seed(t, c, s.Remote("acme/web"), files{"f": strings.Repeat("x", 32<<20)}) // More than the sockets hold.
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, s.URL+"/api/v1/repos/acme/web/files/f", nil)
+	request.Header.Set("Authorization", "Bearer "+token)
+	answer, err := c.Client().Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer answer.Body.Close()
+	administer(t, c, "token", "revoke", token)
+	size, _ := io.Copy(io.Discard, answer.Body)
+	knownbug.ShowsIf(t, "revoked-answer-is-finished", size == 32<<20, "the whole file came")
+}
