@@ -12,7 +12,7 @@ import (
 const handoverBytes = 1 << 10
 
 // A handover is what a committer that retires leaves to the next on its server. If nobody else has swapped meanwhile,
-// a quiet push then reads neither the whole index nor the record that it carries, and its one read-back follows its swap.
+// a quiet push then reads neither the whole index nor the record that it carries, and its one read-back runs beside its swap.
 //
 // It says only what the old committer would still believe, had it stayed. No rule of settling depends on time.
 type handover struct {
@@ -42,17 +42,7 @@ func (m *machine) takeOver(hint Head) bool {
 	}
 	m.setHead(Head{Index: index, Version: last.version, encoded: last.index}, true)
 	m.settler = last.settler
-	m.tookOver = true
 	return true
-}
-
-// checkHandover reads back the record that the handover vouched for, once the pushes have been answered.
-// That is the read which the next quiet push would have made.
-func (m *machine) checkHandover() {
-	if m.tookOver && !m.swapping && !m.stale && m.settler.durable(m.head) {
-		m.tookOver = false
-		m.readBackRecords()
-	}
 }
 
 // handovers keeps the latest, within a size and an age. The older half goes whenever the newer

@@ -35,8 +35,6 @@ type machine struct {
 	lastSwap, lastActive     time.Time
 	// inherited is what the last committer left, until the first event.
 	inherited handover
-	// tookOver says that it was used.
-	tookOver bool
 
 	writes    *estimate
 	waiting   *batcher
@@ -155,7 +153,6 @@ func (m *machine) hasWork() bool {
 func (m *machine) advance() {
 	switch {
 	case !m.hasWork() && !m.announcer.keepsSwapping(m.contest):
-		m.checkHandover()
 	case m.contest.yielding():
 		m.announce()
 		m.dateDuringYield()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -25,18 +26,11 @@ type quietLog struct {
 // quietGap outlasts a committer, but not a replica.
 const quietGap = 6 * time.Second
 
-// outlastHandover keeps the replica warm.
-func (s *server) outlastHandover() {
-	kept := s.replicas.Open(testRepo)
-	defer kept.Close()
-	time.Sleep(s.replicas.Config().IdleAfter + quietGap)
-}
-
 // withoutRecord is what a rollback between a record's write and its swap leaves.
 func (w *world) withoutRecord(n int) quietLog {
 	s := w.start()
 	first := s.push("main", git.ID{}, adding(blob(1, 100)))
-	s.outlastHandover() // With one, the second push would settle the first record, and no rollback could then remove it alone.
+	time.Sleep(quietGap)
 	q := quietLog{warm: s, tip: s.push("main", first, adding(blob(2, 100), first))}
 	q.pack = s.state().Packs[n].Link
 	must(0, w.bucket.Delete(w.Context(), q.pack.Key))
@@ -120,23 +114,39 @@ func TestQuietLogIsWholeWithARecordThatOnlyItsIndexHas(t *testing.T) {
 	}
 }
 
-// Each push has a new committer. It has a handover, or else begins with a head that lacks the records' bytes.
+// Each push has a new committer. One that has a handover believes the last record to be written, and so first reads it back
+// at the push after. The index has its bytes until then. Any other begins with a head that lacks the records' bytes.
 func TestNextPushToAQuietLogWritesAMissingRecordAgain(t *testing.T) {
 	for _, c := range []struct {
-		record   int
-		handover bool
-	}{{0, false}, {1, false}, {0, true}, {1, true}} {
+		record, pushes int
+		handover       bool
+	}{{0, 1, false}, {1, 1, false}, {0, 1, true}, {1, 2, true}} {
 		inWorld(t, func(w *world) {
 			q := w.withoutRecord(c.record)
 			if !c.handover {
-				q.warm.outlastHandover()
+				kept := q.warm.replicas.Open(testRepo)
+				time.Sleep(q.warm.replicas.Config().IdleAfter)
+				defer kept.Close()
 			}
-			q.tip = q.warm.push("main", q.tip, adding(blob(3, 100), q.tip))
-			time.Sleep(quietGap)
-			w.start().with(func(_ *propose.Proposer, snap *replica.Snapshot) { must(0, read(snap.Objects(w.Context()), q.tip)) })
+			for i := range c.pushes {
+				q.tip = q.warm.push("main", q.tip, adding(blob(3+i, 100), q.tip))
+				time.Sleep(quietGap)
+				w.start().with(func(_ *propose.Proposer, snap *replica.Snapshot) { must(0, read(snap.Objects(w.Context()), q.tip)) })
+			}
 			if _, err := bucket.Read(w.Context(), w.bucket, q.pack); err != nil {
 				w.Errorf("%+v: %v", c, err)
 			}
 		})
 	}
+}
+
+func TestPushAfterAHandoverWritesAMissingRecordAgain(t *testing.T) {
+	var err error
+	inWorld(t, func(w *world) {
+		q := w.withoutRecord(1)
+		q.warm.push("main", q.tip, adding(blob(3, 100), q.tip))
+		time.Sleep(quietGap)
+		err = bucket.Look(w.Context(), w.bucket, q.pack.Key)
+	})
+	knownbug.ShowsAs(t, "handover-mends-a-record-late", err, bucket.ErrNotFound.Error())
 }
