@@ -729,6 +729,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One repository decided the bytes of another's answers](bugs/fixed/other-tenants-bytes.md)
 1. [A planted tag origin/NAME passed for a release](bugs/fixed/planted-tag-freezes-a-branch.md)
 1. [Any writer could move a protected tag to a descendant](bugs/fixed/protected-tag-moved.md)
+1. [`git pull` took a writer's branch `refs/heads/release` for the protected `release`](bugs/fixed/pull-takes-a-planted-full-name.md)
 1. [After a recovery, a purge left the secret in the lost log's files](bugs/fixed/purge-after-recovery-keeps-secret.md)
 1. [A purge passed over an old, unlisted fork whose index was lost](bugs/fixed/purge-misses-an-old-fork-without-an-index.md)
 1. [A purge misses an old fork once history has been rewritten](bugs/fixed/purge-misses-forks-after-a-rewrite.md)

@@ -97,7 +97,7 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	}
 	m := &importer{ImportOptions: o, remote: r.patient(), source: from, wanted: from.refs, done: Imported{Repo: o.Repo}}
 	m.deliver = m.inPacks(func(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error {
-		return m.remote.push(ctx, o.Repo, updates, append(admitOptions(o.Admit), wal.KeepNamesakesOption), pack)
+		return m.remote.push(ctx, o.Repo, updates, append(admitOptions(o.Admit), m.aliasOptions(updates)...), pack)
 	})
 	m.done.Refs = len(m.wanted)
 	if m.done.Refs == 0 {
@@ -152,6 +152,8 @@ type importer struct {
 	parts []git.ID
 	// recent is the tips that were pushed last.
 	recent []git.ID
+	// wantedNames has the names of wanted, once an alias has called for them.
+	wantedNames map[string]bool
 	// left counts the wanted refs that the target lacks.
 	left int
 	// begun says that the target had a branch before this run.

@@ -41,7 +41,11 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 	if err != nil || done.New == done.Old {
 		return done, err
 	}
-	if err = r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, []string{wal.KeepNamesakesOption}, emptyPack()); err == nil {
+	options, err := r.aliasOptions(ctx, repo, done)
+	if err != nil {
+		return done, err
+	}
+	if err = r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, options, emptyPack()); err == nil {
 		return done, nil
 	}
 	if errors.Is(err, errRefused) {

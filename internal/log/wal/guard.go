@@ -21,10 +21,8 @@ type Guard struct {
 	lands     bool
 	// source is the landing's. If that is of edits it is zero, which has no checks.
 	source git.ID
-	// standIns turns on format 7's rules for the refs that Git uses in place of a protected one. Only a push can break them.
-	standIns bool
-	// warnsAdmin refuses even an administrator a protected branch behind an alias, since anyone may have made that.
-	warnsAdmin bool
+	// format chooses the rules for the refs that Git uses in place of a protected one. It is set only for a push.
+	format Format
 }
 
 func (s *State) guardOfPush(actor string, rights DefaultBranchRights) Guard {
@@ -41,7 +39,7 @@ func (s *State) guardOfLanding(l *Landing) Guard {
 // GuardOfRestore is for a restore, which an administrator makes, and which leaves no ref that it has not chosen.
 func (s *State) GuardOfRestore(actor string) Guard {
 	g := s.guardOfPush(actor, MayChangeDefault)
-	g.namesakes.restores = true
+	g.namesakes.intended = true
 	return g
 }
 
@@ -53,21 +51,13 @@ func (g Guard) Judge(u Update, before, after *refs.Map) (Code, error) {
 	if shadows, err := g.namesakes.Forbid(u, before, after); shadows || err != nil {
 		return ProtectedFromShadow, err
 	}
-	if g.standIns && !u.New.IsZero() && u.New != u.Old {
+	if g.format >= Format7 && !u.New.IsZero() && u.New != u.Old {
 		if g.namesakes.forbidReplacement(u.Name) {
 			return ProtectedFromReplacement, nil
 		}
 	}
-	if g.standIns && u.Old.IsZero() && !u.New.IsZero() {
-		if alias, err := g.namesakes.forbidAlias(u.Name, after); alias || err != nil {
-			return ProtectedFromShadow, err
-		}
-		switch planted, err := g.namesakes.forbidBehindAlias(u.Name, before, after); {
-		case err != nil, planted && !g.namesakes.admin:
-			return ProtectedFromShadow, err
-		case planted && g.warnsAdmin:
-			return ProtectedFromShadow, nil
-		}
+	if forbidden, err := g.forbidsAlias(u, before, after); forbidden || err != nil {
+		return ProtectedFromShadow, err
 	}
 	checked := cmp.Or(u.Peeled, u.New)
 	if g.lands {
@@ -77,4 +67,20 @@ func (g Guard) Judge(u Update, before, after *refs.Map) (Code, error) {
 	}
 	code, _, err := g.checks.judgeBy(g.settings, u.Name, checked)
 	return code, err
+}
+
+func (g Guard) forbidsAlias(u Update, before, after *refs.Map) (bool, error) {
+	switch {
+	case g.format >= Format8:
+		if alias, err := g.namesakes.forbidAlias(u, after); alias || err != nil {
+			return alias, err
+		}
+		return g.namesakes.forbidBehindAlias(u, before, after)
+	case g.format == Format7 && u.Old.IsZero() && !u.New.IsZero():
+		if alias, err := g.namesakes.forbidAliasInFormat7(u.Name, after); alias || err != nil {
+			return alias, err
+		}
+		return g.namesakes.forbidBehindAliasInFormat7(u.Name, before, after)
+	}
+	return false, nil
 }

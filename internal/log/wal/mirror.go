@@ -108,8 +108,8 @@ func (p *Push) guard(s *State, e *Entry) (Guard, bool) {
 	claims := slices.ContainsFunc(p.Options, func(o string) bool { return strings.HasPrefix(o, mirrorOption) })
 	if !claims || (m == nil && e.Format < Format7) {
 		g := s.guardOfPush(e.Actor, p.Rights)
-		g.standIns = e.Format >= Format7
-		g.warnsAdmin = e.Format >= Format8 && !slices.Contains(p.Options, KeepNamesakesOption)
+		g.format = e.Format
+		g.namesakes.intended = e.Format >= Format8 && g.namesakes.admin && slices.Contains(p.Options, KeepNamesakesOption)
 		return g, true
 	}
 	if m == nil || m.State != MirrorActive || p.Rights != MayChangeDefault || !slices.Contains(p.Options, m.Option()) {

@@ -24,8 +24,10 @@ type Namesakes struct {
 	// all are the protections as they are set, and binding as they bind the actor.
 	all, binding []Protection
 	// named is the patterns that have the actor among their writers.
-	named           []string
-	admin, restores bool
+	named []string
+	admin bool
+	// intended lets a protected ref be made beside a namesake or an alias.
+	intended bool
 }
 
 // NamesakesOfPush returns the rule for a push.
@@ -99,7 +101,7 @@ func (n Namesakes) forbidIn(u Update, shadowed []string, present *refs.Map, trus
 		}
 	}
 	guards := func(p Protection) bool { return Matches(p.Pattern, u.Name) && p.guardsValue() }
-	if n.restores || !u.Old.IsZero() || !slices.ContainsFunc(n.all, guards) {
+	if n.intended || !u.Old.IsZero() || !slices.ContainsFunc(n.all, guards) {
 		return false, nil
 	}
 	for _, name := range shadowsOf(u.Name) {
@@ -175,12 +177,10 @@ func (s Settings) Guards(name string) bool {
 // A Shadow is a ref that would be taken for a protected one.
 type Shadow struct{ Name, Protected string }
 
-// shadowFolders pairs the folders of refs that can be protected with those of their namesakes.
-var shadowFolders = []Shadow{
-	{"refs/", branchPrefix}, {tagPrefix, branchPrefix}, {tagPrefix + "origin/", branchPrefix}, {tagPrefix + "remotes/origin/", branchPrefix},
-	{branchPrefix + "origin/", branchPrefix}, {branchPrefix + "remotes/origin/", branchPrefix},
-	{"refs/", tagPrefix}, {branchPrefix, tagPrefix},
-}
+// shadowForms has the forms of namesakes, and then those of aliases.
+var shadowForms = append([]aliasForm{
+	{prefix: "refs/", of: branchPrefix}, {prefix: tagPrefix, of: branchPrefix}, {prefix: "refs/", of: tagPrefix}, {prefix: branchPrefix, of: tagPrefix},
+}, aliasForms...)
 
 // Shadows returns the refs that would be taken for ones which the settings guard, up to a limit.
 func (s Settings) Shadows(ctx context.Context, present *refs.Map, limit int) ([]Shadow, error) {
@@ -189,9 +189,13 @@ func (s Settings) Shadows(ctx context.Context, present *refs.Map, limit int) ([]
 		return nil, err
 	}
 	for _, p := range s.Protections {
-		for _, folders := range shadowFolders {
-			short, wild, guards := p.guardsIn(folders.Protected)
-			for from := short; guards && len(found) < limit; {
+		for _, form := range shadowForms {
+			folders := Shadow{form.prefix, form.of}
+			if form.full { // It does harm before the ref exists.
+				folders.Protected = form.prefix
+			}
+			short, wild, guards := p.guardsIn(form.of)
+			for from := short; guards && !form.weak && len(found) < limit; {
 				name, err := firstInBoth(ctx, present, folders, short, from, wild)
 				if err != nil {
 					return nil, err
@@ -199,7 +203,7 @@ func (s Settings) Shadows(ctx context.Context, present *refs.Map, limit int) ([]
 				if name == "" {
 					break
 				}
-				if shadow := (Shadow{folders.Name + name, folders.Protected + name}); !slices.Contains(found, shadow) {
+				if shadow := (Shadow{form.prefix + name, form.of + name}); !slices.Contains(found, shadow) {
 					found = append(found, shadow)
 				}
 				from = name + "\x00"

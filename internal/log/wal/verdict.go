@@ -96,7 +96,7 @@ var codeText = map[Code]string{
 	Refused:                  "refused",
 	ProtectedFromPush:        "protected ref: it takes landings only, so push to refs/for/BRANCH",
 	ProtectedFromReplacement: "refs are protected here, so only an administrator, or a writer whom a protection names for it, may write under refs/replace/",
-	ProtectedFromShadow:      "a protected branch or tag may not share its short name with another ref: choose another name, or delete the other ref. Beside origin/NAME, an administrator can make NAME with the option " + KeepNamesakesOption,
+	ProtectedFromShadow:      "a protected branch or tag may not share a name by which Git finds it with another ref: choose another name, or delete the other ref; an administrator can create the protected one with the push option keep-namesakes",
 	TooOld:                   "the push began over an hour ago, and the repository has refused too many since to tell its copies; push again, or in parts",
 	Mirrored:                 "the ref is mirrored from another host: push it there",
 	ChecksPending:            "protected ref: the commit has yet to pass a required check",

@@ -182,8 +182,6 @@ func RefusalOf(receipt *wal.Receipt) *Refusal {
 // A Target is a repository as the sender of a landing may use it.
 type Target interface {
 	push.Target
-	// Format is [propose.Proposer.Format].
-	Format() wal.Format
 	// Charge charges for the bytes that a landing adds, and calls send if there is room.
 	Charge(ctx context.Context, bytes int64, send func() error) error
 }
@@ -420,6 +418,8 @@ func (l *Lander) try(ctx context.Context, t push.Target, s *replica.Snapshot, o 
 	switch code, err := s.AdmitLanding(o.Branch, &o.Landing); {
 	case err != nil:
 		return nil, err
+	case code != wal.Repeated && !o.Landing.Administers && s.Settings.IsFullAlias(o.Branch):
+		return nil, refusal(wal.ProtectedFromShadow)
 	case code == wal.ChecksPending && r.WaitingRef != "":
 	case code == wal.ChecksPending || code == wal.ChecksFailed:
 		return nil, checksRefusal(s.State, o)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
@@ -19,6 +20,9 @@ import (
 func (p *pusher) receive(ctx context.Context) (err error) {
 	if err := p.begin(ctx); err != nil {
 		return err
+	}
+	if err := p.checkAliases(); err != nil {
+		return cmp.Or(p.settle(true), err)
 	}
 	admitted, err := p.admission()
 	if err != nil {
@@ -57,6 +61,24 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 			return err
 		}
 	}
+}
+
+// checkAliases refuses the most harmful aliases while the bucket's level is too low for the log to.
+func (p *pusher) checkAliases() error {
+	if p.Stack != nil || p.Rights == wal.MayChangeDefault {
+		return nil
+	}
+	isAlias := func(u wal.Update) bool {
+		return !u.New.IsZero() && u.New != u.Old && p.snapshot.Settings.IsFullAlias(u.Name)
+	}
+	if !slices.ContainsFunc(p.Updates, isAlias) || p.replica.Format() >= wal.Format8 {
+		return nil
+	}
+	p.useConfirmedSnapshot()
+	if i := slices.IndexFunc(p.Updates, isAlias); i >= 0 {
+		return refusalOf(wal.Verdict{Code: wal.ProtectedFromShadow, Update: uint32(i)})
+	}
+	return nil
 }
 
 // checkBans refuses a pack that has a purged object, whether its client sent that or it was copied from a condemned pack.

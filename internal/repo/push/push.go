@@ -64,6 +64,8 @@ type Target interface {
 	Lacks(ctx context.Context, key string) bool
 	Withdraw(keys []string)
 	Repair(error) bool
+	// Format is [propose.Proposer.Format].
+	Format() wal.Format
 }
 
 // A Request is a push.

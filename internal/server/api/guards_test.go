@@ -56,7 +56,7 @@ func TestNoAliasIsPlantedBeforeItsBranchOrItsProtection(t *testing.T) {
 	bot.fails("protected", postRefs, creating("stable-1", first))
 
 	a.ok(protecting, `{"protections": []}`)
-	for _, ref := range []string{"refs/tags/HEAD", "refs/tags/origin/HEAD", "origin/main"} {
+	for _, ref := range []string{"refs/tags/HEAD", "refs/tags/origin/HEAD", "origin/main", "refs/heads/refs/heads/main", "refs/tags/refs/remotes/origin/main"} {
 		agent.ok(postRefs, creating(ref, second))
 		a.fails("protected", protecting, landingsOnly)
 		a.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": %q, "old": "%s", "delete": true}]}`, ref, second))
@@ -84,6 +84,16 @@ func TestAdministratorIsToldOfAPlantedAlias(t *testing.T) {
 	a.fails("protected", postRefs, creating("stable-1", first))
 	a.fails("protected", "POST "+web+"/commits", `{"branch": "stable-1", "base": "main", "message": "m", "files": [{"path": "new", "content": "x"}]}`)
 	agent.fails("protected", postRefs, keepingNamesakes(creating("stable-1", first)))
+}
+
+func TestAliasOfAFullNameIsNotMoved(t *testing.T) {
+	const protections, alias = `[{"pattern": "stable-*", "writers": ["bot"]}]`, "refs/heads/refs/heads/stable-1"
+	a, _, agent, first, second := protectedWeb(t, protections)
+	agent.fails("protected", postRefs, creating(alias, first))
+	a.ok(postRefs, creating(alias, first))
+	agent.fails("protected", "POST "+web+"/merges", fmt.Sprintf(`{"source": "%s", "target": %q}`, second, alias))
+	a.ok(protecting, `{"protections": []}`)
+	a.fails("protected", protecting, `{"protections": `+protections+`}`)
 }
 
 func keepingNamesakes(change string) string { return `{"options": ["keep-namesakes"], ` + change[1:] }

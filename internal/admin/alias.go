@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"context"
+
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// The log does not keep who made a ref. So a command that brings a ref beside its alias says that the pair is
+// intended only if it is copying that pair.
+
+// aliasOptions vouches for the aliases of a push's new refs, if the source has them all.
+func (m *importer) aliasOptions(updates []wal.Update) (options []string) {
+	for _, u := range updates {
+		for _, alias := range wal.NamesTakenFor(u.Name) {
+			if !u.Old.IsZero() || m.target[alias].IsZero() {
+				continue
+			}
+			if !m.wants(alias) {
+				return nil
+			}
+			options = []string{wal.KeepNamesakesOption}
+		}
+	}
+	return options
+}
+
+func (m *importer) wants(name string) bool {
+	if m.wantedNames == nil {
+		m.wantedNames = make(map[string]bool, len(m.wanted))
+		for _, ref := range m.wanted {
+			m.wantedNames[ref.Name] = true
+		}
+	}
+	return m.wantedNames[name]
+}
+
+// aliasOptions vouches for the aliases of a deleted ref, if it had them all at the position that it is restored from.
+func (r *Remote) aliasOptions(ctx context.Context, repo wal.Repo, restored Restored) (options []string, _ error) {
+	if !restored.Old.IsZero() {
+		return nil, nil
+	}
+	for _, alias := range wal.NamesTakenFor(restored.Ref) {
+		if now, err := r.valueAt(ctx, repo, alias, 0); err != nil {
+			return nil, err
+		} else if now.IsZero() {
+			continue
+		}
+		if then, err := r.valueAt(ctx, repo, alias, restored.From); err != nil || then.IsZero() {
+			return nil, err
+		}
+		options = []string{wal.KeepNamesakesOption}
+	}
+	return options, nil
+}
