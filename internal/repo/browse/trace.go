@@ -28,6 +28,8 @@ type version struct {
 	path string
 	// folders has the trees on the way to it, from the root. Any commit that has one of them in its place has this version.
 	folders []git.ID
+	// retyped says that there is none, since the path has another type of file. Git then looks for no rename.
+	retyped bool
 }
 
 func (v version) exists() bool { return !v.ID.IsZero() }
@@ -152,7 +154,7 @@ func (t *tracer) examine(id git.ID, s *suspect) error {
 	olds := make([]version, len(c.Parents))
 	for _, renamed := range []bool{false, true} {
 		for i, parent := range c.Parents {
-			if olds[i].exists() {
+			if olds[i].exists() || olds[i].retyped {
 				continue
 			}
 			if olds[i], err = t.versionIn(parent, c, s.version, renamed); err != nil {
@@ -202,7 +204,7 @@ func versionUnder(r *Repository, tree git.ID, v version) (_ version, err error) 
 	folders := make([]git.ID, 0, len(names))
 	for depth, name := range names {
 		if depth < len(v.folders) && v.folders[depth] == at.ID && at.Mode.Type() == git.TypeTree {
-			return version{v.Entry, v.path, append(folders, v.folders[depth:]...)}, nil
+			return version{Entry: v.Entry, path: v.path, folders: append(folders, v.folders[depth:]...)}, nil
 		}
 		folders = append(folders, at.ID)
 		if at, err = r.child(at, name); err != nil || at.Name == nil {
@@ -210,10 +212,10 @@ func versionUnder(r *Repository, tree git.ID, v version) (_ version, err error) 
 		}
 	}
 	if at.Mode.Type() != git.TypeBlob || isRegular(at.Mode) != isRegular(v.Mode) {
-		return version{}, nil
+		return version{retyped: at.Mode.Type() != git.TypeTree}, nil
 	}
 	e, err := r.entryOf(at)
-	return version{e, v.path, folders}, err
+	return version{Entry: e, path: v.path, folders: folders}, err
 }
 
 // compare hands a parent those of a suspect's lines that its version has too.

@@ -149,3 +149,21 @@ func TestBlameOfAFileThatChangesAllOver(t *testing.T) {
 	r.Git("push", c.Servers[0].Remote("acme/web"), "main")
 	equal(t, "the lines that never changed", get[Blame](admins[0], web+"/blame/f?lines=1-100").Hunks[0].Commit, r.ID("main~199"))
 }
+
+func TestBlameFollowsNoMoveOntoAnotherTypeOfFile(t *testing.T) {
+	c, admins := start(t, 1)
+	r := c.Init(t)
+	first := r.Commit(map[string]string{"a": "1\n2\n", "b": "3\n4\n", "c": "5\n6\n", "folder/f": "f"})
+	r.Git("update-index", "--add", "--cacheinfo", "120000,"+r.Git("rev-parse", "HEAD:folder/f")+",link", "--cacheinfo", fmt.Sprint("160000,", first, ",module"))
+	r.Git("commit", "-m", "other types")
+	r.Git("rm", "-rf", "link", "module", "folder")
+	moves := map[string]string{"a": "link", "b": "module", "c": "folder"}
+	for from, to := range moves {
+		r.Git("mv", from, to)
+	}
+	r.Git("commit", "-m", "moves")
+	r.Git("push", c.Servers[0].Remote("acme/web"), "main")
+	for _, path := range moves {
+		sameBlame(r, admins[0], "main", path, "")
+	}
+}
