@@ -38,3 +38,23 @@ func TestGitShowsTheLimit(t *testing.T) {
 	}
 	ann.Git("push", remote, ":second")
 }
+
+func TestForkIsWithinItsOwnersLimitOfRefs(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	seed(t, c, s.Remote("acme/web"), files{"a": "1"}).Git("push", s.Remote("acme/web"), "main:second")
+	kedge := func(args ...string) (string, error) {
+		return c.Kedge(append(args, "--server", s.URL, "--token", c.Token)...)
+	}
+	// Shared refs are not added, so they do not count for the token.
+	for _, command := range []string{"limits owner:small refs=1", "limits owner:exact refs=2", "limits subject:* refs=1", "repo fork acme/web exact/web"} {
+		if out, err := kedge(strings.Fields(command)...); err != nil {
+			t.Fatal(out, err)
+		}
+	}
+	out, err := kedge("repo", "fork", "acme/web", "small/web")
+	if err == nil {
+		t.Fatal("want the fork to be refused")
+	}
+	checkSays(t, out+err.Error(), "over the refs limit of owner:small")
+}

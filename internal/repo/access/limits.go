@@ -98,6 +98,11 @@ func (d *door) withinLimits(ctx context.Context, base *wal.State, e *wal.Entry, 
 	take := limits.Take
 	if e.Fork != nil && e.Fork.Ancestors[0].Undeleted {
 		take = limits.TakeToUndelete
+	} else if e.Fork != nil {
+		// Its refs are shared, so they count for its owner but not for the token.
+		if err := limits.Check(ctx, nil, d.Repo(), 0, limit.Amounts{limit.Refs: e.Fork.RefCount}); err != nil {
+			return wal.Verdict{}, overLimit(err)
+		}
 	}
 	takeAt := func(s *wal.State) error {
 		var refs int64
