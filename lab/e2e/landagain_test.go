@@ -56,3 +56,16 @@ func TestRevertedUnionLandsAgainThoughAnotherHasAddedOneOfItsLines(t *testing.T)
 	_, err := bob.Try(nil, "push", "-o", "strategy=squash", remote, forMain)
 	knownbug.ShowsAs(t, "union-misjudges-a-repeat", err, "NEWS")
 }
+
+func TestRepeatedSquashDoublesNoLineThatItMovedInAUnion(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "NEWS": "moved\na\nb\nc\n"})
+	bob := c.Clone(t, remote)
+	bob.Commit(files{"NEWS": "a\nb\nc\nmoved\n"})
+	land(t, bob, remote, "strategy=squash")
+	ann.Git("pull", "--ff-only", remote, "main")
+	ann.Commit(files{"NEWS": "a\nb\nc\nabove\nmoved\nbelow\n"})
+	ann.Git("push", remote, "main")
+	bob.Fails("NEWS", "push", "-o", "strategy=squash", remote, forMain)
+}

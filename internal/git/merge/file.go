@@ -84,7 +84,7 @@ func (m *merger) text(v version) ([]byte, error) {
 	return content, err
 }
 
-// doublesALine reports whether a merge adds once more a line that they added, and that we have already. Blank ones do not count.
+// doublesALine reports whether a merge adds once more a line that they added or moved, and that we have already. Blank ones do not count.
 func doublesALine(base, ours, theirs, merged []byte) bool {
 	counts := make(map[string]*[4]int)
 	for i, text := range [][]byte{theirs, base, ours, merged} {
@@ -98,7 +98,9 @@ func doublesALine(base, ours, theirs, merged []byte) bool {
 		}
 	}
 	for _, n := range counts {
-		if inTheirs, inBase, inOurs, inMerged := n[0], n[1], n[2], n[3]; min(inTheirs, inOurs) > inBase && inMerged > inOurs {
+		inTheirs, inBase, inOurs, inMerged := n[0], n[1], n[2], n[3]
+		weHaveIt := inOurs > inBase || inOurs >= inTheirs
+		if weHaveIt && inMerged > inOurs {
 			return true
 		}
 	}
