@@ -357,7 +357,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A rescue can give a ref the value of a refused push](bugs/open/rescue-guesses-a-ref.md)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
 1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md)
-1. [In a `merge=union` file, a repeated landing can still be misjudged](bugs/open/union-misjudges-a-repeat.md)
+1. [In a `merge=union` file, a repeated landing can still be misjudged](bugs/open/union-misjudges-a-repeat.md) (partly fixed)
 
 #### Security
 
@@ -536,6 +536,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An earlier position was read with today's default branch](bugs/fixed/at-takes-todays-default-branch.md)
 1. [One bad read marked a sound LFS object as damaged](bugs/fixed/bad-read-marks-an-lfs-object.md)
 1. [A batch offered an LFS object that was known to be damaged, so a client deleted the last good copy](bugs/fixed/batch-vouches-for-damaged.md)
+1. [Blame followed a move onto a symbolic link, and Git does not](bugs/fixed/blame-follows-a-move-onto-a-link.md)
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
 1. [A repeated check was answered with another event's position](bugs/fixed/check-copy-gives-a-false-position.md)
 1. [`kedge clone URL ../x` cloned elsewhere after a symbolic link](bugs/fixed/clone-dot-dot-through-a-link.md)
@@ -847,6 +848,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`'*' --finish` left a repository locked that had been deleted at the source](bugs/fixed/finish-leaves-repository-locked.md)
 1. [A second `--finish` reported success for refs that were never copied](bugs/fixed/finish-with-other-patterns.md)
 1. [A server's first listing of refs could break off](bugs/fixed/first-listing-breaks-off.md)
+1. [A fork passed its owner's limit of refs](bugs/fixed/fork-passes-the-refs-limit.md)
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)
 1. [A fork took two of the requests that its source's owner is allowed](bugs/fixed/forks-count-twice-against-a-limit.md)
 1. [Four owners' slow receivers delayed everyone's webhooks](bugs/fixed/four-owners-fill-the-senders.md)
