@@ -27,7 +27,7 @@ import (
 )
 
 var (
-	servers        = flag.Int("servers", 0, "how many to run")
+	servers        = flag.Int("servers", 0, "how many to run; without it, a small fleet runs briefly")
 	machines       = flag.Int("machines", 39, "how many links they share")
 	storyName      = flag.String("story", "steady", "steady, power, zone, pause, restart or peerless")
 	warmUp         = flag.Duration("warm-up", 3*time.Second, "how long to run before measuring")
@@ -227,8 +227,14 @@ func (f *fleet) stop() {
 }
 
 func TestFleet(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster")
+	}
 	if *servers == 0 {
-		t.Skip("needs -servers")
+		*servers = 18
+		*machines = 6
+		*pushes = 30
+		*duration = 5 * time.Second
 	}
 	today := time.Now()
 	synctest.Test(t, func(t *testing.T) {
