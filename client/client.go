@@ -136,6 +136,7 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 	}
 	request.Header = header
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("User-Agent", "kedge-go") // Servers expect Go's default one to follow a 307.
 	if c.seen != nil && header.Get("Kedge-May-Race") != "" {
 		request.Header.Set("Kedge-Seen-At", *c.seen)
 	}

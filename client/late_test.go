@@ -167,3 +167,28 @@ func TestSourcesPositionIsToldOnlyToItsReaders(t *testing.T) {
 		}
 	}
 }
+
+func TestUndatedCallIsToldThePositionWithWhichToRepeatIt(t *testing.T) {
+	ctx, k := t.Context(), startWithWeb(t)
+	var ids []string
+	for _, path := range []string{"first", "second"} {
+		done, err := k.Commit(ctx, "acme/web", client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: path, Content: []byte("x")}}})
+		succeed(t, err)
+		ids = append(ids, done.ID)
+	}
+	update := func(fields map[string]any) error {
+		fields["ref"] = "refs/heads/topic"
+		answer, err := k.Open(ctx, http.MethodPost, "repos/acme/web/refs", nil, map[string]any{"updates": []any{fields}})
+		if err != nil {
+			return err
+		}
+		return answer.Body.Close()
+	}
+	succeed(t, update(map[string]any{"new": ids[0]}))
+	succeed(t, update(map[string]any{"old": ids[0], "new": ids[1]}))
+	succeed(t, update(map[string]any{"old": ids[1], "new": ids[0], "force": true}))
+	err := update(map[string]any{"old": ids[0], "delete": true})
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusConflict || refusal.Position == 0 {
+		t.Errorf("the deletion gets %v; want 409 with a position", err)
+	}
+}

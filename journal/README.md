@@ -520,6 +520,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The sweep deleted keys that Kedge had not written](bugs/fixed/sweep-deletes-foreign-keys.md)
 1. [A sweep that was paused missed a fork of a fork](bugs/fixed/sweep-misses-a-fork-of-a-fork.md)
 1. [An undelete that was cut off left a fork that its parent's purge destroyed](bugs/fixed/undelete-cut-off.md)
+1. [An undelete or a fork ended the guard of pruned refs](bugs/fixed/undelete-forgets-shortened-listings.md)
 1. [An undelete just after the raise to level 7 drops its history](bugs/fixed/undelete-just-after-raise-drops-history.md)
 1. [After a rename, collection took history that was inside its window](bugs/fixed/undeleted-history-expires-early.md)
 1. [An upload that was damaged behind a gateway was acknowledged](bugs/fixed/upload-without-checksum.md)
@@ -590,6 +591,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`gc` of a new repository failed while it was being cloned](bugs/fixed/new-repository-held-back.md)
 1. [A server that lacked a new secret dropped the waiting landings of its tokens](bugs/fixed/new-secrets-landing-dropped.md)
 1. [One flipped bit in one pack's index made a rescue export nothing](bugs/fixed/one-bit-empties-the-rescue.md)
+1. [With a caller's own position, a repeated merge landed a fork's later commits](bugs/fixed/own-since-loses-the-forks-check.md)
 1. [A folder's next page was empty after a deletion, and a short prefix listed every ref](bugs/fixed/pages-and-prefixes.md)
 1. [Pages skipped the files of a tree that was out of order](bugs/fixed/pages-of-unsorted-trees.md)
 1. [A parent's `verify` passed over a lost LFS object that its fork needed](bugs/fixed/parent-verify-misses-a-forks-lfs.md)
@@ -605,6 +607,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A range of a damaged LFS object was served](bugs/fixed/range-of-a-damaged-lfs-object.md)
 1. [A store that mishandled a range of the index was not refused](bugs/fixed/ranges-of-the-index.md)
 1. [Behind a redirect, the commands and the Go client reported changes that were never sent](bugs/fixed/redirect-acknowledges.md)
+1. [Two clients were sent a 307 that they cannot follow](bugs/fixed/redirect-for-clients-that-cannot-follow.md)
 1. [A ref's name that is not UTF-8 was silently changed](bugs/fixed/ref-name-not-utf8.md)
 1. [The limit on refs was judged by a count that was out of date](bugs/fixed/refs-counted-too-early.md)
 1. [A rehearsal posted to the real webhooks](bugs/fixed/rehearsal-posts-to-real-webhooks.md)
@@ -893,6 +896,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Refs could not be listed at a position after 250,000 had changed](bugs/fixed/old-positions.md)
 1. [One repository's lost file failed the list of all, and so the backup of all](bugs/fixed/one-loss-stops-the-list.md)
 1. [After a brief outage, one tenant's jam had the others' requests refused](bugs/fixed/one-tenants-jam.md)
+1. [A repository's only idle tag could not be deleted](bugs/fixed/only-idle-tag-cannot-be-deleted.md)
 1. [Git's requests for the owner `peer` were taken for calls between servers](bugs/fixed/owner-named-peer.md)
 1. [A file that only the parent has lost stops all its forks](bugs/fixed/parents-loss-stops-forks.md)
 1. [A restore's pause could fail a landing](bugs/fixed/pause-fails-landings.md)

@@ -101,6 +101,35 @@ func TestMirrorPushAfterAPruneThroughTheActiveViewDeletesNothing(t *testing.T) {
 	mirror.Git("push", "-q", "--mirror", remote+"/only/refs")
 }
 
+func TestGuardOfPrunedRefsOutlastsAForkAndAnUndelete(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	remote := s.Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	createRefs(t, c, "acme/web", "refs/heads/idle/%d", 4200, r.ID("main"))
+	pruned := c.Clone(t, "--bare", remote+"/active")
+	for _, command := range []string{"fork acme/web ann/web", "delete acme/web", "undelete acme/web"} {
+		if _, err := c.Kedge(append(strings.Fields("repo "+command), "--server", s.URL, "--token", c.Token)...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, name := range []string{"acme/web", "ann/web"} {
+		pruned.Fails("push to URL/only/refs", "push", "--mirror", s.Remote(name))
+	}
+}
+
+func TestOnlyIdleTagCanBeDeletedByItself(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	createRefs(t, c, "acme/web", "refs/tags/v%d", 4200, r.ID("main"))
+	createRefs(t, c, "acme/web", "refs/heads/idle/%d", 4200, r.ID("main"))
+	r.Git("tag", "v1", "main")
+	r.Git("push", "-q", "--prune", remote, "refs/tags/*:refs/tags/*")
+	r.Git("ls-remote", remote+"/active")
+	r.Git("push", remote, ":refs/tags/v1")
+}
+
 func TestMirrorPushAfterAReadersPruneDeletesNothing(t *testing.T) {
 	c := start(t, config{})
 	s := c.Servers[0]

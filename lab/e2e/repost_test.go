@@ -39,7 +39,9 @@ func TestPushWithNoPositionAppliesOnlyIfItsClientStillWaits(t *testing.T) {
 	creation := pushBody(nil, fmt.Sprint(zero, " ", r.ID("main"), " refs/heads/topic"))
 	const path = "/acme/web.git/git-receive-pack"
 	checkSays(t, postAs(t, c, "Go-http-client/1.1", path, pushType, string(creation)), "follow this redirect")
-	checkSays(t, postAs(t, c, "curl/8.0", path, pushType, string(creation)), "ng refs/heads/topic")
+	for _, agent := range []string{"curl/8.0", "node"} {
+		checkSays(t, postAs(t, c, agent, path, pushType, string(creation)), "ng refs/heads/topic")
+	}
 	checkRef(t, r, remote, "refs/heads/topic", "")
 	_, answer := postAndFollow(t, c, path, pushType, string(creation))
 	checkSays(t, answer, "ok refs/heads/topic")

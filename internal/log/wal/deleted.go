@@ -76,6 +76,7 @@ func (s *State) keepDeleted(e *Entry) {
 			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.OwnHooks(), Derived: s.Derived, Past: s.retainedPast(),
 			FormerDefaults: s.FormerDefaults,
 			Banned:         s.Log.Banned.Inherited,
+			Shortened:      s.Listings == ListingsShortened,
 		},
 	})
 	s.Log.Banned = s.Log.Banned.OfName()

@@ -50,6 +50,8 @@ type Fork struct {
 	Banned []git.ID `cbor:"180,keyasint,omitempty"`
 	// Replaces ends the [DeletedRepo] that this log undeletes. That had lost its pins, so only the entry's copies of its files will last.
 	Replaces bool `cbor:"240,keyasint,omitempty"`
+	// Shortened says that the source had [ListingsShortened].
+	Shortened bool `cbor:"410,keyasint,omitempty"`
 }
 
 func (f *Fork) valid() bool {
@@ -91,6 +93,9 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.Past = f.Past
 	if len(f.Past) > 0 {
 		s.FormerDefaults = f.FormerDefaults
+	}
+	if f.Shortened {
+		s.Listings = ListingsShortened
 	}
 	if f.CopiesLFS {
 		s.LFS.Folder = s.LFSFolder()

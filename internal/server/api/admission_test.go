@@ -228,6 +228,7 @@ func TestCopyOfAMergeFromAForkLandsNoLaterCommit(t *testing.T) {
 	landed := call[Committed](a, request, body)
 	gain("unfinished")
 	a.fails("moved", request, body)
+	a.fails("moved", request, body, sourcePositionHeader, fmt.Sprint(get[Repo](a, "%s", strings.Replace(web, "web", "fork", 1)).Position))
 	a.ok(fmt.Sprint("POST ", web, "/merges?since=", landed.Position), body)
 }
 

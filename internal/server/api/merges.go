@@ -130,7 +130,7 @@ func createMerge(x *exchange) error {
 // fromFork adapts landFrom to a source in another log.
 func fromFork(x *exchange, target *browse.Repository, m NewMerge, isDated bool, landFrom func(*browse.Repository) error) func(*browse.Repository) error {
 	return func(fork *browse.Repository) error {
-		if !isDated {
+		if !isDated || !x.mayRace() { // A caller's own position may be older than the source's.
 			if err := checkForksSource(x, target, fork, m); err != nil {
 				return err
 			}

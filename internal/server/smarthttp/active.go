@@ -177,9 +177,9 @@ func (x *exchange) checkPruned(updates []wal.Update) error {
 }
 
 // checkSomeAreSpared is checkPruned for a push that shows no sign of the view, though its client may have fetched through it.
-// A prune drops every idle branch, or every idle tag. The refs of a mirror are not another's to delete.
+// A prune drops every idle branch, or every idle tag. A lone deletion is taken to be meant. The refs of a mirror are not another's to delete.
 func (l shortList) checkSomeAreSpared(updates []wal.Update) error {
-	if l.snapshot.Listings != wal.ListingsShortened {
+	if l.snapshot.Listings != wal.ListingsShortened || len(updates) == 1 {
 		return nil
 	}
 	deleted := make(map[string]bool)

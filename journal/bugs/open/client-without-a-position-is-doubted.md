@@ -8,7 +8,7 @@
 - **Cause:** The POST is the same bytes as one that its client has given up, and its listing gave it no position.
 - **Fix:** The doubt has three parts, and two can often be settled.
   - *Has the client given up?* The refusal is now a 307 to the same route with the position of the request's arrival. Only a client that still waits follows it.
-    It goes to the libraries that follow by default: Go's, Python's `requests` and Node's `fetch`. Others get the old refusal, since `curl --fail` takes a 307 for a success.
+    It goes to the libraries that follow by default: Go's, and Python's `requests`. Others get the old refusal, since `curl --fail` takes a 307 for a success.
   - *Was it meant for a deleted repository?* Not if it names an old value that the ref never had there.
   - *Is it a copy of one that has applied?* It may be, if an event has the same actor, options and move. It then gets no redirect, since a client that waits may have had it sent twice.
 - **Not chosen:** passing every creation or fast-forward to a commit that the log has not seen. A client that gives up a branch's first push, pushes an amended commit and deletes the branch would get the first commit back.
