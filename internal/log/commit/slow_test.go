@@ -371,3 +371,22 @@ func TestManyQuietLogsWithSlowWritesListLittle(t *testing.T) {
 		}
 	})
 }
+
+// A committer that is short of processors answers pings late, and its swaps take longer.
+func TestCommitterThatIsShortOfProcessorsIsNotLeft(t *testing.T) {
+	var left bool
+	inWorld(t, 2, func(w *world) {
+		a, b := w.servers[0], w.servers[1]
+		b.pingTime.Store(int64(300 * time.Millisecond))
+		a.fault = func(_ context.Context, _ buckettest.Call, apply func() error) error {
+			time.Sleep(400 * time.Millisecond)
+			return apply()
+		}
+		defer a.keepBusy()()
+		ctx, cancel := context.WithTimeout(w.Context(), maxForwardTimeout)
+		defer cancel()
+		_, _, _ = b.Submit(ctx, testRepo, newProposal(), Head{})
+		left = b.peek(testRepo) != nil
+	})
+	knownbug.ShowsIf(t, "overload-slows-the-committer", left, "a peer left a committer that was winning its swaps")
+}
