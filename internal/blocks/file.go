@@ -10,11 +10,15 @@ import (
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/retry"
 	"kedge.dev/kedge/internal/cache"
 )
 
 // maxAheadBytes bounds one step of reading ahead. Up to two are on their way at once.
 const maxAheadBytes = maxStripes * stripeBytes
+
+// maxThrottledCalls bounds the wait for one piece to about a minute.
+const maxThrottledCalls = 6
 
 // refusedPause is how long nothing is warmed once the disk has refused a block for which it claimed to have room.
 // Such a block takes the place of another, there or in memory.
@@ -330,7 +334,7 @@ func (f *File) prefetch(start, end int64, done func()) {
 	for first < stop && f.local.MayHave(first) {
 		first++
 	}
-	if first >= stop {
+	if first >= stop || f.store.widths.isNarrow(f.link.Key) {
 		done()
 		return
 	}
@@ -387,7 +391,7 @@ func (f *File) load(ctx context.Context, first, stop int, l lane, n need, use fu
 	if use == nil {
 		use = func(int, []byte) bool { return true }
 	}
-	return eachStripe(ctx, f.link, f.base, first, stop, func(ctx context.Context, first, stop int) error {
+	return eachStripe(ctx, f.link, f.store.widths.of(f.link.Key), f.base, first, stop, func(ctx context.Context, first, stop int) error {
 		var last *flight
 		for i := first; i < stop; {
 			start, end := f.link.Chunk(i)
@@ -424,6 +428,12 @@ func (f *File) isHere(i int, n need) bool {
 // fetchFrom is [Store.fly] for block first, and those after it that are missing too.
 // WasHere says that the cache had the first, and yet could not supply it.
 func (f *File) fetchFrom(ctx context.Context, first, stop int, l lane, wasHere bool) (*flight, error) {
+	// Nothing is read ahead of a narrow scan, and the store counts requests, not bytes.
+	scanning := l == forRequest && first > 0 && f.local.Has(f.base+first-1)
+	if scanning && f.store.widths.isNarrow(f.link.Key) {
+		step := max(1, int(stripeBytes/f.blockBytes))
+		stop = min(len(f.link.Sums), first+step-(f.base+first)%step)
+	}
 	var ids []chunkID
 	for i := first; i == first || (i < stop && !f.isHere(i, toCopy)); i++ {
 		ids = append(ids, chunkID{key: f.link.Key, offset: f.link.Offset + int64(i)*f.blockBytes})
@@ -438,7 +448,8 @@ func (f *File) fetchFrom(ctx context.Context, first, stop int, l lane, wasHere b
 			}
 		}
 		piece := f.link.Slice(first, first+count)
-		data, err := f.store.fetch(ctx, call{Piece: piece, File: f.whole, BlockBytes: f.blockBytes}, l, Route{Shared: f.shared()})
+		// A peer that was kept waiting would only ask the bucket itself.
+		data, err := f.fetchPiece(ctx, piece, l, Route{Shared: f.shared(), yields: count > 1 && l <= forLater})
 		f.store.inBlocks.Add(float64(len(data)))
 		for i := 0; err == nil && i < count; i++ {
 			start, end := piece.Chunk(i)
@@ -446,6 +457,17 @@ func (f *File) fetchFrom(ctx context.Context, first, stop int, l lane, wasHere b
 		}
 		return data, err
 	})
+}
+
+// fetchPiece outlasts a call's patience with a store that throttles, as long as that answers some reads of the repository.
+// A clone needs hundreds of reads, so one of them would be unlucky, and its client would begin again.
+func (f *File) fetchPiece(ctx context.Context, piece bucket.Link, l lane, via Route) ([]byte, error) {
+	for calls := 1; ; calls++ {
+		data, err := f.store.fetch(ctx, call{Piece: piece, File: f.whole, BlockBytes: f.blockBytes}, l, via)
+		if !errors.Is(err, retry.ErrNotNow) || ctx.Err() != nil || calls == maxThrottledCalls || !f.store.widths.isAnswering(piece.Key) {
+			return data, err
+		}
+	}
 }
 
 // keep stores a block on the disk, or failing that in memory.

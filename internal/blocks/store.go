@@ -8,6 +8,7 @@
 //
 // Each part of a busy or large repository has an owner in each zone, which reads it from the bucket
 // once for everyone (peers.go). One limiter bounds all that a server asks of peers and the bucket.
+// While the store throttles a repository, its scans ask for less at a time (width.go).
 package blocks
 
 import (
@@ -23,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
@@ -76,6 +78,7 @@ type Store struct {
 	ctx    context.Context
 	work   sync.WaitGroup
 	recent recentFiles
+	widths widths
 
 	limits    [lanes]*semaphore.Weighted
 	laneBytes int64
@@ -97,6 +100,7 @@ type Store struct {
 // New returns a Store that works until ctx ends, and answers its peers' calls.
 func New(ctx context.Context, config Config) *Store {
 	s := &Store{config: config, ctx: ctx, flights: map[chunkID]*flight{}, warming: semaphore.NewWeighted(1)}
+	s.widths.debts = map[string]debt{}
 	s.recent.limitBytes = int(max(config.MemoryBytes/2, 2*MaxRecentFileBytes))
 	s.laneBytes = min(max(config.MemoryBytes/int64(lanes), bucket.ChunkBytes), 2*maxStripes*stripeBytes)
 	for i := range s.limits {
@@ -134,6 +138,7 @@ func (s *Store) spawn(work func()) (begun bool) {
 // Tick must be called once a second.
 func (s *Store) Tick() {
 	s.recent.expire()
+	s.widths.forgive()
 	s.config.Cache.Tick()
 }
 
@@ -143,6 +148,8 @@ type Route struct {
 	Holder cluster.Member
 	// Shared says that other servers will want them too, so their owner should read them.
 	Shared bool
+	// yields says that they are for a scan, which can wait.
+	yields bool
 }
 
 // Remember keeps a small file that was just written, or sent ahead by a peer, and reports
@@ -161,7 +168,7 @@ func (s *Store) Read(ctx context.Context, link bucket.Link, via Route) ([]byte, 
 		return s.readPiece(ctx, link, forLog, via)
 	}
 	data := make([]byte, link.Size)
-	err := eachStripe(ctx, link, 0, 0, len(link.Sums), func(ctx context.Context, first, end int) error {
+	err := eachStripe(ctx, link, maxStripes, 0, 0, len(link.Sums), func(ctx context.Context, first, end int) error {
 		piece := link.Slice(first, end)
 		part, err := s.readPiece(ctx, piece, forRequest, via)
 		copy(data[piece.Offset-link.Offset:], part)
@@ -197,16 +204,23 @@ func (s *Store) fetch(ctx context.Context, c call, l lane, via Route) ([]byte, e
 		return data, nil
 	}
 	hedge := bucket.HedgeIf(via.Shared && l != forLater)
-	if err := s.config.Bucket.ReadAt(ctx, c.Piece.Key, data, c.Piece.Offset, hedge); err != nil {
+	putOff := bucket.OnPutOff(func() {
+		s.widths.refused(c.Piece.Key)
+		if via.yields && s.widths.isNarrow(c.Piece.Key) {
+			clock.Sleep(ctx, yieldTime)
+		}
+	})
+	if err := s.config.Bucket.ReadAt(ctx, c.Piece.Key, data, c.Piece.Offset, hedge, putOff); err != nil {
 		return nil, err
 	}
+	s.widths.answered(c.Piece.Key)
 	s.fromBucket.Add(float64(len(data)))
 	return data, c.Piece.Check(data)
 }
 
-// eachStripe runs load, side by side, for the parts of a range of chunks that lie in one stripe.
+// eachStripe runs load, width at a time, for the parts of a range of chunks that lie in one stripe.
 // The link's first chunk has the number base in its file.
-func eachStripe(ctx context.Context, link bucket.Link, base, first, end int, load func(ctx context.Context, first, end int) error) error {
+func eachStripe(ctx context.Context, link bucket.Link, width, base, first, end int, load func(ctx context.Context, first, end int) error) error {
 	step := max(1, int(stripeBytes/link.ChunkBytes()))
 	stop := func(i int) int { return min(end, i+step-(base+i)%step) }
 	// After its context has ended, a load can still succeed with what is here.
@@ -214,7 +228,7 @@ func eachStripe(ctx context.Context, link bucket.Link, base, first, end int, loa
 		return load(ctx, first, end)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxStripes)
+	group.SetLimit(width)
 	for i := first; i < end && ctx.Err() == nil; i = stop(i) {
 		group.Go(func() error { return load(ctx, i, stop(i)) })
 	}

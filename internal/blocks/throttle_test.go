@@ -79,7 +79,7 @@ func TestFleetLeavesTheLogAShareOfAThrottledPrefix(t *testing.T) {
 		time.Sleep(10 * time.Second)
 	})
 	// A read of a record has the same odds as any other.
-	knownbug.ShowsIf(t, "blocks-starve-the-log", 5*refused.Load() > 4*attempts.Load(),
+	knownbug.ShowsIf(t, "zone-returns-at-once", 5*refused.Load() > 4*attempts.Load(),
 		fmt.Sprint(refused.Load(), " attempts were refused, of ", attempts.Load()))
 }
 
@@ -112,4 +112,65 @@ func TestSteadyShareOfRefusalsCostsOnlyTheRetries(t *testing.T) {
 			t.Errorf("a read that was refused once took %v, want one backoff and two round trips", each)
 		}
 	})
+}
+
+func TestScansOfAThrottledPrefixEnd(t *testing.T) {
+	if share := scanUnderALimit(t); share > 0.75 {
+		t.Errorf("%.2f of the attempts were refused, want under three in four", share)
+	}
+}
+
+// A read of a record has the same odds as any other, and a push needs several in turn.
+func TestScansLeaveTheLogAShareOfAThrottledPrefix(t *testing.T) {
+	share := scanUnderALimit(t)
+	knownbug.ShowsIf(t, "blocks-starve-the-log", share > 0.3, fmt.Sprintf("%.2f of the attempts were refused", share))
+}
+
+func scanUnderALimit(t *testing.T) (refusedShare float64) {
+	const stripes = 24
+	var attempts, refused atomic.Int64
+	inWorld(t, 6, func(t *testing.T, w *world, _ *server) {
+		pack, limit := w.put(stripes*stripeBytes, blockBytes), rate.NewLimiter(12, 1)
+		settled := time.Now().Add(3 * time.Second)
+		w.throttle(func(string) bool {
+			takes := limit.Allow()
+			if time.Now().After(settled) {
+				attempts.Add(1)
+				if !takes {
+					refused.Add(1)
+				}
+			}
+			return takes
+		})
+		var scans sync.WaitGroup
+		for _, s := range w.servers {
+			f := s.open(pack)
+			scans.Go(func() {
+				for at := int64(0); at < f.Size(); at += blockBytes {
+					if err := f.ReadAt(t.Context(), make([]byte, 1), at); err != nil {
+						t.Error(err)
+						return
+					}
+				}
+			})
+		}
+		scans.Wait()
+	})
+	return float64(refused.Load()) / float64(attempts.Load())
+}
+
+func TestUnluckyReadGoesOnOnlyWhileOthersAreAnswered(t *testing.T) {
+	for _, answering := range []bool{true, false} {
+		inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+			unlucky, other, begun := w.put(blockBytes, blockBytes), w.put(blockBytes, blockBytes), time.Now()
+			w.throttle(func(key string) bool { return key != unlucky.link.Key || time.Since(begun) > 2*bucket.GiveUpAfter })
+			if answering {
+				f := s.open(other)
+				time.AfterFunc(time.Second, func() { must(0, f.read(t.Context(), 0, 1)) })
+			}
+			if err := s.open(unlucky).read(t.Context(), 0, 1); (err == nil) != answering {
+				t.Errorf("others are answered: %v; the read ended with %v", answering, err)
+			}
+		})
+	}
 }

@@ -14,6 +14,8 @@ type Options struct {
 	MayRetry func() bool
 	// FirstBytes is set by [FirstBytes].
 	FirstBytes int
+	// OnPutOff is set by [OnPutOff].
+	OnPutOff func()
 
 	hedge       bool
 	twin        *Twin
@@ -38,6 +40,9 @@ func BackgroundIf(background bool) Option { return func(o *Options) { o.Backgrou
 
 // FirstBytes lets a Get of an object that is not empty return only its first n bytes. [Info.Size] may then be theirs. Zero asks for all.
 func FirstBytes(n int) Option { return func(o *Options) { o.FirstBytes = n } }
+
+// OnPutOff has a ReadAt call f for each attempt that the store turns away for the moment.
+func OnPutOff(f func()) Option { return func(o *Options) { o.OnPutOff = f } }
 
 // HedgeIf lets a [Monitor] send a call a second time if it is overdue, and take the first success. The twin
 // that loses is cancelled, but may still land, like any write that got no answer. So a Put may

@@ -74,8 +74,11 @@ func (b *Bucket) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 	}
 	return describe("read", key, b.retry(ctx, briefStallTimeout, nil, func(a *Attempt) error {
 		tag, err := b.driver.ReadAt(ctx, a, key, dst, offset)
-		if err == nil {
-			bucket.OptionsOf(opts).NoteTag(tag)
+		switch o := bucket.OptionsOf(opts); {
+		case err == nil:
+			o.NoteTag(tag)
+		case o.OnPutOff != nil && errors.Is(err, ErrNotNow):
+			o.OnPutOff()
 		}
 		return err
 	}))

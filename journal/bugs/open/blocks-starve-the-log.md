@@ -1,6 +1,6 @@
 # When the store throttles, reads of blocks starve the log
 
-2027-01-09. **Open.** Class: broken promise.
+2027-01-09. **Partly fixed.** Class: broken promise.
 
 - **Found by:** [The run at full size](../../measurements/full-size.md): with 300 servers that reached no peer, and when 130 started at once.
 - **Showed:** Here on 42 processes, with a prefix limited to 80 reads a second. Each server took a depth-1 clone of 45 MB, while one push a second came through any. Each row is one run.
@@ -22,5 +22,23 @@
   A lone clone of 100 MB at a half got 38 MB in 60 s, where it had been whole in 7 s. The gap stayed though slowing down did not lower the share. The pushes probably waited in line with the scans; that was not traced.
 
   A gap that doubles with each refusal was not built: it would stop all reads on a store that refuses a steady tenth for others' reasons.
-- **Left:** A pace must let a push's reads go first, and end when it does not help. One server cannot easily tell that, since in a large fleet its own slowing hardly changes the share.
-- **Test:** `TestFleetLeavesTheLogAShareOfAThrottledPrefix` in `blocks` is expected to fail: the store refuses 90% of its attempts, and 59 to 67% with that pacing. `TestSteadyShareOfRefusalsCostsOnlyTheRetries` fails with the pacing.
+- **Fix:** Once over three in five of a repository's reads are refused, a server reads nothing ahead, and each scan asks for fewer stripes at a time, down to one. A read of several blocks then waits a second longer after a refusal.
+  There is no queue, and records and single blocks never wait longer. A refused read of blocks goes on for up to about a minute, while the store answers others of that repository.
+
+  These are 40 processes with no peers, and 60 reads a second. Each took a depth-1 clone of 30 MB, beside one push a second. Each row is one run, and most shared five cores with other runs.
+
+  | | clones failed, of 40 | pushes failed, of 20 | slowest push, s | SlowDowns |
+  |---|--:|--:|--:|--:|
+  | before | 27 | 8 | 16 | 26,508 |
+  | narrow scans, and reads that go on | 8 | 14 | 22 | 44,719 |
+  | those and the second's wait, **which was kept** | 6 | 6 | 15 | 16,607 |
+  | no wait, but every small call repeated within 100 ms | 19 | 9 | 22 | 22,658 |
+  | the wait and those repeats | 0 | 0 | 4.6 | 8,183 |
+  | the same, with 8 such repeats at once | 0 | 0 | 21 | 41,112 |
+  | that, with no wait for pinned blocks; two runs | 15, 7 | 7, 6 | 20, 18 | 24,407, 48,147 |
+  | that, with 64 at once | 0 | 6 | 14 | 94,445 |
+
+- **Left:** Pushes fail about as often as before. The quick repeats were not kept: they can multiply the store's load, and fail `TestAllThatTheSDKRetriesOnlyDelaysACall`, which wants pauses.
+  They could be given to the log's reads alone. Records under a prefix of their own would end the cause, and need a new format.
+- **Cost:** A store that refuses a steady 70% slows a lone clone. With the quick repeats still in, one of 30 MB took 16 s in place of 12. At 50% it was no slower, nor were pushes at either share.
+- **Test:** `TestScansOfAThrottledPrefixEnd`, `TestUnluckyReadGoesOnOnlyWhileOthersAreAnswered` and `TestSteadyShareOfRefusalsCostsOnlyTheRetries` in `blocks`. `TestScansLeaveTheLogAShareOfAThrottledPrefix` is expected to fail: about 60% of attempts are still refused.

@@ -8,4 +8,5 @@
 - **Tried:** Asking an owner for the records that a feed lacks, in b3d8978f. It gained nothing. A simulation of 90 servers, whose store does not throttle, did not show it.
 - **Avoided by:** Starting 40 at a time, 15 s apart. The store then throttled nothing, though the new servers' first requests took up to 8 s.
 - **Also tried:** It showed on 42 processes with a lower limit. With [reads of blocks paced](blocks-starve-the-log.md), the slowest push through a healthy server took 0.5 s. That stalled pushes elsewhere, and was undone.
-- **Test:** `TestFleetLeavesTheLogAShareOfAThrottledPrefix` in `blocks` shows the likely cause, and is expected to fail.
+- **Left:** [Narrower scans](blocks-starve-the-log.md) do not cover the tails of packs, which a cold server still reads by the hundred.
+- **Test:** `TestFleetLeavesTheLogAShareOfAThrottledPrefix` in `blocks` has 20 servers read tails, and is expected to fail. `TestFleetLosesAThirdWhichReturnsAtOnce` in `lab/e2e` passes, on 18 processes with few packs.
