@@ -31,7 +31,7 @@
   |---|--:|--:|--:|--:|
   | before | 27 | 8 | 16 | 26,508 |
   | narrow scans, and reads that go on | 8 | 14 | 22 | 44,719 |
-  | those and the second's wait, **which was kept** | 6 | 6 | 15 | 16,607 |
+  | those and the second's wait, **which was kept**; a draft, and the final build | 6, 6 | 6, 7 | 15, 21 | 16,607, 34,169 |
   | no wait, but every small call repeated within 100 ms | 19 | 9 | 22 | 22,658 |
   | the wait and those repeats | 0 | 0 | 4.6 | 8,183 |
   | the same, with 8 such repeats at once | 0 | 0 | 21 | 41,112 |
