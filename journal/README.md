@@ -966,6 +966,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A requested sweep went on for minutes in a long outage](bugs/fixed/sweep-outlasts-an-outage.md)
 1. [During a sweep, a second long job of upkeep got no processor](bugs/fixed/sweep-starves-long-jobs.md)
 1. [A writer can push a tree that no client can check out](bugs/fixed/tree-that-cannot-be-checked-out.md)
+1. [Two copies of a deletion refused each other](bugs/fixed/twin-deletions-refuse-each-other.md)
 1. [Two servers with slow reads broke off pushes to the healthy ones](bugs/fixed/two-slow-committers.md)
 1. [An undelete drops the history if its new name has a log, though it never had a repository](bugs/fixed/undelete-into-a-begun-log.md)
 1. [An undelete under a name that had been used left its history behind](bugs/fixed/undelete-to-a-used-name-drops-history.md)

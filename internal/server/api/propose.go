@@ -19,8 +19,12 @@ func ifAlive(next draft) draft {
 }
 
 // propose logs an entry, and fails unless it is accepted.
-func (x *exchange) propose(prepare draft) (verdict wal.Verdict, err error) {
-	verdict, err = x.caller.Change(x.ctx, func(s *replica.Snapshot) (wal.Entry, error) { return prepare(s.State) })
+func (x *exchange) propose(prepare draft) (wal.Verdict, error) {
+	return x.proposeFrom(x.caller.ReadToWrite, prepare)
+}
+
+func (x *exchange) proposeFrom(take replica.Source, prepare draft) (verdict wal.Verdict, err error) {
+	verdict, err = x.caller.ChangeFrom(x.ctx, take, func(s *replica.Snapshot) (wal.Entry, error) { return prepare(s.State) })
 	switch {
 	case err != nil:
 		return verdict, err

@@ -2,13 +2,18 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
 )
@@ -141,14 +146,21 @@ func createAs(x *exchange, request NewRepo) (err error) {
 }
 
 // exclusiveAttempts bounds the tries of a deletion that must directly follow its snapshot. Logged refusals can overtake every one.
-const exclusiveAttempts = 4
+const exclusiveAttempts = 8
 
 func deleteRepo(x *exchange) error {
 	if err := x.Maintain.AwaitRoom(x.ctx, x.caller); err != nil {
 		return err
 	}
-	attempts := 0
-	verdict, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
+	attempts, began := 0, time.Now()
+	// A try that is overtaken takes a position too. Without a random pause, two deletions would overtake each other in turn.
+	take := func(ctx context.Context) (*replica.Snapshot, error) {
+		if attempts > 0 {
+			clock.Sleep(ctx, random.Below(min(2*time.Since(began), time.Second)+1))
+		}
+		return x.caller.ReadToWrite(ctx)
+	}
+	verdict, err := x.proposeFrom(take, ifAlive(func(s *wal.State) (wal.Entry, error) {
 		if !s.RoomForPartingHooks() {
 			full := refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
 			full.Message = "too many webhooks of this name's deleted repositories have events left: delete this repository's webhooks first"
