@@ -20,8 +20,8 @@ func TestKnownIssuesHaveEveryOpenBug(t *testing.T) {
 	grave := regexp.MustCompile(`Class: (lost data|security|wrong answer)`)
 	entries, _ := filepath.Glob("journal/bugs/open/*.md") // The pattern is well formed.
 	for _, entry := range entries {
-		if !strings.Contains(all, entry) {
-			t.Errorf("docs/known-issues.md lacks %s", entry)
+		if n := strings.Count(all, entry); n != 1 {
+			t.Errorf("docs/known-issues.md names %s %d times; want once", entry, n)
 		}
 		if grave.MatchString(read(entry)) && !strings.Contains(readme, entry) {
 			t.Errorf("the README's known issues lack %s", entry)
