@@ -392,8 +392,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [A client of format 6 cannot delete a busy repository](bugs/open/old-client-cannot-delete-a-busy-repo.md)
 1. [Under overload a cluster finishes less, and can leave outcomes unknown](bugs/open/overload-slows-the-committer.md)
-1. [A pass does not report the source's loss of an empty key](bugs/open/pass-misses-a-lost-marker.md)
-1. [A purge ends `--keep` early for a stranger with an erased fork's name](bugs/open/purge-shortens-a-strangers-keep.md)
 1. [Over HTTP, `--push` cannot write `refs/heads/x` on a host that has `refs/heads/refs/heads/x`](bugs/open/push-mirror-cannot-name-a-namesake.md) (partly fixed)
 1. [`kedge mirror --push` does not set another host's default branch](bugs/open/push-mirror-leaves-the-default-branch.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
@@ -851,6 +849,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`'*' --finish` left a repository locked that had been deleted at the source](bugs/fixed/finish-leaves-repository-locked.md)
 1. [A second `--finish` reported success for refs that were never copied](bugs/fixed/finish-with-other-patterns.md)
 1. [A server's first listing of refs could break off](bugs/fixed/first-listing-breaks-off.md)
+1. [One flipped bit in the format level stopped the whole backup](bugs/fixed/flipped-level-stops-the-copy.md)
 1. [A fork passed its owner's limit of refs](bugs/fixed/fork-passes-the-refs-limit.md)
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)
 1. [A fork took two of the requests that its source's owner is allowed](bugs/fixed/forks-count-twice-against-a-limit.md)
@@ -899,6 +898,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A repository's only idle tag could not be deleted](bugs/fixed/only-idle-tag-cannot-be-deleted.md)
 1. [Git's requests for the owner `peer` were taken for calls between servers](bugs/fixed/owner-named-peer.md)
 1. [A file that only the parent has lost stops all its forks](bugs/fixed/parents-loss-stops-forks.md)
+1. [A pass did not report the source's loss of an empty key](bugs/fixed/pass-misses-a-lost-marker.md)
 1. [A restore's pause could fail a landing](bugs/fixed/pause-fails-landings.md)
 1. [A server took its own pause for an outage of storage](bugs/fixed/pause-taken-for-outage.md)
 1. [On a folder store, a paused server can stop the other servers' pushes](bugs/fixed/paused-writer-holds-folder-lock.md)
@@ -908,6 +908,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A repository that had just been made public was refused](bugs/fixed/public-but-refused.md)
 1. [A purge broke off an LFS download that had begun](bugs/fixed/purge-breaks-lfs-download.md)
 1. [A purge broke off a push, a fork or an undelete that used the name again](bugs/fixed/purge-breaks-off-a-push.md)
+1. [A purge ended `--keep` early for a stranger with an erased fork's name](bugs/fixed/purge-shortens-a-strangers-keep.md)
 1. [A push from a clone with over 100,000 shallow commits was called malformed](bugs/fixed/push-limits.md)
 1. [`--push` failed where `git push` worked](bugs/fixed/push-mirror-has-its-own-transport.md)
 1. [Push options were stored past the limit on bytes](bugs/fixed/push-options-pass-the-bytes-limit.md)

@@ -62,7 +62,9 @@ func TestEachRepositoryIsWholeByItself(t *testing.T) {
 					must(0, from.Delete(t.Context(), key))
 				}
 			}
-			_ = pruneDespiteLosses(t, open(t, from, to)) // A fork lacks its membership.
+			if err := pruneDespiteLosses(t, open(t, from, to)); (err == nil) != (passesVerify(t, from) && !hasSignposts(to)) {
+				t.Errorf("a pass of %s gives %v; want a failure only for the loss of a membership or an empty key", repo, err)
+			}
 			wantSame(t, factsOf(t, to), want)
 			if repo == "fay/web" {
 				s := serve(t, to)
@@ -97,7 +99,9 @@ func TestWaitingLandingIsCopiedWithItsMarker(t *testing.T) {
 	from := source.bucket.Copy()
 	markers := slices.Collect(maps.Keys(keysOf(from, wal.HookPrefix)))
 	must(0, from.Delete(t.Context(), markers...))
-	prune(t, open(t, from, to))
+	if pruneDespiteLosses(t, open(t, from, to)) == nil {
+		t.Error("a pass does not report the loss")
+	}
 	if got := slices.Collect(maps.Keys(keysOf(to, wal.HookPrefix))); len(got) != 1 || !slices.Equal(got, markers) {
 		t.Errorf("the copy has the markers %v, want %v", got, markers)
 	}
@@ -108,4 +112,8 @@ func TestWaitingLandingIsCopiedWithItsMarker(t *testing.T) {
 			t.Errorf("%s gives %s, want ann's", path, answer)
 		}
 	}
+}
+
+func hasSignposts(b *buckettest.Memory) bool {
+	return len(keysOf(b, wal.HookPrefix))+len(keysOf(b, wal.ExpiryPrefix)) > 0
 }

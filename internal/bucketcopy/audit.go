@@ -36,6 +36,8 @@ type audit struct {
 	doubts map[wal.Repo][]pair
 	// losses has one for each repository that needs such a file.
 	losses map[wal.Repo]error
+	// lostSignposts is sorted.
+	lostSignposts []string
 }
 
 // awaitAudit returns the latest audit that has ended, if any. It begins one unless one is running, and waits for it until patience ends.
@@ -75,9 +77,12 @@ func (a *audit) run(ctx context.Context) error {
 		return fmt.Errorf("look for files that the source has lost: %w", err)
 	}
 	a.doubts = nil
+	if err := a.findLostSignposts(ctx); err != nil {
+		return err
+	}
 	a.audited.endPass(cutsOf(a.pages))
 	if len(a.losses) == 0 {
-		return nil
+		return a.signpostError()
 	}
 	return fmt.Errorf("the source has lost or damaged files of %d repositories, and the copy keeps its own. The first: %w",
 		len(a.losses), a.losses[slices.Min(slices.Collect(maps.Keys(a.losses)))])

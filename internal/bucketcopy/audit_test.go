@@ -2,13 +2,13 @@ package bucketcopy_test
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
@@ -119,14 +119,36 @@ func TestFilesOfUnlikeStoresAreComparedOnceForEachVersion(t *testing.T) {
 
 func TestPassReportsTheLossOfAnEmptyKey(t *testing.T) {
 	t.Parallel()
-	source := newSource(t)
+	source, first := newSource(t), buckettest.NewMemory()
 	life[0](source)
-	from := source.bucket.Copy()
-	c := open(t, from, buckettest.NewMemory())
-	pass(t, c)
-	for key := range keysOf(from, "forks/") {
-		must(0, from.Delete(t.Context(), key))
+	source.fork("acme/web", "cat/web")
+	source.fork("cat/web", "dan/web")
+	source.erase("cat/web")
+	source.commit("eve/old", "one")
+	source.do("DELETE", "eve/old", "")
+	source.do("POST", "eve/old/undelete", `{"name": "eve/new"}`)
+	source.do("POST", "/api/v1/tokens/revoke", `{"id": "leaked"}`)
+	whole := source.bucket.Copy()
+	pass(t, open(t, whole, first))
+	for prefix, count := range map[string]int{"erased/": 1, "expiring/": 1, "forks/": 4, "hooks/": 1, "revoked/": 1} {
+		if keys := keysOf(whole, prefix); len(keys) != count {
+			t.Errorf("the source has %v, want %d under %s", keys, count, prefix)
+		}
+		for key := range keysOf(whole, prefix) {
+			t.Run(key, func(t *testing.T) {
+				from, to := whole.Copy(), first.Copy()
+				must(0, from.Delete(t.Context(), key))
+				c := open(t, from, to)
+				_, named, _ := strings.Cut(fmt.Sprint(pruneDespiteLosses(t, c)), "take-back COPY SOURCE ")
+				if named == "" {
+					t.Fatal("a pass does not say how to put it back")
+				}
+				must(0, takeBack(t, to, from, strings.Trim(named, "'"), false))
+				pass(t, c)
+				if keys := keysOf(from, prefix); len(keys) != count {
+					t.Errorf("after it was taken back, the source has %v", keys)
+				}
+			})
+		}
 	}
-	_, err := c.Pass(t.Context())
-	knownbug.ShowsIf(t, "pass-misses-a-lost-marker", err == nil, "the pass succeeds")
 }

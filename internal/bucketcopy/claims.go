@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -47,16 +46,8 @@ func (n *needs) claims() claims {
 		c.fixed[n.Repo.BegunKey()] = new(wal.Page).Encode()
 	}
 	// A pass copies these too, but lists them before it reads the log.
-	for _, key := range fork.ListedKeys(n.State) {
+	for _, key := range signpostsOf(n.State) {
 		c.fixed[key] = nil
-	}
-	for _, hook := range slices.Concat(n.Hooks, n.Log.Parting) {
-		if hook.Shared == "" {
-			c.fixed[n.Repo.HookKey(hook.ID)] = nil
-		}
-	}
-	if id := n.Gate.WaitCounts.Marker; id != "" {
-		c.fixed[n.Repo.HookKey(id)] = nil
 	}
 	return c
 }

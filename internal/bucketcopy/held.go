@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/datakey"
 	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/level"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
@@ -25,6 +26,10 @@ type heldError struct {
 }
 
 func (e *heldError) Error() string {
+	if errors.Is(e.cause, wal.ErrVersion) {
+		return fmt.Sprintf("the copy keeps what it has of %[1]s: %[2]v. If the source has been upgraded, copy with that build. "+
+			"Only if it has not, the key is damaged; then run: kedge bucket take-back COPY SOURCE %[1]s --force", e.key, e.cause)
+	}
 	return fmt.Sprintf("the copy keeps what it has of %[1]s, since that is wrong in the source: %[2]v. "+
 		"To put the copy's back, run: kedge bucket take-back COPY SOURCE %[1]s. To give it up, unless the source's is damaged, copy once with --accept %[1]s", e.key, e.cause)
 }

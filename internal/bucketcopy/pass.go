@@ -46,7 +46,7 @@ type Report struct {
 	Failed int
 	// Held counts those that are lost, damaged or older in the source. They stay as they were too.
 	Held int
-	// Damaged counts them again, and the repositories of which the source has lost a file that is in use.
+	// Damaged counts them again, the lost empty keys, and the repositories of which the source has lost a file that is in use.
 	Damaged int
 	Bytes   int64
 	Took    time.Duration
@@ -88,7 +88,7 @@ func (p *pass) run(ctx context.Context) (Report, error) {
 }
 
 func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
-	if err := cmp.Or(checkLevel(ctx, p.From), checkLevel(ctx, p.To)); err != nil {
+	if err := cmp.Or(checkLevel(ctx, p.To), p.checkSourcesLevel(ctx)); err != nil {
 		return err
 	}
 	source, err := readMarker(ctx, p.From)
@@ -152,6 +152,7 @@ func (p *pass) checkSource(ctx context.Context) error {
 	if a == nil {
 		return nil
 	}
+	p.report.Damaged += len(a.lostSignposts)
 	for repo := range a.losses {
 		if !p.isHeld[repo.IndexKey()] {
 			p.damaged = append(p.damaged, repo)
@@ -184,6 +185,23 @@ func checkLevel(ctx context.Context, b bucket.Bucket) error {
 		return fault
 	}
 	return err
+}
+
+// checkSourcesLevel lets a pass go on past a newer level if it has anything else to copy. One flipped bit can make
+// such a level, so it is then held, as any key is. Each log that really is newer says so itself.
+func (p *pass) checkSourcesLevel(ctx context.Context) error {
+	fault := checkLevel(ctx, p.From)
+	if !errors.Is(fault, wal.ErrVersion) {
+		return fault
+	}
+	isNews := func(k pair) bool { return k.key != level.Key && k.from.Key != "" && !p.memo.meet(k) }
+	for page, err := range p.pairs(ctx, span{except: append([]string{wal.DataPrefix, wal.MemberPrefix}, leftOut...)}) {
+		if err != nil || slices.ContainsFunc(page, isNews) {
+			return err
+		}
+	}
+	p.note(Report{Held: 1, Damaged: 1})
+	return &heldError{level.Key, fault}
 }
 
 func (p *pass) copySpan(ctx context.Context, whole span) error {

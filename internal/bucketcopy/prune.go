@@ -15,6 +15,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/fork"
 )
 
@@ -112,10 +113,13 @@ func (p *pruning) run(ctx context.Context, last []uint64) (next []uint64, err er
 	return next, cmp.Or(group.Wait(), p.abortUploads(ctx))
 }
 
-// ownerOf returns the repository whose file, pin, webhook or being a fork a key is about, if any.
+// ownerOf returns the repository whose file, pin, webhook, erasure or being a fork a key is about, if any.
 func ownerOf(key string) wal.Repo {
 	if note, ok := wal.ParseExpiryKey(key); ok {
 		return note.Repo
+	}
+	if name, ok := strings.CutPrefix(key, wal.ErasedPrefix); ok {
+		return wal.OwnerOf(wal.DataPrefix + name + "/")
 	}
 	if repo, ok := fork.ListedBy(key); ok {
 		return repo
@@ -133,11 +137,28 @@ func (p *pruning) deleteUnneeded(ctx context.Context, keys []string) error {
 		return p.deleteAllBut(ctx, keys, nil)
 	}
 	needed, err := p.needed(ctx, owner)
+	if err == nil && slices.ContainsFunc(keys, func(key string) bool { return strings.HasPrefix(key, fork.ListPrefix) && !needed[meaningOf(key)] }) {
+		err = p.needListings(ctx, owner, needed)
+	}
 	if err != nil {
 		p.Log.Warn("cannot tell which files of a repository the copy still needs, so it keeps them all", "repo", owner, "error", err)
 		return ctx.Err()
 	}
 	return p.deleteAllBut(ctx, keys, needed)
+}
+
+// needListings adds the keys through which a purge finds a name's forks.
+func (p *pruning) needListings(ctx context.Context, name wal.Repo, needed map[string]bool) error {
+	forks, err := descendants(ctx, p.To, name)
+	for i := 0; i < len(forks) && err == nil; i++ {
+		err = p.logs.withSnapshot(ctx, forks[i], func(snap *replica.Snapshot) error {
+			for _, key := range fork.ListedKeys(snap.State) {
+				needed[key] = true
+			}
+			return nil
+		})
+	}
+	return err
 }
 
 func (p *pruning) deleteAllBut(ctx context.Context, keys []string, needed map[string]bool) error {
@@ -204,6 +225,9 @@ func (p *pruning) eachNeeded(ctx context.Context, repo wal.Repo, need func(key s
 	}
 	for key := range n.files {
 		need(key)
+	}
+	if n.Log.Purged > 0 {
+		need(repo.ErasedKey())
 	}
 	c := n.claims()
 	for key := range c.pins {

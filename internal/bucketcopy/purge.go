@@ -43,7 +43,10 @@ func (p *pass) carryPurges(ctx context.Context) error {
 	group.SetLimit(ownersAtOnce)
 	for repo, notes := range p.purges {
 		group.Go(func() error {
-			err := pruner.deleteSweptWithForks(ctx, repo, map[wal.Repo]bool{})
+			objects, err := p.purgedBy(ctx, notes)
+			if err == nil {
+				err = pruner.deleteSweptWithForks(ctx, repo, objects, map[wal.Repo]bool{})
+			}
 			// A fork that could not be copied may still have needed some.
 			for i := 0; i < len(notes) && err == nil && p.report.Failed+p.report.Held == 0; i++ {
 				err = p.copyPlain(ctx, notes[i])
@@ -59,7 +62,11 @@ func (p *pass) carryPurges(ctx context.Context) error {
 
 // deleteSweptWithForks also covers the forks that were erased before the purge. The source has forgotten those, but the
 // copy lists them for as long as it keeps their files.
-func (p *pruning) deleteSweptWithForks(ctx context.Context, repo wal.Repo, met map[wal.Repo]bool) error {
+func (p *pruning) deleteSweptWithForks(ctx context.Context, repo wal.Repo, objects purged, met map[wal.Repo]bool) error {
+	sought := objects // A stranger may have had the fork's name since.
+	if len(met) == 0 {
+		sought = nil
+	}
 	met[repo] = true
 	inSource := map[wal.Repo]bool{}
 	for page, err := range p.pairs(ctx, span{prefix: fork.ListPrefix + string(repo) + "/"}) {
@@ -76,11 +83,11 @@ func (p *pruning) deleteSweptWithForks(ctx context.Context, repo wal.Repo, met m
 		if isListed || met[name] {
 			continue
 		}
-		if err := p.deleteSweptWithForks(ctx, name, met); err != nil {
+		if err := p.deleteSweptWithForks(ctx, name, objects, met); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(p.deleteSwept(ctx, repo), p.deleteUnfinished(ctx, repo))
+	return cmp.Or(p.deleteSwept(ctx, repo, sought), p.deleteUnfinished(ctx, repo))
 }
 
 // deleteUnfinished deletes what an earlier copier was writing when it was killed, if that is of a swept file. A folder cannot tell of which.
@@ -110,15 +117,29 @@ func (p *pruning) deleteUnfinished(ctx context.Context, repo wal.Repo) error {
 	return nil
 }
 
-// deleteSwept deletes the files with Git objects that the source no longer has of a repository, whatever [Config.Keep] says.
-func (p *pruning) deleteSwept(ctx context.Context, repo wal.Repo) error {
+// deleteSwept deletes the files with purged objects that the source no longer has of a repository, whatever [Config.Keep] says.
+func (p *pruning) deleteSwept(ctx context.Context, repo wal.Repo, objects purged) error {
 	var swept []string
 	for page, err := range p.pairs(ctx, span{prefix: repo.DataPrefix()}) {
 		if err != nil {
 			return err
 		}
-		for _, k := range page {
+		var group errgroup.Group
+		group.SetLimit(searchesAtOnce)
+		holds := make([]bool, len(page))
+		for i, k := range page {
 			if k.from.Key == "" && wal.MayHoldObjects(k.key) {
+				group.Go(func() (err error) {
+					holds[i], err = objects.mayBeIn(ctx, p.To, k.to)
+					return err
+				})
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		for i, k := range page {
+			if holds[i] {
 				swept = append(swept, k.key)
 			}
 		}

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucket/folder"
@@ -86,6 +86,9 @@ func TestPurgeTakesFromTheCopyTheFilesOfAForkThatWasErasedBefore(t *testing.T) {
 		write(to, key, "secret")
 	}
 	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte("secret"))))
+	for note := range keysOf(source.bucket, wal.PurgedPrefix) {
+		write(source.bucket, note, "") // An older build's names no objects.
+	}
 	copyOnce()
 	for key, want := range stays {
 		if got := keysOf(to, wal.DataPrefix)[key] != ""; got != want {
@@ -108,7 +111,38 @@ func TestPurgeLeavesInTheCopyWhatAnErasedForksSuccessorHasCollected(t *testing.T
 	write(to, collected, "no secret")
 	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte("secret"))))
 	pass(t, c)
-	knownbug.ShowsIf(t, "purge-shortens-a-strangers-keep", keysOf(to, wal.DataPrefix)[collected] == "", "the copy has deleted it")
+	if keysOf(to, wal.DataPrefix)[collected] == "" {
+		t.Error("the copy has deleted it")
+	}
+}
+
+func TestPurgeFindsTheSecretInAnErasedForksRecordsAndPacks(t *testing.T) {
+	t.Parallel()
+	source, to := newSource(t), buckettest.NewMemory()
+	source.commit("acme/app", "first")
+	source.fork("acme/app", "ann/app")
+	c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: source.bucket, To: to, Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
+	defer c.Close()
+	var ids []git.ID
+	for _, content := range []string{"secret", noise(1), noise(2)} {
+		source.commit("ann/app", content)
+		ids = append(ids, git.Hash(git.TypeBlob, []byte(content)))
+		pass(t, c)
+	}
+	source.erase("ann/app")
+	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v", "%v"]}`, ids[0], ids[1]))
+	for _, want := range [][]bool{{true, true, true}, {false, false, true}} {
+		has := make([]bool, len(ids))
+		for key := range keysOf(to, "data/ann/app/") {
+			for i, id := range ids {
+				has[i] = has[i] || strings.Contains(read(to, key), string(id[:]))
+			}
+		}
+		if !slices.Equal(has, want) {
+			t.Errorf("of the two secrets and the other file, the copy has %v; want %v", has, want)
+		}
+		pass(t, c)
+	}
 }
 
 // A withUploads is a folder that lists unfinished uploads, as a store does.

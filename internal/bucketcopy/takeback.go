@@ -56,6 +56,8 @@ func TakeBack(ctx context.Context, config Config, key string, force bool) (asOf 
 	c := &Copier{Config: config, takesBack: true, memory: semaphore.NewWeighted(memoryBytes)}
 	if repo, isIndex := repoOf(key); isIndex {
 		err = c.takeIndexBack(ctx, repo, force)
+	} else if prefixAmong(signposts, key) != "" {
+		err = c.takeSignpostsBack(ctx, key)
 	} else {
 		err = c.takePlainBack(ctx, m, key, force)
 	}
@@ -87,6 +89,8 @@ func (c *Copier) takePlainBack(ctx context.Context, m marker, key string, force 
 			return nil, nil
 		case bytes.Equal(present, good) && (present != nil || isID), present != nil && !isID && checkSuccessor(key, good, present) == nil:
 			return nil, errNotWorse
+		case !force && errors.Is(checkSuccessor(key, nil, present), wal.ErrVersion): // It may really have been raised.
+			return nil, ErrNeedsForce
 		case present != nil && !force && (isID || checkSuccessor(key, present, good) != nil):
 			return nil, ErrNeedsForce
 		}

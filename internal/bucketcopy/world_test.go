@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server"
@@ -103,7 +104,7 @@ func pruneDespiteLosses(t *testing.T, c *bucketcopy.Copier) (err error) {
 	for range 3 {
 		asOf := c.AsOf()
 		_, err = c.Pass(t.Context())
-		if !c.AsOf().After(asOf) || (err != nil && !strings.HasPrefix(err.Error(), "the source has lost or damaged files")) {
+		if !c.AsOf().After(asOf) || (err != nil && !strings.HasPrefix(err.Error(), "the source has lost ")) {
 			t.Fatalf("a pass gives %v, want it to copy everything", err)
 		}
 		must(c.Prune(t.Context()))
@@ -172,6 +173,16 @@ func (s *site) collect(repos ...string) {
 	s.Helper()
 	for _, repo := range repos {
 		s.do("POST", repo+"/gc", "")
+	}
+}
+
+// erase leaves what the end of a deleted repository's window does.
+func (s *site) erase(repo string) {
+	s.commit(repo, "last")
+	s.do("DELETE", repo, "")
+	s.do("POST", repo+"/purge", fmt.Sprintf(`{"objects": ["%v"], "forget_deleted": true}`, git.Hash(git.TypeBlob, []byte("last"))))
+	for key := range keysOf(s.bucket, wal.PurgedPrefix) {
+		must(0, s.bucket.Delete(s.Context(), key))
 	}
 }
 

@@ -140,8 +140,6 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 		"flipped": func(b *buckettest.Memory, key string) {
 			if data := read(b, key); strings.Contains(data, "4321") {
 				flip(b, key, strings.Index(data, "4321")+1)
-			} else if key == "format/level" { // Its last bit would give a newer format, which stops a whole pass.
-				write(b, key, string([]byte{data[0] ^ 8}))
 			} else if data != "" {
 				flip(b, key, len(data)/2)
 			}
@@ -269,6 +267,19 @@ func TestCopyOfANewerFormatIsLeftAlone(t *testing.T) {
 	had := keysOf(to, "")
 	if _, err := c.Pass(t.Context()); !errors.Is(err, wal.ErrVersion) || !maps.Equal(had, keysOf(to, "")) {
 		t.Errorf("a pass gives %v, want an error about the format, and no change", err)
+	}
+}
+
+func TestNewerLevelIsTakenBackOnlyByForce(t *testing.T) {
+	t.Parallel()
+	source, to, newer := newSource(t), buckettest.NewMemory(), fmt.Sprint(wal.NewestFormat+1)
+	source.commit("acme/web", "one")
+	from := source.bucket.Copy()
+	write(from, "format/level", fmt.Sprint(wal.NewestFormat))
+	pass(t, open(t, from, to))
+	write(from, "format/level", newer)
+	if err := takeBack(t, to, from, "format/level", false); !errors.Is(err, bucketcopy.ErrNeedsForce) || read(from, "format/level") != newer {
+		t.Errorf("taking it back gives %v, want a refusal", err)
 	}
 }
 

@@ -123,12 +123,25 @@ func MayHoldObjects(key string) bool {
 	return IsDataKey(key) && slices.Contains([]Kind{KindRecord, KindPack, KindRollup, KindSnapshot, KindTrunk, KindGraph}, KindOf(key))
 }
 
-// PurgedPrefix is where a purge leaves an empty key for each repository that it has swept. That tells a
+// PurgedPrefix is where a purge leaves a key for each repository that it has swept. That tells a
 // copy of the bucket not to keep the deleted files.
 const PurgedPrefix = "purged/"
 
 // NewPurgeNote returns such a key.
 func (r Repo) NewPurgeNote() string { return PurgedPrefix + string(r) + "/" + NewNonce().String() }
+
+const magicPurgeNote = "KPRG"
+
+// EncodePurgeNote returns the content of a note for the purge of some objects.
+func EncodePurgeNote(objects []git.ID) []byte { return seal(magicPurgeNote, objects) }
+
+// DecodePurgeNote returns nil for a note that is damaged, or that is empty, as an older build's is.
+func DecodePurgeNote(data []byte) (objects []git.ID) {
+	if unseal(magicPurgeNote, data, &objects) != nil {
+		return nil
+	}
+	return objects
+}
 
 // ParsePurgeNote undoes [Repo.NewPurgeNote]. It reports false for any other key.
 func ParsePurgeNote(key string) (Repo, bool) {

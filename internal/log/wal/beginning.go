@@ -21,8 +21,11 @@ func (ix *Index) Unused() bool {
 // alone could be that of an attempt which failed. A sweep takes it with the first generation.
 func (r Repo) BegunKey() string { return r.key(0, Nonce{}, KindPage) }
 
+// ErasedPrefix begins each [Repo.ErasedKey].
+const ErasedPrefix = "erased/"
+
 // ErasedKey is an empty key, which a sweep writes before it takes a deleted repository's files. Nothing else would show that there is an index.
-func (r Repo) ErasedKey() string { return "erased/" + string(r) }
+func (r Repo) ErasedKey() string { return ErasedPrefix + string(r) }
 
 // FollowsEntries reports whether the proposal was prepared against a log that had some.
 func (p Proposal) FollowsEntries() bool { return p.after.Sum != 0 }

@@ -109,6 +109,23 @@ func ListedKeys(s *wal.State) (keys []string) {
 	return keys
 }
 
+// EntryPrefix returns what a key shares with all that list the same fork under the same parent.
+func EntryPrefix(key string) (string, bool) {
+	name, _, _ := strings.Cut(key, generationMark)
+	_, ok := ListedBy(key)
+	return name + generationMark, ok
+}
+
+// SurelyListedKeys returns those of [ListedKeys] that every build which makes pins has written, though perhaps in another generation.
+func SurelyListedKeys(s *wal.State) (keys []string) {
+	for _, lineage := range jobs.KeptLineages(s) {
+		if len(lineage) > 1 && !lineage[1].Undeleted && slices.ContainsFunc(s.KeptPins(), func(m wal.Membership) bool { return m.Pin.Owner == lineage[1].Repo }) {
+			keys = append(keys, entry{lineage[1].Repo, s.Repo}.key(0))
+		}
+	}
+	return keys
+}
+
 // isListedUnder reports whether a log needs its keys under a name.
 func isListedUnder(s *wal.State, name wal.Repo) bool {
 	return slices.Contains(entriesOf(s), entry{name, s.Repo})

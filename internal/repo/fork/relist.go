@@ -37,6 +37,15 @@ func (s *Service) Relist(ctx context.Context, progress func(string)) error {
 	return err
 }
 
+// IsRelisted reports whether [Service.Relist] has ended for good.
+func (s *Service) IsRelisted(ctx context.Context) (bool, error) {
+	after, _, err := s.Bucket.Get(ctx, RelistedKey, bucket.Absent)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return false, nil
+	}
+	return string(after) == relistedAll, err
+}
+
 // RelistSound is Relist, and returns the names that may be unlisted since their logs are damaged.
 func (s *Service) RelistSound(ctx context.Context, progress func(string)) (damaged []wal.Repo, _ error) {
 	after, _, err := s.Bucket.Get(ctx, RelistedKey, bucket.Absent)

@@ -379,7 +379,7 @@ func (r remover) sweepNow(ctx context.Context, hasty bool) (err error) {
 		err = plan.sweep(ctx)
 	}
 	if err == nil {
-		_, err = bucket.Write(ctx, r.Bucket, r.Repo.NewPurgeNote(), nil)
+		_, err = bucket.Write(ctx, r.Bucket, r.Repo.NewPurgeNote(), wal.EncodePurgeNote(r.Objects))
 	}
 	return err
 }
