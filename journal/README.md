@@ -363,7 +363,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [A change that is on its way to the log applies though its token has been revoked](bugs/open/change-outruns-a-revocation.md)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
-1. [After a lost manifest, a rescue can export the branches of an earlier repository of the name](bugs/open/rescue-exports-a-predecessors-branches.md) (partly fixed)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
 1. [A server whose clock is slow admits a token that has expired](bugs/open/slow-clock-admits-an-expired-token.md)
 
@@ -747,6 +746,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A sweep deleted a stop of LFS uploads that had just been renewed](bugs/fixed/renewed-stop-swept.md)
 1. [A second purge exited 0 where the first had warned](bugs/fixed/repeated-purge-drops-its-warning.md)
 1. [Calls between servers could be recorded and replayed](bugs/fixed/replayed-call.md)
+1. [After a lost manifest, a rescue exported the branches of an earlier repository of the name](bugs/fixed/rescue-exports-a-predecessors-branches.md)
 1. [A resumed import succeeded with its purge half done](bugs/fixed/resumed-import-skips-its-purge.md)
 1. [A revocation was confirmed and did nothing, and an early token could not be revoked](bugs/fixed/revocation-that-did-nothing.md)
 1. [`kedge token revoke` said "Revoked" of a token with something before it](bugs/fixed/revoke-takes-pasted-token-for-id.md)

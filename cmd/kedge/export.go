@@ -94,6 +94,10 @@ func (e incomplete) Error() string {
 	for _, name := range slices.Sorted(maps.Keys(e.Doubtful)) {
 		lines = append(lines, fmt.Sprintf("guessed: %s, which may be %s", name, strings.Join(e.Doubtful[name], " or ")))
 	}
+	if e.Unproven > 0 {
+		lines = append(lines, fmt.Sprintf("left out: %d refs that may be those of an earlier repository of the name. They are in the export's file %[2]s. "+
+			"Delete the lines that are not this repository's, and run there: git update-ref --stdin < %[2]s", e.Unproven, admin.UnprovenFile))
+	}
 	for _, oid := range e.LFSObjects {
 		lines = append(lines, "left out: LFS object "+oid+", which is damaged")
 	}

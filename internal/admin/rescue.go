@@ -18,6 +18,9 @@ import (
 	"kedge.dev/kedge/internal/server/api"
 )
 
+// UnprovenFile, in a rescue, is input for git update-ref --stdin. An import does not read it.
+const UnprovenFile = "unproven-refs"
+
 // LeftOut is what an export lacks.
 type LeftOut struct {
 	LostFiles []string `json:"lost_files,omitempty"`
@@ -27,6 +30,8 @@ type LeftOut struct {
 	Log []string `json:"log,omitempty"`
 	// Doubtful maps the refs whose values were guessed to all those that they may have. Zeros stand for no ref.
 	Doubtful map[string][]string `json:"doubtful,omitempty"`
+	// Unproven counts the refs that are only in [UnprovenFile], since they may be those of an earlier repository of the name.
+	Unproven int `json:"unproven,omitempty"`
 	// LFSObjects are damaged.
 	LFSObjects []string `json:"lfs_objects,omitempty"`
 	// LFSMissing were never uploaded, have been lost, or went with their repository during the export.
@@ -78,10 +83,15 @@ func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
 	if err := x.create(ctx, defaultBranch, api.HexIDs(remains.Log.Banned.With(remains.BannedInDeleted()))); err != nil {
 		return err
 	}
+	unproven := remains.Unproven(ctx)
+	leftOut.Unproven = len(unproven)
+	if err := x.listUnproven(unproven); err != nil {
+		return err
+	}
 	objects, w := io.Pipe()
 	written := make(chan error, 1)
 	go func() {
-		err := remains.WritePack(ctx, w, whole)
+		err := remains.WritePack(ctx, w, slices.Concat(whole, unproven))
 		w.CloseWithError(err)
 		written <- err
 	}()
@@ -103,6 +113,17 @@ func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
 		return err
 	}
 	return x.finish(ctx)
+}
+
+func (x *exporter) listUnproven(refs []git.Ref) error {
+	if len(refs) == 0 {
+		return nil
+	}
+	var text []byte
+	for _, ref := range refs {
+		text = fmt.Appendln(text, "create", ref.Name, ref.ID)
+	}
+	return os.WriteFile(x.git.path(UnprovenFile), text, 0o600)
 }
 
 // withKeepers adds those whose values no ref has.

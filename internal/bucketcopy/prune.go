@@ -226,7 +226,7 @@ func (p *pruning) eachNeeded(ctx context.Context, repo wal.Repo, need func(key s
 	for key := range n.files {
 		need(key)
 	}
-	if n.Log.Purged > 0 {
+	if max(n.Log.Purged, n.Log.Deleted) > 0 {
 		need(repo.ErasedKey())
 	}
 	c := n.claims()

@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/fork"
 )
 
@@ -63,10 +66,13 @@ func (p *pass) carryPurges(ctx context.Context) error {
 // deleteSweptWithForks also covers the forks that were erased before the purge. The source has forgotten those, but the
 // copy lists them for as long as it keeps their files.
 func (p *pruning) deleteSweptWithForks(ctx context.Context, repo wal.Repo, objects purged, met map[wal.Repo]bool) error {
-	sought := objects // A stranger may have had the fork's name since.
-	if len(met) == 0 {
-		sought = nil
-	}
+	sought := objects                                                       // A stranger may have had the name too.
+	_ = p.logs.withSnapshot(ctx, repo, func(snap *replica.Snapshot) error { // This only saves the search.
+		if slices.ContainsFunc(snap.Log.Banned.Objects, func(id git.ID) bool { return objects[id] }) {
+			sought = nil
+		}
+		return nil
+	})
 	met[repo] = true
 	inSource := map[wal.Repo]bool{}
 	for page, err := range p.pairs(ctx, span{prefix: fork.ListPrefix + string(repo) + "/"}) {

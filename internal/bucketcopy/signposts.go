@@ -131,7 +131,7 @@ func (s *signpostSearch) isNeeded(ctx context.Context, key string) (isNeeded boo
 	}
 	for i := 0; i < len(users) && err == nil && !isNeeded; i++ {
 		err = s.source.withSnapshot(ctx, users[i], func(snap *replica.Snapshot) error {
-			isNeeded = slices.Contains(signpostsOf(snap.State), meaningOf(key)) || (key == snap.Repo.ErasedKey() && snap.Log.Purged > 0)
+			isNeeded = slices.Contains(signpostsOf(snap.State), meaningOf(key)) || (key == snap.Repo.ErasedKey() && max(snap.Log.Purged, snap.Log.Deleted) > 0)
 			// The copier writes such a key for a fork that an older build has not listed.
 			if strings.HasPrefix(key, fork.ListPrefix) && key == meaningOf(key) && !isRelisted {
 				isNeeded = slices.Contains(fork.SurelyListedKeys(snap.State), key)

@@ -124,7 +124,11 @@ func newLine(lineage []Ancestor, version uint64, packs []*Pack, past Past) Line 
 	if !l.Gapped() {
 		return l
 	}
-	for _, key := range SharedKeys(packs, past.Links(), nil) {
+	keys := SharedKeys(packs, past.Links(), nil)
+	for _, g := range past {
+		keys = append(keys, g.origin().DataPrefix())
+	}
+	for _, key := range keys {
 		owner := OwnerOf(key)
 		if !slices.Contains(l.lenders, owner) && !slices.ContainsFunc(lineage, func(a Ancestor) bool { return a.Repo == owner }) {
 			l.lenders = append(l.lenders, owner)

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -17,10 +18,37 @@ type PastSegment struct {
 	Segment
 	// Inherited is what [Descent.Inherited] was then.
 	Inherited uint64 `cbor:"120,keyasint,omitempty"`
+	// Origin, unless empty, is the name whose file this one is a copy of.
+	Origin Repo `cbor:"461,keyasint,omitempty"`
+}
+
+// origin returns the name whose log has written the events.
+func (g PastSegment) origin() Repo { return cmp.Or(g.Origin, OwnerOf(g.Link.Key)) }
+
+// A FileCopy has the keys of two files with the same bytes.
+type FileCopy struct {
+	From string `cbor:"1,keyasint"`
+	To   string `cbor:"2,keyasint"`
+}
+
+// Using returns the past with links to some copies of its files.
+func (p Past) Using(copies []FileCopy) Past {
+	p = slices.Clone(p)
+	for i := range p {
+		g := &p[i]
+		if n := slices.IndexFunc(copies, func(c FileCopy) bool { return c.From == g.Link.Key }); n >= 0 {
+			g.Origin = g.origin()
+			g.Link.Key = copies[n].To
+			if !g.Index.IsZero() {
+				g.Index.Key = g.Link.Key
+			}
+		}
+	}
+	return p
 }
 
 // IsForeignTo reports whether the segment's positions were not given out by a name's log.
-func (g PastSegment) IsForeignTo(name Repo) bool { return g.Shift != 0 || OwnerOf(g.Link.Key) != name }
+func (g PastSegment) IsForeignTo(name Repo) bool { return g.Shift != 0 || g.origin() != name }
 
 // ShiftFor returns by how much the past must be moved in another name's log, so that no position is also one
 // that a repository of that name has had. If it must be, none is one that it has had itself either.

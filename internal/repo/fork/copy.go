@@ -122,7 +122,26 @@ func (c copier) copyAll(ctx context.Context, fork *wal.Fork) (err error) {
 	if err != nil {
 		return err
 	}
+	copies, err := c.copyPast(ctx, fork.Past)
+	if err != nil {
+		return err
+	}
+	fork.Past = fork.Past.Using(copies)
 	return c.copyLFS(ctx, fork)
+}
+
+func (c copier) copyPast(ctx context.Context, past wal.Past) (copies []wal.FileCopy, _ error) {
+	for _, link := range past.Links() {
+		if !c.lacks(link.Key) || slices.ContainsFunc(copies, func(done wal.FileCopy) bool { return done.From == link.Key }) {
+			continue
+		}
+		copied, err := c.copyFile(ctx, link, wal.KindHistory, c.stored(ctx, link))
+		if err != nil {
+			return nil, err
+		}
+		copies = append(copies, wal.FileCopy{From: link.Key, To: copied.Key})
+	}
+	return copies, nil
 }
 
 func (c copier) copyPack(ctx context.Context, p *wal.Pack, content func(io.Writer) error) (_ *wal.Pack, err error) {

@@ -361,7 +361,7 @@ func (f *forker) doWithout(ctx context.Context, fork *wal.Fork, child *wal.State
 		}
 	}
 	for _, segment := range fork.Past {
-		if unpinned.Has(segment.Link.Key) {
+		if unpinned.Has(segment.Link.Key) && !f.canCopyPast(ctx, segment.Link.Key) {
 			fork.Past = fork.Past.After(segment.Last)
 		}
 	}

@@ -105,6 +105,9 @@ func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snaps
 	joined, err := s.secure(ctx, holder, wanted, snap.Descent.Pins, snap.Repo)
 	if err == nil && len(wanted) > 0 {
 		s.Log.Warn("a fork has lost its pin on files of another repository, and is copying them", "repo", snap.Repo, "keys", wanted.keys())
+		if err := copyUnpinnedPast(ctx, j, snap.State, wanted); err != nil {
+			return err
+		}
 		var folders []wal.Membership
 		folders, err = s.copyUnpinned(ctx, j, snap, holder, wanted)
 		joined = append(joined, folders...)
@@ -115,8 +118,25 @@ func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snaps
 	return j.Propose(ctx, snap.State, wal.Entry{Repin: &wal.Repin{Pins: slices.Concat(pins, joined)}})
 }
 
+// copyUnpinnedPast removes from unpinned what it has copied.
+func copyUnpinnedPast(ctx context.Context, j *jobs.Job, state *wal.State, unpinned usage) error {
+	if j.Replica.Format() < wal.Format8 {
+		return nil
+	}
+	copies, err := copier{Job: j, state: state, unpinned: unpinned.keys()}.copyPast(ctx, state.Past)
+	if err != nil || len(copies) == 0 {
+		return err
+	}
+	e := wal.Entry{Repin: &wal.Repin{Pins: state.Descent.Pins, Copies: copies}}
+	for _, c := range copies {
+		e.Needs = append(e.Needs, c.To)
+		unpinned.strike(wal.OwnerOf(c.From), wal.FileSet{Keys: []string{c.From}})
+	}
+	return j.Propose(ctx, state, e)
+}
+
 // copyUnpinned returns memberships for the folders whose LFS objects it has copied. Those only record that the copying is done.
-// They also keep its past, which no entry can relink, from every sweep that has yet to be planned.
+// Below format 8 they also keep its past, which no entry can then relink, from every sweep that has yet to be planned.
 func (s *Service) copyUnpinned(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, holder wal.Holder, unpinned usage) (folders []wal.Membership, _ error) {
 	c := copier{Job: j, state: snap.State, unpinned: unpinned.keys()}
 	if err := c.replacePacks(ctx, snap); err != nil {

@@ -105,3 +105,8 @@ func (s *Service) shorten(ctx context.Context, lineage []wal.Ancestor) ([]wal.An
 	}
 	return wal.Shorten(lineage, idle), nil
 }
+
+// canCopyPast reports whether an undelete keeps a file of events that it could not pin. Of the name's own files, those have expired.
+func (f *forker) canCopyPast(ctx context.Context, key string) bool {
+	return f.parent.Replica.Format() >= wal.Format8 && wal.OwnerOf(key) != f.parent.Repo && !errors.Is(bucket.Look(ctx, f.Bucket, key), bucket.ErrNotFound)
+}

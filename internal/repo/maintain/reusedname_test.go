@@ -2,11 +2,13 @@ package maintain
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/rescue"
 )
 
 // rescueWithoutManifest first makes that too large to ride in the index.
@@ -44,7 +46,65 @@ func TestRescueOfAnUndeleteLeavesOutThePredecessorsBranches(t *testing.T) {
 		s.push("main", git.ID{}, adding(blob(2, 100)))
 		tips = s.rename(testRepo).rescueWithoutManifest()
 	})
-	knownbug.ShowsIf(t, "rescue-exports-a-predecessors-branches", !tips["private"].IsZero(), "the rescue has the deleted repository's branch")
+	if !tips["private"].IsZero() || len(tips) < 40 {
+		t.Errorf("the rescue has %v, want its own branches, and not the deleted repository's", tips)
+	}
+}
+
+func TestRescueSetsAsideWhatAForkKeepsOfAnErasedPredecessor(t *testing.T) {
+	t.Parallel()
+	for _, isReusedAtOnce := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			s.push("private", git.ID{}, adding(blob(1, 100)))
+			s.gc()
+			s.fork(child)
+			s.deleteRepository()
+			if !isReusedAtOnce {
+				s.collectAway(testRepo)
+			}
+			main := s.push("main", git.ID{}, adding(blob(2, 100)))
+			s.collectAway(testRepo)
+			if tips := s.rescueWithoutManifest(); !tips["private"].IsZero() || len(tips) < 40 {
+				t.Errorf("the rescue has %v, want its own branches, and not the erased repository's", tips)
+			}
+			space := scratch.NewSpace(w.TempDir(), 1<<30)
+			defer space.Close()
+			unproven := must(rescue.Read(w.Context(), w.bucket, testRepo, space)).Unproven(w.Context())
+			if !slices.Contains(unproven, git.Ref{Name: "refs/heads/main", ID: main}) {
+				t.Errorf("the rescue sets %v aside, want its old branch too", unproven)
+			}
+		})
+	}
+}
+
+func TestPastOutlastsASweepThatWasPlannedWhileItsPinWasLost(t *testing.T) {
+	t.Parallel()
+	for _, isDeleted := range []bool{false, true} {
+		inNewWorld(t, func(w *world) {
+			s := w.start()
+			s.push("main", git.ID{}, adding(blob(1, 100)))
+			moved := s.rename(renamed)
+			s.collectAway(testRepo)
+			first := moved.state().Past[0].First
+			if isDeleted {
+				moved.deleteRepository()
+			}
+			must(0, w.bucket.Delete(w.Context(), w.keysUnder(testRepo.PinPrefix())...))
+			j := s.newJob(testRepo, 1, nil)
+			defer j.Close()
+			plan := must(planSweep(w.Context(), j))
+			if isDeleted {
+				must(0, w.start().on(renamed).undelete(moved.state().Log.Deleted, renamed))
+			}
+			must(0, w.start().Forks.Guard(w.Context(), renamed))
+			must(0, plan.sweep(w.Context()))
+			_, err := w.start().Verify(w.Context(), renamed, nil)
+			if past := moved.state().Past; err != nil || past[0].First != first || !past[0].IsForeignTo(renamed) {
+				t.Errorf("with the past %v, verify gives %v; want one from position %d of the old name", past, err, first)
+			}
+		})
+	}
 }
 
 func TestRepairPutsBackATableThatARenameHasBroughtHome(t *testing.T) {

@@ -2,45 +2,72 @@ package rescue
 
 import (
 	"context"
-	"fmt"
+	"errors"
 
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// dropPredecessorsRefs is for a lost manifest, which alone said which tables are a deleted repository's. If the events show
-// a deletion, it keeps only the refs that they name after it. An undelete names none of its refs, so then all are kept.
-func (r *Remains) dropPredecessorsRefs(ctx context.Context) error {
+// setUnprovenAside is for a lost manifest, which alone said which tables are an earlier repository's. If the bucket may have
+// any such, it keeps only the refs that the events name after the last deletion.
+func (r *Remains) setUnprovenAside(ctx context.Context) error {
+	r.Gaps = append(r.Gaps, "the bans")
 	contents, err := r.files.getAll(ctx, r.unlinked(wal.KindHistory))
 	if err != nil {
 		return err
 	}
-	var last wal.Position
-	lastOfKind, lastOfRef := map[wal.EventKind]wal.Position{}, map[string]wal.Position{}
+	var deleted wal.Position
+	lastOfRef := map[string]wal.Position{}
 	for _, data := range contents {
 		for _, event := range wal.SalvageEvents(ctx, data) {
 			if event.Position > r.Position {
 				break
 			}
-			last = max(last, event.Position)
-			lastOfKind[event.Kind] = max(lastOfKind[event.Kind], event.Position)
+			if event.Kind == wal.EventDelete {
+				deleted = max(deleted, event.Position)
+			}
 			for _, u := range event.Updates {
 				lastOfRef[u.Name] = max(lastOfRef[u.Name], event.Position)
 			}
 		}
 	}
-	deleted := lastOfKind[wal.EventDelete]
-	if deleted == 0 || deleted == last || lastOfKind[wal.EventUndelete] > deleted {
-		r.Gaps = append(r.Gaps, "the bans, and the list of the name's deleted repositories, whose refs may be here too")
-		return nil
+	if deleted == 0 {
+		if lends, err := r.mayLendErasedFiles(ctx); !lends {
+			return err
+		}
 	}
-	r.Gaps = append(r.Gaps, fmt.Sprintf("the bans, and the refs that have not changed since the name's deletion at position %d", deleted))
 	for ref, err := range r.Refs.Clone().Scan("", "") {
 		if err != nil {
 			return err
 		}
 		if lastOfRef[ref.Name] <= deleted {
+			r.unproven = append(r.unproven, git.Ref{Name: ref.Name, ID: ref.ID})
 			r.Refs.Delete(ref.Name, uint64(r.Position))
 		}
 	}
 	return nil
+}
+
+// mayLendErasedFiles reports whether forks may keep the tables of a repository whose events are gone.
+func (r *Remains) mayLendErasedFiles(ctx context.Context) (bool, error) {
+	err := bucket.Look(ctx, r.files.bucket, r.Repo.ErasedKey())
+	if errors.Is(err, bucket.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	pins, err := r.files.bucket.List(ctx, r.Repo.PinPrefix(), "", 1)
+	return len(pins) > 0, err
+}
+
+// Unproven returns the whole refs that [Remains.Sort] leaves out, since they may be an earlier repository's.
+func (r *Remains) Unproven(ctx context.Context) (refs []git.Ref) {
+	w := &walk{objects: r.objects, whole: map[git.ID]bool{}}
+	for _, ref := range r.unproven {
+		if _, isLive, _ := r.Refs.Get(ref.Name); !isLive && w.isWhole(ctx, ref.ID) {
+			refs = append(refs, ref)
+		}
+	}
+	return refs
 }

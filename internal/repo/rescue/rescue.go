@@ -52,6 +52,8 @@ type Remains struct {
 	replaced map[git.Ref]bool
 	// doubts is by ref, oldest first.
 	doubts map[string][]doubt
+	// unproven is the refs that may be those of an earlier repository of the name.
+	unproven []git.Ref
 }
 
 // Read reads a repository into space, which must outlast the result.

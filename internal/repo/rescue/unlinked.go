@@ -115,7 +115,7 @@ func (r *Remains) loadUnlinkedTables(ctx context.Context, c wal.Checkpoint) erro
 	if err != nil {
 		return err
 	}
-	return r.dropPredecessorsRefs(ctx)
+	return r.setUnprovenAside(ctx)
 }
 
 // scanTable opens a table that has no damage, and returns the highest version in it.
