@@ -47,6 +47,8 @@ type Copier struct {
 	opened time.Time
 	// sourceFloor is that of the source's marker, if it has one.
 	sourceFloor wal.Position
+	// isOfCopy says that only a copier has written the source.
+	isOfCopy bool
 	// marker is the copy's, as this copier last wrote it.
 	marker atomic.Pointer[marker]
 	memo   *memo
@@ -87,6 +89,7 @@ func Open(ctx context.Context, config Config) (_ *Copier, err error) {
 		return nil, fmt.Errorf("read the source: %w", err)
 	}
 	c := &Copier{Config: config, writer: rand.Text(), opened: time.Now(), sourceFloor: source.Floor, memory: semaphore.NewWeighted(memoryBytes)}
+	c.isOfCopy = source.isUnusedCopy()
 	c.accepted.Store(&config.Accept)
 	if err := c.checkAccept(ctx); err != nil {
 		return nil, err

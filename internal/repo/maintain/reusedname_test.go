@@ -65,14 +65,15 @@ func TestRescueSetsAsideWhatAForkKeepsOfAnErasedPredecessor(t *testing.T) {
 			}
 			main := s.push("main", git.ID{}, adding(blob(2, 100)))
 			s.collectAway(testRepo)
-			if tips := s.rescueWithoutManifest(); !tips["private"].IsZero() || len(tips) < 40 {
+			tips := s.rescueWithoutManifest()
+			if !tips["private"].IsZero() || len(tips) < 40 {
 				t.Errorf("the rescue has %v, want its own branches, and not the erased repository's", tips)
 			}
 			space := scratch.NewSpace(w.TempDir(), 1<<30)
 			defer space.Close()
 			unproven := must(rescue.Read(w.Context(), w.bucket, testRepo, space)).Unproven(w.Context())
-			if !slices.Contains(unproven, git.Ref{Name: "refs/heads/main", ID: main}) {
-				t.Errorf("the rescue sets %v aside, want its old branch too", unproven)
+			if len(unproven) == 0 || (tips["main"] != main && !slices.Contains(unproven, git.Ref{Name: "refs/heads/main", ID: main})) {
+				t.Errorf("the rescue sets %v aside, want the erased branch, and its own old one unless it has that", unproven)
 			}
 		})
 	}
@@ -120,6 +121,19 @@ func TestRepairPutsBackATableThatARenameHasBroughtHome(t *testing.T) {
 		done, err := w.start().Repair(w.Context(), testRepo, good, w.TempDir(), func(string) {})
 		if err != nil || len(done.PutBack) != 1 || wal.OwnerOf(table) != testRepo {
 			t.Errorf("the repair of %s gives %+v, %v", table, done, err)
+		}
+	})
+}
+
+func TestRescueOfAForkUnderAReusedNameHasWhatItInherited(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("private", git.ID{}, adding(blob(1, 100)))
+		s.deleteRepository()
+		main := s.on(child).push("main", git.ID{}, adding(blob(2, 100)))
+		if tips := s.on(child).fork(testRepo).rescueWithoutManifest(); len(tips) != 41 || tips["main"] != main {
+			t.Errorf("the rescue has %v, want main and its own 40 branches", tips)
 		}
 	})
 }

@@ -115,7 +115,7 @@ func (r *Remains) loadUnlinkedTables(ctx context.Context, c wal.Checkpoint) erro
 	if err != nil {
 		return err
 	}
-	return r.setUnprovenAside(ctx)
+	return r.setUnprovenAside(ctx, tables)
 }
 
 // scanTable opens a table that has no damage, and returns the highest version in it.
