@@ -152,3 +152,18 @@ func TestLogThatHasLostItsFingerprintsIsHeld(t *testing.T) {
 		})
 	}
 }
+
+func TestCopyOfACopyFollowsALogThatHasGoneFarOn(t *testing.T) {
+	t.Parallel()
+	source, first, second := newSource(t), buckettest.NewMemory(), buckettest.NewMemory()
+	write(source.bucket, "maintain/retention", "1ms")
+	source.commit("acme/web", "one")
+	s := serve(t, source.bucket.Copy())
+	defer s.Close()
+	pass(t, open(t, s.bucket, first))
+	pass(t, open(t, first, second))
+	s.goFar("acme/web")
+	pass(t, open(t, s.bucket, first))
+	pass(t, open(t, first, second))
+	wantSame(t, factsOf(t, second), s.verified())
+}

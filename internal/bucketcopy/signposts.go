@@ -122,20 +122,17 @@ func (s *signpostSearch) isNeeded(ctx context.Context, key string) (isNeeded boo
 	if repo == "" {
 		return wal.RevokesAt(key, time.Now()), nil
 	}
-	users, isRelisted := []wal.Repo{repo}, false
+	users := []wal.Repo{repo}
 	if strings.HasPrefix(key, fork.ListPrefix) {
-		var errListed error
+		// The copier lists the forks that an older build has not. The source does so later, and then writes any that it has lost too.
+		if isRelisted, err := forksIn(s.From).IsRelisted(ctx); !isRelisted {
+			return false, err
+		}
 		users, err = descendants(ctx, s.To, repo) // A purge finds those only through it.
-		isRelisted, errListed = forksIn(s.From).IsRelisted(ctx)
-		err = errors.Join(err, errListed)
 	}
 	for i := 0; i < len(users) && err == nil && !isNeeded; i++ {
 		err = s.source.withSnapshot(ctx, users[i], func(snap *replica.Snapshot) error {
 			isNeeded = slices.Contains(signpostsOf(snap.State), meaningOf(key)) || (key == snap.Repo.ErasedKey() && max(snap.Log.Purged, snap.Log.Deleted) > 0)
-			// The copier writes such a key for a fork that an older build has not listed.
-			if strings.HasPrefix(key, fork.ListPrefix) && key == meaningOf(key) && !isRelisted {
-				isNeeded = slices.Contains(fork.SurelyListedKeys(snap.State), key)
-			}
 			return nil
 		})
 	}

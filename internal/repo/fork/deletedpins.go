@@ -38,7 +38,7 @@ func (s *Service) unpinnedOfDeleted(ctx context.Context, snap *replica.Snapshot,
 	}
 	wanted := usageOf(wal.SharedKeys(d.Fork.Packs, append(d.Fork.Past.Links(), tables...), d.Fork.Ancestors), d.Fork.Ancestors)
 	delete(wanted, snap.Repo)
-	if unpinned, err := s.notKept(ctx, wanted, d.Fork.Pins, snap.Repo); err != nil || len(d.Fork.Pins) > 0 {
+	if unpinned, err := s.notKept(ctx, wanted, d.Fork.Pins, snap.Repo, s.readLog); err != nil || len(d.Fork.Pins) > 0 {
 		return unpinned, err
 	}
 	// A hold of format 4 ends once a later repository of the name has pins. Those then keep whatever the name uses.
@@ -50,7 +50,7 @@ func (s *Service) unpinnedOfDeleted(ctx context.Context, snap *replica.Snapshot,
 		}
 		pins = append(pins, more...)
 	}
-	return s.notKept(ctx, wanted, pins, snap.Repo)
+	return s.notKept(ctx, wanted, pins, snap.Repo, s.readLog)
 }
 
 // membershipsOf finds those that a name has in an owner's pins, even if its log has forgotten them.

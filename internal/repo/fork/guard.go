@@ -49,7 +49,7 @@ func (s *Service) isSafe(ctx context.Context, snap *replica.Snapshot) (bool, err
 	}
 	// A push would have moved the log on. So this is only to repeat an answer of format 4, or to spare a client an unknown outcome.
 	if err == nil && snap.Head.Index.Format == wal.Format4 {
-		err = s.strikeHeld(ctx, wanted, snap.Repo)
+		err = s.strikeHeld(ctx, wanted, snap.Repo, s.readLog)
 		if loss.Is(err) || isDamage(err) {
 			return false, nil
 		}
@@ -226,29 +226,29 @@ func (s *Service) pinAnew(ctx context.Context, p pinner, owner wal.Repo, want wa
 
 // Unpinned returns the files of other repositories that the job's needs, and that their sweeps would not keep for it. It writes nothing.
 func (s *Service) Unpinned(ctx context.Context, j *jobs.Job, snap *replica.Snapshot) ([]string, error) {
-	unpinned, err := s.UnpinnedAt(ctx, snap)
+	unpinned, err := s.UnpinnedAt(ctx, snap, s.readLog)
 	if err != nil || len(unpinned) == 0 {
 		return nil, err
 	}
 	// Some may have been given up, and released, since the snapshot.
 	err = j.Confirmed(ctx, func(ctx context.Context, now *replica.Snapshot) (err error) {
-		unpinned, err = s.UnpinnedAt(ctx, now)
+		unpinned, err = s.UnpinnedAt(ctx, now, s.readLog)
 		return err
 	})
 	return unpinned, err
 }
 
 // UnpinnedAt is Unpinned for one snapshot, so it may return files that have been given up since.
-func (s *Service) UnpinnedAt(ctx context.Context, snap *replica.Snapshot) ([]string, error) {
+func (s *Service) UnpinnedAt(ctx context.Context, snap *replica.Snapshot, read LogReader) ([]string, error) {
 	wanted, err := borrowed(ctx, snap)
 	if err != nil {
 		return nil, err
 	}
-	return s.notKept(ctx, wanted, snap.Descent.Pins, snap.Repo)
+	return s.notKept(ctx, wanted, snap.Descent.Pins, snap.Repo, read)
 }
 
 // notKept returns the wanted files that neither a fork's memberships nor its holds keep.
-func (s *Service) notKept(ctx context.Context, wanted usage, pins []wal.Membership, fork wal.Repo) ([]string, error) {
+func (s *Service) notKept(ctx context.Context, wanted usage, pins []wal.Membership, fork wal.Repo, read LogReader) ([]string, error) {
 	for _, m := range pins {
 		if len(wanted[m.Pin.Owner].Keys) == 0 {
 			continue
@@ -267,7 +267,7 @@ func (s *Service) notKept(ctx context.Context, wanted usage, pins []wal.Membersh
 	}
 	var err error
 	if len(pins) == 0 {
-		err = s.strikeHeld(ctx, wanted, fork)
+		err = s.strikeHeld(ctx, wanted, fork, read)
 	}
 	return wanted.keys(), err
 }

@@ -60,16 +60,23 @@ func (s *Service) holds(ctx context.Context, state *wal.State) (shares []wal.Sha
 	return shares, damage
 }
 
+// A LogReader lends a confirmed snapshot of any repository.
+type LogReader func(context.Context, wal.Repo, func(*replica.Snapshot) error) error
+
+func (s *Service) readLog(ctx context.Context, repo wal.Repo, use func(*replica.Snapshot) error) error {
+	j := s.NewJob(repo, 1, nil)
+	defer j.Close()
+	return j.Confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error { return use(snap) })
+}
+
 // strikeHeld removes from wanted what its owners hold for a fork.
-func (s *Service) strikeHeld(ctx context.Context, wanted usage, fork wal.Repo) error {
+func (s *Service) strikeHeld(ctx context.Context, wanted usage, fork wal.Repo, read LogReader) error {
 	for _, owner := range slices.Sorted(maps.Keys(wanted)) {
-		j := s.NewJob(owner, 1, nil)
-		err := j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+		err := read(ctx, owner, func(snap *replica.Snapshot) error {
 			shares, err := s.holds(ctx, snap.State)
 			wanted.strike(owner, heldFor(shares, fork))
 			return err
 		})
-		j.Close()
 		if err != nil {
 			return fmt.Errorf("read the holds of %s: %w", owner, err)
 		}

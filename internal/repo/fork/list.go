@@ -116,16 +116,6 @@ func EntryPrefix(key string) (string, bool) {
 	return name + generationMark, ok
 }
 
-// SurelyListedKeys returns those of [ListedKeys] that every build which makes pins has written, though perhaps in another generation.
-func SurelyListedKeys(s *wal.State) (keys []string) {
-	for _, lineage := range jobs.KeptLineages(s) {
-		if len(lineage) > 1 && !lineage[1].Undeleted && slices.ContainsFunc(s.KeptPins(), func(m wal.Membership) bool { return m.Pin.Owner == lineage[1].Repo }) {
-			keys = append(keys, entry{lineage[1].Repo, s.Repo}.key(0))
-		}
-	}
-	return keys
-}
-
 // isListedUnder reports whether a log needs its keys under a name.
 func isListedUnder(s *wal.State, name wal.Repo) bool {
 	return slices.Contains(entriesOf(s), entry{name, s.Repo})

@@ -46,6 +46,8 @@ type self struct {
 	past      []moment
 	// banned is what it must refuse, and had is the secrets that it may store.
 	banned, had map[git.ID]bool
+	// lfs has objects that it must serve.
+	lfs []string
 }
 
 // was reports whether the repository had another self's name then, or has had it since.
@@ -94,6 +96,19 @@ type saga struct {
 	bans  map[wal.Repo]map[git.ID]bool
 	made  int
 	tally map[string]int
+	// ever has the erased selves too.
+	ever []*self
+	// backup, unless nil, is the bucket's copy. Old, unless nil, takes the steps in place of the server.
+	backup *buckettest.Memory
+	old    *oldProgram
+}
+
+// newSaga returns one whose server has yet to be started.
+func newSaga(w *world, seed uint64) *saga {
+	return &saga{
+		server: &server{world: w}, dice: rand.New(rand.NewPCG(seed, 0)), secrets: []object{blob(1, 100), blob(2, 100), blob(3, 4000)},
+		last: map[wal.Repo]*self{}, bans: map[wal.Repo]map[git.ID]bool{}, tally: map[string]int{},
+	}
 }
 
 func pick[T any](g *saga, from []T) T { return from[g.dice.IntN(len(from))] }
@@ -130,7 +145,9 @@ func (g *saga) move(r *self, branch string, to *work) error {
 	if to != nil {
 		id = to.id
 	}
-	if err := g.on(r.name).tryPush(branch, from, id, to.all()...); err != nil {
+	if g.old != nil {
+		g.old.push(r.name, branch, from, id, to.all())
+	} else if err := g.on(r.name).tryPush(branch, from, id, to.all()...); err != nil {
 		return err
 	}
 	r.past = append(slices.Clip(r.past), moment{r.refs, time.Now()})
@@ -176,7 +193,7 @@ func (g *saga) commit(name wal.Repo) {
 	}
 	r.had[k.file.id()] = r.had[k.file.id()] || err == nil
 	if isNew {
-		g.selves, g.last[name] = append(g.selves, r), r
+		g.selves, g.ever, g.last[name] = append(g.selves, r), append(g.ever, r), r
 	}
 }
 
@@ -187,10 +204,18 @@ func (g *saga) derive(from *self, name wal.Repo) {
 	r.banned = union(from.banned, g.bans[from.name], g.bans[name])
 	g.made++
 	r.born, r.earlier, r.parent = g.made, from, from.parent
-	var err error
+	r.lfs = from.lfs
 	if from.deleted == 0 {
 		r.earlier, r.parent = nil, from
 		r.line, r.past = append([]int{g.made}, from.line...), nil
+	}
+	if g.old != nil {
+		g.old.derive(from, name)
+		g.selves, g.ever, g.last[name] = append(g.selves, r), append(g.ever, r), r
+		return
+	}
+	var err error
+	if from.deleted == 0 {
 		err = g.on(from.name).tryFork(g.Context(), name, g.on(from.name).state().Born)
 	} else {
 		err = g.on(from.name).undelete(from.deleted, name)
@@ -210,7 +235,7 @@ func (g *saga) derive(from *self, name wal.Repo) {
 			}
 			g.tally["renames"]++
 		}
-		g.selves, g.last[name] = append(g.selves, r), r
+		g.selves, g.ever, g.last[name] = append(g.selves, r), append(g.ever, r), r
 		for id := range g.bans[name] {
 			if g.on(name).stores(id) {
 				g.Fatalf("%s has been given %v, which it bans", name, id)
@@ -341,6 +366,9 @@ func (g *saga) purge(name wal.Repo) {
 	if again, err := g.on(name).tryPurge(g.Context(), request); err != nil || !slices.Equal(again.Unreached, report.Unreached) {
 		g.Fatalf("the first run had not reached %v, and the second %v: %v", report.Unreached, again.Unreached, err)
 	}
+	if g.backup != nil {
+		g.checkCopy(secret, isKin)
+	}
 	for _, r := range g.where(isKin) {
 		if r.deleted == 0 && g.on(r.name).stores(id) {
 			g.Fatalf("%s still stores the secret", r.name)
@@ -391,6 +419,7 @@ func (g *saga) checkKept(r *self) {
 				}
 			}
 		}
+		g.checkLFS(r, snap.State)
 		var want, got []wal.Repo
 		for _, fork := range g.where(func(f *self) bool { return f.deleted == 0 && f.parent != nil && r.was(f.parent) }) {
 			want = append(want, fork.name)
@@ -466,9 +495,8 @@ func TestRandomHistoriesWithPurges(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			inNewWorld(t, func(w *world) {
-				g := &saga{server: w.start(), dice: rand.New(rand.NewPCG(seed, 0)), bans: map[wal.Repo]map[git.ID]bool{}, tally: map[string]int{}}
-				g.last = map[wal.Repo]*self{}
-				g.secrets = []object{blob(1, 100), blob(2, 100), blob(3, 4000)}
+				g := newSaga(w, seed)
+				g.server = w.start()
 				for range 70 {
 					g.step()
 				}
