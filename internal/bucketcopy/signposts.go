@@ -2,7 +2,6 @@ package bucketcopy
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"

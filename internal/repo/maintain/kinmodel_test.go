@@ -46,6 +46,8 @@ type self struct {
 	past      []moment
 	// banned is what it must refuse, and had is the secrets that it may store.
 	banned, had map[git.ID]bool
+	// deletedByFormat4 says that its history lasts only until its name is used again.
+	deletedByFormat4 bool
 	// lfs has objects that it must serve.
 	lfs []string
 }
@@ -101,6 +103,8 @@ type saga struct {
 	// backup, unless nil, is the bucket's copy. Old, unless nil, takes the steps in place of the server.
 	backup *buckettest.Memory
 	old    *oldProgram
+	// isGapped says that an old program has undeleted a repository twice, and so forgotten a part of its lineage.
+	isGapped bool
 }
 
 // newSaga returns one whose server has yet to be started.
@@ -205,12 +209,16 @@ func (g *saga) derive(from *self, name wal.Repo) {
 	g.made++
 	r.born, r.earlier, r.parent = g.made, from, from.parent
 	r.lfs = from.lfs
+	if from.deletedByFormat4 && g.last[from.name] != from {
+		r.past = nil
+	}
 	if from.deleted == 0 {
 		r.earlier, r.parent = nil, from
 		r.line, r.past = append([]int{g.made}, from.line...), nil
 	}
 	if g.old != nil {
 		g.old.derive(from, name)
+		g.isGapped = g.isGapped || (from.deleted != 0 && from.earlier != nil)
 		g.selves, g.ever, g.last[name] = append(g.selves, r), append(g.ever, r), r
 		return
 	}
@@ -349,6 +357,12 @@ func (g *saga) purge(name wal.Repo) {
 	} else if inUse {
 		g.tally["purges refused"]++
 		return
+	}
+	for _, u := range report.Unreached {
+		isLeftKin := func(r *self) bool { return isKin(r) && r.had[id] && r.name == u.Repo }
+		if g.isGapped && u.Reason == errOutsiderHas.Error() && len(g.where(isLeftKin)) > 0 {
+			g.Skip("the purge has reported kin that no lineage shows, as docs/purge.md says; the model cannot tell which it has changed")
+		}
 	}
 	g.erase(func(r *self) bool { return isKin(r) && r.had[id] })
 	for _, name := range wholes {

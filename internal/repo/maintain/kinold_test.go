@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -96,6 +97,7 @@ func (g *saga) prologue(p *oldProgram, format, n uint64) {
 			g.commit(name)
 		case r != nil:
 			r.deleted, r.deletedAt = p.delete(name, deletions), time.Now()
+			r.deletedByFormat4 = format == 4
 			deletions++
 		default:
 			g.derive(pick(g, g.selves), name)
@@ -112,9 +114,6 @@ func forgetPasts(format uint64, before, now *self) {
 	if format == 4 || isRenamedOntoUsed {
 		now.past = nil
 	}
-	if format == 4 && before != nil {
-		before.past = nil
-	}
 }
 
 func (g *saga) beginOnOld(format, n uint64) {
@@ -125,7 +124,7 @@ func (g *saga) beginOnOld(format, n uint64) {
 	time.Sleep(time.Until(p.Ended))
 	for _, f := range archive.File {
 		if key, ok := strings.CutPrefix(f.Name, fmt.Sprint(n, "/")); ok && !f.FileInfo().IsDir() {
-			must(bucket.Write(g.Context(), g.bucket, key, must(fs.ReadFile(archive, f.Name))))
+			must(bucket.Write(g.Context(), g.bucket, must(url.PathUnescape(key)), must(fs.ReadFile(archive, f.Name))))
 		}
 	}
 	g.prologue(&p, format, n)
