@@ -545,6 +545,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Landings found conflicts where Git has none, with no rename](bugs/fixed/conflicts-that-git-has-not.md)
 1. [The console cut lists and names without a word](bugs/fixed/console-cuts-lists.md)
 1. [The console hid a stopped server, its own silence and refused pushes](bugs/fixed/console-hides-trouble.md)
+1. [A copy of a copy stopped once a busy repository had been collected](bugs/fixed/copy-of-a-copy-is-held-for-want-of-fingerprints.md)
 1. [The copy of a promoted rehearsal posted to no webhook](bugs/fixed/copy-stays-a-rehearsal.md)
 1. [`git fetch --deepen` shortened the branches that it fetched](bugs/fixed/deepen-shortens-branches.md)
 1. [`verify` calls a deleted fork of format 4 damaged](bugs/fixed/deleted-fork-of-format-4-called-unpinned.md)
@@ -773,6 +774,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Hundreds of large API commits at once were served one at a time](bugs/fixed/burst-of-large-commits.md)
 1. [A mapped file that was cut short ended the process](bugs/fixed/cache-cut.md)
 1. [A checkpoint that could not be read was awaited for ever](bugs/fixed/checkpoint-awaited-for-ever.md)
+1. [The copier panicked on a fork of format 4](bugs/fixed/copier-panics-on-a-fork-of-format-4.md)
 1. [A fork could wait for its parent's checkpoint without a bound](bugs/fixed/fork-waits-without-bound.md)
 1. [A primary with a full disk filled the memory of every other server](bugs/fixed/full-disk-fills-peers.md)
 1. [The `gc` of a deleted parent of 32,768 forks seemed to hang](bugs/fixed/gc-of-many-forks.md)
@@ -929,6 +931,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A lost ref table could not be repaired once its repository had returned to the name that owns it](bugs/fixed/repair-fails-after-a-rename-back.md)
 1. [Repeated uploads of one LFS object held up other clients' pushes](bugs/fixed/repeated-lfs-uploads-hold-up-pushes.md)
 1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
+1. [A rescue dropped the inherited refs of a fork under a reused name](bugs/fixed/rescue-drops-a-reforks-own-branches.md)
 1. [One restart cost a whole sweep](bugs/fixed/restart-costs-a-sweep.md)
 1. [A restore passed the repository's size limits](bugs/fixed/restore-ignores-size-limits.md)
 1. [A repository that was larger than one push could not be restored](bugs/fixed/restore-sends-all-history.md)

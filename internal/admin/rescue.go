@@ -18,7 +18,7 @@ import (
 	"kedge.dev/kedge/internal/server/api"
 )
 
-// UnprovenFile, in a rescue, is input for git update-ref --stdin. An import does not read it.
+// UnprovenFile is a rescue's input for git update-ref --stdin. An import does not read it.
 const UnprovenFile = "unproven-refs"
 
 // LeftOut is what an export lacks.

@@ -144,7 +144,7 @@ func (q *inquiry) look(ctx context.Context) error {
 	}
 	if err = q.lookAtLFS(ctx, n); err == nil && q.hasClaim {
 		err = q.source.withSnapshot(ctx, q.repo, func(snap *replica.Snapshot) (err error) {
-			q.unpinned, err = forksIn(q.From).UnpinnedAt(ctx, snap, q.source.withSnapshot)
+			q.unpinned, err = forksIn(q.From).AllUnpinnedAt(ctx, snap, q.source.withSnapshot)
 			return err
 		})
 	}

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -91,6 +92,24 @@ func (g *saga) checkLFS(r *self, s *wal.State) {
 	}
 }
 
+// failFork leaves what a fork does whose server dies before it is logged.
+func (g *saga) failFork(from *self, name wal.Repo) {
+	g.Logf("a fork of %s as %s fails", from.name, name)
+	victim := g.start().on(from.name)
+	ctx, kill := context.WithCancel(g.Context())
+	defer kill()
+	victim.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		if isWrite(call) && (call.Key == name.IndexKey() || ctx.Err() != nil) {
+			kill()
+			return errors.New("killed")
+		}
+		return apply()
+	})
+	_ = victim.tryFork(ctx, name, victim.state().Born)
+	victim.Close()
+	victim.replicas.Close()
+}
+
 // pause stops a server amid a collection, for several steps.
 func (o *operator) pause(name wal.Repo) {
 	o.Logf("pause a collection of %s", name)
@@ -128,7 +147,9 @@ func (o *operator) pause(name wal.Repo) {
 func (g *saga) checkCopy(secret object, isKin func(*self) bool) {
 	g.copyBucket(false)
 	for _, key := range (&world{T: g.T, bucket: g.backup}).keysWithPartOf(secret) {
-		isStrangers := func(r *self) bool { return !isKin(r) && r.had[secret.id()] && slices.Contains(r.names, wal.OwnerOf(key)) }
+		isStrangers := func(r *self) bool {
+			return !isKin(r) && r.had[secret.id()] && slices.Contains(r.names, wal.OwnerOf(key))
+		}
 		if !slices.ContainsFunc(g.ever, isStrangers) {
 			g.Fatalf("the secret is still in the copy's %s; in the source, that gives %v", key, bucket.Look(g.Context(), g.bucket, key))
 		}

@@ -252,24 +252,6 @@ func (g *saga) derive(from *self, name wal.Repo) {
 	}
 }
 
-// failFork leaves what a fork does whose server dies before it is logged.
-func (g *saga) failFork(from *self, name wal.Repo) {
-	g.Logf("a fork of %s as %s fails", from.name, name)
-	victim := g.start().on(from.name)
-	ctx, kill := context.WithCancel(g.Context())
-	defer kill()
-	victim.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-		if isWrite(call) && (call.Key == name.IndexKey() || ctx.Err() != nil) {
-			kill()
-			return errors.New("killed")
-		}
-		return apply()
-	})
-	_ = victim.tryFork(ctx, name, victim.state().Born)
-	victim.Close()
-	victim.replicas.Close()
-}
-
 // present returns the repository that a name stands for, or nil if that has been erased.
 func (g *saga) present(name wal.Repo) *self {
 	s := g.on(name).state()

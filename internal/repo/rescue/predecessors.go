@@ -61,8 +61,8 @@ func (r *Remains) setUnprovenAside(ctx context.Context, tables []*refs.Table) er
 func ownTables(tables []*refs.Table, values map[string]git.ID) []*refs.Table {
 	holders := map[string][]*refs.Table{}
 	for _, table := range tables {
-		for ref := range refs.NewMap(table).Scan("", "") { // It has been read without an error.
-			if values[ref.Name] == ref.ID {
+		for ref, err := range refs.NewMap(table).Scan("", "") {
+			if err == nil && values[ref.Name] == ref.ID {
 				holders[ref.Name] = append(holders[ref.Name], table)
 			}
 		}

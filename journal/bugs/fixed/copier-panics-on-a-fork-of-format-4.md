@@ -1,6 +1,6 @@
 # The copier panicked on a fork of format 4
 
-2027-01-09. **Fixed.** Class: crash.
+2027-01-09. **Fixed.** Class: crash or hang.
 
 - **Found by:** Random histories that begin on the program of format 4, before [the audit](pass-misses-a-loss-that-it-has-copied.md) was released.
 - **Showed:** A parent with such a fork released any pin. Each later pass then crashed.
