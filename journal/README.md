@@ -401,6 +401,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
+1. [A deletion of format 4 was forgotten within its window, at its undelete](bugs/open/undelete-forgets-a-deletion-of-format-4.md)
 1. [Protocol v0 cannot delete an idle branch through the active view](bugs/open/v0-cannot-delete-an-idle-branch.md) (partly fixed)
 1. [A zone that starts all at once has the store throttle everyone](bugs/open/zone-returns-at-once.md)
 

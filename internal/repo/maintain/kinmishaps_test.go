@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
@@ -108,6 +111,41 @@ func (g *saga) failFork(from *self, name wal.Repo) {
 	_ = victim.tryFork(ctx, name, victim.state().Born)
 	victim.Close()
 	victim.replicas.Close()
+}
+
+// purgeAmidFaults returns the report of the first run that ends with one.
+func (g *saga) purgeAmidFaults(name wal.Repo, request PurgeRequest) (PurgeReport, error) {
+	if g.dice.IntN(3) == 0 {
+		victim := g.start().on(name)
+		_, _ = victim.tryPurge(victim.killAt(g.dice.IntN(60)), request)
+		victim.Close()
+		victim.replicas.Close()
+	}
+	if g.dice.IntN(3) == 0 {
+		victim, dice := g.start().on(name), rand.New(rand.NewPCG(g.dice.Uint64(), 0))
+		var mu sync.Mutex
+		victim.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			mu.Lock()
+			fault := dice.IntN(150)
+			mu.Unlock()
+			switch {
+			case call.Key == age.Key || fault > 2:
+				return apply()
+			case fault == 0:
+				time.Sleep(time.Second)
+				return apply()
+			case fault == 1:
+				_ = apply()
+			}
+			return errors.New("the store has failed")
+		})
+		report, err := victim.tryPurge(g.Context(), request)
+		victim.client.Intercept(nil)
+		if err == nil && len(report.Unreached) == 0 {
+			return report, nil
+		}
+	}
+	return g.on(name).tryPurge(g.Context(), request)
 }
 
 // pause stops a server amid a collection, for several steps.

@@ -1,7 +1,6 @@
 package maintain
 
 import (
-	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -13,9 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -103,7 +102,7 @@ type saga struct {
 	// backup, unless nil, is the bucket's copy. Old, unless nil, takes the steps in place of the server.
 	backup *buckettest.Memory
 	old    *oldProgram
-	// isGapped says that an old program has undeleted a repository twice, and so forgotten a part of its lineage.
+	// isGapped says that an old program has forked or undeleted an undeleted repository, and so may have forgotten a part of its lineage.
 	isGapped bool
 }
 
@@ -218,7 +217,7 @@ func (g *saga) derive(from *self, name wal.Repo) {
 	}
 	if g.old != nil {
 		g.old.derive(from, name)
-		g.isGapped = g.isGapped || (from.deleted != 0 && from.earlier != nil)
+		g.isGapped = g.isGapped || from.earlier != nil
 		g.selves, g.ever, g.last[name] = append(g.selves, r), append(g.ever, r), r
 		return
 	}
@@ -268,45 +267,13 @@ func (g *saga) erase(may func(*self) bool) {
 			return false
 		}
 		if time.Since(r.deletedAt) < g.retain && !may(r) {
-			g.Fatalf("%s, deleted at %d, was erased within its window", r.name, r.deleted)
+			if now := g.living(r.name); r.deletedByFormat4 && now != nil && now.earlier == r {
+				knownbug.ShowsIf(g.T, "undelete-forgets-a-deletion-of-format-4", true, "the log no longer has the deletion")
+			}
+			g.Fatalf("%s, deleted at %d, was erased within its window, after %v", r.name, r.deleted, time.Since(r.deletedAt))
 		}
 		return true
 	})
-}
-
-// purgeAmidFaults returns the report of the first run that ends with one.
-func (g *saga) purgeAmidFaults(name wal.Repo, request PurgeRequest) (PurgeReport, error) {
-	if g.dice.IntN(3) == 0 {
-		victim := g.start().on(name)
-		_, _ = victim.tryPurge(victim.killAt(g.dice.IntN(60)), request)
-		victim.Close()
-		victim.replicas.Close()
-	}
-	if g.dice.IntN(3) == 0 {
-		victim, dice := g.start().on(name), rand.New(rand.NewPCG(g.dice.Uint64(), 0))
-		var mu sync.Mutex
-		victim.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			mu.Lock()
-			fault := dice.IntN(150)
-			mu.Unlock()
-			switch {
-			case call.Key == age.Key || fault > 2:
-				return apply()
-			case fault == 0:
-				time.Sleep(time.Second)
-				return apply()
-			case fault == 1:
-				_ = apply()
-			}
-			return errors.New("the store has failed")
-		})
-		report, err := victim.tryPurge(g.Context(), request)
-		victim.client.Intercept(nil)
-		if err == nil && len(report.Unreached) == 0 {
-			return report, nil
-		}
-	}
-	return g.on(name).tryPurge(g.Context(), request)
 }
 
 func (g *saga) purge(name wal.Repo) {
@@ -425,6 +392,12 @@ func (g *saga) checkKept(r *self) {
 			got = append(got, fork.Name)
 		}
 		slices.Sort(want)
+		isTwinsFork := func(f *self) bool {
+			return f.deleted == 0 && f.parent != nil && f.parent.line[0] == r.line[0] && !r.was(f.parent) && slices.Contains(got, f.name)
+		}
+		if g.isGapped && len(g.where(isTwinsFork)) > 0 {
+			knownbug.ShowsIf(g.T, "fork-of-a-forgotten-name-unlisted", true, "the list has a fork of another undelete of the same deletion")
+		}
 		if !slices.Equal(got, want) {
 			g.Fatalf("%s lists the forks %v; want %v", r.name, got, want)
 		}
