@@ -241,10 +241,15 @@ func (p *bitmapPlanner) clientTrees() ([]git.ID, error) {
 	if len(p.wholeTrees) == 0 && !p.Backfills {
 		return nil, nil
 	}
-	trees := p.edges
-	if len(p.Span.Shallow)+len(p.Span.Cut) > 0 {
-		for _, id := range p.Span.Haves {
-			commit, err := p.Graph.Commit(id)
+	trees, err := p.treesBeyondCut()
+	return slices.Concat(p.edges, trees), err
+}
+
+// treesBeyondCut returns those of all the haves, if history is cut. The edges then do not show which of them lie behind the span.
+func (j *job) treesBeyondCut() (trees []git.ID, _ error) {
+	if len(j.Span.Shallow)+len(j.Span.Cut) > 0 {
+		for _, id := range j.Span.Haves {
+			commit, err := j.Graph.Commit(id)
 			if err != nil {
 				return nil, err
 			}

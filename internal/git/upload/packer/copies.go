@@ -2,6 +2,7 @@ package packer
 
 import (
 	"errors"
+	"slices"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
@@ -25,6 +26,8 @@ type copySearch struct {
 	*job
 	// trees has the roots, and then the folders under them.
 	trees idList
+	// farRoots join trees only once that has been gone through, so that however many they are, they take nothing from the nearer ones.
+	farRoots []git.ID
 	// later is the packs after the last root's. Every prefix of packs is closed, so what they bring is under no root.
 	later map[*pack.File]bool
 	// blobs is those that may be under a root, and sizes about what each would take to send, until it is found.
@@ -34,10 +37,13 @@ type copySearch struct {
 	unfoundBytes int64
 }
 
-func (j *job) newCopySearch(roots []git.ID) (*copySearch, error) {
-	s := &copySearch{job: j, later: map[*pack.File]bool{}}
-	hasRoot := map[*pack.File]bool{}
+func (j *job) newCopySearch(roots, farRoots []git.ID) (*copySearch, error) {
+	s := &copySearch{job: j, farRoots: farRoots, later: map[*pack.File]bool{}}
 	for _, id := range roots {
+		s.trees.add(id)
+	}
+	hasRoot := map[*pack.File]bool{}
+	for _, id := range slices.Concat(roots, farRoots) {
 		root, err := j.Objects.Get(id)
 		if err == nil {
 			err = j.step(0)
@@ -45,7 +51,6 @@ func (j *job) newCopySearch(roots []git.ID) (*copySearch, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.trees.add(id)
 		hasRoot[root.File] = true
 	}
 	for _, f := range j.Objects.Files() {
@@ -114,11 +119,15 @@ func (s *copySearch) find() (copies *idList, err error) {
 			allowedBytes -= max(tree.Size, entryBytes)
 			err = s.eachEntry(tree.ID, visit)
 		}
+		for i+1 == len(s.trees.ids) && len(s.farRoots) > 0 && err == nil {
+			err = visit(s.farRoots[0], git.TypeTree)
+			s.farRoots = s.farRoots[1:]
+		}
 	}
 	return copies, err
 }
 
-// dropCopies takes out of the changes the blobs that are under the client's commits next to the span.
+// dropCopies takes out of the changes the blobs that are under the client's commits next to the span, or beyond a cut.
 func (p *listPlan) dropCopies() error {
 	if len(p.edges.ids) == 0 || p.trunk != nil {
 		return nil
@@ -137,7 +146,11 @@ func (p *listPlan) dropCopies() error {
 	if mostBytes < minCopiedBytes {
 		return nil
 	}
-	s, err := p.newCopySearch(p.edges.ids)
+	farRoots, err := p.treesBeyondCut()
+	if err != nil {
+		return err
+	}
+	s, err := p.newCopySearch(p.edges.ids, farRoots)
 	for i := 0; i < len(changes) && err == nil; i++ {
 		var o pack.Object
 		if o, err = p.Objects.Get(changes[i]); err == nil {
@@ -189,7 +202,7 @@ func (p *bitmapPlanner) dropCopies() error {
 	if len(p.edges) == 0 || len(p.wholeTrees) > 0 || p.Backfills || !p.Filter.needsTrees() {
 		return nil
 	}
-	s, err := p.newCopySearch(p.edges)
+	s, err := p.newCopySearch(p.edges, nil)
 	if err != nil {
 		return err
 	}
