@@ -376,6 +376,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
 1. [When the store throttles, reads of blocks starve the log](bugs/open/blocks-starve-the-log.md) (partly fixed)
+1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md)
 1. [`kedge bucket check` passes a store that later forgets its data](bugs/open/check-passes-a-store-that-forgets.md)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
@@ -386,6 +387,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md)
+1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md)
 1. [Protections do not bind a mirror's own refs](bugs/open/mirror-passes-protections.md)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
@@ -826,7 +828,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [SIGHUP left half a clone](bugs/fixed/clone-outlives-a-hangup.md)
 1. [A cold server answered a fetch with a whole clone](bugs/fixed/cold-haves.md)
 1. [Commands followed a 307 or 308 of a change](bugs/fixed/command-follows-307.md)
-1. [A fetch sent again the files that a commit copied](bugs/fixed/copied-files-sent-again.md)
+1. [A fetch sent again the files that a commit copied, however large they were](bugs/fixed/copied-files-sent-again.md)
 1. [The copier gave up on a brief SlowDown](bugs/fixed/copy-gives-up-when-throttled.md)
 1. [The copier ignored the region of the copy's profile](bugs/fixed/copy-ignores-profiles-region.md)
 1. [A server whose disk refused its copy read the bucket for as long as it was in demand](bugs/fixed/copy-on-a-refusing-disk.md)
@@ -838,6 +840,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A clone failed if the disk damaged the index of a pack that had been swept](bugs/fixed/damaged-index-of-swept-pack.md)
 1. [One deleted fork kept all the garbage of its parent's generation](bugs/fixed/deleted-fork-keeps-a-generation.md)
 1. [A gateway's timeout failed every deletion of many keys](bugs/fixed/deletion-behind-a-gateway.md)
+1. [A delta needed more disk than the whole file, if that did not compress](bugs/fixed/delta-holds-a-file-three-times.md)
 1. [A busy server's drain closes, with no answer, requests that it had not yet read](bugs/fixed/drain-drops-unread.md)
 1. [SIGTERM failed a running `gc`, `verify` or `sweep`](bugs/fixed/drain-ends-jobs.md)
 1. [A drain failed a running `import --replace`](bugs/fixed/drain-fails-a-restore.md)
@@ -943,6 +946,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server that was held while it started came up below the level](bugs/fixed/server-starts-below-the-level.md)
 1. [A server started on a versioned bucket that `bucket check` fails](bugs/fixed/server-starts-on-an-unfit-versioned-bucket.md)
 1. [A server's wrong clock kept a secret, and nothing could overrule it](bugs/fixed/servers-clock-puts-off-collection.md)
+1. [A shallow fetch looked for copied files in only one of the client's branches](bugs/fixed/shallow-fetch-sends-copies-again.md)
 1. [A push was taken for a copy of another at the same URL](bugs/fixed/shared-label-stops-a-push.md)
 1. [Pushes are refused as too many after a log has skipped positions](bugs/fixed/skip-counts-as-a-backlog.md)
 1. [A skip could land after its answer, and leave the next change without a verdict](bugs/fixed/skip-lands-after-its-answer.md)
@@ -954,7 +958,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An upload to the store over a slow link was cut off as stalled](bugs/fixed/slow-link-to-store.md)
 1. [With a slow source, one failure of the target ended the copy of a large file](bugs/fixed/slow-source-spends-copys-retries.md)
 1. [After an outage, a slow store was never used again](bugs/fixed/slow-store-never-recovers.md)
-1. [A small change to a very large file was refused for want of disk](bugs/fixed/small-push-finds-no-disk.md)
+1. [A small change to a very large file needed disk for its uncompressed size](bugs/fixed/small-push-finds-no-disk.md)
 1. [Five owners' huge webhook bodies filled the heap, and another's requests were cut off](bugs/fixed/spare-room-fills-the-heap.md)
 1. [Damage to a snapshot pack's temporary file broke the clones under way](bugs/fixed/spooled-snapshot-cut-under-clone.md)
 1. [A released copy of a hold charged an owner for a stranger's fork](bugs/fixed/stale-copy-charges-owner.md)

@@ -85,3 +85,19 @@ func TestSubmoduleThatOnlyABranchHasIsNotItsParent(t *testing.T) {
 	_, err := clone.Try(nil, "submodule", "update", "--init", "--remote")
 	knownbug.ShowsIf(t, "submodule-without-suffix", err == nil && clone.Git("-C", "lib", "show", "HEAD:name") == "app", "lib/ has the parent's files")
 }
+
+func TestFetchSendsNoSmallCopyAgain(t *testing.T) {
+	c := start(t, config{})
+	remote, content := c.Servers[0].Remote("acme/web"), noise(32<<10)
+	r := seed(t, c, remote, files{"v1/f": content})
+	clone, trace := c.Clone(t, remote), filepath.Join(t.TempDir(), "pack")
+	r.Commit(files{"v2/f": content, "v2/g": "new"})
+	r.Git("push", remote, "main")
+	clone.Env = append(clone.Env, "GIT_TRACE_PACKFILE="+trace)
+	clone.Git("fetch")
+	sent, err := os.ReadFile(trace)
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ShowsIf(t, "cheap-copies-sent-again", len(sent) > len(content)/2, fmt.Sprint("the pack has ", len(sent), " bytes"))
+}

@@ -214,7 +214,6 @@ func (w *worker) descend(root base) error {
 			return err
 		}
 		if b.done() {
-			w.release(b.body)
 			pending = pending[:len(pending)-1]
 		}
 		pending = append(pending, w.asBase(ref, body))
@@ -225,7 +224,8 @@ func (w *worker) descend(root base) error {
 	return nil
 }
 
-// apply resolves one delta, and decides whether it can be stored as one.
+// apply resolves one delta, and decides whether it can be stored as one. If that was the last on its base, it
+// releases the base before it stores the result, so that a large file is never on the disk three times.
 func (w *worker) apply(ref entryRef, b *base) (buffer, error) {
 	e := w.entry(ref)
 	body, err := w.patch(ref, b)
@@ -244,6 +244,9 @@ func (w *worker) apply(ref entryRef, b *base) (buffer, error) {
 	}
 	if err := w.examine(e, body, checkedBase); err != nil {
 		return buffer{}, err
+	}
+	if b.done() {
+		w.release(b.body)
 	}
 	if whole && !e.live {
 		e.whole.start = w.spool.Len()
