@@ -21,7 +21,7 @@
 
 **Suspected, and not staged:**
 
-- Two repairs at once, of two forks in one record, each write what they have read. One can bring back damage that the other has mended. Another repair mends it.
+- Two repairs at once, of two forks in one record, each write what they have read. One can bring back damage that the other has mended. Another repair mends it. That was [later shown and fixed](../bugs/fixed/repair-writes-back-stale-bytes.md).
 - A record of a commit graph has its CRC within it, too. That is seeded with the commit's id and the offset, so another graph would need the same commit at the same place.
 - A cache that is full of other repositories' blocks has no free room, so its server begins no copy.
 - A copy's reads are charged to no tenant. One step at a time, and 2 MiB for a request, are all that bound them.

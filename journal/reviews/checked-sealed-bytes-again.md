@@ -14,6 +14,6 @@ Two users went round them, by the mapping: [a restore](../bugs/fixed/restore-rea
 | A race for the cache's last room | [Shown and fixed.](../bugs/fixed/full-cache-pauses-the-copy.md) |
 | A push drops a kept record's good copy | [Shown and fixed.](../bugs/fixed/push-drops-a-good-record.md) |
 
-**Suspected, and not staged:** a push or a restore reads its own new pack by its mapping, to tell whether an update is forced. Another pack's rows would pass there, if they were gone again when that file is checked.
+**Suspected, and not staged:** a push or a restore reads its own new pack by its mapping, to tell whether an update is forced. Another pack's rows would pass there, if they were gone again when that file is checked. That was [later shown and fixed](../bugs/fixed/push-reads-another-packs-index.md).
 
 **Changed tests:** two in `blocks` give `Fill` a reader in place of bytes, and one in `cache` follows a field's new name. All are as strict.

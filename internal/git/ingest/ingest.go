@@ -230,7 +230,9 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 
 // openStored returns the pack that the job has written, if any, once it has passed the last checks.
 func openStored(stored *scratch.Spool, trees *treeCheck) (file *pack.File, err error) {
-	if stored.Len() > 0 {
+	if stored.Len() > scratch.HeapBytes {
+		file, err = pack.OpenMapped(stored.Bytes(), stored.Pieces)
+	} else if stored.Len() > 0 {
 		file, err = pack.Open(stored.Bytes())
 	}
 	if err == nil && !trees.isEmpty() {

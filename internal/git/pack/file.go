@@ -24,6 +24,8 @@ type File struct {
 	size int64
 	// source is nil if the tail is the whole pack.
 	source Source
+	// tailCheck is nil unless the File is from [OpenMapped].
+	tailCheck Checking
 	// hasIndex says that no lookup can wait any more, unless it meets damage.
 	hasIndex atomic.Bool
 	// keys is those of a small pack in memory, once it has joined a group. Each fold indexes it again, while every request waits.
@@ -56,6 +58,29 @@ func Open(data []byte) (*File, error) {
 	if err := f.parse(data); err != nil {
 		return nil, err
 	}
+	return f, nil
+}
+
+// OpenMapped is [Open] for a pack on a disk that may give another pack's bytes. Check is given the offset
+// of the index, and returns what checks the bytes from there on.
+func OpenMapped[C Checking](data []byte, check func(from int64) (C, error)) (*File, error) {
+	f := &File{size: int64(len(data))}
+	if err := f.parse(data); err != nil {
+		return nil, err
+	}
+	from, end := f.rowsStart, bytes.Clone(data[f.filterStart:])
+	checker, err := check(from)
+	if err != nil {
+		return nil, err
+	}
+	// The filter stays in this copy. The rows have the checksums of the entries.
+	isSound := checker.IsAsPut(end, f.filterStart)
+	if err := f.parse(end); err != nil || !isSound || f.rowsStart != from {
+		return nil, &CorruptError{Part: "footer"}
+	}
+	f.tail = data
+	f.tailCheck = checker
+	f.hasIndex.Store(true)
 	return f, nil
 }
 

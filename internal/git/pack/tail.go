@@ -69,7 +69,7 @@ func (f *File) WriteEntries(ctx context.Context, w io.Writer, buffer []byte) (er
 // It is nil if there is no need. It must be given a copy, since another reader may repair the original meanwhile.
 func (f *File) checker(at int64) Checking {
 	if at >= f.tailStart() {
-		return nil
+		return f.tailCheck
 	}
 	source, _ := f.source.(Checking)
 	return source
