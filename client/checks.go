@@ -38,7 +38,7 @@ func (c *Client) Report(ctx context.Context, repo string, check Check) (uint64, 
 
 // Checks returns those of a commit or a ref.
 func (c *Client) Checks(ctx context.Context, repo, commit string) ([]ReportedCheck, error) {
-	answer, err := Call[struct{ Checks []ReportedCheck }](ctx, c, http.MethodGet, "repos/"+repo+"/checks", url.Values{"commit": {commit}}, nil)
+	answer, err := Call[struct{ Checks []ReportedCheck }](ctx, c.about(repo), http.MethodGet, "repos/"+repo+"/checks", url.Values{"commit": {commit}}, nil)
 	return answer.Checks, err
 }
 
@@ -80,7 +80,7 @@ func (c *Client) Outcome(ctx context.Context, repo string, w Wait) (Wait, error)
 	}
 	for after := w.Position; ; {
 		query := url.Values{"ref": {w.Source}, "after": {strconv.FormatUint(after, 10)}, "wait": {"30"}}
-		answer, err := Call[page](ctx, c, http.MethodGet, "repos/"+repo+"/events", query, nil)
+		answer, err := Call[page](ctx, c.about(repo), http.MethodGet, "repos/"+repo+"/events", query, nil)
 		if err != nil {
 			return w, err
 		}
@@ -101,11 +101,11 @@ func (c *Client) Outcome(ctx context.Context, repo string, w Wait) (Wait, error)
 
 // Waiting yields the landings that wait for their checks, in order of source. An error ends it.
 func (c *Client) Waiting(ctx context.Context, repo string) iter.Seq2[Wait, error] {
-	return pages[Wait](ctx, c, "repos/"+repo+"/merges", "waits", nil)
+	return pages[Wait](ctx, c.about(repo), "repos/"+repo+"/merges", "waits", nil)
 }
 
 // CancelLanding drops the landing of a source branch that is waiting. However late the request arrives, it drops no later one.
 func (c *Client) CancelLanding(ctx context.Context, repo, source string) error {
-	_, err := CallSince[struct{}](ctx, c, http.MethodDelete, "repos/"+repo+"/merges/"+source, nil)
+	_, err := CallSince[struct{}](ctx, c.about(repo), http.MethodDelete, "repos/"+repo+"/merges/"+source, nil)
 	return err
 }

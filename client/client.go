@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -70,6 +71,23 @@ type Client struct {
 	seen *string
 	// source, unless nil, is the second repository that one call reads.
 	source *source
+	// badName, unless nil, is why one call sends nothing.
+	badName *Error
+}
+
+// about returns the client for one call that names a repository. Anything but OWNER/NAME would lead to another route than the call's.
+func (c *Client) about(repo string) *Client {
+	parts := strings.Split(repo, "/")
+	if len(parts) == 2 && !slices.Contains(parts, "") && !slices.Contains(parts, ".") {
+		return c
+	}
+	refusing := *c
+	refusing.badName = notSent("%.200q is not OWNER/NAME", repo)
+	return &refusing
+}
+
+func notSent(format string, args ...any) *Error {
+	return &Error{Status: http.StatusBadRequest, Code: "invalid", Message: "the request was not sent: " + fmt.Sprintf(format, args...)}
 }
 
 // forOneCall returns a copy that dates its requests, so that a server can tell when one that may race has grown old.
@@ -117,16 +135,19 @@ func (c *Client) Open(ctx context.Context, method, path string, query url.Values
 }
 
 func (c *Client) open(ctx context.Context, method, path string, query url.Values, header http.Header, body any) (*http.Response, error) {
+	if c.badName != nil {
+		return nil, c.badName
+	}
 	// A server or a proxy would resolve it, and so use the token on another repository than the caller named.
 	if strings.Contains("/"+path+"/", "/../") {
-		return nil, &Error{Status: http.StatusBadRequest, Code: "invalid", Message: fmt.Sprintf(`the request was not sent: %.200q has ".." for a name`, path)}
+		return nil, notSent(`%.200q has ".." for a name`, path)
 	}
 	var data []byte
 	if body != nil {
 		var err error
 		// Package json would replace bad text with U+FFFD, and so commit something else than it was given.
 		if data, err = strict.Marshal(body, compatible.DefaultOptionsV1(), jsontext.AllowInvalidUTF8(false), strict.FormatNilSliceAsNull(false)); err != nil {
-			return nil, &Error{Status: http.StatusBadRequest, Code: "invalid", Message: "the request was not sent: " + err.Error()}
+			return nil, notSent("%v", err)
 		}
 	}
 	target := url.URL{Path: "/api/v1/" + path, RawQuery: query.Encode()}
@@ -158,7 +179,7 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 	var failure Failure
 	err = json.NewDecoder(io.LimitReader(response.Body, maxFailureBytes)).Decode(&failure)
 	// A gateway's own errors may be JSON too.
-	if err != nil || failure.Error == nil || failure.Error.Status != response.StatusCode {
+	if err != nil || failure.Error == nil || failure.Error.Status != response.StatusCode || failure.Error.Code == "" {
 		return nil, &url.Error{Op: method, URL: request.URL.Redacted(), Err: fmt.Errorf("not the API's answer: %s", response.Status)}
 	}
 	return nil, failure.Error

@@ -10,7 +10,20 @@ import (
 )
 
 // RunJob posts to a route that answers with lines of progress, and returns its report. Progress may be nil.
-func RunJob[Report any](ctx context.Context, c *Client, path string, query url.Values, body any, progress func(string)) (none Report, _ error) {
+// A job that is queued is asked for again, which keeps its place.
+func RunJob[Report any](ctx context.Context, c *Client, path string, query url.Values, body any, progress func(string)) (Report, error) {
+	for {
+		report, err := askForJob[Report](ctx, c, path, query, body, progress)
+		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != "queued" {
+			return report, err
+		}
+		if progress != nil {
+			progress("Waiting for other merges and collections")
+		}
+	}
+}
+
+func askForJob[Report any](ctx context.Context, c *Client, path string, query url.Values, body any, progress func(string)) (none Report, _ error) {
 	response, err := c.Open(ctx, http.MethodPost, path, query, body)
 	if err != nil {
 		return none, err
@@ -66,5 +79,5 @@ func (r PurgeReport) Complete() bool { return len(r.Unreached)+r.Hidden == 0 }
 // Purge removes objects from a repository and its forks, and bans them. While a ref reaches one, it fails with the
 // code "in_use". After any error, or a report that is not complete, it can be called again.
 func (c *Client) Purge(ctx context.Context, repo string, p Purge, progress func(string)) (PurgeReport, error) {
-	return RunJob[PurgeReport](ctx, c, "repos/"+repo+"/purge", nil, p, progress)
+	return RunJob[PurgeReport](ctx, c.about(repo), "repos/"+repo+"/purge", nil, p, progress)
 }

@@ -52,7 +52,7 @@ func (c *Client) FileWith(ctx context.Context, repo, ref, path string, o FileOpt
 	} else if o.Offset > 0 {
 		header.Set("Range", fmt.Sprintf("bytes=%d-", o.Offset))
 	}
-	response, err := c.open(ctx, http.MethodGet, "repos/"+repo+"/files/"+path, query, header, nil)
+	response, err := c.about(repo).open(ctx, http.MethodGet, "repos/"+repo+"/files/"+path, query, header, nil)
 	if err != nil {
 		return nil, "", err
 	}
@@ -88,7 +88,7 @@ type Match struct {
 
 // Grep yields every match in one commit, in order of path and line.
 func (c *Client) Grep(ctx context.Context, repo string, s Search) iter.Seq2[Match, error] {
-	return pages[Match](ctx, c, "repos/"+repo+"/grep", "matches", url.Values{
+	return pages[Match](ctx, c.about(repo), "repos/"+repo+"/grep", "matches", url.Values{
 		"pattern": {s.Pattern}, "fixed": {strconv.FormatBool(s.Fixed)}, "ignore_case": {strconv.FormatBool(s.IgnoreCase)},
 		"ref": {s.Ref}, "glob": s.Globs, "exclude": s.Exclude,
 	})
@@ -133,5 +133,5 @@ type Signature struct {
 
 // Blame answers as git blame does, for a file at a ref or a commit. The empty ref is the default branch.
 func (c *Client) Blame(ctx context.Context, repo, ref, path string, lines Lines) (Blame, error) {
-	return Call[Blame](ctx, c, http.MethodGet, "repos/"+repo+"/blame/"+path, lines.query(ref), nil)
+	return Call[Blame](ctx, c.about(repo), http.MethodGet, "repos/"+repo+"/blame/"+path, lines.query(ref), nil)
 }

@@ -24,6 +24,9 @@ const (
 // Position returns the end of a name's log, whether or not the name has a repository. A request that gives it
 // cannot apply late. If the token does not cover the name, it is zero, and the request will be refused with a better reason.
 func (c *Client) Position(ctx context.Context, repo string) (uint64, error) {
+	if c = c.about(repo); c.badName != nil {
+		return 0, c.badName
+	}
 	now, _, err := c.position(ctx, repo)
 	return now, err
 }
@@ -39,7 +42,7 @@ func (c *Client) position(ctx context.Context, repo string) (_ uint64, isFree bo
 
 // Create makes an empty repository, named OWNER/NAME. However late the request arrives, it brings back none that was deleted meanwhile.
 func (c *Client) Create(ctx context.Context, repo string) error {
-	_, err := CallToCreate[struct{}](ctx, c, repo, http.MethodPut, "repos/"+repo, nil)
+	_, err := CallToCreate[struct{}](ctx, c.about(repo), repo, http.MethodPut, "repos/"+repo, nil)
 	return err
 }
 
@@ -125,14 +128,14 @@ func (c *Client) ForkWith(ctx context.Context, parent, child string, o ForkOptio
 		Name string `json:"name"`
 		ForkOptions
 	}{child, o}
-	answer, err := CallToCreate[struct{ Hooks []Hook }](ctx, c, child, http.MethodPost, "repos/"+parent+"/forks", request)
+	answer, err := CallToCreate[struct{ Hooks []Hook }](ctx, c.about(parent).about(child), child, http.MethodPost, "repos/"+parent+"/forks", request)
 	return answer.Hooks, err
 }
 
 // Forks yields the names of those of a repository's forks that the token covers, in order. An error ends it.
 func (c *Client) Forks(ctx context.Context, parent string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		for fork, err := range pages[struct{ Name string }](ctx, c, "repos/"+parent+"/forks", "forks", nil) {
+		for fork, err := range pages[struct{ Name string }](ctx, c.about(parent), "repos/"+parent+"/forks", "forks", nil) {
 			if !yield(fork.Name, err) {
 				return
 			}
@@ -143,7 +146,7 @@ func (c *Client) Forks(ctx context.Context, parent string) iter.Seq2[string, err
 // Delete deletes a repository. An administrator can undo that within the retention window.
 // However late the request arrives, it does nothing to a later repository of the name.
 func (c *Client) Delete(ctx context.Context, repo string) error {
-	_, err := CallSince[struct{}](ctx, c, http.MethodDelete, "repos/"+repo, nil)
+	_, err := CallSince[struct{}](ctx, c.about(repo), http.MethodDelete, "repos/"+repo, nil)
 	return err
 }
 
@@ -253,7 +256,7 @@ func (c *Client) Land(ctx context.Context, repo string, landing Landing) (Commit
 // change repeats a request until it is answered. Until then, any attempt may have applied.
 // All attempts name one position, so that none passes for a new request.
 func (c *Client) change(ctx context.Context, repo, route string, request any) (done Committed, _ error) {
-	c = c.forOneCall()
+	c = c.about(repo).forOneCall()
 	path := "repos/" + repo + "/" + route
 	var now uint64
 	for attempt, sent := 1, 0; ; attempt++ {

@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"flag"
@@ -92,8 +93,13 @@ func (u *user) run(script string) string {
 	return string(out)
 }
 
-// try runs the examples and the tests against a cluster.
+// try runs the shared cases, and then the examples and the tests against a cluster.
 func (u *user) try(interpreter, extension string) {
+	cases, server := playCases(u.T)
+	var results [][]string
+	u.must(json.Unmarshal([]byte(u.run("no_proxy=127.0.0.1 "+interpreter+" test/cases"+extension+` "$SOURCE/../cases.json" `+server)), &results))
+	checkCases(u.T, cases, results)
+
 	c := testcluster.Start(u.T, testcluster.Config{Servers: 2, Flags: []string{"--webhook-private"}})
 	trusting := testcluster.Start(u.T, testcluster.Config{Flags: []string{"--token-keys", u.makeKeys(), "--token-issuer", "platform", "--token-audience", "git"}})
 	u.env = append(u.env, "KEDGE_SERVER="+c.Servers[0].URL, "KEDGE_TOKEN="+c.Token, "KEDGE_SECRET="+c.Secret,

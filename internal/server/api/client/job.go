@@ -2,14 +2,12 @@ package client
 
 import (
 	"context"
-	"errors"
 	"net/url"
 	"strconv"
 
 	"kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/repo/verify"
-	"kedge.dev/kedge/internal/server/api"
 )
 
 // GC repacks and collects a repository, and calls progress at each step. It stays in the queue until its turn comes.
@@ -18,13 +16,7 @@ func (c *Client) GC(ctx context.Context, repo string, o maintain.Options, progre
 	if o.BreakClones {
 		query.Set("break_clones", "true")
 	}
-	for {
-		report, err := runJob[maintain.Report](ctx, c, "repos/"+repo+"/gc", query, progress)
-		if e, ok := errors.AsType[*api.Error](err); !ok || e.Code != api.CodeQueued {
-			return report, err
-		}
-		progress("Waiting for other merges and collections")
-	}
+	return runJob[maintain.Report](ctx, c, "repos/"+repo+"/gc", query, progress)
 }
 
 // Verify checks a repository in the bucket.
