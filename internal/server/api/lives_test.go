@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -74,7 +72,9 @@ var lives = []struct {
 	{"first push", life.push, "+push*", "push*"},
 	{"first push of a tag", func(l life) { l.work.Git("push", l.server.Remote(l.repo), "main:refs/tags/v1") }, "+push*", "push*"},
 	{"PUT", func(l life) { l.do("PUT", "", "") }, "+create", "create"},
-	{"POST", func(l life) { l.ok("POST repos", fmt.Sprintf(`{"name": %q, "settings": {"max_push_bytes": 9999}}`, l.repo)) }, "+create", "create"},
+	{"POST", func(l life) {
+		l.ok("POST repos", fmt.Sprintf(`{"name": %q, "settings": {"max_push_bytes": 9999}}`, l.repo))
+	}, "+create", "create"},
 	{"create on the bucket", func(l life) { l.onBucket("repo", "create", l.repo) }, "+create", "create"},
 	{"a commit makes none", func(l life) {
 		l.fails("not_found", "POST repos/"+l.repo+"/commits", commitBody("main", "a", "1"))
@@ -89,15 +89,10 @@ var lives = []struct {
 	}, "+push*", "push*"},
 	{"import", func(l life) { l.kedge("import", l.repo, l.work.Dir) }, "+push*", "push*"},
 	{"import on the bucket", func(l life) { l.onBucket("import", l.repo, l.work.Dir) }, "+push*", "push*"},
-	{"restore of a bundle", func(l life) {
-		file := filepath.Join(l.TempDir(), "bundle")
-		l.work.Git("bundle", "create", file, "main")
-		bundle, err := os.ReadFile(file)
-		if err != nil {
-			l.Fatal(err)
-		}
-		l.do("PUT", "/bundle", string(bundle))
-	}, "+restore*", "restore*"},
+	{"a restore makes none", func(l life) {
+		l.fails("not_found", "PUT repos/"+l.repo+"/bundle", "# v2 git bundle\n\n")
+		l.push()
+	}, "+push*", "push*"},
 	{"replace", func(l life) {
 		l.fork("")
 		l.kedge("import", "--replace", l.repo, l.work.Dir)
@@ -117,6 +112,7 @@ var lives = []struct {
 	{"delete on the bucket", steps(life.push, func(l life) { l.onBucket("repo", "delete", l.repo) }), "+push* delete", ""},
 	{endOfLifetime, func(l life) { l.fork(`, "lifetime_seconds": 1`) }, "+fork delete", ""},
 	{"name used again", steps(life.push, life.delete, life.push), "+push* delete +push*", "push*"},
+	{"fork to a used name", steps(life.push, life.delete, func(l life) { l.fork("") }), "+push* delete +fork", "fork"},
 	{"undelete", steps(life.push, life.delete, life.undelete), "+push* delete +undelete", "push* delete undelete"},
 	{"undelete twice", steps(life.push, life.delete, life.undelete, life.delete, life.undelete), "+push* delete +undelete delete +undelete", "push* delete undelete delete undelete"},
 	{"undelete on the bucket", steps(life.push, life.delete, func(l life) { l.onBucket("repo", "undelete", l.repo) }), "+push* delete +undelete", "push* delete undelete"},
@@ -190,14 +186,18 @@ func (l life) watch() (expect func(want string)) {
 func TestEveryBeginningAndEndOfARepositoryGivesItsEvent(t *testing.T) {
 	c, admins := start(t, 2, "--webhook-private")
 	other := testcluster.Start(t, testcluster.Config{})
-	admins[0].ok("PUT repos/base/web", "")
-	admins[0].ok("POST repos/base/web/commits", commitBody("main", "a", "1"))
+	addBase := func(admin caller) {
+		admin.ok("PUT repos/base/web", "")
+		admin.ok("POST repos/base/web/commits", commitBody("main", "a", "1"))
+	}
+	addBase(admins[0])
 	for i, way := range lives {
 		t.Run(way.name, func(t *testing.T) {
 			t.Parallel()
 			c := c
 			if way.name == endOfLifetime { // A short window makes the cluster's clock tick often.
 				c = testcluster.Start(t, testcluster.Config{Servers: 2, Flags: []string{"--webhook-private", "--retain", "1s"}})
+				addBase(caller{t, c.Servers[0], c.Token})
 			}
 			l := life{caller{t, c.Servers[0], c.Token}, c, other, c.Init(t), fmt.Sprintf("owner%d/web", i)}
 			l.work.Commit(nil)
