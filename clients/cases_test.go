@@ -47,6 +47,8 @@ type exchange struct {
 	// The body is Text or JSON.
 	Text string
 	JSON json.RawMessage
+	// Chunked leaves out the length. A client may ask for such a file again, if it cannot tell whether it is whole.
+	Chunked bool
 	// Cut closes the connection in "silence", short of the "length", or before the last of the "chunks".
 	Cut string
 }
@@ -74,6 +76,9 @@ func (c *sharedCase) next(t *testing.T, r *http.Request) exchange {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	body, _ := io.ReadAll(r.Body)
+	if last := c.played - 1; last >= 0 && last < len(c.Exchanges) && c.Call[0] == "file" && c.Exchanges[last].Chunked && c.Exchanges[last].matches(r) {
+		return c.Exchanges[last]
+	}
 	c.played++
 	if c.played > len(c.Exchanges) || !c.Exchanges[c.played-1].matches(r) {
 		t.Errorf("%s: request %d is not the list's: %s %s", c.Name, c.played, r.Method, r.URL)
@@ -111,6 +116,8 @@ func (e exchange) answer(w http.ResponseWriter) {
 	}
 	if e.Cut == "length" {
 		w.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
+	} else if !e.Chunked {
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	}
 	if e.Cut != "silence" {
 		w.WriteHeader(cmp.Or(e.Status, http.StatusOK))

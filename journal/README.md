@@ -540,6 +540,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Blame followed a move onto a symbolic link, and Git does not](bugs/fixed/blame-follows-a-move-onto-a-link.md)
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
 1. [A repeated check was answered with another event's position](bugs/fixed/check-copy-gives-a-false-position.md)
+1. [The three clients differed on odd names, cut downloads and gateways' errors](bugs/fixed/clients-differ.md)
 1. [`kedge clone URL ../x` cloned elsewhere after a symbolic link](bugs/fixed/clone-dot-dot-through-a-link.md)
 1. [`kedge clone` ignored settings that nobody had thought of](bugs/fixed/clone-ignores-fetch-setting.md)
 1. [`kedge clone` missed settings and templates at relative paths](bugs/fixed/clone-misses-relative-settings.md)
@@ -605,6 +606,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A restore from the backup took a log beyond the backup's positions](bugs/fixed/positions-go-back-on-a-copy.md)
 1. [A purge blamed a fork that did not exist](bugs/fixed/purge-blames-a-missing-fork.md)
 1. [After a purge, an earlier listing answered 503 for good](bugs/fixed/purge-breaks-earlier-listings.md)
+1. [A push could miss an object in its own pack, when the disk gave another pack's index](bugs/fixed/push-reads-another-packs-index.md)
 1. [A range of a damaged LFS object was served](bugs/fixed/range-of-a-damaged-lfs-object.md)
 1. [A store that mishandled a range of the index was not refused](bugs/fixed/ranges-of-the-index.md)
 1. [Behind a redirect, the commands and the Go client reported changes that were never sent](bugs/fixed/redirect-acknowledges.md)

@@ -1,5 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout } from "node:timers/promises";
+import { mayHideACut, strictFetch } from "./download.js";
 import { hasCode, isAnswer, KedgeError, notSent, unknownOutcome } from "./error.js";
 import type * as types from "./types.js";
 
@@ -41,6 +42,11 @@ function encode(value: unknown): string {
   }
 }
 
+function checkRepo(name: string): void {
+  const parts = name.split("/");
+  if (parts.length !== 2 || parts.includes("") || parts.includes(".")) throw notSent(`"${name}" is not OWNER/NAME`);
+}
+
 function target({ path, names, options }: Call): string {
   const filled = path.replace(/\{(\w+)\}/g, (_, name: string) => {
     const value = names[name];
@@ -48,9 +54,7 @@ function target({ path, names, options }: Call): string {
     // Any of these could lead to another repository, or another route, than the caller named.
     const parts = value.split("/");
     if (parts.includes("..")) throw notSent(`"${value}" has ".." for a name`);
-    if (name === "repo" && (parts.length !== 2 || parts.includes("") || parts.includes("."))) {
-      throw notSent(`"${value}" is not OWNER/NAME`);
-    }
+    if (name === "repo") checkRepo(value);
     return parts.map(encode).join("/");
   });
   const query = Object.entries(options)
@@ -87,8 +91,17 @@ export class Transport {
     this.#fetch = options.fetch ?? fetch;
   }
 
-  /** Sends a request once, and returns a successful answer with its body unread. */
+  /** Returns a download, whose body fails unless it is whole. */
   protected async bytes(call: Call): Promise<Response> {
+    const response = await this.#send(call);
+    if (!mayHideACut(response)) return response;
+    await response.body?.cancel();
+    if (this.#fetch === fetch) return this.#send(call, strictFetch);
+    throw new Error("the download has no length and closes its connection, so the given fetch may hide a cut");
+  }
+
+  /** Sends a request once, and returns a successful answer with its body unread. */
+  async #send(call: Call, send = this.#fetch): Promise<Response> {
     const headers = new Headers();
     if (this.#token) headers.set("Authorization", `Bearer ${this.#token}`);
     if (call.body) headers.set("Content-Type", "application/json");
@@ -97,7 +110,7 @@ export class Transport {
     if (call.mayRace) headers.set("Kedge-Seen-At", this.#seen);
     if (call.source) headers.set("Kedge-Source", call.source.repo.split("/").map(encode).join("/"));
     if (call.source?.position) headers.set("Kedge-Source-Position", call.source.position);
-    const response = await this.#fetch(`${this.server}/api/v1/${target(call)}`, {
+    const response = await send(`${this.server}/api/v1/${target(call)}`, {
       method: call.method,
       headers,
       body: call.content ?? JSON.stringify(call.body),
@@ -109,13 +122,14 @@ export class Transport {
     if (call.source) call.source.position ??= response.headers.get("Kedge-Source-Position");
     if (response.ok) return response;
     const failure = (await response.json().catch(() => undefined)) as Partial<types.Failure> | undefined;
-    if (failure?.error?.code && failure.error.status) throw new KedgeError(failure.error);
+    // A gateway's own errors may be JSON too.
+    if (failure?.error?.code && failure.error.status === response.status) throw new KedgeError(failure.error);
     const advice = response.headers.has("Location") ? "; give the server's final address" : "";
     throw new Error(`not the API's answer: ${response.status}${advice}`);
   }
 
   async #once<T>(call: Call): Promise<T> {
-    return (await (await this.bytes(call)).json()) as T;
+    return (await (await this.#send(call)).json()) as T;
   }
 
   /** Sends a request with the client's own since. In mid-upgrade a server may not yet take one on the route. */
@@ -136,7 +150,7 @@ export class Transport {
         return this.#once(call);
       case "key":
         if (call.body?.dry_run) return this.#once({ ...call, guard: "harmless" });
-        call = { ...call, body: { ...call.body, idempotency_key: call.body?.idempotency_key ?? randomUUID() } };
+        call = { ...call, body: { ...call.body, idempotency_key: call.body?.idempotency_key || randomUUID() } };
         if (call.body?.source_repo) call.source = { repo: String(call.body.source_repo) };
         return this.#untilAnswered({ ...call, mayRace: namesNoPosition });
       case "repeat":
@@ -146,6 +160,7 @@ export class Transport {
         break;
       case "free_since": {
         const repo = String(call.body?.name ?? call.names.repo);
+        for (const name of [repo, call.names.repo]) if (name) checkRepo(name);
         if (call.path.startsWith("repos/{repo}/") && repo !== call.names.repo && namesNoPosition) {
           call = { ...call, source: { repo: String(call.names.repo) } };
         }
@@ -219,7 +234,7 @@ export class Transport {
 
   protected async job<T>(call: Call): Promise<T> {
     for (;;) {
-      const lines = (await (await this.bytes(call)).text()).trim().split("\n");
+      const lines = (await (await this.#send(call)).text()).trim().split("\n");
       const last: { report?: T; error?: types.Error } = JSON.parse(lines.at(-1) || "{}");
       if (last.report) return last.report;
       if (!last.error) throw new Error("the answer ended before the job did");

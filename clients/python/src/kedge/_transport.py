@@ -50,14 +50,19 @@ class Request:
     def target(self) -> str:
         # Any of these could lead to another repository, or another route, than the caller named.
         for name, value in self.names.items():
-            parts = value.split("/")
-            if ".." in parts:
+            if ".." in value.split("/"):
                 raise not_sent(f'{value!r} has ".." for a name')
-            if name == "repo" and (len(parts) != 2 or "" in parts or "." in parts):
-                raise not_sent(f"{value!r} is not OWNER/NAME")
+            if name == "repo":
+                check_repo(value)
         path = self.path.format_map({name: quote(v, errors="surrogateescape") for name, v in self.names.items()})
         given = {name: json.dumps(v) if isinstance(v, bool) else v for name, v in self.query.items() if v is not None}
         return f"{path}?{urlencode(given, doseq=True, errors='surrogateescape')}".removesuffix("?")
+
+
+def check_repo(name: str) -> None:
+    parts = name.split("/")
+    if len(parts) != 2 or "" in parts or "." in parts:
+        raise not_sent(f"{name!r} is not OWNER/NAME")
 
 
 def doubt(request: Request, refusal: KedgeError) -> KedgeError:
@@ -124,6 +129,8 @@ class Transport:
             return response
         try:
             refusal = KedgeError(json.loads(response.read())["error"])
+            if refusal.status != response.status_code:
+                raise ValueError("a gateway's own errors may be JSON too")
         except (ValueError, LookupError, TypeError):
             advice = "; give the server's final address" if response.is_redirect else ""
             message = f"not the API's answer: {response.status_code}{advice}"
@@ -154,7 +161,7 @@ class Transport:
             return self._once(replace(request, guard="harmless"))
         if request.guard == "key":
             request = request.with_source(body.get("source_repo"))
-            body = {"idempotency_key": secrets.token_urlsafe(), **body}
+            body = {**body, "idempotency_key": body.get("idempotency_key") or secrets.token_urlsafe()}
             return self._until_answered(replace(request, body=body, may_race=request.query.get("since") is None))
         names_no_position = request.query.get("since") is None
         may_race = (request.method, request.path) == ("DELETE", "repos/{repo}") and names_no_position
@@ -166,6 +173,8 @@ class Transport:
             request = request.with_default("since", listed.get("position"))
         if request.guard == "free_since":
             source = request.names.get("repo", "")
+            for name in filter(None, (source, body.get("name"))):
+                check_repo(name)
             has_source = request.path.startswith("repos/{repo}/") and body.get("name", source) != source
             request = request.with_source(source if has_source and names_no_position else None)
             position, is_free = self._position(body.get("name", source), request.source)
@@ -223,6 +232,8 @@ class Transport:
     def _items(self, request: Request, name: str, *, pins: bool) -> Iterator[Any]:
         while True:
             page = self._once(request)
+            if not isinstance(page, dict) or name not in page:
+                raise httpx.DecodingError(f"not the API's answer: it has no {name}")
             yield from page[name]
             if "next" not in page:
                 return
