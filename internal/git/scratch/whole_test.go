@@ -41,8 +41,11 @@ func TestBodyComesWholeWhateverTheDiskTakes(t *testing.T) {
 					}
 					return io.ReadAll(whole)
 				}
-				if got, err := read(iotest.DataErrReader(bytes.NewReader(content[:size]))); err != nil || !bytes.Equal(got, content[:size]) {
-					t.Errorf("with %d bytes of disk: got %d bytes, %v; want the %d that were sent", freeBytes, len(got), err, size)
+				// Only long reads make the disk fill up in the middle of one.
+				for _, body := range []io.Reader{bytes.NewReader(content[:size]), iotest.DataErrReader(bytes.NewReader(content[:size]))} {
+					if got, err := read(body); err != nil || !bytes.Equal(got, content[:size]) {
+						t.Errorf("with %d bytes of disk: got %d bytes, %v; want the %d that were sent", freeBytes, len(got), err, size)
+					}
 				}
 				cut := io.MultiReader(bytes.NewReader(content[:size]), iotest.ErrReader(io.ErrUnexpectedEOF))
 				if _, err := read(cut); !errors.Is(err, io.ErrUnexpectedEOF) {
