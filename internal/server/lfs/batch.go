@@ -233,7 +233,7 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, from s
 // actionFor returns an object's URL on the host that the client used, with the client's own token.
 // It is only for the repository that had the name at that position.
 func (x *exchange) actionFor(p pointer, at wal.Position) action {
-	href := url.URL{Scheme: reply.Scheme(x.r), Host: x.r.Host, Path: "/" + string(x.repo) + ".git" + rootPath + "objects/" + p.OID}
+	href := url.URL{Scheme: reply.Scheme(x.r), Host: x.r.Host, Path: reply.Prefix(x.r) + "/" + string(x.repo) + ".git" + rootPath + "objects/" + p.OID}
 	href.RawQuery = fmt.Sprintf("%s=%d", sinceParameter, at)
 	if !x.uploading {
 		href.RawQuery += fmt.Sprintf("&%s=%d", sizeParameter, p.Size)

@@ -138,6 +138,21 @@ func linkFor(t *testing.T, c *testcluster.Cluster, operation, content string) st
 	return strings.TrimPrefix(answer.Objects[0].Actions[operation].Href, s.URL)
 }
 
+func TestLinksHaveTheProxysPrefix(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Servers: 1})
+	s := c.Servers[0]
+	put(t, s, c.Token, "acme/web", "old", http.StatusOK)
+	for operation, content := range map[string]string{"download": "old", "upload": "new"} {
+		for named, prefix := range map[string]string{"": "", "/": "", "/git": "/git", "a/b/": "/a/b", "//other/?": "/other/%3F"} {
+			_, body := s.Do("POST", "/acme/web.git/info/lfs/objects/batch", c.Token, batchOf(operation, content), "Content-Type", mediaType, "X-Forwarded-Prefix", named)
+			if want := s.URL + prefix + pathOf("acme/web", content); !strings.Contains(body, want) {
+				t.Errorf("with the prefix %q, the answer is %s; want a link to %s", named, body, want)
+			}
+		}
+	}
+}
+
 func TestLinksAreForOneRepository(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})

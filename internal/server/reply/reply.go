@@ -4,6 +4,8 @@ package reply
 import (
 	"bufio"
 	"net/http"
+	"path"
+	"strings"
 	"sync"
 )
 
@@ -80,4 +82,9 @@ func Scheme(r *http.Request) string {
 		return "https"
 	}
 	return "http"
+}
+
+// Prefix returns what a proxy has taken from the start of the path, with no slash at its end. It is trusted as [Scheme] is.
+func Prefix(r *http.Request) string {
+	return strings.TrimSuffix(path.Join("/", r.Header.Get("X-Forwarded-Prefix")), "/")
 }

@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"path"
 	"strconv"
 	"strings"
 
@@ -137,7 +136,7 @@ func (x *exchange) redirectPost(a *access.Ambiguous) {
 // ownURL returns as much of the URL that a request's client used as that client needs in a redirect.
 func ownURL(r *http.Request) *url.URL {
 	// The request's own path is not cleaned, since a view that ends in a slash would lose it.
-	own := &url.URL{Path: strings.TrimSuffix(path.Join("/", r.Header.Get("X-Forwarded-Prefix")), "/") + r.URL.Path}
+	own := &url.URL{Path: reply.Prefix(r) + r.URL.Path}
 	// A proxy may have dropped the port from Host.
 	isDirect := knowsOwnURL(r) && r.Header.Get("X-Forwarded-Proto") == ""
 	if isDirect || !followsPath(r) {
