@@ -9,14 +9,14 @@ import (
 // The log does not keep who made a ref. So a command that brings a ref beside its alias says that the pair is
 // intended only if it is copying that pair.
 
-// aliasOptions vouches for the aliases of a push's new refs, if the source has them all.
-func (m *importer) aliasOptions(updates []wal.Update) (options []string) {
+// aliasOptions vouches for the aliases of a push's new refs, if they are all copied from the source.
+func (m *importer) aliasOptions(updates []wal.Update, isCopied func(name string) bool) (options []string) {
 	for _, u := range updates {
 		for _, alias := range wal.NamesTakenFor(u.Name) {
 			if !u.Old.IsZero() || m.target[alias].IsZero() {
 				continue
 			}
-			if !m.wants(alias) {
+			if !isCopied(alias) {
 				return nil
 			}
 			options = []string{wal.KeepNamesakesOption}
@@ -33,6 +33,12 @@ func (m *importer) wants(name string) bool {
 		}
 	}
 	return m.wantedNames[name]
+}
+
+// isCopied reports whether a ref of the host has the source's value, or is about to be given it.
+func (h *otherHost) isCopied(name string) bool {
+	id := h.from.refs[name]
+	return id == h.sender.target[name] || (!id.IsZero() && h.owns(name) && h.leftAlone[name] == "")
 }
 
 // aliasOptions vouches for the aliases of a deleted ref, if it had them all at the position that it is restored from.

@@ -55,7 +55,7 @@ func (h *otherHost) push(ctx context.Context, updates []wal.Update) (sent int64,
 }
 
 // pushBatch keeps the user's configuration from adding refs or running hooks. Each lease is the value that the update replaces.
-func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update) (sent int64, err error) {
+func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update, aliasOptions ...string) (sent int64, err error) {
 	args := []string{"push", "--porcelain", "--progress", "--no-verify", "--no-follow-tags", "--recurse-submodules=no", h.pushes.name}
 	pending := make(map[string]wal.Update)
 	defer os.RemoveAll(h.Mirror.cache.path(outgoingRefs))
@@ -67,7 +67,7 @@ func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update) (sent i
 		args = append(args, named...)
 		pending[u.Name] = u
 	}
-	options := admitOptions(h.Admit)
+	options := append(admitOptions(h.Admit), aliasOptions...)
 	if h.allowsMissingLFS {
 		options = append(options, push.AllowMissingLFSOption)
 	}
@@ -87,6 +87,12 @@ func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update) (sent i
 		sent = int64(size) //nolint:gosec // Git has counted it.
 	}
 	refusal := h.readReport(report, pending, said)
+	if refusal != nil && aliasOptions == nil && strings.Contains(report, wal.KeepNamesakesOption) { // Only a Kedge asks for it.
+		left := slices.Collect(maps.Values(pending))
+		if vouching := h.sender.aliasOptions(left, h.isCopied); vouching != nil {
+			return h.pushBatch(ctx, left, vouching...)
+		}
+	}
 	switch {
 	case refusal != nil && !h.allowsMissingLFS && strings.Contains(report, push.AllowMissingLFSOption): // All that the source has have been sent.
 		h.allowsMissingLFS = true

@@ -97,7 +97,7 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	}
 	m := &importer{ImportOptions: o, remote: r.patient(), source: from, wanted: from.refs, done: Imported{Repo: o.Repo}}
 	m.deliver = m.inPacks(func(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error {
-		return m.remote.push(ctx, o.Repo, updates, append(admitOptions(o.Admit), m.aliasOptions(updates)...), pack)
+		return m.remote.push(ctx, o.Repo, updates, append(admitOptions(o.Admit), m.aliasOptions(updates, m.wants)...), pack)
 	})
 	m.done.Refs = len(m.wanted)
 	if m.done.Refs == 0 {
