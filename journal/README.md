@@ -532,6 +532,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [A limit that was set with `--bucket` did not bind](bugs/fixed/abandoned-count-leaves-limit-unbound.md)
 1. [A push whose upload had been swept was refused as "repository not found"](bugs/fixed/abandoned-entry-after-a-deletion.md)
+1. [Below level 8, an alias was refused because "size limits changed"](bugs/fixed/alias-is-refused-for-size-limits.md)
 1. [Another pack's index made a lookup find an object that was not there](bugs/fixed/another-index-invents-an-object.md)
 1. [A clone that had begun still broke in three ways](bugs/fixed/answer-gaps.md)
 1. [An earlier position was read with today's default branch](bugs/fixed/at-takes-todays-default-branch.md)
@@ -580,6 +581,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A late copy brought back a cancelled landing](bugs/fixed/late-copy-revives-cancelled-landing.md)
 1. [A late merge landed a ref that had taken its source's name](bugs/fixed/late-merge-lands-a-newer-namesake.md)
 1. [A late merge landed what its source had gained since](bugs/fixed/late-merge-lands-later-commits.md)
+1. [LFS links lacked a proxy's prefix](bugs/fixed/lfs-links-lack-the-proxys-prefix.md)
 1. [A mirror left LFS objects that a checkout finds](bugs/fixed/lfs-of-alternates-and-wrong-sizes.md)
 1. [The Go client said `over_limit` of a commit that was made](bugs/fixed/limit-refuses-a-copy.md)
 1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/fixed/log-at-the-limit-shares-positions.md)
@@ -919,6 +921,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A purge ended `--keep` early for a stranger with an erased fork's name](bugs/fixed/purge-shortens-a-strangers-keep.md)
 1. [A push from a clone with over 100,000 shallow commits was called malformed](bugs/fixed/push-limits.md)
 1. [`--push` failed where `git push` worked](bugs/fixed/push-mirror-has-its-own-transport.md)
+1. [`mirror --push` could not make a protected branch beside its alias](bugs/fixed/push-mirror-stops-behind-an-alias.md)
 1. [Push options were stored past the limit on bytes](bugs/fixed/push-options-pass-the-bytes-limit.md)
 1. [The Python client broke on a job's line with U+0085](bugs/fixed/python-client-splits-job-line.md)
 1. [Forks that waited for a checkpoint outlasted an outage of storage by up to 30 s](bugs/fixed/queued-forks-outlast-an-outage.md)

@@ -21,14 +21,14 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 	if err := p.begin(ctx); err != nil {
 		return err
 	}
-	if err := p.checkAliases(); err != nil {
-		return cmp.Or(p.settle(true), err)
-	}
 	admitted, err := p.admission()
 	if err != nil {
 		return err
 	}
 	p.limits = effectiveLimits(p.Limits, p.snapshot.Settings)
+	if err := p.checkAliases(); err != nil {
+		return cmp.Or(p.settle(true), err)
+	}
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
 		Live: p.live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: p.tips,
 		TempDir: p.replica.TempDir, Limits: p.limits, Admitted: admitted, Progress: p.Progress,
@@ -64,6 +64,7 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 }
 
 // checkAliases refuses the most harmful aliases while the bucket's level is too low for the log to.
+// It may confirm the snapshot, for which p.limits must be set.
 func (p *pusher) checkAliases() error {
 	if p.Stack != nil || p.Rights == wal.MayChangeDefault {
 		return nil

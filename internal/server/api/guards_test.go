@@ -2,7 +2,11 @@ package api
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 func TestUndeleteKeepsTheEventsThatGuardsRead(t *testing.T) {
@@ -94,6 +98,27 @@ func TestAliasOfAFullNameIsNotMoved(t *testing.T) {
 	agent.fails("protected", "POST "+web+"/merges", fmt.Sprintf(`{"source": "%s", "target": %q}`, second, alias))
 	a.ok(protecting, `{"protections": []}`)
 	a.fails("protected", protecting, `{"protections": `+protections+`}`)
+}
+
+// The log accepts these in format 7, so only the receiver refuses them.
+func TestAliasOfAFullNameIsRefusedBelowLevel8(t *testing.T) {
+	t.Parallel()
+	const protections, alias = `{"protections": [{"pattern": "main", "writers": ["bot"]}]}`, "refs/heads/refs/heads/main"
+	c := testcluster.Start(t, testcluster.Config{Level: 7})
+	a := caller{t, c.Servers[0], c.Token}
+	agent := a.with(c.Mint(auth.Grant{Subject: "agent", Repos: []string{"*"}, Access: auth.Write}))
+	first, second := a.create().ID, a.commit("main", "f", "x").ID
+	a.ok(protecting, protections)
+	agent.fails("protected", postRefs, creating(alias, first))
+	a.ok(postRefs, creating(alias, first))
+	agent.fails("protected", postRefs, forcing(alias, first, second))
+
+	// This is how an upgrade finds those that are there already.
+	if refusal := a.fails("protected", protecting, protections); !strings.Contains(refusal.Message, alias) {
+		t.Errorf("setting the same protections again says %q; want it to name %s", refusal.Message, alias)
+	}
+	agent.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": %q, "old": "%s", "delete": true}]}`, alias, first))
+	a.ok(protecting, protections)
 }
 
 func keepingNamesakes(change string) string { return `{"options": ["keep-namesakes"], ` + change[1:] }

@@ -224,7 +224,7 @@ func (c change) explain(err error) error {
 		e := c.refusal(refused.Verdict)
 		e.Message = refused.Reason
 		return e
-	case refused.Verdict.Position > 0 || errors.Is(err, push.ErrDeleted):
+	case refused.Verdict.Position > 0, errors.Is(err, push.ErrDeleted), refused.Verdict.Code == wal.ProtectedFromShadow:
 		return c.refusal(refused.Verdict)
 	}
 	e := problem(http.StatusUnprocessableEntity, "%s", refused.Reason)
