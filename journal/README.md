@@ -384,6 +384,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A push fails for an LFS object that its pusher had uploaded to the free name](bugs/open/free-names-upload-is-wanted-again.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md)
+1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md)
@@ -807,6 +808,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [With no room for the snapshot pack, a depth-1 clone read the history many times](bugs/fixed/shallow-clone-without-room.md)
 1. [One unanswered request stopped a mirror for good, in silence](bugs/fixed/stalled-source-hangs-mirror.md)
 1. [A starting server held every request for minutes if the store answered reads but not swaps](bugs/fixed/starting-server-holds-requests.md)
+1. [On a small cache, some steps of upkeep read the same blocks over and over](bugs/fixed/steps-of-upkeep-without-a-loan.md)
 1. [One repository could stop the sweep of all, and a requested `gc` could lose its turn](bugs/fixed/sweep-never-ends.md)
 1. [On a small cache, gc and large merges did not end](bugs/fixed/upkeep-never-ends-on-a-small-cache.md)
 1. [Putting an older index back could stop a repository's upkeep for good](bugs/fixed/upkeep-stuck-after-restore.md)

@@ -4,14 +4,15 @@ package cache
 // the bucket at nearly every step. So a block that is needed again just after the disk evicted it
 // overflows into memory, where it displaces nothing that the same reader is about to need.
 
-// Overflow keeps block i in memory until the second tick from now, if the disk has evicted it in this tick or the last.
-// It reports whether it did. Such a block cannot be pinned, or memory would fill with what the disk can take.
+// Overflow keeps block i in memory until the second tick from now, if the disk has evicted it in this tick or the last, and
+// still has no room. It reports whether it did. Such a block cannot be pinned, or memory would fill with what the disk can take.
 func (f *File) Overflow(i int, data []byte) bool {
 	c, b := f.cache, &f.blocks[i]
 	f.mu.RLock()
 	thrashing := c.now.Load() < b.missedUntil && b.holds == 0 && !f.Has(i)
 	f.mu.RUnlock()
-	if !thrashing || f.PutInMemory(i, data, false) != nil {
+	// The end of one loan evicts the blocks for which the next has room.
+	if !thrashing || c.disk.fits(f.length(i)) || f.PutInMemory(i, data, false) != nil {
 		return false
 	}
 	f.mu.Lock()

@@ -2,7 +2,7 @@
 
 Topic: upkeep.
 
-2027-01-09. Does what a cold server reads grow in proportion to the repository? For a full clone and a merge it does. For a whole `gc` it did not.
+2027-01-09. Does what a cold server reads grow in proportion to the repository? For a full clone it does. For a whole `gc` it did not, and [that is still open](../bugs/open/gc-outgrows-its-loan.md).
 
 ## Method
 
@@ -57,6 +57,35 @@ So four times the history cost 21 times the reading. Two things were changed for
 - **A walk borrowed 512 MiB,** but it goes to and fro in whole packs, of up to a gigabyte. It now borrows 2 GiB. Marking the large history after its merge then read 844 MB, where it had read 1,800.
 - **Carrying the graph** read about nine times what making it anew did. It is now left out on such a cache. With a cache of 4 GiB, it took 7.5 s for the 1.26 million objects of the small history, where a new layer of 0.28 million took 9.
 
-The whole `gc` was not run again. The large history's packs of trees fit in the new loan, so only a larger one can show that a walk's windows keep it in proportion.
+The large history's packs of trees fit in the new loan, so only a larger one can show that a walk's windows keep it in proportion.
 
 During the large `gc`, 240 depth-1 clones in groups of eight all began within 0.3 s.
+
+## A gc after those changes
+
+An independent check ran it again on build 55783604, with no killed first `gc`, once at each size.
+
+| stored | MB read |
+|---|--:|
+| 1.55 GB | 628 |
+| 6.2 GB, stopped unfinished for want of disk | at least 7,284 |
+| of that, the graph, the first merge and marking | about 3,584 |
+| of that, the large merge | about 3,700 |
+
+So four times the history cost at least 11.6 times the reading. The merge's check of the later packs had read 2,960 MB, and was still reading.
+It [had no loan of disk, nor had several other steps](../bugs/fixed/steps-of-upkeep-without-a-loan.md). Neither size has been run since that was fixed.
+
+## In miniature
+
+These are of `readingsOfGC` in `maintain`'s tests, after that fix: one process, three packs, and a cache of a fifteenth. Each pack has a delta on every file of the one before, in another order.
+
+| files | MB stored | loan | MB read | times over |
+|--:|--:|---|--:|--:|
+| 1,000 | 5.4 | all of it | 7.0 | 1.3 |
+| 2,000 | 10.7 | all of it | 16.7 | 1.6 |
+| 4,000 | 21.5 | all of it | 104 to 105 | 4.9 |
+| 8,000 | 42.9 | all of it | 209 | 4.9 |
+| 16,000 | 85.9 | all of it | 317 | 3.7 |
+| 4,000 | 21.5 | 7 MiB | 854 to 1,479 | 40 to 69 |
+
+The rows of 1,000 and 4,000 files are of three or four runs, and the others of one. The step up after 2,000 files was not traced.

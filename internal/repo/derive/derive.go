@@ -92,7 +92,6 @@ func update(ctx context.Context, j *jobs.Job, due []derivation, quiet bool, last
 
 // replace puts the file that write makes, and describes, in the place of some of its kind. If it describes none, they are only dropped.
 func (r deriver) replace(ctx context.Context, old []wal.Derived, write func(io.Writer) (wal.Derived, error)) error {
-	defer r.LendForWalk(r.snap)()
 	space := r.NewSpace()
 	defer space.Close()
 	content := space.Spool()

@@ -52,6 +52,7 @@ func (r deriver) updateTrunk(ctx context.Context) error {
 	if tip.ID.IsZero() {
 		return r.drop(ctx, old)
 	}
+	defer r.LendForWalk(snap)()
 	if len(old) > 0 {
 		if tried := int64(old[0].TrunkNote().TriedMiB); tried > 0 && snap.Bytes()>>20 <= 2*tried {
 			return nil
@@ -108,7 +109,6 @@ func missingFrom(ctx context.Context, snap *replica.Snapshot, objects *pack.Set,
 // extendTrunk builds on the old files if it is given them open, and otherwise replaces them.
 func (r deriver) extendTrunk(ctx context.Context, objects *pack.Set, tip git.ID, old []wal.Derived, files []*pack.File) error {
 	r.Progressf("Copying the default branch")
-	defer r.LendForWalk(r.snap)()
 	objects = objects.PreferringFiles(files) // The versions that the new commits replace lie far apart in old packs.
 	note := wal.TrunkNote{Tip: tip}
 	added, err := missingFrom(ctx, r.snap, objects, tip, old[:len(files)], files, min(r.snap.Bytes()/trunkShare, maxTrunkBytes))

@@ -44,6 +44,9 @@ const (
 	maxScratchBytes = 1 << 40
 	maxCacheBytes   = 192 << 20
 
+	// maxLoanBytes bounds the disk that one step borrows. See [Job.LendForWalk].
+	maxLoanBytes = 2 << 30
+
 	// Actor is the author that maintenance's entries are logged under.
 	Actor = "kedge"
 )
@@ -62,6 +65,8 @@ type Env struct {
 	MemoryBytes int64
 	Log         *slog.Logger
 	Metrics     Metrics
+	// LoanBytes, unless zero, replaces maxLoanBytes. Tests shrink it with the repository.
+	LoanBytes int64
 	// Processors bounds the goroutines that one job computes on. Zero is one.
 	Processors int
 	// TakeTurns, unless nil, gives a goroutine of upkeep the meter by which it shares the processors.
@@ -269,9 +274,11 @@ func (j *Job) NewSpace() *scratch.Space {
 // LendForWalk makes room for the blocks of a step that reads trees from all over a snapshot, until end is called.
 // Such a step works on a few packs at a time, so the room does not grow with the repository. It goes
 // to and fro in a whole pack, which can have a gigabyte, and in the one before, which has that pack's bases.
-func (j *Job) LendForWalk(snap *replica.Snapshot) (end func()) {
-	const walkBytes = 2 << 30
-	return j.Replica.LendDisk(min(snap.Bytes(), walkBytes))
+func (j *Job) LendForWalk(snap *replica.Snapshot) (end func()) { return j.LendAmong(snap.Bytes()) }
+
+// LendAmong is LendForWalk for packs of so many bytes in all.
+func (j *Job) LendAmong(storedBytes int64) (end func()) {
+	return j.Replica.LendDisk(min(storedBytes, cmp.Or(j.LoanBytes, maxLoanBytes)))
 }
 
 // Upload stores a file in the bucket, and in the cache.

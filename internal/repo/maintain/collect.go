@@ -133,6 +133,7 @@ func (c collector) stage(ctx context.Context, v *survey, start, end int) error {
 	if live.Len() == 0 {
 		return nil
 	}
+	defer c.LendAmong(v.snap.Bytes() + live.Bytes())() // Each part is checked against those that are already staged.
 	c.Progressf("Writing %d live objects", live.Len())
 	var apart []prune.Selection
 	rest, defaultBranch := live, v.defaultBranch.Slice(start, end)

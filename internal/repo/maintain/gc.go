@@ -298,6 +298,7 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 		c.Progressf("Marking in the repository that was deleted at position %d", d.Position)
 		isClean := false
 		err := snap.WithDeleted(ctx, i, func(files []*pack.File, last *refs.Map) error {
+			defer c.LendAmong(sum(sizes(d.Fork.Packs)))()
 			marker := c.newMarker(pack.NewSet(nil), files, c.NewSource(files))
 			err := marker.Reach(ctx, func(yield func(git.ID, error) bool) {
 				for ref, err := range last.Scan("", "") {

@@ -145,6 +145,7 @@ func (w *rewriter) close() {
 // merge replaces the inputs with all their objects.
 func (w *rewriter) merge() (err error) {
 	defer w.close()
+	defer w.lendForMerge()()
 	w.Progressf("Merging %d packs of %d objects", len(w.replaced), jobs.CountObjects(w.replaced))
 	w.later = firstFiles(w.later, w.stagedPackBytes)
 	if !w.copies {
@@ -217,9 +218,6 @@ func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
 	w.reverse = w.reverse && !tip.ID.IsZero()
 	job := w.jobFor(forms, count)
 	job.Tip, job.Reverse = tip.ID, w.reverse
-	if !w.copies {
-		defer w.Replica.LendDisk(w.searchedBytes())()
-	}
 	all, err := w.produce(func(out io.Writer, work *scratch.Space) error { return job.Write(w.ctx, out, work) })
 	if err != nil {
 		return err
@@ -231,12 +229,13 @@ func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
 	return blame(job.Verify(w.ctx, files...))
 }
 
-// searchedBytes is the room that a search needs for blocks: its inputs, and as much again for the bases in earlier packs.
-func (w *rewriter) searchedBytes() (total int64) {
-	for _, f := range w.replaced {
-		total += f.Size()
+// lendForMerge makes room for the blocks of a whole merge, since its checks go to and fro as its search does. A copier reads only
+// its inputs, and a fold little more than what pushes have just read. Other merges also read the later packs, and bases in any earlier one.
+func (w *rewriter) lendForMerge() (end func()) {
+	if w.snap == nil || w.isFold {
+		return w.LendAmong(2 * sum(sizes(w.rewritten())))
 	}
-	return 2 * min(total, maxPackBytes)
+	return w.LendForWalk(w.snap)
 }
 
 // add makes a pack the next draft, unless it has enough large blobs and something else. Then it makes two.

@@ -67,6 +67,7 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 			return jobs.ErrNoRepository // A refusal can begin a log, even where one has been lost.
 		}
 		snap.NoteScan()
+		defer j.LendForWalk(snap)()
 		checker := &verifier{Job: j, snap: snap, forks: s.Forks, checked: map[string]bool{}, readLFS: map[wal.LFSKey]bool{}, livesOn: undeletedIn(snap.State)}
 		err := checker.verify(ctx)
 		v = checker.found

@@ -12,7 +12,7 @@
 - **Tried, and undone:** Translating the layers on such a small cache too. At 6.2 GB that read 8.7 GB.
 - **Left:** A clone with no graph ends, but begins late: after 137 s and 1.9 GB, at 6.2 GB. A pack begins with its number of objects, so every tree must first be compared. To send whole packs instead would give out objects that no ref reaches.
   There is no graph from when a merge is logged until its layers are, while old packs are being collected, and after merges on a small cache. To close the first gap, a repack's entry would have to bring its layers.
-  A `gc` of 6.2 GB read 21 times what one of 1.5 GB did. Two causes were removed, but it was not run again.
+  What a `gc` reads on a small cache is [an entry of its own](gc-outgrows-its-loan.md).
 - **Test:** `TestCloneWithNoGraphRebuildsEachTreeAboutOnce`, `TestGraphIsMadeBeforeTheMergesOfALargeRepository`, `TestMergeOfALargeRepositoryCarriesItsGraphOver` and `TestACloneOnAnyServerHasAMissingGraphMade` in `maintain`; `TestLayerIsCarriedOverToOtherPacksWithoutReadingThem` in `upload`.
   `TestCloneWithNoGraphBeginsBeforeItHasReadEveryTree` is expected to fail.
 - **Cost:** A large repository's merges are logged one at a time, each after the layers of the last. A walk of upkeep can exceed `--cache-limit` by 2 GiB.
