@@ -354,6 +354,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
 1. [A `--push` that has lost its work folder does not know what it had copied](bugs/open/push-mirror-has-no-record.md) (partly fixed)
+1. [`mirror --push` can leave a ref alone after it has been repaired](bugs/open/push-mirror-stays-stuck-after-a-repair.md) (partly fixed)
 1. [A rescue can give a ref the value of a refused push](bugs/open/rescue-guesses-a-ref.md)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
 1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md)
@@ -386,6 +387,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md)
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
+1. [An import cannot bring its alias pair if another new ref has a namesake](bugs/open/import-of-an-alias-fails-beside-an-unrelated-tag.md)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)

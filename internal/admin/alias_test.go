@@ -1,6 +1,10 @@
 package admin_test
 
-import "testing"
+import (
+	"testing"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+)
 
 func TestImportAndRestoreVouchOnlyForAliasesThatTheyCopy(t *testing.T) {
 	c, w, source := oneCommit(t)
@@ -39,4 +43,21 @@ func TestPushMirrorVouchesOnlyForAliasesThatItCopies(t *testing.T) {
 			t.Errorf("%s was made: %v; want %v", name, made, want)
 		}
 	}
+}
+
+func TestImportBringsAnAliasPairBesideAnUnrelatedTag(t *testing.T) {
+	_, w, source := oneCommit(t)
+	remote := w.url("acme/web")
+	source.Git("branch", "origin/stable-1")
+	w.run("import", "acme/web", source.Dir)
+	w.run("repo", "set", "acme/web", `protections=[{"pattern": "stable-*", "no_force": true}]`)
+	source.Git("push", remote, "main:refs/tags/v2")
+	source.Git("branch", "stable-1")
+	source.Git("branch", "v2")
+	_, _ = w.c.Kedge(append([]string{"import", "acme/web", source.Dir}, w.flags...)...) // The refs show whether it failed.
+	refused := source.Listed(remote)["refs/heads/stable-1"] == ""
+
+	source.Git("push", "-o", "keep-namesakes", remote, "stable-1")
+	w.run("import", "acme/web", source.Dir)
+	knownbug.ShowsIf(t, "import-of-an-alias-fails-beside-an-unrelated-tag", refused, "the protected branch was refused")
 }

@@ -115,11 +115,11 @@ func (h *otherHost) isMadeByPush(ctx context.Context, listing error) bool {
 var noRepository = regexp.MustCompile(`(?i)(repository|project).* (not found|could not be found|does not exist)`)
 
 // foreign takes a value for Kedge's if it is the last one that is known to have arrived, or the log shows that the ref has had it since.
-// A ref that someone else has changed twice stays theirs, whatever its value, since that may be a rollback of their own change.
+// A ref that someone else has changed twice stays theirs, since that may be a rollback of their own change, unless it is back at the value last copied.
 func (h *otherHost) foreign(ctx context.Context, p plan) ([]git.Ref, error) {
 	suspects := p.without(func(ref git.Ref) bool {
 		present := h.sender.target[ref.Name]
-		return present.IsZero() || present == h.pushed.Written[ref.Name] || h.aliases[ref.Name] != ""
+		return present.IsZero() || present == h.pushed.Written[ref.Name] || present == h.pushed.Foreign[ref.Name].Copied || h.aliases[ref.Name] != ""
 	})
 	var lookups errgroup.Group
 	lookups.SetLimit(logLookups)
@@ -162,6 +162,7 @@ func (h *otherHost) claim(_ context.Context, p plan, c consent) (plan, error) {
 	isJudged := func(name string) bool {
 		return h.owns(name) && (!c.force || h.sender.target[name] == h.from.refs[name])
 	}
+	written := maps.Clone(h.pushed.Written)
 	maps.DeleteFunc(h.pushed.Written, func(name string, _ git.ID) bool { return isJudged(name) })
 	maps.DeleteFunc(h.pushed.Foreign, func(name string, _ sighting) bool { return isJudged(name) && h.leftAlone[name] != changedAtTarget })
 	for name, id := range h.sender.target {
@@ -170,7 +171,7 @@ func (h *otherHost) claim(_ context.Context, p plan, c consent) (plan, error) {
 		case h.leftAlone[name] != changedAtTarget:
 			h.pushed.Written[name] = id
 		case h.pushed.Foreign[name].ID != id:
-			h.pushed.Foreign[name] = sighting{id, h.from.cursor}
+			h.pushed.Foreign[name] = sighting{ID: id, At: h.from.cursor, Copied: cmp.Or(written[name], h.pushed.Foreign[name].Copied)}
 		}
 	}
 	return p, nil

@@ -33,6 +33,8 @@ type pushRecord struct {
 type sighting struct {
 	ID git.ID
 	At wal.Position
+	// Copied is the value from Kedge that the ref had before someone else changed it, if that is known.
+	Copied git.ID
 }
 
 func newPushRecord() pushRecord {

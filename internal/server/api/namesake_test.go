@@ -72,10 +72,13 @@ func TestProtectedRefIsNotMadeBehindAPlantedOne(t *testing.T) {
 }
 
 func TestNoRefIsTakenForAFullerName(t *testing.T) {
-	a, _, _, first, second := protectedWeb(t, `[{"pattern": "main", "writers": ["bot"]}]`)
+	a, _, agent, first, second := protectedWeb(t, `[{"pattern": "main", "writers": ["bot"]}]`)
 	a.ok(postRefs, creating("refs/tags/v1", second))
-	for _, ref := range []string{"refs/heads/heads/main", "refs/tags/heads/main", "refs/heads/tags/v1", "refs/heads/refs/tags/v2", "refs/heads/tags/own"} {
-		a.ok(postRefs, creating(ref, first))
+	for _, alias := range []string{"refs/heads/heads/main", "refs/tags/heads/main"} {
+		a.ok(postRefs, creating(alias, first))
+	}
+	for _, ref := range []string{"refs/heads/tags/v1", "refs/heads/refs/tags/v2", "refs/heads/tags/own"} {
+		agent.ok(postRefs, creating(ref, first))
 	}
 	for name, want := range map[string]string{"heads/main": "refs/heads/main", "tags/v1": "refs/tags/v1", "tags/own": "refs/heads/tags/own"} {
 		equal(t, name, get[RefAt](a, "%s/refs/%s", web, name).Name, want)
