@@ -604,6 +604,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A parent's `verify` passed over a lost LFS object that its fork needed](bugs/fixed/parent-verify-misses-a-forks-lfs.md)
 1. [Another derived file's bytes were read as good](bugs/fixed/part-of-another-derived-file.md)
 1. [Part of another pack's index, at the same offset, hid objects](bugs/fixed/part-of-another-index.md)
+1. [Every pass failed on a healthy bucket after renames that returned to a name](bugs/fixed/pass-fails-after-renames.md)
 1. [A pass did not report the source's loss of a file that the copy had](bugs/fixed/pass-misses-a-loss-that-it-has-copied.md)
 1. [A patch could join two lines, or overwrite a file that it did not match](bugs/fixed/patch-joins-lines.md)
 1. [A patch with no prefixes committed `src/new.py` as `new.py`](bugs/fixed/path-in-another-spelling.md)

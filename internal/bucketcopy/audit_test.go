@@ -152,3 +152,21 @@ func TestPassReportsTheLossOfAnEmptyKey(t *testing.T) {
 		}
 	}
 }
+
+func TestPassMissesNoKeyAfterRenamesThatReturnToAName(t *testing.T) {
+	t.Parallel()
+	for _, names := range []string{"abcbde", "abcbbb", "abcbcb", "abcabca"} {
+		t.Run(names, func(t *testing.T) {
+			t.Parallel()
+			source := newSource(t)
+			source.erase("zed/web") // A purge has all forks listed, and only then are their keys looked for.
+			source.commit("acme/a", "one")
+			for i := range len(names) - 1 {
+				old := "acme/" + names[i:i+1]
+				source.do("DELETE", old, "")
+				source.do("POST", old+"/undelete", fmt.Sprintf(`{"name": "acme/%c"}`, names[i+1]))
+			}
+			prune(t, open(t, source.bucket.Copy(), buckettest.NewMemory()))
+		})
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/fork"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // A signpost is an empty key by which servers find something that a log has: a fork, a lifetime, a webhook, a revocation or
@@ -135,7 +136,28 @@ func (s *signpostSearch) isNeeded(ctx context.Context, key string) (isNeeded boo
 			return nil
 		})
 	}
+	if listed, ok := strings.CutPrefix(key, fork.ListPrefix); ok && isNeeded && err == nil {
+		isShortcut, err := s.isShortcut(ctx, wal.OwnerOf(listed), repo)
+		return !isShortcut, err
+	}
 	return isNeeded, err
+}
+
+// isShortcut reports whether the source's other keys lead from one name to another, which is not its fork. A lineage that
+// [wal.Shorten] has shortened has such pairs, and only the copier writes their keys.
+func (s *signpostSearch) isShortcut(ctx context.Context, under, name wal.Repo) (isShortcut bool, _ error) {
+	reached, err := descendants(ctx, s.From, under)
+	if !slices.Contains(reached, name) {
+		return false, err
+	}
+	err = s.source.withSnapshot(ctx, name, func(snap *replica.Snapshot) error {
+		isShortcut = !slices.ContainsFunc(jobs.KeptLineages(snap.State), func(lineage []wal.Ancestor) bool {
+			parent, isFork := wal.ParentIn(lineage[1:])
+			return isFork && parent.Repo == under
+		})
+		return nil
+	})
+	return isShortcut, err
 }
 
 // signpostsOf returns the meanings of those that come before a state.
