@@ -364,6 +364,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [A change that is on its way to the log applies though its token has been revoked](bugs/open/change-outruns-a-revocation.md)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
+1. [A rescue takes a deleted repository's ref table for its own](bugs/open/rescue-takes-a-predecessors-table.md)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
 1. [A server whose clock is slow admits a token that has expired](bugs/open/slow-clock-admits-an-expired-token.md)
 
@@ -765,6 +766,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A token for `refs/for/main` could land on `maintenance`](bugs/fixed/right-to-land-covers-other-branches.md)
 1. [A rollup that is written during a purge keeps the secret](bugs/fixed/rollup-lands-after-a-purge.md)
 1. [Root gave a folder store's owner a file that it had not made](bugs/fixed/root-gives-away-through-links.md)
+1. [A copy of a copy kept the purged secret of an erased fork](bugs/fixed/second-copy-keeps-an-erased-forks-secret.md)
 1. [`kedge repo gc` left a secret in a fork that had inherited it](bugs/fixed/secret-stays-in-fork.md)
 1. [A tag could take the place of a protected branch](bugs/fixed/shadowed-branch.md)
 1. [A mirror published the slices of a killed pass](bugs/fixed/slices-publish-a-shed-history.md)

@@ -64,7 +64,7 @@ func (p *pass) carryPurges(ctx context.Context) error {
 }
 
 // deleteSweptWithForks also covers the forks that were erased before the purge. The source has forgotten those, but the
-// copy lists them for as long as it keeps their files.
+// copy lists them for as long as it keeps their files. So a source that is itself a copy lists them too, and has no notes for them.
 func (p *pruning) deleteSweptWithForks(ctx context.Context, repo wal.Repo, objects purged, met map[wal.Repo]bool) error {
 	sought := objects                                                       // A stranger may have had the name too.
 	_ = p.logs.withSnapshot(ctx, repo, func(snap *replica.Snapshot) error { // This only saves the search.
@@ -86,7 +86,7 @@ func (p *pruning) deleteSweptWithForks(ctx context.Context, repo wal.Repo, objec
 		}
 	}
 	for name, isListed := range inSource {
-		if isListed || met[name] {
+		if (isListed && !p.isOfCopy) || met[name] {
 			continue
 		}
 		if err := p.deleteSweptWithForks(ctx, name, objects, met); err != nil {

@@ -242,3 +242,40 @@ func TestDeletedForkTellsItsInheritedBans(t *testing.T) {
 		t.Errorf("the name is %s, want the ban for the deleted repository alone", name)
 	}
 }
+
+func TestPurgeReachesAnErasedForkInACopyOfACopy(t *testing.T) {
+	t.Parallel()
+	source, first, second := newSource(t), buckettest.NewMemory(), buckettest.NewMemory()
+	secret := git.Hash(git.TypeBlob, []byte("secret"))
+	isInSecondAfterPasses := func() (has bool) {
+		for _, hop := range [][2]bucket.Bucket{{source.bucket, first}, {first, second}} {
+			c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: hop[0], To: hop[1], Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
+			pass(t, c)
+			c.Close()
+		}
+		for key := range keysOf(second, "data/ann/app/") {
+			has = has || strings.Contains(read(second, key), string(secret[:]))
+		}
+		return has
+	}
+	source.commit("acme/app", "first")
+	source.fork("acme/app", "ann/app")
+	source.fork("acme/app", "bob/app")
+	source.commit("ann/app", "secret")
+	source.commit("bob/app", "stays")
+	if !isInSecondAfterPasses() {
+		t.Fatal("the secret was never copied")
+	}
+	source.erase("ann/app")
+	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, secret))
+	// Once the source has forgotten the fork, it has neither of these.
+	for _, prefix := range []string{"forks/acme/app/ann/", "purged/ann/"} {
+		for key := range keysOf(source.bucket, prefix) {
+			must(0, source.bucket.Delete(t.Context(), key))
+		}
+	}
+	if isInSecondAfterPasses() {
+		t.Error("the second copy still has the secret")
+	}
+	wantSame(t, factsOf(t, second), source.verified())
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
@@ -136,4 +137,23 @@ func TestRescueOfAForkUnderAReusedNameHasWhatItInherited(t *testing.T) {
 			t.Errorf("the rescue has %v, want main and its own 40 branches", tips)
 		}
 	})
+}
+
+func TestRescueWithoutItsTableLeavesOutThePredecessorsBranches(t *testing.T) {
+	t.Parallel()
+	var tips map[string]git.ID
+	inWorld(t, func(w *world) {
+		s, main := w.start(), adding(blob(2, 100))
+		s.push("private", git.ID{}, adding(blob(1, 100)))
+		s.push("main", git.ID{}, main)
+		s.gc()
+		s.deleteRepository()
+		s.push("main", git.ID{}, main)
+		s.rescueWithoutManifest()
+		for _, table := range s.state().Tables {
+			must(0, w.bucket.Delete(w.Context(), table.Key))
+		}
+		tips, _ = s.rescued()
+	})
+	knownbug.ShowsIf(t, "rescue-takes-a-predecessors-table", !tips["private"].IsZero(), "the rescue has the deleted repository's branch")
 }
