@@ -42,3 +42,4 @@
   They could be given to the log's reads alone. Records under a prefix of their own would end the cause, and need a new format.
 - **Cost:** A store that refuses a steady 70% slows a lone clone. With the quick repeats still in, one of 30 MB took 16 s in place of 12. At 50% it was no slower, nor were pushes at either share.
 - **Test:** `TestScansOfAThrottledPrefixEnd`, `TestUnluckyReadGoesOnOnlyWhileOthersAreAnswered` and `TestSteadyShareOfRefusalsCostsOnlyTheRetries` in `blocks`. `TestScansLeaveTheLogAShareOfAThrottledPrefix` is expected to fail: about 60% of attempts are still refused.
+- **What an independent check of the narrow scans found:** At a steady 70% of refusals, a lone clone took 5 to 69 s, where 4cf4473d took 6 to 19. Two more runs passed limits of 100 and 150 s, and a hang was not ruled out. At 85% both builds fail. The change is kept, since without it most clones of a throttled fleet fail.
