@@ -1007,6 +1007,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Tests of the benchmark offered more than a starved server can do](bugs/fixed/bench-tests-overloaded-servers.md)
 1. [A cold clone read some blocks twice, which failed a test now and then](bugs/fixed/blocks-read-twice.md)
 1. [The conformance test blamed its clean-up for a key that Ceph only listed](bugs/fixed/ceph-lists-a-deleted-key.md)
+1. [The door's test held a call for which no request waited](bugs/fixed/door-test-held-no-request.md)
 1. [`TestDoor` could not tell when an entry had left](bugs/fixed/door-test-misses-an-entry-that-left.md)
 1. [`TestDoor` raced the deletion that it held](bugs/fixed/door-test-races-its-deletion.md)
 1. [A test of draining failed when the machine stalled for a second](bugs/fixed/drain-test-met-a-stall.md)

@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"fmt"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -49,6 +51,9 @@ func (s *scene) trap(n int) *trap {
 		if !strings.Contains(call.Key, "/"+s.name+"/") || (call.Op == buckettest.List && strings.HasPrefix(call.Key, wal.MarkerPrefix)) {
 			return apply()
 		}
+		if s.isCommitterGettingReady() {
+			return apply()
+		}
 		turn := <-turns
 		if turn <= n {
 			t.committing = t.committing || (strings.Contains(call.Key, "/lfs/") && strings.HasPrefix(call.Key, s.written().DataPrefix()))
@@ -71,6 +76,17 @@ func (s *scene) trap(n int) *trap {
 		return apply()
 	})
 	return t
+}
+
+// isCommitterGettingReady reports whether the caller is a committer that has no entry of the scene yet. To hold
+// it would hold no request: that would pass its last check, or not, in a race with the event.
+func (s *scene) isCommitterGettingReady() bool {
+	for repo := range s.submitted.Range {
+		if strings.HasPrefix(fmt.Sprint(repo), s.name+"/") {
+			return false
+		}
+	}
+	return strings.Contains(string(debug.Stack()), "/internal/log/commit.")
 }
 
 // afterItsWrite holds the bucket's answer to the swap that commits the request's deletion.
