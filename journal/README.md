@@ -1033,6 +1033,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The README's command for the tests could fail for its total time alone](bugs/fixed/test-command-runs-out-of-time.md)
 1. [A test damaged a file in a way that the race detector took for a race](bugs/fixed/test-damages-a-layer-unlocked.md)
 1. [A test's proxy cut off a push's answer now and then](bugs/fixed/test-proxy-cuts-answers.md)
+1. [A test replaced a server's bucket while its committer was using it](bugs/fixed/test-replaces-a-bucket-in-use.md)
 1. [Tests of unsent bodies, and of the cluster, could fail after a stall](bugs/fixed/tests-after-a-stall.md)
 1. [Tests took a server with no processor for one that hangs](bugs/fixed/tests-counted-starved-time.md)
 1. [Tests failed because the machine was slow, or stood still](bugs/fixed/tests-on-a-slow-machine.md)

@@ -78,7 +78,7 @@ func (s *scene) trap(n int) *trap {
 	return t
 }
 
-// isCommitterGettingReady reports whether the caller is a committer that has no entry of the scene yet. To hold
+// isCommitterGettingReady reports whether the caller is the read-back of a committer that has no entry of the scene yet. To hold
 // it would hold no request: that would pass its last check, or not, in a race with the event.
 func (s *scene) isCommitterGettingReady() bool {
 	for repo := range s.submitted.Range {
@@ -86,7 +86,7 @@ func (s *scene) isCommitterGettingReady() bool {
 			return false
 		}
 	}
-	return strings.Contains(string(debug.Stack()), "/internal/log/commit.")
+	return strings.Contains(string(debug.Stack()), "commit.(*readRecords).")
 }
 
 // afterItsWrite holds the bucket's answer to the swap that commits the request's deletion.

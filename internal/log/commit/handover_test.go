@@ -138,9 +138,9 @@ func TestFirstSwapsReadBackRunsBesideItsCheck(t *testing.T) {
 		inWorld(t, 1, func(w *world) {
 			a := w.servers[0]
 			must(bucket.Write(w.Context(), w.bucket, idKey, []byte("ours")))
-			pinned := bucket.NewPinned(a.config.Bucket)
+			pinned := bucket.NewPinned(a.bucket.now())
 			pinned.Pin(idKey, "ours")
-			a.config.Bucket = pinned
+			a.bucket.use(pinned)
 			file := a.write(wal.KindPack)
 			must(0, w.bucket.Delete(w.Context(), map[string]string{"nothing": "none", "the file": file.Key, "the store": idKey}[lost]))
 			ctx, cancel := context.WithTimeout(w.Context(), time.Second)

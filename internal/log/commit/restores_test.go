@@ -151,7 +151,7 @@ func (o *operator) recentHead() Head {
 
 // act does one thing that a server might.
 func (o *operator) act(ctx context.Context, s *server) {
-	store, head := s.config.Bucket, o.recentHead()
+	store, head := s.bucket.now(), o.recentHead()
 	switch o.roll(12) {
 	case 0, 1:
 		s.Submit(ctx, testRepo, newPush(100, new(wal.Key)), head)
@@ -182,7 +182,7 @@ func (o *operator) play() {
 	var load sync.WaitGroup
 	for i, s := range o.w.servers {
 		s.peerless.Store(true)
-		s.config.Bucket = o.client()
+		s.bucket.use(o.client())
 		load.Go(func() {
 			for clock.Sleep(ctx, o.upTo(time.Duration(2+4*i)*writeTime)) {
 				load.Go(func() { o.act(ctx, s) })
@@ -408,12 +408,12 @@ func (s *server) forgetEveryOther() {
 		reads = map[string]int{}
 	)
 	s.w.bucket.KeepTags(true)
-	s.config.Bucket = forgetful{s.config.Bucket, func(key string) bool {
+	s.bucket.use(forgetful{s.bucket.now(), func(key string) bool {
 		mu.Lock()
 		defer mu.Unlock()
 		reads[key]++
 		return reads[key]%2 == 1
-	}}
+	}})
 }
 
 // pushPackInTime gives a push with a pack as long as its receiver would.
@@ -455,7 +455,7 @@ func TestManyPushesLandThoughHalfOfAllReadsLackMetadata(t *testing.T) {
 			pushes sync.WaitGroup
 		)
 		w.bucket.KeepTags(true)
-		a.config.Bucket = forgetful{a.config.Bucket, func(string) bool { return rand.IntN(2) == 0 }}
+		a.bucket.use(forgetful{a.bucket.now(), func(string) bool { return rand.IntN(2) == 0 }})
 		for range 300 {
 			pushes.Go(func() {
 				if a.pushPackInTime() != nil {

@@ -54,11 +54,11 @@ func TestAttemptThatWasGivenUpAndLandsBetweenTwoRestoresLosesNoFile(t *testing.T
 				a.submit(newProposal())
 				time.Sleep(2 * linger)
 				awaitListing()
-				a.config.Bucket = retrying{a.config.Bucket, func(key string, body []byte) {
+				a.bucket.use(retrying{a.bucket.now(), func(key string, body []byte) {
 					if held == "" && wal.KindOf(key) == kind {
 						held, data = key, body
 					}
-				}}
+				}})
 				a.fault = func(ctx context.Context, call buckettest.Call, apply func() error) error {
 					if call.Op != buckettest.Swap {
 						return apply()
@@ -112,7 +112,7 @@ func TestWritesThatTheirReceiverNamesOutlastRestoresAndLateAttempts(t *testing.T
 		switch head := o.recentHead(); o.roll(3) {
 		case 0:
 			var tag bucket.Tag
-			if pack, err := bucket.Write(ctx, s.config.Bucket, testRepo.NewKey(0, wal.KindPack), []byte("pack"), bucket.TagInto(&tag)); err == nil {
+			if pack, err := bucket.Write(ctx, s.bucket.now(), testRepo.NewKey(0, wal.KindPack), []byte("pack"), bucket.TagInto(&tag)); err == nil {
 				s.Submit(ctx, testRepo, proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: pack}, PackTag: tag}}), head)
 			}
 		case 1:
@@ -141,11 +141,11 @@ func withRestoresAndLateAttempts(t *testing.T, act func(*operator, context.Conte
 			for i, s := range w.servers {
 				store := o.client()
 				s.peerless.Store(true)
-				s.config.Bucket = retrying{store, func(key string, data []byte) {
+				s.bucket.use(retrying{store, func(key string, data []byte) {
 					if o.roll(2) == 0 {
 						time.AfterFunc(o.upTo(3*writeTime), func() { store.Put(w.Context(), key, bytes.NewReader(data), int64(len(data))) })
 					}
-				}}
+				}})
 				load.Go(func() {
 					for clock.Sleep(ctx, o.upTo(time.Duration(2+4*i)*writeTime)) {
 						load.Go(func() { act(o, ctx, s) })

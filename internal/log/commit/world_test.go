@@ -73,7 +73,8 @@ type server struct {
 	suspected        sync.Map
 	swaps            atomic.Int64
 	// fault, if set, stands between each call of the store and its effect.
-	fault buckettest.Hook
+	fault  buckettest.Hook
+	bucket replaceable
 }
 
 func newServer(w *world, name string) *server {
@@ -100,8 +101,9 @@ func newServer(w *world, name string) *server {
 		}
 		return apply()
 	})
+	s.bucket.use(store)
 	s.Service = New(Config{
-		Bucket: store, Peers: s, Watchdog: cluster.NewWatchdog(w.Context(), s), Log: slog.New(slog.DiscardHandler),
+		Bucket: &s.bucket, Peers: s, Watchdog: cluster.NewWatchdog(w.Context(), s), Log: slog.New(slog.DiscardHandler),
 		IdleBytes: 1 << 20, IdleAfter: time.Minute,
 		OnRecord: func(wal.Repo, string, []byte) {}, OnStored: func(string, []byte) {}, OnCommit: func(wal.Repo, Head, Added) {},
 		OnLink: func(wal.Repo, bucket.Link) {}, OnRival: func(wal.Repo, Head) {},
