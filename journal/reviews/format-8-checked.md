@@ -47,6 +47,29 @@ Leads that nobody followed:
 
 The first recorder and `kedge dev` drop `AWS_EC2_METADATA_DISABLED`, so some servers ran without it. By the code, a server of a local store asks no metadata service. `kedge dev` now sets it.
 
+## The last runs
+
+| run | build | result |
+|---|---|---|
+| The 241 scripts of earlier finds | f9a089c7, da077c74 | 240 held, and one lacked `kedge-lab`. Then all 241 held. That of the full clone has also passed on older builds, and its bug is open. |
+| First recorder, unchanged, seeds 9301 and 9302 | f9a089c7, da077c74 | Both passed. |
+| Second recorder, unchanged, seed 9303 | da077c74 | Passed. |
+| CI | 7be9d498 | Passed, in 27 minutes on a busy machine. |
+| CI | 247d8d8c | **Failed,** since a built program had been deleted from Go's cache, and was stopped. |
+| CI | da077c74 | **Failed** in two packages, by two older races in the tests: [the door's](../bugs/fixed/door-test-held-no-request.md) and [the committer's](../bugs/fixed/test-replaces-a-bucket-in-use.md). All else passed, in 24 minutes. |
+
+Only those tests and the journal have changed since. Both packages then passed, with and without the race detector. **There was no time for a whole run on the last commit.**
+The work was not reverted to 7be9d498, which has both races too, and would release format 8 with regressions that have since been fixed.
+
+## What the round has cost
+
+`kedge-lab bench --servers 3 --duration 20s`, which is the small scale, ran in turn on an idle machine of 32 cores. Each build used its own generator. Nothing failed.
+
+| | the loop's median, ms | its p99, ms | servers' cores | heap, MiB |
+|---|---|---|---|---|
+| 392d35b | 105.1, 106.1, 106.1 | 209, 215, 209 | 0.70, 0.74, 0.70 | 192, 262, 424 |
+| da077c74 | 107.2, 107.2, 107.2 | 207, 136, 153 | 0.80, 0.73, 0.75 | 455, 435, 446 |
+
 ## Tests that changed
 
 - **Put back after a second reader found them looser:** `TestCopyNeverGetsWorse`, `TestEachRepositoryIsWholeByItself` and `TestNoRefIsTakenForAFullerName`.
