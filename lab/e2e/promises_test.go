@@ -184,3 +184,18 @@ func TestRevocationEndsAnAnswerThatHasBegun(t *testing.T) {
 	size, _ := io.Copy(io.Discard, answer.Body)
 	knownbug.ShowsIf(t, "revoked-answer-is-finished", size == 32<<20, "the whole file came")
 }
+
+func TestInvalidRequestsKeyKeepsItsAnswer(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	create := func(field string) int {
+		body := strings.NewReader(fmt.Sprintf(`{%q: "main", "message": "m", "files": [{"path": "f", "content": "2"}]}`, field))
+		status, _ := s.Do(http.MethodPost, "/api/v1/repos/acme/web/commits", c.Token, body, "Idempotency-Key", "k")
+		return status
+	}
+	if status := create("brunch"); status != http.StatusBadRequest {
+		t.Fatalf("a bad field got %d", status)
+	}
+	knownbug.ShowsIf(t, "key-forgets-some-refusals", create("branch") == http.StatusCreated, "the key got a second answer")
+}
