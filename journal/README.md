@@ -363,11 +363,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Security
 
-1. [A change that is on its way to the log applies though its token has been revoked](bugs/open/change-outruns-a-revocation.md)
+1. [A change that is on its way to the log applies though its token has been revoked](bugs/open/change-outruns-a-revocation.md) (partly fixed)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
 1. [A rescue takes a deleted repository's ref table for its own](bugs/open/rescue-takes-a-predecessors-table.md)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
-1. [A server whose clock is slow admits a token that has expired](bugs/open/slow-clock-admits-an-expired-token.md)
 
 #### Crash or hang
 
@@ -384,6 +383,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/open/damaged-revocations-need-a-restart.md) (partly fixed)
+1. [A fast clock ends tokens early](bugs/open/fast-clock-refuses-a-good-token.md)
 1. [A push fails for an LFS object that its pusher had uploaded to the free name](bugs/open/free-names-upload-is-wanted-again.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md)
@@ -771,6 +771,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge repo gc` left a secret in a fork that had inherited it](bugs/fixed/secret-stays-in-fork.md)
 1. [A tag could take the place of a protected branch](bugs/fixed/shadowed-branch.md)
 1. [A mirror published the slices of a killed pass](bugs/fixed/slices-publish-a-shed-history.md)
+1. [A server whose clock was slow admitted a token that had expired](bugs/fixed/slow-clock-admits-an-expired-token.md)
 1. [A token that an older build had narrowed to the view `refs*` listed more than its parent](bugs/fixed/star-widens-an-older-token.md)
 1. [One token could pile up stops of LFS uploads, which each of its batches then listed](bugs/fixed/stops-pile-up.md)
 1. [`--push --only` sent a history to a stranger whose HEAD was unborn](bugs/fixed/stranger-with-no-default-branch.md)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/server"
@@ -183,7 +184,6 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	if config.Keys, err = auth.ParseKeys(c.Secret); err != nil {
 		return err
 	}
-	config.Keys.Now = config.Now
 	if c.PreviousSecret != "" {
 		if config.PreviousKeys, err = auth.ParseKeys(c.PreviousSecret); err != nil {
 			return err
@@ -212,6 +212,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	}
 	defer store.Close()
 	config.Bucket = store
+	config.Keys.Now = bucket.LaterClock(store, config.Now)
 	config.BucketAddress = store.Address()
 	if err := c.serveProfiles(config.Log); err != nil {
 		return err

@@ -167,6 +167,10 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if done.Unheard > 0 {
+			return c.print(done, "Revoked. Every server will refuse it within %d s. Some have not confirmed it, so a change that it has already sent may still apply",
+				done.BindsWithinSeconds)
+		}
 		return c.print(done, "Revoked. Every server will refuse it within %d s", done.BindsWithinSeconds)
 	})
 }

@@ -331,7 +331,7 @@ func (s *server) assemble(others peers) {
 	s.revoked = revocation.New(revocations)
 
 	s.uploadPack = upload.NewServer(s.cache.TempDir(), s.memoBytes())
-	s.gate = &access.Gate{Keys: s.Keys, PreviousKeys: s.PreviousKeys, Replicas: s.replicas, Revoked: s.revoked.Check}
+	s.gate = &access.Gate{Keys: s.Keys, PreviousKeys: s.PreviousKeys, Replicas: s.replicas, Revoked: s.revoked.Check, InFlight: &s.revoked.InFlight}
 	s.gate.Spellings = spelling.New(s.bucket, s.replicas, s.Log)
 	s.gate.Lander = land.New(land.Config{
 		Replicas: s.replicas, Limits: s.Limits, Now: s.Now, Log: s.Log, Metrics: s.metrics,

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -162,11 +164,62 @@ func TestChangeOnItsWayToTheStoreDoesNotOutliveARevocation(t *testing.T) {
 	knownbug.ShowsIf(t, "change-outruns-a-revocation", status == http.StatusOK, "the commit was made after its token had been revoked")
 }
 
+func TestRevocationIsNotConfirmedWhileAChangeOfItsTokenIsInFlight(t *testing.T) {
+	changes := map[string]string{
+		"commits": `{"branch": "other", "message": "m", "files": [{"path": "g", "content": "2"}]}`,
+		"merges":  `{"target": "main", "source": "topic"}`,
+	}
+	for route, body := range changes {
+		t.Run(route, func(t *testing.T) {
+			c := start(t, config{Servers: 2})
+			token := c.Mint(auth.Grant{})
+			r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
+			r.Commit(files{"f": "2"})
+			r.Git("push", c.Servers[1].Remote("acme/web"), "main:topic")
+			held := c.Fault("hold,ops=swap,key=index/acme/web")
+			var sending sync.WaitGroup
+			sending.Go(func() {
+				c.Servers[1].Do(http.MethodPost, "/api/v1/repos/acme/web/"+route, token, strings.NewReader(body))
+			})
+			held.Await(1)
+			isConfirmed := func(token string) bool {
+				return !strings.Contains(administer(t, c, "token", "revoke", token), "may still apply")
+			}
+			if !isConfirmed(c.Mint(auth.Grant{})) {
+				t.Error("another token's revocation waited for the change")
+			}
+			if isConfirmed(token) {
+				t.Error("the revocation was confirmed while the change could still apply")
+			}
+			held.End()
+			sending.Wait()
+			if !isConfirmed(token) {
+				t.Error("the revocation is not confirmed though the change has ended")
+			}
+		})
+	}
+}
+
 func TestSlowClockAdmitsNoExpiredToken(t *testing.T) {
 	c := start(t, config{Flags: []string{"--dev", "--clock-skew=-26h"}})
-	seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
-	status, _ := c.Servers[0].Do(http.MethodGet, "/api/v1/repos/acme/web", c.Mint(auth.Grant{Expires: time.Now().Add(-time.Hour)}), nil)
-	knownbug.ShowsIf(t, "slow-clock-admits-an-expired-token", status == http.StatusOK, "the token is accepted an hour after it expired")
+	s := c.Servers[0]
+	if status, _ := s.Do(http.MethodGet, "/api/v1/tokens/self", c.Mint(auth.Grant{Expires: time.Now().Add(-time.Hour)}), nil); status != http.StatusUnauthorized {
+		t.Errorf("a token gets %d an hour after it expired", status)
+	}
+	var minted struct{ Token string }
+	_, answer := s.Do(http.MethodPost, "/api/v1/tokens", c.Token, strings.NewReader(`{"ttl_seconds": 600}`))
+	if err := json.Unmarshal([]byte(answer), &minted); err != nil {
+		t.Fatal(err)
+	}
+	if status, answer := s.Do(http.MethodGet, "/api/v1/tokens/self", minted.Token, nil); status != http.StatusOK {
+		t.Errorf("a token that the server has just minted gets %d %s", status, answer)
+	}
+}
+
+func TestFastClockRefusesNoGoodToken(t *testing.T) {
+	c := start(t, config{Flags: []string{"--dev", "--clock-skew=10m"}})
+	_, answer := c.Servers[0].Do(http.MethodGet, "/api/v1/tokens/self", c.Mint(auth.Grant{Expires: time.Now().Add(9 * time.Minute)}), nil)
+	knownbug.ShowsIf(t, "fast-clock-refuses-a-good-token", strings.Contains(answer, "token expired"), "the token is refused before its time")
 }
 
 func TestRevocationEndsAnAnswerThatHasBegun(t *testing.T) {

@@ -35,6 +35,7 @@ type Driver struct {
 var (
 	_ retry.Driver             = (*Driver)(nil)
 	_ bucket.ConnectionChecker = (*Driver)(nil)
+	_ bucket.Clock             = (*Driver)(nil)
 )
 
 // Close drops idle connections.

@@ -51,6 +51,7 @@ type transport struct {
 	// usedUp counts the connections that their checks have used up in turn, since a request was last answered on a checked one.
 	// Those that were open together count once. It outlasts a request, which on a slow store has no time for [maxUsedUp].
 	usedUp atomic.Int64
+	clock  storeClock
 }
 
 func newTransport(settings aws.Config) *transport {
@@ -93,6 +94,9 @@ type sender struct {
 
 func (t sender) Do(req *http.Request) (*http.Response, error) {
 	resp, err := t.send(req)
+	if err == nil {
+		t.clock.note(resp.Header)
+	}
 	return checkedReply(req, resp, err)
 }
 

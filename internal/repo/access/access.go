@@ -81,6 +81,8 @@ type Gate struct {
 	Replicas *propose.Set
 	// Revoked fails for a token that is revoked, or may be. It may be nil.
 	Revoked func(context.Context, *auth.Grant) error
+	// InFlight may be nil.
+	InFlight *InFlight
 	// PreviousKeys has the secrets that were replaced. It may be nil.
 	PreviousKeys *auth.Keys
 	// Limits may be nil.

@@ -31,6 +31,7 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 	if err != nil {
 		return land.Result{}, c.copies().unlessCopiedPromptly(ctx, c.copies().sendingOfLanding(r), err)
 	}
+	defer c.door.gate.InFlight.begin(c.door.token)()
 	r = c.bound(r)
 	r.Grant, r.Administers = c.Grant, c.administers()
 	r.Accounts = AccountsOf(c.Grant)

@@ -58,7 +58,7 @@ type Revocation struct {
 // Revoked says that a revocation is durable, and when it takes effect.
 type Revoked struct {
 	Position wal.Position `json:"position"`
-	// Unheard counts the known servers that did not confirm it. It takes effect on
+	// Unheard counts the known servers that did not confirm it, or still have a change of the token in flight. It takes effect on
 	// those, and on any that are not known, within BindsWithinSeconds.
 	Unheard            int `json:"servers_unheard"`
 	BindsWithinSeconds int `json:"binds_within_seconds"`
@@ -79,7 +79,7 @@ func mintToken(x *exchange) error {
 		Subject: request.Subject, Agent: request.Agent, Repos: request.Repos, Access: request.Access, Checks: request.Checks,
 		RefPrefixes: request.RefPrefixes, View: request.View, NoCreate: request.NoCreate, Expires: request.Expires.Truncate(time.Second),
 	}
-	switch now := x.Now().Unix(); {
+	switch now := x.Gate.Keys.Now().Unix(); {
 	case request.TTLSeconds < 0, request.TTLSeconds > 0 && !want.Expires.IsZero():
 		return invalid("give expires or a positive ttl_seconds, not both")
 	case request.TTLSeconds > 0:

@@ -40,6 +40,14 @@ func (l *List) notify() int {
 	return n.unheard
 }
 
+// confirm succeeds once this server refuses all that the list has revoked, and has no change of theirs in flight.
+func (l *List) confirm(ctx context.Context) error {
+	if err := l.refresh(ctx, time.Now()); err != nil {
+		return err
+	}
+	return l.InFlight.Await(ctx, l.Check)
+}
+
 func (l *List) notifyAll(ctx context.Context) int {
 	var (
 		group   errgroup.Group
@@ -56,7 +64,7 @@ func (l *List) notifyAll(ctx context.Context) int {
 			return nil
 		})
 	}
-	ask(func(ctx context.Context) error { return l.refresh(ctx, time.Now()) })
+	ask(l.confirm)
 	if peers := l.config.Peers; peers != nil {
 		for _, m := range peers.Members() {
 			if m != peers.Self() {

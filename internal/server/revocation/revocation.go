@@ -64,6 +64,9 @@ type Config struct {
 
 // A List is one server's knowledge of what is revoked.
 type List struct {
+	// InFlight is for the server's gate to fill.
+	InFlight access.InFlight
+
 	config Config
 	cached cachedList
 	// readLock lets one read run at a time, and guards head, the index that was last read.
@@ -97,7 +100,7 @@ func New(config Config) *List {
 	}
 	if config.Peers != nil {
 		config.Peers.Handle(refreshCall, func(ctx context.Context, _ cluster.Member, _ []byte) ([]byte, error) {
-			return nil, l.refresh(ctx, time.Now())
+			return nil, l.confirm(ctx)
 		})
 	}
 	l.refreshSoon()
