@@ -97,9 +97,7 @@ func TestCopyKeepsARevocationsKeyUntilItsTokenHasExpired(t *testing.T) {
 	for key := range keysOf(from, "revoked/") {
 		must(0, from.Delete(t.Context(), key))
 	}
-	if pruneDespiteLosses(t, c) == nil {
-		t.Error("a pass does not report the loss")
-	}
+	_ = pruneDespiteLosses(t, c, lostEmptyKeys)
 	if left := keysOf(to, "revoked/"); len(left) != 1 || left[expired] != "" {
 		t.Errorf("the copy has %v, want only the key of the token that has not expired", left)
 	}

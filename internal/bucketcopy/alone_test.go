@@ -62,9 +62,14 @@ func TestEachRepositoryIsWholeByItself(t *testing.T) {
 					must(0, from.Delete(t.Context(), key))
 				}
 			}
-			if err := pruneDespiteLosses(t, open(t, from, to)); (err == nil) != (passesVerify(t, from) && !hasSignposts(to)) {
-				t.Errorf("a pass of %s gives %v; want a failure only for the loss of a membership or an empty key", repo, err)
+			loss := lostNothing
+			if !passesVerify(t, from) { // A fork lacks its membership.
+				loss = lostFiles
+			} else if hasSignposts(whole, repo) {
+				loss = lostEmptyKeys
 			}
+			t.Log("a pass of", repo)
+			_ = pruneDespiteLosses(t, open(t, from, to), loss)
 			wantSame(t, factsOf(t, to), want)
 			if repo == "fay/web" {
 				s := serve(t, to)
@@ -76,7 +81,7 @@ func TestEachRepositoryIsWholeByItself(t *testing.T) {
 				continue
 			}
 			to = buckettest.NewMemory()
-			_ = pruneDespiteLosses(t, open(t, from, to))
+			_ = pruneDespiteLosses(t, open(t, from, to), loss)
 			if len(keysOf(to, fork.ListPrefix+"acme/web/bob/web")) != 1 || len(keysOf(to, wal.ExpiryPrefix)) != 1 {
 				t.Errorf("the copy has %v, want keys that list the fork and end its lifetime", keysOf(to, ""))
 			}
@@ -99,9 +104,7 @@ func TestWaitingLandingIsCopiedWithItsMarker(t *testing.T) {
 	from := source.bucket.Copy()
 	markers := slices.Collect(maps.Keys(keysOf(from, wal.HookPrefix)))
 	must(0, from.Delete(t.Context(), markers...))
-	if pruneDespiteLosses(t, open(t, from, to)) == nil {
-		t.Error("a pass does not report the loss")
-	}
+	_ = pruneDespiteLosses(t, open(t, from, to), lostEmptyKeys)
 	if got := slices.Collect(maps.Keys(keysOf(to, wal.HookPrefix))); len(got) != 1 || !slices.Equal(got, markers) {
 		t.Errorf("the copy has the markers %v, want %v", got, markers)
 	}
@@ -114,6 +117,13 @@ func TestWaitingLandingIsCopiedWithItsMarker(t *testing.T) {
 	}
 }
 
-func hasSignposts(b *buckettest.Memory) bool {
-	return len(keysOf(b, wal.HookPrefix))+len(keysOf(b, wal.ExpiryPrefix)) > 0
+func hasSignposts(b *buckettest.Memory, repo string) bool {
+	for _, prefix := range []string{wal.HookPrefix, wal.ExpiryPrefix, wal.ErasedPrefix} {
+		for key := range keysOf(b, prefix) {
+			if strings.Contains(key, repo) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -139,7 +139,7 @@ func TestPassReportsTheLossOfAnEmptyKey(t *testing.T) {
 				from, to := whole.Copy(), first.Copy()
 				must(0, from.Delete(t.Context(), key))
 				c := open(t, from, to)
-				_, named, _ := strings.Cut(fmt.Sprint(pruneDespiteLosses(t, c)), "take-back COPY SOURCE ")
+				_, named, _ := strings.Cut(fmt.Sprint(pruneDespiteLosses(t, c, lostEmptyKeys)), "take-back COPY SOURCE ")
 				if named == "" {
 					t.Fatal("a pass does not say how to put it back")
 				}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -98,14 +99,21 @@ func prune(t *testing.T, c *bucketcopy.Copier) (deleted int64) {
 	return deleted
 }
 
-// pruneDespiteLosses is for a source that has lost files. Nothing else may fail.
-func pruneDespiteLosses(t *testing.T, c *bucketcopy.Copier) (err error) {
+// What a pass says of each kind of loss.
+var (
+	lostNothing   = regexp.MustCompile(`^<nil>$`)
+	lostFiles     = regexp.MustCompile(`^the source has lost or damaged files `)
+	lostEmptyKeys = regexp.MustCompile(`^the source has lost \d+ empty keys `)
+)
+
+// pruneDespiteLosses wants every pass to copy everything, and to report that kind of loss.
+func pruneDespiteLosses(t *testing.T, c *bucketcopy.Copier, loss *regexp.Regexp) (err error) {
 	t.Helper()
 	for range 3 {
 		asOf := c.AsOf()
 		_, err = c.Pass(t.Context())
-		if !c.AsOf().After(asOf) || (err != nil && !strings.HasPrefix(err.Error(), "the source has lost ")) {
-			t.Fatalf("a pass gives %v, want it to copy everything", err)
+		if !c.AsOf().After(asOf) || !loss.MatchString(fmt.Sprint(err)) {
+			t.Fatalf("a pass gives %v, want it to copy everything, and to match %s", err, loss)
 		}
 		must(c.Prune(t.Context()))
 	}
