@@ -190,6 +190,20 @@ func (l Line) MayHaveBeen(other Line) (origins []Incarnation) {
 	return origins
 }
 
+// MayHaveForgottenParentOf reports whether the self that a related line was forked from can be one that this line lacks.
+// Otherwise, unless the line has it, it came of another undelete of the same deletion.
+func (l Line) MayHaveForgottenParentOf(fork Line) bool {
+	parent, _ := ParentIn(fork.lineage[1:])
+	least := uint64(parent.Through)
+	if len(fork.Repos[0]) == 1 { // All its gap was its parent's.
+		least += fork.gap
+	}
+	// A build that dropped the parent would have dropped its earlier selves too, unless they had LFS objects.
+	return l.gap > least && !slices.ContainsFunc(l.lineage, func(a Ancestor) bool {
+		return a.Uploads == 0 && a.LFS.Folder == 0 && len(a.Unfinished) == 0 && slices.Contains(fork.Repos[1][1:], a.Incarnation)
+	})
+}
+
 // hasRoomFor reports whether a self's deletion can be a part of the gap.
 func (l Line) hasRoomFor(self Incarnation) bool { return uint64(self.Born) < l.gap }
 

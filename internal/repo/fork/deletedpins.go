@@ -42,16 +42,24 @@ func (s *Service) unpinnedOfDeleted(ctx context.Context, snap *replica.Snapshot,
 	if unpinned, err := s.notKept(ctx, wanted, d.Fork.Pins, snap.Repo, read); err != nil || len(d.Fork.Pins) > 0 {
 		return unpinned, err
 	}
-	// A hold of format 4 ends once a later repository of the name has pins. Those then keep whatever the name uses.
-	var pins []wal.Membership
+	pins, err := s.inPlaceOfHolds(ctx, snap.Repo, wanted)
+	if err != nil {
+		return nil, err
+	}
+	return s.notKept(ctx, wanted, pins, snap.Repo, read)
+}
+
+// inPlaceOfHolds returns the memberships that may keep the files of a deleted fork of format 4.
+// Its hold ends once a later repository of the name has pins. Those then keep whatever the name uses.
+func (s *Service) inPlaceOfHolds(ctx context.Context, name wal.Repo, wanted usage) (pins []wal.Membership, _ error) {
 	for owner := range wanted {
-		more, err := s.membershipsOf(ctx, snap.Repo, owner)
+		more, err := s.membershipsOf(ctx, name, owner)
 		if err != nil {
 			return nil, err
 		}
 		pins = append(pins, more...)
 	}
-	return s.notKept(ctx, wanted, pins, snap.Repo, read)
+	return pins, nil
 }
 
 // membershipsOf finds those that a name has in an owner's pins, even if its log has forgotten them.

@@ -257,6 +257,11 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 	wanted := usageOf(append(keysOf(d.Fork), wal.DerivedKeys(d.Derived)...), d.Ancestors)
 	own, sourcePins := wanted[snap.Repo], d.Pins
 	delete(wanted, snap.Repo)
+	if f.deleted != 0 && len(sourcePins) == 0 {
+		if sourcePins, err = f.inPlaceOfHolds(ctx, snap.Repo, wanted); err != nil {
+			return d, err
+		}
+	}
 	d.Pins, err = f.secure(ctx, holder, wanted, sourcePins, snap.Repo)
 	if err == nil && len(own.Keys) > 0 {
 		if d.own, err = (pinner{Service: f.Service, owner: f.parent, fork: holder, source: snap}).pin(ctx, own); err == nil {

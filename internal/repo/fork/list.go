@@ -277,7 +277,7 @@ func (s forkList) readListed(ctx context.Context, parent *Kin, repo wal.Repo) (l
 		}
 		kinship, forks, err := parent.Judge(ctx, snap, snap.Line())
 		from, _ := wal.ParentIn(snap.Descent.Ancestors)
-		if kinship == wal.Related && forks == 1 && (parent.line.Gapped() || parent.line.Repos[0].Was(from.Incarnation)) {
+		if kinship == wal.Related && forks == 1 && (parent.line.Repos[0].Was(from.Incarnation) || parent.line.MayHaveForgottenParentOf(snap.Line())) {
 			l = Listed{Name: repo, Position: snap.Position, ParentPosition: from.Through, LifetimeSeconds: snap.Descent.LifetimeSeconds}
 		}
 		return err

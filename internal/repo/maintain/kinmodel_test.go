@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
@@ -49,6 +48,8 @@ type self struct {
 	deletedByFormat4 bool
 	// lfs has objects that it must serve.
 	lfs []string
+	// remembered is the selves that it came from, but for those that an old program has forgotten.
+	remembered []forebear
 }
 
 // was reports whether the repository had another self's name then, or has had it since.
@@ -102,8 +103,6 @@ type saga struct {
 	// backup, unless nil, is the bucket's copy. Old, unless nil, takes the steps in place of the server.
 	backup *buckettest.Memory
 	old    *oldProgram
-	// isGapped says that an old program has forked or undeleted an undeleted repository, and so may have forgotten a part of its lineage.
-	isGapped bool
 }
 
 // newSaga returns one whose server has yet to be started.
@@ -207,7 +206,7 @@ func (g *saga) derive(from *self, name wal.Repo) {
 	r.banned = union(from.banned, g.bans[from.name], g.bans[name])
 	g.made++
 	r.born, r.earlier, r.parent = g.made, from, from.parent
-	r.lfs = from.lfs
+	r.lfs, r.remembered = from.lfs, from.remember(g.old != nil)
 	if from.deletedByFormat4 && g.last[from.name] != from {
 		r.past = nil
 	}
@@ -217,7 +216,6 @@ func (g *saga) derive(from *self, name wal.Repo) {
 	}
 	if g.old != nil {
 		g.old.derive(from, name)
-		g.isGapped = g.isGapped || from.earlier != nil
 		g.selves, g.ever, g.last[name] = append(g.selves, r), append(g.ever, r), r
 		return
 	}
@@ -267,93 +265,10 @@ func (g *saga) erase(may func(*self) bool) {
 			return false
 		}
 		if time.Since(r.deletedAt) < g.retain && !may(r) {
-			if now := g.living(r.name); r.deletedByFormat4 && now != nil && now.earlier == r {
-				knownbug.ShowsIf(g.T, "undelete-forgets-a-deletion-of-format-4", true, "the log no longer has the deletion")
-			}
 			g.Fatalf("%s, deleted at %d, was erased within its window, after %v", r.name, r.deleted, time.Since(r.deletedAt))
 		}
 		return true
 	})
-}
-
-func (g *saga) purge(name wal.Repo) {
-	root, secret := g.last[name], pick(g, g.secrets)
-	if root == nil {
-		return
-	}
-	id := secret.id()
-	ids := map[git.ID]bool{id: true}
-	g.Logf("purge %.8s from %s", id, name)
-	isKin := func(r *self) bool { return r.name == name || slices.Contains(r.line, root.line[0]) }
-	inUse := false
-	for _, r := range g.where(func(r *self) bool { return isKin(r) && r.deleted == 0 && r.refs["topic"].reaches(ids) }) {
-		if g.dice.IntN(8) == 0 {
-			inUse = true
-		} else {
-			must(0, g.move(r, "topic", nil))
-		}
-	}
-	var wholes []wal.Repo
-	for _, other := range sagaNames {
-		if r := g.present(other); other == name || (r != nil && isKin(r)) || root.cameFrom(g.last[other]) {
-			wholes = append(wholes, other)
-		}
-	}
-	request := PurgeRequest{Objects: []git.ID{id}, ForgetDeleted: true, Repos: []string{"*"}}
-	report, err := g.purgeAmidFaults(name, request)
-	if errors.Is(err, ErrInUse) != inUse || (err != nil && !inUse) {
-		g.Fatalf("the purge ended with %v; is the secret in use: %v", err, inUse)
-	} else if inUse {
-		g.tally["purges refused"]++
-		return
-	}
-	for _, u := range report.Unreached {
-		isLeftKin := func(r *self) bool { return isKin(r) && r.had[id] && r.name == u.Repo }
-		if g.isGapped && u.Reason == errOutsiderHas.Error() && len(g.where(isLeftKin)) > 0 {
-			g.Skip("the purge has reported kin that no lineage shows, as docs/purge.md says; the model cannot tell which it has changed")
-		}
-	}
-	g.erase(func(r *self) bool { return isKin(r) && r.had[id] })
-	for _, name := range wholes {
-		g.bans[name] = union(g.bans[name], ids)
-	}
-	var holders []wal.Repo
-	for _, r := range g.selves {
-		if isKin(r) {
-			r.banned, r.had[id] = union(r.banned, ids), false
-		} else if r.had[id] {
-			holders = append(holders, r.names...)
-		}
-	}
-	g.checkReport(report, secret, holders, root.names)
-	if again, err := g.on(name).tryPurge(g.Context(), request); err != nil || !slices.Equal(again.Unreached, report.Unreached) {
-		g.Fatalf("the first run had not reached %v, and the second %v: %v", report.Unreached, again.Unreached, err)
-	}
-	if g.backup != nil {
-		g.checkCopy(secret, isKin)
-	}
-	for _, r := range g.where(isKin) {
-		if r.deleted == 0 && g.on(r.name).stores(id) {
-			g.Fatalf("%s still stores the secret", r.name)
-		}
-	}
-}
-
-// checkReport is given the names through which strangers may have the secret, and those of the purged repository and its ancestors.
-func (g *saga) checkReport(report PurgeReport, secret object, holders, own []wal.Repo) {
-	g.tally[fmt.Sprint("purges complete: ", len(report.Unreached) == 0)]++
-	for _, u := range report.Unreached {
-		if !slices.Contains(holders, u.Repo) || !strings.Contains(u.Reason, "; purge ") || strings.Contains(u.Reason, "purge again") {
-			g.Fatalf("only %v may have the secret, and the report is %+v", holders, report)
-		}
-	}
-	for _, key := range g.keysWithPartOf(secret) {
-		owner := wal.OwnerOf(key)
-		isTold := slices.ContainsFunc(report.Unreached, func(u Unreached) bool { return u.Repo == owner })
-		if !isTold && (slices.Contains(report.Purged, owner) || slices.Contains(own, owner)) {
-			g.Fatalf("the secret is still in %s, and the report is %+v", key, report)
-		}
-	}
 }
 
 // checkKept fails unless a repository has its refs, and for the window each earlier value, with every object under it that reaches no ban.
@@ -392,12 +307,6 @@ func (g *saga) checkKept(r *self) {
 			got = append(got, fork.Name)
 		}
 		slices.Sort(want)
-		isTwinsFork := func(f *self) bool {
-			return f.deleted == 0 && f.parent != nil && f.parent.line[0] == r.line[0] && !r.was(f.parent) && slices.Contains(got, f.name)
-		}
-		if g.isGapped && len(g.where(isTwinsFork)) > 0 {
-			knownbug.ShowsIf(g.T, "fork-of-a-forgotten-name-unlisted", true, "the list has a fork of another undelete of the same deletion")
-		}
 		if !slices.Equal(got, want) {
 			g.Fatalf("%s lists the forks %v; want %v", r.name, got, want)
 		}
@@ -441,7 +350,7 @@ func (g *saga) step() {
 			g.sweepAll()
 		}
 	default:
-		g.purge(name)
+		g.purge(name, pick(g, g.secrets))
 	}
 	g.erase(func(*self) bool { return false })
 	for _, r := range g.where(func(r *self) bool { return r.deleted == 0 }) {

@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -106,6 +107,31 @@ func (g *saga) prologue(p *oldProgram, format, n uint64) {
 			forgetPasts(format, before, now)
 		}
 	}
+}
+
+// A forebear is a self that was forked or undeleted.
+type forebear struct {
+	*self
+	isUndeleted bool
+}
+
+// remember returns the forebears of a fork or an undelete of the self. An old program's undelete forgot all earlier undeletes.
+func (r *self) remember(isOld bool) []forebear {
+	kept := slices.DeleteFunc(slices.Clone(r.remembered), func(f forebear) bool { return isOld && r.deleted != 0 && f.isUndeleted })
+	return append([]forebear{{r, r.deleted != 0}}, kept...)
+}
+
+// isShownToBeKinOf reports whether the self is, or remembers, one that another remembers having been.
+func (r *self) isShownToBeKinOf(other *self) bool {
+	for _, was := range append([]forebear{{other, true}}, other.remembered...) {
+		if !was.isUndeleted {
+			break
+		}
+		if r == was.self || slices.ContainsFunc(r.remembered, func(f forebear) bool { return f.self == was.self }) {
+			return true
+		}
+	}
+	return false
 }
 
 // forgetPasts drops the history that an old program did not keep when a name got its next repository.
