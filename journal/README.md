@@ -350,21 +350,19 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [A request can apply though another copy of it got 503](bugs/open/copy-applies-after-a-503.md)
 1. [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bugs/open/deepen-cuts-other-refs.md)
-1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/open/fork-of-a-forgotten-name-unlisted.md)
+1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/open/fork-of-a-forgotten-name-unlisted.md) (partly fixed)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
 1. [A key's repeat can get another answer after four kinds of refusal](bugs/open/key-forgets-some-refusals.md)
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
-1. [A rescue can give a ref the value of a refused push](bugs/open/rescue-guesses-a-ref.md)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
-1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md)
+1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md) (partly fixed)
 1. [In a `merge=union` file, a repeated landing can still be misjudged](bugs/open/union-misjudges-a-repeat.md) (partly fixed)
 
 #### Security
 
 1. [A change that is on its way to the log applies though its token has been revoked](bugs/open/change-outruns-a-revocation.md) (partly fixed)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
-1. [A rescue takes a deleted repository's ref table for its own](bugs/open/rescue-takes-a-predecessors-table.md)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
 
 #### Crash or hang
@@ -407,7 +405,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
-1. [A deletion of format 4 was forgotten within its window, at its undelete](bugs/open/undelete-forgets-a-deletion-of-format-4.md)
 1. [Protocol v0 cannot delete an idle branch through the active view](bugs/open/v0-cannot-delete-an-idle-branch.md) (partly fixed)
 1. [A zone that starts all at once has the store throttle everyone](bugs/open/zone-returns-at-once.md)
 
@@ -639,6 +636,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A squash or a rebase that was pushed again landed twice in a `merge=union` file](bugs/fixed/repeated-squash-doubles-a-line.md)
 1. [A mirror of `'*'` took a repository back from the mirror that had replaced it](bugs/fixed/replaced-mirror-takes-back.md)
 1. [A landing that was posted again was called rejected, though it had landed](bugs/fixed/reposted-landing-called-rejected.md)
+1. [A rescue can give a ref the value of a refused push](bugs/fixed/rescue-guesses-a-ref.md)
 1. [A rescue of a fork that had lost its first record found no objects](bugs/fixed/rescue-of-a-fork-finds-nothing.md)
 1. [An interrupted `kedge repo restore` advised a second run, which undid the first](bugs/fixed/restore-again-undoes-it.md)
 1. [A restore from a rehearsal takes a log beyond the backup's positions](bugs/fixed/restore-from-a-rehearsal-passes-the-copy.md)
@@ -762,6 +760,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A second purge exited 0 where the first had warned](bugs/fixed/repeated-purge-drops-its-warning.md)
 1. [Calls between servers could be recorded and replayed](bugs/fixed/replayed-call.md)
 1. [After a lost manifest, a rescue exported the branches of an earlier repository of the name](bugs/fixed/rescue-exports-a-predecessors-branches.md)
+1. [A rescue takes a deleted repository's ref table for its own](bugs/fixed/rescue-takes-a-predecessors-table.md)
 1. [A resumed import succeeded with its purge half done](bugs/fixed/resumed-import-skips-its-purge.md)
 1. [A revocation was confirmed and did nothing, and an early token could not be revoked](bugs/fixed/revocation-that-did-nothing.md)
 1. [`kedge token revoke` said "Revoked" of a token with something before it](bugs/fixed/revoke-takes-pasted-token-for-id.md)
@@ -992,6 +991,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A writer can push a tree that no client can check out](bugs/fixed/tree-that-cannot-be-checked-out.md)
 1. [Two copies of a deletion refused each other](bugs/fixed/twin-deletions-refuse-each-other.md)
 1. [Two servers with slow reads broke off pushes to the healthy ones](bugs/fixed/two-slow-committers.md)
+1. [A deletion of format 4 was forgotten within its window, at its undelete](bugs/fixed/undelete-forgets-a-deletion-of-format-4.md)
 1. [An undelete drops the history if its new name has a log, though it never had a repository](bugs/fixed/undelete-into-a-begun-log.md)
 1. [An undelete under a name that had been used left its history behind](bugs/fixed/undelete-to-a-used-name-drops-history.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)

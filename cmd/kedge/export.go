@@ -92,11 +92,11 @@ func (e incomplete) Error() string {
 		lines = append(lines, "left out: "+gap+", so some refs may be absent or have another value")
 	}
 	for _, name := range slices.Sorted(maps.Keys(e.Doubtful)) {
-		lines = append(lines, fmt.Sprintf("guessed: %s, which may be %s", name, strings.Join(e.Doubtful[name], " or ")))
+		lines = append(lines, fmt.Sprintf("unproven: %s, which may be %s", name, strings.Join(e.Doubtful[name], " or ")))
 	}
 	if e.Unproven > 0 {
-		lines = append(lines, fmt.Sprintf("left out: %d refs that may be those of an earlier repository of the name. They are in the export's file %[2]s. "+
-			"Delete the lines that are not this repository's, and run there: git update-ref --stdin < %[2]s", e.Unproven, admin.UnprovenFile))
+		lines = append(lines, fmt.Sprintf("left out: %d refs that may have the value of a refused push, or be those of an earlier repository of the name. "+
+			"They are in the export's file %[2]s. Compare that with a clone, correct it, and run there: git update-ref --stdin < %[2]s", e.Unproven, admin.UnprovenFile))
 	}
 	for _, oid := range e.LFSObjects {
 		lines = append(lines, "left out: LFS object "+oid+", which is damaged")

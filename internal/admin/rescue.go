@@ -30,7 +30,7 @@ type LeftOut struct {
 	Log []string `json:"log,omitempty"`
 	// Doubtful maps the refs whose values were guessed to all those that they may have. Zeros stand for no ref.
 	Doubtful map[string][]string `json:"doubtful,omitempty"`
-	// Unproven counts the refs that are only in [UnprovenFile], since they may be those of an earlier repository of the name.
+	// Unproven counts the refs that are only in [UnprovenFile], since their values are guesses, or they may be those of an earlier repository of the name.
 	Unproven int `json:"unproven,omitempty"`
 	// LFSObjects are damaged.
 	LFSObjects []string `json:"lfs_objects,omitempty"`
@@ -64,12 +64,12 @@ func Rescue(ctx context.Context, b bucket.Bucket, o ExportOptions, workDir strin
 
 func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
 	at := cmp.Or(x.At, remains.Position)
-	whole, broken, err := remains.Sort(ctx, at)
+	sorted, err := remains.Sort(ctx, at)
 	if err != nil {
 		return err
 	}
 	leftOut := &LeftOut{LostFiles: remains.LostFiles(), Refs: map[string]string{}, Log: remains.Gaps}
-	for _, ref := range broken {
+	for _, ref := range sorted.Broken {
 		leftOut.Refs[ref.Name] = ref.ID.String()
 	}
 	doubtful, keepers := remains.Doubtful(ctx, at)
@@ -77,13 +77,13 @@ func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
 	for name, values := range doubtful {
 		leftOut.Doubtful[name] = api.HexIDs(values)
 	}
-	whole = withKeepers(whole, keepers)
+	whole := withKeepers(sorted.Whole, keepers)
 	x.done = Exported{Repo: x.Repo, Dir: x.Dir, Position: at, Refs: len(whole), LeftOut: leftOut}
 	defaultBranch, _ := remains.DefaultBranchAt(at)
 	if err := x.create(ctx, defaultBranch, api.HexIDs(remains.Log.Banned.With(remains.BannedInDeleted()))); err != nil {
 		return err
 	}
-	unproven := remains.Unproven(ctx)
+	unproven := slices.Concat(sorted.Guessed, sorted.Unowned)
 	leftOut.Unproven = len(unproven)
 	if err := x.listUnproven(unproven); err != nil {
 		return err

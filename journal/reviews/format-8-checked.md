@@ -76,7 +76,7 @@ The work was not reverted to 7be9d498, which has both races too, and would relea
   The forced pass in another work folder is back too, and fails: it is [a regression](../bugs/fixed/push-mirror-has-no-record.md).
 - **Tightened in part:** the cost of a fork, the resting server and the folds. **Still looser:** [the quiet log](../bugs/open/handover-mends-a-record-late.md).
 - **The stored buckets** of formats 4 and 7 [no longer meet the default window](../bugs/fixed/old-bucket-outlived-its-window.md).
-- **Looser:** `pruneDespiteLosses` also accepts lost empty keys. The model of purges skips one kind of history that old formats began, and has two expected failures there.
+- **Looser:** `pruneDespiteLosses` also accepts lost empty keys. The model of purges skips one kind of history that old formats began, and has two expected failures there. Both have since been made strict.
 - A first draft of the test of what `gc` reads compared two sizes, and failed. Only its cap was kept.
 - **Not seen to fail:** the fleet as processes, the 30 events, the real command against a 307, the rescue of a fork under a reused name, and the tests of format 7's bucket. Four of upkeep's loans have no test of their own.
 - `costs-that-stay` and `waits-that-were-not-traced` still have no expected failure.

@@ -261,3 +261,39 @@ func TestLFSObjectsAreRescuedAndRepairedFromAFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestRescueMakesAGuessedRefOnlyWhenItIsTold(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	ann := seed(t, c, s.Remote("acme/web"), files{"a": "one"})
+	ann.Git("push", s.Remote("acme/web"), "main:in-the-lost-record")
+	ann.Git("switch", "-c", "later")
+	for i := range 4 {
+		ann.Commit(files{"b": fmt.Sprint(i)})
+		ann.Git("push", s.Remote("acme/web"), "later")
+	}
+	s.Kill()
+	store := buckettest.Open(t, c.Bucket, "test")
+	objects, err := bucket.ListAll(t.Context(), store, "data/acme/web/")
+	for i := 0; i < len(objects) && err == nil; i++ {
+		var data []byte
+		if data, _, err = store.Get(t.Context(), objects[i].Key, bucket.Absent); bytes.Contains(data, []byte("in-the-lost-record")) {
+			err = store.Delete(t.Context(), objects[i].Key)
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := filepath.Join(t.TempDir(), "web.git")
+	_, err = c.Kedge("export", "acme/web", dir, "--bucket", c.Bucket, "--work-dir", t.TempDir())
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 3 {
+		t.Fatalf("got %v, want status 3", err)
+	}
+	const advice = "git update-ref --stdin < unproven-refs"
+	checkSays(t, err.Error(), advice)
+	checkRef(t, ann, dir, "refs/heads/main", "main")
+	checkRef(t, ann, dir, "refs/heads/later", "")
+	ann.Git("-C", dir, "-c", "alias.advised=!"+advice, "advised")
+	ann.Git("-C", dir, "fsck", "--strict")
+	checkRef(t, ann, dir, "refs/heads/later", "later")
+}

@@ -103,22 +103,38 @@ func Restores(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor, foun
 	return slices.Equal(again.Link.Sums, lost[0].Link.Sums), nil
 }
 
-// Nameless counts the uploads of format 4 that have neither an object nor a note. While there are any, a catalog stays partial.
-func Nameless(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) (n int64, _ error) {
+// A Count compares the number of uploads that format 4 logged with the keys in the bucket.
+type Count struct {
+	// Nameless counts those that have neither an object nor a note. While there are any, a catalog stays partial.
+	Nameless int64
+	// Doubtful says that some key may be of an upload that was never counted, and so may make up for a lost one.
+	Doubtful bool
+}
+
+// CountFormat4 returns the zero Count unless the catalog is partial.
+func CountFormat4(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) (c Count, _ error) {
 	for _, a := range lineage {
 		if !lineage[0].LFS.Partial || a.Uploads == 0 {
 			continue
 		}
-		// A key with the stamp Born is a copy, and no upload.
-		keys, err := newReader(b, []wal.Ancestor{a}).listed(ctx, func(key wal.LFSKey) bool { return key.Format4 && key.Stamp != a.Born })
+		noted := map[wal.Position]bool{}
+		keys, err := newReader(b, []wal.Ancestor{a}).listed(ctx, func(key wal.LFSKey) bool {
+			isUpload := key.Format4 && key.Stamp != a.Born // A key with that stamp is a copy.
+			if isUpload && key.Note {
+				noted[key.Stamp] = true
+			}
+			return isUpload
+		})
 		if err != nil {
-			return 0, err
+			return Count{}, err
 		}
 		found := map[wal.LFSKey]bool{}
 		for _, key := range keys {
 			found[key] = true
 		}
-		n += max(0, a.Uploads-int64(len(found)))
+		c.Nameless += max(0, a.Uploads-int64(len(found)))
+		// Each upload that was counted had a note, and a stamp of its own.
+		c.Doubtful = c.Doubtful || int64(len(found)) > a.Uploads || len(noted) < len(found) || a.MayHaveForgottenUploads()
 	}
-	return n, nil
+	return c, nil
 }

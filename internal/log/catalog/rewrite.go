@@ -43,11 +43,11 @@ func Flush(ctx context.Context, b bucket.Bucket, s *wal.State) (wal.Entry, error
 func Replace(ctx context.Context, b bucket.Bucket, s *wal.State, keys []wal.LFSKey) (wal.Entry, error) {
 	keys = firstOfEach(s.LineageToPush()[0].LFS, slices.Clone(keys))
 	copies := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return !key.Format4 && key.Incarnation == s.NewLFSKey("").Incarnation })
-	nameless, err := Nameless(ctx, b, s.LineageToPush())
+	count, err := CountFormat4(ctx, b, s.LineageToPush())
 	if err != nil {
 		return wal.Entry{}, err
 	}
-	return rewrite(ctx, b, s, &wal.RewriteLFS{Complete: nameless == 0, Copies: copies}, keys)
+	return rewrite(ctx, b, s, &wal.RewriteLFS{Complete: count == Count{}, Copies: copies}, keys)
 }
 
 func rewrite(ctx context.Context, b bucket.Bucket, s *wal.State, r *wal.RewriteLFS, keys []wal.LFSKey) (wal.Entry, error) {

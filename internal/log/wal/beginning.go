@@ -25,6 +25,7 @@ func (r Repo) BegunKey() string { return r.key(0, Nonce{}, KindPage) }
 const ErasedPrefix = "erased/"
 
 // ErasedKey is an empty key, which a sweep writes before it takes a deleted repository's files. Nothing else would show that there is an index.
+// A name that is used again gets one too, which warns a rescue.
 func (r Repo) ErasedKey() string { return ErasedPrefix + string(r) }
 
 // FollowsEntries reports whether the proposal was prepared against a log that had some.

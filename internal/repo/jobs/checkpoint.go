@@ -61,6 +61,12 @@ type checkpointer struct {
 
 func (c checkpointer) install(without []string) (err error) {
 	s := c.state
+	// Without the manifest, nothing else is sure to tell a rescue that some tables are an earlier repository's.
+	if s.Life == wal.Alive && s.Log.Deleted > 0 && s.Base < s.Born {
+		if _, err := bucket.Write(c.ctx, c.Bucket, c.Repo.ErasedKey(), nil); err != nil {
+			return err
+		}
+	}
 	m := &wal.Manifest{Position: s.Position, Facts: s.Facts}
 	if m.Tables, err = c.flushRefs(without); err != nil {
 		return err

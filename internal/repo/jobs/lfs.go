@@ -106,15 +106,37 @@ func (j *Job) CompleteLFS(ctx context.Context, snap *replica.Snapshot) error {
 	} else if err != nil {
 		return err
 	}
-	nameless, err := catalog.Nameless(ctx, j.Bucket, snap.Lineage())
+	isComplete, err := j.namesAllLFS(ctx, snap, keys)
 	named := len(snap.LFS.Recent)
 	for _, table := range snap.LFS.Tables {
 		named += table.Len
 	}
-	if err != nil || (nameless > 0 && named >= len(keys)) { // A new table would say nothing new.
+	if err != nil || (!isComplete && named >= len(keys)) { // A new table would say nothing new.
 		return err
 	}
-	return j.ReplaceLFS(ctx, snap.State, keys)
+	e, err := catalog.Replace(ctx, j.Bucket, snap.State, keys)
+	if err != nil {
+		return err
+	}
+	e.RewriteLFS.Complete = isComplete
+	return j.Propose(ctx, snap.State, e)
+}
+
+// namesAllLFS reports whether a catalog of those keys would hide no loss from verify.
+func (j *Job) namesAllLFS(ctx context.Context, snap *replica.Snapshot, keys []wal.LFSKey) (bool, error) {
+	count, err := catalog.CountFormat4(ctx, j.Bucket, snap.Lineage())
+	if err != nil || count.Nameless > 0 {
+		return false, err
+	}
+	if !count.Doubtful || snap.Settings.ExternalLFS {
+		return true, nil
+	}
+	isNamed, all := map[string]bool{}, true
+	for _, key := range keys {
+		isNamed[key.OID] = true
+	}
+	err = j.EachLFSPointer(ctx, snap, snap.Incarnation(), func(oid string) { all = all && isNamed[oid] })
+	return all, err
 }
 
 // ReplaceLFS gives a living repository a catalog of those keys.

@@ -151,8 +151,8 @@ func TestRescueDoesNotBlameTheBucketForItsOwnDisk(t *testing.T) {
 		if !scratchtest.Replace(w, dir, scratch.HeapBytes, make([]byte, 64)) {
 			w.Fatal("the pack is not on the disk")
 		}
-		if whole, broken, err := remains.Sort(w.Context(), remains.Position); !errors.Is(err, scratch.ErrDamaged) {
-			w.Errorf("%v are whole, and %v are broken: %v", whole, broken, err)
+		if sorted, err := remains.Sort(w.Context(), remains.Position); !errors.Is(err, scratch.ErrDamaged) {
+			w.Errorf("the refs are %+v: %v", sorted, err)
 		}
 	})
 }

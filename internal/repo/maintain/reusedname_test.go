@@ -5,11 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/rescue"
 )
 
 // rescueWithoutManifest first makes that too large to ride in the index.
@@ -70,9 +67,8 @@ func TestRescueSetsAsideWhatAForkKeepsOfAnErasedPredecessor(t *testing.T) {
 			if !tips["private"].IsZero() || len(tips) < 40 {
 				t.Errorf("the rescue has %v, want its own branches, and not the erased repository's", tips)
 			}
-			space := scratch.NewSpace(w.TempDir(), 1<<30)
-			defer space.Close()
-			unproven := must(rescue.Read(w.Context(), w.bucket, testRepo, space)).Unproven(w.Context())
+			sorted, _ := w.sortRescued(testRepo)
+			unproven := sorted.Unowned
 			if len(unproven) == 0 || (tips["main"] != main && !slices.Contains(unproven, git.Ref{Name: "refs/heads/main", ID: main})) {
 				t.Errorf("the rescue sets %v aside, want the erased branch, and its own old one unless it has that", unproven)
 			}
@@ -155,5 +151,27 @@ func TestRescueWithoutItsTableLeavesOutThePredecessorsBranches(t *testing.T) {
 		}
 		tips, _ = s.rescued()
 	})
-	knownbug.ShowsIf(t, "rescue-takes-a-predecessors-table", !tips["private"].IsZero(), "the rescue has the deleted repository's branch")
+	if !tips["private"].IsZero() {
+		t.Error("the rescue has the deleted repository's branch")
+	}
+}
+
+func TestRescueWithoutTheDeletionsEventLeavesOutThePredecessorsBranches(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("private", git.ID{}, adding(blob(1, 100)))
+		s.gc()
+		earlier := w.keysUnder(testRepo.DataPrefix())
+		s.deleteRepository()
+		s.rescueWithoutManifest()
+		for _, key := range w.keysUnder(testRepo.DataPrefix()) {
+			if wal.KindOf(key) == wal.KindHistory && !slices.Contains(earlier, key) {
+				must(0, w.bucket.Delete(w.Context(), key))
+			}
+		}
+		if sorted, _ := w.sortRescued(testRepo); len(sorted.Whole) > 0 || len(sorted.Unowned) != 41 {
+			t.Errorf("the rescue has %d refs, and sets %d aside; want all 41 aside", len(sorted.Whole), len(sorted.Unowned))
+		}
+	})
 }

@@ -42,8 +42,6 @@ type sweepPlan struct {
 	generations map[string]bool
 	// lfsBefore has, for each folder, the first stamp that no fork sees.
 	lfsBefore map[string]wal.Position
-	// lends says that a fork has a claim.
-	lends bool
 	// inUse has the files that answers are reading, once heedAnswers has looked.
 	inUse map[string]bool
 	// now is a time that the store's clock had reached, and made is by this server's.
@@ -67,7 +65,6 @@ func (p *sweepPlan) mayDelete(key string) bool {
 
 func (p *sweepPlan) spare(claims ...fork.Claim) {
 	for _, claim := range claims {
-		p.lends = true
 		for _, key := range claim.Files.Keys {
 			p.named[key] = true
 			p.lfsBefore[key] = max(p.lfsBefore[key], claim.Files.LFSBefore)
@@ -201,11 +198,11 @@ func (p *sweepPlan) sweep(ctx context.Context) error {
 }
 
 // noteErasure leaves a sign of the index, if the sweep may take every other. It also leaves one that
-// the name has had an earlier repository, if forks may keep that one's ref tables. A rescue must know that.
+// the name has had an earlier repository, in case an older build wrote the first checkpoint.
 func (p *sweepPlan) noteErasure(ctx context.Context) error {
 	isErased := p.state.Life != wal.Alive && p.state.Log.Purged > 0
-	mayLendErased := p.lends && p.state.Life == wal.Alive && p.state.Log.Deleted > 0
-	if (!isErased && !mayLendErased) || p.report.DryRun {
+	isReused := p.state.Life == wal.Alive && p.state.Log.Deleted > 0
+	if (!isErased && !isReused) || p.report.DryRun {
 		return nil
 	}
 	err := bucket.Look(ctx, p.Bucket, p.Repo.ErasedKey())

@@ -96,14 +96,55 @@ func TestVerifyReadsTheTablesThatAReplayOfAnErasedForkOpens(t *testing.T) {
 	})
 }
 
+// addUncounted leaves the key of an upload that format 4 never counted, with the stamp of another.
+func (s *server) addUncounted(like, content string, withNote bool) {
+	key, _ := s.repo.ParseLFSKey(like)
+	key.OID = oidOf(content)
+	must(bucket.Write(s.Context(), s.bucket, key.String(), []byte(content)))
+	if withNote {
+		key.Note = true
+		must(bucket.Write(s.Context(), s.bucket, key.String(), nil))
+	}
+}
+
 func TestUncountedLFSKeyOfFormat4HidesNoLoss(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*server){
+		"uploaded again": func(s *server) { s.uploadLFS("model") },
+		"never uploaded": func(s *server) {
+			s.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Revision: s.state().Settings.Revision, ExternalLFS: true}}})
+			s.gc()
+			s.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Revision: s.state().Settings.Revision}}})
+		},
+	} {
+		inNewWorld(t, func(w *world) {
+			s := w.start()
+			s.pointToLFS("model")
+			key := s.uploadAsFormat4("model")
+			s.addUncounted(key, "cut off", false)
+			s.wantLostLFS("")
+			s.loseLFS(key, strings.Replace(key, "/lfs/", "/uploaded/", 1))
+			s.wantLostLFS("model")
+			s.gc()
+			s.wantLostLFS("model")
+			end(s)
+			s.wantLostLFS("")
+			s.gc()
+			if s.state().LFS.Partial {
+				t.Errorf("%s: the catalog is still partial", name)
+			}
+		})
+	}
+}
+
+func TestUploadThatARollbackUndidInFormat4HidesNoLoss(t *testing.T) {
 	t.Parallel()
 	var err error
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.pointToLFS("model")
 		key := s.uploadAsFormat4("model")
-		must(bucket.Write(w.Context(), w.bucket, strings.Replace(key, oidOf("model"), oidOf("cut off"), 1), []byte("cut off")))
+		s.addUncounted(key, "rolled back", true)
 		s.loseLFS(key, strings.Replace(key, "/lfs/", "/uploaded/", 1))
 		_, err = s.Verify(w.Context(), testRepo, nil)
 	})
@@ -131,19 +172,22 @@ func TestRescueNamesEachDoubtfulRefAndKeepsItsValues(t *testing.T) {
 
 func TestRescueGivesNoRefTheValueOfARefusedPush(t *testing.T) {
 	t.Parallel()
-	var saved map[string]git.ID
 	refused := adding(blob(4, 100))
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.push("main", git.ID{}, adding(blob(1, 100)))
-		s.push("side", git.ID{}, adding(blob(2, 100)))
+		quiet, side := s.push("quiet", git.ID{}, adding(blob(5, 100))), s.push("side", git.ID{}, adding(blob(2, 100)))
+		s.push("side", side, adding(blob(6, 100)))
 		s.loseLastRecord()
-		if s.tryPush("main", adding(blob(3, 100)).id, refused.id, refused.objects...) == nil {
-			w.Fatal("a push with a wrong old value was accepted")
+		for branch, old := range map[string]git.ID{"main": adding(blob(3, 100)).id, "side": side} {
+			if s.tryPush(branch, old, refused.id, refused.objects...) == nil {
+				w.Fatal("a push with a wrong old value was accepted")
+			}
 		}
-		saved, _ = w.rescued()
+		if sorted, _ := w.sortRescued(testRepo); len(sorted.Whole) != 1 || sorted.Whole[0].ID != quiet || len(sorted.Guessed) != 2 {
+			t.Errorf("the rescue has %+v; want only quiet, and the other two as guesses", sorted)
+		}
 	})
-	knownbug.ShowsIf(t, "rescue-guesses-a-ref", saved["main"] == refused.id, "main has the value of a push that was refused")
 }
 
 func TestCacheKeepsTheOnlyCopyOfALostFile(t *testing.T) {

@@ -21,7 +21,16 @@ type doubt struct {
 	gaps int
 }
 
-// noteVerdict takes an update as it was logged. A client that moves a ref on from a guessed value has seen it there, which ends the doubt.
+// isGuessed reports whether a ref got its value at a position after a gap. Records have no verdicts, and any may have rested on what is lost.
+func (r *Remains) isGuessed(ref git.Ref, at wal.Position) bool {
+	if r.known == nil || at <= r.knownAt {
+		return false
+	}
+	known, _, err := r.known.Get(ref.Name)
+	return err != nil || known.ID != ref.ID
+}
+
+// noteVerdict takes an update as it was logged. A client that moves a ref on from a guessed value has very likely seen it there, so the other values are dropped.
 func (r *Remains) noteVerdict(u wal.Update, before git.ID, accepted bool) {
 	doubts := r.doubts[u.Name]
 	followsGuess := len(doubts) > 0 && doubts[len(doubts)-1].gaps == len(r.Gaps)

@@ -1,9 +1,9 @@
 package rescue
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -12,39 +12,33 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// setUnprovenAside is for a lost manifest, which alone said which tables are an earlier repository's. If the bucket may have
-// any such, it keeps only the refs that the events name after the last deletion, and those in the same tables.
+// setUnprovenAside is for a lost manifest, which alone said which tables are an earlier repository's.
+// If the name has had one, it keeps only the refs that the events prove to be the last repository's.
 func (r *Remains) setUnprovenAside(ctx context.Context, tables []*refs.Table) error {
 	r.Gaps = append(r.Gaps, "the bans")
-	contents, err := r.files.getAll(ctx, r.unlinked(wal.KindHistory))
+	events, hasDeletion, err := r.unbrokenEvents(ctx)
+	if err == nil && !hasDeletion {
+		if err = bucket.Look(ctx, r.files.bucket, r.Repo.ErasedKey()); errors.Is(err, bucket.ErrNotFound) {
+			return nil
+		}
+	}
 	if err != nil {
 		return err
 	}
-	var deleted wal.Position
-	lastOfRef := map[string]wal.Position{}
+	born := len(events)
+	for born > 0 && events[born-1].Kind != wal.EventDelete {
+		born--
+		if events[born].Kind == wal.EventUndelete { // Those before it may be copies from another log.
+			break
+		}
+	}
 	values := map[string]git.ID{}
-	for _, data := range contents {
-		for _, event := range wal.SalvageEvents(ctx, data) {
-			if event.Position > r.Position {
-				break
-			}
-			if event.Kind == wal.EventDelete {
-				deleted = max(deleted, event.Position)
-			}
-			for _, u := range event.Updates {
-				if event.Position > lastOfRef[u.Name] {
-					lastOfRef[u.Name], values[u.Name] = event.Position, u.New
-				}
-			}
+	for _, event := range events[born:] {
+		for _, u := range event.Updates {
+			values[u.Name] = u.New
 		}
 	}
-	if deleted == 0 {
-		if lends, err := r.mayLendErasedFiles(ctx); !lends {
-			return err
-		}
-	}
-	maps.DeleteFunc(values, func(name string, id git.ID) bool { return id.IsZero() || lastOfRef[name] <= deleted })
-	own := refs.NewMap(ownTables(tables, values)...)
+	own := refs.NewMap(ownTables(tables, events[:born], events[born:])...)
 	for ref, err := range r.Refs.Clone().Scan("", "") {
 		if err != nil {
 			return err
@@ -57,42 +51,64 @@ func (r *Remains) setUnprovenAside(ctx context.Context, tables []*refs.Table) er
 	return nil
 }
 
-// ownTables takes values that the repository has. One of its tables has each, so if only one table does, that is its own.
-func ownTables(tables []*refs.Table, values map[string]git.ID) []*refs.Table {
-	holders := map[string][]*refs.Table{}
-	for _, table := range tables {
-		for ref, err := range refs.NewMap(table).Scan("", "") {
-			if err == nil && values[ref.Name] == ref.ID {
-				holders[ref.Name] = append(holders[ref.Name], table)
+// unbrokenEvents returns the last events before the checkpoint, as far back as none can be missing.
+// A file has all that lie between its first and its last. HasDeletion covers the earlier ones too.
+func (r *Remains) unbrokenEvents(ctx context.Context) (run []wal.Event, hasDeletion bool, _ error) {
+	contents, err := r.files.getAll(ctx, r.unlinked(wal.KindHistory))
+	var segments [][]wal.Event
+	for _, data := range contents {
+		events := slices.DeleteFunc(wal.SalvageEvents(ctx, data), func(e wal.Event) bool { return e.Position > r.Position })
+		if len(events) > 0 {
+			segments = append(segments, events)
+		}
+		hasDeletion = hasDeletion || hasEvent(events, wal.EventDelete)
+	}
+	slices.SortFunc(segments, func(a, b []wal.Event) int { return cmp.Compare(a[0].Position, b[0].Position) })
+	var last wal.Position
+	for _, events := range segments {
+		if events[0].Position > last+1 {
+			run = nil
+		}
+		for _, event := range events {
+			if event.Position > last {
+				run, last = append(run, event), event.Position
 			}
 		}
 	}
-	isOwn := map[*refs.Table]bool{}
-	for _, some := range holders {
-		isOwn[some[0]] = isOwn[some[0]] || len(some) == 1
+	if last < r.Position {
+		run = nil
 	}
-	return slices.DeleteFunc(slices.Clone(tables), func(table *refs.Table) bool { return !isOwn[table] })
+	return run, hasDeletion, err
 }
 
-// mayLendErasedFiles reports whether forks may keep the tables of a repository whose events are gone.
-func (r *Remains) mayLendErasedFiles(ctx context.Context) (bool, error) {
-	err := bucket.Look(ctx, r.files.bucket, r.Repo.ErasedKey())
-	if errors.Is(err, bucket.ErrNotFound) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	pins, err := r.files.bucket.List(ctx, r.Repo.PinPrefix(), "", 1)
-	return len(pins) > 0, err
+func hasEvent(events []wal.Event, kinds ...wal.EventKind) bool {
+	return slices.ContainsFunc(events, func(e wal.Event) bool { return slices.Contains(kinds, e.Kind) })
 }
 
-// Unproven returns the whole refs that [Remains.Sort] leaves out, since they may be an earlier repository's.
-func (r *Remains) Unproven(ctx context.Context) (refs []git.Ref) {
-	w := &walk{objects: r.objects, whole: map[git.ID]bool{}}
-	for _, ref := range r.unproven {
-		if _, isLive, _ := r.Refs.Get(ref.Name); !isLive && w.isWhole(ctx, ref.ID) {
-			refs = append(refs, ref)
+// ownTables returns those with a value that the repository has set, and that no earlier one had.
+// That takes all the earlier ones' events, and is unknown if one began with refs that no event names.
+func ownTables(tables []*refs.Table, earlier, own []wal.Event) []*refs.Table {
+	if len(earlier) == 0 || earlier[0].Position > 1 || hasEvent(earlier, wal.EventFork, wal.EventUndelete) || hasEvent(own, wal.EventUndelete) {
+		return nil
+	}
+	setAt := map[git.Ref]wal.Position{}
+	for _, event := range slices.Backward(own) {
+		for _, u := range event.Updates {
+			setAt[git.Ref{Name: u.Name, ID: u.New}] = event.Position
 		}
 	}
-	return refs
+	for _, event := range earlier {
+		for _, u := range event.Updates {
+			delete(setAt, git.Ref{Name: u.Name, ID: u.New})
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(tables), func(table *refs.Table) bool {
+		for ref, err := range refs.NewMap(table).Scan("", "") {
+			// The table of a restore that was refused can have any value, but no such version.
+			if at, isOwn := setAt[git.Ref{Name: ref.Name, ID: ref.ID}]; err == nil && isOwn && ref.Version >= uint64(at) {
+				return false
+			}
+		}
+		return true
+	})
 }

@@ -54,6 +54,9 @@ type Remains struct {
 	doubts map[string][]doubt
 	// unproven is the refs that may be those of an earlier repository of the name.
 	unproven []git.Ref
+	// known, unless nil, is the refs at knownAt. All later verdicts are guesses.
+	known   *refs.Map
+	knownAt wal.Position
 }
 
 // Read reads a repository into space, which must outlast the result.
@@ -217,6 +220,9 @@ func (r *Remains) applyRecord(ctx context.Context, record wal.RecordRef) error {
 // too, and no verdicts. So after a gap an old value is believed unless an earlier push has
 // replaced it, and a wrong guess lasts only until the ref's next push. No guess deletes a ref.
 func (r *Remains) apply(e *wal.Entry) error {
+	if len(r.Gaps) > 0 && r.known == nil {
+		r.known, r.knownAt = r.Refs.Clone(), r.Position
+	}
 	if len(r.files.unreadable) > 0 {
 		e.After = wal.Fingerprint{}
 	}
@@ -241,6 +247,9 @@ func (r *Remains) apply(e *wal.Entry) error {
 		}
 	}
 	verdict, err := r.Apply(e)
+	if r.Log.Deleted == r.Position { // What was in doubt is not the next repository's.
+		r.doubts, r.unproven = map[string][]doubt{}, nil
+	}
 	for i, u := range logged {
 		if verdict.Code == wal.Accepted {
 			r.replaced[git.Ref{Name: u.Name, ID: u.Old}] = true

@@ -14,34 +14,57 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// Sort divides the refs of a position into those that have all their objects, and the rest.
-func (r *Remains) Sort(ctx context.Context, at wal.Position) (whole, broken []git.Ref, err error) {
+// Sorted is the refs of a position.
+type Sorted struct {
+	// Whole have all their objects, and values that the repository is known to have given them.
+	Whole []git.Ref
+	// Guessed have all their objects, but were changed after a gap, by entries that the log may have refused.
+	Guessed []git.Ref
+	// Unowned have all their objects, but may be those of an earlier repository of the name.
+	Unowned []git.Ref
+	// Broken lack some object.
+	Broken []git.Ref
+}
+
+// Sort divides the refs of a position.
+func (r *Remains) Sort(ctx context.Context, at wal.Position) (s Sorted, err error) {
 	if at > r.Position {
-		return nil, nil, fmt.Errorf("position %d not found: the log ends at %d", at, r.Position)
+		return s, fmt.Errorf("position %d not found: the log ends at %d", at, r.Position)
 	}
 	if err := history.CheckReadable(r.State, at); err != nil {
-		return nil, nil, err
+		return s, err
 	}
 	undone, err := history.Undo(ctx, r.State, r.files.get, at)
 	if err != nil {
-		return nil, nil, err
+		return s, err
 	}
 	w := &walk{objects: r.objects, whole: map[git.ID]bool{}}
 	for ref, err := range history.Refs(r.State, undone) {
 		switch {
 		case err != nil:
-			return nil, nil, err
-		case w.isWhole(ctx, ref.ID):
-			whole = append(whole, ref)
+			return s, err
+		case !w.isWhole(ctx, ref.ID):
+			s.Broken = append(s.Broken, ref)
+		case r.isGuessed(ref, at):
+			s.Guessed = append(s.Guessed, ref)
 		default:
-			broken = append(broken, ref)
+			s.Whole = append(s.Whole, ref)
+		}
+	}
+	isNamed := map[string]bool{}
+	for _, ref := range slices.Concat(s.Whole, s.Guessed, s.Broken) {
+		isNamed[ref.Name] = true
+	}
+	for _, ref := range r.unproven {
+		if !isNamed[ref.Name] && w.isWhole(ctx, ref.ID) {
+			s.Unowned = append(s.Unowned, ref)
 		}
 	}
 	if err := ctx.Err(); err != nil {
-		return nil, nil, err
+		return s, err
 	}
 	// All of that was read from mapped files, whose damage must not pass for the bucket's.
-	return whole, broken, r.files.space.Check()
+	return s, r.files.space.Check()
 }
 
 // WritePack writes a Git pack of all that some whole refs reach.

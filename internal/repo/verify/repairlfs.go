@@ -169,6 +169,9 @@ func (r *repair) putBackLFS(ctx context.Context, j *jobs.Job, object jobs.LFSObj
 	if !found || err != nil {
 		return err
 	}
+	if err := r.putBackNote(ctx, object.LFSKey); err != nil {
+		return err
+	}
 	marker := object.LFSKey
 	marker.Damaged = true
 	err = j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
@@ -179,6 +182,21 @@ func (r *repair) putBackLFS(ctx context.Context, j *jobs.Job, object jobs.LFSObj
 		return r.deleteIfSwept(ctx, object.String())
 	})
 	return cmp.Or(err, r.Bucket.Delete(ctx, marker.String()))
+}
+
+// putBackNote is for an object of format 4, which without its note looks like an upload that was cut off.
+func (r *repair) putBackNote(ctx context.Context, key wal.LFSKey) error {
+	if !key.Format4 {
+		return nil
+	}
+	key.Note = true
+	for _, err := range r.from.Copies(ctx, key.String()) {
+		if err == nil {
+			_, err = bucket.Write(ctx, r.Bucket, key.String(), nil)
+		}
+		return err
+	}
+	return nil
 }
 
 // undeleted is [undeletedIn] for several names.
@@ -228,7 +246,7 @@ func (r *repair) lostLFS(ctx context.Context, j *jobs.Job, lineage []wal.Ancesto
 		return j.Repo == r.done.Repo || key.Repo == r.done.Repo || r.checked[key.String()]
 	})
 	if err == nil && j.Repo == r.done.Repo {
-		lost.nameless, err = catalog.Nameless(ctx, r.Bucket, lineage)
+		lost.Count, err = catalog.CountFormat4(ctx, r.Bucket, lineage)
 	}
 	return lost, err
 }

@@ -31,7 +31,7 @@ func (v *verifier) verifyLFS(ctx context.Context) error {
 	err := v.eachLineage(ctx, func(of wal.Incarnation, lineage []wal.Ancestor) error {
 		lost, err := v.verifyLFSObjects(ctx, lineage, func(wal.LFSKey) bool { return true })
 		if err == nil {
-			lost.nameless, err = catalog.Nameless(ctx, v.Bucket, lineage)
+			lost.Count, err = catalog.CountFormat4(ctx, v.Bucket, lineage)
 		}
 		losses[of] = lost
 		v.lacksLFS = v.lacksLFS || lost.count() > 0
@@ -123,15 +123,16 @@ func (v *verifier) verifyLFSObjects(ctx context.Context, lineage []wal.Ancestor,
 type lfsLosses struct {
 	// isLost has each oid that the catalog names.
 	isLost map[string]bool
-	// nameless is [catalog.Nameless]. Any other oid may be that of one.
-	named, nameless int64
+	named  int64
+	// Unless Count is zero, any other oid may be that of one.
+	catalog.Count
 }
 
-func (l lfsLosses) count() int64 { return l.named + l.nameless }
+func (l lfsLosses) count() int64 { return l.named + l.Nameless }
 
 func (l lfsLosses) mayHave(oid string) bool {
 	lost, named := l.isLost[oid]
-	return lost || (!named && l.nameless > 0)
+	return lost || (!named && l.Count != catalog.Count{})
 }
 
 func lossesAmong(objects []jobs.LFSObject, matters func(wal.LFSKey) bool) lfsLosses {
@@ -160,7 +161,7 @@ func unlessPurged(ctx context.Context, j *jobs.Job, of wal.Incarnation, fault er
 
 // danglingLFS returns the lost objects to which one of the name's repositories points.
 func (v *verifier) danglingLFS(ctx context.Context, of wal.Incarnation, lost lfsLosses) ([]string, error) {
-	if lost.count() == 0 {
+	if lost.count() == 0 && !lost.Doubtful {
 		return nil, nil
 	}
 	dangling := map[string]bool{}
@@ -175,6 +176,7 @@ func (v *verifier) danglingLFS(ctx context.Context, of wal.Incarnation, lost lfs
 // verifyNoLFSLost fails if one of the name's repositories points to a lost object. It passes over
 // the others, since no push would send them again.
 func (v *verifier) verifyNoLFSLost(ctx context.Context, of wal.Incarnation, lost lfsLosses) error {
+	lost.Doubtful = lost.Doubtful && !keepsLFSElsewhere(v.snap.State, of)
 	dangling, err := v.danglingLFS(ctx, of, lost)
 	if err != nil || len(dangling) == 0 {
 		return err
@@ -183,12 +185,28 @@ func (v *verifier) verifyNoLFSLost(ctx context.Context, of wal.Incarnation, lost
 	if v.snap.Life != wal.Alive || of != v.snap.Incarnation() {
 		otherwise = "or upload them again after an undelete"
 	}
-	if lost.nameless > 0 {
+	if lost.Nameless > 0 {
 		otherwise += "; not all the lost ones have names, so if these were never uploaded, export the repository and import it under a new name"
+	} else if lost.Doubtful {
+		otherwise += "; if these were never uploaded, set external_lfs=true, run kedge repo gc, and set it back"
+	}
+	what := fmt.Sprintf("the bucket has lost %d of its LFS objects", lost.count())
+	if lost.count() == 0 {
+		what = "it cannot be told whether the bucket has lost LFS objects that format 4 stored"
 	}
 	examples := dangling[:min(len(dangling), maxNamedPointers)]
-	return fmt.Errorf("%w: the bucket has lost %d of its LFS objects, and %d that it points to are not there, such as %s; "+
-		"put them back with: kedge repair %s --bucket URL --from COPY, %s", jobs.ErrDamaged, lost.count(), len(dangling), strings.Join(examples, ", "), v.Repo, otherwise)
+	return fmt.Errorf("%w: %s, and %d that it points to are not there, such as %s; "+
+		"put them back with: kedge repair %s --bucket URL --from COPY, %s", jobs.ErrDamaged, what, len(dangling), strings.Join(examples, ", "), v.Repo, otherwise)
+}
+
+// keepsLFSElsewhere reports whether the settings of one of a name's repositories say that it may point to objects that it never had.
+func keepsLFSElsewhere(s *wal.State, of wal.Incarnation) bool {
+	for _, d := range s.Log.Recoverable {
+		if d.Fork.Ancestors[0].Incarnation == of {
+			return d.Fork.Settings.ExternalLFS
+		}
+	}
+	return s.Settings.ExternalLFS
 }
 
 func verifyLFSObject(ctx context.Context, b bucket.Bucket, object jobs.LFSObject) error {
