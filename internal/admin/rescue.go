@@ -77,13 +77,17 @@ func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
 	for name, values := range doubtful {
 		leftOut.Doubtful[name] = api.HexIDs(values)
 	}
-	whole := withKeepers(sorted.Whole, keepers)
+	whole, unproven := sorted.Whole, slices.Concat(sorted.Guessed, sorted.Unowned)
+	if remains.MayLackDeletion {
+		unproven = withKeepers(unproven, keepers)
+	} else {
+		whole = withKeepers(whole, keepers)
+	}
 	x.done = Exported{Repo: x.Repo, Dir: x.Dir, Position: at, Refs: len(whole), LeftOut: leftOut}
 	defaultBranch, _ := remains.DefaultBranchAt(at)
 	if err := x.create(ctx, defaultBranch, api.HexIDs(remains.Log.Banned.With(remains.BannedInDeleted()))); err != nil {
 		return err
 	}
-	unproven := slices.Concat(sorted.Guessed, sorted.Unowned)
 	leftOut.Unproven = len(unproven)
 	if err := x.listUnproven(unproven); err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"io"
 	"iter"
 	"maps"
-	"math"
 	"path"
 	"slices"
 	"strings"
@@ -21,14 +20,12 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/push"
-	"kedge.dev/kedge/internal/repo/rescue"
 	"kedge.dev/kedge/internal/repo/verify"
 )
 
@@ -87,31 +84,6 @@ func (s *server) fill() map[string]git.ID {
 		if i == 80 {
 			s.gc()
 		}
-	}
-	return tips
-}
-
-// rescued returns the branches that can be rescued, with those that were guessed, and whether any loss was reported.
-func (w *world) rescued() (tips map[string]git.ID, incomplete bool) { return w.rescuedOf(testRepo) }
-
-func (w *world) rescuedOf(repo wal.Repo) (tips map[string]git.ID, incomplete bool) {
-	sorted, incomplete := w.sortRescued(repo)
-	return tipsOfRescued(slices.Concat(sorted.Whole, sorted.Guessed)), incomplete
-}
-
-func (w *world) sortRescued(repo wal.Repo) (_ rescue.Sorted, incomplete bool) {
-	space := scratch.NewSpace(w.TempDir(), math.MaxInt64)
-	defer space.Close()
-	remains := must(rescue.Read(w.Context(), w.bucket, repo, space))
-	sorted := must(remains.Sort(w.Context(), remains.Position))
-	must(0, remains.WritePack(w.Context(), io.Discard, slices.Concat(sorted.Whole, sorted.Guessed, sorted.Unowned)))
-	return sorted, len(sorted.Broken)+len(remains.Gaps) > 0
-}
-
-func tipsOfRescued(refs []git.Ref) map[string]git.ID {
-	tips := map[string]git.ID{}
-	for _, ref := range refs {
-		tips[path.Base(ref.Name)] = ref.ID
 	}
 	return tips
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -195,4 +196,29 @@ func TestRescueOfAForkFindsItsParentsObjectsWithoutItsFirstRecord(t *testing.T) 
 			w.Errorf("rescued %v, with a loss reported: %v; want the fork's own branch", saved, incomplete)
 		}
 	})
+}
+
+// rescued returns the branches that can be rescued, with those that were guessed, and whether any loss was reported.
+func (w *world) rescued() (tips map[string]git.ID, incomplete bool) { return w.rescuedOf(testRepo) }
+
+func (w *world) rescuedOf(repo wal.Repo) (tips map[string]git.ID, incomplete bool) {
+	sorted, incomplete := w.sortRescued(repo)
+	return tipsOfRescued(slices.Concat(sorted.Whole, sorted.Guessed)), incomplete
+}
+
+func (w *world) sortRescued(repo wal.Repo) (_ rescue.Sorted, incomplete bool) {
+	space := scratch.NewSpace(w.TempDir(), math.MaxInt64)
+	defer space.Close()
+	remains := must(rescue.Read(w.Context(), w.bucket, repo, space))
+	sorted := must(remains.Sort(w.Context(), remains.Position))
+	must(0, remains.WritePack(w.Context(), io.Discard, slices.Concat(sorted.Whole, sorted.Guessed, sorted.Unowned)))
+	return sorted, len(sorted.Broken)+len(remains.Gaps) > 0
+}
+
+func tipsOfRescued(refs []git.Ref) map[string]git.ID {
+	tips := map[string]git.ID{}
+	for _, ref := range refs {
+		tips[path.Base(ref.Name)] = ref.ID
+	}
+	return tips
 }

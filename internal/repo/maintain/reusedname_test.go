@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -172,6 +173,22 @@ func TestRescueWithoutTheDeletionsEventLeavesOutThePredecessorsBranches(t *testi
 		}
 		if sorted, _ := w.sortRescued(testRepo); len(sorted.Whole) > 0 || len(sorted.Unowned) != 41 {
 			t.Errorf("the rescue has %d refs, and sets %d aside; want all 41 aside", len(sorted.Whole), len(sorted.Unowned))
+		}
+	})
+}
+
+func TestRescueWithoutTheDeletionsRecordLeavesOutThePredecessorsBranches(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("private", git.ID{}, adding(blob(1, 100)))
+		s.log(wal.Entry{Delete: &wal.Delete{}})
+		tail := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index.Tail
+		s.push("main", git.ID{}, adding(blob(2, 100)))
+		s.settle()
+		must(0, w.bucket.Delete(w.Context(), tail[len(tail)-1].Link(testRepo).Key))
+		if sorted, incomplete := w.sortRescued(testRepo); len(sorted.Whole) > 0 || len(sorted.Guessed) != 2 || !incomplete {
+			t.Errorf("the rescue has %+v; want both branches set aside", sorted)
 		}
 	})
 }

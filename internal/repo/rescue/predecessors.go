@@ -51,6 +51,14 @@ func (r *Remains) setUnprovenAside(ctx context.Context, tables []*refs.Table) er
 	return nil
 }
 
+// noteLostEnd is for a gap in which a generation ended, as one does with each deletion. No ref is known from then on.
+func (r *Remains) noteLostEnd(after wal.Position) {
+	if r.known == nil {
+		r.knownAt = after
+	}
+	r.known, r.MayLackDeletion = refs.NewMap(), true
+}
+
 // unbrokenEvents returns the last events before the checkpoint, as far back as none can be missing.
 // A file has all that lie between its first and its last. HasDeletion covers the earlier ones too.
 func (r *Remains) unbrokenEvents(ctx context.Context) (run []wal.Event, hasDeletion bool, _ error) {

@@ -41,6 +41,8 @@ type Remains struct {
 	// Gaps says, for a person, which parts of the log are lost. If there are any, refs may
 	// be absent or have another value, and nothing can say which.
 	Gaps []string
+	// MayLackDeletion says that a gap may hide one, so that all before it is an earlier repository's.
+	MayLackDeletion bool
 
 	files   *files
 	objects *pack.Set
@@ -112,11 +114,24 @@ func (r *Remains) replay(ctx context.Context, repo wal.Repo) error {
 	if err := r.gap(ctx, err, "the changes at positions %d to %d", r.Position+1, start); err != nil {
 		return err
 	}
+	generationOf := func(i int) wal.Generation {
+		if i == len(records) {
+			return index.Generation
+		}
+		return records[i].Generation
+	}
+	if err != nil && generationOf(0) != r.Generation {
+		r.noteLostEnd(r.Position)
+	}
 	r.Position = start
-	for _, record := range records {
+	for i, record := range records {
 		first, end := r.Position+1, r.Position+wal.Position(record.Entries)
 		r.Generation = record.Generation
-		if err := r.gap(ctx, r.applyRecord(ctx, record), "the changes at positions %d to %d", first, end); err != nil {
+		err := r.applyRecord(ctx, record)
+		if err != nil && generationOf(i+1) != record.Generation {
+			r.noteLostEnd(first - 1)
+		}
+		if err := r.gap(ctx, err, "the changes at positions %d to %d", first, end); err != nil {
 			return err
 		}
 		r.Position = end

@@ -18,7 +18,7 @@ import (
 type Sorted struct {
 	// Whole have all their objects, and values that the repository is known to have given them.
 	Whole []git.Ref
-	// Guessed have all their objects, but were changed after a gap, by entries that the log may have refused.
+	// Guessed have all their objects, but the log may have refused their changes after a gap, or deleted their repository in it.
 	Guessed []git.Ref
 	// Unowned have all their objects, but may be those of an earlier repository of the name.
 	Unowned []git.Ref
