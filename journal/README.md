@@ -386,7 +386,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md)
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
-1. [An import cannot bring its alias pair if another new ref has a namesake](bugs/open/import-of-an-alias-fails-beside-an-unrelated-tag.md)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
@@ -395,7 +394,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [A client of format 6 cannot delete a busy repository](bugs/open/old-client-cannot-delete-a-busy-repo.md)
 1. [Under overload a cluster finishes less, and can leave outcomes unknown](bugs/open/overload-slows-the-committer.md)
-1. [Over HTTP, `--push` cannot write `refs/heads/x` on a host that has `refs/heads/refs/heads/x`](bugs/open/push-mirror-cannot-name-a-namesake.md) (partly fixed)
 1. [`kedge mirror --push` does not set another host's default branch](bugs/open/push-mirror-leaves-the-default-branch.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
@@ -880,6 +878,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bugs/fixed/held-blob-damaged.md)
 1. [The history of a branch with many landings could not be listed](bugs/fixed/history-of-many-landings.md)
 1. [A backup with one large merge could not be imported](bugs/fixed/import-large-merge.md)
+1. [An import could not bring its alias pair if another new ref had a namesake](bugs/fixed/import-of-an-alias-fails-beside-an-unrelated-tag.md)
 1. [An import made parts that it did not need, and gave up on a folder that had moved](bugs/fixed/import-parts-needless-or-missing.md)
 1. [Any writer could make a repository's backups fail to import](bugs/fixed/import-ref-clashes.md)
 1. [An import or a restore of a protected branch was refused beside origin/NAME](bugs/fixed/import-stops-behind-an-alias.md)
@@ -929,6 +928,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A purge broke off a push, a fork or an undelete that used the name again](bugs/fixed/purge-breaks-off-a-push.md)
 1. [A purge ended `--keep` early for a stranger with an erased fork's name](bugs/fixed/purge-shortens-a-strangers-keep.md)
 1. [A push from a clone with over 100,000 shallow commits was called malformed](bugs/fixed/push-limits.md)
+1. [Over HTTP, `--push` could not write `refs/heads/x` on a host that has `refs/heads/refs/heads/x`](bugs/fixed/push-mirror-cannot-name-a-namesake.md)
 1. [`--push` failed where `git push` worked](bugs/fixed/push-mirror-has-its-own-transport.md)
 1. [`mirror --push` could not make a protected branch beside its alias](bugs/fixed/push-mirror-stops-behind-an-alias.md)
 1. [Push options were stored past the limit on bytes](bugs/fixed/push-options-pass-the-bytes-limit.md)

@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"slices"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -23,6 +25,19 @@ func (m *importer) aliasOptions(updates []wal.Update, isCopied func(name string)
 		}
 	}
 	return options
+}
+
+// byNamesakes sets apart the new refs with a namesake that the source lacks. The option is for a whole push, so they would keep it from the others.
+func (m *importer) byNamesakes(refs []git.Ref) (groups [2][]git.Ref) {
+	isTargetsOwn := func(name string) bool { return !m.target[name].IsZero() && !m.wants(name) }
+	for _, ref := range refs {
+		if m.vouches && m.target[ref.Name].IsZero() && slices.ContainsFunc(wal.NamesTakenFor(ref.Name), isTargetsOwn) {
+			groups[1] = append(groups[1], ref)
+		} else {
+			groups[0] = append(groups[0], ref)
+		}
+	}
+	return groups
 }
 
 func (m *importer) wants(name string) bool {

@@ -1,10 +1,6 @@
 package admin_test
 
-import (
-	"testing"
-
-	"kedge.dev/kedge/internal/base/knownbug"
-)
+import "testing"
 
 func TestImportAndRestoreVouchOnlyForAliasesThatTheyCopy(t *testing.T) {
 	c, w, source := oneCommit(t)
@@ -54,10 +50,8 @@ func TestImportBringsAnAliasPairBesideAnUnrelatedTag(t *testing.T) {
 	source.Git("push", remote, "main:refs/tags/v2")
 	source.Git("branch", "stable-1")
 	source.Git("branch", "v2")
-	_, _ = w.c.Kedge(append([]string{"import", "acme/web", source.Dir}, w.flags...)...) // The refs show whether it failed.
-	refused := source.Listed(remote)["refs/heads/stable-1"] == ""
-
-	source.Git("push", "-o", "keep-namesakes", remote, "stable-1")
 	w.run("import", "acme/web", source.Dir)
-	knownbug.ShowsIf(t, "import-of-an-alias-fails-beside-an-unrelated-tag", refused, "the protected branch was refused")
+	if got := source.Listed(remote); got["refs/heads/stable-1"] == "" || got["refs/heads/v2"] == "" {
+		t.Errorf("got %v; want both new branches", got)
+	}
 }

@@ -34,6 +34,9 @@ type credentials struct {
 	raw string
 }
 
+// tokenWithView stands for a Kedge's token.
+const tokenWithView = "a token with the view " //nolint:gosec // It is no credential.
+
 var kedgeToken = regexp.MustCompile(`eyJ[\w-]+\.[\w-]+\.[\w-]+`)
 
 // identify looks at all that Git takes credentials from. It cannot see which key SSH chooses by itself.
@@ -43,7 +46,7 @@ func (o *origin) identify(ctx context.Context) error {
 		return err
 	}
 	var raw string
-	if u, err := url.Parse(address); err == nil && (u.Scheme == "http" || u.Scheme == "https") {
+	if u := httpURL(address); u != nil {
 		raw = o.httpCredentials(ctx, u)
 	} else if o.folder == "" {
 		command, _ := o.cache.output(ctx, nil, "config", "core.sshCommand") // It fails if there is none.
@@ -59,7 +62,7 @@ func (o *origin) identify(ctx context.Context) error {
 		if name, _ := claims["view"].(string); !(&auth.Grant{View: name}).Shown().IsZero() {
 			view = name
 		}
-		return "a token with the view " + view
+		return tokenWithView + view
 	})
 	if raw == o.credentials.raw && o.credentials.digest != "" {
 		return ctx.Err()

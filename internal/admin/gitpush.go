@@ -38,6 +38,9 @@ func (h *otherHost) push(ctx context.Context, updates []wal.Update) (sent int64,
 		for size := 0; n < most && size < maxArgumentBytes; n++ {
 			size += 2*len(updates[n].Name) + 128
 		}
+		if i := slices.IndexFunc(updates[:n], h.goesAlone); i >= 0 {
+			n = max(i, 1)
+		}
 		err := pushPatiently(ctx, func() error {
 			size, err := h.pushBatch(ctx, updates[:n])
 			sent += size
@@ -54,17 +57,33 @@ func (h *otherHost) push(ctx context.Context, updates []wal.Update) (sent int64,
 	return sent, refusal
 }
 
-// pushBatch keeps the user's configuration from adding refs or running hooks. Each lease is the value that the update replaces.
-func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update, aliasOptions ...string) (sent int64, err error) {
+func (h *otherHost) goesAlone(u wal.Update) bool {
+	return h.hasNamesake(u.Name) && httpURL(h.address) != nil
+}
+
+// runPush keeps the user's configuration from adding refs or running hooks. Each lease is the value that the update replaces.
+func (h *otherHost) runPush(ctx context.Context, updates []wal.Update, options []string) (report, said string, _ error) {
 	args := []string{"push", "--porcelain", "--progress", "--no-verify", "--no-follow-tags", "--recurse-submodules=no", h.pushes.name}
-	pending := make(map[string]wal.Update)
 	defer os.RemoveAll(h.Mirror.cache.path(outgoingRefs))
 	for _, u := range updates {
-		named, err := h.argumentsFor(u)
+		lease, refspec, err := h.argumentsFor(u)
 		if err != nil {
-			return 0, err
+			return "", "", err
 		}
-		args = append(args, named...)
+		if h.goesAlone(u) {
+			return h.pushes.pushLiterally(ctx, h.address, lease, refspec, options)
+		}
+		args = append(args, "--force-with-lease="+lease, refspec)
+	}
+	for _, option := range options {
+		args = append(args, "--push-option="+option)
+	}
+	return h.pushes.run(ctx, nil, args...)
+}
+
+func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update, aliasOptions ...string) (sent int64, err error) {
+	pending := make(map[string]wal.Update)
+	for _, u := range updates {
 		pending[u.Name] = u
 	}
 	options := append(admitOptions(h.Admit), aliasOptions...)
@@ -75,12 +94,9 @@ func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update, aliasOp
 	if slices.ContainsFunc(updates, func(u wal.Update) bool { return strings.HasPrefix(u.Name, land.RefPrefix) }) {
 		options = append(options, land.LiteralOption)
 	}
-	for i, option := range options {
-		options[i] = "--push-option=" + option
-	}
-	report, said, err := h.pushes.run(ctx, nil, slices.Concat(args, options)...)
+	report, said, err := h.runPush(ctx, updates, options)
 	if err != nil && options != nil && strings.Contains(said, "does not support push options") {
-		report, said, err = h.pushes.run(ctx, nil, args...)
+		report, said, err = h.runPush(ctx, updates, nil)
 	}
 	if found := bytesWritten.FindStringSubmatch(said); found != nil {
 		size, _ := humanize.ParseBytes(strings.TrimSuffix(found[1], " bytes"))
@@ -114,25 +130,27 @@ const outgoingRefs = "refs/outgoing/"
 
 // argumentsFor returns an update's lease and refspec. Git would take even a full name for a branch or a tag that is called so.
 // It takes a pattern literally, and a deletion needs only a name that is too short for those.
-func (h *otherHost) argumentsFor(u wal.Update) ([]string, error) {
+func (h *otherHost) argumentsFor(u wal.Update) (lease, refspec string, _ error) {
 	value := func(id git.ID) string {
 		if id.IsZero() {
 			return ""
 		}
 		return id.String()
 	}
-	lease := func(name string) string { return "--force-with-lease=" + name + ":" + value(u.Old) }
-	hasNamesake := slices.ContainsFunc([]string{"refs/", "refs/heads/", "refs/tags/"}, func(prefix string) bool { return !h.sender.target[prefix+u.Name].IsZero() })
 	switch {
-	case !hasNamesake:
-		return []string{lease(u.Name), value(u.New) + ":" + u.Name}, nil
+	case !h.hasNamesake(u.Name):
+		return u.Name + ":" + value(u.Old), value(u.New) + ":" + u.Name, nil
 	case u.New.IsZero():
 		short := strings.TrimPrefix(u.Name, "refs/")
-		return []string{lease(short), ":" + short}, nil
+		return short + ":" + value(u.Old), ":" + short, nil
 	}
 	own := outgoingRefs + wal.NewNonce().String()
 	err := cmp.Or(os.MkdirAll(h.Mirror.cache.path(outgoingRefs), 0o700), h.Mirror.cache.replaceFile(own, fmt.Appendln(nil, u.New)))
-	return []string{lease(u.Name), own + "*:" + u.Name + "*"}, err
+	return u.Name + ":" + value(u.Old), own + "*:" + u.Name + "*", err
+}
+
+func (h *otherHost) hasNamesake(name string) bool {
+	return slices.ContainsFunc([]string{"refs/", "refs/heads/", "refs/tags/"}, func(prefix string) bool { return !h.sender.target[prefix+name].IsZero() })
 }
 
 // readReport takes the updates that were made out of pending. Its lines are "FLAG\tFROM:TO\tSUMMARY (REASON)".

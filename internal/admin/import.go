@@ -99,6 +99,7 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	m.deliver = m.inPacks(func(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error {
 		return m.remote.push(ctx, o.Repo, updates, append(admitOptions(o.Admit), m.aliasOptions(updates, m.wants)...), pack)
 	})
+	m.vouches = true
 	m.done.Refs = len(m.wanted)
 	if m.done.Refs == 0 {
 		return m.done, errors.New("the source has no refs; to make an empty repository, use kedge repo create")
@@ -152,6 +153,8 @@ type importer struct {
 	parts []git.ID
 	// recent is the tips that were pushed last.
 	recent []git.ID
+	// vouches says that each push vouches for the aliases that are wanted, unasked.
+	vouches bool
 	// wantedNames has the names of wanted, once an alias has called for them.
 	wantedNames map[string]bool
 	// left counts the wanted refs that the target lacks.
@@ -307,9 +310,11 @@ func (m *importer) sendAll(ctx context.Context, missing []git.Ref) error {
 		}
 		missing = slices.Delete(missing, i, i+1)
 	}
-	for batch := range slices.Chunk(missing, batchRefs) {
-		if err := m.sendRefs(ctx, batch); err != nil {
-			return err
+	for _, group := range m.byNamesakes(missing) {
+		for batch := range slices.Chunk(group, batchRefs) {
+			if err := m.sendRefs(ctx, batch); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

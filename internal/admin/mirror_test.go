@@ -28,7 +28,8 @@ import (
 // A host is a bare repository behind git http-backend, which wants a password.
 type host struct{ dir, url string }
 
-func newHost(t *testing.T, work *testcluster.Repo) host {
+// newHost offers each request to those in front, until one says that it has answered.
+func newHost(t *testing.T, work *testcluster.Repo, inFront ...func(http.ResponseWriter, *http.Request) bool) host {
 	t.Helper()
 	root := t.TempDir()
 	dir := filepath.Join(root, "it's.git")
@@ -43,6 +44,11 @@ func newHost(t *testing.T, work *testcluster.Repo) host {
 			w.Header().Set("WWW-Authenticate", `Basic realm="git"`)
 			w.WriteHeader(http.StatusUnauthorized)
 			return
+		}
+		for _, answers := range inFront {
+			if answers(w, r) {
+				return
+			}
 		}
 		backend.ServeHTTP(w, r)
 	}))

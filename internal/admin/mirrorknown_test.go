@@ -11,18 +11,8 @@ func TestMirrorKeepsARefThatItsHostHasBegunToHide(t *testing.T) {
 	old := newHost(t, work)
 	work.Git("push", old.dir, "main", "main:release")
 	w.run("mirror", "acme/web", old.url)
-	work.Git("-C", old.dir, "config", "uploadpack.hideRefs", "refs/heads/release")
+	work.Git("-C", old.dir, "config", "transfer.hideRefs", "refs/heads/release")
 	_, _ = w.c.Kedge(append([]string{"mirror", "acme/web", old.url}, w.flags...)...) // It may rightly fail.
 	gone := work.Listed(w.url("acme/web"))["refs/heads/release"] == ""
 	knownbug.ShowsIf(t, "mirror-deletes-what-its-host-hides", gone, "the hidden branch was deleted")
-}
-
-func TestPushOverHTTPCopiesARefThatGitTakesForAnother(t *testing.T) {
-	_, w, work := oneCommit(t)
-	old := newHost(t, work)
-	work.Git("push", old.dir, "main", "main:refs/heads/refs/heads/agent/1")
-	work.Commit(nil)
-	work.Git("push", w.url("acme/web"), "main:agent/1")
-	_, err := w.c.Kedge(append([]string{"mirror", "acme/web", old.url, "--push", "--only=agent/*"}, w.flags...)...)
-	knownbug.ShowsAs(t, "push-mirror-cannot-name-a-namesake", err, "Git takes a name for")
 }

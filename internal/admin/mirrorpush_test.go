@@ -158,13 +158,27 @@ func TestPushToAKedgeGivesTheOptionsThatItNeeds(t *testing.T) {
 	checkEqual(t, work, w.url("acme/web"), w.url("next/web"))
 }
 
-func TestPushNamesARefThatGitTakesForAnother(t *testing.T) {
+func TestPushOverHTTPCopiesARefThatGitTakesForAnother(t *testing.T) {
 	_, w, work := oneCommit(t)
-	old := newHost(t, work)
-	work.Git("push", old.dir, "main", "main:refs/heads/refs/heads/agent/1")
+	here, old := w.url("acme/web"), newHost(t, work)
+	const name, namesake = "refs/heads/agent/1", "refs/heads/refs/heads/agent/1"
+	work.Git("push", here, "main")
+	work.Git("push", old.dir, "main", "main:"+namesake)
+	m := w.mirror(admin.MirrorOptions{URL: old.url, Only: []string{"agent/*"}, Push: true})
+	for _, change := range []string{"main:", "+main~2:", ":", "main:"} {
+		tip := work.Commit(nil).String()
+		work.Git("push", here, change+name, "main:agent/0", "main:agent/2")
+		onePass(t, m)
+		if got := work.Listed(old.dir); got[name] != work.Listed(here)[name] || got[namesake] != got["refs/heads/main"] || got["refs/heads/agent/2"] != tip {
+			t.Errorf("after %s, got %v; want all copied, and the namesake kept", change+name, got)
+		}
+	}
+	work.Git("-C", old.dir, "update-ref", name, "main")
 	work.Commit(nil)
-	work.Git("push", w.url("acme/web"), "main:agent/1", "main:agent/2")
-	onePass(t, w.mirror(admin.MirrorOptions{URL: old.url, Only: []string{"agent/*"}, Push: true}), "agent/1")
+	for _, change := range []string{"main:", ":"} {
+		work.Git("push", here, change+name)
+		onePass(t, m, "agent/1")
+	}
 }
 
 func TestPushLeavesABranchThatIsRestoredOnTheOtherHost(t *testing.T) {

@@ -1,7 +1,9 @@
 package admin_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -9,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -20,7 +23,7 @@ type history struct {
 	*rand.Rand
 	work   *testcluster.Repo
 	source string
-	// store gives the source an LFS object, unless it is nil. Some come only after their refs, and wait in late.
+	// store gives the source an LFS object. Some come only after their refs, and wait in late.
 	store func(content string)
 	late  []string
 	made  int
@@ -41,9 +44,6 @@ func (h *history) step() {
 	case n == 2:
 		h.work.Git("commit", "--amend", "--allow-empty", "-m", fmt.Sprint(h.made))
 		push("main")
-	case h.store == nil:
-		h.work.Commit(map[string]string{"file": fmt.Sprint(h.made)})
-		push("main:refs/heads/" + []string{"main", "a", "b"}[h.IntN(3)])
 	default:
 		content := fmt.Sprint("object ", h.made)
 		h.work.Commit(map[string]string{"large": lfsPointer(content)})
@@ -62,6 +62,46 @@ func (h *history) storeLate() {
 	h.late = nil
 }
 
+// An lfsServer stands beside git http-backend, which has none. It maps ids to contents.
+type lfsServer struct{ sync.Map }
+
+func (s *lfsServer) answer(w http.ResponseWriter, r *http.Request) bool {
+	base, oid, isLFS := strings.Cut(r.URL.EscapedPath(), "/info/lfs/objects/")
+	if !isLFS {
+		return false
+	}
+	body, err := io.ReadAll(r.Body)
+	switch content, _ := s.Load(oid); {
+	case err != nil:
+		w.WriteHeader(http.StatusBadRequest)
+	case r.Method == http.MethodPut:
+		s.Store(oid, string(body))
+	case r.Method == http.MethodGet:
+		fmt.Fprint(w, content)
+	default:
+		s.answerBatch(w, body, "http://"+r.Host+base+"/info/lfs/objects/", r.Header.Get("Authorization"))
+	}
+	return true
+}
+
+func (s *lfsServer) answerBatch(w http.ResponseWriter, body []byte, folder, authorization string) {
+	type object = map[string]any
+	var batch struct {
+		Operation string
+		Objects   []object
+	}
+	_ = json.Unmarshal(body, &batch) // Then it names none.
+	for _, o := range batch.Objects {
+		if _, has := s.Load(o["oid"]); has == (batch.Operation == "download") {
+			o["actions"] = object{batch.Operation: object{"href": fmt.Sprint(folder, o["oid"]), "header": object{"Authorization": authorization}}}
+		} else if !has {
+			o["error"] = object{"code": http.StatusNotFound, "message": "no such object"}
+		}
+	}
+	w.Header().Set("Content-Type", "application/vnd.git-lfs+json")
+	_ = json.NewEncoder(w).Encode(object{"objects": batch.Objects}) // Its client may have been killed.
+}
+
 // contentsOf returns what stock Git and Git LFS get from a repository.
 func contentsOf(t *testing.T, work *testcluster.Repo, url string) string {
 	t.Helper()
@@ -76,6 +116,7 @@ func contentsOf(t *testing.T, work *testcluster.Repo, url string) string {
 func TestMirrorOfARandomHistoryEndsEqual(t *testing.T) {
 	needsLFS(t)
 	t.Parallel()
+	const noFault = 1 << 30
 	for seed, kind := range []string{"from a folder", "from a Kedge", "to a Kedge's URL", "from http-backend", "to http-backend"} {
 		t.Run(kind, func(t *testing.T) {
 			m := newMove(t, testcluster.Config{})
@@ -83,6 +124,21 @@ func TestMirrorOfARandomHistoryEndsEqual(t *testing.T) {
 			h := &history{Rand: rand.New(rand.NewPCG(uint64(seed), 57)), work: m.work, source: m.old.url("acme/web")}
 			h.store = func(content string) {
 				m.old.c.Servers[0].Do(http.MethodPut, "/acme/web.git/info/lfs/objects/"+oidOf(content), m.old.c.Token, strings.NewReader(content))
+			}
+			var requestsLeft atomic.Int64
+			var victim atomic.Pointer[os.Process]
+			requestsLeft.Store(noFault)
+			fault := func(answer http.ResponseWriter, _ *http.Request) bool {
+				if requestsLeft.Add(-1) >= 0 {
+					return false
+				}
+				if process := victim.Load(); process != nil {
+					_ = process.Kill() // It may have ended.
+				}
+				answer.Header().Set("Content-Type", "application/json")
+				answer.WriteHeader(http.StatusForbidden)
+				fmt.Fprint(answer, `{"error": {"status": 403, "code": "forbidden", "message": "cut off"}}`)
+				return true
 			}
 			args, last, runner, target := m.args("*"), "--finish", m.way, m.url("acme/web")
 			switch kind {
@@ -94,30 +150,17 @@ func TestMirrorOfARandomHistoryEndsEqual(t *testing.T) {
 			case "to a Kedge's URL":
 				args, last, runner = []string{"mirror", "acme/web", m.url("acme/web"), "--push"}, "--json", m.old
 			case "from http-backend":
-				old := newHost(t, m.work)
-				h.source, h.store = old.dir, nil
-				args = []string{"mirror", "acme/web", old.url}
+				objects := new(lfsServer)
+				h.source = newHost(t, m.work, fault, objects.answer).url
+				h.store = func(content string) { objects.Store(oidOf(content), content) }
+				args = []string{"mirror", "acme/web", h.source}
 			case "to http-backend":
-				other := newHost(t, m.work)
-				target, h.store = other.dir, nil
-				args, last, runner = []string{"mirror", "acme/web", other.url, "--push"}, "--json", m.old
+				target = newHost(t, m.work, fault, new(lfsServer).answer).url
+				args, last, runner = []string{"mirror", "acme/web", target, "--push"}, "--json", m.old
 			}
 			m.work.Git("push", h.source, "main")
 
-			var requestsLeft atomic.Int64
-			var victim atomic.Pointer[os.Process]
-			faulty := runner.intercepted(func(answer http.ResponseWriter, _ *http.Request) bool {
-				if requestsLeft.Add(-1) >= 0 {
-					return false
-				}
-				if process := victim.Load(); process != nil {
-					_ = process.Kill() // It may have ended.
-				}
-				answer.Header().Set("Content-Type", "application/json")
-				answer.WriteHeader(http.StatusForbidden)
-				fmt.Fprint(answer, `{"error": {"status": 403, "code": "forbidden", "message": "cut off"}}`)
-				return true
-			})
+			faulty := runner.intercepted(fault)
 			for range 8 {
 				h.step()
 				h.step()
@@ -134,11 +177,11 @@ func TestMirrorOfARandomHistoryEndsEqual(t *testing.T) {
 					victim.Store(pass.Process)
 				}
 				_ = pass.Wait() // Only the last one must succeed.
+				requestsLeft.Store(noFault)
 			}
 			h.storeLate()
-			requestsLeft.Store(1 << 30)
 			faulty.run(append(args, last)...)
-			if got, want := contentsOf(t, m.work, target), contentsOf(t, m.work, h.source); got != want || strings.Contains(want, "lfs/objects") != (h.store != nil) {
+			if got, want := contentsOf(t, m.work, target), contentsOf(t, m.work, h.source); got != want || !strings.Contains(want, "lfs/objects") {
 				t.Errorf("the target has\n%s\nand the source\n%s", got, want)
 			}
 		})

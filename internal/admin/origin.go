@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	public "kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/auth"
@@ -20,6 +21,9 @@ import (
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/api/client"
 )
+
+// refusedListingGap is the pause after a host has not listed its refs for a push.
+const refusedListingGap = 10 * time.Minute
 
 // An origin is the side that a mirror reads from. Stock Git does that. A Kedge also tells what has changed, so it is seldom listed.
 type origin struct {
@@ -34,6 +38,9 @@ type origin struct {
 	damagedLFS sync.Map
 	// credentials are those with which any host but a Kedge was listed.
 	credentials credentials
+	// shownToPush has the unlisted refs that the host last showed to a push. They stay held if it stops answering.
+	shownToPush   plan
+	nextAskAsPush time.Time
 
 	// kedge is nil for any other host.
 	kedge *Remote
@@ -97,6 +104,7 @@ func (o *origin) listRefs(ctx context.Context) error {
 		return err
 	}
 	o.refs = listed.refs
+	o.shownToPush = o.shownToPush.without(func(ref git.Ref) bool { return !o.refs[ref.Name].IsZero() })
 	o.complaint = listed.complaint
 	o.damaged = nil
 	for name, id := range o.refs {
@@ -112,7 +120,7 @@ func (o *origin) listRefs(ctx context.Context) error {
 	return nil
 }
 
-// hidden returns those of some unlisted refs that the source is known to have. Over a network, only HEAD can give one away.
+// hidden returns those of some unlisted refs that the source is known to have. Over a network, HEAD or the listing for a push may give one away.
 func (o *origin) hidden(ctx context.Context, unlisted plan) (plan, error) {
 	if o.kedge != nil {
 		return nil, nil
@@ -126,16 +134,35 @@ func (o *origin) hidden(ctx context.Context, unlisted plan) (plan, error) {
 		if err != nil {
 			return nil, fmt.Errorf("list %s: %v", o.shown, err) //nolint:errorlint // It must not pass for a fault of the cache.
 		}
+	} else {
+		o.askAsPush(ctx, unlisted)
+		for _, ref := range o.shownToPush {
+			has[ref.Name] = true
+		}
 	}
 	hidden := unlisted.without(func(ref git.Ref) bool { return !has[ref.Name] })
 	if len(hidden) == 0 {
-		return nil, nil
+		return nil, ctx.Err()
 	}
 	now, err := o.gitRemote.list(ctx, 0)
 	if err != nil || slices.ContainsFunc(hidden, func(ref git.Ref) bool { return !now.refs[ref.Name].IsZero() }) {
 		return nil, cmp.Or(err, errMoved) // It has been made again.
 	}
 	return hidden, nil
+}
+
+// askAsPush brings shownToPush up to date, if it can. A host may count refusals as an attack, so after one it is left in peace for a while.
+// A Kedge shows a push no more than a fetch.
+func (o *origin) askAsPush(ctx context.Context, unlisted plan) {
+	if time.Now().Before(o.nextAskAsPush) || strings.Contains(o.credentials.raw, tokenWithView) {
+		return
+	}
+	shown, err := o.namesForPush(ctx)
+	if err != nil {
+		o.nextAskAsPush = time.Now().Add(refusedListingGap)
+		return
+	}
+	o.shownToPush = unlisted.without(func(ref git.Ref) bool { return !shown[ref.Name] })
 }
 
 // grant returns what the Remote's token may do.

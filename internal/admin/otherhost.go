@@ -25,6 +25,8 @@ type otherHost struct {
 	// gitRemote is listed and fetched from. Once the first listing has resolved it, it is the place that git push reaches.
 	gitRemote
 	pushes gitRemote
+	// address is the URL that git push reaches.
+	address string
 	// head is the host's default branch, and told the one that it was last to be given.
 	head, told string
 	// aliases has the host's symbolic refs, and their targets. A push to one would change its target, so none is made.
@@ -62,6 +64,7 @@ func (h *otherHost) resolve(ctx context.Context) error {
 		return err
 	}
 	at, err := parseLocation(pushed)
+	h.address = pushed
 	h.folder = at.folder
 	h.pushes.folder = at.folder
 	if pushed != fetched {

@@ -1,0 +1,67 @@
+package admin_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/admin"
+)
+
+func TestMirrorKeepsARefThatIsHiddenOnlyFromFetches(t *testing.T) {
+	c, w, work := oneCommit(t)
+	old, script := newHost(t, work), filepath.Join(t.TempDir(), "ssh")
+	write(t, script, `for last; do :; done; exec sh -c "$last"`)
+	c.Env = []string{
+		"GIT_SSH_COMMAND=sh " + script, "GIT_SSH_VARIANT=ssh",
+		"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=credential.helper", "GIT_CONFIG_VALUE_0=!echo username=me; echo password=hunter2 #",
+	}
+	for repo, source := range map[string]string{"acme/http": strings.Replace(old.url, "git:hunter2@", "", 1), "acme/ssh": "old.invalid:" + old.dir} {
+		work.Git("push", old.dir, "main", "main:release")
+		w.run("mirror", repo, source)
+		work.Git("-C", old.dir, "config", "uploadpack.hideRefs", "refs/heads/release")
+		w.afresh().fails("hides them", "mirror", repo, source, "--finish")
+		work.Git("push", old.dir, ":release")
+		w.run("mirror", repo, source)
+		work.Git("-C", old.dir, "config", "--unset", "uploadpack.hideRefs")
+		checkEqual(t, work, w.url(repo), old.dir)
+	}
+}
+
+func TestHiddenRefStaysHeldOnceItsHostIsReadOnly(t *testing.T) {
+	_, w, work := oneCommit(t)
+	old := newHost(t, work)
+	work.Git("push", old.dir, "main", "main:release")
+	m := w.mirror(admin.MirrorOptions{URL: old.url})
+	onePass(t, m)
+	work.Git("-C", old.dir, "config", "uploadpack.hideRefs", "refs/heads/release")
+	onePass(t, m, "release")
+	work.Git("-C", old.dir, "config", "http.receivepack", "false")
+	onePass(t, m, "release")
+}
+
+func TestLookForHiddenRefsCostsAReaderNothing(t *testing.T) {
+	c, w, work := oneCommit(t)
+	old := newHost(t, work, func(answer http.ResponseWriter, r *http.Request) bool {
+		refused := strings.Contains(r.URL.String(), "receive-pack")
+		if refused {
+			answer.Header().Set("WWW-Authenticate", `Basic realm="git"`)
+			answer.WriteHeader(http.StatusUnauthorized)
+		}
+		return refused
+	})
+	stored, server := filepath.Join(t.TempDir(), "credentials"), strings.TrimSuffix(old.url, "/it's.git")
+	write(t, stored, server+"\n")
+	server = strings.Replace(server, "git:hunter2@", "", 1)
+	c.Env = []string{"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=credential." + server + ".helper", "GIT_CONFIG_VALUE_0=store --file=" + stored}
+	for _, change := range []string{"main:release", ":release"} {
+		work.Git("push", old.dir, "main", change)
+		w.run("mirror", "acme/web", server+"/it's.git")
+		checkEqual(t, work, w.url("acme/web"), old.dir)
+	}
+	if kept, _ := os.ReadFile(stored); !strings.Contains(string(kept), "hunter2") {
+		t.Error("the stored password was erased")
+	}
+}
