@@ -174,6 +174,9 @@ func (h *otherHost) record(ctx context.Context, ended bool) {
 		h.warned = false
 	} else if !h.warned && ctx.Err() == nil {
 		h.warned = true
+		if refusal, ok := errors.AsType[*api.Error](err); ok {
+			err = refusal.Refusal()
+		}
 		h.Progress(fmt.Sprintf("Warning: Kedge has not recorded this pass, so another run may take a rollback on %s for lag: %v", h.shown, err))
 	}
 }

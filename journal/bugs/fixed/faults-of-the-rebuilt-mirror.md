@@ -14,6 +14,6 @@
 | `'*'` skipped, in silence, a fork that had the name of an expired one. | An ended mirror did not say which source it had followed. | It does, and a deleted copy is named. | `TestMirrorOfManyCopiesANewRepositoryUnderANameThatBothSidesHaveFreed` |
 | A busy source without protocol v2 failed every pass, as in the last release. | That serves only present values by id. | The refs are then fetched by name. | `TestMirrorKeepsUpWithABusySourceOverProtocolV0` |
 | `--push` to a Kedge ignored `--admit`, and stuck on an LFS object that the source lacks. | It gave no push options. | It gives them. | `TestPushToAKedgeGivesTheOptionsThatItNeeds` |
-| `--push` failed whole if the host had `refs/heads/refs/heads/agent/1`. | Git takes `refs/heads/agent/1` for that one. | That ref is named, and the others go on. It is [still not copied](../fixed/push-mirror-cannot-name-a-namesake.md). | `TestPushNamesARefThatGitTakesForAnother` |
+| `--push` failed whole if the host had `refs/heads/refs/heads/agent/1`. | Git takes `refs/heads/agent/1` for that one. | That ref is named, and the others go on. It is [now copied too](push-mirror-cannot-name-a-namesake.md). | `TestPushOverHTTPCopiesARefThatGitTakesForAnother` |
 
 - **Cost:** `'*'` fails for as long as the source has a repository whose copy was deleted here. When an older release's repository becomes public, its copy must be made so by hand.
