@@ -127,8 +127,8 @@ func (s *source) hear(answer http.Header) {
 	}
 }
 
-// Open sends a request to a path under /api/v1/, with a body in JSON unless
-// it is nil, and returns a successful answer, which the caller must close.
+// Open sends a request to a path under /api/v1/, and returns a successful answer, which the caller must close.
+// A body that is an [io.Reader], such as a bundle, is sent as it is. Any other is sent as JSON, unless it is nil.
 // Its refusal is the server's own, and so speaks only of the copy that got it.
 func (c *Client) Open(ctx context.Context, method, path string, query url.Values, body any) (*http.Response, error) {
 	return c.open(ctx, method, path, query, http.Header{}, body)
@@ -142,21 +142,17 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 	if strings.Contains("/"+path+"/", "/../") {
 		return nil, notSent(`%.200q has ".." for a name`, path)
 	}
-	var data []byte
-	if body != nil {
-		var err error
-		// Package json would replace bad text with U+FFFD, and so commit something else than it was given.
-		if data, err = strict.Marshal(body, compatible.DefaultOptionsV1(), jsontext.AllowInvalidUTF8(false), strict.FormatNilSliceAsNull(false)); err != nil {
-			return nil, notSent("%v", err)
-		}
+	content, contentType, err := encode(body)
+	if err != nil {
+		return nil, notSent("%v", err)
 	}
 	target := url.URL{Path: "/api/v1/" + path, RawQuery: query.Encode()}
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.Server, "/")+target.String(), bytes.NewReader(data))
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.Server, "/")+target.String(), content)
 	if err != nil {
 		return nil, err
 	}
 	request.Header = header
-	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Content-Type", contentType)
 	request.Header.Set("User-Agent", "kedge-go") // Servers expect Go's default one to follow a 307.
 	if c.seen != nil && header.Get("Kedge-May-Race") != "" {
 		request.Header.Set("Kedge-Seen-At", *c.seen)
@@ -183,6 +179,18 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 		return nil, &url.Error{Op: method, URL: request.URL.Redacted(), Err: fmt.Errorf("not the API's answer: %s", response.Status)}
 	}
 	return nil, failure.Error
+}
+
+func encode(body any) (content io.Reader, contentType string, err error) {
+	if raw, ok := body.(io.Reader); ok {
+		return raw, "application/octet-stream", nil
+	}
+	var data []byte
+	if body != nil {
+		// Package json would replace bad text with U+FFFD, and so commit something else than it was given.
+		data, err = strict.Marshal(body, compatible.DefaultOptionsV1(), jsontext.AllowInvalidUTF8(false), strict.FormatNilSliceAsNull(false))
+	}
+	return bytes.NewReader(data), "application/json", err
 }
 
 // Call is [Client.Open] for an answer in JSON. A refusal that may not hold for every copy of the request is an unknown outcome.

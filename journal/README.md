@@ -875,6 +875,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Very small and very busy repositories kept their garbage for ever](bugs/fixed/garbage-never-collected.md)
 1. [A `gc` through a healthy server failed if the primary could not write to the bucket](bugs/fixed/gc-fails-with-its-primary.md)
 1. [`kedge repo gc` wrote no notes for the LFS objects of a repository that was undeleted](bugs/fixed/gc-notes-only-the-living.md)
+1. [The Go client could not send a bundle](bugs/fixed/go-client-cannot-restore.md)
 1. [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bugs/fixed/held-blob-damaged.md)
 1. [The history of a branch with many landings could not be listed](bugs/fixed/history-of-many-landings.md)
 1. [A backup with one large merge could not be imported](bugs/fixed/import-large-merge.md)
