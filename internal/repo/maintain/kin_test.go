@@ -425,3 +425,24 @@ func TestStrangerWithTheObjectIsNotUndeletedUnderANameThatBansIt(t *testing.T) {
 		}
 	})
 }
+
+func TestPurgeThatErasesAShortenedLineSaysTheSameAgain(t *testing.T) {
+	t.Parallel()
+	var again PurgeReport
+	inNewWorld(t, func(w *world) {
+		s := w.start()
+		s.push("first", git.ID{}, adding(blob(9, 100)))
+		l := s.fork(grandchild).leakAndRewrite(100)
+		purged := s.fork(child)
+		s.deleteRepository()
+		purged.undeleteAsFormat6()
+		purged.undeleteAsFormat6()
+		purged.leakAndRewrite(100)
+		purged.deleteRepository()
+		request := l.request()
+		request.ForgetDeleted = true
+		purged.purgeWholly(request)
+		again = must(purged.tryPurge(w.Context(), request))
+	})
+	knownbug.ShowsIf(t, "repeated-purge-suspects-more", len(again.Unreached) > 0, "the second run reports the parent's other fork")
+}
