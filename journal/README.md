@@ -374,7 +374,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
-1. [When the store throttles, reads of blocks starve the log](bugs/open/blocks-starve-the-log.md) (partly fixed)
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md)
 1. [`kedge bucket check` passes a store that later forgets its data](bugs/open/check-passes-a-store-that-forgets.md)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
@@ -387,7 +386,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
-1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md)
 1. [Protections do not bind a mirror's own refs](bugs/open/mirror-passes-protections.md)
@@ -405,7 +403,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
 1. [Protocol v0 cannot delete an idle branch through the active view](bugs/open/v0-cannot-delete-an-idle-branch.md) (partly fixed)
-1. [A zone that starts all at once has the store throttle everyone](bugs/open/zone-returns-at-once.md)
 
 #### Test
 
@@ -825,6 +822,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Many refused refs kept a mirror from copying others](bugs/fixed/bad-refs-starve-good-ones.md)
 1. [One large damaged LFS object kept the sound ones of its batch from being fetched](bugs/fixed/batch-waits-for-damaged.md)
 1. [Blame refused 15 MB of history](bugs/fixed/blame-refuses-small-history.md)
+1. [When the store throttles, reads of blocks starve the log](bugs/fixed/blocks-starve-the-log.md)
 1. [An overloaded server answered the API in plain text, and the commands blamed `--server`](bugs/fixed/busy-is-not-json.md)
 1. [While the tail was nearly full, every push read the whole index](bugs/fixed/busy-tail-costs-each-push-a-read.md)
 1. [A page of another file's records passed in the cache](bugs/fixed/cache-crc-of-a-clients-records.md)
@@ -893,6 +891,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A landing whose key was being removed waited for good](bugs/fixed/landing-stuck-for-good.md)
 1. [Under a limit of a few bytes on pushes, a landing got no answer](bugs/fixed/landing-under-a-tiny-limit.md)
 1. [A slow store could never delete a thousand keys](bugs/fixed/large-deletion-on-a-slow-store.md)
+1. [Hundreds of servers with no peers overload the store with clones](bugs/fixed/large-fleet-without-peers.md)
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
 1. [A part that landed twice under KMS failed its push](bugs/fixed/late-part-fails-push.md)
 1. [Git LFS did not work through `URL/active`](bugs/fixed/lfs-through-the-active-view.md)
@@ -1003,6 +1002,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Using a deleted repository's name again dropped its undelivered events](bugs/fixed/webhook-name-reuse.md)
 1. [An event was never delivered if its commit woke no sender](bugs/fixed/webhook-not-woken.md)
 1. [One owner's silent receivers stopped everyone's webhooks, and a pause never reset](bugs/fixed/webhook-starvation.md)
+1. [A zone that starts all at once has the store throttle everyone](bugs/fixed/zone-returns-at-once.md)
 
 #### Test
 

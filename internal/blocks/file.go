@@ -10,15 +10,14 @@ import (
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/bucket/retry"
 	"kedge.dev/kedge/internal/cache"
 )
 
 // maxAheadBytes bounds one step of reading ahead. Up to two are on their way at once.
 const maxAheadBytes = maxStripes * stripeBytes
 
-// maxThrottledCalls bounds the wait for one piece to about a minute.
-const maxThrottledCalls = 6
+// While the store throttles, each read of a scan is up to longReadGrowth times as long as the last, and one part in longReadShare of the cache.
+const longReadGrowth, longReadShare = 4, 32
 
 // refusedPause is how long nothing is warmed once the disk has refused a block for which it claimed to have room.
 // Such a block takes the place of another, there or in memory.
@@ -334,7 +333,7 @@ func (f *File) prefetch(start, end int64, done func()) {
 	for first < stop && f.local.MayHave(first) {
 		first++
 	}
-	if first >= stop || f.store.widths.isNarrow(f.link.Key) {
+	if first >= stop || f.isThrottled() {
 		done()
 		return
 	}
@@ -391,7 +390,11 @@ func (f *File) load(ctx context.Context, first, stop int, l lane, n need, use fu
 	if use == nil {
 		use = func(int, []byte) bool { return true }
 	}
-	return eachStripe(ctx, f.link, f.store.widths.of(f.link.Key), f.base, first, stop, func(ctx context.Context, first, stop int) error {
+	width := maxStripes
+	if f.isThrottled() {
+		width = 1 // Each read then brings the next stripes too.
+	}
+	return eachStripe(ctx, f.link, width, f.base, first, stop, func(ctx context.Context, first, stop int) error {
 		var last *flight
 		for i := first; i < stop; {
 			start, end := f.link.Chunk(i)
@@ -408,7 +411,10 @@ func (f *File) load(ctx context.Context, first, stop int, l lane, n need, use fu
 				i++
 			} else {
 				var err error
-				if last, err = f.fetchFrom(ctx, i, stop, l, wasHere); err != nil {
+				last, err = f.store.pace(ctx, f.link.Key, func(turn *bucket.Turn) (*flight, error) {
+					return f.fetchFrom(ctx, turn, i, stop, l, wasHere)
+				})
+				if err != nil {
 					return err
 				}
 			}
@@ -427,12 +433,9 @@ func (f *File) isHere(i int, n need) bool {
 
 // fetchFrom is [Store.fly] for block first, and those after it that are missing too.
 // WasHere says that the cache had the first, and yet could not supply it.
-func (f *File) fetchFrom(ctx context.Context, first, stop int, l lane, wasHere bool) (*flight, error) {
-	// Nothing is read ahead of a narrow scan, and the store counts requests, not bytes.
-	scanning := l == forRequest && first > 0 && f.local.Has(f.base+first-1)
-	if scanning && f.store.widths.isNarrow(f.link.Key) {
-		step := max(1, int(stripeBytes/f.blockBytes))
-		stop = min(len(f.link.Sums), first+step-(f.base+first)%step)
+func (f *File) fetchFrom(ctx context.Context, turn *bucket.Turn, first, stop int, l lane, wasHere bool) (*flight, error) {
+	if l <= forLater && f.isThrottled() {
+		stop = max(stop, f.longReadEnd(first))
 	}
 	var ids []chunkID
 	for i := first; i == first || (i < stop && !f.isHere(i, toCopy)); i++ {
@@ -448,8 +451,7 @@ func (f *File) fetchFrom(ctx context.Context, first, stop int, l lane, wasHere b
 			}
 		}
 		piece := f.link.Slice(first, first+count)
-		// A peer that was kept waiting would only ask the bucket itself.
-		data, err := f.fetchPiece(ctx, piece, l, Route{Shared: f.shared(), yields: count > 1 && l <= forLater})
+		data, err := f.store.fetch(ctx, turn, call{Piece: piece, File: f.whole, BlockBytes: f.blockBytes}, l, Route{Shared: f.shared()})
 		f.store.inBlocks.Add(float64(len(data)))
 		for i := 0; err == nil && i < count; i++ {
 			start, end := piece.Chunk(i)
@@ -459,15 +461,20 @@ func (f *File) fetchFrom(ctx context.Context, first, stop int, l lane, wasHere b
 	})
 }
 
-// fetchPiece outlasts a call's patience with a store that throttles, as long as that answers some reads of the repository.
-// A clone needs hundreds of reads, so one of them would be unlucky, and its client would begin again.
-func (f *File) fetchPiece(ctx context.Context, piece bucket.Link, l lane, via Route) ([]byte, error) {
-	for calls := 1; ; calls++ {
-		data, err := f.store.fetch(ctx, call{Piece: piece, File: f.whole, BlockBytes: f.blockBytes}, l, via)
-		if !errors.Is(err, retry.ErrNotNow) || ctx.Err() != nil || calls == maxThrottledCalls || !f.store.widths.isAnswering(piece.Key) {
-			return data, err
+func (f *File) isThrottled() bool { return f.store.config.Bucket.IsThrottled(f.link.Key) }
+
+// longReadEnd returns where a read from block first ends while the store throttles. Nothing is read ahead then, and the store counts
+// requests, not bytes. So a read takes the rest of its stripe, and that of a scan takes several times what lies behind it.
+func (f *File) longReadEnd(first int) int {
+	var more int
+	if !f.shared() || !f.store.asksOwners() { // An owner has one stripe.
+		most := int(min(bucket.ChunkBytes-stripeBytes, f.store.config.Cache.Room()/longReadShare) / f.blockBytes)
+		for i := first - 1; i >= 0 && more < most && f.local.Has(f.base+i); i-- {
+			more = min(more+longReadGrowth, most)
 		}
 	}
+	step, last := max(1, int(stripeBytes/f.blockBytes)), first+more
+	return min(len(f.link.Sums), last+step-(f.base+last)%step)
 }
 
 // keep stores a block on the disk, or failing that in memory.

@@ -82,6 +82,11 @@ func (s *Store) askPeer(ctx context.Context, c call, l lane, via Route, dst []by
 	return err == nil && c.Piece.Check(dst) == nil
 }
 
+// asksOwners reports whether a shared block may be asked of a peer.
+func (s *Store) asksOwners() bool {
+	return len(s.config.Neighbours()) > 1 && time.Now().UnixNano() >= s.ownersResume.Load()
+}
+
 func (s *Store) call(ctx context.Context, peer cluster.Member, c call, dst []byte) error {
 	request, err := cbor.Marshal(c)
 	if err != nil {

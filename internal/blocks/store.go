@@ -8,13 +8,14 @@
 //
 // Each part of a busy or large repository has an owner in each zone, which reads it from the bucket
 // once for everyone (peers.go). One limiter bounds all that a server asks of peers and the bucket.
-// While the store throttles a repository, its scans ask for less at a time (width.go).
+// While the store throttles a repository, reads wait in [bucket.Monitor.Pace], outside that limiter.
 package blocks
 
 import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,12 +25,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
@@ -41,6 +42,8 @@ const (
 	// repository's checkpoints, so owners have the records that a cold server must replay.
 	keepTime = 15 * time.Second
 )
+
+var logKinds = []wal.Kind{wal.KindRecord, wal.KindPage, wal.KindManifest, wal.KindMemory, wal.KindTable, wal.KindReceipts}
 
 // A lane is a kind of read. Each has its own share of the limit, so none waits for a less urgent
 // one, and two servers that call each other cannot both be stuck.
@@ -78,7 +81,6 @@ type Store struct {
 	ctx    context.Context
 	work   sync.WaitGroup
 	recent recentFiles
-	widths widths
 
 	limits    [lanes]*semaphore.Weighted
 	laneBytes int64
@@ -100,7 +102,6 @@ type Store struct {
 // New returns a Store that works until ctx ends, and answers its peers' calls.
 func New(ctx context.Context, config Config) *Store {
 	s := &Store{config: config, ctx: ctx, flights: map[chunkID]*flight{}, warming: semaphore.NewWeighted(1)}
-	s.widths.debts = map[string]debt{}
 	s.recent.limitBytes = int(max(config.MemoryBytes/2, 2*MaxRecentFileBytes))
 	s.laneBytes = min(max(config.MemoryBytes/int64(lanes), bucket.ChunkBytes), 2*maxStripes*stripeBytes)
 	for i := range s.limits {
@@ -138,7 +139,6 @@ func (s *Store) spawn(work func()) (begun bool) {
 // Tick must be called once a second.
 func (s *Store) Tick() {
 	s.recent.expire()
-	s.widths.forgive()
 	s.config.Cache.Tick()
 }
 
@@ -148,8 +148,6 @@ type Route struct {
 	Holder cluster.Member
 	// Shared says that other servers will want them too, so their owner should read them.
 	Shared bool
-	// yields says that they are for a scan, which can wait.
-	yields bool
 }
 
 // Remember keeps a small file that was just written, or sent ahead by a peer, and reports
@@ -183,12 +181,14 @@ func (s *Store) readPiece(ctx context.Context, piece bucket.Link, l lane, via Ro
 			return data, nil
 		}
 		id := chunkID{key: piece.Key, offset: piece.Offset, wholeBytes: piece.Size}
-		f, err := s.fly(ctx, l, piece.Size, []chunkID{id}, func(ctx context.Context, _ int) ([]byte, error) {
-			data, err := s.fetch(ctx, call{Piece: piece}, l, via)
-			if err == nil && (via.Shared || via.Holder.Name != "") {
-				s.recent.put(piece.Name(), data)
-			}
-			return data, err
+		f, err := s.pace(ctx, piece.Key, func(turn *bucket.Turn) (*flight, error) {
+			return s.fly(ctx, l, piece.Size, []chunkID{id}, func(ctx context.Context, _ int) ([]byte, error) {
+				data, err := s.fetch(ctx, turn, call{Piece: piece}, l, via)
+				if err == nil && (via.Shared || via.Holder.Name != "") {
+					s.recent.put(piece.Name(), data)
+				}
+				return data, err
+			})
 		})
 		if f != nil || err != nil {
 			return f.bytes(), err
@@ -196,24 +196,30 @@ func (s *Store) readPiece(ctx context.Context, piece bucket.Link, l lane, via Ro
 	}
 }
 
+// pace is [bucket.Monitor.Pace] for a try that calls [Store.fly]. No replica gets on without the log's files, whoever has asked for them.
+func (s *Store) pace(ctx context.Context, key string, try func(*bucket.Turn) (*flight, error)) (f *flight, _ error) {
+	priority := bucket.PriorityOf(ctx)
+	if slices.Contains(logKinds, wal.KindOf(key)) {
+		priority = bucket.Urgent
+	}
+	err := s.config.Bucket.Pace(ctx, key, priority, func(turn *bucket.Turn) (err error) {
+		f, err = try(turn)
+		return err
+	})
+	return f, err
+}
+
 // fetch is the one function that reads stored bytes from outside this server.
-func (s *Store) fetch(ctx context.Context, c call, l lane, via Route) ([]byte, error) {
+func (s *Store) fetch(ctx context.Context, turn *bucket.Turn, c call, l lane, via Route) ([]byte, error) {
 	data := make([]byte, c.Piece.Size)
 	if s.askPeer(ctx, c, l, via, data) {
 		s.fromPeers.Add(float64(len(data)))
 		return data, nil
 	}
 	hedge := bucket.HedgeIf(via.Shared && l != forLater)
-	putOff := bucket.OnPutOff(func() {
-		s.widths.refused(c.Piece.Key)
-		if via.yields && s.widths.isNarrow(c.Piece.Key) {
-			clock.Sleep(ctx, yieldTime)
-		}
-	})
-	if err := s.config.Bucket.ReadAt(ctx, c.Piece.Key, data, c.Piece.Offset, hedge, putOff); err != nil {
+	if err := turn.ReadAt(ctx, data, c.Piece.Offset, hedge); err != nil {
 		return nil, err
 	}
-	s.widths.answered(c.Piece.Key)
 	s.fromBucket.Add(float64(len(data)))
 	return data, c.Piece.Check(data)
 }

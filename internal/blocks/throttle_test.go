@@ -3,6 +3,7 @@ package blocks
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -11,7 +12,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/retry"
 	"kedge.dev/kedge/internal/cluster"
@@ -79,21 +79,106 @@ func TestFleetLeavesTheLogAShareOfAThrottledPrefix(t *testing.T) {
 		time.Sleep(10 * time.Second)
 	})
 	// A read of a record has the same odds as any other.
-	knownbug.ShowsIf(t, "zone-returns-at-once", 5*refused.Load() > 4*attempts.Load(),
-		fmt.Sprint(refused.Load(), " attempts were refused, of ", attempts.Load()))
+	if 5*refused.Load() > 4*attempts.Load() {
+		t.Errorf("%d attempts were refused, of %d; want under four in five", refused.Load(), attempts.Load())
+	}
 }
 
-func TestServersWithoutPeersReadABlockOnlyOnce(t *testing.T) {
-	const servers = 8
-	var reads atomic.Int64
-	inWorld(t, servers, func(t *testing.T, w *world, _ *server) {
-		f := w.put(blockBytes, blockBytes)
-		w.throttle(func(string) bool { return reads.Add(1) > 0 })
+// putRecord is put for a file of the log.
+func (w *world) putRecord() bucket.Link {
+	w.files++
+	return must(bucket.Write(context.Background(), w.store, fmt.Sprint(w.files, ".record"), []byte("entries")))
+}
+
+// scanning keeps so many requests of a server reading bytes that it lacks, until stop is called.
+func (s *server) scanning(requests int) (stop func()) {
+	var all sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	for range requests {
+		link, ctx := s.world.put(1, bucket.ChunkBytes).link, bucket.WithCaller(ctx, bucket.Bulk)
+		all.Go(func() {
+			for ctx.Err() == nil {
+				if _, err := s.Read(ctx, link, Route{}); err != nil && ctx.Err() == nil {
+					s.world.t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		all.Wait()
+	}
+}
+
+func TestBlocksOfAFleetWithoutPeersLeaveAPushItsReads(t *testing.T) {
+	inWorld(t, 40, func(t *testing.T, w *world, _ *server) {
+		limit := rate.NewLimiter(60, 1)
+		w.throttle(func(string) bool { return limit.Allow() })
 		for _, s := range w.servers {
-			must(0, s.open(f).read(t.Context(), 0, 1))
+			defer s.scanning(30)()
+		}
+		time.Sleep(3 * time.Second)
+		for i := range 20 {
+			s, ctx, begun := w.server(i), bucket.WithCaller(t.Context(), bucket.Urgent), time.Now()
+			_, errRecord := s.Read(t.Context(), w.putRecord(), Route{})
+			errBlock := s.open(w.put(1, blockBytes)).read(ctx, 0, 1)
+			errReadBack := bucket.Look(t.Context(), s.config.Bucket, w.putRecord().Key)
+			if err := errors.Join(errRecord, errBlock, errReadBack); err != nil || time.Since(begun) > 6*time.Second {
+				t.Fatalf("the reads of a push took %v, want under half of its time: %v", time.Since(begun), err)
+			}
 		}
 	})
-	knownbug.ShowsIf(t, "large-fleet-without-peers", reads.Load() >= servers, "the store's load grows with the fleet")
+}
+
+func TestRequestDoesNotWaitBehindAllOfAnothersReads(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+		var attempts, answered atomic.Int64
+		w.throttle(func(string) bool { return attempts.Add(1)%5 == 0 })
+		var many sync.WaitGroup
+		defer many.Wait()
+		ctx := bucket.WithCaller(t.Context(), bucket.Bulk)
+		for range 200 {
+			link := w.put(1, bucket.ChunkBytes).link
+			many.Go(func() {
+				if _, err := s.Read(ctx, link, Route{}); err != nil {
+					t.Error(err)
+				}
+				answered.Add(1)
+			})
+		}
+		time.Sleep(3 * time.Second)
+		before := answered.Load()
+		_, err := s.Read(bucket.WithCaller(t.Context(), bucket.Bulk), w.put(1, bucket.ChunkBytes).link, Route{})
+		if ahead := answered.Load() - before; err != nil || ahead > 10 {
+			t.Errorf("it waited for %d of the other's reads, want a few: %v", ahead, err)
+		}
+	})
+}
+
+func TestLoneScanOfAStoreThatRefusesMostTakesFewReads(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+		const stripes = 64
+		var attempts, answered atomic.Int64
+		w.throttle(func(string) bool {
+			takes := 3*attempts.Add(1)%10 < 3
+			if takes {
+				answered.Add(1)
+			}
+			return takes
+		})
+		stop := s.scanning(1)
+		time.Sleep(3 * time.Second)
+		stop()
+		answered.Store(0)
+		f := s.open(w.put(stripes*stripeBytes, blockBytes))
+		for i := range stripes * stripeBytes / blockBytes {
+			must(0, f.read(t.Context(), i, i+1))
+		}
+		if answered.Load() > stripes/4 {
+			t.Errorf("it took %d reads, want far fewer than its %d stripes", answered.Load(), stripes)
+		}
+	})
 }
 
 func TestSteadyShareOfRefusalsCostsOnlyTheRetries(t *testing.T) {
@@ -118,12 +203,6 @@ func TestScansOfAThrottledPrefixEnd(t *testing.T) {
 	if share := scanUnderALimit(t); share > 0.75 {
 		t.Errorf("%.2f of the attempts were refused, want under three in four", share)
 	}
-}
-
-// A read of a record has the same odds as any other, and a push needs several in turn.
-func TestScansLeaveTheLogAShareOfAThrottledPrefix(t *testing.T) {
-	share := scanUnderALimit(t)
-	knownbug.ShowsIf(t, "blocks-starve-the-log", share > 0.3, fmt.Sprintf("%.2f of the attempts were refused", share))
 }
 
 func scanUnderALimit(t *testing.T) (refusedShare float64) {
@@ -159,18 +238,29 @@ func scanUnderALimit(t *testing.T) (refusedShare float64) {
 	return float64(refused.Load()) / float64(attempts.Load())
 }
 
-func TestUnluckyReadGoesOnOnlyWhileOthersAreAnswered(t *testing.T) {
+func TestThrottledReadWaitsLongButNotForEver(t *testing.T) {
 	for _, answering := range []bool{true, false} {
-		inWorld(t, 1, func(t *testing.T, w *world, s *server) {
-			unlucky, other, begun := w.put(blockBytes, blockBytes), w.put(blockBytes, blockBytes), time.Now()
-			w.throttle(func(key string) bool { return key != unlucky.link.Key || time.Since(begun) > 2*bucket.GiveUpAfter })
-			if answering {
-				f := s.open(other)
-				time.AfterFunc(time.Second, func() { must(0, f.read(t.Context(), 0, 1)) })
-			}
-			if err := s.open(unlucky).read(t.Context(), 0, 1); (err == nil) != answering {
-				t.Errorf("others are answered: %v; the read ended with %v", answering, err)
-			}
-		})
+		for refusedFor, outlasts := range map[time.Duration]bool{50 * time.Second: true, 2 * time.Minute: false} {
+			inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+				unlucky, begun := w.put(blockBytes, blockBytes), time.Now()
+				w.throttle(func(key string) bool { return key != unlucky.link.Key || time.Since(begun) > refusedFor })
+				if answering {
+					defer s.scanning(1)()
+				}
+				if err := s.open(unlucky).read(t.Context(), 0, 1); (err == nil) != outlasts || (err != nil && !errors.Is(err, bucket.ErrUnavailable)) {
+					t.Errorf("refused for %v, while others are answered: %v; the read ended with %v", refusedFor, answering, err)
+				}
+			})
+		}
 	}
+}
+
+func TestLogSoonGivesUpOnAPrefixThatAnswersNothing(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+		w.throttle(func(string) bool { return false })
+		begun := time.Now()
+		if _, err := s.Read(t.Context(), w.putRecord(), Route{}); !errors.Is(err, bucket.ErrUnavailable) || time.Since(begun) > 12*time.Second {
+			t.Errorf("got %v after %v; want it to give up as any call does", err, time.Since(begun))
+		}
+	})
 }

@@ -1,7 +1,7 @@
 // Package bucket is all that Kedge uses of object storage: one narrow interface, [Bucket], and
 // links, which name immutable bytes by hash. A server's calls pass through these wrappers, in order:
 //
-//	Monitor        knows when storage is down, and ends the waits for it
+//	Monitor        knows when storage is down, and ends the waits for it; paces reads while it throttles
 //	hedger         sends an overdue call a second time
 //	Pinned         checks that the store is still the same one
 //	Metered        counts and times the calls

@@ -59,7 +59,8 @@ var ErrUnavailable = errors.New("storage is unreachable")
 // only pings are sent until one is answered. An idle Monitor has no timer and
 // sends nothing.
 type Monitor struct {
-	inner *hedger
+	inner     *hedger
+	throttles throttles
 
 	mu    sync.Mutex
 	waits map[*wait]struct{}
@@ -95,12 +96,19 @@ type wait struct {
 // A ProgressReporter tells one Monitor of long transfers that are moving.
 type ProgressReporter interface{ OnProgress(func()) }
 
+// A QuickRetrier can repeat at once a small call that the store has put off. That is for a server, whose bulk reads are paced.
+type QuickRetrier interface{ RetryQuickly() }
+
 // Monitored returns b if it is a Monitor, and otherwise wraps it in one.
 func Monitored(b Bucket) *Monitor {
 	if m, ok := b.(*Monitor); ok {
 		return m
 	}
 	m := &Monitor{inner: newHedger(b), waits: map[*wait]struct{}{}}
+	m.throttles.byPrefix = map[string]*throttle{}
+	if retrier, ok := As[QuickRetrier](b); ok {
+		retrier.RetryQuickly()
+	}
 	if transfers, ok := As[ProgressReporter](b); ok {
 		// Progress counts as an answer. On a full link it may be the only one.
 		transfers.OnProgress(func() { m.note(nil) })
@@ -232,6 +240,7 @@ func (m *Monitor) note(err error) {
 		m.answered = time.Now()
 		m.lastAnswer = m.answered
 		m.forgetSilenceLocked()
+	case errors.Is(err, ErrPutOff): // That was one attempt, and the read goes on.
 	case !errors.Is(err, context.Canceled): // A caller that leaves says nothing of the store.
 		m.answered = time.Time{}
 	}

@@ -14,8 +14,10 @@ type Options struct {
 	MayRetry func() bool
 	// FirstBytes is set by [FirstBytes].
 	FirstBytes int
+	// Paced has a ReadAt fail with [ErrPutOff] as soon as the store turns it away for the moment.
+	Paced bool
 	// OnPutOff is set by [OnPutOff].
-	OnPutOff func()
+	OnPutOff func() (again bool)
 
 	hedge       bool
 	twin        *Twin
@@ -41,8 +43,10 @@ func BackgroundIf(background bool) Option { return func(o *Options) { o.Backgrou
 // FirstBytes lets a Get of an object that is not empty return only its first n bytes. [Info.Size] may then be theirs. Zero asks for all.
 func FirstBytes(n int) Option { return func(o *Options) { o.FirstBytes = n } }
 
-// OnPutOff has a ReadAt call f for each attempt that the store turns away for the moment.
-func OnPutOff(f func()) Option { return func(o *Options) { o.OnPutOff = f } }
+// OnPutOff has a Get call f for each attempt that the store turns away for the moment. F may wait, and says whether to try again.
+func OnPutOff(f func() (again bool)) Option { return func(o *Options) { o.OnPutOff = f } }
+
+func paced(o *Options) { o.Paced = true }
 
 // HedgeIf lets a [Monitor] send a call a second time if it is overdue, and take the first success. The twin
 // that loses is cancelled, but may still land, like any write that got no answer. So a Put may

@@ -53,7 +53,7 @@ func ListAll(ctx context.Context, b Bucket, prefix string) (all []Info, err erro
 
 // Stream reads an object from start to end, a chunk at a time. It checks nothing.
 func Stream(ctx context.Context, b Bucket, object Info) io.Reader {
-	whole := io.NewSectionReader(readerAt{ctx, b, object.Key}, 0, object.Size)
+	whole := io.NewSectionReader(readerAt{ctx, Paced(b), object.Key}, 0, object.Size)
 	// The wrapper hides WriteTo, which would pass the writer's small reads on to the bucket.
 	return struct{ io.Reader }{bufio.NewReaderSize(whole, int(min(object.Size, ChunkBytes)))}
 }

@@ -13,6 +13,8 @@ import (
 const (
 	firstPoll = 200 * time.Millisecond
 	pollGap   = 100 * time.Millisecond
+	// While the store throttles the index, polls leave its reads to committers.
+	throttledPollGap = 500 * time.Millisecond
 	// maxPolls is how many a server makes in a second, for all repositories.
 	maxPolls = 100
 	// The same logs can get all of those, time after time. So one that has had no news for maxPollGap is polled in any case.
@@ -140,7 +142,11 @@ func (p *poller) poll(f *follower) {
 		return
 	}
 	silence := min(f.index.SinceSent(), time.Since(f.lastActivity))
-	if silence >= maxPollGap || (silence >= pollGap/2 && f.set.polls.Allow()) {
+	least := pollGap / 2
+	if f.index.SincePutOff() < maxPollGap {
+		least = throttledPollGap
+	}
+	if silence >= maxPollGap || (silence >= least && f.set.polls.Allow()) {
 		f.index.Next()
 	}
 	f.startAdvanceLocked()

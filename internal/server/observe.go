@@ -62,6 +62,7 @@ func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, ha
 	}
 	w.Header().Set(requestIDHeader, id)
 	ctx := context.WithValue(r.Context(), requestIDKey{}, id)
+	ctx = bucket.WithCaller(ctx, priorityOf(kind, r))
 	done := o.storage.Watch()
 	defer done()
 
@@ -77,6 +78,15 @@ func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, ha
 	defer o.explainAfter(ctx, longRequest, kind, r.URL.Path)()
 	handler(recorder, r.WithContext(ctx))
 	status = strconv.Itoa(cmp.Or(recorder.status, http.StatusOK))
+}
+
+// priorityOf puts what a change reads first, since it has only seconds for its verdict.
+func priorityOf(kind string, r *http.Request) bucket.Priority {
+	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
+	if kind == "push" || kind == "push-listing" || (kind == "api" && !reads) {
+		return bucket.Urgent
+	}
+	return bucket.Bulk
 }
 
 // longRequest is when a request first logs what it awaits. It does so again whenever its age has doubled.

@@ -20,7 +20,7 @@ It made seven runs under faults, with rolling upgrades from 392d35b, back, and u
 
 ## Fixes that were undone
 
-- [Pacing reads of blocks](../bugs/open/blocks-starve-the-log.md) stalled pushes under steady throttling.
+- [Pacing reads of blocks](../bugs/fixed/blocks-starve-the-log.md) stalled pushes under steady throttling.
 - [Reserving a body's memory at once](../bugs/fixed/burst-of-large-commits.md) let a stalled request hold it.
 - [Doubting pushes to `/~`](../bugs/open/unread-request.md) failed the fault tests.
 

@@ -17,11 +17,13 @@ import (
 type Bucket struct {
 	driver     Driver
 	onProgress atomic.Pointer[func()]
+	quick      quickRetries
 }
 
 var (
 	_ bucket.Bucket           = (*Bucket)(nil)
 	_ bucket.ProgressReporter = (*Bucket)(nil)
+	_ bucket.QuickRetrier     = (*Bucket)(nil)
 )
 
 // Wrap returns the Bucket of a driver.
@@ -38,6 +40,9 @@ func (b *Bucket) Close() { b.driver.Close() }
 
 // OnProgress implements [bucket.ProgressReporter].
 func (b *Bucket) OnProgress(f func()) { b.onProgress.Store(&f) }
+
+// RetryQuickly implements [bucket.QuickRetrier].
+func (b *Bucket) RetryQuickly() { b.quick.allowed.Store(true) }
 
 func (b *Bucket) noteProgress() {
 	if f := b.onProgress.Load(); f != nil {
@@ -58,6 +63,12 @@ func (b *Bucket) Get(ctx context.Context, key string, known bucket.Version, opts
 	o := bucket.OptionsOf(opts)
 	err = b.retry(ctx, briefStallTimeout, o.MayRetry, func(a *Attempt) (err error) {
 		data, info, tag, err = b.driver.Get(ctx, a, key, known, o.FirstBytes)
+		if o.OnPutOff == nil || !errors.Is(err, ErrNotNow) {
+			return err
+		}
+		if again := o.OnPutOff(); !again {
+			return Final(fmt.Errorf("%w: %w", bucket.ErrPutOff, err))
+		}
 		return err
 	})
 	if err != nil {
@@ -77,8 +88,8 @@ func (b *Bucket) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 		switch o := bucket.OptionsOf(opts); {
 		case err == nil:
 			o.NoteTag(tag)
-		case o.OnPutOff != nil && errors.Is(err, ErrNotNow):
-			o.OnPutOff()
+		case o.Paced && errors.Is(err, ErrNotNow):
+			return Final(fmt.Errorf("%w: %w", bucket.ErrPutOff, err))
 		}
 		return err
 	}))

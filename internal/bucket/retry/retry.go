@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
@@ -20,7 +21,32 @@ const (
 	// outage of 5 s.
 	briefStallTimeout = time.Second
 	bulkStallTimeout  = 6 * time.Second
+
+	// Each answer earns quickPerAnswer quick retries, and about maxQuick can be saved up.
+	quickPerAnswer = 8
+	maxQuick       = 256
 )
+
+// quickRetries lets a small call that was put off try again after the first backoff, and not after ever longer ones. A push
+// needs several such calls in turn, each of which a throttling store may refuse ten times. A store that answers nothing is left in peace.
+type quickRetries struct {
+	allowed atomic.Bool
+	saved   atomic.Int64
+}
+
+func (q *quickRetries) earn() {
+	if q.saved.Load() < maxQuick {
+		q.saved.Add(quickPerAnswer)
+	}
+}
+
+func (q *quickRetries) spend() bool {
+	if !q.allowed.Load() || q.saved.Load() <= 0 {
+		return false
+	}
+	q.saved.Add(-1)
+	return true
+}
 
 // retry calls send until it succeeds, fails for good, or has long made no
 // progress. Each stall doubles the timeout, in case the store is merely slow.
@@ -35,6 +61,9 @@ func (b *Bucket) retry(ctx context.Context, firstStallTimeout time.Duration, may
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		attempt := &Attempt{transfer: t, stallTimeout: stallTimeout}
 		err := send(attempt)
+		if bucket.IsAnswer(err) {
+			b.quick.earn()
+		}
 		if final, ok := errors.AsType[finalError](err); ok {
 			return final.error
 		}
@@ -45,6 +74,11 @@ func (b *Bucket) retry(ctx context.Context, firstStallTimeout time.Duration, may
 		left := limit - t.sinceProgress()
 		if left <= 0 {
 			return fmt.Errorf("%w: %w", bucket.ErrUnavailable, err)
+		}
+		if errors.Is(err, ErrNotNow) && firstStallTimeout == briefStallTimeout {
+			if quick := b.quick.spend(); quick {
+				backoff = firstBackoff
+			}
 		}
 		if errors.Is(err, ErrStalled) {
 			stallTimeout *= 2

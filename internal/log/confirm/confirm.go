@@ -48,6 +48,8 @@ const (
 	// maxGapDoublings times.
 	eagerReads      = 12
 	maxGapDoublings = 7
+	// A read that the store has put off gives a later one overtakenPause to answer for it.
+	overtakenPause = time.Second
 )
 
 // Config is what a Service depends on.
@@ -119,6 +121,7 @@ type Reader struct {
 	// sent is in flight, oldest first.
 	sent                   []*Read
 	lastSent, lastAnswered time.Time
+	lastPutOff             time.Time
 	// confirmedAt is when the latest read that has succeeded was sent.
 	confirmedAt time.Time
 	// dated is the latest head whose modification time is known, as of datedAt.
@@ -248,6 +251,13 @@ func (r *Reader) SinceSent() time.Duration {
 	return time.Since(r.lastSent)
 }
 
+// SincePutOff returns the time since the store last throttled a read.
+func (r *Reader) SincePutOff() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.lastPutOff)
+}
+
 // SinceAnswered returns the time since a read last succeeded.
 func (r *Reader) SinceAnswered() time.Duration {
 	r.mu.Lock()
@@ -336,7 +346,8 @@ func (r *Reader) send(read *Read) {
 	if !shared || (err != nil && !read.Done()) {
 		sent = time.Now()
 		r.service.fromBucket.Inc()
-		head, err = header.Read(r.ctx, r.service.config.Bucket, r.repo, condition, hedge)
+		head, err = header.Read(r.ctx, r.service.config.Bucket, r.repo, condition, hedge,
+			bucket.OnPutOff(func() bool { return r.putOff(read, own) }))
 		if err == nil {
 			defer r.noteOwnAnswer(head, sent)
 		}
@@ -346,6 +357,24 @@ func (r *Reader) send(read *Read) {
 	}
 	r.answer(read, known, head, time.Since(sent), err)
 	r.answerOwn(own, head, err)
+}
+
+// putOff reports whether a read that the store has throttled is to be tried again. A later read serves its
+// requests too. If each went on by itself, the attempts would multiply until the store answered next to none.
+func (r *Reader) putOff(read *Read, own *ownRead) (again bool) {
+	r.mu.Lock()
+	r.lastPutOff = time.Now()
+	overtaken := r.lastSent.After(read.sentAt)
+	r.mu.Unlock()
+	if own != nil || !overtaken {
+		return true
+	}
+	select {
+	case <-read.done:
+	case <-r.ctx.Done():
+	case <-time.After(overtakenPause):
+	}
+	return !read.Done()
 }
 
 func (r *Reader) answer(read *Read, known, head commit.Head, took time.Duration, err error) {

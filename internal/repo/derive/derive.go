@@ -207,7 +207,7 @@ func download(ctx context.Context, b bucket.Bucket, link bucket.Link, w io.Write
 	for i := range link.Sums {
 		start, end := link.Chunk(i)
 		chunk := make([]byte, end-start)
-		if err := bucket.ReadChunk(ctx, b, link, i, chunk); err != nil {
+		if err := bucket.ReadChunk(ctx, bucket.Paced(b), link, i, chunk); err != nil {
 			return err
 		}
 		if _, err := w.Write(chunk); err != nil {

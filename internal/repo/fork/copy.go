@@ -176,7 +176,7 @@ func (c copier) copyFile(ctx context.Context, link bucket.Link, kind wal.Kind, c
 func (c copier) stored(ctx context.Context, link bucket.Link) func(io.Writer) error {
 	return func(w io.Writer) error {
 		for i := range link.Sums {
-			chunk, err := bucket.Read(ctx, c.Bucket, link.Slice(i, i+1))
+			chunk, err := bucket.Read(ctx, bucket.Paced(c.Bucket), link.Slice(i, i+1))
 			if err == nil {
 				_, err = w.Write(chunk)
 			}

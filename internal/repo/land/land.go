@@ -33,6 +33,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
@@ -245,7 +246,7 @@ func (b branch) owner() string { return path.Dir(string(b.repo)) }
 func New(config Config) *Lander {
 	l := &Lander{Config: config, LateAfter: answerTimeout, MaxAge: wal.LandingLifetime, stackers: make(map[branch]*stacker)}
 	l.peers, l.watchdog = config.Replicas.Peers()
-	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.ctx, l.stop = context.WithCancel(bucket.WithCaller(context.Background(), bucket.Urgent))
 	l.stalls.beat = time.Now()
 	l.work.Go(func() { l.stalls.watch(l.ctx) })
 	metrics := promauto.With(config.Metrics)

@@ -164,7 +164,7 @@ func verifyLinks(ctx context.Context, j *jobs.Job, links []bucket.Link) error {
 
 func verifyChunk(ctx context.Context, j *jobs.Job, link bucket.Link, i int) error {
 	start, end := link.Chunk(i)
-	err := j.Replica.Judge(ctx, loss.ReadChunk(ctx, j.Bucket, link, i, make([]byte, end-start)))
+	err := j.Replica.Judge(ctx, loss.ReadChunk(ctx, bucket.Paced(j.Bucket), link, i, make([]byte, end-start)))
 	if errors.Is(err, bucket.ErrNotFound) {
 		// If it has been superseded and swept since the snapshot, nothing is wrong.
 		if linked, unsure := loss.Linked(ctx, j.Repo, j.Replica, link); !linked {

@@ -263,7 +263,7 @@ func (o *object) read(ctx context.Context, piece []byte, at, size int64) ([]byte
 		}
 		piece = make([]byte, size)
 	}
-	if err := o.bucket.ReadAt(ctx, o.key.String(), piece, at); err != nil {
+	if err := bucket.Paced(o.bucket).ReadAt(ctx, o.key.String(), piece, at); err != nil {
 		return nil, fmt.Errorf("read %s: %w", o.key, err)
 	}
 	return piece, nil

@@ -1,0 +1,265 @@
+package bucket
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+)
+
+const (
+	// The share that is refused is an average over about shareReads attempts.
+	shareReads = 32
+	// A round trip counts as no less than minRoundTrip, and no more than maxGap.
+	minRoundTrip = 10 * time.Millisecond
+	// With maxGap between its bulk reads, a server still finds out within seconds that the store has recovered.
+	maxGap = time.Second
+	// Urgent reads go urgentFactor times as fast, and at least one in each maxUrgentGap.
+	urgentFactor = 64
+	maxUrgentGap = maxGap / 8
+	// A gap under minGap is not worth a timer.
+	minGap = time.Millisecond
+	// A prefix is forgotten when nobody waits for it, and it has refused nothing for forgetTime.
+	forgetTime = 10 * time.Second
+	// A prefix is not waited for once it has refused deadRefusals reads in a row, and answered none for deadTime.
+	// If it has answered none since it began to refuse, urgent reads wait only for [GiveUpAfter].
+	deadRefusals = 96
+	deadTime     = time.Minute
+)
+
+// throttles has the prefixes of which the store is refusing reads.
+type throttles struct {
+	mu       sync.Mutex
+	byPrefix map[string]*throttle
+}
+
+// A throttle spaces one server's reads of one prefix. The gap is half a round trip, times the cube of the refusals for each answer.
+//
+// The curve is steep, so a fleet of any size settles where the store still answers about one attempt in four, and the committer's
+// quick retries get through. It has no memory beyond the share, since a server cannot tell whether slowing down helps: a gap
+// that grew with each refusal would stop all reads of a store that refuses a steady part. See journal/bugs/fixed/blocks-starve-the-log.md.
+type throttle struct {
+	share     float64
+	roundTrip time.Duration
+	lines     [priorities]line
+	// timer runs serveLocked when a line's gap is over, or the prefix may be forgotten.
+	timer *time.Timer
+
+	lastRefusal time.Time
+	// streak counts the refusals since silentSince, which is the time of the last answer, or else of the first refusal.
+	streak      int
+	silentSince time.Time
+	hasAnswered bool
+}
+
+// A line lets one read through in each gap. Each caller has one place in a round.
+type line struct {
+	// waiting is sorted by round.
+	waiting []*place
+	counts  map[*caller]int
+	round   int
+	// last is when a read was let through. The gap after it is longer or shorter by the fraction jitter, or servers would go in step.
+	last   time.Time
+	jitter float64
+}
+
+// A place is a read's in a line. It keeps its round when it has been refused, and so goes first.
+type place struct {
+	priority Priority
+	caller   *caller
+	begun    time.Time
+	round    int
+	granted  chan bool
+}
+
+// prefixOf returns the first three parts of a key, which name its repository.
+func prefixOf(key string) string {
+	parts := 0
+	for i := range len(key) {
+		if key[i] == '/' {
+			parts++
+		}
+		if parts == 3 {
+			return key[:i]
+		}
+	}
+	return ""
+}
+
+func (t *throttle) gap(p Priority) time.Duration {
+	odds := t.share / max(1-t.share, 0.001)
+	gap := time.Duration(float64(t.roundTrip/2) * odds * odds * odds)
+	if p == Urgent {
+		gap = min(gap/urgentFactor, maxUrgentGap)
+	}
+	return min(gap, maxGap).Truncate(minGap)
+}
+
+func (t *throttle) untilOpen(p Priority) time.Duration {
+	l := &t.lines[p]
+	return time.Until(l.last.Add(time.Duration(float64(t.gap(p)) * (1 + l.jitter))))
+}
+
+func (l *line) beginGap() {
+	l.last = time.Now()
+	l.jitter = rand.Float64() - 0.5
+}
+
+func (t *throttle) isHopeless(p *place) bool {
+	patience := deadTime
+	if p.priority == Urgent && !t.hasAnswered {
+		patience = GiveUpAfter
+	}
+	return t.streak >= deadRefusals && time.Since(t.silentSince) >= patience && time.Since(p.begun) >= GiveUpAfter
+}
+
+// with calls f under the lock if a key's prefix is being throttled, and then lets through whose turn it is.
+func (ts *throttles) with(key string, f func(*throttle)) (throttled bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	t := ts.byPrefix[prefixOf(key)]
+	if t != nil {
+		f(t)
+		t.serveLocked()
+	}
+	return t != nil
+}
+
+func (t *throttle) serveLocked() {
+	next := time.Until(t.lastRefusal.Add(forgetTime))
+	for p := range priorities {
+		l := &t.lines[p]
+		for len(l.waiting) > 0 {
+			if wait := t.untilOpen(p); wait > 0 {
+				if next <= 0 || wait < next {
+					next = wait
+				}
+				break
+			}
+			first := l.waiting[0]
+			l.waiting = l.waiting[1:]
+			l.round = max(l.round, first.round)
+			l.beginGap()
+			l.release(first, true)
+		}
+	}
+	t.timer.Reset(next)
+}
+
+// release tells a place that has been taken from the line whether it may read.
+func (l *line) release(p *place, granted bool) {
+	l.counts[p.caller]--
+	if l.counts[p.caller] == 0 {
+		delete(l.counts, p.caller)
+	}
+	p.granted <- granted
+}
+
+// turnAway ends the waits of some places.
+func (l *line) turnAway(which func(*place) bool) {
+	l.waiting = slices.DeleteFunc(l.waiting, func(p *place) bool {
+		chosen := which(p)
+		if chosen {
+			l.release(p, false)
+		}
+		return chosen
+	})
+}
+
+func (ts *throttles) shareOf(key string) (share float64) {
+	ts.with(key, func(t *throttle) { share = t.share })
+	return share
+}
+
+// admit reports whether a read may go without waiting in line.
+func (ts *throttles) admit(key string, p Priority) bool {
+	admitted := true
+	ts.with(key, func(t *throttle) {
+		admitted = len(t.lines[p].waiting) == 0 && t.untilOpen(p) <= 0
+		if admitted {
+			t.lines[p].beginGap()
+		}
+	})
+	return admitted
+}
+
+// await waits in line. It returns false if ctx has ended, or the prefix answers nothing.
+func (ts *throttles) await(ctx context.Context, key string, p *place) bool {
+	p.granted = make(chan bool, 1)
+	throttled := ts.with(key, func(t *throttle) {
+		l := &t.lines[p.priority]
+		l.counts[p.caller]++
+		if p.round == 0 {
+			p.round = l.round + l.counts[p.caller]
+		}
+		at := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].round > p.round })
+		l.waiting = slices.Insert(l.waiting, at, p)
+	})
+	if !throttled {
+		return true
+	}
+	select {
+	case granted := <-p.granted:
+		return granted
+	case <-ctx.Done():
+		ts.with(key, func(t *throttle) { t.lines[p.priority].turnAway(func(other *place) bool { return other == p }) })
+		return false
+	}
+}
+
+// giveBack passes on a turn that was not needed, since a peer or another read has brought the bytes.
+func (ts *throttles) giveBack(key string, p Priority) {
+	ts.with(key, func(t *throttle) { t.lines[p].last = time.Time{} })
+}
+
+func (ts *throttles) answered(key string) {
+	ts.with(key, func(t *throttle) {
+		t.share -= t.share / shareReads
+		t.streak = 0
+		t.silentSince = time.Now()
+		t.hasAnswered = true
+	})
+}
+
+// refused reports whether the read is to give up.
+func (ts *throttles) refused(key string, p *place, took time.Duration) (hopeless bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	t := ts.ofLocked(prefixOf(key))
+	t.share += (1 - t.share) / shareReads
+	t.roundTrip += (min(max(took, minRoundTrip), maxGap) - t.roundTrip) / 8
+	t.lastRefusal = time.Now()
+	t.streak++
+	if t.streak >= deadRefusals {
+		t.lines[Bulk].turnAway(t.isHopeless)
+		t.lines[Urgent].turnAway(t.isHopeless)
+	}
+	t.serveLocked()
+	return t.isHopeless(p)
+}
+
+func (ts *throttles) ofLocked(prefix string) *throttle {
+	if t := ts.byPrefix[prefix]; t != nil {
+		return t
+	}
+	t := &throttle{roundTrip: minRoundTrip, silentSince: time.Now()}
+	for p := range priorities {
+		t.lines[p].counts = map[*caller]int{}
+	}
+	t.timer = time.AfterFunc(forgetTime, func() {
+		ts.mu.Lock()
+		defer ts.mu.Unlock()
+		idle := len(t.lines[Bulk].waiting)+len(t.lines[Urgent].waiting) == 0
+		switch {
+		case ts.byPrefix[prefix] != t:
+		case idle && time.Since(t.lastRefusal) >= forgetTime:
+			delete(ts.byPrefix, prefix)
+		default:
+			t.serveLocked()
+		}
+	})
+	ts.byPrefix[prefix] = t
+	return t
+}
