@@ -249,6 +249,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The full size](measurements/full-size.md)
 1. [Three million idle repositories](measurements/long-tail.md)
 
+#### Around Git
+
+1. [What the mirror's fixes cost in lag](measurements/mirror-lag.md)
+
 #### Checking
 
 1. [The README of 5935a5c: what its fixes cost, its limits, and its changelog](measurements/costs-of-format-4.md)
@@ -585,6 +589,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`verify` said that a fork had lost a pin that it still had](bugs/fixed/marked-membership-called-lost.md)
 1. [A late merge landed a source that was made or deleted after its position](bugs/fixed/merge-lands-another-source.md)
 1. [A `.lfsconfig` that names another server gave status 3 for good](bugs/fixed/mirror-fails-on-lfsconfig.md)
+1. [A mirror garbled a default branch whose name is not UTF-8](bugs/fixed/mirror-garbles-a-default-branch.md)
 1. [`git push --mirror` landed a stored ref named `refs/for/main`](bugs/fixed/mirror-push-lands.md)
 1. [A mirror took another folder than Git, itself, or patterns that match nothing](bugs/fixed/mirror-takes-wrong-arguments.md)
 1. [A mistyped collection on the backup ended the copying](bugs/fixed/mistyped-gc-ends-the-backup.md)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 )
@@ -42,7 +43,7 @@ func newKedgeTarget(m *Mirror) (_ *kedgeTarget, err error) {
 
 func (k *kedgeTarget) attempt(_ context.Context, pass func() error) error { return pass() }
 
-func (k *kedgeTarget) defaultBranch() string { return k.described.DefaultBranch }
+func (k *kedgeTarget) defaultBranch() string { return defaultBranchOf(k.described) }
 
 func (k *kedgeTarget) hasExternalLFS() bool { return k.described.Settings.ExternalLFS }
 
@@ -253,7 +254,8 @@ func (k *kedgeTarget) create(ctx context.Context) error {
 	}
 	settings := api.Settings{PublicRead: k.from.described.Settings.PublicRead}
 	if k.owns(k.from.head) {
-		settings.DefaultBranch = k.from.head
+		settings.DefaultBranch = api.Shown(k.from.head)
+		settings.ExactDefaultBranch = charset.Exact(k.from.head)
 	}
 	return k.record(wal.MirrorActive, func(m *api.Mirror) (err error) {
 		settings.Mirror = m

@@ -218,3 +218,16 @@ func TestMirrorKeepsARefThatIsKnownToBeHidden(t *testing.T) {
 		checkEqual(t, work, w.url("acme/"+branch), old.dir)
 	}
 }
+
+func TestMirrorCopiesADefaultBranchThatIsNotUTF8(t *testing.T) {
+	_, w, work := oneCommit(t)
+	old := newHost(t, work)
+	for _, name := range []string{"caf\xe9", "caf\xe8", "main", "caf\xe9"} {
+		work.Git("push", old.dir, "main:refs/heads/"+name)
+		work.Git("-C", old.dir, "symbolic-ref", "HEAD", "refs/heads/"+name)
+		w.run("mirror", "acme/web", old.dir)
+		checkEqual(t, work, w.url("acme/web"), old.dir)
+	}
+	w.run("mirror", "acme/web", old.dir, "--finish")
+	checkEqual(t, work, w.url("acme/web"), old.dir)
+}

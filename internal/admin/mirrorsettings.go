@@ -47,12 +47,10 @@ func (k *kedgeTarget) prepare(ctx context.Context) error {
 }
 
 func (k *kedgeTarget) setDefaultBranch(ctx context.Context) error {
-	if k.from.head == "" || !k.owns(k.from.head) {
+	if k.from.head == "" || !k.owns(k.from.head) || k.from.head == chosenBranch(k.described) {
 		return nil
 	}
-	wanted := k.described.Settings
-	wanted.DefaultBranch = k.from.head
-	return k.changeTo(ctx, wanted)
+	return k.change(ctx, defaultBranchChange(k.from.head))
 }
 
 // settle copies another Kedge's bans and settings. It gives access last, and only to a repository that has nothing which the source has got rid of.

@@ -77,7 +77,7 @@ func (o *origin) list(ctx context.Context) error {
 	}
 	o.described = before
 	o.cursor = before.Position
-	o.head = cmp.Or(o.head, before.Settings.DefaultBranch)
+	o.head = cmp.Or(o.head, chosenBranch(before))
 	return nil
 }
 

@@ -235,6 +235,17 @@ func (h *otherHost) loadRecords(ctx context.Context) error {
 	if !h.claimed {
 		h.stored = append(h.stored, h.recordOfFile()...)
 	}
+	// What was copied from a part of the log that has been lost may be its last copy, and so counts as another's.
+	disown := func(r *api.PushRecord) {
+		if !found.HasHad(r.Position) {
+			r.Sums = nil
+			r.Unequal = nil
+		}
+	}
+	disown(&h.last)
+	for i := range h.stored {
+		disown(&h.stored[i])
+	}
 	if latest := h.records()[0]; latest.SourceID != "" {
 		h.source.ID = latest.SourceID
 	}

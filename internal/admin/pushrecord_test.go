@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api/client"
 )
 
 func TestPushThatIsStartedAgainLeavesARollback(t *testing.T) {
@@ -246,4 +247,31 @@ func TestPushGoesOnFromTheFileOfAnEarlierRelease(t *testing.T) {
 	work.Git("push", "-f", old.dir, "main~:main")
 	w.fails("left alone", args...)
 	w.afresh().fails("left alone", args...)
+}
+
+// The other host may have the last copy of what a backup lacks.
+func TestPushKeepsWhatARecoveredLogHasLost(t *testing.T) {
+	c, w, work := oneCommit(t)
+	here, old := w.url("acme/web"), newHost(t, work)
+	args := []string{"mirror", "acme/web", old.dir, "--push"}
+	work.Git("push", here, "main")
+	work.Git("push", w.url("lost/web"), "main")
+	work.Commit(nil)
+	work.Git("push", w.url("lost/web"), "main", "main:late")
+	w.run("mirror", "lost/web", old.dir, "--push")
+
+	// A copy of a bucket can have a record that is newer than its log, which then skips.
+	kedge := client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	found, err := kedge.PushRecords(t.Context(), "lost/web")
+	if err != nil || len(found.Records) != 1 {
+		t.Fatalf("got %v and %v; want one record", found, err)
+	}
+	found.Records[0].SourceID = ""
+	if err := cmp.Or(kedge.Skip(t.Context(), "acme/web", 0), kedge.KeepPushRecord(t.Context(), "acme/web", found.Records[0])); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		w.fails("2 refs were left alone", args...)
+	}
+	checkEqual(t, work, w.url("lost/web"), old.dir)
 }

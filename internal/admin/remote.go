@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"strings"
 
+	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/redirect"
 	"kedge.dev/kedge/internal/server/api"
@@ -71,13 +72,32 @@ func (r *Remote) deleteAt(ctx context.Context, repo wal.Repo, at wal.Position) e
 	return err
 }
 
+func defaultBranchChange(name string) map[string]any {
+	if exact := charset.Exact(name); exact != nil {
+		return map[string]any{"default_branch_base64": exact}
+	}
+	return map[string]any{"default_branch": name}
+}
+
+// chosenBranch returns the exact name in a repository's setting, which may be empty.
+func chosenBranch(repo api.Repo) string {
+	if repo.Settings.DefaultBranch == "" {
+		return ""
+	}
+	return cmp.Or(string(repo.ExactDefaultBranch), repo.Settings.DefaultBranch)
+}
+
+func defaultBranchOf(repo api.Repo) string {
+	return cmp.Or(string(repo.ExactDefaultBranch), repo.DefaultBranch)
+}
+
 // setDefaultBranch changes the setting only if it differs, since that needs admin access.
 func (r *Remote) setDefaultBranch(ctx context.Context, repo wal.Repo, name string) error {
 	described, err := r.Describe(ctx, string(repo))
-	if err != nil || described.DefaultBranch == api.Shown(name) {
+	if err != nil || defaultBranchOf(described) == name {
 		return err
 	}
-	if _, err := r.Configure(ctx, string(repo), map[string]any{"default_branch": name}); err != nil {
+	if _, err := r.Configure(ctx, string(repo), defaultBranchChange(name)); err != nil {
 		return fmt.Errorf("all refs are imported, but %s is not yet the default branch: %w", name, err)
 	}
 	return nil
@@ -86,9 +106,9 @@ func (r *Remote) setDefaultBranch(ctx context.Context, repo wal.Repo, name strin
 // reserveDefaultBranch names the default branch of a repository that has no branch yet, or does not exist.
 // Without admin access it does nothing, and [Remote.setDefaultBranch] reports that later.
 func (r *Remote) reserveDefaultBranch(ctx context.Context, repo wal.Repo, name string) error {
-	_, err := r.Configure(ctx, string(repo), map[string]any{"default_branch": name})
+	_, err := r.Configure(ctx, string(repo), defaultBranchChange(name))
 	if isNotFound(err) {
-		_, err = r.Create(ctx, string(repo), &api.Settings{DefaultBranch: name})
+		_, err = r.Create(ctx, string(repo), &api.Settings{DefaultBranch: api.Shown(name), ExactDefaultBranch: charset.Exact(name)})
 	}
 	if isTransient(err) {
 		return err

@@ -23,7 +23,11 @@ Each ref's value would take about 100 MB for two million refs, in each pass. So 
 
 A position alone was our first plan. But a mirror that runs more seldom than the retention window would then find no event for its own values, and need `--force` each time. So the record also has 2,048 sums of the copied values, by a hash of the name. A ref whose group is unchanged needs no log. One that shares its group with a stray push, and is past the window or the 512 as well, is named and left.
 
+A backup can have a record that is newer than its log. The first version then took the lost pushes for its own, and would have rewound their last copy. So a record of a position that the log never had vouches for no value.
+
 ## What no record can tell
 
 - A pass that is killed between its push and its record does not count. A rollback of that very push looks as if it had never arrived, and is undone.
 - The first pass under a URL and a subject has only the retained log. So it is for a mirror that 392d35b or 4cf4473d began. The file of 61fd4104 is read, if it is there.
+
+Each of those three programs began a mirror on its own cluster, with forced updates and deletions. This one went on with it, before and after the servers' upgrade, and in turn with the old one.

@@ -54,6 +54,19 @@ type UnequalRef struct {
 type PushRecords struct {
 	Position wal.Position `json:"position"`
 	Records  []PushRecord `json:"records"`
+	// Skipped has the positions that are another log's, such as those that a backup had not reached.
+	Skipped []Gap `json:"skipped,omitempty"`
+}
+
+// A Gap is the positions between two.
+type Gap struct {
+	After  wal.Position `json:"after"`
+	Before wal.Position `json:"before"`
+}
+
+// HasHad reports whether a position is one of the present log's, even if it has expired.
+func (r PushRecords) HasHad(p wal.Position) bool {
+	return p <= r.Position && !slices.ContainsFunc(r.Skipped, func(g Gap) bool { return g.After < p && p < g.Before })
 }
 
 func (x *exchange) pushRecordsKey() string {
@@ -77,6 +90,9 @@ func (x *exchange) readPushRecords() (found PushRecords, id string, _ bucket.Ver
 	}
 	err = x.browse(func(r *browse.Repository) error {
 		found.Position = r.Now.Position
+		for _, gap := range r.Now.Log.Skipped {
+			found.Skipped = append(found.Skipped, Gap{After: gap.After, Before: gap.Before})
+		}
 		id = idOf(r.Now.Identity().Origin())
 		return nil
 	})

@@ -43,6 +43,8 @@ type Settings struct {
 	MaxObjectBytes int64        `json:"max_object_bytes"`
 	Protections    []Protection `json:"protections"`
 	Expiries       []Expiry     `json:"expiries"`
+	// ExactDefaultBranch, in a request, stands for a DefaultBranch that is not UTF-8.
+	ExactDefaultBranch []byte `json:"default_branch_base64,omitzero"`
 	// ActiveByDefault gives the active view to clients that have chosen no view.
 	ActiveByDefault bool `json:"active_by_default"`
 	// Pinned is patterns of the refs that the active view always lists.
@@ -231,6 +233,7 @@ func (s Settings) check() (out wal.Settings, err error) {
 			return out, err
 		}
 	}
+	s.DefaultBranch = cmp.Or(string(s.ExactDefaultBranch), s.DefaultBranch)
 	if s.DefaultBranch != "" {
 		out.DefaultBranch = git.FullRefName(s.DefaultBranch)
 		if git.CheckRefName(out.DefaultBranch) != nil || !strings.HasPrefix(out.DefaultBranch, "refs/heads/") {
