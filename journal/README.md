@@ -505,6 +505,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge repair` of a fork wrote back stale or garbled bytes of another fork's pack](bugs/fixed/repair-writes-back-stale-bytes.md)
 1. [A new build replayed an old log to other verdicts, and dropped an acknowledged branch](bugs/fixed/replay-changes-verdicts.md)
 1. [One `git push` applied twice, or to a later repository than its LFS objects](bugs/fixed/reposted-push.md)
+1. [After a restart, a server deleted the only good copy of a lost file](bugs/fixed/restart-evicts-the-only-copy.md)
 1. [A restore took refs from another table on its disk](bugs/fixed/restore-reads-another-table.md)
 1. [A fork that was put back was destroyed by its parent's sweep](bugs/fixed/restored-fork-swept.md)
 1. [A push was acknowledged on top of a file that a restore of the bucket had removed](bugs/fixed/restored-in-mid-push.md)
@@ -746,6 +747,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Any writer could move a protected tag to a descendant](bugs/fixed/protected-tag-moved.md)
 1. [`git pull` took a writer's branch `refs/heads/release` for the protected `release`](bugs/fixed/pull-takes-a-planted-full-name.md)
 1. [After a recovery, a purge left the secret in the lost log's files](bugs/fixed/purge-after-recovery-keeps-secret.md)
+1. [On a folder store, a purge left the secret in a killed server's temporary file](bugs/fixed/purge-leaves-a-secret-in-a-folder-store.md)
 1. [A purge passed over an old, unlisted fork whose index was lost](bugs/fixed/purge-misses-an-old-fork-without-an-index.md)
 1. [A purge misses an old fork once history has been rewritten](bugs/fixed/purge-misses-forks-after-a-rewrite.md)
 1. [A purge missed renamed repositories, and the forks from before a rename](bugs/fixed/purge-misses-renames.md)

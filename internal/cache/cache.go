@@ -38,6 +38,7 @@ var (
 type Cache struct {
 	folder       *folder
 	checksums    checksums
+	keepFile     keepFile
 	disk, memory tier
 	// now counts the calls of Tick.
 	now    atomic.Uint32
@@ -74,6 +75,7 @@ func Open(dir string, limitBytes int64) (*Cache, error) {
 		c.disk.add(l.usedBytes)
 	}
 	c.fileLeftoversLocked(found)
+	c.inheritKeeps()
 	c.tidy()
 	c.Share(defaultMemoryBytes, func() int64 { return 0 })
 	return c, nil
@@ -90,6 +92,7 @@ func (c *Cache) Share(memoryBytes int64, othersBytes func() int64) {
 // Close gives up the folder, leaving every file in it for the next run. Files
 // stay mapped until they are released.
 func (c *Cache) Close() error {
+	c.saveKeeps()
 	c.closed.Store(true)
 	c.expire(math.MaxUint32)
 	c.checksums.tick(checksumTicks)
@@ -168,6 +171,7 @@ func (c *Cache) Tick() {
 	c.expire(c.now.Add(1))
 	c.drainOverflow()
 	c.checksums.tick(1)
+	c.saveKeeps()
 	c.reserveDisk(0) // Other files may have grown.
 }
 

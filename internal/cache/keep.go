@@ -7,17 +7,23 @@ import (
 )
 
 // A keep is the range of a stored file that the bucket has damaged. It is empty if the file is missing.
-type keep struct{ start, end int64 }
+type keep struct {
+	Key        string
+	Start, End int64
+	Reason     []byte
+}
 
 // Keep leaves on the disk whatever it has, or gets, of a file that the bucket has lost, until release is called. That includes
 // an earlier run's file. Unlike [File.Hold] it may take the whole disk, since the other blocks can be read again. It does no I/O.
 //
 // A repair needs the whole file. But the sound blocks of a damaged one go on coming, so of a large one only the damaged range stays.
-func (c *Cache) Keep(key string, damageStart, damageEnd int64) (release func()) {
-	n, k := nameOf(key, 0), &keep{damageStart, damageEnd}
+// Unless it is released it lasts into the next run, which is given the reason.
+func (c *Cache) Keep(key string, damageStart, damageEnd int64, reason []byte) (release func()) {
+	n, k := nameOf(key, 0), &keep{key, damageStart, damageEnd, reason}
 	c.mu.Lock()
 	c.keeps[n] = append(c.keeps[n], k)
 	c.mu.Unlock()
+	c.keepFile.isStale.Store(true)
 	open := c.retainAll(key)
 	return func() {
 		c.mu.Lock()
@@ -26,6 +32,7 @@ func (c *Cache) Keep(key string, damageStart, damageEnd int64) (release func()) 
 			delete(c.keeps, n)
 		}
 		c.mu.Unlock()
+		c.keepFile.isStale.Store(true)
 		for _, f := range append(open, c.retainAll(key)...) {
 			f.requeue()
 			f.Release()
@@ -51,7 +58,7 @@ func (f *File) isKept(i int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.keeps) > 0 && slices.ContainsFunc(c.keeps[nameOf(f.key, 0)], func(k *keep) bool {
-		return k.start == k.end || f.size <= c.disk.limitBytes/2 || (k.start < f.start(i+1) && f.start(i) < k.end)
+		return k.Start == k.End || f.size <= c.disk.limitBytes/2 || (k.Start < f.start(i+1) && f.start(i) < k.End)
 	})
 }
 

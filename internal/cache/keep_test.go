@@ -36,8 +36,8 @@ func TestKeptFileOutlastsOtherReadsAndRestartsUntilItIsReleased(t *testing.T) {
 	}
 	start()
 	kept, released := read(lost), read("back")
-	c.Keep(lost, 0, 0)
-	release := c.Keep("back", 0, 1)
+	c.Keep(lost, 0, 0, nil)
+	release := c.Keep("back", 0, 1, nil)
 	flood("a")
 	release()
 	flood("b")
@@ -47,10 +47,14 @@ func TestKeptFileOutlastsOtherReadsAndRestartsUntilItIsReleased(t *testing.T) {
 	_ = c.Close()
 	start()
 	defer c.Close()
-	c.Keep(lost, 0, 0)
 	flood("c")
 	c.Prune()
 	if len(Find(dir, lost)) != 1 {
 		t.Error("the earlier run's file is gone")
+	}
+	c.HandOverKeeps(func([]byte) {})
+	c.Prune()
+	if len(Find(dir, lost)) != 0 {
+		t.Error("the file stays though nobody has renewed its keep")
 	}
 }

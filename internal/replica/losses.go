@@ -42,13 +42,16 @@ func (s *Snapshot) KnownLoss(ctx context.Context) *loss.Error {
 	return lost
 }
 
-func (s *Set) keepLost(lost loss.Suspect) (release func()) {
-	return s.config.Cache.Keep(lost.Link.Key, lost.Link.Offset+lost.Start, lost.Link.Offset+lost.End)
+func (s *Set) keepLost(lost loss.Suspect, question []byte) (release func()) {
+	return s.config.Cache.Keep(lost.Link.Key, lost.Link.Offset+lost.Start, lost.Link.Offset+lost.End, question)
 }
 
 // suspectLeftovers has the files of an earlier run looked for in the bucket, so that none
 // is pruned while it is the only copy, even if its repository is not used.
 func (s *Set) suspectLeftovers() {
+	s.config.Cache.HandOverKeeps(func(question []byte) {
+		_ = s.losses.Hear(question) // The last run has checked it.
+	})
 	for _, link := range s.config.Cache.Leftovers() {
 		s.losses.Suspect(wal.OwnerOf(link.Key), loss.Suspect{Link: link})
 	}

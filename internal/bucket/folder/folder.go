@@ -78,16 +78,6 @@ func Open(dir string) (*Folder, error) {
 	return f, nil
 }
 
-// RemoveUnfinished removes the temporary files that nobody has written to since a time.
-func (f *Folder) RemoveUnfinished(since time.Time) {
-	left, _ := fs.ReadDir(f.root.FS(), tempDir) // There may be none yet.
-	for _, entry := range left {
-		if info, err := entry.Info(); err == nil && tempName.MatchString(entry.Name()) && info.ModTime().Before(since) {
-			_ = f.root.Remove(path.Join(tempDir, entry.Name())) // Another process may have.
-		}
-	}
-}
-
 // Close releases the folder.
 func (f *Folder) Close() { _ = f.root.Close() }
 
@@ -203,7 +193,8 @@ func (f *Folder) writeOnce(ctx context.Context, key string, body *io.SectionRead
 	if err != nil {
 		return err
 	}
-	defer f.root.Remove(temp) //nolint:errcheck // It is gone if all went well.
+	defer f.removeTemp(temp) //nolint:errcheck // A sweep tries again.
+	err = f.root.WriteFile(temp+keySuffix, []byte(key), 0o600)
 	for left := body.Size(); left > 0 && err == nil; left -= maxHashedBytes {
 		_, err = io.CopyN(file, body, min(left, maxHashedBytes))
 		err = cmp.Or(err, ctx.Err())
@@ -211,8 +202,8 @@ func (f *Folder) writeOnce(ctx context.Context, key string, body *io.SectionRead
 	_ = f.root.Chtimes(temp, time.Time{}, time.Now()) // The kernel's own time is coarser, so twins could share it.
 	err = cmp.Or(err, syncAndClose(file))
 	written, errStat := f.root.Stat(temp)
-	if err := cmp.Or(err, errStat); err != nil {
-		return err
+	if err := cmp.Or(err, f.unlessEvicted(temp, errStat)); err != nil {
+		return err // A write that a sweep has aborted begins again.
 	}
 	err = f.locked(ctx, key, func(seat string) error {
 		if err := check(); err != nil {
@@ -220,7 +211,7 @@ func (f *Folder) writeOnce(ctx context.Context, key string, body *io.SectionRead
 		}
 		seated := path.Join(seat, "new")
 		if err := f.root.Rename(temp, seated); err != nil {
-			return f.unlessEvicted(seat, err)
+			return f.unlessEvicted(temp, f.unlessEvicted(seat, err))
 		}
 		// A deletion removes the folders that it empties, perhaps between these two steps.
 		for {
@@ -322,12 +313,6 @@ func (f *Folder) Delete(ctx context.Context, keys ...string) error {
 	}
 	return nil
 }
-
-// Uploads implements Bucket. A folder has none, and [Open] removes what a dead writer left.
-func (f *Folder) Uploads(context.Context, string) ([]bucket.Upload, error) { return nil, nil }
-
-// Abort implements Bucket.
-func (f *Folder) Abort(context.Context, bucket.Upload) error { return nil }
 
 func describe(verb, key string, err error) error {
 	if err == nil {

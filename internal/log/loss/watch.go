@@ -39,7 +39,8 @@ type Config struct {
 	// that the server keeps what may be the only copy.
 	Open func(wal.Repo) Log
 	// Keep, unless nil, spares what the server has of a lost file from eviction. It must do no I/O either.
-	Keep func(Suspect) (release func())
+	// The question is for [Watch.Hear], after a restart.
+	Keep func(s Suspect, question []byte) (release func())
 	Log  *slog.Logger
 }
 
@@ -83,14 +84,19 @@ type file struct {
 func NewWatch(ctx context.Context, config Config) *Watch {
 	w := &Watch{config: config, ctx: ctx, byOwner: map[wal.Repo]map[string]file{}}
 	config.Peers.Handle(suspectCall, func(_ context.Context, _ cluster.Member, body []byte) ([]byte, error) {
-		var q question
-		if err := json.Unmarshal(body, &q); err != nil || (q.Start != q.End && !q.Link.Valid()) {
-			return nil, errors.New("malformed question")
-		}
-		w.note(file{question: q, told: true})
-		return nil, nil
+		return nil, w.Hear(body)
 	})
 	return w
+}
+
+// Hear takes up a loss that a peer or an earlier run has found, and keeps the file until it has been checked. It does no I/O.
+func (w *Watch) Hear(encoded []byte) error {
+	var q question
+	if err := json.Unmarshal(encoded, &q); err != nil || (q.Start != q.End && !q.Link.Valid()) {
+		return errors.New("malformed question")
+	}
+	w.note(file{question: q, told: true})
+	return nil
 }
 
 // Judge returns an [*Error] if a read that [Doubt] has marked failed because of a loss.
@@ -308,8 +314,11 @@ func (w *Watch) note(f file) (news bool) {
 		f.log = w.config.Open(f.Repo)
 	}
 	f.release = old.release
-	if f.lost && !old.lost && w.config.Keep != nil {
-		f.release = w.config.Keep(f.Suspect)
+	if (f.lost || f.told) && !old.lost && w.config.Keep != nil {
+		f.release = w.config.Keep(f.Suspect, f.encode())
+		if old.release != nil {
+			go old.release() // It may do I/O.
+		}
 	}
 	if f.lost && !old.lost {
 		w.config.Log.Error("the bucket has lost a file; see kedge repair --help", "repo", f.Repo, "key", f.Link.Key)

@@ -251,3 +251,39 @@ func TestRenamedRepositoryThatLostItsPinKeepsItsPast(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyCopyOfADamagedFileOutlastsRestartsUntilTheRepair(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		dir, stop := w.TempDir(), func() {}
+		restart := func() *server {
+			stop()
+			disk := must(cache.Open(dir, 0))
+			s := w.startWith(func(_ *server, c *replica.Config) { c.Cache = disk })
+			stop = func() {
+				_ = disk.Close()
+				s.replicas.Close()
+			}
+			return s
+		}
+		defer func() { stop() }()
+		s := restart()
+		s.push("main", git.ID{}, adding(blob(1, 1<<20)))
+		key, good := s.state().Packs[0].Link.Key, w.backUp()
+		must(s.Verify(w.Context(), testRepo, func(string) {}))
+		must(bucket.Write(w.Context(), w.bucket, key, good.damaged()[key]))
+		s.findLoss()
+		for i := range 2 {
+			restart()
+			time.Sleep(30 * time.Minute)
+			if len(cache.Find(dir, key)) == 0 {
+				w.Fatalf("after restart %d the only good copy is gone", i)
+			}
+		}
+		must(bucket.Write(w.Context(), w.bucket, key, good[key]))
+		time.Sleep(30 * time.Minute)
+		if len(cache.Find(dir, key)) > 0 {
+			w.Error("the copy is kept after the repair")
+		}
+	})
+}
