@@ -149,6 +149,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Membership: gossip proposes, a ping decides](decisions/membership.md)
 1. [Stored bytes are read on demand, through one cache](decisions/one-cache.md)
 1. [Peer calls are sealed frames over plain HTTP](decisions/peer-calls.md)
+1. [Waiting by progress, not by the clock](decisions/progress.md)
 1. [A replica that nobody uses stops following](decisions/resting.md)
 1. [Most copies leave large blobs in the bucket](decisions/skeletons.md) (replaced)
 1. [Timeouts stretch while several peers are slow](decisions/slow-peers.md)
@@ -393,16 +394,13 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md)
 1. [Protections do not bind a mirror's own refs](bugs/open/mirror-passes-protections.md)
-1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [A client of format 6 cannot delete a busy repository](bugs/open/old-client-cannot-delete-a-busy-repo.md)
-1. [Under overload a cluster finishes less, and can leave outcomes unknown](bugs/open/overload-slows-the-committer.md)
 1. [`kedge mirror --push` does not set another host's default branch](bugs/open/push-mirror-leaves-the-default-branch.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
 1. [An answer that has begun is finished though its token has been revoked](bugs/open/revoked-answer-is-finished.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
-1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
@@ -916,12 +914,14 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [In mid-upgrade, the new command could not cancel a landing](bugs/fixed/new-command-fails-on-old-server.md)
 1. [A new push with LFS files was refused for 5 minutes after its name was reused](bugs/fixed/new-lfs-push-to-a-successor-refused.md)
 1. [With the guide's settings, nginx failed pushes and clones in every rolling restart](bugs/fixed/nginx-fails-rolling-restart.md)
+1. [On a slow store, a server that reached no peer failed pushes](bugs/fixed/no-peers-on-a-slow-store.md)
 1. [A refusal advised an option that Git ignores, and an old depth-1 clone uploaded its whole tree](bugs/fixed/no-thin-advice.md)
 1. [An answer from before an outage passed for the store's return, and requests took 18 s](bugs/fixed/old-answer-restarts-the-outage.md)
 1. [Refs could not be listed at a position after 250,000 had changed](bugs/fixed/old-positions.md)
 1. [One repository's lost file failed the list of all, and so the backup of all](bugs/fixed/one-loss-stops-the-list.md)
 1. [After a brief outage, one tenant's jam had the others' requests refused](bugs/fixed/one-tenants-jam.md)
 1. [A repository's only idle tag could not be deleted](bugs/fixed/only-idle-tag-cannot-be-deleted.md)
+1. [Under overload peers left a working committer, and outcomes were unknown](bugs/fixed/overload-slows-the-committer.md)
 1. [Git's requests for the owner `peer` were taken for calls between servers](bugs/fixed/owner-named-peer.md)
 1. [A file that only the parent has lost stops all its forks](bugs/fixed/parents-loss-stops-forks.md)
 1. [A pass did not report the source's loss of an empty key](bugs/fixed/pass-misses-a-lost-marker.md)
@@ -979,6 +979,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Any writer could keep a restore from being made, by sending landings slowly](bugs/fixed/slow-landing-voids-a-restore.md)
 1. [An upload to the store over a slow link was cut off as stalled](bugs/fixed/slow-link-to-store.md)
 1. [With a slow source, one failure of the target ended the copy of a large file](bugs/fixed/slow-source-spends-copys-retries.md)
+1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/fixed/slow-store-makes-rivals.md)
 1. [After an outage, a slow store was never used again](bugs/fixed/slow-store-never-recovers.md)
 1. [A small change to a very large file needed disk for its uncompressed size](bugs/fixed/small-push-finds-no-disk.md)
 1. [Five owners' huge webhook bodies filled the heap, and another's requests were cut off](bugs/fixed/spare-room-fills-the-heap.md)

@@ -46,6 +46,8 @@ type Watchdog struct {
 	pings     singleflight.Group
 	// pinged has the time of each ping that is being waited for, by name.
 	pinged sync.Map
+	// relied has the time of the last [Watchdog.Rely], by name.
+	relied sync.Map
 
 	mu sync.Mutex
 	// doublings is as of lastSlow, when slowPeer caused the last one.
@@ -68,6 +70,16 @@ func (w *Watchdog) Challenge() {
 
 // Heard notes that a peer has just answered a call, which saves a ping.
 func (w *Watchdog) Heard(member Member) { w.lastHeard.Store(member.Name, time.Now()) }
+
+// Rely notes that a peer has been given work that another could not take over without harm. For a while it is not given up for being slow.
+func (w *Watchdog) Rely(member Member) { w.relied.Store(member.Name, time.Now()) }
+
+// Strained reports whether pings have lately been slow again and again, which no one pause explains.
+func (w *Watchdog) Strained() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.doublingsLocked() > 1
+}
 
 // Watch calls silent, once, if the peer turns out to be paused or gone. It sends
 // nothing if it is stopped within quietTime.
@@ -123,13 +135,17 @@ func (w *Watchdog) doublingsLocked() int {
 	return max(0, w.doublings-int(time.Since(w.lastSlow)/calmTime))
 }
 
-// noteAnswer doubles only once for a pause of this server, or for one slow peer, which is better given up.
+// noteAnswer doubles only once for a pause of this server, or for one slow peer, which is better given up unless it is relied on.
 func (w *Watchdog) noteAnswer(member Member, sent time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.doublingsLocked()
-	newEvidence := now == 0 || (sent.After(w.lastSlow) && member != w.slowPeer)
-	if newEvidence && time.Since(sent) > latePingTime<<now {
+	relied, late := sinceStored(&w.relied, member) < calmTime, latePingTime<<now
+	if relied {
+		late = min(late, 2*latePingTime) // A starved server's delays are uneven, so the patience must stay well ahead of them.
+	}
+	newEvidence := now == 0 || (sent.After(w.lastSlow) && (relied || member != w.slowPeer))
+	if newEvidence && time.Since(sent) > late {
 		w.doublings = min(now+1, maxDoublings)
 		w.lastSlow = time.Now()
 		w.slowPeer = member
@@ -173,10 +189,12 @@ func (w *Watchdog) untilLate(member Member) time.Duration {
 	return w.Stretch(latePingTime)
 }
 
-func (w *Watchdog) sinceHeard(member Member) time.Duration {
-	at, _ := w.lastHeard.Load(member.Name)
-	heard, _ := at.(time.Time)
-	return time.Since(heard)
+func (w *Watchdog) sinceHeard(member Member) time.Duration { return sinceStored(&w.lastHeard, member) }
+
+func sinceStored(times *sync.Map, member Member) time.Duration {
+	stored, _ := times.Load(member.Name)
+	at, _ := stored.(time.Time)
+	return time.Since(at)
 }
 
 // Alive reports whether a peer is running, and suspects it if not.
@@ -210,11 +228,11 @@ func (w *Watchdog) ping(member Member) bool {
 		}
 		answered <- err == nil
 	}()
-	// Other pings may stretch the time meanwhile.
-	for left := w.Stretch(watchdogTimeout); left > 0; left = w.Stretch(watchdogTimeout) - time.Since(sent) {
+	// Other pings may stretch the time meanwhile. An answer to any call begins it again: the ping may be waiting for a connection.
+	for left := w.Stretch(watchdogTimeout); left > 0; left = w.Stretch(watchdogTimeout) - min(time.Since(sent), w.sinceHeard(member)) {
 		select {
 		case ok := <-answered:
-			return ok
+			return ok || w.sinceHeard(member) < min(time.Since(sent), w.Stretch(watchdogTimeout))
 		case <-time.After(left):
 		}
 	}

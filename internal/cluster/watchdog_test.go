@@ -172,3 +172,20 @@ func TestCallerJoinsAPingThatIsAboutToFail(t *testing.T) {
 		}
 	})
 }
+
+// A ping may wait for a new connection while the open ones bring answers.
+func TestPeerThatAnswersCallsIsNotGivenUpForAPing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pausablePeer
+		p.paused.Store(true)
+		w, b := NewWatchdog(t.Context(), &p), Member{Name: "b"}
+		go w.Alive(b)
+		for range 60 {
+			time.Sleep(watchdogTimeout / 2)
+			w.Heard(b)
+		}
+		if p.suspected.Load() {
+			t.Error("the peer was suspected")
+		}
+	})
+}

@@ -105,6 +105,9 @@ func (s *Set) Close() {
 // Leading reports whether this server is the repository's primary.
 func (s *Set) Leading(repo wal.Repo) bool { return s.commits.Leading(repo) }
 
+// AllAreSlow is [commit.Service.AllAreSlow].
+func (s *Set) AllAreSlow() bool { return s.commits.AllAreSlow() }
+
 // Open is [replica.Set.Open] for a caller who may write. The caller must Close the result.
 func (s *Set) Open(repo wal.Repo) *Proposer {
 	r := s.Set.Open(repo)

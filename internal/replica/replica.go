@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"kedge.dev/kedge/internal/base/tasks"
 	"kedge.dev/kedge/internal/cluster"
@@ -65,6 +66,15 @@ func (r *Replica) Latest() (commit.Head, *wal.State) {
 		return p.head, nil
 	}
 	return p.head, p.current.state
+}
+
+// LastMoved returns when the replica last learnt of a later head, or got nearer to one.
+func (r *Replica) LastMoved() time.Time {
+	p := r.log.observe()
+	if p.advanced.After(p.lastActivity) {
+		return p.advanced
+	}
+	return p.lastActivity
 }
 
 // DatedHead returns the latest head that the store has given a time, if any.

@@ -18,6 +18,7 @@ type Bucket struct {
 	driver     Driver
 	onProgress atomic.Pointer[func()]
 	quick      quickRetries
+	puts       latency
 }
 
 var (

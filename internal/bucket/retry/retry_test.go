@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
 )
 
@@ -64,6 +65,35 @@ func TestSlowBodyIsNotSilenceOfTheStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if err := Wrap(new(hashingDriver)).Put(t.Context(), "key", slowBody{}, 1); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+type slowDriver struct {
+	Driver
+	puts int
+}
+
+func (d *slowDriver) Put(ctx context.Context, a *Attempt, _ string, _ *io.SectionReader, _ bucket.Tag) error {
+	d.puts++
+	ctx, finish := a.Watch(ctx, func() (time.Duration, bool) { return 0, false })
+	defer finish()
+	clock.Sleep(ctx, 2100*time.Millisecond)
+	return context.Cause(ctx)
+}
+
+func TestPutsToAStoreThatIsAlwaysSlowAreSentOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		driver := new(slowDriver)
+		b := Wrap(driver)
+		for range 3 {
+			driver.puts = 0
+			if _, err := bucket.Write(t.Context(), b, "key", []byte("x")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if driver.puts != 1 {
+			t.Errorf("the third put was sent %d times", driver.puts)
 		}
 	})
 }

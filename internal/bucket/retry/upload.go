@@ -65,13 +65,16 @@ func (b timedBody) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (b *Bucket) putWhole(ctx context.Context, key string, body io.ReaderAt, size int64, o bucket.Options) error {
-	stallTimeout := briefStallTimeout
+	stallTimeout := b.puts.stallTimeout()
 	if size > briefPutBytes {
 		stallTimeout = bulkStallTimeout
 	}
 	return b.retry(ctx, stallTimeout, nil, func(a *Attempt) error {
-		tag := bucket.Tag(rand.Text())
+		tag, begun := bucket.Tag(rand.Text()), time.Now()
 		err := b.driver.Put(ctx, a, key, io.NewSectionReader(timedBody{body, a}, 0, size), tag)
+		if err == nil && size <= briefPutBytes {
+			b.puts.note(time.Since(begun))
+		}
 		if err == nil {
 			o.NoteTag(tag)
 		}

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -19,14 +20,10 @@ const (
 	commitCall = "commit"
 	warnCall   = "commit-soon"
 
-	// A committer that does not answer pings is given up by the [cluster.Watchdog]. One
-	// that answers them but commits nothing is given up after forwardTimeout, plus the
-	// time that the proposal needs at slowBytesPerSecond. Failing over sooner, as when
-	// storage is merely slow, would only add a rival.
+	// A committer that does not answer pings is given up by the [cluster.Watchdog]. One that answers them is asked
+	// for its progress (progress.go) after forwardTimeout, plus the time that the proposal needs at slowBytesPerSecond.
 	forwardTimeout     = 2 * time.Second
 	slowBytesPerSecond = 4 << 20
-	// Slow peers stretch that to at most maxForwardTimeout, which leaves a proposer time for the next committer.
-	maxForwardTimeout = 8 * time.Second
 
 	// maxForwards is how many peers are tried before a server commits by itself. Those that have since left
 	// the ranking count only towards maxUnreached, or hundreds would race when the first three are of a lost zone.
@@ -63,7 +60,7 @@ func (s *Service) submitToCommitter(ctx context.Context, repo wal.Repo, p wal.Pr
 			return head, to, err
 		}
 		s.metrics.failovers.Inc()
-		s.config.Log.Debug("committer failed", "repo", repo, "committer", to.Name, "error", err)
+		s.logFailover.Do(func() { s.config.Log.Info("committer failed", "repo", repo, "committer", to.Name, "error", err) })
 		tried = append(tried, to)
 		if to == self {
 			tried = nil
@@ -103,36 +100,41 @@ func (s *Service) IsFirst(repo wal.Repo) bool {
 func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.Member {
 	failed := 0
 	for _, m := range s.config.Peers.Rank(string(repo)) {
-		late := s.config.Watchdog.Late(m) && s.answers.steady()
+		late := s.config.Watchdog.Late(m) && s.watchesClosely()
+		_, shunned := s.shunned.Load(route{repo, m})
 		switch {
 		case failed == maxForwards || len(tried) == maxUnreached:
 			return s.config.Peers.Self()
 		case slices.Contains(tried, m):
 			failed++
-		case !late:
+		case !late && !shunned:
 			return m
 		}
 	}
 	return s.config.Peers.Self()
 }
 
+// watchesClosely reports whether a ping that is a little late means that a peer has stopped.
+func (s *Service) watchesClosely() bool { return s.answers.steady() && !s.config.Watchdog.Strained() }
+
 // forward is deliver for a peer.
 func (s *Service) forward(ctx context.Context, call string, r route, p parcel, known Head) (Head, error) {
 	body, to := commitCallOf(r.repo, s.hint(r, known), p), r.to
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	timeout := min(s.config.Watchdog.Stretch(forwardTimeout), maxForwardTimeout) + time.Duration(len(body))*time.Second/slowBytesPerSecond
-	defer s.giveUpAfter(ctx, timeout, r, cancel)()
+	ctx, leave := context.WithCancelCause(ctx)
+	defer leave(nil)
+	defer s.watchProgress(ctx, forwardTimeout+time.Duration(len(body))*time.Second/slowBytesPerSecond, r, leave)()
+	s.config.Watchdog.Rely(to)
 	watch := s.config.Watchdog.Watch
-	if s.answers.steady() {
+	if s.watchesClosely() {
 		watch = s.config.Watchdog.WatchClosely
 	}
-	defer watch(to, cancel)()
+	defer watch(to, func() { leave(errSilent) })()
 
 	reply, err := s.config.Peers.Call(ctx, to, call, body)
 	if err != nil {
-		return Head{}, err
+		return Head{}, cmp.Or(context.Cause(ctx), err)
 	}
+	s.noteAnswer(r)
 	s.config.Watchdog.Heard(to)
 	s.answers.add()
 	took, n := binary.Uvarint(reply)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/base/guard"
@@ -89,6 +90,8 @@ type route struct {
 // An outbox has the small proposals that are under way on a route.
 type outbox struct {
 	underWay int
+	// answered is when the route's peer last answered a call.
+	answered time.Time
 	// next, unless nil, is the call that leaves next.
 	next *sharedCall
 }
@@ -101,7 +104,17 @@ type sharedCall struct {
 	generation wal.Generation
 	known      Head
 	done       chan struct{}
+	// waiting counts the proposers, and the gathering until it has ended. The last to go ends ctx.
+	waiting atomic.Int64
+	ctx     context.Context
+	cancel  context.CancelFunc
 	result
+}
+
+func (c *sharedCall) release() {
+	if c.waiting.Add(-1) == 0 {
+		c.cancel()
+	}
 }
 
 // A parcel is what one call brings to a committer: proposals, or else a record.
@@ -137,6 +150,7 @@ func (s *Service) deliverOrGather(ctx context.Context, r route, p wal.Proposal, 
 	if call == nil {
 		return s.deliver(ctx, r, parcel{proposals: []wal.Proposal{p}}, known)
 	}
+	defer call.release()
 	select {
 	case <-call.done:
 		return call.head, call.err
@@ -161,6 +175,8 @@ func (s *Service) join(r route, p wal.Proposal, known Head) *sharedCall {
 	}
 	if box.next == nil || box.next.bytes+len(p.Bytes) > maxGatheredBytes {
 		call := &sharedCall{done: make(chan struct{})}
+		call.ctx, call.cancel = context.WithCancel(s.ctx)
+		call.waiting.Add(1)
 		box.next = call
 		wait := time.Duration(len(gatherersOf(s.config.Peers.Rank(string(r.repo))))) * gatherTime
 		time.AfterFunc(max(wait, minGatherTime), func() {
@@ -170,6 +186,7 @@ func (s *Service) join(r route, p wal.Proposal, known Head) *sharedCall {
 				box.next = nil
 			}
 			s.mu.Unlock()
+			call.release()
 			call.err = guard.Run(func() (err error) {
 				call.head, err = s.deliverShared(r, call)
 				return err
@@ -177,6 +194,7 @@ func (s *Service) join(r route, p wal.Proposal, known Head) *sharedCall {
 		})
 	}
 	call := box.next
+	call.waiting.Add(1)
 	call.proposals = append(call.proposals, p)
 	call.bytes += len(p.Bytes)
 	call.generation = max(call.generation, p.Generation)
@@ -196,10 +214,28 @@ func (s *Service) leave(r route) {
 	}
 }
 
+func (s *Service) noteAnswer(r route) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if box := s.outboxes[r]; box != nil {
+		box.answered = time.Now()
+	}
+}
+
+// sinceAnswer is very long unless small proposals have been under way on the route ever since its last answer.
+func (s *Service) sinceAnswer(r route) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var answered time.Time
+	if box := s.outboxes[r]; box != nil {
+		answered = box.answered
+	}
+	return time.Since(answered)
+}
+
 // deliverShared falls back on the proposals themselves, which a committer can announce, or put in a record of a later generation.
 func (s *Service) deliverShared(r route, call *sharedCall) (Head, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, 2*maxForwardTimeout) // No proposer waits so long.
-	defer cancel()
+	ctx := call.ctx
 	isCrowd := len(call.proposals) >= wal.MinStoredEntries && call.proposals[0].Lead >= fastLead
 	if call.bytes >= wal.MinStoredBytes || isCrowd || slices.ContainsFunc(call.proposals, isHeavy) {
 		record, data := wal.NewRecord(call.generation, call.proposals)

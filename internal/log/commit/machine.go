@@ -33,6 +33,10 @@ type machine struct {
 	// stale says that the index must be read before the next swap.
 	stale, reading, swapping bool
 	lastSwap, lastActive     time.Time
+	// lastNonce is that of the last swap's index.
+	lastNonce wal.Nonce
+	// progressed is when it last saw a swap of its own land, got a step nearer to one with no rival, or was given work while it had none.
+	progressed time.Time
 	// inherited is what the last committer left, until the first event.
 	inherited handover
 
@@ -149,6 +153,8 @@ func (m *machine) hasWork() bool {
 	return m.waiting.any() || (m.waiting.page != nil && m.contest.winning())
 }
 
+func (m *machine) isIdle() bool { return !m.waiting.any() && !m.swapping && m.waiting.writing == 0 }
+
 // advance starts everything that can start.
 func (m *machine) advance() {
 	switch {
@@ -213,6 +219,9 @@ func (a arrival) apply(m *machine) {
 		m.setHead(a.known, true)
 	}
 	m.lastActive = m.now
+	if m.progressed.IsZero() || (m.isIdle() && m.contest.unanswered == 0) {
+		m.progressed = m.now
+	}
 	for _, r := range a.requests {
 		idle := !m.waiting.any() && !m.swapping
 		if !m.waiting.add(m.repo, r) {
@@ -295,6 +304,9 @@ func (r *readIndex) apply(m *machine) {
 	if r.err != nil {
 		m.fail(r.err)
 		return
+	}
+	if m.contest.newcomer() || (r.head.Index.Nonce == m.lastNonce && r.head.After(r.known)) {
+		m.progressed = m.now
 	}
 	m.setHead(r.head, false)
 	m.stale = false

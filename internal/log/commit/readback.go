@@ -93,6 +93,9 @@ func (r *readRecords) apply(m *machine) {
 	r.end(m)
 	for _, c := range r.checks {
 		m.settler.checked(c, r.lineage)
+		if c.required && c.err == nil && m.contest.losses == 0 {
+			m.progressed = m.now
+		}
 		if errors.Is(c.writeErr, errLetGo) {
 			m.stale = true
 		} else if c.writeErr != nil {

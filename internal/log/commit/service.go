@@ -10,7 +10,7 @@
 // server that reaches no peer would lose every race with that busy committer, so it leaves
 // its proposals in the bucket for the winner to adopt (announce.go), and
 // one that has peers of its own tells them what the winner does (relay.go). When the store is slow,
-// everyone waits longer and races less (slow.go).
+// everyone waits longer and races less (slow.go), and nobody leaves a committer that gets on (progress.go).
 //
 // All of this only decides how fast things happen. The swap orders the log, and an entry
 // that is logged twice applies once. So any number of servers may commit the same proposal
@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"kedge.dev/kedge/internal/base/guard"
@@ -81,9 +82,14 @@ type Service struct {
 	nonce   wal.Nonce
 	answers streak
 	// hinted has the routes on which a head was sent within linger.
-	hinted    sync.Map
-	handovers handovers
-	guesses   *rate.Limiter
+	hinted sync.Map
+	// shunned has the routes to committers that are passed over.
+	shunned     sync.Map
+	questions   singleflight.Group
+	trials      trials
+	handovers   handovers
+	guesses     *rate.Limiter
+	logFailover rate.Sometimes
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -99,7 +105,7 @@ type Service struct {
 // New returns a Service that answers its peers' calls.
 func New(config Config) *Service {
 	s := &Service{
-		config: config, metrics: newMetrics(config.Metrics), nonce: wal.NewNonce(),
+		config: config, metrics: newMetrics(config.Metrics), nonce: wal.NewNonce(), logFailover: rate.Sometimes{Interval: time.Second},
 		handovers: handovers{maxBytes: config.IdleBytes, maxAge: config.IdleAfter}, guesses: rate.NewLimiter(maxGuesses, maxGuesses),
 		committers: map[wal.Repo]*committer{}, outboxes: map[route]*outbox{}, peersSwaps: estimate{firstWriteTime},
 	}
@@ -110,6 +116,7 @@ func New(config Config) *Service {
 	config.Peers.Handle(gatherCall, s.serveGather)
 	config.Peers.Handle(warnCall, s.serveWarning)
 	config.Peers.Handle(slowCall, s.serveSlow)
+	config.Peers.Handle(progressCall, s.serveProgress)
 	return s
 }
 

@@ -8,8 +8,8 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A push has 12 s for its verdict, however slow the store is. At a second a write, that leaves no
-// time for a contest: the first winner must adopt the others' entries, and they must wait for it.
+// At a second a write, a contest would outlast a client's
+// patience: the first winner must adopt the others' entries, and they must wait for it.
 const (
 	// The store is slow if a write takes slowWrite. One write cannot raise the estimate above maxLeap.
 	slowWrite = 200 * time.Millisecond
@@ -19,9 +19,8 @@ const (
 	minWriteTime   = time.Millisecond
 	// No wait for another swap is shorter than gapWrites writes.
 	gapWrites = 3
-	// A slow committer's peers give it slowForwardWrites writes more, but not beyond maxForwardTimeout.
-	slowForwardWrites = 4
 
+	// slowCall is what a sender of the last release asks in place of progressCall, during a rolling upgrade.
 	slowCall = "commit-slow"
 )
 
@@ -49,29 +48,6 @@ func (e *estimate) leap(took time.Duration, size int) (recovered bool) {
 		return true
 	}
 	return false
-}
-
-// giveUpAfter calls giveUp once a committer has had its time, unless stop is called first. Just before, it
-// asks whether the committer's writes are slow. Only the committer knows, since this server may write nothing.
-// A commit waits for reads too, but those are judged here: if only the committer's are slow, the next will do better.
-func (s *Service) giveUpAfter(ctx context.Context, timeout time.Duration, r route, giveUp func()) (stop func()) {
-	deadline := time.Now().Add(timeout)
-	late := time.AfterFunc(timeout, giveUp)
-	ask := time.AfterFunc(timeout*7/8, func() {
-		reply, err := s.config.Peers.Call(ctx, r.to, slowCall, []byte(r.repo))
-		if err != nil {
-			return
-		}
-		write, err := time.ParseDuration(string(reply))
-		if call := max(write, s.storage.SlowRead()); err == nil && call >= slowWrite && late.Stop() {
-			extra := min(slowForwardWrites*min(call, maxLeap), max(0, maxForwardTimeout-timeout))
-			late.Reset(time.Until(deadline) + extra)
-		}
-	})
-	return func() {
-		ask.Stop()
-		late.Stop()
-	}
 }
 
 // serveSlow answers with the estimate of a write, or with nothing if the repository has no committer here.

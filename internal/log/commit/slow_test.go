@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -80,7 +79,6 @@ func TestServerWithoutPeersCommitsInTimeWhereOthersDo(t *testing.T) {
 	if err := commitWithoutPeers(t, 2500*time.Millisecond); err != nil {
 		t.Error(err)
 	}
-	knownbug.ShowsAs(t, "no-peers-on-a-slow-store", commitWithoutPeers(t, 3500*time.Millisecond), "is not in the log")
 }
 
 func commitWithoutPeers(t *testing.T, write time.Duration) (err error) {
@@ -164,7 +162,7 @@ func TestCommittersWhoseOwnReadsAreSlowAreLeftInTime(t *testing.T) {
 	})
 }
 
-// The receiver takes its own slow reads for the store's, and gives each of two slower committers more time.
+// The receiver's own slow reads must not buy two much slower committers all of a push's time.
 func TestReceiverWithSlowReadsLeavesTwoSlowerCommittersInTime(t *testing.T) {
 	var took time.Duration
 	inWorld(t, 3, func(w *world) {
@@ -181,7 +179,9 @@ func TestReceiverWithSlowReadsLeavesTwoSlowerCommittersInTime(t *testing.T) {
 		w.servers[2].submit(newProposal())
 		took = time.Since(begun)
 	})
-	knownbug.ShowsIf(t, "slow-store-makes-rivals", took > 12*time.Second, fmt.Sprint("the commit took ", took))
+	if took > 12*time.Second {
+		t.Errorf("the commit took %v", took)
+	}
 }
 
 func TestCommitterIsWaitedForIfEveryonesReadsAreSlow(t *testing.T) {
@@ -225,7 +225,9 @@ func TestCommitterIsWaitedForIfEveryWriteIsVerySlow(t *testing.T) {
 			err = errors.New("a second server has become the rival of a committer that was working")
 		}
 	})
-	knownbug.ShowsAs(t, "slow-store-makes-rivals", err, "has become the rival")
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // The record is held up, so its server takes the store for slow when it loses the swap. Nobody adopts its marker.
@@ -370,23 +372,4 @@ func TestManyQuietLogsWithSlowWritesListLittle(t *testing.T) {
 			w.Errorf("%d pushes made %d listings, want some, and at most %d", repos, n, 2*maxGuesses)
 		}
 	})
-}
-
-// A committer that is short of processors answers pings late, and its swaps take longer.
-func TestCommitterThatIsShortOfProcessorsIsNotLeft(t *testing.T) {
-	var left bool
-	inWorld(t, 2, func(w *world) {
-		a, b := w.servers[0], w.servers[1]
-		b.pingTime.Store(int64(300 * time.Millisecond))
-		a.fault = func(_ context.Context, _ buckettest.Call, apply func() error) error {
-			time.Sleep(400 * time.Millisecond)
-			return apply()
-		}
-		defer a.keepBusy()()
-		ctx, cancel := context.WithTimeout(w.Context(), maxForwardTimeout)
-		defer cancel()
-		_, _, _ = b.Submit(ctx, testRepo, newProposal(), Head{})
-		left = b.peek(testRepo) != nil
-	})
-	knownbug.ShowsIf(t, "overload-slows-the-committer", left, "a peer left a committer that was winning its swaps")
 }

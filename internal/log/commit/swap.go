@@ -60,6 +60,7 @@ func (m *machine) swap() {
 	}
 	m.swapping = true
 	m.lastSwap = m.now
+	m.lastNonce = a.index.Nonce
 	m.start(&swap{
 		attempt: a, old: m.head, lineage: m.settler.lineage, written: written,
 		timeout: m.contest.swapTimeout(), patient: !m.contest.smooth(), unchecked: m.beginsUnchecked(&a),
@@ -182,6 +183,7 @@ func (w *swap) commit(m *machine) {
 	// many servers that have no peers may each win once.
 	m.announcer.unlisted = !m.contest.newcomer() || !m.hasPeers()
 	m.contest.won(w.empty())
+	m.progressed = m.now
 	date(w.written, w.old)
 	for i, found := range w.found {
 		if f := w.written[i]; f.isIntact(found) { // Any other is read back again.

@@ -74,7 +74,7 @@ func TestNextStackerCountsHowLongALandingHasWaitedForARestore(t *testing.T) {
 		o := l.newOrder(r.Repo(), Request{Change: Change{Branch: "refs/heads/absent", Strategy: Merge}, Arrived: time.Now().Add(-maxHeld)})
 		o.Landing.Since, o.Landing.ID[0], o.sent = stateOf(t, r).Position, 1, o.began
 		limit, called := stateOf(t, r).Restores.Waiting.PauseLimit(), time.Now()
-		if err := l.call(t.Context(), l.peers.Self(), must(o.encode())); err != nil || time.Since(called) >= limit {
+		if err := l.call(t.Context(), l.peers.Self(), must(o.encode()), time.Now); err != nil || time.Since(called) >= limit {
 			t.Errorf("it was held for %v more, in a pause of %v: %v", time.Since(called), limit, err)
 		}
 	})

@@ -25,10 +25,12 @@ import (
 
 const (
 	landCall = "land"
-	// answerTimeout is how long a receiver waits for an answer, as for a push's verdict.
+	// answerTimeout is how long a receiver waits for an answer while the log stands still, as for a push's verdict.
 	answerTimeout = 12 * time.Second
 	// A stacker that answers pings and nothing else is passed over after callTimeout. That is longer than its patience.
 	callTimeout = patience + 2*time.Second
+	// If all are slow, the next would only be its rival. It then has up to maxCallTime, while the log moves.
+	maxCallTime = 4 * callTimeout
 	// maxForwards is how many peers are tried before a server stacks by itself.
 	maxForwards = 3
 	// pollGap is how often a receiver reads the index, once it has no stacker to wait for.
@@ -129,10 +131,10 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 		return nil, err
 	}
 	cost.Of(ctx).Pause()
-	ctx, cancel := context.WithTimeout(cost.With(ctx, cost.Free{}), answerTimeout)
-	defer cancel()
 	r := l.Replicas.Open(o.Repo)
 	defer r.Close()
+	ctx, cancel := r.WhileLogMoves(cost.With(ctx, cost.Free{}), answerTimeout)
+	defer cancel()
 	var tried []cluster.Member
 	for hangup.Check(ctx) == nil {
 		if time.Since(o.began)-o.Age > pollGap {
@@ -141,7 +143,7 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 			}
 		}
 		to, wait := l.nextStacker(o.Repo, tried), pollGap
-		err = l.call(ctx, to, body)
+		err = l.call(ctx, to, body, r.LastMoved)
 		switch {
 		case err == nil:
 		case to == l.peers.Self():
@@ -175,13 +177,21 @@ func (l *Lander) nextStacker(repo wal.Repo, tried []cluster.Member) cluster.Memb
 }
 
 // call returns once a stacker has seen the landing's answer in the log, or has failed.
-func (l *Lander) call(ctx context.Context, to cluster.Member, body []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (l *Lander) call(ctx context.Context, to cluster.Member, body []byte, lastMoved func() time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, maxCallTime)
 	defer cancel()
+	defer time.AfterFunc(patience, func() {
+		defer cancel()
+		l.Replicas.AllAreSlow() // So that it knows by the time that it is asked again.
+		for wait := callTimeout - patience; wait > 0 && clock.Sleep(ctx, wait) && l.Replicas.AllAreSlow(); {
+			wait = callTimeout - time.Since(lastMoved())
+		}
+	}).Stop()
 	if to == l.peers.Self() {
 		_, err := l.serve(ctx, to, body)
 		return err
 	}
+	l.watchdog.Rely(to)
 	defer l.watchdog.Watch(to, cancel)()
 	_, err := l.peers.Call(ctx, to, landCall, body)
 	if err == nil {

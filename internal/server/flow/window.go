@@ -20,6 +20,9 @@ const (
 	waveTime = 60 * time.Millisecond
 	// However busy the server is, leastOpenPerPlace may be in progress for each processor.
 	leastOpenPerPlace = 8
+	// A push that has had its listing is turned away only by hopelessWindows times what the window holds. A client may list
+	// early or not at all, and what is let in beyond that would not end before it gave up.
+	hopelessWindows = 2
 )
 
 // A window bounds the requests of small pushes that are in progress, by the rate at which they end. So it holds whatever
@@ -72,11 +75,30 @@ func (c *Controller) isWindowFullLocked() bool {
 		return crowded || now()-w.lastCalm > waveTime
 	}
 	// Requests that have only just come say nothing of the server's rate.
-	if ages := time.Duration(open)*now() - w.arrivals; open == 0 || ages/time.Duration(open) < windowTime/2 {
+	if open == 0 || w.meanAge(open) < windowTime/2 {
 		w.lastPrompt = now()
 		return false
 	}
 	return crowded || (busy && open >= holds && now()-w.lastPrompt > overloadTime)
+}
+
+// isHopelessLocked reports whether far more is in progress than the server ends, and that is no burst.
+func (c *Controller) isHopelessLocked() bool {
+	w, open := &c.window, c.root.pushing.requests
+	w.advance()
+	holds := max(w.best, w.ended, minWindowPerPlace*c.queues[processors].places)
+	return open >= hopelessWindows*holds && (now() < w.overloadedUntil || w.meanAge(open) >= windowTime)
+}
+
+func (w *window) meanAge(open int) time.Duration {
+	return (time.Duration(open)*now() - w.arrivals) / time.Duration(open)
+}
+
+func (t *Ticket) findsNoRoomLocked(stage Stage) bool {
+	if stage == ContinuesPush {
+		return t.c.isHopelessLocked()
+	}
+	return t.logIsBehind || t.c.isWindowFullLocked()
 }
 
 func countRunnable() int {
@@ -112,7 +134,7 @@ func (t *Ticket) admitPush(stage Stage) error {
 	defer t.c.mu.Unlock()
 	switch {
 	case t.account == nil, t.account.entrances[StartsPush].isCatchingUp():
-	case stage == StartsPush && (t.logIsBehind || t.c.isWindowFullLocked()) && !t.account.isBelowShare(leastOpenPerPlace*t.c.queues[processors].places):
+	case t.findsNoRoomLocked(stage) && !t.account.isBelowShare(leastOpenPerPlace*t.c.queues[processors].places):
 		t.c.window.overloadedUntil = now() + overloadTime
 		t.c.cuts.WithLabelValues("time").Inc()
 		return cost.ErrBusy

@@ -214,3 +214,25 @@ func TestOnlyAKnownClientIsRefusedWithoutATurn(t *testing.T) {
 		}
 	})
 }
+
+func TestPushesThatNeverListAreBoundedToo(t *testing.T) {
+	onRig(t, func(r *rig) {
+		for range hopelessWindows * minWindowPerPlace {
+			r.expectPush("a push of a burst", "a", ContinuesPush, nil)
+		}
+		r.pass(windowTime)
+		r.expectPush("one more, once none has ended", "a", ContinuesPush, cost.ErrBusy)
+		r.expectPush("another tenant's", "b", ContinuesPush, nil)
+	})
+}
+
+func TestPushThatAwaitsItsVerdictIsNotCutOffForALaterOnesMemory(t *testing.T) {
+	onRig(t, func(r *rig) {
+		r.pools[smallMemory].capacity = smallBytes + connBytes
+		first, err := r.push("a", ContinuesPush)
+		r.expectResult("the first", err, nil)
+		r.pass(2 * time.Second)
+		r.expectResult("the later one's memory", r.request("a").Reserve("body", smallBytes), cost.ErrBusy)
+		r.expectResult("the first, afterwards", first.ctx.Err(), nil)
+	})
+}

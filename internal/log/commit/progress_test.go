@@ -1,0 +1,77 @@
+package commit
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+func delayed(d time.Duration) buckettest.Hook {
+	return func(_ context.Context, call buckettest.Call, apply func() error) error {
+		if call.Op != buckettest.Delete { // The hook runs for each key, where a store takes them all at once.
+			time.Sleep(d)
+		}
+		return apply()
+	}
+}
+
+// A committer that is short of processors answers pings late, and its swaps take longer. Its
+// first late pings look like a pause, which must be left within a second. The later ones do not.
+func TestCommitterThatIsShortOfProcessorsIsNotLeft(t *testing.T) {
+	for _, ping := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond} {
+		inWorld(t, 2, func(w *world) {
+			a, b := w.servers[0], w.servers[1]
+			b.pingTime.Store(int64(ping))
+			a.fault = delayed(400 * time.Millisecond)
+			defer a.keepBusy()()
+			for i := range 60 {
+				b.suspected.Clear() // As a probe would.
+				ctx, cancel := context.WithTimeout(w.Context(), maxStall)
+				_, committer, _ := b.Submit(ctx, testRepo, newProposal(), Head{})
+				cancel()
+				if i >= 3 && committer != a.self {
+					w.Fatalf("with pings of %v, push %d left a committer that was winning its swaps", ping, i)
+				}
+			}
+		})
+	}
+}
+
+// The call waits, as for a full link, while the committer goes on with others.
+func TestCommitterThatGetsOnIsWaitedForButNotForEver(t *testing.T) {
+	for wait, wantLeft := range map[time.Duration]bool{3 * forwardTimeout: false, 15 * time.Second: true} {
+		inWorld(t, 2, func(w *world) {
+			a, b := w.servers[0], w.servers[1]
+			a.Handle(commitCall, func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error) {
+				time.Sleep(wait)
+				return a.serveCommit(ctx, from, body)
+			})
+			defer a.keepBusy()()
+			if _, err := b.deliver(w.Context(), route{testRepo, a.self}, parcel{proposals: []wal.Proposal{newProposal()}}, Head{}); (err != nil) != wantLeft {
+				w.Errorf("a call that waits for %v: got %v", wait, err)
+			}
+		})
+	}
+}
+
+func TestOnlyTheFirstPushWaitsForACommitterWhoseLinkIsSlow(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		a, b := w.servers[0], w.servers[1]
+		a.fault = delayed(3 * time.Second)
+		a.readAsReplicasDo()
+		b.submit(newProposal())
+		begun := time.Now()
+		b.submit(newProposal())
+		if took := time.Since(begun); took > time.Second {
+			w.Errorf("the second push took %v", took)
+		}
+		time.Sleep(shunTime)
+		if b.nextCommitter(testRepo, nil) != a.self {
+			w.Error("the committer is never tried again")
+		}
+	})
+}

@@ -1,0 +1,40 @@
+# Waiting by progress, not by the clock
+
+Topic: storage and the cluster.
+
+2027-01-09. Fixed timeouts made rivals [under overload](../bugs/fixed/overload-slows-the-committer.md) and [on a slow store](../bugs/fixed/slow-store-makes-rivals.md).
+Each earlier change of a timeout mended one case and harmed another, since a sender could not tell a slow store from a committer with a slow link.
+
+## The rules
+
+1. A call that has taken a second has its server time one write and one read. After 2 s it asks for how long the committer has not got on, and leaves only if that is over a second and over three such trials.
+2. A committer that was left, and whose own calls take three trials, is passed over for 30 s.
+3. Each late answer to a ping of a committer doubles the watchdog's patience. An answer to any commit begins the ping's time again.
+4. A verdict, or a landing's answer, is awaited until the log has stood still for 12 s, and at most 45 s.
+
+## Figures
+
+All are single runs of separate processes on a crowded machine. Four servers took 150 changes in 30 s.
+
+| | unknown at `61fd4104` | now |
+|---|---|---|
+| writes of 2 s | 12 | 0 |
+| the same, pushes of 200 KB | 102 | 0 |
+| the same, API commits to one branch | 115 | 0, and 32 refused |
+| no peers, writes of 2 s | 14 | 0 |
+| the same, pushes of 200 KB | 136 | 0 |
+| no peers, writes of 3.5 s | 117 | 0 |
+
+With only the committer's writes 1.5 s late, the others' median went from 3.9 s to 0.1. With all its calls 0.5 s late it is not left, and the median stays at 1 s.
+
+| `kedge-lab rate`, half a core for each server | failovers before | now | accepted a second before | now |
+|---|---|---|---|---|
+| 4 servers, 5,000 a second by a library | 2,252 | 296, all in the first 2 s | 841 | 851 |
+| 6 servers, 6,000 a second, the committer at a low priority | 6,990 | 26 | 832 | 1,029 |
+
+No outcome was unknown in those four runs.
+
+## Wrong guesses
+
+- Doubling the patience only once a ping had exceeded it left 246 and 2,686 failovers in two runs. A starved server's delays are too uneven.
+- With the first and last rules alone, pushes of 200 KB on the slow store took 21 s at the median, and a few were still unknown. The trial showed why: a write of 2 s took 3 or 5, since the store's wrapper gave up each first attempt. With that mended they took 8 s.
