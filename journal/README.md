@@ -472,6 +472,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [With `external_lfs`, a move left every stored LFS object behind](bugs/fixed/mirror-drops-stored-lfs.md)
 1. [A mirror that lost its work folder forgot the LFS objects that it owed](bugs/fixed/mirror-forgets-lacking-lfs.md)
 1. [Deletions that were held back were made by the next pass](bugs/fixed/mirror-hold-back-lapses.md)
+1. [A mirror missed other credentials that came from askpass, or from one of two headers](bugs/fixed/mirror-misses-changed-credentials.md)
 1. [A header in Git's configuration replaced `--other-token`](bugs/fixed/mirror-reads-with-another-token.md)
 1. [Servers went on acknowledging pushes into a folder bucket that had been moved aside](bugs/fixed/moved-folder-loses-pushes.md)
 1. [The hold of a namesake hid a good copy, and an undeleted repository was swept away](bugs/fixed/namesakes-hold-hides-a-copy.md)

@@ -6,11 +6,11 @@ import (
 	"crypto/pbkdf2"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
+	"net/http"
 	"net/url"
 	"os"
-	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -34,24 +34,64 @@ type credentials struct {
 	raw string
 }
 
+// seeAll reports whether the view has all that the patterns of --only select.
+func (c credentials) seeAll(only []string) bool {
+	view := auth.ParseView(c.view)
+	return view.IsZero() || (len(only) > 0 && !slices.ContainsFunc(only, func(pattern string) bool { return !view.Has(pattern) }))
+}
+
 // tokenWithView stands for a Kedge's token.
 const tokenWithView = "a token with the view " //nolint:gosec // It is no credential.
 
 var kedgeToken = regexp.MustCompile(`eyJ[\w-]+\.[\w-]+\.[\w-]+`)
 
-// identify looks at all that Git takes credentials from. It cannot see which key SSH chooses by itself.
-func (o *origin) identify(ctx context.Context) error {
+// listAndIdentify notes with which credentials it got the listing. It cannot see which key SSH chooses by itself.
+func (o *origin) listAndIdentify(ctx context.Context) (listing, error) {
+	if o.kedge != nil {
+		return o.gitRemote.list(ctx, 0)
+	}
 	address, err := o.cache.output(ctx, nil, "ls-remote", "--get-url", "--", o.name)
 	if err != nil {
-		return err
+		return listing{}, err
+	}
+	if u := httpURL(address); u != nil {
+		return o.listOverHTTP(ctx, u)
 	}
 	var raw string
-	if u := httpURL(address); u != nil {
-		raw = o.httpCredentials(ctx, u)
-	} else if o.folder == "" {
+	if o.folder == "" {
 		command, _ := o.cache.output(ctx, nil, "config", "core.sshCommand") // It fails if there is none.
 		raw = address + "\n" + cmp.Or(os.Getenv("GIT_SSH_COMMAND"), command, os.Getenv("GIT_SSH"))
 	}
+	listed, err := o.gitRemote.list(ctx, 0)
+	return listed, cmp.Or(err, o.identify(raw))
+}
+
+func (o *origin) listOverHTTP(ctx context.Context, u *url.URL) (listing, error) {
+	listed, sent, err := o.listTraced(ctx)
+	if err != nil {
+		return listed, err
+	}
+	parts := o.httpCredentials(ctx, u, sent)
+	if slices.Equal(parts, o.steadyParts) {
+		return listed, nil
+	}
+	// What is new each time, as a password that a helper makes, does not tell one user from another.
+	if _, isGiven := u.User.Password(); !isGiven && len(sent) > 0 {
+		if listed, sent, err = o.listTraced(ctx); err != nil {
+			return listed, err
+		}
+		for i, again := range o.httpCredentials(ctx, u, sent) {
+			if again != parts[i] && !kedgeToken.MatchString(again) {
+				again = ""
+			}
+			parts[i] = again
+		}
+	}
+	o.steadyParts = parts
+	return listed, o.identify(strings.Join(parts, "\n"))
+}
+
+func (o *origin) identify(raw string) error {
 	// Kedge's tokens are replaced often, and only their views hide anything.
 	view := ""
 	raw = kedgeToken.ReplaceAllStringFunc(raw, func(token string) string {
@@ -65,51 +105,24 @@ func (o *origin) identify(ctx context.Context) error {
 		return tokenWithView + view
 	})
 	if raw == o.credentials.raw && o.credentials.digest != "" {
-		return ctx.Err()
+		return nil
 	}
 	digest, err := pbkdf2.Key(sha256.New, raw, []byte(o.shown), digestRounds, digestBytes)
 	o.credentials = credentials{digest: hex.EncodeToString(digest), view: view, raw: raw}
-	return cmp.Or(ctx.Err(), err)
+	return err
 }
 
-// httpCredentials ignores failures, which say that a place has none.
-func (o *origin) httpCredentials(ctx context.Context, u *url.URL) string {
+// httpCredentials returns as many parts each time.
+func (o *origin) httpCredentials(ctx context.Context, u *url.URL, sent http.Header) []string {
 	public := *u
 	public.User = nil
-	all := []string{u.User.String(), os.Getenv("GIT_SSL_CERT")}
-	for _, key := range []string{"http.extraHeader", "http.sslCert", "http.cookieFile"} {
-		value, _ := o.cache.output(ctx, nil, "config", "--get-urlmatch", key, public.String())
-		all = append(all, value)
+	certificate, _ := o.cache.output(ctx, nil, "config", "--get-urlmatch", "http.sslCert", public.String()) // It fails if there is none.
+	user, password, isBasic := (&http.Request{Header: sent}).BasicAuth()
+	var others strings.Builder
+	_ = sent.WriteSubset(&others, map[string]bool{"Cookie": true, "Authorization": isBasic && len(sent["Authorization"]) == 1}) // It cannot fail.
+	parts := []string{u.User.String(), os.Getenv("GIT_SSL_CERT"), strings.TrimSpace(others.String()), certificate}
+	if _, isGiven := u.User.Password(); isGiven {
+		return append(parts, "")
 	}
-	if _, given := u.User.Password(); given {
-		return strings.Join(all, "\n")
-	}
-	if netrc, _ := os.ReadFile(filepath.Join(os.Getenv("HOME"), ".netrc")); strings.Contains(string(netrc), u.Hostname()) {
-		all = append(all, string(netrc))
-	}
-	user, password := o.askHelper(ctx, u)
-	// A helper that makes a new password each time has only the user to go by.
-	if password != "" && !kedgeToken.MatchString(password) {
-		if _, again := o.askHelper(ctx, u); again != password {
-			password = ""
-		}
-	}
-	return strings.Join(append(all, user, password, os.Getenv("GIT_ASKPASS")), "\n")
-}
-
-// askHelper asks no person, since the source may need no credentials.
-func (o *origin) askHelper(ctx context.Context, u *url.URL) (user, password string) {
-	ctx, cancel := context.WithTimeout(ctx, o.watchdog.limit())
-	defer cancel()
-	cmd := o.cache.command(ctx, "-c", "credential.interactive=false", "credential", "fill")
-	cmd.Env = append(cmd.Env, "GIT_TERMINAL_PROMPT=0", "GIT_ASKPASS=")
-	cmd.Stdin = strings.NewReader(fmt.Sprintf("url=%s\n", u))
-	cmd.WaitDelay = exitDelay
-	out, _ := cmd.Output()
-	told := make(map[string]string)
-	for line := range strings.Lines(string(out)) {
-		name, value, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "=")
-		told[name] = value
-	}
-	return told["username"], told["password"]
+	return append(parts, sent.Get("Cookie"), user, password, "") // The digests in logs are of this layout.
 }

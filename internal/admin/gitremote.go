@@ -27,10 +27,11 @@ const exitDelay = 2 * time.Second
 type gitRemote struct {
 	location
 	// name is the remote's, in the cache's configuration.
-	name     string
-	cache    *mirrorCache
-	watchdog *watchdog
-	env      []string
+	name       string
+	cache      *mirrorCache
+	watchdog   *watchdog
+	env        []string
+	extraFiles []*os.File
 }
 
 func (m *Mirror) newRemote(name string, at location) gitRemote {
@@ -58,6 +59,7 @@ func (r gitRemote) run(ctx context.Context, stdin io.Reader, args ...string) (st
 	var out, said bytes.Buffer
 	cmd := r.cache.command(watch.ctx, append(limits, args...)...)
 	cmd.Stdin = stdin
+	cmd.ExtraFiles = r.extraFiles
 	cmd.Stdout = io.MultiWriter(&out, watch)
 	cmd.Stderr = io.MultiWriter(&said, watch)
 	cmd.Env = slices.Concat(cmd.Env, r.env, []string{"GIT_LFS_FORCE_PROGRESS=1"})

@@ -63,3 +63,20 @@ func (o *origin) namesForPush(ctx context.Context) (map[string]bool, error) {
 	}
 	return names, err
 }
+
+// askHelper asks no person, since the source may need no credentials.
+func (o *origin) askHelper(ctx context.Context, u *url.URL) (user, password string) {
+	ctx, cancel := context.WithTimeout(ctx, o.watchdog.limit())
+	defer cancel()
+	cmd := o.cache.command(ctx, "-c", "credential.interactive=false", "credential", "fill")
+	cmd.Env = append(cmd.Env, "GIT_TERMINAL_PROMPT=0", "GIT_ASKPASS=")
+	cmd.Stdin = strings.NewReader(fmt.Sprintf("url=%s\n", u))
+	cmd.WaitDelay = exitDelay
+	out, _ := cmd.Output()
+	told := make(map[string]string)
+	for line := range strings.Lines(string(out)) {
+		name, value, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "=")
+		told[name] = value
+	}
+	return told["username"], told["password"]
+}

@@ -311,10 +311,6 @@ func (m *Mirror) follow(ctx context.Context) error {
 		return errSurvey
 	case len(p) == 0:
 		return nil
-	case len(p.deletions()) > 0 && m.from.kedge == nil:
-		if err := m.from.identify(ctx); err != nil {
-			return err
-		}
 	}
 	if err := m.from.fetchRefs(ctx, p, m.sender.target); err != nil {
 		return err
@@ -392,11 +388,6 @@ func (m *Mirror) decide(ctx context.Context, force bool) (p plan, c consent, err
 		}
 	}
 	m.nextSurvey = time.Now().Add(max(minSurveyGap, time.Since(began)*surveyShare))
-	if m.from.kedge == nil {
-		if err := m.from.identify(ctx); err != nil {
-			return nil, c, err
-		}
-	}
 	m.cache.defaultBranch = m.from.head
 	m.sender.chooseSliceRef()
 	p = m.planAll()

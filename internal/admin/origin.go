@@ -38,6 +38,7 @@ type origin struct {
 	damagedLFS sync.Map
 	// credentials are those with which any host but a Kedge was listed.
 	credentials credentials
+	steadyParts []string
 	// shownToPush has the unlisted refs that the host last showed to a push. They stay held if it stops answering.
 	shownToPush   plan
 	nextAskAsPush time.Time
@@ -99,7 +100,7 @@ func (o *origin) listRefs(ctx context.Context) error {
 			return fmt.Errorf("list %s: %v", o.shown, err) //nolint:errorlint // It must not pass for a fault of the cache.
 		}
 	}
-	listed, err := o.gitRemote.list(ctx, 0)
+	listed, err := o.listAndIdentify(ctx)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (d gitDir) path(name string) string { return filepath.Join(string(d), name)
 // keptVariables start the names of those of Git's variables that say how to reach a URL, or where Git and
 // its configuration are. Any other might point it at another repository, hide refs or choose a format.
 var keptVariables = []string{
-	"GIT_SSH", "GIT_SSL_", "GIT_PROXY_", "GIT_HTTP_", "GIT_CURL_", "GIT_ASKPASS", "GIT_TERMINAL_PROMPT", "GIT_USER_AGENT", "GIT_SMART_HTTP",
+	"GIT_SSH", "GIT_SSL_", "GIT_PROXY_", "GIT_HTTP_", "GIT_CURL_FTP_", "GIT_ASKPASS", "GIT_TERMINAL_PROMPT", "GIT_USER_AGENT", "GIT_SMART_HTTP",
 	"GIT_ALLOW_PROTOCOL", "GIT_PROTOCOL_FROM_USER", "GIT_CONFIG_", "GIT_EXEC_PATH", "GIT_TRACE",
 }
 
