@@ -504,6 +504,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge repair` of a fork wrote back stale or garbled bytes of another fork's pack](bugs/fixed/repair-writes-back-stale-bytes.md)
 1. [A new build replayed an old log to other verdicts, and dropped an acknowledged branch](bugs/fixed/replay-changes-verdicts.md)
 1. [One `git push` applied twice, or to a later repository than its LFS objects](bugs/fixed/reposted-push.md)
+1. [A rescue left out the LFS objects that a fork or a renamed repository had inherited](bugs/fixed/rescue-drops-inherited-lfs.md)
 1. [After a restart, a server deleted the only good copy of a lost file](bugs/fixed/restart-evicts-the-only-copy.md)
 1. [A restore took refs from another table on its disk](bugs/fixed/restore-reads-another-table.md)
 1. [A fork that was put back was destroyed by its parent's sweep](bugs/fixed/restored-fork-swept.md)

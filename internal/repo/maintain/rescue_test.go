@@ -222,3 +222,26 @@ func tipsOfRescued(refs []git.Ref) map[string]git.ID {
 	}
 	return tips
 }
+
+func TestRescueWithoutTheManifestFindsInheritedLFSObjects(t *testing.T) {
+	for _, inherit := range []func(*server, wal.Repo) *server{(*server).fork, (*server).rename} {
+		inWorld(t, func(w *world) {
+			first := w.start().on(child)
+			first.pointToLFS("model")
+			first.uploadLFS("model")
+			heir := inherit(first, testRepo)
+			first.pointToLFS("later")
+			first.uploadLFS("later")
+			heir.rescueWithoutManifest()
+			space := scratch.NewSpace(w.TempDir(), math.MaxInt64)
+			defer space.Close()
+			remains := must(rescue.Read(w.Context(), w.bucket, testRepo, space))
+			if content, err := remains.OpenLFS(w.Context(), oidOf("model")); err != nil || string(must(io.ReadAll(content))) != "model" {
+				w.Errorf("the object was not rescued: %v", err)
+			}
+			if _, err := remains.OpenLFS(w.Context(), oidOf("later")); !errors.Is(err, bucket.ErrNotFound) {
+				w.Errorf("an object that it never inherited gives %v", err)
+			}
+		})
+	}
+}

@@ -15,7 +15,7 @@ import (
 // setUnprovenAside is for a lost manifest, which alone said which tables are an earlier repository's.
 // If the name has had one, it keeps only the refs that the events prove to be the last repository's.
 func (r *Remains) setUnprovenAside(ctx context.Context, tables []*refs.Table) error {
-	r.Gaps = append(r.Gaps, "the bans")
+	r.Gaps = append(r.Gaps, "the bans, and which branch is the default")
 	events, hasDeletion, err := r.unbrokenEvents(ctx)
 	if err == nil && !hasDeletion {
 		if err = bucket.Look(ctx, r.files.bucket, r.Repo.ErasedKey()); errors.Is(err, bucket.ErrNotFound) {

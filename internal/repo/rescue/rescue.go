@@ -50,6 +50,8 @@ type Remains struct {
 	stored []bucket.Info
 	// incarnations is those that have LFS objects among them.
 	incarnations map[wal.Incarnation]bool
+	// borrowedLFS has, by oid, the keys that are pinned for it.
+	borrowedLFS map[string]string
 	// replaced is the names and old values of the updates that have been applied.
 	replaced map[git.Ref]bool
 	// doubts is by ref, oldest first.
@@ -68,7 +70,7 @@ func Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, space *scratch.Sp
 	for {
 		before := f.unreadable
 		f.unreadable = map[string]bool{}
-		r := &Remains{files: f, replaced: map[git.Ref]bool{}, doubts: map[string][]doubt{}}
+		r := &Remains{files: f, borrowedLFS: map[string]string{}, replaced: map[git.Ref]bool{}, doubts: map[string][]doubt{}}
 		if err := r.replay(ctx, repo); err != nil {
 			return nil, err
 		}

@@ -64,6 +64,10 @@ func (r *Remains) listPinned(ctx context.Context, name wal.PinName) error {
 		if pin.Files.Has(object.Key) {
 			r.stored = append(r.stored, object)
 		}
+		key, isLFS := name.Owner.ParseLFSKey(object.Key)
+		if isLFS && !key.Note && !key.Damaged && key.Stamp < pin.Files.LFSBefore && pin.Files.Has(key.LFSPrefix()) {
+			r.borrowedLFS[key.OID] = object.Key
+		}
 	}
 	return err
 }
@@ -149,6 +153,9 @@ func (r *Remains) lfsPrefixes(ctx context.Context, oid string) (prefixes []strin
 		for _, prefix := range a.LFSPrefixes() {
 			prefixes = append(prefixes, prefix+oid)
 		}
+	}
+	if key, isBorrowed := r.borrowedLFS[oid]; isBorrowed {
+		prefixes = append(prefixes, key)
 	}
 	return prefixes, nil
 }
