@@ -392,6 +392,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
+1. [Some losses raise no alarm](bugs/open/loss-raises-no-alarm.md) (partly fixed)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md)
 1. [Protections do not bind a mirror's own refs](bugs/open/mirror-passes-protections.md)
 1. [A client of format 6 cannot delete a busy repository](bugs/open/old-client-cannot-delete-a-busy-repo.md)

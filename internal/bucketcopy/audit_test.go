@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
@@ -169,4 +170,38 @@ func TestPassMissesNoKeyAfterRenamesThatReturnToAName(t *testing.T) {
 			prune(t, open(t, source.bucket.Copy(), buckettest.NewMemory()))
 		})
 	}
+}
+
+// withOnePack returns a source, and the key of its pack.
+func withOnePack(t *testing.T) (*buckettest.Memory, string) {
+	source := newSource(t)
+	source.commit("acme/web", noise(1))
+	from := source.bucket.Copy()
+	for key := range keysOf(from, "data/") {
+		if strings.HasSuffix(key, ".pack") {
+			return from, key
+		}
+	}
+	t.Fatal("the source has no pack")
+	return nil, ""
+}
+
+func TestFileThatIsLostBeforeItIsCopiedCountsAsDamage(t *testing.T) {
+	t.Parallel()
+	from, key := withOnePack(t)
+	must(0, from.Delete(t.Context(), key))
+	if report, err := open(t, from, buckettest.NewMemory()).Pass(t.Context()); err == nil || report.Damaged != 1 {
+		t.Errorf("a pass gives %+v, %v; want one damaged repository", report, err)
+	}
+}
+
+func TestPassReportsOrMendsAFileThatIsDamagedInTheCopy(t *testing.T) {
+	t.Parallel()
+	from, key := withOnePack(t)
+	to := buckettest.NewMemory()
+	c := open(t, from, to)
+	pass(t, c)
+	write(to, key, "damaged")
+	_, err := c.Pass(t.Context())
+	knownbug.ShowsIf(t, "loss-raises-no-alarm", err == nil && !passesVerify(t, to), "the pass succeeds, and the copy stays damaged")
 }

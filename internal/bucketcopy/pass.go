@@ -288,6 +288,9 @@ func (p *pass) copyKey(ctx context.Context, k pair) (err error) {
 		return err
 	}
 	_, isHeld := errors.AsType[*heldError](err)
+	if _, isIndex := repoOf(k.key); isIndex && errors.Is(err, errUnreadable) && !isHeld {
+		isHeld, err = true, fmt.Errorf("%s: %w", k.key, err)
+	}
 	if isHeld {
 		p.note(Report{Held: 1, Damaged: 1})
 	} else {
