@@ -372,7 +372,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Crash or hang
 
-1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md) (partly fixed)
 1. [Some long waits were seen once, and never traced](bugs/open/waits-that-were-not-traced.md)
 
 #### Broken promise
@@ -808,6 +807,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One late look stopped a repository's swaps, and a fleet without peers fell apart](bugs/fixed/late-look-stops-swaps.md)
 1. [A request that hung left nothing by which to find the cause](bugs/fixed/long-request-says-nothing.md)
 1. [One client's large deletions starved another's new branches](bugs/fixed/mass-deletions.md)
+1. [Not all of a server's memory was counted against --memory](bugs/fixed/memory-is-not-bounded-in-sum.md)
 1. [One push could hold every replica of its repository for 19 s, in the rule on namesakes](bugs/fixed/namesakes-costly-to-judge.md)
 1. [One long entry of a tree was parsed again for each entry of another](bugs/fixed/padded-mode-spins.md)
 1. [A padded object cost every later reader memory that nobody counted](bugs/fixed/padded-stream.md)
@@ -973,6 +973,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server's wrong clock kept a secret, and nothing could overrule it](bugs/fixed/servers-clock-puts-off-collection.md)
 1. [A shallow fetch looked for copied files in only one of the client's branches](bugs/fixed/shallow-fetch-sends-copies-again.md)
 1. [A push was taken for a copy of another at the same URL](bugs/fixed/shared-label-stops-a-push.md)
+1. [Stalled API requests kept the disk from their subject's push](bugs/fixed/silent-bodies-keep-the-disk.md)
 1. [Pushes are refused as too many after a log has skipped positions](bugs/fixed/skip-counts-as-a-backlog.md)
 1. [A skip could land after its answer, and leave the next change without a verdict](bugs/fixed/skip-lands-after-its-answer.md)
 1. [Slow clones were cut off for memory that they could do without](bugs/fixed/slow-clones-fill-memory.md)

@@ -141,7 +141,7 @@ func (f *follower) advanceOnceLocked() error {
 	})
 	f.mu.Lock()
 	defer f.recountReceiptsLocked()
-	if errors.Is(err, errReceipts) {
+	if errors.Is(err, errReceipts) || errors.Is(err, errRestoreTooLarge) {
 		f.wanted = false // It is tried again for a request, and not for each new head.
 	}
 	if from != nil && errors.Is(err, wal.ErrDiverged) {

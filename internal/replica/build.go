@@ -65,7 +65,8 @@ func (b builder) catchUp(ctx context.Context, from *wal.State, head commit.Head)
 		if err != nil {
 			releaseTables(next.tables)
 		}
-		if !errors.Is(err, bucket.ErrNotFound) || from.Position >= checkpoint.Position {
+		canBeSkipped := errors.Is(err, bucket.ErrNotFound) || errors.Is(err, errRestoreTooLarge)
+		if !canBeSkipped || from.Position >= checkpoint.Position {
 			return next, err
 		}
 	}

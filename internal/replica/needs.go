@@ -65,10 +65,8 @@ func (r *Replica) reportNeeds() {
 		r.reportOverdue(false)
 	}
 	// The restore's own request may have timed out, or been to another server.
-	if unstored := r.log.unstoredRestore(); unstored > 0 {
-		if awaited, _ := r.set.restores.isAwaited(r.repo); awaited {
-			r.set.report(Crowded{Repo: r.repo, Position: unstored})
-		}
+	if unstored := r.log.unstoredRestore(); unstored > 0 && r.isCheckpointAwaited() {
+		r.set.report(Crowded{Repo: r.repo, Position: unstored})
 	}
 }
 

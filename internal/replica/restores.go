@@ -18,6 +18,16 @@ const maxRestoreClaim = 5 * time.Minute
 
 var errRestores = fmt.Errorf("other large restores of this owner's are waiting here: %w", cost.ErrBusy)
 
+var errRestoreTooLarge = fmt.Errorf("the repository's last restore needs more than this server's --memory, "+
+	"so it is served here once a larger server has written its checkpoint: %w", cost.ErrBusy)
+
+// A restore of over anyServerBytes may be too large for another server. So whoever has applied it writes
+// the checkpoint, if the server that took it has not done so in checkpointPatience.
+const (
+	anyServerBytes     = 256 << 20
+	checkpointPatience = time.Minute
+)
+
 // restoreRoom is the memory for the changes of large restores. A request of a hundred bytes can change millions of a
 // fork's refs, and every replica keeps those until a checkpoint. So a replica waits for room before it applies one.
 type restoreRoom struct {
@@ -74,7 +84,7 @@ func (m *restoreRoom) isAwaited(repo wal.Repo) (byAny, byOwner bool) {
 	return len(m.waiting) > 0, m.waiting[path.Dir(string(repo))] != nil
 }
 
-// MaxRestoreBytes is the most memory that a restore which this server takes may need. One that another has logged is applied whatever it needs.
+// MaxRestoreBytes is the most memory that a restore which this server takes may need. One that another has logged may need twice that.
 func (s *Snapshot) MaxRestoreBytes() int64 { return s.replica.set.config.MemoryBytes / 2 }
 
 // A restoreClaim is a replica's part of the room, for its restores from first to last.
@@ -87,6 +97,9 @@ type restoreClaim struct {
 
 // claimForRestore is only called by the goroutine that advances the replica.
 func (f *Files) claimForRestore(ctx context.Context, at wal.Position, bytes int64) error {
+	if bytes > f.set.config.MemoryBytes {
+		return errRestoreTooLarge
+	}
 	room, c := f.set.restores, &f.restoring
 	c.mu.Lock()
 	had, first := c.bytes, at
@@ -127,6 +140,15 @@ func (f *follower) settleRestoresLocked() (unstored wal.Position) {
 	f.set.restores.bytes.Release(c.bytes)
 	c.bytes = 0
 	return 0
+}
+
+// isCheckpointAwaited reports whether a replica here needs the claim's room, or one elsewhere may be unable to apply its restores.
+func (f *Files) isCheckpointAwaited() bool {
+	room, c := f.set.restores, &f.restoring
+	awaited, _ := room.isAwaited(f.repo)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return awaited || (c.bytes >= min(room.capacity, anyServerBytes) && time.Since(c.granted) > checkpointPatience)
 }
 
 // unstoredRestore returns the position that a checkpoint must reach to end the claim, or zero.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -89,20 +88,28 @@ func TestLargeRestoresWaitForEachOthersCheckpoints(t *testing.T) {
 
 func TestRestoreThatALargerServerTookStaysWithinMemory(t *testing.T) {
 	const memoryBytes, changes = 8 << 20, 40_000
-	var keptBytes int64
 	synctest.Test(t, func(t *testing.T) {
 		store, b := buckettest.NewMemory(), newBlob(1, 10)
-		writer, writers := startWithMemory(t, store, 0)
+		writer, writers := startWithMemory(t, store, 4*memoryBytes)
 		_, readers := startWithMemory(t, store, memoryBytes)
 		writer.Proposer = writers.Open("team/app")
 		defer writer.Close()
 		reader := readers.Open("team/app")
 		defer reader.Close()
 		writer.push(b)
+		must(reader.Confirm(t.Context())).Release()
 		writer.log(writer.restoreOf(b, changes))
+		if snap, err := reader.Confirm(t.Context()); !errors.Is(err, cost.ErrBusy) {
+			defer snap.Release()
+			t.Fatalf("a read on the smaller server gave %v; want a refusal, since the changes do not fit its memory", err)
+		}
+
+		defer maintain.New(maintain.Config{Bucket: writer.store, Replicas: writers, Retain: retain}).Close()
+		time.Sleep(2 * time.Minute)
 		snap := must(reader.Confirm(t.Context()))
 		defer snap.Release()
-		keptBytes = int64(snap.Refs.Changes()) * wal.Update{}.RestoredBytes()
+		if kept := snap.Refs.Changes(); kept > 0 || snap.RefStats.Count != changes {
+			t.Errorf("it has %d refs, and %d changes in memory; want %d, all from the checkpoint", snap.RefStats.Count, kept, changes)
+		}
 	})
-	knownbug.ShowsIf(t, "memory-is-not-bounded-in-sum", keptBytes > memoryBytes, fmt.Sprint("its changes take ", keptBytes, " bytes"))
 }

@@ -126,6 +126,8 @@ const (
 	Parsed = "parsed"
 	// KeptBody is reserved for every request as its body arrives. A handler that releases it counts the body itself from then on.
 	KeptBody = "body"
+	// WaitingBody is reserved while a body that its client has ready is collected in a file.
+	WaitingBody = "waiting body"
 )
 
 // stepBytes spares most reads a reservation.

@@ -12,8 +12,7 @@ import (
 const (
 	// A body of under shortBodyBytes is not worth a file.
 	shortBodyBytes = 96 << 10
-	// waiting is the purpose of the memory that a longer body takes until it is whole, which is under waitingBytes.
-	waiting      = "waiting body"
+	// A longer body takes under waitingBytes of memory until it is whole.
 	waitingBytes = shortBodyBytes + 5*blockBytes
 )
 
@@ -32,7 +31,7 @@ func (s *Space) AwaitWhole(ctx context.Context, body io.Reader, factor int64) (i
 		return asItComes(bytes.NewReader(first)), nil
 	}
 	s.meter.Release(cost.KeptBody)
-	if err := s.meter.Reserve(waiting, waitingBytes); err != nil {
+	if err := s.meter.Reserve(cost.WaitingBody, waitingBytes); err != nil {
 		return nil, err
 	}
 	spool := &Spool{space: s}
@@ -53,6 +52,6 @@ func (s *Space) AwaitWhole(ctx context.Context, body io.Reader, factor int64) (i
 		}
 		part = first[:n]
 	}
-	s.meter.Release(waiting)
+	s.meter.Release(cost.WaitingBody)
 	return asItComes(spool.Reader()), s.meter.Reserve(cost.Parsed, factor*spool.Len()+cost.KeptBodyBytes(spool.Len()))
 }

@@ -293,6 +293,7 @@ func (t *Ticket) awaitClient(p *pace, setDeadline func(time.Time) error) (resume
 	t.waiting.onClient++
 	begun := now()
 	t.waiting.since = begun - p.lag
+	t.waiting.silentSince = begun
 	if p == &t.traffic.sending {
 		t.waiting.unreadUntil = begun + StallTime
 	}

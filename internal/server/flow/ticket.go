@@ -16,6 +16,8 @@ const (
 	workBytesPerSecond = 1 << 30
 	// A server takes one revocation in each revocationGap, which bounds the growth of the list.
 	revocationGap = 4 * time.Millisecond
+	// After maxBodySilence, a [cost.WaitingBody] gives its disk to a request that cannot do without.
+	maxBodySilence = time.Second
 )
 
 // A Ticket is what one request has of the server, or one connection between requests.
@@ -74,6 +76,8 @@ type waitState struct {
 	// which is taken to begin when the client falls behind the honest rate.
 	since    time.Duration
 	onClient int
+	// silentSince is when the last of them really began.
+	silentSince time.Duration
 	// unreadUntil is zero unless a write is blocked. From then on only saved credit keeps the request.
 	unreadUntil time.Duration
 	// queued counts its waits for each queue, and onMemory those for a pool.
@@ -290,9 +294,9 @@ func (t *Ticket) Reserve(purpose string, bytes int64) error {
 	return nil
 }
 
-// needsLocked returns what the ticket's reservations take of each pool of memory. No request
-// is counted as more than half of the large one, or it might never run.
-func (t *Ticket) needsLocked() (needs [stackMemory + 1]int64) {
+// needsLocked returns what the ticket's reservations take of each pool of memory. No request has more than half of
+// the large one. One that asks for more than all the excess has it alone: its estimate may be too high, and the heap is watched.
+func (t *Ticket) needsLocked() (needs [excessMemory + 1]int64) {
 	var total int64
 	for _, r := range t.purposes {
 		total += r.bytes
@@ -301,6 +305,7 @@ func (t *Ticket) needsLocked() (needs [stackMemory + 1]int64) {
 	large := cmp.Or(t.large, largeMemory)
 	needs[smallMemory] = connBytes + small
 	needs[large] = min(total-small, t.c.pools[large].capacity/2)
+	needs[excessMemory] = min(total-small-needs[large], t.c.pools[excessMemory].capacity)
 	return needs
 }
 
@@ -370,6 +375,15 @@ func (t *Ticket) AddDisk(bytes int64) error {
 		return cost.ErrDiskFull
 	}
 	return nil
+}
+
+// hasSilentBody reports whether it is collecting a body that has stopped coming. Git pauses in a push, but such a client has no reason to.
+func (t *Ticket) hasSilentBody() bool {
+	return t.isCollectingBody() && t.waiting.onClient > 0 && now()-t.waiting.silentSince > maxBodySilence
+}
+
+func (t *Ticket) isCollectingBody() bool {
+	return slices.ContainsFunc(t.purposes, func(r reservation) bool { return r.purpose == cost.WaitingBody && r.bytes > 0 })
 }
 
 // FromPeer says that the request is a call from another server, which is never made to wait or cut off.
