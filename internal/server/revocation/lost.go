@@ -2,6 +2,7 @@ package revocation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -75,9 +77,9 @@ func (l *List) knowsLiveEntry() bool {
 	return false
 }
 
-// lostIn returns the entries that a state lacks and may not have dropped, of those given and those of the cached snapshot.
-func (l *List) lostIn(s *wal.State, own []entry) (lost []entry, _ error) {
-	oldest := droppedBefore(s)
+// lostIn returns the entries that a snapshot lacks and may not have dropped, of those given and those of the cached snapshot.
+func (l *List) lostIn(ctx context.Context, s *replica.Snapshot, own []entry) (lost []entry, _ error) {
+	oldest := droppedBefore(s.State)
 	look := func(e entry) error {
 		_, logged, err := s.Refs.Get(e.keyName())
 		if !logged && e.until >= oldest {
@@ -98,14 +100,24 @@ func (l *List) lostIn(s *wal.State, own []entry) (lost []entry, _ error) {
 	if s.Continues(known.State) {
 		return lost, nil
 	}
+	unreadable := false
 	for e, err := range readableIn(known.Refs, oldest) {
 		if err != nil {
-			l.forgot.Store(true)
+			unreadable = true
 		} else if err := look(e); err != nil {
 			return nil, err
 		}
 	}
-	return lost, nil
+	if !unreadable {
+		return lost, nil
+	}
+	// A state remembers only its latest fingerprints. The bucket has the older ones.
+	err := history.CheckContinues(ctx, l.config.Bucket, logRepo, s.Head.Index, known.Fingerprint())
+	if errors.Is(err, wal.ErrDiverged) || errors.Is(err, history.ErrNoProof) {
+		l.forgot.Store(true)
+		return lost, nil
+	}
+	return lost, err
 }
 
 // readableIn yields at least the entries that expire from oldest on, as far as the disk has left them. A table that it has damaged may

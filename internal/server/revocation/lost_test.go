@@ -303,5 +303,7 @@ func TestServerThatIsFarBehindOutlastsADamagedTable(t *testing.T) {
 		time.Sleep(2 * MaxAge)
 		refusal = l.Check(t.Context(), token)
 	})
-	knownbug.ShowsAs(t, "damaged-revocations-need-a-restart", refusal, errForgot.Error())
+	if refusal != nil {
+		t.Errorf("with no rollback, a good token is refused: %v", refusal)
+	}
 }

@@ -234,7 +234,7 @@ func (l *List) loadLocked(ctx context.Context, try func(*replica.Snapshot) error
 		var lost []entry
 		err := c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) (err error) {
 			if !l.config.Passive {
-				if lost, err = l.lostIn(s.State, own); err != nil || len(lost) > 0 {
+				if lost, err = l.lostIn(ctx, s, own); err != nil || len(lost) > 0 {
 					return err
 				}
 			}

@@ -10,4 +10,4 @@
   The entries of a larger table cannot be recovered. But the server knows that it has lost some, so it admits nobody until it is restarted, and its error says to revoke the tokens again.
   Other servers are then as if [that one had not remembered](../open/revocation-lost-with-bucket.md).
 - **Test:** `TestRevocationOutlastsARestoreWhateverTheDiskDoes` and `TestServerThatHasLostRevocationsAdmitsNobody` in `revocation`. The earlier tests of damaged tables now give their server little memory, so that they still meet the damage.
-- **Cost:** That memory for each table, which counts among the small files, and one more hash of it. A server that has lost entries needs a restart even if another has logged them again, [or there was no rollback](../open/damaged-revocations-need-a-restart.md).
+- **Cost:** That memory for each table, which counts among the small files, and one more hash of it. A server that has lost entries needs a restart even if another has logged them again. At first it did so [with no rollback](damaged-revocations-need-a-restart.md) too.
