@@ -382,7 +382,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge bucket check` passes a store that later forgets its data](bugs/open/check-passes-a-store-that-forgets.md)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
-1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/open/damaged-revocations-need-a-restart.md) (partly fixed)
+1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/fixed/damaged-revocations-need-a-restart.md) (partly fixed)
 1. [A fast clock ends tokens early](bugs/open/fast-clock-refuses-a-good-token.md)
 1. [A push fails for an LFS object that its pusher had uploaded to the free name](bugs/open/free-names-upload-is-wanted-again.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)

@@ -28,6 +28,7 @@ func (*gcCommand) Help() string {
 }
 
 func (c *gcCommand) Run(ctx context.Context) error {
+	c.freesRoom = true
 	c.onlyReads = c.DryRun
 	return c.with(ctx, func(r *admin.Remote) error {
 		report, err := r.GC(ctx, string(c.Repo), maintain.Options{DryRun: c.DryRun, BreakClones: c.BreakClones}, progress)

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/folder"
@@ -101,6 +102,19 @@ func probe(ctx context.Context, store bucket.Bucket) error {
 		return fmt.Errorf("nothing was changed: %w; %s, or use --server", err, cmp.Or(bucket.Mistake(err), "see kedge bucket check"))
 	}
 	return nil
+}
+
+// untilPassed returns a function that calls check until that has succeeded once.
+func untilPassed(check func() error) func() error {
+	var passed atomic.Bool
+	return func() error {
+		if passed.Load() {
+			return nil
+		}
+		err := check()
+		passed.CompareAndSwap(false, err == nil)
+		return err
+	}
 }
 
 // A probedBucket makes no swap until it has passed the probe, even for a command that was only to read.

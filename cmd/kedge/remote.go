@@ -44,6 +44,8 @@ type remoteFlags struct {
 	onlyReads bool
 	// mayBegin says that the command brings a repository in, which may be a bucket's first.
 	mayBegin bool
+	// freesRoom is set by a command that can delete from a store which is too full for the probe.
+	freesRoom bool
 }
 
 // AfterApply is called by the parser.
@@ -142,7 +144,10 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 	defer store.Close()
 	probed := probedBucket{store, sync.OnceValue(func() error { return probe(ctx, store) })}
 	if !f.onlyReads {
-		if err := probed.probe(); err != nil {
+		err := probed.probe()
+		if isFull := errors.Is(err, bucket.ErrNoWrites); isFull && f.freesRoom {
+			probed.probe = untilPassed(func() error { return probe(ctx, store) })
+		} else if err != nil {
 			return err
 		}
 	}

@@ -40,9 +40,9 @@ The cache's keeping of lost files, the revocations on disk, a parent's check of 
 Leads that nobody followed:
 
 - Twelve stalled API bodies of 15 MB now hold disk, and got the same subject's push of 30 MiB refused on a cache of 256 MiB. Seen once.
-- On a throttled store, the first range of a cold LFS object took over 60 s, since the whole object is now hashed.
+- On a throttled store, the first range of a cold LFS object took over 60 s, since the whole object is now hashed. [Since measured](../bugs/fixed/range-of-a-damaged-lfs-object.md).
 - A committer whose link to the store is slow keeps others' pushes at 4 to 10 s.
-- A sweep writes fingerprints before it deletes, so a store that refuses that write would fail `gc` and purges.
+- A sweep writes fingerprints before it deletes, so a store that refuses that write would fail `gc` and purges. [Since followed](../bugs/open/full-store-cannot-be-freed.md).
 - Of 3,720 random landings, 70 conflicted where Git did not.
 
 The first recorder and `kedge dev` drop `AWS_EC2_METADATA_DISABLED`, so some servers ran without it. By the code, a server of a local store asks no metadata service. `kedge dev` now sets it.

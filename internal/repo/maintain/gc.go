@@ -98,7 +98,7 @@ func planRequested(ctx context.Context, j *job, o Options) (*sweepPlan, error) {
 		return nil, collector{job: j}.dryRun(ctx)
 	}
 	defer j.requested.begin(j.Repo)()
-	return planGC(ctx, j)
+	return planGCMakingRoom(ctx, j)
 }
 
 // finishRequested is the rest.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/fork"
@@ -163,13 +162,8 @@ func (s *Service) KeptForOthers(ctx context.Context, repo wal.Repo) map[string]i
 // sweep carries out a plan.
 func (p *sweepPlan) sweep(ctx context.Context) error {
 	p.Progressf("Sweeping the bucket")
-	if err := p.noteErasure(ctx); err != nil {
+	if err := p.keepEvidenceMakingRoom(ctx); err != nil {
 		return err
-	}
-	if !p.report.DryRun {
-		if err := history.KeepFingerprints(ctx, p.Bucket, p.Repo, p.index); err != nil {
-			return fmt.Errorf("keep the log's fingerprints: %w", err)
-		}
 	}
 	spared := 0
 	shouldDelete := func(o bucket.Info) bool {

@@ -11,3 +11,4 @@
   Checksums of parts in the bucket were not built: they need a format, and would not cover what is stored already.
 - **Test:** `TestNoPartOfADamagedObjectIsServed`, `TestRangesHashAnObjectOnceThoughTheirClientsGiveUp` and `TestResumedDownloadIsNotSilentWhileItsStartIsHashed` in `internal/server/lfs`.
 - **Cost:** A server's first range of an object reads all of it, and in the API its end waits for that. Later ones read up to a stride more at each end: 512 KiB, or a 256th of the object. The states take up to 8 MiB.
+  With a steady 70% of reads refused, the first range of 500 MiB took 17 and 25 s. [With paced reads](blocks-starve-the-log.md), which pause less, it took 9 and 15 s. Unthrottled it took 0.8 s.

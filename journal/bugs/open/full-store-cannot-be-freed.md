@@ -1,9 +1,14 @@
 # Kedge cannot free room on a store that is full
 
-2027-01-09. **Open.** Class: broken promise.
+2027-01-09. **Partly fixed.** Class: broken promise.
 
 - **Found by:** An independent reading of the journal and the manual, which admitted it.
 - **Showed:** No server starts and no `gc` runs. Pushes of the first 12 s end as unknown, and may apply later.
 - **Cause:** Both begin with a write, and collection writes before it deletes.
-- **Left:** Nothing has been tried.
-- **Test:** `TestGarbageCanBeCollectedFromAFullStore` is expected to fail.
+  So a collection whose new packs had filled the store could never delete the old ones: its sweep first writes the log's fingerprints.
+- **Fix:** A sweep whose first writes fail deletes the packs, derived files and LFS objects that it may, and then writes again. The log's own files wait for those writes.
+  A `gc` whose writes are refused sweeps what the log has already given up, and tries again if that was anything. With `--bucket`, its probe then waits until the first swap.
+- **Left:** To give up anything more takes a swap of the index, so a store with nothing to sweep needs more room. A reserve of room would serve once, until pushes took it, and was not built.
+  No server starts, since it must probe the store and publish its address. A `gc` on a store that holds writes, as a full Ceph does, was not tried.
+- **Test:** `TestCollectionThatHasFilledTheStoreIsSwept` in `maintain`. `TestGarbageCanBeCollectedFromAFullStore` is expected to fail.
+- **Cost:** A clone cannot write its mark to a full store, so such a sweep can break one that still reads replaced packs.
