@@ -382,17 +382,16 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge bucket check` passes a store that later forgets its data](bugs/open/check-passes-a-store-that-forgets.md)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
-1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/fixed/damaged-revocations-need-a-restart.md) (partly fixed)
 1. [A fast clock ends tokens early](bugs/open/fast-clock-refuses-a-good-token.md)
 1. [A push fails for an LFS object that its pusher had uploaded to the free name](bugs/open/free-names-upload-is-wanted-again.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
-1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md)
+1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md) (partly fixed)
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Some losses raise no alarm](bugs/open/loss-raises-no-alarm.md) (partly fixed)
-1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md)
+1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [Protections do not bind a mirror's own refs](bugs/open/mirror-passes-protections.md)
 1. [A client of format 6 cannot delete a busy repository](bugs/open/old-client-cannot-delete-a-busy-repo.md)
 1. [`kedge mirror --push` does not set another host's default branch](bugs/open/push-mirror-leaves-the-default-branch.md)
@@ -856,6 +855,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server took its own store for another, and broke off a clone](bugs/fixed/cut-off-check-finds-another-store.md)
 1. [A damaged LFS object in an alternate stopped an import](bugs/fixed/damaged-alternate-stops-an-import.md)
 1. [A clone failed if the disk damaged the index of a pack that had been swept](bugs/fixed/damaged-index-of-swept-pack.md)
+1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/fixed/damaged-revocations-need-a-restart.md)
 1. [One deleted fork kept all the garbage of its parent's generation](bugs/fixed/deleted-fork-keeps-a-generation.md)
 1. [A gateway's timeout failed every deletion of many keys](bugs/fixed/deletion-behind-a-gateway.md)
 1. [A delta needed more disk than the whole file, if that did not compress](bugs/fixed/delta-holds-a-file-three-times.md)

@@ -49,6 +49,33 @@ func newMemory(tempDir func() string) *memory {
 
 // build returns the body that write makes, and a function to call once that has been sent.
 func (m *memory) build(ctx context.Context, owner string, write func(context.Context) ([]byte, error)) (body *io.SectionReader, release func(), err error) {
+	var size int64
+	body, release, err = m.buildIn(ctx, write, func(bytes int64) (func(), bool, error) {
+		size = bytes
+		return m.keep(owner, size)
+	})
+	if !errors.Is(err, errNoRoom) {
+		return body, release, err
+	}
+	// The body is dropped while it waits, and made again.
+	leave, err := m.awaitSpare(ctx, owner, size)
+	if err != nil {
+		return nil, nil, err
+	}
+	leave = sync.OnceFunc(leave)
+	body, release, err = m.buildIn(ctx, write, func(bytes int64) (func(), bool, error) {
+		return leave, bytes > min(size, maxOwnerSpareBytes), nil
+	})
+	if err != nil || body.Size() <= smallBytes {
+		leave()
+	}
+	return body, release, err
+}
+
+// buildIn calls keep for a body that is large.
+func (m *memory) buildIn(ctx context.Context, write func(context.Context) ([]byte, error),
+	keep func(size int64) (release func(), onDisk bool, err error),
+) (body *io.SectionReader, release func(), err error) {
 	b := &builder{ctx: ctx, places: m.building}
 	data, err := write(cost.With(ctx, b))
 	if b.large {
@@ -59,7 +86,7 @@ func (m *memory) build(ctx context.Context, owner string, write func(context.Con
 		return body, func() {}, err
 	}
 	// To wait here would let a slow endpoint keep others from building.
-	leave, onDisk, err := m.keep(owner, body.Size())
+	leave, onDisk, err := keep(body.Size())
 	if err != nil || !onDisk {
 		return body, leave, err
 	}
@@ -92,14 +119,38 @@ func (m *memory) keep(owner string, size int64) (release func(), onDisk bool, er
 	}
 	m.byOwner[owner] += counted
 	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
 		room.Release(counted)
-		m.byOwner[owner] -= counted
-		if m.byOwner[owner] == 0 {
-			delete(m.byOwner, owner)
-		}
+		m.discharge(owner, counted)
 	}, onDisk, nil
+}
+
+// awaitSpare takes spare room in turn, unless the owner has its share. Otherwise those who hold the room would take it again at once.
+func (m *memory) awaitSpare(ctx context.Context, owner string, size int64) (release func(), _ error) {
+	counted := min(size, maxOwnerSpareBytes)
+	m.mu.Lock()
+	if m.byOwner[owner]+counted > maxOwnerSpareBytes {
+		m.mu.Unlock()
+		return nil, errNoRoom
+	}
+	m.byOwner[owner] += counted
+	m.mu.Unlock()
+	if err := m.spare.Acquire(ctx, counted); err != nil {
+		m.discharge(owner, counted)
+		return nil, err
+	}
+	return func() {
+		m.spare.Release(counted)
+		m.discharge(owner, counted)
+	}, nil
+}
+
+func (m *memory) discharge(owner string, counted int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.byOwner[owner] -= counted
+	if m.byOwner[owner] == 0 {
+		delete(m.byOwner, owner)
+	}
 }
 
 // A builder is the [cost.Meter] of one delivery, for one goroutine.

@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"runtime"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 	"weak"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -79,6 +83,40 @@ func TestSlowReceiversOfFiveOwnersLeaveRoomForAnothersLargeDelivery(t *testing.T
 	}
 	_, _, err := m.keep("other", smallBytes+1)
 	knownbug.ShowsAs(t, "many-tenants-together", err, errNoRoom.Error())
+}
+
+func TestOwnersTakeTurnsAtTheRoomThatSlowReceiversFill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowOwners = 20
+		m, body := newMemory(t.TempDir), make([]byte, maxOwnerSpareBytes)
+		write := func(context.Context) ([]byte, error) { return body, nil }
+		ctx, stop := context.WithCancel(t.Context())
+		var senders sync.WaitGroup
+		for i := range slowOwners {
+			senders.Go(func() {
+				for ctx.Err() == nil {
+					_, release, err := m.build(ctx, fmt.Sprint(i), write)
+					time.Sleep(postTimeout)
+					if err == nil {
+						release()
+					}
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		begun := time.Now()
+		_, release, err := m.build(ctx, "other", write)
+		if err != nil || time.Since(begun) > slowOwners/4*postTimeout {
+			t.Errorf("got %v after %v; want room once each of the others has had a turn", err, time.Since(begun))
+		} else {
+			release()
+		}
+		stop()
+		senders.Wait()
+		if len(m.byOwner) > 0 || !m.spare.TryAcquire(maxLargeBytes) {
+			t.Errorf("room has leaked; owners have %v", m.byOwner)
+		}
+	})
 }
 
 // buildOf also returns a function that tells whether the bytes are still on the heap.

@@ -15,6 +15,7 @@
   The last wait cannot simply overlap the checkpoint. It counts from the state that no longer names a file, and the checkpoint itself replaces ref tables, as do folds and released holds meanwhile.
   A requested `gc` keeps upkeep's share of the processors, so that asking for many slows no tenant. The record does not show whether that share held it up.
   Size is not needed. In a check of 5e7f5dc with seed 14103, on an overloaded machine, a `gc` of under 15 MB was in its last wait after 90 s. For 24 of them there was no storage, and four caches were wiped or damaged.
+  In the expected failure a pack takes 50 s to upload, and its server dies after 49. No later start can end within 90 s: only a second server that did all the same work beside the first could.
 - **Test:** `TestCollectionThatWasQueuedDoesNotWaitForMarksToo` and `TestLateCollectionIsCompleteAndSparesAnswersThatHaveJustBegun` in `maintain`;
   `TestCollectionThatOutlastsThePrimaryDoesNotWaitForMarksAgain` in `internal/server/api`. `TestCollectionWhoseServerDiesEndsInTime` in `maintain` is expected to fail.
 - **Cost:** A `gc` or a sweep may leave what expired after it was asked for, in the last 10 s before its run.
