@@ -854,6 +854,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A history of many landings could not be paged through the guide's proxies](bugs/fixed/cursor-too-long-for-proxies.md)
 1. [A server took its own store for another, and broke off a clone](bugs/fixed/cut-off-check-finds-another-store.md)
 1. [A damaged LFS object in an alternate stopped an import](bugs/fixed/damaged-alternate-stops-an-import.md)
+1. [An empty file in a mirror's cache stopped it for good](bugs/fixed/damaged-cache-stops-a-mirror.md)
 1. [A clone failed if the disk damaged the index of a pack that had been swept](bugs/fixed/damaged-index-of-swept-pack.md)
 1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/fixed/damaged-revocations-need-a-restart.md)
 1. [One deleted fork kept all the garbage of its parent's generation](bugs/fixed/deleted-fork-keeps-a-generation.md)
@@ -896,6 +897,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One kill doubled a fork's lifetime](bugs/fixed/kill-doubles-fork-lifetime.md)
 1. [A command of root's that is killed can leave a folder that the server cannot use](bugs/fixed/killed-root-leaves-a-folder.md)
 1. [The manifest for Kubernetes could not start on IPv6](bugs/fixed/kubernetes-manifest-fails-on-ipv6.md)
+1. [`kedge landing add --follow` failed when its server restarted](bugs/fixed/landing-follow-fails-in-a-restart.md)
 1. [A landing whose key was being removed waited for good](bugs/fixed/landing-stuck-for-good.md)
 1. [Under a limit of a few bytes on pushes, a landing got no answer](bugs/fixed/landing-under-a-tiny-limit.md)
 1. [A slow store could never delete a thousand keys](bugs/fixed/large-deletion-on-a-slow-store.md)

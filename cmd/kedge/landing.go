@@ -42,7 +42,13 @@ func (c *addLandingCommand) Run(ctx context.Context) error {
 		landing := client.Landing{Source: c.Source, Target: c.Target, Strategy: c.Strategy, Message: c.Message, Old: c.Old}
 		w, err := publicClient(r).LandAfterChecks(ctx, string(c.Repo), landing)
 		if err == nil && c.Follow {
-			w, err = publicClient(r).Outcome(ctx, string(c.Repo), w)
+			err = admin.Outlast(ctx, progress, func() (err error) {
+				w, err = publicClient(r).Outcome(ctx, string(c.Repo), w)
+				return err
+			})
+			if err != nil {
+				return fmt.Errorf("the landing was stored, but its outcome is unknown: %w", err)
+			}
 		}
 		switch {
 		case err != nil:

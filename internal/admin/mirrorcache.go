@@ -67,8 +67,12 @@ func (c *mirrorCache) load(ctx context.Context) (isNew bool, err error) {
 		_, err := os.Stat(c.path(name))
 		return err == nil
 	}
-	if has("packed-refs") && has("HEAD") && has("refs") && has("objects") && !has("shallow") {
-		return false, c.dropLFS() // A kill may have cut one short.
+	refs, err := os.Stat(c.path("packed-refs"))
+	packs, _ := fs.Glob(os.DirFS(string(c.gitDir)), "objects/pack/*.pack")
+	hasRefs := err == nil && (refs.Size() > 0 || len(packs) == 0)
+	if hasRefs && has("refs") && has("objects") && !has("shallow") {
+		// A kill may have cut an LFS object short. With a bad HEAD, Git would say only that the source is no repository.
+		return false, errors.Join(c.dropLFS(), c.replaceFile("HEAD", []byte("ref: "+git.DefaultBranch+"\n")))
 	}
 	if err := c.empty(); err != nil {
 		return true, err
@@ -160,7 +164,11 @@ func (c *mirrorCache) isDamaged(ctx context.Context, err error) bool {
 	if indexes, _ := fs.Glob(os.DirFS(string(c.gitDir)), "objects/pack/*.idx"); err == nil && len(indexes) > 0 {
 		err = c.run(ctx, nil, io.Discard, append([]string{"verify-pack"}, indexes...)...)
 	}
+	if loose, _ := fs.Glob(os.DirFS(string(c.gitDir)), "objects/??/[0-9a-f]*"); err == nil && len(loose) > 0 {
+		ids := strings.NewReplacer("objects", "", "/", "").Replace(strings.Join(loose, "\n") + "\n")
+		err = c.run(ctx, strings.NewReader(ids), io.Discard, "pack-objects", "--stdout", "--window=0", "--quiet")
+	}
 	return err != nil && ctx.Err() == nil
 }
 
-var ofObjects = regexp.MustCompile(`corrupt|unpacker error|bad (\w+ )?object|packfile|index file|inflate|unable to read|missing (blob|tree|commit)|packed-refs|necessary objects|unresolved delta|not a git repository \(`)
+var ofObjects = regexp.MustCompile(`corrupt|unpacker error|bad (\w+ )?object|packfile|object file|missing object|Error scanning|Error getting local refs|index file|inflate|unable to read|missing (blob|tree|commit)|packed-refs|necessary objects|unresolved delta|not a git repository \(`)

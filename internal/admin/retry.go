@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/server/api"
 )
 
@@ -20,6 +21,8 @@ const (
 	maxStalledAttempts = 5
 	firstPause         = 500 * time.Millisecond
 )
+
+const outagePause = 2 * time.Second
 
 // errInterrupted marks an answer that was cut short.
 var errInterrupted = errors.New("interrupted")
@@ -68,5 +71,19 @@ func retry(ctx context.Context, progress func(string), workDone func() int, atte
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+}
+
+// Outlast repeats a read through outages and refusals for a rate, until ctx ends.
+func Outlast(ctx context.Context, progress func(string), read func() error) error {
+	for {
+		err := read()
+		refusal, isRefusal := errors.AsType[*api.Error](err)
+		isOverRate := isRefusal && refusal.Status == http.StatusTooManyRequests
+		if ctx.Err() != nil || (!isTransient(err) && !isOverRate) {
+			return err
+		}
+		progress(fmt.Sprintf("Trying again (%v)", err))
+		clock.Sleep(ctx, outagePause)
 	}
 }
