@@ -912,6 +912,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [After one table of LFS objects was lost, the rescue exported nothing](bugs/fixed/lost-lfs-table-stops-every-export.md)
 1. [After a loss in a parent with many forks, pushes to them got no answer](bugs/fixed/many-forks-hang-on-a-loss.md)
 1. [Pushes timed out if only some reads of the store had an object's metadata](bugs/fixed/metadata-on-some-reads.md)
+1. [A mirror copied nothing to or from many hosts that have no LFS server](bugs/fixed/mirror-fails-on-a-host-without-lfs.md)
+1. [A mirror printed a lag of 1 s for a change that had waited 23 s](bugs/fixed/mirror-lag-forgets-a-refused-ref.md)
 1. [One LFS object that was lost behind its link failed every pass](bugs/fixed/mirror-stuck-on-lost-lfs-object.md)
 1. [A mirror finished without the refs that its token could not see](bugs/fixed/mirror-through-a-view.md)
 1. [Large requests were cut off in a line for memory that was moving](bugs/fixed/moving-line-for-memory-refused.md)

@@ -130,7 +130,20 @@ func (r gitRemote) fetchOnce(ctx context.Context, wanted io.Reader) error {
 // errNoLFS says that a host has no LFS server at all, and is not just out of reach.
 var errNoLFS = errors.New("the host does not speak Git LFS")
 
-var noLFSServer = regexp.MustCompile(`batch response: Repository or object not found|git-lfs-authenticate.*not found|unrecognized command 'git-lfs-authenticate`)
+var noLFSServer = regexp.MustCompile(`batch response: (Repository or object not found|Not Implemented|Client error .* from HTTP 405)|` +
+	`git-lfs-authenticate.*not found|(command not found|(?i:unknown|unrecognized) (\S+ )?command):? '?git-lfs-authenticate`)
+
+// isOnlyADaemon reports whether nothing speaks HTTPS at the address that Git LFS has guessed for a git:// URL.
+func (l location) isOnlyADaemon(err error) bool {
+	rest, isDaemon := strings.CutPrefix(l.shown, "git://")
+	host, _, _ := strings.Cut(rest, "/")
+	ending := "connection refused"
+	if strings.LastIndex(host, ":") > strings.LastIndex(host, "]") { // The guess has the daemon's own port.
+		ending = "connection reset by peer|EOF"
+	}
+	matched, _ := regexp.MatchString(`batch response: Post "https://`+regexp.QuoteMeta(host)+`/.*(`+ending+`)`, err.Error()) // It fails for no real host.
+	return isDaemon && matched
+}
 
 // lfs runs a command of Git LFS on some objects. It works on what a commit points to, so it is given one with only these pointers.
 func (r gitRemote) lfs(ctx context.Context, command string, objects pointers) error {
@@ -155,7 +168,7 @@ func (r gitRemote) lfs(ctx context.Context, command string, objects pointers) er
 		args = append(args, "-c", "remote."+r.name+".lfsurl="+(&url.URL{Scheme: "file", Path: string(dir)}).String())
 	}
 	_, _, err = r.run(ctx, nil, append(args, "lfs", command, r.name, id)...)
-	if err != nil && noLFSServer.MatchString(err.Error()) {
+	if err != nil && (noLFSServer.MatchString(err.Error()) || r.isOnlyADaemon(err)) {
 		return errNoLFS
 	}
 	return err

@@ -156,6 +156,8 @@ type memory struct {
 	source wal.MirrorSource
 	// lacking is the LFS objects that could not be copied. It is nil until the whole history has been looked at.
 	lacking pointers
+	// waiting has, for each ref that is left alone, a time at which it did not yet differ.
+	waiting map[string]time.Time
 	// purged is how many bans the last whole purge of the target was for.
 	purged int
 }
@@ -177,11 +179,12 @@ func (r *Remote) Mirror(o MirrorOptions) (*Mirror, error) {
 		return nil, err
 	}
 	m := &Mirror{MirrorOptions: o, memory: new(memory), owned: *owned, cache: newMirrorCache(o, other.shown), caughtUp: time.Now()}
+	made := m.caughtUp
 	m.watchdog = &watchdog{first: o.Silence}
 	m.bans = new(sourceBans)
 	m.sender = &importer{remote: m.watchdog.guard(r), source: &m.cache.source}
 	m.sender.ImportOptions = ImportOptions{Repo: o.Repo, WorkDir: o.WorkDir, SliceBytes: o.SliceBytes, Progress: func(line string) {
-		if time.Since(m.caughtUp) > minSurveyGap && m.sender.done.Pushes+m.sender.done.LFSObjects > 1 {
+		if min(m.Behind(), time.Since(made)) > minSurveyGap && m.sender.done.Pushes+m.sender.done.LFSObjects > 1 {
 			o.Progress(line)
 		}
 	}}
@@ -203,9 +206,6 @@ func (r *Remote) Mirror(o MirrorOptions) (*Mirror, error) {
 }
 
 var errItself = errors.New("a repository cannot be a mirror of itself")
-
-// Behind returns the age of the oldest change that the target may lack, those of refs that are left alone aside.
-func (m *Mirror) Behind() time.Duration { return time.Since(m.caughtUp) }
 
 // Pass copies what has changed. Force is the consent to a plan that would be held back.
 func (m *Mirror) Pass(ctx context.Context, force bool) (Mirrored, error) {
@@ -265,6 +265,7 @@ func (m *Mirror) run(ctx context.Context, force bool, attempt func(context.Conte
 	m.done.Unequal = m.unequal
 	m.done.LFSMissing = slices.Sorted(maps.Keys(m.lacking))
 	if m.done.Held == "" {
+		m.done.LagSeconds = time.Since(m.noteWaiting()).Seconds()
 		m.caughtUp = began
 	}
 	return m.done, nil

@@ -336,7 +336,7 @@ func TestMirrorNamesAnLFSObjectUntilItHasCome(t *testing.T) {
 	old := w.intercepted(func(answer http.ResponseWriter, r *http.Request) bool {
 		refused := down.Load() && strings.Contains(r.URL.Path, "/lfs/")
 		if refused {
-			answer.WriteHeader(http.StatusNotImplemented)
+			answer.WriteHeader(http.StatusInternalServerError)
 		}
 		return refused
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,6 +34,8 @@ type Mirrors struct {
 	watchdog *watchdog
 	passes   errgroup.Group
 	bans     sourceBans
+	// listed is when the last whole listing began. A repository that it lacked is younger.
+	listed time.Time
 
 	mutex sync.Mutex
 	seen  map[wal.Repo]*oneOfMany
@@ -43,11 +46,14 @@ type oneOfMany struct {
 	// copied is the source's position when the two were last found equal, or the mirror ended.
 	copied          wal.Position
 	running, passed bool
+	// caughtUp is as in a [Mirror], which lasts for one pass.
+	caughtUp time.Time
 }
 
 // Mirrors returns mirrors that have done nothing yet.
 func (r *Remote) Mirrors(prefix string, o MirrorOptions, report func(done Mirrored, first bool, err error)) *Mirrors {
 	a := &Mirrors{remote: r, options: o, prefix: prefix, report: report, watchdog: &watchdog{first: o.Silence}, seen: make(map[wal.Repo]*oneOfMany)}
+	a.listed = time.Now()
 	a.passes.SetLimit(mirrorsAtOnce)
 	return a
 }
@@ -137,9 +143,10 @@ func (a *Mirrors) mirror(repo wal.Repo) (*Mirror, error) {
 }
 
 func (a *Mirrors) start(ctx context.Context, pass func(*Mirror) (Mirrored, error)) (count int, err error) {
+	began := time.Now()
 	err = a.each(ctx, a.options.Other, func(listed browse.Listed) error {
 		count++
-		one := a.begin(listed)
+		one := a.begin(listed, began)
 		if one == nil {
 			return nil
 		}
@@ -148,29 +155,38 @@ func (a *Mirrors) start(ctx context.Context, pass func(*Mirror) (Mirrored, error
 			return err
 		}
 		m.memory = &one.memory
+		m.caughtUp = one.caughtUp
 		a.passes.Go(func() error {
 			done, err := pass(m)
 			if !m.finishing && m.from.described.Name != "" && m.from.described.Bytes < minCachedBytes && !errors.Is(err, ErrMirrorEnded) {
 				_ = m.dropCache(ctx) // It only takes room.
 			}
+			one.caughtUp = m.caughtUp
 			a.end(one, listed.Position, done, err)
 			return nil
 		})
 		return nil
 	})
+	if err == nil {
+		a.listed = began
+	}
 	return count, err
 }
 
 // begin returns nil if the repository needs no pass now.
-func (a *Mirrors) begin(listed browse.Listed) *oneOfMany {
+func (a *Mirrors) begin(listed browse.Listed, began time.Time) *oneOfMany {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	one := a.seen[listed.Name]
 	if one == nil {
-		one = new(oneOfMany)
+		one = &oneOfMany{caughtUp: a.listed}
 		a.seen[listed.Name] = one
 	}
-	if one.running || (one.copied != 0 && one.copied == listed.Position) {
+	if one.running {
+		return nil
+	}
+	if one.copied != 0 && one.copied == listed.Position {
+		one.caughtUp = began
 		return nil
 	}
 	one.running = true
