@@ -408,7 +408,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Test
 
 1. [The simulated fleet exceeded a ceiling now and then](bugs/open/fleet-test-fails-now-and-then.md) (partly fixed)
-1. [After a handover, a missing record is written again one push late](bugs/open/handover-mends-a-record-late.md)
 
 ### Fixed
 
@@ -1034,6 +1033,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A drill's faults killed the only collection that it had time for](bugs/fixed/drill-lost-its-only-collection.md)
 1. [A test expected an export to fail that could still succeed](bugs/fixed/export-test-expected-a-loss.md)
 1. [The fault check no longer noticed a panic](bugs/fixed/fault-check-misses-panics.md)
+1. [After a handover, a missing record was written again one push late](bugs/fixed/handover-mends-a-record-late.md)
 1. [An import gave up when a push was refused with "try again shortly"](bugs/fixed/import-gave-up-in-an-outage.md)
 1. [Tests of import, export and collection could fail with nothing wrong](bugs/fixed/import-test-bound.md)
 1. [A test waited 90 s for an import that did nothing](bugs/fixed/import-test-waited-in-vain.md)

@@ -87,7 +87,6 @@ func New(reading replica.Config, config Config) *Set {
 	s.peers = peers
 	s.commits = commit.New(commit.Config{
 		Bucket: s.storage, Level: config.Level, Peers: peers, Watchdog: watchdog, Log: reading.Log, Metrics: reading.Metrics,
-		IdleBytes: reading.MemoryBytes / 64, IdleAfter: reading.IdleAfter,
 		OnRecord: s.SpreadRecord, OnStored: s.KeepRecord, OnLink: s.SpreadLink, OnCommit: s.committed, OnRival: s.SpreadOwnHead,
 	})
 	return s

@@ -95,9 +95,9 @@ func TestRequestsOfQuietPushesAndColdClones(t *testing.T) {
 				writes++
 			}
 		}
-		// Three reads are on the push's path: two of the index, and one read-back. The rest are of rollups and upkeep.
-		if writes > 3*pushes || reads > 5.5*pushes {
-			t.Errorf("a quiet push makes %.2f requests at a write's price and %.2f reads, want at most 3 and 5.5", writes/pushes, reads/pushes)
+		// Five reads are on the push's path: three of the index, and a read-back of each of the two kept records.
+		if writes > 3*pushes || reads > 7.5*pushes {
+			t.Errorf("a quiet push makes %.2f requests at a write's price and %.2f reads, want at most 3 and 7.5", writes/pushes, reads/pushes)
 		}
 	})
 }

@@ -2,7 +2,7 @@
 
 Topic: the log.
 
-2027-01-08. This stands. It follows [checked connections](checked-connections.md).
+2027-01-08. This stands, but for handovers and the rollup's gap, which [were undone](../bugs/fixed/handover-mends-a-record-late.md). It follows [checked connections](checked-connections.md).
 
 ## The problem
 

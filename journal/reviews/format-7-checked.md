@@ -47,7 +47,7 @@ Second readers judged these, mostly by reading.
   `TestDamageIsNeverCopied` covers only LFS objects that are pointed to. The planted bug `sweep-ignores-forks` may also show in the parent's `verify`, which now finds it first.
 - **Not read by a second reader:** `TestOnlyAMirrorTakesLFSObjectsFromAlternates`.
 
-Since then the first has [an expected failure](../bugs/open/handover-mends-a-record-late.md), and the fork's has its old slack between parents with as many packs. The old test of resting passes for a server that feeds nobody, and its bounds are kept for that one.
+Since then the first has [an expected failure](../bugs/fixed/handover-mends-a-record-late.md), and the fork's has its old slack between parents with as many packs. The old test of resting passes for a server that feeds nobody, and its bounds are kept for that one.
 It fails for a server that feeds busy ones, which now goes on receiving by design. The old test of folds is wrong: it failed 1 run in 180 with 63 unfolded packs and 62 entries, where no round is due.
 The test of alternates is as strict for mirrors. For imports it is narrower, with the behaviour.
 

@@ -58,9 +58,9 @@ func TestEveryEntryThatFitsTakesOneWrite(t *testing.T) {
 			{"a push to a busy log", newPush(100, nil), writeTime, writeTime},
 			{"one right after it", newPush(100, nil), 0, readTime + writeTime},
 			{"a push after a pause", newPush(100, nil), 2 * busyGap, writeTime},
-			{"a push to a quiet log", newPush(100, nil), 2 * linger, writeTime},
+			{"a push to a quiet log", newPush(100, nil), 2 * linger, readTime + writeTime},
 			{"a push with a file", pack, 2 * linger, 2 * (readTime + writeTime)},
-			{"a barrier", newApart(), 2 * linger, readTime + 3*writeTime},
+			{"a barrier", newApart(), 2 * linger, 2*readTime + 3*writeTime},
 		} {
 			time.Sleep(c.pause)
 			begun := time.Now()
@@ -74,7 +74,6 @@ func TestEveryEntryThatFitsTakesOneWrite(t *testing.T) {
 // Each push finds a new committer, which knows only what the index and the receiver tell it.
 func TestQuietLogSettlesItsRecordsAndSpillsItsTail(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
-		w.servers[0].handovers.maxBytes = 0
 		for i := range 300 {
 			known, begun := w.head(), time.Now()
 			if i%2 == 0 {

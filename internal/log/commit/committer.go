@@ -35,7 +35,6 @@ func newCommitter(s *Service, repo wal.Repo) *committer {
 	m := newMachine(repo, s.nonce, s.config.Level.Format, s.config.Peers.Isolated)
 	m.hasPeers = func() bool { return len(s.config.Peers.Rank(string(repo))) > 1 }
 	m.announcer.mayGuess = s.guesses.Allow
-	m.inherited = s.handovers.take(repo)
 	return &committer{service: s, repo: repo, machine: m, failed: make(chan struct{})}
 }
 
@@ -73,7 +72,6 @@ func (c *committer) stepLocked(e event) {
 		case passOn:
 			s.config.OnRival(c.repo, a.head)
 		case retire:
-			s.handovers.put(c.repo, a.handover)
 			c.retireLocked()
 			go s.forget(c)
 		}

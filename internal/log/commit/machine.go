@@ -37,8 +37,6 @@ type machine struct {
 	lastNonce wal.Nonce
 	// progressed is when it last saw a swap of its own land, got a step nearer to one with no rival, or was given work while it had none.
 	progressed time.Time
-	// inherited is what the last committer left, until the first event.
-	inherited handover
 
 	writes    *estimate
 	waiting   *batcher
@@ -73,7 +71,7 @@ type (
 	// passOn tells it of a rival's.
 	passOn struct{ head Head }
 	// retire ends the committer.
-	retire struct{ handover handover }
+	retire struct{}
 )
 
 // A step is what the parts of a machine share while it handles one event.
@@ -138,7 +136,7 @@ func (m *machine) Step(e event, now time.Time) (actions []action, wake time.Time
 	}
 	m.announcer.advance(m.contest, m.head)
 	if !m.hasWork() && m.calls == 0 && m.due(m.lastActive.Add(linger)) {
-		m.do(retire{m.handOver()})
+		m.do(retire{})
 	}
 	for _, a := range m.actions {
 		if s, ok := a.(*start); ok {
@@ -214,7 +212,6 @@ type arrival struct {
 }
 
 func (a arrival) apply(m *machine) {
-	m.takeOver(a.known)
 	if a.known.After(m.head) && (!m.head.Known() || a.known.Version != m.head.Version) {
 		m.setHead(a.known, true)
 	}
@@ -242,10 +239,9 @@ func (a arrival) apply(m *machine) {
 type warning struct{ known Head }
 
 func (w warning) apply(m *machine) {
-	tookOver := m.takeOver(w.known)
 	arrival{known: w.known}.apply(m)
 	switch {
-	case tookOver || !m.contest.newcomer() || m.calls > 0:
+	case !m.contest.newcomer() || m.calls > 0:
 	case m.head.Index.Abridged:
 		m.read()
 	default:

@@ -54,9 +54,6 @@ type Config struct {
 	Watchdog *cluster.Watchdog
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
-	// IdleBytes and IdleAfter bound what is remembered of repositories that have no committer.
-	IdleBytes int64
-	IdleAfter time.Duration
 	// OnRecord is called for each record as it is sent to the bucket, so that replicas can
 	// have it by the time it is committed, if it ever is.
 	OnRecord func(repo wal.Repo, key string, data []byte)
@@ -87,7 +84,6 @@ type Service struct {
 	shunned     sync.Map
 	questions   singleflight.Group
 	trials      trials
-	handovers   handovers
 	guesses     *rate.Limiter
 	logFailover rate.Sometimes
 
@@ -106,7 +102,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, metrics: newMetrics(config.Metrics), nonce: wal.NewNonce(), logFailover: rate.Sometimes{Interval: time.Second},
-		handovers: handovers{maxBytes: config.IdleBytes, maxAge: config.IdleAfter}, guesses: rate.NewLimiter(maxGuesses, maxGuesses),
+		guesses:    rate.NewLimiter(maxGuesses, maxGuesses),
 		committers: map[wal.Repo]*committer{}, outboxes: map[route]*outbox{}, peersSwaps: estimate{firstWriteTime},
 	}
 	s.storage = bucket.Monitored(config.Bucket)

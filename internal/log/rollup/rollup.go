@@ -21,13 +21,14 @@ import (
 
 const (
 	maxBytes = 1 << 20
-	// A log of minRecords may have three that its index has let go, and a checkpoint has as many files. Fewer reads are not worth replacing.
-	minRecords  = 5
+	// minFiles is the fewest reads that are worth replacing. A checkpoint has that many files.
+	minFiles    = 3
 	readsAtOnce = 16
 )
 
+// isUseful reports whether a cold start from an index reads minFiles.
 func isUseful(ix *wal.Index) bool {
-	return ix.Checkpoint.Position > 0 || len(ix.Tail) >= minRecords
+	return ix.Checkpoint.Position > 0 || len(ix.Tail)-len(ix.Unsettled) >= minFiles
 }
 
 // Read returns the files of a repository's rollup, unchecked and by [bucket.Link.Name]. It returns none after any failure.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -114,39 +113,16 @@ func TestQuietLogIsWholeWithARecordThatOnlyItsIndexHas(t *testing.T) {
 	}
 }
 
-// Each push has a new committer. One that has a handover believes the last record to be written, and so first reads it back
-// at the push after. The index has its bytes until then. Any other begins with a head that lacks the records' bytes.
+// Each push has a new committer, whose first read-back follows a head without the records' bytes.
 func TestNextPushToAQuietLogWritesAMissingRecordAgain(t *testing.T) {
-	for _, c := range []struct {
-		record, pushes int
-		handover       bool
-	}{{0, 1, false}, {1, 1, false}, {0, 1, true}, {1, 2, true}} {
+	for n := range 2 {
 		inWorld(t, func(w *world) {
-			q := w.withoutRecord(c.record)
-			if !c.handover {
-				kept := q.warm.replicas.Open(testRepo)
-				time.Sleep(q.warm.replicas.Config().IdleAfter)
-				defer kept.Close()
-			}
-			for i := range c.pushes {
-				q.tip = q.warm.push("main", q.tip, adding(blob(3+i, 100), q.tip))
-				time.Sleep(quietGap)
-				w.start().with(func(_ *propose.Proposer, snap *replica.Snapshot) { must(0, read(snap.Objects(w.Context()), q.tip)) })
-			}
+			q := w.withoutRecord(n)
+			q.warm.push("main", q.tip, adding(blob(3, 100), q.tip))
+			time.Sleep(quietGap)
 			if _, err := bucket.Read(w.Context(), w.bucket, q.pack); err != nil {
-				w.Errorf("%+v: %v", c, err)
+				w.Errorf("record %d: %v", n, err)
 			}
 		})
 	}
-}
-
-func TestPushAfterAHandoverWritesAMissingRecordAgain(t *testing.T) {
-	var err error
-	inWorld(t, func(w *world) {
-		q := w.withoutRecord(1)
-		q.warm.push("main", q.tip, adding(blob(3, 100), q.tip))
-		time.Sleep(quietGap)
-		err = bucket.Look(w.Context(), w.bucket, q.pack.Key)
-	})
-	knownbug.ShowsAs(t, "handover-mends-a-record-late", err, bucket.ErrNotFound.Error())
 }

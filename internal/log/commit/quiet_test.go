@@ -3,11 +3,9 @@ package commit
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -25,7 +23,7 @@ func (s *server) pushQuietly() {
 	}
 }
 
-func TestQuietPushCostsItsCommitterOneRead(t *testing.T) {
+func TestQuietPushCostsItsCommitterThreeReads(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		var reads atomic.Int64
 		w.servers[0].fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
@@ -36,15 +34,15 @@ func TestQuietPushCostsItsCommitterOneRead(t *testing.T) {
 		}
 		for i := range 20 {
 			w.servers[i%2].pushQuietly()
-			if n, kept := reads.Swap(0), len(w.head().Index.Unsettled); n > 1 || kept > 3 {
-				w.Fatalf("push %d made %d reads and left %d records unsettled, want at most 1 and 3", i, n, kept)
+			if n, kept := reads.Swap(0), len(w.head().Index.Unsettled); n > 3 || kept > 2 {
+				w.Fatalf("push %d made %d reads and left %d records unsettled, want at most 3 and 2", i, n, kept)
 			}
 		}
 	})
 }
 
-// A backup can have a version of the index, and not the record that it carries. The handover then says too much.
-func TestHandoverLosesNoRecordToARollback(t *testing.T) {
+// A backup can have a version of the index, and not the record that it carries.
+func TestQuietLogLosesNoRecordToARollback(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		a := w.servers[0]
 		for range 4 {
@@ -65,7 +63,7 @@ func TestHandoverLosesNoRecordToARollback(t *testing.T) {
 	})
 }
 
-func TestHandoverOfAnotherVersionIsNotUsed(t *testing.T) {
+func TestQuietCommittersThatTakeTurnsLoseNoSwap(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		a, b := w.servers[0], w.servers[1]
 		b.Suspect(a.self)
@@ -79,8 +77,8 @@ func TestHandoverOfAnotherVersionIsNotUsed(t *testing.T) {
 	})
 }
 
-// The hint is as old as the handover, so only the swap can show that the log has moved on.
-func TestHandoverThatARivalHasOvertakenUndoesNothing(t *testing.T) {
+// The hint is old, so only the swap can show that the log has moved on.
+func TestHintThatARivalHasOvertakenUndoesNothing(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		a, b := w.servers[0], w.servers[1]
 		b.Suspect(a.self)
@@ -99,35 +97,6 @@ func TestHandoverThatARivalHasOvertakenUndoesNothing(t *testing.T) {
 		must(bucket.Write(w.Context(), w.bucket, swept, data))
 		if log := w.logOf(w.head()); !slices.Equal(log[3:], []wal.EntryID{rivals.ID, own.ID}) {
 			w.Errorf("the log ends in %v, want the rival's entry and then this one", log[3:])
-		}
-	})
-}
-
-func TestQuietLogSpillsItsTailThroughHandovers(t *testing.T) {
-	inWorld(t, 2, func(w *world) {
-		for i := range 300 {
-			w.servers[i%2].pushQuietly()
-			if index := w.head().Index; len(index.Unsettled) > 3 || len(index.Tail) > 100 {
-				w.Fatalf("push %d left %d of %d records unsettled", i, len(index.Unsettled), len(index.Tail))
-			}
-		}
-	})
-}
-
-func TestHandoversAreBoundedInSizeAndAge(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const room, repos = 10, 100
-		h := &handovers{maxBytes: room * 2 * handoverBytes, maxAge: time.Minute}
-		for i := range repos {
-			h.put(wal.Repo(fmt.Sprint(i)), handover{index: make([]byte, handoverBytes)})
-		}
-		if kept := len(h.newer) + len(h.older); kept > room || h.take(wal.Repo(fmt.Sprint(repos-1))).index == nil {
-			t.Errorf("%d are kept, want the latest, and at most %d", kept, room)
-		}
-		time.Sleep(h.maxAge)
-		synctest.Wait()
-		if h.newer != nil || h.older != nil || h.timer != nil {
-			t.Error("idle repositories still have memory or a timer")
 		}
 	})
 }
