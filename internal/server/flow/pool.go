@@ -51,6 +51,8 @@ type pool struct {
 	jammed bool
 	// jammer, unless nil, is a tenant without whose requests it would not have been jammed.
 	jammer *account
+	// raised says that some request may hold more than it has asked for. See backlog.go.
+	raised bool
 }
 
 // A claim is a wait for a ticket to hold bytes in all.
@@ -75,6 +77,11 @@ func (t *Ticket) holdLocked(kind poolKind, bytes int64) {
 
 // takeLocked raises what a ticket holds to bytes, cutting others off if need be, and reports whether it could.
 func (c *Controller) takeLocked(kind poolKind, t *Ticket, bytes int64) bool {
+	if c.holdsBacklog(kind) && bytes > t.held[kind] && !t.idle {
+		if taken, decided := c.takeInBacklogLocked(t, bytes); decided {
+			return taken
+		}
+	}
 	for !c.fitsLocked(kind, t, bytes) {
 		victim := c.victimLocked(kind, t, bytes-t.held[kind])
 		if victim == nil {
@@ -219,6 +226,9 @@ func (a *account) mostWasteful(kind poolKind, eligible func(*Ticket) bool) (vict
 func (c *Controller) grantWaitersLocked(kind poolKind) {
 	p, blocked := c.pools[kind], map[*account]bool{}
 	p.ticks++
+	if p.raised && !c.holdsBacklog(kind) {
+		c.takeBackRaisesLocked()
+	}
 	places := map[*account]int{}
 	for _, w := range p.waiters {
 		if a := w.ticket.account; places[a] == 0 {
@@ -251,7 +261,11 @@ func (c *Controller) grantWaitersLocked(kind poolKind) {
 		if len(p.waiters) > 0 && c.wasLatelyOut() {
 			p.prolong()
 		}
-		p.noteJam()
+		limit := p.capacity / jamShare
+		if c.holdsBacklog(kind) {
+			limit = p.capacity / 8 * (partialEighths + 1)
+		}
+		p.noteJam(limit)
 	}
 }
 
@@ -266,7 +280,7 @@ func (p *pool) prolong() {
 }
 
 // noteJam takes back the longer waits that follow an outage, if requests would only be waiting for each other.
-func (p *pool) noteJam() {
+func (p *pool) noteJam(limit int64) {
 	var stuck int64
 	var heaviest *account
 	stuckOf := map[*account]int64{}
@@ -281,9 +295,9 @@ func (p *pool) noteJam() {
 			heaviest = tenant
 		}
 	}
-	p.jammed = stuck > p.capacity/jamShare
+	p.jammed = stuck > limit
 	p.jammer = nil
-	if stuck-stuckOf[heaviest] <= p.capacity/jamShare {
+	if stuck-stuckOf[heaviest] <= limit {
 		p.jammer = heaviest
 	}
 	for _, w := range p.waiters {
