@@ -70,10 +70,10 @@ groups:
           summary: "A repository has {{ $value }} packs: repacking is not keeping up."
 
       - alert: KedgeFilesLost
-        expr: max(kedge_lost_files) > 0
+        expr: max(kedge_lost_files) > 0 or sum(increase(kedge_maintain_damage_found_total[1h])) > 0
         labels: {severity: page}
         annotations:
-          summary: "The bucket has lost or damaged a file, and its repository takes no pushes. The servers' logs name it."
+          summary: "The bucket has lost or damaged a file, and its repository may take no pushes. The servers' logs, or kedge verify, name it."
 
       - alert: KedgeWorkBrokenOff
         expr: increase(kedge_panics_total[1h]) > 0

@@ -36,6 +36,8 @@ type audit struct {
 	doubts map[wal.Repo][]pair
 	// losses has one for each repository that needs such a file.
 	losses map[wal.Repo]error
+	// ownDamage, unless nil, is about one that is sound in the source.
+	ownDamage error
 	// lostSignposts is sorted.
 	lostSignposts []string
 }
@@ -82,7 +84,7 @@ func (a *audit) run(ctx context.Context) error {
 	}
 	a.audited.endPass(cutsOf(a.pages))
 	if len(a.losses) == 0 {
-		return a.signpostError()
+		return cmp.Or(a.signpostError(), a.ownDamage)
 	}
 	return fmt.Errorf("the source has lost or damaged files of %d repositories, and the copy keeps its own. The first: %w",
 		len(a.losses), a.losses[slices.Min(slices.Collect(maps.Keys(a.losses)))])

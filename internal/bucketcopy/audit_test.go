@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
@@ -195,13 +194,21 @@ func TestFileThatIsLostBeforeItIsCopiedCountsAsDamage(t *testing.T) {
 	}
 }
 
-func TestPassReportsOrMendsAFileThatIsDamagedInTheCopy(t *testing.T) {
+func TestPassReportsAFileThatIsDamagedInTheCopy(t *testing.T) {
 	t.Parallel()
 	from, key := withOnePack(t)
 	to := buckettest.NewMemory()
 	c := open(t, from, to)
 	pass(t, c)
-	write(to, key, "damaged")
-	_, err := c.Pass(t.Context())
-	knownbug.ShowsIf(t, "loss-raises-no-alarm", err == nil && !passesVerify(t, to), "the pass succeeds, and the copy stays damaged")
+	good, _, _ := from.Get(t.Context(), key, "")
+	for _, bad := range []string{"short", strings.Repeat("x", len(good))} {
+		write(to, key, bad)
+		for range 2 {
+			if _, err := c.Pass(t.Context()); err == nil || !strings.Contains(err.Error(), key+" is damaged in the copy") {
+				t.Errorf("the pass gives %v; want it to name the copy's damage", err)
+			}
+		}
+		write(to, key, string(good))
+		pass(t, c)
+	}
 }

@@ -141,7 +141,7 @@ func (c *Copier) copyLFSObject(ctx context.Context, k wal.LFSKey) error {
 	if found[0].Size <= windowBytes {
 		return c.copyWhole(ctx, &file{key: key, size: found[0].Size}, func(data []byte) bool { return fmt.Sprintf("%x", sha256.Sum256(data)) == k.OID })
 	}
-	link, err := c.linkTo(ctx, found[0], k.OID)
+	link, err := c.linkTo(ctx, c.From, found[0], k.OID)
 	if err != nil {
 		return ofSource(key, err)
 	}
@@ -149,7 +149,7 @@ func (c *Copier) copyLFSObject(ctx context.Context, k wal.LFSKey) error {
 }
 
 // linkTo fails with [bucket.ErrMismatch] unless an object of the source has a hash.
-func (c *Copier) linkTo(ctx context.Context, o bucket.Info, oid string) (bucket.Link, error) {
+func (c *Copier) linkTo(ctx context.Context, b bucket.Bucket, o bucket.Info, oid string) (bucket.Link, error) {
 	release, err := c.reserve(ctx, bucket.ChunkBytes)
 	if err != nil {
 		return bucket.Link{}, err
@@ -158,7 +158,7 @@ func (c *Copier) linkTo(ctx context.Context, o bucket.Info, oid string) (bucket.
 	link, hash, buffer := bucket.Link{Key: o.Key, Size: o.Size}, sha256.New(), make([]byte, bucket.ChunkBytes)
 	for start := int64(0); start < o.Size; start += bucket.ChunkBytes {
 		chunk := buffer[:min(bucket.ChunkBytes, o.Size-start)]
-		if err := c.From.ReadAt(ctx, o.Key, chunk, start); err != nil {
+		if err := b.ReadAt(ctx, o.Key, chunk, start); err != nil {
 			return link, err
 		}
 		hash.Write(chunk)

@@ -47,7 +47,10 @@ func (a *audit) judge(ctx context.Context, owner wal.Repo, doubts []pair) error 
 		group.Go(func() error {
 			q := &inquiry{audit: a, repo: user, doubts: byKey, hasClaim: hasClaim}
 			err := q.run(ctx)
-			if err != nil || len(q.unread) > 0 {
+			if q.badInCopy != "" {
+				a.noteOwnDamage(user, q.badInCopy)
+			}
+			if err != nil || len(q.unread) > 0 || q.badInCopy != "" {
 				isNeeded.Store(true)
 			}
 			if err == nil || ctx.Err() != nil || errors.Is(err, bucket.ErrUnavailable) {
@@ -77,6 +80,12 @@ func (a *audit) noteLoss(repo wal.Repo, cause error) {
 	a.losses[repo] = err
 }
 
+func (a *audit) noteOwnDamage(repo wal.Repo, key string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.ownDamage = fmt.Errorf("%s is damaged in the copy; run: kedge repair %s --bucket COPY --from SOURCE", key, repo)
+}
+
 // An inquiry asks one log of the source about some doubtful files.
 type inquiry struct {
 	*audit
@@ -85,6 +94,8 @@ type inquiry struct {
 	hasClaim bool
 	// unread has those that the last position needs and that could not be read, and unpinned the files that no pin kept for it.
 	unread, unpinned []string
+	// badInCopy, unless empty, is one that only the copy has damaged.
+	badInCopy string
 }
 
 // run fails if the repository has lost something.
@@ -137,7 +148,7 @@ func (q *inquiry) look(ctx context.Context) error {
 		k, isDoubted := q.doubts[key]
 		mayBeUnwritten := k.from.Key == "" && f.carried != nil && n.head.Index.Carries(q.repo, key)
 		if isDoubted && !mayBeUnwritten {
-			if err := q.note(key, q.readLinks(ctx, f)); err != nil {
+			if err := q.readBoth(k, func(b bucket.Bucket, _ bucket.Info) error { return q.readLinks(ctx, b, f) }); err != nil {
 				return err
 			}
 		}
@@ -153,6 +164,20 @@ func (q *inquiry) look(ctx context.Context) error {
 	return err
 }
 
+// readBoth notes which of two unlike files is the bad one.
+func (q *inquiry) readBoth(k pair, read func(bucket.Bucket, bucket.Info) error) error {
+	if err := read(q.From, k.from); err != nil {
+		return q.note(k.key, err)
+	}
+	switch err := read(q.To, k.to); {
+	case errors.Is(err, bucket.ErrMismatch):
+		q.badInCopy = k.key
+	case !errors.Is(err, bucket.ErrNotFound): // A pass may have deleted it.
+		return err
+	}
+	return nil
+}
+
 // note passes on an error that does not show a file to be unreadable.
 func (q *inquiry) note(key string, err error) error {
 	if !errors.Is(ofSource(key, err), errUnreadable) {
@@ -162,7 +187,7 @@ func (q *inquiry) note(key string, err error) error {
 	return nil
 }
 
-func (q *inquiry) readLinks(ctx context.Context, f *file) error {
+func (q *inquiry) readLinks(ctx context.Context, b bucket.Bucket, f *file) error {
 	release, err := q.reserve(ctx, min(f.size, bucket.ChunkBytes))
 	if err != nil {
 		return err
@@ -172,7 +197,7 @@ func (q *inquiry) readLinks(ctx context.Context, f *file) error {
 	for _, link := range f.links {
 		for i := 0; i < len(link.Sums) && err == nil; i++ {
 			start, end := link.Chunk(i)
-			err = bucket.ReadChunk(ctx, q.From, link, i, buffer[:end-start])
+			err = bucket.ReadChunk(ctx, b, link, i, buffer[:end-start])
 		}
 	}
 	return err
@@ -194,8 +219,10 @@ func (q *inquiry) lookAtLFS(ctx context.Context, n *needs) error {
 	}
 	for _, object := range objects {
 		if k, isDoubted := q.doubts[object.String()]; isDoubted && !object.Note && err == nil {
-			_, err = q.linkTo(ctx, bucket.Info{Key: k.key, Size: max(k.from.Size, k.to.Size)}, object.OID)
-			err = q.note(k.key, err)
+			err = q.readBoth(k, func(b bucket.Bucket, listed bucket.Info) error {
+				_, err := q.linkTo(ctx, b, cmp.Or(listed, k.to), object.OID)
+				return err
+			})
 		}
 	}
 	return err

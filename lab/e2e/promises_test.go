@@ -252,3 +252,21 @@ func TestInvalidRequestsKeyKeepsItsAnswer(t *testing.T) {
 	}
 	knownbug.ShowsIf(t, "key-forgets-some-refusals", create("branch") == http.StatusCreated, "the key got a second answer")
 }
+
+func TestPushIsShownEarlierValuesAfterAnUndelete(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	base := seed(t, c, s.Remote("acme/web"), files{"f": "1"}).Git("rev-parse", "main")
+	sendKeyedCommit(s, c.Token)
+	isShown := func() bool {
+		_, listing := s.Do(http.MethodGet, "/acme/web.git/~/info/refs?service=git-receive-pack", c.Token, nil)
+		checkSays(t, listing, "refs/heads/main")
+		return strings.Contains(listing, base+" .have")
+	}
+	if !isShown() {
+		t.Fatal("the earlier value is not shown before the deletion")
+	}
+	administer(t, c, "repo", "delete", "acme/web")
+	administer(t, c, "repo", "undelete", "acme/web")
+	knownbug.ShowsIf(t, "undelete-forgets-shallow-bases", !isShown(), "the earlier value is not shown")
+}

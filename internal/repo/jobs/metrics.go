@@ -30,7 +30,7 @@ const (
 // Metrics count what jobs do.
 type Metrics struct {
 	WrittenBytes, seconds, overtaken, Failures *prometheus.CounterVec
-	DeletedBytes                               prometheus.Counter
+	DeletedBytes, DamageFound                  prometheus.Counter
 }
 
 // NewMetrics registers them with r, unless that is nil.
@@ -51,6 +51,7 @@ func NewMetrics(r prometheus.Registerer) Metrics {
 		seconds:      byTask("seconds", "Time spent on maintenance."),
 		overtaken:    byTask("overtaken", "Attempts wasted because the log had moved on."),
 		Failures:     byTask("failures", "Tasks that were given up for now."),
+		DamageFound:  promauto.With(r).NewCounter(opts("damage_found", "Verifications that found something lost or damaged.")),
 		DeletedBytes: promauto.With(r).NewCounter(opts("deleted_bytes", "Bytes swept from the bucket.")),
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -310,4 +311,19 @@ func TestLaterPushesToAForkCostOnlyAReadOfItsPinAndItsMembership(t *testing.T) {
 	if reads[1] != reads[0]+2 || others[1] != others[0] {
 		t.Errorf("a push to the parent and one to the fork made %v reads of its index or of pins, and %v other requests", reads, others)
 	}
+}
+
+func TestLostPinOfADeletedForkIsRepairedByAnUndeleteUnderAnotherName(t *testing.T) {
+	t.Parallel()
+	var err error
+	inWorld(t, func(w *world) {
+		root := w.start()
+		root.pushWithLFS(1)
+		fork := root.fork(child)
+		fork.log(wal.Entry{Delete: &wal.Delete{}})
+		must(0, w.bucket.Delete(w.Context(), w.keysUnder(testRepo.PinPrefix())...))
+		must(0, fork.undelete(fork.state().Log.Deleted, renamed))
+		err = fork.repairWithNoCopy()
+	})
+	knownbug.ShowsAs(t, "repair-fails-after-undelete-as", err, "kedge repo undelete")
 }

@@ -76,6 +76,10 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 	if loss.Is(err) {
 		err = fmt.Errorf("%w: %w", jobs.ErrDamaged, err)
 	}
+	isMalformed := errors.Is(err, wal.ErrFormat) && !errors.Is(err, wal.ErrVersion)
+	if errors.Is(err, jobs.ErrDamaged) || isMalformed {
+		s.Metrics.DamageFound.Inc()
+	}
 	return v, err
 }
 

@@ -130,7 +130,10 @@ func (h *Handler) collectForPeer(ctx context.Context, from cluster.Member, body 
 func requireLog(x *exchange) error {
 	hasLog, err := x.caller.HasLog(x.ctx)
 	if err == nil && !hasLog {
-		return cmp.Or(commit.CheckNoLostLog(x.ctx, x.Bucket, x.caller.Repo()), jobs.ErrNoRepository)
+		err = cmp.Or(commit.CheckNoLostLog(x.ctx, x.Bucket, x.caller.Repo()), jobs.ErrNoRepository)
+	}
+	if errors.Is(err, wal.ErrLostIndex) {
+		x.Maintain.Verifier.Metrics.DamageFound.Inc()
 	}
 	return err
 }

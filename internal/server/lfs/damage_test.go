@@ -227,6 +227,9 @@ func TestVerifyPassesOnceManyLostObjectsAreUploadedAgain(t *testing.T) {
 	if _, err := c.Kedge("verify", "acme/web", "--server", s.URL, "--token", c.Token); err == nil {
 		t.Error("verify has passed the loss")
 	}
+	if n := s.Metric("kedge_maintain_damage_found_total"); n != 1 {
+		t.Errorf("the alert's counter is %v; want 1", n)
+	}
 	put(t, s, c.Token, "acme/web", "model 0", http.StatusOK) // Nothing points to the others.
 	admin(t, c, "verify", "acme/web")
 }
