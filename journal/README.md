@@ -927,6 +927,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An answer from before an outage passed for the store's return, and requests took 18 s](bugs/fixed/old-answer-restarts-the-outage.md)
 1. [Refs could not be listed at a position after 250,000 had changed](bugs/fixed/old-positions.md)
 1. [One repository's lost file failed the list of all, and so the backup of all](bugs/fixed/one-loss-stops-the-list.md)
+1. [One LFS object that the target refused stopped the mirror of every ref](bugs/fixed/one-refused-lfs-object-stops-a-mirror.md)
 1. [After a brief outage, one tenant's jam had the others' requests refused](bugs/fixed/one-tenants-jam.md)
 1. [A repository's only idle tag could not be deleted](bugs/fixed/only-idle-tag-cannot-be-deleted.md)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/fixed/overload-slows-the-committer.md)

@@ -156,6 +156,8 @@ type memory struct {
 	source wal.MirrorSource
 	// lacking is the LFS objects that could not be copied. It is nil until the whole history has been looked at.
 	lacking pointers
+	// refusedLFS has the reason for each that the target refused when it was last sent.
+	refusedLFS map[string]string
 	// waiting has, for each ref that is left alone, a time at which it did not yet differ.
 	waiting map[string]time.Time
 	// purged is how many bans the last whole purge of the target was for.
@@ -460,7 +462,10 @@ func (m *Mirror) unsent(p plan) plan {
 // send halves the refs of a refused push, so that one bad ref holds up no other.
 func (m *Mirror) send(ctx context.Context, refs plan) error {
 	refs = m.unsent(refs)
-	err := m.to.send(ctx, refs)
+	err := m.checkLFSTaken(ctx, refs)
+	if err == nil {
+		err = m.to.send(ctx, refs)
+	}
 	if len(m.unsent(refs)) < len(refs) {
 		m.refusals = 0
 	}

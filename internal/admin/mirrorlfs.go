@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -83,6 +82,12 @@ func (m *Mirror) transferLFS(ctx context.Context, needed, known pointers) error 
 	if err != nil {
 		return err
 	}
+	if m.refusedLFS == nil {
+		m.refusedLFS = map[string]string{}
+	}
+	for oid := range needed {
+		delete(m.refusedLFS, oid)
+	}
 	missing := make(pointers)
 	for oids := range slices.Chunk(wanted, lfsBatchObjects) {
 		batch := needed.only(oids)
@@ -96,9 +101,7 @@ func (m *Mirror) transferLFS(ctx context.Context, needed, known pointers) error 
 			}
 		}
 		if len(arrived) > 0 {
-			if err := m.to.sendLFS(ctx, arrived); errors.Is(err, errNoLFS) {
-				clear(arrived)
-			} else if err != nil {
+			if err := m.sendLFS(ctx, arrived); err != nil {
 				return err
 			}
 		}
