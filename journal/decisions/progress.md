@@ -11,6 +11,7 @@ Each earlier change of a timeout mended one case and harmed another, since a sen
 2. A committer that was left, and whose own calls take three trials, is passed over for 30 s.
 3. Each late answer to a ping of a committer doubles the watchdog's patience. An answer to any commit begins the ping's time again.
 4. A verdict, or a landing's answer, is awaited until the log has stood still for 12 s, and at most 45 s.
+5. A landing whose 30 s end with no answer can never apply, so it is refused. It was called unknown.
 
 ## Figures
 
@@ -24,6 +25,8 @@ All are single runs of separate processes on a crowded machine. Four servers too
 | no peers, writes of 2 s | 14 | 0 |
 | the same, pushes of 200 KB | 136 | 0 |
 | no peers, writes of 3.5 s | 117 | 0 |
+| reads and writes of 2 s | 53, and 36 refused | 0 |
+| no peers, writes of 2 s, API commits to one branch | not run | 0, and 40 refused |
 
 With only the committer's writes 1.5 s late, the others' median went from 3.9 s to 0.1. With all its calls 0.5 s late it is not left, and the median stays at 1 s.
 

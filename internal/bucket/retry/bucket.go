@@ -15,10 +15,10 @@ import (
 
 // A Bucket is safe for concurrent use.
 type Bucket struct {
-	driver     Driver
-	onProgress atomic.Pointer[func()]
-	quick      quickRetries
-	puts       latency
+	driver      Driver
+	onProgress  atomic.Pointer[func()]
+	quick       quickRetries
+	reads, puts latency
 }
 
 var (
@@ -62,8 +62,12 @@ func describe(verb, key string, err error) error {
 func (b *Bucket) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) (data []byte, info bucket.Info, err error) {
 	var tag bucket.Tag
 	o := bucket.OptionsOf(opts)
-	err = b.retry(ctx, briefStallTimeout, o.MayRetry, func(a *Attempt) (err error) {
+	err = b.retry(ctx, b.reads.stallTimeout(), o.MayRetry, func(a *Attempt) (err error) {
+		begun := time.Now()
 		data, info, tag, err = b.driver.Get(ctx, a, key, known, o.FirstBytes)
+		if bucket.IsAnswer(err) && len(data) <= briefPutBytes {
+			b.reads.note(time.Since(begun))
+		}
 		if o.OnPutOff == nil || !errors.Is(err, ErrNotNow) {
 			return err
 		}
@@ -84,7 +88,7 @@ func (b *Bucket) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 	if len(dst) == 0 {
 		return nil
 	}
-	return describe("read", key, b.retry(ctx, briefStallTimeout, nil, func(a *Attempt) error {
+	return describe("read", key, b.retry(ctx, b.reads.stallTimeout(), nil, func(a *Attempt) error {
 		tag, err := b.driver.ReadAt(ctx, a, key, dst, offset)
 		switch o := bucket.OptionsOf(opts); {
 		case err == nil:
@@ -125,7 +129,7 @@ func (b *Bucket) swapUntilTaken(ctx context.Context, key string, old bucket.Vers
 // List implements Bucket.
 func (b *Bucket) List(ctx context.Context, prefix, after string, limit int) (found []bucket.Info, _ error) {
 	for cursor := ""; len(found) < limit; {
-		err := b.retry(ctx, briefStallTimeout, nil, func(a *Attempt) error {
+		err := b.retry(ctx, b.reads.stallTimeout(), nil, func(a *Attempt) error {
 			page, next, err := b.driver.List(ctx, a, prefix, after, cursor, min(limit-len(found), MaxKeys))
 			if err == nil {
 				found, cursor = append(found, page...), next

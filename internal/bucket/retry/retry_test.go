@@ -71,29 +71,34 @@ func TestSlowBodyIsNotSilenceOfTheStore(t *testing.T) {
 
 type slowDriver struct {
 	Driver
-	puts int
+	requests int
+}
+
+func (d *slowDriver) Get(ctx context.Context, a *Attempt, key string, _ bucket.Version, _ int) ([]byte, bucket.Info, bucket.Tag, error) {
+	return nil, bucket.Info{}, "", d.Put(ctx, a, key, nil, "")
 }
 
 func (d *slowDriver) Put(ctx context.Context, a *Attempt, _ string, _ *io.SectionReader, _ bucket.Tag) error {
-	d.puts++
+	d.requests++
 	ctx, finish := a.Watch(ctx, func() (time.Duration, bool) { return 0, false })
 	defer finish()
 	clock.Sleep(ctx, 2100*time.Millisecond)
 	return context.Cause(ctx)
 }
 
-func TestPutsToAStoreThatIsAlwaysSlowAreSentOnce(t *testing.T) {
+func TestCallsToAStoreThatIsAlwaysSlowAreSentOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		driver := new(slowDriver)
 		b := Wrap(driver)
 		for range 3 {
-			driver.puts = 0
-			if _, err := bucket.Write(t.Context(), b, "key", []byte("x")); err != nil {
-				t.Fatal(err)
+			driver.requests = 0
+			_, _, errGet := b.Get(t.Context(), "key", bucket.Absent)
+			if _, err := bucket.Write(t.Context(), b, "key", []byte("x")); err != nil || errGet != nil {
+				t.Fatal(err, errGet)
 			}
 		}
-		if driver.puts != 1 {
-			t.Errorf("the third put was sent %d times", driver.puts)
+		if driver.requests != 2 {
+			t.Errorf("the third read and write took %d requests", driver.requests)
 		}
 	})
 }

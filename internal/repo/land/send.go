@@ -212,6 +212,9 @@ func awaitAnswer(
 			if outcome == wal.Pending && s.Position >= landing.Since {
 				outcome, receipt = s.Answer(landing)
 				judge = s
+				if s.Lapsed(landing) {
+					outcome, receipt = wal.Decided, &wal.Receipt{Verdict: wal.Verdict{Code: wal.Withdrawn, Position: s.Position}}
+				}
 			}
 			return outcome != wal.Pending
 		})
