@@ -830,6 +830,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One large damaged LFS object kept the sound ones of its batch from being fetched](bugs/fixed/batch-waits-for-damaged.md)
 1. [Blame refused 15 MB of history](bugs/fixed/blame-refuses-small-history.md)
 1. [When the store throttles, reads of blocks starve the log](bugs/fixed/blocks-starve-the-log.md)
+1. [After a few brief pauses, a paused committer held others' pushes for 4 s](bugs/fixed/brief-pauses-slow-the-failover.md)
 1. [An overloaded server answered the API in plain text, and the commands blamed `--server`](bugs/fixed/busy-is-not-json.md)
 1. [While the tail was nearly full, every push read the whole index](bugs/fixed/busy-tail-costs-each-push-a-read.md)
 1. [A page of another file's records passed in the cache](bugs/fixed/cache-crc-of-a-clients-records.md)
@@ -885,6 +886,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge repo gc` wrote no notes for the LFS objects of a repository that was undeleted](bugs/fixed/gc-notes-only-the-living.md)
 1. [The Go client could not send a bundle](bugs/fixed/go-client-cannot-restore.md)
 1. [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bugs/fixed/held-blob-damaged.md)
+1. [A hiccup of the store turned off a server's refusals for a minute](bugs/fixed/hiccup-turns-off-overload-refusals.md)
 1. [The history of a branch with many landings could not be listed](bugs/fixed/history-of-many-landings.md)
 1. [A backup with one large merge could not be imported](bugs/fixed/import-large-merge.md)
 1. [An import could not bring its alias pair if another new ref had a namesake](bugs/fixed/import-of-an-alias-fails-beside-an-unrelated-tag.md)

@@ -46,8 +46,8 @@ type Watchdog struct {
 	pings     singleflight.Group
 	// pinged has the time of each ping that is being waited for, by name.
 	pinged sync.Map
-	// relied has the time of the last [Watchdog.Rely], by name.
-	relied sync.Map
+	// overloaded is the time of the last [Watchdog.NoteOverload], or nil.
+	overloaded atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// doublings is as of lastSlow, when slowPeer caused the last one.
@@ -71,8 +71,9 @@ func (w *Watchdog) Challenge() {
 // Heard notes that a peer has just answered a call, which saves a ping.
 func (w *Watchdog) Heard(member Member) { w.lastHeard.Store(member.Name, time.Now()) }
 
-// Rely notes that a peer has been given work that another could not take over without harm. For a while it is not given up for being slow.
-func (w *Watchdog) Rely(member Member) { w.relied.Store(member.Name, time.Now()) }
+// NoteOverload says that this server is turning pushes away. Its peers then probably are too, so it
+// gives none up merely for being slow. At other times the next peer would do better than one that keeps stalling.
+func (w *Watchdog) NoteOverload() { w.overloaded.Store(new(time.Now())) }
 
 // Strained reports whether pings have lately been slow again and again, which no one pause explains.
 func (w *Watchdog) Strained() bool {
@@ -135,16 +136,18 @@ func (w *Watchdog) doublingsLocked() int {
 	return max(0, w.doublings-int(time.Since(w.lastSlow)/calmTime))
 }
 
-// noteAnswer doubles only once for a pause of this server, or for one slow peer, which is better given up unless it is relied on.
+// noteAnswer doubles only once for a pause of this server, or for one slow peer, which is better given up unless all are overloaded.
 func (w *Watchdog) noteAnswer(member Member, sent time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.doublingsLocked()
-	relied, late := sinceStored(&w.relied, member) < calmTime, latePingTime<<now
-	if relied {
+	last := w.overloaded.Load()
+	overloaded := last != nil && time.Since(*last) < 2*calmTime
+	late := latePingTime << now
+	if overloaded {
 		late = min(late, 2*latePingTime) // A starved server's delays are uneven, so the patience must stay well ahead of them.
 	}
-	newEvidence := now == 0 || (sent.After(w.lastSlow) && (relied || member != w.slowPeer))
+	newEvidence := now == 0 || (sent.After(w.lastSlow) && (overloaded || member != w.slowPeer))
 	if newEvidence && time.Since(sent) > late {
 		w.doublings = min(now+1, maxDoublings)
 		w.lastSlow = time.Now()
@@ -189,12 +192,10 @@ func (w *Watchdog) untilLate(member Member) time.Duration {
 	return w.Stretch(latePingTime)
 }
 
-func (w *Watchdog) sinceHeard(member Member) time.Duration { return sinceStored(&w.lastHeard, member) }
-
-func sinceStored(times *sync.Map, member Member) time.Duration {
-	stored, _ := times.Load(member.Name)
-	at, _ := stored.(time.Time)
-	return time.Since(at)
+func (w *Watchdog) sinceHeard(member Member) time.Duration {
+	at, _ := w.lastHeard.Load(member.Name)
+	heard, _ := at.(time.Time)
+	return time.Since(heard)
 }
 
 // Alive reports whether a peer is running, and suspects it if not.

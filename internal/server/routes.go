@@ -101,7 +101,7 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 	web = &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn)}
 	s.flow = flow.New(flow.Config{
 		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink,
-		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, IsBehind: s.isBehind, Metrics: s.metrics,
+		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, IsBehind: s.isBehind, OnOverload: s.noteOverload, Metrics: s.metrics,
 	})
 	s.conns = s.flow.Guard(web, s.identify)
 	if counted := web.ConnContext; s.OwnConnections {
@@ -161,6 +161,13 @@ func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) 
 // isBehind is [flow.Config.IsBehind].
 func (s *server) isBehind(r *http.Request) bool {
 	return s.assembled.Load() && s.replicas.IsBehind(pushedRepo(r.URL.Path))
+}
+
+func (s *server) noteOverload() {
+	if s.assembled.Load() {
+		_, watchdog := s.replicas.Peers()
+		watchdog.NoteOverload()
+	}
 }
 
 // pushedRepo returns the name in the path of a push or an API commit, unchecked.

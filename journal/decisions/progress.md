@@ -9,7 +9,7 @@ Each earlier change of a timeout mended one case and harmed another, since a sen
 
 1. A call that has taken a second has its server time one write and one read. After 2 s it asks for how long the committer has not got on, and leaves only if that is over a second and over three such trials.
 2. A committer that was left, and whose own calls take three trials, is passed over for 30 s.
-3. Each late answer to a ping of a committer doubles the watchdog's patience. An answer to any commit begins the ping's time again.
+3. While a server is turning pushes away, each late answer to a ping doubles the watchdog's patience. An answer to any commit begins the ping's time again.
 4. A verdict, or a landing's answer, is awaited until the log has stood still for 12 s, and at most 45 s.
 5. A landing whose 30 s end with no answer can never apply, so it is refused. It was called unknown.
 
@@ -35,9 +35,10 @@ With only the committer's writes 1.5 s late, the others' median went from 3.9 s 
 | 4 servers, 5,000 a second by a library | 2,252 | 296, all in the first 2 s | 841 | 851 |
 | 6 servers, 6,000 a second, the committer at a low priority | 6,990 | 26 | 832 | 1,029 |
 
-No outcome was unknown in those four runs.
+No outcome was unknown in those four runs. They were made before the third rule was confined to overloads. After that, the first had 23 failovers and took 630 a second, on a busier machine.
 
 ## Wrong guesses
 
 - Doubling the patience only once a ping had exceeded it left 246 and 2,686 failovers in two runs. A starved server's delays are too uneven.
-- With the first and last rules alone, pushes of 200 KB on the slow store took 21 s at the median, and a few were still unknown. The trial showed why: a write of 2 s took 3 or 5, since the store's wrapper gave up each first attempt. With that mended they took 8 s.
+- Doubling it at all times [slowed the failover after brief pauses](../bugs/fixed/brief-pauses-slow-the-failover.md).
+- With these rules alone, pushes of 200 KB on the slow store took 21 s at the median, and a few were still unknown. The trial showed why: a write of 2 s took 3 or 5, since the store's wrapper gave up each first attempt. With that mended they took 8 s.

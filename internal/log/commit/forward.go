@@ -123,7 +123,6 @@ func (s *Service) forward(ctx context.Context, call string, r route, p parcel, k
 	ctx, leave := context.WithCancelCause(ctx)
 	defer leave(nil)
 	defer s.watchProgress(ctx, forwardTimeout+time.Duration(len(body))*time.Second/slowBytesPerSecond, r, leave)()
-	s.config.Watchdog.Rely(to)
 	watch := s.config.Watchdog.Watch
 	if s.watchesClosely() {
 		watch = s.config.Watchdog.WatchClosely

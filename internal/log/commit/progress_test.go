@@ -29,6 +29,7 @@ func TestCommitterThatIsShortOfProcessorsIsNotLeft(t *testing.T) {
 			a.fault = delayed(400 * time.Millisecond)
 			defer a.keepBusy()()
 			for i := range 60 {
+				b.config.Watchdog.NoteOverload()
 				b.suspected.Clear() // As a probe would.
 				ctx, cancel := context.WithTimeout(w.Context(), maxStall)
 				_, committer, _ := b.Submit(ctx, testRepo, newProposal(), Head{})
@@ -72,6 +73,27 @@ func TestOnlyTheFirstPushWaitsForACommitterWhoseLinkIsSlow(t *testing.T) {
 		time.Sleep(shunTime)
 		if b.nextCommitter(testRepo, nil) != a.self {
 			w.Error("the committer is never tried again")
+		}
+	})
+}
+
+func TestBriefPausesDoNotSlowTheFailoverFromALongOne(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		a, b := w.servers[0], w.servers[1]
+		for range 4 {
+			b.submit(newProposal())
+			time.Sleep(time.Second / 2)
+			b.pingTime.Store(int64(330 * time.Millisecond))
+			b.config.Watchdog.Alive(a.self)
+			time.Sleep(time.Second)
+			b.pingTime.Store(0)
+			b.suspected.Clear()
+		}
+		a.silent.Store(true)
+		begun := time.Now()
+		b.submit(newProposal())
+		if took := time.Since(begun); took >= time.Second {
+			w.Errorf("the push took %v", took)
 		}
 	})
 }

@@ -191,7 +191,6 @@ func (l *Lander) call(ctx context.Context, to cluster.Member, body []byte, lastM
 		_, err := l.serve(ctx, to, body)
 		return err
 	}
-	l.watchdog.Rely(to)
 	defer l.watchdog.Watch(to, cancel)()
 	_, err := l.peers.Call(ctx, to, landCall, body)
 	if err == nil {

@@ -60,7 +60,9 @@ type Config struct {
 	SinceOutage func() time.Duration
 	// IsBehind, unless nil, reports whether a push's repository has too long a backlog from earlier ones.
 	IsBehind func(*http.Request) bool
-	Metrics  prometheus.Registerer
+	// OnOverload, unless nil, is called for each push that is turned away.
+	OnOverload func()
+	Metrics    prometheus.Registerer
 }
 
 // A Controller shares one server among its clients. It is safe for concurrent use.

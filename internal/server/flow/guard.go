@@ -122,6 +122,9 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	t.logIsBehind = stage == StartsPush && t.c.config.IsBehind != nil && t.c.config.IsBehind(r)
 	if err := t.begin(stage, headerBytes); err != nil {
 		t.turnedAway()
+		if stage.isOfPush() && t.c.config.OnOverload != nil {
+			t.c.config.OnOverload()
+		}
 		w.Header().Set("Retry-After", "1")
 		// If it can be, the connection is kept. A new handshake would cost more than the request that was refused.
 		if r.ContentLength != 0 || t.ctx.Err() != nil {

@@ -23,6 +23,9 @@ const (
 	// A push that has had its listing is turned away only by hopelessWindows times what the window holds. A client may list
 	// early or not at all, and what is let in beyond that would not end before it gave up.
 	hopelessWindows = 2
+	// An outage may still last if it did within outageLag. After it, backlogSlack times the pushes that it left may be in progress.
+	outageLag    = time.Second
+	backlogSlack = 2
 )
 
 // A window bounds the requests of small pushes that are in progress, by the rate at which they end. So it holds whatever
@@ -43,6 +46,8 @@ type window struct {
 	overloadedUntil, lastPrompt time.Duration
 	// lastCalm is when few were last seen to be waiting for a processor.
 	lastCalm time.Duration
+	// backlog is the most that were in progress during a recent outage.
+	backlog int
 }
 
 // pushing is an account's part of the window.
@@ -124,17 +129,35 @@ func (a *account) isBelowShare(least int) bool {
 	return false
 }
 
+// joinsBacklogLocked measures what an outage leaves, and reports whether that explains all that is in progress.
+func (t *Ticket) joinsBacklogLocked(sinceOutage time.Duration) bool {
+	w, open := &t.c.window, t.c.root.pushing.requests
+	// An outage leaves the processors idle. A server that is short of them only hears late from its store.
+	if sinceOutage < outageLag && w.queued <= leastOpenPerPlace*t.c.queues[processors].places {
+		w.backlog = max(w.backlog, open+1)
+	} else if sinceOutage >= catchUpTime && open <= w.backlog/(2*backlogSlack) {
+		w.backlog = open
+	}
+	catchingUp := sinceOutage < catchUpTime || t.account.entrances[StartsPush].isCatchingUp()
+	return catchingUp && open < backlogSlack*w.backlog
+}
+
 // admitPush counts a push's request until it ends. What an outage has left is no overload, and has [Ticket.enter] alone.
 // A knock has no token, so nothing says whose share it is, and it is never turned away here.
 func (t *Ticket) admitPush(stage Stage) error {
-	if !stage.isOfPush() || t.c.wasLatelyOut() {
+	if !stage.isOfPush() {
 		return nil
+	}
+	sinceOutage := catchUpTime
+	if t.c.config.SinceOutage != nil {
+		sinceOutage = t.c.config.SinceOutage()
 	}
 	t.c.mu.Lock()
 	defer t.c.mu.Unlock()
+	explained := t.account != nil && t.joinsBacklogLocked(sinceOutage)
 	switch {
-	case t.account == nil, t.account.entrances[StartsPush].isCatchingUp():
-	case t.findsNoRoomLocked(stage) && !t.account.isBelowShare(leastOpenPerPlace*t.c.queues[processors].places):
+	case t.account == nil:
+	case !explained && t.findsNoRoomLocked(stage) && !t.account.isBelowShare(leastOpenPerPlace*t.c.queues[processors].places):
 		t.c.window.overloadedUntil = now() + overloadTime
 		t.c.cuts.WithLabelValues("time").Inc()
 		return cost.ErrBusy

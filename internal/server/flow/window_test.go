@@ -236,3 +236,15 @@ func TestPushThatAwaitsItsVerdictIsNotCutOffForALaterOnesMemory(t *testing.T) {
 		r.expectResult("the first, afterwards", first.ctx.Err(), nil)
 	})
 }
+
+func TestOutageThatLeftNoBacklogDoesNotOpenTheWindow(t *testing.T) {
+	onRig(t, func(r *rig) {
+		ended := now()
+		r.config.SinceOutage = func() time.Duration { return now() - ended }
+		during, _ := r.push("a", StartsPush)
+		end(during)
+		r.pass(2 * time.Second)
+		r.stall(func(int) string { return "a" })
+		r.expectPush("one more than the window holds", "a", StartsPush, cost.ErrBusy)
+	})
+}

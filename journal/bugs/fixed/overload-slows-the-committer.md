@@ -10,4 +10,4 @@
 - **Fix:** [A sender stays with a committer that shows progress, and a verdict is awaited while the log moves.](../../decisions/progress.md) A POST is refused once twice the window is in progress. A waiting push does not lose its memory to its own account.
 - **Test:** `TestCommitterThatIsShortOfProcessorsIsNotLeft` and `TestCommitterThatGetsOnIsWaitedForButNotForEver` in `commit`, `TestPeerThatAnswersCallsIsNotGivenUpForAPing` in `cluster`, `TestPushesThatNeverListAreBoundedToo` and `TestPushThatAwaitsItsVerdictIsNotCutOffForALaterOnesMemory` in `flow`.
   The first replaces an expected failure of that name, which forbade leaving at the very first late ping. Nothing tells that from a pause, so it now allows the first three pushes of 60 to leave.
-- **Cost:** A committer that is paused during an overload, or within 20 s of one, is left after up to 4 s. Refusals still take processor time, so an overloaded cluster finishes less than its peak.
+- **Cost:** A committer that is paused during an overload, or within 30 s of one, is left after up to 4 s. One that alone is starved is still left by peers that refuse nothing. Refusals still take processor time, so an overloaded cluster finishes less than its peak.
