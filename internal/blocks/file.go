@@ -372,7 +372,7 @@ func (f *File) reached(i int) {
 	// A step that came and was evicted unread was no scan's, or was too long for the cache.
 	if count := int(f.marks[i].Swap(0)); count < 0 || (count > 0 && f.local.Has(i)) {
 		count = max(count, -count)
-		f.readAhead(i+count, min(2*count, int(maxAheadBytes/f.blockBytes)))
+		f.readAhead(i+count, min(2*count, int(f.store.aheadBytes()/f.blockBytes)))
 	}
 }
 

@@ -136,6 +136,12 @@ func (s *Store) spawn(work func()) (begun bool) {
 	return !s.stopped
 }
 
+// aheadBytes bounds a scan's step, so that on a small cache several scans do not evict what they have yet to read.
+func (s *Store) aheadBytes() int64 {
+	const cacheShare = 16
+	return min(max(s.config.Cache.LentRoom()/cacheShare/stripeBytes, 1)*stripeBytes, maxAheadBytes)
+}
+
 // Tick must be called once a second.
 func (s *Store) Tick() {
 	s.recent.expire()

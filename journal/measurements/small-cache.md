@@ -89,3 +89,11 @@ These are of `readingsOfGC` in `maintain`'s tests, after that fix: one process, 
 | 4,000 | 21.5 | 7 MiB | 854 to 1,479 | 40 to 69 |
 
 The rows of 1,000 and 4,000 files are of three or four runs, and the others of one. The step up after 2,000 files was not traced.
+
+## Beyond the loan
+
+A build for this purpose had packs, loans and windows of a 64th of their size, and blocks of a 16th, and noted the step for which each block was read.
+Its history had 24,000 commits of 2,000 files, 93,000 refs and 479 MB: a 64th of the customer's bytes, with three times that share of commits.
+The server was cold, with `--cache-limit 32MiB` and `GOMAXPROCS=16`. Sixty refs were deleted first, so that `gc` had garbage to drop. Each figure is one run.
+
+On 61fd4104, `gc` read 6,548 MB, most of it for the graph and for marking. That led to [several fixes](../bugs/fixed/upkeep-reads-out-of-order.md).

@@ -19,6 +19,8 @@ const (
 	YoungBytes = 1 << 30
 	// sieveWidth is how many filters are tested together.
 	sieveWidth = 64
+	// Fewer lookups than minSortedLookups are not worth opening every pack for.
+	minSortedLookups = 256
 )
 
 // A shelf is the packs of a Set that are in no group, oldest first.
@@ -60,6 +62,30 @@ func (h *shelf) each(filters []filter, id *git.ID, try func(member) bool) {
 				return
 			}
 		}
+	}
+}
+
+// SortByPack puts items in the order of the packs that seem to hold their ids. Lookups in that
+// order read each index once, even if the cache cannot take them all. It reads only the packs' tails.
+func SortByPack[T any](s *Set, items []T, idOf func(T) git.ID) {
+	h := s.finder.shelf
+	if len(h.members) < 2 || len(items) < minSortedLookups {
+		return
+	}
+	_ = openAll(s.context(), h.members) // Whoever needs a pack will meet its error.
+	filters, _ := h.filters()
+	byPlace := make([][]T, s.finder.count+1)
+	for _, item := range items {
+		id, place := idOf(item), s.finder.count
+		h.each(filters, &id, func(m member) bool {
+			place = m.place
+			return false
+		})
+		byPlace[place] = append(byPlace[place], item)
+	}
+	sorted := items[:0]
+	for _, some := range byPlace {
+		sorted = append(sorted, some...)
 	}
 }
 

@@ -75,3 +75,6 @@ func (s *Set) PreferringFiles(files []*File) *Set {
 	next.finder.trunk = files
 	return &next
 }
+
+// PreferredFiles returns those of [Set.PreferringFiles].
+func (s *Set) PreferredFiles() []*File { return s.finder.trunk }

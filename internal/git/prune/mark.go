@@ -16,6 +16,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -49,6 +50,8 @@ type Runner func(ctx context.Context, n int, work func(ctx context.Context, i in
 type Marker struct {
 	// InParallel is for walks, which mostly wait for blocks, and ScanInParallel for scans, which read ahead. By default they work in turn.
 	InParallel, ScanInParallel Runner
+	// WithBases, unless nil, returns a source that is quicker for the trees of some of the packs, until done is called.
+	WithBases func(ctx context.Context, source *pack.Set, packs []*pack.File) (_ *pack.Set, done func())
 
 	before, source *pack.Set
 	run            []*pack.File
@@ -57,8 +60,9 @@ type Marker struct {
 	numbers map[*pack.File]uint32
 	// marks has those of each pack, and largeBlobs some of them again.
 	marks, largeBlobs []rowMarks
-	// unread has, for each pack, the marked objects whose links are yet to be followed.
+	// unread has, for each pack, the marked commits and tags whose links are yet to be followed. UnreadTrees has the other such objects.
 	unread      [][]place
+	unreadTrees []place
 	windowBytes int64
 	minPart     int
 	// keepsBases makes a delta need its base.
@@ -108,9 +112,9 @@ type walker struct {
 	// These are the Marker's, but give up the walker's processor while they wait.
 	source, inRun *pack.Set
 	// It follows the commits and tags of the packs from window on. The others are put off, to be read in the order in which they are stored.
-	window          int
-	commits, others []place
-	marked          *atomic.Int64
+	window                       int
+	commits, olderCommits, trees []place
+	marked                       *atomic.Int64
 }
 
 // NewMarker returns a Marker for run, which follows the packs before. Source
@@ -130,6 +134,9 @@ func NewMarker(before *pack.Set, run []*pack.File, source *pack.Set) *Marker {
 	m.marks, m.largeBlobs = newMarks(run), newMarks(run)
 	return m
 }
+
+// KeepWithin says that only so many bytes of the packs can be read to and fro without fetching them again.
+func (m *Marker) KeepWithin(roomBytes int64) { m.windowBytes = min(m.windowBytes, roomBytes) }
 
 func inTurn(ctx context.Context, n int, work func(context.Context, int) error) (err error) {
 	for i := 0; i < n && err == nil; i++ {
@@ -155,16 +162,20 @@ func (m *Marker) Reach(ctx context.Context, roots iter.Seq2[git.ID, error]) erro
 		done.Add(1)
 		return w.need(batch[i])
 	})
+	lookUp := func() error {
+		pack.SortByPack(m.inRun.For(ctx, nil), batch, func(id git.ID) git.ID { return id })
+		return m.step(ctx, len(m.unread), len(batch), need)
+	}
 	for id, err := range cost.Each(ctx, roots) {
 		if batch = append(batch, id); err == nil && len(batch) == rootsAtOnce {
-			err = m.step(ctx, len(m.unread), len(batch), need)
+			err = lookUp()
 			batch = batch[:0]
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if err := m.step(ctx, len(m.unread), len(batch), need); err != nil {
+	if err := lookUp(); err != nil {
 		return err
 	}
 	return m.finish(ctx)
@@ -192,28 +203,66 @@ func oneByOne(work func(*walker, int) error) task {
 	}
 }
 
-// finish follows the links that have been put off.
-//
-// No object names one of a later pack. So it takes a window of packs at a time, newest first, and
-// never returns to one. Within a window it goes a level of trees at a time.
+// finish follows the links that have been put off. No tree leads to a commit.
 func (m *Marker) finish(ctx context.Context) error {
-	for window := len(m.unread); ; {
-		next := slices.Concat(m.unread[window:]...)
-		if len(next) == 0 {
-			if window == 0 {
-				return nil
-			}
-			for bytes := int64(0); window > 0 && bytes < m.windowBytes; window-- {
-				bytes += m.run[window-1].Size()
-			}
-			continue
+	if err := m.finishCommits(ctx); err != nil {
+		return err
+	}
+	return m.finishTrees(ctx)
+}
+
+// finishCommits takes a window of packs at a time, newest first. No object names one of a later pack, so it never returns to one.
+func (m *Marker) finishCommits(ctx context.Context) error {
+	for window := len(m.unread); window > 0; {
+		for bytes := int64(0); window > 0 && bytes < m.windowBytes; window-- {
+			bytes += m.run[window-1].Size()
 		}
+		next := inStoredOrder(slices.Concat(m.unread[window:]...))
 		clear(m.unread[window:])
-		slices.SortFunc(next, func(a, b place) int { return cmp.Or(cmp.Compare(a.file, b.file), cmp.Compare(a.row, b.row)) })
-		if err := m.step(ctx, window, len(next), oneByOne(func(w *walker, i int) error { return w.visit(next[i]) })); err != nil {
+		if err := m.step(ctx, window, len(next), visiting(next)); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// finishTrees takes a window at a time too, but oldest first. What a tree shares with older ones is then marked already, and its
+// base is among what was just read. So it seldom leads out of the window. Within one it goes a level at a time.
+func (m *Marker) finishTrees(ctx context.Context) (err error) {
+	for roots := inStoredOrder(m.unreadTrees); len(roots) > 0 && err == nil; {
+		first, end := roots[0].file, roots[0].file+1
+		for bytes := m.run[first].Size(); int(end) < len(m.run) && bytes+m.run[end].Size() <= m.windowBytes; end++ {
+			bytes += m.run[end].Size()
+		}
+		count := sort.Search(len(roots), func(i int) bool { return roots[i].file >= end })
+		err = m.finishWindow(ctx, m.run[first:end], roots[:count])
+		roots = roots[count:]
+	}
+	return err
+}
+
+func (m *Marker) finishWindow(ctx context.Context, packs []*pack.File, roots []place) (err error) {
+	if m.WithBases != nil && len(roots) >= minPart {
+		whole := m.source
+		source, done := m.WithBases(ctx, whole, packs)
+		m.source = source
+		defer done()
+		defer func() { m.source = whole }()
+	}
+	for level := roots; len(level) > 0 && err == nil; level = inStoredOrder(m.unreadTrees) {
+		m.unreadTrees = nil
+		err = m.step(ctx, 0, len(level), visiting(level))
+	}
+	return err
+}
+
+func inStoredOrder(places []place) []place {
+	slices.SortFunc(places, func(a, b place) int { return cmp.Or(cmp.Compare(a.file, b.file), cmp.Compare(a.row, b.row)) })
+	return places
+}
+
+func visiting(places []place) task {
+	return oneByOne(func(w *walker, i int) error { return w.visit(places[i]) })
 }
 
 // step does a task for the numbers below n, side by side, and notes what the walkers have put off.
@@ -222,16 +271,17 @@ func (m *Marker) step(ctx context.Context, window, n int, do task) error {
 }
 
 func (m *Marker) stepInParts(ctx context.Context, run Runner, window, n, parts int, do task) error {
-	putOff := make([][]place, parts)
+	putOff, trees := make([][]place, parts), make([][]place, parts)
 	marked := cost.Tally(ctx, "objects marked", 0)
 	err := run(ctx, parts, func(ctx context.Context, part int) error {
 		w := walker{Marker: m, source: m.source.For(ctx, nil).Metered(nil), inRun: m.inRun.For(ctx, nil), window: window}
 		w.marked = marked
 		err := do(ctx, &w, part*n/parts, (part+1)*n/parts)
-		putOff[part] = w.others
+		putOff[part], trees[part] = w.olderCommits, w.trees
 		return err
 	})
-	for _, places := range putOff {
+	for part, places := range putOff {
+		m.unreadTrees = append(m.unreadTrees, trees[part]...)
 		for _, at := range places {
 			m.unread[at.file] = append(m.unread[at.file], at)
 		}
@@ -342,8 +392,10 @@ func (w *walker) need(id git.ID) error {
 		w.largeBlobs[at.file].add(o)
 	case (o.Type == git.TypeCommit || o.Type == git.TypeTag) && int(at.file) >= w.window:
 		w.commits = append(w.commits, at)
+	case o.Type == git.TypeCommit || o.Type == git.TypeTag:
+		w.olderCommits = append(w.olderCommits, at)
 	case o.Type != git.TypeBlob || w.keepsBases:
-		w.others = append(w.others, at)
+		w.trees = append(w.trees, at)
 	}
 	return nil
 }
@@ -426,36 +478,6 @@ func (w *walker) follow(o pack.Object, baseTree git.ID) error {
 func (w *walker) needLinks(o pack.Object, shared, body []byte) error {
 	if err := Links(o.Type, shared, body, w.need); err != nil {
 		return fmt.Errorf("%v %v: %w", o.Type, o.ID, err)
-	}
-	return nil
-}
-
-// Links calls fn for each object that a body names, submodules aside. For a
-// tree, it leaves out the entries that are also in the tree shared.
-func Links(t git.Type, shared, body []byte, fn func(git.ID) error) error {
-	switch t {
-	case git.TypeTree:
-		return git.ChangedEntries(shared, body, func(e git.TreeEntry) error {
-			if e.Mode.Type() == git.TypeCommit {
-				return nil
-			}
-			return fn(e.ID)
-		})
-	case git.TypeTag:
-		tag, err := git.ParseTag(body)
-		if err != nil {
-			return err
-		}
-		return fn(tag.Object)
-	case git.TypeCommit:
-		commit, err := git.ParseCommit(body)
-		if err == nil {
-			err = fn(commit.Tree)
-		}
-		for i := 0; err == nil && i < len(commit.Parents); i++ {
-			err = fn(commit.Parents[i])
-		}
-		return err
 	}
 	return nil
 }

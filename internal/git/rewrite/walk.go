@@ -81,28 +81,6 @@ func (p *plan) commit(id git.ID) (git.Commit, error) {
 	return commit, nil
 }
 
-// findTip returns the newest commit of the job that is a first parent on the default branch.
-func (p *plan) findTip() (number, error) {
-	for id := p.Tip; !id.IsZero(); {
-		o, stored, err := p.Source.Find(id)
-		if !stored || o.Type != git.TypeCommit {
-			return 0, err
-		}
-		if n := p.find(id); n != 0 {
-			return n, nil
-		}
-		if _, earlier, err := p.Before.Find(id); earlier || err != nil {
-			return 0, err
-		}
-		commit, err := p.commit(id)
-		if err != nil || len(commit.Parents) == 0 {
-			return 0, err
-		}
-		id = commit.Parents[0]
-	}
-	return 0, nil
-}
-
 // mark gives a class to a commit and its ancestors, or to a tree and all that is under it.
 func (p *plan) mark(root number, c class) error {
 	var todo []number

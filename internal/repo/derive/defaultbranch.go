@@ -176,7 +176,7 @@ func (r deriver) updatePathFilters(ctx context.Context) error {
 			keep = min(keep, i)
 		}
 	}
-	defer r.LendForWalk(snap)()
+	defer r.lend()()
 	objects = forScan(objects)
 	commits, err := files[:keep].Lacking(ctx, objects, tip.ID, maxFilteredCommits)
 	if err != nil || len(commits) < patience(leastLacking, r.quiet) {
@@ -200,11 +200,11 @@ func (r deriver) updatePathFilters(ctx context.Context) error {
 	})
 }
 
-func checkSnapshotPack(ctx context.Context, snap *replica.Snapshot, d wal.Derived, data []byte) error {
+func checkSnapshotPack(ctx context.Context, _ *jobs.Job, snap *replica.Snapshot, d wal.Derived, data []byte) error {
 	return checkAgainst(snap.Objects(ctx), d, func(objects *pack.Set) error { return packer.CheckSnapshot(ctx, objects, noteOf(d).Root, data) })
 }
 
-func checkPathFilters(ctx context.Context, snap *replica.Snapshot, d wal.Derived, data []byte) error {
+func checkPathFilters(ctx context.Context, _ *jobs.Job, snap *replica.Snapshot, d wal.Derived, data []byte) error {
 	return checkAgainst(snap.Objects(ctx), d, func(objects *pack.Set) error { return paths.Check(ctx, objects, data) })
 }
 

@@ -27,6 +27,28 @@ type deriver struct {
 	lasting func(*wal.State) []*wal.Pack
 	// earlier, unless nil, is from before a merge, and has the layers which that dropped.
 	earlier *replica.Snapshot
+	// loan, unless nil, outlasts the step.
+	loan *loan
+}
+
+// A loan of disk lasts through the steps of one update. Its end would evict the bases that the next layer needs too.
+type loan struct{ end func() }
+
+func (l *loan) close() {
+	if l.end != nil {
+		l.end()
+	}
+}
+
+// lend is [jobs.Job.LendForWalk] for a step of an update.
+func (r deriver) lend() (end func()) {
+	if r.loan == nil {
+		return r.LendForWalk(r.snap)
+	}
+	if r.loan.end == nil {
+		r.loan.end = r.LendForWalk(r.snap)
+	}
+	return func() {}
 }
 
 // A derivation makes and checks one kind of file.
@@ -36,7 +58,7 @@ type derivation struct {
 	// every round and every collection, so it must be quick to decide. It is nil for a kind that has a job of its own.
 	update func(deriver, context.Context) error
 	// check returns an [ErrDamaged] unless a file says what the stored objects do.
-	check func(ctx context.Context, snap *replica.Snapshot, d wal.Derived, data []byte) error
+	check func(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Derived, data []byte) error
 }
 
 // errMore is returned by an update that has published a file, and may have another to make.
@@ -63,6 +85,8 @@ func Graph(ctx context.Context, j *jobs.Job, lasting func(*wal.State) []*wal.Pac
 
 func update(ctx context.Context, j *jobs.Job, due []derivation, quiet bool, lasting func(*wal.State) []*wal.Pack) (err error) {
 	var packs int
+	shared := new(loan)
+	defer shared.close()
 	for made := 0; len(due) > 0 && made <= packs; made++ {
 		var again []derivation
 		err = errors.Join(err, j.Step(ctx, jobs.TaskDerive, func(ctx context.Context, snap *replica.Snapshot) (err error) {
@@ -77,7 +101,7 @@ func update(ctx context.Context, j *jobs.Job, due []derivation, quiet bool, last
 				if d.update == nil {
 					continue
 				}
-				if outcome := d.update(deriver{Job: j, snap: snap, quiet: quiet, lasting: lasting}, ctx); errors.Is(outcome, errMore) {
+				if outcome := d.update(deriver{Job: j, snap: snap, quiet: quiet, lasting: lasting, loan: shared}, ctx); errors.Is(outcome, errMore) {
 					again = append(again, d)
 				} else {
 					err = errors.Join(err, outcome)
@@ -235,7 +259,7 @@ func IsRight(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Der
 			return err
 		}
 	}
-	return derivations[i].check(ctx, snap, d, file.Bytes)
+	return derivations[i].check(ctx, j, snap, d, file.Bytes)
 }
 
 // checkInScratch is for a file that the cache cannot take. Its making needed as much scratch space.
@@ -246,6 +270,6 @@ func (k derivation) checkInScratch(ctx context.Context, j *jobs.Job, snap *repli
 	if err != nil {
 		return err
 	}
-	err = k.check(ctx, snap, d, content.Bytes())
+	err = k.check(ctx, j, snap, d, content.Bytes())
 	return cmp.Or(content.Check(), err) // The disk's damage is no fault of the file.
 }

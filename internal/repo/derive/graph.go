@@ -115,7 +115,7 @@ func (r deriver) isYoung(layer wal.Derived) bool {
 }
 
 func (r deriver) makeLayers(ctx context.Context, files []*pack.File, layers []wal.Derived) error {
-	defer r.LendForWalk(r.snap)()
+	defer r.lend()()
 	var known history.Layers
 	if r.earlier != nil {
 		known = r.earlier.LayersForUpkeep(ctx)
@@ -139,16 +139,26 @@ func (r deriver) makeLayers(ctx context.Context, files []*pack.File, layers []wa
 	space := r.NewSpace()
 	defer space.Close()
 	contents := make([]*scratch.Spool, len(layers))
-	err = r.InParallel(ctx, len(layers), func(ctx context.Context, i int) (err error) {
+	var sizes []int64
+	for _, d := range layers {
+		sizes = append(sizes, jobs.WalkedBytes(r.snap.Packs[d.From:d.Packs]...))
+	}
+	err = r.InParallelWithin(ctx, r.BytesAtOnce(1), sizes, func(ctx context.Context, i int) (err error) {
 		contents[i] = space.Spool()
 		var earlier *history.Graph
 		if r.earlier != nil {
 			earlier = history.NewGraph(ctx, r.earlier.Objects(ctx), r.earlier.LayersForUpkeep(ctx))
 		}
-		if d := layers[i]; d.IsPartial() {
-			err = packer.WritePartialLayer(ctx, contents[i], scanOf(files[:d.Packs]), d.From, earlier, slices.Concat(commits[d.From:d.Packs]...))
+		d := layers[i]
+		source, bases := scanOf(files[:d.Packs]), r.NewSpace()
+		defer bases.Close()
+		if earlier == nil {
+			source = r.WithBases(ctx, bases, source, files[d.From:d.Packs], git.TypeTree)
+		}
+		if d.IsPartial() {
+			err = packer.WritePartialLayer(ctx, contents[i], source, d.From, earlier, slices.Concat(commits[d.From:d.Packs]...))
 		} else {
-			err = packer.RewriteLayer(ctx, contents[i], scanOf(files[:d.Packs]), d.From, earlier)
+			err = packer.RewriteLayer(ctx, contents[i], source, d.From, earlier)
 		}
 		if err == nil {
 			_, err = contents[i].Finish()
@@ -208,18 +218,21 @@ func IsTooSmall(ctx context.Context, j *jobs.Job) (small bool, err error) {
 func scanOf(files []*pack.File) *pack.Set { return forScan(pack.NewSet(nil, files...)) }
 
 // checkLayer makes a whole layer again. If that differs, the stored one may still be right.
-func checkLayer(ctx context.Context, snap *replica.Snapshot, d wal.Derived, data []byte) error {
+func checkLayer(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Derived, data []byte) error {
 	files, err := snap.Files(ctx, snap.Packs[:d.Packs])
 	if err != nil {
 		return err
 	}
+	bases := j.NewSpace()
+	defer bases.Close()
+	source := j.WithBases(ctx, bases, scanOf(files), files[d.From:], git.TypeTree)
 	if !d.IsPartial() {
 		var again bytes.Buffer
-		if err := packer.WriteLayer(ctx, &again, scanOf(files), d.From); err != nil || bytes.Equal(again.Bytes(), data) {
+		if err := packer.WriteLayer(ctx, &again, source, d.From); err != nil || bytes.Equal(again.Bytes(), data) {
 			return err
 		}
 	}
-	right, err := packer.CheckLayer(ctx, scanOf(files), d.From, d.IsPartial(), data)
+	right, err := packer.CheckLayer(ctx, source, d.From, d.IsPartial(), data)
 	if err == nil && !right {
 		return fmt.Errorf("%w: it does not match the stored commits", jobs.ErrDamaged)
 	}

@@ -180,7 +180,7 @@ func noteTail(note *wal.TrunkNote, content *scratch.Spool) error {
 }
 
 // checkTrunk checks one file, given those before it. It passes if one of those is bad, since a trunk is used only whole.
-func checkTrunk(ctx context.Context, snap *replica.Snapshot, d wal.Derived, _ []byte) error {
+func checkTrunk(ctx context.Context, _ *jobs.Job, snap *replica.Snapshot, d wal.Derived, _ []byte) error {
 	all, tip := snap.TrunkFiles()
 	n := slices.IndexFunc(all, func(other wal.Derived) bool { return other.Link.Key == d.Link.Key })
 	objects := withoutTrunk(ctx, snap)

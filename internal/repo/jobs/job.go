@@ -271,16 +271,6 @@ func (j *Job) NewSpace() *scratch.Space {
 	return scratch.NewSpace(j.Replica.TempDir(), maxScratchBytes)
 }
 
-// LendForWalk makes room for the blocks of a step that reads trees from all over a snapshot, until end is called.
-// Such a step works on a few packs at a time, so the room does not grow with the repository. It goes
-// to and fro in a whole pack, which can have a gigabyte, and in the one before, which has that pack's bases.
-func (j *Job) LendForWalk(snap *replica.Snapshot) (end func()) { return j.LendAmong(snap.Bytes()) }
-
-// LendAmong is LendForWalk for packs of so many bytes in all.
-func (j *Job) LendAmong(storedBytes int64) (end func()) {
-	return j.Replica.LendDisk(min(storedBytes, cmp.Or(j.LoanBytes, maxLoanBytes)))
-}
-
 // Upload stores a file in the bucket, and in the cache.
 func (j *Job) Upload(ctx context.Context, key string, content *scratch.Spool) (bucket.Link, error) {
 	link, err := wal.LinkOf(key, content, content.Len())

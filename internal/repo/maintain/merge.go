@@ -128,7 +128,7 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 			if slices.Contains(taken, true) {
 				outcome = othersAtWork
 			} else if quiet && !snap.Collecting() {
-				all := planQuietMerges(snap.State, packs, !tip.ID.IsZero())
+				all := planQuietMerges(snap.State, packs, !tip.ID.IsZero(), m.quietMergeBytes())
 				return all[:min(1, len(all))]
 			}
 			for start, end := range freeRuns(packs, taken, func(p *wal.Pack) bool { return !p.Condemned }) {
@@ -179,14 +179,20 @@ func (m merger) mergeAll(ctx context.Context) error {
 			if err := m.reserve(ctx, snap.State, began); err != nil {
 				return err
 			}
-			merges := planQuietMerges(snap.State, packsThrough(snap.State, began), !tip.ID.IsZero())
+			merges := planQuietMerges(snap.State, packsThrough(snap.State, began), !tip.ID.IsZero(), m.quietMergeBytes())
 			merges = merges[:min(len(merges), maxMergesAtOnce)]
 			more = len(merges) > 0
 			// After a large import they take many minutes, and without a snapshot pack a cold clone reads its files one by one.
 			if more && sum(sizes(merges[0].inputs)) >= largePackBytes {
 				_ = derive.SnapshotPack(ctx, m.Job, true) // It is tried again afterwards.
 			}
-			return m.InParallel(ctx, len(merges), func(ctx context.Context, i int) error { return m.merge(ctx, snap, merges[i]) })
+			var walked []int64
+			for _, r := range merges {
+				walked = append(walked, jobs.WalkedBytes(r.inputs...))
+			}
+			return m.InParallelWithin(ctx, m.BytesAtOnce(len(merges)), walked, func(ctx context.Context, i int) error {
+				return m.merge(ctx, snap, merges[i])
+			})
 		})
 		if err != nil {
 			return err
@@ -197,11 +203,11 @@ func (m merger) mergeAll(ctx context.Context) error {
 
 // planQuietMerges returns the next merges of the first packs of a quiet repository, which can go side by side.
 // An import brings the default branch with the last slice of its history. Until then no version is the newest.
-func planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool) []*repack {
-	if reversals := planReversals(s, packs); hasDefaultBranch && len(reversals) > 0 {
+func planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool, limitBytes int64) []*repack {
+	if reversals := planReversals(s, packs, limitBytes); hasDefaultBranch && len(reversals) > 0 {
 		return reversals
 	}
-	if r := planMerge(packs, maxPackBytes); r != nil {
+	if r := planMerge(packs, limitBytes); r != nil {
 		return []*repack{r}
 	}
 	var searches []*repack
@@ -227,7 +233,7 @@ func reverses(before, run []*wal.Pack) bool {
 
 // planReversals cuts the packs into runs that each fit in one, and returns a merge of each in
 // which enough has not been reversed. A fork's copy of a pack that it borrows would cost more than it saves.
-func planReversals(s *wal.State, packs []*wal.Pack) (merges []*repack) {
+func planReversals(s *wal.State, packs []*wal.Pack, limitBytes int64) (merges []*repack) {
 	isDone := func(p *wal.Pack) bool {
 		return borrowed(s, p) || isShortLived(s, p) || (p.Reversed && !p.LargeBlobs && p.Link.Size > fullPackBytes)
 	}
@@ -239,7 +245,7 @@ func planReversals(s *wal.State, packs []*wal.Pack) (merges []*repack) {
 			if p.LargeBlobs {
 				continue
 			}
-			if total > 0 && total+p.Link.Size > maxPackBytes {
+			if total > 0 && total+p.Link.Size > limitBytes {
 				break
 			}
 			total += p.Link.Size
@@ -252,6 +258,11 @@ func planReversals(s *wal.State, packs []*wal.Pack) (merges []*repack) {
 		}
 	}
 	return merges
+}
+
+// quietMergeBytes caps the other merges. It is less than maxPackBytes only on a disk that has no room to walk so large a pack.
+func (m merger) quietMergeBytes() int64 {
+	return min(max(m.BytesAtOnce(1), 2*m.largeBytes()), maxPackBytes)
 }
 
 // busyMergeBytes caps a merge that runs beside requests. Its scratch files, of about three times its size, take the room of their blocks.

@@ -82,7 +82,7 @@ func TestQuietRepositoryIsReversedOnlyWhereEnoughHasChanged(t *testing.T) {
 			s.Packs = append(s.Packs, &wal.Pack{Link: link, Repacked: true, Reversed: mib < 0})
 		}
 		var got []int64
-		if merges := planReversals(s, s.Packs); merges != nil {
+		if merges := planReversals(s, s.Packs, maxPackBytes); merges != nil {
 			for _, size := range sizes(merges[0].inputs) {
 				got = append(got, size>>20)
 			}

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/derive"
@@ -59,6 +60,7 @@ type primary struct {
 	mergeFailed bool
 	// graphed needs no lock. It is done before the first quiet merge, and not between them, which would cost the square of their number.
 	graphed sync.Once
+	line    *rewrite.Line
 }
 
 type queuedKey struct {
@@ -110,7 +112,7 @@ func (s *Service) begin(from cluster.Member, o order) (fold *queuedJob, err erro
 		return nil, s.ctx.Err()
 	}
 	if p == nil {
-		p = &primary{Service: s, repo: o.Repo, queued: map[queuedKey]*queuedJob{}, folding: map[*queuedJob]time.Time{}}
+		p = &primary{Service: s, repo: o.Repo, queued: map[queuedKey]*queuedJob{}, folding: map[*queuedJob]time.Time{}, line: rewrite.NewLine()}
 		p.ctx, p.stop = context.WithCancel(s.ctx)
 		s.primaries[o.Repo] = p
 		s.work.Go(p.watch)
@@ -268,6 +270,9 @@ func (p *primary) merge(ctx context.Context, r routine) error {
 	}
 	var outcome mergeOutcome
 	var err error
+	if quiet { // While pushes come, no merge may wait for another's long walk.
+		r.line = p.line
+	}
 	if !failed {
 		outcome, err = merger(r).mergeNext(ctx, quiet, p.startMerge)
 	}

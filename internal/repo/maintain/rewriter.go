@@ -149,6 +149,9 @@ func (w *rewriter) merge() (err error) {
 	w.Progressf("Merging %d packs of %d objects", len(w.replaced), jobs.CountObjects(w.replaced))
 	w.later = firstFiles(w.later, w.stagedPackBytes)
 	if !w.copies {
+		if !w.isFold {
+			w.source = w.WithBases(w.ctx, w.space, w.source, w.replaced, 0)
+		}
 		source := w.source
 		if !w.config.OwnMachine {
 			w.source = source.For(cost.With(w.ctx, w.budget), nil)
@@ -218,6 +221,7 @@ func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
 	w.reverse = w.reverse && !tip.ID.IsZero()
 	job := w.jobFor(forms, count)
 	job.Tip, job.Reverse = tip.ID, w.reverse
+	job.Line = w.line
 	all, err := w.produce(func(out io.Writer, work *scratch.Space) error { return job.Write(w.ctx, out, work) })
 	if err != nil {
 		return err

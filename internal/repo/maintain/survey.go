@@ -59,6 +59,11 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, en
 
 func (c collector) newMarker(before *pack.Set, run []*pack.File, source *pack.Set) *prune.Marker {
 	m := prune.NewMarker(before, run, source)
+	m.KeepWithin(c.BytesAtOnce(1))
+	m.WithBases = func(ctx context.Context, source *pack.Set, packs []*pack.File) (*pack.Set, func()) {
+		space := c.NewSpace()
+		return c.WithBases(ctx, space, source, packs, git.TypeTree), space.Close
+	}
 	m.InParallel = c.WaitInParallel
 	m.ScanInParallel = c.InParallel
 	return m

@@ -254,6 +254,7 @@ func (c *storedCheck) add(ctx context.Context, name string, id git.ID) error {
 }
 
 func (c *storedCheck) flush(ctx context.Context) error {
+	pack.SortByPack(c.objects.For(ctx, nil), c.batch, func(ref git.Ref) git.ID { return ref.ID })
 	parts := slices.Collect(slices.Chunk(c.batch, valuesPerPart))
 	c.batch = c.batch[:0]
 	return c.InParallel(ctx, len(parts), func(ctx context.Context, i int) error {
@@ -277,17 +278,21 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 	v.Progressf("Checking the %d objects of %d packs", jobs.CountObjects(files), len(packs))
 	// Prefixes has the packs before each, and last all of them.
 	prefixes := []*pack.Set{v.NewSource(nil)}
+	var sizes []int64
 	for i, f := range files {
+		half := jobs.WalkedBytes(packs[i]) / 2
+		sizes = append(sizes, half, half)
 		prefixes = append(prefixes, prefixes[i].With(f))
 		v.found.Objects += f.Len()
 		v.noteEmptyDeltas(packs[i], f)
 	}
-	return v.InParallel(ctx, 2*len(files), func(ctx context.Context, n int) (err error) {
-		i := n / 2
+	return v.InParallelWithin(ctx, v.BytesAtOnce(1), sizes, func(ctx context.Context, n int) (err error) {
+		i, bases := n/2, v.NewSpace()
+		defer bases.Close()
 		if n%2 == 0 {
-			err = prefixes[i].Verify(ctx, prefixes[i], files[i], nil)
+			err = v.WithBases(ctx, bases, prefixes[i+1], files[i:i+1], 0).Verify(ctx, prefixes[i], files[i], nil)
 		} else {
-			err = verifyClosed(ctx, prefixes[i+1], files[i])
+			err = verifyClosed(ctx, v.WithBases(ctx, bases, prefixes[i+1], files[i:i+1], git.TypeTree), files[i])
 		}
 		if errors.Is(err, pack.ErrUnsound) || (errors.Is(err, pack.ErrMissing) && !errors.Is(err, pack.ErrCollected)) {
 			err = fmt.Errorf("%w: %w", jobs.ErrDamaged, err)
@@ -364,11 +369,13 @@ func verifyNamed(prefix *pack.Set, scanner *pack.Scanner, o pack.Object) error {
 
 // verifyDerived checks every derived file that the log still names afterwards.
 func (v *verifier) verifyDerived(ctx context.Context) error {
+	var sizes []int64
 	for _, d := range v.snap.Derived {
+		sizes = append(sizes, jobs.WalkedBytes(v.snap.Packs[d.From:cmp.Or(d.Packs, len(v.snap.Packs))]...))
 		v.found.Files++
 		v.found.Bytes += d.Link.Size
 	}
-	return v.InParallel(ctx, len(v.snap.Derived), func(ctx context.Context, i int) error {
+	return v.InParallelWithin(ctx, v.BytesAtOnce(1), sizes, func(ctx context.Context, i int) error {
 		d := v.snap.Derived[i]
 		v.Progressf("Checking %s", d.Link.Key)
 		err := derive.IsRight(ctx, v.Job, v.snap, d)

@@ -1,13 +1,12 @@
-# On a small cache, gc may read a large repository many times over
+# On a small cache and a nearly full disk, gc may read a large repository many times over
 
-2027-01-09. **Open.** Class: broken promise.
+2027-01-09. **Partly fixed.** Class: broken promise.
 
 - **Found by:** [Measurements at 1.5 and 6.2 GB](../../measurements/small-cache.md), on a cold server with a cache of a fifteenth, and an independent check of them.
 - **Showed:** On build 55783604, `gc` read 628 MB of the smaller. It had read 7,284 MB of the larger when it was stopped for want of disk.
-- **Cause:** Some steps [had no loan of disk](../fixed/steps-of-upkeep-without-a-loan.md), which is fixed. One of those had read 2,960 MB of that.
-  But a loan is at most 2 GiB, and all together at most a quarter of the disk's free space. A step that goes to and fro in more than that reads the same blocks again.
-- **Shown:** Where the loan takes the whole repository, `gc` read it under five times over, in tests of 5 to 86 MB. With a loan of a third of 21 MB, it read it 40 to 69 times over.
-- **Unproven:** That reading is in proportion beyond 2 GiB. Neither large size was run after the fix.
-  The graph, the first merge and marking took about 3,584 MB at 6.2 GB, which is already 5.7 times the smaller's whole `gc`. The graph and marking had loans then, so the fix may leave most of that.
-- **Left:** To run both sizes again, counting by step, and to have each step that is out of proportion read in the order of storage.
-- **Test:** `TestGCReadsInProportionToARepositoryThatOutgrowsItsLoan` in `maintain` is expected to fail. It shrinks the loan but not the bound on a merge, so it stands for a disk with little free space. It does not predict the figure at 6 GB.
+- **Cause:** A loan of disk is at most 2 GiB, and all together at most a quarter of the disk's free space. A step that goes to and fro in more than that reads the same blocks again.
+- **Fix:** [Every step has a loan](../fixed/steps-of-upkeep-without-a-loan.md). Marking, the graph, merges and `verify` [need room for only two packs](../fixed/upkeep-reads-out-of-order.md), however many there are.
+- **Left:** Within one pack, a step still goes to and fro. So if neither the cache nor a quarter of the free space takes two packs, it reads them many times. For full packs that is under 8 GiB free.
+  With a loan of 7 MiB and a pack of 17 MB, `gc` reads the repository 18 times over, where it read it 35 to 69 times. Each of its steps would have to be a scan, lookups in the index included.
+  The walk for path filters goes in the order of history, and a purge's search in that of the refs. Neither copies its bases. The first read 9 times over where no pack had been reversed, and the second was not measured.
+- **Test:** `TestGCReadsInProportionToARepositoryThatOutgrowsItsLoan` in `maintain` is expected to fail. Its loan is smaller than its first pack.

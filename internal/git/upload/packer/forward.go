@@ -29,8 +29,18 @@ type forwarder struct {
 	*job
 	places  *history.Places
 	earlier *earlierGraph
+	// oldest is the first place that may be a base.
+	oldest place
 	// recent is changes that replaced something.
 	recent []history.Change
+}
+
+// keepNear takes bases only from the run that begins with the first'th pack, and from the last ordinary pack before it.
+func (f *forwarder) keepNear(files []*pack.File, first int) {
+	for first > 0 && files[first-1].Settled {
+		first--
+	}
+	f.oldest = f.places.Start(max(first-1, 0))
 }
 
 func (f *forwarder) note(changes []history.Change) {
@@ -80,6 +90,9 @@ func (f *forwarder) deltasOf(whole pack.Object, c history.Change) (deltas []hist
 		}
 		if base == c.At {
 			break // The change was undone.
+		}
+		if base < f.oldest {
+			break
 		}
 		if steps&(steps-1) != 0 && c.Previous != history.Nowhere {
 			continue

@@ -115,7 +115,7 @@ func writeLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int, 
 	places.Remember()
 	run := objects.Files()[first:]
 	if len(run) == 1 {
-		j.Objects = objects.PreferringFiles(run)
+		j.Objects = objects.PreferringFiles(slices.Concat(run, objects.PreferredFiles()))
 	}
 	var storedBytes int64
 	for _, f := range run {
@@ -139,6 +139,9 @@ func writeLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int, 
 		}
 	}
 	forward := forwarder{job: j, places: places, earlier: l.earlier}
+	if len(objects.PreferredFiles()) > 0 { // It has a copy of its bases, since the older packs cannot be read to and fro.
+		forward.keepNear(objects.Files(), first)
+	}
 	for _, at := range order {
 		object, err := places.At(at)
 		if err != nil {

@@ -1,0 +1,138 @@
+package maintain
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/derive"
+)
+
+// pushImported leaves packs as a fast import does: commits, trees and files lie mixed, and each tree is a delta on its last version.
+func (w *world) pushImported(packs, commitsPerPack int) (tip git.ID) {
+	s, random := w.start(), rand.New(rand.NewPCG(1, 0))
+	// Node n has the nodes from width*n+1 on under it. Those after the trees are files.
+	const width, trees = 4, 1 + 4 + 16 + 64 + 256
+	nodes := make([]*object, width*trees+1)
+	for p := range packs {
+		all := change{id: tip}
+		for i := range commitsPerPack {
+			n := trees + random.IntN(len(nodes)-trees)
+			nodes[n] = new(blob(p*commitsPerPack+i, minBulkBytes*3/4))
+			for all.objects = append(all.objects, *nodes[n]); n > 0; all.objects = append(all.objects, *nodes[n]) {
+				n = (n - 1) / width
+				nodes[n] = treeOver(nodes[width*n+1:][:width], nodes[n])
+			}
+			body := fmt.Appendf(nil, "tree %v\n", nodes[0].id())
+			if !all.id.IsZero() {
+				body = fmt.Appendf(body, "parent %v\n", all.id)
+			}
+			c := object{kind: git.TypeCommit, body: append(body, "author A <a@example.com> 1 +0000\ncommitter A <a@example.com> 1 +0000\n\nwork\n"...)}
+			c.body = append(c.body, bytes.Repeat([]byte("more\n"), 800)...) // So that a pack has many blocks.
+			all = change{id: c.id(), objects: append(all.objects, c)}
+		}
+		tip = s.push("main", tip, all)
+		inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
+			j.fast = true
+			return merger{j}.fold(ctx, snap)
+		})(s)
+	}
+	return tip
+}
+
+func treeOver(entries []*object, base *object) *object {
+	tree := &object{kind: git.TypeTree, base: base}
+	for i, e := range entries {
+		if e != nil {
+			mode := map[git.Type]git.Mode{git.TypeBlob: git.ModeFile, git.TypeTree: git.ModeTree}[e.kind]
+			tree.body = git.TreeEntry{Mode: mode, Name: fmt.Append(nil, i), ID: e.id()}.Append(tree.body)
+		}
+	}
+	return tree
+}
+
+// The loan takes about two of the packs, as the real one does of full ones.
+func TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheLoan(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		tip := w.pushImported(6, 1000)
+		for _, step := range []struct {
+			name     string
+			maxTimes float64
+			work     func(*server)
+		}{
+			{"a scan with a small loan", 1.3, inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
+				defer j.LendAmong(4 << 20)()
+				for _, f := range must(snap.Files(ctx, snap.Packs)) {
+					must(0, f.Open(ctx))
+					for at := int64(0); at < f.Size()-f.IndexBytes(); at += pack.BlockBytes {
+						must(0, f.Source().ReadAt(ctx, make([]byte, 1), at))
+						synctest.Wait() // The reader is slower than the store.
+					}
+				}
+				return nil
+			})},
+			{"marking", 8, inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
+				_, err := collector{job: j}.survey(ctx, snap, 0, len(snap.Packs), snap.Position)
+				return err
+			})},
+			{"verify", 12, func(s *server) { must(s.Verify(s.Context(), s.repo, func(string) {})) }},
+			{"the graph", 12, inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
+				return derive.Graph(ctx, j.Job, j.lasting(true))
+			})},
+		} {
+			times := w.readings(func(s *server) {
+				s.jobs.LoanBytes = 16 << 20
+				s.jobs.MemoryBytes = 64 << 20
+				s.jobs.Processors = 8
+				s.stagedPackBytes = 16 << 20
+				step.work(s)
+			})
+			if times > step.maxTimes {
+				t.Errorf("%s read the packs %.1f times over; want at most %v", step.name, times, step.maxTimes)
+			}
+		}
+		w.check(tip)
+	})
+}
+
+func TestMergesAreNoLargerThanTheDiskCanWalk(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		w.start().push("main", git.ID{}, adding(blob(1, 100)))
+		s, _ := w.startCold()
+		s.jobs.LoanBytes = maxPackBytes * 3 / 4
+		inOneStep(func(_ context.Context, j *job, snap *replica.Snapshot) error {
+			var packs []*wal.Pack
+			for range 32 {
+				packs = append(packs, &wal.Pack{Link: bucket.Link{Key: j.Repo.NewKey(0, wal.KindPack), Size: maxPackBytes / 32}})
+			}
+			if size := sum(sizes(planQuietMerges(snap.State, packs, true, merger{j}.quietMergeBytes())[0].inputs)); size > s.jobs.LoanBytes/2 {
+				t.Errorf("a merge has %d bytes; want at most half of the loan", size)
+			}
+			return nil
+		})(s)
+	})
+}
+
+func TestLayersOfOneUpdateShareTheirLoan(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		w.pushImported(5, 600)
+		times := w.readings(inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
+			j.Processors = 1
+			return derive.Graph(ctx, j.Job, j.lasting(true))
+		}))
+		if times > 1.5 {
+			t.Errorf("the graph read the packs %.1f times over; want about once", times)
+		}
+	})
+}
