@@ -23,6 +23,8 @@ const (
 	// A push that has had its listing is turned away only by hopelessWindows times what the window holds. A client may list
 	// early or not at all, and what is let in beyond that would not end before it gave up.
 	hopelessWindows = 2
+	// While the processors are idle, that takes a mean wait of briefOutage.
+	briefOutage = 5 * time.Second
 	// An outage may still last if it did within outageLag. After it, backlogSlack times the pushes that it left may be in progress.
 	outageLag    = time.Second
 	backlogSlack = 2
@@ -46,6 +48,8 @@ type window struct {
 	overloadedUntil, lastPrompt time.Duration
 	// lastCalm is when few were last seen to be waiting for a processor.
 	lastCalm time.Duration
+	// lastUnqueued is when a push's later request last found hardly any waiting for one.
+	lastUnqueued time.Duration
 	// backlog is the most that were in progress during a recent outage.
 	backlog int
 }
@@ -92,7 +96,14 @@ func (c *Controller) isHopelessLocked() bool {
 	w, open := &c.window, c.root.pushing.requests
 	w.advance()
 	holds := max(w.best, w.ended, minWindowPerPlace*c.queues[processors].places)
-	return open >= hopelessWindows*holds && (now() < w.overloadedUntil || w.meanAge(open) >= windowTime)
+	if w.queued <= c.queues[processors].places {
+		w.lastUnqueued = now()
+	}
+	tooOld := briefOutage
+	if now()-w.lastUnqueued > windowTime {
+		tooOld = windowTime
+	}
+	return open >= hopelessWindows*holds && (now() < w.overloadedUntil || w.meanAge(open) >= tooOld)
 }
 
 func (w *window) meanAge(open int) time.Duration {

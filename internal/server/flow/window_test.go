@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/knownbug"
 )
 
 // push begins a request, and returns its ticket, which then waits as if for storage.
@@ -220,7 +221,9 @@ func TestPushesThatNeverListAreBoundedToo(t *testing.T) {
 		for range hopelessWindows * minWindowPerPlace {
 			r.expectPush("a push of a burst", "a", ContinuesPush, nil)
 		}
-		r.pass(windowTime)
+		r.pass(briefOutage - windowTime)
+		r.expectPush("one more, while the store may only be holding writes", "a", ContinuesPush, nil)
+		r.pass(2 * windowTime)
 		r.expectPush("one more, once none has ended", "a", ContinuesPush, cost.ErrBusy)
 		r.expectPush("another tenant's", "b", ContinuesPush, nil)
 	})
@@ -247,4 +250,14 @@ func TestOutageThatLeftNoBacklogDoesNotOpenTheWindow(t *testing.T) {
 		r.stall(func(int) string { return "a" })
 		r.expectPush("one more than the window holds", "a", StartsPush, cost.ErrBusy)
 	})
+}
+
+// The store answers reads, so no outage is noted.
+func TestBriefOutageOfWritesTurnsAwayNoListing(t *testing.T) {
+	var err error
+	onRig(t, func(r *rig) {
+		r.stall(func(int) string { return "a" })
+		_, err = r.push("a", StartsPush)
+	})
+	knownbug.ShowsAs(t, "brief-write-outage-refuses-pushes", err, "too busy")
 }
