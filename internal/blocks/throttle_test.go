@@ -264,3 +264,23 @@ func TestLogSoonGivesUpOnAPrefixThatAnswersNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestKeysThatAreAlwaysRefusedHoldUpNoOther(t *testing.T) {
+	for badKeys, limit := range map[int]time.Duration{1: time.Second, 3: time.Second, 10: 15 * time.Second} {
+		inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+			good := w.put(1, blockBytes)
+			w.throttle(func(key string) bool { return key == good.link.Key })
+			var refused sync.WaitGroup
+			defer refused.Wait()
+			for range badKeys {
+				link := w.put(1, bucket.ChunkBytes).link
+				refused.Go(func() { _, _ = s.Read(bucket.WithCaller(t.Context(), bucket.Bulk), link, Route{}) })
+			}
+			time.Sleep(12 * time.Second)
+			begun := time.Now()
+			if err := s.open(good).read(t.Context(), 0, 1); err != nil || time.Since(begun) > limit {
+				t.Errorf("beside %d such keys: got %v after %v, want the bytes within %v", badKeys, err, time.Since(begun), limit)
+			}
+		})
+	}
+}

@@ -1,7 +1,9 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -27,6 +29,11 @@ const (
 	// If it has answered none since it began to refuse, urgent reads wait only for [GiveUpAfter].
 	deadRefusals = 96
 	deadTime     = time.Minute
+	// A store can also throttle one key. So one that is refused apartRefusals times in a row is paced
+	// apart, as if it were a prefix. A prefix has up to maxApartKeys such keys, and counts for up to maxCountedKeys.
+	apartRefusals  = 16
+	maxApartKeys   = 4
+	maxCountedKeys = 4096
 )
 
 // throttles has the prefixes of which the store is refusing reads.
@@ -47,6 +54,8 @@ type throttle struct {
 	// timer runs serveLocked when a line's gap is over, or the prefix may be forgotten.
 	timer *time.Timer
 
+	// byKey has the refusals of each key since its last answer. It is nil for a key that is paced apart.
+	byKey       map[string]int
 	lastRefusal time.Time
 	// streak counts the refusals since silentSince, which is the time of the last answer, or else of the first refusal.
 	streak      int
@@ -65,7 +74,7 @@ type line struct {
 	jitter float64
 }
 
-// A place is a read's in a line. It keeps its round when it has been refused, and so goes first.
+// A place is a read's in a line.
 type place struct {
 	priority Priority
 	caller   *caller
@@ -119,7 +128,7 @@ func (t *throttle) isHopeless(p *place) bool {
 func (ts *throttles) with(key string, f func(*throttle)) (throttled bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	t := ts.byPrefix[prefixOf(key)]
+	t := cmp.Or(ts.byPrefix[key], ts.byPrefix[prefixOf(key)])
 	if t != nil {
 		f(t)
 		t.serveLocked()
@@ -188,12 +197,11 @@ func (ts *throttles) admit(key string, p Priority) bool {
 // await waits in line. It returns false if ctx has ended, or the prefix answers nothing.
 func (ts *throttles) await(ctx context.Context, key string, p *place) bool {
 	p.granted = make(chan bool, 1)
+	var l *line
 	throttled := ts.with(key, func(t *throttle) {
-		l := &t.lines[p.priority]
+		l = &t.lines[p.priority]
 		l.counts[p.caller]++
-		if p.round == 0 {
-			p.round = l.round + l.counts[p.caller]
-		}
+		p.round = l.round + l.counts[p.caller]
 		at := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].round > p.round })
 		l.waiting = slices.Insert(l.waiting, at, p)
 	})
@@ -204,7 +212,9 @@ func (ts *throttles) await(ctx context.Context, key string, p *place) bool {
 	case granted := <-p.granted:
 		return granted
 	case <-ctx.Done():
-		ts.with(key, func(t *throttle) { t.lines[p.priority].turnAway(func(other *place) bool { return other == p }) })
+		ts.mu.Lock()
+		defer ts.mu.Unlock()
+		l.turnAway(func(other *place) bool { return other == p })
 		return false
 	}
 }
@@ -218,6 +228,7 @@ func (ts *throttles) answered(key string) {
 	ts.with(key, func(t *throttle) {
 		t.share -= t.share / shareReads
 		t.streak = 0
+		delete(t.byKey, key)
 		t.silentSince = time.Now()
 		t.hasAnswered = true
 	})
@@ -227,7 +238,7 @@ func (ts *throttles) answered(key string) {
 func (ts *throttles) refused(key string, p *place, took time.Duration) (hopeless bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	t := ts.ofLocked(prefixOf(key))
+	t := ts.blamedLocked(key)
 	t.share += (1 - t.share) / shareReads
 	t.roundTrip += (min(max(took, minRoundTrip), maxGap) - t.roundTrip) / 8
 	t.lastRefusal = time.Now()
@@ -238,6 +249,40 @@ func (ts *throttles) refused(key string, p *place, took time.Duration) (hopeless
 	}
 	t.serveLocked()
 	return t.isHopeless(p)
+}
+
+// blamedLocked returns the throttle that a key's refusal counts towards.
+func (ts *throttles) blamedLocked(key string) *throttle {
+	if own := ts.byPrefix[key]; own != nil {
+		return own
+	}
+	t := ts.ofLocked(prefixOf(key))
+	if t.byKey == nil || len(t.byKey) == maxCountedKeys {
+		t.byKey = map[string]int{}
+	}
+	t.byKey[key]++
+	if t.byKey[key] <= apartRefusals || ts.countApartLocked(prefixOf(key)) >= maxApartKeys {
+		return t
+	}
+	delete(t.byKey, key)
+	own := ts.ofLocked(key)
+	own.share = t.share
+	own.roundTrip = t.roundTrip
+	own.streak = apartRefusals
+	// The prefix is left as if it had not had those refusals.
+	t.share = max(0, 1-(1-t.share)/math.Pow(1-1.0/shareReads, apartRefusals))
+	t.streak = max(0, t.streak-apartRefusals)
+	t.serveLocked()
+	return own
+}
+
+func (ts *throttles) countApartLocked(prefix string) (count int) {
+	for name, t := range ts.byPrefix {
+		if t.byKey == nil && prefixOf(name) == prefix {
+			count++
+		}
+	}
+	return count
 }
 
 func (ts *throttles) ofLocked(prefix string) *throttle {

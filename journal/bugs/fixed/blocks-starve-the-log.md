@@ -48,21 +48,25 @@
   - On a slow store, reads of the index starved each other too: 34,000 of 36,000 were refused. A server polled ten times a second, and each poll retried by itself.
     A refused read now leaves that to a later one, and polls slow to two a second.
 
-  Each server took a depth-1 clone of 30 MB, with 60 reads a second for each prefix. Each figure is one run, on four cores. The first three rows' last figures are from drafts.
+  Each server took a depth-1 clone of 30 MB, with 60 reads a second for each prefix. Each figure is one run, on four cores. The last row is from a draft.
 
   | | clones failed, before | after | pushes failed, before | after | slowest push, s: before | after |
   |---|--:|--:|--:|--:|--:|--:|
-  | 40 processes with no peers; 20 pushes | 8, 8 | 0 | 2, 3 | 0 | 23, 22 | 7 |
+  | 40 processes with no peers; 20 pushes | 8, 8 | 0 | 2, 3 | 0 | 23, 22 | 8 |
   | the same, with reads of 150 ms and writes of 450 | 14, 10 | 0 | 10, 13 | 0 | 21, 19 | 9 |
   | 13 of 40 start at once and clone, with 100 more packs; 60 pushes | 7, 7 | 0 | 0, 0 | 0 | 7, 7 | 3 |
+  | 30 of 90 start at once, 8 MB and 150 reads a second; 60 pushes | | 0 | | 0 | | 4 |
   | 100 with no peers, 12 MB and 150 reads a second; 20 pushes | | 0 | | 0 | | 9 |
 
   The lone clone at 70% took 0.7 to 2.4 s.
+- **What an independent check found:** One key that was always refused failed all other cold reads of its repository. Its retries widened the gap, and it kept the head of the line.
+  A refused read now goes to the back, and up to four such keys are paced apart. With more, other reads wait about a second for each: `TestKeysThatAreAlwaysRefusedHoldUpNoOther`.
 - **Not chosen:** A window that halves at each refusal. A server cannot tell a limit that its fleet has reached from a steady share of refusals, and at a steady share such a window closes.
   So the store still refuses most attempts of a fleet that is at its limit.
 - **Limit:** The log's own reads must fit. With 100 processes, no peers and 60 reads a second, one push a second needs more than that. In one run of a draft nothing failed, but pushes took up to 49 s. In another, one push and two clones failed.
   Those clones probably gave up after 9 s without an answer, which is now a minute.
 - **Cost:** While the store refuses a steady 70%, a server gets about five reads of a repository's packs a second for all its fetches, and one at 80%.
+  So 100 clients that each read one cold file, beside a clone, took up to 41 s, where they had taken 19. The clone took 50 s, and had not ended in 100. At 85% a clone of over 150 MB had not ended in 100 s.
   If it refuses all of one repository's, a fetch fails after about a minute, in place of 9 s.
 - **Test:** `TestBlocksOfAFleetWithoutPeersLeaveAPushItsReads`, `TestRequestDoesNotWaitBehindAllOfAnothersReads`, `TestLoneScanOfAStoreThatRefusesMostTakesFewReads` and `TestThrottledReadWaitsLongButNotForEver` in `blocks`;
   `TestThrottledReadsThatALaterOneServesDoNotMultiply` in `confirm`. The first replaces an expected failure that wanted under 30% of all attempts refused, as a stand-in for the log's odds. That figure is not met.
