@@ -6,9 +6,9 @@ import (
 	"crypto/pbkdf2"
 	"crypto/sha256"
 	"encoding/hex"
-	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -35,9 +35,9 @@ type credentials struct {
 }
 
 // seeAll reports whether the view has all that the patterns of --only select.
-func (c credentials) seeAll(only []string) bool {
+func (c credentials) seeAll(only []string, defaultBranch string) bool {
 	view := auth.ParseView(c.view)
-	return view.IsZero() || (len(only) > 0 && !slices.ContainsFunc(only, func(pattern string) bool { return !view.Has(pattern) }))
+	return view.IsZero() || (len(only) > 0 && !slices.ContainsFunc(only, func(pattern string) bool { return !view.Has(pattern) && pattern != defaultBranch }))
 }
 
 // tokenWithView stands for a Kedge's token.
@@ -66,29 +66,33 @@ func (o *origin) listAndIdentify(ctx context.Context) (listing, error) {
 	return listed, cmp.Or(err, o.identify(raw))
 }
 
+// listOverHTTP goes by what is configured, since not all of that shows in a header, and by whatever else Git has sent.
 func (o *origin) listOverHTTP(ctx context.Context, u *url.URL) (listing, error) {
 	listed, sent, err := o.listTraced(ctx)
 	if err != nil {
 		return listed, err
 	}
-	parts := o.httpCredentials(ctx, u, sent)
-	if slices.Equal(parts, o.steadyParts) {
+	lacksARef := slices.ContainsFunc(difference(o.refs, listed.refs), func(name string) bool { return listed.refs[name].IsZero() })
+	if o.credentials.digest != "" && !lacksARef && slices.Equal(sent, o.lastSent) {
 		return listed, nil
 	}
-	// What is new each time, as a password that a helper makes, does not tell one user from another.
-	if _, isGiven := u.User.Password(); !isGiven && len(sent) > 0 {
+	all := sent
+	configured := o.configured(ctx, u)
+	password, _ := u.User.Password()
+	known := strings.Join([]string{configured, u.User.Username(), password}, "\n")
+	others := slices.DeleteFunc(slices.Clone(sent), func(value string) bool { return strings.Contains(known, value) })
+	if len(others) > 0 {
 		if listed, sent, err = o.listTraced(ctx); err != nil {
 			return listed, err
 		}
-		for i, again := range o.httpCredentials(ctx, u, sent) {
-			if again != parts[i] && !kedgeToken.MatchString(again) {
-				again = ""
-			}
-			parts[i] = again
-		}
+		// What is new each time, as a password that a helper makes, does not tell one user from another.
+		others = slices.DeleteFunc(others, func(value string) bool {
+			isOnlyToken := kedgeToken.MatchString(value) && !kedgeToken.MatchString(configured)
+			return !slices.Contains(sent, value) && !isOnlyToken
+		})
 	}
-	o.steadyParts = parts
-	return listed, o.identify(strings.Join(parts, "\n"))
+	o.lastSent = all
+	return listed, cmp.Or(ctx.Err(), o.identify(strings.Join(append([]string{configured}, others...), "\n")))
 }
 
 func (o *origin) identify(raw string) error {
@@ -112,17 +116,27 @@ func (o *origin) identify(raw string) error {
 	return err
 }
 
-// httpCredentials returns as many parts each time.
-func (o *origin) httpCredentials(ctx context.Context, u *url.URL, sent http.Header) []string {
+// configured ignores failures, which say that a place has none.
+func (o *origin) configured(ctx context.Context, u *url.URL) string {
 	public := *u
 	public.User = nil
-	certificate, _ := o.cache.output(ctx, nil, "config", "--get-urlmatch", "http.sslCert", public.String()) // It fails if there is none.
-	user, password, isBasic := (&http.Request{Header: sent}).BasicAuth()
-	var others strings.Builder
-	_ = sent.WriteSubset(&others, map[string]bool{"Cookie": true, "Authorization": isBasic && len(sent["Authorization"]) == 1}) // It cannot fail.
-	parts := []string{u.User.String(), os.Getenv("GIT_SSL_CERT"), strings.TrimSpace(others.String()), certificate}
-	if _, isGiven := u.User.Password(); isGiven {
-		return append(parts, "")
+	all := []string{u.User.String(), os.Getenv("GIT_SSL_CERT")}
+	for _, key := range []string{"http.extraHeader", "http.sslCert", "http.cookieFile"} {
+		value, _ := o.cache.output(ctx, nil, "config", "--get-urlmatch", key, public.String())
+		all = append(all, value)
 	}
-	return append(parts, sent.Get("Cookie"), user, password, "") // The digests in logs are of this layout.
+	if _, given := u.User.Password(); given {
+		return strings.Join(all, "\n")
+	}
+	if netrc, _ := os.ReadFile(filepath.Join(os.Getenv("HOME"), ".netrc")); strings.Contains(string(netrc), u.Hostname()) {
+		all = append(all, string(netrc))
+	}
+	user, password := o.askHelper(ctx, u)
+	// A helper that makes a new password each time has only the user to go by.
+	if password != "" && !kedgeToken.MatchString(password) {
+		if _, again := o.askHelper(ctx, u); again != password {
+			password = ""
+		}
+	}
+	return strings.Join(append(all, user, password, os.Getenv("GIT_ASKPASS")), "\n")
 }

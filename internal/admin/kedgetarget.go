@@ -209,7 +209,7 @@ func (k *kedgeTarget) checkWorthCopying(c consent) error {
 	case c.force:
 	case len(k.Only) > 0 && !k.ofMany && (k.finishing || !k.isActive()) && len(k.ownedOf(k.from.refs))+len(k.ownedOf(k.sender.target)) == 0:
 		return &hold{reason: "--only matches no ref of either side; give --force if that is meant"}
-	case k.finishing && !k.from.credentials.seeAll(k.Only):
+	case k.finishing && !k.from.credentials.seeAll(k.owned.Only, k.from.head):
 		return &hold{reason: "the token for the source has a view, which hides refs; use one with none, or give --force"}
 	case k.Other != nil && k.exists && !recorded && k.described.Bytes > 0 && k.from.described.Settings.PublicRead && !k.described.Settings.PublicRead:
 		return &hold{reason: "the source is public, and the repository here is private, with a history that may not be the source's; " +

@@ -164,7 +164,7 @@ func TestMirrorNoticesOtherCredentialsWhereverGitTakesThemFrom(t *testing.T) {
 		use("agent")
 		w.fails("other credentials", "mirror", "acme/"+name, source)
 		w.fails("has a view", "mirror", "all/"+name, source, "--finish", "--only", "refs/heads/*")
-		w.run("mirror", "part/"+name, source, "--finish", "--only", "refs/heads/agent/*")
+		w.run("mirror", "part/"+name, source, "--finish", "--only", "agent/*", "--only", "main")
 	}
 }
 

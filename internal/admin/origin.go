@@ -38,7 +38,7 @@ type origin struct {
 	damagedLFS sync.Map
 	// credentials are those with which any host but a Kedge was listed.
 	credentials credentials
-	steadyParts []string
+	lastSent    []string
 	// shownToPush has the unlisted refs that the host last showed to a push. They stay held if it stops answering.
 	shownToPush   plan
 	nextAskAsPush time.Time

@@ -12,14 +12,15 @@ import (
 	"strings"
 )
 
-// impersonalHeaders say nothing of who is asking.
+// impersonalHeaders say nothing of who is asking. A cookie might, but balancers renew theirs.
 var impersonalHeaders = []string{
 	"Host", "User-Agent", "Accept", "Accept-Encoding", "Accept-Language", "Pragma", "Git-Protocol",
-	"Connection", "Upgrade", "Http2-Settings", "Proxy-Connection", "Proxy-Authorization",
+	"Connection", "Upgrade", "Http2-Settings", "Proxy-Connection", "Proxy-Authorization", "Cookie",
 }
 
-// listTraced also returns the other headers with which Git got the listing. Git takes credentials from many places, so only its own trace can tell.
-func (r gitRemote) listTraced(ctx context.Context) (listing, http.Header, error) {
+// listTraced also returns the users, passwords and other headers' values that Git has sent, sorted.
+// Git takes credentials from many places, so only its own trace can tell.
+func (r gitRemote) listTraced(ctx context.Context) (listing, []string, error) {
 	trace, err := os.CreateTemp(r.cache.path(""), "trace")
 	if err != nil {
 		return listing{}, nil, err
@@ -31,16 +32,18 @@ func (r gitRemote) listTraced(ctx context.Context) (listing, http.Header, error)
 	r.extraFiles = []*os.File{trace}
 	r.env = append(slices.Clip(r.env), "GIT_TRACE_CURL=3", "GIT_TRACE_CURL_NO_DATA=1", "GIT_TRACE_REDACT=0")
 	listed, err := r.list(ctx, 0)
-	sent := http.Header{}
+	var sent []string
 	lines := bufio.NewScanner(io.NewSectionReader(trace, 0, math.MaxInt64))
 	for lines.Scan() {
 		_, text, _ := strings.Cut(lines.Text(), "=> Send header: ")
 		name, value, isHeader := strings.Cut(text, ": ")
-		if strings.HasPrefix(text, "GET ") {
-			clear(sent)
-		} else if isHeader && !slices.Contains(impersonalHeaders, http.CanonicalHeaderKey(name)) {
-			sent.Add(name, value)
+		name = http.CanonicalHeaderKey(name)
+		if user, password, isBasic := (&http.Request{Header: http.Header{name: {value}}}).BasicAuth(); isBasic {
+			sent = append(sent, user, password)
+		} else if isHeader && !slices.Contains(impersonalHeaders, name) {
+			sent = append(sent, value)
 		}
 	}
-	return listed, sent, cmp.Or(err, lines.Err())
+	slices.Sort(sent)
+	return listed, slices.Compact(sent), cmp.Or(err, lines.Err())
 }

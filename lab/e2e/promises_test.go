@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -198,6 +199,28 @@ func TestRevocationIsNotConfirmedWhileAChangeOfItsTokenIsInFlight(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestRevocationIsNotConfirmedWhileAChangeThatWasGivenUpIsInFlight(t *testing.T) {
+	c := start(t, config{})
+	s, token := c.Servers[0], c.Mint(auth.Grant{})
+	seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	held := c.Fault("hold,ops=swap,key=index/acme/web")
+	defer held.End()
+	ctx, giveUp := context.WithCancel(t.Context())
+	body := strings.NewReader(`{"branch": "main", "message": "m", "files": [{"path": "g", "content": "2"}]}`)
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, s.URL+"/api/v1/repos/acme/web/commits", body)
+	request.Header.Set("Authorization", "Bearer "+token)
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		if answer, err := c.Client().Do(request); err == nil {
+			answer.Body.Close()
+		}
+	})
+	held.Await(1)
+	giveUp()
+	sending.Wait()
+	checkSays(t, administer(t, c, "token", "revoke", token), "may still apply")
 }
 
 func TestSlowClockAdmitsNoExpiredToken(t *testing.T) {

@@ -187,13 +187,17 @@ func (d *door) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, e
 	if err := d.checkCreation(s.Base, &s.Entry); err != nil {
 		return wal.Verdict{}, err
 	}
-	defer d.gate.InFlight.begin(d.token)()
 	s.Guard = d.mayLeave
 	return d.withinLimits(ctx, s.Base, &s.Entry, func() (wal.Verdict, error) {
 		if err := d.claimName(ctx, s.Base, &s.Entry); err != nil {
 			return wal.Verdict{}, err
 		}
-		return d.replica.Submit(ctx, s)
+		var verdict wal.Verdict
+		err := d.gate.InFlight.Send(d.token, func() (err error) {
+			verdict, err = d.replica.Submit(ctx, s)
+			return err
+		})
+		return verdict, err
 	})
 }
 

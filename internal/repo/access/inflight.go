@@ -2,9 +2,12 @@ package access
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // InFlight has a server's changes that await their verdicts. A revocation cannot stop one that has
@@ -14,17 +17,26 @@ type InFlight struct {
 	grants sync.Map
 }
 
-// begin must come before the last check of the token.
-func (f *InFlight) begin(grant *auth.Grant) (end func()) {
+// Send runs a change, which must check its token again. If its outcome is unknown, as when
+// its client has gone, it stays in flight for as long as a verdict is waited for.
+func (f *InFlight) Send(grant *auth.Grant, change func() error) (err error) {
 	if f == nil || grant == nil {
-		return func() {}
+		return change()
 	}
 	ended := make(chan struct{})
 	f.grants.Store(ended, grant)
-	return func() {
+	end := func() {
 		f.grants.Delete(ended)
 		close(ended)
 	}
+	defer func() {
+		if errors.Is(err, replica.ErrUnknown) {
+			time.AfterFunc(maxUnread, end)
+		} else {
+			end()
+		}
+	}()
+	return change()
 }
 
 // Await returns once the changes whose grants fail a check have ended, or ctx has.

@@ -31,14 +31,16 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 	if err != nil {
 		return land.Result{}, c.copies().unlessCopiedPromptly(ctx, c.copies().sendingOfLanding(r), err)
 	}
-	defer c.door.gate.InFlight.begin(c.door.token)()
 	r = c.bound(r)
 	r.Grant, r.Administers = c.Grant, c.administers()
 	r.Accounts = AccountsOf(c.Grant)
 	var result land.Result
 	err = c.copies().checkAmbiguousLanding(ctx, r)
 	if err == nil {
-		result, err = c.door.gate.Lander.Do(ctx, &c.door, r)
+		err = c.door.gate.InFlight.Send(c.door.token, func() (err error) {
+			result, err = c.door.gate.Lander.Do(ctx, &c.door, r)
+			return err
+		})
 	}
 	return result, c.copies().unlessCopied(ctx, c.copies().sendingOfLanding(r), err)
 }

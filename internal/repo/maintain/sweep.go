@@ -188,7 +188,21 @@ func (p *sweepPlan) sweep(ctx context.Context) error {
 		return invalid == nil && p.mayDelete(u.Key)
 	}
 	err := sweepUnlisted(ctx, p.env, p.Repo.MarkerPrefix(), p.Repo.DataPrefix(), p.now, isDead, &p.report)
-	return cmp.Or(err, invalid)
+	return cmp.Or(err, invalid, p.abortIndexWrites(ctx))
+}
+
+// abortIndexWrites is for a folder, where a killed server can leave one, with small pushes in it. A writer that lives begins again.
+func (p *sweepPlan) abortIndexWrites(ctx context.Context) error {
+	if _, isFolder := bucket.As[interface{ RemoveUnfinished(time.Time) }](p.config.Bucket); !isFolder || p.report.DryRun {
+		return nil
+	}
+	uploads, err := p.config.Bucket.Uploads(ctx, p.Repo.IndexKey())
+	for _, u := range uploads {
+		if u.Key == p.Repo.IndexKey() {
+			err = errors.Join(err, p.config.Bucket.Abort(ctx, u))
+		}
+	}
+	return err
 }
 
 // noteErasure leaves a sign of the index, if the sweep may take every other. It also leaves one that

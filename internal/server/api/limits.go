@@ -48,6 +48,13 @@ func changeLimits(x *exchange) error {
 	if err := hangup.Check(x.ctx); err != nil {
 		return err
 	}
+	return x.Gate.InFlight.Send(x.grant, func() error { return setLimits(x, request) })
+}
+
+func setLimits(x *exchange, request LimitChange) error {
+	if err := x.Gate.Recheck(x.ctx, x.grant); err != nil {
+		return err
+	}
 	since, _ := x.position("since") // bind has checked it.
 	err := x.Gate.Limits.Set(x.ctx, request.Account, uint64(since), request.Limits)
 	if err == nil {
