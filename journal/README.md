@@ -372,6 +372,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 #### Crash or hang
 
+1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md) (partly fixed)
 1. [Some long waits were seen once, and never traced](bugs/open/waits-that-were-not-traced.md)
 
 #### Broken promise
@@ -807,7 +808,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One late look stopped a repository's swaps, and a fleet without peers fell apart](bugs/fixed/late-look-stops-swaps.md)
 1. [A request that hung left nothing by which to find the cause](bugs/fixed/long-request-says-nothing.md)
 1. [One client's large deletions starved another's new branches](bugs/fixed/mass-deletions.md)
-1. [Not all of a server's memory was counted against --memory](bugs/fixed/memory-is-not-bounded-in-sum.md)
 1. [One push could hold every replica of its repository for 19 s, in the rule on namesakes](bugs/fixed/namesakes-costly-to-judge.md)
 1. [One long entry of a tree was parsed again for each entry of another](bugs/fixed/padded-mode-spins.md)
 1. [A padded object cost every later reader memory that nobody counted](bugs/fixed/padded-stream.md)

@@ -27,7 +27,6 @@ import (
 //	1/32  the objects of large pushes  package ingest
 //
 // The rest is the replicas' states, small caches of fixed size, and room for the garbage collector.
-// A few very large requests may have a third more between them. The caches are emptied if the heap needs that.
 
 // MinMemoryBytes is the least budget in which the parts of fixed size leave room for requests.
 const MinMemoryBytes = 256 << 20

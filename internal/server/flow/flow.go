@@ -48,7 +48,7 @@ const (
 
 // Config is what a Controller depends on.
 type Config struct {
-	// MemoryBytes is the budget of the whole server. Requests may reserve three eighths of it, stackers one, and the few largest of both a third more.
+	// MemoryBytes is the budget of the whole server. Requests may reserve three eighths of it, and stackers one.
 	MemoryBytes int64
 	// DiskBytes returns the room for temporary files, given what they take now.
 	DiskBytes func(usedBytes int64) int64
@@ -99,11 +99,10 @@ func New(config Config) *Controller {
 		longSteps: {places: max(1, runtime.GOMAXPROCS(0)/3), lease: time.Second},
 	}
 	c.pools = [poolCount]*pool{
-		smallMemory:  {capacity: config.MemoryBytes * 3 / 16, patience: time.Second, maxWait: maxStartWait},
-		largeMemory:  {capacity: min(config.MemoryBytes*3/16, int64(runtime.GOMAXPROCS(0))*largeBytesPerProcessor), patience: 10 * time.Second, maxWait: time.Minute},
-		stackMemory:  {capacity: config.MemoryBytes / 8, patience: 10 * time.Second, maxWait: time.Minute},
-		excessMemory: {capacity: config.MemoryBytes / 3, patience: 10 * time.Second, maxWait: time.Minute},
-		disk:         {patience: 10 * time.Second},
+		smallMemory: {capacity: config.MemoryBytes * 3 / 16, patience: time.Second, maxWait: maxStartWait},
+		largeMemory: {capacity: min(config.MemoryBytes*3/16, int64(runtime.GOMAXPROCS(0))*largeBytesPerProcessor), patience: 10 * time.Second, maxWait: time.Minute},
+		stackMemory: {capacity: config.MemoryBytes / 8, patience: 10 * time.Second, maxWait: time.Minute},
+		disk:        {patience: 10 * time.Second},
 		// Half of the file descriptors are left to files and to peers. A socket with no request takes half of connBytes or less, so a quarter of the memory in all.
 		sockets: {capacity: min(maxOpenFiles()/2, config.MemoryBytes/2/connBytes), patience: time.Second},
 	}
@@ -125,7 +124,7 @@ func (c *Controller) register(metrics promauto.Factory) {
 		gauge("kedge_waiting_requests", waitingHelp, prometheus.Labels{"for": name}, func() int64 { return int64(c.root.shares[kind].waiting) })
 	}
 	gauge("kedge_waiting_requests", waitingHelp, prometheus.Labels{"for": "memory"}, func() int64 {
-		return int64(len(c.pools[smallMemory].waiters) + len(c.pools[largeMemory].waiters) + len(c.pools[stackMemory].waiters) + len(c.pools[excessMemory].waiters))
+		return int64(len(c.pools[smallMemory].waiters) + len(c.pools[largeMemory].waiters) + len(c.pools[stackMemory].waiters))
 	})
 	gauge("kedge_computing_requests", "Requests that have a processor.", nil, func() int64 { return int64(len(c.queues[processors].running)) })
 	gauge("kedge_reserved_bytes", "Memory that is counted against connections and their requests.", nil, c.root.memory)
@@ -286,7 +285,7 @@ func (a *account) weighTime(kind queueKind, took time.Duration) time.Duration {
 }
 
 func (a *account) memory() int64 {
-	return a.held[smallMemory] + a.held[largeMemory] + a.held[stackMemory] + a.held[excessMemory]
+	return a.held[smallMemory] + a.held[largeMemory] + a.held[stackMemory]
 }
 
 var epoch = time.Now()

@@ -121,8 +121,7 @@ func (c *Controller) culpritsLocked() (tickets []*Ticket) {
 }
 
 func (t *Ticket) suspected() int64 {
-	bytes := t.held[smallMemory] + t.held[largeMemory] + t.held[stackMemory] + t.held[excessMemory]
-	bytes += int64(min(t.used[processors], suspectTime).Seconds() * workBytesPerSecond)
+	bytes := t.held[smallMemory] + t.held[largeMemory] + t.held[stackMemory] + int64(min(t.used[processors], suspectTime).Seconds()*workBytesPerSecond)
 	if t.waiting.onClient > 0 {
 		return bytes
 	}

@@ -25,8 +25,6 @@ const (
 	largeMemory
 	// stackMemory is what stackers have in place of largeMemory, which the requests that wait for them may fill.
 	stackMemory
-	// excessMemory is what a request or a stacker needs beyond half of either. Those pools admit only a few that do.
-	excessMemory
 	disk
 	sockets
 	poolCount
@@ -101,7 +99,7 @@ func (c *Controller) fitsLocked(kind poolKind, t *Ticket, bytes int64) bool {
 }
 
 func (k poolKind) String() string {
-	return [poolCount]string{"memory", "memory", "memory", "memory", "disk", "sockets"}[k]
+	return [poolCount]string{"memory", "memory", "memory", "disk", "sockets"}[k]
 }
 
 func (k poolKind) isLarge() bool { return k == largeMemory || k == stackMemory }
@@ -111,21 +109,6 @@ func (k poolKind) isNeededByAll() bool { return k == smallMemory || k == sockets
 
 // victimLocked returns a ticket that should give way to t, or nil.
 func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket {
-	if victim := c.deadlockedWithLocked(kind, t); victim != nil {
-		return victim
-	}
-	if victim := c.heavierVictimLocked(kind, t, lack); victim != nil {
-		return victim
-	}
-	return c.ownVictimLocked(kind, t)
-}
-
-// heavierVictimLocked returns one of an account that has more than its share, or nil.
-func (c *Controller) heavierVictimLocked(kind poolKind, t *Ticket, lack int64) *Ticket {
-	// Few requests fit in excess memory, so two tenants would cut each other's off in turn. One that computes will end by itself.
-	givesWay := func(other *Ticket) bool {
-		return kind != excessMemory || (other.waiting.onClient > 0 && t.waiting.onMemory > 0 && t.waited() > c.pools[kind].patience)
-	}
 	for depth := 1; depth <= t.account.depth; depth++ {
 		own := t.account.at(depth)
 		var heaviest *account
@@ -137,18 +120,10 @@ func (c *Controller) heavierVictimLocked(kind poolKind, t *Ticket, lack int64) *
 				most = held
 			}
 		}
-		if heaviest == nil {
-			continue
-		}
-		if victim := heaviest.heaviestLeaf(kind).mostWasteful(kind, givesWay); victim != nil {
-			return victim
+		if heaviest != nil {
+			return heaviest.heaviestLeaf(kind).mostWasteful(kind, func(*Ticket) bool { return true })
 		}
 	}
-	return nil
-}
-
-// ownVictimLocked returns a stalled one of t's own account or tenant, or nil.
-func (c *Controller) ownVictimLocked(kind poolKind, t *Ticket) *Ticket {
 	patience, tenant := c.pools[kind].patience, t.account.at(1)
 	catchingUp := kind == smallMemory && !c.pools[kind].isJammedFor(t.account) && c.wasLatelyOut()
 	victim := t.account.mostWasteful(kind, func(other *Ticket) bool {
@@ -172,19 +147,6 @@ func (c *Controller) ownVictimLocked(kind poolKind, t *Ticket) *Ticket {
 		silent := kind == disk && other.hasSilentBody() && !t.isCollectingBody()
 		return other != t && (longIdle || onCredit || silent)
 	})
-}
-
-// deadlockedWithLocked returns a later request that, like t, has some excess memory and waits for more. Neither might ever get it.
-func (c *Controller) deadlockedWithLocked(kind poolKind, t *Ticket) *Ticket {
-	if kind != excessMemory || t.held[kind] == 0 {
-		return nil
-	}
-	for _, w := range c.pools[kind].waiters {
-		if other := w.ticket; other != t && other.held[kind] > 0 && other.arrived >= t.arrived {
-			return other
-		}
-	}
-	return nil
 }
 
 // heaviestLeaf follows whoever holds most, so that a token does not pay for another of its owner's.
@@ -243,11 +205,10 @@ func (c *Controller) grantWaitersLocked(kind poolKind) {
 			return true
 		}
 		fits := c.fitsLocked(kind, t, w.bytes)
-		mayPass := t.held[kind] > 0 && (kind == excessMemory || (fits && kind.isLarge()))
-		mayTry := mayPass || (!blocked[t.account] && (fits || (p.ticks+places[t.account])%stride == 0))
+		mayTry := (fits && kind.isLarge() && t.held[kind] > 0) || (!blocked[t.account] && (fits || (p.ticks+places[t.account])%stride == 0))
 		if !mayTry || !c.takeLocked(kind, t, w.bytes) {
 			blocked[t.account] = true
-			if moved && (kind == largeMemory || kind == excessMemory) {
+			if moved && kind == largeMemory {
 				w.timeout.Reset(p.maxWait)
 			}
 			return false

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -154,7 +155,7 @@ func TestRequestThatGrowsPassesThoseThatWaitForWhatItHolds(t *testing.T) {
 
 func TestLargeRequestsLeaveRoomForSmallOnes(t *testing.T) {
 	onRig(t, func(r *rig) {
-		r.hold("a", 2, r.config.MemoryBytes/4) // Each counts as half of the pool, or it could never run.
+		r.hold("a", 2, r.config.MemoryBytes) // Each counts as half of the pool, or it could never run.
 		_, large := r.claim("a", 1)
 		r.hold("a", 10, 0)
 		r.pass(r.pools[largeMemory].maxWait)
@@ -256,7 +257,7 @@ func TestRequestThatWaitsForMemoryHearsOfAnOutage(t *testing.T) {
 				return apply()
 			})
 			r.config.Wait = bucket.Monitored(store).Wait
-			r.hold("a", 2, r.config.MemoryBytes/4)
+			r.hold("a", 2, r.config.MemoryBytes)
 			_, result := r.claim("a", 1)
 			r.pass(r.pools[largeMemory].maxWait)
 			r.expectResult(fmt.Sprint("in an outage of ", outage), result(), want)
@@ -437,7 +438,7 @@ func TestSearchAmongManyRequestsLooksAtAFew(t *testing.T) {
 
 func TestRequestThatHasWaitedForMemoryHasNotStalled(t *testing.T) {
 	onRig(t, func(r *rig) {
-		held := r.hold("a", 2, r.config.MemoryBytes/4)
+		held := r.hold("a", 2, r.config.MemoryBytes)
 		waiter, _ := r.claim("a", 1)
 		r.pass(time.Second)
 		end(held[0])
@@ -454,7 +455,7 @@ func TestStacksReserveMemoryAndGiveWayToAnotherOwners(t *testing.T) {
 	onRig(t, func(r *rig) {
 		r.config.Wait = bucket.Monitored(buckettest.NewMemory()).Wait
 		r.pools[stackMemory].capacity = 4 * mib
-		call := r.hold("a", 2, r.config.MemoryBytes/4)[0] // The requests that wait for the stacks have filled their own pool.
+		call := r.hold("a", 2, r.config.MemoryBytes)[0] // The requests that wait for the stacks have filled their own pool.
 		var ends []func()
 		defer func() {
 			for _, done := range ends {
@@ -482,4 +483,16 @@ func TestStacksReserveMemoryAndGiveWayToAnotherOwners(t *testing.T) {
 			r.Error("want one of the first owner's stacks to be cut off")
 		}
 	})
+}
+
+func TestRequestsThatOutgrowThePoolStayWithinTheMemoryInSum(t *testing.T) {
+	granted := 0
+	onRig(t, func(r *rig) {
+		for _, tenant := range []string{"a", "b"} {
+			if _, result := r.claim(tenant, r.config.MemoryBytes*2/3); result() == nil {
+				granted++
+			}
+		}
+	})
+	knownbug.ShowsIf(t, "memory-is-not-bounded-in-sum", granted == 2, "two requests have two thirds of the memory each")
 }

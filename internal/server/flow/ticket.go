@@ -295,9 +295,9 @@ func (t *Ticket) Reserve(purpose string, bytes int64) error {
 	return nil
 }
 
-// needsLocked returns what the ticket's reservations take of each pool of memory. No request has more than half of
-// the large one. One that asks for more than all the excess has it alone: its estimate may be too high, and the heap is watched.
-func (t *Ticket) needsLocked() (needs [excessMemory + 1]int64) {
+// needsLocked returns what the ticket's reservations take of each pool of memory. No request
+// is counted as more than half of the large one, or it might never run.
+func (t *Ticket) needsLocked() (needs [stackMemory + 1]int64) {
 	var total int64
 	for _, r := range t.purposes {
 		total += r.bytes
@@ -306,7 +306,6 @@ func (t *Ticket) needsLocked() (needs [excessMemory + 1]int64) {
 	large := cmp.Or(t.large, largeMemory)
 	needs[smallMemory] = connBytes + small
 	needs[large] = min(total-small, t.c.pools[large].capacity/2)
-	needs[excessMemory] = min(total-small-needs[large], t.c.pools[excessMemory].capacity)
 	return needs
 }
 
