@@ -128,6 +128,9 @@ func (x *exchange) batch() error {
 	if err := x.caller.CheckRoom(x.r.Context(), growth); err != nil {
 		return err
 	}
+	if len(from.hidden) > 0 {
+		return x.answerAfterSharing(answer, from)
+	}
 	_ = x.w.JSON(http.StatusOK, mediaType, answer) // A client that has gone needs no answer.
 	return nil
 }
@@ -152,6 +155,9 @@ func (x *exchange) lookUp(request *batchRequest) (objects []*object, from store,
 		oids[i] = p.OID
 	}
 	objects, err = x.findAll(x.r.Context(), s, oids...)
+	if err == nil && x.uploading {
+		from.hidden, err = x.ownHidden(x.r.Context(), s, oids)
+	}
 	return objects, from, err
 }
 

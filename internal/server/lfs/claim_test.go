@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -120,6 +119,9 @@ func TestUploaderToAFreeNamePushesWithoutTheContent(t *testing.T) {
 		}
 	}
 	work.Git("remote", "add", "origin", testcluster.WithToken(s.Remote("acme/web"), ann))
-	_, err := work.Try(nil, "push", "origin", "main")
-	knownbug.ShowsAs(t, "free-names-upload-is-wanted-again", err, "Unable to find source for object")
+	work.Git("remote", "add", "other", s.Remote("acme/web"))
+	work.Fails("Unable to find source for object", "push", "other", "main")
+	get(t, s, c.Token, "acme/web", contents[0], http.StatusNotFound)
+	work.Git("push", "origin", "main")
+	get(t, s, c.Token, "acme/web", contents[0], http.StatusOK)
 }

@@ -49,6 +49,8 @@ type store struct {
 	everDeleted bool
 	// growth is what the name's first push will add.
 	growth limit.Amounts
+	// hidden is [exchange.ownHidden] of a batch of uploads.
+	hidden map[string]wal.LFSKey
 }
 
 // An object is a stored key, whose bytes have not been checked.
@@ -82,8 +84,11 @@ func (x *exchange) snapshot(ctx context.Context) (*replica.Snapshot, error) {
 }
 
 func (x *exchange) keysOf(ctx context.Context, s *replica.Snapshot, oids ...string) (map[string]wal.LFSKey, error) {
-	valid := slices.DeleteFunc(slices.Clone(oids), func(oid string) bool { return !wal.ValidOID(oid) })
-	return s.FindLFS(ctx, x.claimant(s), valid, !x.uploading && x.caller.Require(auth.Admin) == nil)
+	return s.FindLFS(ctx, x.claimant(s), validOIDs(oids), !x.uploading && x.caller.Require(auth.Admin) == nil)
+}
+
+func validOIDs(oids []string) []string {
+	return slices.DeleteFunc(slices.Clone(oids), func(oid string) bool { return !wal.ValidOID(oid) })
 }
 
 // claimant says whose uploads to the free name the request finds.
@@ -142,14 +147,14 @@ func (o *object) markKey() wal.LFSKey {
 
 // put stores content whose hash has been checked. If the repository itself has had the
 // object already it takes the same key, which repairs the object for its forks too.
-func (x *exchange) put(ctx context.Context, s *replica.Snapshot, content io.ReaderAt, size int64) (wal.LFSKey, error) {
-	keys, err := s.FindLFS(ctx, x.claimant(s), []string{x.oid}, false)
-	key, named := keys[x.oid]
+func (x *exchange) put(ctx context.Context, s *replica.Snapshot, oid string, content io.ReaderAt, size int64) (wal.LFSKey, error) {
+	keys, err := s.FindLFS(ctx, x.claimant(s), []string{oid}, false)
+	key, named := keys[oid]
 	var o *object
 	if err == nil && named && key.Repo == s.Repo && key.Born >= s.OldestLFSFolder() {
 		o, err = x.stat(ctx, key)
 	} else {
-		key = s.LFSKeyFor(x.caller.LFS().Uploader(), x.oid)
+		key = s.LFSKeyFor(x.caller.LFS().Uploader(), oid)
 	}
 	if err != nil {
 		return key, err
@@ -161,7 +166,7 @@ func (x *exchange) put(ctx context.Context, s *replica.Snapshot, content io.Read
 		err = x.Bucket.Put(ctx, key.String(), content, size)
 	}
 	if err != nil {
-		return key, fmt.Errorf("store %s: %w", x.oid, err)
+		return key, fmt.Errorf("store %s: %w", oid, err)
 	}
 	if o != nil {
 		o.setMark(ctx, false)

@@ -39,12 +39,16 @@ func (x *exchange) upload() error {
 	if err != nil {
 		return err
 	}
-	return x.add(ctx, spool, hashed)
+	key, err := x.add(ctx, x.oid, spool)
+	if err == nil && x.r.ContentLength == spool.Len() { // Otherwise they have another size's stride.
+		x.hashed.put(key, spool.Len(), hashed)
+	}
+	return err
 }
 
 // add writes an object to the bucket, and then names it in the log. Like a push, it needs no second read
 // of the index, since the log refuses an entry that was made for a repository that has gone.
-func (x *exchange) add(ctx context.Context, content *scratch.Spool, hashed checkpoints) error {
+func (x *exchange) add(ctx context.Context, oid string, content *scratch.Spool) (wal.LFSKey, error) {
 	var add wal.AddLFS
 	verdict, err := x.caller.ChangeFrom(ctx, x.caller.ReadRecentToWrite, func(s *replica.Snapshot) (_ wal.Entry, err error) {
 		if err := x.makeRoom(ctx, s); err != nil {
@@ -53,7 +57,7 @@ func (x *exchange) add(ctx context.Context, content *scratch.Spool, hashed check
 		if !add.Suits(s.State, x.caller.LFS().Uploader()) {
 			add.Folder = s.LFSFolder()
 			err = x.caller.LFS().StoreOutsideLog(ctx, content.Len(), func() (err error) {
-				add.Key, err = x.put(ctx, s, content, content.Len())
+				add.Key, err = x.put(ctx, s, oid, content, content.Len())
 				return err
 			})
 		} else if errors.Is(bucket.Look(ctx, x.Bucket, add.Key.String()), bucket.ErrNotFound) {
@@ -63,18 +67,14 @@ func (x *exchange) add(ctx context.Context, content *scratch.Spool, hashed check
 	})
 	switch {
 	case err != nil:
-		return err
 	case verdict.Code == wal.NoRepository:
-		return access.ErrDeleted
+		err = access.ErrDeleted
 	case verdict.Code == wal.Full:
-		return refuse(http.StatusConflict, "too many subjects have uploaded to this free name; create the repository first")
+		err = refuse(http.StatusConflict, "too many subjects have uploaded to this free name; create the repository first")
 	case verdict.Code != wal.Accepted:
-		return replica.ErrOvertaken
+		err = replica.ErrOvertaken
 	}
-	if x.r.ContentLength == content.Len() { // Otherwise they have another size's stride.
-		x.hashed.put(add.Key, content.Len(), hashed)
-	}
-	return nil
+	return add.Key, err
 }
 
 // makeRoom moves the catalog's recent keys into a table, if that is due. One upload on each server does so. The others
