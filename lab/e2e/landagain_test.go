@@ -1,10 +1,6 @@
 package e2e
 
-import (
-	"testing"
-
-	"kedge.dev/kedge/internal/base/knownbug"
-)
+import "testing"
 
 func TestRepeatedLandingAddsNoLineTwiceToAUnion(t *testing.T) {
 	c := start(t, config{})
@@ -53,8 +49,7 @@ func TestRevertedUnionLandsAgainThoughAnotherHasAddedOneOfItsLines(t *testing.T)
 	ann.Git("pull", "--ff-only", remote, "main")
 	ann.Commit(files{"NEWS": "Fixed:\nhers\nhead\n"})
 	ann.Git("push", remote, "main")
-	_, err := bob.Try(nil, "push", "-o", "strategy=squash", remote, forMain)
-	knownbug.ShowsAs(t, "union-misjudges-a-repeat", err, "NEWS")
+	land(t, bob, remote, "strategy=squash")
 }
 
 func TestRepeatedSquashDoublesNoLineThatItMovedInAUnion(t *testing.T) {
@@ -66,6 +61,50 @@ func TestRepeatedSquashDoublesNoLineThatItMovedInAUnion(t *testing.T) {
 	land(t, bob, remote, "strategy=squash")
 	ann.Git("pull", "--ff-only", remote, "main")
 	ann.Commit(files{"NEWS": "a\nb\nc\nabove\nmoved\nbelow\n"})
+	ann.Git("push", remote, "main")
+	bob.Fails("NEWS", "push", "-o", "strategy=squash", remote, forMain)
+}
+
+// A correction and a revert that is followed by another's line leave the same text.
+func TestRepeatedLandingBringsNoCorrectedLineBackToAUnion(t *testing.T) {
+	c := start(t, config{})
+	for _, strategy := range []string{"squash", "rebase"} {
+		remote, option := c.Servers[0].Remote("acme/"+strategy), "strategy="+strategy
+		ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "doc/NEWS": "head\n"})
+		bob := c.Clone(t, remote)
+		edit := func(texts ...string) {
+			ann.Git("pull", "--no-rebase", "--no-edit", remote, "main")
+			for _, news := range texts {
+				ann.Commit(files{"doc/NEWS": news})
+			}
+			ann.Git("push", remote, "main")
+		}
+		edit("head\nabove\n")
+		bob.Commit(files{"doc/NEWS": "head\nmnie\n"})
+		land(t, bob, remote, option)
+		ann.Commit(files{"other": "1"}) // Her pull makes the landing a second parent.
+		edit("head\nabove\n", "head\nabove\nhers\n")
+		land(t, bob, remote, option)
+		edit("head\nabove\nhers\nmine\n")
+		bob.Fails("NEWS", "push", "-o", option, remote, forMain)
+		ann.Commit(files{"other": "2"})
+		edit("head\nabove\nhers\nmine\nbelow\n", "head\nabove\nhers\nMine.\nbelow\n")
+		bob.Fails("NEWS", "push", "-o", option, remote, forMain)
+		edit("head\nabove\nhers\nbelow\n")
+		land(t, bob, remote, option)
+	}
+}
+
+// A large squash is logged under another source than the one that was pushed.
+func TestRepeatedLargeSquashBringsNoCorrectedLineBackToAUnion(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "NEWS": "head\n"})
+	bob := c.Clone(t, remote)
+	bob.Commit(files{"NEWS": "head\nmnie\n", "large": noise(3 << 20)})
+	land(t, bob, remote, "strategy=squash")
+	ann.Git("pull", "--ff-only", remote, "main")
+	ann.Commit(files{"NEWS": "head\nmine\n"})
 	ann.Git("push", remote, "main")
 	bob.Fails("NEWS", "push", "-o", "strategy=squash", remote, forMain)
 }

@@ -60,10 +60,8 @@ func (m *merger) content(path string, v versions) ([]byte, error) {
 	}
 	lines := lineMerger{Differ: m.differ, base: texts[0], ours: texts[1], theirs: texts[2]}
 	merged, err := lines.merge(driver == "=union")
-	if err == nil && driver == "=union" && doublesALine(contents[0], contents[1], contents[2], merged) {
-		if taken, err := m.wasTaken(); taken || err != nil {
-			return nil, cmp.Or(err, errUnclean)
-		}
+	if err == nil && driver == "=union" && m.past != nil && !bytes.Equal(merged, contents[1]) {
+		err = m.checkNoRepeat(path, lines.united, doubledLines(contents[0], contents[1], contents[2], merged))
 	}
 	return merged, err
 }
@@ -82,27 +80,4 @@ func (m *merger) text(v version) ([]byte, error) {
 		return nil, errUnclean
 	}
 	return content, err
-}
-
-// doublesALine reports whether a merge adds once more a line that they added or moved, and that we have already. Blank ones do not count.
-func doublesALine(base, ours, theirs, merged []byte) bool {
-	counts := make(map[string]*[4]int)
-	for i, text := range [][]byte{theirs, base, ours, merged} {
-		for line := range bytes.Lines(text) {
-			line = bytes.TrimSpace(line)
-			if n := counts[string(line)]; n != nil {
-				n[i]++
-			} else if i == 0 && len(line) > 0 {
-				counts[string(line)] = &[4]int{1}
-			}
-		}
-	}
-	for _, n := range counts {
-		inTheirs, inBase, inOurs, inMerged := n[0], n[1], n[2], n[3]
-		weHaveIt := inOurs > inBase || inOurs >= inTheirs
-		if weHaveIt && inMerged > inOurs {
-			return true
-		}
-	}
-	return false
 }

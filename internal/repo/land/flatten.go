@@ -17,6 +17,9 @@ import (
 
 const baseMoved = "the branch has gained a part of the source"
 
+// flatCommitter has a fixed date, so that a repeat has the same source. The commit that lands has the landing's own.
+const flatCommitter = "Kedge <> 1 +0000"
+
 func baseHasMoved(receipt *wal.Receipt) bool {
 	return receipt.Verdict.Code == wal.Withdrawn && RefusalOf(receipt).Reason == baseMoved
 }
@@ -93,7 +96,7 @@ func (k *stack) flatCommit(d *draft, c Change, p parting) (git.ID, error) {
 	if err != nil {
 		return git.ID{}, err
 	}
-	next := git.Commit{Tree: p.own[0].Tree, Parents: []git.ID{base.id}, Author: c.Author, Committer: c.Committer, Message: []byte(c.Message)}
+	next := git.Commit{Tree: p.own[0].Tree, Parents: []git.ID{base.id}, Author: c.Author, Committer: git.Ident(flatCommitter), Message: []byte(c.Message)}
 	flat, err := squash(d, commitAt{Commit: next}, p.own)
 	return flat.id, err
 }

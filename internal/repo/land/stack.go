@@ -16,7 +16,6 @@ import (
 	"kedge.dev/kedge/internal/git/merge"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
-	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
@@ -53,7 +52,7 @@ type stack struct {
 	// merged is the commits that the stack has added to the history.
 	merged map[git.ID]bool
 	// sources is those of the landings that it has taken.
-	sources []git.ID
+	sources moves
 	// objects is what the repository lacks of that history. Added is the same by id, and bytes is about their stored size.
 	objects []object
 	added   map[git.ID]object
@@ -84,7 +83,7 @@ func (c commitAt) checkText() error {
 }
 
 func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string) (*stack, error) {
-	k := &stack{ctx: ctx, snapshot: s, stored: s.Objects(ctx), branch: name, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
+	k := &stack{ctx: ctx, snapshot: s, stored: s.Objects(ctx), branch: name, sources: moves{}, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
 	ref, exists, err := s.Refs.Get(name)
 	if err != nil || !exists {
 		return k, err
@@ -174,8 +173,8 @@ func (k *stack) add(o *order) error {
 	if err := cmp.Or(err, cost.Of(k.ctx).Reserve(stackPurpose, heldBytes)); err != nil {
 		return explain(err)
 	}
+	k.sources.note(o.Source, move{old: k.tip.id, new: tip.id})
 	k.tip = tip
-	k.sources = append(k.sources, o.Source)
 	k.trees = append(k.trees, tip.Tree)
 	k.heldBytes = heldBytes
 	if links {
@@ -224,7 +223,7 @@ func (k *stack) make(d *draft, c Change) (tip commitAt, merged []commitAt, err e
 		return k.tip, nil, err
 	}
 	source := p.own[0]
-	hasLanded := sync.OnceValues(func() (bool, error) { return k.hasLanded(source.id) })
+	earlier := &sourcePast{stack: k, source: source.id, base: p.bases[0]}
 	isMerge := func(c commitAt) bool { return len(c.Parents) != 1 }
 	switch {
 	case c.Strategy == Rebase && slices.ContainsFunc(p.own, isMerge):
@@ -236,15 +235,19 @@ func (k *stack) make(d *draft, c Change) (tip commitAt, merged []commitAt, err e
 		r.Reason = "the source does not descend from the branch, so it is not a fast-forward"
 		return tip, nil, r
 	case c.Strategy == Rebase:
-		tip, err = k.rebase(d, c, p.own, hasLanded)
+		tip, err = k.rebase(d, c, p.own, earlier)
 		return tip, nil, err
 	}
 	base, err := k.base(d, p.bases)
 	if err != nil {
 		return tip, nil, err
 	}
+	earlier.base = base.id
+	if c.Strategy == Squash {
+		earlier.flat = sync.OnceValues(func() (git.ID, error) { return k.flatCommit(newDraft(k.ctx, d.all, nil, k.added), c, p) })
+	}
 	next := commitAt{Commit: git.Commit{Parents: []git.ID{k.tip.id}, Author: c.Author, Committer: c.Committer, Message: []byte(c.Message)}}
-	if next.Tree, err = merge.TreesOnce(k.ctx, d, base.Tree, k.tip.Tree, source.Tree, hasLanded); err != nil {
+	if next.Tree, err = merge.TreesOnce(k.ctx, d, base.Tree, k.tip.Tree, source.Tree, earlier); err != nil {
 		return tip, nil, err
 	}
 	if c.Strategy == Squash {
@@ -297,12 +300,12 @@ func (k *stack) patchAgain(d *draft, c Change, paths []string) ([]compose.Edit, 
 	return append(edits, c.Edits[c.Patched:]...), err
 }
 
-func (k *stack) rebase(d *draft, c Change, own []commitAt, hasLanded func() (bool, error)) (commitAt, error) {
+func (k *stack) rebase(d *draft, c Change, own []commitAt, earlier *sourcePast) (commitAt, error) {
 	if len(own) > maxRebasedCommits {
 		return commitAt{}, unlandable("over %d commits cannot be rebased; land them by merge or squash", maxRebasedCommits)
 	}
 	tip := k.tip
-	if repeats, err := k.isRepeat(d, own); repeats || err != nil {
+	if repeats, err := k.isRepeat(d, own, earlier); repeats || err != nil {
 		return tip, err
 	}
 	for _, next := range slices.Backward(own) {
@@ -311,7 +314,7 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt, hasLanded func() (boo
 			return tip, err
 		}
 		wasEmpty := next.Tree == parent.Tree
-		if next.Tree, err = merge.TreesOnce(k.ctx, d, parent.Tree, tip.Tree, next.Tree, hasLanded); err != nil {
+		if next.Tree, err = merge.TreesOnce(k.ctx, d, parent.Tree, tip.Tree, next.Tree, earlier); err != nil {
 			return tip, err
 		}
 		if next.Tree == tip.Tree && !wasEmpty {
@@ -328,7 +331,7 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt, hasLanded func() (boo
 
 // isRepeat reports whether this very source has been landed, and the branch still has all that its commits change together.
 // By itself, a commit that a later one amends would look new.
-func (k *stack) isRepeat(d *draft, own []commitAt) (bool, error) {
+func (k *stack) isRepeat(d *draft, own []commitAt, earlier *sourcePast) (bool, error) {
 	if len(own) == 1 {
 		return false, nil
 	}
@@ -343,18 +346,8 @@ func (k *stack) isRepeat(d *draft, own []commitAt) (bool, error) {
 	} else if err != nil || tree != k.tip.Tree {
 		return false, err
 	}
-	return k.hasLanded(own[0].id)
-}
-
-// hasLanded reports whether the stack or the retained events show a landing of a source on the branch.
-func (k *stack) hasLanded(source git.ID) (bool, error) {
-	if slices.Contains(k.sources, source) {
-		return true, nil
-	}
-	for _, err := range history.Find(k.ctx, k.snapshot.State, k.snapshot.ReadFile, 0, []history.Departure{{Ref: k.branch, From: source}}) {
-		return err == nil, err
-	}
-	return false, nil
+	last, err := earlier.anyLanding()
+	return last != move{}, err
 }
 
 // squash gives a commit the author of the source, and the messages of its commits, unless it has its own.

@@ -42,7 +42,7 @@ func TestAStackAgreesWithGit(t *testing.T) {
 	for seed := range uint64(4) {
 		random, repo := rand.New(rand.NewPCG(seed, 0)), gittest.NewMerger(t)
 		objects, commits := tangle(t, random, repo)
-		k := &stack{ctx: t.Context(), stored: objects, merged: map[git.ID]bool{}, added: map[git.ID]object{}, start: must(rank(objects, commits[8]))}
+		k := &stack{ctx: t.Context(), stored: objects, sources: moves{}, merged: map[git.ID]bool{}, added: map[git.ID]object{}, start: must(rank(objects, commits[8]))}
 		k.tip = must(newDraft(k.ctx, objects, nil, nil).commit(k.start.ID))
 		k.line = once(func() (*line, error) { return newLine(k.start, maxSteps), nil })
 		for _, source := range commits {
