@@ -177,9 +177,13 @@ func (g *tale) checkCommit(l *life, c madeCommit) {
 	}
 	routes, wants := []string{"files/env?ref=" + c.ID}, []int{byID}
 	if at := fmt.Sprint("?at=", c.Position); c.in == l {
-		routes, wants = append(routes, "refs"+at), append(wants, http.StatusOK)
-		for _, route := range []string{"files/env", "tree", "commits", "archive"} {
-			routes, wants = append(routes, route+at+"&ref="+c.branch), append(wants, byPosition)
+		routes, wants = append(routes, "refs"+at, "refs/"+c.branch+at), append(wants, http.StatusOK, http.StatusOK)
+		for _, route := range []string{"files/env?ref=", "tree?ref=", "commits?ref=", "archive?ref=", "blame/env?ref=", "diff?to=", "grep?pattern=a&ref=", "compare?target=" + c.branch + "&source="} {
+			routes, wants = append(routes, route+c.branch+"&"+at[1:]), append(wants, byPosition)
+		}
+		routes, wants = append(routes, "commits/"+c.branch+at), append(wants, byPosition)
+		if c.isPurged { // Otherwise it depends on the other refs.
+			routes, wants = append(routes, "bundle"+at), append(wants, byPosition)
 		}
 	}
 	for i, route := range routes {

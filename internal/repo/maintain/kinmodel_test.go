@@ -84,6 +84,8 @@ func (k *work) all() []object {
 type moment struct {
 	refs  map[string]*work
 	until time.Time
+	// at is the last position at which it had them, or zero if the model does not know.
+	at wal.Position
 }
 
 // A saga is one random history.
@@ -147,12 +149,16 @@ func (g *saga) move(r *self, branch string, to *work) error {
 	if to != nil {
 		id = to.id
 	}
+	var at wal.Position
+	if g.old == nil {
+		at = g.on(r.name).state().Position
+	}
 	if g.old != nil {
 		g.old.push(r.name, branch, from, id, to.all())
 	} else if err := g.on(r.name).tryPush(branch, from, id, to.all()...); err != nil {
 		return err
 	}
-	r.past = append(slices.Clip(r.past), moment{r.refs, time.Now()})
+	r.past = append(slices.Clip(r.past), moment{r.refs, time.Now(), at})
 	r.refs = withBranch(r.refs, branch, to)
 	return nil
 }
@@ -209,6 +215,12 @@ func (g *saga) derive(from *self, name wal.Repo) {
 	r.lfs, r.remembered = from.lfs, from.remember(g.old != nil)
 	if from.deletedByFormat4 && g.last[from.name] != from {
 		r.past = nil
+	}
+	if from.name != name { // Its events may get new positions.
+		r.past = slices.Clone(r.past)
+		for i := range r.past {
+			r.past[i].at = 0
+		}
 	}
 	if from.deleted == 0 {
 		r.earlier, r.parent = nil, from
@@ -278,7 +290,7 @@ func (g *saga) checkKept(r *self) {
 		for id, err := range history.Roots(g.Context(), snap.State, snap.ReadFile, history.Oldest(snap.State)) {
 			given[must(id, err)] = true
 		}
-		for _, m := range append(slices.Clip(r.past), moment{r.refs, time.Now()}) {
+		for _, m := range append(slices.Clip(r.past), moment{refs: r.refs, until: time.Now()}) {
 			if time.Since(m.until) >= g.retain {
 				continue
 			}
@@ -355,6 +367,7 @@ func (g *saga) step() {
 	g.erase(func(*self) bool { return false })
 	for _, r := range g.where(func(r *self) bool { return r.deleted == 0 }) {
 		g.checkKept(r)
+		g.checkReaders(r)
 	}
 }
 
@@ -365,7 +378,7 @@ func TestRandomHistoriesWithPurges(t *testing.T) {
 	tally := map[string]int{}
 	t.Cleanup(func() {
 		t.Log(tally)
-		if *kinSeeds >= 24 && len(tally) < 5 && !t.Failed() {
+		if *kinSeeds >= 24 && len(tally) < 6 && !t.Failed() {
 			t.Error("some outcome was never met")
 		}
 	})
