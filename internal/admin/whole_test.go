@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/long"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -165,6 +166,17 @@ func TestPositionOfADeletionIsNotItsSuccessors(t *testing.T) {
 	w.run("export", "acme/web", t.TempDir(), "--at", at)
 	w.run("repo", "create", "acme/web")
 	w.fails("kedge repo undelete", "export", "acme/web", t.TempDir(), "--at", at)
+}
+
+func TestExportNamesALostIndex(t *testing.T) {
+	c, w, source := oneCommit(t)
+	w.run("import", "acme/web", source.Dir)
+	w.run("repo", "gc", "acme/web")
+	if err := buckettest.Open(t, c.Bucket, "test").Delete(t.Context(), "index/acme/web"); err != nil {
+		t.Fatal(err)
+	}
+	w.fails("has lost this repository's index", "export", "acme/web", t.TempDir())
+	w.fails("not found", "export", "acme/never", t.TempDir())
 }
 
 func TestImportRefusesASourceThatItCannotReadWhole(t *testing.T) {

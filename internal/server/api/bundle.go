@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
@@ -30,10 +31,18 @@ func getBundle(x *exchange) error {
 	if !x.grant.Shown().IsZero() {
 		return problem(http.StatusForbidden, "a bundle holds all refs, and the token is limited to a view")
 	}
-	return x.caller.WithSnapshot(x.ctx, x.caller.ReadEvenDeleted, x.w.Begun, func(s *replica.Snapshot) error {
+	var found bool
+	err = x.caller.WithSnapshot(x.ctx, x.caller.ReadEvenDeleted, x.w.Begun, func(s *replica.Snapshot) error {
+		found = true
 		s.KeepObjects()
 		return sendBundle(x, s, cmp.Or(at, s.Position))
 	})
+	if !found && x.explain(err).Status == http.StatusNotFound {
+		if lost := requireLog(x); errors.Is(lost, wal.ErrLostIndex) {
+			return lost
+		}
+	}
+	return err
 }
 
 func sendBundle(x *exchange, s *replica.Snapshot, at wal.Position) error {
