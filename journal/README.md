@@ -362,7 +362,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
 1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md) (partly fixed)
-1. [In a `merge=union` file, a repeated landing can still be misjudged](bugs/open/union-misjudges-a-repeat.md) (partly fixed)
 
 #### Security
 
@@ -385,7 +384,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [A fast clock ends tokens early](bugs/open/fast-clock-refuses-a-good-token.md)
-1. [A push fails for an LFS object that its pusher had uploaded to the free name](bugs/open/free-names-upload-is-wanted-again.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md) (partly fixed)
 1. [On a small cache and a nearly full disk, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
@@ -398,7 +396,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge mirror --push` does not set another host's default branch](bugs/open/push-mirror-leaves-the-default-branch.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
-1. [A deleted fork's lost pin cannot be repaired once its name has been taken](bugs/open/repair-fails-after-undelete-as.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
 1. [An answer that has begun is finished though its token has been revoked](bugs/open/revoked-answer-is-finished.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
@@ -667,6 +664,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An undelete after a move took a log beyond its backup](bugs/fixed/undelete-passes-the-copy.md)
 1. [A fork that was put back, deleted and undeleted was called damaged](bugs/fixed/undeleted-fork-names-lost-files.md)
 1. [Undoing a restore left the wrong default branch](bugs/fixed/undoing-a-restore-loses-default-branch.md)
+1. [In a `merge=union` file, a repeated landing was misjudged](bugs/fixed/union-misjudges-a-repeat.md)
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
 1. [The loss of an LFS object that nothing used failed every pass](bugs/fixed/unused-lfs-loss-fails-every-pass.md)
 1. [An edit through an older server failed every later pass](bugs/fixed/upgrade-stalls-the-backup.md)
@@ -870,6 +868,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Every server that was in demand copied the large blobs](bugs/fixed/every-server-copies-large-blobs.md)
 1. [The store's `ExpiredToken` failed pushes and fetches](bugs/fixed/expired-token-fails-requests.md)
 1. [Branches did not expire in a repository that was pushed to seldom but steadily](bugs/fixed/expiry-never-due.md)
+1. [`kedge export` said "not found" of a repository whose index was lost](bugs/fixed/export-hides-a-lost-index.md)
 1. [The export of a deleted fork dropped its inherited bans](bugs/fixed/export-of-a-deleted-fork-drops-bans.md)
 1. [An interrupted request began the retention window of an idle repository again](bugs/fixed/failed-read-begins-a-window-again.md)
 1. [When a paused committer woke, pushes through other servers could take over a second](bugs/fixed/failover-over-a-second.md)
@@ -881,6 +880,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)
 1. [A fork took two of the requests that its source's owner is allowed](bugs/fixed/forks-count-twice-against-a-limit.md)
 1. [Four owners' slow receivers delayed everyone's webhooks](bugs/fixed/four-owners-fill-the-senders.md)
+1. [A push failed for an LFS object that its pusher had uploaded to the free name](bugs/fixed/free-names-upload-is-wanted-again.md)
 1. [A cache that was full for a moment stopped copying for ten minutes](bugs/fixed/full-cache-pauses-the-copy.md)
 1. [Very small and very busy repositories kept their garbage for ever](bugs/fixed/garbage-never-collected.md)
 1. [A `gc` through a healthy server failed if the primary could not write to the bucket](bugs/fixed/gc-fails-with-its-primary.md)
@@ -967,6 +967,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Old forks are listed only a week after the level is raised](bugs/fixed/relisting-waits-a-period.md)
 1. [A fork that was made during its ancestor's damage acknowledged no push after the repair](bugs/fixed/renewed-copies-hang-a-fork.md)
 1. [A lost ref table could not be repaired once its repository had returned to the name that owns it](bugs/fixed/repair-fails-after-a-rename-back.md)
+1. [A deleted fork's lost pin could not be repaired once its name had been taken](bugs/fixed/repair-fails-after-undelete-as.md)
+1. [Every backup pass said to run `kedge repair`, which put nothing back](bugs/fixed/repair-skips-a-deleted-repos-derived-file.md)
 1. [Repeated uploads of one LFS object held up other clients' pushes](bugs/fixed/repeated-lfs-uploads-hold-up-pushes.md)
 1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
 1. [A rescue dropped the inherited refs of a fork under a reused name](bugs/fixed/rescue-drops-a-reforks-own-branches.md)

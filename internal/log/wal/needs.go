@@ -17,6 +17,54 @@ type Needs struct {
 	Replay []bucket.Link
 	// Optional is the files without which refs and Git objects can still be read: tables of LFS objects, and derived files.
 	Optional []bucket.Link
+	// Derived is the derived files among the optional ones.
+	Derived []Derived
+	// Parts has what each repository of the name needs of the shareable files, by the position of its deletion, or under [Living].
+	Parts map[Position]Part
+}
+
+// Living stands in [Needs.Parts] for the repository that has not been deleted.
+const Living Position = 0
+
+// A Part is the files without which one repository, or its past, cannot be read. Any of them may be another's.
+type Part struct {
+	Packs []*Pack
+	// Tables leaves out those of a deleted repository until a checkpoint has stored them. No pin of the name is narrowed before that.
+	Tables []bucket.Link
+	Past   Past
+	// Lineage leads to its LFS objects.
+	Lineage []Ancestor
+}
+
+// Keys returns, sorted, what has to be pinned for it.
+func (p Part) Keys() []string {
+	return SharedKeys(p.Packs, slices.Concat(p.Tables, p.Past.Links()), p.Lineage)
+}
+
+// Part returns what a fork begins with.
+func (f *Fork) Part() Part {
+	return Part{Packs: f.Packs, Tables: f.Tables, Past: f.Past, Lineage: f.Ancestors}
+}
+
+// parts is given the manifest of the state's checkpoint.
+func (s *State) parts(m *Manifest) map[Position]Part {
+	parts := map[Position]Part{}
+	for _, d := range s.Log.Recoverable {
+		d.Fork.Tables = m.TablesOf(d.Position)
+		parts[d.Position] = d.Fork.Part()
+	}
+	if s.Life == Alive {
+		parts[Living] = Part{Packs: s.Packs, Tables: s.firstTables(m), Past: s.Past, Lineage: s.Lineage()}
+	}
+	return parts
+}
+
+// firstTables returns the ref tables that a cold start builds on: the checkpoint's, or those of a later fork.
+func (s *State) firstTables(m *Manifest) []bucket.Link {
+	if m.Position < s.Log.Forked {
+		return s.Tables
+	}
+	return m.Tables
 }
 
 // Needs returns all that the state needs, given its index.
@@ -37,11 +85,8 @@ func (s *State) ShareableNeeds(ctx context.Context, c Checkpoint, fetch ReadFile
 	if err != nil {
 		return Needs{}, err
 	}
-	n := Needs{Shareable: c.Links(m)}
-	if c.Position < s.Log.Forked {
-		n.Shareable = append(n.Shareable, s.Tables...)
-	}
-	for _, link := range s.KeptPast() { // The checkpoint has those of the undeletes before it.
+	n := Needs{Shareable: c.Links(m), Parts: s.parts(m)}
+	for _, link := range slices.Concat(s.firstTables(m), s.KeptPast()) { // The checkpoint has those of the forks and undeletes before it.
 		if !slices.ContainsFunc(n.Shareable, func(l bucket.Link) bool { return l.Key == link.Key }) {
 			n.Shareable = append(n.Shareable, link)
 		}
@@ -50,8 +95,13 @@ func (s *State) ShareableNeeds(ctx context.Context, c Checkpoint, fetch ReadFile
 	for _, t := range s.KeptCatalog().Tables {
 		n.Optional = append(n.Optional, t.Link)
 	}
+	seen := map[string]bool{} // An undeleted repository shares them with the deleted one.
 	for _, d := range s.KeptDerived() {
-		n.Optional = append(n.Optional, d.Link)
+		if !seen[d.Link.Key] {
+			seen[d.Link.Key] = true
+			n.Derived = append(n.Derived, d)
+			n.Optional = append(n.Optional, d.Link)
+		}
 	}
 	return n, nil
 }

@@ -98,11 +98,11 @@ func (f *forker) copyForUndelete(ctx context.Context, fork *wal.Fork, child *wal
 	c := copier{Job: f.NewJob(child.Repo, 1, nil), state: child, unpinned: unpinned}
 	defer c.Close()
 	c.Task = jobs.TaskFork
-	original := wal.FileSet{Keys: keysOf(fork)}
+	original := wal.FileSet{Keys: fork.Part().Keys()}
 	if err := scratch.Guard(func() error { return c.copyAll(ctx, fork) }); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(keysOf(fork), original.Has), nil
+	return slices.DeleteFunc(fork.Part().Keys(), original.Has), nil
 }
 
 func (c copier) copyAll(ctx context.Context, fork *wal.Fork) (err error) {

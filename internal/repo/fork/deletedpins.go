@@ -1,6 +1,7 @@
 package fork
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -21,37 +22,54 @@ func (s *Service) UnpinnedOfDeleted(ctx context.Context, j *jobs.Job, snap *repl
 		unpinned, err = s.unpinnedOfDeleted(ctx, now, at, s.readLog)
 		return err
 	})
-	return unpinned, err
+	return unpinned.keys(), err
 }
 
-func (s *Service) unpinnedOfDeleted(ctx context.Context, snap *replica.Snapshot, at wal.Position, read LogReader) ([]string, error) {
+func (s *Service) unpinnedOfDeleted(ctx context.Context, snap *replica.Snapshot, at wal.Position, read LogReader) (usage, error) {
 	d, found := snap.Log.FindDeleted(at)
 	if !found || len(d.Fork.Ancestors) == 1 {
 		return nil, nil
 	}
-	var tables []bucket.Link // Until a checkpoint has stored them, no pin of the name is narrowed.
-	if checkpoint := snap.Head.Index.Checkpoint; checkpoint.Position >= at {
-		m, err := checkpoint.Manifest(ctx, snap.ReadFile)
-		if err != nil {
-			return nil, err
-		}
-		tables = m.TablesOf(at)
+	wanted, err := borrowedBy(ctx, snap, at)
+	if err == nil {
+		_, err = s.notKept(ctx, wanted, d.Fork.Pins, snap.Repo, read)
 	}
-	wanted := usageOf(wal.SharedKeys(d.Fork.Packs, append(d.Fork.Past.Links(), tables...), d.Fork.Ancestors), d.Fork.Ancestors)
-	delete(wanted, snap.Repo)
-	if unpinned, err := s.notKept(ctx, wanted, d.Fork.Pins, snap.Repo, read); err != nil || len(d.Fork.Pins) > 0 {
-		return unpinned, err
-	}
-	pins, err := s.inPlaceOfHolds(ctx, snap.Repo, wanted)
 	if err != nil {
 		return nil, err
 	}
-	return s.notKept(ctx, wanted, pins, snap.Repo, read)
+	pins, err := s.membershipsFor(ctx, snap.Repo, wanted)
+	if err == nil && len(pins) > 0 {
+		_, err = s.notKept(ctx, wanted, pins, snap.Repo, read)
+	}
+	return wanted, err
 }
 
-// inPlaceOfHolds returns the memberships that may keep the files of a deleted fork of format 4.
-// Its hold ends once a later repository of the name has pins. Those then keep whatever the name uses.
-func (s *Service) inPlaceOfHolds(ctx context.Context, name wal.Repo, wanted usage) (pins []wal.Membership, _ error) {
+// PinDeleted pins again what the deleted repositories of the job's name borrow. No entry can name these pins, so an undelete
+// does not rely on them: it pins anew, or copies. They keep the files from every sweep that has yet to be planned.
+func (s *Service) PinDeleted(ctx context.Context, j *jobs.Job) error {
+	return j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
+		if len(snap.Log.Recoverable) > 0 && snap.Head.Index.Checkpoint.Position < snap.Log.Deleted { // Only a checkpoint names their tables.
+			return cmp.Or(j.Checkpoint(ctx), errOvertaken)
+		}
+		holder := wal.Holder{Repo: snap.Repo, Generation: snap.Generation, Nonce: wal.NewNonce()}
+		for _, d := range snap.Log.Recoverable {
+			unpinned, err := s.unpinnedOfDeleted(ctx, snap, d.Position, s.readLog)
+			if err != nil {
+				return err
+			}
+			for owner, files := range unpinned {
+				if _, err := s.pinAlone(ctx, holder, owner, files); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// membershipsFor returns a name's memberships in the pins on some owners' files. They keep whatever the name uses, though a deleted
+// repository names neither those of [Service.PinDeleted], nor those of a successor, which end its hold of format 4.
+func (s *Service) membershipsFor(ctx context.Context, name wal.Repo, wanted usage) (pins []wal.Membership, _ error) {
 	for owner := range wanted {
 		more, err := s.membershipsOf(ctx, name, owner)
 		if err != nil {
@@ -88,9 +106,9 @@ func (s *Service) AllUnpinnedAt(ctx context.Context, snap *replica.Snapshot, rea
 	for _, d := range snap.Log.Recoverable {
 		isIt := func(a wal.Ancestor) bool { return a.Undeleted && a.Incarnation == d.Fork.Ancestors[0].Incarnation }
 		if err == nil && !slices.ContainsFunc(ancestors, isIt) {
-			var more []string
+			var more usage
 			more, err = s.unpinnedOfDeleted(ctx, snap, d.Position, read)
-			unpinned = append(unpinned, more...)
+			unpinned = append(unpinned, more.keys()...)
 		}
 	}
 	return unpinned, err

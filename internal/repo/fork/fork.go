@@ -254,13 +254,14 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 		}
 	}
 	holder := wal.Holder{Repo: child.Repo, Generation: child.Generation, Nonce: wal.NewNonce()}
-	wanted := usageOf(append(keysOf(d.Fork), wal.DerivedKeys(d.Derived)...), d.Ancestors)
+	wanted := usageOf(append(d.Fork.Part().Keys(), wal.DerivedKeys(d.Derived)...), d.Ancestors)
 	own, sourcePins := wanted[snap.Repo], d.Pins
 	delete(wanted, snap.Repo)
 	if f.deleted != 0 && len(sourcePins) == 0 {
-		if sourcePins, err = f.inPlaceOfHolds(ctx, snap.Repo, wanted); err != nil {
+		if sourcePins, err = f.membershipsFor(ctx, snap.Repo, wanted); err != nil {
 			return d, err
 		}
+		sourcePins = slices.DeleteFunc(sourcePins, isAlone)
 	}
 	d.Pins, err = f.secure(ctx, holder, wanted, sourcePins, snap.Repo)
 	if err == nil && len(own.Keys) > 0 {
@@ -371,7 +372,7 @@ func (f *forker) doWithout(ctx context.Context, fork *wal.Fork, child *wal.State
 		}
 	}
 	switch {
-	case !slices.ContainsFunc(keysOf(fork), unpinned.Has):
+	case !slices.ContainsFunc(fork.Part().Keys(), unpinned.Has):
 		return nil, nil
 	case f.deleted == 0:
 		return nil, errOvertaken // A living parent makes its own copies.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/loss"
@@ -156,16 +156,26 @@ func (s *Service) copyUnpinned(ctx context.Context, j *jobs.Job, snap *replica.S
 		if len(files.Keys) == 0 {
 			continue
 		}
-		// It has no digest, since nothing else may share it.
-		p := pin{name: wal.PinName{Owner: owner, ID: fmt.Sprintf("%016x-%s", 0, wal.NewNonce())}, Pin: wal.Pin{Files: files}}
-		m := wal.Membership{Pin: p.name, Fork: holder}
-		if err := errors.Join(s.swap(ctx, &p, wal.PinLive), s.enrol(ctx, m)); err != nil {
+		m, err := s.pinAlone(ctx, holder, owner, files)
+		if err != nil {
 			return nil, err
 		}
 		folders = append(folders, m)
 	}
 	return folders, c.replaceTables(ctx)
 }
+
+// pinAlone makes a pin without asking whether a sweep is on its way to the files. So it has no digest, and nothing else may share it.
+func (s *Service) pinAlone(ctx context.Context, holder wal.Holder, owner wal.Repo, files wal.FileSet) (wal.Membership, error) {
+	p := pin{name: wal.PinName{Owner: owner, ID: noDigest + wal.NewNonce().String()}, Pin: wal.Pin{Files: files}}
+	m := wal.Membership{Pin: p.name, Fork: holder}
+	return m, errors.Join(s.swap(ctx, &p, wal.PinLive), s.enrol(ctx, m))
+}
+
+// noDigest begins the id of such a pin.
+const noDigest = "0000000000000000-"
+
+func isAlone(m wal.Membership) bool { return strings.HasPrefix(m.Pin.ID, noDigest) }
 
 // secure gives a fork memberships for as many of the wanted files as it can, and removes those from wanted.
 // It joins the pins of the repository that uses them now. What those lack, only its owner's log can show to be safe.
@@ -247,7 +257,7 @@ func (s *Service) UnpinnedAt(ctx context.Context, snap *replica.Snapshot, read L
 	return s.notKept(ctx, wanted, snap.Descent.Pins, snap.Repo, read)
 }
 
-// notKept returns the wanted files that neither a fork's memberships nor its holds keep.
+// notKept returns the wanted files that neither a fork's memberships nor its holds keep. It removes the others from wanted.
 func (s *Service) notKept(ctx context.Context, wanted usage, pins []wal.Membership, fork wal.Repo, read LogReader) ([]string, error) {
 	for _, m := range pins {
 		if len(wanted[m.Pin.Owner].Keys) == 0 {

@@ -51,11 +51,6 @@ func (u usage) keys() (keys []string) {
 	return keys
 }
 
-// keysOf returns, sorted, the files that a fork begins with, but for derived ones.
-func keysOf(fork *wal.Fork) []string {
-	return wal.SharedKeys(fork.Packs, slices.Concat(fork.Tables, fork.Past.Links()), fork.Ancestors)
-}
-
 // replaysFork reports whether a cold start replays the last fork, and so reads its tables.
 func replaysFork(snap *replica.Snapshot) bool {
 	return snap.Log.Forked > snap.Head.Index.Checkpoint.Position
@@ -72,21 +67,22 @@ func used(ctx context.Context, snap *replica.Snapshot) (usage, error) {
 	return usageOf(wal.SharedKeys(nil, slices.Concat(needs.Shareable, needs.Optional), lineage), lineage), nil
 }
 
-// borrowed returns the files of other repositories without which a living one, or its past, cannot be read.
+// borrowed returns the files of other names that a living repository needs.
 func borrowed(ctx context.Context, snap *replica.Snapshot) (usage, error) {
 	if snap.Life != wal.Alive || len(snap.Descent.Ancestors) == 0 {
 		return nil, nil
 	}
-	tables := snap.Tables
-	if !replaysFork(snap) {
-		m, err := snap.Head.Index.Checkpoint.Manifest(ctx, snap.ReadFile)
-		if err != nil {
-			return nil, err
-		}
-		tables = m.Tables
+	return borrowedBy(ctx, snap, wal.Living)
+}
+
+// borrowedBy returns the files of other names in one of [wal.Needs.Parts].
+func borrowedBy(ctx context.Context, snap *replica.Snapshot, which wal.Position) (usage, error) {
+	needs, err := snap.ShareableNeeds(ctx, snap.Head.Index.Checkpoint, snap.ReadFile)
+	if err != nil {
+		return nil, err
 	}
-	lineage := snap.Lineage()
-	u := usageOf(wal.SharedKeys(snap.Packs, slices.Concat(tables, snap.Past.Links()), lineage), lineage)
+	part := needs.Parts[which]
+	u := usageOf(part.Keys(), part.Lineage)
 	delete(u, snap.Repo)
 	return u, nil
 }

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -325,5 +324,42 @@ func TestLostPinOfADeletedForkIsRepairedByAnUndeleteUnderAnotherName(t *testing.
 		must(0, fork.undelete(fork.state().Log.Deleted, renamed))
 		err = fork.repairWithNoCopy()
 	})
-	knownbug.ShowsAs(t, "repair-fails-after-undelete-as", err, "kedge repo undelete")
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRepairedPinKeepsADeletedForksFilesForItsWindow(t *testing.T) {
+	for _, swept := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			root := w.start()
+			main := root.litter().main
+			fork := root.fork(child)
+			fork.log(wal.Entry{Delete: &wal.Delete{}})
+			deleted := fork.state().Log.Deleted
+			fork.push("main", git.ID{}, adding(blob(77, 100)))
+			fork.gc()
+			from := w.backUp()
+			must(0, w.bucket.Delete(w.Context(), w.keysUnder(testRepo.PinPrefix())...))
+			if swept {
+				root.gc()
+			}
+			if done := w.start().on(child).repair(from); len(done.Lost) > 0 || (len(done.PutBack) > 0) != swept {
+				w.Fatalf("swept %v: the repair gave %+v", swept, done)
+			}
+			root.gc()
+			root.gc()
+			must(w.start().Verify(w.Context(), child, func(string) {}))
+			must(0, w.start().on(child).undelete(deleted, renamed))
+
+			w.outliveRetention()
+			for _, name := range []wal.Repo{renamed, child, child, testRepo, testRepo} {
+				root.on(name).gc()
+			}
+			w.checkFork(renamed, main)
+			if left := must(bucket.ListAll(w.Context(), w.bucket, testRepo.PinPrefix())); len(left) > 0 {
+				w.Errorf("swept %v: %v have outlasted the deletion", swept, left)
+			}
+		})
+	}
 }

@@ -63,30 +63,36 @@ func TestRepairMakesAForkSafeAgain(t *testing.T) {
 	}
 }
 
-func TestLostPinOfADeletedForkFailsVerifyAndRepair(t *testing.T) {
+func TestLostPinOfADeletedForkFailsVerifyUntilARepair(t *testing.T) {
 	t.Parallel()
 	for name, unpin := range waysToUnpin {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				root := w.start()
-				main := root.pushWithLFS(1)
-				fork := root.fork(child)
-				pins := fork.state().Descent.Pins
-				fork.log(wal.Entry{Delete: &wal.Delete{}})
-				must(fork.Verify(w.Context(), child, nil))
-				unpin(w, pins)
-				fork.checkUnpinned()
-				for _, s := range []*server{fork, root} {
-					if err := s.repairWithNoCopy(); err == nil || !strings.Contains(err.Error(), "kedge repo undelete "+string(child)) {
-						t.Errorf("a repair of %s gives %v", s.repo, err)
+		for _, repaired := range []wal.Repo{testRepo, child} {
+			t.Run(name+" of "+string(repaired), func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					root := w.start()
+					main := root.pushWithLFS(1)
+					fork := root.fork(child)
+					pins := fork.state().Descent.Pins
+					root.log(wal.Entry{Delete: &wal.Delete{}})
+					root.gc()
+					w.outliveRetention()
+					fork.log(wal.Entry{Delete: &wal.Delete{}})
+					must(fork.Verify(w.Context(), child, nil))
+					unpin(w, pins)
+					fork.checkUnpinned()
+					must(0, root.on(repaired).repairWithNoCopy())
+					if !root.gc().Purged {
+						t.Fatal("the parent was not erased")
 					}
-				}
-				must(0, fork.undelete(fork.state().Log.Deleted, child))
-				must(0, root.repairWithNoCopy())
-				root.destroy()
-				w.checkForkWithLFS(child, main, 1)
+					root.gc()
+					must(fork.Verify(w.Context(), child, nil))
+					must(0, fork.undelete(fork.state().Log.Deleted, child))
+					must(0, fork.repairWithNoCopy())
+					root.gc()
+					w.checkForkWithLFS(child, main, 1)
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -43,8 +43,8 @@ func checkPins(ctx context.Context, forks *fork.Service, j *jobs.Job, snap *repl
 			return err
 		}
 		if i := slices.IndexFunc(unpinned, matters); i >= 0 {
-			return inDeletion(snap.State, of, fmt.Errorf("%w on %s, which a sweep of %s may delete; to make it safe, run: kedge repo undelete %s --deletion %d",
-				errUnpinned, unpinned[i], wal.OwnerOf(unpinned[i]), j.Repo, d.Position))
+			return inDeletion(snap.State, of, fmt.Errorf("%w on %s, which a sweep of %s may delete; to make it safe, run: kedge repair %s --bucket URL --from COPY",
+				errUnpinned, unpinned[i], wal.OwnerOf(unpinned[i]), j.Repo))
 		}
 	}
 	return nil
@@ -129,6 +129,9 @@ func (r *repair) pinAgain(ctx context.Context, repo wal.Repo) error {
 	}
 	j.Progressf("%s has lost a pin; making it safe again", repo)
 	if err := r.Forks.Guard(ctx, repo); err != nil {
+		return err
+	}
+	if err := r.Forks.PinDeleted(ctx, j); err != nil {
 		return err
 	}
 	return r.checkPins(ctx, j)

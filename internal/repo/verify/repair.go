@@ -88,16 +88,22 @@ func (r *repair) everything(ctx context.Context, repo wal.Repo) (forks []wal.Rep
 }
 
 // derivedFiles puts back those of which the source has a copy, and drops the rest, to be made again.
-// A deleted repository can drop none, so there they stay lost.
+// A deleted repository can drop none, so there they stay lost. That does not fail the repair of its successor.
 func (r *repair) derivedFiles(ctx context.Context) error {
 	j := r.NewJob(r.done.Repo, jobs.RequestedAttempts, r.progress)
 	defer j.Close()
 	var bad []bucket.Link
+	var own []string
 	var alive bool
 	err := j.Step(ctx, jobs.TaskVerify, func(ctx context.Context, snap *replica.Snapshot) error {
 		bad = nil
+		own = wal.DerivedKeys(snap.Derived)
 		alive = snap.Life == wal.Alive
-		for _, d := range snap.Derived {
+		needs, err := j.Needs(ctx, snap)
+		if err != nil {
+			return err
+		}
+		for _, d := range needs.Derived {
 			if err := derive.Matches(ctx, j, snap, d); derive.IsBadFile(err) {
 				bad = append(bad, d.Link)
 			} else if err != nil {
@@ -106,13 +112,21 @@ func (r *repair) derivedFiles(ctx context.Context) error {
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
 	lostBefore := len(r.done.Lost)
 	for _, link := range bad {
-		if err == nil {
-			_, err = r.linkedFile(ctx, j, []bucket.Link{link})
+		found, err := r.linkedFile(ctx, j, []bucket.Link{link})
+		if err != nil {
+			return err
+		}
+		if !found && !slices.Contains(own, link.Key) {
+			r.done.Lost = slices.DeleteFunc(r.done.Lost, func(key string) bool { return key == link.Key })
+			j.Progressf("There is no good copy of %s, a derived file of a deleted repository; an undelete does without it", link.Key)
 		}
 	}
-	if err != nil || !alive || len(r.done.Lost) == lostBefore {
+	if !alive || len(r.done.Lost) == lostBefore {
 		return err
 	}
 	r.done.Lost = r.done.Lost[:lostBefore]

@@ -101,7 +101,7 @@ type verifier struct {
 func (v *verifier) verify(ctx context.Context) error {
 	s := v.snap.State
 	v.found = Verification{Repo: v.Repo, Position: s.Position, Oldest: history.OldestReadable(s), Packs: len(s.Packs)}
-	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyPins, v.verifyRefs, v.verifyPacks, v.verifyDerived, v.verifyLFS} {
+	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyPins, v.verifyRefs, v.verifyPacks, v.verifyDerived, v.noteDerivedOfDeleted, v.verifyLFS} {
 		if err := check(ctx); err != nil {
 			return err
 		}
@@ -392,4 +392,24 @@ func (v *verifier) verifyDerived(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// noteDerivedOfDeleted names the bad files of the name's earlier repositories. They are no damage: an undelete does without them, and nothing can drop them.
+func (v *verifier) noteDerivedOfDeleted(ctx context.Context) error {
+	needs, err := v.Needs(ctx, v.snap)
+	if err != nil {
+		return err
+	}
+	own := wal.DerivedKeys(v.snap.Derived)
+	for _, d := range needs.Derived {
+		if slices.Contains(own, d.Link.Key) {
+			continue
+		}
+		if err := derive.Matches(ctx, v.Job, v.snap, d); derive.IsBadFile(err) {
+			v.Progressf("%s, a derived file of a deleted repository, is missing or wrong; nothing is lost, and kedge repair %s can put it back", d.Link.Key, v.Repo)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
