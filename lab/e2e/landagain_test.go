@@ -103,8 +103,13 @@ func TestRepeatedLargeSquashBringsNoCorrectedLineBackToAUnion(t *testing.T) {
 	bob := c.Clone(t, remote)
 	bob.Commit(files{"NEWS": "head\nmnie\n", "large": noise(3 << 20)})
 	land(t, bob, remote, "strategy=squash")
+	bob.Git("push", "-o", "strategy=squash", remote, forMain)
 	ann.Git("pull", "--ff-only", remote, "main")
 	ann.Commit(files{"NEWS": "head\nmine\n"})
 	ann.Git("push", remote, "main")
 	bob.Fails("NEWS", "push", "-o", "strategy=squash", remote, forMain)
+	ann.Git("rm", "large")
+	ann.Commit(files{"NEWS": "head\n"})
+	ann.Git("push", remote, "main")
+	land(t, bob, remote, "strategy=squash")
 }

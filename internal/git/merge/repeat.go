@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"slices"
 
 	"kedge.dev/kedge/internal/git/diff"
 )
@@ -72,6 +73,9 @@ type trace struct {
 func (t *trace) repeats(texts iter.Seq2[[]byte, error], doubled map[string]bool) (bool, error) {
 	var change [][]byte
 	for text, err := range texts {
+		if len(text) > 0 && !bytes.HasSuffix(text, []byte("\n")) { // Or to add a line would also change the one before.
+			text = append(slices.Clip(text), '\n')
+		}
 		if err == nil {
 			err = t.advance(text, len(change) == 1)
 		}

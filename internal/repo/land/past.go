@@ -15,10 +15,12 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A file is followed through up to maxTracedCommits since a source's last landing, while no object on the way has over maxTracedBytes.
+// A file is followed through up to maxTracedCommits since a source's last landing.
+// One landing reads maxTracedBytes for that, and no object of over maxTracedObjectBytes.
 const (
-	maxTracedCommits = 1 << 14
-	maxTracedBytes   = 16 << 20
+	maxTracedCommits     = 1 << 14
+	maxTracedBytes       = 256 << 20
+	maxTracedObjectBytes = 16 << 20
 )
 
 // A move is what one landing did to its branch. The zero value stands for no landing.
@@ -143,6 +145,8 @@ type sourcePast struct {
 	retained *move
 	// flat, unless nil, returns the source under which a large squash would have been logged.
 	flat func() (git.ID, error)
+
+	readBytes int
 }
 
 // anyLanding returns the last that the stack or the retained events show.
@@ -318,18 +322,20 @@ func (p *sourcePast) blobAt(commit git.ID, path string) (git.ID, error) {
 	return found.ID, err
 }
 
-// read returns nothing for zero. Unlike a draft's, what it returns is soon dropped, so it does not add up.
+// read returns nothing for zero. Unlike a draft's, what it returns is soon dropped, so its memory does not add up.
 func (p *sourcePast) read(id git.ID) ([]byte, error) {
 	if o, stacked := p.added[id]; stacked || id.IsZero() {
 		return o.body, nil
 	}
 	const heldAtOnce = 5 // Two texts of the change, the two latest, and a merge.
 	o, err := p.stored.Get(id)
-	if err == nil && o.Size > maxTracedBytes {
+	if o.Size > maxTracedObjectBytes || p.readBytes > maxTracedBytes {
 		return nil, merge.ErrUntraced
 	}
 	if err := cmp.Or(err, cost.Of(p.ctx).Reserve(linePurpose, heldAtOnce*o.Size), cost.Check(p.ctx)); err != nil {
 		return nil, err
 	}
-	return p.stored.Body(o)
+	body, err := p.stored.Body(o)
+	p.readBytes += len(body)
+	return body, err
 }

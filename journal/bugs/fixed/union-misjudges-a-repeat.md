@@ -9,7 +9,7 @@
   It lands if one has gone and the whole change applies as it would to any other file.
 - **Finding that landing:** A server indexes a branch's landings in memory, back to the oldest merge base that it is asked about, and reads each event once. It is asked only if a union settles a conflict or doubles a line.
   Only the second still searches all retained events. A large squash now has the same flattened source each time, so it is found too.
-- **Limits:** Only a landing among the repository's retained events is known. If the file has been renamed since, or over 16,384 commits have followed, a repeat conflicts even if it was reverted.
+- **Limits:** Only a landing among the repository's retained events is known. If the file has been renamed since, or following it takes over 16,384 commits or 256 MiB, a repeat conflicts even if it was reverted.
   One commit that reverts a line and puts another in its place is a correction. A reverted move still conflicts once a line has been added beside its old place, where the union would keep it twice.
 - **Test:** `TestRepeatedLandingBringsNoCorrectedLineBackToAUnion`, `TestRepeatedLargeSquashBringsNoCorrectedLineBackToAUnion`, `TestRevertedUnionLandsAgainThoughAnotherHasAddedOneOfItsLines` and
   `TestRepeatedSquashDoublesNoLineThatItMovedInAUnion` in `lab/e2e`. `TestLandingsReadEachEventOnceAndNoneFromBeforeTheirBases` in `land` counts the reads.
