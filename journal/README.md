@@ -186,7 +186,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Forks share pins, which shrink in place](decisions/pins.md)
 1. [Public keys, and one file that tells a wrong secret](decisions/public-keys.md)
 1. [How a push's POST learns the position of its listing](decisions/push-position.md)
-1. [The bucket keeps what `mirror --push` has copied](decisions/push-record.md)
+1. [An attempt that failed: the record of `mirror --push` in the bucket](decisions/push-record.md)
 1. [Revocations are looked up on disk, and limited by a rate](decisions/revocation-exact.md)
 1. [A full list of revocations folds, and refuses nobody](decisions/revocation-room.md) (replaced)
 1. [Revocations are refs, pushed to all servers and polled only while in use](decisions/revocation.md)
@@ -360,6 +360,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A key's repeat can get another answer after four kinds of refusal](bugs/open/key-forgets-some-refusals.md)
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
+1. [A `--push` that has lost its work folder does not know what it had copied](bugs/open/push-mirror-has-no-record.md) (partly fixed)
+1. [`mirror --push` can leave a ref alone after it has been repaired](bugs/open/push-mirror-stays-stuck-after-a-repair.md) (partly fixed)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
 1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md) (partly fixed)
 
@@ -610,8 +612,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A restore from the backup took a log beyond the backup's positions](bugs/fixed/positions-go-back-on-a-copy.md)
 1. [A purge blamed a fork that did not exist](bugs/fixed/purge-blames-a-missing-fork.md)
 1. [After a purge, an earlier listing answered 503 for good](bugs/fixed/purge-breaks-earlier-listings.md)
-1. [A `--push` that had lost its work folder did not know what it had copied](bugs/fixed/push-mirror-has-no-record.md)
-1. [`mirror --push` left a ref alone after it had been repaired](bugs/fixed/push-mirror-stays-stuck-after-a-repair.md)
 1. [A push could miss an object in its own pack, when the disk gave another pack's index](bugs/fixed/push-reads-another-packs-index.md)
 1. [A range of a damaged LFS object was served](bugs/fixed/range-of-a-damaged-lfs-object.md)
 1. [A store that mishandled a range of the index was not refused](bugs/fixed/ranges-of-the-index.md)

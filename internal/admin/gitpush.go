@@ -170,7 +170,7 @@ func (h *otherHost) readReport(report string, pending map[string]wal.Update, sai
 		case fields[0] != "!":
 			delete(pending, name)
 			h.sender.setTarget(name, u.New)
-			h.changed = true
+			h.noteWritten(name, u.New)
 		case strings.HasPrefix(fields[2], "[remote failure]"):
 			refusal = fmt.Errorf("%w: %s: %s", errInterrupted, name, reason)
 		case refusal == nil || strings.HasSuffix(refusal.Error(), "atomic push failed"):

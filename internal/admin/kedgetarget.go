@@ -41,7 +41,7 @@ func newKedgeTarget(m *Mirror) (_ *kedgeTarget, err error) {
 	return k, err
 }
 
-func (k *kedgeTarget) attempt(_ context.Context, pass func() error) error { return pass() }
+func (k *kedgeTarget) attempt(pass func() error) error { return pass() }
 
 func (k *kedgeTarget) defaultBranch() string { return defaultBranchOf(k.described) }
 

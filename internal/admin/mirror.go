@@ -88,7 +88,7 @@ func (m Mirrored) Difference() error {
 // A target is the side that a mirror writes to.
 type target interface {
 	// attempt runs a pass, with the cache locked.
-	attempt(ctx context.Context, pass func() error) error
+	attempt(pass func() error) error
 
 	// These only read.
 	list(ctx context.Context, force bool) (map[string]git.ID, error)
@@ -129,8 +129,8 @@ type Mirror struct {
 	ofMany, finishing bool
 	// bans is shared by the mirrors of one command.
 	bans *sourceBans
-	// hasCopy says that another host is known to have a value that was copied to it.
-	hasCopy bool
+	// pushed is empty unless the target is another host.
+	pushed pushRecord
 
 	// nextSurvey is zero while sender.target cannot be trusted.
 	nextSurvey time.Time
@@ -283,7 +283,7 @@ func (m *Mirror) inCache(ctx context.Context, attempt func(context.Context) erro
 	if isNew {
 		m.distrustTarget()
 	}
-	if err = m.to.attempt(ctx, func() error { return attempt(ctx) }); err != nil {
+	if err = m.to.attempt(func() error { return attempt(ctx) }); err != nil {
 		m.distrustTarget()
 	}
 	switch {
@@ -310,11 +310,12 @@ func (m *Mirror) follow(ctx context.Context) error {
 	}
 	p := m.planFor(names)
 	switch {
-	case len(m.from.damaged) > 0, slices.ContainsFunc(names, m.mayBeMended):
+	case len(m.from.damaged) > 0, slices.ContainsFunc(names, func(name string) bool { return m.leftAlone[name] != "" && m.from.refs[name] == m.sender.target[name] }):
 		return errSurvey
 	case len(p) == 0:
 		return nil
 	}
+	p = p.without(func(ref git.Ref) bool { return m.leftAlone[ref.Name] == changedAtTarget })
 	if err := m.from.fetchRefs(ctx, p, m.sender.target); err != nil {
 		return err
 	}
@@ -337,11 +338,6 @@ func (m *Mirror) follow(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// mayBeMended reports whether a ref that was left alone, and that the source has changed, must be judged again.
-func (m *Mirror) mayBeMended(name string) bool {
-	return m.leftAlone[name] == changedAtTarget || (m.leftAlone[name] != "" && m.from.refs[name] == m.sender.target[name])
 }
 
 func (m *Mirror) survey(ctx context.Context, force bool) error {
@@ -382,13 +378,6 @@ func (m *Mirror) decide(ctx context.Context, force bool) (p plan, c consent, err
 	force = force && m.to.whyNotForce() == ""
 	if err := m.from.list(ctx); err != nil {
 		return nil, c, err
-	}
-	if m.Push { // Its record needs the refs of exactly one position.
-		if _, err := m.from.changes(ctx); errors.Is(err, errSurvey) {
-			return nil, c, m.from.changedMeanwhile()
-		} else if err != nil {
-			return nil, c, err
-		}
 	}
 	m.nextSurvey = time.Now().Add(max(minSurveyGap, time.Since(began)*surveyShare))
 	m.cache.defaultBranch = m.from.head

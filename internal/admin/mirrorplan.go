@@ -196,7 +196,7 @@ func (m *Mirror) deletesTooMany(deletions plan) bool {
 // It tries the cheapest evidence first.
 func (m *Mirror) isRelated(ctx context.Context, p plan) (bool, error) {
 	for name, id := range m.sender.target {
-		if m.from.refs[name] == id || m.hasCopy {
+		if m.from.refs[name] == id || m.pushed.Written[name] == id {
 			return true, nil
 		}
 	}

@@ -72,7 +72,7 @@ func (o *origin) list(ctx context.Context) error {
 	case err != nil:
 		return err
 	case after.ID != before.ID || after.Settings.Revision != before.Settings.Revision || after.Oldest > before.Position:
-		return o.changedMeanwhile()
+		return fmt.Errorf("%w: %s was changed while it was listed", errInterrupted, o.shown)
 	case after.Position == before.Position && int64(len(o.refs)) < after.Refs:
 		return fmt.Errorf("%s has %d refs, but Git was shown only %d; look for another token or view in Git's configuration", o.shown, after.Refs, len(o.refs))
 	}
@@ -80,10 +80,6 @@ func (o *origin) list(ctx context.Context) error {
 	o.cursor = before.Position
 	o.head = cmp.Or(o.head, chosenBranch(before))
 	return nil
-}
-
-func (o *origin) changedMeanwhile() error {
-	return fmt.Errorf("%w: %s was changed while it was listed", errInterrupted, o.shown)
 }
 
 func (o *origin) describe(ctx context.Context) (api.Repo, error) {

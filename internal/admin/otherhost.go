@@ -7,19 +7,23 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
+// logLookups run at once.
+const logLookups = 16
+
 const mayBeAlias = "they have the value of the other host's default branch, and may be symbolic refs to it, which only protocol v2 would show; " +
 	"change them there, enable that protocol, or wait until the default branch has moved"
 
-// An otherHost is a target that cannot refuse other pushes. So a value there is replaced only if it came from here, by the rule in pushrecord.go.
+// An otherHost is a target that cannot refuse other pushes. So a value there is replaced only if the [pushRecord] or Kedge's log shows that it came from here.
 type otherHost struct {
 	*Mirror
 	// gitRemote is listed and fetched from. Once the first listing has resolved it, it is the place that git push reaches.
@@ -36,11 +40,14 @@ type otherHost struct {
 	namesAliases *bool
 	// allowsMissingLFS says that the host is a Kedge that has asked for the option.
 	allowsMissingLFS bool
-	pushRecorder
+	// recordNonce is that of the [pushRecord] that was last read or written, and unsaved says that this has changed since.
+	recordNonce wal.Nonce
+	unsaved     bool
 }
 
 func newOtherHost(m *Mirror, at location) *otherHost {
 	h := &otherHost{Mirror: m, pushes: m.newRemote("target", at), aliases: make(map[string]string)}
+	m.pushed = newPushRecord()
 	m.sender.deliver = func(ctx context.Context, _ contents, updates []wal.Update) (int64, error) {
 		return h.push(ctx, updates)
 	}
@@ -74,12 +81,6 @@ func (h *otherHost) resolve(ctx context.Context) error {
 }
 
 func (h *otherHost) list(ctx context.Context, _ bool) (map[string]git.ID, error) {
-	if h.changed { // This pass has pushed already.
-		h.record(ctx, false)
-	}
-	if err := h.loadRecords(ctx); err != nil {
-		return nil, err
-	}
 	if h.name == "" {
 		if err := h.resolve(ctx); err != nil {
 			h.name = ""
@@ -116,22 +117,76 @@ func (h *otherHost) isMadeByPush(ctx context.Context, listing error) bool {
 
 var noRepository = regexp.MustCompile(`(?i)(repository|project).* (not found|could not be found|does not exist)`)
 
+// foreign takes a value for Kedge's if it is the last one that is known to have arrived, or the log shows that the ref has had it since.
+// A ref that someone else has changed twice stays theirs, since that may be a rollback of their own change, unless it is back at the value last copied.
+func (h *otherHost) foreign(ctx context.Context, p plan) ([]git.Ref, error) {
+	suspects := p.without(func(ref git.Ref) bool {
+		present := h.sender.target[ref.Name]
+		return present.IsZero() || present == h.pushed.Written[ref.Name] || present == h.pushed.Foreign[ref.Name].Copied || h.aliases[ref.Name] != ""
+	})
+	var lookups errgroup.Group
+	lookups.SetLimit(logLookups)
+	ours := make([]bool, len(suspects))
+	for i, ref := range suspects {
+		present, written := h.sender.target[ref.Name], h.pushed.Written[ref.Name]
+		theirs, wasForeign := h.pushed.Foreign[ref.Name]
+		if wasForeign && theirs.ID != present {
+			continue
+		}
+		since := cmp.Or(theirs.At, h.lastSeen(ref.Name))
+		lookups.Go(func() (err error) {
+			ours[i], err = h.from.kedge.once(ctx, h.Repo, git.Ref{Name: ref.Name, ID: present}, since, written)
+			return err
+		})
+	}
+	err := lookups.Wait()
+	var foreign []git.Ref
+	for i, ref := range suspects {
+		if !ours[i] {
+			foreign = append(foreign, ref)
+		}
+	}
+	return foreign, err
+}
+
+// claim records the verdict on each ref, so that no earlier value is lag any more.
 func (h *otherHost) claim(_ context.Context, p plan, c consent) (plan, error) {
 	if !h.claimed && len(h.Only) > 0 && len(h.ownedOf(h.from.refs)) == 0 {
 		h.Progress("Warning: --only matches no ref of " + string(h.Repo))
 	}
 	if c.stranger {
 		*h.memory = memory{}
-		h.pushRecorder = pushRecorder{listedAt: h.listedAt}
-		if err := os.RemoveAll(h.pushFilePath()); err != nil {
-			return nil, err
-		}
+		h.pushed = newPushRecord()
 	}
 	h.claimed = true
-	h.changed = true
-	h.judged = !c.force
+	h.unsaved = true
 	h.source = h.sourceNow()
+	// --force judges no ref, and its consent must not outlast a push that is refused.
+	isJudged := func(name string) bool {
+		return h.owns(name) && (!c.force || h.sender.target[name] == h.from.refs[name])
+	}
+	written := maps.Clone(h.pushed.Written)
+	maps.DeleteFunc(h.pushed.Written, func(name string, _ git.ID) bool { return isJudged(name) })
+	maps.DeleteFunc(h.pushed.Foreign, func(name string, _ sighting) bool { return isJudged(name) && h.leftAlone[name] != changedAtTarget })
+	for name, id := range h.sender.target {
+		switch {
+		case !isJudged(name), h.aliases[name] != "":
+		case h.leftAlone[name] != changedAtTarget:
+			h.pushed.Written[name] = id
+		case h.pushed.Foreign[name].ID != id:
+			h.pushed.Foreign[name] = sighting{ID: id, At: h.from.cursor, Copied: cmp.Or(written[name], h.pushed.Foreign[name].Copied)}
+		}
+	}
 	return p, nil
+}
+
+func (h *otherHost) noteWritten(name string, id git.ID) {
+	h.unsaved = true
+	delete(h.pushed.Foreign, name)
+	h.pushed.Written[name] = id
+	if id.IsZero() {
+		delete(h.pushed.Written, name)
+	}
 }
 
 // send makes one push of as much as it can, as a user would. Only a long history that the host does not take whole goes in slices.
@@ -236,14 +291,7 @@ func (h *otherHost) setDefaultBranch(ctx context.Context) error {
 	return nil
 }
 
-// settle judges what --force has failed to replace, since its consent must not outlast the pass.
-func (h *otherHost) settle(ctx context.Context) error {
+func (h *otherHost) settle(context.Context) error {
 	h.noteAliases()
-	if !h.judged {
-		if _, err := h.foreign(ctx, h.planAll()); err != nil {
-			return err
-		}
-	}
-	h.judged = true
 	return nil
 }

@@ -79,7 +79,6 @@ var documentedKinds = map[string]string{
 	"purged/":       `^purged/`,
 	"erased/":       `^erased/`,
 	"cluster/":      "not made: see TestLostClusterID",
-	"mirrors/":      "not made: any bytes may replace one, and a mirror goes on without it",
 	"copy/":         "not made: a source has none",
 	"fingerprints/": "not made: it is never copied; see TestLogThatHasLostItsFingerprintsIsHeld",
 	"rollup":        "not made: it is never copied",

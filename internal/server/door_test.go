@@ -113,8 +113,6 @@ var doorRows = map[string]doorRow{
 	"POST /api/v1/repos/{owner}/{name}/purge":        {effect: maintains, target: apiRepo + "/purge", body: text(`{"objects": ["1111111111111111111111111111111111111111"]}`)},
 	"POST /api/v1/repos/{owner}/{name}/verify":       {effect: maintains, target: apiRepo + "/verify"},
 	"POST /api/v1/repos/{owner}/{name}/skip":         {effect: tokenOnly, target: "/api/v1/repos/{other}/skip", body: text(`{"above": 20}`)},
-	"GET /api/v1/repos/{owner}/{name}/mirrors":       {effect: reads, target: apiRepo + "/mirrors"},
-	"PUT /api/v1/repos/{owner}/{name}/mirrors":       {effect: changes, target: apiRepo + "/mirrors", body: text(`{"host": "h", "position": 1}`)},
 	"POST /api/v1/sweep":                             {effect: tokenOnly, target: "/api/v1/sweep?rate=100000"},
 	"GET /api/v1/repos/{owner}/{name}/refs":          {effect: reads, target: apiRepo + "/refs"},
 	"GET /api/v1/repos/{owner}/{name}/refs/{ref...}": {effect: reads, target: apiRepo + "/refs/main"},

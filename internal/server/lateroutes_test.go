@@ -187,7 +187,6 @@ var harmlessIfLate = map[string]string{
 	"POST /api/v1/repos/{owner}/{name}/verify":         "reads",
 	"POST /api/v1/repos/{owner}/{name}/purge":          "bans ids from the name for good, and is refused while a ref needs them",
 	"POST /api/v1/repos/{owner}/{name}/skip":           "only leaves out positions",
-	"PUT /api/v1/repos/{owner}/{name}/mirrors":         "replaces no record of a later position",
 	"POST /api/v1/repos/{owner}/{name}/bundle/consent": "names one restore's ticket",
 	"DELETE /api/v1/repos/{owner}/{name}/hooks/{id}":   "names an id that is never used again",
 	"DELETE /api/v1/hooks/{id}":                        "names an id that is never used again",

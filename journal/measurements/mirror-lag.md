@@ -2,9 +2,9 @@
 
 Topic: around Git.
 
-2027-01-09. Each cell has three runs, in seconds. The builds ran in turn. *Now* has [the record in the bucket](../decisions/push-record.md).
+2027-01-09. Each cell has three runs, in seconds. The builds ran in turn. The attempt is [the record in the bucket](../decisions/push-record.md), which was undone.
 
-| | 392d35b | 61fd4104 | now |
+| | 392d35b | 61fd4104 | the attempt |
 |---|---|---|---|
 | into Kedge, median | 0.45, 0.43, 0.36 | 0.47, 0.42, 0.39 | 0.46, 0.53, 0.40 |
 | the worst ref | 0.75, 0.80, 0.73 | 0.84, 0.70, 0.61 | 0.82, 0.92, 0.66 |

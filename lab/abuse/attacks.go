@@ -313,11 +313,6 @@ var onChanges = []*attack{
 	// Each is ahead of the log, until that has skipped as far as it may, and so asks for an entry.
 	{name: "skips", on: manyTags, needs: auth.Admin, clients: 128, most: 2000, lines: lines("POST " + api + "/skip"),
 		body: func(t turn) []byte { return marshal(object{"above": min(int64(t.n)+1, 64) << 42}) }},
-	// Each is of another host, and pushes older ones out.
-	{name: "mirror-records", clients: 32, most: 1000, lines: lines("PUT " + api + "/mirrors"), body: func(t turn) []byte {
-		return marshal(object{"host": fmt.Sprint(t.n), "position": 1, "sums": make([]byte, 64<<10)})
-	}},
-	{name: "mirror-lists", clients: 32, lines: lines("GET " + api + "/mirrors")},
 	{name: "maintenance", on: history, needs: auth.Admin, clients: 64, lines: lines("POST "+api+"/gc", "POST "+api+"/verify")},
 	// Every other one names the tip, and is refused. The rest ban an id, and sweep.
 	{name: "purges", on: history, needs: auth.Admin, clients: 64, most: 2000, lines: lines("POST " + api + "/purge"), body: func(t turn) []byte {

@@ -95,8 +95,6 @@ var Cases = []Case{
 	{Name: "deletions", Before: newRepo + "DELETE $newapi", Run: "GET $newapi/deletions"},
 	{Name: "undelete", Before: newRepo + "DELETE $newapi", Run: "POST $newapi/undelete"},
 	{Name: "skip", Before: "PUT $newapi", Run: `POST $newapi/skip {"above": 1000}`},
-	{Name: "mirrors", Run: "GET $api/mirrors"},
-	{Name: "record-mirror", Run: `PUT $api/mirrors {"host": "h", "position": 1}`},
 	{Name: "hook", Before: newRepo, Run: newHook},
 	{Name: "check", Run: `POST $api/checks {"commit": "$tip", "name": "$n", "state": "success"}`},
 	{Name: "checks", Run: "GET $api/checks?commit=$tip"},

@@ -108,7 +108,7 @@ var bodies = map[string]any{
 	"Revocation": Revocation{}, "Revoked": Revoked{}, "GCOptions": gcOptions{},
 	"ReportLine": JobLine[maintain.Report]{}, "VerificationLine": JobLine[verify.Verification]{},
 	"NewSharedHook": NewSharedHook{}, "SharedHook": SharedHook{}, "SharedHooks": SharedHooks{}, "UsagePage": usage.Page{},
-	"RepoName": Name{}, "EndedMirror": EndedMirror{}, "MirrorSource": MirrorSource{}, "PushRecords": PushRecords{},
+	"RepoName": Name{}, "EndedMirror": EndedMirror{}, "MirrorSource": MirrorSource{},
 	"Deletions": Deletions{}, "Undelete": Undelete{}, "Undeleted": Undeleted{}, "Limits": Limits{}, "LimitChange": LimitChange{},
 	"SweepReportLine": JobLine[maintain.SweepReport]{}, "Purge": purgeRequest{}, "PurgeReportLine": JobLine[maintain.PurgeReport]{},
 }

@@ -51,8 +51,6 @@ var routes = []route{
 	{"POST", repoPath + "/gc", admin, collectRepo, "dry_run break_clones"},
 	{"POST", repoPath + "/purge", admin, purgeObjects, ""},
 	{"POST", repoPath + "/skip", write, skipPositions, ""},
-	{"GET", repoPath + "/mirrors", read, listPushRecords, ""},
-	{"PUT", repoPath + "/mirrors", read, keepPushRecord, ""},
 	{"POST", repoPath + "/verify", admin, verifyRepo, ""},
 	{"POST", "sweep", anyToken, sweepBucket, "rate"},
 

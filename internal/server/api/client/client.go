@@ -47,17 +47,6 @@ func (c *Client) Skip(ctx context.Context, repo string, above wal.Position) erro
 	return err
 }
 
-// PushRecords returns what the mirrors of the token's subject have recorded of other hosts.
-func (c *Client) PushRecords(ctx context.Context, repo string) (api.PushRecords, error) {
-	return Call[api.PushRecords](ctx, c, http.MethodGet, "repos/"+repo+"/mirrors", nil, nil)
-}
-
-// KeepPushRecord replaces a mirror's record.
-func (c *Client) KeepPushRecord(ctx context.Context, repo string, record api.PushRecord) error {
-	_, err := Call[api.Logged](ctx, c, http.MethodPut, "repos/"+repo+"/mirrors", nil, record)
-	return err
-}
-
 // Position is [client.Client.Position].
 func (c *Client) Position(ctx context.Context, repo string) (uint64, error) {
 	return (*client.Client)(c).Position(ctx, repo)
