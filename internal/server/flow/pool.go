@@ -49,8 +49,6 @@ type pool struct {
 	jammed bool
 	// jammer, unless nil, is a tenant without whose requests it would not have been jammed.
 	jammer *account
-	// raised says that some request may hold more than it has asked for. See backlog.go.
-	raised bool
 }
 
 // A claim is a wait for a ticket to hold bytes in all.
@@ -75,11 +73,6 @@ func (t *Ticket) holdLocked(kind poolKind, bytes int64) {
 
 // takeLocked raises what a ticket holds to bytes, cutting others off if need be, and reports whether it could.
 func (c *Controller) takeLocked(kind poolKind, t *Ticket, bytes int64) bool {
-	if c.holdsBacklog(kind) && bytes > t.held[kind] && !t.idle {
-		if taken, decided := c.takeInBacklogLocked(t, bytes); decided {
-			return taken
-		}
-	}
 	for !c.fitsLocked(kind, t, bytes) {
 		victim := c.victimLocked(kind, t, bytes-t.held[kind])
 		if victim == nil {
@@ -188,9 +181,6 @@ func (a *account) mostWasteful(kind poolKind, eligible func(*Ticket) bool) (vict
 func (c *Controller) grantWaitersLocked(kind poolKind) {
 	p, blocked := c.pools[kind], map[*account]bool{}
 	p.ticks++
-	if p.raised && !c.holdsBacklog(kind) {
-		c.takeBackRaisesLocked()
-	}
 	places := map[*account]int{}
 	for _, w := range p.waiters {
 		if a := w.ticket.account; places[a] == 0 {
@@ -222,11 +212,7 @@ func (c *Controller) grantWaitersLocked(kind poolKind) {
 		if len(p.waiters) > 0 && c.wasLatelyOut() {
 			p.prolong()
 		}
-		limit := p.capacity / jamShare
-		if c.holdsBacklog(kind) {
-			limit = p.capacity / 8 * (partialEighths + 1)
-		}
-		p.noteJam(limit)
+		p.noteJam()
 	}
 }
 
@@ -241,7 +227,7 @@ func (p *pool) prolong() {
 }
 
 // noteJam takes back the longer waits that follow an outage, if requests would only be waiting for each other.
-func (p *pool) noteJam(limit int64) {
+func (p *pool) noteJam() {
 	var stuck int64
 	var heaviest *account
 	stuckOf := map[*account]int64{}
@@ -256,9 +242,9 @@ func (p *pool) noteJam(limit int64) {
 			heaviest = tenant
 		}
 	}
-	p.jammed = stuck > limit
+	p.jammed = stuck > p.capacity/jamShare
 	p.jammer = nil
-	if stuck-stuckOf[heaviest] <= limit {
+	if stuck-stuckOf[heaviest] <= p.capacity/jamShare {
 		p.jammer = heaviest
 	}
 	for _, w := range p.waiters {

@@ -55,7 +55,6 @@ type Ticket struct {
 	entrance *entrance
 	used     [queueCount]time.Duration
 	held     [poolCount]int64
-	raised   bool
 	purposes []reservation
 	waiting  waitState
 }

@@ -15,14 +15,14 @@
   pushes keep their place in the order of arrival, and the longer wait lasts until the queue is empty or has turned one away. A server that is 99% busy refuses none.
   Requests that were waiting for storage were also cut off after a second, if later ones of their token needed their memory. In that minute they now have 10 s, and the later ones wait for up to 20 s,
   unless [they are waiting for each other](../fixed/backlog-jams-memory.md).
-- **Third fix:** Every request that has begun takes 64 KiB, so about 3,000 for each GiB of `--memory` filled the pool, and none had room to go on. A real server of 512 MiB refused 627 of 3,000 pushes and fetches.
-  Now, until 10 s after an outage, a request that finds five eighths of the pool taken waits for all that it could need. Those always end, and make room for the next. Nor is a request cut off for another account's, unless its tenant has over half of the pool and a reserve is used up.
-  That server then refused none of 3,000 or 3,800, with 1, 30 or 300 tokens.
-- **Left:** An outage is noticed only after a second. Requests that fill the pool sooner, and all need more, still jam it, and some are cut off. That takes about 1,000 a second of 200 KiB, for each GiB.
+- **Tried, and undone:** In 99288e9a, for 10 s after an outage, a request that found five eighths of the pool taken got at once all that it could need. A server of 512 MiB then refused none of 3,000, where it had refused 627.
+  But long polls took that room and did not end. An independent check had 600 of them on 256 MiB, and outages of 1.6 s failed requests that had succeeded before.
+- **Left:** Every request that has begun takes 64 KiB, so a server holds about 3,000 for each GiB of `--memory`. With more, none has room to go on, and some are cut off.
+  So it is with about 600 that each take half a MiB in several steps.
+  An account that holds most of the memory also still loses requests to another. Memory and sockets are finite, so some backlog is always too large.
 - **Test:** `TestBacklogOfABriefOutageIsNotTurnedAway`, `TestNearlyFullServerClearsTheBacklogOfABriefOutage`, `TestBacklogOfABriefOutageWaitsForMemory`,
   `TestOverloadThatFollowsAnOutageIsSoonTurnedAwayAgain`, `TestOverloadIsTurnedAwayUnlessStorageWasLatelyOut` and `TestGitLFSIsTurnedAwayWithAStatusThatItRepeats`
   in `internal/server/flow`; `TestStockClientRepeatsABatchThatMeetsABusyServer` in `internal/server/lfs`.
-  For the third fix, `TestBacklogOfMoreRequestsThanMemoryHoldsIsNotTurnedAway`, `TestBacklogOfManyAccountsIsNotTurnedAway` and `TestLongRequestKeepsNoSpareMemoryAfterABacklog`.
-  `TestBacklogThatFillsTheMemoryAtOnceIsNotTurnedAway` is expected to fail.
+  `TestBacklogOfMoreRequestsThanMemoryHoldsIsNotTurnedAway` is expected to fail.
 - **Cost:** In that minute a real overload is refused after 20 s, not half a second, and its queue takes more memory. So it is on a store that takes about a second for every call.
   A server that is only just overloaded can keep a queue of up to 20 s for many minutes after an outage, and one that is over 95% busy a queue of 3 s.
