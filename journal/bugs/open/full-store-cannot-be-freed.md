@@ -11,4 +11,4 @@
 - **Left:** To give up anything more takes a swap of the index, so a store with nothing to sweep needs more room. A reserve of room would serve once, until pushes took it, and was not built.
   No server starts, since it must probe the store and publish its address. A `gc` on a store that holds writes, as a full Ceph does, was not tried.
 - **Test:** `TestCollectionThatHasFilledTheStoreIsSwept` in `maintain`. `TestGarbageCanBeCollectedFromAFullStore` is expected to fail.
-- **Cost:** A clone cannot write its mark to a full store, so such a sweep can break one that still reads replaced packs.
+- **Cost:** A clone cannot write its mark to a full store, so such a sweep [can break one](answer-that-cannot-be-marked.md) that still reads replaced packs.
