@@ -388,7 +388,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fast clock ends tokens early](bugs/open/fast-clock-refuses-a-good-token.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md) (partly fixed)
-1. [On a small cache and a nearly full disk, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
+1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
@@ -1020,7 +1020,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An undelete under a name that had been used left its history behind](bugs/fixed/undelete-to-a-used-name-drops-history.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
-1. [Upkeep read a repository that outgrew its loan many times over](bugs/fixed/upkeep-reads-out-of-order.md)
+1. [On a small cache, steps of upkeep evicted the blocks that they were about to need](bugs/fixed/upkeep-reads-out-of-order.md)
 1. [`verify --server` always failed on a small cache](bugs/fixed/verify-needs-room-in-the-cache.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)
 1. [Using a deleted repository's name again dropped its undelivered events](bugs/fixed/webhook-name-reuse.md)

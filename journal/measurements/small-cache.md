@@ -96,4 +96,18 @@ A build for this purpose had packs, loans and windows of a 64th of their size, a
 Its history had 24,000 commits of 2,000 files, 93,000 refs and 479 MB: a 64th of the customer's bytes, with three times that share of commits.
 The server was cold, with `--cache-limit 32MiB` and `GOMAXPROCS=16`. Sixty refs were deleted first, so that `gc` had garbage to drop. Each figure is one run.
 
-On 61fd4104, `gc` read 6,548 MB, most of it for the graph and for marking. That led to [several fixes](../bugs/fixed/upkeep-reads-out-of-order.md).
+Before any change, `gc` read 6,548 MB, most of it for the graph and for marking. That led to [several fixes](../bugs/fixed/upkeep-reads-out-of-order.md).
+After them, `gc` read 3,691 MB and `verify` 2,498. A full clone read 496 MB to send 387, and a far fetch 138 to send 96.
+
+These are of the usual sizes, on a cold server with `--memory 1GiB`, a store with no latency, and four overloaded cores. Each is one run, and *read* includes upkeep's reads.
+
+| stored, cache | | MB sent | MB read | seconds |
+|---|---|--:|--:|--:|
+| 1.5 GB, 100 MiB | a `gc`, interrupted as it made its last derived files | | 1,364 | 450 |
+| | then a full clone | 1,411 | 2,111 | 60 |
+| | a far fetch | 1,348 | 1,867 | 26 |
+| | a second `gc`, which ended | | 721 | 78 |
+| 2.9 GB of 4.9 million objects, 200 MiB | a full clone with no graph, for which upkeep read over half | 2,433 | 9,695 | 473 |
+| | then a `gc`, **stopped unfinished** in its large merge, for want of time | | 2,307 | 1,500 |
+
+The last two rows lack the shared loan, the bound on forward deltas and the fix for blocks in memory. No client was without a byte for over 2.3 s. The history of 6.2 GB was not run again.

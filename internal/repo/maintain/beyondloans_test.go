@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -102,6 +103,20 @@ func TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheLoan(t *testing.T) {
 		}
 		w.check(tip)
 	})
+}
+
+// Each pack's chains of deltas reach all the older packs, so each makes a pass over those.
+func TestGraphReadsInProportionToPacksWhoseChainsReachFar(t *testing.T) {
+	t.Parallel()
+	var times float64
+	inWorld(t, func(w *world) {
+		w.pushImported(12, 1000)
+		times = w.readings(inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
+			j.LoanBytes = 16 << 20
+			return derive.Graph(ctx, j.Job, j.lasting(true))
+		}))
+	})
+	knownbug.ShowsIf(t, "gc-outgrows-its-loan", times > 8, fmt.Sprintf("the graph read the packs %.1f times over", times))
 }
 
 func TestMergesAreNoLargerThanTheDiskCanWalk(t *testing.T) {

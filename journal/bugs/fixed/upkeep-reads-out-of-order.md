@@ -1,4 +1,4 @@
-# Upkeep read a repository that outgrew its loan many times over
+# On a small cache, steps of upkeep evicted the blocks that they were about to need
 
 2027-01-09. **Fixed.** Class: broken promise.
 
@@ -19,7 +19,7 @@
   | A scan read further ahead than a small cache could keep. | A step is at most a sixteenth of the room. |
   | A merge made packs of a gigabyte, even on a disk with no room to walk one. | It keeps to half of the room, down to 256 MiB. |
 
-  A disk that cannot lend room for two of the packs that are already there is [still open](../open/gc-outgrows-its-loan.md).
+  This does not make [every `gc` read in proportion](../open/gc-outgrows-its-loan.md).
 - **Tried, and undone:** Marking the trees of a few hundred commits at a time, so that the cache of bodies would have each base. It cut marking from 2,250 MB to 730 on the generated history.
   But where every folder changes equally often, it read three times what the old order had.
 - **Test:** `TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheLoan`, `TestLayersOfOneUpdateShareTheirLoan` and `TestMergesAreNoLargerThanTheDiskCanWalk` in `maintain`; `TestMergesShareOneWalkFromTheTip` in `rewrite`.

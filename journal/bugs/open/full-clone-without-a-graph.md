@@ -11,6 +11,7 @@
   [At 1.5 and 6.2 GB](../../measurements/small-cache.md), on a cache of a fifteenth, every clone, far fetch, deepening and `gc` ended.
 - **Tried, and undone:** Translating the layers on such a small cache too. At 6.2 GB that read 8.7 GB.
 - **Left:** A clone with no graph ends, but begins late: after 137 s and 1.9 GB, at 6.2 GB. A pack begins with its number of objects, so every tree must first be compared. To send whole packs instead would give out objects that no ref reaches.
+  With 4.9 million objects, 2.9 GB and a cache of 200 MiB, on four overloaded cores, it began after 430 s and 1.8 GB of its own reading, and ended. Its client was never without a byte for over 2.3 s.
   There is no graph from when a merge is logged until its layers are, while old packs are being collected, and after merges on a small cache. To close the first gap, a repack's entry would have to bring its layers.
   What a `gc` reads on a small cache is [an entry of its own](gc-outgrows-its-loan.md).
 - **Test:** `TestCloneWithNoGraphRebuildsEachTreeAboutOnce`, `TestGraphIsMadeBeforeTheMergesOfALargeRepository`, `TestMergeOfALargeRepositoryCarriesItsGraphOver` and `TestACloneOnAnyServerHasAMissingGraphMade` in `maintain`; `TestLayerIsCarriedOverToOtherPacksWithoutReadingThem` in `upload`.
