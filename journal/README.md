@@ -361,7 +361,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
 1. [A `--push` that has lost its work folder does not know what it had copied](bugs/open/push-mirror-has-no-record.md) (partly fixed)
-1. [`mirror --push` can leave a ref alone after it has been repaired](bugs/open/push-mirror-stays-stuck-after-a-repair.md) (partly fixed)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
 1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md) (partly fixed)
 
@@ -481,6 +480,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An older index rolled the backup back](bugs/fixed/older-index-rolls-the-backup-back.md)
 1. [A server whose address for the bucket led to an empty store went on working](bugs/fixed/one-server-on-another-store.md)
 1. [One wrong date from the store ended the retention window](bugs/fixed/one-wrong-date.md)
+1. [After one 503, a follower deleted hidden refs for ten minutes](bugs/fixed/outage-ends-the-look-for-hidden-refs.md)
 1. [A push was acknowledged without an LFS object, if an earlier push had brought its pointer](bugs/fixed/pointer-tracked-later.md)
 1. [Below level 7, a purge of an erased name reaches strangers](bugs/fixed/purge-of-an-erased-name-reaches-strangers.md)
 1. [A purge reached the forks of an unrelated repository of the name](bugs/fixed/purge-reaches-unrelated-forks.md)
@@ -562,6 +562,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The feed, newest first, left out expired events without a word](bugs/fixed/expired-events-newest-first.md)
 1. [An export at the position of a deletion gave the refs of the name's next repository](bugs/fixed/export-at-the-deletion.md)
 1. [`--finish` failed beside the follower of many repositories](bugs/fixed/finish-fails-beside-follower.md)
+1. [`--finish` left LFS objects behind on a source that had been made read-only](bugs/fixed/finish-takes-a-405-for-missing-lfs.md)
 1. [No event said that a push had made a repository](bugs/fixed/first-push-is-no-creation.md)
 1. [A name in a flag was split at its commas](bugs/fixed/flag-split-at-comma.md)
 1. [`'*' --force` copied nothing, and exited with 0](bugs/fixed/forced-pattern-passes-over-a-narrower-mirror.md)
@@ -589,6 +590,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/fixed/log-at-the-limit-shares-positions.md)
 1. [`verify` said that a fork had lost a pin that it still had](bugs/fixed/marked-membership-called-lost.md)
 1. [A late merge landed a source that was made or deleted after its position](bugs/fixed/merge-lands-another-source.md)
+1. [A mirror said that the source lacked an LFS object that the target had refused](bugs/fixed/mirror-blames-the-source-for-a-refused-lfs-object.md)
 1. [A `.lfsconfig` that names another server gave status 3 for good](bugs/fixed/mirror-fails-on-lfsconfig.md)
 1. [A mirror garbled a default branch whose name is not UTF-8](bugs/fixed/mirror-garbles-a-default-branch.md)
 1. [`git push --mirror` landed a stored ref named `refs/for/main`](bugs/fixed/mirror-push-lands.md)
@@ -612,6 +614,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A restore from the backup took a log beyond the backup's positions](bugs/fixed/positions-go-back-on-a-copy.md)
 1. [A purge blamed a fork that did not exist](bugs/fixed/purge-blames-a-missing-fork.md)
 1. [After a purge, an earlier listing answered 503 for good](bugs/fixed/purge-breaks-earlier-listings.md)
+1. [`mirror --push` left a ref alone after it had been repaired](bugs/fixed/push-mirror-stays-stuck-after-a-repair.md)
 1. [A push could miss an object in its own pack, when the disk gave another pack's index](bugs/fixed/push-reads-another-packs-index.md)
 1. [A range of a damaged LFS object was served](bugs/fixed/range-of-a-damaged-lfs-object.md)
 1. [A store that mishandled a range of the index was not refused](bugs/fixed/ranges-of-the-index.md)
@@ -924,6 +927,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A cold server that was in demand built no copy](bugs/fixed/never-warms.md)
 1. [In mid-upgrade, the new command could not cancel a landing](bugs/fixed/new-command-fails-on-old-server.md)
 1. [A new push with LFS files was refused for 5 minutes after its name was reused](bugs/fixed/new-lfs-push-to-a-successor-refused.md)
+1. [Two namesakes that were new to the other host stopped a whole `--push`](bugs/fixed/new-namesake-pair-stops-a-push-mirror.md)
 1. [With the guide's settings, nginx failed pushes and clones in every rolling restart](bugs/fixed/nginx-fails-rolling-restart.md)
 1. [On a slow store, a server that reached no peer failed pushes](bugs/fixed/no-peers-on-a-slow-store.md)
 1. [A refusal advised an option that Git ignores, and an old depth-1 clone uploaded its whole tree](bugs/fixed/no-thin-advice.md)

@@ -38,6 +38,7 @@ func (h *otherHost) push(ctx context.Context, updates []wal.Update) (sent int64,
 		for size := 0; n < most && size < maxArgumentBytes; n++ {
 			size += 2*len(updates[n].Name) + 128
 		}
+		n = beforeFirstPair(updates[:n])
 		if i := slices.IndexFunc(updates[:n], h.goesAlone); i >= 0 {
 			n = max(i, 1)
 		}
@@ -150,7 +151,26 @@ func (h *otherHost) argumentsFor(u wal.Update) (lease, refspec string, _ error) 
 }
 
 func (h *otherHost) hasNamesake(name string) bool {
-	return slices.ContainsFunc([]string{"refs/", "refs/heads/", "refs/tags/"}, func(prefix string) bool { return !h.sender.target[prefix+name].IsZero() })
+	return slices.ContainsFunc(namesakesOf(name), func(other string) bool { return !h.sender.target[other].IsZero() })
+}
+
+// namesakesOf returns the other refs that git push would take a full name for.
+func namesakesOf(name string) []string {
+	return []string{"refs/" + name, "refs/heads/" + name, "refs/tags/" + name, "refs/remotes/" + name, "refs/remotes/" + name + "/HEAD"}
+}
+
+// beforeFirstPair counts the updates that can share a push. Git also matches names and leases with the refs that the same push makes.
+func beforeFirstPair(updates []wal.Update) int {
+	taken := make(map[string]bool)
+	for i, u := range updates {
+		for _, name := range append(namesakesOf(u.Name), u.Name) {
+			if taken[name] {
+				return i
+			}
+			taken[name] = true
+		}
+	}
+	return len(updates)
 }
 
 // readReport takes the updates that were made out of pending. Its lines are "FLAG\tFROM:TO\tSUMMARY (REASON)".

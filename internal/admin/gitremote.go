@@ -169,7 +169,7 @@ func (r gitRemote) lfs(ctx context.Context, command string, objects pointers) er
 	}
 	_, _, err = r.run(ctx, nil, append(args, "lfs", command, r.name, id)...)
 	if err != nil && (noLFSServer.MatchString(err.Error()) || r.isOnlyADaemon(err)) {
-		return errNoLFS
+		return fmt.Errorf("%w: %w", errNoLFS, err)
 	}
 	return err
 }

@@ -156,8 +156,9 @@ type memory struct {
 	source wal.MirrorSource
 	// lacking is the LFS objects that could not be copied. It is nil until the whole history has been looked at.
 	lacking pointers
-	// refusedLFS has the reason for each that the target refused when it was last sent.
+	// refusedLFS has the reason for each that either side refused when it was last tried. A ref waits for those in awaitedLFS.
 	refusedLFS map[string]string
+	awaitedLFS pointers
 	// waiting has, for each ref that is left alone, a time at which it did not yet differ.
 	waiting map[string]time.Time
 	// purged is how many bans the last whole purge of the target was for.
@@ -264,8 +265,9 @@ func (m *Mirror) run(ctx context.Context, force bool, attempt func(context.Conte
 	m.done.SentBytes = m.sender.done.SentBytes
 	m.done.LagSeconds = m.Behind().Seconds()
 	m.done.LeftAlone = maps.Clone(m.leftAlone)
-	m.done.Unequal = m.unequal
-	m.done.LFSMissing = slices.Sorted(maps.Keys(m.lacking))
+	missing, refusals := m.explainLacking()
+	m.done.Unequal = slices.Concat(m.unequal, refusals)
+	m.done.LFSMissing = missing
 	if m.done.Held == "" {
 		m.done.LagSeconds = time.Since(m.noteWaiting()).Seconds()
 		m.caughtUp = began
@@ -310,12 +312,11 @@ func (m *Mirror) follow(ctx context.Context) error {
 	}
 	p := m.planFor(names)
 	switch {
-	case len(m.from.damaged) > 0, slices.ContainsFunc(names, func(name string) bool { return m.leftAlone[name] != "" && m.from.refs[name] == m.sender.target[name] }):
+	case len(m.from.damaged) > 0, slices.ContainsFunc(names, m.mayBeMended):
 		return errSurvey
 	case len(p) == 0:
 		return nil
 	}
-	p = p.without(func(ref git.Ref) bool { return m.leftAlone[ref.Name] == changedAtTarget })
 	if err := m.from.fetchRefs(ctx, p, m.sender.target); err != nil {
 		return err
 	}
@@ -338,6 +339,11 @@ func (m *Mirror) follow(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// mayBeMended reports whether a ref that was left alone, and that the source has changed, must be judged again.
+func (m *Mirror) mayBeMended(name string) bool {
+	return m.leftAlone[name] == changedAtTarget || (m.leftAlone[name] != "" && m.from.refs[name] == m.sender.target[name])
 }
 
 func (m *Mirror) survey(ctx context.Context, force bool) error {

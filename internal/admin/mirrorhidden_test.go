@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
@@ -64,4 +65,26 @@ func TestLookForHiddenRefsCostsAReaderNothing(t *testing.T) {
 	if kept, _ := os.ReadFile(stored); !strings.Contains(string(kept), "hunter2") {
 		t.Error("the stored password was erased")
 	}
+}
+
+func TestOutageDoesNotEndTheLookForHiddenRefs(t *testing.T) {
+	_, w, work := oneCommit(t)
+	var failures atomic.Int64
+	old := newHost(t, work, func(answer http.ResponseWriter, r *http.Request) bool {
+		fails := strings.Contains(r.URL.String(), "receive-pack") && failures.Add(-1) >= 0
+		if fails {
+			answer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return fails
+	})
+	work.Git("push", old.dir, "main", "main:release", "main:merged")
+	m := w.mirror(admin.MirrorOptions{URL: old.url})
+	onePass(t, m)
+	failures.Store(100) // A read-only host may answer so for good, and its deletions are still copied.
+	work.Git("push", old.dir, ":merged")
+	onePass(t, m)
+	checkEqual(t, work, w.url("acme/web"), old.dir)
+	failures.Store(1)
+	work.Git("-C", old.dir, "config", "uploadpack.hideRefs", "refs/heads/release")
+	onePass(t, m, "release")
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -20,9 +21,14 @@ func (m *Mirror) surveyLFS(ctx context.Context, p plan) error {
 		if err != nil {
 			return err
 		}
-		maps.Copy(needed, m.lacking)
-		return m.transferLFS(ctx, needed, m.lacking)
+		if len(m.awaitedLFS.except(needed)) == 0 { // Otherwise a ref has gone, and only the whole history tells whether its object is still owed.
+			maps.Copy(needed, m.lacking)
+			return m.transferLFS(ctx, needed, m.lacking)
+		}
 	}
+	m.lacking = nil
+	m.refusedLFS = make(map[string]string)
+	m.awaitedLFS = make(pointers)
 	tips, err := m.fetchAll(ctx)
 	if err != nil || len(tips) == 0 {
 		return err
@@ -82,16 +88,17 @@ func (m *Mirror) transferLFS(ctx context.Context, needed, known pointers) error 
 	if err != nil {
 		return err
 	}
-	if m.refusedLFS == nil {
-		m.refusedLFS = map[string]string{}
-	}
 	for oid := range needed {
 		delete(m.refusedLFS, oid)
+		delete(m.awaitedLFS, oid)
 	}
+	var unserved error
 	missing := make(pointers)
 	for oids := range slices.Chunk(wanted, lfsBatchObjects) {
 		batch := needed.only(oids)
-		if err := m.from.fetchLFS(ctx, batch); err != nil {
+		if err := m.from.fetchLFS(ctx, batch); errors.Is(err, errNoLFS) {
+			unserved = err
+		} else if err != nil {
 			return err
 		}
 		arrived := make(pointers)
@@ -111,9 +118,17 @@ func (m *Mirror) transferLFS(ctx context.Context, needed, known pointers) error 
 			return err
 		}
 	}
-	if len(missing.except(known)) > 0 {
+	if len(missing.except(known)) > 0 || unserved != nil {
 		if missing, err = m.expected(ctx, missing); err != nil {
 			return err
+		}
+	}
+	if err := m.noteUnserved(missing, unserved); err != nil {
+		return err
+	}
+	for oid := range m.refusedLFS { // Nothing excuses one that the source has.
+		if size, ok := needed[oid]; ok {
+			missing[oid] = size
 		}
 	}
 	maps.Copy(missing, known.except(needed))

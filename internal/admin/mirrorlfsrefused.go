@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,7 @@ import (
 	"kedge.dev/kedge/internal/server/api"
 )
 
-// An LFS object that the target refuses holds back the refs that would bring its pointer, and no others.
+// An LFS object that either side refuses holds back the refs that would bring its pointer, and no others.
 
 // refusalByLFS matches what Git LFS says of one.
 var refusalByLFS = regexp.MustCompile(`\[[0-9a-f]{64}\] .*\[4\d\d\]|from HTTP (413|422)`)
@@ -44,7 +45,7 @@ func (m *Mirror) sendLFS(ctx context.Context, objects pointers) error {
 	return nil
 }
 
-// checkLFSTaken fails as a refused push would, if some refs need an object that the target has refused.
+// checkLFSTaken fails as a refused push would, if some refs need an object that was refused.
 func (m *Mirror) checkLFSTaken(ctx context.Context, refs plan) error {
 	if len(m.refusedLFS) == 0 {
 		return nil
@@ -52,8 +53,41 @@ func (m *Mirror) checkLFSTaken(ctx context.Context, refs plan) error {
 	needed, err := m.addedPointers(ctx, refs)
 	for _, oid := range slices.Sorted(maps.Keys(needed)) {
 		if reason, refused := m.refusedLFS[oid]; refused {
-			return fmt.Errorf("%w: %s", errRefused, reason)
+			m.awaitedLFS[oid] = needed[oid]
+			err = cmp.Or(err, fmt.Errorf("%w: %s", errRefused, reason))
 		}
 	}
 	return err
+}
+
+// noteUnserved counts some objects as refused, if the source would not say whether it has them. A cut-over fails for those.
+func (m *Mirror) noteUnserved(objects pointers, answer error) error {
+	if answer == nil || len(objects) == 0 {
+		return nil
+	}
+	reason := fmt.Sprintf("%s refuses requests for LFS objects (%s); let them through, or set external_lfs if it has no LFS server",
+		m.from.shown, refusedMethod.FindString(answer.Error()))
+	if m.finishing {
+		return errors.New(reason)
+	}
+	for oid := range objects {
+		m.refusedLFS[oid] = reason
+	}
+	return nil
+}
+
+// explainLacking sets the refused objects apart from the missing ones. It gives the reasons that no ref's refusal has given.
+func (m *Mirror) explainLacking() (missing, refusals []string) {
+	byReason := make(map[string]int)
+	for _, oid := range slices.Sorted(maps.Keys(m.lacking.except(m.awaitedLFS))) {
+		if reason, refused := m.refusedLFS[oid]; refused {
+			byReason[reason]++
+		} else {
+			missing = append(missing, oid)
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(byReason)) {
+		refusals = append(refusals, fmt.Sprintf("%d LFS objects were not copied: %s", byReason[reason], reason))
+	}
+	return missing, refusals
 }

@@ -1,8 +1,11 @@
 package admin_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/admin"
 )
 
 func TestRefusedLFSObjectHoldsBackOnlyItsRefs(t *testing.T) {
@@ -30,5 +33,54 @@ func TestRefusedLFSObjectHoldsBackOnlyItsRefs(t *testing.T) {
 		if !w.hasLFS(target, large) {
 			t.Errorf("%s lacks the large object", target)
 		}
+	}
+}
+
+func TestRefusedLFSObjectIsNotBlamedOnTheSource(t *testing.T) {
+	_, w, work := oneCommit(t)
+	large := noise(1, 50_000)
+	work.Commit(map[string]string{"model": lfsPointer(large)})
+	w.incomplete(oidOf(large), "mirror", "acme/web", work.Dir)
+	w.run("repo", "set", "acme/web", "max_push_bytes=20000")
+	work.Commit(map[string]string{lfsFile(".git/lfs", large): large})
+	w.fails("LFS objects were not copied", "mirror", "acme/web", work.Dir)
+}
+
+func TestRefusedLFSObjectIsForgottenWithItsRef(t *testing.T) {
+	_, w, work := oneCommit(t)
+	large := noise(1, 50_000)
+	m := w.mirror(admin.MirrorOptions{URL: work.Dir})
+	onePass(t, m)
+	w.run("repo", "set", "acme/web", "max_push_bytes=20000")
+	work.Git("checkout", "-b", "large")
+	work.Commit(map[string]string{"model": lfsPointer(large), lfsFile(".git/lfs", large): large})
+	work.Git("checkout", "main")
+	if done := onePass(t, m, "large"); len(done.LFSMissing) > 0 {
+		t.Errorf("got %+v; want no object called missing", done)
+	}
+	work.Git("branch", "-D", "large")
+	if done := onePass(t, m); len(done.LFSMissing)+len(done.Unequal) > 0 {
+		t.Errorf("got %+v; want no difference", done)
+	}
+}
+
+func TestSourceThatRefusesLFSRequestsMayHaveTheObjects(t *testing.T) {
+	needsLFS(t)
+	_, w, work := oneCommit(t)
+	work.Commit(map[string]string{"logo": lfsPointer("logo")})
+	for repo, status := range map[string]int{"acme/a": http.StatusMethodNotAllowed, "acme/b": http.StatusNotImplemented} {
+		old := newHost(t, work, func(answer http.ResponseWriter, r *http.Request) bool {
+			isLFS := strings.Contains(r.URL.Path, "/lfs/")
+			if isLFS {
+				answer.WriteHeader(status)
+			}
+			return isLFS
+		})
+		work.Git("push", "--no-verify", old.dir, "main~:refs/heads/main", "main:logo")
+		w.fails("1 refs were left alone", "mirror", repo, old.url)
+		w.fails("external_lfs", "mirror", repo, old.url, "--finish")
+		w.run("repo", "set", repo, "external_lfs=true")
+		w.run("mirror", repo, old.url, "--finish")
+		checkEqual(t, work, w.url(repo), old.dir)
 	}
 }

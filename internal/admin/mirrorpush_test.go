@@ -215,3 +215,23 @@ func TestPushCopiesARefThatGitTakesForAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestPushBringsBothOfTwoNamesakes(t *testing.T) {
+	_, w, work := oneCommit(t)
+	source, overHTTP, folder := newHost(t, work), newHost(t, work), newHost(t, work)
+	for _, names := range [][]string{
+		{"heads/main", "heads/a"},
+		{"heads/main", "heads/a", "heads/refs/heads/a", "heads/x", "heads/refs/heads/x", "tags/v1", "remotes/refs/tags/v1"},
+	} {
+		for _, name := range names {
+			tip := work.Commit(nil).String()
+			work.Git("push", source.dir, "main")
+			work.Git("-C", source.dir, "update-ref", "refs/"+name, tip)
+		}
+		w.run("mirror", "acme/web", source.dir)
+		for _, target := range []string{overHTTP.url, folder.dir} {
+			w.run("mirror", "acme/web", target, "--push")
+			checkEqual(t, work, source.dir, target)
+		}
+	}
+}

@@ -22,9 +22,6 @@ import (
 	"kedge.dev/kedge/internal/server/api/client"
 )
 
-// refusedListingGap is the pause after a host has not listed its refs for a push.
-const refusedListingGap = 10 * time.Minute
-
 // An origin is the side that a mirror reads from. Stock Git does that. A Kedge also tells what has changed, so it is seldom listed.
 type origin struct {
 	gitRemote
@@ -42,6 +39,8 @@ type origin struct {
 	// shownToPush has the unlisted refs that the host last showed to a push. They stay held if it stops answering.
 	shownToPush   plan
 	nextAskAsPush time.Time
+	// outageGap is the pause after the next time that this list is out of reach.
+	outageGap time.Duration
 
 	// kedge is nil for any other host.
 	kedge *Remote
@@ -146,20 +145,6 @@ func (o *origin) hidden(ctx context.Context, unlisted plan) (plan, error) {
 		return nil, cmp.Or(err, errMoved) // It has been made again.
 	}
 	return hidden, nil
-}
-
-// askAsPush brings shownToPush up to date, if it can. A host may count refusals as an attack, so after one it is left in peace for a while.
-// A Kedge shows a push no more than a fetch.
-func (o *origin) askAsPush(ctx context.Context, unlisted plan) {
-	if time.Now().Before(o.nextAskAsPush) || strings.Contains(o.credentials.raw, tokenWithView) {
-		return
-	}
-	shown, err := o.namesForPush(ctx)
-	if err != nil {
-		o.nextAskAsPush = time.Now().Add(refusedListingGap)
-		return
-	}
-	o.shownToPush = unlisted.without(func(ref git.Ref) bool { return !shown[ref.Name] })
 }
 
 // grant returns what the Remote's token may do.
@@ -343,10 +328,15 @@ func (o *origin) fetchLFS(ctx context.Context, wanted pointers) error {
 	})
 }
 
+// refusedMethod matches answers that a host without LFS shares with one that has been made read-only.
+var refusedMethod = regexp.MustCompile(`HTTP 405|Not Implemented`)
+
 // askForLFS has Git LFS fetch some objects. It reports whether the host objected to a size.
 func (o *origin) askForLFS(ctx context.Context, wanted pointers) (wrongSize bool, _ error) {
 	err := o.lfs(ctx, "fetch", wanted)
-	if err == nil || errors.Is(err, errNoLFS) {
+	if errors.Is(err, errNoLFS) && refusedMethod.MatchString(err.Error()) {
+		return false, err
+	} else if err == nil || errors.Is(err, errNoLFS) {
 		return false, nil
 	}
 	absences := strings.Join(noLFSObject.FindAllString(err.Error(), -1), "\n")

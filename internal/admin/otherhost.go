@@ -43,6 +43,8 @@ type otherHost struct {
 	// recordNonce is that of the [pushRecord] that was last read or written, and unsaved says that this has changed since.
 	recordNonce wal.Nonce
 	unsaved     bool
+	// listedAt is Kedge's position just before the host was listed.
+	listedAt wal.Position
 }
 
 func newOtherHost(m *Mirror, at location) *otherHost {
@@ -87,6 +89,11 @@ func (h *otherHost) list(ctx context.Context, _ bool) (map[string]git.ID, error)
 			return nil, err
 		}
 	}
+	described, err := h.from.describe(ctx)
+	if err != nil {
+		return nil, err
+	}
+	h.listedAt = described.Position
 	listed, err := h.gitRemote.list(ctx, 0)
 	if err != nil && h.isMadeByPush(ctx, err) {
 		return make(map[string]git.ID), nil
@@ -118,7 +125,7 @@ func (h *otherHost) isMadeByPush(ctx context.Context, listing error) bool {
 var noRepository = regexp.MustCompile(`(?i)(repository|project).* (not found|could not be found|does not exist)`)
 
 // foreign takes a value for Kedge's if it is the last one that is known to have arrived, or the log shows that the ref has had it since.
-// A ref that someone else has changed twice stays theirs, since that may be a rollback of their own change, unless it is back at the value last copied.
+// If someone else has changed a ref again, a value that Kedge has had since the last pass is a repair. An older one may be a rollback of their own change.
 func (h *otherHost) foreign(ctx context.Context, p plan) ([]git.Ref, error) {
 	suspects := p.without(func(ref git.Ref) bool {
 		present := h.sender.target[ref.Name]
@@ -130,10 +137,10 @@ func (h *otherHost) foreign(ctx context.Context, p plan) ([]git.Ref, error) {
 	for i, ref := range suspects {
 		present, written := h.sender.target[ref.Name], h.pushed.Written[ref.Name]
 		theirs, wasForeign := h.pushed.Foreign[ref.Name]
-		if wasForeign && theirs.ID != present {
-			continue
-		}
 		since := cmp.Or(theirs.At, h.lastSeen(ref.Name))
+		if wasForeign && theirs.ID != present {
+			since = cmp.Or(theirs.Last, max(theirs.At, h.lastSeen(ref.Name)))
+		}
 		lookups.Go(func() (err error) {
 			ours[i], err = h.from.kedge.once(ctx, h.Repo, git.Ref{Name: ref.Name, ID: present}, since, written)
 			return err
@@ -169,12 +176,15 @@ func (h *otherHost) claim(_ context.Context, p plan, c consent) (plan, error) {
 	maps.DeleteFunc(h.pushed.Written, func(name string, _ git.ID) bool { return isJudged(name) })
 	maps.DeleteFunc(h.pushed.Foreign, func(name string, _ sighting) bool { return isJudged(name) && h.leftAlone[name] != changedAtTarget })
 	for name, id := range h.sender.target {
-		switch {
+		switch seen := h.pushed.Foreign[name]; {
 		case !isJudged(name), h.aliases[name] != "":
 		case h.leftAlone[name] != changedAtTarget:
 			h.pushed.Written[name] = id
-		case h.pushed.Foreign[name].ID != id:
-			h.pushed.Foreign[name] = sighting{ID: id, At: h.from.cursor, Copied: cmp.Or(written[name], h.pushed.Foreign[name].Copied)}
+		case seen.ID != id:
+			h.pushed.Foreign[name] = sighting{ID: id, At: h.from.cursor, Last: h.listedAt, Copied: cmp.Or(written[name], seen.Copied)}
+		default:
+			seen.Last = h.listedAt
+			h.pushed.Foreign[name] = seen
 		}
 	}
 	return p, nil

@@ -33,6 +33,8 @@ type pushRecord struct {
 type sighting struct {
 	ID git.ID
 	At wal.Position
+	// Last is Kedge's position just before the value was last seen there. The record of an earlier release has none.
+	Last wal.Position
 	// Copied is the value from Kedge that the ref had before someone else changed it, if that is known.
 	Copied git.ID
 }

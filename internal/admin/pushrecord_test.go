@@ -85,3 +85,61 @@ func TestPushGoesOnFromARecordThatIsOldOrDamaged(t *testing.T) {
 		checkEqual(t, work, here, old.dir)
 	}
 }
+
+func TestPushGoesOnAfterAForcedPassInAnotherWorkFolder(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here, old := w.url("acme/web"), newHost(t, work)
+	work.Git("push", here, "main", "main:release")
+	work.Commit(nil)
+	work.Git("push", old.dir, "main~:refs/heads/main", "main:release")
+	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true})
+	onePass(t, m, "release")
+	w.run("mirror", "acme/web", old.dir, "--push", "--force")
+	work.Commit(nil)
+	work.Git("push", here, "main:release")
+	onePass(t, m)
+	w.run("repo", "set", "acme/web", "public_read=true") // That makes the next pass list both sides.
+	onePass(t, m)
+	checkEqual(t, work, here, old.dir)
+}
+
+func TestPushGoesOnOnceStrayPushesAreUndone(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here, old := w.url("acme/web"), newHost(t, work)
+	args := []string{"mirror", "acme/web", old.dir, "--push"}
+	work.Commit(nil)
+	work.Git("push", here, "main~:refs/heads/main")
+	work.Git("push", here, "main")
+	w.run(args...)
+	work.Commit(nil)
+	for _, stray := range []string{"main:main", "main~2:main"} {
+		work.Git("push", "-f", old.dir, stray)
+		w.fails("refs/heads/main", args...)
+	}
+	work.Git("reset", "--hard", "main~")
+	work.Git("push", "-f", old.dir, "main")
+	work.Commit(map[string]string{"later": "work"})
+	work.Git("push", here, "main")
+	w.run(args...)
+	checkEqual(t, work, here, old.dir)
+}
+
+func TestPushGoesOnOnceTheSourcesTipIsPushedByHand(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here, old := w.url("acme/web"), newHost(t, work)
+	args := []string{"mirror", "acme/web", old.dir, "--push"}
+	work.Git("push", here, "main", "main:reverted")
+	w.run(args...)
+	work.Commit(nil)
+	work.Git("push", old.dir, "main", "main:reverted")
+	work.Commit(nil)
+	work.Git("push", here, "main:reverted")
+	w.fails("2 refs were left alone", args...)
+	work.Git("push", here, "main")
+	work.Git("push", old.dir, "main", "main:reverted")
+	work.Git("push", "-f", here, "main~2:reverted") // That is the value last copied.
+	work.Commit(nil)
+	work.Git("push", here, "main", "main:reverted")
+	w.run(args...)
+	checkEqual(t, work, here, old.dir)
+}

@@ -7,6 +7,6 @@
 - **Cause:** `--push` needs only a token that may read, so it can record nothing in the log. On the other host it may write only the refs that it copies.
 - **Fix:** A file beside the cache has the repository's id, and each ref's last value on the other host. Processes that share the work folder share it. The log still explains a later value, so a kill between a push and its record stops nothing.
 - **Left:** The first pass in a new work folder. Lag and a rollback then leave both sides in the same state. To refuse both would break the promise that a mirror resumes after that loss.
-  The fix also brought a regression. After a `--force` in another work folder, a follower goes on leaving the ref alone, if Kedge has moved it before the next pass.
-- **Test:** `TestPushThatIsStartedAgainLeavesARollback` and `TestPushGoesOnFromARecordThatIsOldOrDamaged` in `internal/admin`. `TestPushThatHasLostItsWorkFolderLeavesARollback` and `TestPushGoesOnAfterAForcedPassInAnotherWorkFolder` are expected to fail.
+  [A record in the bucket](../../decisions/push-record.md) was built, brought five regressions, and was undone.
+- **Test:** `TestPushThatIsStartedAgainLeavesARollback` and `TestPushGoesOnFromARecordThatIsOldOrDamaged` in `internal/admin`. `TestPushThatHasLostItsWorkFolderLeavesARollback` is expected to fail.
 - **Cost:** Each pass that pushes or lists writes and syncs the whole file. After the repository has moved to another cluster, its `--push` may need one `--force`.
