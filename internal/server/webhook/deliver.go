@@ -137,6 +137,7 @@ func (s *Service) define(hook *wal.Hook) (bool, error) {
 // deliver posts the events that follow a hook's cursor, and moves it past them.
 func (s *Service) deliver(state *wal.State, fetch wal.ReadFile, hook *wal.Hook) error {
 	var through wal.Position
+	begun := time.Now()
 	body, release, err := s.memory.build(s.ctx, ownerOf(state.Repo), func(ctx context.Context) ([]byte, error) {
 		d, err := collect(ctx, state, fetch, *hook)
 		through = d.Through
@@ -149,13 +150,29 @@ func (s *Service) deliver(state *wal.State, fetch wal.ReadFile, hook *wal.Hook) 
 		return err
 	}
 	defer release()
-	if body.Size() > 0 {
+	if time.Since(begun) > cursorGap { // The wait for room has no bound.
+		err = s.checkWanted(state.Repo, *hook)
+	}
+	if err == nil && body.Size() > 0 {
 		err = s.post(*hook, body)
 	}
 	if err == nil {
 		hook.Cursor, hook.Missed = through, false
 	}
 	return err
+}
+
+var errHookGone = errors.New("the hook was deleted or served while its delivery waited")
+
+// checkWanted reads the log again.
+func (s *Service) checkWanted(repo wal.Repo, hook wal.Hook) error {
+	return s.confirmed(repo, func(_ *propose.Proposer, state *wal.State) error {
+		defined, err := s.define(&hook)
+		if !defined || !slices.ContainsFunc(state.Behind(), func(h wal.Hook) bool { return h.ID == hook.ID }) {
+			return cmp.Or(err, errHookGone)
+		}
+		return nil
+	})
 }
 
 func collect(ctx context.Context, state *wal.State, fetch wal.ReadFile, hook wal.Hook) (Delivery, error) {

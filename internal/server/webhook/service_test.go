@@ -234,3 +234,27 @@ func TestPostsDoNotEachWaitForTheLog(t *testing.T) {
 		}
 	})
 }
+
+func TestHookThatIsDeletedWhileItWaitsForRoomGetsNoPost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &server{t: t}
+		s.first = s
+		s.run(buckettest.NewMemory())
+		s.fallBehind("team/app", promptURL, 2)
+		var large wal.Push
+		for i := range smallBytes / 100 {
+			large.Updates = append(large.Updates, wal.Update{Name: fmt.Sprintf("refs/heads/%05d", i), New: git.ID{1}})
+		}
+		s.log("team/app", wal.Entry{Push: &large})
+		s.memory.bodies.TryAcquire(maxLargeBytes)
+		s.memory.spare.TryAcquire(maxLargeBytes)
+		s.committed("team/app")
+		time.Sleep(time.Minute)
+		s.log("team/app", wal.Entry{Unsubscribe: &wal.Unsubscribe{ID: "0"}})
+		s.memory.spare.Release(maxLargeBytes)
+		time.Sleep(time.Minute)
+		if n := s.delivered.Load(); n != 1 {
+			t.Errorf("%d posts were made; want only that of the hook which stays", n)
+		}
+	})
+}
