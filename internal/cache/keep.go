@@ -1,9 +1,12 @@
 package cache
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"kedge.dev/kedge/internal/bucket"
 )
 
 // A keep is the range of a stored file that the bucket has damaged. It is empty if the file is missing.
@@ -38,6 +41,35 @@ func (c *Cache) Keep(key string, damageStart, damageEnd int64, reason []byte) (r
 			f.Release()
 		}
 	}
+}
+
+// Salvage returns a part of some linked bytes, if the disk has it with the right sums. It may lie in the trailer, or in an earlier run's file.
+func (c *Cache) Salvage(whole, part bucket.Link) ([]byte, bool) {
+	n := nameOf(whole.Key, whole.Offset)
+	c.mu.Lock()
+	f, path := c.files[n], c.leftovers[n].path
+	c.mu.Unlock()
+	if f != nil {
+		path = f.path()
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, false
+	}
+	defer file.Close()
+	data := make([]byte, part.Size)
+	_, err = file.ReadAt(data, part.Offset-whole.Offset)
+	return data, err == nil && part.Check(data) == nil
+}
+
+// path is empty if nothing is on the disk.
+func (f *File) path() string {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.disk != nil {
+		return f.disk.Name()
+	}
+	return f.leftover.path
 }
 
 // retainAll returns the open parts of a stored file.

@@ -137,6 +137,11 @@ func (p *storedPack) Tail(ctx context.Context) (tail []byte, err error) {
 		tail, err = p.files.set.blocks.Read(ctx, link, p.files.route(link))
 		return err
 	})
+	if loss.Is(err) {
+		if kept, ok := p.files.set.config.Cache.Salvage(p.Link, link); ok {
+			return p.setTail(kept)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/rescue"
@@ -284,6 +285,37 @@ func TestOnlyCopyOfADamagedFileOutlastsRestartsUntilTheRepair(t *testing.T) {
 		time.Sleep(30 * time.Minute)
 		if len(cache.Find(dir, key)) > 0 {
 			w.Error("the copy is kept after the repair")
+		}
+	})
+}
+
+func TestCachedCopyOfALostPackIsServedAfterARestart(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		dir := w.TempDir()
+		run := func(work func(*server)) {
+			disk := must(cache.Open(dir, 0))
+			s := w.startWith(func(_ *server, c *replica.Config) { c.Cache = disk })
+			defer s.replicas.Close()
+			defer disk.Close()
+			work(s)
+		}
+		var main git.ID
+		run(func(s *server) {
+			main = s.push("main", git.ID{}, adding(blob(1, 1<<20)))
+			s.gc() // The log then no longer has the pack's tail.
+			must(s.Verify(w.Context(), testRepo, func(string) {}))
+			must(0, w.bucket.Delete(w.Context(), s.state().Packs[0].Link.Key))
+			s.findLoss()
+		})
+		for i := range 2 {
+			run(func(s *server) {
+				s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+					if err := w.sends(snap, main); err != nil {
+						w.Errorf("after restart %d a clone got %v; want the cache's copy", i, err)
+					}
+				})
+			})
 		}
 	})
 }
