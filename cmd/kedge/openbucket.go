@@ -125,6 +125,9 @@ type probedBucket struct {
 
 func (b probedBucket) Unwrap() any { return b.Bucket }
 
+// Probe implements [maintain.Prober].
+func (b probedBucket) Probe() error { return b.probe() }
+
 func (b probedBucket) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
 	if err := b.probe(); err != nil {
 		return bucket.Absent, err

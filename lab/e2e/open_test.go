@@ -61,6 +61,9 @@ func TestGarbageCanBeCollectedFromAFullStore(t *testing.T) {
 	out, err := c.Kedge("repo", "gc", "acme/web", "--bucket", c.Bucket)
 	if err != nil {
 		err = errors.New(out + err.Error())
+		if strings.Contains(err.Error(), "swap got no answer") {
+			t.Errorf("want no swap tried on a store that has refused the probe; got %v", err)
+		}
 	}
 	knownbug.ShowsAs(t, "full-store-cannot-be-freed", err, "full")
 }

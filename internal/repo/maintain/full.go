@@ -46,9 +46,22 @@ func (p *sweepPlan) keepEvidenceMakingRoom(ctx context.Context) error {
 	return p.keepEvidence(ctx)
 }
 
+// A Prober is a wrapper of a bucket that makes no swap while Probe fails.
+type Prober interface{ Probe() error }
+
+// planGCIfWritable spares the wait for a change that cannot be logged.
+func planGCIfWritable(ctx context.Context, j *job) (*sweepPlan, error) {
+	if b, ok := bucket.As[Prober](j.Bucket); ok {
+		if err := b.Probe(); err != nil {
+			return nil, err
+		}
+	}
+	return planGC(ctx, j)
+}
+
 // planGCMakingRoom is planGC. If the store refuses its writes, it sweeps what the log has already given up, and tries again.
 func planGCMakingRoom(ctx context.Context, j *job) (*sweepPlan, error) {
-	plan, refusal := planGC(ctx, j)
+	plan, refusal := planGCIfWritable(ctx, j)
 	if !errors.Is(refusal, bucket.ErrNoWrites) {
 		return plan, refusal
 	}
@@ -63,7 +76,7 @@ func planGCMakingRoom(ctx context.Context, j *job) (*sweepPlan, error) {
 	}
 	// A store may take a while to count what has been deleted.
 	for begun := time.Now(); ; clock.Sleep(ctx, time.Second) {
-		plan, err = planGC(ctx, j)
+		plan, err = planGCIfWritable(ctx, j)
 		if !errors.Is(err, bucket.ErrNoWrites) || ctx.Err() != nil || time.Since(begun) > bucket.GiveUpAfter {
 			return plan, err
 		}
