@@ -556,6 +556,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The copy of a promoted rehearsal posted to no webhook](bugs/fixed/copy-stays-a-rehearsal.md)
 1. [`git fetch --deepen` shortened the branches that it fetched](bugs/fixed/deepen-shortens-branches.md)
 1. [`verify` calls a deleted fork of format 4 damaged](bugs/fixed/deleted-fork-of-format-4-called-unpinned.md)
+1. [A post to a webhook began long after the hook was deleted](bugs/fixed/deleted-hook-gets-a-late-post.md)
 1. [A command could deny a change that had been made](bugs/fixed/denied-though-made.md)
 1. [A draining server refused right pushes as late copies](bugs/fixed/drain-loses-position.md)
 1. [A new log began over the lost index of an erased repository](bugs/fixed/erased-repository-loses-its-index.md)
@@ -886,6 +887,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A push failed for an LFS object that its pusher had uploaded to the free name](bugs/fixed/free-names-upload-is-wanted-again.md)
 1. [A cache that was full for a moment stopped copying for ten minutes](bugs/fixed/full-cache-pauses-the-copy.md)
 1. [Very small and very busy repositories kept their garbage for ever](bugs/fixed/garbage-never-collected.md)
+1. [On a full store, `gc --bucket` took 12 s to fail](bugs/fixed/gc-fails-slowly-on-a-full-store.md)
 1. [A `gc` through a healthy server failed if the primary could not write to the bucket](bugs/fixed/gc-fails-with-its-primary.md)
 1. [`kedge repo gc` wrote no notes for the LFS objects of a repository that was undeleted](bugs/fixed/gc-notes-only-the-living.md)
 1. [The Go client could not send a bundle](bugs/fixed/go-client-cannot-restore.md)
@@ -977,6 +979,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
 1. [A rescue dropped the inherited refs of a fork under a reused name](bugs/fixed/rescue-drops-a-reforks-own-branches.md)
 1. [One restart cost a whole sweep](bugs/fixed/restart-costs-a-sweep.md)
+1. [After a restart, a server did not serve its copy of a lost pack](bugs/fixed/restart-stops-serving-a-lost-pack.md)
 1. [A restore passed the repository's size limits](bugs/fixed/restore-ignores-size-limits.md)
 1. [A repository that was larger than one push could not be restored](bugs/fixed/restore-sends-all-history.md)
 1. [After an upgrade, a server that was given `--full-copies` did not start](bugs/fixed/retired-flag-stops-server.md)

@@ -199,9 +199,19 @@ func (l Line) MayHaveForgottenParentOf(fork Line) bool {
 		least += fork.gap
 	}
 	// A build that dropped the parent would have dropped its earlier selves too, unless they had LFS objects.
-	return l.gap > least && !slices.ContainsFunc(l.lineage, func(a Ancestor) bool {
-		return a.Uploads == 0 && a.LFS.Folder == 0 && len(a.Unfinished) == 0 && slices.Contains(fork.Repos[1][1:], a.Incarnation)
-	})
+	for _, earlier := range fork.lineage[len(fork.Repos[0]):][1:len(fork.Repos[1])] {
+		i := slices.IndexFunc(l.lineage, func(a Ancestor) bool { return a.Incarnation == earlier.Incarnation })
+		if i >= 0 && l.lineage[i].hadNoLFS() {
+			return false
+		} else if i < 0 && earlier.hadNoLFS() {
+			least += uint64(earlier.Through)
+		}
+	}
+	return l.gap > least
+}
+
+func (a Ancestor) hadNoLFS() bool {
+	return a.Uploads == 0 && a.LFS.Folder == 0 && len(a.Unfinished) == 0
 }
 
 // hasRoomFor reports whether a self's deletion can be a part of the gap.

@@ -276,8 +276,15 @@ func (s forkList) readListed(ctx context.Context, parent *Kin, repo wal.Repo) (l
 			return nil
 		}
 		kinship, forks, err := parent.Judge(ctx, snap, snap.Line())
+		if err != nil || kinship != wal.Related || forks != 1 {
+			return err
+		}
 		from, _ := wal.ParentIn(snap.Descent.Ancestors)
-		if kinship == wal.Related && forks == 1 && (parent.line.Repos[0].Was(from.Incarnation) || parent.line.MayHaveForgottenParentOf(snap.Line())) {
+		isOwn := parent.line.Repos[0].Was(from.Incarnation)
+		if !isOwn && parent.line.MayHaveForgottenParentOf(snap.Line()) {
+			isOwn, err = s.mayBeDeleted(ctx, from.Incarnation) // One that lives is nobody's earlier self.
+		}
+		if isOwn {
 			l = Listed{Name: repo, Position: snap.Position, ParentPosition: from.Through, LifetimeSeconds: snap.Descent.LifetimeSeconds}
 		}
 		return err
@@ -286,4 +293,18 @@ func (s forkList) readListed(ctx context.Context, parent *Kin, repo wal.Repo) (l
 		return Listed{Name: repo, Unreadable: true}, nil
 	}
 	return l, err
+}
+
+// mayBeDeleted is true of a self whose log is lost.
+func (s forkList) mayBeDeleted(ctx context.Context, self wal.Incarnation) (deleted bool, _ error) {
+	j := s.NewJob(self.Repo, jobs.BackgroundAttempts, nil)
+	defer j.Close()
+	err := j.Step(ctx, jobs.TaskFork, func(_ context.Context, snap *replica.Snapshot) error {
+		deleted = snap.Life != wal.Alive || snap.Incarnation() != self
+		return nil
+	})
+	if loss.Is(err) || errors.Is(err, wal.ErrFormat) {
+		return true, nil
+	}
+	return deleted, err
 }

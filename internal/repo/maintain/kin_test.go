@@ -388,6 +388,53 @@ func TestForkUnderANameThatAnOlderBuildHasForgottenIsListed(t *testing.T) {
 	knownbug.ShowsIf(t, "fork-of-a-forgotten-name-unlisted", listed == 0, "the list is empty")
 }
 
+// forkTwin undeletes a repository under another name, and forks that. An older build then undeletes it in place, several times.
+func (w *world) forkTwin(laterUndeletes int) *server {
+	s := w.start()
+	main := s.push("main", git.ID{}, adding(blob(1, 100)))
+	s.deleteRepository()
+	deleted := s.state().Log.Deleted
+	must(0, s.undelete(deleted, renamed))
+	for _, branch := range []string{"a", "b", "c"} { // Two forgotten selves then leave room for the twin, but not for its past too.
+		s.on(renamed).push(branch, git.ID{}, change{id: main})
+	}
+	s.on(renamed).fork(child)
+	// A fork of format 4 is also found through the name whose files it holds.
+	must(bucket.Write(w.Context(), w.bucket, forks.ListPrefix+string(testRepo+"/"+child)+"!0", nil))
+	must(0, s.undelete(deleted, testRepo))
+	for i := range laterUndeletes {
+		main = s.push("main", main, adding(blob(2+i, 100), main))
+		s.undeleteAsFormat6()
+	}
+	return s
+}
+
+func TestTwinsForkIsNotListedThoughAnOlderBuildHasShortenedTheLine(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		s := w.forkTwin(3)
+		s.checkForks()
+		s.on(renamed).checkForks(child)
+	})
+	inWorld(t, func(w *world) {
+		s := w.forkTwin(2)
+		s.on(renamed).deleteRepository()
+		s.checkForks()
+	})
+}
+
+func TestDeletedTwinsForkIsNotListedThoughAnOlderBuildHasForgottenManySelves(t *testing.T) {
+	t.Parallel()
+	listed := 0
+	inWorld(t, func(w *world) {
+		s := w.forkTwin(3)
+		s.on(renamed).deleteRepository()
+		page, _, err := s.Forks.List(w.Context(), s.state(), []string{"*"}, "", 100)
+		listed = len(must(page, err))
+	})
+	knownbug.ShowsIf(t, "fork-of-a-forgotten-name-unlisted", listed > 0, "the list has the twin's fork")
+}
+
 func TestForksOfOneParentAreToldApartThoughAnOlderBuildHasShortenedTheLine(t *testing.T) {
 	t.Parallel()
 	inWorld(t, func(w *world) {
