@@ -390,16 +390,20 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
+1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [Protections do not bind a mirror's own refs](bugs/open/mirror-passes-protections.md)
 1. [A client of format 6 cannot delete a busy repository](bugs/open/old-client-cannot-delete-a-busy-repo.md)
+1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
+1. [During and just after an overload, the failover from a paused committer takes about 4 s](bugs/open/overload-slows-the-failover.md)
 1. [`kedge mirror --push` does not set another host's default branch](bugs/open/push-mirror-leaves-the-default-branch.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
 1. [An answer that has begun is finished though its token has been revoked](bugs/open/revoked-answer-is-finished.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
+1. [On a slow store, API commits that race for one branch are refused](bugs/open/slow-store-refuses-racing-commits.md)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
@@ -909,7 +913,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A landing whose key was being removed waited for good](bugs/fixed/landing-stuck-for-good.md)
 1. [Under a limit of a few bytes on pushes, a landing got no answer](bugs/fixed/landing-under-a-tiny-limit.md)
 1. [A slow store could never delete a thousand keys](bugs/fixed/large-deletion-on-a-slow-store.md)
-1. [Hundreds of servers with no peers overload the store with clones](bugs/fixed/large-fleet-without-peers.md)
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
 1. [A part that landed twice under KMS failed its push](bugs/fixed/late-part-fails-push.md)
 1. [Git LFS did not work through `URL/active`](bugs/fixed/lfs-through-the-active-view.md)
@@ -939,7 +942,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One LFS object that the target refused stopped the mirror of every ref](bugs/fixed/one-refused-lfs-object-stops-a-mirror.md)
 1. [After a brief outage, one tenant's jam had the others' requests refused](bugs/fixed/one-tenants-jam.md)
 1. [A repository's only idle tag could not be deleted](bugs/fixed/only-idle-tag-cannot-be-deleted.md)
-1. [Under overload peers left a working committer, and outcomes were unknown](bugs/fixed/overload-slows-the-committer.md)
 1. [Git's requests for the owner `peer` were taken for calls between servers](bugs/fixed/owner-named-peer.md)
 1. [A file that only the parent has lost stops all its forks](bugs/fixed/parents-loss-stops-forks.md)
 1. [A pass did not report the source's loss of an empty key](bugs/fixed/pass-misses-a-lost-marker.md)

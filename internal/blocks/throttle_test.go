@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/retry"
 	"kedge.dev/kedge/internal/cluster"
@@ -283,4 +284,41 @@ func TestKeysThatAreAlwaysRefusedHoldUpNoOther(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Nobody clones. Each server reads the records of three pushes a second, which in all is twice what the store allows.
+func TestRecordsOfAFleetWithoutPeersAreReadInTime(t *testing.T) {
+	const (
+		pushes   = 60
+		pushTime = 12 * time.Second
+	)
+	missedBy := func(servers int) int64 {
+		var missed atomic.Int64
+		inWorld(t, servers, func(t *testing.T, w *world, _ *server) {
+			limit := rate.NewLimiter(30, 1)
+			w.throttle(func(string) bool { return limit.Allow() })
+			var reads sync.WaitGroup
+			defer reads.Wait()
+			for range pushes {
+				record, begun := w.putRecord(), time.Now()
+				for _, s := range w.servers {
+					reads.Go(func() {
+						switch _, err := s.Read(t.Context(), record, Route{}); {
+						case err != nil && !errors.Is(err, bucket.ErrUnavailable):
+							t.Error(err)
+						case err != nil || time.Since(begun) > pushTime:
+							missed.Add(1)
+						}
+					})
+				}
+				time.Sleep(time.Second / 3)
+			}
+		})
+		return missed.Load()
+	}
+	if missed := missedBy(5); missed > 0 {
+		t.Fatalf("%d reads failed or were late in a fleet whose records fit the limit", missed)
+	}
+	missed := missedBy(20)
+	knownbug.ShowsIf(t, "large-fleet-without-peers", missed > 0, fmt.Sprintf("%d reads of records failed or took over %v", missed, pushTime))
 }

@@ -88,7 +88,17 @@ func (n *node) dial(context.Context, string, string) (net.Conn, error) {
 }
 
 // start returns a server with an empty disk.
-func (s *site) start() *node {
+func (s *site) start() *node { return s.startAmong(nil) }
+
+func (s *site) startAmong(others peers) *node {
+	return s.startServing(others, func(inner *server, n *node) *http.Server {
+		web := &http.Server{Handler: inner.clientRoutes(http.NotFoundHandler())}
+		go func() { _ = web.Serve(n) }() // It ends when the node stops.
+		return web
+	})
+}
+
+func (s *site) startServing(others peers, serve func(*server, *node) *http.Server) *node {
 	n := &node{site: s, store: s.bucket.Client(), conns: make(chan net.Conn), closed: make(chan struct{})}
 	inner := &server{
 		Config:  Config{Keys: s.keys, Retain: siteRetain, Now: time.Now, Log: slog.New(slog.DiscardHandler)},
@@ -99,10 +109,9 @@ func (s *site) start() *node {
 		MemoryBytes: inner.memoryBytes(), DiskBytes: inner.diskBytes, Shrink: inner.shrink,
 		Wait: inner.bucket.Wait, SinceOutage: inner.bucket.SinceOutage, Metrics: inner.metrics,
 	})
-	inner.assemble(nil)
+	inner.assemble(others)
 	inner.replicas.KeepTime()
-	web := &http.Server{Handler: inner.clientRoutes(http.NotFoundHandler())}
-	go func() { _ = web.Serve(n) }() // It ends when the node stops.
+	web := serve(inner, n)
 	n.stop = sync.OnceFunc(func() { _ = (&Local{server: inner, web: web}).Close() })
 	s.Cleanup(func() {
 		n.stop()

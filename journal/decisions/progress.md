@@ -2,7 +2,7 @@
 
 Topic: storage and the cluster.
 
-2027-01-09. Fixed timeouts made rivals [under overload](../bugs/fixed/overload-slows-the-committer.md) and [on a slow store](../bugs/fixed/slow-store-makes-rivals.md).
+2027-01-09. Fixed timeouts made rivals [under overload](../bugs/open/overload-slows-the-committer.md) and [on a slow store](../bugs/fixed/slow-store-makes-rivals.md).
 Each earlier change of a timeout mended one case and harmed another, since a sender could not tell a slow store from a committer with a slow link.
 
 ## The rules
@@ -21,7 +21,7 @@ All are single runs of separate processes on a crowded machine. Four servers too
 |---|---|---|
 | writes of 2 s | 12 | 0 |
 | the same, pushes of 200 KB | 102 | 0 |
-| the same, API commits to one branch | 115 | 0, and 32 refused |
+| the same, API commits to one branch | 115 | 0, and [32 refused](../bugs/open/slow-store-refuses-racing-commits.md) |
 | no peers, writes of 2 s | 14 | 0 |
 | the same, pushes of 200 KB | 136 | 0 |
 | no peers, writes of 3.5 s | 117 | 0 |

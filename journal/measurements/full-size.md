@@ -61,7 +61,7 @@ The load checks the monorepo's answers itself. Without a fault, small loops' p99
 | the committer is paused for 20 s, during `gc` and cold clones | none | 1,410, 1,264, 491. From 10 s on, while `gc` marked, **700 to 2,000.** |
 | all restart with empty disks, a tenth every 15 s | one depth-1 clone, sent before it began | **3,000 to 8,000 for 7 s after each tenth,** counting the new servers |
 | the power loss again | none | 2,774, 1,122, 1,542, 892. The return was no better. |
-| 300 servers reach no peer | [**3,570, about one in eight**](../bugs/fixed/large-fleet-without-peers.md) | The median was 2,079. |
+| 300 servers reach no peer | [**3,570, about one in eight**](../bugs/open/large-fleet-without-peers.md) | The median was 2,079. |
 
 With no peers the recorder ended before the load began. Its 34,749 operations had no violation, and the slowest took 2.3 s.
 

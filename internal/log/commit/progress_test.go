@@ -2,9 +2,11 @@ package commit
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
@@ -96,4 +98,53 @@ func TestBriefPausesDoNotSlowTheFailoverFromALongOne(t *testing.T) {
 			w.Errorf("the push took %v", took)
 		}
 	})
+}
+
+// lateUnderOverload has a server turn pushes away while its committer answers pings late. It returns how many of 20 pushes left that committer.
+func (s *server) lateUnderOverload(committer *server) (left int) {
+	s.pingTime.Store(int64(300 * time.Millisecond))
+	committer.fault = delayed(400 * time.Millisecond)
+	defer committer.keepBusy()()
+	for range 20 {
+		s.config.Watchdog.NoteOverload()
+		s.suspected.Clear() // As a probe would.
+		_, by, err := s.Submit(s.w.Context(), testRepo, newProposal(), Head{})
+		if err != nil {
+			s.w.Fatal(err)
+		}
+		if by != committer.self {
+			left++
+		}
+	}
+	return left
+}
+
+func TestOnsetOfAnOverloadMakesNoRival(t *testing.T) {
+	var left int
+	inWorld(t, 2, func(w *world) { left = w.servers[1].lateUnderOverload(w.servers[0]) })
+	if left > 3 {
+		t.Fatalf("%d pushes left the committer, and the known bug explains only the first three", left)
+	}
+	knownbug.ShowsIf(t, "overload-slows-the-committer", left > 0, fmt.Sprintf("%d of the pushes left a committer that was winning its swaps", left))
+}
+
+func TestCommitterThatIsPausedAfterAnOverloadIsLeftInASecond(t *testing.T) {
+	failoverAfter := func(calm time.Duration) (took time.Duration) {
+		inWorld(t, 2, func(w *world) {
+			a, b := w.servers[0], w.servers[1]
+			b.lateUnderOverload(a)
+			b.pingTime.Store(0)
+			time.Sleep(calm)
+			a.silent.Store(true)
+			begun := time.Now()
+			b.submit(newProposal())
+			took = time.Since(begun)
+		})
+		return took
+	}
+	soon, later := failoverAfter(2*time.Second), failoverAfter(30*time.Second)
+	if soon >= 5*time.Second || later >= time.Second {
+		t.Fatalf("a push took %v just after the overload, and %v 30 s after it; the known bug explains neither 5 s nor one", soon, later)
+	}
+	knownbug.ShowsIf(t, "overload-slows-the-failover", soon >= time.Second, fmt.Sprint("the push took ", soon))
 }

@@ -63,7 +63,7 @@
   A refused read now goes to the back, and up to four such keys are paced apart. With more, other reads wait about a second for each: `TestKeysThatAreAlwaysRefusedHoldUpNoOther`.
 - **Not chosen:** A window that halves at each refusal. A server cannot tell a limit that its fleet has reached from a steady share of refusals, and at a steady share such a window closes.
   So the store still refuses most attempts of a fleet that is at its limit.
-- **Limit:** The log's own reads must fit. With 100 processes, no peers and 60 reads a second, one push a second needs more than that. In one run of a draft nothing failed, but pushes took up to 49 s. In another, one push and two clones failed.
+- **Still open:** [The log's own reads can exceed the limit.](../open/large-fleet-without-peers.md) With 100 processes, no peers and 60 reads a second, one push a second needs more than that. In one run of a draft nothing failed, but pushes took up to 49 s. In another, one push and two clones failed.
   Those clones probably gave up after 9 s without an answer, which is now a minute.
 - **Cost:** While the store refuses a steady 70%, a server gets about five reads of a repository's packs a second for all its fetches, and one at 80%.
   So 100 clients that each read one cold file, beside a clone, took up to 41 s, where they had taken 19. The clone took 50 s, and had not ended in 100. At 85% a clone of over 150 MB had not ended in 100 s.

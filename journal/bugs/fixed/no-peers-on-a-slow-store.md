@@ -9,4 +9,4 @@
   A newcomer that listed markers before its first swap, and yielded if there were any, did no better.
 - **Test:** `TestWinnerOnASlowStoreAdoptsALateMarkerWithoutAPauseInItsSwaps` in `commit`. `TestVerdictIsAwaitedWhileTheLogMoves` in `propose` replaces the expected failure at 3.5 s, which had its own limit of 12 s and no proposer. `TestLandingWhoseLifetimeEndsUnansweredIsRefused` in `land`.
 - **Cost:** Only while a write takes 200 ms or more, about nine listings follow a quiet push. A server that reaches no peer and cannot write, while others can, says "unknown" after 45 s in place of 12.
-  Such servers still race for a branch on which they all land. At 2 s a write, a quarter of those landings were refused after 30 s or more.
+- **Still open:** [Such servers race for a branch on which they all land.](../open/slow-store-refuses-racing-commits.md) At 2 s a write, a quarter of those landings were refused after 30 s or more.

@@ -8,3 +8,4 @@
 - **Fix:** [The sender times the store itself, and leaves only a committer that does much worse.](../../decisions/progress.md) The first attempt of a small read or write has half as long again as the last two took.
 - **Test:** `TestCommitterIsWaitedForIfEveryWriteIsVerySlow`, `TestReceiverWithSlowReadsLeavesTwoSlowerCommittersInTime` and `TestOnlyTheFirstPushWaitsForACommitterWhoseLinkIsSlow` in `commit`; `TestCallsToAStoreThatIsAlwaysSlowAreSentOnce` in `retry`.
 - **Cost:** While its calls take over a second, a server writes, reads and deletes a small file every 2 s. On a slow store a stuck committer is left later.
+- **Still open:** [Commits that race for one branch are refused on such a store.](../open/slow-store-refuses-racing-commits.md)
