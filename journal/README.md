@@ -363,6 +363,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A `--push` that has lost its work folder does not know what it had copied](bugs/open/push-mirror-has-no-record.md) (partly fixed)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
 1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md) (partly fixed)
+1. [In a `merge=union` file, a repeated landing can still be misjudged](bugs/open/union-misjudges-a-repeat.md) (partly fixed)
 
 #### Security
 
@@ -495,6 +496,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`--push --follow` can undo a rollback of a ref that it is leaving alone](bugs/fixed/push-follower-takes-a-rollback-for-lag.md)
 1. [`--push --follow` undid a rollback of a ref that it had always left alone](bugs/fixed/push-follower-undoes-a-rollback.md)
 1. [`--push` deleted the other host's `main` through a symbolic ref](bugs/fixed/push-mirror-deletes-main.md)
+1. [After a move to a backup, `mirror --push` removed what the backup lacked from the other host](bugs/fixed/push-mirror-follows-a-recovery.md)
 1. [`--push` sent no LFS objects for refs that the other host had already](bugs/fixed/push-mirror-skips-lfs.md)
 1. [`--push` undid a rollback that was made on the other host](bugs/fixed/push-mirror-undoes-a-rollback.md)
 1. [A `--force` that waited behind `--finish` undid the cut-over](bugs/fixed/queued-force-undoes-a-cut-over.md)
@@ -672,7 +674,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An undelete after a move took a log beyond its backup](bugs/fixed/undelete-passes-the-copy.md)
 1. [A fork that was put back, deleted and undeleted was called damaged](bugs/fixed/undeleted-fork-names-lost-files.md)
 1. [Undoing a restore left the wrong default branch](bugs/fixed/undoing-a-restore-loses-default-branch.md)
-1. [In a `merge=union` file, a repeated landing was misjudged](bugs/fixed/union-misjudges-a-repeat.md)
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
 1. [The loss of an LFS object that nothing used failed every pass](bugs/fixed/unused-lfs-loss-fails-every-pass.md)
 1. [An edit through an older server failed every later pass](bugs/fixed/upgrade-stalls-the-backup.md)

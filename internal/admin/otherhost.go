@@ -94,6 +94,9 @@ func (h *otherHost) list(ctx context.Context, _ bool) (map[string]git.ID, error)
 		return nil, err
 	}
 	h.listedAt = described.Position
+	if err := h.disownLostLog(ctx); err != nil {
+		return nil, err
+	}
 	listed, err := h.gitRemote.list(ctx, 0)
 	if err != nil && h.isMadeByPush(ctx, err) {
 		return make(map[string]git.ID), nil
@@ -168,6 +171,7 @@ func (h *otherHost) claim(_ context.Context, p plan, c consent) (plan, error) {
 	h.claimed = true
 	h.unsaved = true
 	h.source = h.sourceNow()
+	h.pushed.Reached = h.from.cursor
 	// --force judges no ref, and its consent must not outlast a push that is refused.
 	isJudged := func(name string) bool {
 		return h.owns(name) && (!c.force || h.sender.target[name] == h.from.refs[name])
@@ -192,6 +196,7 @@ func (h *otherHost) claim(_ context.Context, p plan, c consent) (plan, error) {
 
 func (h *otherHost) noteWritten(name string, id git.ID) {
 	h.unsaved = true
+	h.pushed.Reached = h.from.cursor
 	delete(h.pushed.Foreign, name)
 	h.pushed.Written[name] = id
 	if id.IsZero() {

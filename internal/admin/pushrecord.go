@@ -3,17 +3,22 @@ package admin
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
+	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
 )
 
 // A pushRecord is what was last seen of another host. Without it, a rollback there looks like lag.
@@ -27,6 +32,8 @@ type pushRecord struct {
 	Foreign map[string]sighting
 	// Settled is Kedge's position in the last pass that ended well, by [wal.Mirror.Option]. Unsettled has an earlier one for each ref that was refused.
 	Settled, Unsettled map[string]wal.Position
+	// Reached is Kedge's position when Written last changed, even in a pass that failed.
+	Reached wal.Position
 }
 
 // A sighting is a value on the other host, and Kedge's position when it was first seen there.
@@ -50,6 +57,29 @@ func (h *otherHost) recordPath() string {
 // lastSeen returns the position before which no value of a ref can be lag. It is zero until a pass has ended.
 func (h *otherHost) lastSeen(name string) wal.Position {
 	return cmp.Or(h.pushed.Unsettled[name], h.pushed.Settled[h.owned.Option()])
+}
+
+// disownLostLog forgets what was copied, if Kedge has gone back to a backup since. The host may have the last copy of that, so only the present log can vouch for a value there.
+func (h *otherHost) disownLostLog(ctx context.Context) error {
+	reached := slices.Max(slices.AppendSeq([]wal.Position{h.pushed.Reached}, maps.Values(h.pushed.Settled)))
+	isLost := reached > h.listedAt
+	if reached != 0 && reached < h.listedAt {
+		_, err := h.from.kedge.Events(ctx, string(h.Repo), url.Values{"after": {fmt.Sprint(reached)}, "limit": {"1"}})
+		refusal, refused := errors.AsType[*api.Error](err)
+		if err != nil && (!refused || refusal.Status != http.StatusGone) {
+			return fmt.Errorf("read %s: %w", h.from.shown, err)
+		}
+		isLost = refused && strings.Contains(refusal.Message, history.OfAnotherLog)
+	}
+	if isLost {
+		foreign := h.pushed.Foreign
+		h.pushed = newPushRecord()
+		for name, seen := range foreign { // A rollback there stays one.
+			h.pushed.Foreign[name] = sighting{ID: seen.ID, At: h.listedAt, Last: h.listedAt}
+		}
+		h.unsaved = true
+	}
+	return nil
 }
 
 // attempt keeps the record of even a pass that fails, since that may have pushed some refs.

@@ -1,6 +1,13 @@
 package e2e
 
-import "testing"
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
 
 func TestRepeatedLandingAddsNoLineTwiceToAUnion(t *testing.T) {
 	c := start(t, config{})
@@ -112,4 +119,60 @@ func TestRepeatedLargeSquashBringsNoCorrectedLineBackToAUnion(t *testing.T) {
 	ann.Commit(files{"NEWS": "head\n"})
 	ann.Git("push", remote, "main")
 	land(t, bob, remote, "strategy=squash")
+}
+
+func TestRepeatDoublesNoLineOfAnEarlierLandingInAUnion(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	news := func(added, fixed string) files {
+		return files{"NEWS": "Added\n" + added + "a\nb\nc\nd\nFixed\n" + fixed}
+	}
+	ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "NEWS": news("", "")["NEWS"]})
+	bob := c.Clone(t, remote)
+	for _, fixed := range []string{"", "two\n"} {
+		bob.Commit(news("one\n", fixed))
+		land(t, bob, remote, "strategy=squash")
+	}
+	ann.Git("pull", "--ff-only", remote, "main")
+	ann.Commit(news("x\none\ny\n", "two\n"))
+	ann.Git("push", remote, "main")
+	bob.Fails("NEWS", "push", "-o", "strategy=squash", remote, forMain)
+}
+
+func TestUnionLandsAgainAfterARevertThatWasMerged(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "NEWS": "head\n"})
+	bob := c.Clone(t, remote)
+	bob.Commit(files{"NEWS": "head\nfeature\n"})
+	land(t, bob, remote, "strategy=squash")
+	ann.Git("pull", "--ff-only", remote, "main")
+	ann.Git("checkout", "-b", "undo")
+	ann.Commit(files{"NEWS": "head\n"})
+	ann.Commit(files{"NEWS": "head\nhotfix\n"})
+	ann.Git("checkout", "main")
+	ann.Git("merge", "--no-ff", "--no-edit", "undo")
+	ann.Git("push", remote, "main")
+	_, err := bob.Try(nil, "push", "-o", "strategy=squash", remote, forMain)
+	knownbug.ShowsAs(t, "union-misjudges-a-repeat", err, "NEWS")
+}
+
+func TestRepeatAfterTheWindowBringsNoCorrectedLineBackToAUnion(t *testing.T) {
+	c := start(t, config{Flags: []string{"--dev", "--retain", "1s"}})
+	s := c.Servers[0]
+	remote := s.Remote("acme/web")
+	ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "NEWS": "head\n"})
+	bob := c.Clone(t, remote)
+	bob.Commit(files{"NEWS": "head\ntpyo\n"})
+	land(t, bob, remote, "strategy=squash")
+	ann.Git("pull", "--ff-only", remote, "main")
+	ann.Commit(files{"NEWS": "head\ntypo\n"})
+	ann.Git("push", remote, "main")
+	testcluster.Eventually(t, "the landing has expired", func() bool {
+		_, _ = c.Kedge("repo", "gc", "acme/web", "--server", s.URL, "--token", c.Token)
+		status, events := s.Do(http.MethodGet, "/api/v1/repos/acme/web/events", c.Token, nil)
+		return status == http.StatusOK && !strings.Contains(events, bob.Git("rev-parse", "HEAD"))
+	})
+	_, err := bob.Try(nil, "push", "-o", "strategy=squash", remote, forMain)
+	knownbug.ShowsIf(t, "union-misjudges-a-repeat", err == nil, "the repeat has landed")
 }

@@ -71,7 +71,10 @@ type trace struct {
 }
 
 func (t *trace) repeats(texts iter.Seq2[[]byte, error], doubled map[string]bool) (bool, error) {
-	var change [][]byte
+	var (
+		change [][]byte
+		added  int
+	)
 	for text, err := range texts {
 		if len(text) > 0 && !bytes.HasSuffix(text, []byte("\n")) { // Or to add a line would also change the one before.
 			text = append(slices.Clip(text), '\n')
@@ -84,7 +87,12 @@ func (t *trace) repeats(texts iter.Seq2[[]byte, error], doubled map[string]bool)
 		}
 		if len(change) < 2 {
 			change = append(change, text)
+			added = t.linesOfChange()
 		}
+	}
+	// With nothing reverted, this is a plain repeat. The doubled line may have come with an earlier landing.
+	if len(doubled) > 0 && added > 0 && t.linesOfChange() >= added {
+		return true, nil
 	}
 	origins := t.origins
 	for line := range bytes.Lines(t.text) {
@@ -95,6 +103,15 @@ func (t *trace) repeats(texts iter.Seq2[[]byte, error], doubled map[string]bool)
 		origins = origins[1:]
 	}
 	return false, nil
+}
+
+func (t *trace) linesOfChange() (n int) {
+	for _, o := range t.origins {
+		if o == ofChange {
+			n++
+		}
+	}
+	return n
 }
 
 // advance goes on to the next text. Lines that take the place of the change's are corrections, unless those have only moved.

@@ -51,10 +51,13 @@ func began(s *wal.State) wal.Position {
 	return s.Born
 }
 
+// OfAnotherLog is how a client tells a position that this log never had from one that has expired.
+const OfAnotherLog = "is of the log from which this repository was exported or copied"
+
 // CheckReadable fails with [ErrExpired] unless a client may read the refs at a position that the log has reached.
 func CheckReadable(s *wal.State, at wal.Position) error {
 	if isSkipped(s, at) {
-		return fmt.Errorf("%w: %d is of the log from which this repository was exported or copied", ErrExpired, at)
+		return fmt.Errorf("%w: %d %s", ErrExpired, at, OfAnotherLog)
 	}
 	if oldest := OldestReadable(s); at < oldest {
 		return expired(s, oldest, at)
