@@ -242,7 +242,7 @@ func (c *Cluster) Drain(ctx context.Context) {
 		// A first call costs a handshake and two reads. If a tenth of 400 drain, that would make 32,000.
 		acquainted := len(members) <= smallCluster || c.passwords.known(member.Name) != nil
 		if member != c.self && acquainted {
-			calls.Go(func() error { return c.ping(ctx, member, closeConnection) })
+			calls.Go(func() error { return c.pingBriefly(ctx, member) })
 		}
 	}
 	if err := calls.Wait(); err != nil {

@@ -112,7 +112,7 @@ func (c finder) meetGroup(ctx context.Context, group []bucket.Info) bool {
 func (c finder) meet(ctx context.Context, e entry) error {
 	c.passwords.byName.LoadOrStore(e.Name, newPassword(e.Password))
 	c.roster.heardOf(e.status)
-	if err := c.ping(ctx, e.member(), closeConnection); err != nil {
+	if err := c.pingBriefly(ctx, e.member()); err != nil {
 		return err
 	}
 	if peer, gossiped := c.roster.lookup(e.Name); !gossiped {

@@ -39,12 +39,14 @@ func (c *Cluster) Ping(ctx context.Context, member Member) error {
 	return c.ping(ctx, member, keepConnection)
 }
 
+// pingBriefly is for a probe.
+func (c *Cluster) pingBriefly(ctx context.Context, member Member) error {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	return c.ping(ctx, member, closeConnection)
+}
+
 func (c *Cluster) ping(ctx context.Context, member Member, use connectionUse) error {
-	if use == closeConnection {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, pingTimeout)
-		defer cancel()
-	}
 	answer, err := c.call(ctx, member, pingPath, encode(c.roster.ownStatus()), use)
 	if err != nil {
 		return err
@@ -97,7 +99,7 @@ func (c prober) probe(ctx context.Context, p *peer) {
 			continue
 		}
 		pause, eager := maxProbePause, false
-		if c.ping(ctx, s.member(), closeConnection) == nil {
+		if c.pingBriefly(ctx, s.member()) == nil {
 			failures = 0
 			c.gossip.invite(s.Name)
 		} else if ctx.Err() == nil {
@@ -132,7 +134,7 @@ func (c prober) testZone(ctx context.Context, zone string) {
 		var pings sync.WaitGroup
 		for _, i := range rand.Perm(len(untried))[:min(isolationProbes, len(untried))] {
 			pings.Go(func() {
-				err := c.ping(ctx, untried[i].member(), closeConnection)
+				err := c.pingBriefly(ctx, untried[i].member())
 				if err != nil && ctx.Err() == nil && !c.roster.lost(zone) {
 					c.roster.suspect(untried[i].Name)
 				}
