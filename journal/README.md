@@ -1061,6 +1061,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The manual warned of two faults that Kedge did not have](bugs/fixed/manual-warned-of-what-was-fixed.md)
 1. [A newcomer fought the committer of a crowd whenever one swap was late](bugs/fixed/newcomer-fights-a-late-committer.md)
 1. [A test's bucket of format 4 outlived the retention window](bugs/fixed/old-bucket-outlived-its-window.md)
+1. [A test of pings' connections depended on the machine's speed](bugs/fixed/ping-test-had-a-deadline.md)
 1. [The race detector crashed in a test with a fake clock](bugs/fixed/race-detector-crashes-in-a-bubble.md)
 1. [Two planted bugs were caught only by luck](bugs/fixed/rare-planted-bugs.md)
 1. [A release did not name its commit](bugs/fixed/release-has-no-commit.md)

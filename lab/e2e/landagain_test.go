@@ -56,7 +56,8 @@ func TestRevertedUnionLandsAgainThoughAnotherHasAddedOneOfItsLines(t *testing.T)
 	ann.Git("pull", "--ff-only", remote, "main")
 	ann.Commit(files{"NEWS": "Fixed:\nhers\nhead\n"})
 	ann.Git("push", remote, "main")
-	land(t, bob, remote, "strategy=squash")
+	_, err := bob.Try(nil, "push", "-o", "strategy=squash", remote, forMain)
+	knownbug.ShowsAs(t, "union-misjudges-a-repeat", err, "NEWS")
 }
 
 func TestRepeatedSquashDoublesNoLineThatItMovedInAUnion(t *testing.T) {

@@ -35,11 +35,13 @@ func (m *merger) checkNoRepeat(path string, united bool, doubled map[string]bool
 	if texts == nil {
 		return err
 	}
+	if len(doubled) > 0 { // The line may have come back in many ways, and a conflict is the lesser fault.
+		return errUnclean
+	}
 	t := &trace{Differ: m.differ, removed: map[string]bool{}}
-	repeats, err := t.repeats(texts, doubled)
+	repeats, err := t.repeats(texts)
 	switch {
 	case errors.Is(err, ErrRewritten):
-		repeats = len(doubled) > 0
 	case errors.Is(err, ErrUntraced), errors.Is(err, diff.ErrTooLarge):
 		repeats = true
 	case err != nil:
@@ -70,11 +72,8 @@ type trace struct {
 	removed map[string]bool
 }
 
-func (t *trace) repeats(texts iter.Seq2[[]byte, error], doubled map[string]bool) (bool, error) {
-	var (
-		change [][]byte
-		added  int
-	)
+func (t *trace) repeats(texts iter.Seq2[[]byte, error]) (bool, error) {
+	var change [][]byte
 	for text, err := range texts {
 		if len(text) > 0 && !bytes.HasSuffix(text, []byte("\n")) { // Or to add a line would also change the one before.
 			text = append(slices.Clip(text), '\n')
@@ -87,31 +86,13 @@ func (t *trace) repeats(texts iter.Seq2[[]byte, error], doubled map[string]bool)
 		}
 		if len(change) < 2 {
 			change = append(change, text)
-			added = t.linesOfChange()
 		}
 	}
-	// With nothing reverted, this is a plain repeat. The doubled line may have come with an earlier landing.
-	if len(doubled) > 0 && added > 0 && t.linesOfChange() >= added {
-		return true, nil
+	if !slices.Contains(t.origins, correction) {
+		return false, nil
 	}
-	origins := t.origins
-	for line := range bytes.Lines(t.text) {
-		if origins[0] == correction || (origins[0] == ofChange && doubled[trimmed(line)]) {
-			anew, err := t.appliesAnew(change[0], change[1])
-			return !anew, err
-		}
-		origins = origins[1:]
-	}
-	return false, nil
-}
-
-func (t *trace) linesOfChange() (n int) {
-	for _, o := range t.origins {
-		if o == ofChange {
-			n++
-		}
-	}
-	return n
+	anew, err := t.appliesAnew(change[0], change[1])
+	return !anew, err
 }
 
 // advance goes on to the next text. Lines that take the place of the change's are corrections, unless those have only moved.

@@ -38,7 +38,7 @@ func TestTraceKnowsWhetherACorrectionIsStillThere(t *testing.T) {
 					return
 				}
 			}
-		}, nil)
+		})
 		traced.Close()
 		if want := strings.Contains(history[len(history)-1], "edited mine"); err != nil || got != want {
 			t.Errorf("%q: got %v, %v; want %v", history, got, err, want)

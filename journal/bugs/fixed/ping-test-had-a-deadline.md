@@ -1,6 +1,6 @@
 # A test of pings' connections depended on the machine's speed
 
-2027-01-09. **Fixed.** Class: a test.
+2027-01-09. **Fixed.** Class: test.
 
 - **Found by:** A run of CI, at a load of over 170 on 32 cores.
 - **Showed:** `TestPingKeepsItsConnectionAndAProbeDoesNot` failed once, with the race detector.

@@ -5,16 +5,17 @@
 - **Found by:** An independent check of [the fix for doubled lines](../fixed/repeated-squash-doubles-a-line.md).
 - **Showed:** A repeated squash doubled a line that it had moved, and brought back one that had since been corrected. A reverted landing got a conflict if someone had added one of its lines elsewhere.
 - **Cause:** Counts of lines cannot tell a revert from an edit. A correction gives the same three texts as a revert that is followed by another's new line.
-- **Fix:** The lines of the source's last landing are followed through the file's later versions. The repeat conflicts if a line that replaced one of them is still there, or if it would double one that is.
+- **Fix:** The lines of the source's last landing are followed through the file's later versions. The repeat conflicts if a line that replaced one of them is still there, or if it would double any line.
   It lands if one has gone and the whole change applies as it would to any other file.
   An independent check showed that the first version doubled a line that an earlier landing of the branch had brought: `TestRepeatDoublesNoLineOfAnEarlierLandingInAUnion`.
+  A second still doubled one in 2 of 350 random histories. So a reverted landing conflicts if someone has added one of its lines, as it did before this fix.
 - **Finding that landing:** A server indexes a branch's landings in memory, back to the oldest merge base that it is asked about, and reads each event once. It is asked only if a union settles a conflict or doubles a line.
   Only the second still searches all retained events. A large squash now has the same flattened source each time, so it is found too.
 - **Left:** Only a landing among the repository's retained events is known, so a later repeat lands again.
   Since this fix, a revert that is merged together with a later line in its place looks like a correction, since only first parents are followed. That false conflict is the lesser fault, so the fix stays.
   If the file has been renamed since, or following it takes over 16,384 commits or 256 MiB, a repeat conflicts even if it was reverted.
   One commit that reverts a line and puts another in its place is a correction. A reverted move still conflicts once a line has been added beside its old place, where the union would keep it twice.
-- **Test:** `TestRepeatedLandingBringsNoCorrectedLineBackToAUnion`, `TestRepeatedLargeSquashBringsNoCorrectedLineBackToAUnion`, `TestRevertedUnionLandsAgainThoughAnotherHasAddedOneOfItsLines` and
+- **Test:** `TestRepeatedLandingBringsNoCorrectedLineBackToAUnion`, `TestRepeatedLargeSquashBringsNoCorrectedLineBackToAUnion` and
   `TestRepeatedSquashDoublesNoLineThatItMovedInAUnion` in `lab/e2e`. `TestLandingsReadEachEventOnceAndNoneFromBeforeTheirBases` in `land` counts the reads.
-  `TestRepeatAfterTheWindowBringsNoCorrectedLineBackToAUnion` and `TestUnionLandsAgainAfterARevertThatWasMerged` are expected to fail.
+  `TestRepeatAfterTheWindowBringsNoCorrectedLineBackToAUnion`, `TestRevertedUnionLandsAgainThoughAnotherHasAddedOneOfItsLines` and `TestUnionLandsAgainAfterARevertThatWasMerged` are expected to fail.
 - **Cost:** The first such landing on a server reads the branch's events since its merge base. The index shares the bound of the branch's cached history, where a landing counts as two commits. Neither has been timed.
