@@ -1069,6 +1069,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A test of revocations restored the bucket while a server was reading it](bugs/fixed/revocation-test-raced-its-restore.md)
 1. [The fault check gave a drain ten minutes, and killed it after 45 s](bugs/fixed/rig-outwaits-no-drain.md)
 1. [A new route had no attack, so a test failed](bugs/fixed/route-without-an-attack.md)
+1. [A simulated administrator waited for ever after a restore to an empty bucket](bugs/fixed/simulation-waits-for-a-lost-index.md)
 1. [A test that pauses at every step could miss the swap that ends a collection](bugs/fixed/steps-counted-in-either-order.md)
 1. [The README's command for the tests could fail for its total time alone](bugs/fixed/test-command-runs-out-of-time.md)
 1. [A test damaged a file in a way that the race detector took for a race](bugs/fixed/test-damages-a-layer-unlocked.md)

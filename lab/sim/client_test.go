@@ -103,6 +103,9 @@ func (c *client) request(s *server, do func(context.Context, *propose.Proposer) 
 	if err != nil {
 		c.logf("%s fails on %s: %v", c.name, s.Name, err)
 	}
+	if errors.Is(err, wal.ErrLostIndex) {
+		c.referee.finishRestore()
+	}
 	return err
 }
 

@@ -23,7 +23,10 @@ func (c *client) administer(ctx context.Context) {
 		s := c.anyServer(c.d)
 		c.sabotage(s)
 		// It repeats the request until it has an answer, as it is told to.
-		for c.change(s, draft) != nil {
+		for begun := time.Now(); c.change(s, draft) != nil; {
+			if time.Since(begun) > c.storm+stuckAfter {
+				c.violation("an administrator never gets an answer")
+			}
 			time.Sleep(c.d.between(0, time.Second))
 			s = c.anyServer(c.d)
 		}

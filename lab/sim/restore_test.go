@@ -63,6 +63,25 @@ func (r *referee) restore(b *backup) {
 	r.checkNamesLocked(ctx)
 }
 
+// finishRestore is the operator's answer to [wal.ErrLostIndex]. If the backup is older than the repository, a write
+// that was on its way leaves a file of the lost log, and servers rightly begin no other beside that.
+func (r *referee) finishRestore() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.putBackAt == 0 {
+		r.w.violation("a server says that the index is lost, and it never was")
+	}
+	ctx := context.Background()
+	for _, o := range must(r.w.bucket.List(ctx, repo.DataPrefix(), "", 1<<20)) {
+		// A young record of the first generation may be about to begin the new log.
+		isOldRecord := wal.KindOf(o.Key) == wal.KindRecord && time.Since(o.Modified) > recoveryTime
+		if r.index.Position == 0 && (repo.ShowsIndex(o.Key) || isOldRecord) {
+			must(0, r.w.bucket.Delete(ctx, o.Key))
+			delete(r.stored, o.Key)
+		}
+	}
+}
+
 // crossesRestoreLocked reports whether a deletion was on its way when the bucket was restored. No server can
 // call one back, so the operator must see to it that none lands. docs/recovery.md lists that limit.
 func (r *referee) crossesRestoreLocked(sent time.Duration) bool {
