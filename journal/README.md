@@ -331,6 +331,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
 1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
+1. [The fixes since 61fd4104, and their independent checks](reviews/third-session-checked.md)
 1. [What an independent check found in restoring and undeleting](reviews/ways-back-checked.md)
 
 ## Bugs

@@ -42,6 +42,8 @@ type referee struct {
 	drafted map[string]wal.Position
 	// putBackAt is when the bucket was restored, if it was.
 	putBackAt time.Duration
+	// wasEmptied says that a backup with no log was put back.
+	wasEmptied bool
 	recoveries
 }
 

@@ -42,6 +42,7 @@ func (r *referee) restore(b *backup) {
 	r.w.logf("the bucket is restored from position %d to %d", r.index.Position, b.index.Position)
 	r.w.count("restored bucket", 1)
 	r.putBackAt = r.w.now()
+	r.wasEmptied = b.index.Position == 0
 	for _, prefix := range []string{repo.DataPrefix(), repo.IndexKey()} {
 		for _, o := range must(r.w.bucket.List(ctx, prefix, "", 1<<20)) {
 			must(0, r.w.bucket.Delete(ctx, o.Key))
@@ -68,13 +69,15 @@ func (r *referee) restore(b *backup) {
 func (r *referee) finishRestore() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.putBackAt == 0 {
+	if !r.wasEmptied {
 		r.w.violation("a server says that the index is lost, and it never was")
 	}
 	ctx := context.Background()
 	for _, o := range must(r.w.bucket.List(ctx, repo.DataPrefix(), "", 1<<20)) {
 		// A young record of the first generation may be about to begin the new log.
-		isOldRecord := wal.KindOf(o.Key) == wal.KindRecord && time.Since(o.Modified) > recoveryTime
+		data, _, _ := r.w.bucket.Get(ctx, o.Key, bucket.Absent)
+		_, followsLostLog := repo.PlaceOfRecord(data)
+		isOldRecord := wal.KindOf(o.Key) == wal.KindRecord && followsLostLog && time.Since(o.Modified) > recoveryTime
 		if r.index.Position == 0 && (repo.ShowsIndex(o.Key) || isOldRecord) {
 			must(0, r.w.bucket.Delete(ctx, o.Key))
 			delete(r.stored, o.Key)

@@ -229,6 +229,16 @@ func TestSchedulesWithDerivedFilesAmongOtherThings(t *testing.T) {
 	}
 }
 
+// Its replays differ, and in about a third a write lands after the restore.
+func TestRestoreOfABackupThatIsOlderThanTheRepository(t *testing.T) {
+	long.Test(t)
+	for range 12 {
+		if _, err := replay(t.Context(), os.Args[0], 33555819); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 // runSchedules returns how often each kind of event happened.
 func runSchedules(t *testing.T, first, count int) map[string]int {
 	var (
