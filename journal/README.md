@@ -1066,6 +1066,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The race detector crashed in a test with a fake clock](bugs/fixed/race-detector-crashes-in-a-bubble.md)
 1. [Two planted bugs were caught only by luck](bugs/fixed/rare-planted-bugs.md)
 1. [A release did not name its commit](bugs/fixed/release-has-no-commit.md)
+1. [A test of `repair` raced the committer's read-back](bugs/fixed/repair-test-raced-a-read-back.md)
 1. [A test said that a server did not follow again, though it did](bugs/fixed/rest-test-miscounts.md)
 1. [A test of revocations restored the bucket while a server was reading it](bugs/fixed/revocation-test-raced-its-restore.md)
 1. [The fault check gave a drain ten minutes, and killed it after 45 s](bugs/fixed/rig-outwaits-no-drain.md)

@@ -45,6 +45,7 @@ func (b backup) Keys(_ context.Context, prefix string) ([]string, error) {
 }
 
 func (w *world) backUp() backup {
+	awaitReadBacks()
 	b := backup{}
 	for _, o := range must(bucket.ListAll(w.Context(), w.bucket, wal.DataPrefix)) {
 		b[o.Key] = must(io.ReadAll(bucket.Stream(w.Context(), w.bucket, o)))
@@ -64,7 +65,12 @@ func (s *server) repair(from verify.Source) verify.Repaired {
 	return must(s.Repair(s.Context(), s.repo, from, s.TempDir(), func(string) {}))
 }
 
+// awaitReadBacks comes before any harm to a record. A committer reads its last
+// ones back after it has answered, and would mend them before the test has looked.
+func awaitReadBacks() { synctest.Wait() }
+
 func (s *server) linkedKeys() (keys []string) {
+	awaitReadBacks()
 	j := s.newJob(s.repo, 1, nil)
 	defer j.Close()
 	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
