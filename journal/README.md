@@ -396,6 +396,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [Protections do not bind a mirror's own refs](bugs/open/mirror-passes-protections.md)
+1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [A client of format 6 cannot delete a busy repository](bugs/open/old-client-cannot-delete-a-busy-repo.md)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
 1. [During and just after an overload, the failover from a paused committer takes about 4 s](bugs/open/overload-slows-the-failover.md)
@@ -405,7 +406,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
 1. [An answer that has begun is finished though its token has been revoked](bugs/open/revoked-answer-is-finished.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
-1. [On a slow store, API commits that race for one branch are refused](bugs/open/slow-store-refuses-racing-commits.md)
+1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
+1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
@@ -936,7 +938,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A new push with LFS files was refused for 5 minutes after its name was reused](bugs/fixed/new-lfs-push-to-a-successor-refused.md)
 1. [Two namesakes that were new to the other host stopped a whole `--push`](bugs/fixed/new-namesake-pair-stops-a-push-mirror.md)
 1. [With the guide's settings, nginx failed pushes and clones in every rolling restart](bugs/fixed/nginx-fails-rolling-restart.md)
-1. [On a slow store, a server that reached no peer failed pushes](bugs/fixed/no-peers-on-a-slow-store.md)
 1. [A refusal advised an option that Git ignores, and an old depth-1 clone uploaded its whole tree](bugs/fixed/no-thin-advice.md)
 1. [An answer from before an outage passed for the store's return, and requests took 18 s](bugs/fixed/old-answer-restarts-the-outage.md)
 1. [Refs could not be listed at a position after 250,000 had changed](bugs/fixed/old-positions.md)
@@ -1005,7 +1006,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Any writer could keep a restore from being made, by sending landings slowly](bugs/fixed/slow-landing-voids-a-restore.md)
 1. [An upload to the store over a slow link was cut off as stalled](bugs/fixed/slow-link-to-store.md)
 1. [With a slow source, one failure of the target ended the copy of a large file](bugs/fixed/slow-source-spends-copys-retries.md)
-1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/fixed/slow-store-makes-rivals.md)
 1. [After an outage, a slow store was never used again](bugs/fixed/slow-store-never-recovers.md)
 1. [A small change to a very large file needed disk for its uncompressed size](bugs/fixed/small-push-finds-no-disk.md)
 1. [Five owners' huge webhook bodies filled the heap, and another's requests were cut off](bugs/fixed/spare-room-fills-the-heap.md)
@@ -1032,6 +1032,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
 1. [On a small cache, steps of upkeep evicted the blocks that they were about to need](bugs/fixed/upkeep-reads-out-of-order.md)
+1. [A change could wait 45 s for its verdict, where 12 are promised](bugs/fixed/verdict-outlasts-its-promise.md)
 1. [`verify --server` always failed on a small cache](bugs/fixed/verify-needs-room-in-the-cache.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)
 1. [Using a deleted repository's name again dropped its undelivered events](bugs/fixed/webhook-name-reuse.md)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/log/commit"
@@ -15,10 +14,9 @@ import (
 )
 
 const (
-	// decideTimeout is how long a proposer waits for a verdict while the log stands still, plus the time that the
-	// entry's bytes need at slowBytesPerSecond. While it moves, the entry's turn is coming, and it waits up to maxDecideTime more.
+	// decideTimeout is how long a proposer waits for a verdict, plus the time that the
+	// entry's bytes need at slowBytesPerSecond. Clients are promised that limit.
 	decideTimeout      = 12 * time.Second
-	maxDecideTime      = 33 * time.Second
 	slowBytesPerSecond = 1 << 20
 	// submitGrace lets a forwarded call finish when the verdict has arrived before its
 	// answer, because cancelling a call closes its connection.
@@ -35,7 +33,7 @@ var ErrForgotten = errors.New("the log has moved too far to tell")
 // committed entries only, remembers the verdict.
 func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Verdict, err error) {
 	cost.Of(ctx).Pause()
-	deciding, cancel := p.WhileLogMoves(ctx, decideTimeout+time.Duration(len(proposal.Bytes))*time.Second/slowBytesPerSecond)
+	deciding, cancel := context.WithTimeout(ctx, decideTimeout+time.Duration(len(proposal.Bytes))*time.Second/slowBytesPerSecond)
 	defer cancel()
 	defer func() {
 		if err != nil && deciding.Err() != nil && ctx.Err() == nil {
@@ -80,25 +78,6 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 		return wal.Verdict{}, ErrForgotten
 	}
 	return verdict, p.witness(deciding, judge, sent)
-}
-
-// WhileLogMoves returns the context for a wait for a verdict. It lasts for least, and then until the log has stood
-// still for decideTimeout. Its cause is then [context.DeadlineExceeded].
-func (p *Proposer) WhileLogMoves(ctx context.Context, least time.Duration) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(least, func() {
-		defer cancel(context.DeadlineExceeded)
-		for latest := time.Now().Add(maxDecideTime); ; {
-			left := min(decideTimeout-time.Since(p.LastMoved()), time.Until(latest))
-			if left <= 0 || !clock.Sleep(ctx, left) {
-				return
-			}
-		}
-	})
-	return ctx, func() {
-		timer.Stop()
-		cancel(nil)
-	}
 }
 
 // awaitDurable returns nil once the records up to a position have been written. A verdict can be read from a carried record,

@@ -14,17 +14,9 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// A server with no peers loses its swaps to a busy one. Its entry is announced and adopted, which takes four or five writes.
-func TestVerdictIsAwaitedWhileTheLogMoves(t *testing.T) {
-	const slow = 3500 * time.Millisecond
-	for name, c := range map[string]struct {
-		ownWrite, othersWrite, within time.Duration
-		want                          error
-	}{
-		"a slow store":       {slow + time.Second, slow, time.Minute, nil},
-		"no writes for any":  {time.Hour, time.Hour, 13 * time.Second, replica.ErrUnknown},
-		"no writes for this": {time.Hour, slow, 46 * time.Second, replica.ErrUnknown},
-	} {
+// This server's writes hang. Its wait is the same whether or not another moves the log meanwhile.
+func TestOutcomeIsUnknownAfter12Seconds(t *testing.T) {
+	for name, othersWrite := range map[string]time.Duration{"the log stands still": time.Hour, "the log moves": time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			store := buckettest.NewMemory()
 			base := logOne(t, store, wal.Entry{Create: new(wal.Create)})
@@ -43,7 +35,7 @@ func TestVerdictIsAwaitedWhileTheLogMoves(t *testing.T) {
 				}
 				return p
 			}
-			own, other := open(c.ownWrite), open(c.othersWrite)
+			own, other := open(time.Hour), open(othersWrite)
 			defer own.Close()
 			defer other.Close()
 			ctx, stop := context.WithCancel(t.Context())
@@ -52,15 +44,15 @@ func TestVerdictIsAwaitedWhileTheLogMoves(t *testing.T) {
 			defer others.Wait()
 			defer stop()
 			others.Go(func() {
-				for clock.Sleep(ctx, slow/4) {
+				for clock.Sleep(ctx, time.Second) {
 					others.Go(func() { _, _ = other.Propose(ctx, base, wal.Entry{Touch: new(wal.Touch)}) })
 				}
 			})
-			time.Sleep(10 * slow)
+			time.Sleep(30 * time.Second)
 			begun := time.Now()
 			_, err := propose(t, own, wal.Entry{Touch: new(wal.Touch)})
-			if took := time.Since(begun); !errors.Is(err, c.want) || took < decideTimeout || took > c.within {
-				t.Errorf("%s: got %v after %v, want %v within %v", name, err, took, c.want, c.within)
+			if took := time.Since(begun); !errors.Is(err, replica.ErrUnknown) || took.Truncate(time.Second) != 12*time.Second {
+				t.Errorf("%s: got %v after %v, want an unknown outcome after 12 s", name, err, took)
 			}
 		})
 	}

@@ -156,9 +156,7 @@ func raceCommits(t *testing.T, havePeers bool, writeTime time.Duration) int64 {
 				if err == nil {
 					return
 				}
-				lapsed := time.Since(begun) >= wal.LandingLifetime && strings.Contains(err.Error(), wal.Withdrawn.String())
-				timedOut := time.Since(begun) >= 45*time.Second && strings.Contains(err.Error(), "unknown_outcome")
-				if !lapsed && !timedOut {
+				if time.Since(begun) < 12*time.Second || !strings.Contains(err.Error(), "unknown_outcome") {
 					s.Errorf("after %v: %v", time.Since(begun), err)
 				}
 				starved.Add(1)
@@ -180,7 +178,7 @@ func TestRacingCommitsAllLandOnASlowStore(t *testing.T) {
 			if starved := raceCommits(t, havePeers, 50*time.Millisecond); starved > 0 {
 				t.Fatalf("%d commits starved on a fast store", starved)
 			}
-			// The servers' waits are random, and in about a third of the races all land.
+			// The servers' waits are random, so all might land in one race.
 			var starved int64
 			for race := 0; race < 30 && starved == 0; race++ {
 				starved = raceCommits(t, havePeers, 2*time.Second)

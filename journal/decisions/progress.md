@@ -2,7 +2,7 @@
 
 Topic: storage and the cluster.
 
-2027-01-09. Fixed timeouts made rivals [under overload](../bugs/open/overload-slows-the-committer.md) and [on a slow store](../bugs/fixed/slow-store-makes-rivals.md).
+2027-01-09. Fixed timeouts made rivals [under overload](../bugs/open/overload-slows-the-committer.md) and [on a slow store](../bugs/open/slow-store-makes-rivals.md).
 Each earlier change of a timeout mended one case and harmed another, since a sender could not tell a slow store from a committer with a slow link.
 
 ## The rules
@@ -12,6 +12,8 @@ Each earlier change of a timeout mended one case and harmed another, since a sen
 3. While a server is turning pushes away, each late answer to a ping doubles the watchdog's patience. An answer to any commit begins the ping's time again.
 4. A verdict, or a landing's answer, is awaited until the log has stood still for 12 s, and at most 45 s.
 5. A landing whose 30 s end with no answer can never apply, so it is refused. It was called unknown.
+
+The last two [broke a promise, and were undone](#with-the-12-s-back). In the next section, "now" means with all five.
 
 ## Figures
 
@@ -42,3 +44,23 @@ No outcome was unknown in those four runs. They were made before the third rule 
 - Doubling the patience only once a ping had exceeded it left 246 and 2,686 failovers in two runs. A starved server's delays are too uneven.
 - Doubling it at all times [slowed the failover after brief pauses](../bugs/fixed/brief-pauses-slow-the-failover.md).
 - With these rules alone, pushes of 200 KB on the slow store took 21 s at the median, and a few were still unknown. The trial showed why: a write of 2 s took 3 or 5, since the store's wrapper gave up each first attempt. With that mended they took 8 s.
+
+## With the 12 s back
+
+The fourth rule [broke `unknown-outcome`](../bugs/fixed/verdict-outlasts-its-promise.md), and the fifth only served it. Both are gone. Where all are slow, a receiver now leaves its stacker after 9 s, not 20.
+
+These are the unknown outcomes among 150 changes in 30 s, on four processes. Each figure is one run, on a crowded machine.
+
+| | `61fd4104` | `9bc05f7a`, with 45 s | with 12 s |
+|---|---|---|---|
+| writes of 2 s | 0 | 0 | 0 |
+| the same, pushes of 200 KB | 142 | 0 in five runs | 40, then 0 in four runs |
+| the same, API commits to one branch | 146 | 0, and 22 refused | 98 and 101 |
+| no peers, writes of 2 s | 46 | 0 | 9 |
+| the same, pushes of 200 KB | 143 | 0 | 25 |
+| the same, API commits to one branch | 127 | 0, and 37 refused | 119 |
+| no peers, writes of 3.5 s | 101 | 0 | 54 |
+
+In those runs a receiver could keep its stacker for all 12 s. Leaving it after 5 s left 109 unknown.
+
+Overload did not need the longer wait. Four servers on two cores were offered 5,000 pushes a second. The three builds took 816, 990 and 1,074, and left none unknown.

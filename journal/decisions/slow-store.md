@@ -50,7 +50,7 @@ latecomers taking the lead. A newcomer now gives way if the log moved while it w
 
 ## What still fails
 
-At one push a second and a second a write, the middle run's slowest push takes over 9 s and some are cut off. Before, most were. Nobody has work enough to keep the lead. ([Since mostly fixed](../bugs/fixed/no-peers-on-a-slow-store.md).)
+At one push a second and a second a write, the middle run's slowest push takes over 9 s and some are cut off. Before, most were. Nobody has work enough to keep the lead. ([Since mostly fixed](../bugs/open/no-peers-on-a-slow-store.md).)
 A committer whose first read and write take over 1.75 s does not yet know that it is slow when asked.
 
 Seed 2805 on Ceph was run once, on 61652d2, at a load average of 94 to 167 on 32 cores. **It failed.** In 73,686 operations no safety rule was broken and no push failed, where 28 violations

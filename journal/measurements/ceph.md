@@ -135,4 +135,4 @@ Ceph's daemons waited for a processor for longer than they ran. No safety rule w
 We infer that this failed the first run of seed 2805, and the 25 pushes above. In a simulation of 25 pushes a second it now takes the time of three writes at the median, and the slowest
 takes six to eight. In the last run above, the slowest push took 11 s. One thing is open:
 
-- **[A push can still miss the 12 s during a split:](../bugs/fixed/no-peers-on-a-slow-store.md)** very rarely at a second a write, and as a rule at over two.
+- **[A push can still miss the 12 s during a split:](../bugs/open/no-peers-on-a-slow-store.md)** very rarely at a second a write, and as a rule at over two.

@@ -1,6 +1,6 @@
 # An independent check of the later fixes to committing
 
-2027-01-05. It had written none of them: [marks](../bugs/fixed/kept-record-and-two-restores.md), [failover](../bugs/fixed/failover-over-a-second.md) and [adoption on a slow store](../bugs/fixed/no-peers-on-a-slow-store.md). It found no new bug.
+2027-01-05. It had written none of them: [marks](../bugs/fixed/kept-record-and-two-restores.md), [failover](../bugs/fixed/failover-over-a-second.md) and [adoption on a slow store](../bugs/open/no-peers-on-a-slow-store.md). It found no new bug.
 
 - **Staged, and held:** three servers went from 9998b44, which has no marks, to this build and back, one at a time, under 14 pushers. Then both builds ran together, with pauses, late writes and lost answers.
   All 4,361 acknowledged pushes were there on both builds: warm, cold, in a fork by each, and after a `gc` by each. Each build verified and exported the bucket, and repaired lost records from a copy.

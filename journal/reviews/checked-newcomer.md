@@ -16,7 +16,7 @@ These are pushes of servers with no peer, just after a burst, at a second a writ
 
 `TestNewcomerCommitsForItselfOnceACrowdHasGone` has one more case, which fails without this. Its others are unchanged.
 
-- **Older, and open:** the misses that remain. They belong to [the known issue](../bugs/fixed/no-peers-on-a-slow-store.md), which now says that they begin sooner than it did.
+- **Older, and open:** the misses that remain. They belong to [the known issue](../bugs/open/no-peers-on-a-slow-store.md), which now says that they begin sooner than it did.
 - **At 30 and 150 ms a write,** the same stories were staged, and also sparse pushes and an index dated a second ahead. The slowest push took 0.8 s and 2.4 s, or 2.8 s and 5.9 s if the winner could not list.
 - **Only read:** a lone server and the commands know of no peer, so they are never isolated, and the rule does not touch them. A server that restarts and cannot reach the peers that it knows of may yield once.
 - **Tests:** both new tests fail in 20 runs of 20 without the fix. They passed 200 times, and 20 with `-race`. All of `commit` passed 19 times, `TestFleetWithoutPeersCarriesTheLoad` 22 times, and all of `lab/sim` once. None failed.

@@ -7,7 +7,7 @@ It found no lost data and no wrong answer.
 - **Beside older servers:** two of `37349c4` ran with one of this build, on four repositories. Large landings through either build landed. After the first through the newer, the older refused each request for that repository as "written by a newer Kedge".
   One that started cold from a later checkpoint served it again. Both builds collected. After the upgrade, each repository and a fork had just the acknowledged landings, and passed `fsck`, `verify` and `export`.
 - **A server that reaches no peer** was timed in 400 simulated schedules with every pack uploaded, against a busy stacker, at up to 65 ms a write. Every landing landed, well within the 15 s that the fault check allows a request.
-  The slowest one had met a collection, and gone round again. The simulation's 6 s are for small landings. [A slow store](../bugs/fixed/no-peers-on-a-slow-store.md) was not tried, and each step has its own 12 s, as it had before.
+  The slowest one had met a collection, and gone round again. The simulation's 6 s are for small landings. [A slow store](../bugs/open/no-peers-on-a-slow-store.md) was not tried, and each step has its own 12 s, as it had before.
 
   | | median | slowest | over 6 s |
   |---|---|---|---|

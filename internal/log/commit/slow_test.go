@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -79,6 +80,48 @@ func TestServerWithoutPeersCommitsInTimeWhereOthersDo(t *testing.T) {
 	if err := commitWithoutPeers(t, 2500*time.Millisecond); err != nil {
 		t.Error(err)
 	}
+	knownbug.ShowsAs(t, "no-peers-on-a-slow-store", commitWithoutPeers(t, 3500*time.Millisecond), "is not in the log")
+}
+
+// The committer is paused for half a second, just as a push is sent to it.
+func TestBriefPauseOnASlowStoreCostsNoVerdict(t *testing.T) {
+	const write = 3500 * time.Millisecond
+	loggedInTime := func(pause time.Duration) (logged bool) {
+		inWorld(t, 2, func(w *world) {
+			log, a, b := watchLog(w), w.servers[0], w.servers[1]
+			a.peerless.Store(false)
+			b.peerless.Store(false)
+			log.writeDelay.Store(int64(write))
+			var others sync.WaitGroup
+			defer others.Wait()
+			for i := range 70 {
+				others.Go(func() {
+					time.Sleep(time.Duration(i) * write / 4)
+					log.submit(a)
+				})
+			}
+			time.Sleep(10 * write)
+			a.silent.Store(pause > 0)
+			time.AfterFunc(pause, func() {
+				a.silent.Store(false)
+				b.suspected.Clear() // As a probe would.
+			})
+			ctx, cancel := context.WithTimeout(w.Context(), 12*time.Second)
+			defer cancel()
+			p := newProposal()
+			_, _, _ = b.Submit(ctx, testRepo, p, w.head()) // Only a replica would see that it was adopted.
+			logged = w.logged(p)
+		})
+		return logged
+	}
+	if !loggedInTime(0) {
+		t.Fatal("the push is not in the log after 12 s, even with no pause")
+	}
+	late := false
+	for race := 0; race < 10 && !late; race++ { // The rival is lucky in about one race of 150.
+		late = !loggedInTime(time.Second / 2)
+	}
+	knownbug.ShowsIf(t, "slow-store-makes-rivals", late, "the push is not in the log after 12 s")
 }
 
 func commitWithoutPeers(t *testing.T, write time.Duration) (err error) {

@@ -89,13 +89,6 @@ func (s *State) Answer(l *Landing) (Outcome, *Receipt) {
 	return Pending, nil
 }
 
-// Lapsed reports whether a landing's lifetime has ended with no answer, and so lately that the state would remember one. It can then never apply.
-func (s *State) Lapsed(l *Landing) bool {
-	outcome, _ := s.Answer(l)
-	// Answers are kept for two lifetimes. The margin is for the timeline's thinning.
-	return outcome == Forgotten && l.Since >= max(s.Log.Purged, s.Timeline.Ago(LandingLifetime*7/4)) && s.aliveSince(l.Since)
-}
-
 func (s *State) isPending(l Landing) bool {
 	outcome, _ := s.Answer(&l)
 	return outcome == Pending

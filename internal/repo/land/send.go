@@ -25,12 +25,12 @@ import (
 
 const (
 	landCall = "land"
-	// answerTimeout is how long a receiver waits for an answer while the log stands still, as for a push's verdict.
+	// answerTimeout is how long a receiver waits for an answer, as for a push's verdict.
 	answerTimeout = 12 * time.Second
 	// A stacker that answers pings and nothing else is passed over after callTimeout. That is longer than its patience.
 	callTimeout = patience + 2*time.Second
-	// If all are slow, the next would only be its rival. It then has up to maxCallTime, while the log moves.
-	maxCallTime = 4 * callTimeout
+	// If all are slow, the next would only be its rival. It then has up to maxCallTime while the log moves, which leaves the next a turn.
+	maxCallTime = answerTimeout - patience
 	// maxForwards is how many peers are tried before a server stacks by itself.
 	maxForwards = 3
 	// pollGap is how often a receiver reads the index, once it has no stacker to wait for.
@@ -131,10 +131,10 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 		return nil, err
 	}
 	cost.Of(ctx).Pause()
+	ctx, cancel := context.WithTimeout(cost.With(ctx, cost.Free{}), answerTimeout)
+	defer cancel()
 	r := l.Replicas.Open(o.Repo)
 	defer r.Close()
-	ctx, cancel := r.WhileLogMoves(cost.With(ctx, cost.Free{}), answerTimeout)
-	defer cancel()
 	var tried []cluster.Member
 	for hangup.Check(ctx) == nil {
 		if time.Since(o.began)-o.Age > pollGap {
@@ -211,9 +211,6 @@ func awaitAnswer(
 			if outcome == wal.Pending && s.Position >= landing.Since {
 				outcome, receipt = s.Answer(landing)
 				judge = s
-				if s.Lapsed(landing) {
-					outcome, receipt = wal.Decided, &wal.Receipt{Verdict: wal.Verdict{Code: wal.Withdrawn, Position: s.Position}}
-				}
 			}
 			return outcome != wal.Pending
 		})
