@@ -656,6 +656,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge repo restore` of a ref under `refs/for/` landed its commit](bugs/fixed/restore-lands.md)
 1. [A read that began after a restore was served from the abandoned log](bugs/fixed/restore-missed.md)
 1. [An LFS upload to a living repository stayed hidden](bugs/fixed/reupload-stays-hidden.md)
+1. [A revocation counted as confirmed by a server that had not been told](bugs/fixed/revocation-omits-absent-servers.md)
 1. [A second take-back used the positions of the first](bugs/fixed/second-take-back-reuses-positions.md)
 1. [Servers started on stores that the check rejects](bugs/fixed/server-starts-on-unfit-store.md)
 1. [A clone that was cut by date or by a ref could not be deepened](bugs/fixed/shallow-commit-never-sent.md)

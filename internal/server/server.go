@@ -338,8 +338,8 @@ func (s *server) assemble(others peers) {
 		Revoked: func(ctx context.Context, g *auth.Grant) error {
 			return cmp.Or(s.revoked.Check(ctx, g), s.Keys.CheckSigner(g))
 		},
-		Ended: s.gate.Ended,
-		Mark:  func(ctx context.Context, state *wal.State) (string, error) { return webhook.Mark(ctx, s.bucket, state) },
+		Ended: s.gate.Ended, InFlight: s.revoked.InFlight.Send,
+		Mark: func(ctx context.Context, state *wal.State) (string, error) { return webhook.Mark(ctx, s.bucket, state) },
 		TakeTurns: func(ctx context.Context, owner, part string) (context.Context, func()) {
 			return s.flow.Stacking(ctx, owner, part)
 		},

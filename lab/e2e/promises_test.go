@@ -223,6 +223,30 @@ func TestRevocationIsNotConfirmedWhileAChangeThatWasGivenUpIsInFlight(t *testing
 	checkSays(t, administer(t, c, "token", "revoke", token), "may still apply")
 }
 
+func TestRevocationIsNotConfirmedWhileItsWaitingLandingIsBeingLanded(t *testing.T) {
+	c := start(t, config{})
+	s, token := c.Servers[0], c.Mint(auth.Grant{})
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	commit := r.Commit(files{"f": "2"}).String()
+	r.Git("push", s.Remote("acme/web"), "main:topic")
+	administer(t, c, "repo", "set", "acme/web", `protections=[{"pattern": "main", "required_checks": [{"name": "test"}]}]`)
+	if _, err := c.Kedge("landing", "add", "acme/web", "topic", "main", "--server", s.URL, "--token", token); err != nil {
+		t.Fatal(err)
+	}
+	report := c.Fault("hold,ops=swap,key=index/acme/web")
+	var reporting sync.WaitGroup
+	defer reporting.Wait()
+	reporting.Go(func() {
+		_, _ = c.Kedge("check", "report", "acme/web", commit, "test", "success", "--server", s.URL, "--token", c.Token)
+	})
+	report.Await(1)
+	landing := c.Fault("hold,ops=swap,key=index/acme/web")
+	defer landing.End()
+	report.End()
+	landing.Await(1)
+	checkSays(t, administer(t, c, "token", "revoke", token), "may still apply")
+}
+
 func TestSlowClockAdmitsNoExpiredToken(t *testing.T) {
 	c := start(t, config{Flags: []string{"--dev", "--clock-skew=-26h"}})
 	s := c.Servers[0]

@@ -170,6 +170,8 @@ func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State
 	}
 	o := newOrder()
 	rand.Read(o.Landing.ID[:])
-	_, err = l.send(ctx, o)
-	return err
+	return l.InFlight(grant, func() error {
+		_, err := l.send(ctx, o) // The stacker checks the token again.
+		return err
+	})
 }

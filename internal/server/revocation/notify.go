@@ -2,11 +2,14 @@ package revocation
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"kedge.dev/kedge/internal/cluster"
 )
 
 const (
@@ -15,6 +18,8 @@ const (
 	// notified at once.
 	notifyTimeout  = 3 * time.Second
 	maxNotifyCalls = 128
+	// absentTimeout is for a server that counts as out of reach. It may have just come back, but has more likely died.
+	absentTimeout = 500 * time.Millisecond
 )
 
 // notifying lets the revocations of a flood share one round of calls to the servers.
@@ -54,9 +59,9 @@ func (l *List) notifyAll(ctx context.Context) int {
 		unheard atomic.Int64
 	)
 	group.SetLimit(maxNotifyCalls)
-	ask := func(read func(context.Context) error) {
+	ask := func(timeout time.Duration, read func(context.Context) error) {
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, notifyTimeout)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			if read(ctx) != nil {
 				unheard.Add(1)
@@ -64,17 +69,32 @@ func (l *List) notifyAll(ctx context.Context) int {
 			return nil
 		})
 	}
-	ask(l.confirm)
+	ask(notifyTimeout, l.confirm)
 	if peers := l.config.Peers; peers != nil {
-		for _, m := range peers.Members() {
-			if m != peers.Self() {
-				ask(func(ctx context.Context) error {
-					_, err := peers.Call(ctx, m, refreshCall, nil)
-					return err
-				})
-			}
+		for m, timeout := range timeoutsOf(peers) {
+			ask(timeout, func(ctx context.Context) error {
+				_, err := peers.Call(ctx, m, refreshCall, nil)
+				return err
+			})
 		}
 	}
 	_ = group.Wait()
 	return int(unheard.Load())
+}
+
+// timeoutsOf returns the other servers that may be admitting tokens, and how long each is waited for.
+func timeoutsOf(peers Peers) map[cluster.Member]time.Duration {
+	timeouts := map[cluster.Member]time.Duration{}
+	// The members are read twice, so that one which comes or goes meanwhile is in some list.
+	before := peers.Members()
+	for _, a := range peers.Absent() {
+		if !a.Stopped {
+			timeouts[a.Member] = absentTimeout
+		}
+	}
+	for _, m := range slices.Concat(before, peers.Members()) {
+		timeouts[m] = notifyTimeout
+	}
+	delete(timeouts, peers.Self())
+	return timeouts
 }

@@ -46,6 +46,7 @@ var errRevoked = &access.Denial{Cause: access.Unauthenticated, Reason: "token re
 type Peers interface {
 	Self() cluster.Member
 	Members() []cluster.Member
+	Absent() []cluster.Absence
 	Call(ctx context.Context, to cluster.Member, name string, body []byte) ([]byte, error)
 	Handle(name string, handler func(context.Context, cluster.Member, []byte) ([]byte, error))
 }
