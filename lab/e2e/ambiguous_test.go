@@ -137,7 +137,30 @@ func TestMirrorPushAfterAReadersPruneDeletesNothing(t *testing.T) {
 	r := seed(t, c, remote, files{"f": "1"})
 	createRefs(t, c, "acme/web", "refs/heads/idle/%d", 4100, r.ID("main"))
 	reader := c.Mint(auth.Grant{Subject: "reader", Access: auth.Read})
-	_, _ = c.Clone(t, "--bare", testcluster.WithToken(s.URL+"/acme/web.git/active", reader)).Try(nil, "push", "-q", "--mirror", remote) // It may be refused.
+	active := testcluster.WithToken(s.URL+"/acme/web.git/active", reader)
+	pruned := c.Clone(t, "--bare", active)
+	position := func() string {
+		_, repo := s.Do(http.MethodGet, "/api/v1/repos/acme/web", c.Token, nil)
+		return regexp.MustCompile(`"position": ?(\d+)`).FindStringSubmatch(repo)[1]
+	}
+	before := position()
+	r.Git("ls-remote", active)
+	if after := position(); after != before {
+		t.Errorf("a reader's second listing moved the log from %s to %s", before, after)
+	}
+	pruned.Fails("push to URL/only/refs", "push", "-q", "--mirror", remote)
+	checkRef(t, r, remote, "refs/heads/idle/7", "main")
+}
+
+func TestMirrorPushAfterAPruneDeletesNothingThoughARefHasFallenIdleSince(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	createRefs(t, c, "acme/web", "refs/heads/idle/%d", 4100, r.ID("main"))
+	administer(t, c, "repo", "set", "acme/web", `pinned=["refs/heads/idle/1"]`)
+	pruned := c.Clone(t, "--bare", remote+"/active")
+	administer(t, c, "repo", "set", "acme/web", "pinned=[]")
+	_, _ = pruned.Try(nil, "push", "-q", "--mirror", remote) // It may be refused.
 	knownbug.ShowsIf(t, "prune-through-the-active-view", r.Listed(remote)["refs/heads/idle/7"] == "", "the idle branches are gone")
 }
 

@@ -11,7 +11,7 @@ const (
 	ListingsUnknown Listings = iota
 	// ListingsWhole says that the repository has never had over [ActiveRefs] branches and tags.
 	ListingsWhole
-	// ListingsShortened says that a writer has been given a list that left some out.
+	// ListingsShortened says that someone has been given a list that left some out.
 	ListingsShortened
 )
 

@@ -235,6 +235,17 @@ func (c *Caller) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal
 	return c.door.Submit(ctx, propose.Submission{Base: base, Entry: e})
 }
 
+// NoteShortened logs that the caller is being given a list without the idle refs. It is the only entry
+// that a token which may only read can cause. A stranger's causes none.
+func (c *Caller) NoteShortened(ctx context.Context, base *wal.State) error {
+	if c.Grant == nil || !c.Grant.Allows(string(c.Repo()), auth.Read) {
+		return nil
+	}
+	e := wal.Entry{Actor: c.Actor(), Agent: c.Grant.Agent, Since: base.Position, Touch: &wal.Touch{Shortened: true}}
+	_, err := c.door.Submit(ctx, propose.Submission{Base: base, Entry: e})
+	return err
+}
+
 // Change logs the entry that draft makes from a fresh snapshot, which need not have a
 // repository. If the entry loses a race with another, it is drafted again, but never
 // over a change, since the request arrived, to what it would change.

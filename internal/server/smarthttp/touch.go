@@ -59,15 +59,15 @@ func (x toucher) logFetchedRefs(s access.Confirmed, request *upload.Request) err
 	return x.touch(s.State, names)
 }
 
-// logShortened has the log remember, once for a repository, that a writer's clone may lack the idle refs.
+// logShortened has the log remember, once for a repository, that a clone may lack the idle refs.
 func (x toucher) logShortened(s *wal.State) {
 	isNews := s.Listings != wal.ListingsShortened && s.RefStats.BranchesAndTags > activeRefs
-	if !isNews || x.caller.Format() < wal.Format8 || x.caller.Require(auth.Write) != nil {
+	if !isNews || x.caller.Format() < wal.Format8 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(x.ctx, baseGrace)
 	defer cancel()
-	if _, err := x.caller.Propose(ctx, s, wal.Entry{Touch: &wal.Touch{Shortened: true}}); err != nil {
+	if err := x.caller.NoteShortened(ctx, s); err != nil {
 		// A store that takes no writes still serves fetches. The next one tries again.
 		x.Log.WarnContext(x.ctx, "cannot log a touch", "repo", x.repo, "error", err)
 	}
