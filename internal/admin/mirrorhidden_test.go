@@ -43,6 +43,23 @@ func TestHiddenRefStaysHeldOnceItsHostIsReadOnly(t *testing.T) {
 	onePass(t, m, "release")
 }
 
+func TestHiddenRefStaysHeldAtTheCutOver(t *testing.T) {
+	_, w, work := oneCommit(t)
+	old := newHost(t, work)
+	work.Git("push", old.dir, "main", "main:release")
+	w.run("mirror", "acme/web", old.url)
+	work.Git("-C", old.dir, "config", "uploadpack.hideRefs", "refs/heads/release")
+	w.fails("hides them", "mirror", "acme/web", old.url)
+	work.Git("-C", old.dir, "config", "http.receivepack", "false")
+	w.fails("hides them", "mirror", "acme/web", old.url, "--finish")
+
+	work.Git("-C", old.dir, "config", "--unset", "uploadpack.hideRefs")
+	w.run("mirror", "acme/web", old.url)
+	work.Git("push", old.dir, ":release")
+	w.run("mirror", "acme/web", old.url, "--finish")
+	checkEqual(t, work, w.url("acme/web"), old.dir)
+}
+
 func TestLookForHiddenRefsCostsAReaderNothing(t *testing.T) {
 	c, w, work := oneCommit(t)
 	old := newHost(t, work, func(answer http.ResponseWriter, r *http.Request) bool {

@@ -36,7 +36,7 @@ type origin struct {
 	// credentials are those with which any host but a Kedge was listed.
 	credentials credentials
 	lastSent    []string
-	// shownToPush has the unlisted refs that the host last showed to a push. They stay held if it stops answering.
+	// shownToPush has the unlisted refs that the host last showed to a push. They stay held if it stops answering, in any process with this work folder.
 	shownToPush   plan
 	nextAskAsPush time.Time
 	// outageGap is the pause after the next time that this list is out of reach.
@@ -100,7 +100,9 @@ func (o *origin) listRefs(ctx context.Context) error {
 		return err
 	}
 	o.refs = listed.refs
-	o.shownToPush = o.shownToPush.without(func(ref git.Ref) bool { return !o.refs[ref.Name].IsZero() })
+	if err := o.recallHidden(); err != nil {
+		return err
+	}
 	o.complaint = listed.complaint
 	o.damaged = nil
 	for name, id := range o.refs {
@@ -132,6 +134,9 @@ func (o *origin) hidden(ctx context.Context, unlisted plan) (plan, error) {
 		}
 	} else {
 		o.askAsPush(ctx, unlisted)
+		if err := o.recordHidden(); err != nil {
+			return nil, err
+		}
 		for _, ref := range o.shownToPush {
 			has[ref.Name] = true
 		}

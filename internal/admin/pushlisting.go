@@ -2,6 +2,9 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"os"
 	"regexp"
 	"strings"
 	"time"
@@ -48,4 +51,39 @@ func (o *origin) askAsPush(ctx context.Context, unlisted plan) {
 	default:
 		o.nextAskAsPush = time.Now().Add(refusedListingGap)
 	}
+}
+
+// hiddenPath is that of a file with the names of shownToPush, if there are any. It is under the cache's lock, and outlasts a damaged cache.
+func (o *origin) hiddenPath() string {
+	return strings.TrimSuffix(string(o.cache.gitDir), ".git") + ".hidden"
+}
+
+// recallHidden reads that file, and drops the refs that are listed again.
+func (o *origin) recallHidden() error {
+	names, err := os.ReadFile(o.hiddenPath())
+	if err == nil {
+		o.shownToPush = nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for line := range strings.Lines(string(names)) {
+		o.shownToPush = append(o.shownToPush, git.Ref{Name: strings.TrimSuffix(line, "\n")})
+	}
+	o.shownToPush = o.shownToPush.without(func(ref git.Ref) bool { return !o.refs[ref.Name].IsZero() })
+	return o.recordHidden()
+}
+
+func (o *origin) recordHidden() error {
+	path := o.hiddenPath()
+	if len(o.shownToPush) == 0 {
+		return os.RemoveAll(path)
+	}
+	var names []byte
+	for _, ref := range o.shownToPush {
+		names = append(names, ref.Name+"\n"...)
+	}
+	if err := os.WriteFile(path+".draft", names, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".draft", path)
 }
