@@ -88,6 +88,27 @@ func TestSubmoduleWithNoSuffixIsNotItsParent(t *testing.T) {
 	}
 }
 
+func TestSubmoduleThatOnlyABranchHasIsNotItsParent(t *testing.T) {
+	c := start(t, config{})
+	parent := withBareSubmodule(t, c, "agent/42/x")
+	clone := c.Clone(t, "-b", "agent/42/x", parent+"/only/agent/42")
+	clone.Fails("could be a view, or the submodule", "submodule", "update", "--init", "--remote")
+	_, body := c.Servers[0].Do(http.MethodPost, "/acme/app.git/only/agent/lib.git/info/lfs/objects/batch", c.Token,
+		strings.NewReader(`{"operation": "upload", "objects": []}`), "Content-Type", "application/vnd.git-lfs+json")
+	checkSays(t, body, "could be a view, or the submodule")
+
+	// No branch can stop a view that has refs, or that is not named like another repository.
+	for _, name := range []string{"43", "app"} {
+		clone.Git("config", "--file", ".gitmodules", "submodule."+name+".url", "../"+name)
+	}
+	clone.Commit(nil)
+	clone.Git("push", parent, "HEAD:refs/heads/agent/lib/x")
+	clone.Git("push", c.Servers[0].Remote("acme/web"), "HEAD:refs/heads/main")
+	for _, view := range []string{"lib", "43", "app", "web"} {
+		clone.Git("ls-remote", parent+"/only/agent/"+view)
+	}
+}
+
 // withBareSubmodule returns the URL of a repository that has the submodule ../lib on one branch.
 func withBareSubmodule(t *testing.T, c *testcluster.Cluster, branch string) string {
 	remote := c.Servers[0].Remote
