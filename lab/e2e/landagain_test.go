@@ -154,26 +154,48 @@ func TestUnionLandsAgainAfterARevertThatWasMerged(t *testing.T) {
 	ann.Git("checkout", "main")
 	ann.Git("merge", "--no-ff", "--no-edit", "undo")
 	ann.Git("push", remote, "main")
-	_, err := bob.Try(nil, "push", "-o", "strategy=squash", remote, forMain)
-	knownbug.ShowsAs(t, "union-misjudges-a-repeat", err, "NEWS")
+	land(t, bob, remote, "strategy=squash")
+
+	ann.Git("pull", "--ff-only", remote, "main")
+	ann.Git("checkout", "-b", "correction")
+	ann.Commit(files{"NEWS": "head\nhotfix\nFeature.\n"})
+	ann.Git("checkout", "main")
+	ann.Git("merge", "--no-ff", "--no-edit", "correction")
+	ann.Git("push", remote, "main")
+	bob.Fails("NEWS", "push", "-o", "strategy=squash", remote, forMain)
 }
 
 func TestRepeatAfterTheWindowBringsNoCorrectedLineBackToAUnion(t *testing.T) {
-	c := start(t, config{Flags: []string{"--dev", "--retain", "1s"}})
-	s := c.Servers[0]
-	remote := s.Remote("acme/web")
-	ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "NEWS": "head\n"})
-	bob := c.Clone(t, remote)
-	bob.Commit(files{"NEWS": "head\ntpyo\n"})
-	land(t, bob, remote, "strategy=squash")
-	ann.Git("pull", "--ff-only", remote, "main")
-	ann.Commit(files{"NEWS": "head\ntypo\n"})
-	ann.Git("push", remote, "main")
-	testcluster.Eventually(t, "the landing has expired", func() bool {
-		_, _ = c.Kedge("repo", "gc", "acme/web", "--server", s.URL, "--token", c.Token)
-		status, events := s.Do(http.MethodGet, "/api/v1/repos/acme/web/events", c.Token, nil)
-		return status == http.StatusOK && !strings.Contains(events, bob.Git("rev-parse", "HEAD"))
-	})
-	_, err := bob.Try(nil, "push", "-o", "strategy=squash", remote, forMain)
-	knownbug.ShowsIf(t, "union-misjudges-a-repeat", err == nil, "the repeat has landed")
+	for _, strategy := range []string{"squash", "rebase"} {
+		t.Run(strategy, func(t *testing.T) {
+			c := start(t, config{Flags: []string{"--dev", "--retain", "1s"}})
+			s := c.Servers[0]
+			remote, option := s.Remote("acme/web"), "strategy="+strategy
+			ann := seed(t, c, remote, files{".gitattributes": "NEWS merge=union\n", "NEWS": "head\n"})
+			bob := c.Clone(t, remote)
+			edit := func(news string) {
+				ann.Git("pull", "--ff-only", remote, "main")
+				ann.Commit(files{"NEWS": news})
+				ann.Git("push", remote, "main")
+			}
+			edit("top\nhead\n")
+			bob.Commit(files{"NEWS": "head\ntpyo\n"})
+			bob.Commit(files{"other": "1"})
+			land(t, bob, remote, option)
+			edit("top\nhead\ntypo\n")
+			testcluster.Eventually(t, "the landing has expired", func() bool {
+				_, _ = c.Kedge("repo", "gc", "acme/web", "--server", s.URL, "--token", c.Token)
+				status, events := s.Do(http.MethodGet, "/api/v1/repos/acme/web/events", c.Token, nil)
+				return status == http.StatusOK && !strings.Contains(events, bob.Git("rev-parse", "HEAD"))
+			})
+			bob.Fails("NEWS", "push", "-o", option, remote, forMain)
+
+			// Another change is no repeat, though it has the same author and date.
+			author := bob.Git("rev-parse", "HEAD")
+			bob.Git("reset", "--hard", "HEAD~2")
+			bob.Commit(files{"NEWS": "head\nnew\n"})
+			bob.Git("commit", "--amend", "-C", author)
+			land(t, bob, remote, option)
+		})
+	}
 }

@@ -145,6 +145,8 @@ type sourcePast struct {
 	retained *move
 	// flat, unless nil, returns the source under which a large squash would have been logged.
 	flat func() (git.ID, error)
+	// expired returns the result of [sourcePast.expiredLanding].
+	expired func() (move, error)
 
 	readBytes int
 }
@@ -214,6 +216,9 @@ func (p *sourcePast) Texts(path string, thorough bool) (iter.Seq2[[]byte, error]
 	if err == nil && m == (move{}) && thorough {
 		m, err = p.anyLanding()
 	}
+	if err == nil && m == (move{}) {
+		m, err = p.expired()
+	}
 	if err != nil || m == (move{}) {
 		return nil, err
 	}
@@ -235,12 +240,13 @@ func (p *sourcePast) versions(m move, path string) (blobs []git.ID, _ error) {
 	if has, err := p.has(m.new); !has {
 		return nil, cmp.Or(err, merge.ErrRewritten)
 	}
-	commits, err := p.pathTo(m.new)
+	file := tracedFile{p, path, map[git.ID]git.ID{}}
+	commits, err := p.pathTo(m.new, file)
 	if err != nil {
 		return nil, err
 	}
 	for _, id := range commits {
-		blob, err := p.blobAt(id, path)
+		blob, err := file.at(id)
 		if err != nil {
 			return nil, err
 		}
@@ -253,8 +259,40 @@ func (p *sourcePast) versions(m move, path string) (blobs []git.ID, _ error) {
 	return slices.Insert(slices.Compact(blobs), 0, before), nil
 }
 
-// pathTo returns a chain of commits from one in the stack's history up to its tip. It keeps to first parents where it can.
-func (p *sourcePast) pathTo(target git.ID) (chain []git.ID, _ error) {
+// A tracedFile remembers which blob each commit has at a path.
+type tracedFile struct {
+	past  *sourcePast
+	path  string
+	blobs map[git.ID]git.ID
+}
+
+func (f tracedFile) at(commit git.ID) (blob git.ID, err error) {
+	blob, known := f.blobs[commit]
+	if !known {
+		if blob, err = f.past.blobAt(commit, f.path); err == nil {
+			f.blobs[commit] = blob
+		}
+	}
+	return blob, err
+}
+
+// originFirst orders a commit's parents. As in git log, a merge has the file from the first that has the same version.
+func (f tracedFile) originFirst(commit git.ID, parents []git.ID) ([]git.ID, error) {
+	if len(parents) < 2 {
+		return parents, nil
+	}
+	for i, parent := range parents {
+		own, errOwn := f.at(commit)
+		theirs, errTheirs := f.at(parent)
+		if err := cmp.Or(errOwn, errTheirs); err != nil || own == theirs {
+			return slices.Concat(parents[i:i+1], parents[:i], parents[i+1:]), err
+		}
+	}
+	return parents, nil
+}
+
+// pathTo returns a chain of commits from one in the stack's history up to its tip. It keeps to those that the file came by where it can.
+func (p *sourcePast) pathTo(target git.ID, file tracedFile) (chain []git.ID, _ error) {
 	floor, err := p.levelOf(target)
 	if err != nil {
 		return nil, err
@@ -280,7 +318,11 @@ func (p *sourcePast) pathTo(target git.ID) (chain []git.ID, _ error) {
 			return nil, err
 		}
 		if level > floor || p.merged[e.id] {
-			for _, parent := range slices.Backward(c.Parents) {
+			parents, err := file.originFirst(e.id, c.Parents)
+			if err != nil {
+				return nil, err
+			}
+			for _, parent := range slices.Backward(parents) {
 				next = append(next, edge{parent, e.id})
 			}
 		}

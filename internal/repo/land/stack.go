@@ -224,6 +224,7 @@ func (k *stack) make(d *draft, c Change) (tip commitAt, merged []commitAt, err e
 	}
 	source := p.own[0]
 	earlier := &sourcePast{stack: k, source: source.id, base: p.bases[0]}
+	earlier.expired = sync.OnceValues(func() (move, error) { return earlier.expiredLanding(d, p.own) })
 	isMerge := func(c commitAt) bool { return len(c.Parents) != 1 }
 	switch {
 	case c.Strategy == Rebase && slices.ContainsFunc(p.own, isMerge):
