@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/catalog"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server"
 )
@@ -149,6 +150,14 @@ func (s *site) commit(repo, content string) wal.Position {
 	answer := s.do("POST", repo+"/commits", fmt.Sprintf(`{"branch": "main", "message": "m", "files": [{"path": "%.8s", "content": %[1]q}]}`, content))
 	must(0, json.Unmarshal([]byte(answer), &logged))
 	return logged.Position
+}
+
+// settle commits until the index no longer has the bytes of the earlier records. It keeps each until it has been read back.
+func (s *site) settle(repo wal.Repo) {
+	index := func() *wal.Index { return must(commit.ReadHead(s.Context(), s.bucket, repo, commit.Head{})).Index }
+	for at := index().Position; index().Settled() < at; {
+		s.commit(string(repo), fmt.Sprint(index().Position))
+	}
 }
 
 // noise is too large to ride in a record.

@@ -419,9 +419,7 @@ func TestForkCarriesNoDamageToItsParent(t *testing.T) {
 	pass(t, open(t, source.bucket, to))
 	source.branch("acme/web", "marked")
 	source.fork("acme/web", "bob/web")
-	for i := range 4 { // The index no longer carries the record.
-		source.commit("acme/web", fmt.Sprint(i))
-	}
+	source.settle("acme/web")
 	from := source.bucket.Copy()
 	for key := range keysOf(from, "data/acme/web/") {
 		if at := bytes.Index([]byte(read(from, key)), []byte("heads/marked")); at >= 0 && wal.KindOf(key) == wal.KindRecord {
