@@ -60,10 +60,15 @@ func (m *merger) content(path string, v versions) ([]byte, error) {
 	}
 	lines := lineMerger{Differ: m.differ, base: texts[0], ours: texts[1], theirs: texts[2]}
 	merged, err := lines.merge(driver == "=union")
-	if err == nil && driver == "=union" && m.past != nil && !bytes.Equal(merged, contents[1]) {
-		err = m.checkNoRepeat(path, lines.united, doubledLines(contents[0], contents[1], contents[2], merged))
+	if err != nil || m.past == nil || bytes.Equal(merged, contents[1]) {
+		return merged, err
 	}
-	return merged, err
+	if driver == "=union" {
+		if err := m.checkNoRepeat(path, lines.united, doubledLines(contents[0], contents[1], contents[2], merged)); err != nil {
+			return nil, err
+		}
+	}
+	return merged, m.checkNotMadeTwice(path, contents[0], contents[1], contents[2], merged)
 }
 
 // text returns a file's content, unless it is binary.

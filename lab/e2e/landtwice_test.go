@@ -1,0 +1,35 @@
+package e2e
+
+import "testing"
+
+// In each case the landed change stands among equal lines, so a second merge puts it in another place.
+func TestRepeatedLandingIsNotMadeTwiceAmongEqualLines(t *testing.T) {
+	c := start(t, config{})
+	for name, text := range map[string]struct{ base, ours, theirs, attributes string }{
+		"plain": {"import os\n\n\nmain()\n", "import os\n\nA = 1\n\nB = 2\n\nmain()\n", "import os\n\n\ncharge()\n\nmain()\n", "#\n"},
+		"blank": {"a\n\n", "a\nb\n\nc\n\nd\n", "a\n\n\n", "F merge=union\n"},
+	} {
+		for _, strategy := range []string{"squash", "rebase"} {
+			t.Run(name+" "+strategy, func(t *testing.T) {
+				remote, option := c.Servers[0].Remote("acme/"+name+strategy), "strategy="+strategy
+				ann := seed(t, c, remote, files{".gitattributes": text.attributes, "F": text.base})
+				bob := c.Clone(t, remote)
+				ann.Commit(files{"F": text.ours})
+				ann.Git("push", remote, "main")
+				bob.Commit(files{"F": text.theirs})
+				land(t, bob, remote, option)
+				ann.Git("pull", "--ff-only", remote, "main")
+				once := ann.Git("rev-parse", "HEAD:F")
+				bob.Fails("conflict", "push", "-o", option, remote, forMain)
+
+				ann.Git("revert", "--no-edit", "HEAD")
+				ann.Git("push", remote, "main")
+				land(t, bob, remote, option)
+				ann.Git("pull", "--ff-only", remote, "main")
+				if ann.Git("rev-parse", "HEAD:F") != once {
+					t.Errorf("after a revert, it lands as %q", ann.Git("show", "HEAD:F"))
+				}
+			})
+		}
+	}
+}
