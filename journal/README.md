@@ -479,11 +479,13 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [With `external_lfs`, a move left every stored LFS object behind](bugs/fixed/mirror-drops-stored-lfs.md)
 1. [A mirror that lost its work folder forgot the LFS objects that it owed](bugs/fixed/mirror-forgets-lacking-lfs.md)
 1. [Deletions that were held back were made by the next pass](bugs/fixed/mirror-hold-back-lapses.md)
+1. [A mirror missed another user in Git's cookie file](bugs/fixed/mirror-misses-another-cookie.md)
 1. [A mirror missed other credentials that came from askpass, or from one of two headers](bugs/fixed/mirror-misses-changed-credentials.md)
 1. [A header in Git's configuration replaced `--other-token`](bugs/fixed/mirror-reads-with-another-token.md)
 1. [Servers went on acknowledging pushes into a folder bucket that had been moved aside](bugs/fixed/moved-folder-loses-pushes.md)
 1. [The hold of a namesake hid a good copy, and an undeleted repository was swept away](bugs/fixed/namesakes-hold-hides-a-copy.md)
 1. [A change that ends `.lfsconfig` needs no LFS objects, if the rules are in a subfolder](bugs/fixed/nested-rules-pass-when-lfsconfig-ends.md)
+1. [A Kedge token in `.netrc` ended a mirror's look for hidden refs](bugs/fixed/netrc-token-ends-the-look-for-hidden-refs.md)
 1. [An older copy could be copied over the backup](bugs/fixed/older-copy-overwrites-the-backup.md)
 1. [An older index rolled the backup back](bugs/fixed/older-index-rolls-the-backup-back.md)
 1. [A server whose address for the bucket led to an empty store went on working](bugs/fixed/one-server-on-another-store.md)
@@ -628,6 +630,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A push could miss an object in its own pack, when the disk gave another pack's index](bugs/fixed/push-reads-another-packs-index.md)
 1. [A range of a damaged LFS object was served](bugs/fixed/range-of-a-damaged-lfs-object.md)
 1. [A store that mishandled a range of the index was not refused](bugs/fixed/ranges-of-the-index.md)
+1. [After a recovery, `mirror --push` undid a rollback on the other host](bugs/fixed/recovery-undoes-a-rollback.md)
 1. [Behind a redirect, the commands and the Go client reported changes that were never sent](bugs/fixed/redirect-acknowledges.md)
 1. [Two clients were sent a 307 that they cannot follow](bugs/fixed/redirect-for-clients-that-cannot-follow.md)
 1. [A ref's name that is not UTF-8 was silently changed](bugs/fixed/ref-name-not-utf8.md)
@@ -645,6 +648,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge repair` succeeded while an LFS object was listed and could not be read](bugs/fixed/repair-skips-listed-lfs.md)
 1. [`kedge repair` of a parent succeeded while a file that only its forks use was damaged](bugs/fixed/repair-skips-what-forks-hold.md)
 1. [`kedge repair` succeeded while an LFS object was still lost](bugs/fixed/repair-succeeds-without-lfs.md)
+1. [A repeated squash or rebase could double lines in any file](bugs/fixed/repeat-doubles-a-plain-file.md)
 1. [A rebase that was pushed again landed again](bugs/fixed/repeated-rebase-lands-again.md)
 1. [A squash or a rebase that was pushed again landed twice in a `merge=union` file](bugs/fixed/repeated-squash-doubles-a-line.md)
 1. [A mirror of `'*'` took a repository back from the mirror that had replaced it](bugs/fixed/replaced-mirror-takes-back.md)
@@ -920,6 +924,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A slow store could never delete a thousand keys](bugs/fixed/large-deletion-on-a-slow-store.md)
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
 1. [A part that landed twice under KMS failed its push](bugs/fixed/late-part-fails-push.md)
+1. [An LFS refusal in the host's own words stopped the whole mirror](bugs/fixed/lfs-refusal-with-a-message.md)
 1. [Git LFS did not work through `URL/active`](bugs/fixed/lfs-through-the-active-view.md)
 1. [Pushes by libgit2 and go-git failed behind nginx with a prefix and no header](bugs/fixed/libgit2-fails-behind-plain-nginx.md)
 1. [Every depth-1 clone by libgit2 1.9 failed](bugs/fixed/libgit2-shallow-clone.md)
@@ -1048,6 +1053,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Tests of the benchmark offered more than a starved server can do](bugs/fixed/bench-tests-overloaded-servers.md)
 1. [A cold clone read some blocks twice, which failed a test now and then](bugs/fixed/blocks-read-twice.md)
 1. [The conformance test blamed its clean-up for a key that Ceph only listed](bugs/fixed/ceph-lists-a-deleted-key.md)
+1. [A test of the copy assumed that four commits settle a record](bugs/fixed/copy-test-assumed-a-settled-record.md)
 1. [The door's test held a call for which no request waited](bugs/fixed/door-test-held-no-request.md)
 1. [`TestDoor` could not tell when an entry had left](bugs/fixed/door-test-misses-an-entry-that-left.md)
 1. [`TestDoor` raced the deletion that it held](bugs/fixed/door-test-races-its-deletion.md)

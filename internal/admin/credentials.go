@@ -28,8 +28,10 @@ const (
 // between a ref that has been deleted and one that is hidden from another user.
 type credentials struct {
 	digest string
-	// view is that of a Kedge's token among them, if it hides refs.
-	view string
+	// areToken says that the source was sent a Kedge's token, and view is its view, if that hides refs.
+	// One that is only configured may be for another host.
+	areToken bool
+	view     string
 	// raw is what digest was computed from.
 	raw string
 }
@@ -92,27 +94,46 @@ func (o *origin) listOverHTTP(ctx context.Context, u *url.URL) (listing, error) 
 		})
 	}
 	o.lastSent = all
+	o.credentials.noteTokens(all)
 	return listed, cmp.Or(ctx.Err(), o.identify(strings.Join(append([]string{configured}, others...), "\n")))
+}
+
+func (c *credentials) noteTokens(sent []string) {
+	c.areToken, c.view = false, ""
+	for _, token := range kedgeToken.FindAllString(strings.Join(sent, "\n"), -1) {
+		view, isKedges := viewOfToken(token)
+		c.areToken, c.view = c.areToken || isKedges, cmp.Or(view, c.view)
+	}
+}
+
+// viewOfToken returns only one that hides refs.
+func viewOfToken(token string) (view string, isKedges bool) {
+	claims := make(jwt.MapClaims)
+	if _, _, err := jwt.NewParser().ParseUnverified(token, claims); err != nil || claims["repos"] == nil {
+		return "", false
+	}
+	if name, _ := claims["view"].(string); !(&auth.Grant{View: name}).Shown().IsZero() {
+		view = name
+	}
+	return view, true
 }
 
 func (o *origin) identify(raw string) error {
 	// Kedge's tokens are replaced often, and only their views hide anything.
 	view := ""
 	raw = kedgeToken.ReplaceAllStringFunc(raw, func(token string) string {
-		claims := make(jwt.MapClaims)
-		if _, _, err := jwt.NewParser().ParseUnverified(token, claims); err != nil || claims["repos"] == nil {
+		own, isKedges := viewOfToken(token)
+		if !isKedges {
 			return token
 		}
-		if name, _ := claims["view"].(string); !(&auth.Grant{View: name}).Shown().IsZero() {
-			view = name
-		}
+		view = cmp.Or(own, view)
 		return tokenWithView + view
 	})
 	if raw == o.credentials.raw && o.credentials.digest != "" {
 		return nil
 	}
 	digest, err := pbkdf2.Key(sha256.New, raw, []byte(o.shown), digestRounds, digestBytes)
-	o.credentials = credentials{digest: hex.EncodeToString(digest), view: view, raw: raw}
+	o.credentials.digest, o.credentials.raw = hex.EncodeToString(digest), raw
 	return err
 }
 
@@ -120,10 +141,15 @@ func (o *origin) identify(raw string) error {
 func (o *origin) configured(ctx context.Context, u *url.URL) string {
 	public := *u
 	public.User = nil
-	all := []string{u.User.String(), os.Getenv("GIT_SSL_CERT")}
-	for _, key := range []string{"http.extraHeader", "http.sslCert", "http.cookieFile"} {
-		value, _ := o.cache.output(ctx, nil, "config", "--get-urlmatch", key, public.String())
-		all = append(all, value)
+	setting := func(key string, flags ...string) string {
+		value, _ := o.cache.output(ctx, nil, slices.Concat([]string{"config"}, flags, []string{"--get-urlmatch", key, public.String()})...)
+		return value
+	}
+	certificate := os.Getenv("GIT_SSL_CERT")
+	all := []string{u.User.String(), certificate, setting("http.extraHeader"), setting("http.sslCert"), setting("http.cookieFile")}
+	all = append(all, holderOf(cmp.Or(certificate, setting("http.sslCert", "--path")))...)
+	if setting("http.saveCookies", "--bool") != "true" { // Or the file has a balancer's too.
+		all = append(all, cookiesFor(u.Hostname(), setting("http.cookieFile", "--path"))...)
 	}
 	if _, given := u.User.Password(); given {
 		return strings.Join(all, "\n")

@@ -130,7 +130,7 @@ func (r gitRemote) fetchOnce(ctx context.Context, wanted io.Reader) error {
 // errNoLFS says that a host has no LFS server at all, and is not just out of reach.
 var errNoLFS = errors.New("the host does not speak Git LFS")
 
-var noLFSServer = regexp.MustCompile(`batch response: (Repository or object not found|Not Implemented|Client error .* from HTTP 405)|` +
+var noLFSServer = regexp.MustCompile(`batch response: (Repository or object not found|(?s:.*)HTTP (405|501))|` +
 	`git-lfs-authenticate.*not found|(command not found|(?i:unknown|unrecognized) (\S+ )?command):? '?git-lfs-authenticate`)
 
 // isOnlyADaemon reports whether nothing speaks HTTPS at the address that Git LFS has guessed for a git:// URL.
@@ -167,7 +167,7 @@ func (r gitRemote) lfs(ctx context.Context, command string, objects pointers) er
 	if dir, ok := r.gitDir(); ok {
 		args = append(args, "-c", "remote."+r.name+".lfsurl="+(&url.URL{Scheme: "file", Path: string(dir)}).String())
 	}
-	_, _, err = r.run(ctx, nil, append(args, "lfs", command, r.name, id)...)
+	err = r.runLFS(ctx, append(args, "lfs", command, r.name, id))
 	if err != nil && (noLFSServer.MatchString(err.Error()) || r.isOnlyADaemon(err)) {
 		return fmt.Errorf("%w: %w", errNoLFS, err)
 	}

@@ -105,3 +105,15 @@ func TestOutageDoesNotEndTheLookForHiddenRefs(t *testing.T) {
 	work.Git("-C", old.dir, "config", "uploadpack.hideRefs", "refs/heads/release")
 	onePass(t, m, "release")
 }
+
+func TestTokenForAnotherHostDoesNotEndTheLookForHiddenRefs(t *testing.T) {
+	c, w, work := oneCommit(t)
+	old, home := newHost(t, work), t.TempDir()
+	write(t, filepath.Join(home, ".netrc"), "machine 127.0.0.1 login git password hunter2\nmachine kedge.invalid login x password "+c.Token+"\n")
+	c.Env = []string{"HOME=" + home}
+	source := strings.Replace(old.url, "git:hunter2@", "", 1)
+	work.Git("push", old.dir, "main", "main:release")
+	w.run("mirror", "acme/web", source)
+	work.Git("-C", old.dir, "config", "uploadpack.hideRefs", "refs/heads/release")
+	w.fails("hides them", "mirror", "acme/web", source, "--finish")
+}

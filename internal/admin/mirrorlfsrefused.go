@@ -16,7 +16,7 @@ import (
 // An LFS object that either side refuses holds back the refs that would bring its pointer, and no others.
 
 // refusalByLFS matches what Git LFS says of one.
-var refusalByLFS = regexp.MustCompile(`\[[0-9a-f]{64}\] .*\[4\d\d\]|from HTTP (413|422)`)
+var refusalByLFS = regexp.MustCompile(`\[[0-9a-f]{64}\] .*\[4\d\d\]|HTTP (413|422)`)
 
 func refusesAnObject(err error) bool {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {

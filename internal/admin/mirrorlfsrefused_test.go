@@ -84,3 +84,34 @@ func TestSourceThatRefusesLFSRequestsMayHaveTheObjects(t *testing.T) {
 		checkEqual(t, work, w.url(repo), old.dir)
 	}
 }
+
+func TestLFSRefusalInAHostsOwnWordsHoldsBackNoOtherRef(t *testing.T) {
+	needsLFS(t)
+	_, w, work := oneCommit(t)
+	work.Git("checkout", "-b", "art")
+	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
+	work.Git("checkout", "main")
+	w.run("import", "acme/web", work.Dir)
+	refusing := func(status int) host {
+		return newHost(t, work, func(answer http.ResponseWriter, r *http.Request) bool {
+			isLFS := strings.Contains(r.URL.Path, "/lfs/")
+			if isLFS {
+				answer.Header().Set("Content-Type", "application/vnd.git-lfs+json")
+				answer.WriteHeader(status)
+				_, _ = answer.Write([]byte(`{"message": "Not here."}`))
+			}
+			return isLFS
+		})
+	}
+	small, bare, readOnly := refusing(http.StatusRequestEntityTooLarge), refusing(http.StatusNotImplemented), refusing(http.StatusMethodNotAllowed)
+	w.incomplete(oidOf("logo"), "mirror", "acme/web", bare.url, "--push")
+	checkEqual(t, work, w.url("acme/web"), bare.dir)
+	w.fails("refs/heads/art", "mirror", "acme/web", small.url, "--push")
+	work.Git("push", "--no-verify", readOnly.dir, "main", "art")
+	w.fails("1 refs were left alone", "mirror", "acme/in", readOnly.url)
+	for _, target := range []string{small.dir, w.url("acme/in")} {
+		if listed := work.Git("ls-remote", target); !strings.Contains(listed, "heads/main") || strings.Contains(listed, "heads/art") {
+			t.Errorf("%s has %q; want main alone", target, listed)
+		}
+	}
+}

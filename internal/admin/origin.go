@@ -334,7 +334,7 @@ func (o *origin) fetchLFS(ctx context.Context, wanted pointers) error {
 }
 
 // refusedMethod matches answers that a host without LFS shares with one that has been made read-only.
-var refusedMethod = regexp.MustCompile(`HTTP 405|Not Implemented`)
+var refusedMethod = regexp.MustCompile(`HTTP (405|501)`)
 
 // askForLFS has Git LFS fetch some objects. It reports whether the host objected to a size.
 func (o *origin) askForLFS(ctx context.Context, wanted pointers) (wrongSize bool, _ error) {

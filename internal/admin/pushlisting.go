@@ -33,7 +33,7 @@ func isOutage(err error) bool {
 // askAsPush brings shownToPush up to date, if it can. A host may count refusals as an attack, so after one it is left in peace for a while.
 // A Kedge shows a push no more than a fetch.
 func (o *origin) askAsPush(ctx context.Context, unlisted plan) {
-	if time.Now().Before(o.nextAskAsPush) || strings.Contains(o.credentials.raw, tokenWithView) {
+	if time.Now().Before(o.nextAskAsPush) || o.credentials.areToken {
 		return
 	}
 	shown, err := o.namesForPush(ctx)

@@ -72,8 +72,11 @@ func (h *otherHost) disownLostLog(ctx context.Context) error {
 		isLost = refused && strings.Contains(refusal.Message, history.OfAnotherLog)
 	}
 	if isLost {
-		foreign := h.pushed.Foreign
+		written, foreign := h.pushed.Written, h.pushed.Foreign
 		h.pushed = newPushRecord()
+		for name, id := range written { // The whole log may vouch for that value, but for no other.
+			h.pushed.Foreign[name] = sighting{ID: id, Last: h.listedAt}
+		}
 		for name, seen := range foreign { // A rollback there stays one.
 			h.pushed.Foreign[name] = sighting{ID: seen.ID, At: h.listedAt, Last: h.listedAt}
 		}

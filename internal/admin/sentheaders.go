@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"math"
 	"net/http"
@@ -21,16 +22,11 @@ var impersonalHeaders = []string{
 // listTraced also returns the users, passwords and other headers' values that Git has sent, sorted.
 // Git takes credentials from many places, so only its own trace can tell.
 func (r gitRemote) listTraced(ctx context.Context) (listing, []string, error) {
-	trace, err := os.CreateTemp(r.cache.path(""), "trace")
+	trace, err := r.trace("GIT_TRACE_CURL=3", "GIT_TRACE_CURL_NO_DATA=1", "GIT_TRACE_REDACT=0")
 	if err != nil {
 		return listing{}, nil, err
 	}
 	defer trace.Close()
-	if err := os.Remove(trace.Name()); err != nil { // It will hold secrets.
-		return listing{}, nil, err
-	}
-	r.extraFiles = []*os.File{trace}
-	r.env = append(slices.Clip(r.env), "GIT_TRACE_CURL=3", "GIT_TRACE_CURL_NO_DATA=1", "GIT_TRACE_REDACT=0")
 	listed, err := r.list(ctx, 0)
 	var sent []string
 	lines := bufio.NewScanner(io.NewSectionReader(trace, 0, math.MaxInt64))
@@ -46,4 +42,17 @@ func (r gitRemote) listTraced(ctx context.Context) (listing, []string, error) {
 	}
 	slices.Sort(sent)
 	return listed, slices.Compact(sent), cmp.Or(err, lines.Err())
+}
+
+// trace gives r's commands some variables, and a file as descriptor 3. It has no name, since it will hold secrets.
+func (r *gitRemote) trace(env ...string) (*os.File, error) {
+	file, err := os.CreateTemp(r.cache.path(""), "trace")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	r.extraFiles, r.env = []*os.File{file}, slices.Concat(r.env, env)
+	return file, nil
 }

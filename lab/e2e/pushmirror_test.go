@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// The other host may have the last copy of what a backup lacks.
+// The other host may have the last copy of what a backup lacks. A rollback there stays too.
 func TestPushMirrorKeepsWhatARecoveredLogHasLost(t *testing.T) {
 	for _, isUsedSince := range []bool{false, true} {
 		t.Run(fmt.Sprint(isUsedSince), func(t *testing.T) {
@@ -19,6 +19,10 @@ func TestPushMirrorKeepsWhatARecoveredLogHasLost(t *testing.T) {
 			r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
 			r.Git("init", "--bare", "--initial-branch=main", host)
 			r.Git("push", s.Remote("acme/web"), "main:a", "main:b", "main:c")
+			r.Git("checkout", "-b", "bad")
+			r.Commit(files{"f": "bad"})
+			r.Git("push", s.Remote("acme/web"), "bad:a")
+			r.Git("checkout", "main")
 			if _, err := c.Kedge("bucket", "copy", c.Bucket, backup, "--work-dir", t.TempDir()); err != nil {
 				t.Fatal(err)
 			}
@@ -27,16 +31,18 @@ func TestPushMirrorKeepsWhatARecoveredLogHasLost(t *testing.T) {
 			if err := pass(); err != nil {
 				t.Fatal(err)
 			}
+			r.Git("push", "--force", host, "main~:refs/heads/a")
 			c.Bucket = backup
 			restartWiped(c)
 			if isUsedSince {
-				r.Git("push", s.Remote("acme/web"), "main~:refs/heads/new")
+				r.Git("push", s.Remote("acme/web"), "main~:refs/heads/new", "bad:b")
 			}
 			for range 2 {
-				checkSays(t, fmt.Sprint(pass()), "2 refs were left alone")
+				checkSays(t, fmt.Sprint(pass()), "3 refs were left alone")
 			}
 			checkRef(t, r, host, "refs/heads/main", "main")
 			checkRef(t, r, host, "refs/heads/late", "main")
+			checkRef(t, r, host, "refs/heads/a", "main~")
 		})
 	}
 }
