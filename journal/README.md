@@ -836,6 +836,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A starting server held every request for minutes if the store answered reads but not swaps](bugs/fixed/starting-server-holds-requests.md)
 1. [On a small cache, some steps of upkeep read the same blocks over and over](bugs/fixed/steps-of-upkeep-without-a-loan.md)
 1. [One repository could stop the sweep of all, and a requested `gc` could lose its turn](bugs/fixed/sweep-never-ends.md)
+1. [One unanswered swap hung forks, limits or the backup](bugs/fixed/unanswered-swap-hangs.md)
 1. [On a small cache, gc and large merges did not end](bugs/fixed/upkeep-never-ends-on-a-small-cache.md)
 1. [Putting an older index back could stop a repository's upkeep for good](bugs/fixed/upkeep-stuck-after-restore.md)
 
@@ -899,6 +900,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Four owners' slow receivers delayed everyone's webhooks](bugs/fixed/four-owners-fill-the-senders.md)
 1. [A push failed for an LFS object that its pusher had uploaded to the free name](bugs/fixed/free-names-upload-is-wanted-again.md)
 1. [A cache that was full for a moment stopped copying for ten minutes](bugs/fixed/full-cache-pauses-the-copy.md)
+1. [On a full store, a landing was never refused](bugs/fixed/full-store-never-refuses-landings.md)
 1. [Very small and very busy repositories kept their garbage for ever](bugs/fixed/garbage-never-collected.md)
 1. [On a full store, `gc --bucket` took 12 s to fail](bugs/fixed/gc-fails-slowly-on-a-full-store.md)
 1. [A `gc` through a healthy server failed if the primary could not write to the bucket](bugs/fixed/gc-fails-with-its-primary.md)

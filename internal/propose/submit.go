@@ -105,7 +105,7 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 
 // check gives an entry its format, and refuses one that could only time out, before anything is uploaded for it.
 func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry) error {
-	if err := p.set.writable.Check(ctx, p.set.storage); err != nil {
+	if err := p.set.CheckWritable(ctx); err != nil {
 		return err
 	}
 	if err := p.set.config.Level.Begin(ctx); err != nil {
@@ -193,3 +193,9 @@ func (p *Proposer) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 	p.addTime(&e, base)
 	return wal.Propose(&e)
 }
+
+// CheckWritable refuses a change while the store takes no writes. It costs nothing until [Set.DoubtWritable] is called.
+func (s *Set) CheckWritable(ctx context.Context) error { return s.writable.Check(ctx, s.storage) }
+
+// DoubtWritable notes that a change got no verdict in time.
+func (s *Set) DoubtWritable() { s.writable.Doubt() }

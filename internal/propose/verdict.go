@@ -37,7 +37,7 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 	defer cancel()
 	defer func() {
 		if err != nil && deciding.Err() != nil && ctx.Err() == nil {
-			p.set.writable.Doubt()
+			p.set.DoubtWritable()
 		}
 	}()
 	sending, stopSending := context.WithCancel(p.Context())

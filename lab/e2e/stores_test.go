@@ -44,6 +44,19 @@ func TestFullStoreRefusesPushesAndServesClones(t *testing.T) {
 	}
 }
 
+func TestFullStoreRefusesLandings(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	ann := seed(t, c, remote, files{"a": "1"})
+	ann.Commit(files{"a": "2"})
+	full := c.Fault("quota")
+	ann.Fails("may or may not have landed", "push", remote, forMain)
+	ann.Commit(files{"b": "1"})
+	ann.Fails("may be full", "push", remote, forMain)
+	full.End()
+	ann.Git("push", remote, forMain)
+}
+
 func TestBucketCheck(t *testing.T) {
 	c := start(t, config{})
 	out, err := c.Kedge("bucket", "check", c.Bucket, "--within=80s")

@@ -100,7 +100,7 @@ func (b *Bucket) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 	}))
 }
 
-// Swap implements Bucket. Only ctx limits how long it waits for an answer.
+// Swap implements Bucket.
 func (b *Bucket) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
 	version, err := b.swapUntilTaken(ctx, key, old, body, bucket.OptionsOf(opts).HasTwin())
 	if err != nil && !errors.As(err, new(finalError)) && !errors.Is(err, ErrNotNow) {
@@ -113,7 +113,7 @@ func (b *Bucket) Swap(ctx context.Context, key string, old bucket.Version, body 
 func (b *Bucket) swapUntilTaken(ctx context.Context, key string, old bucket.Version, body []byte, once bool) (version bucket.Version, err error) {
 	var putOff error
 	gaveUp := b.retry(ctx, briefStallTimeout, nil, func(*Attempt) error {
-		if version, err = b.driver.Swap(ctx, key, old, body); once || !errors.Is(err, ErrNotNow) {
+		if version, err = b.swapInTime(ctx, key, old, body, once); once || !errors.Is(err, ErrNotNow) {
 			return nil
 		}
 		putOff = err
@@ -124,6 +124,20 @@ func (b *Bucket) swapUntilTaken(ctx context.Context, key string, old bucket.Vers
 		err = putOff
 	}
 	return version, cmp.Or(gaveUp, err)
+}
+
+// swapInTime gives up on an answer, unless the caller times its own swaps, as a committer does.
+func (b *Bucket) swapInTime(ctx context.Context, key string, old bucket.Version, body []byte, timed bool) (bucket.Version, error) {
+	if timed {
+		return b.driver.Swap(ctx, key, old, body)
+	}
+	waiting, cancel := context.WithTimeout(ctx, bucket.GiveUpAfter+time.Duration(len(body))*time.Second/slowSwapBytesPerSecond)
+	defer cancel()
+	version, err := b.driver.Swap(waiting, key, old, body)
+	if !bucket.IsAnswer(err) && waiting.Err() != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%w: %w", bucket.ErrUnavailable, ErrStalled)
+	}
+	return version, err
 }
 
 // List implements Bucket.

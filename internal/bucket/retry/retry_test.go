@@ -2,6 +2,7 @@ package retry
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"testing"
@@ -99,6 +100,25 @@ func TestCallsToAStoreThatIsAlwaysSlowAreSentOnce(t *testing.T) {
 		}
 		if driver.requests != 2 {
 			t.Errorf("the third read and write took %d requests", driver.requests)
+		}
+	})
+}
+
+// A silentDriver never answers a swap.
+type silentDriver struct{ Driver }
+
+func (silentDriver) Swap(ctx context.Context, _ string, _ bucket.Version, _ []byte) (bucket.Version, error) {
+	<-ctx.Done()
+	return "", ctx.Err()
+}
+
+func TestUnansweredSwapEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*bucket.GiveUpAfter)
+		defer cancel()
+		_, err := Wrap(silentDriver{}).Swap(ctx, "key", bucket.Absent, []byte("body"))
+		if !errors.Is(err, bucket.ErrUnavailable) || !errors.Is(err, ErrTransient) || ctx.Err() != nil {
+			t.Errorf("it ended with %v; want it given up before its caller's deadline", err)
 		}
 	})
 }

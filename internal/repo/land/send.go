@@ -100,6 +100,9 @@ func (l *Lander) uploadAndSend(ctx context.Context, t Target, o *order, offer *p
 
 // untilTried sends a landing, and sends it again under a new id if the log says that it was withdrawn.
 func (l *Lander) untilTried(ctx context.Context, t Target, o *order) (*wal.Receipt, error) {
+	if err := l.Replicas.CheckWritable(ctx); err != nil {
+		return nil, err
+	}
 	for begun := time.Now(); ; {
 		s, err := t.Recent(ctx)
 		if err != nil {
@@ -162,6 +165,9 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 			return nil, fmt.Errorf("%w: the log has moved too far to tell", replica.ErrUnknown)
 		case wal.Pending:
 		}
+	}
+	if time.Since(o.sent) >= answerTimeout {
+		l.Replicas.DoubtWritable()
 	}
 	return nil, fmt.Errorf("%w: no answer to a landing: %w", replica.ErrUnknown, cmp.Or(err, hangup.Check(ctx)))
 }
