@@ -68,3 +68,29 @@ func TestShallowFetchSendsNoFileThatAnyBranchOfTheClientHas(t *testing.T) {
 	r.Git("merge", "--no-ff", "-m", "merge", "a", "b", "c")
 	fetchPast("a merge of three")
 }
+
+func TestFetchSendsNoSmallCopyAgain(t *testing.T) {
+	const size = 4 << 10
+	if sent := bytesToFetchACopy(t, size, files{}); sent > size/2 {
+		t.Errorf("the pack has %d bytes; want no file that the client has", sent)
+	}
+}
+
+// bytesToFetchACopy adds a file to some others, and returns the size of the pack that brings a clone a copy of it.
+func bytesToFetchACopy(t *testing.T, size int, first files) int {
+	c := start(t, config{})
+	remote, content := c.Servers[0].Remote("acme/web"), noise(size)
+	first["v1/f"] = content
+	r := seed(t, c, remote, first)
+	clone, trace := c.Clone(t, remote), filepath.Join(t.TempDir(), "pack")
+	r.Commit(files{"v2/f": content, "v2/g": "new"})
+	r.Git("push", remote, "main")
+	clone.Env = append(clone.Env, "GIT_TRACE_PACKFILE="+trace)
+	clone.Git("fetch")
+	clone.Git("fsck")
+	sent, err := os.ReadFile(trace)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return len(sent)
+}

@@ -90,18 +90,12 @@ func TestUnreadableSubmoduleThatOnlyABranchHasIsNotItsParent(t *testing.T) {
 	knownbug.ShowsIf(t, "submodule-without-suffix", err == nil && clone.Git("-C", "lib", "show", "HEAD:name") == "app", "lib/ has the parent's files")
 }
 
-func TestFetchSendsNoSmallCopyAgain(t *testing.T) {
-	c := start(t, config{})
-	remote, content := c.Servers[0].Remote("acme/web"), noise(32<<10)
-	r := seed(t, c, remote, files{"v1/f": content})
-	clone, trace := c.Clone(t, remote), filepath.Join(t.TempDir(), "pack")
-	r.Commit(files{"v2/f": content, "v2/g": "new"})
-	r.Git("push", remote, "main")
-	clone.Env = append(clone.Env, "GIT_TRACE_PACKFILE="+trace)
-	clone.Git("fetch")
-	sent, err := os.ReadFile(trace)
-	if err != nil {
-		t.Fatal(err)
+func TestFetchSendsNoSmallCopyAgainFromAmongLargeTrees(t *testing.T) {
+	const size = 4 << 10
+	others := files{}
+	for n := range 500 {
+		others[fmt.Sprint("other-", n)] = "1"
 	}
-	knownbug.ShowsIf(t, "cheap-copies-sent-again", len(sent) > len(content)/2, fmt.Sprint("the pack has ", len(sent), " bytes"))
+	sent := bytesToFetchACopy(t, size, others)
+	knownbug.ShowsIf(t, "cheap-copies-sent-again", sent > size/2, fmt.Sprint("the pack has ", sent, " bytes"))
 }

@@ -12,10 +12,10 @@ import (
 // Changes are found path by path, so they include a file that the client has under another name. Only all of the
 // client's trees can show that. A monorepo's are megabytes, so they are read only as far as that could pay.
 const (
-	// minCopiedBytes is the least that a search must be able to save.
-	minCopiedBytes = 64 << 10
-	// treeBytesPerCopiedByte bounds the trees that it reads.
+	// treeBytesPerCopiedByte bounds the trees that a search reads.
 	treeBytesPerCopiedByte = 2
+	// If it can save largeCopyBytes, it also reads the tree that crosses that bound, however large.
+	largeCopyBytes = 64 << 10
 	// searching is the purpose of its memory, of which it takes up to searchedIDBytes for each id.
 	searching       = "copies"
 	searchedIDBytes = 96
@@ -100,9 +100,7 @@ func (s *copySearch) find() (copies *idList, err error) {
 	defer cost.Of(s.ctx).Release(searching)
 	const entryBytes = 2 * git.IDBytes
 	copies = &idList{}
-	if s.unfoundBytes < minCopiedBytes {
-		return copies, nil
-	}
+	isLarge := s.unfoundBytes >= largeCopyBytes
 	allowedBytes := treeBytesPerCopiedByte * s.unfoundBytes
 	visit := func(id git.ID, t git.Type) error {
 		if t == git.TypeTree && len(s.trees.ids) < maxPlanObjects && s.trees.add(id) {
@@ -117,6 +115,9 @@ func (s *copySearch) find() (copies *idList, err error) {
 		var tree pack.Object
 		if tree, err = s.Objects.Get(s.trees.ids[i]); err == nil {
 			allowedBytes -= max(tree.Size, entryBytes)
+			if allowedBytes < 0 && !isLarge {
+				break
+			}
 			err = s.eachEntry(tree.ID, visit)
 		}
 		for i+1 == len(s.trees.ids) && len(s.farRoots) > 0 && err == nil {
@@ -133,19 +134,6 @@ func (p *listPlan) dropCopies() error {
 		return nil
 	}
 	changes := p.ids[p.snapshotLen:]
-	var mostBytes int64
-	for i := 0; i < len(changes) && mostBytes < minCopiedBytes; i++ {
-		o, err := p.Objects.Get(changes[i])
-		if err != nil {
-			return err
-		}
-		if o.Type == git.TypeBlob {
-			mostBytes += o.Size
-		}
-	}
-	if mostBytes < minCopiedBytes {
-		return nil
-	}
 	farRoots, err := p.treesBeyondCut()
 	if err != nil {
 		return err
