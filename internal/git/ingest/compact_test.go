@@ -86,4 +86,15 @@ func TestDeltasOfAFileThatDoesNotCompress(t *testing.T) {
 	t.Run("two fit since they are small", func(t *testing.T) {
 		knownbug.ShowsAs(t, "large-versions-find-no-disk", push(t, edited, blob(large.body+"other").on(large)), "no more disk space")
 	})
+	t.Run("four fit on a disk with no limit", func(t *testing.T) {
+		versions := []object{edited}
+		for _, line := range []string{"a", "b", "c"} {
+			versions = append(versions, blob(large.body+line).on(large))
+		}
+		result, err := ingest.Receive(t.Context(), bytes.NewReader(craft(versions...)), ingest.Options{Live: set, TempDir: t.TempDir})
+		if err == nil {
+			result.Close()
+		}
+		knownbug.ShowsAs(t, "large-versions-find-no-disk", err, "to store")
+	})
 }
