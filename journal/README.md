@@ -341,6 +341,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Lost data
 
 1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/open/address-moves-to-a-copy.md)
+1. [A sweep's deletion that is on its way can outlast the repair of a deleted fork's pin](bugs/open/deletion-outlasts-a-repair.md) (partly fixed)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
 1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/open/mirror-deletes-what-its-host-hides.md) (partly fixed)
 1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/open/own-connections-behind-a-pool.md) (partly fixed)
@@ -532,6 +533,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A sweep that waited through a restore of the bucket deleted a ref table that was in use](bugs/fixed/sweep-across-a-restore.md)
 1. [The sweep deleted keys that Kedge had not written](bugs/fixed/sweep-deletes-foreign-keys.md)
 1. [A sweep that was paused missed a fork of a fork](bugs/fixed/sweep-misses-a-fork-of-a-fork.md)
+1. [A running sweep deletes a deleted fork's files though `repair` has succeeded](bugs/fixed/sweep-undoes-a-repair.md)
 1. [An undelete that was cut off left a fork that its parent's purge destroyed](bugs/fixed/undelete-cut-off.md)
 1. [An undelete or a fork ended the guard of pruned refs](bugs/fixed/undelete-forgets-shortened-listings.md)
 1. [An undelete just after the raise to level 7 drops its history](bugs/fixed/undelete-just-after-raise-drops-history.md)

@@ -3,6 +3,7 @@ package fork
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -45,7 +46,7 @@ func (s *Service) unpinnedOfDeleted(ctx context.Context, snap *replica.Snapshot,
 }
 
 // PinDeleted pins again what the deleted repositories of the job's name borrow. No entry can name these pins, so an undelete
-// does not rely on them: it pins anew, or copies. They keep the files from every sweep that has yet to be planned.
+// does not rely on them: it pins anew, or copies. A sweep that is running finds them by [Service.LateClaims].
 func (s *Service) PinDeleted(ctx context.Context, j *jobs.Job) error {
 	return j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
 		if len(snap.Log.Recoverable) > 0 && snap.Head.Index.Checkpoint.Position < snap.Log.Deleted { // Only a checkpoint names their tables.
@@ -65,6 +66,24 @@ func (s *Service) PinDeleted(ctx context.Context, j *jobs.Job) error {
 		}
 		return nil
 	})
+}
+
+// LateClaims returns the claims that can be made on files which their owner has given up, and so after a sweep has chosen those.
+func (s *Service) LateClaims(ctx context.Context, owner wal.Repo) (claims []Claim, _ error) {
+	for o, err := range bucket.Objects(ctx, s.Bucket, owner.PinPrefix()+noDigest, "") {
+		if err != nil {
+			return nil, err
+		}
+		if !wal.IsDataKey(o.Key) {
+			continue
+		}
+		p, err := s.readPin(ctx, wal.PinName{Owner: owner, ID: path.Base(o.Key)})
+		if err != nil {
+			return nil, err
+		}
+		claims = append(claims, Claim{Files: p.Files, pin: p.name})
+	}
+	return claims, nil
 }
 
 // membershipsFor returns a name's memberships in the pins on some owners' files. They keep whatever the name uses, though a deleted

@@ -169,7 +169,14 @@ func (s *Service) copyUnpinned(ctx context.Context, j *jobs.Job, snap *replica.S
 func (s *Service) pinAlone(ctx context.Context, holder wal.Holder, owner wal.Repo, files wal.FileSet) (wal.Membership, error) {
 	p := pin{name: wal.PinName{Owner: owner, ID: noDigest + wal.NewNonce().String()}, Pin: wal.Pin{Files: files}}
 	m := wal.Membership{Pin: p.name, Fork: holder}
-	return m, errors.Join(s.swap(ctx, &p, wal.PinLive), s.enrol(ctx, m))
+	if err := s.swap(ctx, &p, wal.PinLive); err != nil {
+		return m, err
+	}
+	kept, err := s.join(ctx, m) // A collection may have found the pin without a member.
+	if err == nil && len(files.Without(kept).Keys) > 0 {
+		err = errOvertaken
+	}
+	return m, err
 }
 
 // noDigest begins the id of such a pin.

@@ -128,6 +128,7 @@ func (r *repair) pinAgain(ctx context.Context, repo wal.Repo) error {
 		return err
 	}
 	j.Progressf("%s has lost a pin; making it safe again", repo)
+	r.pinnedAgain = true
 	if err := r.Forks.Guard(ctx, repo); err != nil {
 		return err
 	}

@@ -47,17 +47,17 @@ type Repaired struct {
 // stores only what a confirmed state or a hold names, and only bytes that match its hash.
 func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDir string, progress func(string)) (Repaired, error) {
 	r := &repair{Service: s, from: from, tempDir: tempDir, progress: progress, done: Repaired{Repo: repo}}
-	r.checked = map[string]bool{}
-	r.parts, r.damagedFor = map[string][]bucket.Link{}, map[string]wal.Repo{}
-	forks, err := r.everything(ctx, repo)
-	for _, key := range slices.Sorted(maps.Keys(r.damagedFor)) {
-		err = cmp.Or(err, r.sharedRecord(ctx, key))
-	}
+	forks, err := r.pass(ctx)
 	if err != nil || len(r.done.Lost) > 0 {
 		return r.done, err
 	}
 	if err := r.pins(ctx); err != nil {
 		return r.done, err
+	}
+	if r.pinnedAgain { // Until then a sweep could take what the first pass had found.
+		if forks, err = r.pass(ctx); err != nil || len(r.done.Lost) > 0 {
+			return r.done, err
+		}
 	}
 	if err := r.derivedFiles(ctx); err != nil {
 		return r.done, err
@@ -75,7 +75,18 @@ func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDi
 	return r.done, nil
 }
 
-// everything repairs all but the records of which only packs are in use. It returns what heldFiles does.
+// pass reads every file but the derived ones, and puts back those that it can. It returns what pinnedFiles does.
+func (r *repair) pass(ctx context.Context) (forks []wal.Repo, _ error) {
+	r.checked = map[string]bool{}
+	r.parts, r.damagedFor = map[string][]bucket.Link{}, map[string]wal.Repo{}
+	forks, err := r.everything(ctx, r.done.Repo)
+	for _, key := range slices.Sorted(maps.Keys(r.damagedFor)) {
+		err = cmp.Or(err, r.sharedRecord(ctx, key))
+	}
+	return forks, err
+}
+
+// everything is pass for all but the records of which only packs are in use.
 func (r *repair) everything(ctx context.Context, repo wal.Repo) (forks []wal.Repo, _ error) {
 	state, err := r.files(ctx, repo)
 	if state == nil || err != nil {
@@ -162,6 +173,8 @@ type repair struct {
 	damagedFor map[string]wal.Repo
 	// unpinned has the forks that need files of the repository which no pin keeps for them.
 	unpinned []wal.Repo
+	// pinnedAgain says that the repository or one of those had lost a pin, and has been made safe.
+	pinnedAgain bool
 	// lacksLFS says that an LFS object is lost, and the source has no copy.
 	lacksLFS bool
 }
