@@ -361,6 +361,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
 1. [A key's repeat can get another answer after four kinds of refusal](bugs/open/key-forgets-some-refusals.md)
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
+1. [`repo list` omits a repository whose index is lost](bugs/open/lost-index-is-not-listed.md) (partly fixed)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
 1. [A `--push` that has lost its work folder does not know what it had copied](bugs/open/push-mirror-has-no-record.md) (partly fixed)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
@@ -902,6 +903,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Four owners' slow receivers delayed everyone's webhooks](bugs/fixed/four-owners-fill-the-senders.md)
 1. [A push failed for an LFS object that its pusher had uploaded to the free name](bugs/fixed/free-names-upload-is-wanted-again.md)
 1. [A cache that was full for a moment stopped copying for ten minutes](bugs/fixed/full-cache-pauses-the-copy.md)
+1. [A `gc` that finds no disk says only "try again shortly"](bugs/fixed/full-disk-is-not-named.md)
 1. [On a full store, a landing was never refused](bugs/fixed/full-store-never-refuses-landings.md)
 1. [Very small and very busy repositories kept their garbage for ever](bugs/fixed/garbage-never-collected.md)
 1. [On a full store, `gc --bucket` took 12 s to fail](bugs/fixed/gc-fails-slowly-on-a-full-store.md)
@@ -911,6 +913,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bugs/fixed/held-blob-damaged.md)
 1. [A hiccup of the store turned off a server's refusals for a minute](bugs/fixed/hiccup-turns-off-overload-refusals.md)
 1. [The history of a branch with many landings could not be listed](bugs/fixed/history-of-many-landings.md)
+1. [An erased repository's empty `hooks/` keys outlast sweeps](bugs/fixed/hook-markers-outlast-sweeps.md)
 1. [A backup with one large merge could not be imported](bugs/fixed/import-large-merge.md)
 1. [An import could not bring its alias pair if another new ref had a namesake](bugs/fixed/import-of-an-alias-fails-beside-an-unrelated-tag.md)
 1. [An import made parts that it did not need, and gave up on a folder that had moved](bugs/fixed/import-parts-needless-or-missing.md)
@@ -1042,6 +1045,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
 1. [On a small cache, steps of upkeep evicted the blocks that they were about to need](bugs/fixed/upkeep-reads-out-of-order.md)
+1. [One failed swap fails `gc` or leaves a pin, and a silent one hangs a fork](bugs/fixed/upkeep-stops-at-a-failed-swap.md)
 1. [A change could wait 45 s for its verdict, where 12 are promised](bugs/fixed/verdict-outlasts-its-promise.md)
 1. [`verify --server` always failed on a small cache](bugs/fixed/verify-needs-room-in-the-cache.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)

@@ -224,7 +224,7 @@ func (f *File) PutOnDisk(i int, data []byte, pin bool) error {
 		return ErrFull
 	}
 	err := f.put(i, data, pin, &c.disk)
-	if isDiskFull(err) {
+	if IsDiskFull(err) {
 		c.Prune()
 		c.disk.evictOne()
 		err = errors.Join(ErrFull, err)
@@ -470,6 +470,7 @@ func (f *File) remove() {
 	}
 }
 
-func isDiskFull(err error) bool {
+// IsDiskFull reports whether a write failed for want of room.
+func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
 }

@@ -44,6 +44,8 @@ func Explain(err error) string {
 		return "storage is unreachable for writes, and may be full; tell the server's operator if this lasts"
 	case errors.Is(err, ErrUnconfirmed):
 		return "storage is unreachable, so the server cannot tell what is current; try again shortly"
+	case cache.IsDiskFull(err):
+		return "the disk has no room for temporary files, in a server's --cache or a command's --work-dir; tell the server's operator if this lasts"
 	}
 	return "the server could not finish the request; try again shortly"
 }

@@ -24,6 +24,10 @@ const (
 	ticksPerWindow = 100
 	minInterval    = 200 * time.Millisecond
 	maxInterval    = 10 * time.Second
+
+	// No bucket repeats a swap that may have landed, or gives up one that is silent.
+	maxFailedStarts = 8
+	swapTimeout     = 2 * bucket.GiveUpAfter
 )
 
 // A Clock is one process's view of the counter. It starts no goroutine.
@@ -75,7 +79,7 @@ func (c *Clock) Now() Moment { return c.latest().at(time.Now()) }
 
 // Read returns the present moment by a new read. It starts the counter if there is none.
 func (c *Clock) Read(ctx context.Context) (Moment, error) {
-	for {
+	for failures := 0; ; {
 		r, err := c.read(ctx)
 		// One bad answer is no proof of damage.
 		isLost := (err == nil && r.version == bucket.Absent) || (errors.Is(err, errDamaged) && c.isAbandoned(r))
@@ -83,7 +87,11 @@ func (c *Clock) Read(ctx context.Context) (Moment, error) {
 			return r.at(time.Now()), err
 		}
 		// Any start is safe, since lower ticks are then dated by it. This one is likely to be above those of a lost counter.
-		if r, err = c.swap(ctx, r, counter{Value: wal.Tick(max(1, time.Now().UnixMilli()))}, time.Now()); !errors.Is(err, bucket.ErrConflict) {
+		r, err = c.swap(ctx, r, counter{Value: wal.Tick(max(1, time.Now().UnixMilli()))}, time.Now())
+		if !errors.Is(err, bucket.ErrConflict) {
+			failures++
+		}
+		if err == nil || errors.Is(err, bucket.ErrUnavailable) || failures == maxFailedStarts {
 			return r.at(time.Now()), err
 		}
 	}
@@ -134,6 +142,8 @@ func (c *Clock) read(ctx context.Context) (reading, error) {
 
 func (c *Clock) swap(ctx context.Context, old reading, next counter, counted time.Time) (reading, error) {
 	known := c.latest()
+	ctx, cancel := context.WithTimeout(ctx, swapTimeout)
+	defer cancel()
 	version, err := c.bucket.Swap(ctx, Key, old.version, next.encode())
 	if err != nil {
 		return reading{}, fmt.Errorf("raise %s: %w", Key, err)

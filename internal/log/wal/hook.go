@@ -3,6 +3,8 @@ package wal
 import (
 	"cmp"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // MaxHooks bounds a repository's webhooks.
@@ -14,6 +16,15 @@ const HookPrefix = "hooks/"
 
 // HookKey returns the key of a hook's marker.
 func (r Repo) HookKey(id string) string { return HookPrefix + string(r) + "/" + id }
+
+// HasOutlivedMarker reports whether a key is the marker of a hook that is not in the log, and no longer can be.
+func (s *State) HasOutlivedMarker(key string) bool {
+	id, ours := strings.CutPrefix(key, s.Repo.HookKey(""))
+	_, exists := s.Hook(id)
+	digits, _, _ := strings.Cut(id, "-")
+	generation, _ := strconv.ParseUint(digits, 10, 64) // One that is too large is the largest.
+	return ours && IsHookKey(key) && !exists && id != s.Gate.WaitCounts.Marker && Generation(generation) < s.Generation
+}
 
 // Webhooks is a repository's hooks.
 type Webhooks struct {

@@ -26,6 +26,8 @@ const (
 	forksAtOnce = 8
 	// pageMembers is listed at a time. A pin on a whole generation keeps much, so if it has fewer they are all asked.
 	pageMembers = 256
+	// shrinkings bounds the tries at one pin. A swap that has failed looks like one that has lost.
+	shrinkings = 6
 	// makingTime is how long a fork that is being made is left alone. To close its generation sooner would be safe, but make it begin again.
 	makingTime = time.Minute
 )
@@ -62,8 +64,10 @@ func (r releaser) release(ctx context.Context) error {
 		return err
 	}
 	return inParallel(ctx, sample(names, r.thorough), func(name wal.PinName) error {
-		if err := r.shrink(ctx, name); !errors.Is(err, errOvertaken) {
-			return err
+		for range shrinkings {
+			if err := r.shrink(ctx, name); !errors.Is(err, errOvertaken) {
+				return err
+			}
 		}
 		return nil // Someone has joined it, or another collection is at work.
 	})

@@ -188,7 +188,20 @@ func (p *sweepPlan) sweep(ctx context.Context) error {
 		return invalid == nil && p.mayDelete(u.Key)
 	}
 	err := sweepUnlisted(ctx, p.env, p.Repo.MarkerPrefix(), p.Repo.DataPrefix(), p.now, isDead, &p.report)
-	return cmp.Or(err, invalid, p.abortIndexWrites(ctx))
+	return cmp.Or(err, invalid, p.abortIndexWrites(ctx), p.deleteHookMarkers(ctx))
+}
+
+// deleteHookMarkers is for the hooks that have ended with a deleted repository. Any other's marker goes when it is removed.
+func (p *sweepPlan) deleteHookMarkers(ctx context.Context) error {
+	if p.state.Log.Deleted == 0 {
+		return nil
+	}
+	isOutlived := func(o bucket.Info) bool { return p.state.HasOutlivedMarker(o.Key) }
+	markers, err := bucket.ListAll(ctx, p.Bucket, p.Repo.HookKey(""))
+	if err == nil && slices.ContainsFunc(markers, isOutlived) {
+		err = p.checkStillValid(ctx)
+	}
+	return deleteWhere(ctx, p.env, func(yield func([]bucket.Info, error) bool) { yield(markers, err) }, isOutlived, &p.report)
 }
 
 // abortIndexWrites is for a folder, where a killed server can leave one, with small pushes in it. A writer that lives begins again.

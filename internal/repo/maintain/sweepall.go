@@ -79,7 +79,11 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 		next := visit{Inventory: inv, Now: now, Asked: asked}
 		v.run(inv.Repo, func(ctx context.Context) (*Report, error) {
 			next.Elapsed = time.Since(began)
-			return s.visitAnywhere(ctx, next)
+			collected, err := s.visitAnywhere(ctx, next)
+			if err != nil && !asked && ctx.Err() == nil { // Nobody sees its progress.
+				s.config.Log.Warn("the sweep has skipped a repository", "repo", inv.Repo, "error", err)
+			}
+			return collected, err
 		})
 		report.Visited++
 		if err := limiter.Wait(ctx); err != nil {

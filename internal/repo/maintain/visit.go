@@ -97,6 +97,9 @@ func (s *Service) visitHere(ctx context.Context, v visit) (*Report, error) {
 		defer cost.Of(ctx).Pause()
 	}
 	head, err := commit.ReadHead(ctx, s.config.Bucket, inv.Repo, commit.Head{})
+	if err == nil && head.Index.Unused() { // Nothing else lists such a name.
+		err = commit.CheckNoLostLog(ctx, s.config.Bucket, inv.Repo)
+	}
 	if err != nil {
 		return nil, err
 	}

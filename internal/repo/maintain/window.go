@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -129,14 +130,19 @@ func (c collector) aside(ctx context.Context, wait func() error) error {
 	return c.queue.Aside(ctx, c.Repo, jobs.TaskCollect, wait)
 }
 
+// tickUntil raises the counter too, since no server may be running. A later raise makes up for one that has failed.
 func (c collector) tickUntil(ctx context.Context, isDue func() bool) error {
+	var failure error
 	for begun := time.Now(); !isDue() && time.Since(begun) < maxTickWait && clock.Sleep(ctx, min(c.clock.Interval(), time.Second)); {
 		if _, err := c.clock.Read(ctx); err != nil {
 			return err
 		}
-		if err := c.clock.RaiseIfDue(ctx); err != nil { // No server may be running.
-			return err
+		if failure = c.clock.RaiseIfDue(ctx); errors.Is(failure, bucket.ErrUnavailable) {
+			return failure
 		}
+	}
+	if failure != nil && !isDue() {
+		return failure
 	}
 	return ctx.Err()
 }

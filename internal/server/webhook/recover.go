@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -85,14 +84,12 @@ func parseMarker(key string) (repo wal.Repo, id string, err error) {
 func (s *Service) check(repo wal.Repo, id string) error {
 	return s.confirmed(repo, func(_ *propose.Proposer, state *wal.State) error {
 		hook, exists := state.Hook(id)
-		digits, _, _ := strings.Cut(id, "-")
-		generation, _ := strconv.ParseUint(digits, 10, 64)
 		switch {
 		case id == state.Gate.WaitCounts.Marker:
 			s.startLandings(state)
 		case exists && hook.Cursor < cmp.Or(hook.Until, state.Changed):
 			s.start(task{repo: repo, hook: id}, s.sender(repo, id))
-		case !exists && wal.Generation(generation) < state.Generation && wal.IsHookKey(repo.HookKey(id)):
+		case state.HasOutlivedMarker(repo.HookKey(id)):
 			return s.config.Bucket.Delete(s.ctx, repo.HookKey(id))
 		}
 		return nil
