@@ -270,7 +270,7 @@ func (w *world) check(commits ...git.ID) {
 
 // usage leaves out the counter, which is no repository's.
 func (w *world) usage(prefix string) (keys int, size int64) {
-	for _, o := range must(w.bucket.List(w.Context(), prefix, "", 1<<30)) {
+	for _, o := range must(w.bucket.List(context.WithoutCancel(w.Context()), prefix, "", 1<<30)) { // An interceptor may outlive its test.
 		if o.Key != age.Key {
 			keys, size = keys+1, size+o.Size
 		}
