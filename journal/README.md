@@ -479,6 +479,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A mirror deleted a ref whose file on the source was empty](bugs/fixed/mirror-deletes-damaged-ref.md)
 1. [A mirror of a plain URL deleted the refs that narrower credentials hid](bugs/fixed/mirror-deletes-hidden-refs.md)
 1. [With `external_lfs`, a move left every stored LFS object behind](bugs/fixed/mirror-drops-stored-lfs.md)
+1. [`kedge mirror '*'` followed its source back to a backup](bugs/fixed/mirror-follows-a-recovered-source.md)
 1. [A mirror that lost its work folder forgot the LFS objects that it owed](bugs/fixed/mirror-forgets-lacking-lfs.md)
 1. [Deletions that were held back were made by the next pass](bugs/fixed/mirror-hold-back-lapses.md)
 1. [A mirror missed another user in Git's cookie file](bugs/fixed/mirror-misses-another-cookie.md)

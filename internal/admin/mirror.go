@@ -405,6 +405,9 @@ func (m *Mirror) decide(ctx context.Context, force bool) (p plan, c consent, err
 		m.leaveAlone(foreign, changedAtTarget)
 	}
 	err = m.judge(ctx, p.without(func(ref git.Ref) bool { return ref.ID.IsZero() && m.leftAlone[ref.Name] != "" }))
+	if err == nil {
+		err = m.judgeRecovery(ctx, p)
+	}
 	if _, held := errors.AsType[*hold](err); held && force {
 		return p, consent{force: true, stranger: isStranger(err)}, nil
 	}
@@ -431,6 +434,9 @@ func (m *Mirror) leaveAlone(refs []git.Ref, reason string) {
 
 // copyRefs makes some changes, whose objects are in the cache.
 func (m *Mirror) copyRefs(ctx context.Context, p plan) error {
+	if err := m.noteReached(); err != nil {
+		return err
+	}
 	m.refusals = 0
 	m.cacheChecked = false
 	m.sender.wanted = p

@@ -104,10 +104,19 @@ func (c *mirrorCache) remove() error {
 }
 
 func (c *mirrorCache) replaceFile(name string, content []byte) error {
-	if err := os.WriteFile(c.path(name+".draft"), content, 0o600); err != nil {
+	return replaceFile(c.path(name), content)
+}
+
+func replaceFile(path string, content []byte) error {
+	if err := os.WriteFile(path+".draft", content, 0o600); err != nil {
 		return err
 	}
-	return os.Rename(c.path(name+".draft"), c.path(name))
+	return os.Rename(path+".draft", path)
+}
+
+// beside returns the path of a file that is under the cache's lock, and outlasts a damaged cache.
+func (c *mirrorCache) beside(extension string) string {
+	return strings.TrimSuffix(string(c.gitDir), ".git") + extension
 }
 
 func lfsPath(oid string) string { return filepath.Join("lfs", "objects", oid[:2], oid[2:4], oid) }

@@ -53,10 +53,8 @@ func (o *origin) askAsPush(ctx context.Context, unlisted plan) {
 	}
 }
 
-// hiddenPath is that of a file with the names of shownToPush, if there are any. It is under the cache's lock, and outlasts a damaged cache.
-func (o *origin) hiddenPath() string {
-	return strings.TrimSuffix(string(o.cache.gitDir), ".git") + ".hidden"
-}
+// hiddenPath is that of a file with the names of shownToPush, if there are any.
+func (o *origin) hiddenPath() string { return o.cache.beside(".hidden") }
 
 // recallHidden reads that file, and drops the refs that are listed again.
 func (o *origin) recallHidden() error {
@@ -82,8 +80,5 @@ func (o *origin) recordHidden() error {
 	for _, ref := range o.shownToPush {
 		names = append(names, ref.Name+"\n"...)
 	}
-	if err := os.WriteFile(path+".draft", names, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".draft", path)
+	return replaceFile(path, names)
 }

@@ -9,16 +9,11 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"net/http"
-	"net/url"
 	"os"
 	"slices"
-	"strings"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/server/api"
 )
 
 // A pushRecord is what was last seen of another host. Without it, a rollback there looks like lag.
@@ -50,9 +45,7 @@ func newPushRecord() pushRecord {
 	return pushRecord{Written: map[string]git.ID{}, Foreign: map[string]sighting{}, Settled: map[string]wal.Position{}, Unsettled: map[string]wal.Position{}}
 }
 
-func (h *otherHost) recordPath() string {
-	return strings.TrimSuffix(string(h.Mirror.cache.gitDir), ".git") + ".pushed"
-}
+func (h *otherHost) recordPath() string { return h.Mirror.cache.beside(".pushed") }
 
 // lastSeen returns the position before which no value of a ref can be lag. It is zero until a pass has ended.
 func (h *otherHost) lastSeen(name string) wal.Position {
@@ -62,15 +55,7 @@ func (h *otherHost) lastSeen(name string) wal.Position {
 // disownLostLog forgets what was copied, if Kedge has gone back to a backup since. The host may have the last copy of that, so only the present log can vouch for a value there.
 func (h *otherHost) disownLostLog(ctx context.Context) error {
 	reached := slices.Max(slices.AppendSeq([]wal.Position{h.pushed.Reached}, maps.Values(h.pushed.Settled)))
-	isLost := reached > h.listedAt
-	if reached != 0 && reached < h.listedAt {
-		_, err := h.from.kedge.Events(ctx, string(h.Repo), url.Values{"after": {fmt.Sprint(reached)}, "limit": {"1"}})
-		refusal, refused := errors.AsType[*api.Error](err)
-		if err != nil && (!refused || refusal.Status != http.StatusGone) {
-			return fmt.Errorf("read %s: %w", h.from.shown, err)
-		}
-		isLost = refused && strings.Contains(refusal.Message, history.OfAnotherLog)
-	}
+	isLost, err := h.from.hasLost(ctx, reached, h.listedAt)
 	if isLost {
 		written, foreign := h.pushed.Written, h.pushed.Foreign
 		h.pushed = newPushRecord()
@@ -82,7 +67,7 @@ func (h *otherHost) disownLostLog(ctx context.Context) error {
 		}
 		h.unsaved = true
 	}
-	return nil
+	return err
 }
 
 // attempt keeps the record of even a pass that fails, since that may have pushed some refs.
