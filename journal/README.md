@@ -406,6 +406,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
+1. [Where all pings are late, a replica waits too long for a peer that has lost the store](bugs/open/replica-waits-for-a-stuck-owner.md)
 1. [An answer that has begun is finished though its token has been revoked](bugs/open/revoked-answer-is-finished.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)

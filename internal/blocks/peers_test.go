@@ -17,9 +17,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // readsWithin fails unless a file that has owners is read in time, by the fake clock.
@@ -92,6 +94,29 @@ func TestColdServerWaitsForAStuckPeerOnlyOnce(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		}
 	})
+}
+
+// The owner answers pings, but has lost the store. All pings have been late, as on a crowded machine.
+func TestLogDoesNotWaitLongForAStuckOwnerThoughAllPeersAreSlow(t *testing.T) {
+	var took time.Duration
+	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+		s.view, s.answer, s.pingTime = named(18), stuck, 700*time.Millisecond
+		for _, peer := range s.view[1:5] {
+			s.config.Watchdog.Alive(peer)
+			time.Sleep(time.Second)
+		}
+		if got := s.config.Watchdog.Stretch(ownerPatience); got < 12*time.Second {
+			t.Fatalf("the late pings have stretched the patience only to %v", got)
+		}
+		f := stored{data: []byte("entries")}
+		for owner := s.self; owner == s.self; owner, _ = s.nextOwner(call{Piece: f.link}, forLog) {
+			f.link = must(bucket.Write(t.Context(), w.store, wal.Repo("acme/app").NewKey(1, wal.KindRecord), f.data))
+		}
+		begun := time.Now()
+		s.readsWithin(t, time.Minute, f)
+		took = time.Since(begun)
+	})
+	knownbug.ShowsIf(t, "replica-waits-for-a-stuck-owner", took >= 12*time.Second, "a record was awaited for "+took.String())
 }
 
 func FuzzCall(f *testing.F) {

@@ -53,6 +53,8 @@ type server struct {
 	answer func(context.Context, io.Writer) error
 	// cutOff says that its pings get no answer.
 	cutOff bool
+	// pingTime is how long they take otherwise.
+	pingTime time.Duration
 	// before, unless nil, runs ahead of each read of the bucket, and may block or fail it.
 	before func(context.Context) error
 
@@ -149,6 +151,7 @@ func (s *server) Ping(ctx context.Context, _ cluster.Member) error {
 	if s.cutOff {
 		return never(ctx)
 	}
+	time.Sleep(s.pingTime)
 	return nil
 }
 

@@ -63,4 +63,4 @@ These are the unknown outcomes among 150 changes in 30 s, on four processes. Eac
 
 In those runs a receiver could keep its stacker for all 12 s. Leaving it after 5 s left 109 unknown.
 
-Overload did not need the longer wait. Four servers on two cores were offered 5,000 pushes a second. The three builds took 816, 990 and 1,074, and left none unknown.
+Four servers on two cores were offered 5,000 pushes a second. The three builds took 816, 990 and 1,074, and left none unknown. [With 18 servers on those cores, some are unknown again.](../bugs/open/overload-slows-the-committer.md)
