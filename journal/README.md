@@ -495,6 +495,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server whose address for the bucket led to an empty store went on working](bugs/fixed/one-server-on-another-store.md)
 1. [One wrong date from the store ended the retention window](bugs/fixed/one-wrong-date.md)
 1. [After one 503, a follower deleted hidden refs for ten minutes](bugs/fixed/outage-ends-the-look-for-hidden-refs.md)
+1. [A collection deleted an undeleted repository's LFS objects once its pin on itself was gone](bugs/fixed/own-lfs-rests-on-a-pin.md)
 1. [A push was acknowledged without an LFS object, if an earlier push had brought its pointer](bugs/fixed/pointer-tracked-later.md)
 1. [Below level 7, a purge of an erased name reaches strangers](bugs/fixed/purge-of-an-erased-name-reaches-strangers.md)
 1. [A purge reached the forks of an unrelated repository of the name](bugs/fixed/purge-reaches-unrelated-forks.md)
@@ -687,6 +688,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An undelete after a move took a log beyond its backup](bugs/fixed/undelete-passes-the-copy.md)
 1. [A fork that was put back, deleted and undeleted was called damaged](bugs/fixed/undeleted-fork-names-lost-files.md)
 1. [Undoing a restore left the wrong default branch](bugs/fixed/undoing-a-restore-loses-default-branch.md)
+1. [`verify` and `repair` passed the lost pin of a deletion that had been undone](bugs/fixed/undone-deletions-pin-unchecked.md)
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
 1. [The loss of an LFS object that nothing used failed every pass](bugs/fixed/unused-lfs-loss-fails-every-pass.md)
 1. [An edit through an older server failed every later pass](bugs/fixed/upgrade-stalls-the-backup.md)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"path"
-	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
@@ -115,16 +114,11 @@ func (s *Service) membershipsOf(ctx context.Context, fork, owner wal.Repo) (foun
 	return found, err
 }
 
-// AllUnpinnedAt is [Service.UnpinnedAt] for the name's deleted repositories too, but for those that it has undeleted.
+// AllUnpinnedAt is [Service.UnpinnedAt] for the name's deleted repositories too.
 func (s *Service) AllUnpinnedAt(ctx context.Context, snap *replica.Snapshot, read LogReader) ([]string, error) {
 	unpinned, err := s.UnpinnedAt(ctx, snap, read)
-	var ancestors []wal.Ancestor
-	for _, lineage := range jobs.KeptLineages(snap.State) {
-		ancestors = append(ancestors, lineage[1:]...)
-	}
 	for _, d := range snap.Log.Recoverable {
-		isIt := func(a wal.Ancestor) bool { return a.Undeleted && a.Incarnation == d.Fork.Ancestors[0].Incarnation }
-		if err == nil && !slices.ContainsFunc(ancestors, isIt) {
+		if err == nil {
 			var more usage
 			more, err = s.unpinnedOfDeleted(ctx, snap, d.Position, read)
 			unpinned = append(unpinned, more.keys()...)

@@ -124,6 +124,12 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 			plan.lfsBefore[prefix] = math.MaxUint64
 		}
 	}
+	// A name can be among its own ancestors. Nothing checks or mends its pin on itself, so nothing may rest on that.
+	for _, lineage := range jobs.KeptLineages(snap.State) {
+		for _, a := range lineage[1:] {
+			plan.spare(fork.Claim{Files: wal.FileSet{Keys: a.LFSPrefixes(), LFSBefore: a.Through + 1}})
+		}
+	}
 	for _, intent := range snap.Log.Intents {
 		plan.named[intent.Key] = true
 	}

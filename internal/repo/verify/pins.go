@@ -32,12 +32,8 @@ func checkPins(ctx context.Context, forks *fork.Service, j *jobs.Job, snap *repl
 		return fmt.Errorf("%w on %s, which a sweep of %s may delete; to make it safe, run: kedge repo gc %s",
 			errUnpinned, unpinned[i], wal.OwnerOf(unpinned[i]), j.Repo)
 	}
-	livesOn := undeletedIn(snap.State)
 	for _, d := range snap.Log.Recoverable {
 		of := d.Fork.Ancestors[0].Incarnation
-		if livesOn[of] {
-			continue
-		}
 		unpinned, err := forks.UnpinnedOfDeleted(ctx, j, snap, d.Position)
 		if err != nil {
 			return err
