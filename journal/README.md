@@ -1101,6 +1101,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Tests took a server with no processor for one that hangs](bugs/fixed/tests-counted-starved-time.md)
 1. [Tests failed because the machine was slow, or stood still](bugs/fixed/tests-on-a-slow-machine.md)
 1. [Two tests could pick one port, and take each other's process for their own](bugs/fixed/tests-share-a-port.md)
+1. [Three tests failed by chance](bugs/fixed/tests-that-failed-by-chance.md)
 1. [Tests that CI found wrong after pins and `kedge clone`](bugs/fixed/tests-that-pins-and-clones-tripped.md)
 1. [A test's unaware server sometimes saw the purge](bugs/fixed/unaware-server-saw-the-purge.md)
 1. [The test of an upload across an undelete looked too early](bugs/fixed/undelete-test-looked-too-early.md)

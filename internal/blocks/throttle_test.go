@@ -201,14 +201,17 @@ func TestSteadyShareOfRefusalsCostsOnlyTheRetries(t *testing.T) {
 }
 
 func TestScansOfAThrottledPrefixEnd(t *testing.T) {
-	if share := scanUnderALimit(t); share > 0.75 {
-		t.Errorf("%.2f of the attempts were refused, want under three in four", share)
+	var attempts, refused atomic.Int64
+	for range 6 { // One round counts about a dozen attempts, which are too few to show a share.
+		scanUnderALimit(t, &attempts, &refused)
+	}
+	if attempts.Load() == 0 || 4*refused.Load() > 3*attempts.Load() {
+		t.Errorf("%d attempts were refused, of %d; want under three in four", refused.Load(), attempts.Load())
 	}
 }
 
-func scanUnderALimit(t *testing.T) (refusedShare float64) {
+func scanUnderALimit(t *testing.T, attempts, refused *atomic.Int64) {
 	const stripes = 24
-	var attempts, refused atomic.Int64
 	inWorld(t, 6, func(t *testing.T, w *world, _ *server) {
 		pack, limit := w.put(stripes*stripeBytes, blockBytes), rate.NewLimiter(12, 1)
 		settled := time.Now().Add(3 * time.Second)
@@ -236,7 +239,6 @@ func scanUnderALimit(t *testing.T) (refusedShare float64) {
 		}
 		scans.Wait()
 	})
-	return float64(refused.Load()) / float64(attempts.Load())
 }
 
 func TestThrottledReadWaitsLongButNotForEver(t *testing.T) {

@@ -428,13 +428,17 @@ func TestBusyRepositoryDoesNotWaitForAPass(t *testing.T) {
 	source.commit("acme/web", "later")
 	ctx, stop := context.WithCancel(t.Context())
 	c, swaps := open(t, from, to), 0
-	to.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+	stuck := make(chan struct{})
+	// The hook waits for the call's own context, since the test's ends a moment before the pass's.
+	to.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
 		err := apply()
 		switch {
 		case call.Op != buckettest.Swap:
 		case call.Key == "index/acme/slow":
+			close(stuck)
 			<-ctx.Done()
 		case call.Key == "index/acme/web":
+			<-stuck // The pass copies both at once, in either order.
 			from.Become(source.bucket)
 			swaps++
 			if swaps == 2 {

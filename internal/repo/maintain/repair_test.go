@@ -237,6 +237,7 @@ func TestLostTableOfARestore(t *testing.T) {
 		if err := restore(warm); !loss.Is(err) {
 			w.Errorf("with a file lost, a restore got %v", err)
 		}
+		synctest.Wait() // It withdraws its files in the background, and a repair would put back that entry's record while it is being written.
 		if saved, incomplete := w.rescued(); saved["main"] != main || !incomplete {
 			w.Errorf("a rescue gives %v; want main, and a report of the gap", saved)
 		}
