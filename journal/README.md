@@ -969,6 +969,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server took its own pause for an outage of storage](bugs/fixed/pause-taken-for-outage.md)
 1. [On a folder store, a paused server can stop the other servers' pushes](bugs/fixed/paused-writer-holds-folder-lock.md)
 1. [A server with no peers never landed a push, and a committer could pause for too long](bugs/fixed/peerless-server-starves.md)
+1. [`gc` broke a clone whose server was cut off from the store, though it reached a peer](bugs/fixed/peers-marks-are-born-lapsed.md)
 1. [The same few logs got all of a server's polls](bugs/fixed/polls-starve-some-logs.md)
 1. [A primary could take its own swap for another server's](bugs/fixed/primary-replaced-by-itself.md)
 1. [A repository that had just been made public was refused](bugs/fixed/public-but-refused.md)
@@ -1001,6 +1002,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
 1. [A rescue dropped the inherited refs of a fork under a reused name](bugs/fixed/rescue-drops-a-reforks-own-branches.md)
 1. [One restart cost a whole sweep](bugs/fixed/restart-costs-a-sweep.md)
+1. [After a restart, a server did not serve its part of a lost pack](bugs/fixed/restart-ends-a-partly-cached-pack.md)
 1. [After a restart, a server did not serve its copy of a lost pack](bugs/fixed/restart-stops-serving-a-lost-pack.md)
 1. [A restore passed the repository's size limits](bugs/fixed/restore-ignores-size-limits.md)
 1. [A repository that was larger than one push could not be restored](bugs/fixed/restore-sends-all-history.md)

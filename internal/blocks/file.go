@@ -46,8 +46,8 @@ type File struct {
 	whole      bucket.Link
 	blockBytes int64
 	base       int
-	// trailer is what follows the linked bytes in their stored file.
-	trailer []byte
+	// trailer may be nil.
+	trailer *cache.Trailer
 	shared  func() bool
 
 	// marks has, for the first block of each step of reading ahead, the number of blocks in that step.
@@ -57,7 +57,7 @@ type File struct {
 
 // Open returns a File, which the caller must Release. It does no I/O. Shared tells what
 // [Route.Shared] is to be, and trailer is as for [cache.File.PutTrailer].
-func (s *Store) Open(link bucket.Link, trailer []byte, shared func() bool) (*File, error) {
+func (s *Store) Open(link bucket.Link, trailer *cache.Trailer, shared func() bool) (*File, error) {
 	if !link.Valid() {
 		return nil, errors.New("malformed link to " + link.Key)
 	}

@@ -167,7 +167,7 @@ func TestFileWithAllItsBlocksIsACopyOfTheStoredOne(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
 		for _, bring := range []func(reader){func(f reader) { f.Fill(bytes.NewReader(f.data)) }, func(f reader) { f.stream(t.Context()) }} {
 			file := w.put(2*blockBytes+10, blockBytes)
-			f := must(s.Open(file.link, []byte("trailer"), func() bool { return false }))
+			f := must(s.Open(file.link, &cache.Trailer{Offset: file.link.Size, Bytes: []byte("trailer")}, func() bool { return false }))
 			defer f.Release()
 			bring(reader{f, file})
 			if !bytes.Equal(must(os.ReadFile(s.pathOf(file))), append(file.data, "trailer"...)) {

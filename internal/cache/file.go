@@ -48,7 +48,7 @@ type File struct {
 	// These are set before any block is on the disk, and then never change.
 	disk   *os.File
 	mapped []byte
-	// trailerBytes follow the blocks on the disk.
+	// trailerBytes is the size of the [Trailer] on the disk.
 	trailerBytes int64
 }
 
@@ -341,15 +341,22 @@ func (f *File) dropLocked(i int) {
 	b.memory.Store(nil)
 }
 
-// PutTrailer writes what follows the linked bytes in their stored file, once any block is on the disk.
+// A Trailer is the end of a stored file: all that follows the linked bytes, and perhaps the last of those.
+type Trailer struct {
+	// Offset counts from the first linked byte.
+	Offset int64
+	Bytes  []byte
+}
+
+// PutTrailer writes one, unless it is nil, once any block is on the disk.
 // A file with all its blocks is then a copy from which the bucket can be repaired.
-func (f *File) PutTrailer(trailer []byte) {
+func (f *File) PutTrailer(t *Trailer) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.disk != nil && f.trailerBytes == 0 && f.cache.disk.fits(int64(len(trailer))) {
-		f.trailerBytes = int64(len(trailer))
+	if t != nil && f.disk != nil && f.trailerBytes == 0 && f.cache.disk.fits(int64(len(t.Bytes))) {
+		f.trailerBytes = int64(len(t.Bytes))
 		f.cache.disk.add(f.trailerBytes)
-		_, _ = f.disk.WriteAt(trailer, f.size) // Only a repair would miss it.
+		_, _ = f.disk.WriteAt(t.Bytes, t.Offset) // Only a repair would miss it.
 	}
 }
 

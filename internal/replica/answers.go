@@ -162,7 +162,7 @@ func (a *answers) keepMark() {
 			continue
 		}
 		now := a.marks.config.Clock.Now()
-		key := a.repo.NewAnswerMark(now.Add(-a.longest()).Floor(), now.Tick())
+		key := a.repo.NewAnswerMark(now.Add(-a.longest()).Floor(), a.marks.tick())
 		if !a.marks.mark(key, "") {
 			clock.Sleep(ctx, tickInterval)
 			continue
@@ -205,7 +205,7 @@ func (a *answers) keepFileMarks() {
 			list := strings.Join(inUse[owner], "\n")
 			switch {
 			case list == m.list && time.Since(m.written) < a.marks.markGap():
-			case a.marks.mark(m.key, wal.FileList(round, a.marks.config.Clock.Now().Tick(), list)):
+			case a.marks.mark(m.key, wal.FileList(round, a.marks.tick(), list)):
 				m.list, m.written = list, time.Now()
 			default:
 				m.written, due = time.Time{}, time.Now().Add(tickInterval)

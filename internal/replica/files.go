@@ -144,7 +144,7 @@ func (f *Files) Lacks(ctx context.Context, key string) bool {
 // openStored opens a large file as its readers will. Tail is the end of its content.
 func (f *Files) openStored(link bucket.Link, tail []byte) (*blocks.File, error) {
 	if kind := wal.KindOf(link.Key); kind == wal.KindPack || kind == wal.KindTrunk {
-		return f.openPack(link, tail, f.isShared)
+		return f.openPack(link, tail, 0, f.isShared)
 	}
 	return f.set.blocks.Open(link, nil, f.isShared)
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/base/random"
@@ -17,7 +19,7 @@ import (
 // A server that can read the bucket but not write to it would look dead to a collector. So it has a peer write its marks.
 
 const (
-	// The body of markCall is a mark's key, a newline and its content. That of unmarkCall is the key.
+	// The body of markCall is a mark's key, a newline and its content. Its reply is the writer's tick. The body of unmarkCall is the key.
 	markCall   = "mark"
 	unmarkCall = "unmark"
 	// Up to markHelpers peers are asked, each once the try before has failed or taken markPatience.
@@ -33,11 +35,16 @@ type markWriter struct {
 	config *Config
 	ctx    context.Context
 	work   *sync.WaitGroup
+	// heard is the tick of the last peer that wrote a mark for this server.
+	heard atomic.Int64
 }
 
 func newMarkWriter(ctx context.Context, config *Config, work *sync.WaitGroup) *markWriter {
 	w := &markWriter{config: config, ctx: ctx, work: work}
-	config.Peers.Handle(markCall, w.serveMark)
+	config.Peers.Handle(markCall, func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error) {
+		_, err := w.serveMark(ctx, from, body)
+		return strconv.AppendInt(nil, int64(config.Clock.Now().Tick()), 10), err
+	})
 	config.Peers.Handle(unmarkCall, w.serveUnmark)
 	return w
 }
@@ -48,6 +55,11 @@ func (w *markWriter) unmarkedTime() time.Duration {
 
 func (w *markWriter) markGap() time.Duration {
 	return max(tickInterval, min(w.config.Retain/markShare, maxMarkGap))
+}
+
+// tick dates a mark. A server that cannot read the bucket has only an old one of its own, by which each new mark would have lapsed.
+func (w *markWriter) tick() wal.Tick {
+	return max(w.config.Clock.Now().Tick(), wal.Tick(w.heard.Load()))
 }
 
 // mark reports whether the mark was written.
@@ -134,7 +146,10 @@ func (w *markWriter) hereOrByPeer(ctx context.Context, call, body string, serve 
 		}
 		ctx, cancel := context.WithTimeout(ctx, markTimeout)
 		defer cancel()
-		_, err = peers.Call(ctx, m, call, []byte(body))
+		reply, err := peers.Call(ctx, m, call, []byte(body))
+		if tick, malformed := strconv.ParseInt(string(reply), 10, 64); malformed == nil {
+			w.heard.Store(tick)
+		}
 		return err
 	}
 	for begun, failed := 0, 0; failed < len(asked); {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -65,8 +64,8 @@ type storedPack struct {
 	tail []byte
 }
 
-// openPack opens all of a pack that its block sums cover.
-func (f *Files) openPack(link bucket.Link, tail []byte, shared func() bool) (*blocks.File, error) {
+// openPack opens all of a pack that its block sums cover. The disk gets the rest, and at least the last keptBytes.
+func (f *Files) openPack(link bucket.Link, tail []byte, keptBytes int64, shared func() bool) (*blocks.File, error) {
 	covered, sums, err := pack.BlockSums(link.Size, tail)
 	if err != nil {
 		return nil, err
@@ -75,7 +74,8 @@ func (f *Files) openPack(link bucket.Link, tail []byte, shared func() bool) (*bl
 	for sum := range slices.Chunk(sums, len(bucket.Sum{})) {
 		head.Sums = append(head.Sums, bucket.Sum(sum))
 	}
-	return f.set.blocks.Open(head, bytes.Clone(tail[int64(len(tail))-(link.Size-covered):]), shared)
+	keptBytes = max(keptBytes, link.Size-covered)
+	return f.set.blocks.Open(head, &cache.Trailer{Offset: link.Size - keptBytes, Bytes: tail[int64(len(tail))-keptBytes:]}, shared)
 }
 
 // isShared spares a modest push the owners. Few servers fetch one before it is folded, and the bucket could serve all.
@@ -103,7 +103,7 @@ func (p *storedPack) setTail(tail []byte) (_ []byte, err error) {
 		return p.tail, nil
 	}
 	if int64(len(tail)) < p.Link.Size {
-		if p.head, err = p.files.openPack(p.Link, tail, p.isShared); err != nil {
+		if p.head, err = p.files.openPack(p.Link, tail, int64(len(tail)), p.isShared); err != nil {
 			return nil, err
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -291,6 +292,27 @@ func TestPeerMarksTheAnswersOfAServerThatCannotWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPeerDatesTheMarksOfAServerThatCannotReadTheTicks(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retain = 2 * time.Minute
+		primary, helper := w.start(), &onePeer{name: "helper"}
+		w.startWith(func(_ *server, c *replica.Config) { c.Peers = helper })
+		reader := w.startWith(func(s *server, c *replica.Config) {
+			c.Retain, c.Peers, c.Clock = w.retain, &onePeer{name: "reader", other: helper}, age.NewClock(s.client, w.retain)
+		})
+		tip := primary.push("topic", git.ID{}, adding(blob(2, 4*litterBytes), primary.push("main", git.ID{}, adding(blob(1, 100)))))
+		reader.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+			reader.client.Intercept(func(context.Context, buckettest.Call, func() error) error { return errors.New("denied") })
+			snap.KeepObjects()
+			primary.delete("topic", tip)
+			primary.outliveAndCollect()
+			if !primary.stores(tip) || !w.hasKey(snap.Packs[1].Link.Key) {
+				t.Error("the branch or its pack was collected under its answer")
+			}
+		})
+	})
 }
 
 func TestPeerWritesAndDeletesNothingButMarks(t *testing.T) {

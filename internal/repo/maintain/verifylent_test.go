@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -317,5 +318,31 @@ func TestCachedCopyOfALostPackIsServedAfterARestart(t *testing.T) {
 				})
 			})
 		}
+	})
+}
+
+func TestCachedPartOfALostPackIsServedAfterARestart(t *testing.T) {
+	long(t)
+	inWorld(t, func(w *world) {
+		writer, dir := w.start(), w.TempDir()
+		var main git.ID
+		for i := range 40 { // Any read of a smaller pack brings all of it.
+			main = writer.push("main", main, adding(blob(i, 900<<10), slices.DeleteFunc([]git.ID{main}, git.ID.IsZero)...))
+		}
+		writer.gc()
+		readTip := func() {
+			disk := must(cache.Open(dir, 0))
+			s := w.startWith(func(_ *server, c *replica.Config) { c.Cache = disk })
+			defer s.replicas.Close()
+			defer disk.Close()
+			s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+				set := pack.NewSet(nil, must(snap.Files(w.Context(), snap.Packs))...)
+				o, _, err := set.Find(blob(20, 900<<10).id())
+				must(set.Body(must(o, err)))
+			})
+		}
+		readTip()
+		must(0, w.bucket.Delete(w.Context(), writer.state().Packs[0].Link.Key))
+		readTip()
 	})
 }
