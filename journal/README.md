@@ -649,6 +649,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`repair` forgot an LFS object that was lost with its table](bugs/fixed/repair-hides-an-lfs-loss.md)
 1. [`kedge repair` of a parent succeeded while an LFS object that only a fork points to was lost](bugs/fixed/repair-misses-a-forks-lfs.md)
 1. [`kedge repair` succeeded while an LFS object of a repository that can be undeleted was lost](bugs/fixed/repair-misses-deleted-lfs.md)
+1. [A repair of the copy wrote to its log, and every later pass blamed the source](bugs/fixed/repair-of-a-copy-ends-the-backup.md)
 1. [`kedge repair` of a parent succeeded while a second fork's pack in one record was damaged](bugs/fixed/repair-skips-a-second-pack.md)
 1. [`repair` succeeded while `verify` failed on a derived file](bugs/fixed/repair-skips-derived-files.md)
 1. [`kedge repair` succeeded while an LFS object was listed and could not be read](bugs/fixed/repair-skips-listed-lfs.md)

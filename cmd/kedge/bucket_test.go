@@ -224,3 +224,20 @@ func TestMistypedBucketOrNameChangesNothing(t *testing.T) {
 		check(fmt.Sprint(args), err)
 	}
 }
+
+func TestFormatOfAnUnusedCopyIsNotRaised(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Level: int(wal.Format7)})
+	copied := "file://" + t.TempDir()
+	pass := func() {
+		t.Helper()
+		if _, err := c.Kedge("bucket", "copy", c.Bucket, copied, "--work-dir", t.TempDir()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	pass()
+	if _, err := c.Kedge("bucket", "format", copied, "8"); err == nil || !strings.Contains(err.Error(), "is a copy") {
+		t.Errorf("raising the copy's level gives %v; want a refusal", err)
+	}
+	pass()
+}

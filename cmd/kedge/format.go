@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
@@ -30,6 +31,13 @@ func (c *bucketFormatCommand) Run(ctx context.Context) error {
 	present, err := level.Open(ctx, store)
 	if err != nil {
 		return err
+	}
+	if c.Level != nil && *c.Level > present.Format() {
+		if isCopy, err := bucketcopy.IsUnused(ctx, store); err != nil {
+			return err
+		} else if isCopy {
+			return fmt.Errorf("%w; raise the level of its source, or first start servers on it", bucketcopy.ErrUnusedCopy)
+		}
 	}
 	servers, err := cluster.Formats(ctx, store)
 	if err != nil {

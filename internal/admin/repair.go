@@ -13,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/folder"
+	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
@@ -34,6 +35,18 @@ func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from verify.Sou
 	if err != nil {
 		return verify.Repaired{}, err
 	}
+	isCopy, err := bucketcopy.IsUnused(ctx, b)
+	if err != nil {
+		return verify.Repaired{}, err
+	}
+	var rewritePins func(context.Context, []wal.Repo) error
+	if isCopy {
+		unused := bucketcopy.Unused{Bucket: b}
+		b = unused
+		rewritePins = func(ctx context.Context, repos []wal.Repo) error {
+			return unused.RewritePins(ctx, filepath.Join(disk.TempDir(), "pins"), repos)
+		}
+	}
 	var service *maintain.Service
 	replicas := propose.New(replica.Config{Bucket: b, Cache: disk}, propose.Config{
 		Level:     present,
@@ -42,6 +55,7 @@ func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from verify.Sou
 	defer replicas.Close()
 	service = maintain.New(maintain.Config{Bucket: b, Replicas: replicas})
 	defer service.Close()
+	service.Verifier.RewritePins = rewritePins
 	return service.Verifier.Repair(ctx, repo, from, disk.TempDir(), progress)
 }
 

@@ -112,8 +112,7 @@ func (c *Copier) growPin(ctx context.Context, key string, wanted wal.FileSet) er
 		if err != nil || len(wanted.Without(p.Files).Keys) == 0 {
 			return nil, err
 		}
-		p.Files.Keys = slices.Compact(slices.Sorted(slices.Values(append(p.Files.Keys, wanted.Keys...))))
-		p.Files.LFSBefore = max(p.Files.LFSBefore, wanted.LFSBefore)
+		addFiles(&p, wanted)
 		return p.Encode(), c.checkMarker(ctx)
 	})
 	if err == nil {

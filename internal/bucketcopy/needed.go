@@ -30,7 +30,9 @@ func isClaim(key string) bool {
 // judge notes the repositories that need one of an owner's doubtful files. If none does, none ever will.
 func (a *audit) judge(ctx context.Context, owner wal.Repo, doubts []pair) error {
 	users, err := forksIn(a.To).Borrowers(ctx, owner) // The source may have lost their pins.
-	if err != nil {
+	if errors.Is(err, wal.ErrFormat) {
+		return fmt.Errorf("in the copy, %w; run: kedge repair %s --bucket COPY --from SOURCE", err, owner)
+	} else if err != nil {
 		return err
 	}
 	byKey := map[string]pair{}

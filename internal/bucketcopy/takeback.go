@@ -188,7 +188,7 @@ func BeginAgain(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
 	if err != nil {
 		return err
 	} else if m.isUnusedCopy() {
-		return errors.New("the bucket is a copy, which only kedge bucket copy may change")
+		return ErrUnusedCopy
 	}
 	present, version, err := readIfAny(ctx, b, repo.IndexKey())
 	if err != nil {

@@ -99,14 +99,20 @@ func (r *repair) unpinnedForks(ctx context.Context) (unpinned []wal.Repo, _ erro
 // pins makes the repository and its forks safe from each other's sweeps. It takes nothing from the source: a pin that
 // was put back might name files to which a sweep is already on its way. So they are pinned again, or else copied.
 func (r *repair) pins(ctx context.Context) error {
-	for _, repo := range append([]wal.Repo{r.done.Repo}, r.unpinned...) {
+	repos := append([]wal.Repo{r.done.Repo}, r.unpinned...)
+	if !r.mayLog() {
+		if err := r.RewritePins(ctx, repos); err != nil {
+			return err
+		}
+	}
+	for _, repo := range repos {
 		if err := r.pinAgain(ctx, repo); err != nil {
 			return err
 		}
 	}
 	j := r.NewJob(r.done.Repo, jobs.RequestedAttempts, r.progress)
 	defer j.Close()
-	if _, err := r.Forks.Borrowers(ctx, j.Repo); !errors.Is(err, wal.ErrFormat) {
+	if _, err := r.Forks.Borrowers(ctx, j.Repo); !errors.Is(err, wal.ErrFormat) || !r.mayLog() {
 		return err
 	}
 	r.progress("A pin is damaged; making it again from its members")
@@ -120,7 +126,7 @@ func (r *repair) pins(ctx context.Context) error {
 func (r *repair) pinAgain(ctx context.Context, repo wal.Repo) error {
 	j := r.NewJob(repo, jobs.RequestedAttempts, r.progress)
 	defer j.Close()
-	if err := r.checkPins(ctx, j); !errors.Is(err, errUnpinned) {
+	if err := r.checkPins(ctx, j); !errors.Is(err, errUnpinned) || !r.mayLog() {
 		return err
 	}
 	j.Progressf("%s has lost a pin; making it safe again", repo)

@@ -137,7 +137,7 @@ func (r *repair) derivedFiles(ctx context.Context) error {
 			j.Progressf("There is no good copy of %s, a derived file of a deleted repository; an undelete does without it", link.Key)
 		}
 	}
-	if !alive || len(r.done.Lost) == lostBefore {
+	if !alive || !r.mayLog() || len(r.done.Lost) == lostBefore {
 		return err
 	}
 	r.done.Lost = r.done.Lost[:lostBefore]

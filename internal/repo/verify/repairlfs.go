@@ -29,7 +29,7 @@ func (r *repair) allLFS(ctx context.Context, state *wal.State) error {
 			}
 			objects, err := j.LFSObjects(ctx, lineage)
 			switch lost, isLost := errors.AsType[*catalog.Unreadable](err); {
-			case isLost && i == 0: // Only the catalog that takes uploads can be changed.
+			case isLost && i == 0 && r.mayLog(): // Only the catalog that takes uploads can be changed.
 				err = cmp.Or(r.rebuildLFS(ctx, j, snap.State), replica.ErrOvertaken)
 			case isLost && r.skips(j.Repo, lost.Table.Link.Key):
 				err = nil

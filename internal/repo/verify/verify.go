@@ -33,7 +33,11 @@ type Service struct {
 	Forks *fork.Service
 	// MaySweep reports whether a sweep of the job's repository would delete a key.
 	MaySweep func(_ context.Context, _ *jobs.Job, key string) (bool, error)
+	// RewritePins is set if the bucket is a copy that is still being kept. A repair then logs nothing, and this mends the pins.
+	RewritePins func(context.Context, []wal.Repo) error
 }
+
+func (s *Service) mayLog() bool { return s.RewritePins == nil }
 
 // A Verification says how much [Service.Verify] found to be in order.
 type Verification struct {
