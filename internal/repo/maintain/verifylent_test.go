@@ -324,25 +324,30 @@ func TestCachedCopyOfALostPackIsServedAfterARestart(t *testing.T) {
 func TestCachedPartOfALostPackIsServedAfterARestart(t *testing.T) {
 	long(t)
 	inWorld(t, func(w *world) {
+		const size = 896<<10 - 170
 		writer, dir := w.start(), w.TempDir()
 		var main git.ID
 		for i := range 40 { // Any read of a smaller pack brings all of it.
-			main = writer.push("main", main, adding(blob(i, 900<<10), slices.DeleteFunc([]git.ID{main}, git.ID.IsZero)...))
+			main = writer.push("main", main, adding(blob(i, size), slices.DeleteFunc([]git.ID{main}, git.ID.IsZero)...))
 		}
 		writer.gc()
-		readTip := func() {
+		lost := writer.state().Packs[0]
+		if lost.Tail.Offset/pack.BlockBytes == lost.Link.Size/pack.BlockBytes {
+			w.Fatalf("the tail, from %d to %d, must begin in an earlier block", lost.Tail.Offset, lost.Link.Size)
+		}
+		readOne := func() {
 			disk := must(cache.Open(dir, 0))
 			s := w.startWith(func(_ *server, c *replica.Config) { c.Cache = disk })
 			defer s.replicas.Close()
 			defer disk.Close()
 			s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 				set := pack.NewSet(nil, must(snap.Files(w.Context(), snap.Packs))...)
-				o, _, err := set.Find(blob(20, 900<<10).id())
+				o, _, err := set.Find(blob(20, size).id())
 				must(set.Body(must(o, err)))
 			})
 		}
-		readTip()
-		must(0, w.bucket.Delete(w.Context(), writer.state().Packs[0].Link.Key))
-		readTip()
+		readOne()
+		must(0, w.bucket.Delete(w.Context(), lost.Link.Key))
+		readOne()
 	})
 }
