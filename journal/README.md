@@ -343,6 +343,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/open/address-moves-to-a-copy.md)
 1. [A sweep's deletion that is on its way can outlast the repair of a deleted fork's pin](bugs/open/deletion-outlasts-a-repair.md) (partly fixed)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
+1. [A mirror cannot always tell what its source has let expire from what it has lost](bugs/open/mirror-confuses-expiry-and-recovery.md) (partly fixed)
 1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/open/mirror-deletes-what-its-host-hides.md) (partly fixed)
 1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/open/own-connections-behind-a-pool.md) (partly fixed)
 1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/open/prune-through-the-active-view.md) (partly fixed)
@@ -641,6 +642,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Two clients were sent a 307 that they cannot follow](bugs/fixed/redirect-for-clients-that-cannot-follow.md)
 1. [A ref's name that is not UTF-8 was silently changed](bugs/fixed/ref-name-not-utf8.md)
 1. [The limit on refs was judged by a count that was out of date](bugs/fixed/refs-counted-too-early.md)
+1. [`mirror --push` counted an LFS upload that got 422 as sent](bugs/fixed/refused-lfs-upload-counts-as-sent.md)
 1. [A rehearsal posted to the real webhooks](bugs/fixed/rehearsal-posts-to-real-webhooks.md)
 1. [`kedge repair` failed for an LFS object that was another repository's, or had been uploaded again](bugs/fixed/repair-fails-for-other-lfs.md)
 1. [`kedge repair` said that a file was missing which it had just put back](bugs/fixed/repair-fails-on-a-late-report.md)
@@ -667,6 +669,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge repo restore` of a ref under `refs/for/` landed its commit](bugs/fixed/restore-lands.md)
 1. [A read that began after a restore was served from the abandoned log](bugs/fixed/restore-missed.md)
 1. [An LFS upload to a living repository stayed hidden](bugs/fixed/reupload-stays-hidden.md)
+1. [A reverted landing conflicted in an ordinary file](bugs/fixed/reverted-plain-file-conflicts.md)
 1. [A revocation counted as confirmed by a server that had not been told](bugs/fixed/revocation-omits-absent-servers.md)
 1. [A second take-back used the positions of the first](bugs/fixed/second-take-back-reuses-positions.md)
 1. [Servers started on stores that the check rejects](bugs/fixed/server-starts-on-unfit-store.md)

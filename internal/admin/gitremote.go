@@ -130,7 +130,7 @@ func (r gitRemote) fetchOnce(ctx context.Context, wanted io.Reader) error {
 // errNoLFS says that a host has no LFS server at all, and is not just out of reach.
 var errNoLFS = errors.New("the host does not speak Git LFS")
 
-var noLFSServer = regexp.MustCompile(`batch response: (Repository or object not found|(?s:.*)HTTP (405|501))|` +
+var noLFSServer = regexp.MustCompile(`batch response: (Repository or object not found|(?s:.*)HTTP (404|405|501))|` +
 	`git-lfs-authenticate.*not found|(command not found|(?i:unknown|unrecognized) (\S+ )?command):? '?git-lfs-authenticate`)
 
 // isOnlyADaemon reports whether nothing speaks HTTPS at the address that Git LFS has guessed for a git:// URL.

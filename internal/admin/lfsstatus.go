@@ -7,9 +7,10 @@ import (
 	"io"
 	"math"
 	"regexp"
+	"strings"
 )
 
-var tracedRefusal = regexp.MustCompile(`trace git-lfs: HTTP: (405|413|422|501)$`)
+var tracedRefusal = regexp.MustCompile(`trace git-lfs: HTTP: (404|405|413|422|501)$`)
 
 // runLFS adds to a failure the status of the host's last refusal. Git LFS prints a host's own message in place of that.
 func (r gitRemote) runLFS(ctx context.Context, args []string) error {
@@ -18,17 +19,18 @@ func (r gitRemote) runLFS(ctx context.Context, args []string) error {
 		return err
 	}
 	defer trace.Close()
-	if _, _, err = r.run(ctx, nil, args...); err == nil {
-		return nil
-	}
+	_, _, err = r.run(ctx, nil, args...)
 	status := ""
 	for lines := bufio.NewScanner(io.NewSectionReader(trace, 0, math.MaxInt64)); lines.Scan(); {
 		if match := tracedRefusal.FindStringSubmatch(lines.Text()); match != nil {
 			status = match[1]
 		}
 	}
-	if status == "" {
+	switch {
+	case err == nil && status == "422": // Git LFS only warns of that.
+		return fmt.Errorf("%s refused an LFS object (HTTP 422)", r.shown)
+	case err == nil, status == "", status == "404" && strings.Contains(err.Error(), "Repository or object not found"):
 		return err
 	}
-	return fmt.Errorf("%w (HTTP %s)", err, status)
+	return fmt.Errorf("%w\n(HTTP %s)", err, status) // A line of its own is about no one object.
 }

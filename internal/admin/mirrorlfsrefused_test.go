@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -103,13 +104,26 @@ func TestLFSRefusalInAHostsOwnWordsHoldsBackNoOtherRef(t *testing.T) {
 			return isLFS
 		})
 	}
-	small, bare, readOnly := refusing(http.StatusRequestEntityTooLarge), refusing(http.StatusNotImplemented), refusing(http.StatusMethodNotAllowed)
-	w.incomplete(oidOf("logo"), "mirror", "acme/web", bare.url, "--push")
-	checkEqual(t, work, w.url("acme/web"), bare.dir)
+	for _, bare := range []host{refusing(http.StatusNotImplemented), refusing(http.StatusNotFound)} {
+		w.incomplete(oidOf("logo"), "mirror", "acme/web", bare.url, "--push")
+		checkEqual(t, work, w.url("acme/web"), bare.dir)
+	}
+	small, readOnly := refusing(http.StatusRequestEntityTooLarge), refusing(http.StatusMethodNotAllowed)
+	picky := newHost(t, work, func(answer http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			answer.WriteHeader(http.StatusUnprocessableEntity)
+		} else if strings.HasSuffix(r.URL.Path, "/batch") {
+			answer.Header().Set("Content-Type", "application/vnd.git-lfs+json")
+			fmt.Fprintf(answer, `{"objects": [{"oid": %q, "size": 4, "actions": {"upload": {"href": %q, "header": {"Authorization": %q}}}}]}`,
+				oidOf("logo"), "http://"+r.Host+"/lfs/upload", r.Header.Get("Authorization"))
+		}
+		return strings.Contains(r.URL.Path, "/lfs/")
+	})
+	w.fails("HTTP 422", "mirror", "acme/web", picky.url, "--push")
 	w.fails("refs/heads/art", "mirror", "acme/web", small.url, "--push")
 	work.Git("push", "--no-verify", readOnly.dir, "main", "art")
 	w.fails("1 refs were left alone", "mirror", "acme/in", readOnly.url)
-	for _, target := range []string{small.dir, w.url("acme/in")} {
+	for _, target := range []string{small.dir, picky.dir, w.url("acme/in")} {
 		if listed := work.Git("ls-remote", target); !strings.Contains(listed, "heads/main") || strings.Contains(listed, "heads/art") {
 			t.Errorf("%s has %q; want main alone", target, listed)
 		}

@@ -297,7 +297,7 @@ func (o *origin) fetch(ctx context.Context, ids []git.ID, trunk git.ID) error {
 }
 
 // noLFSObject matches how Git LFS says that an object is absent, damaged or of another size, and not just out of reach.
-var noLFSObject = regexp.MustCompile(`.*(\[404\]|\[410\]|\[422\]|remote missing object|Repository or object not found|[Ee]xpected OID).*`)
+var noLFSObject = regexp.MustCompile(`.*(\[404\]|\(HTTP 404\)|\[410\]|\[422\]|remote missing object|Repository or object not found|[Ee]xpected OID).*`)
 
 // fetchLFS brings to the cache those that the source has.
 func (o *origin) fetchLFS(ctx context.Context, wanted pointers) error {
@@ -334,7 +334,7 @@ func (o *origin) fetchLFS(ctx context.Context, wanted pointers) error {
 }
 
 // refusedMethod matches answers that a host without LFS shares with one that has been made read-only.
-var refusedMethod = regexp.MustCompile(`HTTP (405|501)`)
+var refusedMethod = regexp.MustCompile(`HTTP (404|405|501)`)
 
 // askForLFS has Git LFS fetch some objects. It reports whether the host objected to a size.
 func (o *origin) askForLFS(ctx context.Context, wanted pointers) (wrongSize bool, _ error) {

@@ -33,3 +33,21 @@ func TestRepeatedLandingIsNotMadeTwiceAmongEqualLines(t *testing.T) {
 		}
 	}
 }
+
+func TestRevertedChangeLandsAgainThoughAnotherHasAddedItsLineElsewhere(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	services := func(web, db string) files { return files{"F": "web:\n" + web + "a\nb\nc\nd\ndb:\n" + db} }
+	const line = "restart: always\n"
+	ann := seed(t, c, remote, services("", ""))
+	bob := c.Clone(t, remote)
+	bob.Commit(services(line, ""))
+	land(t, bob, remote, "strategy=squash")
+	ann.Git("pull", "--ff-only", remote, "main")
+	ann.Commit(services(line, line))
+	ann.Commit(services("", line))
+	ann.Git("push", remote, "main")
+	land(t, bob, remote, "strategy=squash")
+	ann.Git("pull", "--ff-only", remote, "main")
+	checkSays(t, ann.Git("show", "HEAD:F"), "web:\n"+line)
+}

@@ -22,6 +22,8 @@ func (m *merger) checkNotMadeTwice(path string, base, ours, theirs, merged []byt
 		return err
 	}
 	var before []byte
+	// Only steps back are counted in left, since an equal line that another has added is not the change's.
+	var last, left map[string]int
 	seen := 0
 	for text, err := range texts {
 		switch seen++; {
@@ -35,8 +37,15 @@ func (m *merger) checkNotMadeTwice(path string, base, ours, theirs, merged []byt
 			before = text
 		case seen == 2:
 			change = tallyOf(before, text)
+			last, left = change.countIn(text), change.countIn(text)
 		default:
-			if later := change.countIn(text); !change.isAllIn(later) && !change.hasANewLineIn(later) {
+			next := change.countIn(text)
+			for line, n := range change {
+				if step := next[line] - last[line]; step*(n.after-n.before) < 0 {
+					left[line] += step
+				}
+			}
+			if last = next; !change.isAllIn(left) && !change.hasANewLineIn(left) {
 				return nil // It was reverted.
 			}
 		}
@@ -89,8 +98,8 @@ func (t tally) isAllIn(counts map[string]int) bool {
 }
 
 func (t tally) hasANewLineIn(counts map[string]int) bool {
-	for line := range counts {
-		if t[line].before == 0 {
+	for line, n := range counts {
+		if t[line].before == 0 && n > 0 {
 			return true
 		}
 	}
