@@ -910,6 +910,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork took two of the requests that its source's owner is allowed](bugs/fixed/forks-count-twice-against-a-limit.md)
 1. [Four owners' slow receivers delayed everyone's webhooks](bugs/fixed/four-owners-fill-the-senders.md)
 1. [A push failed for an LFS object that its pusher had uploaded to the free name](bugs/fixed/free-names-upload-is-wanted-again.md)
+1. [On a full cache, `repair --from CACHE` could fail though every block was there](bugs/fixed/full-cache-lacks-a-trailer.md)
 1. [A cache that was full for a moment stopped copying for ten minutes](bugs/fixed/full-cache-pauses-the-copy.md)
 1. [A `gc` that finds no disk says only "try again shortly"](bugs/fixed/full-disk-is-not-named.md)
 1. [On a full store, a landing was never refused](bugs/fixed/full-store-never-refuses-landings.md)
@@ -1001,6 +1002,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork that was made during its ancestor's damage acknowledged no push after the repair](bugs/fixed/renewed-copies-hang-a-fork.md)
 1. [A lost ref table could not be repaired once its repository had returned to the name that owns it](bugs/fixed/repair-fails-after-a-rename-back.md)
 1. [A deleted fork's lost pin could not be repaired once its name had been taken](bugs/fixed/repair-fails-after-undelete-as.md)
+1. [`repair` of an unused copy advised only a rescue, for a table that it can write again](bugs/fixed/repair-of-a-copy-advises-a-rescue.md)
 1. [Every backup pass said to run `kedge repair`, which put nothing back](bugs/fixed/repair-skips-a-deleted-repos-derived-file.md)
 1. [Repeated uploads of one LFS object held up other clients' pushes](bugs/fixed/repeated-lfs-uploads-hold-up-pushes.md)
 1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
@@ -1085,6 +1087,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A test waited 90 s for an import that did nothing](bugs/fixed/import-test-waited-in-vain.md)
 1. [Two expected failures took any error for their bug](bugs/fixed/known-bugs-took-any-error.md)
 1. [The lab's client did not answer a challenge to a POST](bugs/fixed/lab-client-ignores-late-challenge.md)
+1. [A live page could reload in the middle of a sign-out](bugs/fixed/live-page-cancels-a-sign-out.md)
 1. [The manual warned of two faults that Kedge did not have](bugs/fixed/manual-warned-of-what-was-fixed.md)
 1. [A newcomer fought the committer of a crowd whenever one swap was late](bugs/fixed/newcomer-fights-a-late-committer.md)
 1. [A test's bucket of format 4 outlived the retention window](bugs/fixed/old-bucket-outlived-its-window.md)

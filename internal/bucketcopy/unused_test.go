@@ -1,9 +1,11 @@
 package bucketcopy_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
@@ -43,7 +45,11 @@ func TestRepairOfACopyLeavesItsLogsAlone(t *testing.T) {
 						flip(to, key, len(read(to, key))/2)
 					}
 					repair := func(with *buckettest.Memory) (lost []string) {
-						done, err := admin.Repair(t.Context(), to, repo, admin.BucketSource{Bucket: with}, t.TempDir(), func(string) {})
+						var last atomic.Value
+						done, err := admin.Repair(t.Context(), to, repo, admin.BucketSource{Bucket: with}, t.TempDir(), func(line string) { last.Store(line) })
+						if len(done.Lost) > 0 && !strings.Contains(fmt.Sprint(last.Load()), "start a server") {
+							t.Errorf("a repair that misses a file ends with %q", last.Load())
+						}
 						if same := maps.Equal(keysOf(to, wal.IndexPrefix), keysOf(first, wal.IndexPrefix)); err != nil || !same {
 							t.Fatalf("a repair gives %v; the logs are unchanged: %v", err, same)
 						}

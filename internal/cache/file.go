@@ -48,8 +48,8 @@ type File struct {
 	// These are set before any block is on the disk, and then never change.
 	disk   *os.File
 	mapped []byte
-	// trailerBytes is the size of the [Trailer] on the disk.
-	trailerBytes int64
+	// trailerBytes is the size of the [Trailer] on the disk. Its first sharedBytes are also the blocks' last.
+	trailerBytes, sharedBytes int64
 }
 
 type block struct {
@@ -333,31 +333,12 @@ func (f *File) dropLocked(i int) {
 	if b.slot == nil {
 		return
 	}
-	if b.memory.Load() == nil {
-		punchHole(f.disk, f.start(i), f.length(i))
+	if own := min(f.length(i), f.size-f.sharedBytes-f.start(i)); b.memory.Load() == nil && own > 0 {
+		punchHole(f.disk, f.start(i), own)
 	}
 	f.uncountLocked(i)
 	b.state.Store(absent)
 	b.memory.Store(nil)
-}
-
-// A Trailer is the end of a stored file: all that follows the linked bytes, and perhaps the last of those.
-type Trailer struct {
-	// Offset counts from the first linked byte.
-	Offset int64
-	Bytes  []byte
-}
-
-// PutTrailer writes one, unless it is nil, once any block is on the disk.
-// A file with all its blocks is then a copy from which the bucket can be repaired.
-func (f *File) PutTrailer(t *Trailer) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if t != nil && f.disk != nil && f.trailerBytes == 0 && f.cache.disk.fits(int64(len(t.Bytes))) {
-		f.trailerBytes = int64(len(t.Bytes))
-		f.cache.disk.add(f.trailerBytes)
-		_, _ = f.disk.WriteAt(t.Bytes, t.Offset) // Only a repair would miss it.
-	}
 }
 
 // openLocked creates the local file, or takes over an earlier run's, and maps its whole length.

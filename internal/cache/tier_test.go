@@ -35,6 +35,30 @@ func (s *source) open(t *testing.T, c *Cache) *File {
 	return f
 }
 
+func TestTrailerFindsRoomInAFullCacheAndOutlastsTheBlocks(t *testing.T) {
+	const cacheBlocks = 32
+	c := open(t, t.TempDir(), cacheBlocks*blockBytes)
+	fill := func(key string) {
+		s := newSource(key, 2*cacheBlocks*blockBytes)
+		f := s.open(t, c)
+		for i := range s.link.Sums {
+			s.read(t, f, i)
+		}
+	}
+	fill("before")
+	s := newSource("pack", blockBytes)
+	f := s.open(t, c)
+	s.read(t, f, 0)
+	trailer := Trailer{Offset: blockBytes / 2, Bytes: append(s.data[blockBytes/2:], "end"...)}
+	f.PutTrailer(&trailer)
+	fill("after")
+	tail := bucket.NewLink("pack", trailer.Bytes)
+	tail.Offset = trailer.Offset
+	if _, ok := c.Salvage(s.link, tail); !ok || f.Has(0) {
+		t.Errorf("the trailer is there: %v, and the block: %v; want only the trailer", ok, f.Has(0))
+	}
+}
+
 func TestScanDoesNotFlushBlocksInUse(t *testing.T) {
 	const cacheBlocks = 32
 	// Blocks that were once in use must leave the new ones time to prove themselves.

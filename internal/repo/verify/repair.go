@@ -47,6 +47,11 @@ type Repaired struct {
 // stores only what a confirmed state or a hold names, and only bytes that match its hash.
 func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDir string, progress func(string)) (Repaired, error) {
 	r := &repair{Service: s, from: from, tempDir: tempDir, progress: progress, done: Repaired{Repo: repo}}
+	defer func() {
+		if len(r.done.Lost) > 0 && !s.mayLog() {
+			progress("This bucket is an unused copy. A lost table of LFS objects or derived file is made again only if you start a server on it, and repair again")
+		}
+	}()
 	forks, err := r.pass(ctx)
 	if err != nil || len(r.done.Lost) > 0 {
 		return r.done, err

@@ -17,6 +17,10 @@ async function reasonOf(response) {
   return page.getElementById("reason")?.textContent ?? `the answer had status ${response.status}.`;
 }
 
+// A reload would cancel the way to the page that follows a sign-out.
+let signingOut = false;
+document.querySelector(".top form")?.addEventListener("submit", () => signingOut = true);
+
 // keepLive fetches url() again and again, and shows each answer. Every request carries the
 // present cookie, so none outlasts the session. A hidden tab costs the server nothing.
 export async function keepLive(url, gapMillis, show) {
@@ -27,7 +31,7 @@ export async function keepLive(url, gapMillis, show) {
     const overdue = setTimeout(() => setTrouble(silent, updated), answerMillis);
     try {
       const response = await fetch(url(), {signal: AbortSignal.timeout(giveUpMillis)});
-      if (response.status === 401) return location.reload();
+      if (response.status === 401) return signingOut || location.reload();
       if (response.ok) {
         show(await response.json());
         updated = new Date();
