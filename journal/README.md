@@ -358,6 +358,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [A request can apply though another copy of it got 503](bugs/open/copy-applies-after-a-503.md)
 1. [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bugs/open/deepen-cuts-other-refs.md)
+1. [A revocation does not count a draining server that is cut off](bugs/open/draining-server-not-counted.md) (partly fixed)
 1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/open/fork-of-a-forgotten-name-unlisted.md) (partly fixed)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
 1. [A key's repeat can get another answer after four kinds of refusal](bugs/open/key-forgets-some-refusals.md)
@@ -392,6 +393,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fast clock ends tokens early](bugs/open/fast-clock-refuses-a-good-token.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md) (partly fixed)
+1. [On a store that holds writes, forks and changes of limits are refused one at a time](bugs/open/full-store-queues-forks.md) (partly fixed)
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
@@ -936,6 +938,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The manifest for Kubernetes could not start on IPv6](bugs/fixed/kubernetes-manifest-fails-on-ipv6.md)
 1. [`kedge landing add --follow` failed when its server restarted](bugs/fixed/landing-follow-fails-in-a-restart.md)
 1. [A landing whose key was being removed waited for good](bugs/fixed/landing-stuck-for-good.md)
+1. [Landings that timed out in one repository slowed pushes to all others](bugs/fixed/landing-timeouts-slow-other-repos.md)
 1. [Under a limit of a few bytes on pushes, a landing got no answer](bugs/fixed/landing-under-a-tiny-limit.md)
 1. [A slow store could never delete a thousand keys](bugs/fixed/large-deletion-on-a-slow-store.md)
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
@@ -1022,6 +1025,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A shallow fetch looked for copied files in only one of the client's branches](bugs/fixed/shallow-fetch-sends-copies-again.md)
 1. [A push was taken for a copy of another at the same URL](bugs/fixed/shared-label-stops-a-push.md)
 1. [Stalled API requests kept the disk from their subject's push](bugs/fixed/silent-bodies-keep-the-disk.md)
+1. [One silent swap failed `gc`](bugs/fixed/silent-swap-fails-gc.md)
 1. [Pushes are refused as too many after a log has skipped positions](bugs/fixed/skip-counts-as-a-backlog.md)
 1. [A skip could land after its answer, and leave the next change without a verdict](bugs/fixed/skip-lands-after-its-answer.md)
 1. [Slow clones were cut off for memory that they could do without](bugs/fixed/slow-clones-fill-memory.md)

@@ -72,7 +72,7 @@ type Bucket interface {
 	// Swap replaces the object if it has the version old, or creates it if old
 	// is Absent. It repeats only a request that the store has turned away. After any error
 	// other than ErrConflict the outcome is unknown: the write may have
-	// landed, and may yet.
+	// landed, and may yet. One that the store holds ends with [ErrUnanswered].
 	Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (Version, error)
 
 	// List returns, in order, up to limit objects whose keys start with prefix

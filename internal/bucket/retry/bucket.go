@@ -135,7 +135,7 @@ func (b *Bucket) swapInTime(ctx context.Context, key string, old bucket.Version,
 	defer cancel()
 	version, err := b.driver.Swap(waiting, key, old, body)
 	if !bucket.IsAnswer(err) && waiting.Err() != nil && ctx.Err() == nil {
-		err = fmt.Errorf("%w: %w", bucket.ErrUnavailable, ErrStalled)
+		err = bucket.ErrUnanswered
 	}
 	return version, err
 }

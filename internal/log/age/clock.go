@@ -25,9 +25,8 @@ const (
 	minInterval    = 200 * time.Millisecond
 	maxInterval    = 10 * time.Second
 
-	// No bucket repeats a swap that may have landed, or gives up one that is silent.
+	// No bucket repeats a swap that may have landed.
 	maxFailedStarts = 8
-	swapTimeout     = 2 * bucket.GiveUpAfter
 )
 
 // A Clock is one process's view of the counter. It starts no goroutine.
@@ -78,7 +77,15 @@ func (c *Clock) Lag() time.Duration { return 3 * c.interval }
 func (c *Clock) Now() Moment { return c.latest().at(time.Now()) }
 
 // Read returns the present moment by a new read. It starts the counter if there is none.
-func (c *Clock) Read(ctx context.Context) (Moment, error) {
+func (c *Clock) Read(ctx context.Context) (now Moment, err error) {
+	err = bucket.AgainIfUnanswered(func() (err error) {
+		now, err = c.readOrStart(ctx)
+		return err
+	})
+	return now, err
+}
+
+func (c *Clock) readOrStart(ctx context.Context) (Moment, error) {
 	for failures := 0; ; {
 		r, err := c.read(ctx)
 		// One bad answer is no proof of damage.
@@ -142,8 +149,6 @@ func (c *Clock) read(ctx context.Context) (reading, error) {
 
 func (c *Clock) swap(ctx context.Context, old reading, next counter, counted time.Time) (reading, error) {
 	known := c.latest()
-	ctx, cancel := context.WithTimeout(ctx, swapTimeout)
-	defer cancel()
 	version, err := c.bucket.Swap(ctx, Key, old.version, next.encode())
 	if err != nil {
 		return reading{}, fmt.Errorf("raise %s: %w", Key, err)

@@ -115,6 +115,9 @@ func (s *Service) fork(ctx context.Context, parent wal.Repo, take replica.Source
 				return err
 			}
 		}
+		if err := s.Replicas.CheckWritable(ctx); err != nil { // Or each fork of a parent would find out in its turn.
+			return err
+		}
 		result, err = f.attempt(ctx, snap.State)
 		if short, ok := errors.AsType[shortLog](err); ok {
 			return f.makeRoomForPast(ctx, snap, short)

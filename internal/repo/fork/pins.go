@@ -14,9 +14,6 @@ import (
 // reopenings bounds how often a pin is read again, because another has swapped it.
 const reopenings = 8
 
-// swapTimeout ends a swap that gets no answer, since no bucket does.
-const swapTimeout = 2 * bucket.GiveUpAfter
-
 // A pin is one version of a [wal.Pin]. One that is not in the bucket has no version, and no files.
 type pin struct {
 	wal.Pin
@@ -56,9 +53,10 @@ func isDamage(err error) bool {
 // swap stores p in place of the version that it was made from. If that has been replaced, it returns errOvertaken.
 func (s *Service) swap(ctx context.Context, p *pin, state wal.PinState) (err error) {
 	p.State = state
-	try, cancel := context.WithTimeout(ctx, swapTimeout)
-	defer cancel()
-	p.info.Version, err = s.Bucket.Swap(try, p.name.Key(), p.info.Version, p.Encode())
+	p.info.Version, err = s.Bucket.Swap(ctx, p.name.Key(), p.info.Version, p.Encode())
+	if errors.Is(err, bucket.ErrUnanswered) {
+		s.Replicas.DoubtWritable()
+	}
 	switch {
 	case err == nil:
 		return nil

@@ -65,7 +65,7 @@ func (r releaser) release(ctx context.Context) error {
 	}
 	return inParallel(ctx, sample(names, r.thorough), func(name wal.PinName) error {
 		for range shrinkings {
-			if err := r.shrink(ctx, name); !errors.Is(err, errOvertaken) {
+			if err := bucket.AgainIfUnanswered(func() error { return r.shrink(ctx, name) }); !errors.Is(err, errOvertaken) {
 				return err
 			}
 		}

@@ -166,7 +166,8 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 		case wal.Pending:
 		}
 	}
-	if time.Since(o.sent) >= answerTimeout {
+	// A log that still moves shows that the store takes writes, and a doubt would slow every repository.
+	if time.Since(o.sent) >= answerTimeout && time.Since(r.LastMoved()) > answerTimeout/2 {
 		l.Replicas.DoubtWritable()
 	}
 	return nil, fmt.Errorf("%w: no answer to a landing: %w", replica.ErrUnknown, cmp.Or(err, hangup.Check(ctx)))

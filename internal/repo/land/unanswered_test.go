@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -33,6 +34,10 @@ func TestLandingIsUnknownAfter12SecondsThoughTheLogMoves(t *testing.T) {
 		_, err := l.send(t.Context(), o)
 		if took := time.Since(begun); !errors.Is(err, replica.ErrUnknown) || took.Truncate(time.Second) != 12*time.Second {
 			t.Errorf("got %v after %v, want an unknown outcome after 12 s", err, took)
+		}
+		err = l.Replicas.CheckWritable(t.Context())
+		if trials := must(bucket.ListAll(t.Context(), l.Replicas.Config().Bucket, "cluster/probe/")); err != nil || len(trials) > 0 {
+			t.Errorf("the next change got %v after the trial writes %v, want no doubt of a store whose log moves", err, trials)
 		}
 	})
 }

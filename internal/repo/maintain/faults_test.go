@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/bucket/retry"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/wal"
@@ -56,6 +57,27 @@ func (w *world) collectWithFaults(fault func(ctx context.Context, key string, ap
 	return err
 }
 
+// A silentDriver answers no swap.
+type silentDriver struct {
+	retry.Driver
+	w *world
+}
+
+func (d silentDriver) Swap(ctx context.Context, _ string, _ bucket.Version, _ []byte) (bucket.Version, error) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Minute):
+		d.w.Error("a silent swap was not given up")
+	}
+	return bucket.Absent, errSwapFailed
+}
+
+// swapInSilence ends as a real bucket's swap does if the store holds it.
+func (w *world) swapInSilence(ctx context.Context, key string) error {
+	_, err := retry.Wrap(silentDriver{w: w}).Swap(ctx, key, bucket.Absent, nil)
+	return err
+}
+
 func TestGCOutlastsFailedSwaps(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"cut", "unanswered", "silent"} {
@@ -72,11 +94,7 @@ func TestGCOutlastsFailedSwaps(t *testing.T) {
 				case kind == "unanswered":
 					_ = apply() // Nobody hears of its outcome.
 				case kind == "silent":
-					select {
-					case <-ctx.Done():
-					case <-time.After(time.Minute):
-						w.Error("a silent swap was not given up")
-					}
+					return w.swapInSilence(ctx, key)
 				}
 				return errSwapFailed
 			})

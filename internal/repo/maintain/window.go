@@ -137,7 +137,7 @@ func (c collector) tickUntil(ctx context.Context, isDue func() bool) error {
 		if _, err := c.clock.Read(ctx); err != nil {
 			return err
 		}
-		if failure = c.clock.RaiseIfDue(ctx); errors.Is(failure, bucket.ErrUnavailable) {
+		if failure = c.clock.RaiseIfDue(ctx); errors.Is(failure, bucket.ErrUnavailable) && !errors.Is(failure, bucket.ErrUnanswered) {
 			return failure
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	maxNotifyCalls = 128
 	// absentTimeout is for a server that counts as out of reach. It may have just come back, but has more likely died.
 	absentTimeout = 500 * time.Millisecond
+	// A server that is cut off as it drains looks like one that has stopped. It takes requests for its grace, which is 7 s by default.
+	drainTime = 30 * time.Second
 )
 
 // notifying lets the revocations of a flood share one round of calls to the servers.
@@ -88,7 +90,7 @@ func timeoutsOf(peers Peers) map[cluster.Member]time.Duration {
 	// The members are read twice, so that one which comes or goes meanwhile is in some list.
 	before := peers.Members()
 	for _, a := range peers.Absent() {
-		if !a.Stopped {
+		if !a.Stopped || time.Since(a.Since) < drainTime {
 			timeouts[a.Member] = absentTimeout
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
 )
@@ -15,6 +16,7 @@ import (
 type absentPeer struct {
 	Peers
 	stopped bool
+	missed  time.Duration
 	list    *List
 }
 
@@ -22,7 +24,7 @@ func (absentPeer) Self() cluster.Member        { return cluster.Member{Name: "se
 func (p absentPeer) Members() []cluster.Member { return []cluster.Member{p.Self()} }
 
 func (p absentPeer) Absent() []cluster.Absence {
-	return []cluster.Absence{{Member: cluster.Member{Name: "other"}, Stopped: p.stopped}}
+	return []cluster.Absence{{Member: cluster.Member{Name: "other"}, Since: time.Now().Add(-p.missed), Stopped: p.stopped}}
 }
 
 func (p absentPeer) Call(ctx context.Context, _ cluster.Member, _ string, _ []byte) ([]byte, error) {
@@ -36,13 +38,15 @@ func (p absentPeer) Call(ctx context.Context, _ cluster.Member, _ string, _ []by
 func TestServerOutOfReachIsToldOrCounted(t *testing.T) {
 	for name, c := range map[string]struct {
 		answers, stopped bool
+		missed           time.Duration
 		unheard          int
 	}{
-		"just back": {answers: true}, "cut off": {unheard: 1}, "stopped": {stopped: true},
+		"just back": {answers: true}, "cut off": {unheard: 1},
+		"cut off as it drains": {stopped: true, missed: 6 * time.Second, unheard: 1}, "stopped": {stopped: true, missed: time.Minute},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			b := buckettest.NewMemory()
-			revoker, peers := start(t, b), absentPeer{stopped: c.stopped}
+			revoker, peers := start(t, b), absentPeer{stopped: c.stopped, missed: c.missed}
 			if c.answers {
 				peers.list = start(t, b)
 			}
@@ -57,4 +61,23 @@ func TestServerOutOfReachIsToldOrCounted(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestServerThatWasCutOffInALongDrainIsToldOrCounted(t *testing.T) {
+	var missed bool
+	synctest.Test(t, func(t *testing.T) {
+		b := buckettest.NewMemory()
+		revoker, draining := start(t, b), start(t, b)
+		revoker.config.Peers = absentPeer{stopped: true, missed: time.Minute, list: draining}
+		if err := draining.Check(t.Context(), token); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		result, err := revoker.Revoke(t.Context(), Request{ID: token.ID, Until: time.Now().Add(time.Hour)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		missed = result.Unheard == 0 && draining.Check(t.Context(), token) == nil
+	})
+	knownbug.ShowsIf(t, "draining-server-not-counted", missed, "no server is unheard, and one still admits the token")
 }
