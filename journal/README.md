@@ -391,6 +391,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [A fast clock ends tokens early](bugs/open/fast-clock-refuses-a-good-token.md)
+1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)
+1. [A full cache does not keep a pack's tail of over a sixteenth of its size](bugs/open/full-cache-lacks-a-large-trailer.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md) (partly fixed)
 1. [On a store that holds writes, forks and changes of limits are refused one at a time](bugs/open/full-store-queues-forks.md) (partly fixed)

@@ -61,6 +61,19 @@ The generator limited the second run after. That build also has a new client of 
 | slowest loop, committer paused | 403 | 350 | It is a large push, and 180 ms go to finding out. The slowest small loop takes 308. |
 | real Git's quiet push | 85, not measured again | 75 | Git's own 29 ms, two reads and a write come to 79. [The generator's push](checked-connections.md) takes 65. |
 
+## Beside earlier builds
+
+Build d9c3cb73 ran [the loop](../../docs/performance.md#the-loop) in turn with each of the others, three times. No request failed.
+
+| median, and range | the first version, 1c945b5 | format 4, 5935a5c | d9c3cb73 | target |
+|---|---|---|---|---|
+| loop p50, ms | 136 (135–137) | 158 (156–164) | **117** (116–121) | 105 |
+| loop p99 | 185 (176–273) | 287 (281–299) | **187** (168–245) | 160 |
+| small loops' p99 | 178 (169–252) | 276 (273–284) | **158** (155–183) | 140 |
+| server cores | 4.3 (4.1–5.1) | 5.5 (5.4–5.8) | **4.6** (4.5–5.1) | 3 |
+| storage requests a second | 1,063 | 928 | 824 | |
+| peak heap while the history is loaded, MiB | 297 | 555 | 2,871 and 3,392 | |
+
 ## What lost
 
 - **No shared reads and no pause at all,** with `--direct-reads 4000` and reads 1 ms apart. The median was 113, 112 and 110 ms against 121, 120 and 118, and small loops' p99 149, 152 and 143 against 160, 161 and 173.

@@ -8,7 +8,7 @@
 - **Fix:** A pass is held back if the source is a folder that still has the ref, or if its `HEAD` still names it. So it is for [other credentials](../fixed/mirror-deletes-hidden-refs.md), and for the loss of over half of the refs.
   Before it deletes, a pass also reads the list that the host gives to a push, which has what `uploadpack.hideRefs` hides. It pushes nothing. Git would erase a stored password that gets a 401, so that request has a copy of it, and none of the user's helpers.
   A file in the work folder has the refs that this list has given away. So `--finish` still holds them once the host is read-only, where it used to delete them and succeed.
-- **Left:** A ref that is hidden from pushes too, or whose host refuses that list, or [fails to give it](../fixed/outage-ends-the-look-for-hidden-refs.md). A new work folder does not know what the host showed earlier. With `transfer.hideRefs`, both of Git's services list the same bytes as after a deletion, and a mirror must copy deletions. These were weighed, and not built:
+- **Left:** A ref that is hidden from pushes too, or whose host refuses that list, or [fails to give it](../fixed/outage-ends-the-look-for-hidden-refs.md). A new work folder does not know what the host showed earlier. [Another user is not noticed](../fixed/mirror-misses-another-cookie.md) in a cookie file that Git saves, or, by reading, in a certificate that is not PEM. With `transfer.hideRefs`, both of Git's services list the same bytes as after a deletion, and a mirror must copy deletions. These were weighed, and not built:
   - A fetch by id succeeds for a deleted commit too, until it is collected.
   - A fetch by id under `allowTipSHA1InWant` shows that some hidden ref has the commit. So does a pull request's ref for each deleted branch.
   - A real push of the name is refused as hidden. But it would bring a deleted ref back.
