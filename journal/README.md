@@ -365,6 +365,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
 1. [`repo list` omits a repository whose index is lost](bugs/open/lost-index-is-not-listed.md) (partly fixed)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
+1. [A pass succeeds though the copy has lost a file](bugs/open/pass-misses-the-copys-loss.md)
 1. [A `--push` that has lost its work folder does not know what it had copied](bugs/open/push-mirror-has-no-record.md) (partly fixed)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
 1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md) (partly fixed)
