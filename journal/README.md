@@ -1079,6 +1079,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The benchmark could call a right answer wrong](bugs/fixed/bench-calls-a-right-answer-wrong.md)
 1. [Tests of the benchmark offered more than a starved server can do](bugs/fixed/bench-tests-overloaded-servers.md)
 1. [A cold clone read some blocks twice, which failed a test now and then](bugs/fixed/blocks-read-twice.md)
+1. [A test of the cache's limit could meet upkeep's loan](bugs/fixed/cache-test-met-upkeep.md)
 1. [The conformance test blamed its clean-up for a key that Ceph only listed](bugs/fixed/ceph-lists-a-deleted-key.md)
 1. [A test of the copy assumed that four commits settle a record](bugs/fixed/copy-test-assumed-a-settled-record.md)
 1. [The door's test held a call for which no request waited](bugs/fixed/door-test-held-no-request.md)
