@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-var tracedRefusal = regexp.MustCompile(`trace git-lfs: HTTP: (404|405|413|422|501)$`)
+var tracedRefusal = regexp.MustCompile(`trace git-lfs: HTTP: (200|404|405|413|422|501)$`)
 
 // runLFS adds to a failure the status of the host's last refusal. Git LFS prints a host's own message in place of that.
 func (r gitRemote) runLFS(ctx context.Context, args []string) error {
@@ -20,15 +20,20 @@ func (r gitRemote) runLFS(ctx context.Context, args []string) error {
 	}
 	defer trace.Close()
 	_, _, err = r.run(ctx, nil, args...)
-	status := ""
+	status, seen := "", map[string]bool{}
 	for lines := bufio.NewScanner(io.NewSectionReader(trace, 0, math.MaxInt64)); lines.Scan(); {
 		if match := tracedRefusal.FindStringSubmatch(lines.Text()); match != nil {
-			status = match[1]
+			seen[match[1]] = true
+			if match[1] != "200" {
+				status = match[1]
+			}
 		}
 	}
 	switch {
-	case err == nil && status == "422": // Git LFS only warns of that.
+	case err == nil && seen["422"]: // Git LFS only warns of that.
 		return fmt.Errorf("%s refused an LFS object (HTTP 422)", r.shown)
+	case err != nil && seen["200"] && strings.Contains(err.Error(), "batch response: "): // It speaks Git LFS, and the status may be an object's.
+		return err
 	case err == nil, status == "", status == "404" && strings.Contains(err.Error(), "Repository or object not found"):
 		return err
 	}

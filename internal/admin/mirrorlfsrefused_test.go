@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
@@ -109,16 +110,27 @@ func TestLFSRefusalInAHostsOwnWordsHoldsBackNoOtherRef(t *testing.T) {
 		checkEqual(t, work, w.url("acme/web"), bare.dir)
 	}
 	small, readOnly := refusing(http.StatusRequestEntityTooLarge), refusing(http.StatusMethodNotAllowed)
-	picky := newHost(t, work, func(answer http.ResponseWriter, r *http.Request) bool {
-		if r.Method == http.MethodPut {
-			answer.WriteHeader(http.StatusUnprocessableEntity)
-		} else if strings.HasSuffix(r.URL.Path, "/batch") {
-			answer.Header().Set("Content-Type", "application/vnd.git-lfs+json")
-			fmt.Fprintf(answer, `{"objects": [{"oid": %q, "size": 4, "actions": {"upload": {"href": %q, "header": {"Authorization": %q}}}}]}`,
-				oidOf("logo"), "http://"+r.Host+"/lfs/upload", r.Header.Get("Authorization"))
-		}
-		return strings.Contains(r.URL.Path, "/lfs/")
-	})
+	refusingUploads := func(status int, thenFails bool) host {
+		var wasSent atomic.Bool
+		return newHost(t, work, func(answer http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut {
+				wasSent.Store(true)
+				answer.WriteHeader(status)
+			} else if thenFails && wasSent.Load() && strings.HasSuffix(r.URL.Path, "/batch") {
+				answer.WriteHeader(http.StatusForbidden)
+			} else if strings.HasSuffix(r.URL.Path, "/batch") {
+				answer.Header().Set("Content-Type", "application/vnd.git-lfs+json")
+				fmt.Fprintf(answer, `{"objects": [{"oid": %q, "size": 4, "actions": {"upload": {"href": %q, "header": {"Authorization": %q}}}}]}`,
+					oidOf("logo"), "http://"+r.Host+"/lfs/upload", r.Header.Get("Authorization"))
+			}
+			return strings.Contains(r.URL.Path, "/lfs/")
+		})
+	}
+	picky, broken := refusingUploads(http.StatusUnprocessableEntity, false), refusingUploads(http.StatusNotFound, true)
+	w.fails("batch response", "mirror", "acme/web", broken.url, "--push")
+	if listed := work.Git("ls-remote", broken.dir, "art"); listed != "" {
+		t.Errorf("the host has %s, without its object", listed)
+	}
 	w.fails("HTTP 422", "mirror", "acme/web", picky.url, "--push")
 	w.fails("refs/heads/art", "mirror", "acme/web", small.url, "--push")
 	work.Git("push", "--no-verify", readOnly.dir, "main", "art")

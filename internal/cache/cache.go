@@ -45,6 +45,8 @@ type Cache struct {
 	closed atomic.Bool
 	// heldBytes is the blocks that [File.Hold] keeps.
 	heldBytes atomic.Int64
+	// trailerBytes is that of all the open files.
+	trailerBytes atomic.Int64
 
 	// mu is never held across a system call. A File's lock comes before it.
 	mu        sync.Mutex

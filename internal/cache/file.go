@@ -449,6 +449,7 @@ func (f *File) remove() {
 		f.cache.unlink(f.disk.Name())
 	}
 	f.cache.disk.add(-f.trailerBytes)
+	f.cache.trailerBytes.Add(-f.trailerBytes)
 	for i := range f.blocks {
 		f.uncountLocked(i)
 		f.blocks[i].state.Store(absent)

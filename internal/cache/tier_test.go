@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 )
 
@@ -57,6 +58,28 @@ func TestTrailerFindsRoomInAFullCacheAndOutlastsTheBlocks(t *testing.T) {
 	if _, ok := c.Salvage(s.link, tail); !ok || f.Has(0) {
 		t.Errorf("the trailer is there: %v, and the block: %v; want only the trailer", ok, f.Has(0))
 	}
+}
+
+func TestTrailersLeaveRoomForBlocks(t *testing.T) {
+	const cacheBlocks = 32
+	c := open(t, t.TempDir(), cacheBlocks*blockBytes)
+	var lacking error
+	for i := range 2 * cacheBlocks {
+		s := newSource(fmt.Sprint(i), blockBytes)
+		f := s.open(t, c)
+		if err := f.PutOnDisk(0, s.data, false); err != nil {
+			t.Fatalf("after %d trailers: %v", i, err)
+		}
+		trailer := Trailer{Offset: blockBytes / 2, Bytes: append(s.data[blockBytes/2:], "end"...)}
+		f.PutTrailer(&trailer)
+		f.Drop(0)
+		tail := bucket.NewLink(s.link.Key, trailer.Bytes)
+		tail.Offset = trailer.Offset
+		if _, ok := c.Salvage(s.link, tail); !ok {
+			lacking = errors.New("a tail is not on the disk")
+		}
+	}
+	t.Run("and are all kept", func(t *testing.T) { knownbug.ShowsAs(t, "cache-lacks-a-packs-tail", lacking, "not on the disk") })
 }
 
 func TestScanDoesNotFlushBlocksInUse(t *testing.T) {

@@ -1,7 +1,7 @@
 package cache
 
-// Blocks are evicted for a trailer of up to one part in trailerShare of the cache.
-const trailerShare = 16
+// Blocks are evicted for trailers, which cannot be evicted themselves, until those have one part in trailerShare of the cache.
+const trailerShare = 4
 
 // A Trailer is the end of a stored file: all that follows the linked bytes, and perhaps the last of those.
 type Trailer struct {
@@ -21,10 +21,8 @@ func (f *File) PutTrailer(t *Trailer) {
 		return
 	}
 	c, start, data := f.cache, t.Offset, t.Bytes
-	if size := int64(len(data)); size > c.Room()/trailerShare || !c.reserveDisk(size) {
-		if !c.disk.fits(size) { // A repair needs only what no block has.
-			start, data = f.size, data[f.size-start:]
-		}
+	if size := int64(len(data)); c.trailerBytes.Load()+size > c.Room()/trailerShare || !c.reserveDisk(size) {
+		start, data = f.size, data[f.size-start:] // A repair needs only what no block has.
 		if !c.disk.fits(int64(len(data))) {
 			return
 		}
@@ -37,5 +35,6 @@ func (f *File) PutTrailer(t *Trailer) {
 		return
 	}
 	f.trailerBytes, f.sharedBytes = int64(len(data)), f.size-start
+	c.trailerBytes.Add(f.trailerBytes)
 	_, _ = f.disk.WriteAt(data, start) // Only a repair would miss it.
 }

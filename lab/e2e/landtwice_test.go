@@ -22,7 +22,12 @@ func TestRepeatedLandingIsNotMadeTwiceAmongEqualLines(t *testing.T) {
 				once := ann.Git("rev-parse", "HEAD:F")
 				bob.Fails("conflict", "push", "-o", option, remote, forMain)
 
+				ann.Commit(files{"F": ann.Git("show", "HEAD:F") + "\ncharge()\n"})
 				ann.Git("revert", "--no-edit", "HEAD")
+				ann.Git("push", remote, "main")
+				bob.Fails("conflict", "push", "-o", option, remote, forMain)
+
+				ann.Git("revert", "--no-edit", "HEAD~2")
 				ann.Git("push", remote, "main")
 				land(t, bob, remote, option)
 				ann.Git("pull", "--ff-only", remote, "main")

@@ -21,10 +21,10 @@ func (m *merger) checkNotMadeTwice(path string, base, ours, theirs, merged []byt
 	if texts == nil {
 		return err
 	}
-	var before []byte
+	var before, landed []byte
 	// Only steps back are counted in left, since an equal line that another has added is not the change's.
 	var last, left map[string]int
-	seen := 0
+	seen, reverted := 0, false
 	for text, err := range texts {
 		switch seen++; {
 		case errors.Is(err, ErrRewritten):
@@ -35,7 +35,8 @@ func (m *merger) checkNotMadeTwice(path string, base, ours, theirs, merged []byt
 			return err
 		case seen == 1:
 			before = text
-		case seen == 2:
+		case seen == 2, bytes.Equal(text, landed):
+			landed, reverted = text, false
 			change = tallyOf(before, text)
 			last, left = change.countIn(text), change.countIn(text)
 		default:
@@ -45,10 +46,11 @@ func (m *merger) checkNotMadeTwice(path string, base, ours, theirs, merged []byt
 					left[line] += step
 				}
 			}
-			if last = next; !change.isAllIn(left) && !change.hasANewLineIn(left) {
-				return nil // It was reverted.
-			}
+			last, reverted = next, !change.isAllIn(left) && !change.hasANewLineIn(left)
 		}
+	}
+	if reverted {
+		return nil
 	}
 	return errUnclean
 }
