@@ -387,13 +387,13 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
 1. [A store that briefly holds writes gets pushes refused as an overload](bugs/open/brief-write-outage-refuses-pushes.md) (partly fixed)
+1. [A crowded cache can lack the tail of a lost pack](bugs/open/cache-lacks-a-packs-tail.md) (partly fixed)
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [`kedge bucket check` passes a store that later forgets its data](bugs/open/check-passes-a-store-that-forgets.md)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [A fast clock ends tokens early](bugs/open/fast-clock-refuses-a-good-token.md)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)
-1. [A full cache does not keep a pack's tail of over a sixteenth of its size](bugs/open/full-cache-lacks-a-large-trailer.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md) (partly fixed)
 1. [On a store that holds writes, forks and changes of limits are refused one at a time](bugs/open/full-store-queues-forks.md) (partly fixed)
@@ -610,6 +610,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A late merge landed what its source had gained since](bugs/fixed/late-merge-lands-later-commits.md)
 1. [LFS links lacked a proxy's prefix](bugs/fixed/lfs-links-lack-the-proxys-prefix.md)
 1. [A mirror left LFS objects that a checkout finds](bugs/fixed/lfs-of-alternates-and-wrong-sizes.md)
+1. [A mirror took one LFS request's status for another's](bugs/fixed/lfs-status-of-another-request.md)
 1. [The Go client said `over_limit` of a commit that was made](bugs/fixed/limit-refuses-a-copy.md)
 1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/fixed/log-at-the-limit-shares-positions.md)
 1. [`verify` said that a fork had lost a pin that it still had](bugs/fixed/marked-membership-called-lost.md)

@@ -8,4 +8,4 @@
 - **Fix:** Whole tails get a quarter of the cache in all. Beyond that a file gets only what no block has, if that fits.
 - **Left:** Such a pack, if it is lost, may not be served after a restart, and `repair` may find no whole copy in that cache.
 - **Tried:** No bound, as above. Tails that can be evicted were not built, for want of time.
-- **Test:** `TestTrailersLeaveRoomForBlocks` fails without the fix. Its last part is expected to fail.
+- **Test:** `TestTrailersLeaveRoomForBlocks` fails without the fix. Its last part is expected to fail, and so is `TestLargeTrailerFindsRoomInAFullCache`.

@@ -6,4 +6,4 @@
 - **Showed:** A side branch had an LFS object, whose upload the other host answered with 403. The pass failed, and `main` was not copied. With 422 it was. The manual says that a refused object holds back the refs that need it.
 - **Cause:** Of an upload's statuses, only 413 and 422 count as the refusal of one object.
 - **Left:** Nothing was tried. A 403 or a 507 can also be about every object, and each would then be sent by itself.
-- **Test:** None yet.
+- **Test:** `TestForbiddenLFSUploadHoldsBackNoOtherRef` in `internal/admin` is expected to fail.

@@ -15,6 +15,7 @@
   At a merge, the file is followed through the parent that has the same version, as `git log` does. So a revert that was merged counts as one.
 - **Left:** After the window, a repeat lands again if its first landing had another author, or is not among those commits. So it does in a fork, until one of that fork's own events has expired.
   The same bounds hold for [a repeat among equal lines](../fixed/repeat-doubles-a-plain-file.md) in any file. That check counts lines, so it does not see a change that only moves some.
+  A later check showed that it takes the removal of an equal line for a revert. That is mended only where the file is again as the landing left it. Counting additions too was tried, and made [honest landings conflict](../fixed/reverted-plain-file-conflicts.md).
   A commit does not name its source, and to merge again at every commit would hold up the branch's other landings.
   If the file has been renamed since, or following it takes over 16,384 commits or 256 MiB, a repeat conflicts even if it was reverted.
   One commit that reverts a line and puts another in its place is a correction. A reverted move still conflicts once a line has been added beside its old place, where the union would keep it twice.

@@ -1,0 +1,38 @@
+package admin_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+)
+
+func TestForbiddenLFSUploadHoldsBackNoOtherRef(t *testing.T) {
+	needsLFS(t)
+	c, w, work := oneCommit(t)
+	c.Env = []string{"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=lfs.transfer.maxretries", "GIT_CONFIG_VALUE_0=1"}
+	work.Git("checkout", "-b", "art")
+	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
+	work.Git("checkout", "main")
+	w.run("import", "acme/web", work.Dir)
+	getsMain := func(status int) bool {
+		target := newHost(t, work, func(answer http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut {
+				answer.WriteHeader(status)
+			} else if strings.HasSuffix(r.URL.Path, "/batch") {
+				answer.Header().Set("Content-Type", "application/vnd.git-lfs+json")
+				fmt.Fprintf(answer, `{"objects": [{"oid": %q, "size": 4, "actions": {"upload": {"href": %q, "header": {"Authorization": %q}}}}]}`,
+					oidOf("logo"), "http://"+r.Host+"/lfs/upload", r.Header.Get("Authorization"))
+			}
+			return strings.Contains(r.URL.Path, "/lfs/")
+		})
+		w.fails("LFS", "mirror", "acme/web", target.url, "--push")
+		return strings.Contains(work.Git("ls-remote", target.dir), "heads/main")
+	}
+	if !getsMain(http.StatusUnprocessableEntity) {
+		t.Fatal("a 422 held back main, which needs no LFS object")
+	}
+	knownbug.ShowsIf(t, "forbidden-lfs-upload-stops-a-mirror", !getsMain(http.StatusForbidden), "main was not copied")
+}
