@@ -328,6 +328,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Pins, upkeep's queue and the new commit path under faults](reviews/pins-and-the-queue-under-faults.md)
 1. [Purge, and collection in stages, were checked for lost data and leaks](reviews/purge-and-staged-collection.md)
 1. [Receivers' records, the shorter loop and the indexed history](reviews/receivers-records.md)
+1. [The end of the round for correctness](reviews/round-ended.md)
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
 1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
@@ -375,6 +376,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [A change that is on its way to the log applies though its token has been revoked](bugs/open/change-outruns-a-revocation.md) (partly fixed)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
+1. [A late write can leave a purged pack in the bucket's copy](bugs/open/purged-pack-stays-in-the-copy.md)
 1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
 
 #### Crash or hang
