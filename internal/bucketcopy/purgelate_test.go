@@ -35,7 +35,8 @@ func TestPurgedPackThatLandsLateInTheCopyIsDeleted(t *testing.T) {
 	content := read(to, pack)
 	purge := func() {
 		source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte(secret))))
-		if pass(t, c); len(keysOf(to, pack)) > 0 {
+		pass(t, c)
+		if len(keysOf(to, pack)) > 0 {
 			t.Fatal("the purge was not carried")
 		}
 	}

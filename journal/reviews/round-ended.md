@@ -37,7 +37,7 @@ It was made by checkers that wrote none of the code. One more fix followed ccd51
 | 20 drills, seed 9507 | ccd516e0 | All passed. `torture run` and `torture failover` were not run. |
 | Buckets of 5935a5c, 21e623d and 392d35b, and their copies | ccd516e0 | The first three runs stopped at the script's own mistake, a request for level 9. The next three passed. |
 | First recorder, seeds 9511 to 9513 | d37305e8 | All passed. |
-| Second recorder, seeds 9515 and 9516 | d37305e8 | Both passed. |
+| Second recorder, seeds 9515 and 9516 | d37305e8 | Both passed. In the first, a mirror once exited with 1, which was not traced. |
 | Second recorder, seed 9514 | d37305e8 | **Failed:** 1 of 384 checks found [a purged pack in the bucket itself](../bugs/open/purged-pack-stays-in-the-copy.md). Its copier also exited once with 1. |
 | The 241 scripts | d37305e8 | 212 held, six of them only after a mistake of the checker's was mended. 29 were not reached in time. |
 | Smaller buckets of the three old builds | d37305e8 | All passed. |
