@@ -16,7 +16,7 @@ On 9bc05f7a, 100 of the 226 promises held in records and 52 in spot checks, 5 we
 
 ## Tests that fail by chance
 
-2,389 tests were repeated, 678,000 times in all, some with random pauses in the store. About 2,500 more runs were made in `lab`. Those and CI showed ten tests that can fail by chance. Seven are mended. Two are in the last row of the table below.
+2,389 tests were repeated, 678,000 times in all, some with random pauses in the store. About 2,500 more runs were made in `lab`. Those and CI showed ten tests that can fail by chance. Seven are mended. Two more are in the table below.
 
 - **Not mended:** `TestConformance/standin` once found probe keys left, under the race detector, at a low priority and a load of over 200. The probe's 2 s for cleaning up had probably run out.
 - **Looser:** `TestFullCache` now allows upkeep's documented loan, and `TestScansOfAThrottledPrefixEnd` takes its share over six rounds. `raceCommits` excuses an unknown outcome after 12 s, and no longer a refusal. Two tests went with the wait of 45 s. A second reader saw each.
@@ -43,6 +43,7 @@ It was made by checkers that wrote none of the code. One more fix followed ccd51
 | Smaller buckets of the three old builds | d37305e8 | All passed. |
 | CI, on a loaded machine | e1fde820 | **Failed** in two tests: [the console's sign-out](../bugs/fixed/live-page-cancels-a-sign-out.md), and [a mirror's false hold](../bugs/open/mirror-confuses-expiry-and-recovery.md). Both pass now. |
 | CI, beside those checks | d37305e8 | **Failed** in two steps. `TestCall` met the 2 s limit of a TLS handshake, under the race detector. On Ceph, a push's answer was cut off and the cleanup then failed. Neither is mended. The second is not traced, and passed when run again on a quiet machine. |
+| CI, with little beside it, 1,468 s | d37305e8 | **Failed** in one test: `TestConformance/given` found a probe's key left on Ceph, as above. No time was left to mend it. So no whole run of CI has passed on this code. |
 
 The third session's 44 scripts were not kept, so only their tests ran again.
 
