@@ -27,8 +27,11 @@ const (
 	Format7 Format = 7
 	// Format8 keeps the rules of format 7, and adds those that docs/format.md lists, in the same way.
 	Format8 Format = 8
+	// Format9 keeps the rules of format 8, and adds those that docs/format.md lists. Only an entry of format 9 sets a field
+	// that format 8 lacks, so that servers of the last release can read all that is written at level 8.
+	Format9 Format = 9
 	// NewestFormat is the newest that this build can read and write.
-	NewestFormat = Format8
+	NewestFormat = Format9
 )
 
 // Usual returns the format in which indexes and ordinary entries are written at a level. Format 6 has changed nothing in them.
