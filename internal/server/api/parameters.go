@@ -34,6 +34,9 @@ func (x *exchange) mayOverwrite() bool {
 	return x.mayRace() && (err != nil || time.Since(seen) < wal.LandingLifetime)
 }
 
+// anyPosition is the since of a caller who names no position, on purpose.
+const anyPosition = "any"
+
 // A valueCheck says which values a parameter may have.
 type valueCheck struct {
 	passes func(string) bool
@@ -49,6 +52,9 @@ var (
 		n, err := strconv.ParseInt(value, 10, 64)
 		return err == nil && n > 0
 	}, "a whole number from 1 up"}
+	positionOrAny = valueCheck{func(value string) bool {
+		return value == anyPosition || positive.passes(value)
+	}, "a position from 1 up, or " + anyPosition}
 	lineRange = valueCheck{func(value string) bool {
 		_, ok := browse.ParseLines(value)
 		return ok
@@ -71,7 +77,7 @@ var valueChecks = map[string]*valueCheck{
 	"by_owner":       &boolean,
 	"limit":          &positive,
 	"at":             &positive,
-	"since":          &positive,
+	"since":          &positionOrAny,
 	"lines":          &lineRange,
 	"order":          {func(value string) bool { return value == "asc" || value == "desc" }, "asc or desc"},
 }

@@ -43,6 +43,9 @@ func consentToRestore(x *exchange) error {
 	if err := cmp.Or(x.decodeNothing(), errTicket, errSince); err != nil {
 		return err
 	}
+	if x.query.Get("since") == anyPosition {
+		return invalid("a consent is to the changes up to a position: give that of the last answer as since")
+	}
 	if seen > 0 {
 		_, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
 			if s.Restores.Waiting.Ticket != ticket || seen > s.Position {
