@@ -239,6 +239,9 @@ type Committed struct {
 	Position uint64 `json:"position"`
 	Ref      string `json:"ref"`
 	ID       string `json:"id"`
+	// Unchanged says that a landing changed nothing. If its source had landed before, that was as the commit LandedAs.
+	Unchanged bool   `json:"unchanged,omitempty"`
+	LandedAs  string `json:"landed_as,omitempty"`
 }
 
 // Commit commits files. It tries again until it knows the outcome, for some seconds, and commits at most once.

@@ -37,19 +37,31 @@ func TestLandings(t *testing.T) {
 
 var saysLanded = regexp.MustCompile(`Landed on main as ([0-9a-f]{40})`)
 
-// land returns the id that Git printed.
-func land(t *testing.T, r *repo, remote string, options ...string) string {
-	t.Helper()
+// pushToLand returns what Git printed.
+func pushToLand(r *repo, remote string, options ...string) string {
 	args := []string{"-c", `alias.land=!git push "$@" 2>&1 #`, "land"}
 	for _, option := range options {
 		args = append(args, "-o", option)
 	}
-	said := r.Git(append(args, remote, forMain)...)
+	return r.Git(append(args, remote, forMain)...)
+}
+
+// land returns the id that Git printed.
+func land(t *testing.T, r *repo, remote string, options ...string) string {
+	t.Helper()
+	said := pushToLand(r, remote, options...)
 	found := saysLanded.FindStringSubmatch(said)
 	if found == nil {
 		t.Fatalf("want the result's id, got %q", said)
 	}
 	return found[1]
+}
+
+// landAgain wants a landing to change nothing, and to say that it has landed as a commit.
+func landAgain(t *testing.T, r *repo, remote, as string, options ...string) {
+	t.Helper()
+	defer unchanged(t, r, remote)()
+	checkSays(t, pushToLand(r, remote, options...), "Nothing was changed: this commit has already landed on main, as "+as)
 }
 
 // diverge returns a clone that is behind main, which Ann has since changed.
@@ -77,9 +89,11 @@ func landByEachStrategy(t *testing.T, s scene) {
 		bob.Git("push", "-o", "dry-run", s.there, forMain)
 
 		id := land(t, bob, s.there, "strategy="+strategy, "old="+before)
-		if again := land(t, bob, s.here, "strategy="+strategy); again != id {
-			t.Errorf("by %s, a repeat moves main from %s to %s", strategy, id, again)
+		as := id
+		if strategy == "merge" {
+			as = bob.Git("rev-parse", "HEAD")
 		}
+		landAgain(t, bob, s.here, as, "strategy="+strategy)
 		bob.Git("fetch")
 		bob.Git("fsck", "--strict")
 		checkRef(t, bob, s.here, "refs/heads/main", id)
@@ -130,9 +144,7 @@ func landAmendedChangeTwice(t *testing.T, s scene) {
 		bob.Commit(files{path: "head\nsecret\n"})
 		bob.Commit(files{path: "head\nredacted\n"})
 		id := land(t, bob, s.there, "strategy=rebase")
-		if again := land(t, bob, s.here, "strategy=rebase"); again != id {
-			t.Errorf("a repeat of the changes to %s moves main from %s to %s", path, id, again)
-		}
+		landAgain(t, bob, s.here, id, "strategy=rebase")
 	}
 }
 
@@ -143,6 +155,7 @@ func landCommitThatUndoesALandedOne(t *testing.T, s scene) {
 	land(t, bob, s.there, "strategy=rebase")
 	bob.Git("rm", "secret")
 	bob.Commit(nil)
+	followAdvice(t, bob, s.there, "strategy=rebase")
 	id := land(t, bob, s.there, "strategy=rebase")
 	bob.Git("fetch")
 	if got := bob.Git("ls-tree", "--name-only", id); got != "README\nfeature\nother" {
@@ -203,7 +216,7 @@ func landLargeSquash(t *testing.T, s scene) {
 	bob.Git("fetch")
 	tree := bob.Git("merge-tree", "--write-tree", "origin/main", "HEAD")
 	id := land(t, bob, s.there, "strategy=squash")
-	checkSays(t, land(t, bob, s.here, "strategy=squash"), id)
+	landAgain(t, bob, s.here, id, "strategy=squash")
 	for _, left := range []string{leak.String(), source.String(), bob.Git("rev-parse", "HEAD~:key")} {
 		s.ann.Fails("not our ref", "fetch", s.here, left)
 	}

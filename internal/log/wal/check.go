@@ -8,7 +8,7 @@ import (
 	"kedge.dev/kedge/internal/log/refs"
 )
 
-// Checks and waiting landings are rows in the tables of refs. A key starts with its kind, and no key is the start of another.
+// Checks, waiting landings and landed commits are rows in the tables of refs. A key starts with its kind, and no key is the start of another.
 const (
 	// checkRows are by commit, name and actor.
 	checkRows = "c"
@@ -17,6 +17,8 @@ const (
 	commitRows = "k"
 	branchRows = "b"
 	readyRows  = "r"
+	// successorRows are by a landed commit and its [Successor], and have no value.
+	successorRows = "l"
 )
 
 // KeptReports is the least number of a repository's latest reports that count. At most twice as many do.
@@ -157,12 +159,12 @@ func (s *State) setRow(key string, value any) {
 	s.Refs.SetRow(refs.Row{Key: key, Version: s.Version(s.Position), Value: must(encoding.Marshal(value))}, uint64(s.Position))
 }
 
-// HasForgotten reports whether a row no longer counts, so that a checkpoint may leave it out. None of a parent's counts in its fork.
+// HasForgotten reports whether a row no longer counts, so that a checkpoint may leave it out.
 func (f *Facts) HasForgotten(row refs.Row) bool {
 	if row.Key[:1] == checkRows {
 		return row.Version <= f.Gate.Reports.Forgotten
 	}
-	return row.Version <= f.Descent.Inherited
+	return IsLeftByForks(row) && row.Version <= f.Descent.Inherited
 }
 
 // rowsOf yields the values of the rows that count, from a first key on. An error ends it.

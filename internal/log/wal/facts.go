@@ -118,6 +118,8 @@ type Gate struct {
 	WaitCounts WaitCounts `cbor:"172,keyasint,omitzero"`
 	// ForgottenSetback is the position of the last that is no longer remembered. See setback.go.
 	ForgottenSetback Position `cbor:"200,keyasint,omitempty"`
+	// SuccessorsFrom is the position of the first event of format 9, from which landings record their successors.
+	SuccessorsFrom Position `cbor:"540,keyasint,omitempty"`
 }
 
 // Uploads4 is what format 4 knew of LFS uploads.

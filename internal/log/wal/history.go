@@ -57,6 +57,9 @@ func (s *State) record(e *Entry, event Event) {
 	event.Position, event.UnixMillis = s.Position, e.UnixMillis
 	event.Actor, event.Agent = e.Actor, e.Agent
 	s.events.push(event)
+	if e.Format >= Format9 && s.Gate.SuccessorsFrom == 0 {
+		s.Gate.SuccessorsFrom = s.Position
+	}
 	s.claimLFS(event)
 	s.attach(e.Attach)
 	s.markHooksQuiet(s.Changed, s.Position)

@@ -334,6 +334,9 @@ func (f *forker) takeRefs(fork *wal.Fork, snap *replica.Snapshot) error {
 			return err
 		case found:
 			taken.Set(ref, 0)
+			if err := snap.CopySuccessors(taken, ref.ID); err != nil {
+				return err
+			}
 			fork.RefCount, fork.BranchesAndTags = 1, 1
 		case snap.RefStats.Count > 0:
 			return ErrNoDefaultBranch
@@ -341,7 +344,7 @@ func (f *forker) takeRefs(fork *wal.Fork, snap *replica.Snapshot) error {
 	} else {
 		fork.Tables, fork.RefCount, fork.BranchesAndTags = snap.Tables, snap.RefStats.Count, snap.RefStats.BranchesAndTags
 	}
-	fork.Changes = taken.EncodeChanges()
+	fork.Changes = taken.Dropping(wal.IsLeftByForks).EncodeChanges()
 	if f.CheckRefs == nil {
 		return nil
 	}

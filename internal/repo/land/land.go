@@ -134,6 +134,8 @@ type Request struct {
 type Result struct {
 	Position wal.Position
 	ID, Tree git.ID
+	// NoChange is nil if the landing has changed the branch, or would.
+	NoChange *wal.NoChange
 }
 
 // A Refusal says why a landing changed nothing.
@@ -293,7 +295,7 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		}
 		k, err := l.try(ctx, t, s, o, r)
 		if err == nil {
-			result = Result{Position: s.Position, Tree: k.tip.Tree}
+			result = Result{Position: s.Position, Tree: k.tip.Tree, NoChange: k.last.noChange}
 			adds = k.bytes
 			err = k.requireLFS(ctx, t, r)
 		}
@@ -326,7 +328,10 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	case receipt.Verdict.Code != wal.Accepted:
 		return Result{}, RefusalOf(receipt)
 	}
-	return Result{Position: receipt.Verdict.Position, ID: receipt.New}, nil
+	if t.Format() >= wal.Format9 { // Below that the log does not say, and the trial's word stands.
+		result.NoChange = receipt.NoChange
+	}
+	return Result{Position: receipt.Verdict.Position, ID: receipt.New, NoChange: result.NoChange}, nil
 }
 
 // sendOffer has a landing answered, and charges for its objects and its options.

@@ -55,8 +55,10 @@ type order struct {
 	// Upload, unless nil, has those objects instead. Lost says that the bucket was found to lack it.
 	Upload *push.Upload `cbor:",omitempty"`
 	lost   bool
-	// FirstCommits is the oldest commits of a source that has been flattened. See flatten.go.
-	FirstCommits []git.ID `cbor:",omitempty"`
+	// Flattened is the commits of a source that has been flattened, that source first. See flatten.go.
+	Flattened []git.ID `cbor:",omitempty"`
+	// unrecorded is nil until [stack.readUnrecorded] has read it.
+	unrecorded successors
 	// Overtaken says that an event up to Checked keeps the landing from changing the branch. See late.go.
 	Checked   wal.Position
 	Overtaken bool
@@ -285,7 +287,10 @@ func (l *Lander) prepare(ctx context.Context, o *order) error {
 	_ = o.catchUp(ctx, s) // As below.
 	if k, err := l.newStack(ctx, s, o.Branch); err == nil && o.Strategy != Edit && !k.tip.id.IsZero() {
 		if d, err := k.newDraft(o); err == nil {
-			_, _ = k.part(d, o.Source) // The stack will meet any failure again, and log it.
+			// The stack will meet any failure again, and log it.
+			if p, err := k.part(d, o.Source); err == nil && len(p.own) > 0 {
+				_, _ = k.landedAs(d, o, p)
+			}
 		}
 	}
 	return nil

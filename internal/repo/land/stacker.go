@@ -269,6 +269,8 @@ func (k *stacker) fill(s *replica.Snapshot, stack *stack, waiters []*waiter) (la
 		}
 		if l.Code != wal.Accepted {
 			l.Options = nil
+		} else if k.replica.Format() >= wal.Format9 {
+			l.Successors, l.NoChange = stack.last.made, stack.last.noChange
 		}
 		textBytes += int64(len(l.Refusal)) + push.OptionBytes(l.Options)
 		l.New = stack.tip.id

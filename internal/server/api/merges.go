@@ -43,6 +43,21 @@ type Mergeable struct {
 	Position wal.Position `json:"position"`
 	Ref      string       `json:"ref"`
 	Tree     git.ID       `json:"tree"`
+	NoChange
+}
+
+// NoChange is zero unless a landing has left its branch as it was.
+type NoChange struct {
+	Unchanged bool `json:"unchanged,omitempty"`
+	// LandedAs is the commit by which the branch already had the source. It is zero if the source merely changes no file.
+	LandedAs git.ID `json:"landed_as,omitzero"`
+}
+
+func noChangeOf(why *wal.NoChange) NoChange {
+	if why == nil {
+		return NoChange{}
+	}
+	return NoChange{Unchanged: true, LandedAs: why.LandedAs}
 }
 
 func createMerge(x *exchange) error {
@@ -108,14 +123,16 @@ func createMerge(x *exchange) error {
 		default:
 			err = browse.Read(x.ctx, source, 0, fromFork(x, r, request, sourceSince > 0, landFrom))
 		}
-		return accepted(result.Position, result.ID), c.explain(err)
+		receipt := accepted(result.Position, result.ID)
+		receipt.NoChange = result.NoChange
+		return receipt, c.explain(err)
 	}
 	if request.DryRun {
 		if _, err := applyOrReplay(x, c, wal.Request{}); err != nil {
 			return err
 		}
 		x.setPosition(result.Position)
-		return x.reply(http.StatusOK, Mergeable{result.Position, request.Target, result.Tree})
+		return x.reply(http.StatusOK, Mergeable{result.Position, request.Target, result.Tree, noChangeOf(result.NoChange)})
 	}
 	receipt, err := answerChange(x, c)
 	switch {
@@ -124,7 +141,7 @@ func createMerge(x *exchange) error {
 	case request.WaitForChecks:
 		return x.reply(http.StatusAccepted, Logged{receipt.Verdict.Position})
 	}
-	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New})
+	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New, noChangeOf(receipt.NoChange)})
 }
 
 // fromFork adapts landFrom to a source in another log.

@@ -62,12 +62,22 @@ func (x *exchange) land(c *commands, identity wal.Request, pack io.Reader, repor
 	}
 	switch branch := strings.TrimPrefix(request.Branch, "refs/heads/"); {
 	case err != nil:
+	case result.NoChange != nil:
+		report.say(sayNoChange(branch, result.NoChange))
 	case request.DryRun:
 		report.say(fmt.Sprintf("Would land on %s with the tree %s. Nothing was changed.\n", branch, result.Tree))
 	default:
 		report.say(fmt.Sprintf("Landed on %s as %s\n", branch, result.ID))
 	}
 	return err
+}
+
+func sayNoChange(branch string, why *wal.NoChange) string {
+	if why.LandedAs.IsZero() {
+		return fmt.Sprintf("Nothing was changed: %s already has these changes.\n", branch)
+	}
+	return fmt.Sprintf("Nothing was changed: this commit has already landed on %s, as %s.\n"+
+		"If that has been reverted, land a new commit, such as a revert of the revert.\n", branch, why.LandedAs)
 }
 
 // landingRequest reads a push to refs/for/BRANCH. All its options are logged.

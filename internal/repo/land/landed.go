@@ -1,0 +1,148 @@
+package land
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/walk"
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A commit lands on a branch once. It has landed if the branch's history has it, or a [wal.Successor] of it.
+// Content is never asked: it cannot tell a revert or a correction from a change that has yet to land.
+
+// successorBytes is about what one commit's record takes, in the entry and in a table.
+const successorBytes = 3 * git.IDBytes
+
+// successors has the successors of each commit.
+type successors map[git.ID][]git.ID
+
+// landedAs returns the commit by which the branch has an order's source, or zero. It refuses a source that only builds
+// on landed commits, since a merge would make their changes again.
+func (k *stack) landedAs(d *draft, o *order, p parting) (git.ID, error) {
+	if slices.Contains(p.bases, k.tip.id) {
+		return git.ID{}, nil // The source has all that the branch has.
+	}
+	if err := k.readUnrecorded(d, o, p); err != nil {
+		return git.ID{}, err
+	}
+	unseen := map[git.ID]bool{}
+	for i, id := range append(o.commits(p), wal.Unrecorded) {
+		found, err := k.successorsOf(o, id)
+		if err != nil {
+			return git.ID{}, err
+		}
+		for _, next := range found {
+			if _, known := unseen[next]; !known {
+				if unseen[next], err = k.hasAlone(d, next, p); err != nil {
+					return git.ID{}, err
+				}
+			}
+			switch {
+			case !unseen[next]:
+			case i == 0:
+				return next, nil
+			case id == wal.Unrecorded:
+				return git.ID{}, unlandable("the source left the branch before this fork was made, and a fork of one branch does not know what had landed by then; "+
+					"rebase the source on %s, or merge that into it", shortName(k.branch))
+			default:
+				return git.ID{}, unlandable("the source builds on %s, which has already landed as %s; fetch %s, and merge that into the source or run: git rebase --onto %s %[1]s",
+					id, next, shortName(k.branch), k.tip.id)
+			}
+		}
+	}
+	return git.ID{}, nil
+}
+
+func shortName(branch string) string { return strings.TrimPrefix(branch, "refs/heads/") }
+
+// commits returns those that an order would land, the source first.
+func (o *order) commits(p parting) (ids []git.ID) {
+	if o.Flattened != nil {
+		return slices.Clip(o.Flattened)
+	}
+	for _, c := range p.own {
+		ids = append(ids, c.id)
+	}
+	return ids
+}
+
+func (k *stack) successorsOf(o *order, id git.ID) ([]git.ID, error) {
+	found := slices.Concat(k.successors[id], o.unrecorded[id])
+	for next, err := range k.snapshot.SuccessorsOf(id) {
+		if err := cmp.Or(err, cost.Check(k.ctx)); err != nil {
+			return nil, err
+		}
+		found = append(found, next)
+	}
+	return found, nil
+}
+
+// hasAlone reports whether the branch has a commit, and the source has not. A source that has merged its own landing
+// has a merge base after it.
+func (k *stack) hasAlone(d *draft, id git.ID, p parting) (bool, error) {
+	if has, err := k.has(id); !has {
+		return false, err
+	}
+	o, found, err := d.all.Find(id)
+	if !found {
+		return true, err
+	}
+	for _, base := range p.bases {
+		from, err := rank(d.all, base)
+		if err != nil {
+			return false, err
+		}
+		line, err := k.lineFrom(from)
+		if err != nil {
+			return false, err
+		}
+		if has, err := line.has(k.ctx, d.all, from, walk.Ranked{ID: id, Level: o.Level}); has || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// readUnrecorded finds an order's landings from before format 9, once. Only their events tell of those, and only of
+// their sources. It reads back to where the source left the branch.
+func (k *stack) readUnrecorded(d *draft, o *order, p parting) error {
+	s := k.snapshot
+	q := history.Query{After: history.Oldest(s.State), Through: s.LastUnrecorded(), Refs: history.NamesIn(history.Exactly(k.branch)), Backward: true}
+	if o.unrecorded != nil || q.Through <= q.After {
+		return nil
+	}
+	base, err := rank(d.all, p.bases[0])
+	if err != nil {
+		return err
+	}
+	found, wanted := successors{}, map[git.ID]bool{}
+	for _, id := range o.commits(p) {
+		wanted[id] = true
+	}
+	for e, err := range history.Select(k.ctx, s.State, s.ReadFile, q) {
+		if err := cmp.Or(err, cost.Check(k.ctx)); err != nil {
+			return err
+		}
+		for _, l := range e.Landed {
+			if wanted[l.Source] {
+				found[l.Source] = append(found[l.Source], l.New)
+			}
+		}
+		i := slices.IndexFunc(e.Updates, func(u wal.Update) bool { return u.Name == k.branch })
+		if i < 0 {
+			continue
+		}
+		if old, stored, err := k.stored.Find(e.Updates[i].Old); err != nil {
+			return err
+		} else if stored && old.Level <= base.Level {
+			break
+		}
+	}
+	o.unrecorded = found
+	return nil
+}
