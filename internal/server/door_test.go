@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/base/gotool"
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/lab/client"
 )
 
 // This test holds each route at each place where it can wait, makes an event happen meanwhile,
@@ -283,7 +284,8 @@ func (h *held) head() string {
 		h.body = h.row.body(h.scene)
 	}
 	headers := slices.Concat(h.row.headers, []string{"Host: kedge", "Connection: close", "Authorization: Bearer " + h.token})
-	return fmt.Sprintf("%s %s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n", h.method, h.expand(h.row.target), strings.Join(headers, "\r\n"), len(h.body))
+	target := client.AnySince(h.method, h.expand(h.row.target))
+	return fmt.Sprintf("%s %s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n", h.method, target, strings.Join(headers, "\r\n"), len(h.body))
 }
 
 func whole(length int) int     { return length }

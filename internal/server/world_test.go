@@ -36,6 +36,7 @@ import (
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/console/survey"
+	"kedge.dev/kedge/lab/client"
 )
 
 func must[T any](v T, err error) T {
@@ -189,7 +190,7 @@ func (w *world) do(on *testServer, method, path, body string) string {
 }
 
 func (w *world) try(on *testServer, method, path, body string) (string, error) {
-	request := must(http.NewRequestWithContext(w.Context(), method, "http://"+on.address+path, strings.NewReader(body)))
+	request := must(http.NewRequestWithContext(w.Context(), method, "http://"+on.address+client.AnySince(method, path), strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+w.admin)
 	request.Close = true
 	response := must(http.DefaultClient.Do(request))

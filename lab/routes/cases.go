@@ -90,10 +90,10 @@ var Cases = []Case{
 	{Name: "fork", Run: `POST $api/forks {"name": "$new"}`},
 	{Name: "forks", Run: "GET $api/forks"},
 	{Name: "set", Before: newRepo, Run: `PATCH $newapi/settings {"max_object_bytes": 1000000}`},
-	{Name: "delete", Before: newRepo, Run: "DELETE $newapi"},
+	{Name: "delete", Before: newRepo, Run: "DELETE $newapi?since=any"},
 	{Name: "name", Run: "GET $api/name"},
-	{Name: "deletions", Before: newRepo + "DELETE $newapi", Run: "GET $newapi/deletions"},
-	{Name: "undelete", Before: newRepo + "DELETE $newapi", Run: "POST $newapi/undelete"},
+	{Name: "deletions", Before: newRepo + "DELETE $newapi?since=any", Run: "GET $newapi/deletions"},
+	{Name: "undelete", Before: newRepo + "DELETE $newapi?since=any", Run: "POST $newapi/undelete"},
 	{Name: "skip", Before: "PUT $newapi", Run: `POST $newapi/skip {"above": 1000}`},
 	{Name: "hook", Before: newRepo, Run: newHook},
 	{Name: "check", Run: `POST $api/checks {"commit": "$tip", "name": "$n", "state": "success"}`},
@@ -160,7 +160,7 @@ var Cases = []Case{
 	{Name: "repo-fork", Run: "kedge repo fork $repo $new"},
 	{Name: "repo-forks", Run: "kedge repo forks $repo"},
 	{Name: "repo-delete", Before: newRepo, Run: "kedge repo delete $new"},
-	{Name: "repo-undelete", Before: newRepo + "DELETE $newapi", Run: "kedge repo undelete $new"},
+	{Name: "repo-undelete", Before: newRepo + "DELETE $newapi?since=any", Run: "kedge repo undelete $new"},
 	{
 		Name: "repo-restore", Run: "kedge repo restore $repo $n",
 		Before: `POST $api/refs {"updates": [{"ref": "$n", "new": "$tip"}]}
