@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"internal/cluster"},
 	{"internal/log/history", "internal/log/level", "internal/log/age", "internal/log/catalog", "internal/datakey"},
 	{"internal/log/wal"},
-	{"internal/log/refs", "internal/cache", "internal/auth"},
+	{"internal/log/refs", "internal/log/legacy", "internal/cache", "internal/auth"},
 	{"internal/git"},
 	{"internal/bucket/buckettest"},
 	{"internal/bucket", "internal/dev/standin"},

@@ -227,7 +227,7 @@ func TestMistypedBucketOrNameChangesNothing(t *testing.T) {
 
 func TestFormatOfAnUnusedCopyIsNotRaised(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{Level: int(wal.Format7)})
+	c := testcluster.Start(t, testcluster.Config{Level: int(wal.Format8)})
 	copied := "file://" + t.TempDir()
 	pass := func() {
 		t.Helper()
@@ -236,7 +236,7 @@ func TestFormatOfAnUnusedCopyIsNotRaised(t *testing.T) {
 		}
 	}
 	pass()
-	if _, err := c.Kedge("bucket", "format", copied, "8"); err == nil || !strings.Contains(err.Error(), "is a copy") {
+	if _, err := c.Kedge("bucket", "format", copied, "9"); err == nil || !strings.Contains(err.Error(), "is a copy") {
 		t.Errorf("raising the copy's level gives %v; want a refusal", err)
 	}
 	pass()

@@ -17,7 +17,6 @@ import (
 	"kedge.dev/kedge/internal/bucket/s3"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/level"
-	"kedge.dev/kedge/internal/log/wal"
 )
 
 // An openedBucket is in S3 or in a folder.
@@ -49,9 +48,9 @@ func openBucketAs(ctx context.Context, address, name, profile string) (openedBuc
 	if err != nil {
 		return nil, fmt.Errorf("bucket %q: %w", address, err)
 	}
-	store.AllWritersFence = func(ctx context.Context) bool { // No earlier build works at level 7.
+	store.AllWritersFence = func(ctx context.Context) bool {
 		present, err := level.Open(ctx, store)
-		return err == nil && !present.Unused() && present.Format() >= wal.Format7
+		return err == nil && !present.Unused() && !present.Outdated()
 	}
 	return store, nil
 }

@@ -30,8 +30,6 @@ type kedgeTarget struct {
 	exists    bool
 	// ended is the name's earlier mirrors. It is read only while this one is not active.
 	ended []api.EndedMirror
-	// cannotRecord says that the bucket's format has no place for [wal.MirrorSource].
-	cannotRecord bool
 }
 
 func newKedgeTarget(m *Mirror) (_ *kedgeTarget, err error) {

@@ -324,32 +324,6 @@ func TestMirrorsOptionServesOnlyItsRefsAndOnlyWhileItIsSet(t *testing.T) {
 	work.Fails("mirrored from another host", "push", "-o", option, here, "main:upstream/main")
 }
 
-func TestMirrorGoesOnInABucketOfAnEarlierFormat(t *testing.T) {
-	m := newMove(t, testcluster.Config{Level: 6})
-	m.work.Commit(nil)
-	m.work.Git("push", m.old.url("acme/web"), "main")
-	m.work.Git("push", m.old.url("acme/done"), "main")
-	m.old.run("repo", "fork", "acme/web", "acme/brief", "--lifetime=1h")
-	m.fails("its lifetime cannot be copied", m.args("*")...)
-	m.run(m.args("acme/done", "--finish")...)
-	m.run("repo", "delete", "acme/done")
-	m.fails("give --force", m.args("acme/done")...)
-
-	m.old.run("repo", "delete", "acme/web")
-	m.work.Git("push", m.old.url("acme/web"), "main~:refs/heads/main") // The successor shares a commit.
-	m.changesNothing("may be another repository", m.args("acme/web")...)
-
-	if _, err := m.c.Kedge("bucket", "format", m.c.Bucket, "7"); err != nil {
-		t.Fatal(err)
-	}
-	m.c.Servers[0].Stop()
-	m.c.Servers[0].Start()
-	m.run(m.args("acme/brief", "--finish")...)
-	if got := m.show("acme/brief").LifetimeSeconds; got != 3600 {
-		t.Errorf("the lifetime is %d s; want an hour", got)
-	}
-}
-
 func TestMirrorRefusesArgumentsThatCannotBeMeant(t *testing.T) {
 	c, w, work := oneCommit(t)
 	work.Git("push", w.url("acme/web"), "main")

@@ -103,9 +103,7 @@ func (p plan) inTheWay() func(git.Ref) bool {
 // judge returns a [*hold] unless there is evidence that the source is the repository that was copied, and is seen whole.
 // The plan's objects must be in the cache.
 func (m *Mirror) judge(ctx context.Context, p plan) error {
-	if replaced, err := m.from.isNot(ctx, m.source); err != nil {
-		return err
-	} else if replaced {
+	if m.from.isNot(m.source) {
 		return m.stranger(p, "the source has been deleted, and another repository has its name")
 	}
 	if explained, err := m.isExplained(ctx, p); err != nil {

@@ -173,7 +173,7 @@ func (o *origin) checkNoneWaits(ctx context.Context) error {
 		return nil
 	}
 	for _, err := range (*public.Client)(&o.kedge.Client).Waiting(ctx, string(o.repo)) {
-		if isNotFound(err) { // An earlier release has no such landings.
+		if isNotFound(err) { // It is gone, or is of format 1 or 2, which only a mirror can leave.
 			break
 		}
 		return cmp.Or(err, fmt.Errorf("landings wait for checks at the source; see kedge landing list %s there, and let them land or cancel them", o.repo))
@@ -182,18 +182,8 @@ func (o *origin) checkNoneWaits(ctx context.Context) error {
 }
 
 // isNot reports whether a Kedge's repository is another than the one that a mirror has recorded.
-func (o *origin) isNot(ctx context.Context, known wal.MirrorSource) (bool, error) {
-	switch now := o.described; {
-	case o.kedge == nil:
-		return false, nil
-	case known.ID != "" && now.ID != "":
-		return known.ID != now.ID, nil
-	case known.Position == 0 || now.Oldest <= known.Position:
-		return false, nil
-	}
-	// An earlier release tells no id. If the oldest position has an event, the repository began there, and nothing has expired.
-	first, err := o.kedge.Events(ctx, string(o.repo), url.Values{"limit": {"1"}})
-	return len(first.Events) > 0 && first.Events[0].Position == o.described.Oldest, err
+func (o *origin) isNot(known wal.MirrorSource) bool {
+	return o.kedge != nil && known.ID != "" && o.described.ID != "" && known.ID != o.described.ID
 }
 
 // changes brings refs up to date, and names those that have changed. For any other change it returns [errSurvey].

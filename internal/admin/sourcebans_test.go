@@ -30,8 +30,7 @@ func TestMoveFromAReleaseThatListsNoBansKeepsThem(t *testing.T) {
 		return false
 	})
 	m.run(m.args("*")...)
-	m.run(m.args("acme/clean", "--finish")...)
-	for _, repo := range []string{"acme/web", "acme/fork"} {
+	for _, repo := range []string{"acme/web", "acme/fork", "acme/clean"} {
 		m.fails("cannot tell what has been purged", m.args(repo, "--finish")...)
 		export := []string{"export", repo, filepath.Join(t.TempDir(), "web.git")}
 		m.old.fails("cannot tell what has been purged", export...)

@@ -169,7 +169,7 @@ func (p *pass) copyClustersKeys(ctx context.Context) error {
 	if err == nil {
 		err = p.copySpan(ctx, span{except: slices.Concat(ofRepos, leftOut)})
 	}
-	if err != nil || p.first != nil || p.marker.Load().Stamped || !level.Reaches(stored, wal.Format7) {
+	if err != nil || p.first != nil || p.marker.Load().Stamped || level.Parse(stored).Legacy().DropsStamps {
 		return err
 	}
 	return p.mark(ctx, func(m *marker) error {

@@ -215,7 +215,9 @@ func (r *repoCopy) withSkip(ctx context.Context, source *wal.Index, to wal.Posit
 	for _, u := range source.Unsettled {
 		ix.LetGo(u.Record) // The copy has its file.
 	}
-	skip, err := wal.Propose(&wal.Entry{ID: wal.EntryID{Stamp: ix.Position, Nonce: wal.NewNonce()}, Skip: &wal.Skip{By: to - ix.Position}})
+	skip, err := wal.Propose(&wal.Entry{
+		Format: ix.Format, ID: wal.EntryID{Stamp: ix.Position, Nonce: wal.NewNonce()}, Skip: &wal.Skip{By: to - ix.Position},
+	})
 	if err != nil {
 		return nil, err
 	}

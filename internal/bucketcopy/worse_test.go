@@ -118,7 +118,7 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 	life[0](source)
 	source.limit("owner:acme", 10)
 	older := source.bucket.Copy()
-	write(older, "format/level", "6")
+	write(older, "format/level", "8")
 	secret, previous := newSecret(), secret
 	openKey(source.bucket, datakey.Config{Keys: secret, Previous: previous})
 	source.limit("owner:acme", 4321)
@@ -169,7 +169,8 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 				}
 				check()
 				// The cluster goes on, unless no server starts on it or no token works. A new counter is as good as the old.
-				mustFail = mustFail && key != "maintain/ticks"
+				// A lost level is stored again before the next write, as an outdated one is.
+				mustFail = mustFail && key != "maintain/ticks" && (name != "lost" || key != "format/level")
 				status := 0
 				if s, err := tryServe(t, from); err == nil {
 					s.branch("acme/web", "agent")

@@ -118,20 +118,6 @@ func (c *Cluster) Witness() bucket.Witness {
 	}}
 }
 
-// Formats returns, by name, the newest format that each server with an entry can read.
-func Formats(ctx context.Context, b bucket.Bucket) (map[string]wal.Format, error) {
-	listed, err := bucket.ListAll(ctx, b, membersPrefix)
-	d, formats := directory{bucket: b}, map[string]wal.Format{}
-	for _, info := range listed {
-		if e, _, err := d.readEntry(ctx, info.Key); err == nil {
-			formats[e.Name] = max(e.Format, wal.Format4)
-		} else if !errors.Is(err, bucket.ErrNotFound) {
-			return nil, err
-		}
-	}
-	return formats, err
-}
-
 func (d *directory) register(ctx context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -108,13 +108,10 @@ func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry) err
 	if err := p.set.CheckWritable(ctx); err != nil {
 		return err
 	}
-	if err := p.set.config.Level.Begin(ctx); err != nil {
+	if err := p.set.config.Level.BeforeWrite(ctx); err != nil {
 		return err
 	}
-	e.Format = p.Format().Usual()
-	if err := e.CheckMirror(); err != nil {
-		return err
-	}
+	e.Format = p.Format()
 	if e.ChangesRefs() {
 		if err := p.borrowed.await(ctx, base, false); err != nil {
 			return err

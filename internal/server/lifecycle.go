@@ -48,6 +48,10 @@ func (s *startup) finish(routes http.Handler) {
 }
 
 func (s *startup) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method == http.MethodPost && r.URL.Path == cluster.FormatPath {
+		cluster.ServeFormat(w, r)
+		return
+	}
 	if pings := s.pings.Load(); pings != nil && r.URL.Path == cluster.PingPath {
 		(*pings).ServeHTTP(w, r)
 		return
@@ -92,7 +96,7 @@ func (s *server) untilStorageAnswers(ctx context.Context, step func() error) err
 		}
 		switch {
 		case err == nil, errors.Is(err, bucket.ErrUnsafe), errors.Is(err, wal.ErrOldVersion), errors.Is(err, wal.ErrVersion),
-			errors.Is(err, datakey.ErrWrongSecret), errors.Is(err, datakey.ErrLost):
+			errors.Is(err, datakey.ErrWrongSecret), errors.Is(err, datakey.ErrLost), errors.Is(err, cluster.ErrOlderServer):
 			return err
 		case errors.Is(err, cluster.ErrGossipAddress):
 			return fmt.Errorf("%w: give another --gossip-listen, or stop what is using it", err)

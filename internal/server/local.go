@@ -56,9 +56,10 @@ func StartLocalWith(ctx context.Context, config Config, actor string) (l *Local,
 	if err := served.Open(ctx); err != nil {
 		return nil, fmt.Errorf("read the bucket: %w", err)
 	}
-	if s.level, err = level.Open(ctx, b); err != nil {
+	if s.level, err = level.Open(ctx, s.bucket); err != nil {
 		return nil, err
 	}
+	s.level.CheckNoneOlder = s.checkNoneOlder
 	if s.Retain, err = maintain.ReadRetention(ctx, b); err != nil {
 		return nil, fmt.Errorf("read the bucket: %w", err)
 	}

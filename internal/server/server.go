@@ -175,7 +175,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer stop()
 	defer web.Close()
-	go s.level.Watch(ctx, s.Log)
+	s.watchLevel(ctx)
 	// Whoever finds the server ready can then read all that its start has logged.
 	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL, "release", version.Release)
 	s.startup.finish(s.routes())
@@ -218,6 +218,9 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 				return err
 			}
 			isRehearsal = served.IsRehearsal()
+		}
+		if err := s.upgrade(ctx); err != nil {
+			return err
 		}
 		if kept, err := maintain.PublishRetention(ctx, s.bucket, s.Retain, s.ShortenRetainFrom); err != nil {
 			return err

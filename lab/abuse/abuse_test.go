@@ -37,7 +37,7 @@ func start(t *testing.T) Config { return startProgram(t, testcluster.Program(t))
 
 func startProgram(t *testing.T, program string) Config {
 	cluster, stop, err := target.Field{
-		Binary: program, StoreBinary: program, Dir: t.TempDir(), Servers: 1, Cores: 4, Level: Level, Env: []string{"KEDGE_MEMORY=1GiB", "KEDGE_CACHE_LIMIT=2GiB"},
+		Binary: program, StoreBinary: program, Dir: t.TempDir(), Servers: 1, Cores: 4, Env: []string{"KEDGE_MEMORY=1GiB", "KEDGE_CACHE_LIMIT=2GiB"},
 	}.Start(t.Context())
 	must(t, err)
 	t.Cleanup(stop)

@@ -34,9 +34,6 @@ var attacks = slices.Concat(onConnections, onFetches, onPushes, onLFS, onReads, 
 // Names lists the attacks.
 func Names() []string { return repeat(len(attacks), func(i int) string { return attacks[i].name }) }
 
-// Level is the format level at which every attack reaches its work.
-const Level = 6
-
 func lines(each ...string) []string { return each }
 
 var onConnections = []*attack{

@@ -49,6 +49,9 @@ func unpackOld(t *testing.T, path string) *oldBucket {
 		t.Fatal(err)
 	}
 	b := &oldBucket{dir: filepath.Join(dir, "bucket")}
+	if err := os.RemoveAll(filepath.Join(b.dir, "cluster/members")); err != nil { // Its server's address is no longer ours.
+		t.Fatal(err)
+	}
 	text, _ := fs.ReadFile(archive, "answers.json")
 	if err := json.Unmarshal(text, b); err != nil {
 		t.Fatal(err)

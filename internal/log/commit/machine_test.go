@@ -20,7 +20,7 @@ type story struct {
 }
 
 func newStory(t *testing.T) *story {
-	m := newMachine(testRepo, wal.NewNonce(), func() wal.Format { return wal.Format5 }, func() bool { return false })
+	m := newMachine(testRepo, wal.NewNonce(), func() wal.Format { return wal.NewestFormat }, func() bool { return false })
 	return &story{t: t, machine: m, clock: time.Unix(1e9, 0)}
 }
 

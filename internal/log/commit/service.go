@@ -111,7 +111,6 @@ func New(config Config) *Service {
 	config.Peers.Handle(commitCall, s.serveCommit)
 	config.Peers.Handle(gatherCall, s.serveGather)
 	config.Peers.Handle(warnCall, s.serveWarning)
-	config.Peers.Handle(slowCall, s.serveSlow)
 	config.Peers.Handle(progressCall, s.serveProgress)
 	return s
 }

@@ -44,7 +44,7 @@ type swap struct {
 // swap begins one if anything is ready, or needs a later version of the index to become so.
 func (m *machine) swap() {
 	a := attempt{index: m.head.Index.Next()}
-	a.index.Format = max(a.index.Format, m.format().Usual())
+	a.index.Format = max(a.index.Format, m.format())
 	a.index.ForCrowd = m.announcer.forCrowd(m.contest)
 	m.settler.update(a.index)
 	if refused := m.waiting.link(&a, m.settler.settled, m.mayCarry()); len(refused) > 0 {

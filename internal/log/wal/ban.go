@@ -102,22 +102,6 @@ func (b *Ban) apply(s *State, _ *Entry) (Verdict, error) {
 	return verdict(Accepted)
 }
 
-// format returns the oldest that can express the entry.
-func (e *Entry) format() Format {
-	if e.Ban != nil || (e.Fork != nil && len(e.Fork.Banned) > 0) {
-		return Format6
-	}
-	return Format5
-}
-
-// format is the same for a manifest.
-func (m *Manifest) format() Format {
-	if len(m.Facts.Log.Banned.Objects) > 0 {
-		return Format6
-	}
-	return Format5
-}
-
 // MayHoldObjects reports whether a key is of a file that can have the content of Git objects.
 func MayHoldObjects(key string) bool {
 	return IsDataKey(key) && slices.Contains([]Kind{KindRecord, KindPack, KindRollup, KindSnapshot, KindTrunk, KindGraph}, KindOf(key))

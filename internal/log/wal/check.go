@@ -81,7 +81,7 @@ func (c *Check) apply(s *State, e *Entry) (Verdict, error) {
 	stored := *c
 	stored.Actor, stored.Agent = e.Actor, e.Agent
 	stored.Version, stored.UnixMillis = s.Version(s.Position), e.UnixMillis
-	if e.Format >= Format7 {
+	if !e.Format.Legacy().LateChecksOutrank {
 		if code, original, err := s.Checks().JudgeReport(stored, e.decidedAt()); err != nil || code != Accepted {
 			return Verdict{Code: code}, err
 		} else if original > 0 {

@@ -65,7 +65,7 @@ func (s *State) keepDeleted(e *Entry) {
 	lineage := s.Lineage()
 	lineage[0].Undeleted = true
 	var firstEvent Position
-	if e.Format != Format4 {
+	if !e.Format.Legacy().DeletionKeepsNoEvents {
 		firstEvent = max(s.Born, s.Expired+1)
 	}
 	s.Log.Recoverable = append(slices.Clip(s.Log.Recoverable), DeletedRepo{

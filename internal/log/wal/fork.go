@@ -73,7 +73,8 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	source := f.Ancestors[0]
 	// A rename takes an administrator of the new name, so its bans are the name's, unless they could then bind another repository.
-	if isRename := source.Undeleted && source.Repo != s.Repo; e.Format >= Format7 && (!isRename || len(s.Log.Recoverable) > 0) {
+	isRename := source.Undeleted && source.Repo != s.Repo
+	if !e.Format.Legacy().InheritedBansBindName && (!isRename || len(s.Log.Recoverable) > 0) {
 		s.Log.Banned.Inherited = inherited
 	}
 	s.erase()
@@ -107,7 +108,7 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	kind, cursor := EventFork, s.Position
 	if source.Undeleted {
 		kind = EventUndelete
-		if e.Format >= Format7 {
+		if !e.Format.Legacy().SilentUndeletes {
 			cursor-- // Its receivers were told of the deletion.
 		}
 		s.Gate.Reports = f.Reports

@@ -126,5 +126,5 @@ func (r *receipts) agedByFormat4(through Position, e *Entry) Position {
 
 // isWriteNonce4 reports whether an entry is the false one that followed a record as its [WriteNonce].
 func isWriteNonce4(e *Entry) bool {
-	return e.Format == Format4 && e.Revoke != nil && e.After == Fingerprint{Sum: 2}
+	return e.Format.Legacy().OldEncoding && e.Revoke != nil && e.After == Fingerprint{Sum: 2}
 }

@@ -28,7 +28,7 @@ const (
 // stored: [Index.Next] returns the next version.
 type Index struct {
 	// Format is in the header. A server that cannot read it must leave the whole log alone.
-	// It is [Format4] until the log's first write by a later build.
+	// An idle log keeps its own, however the bucket's level rises.
 	Format Format `cbor:"-"`
 
 	Position   Position   `cbor:"1,keyasint"`
@@ -76,7 +76,7 @@ func (p *Page) Encode() []byte { return seal(magicPage, p) }
 func (ix *Index) Next() *Index {
 	next := *ix
 	next.LastKept = len(ix.Tail) > 0 && ix.Tail[len(ix.Tail)-1].inIndex()
-	next.Format = max(ix.Format, Format5)
+	next.Format = max(ix.Format, Format8)
 	next.Swaps++
 	next.Nonce = NewNonce()
 	next.Tail = slices.Clip(next.Tail)

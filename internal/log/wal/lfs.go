@@ -158,7 +158,7 @@ func (a *AddLFS) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Stale)
 	case len(c.Recent) >= MaxRecentLFS:
 		return verdict(Outdated) // Its proposer makes room.
-	case e.Format < Format7 || s.Life == Alive || c.Hides(a.Key):
+	case e.Format.Legacy().SharedUploads || s.Life == Alive || c.Hides(a.Key):
 	case len(c.Unclaimed) >= maxUnclaimed:
 		return verdict(Full)
 	default:

@@ -84,7 +84,7 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 	} else {
 		s.forgetDeleted(s.Position)
 	}
-	if e.Format == Format4 {
+	if e.Format.Legacy().ErasureEndsHooks {
 		s.Hooks, s.Log.Parting = nil, nil
 	}
 	was := s.Life

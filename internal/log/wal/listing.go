@@ -17,7 +17,7 @@ const (
 
 // noteListings follows each entry. A fork may be an undelete, of a repository that was once larger.
 func (s *State) noteListings(e *Entry) {
-	if e.Format >= Format8 && s.Life == Alive && s.Born == s.Position && e.Fork == nil {
+	if !e.Format.Legacy().NoListings && s.Life == Alive && s.Born == s.Position && e.Fork == nil {
 		s.Listings = ListingsWhole
 	}
 	if s.Listings == ListingsWhole && s.RefStats.BranchesAndTags > ActiveRefs {

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -125,12 +126,12 @@ func newProposal(e *Entry, data []byte) Proposal {
 	}
 }
 
-// Propose encodes an entry, in its own format or the oldest that can express it.
+// Propose encodes an entry, in its own format, or else in the newest.
 func Propose(e *Entry) (Proposal, error) {
 	if err := e.validate(); err != nil {
 		return Proposal{}, err
 	}
-	e.Format = max(e.Format, e.format())
+	e.Format = cmp.Or(e.Format, NewestFormat)
 	data := AppendField(AppendField(nil, must(encoding.Marshal(e))), e.Inline)
 	if len(data) > MaxProposalBytes {
 		return Proposal{}, fmt.Errorf("an entry of %d bytes is over the limit of %d", len(data), MaxProposalBytes)
@@ -139,7 +140,9 @@ func Propose(e *Entry) (Proposal, error) {
 }
 
 // AsStale returns what is logged in place of a proposal whose files are gone.
-func (p Proposal) AsStale() Proposal { return must(Propose(&Entry{ID: p.ID, Abandon: &Abandon{}})) }
+func (p Proposal) AsStale() Proposal {
+	return must(Propose(&Entry{Format: Format8, ID: p.ID, Abandon: &Abandon{}}))
+}
 
 // Abandon gives its entry's id the verdict [Stale], unless that has one already.
 type Abandon struct{}

@@ -150,7 +150,7 @@ func (s *State) makeRoomForRefusal() bool {
 
 // forgetOldReceipts is for those that last for a time.
 func (s *State) forgetOldReceipts(e *Entry) {
-	if e.Format == Format4 && s.receipts.shelves[ofKeys].len() > 0 {
+	if e.Format.Legacy().KeysAgeByClocks && s.receipts.shelves[ofKeys].len() > 0 {
 		s.forgetKeys(s.Timeline.Ago(KeyLifetime), e)
 	}
 	if s.receipts.shelves[ofLandings].len() > 0 {
@@ -159,7 +159,7 @@ func (s *State) forgetOldReceipts(e *Entry) {
 }
 
 func (s *State) forgetKeys(through Position, e *Entry) {
-	if e.Format == Format4 {
+	if e.Format.Legacy().KeysAgeByClocks {
 		through = s.receipts.agedByFormat4(through, e)
 	}
 	s.receipts.forgetBefore(ofKeys, through+1)

@@ -85,7 +85,7 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 		if err != nil {
 			return Verdict{}, fmt.Errorf("apply position %d: %w", s.Position, err)
 		}
-		if e.Format >= Format7 && s.Born == born && branch != "" && s.DefaultBranch != branch {
+		if !e.Format.Legacy().NoFormerDefaults && s.Born == born && branch != "" && s.DefaultBranch != branch {
 			s.noteFormerDefault(branch)
 		}
 		s.noteListings(e)

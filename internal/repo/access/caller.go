@@ -278,7 +278,7 @@ func (c *Caller) Deletion(s *wal.State, mayRace bool) (wal.Entry, error) {
 	if binds && s.Born <= c.named && s.Changed > c.named {
 		return wal.Entry{}, &Denial{Cause: Conflict, Reason: "the repository has changed since the position that the request names; read it before you try again"}
 	}
-	return wal.Entry{Delete: &wal.Delete{Exclusive: binds && c.door.Format() >= wal.Format7}}, nil
+	return wal.Entry{Delete: &wal.Delete{Exclusive: binds}}, nil
 }
 
 // checkUnchanged refuses an entry that could undo what its client has done since giving it up.

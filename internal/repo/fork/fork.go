@@ -274,7 +274,7 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 	}
 	if err == nil && len(wanted) > 0 {
 		d.copies, err = f.doWithout(ctx, d.Fork, child, wal.FileSet{Keys: wanted.keys()})
-		d.Replaces = len(d.copies) > 0 && child.Repo == snap.Repo && f.parent.Replica.Format() >= wal.Format7
+		d.Replaces = len(d.copies) > 0 && child.Repo == snap.Repo
 	}
 	if err != nil {
 		f.withdraw(ctx, d.Pins...)

@@ -48,7 +48,7 @@ func (s *Service) isSafe(ctx context.Context, snap *replica.Snapshot) (bool, err
 		_, err = s.strikePinned(ctx, wanted, snap.Descent.Pins, s.relyOn)
 	}
 	// A push would have moved the log on. So this is only to repeat an answer of format 4, or to spare a client an unknown outcome.
-	if err == nil && snap.Head.Index.Format == wal.Format4 {
+	if err == nil && snap.Head.Index.Format.Legacy().NoPins {
 		err = s.strikeHeld(ctx, wanted, snap.Repo, s.readLog)
 		if loss.Is(err) || isDamage(err) {
 			return false, nil
@@ -120,9 +120,6 @@ func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snaps
 
 // copyUnpinnedPast removes from unpinned what it has copied.
 func copyUnpinnedPast(ctx context.Context, j *jobs.Job, state *wal.State, unpinned usage) error {
-	if j.Replica.Format() < wal.Format8 {
-		return nil
-	}
 	copies, err := copier{Job: j, state: state, unpinned: unpinned.keys()}.copyPast(ctx, state.Past)
 	if err != nil || len(copies) == 0 {
 		return err

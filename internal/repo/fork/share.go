@@ -180,7 +180,7 @@ func (p pinner) findOrCreate(ctx context.Context, want wal.FileSet, open bool) (
 // create makes a live pin, with the fork enrolled, if check accepts a state of the owner that is later than the pin.
 func (p pinner) create(ctx context.Context, prefix string, files wal.FileSet, check func(context.Context, *replica.Snapshot) error) (pin, error) {
 	// A server of format 4 knows no pins, and leaves alone a log that has moved on.
-	if head, _ := p.owner.Replica.Latest(); head.Known() && head.Index.Format == wal.Format4 {
+	if head, _ := p.owner.Replica.Latest(); head.Known() && head.Index.Format.Legacy().NoPins {
 		if err := nudge(ctx, p.owner); err != nil {
 			return pin{}, err
 		}
@@ -240,7 +240,7 @@ func (p pinner) checkSafe(ctx context.Context, snap *replica.Snapshot, want wal.
 	if err != nil {
 		return err
 	}
-	movedOn := snap.Head.Index.Format != wal.Format4
+	movedOn := !snap.Head.Index.Format.Legacy().NoPins
 	if !movedOn || len(safe.Keys) < len(want.Keys) || (want.Generation != "" && !p.isOpenIn(snap)) {
 		return errOvertaken
 	}

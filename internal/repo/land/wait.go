@@ -49,10 +49,7 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request) (
 	stored := storedOrder{
 		Strategy: r.Strategy, Old: r.Old, Message: r.Message, Author: r.Author, Committer: r.Committer, Options: r.Options,
 		Administers: r.Administers, Token: r.Grant.ID, Parents: r.Grant.Parents, ExpiresUnix: r.Grant.Expires.Unix(), Accounts: r.Accounts,
-	}
-	if t.Format() >= wal.Format7 {
-		stored.Signers = r.Grant.Signers()
-		stored.TrustedUnixMicros = r.Arrived.UnixMicro()
+		Signers: r.Grant.Signers(), TrustedUnixMicros: r.Arrived.UnixMicro(),
 	}
 	order, err := cbor.Marshal(stored)
 	if err != nil {

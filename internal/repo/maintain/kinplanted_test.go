@@ -17,7 +17,7 @@ var plantedInPurges = map[string]gotool.Edit{
 	"clean history goes":     {File: "maintain/roots.go", Old: "objectsOf(run)", New: "objectsOf(run[:0])"},
 	"nothing is swept":       {File: "maintain/ban.go", Old: "err = plan.sweep(ctx)", New: "_ = plan"},
 	"forks pass bans":        {File: "fork/bans.go", Old: "if !livedUnderBans &&", New: "if livedUnderBans &&"},
-	"bystanders are erased":  {File: "maintain/ban.go", Old: "alone := r.format >= wal.Format7", New: "alone := false"},
+	"bystanders are erased":  {File: "maintain/ban.go", Old: "Deleted: snap.Changed, Alone: true", New: "Deleted: snap.Changed"},
 }
 
 // Without -kin.planted it only checks that each can still be planted.

@@ -14,7 +14,6 @@ import (
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/fork"
@@ -119,7 +118,6 @@ type relative struct {
 type family struct {
 	*Service
 	request  PurgeRequest
-	level    wal.Format
 	progress func(string)
 	kin      *fork.Kin
 	// members begins with the purged repository.
@@ -137,11 +135,7 @@ type family struct {
 //
 // It keeps no state of its own, so it can be stopped and run again. Progress may be called from several goroutines.
 func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, progress func(string)) (PurgeReport, error) {
-	present, err := level.Open(ctx, s.config.Bucket)
-	if err != nil || present.Format() < wal.Format6 {
-		return PurgeReport{}, cmp.Or(err, error(needsLevel{wal.Format6, "a purge"}))
-	}
-	f := &family{Service: s, request: r, level: present.Format(), progress: progress, byName: map[wal.Repo]*relative{}}
+	f := &family{Service: s, request: r, progress: progress, byName: map[wal.Repo]*relative{}}
 	root := f.meet(repo)
 	if err := cmp.Or(f.each(ctx, f.members, f.identify), root.err); err != nil {
 		return PurgeReport{}, err
@@ -220,7 +214,7 @@ func (f *family) each(ctx context.Context, some []*relative, do chore) error {
 			j.thorough = true
 			ctx := j.WithTurns(ctx)
 			defer cost.Of(ctx).Pause()
-			r := remover{collector: collector{job: j, now: f.clock.Now()}, PurgeRequest: f.request, format: f.level}
+			r := remover{collector: collector{job: j, now: f.clock.Now()}, PurgeRequest: f.request}
 			r.kinOf = func(ctx context.Context, snap *replica.Snapshot) (kinfolk, error) { return f.relate(ctx, m, snap) }
 			err := guard.Run(func() error { return do(ctx, r, m) })
 			m.err = cmp.Or(m.err, err)
@@ -311,9 +305,6 @@ func (f *family) inspect(ctx context.Context, r remover, m *relative) error {
 			return ErrTooManyBans
 		} else if isRepeat := slices.ContainsFunc(r.Objects, func(id git.ID) bool { return slices.Contains(bans.Objects, id) }); isRepeat {
 			m.lenders = append(m.lenders, bans.Lenders...)
-			if f.level < wal.Format7 { // Nothing has recorded them.
-				m.lenders = append(m.lenders, m.ancestors...)
-			}
 		}
 		return r.checkUnused(ctx, snap, k, m.has)
 	})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
@@ -26,9 +25,6 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		return err
 	}
 	p.limits = effectiveLimits(p.Limits, p.snapshot.Settings)
-	if err := p.checkAliases(); err != nil {
-		return cmp.Or(p.settle(true), err)
-	}
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
 		Live: p.live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: p.tips,
 		TempDir: p.replica.TempDir, Limits: p.limits, Admitted: admitted, Progress: p.Progress,
@@ -61,25 +57,6 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 			return err
 		}
 	}
-}
-
-// checkAliases refuses the most harmful aliases while the bucket's level is too low for the log to.
-// It may confirm the snapshot, for which p.limits must be set.
-func (p *pusher) checkAliases() error {
-	if p.Stack != nil || p.Rights == wal.MayChangeDefault {
-		return nil
-	}
-	isAlias := func(u wal.Update) bool {
-		return !u.New.IsZero() && u.New != u.Old && p.snapshot.Settings.IsFullAlias(u.Name)
-	}
-	if !slices.ContainsFunc(p.Updates, isAlias) || p.replica.Format() >= wal.Format8 {
-		return nil
-	}
-	p.useConfirmedSnapshot()
-	if i := slices.IndexFunc(p.Updates, isAlias); i >= 0 {
-		return refusalOf(wal.Verdict{Code: wal.ProtectedFromShadow, Update: uint32(i)})
-	}
-	return nil
 }
 
 // checkBans refuses a pack that has a purged object, whether its client sent that or it was copied from a condemned pack.

@@ -124,9 +124,6 @@ func wasJustDeleted(s *wal.State) bool {
 // checkBegunSince is for a push that met no refusal, since the deletion fell just before one of its batches. That batch looks like
 // the first of a git lfs push. So it is refused only if it would give the objects to a repository that another subject has just made.
 func (x *exchange) checkBegunSince(ctx context.Context, s *replica.Snapshot) error {
-	if x.caller.Format() < wal.Format7 {
-		return nil // A release that stores no begunKey may have served the listing.
-	}
 	if s.Life != wal.Alive || !wasJustDeleted(s.State) || history.Oldest(s.State) >= s.Born {
 		return nil
 	}

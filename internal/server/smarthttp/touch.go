@@ -62,7 +62,7 @@ func (x toucher) logFetchedRefs(s access.Confirmed, request *upload.Request) err
 // logShortened has the log remember, once for a repository, that a clone may lack the idle refs.
 func (x toucher) logShortened(s *wal.State) {
 	isNews := s.Listings != wal.ListingsShortened && s.RefStats.BranchesAndTags > activeRefs
-	if !isNews || x.caller.Format() < wal.Format8 {
+	if !isNews {
 		return
 	}
 	ctx, cancel := context.WithTimeout(x.ctx, baseGrace)
