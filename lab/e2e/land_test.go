@@ -30,6 +30,8 @@ func TestLandings(t *testing.T) {
 		"hostile merge": landHostileMerge,
 		"refusals":      landRefusals,
 		"options":       landOptions,
+		"review":        landWithOptionsForAReview,
+		"mirror":        landByMirrorPush,
 		"stored ref":    landWhereTheNameIsARef,
 		"landings only": landWherePushesAreRefused,
 	})
@@ -294,6 +296,37 @@ func landOptions(t *testing.T, s scene) {
 	own := []string{"ci.skip", "ci.dry-run", "message-id=7", "hold", "ticket=dry-run", "merge_request.create", "note: a dry run"}
 	checkRef(t, s.ann, s.here, "refs/heads/main", land(t, s.ann, s.here, append(own, "dry-run=false", "no_landing=off")...))
 	s.ann.Git(push("main:topic", append(own, "strategy=canary", "message=hello", "squash", "old=news")...)...)
+}
+
+// Their sender expects a review, so to merge would be against that wish.
+func landWithOptionsForAReview(t *testing.T, s scene) {
+	s.ann.Commit(files{"unreviewed": "x"})
+	checkUnchanged := unchanged(t, s.ann, s.here)
+	for _, option := range []string{
+		"wip", "ready", "private", "remove-private", "edit", "submit", "topic=fix", "r=bob@example.com", "reviewer=bob", "cc=bob", "t=tag", "hashtag=tag",
+		"l=Verified+1", "label=Verified", "m=Text", "notify=NONE", "publish-comments", "base=main", "title=Fix", "description=Text", "force-push=true",
+	} {
+		s.ann.Fails("merges at once", "push", "-o", option, s.here, forMain)
+		s.ann.Fails("merges at once", "push", s.here, forMain+"%"+option)
+	}
+	for _, suffix := range []string{"%unknown", "%unknown,wip", "/topic"} {
+		s.ann.Fails("merges at once", "push", s.here, forMain+suffix)
+	}
+	checkUnchanged()
+	s.ann.Git("push", "-o", "topic=fix", s.here, "HEAD:refs/heads/fix", "HEAD~:refs/heads/100%done")
+	s.ann.Git("push", s.here, "HEAD:refs/for/100%done")
+	checkRef(t, s.ann, s.here, "refs/heads/100%done", "HEAD")
+}
+
+// A push to refs/for/main asks for a landing, whichever command sends it.
+func landByMirrorPush(t *testing.T, s scene) {
+	s.ann.Git("checkout", "--detach")
+	commit := s.ann.Commit(files{"new": "x"}).String()
+	s.ann.Git("update-ref", "refs/for/main", commit)
+	s.ann.Git("push", "--mirror", s.here)
+	if listed := s.ann.Listed(s.there); listed["refs/heads/main"] != commit || listed["refs/for/main"] != "" {
+		t.Errorf("want main at %s, and no new ref; got %v", commit, listed)
+	}
 }
 
 // A repository from elsewhere can have such a ref. Its mirror's push is then the same request as a landing.

@@ -14,17 +14,6 @@ import (
 
 // The tests of this file show bugs that are open. Each moves to its subject's file once its bug is fixed.
 
-func TestMirrorPushLandsNothing(t *testing.T) {
-	c := start(t, config{})
-	remote := c.Servers[0].Remote("acme/web")
-	r := seed(t, c, remote, files{"f": "1"})
-	r.Git("checkout", "--detach")
-	abandoned := r.Commit(files{"f": "abandoned"}).String()
-	r.Git("update-ref", "refs/for/main", abandoned)
-	r.Try(nil, "push", "--mirror", remote)
-	knownbug.ShowsIf(t, "mirror-push-of-a-new-ref-lands", r.Listed(remote)["refs/heads/main"] == abandoned, "main has the commit")
-}
-
 // The proxy gives the held POST a connection on which another client has listed since.
 func TestLatePushThroughAPoolingProxyIsRefusedDespiteOwnConnections(t *testing.T) {
 	c := start(t, config{Flags: []string{"--own-connections"}})

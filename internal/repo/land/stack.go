@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
@@ -26,6 +27,10 @@ const (
 	// maxMessageBytes bounds the message that is made for a squash. It leaves room for the rest within a commit's 4 MiB.
 	maxMessageBytes = 3 << 20
 )
+
+// NoReviewAdvice is for someone who takes [RefPrefix] to mean what it does in Gerrit or Gitea.
+const NoReviewAdvice = "a push to " + RefPrefix + "BRANCH merges at once here; to have the change reviewed, push it to a branch of its own; " +
+	"to merge it now, leave out the review's options"
 
 // errNotNow means that a landing is refused on top of others, and may not be by itself.
 var errNotNow = errors.New("the landing must wait for the next stack")
@@ -214,6 +219,14 @@ func (k *stack) add(o *order) error {
 }
 
 func (k *stack) errNoBranch() error {
+	// Gerrit takes options after a %, and Gitea a topic after the branch's name.
+	other, err := k.snapshot.Refs.Conflict(k.branch, "")
+	switch {
+	case err != nil:
+		return err
+	case strings.Contains(k.branch, "%"), other != "" && len(other) < len(k.branch):
+		return unlandable("the branch %s does not exist; if you meant to open a review, %s", k.branch, NoReviewAdvice)
+	}
 	return unlandable("the branch %s does not exist; push it first", k.branch)
 }
 

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -229,17 +228,23 @@ func TestCopyOfAMergeFromAForkLandsNoLaterCommit(t *testing.T) {
 	gain("unfinished")
 	a.fails("moved", request, body)
 	a.fails("moved", request, body, sourcePositionHeader, fmt.Sprint(get[Repo](a, "%s", strings.Replace(web, "web", "fork", 1)).Position))
-	a.ok(fmt.Sprint("POST ", web, "/merges?since=", landed.Position), body)
+	a.fails("refused", fmt.Sprint("POST ", web, "/merges?since=", landed.Position), body) // It is not late, but builds on what has landed.
 }
 
-func TestHeldMergeFromAForkLandsNoLaterCommit(t *testing.T) {
+// A merge that names a fork's branch, and no position of the fork, has asked for whatever that has when it arrives.
+func TestHeldMergeFromAForkLandsWhatItNames(t *testing.T) {
 	_, admins := start(t, 1)
 	a := admins[0]
 	request, body, gain := mergeFromAFork(a)
-	gain("unfinished")
-	before := a.value("main")
-	a.try(request, body)
-	knownbug.ShowsIf(t, "late-merge-from-a-fork", a.value("main") != before, "main has what the source gained afterwards")
+	meant := get[RefAt](a, "repos/acme/fork/refs/fix").ID
+	gain("later")
+	a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "pinned", "new": "%s"}]}`, a.value("main")))
+
+	a.ok(request, body)
+	a.ok("GET "+web+"/files/later", "")
+	a.ok("POST "+web+"/merges", strings.NewReplacer("fix", meant.String(), "main", "pinned").Replace(body))
+	a.ok("GET "+web+"/files/meant?ref=pinned", "")
+	a.fails("not_found", "GET "+web+"/files/later?ref=pinned", "")
 }
 
 func TestMergeLandsNoRefThatHasTakenItsSourcesName(t *testing.T) {

@@ -34,7 +34,11 @@ func (c *commands) checkLanding() error {
 	case c.lands() && !c.updates[0].Old.IsZero():
 		reason = land.StoredRefAdvice(c.updates[0].Name)
 	case c.lands():
-		return nil
+		option, found := findReviewOption(c.updates[0].Name, c.options)
+		if !found {
+			return nil
+		}
+		reason = fmt.Sprintf("the option %.80q asks for a review, but %s", option, land.NoReviewAdvice)
 	case o.dryRun:
 		reason = "-o dry-run is only for a landing: push to " + land.RefPrefix + "BRANCH, or use git push --dry-run"
 	case o.old != nil:
