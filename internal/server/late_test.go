@@ -367,28 +367,24 @@ func (h *held) afterItsArrival() *bufio.Reader {
 	return bufio.NewReader(h.conn)
 }
 
-// The position of one that may race is its date. Any other's may be old because its client has taken its time.
-func TestLandingThatWasHeldOnItsWayForItsLifetimeIsRefused(t *testing.T) {
-	if testing.Short() {
-		t.Skip("long")
-	}
+// A landing that has no answer may apply at any later time. A repeat settles it, whatever then becomes of the change.
+func TestLandingThatWasHeldOnItsWayAppliesUnlessARepeatHas(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	h, dated := lateCases()["merge"].hold(w), lateCases()["merge"].hold(w)
-	dated.row.headers = []string{"Kedge-May-Race: true"}
-	h.from()
-	dated.from()
-	for given := time.Now(); time.Since(given) < w.tested.gate.Lander.MaxAge+5*time.Second; time.Sleep(time.Second) {
-		h.writeFile("main", "other", "x")
-		dated.writeFile("main", "other", "x")
-	}
-	dated.before = dated.facts()
-	dated.send(whole)
-	dated.wantNoChange("on its way, with a date")
+	c := lateCases()["merge"]
+	alone, repeated := c.hold(w), c.hold(w)
 
-	h.send(whole)
-	succeeded, _ := h.answer(bufio.NewReader(h.conn))
-	knownbug.ShowsIf(t, "landing-outlives-its-lifetime", succeeded, "it lands after its client could rule that out")
+	alone.writeFile("main", "other", "x")
+	before := alone.valueOf("main")
+	alone.send(whole)
+	if succeeded, body := alone.answer(bufio.NewReader(alone.conn)); !succeeded || alone.valueOf("main") == before {
+		t.Errorf("want it to land on the branch as that now is, got %s", body)
+	}
+
+	c.moveOn(repeated.scene)
+	repeated.before = repeated.facts()
+	repeated.send(whole)
+	repeated.wantNoChange("on its way, with no position, while its repeat landed and was reverted")
 }
 
 // This request was held on its way, so no server can tell it from a new one.

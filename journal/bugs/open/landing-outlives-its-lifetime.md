@@ -1,6 +1,6 @@
 # An unanswered landing could apply long after the promised 30 s
 
-2027-01-06. **Partly fixed.** Class: broken promise.
+2027-01-06. **The contract.** Class: broken promise.
 
 - **Found by:** An independent tester of the clients.
 - **Showed:** A push to `refs/for/main`, and a merge with a key and a position, went to a paused server through a proxy that hid their clients' close. After 75 s and 128 commits the server resumed, and both landed.
@@ -16,5 +16,6 @@
   **Still open** for any other landing that is held on its way, as in a proxy. Its position is old, but so is that of a push with a slow hook or upload, and the API takes the position of any earlier answer.
   Take a Git that lists, runs a `pre-push` hook for a minute and then posts, and one that posts at once to a proxy that holds it for a minute. The server gets the same bytes at the same times.
   Git sends no date, and repeats no POST that is refused. So to refuse the second is to refuse the first on every busy branch, every time. And one that is sent on after less than 30 s has the log's 30 s on top, if its stacker is then paused too.
-- **Test:** `TestLandingThatLayInItsServerForItsLifetimeIsRefused` in `server`, and `TestLandingThatSpansAStallOfItsServerIsRefused` in `land`. `TestLandingThatWasHeldOnItsWayForItsLifetimeIsRefused` is expected to fail for a position that its caller chose.
+- **Verdict:** The promise was the fault, since its 30 s rested on a clock. A request that has no answer may take effect later, which is linearizable. The manual now says so, and that [a repeat settles it](../../decisions/record-what-landed.md). The guards stay.
+- **Test:** `TestLandingThatWasHeldOnItsWayAppliesUnlessARepeatHas` and `TestLandingThatLayInItsServerForItsLifetimeIsRefused` in `server`, and `TestLandingThatSpansAStallOfItsServerIsRefused` in `land`.
 - **Cost:** A client that has waited 30 s for a paused or overloaded server to begin on its landing must send it again. A client's merge that is still being repeated 30 s later gets 409, if the log has gone on meanwhile.

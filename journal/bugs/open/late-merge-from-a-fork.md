@@ -1,6 +1,6 @@
 # A late merge from a fork's branch lands what that has gained since
 
-2027-01-09. **Partly fixed.** Class: wrong answer.
+2027-01-09. **The contract.** Class: wrong answer.
 
 - **Found by:** A review of [the same bug within one repository](../fixed/late-merge-lands-later-commits.md).
 - **Showed:** A merge with `source_repo` and `?since=` is held, or sent twice. The fork's branch moves, and the later commits land.
@@ -12,4 +12,5 @@
   Without that, a copy still passes if its old tag has been collected, if a branch there has taken the tag's name, if the fork's `HEAD` has changed, or if the name was reused by anything but a fork of the target.
 - **Left:** A merge that names no position of the fork, was held, and was never repeated. Take two histories: the client pushes and then sends it, or sends it and then pushes. The request and both logs are the same, so no server can tell.
   The request must name the commit or that position.
-- **Test:** `TestCopyOfAMergeFromAForkLandsNoLaterCommit`, `TestCopyOfAMergeFromAForksTagLandsNoLaterCommit`, `TestCopyOfAMergeLandsNothingOfALaterFork`. `TestCopyOfAMergeFromAForksAncestorLandsNoLaterCommit`, `TestHeldLandingFromAForkTakesNothingLater`. `TestHeldMergeFromAForkLandsNoLaterCommit` is expected to fail.
+- **Verdict:** What is left is linearizable: a request that has no answer may take effect later, and one that names a branch has asked for that branch. The manual says to name a commit to land just that. The guards stay.
+- **Test:** `TestHeldMergeFromAForkLandsWhatItNames`, `TestCopyOfAMergeFromAForkLandsNoLaterCommit`, `TestCopyOfAMergeFromAForksTagLandsNoLaterCommit`, `TestCopyOfAMergeLandsNothingOfALaterFork`, `TestCopyOfAMergeFromAForksAncestorLandsNoLaterCommit` and `TestHeldLandingFromAForkTakesNothingLater`.
