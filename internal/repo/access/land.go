@@ -68,7 +68,7 @@ func (c *Caller) MayLand(branch string) error {
 		return err
 	}
 	if !c.Grant.MayWrite(branch) && !c.Grant.MayWrite(land.RefPrefix+strings.TrimPrefix(branch, "refs/heads/")) {
-		return &Denial{Cause: Forbidden, Reason: "the token may only write refs that start with " + strings.Join(c.Grant.RefPrefixes, " or ")}
+		return &Denial{Cause: Forbidden, Reason: c.Grant.OnlyWrites()}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -60,6 +61,8 @@ type recency struct {
 	common, own wal.Position
 	actor       string
 }
+
+var noRecentRefs = recency{common: math.MaxUint64, own: math.MaxUint64}
 
 func (r recency) shows(ref *wal.RecentRef) bool {
 	return ref.Used >= r.common || (ref.Used >= r.own && ref.Actor == r.actor)

@@ -111,6 +111,8 @@ func (x *exchange) fetch() error {
 		if x.shortens(s.State) {
 			x.toucher().logShortened(s.State)
 			repo = activeView(x.viewOf(s), request.Prefixes)
+		} else if repo, err = x.withNamedTags(x.viewOf(s), request.Prefixes); err != nil {
+			return err
 		}
 		return x.list(s, repo, serve)
 	})
