@@ -1,13 +1,18 @@
 #!/usr/bin/env python3
-"""Writes bucket.zip, which format4_test.go opens: write.py KEDGE-OF-5935a5c PORT
+"""Writes the archives that oldbucket_test.go opens: writeold.py FORMAT KEDGE-OF-THAT-FORMAT PORT
 
-The archive has a folder bucket with every kind of entry, and answers.json, which is what
+formatN/bucket.zip has a folder bucket with every kind of entry, and answers.json, which is what
 that build answered about it. Records, pages and ref tables that were swept are put back, so that each
-log can also be replayed from its start.
-"""
-import hashlib, http.client, http.server, json, os, pathlib, random, shutil, subprocess, sys, tempfile, threading, time
+log can also be replayed from its start. From format 5 on, formatN/copy.zip has that build's copy of the bucket.
 
-kedge, port = os.path.abspath(sys.argv[1]), int(sys.argv[2])
+Format 4 is 5935a5c, 5 is 21e623d, 6 is 392d35b, 7 is 4cf4473d, and 8 is f9f247db.
+The bucket.zip of format 7 has only what format 4 has.
+"""
+import hashlib, http.client, http.server, json, os, pathlib, random, shutil, signal, subprocess, sys, tempfile, threading, time
+
+version, kedge, port = int(sys.argv[1]), os.path.abspath(sys.argv[2]), int(sys.argv[3])
+# Ref tables of many blocks and derived files take most of the room, so only the oldest and the newest format have them.
+is_large = version in (4, 8)
 work = pathlib.Path(tempfile.mkdtemp())
 out, secret = work / "out", "a secret that only this test bucket has"
 bucket = out / "bucket"
@@ -100,6 +105,26 @@ def keep_log_files():
                     pass
 
 
+def generation(repo):
+    index = (bucket / "index" / repo).read_bytes()
+    assert index[6] == 1 and index[7] < 24 and index[8] == 2, "the position and generation should come first, in a byte each"
+    return index[9]
+
+
+def leave_collection_open(repo):
+    """Lets a collection run in short steps, and kills it once it has closed a generation."""
+    before = generation(repo)
+    environment = {name: value for name, value in os.environ.items() if name not in ("KEDGE_SERVER", "KEDGE_TOKEN")}
+    gc = subprocess.Popen([kedge, "repo", "gc", repo, "--bucket", f"file://{bucket}", "--work-dir", work], env=environment)
+    while generation(repo) == before:
+        gc.send_signal(signal.SIGCONT)
+        time.sleep(0.0001)
+        gc.send_signal(signal.SIGSTOP)
+        assert os.WIFSTOPPED(os.waitpid(gc.pid, os.WUNTRACED)[1])
+    gc.kill()
+    gc.wait()
+
+
 class Receiver(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
@@ -126,9 +151,22 @@ for _ in range(2):
     time.sleep(4)
     for repo in "old/purged", "old/forgotten", "old/released", "old/collected":
         run(kedge, "repo", "gc", repo, check=False)
+if version >= 8:
+    push("old/open")
+    (work / "src" / "garbage").write_bytes(random.randbytes(1000))
+    push("old/open", "HEAD:refs/heads/gone")
+    git("push", "-q", url("old/open"), ":gone")
+    git("reset", "-q", "--hard", "HEAD~1")
+    for _ in range(2):
+        time.sleep(4)
+        push("old/open")
 server.terminate()
 server.wait()
+if version >= 8:
+    leave_collection_open("old/open")
 
+if version == 6:
+    run(kedge, "bucket", "format", f"file://{bucket}", "6")
 server = serve()
 repeats = []
 
@@ -159,7 +197,7 @@ api("POST", "repos", {"name": "acme/web"})
 api("POST", "repos/acme/web/hooks", {"url": f"http://127.0.0.1:{port + 1}/"})
 api("DELETE", "repos/acme/web/hooks/" + api("POST", "repos/acme/web/hooks", {"url": f"http://127.0.0.1:{port + 1}/brief"})["id"])
 push("acme/web")
-api("POST", "repos/acme/web/refs", {"updates": [{"ref": f"refs/many/{i}", "new": git("rev-parse", "HEAD")} for i in range(10050)]})
+api("POST", "repos/acme/web/refs", {"updates": [{"ref": f"refs/many/{i}", "new": git("rev-parse", "HEAD")} for i in range(10050 if is_large else 50)]})
 work_on("acme/web", 1)
 api("PATCH", "repos/acme/web/settings", {"protections": [{"pattern": "release", "no_force": True}], "expiries": [{"prefix": "topic", "seconds": 86400}]})
 run(kedge, "repo", "gc", "acme/web")
@@ -192,13 +230,65 @@ receiver.shutdown()
 receiver.server_close()
 work_on("acme/web", 3)
 
-# Enough objects for derived files.
-run("git", "init", "-qb", "main", "wide")
-stream = "".join(f"commit refs/heads/main\ncommitter test <test@example.com> {c} +0000\ndata 0\n" +
-                 "".join(f"M 644 inline {c}/{f}\ndata 5\n{c:02}{f:02}\n" for f in range(64)) for c in range(63))
-subprocess.run(["git", "-C", work / "wide", "fast-import", "--quiet"], input=stream.encode(), check=True)
-run("git", "-C", "wide", "push", "-q", url("acme/wide"), "main")
-run(kedge, "repo", "gc", "acme/wide")
+if is_large:  # Enough objects for derived files.
+    run("git", "init", "-qb", "main", "wide")
+    stream = "".join(f"commit refs/heads/main\ncommitter test <test@example.com> {c} +0000\ndata 0\n" +
+                     "".join(f"M 644 inline {c}/{f}\ndata 5\n{c:02}{f:02}\n" for f in range(64)) for c in range(63))
+    subprocess.run(["git", "-C", work / "wide", "fast-import", "--quiet"], input=stream.encode(), check=True)
+    run("git", "-C", "wide", "push", "-q", url("acme/wide"), "main")
+    run(kedge, "repo", "gc", "acme/wide")
+
+# Writes that this build refuses, and that every later one must.
+refusals, waiting = [], ""
+
+
+def begin_history():
+    shutil.rmtree(work / "src")
+    run("git", "init", "-qb", "main", "src")
+
+
+def refused(repo, route, body):
+    request = ("POST", f"/api/v1/repos/{repo}/{route}", json.dumps(body), {})
+    refusals.append(request + send(*request))
+    assert refusals[-1][4] >= 400, refusals[-1]
+
+
+def adding(content):
+    return {"branch": "main", "message": "m", "files": [{"path": "added", "content": content}]}
+
+
+if version >= 5:
+    begin_history()
+    push("acme/gated")
+    api("PATCH", "repos/acme/gated/settings", {"protections": [{"pattern": "main", "no_force": True, "required_checks": [{"name": "test"}]}]})
+    for branch, state in ("landed", "success"), ("dropped", "failure"), ("waiting", "pending"):
+        push("acme/gated", f"HEAD:refs/heads/{branch}")
+        waiting = git("rev-parse", "HEAD")
+        run(kedge, "landing", "add", "acme/gated", branch, "main")
+        run(kedge, "check", "report", "acme/gated", waiting, "test", state)
+        while state != "pending" and branch in send("GET", "/api/v1/repos/acme/gated/merges")[1]:
+            time.sleep(0.05)
+    refused("acme/gated", "commits", adding("unchecked"))
+    api("POST", "hooks", {"repos": "nobody/*", "url": f"http://127.0.0.1:{port + 1}/shared"})
+    run(kedge, "limits", "owner:acme", "repositories=4321")
+
+    begin_history()
+    for _ in range(2):
+        push("acme/long", "+HEAD:refs/heads/other")
+        run(kedge, "mirror", "acme/mirrored", "src", "--only", "main")
+    refused("acme/mirrored", "commits", adding("not the mirror's"))
+
+if version >= 6:
+    begin_history()
+    push("acme/leaky")
+    (work / "src" / "key").write_text("a leaked secret")
+    push("acme/leaky")
+    api("POST", "repos/acme/leaky/forks", {"name": "ann/leaky"})
+    for repo in "acme/leaky", "ann/leaky":
+        git("push", "-qf", url(repo), "HEAD~1:refs/heads/main")
+    run(kedge, "repo", "purge", "acme/leaky", git("rev-parse", "HEAD:key"))
+    for repo in "acme/leaky", "ann/leaky":
+        refused(repo, "commits", adding("a leaked secret"))
 
 revoked = mint("revoked")
 run(kedge, "token", "revoke", revoked)
@@ -207,20 +297,41 @@ living = [r["name"] for r in api("GET", "repos")["repos"]]
 requests = [("GET", "/api/v1/tokens/self", None, {"Authorization": "Bearer " + revoked})] + repeats
 for repo in living + ["acme/deleted", "old/purged"]:
     paths = ["", "/settings", "/hooks", "/deletions", "/refs?limit=30", "/commits?limit=3", "/events?order=desc&ref=main"]
+    if version >= 5:
+        paths += ["/merges", "/forks"] + ["/name"] * (version >= 7)
+    if version >= 5 and repo not in ("acme/web", "acme/long"):
+        paths += ["/events?limit=100"]
+    if repo == "acme/gated":
+        paths += [f"/checks?commit={branch}" for branch in ("landed", "dropped", "waiting")]
     if repo in living:
         about = api("GET", "repos/" + repo)
         paths += [f"/refs?prefix=refs/heads/&at={at}" for at in range(max(1, about["oldest_position"]), about["position"] + 1)][:60]
     requests += [("GET", f"/api/v1/repos/{repo}{path}", None, {}) for path in paths]
-answers = [dict(zip(("method", "path", "body", "headers", "status", "answer"), r + send(*r))) for r in requests]
+if version >= 5:
+    requests += [("GET", "/api/v1/" + path, None, {}) for path in ("hooks", "repos")]
+fields = "method", "path", "body", "headers", "status", "answer"
+answers = [dict(zip(fields, r + send(*r))) for r in requests]
 lfs = {repo: {text: has_lfs(repo, text) for text in lfs_objects} for repo in living}
 server.kill()
 server.wait()
 
+said = {"secret": secret, "token": token, "answers": answers, "lfs": lfs, "refusals": [dict(zip(fields, r)) for r in refusals], "waiting": waiting}
+
+
+def archive(folder, name):
+    shutil.rmtree(folder / "bucket" / ".kedge")
+    shutil.rmtree(folder / "bucket" / "cluster" / "members", ignore_errors=True)
+    (folder / "answers.json").write_text(json.dumps(said, indent=1))
+    shutil.make_archive(str(pathlib.Path(__file__).resolve().parent / f"format{version}" / name), "zip", folder)
+
+
+if version >= 5:
+    (work / "copy").mkdir()
+    run(kedge, "bucket", "copy", f"file://{bucket}", f"file://{work}/copy/bucket", "--work-dir", work)
+    archive(work / "copy", "copy")
 for path, data in list(log_files.items()):
     if not path.exists():
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(data)
-shutil.rmtree(bucket / ".kedge")
-(out / "answers.json").write_text(json.dumps({"secret": secret, "token": token, "answers": answers, "lfs": lfs}, indent=1))
-shutil.make_archive(str(pathlib.Path(__file__).resolve().with_name("bucket")), "zip", out)
+archive(out, "bucket")
 shutil.rmtree(work)
