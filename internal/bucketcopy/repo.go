@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/legacy"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -212,6 +213,8 @@ func (r *repoCopy) copyLFSKeys(ctx context.Context, keys []wal.LFSKey) (whole bo
 // withSkip returns an index with one more entry, which leaves every position up to one to another log.
 func (r *repoCopy) withSkip(ctx context.Context, source *wal.Index, to wal.Position) (*wal.Index, error) {
 	ix := source.Next()
+	// The copy keeps its source's format, by which the next pass knows what that log's servers have recorded.
+	ix.Format = max(source.Format, legacy.Unraised)
 	for _, u := range source.Unsettled {
 		ix.LetGo(u.Record) // The copy has its file.
 	}
