@@ -266,7 +266,7 @@ type restoreCommand struct {
 }
 
 func (*restoreCommand) Help() string {
-	return `It makes a new push, which protections apply to, and which can itself be undone. So without --at, a second run may undo the first. Examples:
+	return `It makes a new push, which protections apply to. Without --at, a second run changes nothing, unless the ref has been force-pushed or deleted again. To undo a restore, give --at. Examples:
 
     kedge repo restore acme/web main
     kedge repo restore acme/web refs/tags/v1 --at 1041`
@@ -280,6 +280,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 		was := fmt.Sprint("it was ", done.Old)
 		switch {
+		case done.Earlier != 0:
+			return c.print(done, "Nothing was changed: %s was restored at position %d, and has lost nothing since. To choose a value, give --at", done.Ref, done.Earlier)
 		case done.Old == done.New:
 			was = "nothing had to change"
 		case done.Old.IsZero():

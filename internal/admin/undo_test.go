@@ -90,3 +90,33 @@ func TestUndeleteThatMendsTheCaseOfANameKeepsItsHistory(t *testing.T) {
 		}
 	}
 }
+
+// Whatever the first restore had to do, and whatever was pushed since, a repeat leaves the ref alone until it loses another value.
+func TestSecondRestoreChangesNothing(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here := w.url("acme/web")
+	work.Commit(nil)
+	good, wrong := work.Git("rev-parse", "main"), work.Git("commit-tree", "-p", "main~", "-m", "wrong", "main^{tree}")
+	later := work.Commit(nil).String()
+	losses := map[string]string{"refs/heads/replaced": wrong, "refs/heads/rewound": good + "~", "refs/heads/deleted": "", "refs/tags/moved": wrong}
+	for ref, loss := range losses {
+		wantAfterRestore := func(want, when string) {
+			t.Helper()
+			w.run("repo", "restore", "acme/web", ref)
+			if got := work.Listed(here)[ref]; got != want {
+				t.Errorf("%s, a restore leaves %s at %s; want %s", when, ref, got, want)
+			}
+		}
+		work.Git("push", here, "main~2:refs/heads/main", good+":"+ref)
+		work.Git("push", "-f", here, loss+":"+ref)
+		wantAfterRestore(good, "after the loss")
+		wantAfterRestore(good, "after the first")
+		// The option alone makes no push a restore.
+		work.Git("push", "-f", "-o", fmt.Sprint("kedge-restore=", w.lastEvent("acme/web")), here, loss+":"+ref)
+		wantAfterRestore(good, "after another loss")
+		if !strings.HasPrefix(ref, "refs/tags/") {
+			work.Git("push", here, later+":"+ref)
+			wantAfterRestore(later, "after new work")
+		}
+	}
+}
