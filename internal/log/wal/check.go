@@ -8,7 +8,7 @@ import (
 	"kedge.dev/kedge/internal/log/refs"
 )
 
-// Checks, waiting landings and landed commits are rows in the tables of refs. A key starts with its kind, and no key is the start of another.
+// Checks, waiting landings, landed commits and dropped values are rows in the tables of refs. A key starts with its kind, and no key is the start of another.
 const (
 	// checkRows are by commit, name and actor.
 	checkRows = "c"
@@ -17,6 +17,8 @@ const (
 	commitRows = "k"
 	branchRows = "b"
 	readyRows  = "r"
+	// droppedRows are by version and ref.
+	droppedRows = "d"
 	// successorRows are by a landed commit and its [Successor], and have no value.
 	successorRows = "l"
 )
@@ -163,6 +165,9 @@ func (s *State) setRow(key string, value any) {
 func (f *Facts) HasForgotten(row refs.Row) bool {
 	if row.Key[:1] == checkRows {
 		return row.Version <= f.Gate.Reports.Forgotten
+	}
+	if row.Key[:1] == droppedRows {
+		return !f.Dropped.counts(row.Version)
 	}
 	return IsLeftByForks(row) && row.Version <= f.Descent.Inherited
 }

@@ -75,6 +75,7 @@ func (s *State) keepDeleted(e *Entry) {
 			RefCount: s.RefStats.Count, BranchesAndTags: s.RefStats.BranchesAndTags, Version: s.Version(s.Position), Reports: s.Gate.Reports,
 			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.OwnHooks(), Derived: s.Derived, Past: s.retainedPast(),
 			FormerDefaults: s.FormerDefaults,
+			DroppedFrom:    s.Dropped.From,
 			Banned:         s.Log.Banned.Inherited,
 			Shortened:      s.Listings == ListingsShortened,
 		},

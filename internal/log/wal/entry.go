@@ -113,6 +113,8 @@ type Entry struct {
 	Claim *Claim `cbor:"130,keyasint,omitempty"`
 	Ban   *Ban   `cbor:"180,keyasint,omitempty"`
 
+	ForgetDropped *ForgetDropped `cbor:"920,keyasint,omitempty"`
+
 	Check     *Check     `cbor:"22,keyasint,omitempty"`
 	BeginWait *BeginWait `cbor:"23,keyasint,omitempty"`
 	DropWait  *DropWait  `cbor:"24,keyasint,omitempty"`
@@ -132,7 +134,7 @@ func (e *Entry) operations() []operation {
 	return slices.Concat(
 		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Ask), ifSet(e.Consent), ifSet(e.Touch), ifSet(e.Refuse), ifSet(e.Abandon),
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget), ifSet(e.Claim), ifSet(e.Skip),
-		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive), ifSet(e.Ban),
+		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive), ifSet(e.Ban), ifSet(e.ForgetDropped),
 		ifSet(e.Fork), ifSet(e.Repin), ifSet(e.Hold), ifSet(e.Release),
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge), ifSet(e.ShareHook),
 		ifSet(e.Check), ifSet(e.BeginWait), ifSet(e.DropWait),

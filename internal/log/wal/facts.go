@@ -36,6 +36,8 @@ type Facts struct {
 	Past     Past     `cbor:"120,keyasint,omitempty"`
 	Listings Listings `cbor:"410,keyasint,omitempty"`
 
+	Dropped Dropped `cbor:"920,keyasint,omitzero"`
+
 	LFS Catalog `cbor:"110,keyasint,omitzero"`
 }
 

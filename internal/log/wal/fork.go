@@ -44,6 +44,8 @@ type Fork struct {
 	FormerDefaults []FormerDefault `cbor:"300,keyasint,omitempty"`
 	// Reports is for an undelete, which keeps its checks.
 	Reports Reports `cbor:"170,keyasint,omitzero"`
+	// DroppedFrom is [Dropped.From], for an undelete.
+	DroppedFrom uint64 `cbor:"920,keyasint,omitempty"`
 	// CopiesLFS says that its catalog names keys in the folder that takes this log's uploads.
 	CopiesLFS bool `cbor:"121,keyasint,omitempty"`
 	// Banned is what the source had banned. A [DeletedRepo] has only what its name has not.
@@ -112,6 +114,7 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 			cursor-- // Its receivers were told of the deletion.
 		}
 		s.Gate.Reports = f.Reports
+		s.Dropped.From = f.DroppedFrom
 	}
 	s.record(e, Event{Kind: kind})
 	for _, hook := range f.Hooks {

@@ -42,7 +42,7 @@ type MirrorSource struct {
 	// ID is the one that another Kedge tells. Of a release that tells none, Position is one at which the repository existed.
 	ID       string   `cbor:"1,keyasint,omitempty"`
 	Position Position `cbor:"2,keyasint,omitempty"`
-	// Credentials is a short digest of those with which any other host was read.
+	// Credentials is only read: earlier releases recorded a digest of those with which the source was listed.
 	Credentials string `cbor:"3,keyasint,omitempty"`
 	// LifetimeSeconds is that of a fork. The copy gets it too, from the entry that records it.
 	LifetimeSeconds int64 `cbor:"4,keyasint,omitempty"`
@@ -88,11 +88,11 @@ func (m *Mirror) source() MirrorSource {
 	return m.Source
 }
 
-// guard returns false for a push that claims to be a mirror's, and is not. No protection binds one that is,
+// guard returns false for a push that claims to be a mirror's, and is not. No protection but [Settings.permitDrop] binds one that is,
 // since it only repeats what the refs' owner has accepted.
 func (p *Push) guard(s *State, e *Entry) (Guard, bool) {
 	m := s.Settings.Mirror
-	claims := slices.ContainsFunc(p.Options, func(o string) bool { return strings.HasPrefix(o, mirrorOption) })
+	claims := claimsMirror(p.Options)
 	if !claims || (m == nil && e.Format.Legacy().UnboundMirrors) {
 		g := s.guardOfPush(e.Actor, p.Rights)
 		g.format = e.Format
@@ -104,6 +104,30 @@ func (p *Push) guard(s *State, e *Entry) (Guard, bool) {
 	}
 	isAnothers := func(u Update) bool { return !m.Covers(u.Name) && !strings.HasPrefix(u.Name, SlicePrefix) }
 	return Guard{}, e.Format.Legacy().UnboundMirrors || !slices.ContainsFunc(p.Updates, isAnothers)
+}
+
+func claimsMirror(options []string) bool {
+	return slices.ContainsFunc(options, func(o string) bool { return strings.HasPrefix(o, mirrorOption) })
+}
+
+// isSliceRef reports whether a ref only holds a part of a history that is on its way.
+func isSliceRef(name string) bool {
+	return strings.HasPrefix(name, SlicePrefix+"/import") || strings.HasPrefix(name, SlicePrefix+"-import-")
+}
+
+// permitDrop returns what the protections say to a mirror that deletes or rewinds a ref. The other host has judged
+// who may write it, and after which checks, but cannot waive what may never be lost here.
+func (s Settings) permitDrop(u Update) Code {
+	for _, p := range s.Protections {
+		switch {
+		case !Matches(p.Pattern, u.Name):
+		case p.NoDelete && u.New.IsZero():
+			return ProtectedFromDelete
+		case p.NoForce && u.Forced:
+			return ProtectedFromForce
+		}
+	}
+	return Accepted
 }
 
 // changeMirror comes before an entry gives the name another mirror, or none.

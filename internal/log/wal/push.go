@@ -107,6 +107,7 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	for _, u := range p.Updates {
 		s.update(u, e)
 	}
+	s.keepDropped(p, e)
 	s.deletions.note(s.Position, p.Updates)
 	s.updateDefaultBranch(p, e.Actor)
 	s.Recent.noteUpdates(s, e.Actor, p.Updates)
@@ -158,6 +159,11 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 		// The guard asks this again below. The first fault of the first update is the verdict.
 		if code := guard.settings.Permit(u, e.Actor); code != Accepted {
 			return refuseUpdate(i, code)
+		}
+		if e.Format >= Format9 && u.IsDropByMirror(p.Options) {
+			if code := s.Settings.permitDrop(u); code != Accepted {
+				return refuseUpdate(i, code)
+			}
 		}
 		if s.deletesDefaultBranch(u) && p.Rights < MayChangeDefault {
 			return refuseUpdate(i, DeletesDefault)

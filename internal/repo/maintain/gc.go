@@ -360,7 +360,7 @@ func (c collector) mendEmptyDeltas(ctx context.Context, snap *replica.Snapshot) 
 func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Position) (int, error) {
 	last := s.Collected
 	// The sweep leaves garbage in a fork's borrowed packs, and a merge can then copy it into any of its own.
-	if last.Position < s.Born || (c.thorough && len(s.Descent.Ancestors) > 0) {
+	if last.Position < max(s.Born, s.Dropped.Forgotten) || (c.thorough && len(s.Descent.Ancestors) > 0) {
 		return 0, nil
 	}
 	if min(horizon, s.Changed) > last.Horizon {

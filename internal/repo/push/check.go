@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
@@ -43,7 +44,7 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		return cmp.Or(p.settle(true), err)
 	}
 	for {
-		if err = p.describeUpdates(ctx); err == nil {
+		if err = cmp.Or(p.describeUpdates(ctx), p.checkMayDrop()); err == nil {
 			err = p.requireLFS(ctx)
 		}
 		if p.repair(ctx, err) {
@@ -57,6 +58,17 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 			return err
 		}
 	}
+}
+
+// checkMayDrop refuses a mirror's deletion or forced update while the bucket's level has no place for the old value.
+func (p *pusher) checkMayDrop() error {
+	if p.replica.Format() >= wal.Format9 {
+		return nil
+	}
+	if i := slices.IndexFunc(p.Updates, func(u wal.Update) bool { return u.IsDropByMirror(p.Options) }); i >= 0 {
+		return refuse(i, "a mirror may delete or rewind a ref only at format 9, which keeps the old value; once every server is upgraded, run: kedge bucket format BUCKET-URL 9")
+	}
+	return nil
 }
 
 // checkBans refuses a pack that has a purged object, whether its client sent that or it was copied from a condemned pack.

@@ -219,6 +219,14 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 		}
 		v.found.Refs++
 	}
+	for value, err := range cost.Each(ctx, s.DroppedValues(wal.DroppedValue{})) {
+		if err == nil && !s.MayHavePurged(value) {
+			err = stored.add(ctx, "the dropped "+value.Ref, value.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	if err := stored.flush(ctx); err != nil {
 		return err
 	}
