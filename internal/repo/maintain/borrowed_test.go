@@ -344,13 +344,19 @@ func TestRepairedPinKeepsADeletedForksFilesForItsWindow(t *testing.T) {
 			if swept {
 				root.gc()
 			}
-			if done := w.start().on(child).repair(from); len(done.Lost) > 0 || (len(done.PutBack) > 0) != swept {
-				w.Fatalf("swept %v: the repair gave %+v", swept, done)
+			done, err := w.start().Repair(w.Context(), child, from, w.TempDir(), func(string) {})
+			if len(done.Lost) > 0 || (len(done.PutBack) > 0) != swept || strings.Contains(fmt.Sprint(err), "--as") != swept {
+				w.Fatalf("swept %v: the repair gave %+v, %v; want swept files back, with the advice to undelete", swept, done, err)
 			}
-			root.gc()
-			root.gc()
-			must(w.start().Verify(w.Context(), child, func(string) {}))
+			if !swept {
+				root.gc()
+				root.gc()
+				must(w.start().Verify(w.Context(), child, func(string) {}))
+			}
 			must(0, w.start().on(child).undelete(deleted, renamed))
+			root.gc()
+			root.gc()
+			must(w.start().Verify(w.Context(), renamed, func(string) {}))
 
 			w.outliveRetention()
 			for _, name := range []wal.Repo{renamed, child, child, testRepo, testRepo} {

@@ -63,7 +63,7 @@ func TestRepairMakesAForkSafeAgain(t *testing.T) {
 	}
 }
 
-func TestLostPinOfADeletedForkFailsVerifyUntilARepair(t *testing.T) {
+func TestLostPinOfADeletedForkFailsVerifyUntilItsWindowEnds(t *testing.T) {
 	t.Parallel()
 	for name, unpin := range waysToUnpin {
 		for _, repaired := range []wal.Repo{testRepo, child} {

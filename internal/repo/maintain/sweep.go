@@ -275,24 +275,11 @@ func (p *sweepPlan) pagesUnder(ctx context.Context) iter.Seq2[[]bucket.Info, err
 			if err == nil {
 				err = p.checkStillValid(ctx)
 			}
-			if err == nil {
-				err = p.heedRepairs(ctx, page)
-			}
 			if !yield(page, err) {
 				return
 			}
 		}
 	}
-}
-
-// heedRepairs spares the files whose pin was lost when the plan was made, and has been made again.
-func (p *sweepPlan) heedRepairs(ctx context.Context, page []bucket.Info) error {
-	if !slices.ContainsFunc(page, func(o bucket.Info) bool { return p.mayDelete(o.Key) }) {
-		return nil
-	}
-	claims, err := p.Forks.LateClaims(ctx, p.Repo)
-	p.spare(claims...)
-	return err
 }
 
 // checkStillValid fails unless the log continues the plan's. A checkpoint takes no position, so a restore can undo

@@ -59,11 +59,6 @@ func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDi
 	if err := r.pins(ctx); err != nil {
 		return r.done, err
 	}
-	if r.pinnedAgain { // Until then a sweep could take what the first pass had found.
-		if forks, err = r.pass(ctx); err != nil || len(r.done.Lost) > 0 {
-			return r.done, err
-		}
-	}
 	if err := r.derivedFiles(ctx); err != nil {
 		return r.done, err
 	}
@@ -77,7 +72,7 @@ func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDi
 			return r.done, err
 		}
 	}
-	return r.done, nil
+	return r.done, errors.Join(r.stillUnpinned...)
 }
 
 // pass reads every file but the derived ones, and puts back those that it can. It returns what pinnedFiles does.
@@ -178,8 +173,8 @@ type repair struct {
 	damagedFor map[string]wal.Repo
 	// unpinned has the forks that need files of the repository which no pin keeps for them.
 	unpinned []wal.Repo
-	// pinnedAgain says that the repository or one of those had lost a pin, and has been made safe.
-	pinnedAgain bool
+	// stillUnpinned has the fault of each that could not be made safe. The others are repaired all the same.
+	stillUnpinned []error
 	// lacksLFS says that an LFS object is lost, and the source has no copy.
 	lacksLFS bool
 }
