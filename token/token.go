@@ -34,7 +34,8 @@ type Scope struct {
 	// Repos lists names such as "acme/web", or prefixes followed by a star, such as "acme/*".
 	Repos  []string `json:"repos,omitzero"`
 	Access Access   `json:"access,omitempty"`
-	// RefPrefixes, unless nil, limits writes to the refs that start with one of them. An empty list is refused.
+	// RefPrefixes, unless nil, limits writes to the refs that one of them covers. An empty list is refused. As with a view,
+	// refs/heads/agent/4 is that ref and that folder, and never agent/42. One that ends in *, /, -, _ or . covers all that start so.
 	// It keeps an agent from writing others' refs. That is a gain in safety, and was not measured. It is off because
 	// only the minter knows which refs are the holder's. Set it for every untrusted writer. No journal entry covers
 	// the choice; journal/decisions/public-keys.md says how it is narrowed.

@@ -41,7 +41,7 @@ type mintCommand struct {
 	// RefPrefix keeps an agent from writing others' refs. That is a gain in safety, and was not measured. It is off
 	// because only the minter knows which refs are the holder's. Set it for every untrusted writer. No journal entry
 	// covers the choice; journal/decisions/public-keys.md says how it is narrowed.
-	RefPrefix []string `placeholder:"PREFIX" help:"Allow writes only to refs with this prefix, such as refs/heads/agent/42/. May be repeated."`
+	RefPrefix []string `placeholder:"PREFIX" help:"Allow writes only to this ref or folder, such as refs/heads/agent/42; with a final *, to every name that starts so. May be repeated."`
 	// View shortens listings. On an earlier build, with 2 million refs, Git 2.55 fetched a branch in 70 ms with a view
 	// of its own, 74 with the active view, and 1,219 with none. It is off because a short list leaves out refs that
 	// exist. Set it for agents and CI jobs of a repository with very many refs. See journal/decisions/active-view.md.

@@ -25,9 +25,16 @@ var (
 	ErrExpired = errors.New("token expired")
 )
 
+// LinkHeader carries the token of a request that follows an LFS link. Git LFS adds a link's headers to those that
+// are configured, which may have an Authorization, and proxies refuse a request that has two of those.
+const LinkHeader = "Kedge-Authorization"
+
 // FromRequest returns the token that a request carries, or "" if there is none.
 // It takes the forms that clients use with other hosts, where the token may be the user's name.
 func FromRequest(r *http.Request) string {
+	if text, ok := strings.CutPrefix(r.Header.Get(LinkHeader), "Bearer "); ok {
+		return text
+	}
 	if user, password, ok := r.BasicAuth(); ok {
 		if partOfToken.MatchString(user) && !partOfToken.MatchString(password) {
 			return user

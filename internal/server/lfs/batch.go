@@ -10,12 +10,12 @@ import (
 	"maps"
 	"mime"
 	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -66,8 +66,8 @@ type objectAnswer struct {
 }
 
 type action struct {
-	Href   string                         `json:"href"`
-	Header struct{ Authorization string } `json:"header,omitzero"`
+	Href   string            `json:"href"`
+	Header map[string]string `json:"header,omitempty"`
 }
 
 type objectError struct {
@@ -239,12 +239,19 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, from s
 // actionFor returns an object's URL on the host that the client used, with the client's own token.
 // It is only for the repository that had the name at that position.
 func (x *exchange) actionFor(p pointer, at wal.Position) action {
-	href := url.URL{Scheme: reply.Scheme(x.r), Host: x.r.Host, Path: reply.Prefix(x.r) + "/" + string(x.repo) + ".git" + rootPath + "objects/" + p.OID}
+	href, _ := reply.Base(x.r)
+	href.Path += "/" + string(x.repo) + ".git" + rootPath + "objects/" + p.OID
 	href.RawQuery = fmt.Sprintf("%s=%d", sinceParameter, at)
 	if !x.uploading {
 		href.RawQuery += fmt.Sprintf("&%s=%d", sizeParameter, p.Size)
 	}
 	a := action{Href: href.String()}
-	a.Header.Authorization = x.r.Header.Get("Authorization")
+	header := auth.LinkHeader
+	if x.caller.Format() < wal.Format9 { // The link may lead to a server of the last release.
+		header = "Authorization"
+	}
+	if token := auth.FromRequest(x.r); token != "" {
+		a.Header = map[string]string{header: "Bearer " + token}
+	}
 	return a
 }
