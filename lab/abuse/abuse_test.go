@@ -125,6 +125,7 @@ var meantToFail = map[string]string{
 // Each request is sent once, whole, and only the start of its answer is read.
 func TestEveryAttackReachesItsWork(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	s, err := newStage(t.Context(), start(t))
 	must(t, err)
 	for _, original := range attacks {
@@ -288,6 +289,7 @@ func TestEachTargetIsJudged(t *testing.T) {
 // those that write to the innocent's own repository.
 func TestTheServerWithstandsEveryAttack(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	tenant := start(t)
 	tenant.As = []string{"tenant"}
 	agent := tenant
