@@ -270,8 +270,8 @@ func TestRepeatedSettingsAreNotDenied(t *testing.T) {
 	}).fails("perhaps by a copy of it", "repo", "set", "acme/web", "list_all_on_push=true")
 }
 
-// A proxy sends each change twice, and passes on the refusal of the second.
-func TestNoCommandDeniesAChangeThatWasMade(t *testing.T) {
+// A proxy sends each change twice, and passes on the refusal of the second. That is true of the second, and the change is made once.
+func TestCommandThatIsSentTwiceAppliesOnce(t *testing.T) {
 	s := newRestoreScene(t)
 	s.push()
 	s.work.Git("push", "--force", s.remote, "main~:main")
@@ -285,12 +285,11 @@ func TestNoCommandDeniesAChangeThatWasMade(t *testing.T) {
 	}))
 	defer proxy.Close()
 	direct, twice := viaServer(t, s.c), way{t, s.c, []string{"--server", proxy.URL, "--token", s.c.Token}}
-	for _, command := range [][]string{
-		{"repo", "create", "acme/new"}, {"repo", "fork", "acme/web", "acme/fork"}, {"repo", "delete", "acme/fork"},
-		{"repo", "undelete", "acme/fork"}, {"repo", "restore", "acme/web", "main"},
-	} {
-		twice.fails("the other copy may have made the change", command...)
-	}
+	twice.fails("exists", "repo", "create", "acme/new")
+	twice.fails("exists", "repo", "fork", "acme/web", "acme/fork")
+	twice.fails("not found", "repo", "delete", "acme/fork")
+	twice.fails("exists", "repo", "undelete", "acme/fork")
+	twice.fails("expected value", "repo", "restore", "acme/web", "main")
 	checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.work.Dir))
 	direct.run("repo", "show", "acme/fork")
 

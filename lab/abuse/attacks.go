@@ -300,7 +300,7 @@ var onChanges = []*attack{
 		"POST "+api+"/bundle/consent?ticket=0123456789abcdef", "POST "+api+"/bundle/consent?ticket=0123456789abcdef&since=1",
 	)},
 	// Each replaces every ref with another.
-	{name: "restores", needs: auth.Admin, clients: 8, most: 32, lines: lines("PUT " + api + "/bundle"), body: func(t turn) []byte {
+	{name: "restores", needs: auth.Admin, clients: 8, most: 32, lines: lines("PUT " + api + "/bundle?since=any"), body: func(t turn) []byte {
 		bundle := fmt.Appendf(nil, "# v2 git bundle\n%s refs/heads/main\n", t.tip)
 		for i := range 100_000 {
 			bundle = fmt.Appendf(bundle, "%s refs/tags/%d/%06d\n", t.tip, t.n, i)
@@ -315,7 +315,7 @@ var onChanges = []*attack{
 	{name: "purges", on: history, needs: auth.Admin, clients: 64, most: 2000, lines: lines("POST " + api + "/purge"), body: func(t turn) []byte {
 		return marshal(object{"objects": []string{[]string{fmt.Sprintf("%040x", t.n+1), fmt.Sprint(t.tip)}[t.n%2]}})
 	}},
-	{name: "settings", needs: auth.Admin, clients: 128, most: 5000, lines: lines("PATCH " + api + "/settings"), body: func(t turn) []byte {
+	{name: "settings", needs: auth.Admin, clients: 128, most: 5000, lines: lines("PATCH " + api + "/settings?since=any"), body: func(t turn) []byte {
 		rule := func(i int) object { return object{"pattern": fmt.Sprint("a/", t.n, "/", i, "/*"), "no_force": true} }
 		return marshal(object{"protections": repeat(64, rule)})
 	}},
@@ -323,6 +323,6 @@ var onChanges = []*attack{
 	{name: "hooks", needs: auth.Admin, clients: 128, most: 5000, lines: lines("POST "+api+"/hooks", "GET "+api+"/hooks", "DELETE "+api+"/hooks/{n}"),
 		body: same(func(turn) []byte { return marshal(object{"url": "http://localhost:9/"}) })},
 	{name: "deletions", needs: auth.Admin, clients: 64, most: 2000, body: same(func(turn) []byte { return []byte("{}") }), lines: lines(
-		"DELETE "+api, "PUT "+api, "DELETE "+api, "GET "+api+"/deletions", "POST "+api+"/undelete",
+		"DELETE "+api+"?since=any", "PUT "+api, "DELETE "+api+"?since=any", "GET "+api+"/deletions", "POST "+api+"/undelete",
 	)},
 }

@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-var mayNeedPosition = regexp.MustCompile(`^(DELETE \S*repos/[^/?]+/[^/?]+|PATCH \S*/settings|PUT \S*/bundle)(\?|$)`)
+var mayNeedPosition = regexp.MustCompile(`^(DELETE \S*repos/[^/?]+/[^/?]+|PATCH \S*/settings|PUT \S*/bundle|POST \S*/undelete)(\?|$)`)
 
 // AnySince adds since=any to the target of an API call that may be refused for naming no position, unless it names one.
 // It is for callers that mean the call whatever has happened before it.

@@ -75,6 +75,9 @@ type Protection struct {
 	Checks []RequiredCheck `cbor:"6,keyasint,omitempty"`
 }
 
+// ForbidsDeletion reports whether the refs must stay.
+func (p Protection) ForbidsDeletion() bool { return p.NoDelete }
+
 // Matches reports whether a pattern covers a ref.
 func Matches(pattern, name string) bool {
 	if prefix, ok := strings.CutSuffix(pattern, "*"); ok {

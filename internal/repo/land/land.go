@@ -121,8 +121,6 @@ type Request struct {
 	// Since, unless zero, is the earliest position that is known for the request, and Arrived is when this server got it. See late.go.
 	Since   wal.Position
 	Arrived time.Time
-	// MayRace says that the position in Identity only dates the request, as one does that a client has read by itself.
-	MayRace bool
 	// Grant and Accounts are the sender's, and Administers is as in a [wal.Landing].
 	Grant       *auth.Grant
 	Accounts    []wal.Account
@@ -290,7 +288,7 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	o.Landing.Actor, o.Landing.Agent = r.Grant.Subject, r.Grant.Agent
 	var adds int64
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
-		if err := cmp.Or(r.checkNamesNoRef(s), r.checkDate(s.State)); err != nil {
+		if err := r.checkNamesNoRef(s); err != nil {
 			return err
 		}
 		k, err := l.try(ctx, t, s, o, r)

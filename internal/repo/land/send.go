@@ -62,8 +62,6 @@ type order struct {
 	// Overtaken says that an event up to Checked keeps the landing from changing the branch. See late.go.
 	Checked   wal.Position
 	Overtaken bool
-	// Binding says that the position of edits with a key binds their files at once.
-	Binding bool `cbor:",omitempty"`
 	// Age is the time since began when the order is sent, since servers' clocks differ.
 	Age   time.Duration
 	began time.Time
@@ -74,8 +72,7 @@ type order struct {
 }
 
 func (l *Lander) newOrder(repo wal.Repo, r Request) *order {
-	binding := r.Strategy == Edit && r.Identity.Key != nil && r.Identity.Since != nil && !r.MayRace
-	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Binding: binding, Checked: r.Since, began: r.Arrived, lateAfter: l.LateAfter, Landing: wal.Landing{
+	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, began: r.Arrived, lateAfter: l.LateAfter, Landing: wal.Landing{
 		Accounts: r.Accounts, Administers: r.Administers, Request: r.Identity, Landed: wal.Landed{Source: r.Source, Options: r.Options},
 	}}
 }

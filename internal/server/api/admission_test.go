@@ -44,39 +44,32 @@ func startStacking(t *testing.T) caller {
 
 func TestOfCommitsThatNameOnePositionOneWritesAFile(t *testing.T) {
 	a := startStacking(t)
-	for _, race := range []bool{false, true} {
-		request := fmt.Sprintf("POST %s/commits?since=%d", web, get[Repo](a, web).Position)
-		got := together(12, func(i int) (int, string) {
-			headers := []string{keyHeader, fmt.Sprint(race, i)}
-			if race {
-				headers = append(headers, raceHeader, "true")
-			}
-			// Every other one has a file to itself, so that some stack has several of the rivals.
-			return a.try(request, commitBody("main", fmt.Sprint("file", i%2*i), fmt.Sprint(race, i)), headers...)
-		})
-		want := map[int]int{http.StatusCreated: 7, http.StatusConflict: 5}
-		if race {
-			want = map[int]int{http.StatusCreated: 12}
+	request := fmt.Sprintf("POST %s/commits?since=%d", web, get[Repo](a, web).Position)
+	got := together(12, func(i int) (int, string) {
+		// Every other one has a file to itself, so that some stack has several of the rivals.
+		status, answer := a.try(request, commitBody("main", fmt.Sprint("file", i%2*i), fmt.Sprint(i)), keyHeader, fmt.Sprint(i))
+		if status == http.StatusConflict && !strings.Contains(answer, `"overtaken":true`) {
+			t.Errorf("got %s; want it to say that it was overtaken", answer)
 		}
-		equal(t, fmt.Sprint("the statuses, if they may race: ", race), fmt.Sprint(got), fmt.Sprint(want))
-	}
+		return status, answer
+	})
+	equal(t, "the statuses", fmt.Sprint(got), fmt.Sprint(map[int]int{http.StatusCreated: 7, http.StatusConflict: 5}))
 }
 
-func TestRequestThatMayRaceIsStillBound(t *testing.T) {
+// Clients of the last release send these headers.
+func TestPositionBindsWhateverHeadersComeWithIt(t *testing.T) {
 	_, admins := start(t, 1)
 	a := admins[0]
 	a.create()
-	meant := a.commit("topic", "meant", "x")
-	a.commit("topic", "later", "x")
+	meant := a.commit("topic", "f", "meant")
+	a.commit("topic", "f", "later")
 	since := fmt.Sprint("?since=", meant.Position)
-	landed := call[Committed](a, "POST "+web+"/merges"+since, `{"source": "topic", "target": "main"}`, raceHeader, "true")
-	equal(t, "what has landed", landed.ID, meant.ID)
-
-	a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "topic", "old": "%s", "delete": true}]}`, a.value("topic")))
-	a.fails(CodeConflict, "POST "+web+"/commits"+since, commitBody("topic", "f", "x"), raceHeader, "true", keyHeader, "k")
-
-	a.fails(CodeConflict, "DELETE "+web+since, "")
-	a.ok("DELETE "+web+since, "", raceHeader, "true")
+	headers := []string{"Kedge-May-Race", "true", "Kedge-Seen-At", time.Now().UTC().Format(http.TimeFormat)}
+	moved := a.fails("moved", "POST "+web+"/merges"+since, `{"source": "topic", "target": "main"}`, headers...)
+	equal(t, "the source that was meant", moved.Source, meant.ID.String())
+	a.fails(CodeConflict, "POST "+web+"/commits"+since, commitBody("topic", "f", "x"), append(headers, keyHeader, "k")...)
+	refused := a.fails(CodeConflict, "DELETE "+web+since, "", headers...)
+	a.ok(fmt.Sprint("DELETE ", web, "?since=", refused.Position), "")
 }
 
 func TestPatchesThatRaceForAFileAllLand(t *testing.T) {
@@ -177,19 +170,6 @@ func TestUndatedChangeThatCouldBeLateDropsNoCommits(t *testing.T) {
 	a.ok(refs, remove, keyHeader, "k")
 }
 
-func TestOldRequestPassesNothingThoughTheLogWasQuiet(t *testing.T) {
-	_, admins := start(t, 1)
-	a := admins[0]
-	a.create()
-	since := fmt.Sprint("?since=", a.commit("main", "f", "first").Position)
-	a.commit("main", "f", "newer")
-	ago := func(age time.Duration) string { return time.Now().Add(-age).UTC().Format(http.TimeFormat) }
-	body := commitBody("main", "f", "given up")
-	a.fails(CodeConflict, "POST "+web+"/commits"+since, body, raceHeader, "true", keyHeader, "old", seenHeader, ago(time.Minute))
-	a.fails(CodeConflict, "DELETE "+web+since, "", raceHeader, "true", seenHeader, ago(time.Minute))
-	a.ok("POST "+web+"/commits"+since, body, raceHeader, "true", keyHeader, "new", seenHeader, ago(0))
-}
-
 func TestMergeLandsNoOtherSourceThanItsPositionHad(t *testing.T) {
 	_, admins := start(t, 1)
 	a := admins[0]
@@ -263,7 +243,7 @@ func TestMergeLandsNoRefThatHasTakenItsSourcesName(t *testing.T) {
 	for _, source := range []string{"v1", short, "HEAD"} {
 		a.fails("moved", request, fmt.Sprintf(`{"source": %q, "target": "main"}`, source))
 	}
-	equal(t, "what has landed", call[Committed](a, request, `{"source": "v1", "target": "main"}`, raceHeader, "true").ID, meant.ID)
+	equal(t, "the source that was meant", a.fails("moved", request, `{"source": "v1", "target": "main"}`).Source, meant.ID.String())
 }
 
 func TestCopyOfAMergeLandsNothingOfALaterFork(t *testing.T) {

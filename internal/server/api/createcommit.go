@@ -152,7 +152,7 @@ func draftCommit(x *exchange, r *browse.Repository, request NewCommit, edits []c
 		return l, parent, err
 	}
 	l.Change = land.Change{Branch: request.Branch, Strategy: land.Edit, Old: &old, Message: request.Message}
-	l.Options, l.MayRace = request.Options, x.mayOverwrite()
+	l.Options = request.Options
 	if l.Edits, err = withPatch(x, r, request, parent, edits); err != nil {
 		return l, parent, err
 	}

@@ -110,6 +110,9 @@ func createFork(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if err := x.checkPublishing(child, options.Settings); err != nil {
+		return err
+	}
 	if err := cost.Of(x.ctx).Reserve("fork", forkBytes); err != nil {
 		return err
 	}

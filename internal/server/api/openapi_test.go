@@ -119,7 +119,7 @@ func TestOpenAPISchemasAreTheTypes(t *testing.T) {
 		c.compare(name, schema{Ref: name}, reflect.TypeOf(body))
 	}
 	for name := range c.schemas {
-		if !c.reached[name] {
+		if !c.reached[name] && name != "Since" { // That is a parameter's.
 			t.Errorf("the schema %s belongs to no type in bodies", name)
 		}
 	}

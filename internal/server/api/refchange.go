@@ -237,5 +237,6 @@ func (c change) explain(err error) error {
 func (c change) refusal(v wal.Verdict) *Error {
 	e := refusal(v)
 	e.Ref = c.refs[v.Update]
+	e.Overtaken = c.isCommit && v.Code == wal.Outdated
 	return e
 }

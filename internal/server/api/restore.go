@@ -78,6 +78,11 @@ func restoreBundle(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if !x.query.Has("since") && request.Ticket == "" { // With a ticket, the consent names the position.
+		return x.browse(func(r *browse.Repository) error {
+			return x.requireSince(r.Now.Position, "replaces the repository's refs")
+		})
+	}
 	request.Exclusive = since > 0 && request.Ticket == ""
 	if request.Ticket != "" {
 		ended := make(chan struct{})

@@ -188,6 +188,15 @@ func settingsOf(s wal.Settings) Settings {
 	return out
 }
 
+// presentSettings gives each of a name's repositories revisions of its own. One that a push has made begins at zero, as an earlier one may have.
+func presentSettings(s *wal.State) Settings {
+	out := settingsOf(s.Settings)
+	if out.Revision == 0 && s.Log.Deleted > 0 {
+		out.Revision = s.Born
+	}
+	return out
+}
+
 // checkPattern returns the full form of a ref name, or of a prefix and a star.
 func checkPattern(pattern string) (string, error) {
 	full := git.FullRefName(pattern)
@@ -299,7 +308,7 @@ func awaitPublic(settings wal.Settings) {
 
 func getSettings(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
-		return x.reply(http.StatusOK, SettingsAt{r.Now.Position, settingsOf(r.Now.Settings)})
+		return x.reply(http.StatusOK, SettingsAt{r.Now.Position, presentSettings(r.Now.State)})
 	})
 }
 
@@ -333,18 +342,23 @@ func changeSettings(x *exchange) error {
 	vouches := fields["protections"] != nil && !x.flag("keep_namesakes")
 	var settings wal.Settings
 	verdict, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
-		next, err := settingsOf(s.Settings).patched(patch)
+		was := presentSettings(s)
+		next, err := was.patched(patch)
 		if err != nil {
 			return wal.Entry{}, err
 		}
-		if next.Revision != s.Settings.Revision {
-			return wal.Entry{}, problem(http.StatusConflict, "the settings are now at revision %d", s.Settings.Revision)
+		if next.Revision != was.Revision {
+			return wal.Entry{}, problem(http.StatusConflict, "the settings are now at revision %d", was.Revision)
 		}
+		next.Revision = s.Settings.Revision
 		// A push can choose a name that JSON cannot carry.
 		if present := cmp.Or(s.Settings.DefaultBranch, s.DefaultBranch); next.DefaultBranch == Shown(present) {
 			next.DefaultBranch = present
 		}
 		settings, err = next.check()
+		if does := loosening(s.Settings, settings); err == nil && does != "" && fields["revision"] == nil {
+			err = x.requireSince(s.Position, does)
+		}
 		if err == nil && vouches {
 			err = checkNamesakes(x, settings, s.Refs)
 		}
