@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/fitness"
 )
 
@@ -44,6 +45,11 @@ func (c *bucketCheckCommand) Run(ctx context.Context) error {
 		}
 		failed++
 		fmt.Printf("FAILED  %s\n            %v\n", r.Promise, r.Err)
+	}
+	if rules, err := bucket.ReadRules(checking, store); err == nil { // Otherwise a check has failed.
+		for _, remark := range rules.Remarks() {
+			fmt.Printf("%-8s%s\n", map[bool]string{false: "note", true: "WARNING"}[remark.Warns], remark.Text)
+		}
 	}
 	if failed > 0 {
 		return fmt.Errorf("%d checks failed: do not use this bucket for Kedge until they pass", failed)

@@ -18,6 +18,8 @@ type Options struct {
 	Paced bool
 	// OnPutOff is set by [OnPutOff].
 	OnPutOff func() (again bool)
+	// Erases marks the Put of nothing that [Erase] makes. A driver whose writes cannot land late may delete the key instead.
+	Erases bool
 
 	hedge       bool
 	twin        *Twin

@@ -235,6 +235,11 @@ func (p *Pinned) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 
 // Put implements Bucket.
 func (p *Pinned) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...Option) error {
+	if size == 0 && OptionsOf(opts).Erases {
+		if err := p.check(ctx); err != nil {
+			return err
+		}
+	}
 	// What is put counts only once a swap has linked it.
 	return p.call(ctx, func() (evidence, error) {
 		return fromOurs, p.inner.Put(ctx, key, body, size, opts...)

@@ -60,6 +60,8 @@ type contents struct {
 	objects btree.Map[string, object]
 	// untagged is true of a store that keeps no metadata.
 	untagged bool
+	// erased has, for each erased key, the number of the latest Put that had begun by then.
+	erased map[string]int64
 }
 
 type object struct {
@@ -176,12 +178,19 @@ func (m *Memory) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 
 // Put implements bucket.Bucket.
 func (m *Memory) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
+	if bucket.OptionsOf(opts).Erases {
+		return m.erase(ctx, key)
+	}
 	data := make([]byte, size)
 	if _, err := io.ReadFull(io.NewSectionReader(body, 0, size), data); err != nil {
 		return err
 	}
-	version, tag := versionOf(data), bucket.Tag(fmt.Sprint(puts.Add(1)))
+	number := puts.Add(1)
+	version, tag := versionOf(data), bucket.Tag(fmt.Sprint(number))
 	err := m.do(ctx, Call{Put, key}, func() error {
+		if number <= m.erased[key] {
+			return fmt.Errorf("%s: %w", key, bucket.ErrErased)
+		}
 		m.set(key, data, version, tag)
 		return nil
 	})
@@ -189,6 +198,18 @@ func (m *Memory) Put(ctx context.Context, key string, body io.ReaderAt, size int
 		bucket.OptionsOf(opts).NoteTag(tag)
 	}
 	return err
+}
+
+// erase is a Delete to the hook.
+func (m *Memory) erase(ctx context.Context, key string) error {
+	return m.do(ctx, Call{Delete, key}, func() error {
+		m.objects.Delete(key)
+		if m.erased == nil {
+			m.erased = map[string]int64{}
+		}
+		m.erased[key] = puts.Load()
+		return nil
+	})
 }
 
 // Swap implements bucket.Bucket.

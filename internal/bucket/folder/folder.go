@@ -161,6 +161,9 @@ func (f *Folder) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 
 // Put implements Bucket.
 func (f *Folder) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
+	if bucket.OptionsOf(opts).Erases {
+		return f.Delete(ctx, key)
+	}
 	return describe("put", key, f.write(ctx, key, io.NewSectionReader(body, 0, size), func() error { return nil }, opts...))
 }
 

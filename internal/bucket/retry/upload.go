@@ -69,9 +69,14 @@ func (b *Bucket) putWhole(ctx context.Context, key string, body io.ReaderAt, siz
 	if size > briefPutBytes {
 		stallTimeout = bulkStallTimeout
 	}
-	return b.retry(ctx, stallTimeout, nil, func(a *Attempt) error {
+	isErasable, erasable := size > 0 && bucket.IsErasable(key), erasablePut{driver: b.driver, key: key}
+	return b.retry(ctx, stallTimeout, nil, func(a *Attempt) (err error) {
 		tag, begun := bucket.Tag(rand.Text()), time.Now()
-		err := b.driver.Put(ctx, a, key, io.NewSectionReader(timedBody{body, a}, 0, size), tag)
+		if content := io.NewSectionReader(timedBody{body, a}, 0, size); isErasable {
+			tag, err = erasable.send(ctx, a, content, tag)
+		} else {
+			err = b.driver.Put(ctx, a, key, content, tag)
+		}
 		if err == nil && size <= briefPutBytes {
 			b.puts.note(time.Since(begun))
 		}
@@ -112,7 +117,7 @@ func (b *Bucket) putParts(ctx context.Context, key string, body io.ReaderAt, siz
 	return nil
 }
 
-// checkAge fails if a sweep may be aborting the upload. The wall clock counts too, since only it runs while a machine is suspended.
+// checkAge fails if a lifecycle rule may be aborting the upload. The wall clock counts too, since only it runs while a machine is suspended.
 func checkAge(begun time.Time) error {
 	if max(time.Since(begun), time.Since(begun.Round(0))) > bucket.MaxUploadTime {
 		return fmt.Errorf("%w: it has taken over %v", ErrUploadGone, bucket.MaxUploadTime)

@@ -357,18 +357,20 @@ func TestKeyOutlastsThePurgeOfItsRepository(t *testing.T) {
 	})
 }
 
-func TestSweepAllAbortsNoUploadThatHasBecomeAnObject(t *testing.T) {
+
+func TestSweepAbortsNoUploadForItsAge(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
-		completed := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack), Begun: time.Now()}
-		abandoned := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack), Begun: time.Now()}
-		time.Sleep(2 * bucket.AbandonedAge)
-		must(bucket.Write(w.Context(), w.bucket, completed.Key, []byte("x")))
-		parts := &unfinished{s.client, []bucket.Upload{completed, abandoned}}
+		s.litter()
+		old := []bucket.Upload{
+			{Key: testRepo.NewKey(s.state().Generation+9, wal.KindPack), Begun: time.Now().AddDate(-1, 0, 0)},
+			{Key: s.state().NewLFSKey(strings.Repeat("a", 64)).String(), Begun: time.Now().AddDate(-1, 0, 0)},
+		}
+		parts := &unfinished{s.client, slices.Clone(old)}
 		s.config.Bucket = parts
 		must(s.SweepAll(w.Context(), 100, func(string) {}))
-		if !slices.Equal(parts.uploads, []bucket.Upload{completed}) {
-			w.Errorf("want only the completed upload left, got %v", parts.uploads)
+		if !slices.Equal(parts.uploads, old) {
+			w.Errorf("want both uploads left, since the log may yet name them, got %v", parts.uploads)
 		}
 	})
 }

@@ -101,8 +101,8 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 		}
 	}
 	v.awaitAll()
-	isAbandoned := func(u bucket.Upload) bool { return bucket.IsAbandoned(ctx, s.config.Bucket, u, now) }
-	if err := sweepUnlisted(ctx, s.env, wal.MarkerPrefix, wal.DataPrefix, now, isAbandoned, new(Report)); err != nil {
+	isStale := func(o bucket.Info) bool { return now.Sub(o.Modified) > staleMarkerAge && wal.IsMarkerKey(o.Key) }
+	if err := deleteWhere(ctx, s.env, bucket.Pages(ctx, s.config.Bucket, wal.MarkerPrefix, ""), isStale, new(Report)); err != nil {
 		return report, err
 	}
 	if err := s.Forks.SweepStrays(ctx); err != nil {
