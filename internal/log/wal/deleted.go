@@ -78,6 +78,7 @@ func (s *State) keepDeleted(e *Entry) {
 			DroppedFrom:    s.Dropped.From,
 			Banned:         s.Log.Banned.Inherited,
 			Shortened:      s.Listings == ListingsShortened,
+			AlwaysSmall:    e.Format >= Format9 && !s.MayHaveOutgrown(),
 		},
 	})
 	s.Log.Banned = s.Log.Banned.OfName()

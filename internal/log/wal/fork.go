@@ -54,6 +54,8 @@ type Fork struct {
 	Replaces bool `cbor:"240,keyasint,omitempty"`
 	// Shortened says that the source had [ListingsShortened].
 	Shortened bool `cbor:"410,keyasint,omitempty"`
+	// AlwaysSmall, from format 9 on, says that it had [ListingsWhole], or gives only its default branch.
+	AlwaysSmall bool `cbor:"960,keyasint,omitempty"`
 }
 
 func (f *Fork) valid() bool {

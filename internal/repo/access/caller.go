@@ -184,8 +184,7 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 	}
 	for i, u := range r.Updates {
 		if !c.Grant.MayWrite(u.Name) {
-			prefixes := strings.Join(c.Grant.RefPrefixes, " or ")
-			return 0, &push.Refusal{Update: i, Reason: "the token may only write refs that start with " + prefixes}
+			return 0, &push.Refusal{Update: i, Reason: c.Grant.OnlyWrites()}
 		}
 		// A stored ref of such a name stops everyone's landings by Git.
 		if strings.HasPrefix(u.Name, auth.LandingPrefix) && !u.New.IsZero() && !c.Grant.MayWrite("refs/") {
@@ -233,17 +232,6 @@ func (c *Caller) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal
 	e.Actor, e.Agent = c.Actor(), c.Grant.Agent
 	e.Since = base.Position
 	return c.door.Submit(ctx, propose.Submission{Base: base, Entry: e})
-}
-
-// NoteShortened logs that the caller is being given a list without the idle refs. It is the only entry
-// that a token which may only read can cause. A stranger's causes none.
-func (c *Caller) NoteShortened(ctx context.Context, base *wal.State) error {
-	if c.Grant == nil || !c.Grant.Allows(string(c.Repo()), auth.Read) {
-		return nil
-	}
-	e := wal.Entry{Actor: c.Actor(), Agent: c.Grant.Agent, Since: base.Position, Touch: &wal.Touch{Shortened: true}}
-	_, err := c.door.Submit(ctx, propose.Submission{Base: base, Entry: e})
-	return err
 }
 
 // Change logs the entry that draft makes from a fresh snapshot, which need not have a

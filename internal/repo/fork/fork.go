@@ -301,7 +301,9 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 	fork := &wal.Fork{
 		Ancestors: snap.Lineage(), Pins: snap.Descent.Pins, Packs: snap.PacksToFork(), Derived: snap.Derived, Version: snap.Version(snap.Position),
 		DefaultBranch: cmp.Or(f.Settings.DefaultBranch, snap.DefaultBranch), Settings: f.Settings, Hooks: f.Hooks, LifetimeSeconds: f.LifetimeSeconds,
-		Shortened: snap.Listings == wal.ListingsShortened && !f.DefaultBranchOnly,
+	}
+	if f.parent.Replica.Format() >= wal.Format9 {
+		fork.AlwaysSmall = !snap.MayHaveOutgrown() || f.DefaultBranchOnly
 	}
 	fork.Settings.DefaultBranch = fork.DefaultBranch
 	fork.Settings.ExternalLFS = f.Settings.ExternalLFS || snap.Settings.ExternalLFS

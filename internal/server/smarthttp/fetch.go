@@ -109,7 +109,6 @@ func (x *exchange) fetch() error {
 			return err
 		}
 		if x.shortens(s.State) {
-			x.toucher().logShortened(s.State)
 			repo = activeView(x.viewOf(s), request.Prefixes)
 		} else if repo, err = x.withNamedTags(x.viewOf(s), request.Prefixes); err != nil {
 			return err
