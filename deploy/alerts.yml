@@ -81,6 +81,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} broke off some work ({{ $labels.cause }}). Its log says more."
 
+      - alert: KedgeTokenKeysFailing
+        expr: kedge_token_keys_failing > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} gets no key from --token-keys. It refuses all tokens, or will an hour after its last read."
+
       - alert: KedgeDiskDamage
         expr: increase(kedge_replica_repairs_total[1h]) > 0
         labels: {severity: ticket}

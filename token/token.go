@@ -10,6 +10,7 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
@@ -153,7 +154,7 @@ func (s *Signer) Mint(subject string, scope Scope, life time.Duration) (string, 
 	}
 	now := time.Now()
 	unsigned := jwt.NewWithClaims(s.method, &Claims{Scope: scope, RegisteredClaims: jwt.RegisteredClaims{
-		ID: rand.Text(), Subject: subject, Issuer: s.Issuer, Audience: []string{s.Audience},
+		ID: NewID(), Subject: subject, Issuer: s.Issuer, Audience: []string{s.Audience},
 		IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(now.Add(life)),
 	}})
 	if s.KeyID != "" {
@@ -164,4 +165,11 @@ func (s *Signer) Mint(subject string, scope Scope, life time.Duration) (string, 
 		return "", fmt.Errorf("the token would be longer than %d bytes", MaxBytes)
 	}
 	return text, err
+}
+
+// NewID returns a random id for a token. It ends in a checksum, by which a revocation tells it from a mistyped one.
+func NewID() string {
+	random := rand.Text()
+	sum := sha256.Sum256([]byte(random + "-"))
+	return fmt.Sprintf("%s-%x", random, sum[:4])
 }

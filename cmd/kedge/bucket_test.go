@@ -103,6 +103,9 @@ func (s story) run(st step, where ...string) error {
 		"TIP", s.work.Git("rev-parse", "topic"), "HOOK", s.field("repos/OWNER/web/hooks", "id"), "NOW", s.field("repos/OWNER/web", "position"),
 	).Replace(st.command + " " + st.arguments)
 	_, err := s.c.Kedge(slices.Concat(strings.Fields(words), where, []string{"--work-dir", s.TempDir()})...)
+	if err != nil && slices.Contains(where, "--bucket") && strings.Contains(err.Error(), unheard(len(s.c.Servers)).Error()) {
+		return nil // The revocation is stored, and the command can ask no server.
+	}
 	return err
 }
 

@@ -189,7 +189,10 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	files := &reloadable{serveCommand: c, keys: config.Keys}
+	files := &reloadable{serveCommand: c, tokenKeys: &tokenKeys{
+		from: c.TokenKeys, issuer: auth.Issuer{Name: c.TokenIssuer, Audience: c.TokenAudience, MaxLife: c.TokenMaxLife}, keys: config.Keys, log: config.Log,
+	}}
+	config.Metrics = append(config.Metrics, files.tokenKeys.metric())
 	if err := files.load(ctx); err != nil {
 		return err
 	}
@@ -213,6 +216,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	defer store.Close()
 	config.Bucket = store
 	config.Keys.Now = bucket.LaterClock(store, config.Now)
+	config.Keys.Earliest = bucket.EarlierClock(store, config.Now)
 	config.BucketAddress = store.Address()
 	if err := c.serveProfiles(config.Log); err != nil {
 		return err

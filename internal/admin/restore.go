@@ -122,4 +122,3 @@ func (r *Remote) isRestore(ctx context.Context, repo wal.Repo, e browse.Event, r
 	}
 	return false, nil
 }
-

@@ -89,7 +89,7 @@ func TestCopyKeepsARevocationsKeyUntilItsTokenHasExpired(t *testing.T) {
 	t.Parallel()
 	const expired = "revoked/0000000000000000001-0000000001000000000-00000000000000000000000000000000"
 	s, to := newSource(t), buckettest.NewMemory()
-	s.do("POST", "/api/v1/tokens/revoke", `{"id": "leaked"}`)
+	s.do("POST", "/api/v1/tokens/revoke", `{"id": "leaked", "exact": true}`)
 	from := s.bucket.Copy()
 	write(from, expired, "")
 	c := open(t, from, to)

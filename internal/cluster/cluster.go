@@ -81,8 +81,8 @@ type Config struct {
 	// OnPingable, unless nil, is given the handler of pings before Join looks for peers.
 	// Servers that start together meet sooner if it is served at once.
 	OnPingable func(http.Handler)
-	// ForgetAfter is how long a server must be silent before its entry is
-	// removed from the bucket. The default is ten minutes.
+	// ForgetAfter is how long a server must be silent before it is no longer tried. The default
+	// is ten minutes. Its entry stays in the bucket for several times as long: see registry.go.
 	ForgetAfter time.Duration
 	Log         *slog.Logger
 }
@@ -106,6 +106,9 @@ type Cluster struct {
 	challenged   signal
 	warnUnproved rate.Sometimes
 
+	crashCountsUntil time.Time
+	keepsEntry       atomic.Bool
+
 	running context.Context
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
@@ -120,7 +123,10 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("join cluster: %w", err)
 	}
-	if err := c.directory.register(ctx); err != nil {
+	if err = c.noteCrash(ctx); err == nil {
+		err = c.directory.register(ctx)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("join cluster: %w", err), c.gossip.close())
 	}
 
@@ -257,7 +263,9 @@ func (c *Cluster) Leave(ctx context.Context) (err error) {
 		c.Drain(ctx)
 		c.halt()
 		c.gossip.sayGoodbye()
-		err = errors.Join(c.gossip.close(), c.directory.deregister(ctx))
+		if err = c.gossip.close(); !c.keepsEntry.Load() {
+			err = errors.Join(err, c.directory.deregister(ctx))
+		}
 	})
 	return err
 }

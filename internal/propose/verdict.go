@@ -44,6 +44,11 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 	defer time.AfterFunc(submitGrace, stopSending)
 
 	known, _ := p.Latest()
+	defer func() {
+		if err != nil {
+			ReportUndecided(ctx, p.set.settler(p.Repo(), proposal, known.Index.Position))
+		}
+	}()
 	sent := time.Now()
 	unanswered, answered := context.WithCancel(deciding)
 	defer answered()

@@ -157,7 +157,7 @@ var doorRows = map[string]doorRow{
 	"DELETE /api/v1/repos/{owner}/{name}/hooks/{id}": {effect: changes, target: apiRepo + "/hooks/{hook}"},
 	"POST /api/v1/tokens":                            {effect: tokenOnly, target: "/api/v1/tokens", body: text(`{"access": "read"}`)},
 	"GET /api/v1/tokens/self":                        {effect: tokenOnly, target: "/api/v1/tokens/self"},
-	"POST /api/v1/tokens/revoke":                     {effect: tokenOnly, target: "/api/v1/tokens/revoke", body: text(`{"id": "{owner}"}`)},
+	"POST /api/v1/tokens/revoke":                     {effect: tokenOnly, target: "/api/v1/tokens/revoke", body: text(`{"id": "{owner}", "exact": true}`)},
 	"GET /api/v1/hooks":                              {effect: tokenOnly, target: "/api/v1/hooks"},
 	"POST /api/v1/hooks":                             {effect: tokenOnly, target: "/api/v1/hooks", body: text(`{"repos": "{owner}-none/*", "url": "http://127.0.0.1:1/"}`)},
 	"DELETE /api/v1/hooks/{id}":                      {effect: tokenOnly, target: "/api/v1/hooks/{hook}"},

@@ -119,6 +119,9 @@ type Config struct {
 	// says that it is not ready. DrainTimeout is how long they then have to end.
 	DrainGrace, DrainTimeout time.Duration
 
+	// Metrics are served beside the server's own.
+	Metrics []prometheus.Collector
+
 	Now func() time.Time
 	Log *slog.Logger
 	// AccessLog may be nil.
@@ -160,6 +163,7 @@ type server struct {
 func Run(ctx context.Context, config Config) error {
 	s := &server{Config: config, metrics: prometheus.NewRegistry()}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.metrics.MustRegister(config.Metrics...)
 	promauto.With(s.metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "kedge_build_info", Help: "Always 1. Its labels say which build this is.",
 		ConstLabels: prometheus.Labels{"release": version.Release, "commit": version.Commit()},
@@ -331,6 +335,9 @@ func (s *server) assemble(others peers) {
 	if !revocations.Passive {
 		revocations.File = s.cache.PathFor("revoked")
 	}
+	if s.cluster != nil {
+		revocations.Registry = s.cluster
+	}
 	s.revoked = revocation.New(revocations)
 
 	s.uploadPack = upload.NewServer(s.cache.TempDir(), s.memoBytes())
@@ -359,7 +366,7 @@ func (s *server) assemble(others peers) {
 		sealKey = s.dataKey[0]
 	}
 	s.git = &smarthttp.Handler{
-		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log, SealKey: sealKey, NewPush: s.lfs.NewPush,
+		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log, SealKey: sealKey,
 		PushSeconds: smarthttp.NewPushSeconds(s.metrics),
 	}
 	s.api = api.New(api.Config{

@@ -311,7 +311,7 @@ func (s *scene) configure(on *testServer, settings wal.Settings) {
 func (s *scene) remove(on *testServer) { s.change(on, wal.Entry{Delete: &wal.Delete{}}) }
 
 func (s *scene) revoke() {
-	s.do(s.tested, "POST", "/api/v1/tokens/revoke", fmt.Sprintf(`{"id": %q}`, s.tokenID))
+	s.do(s.tested, "POST", "/api/v1/tokens/revoke", fmt.Sprintf(`{"id": %q, "exact": true}`, s.tokenID))
 }
 
 func (s *scene) writeSecret(on *testServer) {

@@ -11,7 +11,7 @@ var mayNeedPosition = regexp.MustCompile(`^(DELETE \S*repos/[^/?]+/[^/?]+|PATCH 
 // It is for callers that mean the call whatever has happened before it.
 func AnySince(method, target string) string {
 	switch {
-	case !mayNeedPosition.MatchString(method+" "+target), strings.Contains(target, "since"), strings.Contains(target, "ticket="):
+	case !mayNeedPosition.MatchString(method + " " + target), strings.Contains(target, "since"), strings.Contains(target, "ticket="):
 		return target
 	case strings.Contains(target, "?"):
 		return target + "&since=any"

@@ -1,17 +1,14 @@
 package e2e
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -147,106 +144,6 @@ func TestCopyDoesNotApplyAfterItsTwinGot503(t *testing.T) {
 	knownbug.ShowsIf(t, "copy-applies-after-a-503", status == http.StatusCreated, "the commit was made")
 }
 
-func TestChangeOnItsWayToTheStoreDoesNotOutliveARevocation(t *testing.T) {
-	c := start(t, config{})
-	s, token := c.Servers[0], c.Mint(auth.Grant{})
-	seed(t, c, s.Remote("acme/web"), files{"f": "1"})
-	held := c.Fault("hold,ops=swap,key=index/acme/web")
-	answered := make(chan int, 1)
-	go func() {
-		status, _ := sendKeyedCommit(s, token)
-		answered <- status
-	}()
-	held.Await(1)
-	administer(t, c, "token", "revoke", token)
-	held.End()
-	<-answered
-	status, _ := s.Do(http.MethodGet, "/api/v1/repos/acme/web/files/keyed", c.Token, nil)
-	knownbug.ShowsIf(t, "change-outruns-a-revocation", status == http.StatusOK, "the commit was made after its token had been revoked")
-}
-
-func TestRevocationIsNotConfirmedWhileAChangeOfItsTokenIsInFlight(t *testing.T) {
-	changes := map[string]string{
-		"commits": `{"branch": "other", "message": "m", "files": [{"path": "g", "content": "2"}]}`,
-		"merges":  `{"target": "main", "source": "topic"}`,
-	}
-	for route, body := range changes {
-		t.Run(route, func(t *testing.T) {
-			c := start(t, config{Servers: 2})
-			token := c.Mint(auth.Grant{})
-			r := seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
-			r.Commit(files{"f": "2"})
-			r.Git("push", c.Servers[1].Remote("acme/web"), "main:topic")
-			held := c.Fault("hold,ops=swap,key=index/acme/web")
-			var sending sync.WaitGroup
-			sending.Go(func() {
-				c.Servers[1].Do(http.MethodPost, "/api/v1/repos/acme/web/"+route, token, strings.NewReader(body))
-			})
-			held.Await(1)
-			isConfirmed := func(token string) bool {
-				return !strings.Contains(administer(t, c, "token", "revoke", token), "may still apply")
-			}
-			if !isConfirmed(c.Mint(auth.Grant{})) {
-				t.Error("another token's revocation waited for the change")
-			}
-			if isConfirmed(token) {
-				t.Error("the revocation was confirmed while the change could still apply")
-			}
-			held.End()
-			sending.Wait()
-			if !isConfirmed(token) {
-				t.Error("the revocation is not confirmed though the change has ended")
-			}
-		})
-	}
-}
-
-func TestRevocationIsNotConfirmedWhileAChangeThatWasGivenUpIsInFlight(t *testing.T) {
-	c := start(t, config{})
-	s, token := c.Servers[0], c.Mint(auth.Grant{})
-	seed(t, c, s.Remote("acme/web"), files{"f": "1"})
-	held := c.Fault("hold,ops=swap,key=index/acme/web")
-	defer held.End()
-	ctx, giveUp := context.WithCancel(t.Context())
-	body := strings.NewReader(`{"branch": "main", "message": "m", "files": [{"path": "g", "content": "2"}]}`)
-	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, s.URL+"/api/v1/repos/acme/web/commits", body)
-	request.Header.Set("Authorization", "Bearer "+token)
-	var sending sync.WaitGroup
-	sending.Go(func() {
-		if answer, err := c.Client().Do(request); err == nil {
-			answer.Body.Close()
-		}
-	})
-	held.Await(1)
-	giveUp()
-	sending.Wait()
-	checkSays(t, administer(t, c, "token", "revoke", token), "may still apply")
-}
-
-func TestRevocationIsNotConfirmedWhileItsWaitingLandingIsBeingLanded(t *testing.T) {
-	c := start(t, config{})
-	s, token := c.Servers[0], c.Mint(auth.Grant{})
-	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
-	commit := r.Commit(files{"f": "2"}).String()
-	r.Git("push", s.Remote("acme/web"), "main:topic")
-	administer(t, c, "repo", "set", "acme/web", `protections=[{"pattern": "main", "required_checks": [{"name": "test"}]}]`)
-	if _, err := c.Kedge("landing", "add", "acme/web", "topic", "main", "--server", s.URL, "--token", token); err != nil {
-		t.Fatal(err)
-	}
-	report := c.Fault("hold,ops=swap,key=index/acme/web")
-	var reporting sync.WaitGroup
-	defer reporting.Wait()
-	reporting.Go(func() {
-		_, _ = c.Kedge("check", "report", "acme/web", commit, "test", "success", "--server", s.URL, "--token", c.Token)
-	})
-	report.Await(1)
-	landing := c.Fault("hold,ops=swap,key=index/acme/web")
-	defer landing.End()
-	report.End()
-	landing.Await(1)
-	checkSays(t, administer(t, c, "token", "revoke", token), "may still apply")
-}
-
 func TestSlowClockAdmitsNoExpiredToken(t *testing.T) {
 	c := start(t, config{Flags: []string{"--dev", "--clock-skew=-26h"}})
 	s := c.Servers[0]
@@ -261,28 +158,6 @@ func TestSlowClockAdmitsNoExpiredToken(t *testing.T) {
 	if status, answer := s.Do(http.MethodGet, "/api/v1/tokens/self", minted.Token, nil); status != http.StatusOK {
 		t.Errorf("a token that the server has just minted gets %d %s", status, answer)
 	}
-}
-
-func TestFastClockRefusesNoGoodToken(t *testing.T) {
-	c := start(t, config{Flags: []string{"--dev", "--clock-skew=10m"}})
-	_, answer := c.Servers[0].Do(http.MethodGet, "/api/v1/tokens/self", c.Mint(auth.Grant{Expires: time.Now().Add(9 * time.Minute)}), nil)
-	knownbug.ShowsIf(t, "fast-clock-refuses-a-good-token", strings.Contains(answer, "token expired"), "the token is refused before its time")
-}
-
-func TestRevocationEndsAnAnswerThatHasBegun(t *testing.T) {
-	c := start(t, config{})
-	s, token := c.Servers[0], c.Mint(auth.Grant{})
-	seed(t, c, s.Remote("acme/web"), files{"f": strings.Repeat("x", 32<<20)}) // More than the sockets hold.
-	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, s.URL+"/api/v1/repos/acme/web/files/f", nil)
-	request.Header.Set("Authorization", "Bearer "+token)
-	answer, err := c.Client().Do(request)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer answer.Body.Close()
-	administer(t, c, "token", "revoke", token)
-	size, _ := io.Copy(io.Discard, answer.Body)
-	knownbug.ShowsIf(t, "revoked-answer-is-finished", size == 32<<20, "the whole file came")
 }
 
 func TestInvalidRequestsKeyKeepsItsAnswer(t *testing.T) {

@@ -72,6 +72,8 @@ type Catalog struct {
 	Partial bool `cbor:"4,keyasint,omitempty"`
 	// Unclaimed says which keys are only their uploaders'. See lfsclaim.go.
 	Unclaimed []Unclaimed `cbor:"200,keyasint,omitempty"`
+	// OddPointers is for private objects. See lfsprivate.go.
+	OddPointers []OddPointer `cbor:"970,keyasint,omitempty"`
 }
 
 // TableKeys returns the keys of the tables.
@@ -123,6 +125,7 @@ func (s *State) adoptPendingLFS() {
 	s.LFS.Tables = slices.Concat(s.LFS.Tables, s.Log.PendingLFS.Tables)
 	s.LFS.Recent = slices.Concat(s.Log.PendingLFS.Recent, s.LFS.Recent)
 	s.LFS.Unclaimed = slices.Concat(s.LFS.Unclaimed, s.Log.PendingLFS.Unclaimed)
+	s.LFS.OddPointers = slices.Concat(s.LFS.OddPointers, s.Log.PendingLFS.OddPointers)
 	s.LFS.Folder = s.Log.PendingLFS.Folder
 	s.Log.PendingLFS = Catalog{}
 }
@@ -158,7 +161,7 @@ func (a *AddLFS) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Stale)
 	case len(c.Recent) >= MaxRecentLFS:
 		return verdict(Outdated) // Its proposer makes room.
-	case e.Format.Legacy().SharedUploads || s.Life == Alive || c.Hides(a.Key):
+	case e.Format.Legacy().SharedUploads || s.Life == Alive || c.Hides(a.Key) || a.Key.IsPrivate():
 	case len(c.Unclaimed) >= maxUnclaimed:
 		return verdict(Full)
 	default:

@@ -200,8 +200,8 @@ type Config struct {
 	Revoked func(context.Context, *auth.Grant) error
 	// Ended says why a token is no longer valid, or else nothing. It fails if it cannot tell.
 	Ended func(_ context.Context, _ *auth.Grant, _ []auth.Signer, validAt time.Time) (reason string, _ error)
-	// InFlight runs a change that a revocation of the token must wait for.
-	InFlight func(*auth.Grant, func() error) error
+	// InFlight runs a change that a revocation of one of the tokens must wait for.
+	InFlight func(_ context.Context, change func(context.Context) error, _ ...*auth.Grant) error
 	// Mark stores a marker by which servers find a repository's waiting landings, and returns its id.
 	Mark func(context.Context, *wal.State) (string, error)
 	// TakeTurns returns a context in which one part of a stacker's work is metered, until done. It ends if the work is cut off.

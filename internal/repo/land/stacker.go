@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/base/hangup"
@@ -361,7 +362,18 @@ func (g *guarded) Submit(ctx context.Context, s propose.Submission) (wal.Verdict
 		}
 		return nil
 	}
-	return g.stacker.replica.Submit(ctx, s)
+	var (
+		grants  []*auth.Grant
+		verdict wal.Verdict
+	)
+	for _, o := range g.orders {
+		grants = append(grants, o.Grant)
+	}
+	err := g.stacker.InFlight(ctx, func(ctx context.Context) (err error) {
+		verdict, err = g.stacker.replica.Submit(ctx, s)
+		return err
+	}, grants...)
+	return verdict, err
 }
 
 // checker returns a function that checks objects as a push's are.

@@ -167,8 +167,6 @@ func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State
 	}
 	o := newOrder()
 	rand.Read(o.Landing.ID[:])
-	return l.InFlight(grant, func() error {
-		_, err := l.send(ctx, o) // The stacker checks the token again.
-		return err
-	})
+	_, err = l.send(ctx, o) // The stacker checks the token again.
+	return err
 }

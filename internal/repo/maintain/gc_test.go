@@ -357,7 +357,6 @@ func TestKeyOutlastsThePurgeOfItsRepository(t *testing.T) {
 	})
 }
 
-
 func TestSweepAbortsNoUploadForItsAge(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()

@@ -129,7 +129,7 @@ func TestSpansListEachRepositoryOnceAndInOrder(t *testing.T) {
 				after = want[skipped-1] + pastGenerations
 			}
 			var got []string
-			for inv, err := range (lister{s.config.Bucket, s.config.Log}).inventories(w.Context(), after, time.Now()) {
+			for inv, err := range (lister{s.config.Bucket, s.config.Log}).inventories(w.Context(), after) {
 				if err != nil || inv.Keys != 2 {
 					t.Fatalf("listed %+v, want 2 keys: %v", inv, err)
 				}

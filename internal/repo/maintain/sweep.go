@@ -177,7 +177,7 @@ func (p *sweepPlan) sweep(ctx context.Context) error {
 			spared++
 			return false
 		}
-		return p.mayDelete(o.Key) || (p.Repo.IsStopKey(o.Key) && p.now.Sub(o.Modified) > wal.StopLife)
+		return p.mayDelete(o.Key) || p.Repo.IsStopKey(o.Key)
 	}
 	if err := deleteWhere(ctx, p.env, p.pagesUnder(ctx), shouldDelete, &p.report); err != nil {
 		return err

@@ -72,7 +72,7 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 	defer v.abandon()
 	var savedAt time.Time
 	all := lister{s.config.Bucket, s.config.Log}
-	for inv, err := range all.inventories(ctx, string(after), now) {
+	for inv, err := range all.inventories(ctx, string(after)) {
 		if err != nil {
 			return report, err
 		}

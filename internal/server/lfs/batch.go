@@ -143,11 +143,7 @@ func (x *exchange) lookUp(request *batchRequest) (objects []*object, from store,
 	}
 	defer s.Release()
 	from = x.storeOf(s)
-	err = browse.CheckView(x.r.Context(), x.caller, s, x.view)
-	if err == nil && from.everDeleted && x.uploading && x.byGitLFS() {
-		err = cmp.Or(x.checkStop(x.r.Context()), x.checkBegunSince(x.r.Context(), s))
-	}
-	if err != nil {
+	if err := browse.CheckView(x.r.Context(), x.caller, s, x.view); err != nil {
 		return nil, from, err
 	}
 	oids := make([]string, len(request.Objects))

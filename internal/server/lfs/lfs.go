@@ -105,9 +105,6 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
 		}
 	}()
 	err := x.serve(route)
-	if errors.Is(err, access.ErrDeleted) && x.uploading && x.byGitLFS() {
-		x.stop()
-	}
 	interrupted := errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, cost.ErrDiskFull)
 	switch {
 	case interrupted && r.Method == http.MethodPut:

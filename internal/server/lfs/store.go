@@ -45,8 +45,6 @@ const repairAdvice = "; anyone who has it can repair it with: git lfs push --all
 type store struct {
 	maxBytes int64
 	position wal.Position
-	// everDeleted says that a repository of this name has been deleted.
-	everDeleted bool
 	// growth is what the name's first push will add.
 	growth limit.Amounts
 	// hidden is [exchange.ownHidden] of a batch of uploads.
@@ -66,7 +64,7 @@ type object struct {
 }
 
 func (x *exchange) storeOf(s *replica.Snapshot) store {
-	found := store{maxBytes: cmp.Or(x.MaxObjectBytes, defaultMaxBytes), position: s.Position, everDeleted: s.Log.Deleted > 0, growth: limit.Amounts{}}
+	found := store{maxBytes: cmp.Or(x.MaxObjectBytes, defaultMaxBytes), position: s.Position, growth: limit.Amounts{}}
 	if s.Life != wal.Alive {
 		found.growth[limit.Repositories] = 1
 	} else if s.Settings.MaxPushBytes > 0 {
@@ -91,9 +89,10 @@ func validOIDs(oids []string) []string {
 	return slices.DeleteFunc(slices.Clone(oids), func(oid string) bool { return !wal.ValidOID(oid) })
 }
 
-// claimant says whose uploads to the free name the request finds.
+// claimant says whose hidden or private uploads the request finds.
 func (x *exchange) claimant(s *replica.Snapshot) wal.Uploader {
 	switch alive := s.Life == wal.Alive; {
+	case s.UploadsArePrivate(x.caller.Format()):
 	case alive && x.uploading:
 		return wal.Uploader{} // This upload is for all readers, so a hidden one cannot stand for it.
 	case !alive && !x.uploading:
@@ -155,6 +154,9 @@ func (x *exchange) put(ctx context.Context, s *replica.Snapshot, oid string, con
 		o, err = x.stat(ctx, key)
 	} else {
 		key = s.LFSKeyFor(x.caller.LFS().Uploader(), oid)
+		if s.UploadsArePrivate(x.caller.Format()) {
+			key.Private = wal.PrivateLFS{Uploader: x.caller.LFS().Uploader(), Size: size}
+		}
 	}
 	if err != nil {
 		return key, err

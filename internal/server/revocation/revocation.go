@@ -46,17 +46,24 @@ var errRevoked = &access.Denial{Cause: access.Unauthenticated, Reason: "token re
 type Peers interface {
 	Self() cluster.Member
 	Members() []cluster.Member
-	Absent() []cluster.Absence
 	Call(ctx context.Context, to cluster.Member, name string, body []byte) ([]byte, error)
 	Handle(name string, handler func(context.Context, cluster.Member, []byte) ([]byte, error))
+}
+
+// A Registry is what it needs of that cluster's entries in the bucket.
+type Registry interface {
+	Locate(ctx context.Context, names []string) []cluster.Member
+	FollowsCrash() bool
+	KeepEntry()
 }
 
 // Config is what a List depends on.
 type Config struct {
 	Bucket   bucket.Bucket
 	Replicas *propose.Set
-	// Peers is nil for a tool that uses the bucket alone.
-	Peers Peers
+	// Peers and Registry are nil for a tool that uses the bucket alone. It hears from no server.
+	Peers    Peers
+	Registry Registry
 	// Passive is for such a tool, which writes nothing until it is asked to revoke.
 	Passive bool
 	// File, unless empty, is where a server keeps the list between its runs. No other cluster may use it.
@@ -113,6 +120,7 @@ func New(config Config) *List {
 
 // Close stops the background work. No other method may be running.
 func (l *List) Close() {
+	l.settleLast()
 	if !l.config.Passive {
 		l.lookLast()
 	}

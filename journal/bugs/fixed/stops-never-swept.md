@@ -7,4 +7,4 @@
   Under a purged name the sweep of idle repositories never removed them.
 - **Cause:** Only a repository's own sweep deleted stops. A stop comes with no entry, and the sweep of idle repositories visits only names that have files.
 - **Fix:** That sweep deletes each lapsed stop that its listing meets. Until then only the limits on rate bound them.
-- **Test:** `TestSweepAllDeletesLapsedStopsWhereItCollectsNothing` in `maintain`.
+- **Test:** `TestSweepsDeleteTheStopsOfFormat8`. The stops have since [been deleted](../../decisions/lfs-private-uploads.md), with the test of this fix.

@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -43,6 +43,7 @@ func balanced(t *testing.T, c *testcluster.Cluster, repo string, before func(*ht
 		to, _ := url.Parse(c.Servers[int(turn.Add(1))%len(c.Servers)].URL)
 		r.SetURL(to)
 		r.Out.Host = r.In.Host
+		r.Out.Header.Set("X-Forwarded-Proto", "http")
 	}}
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Or an early answer closes the body that the proxy is still sending, and it then cuts that answer off.
@@ -59,9 +60,18 @@ func change(t *testing.T, c *testcluster.Cluster, method, repo string) {
 	}
 }
 
-func served(c *testcluster.Cluster, repo string, contents []string) (n int) {
+func served(c *testcluster.Cluster, repo string, contents []string) int {
+	return servedTo(c, c.Token, repo, contents)
+}
+
+// stranger returns the token of an administrator who has uploaded nothing.
+func stranger(c *testcluster.Cluster) string {
+	return c.Mint(auth.Grant{Subject: "stranger", Access: auth.Admin})
+}
+
+func servedTo(c *testcluster.Cluster, token, repo string, contents []string) (n int) {
 	for _, content := range contents {
-		if status, _ := c.Servers[0].Do("HEAD", pathOf(repo, content), c.Token, nil); status == http.StatusOK {
+		if status, _ := c.Servers[0].Do("HEAD", pathOf(repo, content), token, nil); status == http.StatusOK {
 			n++
 		}
 	}
@@ -87,8 +97,8 @@ func TestUploadsOfAPushEndWithItsRepository(t *testing.T) {
 			t.Errorf("%s: the push succeeded", repo)
 		}
 		if repo == "acme/taken" {
-			if n := served(c, repo, contents); n > 0 {
-				t.Errorf("the successor has %d objects that were meant for the deleted repository", n)
+			if n := servedTo(c, stranger(c), repo, contents); n > 0 {
+				t.Errorf("the successor shows %d objects that were meant for the deleted repository", n)
 			}
 			continue
 		}
@@ -97,13 +107,13 @@ func TestUploadsOfAPushEndWithItsRepository(t *testing.T) {
 		}
 		// A new push is welcome at once, and creates the repository.
 		work.Git("push", remote, "main")
-		if n := served(c, repo, contents); n != len(contents) {
+		if n := servedTo(c, stranger(c), repo, contents); n != len(contents) {
 			t.Errorf("a new push left %d objects of %d", n, len(contents))
 		}
 	}
 }
 
-// The same token begins another push before each batch, so only the status keeps git-lfs from getting new links.
+// Only the status keeps git-lfs from getting new links.
 func TestRefusalOfALinkIsFinal(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
@@ -111,9 +121,7 @@ func TestRefusalOfALinkIsFinal(t *testing.T) {
 	change(t, c, "PUT", "acme/web")
 	var uploads atomic.Int64
 	work.Git("remote", "add", "origin", balanced(t, c, "acme/web", func(r *http.Request) {
-		if r.Method == http.MethodPost {
-			c.Servers[0].Do("GET", "/acme/web.git/info/refs?service=git-receive-pack", c.Token, nil)
-		} else if r.Method == http.MethodPut && uploads.Add(1) == 1 {
+		if r.Method == http.MethodPut && uploads.Add(1) == 1 {
 			change(t, c, "DELETE", "acme/web")
 		}
 	}))
@@ -193,9 +201,32 @@ func pushAcrossDeletion(t *testing.T, c *testcluster.Cluster, refusal string, th
 // byte for byte, that of a new git lfs push, which must be let in.
 func TestDeletionJustBeforeABatchEndsAPush(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{})
-	contents := pushAcrossDeletion(t, c, "deleted during the push", func() { change(t, c, "PUT", "acme/web") })
-	knownbug.ShowsIf(t, "lfs-push-outlives-repository", served(c, "acme/web", contents) > 0, "the successor has an object that was meant for the deleted repository")
+	for _, maker := range []string{"the pusher", "a stranger", "the pusher, afterwards"} {
+		c := testcluster.Start(t, testcluster.Config{})
+		s, token := c.Servers[0], c.Token
+		if maker == "a stranger" {
+			token = stranger(c)
+		}
+		create := func() {
+			s.Do("PUT", "/api/v1/repos/acme/web", token, strings.NewReader(`{"settings": {"public_read": true}}`))
+		}
+		contents := pushAcrossDeletion(t, c, "deleted during the push", func() {
+			if maker != "the pusher, afterwards" {
+				create()
+			}
+		})
+		create()
+		other := c.Init(t)
+		other.Commit(map[string]string{"f": "no pointer"})
+		other.Git("push", s.Remote("acme/web"), "main")
+		admin(t, c, "repo", "fork", "acme/web", "acme/fork")
+		if servedTo(c, stranger(c), "acme/web", contents)+servedTo(c, "", "acme/web", contents)+servedTo(c, stranger(c), "acme/fork", contents) > 0 {
+			t.Errorf("the successor that %s made shows an object that was meant for the deleted repository", maker)
+		}
+		if !wanted(t, s, stranger(c), "acme/web", contents[0]) {
+			t.Errorf("%s: a batch of uploads tells a stranger of the object", maker)
+		}
+	}
 }
 
 func TestPushOfADamagedObjectFails(t *testing.T) {
@@ -221,5 +252,7 @@ func TestStalePushStopsNoOtherClientOfItsToken(t *testing.T) {
 	change(t, c, "PUT", "acme/web")
 	s.Do("PUT", stale, c.Token, strings.NewReader("late"), "User-Agent", "git-lfs/3")
 	status, _ := s.Do("POST", "/acme/web.git/info/lfs/objects/batch", c.Token, batchOf("upload", "new"), "Content-Type", mediaType, "User-Agent", "git-lfs/3")
-	knownbug.ShowsIf(t, "lfs-push-outlives-repository", status == http.StatusConflict, "another client's new upload is refused")
+	if status != http.StatusOK {
+		t.Errorf("another client's new upload gets %d", status)
+	}
 }

@@ -1,0 +1,25 @@
+# Only a change gives an LFS object to a reused name
+
+Topic: around Git.
+
+2027-01-09. This stands.
+
+**The problem.** A batch of uploads cannot say which repository it means. So [the objects of a push reached the next repository of its name](../bugs/open/lfs-push-outlives-repository.md), which might be public. Stops, notes of a new push and a limit of five minutes each improved a guess at which batch was stale.
+
+**The rule.** A push does say which repository it means. From format 9, under a name that has had a deletion, only its uploader sees an object until an accepted change points to it.
+
+**The options.**
+
+| how | why not |
+|---|---|
+| Hide a subject's uploads until its next event, as under a free name. | That event need not point to them. It is the bug again, for the subject's own successor. |
+| Log the ids that each change claims. | Pushes, landings, commits, restores and `allow-missing-lfs` would each carry them, without bound, and ids that are claimed before their upload need a place to wait. |
+| Copy an object to an open key when a push points to it. | A push would copy up to 64 GiB. |
+
+**The choice.** Nothing is claimed. The object's key has its uploader and its size. The size gives the id of the pointer that Git LFS writes, and a reader of another subject looks for that blob in the repository's packs, which hold only what accepted changes brought. That covers every way in, in either order, and forks and undeletes. The key's name has both facts, so a catalog that is rebuilt from a listing hides the same objects.
+
+A pointer with CRLF or an extension has another id. A push that brings one first logs that pair of ids. That shows nothing unless the blob is then stored. The list has room for 1,024, and a push beyond that is refused.
+
+**What it leaves.** A writer of the successor who knows an object's SHA-256 and size can push a pointer to it with `allow-missing-lfs`, and so read it. At level 8 nothing is hidden, since servers of that format could not read the key.
+
+**What it deleted.** The stops, with their five minutes, their reading of the bucket's clock, and the extra request of each listing and batch under a reused name. Sweeps delete the keys that they left.
