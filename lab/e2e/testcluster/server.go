@@ -38,7 +38,7 @@ func newServer(c *Cluster, flags []string) *Server {
 	dir := c.t.TempDir()
 	s := &Server{
 		Name: "s" + strconv.Itoa(len(c.Servers)), Address: child.FreeAddress(), Cache: filepath.Join(dir, "cache"),
-		Flags: flags, cluster: c, logPath: filepath.Join(dir, "log"),
+		Flags: flags, Program: c.Program, cluster: c, logPath: filepath.Join(dir, "log"),
 	}
 	s.URL = c.trust.scheme + "://" + s.Address
 	c.t.Cleanup(func() {

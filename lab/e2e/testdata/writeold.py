@@ -6,9 +6,9 @@ that build answered about it. Records, pages and ref tables that were swept are 
 log can also be replayed from its start. From format 5 on, formatN/copy.zip has that build's copy of the bucket.
 
 Format 4 is 5935a5c, 5 is 21e623d, 6 is 392d35b, 7 is 4cf4473d, and 8 is f9f247db.
-The bucket.zip of format 7 has only what format 4 has.
+The bucket.zip of format 7 has only what format 4 has, and its features.zip has the rest.
 """
-import hashlib, http.client, http.server, json, os, pathlib, random, shutil, signal, subprocess, sys, tempfile, threading, time
+import contextlib, hashlib, http.client, http.server, json, os, pathlib, random, shutil, subprocess, sys, tempfile, threading, time
 
 version, kedge, port = int(sys.argv[1]), os.path.abspath(sys.argv[2]), int(sys.argv[3])
 # Ref tables of many blocks and derived files take most of the room, so only the oldest and the newest format have them.
@@ -94,35 +94,49 @@ def has_lfs(repo, text):
 log_files = {}
 
 
-def keep_log_files():
+def keep_log_files(root):
+    for folder, _, names in os.walk(root):
+        for path in (os.path.join(folder, n) for n in names if n.endswith((".record", ".page", ".refs"))):
+            with contextlib.suppress(OSError):
+                if path not in log_files:
+                    log_files[path] = pathlib.Path(path).read_bytes()
+
+
+def keep_all_log_files():
     while True:
-        for folder, _, names in os.walk(bucket):
-            for path in (pathlib.Path(folder, n) for n in names if n.endswith((".record", ".page", ".refs"))):
-                try:
-                    if path not in log_files:
-                        log_files[path] = path.read_bytes()
-                except OSError:
-                    pass
+        keep_log_files(bucket)
+        time.sleep(0.05)
 
 
-def generation(repo):
-    index = (bucket / "index" / repo).read_bytes()
-    assert index[6] == 1 and index[7] < 24 and index[8] == 2, "the position and generation should come first, in a byte each"
-    return index[9]
+def sweeping(repos, *args, until=lambda: False):
+    """Runs a command that may sweep a record of some repositories moments after writing it."""
+    keep_log_files(bucket)
+    command = subprocess.Popen([kedge, "repo", *args], cwd=work, stdout=subprocess.DEVNULL)
+    while command.poll() is None and not until():
+        for repo in repos:
+            keep_log_files(bucket / "data" / repo)
+    command.kill()
+    return command.wait()
+
+
+def collect(repo):
+    return sweeping([repo], "gc", repo)
 
 
 def leave_collection_open(repo):
-    """Lets a collection run in short steps, and kills it once it has closed a generation."""
-    before = generation(repo)
-    environment = {name: value for name, value in os.environ.items() if name not in ("KEDGE_SERVER", "KEDGE_TOKEN")}
-    gc = subprocess.Popen([kedge, "repo", "gc", repo, "--bucket", f"file://{bucket}", "--work-dir", work], env=environment)
-    while generation(repo) == before:
-        gc.send_signal(signal.SIGCONT)
-        time.sleep(0.0001)
-        gc.send_signal(signal.SIGSTOP)
-        assert os.WIFSTOPPED(os.waitpid(gc.pid, os.WUNTRACED)[1])
-    gc.kill()
-    gc.wait()
+    """Kills a collection once it has closed the first generation. A file in place of the next one's folder holds it there."""
+    def has_closed():
+        index = (bucket / "index" / repo).read_bytes()
+        assert index[6] == 1 and index[7] < 24 and index[8] == 2, "the position and generation should come first, in a byte each"
+        return index[9] > 0
+
+    obstacle = bucket / "data" / repo / "1"
+    obstacle.touch()
+    server_flags = {name: os.environ.pop(name) for name in ("KEDGE_SERVER", "KEDGE_TOKEN")}
+    sweeping([repo], "gc", repo, "--bucket", f"file://{bucket}", "--work-dir", work, until=has_closed)
+    os.environ.update(server_flags)
+    obstacle.unlink()
+    assert has_closed()
 
 
 class Receiver(http.server.BaseHTTPRequestHandler):
@@ -132,7 +146,7 @@ class Receiver(http.server.BaseHTTPRequestHandler):
         self.end_headers()
 
 
-threading.Thread(target=keep_log_files, daemon=True).start()
+threading.Thread(target=keep_all_log_files, daemon=True).start()
 receiver = http.server.HTTPServer(("127.0.0.1", port + 1), Receiver)
 threading.Thread(target=receiver.serve_forever, daemon=True).start()
 run("git", "init", "-qb", "main", "src")
@@ -150,7 +164,7 @@ git("push", "-q", url("old/collected"), ":gone")
 for _ in range(2):
     time.sleep(4)
     for repo in "old/purged", "old/forgotten", "old/released", "old/collected":
-        run(kedge, "repo", "gc", repo, check=False)
+        collect(repo)
 if version >= 8:
     push("old/open")
     (work / "src" / "garbage").write_bytes(random.randbytes(1000))
@@ -164,6 +178,8 @@ server.terminate()
 server.wait()
 if version >= 8:
     leave_collection_open("old/open")
+    for folder in "index", "data":  # The next server would finish it.
+        (bucket / folder / "old/open").rename(work / folder)
 
 if version == 6:
     run(kedge, "bucket", "format", f"file://{bucket}", "6")
@@ -200,13 +216,13 @@ push("acme/web")
 api("POST", "repos/acme/web/refs", {"updates": [{"ref": f"refs/many/{i}", "new": git("rev-parse", "HEAD")} for i in range(10050 if is_large else 50)]})
 work_on("acme/web", 1)
 api("PATCH", "repos/acme/web/settings", {"protections": [{"pattern": "release", "no_force": True}], "expiries": [{"prefix": "topic", "seconds": 86400}]})
-run(kedge, "repo", "gc", "acme/web")
+assert collect("acme/web") == 0
 api("POST", "repos/acme/web/forks", {"name": "ann/web"})
 work_on("ann/web", 2)
 api("POST", "repos/ann/web/forks", {"name": "bob/web"})
 upload("ann/web", "an object that came after the fork")
 upload("bob/web", "an object of a fork's fork")
-run(kedge, "repo", "gc", "ann/web")
+assert collect("ann/web") == 0
 
 push("acme/restored")
 run(kedge, "export", "acme/restored", "backup")
@@ -225,7 +241,7 @@ run(kedge, "repo", "undelete", "acme/undeleted")
 
 for i in range(100):
     push("acme/long")
-run(kedge, "repo", "gc", "acme/long")
+assert collect("acme/long") == 0
 receiver.shutdown()
 receiver.server_close()
 work_on("acme/web", 3)
@@ -236,7 +252,7 @@ if is_large:  # Enough objects for derived files.
                      "".join(f"M 644 inline {c}/{f}\ndata 5\n{c:02}{f:02}\n" for f in range(64)) for c in range(63))
     subprocess.run(["git", "-C", work / "wide", "fast-import", "--quiet"], input=stream.encode(), check=True)
     run("git", "-C", "wide", "push", "-q", url("acme/wide"), "main")
-    run(kedge, "repo", "gc", "acme/wide")
+    assert collect("acme/wide") == 0
 
 # Writes that this build refuses, and that every later one must.
 refusals, waiting = [], ""
@@ -286,7 +302,7 @@ if version >= 6:
     api("POST", "repos/acme/leaky/forks", {"name": "ann/leaky"})
     for repo in "acme/leaky", "ann/leaky":
         git("push", "-qf", url(repo), "HEAD~1:refs/heads/main")
-    run(kedge, "repo", "purge", "acme/leaky", git("rev-parse", "HEAD:key"))
+    assert sweeping(["acme/leaky", "ann/leaky"], "purge", "acme/leaky", git("rev-parse", "HEAD:key")) == 0
     for repo in "acme/leaky", "ann/leaky":
         refused(repo, "commits", adding("a leaked secret"))
 
@@ -308,13 +324,17 @@ for repo in living + ["acme/deleted", "old/purged"]:
         paths += [f"/refs?prefix=refs/heads/&at={at}" for at in range(max(1, about["oldest_position"]), about["position"] + 1)][:60]
     requests += [("GET", f"/api/v1/repos/{repo}{path}", None, {}) for path in paths]
 if version >= 5:
-    requests += [("GET", "/api/v1/" + path, None, {}) for path in ("hooks", "repos")]
+    requests += [("GET", "/api/v1/" + path, None, {}) for path in ("hooks", "repos?owner=acme")]
 fields = "method", "path", "body", "headers", "status", "answer"
 answers = [dict(zip(fields, r + send(*r))) for r in requests]
 lfs = {repo: {text: has_lfs(repo, text) for text in lfs_objects} for repo in living}
 server.kill()
 server.wait()
 
+if version >= 8:
+    for folder in "index", "data":
+        (work / folder).rename(bucket / folder / "old/open")
+    lfs["old/open"] = {}
 said = {"secret": secret, "token": token, "answers": answers, "lfs": lfs, "refusals": [dict(zip(fields, r)) for r in refusals], "waiting": waiting}
 
 
@@ -329,7 +349,8 @@ if version >= 5:
     (work / "copy").mkdir()
     run(kedge, "bucket", "copy", f"file://{bucket}", f"file://{work}/copy/bucket", "--work-dir", work)
     archive(work / "copy", "copy")
-for path, data in list(log_files.items()):
+for name, data in list(log_files.items()):
+    path = pathlib.Path(name)
     if not path.exists():
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(data)

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"archive/zip"
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -11,21 +10,27 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/log/refs"
+	"kedge.dev/kedge/internal/log/legacy"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
-// An oldBucket is a copy of the bucket that testdata/format4/write.py made, and what its own build said of it.
+// An oldBucket is a copy of the bucket that testdata/writeold.py made, and what its own build said of it.
 type oldBucket struct {
-	dir           string
+	archive, dir  string
+	format        wal.Format
+	isCopy        bool
 	Secret, Token string
 	Answers       []oldAnswer
+	// Refusals are writes, and Waiting is the commit of a landing that waits for a check. Not every archive has those.
+	Refusals []oldAnswer
+	Waiting  string
 	// LFS says, for each living repository, whether it has each object.
 	LFS map[string]map[string]bool
 }
@@ -38,6 +43,24 @@ type oldAnswer struct {
 
 func unpackFormat4(t *testing.T) *oldBucket { return unpackOld(t, "testdata/format4/bucket.zip") }
 
+// eachOldBucket runs a test on each archive of each released format.
+func eachOldBucket(t *testing.T, test func(*testing.T, *oldBucket)) {
+	t.Parallel()
+	for format := wal.Format(legacy.Oldest); format < wal.NewestFormat; format++ {
+		paths, _ := filepath.Glob(fmt.Sprintf("testdata/format%d/*.zip", format))
+		if len(paths) == 0 {
+			t.Errorf("no bucket of format %d is stored", format)
+		}
+		for _, path := range paths {
+			t.Run(fmt.Sprint(format, "-", filepath.Base(path)), func(t *testing.T) {
+				b := unpackOld(t, path)
+				b.format = format
+				test(t, b)
+			})
+		}
+	}
+}
+
 func unpackOld(t *testing.T, path string) *oldBucket {
 	archive, err := zip.OpenReader(path)
 	if err != nil {
@@ -48,7 +71,7 @@ func unpackOld(t *testing.T, path string) *oldBucket {
 	if err := os.CopyFS(dir, archive); err != nil {
 		t.Fatal(err)
 	}
-	b := &oldBucket{dir: filepath.Join(dir, "bucket")}
+	b := &oldBucket{archive: path, dir: filepath.Join(dir, "bucket"), isCopy: filepath.Base(path) == "copy.zip"}
 	if err := os.RemoveAll(filepath.Join(b.dir, "cluster/members")); err != nil { // Its server's address is no longer ours.
 		t.Fatal(err)
 	}
@@ -64,6 +87,25 @@ func (b *oldBucket) serve(t *testing.T) *cluster {
 	c := start(t, config{Bucket: "file://" + b.dir, Secret: b.Secret, Flags: []string{"--retain=876000h"}})
 	c.Token = b.Token
 	return c
+}
+
+func (b *oldBucket) level() wal.Format { return level.Parse([]byte(b.under("format")["level"])) }
+
+// levelInUse returns the level that the bucket should have once this build has written to it.
+func (b *oldBucket) levelInUse() wal.Format {
+	if b.format == wal.Format8 {
+		return wal.Format8
+	}
+	return wal.NewestFormat
+}
+
+func (b *oldBucket) formatOf(t *testing.T, name string) wal.Format {
+	t.Helper()
+	index, err := wal.DecodeIndex([]byte(b.under("index")[name]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return index.Format
 }
 
 // under returns the content of each key in a folder.
@@ -85,7 +127,9 @@ func includes(got, want any) bool {
 		fields, ok := got.(map[string]any)
 		for name, value := range want {
 			isProse := name == "message" || name == "advice"
-			ok = ok && (isProse || includes(fields[name], value))
+			// A list of repositories has the times of the unpacked files. Settings that were never changed are now numbered by their repository's birth.
+			mayDiffer := isProse || name == "updated" || (name == "revision" && value == 0.0)
+			ok = ok && (mayDiffer || includes(fields[name], value))
 		}
 		return ok
 	case []any:
@@ -94,6 +138,9 @@ func includes(got, want any) bool {
 	}
 	return got == want
 }
+
+// lasts reports whether later entries leave the answer as it is.
+func (a oldAnswer) lasts() bool { return strings.Contains(a.Path, "at=") || len(a.Headers) > 0 }
 
 func (a oldAnswer) check(t *testing.T, s *server, token string) {
 	t.Helper()
@@ -138,14 +185,19 @@ func servesLFS(s *server, token, name, content string) bool {
 	return got == content
 }
 
-func TestFormat4IsReadInPlace(t *testing.T) { unpackFormat4(t).checkReadInPlace(t) }
+func TestOldBucketIsReadInPlace(t *testing.T) { eachOldBucket(t, checkReadInPlace) }
 
-func (b *oldBucket) checkReadInPlace(t *testing.T) {
+func checkReadInPlace(t *testing.T, b *oldBucket) {
+	indexes, data := b.under("index"), b.under("data")
 	c := b.serve(t)
 	s := c.Servers[0]
-	indexes, data := b.under("index"), b.under("data")
+	if want := b.levelInUse(); b.level() != want {
+		t.Errorf("the server has left the level at %d; want %d", b.level(), want)
+	}
 	for _, answer := range b.Answers {
-		answer.check(t, s, b.Token)
+		if !b.isCopy || answer.lasts() { // A copy's logs have skipped some positions.
+			answer.check(t, s, b.Token)
+		}
 	}
 	b.checkLFS(t, s)
 	for name := range b.LFS {
@@ -159,8 +211,9 @@ func (b *oldBucket) checkReadInPlace(t *testing.T) {
 	}
 }
 
-func TestFormat4MovesOnWholeAtItsFirstWrite(t *testing.T) {
-	b := unpackFormat4(t)
+func TestOldBucketMovesOnWholeAtItsFirstWrite(t *testing.T) { eachOldBucket(t, checkMovesOn) }
+
+func checkMovesOn(t *testing.T, b *oldBucket) {
 	c := b.serve(t)
 	s := c.Servers[0]
 	kedge := func(args ...string) {
@@ -169,13 +222,23 @@ func TestFormat4MovesOnWholeAtItsFirstWrite(t *testing.T) {
 			t.Error(err)
 		}
 	}
+	if b.level() < wal.NewestFormat {
+		if _, err := c.Kedge("bucket", "format", c.Bucket, fmt.Sprint(wal.NewestFormat)); err != nil {
+			t.Fatal(err)
+		}
+		testcluster.Eventually(t, "the server sees the level", func() bool { return s.Metric(levelsBehind) == 0 })
+	}
+	for _, refusal := range b.Refusals {
+		refusal.Answer = regexp.MustCompile(`,"position":\d+`).ReplaceAllString(refusal.Answer, "") // It is logged anew.
+		refusal.check(t, s, b.Token)
+	}
 	clones := map[string]*repo{}
 	for _, name := range slices.Sorted(maps.Keys(b.LFS)) {
 		clones[name] = c.Clone(t, "--bare", s.Remote(name))
 		clones[name].Git("tag", "-am", "After the upgrade", "upgraded", "main")
 		clones[name].Git("push", "origin", "upgraded")
-		if index, err := wal.DecodeIndex([]byte(b.under("index")[name])); err != nil || index.Format == wal.Format4 {
-			t.Errorf("%s has not moved on: %v", name, err)
+		if format := b.formatOf(t, name); format != wal.NewestFormat {
+			t.Errorf("after a push, %s has format %d", name, format)
 		}
 		kedge("repo", "gc", name)
 	}
@@ -190,8 +253,7 @@ func TestFormat4MovesOnWholeAtItsFirstWrite(t *testing.T) {
 	s.Wipe()
 	s.Start()
 	for _, answer := range b.Answers {
-		lasts := strings.Contains(answer.Path, "at=") || len(answer.Headers) > 0
-		if lasts {
+		if answer.lasts() {
 			answer.check(t, s, b.Token)
 		}
 	}
@@ -199,67 +261,75 @@ func TestFormat4MovesOnWholeAtItsFirstWrite(t *testing.T) {
 	for name, clone := range clones {
 		checkSame(t, c, clone, s.Remote(name))
 	}
+	if b.Waiting != "" {
+		kedge("check", "report", "acme/gated", b.Waiting, "test", "success")
+		testcluster.Eventually(t, "the landing that was waiting lands", func() bool {
+			_, tip := s.Do(http.MethodGet, "/api/v1/repos/acme/gated/refs/main", b.Token, nil)
+			return strings.Contains(tip, b.Waiting)
+		})
+		_, limits := s.Do(http.MethodGet, "/api/v1/limits", b.Token, nil)
+		checkSays(t, limits, "4321")
+	}
 	for name := range b.LFS {
 		kedge("verify", name)
 	}
 }
 
-// verdicts.txt is what replayFormat4 returned in the build that wrote the bucket.
-func TestFormat4EntriesKeepTheirVerdicts(t *testing.T) {
-	want, err := os.ReadFile("testdata/format4/verdicts.txt")
-	if got := replayFormat4(t, unpackFormat4(t)); err != nil || got != string(want) {
-		t.Errorf("the verdicts are not those of verdicts.txt (%v):\n%s", err, got)
-	}
+func TestOldEntriesKeepTheirVerdicts(t *testing.T) {
+	eachOldBucket(t, func(t *testing.T, b *oldBucket) {
+		if b.isCopy {
+			return // It has no records from before its checkpoints.
+		}
+		file := strings.TrimSuffix(b.archive, ".zip") + ".verdicts"
+		want, err := os.ReadFile(file)
+		if got := replay(t, b.dir); err != nil || got != string(want) {
+			t.Errorf("the verdicts are not those of %s (%v):\n%s", file, err, got)
+		}
+	})
 }
 
-// replayFormat4 applies each log from its start, and returns a line for each entry.
-func replayFormat4(t *testing.T, b *oldBucket) string {
-	check := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
+func TestCommandsThatOnlyReadLeaveAnOldBucketAlone(t *testing.T) {
+	eachOldBucket(t, func(t *testing.T, b *oldBucket) {
+		c, url := start(t, config{}), "file://"+b.dir
+		stored := func() map[string]string {
+			keys := b.under(".")
+			maps.DeleteFunc(keys, func(key, _ string) bool { return strings.HasPrefix(key, ".kedge/") })
+			return keys
 		}
-	}
-	read := func(_ context.Context, link bucket.Link) ([]byte, error) {
-		data, err := os.ReadFile(filepath.Join(b.dir, link.Key))
-		check(err)
-		return data[link.Offset:][:link.Size], nil
-	}
-	open := func(links ...bucket.Link) (tables []*refs.Table) {
-		for _, link := range links {
-			data, _ := read(t.Context(), link)
-			table, err := refs.OpenTable(data)
-			check(err)
-			tables = append(tables, table)
-		}
-		return tables
-	}
-	var lines strings.Builder
-	indexes := b.under("index")
-	for _, name := range slices.Sorted(maps.Keys(indexes)) {
-		index, err := wal.DecodeIndex([]byte(indexes[name]))
-		check(err)
-		records, _, err := index.RecordsAfter(t.Context(), wal.Fingerprint{}, read)
-		check(err)
-		state := wal.NewState(wal.Repo(name))
-		for _, record := range records {
-			entries, err := record.Read(t.Context(), state.Repo, read)
-			check(err)
-			for _, e := range entries {
-				if e.Restore != nil {
-					e.Restore.Open = func(link bucket.Link) (*refs.Map, error) { return refs.NewMap(open(link)...), nil }
-				}
-				verdict, err := state.Apply(e)
-				check(err)
-				if state.Log.Forked == state.Position {
-					state.OpenTables(open(state.Tables...))
-				}
-				fmt.Fprintf(&lines, "%s %d: code %d, %d refs, %d packs\n", name, state.Position, verdict.Code, state.RefStats.Count, len(state.Packs))
+		before := stored()
+		for _, command := range [][]string{
+			{"repo", "list"}, {"repo", "show", "ann/web"}, {"repo", "forks", "ann/web"}, {"repo", "undelete", "acme/deleted", "--list"},
+			{"repo", "gc", "acme/long", "--dry-run"}, {"log", "bob/web"}, {"check", "list", "bob/web", "main"}, {"landing", "list", "bob/web"},
+			{"hook", "list", "acme/web"}, {"limits"}, {"usage"}, {"verify", "bob/web"}, {"export", "acme/long", filepath.Join(t.TempDir(), "out")},
+		} {
+			if _, err := c.Kedge(append(command, "--bucket", url, "--work-dir", t.TempDir())...); err != nil {
+				t.Error(err)
 			}
-			state.EndRecord(record)
 		}
-	}
-	return lines.String()
+		for _, command := range [][]string{{"bucket", "format", url}, {"bucket", "copy", url, "file://" + t.TempDir(), "--work-dir", t.TempDir()}} {
+			if _, err := c.Kedge(command...); err != nil {
+				t.Error(err)
+			}
+		}
+		after := stored()
+		for key := range maps.Keys(after) {
+			if was, found := before[key]; !found || was != after[key] {
+				t.Errorf("%s has been written", key)
+			}
+		}
+		if len(after) < len(before) {
+			t.Errorf("%d keys have been deleted", len(before)-len(after))
+		}
+		if b.isCopy {
+			return
+		}
+		if _, err := c.Kedge("repo", "create", "acme/new", "--bucket", url, "--work-dir", t.TempDir()); err != nil {
+			t.Error(err)
+		}
+		if want := b.levelInUse(); b.level() != want || b.formatOf(t, "acme/new") != want {
+			t.Errorf("a command has written format %d at level %d; want %d", b.formatOf(t, "acme/new"), b.level(), want)
+		}
+	})
 }
 
 func TestForksOfFormat4MoveToPinsAndOutliveTheirAncestors(t *testing.T) {
@@ -280,8 +350,8 @@ func TestForksOfFormat4MoveToPinsAndOutliveTheirAncestors(t *testing.T) {
 	clone.Git("tag", "upgraded", "main")
 	clone.Git("push", "origin", "upgraded")
 	for _, ancestor := range []string{"acme/web", "ann/web"} {
-		if index, err := wal.DecodeIndex([]byte(b.under("index")[ancestor])); err != nil || index.Format == wal.Format4 {
-			t.Errorf("%s has pinned files, and has not moved on: %v", ancestor, err)
+		if b.formatOf(t, ancestor) != wal.NewestFormat {
+			t.Errorf("%s has pinned files, and has not moved on", ancestor)
 		}
 		if len(b.under("data/"+ancestor+"/pins")) == 0 {
 			t.Errorf("%s has no pin", ancestor)
