@@ -34,6 +34,7 @@ var layers = [][]string{
 	{"internal/replica"},
 	{"internal/log/loss", "internal/log/confirm", "internal/log/rollup"},
 	{"internal/log/commit", "internal/blocks"},
+	{"internal/log/fence"},
 	{"internal/cluster"},
 	{"internal/log/history", "internal/log/level", "internal/log/age", "internal/log/catalog", "internal/datakey"},
 	{"internal/log/wal"},

@@ -15,6 +15,8 @@ type bucketCommand struct {
 	Copy       bucketCopyCommand       `cmd:"" help:"Keep a second bucket, on which servers can start."`
 	TakeBack   bucketTakeBackCommand   `cmd:"" help:"Put an index or another key back from a copy of the bucket."`
 	BeginAgain bucketBeginAgainCommand `cmd:"" help:"Give up a repository whose index is lost, and free its name."`
+	Promote    bucketPromoteCommand    `cmd:"" help:"End a copy's life as a backup, so that servers can start on it."`
+	Resume     bucketResumeCommand     `cmd:"" help:"Let a cluster, or one repository, go on after a rollback of the bucket."`
 	Format     bucketFormatCommand     `cmd:"" help:"Show or raise the bucket's format level."`
 }
 

@@ -37,7 +37,7 @@ func (c *bucketFormatCommand) Run(ctx context.Context) error {
 		if isCopy, err := bucketcopy.IsUnused(ctx, store); err != nil {
 			return err
 		} else if isCopy {
-			return fmt.Errorf("%w; raise the level of its source, or first start servers on it", bucketcopy.ErrUnusedCopy)
+			return fmt.Errorf("%w; raise the level of its source, or first run kedge bucket promote", bucketcopy.ErrUnusedCopy)
 		}
 	}
 	servers, err := cluster.Readers(ctx, store)

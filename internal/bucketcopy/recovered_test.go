@@ -160,7 +160,11 @@ func TestCopyOfARehearsalFollowsItsPromotion(t *testing.T) {
 	pass(t, open(t, backup, spare))
 	claim := func(b *buckettest.Memory, isReal bool) (isRehearsal bool) {
 		served := &bucketcopy.Served{Bucket: b}
-		must(0, served.Claim(t.Context(), quiet, isReal))
+		must(bucketcopy.Promote(t.Context(), b))
+		must(0, served.OpenToServe(t.Context()))
+		if isReal {
+			must(0, served.EndRehearsal(t.Context()))
+		}
 		return served.IsRehearsal()
 	}
 	claim(spare, false)
@@ -181,7 +185,7 @@ func TestTakeBackBringsLFSObjectsToABucketThatBeganAsACopy(t *testing.T) {
 	source.upload("acme/web", "tabled")
 	source.tableLFS("acme/web")
 	pass(t, open(t, source.bucket, moved))
-	must(0, (&bucketcopy.Served{Bucket: moved}).Claim(t.Context(), quiet, false))
+	must(bucketcopy.Promote(t.Context(), moved))
 	pass(t, open(t, moved, to))
 	for key := range keysOf(moved, "data/acme/web/") {
 		must(0, moved.Delete(t.Context(), key, "index/acme/web"))

@@ -23,6 +23,7 @@ import (
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server"
+	"kedge.dev/kedge/lab/client"
 )
 
 func must[T any](v T, err error) T {
@@ -51,7 +52,13 @@ func newSource(t *testing.T) *site {
 	return s
 }
 
-func serve(t *testing.T, b *buckettest.Memory) *site { return must(tryServe(t, b)) }
+// serve promotes a copy, as an operator would.
+func serve(t *testing.T, b *buckettest.Memory) *site {
+	if must(bucketcopy.IsUnused(t.Context(), b)) {
+		must(bucketcopy.Promote(t.Context(), b))
+	}
+	return must(tryServe(t, b))
+}
 
 func tryServe(t *testing.T, b *buckettest.Memory) (*site, error) {
 	config := server.Config{Bucket: b, CacheDir: t.TempDir(), Log: quiet, LocalDataKey: auth.Sealer{make([]byte, 32)}}
@@ -126,7 +133,7 @@ func (s *site) try(method, path, body string) (int, string) {
 	if !strings.HasPrefix(path, "/") {
 		path = "/api/v1/repos/" + path
 	}
-	request := must(http.NewRequestWithContext(s.Context(), method, s.URL+path, strings.NewReader(body)))
+	request := must(http.NewRequestWithContext(s.Context(), method, s.URL+client.AnySince(method, path), strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+s.Token)
 	request.Close = true
 	response := must(http.DefaultClient.Do(request))
@@ -296,4 +303,10 @@ func (s *site) checkGoesOn() {
 		}
 	}
 	s.verified()
+}
+
+// isLost reports whether a server has held a repository because its index is missing.
+func isLost(b bucket.Bucket, repo wal.Repo) bool {
+	hold, isHeld := wal.DecodeHeldIndex([]byte(read(b, repo.IndexKey())))
+	return isHeld && len(hold.Index) == 0
 }

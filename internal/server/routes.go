@@ -41,7 +41,7 @@ func (s *server) routes() http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{}))
 	mux.Handle(cluster.PathPrefix, s.cluster.Handler())
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Prefix, http.StatusFound))
-	return s.clientRoutes(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return s.refuseWhileStopped(s.clientRoutes(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A proxy that blocks these paths may compare them as they are spelled.
 		if first, _, _ := strings.Cut(strings.TrimPrefix(r.URL.EscapedPath(), "/"), "/"); strings.Contains(first, "%") {
 			http.NotFound(w, r)
@@ -51,7 +51,7 @@ func (s *server) routes() http.Handler {
 		if r.URL.Path+"/" == api.Prefix || !console.ServeRepoURL(w, r) {
 			mux.ServeHTTP(w, r)
 		}
-	}))
+	})))
 }
 
 // isPeersPath tells the path of a peer's call from those of the repositories whose owner is named "peer".

@@ -41,6 +41,7 @@ import (
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/rollup"
 	"kedge.dev/kedge/internal/log/wal"
@@ -134,6 +135,8 @@ type server struct {
 	metrics *prometheus.Registry
 	bucket  *bucket.Monitor
 	pinned  *bucket.Pinned
+	served  *bucketcopy.Served
+	fence   *fence.Fence
 	// rollups is nil for a [Local] server.
 	rollups     *rollup.Writer
 	level       *level.Level
@@ -159,7 +162,7 @@ type server struct {
 	assembled, draining atomic.Bool
 }
 
-// Run serves until ctx ends, and then drains.
+// Run serves until ctx ends, and then drains. After a rollback of the bucket it ends with [fence.ErrResumed], and must be called again.
 func Run(ctx context.Context, config Config) error {
 	s := &server{Config: config, metrics: prometheus.NewRegistry()}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -168,9 +171,12 @@ func Run(ctx context.Context, config Config) error {
 		Name: "kedge_build_info", Help: "Always 1. Its labels say which build this is.",
 		ConstLabels: prometheus.Labels{"release": version.Release, "commit": version.Commit()},
 	}).Set(1)
-	s.pinned = bucket.NewPinned(bucket.NewMetered(config.Bucket, s.metrics))
+	store := bucket.NewMetered(config.Bucket, s.metrics)
+	s.pinned = bucket.NewPinned(store)
 	s.pinned.Hints = wal.MarkerPrefix
-	s.bucket = bucket.Monitored(&bucketcopy.Served{Bucket: s.pinned})
+	s.served = &bucketcopy.Served{Bucket: s.pinned}
+	s.fence = fence.New(fence.Config{Bucket: s.served, Store: store, OnStop: s.tellPeersOfStop, Log: s.Log, Metrics: s.metrics})
+	s.bucket = bucket.Monitored(s.fence)
 	s.startup = &startup{storage: s.bucket, done: make(chan struct{})}
 	web, failed := s.serve(s.Listener, s.startup)
 	stop, err := s.start(ctx)
@@ -196,12 +202,12 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		return nil, fmt.Errorf("open the cache: %w", err)
 	}
 	s.shareCache()
-	var (
-		replicas    atomic.Pointer[propose.Set]
-		isRehearsal bool
-	)
+	var replicas atomic.Pointer[propose.Set]
 	err = s.untilStorageAnswers(ctx, func() (err error) {
 		if err := commit.CheckFormat(ctx, s.bucket); err != nil {
+			return err
+		}
+		if err := s.served.OpenToServe(ctx); err != nil {
 			return err
 		}
 		if s.level, err = level.Open(ctx, s.bucket); err != nil {
@@ -216,12 +222,8 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		if s.dataKey, err = s.openDataKey(ctx); err != nil {
 			return err
 		}
-		// This follows the check of the secret, so that a server which cannot start leaves a copy alone.
-		if served, ok := bucket.As[*bucketcopy.Served](s.bucket); ok {
-			if err := served.Claim(ctx, s.Log, s.NotARehearsal); err != nil {
-				return err
-			}
-			isRehearsal = served.IsRehearsal()
+		if err := s.settleRehearsal(ctx); err != nil {
+			return err
 		}
 		if err := s.upgrade(ctx); err != nil {
 			return err
@@ -251,16 +253,14 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	if err := s.untilStorageAnswers(ctx, func() error { return s.level.Reread(ctx) }); err != nil {
 		return nil, errors.Join(err, s.cluster.Leave(ctx), s.cache.Close())
 	}
-	s.pinned.Pin(cluster.IDKey, s.cluster.ID())
-	s.pinned.SetWitness(s.cluster.Witness())
-	if foreign := s.cache.Bind(s.cluster.ID()); foreign > 0 {
-		s.Log.Warn("the cache has files of another bucket, which will not be used", "files", foreign)
+	if err := s.raiseFence(ctx); err != nil {
+		return nil, errors.Join(err, s.cluster.Leave(ctx), s.cache.Close())
 	}
 	s.rollups = rollup.NewWriter(s.bucket, s.Log)
 	s.assemble(s.cluster)
 	s.replicas.KeepTime()
 	s.hooks = webhook.New(webhook.Config{
-		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks, LandReady: s.gate.Lander.LandReady, Rehearsal: isRehearsal, TempDir: s.cache.TempDir,
+		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks, LandReady: s.gate.Lander.LandReady, Rehearsal: s.served.IsRehearsal(), TempDir: s.cache.TempDir,
 		Bucket: s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
 	})
 	replicas.Store(s.replicas)
@@ -274,6 +274,17 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		s.maintenance.SweepEvery(s.SweepEvery, float64(s.SweepRate), sweeps)
 	}
 	return s.stop, nil
+}
+
+// settleRehearsal follows the check of the secret, so that a server which cannot start ends none.
+func (s *server) settleRehearsal(ctx context.Context) error {
+	if s.NotARehearsal {
+		return s.served.EndRehearsal(ctx)
+	} else if s.served.IsRehearsal() {
+		s.Log.Warn("this is a copy of a copy, so it is taken for a rehearsal and posts to no webhook; " +
+			"if it replaces the real cluster, restart its servers with --not-a-rehearsal")
+	}
+	return nil
 }
 
 // openDataKey makes none where a server has run, or on a copy of such a bucket. Each makes the key before the cluster's id.

@@ -30,6 +30,7 @@ import (
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -82,7 +83,8 @@ func (w *world) now() time.Time { return time.Now().Add(time.Duration(w.clock.Lo
 func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 	config := Config{Keys: w.keys, Retain: time.Hour, Now: time.Now, Log: slog.New(slog.DiscardHandler)}
 	s := &testServer{server: &server{Config: config, metrics: prometheus.NewRegistry()}, bucket: b}
-	s.server.bucket = bucket.Monitored(b)
+	s.fence = fence.New(fence.Config{Bucket: b})
+	s.server.bucket = bucket.Monitored(s.fence)
 	s.level = newestLevel(w.Context(), b)
 	s.dataKey = datakey.Random()
 	s.cache = must(cache.Open(w.TempDir(), 0))
@@ -93,7 +95,7 @@ func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 			Peers: noPeers{}, Metrics: s.metrics, Statuses: s.replicas.Statuses, Unready: func(context.Context) string { return "" },
 		}),
 	})
-	routes := s.clientRoutes(http.NotFoundHandler())
+	routes := s.refuseWhileStopped(s.clientRoutes(http.NotFoundHandler()))
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	web, _ := s.serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if wrap := s.wrap.Swap(nil); wrap != nil {

@@ -14,19 +14,6 @@ import (
 
 // The tests of this file show bugs that are open. Each moves to its subject's file once its bug is fixed.
 
-// The proxy gives the held POST a connection on which another client has listed since.
-func TestLatePushThroughAPoolingProxyIsRefusedDespiteOwnConnections(t *testing.T) {
-	c := start(t, config{Flags: []string{"--own-connections"}})
-	remote := c.Servers[0].Remote("acme/web")
-	r := seed(t, c, remote, files{"f": "1"})
-	r.Git("push", remote, "main:topic")
-	late := holdPost(t, c, r, ":topic")
-	r.Git("push", remote, ":topic")
-	r.Git("push", remote, "main:topic")
-	late.sendOn(holdPost(t, c, r, "main:other").upstream)
-	knownbug.ShowsIf(t, "own-connections-behind-a-pool", r.Listed(remote)["refs/heads/topic"] == "", "the branch is gone")
-}
-
 func TestHelperThatGoesByPathGivesItsTokenToAPush(t *testing.T) {
 	c := start(t, config{})
 	s := c.Servers[0]

@@ -45,6 +45,8 @@ func (p mirrorPair) backUp() (goBack func()) {
 	_, err := p.old.Kedge("bucket", "copy", p.old.Bucket, backup, "--work-dir", p.TempDir())
 	p.must(err)
 	return func() {
+		_, err := p.old.Kedge("bucket", "promote", backup)
+		p.must(err)
 		p.old.Bucket = backup
 		restartWiped(p.old)
 	}

@@ -201,7 +201,12 @@ var operatorBugs = []bug{
 		[]edit{
 			{"log/wal/fingerprint.go", "return xxhash.Sum64(data)", "return xxhash.Sum64(data) * 0"},
 			{"log/wal/fingerprint.go", "return now.Position < then.Position || ", "return false && "},
+			{"log/fence/index.go", "case m.swaps == 0, m.isReplacedBy(ix):", "case true:"},
 		},
+	},
+	{
+		"fence-takes-a-recovery-for-a-rollback", regexp.MustCompile(`has not gone back`),
+		[]edit{{"log/fence/index.go", "return !ix.Unused() && ix.Position >=", "return false && ix.Position >="}},
 	},
 	{
 		"expire-by-receivers-clock", regexp.MustCompile(`after it was written`),

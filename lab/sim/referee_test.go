@@ -42,6 +42,8 @@ type referee struct {
 	drafted map[string]wal.Position
 	// putBackAt is when the bucket was restored, if it was.
 	putBackAt time.Duration
+	// isHeld says that a hold stands in the index's place, and wasResumed that the operator has ended one.
+	isHeld, wasResumed bool
 	// wasEmptied says that a backup with no log was put back.
 	wasEmptied bool
 	recoveries
@@ -145,7 +147,15 @@ func (r *referee) fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
 func (r *referee) swappedLocked() {
 	ctx := context.Background()
 	data, _, _ := r.w.bucket.Get(ctx, repo.IndexKey(), bucket.Absent)
+	if hold, isHeld := wal.DecodeHeldIndex(data); isHeld {
+		r.heldLocked(hold)
+		return
+	}
 	index := must(wal.DecodeIndex(data))
+	swaps := r.index.Swaps + 1
+	if r.isHeld {
+		r.isHeld, r.wasResumed, swaps = false, true, uint64(index.Position)
+	}
 	carried, _ := index.Carried()
 	inIndex := len(carried.Carried)
 	for _, record := range index.Kept() {
@@ -154,7 +164,7 @@ func (r *referee) swappedLocked() {
 			r.w.violation("index %d passes what the bucket lacks: %s", index.Swaps, record.Link(repo).Key)
 		}
 	}
-	if index.Abridged || len(data)-inIndex >= wal.MaxIndexBytes || len(data) >= 512<<10 || index.Swaps != r.index.Swaps+1 {
+	if index.Abridged || len(data)-inIndex >= wal.MaxIndexBytes || len(data) >= 512<<10 || index.Swaps != swaps {
 		r.w.violation("index %d of %d bytes follows index %d", index.Swaps, len(data), r.index.Swaps)
 	}
 	if index.Checkpoint.Position > index.Settled() {

@@ -7,7 +7,11 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // A backup is the bucket at one instant, and what the referee knew then.
@@ -62,6 +66,47 @@ func (r *referee) restore(b *backup) {
 	r.recoveries = b.recoveries
 	clear(r.drafted)
 	r.checkNamesLocked(ctx)
+}
+
+// heldLocked checks a hold, and calls the operator.
+func (r *referee) heldLocked(hold wal.HeldIndex) {
+	r.w.count("hold", 1)
+	if r.putBackAt == 0 || r.wasResumed {
+		r.w.violation("the repository is held, and has not gone back")
+	}
+	if len(hold.Index) > 0 && must(wal.DecodeIndex(hold.Index)).Nonce != r.index.Nonce {
+		r.w.violation("a hold has lost index %d", r.index.Swaps)
+	}
+	r.isHeld = true
+	r.w.later(r.w.dice("operator").upTo(time.Second), func() { r.endHold(hold) })
+}
+
+// endHold resumes the repository. If the backup is older than that, the operator finishes the restore with new servers.
+func (r *referee) endHold(hold wal.HeldIndex) {
+	ctx, store := context.Background(), r.w.bucket.Client()
+	if len(hold.Index) > 0 {
+		store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			return r.watch(call, r.w.now(), apply)
+		})
+		must(0, bucketcopy.ResumeRepo(ctx, store, repo))
+		must(0, store.Delete(ctx, "copy/resumed/"+string(repo))) // It is no leftover of the servers'.
+		return
+	}
+	for _, m := range r.w.machines {
+		m.server.Load().restart(func() {})
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.isHeld = false
+	must(0, store.Delete(ctx, repo.IndexKey()))
+}
+
+// checkFenced has each server read, so that none has yet to notice the restore.
+func (c *client) checkFenced() {
+	for _, m := range c.machines {
+		_ = c.confirmed(m.server.Load(), func(context.Context, *propose.Proposer, *replica.Snapshot, *moment) error { return nil })
+	}
+	time.Sleep(recoveryTime)
 }
 
 // finishRestore is the operator's answer to [wal.ErrLostIndex]. If the backup is older than the repository, a write

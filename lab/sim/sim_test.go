@@ -183,7 +183,7 @@ func TestSchedulesWithSweptPacks(t *testing.T) {
 func TestSchedulesWithOperators(t *testing.T) {
 	count := seedCount() / operatorEvery
 	tally := runSchedules(t, firstOperatorSeed+*first, count)
-	for _, event := range []string{"restored bucket", "expired branch", "entry for an earlier repository", "undone repeat"} {
+	for _, event := range []string{"restored bucket", "hold", "expired branch", "entry for an earlier repository", "undone repeat"} {
 		if count >= manySeeds/operatorEvery && !t.Failed() && tally[event] == 0 {
 			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -56,9 +57,13 @@ func (s store) swapIndex(ctx context.Context, old bucket.Version, index *wal.Ind
 	other := *index
 	other.Nonce = wal.NewNonce()
 	twin := &bucket.Twin{Body: other.Encode}
+	call := fence.Of(s.config.Bucket).Before(s.repo)
 	version, err := s.config.Bucket.Swap(ctx, s.repo.IndexKey(), old, encoded, s.hedge, bucket.WithTwin(twin), bucket.BesideCheck(besideCheck))
 	if twin.Won {
 		index, encoded = &other, other.Encode()
+	}
+	if err == nil {
+		err = call.Found(ctx, index)
 	}
 	return Head{Index: index, Version: version, encoded: encoded}, time.Since(begun), err
 }

@@ -2,12 +2,10 @@ package confirm
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/commit"
 )
@@ -207,9 +205,4 @@ func TestPeerOnACopyIsSoonFoundOut(t *testing.T) {
 	if stale := staleReads(t); stale > maxTrust {
 		t.Errorf("an old index was confirmed for %v", stale)
 	}
-}
-
-func TestPeerOnACopyConfirmsNothing(t *testing.T) {
-	stale := staleReads(t)
-	knownbug.ShowsIf(t, "address-moves-to-a-copy", stale > 0, fmt.Sprintf("an old index was confirmed for %v", stale))
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucket/retry"
@@ -133,14 +132,24 @@ func (w *world) loseIndexOfNewRepo() {
 
 func TestListHasARepositoryWhoseIndexIsLost(t *testing.T) {
 	t.Parallel()
-	var listed []browse.Listed
-	inNewWorld(t, func(w *world) {
-		w.loseIndexOfNewRepo()
-		var err error
-		listed, _, err = browse.Repos(w.Context(), w.bucket, &auth.Grant{Repos: []string{"*"}, Access: auth.Admin}, "", "", 10)
-		must(0, err)
-	})
-	knownbug.ShowsIf(t, "lost-index-is-not-listed", len(listed) == 0, "the list is empty")
+	for _, isOld := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			s.push("main", git.ID{}, adding(blob(1, 100)))
+			if isOld { // An older build wrote no such key.
+				must(0, w.bucket.Delete(w.Context(), testRepo.NameKey()))
+				must(s.SweepAll(w.Context(), 100, func(string) {}))
+			}
+			time.Sleep(time.Minute) // Some writes come after the answer.
+			must(0, w.bucket.Delete(w.Context(), testRepo.IndexKey()))
+			for _, pattern := range []string{"*", "acme/*", string(testRepo)} {
+				listed, _, err := browse.Repos(w.Context(), w.bucket, &auth.Grant{Repos: []string{pattern, "acme/none"}, Access: auth.Admin}, "", "", 10)
+				if want := []browse.Listed{{Name: testRepo, Unreadable: true}}; err != nil || !slices.Equal(listed, want) {
+					w.Errorf("a token for %s lists %v, %v; want %v", pattern, listed, err, want)
+				}
+			}
+		})
+	}
 }
 
 func TestSweepNamesARepositoryWhoseIndexIsLost(t *testing.T) {

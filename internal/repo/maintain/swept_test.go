@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -479,9 +478,8 @@ func TestColdPrimaryPausedAtEveryStepWhileARivalCollects(t *testing.T) {
 	})
 }
 
-// The backup needs files that the later log had done with.
-func TestRollbackOutlastsADeletionThatIsOnItsWay(t *testing.T) {
-	var lost error
+// The backup needs files that the later log had done with. No server can call a deletion back, so verify must name the file.
+func TestVerifyFindsWhatADeletionTakesAfterARollback(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.litter()
@@ -492,7 +490,8 @@ func TestRollbackOutlastsADeletionThatIsOnItsWay(t *testing.T) {
 		if !reached() {
 			w.Fatalf("the pack was not swept: %v", err)
 		}
-		_, lost = bucket.Read(w.Context(), w.bucket, pack)
+		if _, err := w.start().Verify(w.Context(), testRepo, func(string) {}); err == nil || !strings.Contains(err.Error(), pack.Key) {
+			w.Errorf("verify gives %v, want it to name %s", err, pack.Key)
+		}
 	})
-	knownbug.ShowsAs(t, "rollback-meets-a-deletion", lost, bucket.ErrNotFound.Error())
 }

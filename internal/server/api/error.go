@@ -154,7 +154,7 @@ func (x *exchange) explain(err error) *Error {
 			"have been made, and may yet be: repeat the request unchanged, with its idempotency key if it has one, until it "+
 			"is answered. A read that does not show the change proves nothing")
 	}
-	if loss.Is(err) || errors.Is(err, wal.ErrLostIndex) || errors.As(err, new(*catalog.Unreadable)) {
+	if loss.Is(err) || errors.Is(err, wal.ErrLostIndex) || errors.Is(err, wal.ErrHeld) || errors.As(err, new(*catalog.Unreadable)) {
 		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: x.hideAncestors(replica.Explain(err))}
 	}
 	return problem(http.StatusServiceUnavailable, "%s", replica.Explain(err))
