@@ -265,7 +265,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	})
 	replicas.Store(s.replicas)
 	s.console = console.New(console.Config{
-		Gate: s.gate, Bucket: s.bucket, Log: s.Log, Revocations: s.revoked,
+		Gate: s.gate, Bucket: s.bucket, LFS: s.lfs, Log: s.Log, Revocations: s.revoked,
 		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Statuses: s.replicas.Statuses, Unready: s.unready}),
 	})
 	sweeps := func() bool { return s.cluster.Rank(sweepRankKey)[0] == s.cluster.Self() }

@@ -84,6 +84,10 @@ func OpenLFS(r *Repository, lfs LFS, tree git.ID, path string) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
+	// Only a file that looks like a pointer needs the rules, which may be too large to read.
+	if p, err := pointerAt(r, path, e, "=lfs"); p == nil && err == nil {
+		return OpenFile(r, e)
+	}
 	values, err := rulesOf(r, tree, "filter").of(cleanPath(path))
 	if err != nil {
 		return File{}, err

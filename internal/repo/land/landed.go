@@ -2,14 +2,17 @@ package land
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // A commit lands on a branch once. It has landed if the branch's history has it, or a [wal.Successor] of it.
@@ -20,6 +23,26 @@ const successorBytes = 3 * git.IDBytes
 
 // successors has the successors of each commit.
 type successors map[git.ID][]git.ID
+
+// LandedAs is for a comparison, whose objects may be another repository's too. It returns the commit by which a branch
+// has a source, or zero, or a [*Refusal] that the source's history would get.
+func (l *Lander) LandedAs(ctx context.Context, s *replica.Snapshot, objects *pack.Set, branch string, source git.ID) (git.ID, error) {
+	defer cost.Of(ctx).Release(draftPurpose)
+	defer cost.Of(ctx).Release(linePurpose)
+	k, err := l.newStack(ctx, s, branch)
+	if err != nil || k.tip.id.IsZero() {
+		return git.ID{}, err
+	}
+	d := newDraft(ctx, k.stored, objects, nil)
+	p, err := k.part(d, source)
+	switch {
+	case err != nil:
+		return git.ID{}, err
+	case len(p.own) == 0:
+		return source, nil
+	}
+	return k.landedAs(d, new(order), p)
+}
 
 // landedAs returns the commit by which the branch has an order's source, or zero. It refuses a source that only builds
 // on landed commits, since a merge would make their changes again.
