@@ -189,6 +189,7 @@ var harmlessIfLate = map[string]string{
 	"POST /api/v1/repos/{owner}/{name}/skip":           "only leaves out positions",
 	"POST /api/v1/repos/{owner}/{name}/bundle/consent": "names one restore's ticket",
 	"DELETE /api/v1/repos/{owner}/{name}/hooks/{id}":   "names an id that is never used again",
+	"DELETE /api/v1/repos/{owner}/{name}/dropped":      "names the position through which it forgets",
 	"DELETE /api/v1/hooks/{id}":                        "names an id that is never used again",
 	"POST /api/v1/tokens":                              "stores nothing",
 	"POST /api/v1/tokens/revoke":                       "cannot be undone",

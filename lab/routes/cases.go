@@ -93,6 +93,8 @@ var Cases = []Case{
 	{Name: "delete", Before: newRepo, Run: "DELETE $newapi?since=any"},
 	{Name: "name", Run: "GET $api/name"},
 	{Name: "deletions", Before: newRepo + "DELETE $newapi?since=any", Run: "GET $newapi/deletions"},
+	{Name: "dropped", Run: "GET $api/dropped"},
+	{Name: "forget-dropped", Before: "PUT $newapi", Run: "DELETE $newapi/dropped?through=1"},
 	{Name: "undelete", Before: newRepo + "DELETE $newapi?since=any", Run: "POST $newapi/undelete"},
 	{Name: "skip", Before: "PUT $newapi", Run: `POST $newapi/skip {"above": 1000}`},
 	{Name: "hook", Before: newRepo, Run: newHook},

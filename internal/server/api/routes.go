@@ -46,6 +46,8 @@ var routes = []route{
 	{"GET", repoPath + "/name", read, describeName, ""},
 	{"GET", repoPath + "/deletions", admin, listDeletions, ""},
 	{"POST", repoPath + "/undelete", admin, undeleteRepo, "since free_since"},
+	{"GET", repoPath + "/dropped", admin, listDropped, "after limit"},
+	{"DELETE", repoPath + "/dropped", admin, forgetDropped, "through"},
 	{"GET", repoPath + "/settings", read, getSettings, ""},
 	{"PATCH", repoPath + "/settings", admin, changeSettings, "since keep_namesakes"},
 	{"POST", repoPath + "/gc", admin, collectRepo, "dry_run break_clones"},
