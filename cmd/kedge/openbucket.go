@@ -48,10 +48,6 @@ func openBucketAs(ctx context.Context, address, name, profile string) (openedBuc
 	if err != nil {
 		return nil, fmt.Errorf("bucket %q: %w", address, err)
 	}
-	store.AllWritersFence = func(ctx context.Context) bool {
-		present, err := level.Open(ctx, store)
-		return err == nil && !present.Unused() && !present.Outdated()
-	}
 	return store, nil
 }
 

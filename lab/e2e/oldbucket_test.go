@@ -275,6 +275,41 @@ func checkMovesOn(t *testing.T, b *oldBucket) {
 	}
 }
 
+// An operator who upgrades the copier keeps the copy, both before and after the servers are upgraded.
+func TestOldCopyGoesOnFollowingItsSource(t *testing.T) {
+	eachOldBucket(t, func(t *testing.T, copied *oldBucket) {
+		if !copied.isCopy {
+			return
+		}
+		name := map[bool]string{false: "bucket.zip", true: "features.zip"}[copied.format == wal.Format7]
+		source := unpackOld(t, filepath.Join(filepath.Dir(copied.archive), name))
+		tool := start(t, config{})
+		pass := func() {
+			t.Helper()
+			if _, err := tool.Kedge("bucket", "copy", "file://"+source.dir, "file://"+copied.dir, "--work-dir", t.TempDir()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		pass()
+		c := testcluster.Start(t, config{Bucket: "file://" + source.dir, Secret: source.Secret})
+		clone := c.Clone(t, "--bare", c.Servers[0].Remote("bob/web"))
+		clone.Git("tag", "upgraded", "main")
+		clone.Git("push", "origin", "upgraded")
+		if _, err := c.Kedge("repo", "gc", "bob/web", "--server", c.Servers[0].URL, "--token", c.Token); err != nil {
+			t.Error(err)
+		}
+		pass()
+		out := filepath.Join(t.TempDir(), "out")
+		if _, err := tool.Kedge("export", "bob/web", out, "--bucket", "file://"+copied.dir, "--work-dir", t.TempDir()); err != nil {
+			t.Fatal(err)
+		}
+		checkSame(t, c, clone, out)
+		if copied.level() != source.level() {
+			t.Errorf("the copy is at level %d, and its source at %d", copied.level(), source.level())
+		}
+	})
+}
+
 func TestOldEntriesKeepTheirVerdicts(t *testing.T) {
 	eachOldBucket(t, func(t *testing.T, b *oldBucket) {
 		if b.isCopy {

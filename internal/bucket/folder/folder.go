@@ -42,10 +42,6 @@ var tempName = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
 // A Folder is safe for concurrent use.
 type Folder struct {
-	// AllWritersFence, unless nil, reports whether every build that may write to the folder obeys the rule of
-	// [Folder.locked]. Earlier ones know only the file lock, so until then nobody goes on without it.
-	AllWritersFence func(context.Context) bool
-
 	root *os.Root
 	// dir is the absolute path that led to opened.
 	dir    string
