@@ -41,10 +41,14 @@ func (s *server) undeleteAsFormat6() {
 	s.log(wal.Entry{Fork: &d.Fork})
 }
 
+// checkForks wants a doubtful one with a question mark after its name.
 func (s *server) checkForks(want ...wal.Repo) {
 	s.Helper()
 	page, _, err := s.Forks.List(s.Context(), s.state(), []string{"*"}, "", 100)
-	if !slices.EqualFunc(page, want, func(l forks.Listed, name wal.Repo) bool { return l.Name == name }) {
+	is := func(l forks.Listed, name wal.Repo) bool {
+		return (l.Doubtful && l.Name+"?" == name) || (!l.Doubtful && l.Name == name)
+	}
+	if !slices.EqualFunc(page, want, is) {
 		s.Errorf("%s has the forks %v, %v; want %v", s.repo, page, err, want)
 	}
 }
@@ -274,7 +278,7 @@ func TestKinAreToldApartThoughAnOlderBuildHasShortenedTheLine(t *testing.T) {
 		s.fork(child)
 		s.undeleteAsFormat6()
 		s.undeleteAsFormat6()
-		s.checkForks(child)
+		s.checkForks(child, grandchild+"?") // It is a destroyed namesake's, but that could be a forgotten self.
 		request := l.request()
 		request.ForgetDeleted = true
 		if report := s.purgeWholly(request); !slices.Equal(report.Purged, []wal.Repo{testRepo, child}) {
@@ -377,15 +381,24 @@ func TestPurgeTellsOfAForkUnderANameThatAnOlderBuildHasForgotten(t *testing.T) {
 	})
 }
 
-func TestForkUnderANameThatAnOlderBuildHasForgottenIsListed(t *testing.T) {
+func TestListOfForksIsCalledPartialIfAnOlderBuildHasForgottenAName(t *testing.T) {
 	t.Parallel()
-	listed := 0
 	inWorld(t, func(w *world) {
 		s, _ := w.forgetOldName()
-		page, _, err := s.Forks.List(w.Context(), s.state(), []string{"*"}, "", 100)
-		listed = len(must(page, err))
+		if !forks.ListIsPartial(s.state()) {
+			t.Error("the list lacks a fork, and is not called partial")
+		}
+		if forks.ListIsPartial(s.fork(grandchild).state()) {
+			t.Error("a fork that was never undeleted has a partial list")
+		}
 	})
-	knownbug.ShowsIf(t, "fork-of-a-forgotten-name-unlisted", listed == 0, "the list is empty")
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		if forks.ListIsPartial(s.rename(renamed).rename(testRepo).state()) {
+			t.Error("a repository that has forgotten nothing has a partial list")
+		}
+	})
 }
 
 // forkTwin undeletes a repository under another name, and forks that. An older build then undeletes it in place, several times.
@@ -423,16 +436,16 @@ func TestTwinsForkIsNotListedThoughAnOlderBuildHasShortenedTheLine(t *testing.T)
 	})
 }
 
-func TestDeletedTwinsForkIsNotListedThoughAnOlderBuildHasForgottenManySelves(t *testing.T) {
+func TestDeletedTwinsForkIsCalledDoubtfulIfAnOlderBuildHasForgottenManySelves(t *testing.T) {
 	t.Parallel()
-	listed := 0
 	inWorld(t, func(w *world) {
 		s := w.forkTwin(3)
 		s.on(renamed).deleteRepository()
 		page, _, err := s.Forks.List(w.Context(), s.state(), []string{"*"}, "", 100)
-		listed = len(must(page, err))
+		if len(page) != 1 || !page[0].Doubtful || !forks.ListIsPartial(s.state()) {
+			t.Errorf("the list is %+v, %v; want it partial, with the twin's fork in doubt", page, err)
+		}
 	})
-	knownbug.ShowsIf(t, "fork-of-a-forgotten-name-unlisted", listed > 0, "the list has the twin's fork")
 }
 
 func TestForksOfOneParentAreToldApartThoughAnOlderBuildHasShortenedTheLine(t *testing.T) {

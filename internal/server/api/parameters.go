@@ -58,6 +58,7 @@ var valueChecks = map[string]*valueCheck{
 	"ignore_case":    &boolean,
 	"lfs":            &boolean,
 	"purged":         &boolean,
+	"partial":        &boolean,
 	"by_owner":       &boolean,
 	"limit":          &positive,
 	"at":             &positive,

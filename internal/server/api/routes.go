@@ -76,7 +76,7 @@ var routes = []route{
 	{"POST", repoPath + "/merges", write, createMerge, "since " + keyHeader},
 	{"PUT", repoPath + "/bundle", admin, restoreBundle, "default_branch admit since ticket"},
 	{"POST", repoPath + "/bundle/consent", admin, consentToRestore, "ticket since"},
-	{"GET", repoPath + "/forks", read, listForks, "after limit"},
+	{"GET", repoPath + "/forks", read, listForks, "after limit partial"},
 	{"POST", repoPath + "/forks", read, createFork, "since free_since keep_namesakes"},
 
 	{"GET", repoPath + "/checks", read, listChecks, "commit"},
