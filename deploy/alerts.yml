@@ -93,3 +93,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found damaged files in its cache, and fetched them again."
+
+      - alert: KedgeFormatLevelLow
+        expr: max(kedge_format_levels_behind) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The upgrade is not finished: the bucket's format level is below this build's. Raise it with kedge bucket format."

@@ -30,7 +30,7 @@ The tests hid the cost. A nil level meant 5, so 431 of upkeep's 458 set-ups ran 
 
 ## Wrong guesses
 
-- **That the newest format in tests would show faults of the product.** It showed none. Twelve tests failed: they held an old rule, counted the bucket's keys, or relied on entries with no format.
+- **That the newest format in tests would show faults of the product.** It showed none. Eleven tests failed: they held an old rule, counted the bucket's keys, or relied on entries with no format.
 - **That nothing need ever write an old format's number.** The copier adds an entry to each log that it copies. When that moved the copy's index to format 8, the next pass expected fingerprints
   that the source's servers had never kept, and held the log. A copy now keeps its source's format.
 - **That the byte in each file's header could follow.** The copier compares some of those files by their bytes. They have not changed since format 5, and go on saying so. Only the index and each entry name a later format.
