@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -101,7 +102,9 @@ func TestRevertedChangeLandsAgainOnlyAsANewCommit(t *testing.T) {
 		checkSays(t, fmt.Sprint(said, err), "Nothing was changed")
 
 		n.ann.Git("revert", "--no-edit", id+"..HEAD")
-		land(t, n.ann, n.remote, option)
+		n.ann.Git("push", n.remote, "HEAD:refs/heads/again")
+		said, err = c.Kedge("landing", "add", n.name, "again", "main", "--follow", "--server", c.Servers[0].URL, "--token", c.Token)
+		checkSays(t, fmt.Sprint(said, err), "Landed on main as "+n.ann.Git("rev-parse", "HEAD"))
 		checkSays(t, c.Clone(t, n.remote).Git("show", "HEAD:NEWS"), "mnie")
 	}
 }
@@ -236,4 +239,24 @@ func TestLandingFromBeforeFormat9IsKnownByItsEvent(t *testing.T) {
 	}
 	n.edit(files{"later": "1"})
 	landAgain(t, n.bob, n.remote, id, "strategy=squash")
+}
+
+// Some meet in one stack, and some in the next.
+func TestOfRepeatsThatRaceOneLandsAndTheOthersSaySo(t *testing.T) {
+	c := start(t, config{Servers: 3})
+	n := newNews(t, c, "web", files{"other": "1"})
+	n.bob.Git("push", n.remote, "HEAD:refs/heads/topic")
+	answers := make([]string, 12)
+	var group sync.WaitGroup
+	for i := range answers {
+		body := fmt.Sprintf(`{"source": "topic", "target": "main", "strategy": %q}`, []string{"squash", "rebase"}[i%2])
+		group.Go(func() {
+			_, answers[i] = c.Servers[i%3].Do(http.MethodPost, "/api/v1/repos/acme/web/merges", c.Token, strings.NewReader(body))
+		})
+	}
+	group.Wait()
+	tip, all := n.ann.Listed(n.remote)["refs/heads/main"], strings.Join(answers, "")
+	if strings.Count(all, `"id":"`+tip) != len(answers) || strings.Count(all, `"landed_as":"`+tip) != len(answers)-1 {
+		t.Errorf("want one landing, as %s, and the others to name it; got\n%s", tip, all)
+	}
 }
