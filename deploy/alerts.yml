@@ -75,6 +75,18 @@ groups:
         annotations:
           summary: "The bucket has lost or damaged a file, and its repository may take no pushes. The servers' logs, or kedge verify, name it."
 
+      - alert: KedgeRepositoryHeld
+        expr: max(kedge_held_repositories) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A repository's index has gone back or is lost, so nobody is served from it. The servers' logs name it."
+
+      - alert: KedgeStopped
+        expr: max(kedge_stopped) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The bucket was rolled back, so the cluster has stopped until kedge bucket resume."
+
       - alert: KedgeWorkBrokenOff
         expr: increase(kedge_panics_total[1h]) > 0
         labels: {severity: ticket}

@@ -28,7 +28,9 @@ func TestPassNoticesEachFileThatTheCopyHasLost(t *testing.T) {
 			must(0, to.Delete(t.Context(), key))
 			if _, err := open(t, from, to).Pass(t.Context()); err == nil {
 				wantSame(t, factsOf(t, to), want)
-			} else if failed++; !strings.Contains(err.Error(), "--bucket COPY --from SOURCE") {
+			} else if strings.Contains(err.Error(), "--bucket COPY --from SOURCE") {
+				failed++
+			} else {
 				t.Errorf("the pass gives %v; want it to say how to repair the copy", err)
 			}
 		})

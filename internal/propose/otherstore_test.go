@@ -131,3 +131,26 @@ func TestServerThatComesBackFromAnExactCopyHoldsWhatItAcknowledgedThere(t *testi
 		}
 	})
 }
+
+func TestStoreWhoseClockWasWrongAgesNothingInTheLog(t *testing.T) {
+	for _, wrongDates := range []int64{1, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			store := &address{Bucket: newCluster(t, "ours")}
+			store.backdated.Store(wrongDates)
+			set := newSet(t, store, nil)
+			set.KeepTime()
+			r := set.Open(peerRepo)
+			defer r.Close()
+			for range 2 {
+				if _, err := propose(t, r, wal.Entry{Revoke: new(wal.Revoke)}); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(time.Minute)
+			}
+			_, state := r.Latest()
+			if now := set.Config().Clock.Now(); now.Add(-time.Minute).Reached(state.Dates) == 0 || now.Add(-3*time.Minute).Reached(state.Dates) > 0 {
+				t.Errorf("a change that was made two minutes ago has the dates %v", state.Dates)
+			}
+		})
+	}
+}

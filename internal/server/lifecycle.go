@@ -158,8 +158,6 @@ func (s *server) unready(ctx context.Context) string {
 		return fence.ErrStopped.Error()
 	case s.flow.Exhausted():
 		return "out of memory"
-	case s.revoked.HasForgotten():
-		return "its disk has damaged the revocations: repeat any that a rollback of the bucket lost, and restart it"
 	}
 	switch err := s.bucket.Ready(ctx); {
 	case s.pinned.Astray():

@@ -184,6 +184,7 @@ var Cases = []Case{
 	{Name: "usage-command", Run: "kedge usage $repo"},
 	{Name: "set-limits", Run: "kedge limits owner:$n repositories=1000", Covers: []string{"PATCH /api/v1/limits"}},
 	{Name: "bucket-format", Run: "kedge bucket format $bucket"},
+	{Name: "bucket-promote", Before: "kedge bucket copy $bucket file://$PWD/promoted", Run: "kedge bucket promote file://$PWD/promoted", Once: true},
 	{Name: "bucket-check", Run: "kedge bucket check $bucket", Once: true},
 	{Name: "bucket-copy", Run: "kedge bucket copy $bucket file://$PWD/copy-$n", Once: true},
 	{Name: "sweep", Run: "kedge repo sweep --rate 1000", Covers: []string{"POST /api/v1/sweep"}, Once: true},
@@ -195,6 +196,7 @@ var Untimed = map[string]string{
 	"kedge serve":              "kedge dev runs it, and kedge-lab cold times its start",
 	"kedge store":              "kedge dev runs it",
 	"kedge bucket take-back":   "it refuses unless the bucket has lost a key",
+	"kedge bucket resume":      "it refuses unless the bucket has been rolled back",
 	"kedge bucket begin-again": "it refuses unless the bucket has lost an index",
 	"GET /-/":                  "it only says that there is no such page",
 }

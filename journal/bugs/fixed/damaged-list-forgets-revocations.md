@@ -8,4 +8,4 @@
 - **Fix:** It reads each table by itself, and what is only in memory. Each entry has two names, so in a damaged table it reads the other half too.
   If both halves are damaged, or the root at the table's end that leads to them, it may no longer know some entries, [as if it had been restarted](../open/revocation-lost-with-bucket.md). To refuse every token would then have no end.
   That is now so only of [a table that is too large for memory](damaged-root-forgets-revocations.md).
-- **Test:** `TestRevocationOutlastsARestoreThoughATableIsDamaged` in `revocation`.
+- **Test:** `TestBucketThatGoesBackIsStopped` in `fence`. This fix was deleted when [a rollback came to stop the service](../../decisions/fence.md).

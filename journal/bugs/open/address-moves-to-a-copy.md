@@ -1,6 +1,6 @@
 # A running server whose address for the bucket comes to lead to a copy works on the copy
 
-2027-01-05. **Open.** Class: lost data.
+2027-01-05. **Outside the model.** Class: lost data.
 
 - **Found by:** [An independent check of the fixes to peers and to the store's answers](../../reviews/checked-peers-and-bucket.md).
 - **Showed:** It acknowledges pushes that are only in the copy, and serves the copy's refs. A healthy server acknowledges nothing on its
@@ -27,5 +27,5 @@
   For the busy server, the time had no bound; it now reads for itself every 2 s, and the first contradiction drops the peer. **The rest has a fix, which is not the default:**
   with a very large `--direct-reads` no server asks a peer. The reads of an index then grow with the fleet, beyond what a store serves. Held to 2,000 a second, each would wait up to 200 ms among 400 servers.
   Either way the server that has moved gives the same old refs to its own clients. A peer could prove its read only by finding something that the asker wrote after the request arrived, which is a write for each read.
-- **Test:** `TestServerThatMovesToACopyAcknowledgesNothing` in `propose` and `TestPeerOnACopyConfirmsNothing` in `confirm` are expected to
-  fail. `TestPeerOnACopyIsSoonFoundOut` in `confirm` holds the bound.
+- **Verdict:** An assumption of the guarantees, and no bug. Two stores behind one address are not one history. A copy by `kedge bucket copy` has no `cluster/id`, so a running server refuses it, and [none starts on it](../../decisions/promote.md). A server that comes back from an exact copy [holds](../../decisions/fence.md) what it acknowledged there.
+- **Test:** `TestServerThatComesBackFromAnExactCopyHoldsWhatItAcknowledgedThere` in `propose`, and `TestPeerOnACopyIsSoonFoundOut` in `confirm`.

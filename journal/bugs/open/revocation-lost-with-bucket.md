@@ -1,6 +1,6 @@
 # A revoked token worked again after the whole bucket was put back
 
-2027-01-05. **Partly fixed.** Class: security.
+2027-01-05. **Outside the model.** Class: security.
 
 - **Found by:** An independent check.
 - **Showed:** An independent check found that the list of promises held a revocation only against an older index. With three servers running, an exact restore of the bucket let a revoked token in again within 30 s.
@@ -14,6 +14,7 @@
   A server remembers [in memory](../fixed/damaged-root-forgets-revocations.md), but a table that is too large for that only on its disk. If the restore takes such a table, a server whose disk has damaged its end does not count.
   The list has no limit, so no memory holds every one. And a disk can destroy all of a table, so reading on past the damage would not end that.
   A server that starts with an empty disk after the restore also admits the token until one that remembers has read the list. To ask its peers first would not end that, since it must work when it reaches none.
-- **Test:** `TestRevocationOutlastsARestoreThatOnlyADiskOutlasts`, `TestRevocationOutlastsARestoreOfTheBucketWhileAServerKnowsIt` and `TestServerThatIsNotInUseBringsARevocationBack` in `revocation`. `TestRevocationOutlastsARestoreThatNoServerOutlasts` is expected to fail.
+- **Verdict:** An assumption of the guarantees, and no bug. The store has dropped a confirmed write. A server that notices now [stops the cluster](../../decisions/fence.md), in place of comparing the two lists and reading them while idle. The file in the cache folder stays, so what it has is logged again once the cluster is resumed.
+- **Test:** `TestRevocationOutlastsARestoreThatOnlyADiskOutlasts` and `TestRevocationThatNoServerRemembersCanBeRepeated` in `revocation`, and `TestOlderBucketStopsTheClusterUntilItIsResumed` in `e2e`.
 - **Cost:** The file takes 62 bytes an entry, and is written again after each change, at most once a second. A server that has missed thousands of changes to the list may compare all of it once, at a few microseconds an entry.
   Until a day after the last revoked token has expired, an idle server makes a read every 30 s, and its stop can take 2 s more. An entry that is kept for ever makes that last for ever.

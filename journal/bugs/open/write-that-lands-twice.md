@@ -1,6 +1,6 @@
 # A write that lands a second time, between two restores, can leave the log without its file
 
-2027-01-05. **Partly fixed.** Class: lost data.
+2027-01-05. **Outside the model.** Class: lost data.
 
 - **Found by:** Not recorded.
 - **Showed:** In a staged test. A file's write is sent twice, and one attempt is held up in the network. The other succeeds, a restore removes the file, the committer swaps, and a backup is taken.
@@ -17,7 +17,7 @@
   **Still open, and no fix is possible,** if something between Kedge and the store repeats a request. Take any way of committing, and let it run on a sound bucket up to the swap that links a file.
   Just before that swap lands, put back a backup from before the file, and repeat the earlier swaps in order. Each succeeds, since a version depends only on the bytes. So does the last, and the file is gone.
   Every answer that a server got is one that the sound bucket gave. The servers may die at that moment, so no later look helps. If only the file's write is repeated, it takes two restores, as in the test. One more swap and look would ask only for one more repeat and one more restore.
-- **Test:** `TestAttemptThatWasGivenUpAndLandsBetweenTwoRestoresLosesNoFile`, `TestLogOutlastsRestoresAndLateAttempts` and the others in `commit/tags_test.go`; `TestAttemptThatLandsLateHasATagOfItsOwn` and `TestLookFindsTheTagOfTheLastWrite` in `bucket`.
-  `TestWriteThatLandsAgainBetweenTwoRestoresLosesNoFile` in `commit` repeats a request, and is expected to fail.
+- **Verdict:** An assumption of the guarantees, and no bug. It takes two rollbacks, each of which drops a confirmed write. The next reader misses the file, and `verify` names it.
+- **Test:** `TestFileLostToAWriteThatLandsTwiceIsMissed`, `TestAttemptThatWasGivenUpAndLandsBetweenTwoRestoresLosesNoFile` and `TestLogOutlastsRestoresAndLateAttempts` in `commit`; `TestAttemptThatLandsLateHasATagOfItsOwn` and `TestLookFindsTheTagOfTheLastWrite` in `bucket`.
 - **Cost:** One more read of a byte for each file that an entry or a checkpoint brings. An entry's is made while its record is written, and a checkpoint waits for its own. A push with no file of its own pays nothing.
   An attempt that lands between the two looks costs a new record and a swap. The format is still 4, and earlier builds ignore tags. `TestFleet` keeps its figures.
