@@ -23,7 +23,7 @@ const (
 var ErrErased = errors.New("the object was purged while it was being written")
 
 var erasableKey = regexp.MustCompile(`^(?:` + probePrefix + `[^/]+/)?data/[^/]+/[^/]+/` +
-	`(?:\d+/[0-9a-f]{24}\.(?:record|pack|snapshot|trunk|graph)|lfs/\d+/[0-9a-f]{64}[-.]\d{20})$`)
+	`(?:\d+/[0-9a-f]{24}\.(?:record|pack|snapshot|trunk|graph)|lfs/\d+/[0-9a-f]{64}[-.]\d{20}(?:-[0-9a-f]{32}-\d+)?)$`)
 
 // IsErasable reports whether a key is of a file that is written once, has a user's content, and is never empty.
 func IsErasable(key string) bool {

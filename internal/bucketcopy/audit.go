@@ -46,6 +46,7 @@ type audit struct {
 	ownDamage error
 	// lostSignposts is sorted.
 	lostSignposts []string
+	late          *lateSearch
 }
 
 // awaitAudit returns the latest audit that has ended, if any. It begins one unless one is running, and waits for it until patience ends.
@@ -54,9 +55,16 @@ func (c *Copier) awaitAudit(ctx, patience context.Context) *audit {
 		a := &audit{Copier: c, done: make(chan struct{}), doubts: map[wal.Repo][]pair{}, losses: map[wal.Repo]error{}}
 		a.indexes = map[uint64]listedIndex{}
 		c.auditing = a
+		last := new(lateSearch)
+		if c.lastAudit != nil {
+			last = c.lastAudit.late
+		}
+		a.late = new(lateSearch)
 		go func() {
 			defer close(a.done)
-			a.err = a.run(ctx)
+			if a.err = a.late.begin(ctx, a.To, last); a.err == nil {
+				a.err = a.run(ctx)
+			}
 		}()
 	}
 	select {
@@ -130,6 +138,7 @@ func (a *audit) comparePage(ctx context.Context, page []pair) error {
 			group.Go(func() error { return a.compareSet(ctx, set) })
 		}
 	}
+	group.Go(func() error { return a.late.inPage(ctx, a.To, page) })
 	for owner, set := range uncopiedSets(page) {
 		group.Go(func() error { return a.checkUncopied(ctx, owner, set) })
 	}

@@ -161,7 +161,7 @@ func (p *pass) checkSource(ctx context.Context) error {
 	if err := p.checkMarker(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(a.err, p.audited.save(ctx, p.To, saveGap))
+	return cmp.Or(p.eraseLate(ctx, a.late), a.err, p.audited.save(ctx, p.To, saveGap))
 }
 
 func (p *pass) copyClustersKeys(ctx context.Context) error {

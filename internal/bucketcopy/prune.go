@@ -213,13 +213,18 @@ func (p *pruning) eachNeeded(ctx context.Context, repo wal.Repo, need func(key s
 	}
 	objects, err := n.untabledLFS(ctx, p.To)
 	for _, table := range n.KeptCatalog().Tables {
-		if isNew := need(wholePrefix + table.Link.Key); isNew && err == nil { // Forks share tables.
+		// Forks share tables, but one that has purged an object does not need all that another does.
+		isNew := n.HasPurgedLFS()
+		if !isNew {
+			isNew = need(wholePrefix + table.Link.Key)
+		}
+		if isNew && err == nil {
 			var more []wal.LFSKey
 			more, err = tabledLFS(ctx, p.To, table)
 			objects = append(objects, more...)
 		}
 	}
-	for _, object := range objects {
+	for _, object := range slices.DeleteFunc(objects, n.IsRidOfLFS) {
 		need(object.String())
 	}
 	for key := range n.files {

@@ -216,6 +216,9 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		if err := bucket.Probe(ctx, s.bucket); err != nil {
 			return err
 		}
+		if err := s.reportRules(ctx); err != nil {
+			return err
+		}
 		if err := s.level.Begin(ctx); err != nil {
 			return err
 		}
@@ -270,6 +273,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	})
 	sweeps := func() bool { return s.cluster.Rank(sweepRankKey)[0] == s.cluster.Self() }
 	s.maintenance.ExpireForks(sweeps)
+	s.maintenance.SweepPurged(sweeps)
 	if s.SweepEvery > 0 {
 		s.maintenance.SweepEvery(s.SweepEvery, float64(s.SweepRate), sweeps)
 	}

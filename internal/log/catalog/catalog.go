@@ -70,7 +70,9 @@ func FindThrough(
 	c := lineage[0].LFS
 	s := &search{reader: reader{b, lineage, fetch}, unseen: unseen, wanted: map[string]bool{}, found: map[string]wal.LFSKey{}}
 	for _, oid := range oids {
-		s.wanted[oid] = true
+		if !c.HasPurged(oid) {
+			s.wanted[oid] = true
+		}
 	}
 	for _, key := range slices.Backward(c.Recent) {
 		s.offer(key)
@@ -146,10 +148,11 @@ func (s *search) inTable(ctx context.Context, table wal.LFSTable) error {
 func All(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wal.LFSKey, error) {
 	r, c := newReader(b, lineage), lineage[0].LFS
 	keys, err := r.named(ctx, c.Tables)
+	keys = slices.DeleteFunc(keys, func(key wal.LFSKey) bool { return c.HasPurged(key.OID) })
 	if err != nil || !c.Partial {
 		return keys, err
 	}
-	unnamed, err := r.listed(ctx, func(key wal.LFSKey) bool { return key.Format4 })
+	unnamed, err := r.listed(ctx, func(key wal.LFSKey) bool { return key.Format4 && !c.HasPurged(key.OID) })
 	return firstOfEach(c, append(keys, unnamed...)), err
 }
 

@@ -71,7 +71,7 @@ func Salvage(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wa
 	if keys, err = Salvage(ctx, b, rest); err != nil {
 		return nil, err
 	}
-	stored, err := newReader(b, lineage).listed(ctx, func(wal.LFSKey) bool { return true })
+	stored, err := newReader(b, lineage).listed(ctx, func(key wal.LFSKey) bool { return !lineage[0].LFS.HasPurged(key.OID) })
 	return firstOfEach(lineage[0].LFS, append(keys, stored...)), err
 }
 

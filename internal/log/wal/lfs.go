@@ -74,6 +74,8 @@ type Catalog struct {
 	Unclaimed []Unclaimed `cbor:"200,keyasint,omitempty"`
 	// OddPointers is for private objects. See lfsprivate.go.
 	OddPointers []OddPointer `cbor:"970,keyasint,omitempty"`
+	// Purged has the oids of the objects that a purge has taken, sorted. See lfsban.go.
+	Purged []string `cbor:"940,keyasint,omitempty"`
 }
 
 // TableKeys returns the keys of the tables.
@@ -126,6 +128,7 @@ func (s *State) adoptPendingLFS() {
 	s.LFS.Recent = slices.Concat(s.Log.PendingLFS.Recent, s.LFS.Recent)
 	s.LFS.Unclaimed = slices.Concat(s.LFS.Unclaimed, s.Log.PendingLFS.Unclaimed)
 	s.LFS.OddPointers = slices.Concat(s.LFS.OddPointers, s.Log.PendingLFS.OddPointers)
+	s.LFS.Purged = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.LFS.Purged, s.Log.PendingLFS.Purged))))
 	s.LFS.Folder = s.Log.PendingLFS.Folder
 	s.Log.PendingLFS = Catalog{}
 }
@@ -157,7 +160,7 @@ func (a *AddLFS) apply(s *State, e *Entry) (Verdict, error) {
 	c := s.openCatalog()
 	by := UploaderOf(e.Actor)
 	switch {
-	case !a.Suits(s, by):
+	case !a.Suits(s, by) || c.HasPurged(a.Key.OID):
 		return verdict(Stale)
 	case len(c.Recent) >= MaxRecentLFS:
 		return verdict(Outdated) // Its proposer makes room.

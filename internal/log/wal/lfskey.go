@@ -47,11 +47,12 @@ func (k LFSKey) String() string {
 	return fmt.Sprintf("%s%s%s%020d%s%s", prefix, k.OID, separator, k.Stamp, k.Private.suffix(), suffix)
 }
 
-func (r Repo) lfsPrefix() string { return r.DataPrefix() + "lfs/" }
+// LFSPrefix is what the keys in all the name's folders start with.
+func (r Repo) LFSPrefix() string { return r.DataPrefix() + "lfs/" }
 
 // LFSPrefix is what the keys in one folder start with.
 func (i Incarnation) LFSPrefix() string {
-	return i.Repo.lfsPrefix() + strconv.FormatUint(uint64(i.Born), 10) + "/"
+	return i.Repo.LFSPrefix() + strconv.FormatUint(uint64(i.Born), 10) + "/"
 }
 
 // ValidOID reports whether a text has the form of an LFS object's id.
@@ -62,7 +63,7 @@ func ValidOID(oid string) bool {
 // ParseLFSKey undoes [LFSKey.String]. It reports false for any other key, another
 // repository's included.
 func (r Repo) ParseLFSKey(key string) (LFSKey, bool) {
-	rest, note := strings.CutPrefix(strings.TrimPrefix(key, r.lfsPrefix()), r.notePrefix())
+	rest, note := strings.CutPrefix(strings.TrimPrefix(key, r.LFSPrefix()), r.notePrefix())
 	rest, damaged := strings.CutSuffix(rest, lfsDamagedSuffix)
 	bornDigits, rest, _ := strings.Cut(rest, "/")
 	oid, stampDigits, format4 := strings.Cut(rest, ".")

@@ -50,11 +50,7 @@ func (f *Facts) UploadsArePrivate(format Format) bool { return format >= Format9
 const MaxOddPointers = 1024
 
 // An OddPointer is a pointer that Git LFS takes, and whose id cannot be worked out from its object: one with an extension, say, or with CRLF.
-type OddPointer struct {
-	_    struct{} `cbor:",toarray"`
-	OID  string
-	Blob git.ID
-}
+type OddPointer = LFSPointer
 
 // PointersTo returns the blobs that would make a private object everyone's.
 func (c Catalog) PointersTo(key LFSKey) []git.ID {

@@ -95,6 +95,7 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 		verdict = Verdict{Code: Void, Position: s.Position}
 	case Decided:
 	}
+	s.noteLatePack(e)
 	s.leaveOut(e.Skip)
 	if e.closesGeneration() {
 		s.Generation++

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
@@ -33,6 +32,7 @@ const (
 type remover struct {
 	collector
 	PurgeRequest
+	lfs *lfsFindings
 	// kinOf says which of the name's repositories are meant.
 	kinOf func(context.Context, *replica.Snapshot) (kinfolk, error)
 }
@@ -290,6 +290,7 @@ func (r remover) ban(ctx context.Context, s *wal.State, k kinfolk, has stock) er
 	switch {
 	case k.isWhole:
 		ban.Lenders = has.lenders(r.Repo)
+		ban.Pointers = r.lfs.pointers()
 	case len(k.lines) == 0:
 		return r.Propose(ctx, s, wal.Entry{Condemn: &wal.Condemn{}})
 	default:
@@ -351,23 +352,17 @@ func (r remover) closeGeneration(ctx context.Context) error {
 	return r.Checkpoint(ctx)
 }
 
-// sweepNow deletes the files that neither the repository nor a fork uses, and tells the copies of the bucket.
+// sweepNow erases the files that neither the repository nor a fork uses, and returns the note that is to tell of that.
 // If it is hasty, the forks that are being made have to begin again.
-func (r remover) sweepNow(ctx context.Context, hasty bool) (err error) {
+func (r remover) sweepNow(ctx context.Context, hasty bool) (note wal.PurgeNote, err error) {
 	if hasty {
 		err = r.Forks.ReleaseNow(ctx, r.Job)
 	} else {
 		err = r.Forks.Release(ctx, r.Job, true)
 	}
 	if err != nil {
-		return err
+		return note, err
 	}
-	plan, err := planSweep(ctx, r.job)
-	if err == nil {
-		err = plan.sweep(ctx)
-	}
-	if err == nil {
-		_, err = bucket.Write(ctx, r.Bucket, r.Repo.NewPurgeNote(), wal.EncodePurgeNote(r.Objects))
-	}
-	return err
+	open, err := r.sweepPurged(ctx, everyGeneration)
+	return wal.PurgeNote{Objects: r.Objects, LFS: r.lfs.objects(), Open: open}, err
 }

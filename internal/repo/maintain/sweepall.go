@@ -101,8 +101,10 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 		}
 	}
 	v.awaitAll()
-	isStale := func(o bucket.Info) bool { return now.Sub(o.Modified) > staleMarkerAge && wal.IsMarkerKey(o.Key) }
-	if err := deleteWhere(ctx, s.env, bucket.Pages(ctx, s.config.Bucket, wal.MarkerPrefix, ""), isStale, new(Report)); err != nil {
+	if err := sweepMarkers(ctx, s.env, wal.MarkerPrefix, now, new(Report)); err != nil {
+		return report, err
+	}
+	if err := s.resweepAll(ctx); err != nil {
 		return report, err
 	}
 	if err := s.Forks.SweepStrays(ctx); err != nil {

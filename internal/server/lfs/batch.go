@@ -219,6 +219,8 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, from s
 		return refused(http.StatusUnprocessableEntity, "malformed oid or size")
 	case upload && stored != nil && stored.size == p.Size && !stored.marked:
 		return objectAnswer{pointer: p}
+	case stored == nil && from.isPurged(p.OID, p.Size):
+		return refused(http.StatusGone, purgedMessage)
 	case upload && p.Size > from.maxBytes:
 		return refused(http.StatusUnprocessableEntity, "the object is over the limit of %d bytes", from.maxBytes)
 	case !upload && stored == nil:

@@ -39,6 +39,8 @@ var errDamaged = errors.New("the stored object is damaged")
 // errGarbled means that it has, and that one read gave other bytes.
 var errGarbled = fmt.Errorf("%w: a read gave wrong bytes", bucket.ErrUnavailable)
 
+const purgedMessage = "the object has been purged; rewrite the commits that point to it"
+
 const repairAdvice = "; anyone who has it can repair it with: git lfs push --all origin"
 
 // A store is what a request needs to know of its repository, as of one confirmed position.
@@ -47,6 +49,8 @@ type store struct {
 	position wal.Position
 	// growth is what the name's first push will add.
 	growth limit.Amounts
+	// isPurged is [wal.State.RefusesLFS].
+	isPurged func(oid string, size int64) bool
 	// hidden is [exchange.ownHidden] of a batch of uploads.
 	hidden map[string]wal.LFSKey
 }
@@ -65,6 +69,7 @@ type object struct {
 
 func (x *exchange) storeOf(s *replica.Snapshot) store {
 	found := store{maxBytes: cmp.Or(x.MaxObjectBytes, defaultMaxBytes), position: s.Position, growth: limit.Amounts{}}
+	found.isPurged = s.RefusesLFS
 	if s.Life != wal.Alive {
 		found.growth[limit.Repositories] = 1
 	} else if s.Settings.MaxPushBytes > 0 {

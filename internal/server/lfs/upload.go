@@ -51,6 +51,9 @@ func (x *exchange) upload() error {
 func (x *exchange) add(ctx context.Context, oid string, content *scratch.Spool) (wal.LFSKey, error) {
 	var add wal.AddLFS
 	verdict, err := x.caller.ChangeFrom(ctx, x.caller.ReadRecentToWrite, func(s *replica.Snapshot) (_ wal.Entry, err error) {
+		if s.RefusesLFS(oid, content.Len()) {
+			return wal.Entry{}, refuse(http.StatusUnprocessableEntity, purgedMessage)
+		}
 		if err := x.makeRoom(ctx, s); err != nil {
 			return wal.Entry{}, err
 		}
