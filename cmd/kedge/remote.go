@@ -152,6 +152,9 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 	}
 	probed := probedBucket{store, sync.OnceValue(func() error { return probe(ctx, store) })}
 	if !f.onlyReads {
+		if err := checkNoneOlder(ctx, store); err != nil {
+			return err
+		}
 		err := probed.probe()
 		if isFull := errors.Is(err, bucket.ErrNoWrites); isFull && f.freesRoom {
 			probed.probe = untilPassed(func() error { return probe(ctx, store) })

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -84,6 +85,11 @@ func unpackOld(t *testing.T, path string) *oldBucket {
 
 // serve retains history for a century, since the bucket's dates are fixed and its history must stay inside the window.
 func (b *oldBucket) serve(t *testing.T) *cluster {
+	if b.isCopy {
+		if out, err := exec.Command(testcluster.Program(t), "bucket", "promote", "file://"+b.dir).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
 	c := start(t, config{Bucket: "file://" + b.dir, Secret: b.Secret, Flags: []string{"--retain=876000h"}})
 	c.Token = b.Token
 	return c

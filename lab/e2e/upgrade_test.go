@@ -213,8 +213,9 @@ func TestOutdatedBucketIsRaisedOnlyOnceItsServersHaveStopped(t *testing.T) {
 				c := start(t, config{Program: old, Level: int(wal.Format7)})
 				s, store := c.Servers[0], buckettest.Open(t, c.Bucket, "test")
 				work := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
-				serve := []string{"serve", "--listen", "127.0.0.1:0", "--cache", t.TempDir(), "--secret", c.Secret, "--bucket", c.Bucket}
-				for _, command := range [][]string{serve, {"repo", "create", "acme/new", "--bucket", c.Bucket}} {
+				serve := []string{"serve", "--listen", "127.0.0.1:0", "--cache", t.TempDir(), "--secret", c.Secret}
+				for _, command := range [][]string{serve, {"repo", "create", "acme/new"}, {"limits", "owner:acme", "refs=1"}, {"repo", "sweep"}} {
+					command = append(command, "--bucket", c.Bucket)
 					checkSays(t, fmt.Sprint(c.Kedge(command...)), "s0, is still running at "+s.URL)
 				}
 				checkSays(t, fmt.Sprint(c.Kedge("bucket", "format", c.Bucket)), "The format level is 7.")

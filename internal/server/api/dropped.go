@@ -79,7 +79,7 @@ func forgetDropped(x *exchange) error {
 		case through > s.Position:
 			return wal.Entry{}, problem(http.StatusNotFound, "position %d not found: the log ends at %d", through, s.Position)
 		case x.caller.Format() < wal.Format9:
-			return wal.Entry{}, problem(http.StatusConflict, "there is nothing to forget: a mirror drops no value until the bucket is at format 9")
+			return wal.Entry{}, problem(http.StatusConflict, "there is nothing to forget: a mirror drops no value until the level is raised with kedge bucket format")
 		}
 		return wal.Entry{ForgetDropped: &wal.ForgetDropped{Through: through}}, nil
 	}))
