@@ -18,7 +18,7 @@ import (
 	"kedge.dev/kedge/internal/repo/access"
 )
 
-// A revoker revokes a token when the first byte of an answer is written.
+// A revoker revokes a token when the first byte of an answer is written or flushed.
 type revoker struct {
 	http.ResponseWriter
 	revoke func()
@@ -27,6 +27,11 @@ type revoker struct {
 func (r revoker) Write(p []byte) (int, error) {
 	r.revoke()
 	return r.ResponseWriter.Write(p)
+}
+
+func (r revoker) FlushError() error {
+	r.revoke()
+	return http.NewResponseController(r.ResponseWriter).Flush()
 }
 
 func (r revoker) Unwrap() http.ResponseWriter { return r.ResponseWriter }
@@ -46,12 +51,13 @@ func TestRevocationEndsAnAnswerThatHasBegun(t *testing.T) {
 	s.do(w.other, "PUT", s.expand("/{repo}.git/info/lfs/objects/")+oidOf(lines.String()), lines.String())
 
 	var refs []string
-	for i := range 3 * access.UncheckedBytes / 200 {
-		refs = append(refs, fmt.Sprintf(`{"ref": "refs/tags/%0200d", "old": "0000000000000000000000000000000000000000", "new": %q}`, i, s.first))
+	for i := range 20_000 {
+		refs = append(refs, fmt.Sprintf(`{"ref": "refs/tags/%020d", "old": "0000000000000000000000000000000000000000", "new": %q}`, i, s.first))
 	}
 	for some := range slices.Chunk(refs, 1000) {
 		s.do(w.other, "POST", s.expand(apiRepo+"/refs"), `{"updates": [`+strings.Join(some, ",")+"]}")
 	}
+	s.do(w.other, "POST", s.expand(apiRepo+"/gc"), "") // They come to be in a table.
 
 	rows := map[string]doorRow{
 		"GET an LFS object": {target: "/{repo}.git/info/lfs/objects/" + oidOf(lines.String())},

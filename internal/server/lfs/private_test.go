@@ -70,6 +70,17 @@ func TestEveryAcceptedPointerGivesAnObjectToAReusedName(t *testing.T) {
 		put(t, s, c.Token, "acme/web", fmt.Sprint("private ", i), http.StatusOK)
 	}
 	admin(t, c, "repo", "gc", "acme/web")
+	folder := t.TempDir()
+	if _, err := c.Kedge("export", "acme/web", folder, "--bucket", c.Bucket); err != nil {
+		t.Fatal(err)
+	}
+	admin(t, c, "repo", "create", "acme/moved")
+	admin(t, c, "repo", "delete", "acme/moved")
+	admin(t, c, "repo", "create", "acme/moved")
+	admin(t, c, "import", "acme/moved", folder)
+	if n := servedTo(c, stranger(c), "acme/moved", all); n != len(all) {
+		t.Errorf("an export and an import to a reused name bring %d of %d objects", n, len(all))
+	}
 	admin(t, c, "repo", "fork", "acme/web", "acme/fork")
 	admin(t, c, "repo", "delete", "acme/web")
 	if n := servedTo(c, stranger(c), "acme/web", all); n != len(all) {
