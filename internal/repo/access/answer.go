@@ -37,13 +37,16 @@ func WithAnswer(ctx context.Context) (context.Context, *Answer) {
 }
 
 func (g *Gate) noteAdmitted(ctx context.Context, grant *auth.Grant) {
-	if a, ok := ctx.Value(answerKey{}).(*Answer); ok {
-		a.admitted.Store(&admission{g, grant})
-	}
+	AnswerOf(ctx).admitted.Store(&admission{g, grant})
 }
 
-// AnswerOf returns that of a context from [WithAnswer].
-func AnswerOf(ctx context.Context) *Answer { return ctx.Value(answerKey{}).(*Answer) }
+// AnswerOf returns that of a context from [WithAnswer]. Any other has no token.
+func AnswerOf(ctx context.Context) *Answer {
+	if a, ok := ctx.Value(answerKey{}).(*Answer); ok {
+		return a
+	}
+	return new(Answer)
+}
 
 // MaySend precedes each write. It fails if the token has been revoked, or has lost its key. Its expiry cuts no
 // answer, since a clone may take longer than a token lasts. While the revocations cannot be read, it waits.

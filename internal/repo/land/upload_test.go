@@ -68,6 +68,7 @@ func inWorld(t *testing.T, story func(*world)) {
 		w.lander = New(Config{
 			Replicas: set, Now: time.Now, Log: slog.New(slog.DiscardHandler),
 			Revoked:   func(context.Context, *auth.Grant) error { w.step(); return nil },
+			InFlight:  func(ctx context.Context, change func(context.Context) error, _ ...*auth.Grant) error { return change(ctx) },
 			TakeTurns: func(ctx context.Context, _, _ string) (context.Context, func()) { w.step(); return ctx, func() {} },
 		})
 		defer w.lander.Close()

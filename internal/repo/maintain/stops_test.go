@@ -9,7 +9,7 @@ import (
 
 // A stop brought no entry that would make a collection due.
 func TestSweepsDeleteTheStopsOfFormat8(t *testing.T) {
-	for name, sweep := range map[string]func(*server){"gc": func(s *server) { s.litter(); s.gc() }, "of all": func(s *server) { s.sweepAll() }} {
+	for name, sweep := range map[string]func(*server){"gc": func(s *server) { s.gc() }, "of all": func(s *server) { s.sweepAll() }} {
 		inWorld(t, func(w *world) {
 			s := w.start()
 			s.litter()

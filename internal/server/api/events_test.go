@@ -278,9 +278,9 @@ func TestRevocationReachesEveryServerAndAllDescendants(t *testing.T) {
 			}
 		}
 	}
-	revoke := func(by, id string) {
+	revoke := func(by, id string, crashed int) {
 		testcluster.Eventually(t, "all servers have heard", func() bool {
-			return call[Revoked](root.with(by), "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, id)).Unheard == 0
+			return call[Revoked](root.with(by), "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, id)).Unheard == crashed
 		})
 	}
 
@@ -288,12 +288,12 @@ func TestRevocationReachesEveryServerAndAllDescendants(t *testing.T) {
 		root.with(noAncestor.Token).fails("forbidden", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, team.ID))
 	}
 	check(true, team.Token, agent.Token)
-	revoke(platform, team.ID)
+	revoke(platform, team.ID, 0)
 	check(false, team.Token, agent.Token)
 	loseEverything(c)
 	check(false, team.Token, agent.Token)
 	check(true, platform, other.Token)
-	revoke(c.Token, other.Parents[0])
+	revoke(c.Token, other.Parents[0], len(admins)) // They refuse it, but cannot vouch for their earlier runs.
 	check(false, platform, other.Token)
 }
 
