@@ -141,7 +141,7 @@ func (*setCommand) Help() string {
 
     kedge repo set acme/web default_branch=main max_push_bytes=500MiB
     kedge repo set acme/web active_by_default=true pinned='["v*"]'
-    kedge repo set acme/web protections='[{"pattern": "main", "no_force": true, "no_delete": true}]'`
+    kedge repo set acme/web protections='[{"pattern": "main", "no_force": true}]'`
 }
 
 func (c *setCommand) Run(ctx context.Context) error {
@@ -239,22 +239,29 @@ func (c *forksCommand) Run(ctx context.Context) error {
 
 type deleteCommand struct {
 	Repo repoName `arg:"" help:"OWNER/NAME."`
+	// FreeName saves a creation before the name's next use. It is off because an agent that is still running would
+	// take the name, and block an undelete. See journal/decisions/safe-deletions.md.
+	FreeName bool `help:"Let any writer's push make a new repository of the name."`
 	remoteFlags
 }
 
 func (*deleteCommand) Help() string {
-	return `It is gone for clients at once. kedge repo undelete brings it back until the retention window has passed, even if the name is used again. Example:
+	return `It is gone for clients at once. kedge repo undelete brings it back for seven times the retention window, even if the name is used again. Until then, only an administrator's push makes a new one of the name. Example:
 
     kedge repo delete acme/scratch`
 }
 
 func (c *deleteCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) error {
-		logged, err := r.Delete(ctx, string(c.Repo))
+		var flags []string
+		if c.FreeName {
+			flags = []string{"free_name"}
+		}
+		logged, err := r.Delete(ctx, string(c.Repo), flags...)
 		if err != nil {
 			return err
 		}
-		return c.print(logged, "Deleted %s. Until the retention window has passed, this brings it back: kedge repo undelete %[1]s", c.Repo)
+		return c.print(logged, "Deleted %s. For seven times the retention window, this brings it back: kedge repo undelete %[1]s", c.Repo)
 	})
 }
 

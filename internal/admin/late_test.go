@@ -287,7 +287,7 @@ func TestCommandThatIsSentTwiceAppliesOnce(t *testing.T) {
 	direct, twice := viaServer(t, s.c), way{t, s.c, []string{"--server", proxy.URL, "--token", s.c.Token}}
 	twice.fails("exists", "repo", "create", "acme/new")
 	twice.fails("exists", "repo", "fork", "acme/web", "acme/fork")
-	twice.fails("not found", "repo", "delete", "acme/fork")
+	twice.fails("deleted", "repo", "delete", "acme/fork")
 	twice.fails("exists", "repo", "undelete", "acme/fork")
 	twice.fails("expected value", "repo", "restore", "acme/web", "main")
 	checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.work.Dir))

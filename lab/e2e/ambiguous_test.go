@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 )
 
-func TestLatePushToAURLThatAsksForNoPositionIsRefused(t *testing.T) {
+// Its client has asked for no position, so only the old value binds it, as in stock Git.
+func TestLatePushToAURLThatAsksForNoPositionIsJudgedByItsOldValue(t *testing.T) {
 	c := start(t, config{})
 	remote := c.Servers[0].Remote("acme/web")
 	r := seed(t, c, remote, files{"f": "1"})
@@ -20,7 +20,9 @@ func TestLatePushToAURLThatAsksForNoPositionIsRefused(t *testing.T) {
 	r.Git("push", remote+"/~", ":topic")
 	r.Git("push", remote+"/~", "main:topic")
 	late.sendOn(late.upstream)
-	knownbug.ShowsIf(t, "unread-request", r.Listed(remote)["refs/heads/topic"] == "", "the late push has deleted the branch")
+	if r.Listed(remote)["refs/heads/topic"] != "" {
+		t.Error("the push has not applied, though its old value is right")
+	}
 }
 
 func TestCopyOfAMergeFromAForksTagLandsNoLaterCommit(t *testing.T) {

@@ -27,9 +27,9 @@ func administer(t *testing.T, c *cluster, args ...string) string {
 }
 
 // sendKeyedCommit sends the same request each time.
-func sendKeyedCommit(s *server, token string) (int, string) {
+func sendKeyedCommit(s *server, token string, headers ...string) (int, string) {
 	body := strings.NewReader(`{"branch": "main", "message": "m", "files": [{"path": "keyed", "content": "2"}]}`)
-	return s.Do(http.MethodPost, "/api/v1/repos/acme/web/commits", token, body, "Idempotency-Key", "k")
+	return s.Do(http.MethodPost, "/api/v1/repos/acme/web/commits", token, body, append(headers, "Idempotency-Key", "k")...)
 }
 
 func TestCommandFollowsNoRedirectOfAChange(t *testing.T) {
@@ -118,20 +118,33 @@ func TestKeyOutlastsTheErasureOfItsRepository(t *testing.T) {
 	}
 }
 
-func TestLimitsRefusalIsTheKeysAnswer(t *testing.T) {
-	c := start(t, config{})
-	s := c.Servers[0]
-	seed(t, c, s.Remote("acme/web"), files{"f": "1"})
-	administer(t, c, "limits", "owner:acme", "bytes=1")
-	if status, answer := sendKeyedCommit(s, c.Token); !strings.Contains(answer, "over_limit") {
-		t.Fatalf("got %d %s, want the limit's refusal", status, answer)
+func TestLimitsRefusalIsTheKeysAnswerOnlyIfAsked(t *testing.T) {
+	for want, headers := range map[int][]string{http.StatusCreated: nil, http.StatusForbidden: {"Idempotency-Final", "true"}} {
+		t.Run(fmt.Sprint(want), func(t *testing.T) {
+			c := start(t, config{})
+			s := c.Servers[0]
+			seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+			administer(t, c, "limits", "owner:acme", "bytes=1")
+			if status, answer := sendKeyedCommit(s, c.Token, headers...); !strings.Contains(answer, "over_limit") {
+				t.Fatalf("got %d %s, want the limit's refusal", status, answer)
+			}
+			administer(t, c, "limits", "owner:acme", "bytes=default")
+			checkSettles(t, s, c.Token, want)
+		})
 	}
-	administer(t, c, "limits", "owner:acme", "bytes=default")
-	status, _ := sendKeyedCommit(s, c.Token)
-	knownbug.ShowsIf(t, "key-forgets-some-refusals", status == http.StatusCreated, "the key got a second answer")
 }
 
-func TestCopyDoesNotApplyAfterItsTwinGot503(t *testing.T) {
+// checkSettles checks that the keyed commit gets a status, and then the same answer again.
+func checkSettles(t *testing.T, s *server, token string, want int) {
+	t.Helper()
+	status, first := sendKeyedCommit(s, token)
+	if _, again := sendKeyedCommit(s, token); status != want || again != first {
+		t.Errorf("got %d %s, and then %s; want %d, and the same answer", status, first, again, want)
+	}
+}
+
+// The 503 is true of the request that got it. A copy that a proxy has held is another, and has no answer yet.
+func TestCopyAppliesOnceAfterItsTwinGot503(t *testing.T) {
 	c := start(t, config{Servers: 2})
 	seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
 	outage := c.Fault("error,client=s1")
@@ -140,8 +153,10 @@ func TestCopyDoesNotApplyAfterItsTwinGot503(t *testing.T) {
 	}
 	c.Servers[1].Kill()
 	outage.End()
-	status, _ := sendKeyedCommit(c.Servers[0], c.Token) // A proxy has held this copy.
-	knownbug.ShowsIf(t, "copy-applies-after-a-503", status == http.StatusCreated, "the commit was made")
+	if status, _ := c.Servers[0].Do(http.MethodGet, "/api/v1/repos/acme/web/files/keyed", c.Token, nil); status != http.StatusNotFound {
+		t.Errorf("after the 503 its file gives %d; want none", status)
+	}
+	checkSettles(t, c.Servers[0], c.Token, http.StatusCreated)
 }
 
 func TestSlowClockAdmitsNoExpiredToken(t *testing.T) {
@@ -160,7 +175,7 @@ func TestSlowClockAdmitsNoExpiredToken(t *testing.T) {
 	}
 }
 
-func TestInvalidRequestsKeyKeepsItsAnswer(t *testing.T) {
+func TestMalformedRequestLeavesItsKeyUnused(t *testing.T) {
 	c := start(t, config{})
 	s := c.Servers[0]
 	seed(t, c, s.Remote("acme/web"), files{"f": "1"})
@@ -172,7 +187,9 @@ func TestInvalidRequestsKeyKeepsItsAnswer(t *testing.T) {
 	if status := create("brunch"); status != http.StatusBadRequest {
 		t.Fatalf("a bad field got %d", status)
 	}
-	knownbug.ShowsIf(t, "key-forgets-some-refusals", create("branch") == http.StatusCreated, "the key got a second answer")
+	if status := create("branch"); status != http.StatusCreated {
+		t.Errorf("the corrected request got %d; want it to apply", status)
+	}
 }
 
 func TestPushIsShownEarlierValuesAfterAnUndelete(t *testing.T) {

@@ -95,7 +95,7 @@ func (p *Push) guard(s *State, e *Entry) (Guard, bool) {
 	claims := claimsMirror(p.Options)
 	if !claims || (m == nil && e.Format.Legacy().UnboundMirrors) {
 		g := s.guardOfPush(e.Actor, p.Rights)
-		g.format = e.Format
+		g.format, g.settings = e.Format, g.settings.under(e.Format)
 		g.namesakes.intended = !e.Format.Legacy().NoKeepNamesakes && g.namesakes.admin && slices.Contains(p.Options, KeepNamesakesOption)
 		return g, true
 	}
@@ -121,7 +121,7 @@ func (s Settings) permitDrop(u Update) Code {
 	for _, p := range s.Protections {
 		switch {
 		case !Matches(p.Pattern, u.Name):
-		case p.NoDelete && u.New.IsZero():
+		case p.ForbidsDeletion() && u.New.IsZero():
 			return ProtectedFromDelete
 		case p.NoForce && u.Forced:
 			return ProtectedFromForce

@@ -88,6 +88,7 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 		return Verdict{}, err
 	}
 	guard := s.GuardOfRestore(e.Actor)
+	guard.settings = guard.settings.under(e.Format)
 	for _, u := range updates {
 		if code, err := guard.Judge(u, s.Refs, wanted); err != nil {
 			return Verdict{}, err

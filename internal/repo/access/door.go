@@ -119,7 +119,7 @@ func (d *door) check(ctx context.Context, s *replica.Snapshot) error {
 		return ErrDeleted
 	}
 	if d.uploads && s.Life != wal.Alive {
-		return d.requireCreate()
+		return d.checkBeginning(s.State)
 	}
 	return nil
 }

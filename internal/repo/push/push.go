@@ -237,6 +237,9 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 	e := wal.Entry{Actor: p.Actor, Agent: p.Agent, Request: p.Identity, Tails: maps.Clone(p.Tails), Push: &wal.Push{
 		Updates: p.Updates, Options: p.Options, Revision: p.Revision, Rights: p.Rights, Stack: p.Stack,
 	}}
+	if i := p.snapshot.Settings.FirstOverlooked(e.Push, p.Actor, p.replica.Format()); i >= 0 {
+		return wal.Verdict{Code: wal.ProtectedFromDelete, Update: uint32(i)}, nil
+	}
 	data := p.result.Bytes()
 	switch {
 	case len(data) == 0 || (len(data) <= wal.MaxInlinePackBytes && !p.upload.neverInline):

@@ -46,7 +46,7 @@ func deleteRepo(x *exchange) error {
 		if since > 0 && s.Born <= since && (s.Changed > since || attempts > exclusiveAttempts) {
 			return wal.Entry{}, errOvertaken
 		}
-		return wal.Entry{Delete: &wal.Delete{Exclusive: since > 0}}, nil
+		return wal.Entry{Delete: &wal.Delete{Exclusive: since > 0, FreesName: x.flag("free_name")}}, nil
 	}))
 	if errors.Is(err, errOvertaken) {
 		return refuseOvertaken(x, now)
@@ -59,6 +59,8 @@ func deleteRepo(x *exchange) error {
 func (x *exchange) checkDeletion(s *wal.State) error {
 	full := refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
 	switch {
+	case x.flag("free_name") && x.caller.Format() < wal.Format9:
+		return needsFormat9("free_name")
 	case !s.RoomForPartingHooks():
 		full.Message = "too many webhooks of this name's deleted repositories have events left: delete this repository's webhooks first"
 		return full
@@ -108,4 +110,8 @@ func pauseWriters(x *exchange) (now wal.Position, _ error) {
 		return nil
 	})
 	return now, err
+}
+
+func needsFormat9(what string) error {
+	return &Error{Status: http.StatusConflict, Code: "format_level", Message: what + " needs format level 9: leave it out, or once every server runs this build, run: kedge bucket format BUCKET-URL 9"}
 }

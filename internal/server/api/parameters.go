@@ -49,6 +49,7 @@ var valueChecks = map[string]*valueCheck{
 	"dry_run":        &boolean,
 	"break_clones":   &boolean,
 	"keep_namesakes": &boolean,
+	"free_name":      &boolean,
 	"pause":          &boolean,
 	"merge_base":     &boolean,
 	"stream":         &boolean,

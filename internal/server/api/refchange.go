@@ -224,7 +224,8 @@ func (c change) explain(err error) error {
 		e := c.refusal(refused.Verdict)
 		e.Message = refused.Reason
 		return e
-	case refused.Verdict.Position > 0, errors.Is(err, push.ErrDeleted), refused.Verdict.Code == wal.ProtectedFromShadow:
+	case refused.Verdict.Position > 0, errors.Is(err, push.ErrDeleted), refused.Verdict.Code == wal.ProtectedFromShadow,
+		refused.Verdict.Code == wal.ProtectedFromDelete:
 		return c.refusal(refused.Verdict)
 	}
 	e := problem(http.StatusUnprocessableEntity, "%s", refused.Reason)

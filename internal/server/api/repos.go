@@ -111,7 +111,7 @@ func createAs(x *exchange, request NewRepo) (err error) {
 	}
 	var settings wal.Settings
 	if request.Settings != nil {
-		if settings, err = request.Settings.check(); err != nil {
+		if settings, err = x.checkSettings(*request.Settings); err != nil {
 			return err
 		}
 		if need(x.grant.Access) < admin {

@@ -42,7 +42,7 @@ var routes = []route{
 	{"POST", "repos", anyToken, createNamedRepo, "free_since"},
 	{"PUT", repoPath, write, createRepo, "free_since"},
 	{"GET", repoPath, read, describeRepo, ""},
-	{"DELETE", repoPath, admin, deleteRepo, "since pause"},
+	{"DELETE", repoPath, admin, deleteRepo, "since pause free_name"},
 	{"GET", repoPath + "/name", read, describeName, ""},
 	{"GET", repoPath + "/deletions", admin, listDeletions, ""},
 	{"POST", repoPath + "/undelete", admin, undeleteRepo, "since free_since"},

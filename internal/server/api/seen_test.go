@@ -64,7 +64,7 @@ func TestEveryRouteThatDestroysOrPublishesNamesWhatItHasSeen(t *testing.T) {
 		"changes refs, which stay in the history":      {"POST ~/refs", "POST ~/commits", "POST ~/merges", "DELETE ~/merges/{ref...}", "POST ~/checks"},
 		"takes only what the window has given up":      {"POST ~/gc", "POST sweep"},
 		"names the objects that it destroys":           {"POST ~/purge"},
-		"names a position by its nature":               {"POST ~/bundle/consent"},
+		"names a position by its nature":               {"POST ~/bundle/consent", "DELETE ~/dropped"},
 		"changes no repository's refs or settings": {
 			"POST ~/skip", "POST ~/verify", "POST ~/hooks", "DELETE ~/hooks/{id}", "POST hooks", "DELETE hooks/{id}", "POST tokens", "POST tokens/revoke", "PATCH limits",
 		},
@@ -108,7 +108,7 @@ func TestOnlySettingsThatLoosenNeedAPosition(t *testing.T) {
 		},
 		"Pattern":      {{rules(`"pattern": "ma*", ` + force), rules(main + force)}, {rules(`"pattern": "refs/*", ` + force), rules(`"pattern": "ma*", ` + force)}},
 		"NoForce":      {{rules(main + force + `, "no_delete": true`), rules(main + `"no_delete": true`)}},
-		"NoDelete":     {{rules(main + `"no_delete": true`), rules(main + `"no_delete": false`)}},
+		"NoDelete":     {{rules(main + `"no_delete": true`), rules(main + `"no_delete": false`)}, {rules(main + force), rules(main + force + `, "no_delete": false`)}},
 		"LandingsOnly": {{rules(main + `"landings_only": true`), rules(main + `"landings_only": false`)}},
 		"Writers": {
 			{rules(main + `"writers": ["a"]`), rules(main + `"writers": ["a", "b"]`)},

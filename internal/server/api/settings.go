@@ -128,9 +128,10 @@ func (e Expiry) check() (wal.Expiry, error) {
 
 // A Protection restricts updates to the refs that match a pattern.
 type Protection struct {
-	Pattern  string   `json:"pattern"`
-	NoForce  bool     `json:"no_force"`
-	NoDelete bool     `json:"no_delete"`
+	Pattern string `json:"pattern"`
+	NoForce bool   `json:"no_force"`
+	// NoDelete defaults to NoForce. An answer always has it.
+	NoDelete *bool    `json:"no_delete,omitempty"`
 	Writers  []string `json:"writers,omitzero"`
 	// LandingsOnly refuses pushes to the refs once they exist.
 	LandingsOnly bool            `json:"landings_only"`
@@ -138,7 +139,7 @@ type Protection struct {
 }
 
 func protectionOf(p wal.Protection) Protection {
-	out := Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: p.NoDelete, Writers: p.Writers, LandingsOnly: p.LandingsOnly}
+	out := Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: new(p.ForbidsDeletion()), Writers: p.Writers, LandingsOnly: p.LandingsOnly}
 	for _, c := range p.Checks {
 		out.Checks = append(out.Checks, RequiredCheck(c))
 	}
@@ -146,7 +147,8 @@ func protectionOf(p wal.Protection) Protection {
 }
 
 func (p Protection) check() (out wal.Protection, err error) {
-	out = wal.Protection{NoForce: p.NoForce, NoDelete: p.NoDelete, Writers: p.Writers, LandingsOnly: p.LandingsOnly}
+	noDelete := *cmp.Or(p.NoDelete, &p.NoForce)
+	out = wal.Protection{NoForce: p.NoForce, NoDelete: noDelete, MayDelete: p.NoForce && !noDelete, Writers: p.Writers, LandingsOnly: p.LandingsOnly}
 	out.Pattern, err = checkPattern(p.Pattern)
 	switch {
 	case err != nil:
@@ -228,7 +230,15 @@ func checkPinned(patterns []string) (pinned []string, err error) {
 	return pinned, nil
 }
 
-// check returns the settings as they are logged.
+// checkSettings returns the settings as they are logged, if the bucket's format level can hold them.
+func (x *exchange) checkSettings(s Settings) (wal.Settings, error) {
+	out, err := s.check()
+	if err == nil && x.caller.Format() < wal.Format9 && slices.ContainsFunc(out.Protections, func(p wal.Protection) bool { return p.MayDelete }) {
+		err = needsFormat9(`no_force with "no_delete": false`)
+	}
+	return out, err
+}
+
 func (s Settings) check() (out wal.Settings, err error) {
 	out = wal.Settings{
 		Revision: s.Revision, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush, ExternalLFS: s.ExternalLFS,
@@ -355,7 +365,7 @@ func changeSettings(x *exchange) error {
 		if present := cmp.Or(s.Settings.DefaultBranch, s.DefaultBranch); next.DefaultBranch == Shown(present) {
 			next.DefaultBranch = present
 		}
-		settings, err = next.check()
+		settings, err = x.checkSettings(next)
 		if does := loosening(s.Settings, settings); err == nil && does != "" && fields["revision"] == nil {
 			err = x.requireSince(s.Position, does)
 		}

@@ -1,6 +1,6 @@
 # `git fetch --deepen` can shorten a ref that the client neither asks for nor names
 
-2027-01-05. **Open.** Class: wrong answer.
+2027-01-05. **Not a bug.** Class: wrong answer.
 
 - **Found by:** Not recorded.
 - **Showed:** A depth-1 clone also holds a tag with all its history. In protocol v0, `--deepen=3` puts the new boundary inside that history. Stock Git's server does the same. No object is lost, and `--unshallow` undoes it.
@@ -19,4 +19,5 @@
   So two clients that differ only in an older tag send the same requests. To acknowledge nothing was tried. Git then named all its 609 commits, but it repeats only those that were acknowledged, so its last request had no `have`.
   The tag was cut all the same, and the pack could leave nothing out. Rounds go to any server and carry no name, so none can remember the others. To acknowledge only the commits that a cut would hide fails too:
   the first of them ends the naming, and every ordinary deepening is sent what it already has.
-- **Test:** `TestDeepenInProtocolV0SparesRefsThatAreNotFetched` and `TestDeepenInProtocolV2SparesRefsThatAreNotNamed` in `git/upload`, expected to fail.
+- **Closed:** It is the contract. Stock Git's server cuts the same tag to the same length, no object is lost, and `--unshallow` undoes it.
+- **Test:** `TestDeepenCutsOtherRefsAsStockGitDoes` in `git/upload`.

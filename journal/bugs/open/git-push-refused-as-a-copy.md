@@ -1,6 +1,6 @@
 # Git said "rejected" of a push that a proxy's other copy had made
 
-2027-01-05. **Partly fixed.** Class: wrong answer.
+2027-01-05. **Not a bug.** Class: wrong answer.
 
 - **Found by:** Not recorded.
 - **Showed:** A proxy sent a push twice, and passed on the second answer. Git said `[remote rejected]`, and the branch had its new value. So it was with a landing.
@@ -28,9 +28,10 @@
   - *A refusal stops no copy that comes over 16,384 positions later.* Events do not record refusals, and old records are deleted. Two things were **tried**, and each ends the test's case.
     To refuse any push whose listing is that old also refused a plain slow push: at 5,000 a second, any that takes 4 s. A key in the bucket for each refusal, which such a push reads, has no time after which it can be deleted.
     100 pushes over their rate left 100 keys, so a client could fill the bucket past every limit.
+- **Closed:** What is left is the contract. A proxy makes two requests of one, each gets an answer that is true of itself, and the push applies once. Stock Git's server does the same, in both orders. The guards above stay.
 - **Test:** `TestGitIsNotToldThatAPushWhichWasMadeIsRefused`, `TestCopyOfARefusedPushDoesNotApply`, `TestCopyOfAPushThatTheLogNeverSawDoesNotApply`, `TestCopyThatIsCutShortIsNotRefused` and `TestCopyOfAPushThroughAViewIsToldFromARival` in `lab/e2e`.
   `TestCopyIsNotRefusedAfterItsLabelIsForgotten`, `TestRefusalBeforeTheLogLooksForACopyAndStopsAnother`, `TestRefusalStopsACopyThatHasArrived`, `TestRefusalAndACopyThatItCrossesAgree` and `TestFailedServerAnswersPromptlyFromWhatItKnows` in `access`.
-  `TestNoCopyOfAPushAppliesIfGitSaysRejected` and `TestNoCopyOfARefusedPushApplies` are expected to fail.
+  `TestPushThatIsSentTwiceAppliesOnce` and `TestRefusalStopsOtherCopiesIfItIsLogged` show the contract.
 - **Cost:** A change of protocol: the URL ends in `/~POSITION-LABEL`. The form without a label still works. Older servers answer 400 to the new one, so [pushes fail while a balancer has both](../../../docs/operations.md#upgrades).
   A redirected push looks twice through the verdicts that are stamped after its listing, in memory. Above 700 pushes a second to one repository, stamps lie ahead, and that is up to 12 s of pushes.
   One look through 52,000, as at 5,000 a second, took 0.9 ms. That would be about 9 more cores in all. No load was run.

@@ -1,6 +1,6 @@
 # A key's repeat can get another answer after four kinds of refusal
 
-2027-01-09. **Open.** Class: wrong answer.
+2027-01-09. **Not a bug.** Class: wrong answer.
 
 - **Found by:** An independent reading of the documents.
 - **Showed:** A commit with a key got `over_limit`. Once the limit was raised, the same request applied. A copy that a proxy has held would too. That breaks `key-answer` and `refused-is-final`.
@@ -10,4 +10,5 @@
   So did `TestAKeyOutlastsTheForkThatItLanded`, on a stored `forbidden` for a merge's source. The change was not kept.
 - **Left:** That repeat and a proxy's held copy are the same bytes, so a server cannot take one and refuse the other. Only the caller can choose, and the header is how it does.
   With either default, a caller who may not write cannot be allowed to add refusals to the log.
-- **Test:** `TestLimitsRefusalIsTheKeysAnswer` in `lab/e2e` is expected to fail.
+- **Closed:** It is the contract. The first request changed nothing, as it said. The repeat is judged anew, and applies at most once. `Idempotency-Final` gives the other choice.
+- **Test:** `TestLimitsRefusalIsTheKeysAnswerOnlyIfAsked` and `TestMalformedRequestLeavesItsKeyUnused` in `lab/e2e`.

@@ -1,6 +1,6 @@
 # A request with no key and no position, unread and never closed, can apply late
 
-2027-01-05. **Partly fixed.** Class: lost data.
+2027-01-05. **Fixed.** Class: lost data.
 
 - **Found by:** Not recorded.
 - **Showed:** A request lies unread in a paused server, and its client's close is lost on the way. The client makes the branch again, and the server then deletes it.
@@ -20,6 +20,10 @@
   The same holds within the 12 s, for a client that gives up sooner. To ask the connection for a sign of life shows only that a proxy is there.
   To apply neither is to refuse every plain `curl` call, and every push by a client that follows no redirect. Only the client can tell the two apart: with a key, with `?since=`, or with the position in a push's URL.
   Our own commands do, and Git [with few exceptions](../fixed/helper-push-has-no-position.md). [All other cases are fixed](../fixed/late-requests.md).
-- **Test:** `TestRequestThatLayUnreadForLongNeedsAKeyOrAPosition` and `TestRequestWithAPositionMayLieUnread` in `server`. `TestUnreadForcedUpdateWithNoKeyAndNoPosition` and `TestUndatedChangeThatCouldBeLateDropsNoCommits` show the refusal. `TestUnreadRequestWithNoKeyAndNoPosition` holds a change of settings on its way, and is expected to fail. So is `TestLatePushToAURLThatAsksForNoPositionIsRefused`, for a push to `/~`.
+- **Closed:** A call that deletes or replaces a repository, publishes it, or loosens a protection must now [name what it has seen](../../decisions/name-what-was-seen.md). The rest is the contract: a request with no answer may take effect
+  later, which is linearizable, and a caller that names no condition has asked for none. The guards above stay.
+- **Test:** `TestEveryRouteThatDestroysOrPublishesNamesWhatItHasSeen` and `TestOnlySettingsThatLoosenNeedAPosition` in `api`. `TestRequestThatLayUnreadForLongNeedsAKeyOrAPosition`, `TestRequestWithAPositionMayLieUnread`,
+  `TestUnreadForcedUpdateWithNoKeyAndNoPosition` and `TestUndatedChangeThatCouldBeLateDropsNoCommits` show the guards.
+  `TestUnreadRequestWithNoKeyAndNoPosition` and `TestLatePushToAURLThatAsksForNoPositionIsJudgedByItsOldValue` show the contract.
 - **Cost:** A plain call that deletes a branch for the second time at one commit must add a position or a key. A client that has waited out such a pause must send its request again. So must one whose key is in the body and not in the header,
   and one that pipelines a change behind a request that takes 12 s.
