@@ -13,7 +13,7 @@ func TestSweepsDeleteTheStopsOfFormat8(t *testing.T) {
 		inWorld(t, func(w *world) {
 			s := w.start()
 			s.litter()
-			stop := testRepo.DataPrefix() + "stopped/" + strings.Repeat("a", 64)
+			stop := testRepo.DataPrefix() + "stopped/" + strings.Repeat("a", 48)
 			foreign := testRepo.DataPrefix() + "stopped/other.txt"
 			must(bucket.Write(w.Context(), w.bucket, stop, nil))
 			must(bucket.Write(w.Context(), w.bucket, foreign, nil))
