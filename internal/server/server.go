@@ -23,6 +23,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -90,6 +91,8 @@ type Config struct {
 	ReplaceLostDataKey bool
 	// NotARehearsal lets a cluster on a copy of a copy post to webhooks, from now on.
 	NotARehearsal bool
+	// PublicURL, unless nil, is the URL by which clients know the cluster.
+	PublicURL *url.URL
 	// OwnConnections says that no proxy shares a connection between clients.
 	OwnConnections bool
 	// TLS, unless nil, is used both to listen and to dial peers.

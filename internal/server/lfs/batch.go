@@ -98,8 +98,8 @@ func (x *exchange) batch() error {
 	if kind, _, _ := mime.ParseMediaType(x.r.Header.Get("Content-Type")); kind != mediaType {
 		return refuse(http.StatusUnsupportedMediaType, "the Content-Type must be %s", mediaType)
 	}
-	if len(x.r.Host) > maxHostBytes {
-		return refuse(http.StatusBadRequest, "the Host header is too long")
+	if base, _ := reply.Base(x.r); len(base.Host) > maxHostBytes || len(base.EscapedPath()) > maxHostBytes {
+		return refuse(http.StatusBadRequest, "the Host header, or the prefix of the path, is too long")
 	}
 	request, err := readBatch(cost.Reader(x.r.Context(), requestBody{x}, batchFactor, batchFactor*maxBatchBytes))
 	if err != nil {
