@@ -210,7 +210,8 @@ func (c *forkCommand) Run(ctx context.Context) error {
 }
 
 type forksCommand struct {
-	Repo repoName `arg:"" help:"OWNER/NAME."`
+	Repo    repoName `arg:"" help:"OWNER/NAME."`
+	Partial bool     `help:"Accept a list that may lack forks, if an older build has forgotten the repository's earlier names."`
 	remoteFlags
 }
 
@@ -224,9 +225,13 @@ func (c *forksCommand) Run(ctx context.Context) error {
 	c.onlyReads = true
 	return c.with(ctx, func(r *admin.Remote) error {
 		for after, more := "", true; more; more = after != "" {
-			page, err := r.Forks(ctx, string(c.Repo), after)
+			page, err := r.Forks(ctx, string(c.Repo), after, c.Partial)
 			for i := 0; i < len(page.Forks) && err == nil; i++ {
-				err = c.print(page.Forks[i], "%s", page.Forks[i].Name)
+				line := string(page.Forks[i].Name)
+				if page.Forks[i].Doubtful {
+					line += " (doubtful)"
+				}
+				err = c.print(page.Forks[i], "%s", line)
 			}
 			if err != nil {
 				return err

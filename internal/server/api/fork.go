@@ -153,6 +153,10 @@ func listForks(x *exchange) error {
 		return err
 	}
 	defer snap.Release()
+	if fork.ListIsPartial(snap.State) && !x.flag("partial") {
+		return problem(http.StatusConflict, "an older build has forgotten earlier names of this repository, so some of its forks cannot be found; "+
+			"to list the rest, add ?partial=true, or give kedge repo forks --partial")
+	}
 	if err := cost.Of(x.ctx).Reserve("forks", forkBytes); err != nil {
 		return err
 	}

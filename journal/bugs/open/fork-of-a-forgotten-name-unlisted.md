@@ -10,5 +10,5 @@
 - **Then left:** A twin's fork is still listed if that twin has since been deleted, even if it was then undeleted, and the gap is large enough to hide it. The gap is only a sum. To list no such fork would leave out true ones.
 - **Tried:** The owners of its files give the name for as long as it borrows any. The gap in its version gives the position of the forgotten deletion, but not whose log that was in. No exact answer exists: push one history to two names, fork each, delete both, and rename either. Once the window has passed, the bucket is the same whichever was renamed. So the list leaves such a fork out, and a purge reports it for as long as it has the objects. So it is with a fork under the same name that no longer shares a commit with its parent.
 - **Last fix:** The link is gone, but the parent knows that its lineage has a gap. So `GET ~/forks` of such a parent gets 409, unless it asks for a `partial` list. A row that rests on a forgotten self is marked `doubtful`.
-- **Test:** `TestListOfForksIsCalledPartialIfAnOlderBuildHasForgottenAName` and `TestDeletedTwinsForkIsCalledDoubtfulIfAnOlderBuildHasForgottenManySelves` in `maintain`.
+- **Test:** `TestListOfForksIsCalledPartialIfAnOlderBuildHasForgottenAName` and `TestDeletedTwinsForkIsCalledDoubtfulIfAnOlderBuildHasForgottenManySelves` in `maintain`. `TestListOfForksThatMayBePartialMustBeAskedFor` in `server`.
 - **Cost:** Only a repository that was undeleted, and whose lineage a build from before format 7 has shortened, needs the parameter.

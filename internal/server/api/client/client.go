@@ -105,6 +105,10 @@ func (c *Client) Fork(ctx context.Context, parent string, child api.NewFork) (ap
 }
 
 // Forks returns a page of a repository's forks.
-func (c *Client) Forks(ctx context.Context, parent, after string) (api.Forks, error) {
-	return Call[api.Forks](ctx, c, http.MethodGet, "repos/"+parent+"/forks", url.Values{"after": {after}}, nil)
+func (c *Client) Forks(ctx context.Context, parent, after string, partial bool) (api.Forks, error) {
+	query := url.Values{"after": {after}}
+	if partial {
+		query.Set("partial", "true")
+	}
+	return Call[api.Forks](ctx, c, http.MethodGet, "repos/"+parent+"/forks", query, nil)
 }
