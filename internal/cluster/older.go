@@ -63,7 +63,7 @@ func CheckNoneOlder(ctx context.Context, b bucket.Bucket, config *tls.Config, di
 	if err != nil {
 		return err
 	}
-	transport := newTransport(config, dial)
+	transport := newTransport(config, dial, 0)
 	defer transport.CloseIdleConnections()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(formatsAtOnce)
