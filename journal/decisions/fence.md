@@ -27,6 +27,7 @@ A resumed server replaces its process. Clearing each cache by hand was not tried
 The replica already knew when a head did not continue its own, and the first plan was to write the hold there. That was wrong. Its heads also come from peers, so one peer on a copy could have held every repository of the sound servers.
 It also forgets with its replica, and the committer reads by itself. So the fence sits at the two calls that read and swap an index, and compares only this process's own calls, of which the later was sent after the earlier had ended.
 
+- **A server that has only heard** of the lost version asks the first two servers in the ranking to read the index, and then reads it again. The committer has the proof.
 - **A stale answer** trips nothing: the hold is a compare-and-swap of the version that was found. Before a stop, the older key is swapped with itself.
 - **A recovery** skips at least 2^32 positions, and is known by that. A mark in the index would have needed a new field. A recovery also raises the count of swaps, so that late news of the lost log is old news.
 - **A counter that was lost** may begin lower, if a clock is wrong. Each now has a random start, and only values of one start are compared.
