@@ -14,17 +14,18 @@ import (
 	"kedge.dev/kedge/internal/server/api"
 )
 
-func (k *kedgeTarget) withdraw(ctx context.Context) error {
-	if k.Other == nil || !k.isActive() || !k.described.Settings.PublicRead || k.from.described.Settings.PublicRead {
+func (k *kedgeTarget) withdraw(ctx context.Context, sourceIsGone bool) error {
+	isSourcePublic := !sourceIsGone && k.from.described.Settings.PublicRead
+	if k.Other == nil || !k.isActive() || !k.described.Settings.PublicRead || isSourcePublic {
 		return nil
 	}
-	k.Progress(fmt.Sprintf("Making %s private, as its source is", k.Repo))
+	k.Progress(fmt.Sprintf("Making %s private, since the repository that it was copied from is private or gone", k.Repo))
 	return k.change(ctx, map[string]any{"public_read": false})
 }
 
 // prepare makes the changes that must come before the refs: it takes access away, and raises the limits on sizes.
 func (k *kedgeTarget) prepare(ctx context.Context) error {
-	if now := k.sourceNow(); wal.MirrorSource(k.present().Source) != now {
+	if now := k.sourceNow(); k.present().Source != now {
 		if err := k.setState(ctx, wal.MirrorActive); err != nil {
 			return err
 		}
@@ -93,9 +94,9 @@ func (k *kedgeTarget) setState(ctx context.Context, state string) error {
 func (k *kedgeTarget) record(state string, write func(*api.Mirror) error) error {
 	next := api.MirrorOf(&k.owned)
 	next.State = state
-	next.Source = api.MirrorSource(k.sourceNow())
+	next.Source = k.sourceNow()
 	if state == wal.MirrorChecking {
-		next.Source = api.MirrorSource(k.source)
+		next.Source = k.source
 	}
 	return write(next)
 }

@@ -53,7 +53,8 @@ func TestFinishOfOneOwnerHeedsThePurgeOfAnother(t *testing.T) {
 	narrow := m.args("ann/*", "--finish")
 	narrow[slices.Index(narrow, "--other-token")+1] = m.old.c.Mint(auth.Grant{Subject: "ann", Repos: []string{"ann/*"}, Access: auth.Read})
 	m.fails("can read every repository", narrow...)
-	m.run(append(narrow, "--skip-unknown-bans")...)
+	m.fails("or keep it with", append(narrow, "--skip-unknown-bans")...)
+	m.run("repo", "set", "ann/web", `mirror={"state": "finished"}`)
 	m.run(narrow...)
 }
 

@@ -66,7 +66,6 @@ type Mirror struct {
 type MirrorSource struct {
 	ID              string       `json:"id,omitempty"`
 	Position        wal.Position `json:"position,omitempty"`
-	Credentials     string       `json:"credentials,omitempty"`
 	LifetimeSeconds int64        `json:"lifetime_seconds,omitempty"`
 }
 
@@ -75,12 +74,14 @@ func MirrorOf(m *wal.Mirror) *Mirror {
 	if m == nil {
 		return nil
 	}
-	return &Mirror{Of: m.Of, State: m.State, Only: m.Only, Except: m.Except, Source: MirrorSource(m.Source)}
+	source := MirrorSource{ID: m.Source.ID, Position: m.Source.Position, LifetimeSeconds: m.Source.LifetimeSeconds}
+	return &Mirror{Of: m.Of, State: m.State, Only: m.Only, Except: m.Except, Source: source}
 }
 
 // Logged undoes [MirrorOf].
 func (m Mirror) Logged() wal.Mirror {
-	return wal.Mirror{Of: m.Of, State: m.State, Only: m.Only, Except: m.Except, Source: wal.MirrorSource(m.Source)}
+	source := wal.MirrorSource{ID: m.Source.ID, Position: m.Source.Position, LifetimeSeconds: m.Source.LifetimeSeconds}
+	return wal.Mirror{Of: m.Of, State: m.State, Only: m.Only, Except: m.Except, Source: source}
 }
 
 // noteLifetime comes before the entry in which a mirror gives a lifetime, as it does before a fork's.
@@ -96,7 +97,7 @@ func (m Mirror) Check() (_ *wal.Mirror, err error) {
 	if !slices.Contains([]string{wal.MirrorChecking, wal.MirrorActive, wal.MirrorFinished}, m.State) {
 		return nil, invalid("a mirror's state is checking, active or finished")
 	}
-	if s := m.Source; len(s.ID)+len(s.Credentials) > maxSourceBytes || s.LifetimeSeconds < 0 || s.LifetimeSeconds > wal.MaxLifetimeSeconds {
+	if s := m.Source; len(s.ID) > maxSourceBytes || s.LifetimeSeconds < 0 || s.LifetimeSeconds > wal.MaxLifetimeSeconds {
 		return nil, invalid("a mirror's source is not one that kedge mirror has recorded")
 	}
 	patterns := slices.Concat(m.Only, m.Except)
