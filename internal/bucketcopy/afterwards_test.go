@@ -23,7 +23,6 @@ func (s *site) purgeLeak(repo string) {
 func TestCheckpointIsTheFirstChangeAfterATakeBack(t *testing.T) {
 	t.Parallel()
 	s, to := newSource(t), buckettest.NewMemory()
-	write(s.bucket, "format/level", "7")
 	s.commit("acme/web", "one")
 	s.fork("acme/web", "bob/web")
 	pass(t, open(t, s.bucket, to))
@@ -39,7 +38,6 @@ func TestPurgeTakesTheFilesOfAForkThatWasGivenUp(t *testing.T) {
 	t.Parallel()
 	for _, isUsedAgain := range []bool{false, true} {
 		s := newSource(t)
-		write(s.bucket, "format/level", "7")
 		s.commit("acme/web", "one")
 		s.fork("acme/web", "bob/web")
 		files := s.leak("bob/web")
@@ -59,7 +57,6 @@ func TestPurgeTakesTheFilesOfAForkThatWasGivenUp(t *testing.T) {
 func TestUndeleteAfterAMoveLeavesTheCopyAhead(t *testing.T) {
 	t.Parallel()
 	first, moved, to := newSource(t), buckettest.NewMemory(), buckettest.NewMemory()
-	write(first.bucket, "format/level", "7")
 	write(first.bucket, "maintain/retention", "1h")
 	first.commit("acme/web", "before")
 	first.commit("acme/old", "before")

@@ -65,7 +65,6 @@ func TestPurgeAfterARecoveryTakesTheLostLogsFiles(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source, to := newSource(t), buckettest.NewMemory()
-			write(source.bucket, "format/level", "7")
 			source.commit("acme/web", "first")
 			pass(t, open(t, source.bucket, to))
 			if c.leakedIn != "acme/web" {

@@ -24,6 +24,7 @@ func TestCatalogAgreesWithAMap(t *testing.T) {
 		t.Helper()
 		e.ID, e.Since = wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, s.Position
 		e.After = s.Fingerprint()
+		e.Format = wal.NewestFormat
 		if verdict, _ := s.Apply(&e); err != nil || verdict.Code != wal.Accepted {
 			t.Fatalf("position %d: %v, %v", s.Position, verdict.Code, err)
 		}

@@ -80,7 +80,7 @@ func (w *world) swapInSilence(ctx context.Context, key string) error {
 func TestGCOutlastsFailedSwaps(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"cut", "unanswered", "silent"} {
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			var ticks, pins atomic.Int64
 			err := w.collectWithFaults(func(ctx context.Context, key string, apply func() error) error {
 				swaps := &pins
@@ -107,7 +107,7 @@ func TestGCOutlastsFailedSwaps(t *testing.T) {
 func TestGCSaysWhyItCannotRaiseTheCounter(t *testing.T) {
 	t.Parallel()
 	for good := range int64(2) {
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			var swaps atomic.Int64
 			err := w.collectWithFaults(func(_ context.Context, _ string, apply func() error) error {
 				if swaps.Add(1) <= good {
@@ -154,7 +154,7 @@ func TestListHasARepositoryWhoseIndexIsLost(t *testing.T) {
 
 func TestSweepNamesARepositoryWhoseIndexIsLost(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		w.loseIndexOfNewRepo()
 		must(bucket.Write(w.Context(), w.bucket, child.NewKey(0, wal.KindPack), []byte("of a first push that failed")))
 		var said string
@@ -168,7 +168,7 @@ func TestSweepNamesARepositoryWhoseIndexIsLost(t *testing.T) {
 func TestSweepDeletesTheMarkersOfADeletedRepositorysHooks(t *testing.T) {
 	t.Parallel()
 	for _, isReused := range []bool{false, true} {
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			s := w.start()
 			mark := func(g wal.Generation) string {
 				id := fmt.Sprintf("%d-%s", g, wal.NewNonce())

@@ -385,7 +385,7 @@ func TestRandomHistoriesWithPurges(t *testing.T) {
 	for seed := *kinFirst; seed < *kinFirst+*kinSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			inNewWorld(t, func(w *world) {
+			inWorld(t, func(w *world) {
 				g := newSaga(w, seed)
 				g.server = w.start()
 				for range 70 {

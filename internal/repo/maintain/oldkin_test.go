@@ -132,7 +132,7 @@ func TestPurgeOfANameThatWasErasedBelowLevel7ChangesNoStranger(t *testing.T) {
 
 func TestPurgeBansAFormerNameThatHasBeenErased(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		s.push("first", git.ID{}, adding(blob(9, 100)))
 		moved := s.rename(renamed)

@@ -26,7 +26,7 @@ func TestForkWithAMarkedMembershipIsSound(t *testing.T) {
 
 func TestUndeletedForkThatHadLostItsPinOutlivesItsParent(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		fork, main := w.forkWithPin(true)
 		fork.deleteRepository()
 		must(0, fork.undelete(fork.state().Log.Deleted, child))

@@ -23,7 +23,7 @@ func TestUndeleteOntoAUsedNameKeepsItsPast(t *testing.T) {
 
 func TestDepartureFromBeforeAnUndeleteIsFound(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		old := s.push("topic", git.ID{}, adding(blob(1, 100)))
 		s.delete("topic", old)

@@ -114,7 +114,7 @@ func TestUncountedLFSKeyOfFormat4HidesNoLoss(t *testing.T) {
 		"uploaded again": func(s *server) { s.uploadLFS("model") },
 		"never uploaded": (*server).gcWaivingPointers,
 	} {
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			s := w.start()
 			s.pointToLFS("model")
 			key := s.uploadAsFormat4("model")
