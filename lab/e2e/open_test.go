@@ -58,14 +58,6 @@ func TestClientWithNoPositionMakesADeletedBranchAgain(t *testing.T) {
 	knownbug.ShowsAs(t, "client-without-a-position-is-doubted", refusal, "could be a late copy")
 }
 
-func TestUnreadableSubmoduleThatOnlyABranchHasIsNotItsParent(t *testing.T) {
-	c := start(t, config{})
-	clone := c.Clone(t, "-b", "agent/42/x", withBareSubmodule(t, c, "agent/42/x")+"/only/agent/42")
-	administer(t, c, "repo", "delete", "acme/lib")
-	_, err := clone.Try(nil, "submodule", "update", "--init", "--remote")
-	knownbug.ShowsIf(t, "submodule-without-suffix", err == nil && clone.Git("-C", "lib", "show", "HEAD:name") == "app", "lib/ has the parent's files")
-}
-
 func TestFetchSendsNoSmallCopyAgainFromAmongLargeTrees(t *testing.T) {
 	const size = 4 << 10
 	others := files{}

@@ -81,6 +81,7 @@ func (s *State) keepDeleted(e *Entry) {
 			Banned:         s.Log.Banned.Inherited,
 			Shortened:      s.Listings == ListingsShortened,
 			AlwaysSmall:    e.Format >= Format9 && !s.MayHaveOutgrown(),
+			Submodules:     s.Submodules,
 		},
 	})
 	s.Log.Banned = s.Log.Banned.OfName()

@@ -39,6 +39,8 @@ type Facts struct {
 	Dropped Dropped `cbor:"920,keyasint,omitzero"`
 
 	LFS Catalog `cbor:"110,keyasint,omitzero"`
+
+	Submodules Submodules `cbor:"961,keyasint,omitzero"`
 }
 
 // LogFacts belong to the log, and so outlast each repository that has its name.

@@ -56,6 +56,8 @@ type Fork struct {
 	Shortened bool `cbor:"410,keyasint,omitempty"`
 	// AlwaysSmall, from format 9 on, says that it had [ListingsWhole], or gives only its default branch.
 	AlwaysSmall bool `cbor:"960,keyasint,omitempty"`
+	// Submodules, from format 9 on, is as in [Facts].
+	Submodules Submodules `cbor:"961,keyasint,omitzero"`
 }
 
 func (f *Fork) valid() bool {

@@ -30,6 +30,11 @@ type Push struct {
 	Lapsed Position `cbor:"19,keyasint,omitempty"`
 	// PackTag, unless empty, is that of the write of Pack. It saves the committer a read.
 	PackTag bucket.Tag `cbor:"140,keyasint,omitempty"`
+	// Submodules, from format 9 on, is those of the branches' new values, unless LacksSubmodules says that they could
+	// not be read. BringsSubmodules says that some tree of the pack has one, if only in history. See [Submodules].
+	Submodules       SubmoduleNames `cbor:"961,keyasint,omitempty"`
+	LacksSubmodules  bool           `cbor:"962,keyasint,omitempty"`
+	BringsSubmodules bool           `cbor:"963,keyasint,omitempty"`
 }
 
 // An Update changes one ref. A zero Old expects it to be absent, and a zero New

@@ -75,6 +75,8 @@ type Touch struct {
 	Bases  []git.ID `cbor:"4,keyasint,omitempty"`
 	// Shortened is only read: servers of format 8 set it when they gave out a list that left out branches or tags.
 	Shortened bool `cbor:"410,keyasint,omitempty"`
+	// Submodules, from format 9 on, is from upkeep.
+	Submodules *SubmoduleScan `cbor:"961,keyasint,omitempty"`
 }
 
 func (n *Touch) apply(s *State, e *Entry) (Verdict, error) {
@@ -84,6 +86,11 @@ func (n *Touch) apply(s *State, e *Entry) (Verdict, error) {
 			return Verdict{}, err
 		}
 		s.Recent.note(&RecentRef{Name: name, ID: ref.ID, Actor: e.Actor, Used: s.Position})
+	}
+	if n.Submodules != nil {
+		if err := n.Submodules.apply(s); err != nil {
+			return Verdict{}, err
+		}
 	}
 	if n.Shortened && s.Life == Alive {
 		s.Listings = ListingsShortened

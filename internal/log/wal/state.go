@@ -89,6 +89,9 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 			s.noteFormerDefault(branch)
 		}
 		s.noteListings(e)
+		if verdict.Code == Accepted {
+			s.noteSubmodules(e)
+		}
 		verdict.Position = s.Position
 		s.receipts.add(ofEntries, e.ID.Stamp, row{id: e.ID.key(), verdict: verdict})
 	case Forgotten:

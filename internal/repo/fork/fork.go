@@ -304,6 +304,9 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 	}
 	if f.parent.Replica.Format() >= wal.Format9 {
 		fork.AlwaysSmall = !snap.MayHaveOutgrown() || f.DefaultBranchOnly
+		if !f.DefaultBranchOnly || snap.Submodules.Never {
+			fork.Submodules = snap.Submodules
+		}
 	}
 	fork.Settings.DefaultBranch = fork.DefaultBranch
 	fork.Settings.ExternalLFS = f.Settings.ExternalLFS || snap.Settings.ExternalLFS

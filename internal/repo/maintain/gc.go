@@ -134,6 +134,9 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	if err == nil {
 		err = j.Step(ctx, jobs.TaskCollect, j.CompleteLFS)
 	}
+	if err == nil {
+		err = j.recordSubmodules(ctx, true)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -240,6 +240,7 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 	if i := p.snapshot.Settings.FirstOverlooked(e.Push, p.Actor, p.replica.Format()); i >= 0 {
 		return wal.Verdict{Code: wal.ProtectedFromDelete, Update: uint32(i)}, nil
 	}
+	p.describeSubmodules(ctx, e.Push)
 	data := p.result.Bytes()
 	switch {
 	case len(data) == 0 || (len(data) <= wal.MaxInlinePackBytes && !p.upload.neverInline):

@@ -143,7 +143,7 @@ func (x *exchange) lookUp(request *batchRequest) (objects []*object, from store,
 	}
 	defer s.Release()
 	from = x.storeOf(s)
-	if err := browse.CheckView(x.r.Context(), x.caller, s, x.view); err != nil {
+	if err := browse.CheckView(x.r.Context(), x.caller, s, x.view, x.uploading); err != nil {
 		return nil, from, err
 	}
 	oids := make([]string, len(request.Objects))
