@@ -38,6 +38,22 @@ func TestRefPrefixCoversNoNeighbourByAnyDoor(t *testing.T) {
 	r.Git("push", testcluster.WithToken(remote, starred), ":agent/42")
 }
 
+func TestExpiryCoversNoNeighbour(t *testing.T) {
+	c := start(t, config{Flags: []string{"--dev", "--retain=10s"}})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Git("push", remote, "main:agent/4/x", "main:agent/42/x", "main:agent/5", "main:tmp1")
+	administer(t, c, "repo", "set", "acme/web",
+		`expiries=[{"prefix": "agent/4", "seconds": 1}, {"prefix": "agent/5", "seconds": 1}, {"prefix": "tmp*", "seconds": 1}]`)
+	administer(t, c, "repo", "set", "acme/web", "external_lfs=true") // The rules are shown and stored again.
+	testcluster.Eventually(t, "the branches to expire", func() bool {
+		administer(t, c, "repo", "gc", "acme/web")
+		listed := r.Listed(remote)
+		return listed["refs/heads/agent/4/x"]+listed["refs/heads/agent/5"]+listed["refs/heads/tmp1"] == ""
+	})
+	checkRef(t, r, remote, "refs/heads/agent/42/x", "main")
+}
+
 func TestTokensViewHidesNoTagThatIsAskedForByName(t *testing.T) {
 	c := start(t, config{})
 	s := c.Servers[0]

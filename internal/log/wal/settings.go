@@ -3,6 +3,8 @@ package wal
 import (
 	"slices"
 	"strings"
+
+	"kedge.dev/kedge/internal/auth"
 )
 
 // Settings are a repository's options and policy. They live in the log, so a
@@ -93,12 +95,15 @@ func Matches(pattern, name string) bool {
 type Expiry struct {
 	Prefix  string `cbor:"1,keyasint"`
 	Seconds int64  `cbor:"2,keyasint"`
+	// Whole, from format 9 on, says that Prefix is a name and a folder, as in a view, and not the start of any name.
+	Whole bool `cbor:"960,keyasint,omitempty"`
 }
 
 // ExpiryOf returns the rule with the longest prefix that covers a ref, if any does.
 func (s Settings) ExpiryOf(name string) (rule Expiry) {
 	for _, e := range s.Expiries {
-		if strings.HasPrefix(name, e.Prefix) && len(e.Prefix) > len(rule.Prefix) {
+		covers := strings.HasPrefix(name, e.Prefix) && (!e.Whole || auth.ParseView(e.Prefix).Has(name))
+		if covers && len(e.Prefix) > len(rule.Prefix) {
 			rule = e
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -119,8 +118,7 @@ type change struct {
 func makeChange(x *exchange, c change) (*wal.Receipt, error) {
 	for _, name := range c.refs {
 		if !x.grant.MayWrite(name) {
-			e := problem(http.StatusForbidden, "the token may only write refs that start with %s",
-				strings.Join(x.grant.RefPrefixes, " or "))
+			e := problem(http.StatusForbidden, "%s", x.grant.OnlyWrites())
 			e.Ref = name
 			return nil, e
 		}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
@@ -113,7 +114,7 @@ func (m Mirror) Check() (_ *wal.Mirror, err error) {
 	return new(m.Logged()), nil
 }
 
-// An Expiry deletes the branches under a prefix that have had no push for a time.
+// An Expiry deletes the branches under a prefix that have had no push for a time. The prefix matches whole names, as a view does.
 type Expiry struct {
 	Prefix  string `json:"prefix"`
 	Seconds int64  `json:"seconds"`
@@ -124,8 +125,10 @@ func (e Expiry) check() (wal.Expiry, error) {
 	if err != nil || e.Prefix == "" || !strings.HasPrefix(prefix, "refs/heads/") || e.Seconds <= 0 {
 		return wal.Expiry{}, invalid("an expiry needs a prefix of branches, and a positive number of seconds")
 	}
-	return wal.Expiry{Prefix: strings.TrimSuffix(prefix, "*"), Seconds: e.Seconds}, nil
+	return wal.Expiry{Prefix: strings.TrimSuffix(prefix, "*"), Seconds: e.Seconds, Whole: isWhole(e.Prefix)}, nil
 }
+
+func isWhole(prefix string) bool { return auth.ParseView(prefix).Name != "" }
 
 // A Protection restricts updates to the refs that match a pattern.
 type Protection struct {
@@ -183,7 +186,10 @@ func settingsOf(s wal.Settings) Settings {
 		ActiveByDefault: s.ActiveByDefault, Pinned: append([]string{}, s.Pinned...), Mirror: MirrorOf(s.Mirror),
 	}
 	for _, e := range s.Expiries {
-		out.Expiries = append(out.Expiries, Expiry(e))
+		if !e.Whole && isWhole(e.Prefix) {
+			e.Prefix += "*"
+		}
+		out.Expiries = append(out.Expiries, Expiry{Prefix: e.Prefix, Seconds: e.Seconds})
 	}
 	for _, p := range s.Protections {
 		out.Protections = append(out.Protections, protectionOf(p))
@@ -236,6 +242,9 @@ func (x *exchange) checkSettings(s Settings) (wal.Settings, error) {
 	out, err := s.check()
 	if err == nil && x.caller.Format() < wal.Format9 && slices.ContainsFunc(out.Protections, func(p wal.Protection) bool { return p.MayDelete }) {
 		err = needsFormat9(`no_force with "no_delete": false`)
+	}
+	if err == nil && x.caller.Format() < wal.Format9 && slices.ContainsFunc(out.Expiries, func(e wal.Expiry) bool { return e.Whole }) {
+		err = needsFormat9("an expiry whose prefix ends in neither / nor *")
 	}
 	return out, err
 }
