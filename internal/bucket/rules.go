@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -50,6 +51,19 @@ func ReadRules(ctx context.Context, b Bucket) (Rules, error) {
 	return Rules{}, nil
 }
 
+// folders has the start of every key that Kedge writes. The bucket may hold other things beside them, with rules of their own.
+var folders = []string{
+	"announce/", "cluster/", "copy/", "data/", "erased/", "expiring/", "fingerprints/", "forks/", "format/", "holds/",
+	"hooks/", "index/", "keys/", "limits/", "maintain/", "members/", "names/", "purged/", "revoked/",
+}
+
+// CanMatch reports whether a rule's prefix can match a key of a cluster whose own prefix is given.
+func CanMatch(rulePrefix, clusterPrefix string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool {
+		return strings.HasPrefix(clusterPrefix+folder, rulePrefix) || strings.HasPrefix(rulePrefix, clusterPrefix+folder)
+	})
+}
+
 // archiveClasses are those from which an object cannot be read until it has been restored.
 var archiveClasses = []string{"GLACIER", "DEEP_ARCHIVE"}
 
@@ -89,7 +103,7 @@ func (r Rules) Remarks() []Remark {
 	} else if r.Versioning != "" {
 		versioning = Remark{fmt.Sprintf("Versioning is %s, so the store may keep what Kedge deletes, purged secrets included. Suspend it, and expire noncurrent versions.", r.Versioning), true}
 	}
-	lifecycle := Remark{Text: fmt.Sprintf("%d lifecycle rules apply.", len(r.Lifecycle))}
+	lifecycle := Remark{Text: fmt.Sprintf("Lifecycle rules for these keys: %d.", len(r.Lifecycle))}
 	if r.LifecycleHidden != "" {
 		lifecycle = Remark{fmt.Sprintf("The store does not show its lifecycle rules (%s). Allow s3:GetLifecycleConfiguration, or see for yourself "+
 			"that none expires or archives objects, or aborts uploads of under %d days.", r.LifecycleHidden, minAbortDays), true}

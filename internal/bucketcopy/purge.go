@@ -142,7 +142,7 @@ func (p *pruning) deleteSwept(ctx context.Context, repo wal.Repo, objects purged
 		group.SetLimit(searchesAtOnce)
 		holds := make([]bool, len(page))
 		for i, k := range page {
-			if _, isLFS := note.NamesLFS(k.key); k.from.Key == "" && isLFS {
+			if k.from.Key == "" && note.HasPointerTo(k.to) {
 				holds[i] = true
 			} else if k.from.Key == "" && wal.MayHoldObjects(k.key) {
 				group.Go(func() (err error) {

@@ -55,9 +55,10 @@ func (l *lateSearch) inPage(ctx context.Context, b bucket.Bucket, page []pair) e
 			continue
 		}
 		owner := wal.OwnerOf(k.key)
-		note := l.joined[owner]
-		_, holds := note.NamesLFS(k.key)
-		if g, inLog := owner.GenerationOf(k.key); !holds && !(inLog && g < note.Open && wal.MayHoldObjects(k.key)) {
+		note, isPurged := l.joined[owner]
+		g, inLog := owner.GenerationOf(k.key)
+		isOld, holds := inLog && g < note.Open && wal.MayHoldObjects(k.key), isPurged && note.HasPointerTo(k.to)
+		if !holds && !isOld {
 			continue
 		}
 		if !holds && !l.wasClean[k.key] {

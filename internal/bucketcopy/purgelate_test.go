@@ -92,3 +92,26 @@ func TestPurgeTakesAnLFSObjectFromTheCopyUnlessAnotherRepositoryNeedsIt(t *testi
 		wantSame(t, factsOf(t, to), source.verified())
 	}
 }
+
+func TestPurgeTakesFromTheCopyTheLFSObjectOfAForkThatWasErasedBefore(t *testing.T) {
+	t.Parallel()
+	source, to, secret := newSource(t), buckettest.NewMemory(), "the secret content"
+	source.commit("acme/app", "first")
+	source.fork("acme/app", "ann/app")
+	source.upload("ann/app", secret)
+	source.upload("ann/app", "another object")
+	c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: source.bucket, To: to, Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
+	defer c.Close()
+	pass(t, c)
+	source.erase("ann/app")
+	pointer := git.LFSPointerID(fmt.Sprintf("%x", sha256.Sum256([]byte(secret))), int64(len(secret)))
+	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, pointer))
+	pass(t, c)
+	var left []string
+	for key := range keysOf(to, wal.Repo("ann/app").LFSPrefix()) {
+		left = append(left, read(to, key))
+	}
+	if len(left) != 1 || left[0] != "another object" {
+		t.Errorf("the copy has %q; want only the other object", left)
+	}
+}

@@ -52,6 +52,7 @@ func TestProbeRefusesTheLifecycleRulesThatLoseData(t *testing.T) {
 		on + fmt.Sprintf(abort, 6):                                                                                  true,
 		on + fmt.Sprintf(abort, 7):                                                                                  false,
 		on + fmt.Sprintf(move, "STANDARD_IA"):                                                                       false,
+		on + expire + "<Prefix>git/logs/</Prefix>":                                                                  false,
 		on + expire + "<Prefix>logs/</Prefix>":                                                                      false,
 		on + expire + "<Filter><Prefix>git2/</Prefix></Filter>":                                                     false,
 		on + expire + "<Filter>" + tag + "</Filter>":                                                                false,

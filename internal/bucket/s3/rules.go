@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -47,8 +46,7 @@ func (d *Driver) isUnder(rule types.LifecycleRule) bool {
 	} else if f != nil {
 		prefix, needsTag = cmp.Or(aws.ToString(f.Prefix), prefix), f.Tag != nil
 	}
-	overlaps := strings.HasPrefix(d.prefix, prefix) || strings.HasPrefix(prefix, d.prefix)
-	return rule.Status != types.ExpirationStatusDisabled && overlaps && !needsTag
+	return rule.Status != types.ExpirationStatusDisabled && bucket.CanMatch(prefix, d.prefix) && !needsTag
 }
 
 func describeRule(rule types.LifecycleRule) bucket.LifecycleRule {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -60,4 +61,11 @@ func (n PurgeNote) Join(other PurgeNote) PurgeNote {
 func (n PurgeNote) NamesLFS(key string) (LFSKey, bool) {
 	k, isLFS := OwnerOf(key).ParseLFSKey(key)
 	return k, isLFS && !k.Note && !k.Damaged && slices.Contains(n.LFS, k.OID)
+}
+
+// HasPointerTo reports whether a stored file is an LFS object that the note names, or whose usual pointer it does.
+// A copy of the bucket can have one that the purge never met, from a fork that was erased before.
+func (n PurgeNote) HasPointerTo(file bucket.Info) bool {
+	k, isLFS := OwnerOf(file.Key).ParseLFSKey(file.Key)
+	return isLFS && file.Size > 0 && (slices.Contains(n.LFS, k.OID) || slices.Contains(n.Objects, git.LFSPointerID(k.OID, file.Size)))
 }

@@ -83,7 +83,11 @@ func (s *Service) resweep(ctx context.Context, name wal.Repo, note wal.PurgeNote
 			return nil
 		})
 		if err == nil && isOutdated {
-			note, err = remover{collector: collector{job: r.job, now: s.clock.Now()}}.dropLatePushes(ctx, note)
+			// It may be another purge that has moved the ban on. That one has the queue until it has collected.
+			err = s.queue.Run(ctx, s.entry(name, jobs.TaskCollect), func() (err error) {
+				note, err = remover{collector: collector{job: r.job, now: s.clock.Now()}}.dropLatePushes(ctx, note)
+				return err
+			})
 		} else if err == nil {
 			_, err = r.sweepPurged(ctx, note.Open)
 		}
