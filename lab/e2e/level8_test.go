@@ -30,6 +30,8 @@ func TestLastReleaseReadsAllThatIsWrittenAtLevel8(t *testing.T) {
 	old := testcluster.LastRelease(t)
 	c := start(t, config{Level: int(wal.Format8), Flags: []string{"--webhook-private"}})
 	s := c.Servers[0]
+	c.Program = old
+	reader := c.Add() // It commits for about half of the repositories.
 	useEveryRoute(t, c)
 	useWhatFormat9Records(t, c)
 
@@ -43,8 +45,6 @@ func TestLastReleaseReadsAllThatIsWrittenAtLevel8(t *testing.T) {
 			names = append(names, name)
 		}
 	}
-	c.Program = old
-	reader := c.Add()
 	readAll := func() {
 		for _, name := range names {
 			checkReadAlike(t, s, reader, c.Token, name)
