@@ -192,7 +192,6 @@ func TestSubmodulesAreRecordedAtEveryDoor(t *testing.T) {
 	check("acme/app", "pushed", false)
 	check("acme/app", "committed", false)
 	administer(t, c, "import", "--replace", "acme/app", export)
-	administer(t, c, "repo", "gc", "acme/app")
 	check("acme/app", "pushed", true)
 }
 

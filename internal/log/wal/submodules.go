@@ -162,6 +162,9 @@ func (s *State) noteSubmodules(e *Entry) {
 		*record = Submodules{Never: true, Complete: true}
 	}
 	switch {
+	case e.Restore != nil && e.Restore.Submodules != nil:
+		given := e.Restore.Submodules
+		*record = Submodules{Never: record.Never && given.Never, Complete: true, Names: given.Names.without(nil)}
 	case e.Restore != nil, e.Push != nil && (e.Format < Format9 || e.Push.LacksSubmodules):
 		record.Never = false
 		record.Complete = false

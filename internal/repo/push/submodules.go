@@ -7,6 +7,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/submodule"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // maxSubmoduleReadBytes bounds what one push reads for the names of its branches' submodules.
@@ -39,5 +40,18 @@ func (p *pusher) describeSubmodules(ctx context.Context, entry *wal.Push) {
 			return
 		}
 		entry.Submodules.Add(u.Name, names)
+	}
+}
+
+// describeSubmodules does the same for a restore, which replaces the whole record.
+func (r *restorer) describeSubmodules(ctx context.Context, s *replica.Snapshot) {
+	switch {
+	case r.target.Format() < wal.Format9:
+	case s.Submodules.Never && !r.result.HasSubmodules:
+		r.submodules = &wal.Submodules{Never: true}
+	default:
+		if scan, err := s.ScanSubmodulesOf(ctx, r.wanted, withPack(s.Objects(ctx), r.result)); err == nil {
+			r.submodules = &wal.Submodules{Names: scan.Names}
+		}
 	}
 }
