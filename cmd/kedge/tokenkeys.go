@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -102,12 +103,13 @@ func (t *tokenKeys) fetch(ctx context.Context) (auth.KeySet, error) {
 	if err != nil {
 		return auth.KeySet{}, err
 	}
-	set, err := auth.ParsePublicKeys(data)
-	if errors.Is(err, auth.ErrNoKeys) && !t.isURL() {
-		return auth.KeySet{Unusable: err}, nil // The file's last key has been removed. From a URL, it may be a proxy's page.
+	if onlyRemarks.Match(data) && !t.isURL() {
+		return auth.KeySet{}, nil // The file's last key has been removed. From a URL, it may be a proxy's empty answer.
 	}
-	return set, err
+	return auth.ParsePublicKeys(data)
 }
+
+var onlyRemarks = regexp.MustCompile(`^(\s|#.*)*$`)
 
 func download(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, http.NoBody)

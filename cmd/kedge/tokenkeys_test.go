@@ -45,6 +45,8 @@ func TestKeySetThatParsesReplacesTheOldOne(t *testing.T) {
 		"beside a malformed":     {published: set(`{"kty": 7}`, "7", nextKey), next: true},
 		"too many":               {published: set(strings.Repeat(nextKey+",", 20) + nextKey), next: true},
 		"only a strange key":     {published: set(`{"kty": "AKP"}`)},
+		"a key commented out":    {published: "# -----BEGIN PUBLIC KEY-----\n# AAAA\n"},
+		"other text":             {published: "nonsense", old: true},
 		"no set":                 {published: `{"error": "busy"}`, old: true},
 		"half a set":             {published: set(nextKey)[:20], old: true},
 		"no set for a long time": {published: `{"error": "busy"}`, after: keySetMaxAge},

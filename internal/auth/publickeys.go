@@ -35,9 +35,6 @@ type KeySet struct {
 	Unusable error
 }
 
-// ErrNoKeys is for text that has nothing in the form of a key, or of a set.
-var ErrNoKeys = errors.New(`want public keys, in PEM or as {"keys": [...]}`)
-
 // ParsePublicKeys reads keys in PEM, or a JSON Web Key Set. No key that it cannot use makes it fail, or that key would keep a removed one in use.
 func ParsePublicKeys(data []byte) (KeySet, error) {
 	text := keyfile.Text(data)
@@ -111,7 +108,7 @@ func parsePEM(text []byte) (set KeySet, _ error) {
 	if err != nil {
 		return set, err
 	} else if len(blocks) == 0 {
-		return set, ErrNoKeys
+		return set, errors.New(`want public keys, in PEM or as {"keys": [...]}`)
 	}
 	for i, block := range blocks {
 		var key any
