@@ -219,15 +219,7 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 		}
 		v.found.Refs++
 	}
-	for value, err := range cost.Each(ctx, s.DroppedValues(wal.DroppedValue{})) {
-		if err == nil && !s.MayHavePurged(value) {
-			err = stored.add(ctx, "the dropped "+value.Ref, value.ID)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err := stored.flush(ctx); err != nil {
+	if err := cmp.Or(stored.addDropped(ctx, s), stored.flush(ctx)); err != nil {
 		return err
 	}
 	for name, last := range values {
@@ -263,6 +255,19 @@ func (c *storedCheck) add(ctx context.Context, name string, id git.ID) error {
 		return nil
 	}
 	return c.flush(ctx)
+}
+
+// addDropped adds the values that a mirror has dropped, unless a purge may have taken them.
+func (c *storedCheck) addDropped(ctx context.Context, s *wal.State) error {
+	for value, err := range cost.Each(ctx, s.DroppedValues(wal.DroppedValue{})) {
+		if err == nil && !s.MayHavePurged(value) {
+			err = c.add(ctx, "the dropped "+value.Ref, value.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *storedCheck) flush(ctx context.Context) error {
