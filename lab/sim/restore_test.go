@@ -30,7 +30,7 @@ func (r *referee) backUp() *backup {
 	ctx := context.Background()
 	b := &backup{objects: map[string][]byte{}, index: r.index, manifest: r.manifest, now: r.now, heldUntil: maps.Clone(r.heldUntil)}
 	b.recoveries = r.clone()
-	for _, prefix := range []string{repo.DataPrefix(), repo.IndexKey()} {
+	for _, prefix := range []string{repo.DataPrefix(), repo.IndexKey(), repo.NameKey()} {
 		for _, o := range must(r.w.bucket.List(ctx, prefix, "", 1<<20)) {
 			b.objects[o.Key], _, _ = r.w.bucket.Get(ctx, o.Key, bucket.Absent)
 		}
@@ -47,7 +47,7 @@ func (r *referee) restore(b *backup) {
 	r.w.count("restored bucket", 1)
 	r.putBackAt = r.w.now()
 	r.wasEmptied = b.index.Position == 0
-	for _, prefix := range []string{repo.DataPrefix(), repo.IndexKey()} {
+	for _, prefix := range []string{repo.DataPrefix(), repo.IndexKey(), repo.NameKey()} {
 		for _, o := range must(r.w.bucket.List(ctx, prefix, "", 1<<20)) {
 			must(0, r.w.bucket.Delete(ctx, o.Key))
 			delete(r.stored, o.Key)
@@ -118,6 +118,9 @@ func (r *referee) finishRestore() {
 		r.w.violation("a server says that the index is lost, and it never was")
 	}
 	ctx := context.Background()
+	if r.index.Position == 0 {
+		must(0, r.w.bucket.Delete(ctx, repo.NameKey()))
+	}
 	for _, o := range must(r.w.bucket.List(ctx, repo.DataPrefix(), "", 1<<20)) {
 		// A young record of the first generation may be about to begin the new log.
 		data, _, _ := r.w.bucket.Get(ctx, o.Key, bucket.Absent)

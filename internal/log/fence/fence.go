@@ -40,7 +40,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// A Fence is a Bucket that changes nothing, and gives no index, while the cluster is stopped.
+// A Fence is a Bucket that refuses to be used while the cluster is stopped.
 type Fence struct {
 	bucket.Bucket
 	config  Config
@@ -90,7 +90,9 @@ func (f *Fence) Unwrap() any { return f.Bucket }
 
 // Get implements Bucket.
 func (f *Fence) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
-	if key != age.Key {
+	if f.Stopped() {
+		return nil, bucket.Info{}, ErrStopped
+	} else if key != age.Key {
 		return f.Bucket.Get(ctx, key, known, opts...)
 	}
 	before := f.remembered().Counter
@@ -99,6 +101,14 @@ func (f *Fence) Get(ctx context.Context, key string, known bucket.Version, opts 
 		err = f.seeCounter(ctx, before, data)
 	}
 	return data, info, err
+}
+
+// List implements Bucket.
+func (f *Fence) List(ctx context.Context, prefix, after string, limit int) ([]bucket.Info, error) {
+	if f.Stopped() {
+		return nil, ErrStopped
+	}
+	return f.Bucket.List(ctx, prefix, after, limit)
 }
 
 // Swap implements Bucket.

@@ -23,8 +23,8 @@ func (s *server) putBackAt(n, later int) (reached func() bool) {
 	s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 		mu.Lock()
 		defer mu.Unlock()
-		// A fork's record is written beside its last swap, and may come after it, as the sign of its index does. A restore then undoes the fork itself.
-		besideFork := (wal.OwnerOf(call.Key) == child && wal.KindOf(call.Key) == wal.KindRecord) || call.Key == child.BegunKey()
+		// A fork's record is written beside its last swap, and may come after it, as the signs of its index do. A restore then undoes the fork itself.
+		besideFork := (wal.OwnerOf(call.Key) == child && wal.KindOf(call.Key) == wal.KindRecord) || call.Key == child.BegunKey() || call.Key == child.NameKey()
 		if (call.Op == buckettest.Put || call.Op == buckettest.Swap) && !besideFork {
 			switch writes++; writes - 1 {
 			case n:

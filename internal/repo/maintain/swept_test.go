@@ -485,13 +485,15 @@ func TestVerifyFindsWhatADeletionTakesAfterARollback(t *testing.T) {
 		s.litter()
 		backup, pack := w.bucket.Copy(), s.state().Packs[0].Link
 		deletesPack := func(c buckettest.Call) bool { return c.Op == buckettest.Delete && c.Key == pack.Key }
-		reached := s.pauseAt(0, deletesPack, func() { w.bucket.Become(backup) })
+		reached := s.pauseAt(0, deletesPack, func() { w.bucket.Become(backup.Copy()) })
 		_, err := s.GC(w.Context(), testRepo, Options{}, nil)
 		if !reached() {
 			w.Fatalf("the pack was not swept: %v", err)
 		}
-		if _, err := w.start().Verify(w.Context(), testRepo, func(string) {}); err == nil || !strings.Contains(err.Error(), pack.Key) {
-			w.Errorf("verify gives %v, want it to name %s", err, pack.Key)
+		_, err = w.start().Verify(w.Context(), testRepo, func(string) {})
+		named := regexp.MustCompile(`data/\S+`).FindString(fmt.Sprint(err)) // The deletion has other keys too.
+		if bucket.Look(w.Context(), w.bucket, named) == nil || bucket.Look(w.Context(), backup, named) != nil {
+			w.Errorf("verify gives %v, want it to name a file that only the backup has", err)
 		}
 	})
 }
