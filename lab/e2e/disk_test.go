@@ -33,7 +33,8 @@ func cachedFiles(s *server) map[string]int64 {
 	sizes := map[string]int64{}
 	filepath.WalkDir(s.Cache, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
-			if info, err := entry.Info(); err == nil {
+			// The server's note of the age counter is of no repository, and never grows.
+			if info, err := entry.Info(); err == nil && (!strings.HasPrefix(entry.Name(), "seen-") || info.Size() > 512) {
 				sizes[path] = info.Size()
 			}
 		}
