@@ -235,8 +235,8 @@ func TestForkThatOutlastsARollbackOfTheBucketIsWholeAndSeesNothingLater(t *testi
 					backup atomic.Pointer[buckettest.Memory]
 				)
 				n.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-					// The fork's record is written beside its last swap, and may come after it, as the mark of its log does. A rollback then undoes the fork itself.
-					if writesToFamily(call) && wal.KindOf(call.Key) != wal.KindRecord && call.Key != child.BegunKey() {
+					// The fork's record is written beside its last swap, and may come after it, as the marks of its log do. A rollback then undoes the fork itself.
+					if writesToFamily(call) && wal.KindOf(call.Key) != wal.KindRecord && call.Key != child.BegunKey() && call.Key != child.NameKey() {
 						since := writes.Add(1) - 1 - int64(step)
 						if since >= 0 {
 							backup.CompareAndSwap(nil, s.bucket.Copy())
