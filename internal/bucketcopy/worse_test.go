@@ -312,7 +312,7 @@ func TestNoLogBeginsOverALostOne(t *testing.T) {
 		"collected":  func(s *site) { s.commit("acme/web", "one"); s.collect("acme/web") },
 		"begun by an older build": func(s *site) {
 			s.commit("acme/web", "one")
-			must(0, s.bucket.Delete(s.Context(), wal.Repo("acme/web").BegunKey()))
+			must(0, s.bucket.Delete(s.Context(), wal.Repo("acme/web").BegunKey(), wal.Repo("acme/web").NameKey()))
 		},
 	} {
 		for _, moved := range []bool{false, true} {
