@@ -120,7 +120,7 @@ func useEveryRoute(t *testing.T, c *cluster) {
 }
 
 func unjoined(err error) (all []error) {
-	if joined, ok := err.(interface{ Unwrap() []error }); ok { //nolint:errorlint // Only the outermost layers are joins.
+	if joined, ok := err.(interface{ Unwrap() []error }); ok {
 		for _, part := range joined.Unwrap() {
 			all = append(all, unjoined(part)...)
 		}
