@@ -198,6 +198,7 @@ func TestSubmodulesAreRecordedAtEveryDoor(t *testing.T) {
 func TestSubmodulesOfAnOlderRepositoryAreKnown(t *testing.T) {
 	c := start(t, config{Level: 8})
 	parent := withBareSubmodule(t, c, "agent/42/x")
+	administer(t, c, "repo", "delete", "acme/lib")
 	r := c.Clone(t, parent)
 	r.Fails(couldBeASubmodule, "ls-remote", parent+"/only/agent/lib")
 	createRefs(t, c, "acme/app", "refs/heads/idle/%d", 1100, r.ID("main"))
