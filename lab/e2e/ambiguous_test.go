@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
 )
 
 // Its client has asked for no position, so only the old value binds it, as in stock Git.
