@@ -5,6 +5,7 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucketcopy"
@@ -48,6 +49,7 @@ func TestNoRouteServesARepositoryThatHasGoneBack(t *testing.T) {
 				h := &held{scene: newWorld(t).newScene(row, doorEvent{}), method: method, row: row}
 				mishap(h.scene)
 				h.send(whole)
+				must(0, h.conn.SetDeadline(time.Now().Add(time.Minute))) // A stream that is served does not end.
 				succeeded, body := h.answer(bufio.NewReader(h.conn))
 				if succeeded && !strings.Contains(body, `"error"`) {
 					t.Errorf("it is served: %.600s", body)
