@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/singleflight"
+
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -26,8 +28,9 @@ type lfsFindings struct {
 	// oids is by purged pointer, and stored has those of them whose objects kin had.
 	oids   map[git.ID]string
 	stored map[git.ID]bool
-	// Forks share folders and packs. So folders has a function that lists one, by prefix, and others has each pack's other pointers to the objects.
+	// Forks share folders and packs. So folders has what each listing found, by prefix, and others has each pack's other pointers to the objects.
 	folders, others sync.Map
+	listing         singleflight.Group
 }
 
 func (l *lfsFindings) add(p wal.LFSPointer, isStored bool) {
@@ -119,7 +122,10 @@ func (r remover) readPointers(files []*pack.File) error {
 
 // listLFS returns the keys in a folder whose usual pointers are among the objects. Those may have been collected long ago.
 func (r remover) listLFS(ctx context.Context, prefix string) (map[wal.LFSKey]wal.LFSPointer, error) {
-	list, _ := r.lfs.folders.LoadOrStore(prefix, sync.OnceValues(func() (map[wal.LFSKey]wal.LFSPointer, error) {
+	list, err, _ := r.lfs.listing.Do(prefix, func() (any, error) {
+		if found, known := r.lfs.folders.Load(prefix); known {
+			return found, nil
+		}
 		found := map[wal.LFSKey]wal.LFSPointer{}
 		for o, err := range bucket.Objects(ctx, r.Bucket, prefix, "") {
 			if err != nil {
@@ -130,9 +136,11 @@ func (r remover) listLFS(ctx context.Context, prefix string) (map[wal.LFSKey]wal
 				found[key] = p
 			}
 		}
+		r.lfs.folders.Store(prefix, found)
 		return found, nil
-	}))
-	return list.(func() (map[wal.LFSKey]wal.LFSPointer, error))()
+	})
+	found, _ := list.(map[wal.LFSKey]wal.LFSPointer)
+	return found, err
 }
 
 // banLFS follows the removal of the pointers. It returns why a repository keeps one of their objects, if any does.
