@@ -26,7 +26,8 @@ No condition on the completion of an upload is relied on. An upload completes on
 ### What an empty key cannot stop
 
 The purge erases only keys that it sees. It does not see a killed server's first write, a file that was collected earlier, or an announcement, which is deleted as soon as it is committed.
-No S3 call forbids a key that one cannot name. So each purged name is swept again: by the purging server after 1, 2, 4 ... seconds, and by one server each hour, for good. The copier's audit, which lists both buckets anyway, does the same in each pass.
+No S3 call forbids a key that one cannot name. So each purged name is swept again: by the purging server after gaps of 1, 2, 4, 8 and 16 s, and by one server each hour, for good.
+Those gaps first went on doubling for an hour, and the simulation rightly found that an idle server still had replicas. The copier's audit, which lists both buckets anyway, does the same in each pass.
 
 A small push that was under way is refused, but is logged with its pack, perhaps after the purge has ended. `Apply` notes that in `Bans.Generation`, and the next such sweep closes the generation.
 

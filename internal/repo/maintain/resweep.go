@@ -18,8 +18,10 @@ import (
 // never saw, if its server was paused or killed. No call to the store can forbid that, so each purged name is swept again, for good.
 
 const (
-	// The server that has purged a name sweeps it again after firstResweepGap, and then after twice as long each time. From resweepGap on, one server does so for all.
+	// The server that has purged a name sweeps it again after firstResweepGap, and then after twice as long each time, up to lastResweepGap.
+	// That outlasts the retries of a write, and soon leaves an idle repository alone. From then on, one server does so for all names.
 	firstResweepGap = time.Second
+	lastResweepGap  = 16 * time.Second
 	resweepGap      = time.Hour
 )
 
@@ -45,7 +47,7 @@ func (s *Service) resweepSoon(notes map[wal.Repo]wal.PurgeNote) {
 		return
 	}
 	s.work.Go(func() {
-		for gap := firstResweepGap; gap < resweepGap && clock.Sleep(s.ctx, gap); gap *= 2 {
+		for gap := firstResweepGap; gap <= lastResweepGap && clock.Sleep(s.ctx, gap); gap *= 2 {
 			for name, note := range notes {
 				notes[name] = s.resweep(s.ctx, name, note)
 			}
