@@ -131,6 +131,12 @@ func includes(got, want any) bool {
 	switch want := want.(type) {
 	case map[string]any:
 		fields, ok := got.(map[string]any)
+		if want["no_force"] == true { // It now brings no_delete, in settings from before the upgrade too.
+			want["no_delete"] = true
+		}
+		if source, _ := want["source"].(map[string]any); len(source) == 1 && source["credentials"] != nil { // A mirror no longer records those.
+			delete(want, "source")
+		}
 		for name, value := range want {
 			isProse := name == "message" || name == "advice"
 			// A list of repositories has the times of the unpacked files. Settings that were never changed are now numbered by their repository's birth.

@@ -50,9 +50,9 @@ func TestCommandFollowsNoRedirectOfAChange(t *testing.T) {
 	}
 }
 
-// A test cannot set the machine's clock. So the server and the files are two days slow at first, and then right.
+// A test cannot set the machine's clock. So the server and the files are eight days slow at first, and then right.
 func TestClockThatIsSetForwardEndsNoRetentionInAFolder(t *testing.T) {
-	const jump = 48 * time.Hour
+	const jump = 8 * 24 * time.Hour
 	dir := t.TempDir()
 	c := start(t, config{Bucket: "file://" + dir, Flags: []string{"--dev", fmt.Sprint("--clock-skew=", -jump)}})
 	s := c.Servers[0]
@@ -70,8 +70,8 @@ func TestClockThatIsSetForwardEndsNoRetentionInAFolder(t *testing.T) {
 		s.Start()
 	}
 	kept := seed(t, c, s.Remote("acme/web"), files{"f": "forced away"})
-	restartBackdated()
 	forced := seed(t, c, s.Remote("acme/deleted"), files{"f": "other"})
+	restartBackdated() // A later entry may log the time of an index, and a log's times never go back.
 	forced.Git("push", "--force", s.Remote("acme/web"), "main")
 	administer(t, c, "repo", "delete", "acme/deleted")
 	for _, flags := range [][]string{c.Flags, nil} {
@@ -100,7 +100,7 @@ func TestKeyOutlastsTheErasureOfItsRepository(t *testing.T) {
 			_, first := sendKeyedCommit(s, c.Token)
 			administer(t, c, "repo", "delete", "acme/web")
 			if name == "gc" {
-				time.Sleep(2 * time.Second)
+				time.Sleep(8 * time.Second)
 				administer(t, c, "repo", "gc", "acme/web")
 			} else {
 				administer(t, c, "repo", "purge", "acme/web", r.Git("rev-parse", "main:f"), "--forget-deleted")

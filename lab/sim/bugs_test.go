@@ -243,7 +243,7 @@ var recoveryBugs = []bug{
 	{
 		// A deleted repository expires with the events before its successor.
 		"deletion-is-forgotten-early", regexp.MustCompile(`is forgotten after only`),
-		[]edit{{"repo/maintain/expire.go", "c.unread(s)", "c.horizon(s)"}},
+		[]edit{{"repo/maintain/expire.go", "c.unreadDeletions(s)", "c.horizon(s)"}},
 	},
 	{
 		"checkpoint-drops-deleted-events", regexp.MustCompile(`two histories`),

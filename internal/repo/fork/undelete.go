@@ -14,12 +14,12 @@ import (
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
-// A log keeps each deleted repository for the retention window, as a [wal.DeletedRepo].
+// A log keeps each deleted repository for seven times the retention window, as a [wal.DeletedRepo].
 // Undeleting is a fork of that, under any free name, its own included. So it copies
 // nothing, and pins keep its files, even when the fork and its parent share a log.
 
 // ErrNotRecoverable means that a log has no such deleted repository, or no longer has.
-var ErrNotRecoverable = errors.New("no such deleted repository is within the retention window")
+var ErrNotRecoverable = errors.New("no such deleted repository is still kept")
 
 // A HookMarker returns the id for a new webhook of a repository.
 type HookMarker func(context.Context, bucket.Bucket, *wal.State) (id string, err error)

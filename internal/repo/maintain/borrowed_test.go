@@ -145,7 +145,7 @@ func TestForkThatIsPurgedAndPutBackUnderAPushIsMadeSafe(t *testing.T) {
 			if isWrite(call) || purging.Load() {
 				if !paused.Swap(true) {
 					fork.log(wal.Entry{Delete: &wal.Delete{}})
-					w.outliveRetention()
+					w.outliveDeletion()
 					purging.Store(true)
 					if !fork.gc().Purged {
 						t.Error("the fork was not purged")
@@ -176,11 +176,11 @@ func TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll(t *testing.T) {
 				fork.log(wal.Entry{Delete: &wal.Delete{}})
 				deleted := fork.state().Log.Deleted
 				restore := fork.backUp()
-				w.outliveRetention()
+				w.outliveDeletion()
 				fork.gc()
 				parent.gc()
 				parent.log(wal.Entry{Delete: &wal.Delete{}})
-				w.outliveRetention()
+				w.outliveDeletion()
 				// The sweep is planned while nothing holds the files.
 				var err error
 				undelete := func() {
@@ -203,7 +203,7 @@ func TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll(t *testing.T) {
 				}
 				for i := 0; name == child && i < 2; i++ { // The deleted one, which has lost its files, is forgotten.
 					w.start().on(child).gc()
-					w.outliveRetention()
+					w.outliveDeletion()
 				}
 				w.checkForkWithLFS(name, main, 1)
 			})
@@ -252,7 +252,7 @@ func TestForkIsPutBackAtEveryStepOfItsParentsLastCollection(t *testing.T) {
 		restore := fork.backUp()
 		fork.destroy()
 		parent.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		sweeper, next := w.start(), adding(blob(2, 10), main)
 		acknowledged := false
 		// Once files are being deleted, it is too late for a pin or a copy.
@@ -358,7 +358,7 @@ func TestRepairedPinKeepsADeletedForksFilesForItsWindow(t *testing.T) {
 			root.gc()
 			must(w.start().Verify(w.Context(), renamed, func(string) {}))
 
-			w.outliveRetention()
+			w.outliveDeletion()
 			for _, name := range []wal.Repo{renamed, child, child, testRepo, testRepo} {
 				root.on(name).gc()
 			}

@@ -190,7 +190,7 @@ func TestSweepDeletesTheMarkersOfADeletedRepositorysHooks(t *testing.T) {
 			if isReused {
 				want = append(want, testRepo.HookKey(createWithHook()))
 			}
-			w.outliveRetention()
+			w.outliveDeletion()
 			must(s.SweepAll(w.Context(), 100, func(string) {}))
 			if got := w.keysUnder(wal.HookPrefix); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 				w.Errorf("reused: %v; the markers are %v, and should be %v", isReused, got, want)

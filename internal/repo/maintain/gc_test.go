@@ -64,11 +64,11 @@ func TestDeletedRepositoryLeavesOnlyItsIndex(t *testing.T) {
 		if s.gc().Purged || !w.start().stores(l.main) {
 			w.Fatal("the repository did not outlast its deletion")
 		}
-		w.outliveRetention()
+		w.outliveDeletion()
 		for range 2 {
 			purged := s.gc().Purged
 			runs := len(w.keysUnder(testRepo.FingerprintPrefix()))
-			if keys, _ := w.usage(""); !purged || keys != 3 || runs != 1 || len(w.keysUnder(testRepo.ErasedKey())) != 1 {
+			if keys, _ := w.usage(""); !purged || keys != 4 || runs != 1 || len(w.keysUnder(testRepo.NameKey())) != 1 || len(w.keysUnder(testRepo.ErasedKey())) != 1 {
 				w.Fatalf("purged is %v, and the bucket has %v", purged, must(w.bucket.List(w.Context(), "", "", 10)))
 			}
 		}
@@ -289,6 +289,7 @@ func TestSweepAllIsResumableAndLeavesCleanRepositoriesAlone(t *testing.T) {
 		deleted := s.on("was/here")
 		deleted.push("main", git.ID{}, adding(blob(1, 10)))
 		deleted.log(wal.Entry{Delete: &wal.Delete{}})
+		time.Sleep((deletedWindows - 1) * w.retain)
 		must(bucket.Write(w.Context(), w.bucket, wal.Repo("never/born").NewKey(0, wal.KindRecord), []byte("x")))
 		l := s.litter()
 
@@ -339,7 +340,7 @@ func TestKeyOutlastsThePurgeOfItsRepository(t *testing.T) {
 		}
 		refuse(1)
 		s.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		refuse(2)
 		for range 5 {
 			time.Sleep(wal.KeyLifetime / 6)

@@ -97,7 +97,7 @@ func TestPurgeLeavesTheForksOfAnEarlierRepositoryOfTheName(t *testing.T) {
 			s.fork(grandchild).leakAndRewrite(100)
 			s.deleteRepository()
 			if erased {
-				w.outliveRetention()
+				w.outliveDeletion()
 				s.gc()
 			}
 			s.on(grandchild).deleteRepository()
@@ -134,7 +134,7 @@ func TestPurgeFollowsRenames(t *testing.T) {
 				}
 				s.on(child).deleteRepository()
 				for range 2 {
-					w.outliveRetention()
+					w.outliveDeletion()
 					for _, name := range []wal.Repo{grandchild, renamed, child, "acme/between", testRepo} {
 						s.on(name).gc()
 					}
@@ -358,7 +358,7 @@ func (w *world) forgetOldName() (*server, leak) {
 	s.undeleteAsFormat6()
 	s.push("more", git.ID{}, adding(blob(5, 100), l.main))
 	for range 2 {
-		w.outliveRetention()
+		w.outliveDeletion()
 		s.gc()
 		s.on(testRepo).gc()
 	}

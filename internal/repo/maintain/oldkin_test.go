@@ -33,7 +33,7 @@ func (s *server) logAs(format wal.Format, e wal.Entry) {
 // collectAway lets the names forget their pasts, and cease to share files.
 func (s *server) collectAway(names ...wal.Repo) {
 	for range 2 {
-		s.outliveRetention()
+		s.outliveDeletion()
 		for _, name := range names {
 			s.on(name).gc()
 		}

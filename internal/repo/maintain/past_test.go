@@ -113,7 +113,7 @@ func TestPastOutlivesTheLogThatItCameFrom(t *testing.T) {
 		s.push("main", first, adding(blob(2, 100)))
 		s.log(wal.Entry{Delete: &wal.Delete{}})
 		s.gc()
-		w.outliveRetention()
+		w.outliveDeletion()
 		must(0, s.undelete(s.state().Log.Deleted, child))
 		s.on(child).push("next", git.ID{}, adding(blob(3, 100)))
 		s.on(child).gc()

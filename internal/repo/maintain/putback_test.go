@@ -31,7 +31,7 @@ func TestUndeletedForkThatHadLostItsPinOutlivesItsParent(t *testing.T) {
 		fork.deleteRepository()
 		must(0, fork.undelete(fork.state().Log.Deleted, child))
 		s := w.start()
-		w.outliveRetention()
+		w.outliveDeletion()
 		s.on("acme/first").gc()
 		s.destroy()
 		s = w.start().on(child)

@@ -75,7 +75,7 @@ func TestLostPinOfADeletedForkFailsVerifyUntilItsWindowEnds(t *testing.T) {
 					pins := fork.state().Descent.Pins
 					root.log(wal.Entry{Delete: &wal.Delete{}})
 					root.gc()
-					w.outliveRetention()
+					w.outliveDeletion()
 					fork.log(wal.Entry{Delete: &wal.Delete{}})
 					must(fork.Verify(w.Context(), child, nil))
 					unpin(w, pins)

@@ -73,7 +73,7 @@ func TestLostPinOfAnUndoneDeletionFailsVerifyUntilItsWindowEnds(t *testing.T) {
 					must(0, fork.undelete(deleted, grandchild))
 					root.gc()
 					w.checkFork(grandchild, main)
-					w.outliveRetention()
+					w.outliveDeletion()
 					fork.gc()
 					must(fork.Verify(w.Context(), child, nil))
 				})

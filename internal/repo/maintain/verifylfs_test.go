@@ -172,7 +172,7 @@ func TestVerifyPassesAfterManyLFSObjectsAreMendedAmidOtherUploads(t *testing.T) 
 		}
 
 		s.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		s.gc()
 		fork.wantLostLFS("model0")
 		fork.uploadLFS("model0")
@@ -189,7 +189,7 @@ func TestNotesAreSweptWithTheirRepository(t *testing.T) {
 		s.uploadAsFormat4("model")
 		prefix := s.state().Incarnation().NotePrefix()
 		s.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		s.gc()
 		if keys, _ := w.usage(prefix); keys > 0 {
 			w.Errorf("%d notes are left", keys)
@@ -305,7 +305,7 @@ func TestLFSObjectsAndTheirNamesLastAsLongAsTheyAreKept(t *testing.T) {
 		"fork of a purged parent": func(s *server) *server {
 			fork := s.fork(child)
 			s.log(wal.Entry{Delete: &wal.Delete{}})
-			s.outliveRetention()
+			s.outliveDeletion()
 			s.gc()
 			return fork
 		},
@@ -331,9 +331,9 @@ func TestLFSObjectsAndTheirNamesLastAsLongAsTheyAreKept(t *testing.T) {
 						w.Errorf("%s has been swept", o.Key)
 					}
 				}
-				w.outliveRetention()
+				w.outliveDeletion()
 				heir.log(wal.Entry{Delete: &wal.Delete{}})
-				w.outliveRetention()
+				w.outliveDeletion()
 				heir.gc()
 				s.gc()
 				if left := ofLFS(); len(left) > 0 {
