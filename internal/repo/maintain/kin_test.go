@@ -90,7 +90,7 @@ func TestCollectionSaysThatAPurgeHoldsItBack(t *testing.T) {
 func TestPurgeLeavesTheForksOfAnEarlierRepositoryOfTheName(t *testing.T) {
 	t.Parallel()
 	for _, erased := range []bool{false, true} {
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			s := w.start()
 			s.push("first", git.ID{}, adding(blob(9, 100)))
 			l := s.fork(child).leakAndRewrite(100)
@@ -124,7 +124,7 @@ func TestPurgeFollowsRenames(t *testing.T) {
 	t.Parallel()
 	for _, from := range []wal.Repo{testRepo, renamed} {
 		for _, listed := range []bool{true, false} {
-			inNewWorld(t, func(w *world) {
+			inWorld(t, func(w *world) {
 				s := w.start()
 				l := s.leakAndRewrite(100)
 				// Each gets a pack of its own with the secret, so no pin leads to it.
@@ -158,7 +158,7 @@ func TestPurgeFollowsRenames(t *testing.T) {
 
 func TestPurgeRepeatsWhatItHasNotReached(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		l := s.leakAndRewrite(100)
 		s.fork(grandchild)
@@ -204,7 +204,7 @@ func TestPurgeNarrowsAHoldOnTheRepositorysOwnFiles(t *testing.T) {
 
 func TestNameThatBansAnObjectIsGivenNoRepositoryWithIt(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		l := s.leakAndRewrite(100)
 		s.on(child).leakAndRewrite(100)
@@ -220,7 +220,7 @@ func TestNameThatBansAnObjectIsGivenNoRepositoryWithIt(t *testing.T) {
 
 func TestBansThatAForkInheritsEndWithIt(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		l := s.leakAndRewrite(100)
 		s.purgeWholly(l.request())
@@ -236,7 +236,7 @@ func TestBansThatAForkInheritsEndWithIt(t *testing.T) {
 
 func TestPurgeOfADeletedForkLeavesTheStrangerThatHasItsName(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		l := s.leakAndRewrite(100)
 		w.outliveRetention()
@@ -306,7 +306,7 @@ func TestPastIsNotAgedByTheDatesOfItsNewName(t *testing.T) {
 func TestPastComesAlongToANameThatHasBeenUsed(t *testing.T) {
 	t.Parallel()
 	for _, pushes := range []int{2, 400} { // The second makes a segment with an index.
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			s := w.start()
 			s.on(renamed).pushMany(git.ID{}, 900, 3)
 			strangers := s.on(renamed).state().Changed
@@ -465,7 +465,7 @@ func TestForksOfOneParentAreToldApartThoughAnOlderBuildHasShortenedTheLine(t *te
 
 func TestStrangerWithTheObjectIsNotUndeletedUnderANameThatBansIt(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		stranger := s.on(child)
 		stranger.leakAndRewrite(100)
@@ -489,7 +489,7 @@ func TestStrangerWithTheObjectIsNotUndeletedUnderANameThatBansIt(t *testing.T) {
 func TestPurgeThatErasesAShortenedLineSaysTheSameAgain(t *testing.T) {
 	t.Parallel()
 	var again PurgeReport
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		s.push("first", git.ID{}, adding(blob(9, 100)))
 		l := s.fork(grandchild).leakAndRewrite(100)

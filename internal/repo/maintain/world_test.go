@@ -60,8 +60,6 @@ func inWorld(t *testing.T, story func(*world)) {
 	inWorldAt(t, wal.NewestFormat, story)
 }
 
-var inNewWorld = inWorld
-
 func inWorldAt(t *testing.T, format wal.Format, story func(*world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
