@@ -238,7 +238,7 @@ func (k *kedgeTarget) makeAnew(ctx context.Context) (plan, error) {
 	if err := k.remote.deleteAt(ctx, k.Repo, k.described.Position); err != nil {
 		return nil, err
 	}
-	k.Progress(fmt.Sprintf("Deleted %s, whose history is not its source's. For the retention window, kedge repo undelete can bring it back under another name.", k.Repo))
+	k.Progress(fmt.Sprintf("Deleted %s, whose history is not its source's. For seven times the retention window, kedge repo undelete can bring it back under another name.", k.Repo))
 	*k.memory = memory{}
 	p, _, err := k.decide(ctx, true)
 	if err != nil {
