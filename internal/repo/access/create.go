@@ -33,7 +33,7 @@ func (c *Caller) ReadToUpload(ctx context.Context) (*replica.Snapshot, error) {
 func (d *door) checkCreation(base *wal.State, e *wal.Entry) error {
 	undeletes := e.Fork != nil && e.Fork.Ancestors[0].Undeleted && e.Fork.Ancestors[0].Repo == base.Repo
 	preparesName := base.Life != wal.Alive && (e.AddLFS != nil || e.Skip != nil)
-	beginsLog := base.Position == 0                                                                            // Even a refusal would.
+	beginsLog := base.Position == 0 // Even a refusal would.
 	if e.Creates(base) || e.AddLFS != nil {
 		if err := d.checkSuccession(base, e.Push != nil || e.AddLFS != nil); err != nil {
 			return err

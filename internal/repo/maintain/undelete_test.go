@@ -46,8 +46,8 @@ func TestDeletedRepositoryLastsForTheWindowAndNoLonger(t *testing.T) {
 		unused := s.fork("acme/unused")
 		unused.log(wal.Entry{Delete: &wal.Delete{}})
 		began := time.Now()
-		for windows := range time.Duration(7) {
-			time.Sleep(time.Until(began.Add((windows+1)*w.retain - time.Minute)))
+		for windows := range 7 {
+			time.Sleep(time.Until(began.Add(time.Duration(windows+1)*w.retain - time.Minute)))
 			s.sweepAll()
 			s.gc()
 			s.gc()
@@ -198,8 +198,8 @@ func TestDeletedRepositoryIsKeptUnderAWindowOfACentury(t *testing.T) {
 		s.push("main", git.ID{}, adding(blob(1, 10)))
 		s.log(wal.Entry{Delete: &wal.Delete{}})
 		w.outliveDeletion()
-		for years := time.Duration(40); years <= 100; years += 20 {
-			must(PublishRetention(w.Context(), w.bucket, years*365*24*time.Hour, 0))
+		for years := 40; years <= 100; years += 20 {
+			must(PublishRetention(w.Context(), w.bucket, time.Duration(years)*365*24*time.Hour, 0))
 			if report := s.gc(); report.Purged || len(s.state().Log.Recoverable) == 0 {
 				t.Fatalf("with a window of %d years, it is gone", years)
 			}
