@@ -4,7 +4,7 @@ Topic: around Git.
 
 2027-01-09. This stands.
 
-**The problem.** A batch of uploads cannot say which repository it means. So [the objects of a push reached the next repository of its name](../bugs/open/lfs-push-outlives-repository.md), which might be public. Stops, notes of a new push and a limit of five minutes each improved a guess at which batch was stale.
+**The problem.** A batch of uploads cannot say which repository it means. So [the objects of a push reached the next repository of its name](../bugs/fixed/lfs-push-outlives-repository.md), which might be public. Stops, notes of a new push and a limit of five minutes each improved a guess at which batch was stale.
 
 **The rule.** A push does say which repository it means. From format 9, under a name that has had a deletion, only its uploader sees an object until an accepted change points to it.
 

@@ -2,7 +2,7 @@
 
 Topic: around Git.
 
-A source gives the same listing whether it has deleted a ref, [hides it](../bugs/open/mirror-deletes-what-its-host-hides.md), or [has gone back to a backup](../bugs/open/mirror-confuses-expiry-and-recovery.md). A mirror must copy deletions, and a day later the commits were collected.
+A source gives the same listing whether it has deleted a ref, [hides it](../bugs/fixed/mirror-deletes-what-its-host-hides.md), or [has gone back to a backup](../bugs/fixed/mirror-confuses-expiry-and-recovery.md). A mirror must copy deletions, and a day later the commits were collected.
 
 ## The guesses
 

@@ -8,7 +8,7 @@ Topic: the log.
 
 The manual tells an agent whose landing got no answer to push again. A merge is then found in the branch's history, but a squash or a
 rebase is not. Kedge recognised those by content, in 808 lines that followed a change's lines through a file's versions. Each of four
-patches left [a history that was misjudged](../bugs/open/union-misjudges-a-repeat.md), and the repeat of a reverted change was answered
+patches left [a history that was misjudged](../bugs/fixed/union-misjudges-a-repeat.md), and the repeat of a reverted change was answered
 like a real landing.
 
 ## The options

@@ -6,9 +6,9 @@ Three commands that exist to find the store's faults each vouched for something 
 
 | command | what it took for proof | why that was none |
 |---|---|---|
-| `repair` | It had pinned a deleted fork's files again, and read them. | A sweep's deletion can be on its way, and [nothing calls it back](../bugs/open/deletion-outlasts-a-repair.md). |
-| `verify` | Format 4's count of LFS uploads equalled the keys. | [A key that was never counted](../bugs/open/uncounted-lfs-key-hides-a-loss.md) can make up for a lost one. |
-| the rescue | A ref table was in the repository's folder. | A table is stored before its entry, which [may be refused](../bugs/open/rescue-adopts-a-refused-restore.md). |
+| `repair` | It had pinned a deleted fork's files again, and read them. | A sweep's deletion can be on its way, and [nothing calls it back](../bugs/fixed/deletion-outlasts-a-repair.md). |
+| `verify` | Format 4's count of LFS uploads equalled the keys. | [A key that was never counted](../bugs/fixed/uncounted-lfs-key-hides-a-loss.md) can make up for a lost one. |
+| the rescue | A ref table was in the repository's folder. | A table is stored before its entry, which [may be refused](../bugs/fixed/rescue-adopts-a-refused-restore.md). |
 
 ## The pin
 

@@ -2,7 +2,7 @@
 
 Topic: around Git.
 
-Without `--at`, the command undid a ref's latest forced update or deletion. A restore is itself a forced update, so [a repeat put the bad commit back](../bugs/open/second-restore-undoes-the-first.md).
+Without `--at`, the command undid a ref's latest forced update or deletion. A restore is itself a forced update, so [a repeat put the bad commit back](../bugs/fixed/second-restore-undoes-the-first.md).
 
 | option | verdict |
 |---|---|

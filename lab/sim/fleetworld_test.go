@@ -328,7 +328,8 @@ func ranInChild(t *testing.T) bool {
 	}
 	t.Parallel()
 	out, err := runChild(t.Context(), simulator(), t.Name(), "-test.v", fmt.Sprint("-first=", *first))
-	if t.Log(out); err != nil {
+	t.Log(out)
+	if err != nil {
 		t.Error(err)
 	}
 	return true

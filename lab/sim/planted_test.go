@@ -73,7 +73,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			buildShared()
 			cores <- struct{}{}
 			binary, err := buildExact(t.TempDir(), b.inTree(), unoptimised, "-p=1")
-			if <-cores; err != nil {
+			<-cores
+			if err != nil {
 				t.Fatal(err)
 			}
 			b.hunt(t, binary, firstSeed+*first)

@@ -75,7 +75,8 @@ func TestReplay(t *testing.T) {
 	}
 	if !*isChild {
 		out, err := runChild(t.Context(), simulator(), t.Name(), fmt.Sprint("-seed=", *seed), fmt.Sprint("-test.v=", testing.Verbose()))
-		if fmt.Print(out); err != nil {
+		fmt.Print(out)
+		if err != nil {
 			t.Error(err)
 		}
 		return

@@ -19,7 +19,7 @@
   The other fixes that were thought of do not hold. A swap that says "this record is missing" can be undone by a restore before its writer writes. To look after two versions fails with two writers and three restores.
   To stop carrying would cost every push two more writes, and the indexes that hold records now would still have to let go of them.
 
-  So the log outlasts any two restores, and any number that go back to a state from which the bucket descends. [One kind of late write](../open/write-that-lands-twice.md) is still open.
+  So the log outlasts any two restores, and any number that go back to a state from which the bucket descends. [One kind of late write](write-that-lands-twice.md) is still open.
   **No fix is possible** for someone who switches to and fro between two histories, which takes three restores or more. They can let every write and look of a file reach one, and every call for the index the other.
   Each answer is then what a sound bucket would give.
 - **Test:** `TestNoRollbackOfTheBucketLeavesALogThatCannotBeRead` in `propose` knows no mechanism.

@@ -4,7 +4,7 @@
 
 - **Found by:** [An independent check of the fixes that nobody else had read](../../reviews/checked-third-fixes.md).
 - **Showed:** Staged in `commit`, under a fake clock. When half of all reads lost their metadata, 244 of 300 pushes timed out. When it was altered, all did. Nothing is lost, and no such store is known.
-- **Cause:** It came with [tags](../open/write-that-lands-twice.md). A tag that the committer has not seen before looks like a late write, so it writes the record again.
+- **Cause:** It came with [tags](write-that-lands-twice.md). A tag that the committer has not seen before looks like a late write, so it writes the record again.
 - **Fix:** A value that has not the form of a tag counts as none. So a store that always changes its case, quotes it, repeats it or cuts it short works as one that keeps no metadata, and lacks the guard as that does.
   `kedge bucket check` makes 32 reads at once, and fails if only some have the tag. A server does not check this when it starts.
   Where only some reads have it, the committer remembers each tag that a look has found, and the next record begins with those. That look came before the next version, so the guard is as it was.

@@ -1,6 +1,6 @@
 # Ceph loses an object whose upload is aborted as it completes
 
-2027-01-09. **Open.** Class: lost data.
+2027-01-09. **Fixed.** Class: lost data.
 
 - **Found by:** [The project's own check on Ceph](../../measurements/ceph.md#aborts).
 - **Showed:** Ceph confirms the completion, and keeps an object whose parts are gone. The sweep and the copier aborted any upload of over a day, and later of over seven, though its writer might be completing it.

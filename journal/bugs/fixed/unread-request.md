@@ -13,13 +13,13 @@
   The same was not done for a ref's creation, settings, hooks, checks, limits or a repository's deletion. They name no old value, so every such call after the first change would be refused.
   Nor does it help to refuse only those that put an earlier value back: that is each rerun of a failed check, and the late request may as well bring a new value.
 
-  [A redirect](client-without-a-position-is-doubted.md) does tell a client that waits from one that has given up. It is used only in place of a refusal. For the calls that apply today it would fail every program that follows none, and a server cannot know which those are.
+  [A redirect](../open/client-without-a-position-is-doubted.md) does tell a client that waits from one that has given up. It is used only in place of a refusal. For the calls that apply today it would fail every program that follows none, and a server cannot know which those are.
 
   **No other fix is possible** for one that was held anywhere else: in a proxy, or on its way to a machine that was frozen whole. Take two histories. In one, the client sent the request long ago, gave it up, and has since made
   the branch again. In the other, it made the branch again and then sent the request. In both the server gets the same bytes at the same time, on an open connection, and reads the same log. So it applies both or neither.
   The same holds within the 12 s, for a client that gives up sooner. To ask the connection for a sign of life shows only that a proxy is there.
   To apply neither is to refuse every plain `curl` call, and every push by a client that follows no redirect. Only the client can tell the two apart: with a key, with `?since=`, or with the position in a push's URL.
-  Our own commands do, and Git [with few exceptions](../fixed/helper-push-has-no-position.md). [All other cases are fixed](../fixed/late-requests.md).
+  Our own commands do, and Git [with few exceptions](helper-push-has-no-position.md). [All other cases are fixed](late-requests.md).
 - **Closed:** A call that deletes or replaces a repository, publishes it, or loosens a protection must now [name what it has seen](../../decisions/name-what-was-seen.md). The rest is the contract: a request with no answer may take effect
   later, which is linearizable, and a caller that names no condition has asked for none. The guards above stay.
 - **Test:** `TestEveryRouteThatDestroysOrPublishesNamesWhatItHasSeen` and `TestOnlySettingsThatLoosenNeedAPosition` in `api`. `TestRequestThatLayUnreadForLongNeedsAKeyOrAPosition`, `TestRequestWithAPositionMayLieUnread`,

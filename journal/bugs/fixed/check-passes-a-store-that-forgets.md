@@ -1,6 +1,6 @@
 # `kedge bucket check` passes a store that later forgets its data
 
-2027-01-09. **Open.** Class: broken promise.
+2027-01-09. **The contract.** Class: broken promise.
 
 - **Found by:** An independent reading of the documents.
 - **Showed:** A store in memory passes, though it keeps nothing through a restart. The guarantees said that the check tests that a store keeps a confirmed write.

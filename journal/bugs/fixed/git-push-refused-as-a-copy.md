@@ -1,20 +1,20 @@
 # Git said "rejected" of a push that a proxy's other copy had made
 
-2027-01-05. **Not a bug.** Class: wrong answer.
+2027-01-05. **The contract.** Class: wrong answer.
 
 - **Found by:** Not recorded.
 - **Showed:** A proxy sent a push twice, and passed on the second answer. Git said `[remote rejected]`, and the branch had its new value. So it was with a landing.
   In the other order, Git got the first copy's refusal, the cause of that passed, and the second copy applied. The push applied once, and nothing was lost.
 - **Cause:** A push has no key, so a refusal spoke only of the copy that got it. Two clients that list at one position and push the same change send the same bytes, so nothing told a copy from a rival.
-- **Fix:** [The redirect's URL](../fixed/reposted-push.md) also has a random label. It becomes the last six bytes of the entry's or the landing's id, which the state remembers with the verdict. So the log's format is the same.
+- **Fix:** [The redirect's URL](reposted-push.md) also has a random label. It becomes the last six bytes of the entry's or the landing's id, which the state remembers with the verdict. So the log's format is the same.
   - Before a push is refused, the state is asked for its label. If a copy was accepted, Git is told so in words, and the answer is broken off, as for any unknown outcome. It is not told "ok", since two clients could share a URL. A rival is refused as before.
   - The state forgets after 16,384 positions, or 30 s for a landing. Then the same change by the same subject, in the events since the listing, counts as a copy.
   - That holds for every refusal, also for a rate, a body that is cut short, or the server's own failure. If no copy is found and the log has not refused the label, the server logs an entry with it that no build can accept, and looks again.
     It does so only in a repository that exists, and within the limits. After a bad pack or its own failure it looks once more 0.3 s later, for a copy that had already left for the log.
   - A push or a landing is refused if the log has refused its label by the time that its pack is stored. A listing at a URL whose label has been used gets a new one.
-  - Under `/only/` the label is spelled as 48 zeros before the position, some of them escaped, [so that an older server sees only the position](../fixed/label-taken-for-a-view.md).
+  - Under `/only/` the label is spelled as 48 zeros before the position, some of them escaped, [so that an older server sees only the position](label-taken-for-a-view.md).
 - **Left:** [The guide](../../../docs/operations.md) still tells proxies never to repeat a request. In each case the push applies once, and nothing is lost.
-  - *A refusal for a limit stops no copy,* nor does one where there is no repository yet. **Tried:** logging these too. That ended the tests' cases, but [let a client write past every limit](../fixed/refusals-fill-the-owner.md), so it was undone.
+  - *A refusal for a limit stops no copy,* nor does one where there is no repository yet. **Tried:** logging these too. That ended the tests' cases, but [let a client write past every limit](refusals-fill-the-owner.md), so it was undone.
     A small allowance of such entries would still grow without end, and be gone when a client is over its rate, which is when it is needed.
   - *A server that cannot log its refusal stops no copy.* It has no store, or one that takes over a second, or no memory for an entry. **No fix is possible:** only the bucket could tell the other copy's server.
     This one could only call the outcome unknown, and it has promised a plain and prompt refusal in just those cases, to every client, with or without a proxy.

@@ -8,7 +8,7 @@
 - **Cause:** The check is another request.
 - **Fix:** `cluster/id` is read on each new connection, before any other request is sent on it. A connection to another store is closed, and its call fails.
   That closes the bug wherever a connection stays with one store: a name with several addresses, a name that changes, a balancer of connections, or a tunnel through `HTTPS_PROXY=http://…`.
-  A store may close the connection after every answer, [whether or not it says so](../fixed/check-of-a-connection-misreads-the-store.md). The request then has a connection of its own, to the IP address that has just been checked.
+  A store may close the connection after every answer, [whether or not it says so](check-of-a-connection-misreads-the-store.md). The request then has a connection of its own, to the IP address that has just been checked.
 
   **Still open:** a gateway or a proxy that chooses a store for each request, and a balancer whose connections close after every answer. Connections through `HTTP_PROXY`, or through a proxy that is itself reached by TLS or SOCKS, are not checked either. There the first check that reaches the wrong store
   stops the server's work and is logged, until one reaches the right one. More checks only shorten the odds, since no read or write says which store answered it.
@@ -22,6 +22,6 @@
 - **Verdict:** An assumption of the guarantees, and no bug. Such a gateway does not show a confirmed write to every later read.
 - **Test:** `TestConnectionThatLeadsToAnotherStoreIsNotUsed`, `TestTunnelThatLeadsToAnotherStoreIsNotUsed`, `TestNameWithTwoAddressesLeadsToTheOneThatWasChecked` and `TestGatewayThatChangesStoresIsNoticedOnceACheckGoesAstray` in `bucket`.
 - **Cost:** A request that needs a new connection waits for one more read, and fails if `cluster/id` cannot be read. Eight servers at 250 pushes a second, with four failovers, made 1,373 such reads for 18,000 pushes.
-  The other checks have connections of their own, so a server can keep twice as many idle ones. That caused [two new bugs](../fixed/two-pools-of-connections.md), which are fixed.
+  The other checks have connections of their own, so a server can keep twice as many idle ones. That caused [two new bugs](two-pools-of-connections.md), which are fixed.
   `torture failover` was run only on a machine at a load of over 100, where it broke its limit of 1 s in 8 of 11 runs with this fix, and in 5 of 10 without. Eight pairs of those ran side by side.
   There it broke the limit six times with the fix and five times without, and the slowest request was quicker with the fix in five pairs.

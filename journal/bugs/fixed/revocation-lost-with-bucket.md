@@ -10,8 +10,8 @@
   A server that was not in use read nothing, so the token worked on new servers for as long as that lasted, and for good if it was stopped. It now reads the list every 30 s, and as it stops, while it knows of an entry that has not expired.
   Each server also keeps the entries in a file in its cache folder, with a checksum on each line. At its start it logs those that the list lacks, before it admits anyone.
 
-  **No fix is possible** if no server remembers: the bucket is then, byte for byte, [one in which the token was never revoked](../fixed/restored-in-mid-push.md). That is so if none runs through the restore, and none starts again with its cache folder.
-  A server remembers [in memory](../fixed/damaged-root-forgets-revocations.md), but a table that is too large for that only on its disk. If the restore takes such a table, a server whose disk has damaged its end does not count.
+  **No fix is possible** if no server remembers: the bucket is then, byte for byte, [one in which the token was never revoked](restored-in-mid-push.md). That is so if none runs through the restore, and none starts again with its cache folder.
+  A server remembers [in memory](damaged-root-forgets-revocations.md), but a table that is too large for that only on its disk. If the restore takes such a table, a server whose disk has damaged its end does not count.
   The list has no limit, so no memory holds every one. And a disk can destroy all of a table, so reading on past the damage would not end that.
   A server that starts with an empty disk after the restore also admits the token until one that remembers has read the list. To ask its peers first would not end that, since it must work when it reaches none.
 - **Verdict:** An assumption of the guarantees, and no bug. The store has dropped a confirmed write. A server that notices now [stops the cluster](../../decisions/fence.md), in place of comparing the two lists and reading them while idle. The file in the cache folder stays, so what it has is logged again once the cluster is resumed.

@@ -8,6 +8,6 @@
 - **Fix:** **None is possible** while the request is on its way. The restored file has the same key and bytes, so `If-Match` would pass too. A server that wrote the file back afterwards could die first.
   The backup still has the file, so `kedge verify` names it and `kedge repair` takes it from there.
 
-  Two cases that were recorded with this one have been closed since. A record that was swept just before the rollback is not linked, since it is [read back first](../fixed/restored-in-mid-push.md). And a read that news has overtaken is made again, however few swaps ahead the news is.
+  Two cases that were recorded with this one have been closed since. A record that was swept just before the rollback is not linked, since it is [read back first](restored-in-mid-push.md). And a read that news has overtaken is made again, however few swaps ahead the news is.
 - **Verdict:** An assumption of the guarantees, and no bug. The deletion was right when it was sent, and the rollback dropped confirmed writes.
 - **Test:** `TestVerifyFindsWhatADeletionTakesAfterARollback` in `maintain`. The closed cases have `TestNoRollbackOfTheBucketLeavesALogThatCannotBeRead` and `TestAbandonedHeadThatOvertakesAConfirmingReadIsNotServed`.

@@ -1,6 +1,6 @@
 # A late write can leave a purged pack in the bucket's copy
 
-2027-01-09. **Open.** Class: security.
+2027-01-09. **Fixed.** Class: security.
 
 - **Found by:** [The round's final check](../../reviews/round-ended.md), on ccd516e0. 61fd4104 has it too.
 - **Showed:** After 1 of 141 purges under faults, the copy still had the secret's pack. It was not served. In a later run, one purged pack was still in the source's own bucket after 92 s. An independent check then staged that with one held write.

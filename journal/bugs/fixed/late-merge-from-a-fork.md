@@ -2,7 +2,7 @@
 
 2027-01-09. **The contract.** Class: wrong answer.
 
-- **Found by:** A review of [the same bug within one repository](../fixed/late-merge-lands-later-commits.md).
+- **Found by:** A review of [the same bug within one repository](late-merge-lands-later-commits.md).
 - **Showed:** A merge with `source_repo` and `?since=` is held, or sent twice. The fork's branch moves, and the later commits land.
 - **Cause:** The position is of the target's log, and nothing orders that against the fork's.
 - **Fix:** It is refused if an earlier value of its source has been landed on the target since the position. That stops a copy of a merge that applied, and one whose client has sent it anew.

@@ -1,6 +1,6 @@
 # A request can apply though another copy of it got 503
 
-2027-01-09. **Not a bug.** Class: wrong answer.
+2027-01-09. **The contract.** Class: wrong answer.
 
 - **Found by:** An independent reading of the documents.
 - **Showed:** One copy of a commit went to a server without storage, and got 503. The other went to a healthy server, and applied. That breaks `refused-is-final`, if a proxy made the copy.

@@ -1,6 +1,6 @@
 # `git fetch --deepen` can shorten a ref that the client neither asks for nor names
 
-2027-01-05. **Not a bug.** Class: wrong answer.
+2027-01-05. **The contract.** Class: wrong answer.
 
 - **Found by:** Not recorded.
 - **Showed:** A depth-1 clone also holds a tag with all its history. In protocol v0, `--deepen=3` puts the new boundary inside that history. Stock Git's server does the same. No object is lost, and `--unshallow` undoes it.
