@@ -105,6 +105,8 @@ type Set struct {
 
 	// spooledBytes is what is taken of Config.SpoolBytes.
 	spooledBytes atomic.Int64
+	// pinning is the bytes of the indexes that are on their way to being pinned.
+	pinning atomic.Int64
 }
 
 // New returns an empty set of replicas, which answers its peers' calls.

@@ -44,11 +44,11 @@ func (f *fetch) step(i int) error {
 }
 
 // outlastingHaves runs a step that reads history, and sends nothing. What the client has may have expired,
-// and be collected meanwhile. The step then begins again on the present objects, without those haves.
+// and be collected meanwhile, or a pack be replaced. The step then begins again on the present objects, without those haves.
 func (f *fetch) outlastingHaves(step func() error) error {
 	for {
 		err := step()
-		if !errors.Is(err, pack.ErrMissing) || f.out.hasPackData {
+		if isLost := errors.Is(err, pack.ErrMissing) || errors.Is(err, pack.ErrGone); !isLost || f.out.hasPackData {
 			return err
 		}
 		later, errLater := f.objects.Later()

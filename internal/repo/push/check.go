@@ -87,7 +87,9 @@ func checkBans(s *wal.State, r *ingest.Result) error {
 }
 
 // live returns the objects on which the push may depend.
-func (p *pusher) live(ctx context.Context) *pack.Set { return p.snapshot.Live(ctx).Or(p.Uploaded) }
+func (p *pusher) live(ctx context.Context) *pack.Set {
+	return p.snapshot.WithShortcut(ctx, p.snapshot.Live(ctx)).Or(p.Uploaded)
+}
 
 // AdmitOption starts a push option that lists, with commas, the object ids and the
 // checks to waive. Like any option it is logged, with the actor.

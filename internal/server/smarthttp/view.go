@@ -103,7 +103,9 @@ func shows(view auth.View, s *wal.State, name string) bool {
 	return name == defaultBranch(s) || view.Has(name)
 }
 
-func (s viewedRepo) Objects() *pack.Set { return s.snapshot.Objects(s.ctx) }
+func (s viewedRepo) Objects() *pack.Set {
+	return s.snapshot.WithShortcut(s.ctx, s.snapshot.Objects(s.ctx))
+}
 
 func (s viewedRepo) GraphLayers() history.Layers { return s.snapshot.GraphLayers(s.ctx) }
 

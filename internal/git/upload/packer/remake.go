@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha1"
 	"errors"
+	"math"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
@@ -43,14 +44,21 @@ func (j *job) writeWhole(out *stream, object pack.Object, entry pack.Entry) (err
 const sizeBytes = 8
 
 // writeNew writes an object as a new delta on a base, or whole if that is zero. It reports false, and writes nothing,
-// if no delta pays, or if the stored form will do and is no longer. Making an entry costs a hundred times
+// if no delta pays, or if the stored form will do and is no longer.
+func (j *job) writeNew(out *stream, object pack.Object, from base, storedWillDo bool) (written bool, err error) {
+	limitBytes := int64(math.MaxInt64)
+	if storedWillDo {
+		limitBytes = object.Length
+	}
+	return j.writeMade(out, object.ID, object.Type, from, limitBytes, func() ([]byte, bool, error) { return j.encode(object, from.id) })
+}
+
+// writeMade writes what encode returns, if its entry is shorter than limitBytes. Making an entry costs a hundred times
 // as much as copying one, so it is remembered. All repositories share that memory, so it holds only
 // what is made here from the two bodies, and never stored bytes, which a pusher chose.
-func (j *job) writeNew(out *stream, object pack.Object, from base, storedWillDo bool) (written bool, err error) {
-	pays := func(length int) bool {
-		return length > 0 && (!storedWillDo || int64(length+git.IDBytes) < object.Length)
-	}
-	key := memo.Key(sha1.Sum(append(object.ID[:], from.id[:]...)))
+func (j *job) writeMade(out *stream, id git.ID, t git.Type, from base, limitBytes int64, encode func() ([]byte, bool, error)) (written bool, err error) {
+	pays := func(length int) bool { return length > 0 && int64(length+git.IDBytes) < limitBytes }
+	key := memo.Key(sha1.Sum(append(id[:], from.id[:]...)))
 	if made, known := j.Made.Get(key); known {
 		if !pays(made.Len()) {
 			return false, nil
@@ -58,14 +66,14 @@ func (j *job) writeNew(out *stream, object pack.Object, from base, storedWillDo 
 		var size bytes.Buffer
 		head, rest := made.Cut(sizeBytes)
 		if _, err = head.WriteTo(&size); err == nil {
-			err = out.writeHeader(object.Type, from, int64(le.Uint64(size.Bytes())))
+			err = out.writeHeader(t, from, int64(le.Uint64(size.Bytes())))
 		}
 		if err == nil {
 			_, err = rest.WriteTo(out)
 		}
 		return true, err
 	}
-	data, ok, err := j.encode(object, from.id)
+	data, ok, err := encode()
 	if errors.Is(err, errNoBase) {
 		return false, nil // Other repositories may have the base, so this is not remembered.
 	}
@@ -88,12 +96,12 @@ func (j *job) writeNew(out *stream, object pack.Object, from base, storedWillDo 
 	*buffer = made.Bytes()
 	j.Made.Put(key, *buffer)
 	if written = pays(made.Len()); written {
-		err = out.writeEntry(object.Type, from, size, (*buffer)[sizeBytes:])
+		err = out.writeEntry(t, from, size, (*buffer)[sizeBytes:])
 	}
 	return written, cmp.Or(err, cost.Check(j.ctx))
 }
 
-// errNoBase means that only the client still has a base.
+// errNoBase means that what an entry would be made from is not to be had, as when only the client still has its base.
 var errNoBase = errors.New("the base has been collected")
 
 // encode returns an object's body, or unless base is zero a delta on that. It reports false if no delta pays.
