@@ -599,6 +599,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A key's repeat can get another answer after four kinds of refusal](bugs/fixed/key-forgets-some-refusals.md) (the contract)
 1. [A server that started from a checkpoint remembered a key that the others had forgotten](bugs/fixed/keys-of-a-stack-forgotten-apart.md)
 1. [`-o dry_run` really landed](bugs/fixed/landing-option-misread.md)
+1. [A writer could have another's change called landed](bugs/fixed/landing-record-forged.md)
+1. [The record of landings had four gaps, and a false refusal](bugs/fixed/landing-record-had-gaps.md)
 1. [A late copy brought back a cancelled landing](bugs/fixed/late-copy-revives-cancelled-landing.md)
 1. [A late merge from a fork's branch lands what that has gained since](bugs/fixed/late-merge-from-a-fork.md) (the contract)
 1. [A late merge landed a ref that had taken its source's name](bugs/fixed/late-merge-lands-a-newer-namesake.md)

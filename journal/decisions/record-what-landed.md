@@ -25,7 +25,7 @@ like a real landing.
 ## The choice
 
 A squash or a rebase logs the commits that it made, and the source's commits that each stands for. `Apply` makes a row of each pair, in
-the ref tables. A row names no branch, so it is true for good: nothing deletes or amends one. A commit has landed on a branch if that
+the ref tables. A row is true for good: nothing deletes or amends one. A commit has landed on a branch if that
 branch's history has one of its successors, which the cached line of the branch answers. Force-pushes, restores, new branches, forks
 and undeletes then need no code of their own.
 
@@ -34,8 +34,12 @@ and undeletes then need no code of their own.
   would also work, but after a revert it would land a fix without the change that it fixes, and say nothing.
   A source that has merged its own landing passes, since its merge base is later.
 - A fork of the default branch alone shares no table. It carries up to 256 rows in its entry. If there are more it carries one, which
-  says that they are missing, and then refuses a source that left the branch before the fork.
+  says that they are missing. For a source that left the branch before the fork it then reads its parent's, and refuses if that is gone.
+  At first it always refused, which any parent with 257 rows would have met.
 - Landings from before format 9 are looked up in their events, back to the merge base, for as long as those are retained.
+  The branch's line keeps what was read. That ledger was deleted at first, and each landing read all the events since its base, twice.
+- The rows of a squash's earlier commits are bound to the branch, by a hash of its name in the key. Without that,
+  [a writer could forge one](../bugs/fixed/landing-record-forged.md).
 
 ## The cost
 
@@ -48,4 +52,4 @@ An export or a mirror carries no rows, as it carries no checks.
 
 ## What it deleted
 
-`land/past.go`, `land/expired.go`, `merge/repeat.go` and `merge/again.go`, the ledger in a branch's line, and the trial merge before each rebase.
+`land/past.go`, `land/expired.go`, `merge/repeat.go` and `merge/again.go`, and the trial merge before each rebase.

@@ -259,9 +259,9 @@ var onChanges = []*attack{
 		}
 		return marshal(object{"branch": badRefs + "x", "message": "message", "files": repeat(10_000, edit)})
 	}},
-	// A dry run records nothing, so each of these merges its source again.
+	// A landing that changes no file records nothing, so the stacker merges each of these again.
 	{name: "costly-landings", on: diverged, needs: auth.Write, clients: 128, lines: lines("POST " + api + "/merges"), body: func(t turn) []byte {
-		return marshal(object{"source": "source", "target": landedOn, "strategy": "rebase", "dry_run": true})
+		return marshal(object{"source": "source", "target": landedOn, "strategy": "rebase", "dry_run": t.n%2 == 0})
 	}},
 	// Each report adds to the checks of one commit.
 	{name: "reported-checks", needs: auth.Admin, clients: 128, most: 5000, lines: lines("POST " + api + "/checks"), body: func(t turn) []byte {

@@ -205,7 +205,7 @@ func TestNoPartOfALandedSourceLandsAgain(t *testing.T) {
 }
 
 // Such a fork shares no table with its parent, and its entry has room for only so many rows.
-func TestForkOfOneBranchRefusesWhatItCannotJudge(t *testing.T) {
+func TestForkOfOneBranchAsksItsParentWhatHasLanded(t *testing.T) {
 	c := start(t, config{})
 	n := newNews(t, c, "web", files{"other": "1"})
 	var stream strings.Builder
@@ -216,9 +216,20 @@ func TestForkOfOneBranchRefusesWhatItCannotJudge(t *testing.T) {
 		}
 	}
 	n.bob.Pipe([]byte(stream.String()), "fast-import", "--quiet")
-	land(t, n.bob, n.remote, "strategy=squash")
+	early := c.Clone(t, n.remote)
+	early.Commit(files{"early": "1"})
+	id := land(t, n.bob, n.remote, "strategy=squash")
 	mustDo(t, c, http.MethodPost, n.name+"/forks", `{"name": "acme/fork", "default_branch_only": true}`)
+	mustDo(t, c, http.MethodPost, "acme/fork/forks", `{"name": "acme/second", "default_branch_only": true}`)
 	fork := c.Servers[0].Remote("acme/fork")
+	for _, remote := range []string{fork, c.Servers[0].Remote("acme/second")} {
+		landAgain(t, n.bob, remote, id, "strategy=squash")
+		landAgain(t, early, remote, land(t, early, remote, "strategy=squash"))
+	}
+
+	// A later repository of the parent's name knows nothing.
+	mustDo(t, c, http.MethodDelete, n.name+"?since=any", "")
+	seed(t, c, n.remote, files{"later": "1"})
 	n.bob.Fails("before this fork was made", "push", "-o", "strategy=squash", fork, forMain)
 	one, other := c.Clone(t, fork), c.Clone(t, fork)
 	one.Commit(files{"one": "1"})
@@ -259,4 +270,41 @@ func TestOfRepeatsThatRaceOneLandsAndTheOthersSaySo(t *testing.T) {
 	if strings.Count(all, `"id":"`+tip) != len(answers) || strings.Count(all, `"landed_as":"`+tip) != len(answers)-1 {
 		t.Errorf("want one landing, as %s, and the others to name it; got\n%s", tip, all)
 	}
+}
+
+// A squash stands for commits that its source has undone, too. A writer can make one on a branch of his own, with the id of
+// one of main's commits.
+func TestSquashOnAnotherBranchDoesNotSpeakForWhatItsSourceUndid(t *testing.T) {
+	c := start(t, config{})
+	n := newNews(t, c, "web", files{"other": "1"})
+	n.bob.Git("push", n.remote, "HEAD:refs/heads/topic")
+	squash := func(source, target string) string {
+		const person = `{"name": "m", "email": "m@example.com", "time": "2020-01-01T00:00:00Z"}`
+		answer := mustDo(t, c, http.MethodPost, n.name+"/merges",
+			fmt.Sprintf(`{"source": %q, "target": %q, "strategy": "squash", "message": "m", "author": %s}`, source, target, person))
+		return regexp.MustCompile(`"id":"(\w+)"`).FindStringSubmatch(answer)[1]
+	}
+	mallory := c.Clone(t, n.remote)
+	mallory.Git("push", n.remote, "HEAD:refs/heads/own")
+	mallory.Commit(files{"harmless": "1"})
+	mallory.Git("push", n.remote, "HEAD:refs/heads/harmless")
+	mallory.Git("merge", "--strategy=ours", "--no-edit", "origin/topic")
+	mallory.Git("push", n.remote, "HEAD:refs/heads/undoes")
+	if real, forged := squash("harmless", "main"), squash("undoes", "own"); real != forged {
+		t.Fatalf("want one commit from both squashes, got %s and %s", real, forged)
+	}
+	land(t, n.bob, n.remote, "strategy=squash")
+	checkSays(t, c.Clone(t, n.remote).Git("ls-files"), "other")
+}
+
+// The event that restores the branch has an old value from before the landing.
+func TestLandingFromBeforeFormat9IsKnownAfterARestore(t *testing.T) {
+	c := start(t, config{Level: 8})
+	n := newNews(t, c, "web", files{"other": "1"})
+	root := n.ann.Git("rev-parse", "HEAD~")
+	id := land(t, n.bob, n.remote, "strategy=squash")
+	n.edit(files{"NEWS": "head\nabove\nmine\n\n"})
+	n.ann.Git("push", "--force", n.remote, root+":refs/heads/main")
+	n.ann.Git("push", n.remote, "main")
+	landAgain(t, n.bob, n.remote, id, "strategy=squash")
 }

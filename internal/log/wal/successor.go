@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"crypto/sha256"
 	"iter"
 
 	"kedge.dev/kedge/internal/git"
@@ -10,7 +11,7 @@ import (
 // A squash or a rebase leaves the source's commits out of the branch's history, so that history cannot show that they
 // have landed. The state records it instead, in rows that are never forgotten.
 //
-// A row names no branch. It says only that one commit stands for another, which stays true in a fork and after any
+// A row says only that one commit stands for another, which stays true in a fork and after any
 // force-push or restore. A commit has landed on whichever branch has one of its successors in its history.
 
 // maxCopiedSuccessors bounds the rows that a fork carries in its entry, if it does not share its parent's tables.
@@ -25,6 +26,13 @@ type Successor struct {
 
 // Unrecorded stands for the commits whose rows a fork has left behind. Its successor is the commit that the fork began at.
 var Unrecorded git.ID
+
+// OnBranch stands for a commit in a row that counts only on the branches of one name. No object has its id.
+func OnBranch(commit git.ID, branch string) (id git.ID) {
+	sum := sha256.Sum256([]byte(string(commit[:]) + branch))
+	copy(id[:], sum[:])
+	return id
+}
 
 func successorKey(of, commit git.ID) string { return successorRows + string(of[:]) + string(commit[:]) }
 

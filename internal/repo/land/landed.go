@@ -10,7 +10,6 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
-	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -50,16 +49,21 @@ func (k *stack) landedAs(d *draft, o *order, p parting) (git.ID, error) {
 	if slices.Contains(p.bases, k.tip.id) {
 		return git.ID{}, nil // The source has all that the branch has.
 	}
-	if err := k.readUnrecorded(d, o, p); err != nil {
+	recent, err := k.unrecordedOf(d, o.commits(p), p)
+	if err != nil {
+		return git.ID{}, err
+	}
+	inherited, isWhole, err := k.inheritedOf(d, o, p)
+	if err != nil {
 		return git.ID{}, err
 	}
 	unseen := map[git.ID]bool{}
-	for i, id := range append(o.commits(p), wal.Unrecorded) {
-		found, err := k.successorsOf(o, id)
+	for i, id := range o.commits(p) {
+		found, err := k.recordedIn(k.snapshot.State, id)
 		if err != nil {
 			return git.ID{}, err
 		}
-		for _, next := range found {
+		for _, next := range slices.Concat(found, k.successors[id], k.successors[wal.OnBranch(id, k.branch)], recent[id], inherited[id]) {
 			if _, known := unseen[next]; !known {
 				if unseen[next], err = k.hasAlone(d, next, p); err != nil {
 					return git.ID{}, err
@@ -69,14 +73,15 @@ func (k *stack) landedAs(d *draft, o *order, p parting) (git.ID, error) {
 			case !unseen[next]:
 			case i == 0:
 				return next, nil
-			case id == wal.Unrecorded:
-				return git.ID{}, unlandable("the source left the branch before this fork was made, and a fork of one branch does not know what had landed by then; "+
-					"rebase the source on %s, or merge that into it", shortName(k.branch))
 			default:
 				return git.ID{}, unlandable("the source builds on %s, which has already landed as %s; fetch %s, and merge that into the source or run: git rebase --onto %s %[1]s",
 					id, next, shortName(k.branch), k.tip.id)
 			}
 		}
+	}
+	if !isWhole {
+		return git.ID{}, unlandable("the source left the branch before this fork was made, and its parent can no longer say what had landed by then; "+
+			"rebase the source on %s, or merge that into it", shortName(k.branch))
 	}
 	return git.ID{}, nil
 }
@@ -94,15 +99,27 @@ func (o *order) commits(p parting) (ids []git.ID) {
 	return ids
 }
 
-func (k *stack) successorsOf(o *order, id git.ID) ([]git.ID, error) {
-	found := slices.Concat(k.successors[id], o.unrecorded[id])
-	for next, err := range k.snapshot.SuccessorsOf(id) {
-		if err := cmp.Or(err, cost.Check(k.ctx)); err != nil {
-			return nil, err
+// recordedIn returns the successors of a commit that count on the branch.
+func (k *stack) recordedIn(s *wal.State, id git.ID) (found []git.ID, _ error) {
+	for _, of := range []git.ID{id, wal.OnBranch(id, k.branch)} {
+		for next, err := range s.SuccessorsOf(of) {
+			if err := cmp.Or(err, cost.Check(k.ctx)); err != nil {
+				return nil, err
+			}
+			found = append(found, next)
 		}
-		found = append(found, next)
 	}
 	return found, nil
+}
+
+// squashedInto returns what a squash stands for. A later commit of its source may have undone an earlier one. So
+// those count only on this branch, or any writer could have one of main's commits stand for another's change.
+func (k *stack) squashedInto(id git.ID, commits []git.ID) wal.Successor {
+	next := wal.Successor{Commit: id, Of: []git.ID{commits[0]}}
+	for _, earlier := range commits[1:] {
+		next.Of = append(next.Of, wal.OnBranch(earlier, k.branch))
+	}
+	return next
 }
 
 // hasAlone reports whether the branch has a commit, and the source has not. A source that has merged its own landing
@@ -129,43 +146,4 @@ func (k *stack) hasAlone(d *draft, id git.ID, p parting) (bool, error) {
 		}
 	}
 	return true, nil
-}
-
-// readUnrecorded finds an order's landings from before format 9, once. Only their events tell of those, and only of
-// their sources. It reads back to where the source left the branch.
-func (k *stack) readUnrecorded(d *draft, o *order, p parting) error {
-	s := k.snapshot
-	q := history.Query{After: history.Oldest(s.State), Through: s.LastUnrecorded(), Refs: history.NamesIn(history.Exactly(k.branch)), Backward: true}
-	if o.unrecorded != nil || q.Through <= q.After {
-		return nil
-	}
-	base, err := rank(d.all, p.bases[0])
-	if err != nil {
-		return err
-	}
-	found, wanted := successors{}, map[git.ID]bool{}
-	for _, id := range o.commits(p) {
-		wanted[id] = true
-	}
-	for e, err := range history.Select(k.ctx, s.State, s.ReadFile, q) {
-		if err := cmp.Or(err, cost.Check(k.ctx)); err != nil {
-			return err
-		}
-		for _, l := range e.Landed {
-			if wanted[l.Source] {
-				found[l.Source] = append(found[l.Source], l.New)
-			}
-		}
-		i := slices.IndexFunc(e.Updates, func(u wal.Update) bool { return u.Name == k.branch })
-		if i < 0 {
-			continue
-		}
-		if old, stored, err := k.stored.Find(e.Updates[i].Old); err != nil {
-			return err
-		} else if stored && old.Level <= base.Level {
-			break
-		}
-	}
-	o.unrecorded = found
-	return nil
 }

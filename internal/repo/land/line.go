@@ -71,6 +71,7 @@ type line struct {
 	labels map[git.ID]uint32
 	// unread has the labelled commits whose parents have yet to be labelled.
 	unread walk.Queue
+	ledger ledger
 }
 
 func newLine(head walk.Ranked, maxSteps int) *line {

@@ -57,8 +57,8 @@ type order struct {
 	lost   bool
 	// Flattened is the commits of a source that has been flattened, that source first. See flatten.go.
 	Flattened []git.ID `cbor:",omitempty"`
-	// unrecorded is nil until [stack.readUnrecorded] has read it.
-	unrecorded successors
+	// inherited is nil until [stack.inheritedOf] has read it.
+	inherited successors
 	// Overtaken says that an event up to Checked keeps the landing from changing the branch. See late.go.
 	Checked   wal.Position
 	Overtaken bool

@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -39,6 +40,7 @@ var errNotNow = errors.New("the landing must wait for the next stack")
 type stack struct {
 	ctx      context.Context
 	snapshot *replica.Snapshot
+	replicas *propose.Set
 	// stored is the snapshot's objects, and uploaded.
 	stored *pack.Set
 	branch string
@@ -97,7 +99,7 @@ func (c commitAt) checkText() error {
 }
 
 func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string) (*stack, error) {
-	k := &stack{ctx: ctx, snapshot: s, stored: s.Objects(ctx), branch: name, successors: successors{}, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
+	k := &stack{ctx: ctx, snapshot: s, replicas: l.Replicas, stored: s.Objects(ctx), branch: name, successors: successors{}, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
 	ref, exists, err := s.Refs.Get(name)
 	if err != nil || !exists {
 		return k, err
@@ -202,6 +204,7 @@ func (k *stack) add(o *order) error {
 		k.merged[c.id] = true
 	}
 	for _, next := range result.made {
+		k.merged[next.Commit] = true // The repository may have it already, from a landing that was undone.
 		for _, id := range next.Of {
 			k.successors[id] = append(k.successors[id], next.Commit)
 			k.bytes += successorBytes
@@ -289,7 +292,7 @@ func (k *stack) mergeOrSquash(d *draft, o *order, p parting) (result outcome, _ 
 			return k.unchanged(git.ID{}), nil
 		}
 		result.tip, err = squash(d, next, p.own)
-		result.made = []wal.Successor{{Commit: result.tip.id, Of: o.commits(p)}}
+		result.made = []wal.Successor{k.squashedInto(result.tip.id, o.commits(p))}
 		return result, err
 	}
 	next.Parents = append(next.Parents, source.id)

@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -33,6 +34,7 @@ type world struct {
 	trees sync.Map
 	*testing.T
 	store  *buckettest.Memory
+	level  *level.Level
 	lander *Lander
 	target openDoor
 	other  *propose.Proposer
@@ -50,9 +52,13 @@ type openDoor struct{ *propose.Proposer }
 
 func (openDoor) Charge(_ context.Context, _ int64, send func() error) error { return send() }
 
-func inWorld(t *testing.T, story func(*world)) {
+func inWorld(t *testing.T, story func(*world)) { inWorldAt(t, wal.NewestFormat, story) }
+
+func inWorldAt(t *testing.T, format wal.Format, story func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, store: buckettest.NewMemory()}
+		w.level = must(level.Open(t.Context(), w.store))
+		w.raise(format)
 		client := w.store.Client()
 		client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			err := apply()
@@ -67,8 +73,10 @@ func inWorld(t *testing.T, story func(*world)) {
 		_, w.other = w.start(w.store)
 		w.lander = New(Config{
 			Replicas: set, Now: time.Now, Log: slog.New(slog.DiscardHandler),
-			Revoked:   func(context.Context, *auth.Grant) error { w.step(); return nil },
-			InFlight:  func(ctx context.Context, change func(context.Context) error, _ ...*auth.Grant) error { return change(ctx) },
+			Revoked: func(context.Context, *auth.Grant) error { w.step(); return nil },
+			InFlight: func(ctx context.Context, change func(context.Context) error, _ ...*auth.Grant) error {
+				return change(ctx)
+			},
 			TakeTurns: func(ctx context.Context, _, _ string) (context.Context, func()) { w.step(); return ctx, func() {} },
 		})
 		defer w.lander.Close()
@@ -79,7 +87,7 @@ func inWorld(t *testing.T, story func(*world)) {
 
 func (w *world) start(store *buckettest.Memory) (*propose.Set, *propose.Proposer) {
 	disk := must(cache.Open(w.TempDir(), 0))
-	set := propose.New(replica.Config{Bucket: store, Cache: disk}, propose.Config{})
+	set := propose.New(replica.Config{Bucket: store, Cache: disk}, propose.Config{Level: w.level})
 	r := set.Open(uploadedTo)
 	w.Cleanup(func() {
 		r.Close()
@@ -87,6 +95,12 @@ func (w *world) start(store *buckettest.Memory) (*propose.Set, *propose.Proposer
 		disk.Close()
 	})
 	return set, r
+}
+
+func (w *world) raise(to wal.Format) {
+	if err := w.level.Raise(w.Context(), to); err != nil {
+		w.Error(err)
+	}
 }
 
 func (w *world) step(written ...string) {
