@@ -30,6 +30,7 @@ It also forgets with its replica, and the committer reads by itself. So the fenc
 - **A server that has only heard** of the lost version asks the first two servers in the ranking to read the index, and then reads it again. The committer has the proof.
 - **A stale answer** trips nothing: the hold is a compare-and-swap of the version that was found. Before a stop, the older key is swapped with itself.
 - **A recovery** skips at least 2^32 positions, and is known by that. A mark in the index would have needed a new field. A recovery also raises the count of swaps, so that late news of the lost log is old news.
+- **A copier's version** is not remembered, since [its last swap can land after the promotion](../bugs/fixed/late-copy-is-taken-for-a-rollback.md).
 - **A counter that was lost** may begin lower, if a clock is wrong. Each now has a random start, and only values of one start are compared.
 - **An old disk** has a lower counter, which proves nothing. A disk that has served an exact copy has a higher one, so the file names the bucket's address.
 - **A hold can land while `take-back` is at work,** which failed a test at once. A recovery now also replaces a hold on the very bytes that it has judged.

@@ -147,7 +147,8 @@ func (f *Fence) see(repo wal.Repo, ix *wal.Index) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	delete(f.held, repo)
-	if ix.Unused() {
+	// A copier's last swap can land after the promotion, and replaces the skip of its earlier version. That has no confirmed write to lose.
+	if ix.Unused() || ix.IsCopiers() {
 		return
 	}
 	s := f.sightingLocked(repo)
