@@ -50,6 +50,8 @@ type remoteFlags struct {
 	mayBegin bool
 	// freesRoom is set by a command that can delete from a store which is too full for the probe.
 	freesRoom bool
+	// changes is set by a command that may change a repository while the cluster is stopped.
+	changes wal.Repo
 }
 
 // AfterApply is called by the parser.
@@ -160,6 +162,11 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 			probed.probe = untilPassed(func() error { return probe(ctx, store) })
 		} else if err != nil {
 			return err
+		}
+	}
+	if f.changes != "" {
+		if err := bucketcopy.SkipLost(ctx, store, f.changes); err != nil {
+			return advise(err)
 		}
 	}
 	pinned, err := cluster.Pin(ctx, probed)

@@ -149,6 +149,7 @@ func (c *setCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.changes = wal.Repo(c.Repo)
 	return c.with(ctx, func(r *admin.Remote) error {
 		var flags []string
 		if c.KeepNamesakes {

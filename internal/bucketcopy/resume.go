@@ -42,6 +42,23 @@ func ResumeRepo(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
 	})
 }
 
+// SkipLost must precede a change to a repository of a stopped cluster, which would otherwise take a position of the lost log.
+// It leaves alone a cluster that runs, and a repository that is held or absent.
+func SkipLost(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
+	if err := fence.CheckRunning(ctx, b); !errors.Is(err, fence.ErrStopped) {
+		return err
+	}
+	m, err := readMarker(ctx, b)
+	if err != nil {
+		return err
+	}
+	stored, version, err := readIfAny(ctx, b, repo.IndexKey())
+	if _, isHeld := wal.DecodeHeldIndex(stored); err != nil || stored == nil || isHeld {
+		return err
+	}
+	return resumeLog(ctx, b, repo, stored, version, func(known wal.Position) (wal.Position, error) { return positionBeyond(m, known), nil })
+}
+
 // Resumed says what [Resume] has done.
 type Resumed struct {
 	Logs int

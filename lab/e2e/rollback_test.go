@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -127,6 +128,7 @@ func TestOlderBucketStopsTheClusterUntilItIsResumed(t *testing.T) {
 		testcluster.Eventually(t, "a server has stopped", isStopped(s))
 	}
 	r.says("kedge bucket resume", "verify", "acme/web", "--bucket", c.Bucket, "--work-dir", t.TempDir())
+	r.says("", "repo", "set", "acme/web", "public_read=false", "--bucket", c.Bucket, "--work-dir", t.TempDir())
 	r.says("", "bucket", "resume", c.Bucket)
 	paused.Signal(syscall.SIGCONT)
 	for _, s := range c.Servers {
@@ -138,6 +140,10 @@ func TestOlderBucketStopsTheClusterUntilItIsResumed(t *testing.T) {
 	r.answers(first.ID)
 	r.call("PUT", "acme/late", "")
 	for _, a := range lost {
+		cursor := fmt.Sprintf("/api/v1/repos/%s/events?after=%d", a.repo, a.Position)
+		if status, events := c.Servers[0].Do("GET", cursor, c.Token, nil); status != http.StatusGone {
+			t.Errorf("a cursor of the lost log of %s gets %d %s", a.repo, status, events)
+		}
 		if next := r.commit(a.repo); next.Position <= a.Position {
 			t.Errorf("%s goes on at %d, and had reached %d", a.repo, next.Position, a.Position)
 		}
