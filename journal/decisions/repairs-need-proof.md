@@ -19,7 +19,7 @@ So `repair` pins for a deleted fork only what the owner's log still uses, by the
 Failing for every lost pin would have been simpler still. But agents' forks are deleted all day, and one lost pin would then fail the parent's repair until each had been undeleted or had expired.
 
 **Deleted:** `LateClaims`, the sweep's `heedRepairs`, and the repair's second pass.
-**Cost:** after an undelete under another name, the deletion itself is reported until its window ends.
+**Cost:** after an undelete under another name, the deletion itself is reported until its window ends. That is true, since it can still be undeleted. `verify` checks pins last, so that this hides nothing.
 
 ## The count
 

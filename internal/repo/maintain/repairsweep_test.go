@@ -81,6 +81,22 @@ func TestRepairDoesNotVouchForWhatASweepMayStillDelete(t *testing.T) {
 	}
 }
 
+// Such a deletion is reported until its window ends, which must not end the checks of the name's living repository.
+func TestUnpinnedDeletionHidesNoLossOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		w.unpinnedDeletedFork()
+		s := w.start().on(child)
+		s.pointToLFS("model")
+		s.loseLFS(s.uploadLFS("model"))
+		s.wantLostLFS("model")
+		s.uploadLFS("model")
+		if _, err := s.Verify(w.Context(), child, nil); err == nil || !strings.Contains(err.Error(), "lost its pin") {
+			w.Errorf("with the object back, verify gives %v; want the deletion reported", err)
+		}
+	})
+}
+
 func TestRepairPinsForADeletedForkWhatItsParentStillUses(t *testing.T) {
 	t.Parallel()
 	for _, repaired := range []wal.Repo{child, testRepo} {
