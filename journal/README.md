@@ -690,6 +690,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Collection broke a clone that outlasted the retention window](bugs/fixed/slow-clone-collected.md)
 1. [A retry whose body stalled made the clients call a commit refused](bugs/fixed/stalled-retry-called-refused.md)
 1. [A token's view that ended in a star showed only the default branch](bugs/fixed/star-in-a-tokens-view.md)
+1. [A setting that is changed in a stopped cluster takes a position of the lost log](bugs/fixed/stopped-cluster-reuses-a-position.md)
 1. [Through a view's URL, a submodule got its parent's files](bugs/fixed/submodule-through-view.md)
 1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/fixed/submodule-without-suffix.md)
 1. [After a move, `take-back` left out the LFS objects](bugs/fixed/take-back-skips-lfs-after-a-move.md)
@@ -895,6 +896,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fetch sent again the files that a commit copied, however large they were](bugs/fixed/copied-files-sent-again.md)
 1. [The copier gave up on a brief SlowDown](bugs/fixed/copy-gives-up-when-throttled.md)
 1. [The copier ignored the region of the copy's profile](bugs/fixed/copy-ignores-profiles-region.md)
+1. [A copy of a copy says that it has lost an index which it never had](bugs/fixed/copy-of-a-copy-loses-an-index.md)
 1. [A server whose disk refused its copy read the bucket for as long as it was in demand](bugs/fixed/copy-on-a-refusing-disk.md)
 1. [The copy deleted a revocation's key that the source had lost](bugs/fixed/copy-prunes-a-lost-revocation.md)
 1. [A crowd changed its committer every second, and three could take turns for ever](bugs/fixed/crowd-changes-its-committer.md)
@@ -959,6 +961,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Landings that timed out in one repository slowed pushes to all others](bugs/fixed/landing-timeouts-slow-other-repos.md)
 1. [Under a limit of a few bytes on pushes, a landing got no answer](bugs/fixed/landing-under-a-tiny-limit.md)
 1. [A slow store could never delete a thousand keys](bugs/fixed/large-deletion-on-a-slow-store.md)
+1. [A copier's last swap, landing after the promotion, has the repository held](bugs/fixed/late-copy-is-taken-for-a-rollback.md)
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
 1. [A part that landed twice under KMS failed its push](bugs/fixed/late-part-fails-push.md)
 1. [An LFS refusal in the host's own words stopped the whole mirror](bugs/fixed/lfs-refusal-with-a-message.md)
@@ -1083,6 +1086,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An undelete under a name that had been used left its history behind](bugs/fixed/undelete-to-a-used-name-drops-history.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
+1. [A deletion that has lost its pin ends the checks of the name's living repository](bugs/fixed/unpinned-deletion-hides-damage.md)
 1. [On a small cache, steps of upkeep evicted the blocks that they were about to need](bugs/fixed/upkeep-reads-out-of-order.md)
 1. [One failed swap fails `gc` or leaves a pin, and a silent one hangs a fork](bugs/fixed/upkeep-stops-at-a-failed-swap.md)
 1. [Protocol v0 cannot delete an idle branch through the active view](bugs/fixed/v0-cannot-delete-an-idle-branch.md)
