@@ -534,6 +534,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An undelete just after the raise to level 7 drops its history](bugs/fixed/undelete-just-after-raise-drops-history.md)
 1. [After a rename, collection took history that was inside its window](bugs/fixed/undeleted-history-expires-early.md)
 1. [A request with no key and no position, unread and never closed, can apply late](bugs/fixed/unread-request.md)
+1. [A position that nobody could have seen let a repository be deleted](bugs/fixed/unseen-position-passes.md)
 1. [Ceph loses an object whose upload is aborted as it completes](bugs/fixed/upload-aborted-as-it-completes.md)
 1. [An upload that was damaged behind a gateway was acknowledged](bugs/fixed/upload-without-checksum.md)
 1. [Git with another User-Agent had no position, and its late push applied](bugs/fixed/user-agent-loses-position.md)
@@ -560,6 +561,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge clone` missed settings and templates at relative paths](bugs/fixed/clone-misses-relative-settings.md)
 1. [`kedge clone` obeyed a line of attributes that Git skips](bugs/fixed/clone-reads-attributes-otherwise.md)
 1. [`kedge clone` mistook odd names](bugs/fixed/clone-takes-another-branch.md)
+1. [Compare said that a fork's change may land, though its LFS objects were missing](bugs/fixed/compare-overlooks-a-forks-lfs.md)
 1. [Landings found conflicts where Git has none, with no rename](bugs/fixed/conflicts-that-git-has-not.md)
 1. [The console cut lists and names without a word](bugs/fixed/console-cuts-lists.md)
 1. [The console hid a stopped server, its own silence and refused pushes](bugs/fixed/console-hides-trouble.md)

@@ -26,8 +26,8 @@ file with a zero byte near its start is binary, and is listed as such.
 ## Whether it may land
 
 A comparison asks the code that a landing asks: the log for the required checks, and the stack for
-[what has landed](record-what-landed.md). It judges the change and not the reader, who often cannot write. It does not look for LFS objects that a
-fork has and the target lacks. A dry run does both.
+[what has landed](record-what-landed.md). It judges the change and not the reader, who often cannot write. For a fork's change it also makes the
+landing in memory, since the target may lack its LFS objects. At first it did not, and said "may land" of a change that got 422.
 
 ## What it deleted
 

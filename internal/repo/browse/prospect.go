@@ -45,6 +45,9 @@ func ProspectOf(r *Repository, caller *access.Caller, target string, c Compariso
 	}
 	checks, name, errChecks := r.Now.Checks().Judge(branch, c.Source.ID)
 	p.LandedAs, err = caller.LandedAs(r.ctx, r.Now, r.Objects(), branch, c.Source.ID)
+	if err == nil && r.isJoined && p.LandedAs.IsZero() && obstacle.Reason == "" {
+		err = caller.TryFrom(r.ctx, r.Now, r.Objects(), branch, c.Source.ID)
+	}
 	switch refused, isRefusal := errors.AsType[*land.Refusal](err); {
 	case isRefusal:
 		p.Hindrance = refused.Reason

@@ -369,11 +369,14 @@ func StoredRefAdvice(name string) string {
 
 // endTrial gives back the processor, and the memory that a landing does not need while it waits.
 func endTrial(ctx context.Context) {
-	meter := cost.Of(ctx)
+	releaseTrial(ctx)
+	cost.Of(ctx).Pause()
+}
+
+func releaseTrial(ctx context.Context) {
 	for _, purpose := range []string{draftPurpose, linePurpose, stackPurpose, pack.HeldBodies} {
-		meter.Release(purpose)
+		cost.Of(ctx).Release(purpose)
 	}
-	meter.Pause()
 }
 
 // IsBranch reports whether a ref can take landings.

@@ -52,6 +52,8 @@ type order struct {
 	// Pack is a stored pack of objects that the repository lacks, and file is that pack, open.
 	Pack []byte
 	file *pack.File
+	// from, unless nil, is another repository's objects, in a trial that is never sent.
+	from *pack.Set
 	// Upload, unless nil, has those objects instead. Lost says that the bucket was found to lack it.
 	Upload *push.Upload `cbor:",omitempty"`
 	lost   bool

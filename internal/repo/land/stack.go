@@ -138,7 +138,7 @@ func (k *stack) newDraft(o *order) (*draft, error) {
 		d.uploaded = uploaded
 		return d, nil
 	}
-	var brought *pack.Set
+	brought := o.from
 	if o.file != nil {
 		brought = pack.NewSet(k.stored.Cache(), o.file).Metered(cost.Of(k.ctx))
 	}

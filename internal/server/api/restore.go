@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"regexp"
@@ -78,10 +79,16 @@ func restoreBundle(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if !x.query.Has("since") && request.Ticket == "" { // With a ticket, the consent names the position.
-		return x.browse(func(r *browse.Repository) error {
-			return x.requireSince(r.Now.Position, "replaces the repository's refs")
-		})
+	if request.Ticket == "" { // With a ticket, the consent names the position.
+		now, err := x.caller.Position(x.ctx)
+		if err != nil {
+			return err
+		}
+		if !x.namesSeen(now) { // A name with no repository gets 404 first.
+			return x.browse(func(r *browse.Repository) error {
+				return needsPosition(r.Now.Position, "replaces the repository's refs", fmt.Sprint("since=", r.Now.Position))
+			})
+		}
 	}
 	request.Exclusive = since > 0 && request.Ticket == ""
 	if request.Ticket != "" {

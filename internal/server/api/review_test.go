@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"reflect"
@@ -92,5 +93,31 @@ func TestCompareSaysWhetherAChangeMayLand(t *testing.T) {
 	want("rival", "[{ci success []}]", "same paths")
 	if got := get[Comparison](a, "%s/compare?source=topic&target=main~", web); got.MayLand {
 		t.Errorf("a target that is no branch has the prospect %+v", got.Prospect)
+	}
+}
+
+func TestCompareKnowsThatAForksLFSObjectsAreNotCopied(t *testing.T) {
+	c, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	a.commit("main", ".gitattributes", "*.bin filter=lfs\n")
+	a.ok("POST "+web+"/forks", `{"name": "acme/fork"}`)
+	const content = "large"
+	oid := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
+	upload := func(repo string) {
+		if status, answer := c.Servers[0].Do(http.MethodPut, "/"+repo+".git/info/lfs/objects/"+oid, c.Token, strings.NewReader(content)); status != http.StatusOK {
+			t.Fatal(status, answer)
+		}
+	}
+	upload("acme/fork")
+	pointer := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, len(content))
+	a.ok("POST repos/acme/fork/commits", commitBody("main", "data.bin", pointer))
+	reader := a.narrowed(`{"access": "read"}`)
+	if got := get[Comparison](reader, "%s/compare?source_repo=acme/fork", web); got.MayLand || !strings.Contains(got.Hindrance, oid) {
+		t.Errorf("want the missing object for an obstacle, got %+v", got.Prospect)
+	}
+	upload("acme/web")
+	if got := get[Comparison](reader, "%s/compare?source_repo=acme/fork", web); !got.MayLand {
+		t.Errorf("with the object, the prospect is %+v", got.Prospect)
 	}
 }

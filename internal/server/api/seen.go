@@ -26,9 +26,16 @@ func needsPosition(now wal.Position, does, conditions string) error {
 	}
 }
 
-// requireSince fails unless the request has a since, which may be any.
+// namesSeen reports whether the request has a since, which may be any. One that the log has yet to reach, such as
+// another repository's, would bind nothing.
+func (x *exchange) namesSeen(now wal.Position) bool {
+	since, _ := x.position("since") // bind has checked it.
+	return x.query.Has("since") && since <= now
+}
+
+// requireSince fails unless [exchange.namesSeen]. Now must be confirmed.
 func (x *exchange) requireSince(now wal.Position, does string) error {
-	if x.query.Has("since") {
+	if x.namesSeen(now) {
 		return nil
 	}
 	return needsPosition(now, does, fmt.Sprint("since=", now))
@@ -36,7 +43,7 @@ func (x *exchange) requireSince(now wal.Position, does string) error {
 
 // checkPublishing is for a fork or an undelete, which gives its source's commits to a repository with these settings.
 func (x *exchange) checkPublishing(child *access.Caller, settings wal.Settings) error {
-	if !settings.PublicRead || x.query.Has("since") || x.query.Has("free_since") {
+	if !settings.PublicRead || x.query.Get("since") == anyPosition || x.query.Has("free_since") {
 		return nil
 	}
 	// The source's position is only for those who may read it.
@@ -45,6 +52,9 @@ func (x *exchange) checkPublishing(child *access.Caller, settings wal.Settings) 
 		return err
 	}
 	defer source.Release()
+	if x.namesSeen(source.Position) {
+		return nil
+	}
 	free, err := child.Position(x.ctx)
 	if err != nil {
 		return err

@@ -86,6 +86,9 @@ func TestEveryRouteThatDestroysOrPublishesNamesWhatItHasSeen(t *testing.T) {
 			rest, body := story(a, repo)
 			request := r.method + " " + repo + rest
 			query := a.needsPosition(request, body)[advice]
+			if status, e := a.plainly(request+"?since=99999", body); status != http.StatusPreconditionRequired {
+				t.Errorf("%s with a position that nobody can have seen gets %d %+v", request, status, e)
+			}
 			if status, e := a.plainly(request+query, body); status >= http.StatusMultipleChoices {
 				t.Errorf("%s with the advised %s gets %+v", request, query, e)
 			}
