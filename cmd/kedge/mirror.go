@@ -81,6 +81,7 @@ func (c *mirrorCommand) Validate() error {
 }
 
 func (c *mirrorCommand) Run(ctx context.Context) error {
+	c.onlyReads = c.ListDropped
 	return c.with(ctx, func(r *admin.Remote) (err error) {
 		o := admin.MirrorOptions{
 			URL: c.URL, Push: c.Push, Adopt: c.Adopt, Only: c.Only, Except: c.Except, SkipUnknownBans: c.SkipUnknownBans,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
@@ -39,4 +40,20 @@ func (r *Remote) ForgetDropped(ctx context.Context, repo wal.Repo) (api.DroppedV
 		_, err = client.Call[api.Logged](ctx, &r.Client, http.MethodDelete, "repos/"+string(repo)+"/dropped", query, nil)
 	}
 	return all, err
+}
+
+// warnOfDropped is for a command that takes a repository's refs elsewhere, and so leaves its dropped values behind.
+// That command has done its work, so this fails nothing.
+func (r *Remote) warnOfDropped(ctx context.Context, repo wal.Repo, progress func(string)) {
+	const warning = "Warning: at the source, %s %s values that a mirror has dropped, and they are not copied. " +
+		"An administrator there can run kedge mirror %[1]s --list-dropped, and fetch by id those that are needed."
+	all, err := r.Dropped(ctx, repo)
+	kept := slices.DeleteFunc(all.Dropped, func(v api.DroppedValue) bool { return v.Purged })
+	if err == nil && len(kept) > 0 {
+		progress(fmt.Sprintf(warning, repo, fmt.Sprint("keeps ", len(kept))))
+	} else if err != nil && !isNotFound(err) { // As a rule, the token may not list them.
+		if described, err := r.Describe(ctx, string(repo)); err == nil && described.Settings.Mirror != nil {
+			progress(fmt.Sprintf(warning, repo, "may keep"))
+		}
+	}
 }

@@ -356,3 +356,40 @@ func TestMirrorNoticesAViewWhereverGitTakesItsTokenFrom(t *testing.T) {
 		w.run("mirror", "part/"+name, source, "--finish", "--only", "agent/*", "--only", "main")
 	}
 }
+
+// Whoever leaves a cluster must hear of the values that stay there. A token that may not list them hears that there may be some.
+func TestExportAndMoveSayThatDroppedValuesStayBehind(t *testing.T) {
+	m := newMove(t, testcluster.Config{})
+	m.work.Git("push", m.old.url("acme/plain"), "main")
+	m.old.dropBranch(m.work)
+	reader := m.old.c.Mint(auth.Grant{Subject: "reader", Access: auth.Read})
+	check := func(w way, want string, args ...string) {
+		t.Helper()
+		out, err := w.command(args...).CombinedOutput()
+		if said := string(out); err != nil || !strings.Contains(said, want) || strings.Contains(said, "--list-dropped") != (want != "") {
+			t.Errorf("%q said %q, %v; want %q", args, said, err, want)
+		}
+	}
+	check(viaBucket(t, m.old.c), "acme/web keeps 1 ", "export", "acme/web", t.TempDir())
+	for token, want := range map[string]string{m.old.c.Token: "acme/web keeps 1 ", reader: "acme/web may keep "} {
+		old := way{t, m.old.c, []string{"--server", m.old.flags[1], "--token", token}}
+		check(old, want, "export", "acme/web", t.TempDir())
+		check(old, "", "export", "acme/plain", t.TempDir())
+		for repos, want := range map[string]string{"acme/plain": "", "acme/w*": want} { // The second time, the move has been finished.
+			check(m.way, want, "mirror", repos, m.old.flags[1], "--other-token", token, "--finish")
+		}
+	}
+}
+
+func TestDroppedValuesAreListedInACopyOfTheBucket(t *testing.T) {
+	w, work := forgetful(t)
+	_, commit := w.dropBranch(work)
+	copied := way{t, w.c, []string{"--bucket", "file://" + filepath.Join(t.TempDir(), "copy")}}
+	if _, err := w.c.Kedge("bucket", "copy", w.c.Bucket, copied.flags[1]); err != nil {
+		t.Fatal(err)
+	}
+	if got := copied.dropped("acme/web"); !slices.Equal(got, []string{commit + " refs/heads/embargoed"}) {
+		t.Errorf("the copy lists %q; want the dropped branch", got)
+	}
+	copied.fails("kedge bucket promote", "mirror", "acme/web", "--forget-dropped")
+}

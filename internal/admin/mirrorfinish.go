@@ -107,6 +107,9 @@ func (k *kedgeTarget) recheck(ctx context.Context) (err error) {
 }
 
 func (k *kedgeTarget) noteDropped(ctx context.Context) error {
+	if k.Other != nil {
+		k.from.kedge.warnOfDropped(ctx, k.Repo, k.Progress)
+	}
 	kept, err := k.remote.Dropped(ctx, k.Repo)
 	k.done.Dropped = kept.Dropped
 	return err

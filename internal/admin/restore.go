@@ -23,7 +23,7 @@ type Restored struct {
 	New git.ID `json:"new"`
 	// From is the position at which the ref had its restored value.
 	From wal.Position `json:"from"`
-	// Earlier, unless zero, is the position of a restore since which the ref has lost nothing. It is then left as it is.
+	// Earlier, unless zero, is where a restore or a push has put the lost value back, and the ref has lost nothing since. It is then left as it is.
 	Earlier wal.Position `json:"earlier_restore,omitempty"`
 }
 
@@ -82,8 +82,9 @@ func (r *Remote) valueAt(ctx context.Context, repo wal.Repo, ref string, at wal.
 	return page.Refs[0].ID, nil
 }
 
-// findLastLoss gives done the value that the latest force-push or deletion took from its ref, or the present one if a restore has come since.
+// findLastLoss gives done the value that the latest force-push or deletion took from its ref, or the present one if that has been put back since.
 func (r *Remote) findLastLoss(ctx context.Context, repo wal.Repo, done *Restored) error {
+	since := make(map[git.ID]wal.Position) // The ref's later values. It has gone forward from each.
 	for event, err := range r.newestFirst(ctx, repo, done.Ref, pageEvents/10) {
 		if err != nil {
 			return err
@@ -94,11 +95,18 @@ func (r *Remote) findLastLoss(ctx context.Context, repo wal.Repo, done *Restored
 				done.Earlier = event.Position
 				return err
 			}
-			if deleted := u.New.IsZero() && !u.Old.IsZero(); u.Forced || deleted {
+			if deleted := u.New.IsZero() && !u.Old.IsZero(); !u.Forced && !deleted {
+				since[u.New] = event.Position
+				continue
+			}
+			if back, ok := since[u.Old]; ok {
+				done.New = done.Old
+				done.Earlier = back
+			} else {
 				done.New = u.Old
 				done.From = event.Position - 1
-				return nil
 			}
+			return nil
 		}
 	}
 	return fmt.Errorf("%s was neither force-pushed nor deleted within the retention window; "+
@@ -106,7 +114,7 @@ func (r *Remote) findLastLoss(ctx context.Context, repo wal.Repo, done *Restored
 }
 
 // isRestore reports whether an event put back a ref's value. Any writer can send the option, so the log must bear it out.
-// If the position has expired that cannot be told, and the answer that changes nothing is given.
+// If the position is no longer retained that cannot be told, and it fails.
 func (r *Remote) isRestore(ctx context.Context, repo wal.Repo, e browse.Event, ref string, value git.ID) (bool, error) {
 	for _, option := range e.Options {
 		text, isClaimed := strings.CutPrefix(option, restoreOption)
@@ -116,7 +124,8 @@ func (r *Remote) isRestore(ctx context.Context, repo wal.Repo, e browse.Event, r
 		}
 		then, err := r.valueAt(ctx, repo, ref, wal.Position(from))
 		if gone, ok := errors.AsType[*api.Error](err); ok && gone.Status == http.StatusGone {
-			return true, nil
+			return false, fmt.Errorf("nothing was changed: the push to %s at position %d says that it is a restore, which the retained log cannot confirm; "+
+				"to choose a position for --at, see: kedge log %s --ref %[1]s", ref, e.Position, repo)
 		}
 		return then == value, err
 	}

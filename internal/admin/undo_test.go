@@ -120,3 +120,40 @@ func TestSecondRestoreChangesNothing(t *testing.T) {
 		}
 	}
 }
+
+// The first run has nothing to push, so it leaves no mark.
+func TestRestoreOfALossThatWasUndoneDropsNoLaterWork(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here := w.url("acme/web")
+	good, later := work.Commit(nil).String(), work.Commit(nil).String()
+	for ref, loss := range map[string]string{"refs/heads/rewound": good + "~", "refs/heads/deleted": ""} {
+		for _, value := range []string{good, loss, good} {
+			work.Git("push", "-f", here, "main:main", value+":"+ref)
+		}
+		w.run("repo", "restore", "acme/web", ref)
+		work.Git("push", here, later+":"+ref)
+		w.run("repo", "restore", "acme/web", ref)
+		if got := work.Listed(here)[ref]; got != later {
+			t.Errorf("the second restore leaves %s at %s; want %s", ref, got, later)
+		}
+	}
+}
+
+// Any writer can send the mark, and the log cannot bear this one out.
+func TestMarkWithAnExpiredPositionIsNotCalledARestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	w, work := viaServer(t, c), c.Init(t)
+	here := w.url("acme/web")
+	work.Commit(map[string]string{"a": "1"})
+	good := work.Commit(nil).String()
+	c.Servers[0].Do(http.MethodPost, "/api/v1/repos/acme/web/skip", c.Token, nil) // The first positions are gone, as if they had expired.
+	work.Git("push", here, "main")
+	before := fmt.Sprint(w.lastEvent("acme/web"))
+	work.Git("push", "-f", "-o", "kedge-restore=1", here, "main~:main")
+	w.fails("--at", "repo", "restore", "acme/web", "main")
+	w.run("repo", "restore", "acme/web", "main", "--at", before)
+	if got := work.Listed(here)["refs/heads/main"]; got != good {
+		t.Errorf("main is %s; want %s", got, good)
+	}
+}
