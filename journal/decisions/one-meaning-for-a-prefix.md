@@ -20,4 +20,6 @@ A token's view hides no tag that a fetch, the API or a URL such as `/only/refs/t
 
 ## An option that lost
 
-Listing the pinned tags in every view would serve `git clone --branch v1`, which does not tell the server the name. But a push's listing must then have them too, or `--follow-tags` is refused; and if it has them, `--mirror` from a clone that lacks them deletes them. So such a clone takes `URL/only/refs/tags`.
+Listing the pinned tags in every view would serve protocol v0, which does not tell the server the name. But a push's listing must then have them too, or `--follow-tags` is refused; and if it has them, `--mirror` from a clone that lacks them deletes them. So such a client takes `URL/only/refs/tags`.
+
+We first believed that `git clone --branch v1` names no tag either. It does, in Git 2.39 and 2.56, and works with a token's view.

@@ -48,6 +48,13 @@ func TestPushOfSeveralRefsDeletesOnlyThoseInUse(t *testing.T) {
 			r.Git("-c", "protocol.version=0", "push", remote+"/active", ":idle/3")
 			r.Git("fetch", remote, "idle/4", "v4")
 			r.Git("push", remote, ":idle/4", ":v4")
+			fetch, deletion := []string{"fetch", "-q", remote}, []string{"push", "-q", remote}
+			for i := range 256 {
+				fetch = append(fetch, fmt.Sprint("idle/", 1000+i))
+				deletion = append(deletion, fmt.Sprint(":idle/", 1000+i))
+			}
+			r.Git(fetch...)
+			r.Git(deletion...)
 		})
 	}
 }

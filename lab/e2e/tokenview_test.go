@@ -74,6 +74,7 @@ func TestTokensViewHidesNoTagThatIsAskedForByName(t *testing.T) {
 	job := c.Init(t)
 	job.Git("fetch", viewed, "v1", "agent/42/x", "main")
 	job.Fails("couldn't find remote ref", "fetch", viewed, "v1", "refs/heads/other")
+	checkSays(t, c.Clone(t, "--depth=1", "--branch=v1", viewed).Git("rev-parse", "v1"), r.Git("rev-parse", "v1"))
 	for _, version := range []string{"0", "2"} {
 		c.Clone(t, "-c", "protocol.version="+version, "--branch=v1", viewed+"/only/refs/tags")
 	}

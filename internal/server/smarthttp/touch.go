@@ -22,8 +22,8 @@ import (
 // that every server includes them in a trimmed push listing (see pushlisting.go). It can
 // also name a writer's bases: the commits of its shallow clone.
 const (
-	// maxTouchedRefs bounds the refs that one request brings into the listing.
-	maxTouchedRefs = 32
+	// maxClonedBranches bounds those that a fetch which names none is taken to be of.
+	maxClonedBranches = 32
 	// A clone of at most maxCloneWants commits is taken to be of one branch.
 	maxCloneWants = 2
 	// freshDefaultTips is how many earlier values of the default branch a clone
@@ -86,7 +86,7 @@ func clonedBranches(ctx context.Context, s *wal.State, wants []git.ID) (names []
 		if err != nil {
 			return nil, err
 		}
-		if slices.Contains(wants, ref.ID) && len(names) < maxTouchedRefs {
+		if slices.Contains(wants, ref.ID) && len(names) < maxClonedBranches {
 			names = append(names, ref.Name)
 		}
 	}
@@ -118,7 +118,7 @@ func (x toucher) touch(s *wal.State, names []string) error {
 		if err != nil {
 			return err
 		}
-		if exists && x.needsTouch(s, ref) && len(unlisted) < maxTouchedRefs {
+		if exists && x.needsTouch(s, ref) && len(unlisted) < wal.MaxNotedUpdates {
 			unlisted = append(unlisted, name)
 		}
 	}
