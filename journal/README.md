@@ -430,6 +430,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One push made a mistaken deletion permanent](bugs/fixed/delete-then-push.md)
 1. [A late deletion took work that came after its position](bugs/fixed/deletion-ignores-since.md)
 1. [A sweep's deletion that is on its way can outlast the repair of a deleted fork's pin](bugs/fixed/deletion-outlasts-a-repair.md)
+1. [An export or a move leaves dropped values behind, and does not say so](bugs/fixed/dropped-values-left-behind-silently.md)
 1. [The empty file, pushed as a delta, made a repository that nobody could clone](bugs/fixed/empty-file-as-delta.md)
 1. [A swap that linked nothing began a new log over a lost index](bugs/fixed/empty-swap-begins-a-log-over-a-lost-one.md)
 1. [An export rescued nothing if it met a loss after its bundle had begun](bugs/fixed/export-breaks-off-unrescued.md)
@@ -674,6 +675,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A rescue takes the refs of a restore that was refused](bugs/fixed/rescue-adopts-a-refused-restore.md)
 1. [A rescue can give a ref the value of a refused push](bugs/fixed/rescue-guesses-a-ref.md)
 1. [A rescue of a fork that had lost its first record found no objects](bugs/fixed/rescue-of-a-fork-finds-nothing.md)
+1. [A second restore drops later work if the first had nothing to do](bugs/fixed/restore-after-a-needless-one-drops-work.md)
 1. [An interrupted `kedge repo restore` advised a second run, which undid the first](bugs/fixed/restore-again-undoes-it.md)
 1. [A restore from a rehearsal takes a log beyond the backup's positions](bugs/fixed/restore-from-a-rehearsal-passes-the-copy.md)
 1. [`kedge repo restore` of a ref under `refs/for/` landed its commit](bugs/fixed/restore-lands.md)
@@ -924,6 +926,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An interrupted request began the retention window of an idle repository again](bugs/fixed/failed-read-begins-a-window-again.md)
 1. [When a paused committer woke, pushes through other servers could take over a second](bugs/fixed/failover-over-a-second.md)
 1. [A fast clock ends tokens early](bugs/fixed/fast-clock-refuses-a-good-token.md)
+1. [A janitor cannot delete the refs that it has just fetched by name](bugs/fixed/fetch-frees-only-32-refs-for-deletion.md)
 1. [`'*' --finish` left a repository locked that had been deleted at the source](bugs/fixed/finish-leaves-repository-locked.md)
 1. [A second `--finish` reported success for refs that were never copied](bugs/fixed/finish-with-other-patterns.md)
 1. [A server's first listing of refs could break off](bugs/fixed/first-listing-breaks-off.md)
