@@ -125,12 +125,11 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("join cluster: %w", err)
 	}
-	if err = c.noteCrash(ctx); err == nil {
-		err = c.directory.register(ctx)
-	}
+	crashCounts, err := c.directory.registerFirst(ctx)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("join cluster: %w", err), c.gossip.close())
 	}
+	c.crashCountsUntil = time.Now().Add(crashCounts)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	c.running, c.stop = running, stop
@@ -265,7 +264,7 @@ func (c *Cluster) Leave(ctx context.Context) (err error) {
 		c.Drain(ctx)
 		c.halt()
 		c.gossip.sayGoodbye()
-		if err = c.gossip.close(); !c.keepsEntry.Load() {
+		if err = c.gossip.close(); !c.keepsEntry.Load() && !c.FollowsCrash() {
 			err = errors.Join(err, c.directory.deregister(ctx))
 		}
 	})

@@ -7,9 +7,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // The entries also tell which servers may be at work, which gossip cannot. A server writes its entry before it serves,
@@ -65,18 +67,29 @@ func (c *Cluster) Locate(ctx context.Context, names []string) []Member {
 }
 
 // FollowsCrash reports whether this server has replaced the entry of an earlier run that others would not have removed yet.
-// That run has crashed, or is still draining.
+// That run has crashed, or is still draining. Until then it leaves its own entry when it stops.
 func (c *Cluster) FollowsCrash() bool { return time.Now().Before(c.crashCountsUntil) }
 
-// noteCrash precedes the first write of this server's entry.
-func (c *Cluster) noteCrash(ctx context.Context) error {
-	err := bucket.Look(ctx, c.directory.bucket, c.directory.ownKey)
-	if err == nil {
-		c.crashCountsUntil = time.Now().Add((abandonedAfter - 1) * c.directory.forgetAfter)
-	} else if !errors.Is(err, bucket.ErrNotFound) {
-		return err
+// registerFirst writes this server's first entry. It returns for how much longer the one that it has replaced, if any, would have counted.
+func (d *directory) registerFirst(ctx context.Context) (crashCounts time.Duration, _ error) {
+	data, earlier, err := d.bucket.Get(ctx, d.ownKey, bucket.Absent)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return 0, d.register(ctx)
+	} else if err != nil {
+		return 0, err
 	}
-	return nil
+	if err := d.register(ctx); err != nil {
+		return 0, err
+	}
+	crashCounts = (abandonedAfter - 1) * d.forgetAfter
+	var e entry
+	if cbor.Unmarshal(data, &e) != nil || e.Format < wal.Format9 { // A server of format 8 wrote its entry only once.
+		return crashCounts, nil
+	}
+	if _, own, err := d.bucket.Get(ctx, d.ownKey, bucket.Absent); err == nil {
+		crashCounts = min(crashCounts, abandonedAfter*d.forgetAfter-own.Modified.Sub(earlier.Modified))
+	}
+	return max(0, crashCounts), nil
 }
 
 // KeepEntry has [Cluster.Leave] leave this server's entry in the bucket, as a crash would.

@@ -176,6 +176,10 @@ func TestRevocationIsConfirmedOnlyIfEveryServerHasStoppedCleanly(t *testing.T) {
 	if isConfirmed(t, c, token) {
 		t.Error("a server vouches for its earlier run")
 	}
+	s.Stop()
+	if isConfirmed(t, c, token) {
+		t.Error("a clean stop makes the crash before it forgotten")
+	}
 }
 
 func TestOnlyATokenOrItsIDIsRevoked(t *testing.T) {
