@@ -351,6 +351,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Purge, and collection in stages, were checked for lost data and leaks](reviews/purge-and-staged-collection.md)
 1. [Receivers' records, the shorter loop and the indexed history](reviews/receivers-records.md)
 1. [The end of the round for correctness](reviews/round-ended.md)
+1. [An independent check of purges, tokens and private LFS objects](reviews/rules-secrets.md)
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
 1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
@@ -556,6 +557,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Blame followed a move onto a symbolic link, and Git does not](bugs/fixed/blame-follows-a-move-onto-a-link.md)
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
 1. [A repeated check was answered with another event's position](bugs/fixed/check-copy-gives-a-false-position.md)
+1. [A revocation was confirmed if a crashed server had been restarted twice](bugs/fixed/clean-stop-forgets-a-crash.md)
 1. [The three clients differed on odd names, cut downloads and gateways' errors](bugs/fixed/clients-differ.md)
 1. [`kedge clone URL ../x` cloned elsewhere after a symbolic link](bugs/fixed/clone-dot-dot-through-a-link.md)
 1. [`kedge clone` ignored settings that nobody had thought of](bugs/fixed/clone-ignores-fetch-setting.md)
@@ -681,6 +683,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`kedge repo restore` of a ref under `refs/for/` landed its commit](bugs/fixed/restore-lands.md)
 1. [A read that began after a restore was served from the abandoned log](bugs/fixed/restore-missed.md)
 1. [An LFS upload to a living repository stayed hidden](bugs/fixed/reupload-stays-hidden.md)
+1. [Under a reused name, readers lost LFS objects to which a change had pointed](bugs/fixed/reused-name-hides-pointed-objects.md)
 1. [A reverted landing conflicted in an ordinary file](bugs/fixed/reverted-plain-file-conflicts.md)
 1. [A revocation counted as confirmed by a server that had not been told](bugs/fixed/revocation-omits-absent-servers.md)
 1. [A second `kedge repo restore` puts the bad commit back](bugs/fixed/second-restore-undoes-the-first.md)
@@ -770,6 +773,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Owners' hooks, cancellations and limits took no position](bugs/fixed/late-command-undoes-newer-change.md)
 1. [A late undelete, fork or creation brought back a repository that had been deleted](bugs/fixed/late-creations.md)
 1. [A late fork took the next repository of its parent's name](bugs/fixed/late-fork-takes-the-successor.md)
+1. [At level 8, a deleted repository's LFS uploads reached its successor](bugs/fixed/level-8-gave-stale-uploads-away.md)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/fixed/lfs-push-outlives-repository.md)
 1. [A live log in the console went on after sign-out](bugs/fixed/live-log-outlasts-sign-out.md)
 1. [A lost file named a fork's hidden parent to the fork's readers](bugs/fixed/loss-names-the-parent.md)

@@ -18,8 +18,11 @@ Topic: around Git.
 
 **The choice.** Nothing is claimed. The object's key has its uploader and its size. The size gives the id of the pointer that Git LFS writes, and a reader of another subject looks for that blob in the repository's packs, which hold only what accepted changes brought. That covers every way in, in either order, and forks and undeletes. The key's name has both facts, so a catalog that is rebuilt from a listing hides the same objects.
 
-A pointer with CRLF or an extension has another id. A push that brings one first logs that pair of ids. That shows nothing unless the blob is then stored. The list has room for 1,024, and a push beyond that is refused.
+Collection keeps every pointer of a repository that has private objects. At first it did not, and [an object became private again](../bugs/fixed/reused-name-hides-pointed-objects.md).
 
-**What it leaves.** A writer of the successor who knows an object's SHA-256 and size can push a pointer to it with `allow-missing-lfs`, and so read it. At level 8 nothing is hidden, since servers of that format could not read the key.
+A pointer with CRLF or an extension has another id. So a reader who does not find the usual one reads the packs' small blobs, newest pack first, and each pack remembers what was found. That happens only if another subject's private key has the oid, and never for an upload.
+The first design had each push log such pointers in a list of 1,024. It missed restores, forks and earlier pointers, and one writer could fill it.
+
+**What it leaves.** A writer of the successor who knows an object's SHA-256 and size can push a pointer to it with `allow-missing-lfs`, and so read it. At level 8 nothing is hidden, since servers of that format could not read the key. There a name takes no upload for an hour after a deletion. That is a guess, which one transfer of over an hour defeats. To refuse for as long as the deletion can be undone would have stopped LFS for a week.
 
 **What it deleted.** The stops, with their five minutes, their reading of the bucket's clock, and the extra request of each listing and batch under a reused name. Sweeps delete the keys that they left.

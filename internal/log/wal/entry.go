@@ -107,8 +107,6 @@ type Entry struct {
 	RewriteLFS *RewriteLFS `cbor:"111,keyasint,omitempty"`
 	Skip       *Skip       `cbor:"102,keyasint,omitempty"`
 
-	NoteLFSPointers *NoteLFSPointers `cbor:"970,keyasint,omitempty"`
-
 	BeginUpload  *BeginUpload  `cbor:"50,keyasint,omitempty"`
 	FinishUpload *FinishUpload `cbor:"51,keyasint,omitempty"`
 
@@ -140,7 +138,7 @@ func (e *Entry) operations() []operation {
 		ifSet(e.Fork), ifSet(e.Repin), ifSet(e.Hold), ifSet(e.Release),
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge), ifSet(e.ShareHook),
 		ifSet(e.Check), ifSet(e.BeginWait), ifSet(e.DropWait),
-		ifSet(e.AddLFS), ifSet(e.RewriteLFS), ifSet(e.NoteLFSPointers), ifSet(e.BeginUpload), ifSet(e.FinishUpload),
+		ifSet(e.AddLFS), ifSet(e.RewriteLFS), ifSet(e.BeginUpload), ifSet(e.FinishUpload),
 	)
 }
 

@@ -72,8 +72,8 @@ type Catalog struct {
 	Partial bool `cbor:"4,keyasint,omitempty"`
 	// Unclaimed says which keys are only their uploaders'. See lfsclaim.go.
 	Unclaimed []Unclaimed `cbor:"200,keyasint,omitempty"`
-	// OddPointers is for private objects. See lfsprivate.go.
-	OddPointers []OddPointer `cbor:"970,keyasint,omitempty"`
+	// HasPrivate says that it has named a private key. See lfsprivate.go.
+	HasPrivate bool `cbor:"971,keyasint,omitempty"`
 	// Purged has the oids of the objects that a purge has taken, sorted. See lfsban.go.
 	Purged []string `cbor:"940,keyasint,omitempty"`
 }
@@ -127,7 +127,7 @@ func (s *State) adoptPendingLFS() {
 	s.LFS.Tables = slices.Concat(s.LFS.Tables, s.Log.PendingLFS.Tables)
 	s.LFS.Recent = slices.Concat(s.Log.PendingLFS.Recent, s.LFS.Recent)
 	s.LFS.Unclaimed = slices.Concat(s.LFS.Unclaimed, s.Log.PendingLFS.Unclaimed)
-	s.LFS.OddPointers = slices.Concat(s.LFS.OddPointers, s.Log.PendingLFS.OddPointers)
+	s.LFS.HasPrivate = s.LFS.HasPrivate || s.Log.PendingLFS.HasPrivate
 	s.LFS.Purged = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.LFS.Purged, s.Log.PendingLFS.Purged))))
 	s.LFS.Folder = s.Log.PendingLFS.Folder
 	s.Log.PendingLFS = Catalog{}
@@ -172,6 +172,7 @@ func (a *AddLFS) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	c.Folder = a.Folder
 	c.Recent = append(slices.Clip(c.Recent), a.Key)
+	c.HasPrivate = c.HasPrivate || a.Key.IsPrivate()
 	if s.Life == Unborn {
 		s.Changed = s.Position // A log that is in use is not purged.
 	}

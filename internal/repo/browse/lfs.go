@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/attributes"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 const (
@@ -63,7 +64,7 @@ func findObjects(r *Repository, pointers ...*pointer) error {
 		for i, p := range some {
 			oids[i] = p.oid
 		}
-		keys, err := r.Now.FindLFS(r.ctx, wal.Uploader{}, oids, false)
+		keys, err := r.Now.FindLFS(r.ctx, replica.LFSReader{}, oids)
 		if err != nil {
 			return err
 		}

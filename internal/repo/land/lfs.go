@@ -17,8 +17,8 @@ func (k *stack) requireLFS(ctx context.Context, t push.Target, r Request) error 
 	for _, o := range k.objects {
 		if o.kind == git.TypeCommit {
 			a.Commits = append(a.Commits, o.id)
-		} else if oid, size, ok := git.ParseLFSPointer(o.body); ok && o.kind == git.TypeBlob && (a.FromAnother || len(o.body) <= git.LFSPointerBytes) {
-			a.AddPointer(o.id, oid, size)
+		} else if oid, _, ok := git.ParseLFSPointer(o.body); ok && o.kind == git.TypeBlob && (a.FromAnother || len(o.body) <= git.LFSPointerBytes) {
+			a.Pointers[o.id] = oid
 		}
 	}
 	objects := searched{newDraft(ctx, k.stored, nil, k.added)}

@@ -71,7 +71,7 @@ func lineagesOf(s *wal.State, k kinfolk) map[wal.Position][]wal.Ancestor {
 
 // findLFS notes which of the objects are pointers. It returns the other names in whose folders their objects are.
 func (r remover) findLFS(ctx context.Context, snap *replica.Snapshot, k kinfolk) (lenders []wal.Repo, _ error) {
-	for _, p := range slices.Concat(snap.Log.Banned.Pointers, snap.LFS.OddPointers) {
+	for _, p := range snap.Log.Banned.Pointers {
 		if slices.Contains(r.Objects, p.Blob) {
 			r.lfs.add(p, false)
 		}

@@ -13,7 +13,6 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/attributes"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -40,8 +39,6 @@ type Addition struct {
 	Objects attributes.Objects
 	// Pointers has the oids of the new blobs that are LFS pointers.
 	Pointers map[git.ID]string
-	// odd has those of them that Git LFS would have written otherwise.
-	odd []wal.OddPointer
 	// HasRules says that a new tree has rules that can give paths to Git LFS.
 	HasRules bool
 	// Commits are the new ones, and Tips the values that refs get.
@@ -77,8 +74,8 @@ func (p *pusher) requireLFS(ctx context.Context) error {
 		if err == nil && p.result.HasLFSPointers && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
 			body, err = objects.Body(o)
 		}
-		if oid, size, ok := git.ParseLFSPointer(body); ok {
-			a.AddPointer(o.ID, oid, size)
+		if oid, _, ok := git.ParseLFSPointer(body); ok {
+			a.Pointers[o.ID] = oid
 		} else if o.Type == git.TypeCommit {
 			a.Commits = append(a.Commits, o.ID)
 		}
@@ -92,14 +89,6 @@ func (p *pusher) requireLFS(ctx context.Context) error {
 	return nil
 }
 
-// AddPointer notes a new blob that points to an object.
-func (a *Addition) AddPointer(blob git.ID, oid string, size int64) {
-	a.Pointers[blob] = oid
-	if blob != git.LFSPointerID(oid, size) {
-		a.odd = append(a.odd, wal.OddPointer{OID: oid, Blob: blob})
-	}
-}
-
 func (a *Addition) spend(ctx context.Context, moreItems int) error {
 	return cmp.Or(cost.Of(ctx).Reserve(lfsPurpose, int64(lfsItemBytes*(len(a.Pointers)+len(a.Commits)+moreItems))), cost.Check(ctx))
 }
@@ -108,47 +97,9 @@ func (a *Addition) spend(ctx context.Context, moreItems int) error {
 // lacks. S need not be confirmed, since only a confirmed snapshot refuses.
 func (a *Addition) RequireLFS(ctx context.Context, t Target, s *replica.Snapshot, options []string) error {
 	defer cost.Of(ctx).Release(lfsPurpose)
-	mayLack := slices.Contains(options, AllowMissingLFSOption)
-	if !mayLack {
-		if err := a.requireObjects(ctx, t, s); err != nil {
-			return err
-		}
-	}
-	return a.noteOddPointers(ctx, t, mayLack)
-}
-
-// noteOddPointers lets readers find the pointers whose ids they could not work out, since those too make a private object everyone's.
-func (a *Addition) noteOddPointers(ctx context.Context, t Target, mayLack bool) error {
-	if len(a.odd) == 0 {
+	if slices.Contains(options, AllowMissingLFSOption) {
 		return nil
 	}
-	return t.WithSnapshot(ctx, t.Confirm, nil, func(s *replica.Snapshot) error {
-		noted := s.LineageToPush()[0].LFS.OddPointers
-		fresh := slices.DeleteFunc(slices.Clone(a.odd), func(p wal.OddPointer) bool { return slices.Contains(noted, p) })
-		if len(fresh) == 0 || !s.UploadsArePrivate(t.Format()) {
-			return nil
-		}
-		verdict, err := wal.Verdict{Code: wal.Full}, error(nil)
-		if len(noted)+len(fresh) <= wal.MaxOddPointers {
-			e := wal.Entry{Actor: a.Actor, Since: s.Position, NoteLFSPointers: &wal.NoteLFSPointers{Pointers: fresh}}
-			verdict, err = t.Submit(ctx, propose.Submission{Base: s.State, Entry: e})
-		}
-		switch {
-		case errors.Is(err, replica.ErrUnknown):
-			return replica.ErrUnconfirmed // Only the note's outcome is unknown, so this must not wrap.
-		case err != nil, verdict.Code == wal.Accepted:
-			return err
-		case verdict.Code != wal.Full:
-			return replica.ErrOvertaken
-		case mayLack || (s.Life == wal.Alive && s.Settings.ExternalLFS):
-			return nil
-		}
-		return refuse(AllUpdates, "a repository whose name has been used before takes up to %d LFS pointers that have extensions, CRLF or the like; "+
-			"push to a new name, or give the option %s, with which only their uploader gets those objects", wal.MaxOddPointers, AllowMissingLFSOption)
-	})
-}
-
-func (a *Addition) requireObjects(ctx context.Context, t Target, s *replica.Snapshot) error {
 	paths, err := a.addNewlyTracked(ctx)
 	if err != nil || len(a.Pointers) == 0 {
 		return err
@@ -188,7 +139,7 @@ func (a *Addition) keepMissing(ctx context.Context, s *replica.Snapshot) error {
 	if s.Life == wal.Alive && s.Settings.ExternalLFS {
 		clear(a.Pointers)
 	}
-	found, err := s.FindLFS(ctx, wal.UploaderOf(a.Actor), slices.Collect(maps.Values(a.Pointers)), false)
+	found, err := s.FindLFS(ctx, replica.LFSReader{By: wal.UploaderOf(a.Actor)}, slices.Collect(maps.Values(a.Pointers)))
 	maps.DeleteFunc(a.Pointers, func(_ git.ID, oid string) bool { return found[oid].OID != "" })
 	return err
 }

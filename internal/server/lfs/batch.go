@@ -120,6 +120,9 @@ func (x *exchange) batch() error {
 	for i, p := range request.Objects {
 		answer.Objects[i] = x.answerFor(request.Operation, p, objects[i], from)
 		if _, wanted := answer.Objects[i].Actions["upload"]; wanted {
+			if from.tooSoon != nil {
+				return from.tooSoon
+			}
 			maps.Copy(growth, from.growth)
 			growth[limit.Bytes] += p.Size
 		}

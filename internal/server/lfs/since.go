@@ -1,9 +1,12 @@
 package lfs
 
 import (
+	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -25,6 +28,26 @@ func (x *exchange) bindToLink() error {
 		return refuse(http.StatusBadRequest, "%s must be a position", sinceParameter)
 	}
 	x.caller.Bind(wal.Position(since))
+	return nil
+}
+
+// staleUploadsLast is how long after a deletion an upload may be meant for that repository, as far as level 8 heeds.
+const staleUploadsLast = time.Hour
+
+// checkNotTooSoon takes the place of private keys at level 8, whose servers could not read one.
+func (x *exchange) checkNotTooSoon(s *wal.State) error {
+	if x.caller.Format() >= wal.Format9 {
+		return nil
+	}
+	for _, d := range slices.Backward(s.Log.Recoverable) {
+		isBack := s.Life == wal.Alive && slices.ContainsFunc(s.Descent.Ancestors, func(a wal.Ancestor) bool {
+			return a.Undeleted && a.Incarnation == d.Fork.Ancestors[0].Incarnation
+		})
+		if left := staleUploadsLast - time.Since(time.UnixMilli(d.UnixMillis)); left > 0 && !isBack {
+			return refuse(http.StatusConflict, "a repository of this name was just deleted, and an upload may be meant for that one; wait %.0f minutes, "+
+				"use another name, or once every server is upgraded, run: kedge bucket format BUCKET-URL 9", math.Ceil(left.Minutes()))
+		}
+	}
 	return nil
 }
 

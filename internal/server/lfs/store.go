@@ -51,6 +51,8 @@ type store struct {
 	growth limit.Amounts
 	// isPurged is [wal.State.RefusesLFS].
 	isPurged func(oid string, size int64) bool
+	// tooSoon is [exchange.checkNotTooSoon].
+	tooSoon error
 	// hidden is [exchange.ownHidden] of a batch of uploads.
 	hidden map[string]wal.LFSKey
 }
@@ -70,6 +72,7 @@ type object struct {
 func (x *exchange) storeOf(s *replica.Snapshot) store {
 	found := store{maxBytes: cmp.Or(x.MaxObjectBytes, defaultMaxBytes), position: s.Position, growth: limit.Amounts{}}
 	found.isPurged = s.RefusesLFS
+	found.tooSoon = x.checkNotTooSoon(s.State)
 	if s.Life != wal.Alive {
 		found.growth[limit.Repositories] = 1
 	} else if s.Settings.MaxPushBytes > 0 {
@@ -87,7 +90,8 @@ func (x *exchange) snapshot(ctx context.Context) (*replica.Snapshot, error) {
 }
 
 func (x *exchange) keysOf(ctx context.Context, s *replica.Snapshot, oids ...string) (map[string]wal.LFSKey, error) {
-	return s.FindLFS(ctx, x.claimant(s), validOIDs(oids), !x.uploading && x.caller.Require(auth.Admin) == nil)
+	reader := replica.LFSReader{By: x.claimant(s), Uploads: x.uploading, SeesDeleted: !x.uploading && x.caller.Require(auth.Admin) == nil}
+	return s.FindLFS(ctx, reader, validOIDs(oids))
 }
 
 func validOIDs(oids []string) []string {
@@ -152,7 +156,7 @@ func (o *object) markKey() wal.LFSKey {
 // put stores content whose hash has been checked. If the repository itself has had the
 // object already it takes the same key, which repairs the object for its forks too.
 func (x *exchange) put(ctx context.Context, s *replica.Snapshot, oid string, content io.ReaderAt, size int64) (wal.LFSKey, error) {
-	keys, err := s.FindLFS(ctx, x.claimant(s), []string{oid}, false)
+	keys, err := x.keysOf(ctx, s, oid)
 	key, named := keys[oid]
 	var o *object
 	if err == nil && named && key.Repo == s.Repo && key.Born >= s.OldestLFSFolder() {

@@ -1,6 +1,7 @@
 package lfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -29,7 +30,7 @@ func (x *exchange) upload() error {
 	}
 	store := x.storeOf(s)
 	s.Release()
-	if err := x.caller.CheckRoom(ctx, store.growth); err != nil {
+	if err := cmp.Or(store.tooSoon, x.caller.CheckRoom(ctx, store.growth)); err != nil {
 		return err
 	}
 	space := scratch.NewSpaceFor(ctx, x.caller.TempDir, store.maxBytes+1)

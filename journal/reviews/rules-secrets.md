@@ -1,0 +1,20 @@
+# An independent check of purges, tokens and private LFS objects
+
+2027-01-09. A reader who wrote none of these rules tried them on two real servers and the stand-in store, with Git 2.56.
+
+## Found
+
+| what | now |
+|---|---|
+| [Under a reused name, readers lost objects](../bugs/fixed/reused-name-hides-pointed-objects.md) after a `gc`, or if the pointer had CRLF. | Fixed. |
+| [Level 8 gave stale uploads to a successor.](../bugs/fixed/level-8-gave-stale-uploads-away.md) | Fixed. |
+| [A clean stop made an earlier crash forgotten.](../bugs/fixed/clean-stop-forgets-a-crash.md) | Fixed. |
+| A purge cannot find the object of a collected pointer that had CRLF. It says that the pointer was not stored. | The manual says what to name. |
+
+## Held
+
+- **Reused names.** Pushes, API commits, bundles, and landings by each strategy and from a fork. A free name, an erased one, and an undelete with waiting uploads.
+- **Purges.** Beside forks, deleted forks, twelve forks made meanwhile, a token that covers only the parent, and a fork with another pointer. After an export and import, an undelete, a repair from an older copy, and a killed purge. With a held write of an object, a held push of another pointer, and in the copy.
+- **Tokens.** Prefixes through Git, commits, landings and narrowing. A revoked parent cut a clone, an LFS download, a file, a range, an archive and a bundle, on both servers.
+
+In protocol v0 a client cannot name a tag, so a token's view hides it unless the URL ends in `/only/refs/tags`.
