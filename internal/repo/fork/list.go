@@ -184,7 +184,7 @@ type Listed struct {
 	// ParentPosition is where its parent had the refs that it began with.
 	ParentPosition  wal.Position `json:"parent_position"`
 	LifetimeSeconds int64        `json:"lifetime_seconds,omitempty"`
-	// Unreadable says that a file of its log is lost or damaged, so only its name is known.
+	// Unreadable says that its index or another file of its log is lost or damaged, so only its name is known.
 	Unreadable bool `json:"unreadable,omitempty"`
 	// Doubtful says that only an earlier self which the parent has forgotten could tell whether this is its fork.
 	Doubtful bool `json:"doubtful,omitempty"`
@@ -281,7 +281,9 @@ func (s forkList) readListed(ctx context.Context, parent *Kin, repo wal.Repo) (l
 	j := s.NewJob(repo, jobs.BackgroundAttempts, nil)
 	defer j.Close()
 	err := j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
-		if snap.Life != wal.Alive {
+		if snap.Head.Index.Unused() {
+			return j.Replica.CheckNamed(ctx)
+		} else if snap.Life != wal.Alive {
 			return nil
 		}
 		kinship, forks, err := parent.Judge(ctx, snap, snap.Line())
@@ -299,7 +301,7 @@ func (s forkList) readListed(ctx context.Context, parent *Kin, repo wal.Repo) (l
 		}
 		return err
 	})
-	if loss.Is(err) || errors.Is(err, wal.ErrFormat) {
+	if loss.Is(err) || errors.Is(err, wal.ErrFormat) || errors.Is(err, wal.ErrLostIndex) {
 		return Listed{Name: repo, Unreadable: true}, nil
 	}
 	return l, err

@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -150,6 +151,23 @@ func TestListHasARepositoryWhoseIndexIsLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestListOfForksHasOneWhoseIndexIsLost(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		root := w.start()
+		root.push("main", git.ID{}, adding(blob(1, 100)))
+		root.fork(child)
+		must(bucket.Write(w.Context(), w.bucket, fork.ListPrefix+string(testRepo)+"/bob/never!0", nil)) // Its fork failed.
+		time.Sleep(time.Minute)                                                                         // Some writes come after the answer.
+		must(0, w.bucket.Delete(w.Context(), child.IndexKey()))
+		s := w.start()
+		listed, _, err := s.Forks.List(w.Context(), s.state(), []string{"*"}, "", 10)
+		if want := []fork.Listed{{Name: child, Unreadable: true}}; err != nil || !slices.Equal(listed, want) {
+			w.Errorf("the forks are %v, %v; want %v", listed, err, want)
+		}
+	})
 }
 
 func TestSweepNamesARepositoryWhoseIndexIsLost(t *testing.T) {
