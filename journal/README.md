@@ -351,6 +351,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Purge, and collection in stages, were checked for lost data and leaks](reviews/purge-and-staged-collection.md)
 1. [Receivers' records, the shorter loop and the indexed history](reviews/receivers-records.md)
 1. [The end of the round for correctness](reviews/round-ended.md)
+1. [What an independent check found in the fence, the promotion and the one format](reviews/rules-rollback.md)
 1. [An independent check of purges, tokens and private LFS objects](reviews/rules-secrets.md)
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
@@ -615,6 +616,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A mirror took one LFS request's status for another's](bugs/fixed/lfs-status-of-another-request.md)
 1. [The Go client said `over_limit` of a commit that was made](bugs/fixed/limit-refuses-a-copy.md)
 1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/fixed/log-at-the-limit-shares-positions.md)
+1. [The list of forks leaves out one whose index is lost](bugs/fixed/lost-fork-is-not-listed.md)
 1. [`repo list` omits a repository whose index is lost](bugs/fixed/lost-index-is-not-listed.md)
 1. [`verify` said that a fork had lost a pin that it still had](bugs/fixed/marked-membership-called-lost.md)
 1. [A late merge landed a source that was made or deleted after its position](bugs/fixed/merge-lands-another-source.md)
@@ -970,7 +972,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Landings that timed out in one repository slowed pushes to all others](bugs/fixed/landing-timeouts-slow-other-repos.md)
 1. [Under a limit of a few bytes on pushes, a landing got no answer](bugs/fixed/landing-under-a-tiny-limit.md)
 1. [A slow store could never delete a thousand keys](bugs/fixed/large-deletion-on-a-slow-store.md)
-1. [A copier's last swap, landing after the promotion, has the repository held](bugs/fixed/late-copy-is-taken-for-a-rollback.md)
+1. [A copier's last swap, landing after the promotion, is taken for a rollback](bugs/fixed/late-copy-is-taken-for-a-rollback.md)
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
 1. [A part that landed twice under KMS failed its push](bugs/fixed/late-part-fails-push.md)
 1. [An LFS refusal in the host's own words stopped the whole mirror](bugs/fixed/lfs-refusal-with-a-message.md)
