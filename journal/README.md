@@ -351,6 +351,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Purge, and collection in stages, were checked for lost data and leaks](reviews/purge-and-staged-collection.md)
 1. [Receivers' records, the shorter loop and the indexed history](reviews/receivers-records.md)
 1. [The end of the round for correctness](reviews/round-ended.md)
+1. [An independent check of the loop behind balancers, and of the rules for mirrors, pruning, submodules and links](reviews/rules-refs.md)
 1. [What an independent check found in the fence, the promotion and the one format](reviews/rules-rollback.md)
 1. [An independent check of purges, tokens and private LFS objects](reviews/rules-secrets.md)
 1. [A security review of every route](reviews/security-review.md)
