@@ -341,12 +341,14 @@ func (h *held) inBody(where string, eventOn *testServer, sent func(int) int) {
 	uploading := h.row.said != nil && len(h.body)-len(rest) >= h.row.said(h.scene)
 	// A read may be answered as of its arrival, if its server has not heard of the event.
 	mayPrecede := eventOn != h.tested && h.row.effect == reads && !h.event.ofToken
+	// A landing that has been repeated meanwhile succeeds, and must change nothing.
+	isRepeat := strings.Contains(body, `"unchanged":true`)
 	switch {
 	case uploading && h.event.name == "expired":
 		if !succeeded {
 			h.Errorf("held %s, a slow upload should still land: %.600s", where, body)
 		}
-	case succeeded && !mayPrecede:
+	case succeeded && !mayPrecede && !isRepeat:
 		h.Errorf("held %s, it should be refused: %.600s", where, body)
 	default:
 		h.check(where, body, false)

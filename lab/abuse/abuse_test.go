@@ -231,8 +231,8 @@ func TestMetricsWithoutAStartTimeAreNoDeath(t *testing.T) {
 	}
 }
 
-// Only a stranger's own Authorization is the one that the links repeat.
-func TestAnAttackReachesTheLargestBatchAnswer(t *testing.T) {
+// Each of a thousand links repeats the caller's token. A stranger has none, and could make its header of any length.
+func TestBatchAnswerRepeatsNoStrangersHeader(t *testing.T) {
 	s, err := newStage(t.Context(), start(t))
 	must(t, err)
 	a := *attacks[slices.IndexFunc(attacks, func(a *attack) bool { return a.name == "lfs-token-echo" })]
@@ -245,8 +245,8 @@ func TestAnAttackReachesTheLargestBatchAnswer(t *testing.T) {
 	defer c.close()
 	response, sample, err := c.ask("", f.turn(1, 0, 0))
 	must(t, err)
-	if size, _ := io.Copy(io.Discard, response.Body); size < 1000*30_000 {
-		t.Errorf("the answer has %d bytes: %s %s", size, response.Status, sample)
+	if size, _ := io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK || size > 1000*1000 {
+		t.Errorf("want a thousand short links, and the answer has %d bytes: %s %s", size, response.Status, sample)
 	}
 }
 
