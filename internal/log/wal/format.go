@@ -17,8 +17,8 @@ import (
 // its format, and is judged by that format's rules for good.
 type Format uint8
 
+// Formats 4 to 7 are only read, by the rules that [Format.Legacy] gives.
 const (
-	// Formats 4 to 7 are only read, by the rules that [Format.Legacy] gives.
 	Format4 Format = 4
 	Format5 Format = 5
 	Format6 Format = 6
