@@ -351,6 +351,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Purge, and collection in stages, were checked for lost data and leaks](reviews/purge-and-staged-collection.md)
 1. [Receivers' records, the shorter loop and the indexed history](reviews/receivers-records.md)
 1. [The end of the round for correctness](reviews/round-ended.md)
+1. [An independent check of landings, reviews, positions and safe defaults](reviews/rules-changes.md)
 1. [An independent check of the loop behind balancers, and of the rules for mirrors, pruning, submodules and links](reviews/rules-refs.md)
 1. [What an independent check found in the fence, the promotion and the one format](reviews/rules-rollback.md)
 1. [An independent check of purges, tokens and private LFS objects](reviews/rules-secrets.md)
@@ -607,7 +608,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server that started from a checkpoint remembered a key that the others had forgotten](bugs/fixed/keys-of-a-stack-forgotten-apart.md)
 1. [`-o dry_run` really landed](bugs/fixed/landing-option-misread.md)
 1. [A writer could have another's change called landed](bugs/fixed/landing-record-forged.md)
-1. [The record of landings had four gaps, and a false refusal](bugs/fixed/landing-record-had-gaps.md)
+1. [The record of landings had gaps, and a false refusal](bugs/fixed/landing-record-had-gaps.md)
 1. [A late copy brought back a cancelled landing](bugs/fixed/late-copy-revives-cancelled-landing.md)
 1. [A late merge from a fork's branch lands what that has gained since](bugs/fixed/late-merge-from-a-fork.md) (the contract)
 1. [A late merge landed a ref that had taken its source's name](bugs/fixed/late-merge-lands-a-newer-namesake.md)

@@ -38,6 +38,7 @@ and undeletes then need no code of their own.
   At first it always refused, which any parent with 257 rows would have met.
 - Landings from before format 9 are looked up in their events, back to the merge base, for as long as those are retained.
   The branch's line keeps what was read. That ledger was deleted at first, and each landing read all the events since its base, twice.
+  With a base 12,000 commits back, the median of 20 dry runs was 20.5 ms without it and 1.5 ms with it, in one run on a busy machine.
 - The rows of a squash's earlier commits are bound to the branch, by a hash of its name in the key. Without that,
   [a writer could forge one](../bugs/fixed/landing-record-forged.md).
 

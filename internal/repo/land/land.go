@@ -326,7 +326,10 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	case receipt.Verdict.Code != wal.Accepted:
 		return Result{}, RefusalOf(receipt)
 	}
-	if t.Format() >= wal.Format9 { // Below that the log does not say, and the trial's word stands.
+	// Below format 9 the log does not say, and the trial's word stands. So it does for a repeat, whose stacker may have yet
+	// to learn of a raise: only a rewrite of the branch could have let that land, and it would then have been refused.
+	isRepeat := result.NoChange != nil && !result.NoChange.LandedAs.IsZero()
+	if receipt.NoChange != nil || (t.Format() >= wal.Format9 && !isRepeat) {
 		result.NoChange = receipt.NoChange
 	}
 	return Result{Position: receipt.Verdict.Position, ID: receipt.New, NoChange: result.NoChange}, nil

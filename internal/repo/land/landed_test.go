@@ -79,3 +79,19 @@ func TestStackKnowsARepeatOfASquashThatIsAlreadyStored(t *testing.T) {
 		}
 	}
 }
+
+// ahead is a target whose server has learned of a raise before the stacker has.
+type ahead struct{ openDoor }
+
+func (ahead) Format() wal.Format { return wal.Format9 }
+
+func TestRepeatSaysSoThoughItsStackerHasYetToLearnOfARaise(t *testing.T) {
+	inWorldAt(t, wal.Format8, func(w *world) {
+		source, _ := w.squash("file")
+		r := Request{Change: Change{Branch: git.DefaultBranch, Strategy: Squash, Source: source}, Grant: &auth.Grant{}}
+		_, r.Pack = w.commit(w.root, "file", []byte("file"))
+		if result := must(w.lander.Do(w.Context(), ahead{w.target}, r)); result.NoChange == nil {
+			t.Errorf("the repeat is answered as a landing: %+v", result)
+		}
+	})
+}
