@@ -107,7 +107,7 @@ var meantToFail = map[string]string{
 	"repeated-parents":   `largeMessage|manyParents`,
 	"empty-deflate":      `^refused`,
 	"gzip-bomb-pushes":   `^refused`,
-	"lfs-batch-echo":     `Host header is too long`,
+	"lfs-batch-echo":     `Host header.* is too long`,
 	"lfs-drain":          `^(404|501)`,
 	"history-searches":   `common ancestor not found`,
 	"tree-bomb-reads":    `^413`,
