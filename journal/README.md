@@ -798,6 +798,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A move from a release of format 6 drops its bans](bugs/fixed/old-release-lists-no-bans.md)
 1. [After an older index was put back, a revoked token worked, and a fork read private LFS objects](bugs/fixed/older-index-opens-doors.md)
 1. [One repository decided the bytes of another's answers](bugs/fixed/other-tenants-bytes.md)
+1. [An LFS upload that a purge overtook left the secret in the bucket](bugs/fixed/overtaken-upload-outlives-a-purge.md)
 1. [A planted tag origin/NAME passed for a release](bugs/fixed/planted-tag-freezes-a-branch.md)
 1. [Any writer could move a protected tag to a descendant](bugs/fixed/protected-tag-moved.md)
 1. [`git pull` took a writer's branch `refs/heads/release` for the protected `release`](bugs/fixed/pull-takes-a-planted-full-name.md)

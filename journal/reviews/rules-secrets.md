@@ -9,6 +9,7 @@
 | [Under a reused name, readers lost objects](../bugs/fixed/reused-name-hides-pointed-objects.md) after a `gc`, or if the pointer had CRLF. | Fixed. |
 | [Level 8 gave stale uploads to a successor.](../bugs/fixed/level-8-gave-stale-uploads-away.md) | Fixed. |
 | [A clean stop made an earlier crash forgotten.](../bugs/fixed/clean-stop-forgets-a-crash.md) | Fixed. |
+| [An upload that a purge overtook stayed in the bucket](../bugs/fixed/overtaken-upload-outlives-a-purge.md), and could be served if its pointer was not stored. | Fixed. |
 | A purge cannot find the object of a collected pointer that had CRLF. It says that the pointer was not stored. | The manual says what to name. |
 
 ## Held

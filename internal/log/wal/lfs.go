@@ -162,6 +162,8 @@ func (a *AddLFS) apply(s *State, e *Entry) (Verdict, error) {
 	switch {
 	case !a.Suits(s, by) || c.HasPurged(a.Key.OID):
 		return verdict(Stale)
+	case e.Generation < min(s.Generation, s.Log.Banned.Generation): // The ban may be of its pointer, which only its proposer can tell.
+		return verdict(Stale)
 	case len(c.Recent) >= MaxRecentLFS:
 		return verdict(Outdated) // Its proposer makes room.
 	case e.Format.Legacy().SharedUploads || s.Life == Alive || c.Hides(a.Key) || a.Key.IsPrivate():

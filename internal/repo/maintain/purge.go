@@ -167,7 +167,7 @@ func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, prog
 		f.meet(name).isSuspect = true
 	}
 	for range purgeRounds {
-		if err := cmp.Or(f.descend(ctx, f.clear), root.err); err != nil {
+		if err := cmp.Or(f.descend(ctx, f.clear), f.banLateLFS(ctx), root.err); err != nil {
 			return PurgeReport{}, err
 		}
 		f.meetAncestors()

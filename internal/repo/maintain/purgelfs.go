@@ -180,6 +180,33 @@ func (r remover) banLFS(ctx context.Context) (reason string, _ error) {
 	return reason, nil
 }
 
+// banLateLFS follows the bans, which end all uploads. An object that came since the inspection may have had no stored pointer.
+func (f *family) banLateLFS(ctx context.Context) error {
+	known := len(f.lfs.oids)
+	if known == len(wal.Bans{}.With(f.request.Objects)) {
+		return nil
+	}
+	f.lfs.folders.Clear()
+	rid := slices.DeleteFunc(slices.Clone(f.members), func(m *relative) bool { return !m.isRid || m.err != nil })
+	err := f.each(ctx, rid, func(ctx context.Context, r remover, _ *relative) error {
+		return r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+			k, err := r.kinOf(ctx, snap)
+			if err == nil {
+				_, err = r.findLFS(ctx, snap, k)
+			}
+			return err
+		})
+	})
+	if err != nil || len(f.lfs.oids) == known {
+		return err
+	}
+	f.lfs.others.Clear()
+	return f.each(ctx, rid, func(ctx context.Context, r remover, m *relative) (err error) {
+		m.keepsLFS, err = r.banLFS(ctx)
+		return err
+	})
+}
+
 // otherPointers returns the stored pointers to the purge's LFS objects, by [wal.LFSBan.Born]. It asks not whether a ref still reaches one.
 func (r remover) otherPointers(ctx context.Context, snap *replica.Snapshot, k kinfolk) (map[wal.Position][]wal.LFSPointer, error) {
 	others, oids := map[wal.Position][]wal.LFSPointer{}, r.lfs.objects()

@@ -1,12 +1,15 @@
 package maintain
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
@@ -198,4 +201,25 @@ func TestPointerThatIsPushedDuringAPurgeKeepsItsLFSObject(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPurgeTakesAnLFSObjectThatArrivesBeforeItsBan(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, other := w.start(), w.start()
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		var listed, uploaded atomic.Bool
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			err := apply()
+			if call.Op == buckettest.List && strings.Contains(call.Key, "/lfs/") && !listed.Swap(true) {
+				other.uploadLFS(lfsSecret)
+				uploaded.Store(true)
+			}
+			return err
+		})
+		s.purgeWholly(purgeOf(pointerBlob(lfsSecret, "\n").id()))
+		if !uploaded.Load() || w.storesLFS(lfsSecret) {
+			w.Errorf("the object is still stored, or was not uploaded: %t", uploaded.Load())
+		}
+		s.wantLFS(lfsSecret, false, testRepo)
+	})
 }

@@ -32,11 +32,24 @@ func (s *Service) SweepPurged(ours func() bool) {
 			if !ours() {
 				continue
 			}
-			if err := s.resweepAll(s.ctx); err != nil && s.ctx.Err() == nil {
-				s.config.Log.Warn("cannot look for late writes of what has been purged", "error", err)
-			}
+			s.resweepOrWarn(wal.PurgedPrefix)
 		}
 	})
+}
+
+// ResweepNow is for a writer that a purge of the name has overtaken. If that purge has left no note yet, its own sweeps will follow.
+func (s *Service) ResweepNow(name wal.Repo) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() == nil {
+		s.work.Go(func() { s.resweepOrWarn(wal.PurgedPrefix + string(name) + "/") })
+	}
+}
+
+func (s *Service) resweepOrWarn(notePrefix string) {
+	if err := s.resweepUnder(s.ctx, notePrefix); err != nil && s.ctx.Err() == nil {
+		s.config.Log.Warn("cannot look for late writes of what has been purged", "error", err)
+	}
 }
 
 // resweepSoon is for the names of a purge that has just ended.
@@ -55,9 +68,11 @@ func (s *Service) resweepSoon(notes map[wal.Repo]wal.PurgeNote) {
 	})
 }
 
-func (s *Service) resweepAll(ctx context.Context) error {
+func (s *Service) resweepAll(ctx context.Context) error { return s.resweepUnder(ctx, wal.PurgedPrefix) }
+
+func (s *Service) resweepUnder(ctx context.Context, notePrefix string) error {
 	notes := map[wal.Repo]wal.PurgeNote{}
-	for o, err := range bucket.Objects(ctx, s.config.Bucket, wal.PurgedPrefix, "") {
+	for o, err := range bucket.Objects(ctx, s.config.Bucket, notePrefix, "") {
 		name, isNote := wal.ParsePurgeNote(o.Key)
 		var data []byte
 		if isNote {

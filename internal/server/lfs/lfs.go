@@ -50,6 +50,8 @@ type Handler struct {
 	// on pushes lowers it.
 	MaxObjectBytes int64
 	Log            *slog.Logger
+	// SweepPurged has a purged name swept again in the background.
+	SweepPurged func(wal.Repo)
 
 	// flushing has the repositories for which an upload is writing a table.
 	flushing sync.Map
