@@ -145,12 +145,17 @@ func (f *fetch) findCommons() error {
 	return nil
 }
 
+// firstHaves is how many commits Git names in its first round, unless it has fewer.
+const firstHaves = 16
+
 func (f *fetch) ready() (ready bool, err error) {
 	if err := f.resolveWants(); err != nil {
 		return false, err
 	}
 	err = f.outlastingHaves(func() (err error) {
-		ready, err = f.graph.Ready(f.span)
+		ready, err = f.graph.Ready(f.span, len(f.haves) < firstHaves, func(commits []*history.Commit) (bool, error) {
+			return packer.IsLight(f.ctx, packer.Spec{Objects: f.objects, Graph: f.graph, Span: f.span, Filter: f.filter}, commits)
+		})
 		return err
 	})
 	return ready, err

@@ -141,7 +141,7 @@ func (s *copySearch) find() (copies *idList, err error) {
 	return copies, err
 }
 
-// dropCopies takes out of the changes the blobs that are under the client's commits next to the span, or beyond a cut.
+// dropCopies takes out of the changes what is under the client's commits next to the span, or beyond a cut.
 func (p *listPlan) dropCopies() error {
 	if len(p.edges.ids) == 0 || p.trunk != nil {
 		return nil
@@ -162,6 +162,12 @@ func (p *listPlan) dropCopies() error {
 		return err
 	}
 	copies, err := s.find()
+	for i, id := range p.previous {
+		// A version that was replaced before it was listed is the client's, and a later commit has brought it back.
+		if p.index(id) > p.snapshotLen+i {
+			copies.add(id)
+		}
+	}
 	if err != nil || len(copies.ids) == 0 {
 		return err
 	}

@@ -289,13 +289,13 @@ func (j *job) writeWholeOf(out *stream, s *snapshot, i int) error {
 	if i < s.trees {
 		t = git.TypeTree
 	}
-	written, err := j.writeMade(out, id, t, base{}, math.MaxInt64, func() ([]byte, bool, error) {
+	written, err := j.writeMade(out, recipe{id: id, kind: t, limitBytes: math.MaxInt64, encode: func() ([]byte, bool, error) {
 		body, ok, err := j.Objects.BodyFrom(s.entry, id)
 		if !ok && err == nil {
 			err = errNoBase
 		}
 		return body, ok, err
-	})
+	}})
 	if written || err != nil {
 		return err
 	}
