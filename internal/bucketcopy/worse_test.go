@@ -78,6 +78,7 @@ var documentedKinds = map[string]string{
 	"holds/":        "not made: it is written from what the forks use, as a pin is",
 	"purged/":       `^purged/`,
 	"erased/":       `^erased/`,
+	"names/":        `^names/`,
 	"cluster/":      "not made: see TestLostClusterID",
 	"copy/":         "not made: a source has none",
 	"fingerprints/": "not made: it is never copied; see TestLogThatHasLostItsFingerprintsIsHeld",
