@@ -97,6 +97,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`--deepen` counts as Git does, and spares what the client is known to hold](decisions/deepen.md)
 1. [Derived files go through the log](decisions/derived-files.md)
 1. [A far fetch copies what the primary prepared, and a restart does not hash again](decisions/far-fetches.md)
+1. [A fetch sends no more than stock Git's server does](decisions/fetch-sizes.md)
 1. [Filters for the history of a file, and for each pack](decisions/filters.md)
 1. [Flow control counts what is used, and classifies nothing](decisions/flow-control.md)
 1. [`.gitmodules` is read as every build of Git reads it](decisions/gitmodules.md)
