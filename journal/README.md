@@ -380,6 +380,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
+1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md) (partly fixed)

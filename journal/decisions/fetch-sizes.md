@@ -15,7 +15,7 @@ processor time, and had been judged on pushes by Git to one branch. The target i
 
 Each seed tells a story of pushes as Git, libraries and the API make them, with amends, merges, renames and repacks. Full, depth-1, deepened, blobless
 and treeless clones follow it in both protocols, from Kedge and from stock Git 2.39. Stock's objects are loose, so it searches for every delta afresh. A step
-fails if it is over the target, or takes more requests than stock. Before the change, 121 of 413 steps failed. After it, none of 1,029 did, in 14 seeds.
+fails if it is over the target, or takes more requests than stock. Before the change, 121 of 413 steps failed. After it, none of 1,029 did, in 14 seeds, nor of 811 in 12 seeds that had not been run before.
 
 ## What each change gains
 
