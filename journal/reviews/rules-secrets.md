@@ -17,5 +17,8 @@
 - **Reused names.** Pushes, API commits, bundles, and landings by each strategy and from a fork. A free name, an erased one, and an undelete with waiting uploads.
 - **Purges.** Beside forks, deleted forks, twelve forks made meanwhile, a token that covers only the parent, and a fork with another pointer. After an export and import, an undelete, a repair from an older copy, and a killed purge. With a held write of an object, a held push of another pointer, and in the copy.
 - **Tokens.** Prefixes through Git, commits, landings and narrowing. A revoked parent cut a clone, an LFS download, a file, a range, an archive and a bundle, on both servers.
+- **Lifecycle rules.** Fourteen forms of rule, through a mock. A store that refuses to tell gets a warning. One that answers with 500 or a web page fails the check, as an outage does.
+
+The tests that these rules changed are no looser than the rules require. The bound of 1,024 odd pointers went with their list. [No earlier proof of a revocation](../decisions/revoked-with-proof.md) after a crash was built.
 
 In protocol v0 a client cannot name a tag, so a token's view hides it unless the URL ends in `/only/refs/tags`.
