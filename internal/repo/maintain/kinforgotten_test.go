@@ -2,11 +2,13 @@ package maintain
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
 	forks "kedge.dev/kedge/internal/repo/fork"
 )
 
@@ -166,4 +168,41 @@ func TestPurgeThatErasesAShortenedLineSaysTheSameAgain(t *testing.T) {
 		again = must(purged.tryPurge(w.Context(), request))
 	})
 	knownbug.ShowsIf(t, "repeated-purge-suspects-more", len(again.Unreached) > 0, "the second run reports the parent's other fork")
+}
+
+// Only a shared commit shows the twin to be kin, and the purge erases that with the deleted repository.
+func TestInterruptedPurgeEndsOrReportsATwinThatItCanNoLongerProve(t *testing.T) {
+	t.Parallel()
+	halfPurged := 0
+	atEveryStep(t, func(w *world, n int) bool {
+		s := w.start()
+		l := s.leakAndRewrite(100)
+		s.deleteRepository()
+		for _, name := range []wal.Repo{renamed, child} {
+			must(0, s.undelete(s.state().Log.Deleted, name))
+		}
+		root, twin := s.on(renamed), s.on(child)
+		twin.undeleteAsFormat6()
+		root.deleteRepository()
+		request := l.request()
+		request.ForgetDeleted = true
+		victim := w.start().on(renamed)
+		ctx := victim.killAt(n)
+		_, _ = victim.tryPurge(ctx, request)
+		victim.Close()
+		victim.replicas.Close()
+		report := must(root.tryPurge(w.Context(), request))
+		if slices.ContainsFunc(report.Unreached, func(u Unreached) bool { return u.Repo == child }) {
+			if slices.Contains(twin.state().Log.Banned.Objects, l.secret.id()) {
+				halfPurged++
+			}
+			twin.purgeWholly(request)
+			root.purgeWholly(request)
+		}
+		s.checkPurged(l, child)
+		return ctx.Err() != nil
+	})
+	if halfPurged == 0 {
+		t.Error("no run was killed between the twin's ban and its collection")
+	}
 }
