@@ -856,6 +856,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork could wait for its parent's checkpoint without a bound](bugs/fixed/fork-waits-without-bound.md)
 1. [A primary with a full disk filled the memory of every other server](bugs/fixed/full-disk-fills-peers.md)
 1. [The `gc` of a deleted parent of 32,768 forks seemed to hang](bugs/fixed/gc-of-many-forks.md)
+1. [A collection that met an outage waited for its own slot for ever](bugs/fixed/gc-waits-for-its-own-slot.md)
 1. [A requested `gc` could wait for its turn without a bound](bugs/fixed/gc-waits-without-bound.md)
 1. [A small `.gitmodules` took minutes to check](bugs/fixed/gitmodules-burns-cpu.md)
 1. [HEAD of a stream never returned](bugs/fixed/head-of-a-stream.md)
@@ -1138,6 +1139,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The lab's client did not answer a challenge to a POST](bugs/fixed/lab-client-ignores-late-challenge.md)
 1. [A live page could reload in the middle of a sign-out](bugs/fixed/live-page-cancels-a-sign-out.md)
 1. [The manual warned of two faults that Kedge did not have](bugs/fixed/manual-warned-of-what-was-fixed.md)
+1. [The model of purges took a ban for a finished purge](bugs/fixed/model-took-a-ban-for-a-finished-purge.md)
 1. [A newcomer fought the committer of a crowd whenever one swap was late](bugs/fixed/newcomer-fights-a-late-committer.md)
 1. [A test's bucket of format 4 outlived the retention window](bugs/fixed/old-bucket-outlived-its-window.md)
 1. [A test of pings' connections depended on the machine's speed](bugs/fixed/ping-test-had-a-deadline.md)

@@ -1,7 +1,6 @@
 package maintain
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,7 +96,10 @@ func (c *collector) awaitWindow(ctx context.Context, snap *replica.Snapshot) err
 		c.expected = 0
 	}
 	c.expectedDeletions = snap.Timeline.Reached(c.storeTime.Add(-c.deletedFor() - late))
-	if err := cmp.Or(c.awaitTicks(ctx, snap.State), c.awaitDeletions(ctx, snap.State)); err != nil {
+	if err := c.awaitTicks(ctx, snap.State); err != nil {
+		return err
+	}
+	if err := c.awaitDeletions(ctx, snap.State); err != nil {
 		return err
 	}
 	c.now = c.clock.Now()
