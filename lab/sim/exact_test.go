@@ -52,7 +52,7 @@ var exactRuntime = []edit{
 
 	// Garbage is collected only between instants, and nothing shows that it was.
 	{"runtime/synctest.go", "\t\tlock(&bubble.mu)\n\t\tif bubble.active < 0 {\n", `
-		if gcController.heapLive.Load() > max(128<<20, 2*gcController.heapMarked) {
+		if gcController.heapLive.Load() > max(32<<20, 2*gcController.heapMarked) {
 			gp.bubble = nil
 			GC()
 			forgetFreedPointers()
