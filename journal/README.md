@@ -353,6 +353,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Receivers' records, the shorter loop and the indexed history](reviews/receivers-records.md)
 1. [The end of the round for correctness](reviews/round-ended.md)
 1. [An independent check of landings, reviews, positions and safe defaults](reviews/rules-changes.md)
+1. [An independent check of a cold server's long reads](reviews/rules-cold.md)
 1. [An independent check of the loop behind balancers, and of the rules for mirrors, pruning, submodules and links](reviews/rules-refs.md)
 1. [What an independent check found in the fence, the promotion and the one format](reviews/rules-rollback.md)
 1. [An independent check of purges, tokens and private LFS objects](reviews/rules-secrets.md)
