@@ -248,14 +248,9 @@ func (p *Pinned) Put(ctx context.Context, key string, body io.ReaderAt, size int
 
 // Swap implements Bucket.
 func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (version Version, err error) {
-	var beside sync.WaitGroup
-	defer beside.Wait()
 	err = p.call(ctx, func() (_ evidence, err error) {
 		if version, err = p.inner.Swap(ctx, key, old, body, opts...); old != Absent {
 			return fromOurs, err // [Probe] refuses a store that lets a missing object match.
-		}
-		if fn := OptionsOf(opts).besideCheck; fn != nil && err == nil {
-			beside.Go(fn)
 		}
 		return fromAny, err
 	})

@@ -159,10 +159,10 @@ func (s *site) commit(repo, content string) wal.Position {
 	return logged.Position
 }
 
-// settle commits until the index no longer has the bytes of the earlier records. It keeps each until it has been read back.
+// settle commits until the index no longer has the bytes of the earlier records.
 func (s *site) settle(repo wal.Repo) {
 	index := func() *wal.Index { return must(commit.ReadHead(s.Context(), s.bucket, repo, commit.Head{})).Index }
-	for at := index().Position; index().Settled() < at; {
+	for at := index().Position; index().Stored() < at; {
 		s.commit(string(repo), fmt.Sprint(index().Position))
 	}
 }

@@ -48,7 +48,7 @@ Keeping the indexes' marks on disk would cost a write for each swap.
 - The rebuilding of a replica on an older index that this server can prove to be older.
 
 These stay. The file of revocations in the cache folder, and the keys under `revoked/`, are what keeps a token revoked once the cluster is resumed.
-A replica still starts again after a recovery, or when a peer has told it of another store's log. The read-backs before a swap, and a fork's look at its pins after each push, are on the commit path, and are to go as speed work.
+A replica still starts again after a recovery, or when a peer has told it of another store's log. The read-backs before a swap, and a fork's look at its pins after each push, went [later](trusted-writes.md), as speed work.
 
 ## Tests
 

@@ -122,12 +122,21 @@ var bugs = []bug{
 	{
 		// A committer drops the bytes of a record that nobody has written.
 		"swap-past-carried", regexp.MustCompile(`the bucket lacks`),
-		[]edit{{"log/commit/machine.go", "m.settler.durable(m.head) && ", ""}},
+		[]edit{{"log/commit/machine.go", "if m.durable() {\n\t\t\tm.swap()", "if true {\nm.swap()"}},
+	},
+	{
+		// A new committer trusts a write that was sent, and that the store has not confirmed.
+		"trust-an-unconfirmed-write", regexp.MustCompile(`the bucket lacks`),
+		[]edit{{"log/commit/carried.go", "r.err = s.readRecord(reading, r.record); r.err != nil", "_ = reading; r.err != nil"}},
+	},
+	{
+		"no-look-for-the-pack", regexp.MustCompile(`the store has dropped its pack`),
+		[]edit{{"propose/ownfile.go", "range packs {", "range packs[:0] {"}},
 	},
 	{
 		// A committer that takes over writes other bytes under the carried record's key.
 		"store-other-bytes", regexp.MustCompile(`the bucket lacks`),
-		[]edit{{"log/commit/store.go", "write, _, err := s.putRecord(ctx, record, record.Carried)", "write, _, err := s.putRecord(ctx, record, make([]byte, record.Size))"}},
+		[]edit{{"log/commit/store.go", "_, err = s.putRecord(ctx, record, record.Carried)", "_, err = s.putRecord(ctx, record, make([]byte, record.Size))"}},
 	},
 	{
 		// A push is refused for an object that only a stale replica lacks.

@@ -165,12 +165,12 @@ func TestFleet(t *testing.T) {
 		for some := range slices.Chunk(f.members, 10) {
 			tenth = append(tenth, some[0]) // The committer is among them.
 		}
-		// What two fixes cost is added after the slack, so that a new loss need be no larger to be caught (journal/measurements/fleet-simulation.md).
-		// The receiver of each push reads the index once more, and a committer links only what it has seen.
+		// What a fix costs is added after the slack, so that a new loss need be no larger to be caught (journal/measurements/fleet-simulation.md).
+		// The receiver of each push reads the index once more.
 		fixes := func(readMB, zoneMB float64) bill {
 			return bill{
 				bucketRequestsPerSecond: loopsPerSecond, peakIndexReads: loopsPerSecond,
-				bucketReadMB: readMB, busiestZoneMB: zoneMB, loopP50Millis: 22,
+				bucketReadMB: readMB, busiestZoneMB: zoneMB,
 			}
 		}
 		for _, p := range []struct {

@@ -46,9 +46,13 @@ func (r *referee) restore(b *backup) {
 	r.w.logf("the bucket is restored from position %d to %d", r.index.Position, b.index.Position)
 	r.w.count("restored bucket", 1)
 	r.putBackAt = r.w.now()
+	r.removed = map[string][]byte{}
 	r.wasEmptied = b.index.Position == 0
 	for _, prefix := range []string{repo.DataPrefix(), repo.IndexKey(), repo.NameKey()} {
 		for _, o := range must(r.w.bucket.List(ctx, prefix, "", 1<<20)) {
+			if _, isKept := b.objects[o.Key]; !isKept {
+				r.removed[o.Key], _, _ = r.w.bucket.Get(ctx, o.Key, bucket.Absent)
+			}
 			must(0, r.w.bucket.Delete(ctx, o.Key))
 			delete(r.stored, o.Key)
 		}
@@ -71,7 +75,7 @@ func (r *referee) restore(b *backup) {
 // heldLocked checks a hold, and calls the operator.
 func (r *referee) heldLocked(hold wal.HeldIndex) {
 	r.w.count("hold", 1)
-	if r.putBackAt == 0 || r.wasResumed {
+	if r.dropped == "" && (r.putBackAt == 0 || r.wasResumed) {
 		r.w.violation("the repository is held, and has not gone back")
 	}
 	if len(hold.Index) > 0 && must(wal.DecodeIndex(hold.Index)).Nonce != r.index.Nonce {

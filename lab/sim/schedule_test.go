@@ -61,6 +61,9 @@ func (w *world) run() {
 	if w.purges() {
 		c.checkLeaks(w.leaks)
 	}
+	if w.dropsPack() {
+		c.checkDroppedPack()
+	}
 	if w.peerless {
 		c.raceBusyCommitter()
 	}

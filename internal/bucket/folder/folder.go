@@ -200,7 +200,7 @@ func (f *Folder) writeOnce(ctx context.Context, key string, body *io.SectionRead
 	}
 	_ = f.root.Chtimes(temp, time.Time{}, time.Now()) // The kernel's own time is coarser, so twins could share it.
 	err = cmp.Or(err, syncAndClose(file))
-	written, errStat := f.root.Stat(temp)
+	_, errStat := f.root.Stat(temp)
 	if err := cmp.Or(err, f.unlessEvicted(temp, errStat)); err != nil {
 		return err // A write that a sweep has aborted begins again.
 	}
@@ -226,7 +226,6 @@ func (f *Folder) writeOnce(ctx context.Context, key string, body *io.SectionRead
 	if err != nil {
 		return err
 	}
-	bucket.OptionsOf(opts).NoteTag(tagOf(written.ModTime()))
 	return cmp.Or(f.syncAbove(name), f.checkPlace())
 }
 

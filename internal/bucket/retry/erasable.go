@@ -25,13 +25,13 @@ type erasablePut struct {
 	tags []bucket.Tag
 }
 
-// send returns the tag of the attempt that the store has.
-func (p *erasablePut) send(ctx context.Context, a *Attempt, body *io.SectionReader, tag bucket.Tag) (bucket.Tag, error) {
+// send succeeds if the store has this attempt, or an earlier one.
+func (p *erasablePut) send(ctx context.Context, a *Attempt, body *io.SectionReader, tag bucket.Tag) error {
 	isRepeat := len(p.tags) > 0
 	p.tags = append(p.tags, tag)
 	for range maxConflicts {
 		if err := p.driver.PutIf(ctx, a, p.key, p.old, body, tag); !errors.Is(err, bucket.ErrConflict) {
-			return tag, err
+			return err
 		}
 		_, found, foundTag, err := p.driver.Get(ctx, a, p.key, bucket.Absent, 1)
 		if errors.Is(err, bucket.ErrMismatch) { // An empty object has no first byte.
@@ -41,15 +41,15 @@ func (p *erasablePut) send(ctx context.Context, a *Attempt, body *io.SectionRead
 		case errors.Is(err, bucket.ErrNotFound):
 			found.Version = bucket.Absent
 		case err != nil:
-			return "", err
+			return err
 		case slices.Contains(p.tags, foundTag):
-			return foundTag, nil
+			return nil
 		case found.Size == 0 && isRepeat:
-			return "", Final(bucket.ErrErased)
+			return Final(bucket.ErrErased)
 		}
 		p.old = found.Version
 	}
-	return "", errors.New("other writers keep replacing the object")
+	return errors.New("other writers keep replacing the object")
 }
 
 func isErased(o bucket.Info) bool { return o.Size == 0 && bucket.IsErasable(o.Key) }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
 )
@@ -28,8 +27,8 @@ type Push struct {
 	Lead Position `cbor:"18,keyasint,omitempty"`
 	// Lapsed, unless zero, is the pause that the push has waited out. See [Consent].
 	Lapsed Position `cbor:"19,keyasint,omitempty"`
-	// PackTag, unless empty, is that of the write of Pack. It saves the committer a read.
-	PackTag bucket.Tag `cbor:"140,keyasint,omitempty"`
+	// PackTag was a hint for committers of format 8. It is only decoded.
+	PackTag string `cbor:"140,keyasint,omitempty"`
 	// Submodules, from format 9 on, is those of the branches' new values, unless LacksSubmodules says that they could
 	// not be read. BringsSubmodules says that some tree of the pack has one, if only in history. See [Submodules].
 	Submodules       SubmoduleNames `cbor:"961,keyasint,omitempty"`

@@ -36,8 +36,7 @@ type RecordRef struct {
 	// HooksOrExpiry says that an entry proposes a webhook, or the expiry of branches.
 	HooksOrExpiry bool
 	// Carried is the record itself, if it was linked without waiting for its write. The bucket may
-	// not have its key yet. Only the last record of an index can be carried, but later
-	// versions keep the bytes until the record is settled: see [Index.Kept].
+	// not have its key yet. Only the last record of an index can be carried: see [Unsettled].
 	Carried []byte
 }
 
@@ -60,7 +59,7 @@ func (r RecordRef) maxBytes() int { return 44 + 34*len(r.Sums) }
 type StoredRecord struct {
 	_      struct{} `cbor:",toarray"`
 	Record RecordRef
-	Write  Write
+	Write  write8
 }
 
 // Encode returns it as it is sent to a committer.
@@ -92,12 +91,10 @@ type Proposal struct {
 	// Generation is the entry's, and Lead its push's.
 	Generation Generation
 	Lead       Position
-	// Files is the keys that were written for the entry. It must not be logged without them.
-	Files []string
-	// Tag, unless empty, is that of the write of its only file.
-	Tag bucket.Tag
+	// Packs is those that were uploaded for a push.
+	Packs []bucket.Link
 	// Barrier is true of an entry that closes a generation. Whoever applies one acts on the
-	// files of the records before it. So no index carries it, and it waits until those are settled.
+	// files of the records before it. So no index carries it.
 	Barrier bool
 
 	closes, publishes, hooksOrExpiry bool
@@ -107,19 +104,18 @@ type Proposal struct {
 }
 
 func newProposal(e *Entry, data []byte) Proposal {
-	files := e.files()
-	var tag bucket.Tag
-	if e.Push != nil && e.Push.Pack != nil && len(files) == 1 {
-		tag = e.Push.PackTag
-	} else if len(e.Needs) == 1 && len(files) == 1 {
-		tag = e.NeedsTag
-	}
-	var lead Position
+	var (
+		lead  Position
+		packs []bucket.Link
+	)
 	if e.Push != nil {
 		lead = e.Push.Lead
+		for _, p := range e.Push.packs() {
+			packs = append(packs, p.Link)
+		}
 	}
 	return Proposal{
-		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, Tag: tag, IsPush: e.Push != nil, IsFork: e.Fork != nil,
+		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Packs: packs, IsPush: e.Push != nil, IsFork: e.Fork != nil,
 		Generation: e.Generation, Lead: lead, Barrier: e.closesGeneration(),
 		closes: e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,
@@ -139,7 +135,7 @@ func Propose(e *Entry) (Proposal, error) {
 	return newProposal(e, data), nil
 }
 
-// AsStale returns what is logged in place of a proposal whose files are gone.
+// AsStale returns what is logged in place of a proposal that must never apply.
 func (p Proposal) AsStale() Proposal {
 	return must(Propose(&Entry{Format: Format8, ID: p.ID, Abandon: &Abandon{}}))
 }

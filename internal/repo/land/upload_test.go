@@ -234,24 +234,18 @@ func atEveryStep(t *testing.T, story func(w *world, strategy Strategy, seed byte
 }
 
 func TestLargeLandingOutlastsTheLossOfItsUploadAtEveryStep(t *testing.T) {
-	for name, closes := range map[string]bool{"to a sweep": true, "to a restore": false} {
-		t.Run(name, func(t *testing.T) {
-			atEveryStep(t, func(w *world, strategy Strategy, seed byte) {
-				w.happen = func() {
-					if closes {
-						w.log(wal.Entry{Condemn: &wal.Condemn{}})
-					}
-					w.sweep()
-				}
-				if err := w.land(w.large(w.root, "large", seed, strategy)); err != nil {
-					w.Fatal(err)
-				}
-				if files, _ := w.check(); files != 2 || len(w.packs) > 2 {
-					w.Errorf("the branch has %d files, after %d uploads", files, len(w.packs))
-				}
-			})
-		})
-	}
+	atEveryStep(t, func(w *world, strategy Strategy, seed byte) {
+		w.happen = func() {
+			w.log(wal.Entry{Condemn: &wal.Condemn{}})
+			w.sweep()
+		}
+		if err := w.land(w.large(w.root, "large", seed, strategy)); err != nil {
+			w.Fatal(err)
+		}
+		if files, _ := w.check(); files != 2 || len(w.packs) > 2 {
+			w.Errorf("the branch has %d files, after %d uploads", files, len(w.packs))
+		}
+	})
 }
 
 // The source names a file that only another branch has. No merge reads it, so only the receiver can tell that the upload needs it.

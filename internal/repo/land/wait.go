@@ -69,7 +69,6 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request) (
 			if begin.Marker, err = l.Mark(ctx, s.State); err != nil {
 				return err
 			}
-			e.Needs = []string{s.Repo.HookKey(begin.Marker)}
 		}
 		switch verdict, err := t.Submit(ctx, propose.Submission{Base: s.State, Entry: e}); {
 		case err != nil:

@@ -269,7 +269,7 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 			e.Push.Pack.Link, err = wal.LinkOf(key, stored, link.Size)
 			return err
 		})
-		if err := cmp.Or(p.replica.Store(ctx, link, stored, bucket.TagInto(&e.Push.PackTag)), summing.Wait()); err != nil {
+		if err := cmp.Or(p.replica.Store(ctx, link, stored), summing.Wait()); err != nil {
 			return fmt.Errorf("store the pack: %w", err)
 		}
 		p.upload.pack = e.Push.Pack

@@ -171,6 +171,8 @@ type repair struct {
 	// so those keys are never checked. For each that is damaged, damagedFor has a repository that needs it, and its link is first.
 	parts      map[string][]bucket.Link
 	damagedFor map[string]wal.Repo
+	// hasLFS says that an LFS object has been looked at.
+	hasLFS bool
 	// unpinned has the forks that need files of the repository which no pin keeps for them.
 	unpinned []wal.Repo
 	// stillUnpinned has the fault of each that could not be made safe. The others are repaired all the same.
@@ -360,14 +362,6 @@ func (r *repair) copies(ctx context.Context, key string, aliases []string) iter.
 
 func (r *repair) put(ctx context.Context, key string, content *scratch.Spool) error {
 	r.progress("Putting back " + key)
-	if wal.KindOf(key) == wal.KindRecord && content.Len() <= int64(wal.MaxCarryingBytes+wal.WriteNonceBytes) {
-		// A committer must not take this write for the one that it has seen.
-		object, err := io.ReadAll(content.Reader())
-		if err != nil {
-			return err
-		}
-		content = scratch.SpoolOf(wal.WithNewWriteNonce(object))
-	}
 	if err := r.Bucket.Put(ctx, key, content, content.Len()); err != nil {
 		return err
 	}
@@ -413,7 +407,8 @@ func (r *repair) pinnedFiles(ctx context.Context, state *wal.State) (forks []wal
 		}
 		forks = append(forks, members...)
 		for _, member := range members {
-			if claim.Files.Generation == "" && !slices.ContainsFunc(claim.Files.Keys, unchecked) {
+			// A fork may know an LFS object by an earlier key.
+			if !r.hasLFS && claim.Files.Generation == "" && !slices.ContainsFunc(claim.Files.Keys, unchecked) {
 				break
 			}
 			if err := r.borrowedFiles(ctx, member); err != nil {

@@ -68,7 +68,7 @@ func (x *exchange) add(ctx context.Context, oid string, content *scratch.Spool) 
 		} else if errors.Is(bucket.Look(ctx, x.Bucket, add.Key.String()), bucket.ErrNotFound) {
 			err = refuse(http.StatusServiceUnavailable, "the object was removed from storage during its upload; try again")
 		}
-		return wal.Entry{AddLFS: &add, Needs: []string{add.Key.String()}}, err
+		return wal.Entry{AddLFS: &add}, err
 	})
 	switch {
 	case err != nil:

@@ -10,4 +10,6 @@
 
   Two cases that were recorded with this one have been closed since. A record that was swept just before the rollback is not linked, since it is [read back first](restored-in-mid-push.md). And a read that news has overtaken is made again, however few swaps ahead the news is.
 - **Verdict:** An assumption of the guarantees, and no bug. The deletion was right when it was sent, and the rollback dropped confirmed writes.
-- **Test:** `TestVerifyFindsWhatADeletionTakesAfterARollback` in `maintain`. The closed cases have `TestNoRollbackOfTheBucketLeavesALogThatCannotBeRead` and `TestAbandonedHeadThatOvertakesAConfirmingReadIsNotServed`.
+- **Tests at the time:** `TestVerifyFindsWhatADeletionTakesAfterARollback` in `maintain`. The closed cases have `TestNoRollbackOfTheBucketLeavesALogThatCannotBeRead` and `TestAbandonedHeadThatOvertakesAConfirmingReadIsNotServed`.
+- **Test:** `TestVerifyFindsWhatADeletionTakesAfterARollback`, `TestAbandonedHeadThatOvertakesAConfirmingReadIsNotServed`.
+- **Since then:** [A confirmed write is trusted](../../decisions/trusted-writes.md), so the checks against a rollback in mid-commit are gone, with their tests.

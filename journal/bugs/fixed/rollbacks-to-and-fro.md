@@ -10,4 +10,6 @@
 - **Fix:** **None is possible** with calls that concern one key. Let every call for the file meet one history, and every call for the index the other: [each answer is one that a sound bucket would give](kept-record-and-two-restores.md).
   Another read-back would only ask for two more rollbacks. One listing that showed both the index's version and the file would settle it, if listings were atomic. S3 does not promise that, and the two keys are far apart.
 - **Verdict:** An assumption of the guarantees, and no bug. Each rollback drops a confirmed write. The next reader misses the file, and `verify` names it.
-- **Test:** `TestFileLostBetweenTwoHistoriesIsMissed`. `TestRestoresToAndFroLoseOnlyAFileThatCameBackForItsReadBack` fails on a loss with any other course.
+- **Tests at the time:** `TestFileLostBetweenTwoHistoriesIsMissed`. `TestRestoresToAndFroLoseOnlyAFileThatCameBackForItsReadBack` fails on a loss with any other course.
+- **Test:** `TestCommitterReadsBackNothingThatItHasWritten`.
+- **Since then:** [A confirmed write is trusted](../../decisions/trusted-writes.md), so the checks against a rollback in mid-commit are gone, with their tests.

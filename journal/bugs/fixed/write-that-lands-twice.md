@@ -18,6 +18,8 @@
   Just before that swap lands, put back a backup from before the file, and repeat the earlier swaps in order. Each succeeds, since a version depends only on the bytes. So does the last, and the file is gone.
   Every answer that a server got is one that the sound bucket gave. The servers may die at that moment, so no later look helps. If only the file's write is repeated, it takes two restores, as in the test. One more swap and look would ask only for one more repeat and one more restore.
 - **Verdict:** An assumption of the guarantees, and no bug. It takes two rollbacks, each of which drops a confirmed write. The next reader misses the file, and `verify` names it.
-- **Test:** `TestFileLostToAWriteThatLandsTwiceIsMissed`, `TestAttemptThatWasGivenUpAndLandsBetweenTwoRestoresLosesNoFile` and `TestLogOutlastsRestoresAndLateAttempts` in `commit`; `TestAttemptThatLandsLateHasATagOfItsOwn` and `TestLookFindsTheTagOfTheLastWrite` in `bucket`.
+- **Tests at the time:** `TestFileLostToAWriteThatLandsTwiceIsMissed`, `TestAttemptThatWasGivenUpAndLandsBetweenTwoRestoresLosesNoFile` and `TestLogOutlastsRestoresAndLateAttempts` in `commit`; `TestAttemptThatLandsLateHasATagOfItsOwn` and `TestLookFindsTheTagOfTheLastWrite` in `bucket`.
+- **Test:** `TestAttemptThatLandsLateHasATagOfItsOwn`, `TestLookFindsTheTagOfTheLastWrite`.
+- **Since then:** [A confirmed write is trusted](../../decisions/trusted-writes.md), so the checks against a rollback in mid-commit are gone, with their tests.
 - **Cost:** One more read of a byte for each file that an entry or a checkpoint brings. An entry's is made while its record is written, and a checkpoint waits for its own. A push with no file of its own pays nothing.
   An attempt that lands between the two looks costs a new record and a swap. The format is still 4, and earlier builds ignore tags. `TestFleet` keeps its figures.

@@ -3,34 +3,22 @@ package wal
 import (
 	"hash/crc32"
 	"slices"
-
-	"kedge.dev/kedge/internal/bucket"
 )
 
-// maxUnsettled bounds the records whose bytes an index takes. It usually has three.
-const maxUnsettled = 16
-
-// An Unsettled is a record whose bytes an index has, since a rollback of the bucket may yet remove its file.
-// The last record of the index may be carried: it was written beside this version, and may not have landed. Any other is kept.
+// An Unsettled is a record whose bytes an index has. The last record may be carried: it was written beside this
+// version, and may not have landed. Servers of formats 4 to 8 also kept the bytes of a few that were durable.
 type Unsettled struct {
 	_      struct{} `cbor:",toarray"`
 	Record Nonce
 	// CRC is the CRC-32C of the bytes.
-	CRC uint32
-	// Write, if known, landed before this version was sent. Whoever has the version, and then reads that write back, has settled the record.
-	Write *Write
+	CRC   uint32
+	Write *write8
 }
 
-// A Write identifies one attempt at one write of a file.
-type Write struct {
-	_     struct{} `cbor:",toarray"`
-	Nonce WriteNonce
-	Tag   bucket.Tag
-}
-
-// Matches reports whether a read has found this write. A store may leave out the tag.
-func (w Write) Matches(found Write) bool {
-	return found.Nonce == w.Nonce && (found.Tag == "" || found.Tag == w.Tag)
+// A write8 is how servers of format 8 tell the writes of a record apart. It is only decoded, and passed on.
+type write8 struct {
+	_          struct{} `cbor:",toarray"`
+	Nonce, Tag string
 }
 
 func unsettledOf(record RecordRef) Unsettled {
@@ -57,47 +45,25 @@ func (ix *Index) Carried() (RecordRef, bool) {
 	return RecordRef{}, false
 }
 
-// Kept returns the other records whose bytes the index has. Each was written before this version was.
-func (ix *Index) Kept() (kept []RecordRef) {
-	_, carried := ix.Carried()
-	for i, record := range ix.Tail {
-		if record.inIndex() && (!carried || i < len(ix.Tail)-1) {
-			kept = append(kept, record)
-		}
+// MayCarry is [Index.Carried] for a copy that may be abridged, and so cannot tell a carried record from a kept one.
+func (ix *Index) MayCarry() (RecordRef, bool) {
+	if n := len(ix.Tail); n > 0 && ix.IsUnsettled(ix.Tail[n-1].Nonce) && !ix.LastKept {
+		return ix.Tail[n-1], true
 	}
-	return kept
+	return RecordRef{}, false
 }
 
-// Carry is [Index.Append] for a record that may not have been written. Data is its bytes.
+// Carry is [Index.Append] for a last record that may not have been written. Data is its bytes.
 func (ix *Index) Carry(record RecordRef, data []byte) bool {
 	record.Carried = data
-	if len(data)-headerBytes > ix.RoomToCarry() || !ix.Append(record) {
+	if len(data)-headerBytes > MaxCarriedBytes || !ix.Append(record) {
 		return false
 	}
 	ix.Unsettled = append(ix.Unsettled, unsettledOf(record))
 	return true
 }
 
-// Keep is [Index.Carry] for a record that is durable.
-func (ix *Index) Keep(record RecordRef, data []byte) bool {
-	if !ix.Carry(record, data) {
-		return false
-	}
-	ix.LastKept = true
-	return true
-}
-
-// NameWrite sets [Unsettled.Write] in an index made by [Index.Next].
-func (ix *Index) NameWrite(record Nonce, w Write) {
-	ix.Unsettled = slices.Clone(ix.Unsettled)
-	for i, u := range ix.Unsettled {
-		if u.Record == record {
-			ix.Unsettled[i].Write = &w
-		}
-	}
-}
-
-// LetGo drops the bytes of a settled record from an index made by [Index.Next].
+// LetGo drops the bytes of a record from a copy of an index.
 func (ix *Index) LetGo(record Nonce) {
 	if i := ix.find(record); i >= 0 {
 		ix.Tail = slices.Clone(ix.Tail)
@@ -105,25 +71,6 @@ func (ix *Index) LetGo(record Nonce) {
 		ix.LastKept = ix.LastKept && i < len(ix.Tail)-1
 		ix.Unsettled = slices.DeleteFunc(slices.Clone(ix.Unsettled), func(u Unsettled) bool { return u.Record == record })
 	}
-}
-
-// Settled returns the position up to which the log needs no bytes that only the index is sure to have.
-func (ix *Index) Settled() Position {
-	at := ix.Position
-	if first := slices.IndexFunc(ix.Tail, RecordRef.inIndex); first >= 0 {
-		for _, record := range ix.Tail[first:] {
-			at -= Position(record.Entries)
-		}
-	}
-	return at
-}
-
-// RoomToCarry returns how many bytes of proposals the index could carry in one more record.
-func (ix *Index) RoomToCarry() int {
-	if len(ix.Unsettled) >= maxUnsettled {
-		return 0
-	}
-	return MaxCarriedBytes - ix.CarriedBytes()
 }
 
 // CarriedBytes returns how many bytes follow the header.
