@@ -159,6 +159,7 @@ func (p *Proposer) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 		e.ID.Stamp += push.Lead
 		e.Push = &push
 	}
+	e.LimitStamp()
 	p.addTime(&e, base)
 	return wal.Propose(&e)
 }
