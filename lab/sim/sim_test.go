@@ -74,7 +74,7 @@ func TestReplay(t *testing.T) {
 		t.Skip("no -seed is given")
 	}
 	if !*isChild {
-		out, err := runChild(t.Context(), simulator(), t.Name(), fmt.Sprint("-seed=", *seed), fmt.Sprint("-test.v=", testing.Verbose()))
+		out, err := runChild(t.Context(), simulator(), t.Name(), fmt.Sprint("-seed=", *seed), fmt.Sprint("-skips=", *skips), fmt.Sprint("-test.v=", testing.Verbose()))
 		fmt.Print(out)
 		if err != nil {
 			t.Error(err)
