@@ -345,6 +345,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Format 5 and the new committer under faults](reviews/format-5-under-faults.md)
 1. [The fixes since 392d35b, and their independent checks](reviews/format-7-checked.md)
 1. [The fixes since 4cf4473d, and their independent checks](reviews/format-8-checked.md)
+1. [The rules of format 9, under an independent check](reviews/format-9-checked.md)
 1. [The manual, followed by a newcomer](reviews/manual-followed.md)
 1. [Rollups, the trunk, reading on demand and the new decoder](reviews/new-ways-to-read.md)
 1. [An attempt to break the committer that has one path](reviews/one-way-to-commit.md)
