@@ -75,7 +75,9 @@ func TestPushDoesNotTakeADeletedRepositorysName(t *testing.T) {
 			equal(a.T, "whether a writer's "+way+" succeeds", takes(writer, kept), false)
 			a.ok("POST repos/"+kept+"/undelete", "{}")
 
-			equal(a.T, "whether an administrator's "+way+" succeeds", takes(a, deleted("admin", "")), true)
+			// At level 8 an upload cannot be hidden from the name's next repository, so even an administrator's must wait.
+			mayTake := way != "upload" || level == wal.Format9
+			equal(a.T, "whether an administrator's "+way+" succeeds", takes(a, deleted("admin", "")), mayTake)
 			if level == wal.Format9 {
 				equal(a.T, "whether a "+way+" to a freed name succeeds", takes(writer, deleted("freed", "?free_name")), true)
 			}
