@@ -656,6 +656,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A `--push` that has lost its work folder does not know what it had copied](bugs/fixed/push-mirror-has-no-record.md)
 1. [`mirror --push` left a ref alone after it had been repaired](bugs/fixed/push-mirror-stays-stuck-after-a-repair.md)
 1. [A push could miss an object in its own pack, when the disk gave another pack's index](bugs/fixed/push-reads-another-packs-index.md)
+1. [A push that moves no ref applied twice](bugs/fixed/push-that-moves-no-ref-applies-twice.md)
 1. [A range of a damaged LFS object was served](bugs/fixed/range-of-a-damaged-lfs-object.md)
 1. [A store that mishandled a range of the index was not refused](bugs/fixed/ranges-of-the-index.md)
 1. [After a recovery, `mirror --push` undid a rollback on the other host](bugs/fixed/recovery-undoes-a-rollback.md)

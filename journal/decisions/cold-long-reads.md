@@ -56,4 +56,5 @@ None of the targets of 1 s is met yet, and nothing was run at 30 GB.
 ## What it costs
 
 A push that takes a base from the snapshot pack does not read its chain, and so does not notice damage there. `verify` and repacks never take the shortcut.
+If reads of the snapshot pack fail with anything but a 404, a cold push waits about 10 s for them, and then does without it.
 A cold server can send a copied file again where a warm one would have found it.
