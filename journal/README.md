@@ -359,6 +359,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An independent check of the loop behind balancers, and of the rules for mirrors, pruning, submodules and links](reviews/rules-refs.md)
 1. [What an independent check found in the fence, the promotion and the one format](reviews/rules-rollback.md)
 1. [An independent check of purges, tokens and private LFS objects](reviews/rules-secrets.md)
+1. [An independent check of trusted writes](reviews/rules-trust.md)
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
 1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
@@ -637,6 +638,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A state's needs left out the tables of an erased fork](bugs/fixed/needs-omit-an-erased-forks-tables.md)
 1. [`gc` of a new repository failed while it was being cloned](bugs/fixed/new-repository-held-back.md)
 1. [A server that lacked a new secret dropped the waiting landings of its tokens](bugs/fixed/new-secrets-landing-dropped.md)
+1. [In a rolling upgrade, a fork was acknowledged without one of its parent's records](bugs/fixed/old-servers-fork-lacks-a-record.md)
 1. [One flipped bit in one pack's index made a rescue export nothing](bugs/fixed/one-bit-empties-the-rescue.md)
 1. [With a caller's own position, a repeated merge landed a fork's later commits](bugs/fixed/own-since-loses-the-forks-check.md)
 1. [A folder's next page was empty after a deletion, and a short prefix listed every ref](bugs/fixed/pages-and-prefixes.md)

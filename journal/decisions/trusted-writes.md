@@ -49,7 +49,7 @@ A fork that is purged and put back, under a server that sees neither, is made sa
 ## What stays
 
 - A new committer reads the record that the index carries, and writes it if it is missing.
-- A fork looks for its parent's carried record. The first guess was that `Entry.Needs` served only against rollbacks, but it also did this.
+- A fork looks for its parent's carried record. The first guess was that `Entry.Needs` served only against rollbacks, but it also did this. A committer [still does so for an old server](../bugs/fixed/old-servers-fork-lacks-a-record.md).
 - A write's tag, by which a conditional write's retry [knows its own attempt](late-writes-and-purges.md). No caller learns it any more.
 - The old fields are still decoded. A server of format 8 takes a record with no nonce for an earlier build's, and reads back what it links as before.
 

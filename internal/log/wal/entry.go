@@ -68,7 +68,7 @@ type Entry struct {
 	Format Format `cbor:"9,keyasint,omitempty"`
 	// Request is the one that a [Push], a [BeginWait] or a [Refuse] answers. A [Check] or a [ShareHook] has only its Since.
 	Request Request `cbor:"20,keyasint,omitzero"`
-	// Needs and NeedsTag told committers of formats 5 to 8 which files to read back. They are only decoded.
+	// Needs and NeedsTag told committers of formats 5 to 8 which files to read back. See [Proposal.RecordsToFind].
 	Needs    []string `cbor:"90,keyasint,omitempty"`
 	NeedsTag string   `cbor:"143,keyasint,omitempty"`
 	// Attach names the shared hooks that are to get the entry's event, and all later ones.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
 )
@@ -93,6 +94,8 @@ type Proposal struct {
 	Lead       Position
 	// Packs is those that were uploaded for a push.
 	Packs []bucket.Link
+	// RecordsToFind is set only by a server of format 8, for a fork. They are its parent's, and may not have been written.
+	RecordsToFind []string
 	// Barrier is true of an entry that closes a generation. Whoever applies one acts on the
 	// files of the records before it. So no index carries it.
 	Barrier bool
@@ -114,8 +117,9 @@ func newProposal(e *Entry, data []byte) Proposal {
 			packs = append(packs, p.Link)
 		}
 	}
+	records := slices.DeleteFunc(slices.Clone(e.Needs), func(key string) bool { return KindOf(key) != KindRecord })
 	return Proposal{
-		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Packs: packs, IsPush: e.Push != nil, IsFork: e.Fork != nil,
+		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Packs: packs, RecordsToFind: records, IsPush: e.Push != nil, IsFork: e.Fork != nil,
 		Generation: e.Generation, Lead: lead, Barrier: e.closesGeneration(),
 		closes: e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,
