@@ -48,7 +48,7 @@ the wants, and it would have named a commit that is newer than its oldest have. 
 a branch with over 3 KiB of older commits, or a depth-1 fetch of over 3 KiB into a clone of 16 commits or more, none of which it descends from.
 
 **One rule for new deltas** replaces three: never above 2 MiB, never within one fetch, and never on a base more than two deltas deep. An entry that could be
-copied is passed over while such entries take under 2 KiB and an eighth of the pack. After eight tries in a row that gain nothing, that count starts
+copied is passed over while such entries take under 1 KiB and an eighth of the pack. After eight tries in a row that gain nothing, that count starts
 again, so 500 unrelated files take under 63 tries. A request's tries may read 64 MiB, and 32 bytes for each that they could save. The old rule had no such bound.
 Requests for one large delta wait for the first, so only that one reserves memory.
 
@@ -85,6 +85,7 @@ A far fetch pays for its smaller pack once, and the deltas are then remembered. 
 - We took the client's two commits that are nearest by level for the best bases. They are often of other branches.
 - We first trusted a thin pack's maker for like blobs too. A merge of packs also makes thin ones, and one seed of 24 was then over.
 - The first tests of the bounds counted reads with a counter that the packer replaces with its own, and so counted none.
+- We first passed over 2 KiB, and the tables above are of that build. With Git 2.56 as the oracle, one step of seed 5 then took 5,493 bytes for stock's 910, which is 32 over the target. With 1 KiB it takes 4,049. The rest is probably acknowledgements: Kedge sends one for every commit in common, and that Git seems to send fewer. It was not traced.
 
 ## Still over the target
 

@@ -6,7 +6,7 @@ const (
 	// minRedeltaBytes is the least that a stored entry must take for a new delta to be tried.
 	minRedeltaBytes = 80
 	// Entries that might have shrunk may take freeWasteBytes of a pack, and one part in wasteShare of the rest.
-	freeWasteBytes = 2 << 10
+	freeWasteBytes = 1 << 10
 	wasteShare     = 8
 	// After maxMisses tries in a row that gain nothing, what was passed over is no longer taken for waste.
 	maxMisses = 8
