@@ -124,6 +124,7 @@ func (r *referee) finishRestore() {
 	ctx := context.Background()
 	if r.index.Position == 0 {
 		must(0, r.w.bucket.Delete(ctx, repo.NameKey()))
+		must(0, r.w.bucket.Delete(ctx, repo.ErasedKey())) // The lost log's, if that was erased. No backup here has it.
 	}
 	for _, o := range must(r.w.bucket.List(ctx, repo.DataPrefix(), "", 1<<20)) {
 		// A young record of the first generation may be about to begin the new log.
