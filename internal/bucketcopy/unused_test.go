@@ -38,6 +38,11 @@ func TestRepairOfACopyLeavesItsLogsAlone(t *testing.T) {
 	source.do("DELETE", "cat/web", "")
 	from := source.bucket.Copy()
 	pass(t, open(t, from, first))
+	for _, fork := range []string{"/bob/web/", "/cat/web/"} {
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(keysOf(first, wal.MemberPrefix))), func(key string) bool { return strings.Contains(key, fork) }) {
+			t.Fatalf("the copy has no membership of %s", fork)
+		}
+	}
 	keys := keysOf(first, wal.DataPrefix)
 	maps.Copy(keys, keysOf(first, wal.MemberPrefix))
 	for key := range keys {
@@ -45,7 +50,7 @@ func TestRepairOfACopyLeavesItsLogsAlone(t *testing.T) {
 		if strings.HasPrefix(key, wal.MemberPrefix) {
 			repos = []wal.Repo{"acme/web"}
 		} else if strings.HasPrefix(key, repos[0].PinPrefix()) {
-			faults, repos = append(faults, "flipped"), append(repos, membersOf(t, first, key)...)
+			faults, repos = append(faults, "flipped"), append(repos, membersOf(t, from, key)...)
 		}
 		for _, fault := range faults {
 			for _, repo := range repos {
