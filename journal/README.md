@@ -231,6 +231,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Every seed of the simulation replays exactly](decisions/exact-replays.md)
 1. [The fault check](decisions/fault-check.md)
 1. [A load generator that checks everything and stays out of the way](decisions/load-generator.md)
+1. [CI runs its jobs from one queue](decisions/one-queue-of-tests.md)
 1. [Whether a repository is quiet is read from its log](decisions/quiet-is-read-from-the-log.md)
 1. [Histories for the benchmark: real ones, and generated ones of real shape](decisions/real-histories.md)
 1. [A simulation of the servers, and what it found](decisions/simulation.md)

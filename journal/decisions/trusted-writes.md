@@ -40,6 +40,21 @@ These are by the simulation's fake clock, with 30 ms a write and 10 a read, in o
 
 A quiet repository's index now has one record's bytes and not two, so its rollup is written for every second push and not every third. A quiet push makes 2.8 writes and 6.5 reads in all.
 
+On real processes, 40de3b0b ran [the loop](../../docs/performance.md#the-loop) in turn with f9f247db, three times each, with the defaults and the seed 990131. Each build used its own generator and store. No request failed.
+That build has all the other changes of format 9 too, so **this change was not timed by itself.** The host withheld processor time in one run of the old build and in two of the new. The generator reported itself as the limit in one and in three.
+
+| median, and range | f9f247db | 40de3b0b |
+|---|--:|--:|
+| loop p50, ms | 120 (120–120) | 120 (118–122) |
+| loop p99 | 207 (180–219) | 183 (166–238) |
+| small loops' p99 | 173 (166–191) | 166 (155–233) |
+| large loops' p50 | 252 (245–273) | 199 (199–203) |
+| large loops' p99 | 384 (354–609) | 262 (258–377) |
+| server cores | 5.6 (5.2–6.1) | 5.4 (5.3–5.6) |
+| storage requests a second | 841 (823–843) | 799 (790–801) |
+
+A large loop gains about 50 ms. The p99 of all loops shows no gain beyond the spread.
+
 ## What is lost
 
 A rollback between a write and its swap, of a repository that has been idle since the backup, is noticed only for a push's uploaded pack, and only if its server lives.
@@ -64,3 +79,5 @@ Their tests went too, and so did the model of restores.
 
 `lab/model/dropped.pml` has the look and its order. The simulation drops a pack in a quarter of its plain schedules, and has the planted bugs `no-look-for-the-pack` and `trust-an-unconfirmed-write`.
 When a commit that crosses a restore links a removed file, its referee now puts that file back, as an operator would.
+
+[The independent check](../reviews/rules-trust.md) found two tests **looser than they need be,** and they are not mended. That referee excuses any file that a restore removed, whenever it is linked. `TestBucketIsPutBackAtEveryWrite` accepts any damage that `verify` reports.

@@ -1,6 +1,6 @@
 # The rules of format 9, under an independent check
 
-2027-01-09. The check was made by a model that wrote none of the code. It found no loss and no wrong answer. **It has no verdict on availability,** and did not see the last changes to the commit path.
+2027-01-09. The check was made by a model that wrote none of the code. It found no loss and no wrong answer. It had no verdict on availability, and did not see the last changes to the commit path. So its recorders were [run again](#the-recorders-again), and held.
 
 ## The runs
 
@@ -20,7 +20,7 @@ All ran on e0efa3d1, with Git 2.56, side by side on 11 shared cores. The machine
 | The 241 scripts of fixed faults, up to 18 at once | | 237 hold. The other four are below. |
 
 `purge-gone`, which used to break in one run of six, broke in none of the five runs with purges.
-The load is the likely cause of the first recorder's failures, but no run on a quiet machine has shown that. They stand until one does.
+The load is the likely cause of the first recorder's failures. Its `ends` may also have met the collection that hung on its slot, which 041ca903 mends. Neither was traced.
 
 | script that did not hold | cause |
 |---|---|
@@ -31,6 +31,17 @@ The load is the likely cause of the first recorder's failures, but no run on a q
 
 **"The server on the copy shows refs that the source never had"** is no fault. A copy can catch a waiting landing whose checks have passed, and a server on the promoted copy lands it.
 The note did not come again with seed 7103, since a seed does not fix the load. It did with 88406 and 88407. In both, the copy was exactly one state of the log before a server started, and the server added three of that state's ready landings.
+
+## The recorders again
+
+An author ran the check's recorders, unchanged and once each, on a73b1fcc. That has cf5c6f48 and every later change to the product. They had all 32 cores, beside each other and the end of a run of CI.
+
+| run, 120 s | seed | result |
+|---|---|---|
+| First recorder | 99101 | Held, with `brief-outage`. |
+| The same, with a window of 10 s | 99102 | Held. |
+| Second recorder | 99103 | Held. |
+| The same, with purges, lives, racing refs and landings, and a fault every 1.5 s | 99105 | Held. |
 
 ## Changes to the scripts and recorders
 
@@ -44,7 +55,7 @@ These were made by the authors of the rules, and read by the check.
 | purge-reaches-unrelated-forks, restart-costs-a-sweep, restored-fork-swept, secret-stays-in-fork | They wait seven windows, or have a shorter one. | A deleted repository lasts that long. |
 | mirror-push-skips-credential-helper | `--adopt` | It begins with no record, against a host that lags. |
 | page-taken-for-a-write | It picks a file's write by its tag. | Such a write now has a condition. |
-| restored-in-mid-push, restore-at-every-write | **Looser.** After a rollback in the middle of a push, they accept an unreadable log if `verify` finds it, unless the push has its own pack and its server lives. | The design now trusts a confirmed write. The original restored-in-mid-push shows on 7f8f5f8c. |
+| restored-in-mid-push, restore-at-every-write | **Looser.** After a rollback in the middle of a push, they accept an unreadable log if `verify` finds it, unless the push has its own pack and its server lives. | The design now trusts a confirmed write. The original restored-in-mid-push shows on 7f8f5f8c. [Another check](rules-trust.md) then made them stricter: `verify` must name the removed file, the hold must exist, and no push may be acknowledged without its pack. |
 | Both recorders | They collect after seven windows too, and the audit erases the deleted repositories. | Few runs last seven windows. |
 | Second recorder | It raises the level to 9, promotes each copy, and wants an undelete to succeed for seven windows. | The same rules. |
 
