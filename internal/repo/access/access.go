@@ -116,7 +116,6 @@ func (g *Gate) Identify(ctx context.Context, token string) (*auth.Grant, error) 
 	if err := g.checkRevoked(ctx, grant); err != nil {
 		return nil, err
 	}
-	g.noteAdmitted(ctx, grant)
 	return grant, nil
 }
 

@@ -13,7 +13,6 @@ import (
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -49,8 +48,6 @@ type sharedRun struct {
 	joined, done chan struct{}
 	report       Report
 	err          error
-	// undecided is a set of [*propose.Settle].
-	undecided sync.Map
 
 	// The rest is guarded by requests.mu.
 	members   []*member
@@ -89,24 +86,15 @@ func (s *Service) shareRun(ctx context.Context, key runKey, askedAt time.Time, p
 			for len(m.lines) > 0 {
 				progress(<-m.lines)
 			}
-			return r.outcome(ctx)
+			return r.report, r.err
 		case <-ctx.Done():
 			if !s.requests.leaveBegun(r, m) {
 				return Report{}, context.Cause(ctx)
 			}
 			<-r.done
-			return r.outcome(ctx)
+			return r.report, r.err
 		}
 	}
-}
-
-// outcome is for a member of a run that is done. What that has left undecided is the member's, as if the run had been its own.
-func (r *sharedRun) outcome(ctx context.Context) (Report, error) {
-	r.undecided.Range(func(settle, _ any) bool {
-		propose.ReportUndecided(ctx, *settle.(*propose.Settle))
-		return true
-	})
-	return r.report, r.err
 }
 
 func (s *Service) join(key runKey, m *member) (*sharedRun, error) {
@@ -123,7 +111,6 @@ func (s *Service) join(key runKey, m *member) (*sharedRun, error) {
 		ctx, cancel := context.WithCancel(s.ctx)
 		r = &sharedRun{runKey: key, cancel: cancel, joined: make(chan struct{}, 1), done: make(chan struct{})}
 		q.next[key] = r
-		ctx = propose.OnUndecided(ctx, func(settle propose.Settle) { r.undecided.Store(&settle, nil) })
 		entry := s.entry(key.repo, jobs.TaskCollect)
 		entry.Place = jobs.NewPlace()
 		s.work.Go(func() {
