@@ -103,6 +103,9 @@ func (s story) run(st step, where ...string) error {
 		"TIP", s.work.Git("rev-parse", "topic"), "HOOK", s.field("repos/OWNER/web/hooks", "id"), "NOW", s.field("repos/OWNER/web", "position"),
 	).Replace(st.command + " " + st.arguments)
 	_, err := s.c.Kedge(slices.Concat(strings.Fields(words), where, []string{"--work-dir", s.TempDir()})...)
+	if err != nil && slices.Contains(where, "--bucket") && strings.Contains(err.Error(), unheard(len(s.c.Servers)).Error()) {
+		return nil // The revocation is stored, and the command can ask no server.
+	}
 	return err
 }
 
@@ -227,7 +230,7 @@ func TestMistypedBucketOrNameChangesNothing(t *testing.T) {
 
 func TestFormatOfAnUnusedCopyIsNotRaised(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{Level: int(wal.Format7)})
+	c := testcluster.Start(t, testcluster.Config{Level: int(wal.Format8)})
 	copied := "file://" + t.TempDir()
 	pass := func() {
 		t.Helper()
@@ -236,7 +239,7 @@ func TestFormatOfAnUnusedCopyIsNotRaised(t *testing.T) {
 		}
 	}
 	pass()
-	if _, err := c.Kedge("bucket", "format", copied, "8"); err == nil || !strings.Contains(err.Error(), "is a copy") {
+	if _, err := c.Kedge("bucket", "format", copied, "9"); err == nil || !strings.Contains(err.Error(), "is a copy") {
 		t.Errorf("raising the copy's level gives %v; want a refusal", err)
 	}
 	pass()

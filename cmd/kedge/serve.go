@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/server"
+	"kedge.dev/kedge/internal/server/reply"
 )
 
 // minRetention is the least time that a client is promised between listing a ref
@@ -53,6 +54,9 @@ type serveCommand struct {
 	Listen    string `default:"127.0.0.1:7401" help:"Address for clients and peers."`
 	Advertise string `placeholder:"URL" help:"Where peers reach this server. Default: the address it listens on."`
 	Name      string `help:"A name that is unique in the cluster. Default: the advertised host and port."`
+	// PublicURL makes links right behind a balancer that does not tell the scheme, the port or a prefix. It is unset
+	// because a server cannot tell it. Set it unless clients reach the servers directly. See journal/decisions/public-url.md.
+	PublicURL string `name:"public-url" placeholder:"URL" help:"The address by which clients know the cluster, for links and redirects. Default: what each request shows, and HTTPS if it shows no scheme."`
 	// Zone keeps cached bytes and records from crossing between zones many times. In a simulation of an earlier build,
 	// with 64 servers in three zones, the busiest zone took in 27 MB in 10 s, and 153 before the redesign that brought
 	// zones. The flag's own share of that was not measured. It is off because a server cannot tell its zone. Set it on
@@ -181,6 +185,11 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 		Now: func() time.Time { return time.Now().Add(c.ClockSkew) },
 		Log: c.logger(),
 	}
+	if c.PublicURL != "" {
+		if config.PublicURL, err = reply.ParsePublicURL(c.PublicURL); err != nil {
+			return fmt.Errorf("--public-url: %w", err)
+		}
+	}
 	if config.Keys, err = auth.ParseKeys(c.Secret); err != nil {
 		return err
 	}
@@ -189,7 +198,10 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	files := &reloadable{serveCommand: c, keys: config.Keys}
+	files := &reloadable{serveCommand: c, tokenKeys: &tokenKeys{
+		from: c.TokenKeys, issuer: auth.Issuer{Name: c.TokenIssuer, Audience: c.TokenAudience, MaxLife: c.TokenMaxLife}, keys: config.Keys, log: config.Log,
+	}}
+	config.Metrics = append(config.Metrics, files.tokenKeys.metric())
 	if err := files.load(ctx); err != nil {
 		return err
 	}
@@ -213,6 +225,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	defer store.Close()
 	config.Bucket = store
 	config.Keys.Now = bucket.LaterClock(store, config.Now)
+	config.Keys.Earliest = bucket.EarlierClock(store, config.Now)
 	config.BucketAddress = store.Address()
 	if err := c.serveProfiles(config.Log); err != nil {
 		return err

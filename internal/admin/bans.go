@@ -17,7 +17,7 @@ import (
 // bansKey, in an export's configuration, has the objects that were banned, a few to a value.
 const bansKey = "kedge.banned"
 
-// name returns what outlasts a name's repositories. A server of an earlier release has no such route, and so seems to keep nothing.
+// name returns what outlasts a name's repositories. Told is false for a server with no such route, as those of formats 1 and 2 are.
 func (r *Remote) name(ctx context.Context, repo wal.Repo) (_ api.Name, told bool, _ error) {
 	name, err := client.Call[api.Name](ctx, &r.Client, http.MethodGet, "repos/"+string(repo)+"/name", nil, nil)
 	if isNotFound(err) {

@@ -73,6 +73,9 @@ func (r *Remote) Export(ctx context.Context, o ExportOptions) (Exported, error) 
 		}
 		return err
 	})
+	if err == nil {
+		x.remote.warnOfDropped(ctx, o.Repo, o.Progress)
+	}
 	return x.done, err
 }
 

@@ -14,13 +14,14 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
 )
 
 // A pushRecord is what was last seen of another host. Without it, a rollback there looks like lag.
 // It is a file beside the cache, under the cache's lock, since --push may write nothing in Kedge, and only its own refs on the host.
 // Mirrors with different patterns share it, and each changes only what concerns its own refs.
 type pushRecord struct {
-	Source wal.MirrorSource
+	Source api.MirrorSource
 	// Written has the last value that each ref there is known to have had from Kedge.
 	Written map[string]git.ID
 	// Foreign has the values of the refs that are left alone because someone else has changed them.
@@ -47,9 +48,25 @@ func newPushRecord() pushRecord {
 
 func (h *otherHost) recordPath() string { return h.Mirror.cache.beside(".pushed") }
 
-// lastSeen returns the position before which no value of a ref can be lag. It is zero until a pass has ended.
+// lastSeen returns the position before which no value of a ref can be lag. It is zero until a pass has been judged.
 func (h *otherHost) lastSeen(name string) wal.Position {
 	return cmp.Or(h.pushed.Unsettled[name], h.pushed.Settled[h.owned.Option()])
+}
+
+// hasRecordOf reports whether an earlier pass has seen what the host had, or lacked, of a ref.
+func (h *otherHost) hasRecordOf(ref git.Ref) bool {
+	_, isWritten := h.pushed.Written[ref.Name]
+	_, isForeign := h.pushed.Foreign[ref.Name]
+	return isWritten || isForeign || h.lastSeen(ref.Name) != 0
+}
+
+// beginRecord comes before a mirror's first push, so that one which is killed need not be told to adopt its own work.
+func (h *otherHost) beginRecord() error {
+	if h.pushed.Settled[h.owned.Option()] != 0 {
+		return nil
+	}
+	h.pushed.Settled[h.owned.Option()] = h.listedAt
+	return h.saveRecord()
 }
 
 // disownLostLog forgets what was copied, if Kedge has gone back to a backup since. The host may have the last copy of that, so only the present log can vouch for a value there.

@@ -78,7 +78,7 @@ func (r *Remote) pushAt(ctx context.Context, repo wal.Repo, now wal.Position, up
 	options = append([]string{push.AllowMissingLFSOption}, options...) // The import names them at its end.
 	body := io.MultiReader(bytes.NewReader(pushCommands(updates, options)), objects)
 	header := http.Header{"Content-Type": {"application/x-git-receive-pack-request"}}
-	answer, err := r.send(ctx, http.MethodPost, fmt.Sprintf("/%s.git/~%d/git-receive-pack", repo, now), header, body)
+	answer, err := r.send(ctx, http.MethodPost, fmt.Sprintf("/%s.git/only/refs/~%d/git-receive-pack", repo, now), header, body)
 	if err != nil {
 		return err
 	}

@@ -30,8 +30,7 @@ func TestMoveFromAReleaseThatListsNoBansKeepsThem(t *testing.T) {
 		return false
 	})
 	m.run(m.args("*")...)
-	m.run(m.args("acme/clean", "--finish")...)
-	for _, repo := range []string{"acme/web", "acme/fork"} {
+	for _, repo := range []string{"acme/web", "acme/fork", "acme/clean"} {
 		m.fails("cannot tell what has been purged", m.args(repo, "--finish")...)
 		export := []string{"export", repo, filepath.Join(t.TempDir(), "web.git")}
 		m.old.fails("cannot tell what has been purged", export...)
@@ -54,7 +53,8 @@ func TestFinishOfOneOwnerHeedsThePurgeOfAnother(t *testing.T) {
 	narrow := m.args("ann/*", "--finish")
 	narrow[slices.Index(narrow, "--other-token")+1] = m.old.c.Mint(auth.Grant{Subject: "ann", Repos: []string{"ann/*"}, Access: auth.Read})
 	m.fails("can read every repository", narrow...)
-	m.run(append(narrow, "--skip-unknown-bans")...)
+	m.fails("or keep it with", append(narrow, "--skip-unknown-bans")...)
+	m.run("repo", "set", "ann/web", `mirror={"state": "finished"}`)
 	m.run(narrow...)
 }
 

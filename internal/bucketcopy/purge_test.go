@@ -23,7 +23,6 @@ import (
 
 func TestPurgeIsCarriedAtOnceWhateverIsKept(t *testing.T) {
 	source, to := newSource(t), buckettest.NewMemory()
-	write(source.bucket, "format/level", "6")
 	write(source.bucket, "maintain/retention", "1h")
 	const leak = `{"branch": "leak", "message": "m", "files": [{"path": "env", "content": "secret"}]}`
 	source.commit("acme/app", "first")
@@ -68,7 +67,6 @@ func TestPurgeIsCarriedAtOnceWhateverIsKept(t *testing.T) {
 func TestPurgeTakesFromTheCopyTheFilesOfAForkThatWasErasedBefore(t *testing.T) {
 	t.Parallel()
 	source, to := newSource(t), buckettest.NewMemory()
-	write(source.bucket, "format/level", "7")
 	source.commit("acme/app", "first")
 	copyOnce := func() {
 		c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: source.bucket, To: to, Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
@@ -100,7 +98,6 @@ func TestPurgeTakesFromTheCopyTheFilesOfAForkThatWasErasedBefore(t *testing.T) {
 func TestPurgeLeavesInTheCopyWhatAnErasedForksSuccessorHasCollected(t *testing.T) {
 	t.Parallel()
 	source, to := newSource(t), buckettest.NewMemory()
-	write(source.bucket, "format/level", "7")
 	source.commit("acme/app", "first")
 	source.commit("ann/app", "a stranger's")
 	c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: source.bucket, To: to, Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
@@ -163,7 +160,6 @@ func (b *withUploads) Abort(context.Context, bucket.Upload) error {
 func TestPurgeTakesWhatAKilledCopierWasWriting(t *testing.T) {
 	t.Parallel()
 	source, dir := newSource(t), t.TempDir()
-	write(source.bucket, "format/level", "7")
 	source.commit("acme/app", "first")
 	to := &withUploads{Folder: must(folder.Open(dir))}
 	defer to.Close()
@@ -182,7 +178,6 @@ func TestPurgeTakesWhatAKilledCopierWasWriting(t *testing.T) {
 func TestPurgeWaitsForTheCopyingOfABusyRepository(t *testing.T) {
 	t.Parallel()
 	source, to := newSource(t), buckettest.NewMemory()
-	write(source.bucket, "format/level", "7")
 	source.commit("acme/slow", "one")
 	for isLong := false; !isLong; {
 		source.commit("acme/web", time.Now().String())

@@ -18,17 +18,31 @@ const (
 // purged is the objects that some purges have removed. It is nil if they are unknown.
 type purged map[git.ID]bool
 
-func (c *Copier) purgedBy(ctx context.Context, notes []pair) (purged, error) {
+func setOf(objects []git.ID) purged {
+	if len(objects) == 0 {
+		return nil
+	}
 	all := purged{}
-	for _, note := range notes {
-		data, _, err := readIfAny(ctx, c.From, note.key)
-		objects := wal.DecodePurgeNote(data)
-		if len(objects) == 0 {
-			return nil, err
+	for _, id := range objects {
+		all[id] = true
+	}
+	return all
+}
+
+// purgedBy joins some notes. The result has no objects if those of any are unknown.
+func (c *Copier) purgedBy(ctx context.Context, notes []pair) (all wal.PurgeNote, _ error) {
+	areKnown := true
+	for _, k := range notes {
+		data, _, err := readIfAny(ctx, c.From, k.key)
+		if err != nil {
+			return all, err
 		}
-		for _, id := range objects {
-			all[id] = true
-		}
+		note := wal.DecodePurgeNote(data)
+		all = all.Join(note)
+		areKnown = areKnown && len(note.Objects) > 0
+	}
+	if !areKnown {
+		all.Objects = nil
 	}
 	return all, nil
 }

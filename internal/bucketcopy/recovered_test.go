@@ -65,7 +65,6 @@ func TestPurgeAfterARecoveryTakesTheLostLogsFiles(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source, to := newSource(t), buckettest.NewMemory()
-			write(source.bucket, "format/level", "7")
 			source.commit("acme/web", "first")
 			pass(t, open(t, source.bucket, to))
 			if c.leakedIn != "acme/web" {
@@ -160,7 +159,11 @@ func TestCopyOfARehearsalFollowsItsPromotion(t *testing.T) {
 	pass(t, open(t, backup, spare))
 	claim := func(b *buckettest.Memory, isReal bool) (isRehearsal bool) {
 		served := &bucketcopy.Served{Bucket: b}
-		must(0, served.Claim(t.Context(), quiet, isReal))
+		must(bucketcopy.Promote(t.Context(), b))
+		must(0, served.OpenToServe(t.Context()))
+		if isReal {
+			must(0, served.EndRehearsal(t.Context()))
+		}
 		return served.IsRehearsal()
 	}
 	claim(spare, false)
@@ -181,7 +184,7 @@ func TestTakeBackBringsLFSObjectsToABucketThatBeganAsACopy(t *testing.T) {
 	source.upload("acme/web", "tabled")
 	source.tableLFS("acme/web")
 	pass(t, open(t, source.bucket, moved))
-	must(0, (&bucketcopy.Served{Bucket: moved}).Claim(t.Context(), quiet, false))
+	must(bucketcopy.Promote(t.Context(), moved))
 	pass(t, open(t, moved, to))
 	for key := range keysOf(moved, "data/acme/web/") {
 		must(0, moved.Delete(t.Context(), key, "index/acme/web"))

@@ -23,6 +23,7 @@ import (
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server"
+	"kedge.dev/kedge/lab/client"
 )
 
 func must[T any](v T, err error) T {
@@ -51,7 +52,13 @@ func newSource(t *testing.T) *site {
 	return s
 }
 
-func serve(t *testing.T, b *buckettest.Memory) *site { return must(tryServe(t, b)) }
+// serve promotes a copy, as an operator would.
+func serve(t *testing.T, b *buckettest.Memory) *site {
+	if must(bucketcopy.IsUnused(t.Context(), b)) {
+		must(bucketcopy.Promote(t.Context(), b))
+	}
+	return must(tryServe(t, b))
+}
 
 func tryServe(t *testing.T, b *buckettest.Memory) (*site, error) {
 	config := server.Config{Bucket: b, CacheDir: t.TempDir(), Log: quiet, LocalDataKey: auth.Sealer{make([]byte, 32)}}
@@ -126,7 +133,7 @@ func (s *site) try(method, path, body string) (int, string) {
 	if !strings.HasPrefix(path, "/") {
 		path = "/api/v1/repos/" + path
 	}
-	request := must(http.NewRequestWithContext(s.Context(), method, s.URL+path, strings.NewReader(body)))
+	request := must(http.NewRequestWithContext(s.Context(), method, s.URL+client.AnySince(method, path), strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+s.Token)
 	request.Close = true
 	response := must(http.DefaultClient.Do(request))
@@ -152,10 +159,10 @@ func (s *site) commit(repo, content string) wal.Position {
 	return logged.Position
 }
 
-// settle commits until the index no longer has the bytes of the earlier records. It keeps each until it has been read back.
+// settle commits until the index no longer has the bytes of the earlier records.
 func (s *site) settle(repo wal.Repo) {
 	index := func() *wal.Index { return must(commit.ReadHead(s.Context(), s.bucket, repo, commit.Head{})).Index }
-	for at := index().Position; index().Settled() < at; {
+	for at := index().Position; index().Stored() < at; {
 		s.commit(string(repo), fmt.Sprint(index().Position))
 	}
 }
@@ -296,4 +303,10 @@ func (s *site) checkGoesOn() {
 		}
 	}
 	s.verified()
+}
+
+// isLost reports whether a server has held a repository because its index is missing.
+func isLost(b bucket.Bucket, repo wal.Repo) bool {
+	hold, isHeld := wal.DecodeHeldIndex([]byte(read(b, repo.IndexKey())))
+	return isHeld && len(hold.Index) == 0
 }

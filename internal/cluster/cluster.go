@@ -73,6 +73,8 @@ type Config struct {
 	TLS *tls.Config
 	// Dial is nil, but for a simulated network.
 	Dial Dialer
+	// HandshakeTimeout, unless zero, replaces the usual bound on a TLS handshake.
+	HandshakeTimeout time.Duration
 	// OnHint is told that a repository for which this server is warm has reached a
 	// position. Hints may be lost, late or repeated. It must not block.
 	OnHint func(repo string, position uint64)
@@ -81,8 +83,8 @@ type Config struct {
 	// OnPingable, unless nil, is given the handler of pings before Join looks for peers.
 	// Servers that start together meet sooner if it is served at once.
 	OnPingable func(http.Handler)
-	// ForgetAfter is how long a server must be silent before its entry is
-	// removed from the bucket. The default is ten minutes.
+	// ForgetAfter is how long a server must be silent before it is no longer tried. The default
+	// is ten minutes. Its entry stays in the bucket for several times as long: see registry.go.
 	ForgetAfter time.Duration
 	Log         *slog.Logger
 }
@@ -106,6 +108,9 @@ type Cluster struct {
 	challenged   signal
 	warnUnproved rate.Sometimes
 
+	crashCountsUntil time.Time
+	keepsEntry       atomic.Bool
+
 	running context.Context
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
@@ -120,9 +125,11 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("join cluster: %w", err)
 	}
-	if err := c.directory.register(ctx); err != nil {
+	crashCounts, err := c.directory.registerFirst(ctx)
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("join cluster: %w", err), c.gossip.close())
 	}
+	c.crashCountsUntil = time.Now().Add(crashCounts)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	c.running, c.stop = running, stop
@@ -161,7 +168,7 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 		roster:       newRoster(config.Self, config.Zone, log),
 		onCall:       config.OnCall,
 		peerKeys:     config.Keys.Derive("calls of " + id),
-		transport:    newTransport(config.TLS, config.Dial),
+		transport:    newTransport(config.TLS, config.Dial, config.HandshakeTimeout),
 		challenged:   newSignal(),
 		warnUnproved: rate.Sometimes{Interval: time.Minute},
 	}
@@ -257,7 +264,9 @@ func (c *Cluster) Leave(ctx context.Context) (err error) {
 		c.Drain(ctx)
 		c.halt()
 		c.gossip.sayGoodbye()
-		err = errors.Join(c.gossip.close(), c.directory.deregister(ctx))
+		if err = c.gossip.close(); !c.keepsEntry.Load() && !c.FollowsCrash() {
+			err = errors.Join(err, c.directory.deregister(ctx))
+		}
 	})
 	return err
 }

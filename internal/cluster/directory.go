@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,8 +66,8 @@ func readClusterID(ctx context.Context, b bucket.Bucket) (string, error) {
 
 // A directory is the servers' entries in the bucket. Each server writes its own before it
 // lists the others, so of two that start together, at least one sees the other. An entry
-// says where to look for a server, and not that it is alive: it is never refreshed, and
-// one that is removed by mistake is written again by its owner.
+// says where to look for a server, and that it may be alive (registry.go). One
+// that is removed by mistake is written again by its owner.
 type directory struct {
 	bucket      bucket.Bucket
 	roster      *roster
@@ -80,6 +80,8 @@ type directory struct {
 	password atomic.Pointer[password]
 	mu       sync.Mutex
 	left     bool
+	// written is when the entry last was.
+	written time.Time
 }
 
 // An entry is a server's status, and the password that only the bucket may tell (proof.go).
@@ -118,20 +120,6 @@ func (c *Cluster) Witness() bucket.Witness {
 	}}
 }
 
-// Formats returns, by name, the newest format that each server with an entry can read.
-func Formats(ctx context.Context, b bucket.Bucket) (map[string]wal.Format, error) {
-	listed, err := bucket.ListAll(ctx, b, membersPrefix)
-	d, formats := directory{bucket: b}, map[string]wal.Format{}
-	for _, info := range listed {
-		if e, _, err := d.readEntry(ctx, info.Key); err == nil {
-			formats[e.Name] = max(e.Format, wal.Format4)
-		} else if !errors.Is(err, bucket.ErrNotFound) {
-			return nil, err
-		}
-	}
-	return formats, err
-}
-
 func (d *directory) register(ctx context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -142,7 +130,15 @@ func (d *directory) register(ctx context.Context) error {
 	if err := d.bucket.Put(ctx, d.ownKey, bytes.NewReader(data), int64(len(data))); err != nil {
 		return fmt.Errorf("write %s: %w", d.ownKey, err)
 	}
+	d.written = time.Now()
 	return nil
+}
+
+// isDue reports whether the entry must be written again to show that this server runs. One that drains may have a successor.
+func (d *directory) isDue() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Since(d.written) >= d.forgetAfter && !d.roster.ownStatus().Draining
 }
 
 // restore writes this server's entry if the bucket lacks it. One that is draining leaves its successor's alone.
@@ -169,6 +165,9 @@ func (d *directory) deregister(ctx context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.left = true
+	if e, _, err := d.readEntry(ctx, d.ownKey); err == nil && e.Run > d.roster.ownStatus().Run && e.Password != d.password.Load().text {
+		return nil // It is the successor's.
+	}
 	if err := d.bucket.Delete(ctx, d.ownKey); err != nil {
 		return fmt.Errorf("delete %s: %w", d.ownKey, err)
 	}
@@ -190,12 +189,14 @@ func (d *directory) list(ctx context.Context) ([]bucket.Info, error) {
 	return entries, nil
 }
 
-// reconcile removes the entries of servers long silent, restores this server's own
-// if someone did that to it, and returns the entries that have not been read.
+// reconcile removes the abandoned entries, writes this server's own
+// if that is due or someone has removed it, and returns the entries that have not been read.
 func (d *directory) reconcile(ctx context.Context, entries []bucket.Info) ([]bucket.Info, error) {
-	forgotten := make(map[string]bool)
-	for _, name := range d.roster.forget(time.Now().Add(-d.forgetAfter)) {
-		forgotten[entryKey(name)] = true
+	d.roster.forget(time.Now().Add(-d.forgetAfter))
+	// This server's own entry tells a time that the store's clock has reached.
+	var abandoned time.Time
+	if own := slices.IndexFunc(entries, func(e bucket.Info) bool { return e.Key == d.ownKey }); own >= 0 {
+		abandoned = entries[own].Modified.Add(-abandonedAfter * d.forgetAfter)
 	}
 	var others []bucket.Info
 	var stale []string
@@ -203,10 +204,11 @@ func (d *directory) reconcile(ctx context.Context, entries []bucket.Info) ([]buc
 	registered := false
 	for _, entry := range entries {
 		unchanged := d.read[entry.Key] == entry.Version
+		known, _ := d.roster.lookup(nameIn(entry.Key))
 		switch {
 		case entry.Key == d.ownKey:
 			registered = true
-		case unchanged && forgotten[entry.Key]:
+		case unchanged && known.Name == "" && entry.Modified.Before(abandoned):
 			stale = append(stale, entry.Key)
 		case unchanged:
 			read[entry.Key] = entry.Version
@@ -219,7 +221,7 @@ func (d *directory) reconcile(ctx context.Context, entries []bucket.Info) ([]buc
 	if len(stale) > 0 {
 		errs = append(errs, d.bucket.Delete(ctx, stale...))
 	}
-	if !registered {
+	if !registered || d.isDue() {
 		errs = append(errs, d.register(ctx))
 	}
 	return others, errors.Join(errs...)
@@ -227,7 +229,6 @@ func (d *directory) reconcile(ctx context.Context, entries []bucket.Info) ([]buc
 
 // gossiped reports whether gossip already tells of an entry's server.
 func (d *directory) gossiped(entry bucket.Info) bool {
-	name, err := url.PathUnescape(strings.TrimPrefix(entry.Key, membersPrefix))
-	_, gossiped := d.roster.lookup(name)
-	return err == nil && gossiped
+	_, gossiped := d.roster.lookup(nameIn(entry.Key))
+	return gossiped
 }

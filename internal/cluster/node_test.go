@@ -58,6 +58,7 @@ func withSecret(secret string) option {
 func withTLS(c *Config, server *httptest.Server) {
 	server.StartTLS()
 	c.TLS = server.Client().Transport.(*http.Transport).TLSClientConfig
+	c.HandshakeTimeout = time.Minute // Under the race detector, on a busy machine, one has taken over 2 s.
 }
 
 func startNode(t testing.TB, b bucket.Bucket, name string, options ...option) *node {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -36,7 +37,7 @@ func (d Dialer) dialInTime(ctx context.Context, network, address string) (net.Co
 
 // newTransport speaks HTTP/1.1 only. Calls then have a connection each, so a
 // pack on its way to a peer never holds up a commit behind it.
-func newTransport(config *tls.Config, dial Dialer) *http.Transport {
+func newTransport(config *tls.Config, dial Dialer, patience time.Duration) *http.Transport {
 	if dial == nil {
 		keepAlive := net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: time.Second, Count: keepAliveProbes}
 		dial = (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext
@@ -48,7 +49,7 @@ func newTransport(config *tls.Config, dial Dialer) *http.Transport {
 	return &http.Transport{
 		DialContext:         dial.dialInTime,
 		TLSClientConfig:     config,
-		TLSHandshakeTimeout: handshakeTimeout,
+		TLSHandshakeTimeout: cmp.Or(patience, handshakeTimeout),
 		MaxIdleConns:        maxIdleConns,
 		MaxIdleConnsPerHost: maxIdleConnsPerPeer,
 		IdleConnTimeout:     maxIdleTime,

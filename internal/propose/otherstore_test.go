@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -114,23 +114,22 @@ func TestIndexThatContinuesOursNeedsNoCheck(t *testing.T) {
 	})
 }
 
-func TestServerThatMovesToACopyAcknowledgesNothing(t *testing.T) {
-	var wrong error
+// An exact copy gives every answer that the store would, which is outside the guarantees. Back on the store, the server must notice.
+func TestServerThatComesBackFromAnExactCopyHoldsWhatItAcknowledgedThere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ours := newCluster(t, "ours")
-		store := &address{Bucket: ours}
-		r := newSet(t, pinnedTo(store, "ours"), nil).Open(peerRepo)
+		store := &address{Bucket: ours.Copy()}
+		r := newSet(t, fence.New(fence.Config{Bucket: pinnedTo(store, "ours")}), nil).Open(peerRepo)
 		defer r.Close()
-		if _, err := r.ConfirmHead(t.Context()); err != nil {
+		if _, err := propose(t, r, wal.Entry{Revoke: new(wal.Revoke)}); err != nil {
 			t.Fatal(err)
 		}
 		synctest.Wait()
-		store.Bucket = ours.Copy()
-		if _, err := propose(t, r, wal.Entry{Revoke: new(wal.Revoke)}); err == nil {
-			wrong = errors.New("an entry that is only in the copy was acknowledged")
+		store.Bucket = ours
+		if _, err := r.ConfirmHead(t.Context()); !errors.Is(err, wal.ErrHeld) {
+			t.Errorf("got %v, want %v", err, wal.ErrHeld)
 		}
 	})
-	knownbug.ShowsAs(t, "address-moves-to-a-copy", wrong, "only in the copy was acknowledged")
 }
 
 func TestStoreWhoseClockWasWrongAgesNothingInTheLog(t *testing.T) {

@@ -28,7 +28,7 @@ type Config struct {
 	// OnCommit, unless nil, is called for each swap that this server wins. It must not block.
 	OnCommit func(repo wal.Repo, head commit.Head, added commit.Added)
 	// GuardFork returns once a fork's files are safe from other repositories' sweeps. No push
-	// to a fork is acknowledged before it has succeeded, so if it is nil, they are all refused.
+	// to a fork is submitted before it has succeeded, so if it is nil, they are all refused.
 	GuardFork func(context.Context, wal.Repo) error
 	// SharedHooks, unless nil, returns those that are to be told of new events.
 	SharedHooks func(context.Context) ([]wal.SharedHook, error)

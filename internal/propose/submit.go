@@ -7,8 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -20,9 +18,6 @@ const (
 	// refs go in turn: one at a time, or as many as have maxUpdatesInFlight between them.
 	fewUpdates         = 256
 	maxUpdatesInFlight = 16 << 10
-	// An index's tail is spilled well before it has so little room. Pushes stop first, and leave some for revocations.
-	minTailRoomForPushBytes = 1536
-	minTailRoomBytes        = 320
 )
 
 // A Submission is an entry on its way to the log.
@@ -91,10 +86,11 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 		if err == nil && verdict.Code == wal.Accepted {
 			p.set.dater.owe(p, e)
 		}
-		if err == nil && verdict.Code == wal.Accepted && (e.ChangesRefs() || e.Creates(base)) {
-			err = p.borrowed.await(ctx, base, true)
+		if err == nil && verdict.Code == wal.Accepted && e.Creates(base) && base.Log.Forked > 0 {
+			err = p.set.config.GuardFork(ctx, p.Repo()) // Until its own checkpoint, a cold start reads the tables of a fork that had the name.
 		}
 		if err != nil {
+			s.uploadAgain(err)
 			return wal.Verdict{}, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
 		}
 		if verdict.Code != wal.Void || stamps == maxStamps {
@@ -108,23 +104,17 @@ func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry) err
 	if err := p.set.CheckWritable(ctx); err != nil {
 		return err
 	}
-	if err := p.set.config.Level.Begin(ctx); err != nil {
+	if err := p.set.config.Level.BeforeWrite(ctx); err != nil {
 		return err
 	}
-	e.Format = p.Format().Usual()
-	if err := e.CheckMirror(); err != nil {
-		return err
-	}
+	e.Format = p.Format()
 	if e.ChangesRefs() {
-		if err := p.borrowed.await(ctx, base, false); err != nil {
+		if err := p.borrowed.await(ctx, base); err != nil {
 			return err
 		}
 	}
 	head, _ := p.Latest()
 	if err := p.set.commits.CheckBeginning(ctx, p.Repo(), head); err != nil {
-		return err
-	}
-	if err := p.checkTail(ctx, e); err != nil {
 		return err
 	}
 	return p.CheckRoom(e)
@@ -153,27 +143,6 @@ func (p *Proposer) awaitTurn(ctx context.Context, e *wal.Entry) (end func(), _ e
 	return func() { p.updatesInFlight.Release(weight) }, nil
 }
 
-// checkTail refuses an entry if the index is filling up behind a record that the bucket does not give back.
-// Once it had been submitted, it could only time out.
-func (p *Proposer) checkTail(ctx context.Context, e *wal.Entry) error {
-	least := minTailRoomBytes
-	if e.ChangesRefs() || e.AddLFS != nil {
-		least = minTailRoomForPushBytes
-	}
-	head, _ := p.Latest()
-	if !head.Known() || head.Index.TailRoom() >= least {
-		return nil
-	}
-	if !head.Index.IsUnsettled(head.Index.Tail[0].Nonce) {
-		return nil // A page will make room. Under load the tail is often this full.
-	}
-	cost.Of(ctx).Pause()
-	if link, damaged := p.set.commits.Unmended(ctx, p.Repo()); !link.IsZero() {
-		return &loss.Error{Repo: p.Repo(), Link: link, Damaged: damaged}
-	}
-	return nil
-}
-
 // stamp ties an entry to the log of base, and gives it its time and an id.
 func (p *Proposer) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 	head, latest := p.Latest()
@@ -190,6 +159,7 @@ func (p *Proposer) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 		e.ID.Stamp += push.Lead
 		e.Push = &push
 	}
+	e.LimitStamp()
 	p.addTime(&e, base)
 	return wal.Propose(&e)
 }

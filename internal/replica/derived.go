@@ -45,6 +45,7 @@ type derivedFiles struct {
 	byKey   map[string]localDerived
 	trunk   trunkFiles
 	spooled *spooledFile
+	part    *partFile
 	// toldUnprepared is when OnUnprepared was last called.
 	toldUnprepared time.Time
 }
@@ -195,6 +196,10 @@ func (d *derivedFiles) keepOnly(named []wal.Derived) {
 	d.named = named
 	if d.spooled != nil && !names(named, d.spooled.key) {
 		d.dropSpooledLocked()
+	}
+	if d.part != nil && !names(named, d.part.key) {
+		d.part.release()
+		d.part = nil
 	}
 	for key, local := range d.byKey {
 		if names(named, key) {

@@ -95,9 +95,9 @@ func TestRequestsOfQuietPushesAndColdClones(t *testing.T) {
 				writes++
 			}
 		}
-		// Five reads are on the push's path: three of the index, and a read-back of each of the two kept records.
-		if writes > 3*pushes || reads > 7.5*pushes {
-			t.Errorf("a quiet push makes %.2f requests at a write's price and %.2f reads, want at most 3 and 7.5", writes/pushes, reads/pushes)
+		// Four reads are on the push's path: three of the index, and one of the record that it carries.
+		if writes > 3*pushes || reads > 6.5*pushes {
+			t.Errorf("a quiet push makes %.2f requests at a write's price and %.2f reads, want at most 3 and 6.5", writes/pushes, reads/pushes)
 		}
 	})
 }

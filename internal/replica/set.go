@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/confirm"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -83,6 +84,7 @@ type Set struct {
 	config Config
 	// storage is config.Bucket.
 	storage   *bucket.Monitor
+	fence     *fence.Fence
 	confirms  *confirm.Service
 	losses    *loss.Watch
 	watchdog  *cluster.Watchdog
@@ -103,6 +105,8 @@ type Set struct {
 
 	// spooledBytes is what is taken of Config.SpoolBytes.
 	spooledBytes atomic.Int64
+	// pinning is the bytes of the indexes that are on their way to being pinned.
+	pinning atomic.Int64
 }
 
 // New returns an empty set of replicas, which answers its peers' calls.
@@ -131,6 +135,7 @@ func New(config Config) *Set {
 	config.Bucket = storage
 	config.Clock = cmp.Or(config.Clock, age.NewClock(storage, config.Retain))
 	s := &Set{config: config, storage: storage, objects: pack.NewCache(min(maxObjectCacheBytes, config.MemoryBytes/8))}
+	s.fence = fence.Of(storage)
 	s.residents.byRepo = map[wal.Repo]*resident{}
 	s.polls = rate.NewLimiter(maxPolls, maxPolls)
 	s.restores = newRestoreRoom(config.MemoryBytes / 4)

@@ -172,7 +172,7 @@ func (p *storedPack) View(ctx context.Context, start, end int64) (data []byte, e
 // mayPin reports whether more of the index may be kept from eviction. The indexes of a day's pushes can be larger than the cache.
 func (p *storedPack) mayPin(bytes int64) bool {
 	disk := p.files.set.config.Cache
-	return p.isYoung() || disk.PinnedUsage()+bytes <= disk.Room()/pinnedShare
+	return p.isYoung() || disk.PinnedUsage()+p.files.set.pinning.Load()+bytes <= disk.Room()/pinnedShare
 }
 
 // isYoung reports whether the pack is small, and the cache has room for all of it and the later ones. An import can leave
@@ -194,7 +194,13 @@ func rankByAge(stored []*localPack) {
 
 // Keep implements [pack.Source].
 func (p *storedPack) Keep(ctx context.Context, start, end int64) error {
-	if !p.mayPin(end - start) {
+	// Indexes that are loaded side by side would each find the same room.
+	p.files.set.pinning.Add(end - start)
+	defer p.files.set.pinning.Add(start - end)
+	if !p.mayPin(0) {
+		if end-start <= p.files.set.config.Cache.Room()/pinnedShare { // It may last for the read, which would otherwise wait for each block in turn.
+			p.head.Prefetch(start, end)
+		}
 		return nil
 	}
 	p.prefetchIfMissing(start)
@@ -244,6 +250,9 @@ func (p *storedPack) Repair(ctx context.Context) bool {
 	})
 	return false
 }
+
+// Has implements [pack.Resident].
+func (p *storedPack) Has(offset int64) bool { return p.head.Has(offset) }
 
 // IsGone implements [pack.Swept].
 func (p *storedPack) IsGone() bool { return p.swept.Load() }

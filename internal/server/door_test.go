@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/base/gotool"
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/lab/client"
 )
 
 // This test holds each route at each place where it can wait, makes an event happen meanwhile,
@@ -104,6 +105,8 @@ var doorRows = map[string]doorRow{
 	"PUT /api/v1/repos/{owner}/{name}":               {effect: creates, target: apiRepo, body: text(`{"settings": {"list_all_on_push": true}}`)},
 	"GET /api/v1/repos/{owner}/{name}":               {effect: reads, target: apiRepo},
 	"DELETE /api/v1/repos/{owner}/{name}":            {effect: changes, target: apiRepo, deletes: true},
+	"GET /api/v1/repos/{owner}/{name}/dropped":       {effect: maintains, target: apiRepo + "/dropped"},
+	"DELETE /api/v1/repos/{owner}/{name}/dropped":    {effect: changes, target: apiRepo + "/dropped?through=1"},
 	"GET /api/v1/repos/{owner}/{name}/deletions":     {effect: maintains, target: apiRepo + "/deletions"},
 	"POST /api/v1/repos/{owner}/{name}/undelete":     {effect: undeletes, target: apiRepo + "/undelete", body: text(`{"name": "{other}"}`)},
 	"GET /api/v1/repos/{owner}/{name}/name":          {effect: reads, target: apiRepo + "/name"},
@@ -156,7 +159,7 @@ var doorRows = map[string]doorRow{
 	"DELETE /api/v1/repos/{owner}/{name}/hooks/{id}": {effect: changes, target: apiRepo + "/hooks/{hook}"},
 	"POST /api/v1/tokens":                            {effect: tokenOnly, target: "/api/v1/tokens", body: text(`{"access": "read"}`)},
 	"GET /api/v1/tokens/self":                        {effect: tokenOnly, target: "/api/v1/tokens/self"},
-	"POST /api/v1/tokens/revoke":                     {effect: tokenOnly, target: "/api/v1/tokens/revoke", body: text(`{"id": "{owner}"}`)},
+	"POST /api/v1/tokens/revoke":                     {effect: tokenOnly, target: "/api/v1/tokens/revoke", body: text(`{"id": "{owner}", "exact": true}`)},
 	"GET /api/v1/hooks":                              {effect: tokenOnly, target: "/api/v1/hooks"},
 	"POST /api/v1/hooks":                             {effect: tokenOnly, target: "/api/v1/hooks", body: text(`{"repos": "{owner}-none/*", "url": "http://127.0.0.1:1/"}`)},
 	"DELETE /api/v1/hooks/{id}":                      {effect: tokenOnly, target: "/api/v1/hooks/{hook}"},
@@ -283,7 +286,8 @@ func (h *held) head() string {
 		h.body = h.row.body(h.scene)
 	}
 	headers := slices.Concat(h.row.headers, []string{"Host: kedge", "Connection: close", "Authorization: Bearer " + h.token})
-	return fmt.Sprintf("%s %s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n", h.method, h.expand(h.row.target), strings.Join(headers, "\r\n"), len(h.body))
+	target := client.AnySince(h.method, h.expand(h.row.target))
+	return fmt.Sprintf("%s %s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n", h.method, target, strings.Join(headers, "\r\n"), len(h.body))
 }
 
 func whole(length int) int     { return length }
@@ -337,12 +341,14 @@ func (h *held) inBody(where string, eventOn *testServer, sent func(int) int) {
 	uploading := h.row.said != nil && len(h.body)-len(rest) >= h.row.said(h.scene)
 	// A read may be answered as of its arrival, if its server has not heard of the event.
 	mayPrecede := eventOn != h.tested && h.row.effect == reads && !h.event.ofToken
+	// A landing that has been repeated meanwhile succeeds, and must change nothing.
+	isRepeat := strings.Contains(body, `"unchanged":true`)
 	switch {
 	case uploading && h.event.name == "expired":
 		if !succeeded {
 			h.Errorf("held %s, a slow upload should still land: %.600s", where, body)
 		}
-	case succeeded && !mayPrecede:
+	case succeeded && !mayPrecede && !isRepeat:
 		h.Errorf("held %s, it should be refused: %.600s", where, body)
 	default:
 		h.check(where, body, false)

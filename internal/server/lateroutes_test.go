@@ -189,6 +189,7 @@ var harmlessIfLate = map[string]string{
 	"POST /api/v1/repos/{owner}/{name}/skip":           "only leaves out positions",
 	"POST /api/v1/repos/{owner}/{name}/bundle/consent": "names one restore's ticket",
 	"DELETE /api/v1/repos/{owner}/{name}/hooks/{id}":   "names an id that is never used again",
+	"DELETE /api/v1/repos/{owner}/{name}/dropped":      "names the position through which it forgets",
 	"DELETE /api/v1/hooks/{id}":                        "names an id that is never used again",
 	"POST /api/v1/tokens":                              "stores nothing",
 	"POST /api/v1/tokens/revoke":                       "cannot be undone",
@@ -321,7 +322,7 @@ func TestUnreadForcedUpdateWithNoKeyAndNoPosition(t *testing.T) {
 	h.wantNoChange("on its way")
 }
 
-// Only a conflict has a client send the deletion that may race.
+// Only such a conflict has a client ask for a pause.
 func TestDeletionThatRefusalsOvertakeIsAConflict(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).newScene(doorRow{effect: pushes}, doorEvent{})
@@ -333,7 +334,7 @@ func TestDeletionThatRefusalsOvertakeIsAConflict(t *testing.T) {
 		return nil
 	}
 	_, err := s.try(s.tested, "DELETE", s.expand(fmt.Sprint(apiRepo, "?since=", s.position().Position)), "")
-	if err == nil || !strings.Contains(err.Error(), `"conflict"`) {
-		t.Errorf("got %v, want a conflict", err)
+	if err == nil || !strings.Contains(err.Error(), `"conflict"`) || !strings.Contains(err.Error(), `"overtaken":true`) {
+		t.Errorf("got %v, want a conflict that says it was overtaken", err)
 	}
 }

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/datakey"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/server/flow"
@@ -48,6 +50,10 @@ func (s *startup) finish(routes http.Handler) {
 }
 
 func (s *startup) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method == http.MethodPost && r.URL.Path == cluster.FormatPath {
+		cluster.ServeFormat(w, r)
+		return
+	}
 	if pings := s.pings.Load(); pings != nil && r.URL.Path == cluster.PingPath {
 		(*pings).ServeHTTP(w, r)
 		return
@@ -92,7 +98,7 @@ func (s *server) untilStorageAnswers(ctx context.Context, step func() error) err
 		}
 		switch {
 		case err == nil, errors.Is(err, bucket.ErrUnsafe), errors.Is(err, wal.ErrOldVersion), errors.Is(err, wal.ErrVersion),
-			errors.Is(err, datakey.ErrWrongSecret), errors.Is(err, datakey.ErrLost):
+			errors.Is(err, datakey.ErrWrongSecret), errors.Is(err, datakey.ErrLost), errors.Is(err, bucketcopy.ErrNotPromoted), errors.Is(err, cluster.ErrOlderServer):
 			return err
 		case errors.Is(err, cluster.ErrGossipAddress):
 			return fmt.Errorf("%w: give another --gossip-listen, or stop what is using it", err)
@@ -111,7 +117,7 @@ func (s *server) untilStorageAnswers(ctx context.Context, step func() error) err
 }
 
 // watchStorage keeps the server out of its peers' rankings while it cannot reach
-// the bucket. It returns when ctx ends or serving fails.
+// the bucket. It returns when ctx ends, serving fails or the server must start again.
 func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 	ticker := time.NewTicker(watchGap)
 	defer ticker.Stop()
@@ -123,9 +129,12 @@ func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 			return err
 		case <-ticker.C:
 		}
+		if err := s.watchFence(ctx); err != nil {
+			return err
+		}
 		// Storage is only asked after it has failed, so an idle server is silent.
 		s.cluster.SetReady(!s.bucket.LastCallFailed() || s.bucket.Ready(ctx) == nil)
-		if s.pinned.Astray() && !astray {
+		if s.pinned.Astray() && !astray && !s.fence.Stopped() {
 			s.Log.Error(otherStore)
 		}
 		astray = s.pinned.Astray()
@@ -145,10 +154,10 @@ func (s *server) unready(ctx context.Context) string {
 	switch {
 	case s.draining.Load():
 		return "draining"
+	case s.fence.Stopped():
+		return fence.ErrStopped.Error()
 	case s.flow.Exhausted():
 		return "out of memory"
-	case s.revoked.HasForgotten():
-		return "its disk has damaged the revocations: repeat any that a rollback of the bucket lost, and restart it"
 	}
 	switch err := s.bucket.Ready(ctx); {
 	case s.pinned.Astray():

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -20,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/flow"
 	"kedge.dev/kedge/internal/server/lfs"
+	"kedge.dev/kedge/internal/server/reply"
 	"kedge.dev/kedge/internal/server/smarthttp"
 )
 
@@ -41,7 +43,7 @@ func (s *server) routes() http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{}))
 	mux.Handle(cluster.PathPrefix, s.cluster.Handler())
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Prefix, http.StatusFound))
-	return s.clientRoutes(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return s.refuseWhileStopped(s.clientRoutes(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A proxy that blocks these paths may compare them as they are spelled.
 		if first, _, _ := strings.Cut(strings.TrimPrefix(r.URL.EscapedPath(), "/"), "/"); strings.Contains(first, "%") {
 			http.NotFound(w, r)
@@ -51,7 +53,7 @@ func (s *server) routes() http.Handler {
 		if r.URL.Path+"/" == api.Prefix || !console.ServeRepoURL(w, r) {
 			mux.ServeHTTP(w, r)
 		}
-	}))
+	})))
 }
 
 // isPeersPath tells the path of a peer's call from those of the repositories whose owner is named "peer".
@@ -99,6 +101,8 @@ func (s *server) clientRoutes(rest http.Handler) http.Handler {
 // serve answers on a listener, with flow control for every request, until the server is closed.
 func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.Server, failed <-chan error) {
 	web = &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn)}
+	own, _ := url.Parse(s.Self.URL) // Without it, no name is known to be this server's.
+	web.BaseContext = reply.Site{Public: s.PublicURL, Own: own}.Context
 	s.flow = flow.New(flow.Config{
 		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink,
 		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, IsBehind: s.isBehind, OnOverload: s.noteOverload, Metrics: s.metrics,

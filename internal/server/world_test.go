@@ -30,12 +30,14 @@ import (
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/console/survey"
+	"kedge.dev/kedge/lab/client"
 )
 
 func must[T any](v T, err error) T {
@@ -81,7 +83,8 @@ func (w *world) now() time.Time { return time.Now().Add(time.Duration(w.clock.Lo
 func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 	config := Config{Keys: w.keys, Retain: time.Hour, Now: time.Now, Log: slog.New(slog.DiscardHandler)}
 	s := &testServer{server: &server{Config: config, metrics: prometheus.NewRegistry()}, bucket: b}
-	s.server.bucket = bucket.Monitored(b)
+	s.fence = fence.New(fence.Config{Bucket: b})
+	s.server.bucket = bucket.Monitored(s.fence)
 	s.level = newestLevel(w.Context(), b)
 	s.dataKey = datakey.Random()
 	s.cache = must(cache.Open(w.TempDir(), 0))
@@ -92,7 +95,7 @@ func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 			Peers: noPeers{}, Metrics: s.metrics, Statuses: s.replicas.Statuses, Unready: func(context.Context) string { return "" },
 		}),
 	})
-	routes := s.clientRoutes(http.NotFoundHandler())
+	routes := s.refuseWhileStopped(s.clientRoutes(http.NotFoundHandler()))
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	web, _ := s.serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if wrap := s.wrap.Swap(nil); wrap != nil {
@@ -189,7 +192,7 @@ func (w *world) do(on *testServer, method, path, body string) string {
 }
 
 func (w *world) try(on *testServer, method, path, body string) (string, error) {
-	request := must(http.NewRequestWithContext(w.Context(), method, "http://"+on.address+path, strings.NewReader(body)))
+	request := must(http.NewRequestWithContext(w.Context(), method, "http://"+on.address+client.AnySince(method, path), strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+w.admin)
 	request.Close = true
 	response := must(http.DefaultClient.Do(request))
@@ -310,7 +313,7 @@ func (s *scene) configure(on *testServer, settings wal.Settings) {
 func (s *scene) remove(on *testServer) { s.change(on, wal.Entry{Delete: &wal.Delete{}}) }
 
 func (s *scene) revoke() {
-	s.do(s.tested, "POST", "/api/v1/tokens/revoke", fmt.Sprintf(`{"id": %q}`, s.tokenID))
+	s.do(s.tested, "POST", "/api/v1/tokens/revoke", fmt.Sprintf(`{"id": %q, "exact": true}`, s.tokenID))
 }
 
 func (s *scene) writeSecret(on *testServer) {

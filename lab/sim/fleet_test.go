@@ -142,6 +142,9 @@ func (m *meter) bill(follower cluster.Member) bill {
 // TestFleet holds 64 servers to what they use today: each figure, with its cost, is about the worst of nine seeds.
 // When a change moves one for a good reason, put the new one here and in journal/measurements/fleet-simulation.md.
 func TestFleet(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
 	const (
 		servers, loopsPerSecond, clonesPerSecond = 64, 100, 4
 		historyCommits                           = 64
@@ -162,12 +165,12 @@ func TestFleet(t *testing.T) {
 		for some := range slices.Chunk(f.members, 10) {
 			tenth = append(tenth, some[0]) // The committer is among them.
 		}
-		// What two fixes cost is added after the slack, so that a new loss need be no larger to be caught (journal/measurements/fleet-simulation.md).
-		// The receiver of each push reads the index once more, and a committer links only what it has seen.
+		// What a fix costs is added after the slack, so that a new loss need be no larger to be caught (journal/measurements/fleet-simulation.md).
+		// The receiver of each push reads the index once more.
 		fixes := func(readMB, zoneMB float64) bill {
 			return bill{
 				bucketRequestsPerSecond: loopsPerSecond, peakIndexReads: loopsPerSecond,
-				bucketReadMB: readMB, busiestZoneMB: zoneMB, loopP50Millis: 22,
+				bucketReadMB: readMB, busiestZoneMB: zoneMB,
 			}
 		}
 		for _, p := range []struct {
@@ -202,7 +205,7 @@ func TestFleet(t *testing.T) {
 	})
 }
 
-// slack covers what Go leaves to chance, and the changes of timing that any edit brings.
+// slack covers the changes of timing that any edit brings.
 const slack = 1.25
 
 func checkBill(t *testing.T, phase string, got, today, cost bill) {
@@ -251,6 +254,9 @@ func readFlatOut(t *testing.T, servers, directReads int, event func(*fleet)) (m 
 }
 
 func TestReadsGrowWithTheFleetAndThoseOfTheIndexDoNot(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
 	perServer := map[int]int{}
 	for _, servers := range []int{2, 8, 40, 400} {
 		m := readFlatOut(t, servers, 0, func(*fleet) {})
@@ -266,6 +272,9 @@ func TestReadsGrowWithTheFleetAndThoseOfTheIndexDoNot(t *testing.T) {
 
 // What one server does when its peer fails, all the others do too.
 func TestFleetDoesNotStampedeWhenItsReaderFails(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
 	for name, fail := range map[string]func(*node){
 		"paused": func(n *node) { n.pause(time.Second) },
 		"killed": (*node).crash,
@@ -283,6 +292,9 @@ func TestFleetDoesNotStampedeWhenItsReaderFails(t *testing.T) {
 }
 
 func TestSmallFleetHardlyNoticesSharing(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
 	measure := func(directReads int) (m *meter) {
 		inFleet(t, 8, directReads, func(f *fleet) {
 			traffic := f.newTraffic(1)

@@ -65,8 +65,10 @@ var landingBugs = []bug{
 func (s *server) newLander(log *slog.Logger) *land.Lander {
 	return land.New(land.Config{
 		Replicas: s.replicas, Now: time.Now, Log: log,
-		Revoked:   func(context.Context, *auth.Grant) error { return nil },
-		InFlight:  func(_ *auth.Grant, change func() error) error { return change() },
+		Revoked: func(context.Context, *auth.Grant) error { return nil },
+		InFlight: func(ctx context.Context, change func(context.Context) error, _ ...*auth.Grant) error {
+			return change(ctx)
+		},
 		Ended:     func(context.Context, *auth.Grant, []auth.Signer, time.Time) (string, error) { return "", nil },
 		Mark:      func(ctx context.Context, state *wal.State) (string, error) { return webhook.Mark(ctx, s.store, state) },
 		TakeTurns: func(ctx context.Context, _, _ string) (context.Context, func()) { return ctx, func() {} },

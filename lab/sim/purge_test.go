@@ -12,7 +12,6 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -54,7 +53,6 @@ func (l *leaks) all() []*object {
 }
 
 func (c *client) beginLeaks() *leaks {
-	must(0, must(level.Open(context.Background(), c.bucket)).Raise(context.Background(), wal.Format6))
 	c.promptly(calmTime, "a first push", func() error {
 		return c.setRef(leaky[0], git.DefaultBranch, newChange("first", randomFile(c.d, 64), git.ID{}).sendingFile())
 	})

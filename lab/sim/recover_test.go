@@ -205,7 +205,7 @@ func (r *referee) judgeRecoveryLocked(e *wal.Entry) {
 		if _, kept := s.Log.FindDeleted(at); !kept && !d.forgotten {
 			d.forgotten = true
 			r.w.count("forgotten deletion", 1)
-			if age := r.w.now() - d.time; age < r.w.retain {
+			if age := r.w.now() - d.time; age < 7*r.w.retain {
 				r.w.violation("the repository deleted at %d is forgotten after only %v", at, age)
 			}
 		}

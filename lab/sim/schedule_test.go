@@ -44,6 +44,9 @@ func (w *world) run() {
 	forks := w.weatherStorm()
 	time.Sleep(recoveryTime)
 	c := w.newClient("calm")
+	if w.restores {
+		c.checkFenced()
+	}
 	c.checkProgress()
 	if w.expiry > 0 {
 		// Else the last collections would make new garbage.
@@ -57,6 +60,9 @@ func (w *world) run() {
 	}
 	if w.purges() {
 		c.checkLeaks(w.leaks)
+	}
+	if w.dropsPack() {
+		c.checkDroppedPack()
 	}
 	if w.peerless {
 		c.raceBusyCommitter()

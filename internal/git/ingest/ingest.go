@@ -96,6 +96,8 @@ type Result struct {
 	HasLFSPointers bool
 	// TracksLFS says that one of the new trees has rules that can give paths to Git LFS.
 	TracksLFS bool
+	// HasSubmodules says that one of them brings a .gitmodules with a relative URL.
+	HasSubmodules bool
 
 	options Options
 	needs   *needs
@@ -217,6 +219,7 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 	r.needs = trees.needs
 	r.HasLFSPointers = next.HasLFSPointers
 	r.TracksLFS = trees.tracksLFS
+	r.HasSubmodules = trees.hasSubmodules
 	if !changed {
 		output.Close()
 		return false, nil

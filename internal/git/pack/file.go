@@ -30,6 +30,8 @@ type File struct {
 	hasIndex atomic.Bool
 	// keys is those of a small pack in memory, once it has joined a group. Each fold indexes it again, while every request waits.
 	keys atomic.Pointer[[]groupKey]
+	// odd is nil until [Set.WithoutOddPointer] has looked here.
+	odd atomic.Pointer[oddPointers]
 
 	// soundRows is nil unless the File is from [Salvage].
 	soundRows func() map[git.ID]int

@@ -92,6 +92,8 @@ type host struct {
 	tips    []string // all that was ever published
 	sent    atomic.Int64
 	rounds  atomic.Int64
+	// stockSent and stockPosts count what the stock server answers to POSTs, and posts those that Kedge gets.
+	stockSent, stockPosts, posts atomic.Int64
 }
 
 func newHost(t testing.TB, origin *gittest.Repo) *host {
@@ -106,9 +108,16 @@ func newHost(t testing.TB, origin *gittest.Repo) *host {
 	if err != nil {
 		t.Fatal(err)
 	}
-	stock := httptest.NewServer(&cgi.Handler{Path: program, Args: []string{"http-backend"}, Env: []string{
+	backend := &cgi.Handler{Path: program, Args: []string{"http-backend"}, Env: []string{
 		"GIT_PROJECT_ROOT=" + origin.Dir, "GIT_HTTP_EXPORT_ALL=1", "GIT_CONFIG_NOSYSTEM=1",
-	}})
+	}}
+	stock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			h.stockPosts.Add(1)
+			w = countedResponse{w, counter{&h.stockSent}}
+		}
+		backend.ServeHTTP(w, r)
+	}))
 	t.Cleanup(stock.Close)
 	h.url, h.stockURL = server.URL, stock.URL+"/.git"
 	return h
@@ -121,13 +130,16 @@ func (h *host) snapshot() *snapshot {
 }
 
 // store adds the thin pack that a push of revs would send.
-func (h *host) store(revs ...string) {
+func (h *host) store(revs ...string) { h.storeAs(h.origin.Pack, revs...) }
+
+// storeAs is store for any way to make the pack.
+func (h *host) storeAs(makePack func(revs ...string) []byte, revs ...string) {
 	ids := strings.Fields(h.origin.Git(append([]string{"rev-parse"}, revs...)...))
 	if len(ids) == 0 {
 		return
 	}
 	old := h.snapshot()
-	h.replace(old.refs, gittest.Push(h.t, old.objects, h.origin.Pack(slices.Concat(ids, h.tips)...)))
+	h.replace(old.refs, gittest.Push(h.t, old.objects, makePack(slices.Concat(ids, h.tips)...)))
 	for _, id := range ids {
 		h.tips = append(h.tips, "^"+id)
 	}
@@ -188,6 +200,7 @@ func (h *host) serve(w http.ResponseWriter, r *http.Request) (err error) {
 		w.Write(append(pktline.Append(nil, "# service=git-upload-pack\n"), pktline.Flush...))
 		return h.server.AdvertiseV0(r.Context(), w, h.snapshot(), &h.cache)
 	}
+	h.posts.Add(1)
 	var body io.Reader = r.Body
 	if r.Header.Get("Content-Encoding") == "gzip" {
 		if body, err = gzip.NewReader(body); err != nil {
@@ -210,4 +223,13 @@ type counter struct{ bytes *atomic.Int64 }
 func (c counter) Write(data []byte) (int, error) {
 	c.bytes.Add(int64(len(data)))
 	return len(data), nil
+}
+
+type countedResponse struct {
+	http.ResponseWriter
+	counter counter
+}
+
+func (c countedResponse) Write(data []byte) (int, error) {
+	return io.MultiWriter(c.counter, c.ResponseWriter).Write(data)
 }

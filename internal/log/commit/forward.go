@@ -194,8 +194,7 @@ func (s *streak) steady() bool {
 
 func (s *Service) serveCommit(ctx context.Context, _ cluster.Member, body []byte) ([]byte, error) {
 	repo, known, p, err := parseCommitCall(body)
-	requests := p.requests(forwarded)
-	if err == nil && len(requests) == 0 {
+	if err == nil && p.stored == nil && len(p.proposals) == 0 {
 		err = errors.New("no proposal")
 	}
 	if err != nil {
@@ -205,7 +204,10 @@ func (s *Service) serveCommit(ctx context.Context, _ cluster.Member, body []byte
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.storage.AfterSilence(cancel)()
-	head, err := s.commit(ctx, repo, known, requests...)
+	if err := s.storeOf(repo, bucket.HedgeIf(true)).screenForks(ctx, p.proposals); err != nil {
+		return nil, err
+	}
+	head, err := s.commit(ctx, repo, known, p.requests(forwarded)...)
 	return answerOf(head), err
 }
 

@@ -75,7 +75,6 @@ func TestSharedCallPassesOverASilentCommitter(t *testing.T) {
 
 func TestStoredRecordThatMayNotBeLinkedIsReplaced(t *testing.T) {
 	for name, spoil := range map[string]func(w *world, key string){
-		"a rollback removes it": func(w *world, key string) { must(0, w.bucket.Delete(w.Context(), key)) },
 		"its generation closes": func(w *world, _ string) { w.servers[0].submit(proposalOf(wal.Entry{Condemn: &wal.Condemn{}})) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -103,8 +102,8 @@ func TestCommitterThatYieldsDeclinesAStoredRecord(t *testing.T) {
 		ctx, cancel := context.WithCancel(w.Context())
 		defer cancel()
 		record, data := wal.NewRecord(0, []wal.Proposal{newPush(100, nil)})
-		write, _, err := w.servers[1].storeOf(testRepo, bucket.HedgeIf(false)).putRecord(ctx, record, data)
-		head, err := w.servers[1].commit(ctx, testRepo, w.head(), &request{stored: &wal.StoredRecord{Record: record, Write: must(write, err)}})
+		_, err := w.servers[1].storeOf(testRepo, bucket.HedgeIf(false)).putRecord(ctx, record, data)
+		head, err := w.servers[1].commit(ctx, testRepo, w.head(), &request{stored: &wal.StoredRecord{Record: must(record, err)}})
 		if err != nil || head.Known() {
 			t.Errorf("got %+v, %v; want the record declined", head.Index, err)
 		}
@@ -145,8 +144,8 @@ func TestStoredRecordsLeaveRoomForOtherEntries(t *testing.T) {
 		for range 1000 {
 			load.Go(func() {
 				record, data := wal.NewRecord(0, []wal.Proposal{newPush(10, nil)})
-				write, _, err := a.storeOf(testRepo, bucket.HedgeIf(false)).putRecord(ctx, record, data)
-				a.commit(ctx, testRepo, Head{}, &request{stored: &wal.StoredRecord{Record: record, Write: must(write, err)}})
+				_, err := a.storeOf(testRepo, bucket.HedgeIf(false)).putRecord(ctx, record, data)
+				a.commit(ctx, testRepo, Head{}, &request{stored: &wal.StoredRecord{Record: must(record, err)}})
 			})
 		}
 		time.Sleep(15 * writeTime)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -39,6 +40,20 @@ func HeaderAfter(h Head, recall func(wal.RecordRef) ([]byte, bool)) HeaderOnly {
 
 // Read is [ReadHead]. It reads again if the header is not enough.
 func (o HeaderOnly) Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head, opts ...bucket.Option) (Head, error) {
+	call := fence.Of(b).Before(repo)
+	head, err := o.read(ctx, b, repo, known, opts...)
+	if err == nil {
+		err = call.Found(ctx, head.Index)
+	} else if errors.Is(err, wal.ErrHeld) {
+		call.FoundHeld()
+	}
+	if err != nil {
+		return Head{}, err
+	}
+	return head, nil
+}
+
+func (o HeaderOnly) read(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head, opts ...bucket.Option) (Head, error) {
 	recognize := bucket.Recognize(func(data []byte) bool {
 		decode := decodeIndex
 		if o.Bytes > 0 {
@@ -54,13 +69,16 @@ func (o HeaderOnly) Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, kn
 	case errors.Is(err, bucket.ErrNotFound):
 		return Head{Index: new(wal.Index)}, nil
 	case o.Bytes > 0 && errors.Is(err, bucket.ErrMismatch): // The store refuses a range that ends beyond the object.
-		return ReadHead(ctx, b, repo, known, opts...)
+		return HeaderOnly{}.read(ctx, b, repo, known, opts...)
 	case err != nil:
 		return Head{}, fmt.Errorf("read index: %w", err)
 	}
 	head, err := o.decode(info.Version, data)
 	if errors.Is(err, ErrIncomplete) {
-		return ReadHead(ctx, b, repo, known, opts...)
+		return HeaderOnly{}.read(ctx, b, repo, known, opts...)
+	}
+	if hold, isHeld := wal.DecodeHeldIndex(data); isHeld {
+		err = hold.Err()
 	}
 	if err != nil {
 		return Head{}, fmt.Errorf("index of %s: %w", repo, err)

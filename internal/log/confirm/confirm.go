@@ -317,6 +317,7 @@ func (r *Reader) send(read *Read) {
 	}
 	hedge := bucket.HedgeIf(r.router.mayHedge())
 	via, shared := r.router.choose(read.hops)
+	mayCall := read.hops != 0
 	// If the head has the last record that was sent here, the index is unchanged, or has a record that was not sent.
 	fed := known.Known() && !known.Index.Carries(r.repo, r.lastRecord)
 	var own *ownRead
@@ -338,7 +339,7 @@ func (r *Reader) send(read *Read) {
 	if shared {
 		head, err = r.ask(via, condition, header)
 	}
-	if shared && err == nil && head.Version != known.Version && !head.After(known) {
+	if shared && err == nil && isBehind(head, known) {
 		// Either the bucket was restored, or the peer reads another.
 		r.service.config.Watchdog.Challenge()
 		shared = false
@@ -348,6 +349,10 @@ func (r *Reader) send(read *Read) {
 		r.service.fromBucket.Inc()
 		head, err = header.Read(r.ctx, r.service.config.Bucket, r.repo, condition, hedge,
 			bucket.OnPutOff(func() bool { return r.putOff(read, own) }))
+		if err == nil && mayCall && isBehind(head, known) {
+			r.haveLeadersRead()
+			head, err = commit.ReadHead(r.ctx, r.service.config.Bucket, r.repo, commit.Head{})
+		}
 		if err == nil {
 			defer r.noteOwnAnswer(head, sent)
 		}
@@ -357,6 +362,11 @@ func (r *Reader) send(read *Read) {
 	}
 	r.answer(read, known, head, time.Since(sent), err)
 	r.answerOwn(own, head, err)
+}
+
+// isBehind takes the answer to a read that was sent when known was the latest head.
+func isBehind(head, known commit.Head) bool {
+	return head.Version != known.Version && !head.After(known)
 }
 
 // putOff reports whether a read that the store has throttled is to be tried again. A later read serves its

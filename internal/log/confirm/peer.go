@@ -34,6 +34,9 @@ const (
 	shunTime = time.Second
 	// A server that has a share reads for itself after maxTrust, which finds out a peer that has come to read a copy.
 	maxTrust = 2 * time.Second
+	// One of the first leaders in the ranking is nearly always the committer. Each has leaderPatience to read.
+	leaders        = 2
+	leaderPatience = time.Second
 	// Reads are steady at steadyReads a second.
 	steadyReads = 16
 )
@@ -187,6 +190,18 @@ func (r *Reader) ask(via route, known commit.Head, header commit.HeaderOnly) (co
 		r.service.config.Work.Go(func() { r.service.config.Watchdog.Alive(via.peer) })
 	}
 	return commit.Head{}, err
+}
+
+// haveLeadersRead is for a server whose bucket lacks a version that it has only heard of. That proves no rollback, since the news may
+// be of another store. Whoever has made that version can prove one, and holds the repository as soon as it reads the index.
+func (r *Reader) haveLeadersRead() {
+	peers := r.service.config.Peers
+	rank := peers.Rank(string(r.repo))
+	for _, leader := range rank[:min(len(rank), leaders)] {
+		if leader != peers.Self() {
+			_, _ = r.call(route{peer: leader, timeout: leaderPatience}, commit.Head{}, commit.HeaderOnly{}) // The bucket has the outcome.
+		}
+	}
 }
 
 func (r *Reader) call(via route, known commit.Head, header commit.HeaderOnly) (commit.Head, error) {

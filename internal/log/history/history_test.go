@@ -27,7 +27,7 @@ func story(t *testing.T) (s *wal.State, fetch wal.ReadFile, fetched *atomic.Int6
 	stored := map[string][]byte{}
 	for n := range byte(8) {
 		push := &wal.Push{Updates: []wal.Update{{Name: branch, Old: git.ID{n}, New: git.ID{n + 1}}}}
-		if v, err := s.Apply(&wal.Entry{ID: wal.EntryID{Nonce: wal.NewNonce()}, Since: s.Position, Push: push}); err != nil || v.Code != wal.Accepted {
+		if v, err := s.Apply(&wal.Entry{Format: wal.NewestFormat, ID: wal.EntryID{Nonce: wal.NewNonce()}, Since: s.Position, Push: push}); err != nil || v.Code != wal.Accepted {
 			t.Fatal(v, err)
 		}
 		if len(s.Events()) == 3 {
@@ -108,6 +108,7 @@ func TestPositionOfADeletedRepositoryNamesTheWayBack(t *testing.T) {
 	s, fetch, _ := story(t)
 	for _, e := range []wal.Entry{{Delete: &wal.Delete{}}, {Create: &wal.Create{}}} {
 		e.ID.Nonce, e.Since = wal.NewNonce(), s.Position
+		e.Format = wal.NewestFormat
 		if v, err := s.Apply(&e); err != nil || v.Code != wal.Accepted {
 			t.Fatal(v, err)
 		}
@@ -144,7 +145,7 @@ func TestUndoKeepsNoRefThatCameAndWent(t *testing.T) {
 		{Name: "refs/heads/gone", New: value}, {Name: "refs/heads/gone", Old: value},
 		{Name: "refs/heads/back", New: value}, {Name: "refs/heads/back", Old: value}, {Name: "refs/heads/back", New: value},
 	} {
-		e := wal.Entry{ID: wal.EntryID{Nonce: wal.NewNonce()}, Since: s.Position, Generation: s.Generation, Push: &wal.Push{Updates: []wal.Update{u}}}
+		e := wal.Entry{Format: wal.NewestFormat, ID: wal.EntryID{Nonce: wal.NewNonce()}, Since: s.Position, Generation: s.Generation, Push: &wal.Push{Updates: []wal.Update{u}}}
 		if v, err := s.Apply(&e); err != nil || v.Code != wal.Accepted {
 			t.Fatal(v, err)
 		}

@@ -46,7 +46,7 @@ func TestRowsShareTheTablesAndAreNoRefs(t *testing.T) {
 		m.SetRow(row, 1)
 	}
 	forked := NewMap()
-	forked.SetChanges(m.EncodeChanges(), 1)
+	forked.SetChanges(m.Dropping(func(r Row) bool { return r.Version >= 3 }).EncodeChanges(), 1)
 	deleted := flushed(t, m)
 	deleted.DeleteRow("0007", 2)
 	for _, c := range []struct {
@@ -58,7 +58,7 @@ func TestRowsShareTheTablesAndAreNoRefs(t *testing.T) {
 		{"in a table", flushed(t, m), rows},
 		{"under a tombstone", flushed(t, deleted), rows - 1},
 		{"after some are dropped", flushed(t, m.Dropping(func(r Row) bool { return r.Version < 10 })), rows - 10},
-		{"in a fork", forked, 0},
+		{"in a fork that keeps some", forked, 3},
 	} {
 		var names []string
 		for _, prefix := range []string{"", rowPrefix} {

@@ -17,8 +17,8 @@ import (
 const (
 	// QuietTime is how long after a repository's last commit its rollup is written. So a burst of pushes costs one.
 	QuietTime = time.Minute
-	// A quiet index has the bytes of its last two records, so a rollup lasts for gapPositions.
-	gapPositions = 3
+	// A quiet index has the bytes of its last record, so a rollup lasts for gapPositions.
+	gapPositions = 2
 	// maxWaiting bounds the repositories that wait for a rollup, and writesAtOnce those that are getting one.
 	maxWaiting   = 1 << 16
 	writesAtOnce = 32
@@ -84,7 +84,7 @@ func outdates(ix *wal.Index) bool {
 	}
 	before := ix.Position - wal.Position(ix.Tail[len(ix.Tail)-1].Entries)
 	isCheckpointNew := ix.Checkpoint.Position+gapPositions > ix.Position
-	return isCheckpointNew || (before+1)/gapPositions != (ix.Position+1)/gapPositions
+	return isCheckpointNew || before/gapPositions != ix.Position/gapPositions
 }
 
 func (w *Writer) writeIfQuiet(repo wal.Repo) {

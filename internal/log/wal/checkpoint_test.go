@@ -89,6 +89,7 @@ func drawEntry(t *rapid.T, s *State) *Entry {
 	e := &Entry{
 		ID: EntryID{Stamp: s.Position, Nonce: NewNonce()}, Generation: s.Generation, UnixMillis: int64(s.Position) * 700,
 		Seen: TimeMark{Position: s.Position, Unix: int64(s.Position) / 2 * 600}, After: s.Fingerprint(), Since: s.Position,
+		Format: rapid.SampledFrom([]Format{NewestFormat, Format8}).Draw(t, "format"),
 	}
 	once := keyFor(rapid.Uint32Range(0, 9).Draw(t, "key"), 1)
 	value := rapid.SampledFrom([]git.ID{none, valueA, valueB})

@@ -36,7 +36,11 @@ type Facts struct {
 	Past     Past     `cbor:"120,keyasint,omitempty"`
 	Listings Listings `cbor:"410,keyasint,omitempty"`
 
+	Dropped Dropped `cbor:"920,keyasint,omitzero"`
+
 	LFS Catalog `cbor:"110,keyasint,omitzero"`
+
+	Submodules Submodules `cbor:"961,keyasint,omitzero"`
 }
 
 // LogFacts belong to the log, and so outlast each repository that has its name.
@@ -118,6 +122,8 @@ type Gate struct {
 	WaitCounts WaitCounts `cbor:"172,keyasint,omitzero"`
 	// ForgottenSetback is the position of the last that is no longer remembered. See setback.go.
 	ForgottenSetback Position `cbor:"200,keyasint,omitempty"`
+	// SuccessorsFrom is the position of the first event of format 9, from which landings record their successors.
+	SuccessorsFrom Position `cbor:"540,keyasint,omitempty"`
 }
 
 // Uploads4 is what format 4 knew of LFS uploads.

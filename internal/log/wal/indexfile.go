@@ -14,7 +14,7 @@ import (
 
 // Encode returns the index as it is stored.
 func (ix *Index) Encode() []byte {
-	data := sealAs(cmp.Or(ix.Format, Format5), magicIndex, ix.header())
+	data := sealAs(cmp.Or(ix.Format, Format8), magicIndex, ix.header())
 	data = slices.Grow(data, ix.CarriedBytes())
 	for _, record := range ix.Tail {
 		data = append(data, record.Carried...)

@@ -48,6 +48,15 @@ type Landing struct {
 	Administers bool `cbor:"7,keyasint,omitempty"`
 	// Waited, unless zero, is the position of the [Wait] at which this is an attempt.
 	Waited Position `cbor:"15,keyasint,omitempty"`
+	// Successors are the commits that a squash or a rebase has made. Like NoChange, they are set from format 9 on.
+	Successors []Successor `cbor:"540,keyasint,omitempty"`
+	NoChange   *NoChange   `cbor:"541,keyasint,omitempty"`
+}
+
+// NoChange says that a landing was accepted, and left its branch as it was.
+type NoChange struct {
+	// LandedAs is the commit by which the branch already had the source. It is zero if the source merely changes no file.
+	LandedAs git.ID `cbor:"1,keyasint,omitzero"`
 }
 
 // Landed is what an [Event] tells of a landing.
@@ -159,6 +168,7 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 		}
 		if l.Code == Accepted && l.New != tip {
 			event.Landed = append(event.Landed, l.Landed)
+			s.recordSuccessors(l.Successors)
 			tip = l.New
 		}
 	}
@@ -206,7 +216,7 @@ func (k *Stack) stands(s *State, branch string) (bool, error) {
 }
 
 func (s *State) answerLanding(e *Entry, l *Landing) {
-	receipt := Receipt{ID: l.ID, Verdict: Verdict{Code: l.Code, Position: s.Position}, New: l.New, Refusal: l.Refusal, Accounts: l.Accounts}
+	receipt := Receipt{ID: l.ID, Verdict: Verdict{Code: l.Code, Position: s.Position}, New: l.New, Refusal: l.Refusal, Accounts: l.Accounts, NoChange: l.NoChange}
 	s.answer(e, l.Request, receipt)
 	// A landing is always answered, so only the details of a refusal are charged for.
 	if len(l.Refusal) == 0 || !s.receipts.shelves[ofLandings].hasRoom(&receipt, maxLandingRefusalBytes) {

@@ -44,6 +44,8 @@ type Delete struct {
 	// Exclusive, from format 7 on, makes the entry stale unless it directly follows its Since. Its receiver
 	// can then tell whether what came between was a change, which [Index.Alive] could not.
 	Exclusive bool `cbor:"200,keyasint,omitempty"`
+	// FreesName, from format 9, lets any writer's push begin the name's next repository. Receivers judge that.
+	FreesName bool `cbor:"950,keyasint,omitempty"`
 }
 
 func (d *Delete) apply(s *State, e *Entry) (Verdict, error) {
@@ -61,7 +63,7 @@ func (d *Delete) apply(s *State, e *Entry) (Verdict, error) {
 }
 
 // Purge frees all that a deleted repository stored, but for the events that its hooks have yet to deliver. The collector proposes
-// it when the retention window has passed. It closes the generation. A purge
+// it when the repository can no longer be undeleted. It closes the generation. A purge
 // that is accepted forgets its own verdict with all the others.
 //
 // A log that holds no repository can be purged too, as if deleted at position 0.
@@ -84,7 +86,7 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 	} else {
 		s.forgetDeleted(s.Position)
 	}
-	if e.Format == Format4 {
+	if e.Format.Legacy().ErasureEndsHooks {
 		s.Hooks, s.Log.Parting = nil, nil
 	}
 	was := s.Life

@@ -53,6 +53,8 @@ type Restore struct {
 	// Sent is the log's position as the entry left. After any change since, the entry is stale if it is Exclusive, or late.
 	Sent      Position `cbor:"6,keyasint,omitempty"`
 	Exclusive bool     `cbor:"7,keyasint,omitempty"`
+	// Submodules, from format 9 on, is the record for the branches in Refs, unless they could not be read.
+	Submodules *Submodules `cbor:"961,keyasint,omitempty"`
 
 	// RefCount is how many refs the table has. It is for the proposer's limits, and is not stored.
 	RefCount int64 `cbor:"-"`
@@ -88,6 +90,7 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 		return Verdict{}, err
 	}
 	guard := s.GuardOfRestore(e.Actor)
+	guard.settings = guard.settings.under(e.Format)
 	for _, u := range updates {
 		if code, err := guard.Judge(u, s.Refs, wanted); err != nil {
 			return Verdict{}, err

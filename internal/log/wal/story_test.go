@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -27,6 +28,7 @@ func newStory(t *testing.T) story { return story{t, NewState(testRepo)} }
 func (s story) prepared(e Entry) *Entry {
 	e.ID, e.Generation = EntryID{Stamp: s.Position, Nonce: NewNonce()}, s.Generation
 	e.After, e.Since = s.Fingerprint(), s.Position
+	e.Format = cmp.Or(e.Format, NewestFormat)
 	return &e
 }
 

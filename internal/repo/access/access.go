@@ -116,6 +116,7 @@ func (g *Gate) Identify(ctx context.Context, token string) (*auth.Grant, error) 
 	if err := g.checkRevoked(ctx, grant); err != nil {
 		return nil, err
 	}
+	g.noteAdmitted(ctx, grant)
 	return grant, nil
 }
 

@@ -119,7 +119,7 @@ func (d *door) check(ctx context.Context, s *replica.Snapshot) error {
 		return ErrDeleted
 	}
 	if d.uploads && s.Life != wal.Alive {
-		return d.requireCreate()
+		return d.checkBeginning(s.State)
 	}
 	return nil
 }
@@ -193,10 +193,10 @@ func (d *door) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, e
 			return wal.Verdict{}, err
 		}
 		var verdict wal.Verdict
-		err := d.gate.InFlight.Send(d.token, func() (err error) {
+		err := d.gate.InFlight.Send(ctx, func(ctx context.Context) (err error) {
 			verdict, err = d.replica.Submit(ctx, s)
 			return err
-		})
+		}, d.token)
 		return verdict, err
 	})
 }

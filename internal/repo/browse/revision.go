@@ -103,7 +103,7 @@ func FormerValues(r *Repository, revision string, after wal.Position) (map[git.I
 			return nil, err
 		}
 		for _, u := range event.Updates {
-			if slices.Contains(names, u.Name) && r.shows(u.Name) && !u.Old.IsZero() && u.Old != u.New {
+			if slices.Contains(names, u.Name) && (r.shows(u.Name) || r.view.Names(u.Name)) && !u.Old.IsZero() && u.Old != u.New {
 				peeled, err := peelOld(r, u)
 				if err != nil {
 					return nil, err

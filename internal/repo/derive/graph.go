@@ -166,7 +166,7 @@ func (r deriver) makeLayers(ctx context.Context, files []*pack.File, layers []wa
 		return err
 	})
 	for i := 0; i < len(layers) && err == nil; i++ {
-		err = r.publishLayer(ctx, layers[i], contents[i], i)
+		err = r.publishLayer(ctx, layers[i], contents[i])
 	}
 	return cmp.Or(err, errMore)
 }
@@ -189,20 +189,24 @@ func commitsByPack(ctx context.Context, graph *history.Graph, tip git.ID, files 
 	})
 }
 
-// publishLayer adds one that was made from the snapshot, after so many others.
-func (r deriver) publishLayer(ctx context.Context, layer wal.Derived, content *scratch.Spool, earlier int) error {
-	if earlier == 0 {
-		return Publish(ctx, r.Job, r.snap.State, nil, layer, content)
+// publishLayer adds one that was made from the snapshot. That can take minutes, in which a busy repository gets many
+// other layers, so it is judged by the present state. It is given up only if its own packs have been replaced or covered.
+func (r deriver) publishLayer(ctx context.Context, layer wal.Derived, content *scratch.Spool) error {
+	const attempts = 8
+	names := wal.PackNames(r.snap.Packs[:layer.Packs])
+	err := replica.ErrOvertaken
+	for i := 0; i < attempts && errors.Is(err, replica.ErrOvertaken); i++ {
+		err = r.Confirmed(ctx, func(ctx context.Context, now *replica.Snapshot) error {
+			samePacks := now.Born == r.snap.Born && slices.Equal(wal.PackNames(now.Packs[:min(len(names), len(now.Packs))]), names)
+			rivals := slices.DeleteFunc(now.DerivedOf(wal.KindGraph), func(d wal.Derived) bool { return d.From >= layer.Packs || layer.From >= d.Packs })
+			isAsGood := func(d wal.Derived) bool { return layer.IsPartial() || !d.IsPartial() }
+			if !samePacks || slices.ContainsFunc(rivals, isAsGood) {
+				return nil
+			}
+			return Publish(ctx, r.Job, now.State, rivals, layer, content)
+		})
 	}
-	return r.Confirmed(ctx, func(ctx context.Context, now *replica.Snapshot) error {
-		names := wal.PackNames(r.snap.Packs[:layer.Packs])
-		samePacks := now.Born == r.snap.Born && slices.Equal(wal.PackNames(now.Packs[:min(len(names), len(now.Packs))]), names)
-		overlaps := func(d wal.Derived) bool { return d.From < layer.Packs && layer.From < d.Packs }
-		if !samePacks || slices.ContainsFunc(now.DerivedOf(wal.KindGraph), overlaps) {
-			return replica.ErrOvertaken
-		}
-		return Publish(ctx, r.Job, now.State, nil, layer, content)
-	})
+	return err
 }
 
 // IsTooSmall reports whether a repository has no derived files, and too few objects for a graph.

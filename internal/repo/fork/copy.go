@@ -224,7 +224,8 @@ func (c copier) copyLFS(ctx context.Context, fork *wal.Fork) error {
 	}
 	fork.CopiesLFS = e.RewriteLFS.Copies
 	fork.Ancestors = slices.Clone(fork.Ancestors)
-	fork.Ancestors[0].LFS = wal.Catalog{Tables: e.RewriteLFS.New, Folder: fork.Ancestors[0].LFS.Folder}
+	was := fork.Ancestors[0].LFS
+	fork.Ancestors[0].LFS = wal.Catalog{Tables: e.RewriteLFS.New, Folder: was.Folder, HasPrivate: was.HasPrivate, Purged: was.Purged}
 	for i, a := range fork.Ancestors {
 		prefixes := a.LFSPrefixes()
 		isUsed := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return slices.Contains(prefixes, key.LFSPrefix()) })

@@ -28,7 +28,8 @@ func TestCheckpointsWriteLittleMoreThanTheNewReceipts(t *testing.T) {
 			once := wal.Request{ID: wal.RequestID{15: 1}, Key: &wal.Key{Accounts: []wal.Account{1}}}
 			binary.BigEndian.PutUint64(once.ID[:], uint64(s.Position))
 			v, err := s.Apply(&wal.Entry{
-				ID: wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, Request: once, Refuse: &wal.Refuse{},
+				Format: wal.NewestFormat,
+				ID:     wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, Request: once, Refuse: &wal.Refuse{},
 				Seen: wal.TimeMark{Position: s.Position, Unix: 60*minute + 60*i/keysEach}, ExpiredKeys: s.Timeline.Ago(wal.KeyLifetime),
 			})
 			if err != nil || v.Code != wal.Accepted {
@@ -106,6 +107,7 @@ func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
 					e.Push.Stack.Landings = append(e.Push.Stack.Landings, l)
 				}
 			}
+			e.Format = wal.NewestFormat
 			must(s.Apply(e))
 			if r.IntN(2) == 0 {
 				continue

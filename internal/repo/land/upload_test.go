@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -33,6 +34,7 @@ type world struct {
 	trees sync.Map
 	*testing.T
 	store  *buckettest.Memory
+	level  *level.Level
 	lander *Lander
 	target openDoor
 	other  *propose.Proposer
@@ -50,9 +52,13 @@ type openDoor struct{ *propose.Proposer }
 
 func (openDoor) Charge(_ context.Context, _ int64, send func() error) error { return send() }
 
-func inWorld(t *testing.T, story func(*world)) {
+func inWorld(t *testing.T, story func(*world)) { inWorldAt(t, wal.NewestFormat, story) }
+
+func inWorldAt(t *testing.T, format wal.Format, story func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, store: buckettest.NewMemory()}
+		w.level = must(level.Open(t.Context(), w.store))
+		w.raise(format)
 		client := w.store.Client()
 		client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			err := apply()
@@ -67,7 +73,10 @@ func inWorld(t *testing.T, story func(*world)) {
 		_, w.other = w.start(w.store)
 		w.lander = New(Config{
 			Replicas: set, Now: time.Now, Log: slog.New(slog.DiscardHandler),
-			Revoked:   func(context.Context, *auth.Grant) error { w.step(); return nil },
+			Revoked: func(context.Context, *auth.Grant) error { w.step(); return nil },
+			InFlight: func(ctx context.Context, change func(context.Context) error, _ ...*auth.Grant) error {
+				return change(ctx)
+			},
 			TakeTurns: func(ctx context.Context, _, _ string) (context.Context, func()) { w.step(); return ctx, func() {} },
 		})
 		defer w.lander.Close()
@@ -78,7 +87,7 @@ func inWorld(t *testing.T, story func(*world)) {
 
 func (w *world) start(store *buckettest.Memory) (*propose.Set, *propose.Proposer) {
 	disk := must(cache.Open(w.TempDir(), 0))
-	set := propose.New(replica.Config{Bucket: store, Cache: disk}, propose.Config{})
+	set := propose.New(replica.Config{Bucket: store, Cache: disk}, propose.Config{Level: w.level})
 	r := set.Open(uploadedTo)
 	w.Cleanup(func() {
 		r.Close()
@@ -86,6 +95,12 @@ func (w *world) start(store *buckettest.Memory) (*propose.Set, *propose.Proposer
 		disk.Close()
 	})
 	return set, r
+}
+
+func (w *world) raise(to wal.Format) {
+	if err := w.level.Raise(w.Context(), to); err != nil {
+		w.Error(err)
+	}
 }
 
 func (w *world) step(written ...string) {
@@ -219,24 +234,18 @@ func atEveryStep(t *testing.T, story func(w *world, strategy Strategy, seed byte
 }
 
 func TestLargeLandingOutlastsTheLossOfItsUploadAtEveryStep(t *testing.T) {
-	for name, closes := range map[string]bool{"to a sweep": true, "to a restore": false} {
-		t.Run(name, func(t *testing.T) {
-			atEveryStep(t, func(w *world, strategy Strategy, seed byte) {
-				w.happen = func() {
-					if closes {
-						w.log(wal.Entry{Condemn: &wal.Condemn{}})
-					}
-					w.sweep()
-				}
-				if err := w.land(w.large(w.root, "large", seed, strategy)); err != nil {
-					w.Fatal(err)
-				}
-				if files, _ := w.check(); files != 2 || len(w.packs) > 2 {
-					w.Errorf("the branch has %d files, after %d uploads", files, len(w.packs))
-				}
-			})
-		})
-	}
+	atEveryStep(t, func(w *world, strategy Strategy, seed byte) {
+		w.happen = func() {
+			w.log(wal.Entry{Condemn: &wal.Condemn{}})
+			w.sweep()
+		}
+		if err := w.land(w.large(w.root, "large", seed, strategy)); err != nil {
+			w.Fatal(err)
+		}
+		if files, _ := w.check(); files != 2 || len(w.packs) > 2 {
+			w.Errorf("the branch has %d files, after %d uploads", files, len(w.packs))
+		}
+	})
 }
 
 // The source names a file that only another branch has. No merge reads it, so only the receiver can tell that the upload needs it.

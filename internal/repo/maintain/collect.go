@@ -35,9 +35,10 @@ type collector struct {
 	now age.Moment
 	// answering, unless zero, is how long before now the oldest answer began that is still being sent.
 	answering time.Duration
-	// storeTime is by the store's clock, and so is expected, the position up to which the window has passed. Neither ends any retention.
-	storeTime time.Time
-	expected  wal.Position
+	// storeTime is by the store's clock. So are expected, the position up to which the window has passed, and
+	// expectedDeletions, the same for deleted repositories. None of them ends any retention.
+	storeTime                   time.Time
+	expected, expectedDeletions wal.Position
 }
 
 // horizon returns the position up to which nothing need be retained for readers.

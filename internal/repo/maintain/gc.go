@@ -134,6 +134,9 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	if err == nil {
 		err = j.Step(ctx, jobs.TaskCollect, j.CompleteLFS)
 	}
+	if err == nil {
+		err = j.recordSubmodules(ctx, true)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -152,14 +155,14 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	return plan, nil
 }
 
-// purge removes a repository that has been deleted for the retention window, or
+// purge removes a repository that can no longer be undeleted, or
 // whose creation never completed.
 func (c collector) purge(ctx context.Context) (purged bool, err error) {
 	var proposedAt wal.Position
 	err = c.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		// An accepted purge forgets its own verdict, so only the state can tell.
 		purged = proposedAt > 0 && snap.Log.Purged > proposedAt
-		if purged || snap.Life == wal.Alive || snap.Changed > c.horizon(snap.State) {
+		if purged || snap.Life == wal.Alive || snap.Changed > c.horizon(snap.State) || hasDeletionIn(snap.State, c.unreadDeletions(snap.State), snap.Position) {
 			return nil
 		}
 		proposedAt = snap.Position
@@ -280,7 +283,7 @@ func (c collector) noteKeptGarbage(ctx context.Context, snap *replica.Snapshot) 
 	had, err := snap.ObjectsAtDeletion(ctx)
 	if err == nil && had > jobs.CountObjects(files) {
 		c.report.HeldBack = append(c.report.HeldBack,
-			"the deleted repository is kept with its garbage until that window ends; if it is undeleted, collect it again")
+			"the deleted repository is kept with its garbage for as long as it can be undeleted; if it is undeleted, collect it again")
 	}
 	return err
 }
@@ -292,7 +295,7 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 	for i, d := range snap.Log.Recoverable {
 		isNew := d.Fork.Ancestors[0].Born > due && len(d.Fork.Ancestors) == 1
 		// One whose own window has passed is kept for a clone, of which noteHeldBack has told.
-		if isNew || d.Position <= due || (snap.Life == wal.Deleted && d.Position == snap.Log.Deleted) {
+		if isNew || d.Position <= c.dueDeletions(snap.State) || (snap.Life == wal.Deleted && d.Position == snap.Log.Deleted) {
 			continue
 		}
 		c.Progressf("Marking in the repository that was deleted at position %d", d.Position)
@@ -315,7 +318,7 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 		}
 		if !isClean {
 			c.report.HeldBack = append(c.report.HeldBack, fmt.Sprintf("the repository that was deleted at position %d is kept with its garbage "+
-				"until that window ends, and can be undeleted with it; collect again then", d.Position))
+				"for as long as it can be undeleted; collect again then", d.Position))
 			break
 		}
 	}
@@ -329,11 +332,10 @@ func (c collector) noteHeldBack(ctx context.Context, s *wal.State) {
 		return
 	}
 	due := c.due(s)
-	isUncounted := func(d wal.DeletedRepo) bool { return due < d.Position && d.Position <= c.expected }
-	if slices.ContainsFunc(s.Log.Recoverable, isUncounted) || c.lastDiscard(ctx, s, due, min(c.expected, s.Changed)) > due {
+	if hasDeletionIn(s, c.dueDeletions(s), c.expectedDeletions) || c.lastDiscard(ctx, s, due, min(c.expected, s.Changed)) > due {
 		c.report.HeldBack = append(c.report.HeldBack, heldByTicks)
 	}
-	keepsDeleted := c.answering > 0 && len(s.Log.Recoverable) > 0 && s.Log.Recoverable[0].Position <= due
+	keepsDeleted := c.answering > 0 && hasDeletionIn(s, 0, c.dueDeletions(s))
 	if keepsDeleted || (c.horizon(s) < due && c.lastDiscard(ctx, s, c.horizon(s), due) > 0) {
 		c.report.HeldBack = append(c.report.HeldBack, heldByClone)
 	}
@@ -360,7 +362,7 @@ func (c collector) mendEmptyDeltas(ctx context.Context, snap *replica.Snapshot) 
 func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Position) (int, error) {
 	last := s.Collected
 	// The sweep leaves garbage in a fork's borrowed packs, and a merge can then copy it into any of its own.
-	if last.Position < s.Born || (c.thorough && len(s.Descent.Ancestors) > 0) {
+	if last.Position < max(s.Born, s.Dropped.Forgotten) || (c.thorough && len(s.Descent.Ancestors) > 0) {
 		return 0, nil
 	}
 	if min(horizon, s.Changed) > last.Horizon {
@@ -397,7 +399,8 @@ func (c collector) dryRun(ctx context.Context) (err error) {
 			return err
 		}
 		horizon := max(c.horizon(snap.State), c.now.Add(-c.retain-c.answering).Reached(snap.DatesOfAge(noted)))
-		if snap.Life != wal.Alive && snap.Changed <= horizon {
+		forgotten := max(c.unreadDeletions(snap.State), c.now.Add(-c.deletedFor()-c.answering).Reached(snap.DatesOfAge(noted)))
+		if snap.Life != wal.Alive && snap.Changed <= horizon && !hasDeletionIn(snap.State, forgotten, snap.Position) {
 			c.report.Purged, c.report.GarbageBytes = true, sum(sizes(snap.Packs))
 			return nil
 		}

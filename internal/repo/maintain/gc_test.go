@@ -64,11 +64,11 @@ func TestDeletedRepositoryLeavesOnlyItsIndex(t *testing.T) {
 		if s.gc().Purged || !w.start().stores(l.main) {
 			w.Fatal("the repository did not outlast its deletion")
 		}
-		w.outliveRetention()
+		w.outliveDeletion()
 		for range 2 {
 			purged := s.gc().Purged
 			runs := len(w.keysUnder(testRepo.FingerprintPrefix()))
-			if keys, _ := w.usage(""); !purged || keys != 3 || runs != 1 || len(w.keysUnder(testRepo.ErasedKey())) != 1 {
+			if keys, _ := w.usage(""); !purged || keys != 4 || runs != 1 || len(w.keysUnder(testRepo.NameKey())) != 1 || len(w.keysUnder(testRepo.ErasedKey())) != 1 {
 				w.Fatalf("purged is %v, and the bucket has %v", purged, must(w.bucket.List(w.Context(), "", "", 10)))
 			}
 		}
@@ -289,6 +289,7 @@ func TestSweepAllIsResumableAndLeavesCleanRepositoriesAlone(t *testing.T) {
 		deleted := s.on("was/here")
 		deleted.push("main", git.ID{}, adding(blob(1, 10)))
 		deleted.log(wal.Entry{Delete: &wal.Delete{}})
+		time.Sleep((deletedWindows - 1) * w.retain)
 		must(bucket.Write(w.Context(), w.bucket, wal.Repo("never/born").NewKey(0, wal.KindRecord), []byte("x")))
 		l := s.litter()
 
@@ -339,7 +340,7 @@ func TestKeyOutlastsThePurgeOfItsRepository(t *testing.T) {
 		}
 		refuse(1)
 		s.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		refuse(2)
 		for range 5 {
 			time.Sleep(wal.KeyLifetime / 6)
@@ -357,18 +358,19 @@ func TestKeyOutlastsThePurgeOfItsRepository(t *testing.T) {
 	})
 }
 
-func TestSweepAllAbortsNoUploadThatHasBecomeAnObject(t *testing.T) {
+func TestSweepAbortsNoUploadForItsAge(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
-		completed := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack), Begun: time.Now()}
-		abandoned := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack), Begun: time.Now()}
-		time.Sleep(2 * bucket.AbandonedAge)
-		must(bucket.Write(w.Context(), w.bucket, completed.Key, []byte("x")))
-		parts := &unfinished{s.client, []bucket.Upload{completed, abandoned}}
+		s.litter()
+		old := []bucket.Upload{
+			{Key: testRepo.NewKey(s.state().Generation+9, wal.KindPack), Begun: time.Now().AddDate(-1, 0, 0)},
+			{Key: s.state().NewLFSKey(strings.Repeat("a", 64)).String(), Begun: time.Now().AddDate(-1, 0, 0)},
+		}
+		parts := &unfinished{s.client, slices.Clone(old)}
 		s.config.Bucket = parts
 		must(s.SweepAll(w.Context(), 100, func(string) {}))
-		if !slices.Equal(parts.uploads, []bucket.Upload{completed}) {
-			w.Errorf("want only the completed upload left, got %v", parts.uploads)
+		if !slices.Equal(parts.uploads, old) {
+			w.Errorf("want both uploads left, since the log may yet name them, got %v", parts.uploads)
 		}
 	})
 }

@@ -254,7 +254,7 @@ func (p *primary) collect(ctx context.Context, r routine) error {
 		p.startMerge()
 	}
 	p.sweepSoon(plan)
-	return err
+	return errors.Join(err, r.recordSubmodules(ctx, plan != nil))
 }
 
 func (p *primary) startMerge() { p.start(queuedKey{task: jobs.TaskMerge}, p.merge) }

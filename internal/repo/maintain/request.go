@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -48,6 +49,8 @@ type sharedRun struct {
 	joined, done chan struct{}
 	report       Report
 	err          error
+	// undecided is a set of [*propose.Settle].
+	undecided sync.Map
 
 	// The rest is guarded by requests.mu.
 	members   []*member
@@ -86,15 +89,24 @@ func (s *Service) shareRun(ctx context.Context, key runKey, askedAt time.Time, p
 			for len(m.lines) > 0 {
 				progress(<-m.lines)
 			}
-			return r.report, r.err
+			return r.outcome(ctx)
 		case <-ctx.Done():
 			if !s.requests.leaveBegun(r, m) {
 				return Report{}, context.Cause(ctx)
 			}
 			<-r.done
-			return r.report, r.err
+			return r.outcome(ctx)
 		}
 	}
+}
+
+// outcome is for a member of a run that is done. What that has left undecided is the member's, as if the run had been its own.
+func (r *sharedRun) outcome(ctx context.Context) (Report, error) {
+	r.undecided.Range(func(settle, _ any) bool {
+		propose.ReportUndecided(ctx, *settle.(*propose.Settle))
+		return true
+	})
+	return r.report, r.err
 }
 
 func (s *Service) join(key runKey, m *member) (*sharedRun, error) {
@@ -111,6 +123,7 @@ func (s *Service) join(key runKey, m *member) (*sharedRun, error) {
 		ctx, cancel := context.WithCancel(s.ctx)
 		r = &sharedRun{runKey: key, cancel: cancel, joined: make(chan struct{}, 1), done: make(chan struct{})}
 		q.next[key] = r
+		ctx = propose.OnUndecided(ctx, func(settle propose.Settle) { r.undecided.Store(&settle, nil) })
 		entry := s.entry(key.repo, jobs.TaskCollect)
 		entry.Place = jobs.NewPlace()
 		s.work.Go(func() {

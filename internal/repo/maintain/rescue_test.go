@@ -32,7 +32,7 @@ func (s *server) lose(kind wal.Kind) {
 // settle logs entries until the index no longer has the bytes of those before them.
 func (s *server) settle() {
 	index := func() *wal.Index { return must(commit.ReadHead(s.Context(), s.bucket, s.repo, commit.Head{})).Index }
-	for at := index().Position; index().Settled() < at; {
+	for at := index().Position; index().Stored() < at; {
 		s.log(wal.Entry{Revoke: &wal.Revoke{}})
 		synctest.Wait()
 	}

@@ -56,7 +56,7 @@ func TestQuietRepositoryCostsNothingUntilACheckpointIsDue(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.startTending()
 		tip := s.pushMany(git.ID{}, 0, dueEntries-1)
-		if keys, _ := w.usage(""); s.busy() || keys != dueEntries+1 { // The records, the index and the sign that there is one.
+		if keys, _ := w.usage(""); s.busy() || keys != dueEntries+2 { // The records, the index and the two signs that there is one.
 			w.Fatalf("a few pushes left %d keys, or work under way", keys)
 		}
 		tip = s.pushMany(tip, 100, 1)

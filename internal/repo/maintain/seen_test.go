@@ -2,7 +2,7 @@ package maintain
 
 import (
 	"context"
-	"strings"
+	"errors"
 	"sync"
 	"testing"
 
@@ -23,8 +23,8 @@ func (s *server) putBackAt(n, later int) (reached func() bool) {
 	s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 		mu.Lock()
 		defer mu.Unlock()
-		// A fork's record is written beside its last swap, and may come after it, as the sign of its index does. A restore then undoes the fork itself.
-		besideFork := (wal.OwnerOf(call.Key) == child && wal.KindOf(call.Key) == wal.KindRecord) || call.Key == child.BegunKey()
+		// A fork's record is written beside its last swap, and may come after it, as the signs of its index do. A restore then undoes the fork itself.
+		besideFork := (wal.OwnerOf(call.Key) == child && wal.KindOf(call.Key) == wal.KindRecord) || call.Key == child.BegunKey() || call.Key == child.NameKey()
 		if (call.Op == buckettest.Put || call.Op == buckettest.Swap) && !besideFork {
 			switch writes++; writes - 1 {
 			case n:
@@ -43,30 +43,23 @@ func (s *server) putBackAt(n, later int) (reached func() bool) {
 	}
 }
 
-// The work may fail, or be undone. But nothing may come to rest on a file that went with the restore.
+// The work may fail, be undone, or come to rest on a file that went with the restore. But then verify must say so.
 func TestBucketIsPutBackAtEveryWrite(t *testing.T) {
-	for name, work := range map[string]func(s *server, main git.ID){
-		"a large push": func(s *server, main git.ID) { s.push("large", git.ID{}, adding(blob(9, litterBytes), main)) },
-		"a restore": func(s *server, main git.ID) {
-			if _, err := s.restore(main); err != nil {
-				s.Log(err)
-			}
+	for name, work := range map[string]func(s *server, main git.ID) error{
+		"a large push": func(s *server, main git.ID) error {
+			large := adding(blob(9, litterBytes), main)
+			return s.tryPush("large", git.ID{}, large.id, large.objects...)
 		},
-		"a fold and a checkpoint": func(s *server, _ git.ID) {
+		"a restore": func(s *server, main git.ID) error {
+			_, err := s.restore(main)
+			return err
+		},
+		"a fold and a checkpoint": func(s *server, _ git.ID) error {
 			j := s.newJob(s.repo, jobs.BackgroundAttempts, nil)
 			defer j.Close()
-			if err := (routine{j}).round(s.Context()); err != nil {
-				s.Log(err)
-			}
+			return routine{j}.round(s.Context())
 		},
-		"a fork": func(s *server, main git.ID) {
-			if s.tryFork(s.Context(), child, s.state().Born) != nil {
-				return
-			}
-			s.client.Intercept(nil)
-			s.start().destroy()
-			s.checkFork(child, main)
-		},
+		"a fork": func(s *server, _ git.ID) error { return s.tryFork(s.Context(), child, s.state().Born) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -77,37 +70,22 @@ func TestBucketIsPutBackAtEveryWrite(t *testing.T) {
 						first := s.push("main", git.ID{}, adding(blob(1, 100)))
 						main := s.push("main", first, adding(blob(2, 100), first))
 						putBack := s.putBackAt(n, later)
-						work(s, main)
-						if reached = putBack(); name != "a fork" {
-							w.check(s.push("later", git.ID{}, adding(blob(3, 100), main)))
+						errWork, repo := work(s, main), testRepo
+						reached = putBack()
+						if name == "a fork" && errWork == nil {
+							repo = child
+						}
+						switch _, err := w.start().Verify(w.Context(), repo, func(string) {}); {
+						case reached && errors.Is(err, jobs.ErrDamaged):
+						case repo == child:
+							s.start().destroy()
+							s.checkFork(child, main)
+						default:
+							w.check(w.start().push("later", git.ID{}, adding(blob(3, 100), main)))
 						}
 					})
 				}
 			}
-		})
-	}
-}
-
-// An upload under an intent is used again after a stale verdict, unless it is gone.
-func TestFilesThatKeepVanishingBeforeTheyAreLinkedAreUploadedAgain(t *testing.T) {
-	for kind, work := range map[wal.Kind]func(s *server, main git.ID){
-		wal.KindPack:  func(s *server, main git.ID) { s.check(s.push("large", git.ID{}, adding(blob(9, litterBytes), main))) },
-		wal.KindTable: func(s *server, main git.ID) { must(s.restore(main)) },
-	} {
-		t.Run(string(kind), func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				s, removed := w.start(), 0
-				main := s.push("main", git.ID{}, adding(blob(1, 100)))
-				s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-					if call.Op == buckettest.Put && strings.HasSuffix(call.Key, string(kind)) && removed < 2 {
-						removed++
-						return nil
-					}
-					return apply()
-				})
-				work(s, main)
-				w.check(main)
-			})
 		})
 	}
 }

@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -479,20 +478,22 @@ func TestColdPrimaryPausedAtEveryStepWhileARivalCollects(t *testing.T) {
 	})
 }
 
-// The backup needs files that the later log had done with.
-func TestRollbackOutlastsADeletionThatIsOnItsWay(t *testing.T) {
-	var lost error
+// The backup needs files that the later log had done with. No server can call a deletion back, so verify must name the file.
+func TestVerifyFindsWhatADeletionTakesAfterARollback(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.litter()
 		backup, pack := w.bucket.Copy(), s.state().Packs[0].Link
 		deletesPack := func(c buckettest.Call) bool { return c.Op == buckettest.Delete && c.Key == pack.Key }
-		reached := s.pauseAt(0, deletesPack, func() { w.bucket.Become(backup) })
+		reached := s.pauseAt(0, deletesPack, func() { w.bucket.Become(backup.Copy()) })
 		_, err := s.GC(w.Context(), testRepo, Options{}, nil)
 		if !reached() {
 			w.Fatalf("the pack was not swept: %v", err)
 		}
-		_, lost = bucket.Read(w.Context(), w.bucket, pack)
+		_, err = w.start().Verify(w.Context(), testRepo, func(string) {})
+		named := regexp.MustCompile(`data/\S+`).FindString(fmt.Sprint(err)) // The deletion has other keys too.
+		if bucket.Look(w.Context(), w.bucket, named) == nil || bucket.Look(w.Context(), backup, named) != nil {
+			w.Errorf("verify gives %v, want it to name a file that only the backup has", err)
+		}
 	})
-	knownbug.ShowsAs(t, "rollback-meets-a-deletion", lost, bucket.ErrNotFound.Error())
 }

@@ -298,6 +298,7 @@ func TestTrunkKeepsNothingThatWasCollected(t *testing.T) {
 				r.push("main", leaked, change{id: clean.id})
 			} else {
 				r.log(wal.Entry{Delete: &wal.Delete{}})
+				w.outliveDeletion()
 				r.push("main", git.ID{}, adding(blob(5, 10)))
 			}
 			w.outliveRetention()

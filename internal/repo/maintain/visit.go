@@ -97,8 +97,11 @@ func (s *Service) visitHere(ctx context.Context, v visit) (*Report, error) {
 		defer cost.Of(ctx).Pause()
 	}
 	head, err := commit.ReadHead(ctx, s.config.Bucket, inv.Repo, commit.Head{})
-	if err == nil && head.Index.Unused() { // Nothing else lists such a name.
+	if err == nil && head.Index.Unused() {
 		err = commit.CheckNoLostLog(ctx, s.config.Bucket, inv.Repo)
+	} else if err == nil {
+		// A store that is too full for this still needs its sweep, and the next one tries again.
+		_ = commit.EnsureName(ctx, s.config.Bucket, inv.Repo)
 	}
 	if err != nil {
 		return nil, err

@@ -49,23 +49,23 @@ type world struct {
 	retain time.Duration
 	// precise has the servers tick five times a second, for a story that is timed to the second.
 	precise bool
-	// level, unless nil, is the bucket's. Otherwise the servers write format 5.
-	level *level.Level
+	level   *level.Level
 	// While hasty is above zero, no sweep waits for the marks of answers that have just begun.
 	hasty atomic.Int64
 }
 
+// inWorld runs a story on a new bucket, and so at the newest format level.
 func inWorld(t *testing.T, story func(*world)) {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) { story(&world{T: t, bucket: buckettest.NewMemory(), retain: testRetain}) })
+	inWorldAt(t, wal.NewestFormat, story)
 }
 
-// inNewWorld is inWorld at the newest format level.
-func inNewWorld(t *testing.T, story func(*world)) {
+func inWorldAt(t *testing.T, format wal.Format, story func(*world)) {
 	t.Helper()
-	inWorld(t, func(w *world) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{T: t, bucket: buckettest.NewMemory(), retain: testRetain}
 		w.level = must(level.Open(w.Context(), w.bucket))
-		must(0, w.level.Begin(w.Context()))
+		must(0, w.level.Raise(w.Context(), format))
 		story(w)
 	})
 }
@@ -271,7 +271,7 @@ func (w *world) check(commits ...git.ID) {
 // usage leaves out the counter, which is no repository's.
 func (w *world) usage(prefix string) (keys int, size int64) {
 	for _, o := range must(w.bucket.List(context.WithoutCancel(w.Context()), prefix, "", 1<<30)) { // An interceptor may outlive its test.
-		if o.Key != age.Key {
+		if o.Key != age.Key && o.Key != level.Key {
 			keys, size = keys+1, size+o.Size
 		}
 	}

@@ -26,9 +26,6 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		return err
 	}
 	p.limits = effectiveLimits(p.Limits, p.snapshot.Settings)
-	if err := p.checkAliases(); err != nil {
-		return cmp.Or(p.settle(true), err)
-	}
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
 		Live: p.live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: p.tips,
 		TempDir: p.replica.TempDir, Limits: p.limits, Admitted: admitted, Progress: p.Progress,
@@ -47,7 +44,7 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		return cmp.Or(p.settle(true), err)
 	}
 	for {
-		if err = p.describeUpdates(ctx); err == nil {
+		if err = cmp.Or(p.describeUpdates(ctx), p.checkMayDrop()); err == nil {
 			err = p.requireLFS(ctx)
 		}
 		if p.repair(ctx, err) {
@@ -63,21 +60,13 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 	}
 }
 
-// checkAliases refuses the most harmful aliases while the bucket's level is too low for the log to.
-// It may confirm the snapshot, for which p.limits must be set.
-func (p *pusher) checkAliases() error {
-	if p.Stack != nil || p.Rights == wal.MayChangeDefault {
+// checkMayDrop refuses a mirror's deletion or forced update while the bucket's level has no place for the old value.
+func (p *pusher) checkMayDrop() error {
+	if p.replica.Format() >= wal.Format9 {
 		return nil
 	}
-	isAlias := func(u wal.Update) bool {
-		return !u.New.IsZero() && u.New != u.Old && p.snapshot.Settings.IsFullAlias(u.Name)
-	}
-	if !slices.ContainsFunc(p.Updates, isAlias) || p.replica.Format() >= wal.Format8 {
-		return nil
-	}
-	p.useConfirmedSnapshot()
-	if i := slices.IndexFunc(p.Updates, isAlias); i >= 0 {
-		return refusalOf(wal.Verdict{Code: wal.ProtectedFromShadow, Update: uint32(i)})
+	if i := slices.IndexFunc(p.Updates, func(u wal.Update) bool { return u.IsDropByMirror(p.Options) }); i >= 0 {
+		return refuse(i, "a mirror may delete or rewind a ref only at format 9, which keeps the old value; once every server is upgraded, run: kedge bucket format BUCKET-URL 9")
 	}
 	return nil
 }
@@ -98,7 +87,9 @@ func checkBans(s *wal.State, r *ingest.Result) error {
 }
 
 // live returns the objects on which the push may depend.
-func (p *pusher) live(ctx context.Context) *pack.Set { return p.snapshot.Live(ctx).Or(p.Uploaded) }
+func (p *pusher) live(ctx context.Context) *pack.Set {
+	return p.snapshot.WithShortcut(ctx, p.snapshot.Live(ctx)).Or(p.Uploaded)
+}
 
 // AdmitOption starts a push option that lists, with commas, the object ids and the
 // checks to waive. Like any option it is logged, with the actor.

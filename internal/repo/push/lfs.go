@@ -139,7 +139,7 @@ func (a *Addition) keepMissing(ctx context.Context, s *replica.Snapshot) error {
 	if s.Life == wal.Alive && s.Settings.ExternalLFS {
 		clear(a.Pointers)
 	}
-	found, err := s.FindLFS(ctx, wal.UploaderOf(a.Actor), slices.Collect(maps.Values(a.Pointers)), false)
+	found, err := s.FindLFS(ctx, replica.LFSReader{By: wal.UploaderOf(a.Actor)}, slices.Collect(maps.Values(a.Pointers)))
 	maps.DeleteFunc(a.Pointers, func(_ git.ID, oid string) bool { return found[oid].OID != "" })
 	return err
 }

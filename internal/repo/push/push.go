@@ -237,6 +237,10 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 	e := wal.Entry{Actor: p.Actor, Agent: p.Agent, Request: p.Identity, Tails: maps.Clone(p.Tails), Push: &wal.Push{
 		Updates: p.Updates, Options: p.Options, Revision: p.Revision, Rights: p.Rights, Stack: p.Stack,
 	}}
+	if i := p.snapshot.Settings.FirstOverlooked(e.Push, p.Actor, p.replica.Format()); i >= 0 {
+		return wal.Verdict{Code: wal.ProtectedFromDelete, Update: uint32(i)}, nil
+	}
+	p.describeSubmodules(ctx, e.Push)
 	data := p.result.Bytes()
 	switch {
 	case len(data) == 0 || (len(data) <= wal.MaxInlinePackBytes && !p.upload.neverInline):
@@ -265,7 +269,7 @@ func (p *pusher) propose(ctx context.Context) (wal.Verdict, error) {
 			e.Push.Pack.Link, err = wal.LinkOf(key, stored, link.Size)
 			return err
 		})
-		if err := cmp.Or(p.replica.Store(ctx, link, stored, bucket.TagInto(&e.Push.PackTag)), summing.Wait()); err != nil {
+		if err := cmp.Or(p.replica.Store(ctx, link, stored), summing.Wait()); err != nil {
 			return fmt.Errorf("store the pack: %w", err)
 		}
 		p.upload.pack = e.Push.Pack

@@ -105,6 +105,8 @@ type restorer struct {
 	// wanted is the backup's refs, and refs their table.
 	wanted   *refs.Map
 	refCount int64
+	// submodules is as in the entry.
+	submodules *wal.Submodules
 	// Ancestors is nil until there is a plan, and pack while the backup brings no new object.
 	refs, ancestors, pack *upload
 	// intended is the keys for which an intent may have been logged.
@@ -169,6 +171,9 @@ func (r *restorer) receive(ctx context.Context) error {
 	}
 	r.notePack()
 	r.refs, r.wanted, err = r.writeTable(peeled(ctx, withPack(s.Objects(ctx), r.result), listed))
+	if err == nil {
+		r.describeSubmodules(ctx, s)
+	}
 	return err
 }
 
@@ -294,6 +299,7 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (wal.Verdic
 	}
 	restore := &wal.Restore{
 		Refs: r.refs.link, RefCount: r.refCount, Ancestors: r.ancestors.link, DefaultBranch: r.DefaultBranch, Options: r.Options,
+		Submodules: r.submodules,
 	}
 	e := wal.Entry{Restore: restore}
 	if r.pack != nil {

@@ -26,6 +26,9 @@ const (
 	maxOptionBytes = 1024
 )
 
+// DeleteRefsOption says that a Git push means to delete idle refs. Package smarthttp has the rule.
+const DeleteRefsOption = "delete-refs"
+
 // CheckOptions refuses more push options than may be logged.
 func CheckOptions(options []string) error {
 	if len(options) > MaxOptions {

@@ -105,7 +105,8 @@ type verifier struct {
 func (v *verifier) verify(ctx context.Context) error {
 	s := v.snap.State
 	v.found = Verification{Repo: v.Repo, Position: s.Position, Oldest: history.OldestReadable(s), Packs: len(s.Packs)}
-	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyPins, v.verifyRefs, v.verifyPacks, v.verifyDerived, v.noteDerivedOfDeleted, v.verifyLFS} {
+	// Pins come last, since a deletion that has lost one may be reported for days, and must hide no other damage.
+	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyRefs, v.verifyPacks, v.verifyDerived, v.noteDerivedOfDeleted, v.verifyLFS, v.verifyPins} {
 		if err := check(ctx); err != nil {
 			return err
 		}
@@ -219,7 +220,7 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 		}
 		v.found.Refs++
 	}
-	if err := stored.flush(ctx); err != nil {
+	if err := cmp.Or(stored.addDropped(ctx, s), stored.flush(ctx)); err != nil {
 		return err
 	}
 	for name, last := range values {
@@ -255,6 +256,19 @@ func (c *storedCheck) add(ctx context.Context, name string, id git.ID) error {
 		return nil
 	}
 	return c.flush(ctx)
+}
+
+// addDropped adds the values that a mirror has dropped, unless a purge may have taken them.
+func (c *storedCheck) addDropped(ctx context.Context, s *wal.State) error {
+	for value, err := range cost.Each(ctx, s.DroppedValues(wal.DroppedValue{})) {
+		if err == nil && !s.MayHavePurged(value) {
+			err = c.add(ctx, "the dropped "+value.Ref, value.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *storedCheck) flush(ctx context.Context) error {

@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/history"
@@ -136,7 +137,7 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusUnprocessableEntity, "%v", err)
 	case errors.Is(err, fork.ErrTooManyAncestors):
 		return &Error{Status: http.StatusConflict, Code: "full", Message: err.Error()}
-	case errors.Is(err, wal.ErrSourceNeedsFormat7):
+	case errors.Is(err, cluster.ErrOlderServer):
 		return &Error{Status: http.StatusConflict, Code: "format_level", Message: err.Error()}
 	case errors.Is(err, maintain.ErrQueued):
 		return &Error{Status: http.StatusServiceUnavailable, Code: CodeQueued, Message: err.Error()}
@@ -153,7 +154,7 @@ func (x *exchange) explain(err error) *Error {
 			"have been made, and may yet be: repeat the request unchanged, with its idempotency key if it has one, until it "+
 			"is answered. A read that does not show the change proves nothing")
 	}
-	if loss.Is(err) || errors.Is(err, wal.ErrLostIndex) || errors.As(err, new(*catalog.Unreadable)) {
+	if loss.Is(err) || errors.Is(err, wal.ErrLostIndex) || errors.Is(err, wal.ErrHeld) || errors.As(err, new(*catalog.Unreadable)) {
 		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: x.hideAncestors(replica.Explain(err))}
 	}
 	return problem(http.StatusServiceUnavailable, "%s", replica.Explain(err))

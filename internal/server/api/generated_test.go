@@ -9,6 +9,8 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -47,6 +49,11 @@ func TestGeneratedDiffsAreGits(t *testing.T) {
 		s.Commit(name, "", "", tree)
 		s.Commit(name, "", "", g.Change(tree, 1+g.IntN(60)))
 	})
+	// No branch's own rules apply to its diff.
+	os.MkdirAll(filepath.Join(r.Dir, ".git/info"), 0o777)
+	if err := os.WriteFile(filepath.Join(r.Dir, ".git/info/attributes"), []byte("* !diff\n"), 0o666); err != nil {
+		t.Fatal(err)
+	}
 	for _, name := range names {
 		r.Git("checkout", "-qf", name)
 		for query, option := range map[string]string{"": "--no-renames", "&renames": "-M"} {

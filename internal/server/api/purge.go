@@ -10,7 +10,7 @@ import (
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
-// purgeCall is collectCall for a purge. It has its own name, so that no older server takes it for a collection.
+// purgeCall is collectCall for a purge.
 const purgeCall = "purge"
 
 type purgeRequest struct {

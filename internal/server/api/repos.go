@@ -2,18 +2,13 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net/http"
-	"time"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/clock"
-	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
 )
@@ -73,7 +68,7 @@ func sendRepo(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
 		repo := Repo{
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
-			Refs: r.Now.RefStats.Count, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings), Advice: r.Advice(),
+			Refs: r.Now.RefStats.Count, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: presentSettings(r.Now.State), Advice: r.Advice(),
 			ID: idOf(r.Now.Identity().Origin()), ExactDefaultBranch: charset.Exact(r.DefaultBranch()), LifetimeSeconds: r.Now.Descent.LifetimeSeconds,
 		}
 		if lost := r.Now.KnownLoss(x.ctx); lost != nil {
@@ -116,7 +111,7 @@ func createAs(x *exchange, request NewRepo) (err error) {
 	}
 	var settings wal.Settings
 	if request.Settings != nil {
-		if settings, err = request.Settings.check(); err != nil {
+		if settings, err = x.checkSettings(*request.Settings); err != nil {
 			return err
 		}
 		if need(x.grant.Access) < admin {
@@ -143,43 +138,4 @@ func createAs(x *exchange, request NewRepo) (err error) {
 		DefaultBranch: cmp.Or(settings.DefaultBranch, git.DefaultBranch), Settings: settingsOf(settings),
 	}
 	return x.reply(http.StatusCreated, created)
-}
-
-// exclusiveAttempts bounds the tries of a deletion that must directly follow its snapshot. Logged refusals can overtake every one.
-const exclusiveAttempts = 8
-
-func deleteRepo(x *exchange) error {
-	if err := x.Maintain.AwaitRoom(x.ctx, x.caller); err != nil {
-		return err
-	}
-	attempts, began := 0, time.Now()
-	// A try that is overtaken takes a position too. Without a random pause, two deletions would overtake each other in turn.
-	take := func(ctx context.Context) (*replica.Snapshot, error) {
-		if attempts > 0 {
-			clock.Sleep(ctx, random.Below(min(2*time.Since(began), time.Second)+1))
-		}
-		return x.caller.ReadToWrite(ctx)
-	}
-	verdict, err := x.proposeFrom(take, ifAlive(func(s *wal.State) (wal.Entry, error) {
-		if !s.RoomForPartingHooks() {
-			full := refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
-			full.Message = "too many webhooks of this name's deleted repositories have events left: delete this repository's webhooks first"
-			return wal.Entry{}, full
-		}
-		if !s.Log.RoomForDeletion() {
-			full := refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
-			full.Message = "the name has been deleted too often; it can be again once earlier deletions have left the retention window"
-			return wal.Entry{}, full
-		}
-		e, err := x.caller.Deletion(s, x.mayOverwrite())
-		attempts++
-		if err == nil && e.Delete.Exclusive && attempts > exclusiveAttempts {
-			err = &access.Denial{Cause: access.Conflict, Reason: "the repository is too busy to delete at a position; stop its writers, or add the header " + raceHeader}
-		}
-		return e, err
-	}))
-	if err != nil {
-		return err
-	}
-	return x.reply(http.StatusOK, Logged{verdict.Position})
 }

@@ -34,7 +34,7 @@ type Request struct {
 // A Result says where a revocation was logged.
 type Result struct {
 	Position wal.Position
-	// Unheard counts the known servers that did not confirm it.
+	// Unheard counts the servers that did not confirm it.
 	Unheard int
 }
 

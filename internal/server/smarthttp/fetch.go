@@ -50,7 +50,7 @@ func (x *exchange) listForFetch() error {
 	return x.caller.Serve(x.ctx, x.answering, func(s access.Confirmed) error {
 		x.caller.Warmup().Preload()
 		s.NoteDemand()
-		if err := browse.CheckView(x.ctx, x.caller, s.Snapshot(), x.Route.view); err != nil {
+		if err := browse.CheckView(x.ctx, x.caller, s.Snapshot(), x.Route.view, false); err != nil {
 			return err
 		}
 		// Protocol v0 does not say what it is for. It may be a backup, so it never gets the active view.
@@ -105,12 +105,13 @@ func (x *exchange) fetch() error {
 			s.KeepObjects()
 			return serve(x.w)
 		}
-		if err := browse.CheckView(x.ctx, x.caller, s.Snapshot(), x.Route.view); err != nil {
+		if err := browse.CheckView(x.ctx, x.caller, s.Snapshot(), x.Route.view, false); err != nil {
 			return err
 		}
 		if x.shortens(s.State) {
-			x.toucher().logShortened(s.State)
 			repo = activeView(x.viewOf(s), request.Prefixes)
+		} else if repo, err = x.withNamedTags(x.viewOf(s), request.Prefixes); err != nil {
+			return err
 		}
 		return x.list(s, repo, serve)
 	})

@@ -54,8 +54,6 @@ type Handler struct {
 	PushSeconds *prometheus.HistogramVec
 	// SealKey is secret, and the same on every server.
 	SealKey []byte
-	// NewPush, unless nil, is told when a push lists a name of which a repository has been deleted.
-	NewPush func(r *http.Request, subject string, s *wal.State)
 }
 
 // An exchange is one request and its answer.

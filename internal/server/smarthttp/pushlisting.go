@@ -47,9 +47,6 @@ func (x *exchange) listForPush() error {
 		if x.sealer().givePosition(s.State) {
 			return nil
 		}
-		if s.Log.Deleted > 0 && x.NewPush != nil {
-			x.NewPush(x.r, x.caller.Actor(), s.State)
-		}
 		if s.Life != wal.Alive {
 			return x.UploadPack.AdvertisePush(x.ctx, x.w, x.viewOf(s.Unborn()), s.UploadCache(), pushCapabilities, nil)
 		}

@@ -13,6 +13,7 @@ func TestOnlyAnExpiredEventIsMissed(t *testing.T) {
 		t.Helper()
 		e.ID, e.Generation = wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, s.Generation
 		e.Since = s.Position
+		e.Format = wal.NewestFormat
 		if v, err := s.Apply(&e); err != nil || v.Code != wal.Accepted {
 			t.Fatal(v, err)
 		}

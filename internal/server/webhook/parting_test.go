@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -18,6 +19,7 @@ type name struct {
 func (n name) apply(e wal.Entry) {
 	n.Helper()
 	e.ID, e.Generation, e.Since = wal.EntryID{Stamp: n.Position, Nonce: wal.NewNonce()}, n.Generation, n.Position
+	e.Format = cmp.Or(e.Format, wal.NewestFormat)
 	if v, err := n.Apply(&e); err != nil || v.Code != wal.Accepted {
 		n.Fatal(v, err)
 	}

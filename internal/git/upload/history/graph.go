@@ -65,12 +65,12 @@ func NewGraph(ctx context.Context, objects *pack.Set, layers Layers) *Graph {
 	return &Graph{ctx: ctx, objects: objects, layers: sync.OnceValue(layers)}
 }
 
-// Places reads every pack's index, and numbers the objects. From then on, commits come from the layers that cover them.
+// Places opens every pack, and numbers the objects. From then on, commits come from the layers that cover them.
 func (g *Graph) Places() (*Places, error) {
 	if g.places != nil {
 		return g.places, nil
 	}
-	objects, err := g.objects.Complete()
+	objects, err := g.objects.Opened()
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,10 @@ type Places struct {
 	files   []*pack.File
 	// starts has the first place of each file, and then the number of places.
 	starts  []Place
-	startOf map[*pack.File]Place
+	numbers map[*pack.File]int
+	// loaded says which files' indexes have been asked for, and ahead how many earlier ones come with the next.
+	loaded []bool
+	ahead  int
 	// found is empty, or a table of the latest results of Find.
 	found []placed
 }
@@ -38,9 +41,10 @@ func newPlaces(objects *pack.Set) (*Places, error) {
 		return nil, errors.New("the repository has too many objects")
 	}
 	p := &Places{objects: objects, files: objects.Files(), starts: []Place{0}}
-	p.startOf = make(map[*pack.File]Place, len(p.files))
+	p.numbers = make(map[*pack.File]int, len(p.files))
+	p.loaded = make([]bool, len(p.files))
 	for i, file := range p.files {
-		p.startOf[file] = p.starts[i]
+		p.numbers[file] = i
 		p.starts = append(p.starts, p.starts[i]+Place(file.Len()))
 	}
 	return p, nil
@@ -73,18 +77,49 @@ func (p *Places) Find(id git.ID) (Place, error) {
 
 func (p *Places) find(id git.ID) (pack.Object, Place, error) {
 	object, err := p.objects.Oldest(id)
-	start, ok := p.startOf[object.File]
-	if err == nil && !ok {
-		err = fmt.Errorf("object %s is outside the snapshot's packs: %w", id, pack.ErrGone)
+	if err != nil {
+		return object, 0, err
 	}
-	return object, start + Place(object.Row), err
+	n, ok := p.numbers[object.File]
+	if !ok {
+		return object, 0, fmt.Errorf("object %s is outside the snapshot's packs: %w", id, pack.ErrGone)
+	}
+	return object, p.starts[n] + Place(object.Row), p.use(n)
+}
+
+// use loads the index of a pack in which the read has found an object. Most of a monorepo's packs are of old refs,
+// in which it finds none. History leads to earlier packs, so more and more of those are loaded beside it.
+func (p *Places) use(n int) error {
+	if p.loaded[n] {
+		return nil
+	}
+	first := max(0, n-p.ahead)
+	p.ahead = min(2*p.ahead+1, pack.MaxIndexLoads-1)
+	for i := first; i <= n; i++ {
+		p.loaded[i] = true
+	}
+	return p.objects.LoadIndexes(p.files[first : n+1])
+}
+
+// LoadIndexes is [pack.Set.LoadIndexes] for the packs that have any of some places.
+func (p *Places) LoadIndexes(hasAny func(start, end Place) bool) error {
+	var files []*pack.File
+	for n, f := range p.files {
+		if hasAny(p.starts[n], p.starts[n+1]) {
+			files = append(files, f)
+		}
+	}
+	return p.objects.LoadIndexes(files)
 }
 
 // Of returns the number of a form, which must be in one of the packs.
-func (p *Places) Of(o pack.Object) Place { return p.startOf[o.File] + Place(o.Row) }
+func (p *Places) Of(o pack.Object) Place { return p.starts[p.numbers[o.File]] + Place(o.Row) }
 
 // At returns the stored form that has a number. It is the object's place only if it is its first form.
 func (p *Places) At(at Place) (pack.Object, error) {
 	i := sort.Search(len(p.files)-1, func(i int) bool { return p.starts[i+1] > at })
-	return p.files[i].At(int(at - p.starts[i]))
+	if err := p.use(i); err != nil {
+		return pack.Object{}, err
+	}
+	return p.objects.At(p.files[i], int(at-p.starts[i]))
 }

@@ -59,6 +59,10 @@ func (j *job) bitmapPlan() (*bitmapPlan, error) {
 	}
 	plan := &bitmapPlan{job: j, places: places, scanner: j.Objects.Scan(), send: roaring.FromDense(p.send, true)}
 	plan.send.RunOptimize()
+	// If a pack is swept under the answer, its index says which objects to take from the packs that have replaced it.
+	if err := places.LoadIndexes(func(start, end place) bool { return plan.send.IntersectsWithInterval(uint64(start), uint64(end)) }); err != nil {
+		return nil, err
+	}
 	return plan, p.chooseBases(plan)
 }
 

@@ -28,7 +28,7 @@ type bitmapPlan struct {
 	rebased []history.Change
 }
 
-// storedBase returns the place of an entry's base, or [history.Nowhere] if it has none, or that has not arrived.
+// storedBase returns the place of an entry's base, or [history.Nowhere] if it has none, or that has not arrived or has been swept.
 func (p *bitmapPlan) storedBase(at place, object pack.Object, entry pack.Entry) (place, error) {
 	if !entry.IsDelta() {
 		return history.Nowhere, nil
@@ -39,7 +39,7 @@ func (p *bitmapPlan) storedBase(at place, object pack.Object, entry pack.Entry) 
 		return near, nil
 	}
 	base, err := p.places.Find(entry.BaseID)
-	if errors.Is(err, pack.ErrMissing) {
+	if errors.Is(err, pack.ErrMissing) || errors.Is(err, pack.ErrGone) {
 		return history.Nowhere, nil
 	}
 	return base, err
@@ -190,6 +190,9 @@ func (w *bitmapWriter) usable(base, delta place) bool {
 func (w *bitmapWriter) usableInChain(base, delta place) (place, error) {
 	for i := 0; i < pack.MaxDepth && base != history.Nowhere; i++ {
 		object, err := w.places.At(base)
+		if errors.Is(err, pack.ErrGone) {
+			break
+		}
 		if err != nil || object.Depth == 0 {
 			return history.Nowhere, err
 		}

@@ -98,10 +98,10 @@ func (f *forwarder) deltasOf(whole pack.Object, c history.Change) (deltas []hist
 			continue
 		}
 		old, err := f.places.At(base)
-		if err != nil {
-			return nil, err
+		if err != nil || max(old.Size, whole.Size) > maxDerivedDeltaBytes {
+			return deltas, err
 		}
-		data, ok, err := f.encode(whole, old.ID)
+		data, ok, err := f.encode(f.Objects, whole, old.ID)
 		if errors.Is(err, errNoBase) {
 			break
 		}

@@ -220,6 +220,9 @@ func (p *listPlan) addCommit(commit *history.Commit, olds [2]git.ID) error {
 		return nil
 	}
 	changes, err := p.changesOf(comparison{commit.Tree, olds})
+	if err == nil && p.Span.IsRoot(commit) {
+		changes, err = p.compareWithHaves(commit, olds[0], changes)
+	}
 	if err != nil {
 		return err
 	}

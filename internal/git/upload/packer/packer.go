@@ -15,7 +15,7 @@
 //
 // Both keep one rule for deltas: a base is either earlier in the pack, or not in
 // the pack and known to be on the client. So no pack has a cycle, and none
-// makes the client store an object twice.
+// makes the client store an object twice. A partial client is taken to have what passes its filter.
 package packer
 
 import (
@@ -73,12 +73,11 @@ type job struct {
 	trunkFailure error
 	// uncheckedBytes is how much it has gone through since step last asked for its turn.
 	uncheckedBytes int64
+	thrift         thrift
 }
 
 // Write writes the pack that spec asks for.
 func Write(ctx context.Context, w io.Writer, spec Spec) error {
-	// A filter means a partial client, which may lack any tree or blob.
-	spec.Thin = spec.Thin && spec.Filter == Filter{}
 	j := &job{Spec: spec, ctx: ctx}
 	if done, err := j.writeFromTrunk(w); done || err != nil {
 		return err

@@ -1,9 +1,11 @@
 package packer
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -63,7 +65,15 @@ type snapshot struct {
 }
 
 func openSnapshot(f SnapshotFile) *snapshot {
-	r := checked.Open(f.Bytes, snapshotSections, f.Repair, f.IsAsPut)
+	return snapshotOf(checked.Open(f.Bytes, snapshotSections, f.Repair, f.IsAsPut))
+}
+
+// SnapshotEntry is [pack.Entries] for a snapshot pack that is read in parts, as by [checked.OpenAt].
+func SnapshotEntry(fileBytes int64, readAt func(dst []byte, offset int64) bool, id git.ID) []byte {
+	return snapshotOf(checked.OpenAt(fileBytes, snapshotSections, readAt)).entry(id)
+}
+
+func snapshotOf(r *checked.Reader) *snapshot {
 	head := r.Item(sectionHead, 0, 16)
 	return &snapshot{Reader: r, salt: le.Uint64(head), trees: int(le.Uint64(head[8:])), count: r.Len(sectionIDs) / git.IDBytes}
 }
@@ -97,6 +107,19 @@ func (s *snapshot) index(id git.ID) int {
 		}
 	}
 	return -1
+}
+
+// entry is [pack.Entries].
+func (s *snapshot) entry(id git.ID) []byte {
+	i := s.index(id)
+	if i < 0 {
+		return nil
+	}
+	r := s.row(i)
+	if entry, ok := s.Try(sectionEntries, r.start, r.end); ok && s.Err == nil {
+		return bytes.Clone(entry)
+	}
+	return nil
 }
 
 // A selection is some objects of a snapshot pack, and all under them that passes a filter.
@@ -234,8 +257,8 @@ func (s *selection) copyRun(out *stream, from, to int) (copied bool, err error) 
 	return ok, err
 }
 
-// writeSelection writes the chosen objects from first up to stop. It copies runs of entries, and takes
-// from the stored packs what it cannot copy.
+// writeSelection writes the chosen objects from first up to stop. It copies runs of entries, and writes
+// whole what it cannot copy.
 func (j *job) writeSelection(out *stream, s *selection, first, stop int) error {
 	s.Shrink()
 	for i := first; i < stop; {
@@ -250,7 +273,7 @@ func (j *job) writeSelection(out *stream, s *selection, first, stop int) error {
 			copied, err = s.copyRun(out, from, to)
 		}
 		for end = max(end, i+1); !copied && i < end && err == nil; i++ {
-			err = j.writeWholeByID(out, s.id(i))
+			err = j.writeWholeOf(out, s.snapshot, i)
 		}
 		if err = cmp.Or(s.Err, err, j.step(out.offset-before)); err != nil {
 			return fmt.Errorf("send from the snapshot pack: %w", err)
@@ -260,7 +283,22 @@ func (j *job) writeSelection(out *stream, s *selection, first, stop int) error {
 	return nil
 }
 
-func (j *job) writeWholeByID(out *stream, id git.ID) error {
+// writeWholeOf makes the i'th object from the snapshot pack, or failing that takes it from the stored packs.
+func (j *job) writeWholeOf(out *stream, s *snapshot, i int) error {
+	id, t := s.id(i), git.TypeBlob
+	if i < s.trees {
+		t = git.TypeTree
+	}
+	written, err := j.writeMade(out, recipe{id: id, kind: t, limitBytes: math.MaxInt64, encode: func() ([]byte, bool, error) {
+		body, ok, err := j.Objects.BodyFrom(s.entry, id)
+		if !ok && err == nil {
+			err = errNoBase
+		}
+		return body, ok, err
+	}})
+	if written || err != nil {
+		return err
+	}
 	object, err := j.Objects.Get(id)
 	if err != nil {
 		return err

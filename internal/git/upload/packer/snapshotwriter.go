@@ -182,7 +182,7 @@ func (o *outline) checkSize(objects *pack.Set, limitBytes int64) error {
 
 // isLeftOut spares each new snapshot pack the bulk that is as cheap to copy from where it is.
 func isLeftOut(o pack.Object) bool {
-	return o.IsLargeBlob() && (o.Size > maxRedeltaBytes || isIncompressible(o))
+	return o.IsLargeBlob() && (o.Size > maxDerivedDeltaBytes || isIncompressible(o))
 }
 
 // CheckSnapshot returns a [checked.ErrDamaged] unless a file is a snapshot pack of the tree: its

@@ -1,0 +1,54 @@
+# CI runs its jobs from one queue
+
+Topic: checking.
+
+2027-01-09. **The target of 12 minutes is missed:** a run takes about 18. The bottleneck is the processor.
+
+## The problem
+
+CI took 18 to 24 minutes, and tests on the real clock failed by chance, starved by the simulation beside them. The number of seeds went by the number of cores, property tests drew new cases, and the newest clients were whatever was current. So a rehearsal said little about the real run. A Ceph that could not be installed passed.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Separate cores for the tests on the real clock. | Not built. Each side would leave its cores idle when the other has work. |
+| **Work on a fake clock runs in Linux's idle class.** | Chosen. It gives up a core as soon as anything else wants it. The other jobs start from one queue, the longest first, with one place for every four cores. |
+| Fewer seeds, or fewer tests under the race detector. | That would be looser. |
+
+The simulation has a fixed number of seeds, which [replay exactly](exact-replays.md). Property tests have a fixed seed, and the newest clients fixed versions. A job that fails lets the others run.
+
+A schedule's process now collects its garbage at 32 MiB and not 128, which took 17% from its processor time. The planted bugs are compiled without optimisation, and the two longest tests of abuse run side by side. Those two changes were not measured by themselves.
+
+## Where the time goes
+
+This is the run of 40de3b0b, on 32 cores, with some other tests beside it.
+
+| jobs | processor-seconds |
+|---|--:|
+| the simulation, with its planted bugs | 10,119 |
+| all tests | 6,661 |
+| the race detector: `maintain`; all other packages | 4,335; 4,189 |
+| compiling, with and without the race detector | 1,417 |
+| the release, the drills, Ceph, other clients, the linters | 2,609 |
+| in all | 29,330 |
+
+That is 15.3 minutes of all 32 cores, and 12 minutes are 23,000 seconds. No order of the jobs can reach the target. The schedules and the tests of `maintain` must become cheaper.
+
+## The rehearsals
+
+| commit | result |
+|---|---|
+| a4c53aa5 | **Failed** in 1,807 s, beside much other load: the linter, tests that had not followed the new rules, and seeds of the simulation. Two faults of the product were behind those seeds: a collection that hung on its slot, and a push that moved no ref and applied twice. |
+| bf61413a | Ended by hand after 729 s, since later commits had replaced it. It is recorded as failed. |
+| 40de3b0b | **Failed** in 1,055 s, for the three causes below. |
+
+- A fetch was 32 bytes over [its target](fetch-sizes.md) against Git 2.56. The packer was changed, in a73b1fcc.
+- `TestRepairOfACopyLeavesItsLogsAlone` took two forks to share a pin, and once they had one each. Probably upkeep ran between them. It now repairs each pin through that pin's members.
+- In seed 536872057, a restore to before the repository began left the lost log's `erased/` key. Servers rightly began no log beside it, and the simulated operator did not remove it. It now does.
+
+An independent check read the two changed tests, and found the tests wrong and not the product. At its word, the first now also requires both memberships. This entry was written before the next rehearsal.
+
+## A wrong guess
+
+We took idle cores and a bad order for the cause of the long runs. With one queue the cores are busy, and the run is hardly shorter.
