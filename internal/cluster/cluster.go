@@ -73,8 +73,8 @@ type Config struct {
 	TLS *tls.Config
 	// Dial is nil, but for a simulated network.
 	Dial Dialer
-	// HandshakeTimeout, unless zero, replaces the usual bound on a TLS handshake.
-	HandshakeTimeout time.Duration
+	// ConnectTimeout, unless zero, replaces the usual bounds on a dial and on a TLS handshake.
+	ConnectTimeout time.Duration
 	// OnHint is told that a repository for which this server is warm has reached a
 	// position. Hints may be lost, late or repeated. It must not block.
 	OnHint func(repo string, position uint64)
@@ -168,7 +168,7 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 		roster:       newRoster(config.Self, config.Zone, log),
 		onCall:       config.OnCall,
 		peerKeys:     config.Keys.Derive("calls of " + id),
-		transport:    newTransport(config.TLS, config.Dial, config.HandshakeTimeout),
+		transport:    newTransport(config.TLS, config.Dial, config.ConnectTimeout),
 		challenged:   newSignal(),
 		warnUnproved: rate.Sometimes{Interval: time.Minute},
 	}

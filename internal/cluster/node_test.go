@@ -58,7 +58,6 @@ func withSecret(secret string) option {
 func withTLS(c *Config, server *httptest.Server) {
 	server.StartTLS()
 	c.TLS = server.Client().Transport.(*http.Transport).TLSClientConfig
-	c.HandshakeTimeout = time.Minute // Under the race detector, on a busy machine, one has taken over 2 s.
 }
 
 func startNode(t testing.TB, b bucket.Bucket, name string, options ...option) *node {
@@ -77,6 +76,7 @@ func startNode(t testing.TB, b bucket.Bucket, name string, options ...option) *n
 		}
 	}))
 	config := Config{Bucket: b, Log: slog.New(slog.DiscardHandler), OnPingable: func(h http.Handler) { early.Store(&h) }}
+	config.ConnectTimeout = time.Minute // Under the race detector, on a busy machine, a connection has taken over 2 s.
 	for _, option := range append([]option{withSecret(testSecret)}, options...) {
 		option(&config, n.server)
 	}

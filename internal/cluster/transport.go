@@ -29,10 +29,12 @@ const (
 // A Dialer makes connections.
 type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
 
-func (d Dialer) dialInTime(ctx context.Context, network, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	return d(ctx, network, address)
+func (d Dialer) within(limit time.Duration) Dialer {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		return d(ctx, network, address)
+	}
 }
 
 // newTransport speaks HTTP/1.1 only. Calls then have a connection each, so a
@@ -47,7 +49,7 @@ func newTransport(config *tls.Config, dial Dialer, patience time.Duration) *http
 		config.NextProtos = nil
 	}
 	return &http.Transport{
-		DialContext:         dial.dialInTime,
+		DialContext:         dial.within(cmp.Or(patience, dialTimeout)),
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: cmp.Or(patience, handshakeTimeout),
 		MaxIdleConns:        maxIdleConns,
