@@ -246,7 +246,7 @@ func (r *referee) checkNamesLocked(ctx context.Context) {
 // judgeLocked applies one entry.
 func (r *referee) judgeLocked(e *wal.Entry) {
 	s := r.now.state
-	wasCondemned, to := s.Condemned()
+	wasCollecting := s.Collecting()
 	before := s.Facts
 	if e.Restore != nil {
 		r.lendTablesLocked(e.Restore)
@@ -274,7 +274,7 @@ func (r *referee) judgeLocked(e *wal.Entry) {
 	if verdict.Code == wal.Accepted {
 		r.judgeRecoveryLocked(e)
 	}
-	switch from, end := s.Condemned(); {
+	switch {
 	case verdict.Code != wal.Accepted:
 	case e.Delete != nil:
 		clear(r.now.refs)
@@ -286,7 +286,7 @@ func (r *referee) judgeLocked(e *wal.Entry) {
 		r.w.count("purge", 1)
 	case e.Condemn != nil:
 		r.checkRetentionLocked()
-	case wasCondemned < to && from == end && e.Repack != nil:
+	case wasCollecting && !s.Collecting() && e.Repack != nil:
 		r.w.count("drop", 1)
 		r.w.count("rescue", len(e.Repack.Outputs))
 	}

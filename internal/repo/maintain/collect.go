@@ -157,14 +157,14 @@ func (c collector) stage(ctx context.Context, v *survey, start, end int) error {
 // drop ends the open collection, if there is one, whoever began it. It rescues
 // what the retained refs and the later packs need, and the earlier packs lack.
 func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
-	start, end := snap.Condemned()
-	if start == end {
+	condemned := snap.Condemned()
+	if len(condemned) == 0 {
 		return nil
 	}
 	snap.NoteScan()
 	defer c.LendForWalk(snap)()
-	c.Progressf("Rescuing what is still needed from %d condemned packs", end-start)
-	w, err := newRewriter(ctx, c.job, snap, &repack{inputs: snap.Packs[start:end]})
+	c.Progressf("Rescuing what is still needed from %d condemned packs", len(condemned))
+	w, err := newRewriter(ctx, c.job, snap, &repack{inputs: condemned})
 	if err != nil {
 		return err
 	}

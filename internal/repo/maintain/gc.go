@@ -252,7 +252,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 	isUnknown := func(p *wal.Pack) bool { return known != nil && !slices.Contains(known, p.Link.Name()) }
 	var intruded bool
 	err = c.Step(ctx, jobs.TaskRescue, func(ctx context.Context, snap *replica.Snapshot) error {
-		if start, end := snap.Condemned(); start < end && slices.ContainsFunc(snap.Packs[:start], isUnknown) {
+		if condemned := snap.Condemned(); len(condemned) > 0 && slices.ContainsFunc(snap.Packs[:slices.Index(snap.Packs, condemned[len(condemned)-1])], isUnknown) {
 			intruded = true
 		}
 		return c.drop(ctx, snap)

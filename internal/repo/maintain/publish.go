@@ -24,9 +24,11 @@ type draft struct {
 	file *pack.File
 	// These are as in [wal.Pack].
 	largeBlobs, verbatim, reversed bool
+	// place is as in [wal.Repack].
+	place int
 }
 
-// A repack is drafts that are to take the place of a run of packs.
+// A repack is drafts that are to take the place of a run of packs, or in a collection of any packs.
 type repack struct {
 	inputs []*wal.Pack
 	drafts []draft
@@ -85,10 +87,17 @@ func (r *repack) startIn(s *wal.State) int {
 // Unless they are exact, the drafts may rest on objects of earlier packs that the inputs did not need, and another
 // server's rescue would not know to keep those. So once the generation has changed, the earlier packs must be as they were.
 func (r *repack) appliesTo(s *wal.State) bool {
-	earlier := r.base.Packs[:slices.Index(r.base.Packs, r.inputs[0])]
+	earlier := r.base.Packs[:slices.Index(r.base.Packs, r.inputs[len(r.inputs)-1])]
 	standsAlone := r.exact && s.Born == r.base.Born
-	followsStaged := hasRun(s, r.startIn(s)-len(r.staged), r.staged)
-	return (s.Generation == r.base.Generation || standsAlone || hasRun(s, 0, earlier)) && followsStaged
+	others := s.Packs
+	for _, staged := range r.staged {
+		i := slices.IndexFunc(others, func(p *wal.Pack) bool { return samePack(p, staged) })
+		if i < 0 {
+			return false
+		}
+		others = slices.Concat(others[:i], others[i+1:])
+	}
+	return s.Generation == r.base.Generation || standsAlone || slices.EqualFunc(others[:min(len(others), len(earlier))], earlier, samePack)
 }
 
 // logRepack uploads and logs the repack. If generations close meanwhile it repeats no more than
@@ -130,6 +139,9 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 		Inputs: wal.PackNames(w.inputs), Outputs: w.outputs, Stage: w.stage, KeepLargeBlobs: w.keepLargeBlobs, Forked: w.base.Log.Forked,
 	}}
 	for i, out := range w.outputs {
+		if !w.base.HasRun(w.inputs) {
+			e.Repack.Places = append(e.Repack.Places, w.drafts[i].place)
+		}
 		if err := e.AttachTail(out, w.drafts[i].file, w.drafts[i].Spool); err != nil {
 			return 0, err
 		}
