@@ -122,6 +122,10 @@ func (s *source) startingLinks(ctx context.Context, repo wal.Repo, ix *wal.Index
 				packs = slices.DeleteFunc(packs, func(p *wal.Pack) bool { return slices.Contains(r.Inputs, p.Link.Name()) })
 				packs = append(packs, r.Outputs...)
 			}
+			if l := e.Seal; l != nil {
+				packs = slices.DeleteFunc(packs, func(p *wal.Pack) bool { return slices.Contains(l.Emptied, p.Link.Name()) })
+				packs = append(packs, l.Outputs...)
+			}
 		}
 	}
 	for _, p := range packs {

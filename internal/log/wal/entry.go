@@ -112,6 +112,7 @@ type Entry struct {
 	Ban   *Ban   `cbor:"180,keyasint,omitempty"`
 
 	ForgetDropped *ForgetDropped `cbor:"920,keyasint,omitempty"`
+	Seal          *Seal          `cbor:"970,keyasint,omitempty"`
 
 	Check     *Check     `cbor:"22,keyasint,omitempty"`
 	BeginWait *BeginWait `cbor:"23,keyasint,omitempty"`
@@ -132,7 +133,7 @@ func (e *Entry) operations() []operation {
 	return slices.Concat(
 		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Ask), ifSet(e.Consent), ifSet(e.Touch), ifSet(e.Refuse), ifSet(e.Abandon),
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget), ifSet(e.Claim), ifSet(e.Skip),
-		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive), ifSet(e.Ban), ifSet(e.ForgetDropped),
+		ifSet(e.Repack), ifSet(e.Seal), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive), ifSet(e.Ban), ifSet(e.ForgetDropped),
 		ifSet(e.Fork), ifSet(e.Repin), ifSet(e.Hold), ifSet(e.Release),
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge), ifSet(e.ShareHook),
 		ifSet(e.Check), ifSet(e.BeginWait), ifSet(e.DropWait),
@@ -229,6 +230,8 @@ func (e *Entry) validate() error {
 		return errors.New("stack is malformed")
 	case e.Repack != nil && slices.ContainsFunc(e.Repack.Outputs, func(p *Pack) bool { return !p.valid() }):
 		return errors.New("repack has a malformed output")
+	case e.Seal != nil && !e.Seal.valid():
+		return errors.New("segment is malformed")
 	case e.Skip.by() > MaxSkip:
 		return errors.New("skip is too long")
 	case e.Fork != nil && !e.Fork.valid():

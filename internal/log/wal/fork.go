@@ -132,7 +132,7 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 // live, and with no position of this log.
 func (l *PackList) PacksToFork() (packs []*Pack) {
 	for _, p := range l.Packs {
-		packs = append(packs, &Pack{Link: p.Link, Repacked: p.Repacked, LargeBlobs: p.LargeBlobs, Tail: p.Tail})
+		packs = append(packs, &Pack{Link: p.Link, Repacked: p.Repacked, LargeBlobs: p.LargeBlobs, Tail: p.Tail, Sealing: p.Sealing})
 	}
 	return packs
 }

@@ -46,6 +46,8 @@ type Pack struct {
 	// Reversed says that the newest versions in a repack's output are whole, and the older ones
 	// deltas on them. Together with Verbatim, it says that the pack has nothing of the default branch.
 	Reversed bool `cbor:"7,keyasint,omitempty"`
+	// Sealing is nil unless it was written as the last pack of a segment. See [PackList.Segments].
+	Sealing *Sealing `cbor:"970,keyasint,omitempty"`
 }
 
 func (p *Pack) valid() bool {
