@@ -21,6 +21,8 @@ type PackList struct {
 	Derived []Derived `cbor:"25,keyasint,omitempty"`
 	// Closed is the position of the last accepted [Condemn].
 	Closed Position `cbor:"13,keyasint,omitempty"`
+	// Closings counts the latest entries of that kind, back to one that named packs or was not of format 9.
+	Closings Generation `cbor:"980,keyasint,omitempty"`
 	// Collected is the last that a [Condemn] recorded.
 	Collected Collected `cbor:"14,keyasint,omitzero"`
 }
@@ -214,11 +216,19 @@ func (c *Condemn) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Outdated)
 	}
 	s.Closed = s.Position
+	s.Closings++
+	if len(c.Packs) > 0 || e.Format < Format9 {
+		s.Closings = 0
+	}
 	s.expire(min(c.Expire, s.Position), c.KeepForHooks)
 	s.Past = s.Past.After(s.Expired)
 	s.Collected = cmp.Or(c.Collected, s.Collected)
 	return verdict(Accepted)
 }
+
+// HasCondemnedNothingSince reports whether s shows that no collection has begun since an earlier state of its log.
+// Nothing else takes an object from a repository's live packs, or moves one towards the end.
+func (s *State) HasCondemnedNothingSince(old *State) bool { return s.Generation-old.Generation <= s.Closings }
 
 // condemn fails if the list lacks any of the packs, or if a collection is open. It need not
 // know what the other packs need of them, because the rescue is worked out afterwards.

@@ -100,6 +100,33 @@ func TestEntriesOfFormat8TakeOnlyRuns(t *testing.T) {
 	s.wantPacks(p[1])
 }
 
+func TestStateTellsWhetherACollectionHasBegun(t *testing.T) {
+	s := newStory(t)
+	p := s.pushPacks(2)
+	s.log(condemnOf(), Accepted)
+	old := s.Clone()
+	want := func(nothing bool, after string) {
+		t.Helper()
+		if got := s.HasCondemnedNothingSince(old); got != nothing {
+			t.Errorf("after %s, it says that nothing was condemned: %t", after, got)
+		}
+	}
+	s.log(condemnOf(), Accepted)
+	s.log(condemnOf(), Accepted)
+	want(true, "two closings")
+	for i, format := range []Format{Format8, Format9} {
+		old = s.Clone()
+		e := condemnOf(p[i])
+		e.Format = format
+		s.log(e, Accepted)
+		s.log(repackOf(p[i:i+1]), Accepted)
+		for range 4 {
+			want(false, "a collection")
+			s.log(condemnOf(), Accepted)
+		}
+	}
+}
+
 func TestExpiryNeverGoesBackNorAhead(t *testing.T) {
 	s := newStory(t)
 	s.idleUntil(10)

@@ -85,19 +85,13 @@ func (r *repack) startIn(s *wal.State) int {
 // can condemn anything, so what s shows holds for as long as the entry is valid.
 //
 // Unless they are exact, the drafts may rest on objects of earlier packs that the inputs did not need, and another
-// server's rescue would not know to keep those. So once the generation has changed, the earlier packs must be as they were.
+// server's rescue would not know to keep those. So no collection may have begun since they were made.
 func (r *repack) appliesTo(s *wal.State) bool {
-	earlier := r.base.Packs[:slices.Index(r.base.Packs, r.inputs[len(r.inputs)-1])]
 	standsAlone := r.exact && s.Born == r.base.Born
-	others := s.Packs
-	for _, staged := range r.staged {
-		i := slices.IndexFunc(others, func(p *wal.Pack) bool { return samePack(p, staged) })
-		if i < 0 {
-			return false
-		}
-		others = slices.Concat(others[:i], others[i+1:])
+	isGone := func(staged *wal.Pack) bool {
+		return !slices.ContainsFunc(s.Packs, func(p *wal.Pack) bool { return samePack(p, staged) })
 	}
-	return s.Generation == r.base.Generation || standsAlone || slices.EqualFunc(others[:min(len(others), len(earlier))], earlier, samePack)
+	return (standsAlone || s.HasCondemnedNothingSince(r.base)) && !slices.ContainsFunc(r.staged, isGone)
 }
 
 // logRepack uploads and logs the repack. If generations close meanwhile it repeats no more than
