@@ -64,6 +64,11 @@ var exactRuntime = []edit{
 	`},
 	{"runtime/mgc.go", "if poolcleanup != nil {", "if poolcleanup != nil && bubbleGen.Load() == 0 {"},
 
+	// Growing the stacks of short-lived goroutines would take 8% of a schedule's time.
+	{"runtime/stack.go", "var startingStackSize uint32 = fixedStack", "var startingStackSize uint32 = 16 << 10"},
+	{"runtime/proc.go", "newg = malg(stackMin)", "newg = malg(int32(startingStackSize))"},
+	{"runtime/runtime1.go", "debug.adaptivestackstart = 1", "debug.adaptivestackstart = 0"},
+
 	// Addresses differ between runs, so a map hashes the order in which it met each pointer instead.
 	{"runtime/alg.go", "useAeshash = true", "for i := range hashkey { hashkey[i] = uintptr(bootstrapRand()) }"},
 	{"runtime/hash64.go", "func memhash64Fallback(p unsafe.Pointer, seed uintptr) uintptr {\n\ta := r8(p)\n", `
