@@ -170,7 +170,10 @@ func TestIndexesThatAreLoadedTogetherKeepToTheirShare(t *testing.T) {
 			return apply()
 		})
 		cold.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
-			must(snap.Objects(w.Context()).Complete())
+			// The newest pack's index is pinned whatever the others have taken, so it goes first.
+			objects := must(snap.Objects(w.Context()).Opened())
+			must(0, objects.LoadIndexes(objects.Files()[len(objects.Files())-1:]))
+			must(objects.Complete())
 			if pinned := disk.PinnedUsage(); pinned == 0 || pinned > disk.Room()/3 {
 				t.Errorf("%d of the cache's %d bytes are pinned, want about a quarter", pinned, disk.Room())
 			}
