@@ -18,7 +18,7 @@ CI took 18 to 24 minutes, and tests on the real clock failed by chance, starved 
 
 The simulation has a fixed number of seeds, which [replay exactly](exact-replays.md). Property tests have a fixed seed, and the newest clients fixed versions. A job that fails lets the others run.
 
-A schedule's process now collects its garbage at 32 MiB and not 128, which took 17% from its processor time. The planted bugs are compiled without optimisation, and the two longest tests of abuse run side by side. Those two changes were not measured by themselves.
+A schedule's process now collects its garbage at 32 MiB and not 128, which took 17% from its processor time. The planted bugs are compiled without optimisation, and the two longest tests of abuse run side by side. Those two changes were not measured by themselves. Goroutines that start with stacks of 16 KiB took another 8%, over twelve schedules. The rest of the profile is flat.
 
 ## Where the time goes
 
@@ -42,12 +42,20 @@ That is 15.3 minutes of all 32 cores, and 12 minutes are 23,000 seconds. No orde
 | a4c53aa5 | **Failed** in 1,807 s, beside much other load: the linter, tests that had not followed the new rules, and seeds of the simulation. Two faults of the product were behind those seeds: a collection that hung on its slot, and a push that moved no ref and applied twice. |
 | bf61413a | Ended by hand after 729 s, since later commits had replaced it. It is recorded as failed. |
 | 40de3b0b | **Failed** in 1,055 s, for the three causes below. |
+| 678c9bac | **Failed** in 984 s, in two tests. That was the session's last run, so all its work was reverted until the next. |
+| 4f1677b3 | **Failed** in 1,147 s, in one test. |
 
 - A fetch was 32 bytes over [its target](fetch-sizes.md) against Git 2.56. The packer was changed, in a73b1fcc.
 - `TestRepairOfACopyLeavesItsLogsAlone` took two forks to share a pin, and once they had one each. Probably upkeep ran between them. It now repairs each pin through that pin's members.
 - In seed 536872057, a restore to before the repository began left the lost log's `erased/` key. Servers rightly began no log beside it, and the simulated operator did not remove it. It now does.
 
-An independent check read the two changed tests, and found the tests wrong and not the product. At its word, the first now also requires both memberships. This entry was written before the next rehearsal.
+An independent check read the two changed tests, and found the tests wrong and not the product. At its word, the first now also requires both memberships.
+
+The next two runs had three more causes:
+
+- In `TestChangedAnswersAreNeverRead`, a dial over loopback took more than the product's 1 s, under the race detector at a load of 250. That package's tests now allow a minute for it, as they did for a handshake.
+- `TestRequestsOfQuietPushesAndColdClones` counted 6.67 reads for each push, where it allows 6.5. In 64 runs it counted 711 to 717 in all, or 729 to 734. If a checkpoint came just before a collection closed the generation, each later rollup read that one record again. The product was changed: a rollup now reads the index once and not twice, which saves 55 reads.
+- `TestIndexesThatAreLoadedTogetherKeepToTheirShare` found three indexes pinned. The newest pack's is pinned outside the share, by design, and the race detector had let two others go first. The test now loads it first, and keeps its limit.
 
 ## A wrong guess
 

@@ -40,7 +40,7 @@ These are by the simulation's fake clock, with 30 ms a write and 10 a read, in o
 
 A quiet repository's index now has one record's bytes and not two, so its rollup is written for every second push and not every third. A quiet push makes 2.8 writes and 6.5 reads in all.
 
-On real processes, 40de3b0b ran [the loop](../../docs/performance.md#the-loop) in turn with f9f247db, three times each, with the defaults and the seed 990131. Each build used its own generator and store. No request failed.
+On real processes, 40de3b0b ran [the loop](../../docs/performance.md#the-loop) in turn with f9f247db, three times each, with the seed 990131. That was with `--own-connections`, which `kedge dev` turns on. This entry first said that it was with the defaults. Each build used its own generator and store. No request failed.
 That build has all the other changes of format 9 too, so **this change was not timed by itself.** The host withheld processor time in one run of the old build and in two of the new. The generator reported itself as the limit in one and in three.
 
 | median, and range | f9f247db | 40de3b0b |

@@ -99,3 +99,7 @@ The check read the changed lines of the Go tests from f9f247db to a4c53aa5, and 
 | A token must be valid by both clocks. | No. |
 | A noticed rollback holds the repository, or stops the cluster. | No. Scripts do. |
 | A harmful lifecycle rule is refused. | No. |
+
+## A run with no verdict
+
+The recorder of a rolling upgrade, with seed 99107, reached its limit of 600 s beside the rehearsal of 678c9bac, at a load of 200. It gave no verdict, and the cause was not traced.
