@@ -78,11 +78,14 @@ func (f *Files) openPack(link bucket.Link, tail []byte, keptBytes int64, shared 
 	return f.set.blocks.Open(head, &cache.Trailer{Offset: link.Size - keptBytes, Bytes: tail[int64(len(tail))-keptBytes:]}, shared)
 }
 
-// isShared spares a modest push the owners. Few servers fetch one before it is folded, and the bucket could serve all.
+// isModestPush is true of a pack that few servers fetch before it is folded. The bucket could serve them all at once.
+func (p *storedPack) isModestPush() bool {
+	return !p.Repacked && !p.isDerived && p.Link.Size <= modestPushBytes
+}
+
 func (p *storedPack) isShared() bool {
-	modestPush := !p.Repacked && !p.isDerived && p.Link.Size <= modestPushBytes
 	scanned := p.Link.Size > youngPackBytes && p.files.scans.Load() > 0
-	return !modestPush && !scanned && p.files.isShared()
+	return !p.isModestPush() && !scanned && p.files.isShared()
 }
 
 // NoteScan says that most of the packs will be read before s is released. No other server wants those blocks,
@@ -281,7 +284,7 @@ func (p *storedPack) prefetch() {
 	}
 	if !p.prefetched.Swap(true) && isSmall {
 		var gap time.Duration
-		if p.files.busy.Load() {
+		if p.files.busy.Load() && !p.isModestPush() {
 			gap = stripeGap * time.Duration(len(p.files.set.config.Peers.WarmPeers(string(p.files.repo))))
 		}
 		p.head.PrefetchAll(gap, func() bool { return !p.unlisted.Load() })

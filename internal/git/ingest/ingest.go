@@ -114,7 +114,7 @@ type Result struct {
 // nil or empty r it checks only the tips. The caller must close the Result.
 func Receive(ctx context.Context, r io.Reader, o Options) (*Result, error) {
 	o.Limits = o.Limits.withDefaults()
-	result := &Result{options: o, inputSpace: scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.PackBytes)}
+	result := &Result{options: o, inputSpace: scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.PackBytes).Borrowing()}
 	result.options.Live, result.options.Copyable, result.options.Progress, result.options.Repair = nil, nil, nil, nil
 	var err error
 	if result.input, err = spool(ctx, r, result.inputSpace, o.Limits); err == nil {
@@ -187,7 +187,7 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 		next  Result
 		last  *job
 	)
-	output := scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.scratchBytes())
+	output := scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.scratchBytes()).Borrowing()
 	stored, err := output.Produce(func(out io.Writer, work *scratch.Space) (err error) {
 		last = newJob(ctx, r.input.Len(), o, work)
 		last.compact = r.compact

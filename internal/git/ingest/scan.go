@@ -26,7 +26,7 @@ const (
 	// A zlib stream may take twice its content and streamSlackBytes. It is stored as it is, so a
 	// padded one would cost every later reader of the object memory and time that its size does not show.
 	streamSlackBytes = 4 << 10
-	// maxKeptBytes bounds each item of sentPack.inflated.
+	// maxKeptBytes bounds each item of sentPack.inflated for which nothing is borrowed.
 	maxKeptBytes = 16 << 10
 	readBytes    = 64 << 10
 )
@@ -152,7 +152,7 @@ func (p *sentPack) scanEntry(i int, offset int64) error {
 		return err
 	}
 	var streamBytes int
-	if p.isSmall() && h.Size <= maxKeptBytes {
+	if p.isSmall() && (h.Size <= maxKeptBytes || p.borrowToKeep(h)) {
 		p.inflated[i] = make([]byte, h.Size)
 		streamBytes, err = pack.Inflate(p.inflated[i], rest[headerBytes:])
 	} else {

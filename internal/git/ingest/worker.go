@@ -95,7 +95,7 @@ func (w *worker) release(b buffer) {
 
 // inflate returns the data of an entry: a body or a delta.
 func (w *worker) inflate(ref entryRef) (buffer, error) {
-	if w.isSmall() && w.inflated[ref-1] != nil {
+	if w.isKept(ref) {
 		return buffer{data: w.inflated[ref-1]}, nil
 	}
 	h, stream := w.parse(w.entry(ref))
