@@ -142,10 +142,10 @@ func (s *Store) aheadBytes() int64 {
 	return min(max(s.config.Cache.LentRoom()/cacheShare/stripeBytes, 1)*stripeBytes, maxAheadBytes)
 }
 
-// Tick must be called once a second.
-func (s *Store) Tick() {
-	s.recent.expire()
-	s.config.Cache.Tick()
+// Tick must be called once a second, for as long as it reports that the store holds something.
+func (s *Store) Tick() (inUse bool) {
+	remembers := s.recent.expire()
+	return s.config.Cache.Tick() || remembers
 }
 
 // A Route says who may be asked for some bytes before the bucket.

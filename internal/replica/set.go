@@ -33,6 +33,8 @@ const (
 	// maxObjectCacheBytes bounds the inflated objects of all replicas together.
 	maxObjectCacheBytes = 512 << 20
 	tickInterval        = time.Second
+	// emptyTickInterval is that of a server which has no replica and no open file.
+	emptyTickInterval = time.Minute
 )
 
 // Peers is what replicas need of a [cluster.Cluster].
@@ -137,6 +139,7 @@ func New(config Config) *Set {
 	s := &Set{config: config, storage: storage, objects: pack.NewCache(min(maxObjectCacheBytes, config.MemoryBytes/8))}
 	s.fence = fence.Of(storage)
 	s.residents.byRepo = map[wal.Repo]*resident{}
+	s.residents.created = make(chan struct{}, 1)
 	s.polls = rate.NewLimiter(maxPolls, maxPolls)
 	s.restores = newRestoreRoom(config.MemoryBytes / 4)
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -244,7 +247,7 @@ func (s *Set) tick() {
 		s.residents.evict(&s.residents.idle, expired)
 		s.residents.evict(&s.residents.idleCostly, expired)
 		s.residents.evictCostly(s.maxReplicas(), s.config.MemoryBytes/8)
-		s.blocks.Tick()
+		hasFiles := s.blocks.Tick()
 		s.residents.tickAwake()
 		for _, r := range s.residents.unusedFor(restAfter) {
 			if !s.config.Leading(r.repo) {
@@ -258,6 +261,17 @@ func (s *Set) tick() {
 		if time.Since(lastPrune) >= s.config.IdleAfter && s.losses.Empty() {
 			lastPrune = time.Now()
 			s.config.Cache.Prune()
+		}
+		if !hasFiles && s.residents.isEmpty() {
+			select {
+			case <-s.residents.created:
+			case <-time.After(emptyTickInterval):
+			case <-s.ctx.Done():
+			}
+			select {
+			case <-ticker.C: // It fell due meanwhile.
+			default:
+			}
 		}
 	}
 }
