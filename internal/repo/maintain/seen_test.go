@@ -1,11 +1,14 @@
 package maintain
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -13,12 +16,18 @@ import (
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
+type undoneWrite struct {
+	key               string
+	written, restored []byte
+}
+
 // putBackAt backs the bucket up before the server's n'th write, and puts it back before a later one.
-func (s *server) putBackAt(n, later int) (reached func() bool) {
+func (s *server) putBackAt(n, later int) (result func() (_ []undoneWrite, reached bool)) {
 	var (
 		mu     sync.Mutex
 		writes int
 		image  backup
+		undone []undoneWrite
 	)
 	s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 		mu.Lock()
@@ -30,20 +39,42 @@ func (s *server) putBackAt(n, later int) (reached func() bool) {
 			case n:
 				image = s.image()
 			case n + later:
-				s.turn(s.image(), image)
+				latest := s.image()
+				s.turn(latest, image)
+				for key, written := range latest {
+					if restored, had := image[key]; !had || !bytes.Equal(restored, written) {
+						undone = append(undone, undoneWrite{key, written, restored})
+					}
+				}
 			}
 		}
 		return apply()
 	})
-	return func() bool {
+	return func() ([]undoneWrite, bool) {
 		s.client.Intercept(nil)
 		mu.Lock()
 		defer mu.Unlock()
-		return writes > n+later
+		return undone, writes > n+later
 	}
 }
 
-// The work may fail, be undone, or come to rest on a file that went with the restore. But then verify must say so.
+// mendUndone makes again the writes that a restore undid, if nothing has followed them. It fails if there are none to explain some damage.
+func (w *world) mendUndone(undone []undoneWrite, damage error) {
+	w.Helper()
+	present, mended := w.image(), false
+	for _, u := range undone {
+		if bytes.Equal(present[u.key], u.restored) && !strings.HasPrefix(u.key, wal.IndexPrefix) {
+			must(bucket.Write(w.Context(), w.bucket, u.key, u.written))
+			mended = true
+		}
+	}
+	if !mended {
+		w.Fatalf("the restore has undone no file, and yet: %v", damage)
+	}
+}
+
+// The work may fail, be undone, or come to rest on a file that went with the restore. But then verify must say so,
+// and that file must be all that is wrong.
 func TestBucketIsPutBackAtEveryWrite(t *testing.T) {
 	for name, work := range map[string]func(s *server, main git.ID) error{
 		"a large push": func(s *server, main git.ID) error {
@@ -71,16 +102,18 @@ func TestBucketIsPutBackAtEveryWrite(t *testing.T) {
 						main := s.push("main", first, adding(blob(2, 100), first))
 						putBack := s.putBackAt(n, later)
 						errWork, repo := work(s, main), testRepo
-						reached = putBack()
+						var undone []undoneWrite
+						undone, reached = putBack()
 						if name == "a fork" && errWork == nil {
 							repo = child
 						}
-						switch _, err := w.start().Verify(w.Context(), repo, func(string) {}); {
-						case reached && errors.Is(err, jobs.ErrDamaged):
-						case repo == child:
+						if _, err := w.start().Verify(w.Context(), repo, func(string) {}); errors.Is(err, jobs.ErrDamaged) {
+							w.mendUndone(undone, err)
+						}
+						if repo == child {
 							s.start().destroy()
 							s.checkFork(child, main)
-						default:
+						} else {
 							w.check(w.start().push("later", git.ID{}, adding(blob(3, 100), main)))
 						}
 					})
