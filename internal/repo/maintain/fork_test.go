@@ -75,6 +75,7 @@ func (s *server) destroy() {
 func (w *world) checkFork(repo wal.Repo, main git.ID) {
 	w.Helper()
 	s := w.start().on(repo)
+	defer s.shutDown()
 	if _, err := s.Verify(w.Context(), repo, func(string) {}); err != nil {
 		w.Fatal(err)
 	}

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -33,6 +35,13 @@ const (
 	testRepo   wal.Repo = "acme/app"
 	testRetain          = time.Hour
 )
+
+// Most stories have a heap of a few megabytes, which Go would collect hundreds of times a second.
+func TestMain(m *testing.M) {
+	ballast := make([]byte, 128<<20) // It is never touched, so it takes no memory.
+	m.Run()
+	runtime.KeepAlive(ballast)
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -64,6 +73,7 @@ func inWorldAt(t *testing.T, format wal.Format, story func(*world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, bucket: buckettest.NewMemory(), retain: testRetain}
+		w.Cleanup(func() { time.Sleep(time.Minute) }) // Lets the last timers fire, once all servers have stopped.
 		w.level = must(level.Open(w.Context(), w.bucket))
 		must(0, w.level.Raise(w.Context(), format))
 		story(w)
@@ -100,6 +110,8 @@ type server struct {
 	repo wal.Repo
 	// tends says that it is told of its commits.
 	tends bool
+	// shutDown is due at the end of the story. Until then the server keeps time, which is dear if days pass.
+	shutDown func()
 }
 
 // start returns a server with an empty disk, which maintains only on request.
@@ -135,12 +147,12 @@ func (w *world) startWith(adjust func(*server, *replica.Config)) *server {
 		}
 		return replica.MarkedWithin(retain)
 	}
-	w.Cleanup(func() {
+	s.shutDown = sync.OnceFunc(func() {
 		s.Close()
 		s.replicas.Close()
 		_ = disk.Close()
-		time.Sleep(time.Minute) // Lets the last timers fire.
 	})
+	w.Cleanup(s.shutDown)
 	return s
 }
 
@@ -256,6 +268,7 @@ func read(set *pack.Set, tip git.ID) error {
 func (w *world) check(commits ...git.ID) {
 	w.Helper()
 	s := w.start()
+	defer s.shutDown()
 	if _, err := s.Verify(w.Context(), testRepo, func(string) {}); err != nil {
 		w.Fatal(err)
 	}
