@@ -76,25 +76,25 @@ type directory struct {
 	// read holds the versions of the entries that need not be read again.
 	read map[string]bucket.Version
 
-	// password is this server's. It is changed, and the entry written, only under mu.
-	password atomic.Pointer[password]
+	// identity is this server's. It is changed, and the entry written, only under mu.
+	identity atomic.Pointer[identity]
 	mu       sync.Mutex
 	left     bool
 	// written is when the entry last was.
 	written time.Time
 }
 
-// An entry is a server's status, and the password that only the bucket may tell (proof.go).
+// An entry is a server's status, and the key that only the bucket may tell (identity.go).
 type entry struct {
 	status
-	Password string `cbor:"32,keyasint"`
+	Key publicKey `cbor:"32,keyasint"`
 	// Format is the newest that the server can read. One of format 4 names none.
 	Format wal.Format `cbor:"33,keyasint"`
 }
 
 func newDirectory(b bucket.Bucket, r *roster, forgetAfter time.Duration) *directory {
 	d := &directory{bucket: b, roster: r, forgetAfter: forgetAfter, ownKey: entryKey(r.ownStatus().Name)}
-	d.password.Store(newPassword(rand.Text()))
+	d.identity.Store(newIdentity())
 	return d
 }
 
@@ -105,18 +105,18 @@ func (d *directory) readEntry(ctx context.Context, key string) (e entry, version
 	if err != nil {
 		return entry{}, bucket.Absent, err
 	}
-	if cbor.Unmarshal(data, &e) != nil || e.check() != nil || e.Password == "" {
+	if cbor.Unmarshal(data, &e) != nil || e.check() != nil || e.Key == "" {
 		return entry{}, info.Version, fmt.Errorf("%s is no server's entry: %w", key, bucket.ErrNotFound)
 	}
 	return e, info.Version, nil
 }
 
-// Witness returns this server's entry, whose password was written to no other bucket.
+// Witness returns this server's entry, whose key was written to no other bucket.
 func (c *Cluster) Witness() bucket.Witness {
 	d := c.directory
 	servers := func() int { return len(c.Rank("")) }
 	return bucket.Witness{Key: d.ownKey, Servers: servers, IsOurs: func(content []byte) bool {
-		return bytes.Contains(content, []byte(d.password.Load().text))
+		return bytes.Contains(content, []byte(d.identity.Load().key))
 	}}
 }
 
@@ -126,7 +126,7 @@ func (d *directory) register(ctx context.Context) error {
 	if d.left {
 		return nil
 	}
-	data := encode(entry{status: d.roster.ownStatus(), Password: d.password.Load().text, Format: wal.NewestFormat})
+	data := encode(entry{status: d.roster.ownStatus(), Key: d.identity.Load().key, Format: wal.NewestFormat})
 	if err := d.bucket.Put(ctx, d.ownKey, bytes.NewReader(data), int64(len(data))); err != nil {
 		return fmt.Errorf("write %s: %w", d.ownKey, err)
 	}
@@ -147,16 +147,16 @@ func (d *directory) restore(ctx context.Context) error {
 	self := d.roster.ownStatus()
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
-	case err != nil, e.Password == d.password.Load().text, self.Draining && e.Run > self.Run:
+	case err != nil, e.Key == d.identity.Load().key, self.Draining && e.Run > self.Run:
 		return err
 	}
 	return d.register(ctx)
 }
 
-// renew gives this server another password.
+// renew gives this server another identity.
 func (d *directory) renew(ctx context.Context) error {
 	d.mu.Lock()
-	d.password.Store(newPassword(rand.Text()))
+	d.identity.Store(newIdentity())
 	d.mu.Unlock()
 	return d.restore(ctx)
 }
@@ -165,7 +165,7 @@ func (d *directory) deregister(ctx context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.left = true
-	if e, _, err := d.readEntry(ctx, d.ownKey); err == nil && e.Run > d.roster.ownStatus().Run && e.Password != d.password.Load().text {
+	if e, _, err := d.readEntry(ctx, d.ownKey); err == nil && e.Run > d.roster.ownStatus().Run && e.Key != d.identity.Load().key {
 		return nil // It is the successor's.
 	}
 	if err := d.bucket.Delete(ctx, d.ownKey); err != nil {

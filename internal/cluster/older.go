@@ -63,8 +63,7 @@ func CheckNoneOlder(ctx context.Context, b bucket.Bucket, config *tls.Config, di
 	if err != nil {
 		return err
 	}
-	transport := newTransport(config, dial, 0)
-	defer transport.CloseIdleConnections()
+	transport := &http.Transport{DialContext: dial.within(dialTimeout), TLSClientConfig: config.Clone(), DisableKeepAlives: true}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(formatsAtOnce)
 	for _, r := range readers {

@@ -240,7 +240,7 @@ func (r *roster) answered(name string, sent time.Time) {
 	r.current.Store(nil)
 	woken := 0
 	for _, p := range r.peers {
-		// Gossip will tell of those. When a third of 400 restart, a ping of each by all the others would cost 100,000 reads of passwords.
+		// Gossip will tell of those. When a third of 400 restart, a ping of each by all the others would cost 100,000 reads of keys.
 		leftToGossip := len(r.peers) >= smallCluster && p.reportedDead()
 		if p.silent() && !leftToGossip && woken < wakesPerRecovery {
 			p.wake.raise()

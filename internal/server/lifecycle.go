@@ -39,14 +39,13 @@ type startup struct {
 	// routes is set before done is closed.
 	routes http.Handler
 	done   chan struct{}
-	// pings answers peers meanwhile, once it is set.
-	pings atomic.Pointer[http.Handler]
+	// peers takes their connections meanwhile too, once it is set.
+	peers atomic.Pointer[http.Handler]
 }
 
 func (s *startup) finish(routes http.Handler) {
 	s.routes = routes
 	close(s.done)
-	s.pings.Store(nil)
 }
 
 func (s *startup) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -54,8 +53,8 @@ func (s *startup) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		cluster.ServeFormat(w, r)
 		return
 	}
-	if pings := s.pings.Load(); pings != nil && r.URL.Path == cluster.PingPath {
-		(*pings).ServeHTTP(w, r)
+	if peers := s.peers.Load(); peers != nil && r.Method == http.MethodPost && isPeersPath(r.URL.EscapedPath()) {
+		(*peers).ServeHTTP(w, r)
 		return
 	}
 	switch err := s.await(r.Context()); {
@@ -192,13 +191,21 @@ func (s *server) drain(acceptEnded <-chan error) {
 	if err := <-acceptEnded; !errors.Is(err, net.ErrClosed) {
 		s.Log.Warn("the port failed during the drain", "error", err)
 	}
-	if s.conns.Drain(ctx) == nil {
+	if s.finishAnswers(ctx) == nil {
 		return
 	}
 	s.api.StopJobs()
 	ending, cancelEnding := context.WithTimeout(context.Background(), last)
 	defer cancelEnding()
-	if err := s.conns.Drain(ending); err != nil {
+	if err := s.finishAnswers(ending); err != nil {
 		s.Log.Warn("cutting off requests that outlasted the drain", "error", err)
 	}
+}
+
+// finishAnswers goes on taking peers' calls for as long as it has clients.
+func (s *server) finishAnswers(ctx context.Context) error {
+	if err := s.conns.Drain(ctx); err != nil {
+		return err
+	}
+	return s.cluster.FinishCalls(ctx)
 }

@@ -34,14 +34,14 @@ import (
 //	/OWNER/NAME.git/info/lfs/…     package lfs
 //	/OWNER/NAME                    package console: a redirect to its page, or the answer to `go get`
 //	/healthz, /readyz, /metrics    here
-//	/peer/…                        package cluster: calls from other servers
+//	/peer/…                        package cluster: connections from other servers
 //	/                              a redirect to the console
 func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{}))
-	mux.Handle(cluster.PathPrefix, s.cluster.Handler())
+	mux.Handle(cluster.PathPrefix, *s.startup.peers.Load())
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Prefix, http.StatusFound))
 	return s.refuseWhileStopped(s.clientRoutes(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A proxy that blocks these paths may compare them as they are spelled.
@@ -74,7 +74,7 @@ func Routes() []string {
 func (s *server) clientRoutes(rest http.Handler) http.Handler {
 	observer := newObserver(s.metrics, s.bucket, s.Log)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.draining.Load() && !isPeersPath(r.URL.Path) {
+		if s.draining.Load() {
 			w.Header().Set("Connection", "close")
 		}
 		// The API comes first, since a file's path in it may end as Git's paths do.

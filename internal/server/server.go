@@ -187,6 +187,7 @@ func Run(ctx context.Context, config Config) error {
 		return errors.Join(err, web.Close())
 	}
 	defer stop()
+	defer s.cluster.CutCalls()
 	defer web.Close()
 	s.watchLevel(ctx)
 	// Whoever finds the server ready can then read all that its start has logged.
@@ -242,8 +243,9 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		}
 		s.cluster, err = cluster.Join(ctx, cluster.Config{
 			Self: s.Self, Zone: s.Zone, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Dial: s.Dial, Log: s.Log,
-			OnCall:     func(ctx context.Context) { flow.TicketOf(ctx).FromPeer() },
-			OnPingable: func(pings http.Handler) { s.startup.pings.Store(&pings) },
+			OnReachable: func(peers http.Handler) { s.startup.peers.Store(&peers) },
+			OnPeer:      func(ctx context.Context) { flow.TicketOf(ctx).FromPeer() },
+			BeforeCall:  s.startup.await,
 			OnHint: func(repo string, position uint64) {
 				if c := replicas.Load(); c != nil {
 					c.Hinted(repo, position)

@@ -82,7 +82,7 @@ func (s *server) watchFence(ctx context.Context) error {
 func (s *server) refuseWhileStopped(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		path := r.URL.Path
-		if !s.fence.Stopped() || path == "/healthz" || path == "/readyz" || path == "/metrics" || isPeersPath(path) {
+		if !s.fence.Stopped() || path == "/healthz" || path == "/readyz" || path == "/metrics" {
 			next.ServeHTTP(w, r)
 			return
 		}

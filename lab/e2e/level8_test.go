@@ -92,7 +92,7 @@ func checkReadAlike(t *testing.T, present, old *server, token, name string) {
 	}
 }
 
-// useEveryRoute lets a case fail only if it says to raise the level.
+// useEveryRoute lets a case fail only if it says to raise the level, or that the old server, which no call reaches, has not confirmed a revocation.
 func useEveryRoute(t *testing.T, c *cluster) {
 	input := routes.Input{Name: "small", Source: filepath.Join(t.TempDir(), "small.git"), LFSObjects: 3}
 	model, err := gen.Open(t.Context(), gen.Spec{Seed: 1, Shape: gen.Real, Files: 100, Commits: 30}, t.TempDir())
@@ -113,7 +113,8 @@ func useEveryRoute(t *testing.T, c *cluster) {
 		}
 	}
 	for _, failure := range unjoined(run.Time(t.Context(), input, func(routes.Row) {})) {
-		if !strings.Contains(failure.Error(), "kedge bucket format") {
+		unconfirmed := strings.HasPrefix(failure.Error(), "token-revoke") && strings.Contains(failure.Error(), "not confirmed by 1 of the servers")
+		if !unconfirmed && !strings.Contains(failure.Error(), "kedge bucket format") {
 			t.Error(failure)
 		}
 	}

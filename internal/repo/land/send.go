@@ -200,7 +200,7 @@ func (l *Lander) call(ctx context.Context, to cluster.Member, body []byte, lastM
 		return err
 	}
 	defer l.watchdog.Watch(to, cancel)()
-	_, err := l.peers.Call(ctx, to, landCall, body)
+	_, err := l.peers.Call(cluster.Alone(ctx), to, landCall, body) // A stacker that wakes from a pause must see that this has left.
 	if err == nil {
 		l.watchdog.Heard(to)
 	}

@@ -385,7 +385,7 @@ func (t *Ticket) isCollectingBody() bool {
 	return slices.ContainsFunc(t.purposes, func(r reservation) bool { return r.purpose == cost.WaitingBody && r.bytes > 0 })
 }
 
-// FromPeer says that the request is a call from another server, which is never made to wait or cut off.
+// FromPeer says that the request is another server's connection, which is never made to wait or cut off.
 func (t *Ticket) FromPeer() {
 	t.c.mu.Lock()
 	defer t.c.mu.Unlock()

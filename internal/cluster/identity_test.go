@@ -6,8 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
-	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -129,42 +127,72 @@ func TestPeersMeetThoughTheirEntriesWerePutBack(t *testing.T) {
 	store := buckettest.NewMemory()
 	a, b := startNode(t, store, "a"), startNode(t, store, "b")
 	countCalls(b)
-	earlier := encode(entry{status: a.roster.ownStatus(), Password: "that of an earlier run"})
+	earlier := encode(entry{status: a.roster.ownStatus(), Key: "that of an earlier run"})
 	if err := errors.Join(store.Delete(t.Context(), entryKey("b")), store.Put(t.Context(), entryKey("a"), bytes.NewReader(earlier), int64(len(earlier)))); err != nil {
 		t.Fatal(err)
 	}
-	a.passwords.byName.Clear()
-	b.passwords.byName.Clear()
+	a.keys.byName.Clear()
+	b.keys.byName.Clear()
+	b.port.dropAll()
 	eventually(t, "a call is taken", func() bool { return calls(t, a, b) })
 }
 
-func TestReplayedCallIsNotHandledAgain(t *testing.T) {
+// Each has a connection open from before, to which the challenge must apply too.
+func TestChallengeBindsOpenConnections(t *testing.T) {
 	t.Parallel()
-	a, b := startPair(t)
-	handled := countCalls(b)
-	var recorded atomic.Pointer[func() int]
-	b.intercept(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-		body, _ := io.ReadAll(r.Body)
-		again := func() *http.Request {
-			again := r.Clone(t.Context())
-			again.Body = io.NopCloser(bytes.NewReader(slices.Clone(body)))
-			return again
+	store := buckettest.NewMemory()
+	straying := &movable{Bucket: store}
+	self, stray := startNode(t, store, "self"), startNode(t, straying, "stray")
+	handledBySelf, handledByStray := countCalls(self), countCalls(stray)
+	everyWay := func() (taken int) {
+		for _, ctx := range []context.Context{t.Context(), Alone(t.Context())} {
+			for from, to := range map[*node]*node{self: stray, stray: self} {
+				if _, err := from.Call(ctx, to.Self(), "count", nil); err == nil {
+					taken++
+				}
+			}
 		}
-		if r.URL.Path == urlPath("count") {
-			recorded.CompareAndSwap(nil, new(func() int {
-				answer := httptest.NewRecorder()
-				next.ServeHTTP(answer, again())
-				return answer.Code
-			}))
-		}
-		next.ServeHTTP(w, again())
+		return taken
+	}
+	if taken := everyWay(); taken != 4 {
+		t.Fatalf("%d of 4 calls were taken", taken)
+	}
+	straying.moved.Store(store.Copy())
+	if err := self.directory.renew(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if taken, handled := everyWay(), handledBySelf.Load()+handledByStray.Load(); taken > 0 || handled != 4 {
+		t.Errorf("%d calls were answered after the challenge and %d handled, want none", taken, handled-4)
+	}
+}
+
+// The secret and a server's public key are all that a greeting needs, and a copy of the bucket has that key.
+func TestImpostorLacksThePrivateKey(t *testing.T) {
+	t.Parallel()
+	store := buckettest.NewMemory()
+	nodes := startNodes(t, store, 2)
+	a, b := nodes[0], nodes[1]
+	impostor := startNode(t, store.Copy(), b.Self().Name)
+	impostor.directory.identity.Store(&identity{key: b.directory.identity.Load().key, certificate: newIdentity().certificate})
+	handledByA, handledByImpostor := countCalls(a), countCalls(impostor)
+	b.intercept(func(w http.ResponseWriter, r *http.Request, _ http.Handler) { impostor.Handler().ServeHTTP(w, r) })
+	if calls(t, impostor, a) || calls(t, a, b) || handledByA.Load()+handledByImpostor.Load() > 0 {
+		t.Error("a call from the impostor, or to it, was taken")
+	}
+}
+
+// Whoever can write to the bucket can publish a key, and need not check a greeting.
+func TestCalleeMustHaveTheSecretToo(t *testing.T) {
+	t.Parallel()
+	store := buckettest.NewMemory()
+	a, stranger := startNode(t, store, "a"), startNode(t, store, "stranger", withSecret("not the secret of the test cluster"))
+	handled := countCalls(stranger)
+	stranger.intercept(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		g, _ := stranger.authenticate(r)
+		r.Header.Set(proofHeader, g.proof(stranger.secrets[0], "caller"))
+		next.ServeHTTP(w, r)
 	})
-	for made := int32(1); made < rememberedCalls+10; made++ {
-		if !calls(t, a, b) {
-			t.Fatal("an honest call failed")
-		}
-		if status := (*recorded.Load())(); status == http.StatusOK || handled.Load() != made {
-			t.Fatalf("after %d calls a replay gets %d, and %d were handled", made, status, handled.Load())
-		}
+	if _, err := a.Call(t.Context(), stranger.Self(), "count", nil); !errors.Is(err, errStranger) || handled.Load() > 0 {
+		t.Errorf("%d calls reached it, and the error is %v", handled.Load(), err)
 	}
 }
