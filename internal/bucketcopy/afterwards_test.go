@@ -9,12 +9,13 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // purgeLeak purges the secret of [site.leak].
 func (s *site) purgeLeak(repo string) {
 	s.Helper()
-	answer := s.do("POST", repo+"/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte(noise(7)))))
+	answer := s.do("POST", repo+"/purge", fmt.Sprintf(`{"objects": ["%v"]}`, hashtest.Sum(git.TypeBlob, []byte(noise(7)))))
 	if _, unreached, found := strings.Cut(answer, `"unreached"`); found {
 		s.Errorf("the purge has not reached%s", unreached)
 	}

@@ -53,21 +53,23 @@ func (p purged) mayBeIn(ctx context.Context, b bucket.Bucket, file bucket.Info) 
 	if kind := wal.KindOf(file.Key); p == nil || (kind != wal.KindPack && kind != wal.KindRecord) {
 		return true, nil
 	}
-	const idBytes = len(git.ID{})
+	const headBytes = 20
+	heads := map[[headBytes]byte]bool{}
 	var begins [256][256]bool
 	for id := range p {
-		begins[id[0]][id[1]] = true
+		head := *id.Head()
+		heads[head], begins[head[0]][head[1]] = true, true
 	}
 	buffer := make([]byte, min(file.Size, searchBytes))
-	for at := int64(0); at < file.Size; at += int64(searchBytes - idBytes) {
+	for at := int64(0); at < file.Size; at += int64(searchBytes - headBytes) {
 		chunk := buffer[:min(searchBytes, file.Size-at)]
 		if err := b.ReadAt(ctx, file.Key, chunk, at); errors.Is(err, bucket.ErrNotFound) {
 			return false, nil
 		} else if err != nil {
 			return false, err
 		}
-		for ; len(chunk) >= idBytes; chunk = chunk[1:] {
-			if begins[chunk[0]][chunk[1]] && p[git.ID(chunk)] {
+		for ; len(chunk) >= headBytes; chunk = chunk[1:] {
+			if begins[chunk[0]][chunk[1]] && heads[[headBytes]byte(chunk)] {
 				return true, nil
 			}
 		}

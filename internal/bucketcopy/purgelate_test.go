@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -33,7 +34,7 @@ func TestPurgedPackThatLandsLateInTheCopyIsDeleted(t *testing.T) {
 		}
 	}
 	content := read(to, pack)
-	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte(secret))))
+	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, hashtest.Sum(git.TypeBlob, []byte(secret))))
 	pass(t, c)
 	if len(keysOf(to, pack)) > 0 {
 		t.Fatal("the purge was not carried")
@@ -72,7 +73,7 @@ func TestPurgeTakesAnLFSObjectFromTheCopyUnlessAnotherRepositoryNeedsIt(t *testi
 		c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: source.bucket, To: to, Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
 		defer c.Close()
 		purge := func(repo string) string {
-			pointer := git.LFSPointerID(fmt.Sprintf("%x", sha256.Sum256([]byte(secret))), int64(len(secret)))
+			pointer := git.LFSPointerID(hashtest.Hash, fmt.Sprintf("%x", sha256.Sum256([]byte(secret))), int64(len(secret)))
 			answer := source.do("POST", repo+"/purge", fmt.Sprintf(`{"objects": ["%v"]}`, pointer))
 			pass(t, c)
 			return answer
@@ -104,7 +105,7 @@ func TestPurgeTakesFromTheCopyTheLFSObjectOfAForkThatWasErasedBefore(t *testing.
 	defer c.Close()
 	pass(t, c)
 	source.erase("ann/app")
-	pointer := git.LFSPointerID(fmt.Sprintf("%x", sha256.Sum256([]byte(secret))), int64(len(secret)))
+	pointer := git.LFSPointerID(hashtest.Hash, fmt.Sprintf("%x", sha256.Sum256([]byte(secret))), int64(len(secret)))
 	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, pointer))
 	pass(t, c)
 	var left []string

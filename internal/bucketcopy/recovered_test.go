@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -76,7 +77,7 @@ func TestPurgeAfterARecoveryTakesTheLostLogsFiles(t *testing.T) {
 			s := serve(t, c.recover(t, lost, to))
 			defer s.Close()
 			s.commit("acme/web", "after")
-			answer := s.do("POST", "acme/web/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte(noise(7)))))
+			answer := s.do("POST", "acme/web/purge", fmt.Sprintf(`{"objects": ["%v"]}`, hashtest.Sum(git.TypeBlob, []byte(noise(7)))))
 			if left := keysOf(s.bucket, files[0]); len(left) > 0 || strings.Contains(answer, "unreached") {
 				t.Errorf("the purge has left %v, and says %s", left, answer[strings.LastIndex(answer, `{"report`)+1:])
 			}

@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
@@ -204,7 +205,7 @@ func (s *site) collect(repos ...string) {
 func (s *site) erase(repo string) {
 	s.commit(repo, "last")
 	s.do("DELETE", repo, "")
-	s.do("POST", repo+"/purge", fmt.Sprintf(`{"objects": ["%v"], "forget_deleted": true}`, git.Hash(git.TypeBlob, []byte("last"))))
+	s.do("POST", repo+"/purge", fmt.Sprintf(`{"objects": ["%v"], "forget_deleted": true}`, hashtest.Sum(git.TypeBlob, []byte("last"))))
 	for key := range keysOf(s.bucket, wal.PurgedPrefix) {
 		must(0, s.bucket.Delete(s.Context(), key))
 	}

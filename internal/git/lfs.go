@@ -34,8 +34,8 @@ func ParseLFSPointer(blob []byte) (oid string, size int64, ok bool) {
 }
 
 // LFSPointerID returns the id of the pointer that Git LFS writes for an object, unless it has extensions.
-func LFSPointerID(oid string, size int64) ID {
-	return Hash(TypeBlob, fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, size))
+func LFSPointerID(h Hash, oid string, size int64) ID {
+	return h.Sum(TypeBlob, fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, size))
 }
 
 // MayBeLFSPointer reports whether [ParseLFSPointer] may take a blob that starts so.

@@ -9,14 +9,14 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
-	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 // These tests know nothing of how a record is committed. They judge by what a server with an empty disk can read.
 
 func pushOfATag() wal.Entry {
-	return wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/tags/" + wal.NewNonce().String(), New: git.ID{1}}}}}
+	return wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/tags/" + wal.NewNonce().String(), New: hashtest.ID(1)}}}}
 }
 
 // withServer starts a server with an empty disk, and stops it again.

@@ -69,7 +69,7 @@ func (s *Snapshot) findLFS(
 		if !isOthers(key) {
 			continue
 		}
-		if _, pointed, err := objects().Find(git.LFSPointerID(oid, key.Private.Size)); err != nil {
+		if _, pointed, err := objects().Find(git.LFSPointerID(s.ObjectHash, oid, key.Private.Size)); err != nil {
 			return nil, err
 		} else if !pointed {
 			unseen = append(unseen, oid)

@@ -3,7 +3,6 @@ package day
 import (
 	"bytes"
 	cryptorand "crypto/rand"
-	"crypto/sha1"
 	"encoding/binary"
 	"fmt"
 	"hash/adler32"
@@ -105,11 +104,13 @@ func must(err error) {
 	}
 }
 
-func entry(modeAndName string, id git.ID) []byte { return append([]byte(modeAndName+"\x00"), id[:]...) }
+func entry(modeAndName string, id git.ID) []byte {
+	return append([]byte(modeAndName+"\x00"), id.Bytes()...)
+}
 
 // hash does without the detection of collisions, which takes most of the time.
 func hash(t git.Type, body []byte) git.ID {
-	return sha1.Sum(append(git.AppendHeader(nil, t, int64(len(body))), body...))
+	return git.SHA1.Sum(t, body)
 }
 
 // uncompressed returns a zlib stream of one stored block.

@@ -94,7 +94,7 @@ func TestBadObjectsAreExplained(t *testing.T) {
 	}
 	folder := ann.ID("main^{tree}")
 	withFolder := func(name string) string {
-		return ann.Git("commit-tree", "-m", "x", write("tree", "40000 "+name+"\x00"+string(folder[:])))
+		return ann.Git("commit-tree", "-m", "x", write("tree", "40000 "+name+"\x00"+string(folder.Bytes())))
 	}
 	for id, want := range map[string]string{
 		withFolder(".git"):  ".git",

@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/clone/worktree"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // checkOut writes a commit into dir/clone, and puts its pack elsewhere.
@@ -103,7 +104,7 @@ func TestFilesAreWrittenWhileThePackArrives(t *testing.T) {
 	for i := range blobs {
 		blobs[i] = make([]byte, 100_000)
 		rand.NewChaCha8([32]byte{byte(i)}).Read(blobs[i])
-		entries = append(entries, entry(git.ModeFile, fmt.Sprint(10+i), git.Hash(git.TypeBlob, blobs[i])))
+		entries = append(entries, entry(git.ModeFile, fmt.Sprint(10+i), hashtest.Sum(git.TypeBlob, blobs[i])))
 	}
 	commit := b.Commit(b.Tree(entries...))
 	for _, blob := range blobs {

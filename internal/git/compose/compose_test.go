@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -43,7 +44,7 @@ func FuzzTree(f *testing.F) {
 				if deletes {
 					maps.DeleteFunc(next, func(file string, _ git.ID) bool { return strings.HasPrefix(file+"/", path+"/") })
 				} else {
-					written[path] = git.Hash(git.TypeBlob, []byte(commit))
+					written[path] = hashtest.Sum(git.TypeBlob, []byte(commit))
 				}
 			}
 			var p Pack

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
@@ -114,7 +115,7 @@ func (r *Repo) Set() *pack.Set {
 // Push returns set with a client's pack added.
 func Push(t testing.TB, set *pack.Set, data []byte) *pack.Set {
 	t.Helper()
-	result, err := ingest.Receive(t.Context(), bytes.NewReader(data), ingest.Options{Live: set})
+	result, err := ingest.Receive(t.Context(), bytes.NewReader(data), ingest.Options{Hash: hashtest.Hash, Live: set})
 	if err != nil {
 		t.Fatal(err)
 	}

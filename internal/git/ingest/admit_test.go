@@ -13,6 +13,7 @@ import (
 	"testing/iotest"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -65,7 +66,7 @@ func TestEachCheckIsNamedAndCanBeAdmitted(t *testing.T) {
 		"duplicateEntries":        {tree(root.body + root.body)},
 		"treeNotSorted":           {tree(one.as("100644", "b") + root.body)},
 		"badFilemode":             {tree(one.as("644", "a"))},
-		"nullSha1":                {tree("160000 a\x00" + strings.Repeat("\x00", git.IDBytes))},
+		"nullSha1":                {tree("160000 a\x00" + strings.Repeat("\x00", hashtest.Hash.Size()))},
 		"largePathname":           nest(root, strings.Repeat("x", 255), 16),
 		"deepTree":                nest(root, "a", git.MaxTreeDepth),
 		"largeTree":               {wide(one, 4000), wide(wide(one, 4000), 4000)},

@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -19,7 +20,7 @@ type object struct {
 	base *object
 }
 
-func (o object) id() git.ID { return git.Hash(o.typ, []byte(o.body)) }
+func (o object) id() git.ID { return hashtest.Sum(o.typ, []byte(o.body)) }
 
 func (o object) on(base object) object {
 	o.base = &base
@@ -28,7 +29,7 @@ func (o object) on(base object) object {
 
 func (o object) as(mode, name string) string {
 	id := o.id()
-	return mode + " " + name + "\x00" + string(id[:])
+	return mode + " " + name + "\x00" + string(id.Bytes())
 }
 
 func blob(body string) object { return object{typ: git.TypeBlob, body: body} }

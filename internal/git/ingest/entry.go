@@ -70,6 +70,6 @@ func (p *sentPack) isKept(ref entryRef) bool { return p.isSmall() && p.inflated[
 
 // parse returns the header and zlib stream of an entry that scan has passed.
 func (p *sentPack) parse(e *entry) (pack.Header, []byte) {
-	h, n, _ := pack.ParseHeader(p.input[e.start:e.end])
+	h, n, _ := pack.ParseHeader(p.Hash, p.input[e.start:e.end])
 	return h, p.input[e.start+int64(n) : e.end]
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -176,12 +177,12 @@ func checkAccepted(t *testing.T, live *pack.Set, data []byte) {
 	for o := range result.File.All() {
 		body, err := set.Body(o)
 		if err == nil {
-			_, err = git.Check(o.Type, body, 0)
+			_, err = git.Check(hashtest.Hash, o.Type, body, 0)
 		}
-		if err != nil || git.Hash(o.Type, body) != o.ID {
+		if err != nil || hashtest.Sum(o.Type, body) != o.ID {
 			t.Fatalf("%+v reads as %q, %v", o, body, err)
 		}
-		for it := git.IterTree(body); o.Type == git.TypeTree && it.Next(); {
+		for it := git.IterTree(hashtest.Hash, body); o.Type == git.TypeTree && it.Next(); {
 			if child, _ := set.Get(it.Entry.ID); it.Entry.Mode.Type() != git.TypeCommit && child.Type != it.Entry.Mode.Type() {
 				t.Fatalf("tree %q names %+v", body, child)
 			}

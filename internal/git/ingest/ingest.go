@@ -37,6 +37,7 @@ import (
 
 // Options describe the repository that receives a push.
 type Options struct {
+	Hash git.Hash
 	// Live holds the objects that the push may depend on. Condemned holds those that
 	// collection is about to remove: any that the push needs are copied into its
 	// own pack. Either may be nil.
@@ -117,7 +118,7 @@ func Receive(ctx context.Context, r io.Reader, o Options) (*Result, error) {
 	result := &Result{options: o, inputSpace: scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.PackBytes).Borrowing()}
 	result.options.Live, result.options.Copyable, result.options.Progress, result.options.Repair = nil, nil, nil, nil
 	var err error
-	if result.input, err = spool(ctx, r, result.inputSpace, o.Limits); err == nil {
+	if result.input, err = spool(ctx, o.Hash, r, result.inputSpace, o.Limits); err == nil {
 		for again := true; again; {
 			if _, err = result.build(ctx, o); err == nil || o.Repair == nil {
 				break

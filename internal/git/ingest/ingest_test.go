@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -25,7 +26,7 @@ func checkAgainstGit(t *testing.T, set *pack.Set, repo *gittest.Repo, revs ...st
 	for line := range strings.Lines(repo.Git(append([]string{"rev-list", "--objects"}, revs...)...)) {
 		id, _ := git.ParseID(line[:40])
 		typ, body, err := set.Read(id)
-		if err != nil || git.Hash(typ, body) != id {
+		if err != nil || hashtest.Sum(typ, body) != id {
 			t.Fatalf("Read(%v) = %v, %q, %v", id, typ, body, err)
 		}
 	}

@@ -130,7 +130,7 @@ func (tc *treeCheck) checkSubtree(set *pack.Set, at subtree, cleared map[subtree
 		return err
 	}
 	var subtrees []subtree
-	for it := git.IterTree(body); it.Next(); {
+	for it := git.IterTree(tc.Hash, body); it.Next(); {
 		path := at.path.Under(len(it.Entry.Name))
 		tc.notePath(path, at.waived)
 		if err := path.Check(at.waived); err != nil {

@@ -55,7 +55,7 @@ func (c *Conflict) Error() string { return fmt.Sprintf("conflict in %.200q", c.P
 //
 // The result needs the checks of any push: two harmless .gitmodules can merge into a hostile one.
 func Trees(ctx context.Context, objects Objects, base, ours, theirs git.ID) (git.ID, error) {
-	m := &merger{ctx: ctx, objects: objects, differ: diff.New(ctx), attributes: attributes.New(ctx, objects, ours, "merge")}
+	m := &merger{ctx: ctx, hash: cmp.Or(ours, theirs, base).Hash(), objects: objects, differ: diff.New(ctx), attributes: attributes.New(ctx, objects, ours, "merge")}
 	defer m.differ.Close()
 	defer cost.Of(ctx).Release(purpose)
 	defer cost.Of(ctx).Release(renamePurpose)
@@ -142,6 +142,7 @@ const (
 
 type merger struct {
 	ctx        context.Context
+	hash       git.Hash
 	objects    Objects
 	readBytes  int64
 	differ     *diff.Differ
@@ -267,7 +268,7 @@ func (m *merger) folder(path string, v versions) (version, error) {
 	slices.SortFunc(entries, git.TreeEntry.Compare)
 	var body []byte
 	for _, e := range entries {
-		body = e.Append(body)
+		body = e.Append(m.hash, body)
 	}
 	id, err := m.objects.Add(git.TypeTree, body)
 	return folder(id), err
@@ -281,7 +282,7 @@ func (m *merger) children(v versions) (names []string, children map[string]*vers
 		if err != nil {
 			return nil, nil, err
 		}
-		it := git.IterTree(body)
+		it := git.IterTree(tree.id.Hash(), body)
 		for it.Next() {
 			child := children[string(it.Entry.Name)]
 			if child == nil {

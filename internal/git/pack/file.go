@@ -126,12 +126,18 @@ func (f *File) parse(tail []byte) error {
 	if checksum(0, footer[:footerCRC]) != le.Uint32(footer[footerCRC:]) {
 		return &CorruptError{Part: "footer"}
 	}
-	if v := footer[footerVersion:footerCRC]; string(v) != version && string(v) != oldVersion {
+	var hash git.Hash
+	switch v := footer[footerVersion:footerCRC]; string(v) {
+	case version, oldVersion:
+		hash = git.SHA1
+	case wideVersion:
+		hash = git.SHA256
+	default:
 		return fmt.Errorf("%w %q", ErrVersion, v)
 	}
 	packBytes, count := le.Uint64(footer[footerPackBytes:]), int(le.Uint32(footer[footerCount:]))
-	l, tailStart := layoutOf(int64(packBytes), count), f.size-int64(len(tail))
-	sized := packBytes <= MaxPackBytes && packBytes >= HeaderBytes+TrailerBytes && l.footerStart+footerBytes == f.size
+	l, tailStart := layoutOf(hash, int64(packBytes), count), f.size-int64(len(tail))
+	sized := packBytes <= MaxPackBytes && packBytes >= uint64(HeaderBytes+hash.Size()) && l.footerStart+footerBytes == f.size
 	if !sized || tailStart < 0 || tailStart > l.filterStart {
 		return &CorruptError{Part: "length"}
 	}
@@ -196,6 +202,9 @@ func (f *File) Len() int {
 	}
 	return f.count
 }
+
+// Hash returns that of an open pack's objects. A pack that has none says SHA1, in any repository.
+func (f *File) Hash() git.Hash { return f.hash }
 
 // Size returns the length of the whole stored pack.
 func (f *File) Size() int64 { return f.size }
@@ -283,8 +292,8 @@ func (f *File) viewRows(ctx context.Context, n, count int) ([]byte, error) {
 	if n < 0 || n+count > f.count {
 		return nil, f.corrupt("row", n)
 	}
-	at := f.rowsStart + int64(n)*rowBytes
-	rows, err := f.view(ctx, at, at+int64(count)*rowBytes+offsetBytes)
+	at := f.rowsStart + int64(n*rowBytes(f.hash))
+	rows, err := f.view(ctx, at, at+int64(count*rowBytes(f.hash))+offsetBytes)
 	if c := f.checker(at); c != nil && err == nil {
 		if rows = bytes.Clone(rows); !c.IsAsPut(rows, at) {
 			return nil, f.corrupt("row", n)
@@ -294,11 +303,12 @@ func (f *File) viewRows(ctx context.Context, n, count int) ([]byte, error) {
 }
 
 func (f *File) decode(n int, row []byte, o *Object) error {
-	start, end := getOffset(row[rowOffset:]), getOffset(row[rowBytes:])
-	if rowChecksum(n, row) != le.Uint32(row[rowCRC:]) || start >= end || end > f.rowsStart {
+	start, end := getOffset(row[rowOffset:]), getOffset(row[rowBytes(f.hash):])
+	if rowChecksum(f.hash, n, row) != le.Uint32(row[rowCRC:]) || start >= end || end > f.rowsStart {
 		return f.corrupt("row", n)
 	}
-	o.File, o.ID, o.Row = f, git.ID(row[rowID:]), uint32(n)
+	o.File, o.ID, o.Row = f, f.hash.ID(row[rowID:]), uint32(n)
+	row = afterID(f.hash, row)
 	o.Type, o.Depth = git.Type(row[rowForm]&3+1), int(row[rowForm]>>2)
 	o.Offset, o.Length, o.crc = start, end-start, le.Uint32(row[rowEntryCRC:])
 	o.Extent, o.Weight = getTreeMeasures(row[rowExtent:], f.isOld)
@@ -392,7 +402,7 @@ func (f *File) scan(ctx context.Context, id *git.ID, o *Object) (bool, error) {
 // offset is known to be there.
 func (f *File) before(ctx context.Context, n int, offset int64) (o Object, err error) {
 	offsetOf := func(row int) int64 {
-		at := f.rowsStart + int64(row)*rowBytes
+		at := f.rowsStart + int64(row*rowBytes(f.hash))
 		b, errView := f.view(ctx, at, at+offsetBytes)
 		if errView != nil {
 			err = errView
@@ -480,7 +490,7 @@ func (o Object) raw(ctx context.Context) ([]byte, error) {
 }
 
 func (o Object) parse(ctx context.Context, raw []byte) (Entry, error) {
-	h, n, err := ParseHeader(raw)
+	h, n, err := ParseHeader(o.File.hash, raw)
 	if err != nil || checksum(0, raw) != o.crc || h.IsDelta() != (o.Depth > 0) {
 		return Entry{}, o.corrupt()
 	}

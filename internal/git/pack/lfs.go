@@ -69,7 +69,7 @@ func (s *Set) strikePointedTo(f *File, sought map[uint64]bool) error {
 			if err := cmp.Or(err, cost.Check(s.context())); err != nil {
 				return err
 			}
-			if oid, size, ok := git.ParseLFSPointer(body); ok && o.ID != git.LFSPointerID(oid, size) {
+			if oid, size, ok := git.ParseLFSPointer(body); ok && o.ID != git.LFSPointerID(o.ID.Hash(), oid, size) {
 				next.oids = append(next.oids, shortOID(oid))
 			}
 		}

@@ -33,7 +33,7 @@ func (f *File) Rows(ctx context.Context, first, end int) iter.Seq2[Object, error
 				step, err = f.appendRows(ctx, step[:0], n, min(stepRows, end-n))
 			}
 			if step != nil {
-				err = f.decode(n, step[inStep*rowBytes:], &o)
+				err = f.decode(n, step[inStep*rowBytes(f.hash):], &o)
 			}
 			if (step == nil && err == nil) || errors.Is(err, ErrCorrupt) {
 				err = f.load(ctx, n, &o) // That repairs.

@@ -80,7 +80,7 @@ func (s *Set) BodyFrom(entries Entries, id git.ID) (body []byte, ok bool, err er
 		return s.tally(body), true, nil
 	}
 	raw := entries(id)
-	h, n, err := ParseHeader(raw)
+	h, n, err := ParseHeader(id.Hash(), raw)
 	if err != nil {
 		return nil, false, nil //nolint:nilerr // There is no such entry.
 	}

@@ -48,7 +48,7 @@ type Copying interface {
 
 // WriteEntries writes all the entries of an open pack as they are stored. Any that are not in its tail need a [Copying] source.
 func (f *File) WriteEntries(ctx context.Context, w io.Writer, buffer []byte) (err error) {
-	offset, end := int64(HeaderBytes), f.rowsStart-TrailerBytes
+	offset, end := int64(HeaderBytes), f.rowsStart-int64(f.hash.Size())
 	for headEnd := min(end, f.tailStart()); offset < headEnd; {
 		part := buffer[:min(int64(len(buffer)), headEnd-offset)]
 		if err := f.source.(Copying).ReadChecked(ctx, part, offset); err != nil {

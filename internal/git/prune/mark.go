@@ -476,7 +476,7 @@ func (w *walker) follow(o pack.Object, baseTree git.ID) error {
 }
 
 func (w *walker) needLinks(o pack.Object, shared, body []byte) error {
-	if err := Links(o.Type, shared, body, w.need); err != nil {
+	if err := Links(o.ID.Hash(), o.Type, shared, body, w.need); err != nil {
 		return fmt.Errorf("%v %v: %w", o.Type, o.ID, err)
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
 )
@@ -60,16 +61,16 @@ func (u *universe) invent() object {
 		}
 		body = fmt.Appendf(head, "author A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n%s", body)
 	case t == git.TypeTree:
-		body = git.TreeEntry{Mode: git.ModeGitlink, Name: []byte("-"), ID: git.Hash(t, body)}.Append(nil)
+		body = git.TreeEntry{Mode: git.ModeGitlink, Name: []byte("-"), ID: hashtest.Sum(t, body)}.Append(hashtest.Hash, nil)
 		for _, name := range []string{"a", "b", "c"} {
 			if file, ok := u.pick(git.TypeBlob); ok {
-				body = git.TreeEntry{Mode: git.ModeFile, Name: []byte(name), ID: file.ID}.Append(body)
+				body = git.TreeEntry{Mode: git.ModeFile, Name: []byte(name), ID: file.ID}.Append(hashtest.Hash, body)
 			}
 		}
 	default:
 		t = git.TypeBlob
 	}
-	return object{pack.Object{ID: git.Hash(t, body), Type: t, Size: int64(len(body))}, body}
+	return object{pack.Object{ID: hashtest.Sum(t, body), Type: t, Size: int64(len(body))}, body}
 }
 
 func (u *universe) addPack(count int) {
@@ -108,7 +109,7 @@ func reach(set *pack.Set, id git.ID, seen map[git.ID]error) error {
 	if err != nil {
 		return err
 	}
-	return Links(t, nil, body, func(named git.ID) error { return reach(set, named, seen) })
+	return Links(hashtest.Hash, t, nil, body, func(named git.ID) error { return reach(set, named, seen) })
 }
 
 func checkClosed(t *testing.T, files []*pack.File) {
@@ -116,7 +117,7 @@ func checkClosed(t *testing.T, files []*pack.File) {
 	for i, f := range files {
 		prefix, seen := pack.NewSet(nil, files[:i+1]...), map[git.ID]error{}
 		for o := range f.All() {
-			if body, err := prefix.Body(o); err != nil || git.Hash(o.Type, body) != o.ID {
+			if body, err := prefix.Body(o); err != nil || hashtest.Sum(o.Type, body) != o.ID {
 				t.Fatalf("pack %d: %v at depth %d cannot be read: %v", i, o.ID, o.Depth, err)
 			}
 			if err := reach(prefix, o.ID, seen); err != nil {

@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
 )
@@ -25,7 +26,7 @@ type object struct {
 }
 
 func newObject(typ git.Type, body []byte, base *object) *object {
-	return &object{typ: typ, id: git.Hash(typ, body), body: body, base: base}
+	return &object{typ: typ, id: hashtest.Sum(typ, body), body: body, base: base}
 }
 
 func treeOf(entries ...*object) *object {
@@ -35,7 +36,7 @@ func treeOf(entries ...*object) *object {
 		if o.typ == git.TypeTree {
 			e.Mode = git.ModeTree
 		}
-		body = e.Append(body)
+		body = e.Append(hashtest.Hash, body)
 	}
 	return newObject(git.TypeTree, body, nil)
 }

@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/git/rewrite"
@@ -152,7 +153,7 @@ func (s *story) check() {
 			s.must(err)
 			body, err := before.Body(o)
 			s.must(err)
-			s.must(prune.Links(o.Type, nil, body, func(id git.ID) error {
+			s.must(prune.Links(hashtest.Hash, o.Type, nil, body, func(id git.ID) error {
 				_, err := before.Get(id)
 				return err
 			}))

@@ -109,7 +109,7 @@ func (p *plan) mark(root number, c class) error {
 		if err != nil {
 			return err
 		}
-		for it := git.IterTree(body); it.Next(); {
+		for it := git.IterTree(p.id(n).Hash(), body); it.Next(); {
 			if it.Entry.Mode.Type() != git.TypeCommit {
 				add(p.find(it.Entry.ID))
 			}
@@ -172,7 +172,7 @@ func (w *walker) compare(tree number, c class) error {
 	if err != nil {
 		return err
 	}
-	return git.CompareTrees(old, body, func(replaced, e git.TreeEntry) error {
+	return git.CompareTrees(w.id(tree).Hash(), old, body, func(replaced, e git.TreeEntry) error {
 		if e.Name == nil || e.Mode.Type() == git.TypeCommit {
 			return nil
 		}

@@ -69,7 +69,7 @@ func (r *Reader) ofCommit(id git.ID) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	it := git.IterTree(body)
+	it := git.IterTree(id.Hash(), body)
 	for it.Next() {
 		if string(it.Entry.Name) == git.Gitmodules.String() && it.Entry.Mode.Type() == git.TypeBlob {
 			return r.remembered(it.Entry.ID, r.ofFile)

@@ -57,7 +57,7 @@ func newMonorepo(b *testing.B) *monorepo {
 
 // snapshotPack returns one that is about a hundred commits behind those that are asked for.
 func (m *monorepo) snapshotPack(b *testing.B) packer.SnapshotFile {
-	commit, err := history.NewGraph(b.Context(), m.objects, nil).Commit(git.ID(m.main[350].ID))
+	commit, err := history.NewGraph(b.Context(), m.objects, nil).Commit(git.SHA1.ID(m.main[350].ID[:]))
 	var out bytes.Buffer
 	if err == nil {
 		_, err = packer.WriteSnapshot(b.Context(), &out, m.objects, commit.Tree, packer.SnapshotFile{}, 1<<30, inParallel)

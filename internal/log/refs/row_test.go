@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 func flushed(t *testing.T, m *Map) *Map {
@@ -37,7 +38,7 @@ func countRows(t *testing.T, m *Map) (n int) {
 func TestRowsShareTheTablesAndAreNoRefs(t *testing.T) {
 	const rows = 2 * smallTableEntries
 	m := NewMap()
-	m.Set(Ref{Ref: git.Ref{Name: "refs/heads/main", ID: git.ID{1}}}, 1)
+	m.Set(Ref{Ref: git.Ref{Name: "refs/heads/main", ID: hashtest.ID(1)}}, 1)
 	for i := range rows {
 		row := Row{Key: fmt.Sprintf("%04d", i), Version: uint64(i)}
 		if i < 5 {

@@ -66,7 +66,7 @@ type Reports struct {
 	Count int64  `cbor:"3,keyasint,omitempty"`
 }
 
-func checksKey(commit git.ID) string { return checkRows + string(commit[:]) }
+func checksKey(commit git.ID) string { return checkRows + string(commit.Bytes()) }
 
 func namedChecksKey(commit git.ID, name string) string {
 	return checksKey(commit) + string(AppendField(nil, []byte(name)))

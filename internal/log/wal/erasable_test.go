@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 func TestEveryFileThatMayHoldObjectsIsErasable(t *testing.T) {
@@ -32,7 +33,7 @@ func TestEveryFileThatMayHoldObjectsIsErasable(t *testing.T) {
 }
 
 func TestPurgeNoteOfFormat8StillNamesItsObjects(t *testing.T) {
-	objects := []git.ID{{1}, {2}}
+	objects := []git.ID{hashtest.ID(1), hashtest.ID(2)}
 	if note := DecodePurgeNote(seal(magicPurgeNote8, objects)); !slices.Equal(note.Objects, objects) || note.Open != 0 {
 		t.Errorf("got %+v", note)
 	}

@@ -1,5 +1,7 @@
 package wal
 
+import "kedge.dev/kedge/internal/git"
+
 // Facts is the part of a state that a manifest stores as it is. Its slices are
 // shared between states, so they are replaced or appended to, never edited.
 //
@@ -22,6 +24,8 @@ type Facts struct {
 	// Born is where the repository was last created. A name can be used again
 	// after a deletion, and nothing from before then belongs to it.
 	Born Position `cbor:"3,keyasint,omitempty"`
+	// ObjectHash is the hash of all its objects.
+	ObjectHash git.Hash `cbor:"710,keyasint,omitempty"`
 	// Changed is the position of the last [Event]. While there is no repository, it is
 	// that of the last [Refuse].
 	Changed Position `cbor:"4,keyasint,omitempty"`

@@ -78,7 +78,7 @@ var (
 		String:          cbor.StringToByteString,
 		Sort:            cbor.SortCoreDeterministic,
 		TextMarshaler:   cbor.TextMarshalerNone,
-		BinaryMarshaler: cbor.BinaryMarshalerNone,
+		BinaryMarshaler: cbor.BinaryMarshalerByteString,
 	}.EncMode())
 	decoding = must(cbor.DecOptions{
 		ByteStringToString: cbor.ByteStringToStringAllowed,

@@ -114,7 +114,7 @@ func (s *State) AdmitLanding(branch string, l *Landing) (Code, error) {
 		}
 	}
 	// A landing can only move its branch forward, so the values do not matter.
-	return s.guardOfLanding(l).Judge(Update{Name: branch, Old: git.ID{1}, New: git.ID{2}}, s.Refs, s.Refs)
+	return s.guardOfLanding(l).Judge(Update{Name: branch, Old: someID, New: otherID}, s.Refs, s.Refs)
 }
 
 // byAdmission reports whether the code is a refusal by [State.AdmitLanding].
@@ -224,3 +224,6 @@ func (s *State) answerLanding(e *Entry, l *Landing) {
 	}
 	s.receipts.addReceipt(ofLandings, receipt)
 }
+
+// These stand for any two values of a ref, where only the kind of update matters.
+var someID, otherID = git.SHA1.ID([]byte{19: 1}), git.SHA1.ID([]byte{19: 2})

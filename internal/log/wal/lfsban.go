@@ -50,8 +50,10 @@ func (s *State) RefusesLFS(oid string, size int64) bool {
 	if s.openCatalog().HasPurged(oid) || len(s.Log.Banned.Objects) == 0 {
 		return s.openCatalog().HasPurged(oid)
 	}
-	_, found := slices.BinarySearchFunc(s.Log.Banned.Objects, git.LFSPointerID(oid, size), git.ID.Compare)
-	return found
+	return slices.ContainsFunc(git.Hashes, func(h git.Hash) bool { // An earlier repository of the name may have had the other.
+		_, found := slices.BinarySearchFunc(s.Log.Banned.Objects, git.LFSPointerID(h, oid, size), git.ID.Compare)
+		return found
+	})
 }
 
 // MayServeLFS reports whether one of the name's repositories may give out a key, now or after an upload or an undelete.

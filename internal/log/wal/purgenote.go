@@ -67,5 +67,6 @@ func (n PurgeNote) NamesLFS(key string) (LFSKey, bool) {
 // A copy of the bucket can have one that the purge never met, from a fork that was erased before.
 func (n PurgeNote) HasPointerTo(file bucket.Info) bool {
 	k, isLFS := OwnerOf(file.Key).ParseLFSKey(file.Key)
-	return isLFS && file.Size > 0 && (slices.Contains(n.LFS, k.OID) || slices.Contains(n.Objects, git.LFSPointerID(k.OID, file.Size)))
+	hasPointer := func(h git.Hash) bool { return slices.Contains(n.Objects, git.LFSPointerID(h, k.OID, file.Size)) }
+	return isLFS && file.Size > 0 && (slices.Contains(n.LFS, k.OID) || slices.ContainsFunc(git.Hashes, hasPointer))
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // A keyStory logs entries under numbered keys.
@@ -227,7 +228,7 @@ func TestCheckpointChangesNoVerdictWhateverTheClocksSay(t *testing.T) {
 			if r.IntN(6) == 0 {
 				skews[r.IntN(len(skews))] = r.Int64N(4*hour) - 2*hour
 			}
-			tip, next := refsOf(s.State)[landedOn], git.ID{1, byte(s.Position)}
+			tip, next := refsOf(s.State)[landedOn], hashtest.ID(1, byte(s.Position))
 			var e Entry
 			switch n := r.IntN(20); {
 			case s.Life != Alive && n < 8:

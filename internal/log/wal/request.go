@@ -45,7 +45,7 @@ const labelBytes = 8
 // 300,000 rows, and for a random ID each state would copy a path of the tree.
 func LabelledRequest(actor, label string, since Position, first Update) Request {
 	listing := sha256.Sum256(AppendField(AppendField(binary.AppendUvarint(nil, uint64(since)), []byte(label)), []byte(actor)))
-	change := sha256.Sum256(slices.Concat(listing[:], first.Old[:], first.New[:], []byte(first.Name)))
+	change := sha256.Sum256(slices.Concat(listing[:], first.Old.Bytes(), first.New.Bytes(), []byte(first.Name)))
 	binary.BigEndian.PutUint16(listing[:], uint16(since>>8))
 	return Request{ID: RequestID(append(listing[:labelBytes], change[:]...)), Since: &since}
 }

@@ -23,7 +23,7 @@ const (
 const (
 	// A restore asks for room if it has over fewRestoreChanges. Each takes changeBytes and its name.
 	fewRestoreChanges = 4096
-	changeBytes       = 288
+	changeBytes       = 368
 )
 
 // RestoreLifetime is how long the log may go on, by the bucket's clock, before a restore that was sent is late.

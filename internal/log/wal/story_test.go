@@ -9,12 +9,13 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 const testRepo Repo = "acme/app"
 
 // Values of refs. The log never looks at objects, so any id will do.
-var none, valueA, valueB, valueC = git.ID{}, git.ID{0xa}, git.ID{0xb}, git.ID{0xc}
+var none, valueA, valueB, valueC = git.ID{}, hashtest.ID(0xa), hashtest.ID(0xb), hashtest.ID(0xc)
 
 // A story applies entries to one state.
 type story struct {

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"testing"
 
-	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 func pushOfSubmodules(branch string, names ...string) *Push {
-	p := &Push{Updates: []Update{{Name: branch, New: git.ID{1}}}}
+	p := &Push{Updates: []Update{{Name: branch, New: hashtest.ID(1)}}}
 	p.Submodules.Add(branch, names)
 	return p
 }

@@ -28,13 +28,14 @@ type Successor struct {
 var Unrecorded git.ID
 
 // OnBranch stands for a commit in a row that counts only on the branches of one name. No object has its id.
-func OnBranch(commit git.ID, branch string) (id git.ID) {
-	sum := sha256.Sum256([]byte(string(commit[:]) + branch))
-	copy(id[:], sum[:])
-	return id
+func OnBranch(commit git.ID, branch string) git.ID {
+	sum := sha256.Sum256([]byte(string(commit.Bytes()) + branch))
+	return commit.Hash().ID(sum[:])
 }
 
-func successorKey(of, commit git.ID) string { return successorRows + string(of[:]) + string(commit[:]) }
+func successorKey(of, commit git.ID) string {
+	return successorRows + string(of.Bytes()) + string(commit.Bytes())
+}
 
 // IsLeftByForks reports whether a row counts only in the repository that wrote it.
 func IsLeftByForks(row refs.Row) bool { return row.Key[:1] != successorRows }
@@ -49,12 +50,12 @@ func (s *State) recordSuccessors(successors []Successor) {
 
 // SuccessorsOf yields those of a commit. An error ends it.
 func (s *State) SuccessorsOf(commit git.ID) iter.Seq2[git.ID, error] {
-	prefix := successorRows + string(commit[:])
+	prefix := successorRows + string(commit.Bytes())
 	return func(yield func(git.ID, error) bool) {
 		for row, err := range s.Refs.Rows(prefix, "") {
 			var id git.ID
 			if err == nil {
-				copy(id[:], row.Key[len(prefix):])
+				err = id.UnmarshalBinary([]byte(row.Key[len(prefix):]))
 			}
 			if !yield(id, err) {
 				return

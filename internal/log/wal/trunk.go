@@ -18,21 +18,24 @@ type TrunkNote struct {
 	TailSum   bucket.Sum
 }
 
-const trunkNoteBytes = 2*git.IDBytes + 8 + len(bucket.Sum{})
-
 // Encode returns the Note.
-func (n TrunkNote) Encode() []byte { return must(binary.Append(nil, binary.LittleEndian, n)) }
+func (n TrunkNote) Encode() []byte {
+	le, h := binary.LittleEndian, n.Tip.Hash()
+	note := le.AppendUint32(h.Append(nil, n.Tip), n.TriedMiB)
+	return append(le.AppendUint32(h.Append(note, n.Since), n.TailBytes), n.TailSum[:]...)
+}
 
-// TrunkNote returns a zero note for a malformed one. It is called for most requests, so it does without reflection.
+// TrunkNote returns a zero note for a malformed one.
 func (d Derived) TrunkNote() TrunkNote {
-	if len(d.Note) != trunkNoteBytes {
+	half := (len(d.Note) - len(bucket.Sum{})) / 2
+	h, ok := git.HashOfSize(half - 4)
+	if !ok {
 		return TrunkNote{}
 	}
-	const half = git.IDBytes + 4
 	first, second := d.Note[:half], d.Note[half:]
 	return TrunkNote{
-		Tip: git.ID(first), TriedMiB: binary.LittleEndian.Uint32(first[git.IDBytes:]),
-		Since: git.ID(second), TailBytes: binary.LittleEndian.Uint32(second[git.IDBytes:]), TailSum: bucket.Sum(second[half:]),
+		Tip: h.ID(first), TriedMiB: binary.LittleEndian.Uint32(first[h.Size():]),
+		Since: h.ID(second), TailBytes: binary.LittleEndian.Uint32(second[h.Size():]), TailSum: bucket.Sum(second[half:]),
 	}
 }
 

@@ -59,7 +59,7 @@ type WaitCounts struct {
 func (f *Facts) HasReadyLandings() bool { return f.Life == Alive && f.Gate.WaitCounts.Ready > 0 }
 
 func waitKey(source string) string   { return waitRows + source + "\x00" }
-func commitKey(commit git.ID) string { return commitRows + string(commit[:]) }
+func commitKey(commit git.ID) string { return commitRows + string(commit.Bytes()) }
 func branchKey(branch string) string { return branchRows + branch + "\x00" }
 func readyKey(p Position) string     { return readyRows + positionKey(p) }
 func positionKey(p Position) string  { return string(binary.BigEndian.AppendUint64(nil, uint64(p))) }

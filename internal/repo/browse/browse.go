@@ -64,6 +64,9 @@ type Repository struct {
 	isJoined bool
 }
 
+// Hash returns that of the repository's objects.
+func (r *Repository) Hash() git.Hash { return r.Now.ObjectHash }
+
 // Read calls fn with a fresh snapshot of the caller's repository, at a position, or
 // at the latest if that is zero. If a file turns out to be damaged or swept, and
 // no file or archive has begun to be written, it calls fn again.

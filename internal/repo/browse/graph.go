@@ -33,6 +33,6 @@ func (g graph) Parents(id git.ID) ([]git.ID, error) {
 		return nil, err
 	}
 	// A stored commit counts as much as its ids, so that a walk's time has a bound too.
-	g.r.parsedBytes += max(c.ParsedBytes, 2*git.IDBytes*(2+len(c.Parents)))
+	g.r.parsedBytes += max(c.ParsedBytes, 2*git.MaxIDBytes*(2+len(c.Parents)))
 	return c.Parents, nil
 }

@@ -69,7 +69,7 @@ func (c Commit) Cut() bool { return len(c.Message) >= maxMessageBytes }
 
 func (c Commit) textBytes() int {
 	people := len(c.Author.Name) + len(c.Author.Email) + len(c.Committer.Name) + len(c.Committer.Email)
-	return len(c.Message) + len(c.ExactMessage) + people + len(c.Parents)*git.IDBytes
+	return len(c.Message) + len(c.ExactMessage) + people + len(c.Parents)*git.MaxIDBytes
 }
 
 func (r *Repository) commit(id git.ID) (Commit, error) {
@@ -283,7 +283,7 @@ func simplify(r *Repository, id git.ID, path pathspec, known paths.Verdict) (c C
 		return c, c.Parents[1:2], false, nil
 	case len(c.Parents) == 0:
 		same, err := sameAt(r, c.Tree, git.ID{}, path)
-		return c, nil, err == nil && !same && c.Tree != git.Hash(git.TypeTree, nil), err
+		return c, nil, err == nil && !same && c.Tree != r.Hash().Sum(git.TypeTree, nil), err
 	}
 	for _, id := range c.Parents {
 		parent, err := r.commit(id)

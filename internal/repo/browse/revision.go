@@ -2,6 +2,7 @@ package browse
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
@@ -170,10 +171,11 @@ func idOf(r *Repository, name string) (git.ID, error) {
 
 // completeID returns the one commit or tag whose id starts with some digits.
 func completeID(r *Repository, digits string) (git.ID, error) {
-	const idDigits = 2 * git.IDBytes
-	low, _ := git.ParseID(digits + strings.Repeat("0", idDigits-len(digits)))
-	high, _ := git.ParseID(digits + strings.Repeat("f", idDigits-len(digits)))
-	found, err := r.Objects().CommitsBetween(low, high, 2)
+	padded := func(digit string) git.ID {
+		raw, _ := hex.DecodeString(digits + strings.Repeat(digit, 2*git.MaxIDBytes-len(digits)))
+		return r.Hash().ID(raw)
+	}
+	found, err := r.Objects().CommitsBetween(padded("0"), padded("f"), 2)
 	switch {
 	case err != nil:
 		return git.ID{}, err

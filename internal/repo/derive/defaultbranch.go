@@ -47,11 +47,14 @@ type tipNote struct {
 	Count uint32
 }
 
-func (n tipNote) encode() []byte { return binary.LittleEndian.AppendUint32(n.Root[:], n.Count) }
+func (n tipNote) encode() []byte { return binary.LittleEndian.AppendUint32(n.Root.Bytes(), n.Count) }
 
 func noteOf(d wal.Derived) (n tipNote) {
-	_, _ = binary.Decode(d.Note, binary.LittleEndian, &n) // A zero root counts as collected.
-	return n
+	h, ok := git.HashOfSize(len(d.Note) - 4)
+	if !ok {
+		return tipNote{} // A zero root counts as collected.
+	}
+	return tipNote{h.ID(d.Note), binary.LittleEndian.Uint32(d.Note[h.Size():])}
 }
 
 // Count returns how many objects a snapshot pack has, or commits a file of filters.

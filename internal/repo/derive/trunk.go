@@ -41,7 +41,7 @@ const (
 func (r deriver) updateTrunk(ctx context.Context) error {
 	snap := r.snap
 	old, oldTip := snap.TrunkFiles()
-	if len(old) == 0 && snap.Bytes() < int64(MinTrunkObjects)*git.IDBytes {
+	if len(old) == 0 && snap.Bytes() < int64(MinTrunkObjects*git.SHA1.Size()) {
 		return nil
 	}
 	objects := withoutTrunk(ctx, snap)

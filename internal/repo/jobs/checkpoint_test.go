@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -89,7 +89,7 @@ func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
 				ExpiredKeys: s.Timeline.Ago(wal.KeyLifetime),
 			}
 			tip, _, _ := s.Refs.Get(branch)
-			updates := []wal.Update{{Name: branch, Old: tip.ID, New: git.ID{1, byte(s.Position), byte(s.Position >> 8)}}}
+			updates := []wal.Update{{Name: branch, Old: tip.ID, New: hashtest.ID(1, byte(s.Position), byte(s.Position>>8))}}
 			switch n := r.IntN(40); {
 			case n < 20:
 				e.Request, e.Refuse = once(), &wal.Refuse{Answer: make([]byte, r.IntN(smallSegmentBytes))}

@@ -72,7 +72,7 @@ func (k *stack) flatten(o *order) ([]byte, error) {
 		return nil, err
 	}
 	// No condemned object is left out, since it may be gone before the pack is checked.
-	d := newDraft(k.ctx, k.snapshot.Live(k.ctx), all.all, nil)
+	d := newDraft(k.ctx, k.snapshot.ObjectHash, k.snapshot.Live(k.ctx), all.all, nil)
 	p, err := k.part(d, o.Source)
 	if err == nil && len(p.own) > 0 {
 		o.Flattened = o.commits(p)
@@ -84,7 +84,7 @@ func (k *stack) flatten(o *order) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return packOf(d.objects)
+	return packOf(d.hash, d.objects)
 }
 
 func (k *stack) flatCommit(d *draft, c Change, p parting) (git.ID, error) {

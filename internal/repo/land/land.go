@@ -403,11 +403,11 @@ func (l *Lander) receive(ctx context.Context, t Target, r Request) (*push.Offer,
 	if r.From != nil {
 		err := t.WithSnapshot(ctx, t.Confirm, nil, func(s *replica.Snapshot) error {
 			// No condemned object is left out, since it may be gone before the pack is checked.
-			d := newDraft(ctx, s.Live(ctx), r.From, nil)
+			d := newDraft(ctx, s.ObjectHash, s.Live(ctx), r.From, nil)
 			err := d.collect(r.Source)
 			if err == nil {
 				var data []byte
-				data, err = packOf(d.objects)
+				data, err = packOf(d.hash, d.objects)
 				r.Pack = bytes.NewReader(data)
 			}
 			return explain(err)

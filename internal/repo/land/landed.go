@@ -18,7 +18,7 @@ import (
 // Content is never asked: it cannot tell a revert or a correction from a change that has yet to land.
 
 // successorBytes is about what one commit's record takes, in the entry and in a table.
-const successorBytes = 3 * git.IDBytes
+const successorBytes = 3 * git.MaxIDBytes
 
 // successors has the successors of each commit.
 type successors map[git.ID][]git.ID
@@ -32,7 +32,7 @@ func (l *Lander) LandedAs(ctx context.Context, s *replica.Snapshot, objects *pac
 	if err != nil || k.tip.id.IsZero() {
 		return git.ID{}, err
 	}
-	d := newDraft(ctx, k.stored, objects, nil)
+	d := newDraft(ctx, k.snapshot.ObjectHash, k.stored, objects, nil)
 	p, err := k.part(d, source)
 	switch {
 	case err != nil:

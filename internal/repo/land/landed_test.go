@@ -8,6 +8,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -64,7 +65,7 @@ func TestStackKnowsARepeatOfASquashThatIsAlreadyStored(t *testing.T) {
 			ctx: t.Context(), stored: objects, snapshot: &replica.Snapshot{State: wal.NewState("acme/web")},
 			successors: successors{}, merged: map[git.ID]bool{}, added: map[git.ID]object{}, start: must(rank(objects, commits[0])),
 		}
-		k.tip = must(newDraft(k.ctx, objects, nil, nil).commit(k.start.ID))
+		k.tip = must(newDraft(k.ctx, hashtest.Hash, objects, nil, nil).commit(k.start.ID))
 		k.line = once(func() (*line, error) { return newLine(k.start, maxSteps), nil })
 		for range 2 {
 			if err := k.add(&order{Change: Change{Strategy: Squash, Source: commits[1], Committer: git.Ident("b <b> 100 +0000")}}); err != nil {
@@ -75,7 +76,7 @@ func TestStackKnowsARepeatOfASquashThatIsAlreadyStored(t *testing.T) {
 			t.Fatalf("want the repeat to have landed as %v, got %v", k.tip.id, got)
 		}
 		if len(k.objects) > 0 {
-			objects = gittest.Push(t, objects, must(packOf(k.objects)))
+			objects = gittest.Push(t, objects, must(packOf(hashtest.Hash, k.objects)))
 		}
 	}
 }

@@ -142,7 +142,7 @@ func (o *order) isOvertakenBy(ctx context.Context, objects *pack.Set, u wal.Upda
 		if id.IsZero() {
 			continue
 		}
-		c, err := newDraft(ctx, objects, nil, nil).commit(id)
+		c, err := newDraft(ctx, id.Hash(), objects, nil, nil).commit(id)
 		if err != nil {
 			return false, err
 		}
@@ -166,7 +166,7 @@ func (k *stack) checkStacked(o *order) error {
 	if o.Strategy != Edit || o.Checked == 0 || o.races() {
 		return nil
 	}
-	overwrites, err := o.overwrites(newDraft(k.ctx, k.stored, nil, k.added), k.trees)
+	overwrites, err := o.overwrites(newDraft(k.ctx, k.snapshot.ObjectHash, k.stored, nil, k.added), k.trees)
 	if overwrites || errors.Is(err, errTooLarge) {
 		return errNotNow
 	}

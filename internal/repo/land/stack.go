@@ -108,7 +108,7 @@ func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string)
 		return nil, err
 	}
 	k.line = once(func() (*line, error) { return l.lines.of(ctx, branch{s.Repo, name}, s.Position, k.stored, k.start) })
-	k.tip, err = newDraft(ctx, k.stored, nil, nil).commit(ref.ID)
+	k.tip, err = newDraft(ctx, k.snapshot.ObjectHash, k.stored, nil, nil).commit(ref.ID)
 	k.trees = []git.ID{k.tip.Tree}
 	return k, err
 }
@@ -134,7 +134,7 @@ func (k *stack) newDraft(o *order) (*draft, error) {
 		if err != nil {
 			return nil, err
 		}
-		d := newDraft(k.ctx, k.stored.Or(uploaded), nil, k.added)
+		d := newDraft(k.ctx, k.snapshot.ObjectHash, k.stored.Or(uploaded), nil, k.added)
 		d.uploaded = uploaded
 		return d, nil
 	}
@@ -142,7 +142,7 @@ func (k *stack) newDraft(o *order) (*draft, error) {
 	if o.file != nil {
 		brought = pack.NewSet(k.stored.Cache(), o.file).Metered(cost.Of(k.ctx))
 	}
-	return newDraft(k.ctx, k.stored, brought, k.added), nil
+	return newDraft(k.ctx, k.snapshot.ObjectHash, k.stored, brought, k.added), nil
 }
 
 // add lands a change on the stack. If it fails, the stack is as it was.
@@ -315,7 +315,7 @@ func (k *stack) edit(d *draft, c Change) (next commitAt, err error) {
 		}
 	}
 	next.Commit = git.Commit{Parents: []git.ID{k.tip.id}, Author: c.Author, Committer: c.Committer, Message: []byte(c.Message)}
-	if next.Tree, err = compose.Tree(d, k.tip.Tree, c.Edits); err != nil {
+	if next.Tree, err = compose.Tree(d.hash, d, k.tip.Tree, c.Edits); err != nil {
 		return next, err
 	}
 	return d.addCommit(next)

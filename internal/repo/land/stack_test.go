@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -45,7 +46,7 @@ func TestAStackAgreesWithGit(t *testing.T) {
 		random, repo := rand.New(rand.NewPCG(seed, 0)), gittest.NewMerger(t)
 		objects, commits := tangle(t, random, repo)
 		k := &stack{ctx: t.Context(), stored: objects, snapshot: &replica.Snapshot{State: wal.NewState("acme/web")}, successors: successors{}, merged: map[git.ID]bool{}, added: map[git.ID]object{}, start: must(rank(objects, commits[8]))}
-		k.tip = must(newDraft(k.ctx, objects, nil, nil).commit(k.start.ID))
+		k.tip = must(newDraft(k.ctx, hashtest.Hash, objects, nil, nil).commit(k.start.ID))
 		k.line = once(func() (*line, error) { return newLine(k.start, maxSteps), nil })
 		var squashed []string
 		isSquashed := func(id string) bool { return slices.Contains(squashed, id) }
@@ -72,7 +73,7 @@ func TestAStackAgreesWithGit(t *testing.T) {
 				if strategy == Squash && k.tip.id.String() != before {
 					squashed = append(squashed, own...)
 				}
-				repo.Pipe(must(packOf(k.objects)), "unpack-objects")
+				repo.Pipe(must(packOf(hashtest.Hash, k.objects)), "unpack-objects")
 			case isRefusal && len(refused.Paths) == 0 && len(bases) > 1:
 				outcomes["several bases"]++
 			case isRefusal && refused.Verdict.Code == wal.Conflict && errGit != nil:

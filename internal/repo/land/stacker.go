@@ -156,7 +156,7 @@ func (k *stacker) round(s *replica.Snapshot) (err error) {
 		return err
 	}
 	update.New = stack.tip.id
-	data, err := packOf(stack.objects)
+	data, err := packOf(stack.snapshot.ObjectHash, stack.objects)
 	if err != nil {
 		return err
 	}
@@ -385,7 +385,7 @@ func (g *guarded) Submit(ctx context.Context, s propose.Submission) (wal.Verdict
 // checker returns a function that checks objects as a push's are.
 func (l *Lander) checker(ctx context.Context, t push.Target) func(*pack.Set, []object, git.ID) error {
 	return func(uploaded *pack.Set, objects []object, tip git.ID) error {
-		data, err := packOf(objects)
+		data, err := packOf(tip.Hash(), objects)
 		if err != nil {
 			return err
 		}

@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -137,7 +138,7 @@ func (w *world) commit(from git.ID, path string, content []byte) (git.ID, *bytes
 	)
 	if !from.IsZero() {
 		c.Parents = []git.ID{w.root}
-		c.Tree = must(newDraft(w.Context(), objects, nil, nil).commit(from)).Tree
+		c.Tree = must(newDraft(w.Context(), hashtest.Hash, objects, nil, nil).commit(from)).Tree
 	}
 	c.Tree = must(made.Tree(objects, c.Tree, []compose.Edit{{Path: path, Content: content}}))
 	id := must(made.Commit(c))
@@ -200,13 +201,13 @@ func (w *world) check(ids ...git.ID) (files, served int) {
 	defer s.Release()
 	ref, _, _ := s.Refs.Get(git.DefaultBranch)
 	objects := s.Objects(w.Context())
-	d := newDraft(w.Context(), nil, nil, nil)
+	d := newDraft(w.Context(), hashtest.Hash, nil, nil, nil)
 	d.all = objects
 	if err := d.collect(ref.ID); err != nil {
 		w.Fatalf("the branch is not whole: %v", err)
 	}
 	_, tree, _ := objects.Read(must(d.commit(ref.ID)).Tree)
-	for it := git.IterTree(tree); it.Next(); {
+	for it := git.IterTree(hashtest.Hash, tree); it.Next(); {
 		files++
 	}
 	for _, id := range ids {
@@ -369,7 +370,7 @@ func TestLargeSquashWhoseFirstCommitLandsAtAnyStepHasGitsResult(t *testing.T) {
 		rand.NewChaCha8([32]byte{seed}).Read(large)
 		s := must(w.other.Confirm(w.Context()))
 		var made compose.Pack
-		c := must(newDraft(w.Context(), s.Objects(w.Context()), nil, nil).commit(first)).Commit
+		c := must(newDraft(w.Context(), hashtest.Hash, s.Objects(w.Context()), nil, nil).commit(first)).Commit
 		c.Parents = []git.ID{first}
 		c.Tree = must(made.Tree(s.Objects(w.Context()), c.Tree, []compose.Edit{{Path: "large", Content: large}, {Path: "scaffold", Delete: true}}))
 		s.Release()

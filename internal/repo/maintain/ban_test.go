@@ -404,10 +404,10 @@ func TestPurgeDropsDerivedFilesThatHaveTheSecret(t *testing.T) {
 		publish := func(kind wal.Kind, note []byte, content object) error {
 			return derive.Publish(w.Context(), j.Job, before, nil, wal.Derived{Kind: kind, Note: note}, scratch.SpoolOf(content.body))
 		}
-		ofBad := append(l.bad.id[:], 0, 0, 0, 0)
+		ofBad := append(l.bad.id.Bytes(), 0, 0, 0, 0)
 		must(0, publish(wal.KindSnapshot, ofBad, l.secret))
 		must(0, publish(wal.KindTrunk, wal.TrunkNote{Tip: l.bad.id}.Encode(), l.secret))
-		must(0, publish(wal.KindPaths, append(l.main[:], 0, 0, 0, 0), blob(3, 100)))
+		must(0, publish(wal.KindPaths, append(l.main.Bytes(), 0, 0, 0, 0), blob(3, 100)))
 		s.fork(child)
 		s.purgeWholly(l.request())
 		if publish(wal.KindSnapshot, ofBad, l.secret) == nil {

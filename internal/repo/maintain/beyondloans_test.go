@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -54,7 +55,7 @@ func treeOver(entries []*object, base *object) *object {
 	for i, e := range entries {
 		if e != nil {
 			mode := map[git.Type]git.Mode{git.TypeBlob: git.ModeFile, git.TypeTree: git.ModeTree}[e.kind]
-			tree.body = git.TreeEntry{Mode: mode, Name: fmt.Append(nil, i), ID: e.id()}.Append(tree.body)
+			tree.body = git.TreeEntry{Mode: mode, Name: fmt.Append(nil, i), ID: e.id()}.Append(hashtest.Hash, tree.body)
 		}
 	}
 	return tree

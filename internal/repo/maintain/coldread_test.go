@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/git/upload/history"
@@ -128,7 +129,7 @@ func TestColdServerDoesWithoutASnapshotPackThatIsLost(t *testing.T) {
 func (s *server) pushManyObjects(branch string, from git.ID) git.ID {
 	all := change{id: from}
 	for i := range 10_000 {
-		file := object{kind: git.TypeBlob, body: slices.Concat([]byte(branch), from[:], blob(i, 4).body)}
+		file := object{kind: git.TypeBlob, body: slices.Concat([]byte(branch), from.Bytes(), blob(i, 4).body)}
 		c := adding(file, slices.DeleteFunc([]git.ID{all.id}, git.ID.IsZero)...)
 		all = change{id: c.id, objects: append(all.objects, c.objects...)}
 	}
@@ -240,8 +241,8 @@ func TestSearchForCopiesWaitsForFewBlocks(t *testing.T) {
 		root, wanted := object{kind: git.TypeTree}, blob(0, 100<<10)
 		for i := range folders {
 			file := blob(1+i, 120<<10)
-			tree := object{kind: git.TypeTree, body: git.TreeEntry{Mode: git.ModeFile, Name: []byte("file"), ID: file.id()}.Append(nil)}
-			root.body = git.TreeEntry{Mode: git.ModeTree, Name: fmt.Appendf(nil, "%04d", i), ID: tree.id()}.Append(root.body)
+			tree := object{kind: git.TypeTree, body: git.TreeEntry{Mode: git.ModeFile, Name: []byte("file"), ID: file.id()}.Append(hashtest.Hash, nil)}
+			root.body = git.TreeEntry{Mode: git.ModeTree, Name: fmt.Appendf(nil, "%04d", i), ID: tree.id()}.Append(hashtest.Hash, root.body)
 			pairs = append(pairs, []object{tree, file})
 		}
 		for _, i := range rand.New(rand.NewPCG(1, 0)).Perm(folders) {
@@ -250,7 +251,7 @@ func TestSearchForCopiesWaitsForFewBlocks(t *testing.T) {
 		commitOf := func(tree object, parents string) object {
 			return object{kind: git.TypeCommit, body: fmt.Appendf(nil, "tree %v\n%sauthor A <a@example.com> 1 +0000\ncommitter A <a@example.com> 1 +0000\n\nwork\n", tree.id(), parents)}
 		}
-		next := object{kind: git.TypeTree, body: git.TreeEntry{Mode: git.ModeFile, Name: []byte("new"), ID: wanted.id()}.Append(slices.Clone(root.body))}
+		next := object{kind: git.TypeTree, body: git.TreeEntry{Mode: git.ModeFile, Name: []byte("new"), ID: wanted.id()}.Append(hashtest.Hash, slices.Clone(root.body))}
 		had := commitOf(root, "")
 		tip := commitOf(next, fmt.Sprintf("parent %v\n", had.id()))
 		c.id, c.objects = tip.id(), append(c.objects, root, next, had, tip, wanted)

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
@@ -378,7 +379,7 @@ func TestSweepAbortsNoUploadForItsAge(t *testing.T) {
 func TestVerifyFindsNoRepositoryInALogOfRefusals(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
-		if code := s.log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: git.DefaultBranch, Old: git.ID{1}}}}}); code != wal.Moved {
+		if code := s.log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: git.DefaultBranch, Old: hashtest.ID(1)}}}}); code != wal.Moved {
 			w.Fatal(code)
 		}
 		if found, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, jobs.ErrNoRepository) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/paths"
 	"kedge.dev/kedge/internal/git/upload"
@@ -23,7 +24,7 @@ func flipping(commits, treeBytes int) (all change) {
 	for i := range trees {
 		tree, file := &trees[i], files[i].id()
 		for n, rest := 0, files[0].id(); len(tree.body) < treeBytes; n++ {
-			tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%0200d", n), ID: file}.Append(tree.body)
+			tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%0200d", n), ID: file}.Append(hashtest.Hash, tree.body)
 			file = rest
 		}
 	}

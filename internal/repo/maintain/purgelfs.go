@@ -132,8 +132,10 @@ func (r remover) listLFS(ctx context.Context, prefix string) (map[wal.LFSKey]wal
 				return nil, err
 			}
 			key, ok := wal.OwnerOf(o.Key).ParseLFSKey(o.Key)
-			if p := (wal.LFSPointer{OID: key.OID, Blob: git.LFSPointerID(key.OID, o.Size)}); ok && o.Size > 0 && slices.Contains(r.Objects, p.Blob) {
-				found[key] = p
+			for _, h := range git.Hashes {
+				if p := (wal.LFSPointer{OID: key.OID, Blob: git.LFSPointerID(h, key.OID, o.Size)}); ok && o.Size > 0 && slices.Contains(r.Objects, p.Blob) {
+					found[key] = p
+				}
 			}
 		}
 		r.lfs.folders.Store(prefix, found)

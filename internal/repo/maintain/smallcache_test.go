@@ -22,6 +22,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
@@ -65,7 +66,7 @@ type folder struct {
 func (f *folder) commit(to *change, changed ...int) {
 	tree := object{kind: git.TypeTree, base: f.tree}
 	for i, file := range f.files {
-		tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%04d", i), ID: file.id()}.Append(tree.body)
+		tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%04d", i), ID: file.id()}.Append(hashtest.Hash, tree.body)
 	}
 	body := fmt.Appendf(nil, "tree %v\n", tree.id())
 	if !f.tip.IsZero() {

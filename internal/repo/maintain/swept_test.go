@@ -23,6 +23,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload"
@@ -70,7 +71,7 @@ func (c *checkout) commit() {
 	tree := func(i int, mode git.Mode, entries []object) {
 		var body []byte
 		for n, o := range entries {
-			body = git.TreeEntry{Mode: mode, Name: fmt.Appendf(nil, "%02d", n), ID: o.id()}.Append(body)
+			body = git.TreeEntry{Mode: mode, Name: fmt.Appendf(nil, "%02d", n), ID: o.id()}.Append(hashtest.Hash, body)
 		}
 		if old := c.trees[i]; !bytes.Equal(body, old.body) {
 			c.trees[i] = object{kind: git.TypeTree, body: body}
@@ -390,7 +391,7 @@ func TestPacksAreSweptAtEveryReadOfAFetch(t *testing.T) {
 			scratch, accepted := filepath.Join(t.TempDir(), "objects"), map[git.ID]bool{}
 			p.atEveryRead(t, func(s *server) {
 				answer, err := s.fetch(lines)
-				if sum := git.Hash(git.TypeBlob, answer); err == nil && !accepted[sum] {
+				if sum := hashtest.Sum(git.TypeBlob, answer); err == nil && !accepted[sum] {
 					err = accept(client, scratch, answer, p.tip.id)
 					accepted[sum] = err == nil
 				}

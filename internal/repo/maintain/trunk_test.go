@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
@@ -85,7 +86,7 @@ func (r *trunked) checkClone(want git.ID) {
 			}
 			reached[id] = true
 			kind, body, err := snap.Objects(r.Context()).Read(id)
-			return errors.Join(err, prune.Links(kind, nil, body, visit))
+			return errors.Join(err, prune.Links(hashtest.Hash, kind, nil, body, visit))
 		}
 		must(0, visit(want))
 	})

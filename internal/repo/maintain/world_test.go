@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/age"
@@ -259,7 +260,7 @@ func read(set *pack.Set, tip git.ID) error {
 		if err != nil {
 			return err
 		}
-		return prune.Links(t, nil, body, visit)
+		return prune.Links(hashtest.Hash, t, nil, body, visit)
 	}
 	return visit(tip)
 }
@@ -363,7 +364,7 @@ type object struct {
 	base *object
 }
 
-func (o object) id() git.ID { return git.Hash(o.kind, o.body) }
+func (o object) id() git.ID { return hashtest.Sum(o.kind, o.body) }
 
 // blob returns bytes that do not compress.
 func blob(seed, size int) object {
@@ -384,7 +385,7 @@ type change struct {
 
 // naming returns a commit of one file, which it does not send.
 func naming(file object, parents ...git.ID) change {
-	tree := object{kind: git.TypeTree, body: git.TreeEntry{Mode: git.ModeFile, Name: []byte("file"), ID: file.id()}.Append(nil)}
+	tree := object{kind: git.TypeTree, body: git.TreeEntry{Mode: git.ModeFile, Name: []byte("file"), ID: file.id()}.Append(hashtest.Hash, nil)}
 	body := fmt.Appendf(nil, "tree %v\n", tree.id())
 	for _, parent := range parents {
 		body = fmt.Appendf(body, "parent %v\n", parent)

@@ -140,7 +140,7 @@ func (w *walk) links(id git.ID) (links []git.ID, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = prune.Links(o.Type, nil, body, func(link git.ID) error {
+	err = prune.Links(o.ID.Hash(), o.Type, nil, body, func(link git.ID) error {
 		if !w.whole[link] {
 			links = append(links, link)
 		}

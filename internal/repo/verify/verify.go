@@ -332,7 +332,7 @@ func (v *verifier) noteEmptyDeltas(p *wal.Pack, f *pack.File) {
 // HasEmptyDelta reports whether a pack has the empty file or folder as a delta.
 func HasEmptyDelta(f *pack.File) (bool, error) {
 	for _, t := range []git.Type{git.TypeBlob, git.TypeTree} {
-		if o, ok, err := f.Find(git.Hash(t, nil)); err != nil || (ok && o.IsEmptyDelta()) {
+		if o, ok, err := f.Find(f.Hash().Sum(t, nil)); err != nil || (ok && o.IsEmptyDelta()) {
 			return err == nil, err
 		}
 	}
@@ -376,7 +376,7 @@ func verifyNamed(prefix *pack.Set, scanner *pack.Scanner, o pack.Object) error {
 	if err != nil {
 		return err
 	}
-	return prune.Links(o.Type, base, body, func(id git.ID) error {
+	return prune.Links(o.ID.Hash(), o.Type, base, body, func(id git.ID) error {
 		named, err := prefix.Get(id)
 		if err == nil && o.Type == git.TypeCommit && named.Level >= o.Level {
 			return fmt.Errorf("%w: the commit is not above its parent", jobs.ErrDamaged)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 const landingsOnly = `{"protections": [{"pattern": "main", "landings_only": true}]}`
@@ -93,7 +94,7 @@ func TestPatchesThatRaceForAFileAllLand(t *testing.T) {
 
 func TestLandingOfPurgedContentIsRefusedAlone(t *testing.T) {
 	a := startStacking(t)
-	a.ok("POST "+web+"/purge", fmt.Sprintf(`{"objects": ["%s"]}`, git.Hash(git.TypeBlob, []byte("0"))))
+	a.ok("POST "+web+"/purge", fmt.Sprintf(`{"objects": ["%s"]}`, hashtest.Sum(git.TypeBlob, []byte("0"))))
 	got := together(6, func(i int) (int, string) {
 		return a.try("POST "+web+"/commits", commitBody("main", fmt.Sprint("file", i), fmt.Sprint(i)))
 	})

@@ -77,7 +77,7 @@ func sendBundle(x *exchange, s *replica.Snapshot, at wal.Position) error {
 	}
 	out := bufio.NewWriterSize(x.w, reply.ChunkBytes)
 	// The refs' values are kept, in a slice that grows.
-	if err := cost.Of(x.ctx).Reserve("tips", 2*git.IDBytes*s.RefStats.Count); err != nil {
+	if err := cost.Of(x.ctx).Reserve("tips", 2*git.MaxIDBytes*s.RefStats.Count); err != nil {
 		return err
 	}
 	tips, err := writeBundleRefs(out, cost.Each(x.ctx, history.Refs(s.State, undone)), defaultBranch)

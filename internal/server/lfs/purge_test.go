@@ -8,6 +8,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -18,7 +19,7 @@ func TestPurgedObjectIsNeitherServedNorTakenAgain(t *testing.T) {
 	admin(t, c, "repo", "create", "acme/app")
 	put(t, c.Servers[0], c.Token, "acme/app", secret, http.StatusOK)
 	get(t, c.Servers[1], c.Token, "acme/app", secret, http.StatusOK)
-	admin(t, c, "repo", "purge", "acme/app", git.Hash(git.TypeBlob, []byte(pointerTo(secret))).String())
+	admin(t, c, "repo", "purge", "acme/app", hashtest.Sum(git.TypeBlob, []byte(pointerTo(secret))).String())
 	wantRefused := func() {
 		t.Helper()
 		get(t, c.Servers[1], c.Token, "acme/app", secret, http.StatusNotFound)
@@ -57,7 +58,7 @@ func TestUploadThatAPurgeOvertakesIsErased(t *testing.T) {
 			answered <- status
 		}()
 		held.Await(1)
-		if _, err := c.Kedge("repo", "purge", repo, git.Hash(git.TypeBlob, []byte(pointerTo(secret))).String(), "--bucket", c.Bucket); err != nil {
+		if _, err := c.Kedge("repo", "purge", repo, hashtest.Sum(git.TypeBlob, []byte(pointerTo(secret))).String(), "--bucket", c.Bucket); err != nil {
 			t.Error(err)
 		}
 		held.End()

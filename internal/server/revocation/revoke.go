@@ -18,7 +18,7 @@ import (
 )
 
 // refValue is the value of every ref of the list: the empty blob.
-var refValue = git.Hash(git.TypeBlob, nil)
+var refValue = git.SHA1.Sum(git.TypeBlob, nil)
 
 // A Request revokes a token and all that were narrowed from it.
 type Request struct {

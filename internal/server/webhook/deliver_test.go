@@ -3,7 +3,7 @@ package webhook
 import (
 	"testing"
 
-	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -19,7 +19,7 @@ func TestOnlyAnExpiredEventIsMissed(t *testing.T) {
 		}
 	}
 	push := func(name string) {
-		apply(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: name, New: git.ID{1}}}}})
+		apply(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: name, New: hashtest.ID(1)}}}})
 	}
 	expireAll := func() { apply(wal.Entry{Condemn: &wal.Condemn{Expire: s.Position}}) }
 	next := func() Delivery {

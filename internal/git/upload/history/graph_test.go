@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
@@ -50,7 +51,7 @@ func TestWalkDoesNotHoldTheParentsOfItsFrontier(t *testing.T) {
 	before, steps := heap(), 0
 	err = history.NewGraph(t.Context(), pack.NewSet(nil, result.File), nil).Walk(span, func(s history.Step) error {
 		steps++
-		if steps == 1 && heap()-before > merges*roots*git.IDBytes/4 {
+		if steps == 1 && heap()-before > int64(merges*roots*hashtest.Hash.Size()/4) {
 			t.Errorf("the walk holds %d bytes", heap()-before)
 		}
 		if len(s.Parents) > roots {

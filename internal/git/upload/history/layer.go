@@ -75,7 +75,7 @@ var (
 )
 
 func recordSum(id git.ID, at Place, record []byte) uint32 {
-	return crc32.Update(le.Uint32(id[:])^uint32(at), castagnoli, record)
+	return crc32.Update(le.Uint32(id.Head()[:])^uint32(at), castagnoli, record)
 }
 
 // A LayerWriter writes a [Layer].

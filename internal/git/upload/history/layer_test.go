@@ -6,12 +6,12 @@ import (
 	"slices"
 	"testing"
 
-	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // After a repack a commit may keep its place, though its tree does not.
 func TestRecordOfAnotherLayerIsNotRead(t *testing.T) {
-	id := git.ID{1}
+	id := hashtest.ID(1)
 	layerWith := func(tree byte) []byte {
 		var out bytes.Buffer
 		w := NewLayerWriter(&out, nil)
@@ -32,11 +32,11 @@ func TestRecordOfAnotherLayerIsNotRead(t *testing.T) {
 
 // The other layer lists fewer changes, so a fetch would leave objects out.
 func TestShorterRecordOfAnotherLayerIsNotRead(t *testing.T) {
-	id, whole := git.ID{1}, []byte{0, 2, 0, 1, 2, 0, 2, 0}
+	id, whole := hashtest.ID(1), []byte{0, 2, 0, 1, 2, 0, 2, 0}
 	layerWith := func(first, second []byte) []byte {
 		var out bytes.Buffer
 		w := NewLayerWriter(&out, nil)
-		if err := cmp.Or(w.write(0, id, slices.Clone(first)), w.write(1, git.ID{2}, second), w.Close()); err != nil {
+		if err := cmp.Or(w.write(0, id, slices.Clone(first)), w.write(1, hashtest.ID(2), second), w.Close()); err != nil {
 			t.Fatal(err)
 		}
 		return out.Bytes()

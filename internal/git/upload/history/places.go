@@ -63,7 +63,7 @@ func (p *Places) Remember() { p.found = make([]placed, min(p.Len()+1, 1<<17)) }
 func (p *Places) Find(id git.ID) (Place, error) {
 	var slot *placed
 	if len(p.found) > 0 && !id.IsZero() {
-		slot = &p.found[int(le.Uint32(id[:]))%len(p.found)]
+		slot = &p.found[int(le.Uint32(id.Head()[:]))%len(p.found)]
 		if slot.id == id {
 			return slot.at, nil
 		}

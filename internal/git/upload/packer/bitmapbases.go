@@ -127,7 +127,7 @@ func (p *bitmapPlanner) restsOnOneOf(offsets []int64, plan *bitmapPlan, object p
 	if object.Depth == 0 || p.isPoorDelta(object) {
 		return false
 	}
-	h, _, err := pack.ParseHeader(plan.scanner.Raw(object))
+	h, _, err := pack.ParseHeader(object.ID.Hash(), plan.scanner.Raw(object))
 	_, found := slices.BinarySearch(offsets, object.Offset-h.BaseDistance)
 	return err == nil && h.Kind == pack.KindOffsetDelta && found
 }

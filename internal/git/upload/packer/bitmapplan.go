@@ -78,7 +78,7 @@ const planning = "planning"
 // reserve covers the planner's bitmaps and lists, with room for those to double.
 func (p *bitmapPlanner) reserve() error {
 	const step = 64 << 10
-	bytes := p.places.Len()*6/8 + 2*git.IDBytes*(len(p.wholeTrees)+len(p.edges)) + 3*p.versions.heapBytes() + parsedCommitBytes*len(p.parsed)
+	bytes := p.places.Len()*6/8 + 2*git.MaxIDBytes*(len(p.wholeTrees)+len(p.edges)) + 3*p.versions.heapBytes() + parsedCommitBytes*len(p.parsed)
 	return cost.Of(p.ctx).Reserve(planning, int64(bytes/step+1)*step)
 }
 

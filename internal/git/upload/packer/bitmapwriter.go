@@ -159,7 +159,7 @@ func (w *bitmapWriter) noteOffset(at place, object pack.Object) {
 // base lies in a run, without looking the base up. It reports false for any other.
 func (w *bitmapWriter) copyWithinRuns(at place, object pack.Object) (bool, error) {
 	raw := w.scanner.Raw(object)
-	h, headerBytes, err := pack.ParseHeader(raw)
+	h, headerBytes, err := pack.ParseHeader(object.ID.Hash(), raw)
 	if err != nil {
 		return false, nil //nolint:nilerr // The other way repairs the entry, or reports it.
 	}

@@ -109,7 +109,7 @@ func (c layerCheck) deltas(whole pack.Object, at place) (right bool, err error) 
 		delta, body := make([]byte, d.Size), make([]byte, whole.Size)
 		_, errStream := pack.Inflate(delta, d.Stream)
 		applies := errStream == nil && pack.ApplyDelta(body, base, delta) == nil
-		if !applies || git.Hash(old.Type, body) != whole.ID {
+		if !applies || whole.ID.Hash().Sum(old.Type, body) != whole.ID {
 			return false, nil
 		}
 	}

@@ -106,7 +106,7 @@ func (s *copySearch) reserve(length int) error {
 // find returns those of the blobs that it finds under the roots.
 func (s *copySearch) find() (copies *idList, err error) {
 	defer cost.Of(s.ctx).Release(searching)
-	const entryBytes = 2 * git.IDBytes
+	const entryBytes = 2 * git.MaxIDBytes
 	copies = &idList{}
 	isLarge := s.unfoundBytes >= largeCopyBytes
 	allowedBytes := treeBytesPerCopiedByte * s.unfoundBytes

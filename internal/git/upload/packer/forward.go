@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
 )
@@ -112,7 +111,7 @@ func (f *forwarder) deltasOf(whole pack.Object, c history.Change) (deltas []hist
 		if err := pack.Deflate(&stream, data); err != nil {
 			return nil, err
 		}
-		room -= git.IDBytes + stream.Len()
+		room -= whole.ID.Hash().Size() + stream.Len()
 		if room < 0 {
 			break
 		}

@@ -109,7 +109,7 @@ func (p *listPlan) fill(commits []*history.Commit) error {
 
 // heapBytes estimates what the plan holds while it is written.
 func (p *listPlan) heapBytes() int64 {
-	const listedBytes = 2*git.IDBytes + 24 // two ids, an offset and slots of a table
+	const listedBytes = 2*git.MaxIDBytes + 24 // two ids, an offset and slots of a table
 	bytes := len(p.ids) * listedBytes
 	if p.kept != nil {
 		bytes += 8*len(p.kept.chosen) + checked.CopyBytes

@@ -32,6 +32,7 @@ import (
 
 // A Spec says what a pack must hold, and what the client can read.
 type Spec struct {
+	Hash    git.Hash
 	Objects *pack.Set
 	Graph   *history.Graph
 	// Snapshot, unless nil, returns the snapshot pack. It is called only if one is of use.
@@ -105,7 +106,7 @@ func (j *job) writePlan(w io.Writer, heapBytes int64, count int, write func(*str
 	if err := meter.Reserve("plan", heapBytes); err != nil {
 		return err
 	}
-	return writePack(w, count, write)
+	return writePack(j.Hash, w, count, write)
 }
 
 // isFullClone reports whether the span is everything behind its wants.

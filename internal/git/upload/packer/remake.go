@@ -81,8 +81,8 @@ type recipe struct {
 // as much as copying one, so it is remembered. All repositories share that memory, so it holds only
 // what is made here from the two bodies, and never stored bytes, which a pusher chose.
 func (j *job) writeMade(out *stream, r recipe) (written bool, err error) {
-	pays := func(length int) bool { return length > 0 && int64(length+git.IDBytes) < r.limitBytes }
-	key := memo.Key(sha1.Sum(append(r.id[:], r.from.id[:]...)))
+	pays := func(length int) bool { return length > 0 && int64(length+r.id.Hash().Size()) < r.limitBytes }
+	key := memo.Key(sha1.Sum(append(r.id.Bytes(), r.from.id.Bytes()...)))
 	known, isKnown := j.Made.Get(key)
 	endTurn := func() {}
 	if !isKnown && r.isLarge {
@@ -173,7 +173,7 @@ func (j *job) encode(objects *pack.Set, object pack.Object, base git.ID) (data [
 	if err != nil || !mayResemble(from, to) {
 		return nil, false, err
 	}
-	data = new(pack.Encoder).Delta(from, to, len(to)*3/4-git.IDBytes)
+	data = new(pack.Encoder).Delta(from, to, len(to)*3/4-object.ID.Hash().Size())
 	return data, data != nil, nil
 }
 

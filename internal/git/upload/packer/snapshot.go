@@ -60,6 +60,7 @@ type SnapshotFile struct {
 // repository has, so any snapshot pack gives the right answer, however old.
 type snapshot struct {
 	*checked.Reader
+	hash         git.Hash
 	salt         uint64
 	count, trees int
 }
@@ -75,10 +76,12 @@ func SnapshotEntry(fileBytes int64, readAt func(dst []byte, offset int64) bool, 
 
 func snapshotOf(r *checked.Reader) *snapshot {
 	head := r.Item(sectionHead, 0, 16)
-	return &snapshot{Reader: r, salt: le.Uint64(head), trees: int(le.Uint64(head[8:])), count: r.Len(sectionIDs) / git.IDBytes}
+	count := max(r.Len(sectionRows)/rowBytes-1, 0)
+	hash, _ := git.HashOfSize(r.Len(sectionIDs) / max(count, 1))
+	return &snapshot{Reader: r, hash: hash, salt: le.Uint64(head), trees: int(le.Uint64(head[8:])), count: count}
 }
 
-func (s *snapshot) id(i int) git.ID { return git.ID(s.Item(sectionIDs, i, git.IDBytes)) }
+func (s *snapshot) id(i int) git.ID { return s.hash.ID(s.Item(sectionIDs, i, s.hash.Size())) }
 
 func (s *snapshot) row(i int) row {
 	pair := s.Bytes(sectionRows, i*rowBytes, (i+2)*rowBytes)
@@ -215,7 +218,7 @@ func (s *selection) isSound() bool {
 	if s == nil {
 		return true
 	}
-	return s.Err == nil && s.Intact(sectionRows, 0, (s.end()+1)*rowBytes) && s.Intact(sectionIDs, 0, s.end()*git.IDBytes)
+	return s.Err == nil && s.Intact(sectionRows, 0, (s.end()+1)*rowBytes) && s.Intact(sectionIDs, 0, s.end()*s.hash.Size())
 }
 
 // canCopy reports whether an object is chosen, and has an entry that the client can use.

@@ -45,7 +45,7 @@ func (j *job) weigh(id, previous git.ID) (int64, error) {
 	}
 	entry, err := j.Objects.Entry(object)
 	if err != nil || entry.BaseID == previous {
-		return object.Length + git.IDBytes, err
+		return object.Length + int64(id.Hash().Size()), err
 	}
 	return j.Objects.SizeOf(object)
 }
