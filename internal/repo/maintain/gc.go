@@ -85,9 +85,6 @@ func (s *Service) GCAskedAt(ctx context.Context, repo wal.Repo, o Options, at ti
 	if head, err := r.ConfirmHead(ctx); err != nil || head.Index.Unused() {
 		return Report{}, cmp.Or(err, jobs.ErrNoRepository)
 	}
-	if !o.DryRun {
-		s.claims.abandonCollection(repo)
-	}
 	return s.shareRun(ctx, runKey{repo, o}, at, progress)
 }
 
@@ -97,7 +94,6 @@ func planRequested(ctx context.Context, j *job, o Options) (*sweepPlan, error) {
 	if o.DryRun {
 		return nil, collector{job: j}.dryRun(ctx)
 	}
-	defer j.requested.begin(j.Repo)()
 	return planGCMakingRoom(ctx, j)
 }
 

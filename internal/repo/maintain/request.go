@@ -73,6 +73,9 @@ func (s *Service) shareRun(ctx context.Context, key runKey, askedAt time.Time, p
 	if progress == nil {
 		progress = func(string) {}
 	}
+	if !key.DryRun {
+		s.claims.abandonCollection(key.repo)
+	}
 	m := &member{askedAt: askedAt, progress: progress, lines: make(chan string, maxUnsentLines), begun: make(chan struct{})}
 	r, err := s.join(key, m)
 	if err == nil {
@@ -171,6 +174,9 @@ func (s *Service) serve(ctx context.Context, r *sharedRun, entry jobs.Entry) (er
 				j = s.newJob(r.repo, jobs.RequestedAttempts, progress)
 				j.askedAt = r.askedAt
 				j.hasSlot = true
+				if !r.DryRun {
+					defer s.requested.begin(r.repo)()
+				}
 				plan, err = planRequested(ctx, j, r.Options)
 			}
 			return err
