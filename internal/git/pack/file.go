@@ -135,9 +135,10 @@ func (f *File) parse(tail []byte) error {
 	default:
 		return fmt.Errorf("%w %q", ErrVersion, v)
 	}
-	packBytes, count := le.Uint64(footer[footerPackBytes:]), int(le.Uint32(footer[footerCount:]))
-	l, tailStart := layoutOf(hash, int64(packBytes), count), f.size-int64(len(tail))
-	sized := packBytes <= MaxPackBytes && packBytes >= uint64(HeaderBytes+hash.Size()) && l.footerStart+footerBytes == f.size
+	lengths, count := le.Uint64(footer[footerLengths:]), int(le.Uint32(footer[footerCount:]))
+	l := layoutOf(hash, int64(lengths&MaxPackBytes), count, int64(lengths>>graphLengthShift)*GraphUnitBytes)
+	tailStart := f.size - int64(len(tail))
+	sized := l.rowsStart >= int64(HeaderBytes+hash.Size()) && l.footerStart+footerBytes == f.size
 	if !sized || tailStart < 0 || tailStart > l.filterStart {
 		return &CorruptError{Part: "length"}
 	}
@@ -249,8 +250,11 @@ type Object struct {
 func (o Object) IsEmptyDelta() bool { return o.Depth > 0 && o.Size == 0 && o.Type != git.TypeCommit }
 
 // At returns the object in row n of an open pack, which must be below Len.
-func (f *File) At(n int) (o Object, err error) {
-	err = f.load(context.Background(), n, &o)
+func (f *File) At(n int) (Object, error) { return f.Row(context.Background(), n) }
+
+// Row is At that waits only as long as ctx lasts.
+func (f *File) Row(ctx context.Context, n int) (o Object, err error) {
+	err = f.load(ctx, n, &o)
 	return o, err
 }
 

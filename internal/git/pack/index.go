@@ -56,12 +56,14 @@ const (
 
 // The fields of the footer. Later versions must keep the last two in place.
 const (
-	footerPackBytes = 0
-	footerSalt      = 8
-	footerCount     = 16
-	footerVersion   = 20
-	footerCRC       = 24
-	footerBytes     = 28
+	footerLengths = 0 // that of the Git pack, and from graphLengthShift on that of the graph, in units
+	footerSalt    = 8
+	footerCount   = 16
+	footerVersion = 20
+	footerCRC     = 24
+	footerBytes   = 28
+
+	graphLengthShift = 8 * offsetBytes
 
 	version = "KIX5"
 	// A pack of SHA-256 has wideVersion. It differs only in the length of its ids and its trailer.
@@ -120,18 +122,21 @@ func getTreeMeasures(b []byte, isOld bool) (e git.Extent, _ git.Weight) {
 
 // A layout places the parts of an index.
 type layout struct {
-	hash                                                                  git.Hash
-	rowsStart, rowsEnd, bucketsStart, filterStart, sumsStart, footerStart int64
+	hash                                                                              git.Hash
+	rowsStart, rowsEnd, bucketsStart, graphStart, filterStart, sumsStart, footerStart int64
 }
 
-func layoutOf(h git.Hash, packBytes int64, count int) layout {
+func layoutOf(h git.Hash, packBytes int64, count int, graphBytes int64) layout {
 	end := packBytes + int64(count)*int64(rowBytes(h)) + offsetBytes
-	l := layout{h, packBytes, end, end, end, end, end}
+	l := layout{hash: h, rowsStart: packBytes, rowsEnd: end, bucketsStart: end, graphStart: end}
+	var filterBytes int64
 	if count > maxScannedRows {
 		l.bucketsStart = (end + bucketBytes - 1) &^ (bucketBytes - 1)
-		l.filterStart = l.bucketsStart + int64(count/rowsPerBucket+1)*bucketBytes
-		l.sumsStart = l.filterStart + int64(count/rowsPerFilterBlock+1)*bucketBytes
+		l.graphStart = l.bucketsStart + int64(count/rowsPerBucket+1)*bucketBytes
+		filterBytes = int64(count/rowsPerFilterBlock+1) * bucketBytes
 	}
+	l.filterStart = l.graphStart + graphBytes
+	l.sumsStart = l.filterStart + filterBytes
 	l.footerStart = l.sumsStart
 	if l.sumsStart+footerBytes > BlockBytes {
 		l.footerStart += (l.sumsStart + BlockBytes - 1) / BlockBytes * sumBytes
@@ -151,7 +156,7 @@ type table struct {
 
 func newTable(filterBlocks []byte, l layout, salt uint64, count int) table {
 	return table{
-		buckets: int((l.filterStart - l.bucketsStart) / bucketBytes),
+		buckets: int((l.graphStart - l.bucketsStart) / bucketBytes),
 		salt:    salt | 1, rowMask: 1<<bits.Len(uint(count)) - 1, filter: filter{filterBlocks, salt | 1},
 	}
 }

@@ -98,7 +98,7 @@ func (f *File) TailBytes(wantBytes int64) int64 {
 }
 
 // Buckets returns where the hash table of an open pack is. A lookup that its filter lets through reads from there.
-func (f *File) Buckets() (start, end int64) { return f.bucketsStart, f.filterStart }
+func (f *File) Buckets() (start, end int64) { return f.bucketsStart, f.graphStart }
 
 // BlockSums returns the SHA-256 of each block of the first so many bytes of a stored pack, given
 // its size and its tail. That is all but the sums themselves and the footer.

@@ -277,7 +277,7 @@ func (w *Writer) Close() error {
 
 func (w *Writer) writeIndex(salt uint64) error {
 	packBytes := w.out.size
-	l := layoutOf(w.hash, packBytes, w.count)
+	l := layoutOf(w.hash, packBytes, w.count, 0)
 	padded, err := scratch.Make[byte](w.space, int(l.sumsStart-l.rowsEnd))
 	if err != nil {
 		return err
@@ -294,7 +294,7 @@ func (w *Writer) writeIndex(salt uint64) error {
 	t.seal(buckets)
 
 	footer := w.header[:footerBytes]
-	le.PutUint64(footer[footerPackBytes:], uint64(packBytes))
+	le.PutUint64(footer[footerLengths:], uint64(packBytes))
 	le.PutUint64(footer[footerSalt:], salt)
 	le.PutUint32(footer[footerCount:], uint32(w.count))
 	copy(footer[footerVersion:], [...]string{git.SHA1: version, git.SHA256: wideVersion}[w.hash])

@@ -190,19 +190,5 @@ func (g *Graph) Commit(id git.ID) (*Commit, error) {
 	if err != nil {
 		return nil, fmt.Errorf("commit %s: %w", id, err)
 	}
-	return &Commit{ID: id, Tree: parsed.Tree, Parents: distinct(parsed.Parents), Time: parsed.Time, Level: object.Level, ParsedBytes: len(body)}, nil
-}
-
-func distinct(ids []git.ID) []git.ID {
-	if len(ids) < 2 {
-		return ids
-	}
-	var kept []git.ID
-	seen := map[git.ID]bool{}
-	for _, id := range ids {
-		if !seen[id] {
-			seen[id], kept = true, append(kept, id)
-		}
-	}
-	return kept
+	return &Commit{ID: id, Tree: parsed.Tree, Parents: git.Distinct(parsed.Parents), Time: parsed.Time, Level: object.Level, ParsedBytes: len(body)}, nil
 }

@@ -19,7 +19,7 @@ type place = history.Place
 // its changes. That leaves out only what its parents have, and they are sent too or are on the
 // client. Only a commit whose parents are left out needs its whole tree.
 type bitmapPlanner struct {
-	*lister
+	*placeLister
 	send, clientHas history.Bitmap
 	// replaced is what the changes replace. The client has it, unless it is sent.
 	replaced history.Bitmap
@@ -44,7 +44,7 @@ func (j *job) bitmapPlan() (*bitmapPlan, error) {
 		return nil, err
 	}
 	n := places.Len()
-	p := &bitmapPlanner{lister: j.newLister(places, n), parsed: make(map[place]*history.Commit)}
+	p := &bitmapPlanner{placeLister: j.newPlaceLister(places, n), parsed: make(map[place]*history.Commit)}
 	defer cost.Of(j.ctx).Release(planning)
 	if err := p.reserve(); err != nil {
 		return nil, err

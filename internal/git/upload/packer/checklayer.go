@@ -20,7 +20,7 @@ func CheckLayer(ctx context.Context, objects *pack.Set, first int, partial bool,
 		return false, err
 	}
 	read := func() (history.LayerFile, error) { return history.LayerFile{Bytes: data, Packs: objects.Files()}, nil }
-	c := layerCheck{&lister{job: j, places: places}, history.NewGraph(ctx, objects, func() []history.Layer {
+	c := layerCheck{&placeLister{job: j, places: places}, history.NewGraph(ctx, objects, func() []history.Layer {
 		return []history.Layer{{First: first, End: len(objects.Files()), Partial: partial, Read: read}}
 	})}
 	if _, err := c.stored.Places(); err != nil {
@@ -45,8 +45,8 @@ func CheckLayer(ctx context.Context, objects *pack.Set, first int, partial bool,
 }
 
 type layerCheck struct {
-	*lister
-	// stored reads the layer, and the lister's graph the packs.
+	*placeLister
+	// stored reads the layer, and the placeLister's graph the packs.
 	stored *history.Graph
 }
 

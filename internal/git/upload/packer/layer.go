@@ -13,13 +13,8 @@ import (
 	"kedge.dev/kedge/internal/git/upload/history"
 )
 
-// changesPerObject bounds the changes of many commits, for each object that is stored.
-// Real histories have under two. But small commits that add and remove one large tree in
-// turn have any number, and a marker does better with those.
-const changesPerObject = 8
-
-// A lister works out the changes of commits from their trees.
-type lister struct {
+// A placeLister works out the changes of commits from their trees.
+type placeLister struct {
 	*job
 	places *history.Places
 	// allowance is how many more changes it will list.
@@ -28,16 +23,16 @@ type lister struct {
 	earlier   *earlierGraph
 }
 
-func (j *job) newLister(places *history.Places, objects int) *lister {
+func (j *job) newPlaceLister(places *history.Places, objects int) *placeLister {
 	j.rereads = pack.NewRereads(j.Objects)
-	return &lister{job: j, places: places, allowance: 2*maxPlanChanges + changesPerObject*objects}
+	return &placeLister{job: j, places: places, allowance: 2*maxPlanChanges + changesPerObject*objects}
 }
 
-func (l *lister) isSpent() bool { return l.allowance <= 0 || l.rereads.Spent() }
+func (l *placeLister) isSpent() bool { return l.allowance <= 0 || l.rereads.Spent() }
 
 // list returns the changes of a commit, which are valid until the next call. It reports false
 // if there are too many.
-func (l *lister) list(commit *history.Commit) (_ []history.Change, listed bool, err error) {
+func (l *placeLister) list(commit *history.Commit) (_ []history.Change, listed bool, err error) {
 	if l.isSpent() {
 		return nil, false, nil
 	}
@@ -64,7 +59,7 @@ func (l *lister) list(commit *history.Commit) (_ []history.Change, listed bool, 
 }
 
 // listTree returns all of a commit's tree as its changes.
-func (l *lister) listTree(commit *history.Commit) ([]history.Change, error) {
+func (l *placeLister) listTree(commit *history.Commit) ([]history.Change, error) {
 	l.changes = l.changes[:0]
 	m := &marker{job: l.job, places: l.places, bitmap: history.NewBitmap(l.places.Len()), marked: func(at place, _ git.ID) error {
 		l.changes = append(l.changes, history.Change{At: at, Previous: history.Nowhere})
@@ -132,13 +127,13 @@ func writeLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int, 
 	}
 	slices.Sort(order)
 	start := places.Start(first)
-	l, layer := j.newLister(places, objects.Len()-int(start)), history.NewLayerWriter(w, places)
+	l, layer := j.newPlaceLister(places, objects.Len()-int(start)), history.NewLayerWriter(w, places)
 	if earlier != nil {
 		if l.earlier, err = newEarlierGraph(earlier, places); err != nil {
 			return err
 		}
 	}
-	forward := forwarder{job: j, places: places, earlier: l.earlier}
+	forward := layerForwarder{job: j, places: places, earlier: l.earlier}
 	if len(objects.PreferredFiles()) > 0 { // It has a copy of its bases, since the older packs cannot be read to and fro.
 		forward.keepNear(objects.Files(), first)
 	}
@@ -162,7 +157,7 @@ func writeLayer(ctx context.Context, w io.Writer, objects *pack.Set, first int, 
 }
 
 // addCommit returns the changes, as list does.
-func (l *lister) addCommit(layer *history.LayerWriter, at place, id git.ID) ([]history.Change, error) {
+func (l *placeLister) addCommit(layer *history.LayerWriter, at place, id git.ID) ([]history.Change, error) {
 	if first, err := l.places.Find(id); err != nil || first != at {
 		return nil, err
 	}
