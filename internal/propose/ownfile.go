@@ -5,12 +5,35 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 )
+
+// An Upload is a file on its way to the bucket, for an entry to link.
+type Upload struct {
+	// Base is as in a [Submission], and For is a draft of the entry, or else zero.
+	Base *wal.State
+	For  wal.Entry
+	// Link need not have its sums.
+	Link    bucket.Link
+	Content *scratch.Spool
+}
+
+// Upload returns once a file is durable. It stores nothing for an entry that [Proposer.Submit] would refuse at once.
+func (p *Proposer) Upload(ctx context.Context, u Upload) error {
+	if err := p.check(ctx, u.Base, &u.For); err != nil {
+		return err
+	}
+	if err := p.Store(ctx, u.Link, u.Content); err != nil {
+		return fmt.Errorf("store the %s: %w", strings.TrimPrefix(string(wal.KindOf(u.Link.Key)), "."), err)
+	}
+	return nil
+}
 
 // lookForPacks fails, and holds the repository, if the store has dropped a pack that was uploaded for an accepted push. A bucket that
 // is rolled back between the upload and the swap may have the same index, so nothing else would show it.
@@ -30,17 +53,11 @@ func (p *Proposer) lookForPacks(ctx context.Context, packs []bucket.Link) error 
 		after.Release()
 		if isNamed {
 			err = fence.Of(p.set.storage).HoldForLoss(ctx, p.Repo(), index, pack.Key)
-			return errors.Join(err, fmt.Errorf("%w: %w", errDropped, &loss.Error{Repo: p.Repo(), Link: pack}))
+			return errors.Join(err, fmt.Errorf("%w: %w", ErrDropped, &loss.Error{Repo: p.Repo(), Link: pack}))
 		}
 	}
 	return nil
 }
 
-var errDropped = errors.New("the store has dropped a write that it had confirmed")
-
-// uploadAgain lets an administrator who accepts the rollback have a whole repository. It waits for the hold, beside which no purge can run.
-func (s Submission) uploadAgain(cause error) {
-	if s.Upload != nil && errors.Is(cause, errDropped) && errors.Is(cause, wal.ErrHeld) {
-		_ = s.Upload() // Otherwise the file is reported as lost.
-	}
-}
+// ErrDropped comes with [replica.ErrUnknown] if the entry was accepted, and its pack is not in the bucket.
+var ErrDropped = errors.New("the store has dropped a write that it had confirmed")

@@ -1,6 +1,6 @@
 // Package propose writes to the logs that package replica reads. Start reading at [Proposer.Submit].
 //
-// An entry is checked, its files are uploaded, and it is handed to package commit. Its
+// An entry whose files have been uploaded is checked, and handed to package commit. Its
 // verdict is then read back from this server's own replica (verdict.go).
 package propose
 

@@ -25,17 +25,15 @@ type Submission struct {
 	// Base is the state against which the entry was prepared. The entry applies only to the
 	// repository that Base is of, or, if Base has none, to the next that is made.
 	Base *wal.State
-	// Entry must have its Since.
+	// Entry must have its Since, and the files that it links must be in the bucket.
 	Entry wal.Entry
-	// Upload, unless nil, stores the files that the entry links.
-	Upload func() error
 	// Guard, unless nil, can refuse the entry. No wait comes between it and the entry's leaving.
 	Guard func(context.Context) error
 	// HoldUntil, unless zero, is when a push ends any pause that is holding it back.
 	HoldUntil time.Time
 }
 
-// Propose submits an entry that was prepared against base, and needs no upload or guard.
+// Propose submits an entry that was prepared against base, and needs no guard.
 func (p *Proposer) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.Verdict, error) {
 	e.Since = base.Position
 	return p.Submit(ctx, Submission{Base: base, Entry: e})
@@ -50,11 +48,6 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 
 	if err := p.check(ctx, base, e); err != nil {
 		return wal.Verdict{}, err
-	}
-	if s.Upload != nil {
-		if err := s.Upload(); err != nil {
-			return wal.Verdict{}, err
-		}
 	}
 	if err := p.pause.await(ctx, e, s.HoldUntil); err != nil {
 		return wal.Verdict{}, err
@@ -90,7 +83,6 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 			err = p.set.config.GuardFork(ctx, p.Repo()) // Until its own checkpoint, a cold start reads the tables of a fork that had the name.
 		}
 		if err != nil {
-			s.uploadAgain(err)
 			return wal.Verdict{}, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
 		}
 		if verdict.Code != wal.Void || stamps == maxStamps {
@@ -99,7 +91,7 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 	}
 }
 
-// check gives an entry its format, and refuses one that could only time out, before anything is uploaded for it.
+// check gives an entry its format, and refuses one that could only time out.
 func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry) error {
 	if err := p.set.CheckWritable(ctx); err != nil {
 		return err

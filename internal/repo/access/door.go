@@ -7,12 +7,11 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/hangup"
-	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/limit"
 )
 
 // A door is a replica as one request may use it. Every snapshot leaves through pass, and
@@ -203,8 +202,20 @@ func (d *door) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, e
 
 func (d *door) Lacks(ctx context.Context, key string) bool { return d.replica.Lacks(ctx, key) }
 
-func (d *door) Store(ctx context.Context, link bucket.Link, content *scratch.Spool, opts ...bucket.Option) error {
-	return d.storeWithinLimits(ctx, link.Size, func() error { return d.replica.Store(ctx, link, content, opts...) })
+// Upload stores nothing for an entry that Submit would refuse.
+func (d *door) Upload(ctx context.Context, u propose.Upload) error {
+	if err := d.checkCreation(u.Base, &u.For); err != nil {
+		return err
+	}
+	added, _ := effectOf(u.Base, &u.For)
+	added[limit.Bytes] += u.Link.Size
+	if err := d.weigh(ctx, u.Base, &u.For, added, d.gate.Limits.Check); err != nil {
+		return err
+	}
+	if err := d.claimName(ctx, u.Base, &u.For); err != nil {
+		return err
+	}
+	return d.storeWithinLimits(ctx, u.Link.Size, func() error { return d.replica.Upload(ctx, u) })
 }
 
 // The rest give a client nothing, and change no repository.

@@ -14,6 +14,24 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
+// check returns a push that leaves its tips whole, on a replica that has been confirmed. The caller must close it.
+func check(ctx context.Context, t Target, r Request, tips []git.ID) (*pusher, error) {
+	p, passed := &pusher{Request: r, replica: t, tips: tips}, false
+	defer func() {
+		if !passed {
+			p.close()
+		}
+	}()
+	if err := p.receive(ctx); err != nil {
+		return nil, explain(err)
+	}
+	if err := p.bind(ctx); err != nil {
+		return nil, err
+	}
+	passed = true
+	return p, nil
+}
+
 // receive checks the push while the replica is being confirmed. A push that passes
 // may be checked against an unconfirmed snapshot, since the log decides it later. A
 // refusal needs a confirmed one.
@@ -169,8 +187,8 @@ func (p *pusher) recheck(ctx context.Context) error {
 		return err
 	}
 	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Copyable(ctx))
-	if p.upload.pack != nil && (changed || !p.snapshot.Log.Intends(p.upload.pack.Link.Key) || p.replica.Lacks(ctx, p.upload.pack.Link.Key)) {
-		p.upload.pack = nil
+	if p.stored != nil && (changed || !p.snapshot.Log.Intends(p.stored.Link.Key) || p.replica.Lacks(ctx, p.stored.Link.Key)) {
+		p.stored = nil
 	}
 	if err == nil {
 		err = p.requireLFS(ctx) // A purge may have taken pending objects.

@@ -402,8 +402,8 @@ func (r *restorer) store(ctx context.Context, s *wal.State, u *upload) error {
 	if err != nil {
 		return err
 	}
-	if err := r.target.Store(ctx, link, u.content); err != nil {
-		return fmt.Errorf("store %s: %w", key, err)
+	if err := r.target.Upload(ctx, propose.Upload{Base: s, Link: link, Content: u.content}); err != nil {
+		return err
 	}
 	u.link = link
 	return nil
