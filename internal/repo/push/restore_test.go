@@ -107,10 +107,10 @@ func TestServerTakesNoRestoreThatItsMemoryCannotHold(t *testing.T) {
 			return err
 		}
 		if err := restore(20_000); err == nil || !strings.Contains(err.Error(), "--memory") || c.now().RefStats.Count != 1 {
-			t.Errorf("one that needs over half of the memory gave %v, want a refusal that names the flag", err)
+			t.Errorf("one that needs nearly all the memory gave %v, want a refusal that names the flag", err)
 		}
 		if err := restore(12_000); err != nil {
-			t.Errorf("one that needs under half gave %v", err)
+			t.Errorf("one that needs about half gave %v", err)
 		}
 	})
 }
