@@ -186,3 +186,16 @@ func TestPeerThatAnswersCallsIsNotGivenUpForAPing(t *testing.T) {
 		}
 	})
 }
+
+// The rest of a loop takes up to 190 ms, and a pause of its committer may make it 300.
+func TestCloseWatcherSoonLeavesAPausedPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p slowPeers
+		p.delay.Store(int64(time.Hour))
+		begun, left := time.Now(), make(chan time.Duration, 2)
+		defer NewWatchdog(t.Context(), &p).WatchClosely(Member{Name: "a"}, func() { left <- time.Since(begun) })()
+		if took := <-left; took > 111*time.Millisecond {
+			t.Errorf("it left after %v", took)
+		}
+	})
+}
