@@ -93,17 +93,6 @@ func (c *claims) release(mine *claim) {
 	close(mine.released)
 }
 
-// abandonCollection ends a repository's background collection, if one is under way, for one that was asked for.
-func (c *claims) abandonCollection(repo wal.Repo) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, other := range c.byRepo[repo] {
-		if other.packs == nil && other.job.abandon != nil {
-			other.job.abandon()
-		}
-	}
-}
-
 // hasRivalCollection reports whether another job's collection has reserved packs.
 func (c *claims) hasRivalCollection(j *job) bool {
 	c.mu.Lock()

@@ -9,8 +9,10 @@
 // Start with planGC in gc.go, which runs every step in order. A job (job.go) can only take steps
 // and write to the log; each kind of work is a type around one.
 //
-// Routine work is driven by commits. The committer times the rounds (schedule.go), and the primary queues the jobs
-// that follow from each (primary.go), which keep out of each other's packs (claims.go).
+// [Next] says what runs when. A trigger only notes what has happened in a repository's state (triggers.go, state.go), and wakes
+// its scheduler (scheduler.go), which starts what Next returns (work.go). A job then waits for a slot (pools.go), and keeps out
+// of the others' packs (claims.go).
+//
 // Every result is published through the log and applies only if
 // what it replaces is still there, so a competing or paused primary can only waste
 // work. No step assumes that the one before it ran on the same server, or recently.

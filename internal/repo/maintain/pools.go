@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -59,19 +58,17 @@ func (e *env) entry(repo wal.Repo, task jobs.Task) jobs.Entry {
 }
 
 // runOnBudget queues a collection that must make way for others in the end, whatever was pushed.
-func (j *job) runOnBudget(ctx context.Context, files int, fn func(context.Context) error) error {
-	return j.queue.Run(ctx, j.entry(j.Repo, jobs.TaskCollect), func() error { return j.onBudget(ctx, files, fn) })
+func (j *job) runOnBudget(ctx context.Context, inv inventory, fn func(context.Context) error) error {
+	return j.queue.Run(ctx, j.entry(j.Repo, jobs.TaskCollect), func() error { return j.onBudget(ctx, inv.Keys, fn) })
 }
 
 func (j *job) onBudget(ctx context.Context, files int, fn func(context.Context) error) error {
-	budget := minBudget
-	err := j.Confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
-		budget += time.Duration(snap.Bytes()/budgetBytesPerSecond+int64(files+len(snap.Packs))) * time.Second
-		return nil
-	})
+	snap, err := j.Replica.Recent(ctx)
 	if err != nil {
 		return err
 	}
+	budget := minBudget + time.Duration(snap.Bytes()/budgetBytesPerSecond+int64(files+len(snap.Packs)))*time.Second
+	snap.Release()
 	limited, cancel := context.WithTimeout(ctx, budget)
 	defer cancel()
 	err = fn(limited)

@@ -350,10 +350,9 @@ func (f *family) clear(ctx context.Context, r remover, m *relative) error {
 	if m.isRid {
 		return nil
 	}
-	var k kinfolk
 	closed := false
 	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) (err error) {
-		if k, err = r.kinOf(ctx, snap); err != nil || m.isKin || snap.Life == wal.Alive || closed {
+		if _, err = r.kinOf(ctx, snap); err != nil || m.isKin || snap.Life == wal.Alive || closed {
 			return err
 		}
 		// A fork that is being made here may have been drafted before the ban. This makes it begin again, as a release does.
@@ -364,11 +363,7 @@ func (f *family) clear(ctx context.Context, r remover, m *relative) error {
 	if err != nil || !m.isKin || !f.covers(m.repo) {
 		return err
 	}
-	if k.isWhole {
-		f.claims.abandonCollection(m.repo)
-	}
-	return f.queue.Run(ctx, f.entry(m.repo, jobs.TaskCollect), func() (err error) {
-		defer f.requested.begin(m.repo)()
+	return f.askToCollect(ctx, m.repo, jobGC, 0, func(ctx context.Context) (err error) {
 		if err := r.overtakeFiles(ctx); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/jobs"
@@ -22,7 +23,7 @@ func (s *server) busy() bool {
 	synctest.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.pacers)+len(s.primaries)+len(s.claims.byRepo) > 0 || !s.queue.IsEmpty()
+	return len(s.schedulers)+len(s.claims.byRepo) > 0 || !s.queue.IsEmpty()
 }
 
 func (s *server) runRound() {
@@ -32,13 +33,19 @@ func (s *server) runRound() {
 // tend has the server obey an order, and returns once all the work that follows has ended.
 func (s *server) tend(o order) {
 	o.Repo = s.repo
-	must(s.begin(s.self(), o))
-	s.mu.Lock()
-	p := s.primaries[s.repo]
-	s.mu.Unlock()
-	if p != nil {
-		<-p.ctx.Done()
+	must(s.begin(cluster.Member{}, o))
+	for s.scheduled((*state).isTending) {
+		time.Sleep(urgentGap)
 	}
+}
+
+// scheduled reports whether the repository has a scheduler whose state passes a test, once all has settled.
+func (s *server) scheduled(test func(*state) bool) bool {
+	synctest.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	u := s.schedulers[s.repo]
+	return u != nil && test(&u.state)
 }
 
 func (s *server) pushMany(tip git.ID, seed, n int) git.ID {
