@@ -273,7 +273,7 @@ func TestDamagedCommitGraph(t *testing.T) {
 	long.Test(t)
 	c := start(t, config{})
 	ann := c.Init(t)
-	ann.Grow(1, 100, 10_000) // Enough for the graph to be kept on disk.
+	ann.Grow(1, 100, 10_000) // Enough for the pack and its graph to be kept on disk.
 	ann.Git("push", c.Servers[0].Remote("acme/web"), "main")
 	_, lines := c.Servers[0].Do("POST", "/api/v1/repos/acme/web/gc", c.Token, nil)
 	checkSays(t, lines, `"report"`)
@@ -283,7 +283,7 @@ func TestDamagedCommitGraph(t *testing.T) {
 	for _, name := range []string{"zeroed", "halved"} {
 		damaged := 0
 		damageCache(s, func(file *os.File, size int64) {
-			if strings.Contains(file.Name(), ".graph") {
+			if strings.Contains(file.Name(), ".pack") {
 				damaged++
 				damages[name](file, size)
 			}

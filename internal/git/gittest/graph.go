@@ -27,7 +27,9 @@ func WithGraphs(t testing.TB, set *pack.Set, start, end int) *pack.Set {
 	t.Helper()
 	files := slices.Clone(set.Files())
 	for i := start; i < end; i++ {
-		files[i] = Graphed(t, packer.GraphSpec{Pack: files[i], Objects: set, Forward: true})
+		if !files[i].HasGraph() {
+			files[i] = Graphed(t, packer.GraphSpec{Pack: files[i], Objects: set, Forward: true})
+		}
 	}
 	return pack.NewSet(set.Cache(), files...)
 }

@@ -165,19 +165,14 @@ func (s *story) check() {
 // of the packer's plans. If the packs are a list, the first of them have a commit graph.
 func (s *story) serve(files []*pack.File, isList bool) {
 	set, client := pack.NewSet(nil, files...), gittest.New(s)
-	var layers []history.Layer
 	if isList {
-		var out bytes.Buffer
-		covered := files[:1+s.IntN(len(files))]
-		s.must(packer.WriteLayer(s.Context(), &out, pack.NewSet(nil, covered...), 0))
-		file := history.LayerFile{Bytes: out.Bytes(), Packs: covered, Repair: func() bool { return false }}
-		layers = append(layers, history.Layer{End: len(covered), Read: func() (history.LayerFile, error) { return file, nil }})
+		set = gittest.WithGraphs(s, set, 0, 1+s.IntN(len(files)))
 	}
 	all := slices.DeleteFunc(s.closure(s.tips[:]...), func(o *object) bool { return o.typ != git.TypeCommit })
 	var haves []git.ID
 	for _, want := range append([]git.ID{all[s.IntN(len(all))].id}, s.wants()...) {
 		var out bytes.Buffer
-		graph := history.NewGraph(s.Context(), set, func() []history.Layer { return layers })
+		graph := history.NewGraph(s.Context(), set, func() {})
 		s.must(packer.Write(s.Context(), &out, packer.Spec{
 			Objects: set, Graph: graph, Span: history.Span{Wants: []git.ID{want}, Haves: haves},
 			Backfills: s.IntN(2) == 0, Thin: true, OffsetDeltas: s.IntN(4) > 0,

@@ -56,7 +56,7 @@ func (f *fetch) outlastingHaves(step func() error) error {
 			return err
 		}
 		f.objects = later
-		f.graph = history.NewGraph(f.ctx, later, f.repo.GraphLayers())
+		f.graph = history.NewGraph(f.ctx, later, f.repo.NoteLongRead)
 		if f.span.Haves, err = f.storedCommits(f.span.Haves); err != nil {
 			return err
 		}

@@ -23,7 +23,6 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload"
-	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/git/upload/packer"
 )
 
@@ -33,7 +32,6 @@ type snapshot struct {
 	objects *pack.Set
 	version uint64
 	pack    packer.SnapshotFile
-	layers  []history.Layer
 	scanned atomic.Int64 // refs yielded
 }
 
@@ -44,9 +42,7 @@ func (s *snapshot) Objects() *pack.Set    { return s.objects }
 func (s *snapshot) Trunk() packer.Trunk { return packer.Trunk{} }
 
 func (s *snapshot) SnapshotPack() packer.SnapshotFile { return s.pack }
-func (s *snapshot) GraphLayers() history.Layers {
-	return func() []history.Layer { return s.layers }
-}
+func (s *snapshot) NoteLongRead()                     {}
 
 func (s *snapshot) search(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.refs, name, func(r git.Ref, name string) int { return strings.Compare(r.Name, name) })
@@ -178,7 +174,7 @@ func (h *host) derive(rev string) []byte {
 func (h *host) replace(refs []git.Ref, objects *pack.Set) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.current = &snapshot{refs: refs, objects: objects, version: h.current.version + 1, pack: h.current.pack, layers: h.current.layers}
+	h.current = &snapshot{refs: refs, objects: objects, version: h.current.version + 1, pack: h.current.pack}
 }
 
 func (h *host) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -125,14 +125,14 @@ func (p *project) push(pusher string) {
 	p.publish()
 }
 
-// repack merges the packs from the first'th on, as upkeep does, and makes the commit graph anew.
+// repack merges the packs from the first'th on, as upkeep does, and gives all packs graphs.
 func (p *project) repack(first int) {
 	old := p.snapshot()
 	objects := gittest.Merge(p.t, old.objects, first, len(old.objects.Files()), p.origin.ID("main"))
 	p.mu.Lock()
 	p.current = &snapshot{refs: old.refs, objects: objects, version: old.version}
 	p.mu.Unlock()
-	p.addLayer(0, first+1)
+	p.addGraphs(0, first+1)
 }
 
 // A runner is a CI machine that keeps its clone, once from Kedge and once from stock Git.

@@ -12,11 +12,7 @@ type graph struct {
 }
 
 func graphOf(r *Repository) graph {
-	var layers history.Layers
-	if !r.isJoined {
-		layers = r.Now.GraphLayers(r.ctx)
-	}
-	return graph{r, history.NewGraph(r.ctx, r.Objects(), layers)}
+	return graph{r, history.NewGraph(r.ctx, r.Objects(), r.Now.NoteLongRead)}
 }
 
 func (g graph) Level(id git.ID) (uint32, error) {

@@ -103,7 +103,7 @@ func missingFrom(ctx context.Context, snap *replica.Snapshot, objects *pack.Set,
 		since = d.TrunkNote().Tip
 		limitBytes -= d.Link.Size
 	}
-	return packer.Missing(ctx, objects, snap.GraphLayers(ctx), tip, since, pack.NewSet(nil, files...), limitBytes)
+	return packer.Missing(ctx, objects, func() {}, tip, since, pack.NewSet(nil, files...), limitBytes)
 }
 
 // extendTrunk builds on the old files if it is given them open, and otherwise replaces them.

@@ -15,7 +15,6 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/derive"
 )
 
 // pushImported leaves packs as a fast import does: commits, trees and files lie mixed, and each tree is a delta on its last version.
@@ -88,7 +87,7 @@ func TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheLoan(t *testing.T) {
 			})},
 			{"verify", 12, func(s *server) { must(s.Verify(s.Context(), s.repo, func(string) {})) }},
 			{"the graph", 12, inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
-				return derive.Graph(ctx, j.Job, j.lasting(true))
+				return j.addMissingGraphs(ctx, true)
 			})},
 		} {
 			times := w.readings(func(s *server) {
@@ -114,7 +113,7 @@ func TestGraphReadsInProportionToPacksWhoseChainsReachFar(t *testing.T) {
 		w.pushImported(12, 1000)
 		times = w.readings(inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
 			j.LoanBytes = 16 << 20
-			return derive.Graph(ctx, j.Job, j.lasting(true))
+			return j.addMissingGraphs(ctx, true)
 		}))
 	})
 	knownbug.ShowsIf(t, "gc-outgrows-its-loan", times > 8, fmt.Sprintf("the graph read the packs %.1f times over", times))
@@ -136,19 +135,5 @@ func TestMergesAreNoLargerThanTheDiskCanWalk(t *testing.T) {
 			}
 			return nil
 		})(s)
-	})
-}
-
-func TestLayersOfOneUpdateShareTheirLoan(t *testing.T) {
-	t.Parallel()
-	inWorld(t, func(w *world) {
-		w.pushImported(5, 600)
-		times := w.readings(inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
-			j.Processors = 1
-			return derive.Graph(ctx, j.Job, j.lasting(true))
-		}))
-		if times > 1.5 {
-			t.Errorf("the graph read the packs %.1f times over; want about once", times)
-		}
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/hashtest"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -83,7 +84,8 @@ func TestSmallPushCannotMakeItsFoldOrItsMergeLong(t *testing.T) {
 		if made := allocated(s.fold); made > copies*fileBytes/6 {
 			w.Errorf("the fold of %d KiB made %d MiB", pushed>>10, made>>20)
 		}
-		if p := s.state().Packs[1]; p.Verbatim || p.Link.Size > pushed {
+		const graphBytes = 2 * pack.GraphUnitBytes
+		if p := s.state().Packs[1]; p.Verbatim || p.Link.Size > pushed+graphBytes {
 			w.Errorf("%d bytes became %+v; want no more, and the search kept though its result is costly to rebuild", pushed, p)
 		}
 		merge := func() {

@@ -6,8 +6,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -15,7 +13,6 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/hashtest"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/git/upload/packer"
@@ -179,55 +176,6 @@ func TestIndexesThatAreLoadedTogetherKeepToTheirShare(t *testing.T) {
 				t.Errorf("%d of the cache's %d bytes are pinned, want about a quarter", pinned, disk.Room())
 			}
 		})
-	})
-}
-
-func TestGCMakesALongLayerOnceBesideAStreamOfPushes(t *testing.T) {
-	t.Parallel()
-	inWorld(t, func(w *world) {
-		tip := w.pushUnprepared()
-		collector, pusher := w.start(), w.start()
-		var (
-			mu    sync.Mutex
-			begun = map[string]int{}
-			seed  int
-		)
-		// While each layer is being made, more is pushed and folded, and another server adds a layer for that.
-		overtake := func(line string) {
-			mu.Lock()
-			defer mu.Unlock()
-			if !strings.HasPrefix(line, "Adding") {
-				return
-			}
-			begun[line]++
-			seed++
-			tip = pusher.push("main", tip, chain(tip, derive.MinLayerObjects/3+seed, 16))
-			pusher.copyIntoOnePack()
-			pusher.runJob(func(ctx context.Context, j *job) error {
-				state := pusher.state()
-				young := wal.Derived{Kind: wal.KindGraph, From: len(state.Packs) - 1, Packs: len(state.Packs)}
-				return j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
-					space := j.NewSpace()
-					defer space.Close()
-					content := space.Spool()
-					must(0, packer.WriteLayer(ctx, content, pack.NewSet(nil, must(snap.Files(ctx, snap.Packs))...), young.From))
-					must(content.Finish())
-					return derive.Publish(ctx, j.Job, snap.State, nil, young, content)
-				})
-			})
-		}
-		if _, err := collector.GC(w.Context(), testRepo, Options{}, overtake); err != nil {
-			t.Fatal(err)
-		}
-		for line, times := range begun {
-			if times > 1 {
-				t.Errorf("%q was begun %d times, want once", line, times)
-			}
-		}
-		if !slices.ContainsFunc(collector.state().DerivedOf(wal.KindGraph), func(d wal.Derived) bool { return d.From == 0 }) {
-			t.Error("the oldest pack has no layer")
-		}
-		w.check(tip)
 	})
 }
 

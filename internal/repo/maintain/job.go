@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"kedge.dev/kedge/internal/git/rewrite"
@@ -48,9 +49,9 @@ func (e *env) newJob(repo wal.Repo, attempts int, progress func(string)) *job {
 	return &job{Job: e.jobs.NewJob(repo, attempts, progress), env: e, retain: e.config.Retain, report: Report{Repo: repo}, line: rewrite.NewLine()}
 }
 
-// derive brings the derived files up to date, but for the snapshot pack.
+// derive brings the graphs and the derived files up to date, but for the snapshot pack.
 func (j *job) derive(ctx context.Context, quiet bool) error {
-	return derive.All(ctx, j.Job, quiet, j.lasting(quiet))
+	return errors.Join(j.addMissingGraphs(ctx, quiet), derive.All(ctx, j.Job, quiet))
 }
 
 func sizes(packs []*wal.Pack) []int64 {

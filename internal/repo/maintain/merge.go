@@ -287,13 +287,14 @@ func planMerge(packs []*wal.Pack, limitBytes int64) *repack {
 }
 
 func (m merger) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
-	r.carriesGraph = m.keepsGraph(snap.State)
 	if m.fast {
 		files, err := snap.Files(ctx, r.rewritten())
 		if err != nil {
 			return err
 		}
-		return copierOf(ctx, m.job, snap.State, r, files).merge()
+		w := copierOf(ctx, m.job, snap.State, r, files)
+		w.reached = snap.Objects(ctx).Through(m.NewSource(nil).Cache())
+		return w.merge()
 	}
 	w, err := newRewriter(ctx, m.job, snap, r)
 	if err != nil {

@@ -62,7 +62,9 @@ func TestSmallCommitsCannotHaveLargeTreesReadWithoutEnd(t *testing.T) {
 			objects := pack.NewSet(pack.NewCache(0), must(snap.Files(ctx, snap.Packs))...)
 			lacking := must(paths.Filters{}.Lacking(ctx, objects, main, commits))
 			for name, work := range map[string]func() error{
-				"the graph":   func() error { return packer.WriteLayer(ctx, io.Discard, objects, 0) },
+				"the graph": func() error {
+					return packer.WriteGraph(ctx, io.Discard, packer.GraphSpec{Pack: objects.Files()[0], Objects: objects})
+				},
 				"the filters": func() error { return paths.Write(ctx, io.Discard, objects, lacking, nil) },
 				"a clone":     func() error { return upload.WritePack(ctx, io.Discard, objects, nil, []git.ID{main}) },
 			} {

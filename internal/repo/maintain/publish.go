@@ -40,8 +40,6 @@ type repack struct {
 	staged []*wal.Pack
 	// exact says that the drafts are a copy of every entry, and so rest on nothing that the inputs did not.
 	exact bool
-	// carriesGraph has the commit graph made again as soon as the repack is logged.
-	carriesGraph bool
 	// outputs describes the drafts, once they are being published.
 	outputs []*wal.Pack
 	// base is the state from which it was prepared.
@@ -97,6 +95,9 @@ func (r *repack) appliesTo(s *wal.State) bool {
 // logRepack uploads and logs the repack. If generations close meanwhile it repeats no more than
 // the uploads that have no intent.
 func (w *rewriter) logRepack() error {
+	if err := w.addGraphs(); err != nil {
+		return err
+	}
 	w.outputs = make([]*wal.Pack, len(w.drafts))
 	for i, d := range w.drafts {
 		w.outputs[i] = &wal.Pack{Repacked: true, Newest: newest(w.base, w.inputs), LargeBlobs: d.largeBlobs, Verbatim: d.verbatim, Reversed: d.reversed}
@@ -142,9 +143,6 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 		if w.fast && !out.LargeBlobs {
 			w.Replica.Preview(ctx, *out, previewBytesPerObject*int64(w.drafts[i].file.Len()))
 		}
-	}
-	if w.carriesGraph {
-		return w.submitCarryingGraph(ctx, s, e)
 	}
 	return w.Submit(ctx, s, e)
 }

@@ -48,11 +48,15 @@ type rewriter struct {
 	space *scratch.Space
 	// source reads all the packs. Before is the live ones that precede the inputs.
 	source, before *pack.Set
-	budget         *rewrite.Budget
+	// reached, unless nil, reads all that the inputs reach, where source has only those.
+	reached *pack.Set
+	budget  *rewrite.Budget
 	// replaced is the inputs that are written again, and later the packs after the inputs.
 	replaced, later []*pack.File
 	searched        map[*pack.File]bool
 	isFold, hasTurn bool
+	// hurried says that it makes no graph unless an input has one.
+	hurried bool
 	// defaultApart says that a collection's last selection has nothing of the default branch.
 	defaultApart bool
 	// largeBlobPackBytes is the size from which large blobs get a pack of their own.
@@ -113,7 +117,7 @@ func copierOf(ctx context.Context, j *job, s *wal.State, r *repack, files []*pac
 	r.base = s
 	return &rewriter{
 		repack: r, job: j, ctx: ctx, space: j.NewSpace(), source: pack.NewSet(nil, files...), replaced: files,
-		method: method{copies: true, postponed: true},
+		method: method{copies: true, postponed: true}, hurried: true,
 		budget: j.config.NewBudget(sum(sizes(r.inputs)), spareFoldWorkBytes), largeBlobPackBytes: minLargeBlobPackBytes,
 	}
 }

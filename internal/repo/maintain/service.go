@@ -43,13 +43,12 @@ type Config struct {
 
 // An env is what all of a server's jobs share.
 type env struct {
-	config   Config
-	clock    *age.Clock
-	jobs     *jobs.Env
-	queue    jobs.Queue
-	pools    pools
-	claims   claims
-	carriers carriers
+	config Config
+	clock  *age.Clock
+	jobs   *jobs.Env
+	queue  jobs.Queue
+	pools  pools
+	claims claims
 	// Forks makes forks, and keeps their files.
 	Forks *fork.Service
 	// markedWithin is how long a sweep allows for marks. It is [replica.MarkedWithin], except in tests.

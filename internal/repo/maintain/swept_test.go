@@ -179,13 +179,14 @@ func newProject(t *testing.T) *project {
 		w.outliveRetention()
 		s.push("main", amended.id, last)
 		must(0, j.Checkpoint(w.Context()))
-		if kinds := s.state().Derived; len(kinds) < 3 {
+		if kinds := s.state().Derived; len(kinds) < 2 {
 			w.Fatalf("want a derived file of each kind, and have %v", kinds)
 		}
 		p.stages[0] = w.image()
 
 		must(0, errors.Join(j.Step(w.Context(), jobs.TaskFold, merger{j}.fold), merger{j}.mergeAll(w.Context()), j.Checkpoint(w.Context())))
 		s.closeAndSweep()
+		s.checkCovered()
 		p.stages[1] = w.image()
 
 		s.gc()
@@ -289,7 +290,6 @@ func (served) Refs(_, _ string) iter.Seq2[git.Ref, error]     { return func(func
 func (served) RangeVersion(_, _ string) ([]byte, bool, error) { return nil, false, nil }
 func (served) TagsVersion() uint64                            { return 0 }
 func (s served) Objects() *pack.Set                           { return s.Snapshot.Objects(s.ctx) }
-func (s served) GraphLayers() history.Layers                  { return s.Snapshot.GraphLayers(s.ctx) }
 func (s served) Trunk() packer.Trunk                          { return s.Snapshot.Trunk(s.ctx) }
 
 func (s served) SnapshotPack() packer.SnapshotFile {

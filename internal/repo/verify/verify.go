@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/graph"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/history"
@@ -56,7 +57,7 @@ type Verification struct {
 
 // Verify checks a repository, and writes nothing. All that the index leads to
 // must be in the bucket and match its hash. Every stored object must match its
-// id, and every prefix of the packs must be closed and obey the order rule. The
+// id, every graph be true, and every prefix of the packs be closed and obey the order rule. The
 // events must lead to the present refs, and every retained value be stored. Every
 // LFS object must match its name, and a fork must have pinned all that it borrows.
 func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(string)) (v Verification, err error) {
@@ -310,7 +311,10 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 		if n%2 == 0 {
 			err = v.WithBases(ctx, bases, prefixes[i+1], files[i:i+1], 0).Verify(ctx, prefixes[i], files[i], nil)
 		} else {
-			err = verifyClosed(ctx, v.WithBases(ctx, bases, prefixes[i+1], files[i:i+1], git.TypeTree), files[i])
+			prefix := v.WithBases(ctx, bases, prefixes[i+1], files[i:i+1], git.TypeTree)
+			if err = verifyClosed(ctx, prefix, files[i]); err == nil && files[i].HasGraph() {
+				err = verifyGraph(ctx, prefix, files[i])
+			}
 		}
 		if errors.Is(err, pack.ErrUnsound) || (errors.Is(err, pack.ErrMissing) && !errors.Is(err, pack.ErrCollected)) {
 			err = fmt.Errorf("%w: %w", jobs.ErrDamaged, err)
@@ -352,6 +356,14 @@ func verifyClosed(ctx context.Context, prefix *pack.Set, f *pack.File) error {
 		}
 	}
 	return nil
+}
+
+func verifyGraph(ctx context.Context, prefix *pack.Set, f *pack.File) error {
+	r, err := graph.Open(ctx, f)
+	if err != nil {
+		return err
+	}
+	return r.Check(prefix)
 }
 
 // readWithBase returns an object's body and, if it is a tree that is stored as a delta, its base's.

@@ -84,7 +84,7 @@ func sendBundle(x *exchange, s *replica.Snapshot, at wal.Position) error {
 	if err != nil {
 		return err
 	}
-	if err := upload.WritePack(x.ctx, out, s.ObjectsEvenDeleted(x.ctx), s.GraphLayers(x.ctx), tips); err != nil {
+	if err := upload.WritePack(x.ctx, out, s.ObjectsEvenDeleted(x.ctx), s.NoteLongRead, tips); err != nil {
 		return err
 	}
 	return out.Flush()

@@ -14,7 +14,6 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
-	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -107,7 +106,7 @@ func (s viewedRepo) Objects() *pack.Set {
 	return s.snapshot.WithShortcut(s.ctx, s.snapshot.Objects(s.ctx))
 }
 
-func (s viewedRepo) GraphLayers() history.Layers { return s.snapshot.GraphLayers(s.ctx) }
+func (s viewedRepo) NoteLongRead() { s.snapshot.NoteLongRead() }
 
 func (s viewedRepo) Ref(name string) (git.Ref, bool, error) {
 	if !shows(s.view, s.snapshot.State, name) {

@@ -16,7 +16,7 @@ import (
 )
 
 // derivedKinds are the endings of derived files' keys, and the labels under which servers count their use.
-var derivedKinds = []string{"snapshot", "graph", "paths"}
+var derivedKinds = []string{"snapshot", "paths"}
 
 // DamageDerived deletes, or flips a bit in, about half of a repository's derived files in the
 // bucket. No answer needs one, so this excuses no server.

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/graph"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
@@ -19,86 +20,48 @@ const Nowhere Place = math.MaxUint32
 
 // Places gives each object of some packs its [Place].
 type Places struct {
-	objects *pack.Set
-	files   []*pack.File
+	*indexes
 	// starts has the first place of each file, and then the number of places.
-	starts  []Place
-	numbers map[*pack.File]int
-	// loaded says which files' indexes have been asked for, and ahead how many earlier ones come with the next.
-	loaded []bool
-	ahead  int
-	// found is empty, or a table of the latest results of Find.
-	found []placed
-}
-
-type placed struct {
-	id git.ID
-	at Place
+	starts []Place
 }
 
 func newPlaces(objects *pack.Set) (*Places, error) {
 	if objects.Len() >= math.MaxInt32 {
 		return nil, errors.New("the repository has too many objects")
 	}
-	p := &Places{objects: objects, files: objects.Files(), starts: []Place{0}}
-	p.numbers = make(map[*pack.File]int, len(p.files))
-	p.loaded = make([]bool, len(p.files))
+	p := &Places{indexes: newIndexes(objects), starts: []Place{0}}
 	for i, file := range p.files {
-		p.numbers[file] = i
 		p.starts = append(p.starts, p.starts[i]+Place(file.Len()))
 	}
 	return p, nil
 }
 
-// Start returns the first place of the n'th pack, or for the number of packs, that of places.
-func (p *Places) Start(n int) Place { return p.starts[n] }
-
 // Len returns the number of places.
 func (p *Places) Len() int { return p.objects.Len() }
 
-// Remember has Find keep its latest results. A lookup must rule out each older pack, and work on many commits repeats most.
-func (p *Places) Remember() { p.found = make([]placed, min(p.Len()+1, 1<<17)) }
-
 // Find returns the place of an object.
 func (p *Places) Find(id git.ID) (Place, error) {
-	var slot *placed
-	if len(p.found) > 0 && !id.IsZero() {
-		slot = &p.found[int(le.Uint32(id.Head()[:]))%len(p.found)]
-		if slot.id == id {
-			return slot.at, nil
-		}
-	}
-	_, at, err := p.find(id)
-	if err == nil && slot != nil {
-		*slot = placed{id, at}
-	}
-	return at, err
-}
-
-func (p *Places) find(id git.ID) (pack.Object, Place, error) {
 	object, err := p.objects.Oldest(id)
 	if err != nil {
-		return object, 0, err
+		return 0, err
 	}
 	n, ok := p.numbers[object.File]
 	if !ok {
-		return object, 0, fmt.Errorf("object %s is outside the snapshot's packs: %w", id, pack.ErrGone)
+		return 0, fmt.Errorf("object %s is outside the snapshot's packs: %w", id, pack.ErrGone)
 	}
-	return object, p.starts[n] + Place(object.Row), p.use(n)
+	return p.starts[n] + Place(object.Row), p.load(n)
 }
 
-// use loads the index of a pack in which the read has found an object. Most of a monorepo's packs are of old refs,
-// in which it finds none. History leads to earlier packs, so more and more of those are loaded beside it.
-func (p *Places) use(n int) error {
-	if p.loaded[n] {
-		return nil
+// of returns the place of what a graph names. Even a row of its own pack is looked up, since an earlier pack may have the object too.
+func (p *Places) of(from *packGraph, ref graph.Ref) (Place, error) {
+	if row, own := from.Row(ref); own && from.file == p.files[0] {
+		return Place(row), nil
 	}
-	first := max(0, n-p.ahead)
-	p.ahead = min(2*p.ahead+1, pack.MaxIndexLoads-1)
-	for i := first; i <= n; i++ {
-		p.loaded[i] = true
+	id, err := from.ID(ref)
+	if err != nil {
+		return 0, err
 	}
-	return p.objects.LoadIndexes(p.files[first : n+1])
+	return p.Find(id)
 }
 
 // LoadIndexes is [pack.Set.LoadIndexes] for the packs that have any of some places.
@@ -118,7 +81,7 @@ func (p *Places) Of(o pack.Object) Place { return p.starts[p.numbers[o.File]] + 
 // At returns the stored form that has a number. It is the object's place only if it is its first form.
 func (p *Places) At(at Place) (pack.Object, error) {
 	i := sort.Search(len(p.files)-1, func(i int) bool { return p.starts[i+1] > at })
-	if err := p.use(i); err != nil {
+	if err := p.load(i); err != nil {
 		return pack.Object{}, err
 	}
 	return p.objects.At(p.files[i], int(at-p.starts[i]))

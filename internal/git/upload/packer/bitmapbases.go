@@ -170,7 +170,7 @@ func (p *bitmapPlanner) chooseBase(plan *bitmapPlan, at place, object pack.Objec
 func (p *bitmapPlanner) betterBase(at place, object pack.Object, stored place, usable func(place) bool) (place, error) {
 	switch {
 	case object.Depth == 0 && p.Thin:
-		return p.baseForWhole(at, object, usable), nil
+		return p.baseForWhole(at, object, usable)
 	case object.Depth == 0:
 	case p.isPoorDelta(object):
 		return p.likest(at, object.Size, usable)
@@ -181,14 +181,14 @@ func (p *bitmapPlanner) betterBase(at place, object pack.Object, stored place, u
 }
 
 // baseForWhole returns another version of an object that is stored whole, or [history.Nowhere]. It prefers one on which a delta is prepared.
-func (p *bitmapPlanner) baseForWhole(at place, whole pack.Object, usable func(place) bool) place {
+func (p *bitmapPlanner) baseForWhole(at place, whole pack.Object, usable func(place) bool) (place, error) {
 	if whole.Type == git.TypeCommit || whole.Length < minRedeltaBytes {
-		return history.Nowhere
+		return history.Nowhere, nil
 	}
-	if d, _ := p.Graph.Delta(at, whole.ID, usable); d.Base != history.Nowhere {
-		return d.Base
+	if d, err := p.Graph.Delta(whole, usable); d.Base != history.Nowhere || err != nil {
+		return d.Base, err
 	}
-	return p.versions.nearest(at, usable)
+	return p.versions.nearest(at, usable), nil
 }
 
 // passesFilter reports whether a partial client has been sent an object of its commits. One that cannot be looked up is not used.

@@ -103,7 +103,8 @@ func (w *bitmapWriter) writeOne(at place) error {
 	newBase := history.Nowhere
 	if len(w.rebased) > 0 && w.rebased[0].At == at {
 		newBase, w.rebased = w.rebased[0].Previous, w.rebased[1:]
-		if d, _ := w.Graph.Delta(at, object.ID, func(base place) bool { return base == newBase }); d.Base == newBase {
+		// If it cannot be read, the delta is made.
+		if d, _ := w.Graph.Delta(object, func(base place) bool { return base == newBase }); d.Base == newBase {
 			return w.writeDelta(object, d)
 		}
 	} else if copied, err := w.copyWithinRuns(at, object); copied {

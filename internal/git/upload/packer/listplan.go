@@ -122,7 +122,7 @@ func (j *job) spanCommits() (commits []*history.Commit, err error) {
 	parents, stored := 0, 0
 	err = j.Graph.Walk(j.Span, func(s history.Step) error {
 		parents += len(s.Parents)
-		if _, ok := s.Stored(); ok {
+		if s.Stored() {
 			stored++
 		}
 		if len(commits) == maxPlanCommits || stored > maxStoredCommits || parents > maxPlanChanges {

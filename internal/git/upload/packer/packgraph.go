@@ -175,7 +175,10 @@ func (l *lister) list(commit *history.Commit) (_ []change, listed bool, err erro
 		return nil, false, nil
 	}
 	l.allowance -= len(found)
-	return found, err == nil, err
+	if err != nil {
+		return nil, false, err
+	}
+	return found, true, nil
 }
 
 // listTree is list that returns all of the commit's tree.

@@ -91,8 +91,8 @@ func Beyond(ctx context.Context, objects *pack.Set, commits []git.ID, other git.
 
 // Missing returns, in the order in which they are best copied, the first forms of what a commit reaches and a trunk
 // lacks. Since is the trunk's tip, or zero if it is empty. It fails with [ErrOver] if they take over limitBytes.
-func Missing(ctx context.Context, objects *pack.Set, layers history.Layers, tip, since git.ID, trunk *pack.Set, limitBytes int64) (forms []pack.Object, _ error) {
-	j := &job{Spec: Spec{Objects: objects, Graph: history.NewGraph(ctx, objects, layers), Span: history.Span{Wants: []git.ID{tip}}}, ctx: ctx}
+func Missing(ctx context.Context, objects *pack.Set, onLongWalk func(), tip, since git.ID, trunk *pack.Set, limitBytes int64) (forms []pack.Object, _ error) {
+	j := &job{Spec: Spec{Objects: objects, Graph: history.NewGraph(ctx, objects, onLongWalk), Span: history.Span{Wants: []git.ID{tip}}}, ctx: ctx}
 	const leastBytes = 256 // So the limit bounds the result's memory too.
 	add := func(o pack.Object, err error) error {
 		if err := cmp.Or(err, j.step(0)); err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -15,31 +14,16 @@ import (
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/paths"
-	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/git/upload/packer"
 )
 
-// addLayer covers a run of the host's packs, and returns the layer's bytes. Later
-// snapshots keep it, even if they have other packs.
-func (h *host) addLayer(first, end int) []byte {
-	s, out := h.snapshot(), new(bytes.Buffer)
-	packs := s.objects.Files()[:end]
-	if err := packer.WriteLayer(h.t.Context(), out, pack.NewSet(pack.NewCache(8<<20), packs...), first); err != nil {
-		h.t.Fatal(err)
-	}
-	file := history.LayerFile{Bytes: out.Bytes(), Packs: packs, Repair: func() bool { return false }}
-	h.publishLayer(history.Layer{First: first, End: end, Read: func() (history.LayerFile, error) { return file, nil }})
-	return file.Bytes
+// addGraphs gives one to each of a run of the host's packs.
+func (h *host) addGraphs(first, end int) {
+	s := h.snapshot()
+	h.replace(s.refs, gittest.WithGraphs(h.t, s.objects, first, end))
 }
 
-func (h *host) publishLayer(layer history.Layer) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	s := h.current
-	h.current = &snapshot{refs: s.refs, objects: s.objects, version: s.version, pack: s.pack, layers: append(s.layers, layer)}
-}
-
-// longHost has spans that are long enough for the layers to be used, in four packs.
+// longHost has spans that are long enough for the graphs to be used, in four packs.
 func longHost(t *testing.T) *host {
 	h := newHost(t, newOrigin(t, 5, 700))
 	for _, back := range []int{400, 200, 30} {
@@ -49,27 +33,24 @@ func longHost(t *testing.T) *host {
 	return h
 }
 
-func TestAnswersAreTheSameWhateverTheLayers(t *testing.T) {
+func TestAnswersAreTheSameWhateverTheGraphs(t *testing.T) {
 	long.Test(t)
 	for name, prepare := range map[string]func(*host){
 		"none":  func(*host) {},
-		"all":   func(h *host) { h.addLayer(0, 1); h.addLayer(1, 4) },
-		"a gap": func(h *host) { h.addLayer(0, 1); h.addLayer(2, 3) },
-		"of replaced packs": func(h *host) {
-			h.addLayer(0, 3)
+		"all":   func(h *host) { h.addGraphs(0, 4) },
+		"a gap": func(h *host) { h.addGraphs(0, 1); h.addGraphs(2, 3) },
+		"after packs that were merged": func(h *host) {
+			h.addGraphs(0, 4)
 			h.merge(0, 1)
 		},
-		"missing": func(h *host) {
-			h.publishLayer(history.Layer{End: 4, Read: func() (history.LayerFile, error) {
-				return history.LayerFile{}, errors.New("missing")
-			}})
-		},
-		"damaged": func(h *host) {
-			random, old, young := rand.New(rand.NewPCG(1, 1)), h.addLayer(0, 3), h.addLayer(3, 4)
-			for range 200 {
-				old[random.IntN(len(old)-4)] ^= 1 << random.IntN(8)
-			}
-			young[len(young)-3] = 1
+		// So are those of a segment, and of the folds that it was copied from.
+		"behind other forms of their objects": func(h *host) {
+			h.addGraphs(0, 4)
+			copied := newHost(h.t, h.origin)
+			copied.store("main~300")
+			copied.store("main~100")
+			copied.addGraphs(1, 2)
+			h.replace(h.snapshot().refs, copied.snapshot().objects.With(h.snapshot().objects.Files()...))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -104,10 +85,10 @@ func (c *bodyCounter) Work(int64) error {
 	return nil
 }
 
-func TestWalksOverLayersInflateNothing(t *testing.T) {
+func TestWalksOverGraphsInflateNothing(t *testing.T) {
 	t.Parallel()
 	h, counter := longHost(t), new(bodyCounter)
-	h.addLayer(0, 4)
+	h.addGraphs(0, 4)
 	h.replace(nil, pack.NewSet(nil, h.snapshot().objects.Files()...).Metered(counter))
 	want := "want " + h.origin.Git("rev-parse", "main")
 	h.checkPack("--filter=tree:0 main", want, "filter tree:0")
@@ -115,7 +96,7 @@ func TestWalksOverLayersInflateNothing(t *testing.T) {
 	if n := counter.bodies.Load(); n > 100 {
 		t.Errorf("two clones of 700 commits inflated %d objects, want only the few whose stored bases are not sent", n)
 	}
-	// A request parses its first few commits before it turns to the layers.
+	// A request parses its first few commits before it turns to the graphs.
 	h.ask(2, v2Request("fetch", want, "have "+h.origin.Git("rev-parse", "main~400"), "thin-pack", "ofs-delta", "done"))
 	if n := counter.bodies.Load(); n > 500 {
 		t.Errorf("a fetch of 400 commits inflated %d objects", n)
@@ -161,7 +142,7 @@ func TestCloneOfOneBranchSendsNoFileWholeTwice(t *testing.T) {
 }
 
 // Small commits remove a large tree and bring it back, in turn.
-func TestALayerIsInProportionToItsPacks(t *testing.T) {
+func TestAGraphIsInProportionToItsPack(t *testing.T) {
 	t.Parallel()
 	origin := gittest.New(t)
 	script := []byte("commit refs/heads/main\ncommitter A <a@b> 1 +0000\ndata 0\n")
@@ -177,8 +158,9 @@ func TestALayerIsInProportionToItsPacks(t *testing.T) {
 	origin.Pipe(script, "fast-import", "--quiet")
 	h := newHost(t, origin)
 	h.publish()
-	if size := len(h.addLayer(0, 1)); size > 1<<20 {
-		t.Errorf("the layer has %d bytes", size)
+	h.addGraphs(0, 1)
+	if size := h.snapshot().objects.Files()[0].GraphBytes(); size > 1<<20 {
+		t.Errorf("the graph has %d bytes", size)
 	}
 	tip := origin.Git("rev-parse", "main")
 	h.checkPack(tip, "want "+tip)
@@ -187,7 +169,7 @@ func TestALayerIsInProportionToItsPacks(t *testing.T) {
 func TestALongReadWaitsOnlyForPacksThatItNeeds(t *testing.T) {
 	t.Parallel()
 	h := longHost(t)
-	h.addLayer(0, 2)
+	h.addGraphs(0, 2)
 	all := h.snapshot().objects
 	var waits atomic.Int64
 	for _, rev := range []string{"main~30", "main"} {
@@ -216,7 +198,8 @@ func TestSmallCommitsCannotHaveALargeParentReadWithoutEnd(t *testing.T) {
 	var read int64
 	objects := origin.Set().Counting(&read)
 	commits, err := paths.Filters{}.Lacking(t.Context(), objects, origin.ID("main"), 2*children)
-	if err := errors.Join(err, packer.WriteLayer(t.Context(), io.Discard, objects, 0), paths.Write(t.Context(), io.Discard, objects, commits, nil)); err != nil {
+	spec := packer.GraphSpec{Pack: objects.Files()[0], Objects: objects}
+	if err := errors.Join(err, packer.WriteGraph(t.Context(), io.Discard, spec), paths.Write(t.Context(), io.Discard, objects, commits, nil)); err != nil {
 		t.Fatal(err)
 	}
 	if times := read / parentBytes; times > children/2 {
@@ -292,24 +275,22 @@ func farHost(t *testing.T) *host {
 func TestAFarFetchMakesNoDeltas(t *testing.T) {
 	t.Parallel()
 	h := farHost(t)
-	layer, objects := h.addLayer(0, 1), h.snapshot().objects
-	blobs := new(blobCounter)
-	h.replace(h.snapshot().refs, pack.NewSet(nil, objects.Files()...).Metered(blobs))
-	for _, damaged := range []bool{false, true} {
+	h.addGraphs(0, 1)
+	made := h.snapshot().objects.Files()[0]
+	// The copy can read no object, so it has only the deltas that it takes over.
+	bare := farHost(t).snapshot().objects.Files()[0]
+	copied := gittest.Graphed(t, packer.GraphSpec{Pack: bare, Objects: pack.NewSet(nil), From: []*pack.File{made}, Forward: true})
+	for _, file := range []*pack.File{made, copied} {
+		blobs := new(blobCounter)
+		h.replace(h.snapshot().refs, pack.NewSet(nil, file).Metered(blobs))
 		p := newPair(t, h, "2")
 		p.do("clone --single-branch -b old")
 		h.sent.Store(0)
 		blobs.made.Store(0)
 		p.do("fetch origin main:refs/heads/new")
-		if sent, made := h.sent.Load(), blobs.made.Load(); !damaged && (sent > 90_000 || made > 0) {
+		if sent, made := h.sent.Load(), blobs.made.Load(); sent > 90_000 || made > 0 {
 			t.Errorf("the fetch took %d bytes and rebuilt %d files; want deltas on the client's, and none rebuilt", sent, made)
 		}
-		// The next request comes by way of another process, so only this lock shows the race detector that it is later.
-		h.mu.Lock()
-		for i := 0; i < len(layer); i += 300 {
-			layer[i]++
-		}
-		h.mu.Unlock()
 	}
 }
 
@@ -356,25 +337,6 @@ func TestAFarFetchSendsNoCopiedFileAgain(t *testing.T) {
 		}
 		h = newHost(t, origin) // The last would remember its answer.
 		h.publish()
-		h.addLayer(0, 1)
-	}
-}
-
-func TestLayerIsCarriedOverToOtherPacksWithoutReadingThem(t *testing.T) {
-	t.Parallel()
-	before := longHost(t)
-	before.addLayer(0, 2)
-	before.addLayer(2, 4)
-	after := newHost(t, before.origin)
-	after.publish()
-	var anew, carried int64
-	var layer bytes.Buffer
-	objects := pack.NewSet(pack.NewCache(8<<20), after.snapshot().objects.Files()...)
-	earlier := history.NewGraph(t.Context(), before.snapshot().objects.Counting(&carried), before.snapshot().GraphLayers())
-	if err := errors.Join(packer.WriteLayer(t.Context(), new(bytes.Buffer), objects.Counting(&anew), 0), packer.RewriteLayer(t.Context(), &layer, objects.Counting(&carried), 0, earlier)); err != nil {
-		t.Fatal(err)
-	}
-	if right, err := packer.CheckLayer(t.Context(), objects, 0, false, layer.Bytes()); !right || carried > anew/4 {
-		t.Errorf("the layer is right: %v, %v. It took %d bytes of objects, and %d anew; want only those of new deltas", right, err, carried, anew)
+		h.addGraphs(0, 1)
 	}
 }
