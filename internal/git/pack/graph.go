@@ -16,8 +16,8 @@ const (
 	MaxGraphBytes  = (1<<24 - 1) * GraphUnitBytes
 )
 
-// HasGraph reports whether an open pack has its commit graph in its index.
-func (f *File) HasGraph() bool { return f.GraphBytes() > 0 }
+// HasGraph reports whether an open pack has its commit graph in its index. One from [Salvage] does without.
+func (f *File) HasGraph() bool { return f.GraphBytes() > 0 && f.soundRows == nil }
 
 // GraphBytes returns the length of that. It is zero until the pack is open.
 func (f *File) GraphBytes() int64 {
@@ -52,7 +52,7 @@ func (f *File) readGraphOnce(ctx context.Context, dst []byte, offset int64) (err
 
 // WriteWithGraph writes f again with a graph, if it has none. Content has its bytes, and must give only right ones. No entry or row moves.
 func (f *File) WriteWithGraph(out io.Writer, content io.ReaderAt, graph *io.SectionReader) error {
-	if f.HasGraph() || graph.Size()%GraphUnitBytes != 0 || graph.Size() > MaxGraphBytes {
+	if f.GraphBytes() > 0 || graph.Size()%GraphUnitBytes != 0 || graph.Size() > MaxGraphBytes {
 		return errors.New("the pack cannot take that graph")
 	}
 	end := make([]byte, f.size-f.filterStart)

@@ -93,20 +93,6 @@ func (c *claims) release(mine *claim) {
 	close(mine.released)
 }
 
-// hasRivalCollection reports whether another job's collection has reserved packs.
-func (c *claims) hasRivalCollection(j *job) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.ContainsFunc(c.byRepo[j.Repo], func(other *claim) bool { return other.packs == nil && other.job != j })
-}
-
-// taken says which of a state's packs other jobs are about to replace.
-func (j *job) taken(s *wal.State) []bool {
-	j.claims.mu.Lock()
-	defer j.claims.mu.Unlock()
-	return j.claims.takenLocked(j, s)
-}
-
 // withClaim runs work on the repacks that plan returns, if there are any, and holds their inputs meanwhile.
 func (j *job) withClaim(s *wal.State, plan func(taken []bool) []*repack, work func([]*repack) error) error {
 	mine := &claim{job: j, packs: map[packID]bool{}}
