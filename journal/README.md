@@ -102,6 +102,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Filters for the history of a file, and for each pack](decisions/filters.md)
 1. [Flow control counts what is used, and classifies nothing](decisions/flow-control.md)
 1. [`.gitmodules` is read as every build of Git reads it](decisions/gitmodules.md)
+1. [Each pack has its own commit graph, in its index](decisions/graphs-in-packs.md)
 1. [Checking a push in time proportional to its size](decisions/ingest.md)
 1. [A push is shown the commit that its writer cloned](decisions/late-agents.md)
 1. [Listing 100,000 tags at every fetch](decisions/long-listings.md)
