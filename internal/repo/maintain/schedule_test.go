@@ -80,6 +80,19 @@ func TestQuietRepositoryCostsNothingUntilACheckpointIsDue(t *testing.T) {
 	})
 }
 
+func TestLastPushesHaveTheirRoundThoughTheCommitterHasFallenIdle(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.startTending()
+		tip := s.pushMany(git.ID{}, 0, dueEntries)
+		time.Sleep(urgentGap)
+		s.pushMany(tip, 100, dueEntries)
+		time.Sleep(roundGap)
+		if slices.ContainsFunc(s.state().Packs, (*wal.Pack).Loose) {
+			w.Error("the gap has ended with no fold")
+		}
+	})
+}
+
 func TestPushesDuringTheLastFoldAreFoldedToo(t *testing.T) {
 	for name, burst := range map[string]func(*server, git.ID) git.ID{
 		"many":  func(s *server, tip git.ID) git.ID { return s.pushMany(tip, 100, dueEntries) },

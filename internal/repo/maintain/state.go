@@ -305,7 +305,10 @@ func (s *state) committed(b backlog, added commit.Added) {
 
 // heard notes what a server could tell with no request, after some event. A position of zero is unknown.
 func (s *state) heard(asOf stamp, at wal.Position, isLeading bool) {
-	s.commits.isLeading = isLeading
+	// A committer ceases to lead when it falls idle, but still owes a round for its last commits.
+	if isLeading || s.now.Sub(s.commits.at) < 2*urgentGap {
+		s.commits.isLeading = isLeading
+	}
 	if s.commits.isUnjudged && s.isBehind() {
 		s.pace.roundAt = s.now
 		if s.pace.tookOver = s.commits.unstored.entries >= 2*dueEntries; s.pace.tookOver {
