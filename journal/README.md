@@ -137,6 +137,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A repository's identity is its lineage](decisions/kin.md)
 1. [No late write undoes a purge, and a purge takes LFS objects](decisions/late-writes-and-purges.md)
 1. [When to merge packs](decisions/merge-policy.md)
+1. [One function says what upkeep runs when](decisions/one-scheduler.md)
 1. [Finding a lost index, and what a copy has lost](decisions/proof-of-a-copy.md)
 1. [A purge is a ban, and then the collection that we already had](decisions/purge.md)
 1. [Repacks get an allowance](decisions/repack-allowance.md)

@@ -80,4 +80,4 @@ Their tests went too, and so did the model of restores.
 `lab/model/dropped.pml` has the look and its order. The simulation drops a pack in a quarter of its plain schedules, and has the planted bugs `no-look-for-the-pack` and `trust-an-unconfirmed-write`.
 When a commit that crosses a restore links a removed file, its referee now puts that file back, as an operator would.
 
-[The independent check](../reviews/rules-trust.md) found two tests **looser than they need be,** and they are not mended. That referee excuses any file that a restore removed, whenever it is linked. `TestBucketIsPutBackAtEveryWrite` accepts any damage that `verify` reports.
+[The independent check](../reviews/rules-trust.md) found two tests **looser than they need be.** That referee excuses any file that a restore removed, whenever it is linked, and is not mended. `TestBucketIsPutBackAtEveryWrite` accepted any damage that `verify` reported. It now makes the undone writes again, and then wants the repository sound.
