@@ -189,6 +189,8 @@ func (p *Pinned) call(ctx context.Context, send func() (evidence, error)) error 
 	switch {
 	case !IsAnswer(err), errors.Is(err, ErrUnchanged), errors.Is(err, ErrConflict), p.pin.Load() == nil:
 		return err
+	case errors.Is(err, ErrNotFound) && presumes(ctx):
+		return err
 	case errors.Is(err, ErrNotFound), shown == fromAny:
 	default:
 		return err
@@ -264,7 +266,8 @@ func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte,
 func (p *Pinned) List(ctx context.Context, prefix, after string, limit int) (found []Info, err error) {
 	err = p.call(ctx, func() (_ evidence, err error) {
 		found, err = p.inner.List(ctx, prefix, after, limit)
-		if len(found) == 0 && p.Hints != "" && strings.HasPrefix(prefix, p.Hints) {
+		isHints := p.Hints != "" && strings.HasPrefix(prefix, p.Hints)
+		if len(found) == 0 && (isHints || presumes(ctx)) {
 			return fromOurs, err
 		}
 		return fromAny, err

@@ -390,6 +390,10 @@ func TestAnswersThatNeedNoCheck(t *testing.T) {
 		"no hints":              {list("hints/b/"), 0},
 		"some hints":            {list("hints/a/"), 1},
 		"nothing else":          {list("index/"), 1},
+		"presumed missing":      {func() { _, _, _ = b.Get(bucket.Presuming(ctx), "gone", bucket.Absent) }, 0},
+		"presumed, but found":   {func() { _, _, _ = b.Get(bucket.Presuming(ctx), "hints/a/1", bucket.Absent) }, 1},
+		"presumed empty":        {func() { _, _ = b.List(bucket.Presuming(ctx), "index/", "", 1) }, 0},
+		"presumed, but listed":  {func() { _, _ = b.List(bucket.Presuming(ctx), "hints/a/", "", 1) }, 1},
 	} {
 		checks = 0
 		c.call()

@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // An address leads to one store or another. It dates the next backdated reads of an object a day too early.
@@ -89,6 +90,22 @@ func TestAnotherClustersIndexIsNeverConfirmed(t *testing.T) {
 				t.Errorf("warm: %v: got %+v, %v", warm, head.Index, err)
 			}
 		})
+	}
+}
+
+// The second read joins the first, unless that has left already.
+func TestReadThatIsSharedWithAPresumingOneIsChecked(t *testing.T) {
+	for range 20 {
+		for _, begin := range []func(*replica.Replica) *replica.Confirmation{(*replica.Replica).BeginConfirm, (*replica.Replica).BeginConfirmPatiently} {
+			synctest.Test(t, func(t *testing.T) {
+				r := newSet(t, pinnedTo(buckettest.NewMemory(), "ours"), nil).Open(peerRepo)
+				defer r.Close()
+				r.BeginConfirmPresuming()
+				if head, err := begin(r.Replica).Head(t.Context()); !errors.Is(err, bucket.ErrOtherStore) {
+					t.Errorf("got %+v and %v from an empty store", head.Index, err)
+				}
+			})
+		}
 	}
 }
 

@@ -16,9 +16,10 @@ import (
 
 // An Upload is a file on its way to the bucket, for an entry to link.
 type Upload struct {
-	// Base is as in a [Submission], and For is a draft of the entry, or else zero.
-	Base *wal.State
-	For  wal.Entry
+	// Base and Beginning are as in a [Submission]. For is a draft of the entry, or else zero.
+	Base      *wal.State
+	Beginning *Beginning
+	For       wal.Entry
 	// Link need not have its sums.
 	Link    bucket.Link
 	Content *scratch.Spool
@@ -26,7 +27,7 @@ type Upload struct {
 
 // Upload returns once a file is durable. It stores nothing for an entry that [Proposer.Submit] would refuse at once.
 func (p *Proposer) Upload(ctx context.Context, u Upload) error {
-	if err := p.check(ctx, u.Base, &u.For); err != nil {
+	if err := p.check(ctx, u.Base, &u.For, u.Beginning); err != nil {
 		return err
 	}
 	if err := p.Store(ctx, u.Link, u.Content); err != nil {

@@ -25,6 +25,8 @@ import (
 // Config is what a Set needs beside its replicas.
 type Config struct {
 	Level *level.Level
+	// Serving says that the program goes on after it has answered, so an answer need not wait for what only follows from it.
+	Serving bool
 	// OnCommit, unless nil, is called for each swap that this server wins. It must not block.
 	OnCommit func(repo wal.Repo, head commit.Head, added commit.Added)
 	// GuardFork returns once a fork's files are safe from other repositories' sweeps. No push

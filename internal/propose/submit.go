@@ -27,6 +27,8 @@ type Submission struct {
 	Base *wal.State
 	// Entry must have its Since, and the files that it links must be in the bucket.
 	Entry wal.Entry
+	// Beginning, unless nil, is the request's.
+	Beginning *Beginning
 	// Guard, unless nil, can refuse the entry. No wait comes between it and the entry's leaving.
 	Guard func(context.Context) error
 	// HoldUntil, unless zero, is when a push ends any pause that is holding it back.
@@ -46,7 +48,7 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 	base, e := s.Base, &s.Entry
 	e.Generation = base.Generation
 
-	if err := p.check(ctx, base, e); err != nil {
+	if err := p.check(ctx, base, e, s.Beginning); err != nil {
 		return wal.Verdict{}, err
 	}
 	if err := p.pause.await(ctx, e, s.HoldUntil); err != nil {
@@ -92,7 +94,7 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 }
 
 // check gives an entry its format, and refuses one that could only time out.
-func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry) error {
+func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry, expected *Beginning) error {
 	if err := p.set.CheckWritable(ctx); err != nil {
 		return err
 	}
@@ -105,8 +107,7 @@ func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry) err
 			return err
 		}
 	}
-	head, _ := p.Latest()
-	if err := p.set.commits.CheckBeginning(ctx, p.Repo(), head); err != nil {
+	if err := p.checkBeginning(ctx, expected); err != nil {
 		return err
 	}
 	return p.CheckRoom(e)

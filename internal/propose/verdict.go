@@ -83,7 +83,7 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 		return wal.Verdict{}, fmt.Errorf("no verdict from storage: %w", err)
 	}
 	if known.Index.Unused() {
-		p.set.commits.MarkBegun(ctx, p.Repo())
+		p.markBegun(ctx)
 	}
 	if outcome == wal.Forgotten {
 		// Another skip may have come first. If this one landed after its answer, the client's next change would lose its verdict.
@@ -110,7 +110,7 @@ func (p *Proposer) makeDurable(ctx context.Context, position wal.Position) error
 
 // send can ignore a failure. The entry may have been logged all the same, and only the log can tell.
 func (p *Proposer) send(ctx context.Context, proposal wal.Proposal, known commit.Head) {
-	if !p.set.commits.IsFirst(p.Repo()) && !proposal.Barrier {
+	if !p.set.commits.IsFirst(p.Repo(), known) && !proposal.Barrier {
 		p.ExpectVerdict(p.set.commits.SwapTime())
 	}
 	if head, committer, err := p.set.commits.Submit(ctx, p.Repo(), proposal, known); err == nil {

@@ -37,6 +37,11 @@ func (r *Replica) BeginConfirmPatiently() *Confirmation {
 	return &Confirmation{replica: r, read: r.log.index.NextPatiently(), begun: time.Now()}
 }
 
+// BeginConfirmPresuming is BeginConfirm with [confirm.Reader.NextPresuming].
+func (r *Replica) BeginConfirmPresuming() *Confirmation {
+	return &Confirmation{replica: r, read: r.log.index.NextPresuming(), begun: time.Now()}
+}
+
 // Age returns the time since the confirmation was begun.
 func (c *Confirmation) Age() time.Duration { return time.Since(c.begun) }
 

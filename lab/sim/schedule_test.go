@@ -26,6 +26,10 @@ const (
 
 // run is one schedule.
 func (w *world) run() {
+	if w.strays() {
+		w.runStraying()
+		return
+	}
 	if w.lands() {
 		w.landings = w.newClient("founder").beginLandings()
 	}

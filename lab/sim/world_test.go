@@ -136,6 +136,8 @@ func newWorld(t *testing.T, seed uint64) *world {
 		kind = [...]uint64{firstOperatorSeed, firstRecoverySeed, firstSharingSeed}[seed%3]
 	}
 	switch {
+	case w.strays():
+		w.servers = 0 // Each round has one of its own.
 	case w.sweeps():
 		w.servers = max(w.servers, 4) // With fewer, no block has an owner.
 		w.clients = 3

@@ -22,6 +22,15 @@ type copied interface {
 
 // CheckNoLostLog fails with [wal.ErrLostIndex] if a name has no index, and its files show that it has had one.
 func CheckNoLostLog(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
+	key, err := findSign(ctx, b, repo)
+	if err != nil {
+		return err
+	}
+	return checkLost(ctx, b, repo, key)
+}
+
+// findSign returns a key that shows that a name has had an index, if any does. It asks for all at once.
+func findSign(ctx context.Context, b bucket.Bucket, repo wal.Repo) (string, error) {
 	var (
 		group      errgroup.Group
 		note, name string
@@ -36,10 +45,7 @@ func CheckNoLostLog(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
 	})
 	file, err := signOfIndex(ctx, b, repo)
 	err = cmp.Or(err, group.Wait())
-	if err != nil {
-		return err
-	}
-	return checkLost(ctx, b, repo, cmp.Or(file, note, name))
+	return cmp.Or(file, note, name), err
 }
 
 // CheckNamedLog is [CheckNoLostLog] for a reader. It asks only [wal.Repo.NameKey], and so costs one read.
@@ -124,6 +130,7 @@ func signOfIndex(ctx context.Context, b bucket.Bucket, repo wal.Repo) (string, e
 }
 
 // CheckBeginning is [CheckNoLostLog] for an entry that is about to follow a head.
+// It checks the store beside its reads, and not after them: the swap that begins a log is followed by a check of its own.
 // The list of revocations may begin again, since no token works without it. Each revocation has a key of its own too.
 func (s *Service) CheckBeginning(ctx context.Context, repo wal.Repo, head Head) error {
 	return s.storeOf(repo, nil).checkBeginning(ctx, head)
@@ -133,7 +140,13 @@ func (s store) checkBeginning(ctx context.Context, head Head) error {
 	if !head.Known() || !head.Index.Unused() || s.repo.Reserved() {
 		return nil
 	}
-	return CheckNoLostLog(ctx, s.config.Bucket, s.repo)
+	var beside errgroup.Group
+	beside.Go(func() error { return bucket.CheckStore(ctx, s.config.Bucket) })
+	key, err := findSign(bucket.Presuming(ctx), s.config.Bucket, s.repo)
+	if err := cmp.Or(beside.Wait(), err); err != nil {
+		return err
+	}
+	return checkLost(ctx, s.config.Bucket, s.repo, key)
 }
 
 // MarkBegun writes [wal.Repo.BegunKey] and [wal.Repo.NameKey], side by side. If that fails, the log's next record and the next sweep make up for it.

@@ -24,7 +24,9 @@ type HeaderOnly struct {
 	Bytes int
 	// Latest, unless nil, returns a head that an answer is likely to repeat. Reads overlap, so several bring each new version.
 	Latest func() Head
-	recall func(wal.RecordRef) ([]byte, bool)
+	// Presuming makes the read itself with [bucket.Presuming].
+	Presuming bool
+	recall    func(wal.RecordRef) ([]byte, bool)
 }
 
 // HeaderAfter returns how to read the version that follows a head. If recall has that head's last record, it will probably have the next.
@@ -62,6 +64,9 @@ func (o HeaderOnly) read(ctx context.Context, b bucket.Bucket, repo wal.Repo, kn
 		index, err := decode(data)
 		return err == nil && known.Known() && known.Index.Position > 0 && index.Includes(known.Index.Fingerprint())
 	})
+	if o.Presuming {
+		ctx = bucket.Presuming(ctx)
+	}
 	data, info, err := b.Get(ctx, repo.IndexKey(), known.Version, append(opts, recognize, bucket.FirstBytes(o.Bytes))...)
 	switch {
 	case errors.Is(err, bucket.ErrUnchanged):

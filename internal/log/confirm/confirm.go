@@ -140,11 +140,12 @@ type Read struct {
 	reader *Reader
 	// hops is how many more peers the read may pass through. It belongs to the reader's lock.
 	hops int
-	// sentAt belongs to the reader's lock too.
-	sentAt time.Time
-	done   chan struct{}
-	head   commit.Head
-	err    error
+	// sentAt belongs to the reader's lock too, and so does presuming, which says that only [Reader.NextPresuming] has asked for it.
+	sentAt    time.Time
+	presuming bool
+	done      chan struct{}
+	head      commit.Head
+	err       error
 }
 
 // Reader returns a Reader that works until ctx ends, or until it is stopped.
@@ -165,11 +166,23 @@ func (r *Reader) Stop() {
 // Next returns a read that has not yet been sent, and soon will be.
 func (r *Reader) Next() *Read { return r.nextWithin(maxHops) }
 
+// NextPresuming is Next for a request that answers nothing from the absence of an index. If the
+// read finds none, and no other request has shared it, it does not wait to hear that the store is still ours.
+func (r *Reader) NextPresuming() *Read {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	presuming := r.next == nil || r.next.presuming
+	read := r.nextWithinLocked(maxHops)
+	read.presuming = presuming
+	return read
+}
+
 // NextPatiently is Next for a request that has something else to wait for, so that more of those share a read.
 func (r *Reader) NextPatiently() *Read {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if waiting := r.next; waiting != nil {
+		waiting.presuming = false
 		return waiting
 	}
 	left := patientGap - time.Since(r.lastSent)
@@ -197,6 +210,7 @@ func (r *Reader) nextWithin(hops int) *Read {
 func (r *Reader) nextWithinLocked(hops int) *Read {
 	if r.next != nil {
 		r.next.hops = min(r.next.hops, hops)
+		r.next.presuming = false
 		if r.next.hurry != nil {
 			r.next.hurry()
 		}
@@ -305,6 +319,8 @@ func (r *Reader) send(read *Read) {
 	known := r.follower.Latest()
 	r.mu.Lock()
 	r.next = nil
+	// It would answer for the earlier reads too.
+	read.presuming = read.presuming && len(r.sent) == 0 && len(r.owed) == 0 && (!known.Known() || known.Index.Unused())
 	r.sent = append(r.sent, read)
 	r.lastSent = time.Now()
 	read.sentAt = r.lastSent
@@ -335,6 +351,7 @@ func (r *Reader) send(read *Read) {
 		header = commit.HeaderAfter(known, func(record wal.RecordRef) ([]byte, bool) { return recall(r.repo, record) })
 	}
 	header.Latest = r.follower.Latest
+	header.Presuming = read.presuming
 	sent := time.Now()
 	if shared {
 		head, err = r.ask(via, condition, header)
@@ -406,7 +423,9 @@ func (r *Reader) answer(read *Read, known, head commit.Head, took time.Duration,
 		// requests too. One slow read thus delays nobody on a busy server.
 		first = 0
 		r.lastAnswered = time.Now()
-		r.confirmedAt = read.sentAt
+		if !read.presuming || !head.Index.Unused() {
+			r.confirmedAt = read.sentAt
+		}
 		r.router.readTime = took
 		r.pace.note(head.Index.Position)
 		if !head.Modified.IsZero() && head.Version != r.dated.Version {

@@ -28,6 +28,9 @@ type door struct {
 	uploading bool
 	// uploads says that the request would begin a repository if there were none.
 	uploads bool
+	// creates is [Request.Creates]. Beginning is nil unless a push has then begun.
+	creates   bool
+	beginning *propose.Beginning
 
 	// arrival is the read of the index that was begun when the request arrived, if any.
 	// Unless arrivalUsed, it can also confirm a snapshot.
@@ -64,8 +67,13 @@ func (d *door) bind(since wal.Position) {
 
 // arrive begins the read that binds the request, unless that has been done.
 func (d *door) arrive() {
-	if d.arrival == nil {
-		d.arrived = time.Now()
+	if d.arrival != nil {
+		return
+	}
+	d.arrived = time.Now()
+	if d.creates {
+		d.arrival = d.replica.BeginConfirmPresuming()
+	} else {
 		d.arrival = d.replica.BeginConfirm()
 	}
 }
@@ -159,6 +167,9 @@ func (d *door) Recent(ctx context.Context) (*replica.Snapshot, error) {
 // two. A push is neither refused nor submitted before it has that one.
 func (d *door) ConfirmOptimistically(ctx context.Context) (*replica.Snapshot, replica.Pending, error) {
 	d.replica.Warn()
+	if d.creates {
+		d.beginning = d.replica.ExpectBeginning()
+	}
 	s, pending, err := d.confirmation(true).Optimistically(ctx)
 	if pending == nil {
 		s, err = d.pass(ctx, s, err)
@@ -187,6 +198,7 @@ func (d *door) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, e
 		return wal.Verdict{}, err
 	}
 	s.Guard = d.mayLeave
+	s.Beginning = d.beginning
 	return d.withinLimits(ctx, s.Base, &s.Entry, func() (wal.Verdict, error) {
 		if err := d.claimName(ctx, s.Base, &s.Entry); err != nil {
 			return wal.Verdict{}, err
@@ -215,6 +227,7 @@ func (d *door) Upload(ctx context.Context, u propose.Upload) error {
 	if err := d.claimName(ctx, u.Base, &u.For); err != nil {
 		return err
 	}
+	u.Beginning = d.beginning
 	return d.storeWithinLimits(ctx, u.Link.Size, func() error { return d.replica.Upload(ctx, u) })
 }
 

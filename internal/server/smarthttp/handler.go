@@ -143,6 +143,7 @@ func (x *exchange) serve() error {
 	}
 	asked := reply.RequestOf(x.r)
 	asked.MayDelete = x.service == receivePack
+	asked.Creates = x.service == receivePack && !x.listing && x.listedNoLog()
 	if x.r.ContentLength == int64(len(pktline.Flush)) {
 		// Git tries its token with an empty request before a long one. That names no ref, so it needs no read.
 		asked.OnlyReads = true
