@@ -110,7 +110,7 @@ func (p *Proposer) makeDurable(ctx context.Context, position wal.Position) error
 
 // send can ignore a failure. The entry may have been logged all the same, and only the log can tell.
 func (p *Proposer) send(ctx context.Context, proposal wal.Proposal, known commit.Head) {
-	if !p.set.commits.IsFirst(p.Repo(), known) && !proposal.Barrier {
+	if !p.set.commits.IsFirst(p.Repo(), proposal, known) && !proposal.Barrier {
 		p.ExpectVerdict(p.set.commits.SwapTime())
 	}
 	if head, committer, err := p.set.commits.Submit(ctx, p.Repo(), proposal, known); err == nil {

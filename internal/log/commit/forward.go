@@ -52,7 +52,7 @@ func (s *Service) submitToCommitter(ctx context.Context, repo wal.Repo, p wal.Pr
 	var tried []cluster.Member
 	for first := true; ; first = false {
 		to := s.nextCommitter(repo, tried)
-		if first && beginsLog(known) {
+		if first && beginsLog(p, known) {
 			to = self
 		}
 		head, err := s.deliverOrGather(ctx, route{repo, to}, p, known)
@@ -93,12 +93,15 @@ func (s *Service) serveWarning(_ context.Context, _ cluster.Member, body []byte)
 }
 
 // IsFirst reports whether this server is the first that [Service.Submit] would try.
-func (s *Service) IsFirst(repo wal.Repo, known Head) bool {
-	return beginsLog(known) || s.nextCommitter(repo, nil) == s.config.Peers.Self()
+func (s *Service) IsFirst(repo wal.Repo, p wal.Proposal, known Head) bool {
+	return beginsLog(p, known) || s.nextCommitter(repo, nil) == s.config.Peers.Self()
 }
 
-// beginsLog is true of a proposal that its own server commits. A name with no log has no committer to race, and a server's own swap needs no read to witness it.
-func beginsLog(known Head) bool { return known.Known() && known.Version == bucket.Absent }
+// beginsLog is true of a push or a fork that its own server commits. A name with no log has no committer to race, and a server's own swap needs no read to witness it.
+func beginsLog(p wal.Proposal, known Head) bool {
+	isNew := known.Known() && known.Version == bucket.Absent
+	return isNew && (p.IsPush || p.IsFork)
+}
 
 func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.Member {
 	failed := 0

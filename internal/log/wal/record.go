@@ -88,6 +88,7 @@ type Proposal struct {
 	PackBytes int64
 	// IsPush is true of a stack of landings too.
 	IsPush bool
+	IsFork bool
 	// Generation is the entry's, and Lead its push's.
 	Generation Generation
 	Lead       Position
@@ -118,7 +119,7 @@ func newProposal(e *Entry, data []byte) Proposal {
 	}
 	records := slices.DeleteFunc(slices.Clone(e.Needs), func(key string) bool { return KindOf(key) != KindRecord })
 	return Proposal{
-		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Packs: packs, RecordsToFind: records, IsPush: e.Push != nil,
+		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Packs: packs, RecordsToFind: records, IsPush: e.Push != nil, IsFork: e.Fork != nil,
 		Generation: e.Generation, Lead: lead, Barrier: e.closesGeneration(),
 		closes: e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,
