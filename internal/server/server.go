@@ -331,7 +331,7 @@ func (s *server) assemble(others peers) {
 		OnUnprepared: func(repo wal.Repo) { s.maintenance.OnUnprepared(repo) },
 	}, propose.Config{
 		Level:     s.level,
-		Serving:   true,
+		Serving:   s.Listener != nil,
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.maintenance.Forks.Guard(ctx, repo) },
 		SharedHooks: func(ctx context.Context) ([]wal.SharedHook, error) {
 			return s.revoked.SharedHooks(ctx, revocation.MaxAge)
