@@ -43,7 +43,7 @@ So folds keep up as they did. No gain was expected.
 ## What it missed
 
 **The code grew.** The review that asked for this hoped to save 600 lines. The files concerned had 2,243, the graph's aside, and now have 2,540. No numeric constant went.
-What a goroutine kept in its local variables and its place in a loop is now a named field with a comment. And each heuristic that we thought of dropping has a test that fails without it: the pause after a takeover,
+What a goroutine kept in its local variables and its place in a loop is now a named field with a comment. And no heuristic was dropped, though we weighed three: the pause after a takeover,
 the wait for a busy log's own checkpoint, and the sharing of one `gc` among requests. Claims, pools and the slots of small repositories stay too. They limit work, and start none.
 The rules are 180 lines in `next.go`, and `TestNext` tries them in a few milliseconds.
 
