@@ -117,6 +117,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Reading a repository that has had a day of pushes](decisions/reading-a-day.md)
 1. [Ref tables: our own small format, not pebble's sstable](decisions/ref-tables.md)
 1. [Making each route keep to flow control](decisions/route-costs.md)
+1. [The default branch is stored in sealed segments](decisions/segments.md)
 1. [Shallow clones for little more than their SHA-1](decisions/sending-less.md) (replaced)
 1. [Serving fetches and clones](decisions/serving-fetches.md)
 1. [A request that waits holds no place](decisions/slow-clients.md) (replaced)

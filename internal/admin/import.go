@@ -20,10 +20,8 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-// ImportRef points at the part of a long history that has arrived. That protects
-// it from collection, and tells a second attempt where the first one stopped.
-// It is neither a branch nor a tag, so no ordinary clone sees it.
-const ImportRef = "refs/kedge/import"
+// ImportRef is [wal.ImportRef].
+const ImportRef = wal.ImportRef
 
 const (
 	// batchRefs bounds the refs of one push.

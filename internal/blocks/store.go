@@ -53,6 +53,7 @@ const (
 	forLog     lane = iota // a whole file, for which the replica may be waiting
 	forRequest             // blocks for which a request is waiting
 	forLater               // blocks that are read ahead
+	forPassing             // blocks that are sent on, and not kept
 	forGroup               // a peer's call, which may be passed on to the owner
 	forZone                // a peer's call to the owner
 	lanes

@@ -42,7 +42,6 @@ type derivedFiles struct {
 	mu      sync.Mutex
 	named   []wal.Derived
 	byKey   map[string]localDerived
-	trunk   trunkFiles
 	spooled *spooledFile
 	part    *partFile
 	// toldUnprepared is when OnUnprepared was last called.
@@ -83,9 +82,6 @@ func (s *Snapshot) ReadDerived(ctx context.Context, d wal.Derived) (DerivedFile,
 
 // FailedToRead reports whether the last [Snapshot.ReadDerived] of a file found it missing or damaged.
 func (s *Snapshot) FailedToRead(d wal.Derived) bool {
-	if d.Kind == wal.KindTrunk {
-		return s.trunkPacks([]wal.Derived{d})[0].stored.swept.Load()
-	}
 	files := &s.replica.log.derived
 	files.mu.Lock()
 	defer files.mu.Unlock()
@@ -161,7 +157,6 @@ func names(files []wal.Derived, key string) bool {
 
 // keepOnly lets go of the files that the state no longer names.
 func (d *derivedFiles) keepOnly(named []wal.Derived) {
-	d.trunk.keepOnly(named)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.named = named

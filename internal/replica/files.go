@@ -36,6 +36,7 @@ type Files struct {
 	busy atomic.Bool
 	// readsSparsely reports whether a reader of one object from a pack is unlikely to want the others.
 	readsSparsely func() bool
+	hasSegments   atomic.Bool
 	// scans counts the snapshots that have had [Snapshot.NoteScan].
 	scans atomic.Int32
 	// readsWholeTables says that a table which was read on demand has failed.
@@ -140,7 +141,7 @@ func (f *Files) Lacks(ctx context.Context, key string) bool {
 
 // openStored opens a large file as its readers will. Tail is the end of its content.
 func (f *Files) openStored(link bucket.Link, tail []byte) (*blocks.File, error) {
-	if kind := wal.KindOf(link.Key); kind == wal.KindPack || kind == wal.KindTrunk {
+	if wal.KindOf(link.Key) == wal.KindPack {
 		return f.openPack(link, tail, 0, f.isShared)
 	}
 	return f.set.blocks.Open(link, nil, f.isShared)

@@ -45,8 +45,6 @@ var ended = func() context.Context {
 type storedPack struct {
 	files *Files
 	*wal.Pack
-	// isDerived says that other packs have its objects, so that if the bucket has damaged it, it is as good as swept.
-	isDerived bool
 	// since is when the replica learnt of it.
 	since time.Time
 	// These belong to [warmer.warm].
@@ -80,7 +78,7 @@ func (f *Files) openPack(link bucket.Link, tail []byte, keptBytes int64, shared 
 
 // isModestPush is true of a pack that few servers fetch before it is folded. The bucket could serve them all at once.
 func (p *storedPack) isModestPush() bool {
-	return !p.Repacked && !p.isDerived && p.Link.Size <= modestPushBytes
+	return !p.Repacked && p.Link.Size <= modestPushBytes
 }
 
 func (p *storedPack) isShared() bool {
@@ -220,11 +218,6 @@ func (p *storedPack) ReadAt(ctx context.Context, dst []byte, offset int64) error
 	return p.read(ctx, offset, offset+int64(len(dst)), func(ctx context.Context) error { return p.head.ReadAt(ctx, dst, offset) })
 }
 
-// ReadChecked implements [pack.Copying].
-func (p *storedPack) ReadChecked(ctx context.Context, dst []byte, offset int64) error {
-	return p.read(ctx, offset, offset+int64(len(dst)), func(ctx context.Context) error { return p.head.ReadChecked(ctx, dst, offset) })
-}
-
 // Prepare implements [pack.Source].
 func (p *storedPack) Prepare(ctx context.Context, start, end int64) error {
 	return p.read(ctx, start, end, func(ctx context.Context) error { return p.head.Prepare(ctx, start, end) })
@@ -279,7 +272,7 @@ func (p *storedPack) prefetch() {
 		return
 	}
 	isSmall := p.isYoung() && !p.LargeBlobs
-	if isSmall && !p.isDerived && p.files.readsSparsely() {
+	if isSmall && p.Sealing == nil && p.files.readsSparsely() {
 		return
 	}
 	if !p.prefetched.Swap(true) && isSmall {
@@ -306,8 +299,7 @@ func (p *storedPack) read(ctx context.Context, start, end int64, try func(contex
 			err = p.files.Judge(ctx, loss.Doubt(err, p.Link, start, end))
 		}
 		// A context can end because another pack was not found, and a read that is cut off fails with that cause.
-		isGone := errors.Is(err, bucket.ErrNotFound) || (p.isDerived && errors.Is(err, bucket.ErrMismatch))
-		if isGone && p.unlisted.Load() && (ctx.Err() == nil || p.swept.Load()) {
+		if errors.Is(err, bucket.ErrNotFound) && p.unlisted.Load() && (ctx.Err() == nil || p.swept.Load()) {
 			p.swept.Store(true)
 			return fmt.Errorf("%w: %s: %w", pack.ErrGone, p.Link.Name(), err)
 		}

@@ -24,7 +24,9 @@ import (
 // From firstPurgeSeed on, secrets are leaked, pushed again and purged, in a second repository and its forks. The referee does not follow those.
 const firstPurgeSeed = 1 << 16
 
-func (w *world) purges() bool { return w.seed >= firstPurgeSeed && w.seed < 2*firstPurgeSeed }
+func (w *world) purges() bool {
+	return (w.seed >= firstPurgeSeed && w.seed < 2*firstPurgeSeed) || (w.seals() && w.seed%4 == 2)
+}
 
 func TestSchedulesWithPurges(t *testing.T) {
 	const leastSeeds = 8

@@ -95,6 +95,9 @@ func (w *world) weatherStorm() (forks []*fork) {
 	for i := 0; w.sweeps() && i < 4; i++ {
 		actors.Go(func() { w.newClient(fmt.Sprint("cloner", i)).cloneSlowly(ctx) })
 	}
+	for i := 0; w.seals() && i < 2; i++ {
+		actors.Go(func() { w.newClient(fmt.Sprint("cloner", i)).cloneAround(ctx) })
+	}
 	for i := 0; w.lands() && i < landers; i++ {
 		actors.Go(func() { w.newClient(fmt.Sprint("lander", i)).landAround(ctx, w.landings) })
 	}

@@ -138,6 +138,8 @@ func newWorld(t *testing.T, seed uint64) *world {
 	switch {
 	case w.strays():
 		w.servers = 0 // Each round has one of its own.
+	case w.seals():
+		w.planSeals()
 	case w.sweeps():
 		w.servers = max(w.servers, 4) // With fewer, no block has an owner.
 		w.clients = 3
@@ -267,7 +269,9 @@ func (w *world) boot(m *machine) {
 		OnCommit:  func(r wal.Repo, head commit.Head, n commit.Added) { s.upkeep.OnCommit(r, head, n) },
 	})
 	s.replicas.KeepTime()
-	s.upkeep = maintain.New(maintain.Config{Bucket: fenced, Replicas: s.replicas, Retain: w.retain, NewBudget: w.newBudget, Log: log})
+	s.upkeep = maintain.New(maintain.Config{
+		Bucket: fenced, Replicas: s.replicas, Retain: w.retain, NewBudget: w.newBudget, SegmentBytes: w.segmentBytes(), Log: log,
+	})
 	s.lander = s.newLander(log)
 	m.server.Store(s)
 }

@@ -284,7 +284,7 @@ func (f *fetch) sendPack() error {
 
 func (f *fetch) writePack() (err error) {
 	spec := packer.Spec{
-		Objects: f.objects, Graph: f.graph, Snapshot: f.repo.SnapshotPack, Trunk: f.repo.Trunk(), Made: f.made,
+		Objects: f.objects, Graph: f.graph, Snapshot: f.repo.SnapshotPack, Segments: f.repo.Segments(), Made: f.made,
 		Span: f.span, Named: f.named, Filter: f.filter,
 		Backfills: len(f.boundary.Unshallow) > 0, Thin: f.thin, OffsetDeltas: f.offsetDeltas,
 	}

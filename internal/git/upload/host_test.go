@@ -39,7 +39,7 @@ func (s *snapshot) DefaultBranch() string { return "refs/heads/main" }
 func (s *snapshot) TagsVersion() uint64   { return s.version }
 func (s *snapshot) Objects() *pack.Set    { return s.objects }
 
-func (s *snapshot) Trunk() packer.Trunk { return packer.Trunk{} }
+func (s *snapshot) Segments() []packer.Segment { return nil }
 
 func (s *snapshot) SnapshotPack() packer.SnapshotFile { return s.pack }
 func (s *snapshot) NoteLongRead()                     {}

@@ -51,8 +51,8 @@ type Repository interface {
 	Objects() *pack.Set
 	// SnapshotPack returns the snapshot pack, or the zero value if none can be had.
 	SnapshotPack() packer.SnapshotFile
-	// Trunk returns the trunk, or the zero value if there is none.
-	Trunk() packer.Trunk
+	// Segments returns those with which the files of Objects begin.
+	Segments() []packer.Segment
 	// NoteLongRead is called when a request begins to go through many commits.
 	NoteLongRead()
 }

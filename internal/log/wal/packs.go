@@ -228,7 +228,9 @@ func (c *Condemn) apply(s *State, e *Entry) (Verdict, error) {
 
 // HasCondemnedNothingSince reports whether s shows that no collection has begun since an earlier state of its log.
 // Nothing else takes an object from a repository's live packs, or moves one towards the end.
-func (s *State) HasCondemnedNothingSince(old *State) bool { return s.Generation-old.Generation <= s.Closings }
+func (s *State) HasCondemnedNothingSince(old *State) bool {
+	return s.Generation-old.Generation <= s.Closings
+}
 
 // condemn fails if the list lacks any of the packs, or if a collection is open. It need not
 // know what the other packs need of them, because the rescue is worked out afterwards.

@@ -7,6 +7,10 @@ import (
 	"kedge.dev/kedge/internal/git"
 )
 
+// ImportRef points at the part of a long history that has arrived. That protects it from collection, lets it be sealed,
+// and tells a second attempt where the first one stopped. It is neither a branch nor a tag, so no ordinary clone sees it.
+const ImportRef = "refs/kedge/import"
+
 // A Sealing marks the last pack of a segment. A segment is some packs of large blobs and then that pack,
 // which has commits, trees and blobs in that order. Together they hold exactly the objects that Tip reaches and Since does not, each once.
 //

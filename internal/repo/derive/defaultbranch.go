@@ -111,14 +111,14 @@ func readOrNothing(ctx context.Context, snap *replica.Snapshot, d wal.Derived) (
 	return file, err
 }
 
-// SnapshotPack replaces the snapshot pack, and extends the trunk, if that is worthwhile. Quiet means that the pushes have stopped, or that gc was asked for.
+// SnapshotPack replaces the snapshot pack if that is worthwhile, and drops any trunk. Quiet means that the pushes have stopped, or that gc was asked for.
 func SnapshotPack(ctx context.Context, j *jobs.Job, quiet bool) error {
 	return j.Step(ctx, jobs.TaskSnapshot, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Life != wal.Alive {
 			return nil
 		}
 		r := deriver{Job: j, snap: snap, quiet: quiet}
-		return errors.Join(r.replaceSnapshotPack(ctx), r.updateTrunk(ctx))
+		return errors.Join(r.replaceSnapshotPack(ctx), r.drop(ctx, snap.DerivedOf(wal.KindTrunk)))
 	})
 }
 

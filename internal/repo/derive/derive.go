@@ -1,5 +1,5 @@
 // Package derive makes and checks the files that let any server read cheaply: the snapshot pack,
-// the trunk and the changed-path filters. Each can be made again from the packs.
+// and the changed-path filters. Each can be made again from the packs.
 package derive
 
 import (
@@ -45,7 +45,6 @@ type derivation struct {
 // derivations has one row for each kind.
 var derivations = []derivation{
 	{wal.KindSnapshot, nil, checkSnapshotPack},
-	{wal.KindTrunk, nil, checkTrunk},
 	{wal.KindPaths, deriver.updatePathFilters, checkPathFilters},
 	{wal.KindGraph, deriver.dropLayers, nil},
 }
@@ -171,13 +170,13 @@ func SeemsSound(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.
 
 // IsOfStored is the Check that a file has no object which the packs lack. They are closed, so it need only look for the file's root.
 func IsOfStored(ctx context.Context, _ *jobs.Job, snap *replica.Snapshot, d wal.Derived) error {
-	root := noteOf(d).Root
 	if d.Kind == wal.KindTrunk {
-		root = d.TrunkNote().Tip
+		return errCollected // Nothing reads it, so it goes in any case.
 	}
-	if isEmpty := d.Kind == wal.KindTrunk && d.TrunkNote().TriedMiB > 0; isEmpty || d.Packs > 0 {
+	if d.Packs > 0 {
 		return nil
 	}
+	root := noteOf(d).Root
 	files, err := snap.Files(ctx, snap.Packs)
 	if err != nil {
 		return err
@@ -216,14 +215,11 @@ func IsRight(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Der
 	if i < 0 || derivations[i].check == nil {
 		return nil // This build never reads that kind.
 	}
-	var file replica.DerivedFile
-	if d.Kind != wal.KindTrunk { // That is read as a pack is.
-		var err error
-		if file, err = snap.ReadDerived(ctx, d); errors.Is(err, replica.ErrNoRoom) {
-			return derivations[i].checkInScratch(ctx, j, snap, d)
-		} else if err != nil {
-			return err
-		}
+	file, err := snap.ReadDerived(ctx, d)
+	if errors.Is(err, replica.ErrNoRoom) {
+		return derivations[i].checkInScratch(ctx, j, snap, d)
+	} else if err != nil {
+		return err
 	}
 	return derivations[i].check(ctx, j, snap, d, file.Bytes)
 }

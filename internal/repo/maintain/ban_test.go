@@ -406,7 +406,7 @@ func TestPurgeDropsDerivedFilesThatHaveTheSecret(t *testing.T) {
 		}
 		ofBad := append(l.bad.id.Bytes(), 0, 0, 0, 0)
 		must(0, publish(wal.KindSnapshot, ofBad, l.secret))
-		must(0, publish(wal.KindTrunk, wal.TrunkNote{Tip: l.bad.id}.Encode(), l.secret))
+		must(0, publish(wal.KindTrunk, ofBad, l.secret))
 		must(0, publish(wal.KindPaths, append(l.main.Bytes(), 0, 0, 0, 0), blob(3, 100)))
 		s.fork(child)
 		s.purgeWholly(l.request())

@@ -93,6 +93,12 @@ func (c *claims) release(mine *claim) {
 	close(mine.released)
 }
 
+func (j *job) claimedByOthers(s *wal.State) []bool {
+	j.claims.mu.Lock()
+	defer j.claims.mu.Unlock()
+	return j.claims.takenLocked(j, s)
+}
+
 // withClaim runs work on the repacks that plan returns, if there are any, and holds their inputs meanwhile.
 func (j *job) withClaim(s *wal.State, plan func(taken []bool) []*repack, work func([]*repack) error) error {
 	mine := &claim{job: j, packs: map[packID]bool{}}

@@ -191,6 +191,9 @@ func (c collector) collectAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.seal(ctx); err != nil {
+		return err
+	}
 	c.graphFirst(ctx)
 	if err := (merger{c.job}).mergeAll(ctx); err != nil {
 		return err
@@ -209,6 +212,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 	if err := c.Step(ctx, jobs.TaskFold, merger{c.job}.fold); err != nil {
 		return collected, err
 	}
+	_ = c.seal(ctx) // It spares the marking and the graphs much of their work, and is tried again afterwards.
 	c.graphFirst(ctx)
 	var known []string // The packs that a survey has seen, or has made of live objects alone.
 	err = c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
@@ -244,11 +248,11 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 	if err != nil {
 		return collected, err
 	}
-	// Any other pack may have garbage: a rescue, or what a rival with an earlier horizon has staged.
+	// Any other pack may have garbage: a rescue, or what a rival with an earlier horizon has staged. A new segment has only what the branch has reached.
 	isUnknown := func(p *wal.Pack) bool { return known != nil && !slices.Contains(known, p.Link.Name()) }
 	var intruded bool
 	err = c.Step(ctx, jobs.TaskRescue, func(ctx context.Context, snap *replica.Snapshot) error {
-		if condemned := snap.Condemned(); len(condemned) > 0 && slices.ContainsFunc(snap.Packs[:slices.Index(snap.Packs, condemned[len(condemned)-1])], isUnknown) {
+		if condemned := snap.Condemned(); len(condemned) > 0 && slices.ContainsFunc(snap.Packs[snap.SealedPacks():slices.Index(snap.Packs, condemned[len(condemned)-1])], isUnknown) {
 			intruded = true
 		}
 		return c.drop(ctx, snap)
@@ -257,7 +261,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 		return collected, err
 	}
 	err = c.Step(ctx, jobs.TaskRescue, func(_ context.Context, snap *replica.Snapshot) error {
-		if intruded || slices.ContainsFunc(snap.Packs, func(p *wal.Pack) bool {
+		if intruded || slices.ContainsFunc(snap.Packs[snap.SealedPacks():], func(p *wal.Pack) bool {
 			return p.Repacked && p.Newest <= collected.Position && isUnknown(p)
 		}) {
 			collected, c.mayHaveMissed = wal.Collected{}, true

@@ -120,7 +120,8 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 		if err != nil {
 			return err
 		}
-		packs := snap.Mergeable()
+		sealed := snap.SealedPacks()
+		packs := snap.Mergeable()[sealed:]
 		plan := func(taken []bool) []*repack {
 			if m.fast && foldsComeFirst(snap.Packs, taken) {
 				return nil
@@ -131,7 +132,7 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 				all := planQuietMerges(snap.State, packs, !tip.ID.IsZero(), m.quietMergeBytes())
 				return all[:min(1, len(all))]
 			}
-			for start, end := range freeRuns(packs, taken, func(p *wal.Pack) bool { return !p.Condemned }) {
+			for start, end := range freeRuns(packs, taken[sealed:], func(p *wal.Pack) bool { return !p.Condemned }) {
 				if r := planMerge(packs[start:end], busyMergeBytes(m.config.CacheBytes)); r != nil {
 					return []*repack{r}
 				}
@@ -179,7 +180,8 @@ func (m merger) mergeAll(ctx context.Context) error {
 			if err := m.reserve(ctx, snap.State, began); err != nil {
 				return err
 			}
-			merges := planQuietMerges(snap.State, packsThrough(snap.State, began), !tip.ID.IsZero(), m.quietMergeBytes())
+			packs := packsThrough(snap.State, began)
+			merges := planQuietMerges(snap.State, packs[min(snap.SealedPacks(), len(packs)):], !tip.ID.IsZero(), m.quietMergeBytes())
 			merges = merges[:min(len(merges), maxMergesAtOnce)]
 			more = len(merges) > 0
 			// After a large import they take many minutes, and without a snapshot pack a cold clone reads its files one by one.
@@ -204,7 +206,7 @@ func (m merger) mergeAll(ctx context.Context) error {
 // planQuietMerges returns the next merges of the first packs of a quiet repository, which can go side by side.
 // An import brings the default branch with the last slice of its history. Until then no version is the newest.
 func planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool, limitBytes int64) []*repack {
-	if reversals := planReversals(s, packs, limitBytes); hasDefaultBranch && len(reversals) > 0 {
+	if reversals := planReversals(s, packs, limitBytes); hasDefaultBranch && s.SealedPacks() == 0 && len(reversals) > 0 {
 		return reversals
 	}
 	if r := planMerge(packs, limitBytes); r != nil {
@@ -212,7 +214,7 @@ func planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool, lim
 	}
 	var searches []*repack
 	for i, p := range packs {
-		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) && !isShortLived(s, p) {
+		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) && !isShortLived(s, p) && !onlyCopies(s, p) {
 			searches = append(searches, &repack{inputs: packs[i : i+1]})
 		}
 	}
@@ -286,13 +288,19 @@ func planMerge(packs []*wal.Pack, limitBytes int64) *repack {
 	return nil
 }
 
+// onlyCopies reports whether a merge of some packs is not worth a search for deltas. Clones take their bytes from the segments.
+func onlyCopies(s *wal.State, packs ...*wal.Pack) bool {
+	return s.SealedPacks() > 0 && sum(sizes(packs)) >= largePackBytes/8
+}
+
 func (m merger) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
-	if m.fast {
+	if m.fast || onlyCopies(snap.State, r.rewritten()...) {
 		files, err := snap.Files(ctx, r.rewritten())
 		if err != nil {
 			return err
 		}
 		w := copierOf(ctx, m.job, snap.State, r, files)
+		w.hurried = m.fast
 		w.reached = snap.Objects(ctx).Through(m.NewSource(nil).Cache())
 		return w.merge()
 	}

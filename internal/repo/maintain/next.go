@@ -30,6 +30,7 @@ const (
 	jobFold      Job = "fold"
 	jobLeftovers Job = "fold leftovers"
 	jobSnapshot  Job = "snapshot"
+	jobSeal      Job = "seal"
 	jobCollect   Job = "collect"
 	jobGraph     Job = "graph"
 	jobMerge     Job = "merge"
@@ -45,10 +46,11 @@ const (
 // While pushes come, the primary's jobs follow each other as in the first lines, and once they have stopped as in the last:
 //
 //	round → fold → snapshot
+//	             → seal
 //	             → collect → sweep
 //	             → merge → merge ... → derive
 //	quiet → snapshot
-//	      → fold leftovers → graph → merge → merge ... → close → derive all, sweep
+//	      → fold leftovers → seal → graph → merge → merge ... → close → derive all, sweep
 //
 // No rule makes a fold or a checkpoint wait for another kind of job, so they keep up beside any that takes hours.
 func Next(s *state) Job {
@@ -84,13 +86,15 @@ func Next(s *state) Job {
 		return jobLeftovers
 	case s.follows(jobSnapshot, s.ended[jobFold], p.quietOrdered):
 		return jobSnapshot
+	case s.follows(jobSeal, s.ended[jobFold], s.ended[jobLeftovers]):
+		return jobSeal
 	case s.follows(jobCollect, s.ended[jobFold]) && !s.has(jobGC):
 		return jobCollect
-	case s.follows(jobGraph, s.ended[jobLeftovers]):
+	case s.follows(jobGraph, s.ended[jobLeftovers]) && !s.has(jobSeal):
 		return jobGraph
 	case s.followsBeside(jobMerge, s.ended[jobFold], s.ended[jobGraph], p.packsChanged) && !p.mergeFailed && !s.isBeforeQuietMerges():
 		return jobMerge
-	case s.follows(jobDerive, p.mergesPaused):
+	case s.follows(jobDerive, p.mergesPaused) && !s.has(jobSeal): // It would give graphs to packs that are about to be emptied.
 		return jobDerive
 	case s.follows(jobClose, p.mergesDone):
 		return jobClose
@@ -124,7 +128,7 @@ func (j Job) isOfPrimary() bool {
 }
 
 func (s *state) isBeforeQuietMerges() bool {
-	return s.primary.order.Quiet && s.has(jobLeftovers, jobGraph)
+	return s.primary.order.Quiet && s.has(jobLeftovers, jobSeal, jobGraph)
 }
 
 // isRoundDue is for a committer.

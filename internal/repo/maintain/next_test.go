@@ -82,8 +82,11 @@ func plans(s *state) { s.planned(new(sweepPlan)) }
 
 func TestNext(t *testing.T) {
 	firstRound := []turn{{commits(0, dueEntries), "round"}, {ends(jobRound), "checkpoint"}, {together(commits(dueEntries, 1), ends(jobCheckpoint)), ""}}
-	folded := []turn{{gets(order{}), "fold"}, {ends(jobFold), "snapshot, collect, merge"}}
-	quietMerge := []turn{{gets(order{Quiet: true}), "fold leftovers, snapshot"}, {ends(jobSnapshot, jobLeftovers), "graph"}, {ends(jobGraph), "merge"}}
+	folded := []turn{{gets(order{}), "fold"}, {ends(jobFold), "snapshot, seal, collect, merge"}, {ends(jobSeal), ""}}
+	quietMerge := []turn{
+		{gets(order{Quiet: true}), "fold leftovers, snapshot"}, {ends(jobSnapshot, jobLeftovers), "seal"},
+		{ends(jobSeal), "graph"}, {ends(jobGraph), "merge"},
+	}
 	overdue := func(s *state) { s.overdue(roundGap) }
 	loose := sight{oldestLoose: "a"}
 	changedAt := func(at wal.Position) func(*state) { return sees(sight{changed: at, stillAfter: busyGap}) }
@@ -154,12 +157,12 @@ func TestNext(t *testing.T) {
 			{gets(order{}), "fold"},
 			{gets(order{}), ""},
 			{together(begins(jobFold), gets(order{})), "fold"},
-			{ends(jobFold), ""},
+			{ends(jobFold), "seal"},
 			{ends(jobSnapshot), "snapshot"},
 		}, false},
 		"a job that was waiting for its slot is not repeated": {folded, []turn{
 			{gets(order{}), "fold"},
-			{ends(jobFold), ""},
+			{ends(jobFold), "seal"},
 			{together(begins(jobSnapshot), ends(jobSnapshot)), ""},
 		}, false},
 		"a merge that fails waits for the next order": {folded, []turn{
@@ -179,10 +182,12 @@ func TestNext(t *testing.T) {
 			{ends(jobClose), "derive all"},
 			{ends(jobDeriveAll), ""},
 		}, true},
-		"no quiet merge comes before the graph": {folded[:1], []turn{
+		"no quiet merge comes before the segments and the graph": {folded[:1], []turn{
 			{gets(order{Quiet: true}), "fold leftovers, snapshot"},
-			{ends(jobFold), "collect"},
-			{ends(jobLeftovers), "graph"},
+			{ends(jobFold), "seal, collect"},
+			{together(begins(jobSeal), ends(jobLeftovers)), ""},
+			{ends(jobSeal), "seal"},
+			{ends(jobSeal), "graph"},
 			{ends(jobGraph), "merge"},
 		}, false},
 		"a primary stops when it is told": {folded, []turn{{together(plans, gets(order{Stop: true})), "-snapshot, -collect, -merge"}}, true},
@@ -201,7 +206,7 @@ func TestNext(t *testing.T) {
 		"a gc takes the place of a routine collection": {folded, []turn{
 			{asks(jobGC), "-collect, gc"},
 			{gets(order{}), "fold"},
-			{ends(jobFold), ""},
+			{ends(jobFold), "seal"},
 			{ends(jobGC), "collect"},
 		}, false},
 		"a dry run does not": {folded, []turn{{asks(jobDryRun), "dry run"}}, false},

@@ -25,6 +25,8 @@ type pools struct {
 	prompt jobs.Pool
 	// snapshots has its own, since every depth-1 clone pays for a stale snapshot pack.
 	snapshots jobs.Pool
+	// seals has its own too, since every full clone plans what is not sealed.
+	seals jobs.Pool
 	// merges also make the other derived files.
 	merges      jobs.Pool
 	collections jobs.Pool
@@ -37,6 +39,7 @@ func newPools(memoryBytes int64) pools {
 	return pools{
 		prompt:      jobs.Pool{Slots: 12, OwnerSlots: 8},
 		snapshots:   jobs.Pool{Slots: 2, OwnerSlots: 1},
+		seals:       jobs.Pool{Slots: 3, OwnerSlots: 2},
 		merges:      jobs.Pool{Slots: 4, OwnerSlots: 3},
 		collections: jobs.Pool{Slots: heavySlots + 1, OwnerSlots: heavySlots},
 		small:       jobs.Pool{Slots: small, OwnerSlots: small},
@@ -49,6 +52,8 @@ func (e *env) entry(repo wal.Repo, task jobs.Task) jobs.Entry {
 	switch task {
 	case jobs.TaskSnapshot:
 		pool = &e.pools.snapshots
+	case jobs.TaskSeal:
+		pool = &e.pools.seals
 	case jobs.TaskMerge, jobs.TaskDerive:
 		pool = &e.pools.merges
 	case jobs.TaskCollect:

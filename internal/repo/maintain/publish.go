@@ -108,11 +108,29 @@ func (w *rewriter) logRepack() error {
 	})
 }
 
-// uploadAndPropose uploads the outputs that s could not link, and proposes the repack.
 func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code, error) {
 	if !w.appliesTo(s) {
 		return wal.Outdated, nil
 	}
+	e := wal.Entry{Repack: &wal.Repack{
+		Inputs: wal.PackNames(w.inputs), Outputs: w.outputs, Stage: w.stage, KeepLargeBlobs: w.keepLargeBlobs, Forked: w.base.Log.Forked,
+	}}
+	if code, err := w.upload(ctx, s, &e); err != nil || code != wal.Accepted {
+		return code, err
+	}
+	for i, out := range w.outputs {
+		if !w.base.HasRun(w.inputs) {
+			e.Repack.Places = append(e.Repack.Places, w.drafts[i].place)
+		}
+		if w.fast && !out.LargeBlobs {
+			w.Replica.Preview(ctx, *out, previewBytesPerObject*int64(w.drafts[i].file.Len()))
+		}
+	}
+	return w.Submit(ctx, s, e)
+}
+
+// upload uploads the outputs that s could not link, and gives the entry the tails of them all. Its code is that of their intents.
+func (w *rewriter) upload(ctx context.Context, s *wal.State, e *wal.Entry) (wal.Code, error) {
 	for i, out := range w.outputs {
 		if out.Link.Valid() && s.MayLink(out) && !w.Replica.Lacks(ctx, out.Link.Key) {
 			continue
@@ -130,21 +148,12 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 		}
 		out.Link = link
 	}
-	e := wal.Entry{Repack: &wal.Repack{
-		Inputs: wal.PackNames(w.inputs), Outputs: w.outputs, Stage: w.stage, KeepLargeBlobs: w.keepLargeBlobs, Forked: w.base.Log.Forked,
-	}}
 	for i, out := range w.outputs {
-		if !w.base.HasRun(w.inputs) {
-			e.Repack.Places = append(e.Repack.Places, w.drafts[i].place)
-		}
 		if err := e.AttachTail(out, w.drafts[i].file, w.drafts[i].Spool); err != nil {
 			return 0, err
 		}
-		if w.fast && !out.LargeBlobs {
-			w.Replica.Preview(ctx, *out, previewBytesPerObject*int64(w.drafts[i].file.Len()))
-		}
 	}
-	return w.Submit(ctx, s, e)
+	return wal.Accepted, nil
 }
 
 // newest returns a position by which all the packs' objects had been pushed.

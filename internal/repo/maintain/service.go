@@ -35,6 +35,8 @@ type Config struct {
 	Processors int
 	// OwnMachine says that the service works for one command, so a collection that it asks for may cost anything.
 	OwnMachine bool
+	// SegmentBytes, unless zero, is the size of a full segment, from which the other sizes of sealing follow. Tests shrink it.
+	SegmentBytes int64
 	// NewBudget, unless nil, takes the place of [rewrite.NewBudget].
 	NewBudget func(storedBytes, spareWorkBytes int64) *rewrite.Budget
 	Log       *slog.Logger
@@ -79,6 +81,9 @@ type Service struct {
 func New(config Config) *Service {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
+	}
+	if config.SegmentBytes == 0 {
+		config.SegmentBytes = fullSegmentBytes
 	}
 	if config.NewBudget == nil {
 		config.NewBudget = rewrite.NewBudget

@@ -290,7 +290,6 @@ func (served) Refs(_, _ string) iter.Seq2[git.Ref, error]     { return func(func
 func (served) RangeVersion(_, _ string) ([]byte, bool, error) { return nil, false, nil }
 func (served) TagsVersion() uint64                            { return 0 }
 func (s served) Objects() *pack.Set                           { return s.Snapshot.Objects(s.ctx) }
-func (s served) Trunk() packer.Trunk                          { return s.Snapshot.Trunk(s.ctx) }
 
 func (s served) SnapshotPack() packer.SnapshotFile {
 	for _, d := range s.DerivedOf(wal.KindSnapshot) {

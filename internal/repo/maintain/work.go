@@ -58,6 +58,11 @@ func (r *run) do(ctx context.Context) error {
 		return queued(jobs.TaskFold, func(ctx context.Context, j routine) error { return j.foldLeftovers(ctx) })
 	case jobSnapshot:
 		return queued(jobs.TaskSnapshot, func(ctx context.Context, j routine) error { return derive.SnapshotPack(ctx, j.Job, r.order.Quiet) })
+	case jobSeal:
+		if u.needsNoSegments() {
+			return nil // It must not wait for a slot behind a large import.
+		}
+		return queued(jobs.TaskSeal, func(ctx context.Context, j routine) error { return j.seal(ctx) })
 	case jobCollect:
 		return queued(jobs.TaskCollect, r.collect)
 	case jobGraph:
@@ -106,6 +111,13 @@ func (u *scheduler) look(ctx context.Context, at time.Time) sight {
 		v.stillAfter = urgentGap
 	}
 	return v
+}
+
+func (u *scheduler) needsNoSegments() bool {
+	r := u.config.Replicas.Open(u.repo)
+	defer r.Close()
+	_, s := r.Latest()
+	return s != nil && !u.maySeal(s, r.Format())
 }
 
 // checkDerived drops the derived files that are bad. The jobs that follow rounds, or quiet, make those that the log does not name.

@@ -107,7 +107,7 @@ func (v *verifier) verify(ctx context.Context) error {
 	s := v.snap.State
 	v.found = Verification{Repo: v.Repo, Position: s.Position, Oldest: history.OldestReadable(s), Packs: len(s.Packs)}
 	// Pins come last, since a deletion that has lost one may be reported for days, and must hide no other damage.
-	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyRefs, v.verifyPacks, v.verifyDerived, v.noteDerivedOfDeleted, v.verifyLFS, v.verifyPins} {
+	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyRefs, v.verifyPacks, v.verifySegments, v.verifyDerived, v.noteDerivedOfDeleted, v.verifyLFS, v.verifyPins} {
 		if err := check(ctx); err != nil {
 			return err
 		}

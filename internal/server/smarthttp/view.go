@@ -91,7 +91,7 @@ func (s viewedRepo) SnapshotPack() packer.SnapshotFile {
 	return packer.SnapshotFile{}
 }
 
-func (s viewedRepo) Trunk() packer.Trunk { return s.snapshot.Trunk(s.ctx) }
+func (s viewedRepo) Segments() []packer.Segment { return s.snapshot.Segments() }
 
 func (s viewedRepo) DefaultBranch() string { return defaultBranch(s.snapshot.State) }
 

@@ -70,7 +70,7 @@ func (j *job) markPlaces() (*bitmapPlanner, error) {
 	for _, m := range []*history.Bitmap{&p.send, &p.clientHas, &p.replaced, &p.known} {
 		*m = history.NewBitmap(n)
 	}
-	for _, stage := range []func() error{p.markSpan, p.markWholeTrees, p.markClientHistory, p.applyFilter, p.dropCopies, p.addNamed} {
+	for _, stage := range []func() error{p.markSpan, p.markWholeTrees, p.markClientHistory, p.applyFilter, p.dropCopies, p.addNamed, p.dropSealed} {
 		if err := stage(); err != nil {
 			return nil, err
 		}

@@ -143,7 +143,7 @@ func (s *copySearch) find() (copies *idList, err error) {
 
 // dropCopies takes out of the changes what is under the client's commits next to the span, or beyond a cut.
 func (p *listPlan) dropCopies() error {
-	if len(p.edges.ids) == 0 || p.trunk != nil {
+	if len(p.edges.ids) == 0 || p.sealed != nil {
 		return nil
 	}
 	changes := p.ids[p.snapshotLen:]
@@ -206,7 +206,7 @@ func (p *listPlan) noteEdges(parents []git.ID) error {
 
 // dropCopies is that of a listPlan, unless the client's trees have been marked in full.
 func (p *bitmapPlanner) dropCopies() error {
-	if len(p.edges) == 0 || len(p.wholeTrees) > 0 || p.Backfills || !p.Filter.needsTrees() {
+	if len(p.edges) == 0 || len(p.wholeTrees) > 0 || p.Backfills || p.sealed != nil || !p.Filter.needsTrees() {
 		return nil
 	}
 	s, err := p.newCopySearch(p.edges, nil)

@@ -244,19 +244,19 @@ func (p *listPlan) addCommit(commit *history.Commit, olds [2]git.ID) error {
 }
 
 func (p *listPlan) append(id, previous git.ID) {
-	if !p.kept.has(id) && !p.inTrunk(id) && p.add(id) {
+	if !p.kept.has(id) && !p.isSealed(id) && p.add(id) {
 		p.previous = append(p.previous, previous)
 	}
 }
 
-func (p *listPlan) contains(id git.ID) bool { return p.has(id) || p.kept.has(id) || p.inTrunk(id) }
+func (p *listPlan) contains(id git.ID) bool { return p.has(id) || p.kept.has(id) }
 
 // candidateTags returns at least the tags that point into the plan, going through
 // the list or the tags, whichever is quicker.
 func (p *listPlan) candidateTags() (found []Tag) {
 	const searchCost = 16 // of one binary search, in lookups in the list
 	tags := p.Tags
-	if p.kept != nil || p.trunk != nil || len(p.ids)*searchCost >= len(tags) {
+	if p.kept != nil || len(p.ids)*searchCost >= len(tags) {
 		return tags
 	}
 	for _, id := range p.ids {

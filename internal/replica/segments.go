@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"context"
+
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload/packer"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// Segments returns the snapshot's, or if a read has had to go on in a later one, that one's. Their files are not yet open.
+func (s *Snapshot) Segments() []packer.Segment {
+	s.mu.Lock()
+	later := s.later
+	s.mu.Unlock()
+	if later != nil {
+		return later.Segments()
+	}
+	if s.Life != wal.Alive {
+		return nil
+	}
+	return s.current.packs.segments
+}
+
+// segmentsOf is given the files of all the state's packs.
+func segmentsOf(state *wal.State, files []*pack.File) (segments []packer.Segment) {
+	for _, s := range state.Segments() {
+		segments = append(segments, packer.Segment{
+			Tip: s.Tip, Level: s.Level, Files: files[s.Start:s.End],
+			Commits: packer.Cut{Objects: s.Commits.Objects, Offset: s.Commits.Offset},
+			Trees:   packer.Cut{Objects: s.Trees.Objects, Offset: s.Trees.Offset},
+		})
+	}
+	return segments
+}
+
+// ReadPast implements [pack.Passing].
+func (p *storedPack) ReadPast(ctx context.Context, dst []byte, offset int64) error {
+	return p.read(ctx, offset, offset+int64(len(dst)), func(ctx context.Context) error { return p.head.ReadPast(ctx, dst, offset) })
+}
