@@ -165,8 +165,7 @@ func (x *exchange) fail(err error) {
 		// Abort the connection, so that the client cannot take a part for the whole.
 		x.w.Flush()
 		panic(http.ErrAbortHandler)
-	case x.Kind() == "fetch" && (status == http.StatusNotFound || status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable):
-		// Git does not show the body of a failed POST.
+	case x.Kind() == "fetch" && refusesInBody(x.r, status):
 		x.w.sendError(message)
 	default:
 		if status == http.StatusUnauthorized {
