@@ -110,7 +110,7 @@ func (s story) run(st step, where ...string) error {
 }
 
 // lasting matches the fields of answers that must not depend on who asked, or when.
-var lasting = regexp.MustCompile(`"(name|ref|source|target|state|url|repos|default_branch|pattern|refs|repositories|lifetime_seconds|code)":\s*[^,{}\[]+|\b[0-9a-f]{40}\b`)
+var lasting = regexp.MustCompile(`"(name|ref|source|target|state|url|repos|default_branch|pattern|refs|repositories|lifetime_seconds|code)":\s*[^,{}\[]+|\b[0-9a-f]{40,64}\b`)
 
 // seen is the owner's things as a server shows them.
 func (s story) seen() string {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 )
@@ -29,8 +30,9 @@ type repoCommand struct {
 }
 
 type createCommand struct {
-	Repo     repoName `arg:"" help:"OWNER/NAME."`
-	Settings []string `arg:"" optional:"" sep:"none" help:"NAME=VALUE, as for kedge repo set."`
+	Repo         repoName  `arg:"" help:"OWNER/NAME."`
+	Settings     []string  `arg:"" optional:"" sep:"none" help:"NAME=VALUE, as for kedge repo set."`
+	ObjectFormat *git.Hash `placeholder:"HASH" help:"sha1 or sha256. By default the first push chooses."`
 	remoteFlags
 }
 
@@ -46,7 +48,7 @@ func (c *createCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.with(ctx, func(r *admin.Remote) error {
-		repo, err := r.Create(ctx, string(c.Repo), settings)
+		repo, err := r.Create(ctx, api.NewRepo{Name: string(c.Repo), Settings: settings, ObjectFormat: c.ObjectFormat})
 		if err != nil {
 			return err
 		}
@@ -107,15 +109,18 @@ func (c *showCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		advice := ""
+		format, advice := "chosen by the first push", ""
+		if repo.ObjectFormat != nil {
+			format = repo.ObjectFormat.String()
+		}
 		if repo.LifetimeSeconds > 0 {
 			advice = fmt.Sprintf("\nlifetime        %v", time.Duration(repo.LifetimeSeconds)*time.Second)
 		}
 		if repo.Advice != "" {
 			advice += "\n\n" + printable(repo.Advice)
 		}
-		return c.print(repo, "%s\npositions       %d to %d\ndefault branch  %s\nrefs            %d\nstored          %s in %d packs\nsettings        %s%s",
-			repo.Name, repo.Oldest, repo.Position, printable(repo.DefaultBranch), repo.Refs, byteSize(repo.Bytes), repo.Packs,
+		return c.print(repo, "%s\npositions       %d to %d\ndefault branch  %s\nobject format   %s\nrefs            %d\nstored          %s in %d packs\nsettings        %s%s",
+			repo.Name, repo.Oldest, repo.Position, printable(repo.DefaultBranch), format, repo.Refs, byteSize(repo.Bytes), repo.Packs,
 			describeSettings(repo.Settings), advice)
 	})
 }

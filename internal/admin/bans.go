@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	public "kedge.dev/kedge/client"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/api/client"
@@ -74,8 +76,16 @@ func (k *kedgeTarget) checkServesNone(ctx context.Context, banned []string) erro
 		return err
 	}
 	defer unlock()
+	described, err := k.remote.Describe(ctx, string(k.Repo))
+	h := *cmp.Or(described.ObjectFormat, new(git.SHA1))
+	if err := cmp.Or(err, k.Mirror.cache.useHash(ctx, h)); err != nil {
+		return err
+	}
 	var served []string
 	for _, id := range banned {
+		if _, ok := h.ParseID(id); !ok { // It is of a repository with the other hash.
+			continue
+		}
 		if err := k.fetchOnce(ctx, strings.NewReader(id+"\n")); err == nil {
 			served = append(served, id)
 		} else if !errors.Is(err, errMoved) {

@@ -107,6 +107,9 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 			return m.done, fmt.Errorf("%w; delete it from %s with git update-ref -d, and import that folder", err, from.gitDir)
 		}
 	}
+	if err := retry(ctx, o.Progress, func() int { return 0 }, m.checkFormat); err != nil {
+		return m.done, err
+	}
 	if !isBranch(from.defaultBranch) {
 		from.defaultBranch = ""
 	}
@@ -451,7 +454,7 @@ func (m *importer) inPacks(push func(context.Context, []wal.Update, *io.SectionR
 		defer pack.Close()
 		_ = os.Remove(pack.Name()) // Once unlinked, it cannot outlive the process.
 		if len(c.tips) == 0 {
-			_, err = io.Copy(pack, emptyPack())
+			_, err = io.Copy(pack, emptyPack(updates))
 		} else {
 			err = m.source.writePack(ctx, pack, c)
 		}

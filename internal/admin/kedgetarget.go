@@ -258,9 +258,13 @@ func (k *kedgeTarget) create(ctx context.Context) error {
 		settings.DefaultBranch = api.Shown(k.from.head)
 		settings.ExactDefaultBranch = charset.Exact(k.from.head)
 	}
+	request := api.NewRepo{Name: string(k.Repo), Settings: &settings}
+	if h := k.Mirror.cache.hash; h == git.SHA256 { // Otherwise the source may be empty, and not have told.
+		request.ObjectFormat = &h
+	}
 	return k.record(wal.MirrorActive, func(m *api.Mirror) (err error) {
 		settings.Mirror = m
-		k.described, err = k.remote.Create(ctx, string(k.Repo), &settings)
+		k.described, err = k.remote.Create(ctx, request)
 		k.exists = err == nil
 		return raced(err)
 	})

@@ -283,8 +283,9 @@ func (m *Mirror) follow(ctx context.Context) error {
 		return err
 	}
 	p := m.planFor(names)
+	isOfOtherHash := func(ref git.Ref) bool { return !ref.ID.Fits(m.cache.hash) }
 	switch {
-	case len(m.from.damaged) > 0, slices.ContainsFunc(names, m.mayBeMended):
+	case len(m.from.damaged) > 0, slices.ContainsFunc(names, m.mayBeMended), slices.ContainsFunc(p, isOfOtherHash):
 		return errSurvey
 	case len(p) == 0:
 		return nil
@@ -357,6 +358,9 @@ func (m *Mirror) decide(ctx context.Context, force bool) (p plan, c consent, err
 	if err := m.from.list(ctx); isNotFound(err) {
 		return nil, c, fmt.Errorf("%w: %w", errSourceGone, err)
 	} else if err != nil {
+		return nil, c, err
+	}
+	if err := m.matchFormats(ctx); err != nil {
 		return nil, c, err
 	}
 	m.nextSurvey = time.Now().Add(max(minSurveyGap, time.Since(began)*surveyShare))

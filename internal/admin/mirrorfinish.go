@@ -76,6 +76,9 @@ func (k *kedgeTarget) recheck(ctx context.Context) (err error) {
 	if err := k.from.list(ctx); err != nil {
 		return fmt.Errorf("the mirror has been finished, but cannot be compared with its source: %w", err)
 	}
+	if err := k.matchFormats(ctx); err != nil {
+		return fmt.Errorf("the mirror has been finished, but cannot be compared with its source: %w", err)
+	}
 	k.sender.chooseSliceRef()
 	var never []git.Ref
 	for _, ref := range k.planAll() {

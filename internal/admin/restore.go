@@ -54,7 +54,8 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 		return done, err
 	}
 	options = append(options, fmt.Sprint(restoreOption, done.From))
-	if err = r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, options, emptyPack()); err == nil {
+	updates := []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}
+	if err = r.push(ctx, repo, updates, options, emptyPack(updates)); err == nil {
 		return done, nil
 	}
 	if errors.Is(err, errRefused) {

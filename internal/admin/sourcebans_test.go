@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -63,9 +64,9 @@ func TestPurgedNamesAreListedOnceAndOnlyToTheirReaders(t *testing.T) {
 	want := []string{"acme/a-b", "acme/a", "acme/a0"}
 	for _, repo := range want {
 		work.Git("push", w.url(repo), "main")
-		w.run("repo", "purge", repo, strings.Repeat("1", 40))
+		w.run("repo", "purge", repo, hashtest.Hex("1"))
 	}
-	w.run("repo", "purge", "acme/a", strings.Repeat("2", 40))
+	w.run("repo", "purge", "acme/a", hashtest.Hex("2"))
 	token := c.Mint(auth.Grant{Subject: "ann", Repos: []string{"acme/*"}, Access: auth.Read})
 	if status, body := c.Servers[0].Do(http.MethodGet, "/api/v1/repos?purged=true", token, nil); status != http.StatusForbidden {
 		t.Errorf("got %d %s; want 403", status, body)

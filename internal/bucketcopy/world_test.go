@@ -153,7 +153,7 @@ func (s *site) do(method, path, body string) string {
 
 func (s *site) commit(repo, content string) wal.Position {
 	s.Helper()
-	s.try("PUT", repo, "") // It may exist.
+	s.try("PUT", repo, fmt.Sprintf(`{"object_format": "%v"}`, hashtest.Hash)) // It may exist.
 	var logged struct{ Position wal.Position }
 	answer := s.do("POST", repo+"/commits", fmt.Sprintf(`{"branch": "main", "message": "m", "files": [{"path": "%.8s", "content": %[1]q}]}`, content))
 	must(0, json.Unmarshal([]byte(answer), &logged))

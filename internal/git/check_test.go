@@ -77,7 +77,7 @@ func (j *jury) compare() {
 		j.Fatal("Git rejects nothing")
 	}
 	rejected := map[string]bool{}
-	for _, m := range regexp.MustCompile(`error(?: in \w+|:) (\w{40}):`).FindAllStringSubmatch(err.Error(), -1) {
+	for _, m := range regexp.MustCompile(`error(?: in \w+|:) (\w{40,64}):`).FindAllStringSubmatch(err.Error(), -1) {
 		rejected[m[1]] = true
 	}
 	for id, verdict := range j.verdicts {
@@ -97,7 +97,7 @@ func mutate(r *rand.Rand, text string, from int, pieces ...string) string {
 }
 
 func entry(mode, name string, id git.ID) string {
-	return mode + " " + name + "\x00" + string(id.Bytes())
+	return mode + " " + name + "\x00" + string(hashtest.Hash.Append(nil, id))
 }
 
 func TestCommitsAndTagsAgainstFsck(t *testing.T) {

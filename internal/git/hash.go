@@ -49,6 +49,9 @@ func (h Hash) String() string {
 	return "sha256"
 }
 
+// Other returns the hash that h is not.
+func (h Hash) Other() Hash { return SHA256 - h }
+
 // Size returns the bytes of an id, and of a pack's trailer.
 func (h Hash) Size() int {
 	if h == SHA1 {
@@ -98,6 +101,24 @@ func (h Hash) Append(dst []byte, id ID) []byte { return append(dst, id.bytes[:h.
 
 // AppendHex appends an id's digits. The zero ID gets as many as any other of the hash.
 func (h Hash) AppendHex(dst []byte, id ID) []byte { return hex.AppendEncode(dst, id.bytes[:h.Size()]) }
+
+// Hex is AppendHex for a string.
+func (h Hash) Hex(id ID) string { return hex.EncodeToString(id.bytes[:h.Size()]) }
+
+// ParseID reports whether a revision is a whole id of this hash. What has the length of the other's may be a name, or the start of an id.
+func (h Hash) ParseID(revision string) (ID, bool) {
+	id, err := ParseID(revision)
+	return id, err == nil && len(revision) == 2*h.Size()
+}
+
+// MarshalText returns Git's name for the hash.
+func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (h *Hash) UnmarshalText(name []byte) (err error) {
+	*h, err = ParseHash(string(name))
+	return err
+}
 
 // Admit returns an error that names both hashes if one of the ids does not fit h.
 func (h Hash) Admit(ids ...ID) error {

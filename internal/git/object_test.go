@@ -11,7 +11,7 @@ import (
 )
 
 func TestParse(t *testing.T) {
-	c, err := git.ParseCommit([]byte(commitText[:46] + "parent " + emptyBlob.String() + "\n" + commitText[46:]))
+	c, err := git.ParseCommit([]byte(strings.Replace(commitText, "\n", "\nparent "+emptyBlob.String()+"\n", 1)))
 	name, email, date := c.Committer.Split()
 	if err != nil || c.Tree != emptyTree || !slices.Equal(c.Parents, []git.ID{emptyBlob}) || c.Time != 20 ||
 		string(c.Message) != "hi\n" || string(name) != "C" || string(email) != "c@d" || string(date) != "20 -0130" {

@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -32,6 +33,18 @@ type advancing struct {
 // Preload starts to build the replica, or else to open its packs, if its index is known to
 // exist, and reports whether it is. It says nothing of the present.
 func (r *Replica) Preload() bool { return r.log.preload() }
+
+// KnownHash returns the repository's hash, unless the replica has yet to load it, it is open, or the repository may have been deleted.
+// It confirms nothing: a hash that is fixed changes only if the name is deleted and used again.
+func (r *Replica) KnownHash() (git.Hash, bool) {
+	f := r.log
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.current == nil || f.current.state.HashIsOpen() || f.head.Index == nil || f.head.Index.Generation != f.current.state.Generation {
+		return 0, false
+	}
+	return f.current.state.ObjectHash, true
+}
 
 func (f *follower) preload() bool {
 	if v := f.present(); v != nil {

@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/gotool"
 	"kedge.dev/kedge/internal/base/long"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/lab/client"
 )
@@ -113,7 +114,7 @@ var doorRows = map[string]doorRow{
 	"GET /api/v1/repos/{owner}/{name}/settings":      {effect: reads, target: apiRepo + "/settings"},
 	"PATCH /api/v1/repos/{owner}/{name}/settings":    {effect: changes, target: apiRepo + "/settings", body: text(`{"list_all_on_push": true}`)},
 	"POST /api/v1/repos/{owner}/{name}/gc":           {effect: maintains, target: apiRepo + "/gc", body: text(`{"dry_run": true}`)},
-	"POST /api/v1/repos/{owner}/{name}/purge":        {effect: maintains, target: apiRepo + "/purge", body: text(`{"objects": ["1111111111111111111111111111111111111111"]}`)},
+	"POST /api/v1/repos/{owner}/{name}/purge":        {effect: maintains, target: apiRepo + "/purge", body: text(`{"objects": ["` + hashtest.Hex("1") + `"]}`)},
 	"POST /api/v1/repos/{owner}/{name}/verify":       {effect: maintains, target: apiRepo + "/verify"},
 	"POST /api/v1/repos/{owner}/{name}/skip":         {effect: tokenOnly, target: "/api/v1/repos/{other}/skip", body: text(`{"above": 20}`)},
 	"POST /api/v1/sweep":                             {effect: tokenOnly, target: "/api/v1/sweep?rate=100000"},

@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pktline"
 )
 
@@ -58,13 +59,13 @@ func pushRow(ref string, values func(*scene) (from, to string)) doorRow {
 		effect: pushes, topic: true, target: "/{repo}.git/git-receive-pack", headers: []string{"Content-Type: application/x-git-receive-pack-request"},
 		body: func(s *scene) string {
 			from, to := values(s)
-			return string(pktline.Appendf(nil, "%s %s %s\x00report-status", from, to, ref)) + pktline.Flush + string(new(compose.Pack).Bytes())
+			return string(pktline.Appendf(nil, "%s %s %s\x00report-status", from, to, ref)) + pktline.Flush + string((&compose.Pack{Hash: hashtest.Hash}).Bytes())
 		},
 	}
 }
 
 func lateCases() map[string]lateCase {
-	absent := git.ID{}.String()
+	absent := hashtest.None
 	api := func(route, body string) doorRow {
 		return doorRow{effect: pushes, topic: true, target: apiRepo + route, body: text(body)}
 	}
@@ -463,11 +464,11 @@ func TestLargeLandingThatIsRefusedIsNotServed(t *testing.T) {
 	var source git.ID
 	c := lateCases()["push lands"]
 	c.row.body = func(s *scene) string {
-		var p compose.Pack
+		p := compose.Pack{Hash: hashtest.Hash}
 		who := must(compose.Ident("a", "", time.Now()))
 		tree := must(p.Tree(nil, git.ID{}, []compose.Edit{{Path: "d/f", Content: make([]byte, 2<<20)}}))
 		source = must(p.Commit(git.Commit{Tree: tree, Parents: []git.ID{must(git.ParseID(s.tip))}, Author: who, Committer: who}))
-		return string(pktline.Appendf(nil, "%s %s refs/for/main\x00report-status", git.ID{}, source)) + pktline.Flush + string(p.Bytes())
+		return string(pktline.Appendf(nil, "%s %s refs/for/main\x00report-status", hashtest.None, source)) + pktline.Flush + string(p.Bytes())
 	}
 	c.moveOn = func(s *scene) { s.commit(s.other, "third") }
 	h := c.hold(newWorld(t))

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -104,8 +104,8 @@ func lateStories() map[string]map[string]lateStory {
 	gitPush := func(command string) string {
 		return string(pktline.Appendf(nil, "%s\x00report-status", command)) + pktline.Flush
 	}
-	emptyPack := string(new(compose.Pack).Bytes())
-	zero := git.ID{}.String()
+	emptyPack := string((&compose.Pack{Hash: hashtest.Hash}).Bytes())
+	zero := hashtest.None
 
 	return map[string]map[string]lateStory{
 		"POST /{owner}/{name}.git/git-receive-pack": {

@@ -28,6 +28,7 @@ import (
 	"kedge.dev/kedge/internal/datakey"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/log/fence"
@@ -257,7 +258,7 @@ func (s *scene) expand(text string) string {
 
 // fill makes the repository. Its commits are the same each time, so that only the door can tell it from its successor.
 func (s *scene) fill(on *testServer) {
-	s.change(on, wal.Entry{Create: &wal.Create{Settings: wal.Settings{PublicRead: true}}})
+	s.change(on, wal.Entry{Create: &wal.Create{Hash: new(hashtest.Hash), Settings: wal.Settings{PublicRead: true}}})
 	s.first = s.commit(on, "first")
 	s.tip = s.commit(on, "second")
 	if s.topic {
@@ -353,7 +354,7 @@ func (s *scene) factsOf(repo wal.Repo) string {
 func (s *scene) pushPack(parents ...git.ID) (git.ID, []byte) {
 	noise := make([]byte, 2*wal.MaxInlinePackBytes)
 	mathrand.NewChaCha8([32]byte{}).Read(noise)
-	var objects compose.Pack
+	objects := compose.Pack{Hash: hashtest.Hash}
 	tree := must(objects.Tree(pack.NewSet(nil), git.ID{}, []compose.Edit{{Path: "noise", Content: noise}}))
 	who := must(compose.Ident("a", "a@example.com", time.Unix(1, 0).UTC()))
 	return must(objects.Commit(git.Commit{Tree: tree, Parents: parents, Author: who, Committer: who, Message: []byte("held")})), objects.Bytes()
@@ -371,5 +372,5 @@ func (s *scene) pushBody() string {
 
 func (s *scene) landBody() string {
 	id, data := s.pushPack(must(git.ParseID(s.tip)))
-	return string(pktline.Appendf(nil, "%s %s refs/for/main\x00report-status", git.ID{}, id)) + pktline.Flush + string(data)
+	return string(pktline.Appendf(nil, "%s %s refs/for/main\x00report-status", hashtest.None, id)) + pktline.Flush + string(data)
 }

@@ -17,7 +17,7 @@ const (
 	receivePack = "git-receive-pack"
 	// Git asks for report-status-v2 if it is offered, which differs only for
 	// refs that a hook has rewritten.
-	pushCapabilities = "\x00 report-status side-band-64k quiet object-format=sha1 agent=" + agent
+	pushCapabilities = "\x00 report-status side-band-64k quiet object-format=" + wire.ObjectFormat + " agent=" + agent
 	// postBufferBytes is the size above which git streams a push.
 	postBufferBytes = 1 << 20
 )

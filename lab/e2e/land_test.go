@@ -37,7 +37,7 @@ func TestLandings(t *testing.T) {
 	})
 }
 
-var saysLanded = regexp.MustCompile(`Landed on main as ([0-9a-f]{40})`)
+var saysLanded = regexp.MustCompile(`Landed on main as ([0-9a-f]{40,64})`)
 
 // pushToLand returns what Git printed.
 func pushToLand(r *repo, remote string, options ...string) string {

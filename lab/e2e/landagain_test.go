@@ -17,7 +17,7 @@ var (
 	rewritingStrategies = []string{"strategy=squash", "strategy=rebase"}
 	everyStrategy       = append([]string{"strategy=merge", "strategy=fast-forward"}, rewritingStrategies...)
 
-	advisesRebase = regexp.MustCompile(`git (rebase --onto [0-9a-f]{40} [0-9a-f]{40})`)
+	advisesRebase = regexp.MustCompile(`git (rebase --onto [0-9a-f]{40,64} [0-9a-f]{40,64})`)
 )
 
 // followAdvice wants a landing refused for building on a landed commit, and runs the command that the refusal gives.

@@ -112,7 +112,7 @@ func TestOnlyAnAdministratorAdmits(t *testing.T) {
 	checkSays(t, answer, "unsafe to unpack")
 
 	_, refspec = hostile(".git")
-	ann.Git("branch", "fixture", refspec[:40])
+	ann.Git("branch", "fixture", refspec[:2*hashtest.Hash.Size()])
 	arguments := []string{"import", "acme/old", ann.Dir, "--server", s.URL, "--token", c.Token, "--work-dir", t.TempDir()}
 	if _, err := c.Kedge(arguments...); err == nil || !strings.Contains(err.Error(), "kedge import --admit") {
 		t.Errorf("the import says %v", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/token"
 )
@@ -61,7 +62,7 @@ func TestRevocationIsNotConfirmedWhileAChangeOfItsTokenIsInFlight(t *testing.T) 
 	for name, change := range map[string]struct{ method, path, body, swaps string }{
 		"commit":  {"POST", "repos/acme/web/commits", `{"branch": "other", "message": "m", "files": [{"path": "g", "content": "2"}]}`, index},
 		"landing": {"POST", "repos/acme/web/merges", `{"target": "main", "source": "topic"}`, index},
-		"purge":   {"POST", "repos/acme/web/purge", `{"objects": ["1111111111111111111111111111111111111111"]}`, index},
+		"purge":   {"POST", "repos/acme/web/purge", `{"objects": ["` + hashtest.Hex("1") + `"]}`, index},
 		"gc":      {"POST", "repos/acme/web/gc", "", index},
 		"fork":    {"POST", "repos/acme/web/forks", `{"name": "acme/fork"}`, "index/acme/fork"},
 		"limits":  {"PATCH", "limits", `{"account": "subject:x", "limits": {"refs": 1}}`, "limits/table"},
@@ -142,7 +143,7 @@ func TestRevocationEndsAPurge(t *testing.T) {
 		token := c.Mint(auth.Grant{Access: auth.Admin})
 		held, answered := c.Fault("hold,ops=list,key=acme/web"), make(chan string, 1)
 		go func() {
-			_, answer := s.Do("POST", "/api/v1/repos/acme/web/purge", token, strings.NewReader(`{"objects": ["1111111111111111111111111111111111111111"]}`))
+			_, answer := s.Do("POST", "/api/v1/repos/acme/web/purge", token, strings.NewReader(`{"objects": ["`+hashtest.Hex("1")+`"]}`))
 			answered <- answer
 		}()
 		held.Await(1)

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -136,7 +137,7 @@ func (c *client) land(s *server, l *landings, mayConflict bool) error {
 	edits := []compose.Edit{{Path: one.path, Content: []byte(one.name)}}
 	request := land.Request{Grant: &auth.Grant{Subject: c.name}, Change: land.Change{Branch: git.DefaultBranch, Message: one.name}}
 	if mayConflict || c.d.percent(30) {
-		var objects compose.Pack
+		objects := compose.Pack{Hash: hashtest.Hash}
 		tree := must(objects.Tree(pack.NewSet(nil), git.ID{}, append(edits, compose.Edit{Path: "file", Content: l.root.file.body})))
 		who := git.Ident("A <a@example.com> 1 +0000")
 		request.Source = must(objects.Commit(git.Commit{Tree: tree, Parents: []git.ID{l.root.id}, Author: who, Committer: who, Message: []byte(one.name)}))

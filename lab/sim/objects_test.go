@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"crypto/sha1"
 	"encoding/binary"
 	"fmt"
 	"hash/adler32"
@@ -74,8 +73,7 @@ func packOf(objects []*object) []byte {
 		h.Size = int64(len(data))
 		out = appendStored(h.Append(out), data)
 	}
-	trailer := sha1.Sum(out)
-	return append(out, trailer[:]...)
+	return hashtest.WithTrailer(out)
 }
 
 // appendStored appends data as a zlib stream, without the cost of compressing it.

@@ -65,7 +65,7 @@ func (c *client) cloneFromSegments(ctx context.Context, _ *propose.Proposer, sna
 	}
 	var answer bytes.Buffer
 	err := packer.Write(ctx, &answer, packer.Spec{
-		Hash: hashtest.Hash, Objects: objects, Graph: history.NewGraph(ctx, objects, nil), Segments: segments, OffsetDeltas: true,
+		Objects: objects, Graph: history.NewGraph(ctx, objects, nil), Segments: segments, OffsetDeltas: true,
 		Span: history.Span{Wants: slices.Compact(slices.SortedFunc(maps.Values(m.refs), git.ID.Compare))},
 	})
 	if errors.Is(err, pack.ErrGone) { // A window of seconds leaves no time for the mark by which a sweep spares a clone's files.

@@ -3,7 +3,6 @@ package indexpack
 import (
 	"bytes"
 	"context"
-	"crypto/sha1"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -38,6 +37,7 @@ func receive(t testing.TB, r io.Reader, o Options) (*Pack, error) {
 	if o.Listener = new(checker); o.Progress == nil {
 		o.Progress = func(int, int, int64) {}
 	}
+	o.Hash = hashtest.Hash
 	p, err := New(t.TempDir(), o)
 	if err != nil {
 		t.Fatal(err)
@@ -251,8 +251,7 @@ func FuzzReceive(f *testing.F) {
 	data := smallPack()
 	f.Add(data[:len(data)-hashtest.Hash.Size()])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		sum := sha1.Sum(data)
-		data = slices.Concat(data, sum[:])
+		data = hashtest.WithTrailer(data)
 		if p, err := receive(t, bytes.NewReader(data), Options{}); err == nil {
 			checkIndex(t, p, data)
 		}

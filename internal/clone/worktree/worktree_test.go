@@ -30,7 +30,7 @@ func checkOut(t *testing.T, dir string, commit git.ID, data io.Reader, afterRoun
 		t.Fatal(err)
 	}
 	t.Cleanup(tree.Close)
-	p, err := indexpack.New(t.TempDir(), indexpack.Options{Listener: tree, Progress: func(int, int, int64) { afterRound() }})
+	p, err := indexpack.New(t.TempDir(), indexpack.Options{Hash: hashtest.Hash, Listener: tree, Progress: func(int, int, int64) { afterRound() }})
 	if err != nil {
 		t.Fatal(err)
 	}

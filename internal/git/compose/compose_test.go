@@ -47,12 +47,12 @@ func FuzzTree(f *testing.F) {
 					written[path] = hashtest.Sum(git.TypeBlob, []byte(commit))
 				}
 			}
-			var p Pack
+			p := Pack{Hash: hashtest.Hash}
 			id, err := p.Tree(objects, tree, edits)
 			if errors.Is(err, ErrEdit) {
 				continue
 			}
-			result, err := ingest.Receive(t.Context(), bytes.NewReader(p.Bytes()), ingest.Options{Live: objects, Tips: []git.ID{id}, TempDir: t.TempDir})
+			result, err := ingest.Receive(t.Context(), bytes.NewReader(p.Bytes()), ingest.Options{Hash: hashtest.Hash, Live: objects, Tips: []git.ID{id}, TempDir: t.TempDir})
 			if _, refused := errors.AsType[*ingest.Error](err); refused && (strings.ContainsAny(commit, ".~") || len(commit) > 1000) {
 				continue // Git forbids some names.
 			} else if err != nil {

@@ -49,8 +49,5 @@ func (b *Builder) Commit(tree git.ID, parents ...git.ID) git.ID {
 
 // Pack returns the pack so far.
 func (b *Builder) Pack() []byte {
-	data := append(pack.AppendPackHeader(nil, b.count), b.entries.Bytes()...)
-	sum := hashtest.Hash.New()
-	sum.Write(data)
-	return sum.Sum(data)
+	return hashtest.WithTrailer(append(pack.AppendPackHeader(nil, b.count), b.entries.Bytes()...))
 }

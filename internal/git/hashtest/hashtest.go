@@ -1,26 +1,14 @@
 // Package hashtest says which hash the repositories of a test have, so that the same tests serve both.
+// It is SHA-1, unless they are built with -tags sha256.
 package hashtest
 
 import (
-	"cmp"
-	"os"
+	"slices"
+	"strings"
+	"testing"
 
 	"kedge.dev/kedge/internal/git"
 )
-
-// Variable is the environment variable that chooses [Hash], as sha1 or sha256.
-const Variable = "KEDGE_TEST_HASH"
-
-// Hash is that of every repository whose test has no reason to choose.
-var Hash = choose()
-
-func choose() git.Hash {
-	h, err := git.ParseHash(cmp.Or(os.Getenv(Variable), "sha1"))
-	if err != nil {
-		panic(Variable + ": " + err.Error())
-	}
-	return h
-}
 
 // Sum returns the id of an object.
 func Sum(t git.Type, body []byte) git.ID { return Hash.Sum(t, body) }
@@ -33,4 +21,25 @@ func ID(start ...byte) git.ID {
 		raw[len(raw)-1] |= 1 // Or it would be of SHA-1.
 	}
 	return Hash.ID(raw[:])
+}
+
+// Hex repeats a digit for the length of an id.
+func Hex(digit string) string { return strings.Repeat(digit, 2*Hash.Size()) }
+
+// None is how Git writes the zero ID.
+var None = Hex("0")
+
+// WithTrailer ends a pack.
+func WithTrailer(pack []byte) []byte {
+	sum := Hash.New()
+	sum.Write(pack)
+	return sum.Sum(slices.Clip(pack))
+}
+
+// NeedSHA1 skips a test of what only SHA-1 can do, such as an old format or a client that lacks SHA-256.
+func NeedSHA1(t testing.TB) {
+	t.Helper()
+	if Hash != git.SHA1 {
+		t.Skip("it needs SHA-1")
+	}
 }

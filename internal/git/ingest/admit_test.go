@@ -19,7 +19,7 @@ import (
 )
 
 func admitting(t *testing.T, live *pack.Set, names ...string) ingest.Options {
-	o := ingest.Options{Live: live, TempDir: t.TempDir}
+	o := ingest.Options{Hash: hashtest.Hash, Live: live, TempDir: t.TempDir}
 	for _, name := range names {
 		if err := o.Admitted.Add(name); err != nil {
 			t.Fatal(err)
@@ -208,7 +208,7 @@ func TestSmallEditOfALargeFileIsStored(t *testing.T) {
 
 func TestWhatIsNoPackIsNotSpooled(t *testing.T) {
 	r := io.MultiReader(strings.NewReader("not a pack"), iotest.ErrReader(errors.New("read on")))
-	if _, err := ingest.Receive(t.Context(), r, ingest.Options{}); err == nil || !strings.Contains(err.Error(), "not a version 2 pack") {
+	if _, err := ingest.Receive(t.Context(), r, ingest.Options{Hash: hashtest.Hash}); err == nil || !strings.Contains(err.Error(), "not a version 2 pack") {
 		t.Errorf("got %v", err)
 	}
 }

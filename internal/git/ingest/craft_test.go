@@ -2,7 +2,6 @@ package ingest_test
 
 import (
 	"bytes"
-	"crypto/sha1"
 	"fmt"
 	"testing"
 
@@ -62,8 +61,7 @@ func deltaEntry(base object, delta []byte) []byte {
 
 func seal(count int, entries ...[]byte) []byte {
 	data := append(pack.AppendPackHeader(nil, count), bytes.Join(entries, nil)...)
-	sum := sha1.Sum(data)
-	return append(data, sum[:]...)
+	return hashtest.WithTrailer(data)
 }
 
 func craft(objects ...object) []byte {

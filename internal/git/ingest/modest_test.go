@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -22,7 +23,7 @@ func TestAModestPushTouchesNoDisk(t *testing.T) {
 	edited := blob(asset.body + "edited")
 	data := craft(edited.on(asset), asset)
 	for range 20 {
-		result := receive(t, data, ingest.Options{TempDir: func() string {
+		result := receive(t, data, ingest.Options{Hash: hashtest.Hash, TempDir: func() string {
 			t.Error("the push has made a temporary file")
 			return t.TempDir()
 		}})
@@ -40,7 +41,7 @@ func BenchmarkOneAsset(b *testing.B) {
 	for name, body := range map[string]string{"noise": string(noise), "text": hex.EncodeToString(noise)} {
 		b.Run(name, func(b *testing.B) {
 			data, dir := craft(blob(body)), b.TempDir()
-			options := ingest.Options{Live: pack.NewSet(nil), Tips: []git.ID{blob(body).id()}, TempDir: func() string { return dir }}
+			options := ingest.Options{Hash: hashtest.Hash, Live: pack.NewSet(nil), Tips: []git.ID{blob(body).id()}, TempDir: func() string { return dir }}
 			b.SetBytes(int64(len(data)))
 			b.ReportAllocs()
 			for b.Loop() {

@@ -77,7 +77,7 @@ func TestFindInFilesOfManySizes(t *testing.T) {
 				t.Fatalf("among %d: Find(blob %d) = %+v, %v, %v", count, n, o, ok, err)
 			}
 		}
-		if index := len(f.Bytes()) - len(f.GitPack()); index > 50*count+230 {
+		if index := len(f.Bytes()) - len(f.GitPack()); index > (30+hashtest.Hash.Size())*count+230 {
 			t.Errorf("the index of %d objects takes %d bytes", count, index)
 		}
 	}

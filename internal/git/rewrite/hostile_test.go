@@ -2,7 +2,6 @@ package rewrite_test
 
 import (
 	"bytes"
-	"crypto/sha1"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -67,8 +66,7 @@ func sent(objects ...*object) []byte {
 		out.Write(h.Append(nil))
 		_ = pack.Deflate(out, data)
 	}
-	trailer := sha1.Sum(out.Bytes())
-	return append(out.Bytes(), trailer[:]...)
+	return hashtest.WithTrailer(out.Bytes())
 }
 
 // Each case is two small pushes, of which the second is rewritten. With no cache, as for objects

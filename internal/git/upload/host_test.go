@@ -20,6 +20,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload"
@@ -191,10 +192,10 @@ func (h *host) serve(w http.ResponseWriter, r *http.Request) (err error) {
 	if r.Method == http.MethodGet {
 		w.Header().Set("Content-Type", "application/x-git-upload-pack-advertisement")
 		if version == 2 {
-			return upload.AdvertiseV2(w)
+			return upload.AdvertiseV2(w, hashtest.Hash)
 		}
 		w.Write(append(pktline.Append(nil, "# service=git-upload-pack\n"), pktline.Flush...))
-		return h.server.AdvertiseV0(r.Context(), w, h.snapshot(), &h.cache)
+		return h.server.AdvertiseV0(r.Context(), w, h.snapshot(), &h.cache, hashtest.Hash)
 	}
 	h.posts.Add(1)
 	var body io.Reader = r.Body

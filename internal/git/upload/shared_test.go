@@ -42,7 +42,7 @@ func TestListingsOfOneVersionAreMadeOnce(t *testing.T) {
 			repo.refs = append(repo.refs, git.Ref{Name: fmt.Sprintf("refs/heads/%05d", i), ID: hashtest.ID(version)})
 		}
 		var out bytes.Buffer
-		if err := server.AdvertisePush(t.Context(), &out, repo, cache, "", nil); err != nil {
+		if err := server.AdvertisePush(t.Context(), &out, repo, cache, hashtest.Hash, "", nil); err != nil {
 			t.Fatal(err)
 		}
 		return out.Bytes(), repo.read

@@ -162,7 +162,7 @@ func drawWithChecks(t *rapid.T, s *State) *Entry {
 		t.Fatalf("the log counts %+v, and has %+v ready; want %+v", s.Gate.WaitCounts, ready, counts)
 	}
 	e := drawWithRecoveries(t, s)
-	e.Format = rapid.SampledFrom([]Format{NewestFormat, Format8, Format7, Format5}).Draw(t, "format")
+	e.Format = formats(Format8, Format7, Format5).Draw(t, "format")
 	if e.Delete != nil {
 		e.Delete.Exclusive = e.Format >= Format7
 	}

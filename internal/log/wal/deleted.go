@@ -82,6 +82,8 @@ func (s *State) keepDeleted(e *Entry) {
 			Shortened:      s.Listings == ListingsShortened,
 			AlwaysSmall:    e.Format >= Format9 && !s.MayHaveOutgrown(),
 			Submodules:     s.Submodules,
+			ObjectHash:     s.ObjectHash,
+			OpenHash:       s.OpenHash,
 		},
 	})
 	s.Log.Banned = s.Log.Banned.OfName()

@@ -232,6 +232,8 @@ func (e *Entry) validate() error {
 		return errors.New("repack has a malformed output")
 	case e.Seal != nil && !e.Seal.valid():
 		return errors.New("segment is malformed")
+	case e.Format < Format9 && e.namesSHA256():
+		return errors.New("an id of SHA-256 needs format 9")
 	case e.Skip.by() > MaxSkip:
 		return errors.New("skip is too long")
 	case e.Fork != nil && !e.Fork.valid():

@@ -24,8 +24,9 @@ type Facts struct {
 	// Born is where the repository was last created. A name can be used again
 	// after a deletion, and nothing from before then belongs to it.
 	Born Position `cbor:"3,keyasint,omitempty"`
-	// ObjectHash is the hash of all its objects.
+	// ObjectHash is the hash of all its objects. While OpenHash is set it has none, and the first push chooses. See objecthash.go.
 	ObjectHash git.Hash `cbor:"710,keyasint,omitempty"`
+	OpenHash   bool     `cbor:"711,keyasint,omitempty"`
 	// Changed is the position of the last [Event]. While there is no repository, it is
 	// that of the last [Refuse].
 	Changed Position `cbor:"4,keyasint,omitempty"`

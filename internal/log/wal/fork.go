@@ -58,6 +58,9 @@ type Fork struct {
 	AlwaysSmall bool `cbor:"960,keyasint,omitempty"`
 	// Submodules, from format 9 on, is as in [Facts].
 	Submodules Submodules `cbor:"961,keyasint,omitzero"`
+	// ObjectHash and OpenHash, from format 9 on, are as in [Facts].
+	ObjectHash git.Hash `cbor:"710,keyasint,omitempty"`
+	OpenHash   bool     `cbor:"711,keyasint,omitempty"`
 }
 
 func (f *Fork) valid() bool {
@@ -88,7 +91,8 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 		s.forgetOne(source.Through)
 	}
 	s.inheritLFS(f.Ancestors)
-	s.begin()
+	s.begin(e)
+	s.ObjectHash, s.OpenHash = f.ObjectHash, f.OpenHash
 	s.RefStats.BranchesAndTags = f.BranchesAndTags
 	s.Log.Forked = s.Position
 	s.Packs, s.Tables, s.RefStats.Count = slices.Clip(f.Packs), f.Tables, f.RefCount

@@ -138,6 +138,8 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 		return verdict(NoRepository)
 	case p.checkObjects(s, e) == Stale || slices.ContainsFunc(p.Stack.Uploads, func(p *Pack) bool { return !s.MayLink(p) }):
 		return verdict(Stale)
+	case s.OpenHash && len(p.packs()) > 0: // Objects land only on a branch that exists.
+		return verdict(Outdated)
 	case len(p.Updates) == 0:
 		s.appendPack(p.Pack)
 		return verdict(Accepted)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
 )
 
@@ -22,6 +23,8 @@ const (
 // Create begins an empty repository. A push does so too.
 type Create struct {
 	Settings Settings `cbor:"1,keyasint,omitzero"`
+	// Hash, from format 9 on, is the repository's. Nil leaves it open, or before format 9 means SHA-1.
+	Hash *git.Hash `cbor:"710,keyasint,omitempty"`
 }
 
 func (c *Create) apply(s *State, e *Entry) (Verdict, error) {
@@ -31,7 +34,10 @@ func (c *Create) apply(s *State, e *Entry) (Verdict, error) {
 	if s.Life == Deleted {
 		s.erase()
 	}
-	s.begin()
+	s.begin(e)
+	if c.Hash != nil {
+		s.fixHash(*c.Hash)
+	}
 	s.changeMirror(e, c.Settings.Mirror)
 	s.configure(c.Settings)
 	s.record(e, Event{Kind: EventCreate})
@@ -113,8 +119,9 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 // at a position.
 func (s *State) aliveSince(p Position) bool { return s.Life == Alive && s.Born <= p }
 
-func (s *State) begin() {
+func (s *State) begin(e *Entry) {
 	s.Life, s.Born = Alive, s.Position
+	s.OpenHash = e.Format >= Format9
 	s.adoptPendingLFS()
 }
 

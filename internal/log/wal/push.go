@@ -105,7 +105,10 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 		return v, err
 	}
 	if s.Life == Unborn {
-		s.begin()
+		s.begin(e)
+	}
+	if h, chooses := p.hash(); chooses {
+		s.fixHash(h)
 	}
 	s.appendPack(p.Pack)
 	for _, u := range p.Updates {
@@ -144,6 +147,9 @@ func (s *State) appendPack(p *Pack) {
 
 // check finds the first update that cannot be made, if there is one.
 func (p *Push) check(s *State, e *Entry) (Verdict, error) {
+	if h, ok := p.hash(); ok && !s.TakesHash(h) {
+		return verdict(OtherHash)
+	}
 	guard, allowed := p.guard(s, e)
 	if !allowed {
 		return refuseUpdate(0, Mirrored)

@@ -208,6 +208,7 @@ func TestKeysOfOneStackAreForgottenTogether(t *testing.T) {
 
 // The clocks of the store and of three servers differ, and jump both ways. A few keys are used again and again.
 func TestCheckpointChangesNoVerdictWhateverTheClocksSay(t *testing.T) {
+	hashtest.NeedSHA1(t)
 	hour, codes := int64(KeyLifetime.Seconds()), map[Code]int{}
 	for seed := range uint64(20) {
 		r := rand.New(rand.NewPCG(seed, 1))

@@ -55,6 +55,8 @@ type Restore struct {
 	Exclusive bool     `cbor:"7,keyasint,omitempty"`
 	// Submodules, from format 9 on, is the record for the branches in Refs, unless they could not be read.
 	Submodules *Submodules `cbor:"961,keyasint,omitempty"`
+	// Hash, from format 9 on, is that of the backup.
+	Hash git.Hash `cbor:"710,keyasint,omitempty"`
 
 	// RefCount is how many refs the table has. It is for the proposer's limits, and is not stored.
 	RefCount int64 `cbor:"-"`
@@ -81,6 +83,8 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Stale)
 	case r.Sent > 0 && s.Overtakes(r.Sent, r.Exclusive):
 		return verdict(Stale)
+	case !s.TakesHash(r.Hash):
+		return verdict(OtherHash)
 	}
 	s.restoreTables = append(slices.Clip(s.restoreTables), restoreTables{s.Position, []bucket.Link{r.Refs, r.Ancestors}})
 	updates, wanted, err := r.updates(s)
@@ -98,6 +102,7 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 			return verdict(code)
 		}
 	}
+	s.fixHash(r.Hash)
 	s.Packs = append(s.Packs, r.Packs...)
 	s.Log.dropIntents(files...)
 	for _, u := range updates {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -40,6 +41,7 @@ func (c *Caller) TempDir() string { return c.door.TempDir() }
 // Warmup is how a Git request makes the replica ready. It gives no access to refs or objects.
 type Warmup interface {
 	Preload() bool
+	KnownHash() (git.Hash, bool)
 	Prefetch(prefixes []string)
 }
 

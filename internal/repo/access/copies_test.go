@@ -60,7 +60,7 @@ func TestCopyIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 
 		// send pushes a tag, from a listing of the empty log.
 		send := func(actor, content string, label string) error {
-			var objects compose.Pack
+			objects := compose.Pack{Hash: hashtest.Hash}
 			id, err := objects.Add(git.TypeBlob, []byte(content))
 			if err != nil {
 				t.Fatal(err)
@@ -105,7 +105,7 @@ func (h heldUp) Read([]byte) (int, error) {
 func TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, label := openReplica(t), rand.Text()
-		var objects compose.Pack
+		objects := compose.Pack{Hash: hashtest.Hash}
 		id, err := objects.Add(git.TypeBlob, []byte("1"))
 		if err != nil {
 			t.Fatal(err)

@@ -19,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -50,7 +51,7 @@ func withTwins(t *testing.T, ref string, story func(*twins)) {
 			w.stores[i] = store.Client()
 			w.replicas[i] = openReplicaOn(t, w.stores[i], 0)
 		}
-		var small, large compose.Pack
+		small, large := compose.Pack{Hash: hashtest.Hash}, compose.Pack{Hash: hashtest.Hash}
 		noise := make([]byte, 2*wal.MaxInlinePackBytes)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 		w.small, _ = small.Add(git.TypeBlob, []byte("1"))

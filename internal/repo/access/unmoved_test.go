@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
@@ -18,7 +19,7 @@ import (
 
 // No ref shows that such a push has applied, so only its receipt can stop a copy.
 func TestPushThatMovesNoRefAppliesOnce(t *testing.T) {
-	var objects compose.Pack
+	objects := compose.Pack{Hash: hashtest.Hash}
 	id, err := objects.Add(git.TypeBlob, []byte("1"))
 	if err != nil {
 		t.Fatal(err)

@@ -69,7 +69,7 @@ func ProspectOf(r *Repository, caller *access.Caller, target string, c Compariso
 
 // branchAt returns the branch that a revision names, if that has a value now.
 func branchAt(r *Repository, revision string, value git.ID) (string, error) {
-	if _, err := git.ParseID(revision); err == nil {
+	if _, isID := r.Hash().ParseID(revision); isID {
 		return "", nil
 	}
 	named, err := r.Ref(revision)

@@ -20,7 +20,7 @@ import (
 
 var (
 	// Git takes four digits, but so few would let a reader find commits that no ref reaches.
-	shortID = regexp.MustCompile(`^[0-9a-fA-F]{7,39}$`)
+	shortID = regexp.MustCompile(`^[0-9a-fA-F]{7,63}$`)
 	// Neither sign can be in a ref's name.
 	steps = regexp.MustCompile(`^([~^][0-9]{0,9}|\^\{(commit)?\})+$`)
 	peel  = strings.NewReplacer("^{}", "^0", "^{commit}", "^0")
@@ -154,11 +154,11 @@ func listedParents(r *Repository, id git.ID) ([]git.ID, error) {
 }
 
 func idOf(r *Repository, name string) (git.ID, error) {
-	if id, err := git.ParseID(name); err == nil {
+	if id, ok := r.Hash().ParseID(name); ok {
 		return id, nil
 	}
 	ref, err := r.Ref(name)
-	if errors.Is(err, ErrNotFound) && shortID.MatchString(name) {
+	if errors.Is(err, ErrNotFound) && shortID.MatchString(name) && len(name) < 2*r.Hash().Size() {
 		return completeID(r, name)
 	}
 	if err == nil && history.MayBePurged(r.Now.State, r.Position) {

@@ -284,6 +284,7 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 		Ancestors: snap.Lineage(), Pins: snap.Descent.Pins, Packs: snap.PacksToFork(), Derived: snap.Derived, Version: snap.Version(snap.Position),
 		DefaultBranch: cmp.Or(f.Settings.DefaultBranch, snap.DefaultBranch), Settings: f.Settings, Hooks: f.Hooks, LifetimeSeconds: f.LifetimeSeconds,
 	}
+	fork.ObjectHash, fork.OpenHash = snap.ObjectHash, snap.OpenHash // Either shows that the level is 9.
 	if f.parent.Replica.Format() >= wal.Format9 {
 		fork.AlwaysSmall = !snap.MayHaveOutgrown() || f.DefaultBranchOnly
 		if !f.DefaultBranchOnly || snap.Submodules.Never {

@@ -288,7 +288,7 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	o.Landing.Actor, o.Landing.Agent = r.Grant.Subject, r.Grant.Agent
 	var adds int64
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
-		if err := r.checkNamesNoRef(s); err != nil {
+		if err := cmp.Or(r.checkHash(s), r.checkNamesNoRef(s)); err != nil {
 			return err
 		}
 		k, err := l.try(ctx, t, s, o, r)
@@ -354,6 +354,14 @@ func (l *Lander) sendOffer(ctx context.Context, t Target, o *order, offer *push.
 	return receipt, err
 }
 
+// checkHash refuses a landing that has an id of the other hash.
+func (r *Request) checkHash(s *replica.Snapshot) error {
+	if err := s.ObjectHash.Admit(r.Source, *cmp.Or(r.Old, new(git.ID))); err != nil && !s.HashIsOpen() {
+		return &Refusal{Verdict: wal.Verdict{Code: wal.OtherHash}, Reason: err.Error()}
+	}
+	return nil
+}
+
 // checkNamesNoRef refuses a push to a name that a stored ref has too. It may be a mirror's update of that ref.
 func (r *Request) checkNamesNoRef(s *replica.Snapshot) error {
 	if r.PushedTo == "" {
@@ -402,6 +410,9 @@ func (l *Lander) complete(r *Request) (err error) {
 func (l *Lander) receive(ctx context.Context, t Target, r Request) (*push.Offer, error) {
 	if r.From != nil {
 		err := t.WithSnapshot(ctx, t.Confirm, nil, func(s *replica.Snapshot) error {
+			if err := r.checkHash(s); err != nil {
+				return err
+			}
 			// No condemned object is left out, since it may be gone before the pack is checked.
 			d := newDraft(ctx, s.ObjectHash, s.Live(ctx), r.From, nil)
 			err := d.collect(r.Source)

@@ -27,7 +27,7 @@ func tangle(t *testing.T, random *rand.Rand, repo *gittest.Repo) (objects *pack.
 			c.Parents = append(c.Parents, commits[i-1-parent])
 			c.Tree = trees[c.Parents[0]]
 		}
-		var made compose.Pack
+		made := compose.Pack{Hash: hashtest.Hash}
 		edit := compose.Edit{Path: fmt.Sprint("d", random.IntN(3), "/", random.IntN(5))}
 		edit.Content = fmt.Append(nil, edit.Path, random.IntN(2))
 		c.Tree = must(made.Tree(objects, c.Tree, []compose.Edit{edit}))
@@ -46,6 +46,7 @@ func TestAStackAgreesWithGit(t *testing.T) {
 		random, repo := rand.New(rand.NewPCG(seed, 0)), gittest.NewMerger(t)
 		objects, commits := tangle(t, random, repo)
 		k := &stack{ctx: t.Context(), stored: objects, snapshot: &replica.Snapshot{State: wal.NewState("acme/web")}, successors: successors{}, merged: map[git.ID]bool{}, added: map[git.ID]object{}, start: must(rank(objects, commits[8]))}
+		k.snapshot.ObjectHash = hashtest.Hash
 		k.tip = must(newDraft(k.ctx, hashtest.Hash, objects, nil, nil).commit(k.start.ID))
 		k.line = once(func() (*line, error) { return newLine(k.start, maxSteps), nil })
 		var squashed []string

@@ -56,6 +56,9 @@ func (openDoor) Charge(_ context.Context, _ int64, send func() error) error { re
 func inWorld(t *testing.T, story func(*world)) { inWorldAt(t, wal.NewestFormat, story) }
 
 func inWorldAt(t *testing.T, format wal.Format, story func(*world)) {
+	if format < wal.Format9 {
+		hashtest.NeedSHA1(t)
+	}
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, store: buckettest.NewMemory()}
 		w.level = must(level.Open(t.Context(), w.store))
@@ -132,7 +135,7 @@ func (w *world) commit(from git.ID, path string, content []byte) (git.ID, *bytes
 	s := must(w.other.Confirm(w.Context()))
 	defer s.Release()
 	var (
-		made    compose.Pack
+		made    = compose.Pack{Hash: hashtest.Hash}
 		objects = s.Objects(w.Context())
 		c       = git.Commit{Author: git.Ident("a <a> 1 +0000"), Committer: git.Ident("a <a> 1 +0000")}
 	)
@@ -369,7 +372,7 @@ func TestLargeSquashWhoseFirstCommitLandsAtAnyStepHasGitsResult(t *testing.T) {
 		large := make([]byte, maxSentBytes+1)
 		rand.NewChaCha8([32]byte{seed}).Read(large)
 		s := must(w.other.Confirm(w.Context()))
-		var made compose.Pack
+		made := compose.Pack{Hash: hashtest.Hash}
 		c := must(newDraft(w.Context(), hashtest.Hash, s.Objects(w.Context()), nil, nil).commit(first)).Commit
 		c.Parents = []git.ID{first}
 		c.Tree = must(made.Tree(s.Objects(w.Context()), c.Tree, []compose.Edit{{Path: "large", Content: large}, {Path: "scaffold", Delete: true}}))

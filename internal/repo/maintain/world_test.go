@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"compress/zlib"
 	"context"
-	"crypto/sha1"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -72,6 +71,9 @@ func inWorld(t *testing.T, story func(*world)) {
 
 func inWorldAt(t *testing.T, format wal.Format, story func(*world)) {
 	t.Helper()
+	if format < wal.Format9 {
+		hashtest.NeedSHA1(t)
+	}
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, bucket: buckettest.NewMemory(), retain: testRetain}
 		w.Cleanup(func() { time.Sleep(time.Minute) }) // Lets the last timers fire, once all servers have stopped.
@@ -416,8 +418,7 @@ func packOf(objects []object) []byte {
 		must(stream.Write(data))
 		must(0, stream.Close())
 	}
-	trailer := sha1.Sum(out.Bytes())
-	return append(out.Bytes(), trailer[:]...)
+	return hashtest.WithTrailer(out.Bytes())
 }
 
 // A littered repository has a live branch and an expired one. Both are large

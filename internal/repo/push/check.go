@@ -44,8 +44,12 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		return err
 	}
 	p.limits = effectiveLimits(p.Limits, p.snapshot.Settings)
+	if err := p.checkHash(); err != nil {
+		return err
+	}
+	h, _ := p.hash()
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
-		Live: p.live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: p.tips,
+		Hash: h, Live: p.live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: p.tips,
 		TempDir: p.replica.TempDir, Limits: p.limits, Admitted: admitted, Progress: p.Progress,
 		Repair: func(err error) (live, condemned *pack.Set, ok bool) {
 			again := p.repair(ctx, err) || p.useConfirmedSnapshot()

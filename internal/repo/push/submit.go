@@ -43,6 +43,9 @@ func (p *pusher) submit(ctx context.Context, e wal.Entry, stored *storedPack) (w
 		return 0, err
 	case verdict.Code == wal.Stale:
 		return 0, errStale
+	case verdict.Code == wal.OtherHash:
+		h, _ := p.hash()
+		return 0, otherHash(verdict, h)
 	case verdict.Code != wal.Accepted:
 		return 0, refusalOf(verdict)
 	}

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
@@ -53,7 +54,7 @@ func TestEntryLeavesOnlyOnceItsPackIsDurable(t *testing.T) {
 			})
 			content := make([]byte, 2*wal.MaxInlinePackBytes)
 			rand.Read(content)
-			var objects compose.Pack
+			objects := compose.Pack{Hash: hashtest.Hash}
 			blob, _ := objects.Add(git.TypeBlob, content)
 			_, err := push.Do(t.Context(), c, push.Request{Updates: []wal.Update{{Name: "refs/tags/x", New: blob}}, Pack: bytes.NewReader(objects.Bytes())})
 			time.Sleep(time.Minute)

@@ -177,7 +177,7 @@ func pushCommit(x *exchange, c change, r *browse.Repository, l land.Request, par
 	if !parent.ID.IsZero() {
 		commit.Parents = []git.ID{parent.ID}
 	}
-	var objects compose.Pack
+	objects := compose.Pack{Hash: r.Hash()}
 	if commit.Tree, err = objects.Tree(r.Objects(), parent.Tree, l.Edits); err != nil {
 		return nil, err
 	}

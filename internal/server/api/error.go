@@ -83,6 +83,8 @@ func refusal(v wal.Verdict) *Error {
 		code = "exists"
 	case wal.Moved:
 		code = "moved"
+	case wal.OtherHash:
+		code = "object_format"
 	case wal.NotForward:
 		code = "needs_force"
 	case wal.NoRoomForKey:
@@ -104,6 +106,13 @@ func refusal(v wal.Verdict) *Error {
 	if code != "" {
 		e.Code = code
 	}
+	return e
+}
+
+// otherHash is the error for an id that [git.Hash.Admit] has refused.
+func otherHash(reason error) *Error {
+	e := refusal(wal.Verdict{Code: wal.OtherHash})
+	e.Message = reason.Error()
 	return e
 }
 

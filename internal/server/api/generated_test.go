@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -65,7 +66,7 @@ func TestGeneratedDiffsAreGits(t *testing.T) {
 						paths = f.OldPath + "\x00" + paths
 						count += "\x00"
 					}
-					raw += fmt.Sprintf(":%06s %06s %s %s \x00%s", f.Old.Mode, f.New.Mode, f.Old.ID, f.New.ID, paths)
+					raw += fmt.Sprintf(":%06s %06s %s %s \x00%s", f.Old.Mode, f.New.Mode, hashtest.Hash.Hex(f.Old.ID), hashtest.Hash.Hex(f.New.ID), paths)
 					counts += count + paths
 					// Git shows a change between a file and a link as two, though it counts one.
 					if f.Status != "modified" || f.Old.Mode[:2] == f.New.Mode[:2] {

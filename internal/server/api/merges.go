@@ -191,7 +191,7 @@ func sourceMoved(r *browse.Repository) *Error {
 // moved only if an earlier value of it has been landed since, as by a copy of this request.
 func checkForksSource(x *exchange, target, fork *browse.Repository, m NewMerge) error {
 	since, _ := x.position("since") // bind has checked it.
-	if _, err := git.ParseID(m.Source); err == nil || since == 0 || since >= target.Now.Changed {
+	if _, isID := fork.Hash().ParseID(m.Source); isID || since == 0 || since >= target.Now.Changed {
 		return nil
 	}
 	// If the name was deleted, and forked anew after the position, the values of the source that was meant are gone with it.

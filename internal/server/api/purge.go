@@ -33,6 +33,8 @@ func purgeObjects(x *exchange) error {
 		switch {
 		case err != nil || id.IsZero():
 			return invalid("%.100q is not a full object id, of 40 or 64 hex digits", text)
+		case id.Hash() == git.SHA256 && x.caller.Format() < wal.Format9:
+			return otherHash(git.SHA1.Admit(id))
 		case id == id.Hash().Sum(git.TypeBlob, nil) || id == id.Hash().Sum(git.TypeTree, nil):
 			return invalid("%v is the empty file or folder, which holds no secret, and which later commits will need", id)
 		}

@@ -213,12 +213,12 @@ func (c change) explain(err error) error {
 		return c.landingRefusal(refused)
 	}
 	refused, isRefusal := errors.AsType[*push.Refusal](err)
-	switch {
+	switch lost := isRefusal && (refused.Verdict.Code == wal.Moved || refused.Verdict.Code == wal.OtherHash); {
 	case !isRefusal:
 		return err
-	case refused.Verdict.Code == wal.Moved && c.anyOld:
+	case lost && c.anyOld:
 		return replica.ErrOvertaken
-	case refused.Verdict.Code == wal.Moved:
+	case lost:
 		e := c.refusal(refused.Verdict)
 		e.Message = refused.Reason
 		return e

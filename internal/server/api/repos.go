@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
 // A Repo describes a repository.
@@ -24,10 +25,12 @@ type Repo struct {
 	// Parent is what it was forked from, if anything.
 	Parent        wal.Repo `json:"parent,omitempty"`
 	DefaultBranch string   `json:"default_branch"`
-	Refs          int64    `json:"refs"`
-	Packs         int      `json:"packs"`
-	Bytes         int64    `json:"bytes"`
-	Settings      Settings `json:"settings"`
+	// ObjectFormat is absent while the first push may choose it.
+	ObjectFormat *git.Hash `json:"object_format,omitempty"`
+	Refs         int64     `json:"refs"`
+	Packs        int       `json:"packs"`
+	Bytes        int64     `json:"bytes"`
+	Settings     Settings  `json:"settings"`
 	// LifetimeSeconds is how long after it was made a fork is deleted, if it is.
 	LifetimeSeconds int64 `json:"lifetime_seconds,omitempty"`
 	// Advice says what an owner should do, if lists of refs have grown long.
@@ -42,6 +45,8 @@ type Repo struct {
 type NewRepo struct {
 	Name     string    `json:"name,omitempty"`
 	Settings *Settings `json:"settings,omitempty"`
+	// ObjectFormat, if absent, is left to the first push.
+	ObjectFormat *git.Hash `json:"object_format,omitempty"`
 }
 
 // A Logged answer says where in the log a change was made.
@@ -70,6 +75,9 @@ func sendRepo(x *exchange) error {
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
 			Refs: r.Now.RefStats.Count, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: presentSettings(r.Now.State), Advice: r.Advice(),
 			ID: idOf(r.Now.Identity().Origin()), ExactDefaultBranch: charset.Exact(r.DefaultBranch()), LifetimeSeconds: r.Now.Descent.LifetimeSeconds,
+		}
+		if !r.Now.HashIsOpen() {
+			repo.ObjectFormat = new(r.Hash())
 		}
 		if lost := r.Now.KnownLoss(x.ctx); lost != nil {
 			repo.Damage = lost.ForClient()
@@ -121,11 +129,18 @@ func createAs(x *exchange, request NewRepo) (err error) {
 			return err
 		}
 	}
+	hash, shown := request.ObjectFormat, request.ObjectFormat
+	if x.caller.Format() < wal.Format9 {
+		if hash != nil && *hash != git.SHA1 {
+			return &Error{Status: http.StatusConflict, Code: "format_level", Message: push.ErrHashLevel.Error()}
+		}
+		hash, shown = nil, new(git.SHA1)
+	}
 	verdict, err := x.propose(func(s *wal.State) (wal.Entry, error) {
 		if s.Life == wal.Alive {
 			return wal.Entry{}, refusal(wal.Verdict{Code: wal.Exists, Position: s.Position})
 		}
-		return wal.Entry{Create: &wal.Create{Settings: settings}}, x.noteLifetime(s, settings)
+		return wal.Entry{Create: &wal.Create{Settings: settings, Hash: hash}}, x.noteLifetime(s, settings)
 	})
 	if err != nil {
 		return err
@@ -135,7 +150,7 @@ func createAs(x *exchange, request NewRepo) (err error) {
 	created := Repo{
 		Name: x.caller.Repo(), Position: verdict.Position, Oldest: verdict.Position,
 		ID:            idOf(wal.Incarnation{Repo: x.caller.Repo(), Born: verdict.Position}),
-		DefaultBranch: cmp.Or(settings.DefaultBranch, git.DefaultBranch), Settings: settingsOf(settings),
+		DefaultBranch: cmp.Or(settings.DefaultBranch, git.DefaultBranch), Settings: settingsOf(settings), ObjectFormat: shown,
 	}
 	return x.reply(http.StatusCreated, created)
 }

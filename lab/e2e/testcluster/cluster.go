@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/dev/standin/control"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -70,6 +71,7 @@ func Start(t testing.TB, config Config) *Cluster {
 		c.Bucket, c.Store = buckettest.StartStandinBefore(t, buckettest.Given(t))
 	}
 	if c.Level > 0 && c.Level < int(wal.NewestFormat) {
+		hashtest.NeedSHA1(t)
 		_, err := c.Run(cmp.Or(c.Program, Program(t)), "bucket", "format", c.Bucket, strconv.Itoa(c.Level))
 		must(t, err)
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/base/gotool"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // lastRelease is the commit of the release of format 8.
@@ -17,6 +18,7 @@ const lastRelease = "f9f247db"
 // LastRelease returns the path of that release's program. It skips the test if the source has come without its history.
 func LastRelease(t testing.TB) string {
 	t.Helper()
+	hashtest.NeedSHA1(t)
 	Program(t)
 	if err := exec.Command("git", "cat-file", "-e", lastRelease+"^{commit}").Run(); err != nil {
 		t.Skipf("the history has no commit %s: %v", lastRelease, err)

@@ -33,7 +33,6 @@ import (
 
 // A Spec says what a pack must hold, and what the client can read.
 type Spec struct {
-	Hash    git.Hash
 	Objects *pack.Set
 	Graph   *history.Graph
 	// Snapshot, unless nil, returns the snapshot pack. It is called only if one is of use.
@@ -50,6 +49,17 @@ type Spec struct {
 	// Backfills means that the span holds ancestors of what the client has.
 	Backfills          bool
 	Thin, OffsetDeltas bool
+}
+
+// hash is that of what is wanted. A pack of nothing goes to no client.
+func (s *Spec) hash() git.Hash {
+	switch {
+	case len(s.Span.Wants) > 0:
+		return s.Span.Wants[0].Hash()
+	case len(s.Named) > 0:
+		return s.Named[0].ID.Hash()
+	}
+	return git.SHA1
 }
 
 // A Named is a tag, tree or blob that is wanted by its id. What a tag points at
@@ -122,7 +132,7 @@ func (j *job) writePlan(w io.Writer, p plan) error {
 	if err := meter.Reserve("plan", p.heapBytes); err != nil {
 		return err
 	}
-	return writePack(j.Hash, w, p.count, p.write)
+	return writePack(j.hash(), w, p.count, p.write)
 }
 
 // isFullClone reports whether the span is everything behind its wants.

@@ -37,8 +37,8 @@ func (c *Client) Repos(ctx context.Context, prefix, after string) (api.Repos, er
 }
 
 // Create makes an empty repository. The settings may be nil.
-func (c *Client) Create(ctx context.Context, repo string, settings *api.Settings) (api.Repo, error) {
-	return create[api.Repo](ctx, c, repo, "repos", api.NewRepo{Name: repo, Settings: settings})
+func (c *Client) Create(ctx context.Context, repo api.NewRepo) (api.Repo, error) {
+	return create[api.Repo](ctx, c, repo.Name, "repos", repo)
 }
 
 // Skip has a log use no position of an earlier one, which had reached at least above.
