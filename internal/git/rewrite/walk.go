@@ -53,6 +53,24 @@ func (p *plan) walk() error {
 	return p.mark(p.find(commit.Tree), inNewestTree)
 }
 
+// findTip returns the newest commit of the job that is a first parent on the default branch.
+func (p *plan) findTip() (number, error) {
+	for id := p.Tip; !id.IsZero(); {
+		if o, stored, err := p.Source.Find(id); !stored || o.Type != git.TypeCommit {
+			return 0, err
+		}
+		if _, earlier, err := p.Before.Find(id); p.find(id) != 0 || earlier || err != nil {
+			return p.find(id), err
+		}
+		commit, err := p.commit(id)
+		if err != nil || len(commit.Parents) == 0 {
+			return 0, err
+		}
+		id = commit.Parents[0]
+	}
+	return 0, nil
+}
+
 // body is the walk's only way to read an object.
 func (p *plan) body(id git.ID) ([]byte, error) {
 	if p.hasReadEnough() {

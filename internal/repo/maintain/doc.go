@@ -1,7 +1,8 @@
 // Package maintain keeps a repository fast and its storage bounded. Its steps are:
 //
 //	fold        combine the small packs of recent pushes into one (merge.go)
-//	merge       combine packs into larger ones, and turn their deltas round (merge.go)
+//	merge       combine packs into larger ones, and in a small repository turn their deltas round (merge.go)
+//	seal        move what the default branch reaches into segments (seal.go)
 //	condemn     mark a run of consecutive packs for removal (collect.go)
 //	drop        rescue what is still needed from that run, and remove it (collect.go)
 //	sweep       delete from the bucket the keys that nothing names (sweep.go)

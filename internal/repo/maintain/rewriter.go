@@ -93,7 +93,7 @@ func rewriterOf(ctx context.Context, j *job, snap *replica.Snapshot, source *pac
 	r.base = s
 	w := &rewriter{
 		repack: r, job: j, ctx: ctx, snap: snap, space: j.NewSpace(), source: source, later: files[end:],
-		method: method{reverse: reverses(s.Packs[:start], r.inputs)}, searched: map[*pack.File]bool{}, largeBlobPackBytes: minLargeBlobPackBytes,
+		method: method{reverse: reverses(s.Packs[:start])}, searched: map[*pack.File]bool{}, largeBlobPackBytes: minLargeBlobPackBytes,
 	}
 	var before []*pack.File
 	var stored int64
@@ -153,9 +153,6 @@ func (w *rewriter) merge() (err error) {
 	w.Progressf("Merging %d packs of %d objects", len(w.replaced), jobs.CountObjects(w.replaced))
 	w.later = firstFiles(w.later, w.stagedPackBytes)
 	if !w.copies {
-		if !w.isFold {
-			w.source = w.WithBases(w.ctx, w.space, w.source, w.replaced, 0)
-		}
 		source := w.source
 		if !w.config.OwnMachine {
 			w.source = source.For(cost.With(w.ctx, w.budget), nil)
@@ -225,7 +222,6 @@ func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
 	w.reverse = w.reverse && !tip.ID.IsZero()
 	job := w.jobFor(forms, count)
 	job.Tip, job.Reverse = tip.ID, w.reverse
-	job.Line = w.line
 	all, err := w.produce(func(out io.Writer, work *scratch.Space) error { return job.Write(w.ctx, out, work) })
 	if err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -26,7 +25,6 @@ type scheduler struct {
 	// deputy is the primary, unless that is this server. Shunned has when others failed at it.
 	deputy  cluster.Member
 	shunned map[cluster.Member]time.Time
-	line    *rewrite.Line
 }
 
 // A run is a job under way.
@@ -64,7 +62,7 @@ func (s *Service) wakeLocked(repo wal.Repo, change func(*scheduler)) (*scheduler
 	}
 	u := s.schedulers[repo]
 	if u == nil {
-		u = &scheduler{Service: s, repo: repo, state: newState(), shunned: map[cluster.Member]time.Time{}, line: rewrite.NewLine()}
+		u = &scheduler{Service: s, repo: repo, state: newState(), shunned: map[cluster.Member]time.Time{}}
 		u.timer = time.AfterFunc(urgentGap, u.tick)
 		s.schedulers[repo] = u
 	}

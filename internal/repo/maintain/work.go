@@ -146,9 +146,6 @@ func (r *run) collect(ctx context.Context, j routine) error {
 
 // merge does one. Once it has its packs, another job can look among the rest.
 func (r *run) merge(ctx context.Context, j routine) error {
-	if r.order.Quiet { // While pushes come, no merge may wait for another's long walk.
-		j.line = r.scheduler.line
-	}
 	outcome, err := merger(j).mergeNext(ctx, r.order.Quiet, func() {
 		r.note(func(s *state) { s.primary.packsChanged = s.stamp() })
 	})
