@@ -163,7 +163,7 @@ var bugs = []bug{
 	{
 		// The drop keeps only what was staged before the run was condemned.
 		"collect-without-rescue", regexp.MustCompile(`missing object|is not stored|only what is retained`),
-		[]edit{{"repo/maintain/collect.go", "w.collect(marker.Marked())", "w.collect(marker.Marked().Without(marker.Marked()))"}},
+		[]edit{{"git/prune/rescue.go", "\tif err := m.addRoots(ctx, roots)", "m.within = pack.NewSet(nil)\nif err := m.addRoots(ctx, roots)"}},
 	},
 	{
 		"push-ignores-collection", regexp.MustCompile(`missing object|is not stored|only what is retained`),

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -97,6 +98,9 @@ func (w *world) weatherStorm() (forks []*fork) {
 	}
 	for i := 0; w.seals() && i < 2; i++ {
 		actors.Go(func() { w.newClient(fmt.Sprint("cloner", i)).cloneAround(ctx) })
+	}
+	if w.scatters() {
+		actors.Go(func() { w.newClient("scatterer").scatterAround(ctx) })
 	}
 	for i := 0; w.lands() && i < landers; i++ {
 		actors.Go(func() { w.newClient(fmt.Sprint("lander", i)).landAround(ctx, w.landings) })
@@ -224,8 +228,18 @@ func (c *client) checkNoGarbage(ctx context.Context, _ *propose.Proposer, snap *
 		return err
 	}
 	reached := c.newClone(objects)
-	if err = reached.readAll(m.refs); err == nil && objects.Len() != len(reached.seen) {
-		c.violation("%d objects are stored after a collection, and %d reachable", objects.Len(), len(reached.seen))
+	// A second form of a live object is no reason to copy a pack.
+	stored := map[git.ID]bool{}
+	for _, f := range objects.Files() {
+		for o, err := range f.All() {
+			if err != nil {
+				return err
+			}
+			stored[o.ID] = true
+		}
+	}
+	if err = reached.readAll(m.refs); err == nil && len(stored) != len(reached.seen) {
+		c.violation("%d objects are stored after a collection, and %d reachable", len(stored), len(reached.seen))
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package rewrite_test
 
 import (
+	"context"
 	"bytes"
 	"fmt"
 	"math/rand/v2"
@@ -111,17 +112,26 @@ func (s *story) merge(start, end int) {
 func (s *story) collect(start, end int) {
 	s.tips[1+s.IntN(len(s.tips)-1)] = nil
 	job := s.job(start)
-	marker := prune.NewMarker(job.Before, s.files[start:end], job.Source)
-	s.must(marker.Reach(s.Context(), func(yield func(git.ID, error) bool) {
+	condemned := make([]bool, len(s.files))
+	for n := start; n < end; n++ {
+		condemned[n] = true
+	}
+	inTurn := func(ctx context.Context, n int, work func(context.Context, int) error) (err error) {
+		for i := 0; i < n && err == nil; i++ {
+			err = work(ctx, i)
+		}
+		return err
+	}
+	rescued, err := prune.Rescue(s.Context(), prune.List{Source: job.Source, InParallel: inTurn}, condemned, func(yield func(git.ID, error) bool) {
 		for _, id := range s.wants() {
 			if !yield(id, nil) {
 				return
 			}
 		}
-	}))
-	s.must(marker.Support(s.Context(), s.files[end:]))
+	})
+	s.must(err)
 	var kept []*pack.File
-	if job.Forms, job.Count = marker.Marked().All(), marker.Marked().Len(); job.Count > 0 {
+	if job.Forms, job.Count = rescued.All(), rescued.Len(); job.Count > 0 {
 		kept = append(kept, gittest.Rewrite(s, job))
 	}
 	s.files, s.earlier = slices.Concat(s.files[:start], kept, s.files[end:]), nil

@@ -317,7 +317,7 @@ func (r remover) giveUpDeleted(ctx context.Context, deleted wal.Position) error 
 	})
 }
 
-// condemnHolders begins a collection of the packs from the first that has one of the objects. Any later one may have a delta on it.
+// condemnHolders begins a collection of the packs that have one of the objects, and of those that depend on them.
 func (r remover) condemnHolders(ctx context.Context, snap *replica.Snapshot) error {
 	if snap.Collecting() {
 		return cmp.Or(r.drop(ctx, snap), errOvertaken)
@@ -333,11 +333,23 @@ func (r remover) condemnHolders(ctx context.Context, snap *replica.Snapshot) err
 	if err != nil || first == len(files) {
 		return err
 	}
-	v, err := r.survey(ctx, snap, first, len(files), history.Oldest(snap.State))
+	v, err := r.survey(ctx, snap, first, history.Oldest(snap.State))
 	if err != nil {
 		return err
 	}
-	return r.condemn(ctx, v, 0, len(v.packs))
+	holds := make([]bool, len(files))
+	for n := first; n < len(files); n++ {
+		at, err := prune.FirstWith(files[n:n+1], r.Objects)
+		if err != nil {
+			return err
+		}
+		holds[n] = at == 0
+	}
+	chosen, err := v.choose(ctx, len(files), func(n int) bool { return holds[n] })
+	if err != nil {
+		return err
+	}
+	return r.condemn(ctx, v, chosen)
 }
 
 // closeGeneration lets the next sweep take all that has been replaced so far.

@@ -82,7 +82,7 @@ func TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheLoan(t *testing.T) {
 				return nil
 			})},
 			{"marking", 8, inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
-				_, err := collector{job: j}.survey(ctx, snap, 0, len(snap.Packs), snap.Position)
+				_, err := collector{job: j}.survey(ctx, snap, 0, snap.Position)
 				return err
 			})},
 			{"verify", 12, func(s *server) { must(s.Verify(s.Context(), s.repo, func(string) {})) }},

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/refs"
@@ -60,10 +61,12 @@ type Report struct {
 	HeldBack []string `json:"held_back,omitempty"`
 }
 
-func (r *Report) addGarbage(v *survey, start, end int) {
-	for i := start; i < end; i++ {
-		r.GarbageObjects += v.files[v.first+i].Len() - v.live.Slice(i, i+1).Len()
-		r.GarbageBytes += v.garbageBytes(i)
+func (r *Report) addGarbage(v *survey, goes func(n int) bool) {
+	for n := v.first; n < len(v.Dead); n++ {
+		if goes(n) {
+			r.GarbageObjects += v.Dead[n]
+			r.GarbageBytes += v.garbageBytes(n)
+		}
 	}
 }
 
@@ -230,19 +233,26 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 		if err != nil {
 			return err
 		}
+		if !c.thorough && c.waitsForLevel(snap.State) {
+			collected = wal.Collected{}
+			return nil
+		}
 		if clean == len(snap.Packs) {
 			return c.Propose(ctx, snap.State, c.condemning(snap.State, nil, horizon))
 		}
-		v, err := c.survey(ctx, snap, clean, len(snap.Mergeable()), horizon)
+		v, err := c.survey(ctx, snap, clean, horizon)
 		if err != nil {
 			return err
 		}
-		if clean+len(v.packs) < len(snap.Packs) {
+		if len(snap.Mergeable()) < len(snap.Packs) {
 			collected = wal.Collected{}
 		}
-		start, end := v.anyGarbage(c.thorough)
-		err = c.condemn(ctx, v, start, end)
-		known, c.mayHaveMissed = wal.PackNames(slices.Concat(snap.Packs, v.staged)), start < end
+		chosen, err := v.chooseAnyGarbage(ctx, c.thorough)
+		if err != nil {
+			return err
+		}
+		err = c.condemn(ctx, v, chosen)
+		known, c.mayHaveMissed = wal.PackNames(slices.Concat(snap.Packs, v.staged)), slices.Contains(chosen, true)
 		return err
 	})
 	if err != nil {
@@ -301,16 +311,14 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 		c.Progressf("Marking in the repository that was deleted at position %d", d.Position)
 		isClean := false
 		err := snap.WithDeleted(ctx, i, func(files []*pack.File, last *refs.Map) error {
-			defer c.LendAmong(sum(sizes(d.Fork.Packs)))()
-			marker := c.newMarker(pack.NewSet(nil), files, c.NewSource(files))
-			err := marker.Reach(ctx, func(yield func(git.ID, error) bool) {
+			v, err := prune.NewSurvey(ctx, c.listOf(files), 0, git.ID{}, func(yield func(git.ID, error) bool) {
 				for ref, err := range last.Scan("", "") {
 					if !yield(ref.ID, err) {
 						return
 					}
 				}
 			})
-			isClean = err == nil && marker.Marked().Len() == jobs.CountObjects(files)
+			isClean = err == nil && !slices.ContainsFunc(v.Dead, func(dead int) bool { return dead > 0 })
 			return err
 		})
 		if err != nil && !loss.Is(err) && !errors.Is(err, pack.ErrGone) { // Its damage must not keep the present one from being collected.
@@ -404,9 +412,9 @@ func (c collector) dryRun(ctx context.Context) (err error) {
 			c.report.Purged, c.report.GarbageBytes = true, sum(sizes(snap.Packs))
 			return nil
 		}
-		v, err := c.survey(ctx, snap, 0, len(snap.Packs), horizon)
+		v, err := c.survey(ctx, snap, 0, horizon)
 		if err == nil {
-			c.report.addGarbage(v, 0, len(v.packs))
+			c.report.addGarbage(v, func(n int) bool { return v.Dead[n] > 0 || v.isMostlyGarbage(n) })
 		}
 		return err
 	})

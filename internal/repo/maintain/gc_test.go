@@ -16,11 +16,9 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/hashtest"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
@@ -154,24 +152,6 @@ func TestSweepTakesUnusedKeysAndNothingOfOthers(t *testing.T) {
 	})
 }
 
-func TestDefaultBranchGetsItsOwnPack(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.start()
-		s.log(wal.Entry{Create: &wal.Create{Settings: wal.Settings{DefaultBranch: git.DefaultBranch}}})
-		side := s.push("side", git.ID{}, adding(blob(8, 2*defaultBranchPackBytes)))
-		l := s.litter()
-		l.main = s.push("main", l.main, adding(blob(9, defaultBranchPackBytes), l.main))
-		s.gc()
-		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
-			first := pack.NewSet(nil, must(snap.Files(w.Context(), snap.Packs[:1]))...)
-			if err := read(first, l.main); err != nil || read(first, side) == nil {
-				w.Errorf("the first pack is not just the default branch: %v", err)
-			}
-		})
-		w.check(l.main, side)
-	})
-}
-
 // Staged packs may be deltas on earlier packs that their inputs were not.
 func TestStagingIsGivenUpIfEarlierPacksAreCondemned(t *testing.T) {
 	inWorld(t, func(w *world) {
@@ -187,7 +167,7 @@ func TestStagingIsGivenUpIfEarlierPacksAreCondemned(t *testing.T) {
 		defer j.Close()
 		err := errors.Join(j.Step(w.Context(), jobs.TaskFold, merger{j}.fold),
 			j.Step(w.Context(), jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-				return collector{job: j}.stage(ctx, must(collector{job: j}.survey(ctx, snap, 1, 2, snap.Position)), 0, 1)
+				return collector{job: j}.stage(ctx, must(collector{job: j}.survey(ctx, snap, 1, snap.Position)), []bool{false, true})
 			}))
 		if !errors.Is(err, errOvertaken) {
 			w.Errorf("staging gave %v", err)

@@ -42,9 +42,8 @@ func TestCollectionLosesNothingToAPageOfAnotherPacksBuckets(t *testing.T) {
 		s.runJob(func(ctx context.Context, j *job) error {
 			c := must(newCollector(ctx, j))
 			must(0, c.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
-				v := must(c.survey(ctx, snap, 0, len(snap.Packs), c.horizon(snap.State)))
-				start, end := v.anyGarbage(true)
-				return c.condemn(ctx, v, start, end)
+				v := must(c.survey(ctx, snap, 0, c.horizon(snap.State)))
+				return c.condemn(ctx, v, must(v.chooseAnyGarbage(ctx, true)))
 			}))
 			return c.Step(ctx, jobs.TaskExpire, c.drop)
 		})

@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -26,6 +27,8 @@ type draft struct {
 	largeBlobs, verbatim, reversed bool
 	// place is as in [wal.Repack].
 	place int
+	// newest, unless zero, is as in [wal.Pack]. Otherwise that is of all the inputs.
+	newest wal.Position
 }
 
 // A repack is drafts that are to take the place of a run of packs, or in a collection of any packs.
@@ -100,7 +103,8 @@ func (w *rewriter) logRepack() error {
 	}
 	w.outputs = make([]*wal.Pack, len(w.drafts))
 	for i, d := range w.drafts {
-		w.outputs[i] = &wal.Pack{Repacked: true, Newest: newest(w.base, w.inputs), LargeBlobs: d.largeBlobs, Verbatim: d.verbatim, Reversed: d.reversed}
+		at := cmp.Or(d.newest, newest(w.base, w.inputs))
+		w.outputs[i] = &wal.Pack{Repacked: true, Newest: at, LargeBlobs: d.largeBlobs, Verbatim: d.verbatim, Reversed: d.reversed}
 	}
 	defer func() { w.Replica.Withdraw(w.intended) }()
 	return w.UntilNotStale(w.ctx, w.base, func(ctx context.Context, s *wal.State) (wal.Code, error) {

@@ -57,8 +57,6 @@ type rewriter struct {
 	isFold, hasTurn bool
 	// hurried says that it makes no graph unless an input has one.
 	hurried bool
-	// defaultApart says that a collection's last selection has nothing of the default branch.
-	defaultApart bool
 	// largeBlobPackBytes is the size from which large blobs get a pack of their own.
 	largeBlobPackBytes int64
 }

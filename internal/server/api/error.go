@@ -146,7 +146,7 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusUnprocessableEntity, "%v", err)
 	case errors.Is(err, fork.ErrTooManyAncestors):
 		return &Error{Status: http.StatusConflict, Code: "full", Message: err.Error()}
-	case errors.Is(err, cluster.ErrOlderServer):
+	case errors.Is(err, cluster.ErrOlderServer), errors.Is(err, maintain.ErrFormatLevel):
 		return &Error{Status: http.StatusConflict, Code: "format_level", Message: err.Error()}
 	case errors.Is(err, maintain.ErrQueued):
 		return &Error{Status: http.StatusServiceUnavailable, Code: CodeQueued, Message: err.Error()}
