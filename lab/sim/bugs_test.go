@@ -130,6 +130,11 @@ var bugs = []bug{
 		[]edit{{"log/commit/carried.go", "r.err = s.readRecord(reading, r.record); r.err != nil", "_ = reading; r.err != nil"}},
 	},
 	{
+		// A warning's head lacks the record's bytes, which passes for word that they are durable.
+		"trust-an-abridged-hint", regexp.MustCompile(`the bucket lacks`),
+		[]edit{{"log/commit/carried.go", "m.head.Index.MayCarry() // A hint", "m.head.Index.Carried() // A hint"}},
+	},
+	{
 		"no-look-for-the-pack", regexp.MustCompile(`the store has dropped its pack`),
 		[]edit{{"propose/ownfile.go", "range packs {", "range packs[:0] {"}},
 	},

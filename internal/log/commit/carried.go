@@ -12,7 +12,7 @@ import (
 
 // durable reports whether the record that the head carries, if any, is known to have been written.
 func (m *machine) durable() bool {
-	record, carried := m.head.Index.Carried()
+	record, carried := m.head.Index.MayCarry() // A hint is abridged whether or not its record has been written.
 	return !carried || record.Nonce == m.written
 }
 
@@ -65,6 +65,8 @@ func (r *readCarried) apply(m *machine) {
 		if m.contest.losses == 0 {
 			m.progressed = m.now
 		}
+	case r.record.Carried == nil:
+		m.warned = bucket.Absent // Only the whole index has the bytes.
 	case errors.Is(r.writeErr, errLetGo):
 		m.stale = true
 	case r.writeErr != nil:

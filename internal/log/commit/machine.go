@@ -30,6 +30,8 @@ type machine struct {
 	head Head
 	// hinted says that only someone else's word shows that the head was ever current.
 	hinted bool
+	// warned is the version that a [warning] has named.
+	warned bucket.Version
 	// stale says that the index must be read before the next swap.
 	stale, reading, swapping bool
 	lastSwap, lastActive     time.Time
@@ -163,7 +165,7 @@ func (m *machine) advance() {
 	case m.swapping:
 		m.writeApart()
 	case m.reading:
-	case m.stale || !m.head.Known() || m.head.Index.Abridged:
+	case m.stale || !m.head.Known() || m.doubtsHint():
 		m.read()
 	default:
 		m.readCarried()
@@ -174,6 +176,10 @@ func (m *machine) advance() {
 		m.writeApart()
 	}
 }
+
+// doubtsHint reports whether the index is read before a swap on an abridged head. Such a head is probably behind if it was
+// passed on from a committer that has failed. A warning's is of a quiet log, and its sender has just listed the refs.
+func (m *machine) doubtsHint() bool { return m.head.Index.Abridged && m.head.Version != m.warned }
 
 // answerHead returns the head as others are to have it.
 func (m *machine) answerHead() Head {
@@ -221,16 +227,13 @@ func (a arrival) apply(m *machine) {
 	}
 }
 
-// A warning says that a request is about to arrive. A new committer makes its reads meanwhile.
+// A warning says that a request is about to arrive. A new committer looks for the carried record meanwhile.
 type warning struct{ known Head }
 
 func (w warning) apply(m *machine) {
 	arrival{known: w.known}.apply(m)
-	switch {
-	case !m.contest.newcomer() || m.calls > 0:
-	case m.head.Index.Abridged:
-		m.read()
-	default:
+	if m.contest.newcomer() && m.calls == 0 {
+		m.warned = w.known.Version
 		m.readCarried()
 	}
 }

@@ -95,17 +95,25 @@ func TestEntryWithAFileIsCarriedAtOnce(t *testing.T) {
 	s.on(s.swapEnds(nil), "publish answer")
 }
 
-func TestWarnedCommitterMakesItsReadsBeforeThePushArrives(t *testing.T) {
+func TestWarnedCommitterMakesItsReadBeforeThePushArrives(t *testing.T) {
 	quiet := Head{Index: emptyLog.Index.Next(), Version: "v"}
 	quiet.Index.Carry(wal.NewRecord(0, []wal.Proposal{newProposal()}))
 	s := newStory(t)
-	s.on(warning{quiet.stored()}, "readIndex readCarried")
+	s.on(warning{quiet.stored()}, "readCarried")
 	s.on(warning{quiet.stored()}, "")
-	read := ends[*readIndex](s)
-	read.head = quiet
-	s.on(read, "")
 	s.on(ends[*readCarried](s), "")
 	s.on(s.arrives(newProposal(), Head{}), "swap")
+}
+
+func TestWarnedCommitterReadsTheIndexForARecordThatIsMissing(t *testing.T) {
+	quiet := Head{Index: emptyLog.Index.Next(), Version: "v"}
+	quiet.Index.Carry(wal.NewRecord(0, []wal.Proposal{newProposal()}))
+	s := newStory(t)
+	s.on(warning{quiet.stored()}, "readCarried")
+	s.on(s.arrives(newProposal(), Head{}), "")
+	missed := ends[*readCarried](s)
+	missed.err = bucket.ErrNotFound
+	s.on(missed, "readIndex readCarried")
 }
 
 func TestBarrierIsWrittenBeforeTheSwapThatLinksIt(t *testing.T) {

@@ -38,6 +38,7 @@ type swap struct {
 func (m *machine) swap() {
 	a := attempt{index: m.head.Index.Next()}
 	a.index.Format = max(a.index.Format, m.format())
+	a.index.Abridged = false // The next index has none of those bytes anyway.
 	a.index.ForCrowd = m.announcer.forCrowd(m.contest)
 	if refused := m.waiting.link(&a); len(refused) > 0 {
 		m.waiting.finish(result{head: m.answerHead()}, refused...)
