@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/age"
+	"kedge.dev/kedge/internal/log/confirm"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
@@ -220,7 +221,10 @@ func checkBill(t *testing.T, phase string, got, today, cost bill) {
 }
 
 const (
-	maxIndexReads = 1000
+	// maxIndexReads is the servers' shares and the root's reads for the others.
+	maxIndexReads = confirm.DefaultDirectReads + 340
+	// stampedeReads is how many more there may be when the root fails.
+	stampedeReads = 1000
 	// unshared is so many direct reads that no server asks a peer.
 	unshared = math.MaxInt32
 )
@@ -281,8 +285,8 @@ func TestFleetDoesNotStampedeWhenItsReaderFails(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := readFlatOut(t, 100, 0, func(f *fleet) { fail(f.node(f.members[len(f.members)-1])) })
-			if peak := m.peakIndexReads(); peak > 2*maxIndexReads {
-				t.Errorf("the index was read %d times in a second, want at most %d", peak, 2*maxIndexReads)
+			if peak := m.peakIndexReads(); peak > maxIndexReads+stampedeReads {
+				t.Errorf("the index was read %d times in a second, want at most %d", peak, maxIndexReads+stampedeReads)
 			}
 			if wait := m.millis("read", 0.99); wait > 100 {
 				t.Errorf("the p99 of reads is %.0f ms, want at most 100", wait)
@@ -307,20 +311,11 @@ func TestSmallFleetHardlyNoticesSharing(t *testing.T) {
 			directReads, m.millis("loop", 0.5), m.millis("loop", 0.99), m.perSecond(m.requests), m.peakIndexReads())
 		return m
 	}
-	// Sharing costs 2.5%, and one run's figure strays from that by 0.4%. So the loops of several runs are judged together.
-	pooled := func(directReads int) *meter {
-		all := newMeter()
-		for range 3 {
-			m := measure(directReads)
-			all.requests += m.requests
-			all.waits["loop"] = append(all.waits["loop"], m.waits["loop"]...)
-		}
-		return all
-	}
-	shared, direct := pooled(0), pooled(unshared)
+	// Few of its reads are shared, so the two differ only by chance, and by about 0.4%.
+	shared, direct := measure(0), measure(unshared)
 	ratio := shared.millis("loop", 0.5) / direct.millis("loop", 0.5)
 	t.Logf("with sharing the median loop takes %.4f times as long", ratio)
-	if shared.requests > direct.requests || ratio > 1.04 {
+	if float64(shared.requests) > 1.02*float64(direct.requests) || ratio > 1.02 {
 		t.Error("at the reference load, 8 servers are slower or make more requests than if each read for itself")
 	}
 }

@@ -34,13 +34,13 @@ const (
 	// readGap is the least time between two reads of one index that are in flight together,
 	// or beyond a server's share. It bounds their rate, and what sharing adds to a wait.
 	readGap = 3 * time.Millisecond
-	// callGap takes its place for a call to the root of a small fleet, where the read waits for a gap in any case.
-	callGap = time.Millisecond
+	// shortGap takes its place while much of the share is left, and for a call to the root of a small fleet, where the read waits for a gap in any case.
+	shortGap = time.Millisecond
 	// patientGap is the least time before a read that only [Reader.NextPatiently] has asked for.
 	patientGap = 20 * time.Millisecond
-	// DefaultDirectReads is the default of [Config.DirectReads]. The one server that reads for
-	// the others adds a read in each readGap, which makes 1,000 a second.
-	DefaultDirectReads = 660
+	// DefaultDirectReads is the default of [Config.DirectReads]. The one server that reads for the others adds
+	// a read in each readGap. With ownReads, that stays under the 5,500 a second which S3 serves of one key.
+	DefaultDirectReads = 3000
 	// ownReads is how often in a second all servers together may read one index for [Reader.OwnHead] alone.
 	ownReads = 2000
 	// More than eagerReads unanswered reads mean that the store has stalled, and each

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -37,6 +38,8 @@ const (
 	// One of the first leaders in the ranking is nearly always the committer. Each has leaderPatience to read.
 	leaders        = 2
 	leaderPatience = time.Second
+	// A share is spent in so many parts of a second. Otherwise a fleet that wakes at once would queue for half a second.
+	shareParts = 5
 	// Reads are steady at steadyReads a second.
 	steadyReads = 16
 )
@@ -78,19 +81,31 @@ func (w *window) count() int {
 	return len(*w)
 }
 
+// inLastPart counts the events of the last of shareParts.
+func (w *window) inLastPart() int {
+	return len(*w) - sort.Search(len(*w), func(i int) bool { return time.Since((*w)[i]) < time.Second/shareParts })
+}
+
+// partOf returns how much of a share may be spent in one of shareParts.
+func partOf(share int) int { return (share + shareParts - 1) / shareParts }
+
 // withinShare reports whether the next read may come out of this server's share. One that
 // needs twice its share hardly uses it: most of its reads go to a peer in any case.
 func (r *router) withinShare() bool {
 	share := r.share()
-	return r.direct.count() < share && (r.all.count()/2 < share || time.Since(r.lastDirect) >= maxTrust)
+	isLeft := r.direct.count() < share && r.direct.inLastPart() < partOf(share)
+	return isLeft && (r.all.count()/2 < share || time.Since(r.lastDirect) >= maxTrust)
 }
 
 // gap returns the least time between the last read and one that may pass through so many peers.
 func (r *router) gap(hops int) time.Duration {
+	if hops == maxHops && r.withinShare() && r.direct.inLastPart() < partOf(r.share())*3/4 { // A server of a small fleet then lasts through a burst.
+		return shortGap
+	}
 	rank := r.config.Peers.Rank(string(r.repo))
 	asksRoot := hops > 0 && !r.withinShare() && len(r.shunned) == 0 && rank[len(rank)-1] != r.config.Peers.Self()
 	if asksRoot && len(rank) <= groupSize {
-		return callGap
+		return shortGap
 	}
 	return readGap
 }
@@ -100,7 +115,7 @@ func (r *router) ownGap() time.Duration {
 	return time.Second / time.Duration(max(ownReads/len(r.config.Peers.Rank(string(r.repo))), 1))
 }
 
-// share gives the remainder to the first in rank. Among 400 servers that is 260 reads of 660.
+// share gives the remainder to the first in rank. Among 400 servers that is 200 reads of 3,000.
 func (r *router) share() int {
 	rank := r.config.Peers.Rank(string(r.repo))
 	share := r.config.DirectReads / len(rank)
