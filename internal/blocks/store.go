@@ -82,6 +82,8 @@ type Store struct {
 	ctx    context.Context
 	work   sync.WaitGroup
 	recent recentFiles
+	// served has a value after a call from a peer.
+	served chan struct{}
 
 	limits    [lanes]*semaphore.Weighted
 	laneBytes int64
@@ -103,6 +105,7 @@ type Store struct {
 // New returns a Store that works until ctx ends, and answers its peers' calls.
 func New(ctx context.Context, config Config) *Store {
 	s := &Store{config: config, ctx: ctx, flights: map[chunkID]*flight{}, warming: semaphore.NewWeighted(1)}
+	s.served = make(chan struct{}, 1)
 	s.recent.limitBytes = int(max(config.MemoryBytes/2, 2*MaxRecentFileBytes))
 	s.laneBytes = min(max(config.MemoryBytes/int64(lanes), bucket.ChunkBytes), 2*maxStripes*stripeBytes)
 	for i := range s.limits {
@@ -147,6 +150,16 @@ func (s *Store) aheadBytes() int64 {
 func (s *Store) Tick() (inUse bool) {
 	remembers := s.recent.expire()
 	return s.config.Cache.Tick() || remembers
+}
+
+// Served has a value once a peer has been served. That may have left something for Tick to expire, though the server has no replica.
+func (s *Store) Served() <-chan struct{} { return s.served }
+
+func (s *Store) noteServed() {
+	select {
+	case s.served <- struct{}{}:
+	default:
+	}
 }
 
 // A Route says who may be asked for some bytes before the bucket.

@@ -265,6 +265,7 @@ func (s *Set) tick() {
 		if !hasFiles && s.residents.isEmpty() {
 			select {
 			case <-s.residents.created:
+			case <-s.blocks.Served():
 			case <-time.After(emptyTickInterval):
 			case <-s.ctx.Done():
 			}
