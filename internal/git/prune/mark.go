@@ -187,17 +187,18 @@ func (w walker) mark(id git.ID, isListed bool) error {
 		return err
 	}
 	isNew := p.marked.add(o.Row)
+	var queue *[]uint32
 	switch {
 	case o.Type == git.TypeCommit || o.Type == git.TypeTag:
-		if isNew {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			p.unfollowed = append(p.unfollowed, o.Row)
-		}
-	case !isListed && (o.Type == git.TypeTree || w.keepsBases) && p.read.add(o.Row):
+		queue = &p.unfollowed
+	case !isListed && (o.Type == git.TypeTree || w.keepsBases):
+		isNew = p.read.add(o.Row)
+		queue = &p.unread
+	}
+	if isNew && queue != nil {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.unread = append(p.unread, o.Row)
+		*queue = append(*queue, o.Row)
 	}
 	return nil
 }

@@ -128,7 +128,8 @@ func (k *keeper) writeParts() (err error) {
 		}
 		bytes := k.parts[start].Bytes()
 		for end = start + 1; k.copies && end < min(len(k.parts), start+k.Width(), start+maxMergesAtOnce); end++ {
-			if bytes += k.parts[end].Bytes(); k.config.CacheBytes > 0 && bytes > k.partBytes() {
+			bytes += k.parts[end].Bytes()
+			if k.config.CacheBytes > 0 && bytes > k.partBytes() {
 				break
 			}
 		}
