@@ -107,6 +107,7 @@ func newStraying(t *testing.T, dir string, takes func(buckettest.Call) time.Dura
 		s.close = func() {
 			s.gate.Replicas.Close()
 			disk.Close()
+			time.Sleep(time.Second) // A ping may be on its way.
 		}
 	}
 	start()
