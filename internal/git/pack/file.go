@@ -393,6 +393,10 @@ func (f *File) findOnce(ctx context.Context, id *git.ID, o *Object) (found bool,
 }
 
 func (f *File) scan(ctx context.Context, id *git.ID, o *Object) (bool, error) {
+	// A large repository has hundreds of packs of a few large blobs, and no filter rules those out. A tail from a source is on the heap, so it is undamaged.
+	if f.source != nil && f.hasIndexInTail() && !bytes.Contains(f.inTail(f.rowsStart, f.rowsEnd), id.Head()[:]) {
+		return false, nil
+	}
 	for n := range f.count {
 		if err := f.loadOnce(ctx, n, o); err != nil || o.ID == *id {
 			return err == nil, err

@@ -220,16 +220,58 @@ func TestFilteredCloneFromSegmentsHasExactlyWhatPasses(t *testing.T) {
 
 func TestFarFetchFromSegmentsHasWhatTheClientLacks(t *testing.T) {
 	withSegments(t, func(_ *world, r *sealedRepo) {
-		first := r.main
-		r.grow(400, 3) // So the client's commit is inside a segment.
-		for _, had := range append(r.withLongHistory()[:4], first) {
+		clients := []git.ID{r.main.id}
+		for round := range 8 { // Most of these commits come to lie inside a segment, between its large blobs.
+			r.main.set(3, round, blob(5000+round, 300<<10))
+			r.main.set(3, 20+round, r.main.folders[3][round].edited("more"))
+			r.grow(1+30*round, 5)
+			side := r.main
+			side.grow(2000+round, 2)
+			clients = append(clients, r.main.id, r.push(fmt.Sprint("side", round), git.ID{}, side.send()))
+			for file := range 20 {
+				r.main.set(4, file, blob(6000+20*round+file, 10<<10))
+			}
+			r.main.set(3, 10+round, blob(5100+round, 300<<10))
+			r.growSealed(6+30*round, 20)
+		}
+		clients = append(clients, r.state().Segments()[0].Tip)
+		r.grow(400, 2)
+		wanted := r.reach(r.main.id)
+		for _, had := range clients {
 			r.stock = gittest.New(t)
-			data, _ := packIn(r.fetchCold(wanting(had.id)...))
+			data, _ := packIn(must(r.fetch(wanting(had))))
 			must(r.stock.Try(data, "index-pack", "--stdin"))
-			answer := r.fetchCold("want "+r.main.id.String(), "have "+had.id.String())
+			lacking, has := maps.Clone(wanted), r.reach(had)
+			maps.DeleteFunc(lacking, func(id git.ID, _ git.Type) bool { return has[id] != 0 })
+			lines := []string{"want " + r.main.id.String(), "have " + had.String()}
+			answer := must(r.fetch(lines))
 			must(0, accept(r.stock, r.scratch, answer, r.main.id))
-			if _, sent := packIn(answer); sent != len(r.reach(r.main.id))-len(r.reach(had.id)) {
-				t.Errorf("%d objects were sent, and the client lacks %d", sent, len(r.reach(r.main.id))-len(r.reach(had.id)))
+			_, sent := packIn(answer)
+			_, blobless := packIn(must(r.fetch(append(lines, "filter blob:none"))))
+			all := len(lacking)
+			if maps.DeleteFunc(lacking, func(_ git.ID, kind git.Type) bool { return kind == git.TypeBlob }); sent != all || blobless != len(lacking) {
+				t.Errorf("%d objects were sent, and %d with no blob; the client lacks %d and %d", sent, blobless, all, len(lacking))
+			}
+		}
+	})
+}
+
+func TestFarFetchReadsNoSegmentThatTheClientHas(t *testing.T) {
+	withSegments(t, func(w *world, r *sealedRepo) {
+		r.withLongHistory()
+		had, before := r.main.id, r.state()
+		r.grow(300, 300)
+		for file := range 40 {
+			r.main.set(4, file, blob(7000+file, 20<<10))
+		}
+		r.growSealed(600, 1)
+		s := w.start()
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) { must(snap.Files(w.Context(), snap.Packs)) })
+		reads := s.countReads()
+		must(s.fetch([]string{"want " + r.main.id.String(), "have " + had.String()}))
+		for _, p := range before.Packs[:before.Segments()[0].End] {
+			if n := reads()[p.Link.Key]; n > 1 {
+				t.Errorf("%s was read %d times, want at most once for a lookup that its filter lets through", p.Link.Key, n)
 			}
 		}
 	})

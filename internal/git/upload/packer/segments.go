@@ -30,8 +30,12 @@ type Cut struct {
 	Offset  int64
 }
 
-// minJoinedBytes is the least for which a fetch turns to the segments. Less than that is recent, and a replica has it in other packs.
-const minJoinedBytes = 1 << 20
+// A fetch turns to the segments if it lacks minJoinedBytes of them, or minJoinedLevels of commits in a line.
+// Less than that is recent, and a replica has it in other packs.
+const (
+	minJoinedBytes  = 1 << 20
+	minJoinedLevels = 256
+)
 
 // A join is the making of an answer in three parts: a plan for what the client lacks up to the tip of a segment,
 // the bytes of the segments after that one, and a plan for the rest. A clone has no first part.
@@ -70,13 +74,19 @@ func (o *Spec) suitsSegments() bool {
 }
 
 func (n *join) isWorthwhile() bool {
+	if n.end == 0 || n.first > n.end {
+		return false
+	}
+	if n.first == 0 || n.Segments[n.end-1].Level >= n.clientLevel+minJoinedLevels {
+		return true
+	}
 	var bytes int64
 	for i := n.end - 1; i >= n.first && bytes < minJoinedBytes; i-- {
 		for _, f := range n.Segments[i].Files {
 			bytes += f.Size()
 		}
 	}
-	return n.first < n.end && (n.first == 0 || bytes >= minJoinedBytes)
+	return bytes >= minJoinedBytes
 }
 
 // narrowByLevels opens nothing, so a fetch of a few commits pays one lookup.
@@ -166,14 +176,14 @@ func (n *join) narrowByWants() error {
 	return err
 }
 
-// reachedBy returns how many segments some commits reach, or zero if none of the joined ones.
+// reachedBy returns how many segments some commits reach, or zero if not even the client's.
 func (n *join) reachedBy(commits []git.ID) (count int, err error) {
 	err = n.Graph.Walk(history.Span{Wants: commits}, func(s history.Step) error {
 		i := n.segmentsBelow(s.Level)
 		if i < n.end && n.Segments[i].Tip == s.ID {
 			count = i + 1
 		}
-		if count > 0 || s.Level < n.Segments[n.first].Level {
+		if count > 0 || s.Level < n.Segments[max(n.first, 1)-1].Level {
 			return history.ErrStop
 		}
 		return nil
@@ -182,7 +192,7 @@ func (n *join) reachedBy(commits []git.ID) (count int, err error) {
 }
 
 func (n *join) write(w io.Writer) error {
-	lead, err := n.planLead()
+	first, err := n.planLead()
 	if err != nil {
 		return err
 	}
@@ -192,9 +202,9 @@ func (n *join) write(w io.Writer) error {
 	}
 	prefixes, count := n.prefixes()
 	return n.writePlan(w, plan{
-		heapBytes: lead.heapBytes + rest.heapBytes, count: lead.count + count + rest.count,
+		heapBytes: first.heapBytes + rest.heapBytes, count: first.count + count + rest.count,
 		write: func(out *stream) error {
-			if err := lead.write(out); err != nil {
+			if err := first.write(out); err != nil {
 				return err
 			}
 			if err := pack.Join(n.ctx, out, prefixes); err != nil {
@@ -207,23 +217,31 @@ func (n *join) write(w io.Writer) error {
 
 // prefixes returns what passes the filter, and how many objects that is.
 func (n *join) prefixes() (prefixes []pack.Prefix, count int) {
-	add := func(f *pack.File, to Cut) {
-		prefixes = append(prefixes, pack.Prefix{File: f, End: to.Offset})
-		count += to.Objects
-	}
 	for _, s := range n.Segments[n.first:n.end] {
-		switch last := s.Files[len(s.Files)-1]; {
-		case n.Filter.omits(git.TypeTree):
-			add(last, s.Commits)
-		case n.Filter.omits(git.TypeBlob):
-			add(last, s.Trees)
-		default:
-			for _, f := range s.Files {
-				add(f, Cut{f.Len(), f.EntriesEnd()})
+		for i, cut := range n.passing(s) {
+			if cut.Objects > 0 {
+				prefixes = append(prefixes, pack.Prefix{File: s.Files[i], End: cut.Offset})
+				count += cut.Objects
 			}
 		}
 	}
 	return prefixes, count
+}
+
+// passing returns, for each open file of a segment, where the entries end that pass the filter.
+func (o *Spec) passing(s Segment) []Cut {
+	cuts := make([]Cut, len(s.Files))
+	switch {
+	case o.Filter.omits(git.TypeTree):
+		cuts[len(cuts)-1] = s.Commits
+	case o.Filter.omits(git.TypeBlob):
+		cuts[len(cuts)-1] = s.Trees
+	default:
+		for i, f := range s.Files {
+			cuts[i] = Cut{f.Len(), f.EntriesEnd()}
+		}
+	}
+	return cuts
 }
 
 // planLead chooses nothing that a later part has, since it wants only what the tip before them reaches.
@@ -231,10 +249,17 @@ func (n *join) planLead() (plan, error) {
 	if n.first == 0 {
 		return plan{write: func(*stream) error { return nil }}, nil
 	}
-	lead := &job{Spec: n.Spec, ctx: n.ctx}
-	lead.Span.Wants = []git.ID{n.Segments[n.first-1].Tip}
-	lead.Named, lead.Tags = nil, nil
-	return lead.plan()
+	var since git.ID
+	if n.first > 1 {
+		since = n.Segments[n.first-2].Tip
+	}
+	if p, ok, err := n.planRestOf(n.Segments[n.first-1], since); ok || err != nil {
+		return p, err
+	}
+	far := &job{Spec: n.Spec, ctx: n.ctx}
+	far.Span.Wants = []git.ID{n.Segments[n.first-1].Tip}
+	far.Named, far.Tags = nil, nil
+	return far.plan()
 }
 
 // planRest is as for a client that has the last tip.
