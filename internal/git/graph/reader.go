@@ -136,8 +136,8 @@ func (r *Reader) need(ref Ref) (_ Need, err error) {
 	return Need{Ref: ref, ID: r.file.Hash().ID(item[1:]), Named: item[0]&isNamed != 0, Base: item[0]&isBase != 0}, nil
 }
 
-// Needs yields what the pack needs from others, and stops after an error. All that its objects reach is in
-// the pack, or is reached by a named need, or by an entry of one of the [Reader.Strays].
+// Needs yields what the pack needs from others, and stops after an error. All that its objects reach is in the pack, or is
+// reached by a named need, by one of the [Reader.Strays], or by the tree of a commit whose changes are not listed.
 func (r *Reader) Needs() iter.Seq2[Need, error] {
 	return func(yield func(Need, error) bool) {
 		for ref := r.file.Len(); ref < r.Refs(); ref++ {

@@ -269,6 +269,11 @@ func (s *Set) First(id git.ID) (o Object, ok bool, err error) {
 	return o, ok, err
 }
 
+// FirstAmong is First in so many of the first Files. It fails with [ErrGone] if one of those is.
+func (s *Set) FirstAmong(files int, id git.ID) (Object, bool, error) {
+	return s.finder.oldestBefore(s.context(), &id, files)
+}
+
 // Get returns some form of id, or ErrMissing.
 func (s *Set) Get(id git.ID) (Object, error) { return require(s, id, (*Set).Find) }
 

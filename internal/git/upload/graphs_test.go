@@ -279,7 +279,7 @@ func TestAFarFetchMakesNoDeltas(t *testing.T) {
 	made := h.snapshot().objects.Files()[0]
 	// The copy can read no object, so it has only the deltas that it takes over.
 	bare := farHost(t).snapshot().objects.Files()[0]
-	copied := gittest.Graphed(t, packer.GraphSpec{Pack: bare, Objects: pack.NewSet(nil), From: []*pack.File{made}, Forward: true})
+	copied := gittest.Graphed(t, packer.GraphSpec{Pack: bare, Objects: pack.NewSet(nil), From: []*pack.File{made}})
 	for _, file := range []*pack.File{made, copied} {
 		blobs := new(blobCounter)
 		h.replace(h.snapshot().refs, pack.NewSet(nil, file).Metered(blobs))

@@ -50,11 +50,14 @@ func (w *rewriter) addGraphs() error {
 }
 
 func (w *rewriter) addGraph(ctx context.Context, objects *pack.Set, drafts []draft) error {
+	// Forward deltas are made beside other work on the bodies, or for a pack that will last. They are not worth a fold's time.
+	readsTrees := !w.copies || !slices.ContainsFunc(w.replaced, (*pack.File).HasGraph)
 	for i, d := range drafts {
 		if d.largeBlobs || d.file.HasGraph() {
 			continue
 		}
-		spec := packer.GraphSpec{Pack: d.file, Objects: objects, From: w.replaced, Forward: d.reversed && !d.verbatim && d.file.Len() >= derive.MinGraphObjects}
+		spec := packer.GraphSpec{Pack: d.file, Objects: objects, From: w.replaced}
+		spec.Forward = !w.isFold && d.file.Len() >= derive.MinGraphObjects && (readsTrees || d.Len() >= w.largeBytes())
 		content, file, err := packer.AttachGraph(ctx, w.space, d.Spool, spec)
 		if err != nil {
 			return blame(err)

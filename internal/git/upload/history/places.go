@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 
 	"kedge.dev/kedge/internal/git"
@@ -23,17 +24,26 @@ type Places struct {
 	*indexes
 	// starts has the first place of each file, and then the number of places.
 	starts []Place
+	// distinct is how many of the first packs are known to have no object twice.
+	distinct int
 }
 
 func newPlaces(objects *pack.Set) (*Places, error) {
 	if objects.Len() >= math.MaxInt32 {
 		return nil, errors.New("the repository has too many objects")
 	}
-	p := &Places{indexes: newIndexes(objects), starts: []Place{0}}
+	p := &Places{indexes: newIndexes(objects), starts: []Place{0}, distinct: 1}
 	for i, file := range p.files {
 		p.starts = append(p.starts, p.starts[i]+Place(file.Len()))
 	}
 	return p, nil
+}
+
+// NoteDistinct spares lookups, if the list begins with some packs that have no object twice.
+func (p *Places) NoteDistinct(files []*pack.File) {
+	if len(files) <= len(p.files) && slices.Equal(files, p.files[:len(files)]) {
+		p.distinct = max(p.distinct, len(files))
+	}
 }
 
 // Len returns the number of places.
@@ -54,12 +64,19 @@ func (p *Places) Find(id git.ID) (Place, error) {
 
 // of returns the place of what a graph names. Even a row of its own pack is looked up, since an earlier pack may have the object too.
 func (p *Places) of(from *packGraph, ref graph.Ref) (Place, error) {
-	if row, own := from.Row(ref); own && from.file == p.files[0] {
-		return Place(row), nil
+	row, own := from.Row(ref)
+	own = own && from.number >= 0
+	if own && from.number < p.distinct {
+		return p.starts[from.number] + Place(row), nil
 	}
 	id, err := from.ID(ref)
 	if err != nil {
 		return 0, err
+	}
+	if own {
+		if _, isRepeat, err := p.objects.FirstAmong(from.number, id); !isRepeat && err == nil {
+			return p.starts[from.number] + Place(row), nil
+		}
 	}
 	return p.Find(id)
 }

@@ -20,6 +20,8 @@ type Delta struct {
 type packGraph struct {
 	*graph.Reader
 	file *pack.File
+	// number is that of the pack among the places, or -1.
+	number int
 }
 
 // graphOf returns that of a pack, or nil if it has none.
@@ -38,7 +40,11 @@ func (g *Graph) graphOf(f *pack.File) (*packGraph, error) {
 		if err != nil {
 			return nil, err
 		}
-		g.graphs[f] = &packGraph{r, f}
+		number, listed := g.indexes.numbers[f]
+		if !listed || g.places == nil {
+			number = -1
+		}
+		g.graphs[f] = &packGraph{r, f, number}
 	}
 	g.last = g.graphs[f]
 	return g.last, nil

@@ -62,6 +62,11 @@ func (j *job) markPlaces() (*bitmapPlanner, error) {
 	if err != nil {
 		return nil, err
 	}
+	var sealed []*pack.File
+	for _, s := range j.Segments {
+		sealed = append(sealed, s.Files...)
+	}
+	places.NoteDistinct(sealed)
 	n := places.Len()
 	p := &bitmapPlanner{lister: j.newLister(n), places: places, parsed: make(map[place]*history.Commit)}
 	if err := p.reserve(); err != nil {

@@ -21,13 +21,14 @@ const (
 	minForwardReadBytes = 16 << 20
 )
 
-// A forwarder makes the forward deltas of a graph. Its pack holds the newest version of a file whole, and a client
+// A forwarder makes the forward deltas of a graph. A pack holds some versions of a file whole, often the newest, and a client
 // that is behind has an older one. So each whole version gets a delta on the one before it, on the second
 // before it, the fourth, and so on. Whoever has one version nearly always has the older ones too.
 type forwarder struct {
 	*job
 	file    *pack.File
 	earlier *earlierGraphs
+	makes   bool
 	// recent is changes in which one of the pack's objects replaced another, and topLevel that of the highest commit.
 	recent   []leveledChange
 	topLevel uint32
@@ -51,6 +52,7 @@ func (f *forwarder) write(out *graph.Writer) error {
 	slices.SortStableFunc(f.recent, func(a, b leveledChange) int { return cmp.Compare(a.at, b.at) })
 	f.recent = slices.CompactFunc(f.recent, func(a, b leveledChange) bool { return a.at == b.at })
 	var readBytes int64
+	allowedBytes := minForwardReadBytes + forwardReadShare*(f.file.Size()-f.file.IndexBytes())
 	f.Objects = f.Objects.Counting(&readBytes)
 	for _, c := range f.recent {
 		object, err := f.file.Row(f.ctx, int(c.at))
@@ -61,7 +63,7 @@ func (f *forwarder) write(out *graph.Writer) error {
 			continue
 		}
 		deltas, err := f.earlier.deltas(object.ID, f.file)
-		if err == nil && len(deltas) == 0 && readBytes <= minForwardReadBytes+forwardReadShare*(f.file.Size()-f.file.IndexBytes()) {
+		if err == nil && len(deltas) == 0 && f.makes && readBytes <= allowedBytes {
 			deltas, err = f.deltasOf(object, c.previous)
 		}
 		if err == nil && len(deltas) > 0 {

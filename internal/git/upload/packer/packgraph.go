@@ -22,7 +22,7 @@ type GraphSpec struct {
 	Objects *pack.Set
 	// From is open packs that may have the same objects. What their graphs say is taken over, with no tree read.
 	From []*pack.File
-	// Forward asks for deltas of whole objects on their older versions, which a pack needs if it has the newest ones whole.
+	// Forward has it make deltas of whole objects on their older versions. Otherwise it has only those that it takes over.
 	Forward bool
 }
 
@@ -71,7 +71,7 @@ type graphMaker struct {
 func writeGraph(ctx context.Context, w io.Writer, spec GraphSpec) (graph.Digest, error) {
 	j := &job{Spec: Spec{Objects: spec.Objects, Graph: history.NewGraph(ctx, spec.Objects, nil)}, ctx: ctx}
 	m := graphMaker{lister: j.newLister(spec.Pack.Len()), earlier: newEarlierGraphs(ctx, spec.From)}
-	out, forward := graph.NewWriter(ctx, w, spec.Pack), forwarder{job: j, file: spec.Pack, earlier: m.earlier}
+	out, forward := graph.NewWriter(ctx, w, spec.Pack), forwarder{job: j, file: spec.Pack, earlier: m.earlier, makes: spec.Forward}
 	var changes []graph.Change
 	done := cost.Tally(ctx, "commits added to the graph", 0)
 	for o, err := range cost.Each(ctx, spec.Pack.Rows(ctx, 0, spec.Pack.Len())) {
@@ -88,9 +88,7 @@ func writeGraph(ctx context.Context, w io.Writer, spec GraphSpec) (graph.Digest,
 			return graph.Digest{}, err
 		}
 		done.Add(1)
-		if spec.Forward {
-			forward.note(o.Level, changes)
-		}
+		forward.note(o.Level, changes)
 	}
 	if err := forward.write(out); err != nil {
 		return graph.Digest{}, err
