@@ -78,6 +78,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Under load, receivers write the records](decisions/receivers-write-records.md)
 1. [When the committer begins a record](decisions/record-pacing.md)
 1. [Record what has landed, and never infer it from content](decisions/record-what-landed.md)
+1. [A push's redirect waits for no read](decisions/redirect-at-once.md)
 1. [A push that a cold server relays](decisions/relayed-pushes.md) (replaced)
 1. [Telling a restored log from the one that it replaced](decisions/restored-logs.md)
 1. [Restoring goes forward](decisions/restoring-forward.md)

@@ -27,6 +27,10 @@ const (
 
 // run is one schedule.
 func (w *world) run() {
+	if w.redirects() {
+		w.runRedirects()
+		return
+	}
 	if w.strays() {
 		w.runStraying()
 		return

@@ -280,7 +280,7 @@ func TestSeedsRepeat(t *testing.T) {
 	kinds := []int{
 		0, firstLargeBlobSeed, firstOperatorSeed, firstRecoverySeed, firstSharingSeed, firstDerivedSeed, firstMixedSeed, firstSweptSeed, firstLandingSeed,
 		firstTwinSeed, firstAlikeSeed, firstSlowRestoreSeed, firstCopySeed, firstCrowdedSeed, firstGateSeed, firstPurgeSeed, firstStarvedSeed,
-		firstStraySeed, firstSealedSeed,
+		firstStraySeed, firstSealedSeed, firstRedirectSeed,
 	}
 	forSeeds(0, max(len(kinds), seedCount()/repeatEvery), func(i int) bool {
 		seed := kinds[i%len(kinds)] + *first + i/len(kinds)

@@ -12,6 +12,7 @@
 package confirm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,6 +125,8 @@ type Reader struct {
 	lastPutOff             time.Time
 	// confirmedAt is when the latest read that has succeeded was sent.
 	confirmedAt time.Time
+	// fastest is the least time that a read has taken, or zero before the first.
+	fastest time.Duration
 	// dated is the latest head whose modification time is known, as of datedAt.
 	dated   commit.Head
 	datedAt time.Time
@@ -427,6 +430,7 @@ func (r *Reader) answer(read *Read, known, head commit.Head, took time.Duration,
 			r.confirmedAt = read.sentAt
 		}
 		r.router.readTime = took
+		r.fastest = min(cmp.Or(r.fastest, took), took)
 		r.pace.note(head.Index.Position)
 		if !head.Modified.IsZero() && head.Version != r.dated.Version {
 			r.dated = head

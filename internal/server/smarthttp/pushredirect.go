@@ -59,13 +59,13 @@ func (x sealer) openSeal() {
 	}
 }
 
-// beginsPush reports whether the request may be the first of a push by Git, which has yet to find its token, and needs a redirect.
+// beginsPush reports whether the request may be the first of a push by Git, and needs a redirect.
 func (x sealer) beginsPush() bool {
 	return x.listing && x.service == receivePack && x.seal == nil && x.origin == nil && !x.direct &&
-		x.connection() == nil && reply.RequestOf(x.r).Token == "" && isStockGit(x.r)
+		x.connection() == nil && isStockGit(x.r)
 }
 
-// redirectStranger answers such a request, in the same way whether or not the repository exists.
+// redirectStranger answers such a request, in the same way whatever its token, and whether or not the repository exists.
 func (x sealer) redirectStranger(repo wal.Repo) error {
 	position, err := x.Gate.PositionToSeal(x.ctx, repo)
 	if err == nil {
