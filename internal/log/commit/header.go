@@ -57,7 +57,7 @@ func (o HeaderOnly) Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, kn
 
 func (o HeaderOnly) read(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head, opts ...bucket.Option) (Head, error) {
 	recognize := bucket.Recognize(func(data []byte) bool {
-		decode := decodeIndex
+		decode := wal.DecodeIndex
 		if o.Bytes > 0 {
 			decode = wal.DecodeIndexHeader
 		}
@@ -129,7 +129,7 @@ func (o HeaderOnly) decode(version bucket.Version, data []byte) (Head, error) {
 		}
 		return Head{Index: index, Version: version, encoded: stored}, nil
 	}
-	index, err := decodeIndex(data)
+	index, err := wal.DecodeIndex(data)
 	switch {
 	case err == nil:
 		return Head{Index: index, Version: version, encoded: data}, nil
