@@ -236,22 +236,31 @@ func (r *Reader) check(dst []byte, from, to int) bool {
 func (r *Reader) checkOnce(dst []byte, from, to int) (ok bool) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { _ = recover() }()
-	for block := from / blockBytes; block*blockBytes < to; block++ {
-		data := r.data[block*blockBytes : min(len(r.data), (block+1)*blockBytes)]
-		if dst != nil {
-			n := copy(dst, data)
-			data, dst = dst[:n], dst[n:]
-		}
-		if !r.isRight(block, data) {
+	start := from &^ (blockBytes - 1)
+	data := r.data[start:min(len(r.data), (to+blockBytes-1)&^(blockBytes-1))]
+	if dst != nil {
+		data = dst[:copy(dst, data)]
+	}
+	for part := range slices.Chunk(data, CopyBytes) {
+		if !r.isRight(start, part) {
 			return false
 		}
+		start += len(part)
 	}
 	return true
 }
 
-func (r *Reader) isRight(block int, data []byte) bool {
+// isRight takes whole blocks, but for the file's last.
+func (r *Reader) isRight(offset int, part []byte) bool {
 	if r.isAsPut != nil {
-		return r.isAsPut(data, int64(block*blockBytes))
+		return r.isAsPut(part, int64(offset))
 	}
-	return crc32.Update(seed(block), castagnoli, data) == le.Uint32(r.sums[block*sumBytes:])
+	block := offset / blockBytes
+	for data := range slices.Chunk(part, blockBytes) {
+		if crc32.Update(seed(block), castagnoli, data) != le.Uint32(r.sums[block*sumBytes:]) {
+			return false
+		}
+		block++
+	}
+	return true
 }

@@ -221,22 +221,21 @@ func (s *selection) isSound() bool {
 	return s.Err == nil && s.Intact(sectionRows, 0, (s.end()+1)*rowBytes) && s.Intact(sectionIDs, 0, s.end()*s.hash.Size())
 }
 
-// canCopy reports whether an object is chosen, and has an entry that the client can use.
-func (s *selection) canCopy(i int, r row) bool {
-	return s.isChosen(i) && r.end > r.start && s.isChosen(r.base)
-}
+// runRows bounds the entries of a run, whose rows are read at once.
+const runRows = 64
 
-// runFrom returns the objects from first up to stop that can be copied, and the range of their entries.
+// runFrom returns the objects from first up to stop that are chosen, and whose entries the client can use, and the range of those.
 // That is at most [checked.RangeBytes] long, unless it is one entry.
 func (s *selection) runFrom(first, stop int) (end, from, to int) {
-	for end = first; end < stop; end++ {
-		r := s.row(end)
+	rows := s.Bytes(sectionRows, first*rowBytes, (min(stop, first+runRows)+1)*rowBytes)
+	for end = first; len(rows) >= 2*rowBytes; end, rows = end+1, rows[rowBytes:] {
+		r := parseRow(rows)
 		if end == first {
 			from = r.start
 		} else if r.end-from > checked.RangeBytes {
 			break
 		}
-		if !s.canCopy(end, r) {
+		if !s.isChosen(end) || r.end <= r.start || !s.isChosen(r.base) {
 			break
 		}
 		to = r.end
