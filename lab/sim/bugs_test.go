@@ -168,7 +168,7 @@ var bugs = []bug{
 	{
 		// The drop keeps only what was staged before the run was condemned.
 		"collect-without-rescue", regexp.MustCompile(`missing object|is not stored|only what is retained`),
-		[]edit{{"git/prune/rescue.go", "\tif err := m.addRoots(ctx, roots)", "m.within = pack.NewSet(nil)\nif err := m.addRoots(ctx, roots)"}},
+		[]edit{unchecked, {"git/prune/rescue.go", "\tif err := m.addRoots(ctx, roots)", "m.within = pack.NewSet(nil)\nif err := m.addRoots(ctx, roots)"}},
 	},
 	{
 		"push-ignores-collection", regexp.MustCompile(`missing object|is not stored|only what is retained`),

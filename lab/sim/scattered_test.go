@@ -92,6 +92,9 @@ func (c *client) checkPrefixes(ctx context.Context, snap *replica.Snapshot) erro
 
 var isUnclosed = regexp.MustCompile(`not in its prefix|missing object|is not stored|only what is retained`)
 
+// unchecked lets a mistake of the rescue be logged.
+var unchecked = edit{"repo/maintain/keep.go", "if err == nil && !k.stage {", "if false {"}
+
 var scatteredBugs = []bug{
 	{
 		"rescue-goes-in-one-place", isUnclosed,
@@ -99,7 +102,7 @@ var scatteredBugs = []bug{
 	},
 	{
 		"rescue-heeds-only-the-packs-after-the-last", isUnclosed,
-		[]edit{{"git/prune/rescue.go", "\t\tif !condemned[n] {\n", "if !slices.Contains(condemned[n:], true) {\n"}},
+		[]edit{unchecked, {"git/prune/rescue.go", "if !condemned[n] {\n\t\t\tif err", "if !slices.Contains(condemned[n:], true) {\nif err"}},
 	},
 	{
 		"pack-without-a-graph-needs-nothing", isUnclosed,

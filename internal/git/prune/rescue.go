@@ -2,6 +2,7 @@ package prune
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -37,6 +38,32 @@ func Rescue(ctx context.Context, l List, condemned []bool, roots iter.Seq2[git.I
 		return Selection{}, err
 	}
 	return m.selection(ctx)
+}
+
+// CheckRescue fails with [pack.ErrUnsound] if a pack that stays needs an object of the condemned ones, and will no longer
+// have it in its prefix. Outputs returns the packs that are to go just before the n'th. It does not depend on any marks.
+func CheckRescue(ctx context.Context, l List, condemned []bool, outputs func(n int) []*pack.File) error {
+	m, first := newMarker(l, func(n int) bool { return condemned[n] }), slices.Index(condemned, true)
+	prefix := pack.NewSet(nil, m.files[:first]...)
+	isKept := func(w walker, id git.ID) error {
+		if _, goes, err := w.within.Find(id); !goes {
+			return err
+		}
+		if _, stays, err := prefix.For(w.ctx, nil).Find(id); stays || err != nil {
+			return err
+		}
+		return fmt.Errorf("%w: a later pack needs %v, which it lacks", pack.ErrUnsound, id)
+	}
+	for n := first; n < len(m.files); n++ {
+		prefix = prefix.With(outputs(n)...)
+		if !condemned[n] {
+			prefix = prefix.With(m.files[n])
+			if err := m.eachNeed(ctx, n, isKept); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // WithBases returns what must be kept of the condemned packs for some of their objects to be copied without rebuilding anything:

@@ -46,7 +46,7 @@ type Pack struct {
 	// holds just that, and reads the rest when it is asked for. A pack without one is read whole.
 	Tail bucket.Link `cbor:"6,keyasint,omitzero"`
 	// Reversed says that the newest versions in a repack's output are whole, and the older ones
-	// deltas on them. Together with Verbatim, it says that the pack has nothing of the default branch.
+	// deltas on them.
 	Reversed bool `cbor:"7,keyasint,omitempty"`
 	// Sealing is nil unless it was written as the last pack of a segment. See [PackList.Segments].
 	Sealing *Sealing `cbor:"970,keyasint,omitempty"`

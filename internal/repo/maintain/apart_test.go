@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -36,7 +37,7 @@ func (s *server) litterApart() (l apart) {
 			l.dead = append(l.dead, tip, garbage.id())
 		}
 		s.runJob(func(ctx context.Context, j *job) error {
-			j.fast = i == 2 // That keeps the delta as it is, and leaves the pack with no graph.
+			j.fast = i == 2 && s.stagedPackBytes == 1 // That leaves the pack with no graph.
 			return j.Step(ctx, jobs.TaskFold, merger{j}.fold)
 		})
 	}
@@ -58,10 +59,13 @@ func TestCollectionCopiesOnlyPacksWithGarbageAndTheirDependents(t *testing.T) {
 	t.Parallel()
 	for format, want := range map[wal.Format][]bool{wal.Format9: {false, true, false, false, true}, wal.Format8: {false, false, false, false, true}} {
 		for _, packBytes := range []int64{1, maxPackBytes} { // It copies, or searches.
+			if format == wal.Format8 && packBytes == 1 {
+				continue // That waits for the level.
+			}
 			inWorldAt(t, format, func(w *world) {
 				s := w.start()
-				l := s.litterApart()
 				s.stagedPackBytes = packBytes
+				l := s.litterApart()
 				before := s.state()
 				must(s.collectOnce(w.Context(), 1, func(string) {}))
 				if kept := s.keptPacks(before); !slices.Equal(kept, want) || slices.ContainsFunc(l.dead, s.stores) {
@@ -80,8 +84,8 @@ func TestPushRevivesGarbageOfPacksThatAreApartAtEveryStep(t *testing.T) {
 			t.Parallel()
 			atEveryStep(t, func(w *world, n int) bool {
 				primary, other := w.start(), w.start()
-				l := primary.litterApart()
 				primary.stagedPackBytes = 1
+				l := primary.litterApart()
 				kept := []git.ID{l.main}
 				reached := primary.pauseAt(n, isWrite, func() {
 					if c := revive(l.littered); other.tryPush("revived", git.ID{}, c.id, c.objects...) == nil {
@@ -143,5 +147,25 @@ func TestSecondFormOfALiveObjectIsNoReasonToCopyAPack(t *testing.T) {
 			t.Errorf("these packs were kept: %v; want all", kept)
 		}
 		w.check(tips...)
+	})
+}
+
+func TestLargeRepositoryIsCollectedOnlyOnceItCanHaveGraphs(t *testing.T) {
+	t.Parallel()
+	inWorldAt(t, wal.Format8, func(w *world) {
+		s := w.start()
+		l := s.litterApart()
+		s.stagedPackBytes = 1
+		s.tryCollect()
+		if _, err := s.GC(w.Context(), testRepo, Options{}, func(string) {}); !errors.Is(err, ErrFormatLevel) || !s.stores(l.garbage) {
+			t.Errorf("at level 8 gc gave %v; want it to wait for the level, as routine collection does", err)
+		}
+		s.log(wal.Entry{Condemn: &wal.Condemn{Packs: wal.PackNames(s.state().Packs[:1])}}) // An old server has begun one.
+		must(0, w.level.Raise(w.Context(), wal.Format9))
+		s.gc()
+		if s.state().Collecting() || slices.ContainsFunc(l.dead, s.stores) {
+			t.Error("once the level is raised, gc leaves garbage or an open collection")
+		}
+		w.check(l.main)
 	})
 }

@@ -71,7 +71,7 @@ func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) err
 
 // waitsForLevel reports whether a repository is too large to be marked without graphs, and cannot have them yet.
 func (c collector) waitsForLevel(s *wal.State) bool {
-	return c.Replica.Format() < wal.Format9 && sum(sizes(withoutLargeBlobPacks(s.Packs))) >= largePackBytes
+	return c.Replica.Format() < wal.Format9 && sum(sizes(withoutLargeBlobPacks(s.Packs))) >= c.largeBytes()
 }
 
 func (c collector) condemnMostlyGarbage(ctx context.Context, snap *replica.Snapshot) error {

@@ -3,8 +3,8 @@
 //	fold        combine the small packs of recent pushes into one (merge.go)
 //	merge       combine packs into larger ones, and in a small repository turn their deltas round (merge.go)
 //	seal        move what the default branch reaches into segments (seal.go)
-//	condemn     mark a run of consecutive packs for removal (collect.go)
-//	drop        rescue what is still needed from that run, and remove it (collect.go)
+//	condemn     mark the packs that have garbage for removal, after copying what is live (survey.go, keep.go, collect.go)
+//	drop        rescue what is still needed from those packs, and remove them (collect.go)
 //	sweep       delete from the bucket the keys that nothing names (sweep.go)
 //
 // Start with planGC in gc.go, which runs every step in order. A job (job.go) can only take steps
@@ -23,8 +23,8 @@
 //
 // Only two steps destroy anything.
 //
-// A drop is safe because every push accepted after the run was condemned brings
-// its own copy of what it needs from the run. So all that can ever need the run is
+// A drop is safe because every push accepted after the packs were condemned brings
+// its own copy of what it needs from them. So all that can ever need them is
 // visible in any later state, and the rescue is computed from such a state.
 //
 // A sweep is safe because each key carries the generation in which it was written,

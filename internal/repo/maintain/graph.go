@@ -156,7 +156,6 @@ func (j *job) copyWithGraph(ctx context.Context, snap *replica.Snapshot, r *repa
 	w.hurried = false
 	w.postponed = input.Verbatim || !input.Repacked
 	w.reverse = input.Reversed
-	w.isOffDefault = input.Verbatim && input.Reversed
 	defer j.LendForWalk(snap)()
 	w.reached = j.WithBases(ctx, w.space, j.NewSource(files), own, git.TypeTree)
 	return w.merge()

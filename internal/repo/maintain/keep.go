@@ -75,6 +75,9 @@ func (k *keeper) keep(objects prune.Selection) (garbage int, _ error) {
 	if k.startsAgain(err) {
 		garbage, err = k.writeWithBases()
 	}
+	if err == nil && !k.stage {
+		err = blame(prune.CheckRescue(k.ctx, k.list, k.condemned, k.draftsBefore))
+	}
 	if err == nil && (len(k.drafts) > 0 || !k.stage) {
 		err = k.logRepack()
 	}
@@ -176,6 +179,16 @@ func (k *keeper) place(first int, p part) {
 		k.drafts[i].place = slices.Index(k.inputs, k.base.Packs[start])
 		k.drafts[i].newest = newest(k.base, k.base.Packs[p.start:p.end])
 	}
+}
+
+// draftsBefore returns those whose place is the n'th pack of the list.
+func (k *keeper) draftsBefore(n int) (files []*pack.File) {
+	for _, d := range k.drafts {
+		if k.inputs[d.place] == k.base.Packs[n] {
+			files = append(files, d.file)
+		}
+	}
+	return files
 }
 
 func (k *keeper) search(p part) error {

@@ -210,17 +210,11 @@ func planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool, lim
 	}
 	var searches []*repack
 	for i, p := range packs {
-		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) && !isShortLived(s, p) && !onlyCopies(s, p) {
+		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) && !onlyCopies(s, p) {
 			searches = append(searches, &repack{inputs: packs[i : i+1]})
 		}
 	}
 	return searches
-}
-
-// isShortLived reports whether a pack that was only copied is of young branches, most of which will be garbage
-// before a search has paid. Only a collection calls a copy reversed, when it has taken the default branch out of it.
-func isShortLived(s *wal.State, p *wal.Pack) bool {
-	return p.Verbatim && p.Reversed && p.Newest > s.Expired
 }
 
 // reverses reports whether a run that follows some packs is written with its newest versions whole.
@@ -230,7 +224,7 @@ func reverses(before []*wal.Pack) bool { return len(withoutLargeBlobPacks(before
 // planReversal returns a merge of the first packs of a small repository, if enough of them has not been reversed.
 // A fork's copy of a pack that it borrows would cost more than it saves.
 func planReversal(s *wal.State, packs []*wal.Pack) *repack {
-	if end := slices.IndexFunc(packs, func(p *wal.Pack) bool { return borrowed(s, p) || isShortLived(s, p) }); end >= 0 {
+	if end := slices.IndexFunc(packs, func(p *wal.Pack) bool { return borrowed(s, p) }); end >= 0 {
 		packs = packs[:end]
 	}
 	var total, forward int64

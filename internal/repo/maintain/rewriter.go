@@ -71,8 +71,6 @@ type method struct {
 	losesBases bool
 	// reverse says that the newest versions are whole.
 	reverse bool
-	// isOffDefault says that a large copy has nothing of the default branch, and so nothing to reverse.
-	isOffDefault bool
 }
 
 func newRewriter(ctx context.Context, j *job, snap *replica.Snapshot, r *repack) (*rewriter, error) {
@@ -250,7 +248,7 @@ func (w *rewriter) add(d draft) (added []*pack.File, err error) {
 		d.largeBlobs = large >= w.largeBlobPackBytes
 		// Only a fold's copy is searched later, or one that never tried. Another would fare no better the next time.
 		d.verbatim = w.copies && (w.isFold || w.postponed)
-		d.reversed = w.isOffDefault || (w.reverse && !d.verbatim)
+		d.reversed = w.reverse && !d.verbatim
 		w.drafts = append(w.drafts, d)
 		return []*pack.File{d.file}, err
 	}
@@ -278,7 +276,7 @@ func (w *rewriter) produce(write func(io.Writer, *scratch.Space) error) (d draft
 }
 
 func (w *rewriter) publish() error {
-	if len(w.later) > 0 && !w.stage {
+	if len(w.later) > 0 {
 		if err := w.verifyLater(); err != nil {
 			return blame(err)
 		}
