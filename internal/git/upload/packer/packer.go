@@ -52,12 +52,12 @@ type Spec struct {
 }
 
 // hash is that of what is wanted. A pack of nothing goes to no client.
-func (s *Spec) hash() git.Hash {
+func (o *Spec) hash() git.Hash {
 	switch {
-	case len(s.Span.Wants) > 0:
-		return s.Span.Wants[0].Hash()
-	case len(s.Named) > 0:
-		return s.Named[0].ID.Hash()
+	case len(o.Span.Wants) > 0:
+		return o.Span.Wants[0].Hash()
+	case len(o.Named) > 0:
+		return o.Named[0].ID.Hash()
 	}
 	return git.SHA1
 }
