@@ -110,6 +110,9 @@ func (c *Cache) PinnedUsage() int64 { return c.disk.pinned() }
 // Room returns the most that blocks may take on the disk just now.
 func (c *Cache) Room() int64 { return c.disk.roomBytes() }
 
+// LentRoom is Room with the present loans.
+func (c *Cache) LentRoom() int64 { return c.disk.lentRoomBytes() }
+
 // Spare returns the room for blocks that nobody needs yet. They may evict nothing, and with
 // them the cache may have only half of what the disk would have free without it, since uploads need the rest.
 func (c *Cache) Spare() int64 { return min(c.Room()-c.Usage(), (c.freeBytes()-c.Usage())/2) }
@@ -120,6 +123,29 @@ func (c *Cache) freeBytes() int64 {
 		return 0
 	}
 	return int64(disk.Bavail * uint64(disk.Bsize))
+}
+
+// Lend is for a job that reads to and fro among so many stored bytes, while its temporary files take their room. Until
+// end is called, blocks may have that much of the disk, even beyond the limit, as those files may. [Cache.Room] does not
+// count it, so nothing is pinned there. A disk with little free space lends less, since the job cannot do without its files.
+func (c *Cache) Lend(bytes int64) (end func()) {
+	bytes = max(0, min(bytes, c.lendableBytes()-c.disk.lentBytes.Load()))
+	c.disk.lentBytes.Add(bytes)
+	return func() {
+		c.disk.lentBytes.Add(-bytes)
+		c.reserveDisk(0)
+	}
+}
+
+// lendableBytes bounds all loans together.
+func (c *Cache) lendableBytes() int64 {
+	const freeShare = 4
+	return c.freeBytes() / freeShare
+}
+
+// RoomWith returns what blocks may take during loans of so many bytes in all.
+func (c *Cache) RoomWith(loanBytes int64) int64 {
+	return max(c.Room(), min(loanBytes, c.lendableBytes()))
 }
 
 // TempDir returns a folder for scratch files, which Open empties. Call it for each

@@ -3,6 +3,7 @@ package cache
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 )
 
 // provenShare is the most of a tier, in quarters, that proven blocks have while others want room.
@@ -17,6 +18,8 @@ type tier struct {
 	limitBytes int64
 	// othersBytes, unless nil, returns the part of the limit that is not for blocks just now.
 	othersBytes func() int64
+	// lentBytes is the least that blocks may take, whatever the limit. See [Cache.Lend].
+	lentBytes atomic.Int64
 
 	mu sync.Mutex
 	// usedBytes includes the pinned blocks, which are in neither queue.
@@ -48,6 +51,8 @@ func (t *tier) roomBytes() int64 {
 	return max(0, t.limitBytes-t.othersBytes())
 }
 
+func (t *tier) lentRoomBytes() int64 { return max(t.roomBytes(), t.lentBytes.Load()) }
+
 func (t *tier) used() int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -60,7 +65,7 @@ func (t *tier) pinned() int64 {
 	return t.pinnedBytes
 }
 
-func (t *tier) fits(bytes int64) bool { return bytes <= t.roomBytes()-t.used() }
+func (t *tier) fits(bytes int64) bool { return bytes <= t.lentRoomBytes()-t.used() }
 
 func (t *tier) add(bytes int64) {
 	t.mu.Lock()
@@ -71,7 +76,7 @@ func (t *tier) add(bytes int64) {
 // reserve takes room, evicting blocks for it. The caller must hold no file's lock.
 func (t *tier) reserve(bytes int64) bool {
 	for {
-		roomBytes := t.roomBytes()
+		roomBytes := t.lentRoomBytes()
 		t.mu.Lock()
 		fits := bytes <= roomBytes-t.usedBytes
 		if fits {

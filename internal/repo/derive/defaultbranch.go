@@ -129,6 +129,7 @@ func (r deriver) replaceSnapshotPack(ctx context.Context) error {
 	if err != nil || (len(old) > 0 && noteOf(old[0]).Root == tree) {
 		return err
 	}
+	defer r.LendForWalk(snap)()
 	var previous replica.DerivedFile
 	allowed := minSnapshotObjects
 	if len(old) > 0 {
@@ -178,6 +179,7 @@ func (r deriver) updatePathFilters(ctx context.Context) error {
 			keep = min(keep, i)
 		}
 	}
+	defer r.LendForWalk(r.snap)()
 	objects = forScan(objects)
 	commits, err := files[:keep].Lacking(ctx, objects, tip.ID, maxFilteredCommits)
 	if err != nil || len(commits) < patience(leastLacking, r.quiet) {

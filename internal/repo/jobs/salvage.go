@@ -57,6 +57,7 @@ func (j *Job) EachLFSPointer(ctx context.Context, snap *replica.Snapshot, of wal
 		for _, f := range files {
 			storedBytes += f.Size()
 		}
+		defer j.LendAmong(storedBytes)()
 		source := j.NewSource(files)
 		for _, f := range files {
 			if err := EachLFSPointerIn(ctx, source, f, fn); err != nil {

@@ -71,6 +71,7 @@ func TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheLoan(t *testing.T) {
 			work     func(*server)
 		}{
 			{"a scan with a small loan", 1.3, inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
+				defer j.LendAmong(4 << 20)()
 				for _, f := range must(snap.Files(ctx, snap.Packs)) {
 					must(0, f.Open(ctx))
 					for at := int64(0); at < f.Size()-f.IndexBytes(); at += pack.BlockBytes {
@@ -90,6 +91,7 @@ func TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheLoan(t *testing.T) {
 			})},
 		} {
 			times := w.readings(func(s *server) {
+				s.jobs.LoanBytes = 16 << 20
 				s.jobs.MemoryBytes = 64 << 20
 				s.jobs.Processors = 8
 				s.stagedPackBytes = 16 << 20
@@ -110,6 +112,7 @@ func TestGraphReadsInProportionToPacksWhoseChainsReachFar(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.pushImported(12, 1000)
 		times = w.readings(inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
+			j.LoanBytes = 16 << 20
 			return j.addMissingGraphs(ctx, true)
 		}))
 	})
@@ -121,12 +124,13 @@ func TestMergesAreNoLargerThanTheDiskCanWalk(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.start().push("main", git.ID{}, adding(blob(1, 100)))
 		s, _ := w.startCold()
+		s.jobs.LoanBytes = maxPackBytes * 3 / 4
 		inOneStep(func(_ context.Context, j *job, snap *replica.Snapshot) error {
 			var packs []*wal.Pack
 			for range 32 {
 				packs = append(packs, &wal.Pack{Link: bucket.Link{Key: j.Repo.NewKey(0, wal.KindPack), Size: maxPackBytes / 32}})
 			}
-			if size := sum(sizes(planQuietMerges(snap.State, packs, true, merger{j}.quietMergeBytes())[0].inputs)); size > maxPackBytes {
+			if size := sum(sizes(planQuietMerges(snap.State, packs, true, merger{j}.quietMergeBytes())[0].inputs)); size > s.jobs.LoanBytes/2 {
 				t.Errorf("a merge has %d bytes; want at most half of the loan", size)
 			}
 			return nil

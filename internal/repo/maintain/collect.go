@@ -155,6 +155,7 @@ func (c collector) stage(ctx context.Context, v *survey, chosen []bool) error {
 	if live == 0 {
 		return nil
 	}
+	defer c.LendAmong(v.snap.Bytes() + v.Live.Bytes())() // Each part is checked against those that are already staged.
 	c.Progressf("Writing %d live objects", live)
 	k := c.newKeeper(ctx, v.snap, v.list, chosen, true)
 	defer k.close()
@@ -172,6 +173,7 @@ func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
 		return nil
 	}
 	snap.NoteScan()
+	defer c.LendForWalk(snap)()
 	c.Progressf("Rescuing what is still needed from %d condemned packs", len(snap.Condemned()))
 	files, err := snap.Files(ctx, snap.Packs)
 	if err != nil {

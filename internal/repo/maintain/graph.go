@@ -106,7 +106,7 @@ func (j *job) addMissingGraphs(ctx context.Context, quiet bool) (err error) {
 				for _, r := range copies {
 					walked = append(walked, r.inputs[0].Link.Size)
 				}
-				return j.InParallelWithin(ctx, j.BytesAtOnce(), walked, func(ctx context.Context, i int) error {
+				return j.InParallelWithin(ctx, j.BytesAtOnce(1), walked, func(ctx context.Context, i int) error {
 					return j.copyWithGraph(ctx, snap, copies[i])
 				})
 			})
@@ -156,6 +156,7 @@ func (j *job) copyWithGraph(ctx context.Context, snap *replica.Snapshot, r *repa
 	w.hurried = false
 	w.postponed = input.Verbatim || !input.Repacked
 	w.reverse = input.Reversed
+	defer j.LendForWalk(snap)()
 	w.reached = j.WithBases(ctx, w.space, j.NewSource(files), own, git.TypeTree)
 	return w.merge()
 }

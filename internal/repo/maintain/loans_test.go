@@ -103,6 +103,7 @@ func readingsOfGC(t *testing.T, files int, loanBytes int64) (times float64) {
 	inWorld(t, func(w *world) {
 		tip := w.pushScattered(3, files, 4<<10)
 		times = w.readings(func(s *server) {
+			s.jobs.LoanBytes = loanBytes
 			s.gc()
 		})
 		w.check(tip)

@@ -188,7 +188,7 @@ func (m merger) mergeAll(ctx context.Context) error {
 			for _, r := range merges {
 				walked = append(walked, jobs.WalkedBytes(r.inputs...))
 			}
-			return m.InParallelWithin(ctx, m.BytesAtOnce(), walked, func(ctx context.Context, i int) error {
+			return m.InParallelWithin(ctx, m.BytesAtOnce(len(merges)), walked, func(ctx context.Context, i int) error {
 				return m.merge(ctx, snap, merges[i])
 			})
 		})
@@ -247,7 +247,7 @@ func isLarge(s *wal.State) bool {
 
 // quietMergeBytes caps the other merges. It is less than maxPackBytes only on a disk that has no room to walk so large a pack.
 func (m merger) quietMergeBytes() int64 {
-	return min(max(m.BytesAtOnce(), 2*m.largeBytes()), maxPackBytes)
+	return min(max(m.BytesAtOnce(1), 2*m.largeBytes()), maxPackBytes)
 }
 
 // busyMergeBytes caps a merge that runs beside requests. Its scratch files, of about three times its size, take the room of their blocks.

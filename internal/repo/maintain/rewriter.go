@@ -145,6 +145,7 @@ func (w *rewriter) close() {
 // merge replaces the inputs with all their objects.
 func (w *rewriter) merge() (err error) {
 	defer w.close()
+	defer w.lendForMerge()()
 	w.Progressf("Merging %d packs of %d objects", len(w.replaced), jobs.CountObjects(w.replaced))
 	w.later = firstFiles(w.later, w.stagedPackBytes)
 	if !w.copies {
@@ -226,6 +227,15 @@ func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
 		return err
 	}
 	return blame(job.Verify(w.ctx, files...))
+}
+
+// lendForMerge makes room for the blocks of a whole merge, since its checks go to and fro as its search does. A copier reads only
+// its inputs, and a fold little more than what pushes have just read. Other merges also read the later packs, and bases in any earlier one.
+func (w *rewriter) lendForMerge() (end func()) {
+	if w.snap == nil || w.isFold {
+		return w.LendAmong(2 * sum(sizes(w.rewritten())))
+	}
+	return w.LendForWalk(w.snap)
 }
 
 // add makes a pack the next draft, unless it has enough large blobs and something else. Then it makes two.

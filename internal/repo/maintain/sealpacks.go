@@ -182,6 +182,7 @@ func (s *sealer) trim(ctx context.Context, snap *replica.Snapshot) (trimmed bool
 		return nil
 	}
 	err = s.withClaim(snap.State, plan, func(r []*repack) error {
+		defer s.LendForWalk(snap)()
 		p := r[0].inputs[0]
 		f := files[slices.Index(snap.Packs, p)]
 		rest, err := segment.Without(f, pack.NewSet(nil, files[:start]...), func() error { return cost.Check(ctx) })

@@ -31,6 +31,7 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first int
 		return nil, needsLevel{wal.Format9, "collecting so large a repository"}
 	}
 	snap.NoteScan()
+	defer c.LendForWalk(snap)()
 	files, err := snap.Files(ctx, snap.Packs)
 	if err != nil {
 		return nil, err
