@@ -130,9 +130,12 @@ var bugs = []bug{
 		[]edit{{"log/commit/carried.go", "r.err = s.readRecord(reading, r.record); r.err != nil", "_ = reading; r.err != nil"}},
 	},
 	{
-		// A warning's head lacks the record's bytes, which passes for word that they are durable.
+		// A head that is sent to a committer lacks the record's bytes, which passes for word that they are durable.
 		"trust-an-abridged-hint", regexp.MustCompile(`the bucket lacks`),
-		[]edit{{"log/commit/carried.go", "m.head.Index.MayCarry() // A hint", "m.head.Index.Carried() // A hint"}},
+		[]edit{
+			{"log/commit/carried.go", "m.head.Index.MayCarry() // A hint", "m.head.Index.Carried() // A hint"},
+			{"log/commit/machine.go", "return m.head.Index.Abridged && m.head.Version != m.warned", "return false"},
+		},
 	},
 	{
 		"no-look-for-the-pack", regexp.MustCompile(`the store has dropped its pack`),
