@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// The length of a graph is a multiple of GraphUnitBytes, and at most MaxGraphBytes.
+	// GraphUnitBytes divides the length of any graph.
 	GraphUnitBytes = bucketBytes
-	MaxGraphBytes  = (1<<24 - 1) * GraphUnitBytes
+	// MaxGraphBytes is the most that a footer can say.
+	MaxGraphBytes = (1<<24 - 1) * GraphUnitBytes
 )
 
 // HasGraph reports whether an open pack has its commit graph in its index. One from [Salvage] does without.

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// A repository of fewer than MinGraphObjects is read quickly enough as it is.
+	// MinGraphObjects is the size below which a repository is read quickly enough as it is.
 	MinGraphObjects = 4096
 	// scanCacheBytes bounds the resolved objects of the making of one derived file.
 	scanCacheBytes = 64 << 20
