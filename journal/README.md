@@ -52,6 +52,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Which requests read the index](decisions/confirming-reads.md)
 1. [A server that has announced does not race while the log moves](decisions/crowds.md)
 1. [A rollback that is noticed stops the service](decisions/fence.md)
+1. [A fetch uses its listing's read](decisions/fetch-after-its-listing.md)
 1. [Five thousand pushes a second](decisions/five-thousand.md)
 1. [Writing a push's record before the push is submitted](decisions/foretelling.md) (replaced)
 1. [Format 5 reads format 4 in place, and later formats wait for a level](decisions/format-level.md)

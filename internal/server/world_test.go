@@ -53,6 +53,7 @@ type world struct {
 	*testing.T
 	keys          *auth.Keys
 	admin         string
+	options       []func(*Config)
 	tested, other *testServer
 	// clock is how far the clock of tokens is ahead.
 	clock  atomic.Int64
@@ -69,8 +70,8 @@ type testServer struct {
 	wrap atomic.Pointer[func(*http.Request) *http.Request]
 }
 
-func newWorld(t *testing.T) *world {
-	w := &world{T: t, keys: must(auth.ParseKeys(auth.NewSecret()))}
+func newWorld(t *testing.T, options ...func(*Config)) *world {
+	w := &world{T: t, options: options, keys: must(auth.ParseKeys(auth.NewSecret()))}
 	w.keys.Now = w.now
 	w.admin = must(w.keys.Mint(auth.Grant{Subject: owner, Repos: []string{"*"}, Access: auth.Admin, Expires: time.Now().AddDate(1, 0, 0)}))
 	store := buckettest.NewMemory()
@@ -83,6 +84,9 @@ func (w *world) now() time.Time { return time.Now().Add(time.Duration(w.clock.Lo
 
 func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 	config := Config{Keys: w.keys, Retain: time.Hour, Now: time.Now, Log: slog.New(slog.DiscardHandler)}
+	for _, change := range w.options {
+		change(&config)
+	}
 	s := &testServer{server: &server{Config: config, metrics: prometheus.NewRegistry()}, bucket: b}
 	s.fence = fence.New(fence.Config{Bucket: b})
 	s.server.bucket = bucket.Monitored(s.fence)

@@ -24,7 +24,8 @@ func allBugs(yield func(bug, int) bool) {
 	for firstSeed, list := range map[int][]bug{
 		0: bugs, firstOperatorSeed: operatorBugs, firstRecoverySeed: recoveryBugs, firstSharingSeed: sharingBugs, firstSweptSeed: sweptBugs,
 		firstLandingSeed: landingBugs, firstTwinSeed: twinBugs, firstAlikeSeed: alikeBugs, firstSlowRestoreSeed: slowRestoreBugs,
-		firstCopySeed: copyBugs, firstCrowdedSeed: crowdedBugs, firstGateSeed: gateBugs, firstStraySeed: strayBugs, firstSealedSeed: sealedBugs,
+		firstCopySeed: copyBugs, firstCrowdedSeed: crowdedBugs, firstGateSeed: gateBugs, firstStraySeed: strayBugs,
+		firstListedSeed: listedBugs, firstSealedSeed: sealedBugs,
 	} {
 		for _, b := range list {
 			if !yield(b, firstSeed) {

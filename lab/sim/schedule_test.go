@@ -35,6 +35,10 @@ func (w *world) run() {
 		w.runStraying()
 		return
 	}
+	if w.keepsListings() {
+		w.runKeptListings()
+		return
+	}
 	if w.lands() {
 		w.landings = w.newClient("founder").beginLandings()
 	}

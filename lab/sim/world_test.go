@@ -136,8 +136,8 @@ func newWorld(t *testing.T, seed uint64) *world {
 		kind = [...]uint64{firstOperatorSeed, firstRecoverySeed, firstSharingSeed}[seed%3]
 	}
 	switch {
-	case w.strays():
-		w.servers = 0 // Each round has one of its own.
+	case w.strays(), w.keepsListings():
+		w.servers = 0 // These schedules start their own.
 	case w.seals():
 		w.planSeals()
 	case w.sweeps():

@@ -20,13 +20,13 @@ func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, r
 	l := s.newLister(ctx, out, repo, peeling, cache)
 	defer l.close()
 	prefixes := disjoint(req.Prefixes)
-	if slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix("HEAD", p) }) {
+	if listsHead(prefixes) {
 		if err := l.listHead(req); err != nil {
 			return err
 		}
 	}
 	for _, prefix := range prefixes {
-		if !strings.HasPrefix(prefix, "refs/") && !strings.HasPrefix("refs/", prefix) {
+		if !mayHaveRefs(prefix) {
 			continue
 		}
 		if err := l.list(prefix, prefix); err != nil {
@@ -34,6 +34,14 @@ func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, r
 		}
 	}
 	return l.finish()
+}
+
+func listsHead(prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix("HEAD", p) })
+}
+
+func mayHaveRefs(prefix string) bool {
+	return strings.HasPrefix(prefix, "refs/") || strings.HasPrefix("refs/", prefix)
 }
 
 // AdvertiseV0 writes the refs and capabilities that open a fetch in protocol v0. Errors are as for Serve.

@@ -250,6 +250,16 @@ func (f *Fence) noteHeld(repo wal.Repo, isHeld bool) {
 	}
 }
 
+// IsHeld reports whether this server's last call on a repository's index has found a hold.
+func (f *Fence) IsHeld(repo wal.Repo) bool {
+	if f == nil {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.held[repo]
+}
+
 func (f *Fence) heldRepos() []wal.Repo {
 	f.mu.Lock()
 	defer f.mu.Unlock()

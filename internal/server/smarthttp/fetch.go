@@ -55,9 +55,11 @@ func (x *exchange) listForFetch() error {
 		if err := browse.CheckView(x.ctx, x.caller, s.Snapshot(), x.Route.view, false); err != nil {
 			return err
 		}
-		// Protocol v0 does not say what it is for. It may be a backup, so it never gets the active view.
-		repo := x.viewOf(s)
-		return x.list(s, repo, func(w io.Writer) error {
+		repo, err := x.shown(s, nil)
+		if err != nil {
+			return err
+		}
+		return x.listToFetch(s, repo, nil, func(w io.Writer) error {
 			return x.UploadPack.AdvertiseV0(x.ctx, w, repo, s.UploadCache(), s.ObjectHash)
 		})
 	})
@@ -71,6 +73,7 @@ func (x *exchange) objectHash() (h git.Hash, err error) {
 		return h, nil
 	}
 	err = x.caller.Serve(x.ctx, x.answering, func(s access.Confirmed) error {
+		x.caller.Warmup().Preload() // The packs then open beside the listing's read.
 		h = s.ObjectHash
 		return nil
 	})
@@ -90,7 +93,7 @@ func (x *exchange) fetch() error {
 		return nil
 	}
 	x.caller.Warmup().Prefetch(request.Prefixes)
-	return x.caller.Serve(x.ctx, x.answering, func(s access.Confirmed) error {
+	return x.serveFetch(request, func(s access.Confirmed) error {
 		x.caller.Warmup().Preload()
 		if err := request.CheckHash(s.ObjectHash); err != nil && !s.HashIsOpen() {
 			x.w.sendError(err.Error())
@@ -111,11 +114,21 @@ func (x *exchange) fetch() error {
 		if err := browse.CheckView(x.ctx, x.caller, s.Snapshot(), x.Route.view, false); err != nil {
 			return err
 		}
-		if x.shortens(s.State) {
-			repo = activeView(x.viewOf(s), request.Prefixes)
-		} else if repo, err = x.withNamedTags(x.viewOf(s), request.Prefixes); err != nil {
+		if repo, err = x.shown(s, request.Prefixes); err != nil {
 			return err
 		}
-		return x.list(s, repo, serve)
+		return x.listToFetch(s, repo, request.Prefixes, serve)
 	})
+}
+
+// shown returns the refs from which a listing of some prefixes is made.
+func (x *exchange) shown(s access.Confirmed, prefixes []string) (upload.Repository, error) {
+	switch {
+	case x.version() < 2:
+		// Protocol v0 does not say what it is for. It may be a backup, so it never gets the active view.
+		return x.viewOf(s), nil
+	case x.shortens(s.State):
+		return activeView(x.viewOf(s), prefixes), nil
+	}
+	return x.withNamedTags(x.viewOf(s), prefixes)
 }

@@ -134,6 +134,7 @@ func (x *exchange) identify(c *commands) (_ wal.Request, err error) {
 // A connection remembers its last listing, for one POST.
 type connection struct {
 	last         atomic.Pointer[listing]
+	forFetch     atomic.Pointer[fetchListing]
 	listedForGit atomic.Bool
 	pools        *Pools
 	host         string
