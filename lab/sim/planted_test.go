@@ -25,7 +25,7 @@ func allBugs(yield func(bug, int) bool) {
 		0: bugs, firstOperatorSeed: operatorBugs, firstRecoverySeed: recoveryBugs, firstSharingSeed: sharingBugs, firstSweptSeed: sweptBugs,
 		firstLandingSeed: landingBugs, firstTwinSeed: twinBugs, firstAlikeSeed: alikeBugs, firstSlowRestoreSeed: slowRestoreBugs,
 		firstCopySeed: copyBugs, firstCrowdedSeed: crowdedBugs, firstGateSeed: gateBugs, firstStraySeed: strayBugs,
-		firstListedSeed: listedBugs, firstSealedSeed: sealedBugs,
+		firstListedSeed: listedBugs, firstSealedSeed: sealedBugs, firstRedirectSeed: redirectBugs, firstScatteredSeed: scatteredBugs,
 	} {
 		for _, b := range list {
 			if !yield(b, firstSeed) {
