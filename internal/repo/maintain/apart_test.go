@@ -3,7 +3,6 @@ package maintain
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -131,16 +130,15 @@ func TestPushesFoldsAndClosingsDoNotMakeACollectionBeginAgain(t *testing.T) {
 func TestSecondFormOfALiveObjectIsNoReasonToCopyAPack(t *testing.T) {
 	t.Parallel()
 	inWorld(t, func(w *world) {
-		s, shared := w.start(), blob(1, 1<<10)
-		var tips []git.ID
-		for i := range 2 {
-			c := adding(blob(10+i, litterBytes))
-			tips = append(tips, s.push(fmt.Sprint("large", i), git.ID{}, c), s.push(fmt.Sprint("small", i), git.ID{}, adding(shared, c.id)))
-			s.runJob(func(ctx context.Context, j *job) error {
-				j.fast = true
-				return j.Step(ctx, jobs.TaskFold, merger{j}.fold)
-			})
-		}
+		s, other, shared := w.start(), w.start(), blob(1, 1<<10)
+		tips := []git.ID{s.push("main", git.ID{}, adding(blob(2, 10)))}
+		s.pauseAt(0, isWrite, func() { // The push has been checked, so it keeps its own form.
+			tips = append(tips, other.push("first", git.ID{}, adding(shared)))
+			other.fold()
+		})
+		second := s.push("second", git.ID{}, adding(shared, tips[0]))
+		tips = append(tips, second, s.push("large", git.ID{}, adding(blob(3, litterBytes))))
+		s.fold()
 		before := s.state()
 		must(s.collectOnce(w.Context(), 1, func(string) {}))
 		if kept := s.keptPacks(before); slices.Contains(kept, false) {
