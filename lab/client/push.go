@@ -37,7 +37,12 @@ func (s *Session) ListForPush(visit Visitor) error {
 		return err
 	}
 	return s.charged(visit, func(visit Visitor) error {
-		return readAdvertisement(s.packets, func(line []byte) error { return visitRef(line, 0, visit) })
+		return readAdvertisement(s.packets, func(line []byte) error {
+			if bytes.Contains(line, []byte(" capabilities^{}\x00")) { // A repository that has no hash yet may give the longer zero id.
+				line = line[max(bytes.IndexByte(line, ' ')-idEnd, 0):]
+			}
+			return visitRef(line, 0, visit)
+		})
 	})
 }
 
