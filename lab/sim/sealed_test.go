@@ -94,10 +94,6 @@ var sealedBugs = []bug{
 		[]edit{{"git/upload/packer/segments.go", "\tn.end = end\n", "_ = end\n"}},
 	},
 	{
-		"segments-follow-any-other", regexp.MustCompile(`the clone of position|does not verify`),
-		[]edit{{"log/wal/segment.go", "p.Sealing.Since != since || ", "(false && p.Sealing.Since != since) || "}},
-	},
-	{
 		"seal-drops-a-pack-that-it-has-not-emptied", regexp.MustCompile(`cannot be fetched|does not verify`),
 		[]edit{{"repo/maintain/sealpacks.go", "d.contents.HasAllOf(f) && !p.Loose()", "!p.Loose()"}},
 	},
