@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/socket"
 )
 
 // A connection begins as a request to the peer's main port, so it needs no port or certificate of its own.
@@ -127,17 +128,17 @@ func (c *Cluster) greet(ctx context.Context, to Member, purpose string) (*wire, 
 		calleeKeyHeader: {string(g.toKey)},
 		proofHeader:     {g.proof(c.secrets[0], "caller")},
 	}
-	socket, err := c.dial(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), defaultPorts[request.URL.Scheme])))
+	plain, err := c.dial(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), defaultPorts[request.URL.Scheme])))
 	if err != nil {
 		return nil, err
 	}
-	conn := socket
+	conn := socket.Quiet(plain)
 	if request.URL.Scheme == "https" {
 		config := cmp.Or(c.tls, new(tls.Config)).Clone()
 		config.ServerName = cmp.Or(config.ServerName, request.URL.Hostname())
-		conn = tls.Client(socket, config)
+		conn = tls.Client(conn, config)
 	}
-	w := newWire(socket, conn, own, g.toKey, tls.Client)
+	w := newWire(plain, conn, own, g.toKey, tls.Client)
 	return w, w.open(ctx, func() error {
 		if err := request.Write(conn); err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/socket"
 )
 
 // The one rule for slow clients. A client may keep the server waiting for StallTime, and earns back
@@ -78,7 +79,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := &Conn{Conn: accepted, c: l.c, socket: accepted.(socket)}
+	conn := &Conn{Conn: socket.Quiet(accepted), c: l.c, socket: accepted.(tcpSocket)}
 	address := accepted.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 	conn.address = netip.PrefixFrom(address, min(64, address.BitLen())).Masked().String()
 	conn.loopback = address.IsLoopback()
@@ -87,8 +88,8 @@ func (l listener) Accept() (net.Conn, error) {
 	return conn, nil
 }
 
-// A socket is a [net.TCPConn], except in tests.
-type socket interface {
+// A tcpSocket is a [net.TCPConn], except in tests.
+type tcpSocket interface {
 	syscall.Conn
 	CloseWrite() error
 	SetLinger(seconds int) error
@@ -103,7 +104,7 @@ type Conn struct {
 	Spliced atomic.Int64
 
 	c      *Controller
-	socket socket
+	socket tcpSocket
 	// address is the client's. One customer has a whole /64 of IPv6.
 	address  string
 	loopback bool
@@ -229,7 +230,7 @@ func (t *Ticket) demoteLocked() {
 func (c *Conn) stopReading() { c.stopped.Store(true) }
 
 func (c *Conn) Write(p []byte) (int, error) {
-	return c.Send(len(p), func(socket uintptr, sent int) (int, error) { return syscall.Write(int(socket), p[sent:]) })
+	return c.Send(len(p), func(fd uintptr, sent int) (int, error) { return socket.Write(fd, p[sent:]) })
 }
 
 // Send calls write, which makes one system call that does not block, until it has sent length bytes.

@@ -146,7 +146,7 @@ func (r *rig) expectResult(what string, got, want error) {
 
 type noSocket struct {
 	net.Conn
-	socket
+	tcpSocket
 }
 
 func (noSocket) Close() error        { return nil }
