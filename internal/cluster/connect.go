@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/base/socket"
 )
 
 // A connection begins as a request to the peer's main port, so it needs no port or certificate of its own.
@@ -128,17 +127,17 @@ func (c *Cluster) greet(ctx context.Context, to Member, purpose string) (*wire, 
 		calleeKeyHeader: {string(g.toKey)},
 		proofHeader:     {g.proof(c.secrets[0], "caller")},
 	}
-	plain, err := c.dial(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), defaultPorts[request.URL.Scheme])))
+	socket, err := c.dial(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), defaultPorts[request.URL.Scheme])))
 	if err != nil {
 		return nil, err
 	}
-	conn := socket.Quiet(plain)
+	conn := socket
 	if request.URL.Scheme == "https" {
 		config := cmp.Or(c.tls, new(tls.Config)).Clone()
 		config.ServerName = cmp.Or(config.ServerName, request.URL.Hostname())
-		conn = tls.Client(conn, config)
+		conn = tls.Client(socket, config)
 	}
-	w := newWire(plain, conn, own, g.toKey, tls.Client)
+	w := newWire(socket, conn, own, g.toKey, tls.Client)
 	return w, w.open(ctx, func() error {
 		if err := request.Write(conn); err != nil {
 			return err

@@ -18,7 +18,7 @@ import (
 	"syscall"
 	"time"
 
-	"kedge.dev/kedge/internal/base/socket"
+	"golang.org/x/sys/unix"
 )
 
 // maxHeaderBytes bounds all that comes before the body of a reply.
@@ -47,15 +47,15 @@ type connection struct {
 }
 
 func (t *transport) dial(ctx context.Context, to *url.URL) (*connection, error) {
-	plain, err := t.dialSocket(ctx, to)
+	socket, err := t.dialSocket(ctx, to)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: socket.Quiet(plain), socket: plain}
+	c := &connection{Conn: socket, socket: socket}
 	if to.Scheme == "https" {
 		config := t.TLSClientConfig.Clone()
 		config.ServerName = to.Hostname()
-		c.Conn = tls.Client(c.Conn, config)
+		c.Conn = tls.Client(socket, config)
 	}
 	c.limit.R = c.Conn
 	c.replies = bufio.NewReader(&c.limit)
@@ -78,14 +78,14 @@ func (c *connection) isSilent() (silent bool) {
 			return false
 		}
 	}
-	plain, ok := c.socket.(syscall.Conn)
+	socket, ok := c.socket.(syscall.Conn)
 	if !ok {
 		return true
 	}
-	if raw, err := plain.SyscallConn(); err == nil {
+	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			_, err := socket.Read(fd, make([]byte, 1))
-			silent = errors.Is(err, syscall.EAGAIN)
+			_, err := unix.Read(int(fd), make([]byte, 1))
+			silent = errors.Is(err, unix.EAGAIN)
 		})
 	}
 	return silent

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/base/socket"
 )
 
 // The one rule for slow clients. A client may keep the server waiting for StallTime, and earns back
@@ -79,7 +78,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := &Conn{Conn: socket.Quiet(accepted), c: l.c, socket: accepted.(tcpSocket)}
+	conn := &Conn{Conn: accepted, c: l.c, socket: accepted.(socket)}
 	address := accepted.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 	conn.address = netip.PrefixFrom(address, min(64, address.BitLen())).Masked().String()
 	conn.loopback = address.IsLoopback()
@@ -88,8 +87,8 @@ func (l listener) Accept() (net.Conn, error) {
 	return conn, nil
 }
 
-// A tcpSocket is a [net.TCPConn], except in tests.
-type tcpSocket interface {
+// A socket is a [net.TCPConn], except in tests.
+type socket interface {
 	syscall.Conn
 	CloseWrite() error
 	SetLinger(seconds int) error
@@ -104,7 +103,7 @@ type Conn struct {
 	Spliced atomic.Int64
 
 	c      *Controller
-	socket tcpSocket
+	socket socket
 	// address is the client's. One customer has a whole /64 of IPv6.
 	address  string
 	loopback bool
@@ -230,7 +229,7 @@ func (t *Ticket) demoteLocked() {
 func (c *Conn) stopReading() { c.stopped.Store(true) }
 
 func (c *Conn) Write(p []byte) (int, error) {
-	return c.Send(len(p), func(fd uintptr, sent int) (int, error) { return socket.Write(fd, p[sent:]) })
+	return c.Send(len(p), func(socket uintptr, sent int) (int, error) { return syscall.Write(int(socket), p[sent:]) })
 }
 
 // Send calls write, which makes one system call that does not block, until it has sent length bytes.

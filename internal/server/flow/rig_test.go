@@ -146,7 +146,7 @@ func (r *rig) expectResult(what string, got, want error) {
 
 type noSocket struct {
 	net.Conn
-	tcpSocket
+	socket
 }
 
 func (noSocket) Close() error        { return nil }
