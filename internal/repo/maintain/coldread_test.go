@@ -63,6 +63,14 @@ func readsAPack(call buckettest.Call) bool {
 	return !isWrite(call) && wal.KindOf(call.Key) == wal.KindPack
 }
 
+// slowly makes each call of the store take time. Otherwise a read ahead may end before it is waited for, or may not.
+func slowly(match func(buckettest.Call) bool) func(buckettest.Call) bool {
+	return func(call buckettest.Call) bool {
+		time.Sleep(10 * time.Millisecond)
+		return match(call)
+	}
+}
+
 // editSome changes every tenth file.
 func (f *folder) editSome() (changed []int) {
 	for i := 0; i < len(f.files); i += 10 {
@@ -96,7 +104,7 @@ func TestColdServerTakesBasesFromTheSnapshotPack(t *testing.T) {
 				warm.runJob(func(ctx context.Context, j *job) error { return derive.SnapshotPack(ctx, j.Job, true) })
 				cold, _ := w.startWithCache(6 << 20)
 				// Each pack's tail is read, and a chain is followed a little way. To follow them all takes ten reads of each pack.
-				if reads := cold.requestsOf(readsAPack, func() { work(cold, warm, f) }); reads > 2*versions {
+				if reads := cold.requestsOf(slowly(readsAPack), func() { work(cold, warm, f) }); reads > 2*versions {
 					t.Errorf("it read packs %d times, want at most %d", reads, 2*versions)
 				}
 				w.check(f.tip)
