@@ -41,6 +41,23 @@ func firstPush(r *repo, ref string) []byte {
 	return pushBody(r.Pack("main"), fmt.Sprint(tip.Hash().Hex(git.ID{}), " ", tip, " ", ref))
 }
 
+// pushFirst stands in for a Git before 2.41, which cannot choose SHA-256.
+func pushFirst(t *testing.T, c *cluster, r *repo, name string) {
+	t.Helper()
+	s := c.Servers[0]
+	_, err := r.Try(nil, "push", s.Remote(name), "main")
+	if err != nil && r.ID("main").Hash() == git.SHA256 && strings.Contains(err.Error(), "unexpected capabilities^{}") {
+		create, _ := s.Do("PUT", "/api/v1/repos/"+name, c.Token, strings.NewReader(`{"object_format": "sha256"}`))
+		if create == http.StatusCreated {
+			r.Git("push", s.Remote(name), "main")
+		} else {
+			checkSays(t, postPush(s, c.Token, name, firstPush(r, "refs/heads/main")), "ok refs/heads/main")
+		}
+	} else if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestHashesDoNotMix(t *testing.T) {
 	c := start(t, config{Servers: 2})
 	a, b := c.Servers[0], c.Servers[1]
@@ -59,7 +76,7 @@ func TestHashesDoNotMix(t *testing.T) {
 			t.Errorf("an empty repository has a format: %s", answer)
 		}
 		own.Git("ls-remote", b.Remote(name)) // So that server knows it as it is now.
-		own.Git("push", a.Remote(name), "main")
+		pushFirst(t, c, own, name)
 		checkFormat(t, c, b.Remote(name), own)
 		checkSays(t, call("GET", name, "", http.StatusOK), h.String())
 		checkSays(t, call("GET", name+"/events", "", http.StatusOK), `"`+h.Hex(git.ID{})+`"`)
@@ -85,7 +102,7 @@ func TestHashesDoNotMix(t *testing.T) {
 		call("POST", name+"/forks", fmt.Sprintf(`{"name": "%s-fork"}`, name), http.StatusCreated)
 		checkFormat(t, c, b.Remote(name+"-fork"), own)
 		call("DELETE", name, "", http.StatusOK)
-		other.Git("push", a.Remote(name), "main")
+		pushFirst(t, c, other, name)
 		checkFormat(t, c, a.Remote(name), other)
 		checkFormat(t, c, b.Remote(name+"-fork"), own)
 	}
@@ -117,6 +134,7 @@ func TestOneOfTwoFirstPushesChoosesTheHash(t *testing.T) {
 func TestOnlyGitItselfIsOfferedTwoHashes(t *testing.T) {
 	c := start(t, config{})
 	for agent, want := range map[string]string{
+		"git/2.39.5":              " object-format=sha1 object-format=sha256 agent",
 		"git/3.0.0":               " object-format=sha1 object-format=sha256 agent",
 		"git/2.0 (libgit2 1.9.7)": "push-options object-format=sha1 agent",
 		"go-git/5.x":              "push-options object-format=sha1 agent",
@@ -133,7 +151,7 @@ func TestSHA256WaitsForFormat9(t *testing.T) {
 	hashtest.NeedSHA1(t)
 	c := start(t, config{Level: 8})
 	s := c.Servers[0]
-	initWith(t, c, git.SHA256).Fails("kedge bucket format", "push", s.Remote("acme/web"), "main")
+	checkSays(t, postPush(s, c.Token, "acme/web", firstPush(initWith(t, c, git.SHA256), "refs/heads/main")), "kedge bucket format")
 	_, answer := s.Do("PUT", "/api/v1/repos/acme/web", c.Token, strings.NewReader(`{"object_format": "sha256"}`))
 	checkSays(t, answer, "format_level")
 	initWith(t, c, git.SHA1).Git("push", s.Remote("acme/web"), "main")

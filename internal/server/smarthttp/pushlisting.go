@@ -2,7 +2,6 @@ package smarthttp
 
 import (
 	"io"
-	"regexp"
 	"slices"
 	"time"
 
@@ -28,9 +27,6 @@ const (
 
 const pushFeatures = "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options"
 
-// gitBefore241 can push SHA-256 to an empty repository only if that hash is offered first.
-var gitBefore241 = regexp.MustCompile(`^git/2\.(29|3\d|40)\.`)
-
 // offeredHashes returns those that a push may have. The listing's ids are of the first. A client does not say which it has, so
 // while the hash is open Git is offered both. No one else is: go-git 5 refuses two, and libgit2 takes only the first.
 func (x *exchange) offeredHashes(s *wal.State) []git.Hash {
@@ -39,8 +35,6 @@ func (x *exchange) offeredHashes(s *wal.State) []git.Hash {
 		return []git.Hash{s.ObjectHash}
 	case !isStockGit(x.r):
 		return []git.Hash{git.SHA1}
-	case gitBefore241.MatchString(x.r.UserAgent()) && hasGitsHeaders(x.r):
-		return []git.Hash{git.SHA256, git.SHA1}
 	}
 	return []git.Hash{git.SHA1, git.SHA256}
 }
