@@ -98,7 +98,7 @@ func (r *resolver) resolveDelta(n, baseNumber number, base []byte, above chain) 
 	if e := r.entry(n); e.kind == 0 {
 		e.base, e.kind = baseNumber, r.entry(baseNumber).kind
 		sum := newHasher(r.options.Hash, e.kind, int64(len(b.bytes)))
-		sum.Write(b.bytes)
+		_, _ = sum.Write(b.bytes) // A hash takes anything.
 		if e.id, err = sum.finish(); err == nil {
 			err = r.admit(n, b.bytes, base)
 		}

@@ -1,8 +1,8 @@
 package rewrite_test
 
 import (
-	"context"
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
