@@ -124,6 +124,9 @@ type serveCommand struct {
 	// and can stage faults. The gain was not measured. It is off because those can lose history or let strangers in.
 	// Turn it on only with data that you can lose. No journal entry covers it.
 	Dev bool `group:"Testing" help:"Allow settings that are unsafe with real data."`
+	// SegmentSize gives small repositories segments, so that a fault check meets many. It gains a real cluster nothing,
+	// and costs it writes, so it is off. Turn it on only in tests, as the drill segments does. See journal/decisions/segments.md.
+	SegmentSize byteSize `group:"Testing" help:"Seal the default branch in segments of this size, and not of 256MiB."`
 	// Pprof shows where time and memory go. The gain was not measured. It is off because it asks for no token. Turn it
 	// on, at a loopback address, while you look into a problem. No journal entry covers it.
 	Pprof string `group:"Testing" placeholder:"HOST:PORT" help:"Serve Go's profiles here, to anyone."`
@@ -180,7 +183,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 		MemoryBytes: memory,
 		CacheDir:    c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, Retain: c.Retain, ShortenRetainFrom: c.ShortenRetainFrom,
 		Limits:     ingest.Limits{PackBytes: int64(c.MaxPushBytes), ObjectBytes: int64(c.MaxObjectBytes)},
-		SweepEvery: c.SweepEvery, SweepRate: c.SweepRate, DirectReads: c.DirectReads,
+		SweepEvery: c.SweepEvery, SweepRate: c.SweepRate, DirectReads: c.DirectReads, SegmentBytes: int64(c.SegmentSize),
 		DrainGrace: c.DrainGrace, DrainTimeout: c.DrainTimeout, WebhookPrivate: c.WebhookPrivate,
 		Now: func() time.Time { return time.Now().Add(c.ClockSkew) },
 		Log: c.logger(),

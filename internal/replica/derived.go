@@ -98,7 +98,7 @@ func (s *Snapshot) NoteLongRead() {
 			bytes += listed.Link.Size
 		}
 	}
-	if bytes >= unpreparedBytes {
+	if bytes >= unpreparedBytes || s.lacksSegments() {
 		s.tellUnprepared()
 	}
 }

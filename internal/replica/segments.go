@@ -22,6 +22,20 @@ func (s *Snapshot) Segments() []packer.Segment {
 	return s.current.packs.segments
 }
 
+// unsealedLevels is far more than a primary lets the default branch get ahead of its segments.
+const unsealedLevels = 256
+
+// lacksSegments reports whether sealing seems to have been cut off. It waits for no block.
+func (s *Snapshot) lacksSegments() bool {
+	segments := s.current.packs.segments
+	if len(segments) == 0 {
+		return sizeOf(s.State, wal.FullSegmentBytes) >= wal.FullSegmentBytes
+	}
+	ref, _, _ := s.Refs.Get(s.DefaultBranch) // The request itself will report any damage.
+	tip, _, _ := s.current.packs.all.For(ended, nil).Find(ref.ID)
+	return tip.Level > segments[len(segments)-1].Level+unsealedLevels
+}
+
 // segmentsOf is given the files of all the state's packs.
 func segmentsOf(state *wal.State, files []*pack.File) (segments []packer.Segment) {
 	for _, s := range state.Segments() {

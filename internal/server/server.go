@@ -113,6 +113,8 @@ type Config struct {
 	// ShortenRetainFrom is the bucket's retention, if Retain is meant to shorten it.
 	ShortenRetainFrom time.Duration
 	Limits            ingest.Limits
+	// SegmentBytes is as in [maintain.Config].
+	SegmentBytes int64
 	// Idle repositories are swept once in SweepEvery, unless that is zero, at
 	// SweepRate of them a second.
 	SweepEvery time.Duration
@@ -348,7 +350,7 @@ func (s *server) assemble(others peers) {
 	})
 	s.maintenance = maintain.New(maintain.Config{
 		Bucket: s.bucket, Replicas: s.replicas, Retain: s.Retain, MemoryBytes: s.memoryBytes(), Log: s.Log, Metrics: s.metrics,
-		CacheBytes: s.CacheBytes, Processors: runtime.GOMAXPROCS(0), OwnMachine: others == nil,
+		CacheBytes: s.CacheBytes, SegmentBytes: s.SegmentBytes, Processors: runtime.GOMAXPROCS(0), OwnMachine: others == nil,
 		// A [Local] server has no flow control until it serves.
 		TakeTurns: func(ctx context.Context, urgent bool) context.Context { return s.flow.Upkeep(ctx, urgent) },
 	})

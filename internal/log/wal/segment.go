@@ -11,6 +11,9 @@ import (
 // and tells a second attempt where the first one stopped. It is neither a branch nor a tag, so no ordinary clone sees it.
 const ImportRef = "refs/kedge/import"
 
+// FullSegmentBytes is the size at which a segment is full, outside tests. It does not count large blobs.
+const FullSegmentBytes = 256 << 20
+
 // A Sealing marks the last pack of a segment. A segment is some packs of large blobs and then that pack,
 // which has commits, trees and blobs in that order. Together they hold exactly the objects that Tip reaches and Since does not, each once.
 //

@@ -17,9 +17,7 @@ import (
 // This file chooses what each segment has, and sealpacks.go writes it. journal/decisions/segments.md has the reasons for the sizes.
 
 const (
-	// fullSegmentBytes is the default of [Config.SegmentBytes]. It does not count large blobs.
-	fullSegmentBytes = 256 << 20
-	// A repository gets no segment until it has one part in unsealedShare of that.
+	// A repository gets no segment until it has one part in unsealedShare of [Config.SegmentBytes].
 	unsealedShare = 2
 	// A segment is due once the branch has dueCommits more, since a cold clone reads blocks for each in turn. One
 	// commit is enough if the packs from its own on have a part in lagShare of a full segment.

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -249,7 +250,8 @@ func TestFarFetchFromSegmentsHasWhatTheClientLacks(t *testing.T) {
 			_, sent := packIn(answer)
 			_, blobless := packIn(must(r.fetch(append(lines, "filter blob:none"))))
 			all := len(lacking)
-			if maps.DeleteFunc(lacking, func(_ git.ID, kind git.Type) bool { return kind == git.TypeBlob }); sent != all || blobless != len(lacking) {
+			maps.DeleteFunc(lacking, func(_ git.ID, kind git.Type) bool { return kind == git.TypeBlob })
+			if sent != all || blobless != len(lacking) {
 				t.Errorf("%d objects were sent, and %d with no blob; the client lacks %d and %d", sent, blobless, all, len(lacking))
 			}
 		}
@@ -386,7 +388,7 @@ func TestNoSegmentIsMadeUnlessItIsDue(t *testing.T) {
 		format wal.Format
 		story  func(*sealedRepo)
 	}{
-		"a small repository": {wal.NewestFormat, func(r *sealedRepo) { r.config.SegmentBytes = fullSegmentBytes; r.grow(1, 40) }},
+		"a small repository": {wal.NewestFormat, func(r *sealedRepo) { r.config.SegmentBytes = wal.FullSegmentBytes; r.grow(1, 40) }},
 		"level 8":            {wal.Format8, func(r *sealedRepo) { r.grow(1, 40) }},
 		"a few commits":      {wal.NewestFormat, func(r *sealedRepo) { r.growSealed(1, 40); r.grow(41, 3) }},
 	} {
@@ -498,7 +500,7 @@ func TestSlowSealBringsNothingBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			atEveryStep(t, func(w *world, n int) bool {
 				r := w.newSealedRepo(stock)
-				r.config.SegmentBytes = fullSegmentBytes // It only collects.
+				r.config.SegmentBytes = wal.FullSegmentBytes // It only collects.
 				clean, secret := r.main, blob(77777, 100)
 				r.main.set(2, 2, secret)
 				r.grow(1, 20)
@@ -542,6 +544,19 @@ func TestSealIsKilledAtEveryWrite(t *testing.T) {
 		r.wantSealedAt(r.main.id)
 		r.checkClone(r.main.id, side)
 		return killed
+	})
+}
+
+func TestCloneHasSealingFinishedThatWasCutOff(t *testing.T) {
+	withSegments(t, func(w *world, r *sealedRepo) {
+		r.growSealed(1, 16)
+		r.grow(17, 300)
+		r.fold()
+		s := w.startTending()
+		s.config.SegmentBytes = testSegmentBytes
+		must(s.fetch(wanting(r.main.id)))
+		time.Sleep(5 * time.Minute)
+		r.wantSealedAt(r.main.id)
 	})
 }
 

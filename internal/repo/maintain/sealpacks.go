@@ -17,7 +17,7 @@ import (
 
 const (
 	// A segment's large blobs get a pack of their own if they take a part in partShare of a full segment.
-	partShare = fullSegmentBytes / minLargeBlobPackBytes
+	partShare = wal.FullSegmentBytes / minLargeBlobPackBytes
 	// A pack is written again without its sealed objects if they take a part in trimShare of it. Fewer are left to collection.
 	trimShare = 8
 )

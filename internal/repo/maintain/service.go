@@ -83,7 +83,7 @@ func New(config Config) *Service {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	if config.SegmentBytes == 0 {
-		config.SegmentBytes = fullSegmentBytes
+		config.SegmentBytes = wal.FullSegmentBytes
 	}
 	if config.NewBudget == nil {
 		config.NewBudget = rewrite.NewBudget

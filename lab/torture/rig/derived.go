@@ -49,6 +49,14 @@ func (r *Rig) DamageDerived(ctx context.Context, repo string, seed uint64) error
 	return err
 }
 
+// WatchSeals returns once a server has written a segment, and fails if the context ends first.
+func (r *Rig) WatchSeals(ctx context.Context) error {
+	if !awaitCount(ctx, r.URLs(), regexp.MustCompile(`(?m)^kedge_maintain_written_bytes_total{task="seal"} (\S+)$`)) {
+		return errors.New("no server has written a segment, so the run shows nothing of those")
+	}
+	return nil
+}
+
 // WatchDerivedUses returns once answers have been taken from every kind of derived file,
 // and fails if the context ends first. No client can tell, so only the servers' counters show it.
 func (r *Rig) WatchDerivedUses(ctx context.Context) error {
