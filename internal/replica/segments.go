@@ -40,7 +40,7 @@ func (s *Snapshot) lacksSegments() bool {
 func segmentsOf(state *wal.State, files []*pack.File) (segments []packer.Segment) {
 	for _, s := range state.Segments() {
 		segments = append(segments, packer.Segment{
-			Tip: s.Tip, Level: s.Level, Files: files[s.Start:s.End],
+			Tip: s.Tip, Level: s.Level, Files: files[s.Start:s.End], Reversed: state.Packs[s.End-1].Reversed,
 			Commits: packer.Cut{Objects: s.Commits.Objects, Offset: s.Commits.Offset},
 			Trees:   packer.Cut{Objects: s.Trees.Objects, Offset: s.Trees.Offset},
 		})

@@ -130,6 +130,7 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 				outcome = othersAtWork
 			} else if quiet && !snap.Collecting() {
 				all := planQuietMerges(snap.State, packs, !tip.ID.IsZero(), m.quietMergeBytes())
+				all = append(all, m.planSegmentSearches(snap.State)...)
 				return all[:min(1, len(all))]
 			}
 			for start, end := range freeRuns(packs, taken[sealed:], func(p *wal.Pack) bool { return !p.Condemned }) {
@@ -182,6 +183,7 @@ func (m merger) mergeAll(ctx context.Context) error {
 			}
 			packs := packsThrough(snap.State, began)
 			merges := planQuietMerges(snap.State, packs[min(snap.SealedPacks(), len(packs)):], !tip.ID.IsZero(), m.quietMergeBytes())
+			merges = append(merges, m.fewSegmentSearches(snap.State)...)
 			merges = merges[:min(len(merges), maxMergesAtOnce)]
 			more = len(merges) > 0
 			var walked []int64
@@ -277,6 +279,11 @@ func onlyCopies(s *wal.State, packs ...*wal.Pack) bool {
 }
 
 func (m merger) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
+	for _, s := range snap.State.Segments() {
+		if snap.Packs[s.End-1] == r.inputs[0] {
+			return m.searchSegment(ctx, snap, r, s)
+		}
+	}
 	if m.fast || onlyCopies(snap.State, r.rewritten()...) {
 		files, err := snap.Files(ctx, r.rewritten())
 		if err != nil {

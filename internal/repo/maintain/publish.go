@@ -25,6 +25,7 @@ type draft struct {
 	file *pack.File
 	// These are as in [wal.Pack].
 	largeBlobs, verbatim, reversed bool
+	sealing                        *wal.Sealing
 	// place is as in [wal.Repack].
 	place int
 	// newest, unless zero, is as in [wal.Pack]. Otherwise that is of all the inputs.
@@ -104,7 +105,7 @@ func (w *rewriter) logRepack() error {
 	w.outputs = make([]*wal.Pack, len(w.drafts))
 	for i, d := range w.drafts {
 		at := cmp.Or(d.newest, newest(w.base, w.inputs))
-		w.outputs[i] = &wal.Pack{Repacked: true, Newest: at, LargeBlobs: d.largeBlobs, Verbatim: d.verbatim, Reversed: d.reversed}
+		w.outputs[i] = &wal.Pack{Repacked: true, Newest: at, LargeBlobs: d.largeBlobs, Verbatim: d.verbatim, Reversed: d.reversed, Sealing: d.sealing}
 	}
 	defer func() { w.Replica.Withdraw(w.intended) }()
 	return w.UntilNotStale(w.ctx, w.base, func(ctx context.Context, s *wal.State) (wal.Code, error) {

@@ -245,6 +245,38 @@ func TestFullSegmentHasItsBasesAndIsNeverWrittenAgain(t *testing.T) {
 	})
 }
 
+func TestSegmentsAreSearchedForDeltasOnceThePushesHaveStopped(t *testing.T) {
+	withSegments(t, func(w *world, r *sealedRepo) {
+		file := blob(9000, 20<<10)
+		for round := range 4 {
+			from := r.main.id
+			for i := range 16 {
+				file = object{kind: git.TypeBlob, body: file.edited(fmt.Sprint(round, i)).body} // It is sent whole.
+				r.main.set(3, 3, file)
+				r.main.commit()
+			}
+			r.push("main", from, r.main.send())
+			r.runJob(func(ctx context.Context, j *job) error {
+				j.fast = true
+				return errors.Join(j.Step(ctx, jobs.TaskFold, merger{j}.fold), j.seal(ctx))
+			})
+		}
+		copied, searches := len(r.fetchCold(wanting(r.main.id)...)), 0
+		for outcome := merged; outcome == merged && searches < 100; searches++ {
+			r.runJob(func(ctx context.Context, j *job) (err error) {
+				outcome, err = merger{j}.mergeNext(ctx, true, func() {})
+				return err
+			})
+		}
+		r.wantSealedAt(r.main.id)
+		if searched := len(r.fetchCold(wanting(r.main.id)...)); searched > copied/2 || searches > 1+len(r.state().Segments()) {
+			t.Errorf("after %d searches a clone has %d bytes, and had %d; want one for each segment, and half the bytes", searches, searched, copied)
+		}
+		r.checkClone(r.main.id)
+		w.check(r.main.id)
+	})
+}
+
 func TestNoSegmentIsMadeUnlessItIsDue(t *testing.T) {
 	stock := gittest.New(t)
 	for name, c := range map[string]struct {

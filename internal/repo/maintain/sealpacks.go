@@ -3,13 +3,11 @@ package maintain
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/segment"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -28,7 +26,7 @@ func (d *segmentDraft) publish(ctx context.Context, head segment.Mark) error {
 	sealing := &wal.Sealing{Since: wal.LastSealed(d.kept).Tip, Tip: d.tip.ID, Level: d.tip.Level, Full: d.full}
 	var parts, copied []*pack.File
 	var inputs, emptied []*wal.Pack
-	var bytes, largeBytes int64
+	var bytes, largeBytes, unsearchedBytes int64
 	for i, f := range d.files {
 		p, share := d.state.Packs[i], d.contents[f]
 		if d.isMoved(i) {
@@ -39,6 +37,9 @@ func (d *segmentDraft) publish(ctx context.Context, head segment.Mark) error {
 			copied, inputs = append(copied, f), append(inputs, p)
 			bytes += share.Bytes()
 			largeBytes += share.LargeBytes
+			if wasSearched := p.Sealing != nil || p.Reversed; p.Verbatim || !wasSearched {
+				unsearchedBytes += share.OrdinaryBytes
+			}
 			if d.contents.HasAllOf(f) && !p.Loose() && !d.claimed[i] {
 				emptied = append(emptied, p)
 			}
@@ -63,11 +64,9 @@ func (d *segmentDraft) publish(ctx context.Context, head segment.Mark) error {
 	if err := w.addGraphs(); err != nil {
 		return err
 	}
-	last := w.drafts[len(w.drafts)-1].file
-	var errCommits, errTrees error
-	sealing.Commits, errCommits = cutAfter(last, commits.Len())
-	sealing.Trees, errTrees = cutAfter(last, commits.Len()+trees.Len())
-	if err := errors.Join(errCommits, errTrees); err != nil {
+	last := &w.drafts[len(w.drafts)-1]
+	last.verbatim = unsearchedBytes > (bytes-largeBytes)/reversalShare
+	if err := setCuts(sealing, last.file, commits.Len(), commits.Len()+trees.Len()); err != nil {
 		return err
 	}
 	return d.log(w, seal, sealing, emptied, head)
@@ -90,15 +89,19 @@ func (w *rewriter) copyListing(objects segment.Listing, before *pack.Set, bytes 
 		Forms: objects.All(w.ctx), Count: objects.Len(), Source: w.source, Before: before,
 		Budget: w.config.NewBudget(bytes, rewrite.AmpleWorkBytes), Verbatim: true, LosesBases: before != nil,
 	}
-	made, err := w.produce(func(out io.Writer, work *scratch.Space) error { return job.Write(w.ctx, out, work) })
-	if err != nil {
-		return err
+	made, err := w.writeChecked(job)
+	if err == nil {
+		w.drafts = append(w.drafts, made)
 	}
-	if err := job.Verify(w.ctx, made.file); err != nil {
-		return blame(err)
+	return err
+}
+
+// setCuts is given how many of the pack's objects are commits, and how many are commits or trees.
+func setCuts(s *wal.Sealing, f *pack.File, commits, withTrees int) (err error) {
+	if s.Commits, err = cutAfter(f, commits); err == nil {
+		s.Trees, err = cutAfter(f, withTrees)
 	}
-	w.drafts = append(w.drafts, made)
-	return nil
+	return err
 }
 
 func cutAfter(f *pack.File, objects int) (wal.Cut, error) {
@@ -111,7 +114,7 @@ func cutAfter(f *pack.File, objects int) (wal.Cut, error) {
 
 func (d *segmentDraft) log(w *rewriter, seal *wal.Seal, sealing *wal.Sealing, emptied []*wal.Pack, head segment.Mark) error {
 	for _, made := range w.drafts {
-		w.outputs = append(w.outputs, &wal.Pack{Repacked: true, LargeBlobs: made.largeBlobs})
+		w.outputs = append(w.outputs, &wal.Pack{Repacked: true, LargeBlobs: made.largeBlobs, Verbatim: made.verbatim})
 	}
 	moved := slices.Clip(sealing.Parts)
 	defer func() { w.Replica.Withdraw(w.intended) }()

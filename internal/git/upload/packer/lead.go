@@ -12,8 +12,12 @@ import (
 	"kedge.dev/kedge/internal/git/upload/history"
 )
 
-// maxLeadWalk bounds the client's commits that are read to find where they meet its segment.
-const maxLeadWalk = 1024
+const (
+	// maxLeadWalk bounds the client's commits that are read to find where they meet its segment.
+	maxLeadWalk = 1024
+	// Under a part in reversedShare of a reversed segment would be mostly whole files, of which another plan makes deltas.
+	reversedShare = 8
+)
 
 // A lead is the rest of the segment in which a client's history ends. If the client has all the earlier segments, that
 // is whatever its own commits do not reach. Every stored delta then has its base on the client or before it, so the plan
@@ -28,7 +32,7 @@ type lead struct {
 	had []*roaring.Bitmap
 }
 
-// planRestOf reports false if the client is not found to have the earlier segments.
+// planRestOf reports false if the client is not found to have the earlier segments, or another plan would send it much less.
 func (j *job) planRestOf(s Segment, since git.ID) (_ plan, ok bool, _ error) {
 	l := &lead{job: j, Segment: s, since: since, hasSince: since.IsZero()}
 	for range s.Files {
@@ -43,6 +47,9 @@ func (j *job) planRestOf(s Segment, since git.ID) (_ plan, ok bool, _ error) {
 	}
 	if err != nil || !l.hasSince {
 		return plan{}, false, err
+	}
+	if lacking := l.last().Len() - int(l.had[len(l.had)-1].GetCardinality()); s.Reversed && lacking*reversedShare < l.last().Len() {
+		return plan{}, false, nil
 	}
 	l.filter()
 	p := plan{write: l.write}

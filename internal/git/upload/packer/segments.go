@@ -22,6 +22,8 @@ type Segment struct {
 	Files []*pack.File
 	// Commits and Trees say where those end in the last file.
 	Commits, Trees Cut
+	// Reversed says that the newest version of each file is whole.
+	Reversed bool
 }
 
 // A Cut is a place in a pack, after so many objects.
