@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/datakey"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/flow"
 	"kedge.dev/kedge/lab/client"
@@ -164,7 +165,7 @@ func named(repo wal.Repo) string { return fmt.Sprintf(`{"name": %q}`, repo) }
 
 // create makes a repository with the file "first", and the LFS object "large".
 func (n *node) create(repo wal.Repo) {
-	n.do("PUT "+apiOf(repo), "")
+	n.do("PUT "+apiOf(repo), fmt.Sprintf(`{"object_format": "%v"}`, hashtest.Hash))
 	n.commit(repo, "first")
 	n.do("PUT "+lfsOf(repo, "large"), "large")
 }

@@ -72,7 +72,7 @@ func newRepository(parent string, remote client.Remote, lender client.Git) (clie
 	git := client.Git{Dir: dir, Trust: remote.Trust}
 	err = errors.Join(
 		os.MkdirAll(filepath.Join(dir, "objects/info"), 0o755), os.Mkdir(filepath.Join(dir, "refs"), 0o755),
-		writeLine(git, "HEAD", "ref: "+gen.Main), writeLine(git, "config", "[core]\nbare = true\nfsync = none"))
+		writeLine(git, "HEAD", "ref: "+gen.Main), writeLine(git, "config", bareConfig))
 	if err == nil && lender.Dir != "" {
 		err = writeLine(git, "objects/info/alternates", filepath.Join(lender.Dir, "objects"))
 		if boundary, _ := readIDs(lender, "shallow"); err == nil && len(boundary) > 0 {
@@ -345,3 +345,5 @@ func (g *gitClients) checkKept(job client.Git, q query) (err error) {
 	}
 	return q.check(g.model, answer)
 }
+
+const bareConfig = "[core]\nbare = true\nfsync = none\nrepositoryformatversion = 1\n[extensions]\nobjectformat = " + wire.ObjectFormat

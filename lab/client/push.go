@@ -38,8 +38,8 @@ func (s *Session) ListForPush(visit Visitor) error {
 	}
 	return s.charged(visit, func(visit Visitor) error {
 		return readAdvertisement(s.packets, func(line []byte) error {
-			if bytes.Contains(line, []byte(" capabilities^{}\x00")) { // A repository that has no hash yet may give the longer zero id.
-				line = line[max(bytes.IndexByte(line, ' ')-idEnd, 0):]
+			if bytes.Contains(line, []byte(" capabilities^{}\x00")) { // A repository that has no hash yet gives the zeros of SHA-1.
+				line = append([]byte(wire.ID{}.String()), line[max(bytes.IndexByte(line, ' '), 0):]...)
 			}
 			return visitRef(line, 0, visit)
 		})

@@ -375,7 +375,7 @@ func TestTheGuidesBalancers(t *testing.T) {
 
 		t.Run(program+" carries the longest cursor", func(t *testing.T) {
 			address := runBalancer(t, program, c.Servers[0].Address, c.Servers[0].Address)
-			cursor := strings.Repeat(hashtest.Hex("1")+".", 513)
+			cursor := strings.Repeat(hashtest.Hex("1")+".", 512*20/hashtest.Hash.Size()+1)
 			response, err := http.Get("http://" + address + "/healthz?after=" + cursor) //nolint:noctx // The balancer ends with the test.
 			if err != nil {
 				t.Fatal(err)

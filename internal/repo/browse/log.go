@@ -25,7 +25,7 @@ const (
 	// A page of a log ends once it has gone through maxLogBytes of commits and trees. Even
 	// with no filters, that is enough for 50,000 commits of a large project.
 	maxLogBytes = 8 * maxParsedBytes
-	// maxLogTips bounds the lines of history that a log follows at once, and maxCursorTips those that fit in a URL.
+	// maxLogTips bounds the lines of history that a log follows at once, and maxCursorTips those of SHA-1 that fit in a URL.
 	maxLogTips    = 1 << 21
 	maxCursorTips = 512
 	// tipBytes is the memory of one, in a slice that grows.
@@ -220,7 +220,7 @@ func cursorAfter(from LogCursor, open walk.Queue) LogCursor {
 	named := make(map[git.ID]bool)
 	for _, t := range open {
 		named[t.ID] = true
-		if len(named) > maxCursorTips {
+		if len(named)*t.ID.Hash().Size() > maxCursorTips*git.SHA1.Size() {
 			return LogCursor{Tips: from.Tips, Resume: open[0].ID}
 		}
 	}

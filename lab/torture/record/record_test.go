@@ -54,7 +54,7 @@ func (s *stockGit) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if s.pushesLeft == 0 {
 			s.done()
 		}
-		body = bytes.Replace(body, []byte("object-format="+wire.ObjectFormat), []byte("atomic "+strings.Repeat(" ", len(wire.ObjectFormat)+7)), 1)
+		body = bytes.Replace(body, []byte(" quiet object-format="+wire.ObjectFormat+" agent=git/"), []byte(" atomic object-format="+wire.ObjectFormat+" agent=git"), 1)
 	}
 	r.URL.Path, r.Body, r.ContentLength, r.TransferEncoding = path[1]+path[2], io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
 	git, _ := exec.LookPath("git")
