@@ -122,6 +122,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The default branch is stored in sealed segments](decisions/segments.md)
 1. [Shallow clones for little more than their SHA-1](decisions/sending-less.md) (replaced)
 1. [Serving fetches and clones](decisions/serving-fetches.md)
+1. [A repository has either hash, and an id knows which](decisions/sha256.md)
 1. [A request that waits holds no place](decisions/slow-clients.md) (replaced)
 1. [Depth-1 clones come from a snapshot pack](decisions/snapshot-pack.md)
 1. [Listing the refs that a push was refused for](decisions/unlisted-refs.md)

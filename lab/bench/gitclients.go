@@ -277,7 +277,7 @@ func (g *gitClients) clone(ctx context.Context, job client.Git, remote client.Re
 
 // fetchBlobs runs the command that git starts when a blobless clone lacks files.
 func (g *gitClients) fetchBlobs(ctx context.Context, job client.Git, remote client.Remote, q query) outcome {
-	config := fmt.Sprintf("[core]\nbare = true\nfsync = none\n[fetch]\nnegotiationAlgorithm = noop\n[remote \"origin\"]\npromisor = true\nurl = %s", remote.WithPassword())
+	config := bareConfig + fmt.Sprintf("\n[fetch]\nnegotiationAlgorithm = noop\n[remote \"origin\"]\npromisor = true\nurl = %s", remote.WithPassword())
 	if err := writeLine(job, "config", config); err != nil {
 		return ended(err)
 	}

@@ -104,6 +104,10 @@ func TestHashesDoNotMix(t *testing.T) {
 		call("DELETE", name, "", http.StatusOK)
 		pushFirst(t, c, other, name)
 		checkFormat(t, c, a.Remote(name), other)
+		if _, err := other.Try(nil, "ls-remote", b.Remote(name)); err != nil { // That server may not have heard.
+			checkSays(t, err.Error(), "try again")
+		}
+		checkFormat(t, c, b.Remote(name), other)
 		checkFormat(t, c, b.Remote(name+"-fork"), own)
 	}
 }

@@ -4,8 +4,8 @@
 // A stored pack is one byte string: a Git pack (version 2, possibly thin),
 // then an index that is searched where it lies.
 //
-//	pack     header, entries, SHA-1 trailer
-//	rows     42 bytes for each object, in pack order, then the trailer's offset
+//	pack     header, entries, trailer
+//	rows     42 bytes for each object (54 with SHA-256), in pack order, then the trailer's offset
 //	buckets  a hash table from id to row, 64-byte aligned; absent in tiny packs
 //	graph    the pack's commit graph, which package graph reads; absent in a pack as it was pushed
 //	filter   a Bloom filter of the ids, so that a miss reads no bucket; absent with them

@@ -35,12 +35,6 @@ const (
 // Legacy returns where the format departs from format 8.
 func (f Format) Legacy() *legacy.Rules { return legacy.RulesOf(uint8(f)) }
 
-// A Hash is a kind of object id.
-type Hash uint8
-
-// SHA1 is the only kind so far, and that of every log of format 4.
-const SHA1 Hash = 0
-
 // Every object of the log starts with four bytes that say what it is and one
 // that gives its format. Most go on with CBOR and end with a CRC-32C.
 const (

@@ -48,8 +48,8 @@ type Index struct {
 	// MaybeHooksOrExpiry says the same of webhooks and the expiry of branches. While it is
 	// false, neither costs the repository anything.
 	MaybeHooksOrExpiry bool `cbor:"12,keyasint,omitempty"`
-	// Hash is the kind by which the log names objects.
-	Hash Hash `cbor:"9,keyasint"`
+	// Reserved is zero. It cannot hold the hash, which may differ between the name's repositories.
+	Reserved uint8 `cbor:"9,keyasint"`
 	// Sum completes the log's [Fingerprint].
 	Sum uint64 `cbor:"16,keyasint,omitempty"`
 	// LastKept says that the last record, whose bytes the index has, is durable. Only formats 4 to 8 set it.

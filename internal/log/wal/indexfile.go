@@ -127,8 +127,8 @@ func decodeIndexHeader(data []byte) (ix *Index, rest []byte, err error) {
 	if err := unsealAny(magicIndex, data[:len(data)-len(rest)], ix, (*index4).translate); err != nil {
 		return ix, nil, err
 	}
-	if ix.Hash != SHA1 {
-		return ix, nil, fmt.Errorf("%w: its objects are named by hash %d", ErrVersion, ix.Hash)
+	if ix.Reserved != 0 {
+		return ix, nil, fmt.Errorf("%w: its reserved field is %d", ErrVersion, ix.Reserved)
 	}
 	for _, u := range ix.Unsettled {
 		if i := ix.find(u.Record); i < 0 || ix.Tail[i].Size <= 0 {
