@@ -13,12 +13,12 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
-	"kedge.dev/kedge/internal/git/hashtest"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 func newPush(packBytes int, key *wal.Key) wal.Proposal {
-	push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: hashtest.ID(1)}}}
+	push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.SHA1.Sum(git.TypeBlob, nil)}}}
 	return proposalOf(wal.Entry{Request: wal.Request{Key: key}, Push: push, Inline: make([]byte, packBytes)})
 }
 

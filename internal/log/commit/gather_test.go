@@ -12,7 +12,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/git/hashtest"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -164,7 +164,7 @@ func submitFast(servers []*server, pushesEach int, gap time.Duration) {
 		all.Go(func() {
 			s := servers[i%len(servers)]
 			time.Sleep(time.Duration(i) * gap / time.Duration(len(servers)))
-			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: hashtest.ID(1)}}, Lead: fastLead}
+			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.SHA1.Sum(git.TypeBlob, nil)}}, Lead: fastLead}
 			p := proposalOf(wal.Entry{Push: push, Inline: make([]byte, 2400)})
 			if head, _, err := s.Submit(s.w.Context(), testRepo, p, Head{}); err != nil || !head.Known() {
 				s.w.Errorf("push %d got no head: %v", i, err)
@@ -228,7 +228,7 @@ func TestHeavyPushOfAFastLogDoesNotCrossItsCommitter(t *testing.T) {
 				return committer.serveCommit(ctx, from, body)
 			})
 			committer.warmUp()
-			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: hashtest.ID(1)}}, Lead: c.lead}
+			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.SHA1.Sum(git.TypeBlob, nil)}}, Lead: c.lead}
 			p := proposalOf(wal.Entry{Push: push, Inline: make([]byte, c.size)})
 			head, _, err := w.servers[1].Submit(w.Context(), testRepo, p, Head{})
 			if err != nil || !slices.Contains(w.logOf(head), p.ID) || crossed.Load() != int64(c.crosses) {
@@ -247,7 +247,7 @@ func TestHeavyPushesOfALargeFleetShareRecords(t *testing.T) {
 		begun := time.Now()
 		for i := range perSecond {
 			time.Sleep(time.Second / perSecond)
-			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: hashtest.ID(1)}}, Lead: fastLead / 2}
+			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.SHA1.Sum(git.TypeBlob, nil)}}, Lead: fastLead / 2}
 			p := proposalOf(wal.Entry{Push: push, Inline: make([]byte, heavyBytes)})
 			all.Go(func() {
 				if head, _, err := w.servers[i%servers].Submit(w.Context(), testRepo, p, Head{}); err != nil || !head.Known() {
