@@ -47,8 +47,13 @@ Single runs on a busy machine, each on a cold server of 4 cores with `--memory 2
 |---|---|--:|--:|--:|--:|--:|
 | 200,000; 709 MiB; 480 MiB | none | 16 | 3 | 279 | 0 | 366 |
 | | 95,000 refs deleted | 30 | 14 | 724 | 180 | 1,112 |
+| 800,000; 1.4 GiB; 1 GiB | none | 20 | 12 | 497 | 0 | 657 |
+| | 380,000 refs deleted | 53 | 52 | 2,027 | 687 | 1,396 |
 
-The first `gc` after a load also seals, adds graphs and makes the path filters. That took 278 s in the first, which the last release had loaded, and 97 s in the other, of 800,000 refs.
+The first `gc` after a load also seals, adds graphs and makes the path filters. That took 278 s in the first, which the last release had loaded, and 92 s in the second. `verify` passed after each deletion.
+
+The second has loans of disk capped below its cache, as a cache of 3 GB has them. Its folder then peaked at 640 MiB in these runs, and at 1,362 in the first `gc`. With the usual loan, the deletion's took it to 1,986.
+Neither 30 GB nor the loop's p99 beside a collection was measured. No change was timed by itself.
 
 ## What it deleted
 
