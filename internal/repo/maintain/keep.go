@@ -106,8 +106,9 @@ func (k *keeper) cut(objects prune.Selection) (parts []part) {
 		var total int64
 		for end = start; end < len(packs) && k.condemned[end]; end++ {
 			bytes := objects.Slice(end, end+1).Bytes()
-			mixesKinds := k.copies && packs[end].LargeBlobs != packs[start].LargeBlobs
-			if end > start && (mixesKinds || (total > 0 && bytes > 0 && total+bytes > limitBytes)) {
+			mixesKinds := packs[end].LargeBlobs != packs[start].LargeBlobs
+			mustBeOfOneKind := k.copies || packs[start].LargeBlobs // See place.
+			if end > start && ((mixesKinds && mustBeOfOneKind) || (total > 0 && bytes > 0 && total+bytes > limitBytes)) {
 				break
 			}
 			total += bytes
@@ -169,10 +170,11 @@ func (k *keeper) turnTo(p part) {
 	}
 }
 
-// place puts the drafts from the first'th on before the run of inputs that has a part.
+// place puts the drafts from the first'th on before the run of inputs that has a part, but after any pack of large blobs in it.
+// A seal may move such a pack to the front before they are logged. What is placed by it then goes along, ahead of all that it names.
 func (k *keeper) place(first int, p part) {
 	start := p.start
-	for start > 0 && k.condemned[start-1] {
+	for start > 0 && k.condemned[start-1] && !k.base.Packs[start-1].LargeBlobs {
 		start--
 	}
 	for i := first; i < len(k.drafts); i++ {
