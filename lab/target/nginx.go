@@ -18,8 +18,8 @@ import (
 //go:embed nginx.conf
 var manualsSettings string
 
-// The workers stay within the usual limit of 1,024 open files each.
-const nginxSettings = `daemon off; pid pid; error_log log; worker_processes 4; worker_shutdown_timeout 1s; events { worker_connections 1000; }
+// As in Debian's settings, there is a worker for each core. They stay within the usual limit of 1,024 open files each.
+const nginxSettings = `daemon off; pid pid; error_log log; worker_processes auto; worker_shutdown_timeout 1s; events { worker_connections 1000; }
 http { access_log off; client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t;
 %s}
 `
