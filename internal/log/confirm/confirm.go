@@ -303,7 +303,7 @@ func (r *Reader) gapLocked(hops int) (wait func()) {
 	if len(r.sent) == 0 && r.router.withinShare() {
 		return func() {}
 	}
-	since, least := time.Since(r.lastSent), r.router.gap(hops)
+	since, least := time.Since(r.lastSent), r.router.gap(hops, len(r.sent))
 	excess := len(r.sent) - eagerReads*int(readGap/least)
 	if excess <= 0 {
 		return func() { time.Sleep(least - since) }

@@ -98,8 +98,8 @@ func (r *router) withinShare() bool {
 }
 
 // gap returns the least time between the last read and one that may pass through so many peers.
-func (r *router) gap(hops int) time.Duration {
-	if hops == maxHops && r.withinShare() && r.direct.inLastPart() < partOf(r.share())*3/4 { // A server of a small fleet then lasts through a burst.
+func (r *router) gap(hops, inFlight int) time.Duration {
+	if hops == maxHops && inFlight < eagerReads && r.withinShare() && r.direct.inLastPart() < partOf(r.share())*3/4 { // A server of a small fleet then lasts through a burst.
 		return shortGap
 	}
 	rank := r.config.Peers.Rank(string(r.repo))
