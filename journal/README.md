@@ -538,6 +538,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A second `--finish` succeeded without the LFS objects that the first had named](bugs/fixed/second-finish-hides-missing-lfs.md)
 1. [One server with a shorter `--retain` shortened everyone's window](bugs/fixed/shorter-retain-destroys-history.md)
 1. [A squash dropped messages in silence](bugs/fixed/squash-drops-messages.md)
+1. [What a collection staged followed a pack that a seal had moved, and the repository was left damaged](bugs/fixed/stage-follows-a-moved-pack.md)
 1. [An address that leads now to one store and now to another is not always noticed](bugs/fixed/store-changes-and-changes-back.md) (outside the model)
 1. [Kedge deleted files on a disk that it had not made](bugs/fixed/store-deletes-users-files.md)
 1. [A store that kept no metadata was accepted, and had no guard against late writes](bugs/fixed/store-without-metadata.md)

@@ -1,6 +1,6 @@
 # What a collection staged followed a pack that a seal had moved, and the repository was left damaged
 
-2027-01-10. **Fixed.** Class: data loss.
+2027-01-10. **Fixed.** Class: lost data.
 
 - **Found by:** An independent check, by reading. No release had it.
 - **Showed:** A deleted branch had large files. While `gc` copied, those files came back on `main`, and another server sealed it. `gc` then failed with "missing object", and so did each later one. `verify` said that the repository was damaged: a pack came before the parents of its commits.
