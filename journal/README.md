@@ -51,8 +51,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Who commits: racing, announcing or forwarding](decisions/commit-designs.md)
 1. [Which requests read the index](decisions/confirming-reads.md)
 1. [A server that has announced does not race while the log moves](decisions/crowds.md)
+1. [Eight servers read the index for themselves](decisions/direct-reads.md)
 1. [A rollback that is noticed stops the service](decisions/fence.md)
 1. [A fetch uses its listing's read](decisions/fetch-after-its-listing.md)
+1. [A first push presumes that there is no log](decisions/first-push.md)
 1. [Five thousand pushes a second](decisions/five-thousand.md)
 1. [Writing a push's record before the push is submitted](decisions/foretelling.md) (replaced)
 1. [Format 5 reads format 4 in place, and later formats wait for a level](decisions/format-level.md)
@@ -63,6 +65,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Entries that land late](decisions/late-entries.md)
 1. [Every change names a position, and the log judges it](decisions/late-requests-in-format-7.md)
 1. [The loop near its floor](decisions/loop-at-its-floor.md)
+1. [A push of a few megabytes stays in memory, and takes three steps](decisions/modest-pushes.md)
 1. [A call that destroys or publishes names what it has seen, and a position always binds](decisions/name-what-was-seen.md)
 1. [One spelling of a name: the log in lower case decides](decisions/names-in-another-case.md)
 1. [Three hundred servers that cannot reach each other](decisions/no-peers.md) (corrected by [a later entry](decisions/crowds.md))
