@@ -18,7 +18,6 @@ import (
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/lab/client"
 )
 
@@ -135,7 +134,7 @@ var doorRows = map[string]doorRow{
 		effect: pushes, target: apiRepo + "/refs", body: text(`{"updates": [{"ref": "main", "old": "{tip}", "new": "{first}", "force": true}]}`),
 	},
 	"PUT /api/v1/repos/{owner}/{name}/bundle": {
-		effect: pushes, target: apiRepo + "/bundle", body: text(push.BundleSignature(hashtest.Hash) + "{first} refs/heads/main\n\n"), said: func(*scene) int { return 0 },
+		effect: pushes, target: apiRepo + "/bundle", body: text(bundleOfFirst), said: func(*scene) int { return 0 },
 	},
 	"POST /api/v1/repos/{owner}/{name}/bundle/consent": {effect: changes, target: apiRepo + "/bundle/consent?ticket=0123456789abcdef"},
 	"POST /api/v1/repos/{owner}/{name}/commits": {

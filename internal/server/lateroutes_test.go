@@ -16,7 +16,6 @@ import (
 	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/push"
 )
 
 // Every route that changes anything has a story here, or a reason to need none. A request names a position, and
@@ -162,7 +161,7 @@ func lateStories() map[string]map[string]lateStory {
 			withGate(s)
 			wait(s)
 		}, wait}},
-		"PUT" + repoRoute + "/bundle": {"": {"", apiRepo + "/bundle" + since, push.BundleSignature(hashtest.Hash) + "{first} refs/heads/main\n\n", nil, newCommit}},
+		"PUT" + repoRoute + "/bundle": {"": {"", apiRepo + "/bundle" + since, bundleOfFirst, nil, newCommit}},
 		"POST" + repoRoute + "/checks": {
 			"own failure":       {"", apiRepo + "/checks" + since, success, nil, func(s *scene) { s.reportAs(owner, "failure") }},
 			"another's failure": {"", apiRepo + "/checks" + since, success, nil, func(s *scene) { s.reportAs("other", "failure") }},

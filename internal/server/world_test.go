@@ -36,6 +36,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/console/survey"
 	"kedge.dev/kedge/lab/client"
@@ -378,3 +379,6 @@ func (s *scene) landBody() string {
 	id, data := s.pushPack(must(git.ParseID(s.tip)))
 	return string(pktline.Appendf(nil, "%s %s refs/for/main\x00report-status", hashtest.None, id)) + pktline.Flush + string(data)
 }
+
+// bundleOfFirst restores a scene to its first commit, once it has been expanded.
+var bundleOfFirst = push.BundleSignature(hashtest.Hash) + "{first} refs/heads/main\n\n"

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -24,7 +25,7 @@ func startBackedUp(t *testing.T) backedUp {
 	dir := t.TempDir()
 	c := start(t, config{Servers: 1, Bucket: "file://" + dir, Flags: []string{"--webhook-private"}})
 	b := backedUp{&drillLoad{t: t, c: c}, dir, "file://" + t.TempDir()}
-	b.call("PUT", "acme/web", "")
+	b.call("PUT", "acme/web", fmt.Sprintf(`{"object_format": "%v"}`, hashtest.Hash))
 	return b
 }
 
