@@ -25,6 +25,15 @@ A ban, a deletion and a restore each close the generation, which the index shows
 
 ## What it gains
 
+Confirming reads of a warm server, by `kedge_confirm_seconds_count`. Git 2.39 and 2.56 gave the same counts.
+
+| | defaults | `--own-connections` |
+|---|--:|--:|
+| a clone or a fetch, in either protocol; a shallow clone in v2 | 2 | 1 |
+| a shallow clone in v0, which posts twice | 3 | 2 |
+
+This change was not timed by itself. The 11 ms above are the trial's.
+
 Reads in turn, in a cold clone of a small repository. The middle column is from a trace of the calls to the bucket, and the others are counted from it:
 
 | | before | the fetch uses the listing's read | and packs open before the listing |
