@@ -76,6 +76,9 @@ func randomPush(random *rand.Rand, source *repo, objects []string, listed map[st
 	names := []string{"refs/tags/v1", "refs/tags/v1.0", "refs/tags/é", "refs/notes/commits", "refs/heads/a-b", "refs/heads/a/b", "refs/heads/A"}
 	options := one("", "push-options")
 	capabilities := "\x00" + strings.Join([]string{"report-status atomic", one("", "side-band-64k"), one("", "quiet"), options}, " ")
+	if hashtest.Hash != git.SHA1 {
+		capabilities += " object-format=" + wire.ObjectFormat
+	}
 	var sent []string
 	for _, i := range random.Perm(len(names))[:1+random.IntN(3)] {
 		old, next := cmp.Or(listed[names[i]], zero), one(objects...)
