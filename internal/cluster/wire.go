@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 )
 
@@ -91,6 +92,7 @@ func (w *wire) queue(kind frameKind, call uint32, name string, payload []byte) {
 	}
 	w.queuing.Lock()
 	defer w.queuing.Unlock()
+	w.out.expect(len(header) + len(payload))
 	// These fail only once a read has, which ends the connection.
 	_, _ = w.secure.Write(header)
 	_, _ = w.secure.Write(payload)
@@ -154,11 +156,24 @@ func (o *outbox) Write(p []byte) (int, error) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	held := o.heldLocked()
+	*held = append(*held, p...)
+	return len(p), nil
+}
+
+func (o *outbox) heldLocked() *[]byte {
 	if o.held == nil {
 		o.held = outboxBuffers.Get().(*[]byte)
 	}
-	*o.held = append(*o.held, p...)
-	return len(p), nil
+	return o.held
+}
+
+// expect makes room for so many bytes, and what TLS adds. A large body would otherwise be moved many times as it is added.
+func (o *outbox) expect(bytes int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	held := o.heldLocked()
+	*held = slices.Grow(*held, bytes+bytes/256)
 }
 
 // flush returns once the socket has taken all that was queued. If it cannot, the wire is closed.
