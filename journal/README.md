@@ -54,6 +54,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Eight servers read the index for themselves](decisions/direct-reads.md)
 1. [A rollback that is noticed stops the service](decisions/fence.md)
 1. [A fetch uses its listing's read](decisions/fetch-after-its-listing.md)
+1. [Where the servers' processors go, and what waking threads costs](decisions/fewer-wake-ups.md)
 1. [A first push presumes that there is no log](decisions/first-push.md)
 1. [Five thousand pushes a second](decisions/five-thousand.md)
 1. [Writing a push's record before the push is submitted](decisions/foretelling.md) (replaced)
@@ -171,7 +172,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Membership: gossip proposes, a ping decides](decisions/membership.md)
 1. [Abort no upload for its age, and read the store's rules](decisions/no-abort-by-a-clock.md)
 1. [Stored bytes are read on demand, through one cache](decisions/one-cache.md)
-1. [Peer calls are sealed frames over plain HTTP](decisions/peer-calls.md)
+1. [One connection to each peer, inside TLS](decisions/peer-calls.md)
 1. [Waiting by progress, not by the clock](decisions/progress.md)
 1. [A copy takes no server or write until it is promoted](decisions/promote.md)
 1. [A replica that nobody uses stops following](decisions/resting.md)
