@@ -173,7 +173,8 @@ func (p *storedPack) View(ctx context.Context, start, end int64) (data []byte, e
 // mayPin reports whether more of the index may be kept from eviction. The indexes of a day's pushes can be larger than the cache.
 func (p *storedPack) mayPin(bytes int64) bool {
 	disk := p.files.set.config.Cache
-	return p.isYoung() || disk.PinnedUsage()+p.files.set.pinning.Load()+bytes <= disk.Room()/pinnedShare
+	loading := p.files.set.pinning.Load() // First, or a load that ends between the two is in neither count.
+	return p.isYoung() || loading+disk.PinnedUsage()+bytes <= disk.Room()/pinnedShare
 }
 
 // isYoung reports whether the pack is small, and the cache has room for all of it and the later ones. An import can leave
