@@ -101,7 +101,7 @@ func sealedBranch(s *wal.State) (git.ID, error) {
 // isOnBranch reports whether a mark is among the first parents of the sealed branch.
 func isOnBranch(ctx context.Context, snap *replica.Snapshot, m segment.Mark) (bool, error) {
 	head, err := sealedBranch(snap.State)
-	if err != nil || head.IsZero() {
+	if err != nil || head.IsZero() || snap.Life != wal.Alive {
 		return false, err
 	}
 	return segment.Descends(ctx, snap.Objects(ctx), head, m)

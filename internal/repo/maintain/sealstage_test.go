@@ -6,6 +6,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -47,5 +48,22 @@ func TestStageDoesNotFollowAPackThatASealMoves(t *testing.T) {
 		w.outliveRetention()
 		r.gc()
 		w.check(r.main.id, kept, other)
+	})
+}
+
+func TestDeletionEndsASealWithNoFailure(t *testing.T) {
+	stock := gittest.New(t)
+	atEveryStep(t, func(w *world, n int) bool {
+		r := w.newSealedRepo(stock)
+		r.grow(1, 20)
+		r.fold()
+		slow := w.startSealing()
+		reached := slow.pauseAt(n, isWrite, r.deleteRepository)
+		j := slow.newJob(testRepo, 2, nil)
+		defer j.Close()
+		if err := j.seal(w.Context()); err != nil {
+			w.Errorf("after a deletion at write %d: %v", n, err)
+		}
+		return reached()
 	})
 }
