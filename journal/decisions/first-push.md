@@ -21,6 +21,16 @@ A first push took 149 ms with `--own-connections` and 196 with the defaults, whe
 
 Those gains are by count, and `TestFirstPushWaitsForTwoReadsAndAWriteOnceItIsListed` holds the new sums on a fake clock.
 
+On 32 quiet cores, `kedge-lab tail --servers 3 --tier reference --count 60 --rate 30` gave these medians in three runs. The old build was not run beside it.
+
+| ms | with `--own-connections` | target | defaults, behind nginx | target |
+|---|---|--:|---|--:|
+| a first push | **80, 79, 80** | 75 | **95, 91, 93** | 85 |
+| a cold clone | **47, 46, 46** | 34 | **59, 58, 59** | 50 |
+
+A first push waits for five calls in turn, and HTTP and the generator add 9 ms. A cold clone waits for the read of Git's first request, its check, a read before the capabilities, and the listing's.
+The third came with SHA-256, since the capabilities name the hash. The first read has just found that index, so it could probably go. **We changed nothing for cold clones.**
+
 ## The options
 
 | option | verdict |

@@ -51,6 +51,17 @@ Each run named the generator as a limit, since it began requests late.
 **Why it still misses.** At the median, each listing takes 14 ms for a read of 10, the POST's read 11, the commit 50 for 45, and the rest 3. The slowest 2% of small loops just missed a swap, which adds 15 ms, and each listing took 20.
 Two thirds of them fell in the bursts or in the first seconds after the load, when the machine was up to 79% busy. Nothing in them waited for a fold or a checkpoint. We did not time Go's collector by itself.
 
+The other modes had three runs each, of the same kind. No request failed, and all but two of the fast store's named the generator as a limit.
+
+| ms | loop p50 | p99 | target |
+|---|---|---|---|
+| defaults, behind nginx with its own buffers of 4 KiB and four workers | 233, 171, 193 | 1,605, 454, 1,046 | |
+| the same with 128 KiB and a worker for each core; the host starved the first run | **133, 116, 116** | **226, 176, 164** | 102; 145 |
+| the fast store, with `--own-connections`, for 10 s | **35, 35, 35** | 66, 72, 71 | 28 |
+
+The manual's settings for nginx had never been under load. Relaying clones kept its workers busy, and other requests waited behind them. We changed the buffers and the workers together, so we cannot say which did more.
+On the fast store a listing takes 6 ms for a read of 2, and a commit 11.5 for 7.5.
+
 ## What was not built
 
 - **Checking while the body arrives.** On loopback the receiver is the limit, so it would need a second goroutine, and could hide 4 ms. A sender that is slow would then hold a worker and its heap.
