@@ -375,6 +375,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A security review of every route](reviews/security-review.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
 1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
+1. [The waits that left the loop, under an independent check](reviews/the-loop-checked.md)
 1. [The fixes since 61fd4104, and their independent checks](reviews/third-session-checked.md)
 1. [What an independent check found in restoring and undeleting](reviews/ways-back-checked.md)
 
@@ -396,6 +397,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
+1. [A server that is far from a fast store can refuse an honest push](bugs/open/distant-redirect-refuses-a-push.md)
 1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
@@ -1057,6 +1059,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A limit on requests made a repository with many LFS objects impossible to back up](bugs/fixed/rate-limit-ends-export.md)
 1. [The read before an acknowledgement could starve, and had no bound](bugs/fixed/reads-before-acknowledging.md)
 1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/fixed/redirect-behind-proxy.md)
+1. [A push that followed its client's own deletion of the repository was refused](bugs/fixed/redirect-misses-a-deletion.md)
 1. [Pushes that a limit refused were logged, and used up the owner's room](bugs/fixed/refusals-fill-the-owner.md)
 1. [Refused changes kept a repository from being deleted](bugs/fixed/refusals-starve-a-deletion.md)
 1. [The objects of a refused landing were served, if they were over 1 MiB](bugs/fixed/refused-landing-served.md)

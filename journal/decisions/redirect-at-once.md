@@ -17,7 +17,7 @@ Behind a proxy, Git's first request of a push is redirected to a URL that holds 
 | As above, and a listing that finds such a change logs its own position under the URL's label. | Not built. A listing that lay in a paused server would log a later position for a POST that was given up. |
 | **The redirect takes the position of a read that was sent a moment ago.** | Chosen. A moment is three times the server's fastest read, and at most 50 ms. |
 
-A false refusal needs two changes of one ref that the server has not heard of, or a deletion of the repository. The second change alone takes a client two reads and a write. The clock decides only whether a push is refused with nothing changed, and never whether a late one applies.
+A false refusal needs two changes of one ref that the server has not heard of. The second change alone takes a client two reads and a write. One deletion of the repository is enough too, which [was overlooked](../bugs/fixed/redirect-misses-a-deletion.md), so a deletion's answer now outlasts the longest moment. The clock decides only whether a push is refused with nothing changed, and never whether a late one applies.
 
 The fastest read is used, and not the last, since one slow read would otherwise make the moment longer than a push.
 
@@ -30,4 +30,5 @@ One read, on a server that has read within the moment: 10 ms at the reference la
 ## What is left
 
 - Two other clients can change a ref and change it back in one record. A push that begins within the moment after that is refused, if its server has not been sent the record.
+- [A distant server's moment](../bugs/open/distant-redirect-refuses-a-push.md) can be longer than a push through a near one.
 - Other clients than Git are redirected after their token is known, and still wait for a read there.

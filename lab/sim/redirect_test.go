@@ -27,7 +27,7 @@ func (w *world) redirects() bool { return w.strays() && w.seed >= firstRedirectS
 var redirectBugs = []bug{
 	{
 		"redirect-takes-an-old-position", regexp.MustCompile(`an honest push was refused`),
-		[]edit{{"log/confirm/moment.go", "min(momentReads*r.fastest, maxMoment)", "time.Second"}},
+		[]edit{{"log/confirm/moment.go", "min(momentReads*fastest, MaxMoment)", "max(fastest, time.Second)"}},
 	},
 	{
 		"redirect-takes-a-later-position", regexp.MustCompile(`was given up has applied`),

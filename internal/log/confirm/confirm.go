@@ -12,12 +12,12 @@
 package confirm
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -78,6 +78,8 @@ type Service struct {
 	config Config
 	// These count reads by who was asked. One that a peer failed to answer may be in fromBucket too.
 	fromBucket, fromPeer, unanswered prometheus.Counter
+	// fastest is the least time that a read of any index has taken, or zero before the first.
+	fastest atomic.Int64
 }
 
 // New returns a Service that answers its peers' calls.
@@ -125,8 +127,6 @@ type Reader struct {
 	lastPutOff             time.Time
 	// confirmedAt is when the latest read that has succeeded was sent.
 	confirmedAt time.Time
-	// fastest is the least time that a read has taken, or zero before the first.
-	fastest time.Duration
 	// dated is the latest head whose modification time is known, as of datedAt.
 	dated   commit.Head
 	datedAt time.Time
@@ -430,7 +430,7 @@ func (r *Reader) answer(read *Read, known, head commit.Head, took time.Duration,
 			r.confirmedAt = read.sentAt
 		}
 		r.router.readTime = took
-		r.fastest = min(cmp.Or(r.fastest, took), took)
+		r.service.noteReadTime(took)
 		r.pace.note(head.Index.Position)
 		if !head.Modified.IsZero() && head.Version != r.dated.Version {
 			r.dated = head

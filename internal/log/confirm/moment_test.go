@@ -48,3 +48,21 @@ func TestHeadOfAMomentAgo(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowFirstReadOfARepositoryMakesNoMomentLonger(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		s := w.servers[0]
+		w.swap()
+		s.readTime.Store(int64(2 * time.Millisecond))
+		s.sees(1)
+		s.Stop()
+		s.Reader = s.service.Reader(w.t.Context(), testRepo, s)
+		defer s.Stop()
+		s.readTime.Store(int64(15 * time.Millisecond))
+		s.sees(1)
+		w.swap()
+		if head, err := s.AMomentAgo(w.t.Context()); err != nil || head.Index.Swaps != 2 {
+			w.t.Errorf("got %+v and %v; want the second swap, since a push fits in 15 ms", head.Index, err)
+		}
+	})
+}
