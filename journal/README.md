@@ -831,6 +831,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A purge misses an old fork once history has been rewritten](bugs/fixed/purge-misses-forks-after-a-rewrite.md)
 1. [A purge missed renamed repositories, and the forks from before a rename](bugs/fixed/purge-misses-renames.md)
 1. [What format 4 had undeleted could never be purged](bugs/fixed/purge-never-ends-after-an-old-undelete.md)
+1. [A purge of an id with the other hash said "Purged"](bugs/fixed/purge-of-the-other-hash-succeeds.md)
 1. [A purge passed over a damaged old fork in silence](bugs/fixed/purge-passes-over-a-damaged-old-fork.md)
 1. [A purge left the secret in the files of a fork that had been given up](bugs/fixed/purge-skips-a-fork-begun-again.md)
 1. [A mirror's advice published a purged secret](bugs/fixed/purge-then-publish-stops-the-mirror.md)
@@ -930,6 +931,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [SIGHUP left half a clone](bugs/fixed/clone-outlives-a-hangup.md)
 1. [A cold server answered a fetch with a whole clone](bugs/fixed/cold-haves.md)
 1. [Commands followed a 307 or 308 of a change](bugs/fixed/command-follows-307.md)
+1. [A comparison of two repositories with different hashes said "try again shortly"](bugs/fixed/compare-across-hashes-asks-to-retry.md)
 1. [A fetch sent again the files that a commit copied, however large they were](bugs/fixed/copied-files-sent-again.md)
 1. [The copier gave up on a brief SlowDown](bugs/fixed/copy-gives-up-when-throttled.md)
 1. [The copier ignored the region of the copy's profile](bugs/fixed/copy-ignores-profiles-region.md)

@@ -96,6 +96,7 @@ func TestHashesDoNotMix(t *testing.T) {
 		own.Fails("fatal", "push", a.Remote(name+"-other"), "main")
 		other.Git("push", a.Remote(name+"-other"), "main")
 		checkNamesBoth(t, call("POST", name+"/merges", fmt.Sprintf(`{"target": "main", "source": "main", "source_repo": "%s-other"}`, name), http.StatusConflict))
+		checkNamesBoth(t, call("GET", name+"/compare?target=main&source=main&source_repo="+name+"-other", "", http.StatusConflict))
 		checkNamesBoth(t, call("POST", name+"/checks", fmt.Sprintf(`{"commit": "%v", "name": "ci", "state": "success"}`, other.ID("main")), http.StatusConflict))
 		check()
 
@@ -109,6 +110,38 @@ func TestHashesDoNotMix(t *testing.T) {
 		}
 		checkFormat(t, c, b.Remote(name), other)
 		checkFormat(t, c, b.Remote(name+"-fork"), own)
+	}
+}
+
+// An id of the other hash names nothing in a repository. In one of SHA-1 it is most likely that of an LFS object.
+func TestPurgeRefusesIDsOfTheOtherHash(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	call := func(method, path, body string) string {
+		_, answer := s.Do(method, "/api/v1/repos/acme/web"+path, c.Token, strings.NewReader(body))
+		return answer
+	}
+	purge := func(h git.Hash, secret string) string {
+		return call("POST", "/purge", fmt.Sprintf(`{"objects": ["%v"]}`, h.Sum(git.TypeBlob, []byte(secret))))
+	}
+	pushFirst(t, c, initWith(t, c, git.SHA1), "acme/web")
+	refused := purge(git.SHA256, "first")
+	checkSays(t, refused, `"object_format"`)
+	checkNamesBoth(t, refused)
+	if name := call("GET", "/name", ""); strings.Contains(name, git.SHA256.Sum(git.TypeBlob, []byte("first")).String()) {
+		t.Errorf("a purge that was refused has left a ban: %s", name)
+	}
+
+	call("DELETE", "", "")
+	pushFirst(t, c, initWith(t, c, git.SHA256), "acme/web")
+	checkSays(t, purge(git.SHA1, "the deleted repository may have it"), `"purged":["acme/web"]`)
+
+	// The export has only a ban of SHA-1.
+	export := t.TempDir()
+	for _, args := range [][]string{{"export", "acme/web", export}, {"import", "acme/again", export}} {
+		if out, err := c.Kedge(append(args, "--server", s.URL, "--token", c.Token)...); err != nil {
+			t.Fatalf("%v: %v: %s", args, err, out)
+		}
 	}
 }
 

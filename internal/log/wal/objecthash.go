@@ -19,6 +19,14 @@ func (f *Facts) HashIsOpen() bool { return f.Life != Alive || f.OpenHash }
 // TakesHash reports whether objects of a hash may be added.
 func (f *Facts) TakesHash(h git.Hash) bool { return f.HashIsOpen() || h == f.ObjectHash }
 
+// Hashes returns those that the living repository takes, and those of the name's deleted ones that can be brought back.
+func (f *Facts) Hashes() []git.Hash {
+	return slices.DeleteFunc(slices.Clone(git.Hashes), func(h git.Hash) bool {
+		had := slices.ContainsFunc(f.Log.Recoverable, func(d DeletedRepo) bool { return d.Fork.ObjectHash == h })
+		return !had && (f.Life != Alive || !f.TakesHash(h))
+	})
+}
+
 func (f *Facts) fixHash(h git.Hash) { f.ObjectHash, f.OpenHash = h, false }
 
 // HashOf returns the hash of some updates' ids. It reports false if they are all zero.

@@ -37,8 +37,9 @@ const (
 
 // Errors that wrap these, or [history.ErrExpired], are fit to show to a client.
 var (
-	ErrNotFound = errors.New("not found")
-	ErrTooLarge = errors.New("too large to be read this way")
+	ErrNotFound  = errors.New("not found")
+	ErrTooLarge  = errors.New("too large to be read this way")
+	ErrOtherHash = errors.New("the two repositories cannot be compared")
 )
 
 // A Repository is what one caller sees at one position. It is valid only within

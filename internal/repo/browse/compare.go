@@ -41,6 +41,9 @@ func (r *Repository) ResolveIn(ctx context.Context, other *access.Caller, revisi
 		if err != nil {
 			return err
 		}
+		if err := r.Hash().Admit(c.ID); err != nil {
+			return fmt.Errorf("%w: %w", ErrOtherHash, err)
+		}
 		r.objects = own.Or(theirs.Objects())
 		return fn(c)
 	})

@@ -34,6 +34,8 @@ var (
 	ErrInUse = errors.New("the objects are still in use")
 	// ErrTooManyBans means that a purge would pass [wal.MaxBanned].
 	ErrTooManyBans = fmt.Errorf("a repository can have at most %d purged objects", wal.MaxBanned)
+	// ErrOtherHash means that no repository which a purge would search has the hash of any of its objects.
+	ErrOtherHash = errors.New("nothing was purged")
 	// ErrFormatLevel means that a server which cannot read what the purge has to log may still use the bucket.
 	ErrFormatLevel = errors.New("the format level is too low")
 )
@@ -99,6 +101,8 @@ type relative struct {
 	isAncestor, isLender bool
 	// isSuspect says that it may be kin, though no lineage shows that.
 	isSuspect bool
+	// hashes is those that its repositories have, or may come to have.
+	hashes []git.Hash
 	// has is what its kin had, and others what is left in all its repositories.
 	has, others stock
 	// ancestors and lenders are those of its kin.
@@ -153,7 +157,7 @@ func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, prog
 	if err != nil {
 		return PurgeReport{}, err
 	}
-	if err := cmp.Or(f.descend(ctx, f.inspect), f.refusal(), root.err); err != nil {
+	if err := cmp.Or(f.descend(ctx, f.inspect), f.refusal(), root.err, f.checkHash()); err != nil {
 		return PurgeReport{}, err
 	}
 	for _, oid := range f.lfs.objects() {
@@ -316,6 +320,7 @@ func (f *family) inspect(ctx context.Context, r remover, m *relative) error {
 		if err != nil || !m.isKin || !f.covers(m.repo) {
 			return err
 		}
+		m.hashes = snap.Hashes()
 		if m.has, err = r.takeStock(ctx, snap, k.lines); err != nil {
 			return err
 		}

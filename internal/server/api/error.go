@@ -136,6 +136,8 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusNotFound, "%v", err)
 	case errors.Is(err, browse.ErrTooLarge):
 		return problem(http.StatusRequestEntityTooLarge, "%v", err)
+	case errors.Is(err, browse.ErrOtherHash), errors.Is(err, maintain.ErrOtherHash):
+		return otherHash(err)
 	case errors.Is(err, browse.ErrOutOfRange):
 		return problem(http.StatusRequestedRangeNotSatisfiable, "%v", err)
 	case errors.Is(err, history.ErrExpired):
