@@ -50,6 +50,8 @@ func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, kno
 func (s *Service) submitToCommitter(ctx context.Context, repo wal.Repo, p wal.Proposal, known Head) (Head, cluster.Member, error) {
 	self := s.config.Peers.Self()
 	var tried []cluster.Member
+	stopWatching := func() {}
+	defer func() { stopWatching() }()
 	for first := true; ; first = false {
 		to := s.nextCommitter(repo, tried)
 		if first && beginsLog(p, known) {
@@ -62,11 +64,33 @@ func (s *Service) submitToCommitter(ctx context.Context, repo wal.Repo, p wal.Pr
 		s.metrics.failovers.Inc()
 		s.logFailover.Do(func() { s.config.Log.Info("committer failed", "repo", repo, "committer", to.Name, "error", err) })
 		tried = append(tried, to)
+		if first {
+			stopWatching = s.watchSuccessors(repo, to)
+		}
 		if to == self {
 			tried = nil
 			if !clock.Sleep(ctx, jitter(retryPause)) {
 				return Head{}, to, err
 			}
+		}
+	}
+}
+
+// watchSuccessors watches the peers that would be tried after one that has failed. If it is this
+// server that is cut off, it then learns that of them all at once, and not of each in turn.
+func (s *Service) watchSuccessors(repo wal.Repo, failed cluster.Member) (stop func()) {
+	var stops []func()
+	for _, m := range s.config.Peers.Rank(string(repo)) {
+		if m == s.config.Peers.Self() || len(stops) == maxForwards {
+			break
+		}
+		if m != failed {
+			stops = append(stops, s.config.Watchdog.Watch(m, func() {}))
+		}
+	}
+	return func() {
+		for _, stop := range stops {
+			stop()
 		}
 	}
 }
