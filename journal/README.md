@@ -396,6 +396,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A crowded cache can lack the tail of a lost pack](bugs/open/cache-lacks-a-packs-tail.md) (partly fixed)
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
+1. [Collections in quick succession can starve a fork](bugs/open/collections-starve-a-slow-fork.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [A server that is far from a fast store can refuse an honest push](bugs/open/distant-redirect-refuses-a-push.md)
 1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
@@ -405,12 +406,14 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [On a store that holds writes, forks and changes of limits are refused one at a time](bugs/open/full-store-queues-forks.md) (partly fixed)
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
+1. [Git loses its position when its connection ends](bugs/open/git-loses-its-position.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
 1. [During and just after an overload, the failover from a paused committer takes about 4 s](bugs/open/overload-slows-the-failover.md)
+1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
 1. [Where all pings are late, a replica waits too long for a peer that has lost the store](bugs/open/replica-waits-for-a-stuck-owner.md)

@@ -44,6 +44,7 @@ That is 15.3 minutes of all 32 cores, and 12 minutes are 23,000 seconds. No orde
 | 40de3b0b | **Failed** in 1,055 s, for the three causes below. |
 | 678c9bac | **Failed** in 984 s, in two tests. That was the session's last run, so all its work was reverted until the next. |
 | 4f1677b3 | **Failed** in 1,147 s, in one test. |
+| 0f15e645 | **Failed:** the linter, five tests and a seed of the simulation. It was the first run of the new loop, segments and SHA-256. |
 
 - A fetch was 32 bytes over [its target](fetch-sizes.md) against Git 2.56. The packer was changed, in a73b1fcc.
 - `TestRepairOfACopyLeavesItsLogsAlone` took two forks to share a pin, and once they had one each. Probably upkeep ran between them. It now repairs each pin through that pin's members.
@@ -56,6 +57,14 @@ The next two runs had three more causes:
 - In `TestChangedAnswersAreNeverRead`, a dial over loopback took more than the product's 1 s, under the race detector at a load of 250. That package's tests now allow a minute for it, as they did for a handshake.
 - `TestRequestsOfQuietPushesAndColdClones` counted 6.67 reads for each push, where it allows 6.5. In 64 runs it counted 711 to 717 in all, or 729 to 734. If a checkpoint came just before a collection closed the generation, each later rollup read that one record again. The product was changed: a rollup now reads the index once and not twice, which saves 55 reads.
 - `TestIndexesThatAreLoadedTogetherKeepToTheirShare` found three indexes pinned. The newest pack's is pinned outside the share, by design, and the race detector had let two others go first. The test now loads it first, and keeps its limit.
+
+Of the failures of 0f15e645, three tests and the linter had simply not followed a change, or had not been run after it. The others:
+
+- In seed 268435573, a push through a server that had just been cut off took 3.1 s, where 3 are allowed. It waited 350 ms for each of four peers in turn, and a collection then made it stale. The product was changed: once one committer has failed, the next are watched together. Four such peers had cost 1.45 s.
+- `TestForkOnASlowStoreEndsInTime` rested on a tie between two events, and hid [an older bug](../bugs/open/collections-starve-a-slow-fork.md).
+- `TestServersOneRotationStepApartWorkTogether` had been rewritten for [calls inside TLS](peer-calls.md), and now has a fake clock.
+
+Outside CI, a cold depth-1 clone in `TestColdServerTakesBasesFromTheSnapshotPack` once made 54 reads, where 48 are allowed. That was not reproduced. The push in the same test varied from 29 to 38, probably because a store with no latency lets a read ahead end before it is waited for. With a latency it makes 28 to 31.
 
 ## A wrong guess
 
