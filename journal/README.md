@@ -83,7 +83,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Under load, receivers write the records](decisions/receivers-write-records.md)
 1. [When the committer begins a record](decisions/record-pacing.md)
 1. [Record what has landed, and never infer it from content](decisions/record-what-landed.md)
-1. [A push's redirect waits for no read](decisions/redirect-at-once.md)
+1. [A push's redirect must read](decisions/redirect-at-once.md)
 1. [A push that a cold server relays](decisions/relayed-pushes.md) (replaced)
 1. [Telling a restored log from the one that it replaced](decisions/restored-logs.md)
 1. [Restoring goes forward](decisions/restoring-forward.md)
@@ -398,7 +398,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Collections in quick succession can starve a fork](bugs/open/collections-starve-a-slow-fork.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
-1. [A server that is far from a fast store can refuse an honest push](bugs/open/distant-redirect-refuses-a-push.md)
 1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
@@ -951,6 +950,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One deleted fork kept all the garbage of its parent's generation](bugs/fixed/deleted-fork-keeps-a-generation.md)
 1. [A gateway's timeout failed every deletion of many keys](bugs/fixed/deletion-behind-a-gateway.md)
 1. [A delta needed more disk than the whole file, if that did not compress](bugs/fixed/delta-holds-a-file-three-times.md)
+1. [A server that is far from a fast store can refuse an honest push](bugs/fixed/distant-redirect-refuses-a-push.md)
 1. [A busy server's drain closes, with no answer, requests that it had not yet read](bugs/fixed/drain-drops-unread.md)
 1. [SIGTERM failed a running `gc`, `verify` or `sweep`](bugs/fixed/drain-ends-jobs.md)
 1. [A drain failed a running `import --replace`](bugs/fixed/drain-fails-a-restore.md)

@@ -132,11 +132,6 @@ func (r *Replica) LatelyConfirmedHead(ctx context.Context) (commit.Head, error) 
 	return r.ConfirmHead(ctx)
 }
 
-// HeadOfAMomentAgo is [confirm.Reader.AMomentAgo].
-func (r *Replica) HeadOfAMomentAgo(ctx context.Context) (commit.Head, error) {
-	return r.log.index.AMomentAgo(ctx)
-}
-
 // ConfirmHead is Confirm for a caller that needs only the index.
 func (r *Replica) ConfirmHead(ctx context.Context) (commit.Head, error) {
 	return r.BeginConfirm().Head(ctx)

@@ -1,6 +1,6 @@
 # The waits that left the loop, under an independent check
 
-2027-01-10. The check was made by a model that wrote none of the code, on real servers and the stand-in store. Most requests came from a script that speaks as Git does, since that is faster than Git. It found no stale ref, no false acknowledgement and no loss. It found two false refusals, both from the redirect: [one is fixed](../bugs/fixed/redirect-misses-a-deletion.md), and [one is open](../bugs/open/distant-redirect-refuses-a-push.md).
+2027-01-10. The check was made by a model that wrote none of the code, on real servers and the stand-in store. Most requests came from a script that speaks as Git does, since that is faster than Git. It found no stale ref, no false acknowledgement and no loss. It found two false refusals, both from the redirect: [one is fixed](../bugs/fixed/redirect-misses-a-deletion.md), and [one is open](../bugs/fixed/distant-redirect-refuses-a-push.md).
 
 ## What held
 

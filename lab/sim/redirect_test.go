@@ -27,7 +27,7 @@ func (w *world) redirects() bool { return w.strays() && w.seed >= firstRedirectS
 var redirectBugs = []bug{
 	{
 		"redirect-takes-an-old-position", regexp.MustCompile(`an honest push was refused`),
-		[]edit{{"log/confirm/moment.go", "min(momentReads*fastest, MaxMoment)", "max(fastest, time.Second)"}},
+		[]edit{{"repo/access/access.go", "r.BeginConfirmPresuming().Head(ctx)", "r.LatelyConfirmedHead(ctx)"}},
 	},
 	{
 		"redirect-takes-a-later-position", regexp.MustCompile(`was given up has applied`),
@@ -36,12 +36,7 @@ var redirectBugs = []bug{
 }
 
 func TestSchedulesWithRedirects(t *testing.T) {
-	tally := runSchedules(t, firstRedirectSeed+*first, max(minLargeBlobSeeds, seedCount()/(4*largeBlobEvery)))
-	for _, event := range []string{"redirect at once", "redirect after a read"} {
-		if !t.Failed() && tally[event] == 0 {
-			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
-		}
-	}
+	runSchedules(t, firstRedirectSeed+*first, max(minLargeBlobSeeds, seedCount()/(4*largeBlobEvery)))
 }
 
 // A redirecting server takes the three requests of a push by Git.
@@ -52,14 +47,7 @@ type redirecting struct {
 }
 
 func (s redirecting) redirect() wal.Position {
-	began := time.Now()
-	position := must(s.gate.PositionToSeal(s.w.t.Context(), newName))
-	if time.Since(began) == 0 {
-		s.w.count("redirect at once", 1)
-	} else {
-		s.w.count("redirect after a read", 1)
-	}
-	return position
+	return must(s.gate.PositionToSeal(s.w.t.Context(), newName))
 }
 
 func (s redirecting) list() {
@@ -82,9 +70,9 @@ func (w *world) runRedirects() {
 	const rounds = 12
 	d, store, keys := w.dice("client"), buckettest.NewMemory(), must(auth.ParseKeys(auth.NewSecret()))
 	token := must(keys.Mint(auth.Grant{Subject: "ann", Repos: []string{"*"}, Access: auth.Write, Expires: time.Now().Add(time.Hour)}))
-	fastest := d.between(time.Millisecond, 30*time.Millisecond)
 	var servers []redirecting
 	for range 3 {
+		fastest := d.between(time.Millisecond, 30*time.Millisecond) // Some servers are far from the store.
 		client, disk := store.Client(), must(cache.Open(w.t.TempDir(), 0))
 		defer disk.Close()
 		client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {

@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -78,8 +77,6 @@ type Service struct {
 	config Config
 	// These count reads by who was asked. One that a peer failed to answer may be in fromBucket too.
 	fromBucket, fromPeer, unanswered prometheus.Counter
-	// fastest is the least time that a read of any index has taken, or zero before the first.
-	fastest atomic.Int64
 }
 
 // New returns a Service that answers its peers' calls.
@@ -430,7 +427,6 @@ func (r *Reader) answer(read *Read, known, head commit.Head, took time.Duration,
 			r.confirmedAt = read.sentAt
 		}
 		r.router.readTime = took
-		r.service.noteReadTime(took)
 		r.pace.note(head.Index.Position)
 		if !head.Modified.IsZero() && head.Version != r.dated.Version {
 			r.dated = head

@@ -199,14 +199,13 @@ func (g *Gate) Authorize(ctx context.Context, r Request, repo wal.Repo, need aut
 	return c, nil
 }
 
-// PositionToSeal returns a position that a log has reached to a request whose token is not yet known, and whose client must
-// not learn it. Any such position is safe, since the listing reads again. But the client's own earlier changes must not
-// count against its push, so it may be only a moment old.
+// PositionToSeal returns the present end of a log to a request whose token is not yet known, and whose client must not learn it.
+// A recent one would not do: the client's own last change would count against its next. See journal/decisions/redirect-at-once.md.
 // As in checkPublic, no error shows that the repository exists. The position is then [UnknownPosition].
 func (g *Gate) PositionToSeal(ctx context.Context, repo wal.Repo) (wal.Position, error) {
 	r := g.Replicas.Open(repo)
 	defer r.Close()
-	head, err := r.HeadOfAMomentAgo(ctx)
+	head, err := r.BeginConfirmPresuming().Head(ctx) // Zero is an earlier position of any log, and the listing reads again.
 	switch {
 	case err == nil:
 		return head.Index.Position, nil

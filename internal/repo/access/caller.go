@@ -5,10 +5,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/clock"
-	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/confirm"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -265,10 +262,8 @@ func (c *Caller) Change(ctx context.Context, draft func(*replica.Snapshot) (wal.
 
 // ChangeFrom is Change with snapshots from one of the Read methods, for a request that has had a fresh one already.
 func (c *Caller) ChangeFrom(ctx context.Context, take replica.Source, draft func(*replica.Snapshot) (wal.Entry, error)) (verdict wal.Verdict, err error) {
-	deletes := false
 	err = c.WithSnapshot(ctx, take, nil, func(s *replica.Snapshot) error {
 		e, err := draft(s)
-		deletes = e.Delete != nil
 		if err == nil {
 			err = c.door.checkUnchanged(s.State, e)
 		}
@@ -280,11 +275,6 @@ func (c *Caller) ChangeFrom(ctx context.Context, take replica.Source, draft func
 		}
 		return err
 	})
-	if deletes && err == nil && verdict.Code == wal.Accepted {
-		// The client's next push must not be given a position from before this. See [Gate.PositionToSeal].
-		cost.Of(ctx).Pause()
-		clock.Sleep(ctx, confirm.MaxMoment)
-	}
 	return verdict, err
 }
 

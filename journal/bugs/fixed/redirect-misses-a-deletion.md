@@ -5,6 +5,5 @@
 - **Found by:** An independent check, with a script that deletes a repository through one server and at once pushes to its name through another, which a third client polls.
 - **Showed:** "The repository was deleted during the push", for 5 of 20 pushes with reads of 15 ms and writes of 25, and for 1 of 20 on the fast store.
 - **Cause:** [The redirect](../../decisions/redirect-at-once.md) takes a position that is up to a moment old, since a ref needs two changes to refuse a push, and those take longer. But one deletion is enough, and it was answered within the moment.
-- **Fix:** A deletion is answered 50 ms after its verdict, which is the longest moment of any server. Also, the moment now follows the server's fastest read of any index. A replica whose only read had been slow had too long a moment.
-- **Test:** `TestRedirectAfterADeletionHasThatDeletion` in `access`, and `TestSlowFirstReadOfARepositoryMakesNoMomentLonger` in `confirm`.
-- **Cost:** Each deletion of a repository takes 50 ms longer.
+- **Fix:** At first, a deletion was answered 50 ms late. Now the redirect always reads.
+- **Test:** `TestRedirectAfterADeletionHasThatDeletion` in `access`.
