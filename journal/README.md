@@ -373,6 +373,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An independent check of purges, tokens and private LFS objects](reviews/rules-secrets.md)
 1. [An independent check of trusted writes](reviews/rules-trust.md)
 1. [A security review of every route](reviews/security-review.md)
+1. [What an independent check found in SHA-256 repositories](reviews/sha256-checked.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
 1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
 1. [The waits that left the loop, under an independent check](reviews/the-loop-checked.md)
@@ -406,6 +407,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [Git loses its position when its connection ends](bugs/open/git-loses-its-position.md)
+1. [Where the two hashes meet, a few things take a second step](bugs/open/hashes-meet-roughly.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
