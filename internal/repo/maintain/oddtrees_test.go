@@ -3,7 +3,6 @@ package maintain
 import (
 	"fmt"
 	"io"
-	"runtime"
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
@@ -58,8 +57,8 @@ func TestSmallCommitsCannotHaveLargeTreesReadWithoutEnd(t *testing.T) {
 		s, ctx := w.start(), w.Context()
 		main := s.push("main", git.ID{}, flipping(commits, treeBytes))
 		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
-			// With no cache, all that is read is allocated.
-			objects := pack.NewSet(pack.NewCache(0), must(snap.Files(ctx, snap.Packs))...)
+			var readBytes int64
+			objects := pack.NewSet(pack.NewCache(0), must(snap.Files(ctx, snap.Packs))...).Counting(&readBytes)
 			lacking := must(paths.Filters{}.Lacking(ctx, objects, main, commits))
 			for name, work := range map[string]func() error{
 				"the graph": func() error {
@@ -68,11 +67,9 @@ func TestSmallCommitsCannotHaveLargeTreesReadWithoutEnd(t *testing.T) {
 				"the filters": func() error { return paths.Write(ctx, io.Discard, objects, lacking, nil) },
 				"a clone":     func() error { return upload.WritePack(ctx, io.Discard, objects, nil, []git.ID{main}) },
 			} {
-				var before, after runtime.MemStats
-				runtime.ReadMemStats(&before)
+				readBytes = 0
 				must(0, work())
-				runtime.ReadMemStats(&after)
-				if read := (after.TotalAlloc - before.TotalAlloc) / treeBytes; read > commits/4 {
+				if read := readBytes / treeBytes; read == 0 || read > commits/8 {
 					t.Errorf("for %s, two trees were read %d times", name, read)
 				}
 			}
