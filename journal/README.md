@@ -1142,6 +1142,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Using a deleted repository's name again dropped its undelivered events](bugs/fixed/webhook-name-reuse.md)
 1. [An event was never delivered if its commit woke no sender](bugs/fixed/webhook-not-woken.md)
 1. [One owner's silent receivers stopped everyone's webhooks, and a pause never reset](bugs/fixed/webhook-starvation.md)
+1. [Routine collection found nothing while the default branch kept getting large files](bugs/fixed/young-segments-stop-collection.md)
 1. [A zone that starts all at once has the store throttle everyone](bugs/fixed/zone-returns-at-once.md)
 
 #### Test

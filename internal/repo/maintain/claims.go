@@ -37,10 +37,11 @@ func (c *claim) hasAny(packs []*wal.Pack) bool {
 }
 
 // packsThrough returns the mergeable packs, up to the first that a repack has dated after a position.
+// The dates in the segments do not count, since a seal moves young packs of large blobs ahead of all the old packs.
 func packsThrough(s *wal.State, at wal.Position) []*wal.Pack {
-	packs := s.Mergeable()
-	if i := slices.IndexFunc(packs, func(p *wal.Pack) bool { return p.Newest > at }); i >= 0 {
-		return packs[:i]
+	packs, sealed := s.Mergeable(), s.SealedPacks()
+	if i := slices.IndexFunc(packs[sealed:], func(p *wal.Pack) bool { return p.Newest > at }); i >= 0 {
+		return packs[:sealed+i]
 	}
 	return packs
 }

@@ -1,6 +1,8 @@
 package maintain
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -65,5 +67,31 @@ func TestDeletionEndsASealWithNoFailure(t *testing.T) {
 			w.Errorf("after a deletion at write %d: %v", n, err)
 		}
 		return reached()
+	})
+}
+
+func TestYoungLargeBlobsInSegmentsDoNotHoldUpRoutineCollection(t *testing.T) {
+	withSegments(t, func(w *world, r *sealedRepo) {
+		r.growSealed(1, 16)
+		junk := r.push("junk", git.ID{}, adding(blob(1, 100<<10), r.main.id))
+		r.fold()
+		r.delete("junk", junk)
+		for i := range 12 {
+			r.push(fmt.Sprint("old", i), git.ID{}, change{id: r.main.id})
+		}
+		r.runJob(func(ctx context.Context, j *job) error { _, err := newCollector(ctx, j); return err })
+		w.outliveRetention()
+		for i := range 2 {
+			r.main.set(3, i, blob(2+i, 2<<20))
+			r.grow(17+16*i, 16)
+			r.foldApart()
+			r.seal()
+			r.wantSealedAt(r.main.id)
+		}
+		r.tryCollect()
+		if r.stores(junk) {
+			t.Error("the expired branch is still stored")
+		}
+		w.check(r.main.id)
 	})
 }
