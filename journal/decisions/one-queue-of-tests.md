@@ -45,6 +45,8 @@ That is 15.3 minutes of all 32 cores, and 12 minutes are 23,000 seconds. No orde
 | 678c9bac | **Failed** in 984 s, in two tests. That was the session's last run, so all its work was reverted until the next. |
 | 4f1677b3 | **Failed** in 1,147 s, in one test. |
 | 0f15e645 | **Failed** in 1,131 s: the linter, six tests and a seed of the simulation. It was the first run of the new loop, segments and SHA-256. |
+| 2feefd31 | Ended by hand after 25 s, since it had been given the wrong temporary folder. It is recorded as failed. |
+| 0e34ce33 | **Failed** in the drill `derived-files`, and was then ended by hand. |
 
 - A fetch was 32 bytes over [its target](fetch-sizes.md) against Git 2.56. The packer was changed, in a73b1fcc.
 - `TestRepairOfACopyLeavesItsLogsAlone` took two forks to share a pin, and once they had one each. Probably upkeep ran between them. It now repairs each pin through that pin's members.
@@ -64,6 +66,8 @@ Of the failures of 0f15e645, three tests and the linter had simply not followed 
 - `TestForkOnASlowStoreEndsInTime` rested on a tie between two events, and hid [an older bug](../bugs/open/collections-starve-a-slow-fork.md).
 - `TestSmallCommitsCannotHaveLargeTreesReadWithoutEnd` counted reads by the bytes allocated: 394, or 500 to 507 under the race detector, whose pools drop their values. The bound was 500. It now counts the bytes read. That gives half the figure, so the bound is halved.
 - `TestServersOneRotationStepApartWorkTogether` had been rewritten for [calls inside TLS](peer-calls.md), and now has a fake clock.
+
+The drill `derived-files` had no violation, but deleted the path filters before their first use, and ended 6 s later, before they were made again. It now begins its damage once each kind has been used, and goes on for at least as many rounds of it.
 
 Outside CI, a cold depth-1 clone in `TestColdServerTakesBasesFromTheSnapshotPack` once made 54 reads, where 48 are allowed. That was not reproduced. The push in the same test varied from 29 to 38, probably because a store with no latency lets a read ahead end before it is waited for. With a latency it makes 28 to 31.
 
