@@ -374,6 +374,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An independent check of purges, tokens and private LFS objects](reviews/rules-secrets.md)
 1. [An independent check of trusted writes](reviews/rules-trust.md)
 1. [A security review of every route](reviews/security-review.md)
+1. [An independent check of segments, graphs in packs and marking from them](reviews/segments-and-marks-checked.md)
 1. [What an independent check found in SHA-256 repositories](reviews/sha256-checked.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
 1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
