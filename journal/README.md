@@ -276,6 +276,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Upkeep
 
 1. [What 30 GB showed](measurements/cold-rebuild.md) (replaced)
+1. [Segments and collection at 30 GB](measurements/segments-at-30-gb.md)
 1. [Large reads and upkeep on a small cache](measurements/small-cache.md)
 1. [What upkeep costs](measurements/upkeep-costs.md)
 
@@ -375,6 +376,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An independent check of trusted writes](reviews/rules-trust.md)
 1. [A security review of every route](reviews/security-review.md)
 1. [An independent check of segments, graphs in packs and marking from them](reviews/segments-and-marks-checked.md)
+1. [The recorders on segments and the new loop](reviews/segments-and-the-loop-recorded.md)
 1. [What an independent check found in SHA-256 repositories](reviews/sha256-checked.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
 1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
@@ -420,6 +422,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
 1. [Where all pings are late, a replica waits too long for a peer that has lost the store](bugs/open/replica-waits-for-a-stuck-owner.md)
+1. [A rollback between an upload and its swap can leave a lost pack in the log](bugs/open/rollback-before-a-swap-leaves-a-lost-pack.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md)

@@ -47,7 +47,8 @@ That is 15.3 minutes of all 32 cores, and 12 minutes are 23,000 seconds. No orde
 | 0f15e645 | **Failed** in 1,131 s: the linter, six tests and a seed of the simulation. It was the first run of the new loop, segments and SHA-256. |
 | 2feefd31 | Ended by hand after 25 s, since it had been given the wrong temporary folder. It is recorded as failed. |
 | 0e34ce33 | **Failed** in the drill `derived-files`, and was then ended by hand. |
-| edcb9114 | **Failed** in one test, under the race detector. |
+| edcb9114 | **Failed** in 945 s, in one test under the race detector. |
+| 03a58cd8 | The same code. **Failed** in 925 s, in that test again and in [a drill](../bugs/open/rollback-before-a-swap-leaves-a-lost-pack.md). It was too late to change code, so all the work was reverted again. |
 
 - A fetch was 32 bytes over [its target](fetch-sizes.md) against Git 2.56. The packer was changed, in a73b1fcc.
 - `TestRepairOfACopyLeavesItsLogsAlone` took two forks to share a pin, and once they had one each. Probably upkeep ran between them. It now repairs each pin through that pin's members.
@@ -70,7 +71,7 @@ Of the failures of 0f15e645, three tests and the linter had simply not followed 
 
 The drill `derived-files` had no violation, but deleted the path filters before their first use, and ended 6 s later, before they were made again. It now begins its damage once each kind has been used, and goes on for at least as many rounds of it.
 
-**One cause is known and not mended,** since it was found after the session's last change of code. `TestCloneLoadsNoIndexOfOtherRefs` saw a pack's tail read twice. A request and the replica's own opening of its packs can both find the tail missing, and the second reads it again if the first has just ended. That costs one read. It showed in none of 100 tries as the code is, and in 43 of 200 with a delay at that place. `storedPack.Tail` should let only one caller read. Until then, this test can fail by chance.
+**One cause is known and not mended,** since it was found after the session's last change of code. `TestCloneLoadsNoIndexOfOtherRefs` saw a pack's tail read twice. A request and the replica's own opening of its packs can both find the tail missing, and the second reads it again if the first has just ended. That costs one read. It showed in none of 100 tries as the code is, and in 43 of 200 with a delay at that place. `storedPack.Tail` should let only one caller read. We took it for rare, which was wrong: those tries had no race detector, and with it the test failed in both of the last two runs. The failures themselves were not traced, so that cause is likely and not proven.
 
 An independent check read the changed tests. It judged the slow fork's **looser:** the old demand was right, and the product should be fixed. It judged the others as strict, or as following an ordered change. It asked that the simulation's bound on reads of an index be written as a number, and not follow the default. It also noted that a stampede's bound, with the 2,000 reads for verdicts, now exceeds S3's limit.
 

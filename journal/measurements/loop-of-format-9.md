@@ -48,6 +48,22 @@ Commands (`--nginx /usr/sbin/nginx` is added for the defaults; DIR is a new copy
         # fast: --tier fast --quiet --warm-up 3s --duration 10s;  real Git: --git-loops 4 --warm-up 3s --duration 10s
     kedge-lab tail --start bin/kedge --dir DIR --tier reference --dev-arg=--idle-after=2s --count 200 --rate 100 --idle 5s --sample 200
 
+## Behind nginx, once the redirect read again
+
+This is 0e34ce33. The same commands with seed 90533; three runs in a row, not in turn with the release. Nothing failed.
+
+| | run 1 | run 2* | run 3* | f9f247db's median | target |
+|---|--:|--:|--:|--:|---|
+| loop p50 | 126.9 | 128.2 | 128.2 | 137.4 | 102 missed |
+| loop p99 | 185.2 | 194.7 | 190.9 | 198.6 (194.7-239.9) | 145 missed |
+| small p99 | 178.0 | 179.8 | 185.2 | 181.6 | |
+| large p50 | 192.8 | 198.6 | 198.6 | 267.7 | |
+| server cores | 4.51 | 4.66 | 4.49 | 5.02 | 3 missed |
+| storage requests/s; $ an hour | 1,221; 2.92 | 1,243; 2.95 | 1,218; 2.92 | 841; 2.33 | 3.20 met |
+
+\* No result: the report blames the generator (4 and 3 clones waited for its memory). With one valid run, no gain at p99 is shown for the defaults.
+First pushes behind nginx were not measured again; the 91 above is from before that change. `--own-connections` was not measured again either. The comparison with 1c945b5 was not run.
+
 ## The bottlenecks
 
 - Each listing takes 3.5 ms beyond its read, and a commit 5 beyond its floor. Neither was traced further.
