@@ -57,7 +57,7 @@ func (r *recentFiles) get(link bucket.Link) ([]byte, bool) {
 	return data[link.Offset : link.Offset+link.Size], true
 }
 
-func (r *recentFiles) expire() (anyLeft bool) {
+func (r *recentFiles) expire() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for len(r.order) > 0 && time.Since(r.order[0].since) > keepTime {
@@ -66,7 +66,6 @@ func (r *recentFiles) expire() (anyLeft bool) {
 	if len(r.order) == 0 {
 		r.byKey, r.order = nil, nil
 	}
-	return len(r.order) > 0
 }
 
 func (r *recentFiles) dropOldestLocked() {

@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/fork"
@@ -109,7 +110,7 @@ func (p *pruning) run(ctx context.Context, last []uint64) (next []uint64, err er
 	}
 	flush()
 	slices.Sort(next)
-	return next, group.Wait()
+	return next, cmp.Or(group.Wait(), p.abortUploads(ctx))
 }
 
 // ownerOf returns the repository whose file, pin, webhook, erasure or being a fork a key is about, if any.
@@ -213,18 +214,13 @@ func (p *pruning) eachNeeded(ctx context.Context, repo wal.Repo, need func(key s
 	}
 	objects, err := n.untabledLFS(ctx, p.To)
 	for _, table := range n.KeptCatalog().Tables {
-		// Forks share tables, but one that has purged an object does not need all that another does.
-		isNew := n.HasPurgedLFS()
-		if !isNew {
-			isNew = need(wholePrefix + table.Link.Key)
-		}
-		if isNew && err == nil {
+		if isNew := need(wholePrefix + table.Link.Key); isNew && err == nil { // Forks share tables.
 			var more []wal.LFSKey
 			more, err = tabledLFS(ctx, p.To, table)
 			objects = append(objects, more...)
 		}
 	}
-	for _, object := range slices.DeleteFunc(objects, n.IsRidOfLFS) {
+	for _, object := range objects {
 		need(object.String())
 	}
 	for key := range n.files {
@@ -239,6 +235,16 @@ func (p *pruning) eachNeeded(ctx context.Context, repo wal.Repo, need func(key s
 	}
 	for key := range c.fixed {
 		need(key)
+	}
+	return err
+}
+
+func (p *pruning) abortUploads(ctx context.Context) error {
+	uploads, err := p.To.Uploads(ctx, wal.DataPrefix)
+	for _, u := range uploads {
+		if err == nil && bucket.IsAbandoned(ctx, p.To, u, time.Now()) {
+			err = p.To.Abort(ctx, u)
+		}
 	}
 	return err
 }

@@ -76,7 +76,7 @@ func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, ha
 	}()
 	o.open.Inc()
 	defer o.explainAfter(ctx, longRequest, kind, r.URL.Path)()
-	cutIfRevoked(recorder, r.WithContext(ctx), handler)
+	handler(recorder, r.WithContext(ctx))
 	status = strconv.Itoa(cmp.Or(recorder.status, http.StatusOK))
 }
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -156,11 +155,7 @@ func flood(s *server, roll dice, _ time.Duration) {
 	store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 		return s.referee.watch(call, s.now(), apply)
 	})
-	head, err := commit.ReadHead(ctx, store, repo, commit.Head{})
-	if errors.Is(err, wal.ErrHeld) {
-		return
-	}
-	must(0, err)
+	head := must(commit.ReadHead(ctx, store, repo, commit.Head{}))
 	if carried, ok := head.Index.Carried(); ok { // As any committer must, before it swaps.
 		must(bucket.Write(ctx, store, carried.Link(repo).Key, carried.Carried))
 	}

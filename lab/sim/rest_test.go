@@ -10,9 +10,6 @@ import (
 )
 
 func TestServerWithNoRequestsStopsFollowingAndCatchesUpInTime(t *testing.T) {
-	if ranInChild(t) {
-		return
-	}
 	inFleet(t, 8, unshared, func(f *fleet) {
 		traffic := f.newTraffic(1)
 		defer f.arrive("loops", 100, traffic.loop)()
@@ -57,9 +54,6 @@ func TestServerWithNoRequestsStopsFollowingAndCatchesUpInTime(t *testing.T) {
 
 // A server that feeds nobody need not wait for any other to rest.
 func TestLeafWithNoRequestsStopsFollowingWhileAllOthersAreBusy(t *testing.T) {
-	if ranInChild(t) {
-		return
-	}
 	inFleet(t, 8, unshared, func(f *fleet) {
 		traffic := f.newTraffic(1)
 		defer f.arrive("loops", 100, traffic.loop)()
@@ -79,9 +73,6 @@ func TestLeafWithNoRequestsStopsFollowingWhileAllOthersAreBusy(t *testing.T) {
 
 // One that feeds nobody stops at once, while all the others stay busy.
 func TestLeafWithNoRequestsStopsFollowingAmidTraffic(t *testing.T) {
-	if ranInChild(t) {
-		return
-	}
 	inFleet(t, 8, unshared, func(f *fleet) {
 		traffic := f.newTraffic(1)
 		defer f.arrive("loops", 100, traffic.loop)()

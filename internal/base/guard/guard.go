@@ -72,11 +72,7 @@ func note(cause any) error {
 // Handler breaks the connection of a request that fails. What it has done by then is unknown, so it gets no verdict.
 func Handler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPost {
-			growStackForPacks()
-		} else {
-			GrowStack()
-		}
+		GrowStack()
 		if Run(func() error { next.ServeHTTP(w, r); return nil }) != nil {
 			panic(http.ErrAbortHandler)
 		}
@@ -89,13 +85,5 @@ func Handler(next http.Handler) http.Handler {
 //go:noinline
 func GrowStack() {
 	var frame [8 << 10]byte
-	runtime.KeepAlive(&frame)
-}
-
-// growStackForPacks gives it the 32 KiB that a push or a fetch needs.
-//
-//go:noinline
-func growStackForPacks() {
-	var frame [16 << 10]byte
 	runtime.KeepAlive(&frame)
 }

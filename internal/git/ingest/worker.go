@@ -1,7 +1,8 @@
 package ingest
 
 import (
-	"kedge.dev/kedge/internal/git"
+	"github.com/pjbgf/sha1cd"
+
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 )
@@ -19,25 +20,25 @@ const (
 type worker struct {
 	*resolver
 	number uint8
-	hasher *git.Hasher
+	hash   sha1cd.CollisionResistantHash
 	// spool collects what the later steps need to know about the worker's entries.
 	spool *scratch.Spool
 
 	// heapBytes counts the buffers in use. Beyond ownHeapBytes it is borrowed.
 	heapBytes, borrowedBytes int
 	freeBuffers              [][]byte
-	buf                      [git.MaxIDBytes + afterLinkIDBytes]byte
+	buf                      [32]byte
 	// compactBlobs is those that are open.
 	compactBlobs map[*compactBlob]bool
 }
 
 func newWorker(r *resolver, number int) *worker {
 	w := &worker{resolver: r, number: uint8(number), spool: r.space.Spool()}
-	w.hasher = git.NewHasher(r.Hash)
+	w.hash = sha1cd.New().(sha1cd.CollisionResistantHash)
 	if r.compact {
 		w.compactBlobs = map[*compactBlob]bool{}
 	}
-	w.spool.Grow(2 * r.linkBytes() * len(r.entries))
+	w.spool.Grow(2 * linkBytes * len(r.entries))
 	return w
 }
 
@@ -94,7 +95,7 @@ func (w *worker) release(b buffer) {
 
 // inflate returns the data of an entry: a body or a delta.
 func (w *worker) inflate(ref entryRef) (buffer, error) {
-	if w.isKept(ref) {
+	if w.isSmall() && w.inflated[ref-1] != nil {
 		return buffer{data: w.inflated[ref-1]}, nil
 	}
 	h, stream := w.parse(w.entry(ref))

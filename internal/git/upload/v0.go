@@ -5,20 +5,17 @@ import (
 	"errors"
 	"io"
 
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pktline"
 )
 
 const (
-	featuresV0 = "multi_ack multi_ack_detailed no-done thin-pack ofs-delta side-band side-band-64k" +
+	capabilitiesV0 = "multi_ack multi_ack_detailed no-done thin-pack ofs-delta side-band side-band-64k" +
 		" shallow deepen-since deepen-not deepen-relative no-progress include-tag filter" +
-		" allow-tip-sha1-in-want allow-reachable-sha1-in-want "
+		" allow-tip-sha1-in-want allow-reachable-sha1-in-want object-format=sha1 " + agent
 
 	// smallPacketBytes is the limit on packets under plain "side-band".
 	smallPacketBytes = 1000
 )
-
-func capabilitiesV0(h git.Hash) string { return featuresV0 + ObjectFormat(h) + " " + agent }
 
 func (r *Request) readV0(lines *pktline.Reader) error {
 	end, err := readSection(lines, func(key, value []byte) error {
@@ -55,7 +52,7 @@ func (r *Request) readCapabilities(list []byte) error {
 			r.packetBytes = pktline.MaxPacketBytes
 		default:
 			r.readOption(name)
-			if err := r.readObjectFormat(name); err != nil {
+			if err := checkObjectFormat(name); err != nil {
 				return err
 			}
 		}

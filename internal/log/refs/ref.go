@@ -27,49 +27,36 @@ type Ref struct {
 	Written int64
 }
 
-// headBytes is the length of an id of SHA-1.
-const headBytes = 20
-
-// appendValue appends all of r but its name: the id's first headBytes, the version and the time as varints,
-// the rest of the id, and the peeled id if there is one. So the length of what follows the varints
-// tells the hash. An empty value is a tombstone.
+// appendValue appends all of r but its name: the id, the version and the time as
+// varints, and the peeled id if there is one. An empty value is a tombstone.
 func appendValue(dst []byte, r *Ref) []byte {
-	id := r.ID.Bytes()
-	dst = append(dst, id[:headBytes]...)
+	dst = append(dst, r.ID[:]...)
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, r.Version), r.Written)
-	dst = append(dst, id[headBytes:]...)
 	if !r.Peeled.IsZero() {
-		dst = append(dst, r.Peeled.Bytes()...)
+		dst = append(dst, r.Peeled[:]...)
 	}
 	return dst
 }
 
 // parseValue is the inverse of appendValue. It leaves the name alone.
 func parseValue(r *Ref, value []byte) bool {
-	if len(value) <= headBytes {
+	if len(value) <= git.IDBytes {
 		return false
 	}
-	version, n := binary.Uvarint(value[headBytes:])
+	version, n := binary.Uvarint(value[git.IDBytes:])
 	if n <= 0 {
 		return false
 	}
-	rest := value[headBytes+n:]
+	rest := value[git.IDBytes+n:]
 	written, n := binary.Varint(rest)
 	if n <= 0 {
 		return false
 	}
-	r.Version, r.Written, r.Peeled = version, written, git.ID{}
-	const wideBytes = git.MaxIDBytes - headBytes
-	switch rest = rest[n:]; len(rest) {
-	case 0, headBytes:
-		r.ID = git.SHA1.ID(value)
-	case wideBytes, wideBytes + git.MaxIDBytes:
-		var id [git.MaxIDBytes]byte
-		copy(id[:headBytes], value)
-		copy(id[headBytes:], rest)
-		r.ID, rest = git.SHA256.ID(id[:]), rest[wideBytes:]
-	default:
-		return false
+	r.ID, r.Version, r.Written, r.Peeled = git.ID(value), version, written, git.ID{}
+	peeled := rest[n:]
+	if len(peeled) == git.IDBytes {
+		r.Peeled = git.ID(peeled)
+		return true
 	}
-	return len(rest) == 0 || r.Peeled.UnmarshalBinary(rest) == nil
+	return len(peeled) == 0
 }

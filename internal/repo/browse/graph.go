@@ -12,7 +12,11 @@ type graph struct {
 }
 
 func graphOf(r *Repository) graph {
-	return graph{r, history.NewGraph(r.ctx, r.Objects(), r.Now.NoteLongRead)}
+	var layers history.Layers
+	if !r.isJoined {
+		layers = r.Now.GraphLayers(r.ctx)
+	}
+	return graph{r, history.NewGraph(r.ctx, r.Objects(), layers)}
 }
 
 func (g graph) Level(id git.ID) (uint32, error) {
@@ -29,6 +33,6 @@ func (g graph) Parents(id git.ID) ([]git.ID, error) {
 		return nil, err
 	}
 	// A stored commit counts as much as its ids, so that a walk's time has a bound too.
-	g.r.parsedBytes += max(c.ParsedBytes, 2*git.MaxIDBytes*(2+len(c.Parents)))
+	g.r.parsedBytes += max(c.ParsedBytes, 2*git.IDBytes*(2+len(c.Parents)))
 	return c.Parents, nil
 }

@@ -14,7 +14,6 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/attributes"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
 )
 
 const (
@@ -64,7 +63,7 @@ func findObjects(r *Repository, pointers ...*pointer) error {
 		for i, p := range some {
 			oids[i] = p.oid
 		}
-		keys, err := r.Now.FindLFS(r.ctx, replica.LFSReader{}, oids)
+		keys, err := r.Now.FindLFS(r.ctx, wal.Uploader{}, oids, false)
 		if err != nil {
 			return err
 		}
@@ -84,10 +83,6 @@ func OpenLFS(r *Repository, lfs LFS, tree git.ID, path string) (File, error) {
 	e, err := r.Entry(tree, path)
 	if err != nil {
 		return File{}, err
-	}
-	// Only a file that looks like a pointer needs the rules, which may be too large to read.
-	if p, err := pointerAt(r, path, e, "=lfs"); p == nil && err == nil {
-		return OpenFile(r, e)
 	}
 	values, err := rulesOf(r, tree, "filter").of(cleanPath(path))
 	if err != nil {

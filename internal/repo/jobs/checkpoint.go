@@ -46,7 +46,7 @@ func (j *Job) Checkpoint(ctx context.Context, without ...string) error {
 		if snap.Base >= goal {
 			return nil
 		}
-		return checkpointer{j, ctx, snap.State}.install(without)
+		return checkpointer{j, ctx, snap.State, new([]string)}.install(without)
 	})
 }
 
@@ -55,6 +55,8 @@ type checkpointer struct {
 	*Job
 	ctx   context.Context
 	state *wal.State
+	// written is the keys of its new files.
+	written *[]string
 }
 
 func (c checkpointer) install(without []string) (err error) {
@@ -87,7 +89,7 @@ func (c checkpointer) install(without []string) (err error) {
 	if err != nil {
 		return err
 	}
-	installed, err := c.Replica.Install(c.ctx, s, made)
+	installed, err := c.Replica.Install(c.ctx, s, made, *c.written...)
 	if err == nil && !installed {
 		err = replica.ErrOvertaken
 	}
@@ -95,7 +97,9 @@ func (c checkpointer) install(without []string) (err error) {
 }
 
 func (c checkpointer) newKey(kind wal.Kind) string {
-	return c.Repo.NewKey(c.state.Generation, kind)
+	key := c.Repo.NewKey(c.state.Generation, kind)
+	*c.written = append(*c.written, key)
+	return key
 }
 
 func (c checkpointer) write(kind wal.Kind, data []byte) (bucket.Link, error) {

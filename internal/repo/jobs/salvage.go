@@ -81,11 +81,6 @@ func (j *Job) EachLFSPointer(ctx context.Context, snap *replica.Snapshot, of wal
 
 // EachLFSPointerIn calls fn for each pointer in one of a set's packs.
 func EachLFSPointerIn(ctx context.Context, source *pack.Set, f *pack.File, fn func(oid string)) error {
-	return EachLFSPointerBlob(ctx, source, f, func(p wal.LFSPointer) { fn(p.OID) })
-}
-
-// EachLFSPointerBlob is [EachLFSPointerIn] with the ids of the blobs.
-func EachLFSPointerBlob(ctx context.Context, source *pack.Set, f *pack.File, fn func(wal.LFSPointer)) error {
 	for o, err := range f.All() {
 		var body []byte
 		if err == nil && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
@@ -95,7 +90,7 @@ func EachLFSPointerBlob(ctx context.Context, source *pack.Set, f *pack.File, fn 
 			return err
 		}
 		if oid, _, ok := git.ParseLFSPointer(body); ok {
-			fn(wal.LFSPointer{Blob: o.ID, OID: oid})
+			fn(oid)
 		}
 	}
 	return nil

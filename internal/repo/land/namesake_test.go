@@ -7,7 +7,6 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
-	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/push"
@@ -16,7 +15,7 @@ import (
 // The tag was protected after the landing's receiver had tried it.
 func TestStackerRefusesALandingOnANamesake(t *testing.T) {
 	onOneServer(t, func(t *testing.T, l *Lander, r *propose.Proposer) {
-		objects := compose.Pack{Hash: hashtest.Hash}
+		var objects compose.Pack
 		who := must(compose.Ident("ann", "", time.Now()))
 		tip := must(objects.Commit(git.Commit{Tree: must(objects.Add(git.TypeTree, nil)), Author: who, Committer: who}))
 		must(push.Do(t.Context(), r, push.Request{

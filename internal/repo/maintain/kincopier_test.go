@@ -24,8 +24,7 @@ func init() {
 			_, err = c.Prune(t.Context())
 		}
 		if thenClaim {
-			_, errPromote := bucketcopy.Promote(t.Context(), to)
-			return errors.Join(err, errPromote)
+			return errors.Join(err, (&bucketcopy.Served{Bucket: to}).Claim(t.Context(), log, true))
 		}
 		return errors.Join(err, c.Save(t.Context()))
 	}

@@ -195,15 +195,16 @@ func TestLongMergeOutlastsTheLastPushes(t *testing.T) {
 		s := w.startTending()
 		s.holdUploads(jobs.TaskMerge)
 		tip := s.pushRounds(git.ID{}, 0, 2)
-		var merging *run
-		s.scheduled(func(s *state) bool {
-			merging = s.find(func(r *run) bool { return r.job == jobMerge })
-			return true
-		})
+		primary := func() *primary {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.primaries[testRepo]
+		}
+		merging := primary()
 		time.Sleep(urgentGap)
 		s.pushMany(tip, 1000, 4*dueEntries)
 		time.Sleep(4 * roundGap)
-		if merging == nil || !s.scheduled(func(s *state) bool { return slices.Contains(s.runs, merging) }) {
+		if merging == nil || primary() != merging {
 			w.Error("the primary has abandoned its merge, though its server was the last to commit")
 		}
 	})
@@ -316,13 +317,14 @@ func (w *world) pushesAfter(base wal.Position) (pushes int) {
 	return pushes + int(at-min(at, base)) // Those in pages all count.
 }
 
-// The checkpoint's backlog would start the rounds too, so only the committer's own count shows this.
-func TestCommitterCountsFromAnOlderIndexThatIsPutBack(t *testing.T) {
-	s := state{pace: pace{unordered: backlog{from: 200}}}
+// The checkpoint's backlog would start the rounds too, so only the pacer's own count shows this.
+func TestPacerCountsFromAnOlderIndexThatIsPutBack(t *testing.T) {
+	p := &pacer{unordered: backlog{from: 200}}
+	s := &Service{pacers: map[wal.Repo]*pacer{testRepo: p}}
 	for _, position := range []wal.Position{100, 110} {
-		s.committed(backlogOf(&wal.Index{Position: position}), commit.Added{})
+		s.OnCommit(testRepo, commit.Head{Index: &wal.Index{Position: position}}, commit.Added{})
 	}
-	if s.pace.unordered.entries != 10 {
-		t.Errorf("%d entries are counted toward the next round, want 10", s.pace.unordered.entries)
+	if p.unordered.entries != 10 {
+		t.Errorf("%d entries are counted toward the next round, want 10", p.unordered.entries)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -34,8 +33,6 @@ var ErrQueued = errors.New("other collections are ahead of it")
 type requests struct {
 	mu   sync.Mutex
 	next map[runKey]*sharedRun
-	// turnedAway has the last request that gave up waiting for each, while its place is kept.
-	turnedAway map[runKey]*member
 }
 
 type runKey struct {
@@ -47,17 +44,15 @@ type runKey struct {
 type sharedRun struct {
 	runKey
 	cancel context.CancelFunc
-	place  jobs.Place
-	// Report and err are set before done is closed.
-	done   chan struct{}
-	report Report
-	err    error
-	// undecided is a set of [*propose.Settle].
-	undecided sync.Map
+	// joined has a value after each arrival. Report and err are set before done is closed.
+	joined, done chan struct{}
+	report       Report
+	err          error
 
 	// The rest is guarded by requests.mu.
-	members []*member
-	begun   bool
+	members   []*member
+	begun     bool
+	keptUntil time.Time
 	// askedAt is that of the latest member. It does not change once the run has begun.
 	askedAt time.Time
 }
@@ -68,8 +63,6 @@ type member struct {
 	progress func(string)
 	lines    chan string
 	begun    chan struct{}
-	// place is set if it is turned away.
-	place jobs.Place
 }
 
 // shareRun returns the outcome of the next collection that begins.
@@ -93,24 +86,15 @@ func (s *Service) shareRun(ctx context.Context, key runKey, askedAt time.Time, p
 			for len(m.lines) > 0 {
 				progress(<-m.lines)
 			}
-			return r.outcome(ctx)
+			return r.report, r.err
 		case <-ctx.Done():
-			if !s.requests.leave(r, m) {
+			if !s.requests.leaveBegun(r, m) {
 				return Report{}, context.Cause(ctx)
 			}
 			<-r.done
-			return r.outcome(ctx)
+			return r.report, r.err
 		}
 	}
-}
-
-// outcome is for a member of a run that is done. What that has left undecided is the member's, as if the run had been its own.
-func (r *sharedRun) outcome(ctx context.Context) (Report, error) {
-	r.undecided.Range(func(settle, _ any) bool {
-		propose.ReportUndecided(ctx, *settle.(*propose.Settle))
-		return true
-	})
-	return r.report, r.err
 }
 
 func (s *Service) join(key runKey, m *member) (*sharedRun, error) {
@@ -125,27 +109,29 @@ func (s *Service) join(key runKey, m *member) (*sharedRun, error) {
 	r := q.next[key]
 	if r == nil {
 		ctx, cancel := context.WithCancel(s.ctx)
-		r = &sharedRun{runKey: key, cancel: cancel, place: jobs.NewPlace(), done: make(chan struct{})}
-		if earlier := q.turnedAway[key]; earlier != nil {
-			r.place = earlier.place
-		}
+		r = &sharedRun{runKey: key, cancel: cancel, joined: make(chan struct{}, 1), done: make(chan struct{})}
 		q.next[key] = r
-		ctx = propose.OnUndecided(ctx, func(settle propose.Settle) { r.undecided.Store(&settle, nil) })
+		entry := s.entry(key.repo, jobs.TaskCollect)
+		entry.Place = jobs.NewPlace()
 		s.work.Go(func() {
 			defer close(r.done)
 			defer cancel()
-			r.err = guard.Run(func() error { return s.serve(ctx, r) })
+			r.err = guard.Run(func() error { return s.serve(ctx, r, entry) })
 		})
 	}
 	r.members = append(r.members, m)
 	if m.askedAt.After(r.askedAt) {
 		r.askedAt = m.askedAt
 	}
+	select {
+	case r.joined <- struct{}{}:
+	default:
+	}
 	return r, nil
 }
 
-// serve waits for the run's turn, and makes it.
-func (s *Service) serve(ctx context.Context, r *sharedRun) error {
+// serve waits for the run's turn, and makes it. If nobody is there at that moment, it lets others pass, but keeps its place.
+func (s *Service) serve(ctx context.Context, r *sharedRun, entry jobs.Entry) (err error) {
 	if s.config.TakeTurns != nil {
 		ctx = s.config.TakeTurns(ctx, false)
 		defer cost.Of(ctx).Pause()
@@ -161,37 +147,26 @@ func (s *Service) serve(ctx context.Context, r *sharedRun) error {
 			j.Close()
 		}
 	}()
-	kind := jobGC
-	if r.DryRun {
-		kind = jobDryRun
-	}
-	err := s.askToCollect(ctx, r.repo, kind, r.place, func(ctx context.Context) (err error) {
-		progress, begun := s.requests.begin(r)
-		if !begun {
-			return context.Canceled
+	for j == nil && err == nil {
+		select {
+		case <-r.joined:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		j = s.newJob(r.repo, jobs.RequestedAttempts, progress)
-		j.askedAt = r.askedAt
-		j.hasSlot = true
-		plan, err = planRequested(ctx, j, r.Options)
-		return err
-	})
+		err = s.queue.Run(ctx, entry, func() (err error) {
+			if progress, begun := s.requests.begin(r); begun {
+				j = s.newJob(r.repo, jobs.RequestedAttempts, progress)
+				j.askedAt = r.askedAt
+				j.hasSlot = true
+				plan, err = planRequested(ctx, j, r.Options)
+			}
+			return err
+		})
+	}
 	if err != nil {
 		return err
 	}
 	return finishRequested(ctx, j, plan)
-}
-
-// askToCollect does work that an operator has asked for, in the slot of the repository's collection. A place of zero is the last.
-func (s *Service) askToCollect(ctx context.Context, repo wal.Repo, kind Job, place jobs.Place, work func(context.Context) error) error {
-	entry := s.entry(repo, jobs.TaskCollect)
-	entry.Place = place
-	return s.askFor(ctx, repo, kind, func(ctx context.Context, begin func()) error {
-		return s.queue.Run(ctx, entry, func() error {
-			begin()
-			return work(ctx)
-		})
-	})
 }
 
 // begin closes a run to later requests, unless it has none.
@@ -203,7 +178,6 @@ func (q *requests) begin(r *sharedRun) (progress func(string), begun bool) {
 	}
 	r.begun = true
 	delete(q.next, r.runKey)
-	delete(q.turnedAway, r.runKey)
 	members := slices.Clone(r.members)
 	for _, m := range members {
 		close(m.begun)
@@ -238,35 +212,37 @@ func (q *requests) awaitBeginning(ctx context.Context, b bucket.Bucket, r *share
 	if r.begun {
 		return nil
 	}
+	r.remove(m)
 	if err != nil {
-		m.place, q.turnedAway[r.runKey] = r.place, m
+		r.keptUntil = time.Now().Add(placeKept)
 		time.AfterFunc(placeKept, func() {
 			q.mu.Lock()
 			defer q.mu.Unlock()
-			if q.turnedAway[r.runKey] == m {
-				delete(q.turnedAway, r.runKey)
-			}
+			q.dropIfUnwantedLocked(r)
 		})
 	}
-	q.leaveLocked(r, m)
+	q.dropIfUnwantedLocked(r)
 	return cmp.Or(err, context.Cause(ctx), context.Canceled)
 }
 
-func (q *requests) leave(r *sharedRun, m *member) (last bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.leaveLocked(r, m)
+func (q *requests) dropIfUnwantedLocked(r *sharedRun) {
+	if q.next[r.runKey] == r && len(r.members) == 0 && !time.Now().Before(r.keptUntil) {
+		delete(q.next, r.runKey)
+		r.cancel()
+	}
 }
 
-// leaveLocked ends the run if the member was its last.
-func (q *requests) leaveLocked(r *sharedRun, m *member) (last bool) {
+// leaveBegun ends the run if the member was its last.
+func (q *requests) leaveBegun(r *sharedRun, m *member) (last bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	r.remove(m)
+	if len(r.members) == 0 {
+		r.cancel()
+	}
+	return len(r.members) == 0
+}
+
+func (r *sharedRun) remove(m *member) {
 	r.members = slices.DeleteFunc(r.members, func(other *member) bool { return other == m })
-	if len(r.members) > 0 {
-		return false
-	}
-	if !r.begun {
-		delete(q.next, r.runKey)
-	}
-	r.cancel()
-	return true
 }

@@ -139,13 +139,6 @@ func (s *server) mendAmidOtherUploads(upload func(*server, string) string) {
 	}
 }
 
-// gcWaivingPointers is how an administrator says that the pointers with no object were never uploaded to format 4.
-func (s *server) gcWaivingPointers() {
-	s.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Revision: s.state().Settings.Revision, ExternalLFS: true}}})
-	s.gc()
-	s.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Revision: s.state().Settings.Revision}}})
-}
-
 func (s *server) loseLFS(keys ...string) { must(0, s.bucket.Delete(s.Context(), keys...)) }
 
 func (s *server) wantLostLFS(content string) {
@@ -163,7 +156,7 @@ func TestVerifyPassesAfterManyLFSObjectsAreMendedAmidOtherUploads(t *testing.T) 
 		s.pointToLFS("old")
 		old := upload(s, "old")
 		s.mendAmidOtherUploads(upload)
-		s.gcWaivingPointers()
+		s.gc()
 		fork := s.fork(child)
 		s.wantLostLFS("model0")
 		s.uploadLFS("model0")
@@ -172,7 +165,7 @@ func TestVerifyPassesAfterManyLFSObjectsAreMendedAmidOtherUploads(t *testing.T) 
 		}
 
 		s.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveDeletion()
+		w.outliveRetention()
 		s.gc()
 		fork.wantLostLFS("model0")
 		fork.uploadLFS("model0")
@@ -189,7 +182,7 @@ func TestNotesAreSweptWithTheirRepository(t *testing.T) {
 		s.uploadAsFormat4("model")
 		prefix := s.state().Incarnation().NotePrefix()
 		s.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveDeletion()
+		w.outliveRetention()
 		s.gc()
 		if keys, _ := w.usage(prefix); keys > 0 {
 			w.Errorf("%d notes are left", keys)
@@ -268,7 +261,7 @@ func TestNamesOfLFSObjectsOutlastCheckpointsForksAndUndeleting(t *testing.T) {
 		s.pointToLFS("model")
 		s.uploadLFS("before")
 		key := upload(s, "model")
-		s.gcWaivingPointers()
+		s.gc()
 		s.uploadLFS("after")
 		fork := s.fork(child)
 		s.uploadLFS("after the fork")
@@ -305,7 +298,7 @@ func TestLFSObjectsAndTheirNamesLastAsLongAsTheyAreKept(t *testing.T) {
 		"fork of a purged parent": func(s *server) *server {
 			fork := s.fork(child)
 			s.log(wal.Entry{Delete: &wal.Delete{}})
-			s.outliveDeletion()
+			s.outliveRetention()
 			s.gc()
 			return fork
 		},
@@ -331,9 +324,9 @@ func TestLFSObjectsAndTheirNamesLastAsLongAsTheyAreKept(t *testing.T) {
 						w.Errorf("%s has been swept", o.Key)
 					}
 				}
-				w.outliveDeletion()
+				w.outliveRetention()
 				heir.log(wal.Entry{Delete: &wal.Delete{}})
-				w.outliveDeletion()
+				w.outliveRetention()
 				heir.gc()
 				s.gc()
 				if left := ofLFS(); len(left) > 0 {
@@ -353,7 +346,7 @@ func TestCollectionNamesTheLFSObjectsOfFormat4(t *testing.T) {
 		s.log(wal.Entry{BeginUpload: &wal.BeginUpload{}})
 		unfinished := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf("unfinished"), Stamp: s.state().Position, Format4: true}
 		must(bucket.Write(w.Context(), w.bucket, unfinished.String(), []byte("unfinished")))
-		s.gcWaivingPointers()
+		s.gc()
 		if v := must(s.Verify(w.Context(), testRepo, nil)); v.LFSObjects != 1 {
 			t.Errorf("it has %d objects; want only the one whose upload finished", v.LFSObjects)
 		}
@@ -379,10 +372,8 @@ func TestVerifyFindsAnLFSObjectOfFormat4ThatIsLostWithItsNote(t *testing.T) {
 			fork.gc()
 			fork.wantLostLFS("model")
 			if byRepair {
-				s.repair(from)
 				s.pointToLFS("never-uploaded")
-				s.wantLostLFS("never-uploaded") // A count that matches again is no proof.
-				s.gcWaivingPointers()
+				s.repair(from)
 			} else {
 				s.uploadLFS("model")
 			}

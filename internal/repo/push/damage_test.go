@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/repo/push"
@@ -33,7 +32,7 @@ func TestRestoreTakesNoRefsFromAnotherTable(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		header := bytes.NewBufferString(push.BundleSignature(hashtest.Hash))
+		header := bytes.NewBufferString(push.BundleSignature)
 		for i := range count {
 			fmt.Fprintln(header, wanted, name(i))
 		}

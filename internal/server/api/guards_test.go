@@ -100,10 +100,11 @@ func TestAliasOfAFullNameIsNotMoved(t *testing.T) {
 	a.fails("protected", protecting, `{"protections": `+protections+`}`)
 }
 
-func TestAliasOfAFullNameIsRefused(t *testing.T) {
+// The log accepts these in format 7, so only the receiver refuses them.
+func TestAliasOfAFullNameIsRefusedBelowLevel8(t *testing.T) {
 	t.Parallel()
 	const protections, alias = `{"protections": [{"pattern": "main", "writers": ["bot"]}]}`, "refs/heads/refs/heads/main"
-	c := testcluster.Start(t, testcluster.Config{})
+	c := testcluster.Start(t, testcluster.Config{Level: 7})
 	a := caller{t, c.Servers[0], c.Token}
 	agent := a.with(c.Mint(auth.Grant{Subject: "agent", Repos: []string{"*"}, Access: auth.Write}))
 	first, second := a.create().ID, a.commit("main", "f", "x").ID

@@ -1,13 +1,11 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
 
 	"kedge.dev/kedge/internal/base/hangup"
-	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/server/revocation"
@@ -50,10 +48,10 @@ func changeLimits(x *exchange) error {
 	if err := hangup.Check(x.ctx); err != nil {
 		return err
 	}
-	return x.Gate.InFlight.Send(x.ctx, func(ctx context.Context) error { return setLimits(ctx, x, request) }, x.grant)
+	return x.Gate.InFlight.Send(x.grant, func() error { return setLimits(x, request) })
 }
 
-func setLimits(ctx context.Context, x *exchange, request LimitChange) error {
+func setLimits(x *exchange, request LimitChange) error {
 	if err := x.Gate.Recheck(x.ctx, x.grant); err != nil {
 		return err
 	}
@@ -67,7 +65,6 @@ func setLimits(ctx context.Context, x *exchange, request LimitChange) error {
 	} else if errors.Is(err, limit.ErrChanged) {
 		return problem(http.StatusConflict, "%v", err)
 	} else if err != nil {
-		propose.ReportUndecided(ctx, x.Gate.Limits.Settle)
 		return fmt.Errorf("%w: %w", replica.ErrUnknown, err)
 	}
 	return nil

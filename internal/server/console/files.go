@@ -67,9 +67,7 @@ func (v *visit) files() error {
 		if page.IsFolder {
 			return v.readFolder(r, entry, page)
 		}
-		if page.File, err = readFile(r, entry, page.Path); err == nil {
-			err = page.File.describeLFS(r, v.LFS, commit.Tree)
-		}
+		page.File, err = readFile(r, entry, page.Path)
 		if err == nil && page.File.IsText() && v.query.Has("blame") {
 			err = page.File.blame(r, commit)
 		}

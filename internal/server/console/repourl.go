@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"html"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
@@ -24,12 +25,11 @@ func ServeRepoURL(w http.ResponseWriter, r *http.Request) bool {
 	case err != nil, r.Method != http.MethodGet && r.Method != http.MethodHead:
 		return false
 	case r.URL.Query().Get("go-get") == "1":
-		base, _ := reply.Base(r)
-		root := base.Hostname() + base.Path // An import path has no port.
+		host := (&url.URL{Host: r.Host}).Hostname() // An import path has no port.
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		w.Header().Set("Content-Security-Policy", contentPolicy)
 		fmt.Fprintf(w, "<!doctype html>\n<meta name=\"go-import\" content=\"%s\">\n",
-			html.EscapeString(root+"/"+owner+"/"+name+" git "+cloneURL(r, repo)))
+			html.EscapeString(host+"/"+owner+"/"+name+" git "+cloneURL(r, repo)))
 	case rest == "", strings.TrimSuffix(rest, "/") == auth.ActiveView, strings.HasPrefix(rest, "only/"):
 		http.Redirect(w, r, location{Repo: repo}.URL(""), http.StatusFound)
 	default:
@@ -39,7 +39,5 @@ func ServeRepoURL(w http.ResponseWriter, r *http.Request) bool {
 }
 
 func cloneURL(r *http.Request, repo wal.Repo) string {
-	base, _ := reply.Base(r)
-	base.Path += "/" + string(repo) + ".git"
-	return base.String()
+	return reply.Scheme(r) + "://" + r.Host + "/" + string(repo) + ".git"
 }

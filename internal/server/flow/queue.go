@@ -74,8 +74,7 @@ type turn struct {
 	// heavy says that its request has already used much.
 	heavy bool
 	// opens, unless nil, is the entrance at which it waits, as the first of an operation.
-	opens *entrance
-	// granted is nil unless it has had to wait.
+	opens   *entrance
 	granted chan struct{}
 
 	began, due              time.Duration
@@ -199,9 +198,7 @@ func (q *queue) start(t *turn) {
 			above.clock = max(above.clock, s.used)
 		}
 	}
-	if t.granted != nil {
-		close(t.granted)
-	}
+	close(t.granted)
 }
 
 // leave ends a turn, whether or not it has begun, and charges its time. It may be repeated.

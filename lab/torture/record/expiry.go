@@ -104,19 +104,14 @@ func (s *script) outlastRevocations(trueClock string) {
 			return exchange(http.MethodPost, server+"/api/v1/tokens/revoke", s.Token, fields{"token": t.Token}, &result)
 		}).Outcome == history.OK
 	}
-	if !revoke(trueClock, &brief, fields{"ttl_seconds": 600}) {
+	if !revoke(trueClock, &brief, fields{"ttl_seconds": 600}) || result.Unheard > 0 {
 		return
 	}
-	// A server that was killed counts as unheard for long afterwards. But one that has added to the list has read it.
-	allHeard := result.Unheard == 0
-	added := map[string]bool{}
 	for _, server := range s.URLs {
-		added[server] = revoke(server, &token{}, fields{})
+		revoke(server, &token{}, fields{})
 	}
 	for _, server := range s.URLs {
-		if allHeard || added[server] {
-			s.tryRevoked(server, brief)
-		}
+		s.tryRevoked(server, brief)
 	}
 }
 
