@@ -22,7 +22,7 @@ func TestCallRestoresABundle(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer bundle.Body.Close()
-	if _, err := client.Call[any](t.Context(), k, http.MethodPut, "repos/acme/old/bundle", nil, bundle.Body); err != nil {
+	if _, err := client.CallSince[any](t.Context(), k, http.MethodPut, "repos/acme/old/bundle", bundle.Body); err != nil {
 		t.Fatal(err)
 	}
 	if got, want := work.Git("ls-remote", s.Remote("acme/old"), "main"), work.Git("rev-parse", "main"); !strings.HasPrefix(got, want) {

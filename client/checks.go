@@ -54,6 +54,8 @@ type Wait struct {
 	Pending []string `json:"pending,omitempty"`
 	New     string   `json:"new,omitempty"`
 	Reason  string   `json:"reason,omitempty"`
+	// Unchanged says that the target already had it, and stayed at New.
+	Unchanged bool `json:"unchanged,omitempty"`
 }
 
 // LandAfterChecks has the server land a branch once its required checks pass, and returns when that request is durable.

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -37,7 +36,11 @@ type Error struct {
 	ExactPaths [][]byte `json:"paths_base64,omitzero"`
 	// Position is where the log refused the change, if it did. For the description of a repository that does not exist, see [Client.Position].
 	Position uint64 `json:"position,omitempty"`
-	// Cause is the refusal that the client got, if it says "unknown_outcome" because another copy of the request may apply.
+	// Overtaken says that only a change after the request's position stood in its way. A caller who still means it may send it anew.
+	Overtaken bool `json:"overtaken,omitempty"`
+	// Source is the commit that an overtaken merge's source had at that position.
+	Source string `json:"source,omitempty"`
+	// Cause is the refusal that the client got, if it says "unknown_outcome" because that did not settle the call.
 	Cause *Error `json:"-"`
 }
 
@@ -58,17 +61,12 @@ const maxFailureBytes = 64 << 10
 
 // A Client calls one server. A refusal by the server is an [*Error]. After
 // any other error, as after the code "unknown_outcome", a change may have been made.
-//
-// A proxy may send a request twice, and the refusal of one copy does not stop the other. So a change that has no
-// idempotency key ends with "unknown_outcome", unless every copy must be refused. [Error.Refusal] then tells why this one was.
 type Client struct {
 	// Server is a URL with no path, such as http://127.0.0.1:7401. A change fails if that redirects.
 	Server string
 	Token  string
 	// HTTP defaults to [http.DefaultClient].
 	HTTP *http.Client
-	// seen, unless nil, has the Date of one call's last answer.
-	seen *string
 	// source, unless nil, is the second repository that one call reads.
 	source *source
 	// badName, unless nil, is why one call sends nothing.
@@ -88,13 +86,6 @@ func (c *Client) about(repo string) *Client {
 
 func notSent(format string, args ...any) *Error {
 	return &Error{Status: http.StatusBadRequest, Code: "invalid", Message: "the request was not sent: " + fmt.Sprintf(format, args...)}
-}
-
-// forOneCall returns a copy that dates its requests, so that a server can tell when one that may race has grown old.
-func (c *Client) forOneCall() *Client {
-	dated := *c
-	dated.seen = new("")
-	return &dated
 }
 
 // A source is what a fork or a merge takes from. Its position comes with the target's, or else is zero.
@@ -129,7 +120,6 @@ func (s *source) hear(answer http.Header) {
 
 // Open sends a request to a path under /api/v1/, and returns a successful answer, which the caller must close.
 // A body that is an [io.Reader], such as a bundle, is sent as it is. Any other is sent as JSON, unless it is nil.
-// Its refusal is the server's own, and so speaks only of the copy that got it.
 func (c *Client) Open(ctx context.Context, method, path string, query url.Values, body any) (*http.Response, error) {
 	return c.open(ctx, method, path, query, http.Header{}, body)
 }
@@ -154,9 +144,6 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 	request.Header = header
 	request.Header.Set("Content-Type", contentType)
 	request.Header.Set("User-Agent", "kedge-go") // Servers expect Go's default one to follow a 307.
-	if c.seen != nil && header.Get("Kedge-May-Race") != "" {
-		request.Header.Set("Kedge-Seen-At", *c.seen)
-	}
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
@@ -164,9 +151,6 @@ func (c *Client) open(ctx context.Context, method, path string, query url.Values
 	response, err := redirect.Do(c.HTTP, request)
 	if err == nil {
 		c.source.hear(response.Header)
-	}
-	if err == nil && c.seen != nil {
-		*c.seen = cmp.Or(response.Header.Get("Date"), *c.seen)
 	}
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return response, err
@@ -193,41 +177,9 @@ func encode(body any) (content io.Reader, contentType string, err error) {
 	return bytes.NewReader(data), "application/json", err
 }
 
-// Call is [Client.Open] for an answer in JSON. A refusal that may not hold for every copy of the request is an unknown outcome.
+// Call is [Client.Open] for an answer in JSON.
 func Call[T any](ctx context.Context, c *Client, method, path string, query url.Values, body any) (T, error) {
-	answer, err := decode[T](c.Open(ctx, method, path, query, body))
-	return answer, doubt(method, path, body, err)
-}
-
-// doubt makes an unknown outcome of a refusal that may not hold for every copy of its request.
-func doubt(method, path string, body any, err error) error {
-	if refusal, ok := errors.AsType[*Error](err); ok && mayHaveChanged(method, path, body, refusal) {
-		message := refusal.Message + "; but if the request was sent twice, the other copy may have made the change, or may yet"
-		return &Error{Status: http.StatusGatewayTimeout, Code: codeUnknown, Message: message, Cause: refusal}
-	}
-	return err
-}
-
-// mayHaveChanged reports whether another copy of a request may apply, though this one was refused.
-func mayHaveChanged(method, path string, body any, refusal *Error) bool {
-	storesNothing := method == http.MethodGet || method == http.MethodHead || path == "tokens"
-	switch {
-	case storesNothing, refusal.Code == "invalid", refusal.Code == codeUnknown:
-		return false
-	case refusal.Code == "forbidden":
-		// A token's scope never changes. But these routes may read a repository that was public a moment ago.
-		return strings.HasSuffix(path, "/forks") || strings.HasSuffix(path, "/merges")
-	}
-	return !hasKey(body) || !refusal.isAnswer(2)
-}
-
-func hasKey(body any) bool {
-	var keyed struct {
-		Key string `json:"idempotency_key"`
-	}
-	data, _ := json.Marshal(body)    // It has been sent.
-	_ = json.Unmarshal(data, &keyed) // Then it has no key.
-	return keyed.Key != ""
+	return decode[T](c.Open(ctx, method, path, query, body))
 }
 
 func decode[T any](response *http.Response, err error) (answer T, _ error) {

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"kedge.dev/kedge/client"
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/lab/e2e/testcluster"
+	"kedge.dev/kedge/token"
 )
 
 func TestTheExampleRuns(t *testing.T) {
@@ -132,23 +132,6 @@ func (p repeating) RoundTrip(r *http.Request) (*http.Response, error) {
 	return http.DefaultTransport.RoundTrip(again)
 }
 
-func TestRefusalOfACopyDoesNotDenyTheCommit(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Config{})
-	admin := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
-	if err := admin.Create(t.Context(), "acme/web"); err != nil {
-		t.Fatal(err)
-	}
-	k := &client.Client{Server: admin.Server, Token: c.Mint(auth.Grant{ID: "brief"})}
-	k.HTTP = &http.Client{Transport: repeating{func() { _ = admin.Revoke(t.Context(), k.Token) }}}
-	commit := client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: "a", Content: []byte{}}}}
-	for _, want := range []string{"unknown_outcome", "unauthenticated"} {
-		_, err := k.Commit(t.Context(), "acme/web", commit)
-		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != want {
-			t.Errorf("got %v, want %s", err, want)
-		}
-	}
-}
-
 type transport func(*http.Request) (*http.Response, error)
 
 func (f transport) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
@@ -197,31 +180,6 @@ func TestCommitThatALimitRefusesDoesNotApplyThroughACopy(t *testing.T) {
 	}
 }
 
-// A proxy sends a request twice. The first is still being logged, and has taken the owner's last room.
-func TestCreationThatALimitRefusesDoesNotApplyThroughACopy(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Config{})
-	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
-	if err := k.Create(t.Context(), "acme/web"); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := c.Kedge("limits", "owner:*", "repositories=1", "--server", k.Server, "--token", k.Token); err != nil {
-		t.Fatal(err)
-	}
-	for repo, create := range map[string]func(context.Context, string) error{
-		"ann/new":  k.Create,
-		"bob/fork": func(ctx context.Context, child string) error { return k.Fork(ctx, "acme/web", child) },
-	} {
-		t.Run(repo, func(t *testing.T) {
-			k.HTTP = repeatingHeld(c.Fault("hold,ops=swap,key=index/" + repo))
-			err := create(t.Context(), repo)
-			if status, answer := c.Servers[0].Do(http.MethodGet, "/api/v1/repos/"+repo, c.Token, nil); status != http.StatusOK {
-				t.Fatalf("the first copy made no repository: %d %s", status, answer)
-			}
-			checkCodes(t, err, "unknown_outcome", "over_limit")
-		})
-	}
-}
-
 func checkCodes(t *testing.T, err error, code, refused string) {
 	t.Helper()
 	if e, ok := errors.AsType[*client.Error](err); !ok || e.Code != code || e.Refusal().Code != refused {
@@ -229,54 +187,34 @@ func checkCodes(t *testing.T, err error, code, refused string) {
 	}
 }
 
-// A proxy sends each change twice, and passes on the refusal of the second.
-func TestNoChangeThatWasMadeIsCalledRefused(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Config{})
-	ctx, direct := t.Context(), &client.Client{Server: c.Servers[0].URL, Token: c.Token}
-	twice := func(token string, between func()) *client.Client {
-		return &client.Client{Server: direct.Server, Token: token, HTTP: &http.Client{Transport: repeating{between}}}
+// A proxy sends each change twice, and passes on the answer to the second. That is true of the second, and the change is made once.
+func TestRefusalSpeaksOfTheCopyThatGotIt(t *testing.T) {
+	ctx, direct := t.Context(), startWithWeb(t)
+	k := &client.Client{Server: direct.Server, Token: direct.Token, HTTP: &http.Client{Transport: repeating{func() {}}}}
+	checkCodes(t, k.Create(ctx, "acme/new"), "exists", "exists")
+	checkCodes(t, k.Fork(ctx, "acme/new", "acme/fork"), "exists", "exists")
+	checkCodes(t, k.Delete(ctx, "acme/fork"), "not_found", "not_found")
+	_, err := k.Commit(ctx, "acme/new", writing("a", "x"))
+	succeed(t, err)
+	if n := countCommits(t, direct, "acme/new"); n != 1 {
+		t.Errorf("there are %d commits; want one, since the call has a key", n)
 	}
-	call := func(k *client.Client, method, path string, body map[string]any) error {
-		_, err := client.Call[struct{}](ctx, k, method, path, nil, body)
-		return err
-	}
-	setPublic := func(public bool) {
-		if err := call(direct, http.MethodPatch, "repos/acme/web/settings", map[string]any{"public_read": public}); err != nil {
-			t.Error(err)
-		}
-	}
-	k := twice(c.Token, func() {})
-	checkCodes(t, k.Create(ctx, "acme/web"), "unknown_outcome", "exists")
-	done, err := k.Commit(ctx, "acme/web", client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: "a", Content: []byte{}}}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	checkCodes(t, k.Fork(ctx, "acme/web", "acme/fork"), "unknown_outcome", "exists")
-	checkCodes(t, k.Delete(ctx, "acme/fork"), "unknown_outcome", "not_found")
-	branch := map[string]any{"updates": []map[string]string{{"ref": "topic", "new": done.ID}}}
-	checkCodes(t, call(k, http.MethodPost, "repos/acme/web/refs", branch), "unknown_outcome", "moved")
-	brief := twice(c.Mint(auth.Grant{ID: "brief"}), func() {})
-	checkCodes(t, brief.Revoke(ctx, brief.Token), "unknown_outcome", "unauthenticated")
-	setPublic(true)
-	stranger := twice(c.Mint(auth.Grant{Repos: []string{"bob/*"}}), func() { setPublic(false) })
-	checkCodes(t, stranger.Fork(ctx, "acme/web", "bob/fork"), "unknown_outcome", "forbidden")
+}
 
-	// Its transport, or a proxy, has the token.
-	tokenless := &client.Client{Server: direct.Server, HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
-		r = r.Clone(r.Context())
-		r.Header.Set("Authorization", "Bearer "+c.Token)
-		return k.HTTP.Transport.RoundTrip(r)
-	})}}
-	checkCodes(t, tokenless.Create(ctx, "acme/tokenless"), "unknown_outcome", "exists")
-
-	// These hold for every copy.
+func TestPlainRefusalIsARefusal(t *testing.T) {
+	ctx, k := t.Context(), startWithWeb(t)
+	_, err := client.CallSince[struct{}](ctx, k, http.MethodPatch, "repos/acme/web/settings", map[string]any{"revision": 99, "public_read": true})
+	checkCodes(t, err, "conflict", "conflict")
 	checkCodes(t, k.Create(ctx, "acme/web"), "exists", "exists")
 	checkCodes(t, k.Create(ctx, "acme/a b"), "invalid", "invalid")
-	checkCodes(t, k.Delete(ctx, "acme/fork"), "not_found", "not_found")
-	checkCodes(t, brief.Create(ctx, "acme/new"), "unauthenticated", "unauthenticated")
+	checkCodes(t, k.Delete(ctx, "acme/none"), "not_found", "not_found")
+	checkCodes(t, k.CancelLanding(ctx, "acme/web", "none"), "not_found", "not_found")
+	narrow, err := k.Narrow(ctx, token.Scope{Repos: []string{"bob/*"}}, time.Hour)
+	succeed(t, err)
+	stranger := &client.Client{Server: k.Server, Token: narrow}
 	checkCodes(t, stranger.Create(ctx, "acme/new"), "forbidden", "forbidden")
-	branch["idempotency_key"] = "k"
-	checkCodes(t, call(k, http.MethodPost, "repos/acme/web/refs", branch), "moved", "moved")
+	_, err = stranger.Commit(ctx, "acme/web", writing("a", "x"))
+	checkCodes(t, err, "forbidden", "forbidden")
 }
 
 // The position is read from a server that has heard of a revocation. The change would go to one that has not, and then again.
@@ -408,38 +346,5 @@ func TestAGatewaysErrorIsNoRefusal(t *testing.T) {
 	})}
 	if _, err := k.Commit(t.Context(), "acme/web", client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: "a", Content: []byte{}}}}); err != nil {
 		t.Errorf("got %#v for a commit that was made", err)
-	}
-}
-
-// delaying lets a commit arrive a minute after its date, and after something else has happened.
-type delaying struct{ meanwhile func() }
-
-func (p delaying) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.Method != http.MethodGet {
-		p.meanwhile()
-	}
-	answer, err := http.DefaultTransport.RoundTrip(r)
-	if err == nil {
-		answer.Header.Set("Date", time.Now().Add(-time.Minute).UTC().Format(http.TimeFormat))
-	}
-	return answer, err
-}
-
-func TestOldCallDestroysNothingInAQuietRepository(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Config{})
-	ctx, direct := t.Context(), &client.Client{Server: c.Servers[0].URL, Token: c.Token}
-	write := func(k *client.Client) error {
-		_, err := k.Commit(ctx, "acme/web", client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: "f", Content: []byte(rand.Text())}}})
-		return err
-	}
-	if err := errors.Join(direct.Create(ctx, "acme/web"), write(direct)); err != nil {
-		t.Fatal(err)
-	}
-	late := &client.Client{Server: direct.Server, Token: c.Token, HTTP: &http.Client{Transport: delaying{func() { _ = write(direct) }}}}
-	if write(late) == nil {
-		t.Error("an old commit has overwritten a newer file")
-	}
-	if late.Delete(ctx, "acme/web") == nil {
-		t.Error("an old deletion has passed a newer commit")
 	}
 }

@@ -1,17 +1,18 @@
 package client_test
 
 import (
+	"context"
+	"crypto/rand"
 	"errors"
-	"io"
+	"fmt"
 	"net/http"
-	"net/url"
-	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kedge.dev/kedge/client"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/token"
 )
@@ -71,28 +72,114 @@ func TestLateForkOrUndeleteTakesNoSuccessor(t *testing.T) {
 	succeed(t, undelete(direct))
 }
 
-func TestCallsWorkOnAServerThatIsNotYetUpgraded(t *testing.T) {
-	k := through(startWithWeb(t), func(r *http.Request) *http.Response {
-		if !r.URL.Query().Has("since") {
-			return nil
-		}
-		const refusal = `{"error": {"status": 400, "code": "invalid", "message": "unknown query parameter \"since\"; see /api/v1/openapi.json"}}`
-		return &http.Response{StatusCode: http.StatusBadRequest, Request: r, Body: io.NopCloser(strings.NewReader(refusal))}
-	})
-	_, err := client.CallSince[struct{}](t.Context(), k, http.MethodPost, "hooks", map[string]string{"repos": "none/*", "url": "http://127.0.0.1:1/"})
-	succeed(t, err, k.Fork(t.Context(), "acme/web", "ann/web"))
+func writing(path, content string) client.Commit {
+	return client.Commit{Branch: "main", Message: "m", Files: []client.File{{Path: path, Content: []byte(content)}}}
 }
 
-// The client of format 6 reads a position, and sends one request with it.
-func TestOldClientDeletesABusyRepository(t *testing.T) {
-	ctx, k := t.Context(), startWithWeb(t)
-	read, err := client.Call[struct{ Position uint64 }](ctx, k, http.MethodGet, "repos/acme/web", nil, nil)
+func countCommits(t *testing.T, k *client.Client, repo string) int {
+	page, err := client.Call[struct{ Commits []struct{} }](t.Context(), k, http.MethodGet, "repos/"+repo+"/commits", nil, nil)
 	succeed(t, err)
-	_, err = client.Call[struct{}](ctx, k, http.MethodPatch, "repos/acme/web/settings", nil, map[string]any{"protections": []any{map[string]any{"pattern": "main", "no_force": true}}})
-	succeed(t, err)
-	_, err = client.Call[struct{}](ctx, k, http.MethodDelete, "repos/acme/web", url.Values{"since": {strconv.FormatUint(read.Position, 10)}}, nil)
-	refusal, ok := errors.AsType[*client.Error](err)
-	knownbug.ShowsIf(t, "old-client-cannot-delete-a-busy-repo", ok && refusal.Refusal().Code == "conflict", "the deletion got 409")
+	return len(page.Commits)
+}
+
+// The call is held on its way, and its caller gives it up and writes again. It arrives a moment later.
+func TestCallThatWasGivenUpPassesNoNewerChange(t *testing.T) {
+	direct := startWithWeb(t)
+	for name, call := range map[string]func(context.Context, *client.Client) error{
+		"commit": func(ctx context.Context, k *client.Client) error {
+			_, err := k.Commit(ctx, "acme/web", writing("f", "given up"))
+			return err
+		},
+		"deletion": func(ctx context.Context, k *client.Client) error { return k.Delete(ctx, "acme/web") },
+	} {
+		for overtaken := range 3 {
+			write := func() {
+				_, err := direct.Commit(t.Context(), "acme/web", writing("f", rand.Text()))
+				succeed(t, err)
+			}
+			ctx, giveUp := context.WithCancel(t.Context())
+			var held *http.Request
+			left := overtaken
+			err := call(ctx, through(direct, func(r *http.Request) *http.Response {
+				if left > 0 {
+					left--
+					write()
+					return nil
+				}
+				held = r.Clone(t.Context())
+				held.Body, _ = r.GetBody()
+				giveUp()
+				return &http.Response{StatusCode: http.StatusBadGateway, Request: r, Body: http.NoBody}
+			}))
+			if err == nil {
+				t.Fatalf("the %s has passed a newer change without being sent anew", name)
+			}
+			write()
+			answer, err := http.DefaultTransport.RoundTrip(held)
+			succeed(t, err)
+			answer.Body.Close()
+			if answer.StatusCode != http.StatusConflict {
+				t.Fatalf("a %s that was given up after %d refusals gets %s; want a conflict", name, overtaken, answer.Status)
+			}
+		}
+	}
+}
+
+func TestRacingCommitsAllLandOnce(t *testing.T) {
+	k := startWithWeb(t)
+	const racers = 16
+	commitOf := func(i int) client.Commit {
+		commit := writing(fmt.Sprint("file", i%2*i), fmt.Sprint(i)) // Every other one has a file to itself.
+		commit.Key = fmt.Sprint("key", i)
+		return commit
+	}
+	var work sync.WaitGroup
+	for i := range racers {
+		work.Go(func() {
+			first, errFirst := k.Commit(t.Context(), "acme/web", commitOf(i))
+			again, errAgain := k.Commit(t.Context(), "acme/web", commitOf(i))
+			if errFirst != nil || errAgain != nil || again != first {
+				t.Errorf("got %v, %v, and for its repeat %v, %v; want one commit", first, errFirst, again, errAgain)
+			}
+		})
+	}
+	work.Wait()
+	if n := countCommits(t, k, "acme/web"); n != racers {
+		t.Errorf("there are %d commits; want %d", n, racers)
+	}
+}
+
+func TestBusyRepositoryIsDeleted(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{Servers: 2})
+	c.Fault("slow,ops=put+swap,delay=30ms")
+	for name, protections := range map[string][]any{"written": {}, "refusing": {map[string]any{"pattern": "refs/*", "writers": []string{"nobody"}}}} {
+		t.Run(name, func(t *testing.T) {
+			repo, k := "acme/"+name, &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+			succeed(t, k.Create(t.Context(), repo))
+			_, err := client.CallSince[struct{}](t.Context(), k, http.MethodPatch, "repos/"+repo+"/settings", map[string]any{"protections": protections})
+			succeed(t, err)
+			ctx, stop := context.WithCancel(t.Context())
+			var writers sync.WaitGroup
+			defer writers.Wait()
+			defer stop()
+			var answers atomic.Int64
+			for i := range 16 {
+				writer := &client.Client{Server: c.Servers[i%2].URL, Token: c.Token}
+				writers.Go(func() {
+					for ctx.Err() == nil {
+						commit := writing("f", rand.Text())
+						commit.Branch = fmt.Sprint("agent/", i)
+						_, _ = writer.Commit(ctx, repo, commit) // It may be refused.
+						answers.Add(1)
+					}
+				})
+			}
+			testcluster.Eventually(t, "the writers", func() bool { return answers.Load() > 32 })
+			if _, err := c.Kedge("repo", "delete", repo, "--server", k.Server, "--token", k.Token); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 // A tally counts the requests for acme/web.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"iter"
 	"net/http"
@@ -21,23 +23,27 @@ const (
 	firstPause  = 100 * time.Millisecond
 )
 
+// A change that others keep overtaking is sent anew up to maxRounds times. Each time, one of those has succeeded.
+const maxRounds = 256
+
 // Position returns the end of a name's log, whether or not the name has a repository. A request that gives it
 // cannot apply late. If the token does not cover the name, it is zero, and the request will be refused with a better reason.
 func (c *Client) Position(ctx context.Context, repo string) (uint64, error) {
-	if c = c.about(repo); c.badName != nil {
-		return 0, c.badName
-	}
-	now, _, err := c.position(ctx, repo)
+	now, _, err := c.about(repo).position(ctx, repo)
 	return now, err
 }
 
-func (c *Client) position(ctx context.Context, repo string) (_ uint64, isFree bool, _ error) {
+// position also returns the refusal that stood in place of a repository, if there was one.
+func (c *Client) position(ctx context.Context, repo string) (_ uint64, absent *Error, _ error) {
+	if c.badName != nil {
+		return 0, nil, c.badName
+	}
 	now, err := Call[struct{ Position uint64 }](ctx, c, http.MethodGet, "repos/"+repo, nil, nil)
 	// A token that one server refuses may still be good on another, so nothing more is sent with it.
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.isAnswer(1) && refusal.Code != "unauthenticated" {
-		return refusal.Position, refusal.Status == http.StatusNotFound, nil
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.isAnswer(false) && refusal.Code != "unauthenticated" {
+		return refusal.Position, refusal, nil
 	}
-	return now.Position, false, err
+	return now.Position, nil, err
 }
 
 // Create makes an empty repository, named OWNER/NAME. However late the request arrives, it brings back none that was deleted meanwhile.
@@ -53,7 +59,7 @@ func CallToCreate[T any](ctx context.Context, c *Client, repo, method, path stri
 	if from != path && from != "repos/"+repo {
 		c = c.from(strings.TrimPrefix(from, "repos/"))
 	}
-	now, isFree, err := c.position(ctx, repo)
+	now, _, err := c.position(ctx, repo)
 	if err != nil {
 		return answer, err
 	}
@@ -69,12 +75,9 @@ func CallToCreate[T any](ctx context.Context, c *Client, repo, method, path stri
 			return answer, err
 		}
 	}
-	answer, err = callDated[T](ctx, c, method, path, url.Values{"free_since": {strconv.FormatUint(now, 10)}}, source.Position, body)
-	// If the name was taken, or the token does not cover it, then that holds for every copy.
-	if unknown, ok := errors.AsType[*Error](err); ok && !isFree {
-		err = unknown.Refusal()
-	}
-	return answer, err
+	query := sinceQuery(source.Position)
+	query.Set("free_since", strconv.FormatUint(now, 10))
+	return Call[T](ctx, c, method, path, query, body)
 }
 
 // subjectOf returns the path that gives a change's position: its repository's, or else its own.
@@ -83,17 +86,12 @@ func subjectOf(path string) string {
 	return strings.Join(parts[:min(len(parts), 3)], "/")
 }
 
-// callDated adds since to the query, unless it is zero. In mid-upgrade a server may not yet take one on the route.
-func callDated[T any](ctx context.Context, c *Client, method, path string, query url.Values, since uint64, body any) (T, error) {
-	if since > 0 {
-		query.Set("since", strconv.FormatUint(since, 10))
-		answer, err := Call[T](ctx, c, method, path, query, body)
-		if refusal, ok := errors.AsType[*Error](err); !ok || !strings.HasPrefix(refusal.Message, `unknown query parameter "since"`) {
-			return answer, err
-		}
-		query.Del("since")
+// sinceQuery names a position, unless that is zero.
+func sinceQuery(position uint64) url.Values {
+	if position == 0 {
+		return url.Values{}
 	}
-	return Call[T](ctx, c, method, path, query, body)
+	return url.Values{"since": {strconv.FormatUint(position, 10)}}
 }
 
 // Fork makes a repository with the refs of another. It copies no objects, so it is quick whatever their size.
@@ -143,8 +141,8 @@ func (c *Client) Forks(ctx context.Context, parent string) iter.Seq2[string, err
 	}
 }
 
-// Delete deletes a repository. An administrator can undo that within the retention window.
-// However late the request arrives, it does nothing to a later repository of the name.
+// Delete deletes a repository. An administrator can undo that for seven times the retention window.
+// However late the request arrives, it destroys no change that was made after the call had ended.
 func (c *Client) Delete(ctx context.Context, repo string) error {
 	_, err := CallSince[struct{}](ctx, c.about(repo), http.MethodDelete, "repos/"+repo, nil)
 	return err
@@ -152,20 +150,26 @@ func (c *Client) Delete(ctx context.Context, repo string) error {
 
 // CallSince is [Call] for a route that takes since. It first reads the position of the path's repository, or else
 // of the path itself, as for hooks and limits. However late the request then arrives, it undoes no newer change.
-func CallSince[T any](ctx context.Context, c *Client, method, path string, body any) (answer T, _ error) {
-	c = c.forOneCall()
+// Flags are parameters to turn on.
+func CallSince[T any](ctx context.Context, c *Client, method, path string, body any, flags ...string) (answer T, _ error) {
 	now, err := Call[struct{ Position uint64 }](ctx, c, http.MethodGet, subjectOf(path), nil, nil)
 	if err != nil {
 		return answer, err
 	}
-	query := url.Values{}
-	answer, err = callDated[T](ctx, c, method, path, query, now.Position, body)
-	// A busy repository has always changed. Only a caller who is still waiting sends the request that may pass that.
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Refusal().Code == "conflict" && method == http.MethodDelete && path == subjectOf(path) {
-		answer, err = decode[T](c.open(ctx, method, path, query, http.Header{"Kedge-May-Race": {"true"}}, body))
-		err = doubt(method, path, body, err)
+	query := sinceQuery(now.Position)
+	for _, flag := range flags {
+		query.Set(flag, "true")
 	}
-	return answer, err
+	for round := 1; ; round++ {
+		answer, err = Call[T](ctx, c, method, path, query, body)
+		refusal, _ := errors.AsType[*Error](err)
+		if refusal == nil || !refusal.Overtaken || method != http.MethodDelete || round == maxRounds {
+			return answer, err
+		}
+		// The pause lets a deletion through in a busy repository.
+		query.Set("since", strconv.FormatUint(refusal.Position, 10))
+		query.Set("pause", "true")
+	}
 }
 
 func (c *Client) do(ctx context.Context, method, path string, body any) error {
@@ -193,8 +197,7 @@ type Commit struct {
 	Branch string `json:"branch"`
 	// Base is the commit that the files were read from. If it is empty, they overwrite whatever the branch has.
 	// Giving it keeps the commit from overwriting another's change. The gain was not measured. It is off because only
-	// the caller knows what it read. Give it whenever others write the branch. See journal/bugs/open/late-landings.md for
-	// what can happen to a commit that names nothing.
+	// the caller knows what it read. Give it whenever others write the branch.
 	Base    string `json:"base,omitempty"`
 	Message string `json:"message"`
 	Files   []File `json:"files,omitempty"`
@@ -239,52 +242,67 @@ type Committed struct {
 	Position uint64 `json:"position"`
 	Ref      string `json:"ref"`
 	ID       string `json:"id"`
+	// Unchanged says that a landing changed nothing. If its source had landed before, that was as the commit LandedAs.
+	Unchanged bool   `json:"unchanged,omitempty"`
+	LandedAs  string `json:"landed_as,omitempty"`
 }
 
 // Commit commits files. It tries again until it knows the outcome, for some seconds, and commits at most once.
 func (c *Client) Commit(ctx context.Context, repo string, commit Commit) (Committed, error) {
 	commit.Key = cmp.Or(commit.Key, rand.Text())
-	return c.change(ctx, repo, "commits", commit)
+	return untilCurrent(&commit.Key, new(""), func() (Committed, error) { return c.change(ctx, repo, "commits", commit) })
 }
 
 // Land merges on the server, and tries again as Commit does. A conflict is an [*Error] that has the paths.
 func (c *Client) Land(ctx context.Context, repo string, landing Landing) (Committed, error) {
 	landing.Key = cmp.Or(landing.Key, rand.Text())
-	return c.from(landing.SourceRepo).change(ctx, repo, "merges", landing)
+	return untilCurrent(&landing.Key, &landing.Source, func() (Committed, error) {
+		return c.from(landing.SourceRepo).change(ctx, repo, "merges", landing)
+	})
+}
+
+// untilCurrent sends an overtaken change anew, from a new position. A caller that has given up sends nothing more.
+// Each key follows from the one before, so a repeat of the call meets the same keys, and the same answer.
+func untilCurrent(key, source *string, send func() (Committed, error)) (Committed, error) {
+	for round := 1; ; round++ {
+		done, err := send()
+		refusal, _ := errors.AsType[*Error](err)
+		if refusal == nil || !refusal.Overtaken || round == maxRounds {
+			return done, err
+		}
+		sum := sha256.Sum256([]byte(*key))
+		*key = hex.EncodeToString(sum[:])
+		*source = cmp.Or(refusal.Source, *source)
+	}
 }
 
 // change repeats a request until it is answered. Until then, any attempt may have applied.
 // All attempts name one position, so that none passes for a new request.
 func (c *Client) change(ctx context.Context, repo, route string, request any) (done Committed, _ error) {
-	c = c.about(repo).forOneCall()
-	path := "repos/" + repo + "/" + route
-	var now uint64
-	for attempt, sent := 1, 0; ; attempt++ {
+	c = c.about(repo)
+	_, isKeyless := request.(Check)
+	var query url.Values
+	isDoubted := false
+	for attempt := 1; ; attempt++ {
 		var err error
-		if sent == 0 {
-			now, err = c.Position(ctx, repo)
+		if query == nil {
+			query, err = c.dateChange(ctx, repo)
 		}
 		if err == nil {
-			sent++
-			query, header := url.Values{}, http.Header{"Idempotency-Final": {"true"}, "Kedge-May-Race": {"true"}}
-			if now > 0 {
-				query.Set("since", strconv.FormatUint(now, 10))
+			header := http.Header{"Idempotency-Final": {"true"}}
+			if done, err = decode[Committed](c.open(ctx, http.MethodPost, "repos/"+repo+"/"+route, query, header, request)); err == nil {
+				return done, nil
 			}
-			done, err = decode[Committed](c.open(ctx, http.MethodPost, path, query, header, request))
 		}
 		refusal, _ := errors.AsType[*Error](err)
-		// A token that was good a moment ago may also have been good for a copy of the request, which a proxy sent.
-		justEnded := refusal != nil && refusal.Code == "unauthenticated" && sent > 0
-		if err == nil || (refusal != nil && refusal.isAnswer(sent) && !justEnded) {
-			if err != nil && sent > 0 && !hasKey(request) {
-				err = doubt(http.MethodPost, path, request, err)
-			}
-			return done, err
-		}
-		if sent > 0 {
+		isUnanswered := refusal == nil || refusal.Code == codeUnknown
+		isDoubted = isDoubted || (query != nil && isUnanswered)
+		isAnswered := refusal != nil && refusal.isAnswer(isDoubted)
+		if (query != nil && !isAnswered) || (isDoubted && isKeyless) {
 			err = &Error{Status: http.StatusGatewayTimeout, Code: codeUnknown, Message: "the change may or may not have been made: " + err.Error(), Cause: refusal}
 		}
-		if attempt == maxAttempts || justEnded {
+		hasEnded := refusal != nil && refusal.Code == "unauthenticated"
+		if isAnswered || hasEnded || attempt == maxAttempts {
 			return done, err
 		}
 		select {
@@ -295,15 +313,27 @@ func (c *Client) change(ctx context.Context, repo, route string, request any) (d
 	}
 }
 
-// isAnswer reports whether a refusal is the outcome of all the attempts so far. One that never reached the key says nothing of earlier ones.
-func (e *Error) isAnswer(attempts int) bool {
+// dateChange returns the query that keeps a change from applying late. None could, for a name that was never used.
+func (c *Client) dateChange(ctx context.Context, repo string) (url.Values, error) {
+	switch now, absent, err := c.position(ctx, repo); {
+	case err != nil:
+		return nil, err
+	case now == 0 && absent != nil && absent.Status == http.StatusNotFound:
+		return nil, absent
+	default:
+		return sinceQuery(now), nil
+	}
+}
+
+// isAnswer reports whether a refusal ends a call. If an earlier attempt had no answer, only the answer to its key does.
+func (e *Error) isAnswer(isDoubted bool) bool {
 	switch {
-	case e.Status >= http.StatusInternalServerError || e.Status == http.StatusTooManyRequests:
+	case e.Status == http.StatusTooManyRequests:
 		return false
-	case e.Code == "over_limit":
-		return e.Position > 0 // A copy that is still on its way may be what has taken the room.
-	case e.Code == "unauthenticated" || e.Code == "forbidden":
-		return attempts <= 1 || e.Position > 0
+	case e.Status >= http.StatusInternalServerError:
+		return e.Code == "damaged" && !isDoubted
+	case e.Code == "unauthenticated", e.Code == "forbidden", e.Code == "over_limit":
+		return !isDoubted || e.Position > 0
 	}
 	return true
 }

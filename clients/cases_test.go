@@ -10,6 +10,8 @@ import (
 	"iter"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,7 +35,7 @@ type sharedCase struct {
 
 	mu     sync.Mutex
 	played int
-	// firstAttempt is the query and body of a commit.
+	// firstAttempt is the query and body of the first commit since a position was read.
 	firstAttempt string
 }
 
@@ -42,6 +44,8 @@ type exchange struct {
 	// Request is a method and a decoded path. It must have all the parameters in Query, and one of those in Either.
 	Request       string
 	Query, Either map[string]string
+	// Body has fields that the request's must have.
+	Body map[string]string
 
 	Status int
 	// The body is Text or JSON.
@@ -83,6 +87,16 @@ func (c *sharedCase) next(t *testing.T, r *http.Request) exchange {
 	if c.played > len(c.Exchanges) || !c.Exchanges[c.played-1].matches(r) {
 		t.Errorf("%s: request %d is not the list's: %s %s", c.Name, c.played, r.Method, r.URL)
 		return exchange{Status: http.StatusBadRequest, Text: `{"error": {"status": 400, "code": "unexpected", "message": "no"}}`}
+	}
+	var fields map[string]any
+	_ = json.Unmarshal(body, &fields) // Then it has none.
+	for name, want := range c.Exchanges[c.played-1].Body {
+		if fields[name] != want {
+			t.Errorf("%s: got %s; want %s to be %s", c.Name, body, name, want)
+		}
+	}
+	if r.Method == http.MethodGet {
+		c.firstAttempt = ""
 	}
 	if strings.HasSuffix(r.URL.Path, "/commits") {
 		var commit client.Commit
@@ -161,6 +175,26 @@ func TestGoClientPassesTheSharedCases(t *testing.T) {
 	checkCases(t, cases, results)
 }
 
+func TestEveryDocumentedCodeHasItsCases(t *testing.T) {
+	manual, err := os.ReadFile("../docs/api.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows := regexp.MustCompile(`(?m)^\| [45]\d\d[\d, ]* \|([^|]+)\|`).FindAllSubmatch(manual, -1)
+	if len(rows) == 0 {
+		t.Fatal("docs/api.md has no table of errors")
+	}
+	for _, row := range rows {
+		for _, code := range regexp.MustCompile(`\w+`).FindAllString(string(row[1]), -1) {
+			for _, kind := range []string{"with no key", "with a key"} {
+				if name := code + ", " + kind; !strings.Contains(casesFile, " "+name+`"`) {
+					t.Errorf("cases.json needs a case for %s", name)
+				}
+			}
+		}
+	}
+}
+
 func perform(ctx context.Context, k *client.Client, operation, repo string, args []string) ([]string, error) {
 	switch operation {
 	case "file":
@@ -174,6 +208,15 @@ func perform(ctx context.Context, k *client.Client, operation, repo string, args
 	case "commit":
 		done, err := k.Commit(ctx, repo, client.Commit{Branch: "main", Message: "work", Key: cmp.Or(args...)})
 		return one(done.ID, err)
+	case "land":
+		done, err := k.Land(ctx, repo, client.Landing{Source: "topic", Target: "main"})
+		return one(done.ID, err)
+	case "report":
+		_, err := k.Report(ctx, repo, client.Check{Commit: "abc", Name: "ci", State: "success"})
+		return one("done", err)
+	case "configure":
+		_, err := client.CallSince[struct{}](ctx, k, http.MethodPatch, "repos/"+repo+"/settings", map[string]any{"revision": 1})
+		return one("done", err)
 	case "create":
 		return one("done", k.Create(ctx, repo))
 	case "fork":

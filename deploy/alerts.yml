@@ -75,14 +75,40 @@ groups:
         annotations:
           summary: "The bucket has lost or damaged a file, and its repository may take no pushes. The servers' logs, or kedge verify, name it."
 
+      - alert: KedgeRepositoryHeld
+        expr: max(kedge_held_repositories) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A repository's index has gone back or is lost, so nobody is served from it. The servers' logs name it."
+
+      - alert: KedgeStopped
+        expr: max(kedge_stopped) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The bucket was rolled back, so the cluster has stopped until kedge bucket resume."
+
       - alert: KedgeWorkBrokenOff
         expr: increase(kedge_panics_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} broke off some work ({{ $labels.cause }}). Its log says more."
 
+      - alert: KedgeTokenKeysFailing
+        expr: kedge_token_keys_failing > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} gets no key from --token-keys. It refuses all tokens, or will an hour after its last read."
+
       - alert: KedgeDiskDamage
         expr: increase(kedge_replica_repairs_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found damaged files in its cache, and fetched them again."
+
+      - alert: KedgeFormatLevelLow
+        expr: max(kedge_format_levels_behind) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The upgrade is not finished: the bucket's format level is below this build's. Raise it with kedge bucket format."

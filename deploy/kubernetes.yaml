@@ -1,4 +1,4 @@
-# Build the image with deploy/Containerfile, set it and the bucket below, and then:
+# Build the image with deploy/Containerfile, set it, the bucket and the public URL below, and then:
 #
 #   kubectl create secret generic kedge --from-literal=KEDGE_SECRET=$(openssl rand -hex 32)
 #   kubectl apply -f deploy/kubernetes.yaml
@@ -62,6 +62,8 @@ spec:
             - secretRef: {name: kedge}
           env:
             - {name: KEDGE_BUCKET, value: "s3://acme-git"}
+            # The URL that clients use, which is http://kedge if they come straight to the service. LFS links are made from it.
+            - {name: KEDGE_PUBLIC_URL, value: "https://git.example.com"}
             - {name: AWS_REGION, value: us-east-1}
             - name: POD_IP
               valueFrom:

@@ -37,7 +37,7 @@ An entry's first line is its title, `# ...`. Its third line says where it is lis
 |---|---|
 | `decisions/`, `measurements/` | `Topic: the log.` or `Topic: upkeep (replaced).` The topics are the headings below. An entry with none is listed under "Other". |
 | `reviews/` | Anything. These are independent checks, most of them attempts to break a fix. |
-| `bugs/open/`, `bugs/fixed/` | `2027-01-05. **Open.** Class: lost data.` The status is `Open`, `Partly fixed` or `Fixed`. The classes, worst first: `lost data`, `wrong answer`, `security`, `crash or hang`, `broken promise`, `test`. |
+| `bugs/open/`, `bugs/fixed/` | `2027-01-05. **Open.** Class: lost data.` The status is `Open`, `Partly fixed` or `Fixed`, or for what proved no bug, `The contract` or `Outside the model`. The classes, worst first: `lost data`, `wrong answer`, `security`, `crash or hang`, `broken promise`, `test`. |
 
 A bug's entry says how it showed, its cause, its fix and its test. Those that are open or only partly fixed are the known issues.
 
@@ -51,6 +51,11 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Who commits: racing, announcing or forwarding](decisions/commit-designs.md)
 1. [Which requests read the index](decisions/confirming-reads.md)
 1. [A server that has announced does not race while the log moves](decisions/crowds.md)
+1. [Eight servers read the index for themselves](decisions/direct-reads.md)
+1. [A rollback that is noticed stops the service](decisions/fence.md)
+1. [A fetch uses its listing's read](decisions/fetch-after-its-listing.md)
+1. [Where the servers' processors go, and what waking threads costs](decisions/fewer-wake-ups.md)
+1. [A first push presumes that there is no log](decisions/first-push.md)
 1. [Five thousand pushes a second](decisions/five-thousand.md)
 1. [Writing a push's record before the push is submitted](decisions/foretelling.md) (replaced)
 1. [Format 5 reads format 4 in place, and later formats wait for a level](decisions/format-level.md)
@@ -61,10 +66,13 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Entries that land late](decisions/late-entries.md)
 1. [Every change names a position, and the log judges it](decisions/late-requests-in-format-7.md)
 1. [The loop near its floor](decisions/loop-at-its-floor.md)
+1. [A push of a few megabytes stays in memory, and takes three steps](decisions/modest-pushes.md)
+1. [A call that destroys or publishes names what it has seen, and a position always binds](decisions/name-what-was-seen.md)
 1. [One spelling of a name: the log in lower case decides](decisions/names-in-another-case.md)
 1. [Three hundred servers that cannot reach each other](decisions/no-peers.md) (corrected by [a later entry](decisions/crowds.md))
 1. [No Git request is relayed](decisions/no-relays.md)
 1. [One door to a repository](decisions/one-door.md)
+1. [Only formats 8 and 9 are written, and an older bucket is raised by the first server](decisions/one-format.md)
 1. [One identity for a request, and one table of receipts](decisions/one-table-of-receipts.md)
 1. [One way to commit, as a state machine](decisions/one-way-to-commit.md)
 1. [One write in a push's way](decisions/one-write.md) (replaced)
@@ -74,16 +82,21 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The replica only reads, and a proposer above it writes](decisions/reader-and-proposer.md)
 1. [Under load, receivers write the records](decisions/receivers-write-records.md)
 1. [When the committer begins a record](decisions/record-pacing.md)
+1. [Record what has landed, and never infer it from content](decisions/record-what-landed.md)
+1. [A push's redirect must read](decisions/redirect-at-once.md)
 1. [A push that a cold server relays](decisions/relayed-pushes.md) (replaced)
 1. [Telling a restored log from the one that it replaced](decisions/restored-logs.md)
 1. [Restoring goes forward](decisions/restoring-forward.md)
+1. [A deletion is hard to make by accident, and easy to undo](decisions/safe-deletions.md)
 1. [Beyond its share, a server has a peer read the index](decisions/shared-reads.md)
+1. [A confirmed write is trusted](decisions/trusted-writes.md)
 1. [A deleted repository is kept in its name's log, and undeleting is a fork](decisions/undelete.md)
 1. [What the loop costs, and why each row still misses](decisions/what-the-loop-costs.md)
 
 #### Refs and objects
 
 1. [The active view](decisions/active-view.md)
+1. [A cold server's long reads no longer crawl](decisions/cold-long-reads.md)
 1. [Long reads are planned from a commit graph that lists changes](decisions/commit-graph.md)
 1. [Long listings are compressed ahead of time](decisions/compressed-listings.md)
 1. [What a small push costs a server](decisions/cost-of-a-push.md)
@@ -91,15 +104,18 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`--deepen` counts as Git does, and spares what the client is known to hold](decisions/deepen.md)
 1. [Derived files go through the log](decisions/derived-files.md)
 1. [A far fetch copies what the primary prepared, and a restart does not hash again](decisions/far-fetches.md)
+1. [A fetch sends no more than stock Git's server does](decisions/fetch-sizes.md)
 1. [Filters for the history of a file, and for each pack](decisions/filters.md)
 1. [Flow control counts what is used, and classifies nothing](decisions/flow-control.md)
 1. [`.gitmodules` is read as every build of Git reads it](decisions/gitmodules.md)
+1. [Each pack has its own commit graph, in its index](decisions/graphs-in-packs.md)
 1. [Checking a push in time proportional to its size](decisions/ingest.md)
 1. [A push is shown the commit that its writer cloned](decisions/late-agents.md)
 1. [Listing 100,000 tags at every fetch](decisions/long-listings.md)
 1. [A connection with no request is only a socket](decisions/new-connections.md)
 1. [Refuse what hurts a client, not what `git fsck --strict` dislikes](decisions/object-checks.md)
 1. [A snapshot pack's bytes are checked by the cache alone](decisions/one-check-of-a-snapshot.md)
+1. [One rule for pruning](decisions/one-rule-for-pruning.md)
 1. [What gives way at ten times the load](decisions/overload.md) (its lanes are replaced)
 1. [Stored packs: an index that rides along, and the depth rule](decisions/pack-format.md)
 1. [What a push is shown](decisions/push-listing.md)
@@ -107,8 +123,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Reading a repository that has had a day of pushes](decisions/reading-a-day.md)
 1. [Ref tables: our own small format, not pebble's sstable](decisions/ref-tables.md)
 1. [Making each route keep to flow control](decisions/route-costs.md)
+1. [The default branch is stored in sealed segments](decisions/segments.md)
 1. [Shallow clones for little more than their SHA-1](decisions/sending-less.md) (replaced)
 1. [Serving fetches and clones](decisions/serving-fetches.md)
+1. [A repository has either hash, and an id knows which](decisions/sha256.md)
 1. [A request that waits holds no place](decisions/slow-clients.md) (replaced)
 1. [Depth-1 clones come from a snapshot pack](decisions/snapshot-pack.md)
 1. [Listing the refs that a push was refused for](decisions/unlisted-refs.md)
@@ -125,10 +143,15 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Large blobs are written once more, and then left alone](decisions/freight.md)
 1. [An intent is never refused](decisions/intents.md)
 1. [A repository's identity is its lineage](decisions/kin.md)
+1. [No late write undoes a purge, and a purge takes LFS objects](decisions/late-writes-and-purges.md)
+1. [Collection marks from the packs' graphs, and copies only what has garbage](decisions/marking-by-graphs.md)
 1. [When to merge packs](decisions/merge-policy.md)
+1. [One function says what upkeep runs when](decisions/one-scheduler.md)
+1. [Finding a lost index, and what a copy has lost](decisions/proof-of-a-copy.md)
 1. [A purge is a ban, and then the collection that we already had](decisions/purge.md)
 1. [Repacks get an allowance](decisions/repack-allowance.md)
 1. [A repack has a budget, and beyond it only copies](decisions/repack-budget.md)
+1. [A repair, a rescue and `verify` say "done" only with proof](decisions/repairs-need-proof.md)
 1. [A replaced pack stays only while all its objects exist](decisions/replaced-packs.md) (replaced)
 1. [Age is counted in ticks of one counter](decisions/ticks.md)
 1. [Temporary files are checked, or the work is done twice](decisions/untrusted-scratch.md)
@@ -147,9 +170,11 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Gossip sends its backlog at once, and resting is no news](decisions/gossip-rounds.md)
 1. [Many small repositories: fewer requests, and no key that the whole fleet reads](decisions/many-repositories.md)
 1. [Membership: gossip proposes, a ping decides](decisions/membership.md)
+1. [Abort no upload for its age, and read the store's rules](decisions/no-abort-by-a-clock.md)
 1. [Stored bytes are read on demand, through one cache](decisions/one-cache.md)
-1. [Peer calls are sealed frames over plain HTTP](decisions/peer-calls.md)
+1. [One connection to each peer, inside TLS](decisions/peer-calls.md)
 1. [Waiting by progress, not by the clock](decisions/progress.md)
+1. [A copy takes no server or write until it is promoted](decisions/promote.md)
 1. [A replica that nobody uses stops following](decisions/resting.md)
 1. [Most copies leave large blobs in the bucket](decisions/skeletons.md) (replaced)
 1. [Timeouts stretch while several peers are slow](decisions/slow-peers.md)
@@ -174,24 +199,33 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Idempotency keys are part of the log's state](decisions/idempotency.md)
 1. [A clone of our own, which needs nothing new of the server](decisions/kedge-clone.md)
 1. [Whose key it is, how long it lasts, and who pays for it](decisions/key-ownership.md)
+1. [Know the submodules](decisions/know-the-submodules.md)
 1. [The log names LFS objects, in tables that no replica loads](decisions/lfs-catalog.md)
 1. [Which LFS objects a fork sees, and how a damaged one is repaired](decisions/lfs-forks-and-repair.md)
 1. [Where LFS objects live, and when they go](decisions/lfs-objects.md)
+1. [Only a change gives an LFS object to a reused name](decisions/lfs-private-uploads.md)
 1. [Limits on owners and tokens: one table, and tallies that are mostly never written](decisions/limits.md)
 1. [A lost file is named, stops pushes, and can be put back](decisions/lost-files.md)
 1. [A fork that has lost its hold copies what it borrows](decisions/lost-holds.md)
 1. [Merging as Git does, or not at all](decisions/merging.md)
+1. [A mirror destroys nothing](decisions/mirror-destroys-nothing.md)
 1. [A mirror's pass is a plan that is judged whole](decisions/mirror-plan.md)
 1. [A token can lack the right to create repositories](decisions/no-create.md)
+1. [One meaning for a prefix](decisions/one-meaning-for-a-prefix.md)
 1. [Forks share pins, which shrink in place](decisions/pins.md)
 1. [Public keys, and one file that tells a wrong secret](decisions/public-keys.md)
+1. [Links never lead to plain HTTP by a guess](decisions/public-url.md)
 1. [How a push's POST learns the position of its listing](decisions/push-position.md)
 1. [An attempt that failed: the record of `mirror --push` in the bucket](decisions/push-record.md)
+1. [A change cannot choose how it is shown](decisions/reviewer-sees-the-truth.md)
 1. [Revocations are looked up on disk, and limited by a rate](decisions/revocation-exact.md)
 1. [A full list of revocations folds, and refuses nobody](decisions/revocation-room.md) (replaced)
 1. [Revocations are refs, pushed to all servers and polled only while in use](decisions/revocation.md)
+1. ["Revoked" is said only with proof](decisions/revoked-with-proof.md)
+1. [A second `kedge repo restore` changes nothing](decisions/second-restore.md)
 1. [The slow routes, and a benchmark of all of them](decisions/slow-routes.md)
 1. [What the API will not overwrite](decisions/stale-base.md)
+1. [A removed key, a revocation and `nbf` bind at once](decisions/tokens-mean-what-they-say.md)
 1. [Usage is a listing of the bucket](decisions/usage.md)
 1. [Webhooks: a cursor in the log, and a marker for each hook](decisions/webhooks.md)
 
@@ -205,8 +239,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Drills for the mishaps behind the bugs of 2027-01-05](decisions/drills-for-mishaps.md)
 1. [Why the fault check missed a dozen faults, and the drills that find them](decisions/drills.md)
 1. [Testing the server from outside](decisions/end-to-end.md)
+1. [Every seed of the simulation replays exactly](decisions/exact-replays.md)
 1. [The fault check](decisions/fault-check.md)
 1. [A load generator that checks everything and stays out of the way](decisions/load-generator.md)
+1. [CI runs its jobs from one queue](decisions/one-queue-of-tests.md)
 1. [Whether a repository is quiet is read from its log](decisions/quiet-is-read-from-the-log.md)
 1. [Histories for the benchmark: real ones, and generated ones of real shape](decisions/real-histories.md)
 1. [A simulation of the servers, and what it found](decisions/simulation.md)
@@ -225,6 +261,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Performance of earlier builds](measurements/earlier-builds.md)
 1. [The fleet, before format 4](measurements/fleet.md)
 1. [The loop and forks, timed in turn with format 4, on a starved host and a quiet one](measurements/loop-after-pins.md)
+1. [The loop of format 9, beside the last release](measurements/loop-of-format-9.md)
 1. [Thousands of pushes a second, on separate machines](measurements/rates.md)
 1. [Where the slow loops' time goes, and one place that hedges](measurements/slow-loops.md)
 
@@ -239,6 +276,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Upkeep
 
 1. [What 30 GB showed](measurements/cold-rebuild.md) (replaced)
+1. [Segments and collection at 30 GB](measurements/segments-at-30-gb.md)
 1. [Large reads and upkeep on a small cache](measurements/small-cache.md)
 1. [What upkeep costs](measurements/upkeep-costs.md)
 
@@ -321,6 +359,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Format 5 and the new committer under faults](reviews/format-5-under-faults.md)
 1. [The fixes since 392d35b, and their independent checks](reviews/format-7-checked.md)
 1. [The fixes since 4cf4473d, and their independent checks](reviews/format-8-checked.md)
+1. [The rules of format 9, under an independent check](reviews/format-9-checked.md)
 1. [The manual, followed by a newcomer](reviews/manual-followed.md)
 1. [Rollups, the trunk, reading on demand and the new decoder](reviews/new-ways-to-read.md)
 1. [An attempt to break the committer that has one path](reviews/one-way-to-commit.md)
@@ -329,55 +368,25 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Purge, and collection in stages, were checked for lost data and leaks](reviews/purge-and-staged-collection.md)
 1. [Receivers' records, the shorter loop and the indexed history](reviews/receivers-records.md)
 1. [The end of the round for correctness](reviews/round-ended.md)
+1. [An independent check of landings, reviews, positions and safe defaults](reviews/rules-changes.md)
+1. [An independent check of a cold server's long reads](reviews/rules-cold.md)
+1. [An independent check of the loop behind balancers, and of the rules for mirrors, pruning, submodules and links](reviews/rules-refs.md)
+1. [What an independent check found in the fence, the promotion and the one format](reviews/rules-rollback.md)
+1. [An independent check of purges, tokens and private LFS objects](reviews/rules-secrets.md)
+1. [An independent check of trusted writes](reviews/rules-trust.md)
 1. [A security review of every route](reviews/security-review.md)
+1. [An independent check of segments, graphs in packs and marking from them](reviews/segments-and-marks-checked.md)
+1. [The recorders on segments and the new loop](reviews/segments-and-the-loop-recorded.md)
+1. [What an independent check found in SHA-256 repositories](reviews/sha256-checked.md)
 1. [Sweeping the packs at every read of a request, and what that found](reviews/swept-under-a-reader.md)
 1. [The tests that changed with format 5 were checked for strictness](reviews/tests-after-format-5.md)
+1. [The waits that left the loop, under an independent check](reviews/the-loop-checked.md)
 1. [The fixes since 61fd4104, and their independent checks](reviews/third-session-checked.md)
 1. [What an independent check found in restoring and undeleting](reviews/ways-back-checked.md)
 
 ## Bugs
 
 ### Open
-
-#### Lost data
-
-1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/open/address-moves-to-a-copy.md)
-1. [A sweep's deletion that is on its way can outlast the repair of a deleted fork's pin](bugs/open/deletion-outlasts-a-repair.md) (partly fixed)
-1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/open/late-landings.md) (partly fixed)
-1. [A mirror cannot always tell what its source has let expire from what it has lost](bugs/open/mirror-confuses-expiry-and-recovery.md) (partly fixed)
-1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/open/mirror-deletes-what-its-host-hides.md) (partly fixed)
-1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/open/own-connections-behind-a-pool.md) (partly fixed)
-1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/open/prune-through-the-active-view.md) (partly fixed)
-1. [A sweep's deletion that lands after a rollback removes a file that the older log needs](bugs/open/rollback-meets-a-deletion.md)
-1. [Three rollbacks during one commit can leave a log that names a missing file](bugs/open/rollbacks-to-and-fro.md)
-1. [An address that leads now to one store and now to another is not always noticed](bugs/open/store-changes-and-changes-back.md) (partly fixed)
-1. [A request with no key and no position, unread and never closed, can apply late](bugs/open/unread-request.md) (partly fixed)
-1. [Ceph loses an object whose upload is aborted as it completes](bugs/open/upload-aborted-as-it-completes.md) (partly fixed)
-1. [A write that lands a second time, between two restores, can leave the log without its file](bugs/open/write-that-lands-twice.md) (partly fixed)
-
-#### Wrong answer
-
-1. [A request can apply though another copy of it got 503](bugs/open/copy-applies-after-a-503.md)
-1. [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bugs/open/deepen-cuts-other-refs.md)
-1. [A revocation does not count a draining server that is cut off](bugs/open/draining-server-not-counted.md) (partly fixed)
-1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/open/fork-of-a-forgotten-name-unlisted.md) (partly fixed)
-1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/open/git-push-refused-as-a-copy.md) (partly fixed)
-1. [A key's repeat can get another answer after four kinds of refusal](bugs/open/key-forgets-some-refusals.md)
-1. [A late merge from a fork's branch lands what that has gained since](bugs/open/late-merge-from-a-fork.md) (partly fixed)
-1. [`repo list` omits a repository whose index is lost](bugs/open/lost-index-is-not-listed.md) (partly fixed)
-1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/open/mirror-push-of-a-new-ref-lands.md)
-1. [A pass succeeds though the copy has lost a file](bugs/open/pass-misses-the-copys-loss.md)
-1. [A `--push` that has lost its work folder does not know what it had copied](bugs/open/push-mirror-has-no-record.md) (partly fixed)
-1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/open/submodule-without-suffix.md) (partly fixed)
-1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/open/uncounted-lfs-key-hides-a-loss.md) (partly fixed)
-1. [In a `merge=union` file, a repeated landing can still be misjudged](bugs/open/union-misjudges-a-repeat.md) (partly fixed)
-
-#### Security
-
-1. [A change that is on its way to the log applies though its token has been revoked](bugs/open/change-outruns-a-revocation.md) (partly fixed)
-1. [The LFS uploads of a push went on after its repository was deleted](bugs/open/lfs-push-outlives-repository.md) (partly fixed)
-1. [A late write can leave a purged pack in the bucket's copy](bugs/open/purged-pack-stays-in-the-copy.md)
-1. [A revoked token worked again after the whole bucket was put back](bugs/open/revocation-lost-with-bucket.md) (partly fixed)
 
 #### Crash or hang
 
@@ -391,31 +400,29 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A store that briefly holds writes gets pushes refused as an overload](bugs/open/brief-write-outage-refuses-pushes.md) (partly fixed)
 1. [A crowded cache can lack the tail of a lost pack](bugs/open/cache-lacks-a-packs-tail.md) (partly fixed)
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
-1. [`kedge bucket check` passes a store that later forgets its data](bugs/open/check-passes-a-store-that-forgets.md)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
+1. [Collections in quick succession can starve a fork](bugs/open/collections-starve-a-slow-fork.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
-1. [A fast clock ends tokens early](bugs/open/fast-clock-refuses-a-good-token.md)
+1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md) (partly fixed)
 1. [On a store that holds writes, forks and changes of limits are refused one at a time](bugs/open/full-store-queues-forks.md) (partly fixed)
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
-1. [An unanswered landing could apply long after the promised 30 s](bugs/open/landing-outlives-its-lifetime.md) (partly fixed)
+1. [Git loses its position when its connection ends](bugs/open/git-loses-its-position.md)
+1. [Where the two hashes meet, a few things take a second step](bugs/open/hashes-meet-roughly.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
-1. [Protections do not bind a mirror's own refs](bugs/open/mirror-passes-protections.md)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
-1. [A client of format 6 cannot delete a busy repository](bugs/open/old-client-cannot-delete-a-busy-repo.md)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
 1. [During and just after an overload, the failover from a paused committer takes about 4 s](bugs/open/overload-slows-the-failover.md)
-1. [`kedge mirror --push` does not set another host's default branch](bugs/open/push-mirror-leaves-the-default-branch.md)
-1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/open/redirect-behind-proxy.md) (partly fixed)
+1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
 1. [Where all pings are late, a replica waits too long for a peer that has lost the store](bugs/open/replica-waits-for-a-stuck-owner.md)
-1. [An answer that has begun is finished though its token has been revoked](bugs/open/revoked-answer-is-finished.md)
+1. [A rollback between an upload and its swap can leave a lost pack in the log](bugs/open/rollback-before-a-swap-leaves-a-lost-pack.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md)
@@ -423,18 +430,18 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
 1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/open/undelete-forgets-shallow-bases.md)
-1. [Protocol v0 cannot delete an idle branch through the active view](bugs/open/v0-cannot-delete-an-idle-branch.md) (partly fixed)
 
 #### Test
 
 1. [The simulated fleet exceeded a ceiling now and then](bugs/open/fleet-test-fails-now-and-then.md) (partly fixed)
 
-### Fixed
+### Fixed, or no bugs
 
 #### Lost data
 
 1. [`--accept` took a damaged key](bugs/fixed/accept-takes-a-damaged-key.md)
 1. [A landing or a repeated key was acknowledged without the checks that a push waits for](bugs/fixed/acknowledged-by-a-bystander.md)
+1. [A running server whose address for the bucket comes to lead to a copy works on the copy](bugs/fixed/address-moves-to-a-copy.md) (outside the model)
 1. [Any status of 200 was taken for the store's success](bugs/fixed/any-answer-taken-for-success.md)
 1. [With the guide's settings, nginx repeated a deletion, and took the name's next repository](bugs/fixed/balancer-repeats-delete.md)
 1. [A command with `--bucket` wrote through a gateway that ignores conditions](bugs/fixed/bucket-command-skips-the-probe.md)
@@ -455,6 +462,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Damaged limits were copied over the good ones](bugs/fixed/damaged-limits-spoil-the-backup.md)
 1. [One push made a mistaken deletion permanent](bugs/fixed/delete-then-push.md)
 1. [A late deletion took work that came after its position](bugs/fixed/deletion-ignores-since.md)
+1. [A sweep's deletion that is on its way can outlast the repair of a deleted fork's pin](bugs/fixed/deletion-outlasts-a-repair.md)
+1. [An export or a move leaves dropped values behind, and does not say so](bugs/fixed/dropped-values-left-behind-silently.md)
 1. [The empty file, pushed as a delta, made a repository that nobody could clone](bugs/fixed/empty-file-as-delta.md)
 1. [A swap that linked nothing began a new log over a lost index](bugs/fixed/empty-swap-begins-a-log-over-a-lost-one.md)
 1. [An export rescued nothing if it met a loss after its bundle had begun](bugs/fixed/export-breaks-off-unrescued.md)
@@ -478,6 +487,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Two restores in a row could leave the log without a record that the index had kept](bugs/fixed/kept-record-and-two-restores.md)
 1. [A commit with a key and a position overwrote a newer file](bugs/fixed/keyed-commit-ignores-since.md)
 1. [An older server took a push's label for the end of its view](bugs/fixed/label-taken-for-a-view.md)
+1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/fixed/late-landings.md)
 1. [A request that its client had given up applied later, and undid newer work](bugs/fixed/late-requests.md)
 1. [A restore that its client had given up wiped the pushes that came after](bugs/fixed/late-restore.md)
 1. [After `git remote set-url`, a push succeeded without its LFS objects](bugs/fixed/lfs-after-set-url.md)
@@ -485,8 +495,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A lost data key was made anew, and then replaced the good one in the backup](bugs/fixed/lost-key-ends-webhooks-in-the-backup.md)
 1. [In a quiet repository, a request that may race never grew old](bugs/fixed/may-race-outlasts-its-time.md)
 1. [Rows of another pack's index made a merge drop a push](bugs/fixed/merge-trusts-another-index.md)
+1. [A mirror cannot always tell what its source has let expire from what it has lost](bugs/fixed/mirror-confuses-expiry-and-recovery.md)
 1. [A mirror deleted a ref whose file on the source was empty](bugs/fixed/mirror-deletes-damaged-ref.md)
 1. [A mirror of a plain URL deleted the refs that narrower credentials hid](bugs/fixed/mirror-deletes-hidden-refs.md)
+1. [A mirror deletes a ref that its host begins to hide from the same credentials](bugs/fixed/mirror-deletes-what-its-host-hides.md)
 1. [With `external_lfs`, a move left every stored LFS object behind](bugs/fixed/mirror-drops-stored-lfs.md)
 1. [`kedge mirror '*'` followed its source back to a backup](bugs/fixed/mirror-follows-a-recovered-source.md)
 1. [A mirror that lost its work folder forgot the LFS objects that it owed](bugs/fixed/mirror-forgets-lacking-lfs.md)
@@ -503,8 +515,10 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server whose address for the bucket led to an empty store went on working](bugs/fixed/one-server-on-another-store.md)
 1. [One wrong date from the store ended the retention window](bugs/fixed/one-wrong-date.md)
 1. [After one 503, a follower deleted hidden refs for ten minutes](bugs/fixed/outage-ends-the-look-for-hidden-refs.md)
+1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/fixed/own-connections-behind-a-pool.md) (outside the model)
 1. [A collection deleted an undeleted repository's LFS objects once its pin on itself was gone](bugs/fixed/own-lfs-rests-on-a-pin.md)
 1. [A push was acknowledged without an LFS object, if an earlier push had brought its pointer](bugs/fixed/pointer-tracked-later.md)
+1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/fixed/prune-through-the-active-view.md)
 1. [Below level 7, a purge of an erased name reaches strangers](bugs/fixed/purge-of-an-erased-name-reaches-strangers.md)
 1. [A purge reached the forks of an unrelated repository of the name](bugs/fixed/purge-reaches-unrelated-forks.md)
 1. [A purge destroyed the clean commits before a secret](bugs/fixed/purge-takes-clean-history.md)
@@ -534,9 +548,13 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork that was put back was destroyed by its parent's sweep](bugs/fixed/restored-fork-swept.md)
 1. [A push was acknowledged on top of a file that a restore of the bucket had removed](bugs/fixed/restored-in-mid-push.md)
 1. [A report that was sent again undid a later failure](bugs/fixed/retried-check-undoes-failure.md)
+1. [A sweep's deletion that lands after a rollback removes a file that the older log needs](bugs/fixed/rollback-meets-a-deletion.md) (outside the model)
+1. [Three rollbacks during one commit can leave a log that names a missing file](bugs/fixed/rollbacks-to-and-fro.md) (outside the model)
 1. [A second `--finish` succeeded without the LFS objects that the first had named](bugs/fixed/second-finish-hides-missing-lfs.md)
 1. [One server with a shorter `--retain` shortened everyone's window](bugs/fixed/shorter-retain-destroys-history.md)
 1. [A squash dropped messages in silence](bugs/fixed/squash-drops-messages.md)
+1. [What a collection staged followed a pack that a seal had moved, and the repository was left damaged](bugs/fixed/stage-follows-a-moved-pack.md)
+1. [An address that leads now to one store and now to another is not always noticed](bugs/fixed/store-changes-and-changes-back.md) (outside the model)
 1. [Kedge deleted files on a disk that it had not made](bugs/fixed/store-deletes-users-files.md)
 1. [A store that kept no metadata was accepted, and had no guard against late writes](bugs/fixed/store-without-metadata.md)
 1. [A store whose clock was wrong ended the retention window early](bugs/fixed/stores-clock-is-believed.md)
@@ -550,10 +568,14 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An undelete or a fork ended the guard of pruned refs](bugs/fixed/undelete-forgets-shortened-listings.md)
 1. [An undelete just after the raise to level 7 drops its history](bugs/fixed/undelete-just-after-raise-drops-history.md)
 1. [After a rename, collection took history that was inside its window](bugs/fixed/undeleted-history-expires-early.md)
+1. [A request with no key and no position, unread and never closed, can apply late](bugs/fixed/unread-request.md)
+1. [A position that nobody could have seen let a repository be deleted](bugs/fixed/unseen-position-passes.md)
+1. [Ceph loses an object whose upload is aborted as it completes](bugs/fixed/upload-aborted-as-it-completes.md)
 1. [An upload that was damaged behind a gateway was acknowledged](bugs/fixed/upload-without-checksum.md)
 1. [Git with another User-Agent had no position, and its late push applied](bugs/fixed/user-agent-loses-position.md)
 1. [The documented way from an older bucket lost settings and LFS objects](bugs/fixed/way-across-formats.md)
 1. [A fork joined a pin again under a membership that it had withdrawn](bugs/fixed/withdrawn-membership-used-again.md)
+1. [A write that lands a second time, between two restores, can leave the log without its file](bugs/fixed/write-that-lands-twice.md) (outside the model)
 
 #### Wrong answer
 
@@ -568,22 +590,27 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Blame followed a move onto a symbolic link, and Git does not](bugs/fixed/blame-follows-a-move-onto-a-link.md)
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
 1. [A repeated check was answered with another event's position](bugs/fixed/check-copy-gives-a-false-position.md)
+1. [A revocation was confirmed if a crashed server had been restarted twice](bugs/fixed/clean-stop-forgets-a-crash.md)
 1. [The three clients differed on odd names, cut downloads and gateways' errors](bugs/fixed/clients-differ.md)
 1. [`kedge clone URL ../x` cloned elsewhere after a symbolic link](bugs/fixed/clone-dot-dot-through-a-link.md)
 1. [`kedge clone` ignored settings that nobody had thought of](bugs/fixed/clone-ignores-fetch-setting.md)
 1. [`kedge clone` missed settings and templates at relative paths](bugs/fixed/clone-misses-relative-settings.md)
 1. [`kedge clone` obeyed a line of attributes that Git skips](bugs/fixed/clone-reads-attributes-otherwise.md)
 1. [`kedge clone` mistook odd names](bugs/fixed/clone-takes-another-branch.md)
+1. [Compare said that a fork's change may land, though its LFS objects were missing](bugs/fixed/compare-overlooks-a-forks-lfs.md)
 1. [Landings found conflicts where Git has none, with no rename](bugs/fixed/conflicts-that-git-has-not.md)
 1. [The console cut lists and names without a word](bugs/fixed/console-cuts-lists.md)
 1. [The console hid a stopped server, its own silence and refused pushes](bugs/fixed/console-hides-trouble.md)
+1. [A request can apply though another copy of it got 503](bugs/fixed/copy-applies-after-a-503.md) (the contract)
 1. [A copy of a copy stopped once a busy repository had been collected](bugs/fixed/copy-of-a-copy-is-held-for-want-of-fingerprints.md)
 1. [The copy of a promoted rehearsal posted to no webhook](bugs/fixed/copy-stays-a-rehearsal.md)
+1. [`git fetch --deepen` can shorten a ref that the client neither asks for nor names](bugs/fixed/deepen-cuts-other-refs.md) (the contract)
 1. [`git fetch --deepen` shortened the branches that it fetched](bugs/fixed/deepen-shortens-branches.md)
 1. [`verify` calls a deleted fork of format 4 damaged](bugs/fixed/deleted-fork-of-format-4-called-unpinned.md)
 1. [A post to a webhook began long after the hook was deleted](bugs/fixed/deleted-hook-gets-a-late-post.md)
 1. [A command could deny a change that had been made](bugs/fixed/denied-though-made.md)
 1. [A draining server refused right pushes as late copies](bugs/fixed/drain-loses-position.md)
+1. [A revocation does not count a draining server that is cut off](bugs/fixed/draining-server-not-counted.md)
 1. [A new log began over the lost index of an erased repository](bugs/fixed/erased-repository-loses-its-index.md)
 1. [The feed, newest first, left out expired events without a word](bugs/fixed/expired-events-newest-first.md)
 1. [An export at the position of a deletion gave the refs of the name's next repository](bugs/fixed/export-at-the-deletion.md)
@@ -592,7 +619,9 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [No event said that a push had made a repository](bugs/fixed/first-push-is-no-creation.md)
 1. [A name in a flag was split at its commas](bugs/fixed/flag-split-at-comma.md)
 1. [`'*' --force` copied nothing, and exited with 0](bugs/fixed/forced-pattern-passes-over-a-narrower-mirror.md)
+1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/fixed/fork-of-a-forgotten-name-unlisted.md)
 1. [A requested `gc` that kept garbage reported success](bugs/fixed/gc-keeps-garbage.md)
+1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/fixed/git-push-refused-as-a-copy.md) (the contract)
 1. [The Go client took a gateway's error for a refusal](bugs/fixed/go-client-believes-a-gateway.md)
 1. [On versitygw, a repository named `.sgwtmp` worked and was never listed](bugs/fixed/hidden-repository-name.md)
 1. [A webhook that was added with `--bucket` never got an event](bugs/fixed/hook-made-on-the-bucket.md)
@@ -605,9 +634,13 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An import can stay below the positions of the log that it came from](bugs/fixed/import-stays-below-old-positions.md)
 1. [An import made a branch that did not exist the default of a live repository](bugs/fixed/import-unborn-head.md)
 1. [JGit's push through `/only/agent/4%2F` was shown `agent/42`](bugs/fixed/jgit-loses-a-views-slash.md)
+1. [A key's repeat can get another answer after four kinds of refusal](bugs/fixed/key-forgets-some-refusals.md) (the contract)
 1. [A server that started from a checkpoint remembered a key that the others had forgotten](bugs/fixed/keys-of-a-stack-forgotten-apart.md)
 1. [`-o dry_run` really landed](bugs/fixed/landing-option-misread.md)
+1. [A writer could have another's change called landed](bugs/fixed/landing-record-forged.md)
+1. [The record of landings had gaps, and a false refusal](bugs/fixed/landing-record-had-gaps.md)
 1. [A late copy brought back a cancelled landing](bugs/fixed/late-copy-revives-cancelled-landing.md)
+1. [A late merge from a fork's branch lands what that has gained since](bugs/fixed/late-merge-from-a-fork.md) (the contract)
 1. [A late merge landed a ref that had taken its source's name](bugs/fixed/late-merge-lands-a-newer-namesake.md)
 1. [A late merge landed what its source had gained since](bugs/fixed/late-merge-lands-later-commits.md)
 1. [LFS links lacked a proxy's prefix](bugs/fixed/lfs-links-lack-the-proxys-prefix.md)
@@ -615,17 +648,21 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A mirror took one LFS request's status for another's](bugs/fixed/lfs-status-of-another-request.md)
 1. [The Go client said `over_limit` of a commit that was made](bugs/fixed/limit-refuses-a-copy.md)
 1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/fixed/log-at-the-limit-shares-positions.md)
+1. [The list of forks leaves out one whose index is lost](bugs/fixed/lost-fork-is-not-listed.md)
+1. [`repo list` omits a repository whose index is lost](bugs/fixed/lost-index-is-not-listed.md)
 1. [`verify` said that a fork had lost a pin that it still had](bugs/fixed/marked-membership-called-lost.md)
 1. [A late merge landed a source that was made or deleted after its position](bugs/fixed/merge-lands-another-source.md)
 1. [A mirror said that the source lacked an LFS object that the target had refused](bugs/fixed/mirror-blames-the-source-for-a-refused-lfs-object.md)
 1. [A `.lfsconfig` that names another server gave status 3 for good](bugs/fixed/mirror-fails-on-lfsconfig.md)
 1. [A mirror garbled a default branch whose name is not UTF-8](bugs/fixed/mirror-garbles-a-default-branch.md)
 1. [`git push --mirror` landed a stored ref named `refs/for/main`](bugs/fixed/mirror-push-lands.md)
+1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/fixed/mirror-push-of-a-new-ref-lands.md) (the contract)
 1. [A mirror took another folder than Git, itself, or patterns that match nothing](bugs/fixed/mirror-takes-wrong-arguments.md)
 1. [A mistyped collection on the backup ended the copying](bugs/fixed/mistyped-gc-ends-the-backup.md)
 1. [A state's needs left out the tables of an erased fork](bugs/fixed/needs-omit-an-erased-forks-tables.md)
 1. [`gc` of a new repository failed while it was being cloned](bugs/fixed/new-repository-held-back.md)
 1. [A server that lacked a new secret dropped the waiting landings of its tokens](bugs/fixed/new-secrets-landing-dropped.md)
+1. [In a rolling upgrade, a fork was acknowledged without one of its parent's records](bugs/fixed/old-servers-fork-lacks-a-record.md)
 1. [One flipped bit in one pack's index made a rescue export nothing](bugs/fixed/one-bit-empties-the-rescue.md)
 1. [With a caller's own position, a repeated merge landed a fork's later commits](bugs/fixed/own-since-loses-the-forks-check.md)
 1. [A folder's next page was empty after a deletion, and a short prefix listed every ref](bugs/fixed/pages-and-prefixes.md)
@@ -635,14 +672,17 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Part of another pack's index, at the same offset, hid objects](bugs/fixed/part-of-another-index.md)
 1. [Every pass failed on a healthy bucket after renames that returned to a name](bugs/fixed/pass-fails-after-renames.md)
 1. [A pass did not report the source's loss of a file that the copy had](bugs/fixed/pass-misses-a-loss-that-it-has-copied.md)
+1. [A pass succeeds though the copy has lost a file](bugs/fixed/pass-misses-the-copys-loss.md)
 1. [A patch could join two lines, or overwrite a file that it did not match](bugs/fixed/patch-joins-lines.md)
 1. [A patch with no prefixes committed `src/new.py` as `new.py`](bugs/fixed/path-in-another-spelling.md)
 1. [With --own-connections, right pushes by JGit and go-git were refused](bugs/fixed/position-on-another-connection.md)
 1. [A restore from the backup took a log beyond the backup's positions](bugs/fixed/positions-go-back-on-a-copy.md)
 1. [A purge blamed a fork that did not exist](bugs/fixed/purge-blames-a-missing-fork.md)
 1. [After a purge, an earlier listing answered 503 for good](bugs/fixed/purge-breaks-earlier-listings.md)
+1. [A `--push` that has lost its work folder does not know what it had copied](bugs/fixed/push-mirror-has-no-record.md)
 1. [`mirror --push` left a ref alone after it had been repaired](bugs/fixed/push-mirror-stays-stuck-after-a-repair.md)
 1. [A push could miss an object in its own pack, when the disk gave another pack's index](bugs/fixed/push-reads-another-packs-index.md)
+1. [A push that moves no ref applied twice](bugs/fixed/push-that-moves-no-ref-applies-twice.md)
 1. [A range of a damaged LFS object was served](bugs/fixed/range-of-a-damaged-lfs-object.md)
 1. [A store that mishandled a range of the index was not refused](bugs/fixed/ranges-of-the-index.md)
 1. [After a recovery, `mirror --push` undid a rollback on the other host](bugs/fixed/recovery-undoes-a-rollback.md)
@@ -670,15 +710,19 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A squash or a rebase that was pushed again landed twice in a `merge=union` file](bugs/fixed/repeated-squash-doubles-a-line.md)
 1. [A mirror of `'*'` took a repository back from the mirror that had replaced it](bugs/fixed/replaced-mirror-takes-back.md)
 1. [A landing that was posted again was called rejected, though it had landed](bugs/fixed/reposted-landing-called-rejected.md)
+1. [A rescue takes the refs of a restore that was refused](bugs/fixed/rescue-adopts-a-refused-restore.md)
 1. [A rescue can give a ref the value of a refused push](bugs/fixed/rescue-guesses-a-ref.md)
 1. [A rescue of a fork that had lost its first record found no objects](bugs/fixed/rescue-of-a-fork-finds-nothing.md)
+1. [A second restore drops later work if the first had nothing to do](bugs/fixed/restore-after-a-needless-one-drops-work.md)
 1. [An interrupted `kedge repo restore` advised a second run, which undid the first](bugs/fixed/restore-again-undoes-it.md)
 1. [A restore from a rehearsal takes a log beyond the backup's positions](bugs/fixed/restore-from-a-rehearsal-passes-the-copy.md)
 1. [`kedge repo restore` of a ref under `refs/for/` landed its commit](bugs/fixed/restore-lands.md)
 1. [A read that began after a restore was served from the abandoned log](bugs/fixed/restore-missed.md)
 1. [An LFS upload to a living repository stayed hidden](bugs/fixed/reupload-stays-hidden.md)
+1. [Under a reused name, readers lost LFS objects to which a change had pointed](bugs/fixed/reused-name-hides-pointed-objects.md)
 1. [A reverted landing conflicted in an ordinary file](bugs/fixed/reverted-plain-file-conflicts.md)
 1. [A revocation counted as confirmed by a server that had not been told](bugs/fixed/revocation-omits-absent-servers.md)
+1. [A second `kedge repo restore` puts the bad commit back](bugs/fixed/second-restore-undoes-the-first.md)
 1. [A second take-back used the positions of the first](bugs/fixed/second-take-back-reuses-positions.md)
 1. [Servers started on stores that the check rejects](bugs/fixed/server-starts-on-unfit-store.md)
 1. [A clone that was cut by date or by a ref could not be deepened](bugs/fixed/shallow-commit-never-sent.md)
@@ -689,11 +733,14 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Collection broke a clone that outlasted the retention window](bugs/fixed/slow-clone-collected.md)
 1. [A retry whose body stalled made the clients call a commit refused](bugs/fixed/stalled-retry-called-refused.md)
 1. [A token's view that ended in a star showed only the default branch](bugs/fixed/star-in-a-tokens-view.md)
+1. [A setting that is changed in a stopped cluster takes a position of the lost log](bugs/fixed/stopped-cluster-reuses-a-position.md)
 1. [Through a view's URL, a submodule got its parent's files](bugs/fixed/submodule-through-view.md)
+1. [Through a view's URL, a submodule `../lib` gets its parent](bugs/fixed/submodule-without-suffix.md)
 1. [After a move, `take-back` left out the LFS objects](bugs/fixed/take-back-skips-lfs-after-a-move.md)
 1. [A landing garbled a commit in Latin-1, and two files were listed under one name](bugs/fixed/text-that-is-not-utf8.md)
 1. [A second undelete emptied the list of forks](bugs/fixed/twice-undeleted-parent-lists-no-forks.md)
 1. [Calls no longer shared connections with the pings and checks that guarded them](bugs/fixed/two-pools-of-connections.md)
+1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/fixed/uncounted-lfs-key-hides-a-loss.md)
 1. [A second undelete hid the loss of an LFS object](bugs/fixed/undelete-forgets-lost-lfs.md)
 1. [The guards against repeats do not see events from before an undelete](bugs/fixed/undelete-hides-earlier-events.md)
 1. [On a copy, a repository that was undeleted under a new name lost its past](bugs/fixed/undelete-on-a-copy-hides-its-past.md)
@@ -701,6 +748,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork that was put back, deleted and undeleted was called damaged](bugs/fixed/undeleted-fork-names-lost-files.md)
 1. [Undoing a restore left the wrong default branch](bugs/fixed/undoing-a-restore-loses-default-branch.md)
 1. [`verify` and `repair` passed the lost pin of a deletion that had been undone](bugs/fixed/undone-deletions-pin-unchecked.md)
+1. [In a `merge=union` file, a repeated landing could be misjudged](bugs/fixed/union-misjudges-a-repeat.md)
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
 1. [The loss of an LFS object that nothing used failed every pass](bugs/fixed/unused-lfs-loss-fails-every-pass.md)
 1. [An edit through an older server failed every later pass](bugs/fixed/upgrade-stalls-the-backup.md)
@@ -724,6 +772,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An administrator could make a protected branch beside a writer's origin/NAME](bugs/fixed/administrator-branches-behind-an-alias.md)
 1. [A repository's administrator could waive a check that protects the server](bugs/fixed/admit-expansion.md)
 1. [A writer could plant origin/NAME before its branch, or HEAD before a protection](bugs/fixed/alias-made-before-its-protection.md)
+1. [A change that is on its way to the log applies though its token has been revoked](bugs/fixed/change-outruns-a-revocation.md)
 1. [Access was checked when a request arrived, and acted on later](bugs/fixed/checked-early-used-late.md)
 1. [A path with `..` took the Go client to another repository](bugs/fixed/client-path-leaves-repository.md)
 1. [A revocation that was sent to a mistyped bucket was confirmed](bugs/fixed/command-succeeds-on-an-empty-bucket.md)
@@ -760,6 +809,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Owners' hooks, cancellations and limits took no position](bugs/fixed/late-command-undoes-newer-change.md)
 1. [A late undelete, fork or creation brought back a repository that had been deleted](bugs/fixed/late-creations.md)
 1. [A late fork took the next repository of its parent's name](bugs/fixed/late-fork-takes-the-successor.md)
+1. [At level 8, a deleted repository's LFS uploads reached its successor](bugs/fixed/level-8-gave-stale-uploads-away.md)
+1. [The LFS uploads of a push went on after its repository was deleted](bugs/fixed/lfs-push-outlives-repository.md)
 1. [A live log in the console went on after sign-out](bugs/fixed/live-log-outlasts-sign-out.md)
 1. [A lost file named a fork's hidden parent to the fork's readers](bugs/fixed/loss-names-the-parent.md)
 1. [After a merge, `kedge repo gc` again left a secret in a fork that had inherited it](bugs/fixed/merge-hides-forks-garbage.md)
@@ -774,10 +825,12 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A move kept a purged secret in the copy of a repository that its source had deleted](bugs/fixed/move-keeps-purged-secret.md)
 1. [A move kept a purged secret in the copy of a fork that its source had forgotten](bugs/fixed/move-keeps-secret-of-a-forgotten-fork.md)
 1. [A move can keep a purged secret in the copy of a forgotten fork](bugs/fixed/move-misses-a-purge-outside-its-pattern.md)
+1. [A public repository that is deleted during a move is public on the new cluster](bugs/fixed/move-publishes-a-deleted-repo.md)
 1. [A token with an id such as `token:7` could not be revoked by that id](bugs/fixed/odd-id-cannot-be-revoked.md)
 1. [A move from a release of format 6 drops its bans](bugs/fixed/old-release-lists-no-bans.md)
 1. [After an older index was put back, a revoked token worked, and a fork read private LFS objects](bugs/fixed/older-index-opens-doors.md)
 1. [One repository decided the bytes of another's answers](bugs/fixed/other-tenants-bytes.md)
+1. [An LFS upload that a purge overtook left the secret in the bucket](bugs/fixed/overtaken-upload-outlives-a-purge.md)
 1. [A planted tag origin/NAME passed for a release](bugs/fixed/planted-tag-freezes-a-branch.md)
 1. [Any writer could move a protected tag to a descendant](bugs/fixed/protected-tag-moved.md)
 1. [`git pull` took a writer's branch `refs/heads/release` for the protected `release`](bugs/fixed/pull-takes-a-planted-full-name.md)
@@ -787,9 +840,11 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A purge misses an old fork once history has been rewritten](bugs/fixed/purge-misses-forks-after-a-rewrite.md)
 1. [A purge missed renamed repositories, and the forks from before a rename](bugs/fixed/purge-misses-renames.md)
 1. [What format 4 had undeleted could never be purged](bugs/fixed/purge-never-ends-after-an-old-undelete.md)
+1. [A purge of an id with the other hash said "Purged"](bugs/fixed/purge-of-the-other-hash-succeeds.md)
 1. [A purge passed over a damaged old fork in silence](bugs/fixed/purge-passes-over-a-damaged-old-fork.md)
 1. [A purge left the secret in the files of a fork that had been given up](bugs/fixed/purge-skips-a-fork-begun-again.md)
 1. [A mirror's advice published a purged secret](bugs/fixed/purge-then-publish-stops-the-mirror.md)
+1. [A late write can leave a purged pack in the bucket's copy](bugs/fixed/purged-pack-stays-in-the-copy.md)
 1. [A landing that waited for its turn was applied after its token's key had been removed](bugs/fixed/queued-landing-outlives-key.md)
 1. [A lifetime in quotes made a token that lasted for centuries](bugs/fixed/quoted-lifetime-lasts-centuries.md)
 1. [A slow reader could keep a secret from being purged](bugs/fixed/reader-delays-purge.md)
@@ -800,6 +855,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [After a lost manifest, a rescue exported the branches of an earlier repository of the name](bugs/fixed/rescue-exports-a-predecessors-branches.md)
 1. [A rescue takes a deleted repository's ref table for its own](bugs/fixed/rescue-takes-a-predecessors-table.md)
 1. [A resumed import succeeded with its purge half done](bugs/fixed/resumed-import-skips-its-purge.md)
+1. [A revoked token worked again after the whole bucket was put back](bugs/fixed/revocation-lost-with-bucket.md) (outside the model)
 1. [A revocation was confirmed and did nothing, and an early token could not be revoked](bugs/fixed/revocation-that-did-nothing.md)
 1. [`kedge token revoke` said "Revoked" of a token with something before it](bugs/fixed/revoke-takes-pasted-token-for-id.md)
 1. [A token for `refs/for/main` could land on `maintenance`](bugs/fixed/right-to-land-covers-other-branches.md)
@@ -831,6 +887,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fork could wait for its parent's checkpoint without a bound](bugs/fixed/fork-waits-without-bound.md)
 1. [A primary with a full disk filled the memory of every other server](bugs/fixed/full-disk-fills-peers.md)
 1. [The `gc` of a deleted parent of 32,768 forks seemed to hang](bugs/fixed/gc-of-many-forks.md)
+1. [A collection that met an outage waited for its own slot for ever](bugs/fixed/gc-waits-for-its-own-slot.md)
 1. [A requested `gc` could wait for its turn without a bound](bugs/fixed/gc-waits-without-bound.md)
 1. [A small `.gitmodules` took minutes to check](bugs/fixed/gitmodules-burns-cpu.md)
 1. [HEAD of a stream never returned](bugs/fixed/head-of-a-stream.md)
@@ -874,6 +931,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A cache that cannot hold the indexes in use refuses requests](bugs/fixed/cache-smaller-than-an-index.md)
 1. [No server started on Ceph](bugs/fixed/ceph-if-match.md)
 1. [The check of a new connection failed on stores that had worked, and hid a refusal](bugs/fixed/check-of-a-connection-misreads-the-store.md)
+1. [`kedge bucket check` passes a store that later forgets its data](bugs/fixed/check-passes-a-store-that-forgets.md) (the contract)
 1. [An upgraded server with no clients shut the earlier ones out of repositories](bugs/fixed/checkpoint-shuts-out-earlier-build.md)
 1. [After a `take-back`, each purge of a fork stalled and exited 3](bugs/fixed/checkpoint-stalls-after-take-back.md)
 1. [The checksums of mapped files were in no budget](bugs/fixed/checksums-in-no-budget.md)
@@ -882,9 +940,11 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [SIGHUP left half a clone](bugs/fixed/clone-outlives-a-hangup.md)
 1. [A cold server answered a fetch with a whole clone](bugs/fixed/cold-haves.md)
 1. [Commands followed a 307 or 308 of a change](bugs/fixed/command-follows-307.md)
+1. [A comparison of two repositories with different hashes said "try again shortly"](bugs/fixed/compare-across-hashes-asks-to-retry.md)
 1. [A fetch sent again the files that a commit copied, however large they were](bugs/fixed/copied-files-sent-again.md)
 1. [The copier gave up on a brief SlowDown](bugs/fixed/copy-gives-up-when-throttled.md)
 1. [The copier ignored the region of the copy's profile](bugs/fixed/copy-ignores-profiles-region.md)
+1. [A copy of a copy says that it has lost an index which it never had](bugs/fixed/copy-of-a-copy-loses-an-index.md)
 1. [A server whose disk refused its copy read the bucket for as long as it was in demand](bugs/fixed/copy-on-a-refusing-disk.md)
 1. [The copy deleted a revocation's key that the source had lost](bugs/fixed/copy-prunes-a-lost-revocation.md)
 1. [A crowd changed its committer every second, and three could take turns for ever](bugs/fixed/crowd-changes-its-committer.md)
@@ -897,6 +957,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One deleted fork kept all the garbage of its parent's generation](bugs/fixed/deleted-fork-keeps-a-generation.md)
 1. [A gateway's timeout failed every deletion of many keys](bugs/fixed/deletion-behind-a-gateway.md)
 1. [A delta needed more disk than the whole file, if that did not compress](bugs/fixed/delta-holds-a-file-three-times.md)
+1. [A server that is far from a fast store can refuse an honest push](bugs/fixed/distant-redirect-refuses-a-push.md)
 1. [A busy server's drain closes, with no answer, requests that it had not yet read](bugs/fixed/drain-drops-unread.md)
 1. [SIGTERM failed a running `gc`, `verify` or `sweep`](bugs/fixed/drain-ends-jobs.md)
 1. [A drain failed a running `import --replace`](bugs/fixed/drain-fails-a-restore.md)
@@ -909,6 +970,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The export of a deleted fork dropped its inherited bans](bugs/fixed/export-of-a-deleted-fork-drops-bans.md)
 1. [An interrupted request began the retention window of an idle repository again](bugs/fixed/failed-read-begins-a-window-again.md)
 1. [When a paused committer woke, pushes through other servers could take over a second](bugs/fixed/failover-over-a-second.md)
+1. [A fast clock ends tokens early](bugs/fixed/fast-clock-refuses-a-good-token.md)
+1. [A janitor cannot delete the refs that it has just fetched by name](bugs/fixed/fetch-frees-only-32-refs-for-deletion.md)
 1. [`'*' --finish` left a repository locked that had been deleted at the source](bugs/fixed/finish-leaves-repository-locked.md)
 1. [A second `--finish` reported success for refs that were never copied](bugs/fixed/finish-with-other-patterns.md)
 1. [A server's first listing of refs could break off](bugs/fixed/first-listing-breaks-off.md)
@@ -943,10 +1006,12 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A command of root's that is killed can leave a folder that the server cannot use](bugs/fixed/killed-root-leaves-a-folder.md)
 1. [The manifest for Kubernetes could not start on IPv6](bugs/fixed/kubernetes-manifest-fails-on-ipv6.md)
 1. [`kedge landing add --follow` failed when its server restarted](bugs/fixed/landing-follow-fails-in-a-restart.md)
+1. [An unanswered landing could apply long after the promised 30 s](bugs/fixed/landing-outlives-its-lifetime.md) (the contract)
 1. [A landing whose key was being removed waited for good](bugs/fixed/landing-stuck-for-good.md)
 1. [Landings that timed out in one repository slowed pushes to all others](bugs/fixed/landing-timeouts-slow-other-repos.md)
 1. [Under a limit of a few bytes on pushes, a landing got no answer](bugs/fixed/landing-under-a-tiny-limit.md)
 1. [A slow store could never delete a thousand keys](bugs/fixed/large-deletion-on-a-slow-store.md)
+1. [A copier's last swap, landing after the promotion, is taken for a rollback](bugs/fixed/late-copy-is-taken-for-a-rollback.md)
 1. [A late write replaced a newer list of the files that clones were reading](bugs/fixed/late-list-of-files.md)
 1. [A part that landed twice under KMS failed its push](bugs/fixed/late-part-fails-push.md)
 1. [An LFS refusal in the host's own words stopped the whole mirror](bugs/fixed/lfs-refusal-with-a-message.md)
@@ -961,6 +1026,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Pushes timed out if only some reads of the store had an object's metadata](bugs/fixed/metadata-on-some-reads.md)
 1. [A mirror copied nothing to or from many hosts that have no LFS server](bugs/fixed/mirror-fails-on-a-host-without-lfs.md)
 1. [A mirror printed a lag of 1 s for a change that had waited 23 s](bugs/fixed/mirror-lag-forgets-a-refused-ref.md)
+1. [Protections do not bind a mirror's own refs](bugs/fixed/mirror-passes-protections.md)
 1. [One LFS object that was lost behind its link failed every pass](bugs/fixed/mirror-stuck-on-lost-lfs-object.md)
 1. [A mirror finished without the refs that its token could not see](bugs/fixed/mirror-through-a-view.md)
 1. [Large requests were cut off in a line for memory that was moving](bugs/fixed/moving-line-for-memory-refused.md)
@@ -971,6 +1037,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [With the guide's settings, nginx failed pushes and clones in every rolling restart](bugs/fixed/nginx-fails-rolling-restart.md)
 1. [A refusal advised an option that Git ignores, and an old depth-1 clone uploaded its whole tree](bugs/fixed/no-thin-advice.md)
 1. [An answer from before an outage passed for the store's return, and requests took 18 s](bugs/fixed/old-answer-restarts-the-outage.md)
+1. [A client of format 6 cannot delete a busy repository](bugs/fixed/old-client-cannot-delete-a-busy-repo.md)
 1. [Refs could not be listed at a position after 250,000 had changed](bugs/fixed/old-positions.md)
 1. [One repository's lost file failed the list of all, and so the backup of all](bugs/fixed/one-loss-stops-the-list.md)
 1. [One LFS object that the target refused stopped the mirror of every ref](bugs/fixed/one-refused-lfs-object-stops-a-mirror.md)
@@ -993,6 +1060,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A push from a clone with over 100,000 shallow commits was called malformed](bugs/fixed/push-limits.md)
 1. [Over HTTP, `--push` could not write `refs/heads/x` on a host that has `refs/heads/refs/heads/x`](bugs/fixed/push-mirror-cannot-name-a-namesake.md)
 1. [`--push` failed where `git push` worked](bugs/fixed/push-mirror-has-its-own-transport.md)
+1. [`kedge mirror --push` does not set another host's default branch](bugs/fixed/push-mirror-leaves-the-default-branch.md)
 1. [`mirror --push` could not make a protected branch beside its alias](bugs/fixed/push-mirror-stops-behind-an-alias.md)
 1. [Push options were stored past the limit on bytes](bugs/fixed/push-options-pass-the-bytes-limit.md)
 1. [The Python client broke on a job's line with U+0085](bugs/fixed/python-client-splits-job-line.md)
@@ -1002,6 +1070,8 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Patches that raced for one file got a false conflict](bugs/fixed/racing-patches-refused.md)
 1. [A limit on requests made a repository with many LFS objects impossible to back up](bugs/fixed/rate-limit-ends-export.md)
 1. [The read before an acknowledgement could starve, and had no bound](bugs/fixed/reads-before-acknowledging.md)
+1. [A push by libgit2 or Dulwich failed behind a proxy that rewrites its URL](bugs/fixed/redirect-behind-proxy.md)
+1. [A push that followed its client's own deletion of the repository was refused](bugs/fixed/redirect-misses-a-deletion.md)
 1. [Pushes that a limit refused were logged, and used up the owner's room](bugs/fixed/refusals-fill-the-owner.md)
 1. [Refused changes kept a repository from being deleted](bugs/fixed/refusals-starve-a-deletion.md)
 1. [The objects of a refused landing were served, if they were over 1 MiB](bugs/fixed/refused-landing-served.md)
@@ -1022,6 +1092,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A restore passed the repository's size limits](bugs/fixed/restore-ignores-size-limits.md)
 1. [A repository that was larger than one push could not be restored](bugs/fixed/restore-sends-all-history.md)
 1. [After an upgrade, a server that was given `--full-copies` did not start](bugs/fixed/retired-flag-stops-server.md)
+1. [An answer that has begun is finished though its token has been revoked](bugs/fixed/revoked-answer-is-finished.md)
 1. [`gc` could return while a rollup had a collected object](bugs/fixed/rollup-keeps-swept-records.md)
 1. [An export by root left files in a folder store that its server could not open](bugs/fixed/root-owns-files-in-folder.md)
 1. [A push to unlisted refs did not always work the second time](bugs/fixed/second-try-refused.md)
@@ -1066,14 +1137,17 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An undelete under a name that had been used left its history behind](bugs/fixed/undelete-to-a-used-name-drops-history.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
+1. [A deletion that has lost its pin ends the checks of the name's living repository](bugs/fixed/unpinned-deletion-hides-damage.md)
 1. [On a small cache, steps of upkeep evicted the blocks that they were about to need](bugs/fixed/upkeep-reads-out-of-order.md)
 1. [One failed swap fails `gc` or leaves a pin, and a silent one hangs a fork](bugs/fixed/upkeep-stops-at-a-failed-swap.md)
+1. [Protocol v0 cannot delete an idle branch through the active view](bugs/fixed/v0-cannot-delete-an-idle-branch.md)
 1. [A change could wait 45 s for its verdict, where 12 are promised](bugs/fixed/verdict-outlasts-its-promise.md)
 1. [`verify --server` always failed on a small cache](bugs/fixed/verify-needs-room-in-the-cache.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)
 1. [Using a deleted repository's name again dropped its undelivered events](bugs/fixed/webhook-name-reuse.md)
 1. [An event was never delivered if its commit woke no sender](bugs/fixed/webhook-not-woken.md)
 1. [One owner's silent receivers stopped everyone's webhooks, and a pause never reset](bugs/fixed/webhook-starvation.md)
+1. [Routine collection found nothing while the default branch kept getting large files](bugs/fixed/young-segments-stop-collection.md)
 1. [A zone that starts all at once has the store throttle everyone](bugs/fixed/zone-returns-at-once.md)
 
 #### Test
@@ -1100,6 +1174,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The lab's client did not answer a challenge to a POST](bugs/fixed/lab-client-ignores-late-challenge.md)
 1. [A live page could reload in the middle of a sign-out](bugs/fixed/live-page-cancels-a-sign-out.md)
 1. [The manual warned of two faults that Kedge did not have](bugs/fixed/manual-warned-of-what-was-fixed.md)
+1. [The model of purges took a ban for a finished purge](bugs/fixed/model-took-a-ban-for-a-finished-purge.md)
 1. [A newcomer fought the committer of a crowd whenever one swap was late](bugs/fixed/newcomer-fights-a-late-committer.md)
 1. [A test's bucket of format 4 outlived the retention window](bugs/fixed/old-bucket-outlived-its-window.md)
 1. [A test of pings' connections depended on the machine's speed](bugs/fixed/ping-test-had-a-deadline.md)

@@ -10,6 +10,7 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
@@ -34,7 +35,8 @@ type Scope struct {
 	// Repos lists names such as "acme/web", or prefixes followed by a star, such as "acme/*".
 	Repos  []string `json:"repos,omitzero"`
 	Access Access   `json:"access,omitempty"`
-	// RefPrefixes, unless nil, limits writes to the refs that start with one of them. An empty list is refused.
+	// RefPrefixes, unless nil, limits writes to the refs that one of them covers. An empty list is refused. As with a view,
+	// refs/heads/agent/4 is that ref and that folder, and never agent/42. One that ends in *, /, -, _ or . covers all that start so.
 	// It keeps an agent from writing others' refs. That is a gain in safety, and was not measured. It is off because
 	// only the minter knows which refs are the holder's. Set it for every untrusted writer. No journal entry covers
 	// the choice; journal/decisions/public-keys.md says how it is narrowed.
@@ -152,7 +154,7 @@ func (s *Signer) Mint(subject string, scope Scope, life time.Duration) (string, 
 	}
 	now := time.Now()
 	unsigned := jwt.NewWithClaims(s.method, &Claims{Scope: scope, RegisteredClaims: jwt.RegisteredClaims{
-		ID: rand.Text(), Subject: subject, Issuer: s.Issuer, Audience: []string{s.Audience},
+		ID: NewID(), Subject: subject, Issuer: s.Issuer, Audience: []string{s.Audience},
 		IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(now.Add(life)),
 	}})
 	if s.KeyID != "" {
@@ -163,4 +165,11 @@ func (s *Signer) Mint(subject string, scope Scope, life time.Duration) (string, 
 		return "", fmt.Errorf("the token would be longer than %d bytes", MaxBytes)
 	}
 	return text, err
+}
+
+// NewID returns a random id for a token. It ends in a checksum, by which a revocation tells it from a mistyped one.
+func NewID() string {
+	random := rand.Text()
+	sum := sha256.Sum256([]byte(random + "-"))
+	return fmt.Sprintf("%s-%x", random, sum[:4])
 }

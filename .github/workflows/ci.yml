@@ -10,5 +10,7 @@ jobs:
     timeout-minutes: 120
     steps:
       - uses: actions/checkout@v4
+        with:
+          fetch-depth: 0 # The test of a rolling upgrade builds the last release.
       - run: git config --global --add safe.directory "$PWD"
       - run: bash .ci/run

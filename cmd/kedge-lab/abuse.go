@@ -75,7 +75,7 @@ func (c *abuseCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer remove()
-	field := target.Field{Binary: c.Start, StoreBinary: c.Start, Dir: flags.Dir, Servers: c.Servers, Cores: fieldCores, Level: abuse.Level}
+	field := target.Field{Binary: c.Start, StoreBinary: c.Start, Dir: flags.Dir, Servers: c.Servers, Cores: fieldCores}
 	// A build that lacks a setting ignores it in the environment.
 	for name, size := range map[string]byteSize{"KEDGE_MEMORY=": c.Memory, "KEDGE_CACHE_LIMIT=": c.CacheLimit} {
 		if size > 0 {

@@ -30,6 +30,9 @@ type targetFlags struct {
 	Tier    string   `group:"Target" enum:",reference,fast,slow,none" default:"" help:"Set the stand-in's latency: reference, fast, slow or none."`
 	Dir     string   `group:"Target" type:"path" help:"Keep data here, and use it again. Default: a temporary folder."`
 	Label   string   `group:"Target" default:"kedge" help:"The target's name in results and plots."`
+	// Nginx measures the default settings as they are deployed. It only measures, and no gain was measured. It is off because it needs
+	// that program. Give it for each figure that you publish with the defaults. See journal/decisions/load-generator.md.
+	Nginx string `group:"Target" help:"Send Git's requests through this nginx, with the manual's settings. The servers of --start then lack --own-connections." placeholder:"BINARY"`
 
 	// Field gives figures that are closer to real use. It only measures, and no gain was measured. It is off because
 	// it takes longer, and needs more of the machine. Turn it on for figures that you will publish. See
@@ -80,13 +83,29 @@ func (f *targetFlags) use(ctx context.Context, do func(*target.Cluster) error) (
 	if err := f.configure(ctx, cluster); err != nil {
 		return err
 	}
+	if f.Nginx != "" {
+		dir, err := os.MkdirTemp(f.Dir, "nginx")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		stop, err := cluster.BehindNginx(ctx, f.Nginx, dir)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
 	return do(cluster)
 }
 
 func (f *targetFlags) start(ctx context.Context) (cluster *target.Cluster, stop func(), err error) {
 	dir := filepath.Join(f.Dir, "kedge")
 	if !f.Field && f.Bucket == "" {
-		return target.StartDev(ctx, f.Start, dir, f.Servers, f.DevArg)
+		args := f.DevArg
+		if f.Nginx != "" {
+			args = append(args, "--no-own-connections")
+		}
+		return target.StartDev(ctx, f.Start, dir, f.Servers, args)
 	}
 	self, err := os.Executable()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/fitness"
 )
 
@@ -14,6 +15,8 @@ type bucketCommand struct {
 	Copy       bucketCopyCommand       `cmd:"" help:"Keep a second bucket, on which servers can start."`
 	TakeBack   bucketTakeBackCommand   `cmd:"" help:"Put an index or another key back from a copy of the bucket."`
 	BeginAgain bucketBeginAgainCommand `cmd:"" help:"Give up a repository whose index is lost, and free its name."`
+	Promote    bucketPromoteCommand    `cmd:"" help:"End a copy's life as a backup, so that servers can start on it."`
+	Resume     bucketResumeCommand     `cmd:"" help:"Let a cluster, or one repository, go on after a rollback of the bucket."`
 	Format     bucketFormatCommand     `cmd:"" help:"Show or raise the bucket's format level."`
 }
 
@@ -44,6 +47,11 @@ func (c *bucketCheckCommand) Run(ctx context.Context) error {
 		}
 		failed++
 		fmt.Printf("FAILED  %s\n            %v\n", r.Promise, r.Err)
+	}
+	if rules, err := bucket.ReadRules(checking, store); err == nil { // Otherwise a check has failed.
+		for _, remark := range rules.Remarks() {
+			fmt.Printf("%-8s%s\n", map[bool]string{false: "note", true: "WARNING"}[remark.Warns], remark.Text)
+		}
 	}
 	if failed > 0 {
 		return fmt.Errorf("%d checks failed: do not use this bucket for Kedge until they pass", failed)

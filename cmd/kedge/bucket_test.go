@@ -103,11 +103,14 @@ func (s story) run(st step, where ...string) error {
 		"TIP", s.work.Git("rev-parse", "topic"), "HOOK", s.field("repos/OWNER/web/hooks", "id"), "NOW", s.field("repos/OWNER/web", "position"),
 	).Replace(st.command + " " + st.arguments)
 	_, err := s.c.Kedge(slices.Concat(strings.Fields(words), where, []string{"--work-dir", s.TempDir()})...)
+	if err != nil && slices.Contains(where, "--bucket") && strings.Contains(err.Error(), unheard(len(s.c.Servers)).Error()) {
+		return nil // The revocation is stored, and the command can ask no server.
+	}
 	return err
 }
 
 // lasting matches the fields of answers that must not depend on who asked, or when.
-var lasting = regexp.MustCompile(`"(name|ref|source|target|state|url|repos|default_branch|pattern|refs|repositories|lifetime_seconds|code)":\s*[^,{}\[]+|\b[0-9a-f]{40}\b`)
+var lasting = regexp.MustCompile(`"(name|ref|source|target|state|url|repos|default_branch|pattern|refs|repositories|lifetime_seconds|code)":\s*[^,{}\[]+|\b[0-9a-f]{40,64}\b`)
 
 // seen is the owner's things as a server shows them.
 func (s story) seen() string {
@@ -227,7 +230,7 @@ func TestMistypedBucketOrNameChangesNothing(t *testing.T) {
 
 func TestFormatOfAnUnusedCopyIsNotRaised(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{Level: int(wal.Format7)})
+	c := testcluster.Start(t, testcluster.Config{Level: int(wal.Format8)})
 	copied := "file://" + t.TempDir()
 	pass := func() {
 		t.Helper()
@@ -236,7 +239,7 @@ func TestFormatOfAnUnusedCopyIsNotRaised(t *testing.T) {
 		}
 	}
 	pass()
-	if _, err := c.Kedge("bucket", "format", copied, "8"); err == nil || !strings.Contains(err.Error(), "is a copy") {
+	if _, err := c.Kedge("bucket", "format", copied, "9"); err == nil || !strings.Contains(err.Error(), "is a copy") {
 		t.Errorf("raising the copy's level gives %v; want a refusal", err)
 	}
 	pass()

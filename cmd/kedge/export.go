@@ -24,7 +24,7 @@ type exportCommand struct {
 }
 
 func (*exportCommand) Help() string {
-	return `The result has every ref, what the refs reach, and its LFS objects. With --bucket it needs only permission to read. An administrator can export a deleted repository until the retention window has passed. It is read back with git, and synced. If the bucket has lost a file or lacks an LFS object, it exports all that is whole, lists what it left out, and exits with status 3. Examples:
+	return `The result has every ref, what the refs reach, and its LFS objects. With --bucket it needs only permission to read. An administrator can export a deleted repository for as long as it can be undeleted. It is read back with git, and synced. If the bucket has lost a file or lacks an LFS object, it exports all that is whole, lists what it left out, and exits with status 3. Examples:
 
     kedge export acme/web web.git --bucket s3://acme-git
     kedge export acme/web before.git --at 1041`

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"kedge.dev/kedge/internal/bucketcopy"
@@ -15,10 +14,12 @@ import (
 type bucketFormatCommand struct {
 	URL   string      `arg:"" help:"The bucket, as the servers are given it."`
 	Level *wal.Format `arg:"" optional:"" help:"Raise the level to at least this. That cannot be undone."`
+	// Stopped is for a server whose machine is gone, and whose peers are not there to forget it.
+	Stopped []string `env:"-" placeholder:"SERVER" help:"Go ahead though this older server is still listed. It must have stopped for good."`
 }
 
 func (*bucketFormatCommand) Help() string {
-	return `Servers write no format above the bucket's level, so they can be upgraded one at a time, and go back. Raise it once they all run the new build. Each repository then moves on at its next write. A new bucket begins at the newest level.`
+	return `Servers write no format above the bucket's level, so they can be upgraded one at a time, and go back. Raise it once they all run the new build. Each repository then moves on at its next write. A new bucket begins at the newest level. A server raises one that is below level 8 by itself, once the older servers have stopped.`
 }
 
 func (c *bucketFormatCommand) Run(ctx context.Context) error {
@@ -32,28 +33,28 @@ func (c *bucketFormatCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Level != nil && *c.Level > present.Format() {
+	if c.Level != nil && *c.Level > present.Stored() {
 		if isCopy, err := bucketcopy.IsUnused(ctx, store); err != nil {
 			return err
 		} else if isCopy {
-			return fmt.Errorf("%w; raise the level of its source, or first start servers on it", bucketcopy.ErrUnusedCopy)
+			return fmt.Errorf("%w; raise the level of its source, or first run kedge bucket promote", bucketcopy.ErrUnusedCopy)
 		}
 	}
-	servers, err := cluster.Formats(ctx, store)
+	servers, err := cluster.Readers(ctx, store)
 	if err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(servers)) {
-		if c.Level != nil && *c.Level > max(servers[name], present.Format()) {
-			return fmt.Errorf("the server %s reads formats only up to %d. Upgrade or stop it; if it has died, wait until its peers forget it", name, servers[name])
+	for _, s := range servers {
+		if c.Level != nil && *c.Level > max(s.Format, present.Stored()) && !slices.Contains(c.Stopped, s.Name) {
+			return fmt.Errorf("the server %s reads formats only up to %d. Upgrade or stop it; if it has died, add --stopped %[1]s", s.Name, s.Format)
 		}
-		fmt.Printf("%s reads formats up to %d\n", name, servers[name])
+		fmt.Printf("%s reads formats up to %d\n", s.Name, s.Format)
 	}
 	if c.Level != nil {
 		if err := present.Raise(ctx, *c.Level); err != nil {
 			return err
 		}
 	}
-	fmt.Printf("The format level is %d. This build knows formats up to %d.\n", present.Format(), wal.NewestFormat)
+	fmt.Printf("The format level is %d. This build knows formats up to %d.\n", present.Stored(), wal.NewestFormat)
 	return nil
 }

@@ -55,6 +55,8 @@ func (c *addLandingCommand) Run(ctx context.Context) error {
 			return err
 		case w.State == "dropped":
 			return fmt.Errorf("the landing was dropped: %s", printable(w.Reason))
+		case w.Unchanged:
+			return c.print(w, "Nothing was changed: this has already landed on %s. If it has been reverted, land a new commit.", printable(c.Target))
 		case w.State == "landed":
 			return c.print(w, "Landed on %s as %s.", printable(c.Target), w.New)
 		}

@@ -67,6 +67,8 @@ func describeEvent(e browse.Event) string {
 		line := fmt.Sprintf("%s%s -> %s  %s", start, printable(w.Source), printable(w.Target), w.State)
 		if w.Reason != "" {
 			line += ": " + printable(w.Reason)
+		} else if w.Unchanged {
+			line += " before: nothing was changed"
 		}
 		lines = append(lines, line)
 	}

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/signal"
 	"reflect"
@@ -11,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kedge.dev/kedge/internal/base/version"
+	"kedge.dev/kedge/internal/log/fence"
 )
 
 // commands lists the subcommands. Each has a file of its own, with its flags
@@ -43,7 +45,20 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	command := kong.Parse(&commands{}, parserOptions(ctx)...)
-	command.FatalIfErrorf(command.Run())
+	err := command.Run()
+	if command.Command() == "serve" && errors.Is(err, fence.ErrResumed) {
+		err = errors.Join(err, restart())
+	}
+	command.FatalIfErrorf(err)
+}
+
+// restart replaces the process with a new one, which remembers nothing. It returns only if it fails.
+func restart() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, os.Args, os.Environ())
 }
 
 func parserOptions(ctx context.Context) []kong.Option {

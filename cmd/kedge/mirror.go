@@ -12,13 +12,14 @@ import (
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/api/client"
 )
 
 // journal/decisions/mirror.md has the reasons for these flags.
 type mirrorCommand struct {
 	Repo string `arg:"" help:"OWNER/NAME. To take many from another Kedge, a prefix and a star, such as 'acme/*' or '*'."`
-	URL  string `arg:"" name:"url" help:"The URL or path of the other repository, or the URL of a server of another Kedge."`
+	URL  string `arg:"" name:"url" optional:"" help:"The URL or path of the other repository, or the URL of a server of another Kedge."`
 
 	Push   bool          `xor:"finish,other" help:"Copy from Kedge to the other host, where the repository must exist."`
 	Only   []string      `placeholder:"PATTERN" help:"Copy only these refs: a name, or a prefix and a star. One that does not start with refs/ is of branches."`
@@ -30,6 +31,11 @@ type mirrorCommand struct {
 	// that a pass refused. See journal/decisions/mirror.md.
 	Force      bool   `env:"-" help:"Make the first pass even if it is held back: overwrite work that the source lacks, and delete whatever it no longer lists."`
 	OtherToken string `xor:"other" help:"A token of the other Kedge. Its repositories keep their names, and bring their settings, bans and lifetimes."`
+	// Adopt makes the record that --push needs. It is off because a rollback on the other host looks like lag, and would be undone.
+	// Give it once, after you have looked at the refs that a pass named. See journal/decisions/mirror-destroys-nothing.md.
+	Adopt         bool `env:"-" help:"With --push and a new work folder: replace the other host's values if Kedge's retained log shows that they came from here."`
+	ListDropped   bool `xor:"finish" env:"-" help:"Copy nothing, and list the values that mirrors have deleted or overwritten here. Kedge keeps them."`
+	ForgetDropped bool `xor:"finish" env:"-" help:"Copy nothing, and give those values up, so that they can be collected."`
 	banFlags
 	sendingFlags
 	remoteFlags
@@ -42,16 +48,24 @@ type banFlags struct {
 }
 
 func (*mirrorCommand) Help() string {
-	return `It copies new refs, forced updates, deletions, the default branch and LFS objects, and says how far behind it was. Kedge refuses other pushes to the refs that it copies here, which needs an administrator's token. Refs that it cannot or will not change are named, and a single pass then exits with status 1. Status 3 says that the source lacks LFS objects. Examples:
+	return `It copies new refs, forced updates, deletions, the default branch and LFS objects, and says how far behind it was. Kedge refuses other pushes to the refs that it copies here, which needs an administrator's token. Refs that it cannot or will not change are named, and a single pass then exits with status 1. Status 3 says that the source lacks LFS objects, or that you must set the other host's default branch. Kedge keeps each value that a mirror deletes or overwrites here. Examples:
 
     kedge mirror acme/web https://git.example.com/web.git --except 'agent/*' --follow 1s
     kedge mirror acme/web https://git.example.com/web.git --only 'agent/*' --follow 1s --push
     kedge mirror acme/web https://git.example.com/web.git --except 'agent/*' --finish
-    kedge mirror '*' https://old-kedge.example.com --other-token "$OLD"`
+    kedge mirror '*' https://old-kedge.example.com --other-token "$OLD"
+    kedge mirror acme/web --list-dropped`
 }
 
 func (c *mirrorCommand) Validate() error {
 	switch many := strings.HasSuffix(c.Repo, "*"); {
+	case c.isAboutDropped() && (many || c.Follow != 0 || c.Force || c.Adopt || len(c.Only)+len(c.Except) > 0):
+		return errors.New("--list-dropped and --forget-dropped take one repository's name, and are about all its refs; they make no pass")
+	case c.isAboutDropped():
+	case c.URL == "":
+		return errors.New("give the URL of the other repository")
+	case c.Adopt && !c.Push:
+		return errors.New("--adopt is only for --push")
 	case c.Follow < 0:
 		return errors.New("--follow must be positive")
 	case c.Follow > 0 && c.Finish:
@@ -67,9 +81,10 @@ func (c *mirrorCommand) Validate() error {
 }
 
 func (c *mirrorCommand) Run(ctx context.Context) error {
+	c.onlyReads = c.ListDropped
 	return c.with(ctx, func(r *admin.Remote) (err error) {
 		o := admin.MirrorOptions{
-			URL: c.URL, Push: c.Push, Only: c.Only, Except: c.Except, SkipUnknownBans: c.SkipUnknownBans,
+			URL: c.URL, Push: c.Push, Adopt: c.Adopt, Only: c.Only, Except: c.Except, SkipUnknownBans: c.SkipUnknownBans,
 			WorkDir: c.WorkDir, SliceBytes: int64(c.SliceBytes), Admit: c.Admit, Progress: progress,
 		}
 		if c.OtherToken != "" {
@@ -81,12 +96,53 @@ func (c *mirrorCommand) Run(ctx context.Context) error {
 		if o.Repo, err = wal.ParseRepo(c.Repo); err != nil {
 			return err
 		}
+		if c.isAboutDropped() {
+			return c.runDropped(ctx, r, o.Repo)
+		}
 		m, err := r.Mirror(o)
 		if err != nil {
 			return err
 		}
 		return c.runOne(ctx, m)
 	})
+}
+
+func (c *mirrorCommand) isAboutDropped() bool { return c.ListDropped || c.ForgetDropped }
+
+func (c *mirrorCommand) runDropped(ctx context.Context, r *admin.Remote, repo wal.Repo) error {
+	call, summary := r.Dropped, "%s keeps %d dropped values%s"
+	if c.ForgetDropped {
+		call, summary = r.ForgetDropped, "%s has forgotten %d dropped values. Once their retention window has passed, kedge repo gc removes them%s"
+	}
+	all, err := call(ctx, repo)
+	if err != nil {
+		return err
+	}
+	return c.print(all, summary, repo, len(all.Dropped), droppedLines(all.Dropped))
+}
+
+// maxShownDropped bounds the values that a cut-over prints.
+const maxShownDropped = 50
+
+func droppedLines(values []api.DroppedValue) string {
+	var text strings.Builder
+	for _, v := range values {
+		fmt.Fprintf(&text, "\n  %v  %s  position %d  %s", v.ID, v.Time.Format(time.RFC3339), v.Position, v.Ref)
+		if v.Purged {
+			text.WriteString(" (purged)")
+		}
+	}
+	return text.String()
+}
+
+// defaultBranchLeft is the only thing that a --push can never copy.
+type defaultBranchLeft string
+
+// ExitCode is that of an export that is incomplete.
+func (defaultBranchLeft) ExitCode() int { return incomplete{}.ExitCode() }
+
+func (d defaultBranchLeft) Error() string {
+	return fmt.Sprintf("the refs are copied, but no push can set a default branch; make %s that of the other host", strings.TrimPrefix(string(d), "refs/heads/"))
 }
 
 func (c *mirrorCommand) pass(ctx context.Context, m *admin.Mirror, first bool) (admin.Mirrored, error) {
@@ -99,14 +155,25 @@ func (c *mirrorCommand) pass(ctx context.Context, m *admin.Mirror, first bool) (
 // show prints what a pass did, and returns what it left out.
 func (c *mirrorCommand) show(done admin.Mirrored, first bool) (err error) {
 	if (first && (done.Held == "" || c.JSON)) || done.Updated+done.Deleted+done.LFSObjects > 0 {
-		err = c.print(done, "Mirrored %s: %d refs updated, %d deleted; sent %s and %d LFS objects; lag %.1f s",
-			done.Repo, done.Updated, done.Deleted, byteSize(done.SentBytes), done.LFSObjects, done.LagSeconds)
+		var dropped string
+		if n := len(done.Dropped); n > 0 {
+			dropped = fmt.Sprintf("\nMirrors have deleted or overwritten %d values here, which Kedge keeps; see kedge mirror %s --list-dropped%s",
+				n, done.Repo, droppedLines(done.Dropped[:min(n, maxShownDropped)]))
+		}
+		err = c.print(done, "Mirrored %s: %d refs updated, %d deleted; sent %s and %d LFS objects; lag %.1f s%s",
+			done.Repo, done.Updated, done.Deleted, byteSize(done.SentBytes), done.LFSObjects, done.LagSeconds, dropped)
 	}
-	if err := cmp.Or(err, done.Difference()); err != nil || len(done.LFSMissing) == 0 {
+	if err := cmp.Or(err, done.Difference()); err != nil {
+		return err
+	}
+	if done.DefaultBranchToSet != "" {
+		err = defaultBranchLeft(done.DefaultBranchToSet)
+	}
+	if len(done.LFSMissing) == 0 {
 		return err
 	}
 	if c.Push {
-		return lfsLeftOut{done.LFSMissing, string(done.Repo) + " lacks them, or the other host does not speak Git LFS"}
+		return errors.Join(lfsLeftOut{done.LFSMissing, string(done.Repo) + " lacks them, or the other host does not speak Git LFS"}, err)
 	}
 	return lfsLeftOut{done.LFSMissing, "the source of " + string(done.Repo) + " lacks them"}
 }

@@ -15,9 +15,9 @@ import (
 	"kedge.dev/kedge/internal/bucket/folder"
 	"kedge.dev/kedge/internal/bucket/retry"
 	"kedge.dev/kedge/internal/bucket/s3"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/level"
-	"kedge.dev/kedge/internal/log/wal"
 )
 
 // An openedBucket is in S3 or in a folder.
@@ -48,10 +48,6 @@ func openBucketAs(ctx context.Context, address, name, profile string) (openedBuc
 	store, err := folder.Open(u.Path)
 	if err != nil {
 		return nil, fmt.Errorf("bucket %q: %w", address, err)
-	}
-	store.AllWritersFence = func(ctx context.Context) bool { // No earlier build works at level 7.
-		present, err := level.Open(ctx, store)
-		return err == nil && !present.Unused() && present.Format() >= wal.Format7
 	}
 	return store, nil
 }
@@ -100,6 +96,18 @@ func probe(ctx context.Context, store bucket.Bucket) error {
 	}
 	if err := bucket.Probe(ctx, store); err != nil {
 		return fmt.Errorf("nothing was changed: %w; %s, or use --server", err, cmp.Or(bucket.Mistake(err), "see kedge bucket check"))
+	}
+	return nil
+}
+
+// checkNoneOlder keeps a command from changing an outdated bucket beside its servers. Not every change begins with an entry.
+func checkNoneOlder(ctx context.Context, store bucket.Bucket) error {
+	present, err := level.Open(ctx, store)
+	if err != nil || !present.Outdated() {
+		return err
+	}
+	if err := cluster.CheckNoneOlder(ctx, store, nil, nil); err != nil {
+		return fmt.Errorf("nothing was changed: this build cannot write at format level %d, and %w", present.Stored(), err)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ type purgeCommand struct {
 }
 
 func (*purgeCommand) Help() string {
-	return `It removes the objects, and all that reaches them, from the repository and its forks, and bans them for good. It refuses while a ref reaches one, so rewrite or delete those refs first. If it could not reach every fork, it says so, and exits with status 3. It can be run again. Example:
+	return `It removes the objects, and all that reaches them, from the repository and its forks, and bans them for good. An LFS pointer takes its object with it. It refuses while a ref reaches one, so rewrite or delete those refs first. If it could not reach every fork, it says so, and exits with status 3. It can be run again. Example:
 
     kedge repo purge acme/web $(git rev-parse OLD-COMMIT:.env)`
 }

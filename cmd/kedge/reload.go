@@ -7,38 +7,28 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net/http"
 	"os"
 	"os/signal"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/keyfile"
-)
-
-const (
-	keySetRefresh  = 5 * time.Minute
-	keySetTimeout  = 10 * time.Second
-	maxKeySetBytes = 1 << 20
 )
 
 // Reloadable holds what a server reads when it starts, and again on SIGHUP.
 type reloadable struct {
 	*serveCommand
-	keys        *auth.Keys
+	tokenKeys   *tokenKeys
 	certificate atomic.Pointer[tls.Certificate]
 	accessLog   logFile
 }
 
 // load replaces each thing that can be read, and keeps the others as they were.
 func (r *reloadable) load(ctx context.Context) error {
-	return errors.Join(r.loadCertificate(), r.loadTokenKeys(ctx), r.accessLog.open(r.AccessLog))
+	return errors.Join(r.loadCertificate(), r.tokenKeys.load(ctx), r.accessLog.open(r.AccessLog))
 }
 
 // watch reloads until ctx ends. It returns at once, and from then on SIGHUP cannot end the process.
@@ -46,12 +36,12 @@ func (r *reloadable) watch(ctx context.Context, log *slog.Logger) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	go func() {
-		for refresh := time.Tick(keySetRefresh); ctx.Err() == nil; {
+		for ctx.Err() == nil {
 			var err error
 			select {
 			case <-ctx.Done():
-			case <-refresh:
-				err = r.loadTokenKeys(ctx)
+			case <-time.After(r.tokenKeys.pause()):
+				err = r.tokenKeys.load(ctx)
 			case <-hangups:
 				if err = r.load(ctx); err == nil {
 					log.Info("reloaded")
@@ -97,44 +87,6 @@ func (r *reloadable) loadCertificate() error {
 	}
 	r.certificate.Store(&certificate)
 	return nil
-}
-
-func (r *reloadable) loadTokenKeys(ctx context.Context) error {
-	if r.TokenKeys == "" {
-		return nil
-	}
-	issuer := &auth.Issuer{Name: r.TokenIssuer, Audience: r.TokenAudience, MaxLife: r.TokenMaxLife}
-	data, err := readFileOrURL(ctx, r.TokenKeys)
-	if err == nil {
-		issuer.Keys, err = auth.ParsePublicKeys(data)
-	}
-	if err != nil {
-		return fmt.Errorf("--token-keys: %w", err)
-	}
-	r.keys.Trust(issuer)
-	return nil
-}
-
-func readFileOrURL(ctx context.Context, where string) ([]byte, error) {
-	if !strings.Contains(where, "://") {
-		return os.ReadFile(where)
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, where, http.NoBody)
-	if err != nil {
-		return nil, err
-	}
-	client := http.Client{Timeout: keySetTimeout, CheckRedirect: func(*http.Request, []*http.Request) error {
-		return http.ErrUseLastResponse // It could lead away from TLS.
-	}}
-	answer, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer answer.Body.Close()
-	if answer.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s answered %s", where, answer.Status)
-	}
-	return io.ReadAll(io.LimitReader(answer.Body, maxKeySetBytes))
 }
 
 // A logFile can be opened again, once it has been moved aside.

@@ -20,8 +20,10 @@ import (
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/dev"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server"
 	"kedge.dev/kedge/internal/server/api"
@@ -42,16 +44,21 @@ type remoteFlags struct {
 	given map[string]bool
 	// onlyReads is set by a command that must work with no permission to write to the bucket.
 	onlyReads bool
+	// command is its path, such as "repo set".
+	command string
 	// mayBegin says that the command brings a repository in, which may be a bucket's first.
 	mayBegin bool
 	// freesRoom is set by a command that can delete from a store which is too full for the probe.
 	freesRoom bool
+	// changes is set by a command that may change a repository while the cluster is stopped.
+	changes wal.Repo
 }
 
 // AfterApply is called by the parser.
 func (f *remoteFlags) AfterApply(parsed *kong.Context) error {
 	f.given = givenFlags(parsed)
-	f.mayBegin = slices.Contains([]string{"import", "mirror", "repo create"}, parsed.Selected().Path()) && !f.given["push"]
+	f.command = parsed.Selected().Path()
+	f.mayBegin = slices.Contains([]string{"import", "mirror", "repo create"}, f.command) && !f.given["push"]
 	return nil
 }
 
@@ -142,8 +149,14 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 		return err
 	}
 	defer store.Close()
+	if err := f.checkAllowed(ctx, store); err != nil {
+		return err
+	}
 	probed := probedBucket{store, sync.OnceValue(func() error { return probe(ctx, store) })}
 	if !f.onlyReads {
+		if err := checkNoneOlder(ctx, store); err != nil {
+			return err
+		}
 		err := probed.probe()
 		if isFull := errors.Is(err, bucket.ErrNoWrites); isFull && f.freesRoom {
 			probed.probe = untilPassed(func() error { return probe(ctx, store) })
@@ -151,9 +164,17 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 			return err
 		}
 	}
+	if f.changes != "" {
+		if err := bucketcopy.SkipLost(ctx, store, f.changes); err != nil {
+			return advise(err)
+		}
+	}
 	pinned, err := cluster.Pin(ctx, probed)
 	if err != nil {
 		return fmt.Errorf("read the bucket: %w", err)
+	}
+	if slices.Contains(readsPastHolds, f.command) {
+		pinned = fence.PastHolds{Bucket: pinned}
 	}
 	dir, err := newWorkDir(f.WorkDir)
 	if err != nil {
@@ -161,6 +182,25 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 	}
 	defer os.RemoveAll(dir)
 	return command(pinned, dir)
+}
+
+// After a rollback, an administrator needs these commands to see what is left, and to close what it has opened, before resuming.
+var (
+	readsPastHolds    = []string{"export", "log", "repo show"}
+	worksWhileStopped = append([]string{"repo list", "repo set", "token revoke"}, readsPastHolds...)
+)
+
+// checkAllowed refuses what a copy or a stopped cluster does not take. A repair gives a copy only the bytes that it has lost.
+func (f *remoteFlags) checkAllowed(ctx context.Context, store bucket.Bucket) error {
+	if isCopy, err := bucketcopy.IsUnused(ctx, store); err != nil {
+		return fmt.Errorf("read the bucket: %w", err)
+	} else if isCopy && !f.onlyReads && f.command != "repair" {
+		return bucketcopy.ErrNotPromoted
+	}
+	if slices.Contains(worksWhileStopped, f.command) {
+		return nil
+	}
+	return fence.CheckRunning(ctx, store)
 }
 
 func withLocalServer(ctx context.Context, store bucket.Bucket, dir string, command func(*admin.Remote) error) error {
@@ -210,7 +250,7 @@ func advise(err error) error {
 		next = "see kedge repo list"
 	case refusal.Status == http.StatusGone:
 		next = "kedge log shows the positions that are left"
-	case refusal.Code == api.CodeDamaged:
+	case refusal.Code == api.CodeDamaged && refusal.Message != wal.HeldAdvice:
 		next = `see "When the bucket loses a file" in docs/recovery.md`
 	default:
 		return err

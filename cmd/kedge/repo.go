@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 )
@@ -29,8 +30,9 @@ type repoCommand struct {
 }
 
 type createCommand struct {
-	Repo     repoName `arg:"" help:"OWNER/NAME."`
-	Settings []string `arg:"" optional:"" sep:"none" help:"NAME=VALUE, as for kedge repo set."`
+	Repo         repoName  `arg:"" help:"OWNER/NAME."`
+	Settings     []string  `arg:"" optional:"" sep:"none" help:"NAME=VALUE, as for kedge repo set."`
+	ObjectFormat *git.Hash `placeholder:"HASH" help:"sha1 or sha256. By default the first push chooses."`
 	remoteFlags
 }
 
@@ -46,7 +48,7 @@ func (c *createCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.with(ctx, func(r *admin.Remote) error {
-		repo, err := r.Create(ctx, string(c.Repo), settings)
+		repo, err := r.Create(ctx, api.NewRepo{Name: string(c.Repo), Settings: settings, ObjectFormat: c.ObjectFormat})
 		if err != nil {
 			return err
 		}
@@ -107,15 +109,18 @@ func (c *showCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		advice := ""
+		format, advice := "chosen by the first push", ""
+		if repo.ObjectFormat != nil {
+			format = repo.ObjectFormat.String()
+		}
 		if repo.LifetimeSeconds > 0 {
 			advice = fmt.Sprintf("\nlifetime        %v", time.Duration(repo.LifetimeSeconds)*time.Second)
 		}
 		if repo.Advice != "" {
 			advice += "\n\n" + printable(repo.Advice)
 		}
-		return c.print(repo, "%s\npositions       %d to %d\ndefault branch  %s\nrefs            %d\nstored          %s in %d packs\nsettings        %s%s",
-			repo.Name, repo.Oldest, repo.Position, printable(repo.DefaultBranch), repo.Refs, byteSize(repo.Bytes), repo.Packs,
+		return c.print(repo, "%s\npositions       %d to %d\ndefault branch  %s\nobject format   %s\nrefs            %d\nstored          %s in %d packs\nsettings        %s%s",
+			repo.Name, repo.Oldest, repo.Position, printable(repo.DefaultBranch), format, repo.Refs, byteSize(repo.Bytes), repo.Packs,
 			describeSettings(repo.Settings), advice)
 	})
 }
@@ -141,7 +146,7 @@ func (*setCommand) Help() string {
 
     kedge repo set acme/web default_branch=main max_push_bytes=500MiB
     kedge repo set acme/web active_by_default=true pinned='["v*"]'
-    kedge repo set acme/web protections='[{"pattern": "main", "no_force": true, "no_delete": true}]'`
+    kedge repo set acme/web protections='[{"pattern": "main", "no_force": true}]'`
 }
 
 func (c *setCommand) Run(ctx context.Context) error {
@@ -149,6 +154,7 @@ func (c *setCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.changes = wal.Repo(c.Repo)
 	return c.with(ctx, func(r *admin.Remote) error {
 		var flags []string
 		if c.KeepNamesakes {
@@ -210,7 +216,8 @@ func (c *forkCommand) Run(ctx context.Context) error {
 }
 
 type forksCommand struct {
-	Repo repoName `arg:"" help:"OWNER/NAME."`
+	Repo    repoName `arg:"" help:"OWNER/NAME."`
+	Partial bool     `help:"Accept a list that may lack forks, if an older build has forgotten the repository's earlier names."`
 	remoteFlags
 }
 
@@ -224,9 +231,13 @@ func (c *forksCommand) Run(ctx context.Context) error {
 	c.onlyReads = true
 	return c.with(ctx, func(r *admin.Remote) error {
 		for after, more := "", true; more; more = after != "" {
-			page, err := r.Forks(ctx, string(c.Repo), after)
+			page, err := r.Forks(ctx, string(c.Repo), after, c.Partial)
 			for i := 0; i < len(page.Forks) && err == nil; i++ {
-				err = c.print(page.Forks[i], "%s", page.Forks[i].Name)
+				line := string(page.Forks[i].Name)
+				if page.Forks[i].Doubtful {
+					line += " (doubtful)"
+				}
+				err = c.print(page.Forks[i], "%s", line)
 			}
 			if err != nil {
 				return err
@@ -239,22 +250,29 @@ func (c *forksCommand) Run(ctx context.Context) error {
 
 type deleteCommand struct {
 	Repo repoName `arg:"" help:"OWNER/NAME."`
+	// FreeName saves a creation before the name's next use. It is off because an agent that is still running would
+	// take the name, and block an undelete. See journal/decisions/safe-deletions.md.
+	FreeName bool `help:"Let any writer's push make a new repository of the name."`
 	remoteFlags
 }
 
 func (*deleteCommand) Help() string {
-	return `It is gone for clients at once. kedge repo undelete brings it back until the retention window has passed, even if the name is used again. Example:
+	return `It is gone for clients at once. kedge repo undelete brings it back for seven times the retention window, even if the name is used again. Until then, only an administrator's push makes a new one of the name. Example:
 
     kedge repo delete acme/scratch`
 }
 
 func (c *deleteCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) error {
-		logged, err := r.Delete(ctx, string(c.Repo))
+		var flags []string
+		if c.FreeName {
+			flags = []string{"free_name"}
+		}
+		logged, err := r.Delete(ctx, string(c.Repo), flags...)
 		if err != nil {
 			return err
 		}
-		return c.print(logged, "Deleted %s. Until the retention window has passed, this brings it back: kedge repo undelete %[1]s", c.Repo)
+		return c.print(logged, "Deleted %s. For seven times the retention window, this brings it back: kedge repo undelete %[1]s", c.Repo)
 	})
 }
 
@@ -266,7 +284,7 @@ type restoreCommand struct {
 }
 
 func (*restoreCommand) Help() string {
-	return `It makes a new push, which protections apply to, and which can itself be undone. So without --at, a second run may undo the first. Examples:
+	return `It makes a new push, which protections apply to. Without --at, a second run changes nothing, unless the ref has been force-pushed or deleted again. To undo a restore, give --at. Examples:
 
     kedge repo restore acme/web main
     kedge repo restore acme/web refs/tags/v1 --at 1041`
@@ -280,6 +298,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 		was := fmt.Sprint("it was ", done.Old)
 		switch {
+		case done.Earlier != 0:
+			return c.print(done, "Nothing was changed: %s was restored at position %d, and has lost nothing since. To choose a value, give --at", done.Ref, done.Earlier)
 		case done.Old == done.New:
 			was = "nothing had to change"
 		case done.Old.IsZero():

@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/server"
+	"kedge.dev/kedge/internal/server/reply"
 )
 
 // minRetention is the least time that a client is promised between listing a ref
@@ -53,6 +54,9 @@ type serveCommand struct {
 	Listen    string `default:"127.0.0.1:7401" help:"Address for clients and peers."`
 	Advertise string `placeholder:"URL" help:"Where peers reach this server. Default: the address it listens on."`
 	Name      string `help:"A name that is unique in the cluster. Default: the advertised host and port."`
+	// PublicURL makes links right behind a balancer that does not tell the scheme, the port or a prefix. It is unset
+	// because a server cannot tell it. Set it unless clients reach the servers directly. See journal/decisions/public-url.md.
+	PublicURL string `name:"public-url" placeholder:"URL" help:"The address by which clients know the cluster, for links and redirects. Default: what each request shows, and HTTPS if it shows no scheme."`
 	// Zone keeps cached bytes and records from crossing between zones many times. In a simulation of an earlier build,
 	// with 64 servers in three zones, the busiest zone took in 27 MB in 10 s, and 153 before the redesign that brought
 	// zones. The flag's own share of that was not measured. It is off because a server cannot tell its zone. Set it on
@@ -76,7 +80,7 @@ type serveCommand struct {
 	// journal/bugs/fixed/cache-smaller-than-an-index.md for how slow.
 	CacheLimit  byteSize      `placeholder:"SIZE" help:"Most disk for replicas and temporary files, such as 200GiB. A push of an eighth of it always fits. Default: all there is."`
 	IdleAfter   time.Duration `default:"10m" help:"Drop the replica of a repository that nobody has used for this long."`
-	DirectReads int           `default:"660" help:"How often in a second all servers together may read one repository's index for themselves. Beyond its share, a server asks a peer to read for it."`
+	DirectReads int           `default:"3000" help:"How often in a second all servers together may read one repository's index for themselves. Beyond its share, a server asks a peer to read for it."`
 	Retain      time.Duration `default:"24h" help:"How long old positions, and their objects, are kept. The longest that any server was given holds."`
 	// ShortenRetainFrom lets a shorter --retain take effect, so that garbage goes sooner. The gain was not measured.
 	// It is off because one server with a mistaken value would destroy history that the others had promised to keep.
@@ -120,6 +124,9 @@ type serveCommand struct {
 	// and can stage faults. The gain was not measured. It is off because those can lose history or let strangers in.
 	// Turn it on only with data that you can lose. No journal entry covers it.
 	Dev bool `group:"Testing" help:"Allow settings that are unsafe with real data."`
+	// SegmentSize gives small repositories segments, so that a fault check meets many. It gains a real cluster nothing,
+	// and costs it writes, so it is off. Turn it on only in tests, as the drill segments does. See journal/decisions/segments.md.
+	SegmentSize byteSize `group:"Testing" help:"Seal the default branch in segments of this size, and not of 256MiB."`
 	// Pprof shows where time and memory go. The gain was not measured. It is off because it asks for no token. Turn it
 	// on, at a loopback address, while you look into a problem. No journal entry covers it.
 	Pprof string `group:"Testing" placeholder:"HOST:PORT" help:"Serve Go's profiles here, to anyone."`
@@ -176,10 +183,15 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 		MemoryBytes: memory,
 		CacheDir:    c.Cache, CacheBytes: int64(c.CacheLimit), IdleAfter: c.IdleAfter, Retain: c.Retain, ShortenRetainFrom: c.ShortenRetainFrom,
 		Limits:     ingest.Limits{PackBytes: int64(c.MaxPushBytes), ObjectBytes: int64(c.MaxObjectBytes)},
-		SweepEvery: c.SweepEvery, SweepRate: c.SweepRate, DirectReads: c.DirectReads,
+		SweepEvery: c.SweepEvery, SweepRate: c.SweepRate, DirectReads: c.DirectReads, SegmentBytes: int64(c.SegmentSize),
 		DrainGrace: c.DrainGrace, DrainTimeout: c.DrainTimeout, WebhookPrivate: c.WebhookPrivate,
 		Now: func() time.Time { return time.Now().Add(c.ClockSkew) },
 		Log: c.logger(),
+	}
+	if c.PublicURL != "" {
+		if config.PublicURL, err = reply.ParsePublicURL(c.PublicURL); err != nil {
+			return fmt.Errorf("--public-url: %w", err)
+		}
 	}
 	if config.Keys, err = auth.ParseKeys(c.Secret); err != nil {
 		return err
@@ -189,7 +201,10 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	files := &reloadable{serveCommand: c, keys: config.Keys}
+	files := &reloadable{serveCommand: c, tokenKeys: &tokenKeys{
+		from: c.TokenKeys, issuer: auth.Issuer{Name: c.TokenIssuer, Audience: c.TokenAudience, MaxLife: c.TokenMaxLife}, keys: config.Keys, log: config.Log,
+	}}
+	config.Metrics = append(config.Metrics, files.tokenKeys.metric())
 	if err := files.load(ctx); err != nil {
 		return err
 	}
@@ -213,6 +228,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	defer store.Close()
 	config.Bucket = store
 	config.Keys.Now = bucket.LaterClock(store, config.Now)
+	config.Keys.Earliest = bucket.EarlierClock(store, config.Now)
 	config.BucketAddress = store.Address()
 	if err := c.serveProfiles(config.Log); err != nil {
 		return err

@@ -41,7 +41,7 @@ type mintCommand struct {
 	// RefPrefix keeps an agent from writing others' refs. That is a gain in safety, and was not measured. It is off
 	// because only the minter knows which refs are the holder's. Set it for every untrusted writer. No journal entry
 	// covers the choice; journal/decisions/public-keys.md says how it is narrowed.
-	RefPrefix []string `placeholder:"PREFIX" help:"Allow writes only to refs with this prefix, such as refs/heads/agent/42/. May be repeated."`
+	RefPrefix []string `placeholder:"PREFIX" help:"Allow writes only to this ref or folder, such as refs/heads/agent/42; with a final *, to every name that starts so. May be repeated."`
 	// View shortens listings. On an earlier build, with 2 million refs, Git 2.55 fetched a branch in 70 ms with a view
 	// of its own, 74 with the active view, and 1,219 with none. It is off because a short list leaves out refs that
 	// exist. Set it for agents and CI jobs of a repository with very many refs. See journal/decisions/active-view.md.
@@ -134,17 +134,17 @@ func (c *mintCommand) sign(s api.Scope) (string, error) {
 
 type revokeCommand struct {
 	Which string `arg:"" name:"token-or-id" help:"The token, or its id."`
-	// Exact lets a token be revoked by an id that looks badly copied, such as token:7. The gain was not measured. It is
-	// off because an id that really is badly copied would be confirmed, and its token would go on working. Turn it on
-	// if the refused id is just what the issuer chose. See journal/bugs/fixed/odd-id-cannot-be-revoked.md.
-	Exact bool `help:"Take the id as it is, even if it looks badly copied."`
+	// Exact lets a token be revoked by an id that its issuer chose. The gain was not measured. It is off because a subject,
+	// or an id that is badly copied, would be confirmed, and the token would go on working. Turn it on for an id that was
+	// read out of the token. See journal/decisions/revoked-with-proof.md.
+	Exact bool `help:"Take it for a token's id, though Kedge did not make it."`
 	remoteFlags
 }
 
 func (*revokeCommand) Help() string {
-	return `Whoever has a token can revoke it. By its id, it can be revoked with a token that it was narrowed from, or an unlimited one. Example:
+	return `Whoever has a token can revoke it. By its id, it can be revoked with a token that it was narrowed from, or an unlimited one. The status is 0 once every server has confirmed that it refuses the token, and that no change of the token's can still apply. It is 3 if the revocation is stored, and some server has not. With --bucket no server can be asked. Example:
 
-    kedge token revoke "$LEAKED" --bucket s3://acme-git`
+    kedge token revoke "$LEAKED" --server https://git.example.com`
 }
 
 func (c *revokeCommand) Run(ctx context.Context) error {
@@ -155,22 +155,30 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 			request = api.Revocation{ID: id, Exact: true} // There is no secret here to check the token with.
 		case isToken:
 			request = api.Revocation{Token: c.Which}
-		case c.Exact:
-		case strings.HasPrefix(c.Which, "eyJ"): // Every token starts so.
+		case strings.HasPrefix(c.Which, "eyJ") && !c.Exact: // Every token starts so.
 			return errors.New("that looks like part of a token; give all of it")
-		default:
-			if err := auth.CheckID(c.Which); err != nil {
-				return err
-			}
 		}
 		done, err := client.Call[api.Revoked](ctx, &r.Client, http.MethodPost, "tokens/revoke", nil, request)
 		if err != nil {
 			return err
 		}
 		if done.Unheard > 0 {
-			return c.print(done, "Revoked. Every server will refuse it within %d s. Some have not confirmed it, so a change that it has already sent may still apply",
-				done.BindsWithinSeconds)
+			return cmp.Or(c.print(done, "The revocation is stored. Every server will refuse the token within %d s", done.BindsWithinSeconds), error(unheard(done.Unheard)))
 		}
-		return c.print(done, "Revoked. Every server will refuse it within %d s", done.BindsWithinSeconds)
+		if c.Exact {
+			return c.print(done, "Every server refuses any token that has this id")
+		}
+		return c.print(done, "Revoked. Every server refuses it")
 	})
 }
+
+// unheard counts the servers that have not confirmed a revocation.
+type unheard int
+
+func (n unheard) Error() string {
+	return fmt.Sprintf("not confirmed by %d of the servers, so a change that the token has already sent may still apply. Run this again, with --server, "+
+		"until it is. A server that has crashed cannot confirm for an hour: meanwhile, kedge log shows what has applied", int(n))
+}
+
+// ExitCode is that of an export that is incomplete.
+func (unheard) ExitCode() int { return incomplete{}.ExitCode() }

@@ -20,7 +20,7 @@ type undeleteCommand struct {
 }
 
 func (*undeleteCommand) Help() string {
-	return `It brings back the refs, objects, settings, webhooks and LFS objects of a repository that was deleted within the retention window. It never replaces or merges: if the name is in use, give another. It needs an administrator of both names. Examples:
+	return `It brings back the refs, objects, settings, webhooks and LFS objects of a repository that was deleted within seven times the retention window. It never replaces or merges: if the name is in use, give another. It needs an administrator of both names. Examples:
 
     kedge repo undelete acme/web
     kedge repo undelete acme/web --list

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	public "kedge.dev/kedge/client"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/api/client"
@@ -17,7 +19,7 @@ import (
 // bansKey, in an export's configuration, has the objects that were banned, a few to a value.
 const bansKey = "kedge.banned"
 
-// name returns what outlasts a name's repositories. A server of an earlier release has no such route, and so seems to keep nothing.
+// name returns what outlasts a name's repositories. Told is false for a server with no such route, as those of formats 1 and 2 are.
 func (r *Remote) name(ctx context.Context, repo wal.Repo) (_ api.Name, told bool, _ error) {
 	name, err := client.Call[api.Name](ctx, &r.Client, http.MethodGet, "repos/"+string(repo)+"/name", nil, nil)
 	if isNotFound(err) {
@@ -42,6 +44,9 @@ func (r *Remote) purge(ctx context.Context, repo wal.Repo, objects []string) err
 		return nil
 	}
 	report, err := (*public.Client)(&r.Client).Purge(ctx, string(repo), public.Purge{Objects: objects}, func(string) {})
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Refusal().Code == "object_format" {
+		return nil // The bans are all from when the source's name had the other hash, so nothing here can be one of them.
+	}
 	if err == nil && !report.Complete() {
 		return fmt.Errorf("the source's %s, but the purge here is incomplete", advisePurge(repo, objects, "are banned"))
 	} else if err != nil {
@@ -74,8 +79,16 @@ func (k *kedgeTarget) checkServesNone(ctx context.Context, banned []string) erro
 		return err
 	}
 	defer unlock()
+	described, err := k.remote.Describe(ctx, string(k.Repo))
+	h := *cmp.Or(described.ObjectFormat, new(git.SHA1))
+	if err := cmp.Or(err, k.Mirror.cache.useHash(ctx, h)); err != nil {
+		return err
+	}
 	var served []string
 	for _, id := range banned {
+		if _, ok := h.ParseID(id); !ok { // It is of a repository with the other hash.
+			continue
+		}
 		if err := k.fetchOnce(ctx, strings.NewReader(id+"\n")); err == nil {
 			served = append(served, id)
 		} else if !errors.Is(err, errMoved) {

@@ -100,5 +100,5 @@ func (m *importer) isAhead(ctx context.Context, ref git.Ref) (bool, error) {
 	if refusal, ok := errors.AsType[*api.Error](err); ok && (refusal.Code == "not_found" || refusal.Code == "too_large") {
 		return false, nil
 	}
-	return diff.From == ref.ID, err
+	return diff.From == ref.ID.String(), err
 }

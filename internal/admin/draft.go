@@ -28,7 +28,7 @@ const (
 	exportedKey = "kedge.exported"
 )
 
-func (x *exporter) create(ctx context.Context, defaultBranch string, banned []string) error {
+func (x *exporter) create(ctx context.Context, h git.Hash, defaultBranch string, banned []string) error {
 	if err := os.MkdirAll(x.Dir, 0o750); err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (x *exporter) create(ctx context.Context, defaultBranch string, banned []st
 	if git.CheckRefName(x.head) != nil {
 		x.head = git.DefaultBranch
 	}
-	if err := x.git.initBare(ctx); err != nil {
+	if err := x.git.initBare(ctx, h); err != nil {
 		return err
 	}
 	for key, value := range map[string]string{exportedKey: "true", positionKey: fmt.Sprint(x.namedPosition())} {

@@ -11,13 +11,14 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // finished returns an export of one branch, for which a server has sent the pack.
 func finished(t *testing.T, tip git.ID, pack []byte) *exporter {
 	x := &exporter{ExportOptions: ExportOptions{Dir: filepath.Join(t.TempDir(), "web.git"), Progress: func(string) {}}}
 	for _, step := range []func() error{
-		func() error { return x.create(t.Context(), "", nil) },
+		func() error { return x.create(t.Context(), hashtest.Hash, "", nil) },
 		func() error {
 			return x.git.run(t.Context(), bytes.NewReader(pack), io.Discard, "index-pack", "--stdin")
 		},

@@ -1,12 +1,23 @@
 package admin_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
+
+// revoke requires a confirmation, except through the bucket, where no server can be asked for one.
+func (w way) revoke(args ...string) {
+	w.t.Helper()
+	if args = append([]string{"token", "revoke"}, args...); slices.Contains(w.flags, "--bucket") {
+		w.incomplete("with --server", args...)
+	} else {
+		w.run(args...)
+	}
+}
 
 func TestTokenWhoseIDLooksBadlyCopiedCanBeRevoked(t *testing.T) {
 	bothWays(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster, w way) {
@@ -22,9 +33,9 @@ func TestTokenWhoseIDLooksBadlyCopiedCanBeRevoked(t *testing.T) {
 			return text
 		}
 		whole, byID := issue("token:7"), issue("<7@ci>")
-		w.run("token", "revoke", whole)
+		w.revoke(whole)
 		w.fails("--exact", "token", "revoke", "<7@ci>")
-		w.run("token", "revoke", "<7@ci>", "--exact")
+		w.revoke("<7@ci>", "--exact")
 		c.Servers[0].Kill() // A server that was not told looks when it starts.
 		c.Servers[0].Start()
 		for _, token := range []string{whole, byID} {

@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/api/client"
 	"kedge.dev/kedge/internal/server/lfs"
@@ -73,6 +74,9 @@ func (r *Remote) Export(ctx context.Context, o ExportOptions) (Exported, error) 
 		}
 		return err
 	})
+	if err == nil {
+		x.remote.warnOfDropped(ctx, o.Repo, o.Progress)
+	}
 	return x.done, err
 }
 
@@ -111,12 +115,15 @@ func (x *exporter) attempt(ctx context.Context) error {
 		return err
 	}
 	x.MaxPosition = cmp.Or(x.MaxPosition, name.RehearsedFrom)
-	if err := x.create(ctx, answer.Header.Get(api.DefaultBranchHeader), distinct(append(name.Banned, name.BannedInDeleted...))); err != nil {
-		return err
-	}
-
 	body := &countedBody{exporter: x, r: answer.Body}
 	bundle := bufio.NewReaderSize(body, 64<<10)
+	h, err := push.ReadBundleHash(bundle)
+	if err != nil {
+		return cmp.Or(body.err, err)
+	}
+	if err := x.create(ctx, h, answer.Header.Get(api.DefaultBranchHeader), distinct(append(name.Banned, name.BannedInDeleted...))); err != nil {
+		return err
+	}
 	if err = x.writeRefs(bundle, x.git.path(draftRefs)); err == nil {
 		x.Progress(fmt.Sprintf("Position %d has %d refs; receiving their objects", position, x.done.Refs))
 		err = x.git.run(ctx, bundle, io.Discard, "index-pack", "--stdin")
@@ -145,7 +152,7 @@ func (x *exporter) writeRefs(bundle *bufio.Reader, path string) error {
 	return errors.Join(err, file.Close())
 }
 
-// copyRefs turns the header of a bundle into a packed-refs file.
+// copyRefs turns the refs of a bundle into a packed-refs file.
 func copyRefs(w io.Writer, bundle *bufio.Reader) (refs int, err error) {
 	out, last := bufio.NewWriter(w), ""
 	_, _ = out.WriteString(packedRefsHeader) // Flush reports a failed write.
@@ -157,7 +164,7 @@ func copyRefs(w io.Writer, bundle *bufio.Reader) (refs int, err error) {
 			return refs, fmt.Errorf("read the bundle's refs: %w", err)
 		case line == "":
 			return refs, out.Flush()
-		case strings.HasPrefix(line, "#"), strings.HasSuffix(line, " HEAD"):
+		case strings.HasSuffix(line, " HEAD"):
 			continue
 		}
 		ref, err := parseRef(line)

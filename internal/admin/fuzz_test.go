@@ -4,14 +4,14 @@ import (
 	"bufio"
 	"bytes"
 	"io"
-	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 func FuzzAnswers(f *testing.F) {
-	id := strings.Repeat("a", 40)
+	id := hashtest.Hex("a")
 	f.Add([]byte("# v2 git bundle\n" + id + " HEAD\n" + id + " refs/heads/main\n\nPACK"))
 	f.Add([]byte("0006#\n0000003d" + id + " refs/heads/main\n0000"))
 	f.Add([]byte("0017\x01000eunpack ok\n00000000"))

@@ -170,7 +170,11 @@ func TestSweep(t *testing.T) {
 		abandon(t, c)
 		c.Servers[0].Flags = []string{"--retain", "1s", "--shorten-retain-from", "24h"}
 		c.Servers[0].Start()
-		testcluster.Eventually(t, "a sweep to collect", func() bool { return result[maintain.SweepReport](w, "repo", "sweep").Collected == 1 })
+		testcluster.Eventually(t, "a sweep to erase it", func() bool {
+			collected := result[maintain.SweepReport](w, "repo", "sweep").Collected
+			_, deletions := c.Servers[0].Do(http.MethodGet, "/api/v1/repos/acme/web/deletions", c.Token, nil)
+			return collected == 1 && !strings.Contains(deletions, `"actor"`)
+		})
 		if left := keysUnder(t, c, "data/"); len(left) > 0 {
 			t.Errorf("the sweep left %v", left)
 		}

@@ -111,6 +111,9 @@ func (h *otherHost) pushBatch(ctx context.Context, updates []wal.Update, aliasOp
 		}
 	}
 	switch {
+	case refusal != nil && !slices.Contains(options, push.DeleteRefsOption) && strings.Contains(report, push.DeleteRefsOption):
+		// Only a Kedge asks for it. The source's list was whole, so these deletions are no prune's.
+		return h.pushBatch(ctx, slices.Collect(maps.Values(pending)), append(aliasOptions, push.DeleteRefsOption)...)
 	case refusal != nil && !h.allowsMissingLFS && strings.Contains(report, push.AllowMissingLFSOption): // All that the source has have been sent.
 		h.allowsMissingLFS = true
 		return h.pushBatch(ctx, slices.Collect(maps.Values(pending)))

@@ -20,10 +20,8 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
-// ImportRef points at the part of a long history that has arrived. That protects
-// it from collection, and tells a second attempt where the first one stopped.
-// It is neither a branch nor a tag, so no ordinary clone sees it.
-const ImportRef = "refs/kedge/import"
+// ImportRef is [wal.ImportRef].
+const ImportRef = wal.ImportRef
 
 const (
 	// batchRefs bounds the refs of one push.
@@ -108,6 +106,9 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 		if err := git.CheckRefName(ref.Name); err != nil {
 			return m.done, fmt.Errorf("%w; delete it from %s with git update-ref -d, and import that folder", err, from.gitDir)
 		}
+	}
+	if err := retry(ctx, o.Progress, func() int { return 0 }, m.checkFormat); err != nil {
+		return m.done, err
 	}
 	if !isBranch(from.defaultBranch) {
 		from.defaultBranch = ""
@@ -453,7 +454,7 @@ func (m *importer) inPacks(push func(context.Context, []wal.Update, *io.SectionR
 		defer pack.Close()
 		_ = os.Remove(pack.Name()) // Once unlinked, it cannot outlive the process.
 		if len(c.tips) == 0 {
-			_, err = io.Copy(pack, emptyPack())
+			_, err = io.Copy(pack, emptyPack(updates))
 		} else {
 			err = m.source.writePack(ctx, pack, c)
 		}

@@ -30,8 +30,6 @@ type kedgeTarget struct {
 	exists    bool
 	// ended is the name's earlier mirrors. It is read only while this one is not active.
 	ended []api.EndedMirror
-	// cannotRecord says that the bucket's format has no place for [wal.MirrorSource].
-	cannotRecord bool
 }
 
 func newKedgeTarget(m *Mirror) (_ *kedgeTarget, err error) {
@@ -103,10 +101,7 @@ func (k *kedgeTarget) list(ctx context.Context, force bool) (map[string]git.ID, 
 	}
 	// The record outlasts a change of the patterns or the URL, since it says whose history is here.
 	if present := k.present(); present != nil && present.Source != (api.MirrorSource{}) {
-		k.source = wal.MirrorSource(present.Source)
-		if present.Of != k.owned.Of {
-			k.source.Credentials = ""
-		}
+		k.source = present.Source
 	}
 	return refs, nil
 }
@@ -169,7 +164,7 @@ func (k *kedgeTarget) foreign(ctx context.Context, p plan) ([]git.Ref, error) {
 }
 
 func (k *kedgeTarget) claim(ctx context.Context, p plan, c consent) (_ plan, err error) {
-	if err := k.checkWorthCopying(c); err != nil {
+	if err := k.checkWorthCopying(ctx, c); err != nil {
 		return nil, err
 	}
 	var shed string
@@ -180,7 +175,7 @@ func (k *kedgeTarget) claim(ctx context.Context, p plan, c consent) (_ plan, err
 		c.stranger = shed != "" && c.force
 	}
 	if c.stranger {
-		k.source = wal.MirrorSource{}
+		k.source = api.MirrorSource{}
 	}
 	switch {
 	case k.exists && c.stranger && k.Other != nil:
@@ -195,7 +190,8 @@ func (k *kedgeTarget) claim(ctx context.Context, p plan, c consent) (_ plan, err
 	}
 	if shed != "" && !c.force { // That keeps it private. A hold would also stop the source's bans.
 		k.unequal = append(k.unequal, "the source is public, and no longer has a history of "+shed+" that is kept here in private; give --force to "+
-			"delete the repository here and copy it anew, or, if nothing else differs, publish that history with kedge repo set "+string(k.Repo)+" public_read=true")
+			"delete the repository here and copy it anew, or, if nothing else differs, publish that history with kedge repo set "+string(k.Repo)+" public_read=true; "+
+			"if the mirror has dropped it, run kedge mirror "+string(k.Repo)+" --forget-dropped, and it goes with the retention window")
 	}
 	k.claimed = true
 	k.targetID = k.described.ID
@@ -203,14 +199,19 @@ func (k *kedgeTarget) claim(ctx context.Context, p plan, c consent) (_ plan, err
 }
 
 // checkWorthCopying has the guards that apply to Kedge as a target alone.
-func (k *kedgeTarget) checkWorthCopying(c consent) error {
+func (k *kedgeTarget) checkWorthCopying(ctx context.Context, c consent) error {
+	if k.finishing && !c.force {
+		if seesAll, err := k.from.seesAll(ctx, k.owned.Only); err != nil {
+			return err
+		} else if !seesAll {
+			return &hold{reason: "the token for the source has a view, which hides refs; use one with none, or give --force"}
+		}
+	}
 	recorded := k.isActive() && k.source.ID != ""
 	switch {
 	case c.force:
 	case len(k.Only) > 0 && !k.ofMany && (k.finishing || !k.isActive()) && len(k.ownedOf(k.from.refs))+len(k.ownedOf(k.sender.target)) == 0:
 		return &hold{reason: "--only matches no ref of either side; give --force if that is meant"}
-	case k.finishing && !k.from.credentials.seeAll(k.owned.Only, k.from.head):
-		return &hold{reason: "the token for the source has a view, which hides refs; use one with none, or give --force"}
 	case k.Other != nil && k.exists && !recorded && k.described.Bytes > 0 && k.from.described.Settings.PublicRead && !k.described.Settings.PublicRead:
 		return &hold{reason: "the source is public, and the repository here is private, with a history that may not be the source's; " +
 			"to publish that, run kedge repo set " + string(k.Repo) + " public_read=true"}
@@ -237,7 +238,7 @@ func (k *kedgeTarget) makeAnew(ctx context.Context) (plan, error) {
 	if err := k.remote.deleteAt(ctx, k.Repo, k.described.Position); err != nil {
 		return nil, err
 	}
-	k.Progress(fmt.Sprintf("Deleted %s, whose history is not its source's. For the retention window, kedge repo undelete can bring it back under another name.", k.Repo))
+	k.Progress(fmt.Sprintf("Deleted %s, whose history is not its source's. For seven times the retention window, kedge repo undelete can bring it back under another name.", k.Repo))
 	*k.memory = memory{}
 	p, _, err := k.decide(ctx, true)
 	if err != nil {
@@ -257,9 +258,13 @@ func (k *kedgeTarget) create(ctx context.Context) error {
 		settings.DefaultBranch = api.Shown(k.from.head)
 		settings.ExactDefaultBranch = charset.Exact(k.from.head)
 	}
+	request := api.NewRepo{Name: string(k.Repo), Settings: &settings}
+	if h := k.Mirror.cache.hash; h == git.SHA256 { // Otherwise the source may be empty, and not have told.
+		request.ObjectFormat = &h
+	}
 	return k.record(wal.MirrorActive, func(m *api.Mirror) (err error) {
 		settings.Mirror = m
-		k.described, err = k.remote.Create(ctx, string(k.Repo), &settings)
+		k.described, err = k.remote.Create(ctx, request)
 		k.exists = err == nil
 		return raced(err)
 	})

@@ -3,10 +3,13 @@ package admin
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -38,4 +41,17 @@ func (r gitRemote) runLFS(ctx context.Context, args []string) error {
 		return err
 	}
 	return fmt.Errorf("%w\n(HTTP %s)", err, status) // A line of its own is about no one object.
+}
+
+// trace gives r's commands some variables, and a file as descriptor 3. It has no name, since it will hold secrets.
+func (r *gitRemote) trace(env ...string) (*os.File, error) {
+	file, err := os.CreateTemp(r.cache.path(""), "trace")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	r.extraFiles, r.env = []*os.File{file}, slices.Concat(r.env, env)
+	return file, nil
 }

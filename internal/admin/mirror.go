@@ -34,6 +34,8 @@ type MirrorOptions struct {
 	Other *Remote
 	// Push makes the other host the target.
 	Push bool
+	// Adopt lets a push with no record of the other host take a value there for lag, if Kedge's log shows that the ref has had it.
+	Adopt bool
 	// Only and Except select the refs that the source owns, as in a [wal.Mirror].
 	Only, Except []string
 	// SkipUnknownBans lets a cut-over go ahead though Other cannot tell all its bans.
@@ -45,44 +47,6 @@ type MirrorOptions struct {
 	SliceBytes int64
 	Admit      []string
 	Progress   func(string)
-}
-
-// Mirrored says what one pass did.
-type Mirrored struct {
-	Repo       wal.Repo `json:"repo"`
-	Updated    int      `json:"updated"`
-	Deleted    int      `json:"deleted"`
-	SentBytes  int64    `json:"sent_bytes"`
-	LFSObjects int      `json:"lfs_objects"`
-	// LagSeconds is the longest that a change which this pass copied can have waited, since the mirror started.
-	LagSeconds float64 `json:"lag_seconds"`
-	// Held, unless empty, is why the pass changed nothing.
-	Held string `json:"held,omitempty"`
-	// LeftAlone gives the reason for each ref that still differs.
-	LeftAlone map[string]string `json:"left_alone,omitempty"`
-	// Unequal says what else still differs.
-	Unequal []string `json:"unequal,omitempty"`
-	// LFSMissing has the LFS objects that the refs need, and that the source lacks or the target has no place for.
-	LFSMissing []string `json:"lfs_missing,omitempty"`
-}
-
-// Difference returns an error that names what the target still lacks of the source, if anything.
-func (m Mirrored) Difference() error {
-	if m.Held != "" {
-		return fmt.Errorf("%s: %s", m.Repo, m.Held)
-	}
-	byReason := make(map[string][]git.Ref)
-	for _, name := range slices.Sorted(maps.Keys(m.LeftAlone)) {
-		byReason[m.LeftAlone[name]] = append(byReason[m.LeftAlone[name]], git.Ref{Name: name})
-	}
-	var all []error
-	for _, reason := range slices.Sorted(maps.Keys(byReason)) {
-		all = append(all, fmt.Errorf("%s: %d refs were left alone (%s): %s", m.Repo, len(byReason[reason]), nameSome(byReason[reason]), reason))
-	}
-	for _, what := range m.Unequal {
-		all = append(all, fmt.Errorf("%s: %s", m.Repo, what))
-	}
-	return errors.Join(all...)
 }
 
 // A target is the side that a mirror writes to.
@@ -102,8 +66,8 @@ type target interface {
 	// wantsLFS returns those that it may lack.
 	wantsLFS(ctx context.Context, needed pointers) ([]string, error)
 
-	// withdraw takes away the access that the source has. It is the one change that a hold does not stop.
-	withdraw(ctx context.Context) error
+	// withdraw takes away the access that the source has, or all if that is gone. It is the one change that a hold does not stop.
+	withdraw(ctx context.Context, sourceIsGone bool) error
 	// claim comes between the judgement and the first change. It may list both sides again, and returns the plan to carry out.
 	claim(ctx context.Context, p plan, c consent) (plan, error)
 	// sendLFS and send take their objects from the cache.
@@ -134,9 +98,10 @@ type Mirror struct {
 
 	// nextSurvey is zero while sender.target cannot be trusted.
 	nextSurvey time.Time
-	// leftAlone and unequal are those of [Mirrored].
-	leftAlone map[string]string
-	unequal   []string
+	// These three are as in [Mirrored].
+	leftAlone          map[string]string
+	unequal            []string
+	defaultBranchToSet string
 	// caughtUp is when the last pass began that ended well.
 	caughtUp time.Time
 	done     Mirrored
@@ -153,7 +118,7 @@ type memory struct {
 	claimed  bool
 	targetID string
 	// source is what the target's log has recorded. If that can record nothing, it is what this process last copied from.
-	source wal.MirrorSource
+	source api.MirrorSource
 	// lacking is the LFS objects that could not be copied. It is nil until the whole history has been looked at.
 	lacking pointers
 	// refusedLFS has the reason for each that either side refused when it was last tried. A ref waits for those in awaitedLFS.
@@ -226,10 +191,10 @@ func (m *Mirror) Pass(ctx context.Context, force bool) (Mirrored, error) {
 }
 
 // wasOvertaken reports whether a ref was refused because it had moved, as when another process runs the same mirror.
-// A default branch that has just moved also tells its aliases from its twins.
+// A default branch that has just moved also tells its aliases from its twins, and another Kedge's settings may have lifted a protection.
 func (m *Mirror) wasOvertaken() bool {
 	for _, reason := range m.leftAlone {
-		if isMoved(reason) || (reason == mayBeAlias && m.done.Updated > 0) {
+		if isMoved(reason) || (reason == mayBeAlias && m.done.Updated > 0) || (m.Other != nil && isProtected(reason)) {
 			return true
 		}
 	}
@@ -238,6 +203,10 @@ func (m *Mirror) wasOvertaken() bool {
 
 func isMoved(refusal string) bool {
 	return strings.Contains(refusal, wal.Moved.String()) || strings.HasSuffix(refusal, "stale info")
+}
+
+func isProtected(refusal string) bool {
+	return strings.Contains(refusal, wal.ProtectedFromForce.String()) || strings.Contains(refusal, wal.ProtectedFromDelete.String())
 }
 
 // run repeats an attempt while it fails for a reason that may pass. A mirror that has been running reports a hold, and goes on.
@@ -268,6 +237,7 @@ func (m *Mirror) run(ctx context.Context, force bool, attempt func(context.Conte
 	missing, refusals := m.explainLacking()
 	m.done.Unequal = slices.Concat(m.unequal, refusals)
 	m.done.LFSMissing = missing
+	m.done.DefaultBranchToSet = m.defaultBranchToSet
 	if m.done.Held == "" {
 		m.done.LagSeconds = time.Since(m.noteWaiting()).Seconds()
 		m.caughtUp = began
@@ -301,6 +271,8 @@ func (m *Mirror) inCache(ctx context.Context, attempt func(context.Context) erro
 // distrustTarget makes the next pass a survey.
 func (m *Mirror) distrustTarget() { m.nextSurvey = time.Time{} }
 
+var errSourceGone = errors.New("the source has been deleted, or its token no longer covers it")
+
 // errSurvey says that one side is not as the mirror remembers it.
 var errSurvey = errors.New("a survey is needed")
 
@@ -311,8 +283,9 @@ func (m *Mirror) follow(ctx context.Context) error {
 		return err
 	}
 	p := m.planFor(names)
+	isOfOtherHash := func(ref git.Ref) bool { return !ref.ID.Fits(m.cache.hash) }
 	switch {
-	case len(m.from.damaged) > 0, slices.ContainsFunc(names, m.mayBeMended):
+	case len(m.from.damaged) > 0, slices.ContainsFunc(names, m.mayBeMended), slices.ContainsFunc(p, isOfOtherHash):
 		return errSurvey
 	case len(p) == 0:
 		return nil
@@ -348,8 +321,8 @@ func (m *Mirror) mayBeMended(name string) bool {
 
 func (m *Mirror) survey(ctx context.Context, force bool) error {
 	p, c, err := m.decide(ctx, force)
-	if _, held := errors.AsType[*hold](err); held && !isStranger(err) {
-		return cmp.Or(m.to.withdraw(ctx), err)
+	if _, held := errors.AsType[*hold](err); held || errors.Is(err, errSourceGone) {
+		return cmp.Or(m.to.withdraw(ctx, !held || isStranger(err)), err)
 	} else if err != nil {
 		return err
 	}
@@ -382,7 +355,12 @@ func (m *Mirror) decide(ctx context.Context, force bool) (p plan, c consent, err
 		return nil, c, err
 	}
 	force = force && m.to.whyNotForce() == ""
-	if err := m.from.list(ctx); err != nil {
+	if err := m.from.list(ctx); isNotFound(err) {
+		return nil, c, fmt.Errorf("%w: %w", errSourceGone, err)
+	} else if err != nil {
+		return nil, c, err
+	}
+	if err := m.matchFormats(ctx); err != nil {
 		return nil, c, err
 	}
 	m.nextSurvey = time.Now().Add(max(minSurveyGap, time.Since(began)*surveyShare))
@@ -405,9 +383,6 @@ func (m *Mirror) decide(ctx context.Context, force bool) (p plan, c consent, err
 		m.leaveAlone(foreign, changedAtTarget)
 	}
 	err = m.judge(ctx, p.without(func(ref git.Ref) bool { return ref.ID.IsZero() && m.leftAlone[ref.Name] != "" }))
-	if err == nil {
-		err = m.judgeRecovery(ctx, p)
-	}
 	if _, held := errors.AsType[*hold](err); held && force {
 		return p, consent{force: true, stranger: isStranger(err)}, nil
 	}
@@ -415,8 +390,8 @@ func (m *Mirror) decide(ctx context.Context, force bool) (p plan, c consent, err
 }
 
 // sourceNow returns what is to be recorded of a source that has been judged.
-func (m *Mirror) sourceNow() wal.MirrorSource {
-	now := wal.MirrorSource{ID: m.from.described.ID, Credentials: m.from.credentials.digest, LifetimeSeconds: m.from.described.LifetimeSeconds}
+func (m *Mirror) sourceNow() api.MirrorSource {
+	now := api.MirrorSource{ID: m.from.described.ID, LifetimeSeconds: m.from.described.LifetimeSeconds}
 	if now.ID == "" {
 		now.Position = m.from.described.Position
 		if m.source.Position != 0 {
@@ -434,9 +409,6 @@ func (m *Mirror) leaveAlone(refs []git.Ref, reason string) {
 
 // copyRefs makes some changes, whose objects are in the cache.
 func (m *Mirror) copyRefs(ctx context.Context, p plan) error {
-	if err := m.noteReached(); err != nil {
-		return err
-	}
 	m.refusals = 0
 	m.cacheChecked = false
 	m.sender.wanted = p
@@ -480,7 +452,11 @@ func (m *Mirror) send(ctx context.Context, refs plan) error {
 	m.refusals++
 	refs = m.unsent(refs)
 	if len(refs) <= 1 || m.refusals >= maxRefusedPushes {
-		m.leaveAlone(refs, err.Error())
+		reason := err.Error()
+		if isProtected(reason) && !m.Push {
+			reason += "; to copy that change, lift the protection here with kedge repo set for one pass"
+		}
+		m.leaveAlone(refs, reason)
 		return nil
 	}
 	// Otherwise every pass would end its search among the same refs.

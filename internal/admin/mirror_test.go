@@ -137,10 +137,11 @@ func TestMirrorPushesEveryKindOfChangeOverEachTransport(t *testing.T) {
 		upheave(work, here, round)
 		w.run("repo", "set", "acme/web", "default_branch="+[]string{"main", "topic/x"}[round])
 		for _, h := range hosts {
-			w.run("mirror", "acme/web", h.url, "--push")
-			if h.url != h.dir {
+			if h.url != h.dir && round > 0 {
+				w.incomplete("make topic/x that of the other host", "mirror", "acme/web", h.url, "--push")
 				work.Git("-C", h.dir, "symbolic-ref", "HEAD", w.defaultBranch("acme/web"))
 			}
+			w.run("mirror", "acme/web", h.url, "--push")
 			checkEqual(t, work, here, h.dir)
 			work.Git("-C", h.dir, "fsck", "--strict")
 		}
@@ -238,6 +239,7 @@ func (w way) intercepted(before func(http.ResponseWriter, *http.Request) bool) w
 	forward := fullDuplex(httputil.NewSingleHostReverseProxy(to))
 	proxy := httptest.NewServer(http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
 		if !before(answer, r) {
+			r.Header.Set("X-Forwarded-Proto", "http")
 			forward.ServeHTTP(answer, r)
 		}
 	}))

@@ -23,7 +23,7 @@ const (
 	minCachedBytes = 1 << 20
 )
 
-// Mirrors copies every repository of another Kedge whose name has a prefix. It copies no deletion of one.
+// Mirrors copies every repository of another Kedge whose name has a prefix. It copies no deletion of one, but makes that one private.
 type Mirrors struct {
 	remote *Remote
 	// options has all but the name.
@@ -36,6 +36,8 @@ type Mirrors struct {
 	bans     sourceBans
 	// listed is when the last whole listing began. A repository that it lacked is younger.
 	listed time.Time
+	// knowsOrphans says that seen has every repository here that the source may have deleted.
+	knowsOrphans bool
 
 	mutex sync.Mutex
 	seen  map[wal.Repo]*oneOfMany
@@ -46,6 +48,9 @@ type oneOfMany struct {
 	// copied is the source's position when the two were last found equal, or the mirror ended.
 	copied          wal.Position
 	running, passed bool
+	// listed is when the last listing began that had it. IsSettled says that it has been dealt with as an orphan since.
+	listed    time.Time
+	isSettled bool
 	// caughtUp is as in a [Mirror], which lasts for one pass.
 	caughtUp time.Time
 }
@@ -61,13 +66,73 @@ func (r *Remote) Mirrors(prefix string, o MirrorOptions, report func(done Mirror
 // Start begins a pass for each repository that has changed, and is not in one. It does not wait for them, so a slow one holds up no other.
 // It returns how many the source has.
 func (a *Mirrors) Start(ctx context.Context, force bool) (int, error) {
-	return a.start(ctx, func(m *Mirror) (Mirrored, error) { return m.Pass(ctx, force) })
+	listed, err := a.start(ctx, func(m *Mirror) (Mirrored, error) { return m.Pass(ctx, force) })
+	if err != nil {
+		return listed, err
+	}
+	return listed, a.settleOrphans(ctx, false)
+}
+
+// settleOrphans follows a whole listing of the source. Only a process's first lists the repositories here too.
+func (a *Mirrors) settleOrphans(ctx context.Context, finishing bool) error {
+	if !a.knowsOrphans || finishing {
+		err := a.each(ctx, a.remote, func(here browse.Listed) error {
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			if a.seen[here.Name] == nil {
+				a.seen[here.Name] = &oneOfMany{caughtUp: a.listed}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		a.knowsOrphans = true
+	}
+	var banned []string
+	if finishing { // No pass is running, which could add to them.
+		banned = a.bans.objects
+	}
+	for repo, one := range a.claimOrphans(finishing) {
+		m, err := a.mirror(repo)
+		if err != nil {
+			return err
+		}
+		m.finishing = finishing
+		a.passes.Go(func() error {
+			found, err := m.settleOrphan(ctx, banned)
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			one.running = false
+			one.isSettled = err == nil
+			one.copied = 0 // If it is listed again, it may have to be made public.
+			if err != nil || (found && finishing) {
+				a.report(Mirrored{Repo: repo}, true, err)
+			}
+			return nil
+		})
+	}
+	return nil
+}
+
+// claimOrphans returns the repositories that the last listing lacked, and marks them as running.
+func (a *Mirrors) claimOrphans(evenSettled bool) map[wal.Repo]*oneOfMany {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	orphans := make(map[wal.Repo]*oneOfMany)
+	for repo, one := range a.seen {
+		if one.listed.Before(a.listed) && !one.running && (evenSettled || !one.isSettled) {
+			one.running = true
+			orphans[repo] = one
+		}
+	}
+	return orphans
 }
 
 // Wait waits for the passes that have begun.
 func (a *Mirrors) Wait() { _ = a.passes.Wait() } // Their errors have been reported.
 
-// Finish finishes the mirror of each repository, and then those whose sources have been deleted. It returns how many the source has.
+// Finish finishes the mirror of each repository, and fails for those whose sources have been deleted. It returns how many the source has.
 func (a *Mirrors) Finish(ctx context.Context, force bool) (int, error) {
 	// To a narrower token, the repositories that it may not read would seem absent.
 	other := a.watchdog.guard(a.options.Other)
@@ -79,7 +144,7 @@ func (a *Mirrors) Finish(ctx context.Context, force bool) (int, error) {
 	}
 	listed, err := a.start(ctx, func(m *Mirror) (Mirrored, error) { return m.Finish(ctx, force) })
 	a.Wait()
-	if err != nil || listed == 0 {
+	if err != nil {
 		return listed, err
 	}
 	defer a.Wait()
@@ -87,25 +152,7 @@ func (a *Mirrors) Finish(ctx context.Context, force bool) (int, error) {
 	if err != nil {
 		return listed, fmt.Errorf("list the bans of %s: %w", other.Server, err)
 	}
-	banned := a.bans.objects
-	return listed, a.each(ctx, a.remote, func(here browse.Listed) error {
-		if a.seen[here.Name] != nil {
-			return nil
-		}
-		m, err := a.mirror(here.Name)
-		if err != nil {
-			return err
-		}
-		a.passes.Go(func() error {
-			if found, err := m.finishOrphan(ctx, banned); found || err != nil {
-				a.mutex.Lock()
-				defer a.mutex.Unlock()
-				a.report(Mirrored{Repo: m.Repo}, true, err)
-			}
-			return nil
-		})
-		return nil
-	})
+	return listed, a.settleOrphans(ctx, true)
 }
 
 func (a *Mirrors) each(ctx context.Context, r *Remote, visit func(browse.Listed) error) error {
@@ -182,6 +229,8 @@ func (a *Mirrors) begin(listed browse.Listed, began time.Time) *oneOfMany {
 		one = &oneOfMany{caughtUp: a.listed}
 		a.seen[listed.Name] = one
 	}
+	one.listed = began
+	one.isSettled = false
 	if one.running {
 		return nil
 	}

@@ -25,6 +25,7 @@ type mirrorCache struct {
 	source
 	// config is Git's, during a pass. It names both sides as remotes, and keeps Kedge's token off command lines.
 	config   []byte
+	hash     git.Hash
 	progress func(string)
 }
 
@@ -33,8 +34,14 @@ func newMirrorCache(o MirrorOptions, other string) *mirrorCache {
 	return &mirrorCache{source: source{gitDir: gitDir(filepath.Join(o.WorkDir, name))}, config: []byte(cacheConfig), progress: o.Progress}
 }
 
-// cacheConfig has each fetch kept as a pack, which appears whole or not at all.
-const cacheConfig = "[core]\nrepositoryformatversion = 0\nbare = true\n[fetch]\nunpackLimit = 1\n"
+const (
+	// cacheConfig has each fetch kept as a pack, which appears whole or not at all.
+	cacheConfig  = "[core]\nbare = true\n[fetch]\nunpackLimit = 1\n"
+	sha1Config   = "[core]\nrepositoryformatversion = 0\n"
+	sha256Config = "[core]\nrepositoryformatversion = 1\n[extensions]\nobjectformat = sha256\n"
+	// sha256Mark is an empty file that tells the hash between passes, when there is no configuration.
+	sha256Mark = "sha256"
+)
 
 func (c *mirrorCache) set(section, subsection, name, value string) {
 	escape := strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace
@@ -48,7 +55,7 @@ func (c *mirrorCache) open(ctx context.Context) (unlock func(), isNew bool, err 
 		return nil, false, err
 	}
 	if isNew, err = c.load(ctx); err == nil {
-		err = c.replaceFile("config", c.config)
+		err = c.writeConfig()
 	}
 	if err != nil {
 		return nil, false, errors.Join(err, dir.Close())
@@ -71,28 +78,47 @@ func (c *mirrorCache) load(ctx context.Context) (isNew bool, err error) {
 	packs, _ := fs.Glob(os.DirFS(string(c.gitDir)), "objects/pack/*.pack")
 	hasRefs := err == nil && (refs.Size() > 0 || len(packs) == 0)
 	if hasRefs && has("refs") && has("objects") && !has("shallow") {
+		if c.hash = git.SHA1; has(sha256Mark) {
+			c.hash = git.SHA256
+		}
 		// A kill may have cut an LFS object short. With a bad HEAD, Git would say only that the source is no repository.
 		return false, errors.Join(c.dropLFS(), c.replaceFile("HEAD", []byte("ref: "+git.DefaultBranch+"\n")))
 	}
-	if err := c.empty(); err != nil {
-		return true, err
-	}
-	if err := c.initBare(ctx); err != nil {
-		return true, err
-	}
-	return true, c.remember(nil)
+	return true, c.begin(ctx, c.hash)
 }
 
-// empty keeps the folder, and so the lock.
-func (c *mirrorCache) empty() error {
-	if err := os.RemoveAll(c.path("packed-refs")); err != nil {
+// begin makes the cache anew.
+func (c *mirrorCache) begin(ctx context.Context, h git.Hash) error {
+	if err := c.empty(); err != nil {
 		return err
 	}
-	left, err := os.ReadDir(string(c.gitDir))
-	for _, entry := range left {
-		err = errors.Join(err, os.RemoveAll(c.path(entry.Name())))
+	c.hash = h
+	err := c.initBare(ctx, h)
+	if err == nil && h == git.SHA256 {
+		err = c.replaceFile(sha256Mark, nil)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return c.remember(nil)
+}
+
+// useHash begins anew if the cache has the other hash.
+func (c *mirrorCache) useHash(ctx context.Context, h git.Hash) error {
+	if h == c.hash {
+		return nil
+	}
+	if err := c.begin(ctx, h); err != nil {
+		return err
+	}
+	return c.writeConfig()
+}
+
+func (c *mirrorCache) writeConfig() error {
+	if c.hash == git.SHA256 {
+		return c.replaceFile("config", append([]byte(sha256Config), c.config...))
+	}
+	return c.replaceFile("config", append([]byte(sha1Config), c.config...))
 }
 
 // remove must be the last use of the lock, since another process can make the folder again at once.

@@ -37,13 +37,17 @@ func isAsItWas(now, then api.Repo) bool {
 }
 
 // unpublished names a ref, if any, with a former value that the repository would show once it is public, and that its public source does not.
-// Retained history is published too, and the source's may have expired sooner.
+// Retained history is published too, and the source's may have expired sooner. What a mirror drops outlasts any of the source's.
 func (k *kedgeTarget) unpublished(ctx context.Context, p plan) (string, error) {
 	if k.Other == nil || !k.exists || k.described.Settings.PublicRead || !k.from.described.Settings.PublicRead {
 		return "", nil
 	}
-	former, err := k.formerValues(ctx, p)
-	if err != nil || len(former) == 0 {
+	lasting, err := k.lastingValues(ctx, p)
+	if err != nil {
+		return "", err
+	}
+	former, err := k.formerValues(ctx)
+	if former = append(former, lasting...); err != nil || len(former) == 0 {
 		return "", err
 	}
 	tips, err := k.fetchAll(ctx)
@@ -67,7 +71,11 @@ func (k *kedgeTarget) unpublished(ctx context.Context, p plan) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	for _, ref := range former.without(func(ref git.Ref) bool { return reached[ref.ID] }) {
+	isReached := func(ref git.Ref) bool { return reached[ref.ID] }
+	if shed := lasting.without(isReached); len(shed) > 0 {
+		return shed[0].Name, nil
+	}
+	for _, ref := range former.without(isReached) {
 		if had, err := k.from.kedge.once(ctx, k.Repo, ref, 0, git.ID{}); !had || err != nil {
 			return ref.Name, err
 		}
@@ -87,11 +95,26 @@ func (k *kedgeTarget) dropExpired(ctx context.Context) error {
 	return nil
 }
 
-// formerValues returns the values that a plan replaces, those of slices and other refs that the source does not own, and the values that the retained log shows to have been dropped.
-func (k *kedgeTarget) formerValues(ctx context.Context, p plan) (former plan, _ error) {
+// lastingValues returns those that a plan replaces, and those that earlier ones have dropped.
+func (k *kedgeTarget) lastingValues(ctx context.Context, p plan) (values plan, _ error) {
 	for _, ref := range p {
-		former = append(former, git.Ref{Name: ref.Name, ID: k.sender.target[ref.Name]})
+		values = append(values, git.Ref{Name: ref.Name, ID: k.sender.target[ref.Name]})
 	}
+	kept, err := k.remote.Dropped(ctx, k.Repo)
+	for _, value := range kept.Dropped {
+		if !value.Purged {
+			values = append(values, git.Ref{Name: value.Ref, ID: value.ID})
+		}
+	}
+	return slices.DeleteFunc(values, k.isNotFormer), err
+}
+
+func (k *kedgeTarget) isNotFormer(ref git.Ref) bool {
+	return ref.ID.IsZero() || ref.ID == k.from.refs[ref.Name]
+}
+
+// formerValues returns those of slices and other refs that the source does not own, and those that the retained log shows to have been replaced.
+func (k *kedgeTarget) formerValues(ctx context.Context) (former plan, _ error) {
 	for name, id := range k.sender.target {
 		if !k.owns(name) {
 			former = append(former, git.Ref{Name: name, ID: id})
@@ -107,5 +130,5 @@ func (k *kedgeTarget) formerValues(ctx context.Context, p plan) (former plan, _ 
 			}
 		}
 	}
-	return slices.DeleteFunc(former, func(ref git.Ref) bool { return ref.ID.IsZero() || ref.ID == k.from.refs[ref.Name] }), nil
+	return slices.DeleteFunc(former, k.isNotFormer), nil
 }

@@ -100,7 +100,7 @@ func TestPushGoesOnAfterAForcedPassBesideIt(t *testing.T) {
 	work.Git("push", here, "main", "main:release")
 	work.Commit(nil)
 	work.Git("push", old.dir, "main~:refs/heads/main", "main:release")
-	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true, WorkDir: w.workDir()})
+	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true, Adopt: true, WorkDir: w.workDir()})
 	onePass(t, m, "release")
 	w.run("mirror", "acme/web", old.dir, "--push", "--force")
 	work.Commit(nil)
@@ -227,7 +227,7 @@ func TestPushLeavesARollbackOfARefThatItHasAlwaysLeftAlone(t *testing.T) {
 	work.Git("push", here, ":release")
 	work.Commit(nil)
 	work.Git("push", old.dir, "main~:refs/heads/main", "main:release")
-	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true})
+	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true, Adopt: true})
 	onePass(t, m, "release")
 	work.Git("push", "-f", old.dir, "main~:release")
 	w.run("repo", "set", "acme/web", "public_read=true") // That makes the next pass list both sides.

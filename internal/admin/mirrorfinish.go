@@ -58,6 +58,9 @@ func (k *kedgeTarget) finish(ctx context.Context, force bool) error {
 		if err := (Mirrored{Repo: k.Repo, LeftAlone: k.leftAlone, Unequal: k.unequal}).Difference(); err != nil {
 			return err
 		}
+		if err := k.noteDropped(ctx); err != nil {
+			return err
+		}
 		return k.setState(ctx, wal.MirrorFinished)
 	}
 	return errors.New("the source is still changing; stop the pushes to it, and run the same command again")
@@ -71,6 +74,9 @@ func (k *kedgeTarget) recheck(ctx context.Context) (err error) {
 		return err
 	}
 	if err := k.from.list(ctx); err != nil {
+		return fmt.Errorf("the mirror has been finished, but cannot be compared with its source: %w", err)
+	}
+	if err := k.matchFormats(ctx); err != nil {
 		return fmt.Errorf("the mirror has been finished, but cannot be compared with its source: %w", err)
 	}
 	k.sender.chooseSliceRef()
@@ -97,7 +103,19 @@ func (k *kedgeTarget) recheck(ctx context.Context) (err error) {
 			return fmt.Errorf("the mirror has been finished, but the source's %s", advisePurge(k.Repo, objects, "are not banned here"))
 		}
 	}
+	if err := k.noteDropped(ctx); err != nil {
+		return err
+	}
 	return k.surveyLFS(ctx, nil)
+}
+
+func (k *kedgeTarget) noteDropped(ctx context.Context) error {
+	if k.Other != nil {
+		k.from.kedge.warnOfDropped(ctx, k.Repo, k.Progress)
+	}
+	kept, err := k.remote.Dropped(ctx, k.Repo)
+	k.done.Dropped = kept.Dropped
+	return err
 }
 
 // hasHad reports whether a ref here has gone on from the source's value.
@@ -113,52 +131,56 @@ func (k *kedgeTarget) hasHad(ctx context.Context, ref git.Ref) (bool, error) {
 	return k.remote.once(ctx, k.Repo, ref, 0, git.ID{})
 }
 
-// finishOrphan ends the mirror of a repository that the other Kedge no longer lists. It reports false if there is none of that Kedge.
-// Finished or not, it must serve nothing that is banned there.
-func (m *Mirror) finishOrphan(ctx context.Context, banned []string) (found bool, err error) {
+// settleOrphan is for a repository that the other Kedge no longer lists. It reports false unless that is a mirror of that Kedge.
+// It makes the repository private. Whether that stays is for a person to say, so a cut-over fails until its mirror has been ended by name.
+// Even then it must serve nothing that is banned there.
+func (m *Mirror) settleOrphan(ctx context.Context, banned []string) (found bool, err error) {
 	k := m.to.(*kedgeTarget) //nolint:forcetypeassert // Only a Kedge takes many.
-	m.finishing = true
 	err = retry(ctx, m.Progress, func() int { return 0 }, func(ctx context.Context) error {
 		if err := k.describe(ctx); err != nil {
 			return err
 		}
 		present := k.present()
-		if present == nil || !isOf(present, m.Other) {
+		found = present != nil && isOf(present, m.Other)
+		switch {
+		case !found, !m.finishing && (!k.isActive() || !k.described.Settings.PublicRead):
 			return nil
-		}
-		found = true
-		if k.isFinished() {
+		case k.isFinished():
 			return k.checkServesNone(ctx, banned)
-		}
-		if !k.isThis(present) {
+		case !k.isThis(present):
 			return fmt.Errorf("it is still a mirror of %s, with other arguments; finish that one", present.Of)
 		}
-		if _, err := m.from.describe(ctx); err == nil {
+		if _, err := m.from.describe(ctx); err == nil && m.finishing {
 			return errors.New("its source has appeared meanwhile; run the same command again")
 		} else if !isNotFound(err) {
 			return err
 		}
-		k.unequal = nil
-		if err := k.carryBans(ctx); err != nil {
-			return err
-		} else if len(k.unequal) > 0 {
-			return fmt.Errorf("%s; it has been deleted at the source, so delete it here too, and purge it with --forget-deleted", k.unequal[0])
-		}
-		if err := k.checkServesNone(ctx, banned); err != nil {
+		if err := k.withdraw(ctx, true); err != nil || !m.finishing {
 			return err
 		}
-		if m.bans.incomplete != nil && !m.SkipUnknownBans {
-			return m.bans.incomplete
-		}
-		next := *present
-		next.State = wal.MirrorFinished
-		return k.change(ctx, map[string]any{"mirror": next})
+		return k.askAboutOrphan(ctx, banned)
 	})
-	if found && err == nil {
-		m.Progress(fmt.Sprintf("%s has been deleted at the source, and stays here as it is", m.Repo))
+	if found && err == nil && m.finishing {
 		err = m.dropCache(ctx)
 	}
 	return found, err
+}
+
+// askAboutOrphan always fails. It offers to keep the repository only once that has the source's bans.
+func (k *kedgeTarget) askAboutOrphan(ctx context.Context, banned []string) error {
+	k.unequal = nil
+	if err := k.carryBans(ctx); err != nil {
+		return err
+	} else if len(k.unequal) > 0 {
+		return fmt.Errorf("%s; it has been deleted at the source, so delete it here too, and purge it with --forget-deleted", k.unequal[0])
+	}
+	if err := k.checkServesNone(ctx, banned); err != nil {
+		return err
+	}
+	if k.bans.incomplete != nil && !k.SkipUnknownBans {
+		return k.bans.incomplete
+	}
+	return fmt.Errorf(`it has been deleted at the source; run kedge repo delete %s, or keep it with kedge repo set %[1]s mirror='{"state": "finished"}'`, k.Repo)
 }
 
 func (m *Mirror) dropCache(ctx context.Context) error {

@@ -122,13 +122,19 @@ func TestMirroredForkEndsWithItsLifetime(t *testing.T) {
 	testcluster.Eventually(t, "the lifetime to end", func() bool { return w.run("repo", "list") == "" })
 }
 
-func TestFinishOfManyEndsTheMirrorsOfDeletedRepositories(t *testing.T) {
+func TestFinishOfManyFailsUntilEachDeletedRepositoryIsDeletedOrKept(t *testing.T) {
 	m := newMove(t, testcluster.Config{})
 	m.work.Git("push", m.old.url("acme/web"), "main")
 	m.work.Git("push", m.old.url("acme/gone"), "main")
+	m.work.Git("push", m.old.url("acme/unwanted"), "main")
 	m.run(m.args("*")...)
 	m.run("mirror", "acme/other", m.work.Dir)
 	m.old.run("repo", "delete", "acme/gone")
+	m.old.run("repo", "delete", "acme/unwanted")
+	m.fails("kedge repo delete acme/unwanted", m.args("*", "--finish")...)
+	m.run("repo", "delete", "acme/unwanted")
+	m.fails(`kedge repo set acme/gone mirror='{"state": "finished"}'`, m.args("*", "--finish")...)
+	m.run("repo", "set", "acme/gone", `mirror={"state": "finished"}`)
 	m.run(m.args("*", "--finish")...)
 	m.work.Git("push", m.url("acme/gone"), "main:topic")
 	m.work.Fails("mirrored from another host", "push", m.url("acme/other"), "main:topic")

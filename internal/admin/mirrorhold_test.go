@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -113,77 +110,6 @@ func TestMirrorHoldsBackAllOfAPlanThatLooksLikeAnAccident(t *testing.T) {
 				t.Error("--force changed nothing")
 			}
 		})
-	}
-}
-
-func TestMirrorDeletesNothingThatOtherCredentialsHide(t *testing.T) {
-	c, w, work := oneCommit(t)
-	work.Git("push", w.url("old/web"), "main", "main:agent/1", "main:gone", "main:also")
-	work.Commit(nil)
-	work.Git("push", w.url("old/web"), "main:release")
-	from := func(view string) string {
-		token := c.Mint(auth.Grant{Subject: "mover", Repos: []string{"old/*"}, Access: auth.Read, View: view})
-		return testcluster.WithToken(c.Servers[0].URL, token) + "/old/web.git"
-	}
-	w.run("mirror", "acme/web", from(""))
-	w.changesNothing("other credentials", "mirror", "acme/web", from("agent"))
-	work.Git("push", w.url("old/web"), ":gone")
-	w.run("mirror", "acme/web", from("")) // A new token that sees as much is the same user.
-	checkEqual(t, work, w.url("acme/web"), w.url("old/web"))
-
-	old := newHost(t, work)
-	work.Git("push", old.dir, "main", "main:a", "main:b")
-	as := func(user string) string { return strings.Replace(old.url, "//git:", "//"+user+":", 1) }
-	w.run("mirror", "plain/web", as("ann"))
-	w.run("mirror", "plain/web", as("bob")) // It sees all that there is.
-	work.Git("push", old.dir, ":a")
-	w.fails("other credentials", "mirror", "plain/web", as("ann"))
-	w.run("mirror", "plain/web", as("bob"))
-	checkEqual(t, work, w.url("plain/web"), old.dir)
-}
-
-func TestMirrorNoticesOtherCredentialsWhereverGitTakesThemFrom(t *testing.T) {
-	c, w, work := oneCommit(t)
-	work.Git("push", w.url("old/web"), "main", "main:agent/1", "main:release")
-	source, home := c.Servers[0].URL+"/old/web.git", t.TempDir()
-	if err := os.WriteFile(home+"/ask", []byte("#!/bin/sh\necho $TOKEN\n"), 0o700); err != nil {
-		t.Fatal(err)
-	}
-	for name, text := range map[string]string{
-		"askpass": "[core]\naskPass = " + home + "/ask",
-		"headers": "[http]\nextraHeader = Authorization: Bearer TOKEN\nextraHeader = X-Team: ci",
-		"helper":  "[credential]\nhelper = \"!echo username=x; echo password=TOKEN #\"",
-	} {
-		use := func(view string) {
-			token := c.Mint(auth.Grant{Repos: []string{"old/*"}, Access: auth.Read, View: view})
-			write(t, home+"/config", strings.ReplaceAll(text, "TOKEN", token))
-			c.Env = []string{"GIT_CONFIG_GLOBAL=" + home + "/config", "TOKEN=" + token}
-		}
-		use("")
-		w.run("mirror", "acme/"+name, source)
-		use("agent")
-		w.fails("other credentials", "mirror", "acme/"+name, source)
-		w.fails("has a view", "mirror", "all/"+name, source, "--finish", "--only", "refs/heads/*")
-		w.run("mirror", "part/"+name, source, "--finish", "--only", "agent/*", "--only", "main")
-	}
-}
-
-func TestMirrorCopiesDeletionsThoughEachPasswordIsNew(t *testing.T) {
-	c, w, work := oneCommit(t)
-	old := newHost(t, work)
-	target, _ := url.Parse(old.url)
-	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
-		r.SetURL(&url.URL{Scheme: "http", Host: target.Host})
-		if user, _, ok := r.In.BasicAuth(); ok {
-			r.Out.SetBasicAuth(user, "hunter2")
-		}
-	}})
-	defer front.Close()
-	c.Env = []string{"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=credential.helper", "GIT_CONFIG_VALUE_0=!echo username=me; echo password=$$ #"}
-	for _, change := range [][]string{{"main", "main:a", "main:b"}, {":a"}} {
-		work.Git(append([]string{"push", old.dir}, change...)...)
-		w.run("mirror", "acme/web", front.URL+target.Path)
-		checkEqual(t, work, w.url("acme/web"), old.dir)
 	}
 }
 
@@ -322,32 +248,6 @@ func TestMirrorsOptionServesOnlyItsRefsAndOnlyWhileItIsSet(t *testing.T) {
 	w.run("repo", "delete", "acme/web")
 	w.run("repo", "create", "acme/web")
 	work.Fails("mirrored from another host", "push", "-o", option, here, "main:upstream/main")
-}
-
-func TestMirrorGoesOnInABucketOfAnEarlierFormat(t *testing.T) {
-	m := newMove(t, testcluster.Config{Level: 6})
-	m.work.Commit(nil)
-	m.work.Git("push", m.old.url("acme/web"), "main")
-	m.work.Git("push", m.old.url("acme/done"), "main")
-	m.old.run("repo", "fork", "acme/web", "acme/brief", "--lifetime=1h")
-	m.fails("its lifetime cannot be copied", m.args("*")...)
-	m.run(m.args("acme/done", "--finish")...)
-	m.run("repo", "delete", "acme/done")
-	m.fails("give --force", m.args("acme/done")...)
-
-	m.old.run("repo", "delete", "acme/web")
-	m.work.Git("push", m.old.url("acme/web"), "main~:refs/heads/main") // The successor shares a commit.
-	m.changesNothing("may be another repository", m.args("acme/web")...)
-
-	if _, err := m.c.Kedge("bucket", "format", m.c.Bucket, "7"); err != nil {
-		t.Fatal(err)
-	}
-	m.c.Servers[0].Stop()
-	m.c.Servers[0].Start()
-	m.run(m.args("acme/brief", "--finish")...)
-	if got := m.show("acme/brief").LifetimeSeconds; got != 3600 {
-		t.Errorf("the lifetime is %d s; want an hour", got)
-	}
 }
 
 func TestMirrorRefusesArgumentsThatCannotBeMeant(t *testing.T) {

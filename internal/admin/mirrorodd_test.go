@@ -206,17 +206,13 @@ func TestFinishOfManyHeedsAPurgeThatLeftNoBanUnderADeletedName(t *testing.T) {
 	}
 }
 
-func TestMirrorKeepsARefThatIsKnownToBeHidden(t *testing.T) {
+func TestMirrorKeepsADefaultBranchThatIsHidden(t *testing.T) {
 	_, w, work := oneCommit(t)
 	old := newHost(t, work)
 	work.Git("push", old.dir, "main", "main:release")
-	for branch, source := range map[string]string{"main": old.url, "release": old.dir} {
-		w.run("mirror", "acme/"+branch, source)
-		work.Git("-C", old.dir, "config", "transfer.hideRefs", "refs/heads/"+branch)
-		w.fails("hides them", "mirror", "acme/"+branch, source, "--finish")
-		work.Git("-C", old.dir, "config", "--unset", "transfer.hideRefs")
-		checkEqual(t, work, w.url("acme/"+branch), old.dir)
-	}
+	w.run("mirror", "acme/web", old.url)
+	work.Git("-C", old.dir, "config", "transfer.hideRefs", "refs/heads/main")
+	w.changesNothing("hides the branch", "mirror", "acme/web", old.url, "--finish")
 }
 
 func TestMirrorCopiesADefaultBranchThatIsNotUTF8(t *testing.T) {

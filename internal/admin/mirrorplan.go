@@ -100,12 +100,11 @@ func (p plan) inTheWay() func(git.Ref) bool {
 	return func(ref git.Ref) bool { return clashes(ref.Name) }
 }
 
-// judge returns a [*hold] unless there is evidence that the source is the repository that was copied, and is seen whole.
+// judge returns a [*hold] unless there is evidence that the source is the repository that was copied, and is neither damaged nor emptied.
+// A ref that it only hides, or has lost, looks deleted. That does no harm, since Kedge keeps the value: see [wal.DroppedValue].
 // The plan's objects must be in the cache.
 func (m *Mirror) judge(ctx context.Context, p plan) error {
-	if replaced, err := m.from.isNot(ctx, m.source); err != nil {
-		return err
-	} else if replaced {
+	if m.from.isNot(m.source) {
 		return m.stranger(p, "the source has been deleted, and another repository has its name")
 	}
 	if explained, err := m.isExplained(ctx, p); err != nil {
@@ -133,16 +132,12 @@ func (m *Mirror) judge(ctx context.Context, p plan) error {
 		return nil
 	case m.deletesTooMany(deletions):
 		return &hold{refs: deletions, reason: tooManyDeleted}
-	case m.source.Credentials != "" && m.source.Credentials != m.from.credentials.digest:
-		return &hold{refs: deletions, reason: "the source is read with other credentials than before, which may hide them; give --force to delete them"}
+	case m.from.kedge == nil && slices.Contains(deletions, git.Ref{Name: m.from.head}):
+		return &hold{refs: deletions, reason: "the source hides the branch that its HEAD names; give --except to keep it, or --force to delete them"}
 	case m.from.kedge == nil && m.from.head == "" && slices.Contains(deletions, git.Ref{Name: m.to.defaultBranch()}):
 		return &hold{refs: deletions, reason: "the source has lost its default branch, and names no other; give --force to delete them"}
 	}
-	hidden, err := m.from.hidden(ctx, deletions)
-	if len(hidden) > 0 {
-		return &hold{refs: hidden, reason: "the source still has them, and hides them; give --except to keep them, or --force to delete them"}
-	}
-	return err
+	return nil
 }
 
 func (m *Mirror) stranger(p plan, evidence string) error {

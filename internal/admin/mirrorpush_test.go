@@ -101,6 +101,7 @@ func TestPushWorksWhereGitPushDoes(t *testing.T) {
 	}
 	for name, way := range ways {
 		old, file := newHost(t, work), filepath.Join(t.TempDir(), "config")
+		work.Git("-C", old.dir, "symbolic-ref", "HEAD", "refs/heads/trunk")
 		url, config := way(old)
 		write(t, file, config+"\n")
 		c.Env = []string{"GIT_CONFIG_GLOBAL=" + file, "GIT_SSH_VARIANT=ssh"}

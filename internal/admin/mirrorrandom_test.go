@@ -148,7 +148,7 @@ func TestMirrorOfARandomHistoryEndsEqual(t *testing.T) {
 				h.store = func(content string) { write(t, lfsFile(dir+"/lfs", content), content) }
 				args = []string{"mirror", "acme/web", h.source}
 			case "to a Kedge's URL":
-				args, last, runner = []string{"mirror", "acme/web", m.url("acme/web"), "--push"}, "--json", m.old
+				args, last, runner = []string{"mirror", "acme/web", m.url("acme/web"), "--push", "--adopt"}, "--json", m.old
 			case "from http-backend":
 				objects := new(lfsServer)
 				h.source = newHost(t, m.work, fault, objects.answer).url
@@ -156,7 +156,7 @@ func TestMirrorOfARandomHistoryEndsEqual(t *testing.T) {
 				args = []string{"mirror", "acme/web", h.source}
 			case "to http-backend":
 				target = newHost(t, m.work, fault, new(lfsServer).answer).url
-				args, last, runner = []string{"mirror", "acme/web", target, "--push"}, "--json", m.old
+				args, last, runner = []string{"mirror", "acme/web", target, "--push", "--adopt"}, "--json", m.old
 			}
 			m.work.Git("push", h.source, "main")
 

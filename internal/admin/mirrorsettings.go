@@ -14,17 +14,18 @@ import (
 	"kedge.dev/kedge/internal/server/api"
 )
 
-func (k *kedgeTarget) withdraw(ctx context.Context) error {
-	if k.Other == nil || !k.isActive() || !k.described.Settings.PublicRead || k.from.described.Settings.PublicRead {
+func (k *kedgeTarget) withdraw(ctx context.Context, sourceIsGone bool) error {
+	isSourcePublic := !sourceIsGone && k.from.described.Settings.PublicRead
+	if k.Other == nil || !k.isActive() || !k.described.Settings.PublicRead || isSourcePublic {
 		return nil
 	}
-	k.Progress(fmt.Sprintf("Making %s private, as its source is", k.Repo))
+	k.Progress(fmt.Sprintf("Making %s private, since the repository that it was copied from is private or gone", k.Repo))
 	return k.change(ctx, map[string]any{"public_read": false})
 }
 
 // prepare makes the changes that must come before the refs: it takes access away, and raises the limits on sizes.
 func (k *kedgeTarget) prepare(ctx context.Context) error {
-	if now := k.sourceNow(); !k.cannotRecord && wal.MirrorSource(k.present().Source) != now {
+	if now := k.sourceNow(); k.present().Source != now {
 		if err := k.setState(ctx, wal.MirrorActive); err != nil {
 			return err
 		}
@@ -79,40 +80,25 @@ func (k *kedgeTarget) settle(ctx context.Context) error {
 		wanted.PublicRead = false
 		k.unequal = append(k.unequal, "it stays private until it is equal to its source")
 	}
-	if k.cannotRecord && k.from.described.LifetimeSeconds > 0 {
-		k.unequal = append(k.unequal, "its lifetime cannot be copied until the bucket is at format 7; see kedge bucket format")
-	}
 	return k.changeTo(ctx, wanted)
 }
 
 func (k *kedgeTarget) setState(ctx context.Context, state string) error {
 	return k.record(state, func(m *api.Mirror) error {
-		if present := k.present(); k.cannotRecord && k.isThis(present) && present.State == state {
-			return nil
-		}
 		return k.change(ctx, map[string]any{"mirror": m})
 	})
 }
 
-// record has write store the mirror's setting, with its source if the bucket's format has a place for that.
+// record has write store the mirror's setting, with its source.
 // A mirror that is only checking has copied nothing, so it keeps the record of the one before.
 func (k *kedgeTarget) record(state string, write func(*api.Mirror) error) error {
 	next := api.MirrorOf(&k.owned)
 	next.State = state
-	if k.cannotRecord {
-		return write(next)
-	}
-	next.Source = api.MirrorSource(k.sourceNow())
+	next.Source = k.sourceNow()
 	if state == wal.MirrorChecking {
-		next.Source = api.MirrorSource(k.source)
+		next.Source = k.source
 	}
-	err := write(next)
-	// A server of an earlier release calls the field invalid.
-	if refusal, ok := errors.AsType[*api.Error](err); ok && slices.Contains([]string{"format_level", "invalid"}, refusal.Refusal().Code) {
-		k.cannotRecord = true
-		return k.record(state, write)
-	}
-	return err
+	return write(next)
 }
 
 func (k *kedgeTarget) changeTo(ctx context.Context, wanted api.Settings) error {

@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -36,7 +37,7 @@ func TestTokenThatMayNotCreateRepositories(t *testing.T) {
 	w.fails(refusal, "repo", "create", "typo/web")
 	w.fails(refusal, "repo", "fork", "acme/web", "typo/web")
 	w.fails(refusal, "import", "typo/web", export)
-	unlisted := "0074" + strings.Repeat("0", 40) + " " + work.Git("rev-parse", "main") + " refs/heads/main\x00report-status\n0000" +
+	unlisted := "0074" + hashtest.Hex("0") + " " + work.Git("rev-parse", "main") + " refs/heads/main\x00report-status\n0000" +
 		string(work.Pipe(nil, "pack-objects", "--all", "--stdout"))
 	for _, request := range [][4]string{
 		{http.MethodPost, "/typo/web.git/git-receive-pack", unlisted, "application/x-git-receive-pack-request"},

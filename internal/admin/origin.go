@@ -12,11 +12,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	public "kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/api/client"
@@ -33,14 +33,6 @@ type origin struct {
 	complaint string
 	// damagedLFS has the LFS objects that a Kedge should have, and cannot serve.
 	damagedLFS sync.Map
-	// credentials are those with which any host but a Kedge was listed.
-	credentials credentials
-	lastSent    []string
-	// shownToPush has the unlisted refs that the host last showed to a push. They stay held if it stops answering, in any process with this work folder.
-	shownToPush   plan
-	nextAskAsPush time.Time
-	// outageGap is the pause after the next time that this list is out of reach.
-	outageGap time.Duration
 
 	// kedge is nil for any other host.
 	kedge *Remote
@@ -95,14 +87,11 @@ func (o *origin) listRefs(ctx context.Context) error {
 			return fmt.Errorf("list %s: %v", o.shown, err) //nolint:errorlint // It must not pass for a fault of the cache.
 		}
 	}
-	listed, err := o.listAndIdentify(ctx)
+	listed, err := o.gitRemote.list(ctx, 0)
 	if err != nil {
 		return err
 	}
 	o.refs = listed.refs
-	if err := o.recallHidden(); err != nil {
-		return err
-	}
 	o.complaint = listed.complaint
 	o.damaged = nil
 	for name, id := range o.refs {
@@ -118,38 +107,17 @@ func (o *origin) listRefs(ctx context.Context) error {
 	return nil
 }
 
-// hidden returns those of some unlisted refs that the source is known to have. Over a network, HEAD or the listing for a push may give one away.
-func (o *origin) hidden(ctx context.Context, unlisted plan) (plan, error) {
-	if o.kedge != nil {
-		return nil, nil
+// hasLost reports whether a position that a Kedge once gave is not of its present log, which has reached now.
+func (o *origin) hasLost(ctx context.Context, given, now wal.Position) (bool, error) {
+	if given == 0 || given >= now {
+		return given > now, nil
 	}
-	has := map[string]bool{o.head: true}
-	if dir, ok := o.gitDir(); ok {
-		err := dir.lines(ctx, nil, func(name string) error {
-			has[name] = true
-			return nil
-		}, "for-each-ref", "--format=%(refname)")
-		if err != nil {
-			return nil, fmt.Errorf("list %s: %v", o.shown, err) //nolint:errorlint // It must not pass for a fault of the cache.
-		}
-	} else {
-		o.askAsPush(ctx, unlisted)
-		if err := o.recordHidden(); err != nil {
-			return nil, err
-		}
-		for _, ref := range o.shownToPush {
-			has[ref.Name] = true
-		}
+	_, err := o.kedge.Events(ctx, string(o.repo), url.Values{"after": {fmt.Sprint(given)}, "limit": {"1"}})
+	refusal, refused := errors.AsType[*api.Error](err)
+	if err != nil && (!refused || refusal.Status != http.StatusGone) {
+		return false, fmt.Errorf("read %s: %w", o.shown, err)
 	}
-	hidden := unlisted.without(func(ref git.Ref) bool { return !has[ref.Name] })
-	if len(hidden) == 0 {
-		return nil, ctx.Err()
-	}
-	now, err := o.gitRemote.list(ctx, 0)
-	if err != nil || slices.ContainsFunc(hidden, func(ref git.Ref) bool { return !now.refs[ref.Name].IsZero() }) {
-		return nil, cmp.Or(err, errMoved) // It has been made again.
-	}
-	return hidden, nil
+	return refused && strings.Contains(refusal.Message, history.OfAnotherLog), nil
 }
 
 // grant returns what the Remote's token may do.
@@ -173,7 +141,7 @@ func (o *origin) checkNoneWaits(ctx context.Context) error {
 		return nil
 	}
 	for _, err := range (*public.Client)(&o.kedge.Client).Waiting(ctx, string(o.repo)) {
-		if isNotFound(err) { // An earlier release has no such landings.
+		if isNotFound(err) { // It is gone, or is of format 1 or 2, which only a mirror can leave.
 			break
 		}
 		return cmp.Or(err, fmt.Errorf("landings wait for checks at the source; see kedge landing list %s there, and let them land or cancel them", o.repo))
@@ -182,18 +150,8 @@ func (o *origin) checkNoneWaits(ctx context.Context) error {
 }
 
 // isNot reports whether a Kedge's repository is another than the one that a mirror has recorded.
-func (o *origin) isNot(ctx context.Context, known wal.MirrorSource) (bool, error) {
-	switch now := o.described; {
-	case o.kedge == nil:
-		return false, nil
-	case known.ID != "" && now.ID != "":
-		return known.ID != now.ID, nil
-	case known.Position == 0 || now.Oldest <= known.Position:
-		return false, nil
-	}
-	// An earlier release tells no id. If the oldest position has an event, the repository began there, and nothing has expired.
-	first, err := o.kedge.Events(ctx, string(o.repo), url.Values{"limit": {"1"}})
-	return len(first.Events) > 0 && first.Events[0].Position == o.described.Oldest, err
+func (o *origin) isNot(known api.MirrorSource) bool {
+	return o.kedge != nil && known.ID != "" && o.described.ID != "" && known.ID != o.described.ID
 }
 
 // changes brings refs up to date, and names those that have changed. For any other change it returns [errSurvey].
@@ -207,7 +165,7 @@ func (o *origin) changes(ctx context.Context) (names []string, err error) {
 	}
 	for page := (api.Events{More: true}); page.More; o.cursor = page.Cursor {
 		page, err = o.kedge.Events(ctx, string(o.repo), url.Values{"after": {fmt.Sprint(o.cursor)}, "limit": {fmt.Sprint(pageEvents)}})
-		if refusal, refused := errors.AsType[*api.Error](err); refused && refusal.Status == http.StatusGone {
+		if refusal, refused := errors.AsType[*api.Error](err); refused && (refusal.Status == http.StatusGone || isNotFound(err)) {
 			return nil, errSurvey
 		} else if err != nil {
 			return nil, err

@@ -31,8 +31,8 @@ type otherHost struct {
 	pushes gitRemote
 	// address is the URL that git push reaches.
 	address string
-	// head is the host's default branch, and told the one that it was last to be given.
-	head, told string
+	// head is the host's default branch.
+	head string
 	// aliases has the host's symbolic refs, and their targets. A push to one would change its target, so none is made.
 	aliases map[string]string
 	// doubtful may be aliases. Only protocol v2 names them, and namesAliases is nil until it matters whether the host speaks that.
@@ -58,7 +58,7 @@ func newOtherHost(m *Mirror, at location) *otherHost {
 
 func (h *otherHost) defaultBranch() string { return h.head }
 
-func (h *otherHost) withdraw(context.Context) error { return nil }
+func (h *otherHost) withdraw(context.Context, bool) error { return nil }
 
 func (h *otherHost) whyNotForce() string { return "" }
 
@@ -134,6 +134,10 @@ func (h *otherHost) foreign(ctx context.Context, p plan) ([]git.Ref, error) {
 		present := h.sender.target[ref.Name]
 		return present.IsZero() || present == h.pushed.Written[ref.Name] || present == h.pushed.Foreign[ref.Name].Copied || h.aliases[ref.Name] != ""
 	})
+	if unknown := suspects.without(h.hasRecordOf); len(unknown) > 0 && !h.Adopt {
+		return nil, &hold{refs: unknown, reason: "the work folder has no record of what was pushed, so lag cannot be told from a rollback on the other host; " +
+			"give the --work-dir of the earlier passes, or look at those refs and give --adopt once, or give --force to replace them"}
+	}
 	var lookups errgroup.Group
 	lookups.SetLimit(logLookups)
 	ours := make([]bool, len(suspects))
@@ -191,7 +195,7 @@ func (h *otherHost) claim(_ context.Context, p plan, c consent) (plan, error) {
 			h.pushed.Foreign[name] = seen
 		}
 	}
-	return p, nil
+	return p, h.beginRecord()
 }
 
 func (h *otherHost) noteWritten(name string, id git.ID) {
@@ -204,13 +208,20 @@ func (h *otherHost) noteWritten(name string, id git.ID) {
 	}
 }
 
-// send makes one push of as much as it can, as a user would. Only a long history that the host does not take whole goes in slices.
+// send makes as few pushes as it can, as a user would. Only a long history that the host does not take whole goes in slices.
 func (h *otherHost) send(ctx context.Context, refs plan) error {
 	h.leaveAlone(refs.without(func(ref git.Ref) bool { return !h.doubtful[ref.Name] }), mayBeAlias)
 	refs = refs.without(func(ref git.Ref) bool { return h.aliases[ref.Name] != "" || h.doubtful[ref.Name] })
 	if len(refs) == 0 {
 		h.noteAliases()
 		return nil
+	}
+	// Many hosts take their first branch for the default one, and no later push can change that.
+	if i := slices.IndexFunc(refs, h.sender.isDefaultBranch); i >= 0 && len(refs) > 1 && len(h.sender.target) == 0 {
+		if err := h.send(ctx, refs[i:i+1]); err != nil {
+			return err
+		}
+		refs = h.unsent(refs)
 	}
 	err := h.sender.push(ctx, contents{tips: idsOf(refs)}, refs...)
 	if left := h.unsent(refs); err != nil && ctx.Err() == nil && len(idsOf(left)) > 0 {
@@ -284,7 +295,8 @@ func (h *otherHost) sendLFS(ctx context.Context, objects pointers) error {
 // setDefaultBranch can do so only in a bare repository on this machine. Git's protocol has no way to, and a work tree's HEAD is its user's.
 func (h *otherHost) setDefaultBranch(ctx context.Context) error {
 	head := h.from.head
-	if head == "" || head == h.head || head == h.told || !h.owns(head) {
+	h.defaultBranchToSet = ""
+	if head == "" || head == h.head || !h.owns(head) {
 		return nil
 	}
 	if dir, ok := h.gitDir(); ok {
@@ -296,13 +308,12 @@ func (h *otherHost) setDefaultBranch(ctx context.Context) error {
 			return err
 		}
 	}
-	h.told = head
 	if h.head == "" { // Its branch may have just arrived.
 		if listed, err := h.gitRemote.list(ctx, 0); err != nil || listed.head.Name == head {
 			return err
 		}
 	}
-	h.Progress(fmt.Sprintf("Make %s the default branch of %s. No push can do that.", strings.TrimPrefix(head, "refs/heads/"), h.shown))
+	h.defaultBranchToSet = head
 	return nil
 }
 

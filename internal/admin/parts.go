@@ -199,7 +199,7 @@ func (s *source) children(ctx context.Context, id git.ID) (children []part, pare
 		tag, err := git.ParseTag(body.Bytes())
 		return []part{{id: tag.Object, isTree: tag.Type == git.TypeTree}}, nil, err
 	}
-	entries := git.IterTree(body.Bytes())
+	entries := git.IterTree(id.Hash(), body.Bytes())
 	for entries.Next() {
 		if kind := entries.Entry.Mode.Type(); kind != git.TypeCommit {
 			children = append(children, part{id: entries.Entry.ID, isTree: kind == git.TypeTree})

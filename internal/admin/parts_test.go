@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -32,7 +33,7 @@ func TestImportOfAStepThatIsTooLargeForAPush(t *testing.T) {
 		},
 		"squash": func(r *testcluster.Repo) {
 			r.Git("merge", "--squash", "side")
-			r.Git("update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("1", 40)+",module")
+			r.Git("update-index", "--add", "--cacheinfo", "160000,"+hashtest.Hex("1")+",module")
 			r.Git("commit", "-m", "all")
 		},
 		"tag of a merge": func(r *testcluster.Repo) {

@@ -7,24 +7,29 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/api"
 )
 
 // A pushRecord is what was last seen of another host. Without it, a rollback there looks like lag.
 // It is a file beside the cache, under the cache's lock, since --push may write nothing in Kedge, and only its own refs on the host.
 // Mirrors with different patterns share it, and each changes only what concerns its own refs.
-type pushRecord struct {
-	Source wal.MirrorSource
+type pushRecord = recordOf[git.ID]
+
+type recordOf[ID any] struct {
+	Source api.MirrorSource
 	// Written has the last value that each ref there is known to have had from Kedge.
-	Written map[string]git.ID
+	Written map[string]ID
 	// Foreign has the values of the refs that are left alone because someone else has changed them.
-	Foreign map[string]sighting
+	Foreign map[string]sightingOf[ID]
 	// Settled is Kedge's position in the last pass that ended well, by [wal.Mirror.Option]. Unsettled has an earlier one for each ref that was refused.
 	Settled, Unsettled map[string]wal.Position
 	// Reached is Kedge's position when Written last changed, even in a pass that failed.
@@ -32,13 +37,15 @@ type pushRecord struct {
 }
 
 // A sighting is a value on the other host, and Kedge's position when it was first seen there.
-type sighting struct {
-	ID git.ID
+type sighting = sightingOf[git.ID]
+
+type sightingOf[ID any] struct {
+	ID ID
 	At wal.Position
 	// Last is Kedge's position just before the value was last seen there. The record of an earlier release has none.
 	Last wal.Position
 	// Copied is the value from Kedge that the ref had before someone else changed it, if that is known.
-	Copied git.ID
+	Copied ID
 }
 
 func newPushRecord() pushRecord {
@@ -47,9 +54,25 @@ func newPushRecord() pushRecord {
 
 func (h *otherHost) recordPath() string { return h.Mirror.cache.beside(".pushed") }
 
-// lastSeen returns the position before which no value of a ref can be lag. It is zero until a pass has ended.
+// lastSeen returns the position before which no value of a ref can be lag. It is zero until a pass has been judged.
 func (h *otherHost) lastSeen(name string) wal.Position {
 	return cmp.Or(h.pushed.Unsettled[name], h.pushed.Settled[h.owned.Option()])
+}
+
+// hasRecordOf reports whether an earlier pass has seen what the host had, or lacked, of a ref.
+func (h *otherHost) hasRecordOf(ref git.Ref) bool {
+	_, isWritten := h.pushed.Written[ref.Name]
+	_, isForeign := h.pushed.Foreign[ref.Name]
+	return isWritten || isForeign || h.lastSeen(ref.Name) != 0
+}
+
+// beginRecord comes before a mirror's first push, so that one which is killed need not be told to adopt its own work.
+func (h *otherHost) beginRecord() error {
+	if h.pushed.Settled[h.owned.Option()] != 0 {
+		return nil
+	}
+	h.pushed.Settled[h.owned.Option()] = h.listedAt
+	return h.saveRecord()
 }
 
 // disownLostLog forgets what was copied, if Kedge has gone back to a backup since. The host may have the last copy of that, so only the present log can vouch for a value there.
@@ -112,7 +135,10 @@ func (h *otherHost) loadRecord() error {
 	if err = in.Decode(&nonce); err == nil && nonce == h.recordNonce {
 		return nil
 	}
-	if err := cmp.Or(err, in.Decode(&record)); err != nil {
+	if err == nil && in.Decode(&record) != nil {
+		record, err = readRecord8(file)
+	}
+	if err != nil {
 		h.Progress(fmt.Sprintf("Warning: %s is damaged, and is made anew: %v", h.recordPath(), err))
 		return os.Remove(h.recordPath())
 	}
@@ -123,6 +149,25 @@ func (h *otherHost) loadRecord() error {
 	h.source = record.Source
 	h.recordNonce = nonce
 	return nil
+}
+
+// readRecord8 reads a file from the time of format 8 or before, whose ids are arrays.
+func readRecord8(file *os.File) (pushRecord, error) {
+	var old recordOf[[20]byte]
+	in, record := gob.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)), newPushRecord()
+	if err := cmp.Or(in.Decode(new(wal.Nonce)), in.Decode(&old)); err != nil {
+		return record, err
+	}
+	record.Source, record.Reached = old.Source, old.Reached
+	maps.Copy(record.Settled, old.Settled)
+	maps.Copy(record.Unsettled, old.Unsettled)
+	for name, id := range old.Written {
+		record.Written[name] = git.SHA1.ID(id[:])
+	}
+	for name, s := range old.Foreign {
+		record.Foreign[name] = sighting{ID: git.SHA1.ID(s.ID[:]), At: s.At, Last: s.Last, Copied: git.SHA1.ID(s.Copied[:])}
+	}
+	return record, nil
 }
 
 func (h *otherHost) saveRecord() error {

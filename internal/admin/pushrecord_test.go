@@ -40,7 +40,7 @@ func TestPushLeavesARollbackToAValueThatItNeverCopied(t *testing.T) {
 	work.Git("push", here, "main", "main:release", "main:adopted")
 	work.Commit(nil)
 	work.Git("push", old.dir, "main~:refs/heads/main", "main:release", "main:adopted")
-	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true})
+	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true, Adopt: true})
 	onePass(t, m, "adopted", "release")
 	work.Git("push", here, ":release")
 	onePass(t, m, "adopted", "release")
@@ -81,6 +81,10 @@ func TestPushGoesOnFromARecordThatIsOldOrDamaged(t *testing.T) {
 		write(t, records[0], string(record))
 		work.Commit(nil)
 		work.Git("push", here, "main")
+		if len(record) < len(first) {
+			w.fails("--adopt", args...)
+			args = append(args, "--adopt")
+		}
 		w.run(args...)
 		checkEqual(t, work, here, old.dir)
 	}
@@ -92,7 +96,7 @@ func TestPushGoesOnAfterAForcedPassInAnotherWorkFolder(t *testing.T) {
 	work.Git("push", here, "main", "main:release")
 	work.Commit(nil)
 	work.Git("push", old.dir, "main~:refs/heads/main", "main:release")
-	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true})
+	m := w.mirror(admin.MirrorOptions{URL: old.dir, Push: true, Adopt: true})
 	onePass(t, m, "release")
 	w.run("mirror", "acme/web", old.dir, "--push", "--force")
 	work.Commit(nil)
@@ -142,4 +146,52 @@ func TestPushGoesOnOnceTheSourcesTipIsPushedByHand(t *testing.T) {
 	work.Git("push", here, "main", "main:reverted")
 	w.run(args...)
 	checkEqual(t, work, here, old.dir)
+}
+
+func TestPushThatHasLostItsWorkFolderLeavesARollback(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here, old := w.url("acme/web"), newHost(t, work)
+	args := []string{"mirror", "acme/web", old.dir, "--push"}
+	for range 2 {
+		work.Commit(nil)
+		work.Git("push", here, "main")
+		w.run(args...)
+	}
+	w.afresh().run(args...) // Nothing differs, so nothing is in doubt.
+	work.Git("push", "-f", old.dir, "main~:main")
+	work.Git("push", here, "main:new")
+	want := work.Git("ls-remote", old.dir)
+	w = w.afresh()
+	for range 2 {
+		w.fails("1 refs were left alone (refs/heads/main), since the work folder has no record", args...)
+		if got := work.Git("ls-remote", old.dir); got != want {
+			t.Fatalf("got\n%s\nwant\n%s", got, want)
+		}
+	}
+	w.run(append(args, "--adopt")...)
+	work.Commit(nil)
+	work.Git("push", here, "main")
+	w.run(args...)
+	checkEqual(t, work, here, old.dir)
+}
+
+func TestPushFailsUntilTheOtherHostHasTheDefaultBranch(t *testing.T) {
+	_, w, work := oneCommit(t)
+	other := newHost(t, work)
+	work.Git("push", w.url("acme/web"), "main", "main:next")
+	w.run("repo", "set", "acme/web", "default_branch=next")
+	for range 2 {
+		w.incomplete("make next that of the other host", "mirror", "acme/web", other.url, "--push")
+	}
+	work.Git("-C", other.dir, "symbolic-ref", "HEAD", "refs/heads/next")
+	w.run("mirror", "acme/web", other.url, "--push")
+	checkEqual(t, work, w.url("acme/web"), other.dir)
+}
+
+func TestPushBeginsAnEmptyHostWithTheDefaultBranch(t *testing.T) {
+	_, w, work := oneCommit(t)
+	work.Git("push", w.url("acme/web"), "main", "main:trunk")
+	w.run("repo", "set", "acme/web", "default_branch=trunk")
+	w.run("mirror", "acme/web", w.url("acme/copy"), "--push")
+	checkEqual(t, work, w.url("acme/web"), w.url("acme/copy"))
 }

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha1"
 	"errors"
 	"fmt"
 	"io"
@@ -14,8 +13,9 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/land"
 	"kedge.dev/kedge/internal/repo/push"
@@ -78,7 +78,7 @@ func (r *Remote) pushAt(ctx context.Context, repo wal.Repo, now wal.Position, up
 	options = append([]string{push.AllowMissingLFSOption}, options...) // The import names them at its end.
 	body := io.MultiReader(bytes.NewReader(pushCommands(updates, options)), objects)
 	header := http.Header{"Content-Type": {"application/x-git-receive-pack-request"}}
-	answer, err := r.send(ctx, http.MethodPost, fmt.Sprintf("/%s.git/~%d/git-receive-pack", repo, now), header, body)
+	answer, err := r.send(ctx, http.MethodPost, fmt.Sprintf("/%s.git/only/refs/~%d/git-receive-pack", repo, now), header, body)
 	if err != nil {
 		return err
 	}
@@ -92,8 +92,10 @@ func pushCommands(updates []wal.Update, options []string) (commands []byte) {
 	if len(options) > 0 {
 		capabilities += " push-options"
 	}
+	h, _ := wal.HashOf(updates)
+	capabilities += " " + upload.ObjectFormat(h)
 	for _, u := range updates {
-		commands, capabilities = pktline.Appendf(commands, "%s %s %s%s", u.Old, u.New, u.Name, capabilities), ""
+		commands, capabilities = pktline.Appendf(commands, "%s %s %s%s", h.Hex(u.Old), h.Hex(u.New), u.Name, capabilities), ""
 	}
 	if len(options) > 0 {
 		commands = append(commands, pktline.Flush...)
@@ -105,10 +107,9 @@ func pushCommands(updates []wal.Update, options []string) (commands []byte) {
 }
 
 // emptyPack goes with a push whose objects are all stored already.
-func emptyPack() io.Reader {
-	header := pack.AppendPackHeader(nil, 0)
-	sum := sha1.Sum(header)
-	return bytes.NewReader(append(header, sum[:]...))
+func emptyPack(updates []wal.Update) io.Reader {
+	h, _ := wal.HashOf(updates)
+	return bytes.NewReader((&compose.Pack{Hash: h}).Bytes())
 }
 
 // readReport returns the first refusal.

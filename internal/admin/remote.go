@@ -108,7 +108,7 @@ func (r *Remote) setDefaultBranch(ctx context.Context, repo wal.Repo, name strin
 func (r *Remote) reserveDefaultBranch(ctx context.Context, repo wal.Repo, name string) error {
 	_, err := r.Configure(ctx, string(repo), defaultBranchChange(name))
 	if isNotFound(err) {
-		_, err = r.Create(ctx, string(repo), &api.Settings{DefaultBranch: api.Shown(name), ExactDefaultBranch: charset.Exact(name)})
+		_, err = r.Create(ctx, api.NewRepo{Name: string(repo), Settings: &api.Settings{DefaultBranch: api.Shown(name), ExactDefaultBranch: charset.Exact(name)}})
 	}
 	if isTransient(err) {
 		return err

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/folder"
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cache"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -31,10 +32,6 @@ func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from verify.Sou
 		return verify.Repaired{}, err
 	}
 	defer disk.Close()
-	present, err := level.Open(ctx, b)
-	if err != nil {
-		return verify.Repaired{}, err
-	}
 	isCopy, err := bucketcopy.IsUnused(ctx, b)
 	if err != nil {
 		return verify.Repaired{}, err
@@ -47,6 +44,11 @@ func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from verify.Sou
 			return unused.RewritePins(ctx, filepath.Join(disk.TempDir(), "pins"), repos)
 		}
 	}
+	present, err := level.Open(ctx, b)
+	if err != nil {
+		return verify.Repaired{}, err
+	}
+	present.CheckNoneOlder = func(ctx context.Context) error { return cluster.CheckNoneOlder(ctx, b, nil, nil) }
 	var service *maintain.Service
 	replicas := propose.New(replica.Config{Bucket: b, Cache: disk}, propose.Config{
 		Level:     present,

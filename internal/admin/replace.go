@@ -193,7 +193,7 @@ func (m *importer) writeBundle(ctx context.Context, w io.Writer, defaultBranch s
 	slices.SortFunc(m.wanted, func(a, b git.Ref) int { return strings.Compare(a.Name, b.Name) })
 	var tips []git.ID
 	header := bufio.NewWriter(w) // Flush reports a failed write.
-	fmt.Fprint(header, push.BundleSignature)
+	fmt.Fprint(header, push.BundleSignature(m.wanted[0].ID.Hash()))
 	for _, ref := range m.wanted {
 		fmt.Fprintln(header, ref.ID, ref.Name)
 		if !known[ref.ID] {

@@ -142,7 +142,7 @@ func TestNarrowAndRevoke(t *testing.T) {
 
 		w.fails("part of a token", "token", "revoke", parent[:40])
 		w.fails("nothing before or after", "token", "revoke", "Bearer "+parent)
-		w.run("token", "revoke", parent)
+		w.revoke(parent)
 		// A server that was not told looks by itself now and then, and when it starts.
 		c.Servers[0].Kill()
 		c.Servers[0].Start()

@@ -85,7 +85,7 @@ func (x *exporter) rescue(ctx context.Context, remains *rescue.Remains) error {
 	}
 	x.done = Exported{Repo: x.Repo, Dir: x.Dir, Position: at, Refs: len(whole), LeftOut: leftOut}
 	defaultBranch, _ := remains.DefaultBranchAt(at)
-	if err := x.create(ctx, defaultBranch, api.HexIDs(remains.Log.Banned.With(remains.BannedInDeleted()))); err != nil {
+	if err := x.create(ctx, remains.ObjectHash, defaultBranch, api.HexIDs(remains.Log.Banned.With(remains.BannedInDeleted()))); err != nil {
 		return err
 	}
 	leftOut.Unproven = len(unproven)

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/api/client"
 )
@@ -20,10 +23,15 @@ type Restored struct {
 	New git.ID `json:"new"`
 	// From is the position at which the ref had its restored value.
 	From wal.Position `json:"from"`
+	// Earlier, unless zero, is where a restore or a push has put the lost value back, and the ref has lost nothing since. It is then left as it is.
+	Earlier wal.Position `json:"earlier_restore,omitempty"`
 }
 
+// restoreOption starts the push option by which the log knows a restore. [Restored.From] follows.
+const restoreOption = "kedge-restore="
+
 // Restore gives a ref the value that it had at a position, or if that is zero,
-// just before it was last force-pushed or deleted. It does so by a new push, to
+// just before it was last force-pushed or deleted, unless that has been restored. It does so by a new push, to
 // which protections apply, and which fails if the ref moves meanwhile.
 func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.Position) (done Restored, err error) {
 	done = Restored{Ref: git.FullRefName(ref), From: at}
@@ -34,7 +42,7 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 		return done, err
 	}
 	if at == 0 {
-		done.New, done.From, err = r.lastLost(ctx, repo, done.Ref)
+		err = r.findLastLoss(ctx, repo, &done)
 	} else if done.New, err = r.valueAt(ctx, repo, done.Ref, at); err == nil && done.New.IsZero() {
 		err = fmt.Errorf("%s did not exist at position %d; see: kedge log %s --ref %[1]s", done.Ref, at, repo)
 	}
@@ -45,7 +53,9 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 	if err != nil {
 		return done, err
 	}
-	if err = r.push(ctx, repo, []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}, options, emptyPack()); err == nil {
+	options = append(options, fmt.Sprint(restoreOption, done.From))
+	updates := []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}
+	if err = r.push(ctx, repo, updates, options, emptyPack(updates)); err == nil {
 		return done, nil
 	}
 	if errors.Is(err, errRefused) {
@@ -55,13 +65,12 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 			return done, err // It has been purged, or has just expired.
 		}
 	}
-	// With no position, a second run would take this push for the one to undo.
-	advice := fmt.Sprintf("see: kedge log %s --ref %s; try again only with --at=%d", repo, done.Ref, done.From)
+	advice := fmt.Sprintf("see: kedge log %s --ref %s", repo, done.Ref)
 	if _, refused := errors.AsType[*api.Error](err); refused || errors.Is(err, errRefused) {
 		// A refusal speaks only of the copy that got it.
 		return done, fmt.Errorf("%w; but if a proxy sent the push twice, the other copy may have made the change; %s", err, advice)
 	}
-	return done, fmt.Errorf("the restore may or may not have been made, and %w; %s (%w)", ErrDoNotRepeat, advice, err)
+	return done, fmt.Errorf("the restore may or may not have been made; %s, and run it again (%w)", advice, err)
 }
 
 // valueAt returns the zero ID if the repository has no such ref.
@@ -74,18 +83,52 @@ func (r *Remote) valueAt(ctx context.Context, repo wal.Repo, ref string, at wal.
 	return page.Refs[0].ID, nil
 }
 
-// lastLost returns the value that the latest force-push or deletion took from a ref.
-func (r *Remote) lastLost(ctx context.Context, repo wal.Repo, ref string) (git.ID, wal.Position, error) {
-	for event, err := range r.newestFirst(ctx, repo, ref, pageEvents/10) {
+// findLastLoss gives done the value that the latest force-push or deletion took from its ref, or the present one if that has been put back since.
+func (r *Remote) findLastLoss(ctx context.Context, repo wal.Repo, done *Restored) error {
+	since := make(map[git.ID]wal.Position) // The ref's later values. It has gone forward from each.
+	for event, err := range r.newestFirst(ctx, repo, done.Ref, pageEvents/10) {
 		if err != nil {
-			return git.ID{}, 0, err
+			return err
 		}
 		for _, u := range event.Updates {
-			if deleted := u.New.IsZero() && !u.Old.IsZero(); u.Forced || deleted {
-				return u.Old, event.Position - 1, nil
+			if restores, err := r.isRestore(ctx, repo, event, done.Ref, u.New); restores || err != nil {
+				done.New = done.Old
+				done.Earlier = event.Position
+				return err
 			}
+			if deleted := u.New.IsZero() && !u.Old.IsZero(); !u.Forced && !deleted {
+				since[u.New] = event.Position
+				continue
+			}
+			if back, ok := since[u.Old]; ok {
+				done.New = done.Old
+				done.Earlier = back
+			} else {
+				done.New = u.Old
+				done.From = event.Position - 1
+			}
+			return nil
 		}
 	}
-	return git.ID{}, 0, fmt.Errorf("%s was neither force-pushed nor deleted within the retention window; "+
-		"to choose a position for --at, see: kedge log %s --ref %[1]s", ref, repo)
+	return fmt.Errorf("%s was neither force-pushed nor deleted within the retention window; "+
+		"to choose a position for --at, see: kedge log %s --ref %[1]s", done.Ref, repo)
+}
+
+// isRestore reports whether an event put back a ref's value. Any writer can send the option, so the log must bear it out.
+// If the position is no longer retained that cannot be told, and it fails.
+func (r *Remote) isRestore(ctx context.Context, repo wal.Repo, e browse.Event, ref string, value git.ID) (bool, error) {
+	for _, option := range e.Options {
+		text, isClaimed := strings.CutPrefix(option, restoreOption)
+		from, err := strconv.ParseUint(text, 10, 64)
+		if !isClaimed || err != nil || from == 0 || wal.Position(from) >= e.Position || value.IsZero() {
+			continue
+		}
+		then, err := r.valueAt(ctx, repo, ref, wal.Position(from))
+		if gone, ok := errors.AsType[*api.Error](err); ok && gone.Status == http.StatusGone {
+			return false, fmt.Errorf("nothing was changed: the push to %s at position %d says that it is a restore, which the retained log cannot confirm; "+
+				"to choose a position for --at, see: kedge log %s --ref %[1]s", ref, e.Position, repo)
+		}
+		return then == value, err
+	}
+	return false, nil
 }

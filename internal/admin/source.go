@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -40,13 +41,11 @@ func openSource(ctx context.Context, o ImportOptions) (*source, error) {
 			return nil, fmt.Errorf("%s is not a Git repository (%w)", o.From, err)
 		}
 	}
-	switch kind, err := s.output(ctx, nil, "rev-parse", "--is-shallow-repository", "--show-object-format"); {
+	switch kind, err := s.output(ctx, nil, "rev-parse", "--is-shallow-repository"); {
 	case err != nil:
 		return nil, err
 	case strings.HasPrefix(kind, "true"):
 		return nil, errors.New("the source is a shallow clone; run git fetch --unshallow in it first")
-	case !strings.HasSuffix(kind, "sha1"):
-		return nil, errors.New("only SHA-1 repositories can be imported")
 	}
 	s.defaultBranch, _ = s.output(ctx, nil, "symbolic-ref", "--quiet", "HEAD") // It fails if HEAD is detached.
 	if err := s.checkReadable(ctx); err != nil {
@@ -95,7 +94,8 @@ func fetchSource(ctx context.Context, o ImportOptions) (_ *source, err error) {
 	if err := s.removeStaleLocks(); err != nil {
 		return nil, err
 	}
-	if err := s.initBare(ctx); err != nil {
+	had := s.ownHash(ctx)
+	if err := s.initBare(ctx, had); err != nil {
 		return nil, err
 	}
 	offered, head, err := s.list(ctx, from)
@@ -104,6 +104,11 @@ func fetchSource(ctx context.Context, o ImportOptions) (_ *source, err error) {
 			_ = os.RemoveAll(dir) // It only takes room.
 		}
 		return nil, fmt.Errorf("the source is neither a folder nor a URL that git can fetch: %w", err)
+	}
+	if h, told := hashOfRefs(offered); told && h != had {
+		if err := cmp.Or(s.empty(), s.initBare(ctx, h)); err != nil {
+			return nil, err
+		}
 	}
 	o.Progress("Fetching the source into " + dir)
 	// Without --update-shallow, Git skips the refs whose history is cut, and succeeds.
@@ -157,7 +162,7 @@ func (l *listing) add(line string) error {
 	case symbolic:
 		l.aliases[name] = target
 	case err != nil:
-		return errors.New("only SHA-1 repositories can be imported")
+		return fmt.Errorf("git listed a malformed ref: %.120q", line)
 	case name == "HEAD":
 		l.head.ID = id
 	case strings.HasPrefix(name, "refs/") && !strings.HasSuffix(name, "^{}"):

@@ -46,30 +46,12 @@ func (b *sourceBans) mayExist(ctx context.Context, r *Remote) (bool, error) {
 	return *b.canPurge, nil
 }
 
-// checkNoneUntold is for a server that tells no bans. A ban takes a position and makes no event, or comes with a fork.
-// So a log has none if it has another event at each position.
+// checkNoneUntold is for a server that tells no bans. One of format 1 or 2, whose repositories can leave in no other way, has none.
 func (b *sourceBans) checkNoneUntold(ctx context.Context, r *Remote, repo wal.Repo) error {
 	if may, err := b.mayExist(ctx, r); !may || err != nil {
 		return err
 	}
-	described, err := r.Describe(ctx, string(repo))
-	if err != nil && !isNotFound(err) {
-		return err
-	}
-	last := described.Position
-	for e, err := range r.newestFirst(ctx, repo, "", pageEvents) {
-		if err != nil && !isNotFound(err) {
-			return err
-		}
-		if err != nil || e.Position < last || e.Kind == "fork" || e.Kind == "undelete" {
-			break
-		}
-		if e.Position == 1 {
-			return nil
-		}
-		last = min(last, e.Position-1)
-	}
-	return fmt.Errorf("the release of %s cannot tell what has been purged from %s; upgrade its servers, which needs no new format level, %w", r.Server, repo, errUnknownBans)
+	return fmt.Errorf("the release of %s cannot tell what has been purged from %s; upgrade its servers, %w", r.Server, repo, errUnknownBans)
 }
 
 // gather reads the bans of every name that has been purged. A cluster forgets whose fork a deleted repository was, so any of them may concern its copy.

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -30,8 +31,7 @@ func TestMoveFromAReleaseThatListsNoBansKeepsThem(t *testing.T) {
 		return false
 	})
 	m.run(m.args("*")...)
-	m.run(m.args("acme/clean", "--finish")...)
-	for _, repo := range []string{"acme/web", "acme/fork"} {
+	for _, repo := range []string{"acme/web", "acme/fork", "acme/clean"} {
 		m.fails("cannot tell what has been purged", m.args(repo, "--finish")...)
 		export := []string{"export", repo, filepath.Join(t.TempDir(), "web.git")}
 		m.old.fails("cannot tell what has been purged", export...)
@@ -54,7 +54,8 @@ func TestFinishOfOneOwnerHeedsThePurgeOfAnother(t *testing.T) {
 	narrow := m.args("ann/*", "--finish")
 	narrow[slices.Index(narrow, "--other-token")+1] = m.old.c.Mint(auth.Grant{Subject: "ann", Repos: []string{"ann/*"}, Access: auth.Read})
 	m.fails("can read every repository", narrow...)
-	m.run(append(narrow, "--skip-unknown-bans")...)
+	m.fails("or keep it with", append(narrow, "--skip-unknown-bans")...)
+	m.run("repo", "set", "ann/web", `mirror={"state": "finished"}`)
 	m.run(narrow...)
 }
 
@@ -63,9 +64,9 @@ func TestPurgedNamesAreListedOnceAndOnlyToTheirReaders(t *testing.T) {
 	want := []string{"acme/a-b", "acme/a", "acme/a0"}
 	for _, repo := range want {
 		work.Git("push", w.url(repo), "main")
-		w.run("repo", "purge", repo, strings.Repeat("1", 40))
+		w.run("repo", "purge", repo, hashtest.Hex("1"))
 	}
-	w.run("repo", "purge", "acme/a", strings.Repeat("2", 40))
+	w.run("repo", "purge", "acme/a", hashtest.Hex("2"))
 	token := c.Mint(auth.Grant{Subject: "ann", Repos: []string{"acme/*"}, Access: auth.Read})
 	if status, body := c.Servers[0].Do(http.MethodGet, "/api/v1/repos?purged=true", token, nil); status != http.StatusForbidden {
 		t.Errorf("got %d %s; want 403", status, body)

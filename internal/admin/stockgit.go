@@ -42,10 +42,6 @@ func (d gitDir) command(ctx context.Context, args ...string) *exec.Cmd {
 	return cmd
 }
 
-func (d gitDir) initBare(ctx context.Context) error {
-	return d.run(ctx, nil, io.Discard, "init", "--bare", "--template=")
-}
-
 // skipped matches what Git says when it goes on without something.
 var skipped = regexp.MustCompile(`(?m)^(error: |warning: ignoring ).*`)
 

@@ -90,3 +90,70 @@ func TestUndeleteThatMendsTheCaseOfANameKeepsItsHistory(t *testing.T) {
 		}
 	}
 }
+
+// Whatever the first restore had to do, and whatever was pushed since, a repeat leaves the ref alone until it loses another value.
+func TestSecondRestoreChangesNothing(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here := w.url("acme/web")
+	work.Commit(nil)
+	good, wrong := work.Git("rev-parse", "main"), work.Git("commit-tree", "-p", "main~", "-m", "wrong", "main^{tree}")
+	later := work.Commit(nil).String()
+	losses := map[string]string{"refs/heads/replaced": wrong, "refs/heads/rewound": good + "~", "refs/heads/deleted": "", "refs/tags/moved": wrong}
+	for ref, loss := range losses {
+		wantAfterRestore := func(want, when string) {
+			t.Helper()
+			w.run("repo", "restore", "acme/web", ref)
+			if got := work.Listed(here)[ref]; got != want {
+				t.Errorf("%s, a restore leaves %s at %s; want %s", when, ref, got, want)
+			}
+		}
+		work.Git("push", here, "main~2:refs/heads/main", good+":"+ref)
+		work.Git("push", "-f", here, loss+":"+ref)
+		wantAfterRestore(good, "after the loss")
+		wantAfterRestore(good, "after the first")
+		// The option alone makes no push a restore.
+		work.Git("push", "-f", "-o", fmt.Sprint("kedge-restore=", w.lastEvent("acme/web")), here, loss+":"+ref)
+		wantAfterRestore(good, "after another loss")
+		if !strings.HasPrefix(ref, "refs/tags/") {
+			work.Git("push", here, later+":"+ref)
+			wantAfterRestore(later, "after new work")
+		}
+	}
+}
+
+// The first run has nothing to push, so it leaves no mark.
+func TestRestoreOfALossThatWasUndoneDropsNoLaterWork(t *testing.T) {
+	_, w, work := oneCommit(t)
+	here := w.url("acme/web")
+	good, later := work.Commit(nil).String(), work.Commit(nil).String()
+	for ref, loss := range map[string]string{"refs/heads/rewound": good + "~", "refs/heads/deleted": ""} {
+		for _, value := range []string{good, loss, good} {
+			work.Git("push", "-f", here, "main:main", value+":"+ref)
+		}
+		w.run("repo", "restore", "acme/web", ref)
+		work.Git("push", here, later+":"+ref)
+		w.run("repo", "restore", "acme/web", ref)
+		if got := work.Listed(here)[ref]; got != later {
+			t.Errorf("the second restore leaves %s at %s; want %s", ref, got, later)
+		}
+	}
+}
+
+// Any writer can send the mark, and the log cannot bear this one out.
+func TestMarkWithAnExpiredPositionIsNotCalledARestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	w, work := viaServer(t, c), c.Init(t)
+	here := w.url("acme/web")
+	work.Commit(map[string]string{"a": "1"})
+	good := work.Commit(nil).String()
+	c.Servers[0].Do(http.MethodPost, "/api/v1/repos/acme/web/skip", c.Token, nil) // The first positions are gone, as if they had expired.
+	work.Git("push", here, "main")
+	before := fmt.Sprint(w.lastEvent("acme/web"))
+	work.Git("push", "-f", "-o", "kedge-restore=1", here, "main~:main")
+	w.fails("--at", "repo", "restore", "acme/web", "main")
+	w.run("repo", "restore", "acme/web", "main", "--at", before)
+	if got := work.Listed(here)["refs/heads/main"]; got != good {
+		t.Errorf("main is %s; want %s", got, good)
+	}
+}

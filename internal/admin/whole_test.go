@@ -374,6 +374,9 @@ func TestImportChecksWhatTheServerHas(t *testing.T) {
 			r.URL.Path = strings.Replace(r.URL.Path, "acme/web", "acme/other", 1)
 			r.URL.RawQuery = ""
 		}
+		if r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/bundle") {
+			r.URL.RawQuery = "since=any"
+		}
 	})
 	source.Git("branch", "topic")
 	astray.fails("refs/heads/topic", "import", "acme/web", source.Dir)

@@ -56,8 +56,8 @@ type Grant struct {
 	// followed by a star, such as "acme/*" or "*".
 	Repos  []string
 	Access Access
-	// RefPrefixes, unless empty, limits writes to the refs that start with one
-	// of them, whatever the access.
+	// RefPrefixes, unless empty, limits writes to the refs that one of them covers,
+	// whatever the access. Each matches whole names, as a view does.
 	RefPrefixes []string
 	// View, unless empty, trims listings as the URL /only/VIEW does, or is [ActiveView].
 	// It hides no objects: a reader may fetch any of them by id.
@@ -126,14 +126,24 @@ func covers(patterns []string, name string) bool {
 	})
 }
 
-// coversRef reports whether a ref, or a prefix of refs, is within g's prefixes. The right to land names one branch, or a folder of them.
 func (g *Grant) coversRef(ref string) bool {
-	return len(g.RefPrefixes) == 0 || slices.ContainsFunc(g.RefPrefixes, func(prefix string) bool {
-		if strings.HasPrefix(prefix, LandingPrefix) && !strings.HasSuffix(prefix, "/") {
-			return ref == prefix
-		}
-		return strings.HasPrefix(ref, prefix)
-	})
+	return len(g.RefPrefixes) == 0 || slices.ContainsFunc(g.RefPrefixes, func(prefix string) bool { return writable(prefix).Has(ref) })
+}
+
+// prefixesContain reports whether one of the grant's own prefixes covers all of some refs.
+func (g *Grant) prefixesContain(refs View) bool {
+	return slices.ContainsFunc(g.RefPrefixes, func(prefix string) bool { return writable(prefix).Contains(refs) })
+}
+
+// IsMeantFor reports whether the grant was made for a view: it has that view, or a prefix that covers the view's folder. It may be nil.
+func (g *Grant) IsMeantFor(v View) bool {
+	return g != nil && (g.Shown().Prefix == v.Prefix || g.prefixesContain(View{Prefix: v.Prefix}))
+}
+
+// OnlyWrites is the reason for refusing a ref that the grant's prefixes do not cover.
+func (g *Grant) OnlyWrites() string {
+	return "the token may only write refs that start with " + strings.Join(g.RefPrefixes, " or ") +
+		"; a prefix matches whole names and folders, unless it ends in *"
 }
 
 // CoversAllRefs reports whether the grant is limited neither to writing some refs, nor to seeing some.
@@ -226,7 +236,7 @@ func (g *Grant) excess(child *Grant) string {
 		}
 	}
 	for _, prefix := range child.RefPrefixes {
-		if !g.coversRef(prefix) {
+		if len(g.RefPrefixes) > 0 && !g.prefixesContain(writable(prefix)) {
 			return fmt.Sprintf("ref prefix %q", prefix)
 		}
 	}
@@ -277,8 +287,8 @@ func (g *Grant) check() error {
 		}
 	}
 	for _, prefix := range g.RefPrefixes {
-		if !strings.HasPrefix(prefix, "refs/") || strings.Contains(prefix, "*") {
-			return fmt.Errorf("ref prefix %q must start with refs/ and hold no *", prefix)
+		if !strings.HasPrefix(prefix, "refs/") || strings.Contains(strings.TrimSuffix(prefix, "*"), "*") {
+			return fmt.Errorf("ref prefix %q must start with refs/, and can have a * only at its end", prefix)
 		}
 	}
 	return nil

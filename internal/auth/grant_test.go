@@ -51,7 +51,7 @@ func TestNarrow(t *testing.T) {
 }
 
 func TestNarrowedGrantNeverAllowsMore(t *testing.T) {
-	patterns, refs := rapid.StringMatching(`[ab]{1,2}\*?`), rapid.StringMatching(`refs/[ab]{0,2}`)
+	patterns, refs := rapid.StringMatching(`[ab]{1,2}\*?`), rapid.StringMatching(`refs/(for/)?[ab/-]{0,2}\*?`)
 	draw := func(t *rapid.T, least int) Grant {
 		return Grant{
 			Repos:       rapid.SliceOfN(patterns, least, 2).Draw(t, "repos"),
@@ -66,10 +66,11 @@ func TestNarrowedGrantNeverAllowsMore(t *testing.T) {
 		if err != nil {
 			return
 		}
-		for _, name := range []string{"a", "b", "aa", "ab", "ba", "bb", "aac", "abc", "bac", "bbc", "ac", "bc", "c"} {
+		for _, name := range []string{"a", "b", "aa", "ab", "ba", "bb", "aac", "abc", "bac", "bbc", "ac", "bc", "c", "a/a", "a-a", "b/a", "ab/a"} {
 			widerRepo := child.Allows(name, child.Access) && !parent.Allows(name, child.Access)
 			widerRef := child.MayWrite("refs/"+name) && !parent.MayWrite("refs/"+name)
-			if widerRepo || widerRef {
+			widerLanding := child.MayWrite(LandingPrefix+name) && !parent.MayWrite(LandingPrefix+name)
+			if widerRepo || widerRef || widerLanding {
 				t.Fatalf("%+v reaches %s, and its parent %+v does not", child, name, parent)
 			}
 		}

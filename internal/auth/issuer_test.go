@@ -31,7 +31,7 @@ func got[T any](value T, err error) T {
 func trusting(private crypto.Signer) (*Keys, *token.Signer) {
 	public := pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: got(x509.MarshalPKIXPublicKey(private.Public()))})
 	keys := got(ParseKeys(NewSecret()))
-	keys.Trust(&Issuer{Name: "platform", Audience: "git", MaxLife: time.Hour, Keys: got(ParsePublicKeys(public))})
+	keys.Trust(&Issuer{Name: "platform", Audience: "git", MaxLife: time.Hour, Keys: got(ParsePublicKeys(public)).Keys})
 	signer := got(token.ParsePrivateKey(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: got(x509.MarshalPKCS8PrivateKey(private))})))
 	signer.Issuer = "platform"
 	signer.Audience = "git"
@@ -122,7 +122,7 @@ func TestTheIssuersTokensAreChecked(t *testing.T) {
 	next := newEd25519()
 	set := fmt.Sprintf(`{"keys": [{"kty": "oct", "k": "AAAA"}, {"kty": "OKP", "crv": "Ed25519", "kid": "2", "x": %q}]}`,
 		base64.RawURLEncoding.EncodeToString(next.Public().(ed25519.PublicKey)))
-	keys.Trust(&Issuer{Name: "platform", Audience: "git", MaxLife: time.Hour, Keys: got(ParsePublicKeys([]byte(set)))})
+	keys.Trust(&Issuer{Name: "platform", Audience: "git", MaxLife: time.Hour, Keys: got(ParsePublicKeys([]byte(set))).Keys})
 	got(keys.Verify(sign(jwt.SigningMethodEdDSA, next, "sub", "bot")))
 	for _, text := range []string{good, narrowed} {
 		if _, err := keys.Verify(text); err == nil {

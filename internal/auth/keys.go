@@ -33,6 +33,8 @@ type Keys struct {
 	// Now is the clock by which tokens expire. It starts as time.Now, and may
 	// be replaced before the first use.
 	Now func() time.Time
+	// Earliest, unless nil, is a second clock that a token's nbf must have been reached by.
+	Earliest func() time.Time
 
 	secrets   [][]byte
 	tokenKeys [][]byte

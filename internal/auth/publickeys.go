@@ -5,9 +5,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/MicahParks/jwkset"
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"kedge.dev/kedge/internal/keyfile"
 	"kedge.dev/kedge/token"
@@ -24,45 +27,88 @@ type PublicKey struct {
 	Key any
 }
 
-// ParsePublicKeys reads keys in PEM, or a JSON Web Key Set. It fails if one of them cannot be used, since its tokens would be refused.
-func ParsePublicKeys(data []byte) (keys []PublicKey, err error) {
-	if text := keyfile.Text(data); bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
-		keys, err = parseKeySet(text)
-	} else {
-		keys, err = parsePEM(text)
-	}
-	if err == nil && (len(keys) == 0 || len(keys) > maxPublicKeys) {
-		return nil, fmt.Errorf(`want 1 to %d public keys, in PEM or as {"keys": [...]}, and found %d`, maxPublicKeys, len(keys))
-	}
-	return keys, err
+// A KeySet is what an issuer has published.
+type KeySet struct {
+	// Keys are those that may verify tokens. There may be none.
+	Keys []PublicKey
+	// Unusable says why other keys, whose tokens will be refused, were left out. It is nil if there are none.
+	Unusable error
 }
 
-// parseKeySet passes over the keys that say that they are no public keys for signatures.
-func parseKeySet(text []byte) (keys []PublicKey, _ error) {
-	var set jwkset.JWKSMarshal
-	if err := json.Unmarshal(text, &set); err != nil {
-		return nil, err
+// ParsePublicKeys reads keys in PEM, or a JSON Web Key Set. No key that it cannot use makes it fail, or that key would keep a removed one in use.
+func ParsePublicKeys(data []byte) (KeySet, error) {
+	text := keyfile.Text(data)
+	if bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
+		return parseKeySet(text)
 	}
-	for i, listed := range set.Keys {
-		if listed.USE == jwkset.UseEnc || listed.KTY == jwkset.KtyOct || listed.CRV == jwkset.CrvX25519 {
-			continue
-		}
-		key, err := jwkset.NewJWKFromMarshal(listed, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
-		if err == nil && token.MethodOf(key.Key()) == nil {
-			err = errKind
-		}
-		if err != nil {
-			return nil, fmt.Errorf("key %d: %w", i+1, err)
-		}
-		keys = append(keys, PublicKey{listed.KID, key.Key()})
-	}
-	return keys, nil
+	return parsePEM(text)
 }
 
-func parsePEM(text []byte) (keys []PublicKey, _ error) {
+// add takes the i'th key, unless there was an error in reading it.
+func (s *KeySet) add(i int, key PublicKey, err error) {
+	switch {
+	case err != nil:
+	case token.MethodOf(key.Key) == nil:
+		err = errKind
+	case len(s.Keys) == maxPublicKeys:
+		err = fmt.Errorf("only the first %d are used", maxPublicKeys)
+	default:
+		s.Keys = append(s.Keys, key)
+		return
+	}
+	s.Unusable = errors.Join(s.Unusable, fmt.Errorf("key %d: %w", i+1, err))
+}
+
+func parseKeySet(text []byte) (set KeySet, _ error) {
+	var published struct {
+		Keys []jsontext.Value `json:"keys"`
+	}
+	if err := json.Unmarshal(text, &published); err != nil {
+		return set, err
+	} else if published.Keys == nil {
+		return set, errors.New(`the JSON has no list of "keys"`)
+	}
+	for i, raw := range published.Keys {
+		var listed jwkset.JWKMarshal
+		if err := json.Unmarshal(raw, &listed); err != nil {
+			set.add(i, PublicKey{}, err)
+		} else if isForVerifying(listed) {
+			key, err := publicKeyOf(listed)
+			set.add(i, key, err)
+		}
+	}
+	return set, nil
+}
+
+// isForVerifying is false for a key that says that it is no public key for signatures. To leave that out is no fault.
+func isForVerifying(k jwkset.JWKMarshal) bool {
+	use := k.USE == "" || k.USE == jwkset.UseSig
+	ops := k.KEYOPS == nil || slices.Contains(k.KEYOPS, jwkset.KeyOpsVerify)
+	encrypts := strings.HasPrefix(string(k.ALG), "RSA") || strings.HasPrefix(string(k.ALG), "ECDH")
+	return use && ops && !encrypts && k.KTY != jwkset.KtyOct && k.CRV != jwkset.CrvX25519
+}
+
+func publicKeyOf(listed jwkset.JWKMarshal) (PublicKey, error) {
+	alg := string(listed.ALG)
+	if alg == "Ed25519" { // RFC 9864 names EdDSA by its curve.
+		alg, listed.ALG = "EdDSA", jwkset.AlgEdDSA
+	}
+	key, err := jwkset.NewJWKFromMarshal(listed, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+	if err != nil {
+		return PublicKey{}, err
+	}
+	if method := token.MethodOf(key.Key()); method != nil && alg != "" && alg != method.Alg() {
+		return PublicKey{}, fmt.Errorf("it is for %.20s, and a key of its kind can only verify %s", alg, method.Alg())
+	}
+	return PublicKey{listed.KID, key.Key()}, nil
+}
+
+func parsePEM(text []byte) (set KeySet, _ error) {
 	blocks, err := keyfile.Blocks(text)
 	if err != nil {
-		return nil, err
+		return set, err
+	} else if len(blocks) == 0 {
+		return set, errors.New(`want public keys, in PEM or as {"keys": [...]}`)
 	}
 	for i, block := range blocks {
 		var key any
@@ -74,13 +120,7 @@ func parsePEM(text []byte) (keys []PublicKey, _ error) {
 		default:
 			err = fmt.Errorf("%s is not a public key; make one with: openssl pkey -pubout", block.Type)
 		}
-		if err == nil && token.MethodOf(key) == nil {
-			err = errKind
-		}
-		if err != nil {
-			return nil, fmt.Errorf("key %d: %w", i+1, err)
-		}
-		keys = append(keys, PublicKey{Key: key})
+		set.add(i, PublicKey{Key: key}, err)
 	}
-	return keys, nil
+	return set, nil
 }

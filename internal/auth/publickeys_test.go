@@ -1,10 +1,12 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/rsa"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/pem"
@@ -36,8 +38,8 @@ func TestNoPublicKeyIsDropped(t *testing.T) {
 		"UTF-16":            got(wide.String(a + b)),
 		"a set with a mark": "\ufeff" + set(jwk),
 	} {
-		if keys, err := ParsePublicKeys([]byte(file)); len(keys) != 2 {
-			t.Errorf("%s: want 2 keys, got %d: %v", name, len(keys), err)
+		if set, err := ParsePublicKeys([]byte(file)); len(set.Keys) != 2 || set.Unusable != nil {
+			t.Errorf("%s: want 2 keys, got %d: %v", name, len(set.Keys), cmp.Or(err, set.Unusable))
 		}
 	}
 	for file, want := range map[string]string{
@@ -55,8 +57,33 @@ func TestNoPublicKeyIsDropped(t *testing.T) {
 		set(`{"kty": "OKP", "crv": "Ed25519", "x": "AAAA"}`):                      "key 2",
 		set(jwk) + a: "after top-level value",
 	} {
-		if _, err := ParsePublicKeys([]byte(file)); err == nil || !strings.Contains(err.Error(), want) {
+		set, err := ParsePublicKeys([]byte(file))
+		if err = cmp.Or(err, set.Unusable); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: want an error with %q, got %v", file, want, err)
+		}
+	}
+}
+
+func TestOnlyKeysThatMayVerifyAreTaken(t *testing.T) {
+	encode := base64.RawURLEncoding.EncodeToString
+	rsaKey := fmt.Sprintf(`"kty": "RSA", "e": "AQAB", "n": %q`, encode(got(rsa.GenerateKey(rand.Reader, 2048)).N.Bytes()))
+	edKey := fmt.Sprintf(`"kty": "OKP", "crv": "Ed25519", "x": %q`, encode(newEd25519().Public().(ed25519.PublicKey)))
+	for _, c := range []struct {
+		key, more       string
+		taken, reported bool
+	}{
+		{rsaKey, `"kid": "k"`, true, false}, {rsaKey, `"use": "sig", "key_ops": ["verify"], "alg": "RS256"`, true, false},
+		{edKey, `"alg": "EdDSA"`, true, false}, {edKey, `"alg": "Ed25519"`, true, false},
+		{rsaKey, `"use": "enc"`, false, false}, {rsaKey, `"use": "tls"`, false, false},
+		{rsaKey, `"key_ops": ["encrypt"]`, false, false}, {rsaKey, `"key_ops": ["wrapKey"]`, false, false},
+		{rsaKey, `"key_ops": ["sign"]`, false, false}, {rsaKey, `"key_ops": []`, false, false},
+		{rsaKey, `"use": "sig", "key_ops": ["encrypt"]`, false, false}, {rsaKey, `"alg": "RSA-OAEP"`, false, false},
+		{rsaKey, `"alg": "PS256"`, false, true}, {rsaKey, `"alg": "ES256"`, false, true}, {rsaKey, `"key_ops": "verify"`, false, true},
+		{`"kty": "AKP"`, `"alg": "ML-DSA-44"`, false, true},
+	} {
+		set, err := ParsePublicKeys(fmt.Appendf(nil, `{"keys": [{%s, %s}, {%s}]}`, c.key, c.more, edKey))
+		if err != nil || len(set.Keys) == 0 || (len(set.Keys) == 2) != c.taken || (set.Unusable != nil) != c.reported {
+			t.Errorf("%s: got %d keys of 2, %v, %v; want it taken: %v, reported: %v", c.more, len(set.Keys), set.Unusable, err, c.taken, c.reported)
 		}
 	}
 }

@@ -2,9 +2,7 @@ package auth
 
 import (
 	"cmp"
-	"crypto/rand"
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -25,9 +23,16 @@ var (
 	ErrExpired = errors.New("token expired")
 )
 
+// LinkHeader carries the token of a request that follows an LFS link. Git LFS adds a link's headers to those that
+// are configured, which may have an Authorization, and proxies refuse a request that has two of those.
+const LinkHeader = "Kedge-Authorization"
+
 // FromRequest returns the token that a request carries, or "" if there is none.
 // It takes the forms that clients use with other hosts, where the token may be the user's name.
 func FromRequest(r *http.Request) string {
+	if text, ok := strings.CutPrefix(r.Header.Get(LinkHeader), "Bearer "); ok {
+		return text
+	}
 	if user, password, ok := r.BasicAuth(); ok {
 		if partOfToken.MatchString(user) && !partOfToken.MatchString(password) {
 			return user
@@ -46,7 +51,7 @@ func (k *Keys) Mint(g Grant) (string, error) {
 		return "", fmt.Errorf("mint token: %w", err)
 	}
 	claims := &token.Claims{
-		RegisteredClaims: jwt.RegisteredClaims{ID: cmp.Or(g.ID, rand.Text()), Subject: g.Subject, ExpiresAt: jwt.NewNumericDate(g.Expires)},
+		RegisteredClaims: jwt.RegisteredClaims{ID: cmp.Or(g.ID, token.NewID()), Subject: g.Subject, ExpiresAt: jwt.NewNumericDate(g.Expires)},
 		Scope:            token.Scope{Agent: g.Agent, Repos: g.Repos, Access: g.Access, RefPrefixes: g.RefPrefixes, View: g.View, NoCreate: g.NoCreate, Checks: g.Checks},
 		Parents:          g.Parents,
 		ChargedTo:        g.ChargedTo,
@@ -145,6 +150,9 @@ func (k *Keys) parse(text string, issuer *Issuer, early bool) (*Grant, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !early && c.NotBefore != nil && k.Earliest != nil && k.Earliest().Before(c.NotBefore.Time) {
+		return nil, jwt.ErrTokenNotValidYet
+	}
 	grant := &Grant{
 		ID:          cmp.Or(c.ID, impliedID(text)),
 		Subject:     c.Subject,
@@ -191,19 +199,15 @@ func IDOf(text string) (string, bool) {
 	return cmp.Or(c.ID, impliedID(text)), true
 }
 
-var (
-	// Every token has "eyJ" before a dot.
-	partOfToken = regexp.MustCompile(`eyJ[\w-]*\.`)
-	// strayText is what comes with copied text: spaces, quotes, the prefix of an account's name, and a sentence's punctuation.
-	strayText = regexp.MustCompile("[\\s\\p{Z}\"'`<>]|^token:|[.,;:]$")
-)
+// Every token has "eyJ" before a dot.
+var partOfToken = regexp.MustCompile(`eyJ[\w-]*\.`)
 
-// CheckID refuses what is more likely a badly copied token or id than an id. To revoke that would do nothing.
+// CheckID refuses what is not known to be a token's id, such as a subject, or an id that was badly copied. To revoke that would do nothing.
+// No list of tokens is kept, so only an id that Kedge has made can be told, by the checksum at its end.
 func CheckID(id string) error {
-	basic, _ := base64.StdEncoding.DecodeString(id) // As Git sends a token. What comes before an error will do.
-	if partOfToken.MatchString(id) || partOfToken.Match(basic) || strayText.MatchString(id) {
-		return errors.New("that has part of a token, or stray text, so it is not taken for an id; give the whole token or its id, with nothing before or after it, " +
-			"or add --exact (\"exact\" in the API) if the issuer chose such an id")
+	if id != withCheck(id[:max(0, strings.LastIndexByte(id, '-'))]) {
+		return errors.New("nothing was revoked: that is neither a whole token nor an id that Kedge has made, and a subject cannot be revoked; " +
+			"give the token or its id, with nothing before or after it, or add --exact (\"exact\" in the API) if you have read that id out of the token")
 	}
 	return nil
 }

@@ -36,6 +36,36 @@ func TestWhatAViewHas(t *testing.T) {
 	}
 }
 
+func TestRefPrefixCoversWhatItsViewShows(t *testing.T) {
+	for text := range shownByView {
+		prefix := text
+		if !strings.HasPrefix(text, "refs/") {
+			prefix = "refs/heads/" + text
+		}
+		g := agentGrant()
+		g.RefPrefixes = []string{prefix}
+		if err := g.check(); err != nil {
+			t.Errorf("%q: %v", prefix, err)
+		}
+		for _, ref := range viewedRefs {
+			if got, want := g.MayWrite("refs/"+ref), ParseView(prefix).Has("refs/"+ref); got != want {
+				t.Errorf("with the prefix %q, MayWrite(refs/%s) is %t; want %t, as the view has it", prefix, ref, got, want)
+			}
+		}
+	}
+}
+
+func TestRightToLandOnABranchCoversNoOther(t *testing.T) {
+	for prefix, want := range map[string]string{"a": "a", "a/": "a/1", "a*": "a a/1 ab"} {
+		g := agentGrant()
+		g.RefPrefixes = []string{LandingPrefix + prefix}
+		covered := slices.DeleteFunc([]string{"a", "a/1", "ab"}, func(branch string) bool { return !g.MayWrite(LandingPrefix + branch) })
+		if got := strings.Join(covered, " "); got != want {
+			t.Errorf("%q lands on %q, want %q", prefix, got, want)
+		}
+	}
+}
+
 func TestNarrowedViewShowsNoMore(t *testing.T) {
 	narrows := func(from, to string) bool {
 		parent := agentGrant()

@@ -151,6 +151,7 @@ func (s *Store) serve(ctx context.Context, _ cluster.Member, body []byte, w io.W
 	if err := cbor.Unmarshal(body, &c); err != nil || !c.valid() {
 		return errors.New("malformed call for blocks")
 	}
+	defer s.noteServed()
 	cost.Of(ctx).Pause()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

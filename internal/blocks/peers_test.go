@@ -223,7 +223,7 @@ func TestOwnerKeepsABlockForAWhileAndMendsIt(t *testing.T) {
 		for !s.asksPeer(file) {
 			file = w.put(100, blockBytes)
 		}
-		for i, before := range []func(){func() {}, owner.Tick, func() { owner.damage(file, 0) }} {
+		for i, before := range []func(){func() {}, func() { owner.Tick() }, func() { owner.damage(file, 0) }} {
 			before()
 			f := reader{must(s.Open(file.link, nil, func() bool { return true })), file}
 			must(0, f.read(t.Context(), 0, 1))

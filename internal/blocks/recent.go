@@ -57,7 +57,7 @@ func (r *recentFiles) get(link bucket.Link) ([]byte, bool) {
 	return data[link.Offset : link.Offset+link.Size], true
 }
 
-func (r *recentFiles) expire() {
+func (r *recentFiles) expire() (anyLeft bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for len(r.order) > 0 && time.Since(r.order[0].since) > keepTime {
@@ -66,6 +66,7 @@ func (r *recentFiles) expire() {
 	if len(r.order) == 0 {
 		r.byKey, r.order = nil, nil
 	}
+	return len(r.order) > 0
 }
 
 func (r *recentFiles) dropOldestLocked() {

@@ -53,6 +53,7 @@ const (
 	forLog     lane = iota // a whole file, for which the replica may be waiting
 	forRequest             // blocks for which a request is waiting
 	forLater               // blocks that are read ahead
+	forPassing             // blocks that are sent on, and not kept
 	forGroup               // a peer's call, which may be passed on to the owner
 	forZone                // a peer's call to the owner
 	lanes
@@ -81,6 +82,8 @@ type Store struct {
 	ctx    context.Context
 	work   sync.WaitGroup
 	recent recentFiles
+	// served has a value after a call from a peer.
+	served chan struct{}
 
 	limits    [lanes]*semaphore.Weighted
 	laneBytes int64
@@ -102,6 +105,7 @@ type Store struct {
 // New returns a Store that works until ctx ends, and answers its peers' calls.
 func New(ctx context.Context, config Config) *Store {
 	s := &Store{config: config, ctx: ctx, flights: map[chunkID]*flight{}, warming: semaphore.NewWeighted(1)}
+	s.served = make(chan struct{}, 1)
 	s.recent.limitBytes = int(max(config.MemoryBytes/2, 2*MaxRecentFileBytes))
 	s.laneBytes = min(max(config.MemoryBytes/int64(lanes), bucket.ChunkBytes), 2*maxStripes*stripeBytes)
 	for i := range s.limits {
@@ -142,10 +146,20 @@ func (s *Store) aheadBytes() int64 {
 	return min(max(s.config.Cache.LentRoom()/cacheShare/stripeBytes, 1)*stripeBytes, maxAheadBytes)
 }
 
-// Tick must be called once a second.
-func (s *Store) Tick() {
-	s.recent.expire()
-	s.config.Cache.Tick()
+// Tick must be called once a second, for as long as it reports that the store holds something.
+func (s *Store) Tick() (inUse bool) {
+	remembers := s.recent.expire()
+	return s.config.Cache.Tick() || remembers
+}
+
+// Served has a value once a peer has been served. That may have left something for Tick to expire, though the server has no replica.
+func (s *Store) Served() <-chan struct{} { return s.served }
+
+func (s *Store) noteServed() {
+	select {
+	case s.served <- struct{}{}:
+	default:
+	}
 }
 
 // A Route says who may be asked for some bytes before the bucket.

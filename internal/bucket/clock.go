@@ -22,3 +22,21 @@ func LaterClock(b Bucket, own func() time.Time) func() time.Time {
 		return now
 	}
 }
+
+// clockLag is how far [Clock.Reached] may be behind the store's clock: a reply's date is in whole seconds, and takes a while to arrive.
+const clockLag = 2 * time.Second
+
+// EarlierClock returns a clock that tells the earlier of own's time and the store's.
+func EarlierClock(b Bucket, own func() time.Time) func() time.Time {
+	store, ok := As[Clock](b)
+	if !ok {
+		return own
+	}
+	return func() time.Time {
+		now := own()
+		if reached := store.Reached(); !reached.IsZero() && reached.Add(clockLag).Before(now) {
+			return reached.Add(clockLag)
+		}
+		return now
+	}
+}

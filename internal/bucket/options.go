@@ -18,14 +18,15 @@ type Options struct {
 	Paced bool
 	// OnPutOff is set by [OnPutOff].
 	OnPutOff func() (again bool)
+	// Erases marks the Put of nothing that [Erase] makes. A driver whose writes cannot land late may delete the key instead.
+	Erases bool
 
-	hedge       bool
-	twin        *Twin
-	isOurs      func(data []byte) bool
-	listed      Version
-	anyStore    bool
-	noteTag     func(Tag)
-	besideCheck func()
+	hedge    bool
+	twin     *Twin
+	isOurs   func(data []byte) bool
+	listed   Version
+	anyStore bool
+	noteTag  func(Tag)
 }
 
 // OptionsOf applies the options in order.
@@ -78,17 +79,14 @@ func Listed(version Version) Option { return func(o *Options) { o.listed = versi
 // AnyStore spares a Get that check whatever its answer, since nothing rests on it.
 func AnyStore() Option { return func(o *Options) { o.anyStore = true } }
 
-// BesideCheck gives a Swap something to do during that check, if it needs one. Fn is called
-// once the store has accepted the swap, and has returned by the time the call does.
-func BesideCheck(fn func()) Option { return func(o *Options) { o.besideCheck = fn } }
-
 func retryOnlyIf(mayRetry func() bool) Option { return func(o *Options) { o.MayRetry = mayRetry } }
 
-// A Tag tells one attempt at a Put from its retries and its twin, which have the same key and bytes.
+// A Tag tells one attempt at a Put from its retries and its twin, which have the same key and bytes. By it a retry
+// knows that an earlier attempt has landed, though its condition has failed (see [Erase]).
 // It is stored as the object's metadata. An object has none if an earlier build or another program wrote it. [Probe] refuses a store that keeps none.
 type Tag string
 
-// TagInto has a call that succeeds set tag to that of the write which it has made or read.
+// TagInto has a read that succeeds set tag to that of the write which it has found. It is for checking a store.
 func TagInto(tag *Tag) Option {
 	var mu sync.Mutex // Both twins may succeed.
 	return func(o *Options) {

@@ -189,6 +189,8 @@ func (p *Pinned) call(ctx context.Context, send func() (evidence, error)) error 
 	switch {
 	case !IsAnswer(err), errors.Is(err, ErrUnchanged), errors.Is(err, ErrConflict), p.pin.Load() == nil:
 		return err
+	case errors.Is(err, ErrNotFound) && presumes(ctx):
+		return err
 	case errors.Is(err, ErrNotFound), shown == fromAny:
 	default:
 		return err
@@ -235,6 +237,11 @@ func (p *Pinned) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 
 // Put implements Bucket.
 func (p *Pinned) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...Option) error {
+	if size == 0 && OptionsOf(opts).Erases {
+		if err := p.check(ctx); err != nil {
+			return err
+		}
+	}
 	// What is put counts only once a swap has linked it.
 	return p.call(ctx, func() (evidence, error) {
 		return fromOurs, p.inner.Put(ctx, key, body, size, opts...)
@@ -243,14 +250,9 @@ func (p *Pinned) Put(ctx context.Context, key string, body io.ReaderAt, size int
 
 // Swap implements Bucket.
 func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (version Version, err error) {
-	var beside sync.WaitGroup
-	defer beside.Wait()
 	err = p.call(ctx, func() (_ evidence, err error) {
 		if version, err = p.inner.Swap(ctx, key, old, body, opts...); old != Absent {
 			return fromOurs, err // [Probe] refuses a store that lets a missing object match.
-		}
-		if fn := OptionsOf(opts).besideCheck; fn != nil && err == nil {
-			beside.Go(fn)
 		}
 		return fromAny, err
 	})
@@ -264,7 +266,8 @@ func (p *Pinned) Swap(ctx context.Context, key string, old Version, body []byte,
 func (p *Pinned) List(ctx context.Context, prefix, after string, limit int) (found []Info, err error) {
 	err = p.call(ctx, func() (_ evidence, err error) {
 		found, err = p.inner.List(ctx, prefix, after, limit)
-		if len(found) == 0 && p.Hints != "" && strings.HasPrefix(prefix, p.Hints) {
+		isHints := p.Hints != "" && strings.HasPrefix(prefix, p.Hints)
+		if len(found) == 0 && (isHints || presumes(ctx)) {
 			return fromOurs, err
 		}
 		return fromAny, err

@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -300,19 +299,25 @@ func TestChecksAreSharedOnASlowStore(t *testing.T) {
 	})
 }
 
-func TestStoreThatChangesAndChangesBackIsNoticed(t *testing.T) {
+// A gateway chooses a store for each request, which is outside the guarantees. The first check that it sends astray must notice.
+func TestGatewayThatChangesStoresIsNoticedOnceACheckGoesAstray(t *testing.T) {
 	ours, theirs := buckettest.NewMemory(), buckettest.NewMemory()
 	put(t, ours, "id", []byte("ours"))
 	put(t, ours, "k", nil)
-	address := &struct{ bucket.Bucket }{theirs}
+	address := &struct{ bucket.Bucket }{ours}
+	ours.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+		address.Bucket = theirs
+		return apply()
+	})
 	theirs.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
 		address.Bucket = ours
 		return apply()
 	})
 	b := bucket.NewPinned(address)
 	b.Pin("id", "ours")
-	_, _, err := b.Get(t.Context(), "k", bucket.Absent)
-	knownbug.ShowsIf(t, "store-changes-and-changes-back", errors.Is(err, bucket.ErrNotFound), "an object that exists is said not to")
+	if _, _, err := b.Get(t.Context(), "k", bucket.Absent); !errors.Is(err, bucket.ErrOtherStore) {
+		t.Errorf("got %v, want %v", err, bucket.ErrOtherStore)
+	}
 }
 
 // A context can end because something else was not found, and a read that it cuts off then fails with that cause.
@@ -385,6 +390,10 @@ func TestAnswersThatNeedNoCheck(t *testing.T) {
 		"no hints":              {list("hints/b/"), 0},
 		"some hints":            {list("hints/a/"), 1},
 		"nothing else":          {list("index/"), 1},
+		"presumed missing":      {func() { _, _, _ = b.Get(bucket.Presuming(ctx), "gone", bucket.Absent) }, 0},
+		"presumed, but found":   {func() { _, _, _ = b.Get(bucket.Presuming(ctx), "hints/a/1", bucket.Absent) }, 1},
+		"presumed empty":        {func() { _, _ = b.List(bucket.Presuming(ctx), "index/", "", 1) }, 0},
+		"presumed, but listed":  {func() { _, _ = b.List(bucket.Presuming(ctx), "hints/a/", "", 1) }, 1},
 	} {
 		checks = 0
 		c.call()

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -18,8 +19,11 @@ import (
 )
 
 const (
-	probePrefix = "cluster/probe/"
-	probeRacers = 8
+	probePrefix   = "cluster/probe/"
+	tagSuffix     = ".tag"
+	missingSuffix = ".missing"
+	listSuffix    = ".list"
+	probeRacers   = 8
 	// A flawed store loses only some races, so the probe runs as many as fit
 	// in probeBudget, within these bounds. The first race creates the object,
 	// and the rest replace it. One that nobody is known to have won shows
@@ -28,8 +32,9 @@ const (
 	maxProbeRaces = 32
 	probeBudget   = 300 * time.Millisecond
 
-	probeBackoff   = 100 * time.Millisecond
-	raceTimeout    = 5 * time.Second
+	probeBackoff = 100 * time.Millisecond
+	raceTimeout  = 5 * time.Second
+	// cleanupTimeout is only for a probe that has failed or been cancelled. Its store may be down.
 	cleanupTimeout = 2 * time.Second
 )
 
@@ -40,20 +45,27 @@ var errNotAtomic = fmt.Errorf("%w: its conditional requests are not atomic", Err
 
 // Probe races conditional writes against each other and checks what reads then
 // see. Some stores pass every sequential check, yet let two racers win.
-// It also looks for the other flaws that would give wrong answers with no error.
+// It also looks for the other flaws that would give wrong answers with no error, and for lifecycle rules that would lose data.
 //
 // It returns ErrUnsafe only on proof: no failure, delay or lost reply can cause
 // that. Any other error means that the probe could not finish, and may be run
 // again. Each probe has keys of its own, so any number can run at once.
 func Probe(ctx context.Context, b Bucket) error {
 	p := probe{bucket: b, key: probePrefix + rand.Text()}
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.Go(func() error { return p.checkSwaps(ctx) })
-	checks.Go(func() error { return p.checkListing(ctx) })
-	checks.Go(func() error { return p.checkTag(ctx) })
+	checks, checking := errgroup.WithContext(ctx)
+	checks.Go(func() error { return p.checkSwaps(checking) })
+	checks.Go(func() error { return p.checkListing(checking) })
+	checks.Go(func() error { return p.checkTag(checking) })
+	checks.Go(func() error {
+		rules, err := ReadRules(checking, b)
+		return cmp.Or(err, rules.Check())
+	})
+	keys := append(p.listedKeys(), p.key+tagSuffix)
 	if err := checks.Wait(); err != nil {
+		p.removeHastily(ctx, append(keys, p.key, p.key+missingSuffix)...)
 		return fmt.Errorf("probe storage: %w", err)
 	}
+	p.remove(ctx, keys...)
 	return nil
 }
 
@@ -71,20 +83,28 @@ type racer struct {
 	err     error
 }
 
-// remove deletes one key at a time, since Ceph wants a further permission for a batch.
+// remove deletes each key by a request of its own, since Ceph wants a further permission for a batch.
 func (p *probe) remove(ctx context.Context, keys ...string) {
+	var deletions sync.WaitGroup
+	for _, key := range keys {
+		deletions.Go(func() { _ = p.bucket.Delete(ctx, key) }) // A few bytes left behind do no harm.
+	}
+	deletions.Wait()
+}
+
+func (p *probe) removeHastily(ctx context.Context, keys ...string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	for _, key := range keys {
-		_ = p.bucket.Delete(ctx, key) // a few bytes left behind do no harm
-	}
+	p.remove(ctx, keys...)
+}
+
+func (p *probe) listedKeys() []string {
+	return []string{p.key + listSuffix + "-a", p.key + listSuffix + "/a"}
 }
 
 // checkListing has keys that a store lists in the wrong order if it walks a tree of folders. Paging would then skip some.
 func (p *probe) checkListing(ctx context.Context) error {
-	prefix := p.key + ".list"
-	keys := []string{prefix + "-a", prefix + "/a"}
-	defer p.remove(ctx, keys...)
+	prefix, keys := p.key+listSuffix, p.listedKeys()
 	for _, key := range keys {
 		if _, err := Write(ctx, p.bucket, key, []byte(key)); err != nil {
 			return err
@@ -104,8 +124,7 @@ func (p *probe) checkListing(ctx context.Context) error {
 
 // checkTag makes sure that a write which lands late can be told from the one that was confirmed. Any tag will do, since this write may be such a one.
 func (p *probe) checkTag(ctx context.Context) error {
-	key := p.key + ".tag"
-	defer p.remove(ctx, key)
+	key := p.key + tagSuffix
 	if _, err := Write(ctx, p.bucket, key, []byte(key)); err != nil {
 		return err
 	}
@@ -117,7 +136,6 @@ func (p *probe) checkTag(ctx context.Context) error {
 }
 
 func (p *probe) checkSwaps(ctx context.Context) error {
-	defer p.remove(ctx, p.key)
 	var failure error
 	start, decided := time.Now(), 0
 	for range maxProbeRaces {
@@ -225,9 +243,7 @@ func (p *probe) checkAtRest(ctx context.Context) error {
 		return fmt.Errorf("%w: a swap of a stale version won", errNotAtomic)
 	}
 	// A swap that wins is taken as proof that the store has the history before it.
-	missing := p.key + ".missing"
-	if _, err := p.bucket.Swap(ctx, missing, p.version, []byte(rand.Text())); err == nil {
-		p.remove(ctx, missing)
+	if _, err := p.bucket.Swap(ctx, p.key+missingSuffix, p.version, []byte(rand.Text())); err == nil {
 		return fmt.Errorf("%w: it ignores If-Match when the key does not exist", ErrUnsafe)
 	}
 	_, _, err := p.bucket.Get(ctx, p.key, p.version)

@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -161,6 +161,23 @@ func TestProbeReportsAnOutage(t *testing.T) {
 	wantError(t, bucket.Probe(t.Context(), m), down)
 }
 
-func TestProbeCatchesAStoreThatIsOnlyInMemory(t *testing.T) {
-	knownbug.ShowsIf(t, "check-passes-a-store-that-forgets", bucket.Probe(t.Context(), buckettest.NewMemory()) == nil, "it passes")
+// The guarantees say that no check can tell such a store from one that outlasts its machines.
+func TestProbePassesAStoreThatIsOnlyInMemory(t *testing.T) {
+	must(t, bucket.Probe(t.Context(), buckettest.NewMemory()))
+}
+
+func TestProbeLeavesNothingInAStoreThatDeletesSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := buckettest.NewMemory()
+		m.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Delete && !clock.Sleep(ctx, 5*time.Second) {
+				return ctx.Err()
+			}
+			return apply()
+		})
+		must(t, bucket.Probe(t.Context(), m))
+		if left, err := bucket.ListAll(t.Context(), m, ""); len(left) > 0 || err != nil {
+			t.Errorf("want nothing left, got %v, %v", left, err)
+		}
+	})
 }

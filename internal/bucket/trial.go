@@ -13,5 +13,5 @@ func TimeTrial(ctx context.Context, b Bucket) (took time.Duration, cleanUp func(
 	if link, err := Write(ctx, b, p.key, []byte(p.key)); err == nil {
 		_, _ = Read(ctx, b, link)
 	}
-	return time.Since(begun), func() { p.remove(ctx, p.key) }
+	return time.Since(begun), func() { p.removeHastily(ctx, p.key) }
 }

@@ -9,12 +9,13 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // purgeLeak purges the secret of [site.leak].
 func (s *site) purgeLeak(repo string) {
 	s.Helper()
-	answer := s.do("POST", repo+"/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte(noise(7)))))
+	answer := s.do("POST", repo+"/purge", fmt.Sprintf(`{"objects": ["%v"]}`, hashtest.Sum(git.TypeBlob, []byte(noise(7)))))
 	if _, unreached, found := strings.Cut(answer, `"unreached"`); found {
 		s.Errorf("the purge has not reached%s", unreached)
 	}
@@ -23,7 +24,6 @@ func (s *site) purgeLeak(repo string) {
 func TestCheckpointIsTheFirstChangeAfterATakeBack(t *testing.T) {
 	t.Parallel()
 	s, to := newSource(t), buckettest.NewMemory()
-	write(s.bucket, "format/level", "7")
 	s.commit("acme/web", "one")
 	s.fork("acme/web", "bob/web")
 	pass(t, open(t, s.bucket, to))
@@ -39,7 +39,6 @@ func TestPurgeTakesTheFilesOfAForkThatWasGivenUp(t *testing.T) {
 	t.Parallel()
 	for _, isUsedAgain := range []bool{false, true} {
 		s := newSource(t)
-		write(s.bucket, "format/level", "7")
 		s.commit("acme/web", "one")
 		s.fork("acme/web", "bob/web")
 		files := s.leak("bob/web")
@@ -59,7 +58,6 @@ func TestPurgeTakesTheFilesOfAForkThatWasGivenUp(t *testing.T) {
 func TestUndeleteAfterAMoveLeavesTheCopyAhead(t *testing.T) {
 	t.Parallel()
 	first, moved, to := newSource(t), buckettest.NewMemory(), buckettest.NewMemory()
-	write(first.bucket, "format/level", "7")
 	write(first.bucket, "maintain/retention", "1h")
 	first.commit("acme/web", "before")
 	first.commit("acme/old", "before")
@@ -89,7 +87,7 @@ func TestCopyKeepsARevocationsKeyUntilItsTokenHasExpired(t *testing.T) {
 	t.Parallel()
 	const expired = "revoked/0000000000000000001-0000000001000000000-00000000000000000000000000000000"
 	s, to := newSource(t), buckettest.NewMemory()
-	s.do("POST", "/api/v1/tokens/revoke", `{"id": "leaked"}`)
+	s.do("POST", "/api/v1/tokens/revoke", `{"id": "leaked", "exact": true}`)
 	from := s.bucket.Copy()
 	write(from, expired, "")
 	c := open(t, from, to)

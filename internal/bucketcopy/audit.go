@@ -24,14 +24,20 @@ const (
 
 // An audit looks for what the source has lost or damaged since the copy took it. It lists the files of both buckets, and
 // compares those whose versions differ, once. Of one that is gone or unlike the copy's, it asks the source's logs (needed.go).
+// Of one that only the source has, it asks the copy's (uncopied.go).
 type audit struct {
 	*Copier
 	// done is closed once err is set.
 	done chan struct{}
 	err  error
 
+	// served is the source as its servers see it.
+	served *Served
+
 	mu    sync.Mutex
 	pages []pageEnd
+	// indexes is by a hash of the key.
+	indexes map[uint64]listedIndex
 	// doubts has the files that are gone or differ, by owner.
 	doubts map[wal.Repo][]pair
 	// losses has one for each repository that needs such a file.
@@ -40,16 +46,25 @@ type audit struct {
 	ownDamage error
 	// lostSignposts is sorted.
 	lostSignposts []string
+	late          *lateSearch
 }
 
 // awaitAudit returns the latest audit that has ended, if any. It begins one unless one is running, and waits for it until patience ends.
 func (c *Copier) awaitAudit(ctx, patience context.Context) *audit {
 	if c.auditing == nil {
 		a := &audit{Copier: c, done: make(chan struct{}), doubts: map[wal.Repo][]pair{}, losses: map[wal.Repo]error{}}
+		a.indexes = map[uint64]listedIndex{}
 		c.auditing = a
+		last := new(lateSearch)
+		if c.lastAudit != nil {
+			last = c.lastAudit.late
+		}
+		a.late = new(lateSearch)
 		go func() {
 			defer close(a.done)
-			a.err = a.run(ctx)
+			if a.err = a.late.begin(ctx, a.To, last); a.err == nil {
+				a.err = a.run(ctx)
+			}
 		}()
 	}
 	select {
@@ -61,13 +76,13 @@ func (c *Copier) awaitAudit(ctx, patience context.Context) *audit {
 }
 
 func (a *audit) run(ctx context.Context) error {
-	lists, listing := errgroup.WithContext(ctx)
-	lists.SetLimit(spansAtOnce)
-	for _, s := range (span{prefix: wal.DataPrefix}).cut(a.audited.cuts) {
-		lists.Go(func() error { return a.compareSpan(listing, s) })
+	a.served = &Served{Bucket: a.From}
+	err := cmp.Or(a.served.Open(ctx), a.list(ctx, a.noteIndexes, wal.IndexPrefix))
+	if err == nil {
+		err = cmp.Or(a.list(ctx, a.findLostIndexes, wal.NamePrefix), a.list(ctx, a.comparePage, wal.DataPrefix, wal.MemberPrefix))
 	}
-	lists.Go(func() error { return a.compareSpan(listing, span{prefix: wal.MemberPrefix}) })
-	if err := lists.Wait(); err != nil {
+	a.indexes = nil
+	if err != nil {
 		return fmt.Errorf("compare the source's files with the copy's: %w", err)
 	}
 	var owners errgroup.Group
@@ -90,26 +105,44 @@ func (a *audit) run(ctx context.Context) error {
 		len(a.losses), a.losses[slices.Min(slices.Collect(maps.Keys(a.losses)))])
 }
 
-func (a *audit) compareSpan(ctx context.Context, s span) error {
-	for page, err := range a.pairs(ctx, s) {
-		if err != nil || len(page) == 0 {
-			return err
-		}
-		a.mu.Lock()
-		a.pages = append(a.pages, pageEnd{page[len(page)-1].key, len(page)})
-		a.mu.Unlock()
-		var group errgroup.Group
-		group.SetLimit(filesAtOnce)
-		for _, set := range unlikeSets(page) {
-			if known := a.audited.meet(asOne(set)); !known {
-				group.Go(func() error { return a.compareSet(ctx, set) })
-			}
-		}
-		if err := group.Wait(); err != nil {
-			return err
+// list visits each page of both buckets under some prefixes, many at once.
+func (a *audit) list(ctx context.Context, visit func(context.Context, []pair) error, prefixes ...string) error {
+	lists, ctx := errgroup.WithContext(ctx)
+	lists.SetLimit(spansAtOnce)
+	for _, prefix := range prefixes {
+		for _, s := range (span{prefix: prefix}).cut(a.audited.cuts) {
+			lists.Go(func() error {
+				for page, err := range a.pairs(ctx, s) {
+					if err != nil || len(page) == 0 {
+						return err
+					}
+					a.mu.Lock()
+					a.pages = append(a.pages, pageEnd{page[len(page)-1].key, len(page)})
+					a.mu.Unlock()
+					if err := visit(ctx, page); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
 		}
 	}
-	return nil
+	return lists.Wait()
+}
+
+func (a *audit) comparePage(ctx context.Context, page []pair) error {
+	var group errgroup.Group
+	group.SetLimit(filesAtOnce)
+	for _, set := range unlikeSets(page) {
+		if known := a.audited.meet(asOne(set)); !known {
+			group.Go(func() error { return a.compareSet(ctx, set) })
+		}
+	}
+	group.Go(func() error { return a.late.inPage(ctx, a.To, page) })
+	for owner, set := range uncopiedSets(page) {
+		group.Go(func() error { return a.checkUncopied(ctx, owner, set) })
+	}
+	return group.Wait()
 }
 
 // unlikeSets returns the copy's keys that a listing does not show to be the same in the source, in the sets in which they are remembered.

@@ -127,7 +127,7 @@ func TestPassReportsTheLossOfAnEmptyKey(t *testing.T) {
 	source.commit("eve/old", "one")
 	source.do("DELETE", "eve/old", "")
 	source.do("POST", "eve/old/undelete", `{"name": "eve/new"}`)
-	source.do("POST", "/api/v1/tokens/revoke", `{"id": "leaked"}`)
+	source.do("POST", "/api/v1/tokens/revoke", `{"id": "leaked", "exact": true}`)
 	whole := source.bucket.Copy()
 	pass(t, open(t, whole, first))
 	for prefix, count := range map[string]int{"erased/": 1, "expiring/": 1, "forks/": 4, "hooks/": 1, "revoked/": 1} {

@@ -45,7 +45,7 @@ func checkUnchangedRefs(now, then *replica.Snapshot, copied wal.Position) error 
 // checkChangedRefs wants each old ref to exist unless it may have been deleted, and its old value to be stored unless it may have been rewritten.
 func checkChangedRefs(ctx context.Context, now, then *replica.Snapshot, copied wal.Position) error {
 	objects := now.Objects(ctx)
-	notesRewrites := then.Head.Index.Format >= wal.Format7
+	notesRewrites := !then.Head.Index.Format.Legacy().NoSetbacks
 	for old, err := range then.Refs.Scan("", "") {
 		ref, isKept, errGet := now.Refs.Get(old.Name)
 		switch err = cmp.Or(err, errGet); {

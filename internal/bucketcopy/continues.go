@@ -108,7 +108,7 @@ func (r *repoCopy) compareStates(ctx context.Context, now *wal.State, copied wal
 	case then.Life == wal.Alive && !isSame && now.Log.Deleted <= copied:
 		return errDiverged
 	// Below format 8, a server that keeps no fingerprints may have swept it. A copy keeps none, but its own copier has had the proof.
-	case (isOther || hasExpired) && old.head.Index.Format >= wal.Format8 && !r.isOfCopy:
+	case (isOther || hasExpired) && !old.head.Index.Format.Legacy().NoFingerprints && !r.isOfCopy:
 		return history.ErrNoProof
 	case isOther:
 		return nil

@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -85,6 +86,9 @@ func Open(ctx context.Context, config Config) (_ *Copier, err error) {
 		return nil, fmt.Errorf("read the source: %w", err)
 	}
 	source, err := identify(ctx, config.From)
+	if err == nil && fence.ParseID(source.Source).Stopped {
+		err = fence.ErrStopped
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the source: %w", err)
 	}
@@ -144,10 +148,10 @@ func (c *Copier) checkAccept(ctx context.Context) error {
 func ClusterOf(ctx context.Context, b bucket.Bucket) (string, error) {
 	id, _, err := readIfAny(ctx, b, cluster.IDKey)
 	if err != nil || len(id) > 0 {
-		return string(id), err
+		return fence.ParseID(string(id)).Cluster, err
 	}
 	m, err := readMarker(ctx, b)
-	return m.Source, err
+	return fence.ParseID(m.Source).Cluster, err
 }
 
 // identify returns the marker of a source, with its cluster's id. A copy on which no server has run has that of its own source.
@@ -182,7 +186,7 @@ func (c *Copier) mayTakeOver(ctx context.Context, m, source marker) error {
 		}
 		return bucket.Probe(ctx, c.To)
 	}
-	isOther := m.Source != "" && m.Source != source.Source
+	isOther := m.Source != "" && fence.ParseID(m.Source).Cluster != fence.ParseID(source.Source).Cluster
 	isBehind := source.AsOf.Before(m.AsOf) || (source.AsOf.Equal(m.AsOf) && source.Rehearsal && !m.Rehearsal)
 	switch {
 	case m.Claimed:

@@ -282,7 +282,7 @@ func TestWrongBucketsAreRefused(t *testing.T) {
 			t.Errorf("%s gives %v, want an error and no change", name, err)
 		}
 	}
-	reader := serve(t, to)
+	reader := must(tryServe(t, to))
 	reader.verified()
 	reader.Close()
 	pass(t, c) // Reading does not claim it.

@@ -1,30 +1,53 @@
 package bucketcopy_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
-	"kedge.dev/kedge/internal/log/wal"
 )
 
-func TestPassNoticesAPackThatTheCopyHasLost(t *testing.T) {
+// Whichever key of a repository the copy loses, a pass that succeeds leaves a copy that can be verified.
+func TestPassNoticesEachFileThatTheCopyHasLost(t *testing.T) {
 	t.Parallel()
-	source, to := newSource(t), buckettest.NewMemory()
-	source.commit("acme/web", noise(1))
+	source, whole := newSource(t), buckettest.NewMemory()
+	life[0](source)
+	source.settle("acme/web")
 	from := source.bucket.Copy()
-	c := open(t, from, to)
+	c := open(t, from, whole)
 	pass(t, c)
-	lost := ""
-	for key := range keysOf(to, "data/acme/web/") {
-		if wal.KindOf(key) == wal.KindPack {
-			lost = key
-			must(0, to.Delete(t.Context(), key))
+	must(0, c.Save(t.Context()))
+	want, failed := factsOf(t, whole), 0
+	for key := range keysOf(whole, "") {
+		if strings.HasPrefix(key, "copy/") {
+			continue
 		}
+		t.Run(strings.ReplaceAll(key, "/", "|"), func(t *testing.T) {
+			to := whole.Copy()
+			must(0, to.Delete(t.Context(), key))
+			if _, err := open(t, from, to).Pass(t.Context()); err == nil {
+				wantSame(t, factsOf(t, to), want)
+			} else if strings.Contains(err.Error(), "--bucket COPY --from SOURCE") {
+				failed++
+			} else {
+				t.Errorf("the pass gives %v; want it to say how to repair the copy", err)
+			}
+		})
 	}
-	if lost == "" {
-		t.Fatal("the copy has no pack")
+	if failed < 4 {
+		t.Errorf("%d passes failed; want one each for at least a pack, a record, an LFS object and a pin", failed)
 	}
-	report, err := c.Pass(t.Context())
-	knownbug.ShowsIf(t, "pass-misses-the-copys-loss", err == nil && report.Failed == 0 && len(keysOf(to, lost)) == 0, "the pass succeeded without it")
+}
+
+func TestNewCopyNoticesAnIndexThatTheSourceHasLost(t *testing.T) {
+	t.Parallel()
+	source := newSource(t)
+	source.commit("acme/web", "one")
+	from := source.bucket.Copy()
+	must(0, from.Delete(t.Context(), "index/acme/web"))
+	report, err := open(t, from, buckettest.NewMemory()).Pass(t.Context())
+	if !strings.Contains(fmt.Sprint(err), "acme/web: the bucket has lost this repository's index") || report.Damaged != 1 {
+		t.Errorf("the pass gives %+v, %v; want it to name the repository", report, err)
+	}
 }

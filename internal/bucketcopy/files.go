@@ -112,7 +112,7 @@ func (c *Copier) copyWhole(ctx context.Context, f *file, isRight func([]byte) bo
 func (c *Copier) readWhole(ctx context.Context, f *file, isRight func([]byte) bool) (data []byte, err error) {
 	switch {
 	case f.carried != nil:
-		data = wal.NewWriteNonce().After(f.carried)
+		data = f.carried
 	case wal.KindOf(f.key) == wal.KindRecord: // A pack's link reaches only a part of it, and another position may need the rest.
 		data, _, err = c.From.Get(ctx, f.key, bucket.Absent, bucket.Recognize(func([]byte) bool { return true }))
 	default:

@@ -47,7 +47,7 @@ func TestEveryKeyIsCopiedOrLeftOutOnPurpose(t *testing.T) {
 	source, to := newSource(t), buckettest.NewMemory()
 	life[0](source)
 	life[1](source)
-	source.do("POST", "/api/v1/tokens/revoke", `{"id": "leaked"}`)
+	source.do("POST", "/api/v1/tokens/revoke", `{"id": "leaked", "exact": true}`)
 	source.collect("dan/web", "cat/web", "bob/web", "acme/web")
 	pass(t, open(t, source.bucket, to))
 	copied := keysOf(to, "")

@@ -20,7 +20,7 @@ const (
 // ErrRefused means that a pass would do harm, so it is no use to try again.
 var ErrRefused = errors.New("cannot copy")
 
-// A marker says that a bucket is a copy, or began as one.
+// A marker says that a bucket is a copy, or began as one. One that was resumed after a rollback has only a Floor, and is Claimed and Whole.
 type marker struct {
 	// Source is the id of the source's cluster, if it has one.
 	Source string `json:"source"`
@@ -30,7 +30,7 @@ type marker struct {
 	AsOf time.Time `json:"as_of,omitzero"`
 	// Floor is above every position that the source can give a name which the copy lacks.
 	Floor wal.Position `json:"floor"`
-	// Claimed says that servers use the bucket. Only Rehearsal can then change.
+	// Claimed says that the copy has been promoted, so that servers may use it. No copier may then write.
 	Claimed bool `json:"claimed,omitempty"`
 	// Rehearsal says that the source was itself a copy. The cluster that made the webhooks is then taken to be running.
 	Rehearsal bool `json:"rehearsal,omitempty"`
@@ -85,7 +85,7 @@ func (m marker) makesRehearsals() bool { return m.isUnusedCopy() || m.Rehearsal 
 func (m marker) allows(writer string) error {
 	switch {
 	case m.Claimed:
-		return fmt.Errorf("%w: a server or a command has used the copy as its bucket; copy to an empty one", ErrRefused)
+		return fmt.Errorf("%w: the copy has been promoted, and is a cluster's own bucket; copy to an empty one", ErrRefused)
 	case m.Writer != writer:
 		return fmt.Errorf("%w: another kedge bucket copy has taken the copy over, or it has been emptied", ErrRefused)
 	}

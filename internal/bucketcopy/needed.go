@@ -219,7 +219,7 @@ func (q *inquiry) lookAtLFS(ctx context.Context, n *needs) error {
 		objects = append(objects, more...)
 		err = cmp.Or(err, q.note(table.Link.Key, errTable))
 	}
-	for _, object := range objects {
+	for _, object := range slices.DeleteFunc(objects, n.IsRidOfLFS) {
 		if k, isDoubted := q.doubts[object.String()]; isDoubted && !object.Note && err == nil {
 			err = q.readBoth(k, func(b bucket.Bucket, listed bucket.Info) error {
 				_, err := q.linkTo(ctx, b, cmp.Or(listed, k.to), object.OID)

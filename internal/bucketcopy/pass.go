@@ -59,6 +59,8 @@ type pass struct {
 	copied func(*repoCopy)
 	// patience, unless zero, bounds the wait for an audit. A later pass then reports it.
 	patience time.Duration
+	// sourceWasCopied says that the source is a copy, or began as one.
+	sourceWasCopied bool
 
 	mu     sync.Mutex
 	report Report
@@ -97,6 +99,7 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 	} else if source.isUnusedCopy() {
 		asOf = source.AsOf
 	}
+	p.sourceWasCopied = source.Writer != ""
 	p.borrowed.Clear()
 	p.pins.Clear()
 	p.checked.beginPass()
@@ -161,7 +164,7 @@ func (p *pass) checkSource(ctx context.Context) error {
 	if err := p.checkMarker(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(a.err, p.audited.save(ctx, p.To, saveGap))
+	return cmp.Or(p.eraseLate(ctx, a.late), a.err, p.audited.save(ctx, p.To, saveGap))
 }
 
 func (p *pass) copyClustersKeys(ctx context.Context) error {
@@ -169,7 +172,7 @@ func (p *pass) copyClustersKeys(ctx context.Context) error {
 	if err == nil {
 		err = p.copySpan(ctx, span{except: slices.Concat(ofRepos, leftOut)})
 	}
-	if err != nil || p.first != nil || p.marker.Load().Stamped || !level.Reaches(stored, wal.Format7) {
+	if err != nil || p.first != nil || p.marker.Load().Stamped || level.Parse(stored).Legacy().DropsStamps {
 		return err
 	}
 	return p.mark(ctx, func(m *marker) error {
@@ -281,6 +284,8 @@ func (p *pass) copyKey(ctx context.Context, k pair) (err error) {
 		err = p.copyRepo(ctx, &repoCopy{Copier: p.Copier, repo: repo, pair: k})
 	} else if repo, isNote := wal.ParsePurgeNote(k.key); isNote && k.to.Key == "" {
 		p.notePurge(repo, k)
+	} else if name, isName := strings.CutPrefix(k.key, wal.NamePrefix); isName && p.sourceWasCopied {
+		err = p.copyNameOfIndex(ctx, k, wal.Repo(name))
 	} else {
 		err = p.copyPlain(ctx, k)
 	}
@@ -306,6 +311,16 @@ func (p *pass) copyKey(ctx context.Context, k pair) (err error) {
 	}
 	p.isHeld[k.key] = isHeld
 	return nil
+}
+
+// copyNameOfIndex leaves out a name that has no index. A pass into the source may have ended between the two, which only the source's marker tells.
+func (p *pass) copyNameOfIndex(ctx context.Context, k pair, repo wal.Repo) error {
+	if err := bucket.Look(ctx, p.From, repo.IndexKey()); errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return p.copyPlain(ctx, k)
 }
 
 // keepLost is for a key that no server deletes, and that the source's listing lacks.

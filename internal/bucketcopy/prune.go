@@ -13,7 +13,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/fork"
@@ -110,7 +109,7 @@ func (p *pruning) run(ctx context.Context, last []uint64) (next []uint64, err er
 	}
 	flush()
 	slices.Sort(next)
-	return next, cmp.Or(group.Wait(), p.abortUploads(ctx))
+	return next, group.Wait()
 }
 
 // ownerOf returns the repository whose file, pin, webhook, erasure or being a fork a key is about, if any.
@@ -214,13 +213,18 @@ func (p *pruning) eachNeeded(ctx context.Context, repo wal.Repo, need func(key s
 	}
 	objects, err := n.untabledLFS(ctx, p.To)
 	for _, table := range n.KeptCatalog().Tables {
-		if isNew := need(wholePrefix + table.Link.Key); isNew && err == nil { // Forks share tables.
+		// Forks share tables, but one that has purged an object does not need all that another does.
+		isNew := n.HasPurgedLFS()
+		if !isNew {
+			isNew = need(wholePrefix + table.Link.Key)
+		}
+		if isNew && err == nil {
 			var more []wal.LFSKey
 			more, err = tabledLFS(ctx, p.To, table)
 			objects = append(objects, more...)
 		}
 	}
-	for _, object := range objects {
+	for _, object := range slices.DeleteFunc(objects, n.IsRidOfLFS) {
 		need(object.String())
 	}
 	for key := range n.files {
@@ -235,16 +239,6 @@ func (p *pruning) eachNeeded(ctx context.Context, repo wal.Repo, need func(key s
 	}
 	for key := range c.fixed {
 		need(key)
-	}
-	return err
-}
-
-func (p *pruning) abortUploads(ctx context.Context) error {
-	uploads, err := p.To.Uploads(ctx, wal.DataPrefix)
-	for _, u := range uploads {
-		if err == nil && bucket.IsAbandoned(ctx, p.To, u, time.Now()) {
-			err = p.To.Abort(ctx, u)
-		}
 	}
 	return err
 }

@@ -34,6 +34,10 @@ func (p *pass) carryPurges(ctx context.Context) error {
 	if len(p.purges) == 0 {
 		return nil
 	}
+	return p.whilePurging(func(pruner *pruning) error { return p.carryEach(ctx, pruner) })
+}
+
+func (p *pass) whilePurging(work func(*pruning) error) error {
 	p.watching.Lock() // A busy repository may still be being copied at a position from before its purge.
 	defer p.watching.Unlock()
 	copies, err := openLogs(p.To, p.Dir+"/purge")
@@ -41,14 +45,17 @@ func (p *pass) carryPurges(ctx context.Context) error {
 		return err
 	}
 	defer copies.close()
-	pruner := &pruning{Copier: p.Copier, logs: copies}
+	return work(&pruning{Copier: p.Copier, logs: copies})
+}
+
+func (p *pass) carryEach(ctx context.Context, pruner *pruning) error {
 	var group errgroup.Group
 	group.SetLimit(ownersAtOnce)
 	for repo, notes := range p.purges {
 		group.Go(func() error {
-			objects, err := p.purgedBy(ctx, notes)
+			note, err := p.purgedBy(ctx, notes)
 			if err == nil {
-				err = pruner.deleteSweptWithForks(ctx, repo, objects, map[wal.Repo]bool{})
+				err = pruner.deleteSweptWithForks(ctx, repo, note, map[wal.Repo]bool{})
 			}
 			// A fork that could not be copied may still have needed some.
 			for i := 0; i < len(notes) && err == nil && p.report.Failed+p.report.Held == 0; i++ {
@@ -65,7 +72,8 @@ func (p *pass) carryPurges(ctx context.Context) error {
 
 // deleteSweptWithForks also covers the forks that were erased before the purge. The source has forgotten those, but the
 // copy lists them for as long as it keeps their files. So a source that is itself a copy lists them too, and has no notes for them.
-func (p *pruning) deleteSweptWithForks(ctx context.Context, repo wal.Repo, objects purged, met map[wal.Repo]bool) error {
+func (p *pruning) deleteSweptWithForks(ctx context.Context, repo wal.Repo, note wal.PurgeNote, met map[wal.Repo]bool) error {
+	objects := setOf(note.Objects)
 	sought := objects                                                       // A stranger may have had the name too.
 	_ = p.logs.withSnapshot(ctx, repo, func(snap *replica.Snapshot) error { // This only saves the search.
 		if slices.ContainsFunc(snap.Log.Banned.Objects, func(id git.ID) bool { return objects[id] }) {
@@ -89,15 +97,15 @@ func (p *pruning) deleteSweptWithForks(ctx context.Context, repo wal.Repo, objec
 		if (isListed && !p.isOfCopy) || met[name] {
 			continue
 		}
-		if err := p.deleteSweptWithForks(ctx, name, objects, met); err != nil {
+		if err := p.deleteSweptWithForks(ctx, name, note, met); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(p.deleteSwept(ctx, repo, sought), p.deleteUnfinished(ctx, repo))
+	return cmp.Or(p.deleteUnfinished(ctx, repo, note), p.deleteSwept(ctx, repo, sought, note))
 }
 
 // deleteUnfinished deletes what an earlier copier was writing when it was killed, if that is of a swept file. A folder cannot tell of which.
-func (p *pruning) deleteUnfinished(ctx context.Context, repo wal.Repo) error {
+func (p *pruning) deleteUnfinished(ctx context.Context, repo wal.Repo, note wal.PurgeNote) error {
 	uploads, err := p.To.Uploads(ctx, repo.DataPrefix())
 	if err = cmp.Or(err, p.checkMarker(ctx)); err != nil {
 		return err
@@ -106,7 +114,7 @@ func (p *pruning) deleteUnfinished(ctx context.Context, repo wal.Repo) error {
 		folder.RemoveUnfinished(p.opened)
 	}
 	for _, u := range uploads {
-		if !wal.MayHoldObjects(u.Key) || u.Begun.After(p.opened) {
+		if _, isLFS := note.NamesLFS(u.Key); (!isLFS && !wal.MayHoldObjects(u.Key)) || u.Begun.After(p.opened) {
 			continue
 		}
 		err := bucket.Look(ctx, p.From, u.Key)
@@ -124,7 +132,7 @@ func (p *pruning) deleteUnfinished(ctx context.Context, repo wal.Repo) error {
 }
 
 // deleteSwept deletes the files with purged objects that the source no longer has of a repository, whatever [Config.Keep] says.
-func (p *pruning) deleteSwept(ctx context.Context, repo wal.Repo, objects purged) error {
+func (p *pruning) deleteSwept(ctx context.Context, repo wal.Repo, objects purged, note wal.PurgeNote) error {
 	var swept []string
 	for page, err := range p.pairs(ctx, span{prefix: repo.DataPrefix()}) {
 		if err != nil {
@@ -134,7 +142,9 @@ func (p *pruning) deleteSwept(ctx context.Context, repo wal.Repo, objects purged
 		group.SetLimit(searchesAtOnce)
 		holds := make([]bool, len(page))
 		for i, k := range page {
-			if k.from.Key == "" && wal.MayHoldObjects(k.key) {
+			if k.from.Key == "" && note.HasPointerTo(k.to) {
+				holds[i] = true
+			} else if k.from.Key == "" && wal.MayHoldObjects(k.key) {
 				group.Go(func() (err error) {
 					holds[i], err = objects.mayBeIn(ctx, p.To, k.to)
 					return err
@@ -150,12 +160,25 @@ func (p *pruning) deleteSwept(ctx context.Context, repo wal.Repo, objects purged
 			}
 		}
 	}
-	if len(swept) == 0 {
+	return p.eraseUnneeded(ctx, repo, swept)
+}
+
+// eraseUnneeded spares what the source has not purged but lost.
+func (p *pruning) eraseUnneeded(ctx context.Context, repo wal.Repo, keys []string) error {
+	if len(keys) == 0 {
 		return nil
 	}
 	needed, err := p.needed(ctx, repo)
 	if err != nil {
 		return err
 	}
-	return p.deleteAllBut(ctx, swept, needed)
+	for some := range slices.Chunk(slices.DeleteFunc(keys, func(key string) bool { return needed[key] }), pageKeys) {
+		if err := p.checkMarker(ctx); err != nil {
+			return err
+		}
+		if err := bucket.Erase(ctx, p.To, some...); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -18,12 +18,12 @@ import (
 	"kedge.dev/kedge/internal/bucket/folder"
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 func TestPurgeIsCarriedAtOnceWhateverIsKept(t *testing.T) {
 	source, to := newSource(t), buckettest.NewMemory()
-	write(source.bucket, "format/level", "6")
 	write(source.bucket, "maintain/retention", "1h")
 	const leak = `{"branch": "leak", "message": "m", "files": [{"path": "env", "content": "secret"}]}`
 	source.commit("acme/app", "first")
@@ -42,7 +42,7 @@ func TestPurgeIsCarriedAtOnceWhateverIsKept(t *testing.T) {
 	before := keysOf(to, wal.Repo("acme/app").DataPrefix())
 	write(to, kept, "what the source has collected")
 
-	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte("secret"))))
+	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, hashtest.Sum(git.TypeBlob, []byte("secret"))))
 	copyOnce()
 	after, records := keysOf(to, wal.DataPrefix), 0
 	for key := range before {
@@ -68,7 +68,6 @@ func TestPurgeIsCarriedAtOnceWhateverIsKept(t *testing.T) {
 func TestPurgeTakesFromTheCopyTheFilesOfAForkThatWasErasedBefore(t *testing.T) {
 	t.Parallel()
 	source, to := newSource(t), buckettest.NewMemory()
-	write(source.bucket, "format/level", "7")
 	source.commit("acme/app", "first")
 	copyOnce := func() {
 		c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: source.bucket, To: to, Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
@@ -85,7 +84,7 @@ func TestPurgeTakesFromTheCopyTheFilesOfAForkThatWasErasedBefore(t *testing.T) {
 		stays[key] = name == "zed/app"
 		write(to, key, "secret")
 	}
-	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte("secret"))))
+	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, hashtest.Sum(git.TypeBlob, []byte("secret"))))
 	for note := range keysOf(source.bucket, wal.PurgedPrefix) {
 		write(source.bucket, note, "") // An older build's names no objects.
 	}
@@ -100,7 +99,6 @@ func TestPurgeTakesFromTheCopyTheFilesOfAForkThatWasErasedBefore(t *testing.T) {
 func TestPurgeLeavesInTheCopyWhatAnErasedForksSuccessorHasCollected(t *testing.T) {
 	t.Parallel()
 	source, to := newSource(t), buckettest.NewMemory()
-	write(source.bucket, "format/level", "7")
 	source.commit("acme/app", "first")
 	source.commit("ann/app", "a stranger's")
 	c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: source.bucket, To: to, Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
@@ -109,7 +107,7 @@ func TestPurgeLeavesInTheCopyWhatAnErasedForksSuccessorHasCollected(t *testing.T
 	collected := wal.Repo("ann/app").NewKey(0, wal.KindPack)
 	write(to, "forks/acme/app/ann/app!0", "")
 	write(to, collected, "no secret")
-	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte("secret"))))
+	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, hashtest.Sum(git.TypeBlob, []byte("secret"))))
 	pass(t, c)
 	if keysOf(to, wal.DataPrefix)[collected] == "" {
 		t.Error("the copy has deleted it")
@@ -126,7 +124,7 @@ func TestPurgeFindsTheSecretInAnErasedForksRecordsAndPacks(t *testing.T) {
 	var ids []git.ID
 	for _, content := range []string{"secret", noise(1), noise(2)} {
 		source.commit("ann/app", content)
-		ids = append(ids, git.Hash(git.TypeBlob, []byte(content)))
+		ids = append(ids, hashtest.Sum(git.TypeBlob, []byte(content)))
 		pass(t, c)
 	}
 	source.erase("ann/app")
@@ -135,7 +133,7 @@ func TestPurgeFindsTheSecretInAnErasedForksRecordsAndPacks(t *testing.T) {
 		has := make([]bool, len(ids))
 		for key := range keysOf(to, "data/ann/app/") {
 			for i, id := range ids {
-				has[i] = has[i] || strings.Contains(read(to, key), string(id[:]))
+				has[i] = has[i] || strings.Contains(read(to, key), string(id.Bytes()))
 			}
 		}
 		if !slices.Equal(has, want) {
@@ -163,7 +161,6 @@ func (b *withUploads) Abort(context.Context, bucket.Upload) error {
 func TestPurgeTakesWhatAKilledCopierWasWriting(t *testing.T) {
 	t.Parallel()
 	source, dir := newSource(t), t.TempDir()
-	write(source.bucket, "format/level", "7")
 	source.commit("acme/app", "first")
 	to := &withUploads{Folder: must(folder.Open(dir))}
 	defer to.Close()
@@ -172,7 +169,7 @@ func TestPurgeTakesWhatAKilledCopierWasWriting(t *testing.T) {
 	must(0, os.WriteFile(left, []byte("secret"), 0o600))
 	must(0, os.Chtimes(left, time.Time{}, time.Now().Add(-time.Hour/2)))
 	to.uploads = []bucket.Upload{{Key: wal.Repo("acme/app").NewKey(0, wal.KindPack)}}
-	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte("secret"))))
+	source.do("POST", "acme/app/purge", fmt.Sprintf(`{"objects": ["%v"]}`, hashtest.Sum(git.TypeBlob, []byte("secret"))))
 	pass(t, c)
 	if _, err := os.Stat(left); err == nil || len(to.uploads) > 0 {
 		t.Errorf("the temporary file gives %v, and the uploads are %v; want both gone", err, to.uploads)
@@ -182,7 +179,6 @@ func TestPurgeTakesWhatAKilledCopierWasWriting(t *testing.T) {
 func TestPurgeWaitsForTheCopyingOfABusyRepository(t *testing.T) {
 	t.Parallel()
 	source, to := newSource(t), buckettest.NewMemory()
-	write(source.bucket, "format/level", "7")
 	source.commit("acme/slow", "one")
 	for isLong := false; !isLong; {
 		source.commit("acme/web", time.Now().String())
@@ -199,7 +195,7 @@ func TestPurgeWaitsForTheCopyingOfABusyRepository(t *testing.T) {
 		}
 	}
 	source.do("POST", "acme/web/refs", fmt.Sprintf(`{"updates": [{"ref": "leak", "old": %q, "delete": true}]}`, leaked.ID))
-	source.do("POST", "acme/web/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte(noise(1)))))
+	source.do("POST", "acme/web/purge", fmt.Sprintf(`{"objects": ["%v"]}`, hashtest.Sum(git.TypeBlob, []byte(noise(1)))))
 
 	c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: from, To: to, Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
 	defer c.Close()
@@ -230,7 +226,7 @@ func TestPurgeWaitsForTheCopyingOfABusyRepository(t *testing.T) {
 
 func TestDeletedForkTellsItsInheritedBans(t *testing.T) {
 	t.Parallel()
-	b, secret := buckettest.NewMemory(), git.Hash(git.TypeBlob, []byte("secret")).String()
+	b, secret := buckettest.NewMemory(), hashtest.Sum(git.TypeBlob, []byte("secret")).String()
 	write(b, "format/level", "7")
 	s := serve(t, b)
 	defer s.Close()
@@ -246,7 +242,7 @@ func TestDeletedForkTellsItsInheritedBans(t *testing.T) {
 func TestPurgeReachesAnErasedForkInACopyOfACopy(t *testing.T) {
 	t.Parallel()
 	source, first, second := newSource(t), buckettest.NewMemory(), buckettest.NewMemory()
-	secret := git.Hash(git.TypeBlob, []byte("secret"))
+	secret := hashtest.Sum(git.TypeBlob, []byte("secret"))
 	isInSecondAfterPasses := func() (has bool) {
 		for _, hop := range [][2]bucket.Bucket{{source.bucket, first}, {first, second}} {
 			c := must(bucketcopy.Open(t.Context(), bucketcopy.Config{From: hop[0], To: hop[1], Dir: t.TempDir(), Keep: time.Hour, Log: quiet}))
@@ -254,7 +250,7 @@ func TestPurgeReachesAnErasedForkInACopyOfACopy(t *testing.T) {
 			c.Close()
 		}
 		for key := range keysOf(second, "data/ann/app/") {
-			has = has || strings.Contains(read(second, key), string(secret[:]))
+			has = has || strings.Contains(read(second, key), string(secret.Bytes()))
 		}
 		return has
 	}

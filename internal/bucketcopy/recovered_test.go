@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -65,7 +66,6 @@ func TestPurgeAfterARecoveryTakesTheLostLogsFiles(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source, to := newSource(t), buckettest.NewMemory()
-			write(source.bucket, "format/level", "7")
 			source.commit("acme/web", "first")
 			pass(t, open(t, source.bucket, to))
 			if c.leakedIn != "acme/web" {
@@ -77,7 +77,7 @@ func TestPurgeAfterARecoveryTakesTheLostLogsFiles(t *testing.T) {
 			s := serve(t, c.recover(t, lost, to))
 			defer s.Close()
 			s.commit("acme/web", "after")
-			answer := s.do("POST", "acme/web/purge", fmt.Sprintf(`{"objects": ["%v"]}`, git.Hash(git.TypeBlob, []byte(noise(7)))))
+			answer := s.do("POST", "acme/web/purge", fmt.Sprintf(`{"objects": ["%v"]}`, hashtest.Sum(git.TypeBlob, []byte(noise(7)))))
 			if left := keysOf(s.bucket, files[0]); len(left) > 0 || strings.Contains(answer, "unreached") {
 				t.Errorf("the purge has left %v, and says %s", left, answer[strings.LastIndex(answer, `{"report`)+1:])
 			}
@@ -160,7 +160,11 @@ func TestCopyOfARehearsalFollowsItsPromotion(t *testing.T) {
 	pass(t, open(t, backup, spare))
 	claim := func(b *buckettest.Memory, isReal bool) (isRehearsal bool) {
 		served := &bucketcopy.Served{Bucket: b}
-		must(0, served.Claim(t.Context(), quiet, isReal))
+		must(bucketcopy.Promote(t.Context(), b))
+		must(0, served.OpenToServe(t.Context()))
+		if isReal {
+			must(0, served.EndRehearsal(t.Context()))
+		}
 		return served.IsRehearsal()
 	}
 	claim(spare, false)
@@ -181,7 +185,7 @@ func TestTakeBackBringsLFSObjectsToABucketThatBeganAsACopy(t *testing.T) {
 	source.upload("acme/web", "tabled")
 	source.tableLFS("acme/web")
 	pass(t, open(t, source.bucket, moved))
-	must(0, (&bucketcopy.Served{Bucket: moved}).Claim(t.Context(), quiet, false))
+	must(bucketcopy.Promote(t.Context(), moved))
 	pass(t, open(t, moved, to))
 	for key := range keysOf(moved, "data/acme/web/") {
 		must(0, moved.Delete(t.Context(), key, "index/acme/web"))

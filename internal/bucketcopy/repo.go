@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/legacy"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -169,17 +170,17 @@ func (r *repoCopy) judge(key string, optional bool, err error) error {
 func (r *repoCopy) copyLFS(ctx context.Context, n *needs) error {
 	keys, err := n.untabledLFS(ctx, r.From)
 	if err == nil {
-		_, err = r.copyLFSKeys(ctx, keys)
+		_, err = r.copyLFSKeys(ctx, n, keys)
 	}
 	for _, table := range n.KeptCatalog().Tables {
 		if err == nil {
-			err = r.judge(table.Link.Key, true, r.copyLFSTable(ctx, table))
+			err = r.judge(table.Link.Key, true, r.copyLFSTable(ctx, n, table))
 		}
 	}
 	return err
 }
 
-func (r *repoCopy) copyLFSTable(ctx context.Context, table wal.LFSTable) error {
+func (r *repoCopy) copyLFSTable(ctx context.Context, n *needs, table wal.LFSTable) error {
 	if !r.takesBack { // A bucket that began as a copy has notes which are no longer true.
 		if err := bucket.Look(ctx, r.To, wholePrefix+table.Link.Key); !errors.Is(err, bucket.ErrNotFound) {
 			return err
@@ -189,19 +190,22 @@ func (r *repoCopy) copyLFSTable(ctx context.Context, table wal.LFSTable) error {
 	if err != nil {
 		return err
 	}
-	if whole, err := r.copyLFSKeys(ctx, keys); !whole || err != nil || r.takesBack {
+	if whole, err := r.copyLFSKeys(ctx, n, keys); !whole || err != nil || r.takesBack {
 		return err
 	}
 	return put(ctx, r.To, wholePrefix+table.Link.Key, nil)
 }
 
-func (r *repoCopy) copyLFSKeys(ctx context.Context, keys []wal.LFSKey) (whole bool, _ error) {
+func (r *repoCopy) copyLFSKeys(ctx context.Context, n *needs, keys []wal.LFSKey) (whole bool, _ error) {
 	var group errgroup.Group
 	group.SetLimit(filesAtOnce)
 	errs := make([]error, len(keys))
 	for i, k := range keys {
 		group.Go(func() error {
 			errs[i] = r.ensure(ctx, k.String(), func() error { return r.copyLFSObject(ctx, k) })
+			if errors.Is(errs[i], errUnreadable) && n.IsRidOfLFS(k) { // While the source has it, another that shares the table needs it.
+				errs[i] = nil
+			}
 			return r.judge(k.String(), true, errs[i])
 		})
 	}
@@ -212,10 +216,14 @@ func (r *repoCopy) copyLFSKeys(ctx context.Context, keys []wal.LFSKey) (whole bo
 // withSkip returns an index with one more entry, which leaves every position up to one to another log.
 func (r *repoCopy) withSkip(ctx context.Context, source *wal.Index, to wal.Position) (*wal.Index, error) {
 	ix := source.Next()
+	// The copy keeps its source's format, by which the next pass knows what that log's servers have recorded.
+	ix.Format = max(source.Format, legacy.Unraised)
 	for _, u := range source.Unsettled {
 		ix.LetGo(u.Record) // The copy has its file.
 	}
-	skip, err := wal.Propose(&wal.Entry{ID: wal.EntryID{Stamp: ix.Position, Nonce: wal.NewNonce()}, Skip: &wal.Skip{By: to - ix.Position}})
+	skip, err := wal.Propose(&wal.Entry{
+		Format: ix.Format, ID: wal.EntryID{Stamp: ix.Position, Nonce: wal.NewNonce()}, Skip: &wal.Skip{By: to - ix.Position},
+	})
 	if err != nil {
 		return nil, err
 	}

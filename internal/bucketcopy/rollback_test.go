@@ -128,15 +128,17 @@ func TestExpiredRollbackOfANewBranchIsNoticedAmongDeletions(t *testing.T) {
 
 func TestLogThatHasLostItsFingerprintsIsHeld(t *testing.T) {
 	t.Parallel()
-	for level, isHeld := range map[string]bool{"7": false, "8": true} {
-		t.Run(level, func(t *testing.T) {
+	for format, isHeld := range map[wal.Format]bool{wal.Format7: false, wal.Format8: true, wal.NewestFormat: true} {
+		t.Run(fmt.Sprint(format), func(t *testing.T) {
 			t.Parallel()
 			from, to := buckettest.NewMemory(), buckettest.NewMemory()
-			write(from, "format/level", level)
 			write(from, "maintain/retention", "1ms")
 			s := serve(t, from)
 			defer s.Close()
 			s.commit("acme/web", "one")
+			index := must(wal.DecodeIndex([]byte(read(from, "index/acme/web"))))
+			index.Format = format
+			write(from, "index/acme/web", string(index.Encode()))
 			c := open(t, from, to)
 			pass(t, c)
 			s.goFar("acme/web")

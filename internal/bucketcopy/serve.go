@@ -1,9 +1,11 @@
 package bucketcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"log/slog"
+	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -15,15 +17,14 @@ import (
 // unusedVersion is that of the index which stands for none.
 const unusedVersion bucket.Version = "unused"
 
-// A Served is a bucket as servers use it. Unless that began as a copy, it changes nothing.
+// A Served is a bucket as servers use it. Unless that began as a copy, or was resumed after a rollback, it changes nothing.
 //
 // A copy lacks the repositories that were created after it, and their followers still hold positions.
 // So where a copy has no index, Served shows that of an empty log which has skipped those.
 type Served struct {
 	bucket.Bucket
 	// unused is that index, or nil.
-	unused  atomic.Pointer[[]byte]
-	claimed atomic.Bool
+	unused atomic.Pointer[[]byte]
 	// opened is the marker as Open has read it.
 	opened atomic.Pointer[storedMarker]
 }
@@ -49,36 +50,30 @@ func (s *Served) Open(ctx context.Context) error {
 	if err == nil && m.Floor > 0 {
 		s.opened.Store(&storedMarker{m, info.Modified})
 		s.unused.Store(new(wal.SkippedTo(m.Floor, 0).Encode()))
-		s.claimed.Store(m.Claimed)
 	}
 	return err
 }
 
-// Claim is Open for a server. It ends all copying to the bucket, for good. With isReal it ends a rehearsal too.
-func (s *Served) Claim(ctx context.Context, log *slog.Logger, isReal bool) error {
+// OpenToServe is Open for a server, which must not start on a copy until that has been promoted.
+func (s *Served) OpenToServe(ctx context.Context) error {
 	if err := s.Open(ctx); err != nil {
 		return err
-	}
-	if wasUnclaimed := s.isUnclaimed(); wasUnclaimed || (isReal && s.IsRehearsal()) {
-		m, err := s.claim(ctx, isReal)
-		switch {
-		case err != nil:
-			return err
-		case !wasUnclaimed:
-		case m.AsOf.IsZero():
-			log.Warn("starting on a copy that has had no complete pass, so it may lack any repository")
-		default:
-			log.Warn("starting on a copy; later changes to its source may be missing", "as_of", m.AsOf)
-		}
-		if err := s.Open(ctx); err != nil { // The floor may have risen, and all servers need the same.
-			return err
-		}
-	}
-	if s.IsRehearsal() {
-		log.Warn("this is a copy of a copy, so it is taken for a rehearsal and posts to no webhook; " +
-			"if it replaces the real cluster, restart its servers with --not-a-rehearsal")
+	} else if s.IsUnpromoted() {
+		return ErrNotPromoted
 	}
 	return nil
+}
+
+// EndRehearsal lets the bucket's servers post to webhooks.
+func (s *Served) EndRehearsal(ctx context.Context) error {
+	if !s.IsRehearsal() {
+		return nil
+	}
+	_, err := updateMarker(ctx, s.Bucket, func(m *marker) error {
+		m.Rehearsal = false
+		return nil
+	})
+	return cmp.Or(err, s.Open(ctx))
 }
 
 // IsRehearsal reports whether the bucket's webhooks are those of another cluster, which may be running.
@@ -94,16 +89,19 @@ func (s *Served) MayPrecedeIndex(file bucket.Info) bool {
 	return m != nil && !m.Whole && file.Modified.After(m.AsOf.Add(-slack)) && (!m.Claimed || file.Modified.Before(m.modified.Add(slack)))
 }
 
-func (s *Served) isUnclaimed() bool { return s.unused.Load() != nil && !s.claimed.Load() }
+// IsUnpromoted reports whether the bucket is a copy that only a copier may change.
+func (s *Served) IsUnpromoted() bool {
+	m := s.opened.Load()
+	return m != nil && m.isUnusedCopy()
+}
 
-func (s *Served) claim(ctx context.Context, isReal bool) (marker, error) {
-	m, err := updateMarker(ctx, s.Bucket, func(m *marker) error {
-		m.Claimed = true
-		m.Rehearsal = m.Rehearsal && !isReal
-		return nil
-	})
-	s.claimed.CompareAndSwap(false, err == nil)
-	return m, err
+// checkWritable allows a copy only the probe, and the mark of a long answer, which an export writes.
+func (s *Served) checkWritable(keys ...string) error {
+	isData := func(key string) bool { return !bucket.IsProbeKey(key) && !wal.OwnerOf(key).IsMark(key) }
+	if s.IsUnpromoted() && slices.ContainsFunc(keys, isData) {
+		return ErrNotPromoted
+	}
+	return nil
 }
 
 // Get implements Bucket.
@@ -122,13 +120,26 @@ func (s *Served) Get(ctx context.Context, key string, known bucket.Version, opts
 	return *unused, bucket.Info{Key: key, Size: int64(len(*unused)), Version: unusedVersion}, nil
 }
 
-// Swap implements Bucket. A change claims the copy, or the next pass would undo it.
-// The mark of a long answer is no change: an export writes some.
+// Put implements Bucket.
+func (s *Served) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
+	if err := s.checkWritable(key); err != nil {
+		return err
+	}
+	return s.Bucket.Put(ctx, key, body, size, opts...)
+}
+
+// Delete implements Bucket.
+func (s *Served) Delete(ctx context.Context, keys ...string) error {
+	if err := s.checkWritable(keys...); err != nil {
+		return err
+	}
+	return s.Bucket.Delete(ctx, keys...)
+}
+
+// Swap implements Bucket.
 func (s *Served) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
-	if s.isUnclaimed() && !bucket.IsProbeKey(key) && !wal.OwnerOf(key).IsMark(key) {
-		if _, err := s.claim(ctx, false); err != nil {
-			return bucket.Absent, err
-		}
+	if err := s.checkWritable(key); err != nil {
+		return bucket.Absent, err
 	}
 	return s.Bucket.Swap(ctx, key, stored(old), body, opts...)
 }

@@ -12,7 +12,9 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
@@ -35,8 +37,8 @@ func TakeBack(ctx context.Context, config Config, key string, force bool) (asOf 
 	case err != nil:
 		return asOf, err
 	case !m.isUnusedCopy():
-		return asOf, errors.New("the first bucket is not a copy, or a server or a command has used it")
-	case key != cluster.IDKey && id != m.Source:
+		return asOf, errors.New("the first bucket is not a copy, or has been promoted")
+	case key != cluster.IDKey && id != fence.ParseID(m.Source).Cluster:
 		return asOf, fmt.Errorf("the second bucket is not the one that was copied, or has lost its id; if so, first take back %s", cluster.IDKey)
 	}
 	if target, err := readMarker(ctx, config.To); err != nil {
@@ -87,7 +89,7 @@ func (c *Copier) takePlainBack(ctx context.Context, m marker, key string, force 
 		switch {
 		case bytes.Equal(present, good) && present != nil && swapped:
 			return nil, nil
-		case bytes.Equal(present, good) && (present != nil || isID), present != nil && !isID && checkSuccessor(key, good, present) == nil:
+		case isID && fence.ParseID(string(present)).Cluster == fence.ParseID(m.Source).Cluster, present != nil && !isID && checkSuccessor(key, good, present) == nil:
 			return nil, errNotWorse
 		case !force && errors.Is(checkSuccessor(key, nil, present), wal.ErrVersion): // It may really have been raised.
 			return nil, ErrNeedsForce
@@ -95,11 +97,24 @@ func (c *Copier) takePlainBack(ctx context.Context, m marker, key string, force 
 			return nil, ErrNeedsForce
 		}
 		swapped = true
+		if key == age.Key {
+			good = age.BeginAnew(good)
+		}
 		return append([]byte{}, good...), nil
 	})
 }
 
 func (c *Copier) takeIndexBack(ctx context.Context, repo wal.Repo, force bool) (err error) {
+	present, version, err := readIfAny(ctx, c.To, repo.IndexKey())
+	if err != nil {
+		return err
+	}
+	hold, isHeld := wal.DecodeHeldIndex(present)
+	if isHeld {
+		present = hold.Index
+	}
+	store := c.To
+	c.To = fence.PastHolds{Bucket: store}
 	if err := c.openLogs(); err != nil {
 		return err
 	}
@@ -110,12 +125,10 @@ func (c *Copier) takeIndexBack(ctx context.Context, repo wal.Repo, force bool) (
 	} else if n.head.Version == bucket.Absent {
 		return errors.New("the copy does not have it")
 	}
-	present, version, err := readIfAny(ctx, c.To, repo.IndexKey())
-	if err != nil {
-		return err
-	}
 	reached, err := c.checkWorse(ctx, n, present, force)
-	if err != nil {
+	if isHeld && errors.Is(err, errNotWorse) {
+		return fmt.Errorf("%w; to accept the loss of what was later, run: kedge bucket resume BUCKET %s", err, repo)
+	} else if err != nil {
 		return err
 	}
 	// The pins come first, since a parent's collection may be running.
@@ -131,7 +144,7 @@ func (c *Copier) takeIndexBack(ctx context.Context, repo wal.Repo, force bool) (
 	}
 	// The log goes on above what the lost one can have reached, and below what the copy would use.
 	copied := n.head.Index.BeforeBareSkips()
-	position, err := reservePosition(ctx, c.To, repo, max(n.Position-min(n.Position, lead/2), copied.Position, reached)+1+wal.Window)
+	position, err := reservePosition(ctx, c.To, repo, max(n.Position-min(n.Position, lead/2), copied.Position, reached, hold.Reached)+recoveryLead)
 	if err != nil {
 		return err
 	}
@@ -139,7 +152,7 @@ func (c *Copier) takeIndexBack(ctx context.Context, repo wal.Repo, force bool) (
 	if err != nil {
 		return err
 	}
-	return replaceOnce(ctx, c.To, r.key, version, ix.Encode())
+	return replaceIndex(ctx, store, repo, present, version, ix)
 }
 
 // checkWorse fails unless the index that a bucket has should give way to the copy's. It returns that index's position.
@@ -188,15 +201,19 @@ func BeginAgain(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
 	if err != nil {
 		return err
 	} else if m.isUnusedCopy() {
-		return ErrUnusedCopy
+		return ErrNotPromoted
 	}
 	present, version, err := readIfAny(ctx, b, repo.IndexKey())
 	if err != nil {
 		return err
 	}
-	if version == bucket.Absent {
+	hold, isHeld := wal.DecodeHeldIndex(present)
+	switch {
+	case isHeld && len(hold.Index) > 0:
+		return fmt.Errorf("the bucket has an older index of %s; to go on from that, run: kedge bucket resume BUCKET %[1]s", repo)
+	case version == bucket.Absent:
 		err = commit.CheckNoLostLog(ctx, b, repo)
-	} else {
+	default:
 		_, err = wal.DecodeIndex(present)
 	}
 	isDamaged := errors.Is(err, wal.ErrFormat) && !errors.Is(err, wal.ErrVersion) && !errors.Is(err, wal.ErrOldVersion)
@@ -208,16 +225,17 @@ func BeginAgain(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
 	if err := bucket.Probe(ctx, b); err != nil {
 		return err
 	}
-	position := wal.PositionNotReachedBy(time.Now(), 0)
-	if m.Floor > 0 {
-		position = max(position, m.Floor+lead/2)
-	}
-	if position, err = reservePosition(ctx, b, repo, position); err != nil {
+	position, err := reservePosition(ctx, b, repo, positionBeyond(m, hold.Reached))
+	if err != nil {
 		return err
 	}
+	return beginAt(ctx, b, repo, version, position)
+}
+
+func beginAt(ctx context.Context, b bucket.Bucket, repo wal.Repo, old bucket.Version, position wal.Position) error {
 	last, err := commit.LastGeneration(ctx, b, repo)
 	if err != nil {
 		return err
 	}
-	return replaceOnce(ctx, b, repo.IndexKey(), version, wal.SkippedTo(position, last+1).Next().Encode())
+	return replaceIndex(ctx, b, repo, nil, old, wal.SkippedTo(position, last+1).Next())
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -26,9 +27,9 @@ func IsUnused(ctx context.Context, b bucket.Bucket) (bool, error) {
 // Unwrap is for [bucket.As].
 func (u Unused) Unwrap() any { return u.Bucket }
 
-// Swap implements Bucket, for any key but an index.
+// Swap implements Bucket, for any key but an index or the level.
 func (u Unused) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
-	if strings.HasPrefix(key, wal.IndexPrefix) {
+	if strings.HasPrefix(key, wal.IndexPrefix) || key == level.Key {
 		return bucket.Absent, ErrUnusedCopy
 	}
 	return u.Bucket.Swap(ctx, key, old, body, opts...)

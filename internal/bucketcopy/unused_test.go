@@ -13,6 +13,19 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
+// membersOf returns the forks that rely on a pin. Two forks share one unless upkeep changed their parent's files between them.
+func membersOf(t *testing.T, b *buckettest.Memory, pinKey string) (forks []wal.Repo) {
+	for key := range keysOf(b, wal.MemberPrefix) {
+		if m, ok := wal.ParseMemberKey(key); ok && m.Pin.Key() == pinKey {
+			forks = append(forks, m.Fork.Repo)
+		}
+	}
+	if len(forks) == 0 {
+		t.Fatalf("%s has no member", pinKey)
+	}
+	return forks
+}
+
 func TestRepairOfACopyLeavesItsLogsAlone(t *testing.T) {
 	t.Parallel()
 	source, first := newSource(t), buckettest.NewMemory()
@@ -25,6 +38,11 @@ func TestRepairOfACopyLeavesItsLogsAlone(t *testing.T) {
 	source.do("DELETE", "cat/web", "")
 	from := source.bucket.Copy()
 	pass(t, open(t, from, first))
+	for _, fork := range []string{"/bob/web/", "/cat/web/"} {
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(keysOf(first, wal.MemberPrefix))), func(key string) bool { return strings.Contains(key, fork) }) {
+			t.Fatalf("the copy has no membership of %s", fork)
+		}
+	}
 	keys := keysOf(first, wal.DataPrefix)
 	maps.Copy(keys, keysOf(first, wal.MemberPrefix))
 	for key := range keys {
@@ -32,7 +50,7 @@ func TestRepairOfACopyLeavesItsLogsAlone(t *testing.T) {
 		if strings.HasPrefix(key, wal.MemberPrefix) {
 			repos = []wal.Repo{"acme/web"}
 		} else if strings.HasPrefix(key, repos[0].PinPrefix()) {
-			faults, repos = append(faults, "flipped"), append(repos, "bob/web", "cat/web")
+			faults, repos = append(faults, "flipped"), append(repos, membersOf(t, from, key)...)
 		}
 		for _, fault := range faults {
 			for _, repo := range repos {

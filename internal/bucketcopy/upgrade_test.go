@@ -23,8 +23,8 @@ func TestEditsByOlderServersAreCopiedUntilTheLevelIsRaised(t *testing.T) {
 	t.Parallel()
 	const table = "limits/table"
 	source, to, first, second := newSource(t), buckettest.NewMemory(), auth.NewSecret(), auth.NewSecret()
-	write(source.bucket, "format/level", "6")
 	source.commit("acme/web", "one")
+	write(source.bucket, "format/level", "6")
 	olderLimit := func(n int) {
 		write(source.bucket, table, fmt.Sprintf(`{"owner:acme":{"limits":{"repositories":%d}}}`, n))
 	}

@@ -19,10 +19,12 @@ import (
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server"
+	"kedge.dev/kedge/lab/client"
 )
 
 func must[T any](v T, err error) T {
@@ -51,7 +53,13 @@ func newSource(t *testing.T) *site {
 	return s
 }
 
-func serve(t *testing.T, b *buckettest.Memory) *site { return must(tryServe(t, b)) }
+// serve promotes a copy, as an operator would.
+func serve(t *testing.T, b *buckettest.Memory) *site {
+	if must(bucketcopy.IsUnused(t.Context(), b)) {
+		must(bucketcopy.Promote(t.Context(), b))
+	}
+	return must(tryServe(t, b))
+}
 
 func tryServe(t *testing.T, b *buckettest.Memory) (*site, error) {
 	config := server.Config{Bucket: b, CacheDir: t.TempDir(), Log: quiet, LocalDataKey: auth.Sealer{make([]byte, 32)}}
@@ -126,7 +134,7 @@ func (s *site) try(method, path, body string) (int, string) {
 	if !strings.HasPrefix(path, "/") {
 		path = "/api/v1/repos/" + path
 	}
-	request := must(http.NewRequestWithContext(s.Context(), method, s.URL+path, strings.NewReader(body)))
+	request := must(http.NewRequestWithContext(s.Context(), method, s.URL+client.AnySince(method, path), strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+s.Token)
 	request.Close = true
 	response := must(http.DefaultClient.Do(request))
@@ -145,17 +153,17 @@ func (s *site) do(method, path, body string) string {
 
 func (s *site) commit(repo, content string) wal.Position {
 	s.Helper()
-	s.try("PUT", repo, "") // It may exist.
+	s.try("PUT", repo, fmt.Sprintf(`{"object_format": "%v"}`, hashtest.Hash)) // It may exist.
 	var logged struct{ Position wal.Position }
 	answer := s.do("POST", repo+"/commits", fmt.Sprintf(`{"branch": "main", "message": "m", "files": [{"path": "%.8s", "content": %[1]q}]}`, content))
 	must(0, json.Unmarshal([]byte(answer), &logged))
 	return logged.Position
 }
 
-// settle commits until the index no longer has the bytes of the earlier records. It keeps each until it has been read back.
+// settle commits until the index no longer has the bytes of the earlier records.
 func (s *site) settle(repo wal.Repo) {
 	index := func() *wal.Index { return must(commit.ReadHead(s.Context(), s.bucket, repo, commit.Head{})).Index }
-	for at := index().Position; index().Settled() < at; {
+	for at := index().Position; index().Stored() < at; {
 		s.commit(string(repo), fmt.Sprint(index().Position))
 	}
 }
@@ -197,7 +205,7 @@ func (s *site) collect(repos ...string) {
 func (s *site) erase(repo string) {
 	s.commit(repo, "last")
 	s.do("DELETE", repo, "")
-	s.do("POST", repo+"/purge", fmt.Sprintf(`{"objects": ["%v"], "forget_deleted": true}`, git.Hash(git.TypeBlob, []byte("last"))))
+	s.do("POST", repo+"/purge", fmt.Sprintf(`{"objects": ["%v"], "forget_deleted": true}`, hashtest.Sum(git.TypeBlob, []byte("last"))))
 	for key := range keysOf(s.bucket, wal.PurgedPrefix) {
 		must(0, s.bucket.Delete(s.Context(), key))
 	}
@@ -296,4 +304,10 @@ func (s *site) checkGoesOn() {
 		}
 	}
 	s.verified()
+}
+
+// isLost reports whether a server has held a repository because its index is missing.
+func isLost(b bucket.Bucket, repo wal.Repo) bool {
+	hold, isHeld := wal.DecodeHeldIndex([]byte(read(b, repo.IndexKey())))
+	return isHeld && len(hold.Index) == 0
 }

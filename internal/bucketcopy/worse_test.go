@@ -74,10 +74,12 @@ var documentedKinds = map[string]string{
 	"record": `\.record$`, "page": `\.page$`, "pack": `\.pack$`, "manifest": `\.(manifest|refs|memory|history|receipts)$`, "lfs": `\.lfs$`,
 	"lfs/": `/lfs/`, "pins/": `/pins/`, "members/": `^members/`, "forks/": `^(forks|expiring)/`, "hooks/": `^hooks/`, "revoked/": `^revoked/`,
 	"keys/data": `^keys/data$`, "limits/table": `^limits/table$`, "maintain/": `^maintain/(retention|ticks)$`, "format/level": `^format/level$`,
-	"graph":         "not made: a derived file is copied by its hash, as a table of LFS objects is",
+	"snapshot":      "not made: a derived file is copied by its hash, as a table of LFS objects is",
+	"graph":         "not made: it is a derived file too",
 	"holds/":        "not made: it is written from what the forks use, as a pin is",
 	"purged/":       `^purged/`,
 	"erased/":       `^erased/`,
+	"names/":        `^names/`,
 	"cluster/":      "not made: see TestLostClusterID",
 	"copy/":         "not made: a source has none",
 	"fingerprints/": "not made: it is never copied; see TestLogThatHasLostItsFingerprintsIsHeld",
@@ -98,7 +100,7 @@ func kindsOfKey(t *testing.T, b bucket.Bucket) []string {
 			continue
 		}
 		for _, key := range keys {
-			if kind := regexp.MustCompile(pattern).FindString(key); kind != "" {
+			if kind := regexp.MustCompile(pattern).FindString(key); kind != "" && !strings.HasPrefix(key, "data/eve/") { // That repository must go on.
 				chosen[kind], found = key, true
 			}
 		}
@@ -118,7 +120,7 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 	life[0](source)
 	source.limit("owner:acme", 10)
 	older := source.bucket.Copy()
-	write(older, "format/level", "6")
+	write(older, "format/level", "8")
 	secret, previous := newSecret(), secret
 	openKey(source.bucket, datakey.Config{Keys: secret, Previous: previous})
 	source.limit("owner:acme", 4321)
@@ -126,7 +128,7 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 	for _, repo := range []string{"acme/web", "bob/web", "eve/other"} {
 		source.commit(repo, "later")
 	}
-	source.do("POST", "/api/v1/tokens/revoke", `{"id": "leaked"}`)
+	source.do("POST", "/api/v1/tokens/revoke", `{"id": "leaked", "exact": true}`)
 	write(source.bucket, wal.Repo("acme/web").NewPurgeNote(), "")
 	write(source.bucket, wal.Repo("acme/old").ErasedKey(), "")
 	want, first := source.verified(), buckettest.NewMemory()
@@ -169,7 +171,8 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 				}
 				check()
 				// The cluster goes on, unless no server starts on it or no token works. A new counter is as good as the old.
-				mustFail = mustFail && key != "maintain/ticks"
+				// A lost level is stored again before the next write, as an outdated one is.
+				mustFail = mustFail && key != "maintain/ticks" && (name != "lost" || key != "format/level")
 				status := 0
 				if s, err := tryServe(t, from); err == nil {
 					s.branch("acme/web", "agent")
@@ -203,7 +206,7 @@ func TestCopyNeverGetsWorse(t *testing.T) {
 						t.Errorf("the copy has lost a key under %s", prefix)
 					}
 				}
-				if openKey(to, datakey.Config{Keys: secret, Expected: true}) != dataKey || read(to, "format/level") != read(whole, "format/level") {
+				if openKey(to, datakey.Config{Keys: secret, Expected: true}) != dataKey || strings.TrimSpace(read(to, "format/level")) != read(whole, "format/level") {
 					t.Error("the copy has another data key or level")
 				}
 				if mustFail {
@@ -311,7 +314,7 @@ func TestNoLogBeginsOverALostOne(t *testing.T) {
 		"collected":  func(s *site) { s.commit("acme/web", "one"); s.collect("acme/web") },
 		"begun by an older build": func(s *site) {
 			s.commit("acme/web", "one")
-			must(0, s.bucket.Delete(s.Context(), wal.Repo("acme/web").BegunKey()))
+			must(0, s.bucket.Delete(s.Context(), wal.Repo("acme/web").BegunKey(), wal.Repo("acme/web").NameKey()))
 		},
 	} {
 		for _, moved := range []bool{false, true} {
@@ -335,7 +338,7 @@ func TestNoLogBeginsOverALostOne(t *testing.T) {
 						t.Errorf("%v gives %d %s, want a refusal", request, status, answer)
 					}
 				}
-				if keys := keysOf(s.bucket, "index/acme/web"); len(keys) > 0 {
+				if keys := keysOf(s.bucket, "index/acme/web"); len(keys) > 0 && !isLost(s.bucket, "acme/web") {
 					t.Fatal("a new log has begun")
 				}
 				must(0, bucketcopy.BeginAgain(t.Context(), s.bucket, "acme/web"))
@@ -364,6 +367,11 @@ func TestLostIndexIsTakenBack(t *testing.T) {
 		t.Fatal("a sound log was rolled back")
 	}
 	write(source.bucket, "index/acme/web", older)
+	if status, _ := source.try("GET", "acme/web", ""); status != http.StatusInternalServerError {
+		t.Errorf("the older index gives %d, want it held", status)
+	}
+	wantHeld(t, c, "index/acme/web")
+	must(0, bucketcopy.ResumeRepo(t.Context(), source.bucket, "acme/web"))
 	source.commit("acme/web", "on the older log")
 	if err := takeBack(t, to, source.bucket, "index/acme/web", false); !errors.Is(err, bucketcopy.ErrNeedsForce) {
 		t.Errorf("taking an index back over later pushes gives %v", err)
@@ -390,6 +398,7 @@ func TestLostIndexIsTakenBack(t *testing.T) {
 	wantSame(t, factsOf(t, to), source.verified())
 
 	must(0, source.bucket.Delete(t.Context(), "index/bob/web"))
+	must(0, bucketcopy.BeginAgain(t.Context(), source.bucket, "bob/web"))
 	accept(t, source.bucket, to, "index/bob/web")
 	wantSame(t, factsOf(t, to), source.verified())
 }
@@ -441,7 +450,7 @@ func TestReadingAndMistypingLeaveACopyAlone(t *testing.T) {
 	source.commit("acme/web", "one")
 	c := open(t, source.bucket, to)
 	pass(t, c)
-	s := serve(t, to)
+	s := must(tryServe(t, to))
 	defer s.Close()
 	for path, body := range map[string]string{"gc": "", "verify": "", "purge": fmt.Sprintf(`{"objects": ["%040d"]}`, 1)} {
 		if status, answer := s.try("POST", "acme/wbe/"+path, body); status != http.StatusNotFound {

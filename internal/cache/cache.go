@@ -181,18 +181,20 @@ func (c *Cache) File(link bucket.Link, blockBytes int64) (*File, error) {
 	return f, nil
 }
 
-// Tick tells the cache that about a second has passed.
-func (c *Cache) Tick() {
-	c.expire(c.now.Add(1))
+// Tick tells the cache that about a second has passed. It reports whether any file is open.
+func (c *Cache) Tick() (inUse bool) {
+	inUse = c.expire(c.now.Add(1))
 	c.drainOverflow()
 	c.checksums.tick(1)
 	c.saveKeeps()
 	c.reserveDisk(0) // Other files may have grown.
+	return inUse
 }
 
-// expire drops the references that [File.Linger] took.
-func (c *Cache) expire(now uint32) {
+// expire drops the references that [File.Linger] took, and reports whether any file was open.
+func (c *Cache) expire(now uint32) (inUse bool) {
 	c.mu.Lock()
+	inUse = len(c.files) > 0
 	expired := slices.DeleteFunc(slices.Collect(maps.Values(c.files)), func(f *File) bool { return f.lingers == 0 || f.lingers > now })
 	for _, f := range expired {
 		f.lingers = 0
@@ -201,6 +203,7 @@ func (c *Cache) expire(now uint32) {
 	for _, f := range expired {
 		f.Release()
 	}
+	return inUse
 }
 
 // reserveDisk takes room on the disk, from an earlier run's files before this run's.

@@ -42,30 +42,40 @@ func (f *File) CopyChecked(dst []byte, i int, offset int64) bool {
 }
 
 func (f *File) matches(part []byte, offset int) bool {
-	var buffer [pieceBytes]byte
 	for len(part) > 0 {
 		i, from := offset/int(f.blockBytes), offset%int(f.blockBytes)
-		sums := f.piecesOf(i)
-		if sums == nil {
+		sums, n := f.piecesOf(i), min(len(part), int(f.length(i))-from)
+		if sums == nil || n <= 0 {
 			return false
 		}
-		piece, n := part[:min(len(part), pieceBytes)], pieceBytes
-		if from%pieceBytes != 0 || len(piece) < pieceBytes || from+pieceBytes > int(f.length(i)) {
-			// The rest of the piece comes from the disk.
-			if !readable(func() {
-				piece = buffer[:copy(buffer[:], f.bytesOf(i)[from-from%pieceBytes:])]
-				n = copy(piece[from%pieceBytes:], part)
-			}) {
+		for rest := part[:n]; len(rest) > 0; {
+			piece := rest[:min(len(rest), pieceBytes-from%pieceBytes)]
+			if len(piece) == pieceBytes {
+				if pieceSum(piece) != sums[from/pieceBytes] {
+					return false
+				}
+			} else if !f.completes(piece, i, from, sums[from/pieceBytes]) {
 				return false
 			}
-		}
-		if n == 0 || uint32(checksum(piece)) != sums[from/pieceBytes] {
-			return false
+			rest, from = rest[len(piece):], from+len(piece)
 		}
 		part, offset = part[n:], offset+n
 	}
 	return true
 }
+
+// completes checks a part of one piece of block i. The rest of the piece comes from the disk.
+func (f *File) completes(part []byte, i, from int, sum uint32) bool {
+	var buffer [pieceBytes]byte
+	var n int
+	if !readable(func() { n = copy(buffer[:], f.bytesOf(i)[from-from%pieceBytes:]) }) {
+		return false
+	}
+	copy(buffer[from%pieceBytes:], part)
+	return pieceSum(buffer[:n]) == sum
+}
+
+func pieceSum(piece []byte) uint32 { return uint32(checksum(piece)) }
 
 // piecesOf returns half of the checksum of each piece of block i. It is nil if the block has been damaged whenever that was asked.
 func (f *File) piecesOf(i int) []uint32 {
@@ -81,7 +91,7 @@ func (f *File) piecesOf(i int) []uint32 {
 		for stored := range slices.Chunk(f.bytesOf(i), pieceBytes) {
 			piece := buffer[:copy(buffer[:], stored)] // Both sums must be of the same bytes.
 			_, _ = all.Write(piece)
-			sums = append(sums, uint32(checksum(piece)))
+			sums = append(sums, pieceSum(piece))
 		}
 	})
 	if !whole || all.Sum64() != b.checksum {

@@ -109,7 +109,7 @@ func (j *job) runAfterCheckout(ctx context.Context) error {
 	if j.commit.IsZero() {
 		return nil
 	}
-	commands := [][]string{{"hook", "run", "--ignore-missing", "post-checkout", "--", git.ID{}.String(), j.commit.String(), "1"}}
+	commands := [][]string{{"hook", "run", "--ignore-missing", "post-checkout", "--", j.commit.Hash().Hex(git.ID{}), j.commit.String(), "1"}}
 	if j.RecurseSubmodules {
 		update := []string{"submodule", "update", "--require-init", "--recursive", "--no-single-branch"}
 		if j.Depth > 0 {

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/clone"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pktline"
 )
 
@@ -92,7 +93,7 @@ func TestBadRequests(t *testing.T) {
 	r.fails(clone.Options{Branch: "absent"}, `no branch or tag "absent"`)
 	r.fails(clone.Options{Branch: "tree"}, "which is a tree")
 	r.fails(clone.Options{Revision: "abc123"}, "not a full commit id")
-	r.fails(clone.Options{Revision: git.ID{1}.String()}, "not our ref")
+	r.fails(clone.Options{Revision: hashtest.ID(1).String()}, "not our ref")
 	r.fails(clone.Options{Sparse: []string{"../a"}}, "within the repository")
 	r.fails(clone.Options{Sparse: []string{"a*"}}, "sparse-checkout")
 	r.fails(clone.Options{Depth: -1}, "positive")

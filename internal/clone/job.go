@@ -31,7 +31,7 @@ func (j *job) gitPath(name string) string { return filepath.Join(j.git.dir, ".gi
 // clone gives HEAD a commit only once all objects are there, and writes the index only once all files are.
 // So even a process that is killed leaves nothing that looks whole.
 func (j *job) clone(ctx context.Context) error {
-	url, err := j.initialize(ctx)
+	url, err := j.initialize(ctx, git.SHA1)
 	if err != nil {
 		return err
 	}
@@ -40,6 +40,14 @@ func (j *job) clone(ctx context.Context) error {
 		return err
 	}
 	defer r.close()
+	if r.hash != git.SHA1 { // It takes a repository to reach the server, and only that tells the hash.
+		if err := os.RemoveAll(j.gitPath("")); err != nil {
+			return err
+		}
+		if _, err := j.initialize(ctx, r.hash); err != nil {
+			return err
+		}
+	}
 	j.say("Cloning into '%s'...\n", j.Dir)
 	p, err := j.plan(r)
 	if err != nil {
@@ -85,11 +93,11 @@ func (j *job) clone(ctx context.Context) error {
 }
 
 // initialize makes an empty repository, and returns the URL as the user's settings rewrite it.
-func (j *job) initialize(ctx context.Context) (url string, err error) {
+func (j *job) initialize(ctx context.Context, h git.Hash) (url string, err error) {
 	if err := checkVariables(j.git.env); err != nil {
 		return "", err
 	}
-	if err := j.git.with("GIT_DEFAULT_HASH=sha1").run(ctx, []string{"init", "--quiet"}); err != nil {
+	if err := j.git.with("GIT_DEFAULT_HASH="+h.String()).run(ctx, []string{"init", "--quiet"}); err != nil {
 		return "", err
 	}
 	// A setting can depend on the URL, and the remote's name on a setting.
@@ -136,7 +144,7 @@ func (j *job) download(ctx context.Context, r *remote, p plan, tree *worktree.Tr
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return nil, nil, err
 	}
-	objects, err := indexpack.New(dir, indexpack.Options{Wants: wants, Shallow: shallow, Listener: tree, Progress: meter.update})
+	objects, err := indexpack.New(dir, indexpack.Options{Hash: r.hash, Wants: wants, Shallow: shallow, Listener: tree, Progress: meter.update})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -79,7 +79,7 @@ func (p *plan) choose(ref git.Ref) {
 }
 
 func (j *job) planRevision(r *remote) (plan, error) {
-	if id, err := git.ParseID(j.Revision); err == nil && !id.IsZero() {
+	if id, ok := r.hash.ParseID(j.Revision); ok && !id.IsZero() {
 		return plan{head: id}, nil
 	}
 	names := []string{j.Revision, "refs/" + j.Revision, tags + j.Revision, branches + j.Revision, remotes + j.Revision, remotes + j.Revision + "/HEAD"}

@@ -30,6 +30,7 @@ type remote struct {
 	requests     io.Writer
 	answers      *bufio.Reader
 	packets      *pktline.Reader
+	hash         git.Hash
 	capabilities map[string]string
 	// close ends the helper, and any read that waits for it.
 	close func()
@@ -84,10 +85,14 @@ func (r *remote) greet(quiet bool) error {
 		r.capabilities[name] = value
 		return nil
 	})
-	if format := r.capabilities["object-format"]; err == nil && cmp.Or(format, "sha1") != "sha1" {
+	if err != nil {
+		return err
+	}
+	format := cmp.Or(r.capabilities["object-format"], git.SHA1.String())
+	if r.hash, err = git.ParseHash(format); err != nil {
 		return fmt.Errorf("%w, since the repository uses %.20q", errUseGit, format)
 	}
-	return err
+	return nil
 }
 
 func (r *remote) supports(command, feature string) bool {
@@ -95,7 +100,11 @@ func (r *remote) supports(command, feature string) bool {
 }
 
 func (r *remote) send(command string, arguments []string) error {
-	request := append(pktline.Append(nil, "command="+command+"\n"), pktline.Delim...)
+	request := pktline.Append(nil, "command="+command+"\n")
+	if r.hash != git.SHA1 {
+		request = pktline.Appendf(request, "object-format=%v\n", r.hash)
+	}
+	request = append(request, pktline.Delim...)
 	for _, argument := range arguments {
 		request = pktline.Append(request, argument+"\n")
 	}
@@ -151,7 +160,7 @@ func (r *remote) list(prefixes []string) (l listing, err error) {
 	if err := r.send("ls-refs", arguments); err != nil {
 		return l, err
 	}
-	if _, err := r.readSection(l.add); err != nil {
+	if _, err := r.readSection(func(line string) error { return l.add(r.hash, line) }); err != nil {
 		return l, err
 	}
 	if _, err := r.answers.Discard(len(responseEnd)); err != nil {
@@ -165,11 +174,11 @@ func (r *remote) list(prefixes []string) (l listing, err error) {
 	return l, nil
 }
 
-func (l *listing) add(line string) error {
+func (l *listing) add(h git.Hash, line string) error {
 	value, rest, _ := strings.Cut(line, " ")
 	name, attributes, _ := strings.Cut(rest, " ")
-	id, err := git.ParseID(value)
-	if err != nil && (value != "unborn" || name != "HEAD") {
+	id, ok := h.ParseID(value)
+	if !ok && (value != "unborn" || name != "HEAD") {
 		return fmt.Errorf("the server's list of refs has the line %.100q", line)
 	}
 	if name != "HEAD" {
@@ -203,11 +212,11 @@ func (r *remote) fetch(wants []git.ID, depth int, flags []string) (shallow map[g
 	for shallow = map[git.ID]bool{}; ; {
 		kind, data, err := r.next()
 		line := strings.TrimSuffix(string(data), "\n")
-		id, errID := git.ParseID(strings.TrimPrefix(line, "shallow "))
+		id, isID := r.hash.ParseID(strings.TrimPrefix(line, "shallow "))
 		switch {
 		case err != nil || line == "packfile":
 			return shallow, err
-		case errID == nil:
+		case isID:
 			shallow[id] = true
 		case line != "shallow-info" && kind != pktline.KindDelim:
 			return nil, fmt.Errorf("the server sent %.100q in place of a pack", line)

@@ -20,6 +20,7 @@ import (
 
 	"kedge.dev/kedge/internal/clone"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // TestMain sets a umask that is not the usual one.
@@ -42,7 +43,7 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, origin: gittest.New(t), home: t.TempDir()}
 	r.env = []string{
-		"PATH=" + os.Getenv("PATH"), "HOME=" + r.home, "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0", "LC_ALL=C",
+		"PATH=" + os.Getenv("PATH"), "HOME=" + r.home, "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0", "LC_ALL=C", "GIT_DEFAULT_HASH=" + hashtest.Hash.String(),
 		"GIT_COMMITTER_NAME=Ann", "GIT_COMMITTER_EMAIL=ann@example.com",
 	}
 	program, err := exec.LookPath("git")

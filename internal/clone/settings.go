@@ -22,15 +22,15 @@ var (
 		core.commentchar core.commitgraph core.compression core.editor core.eol core.excludesfile core.filemode
 		core.ignorecase core.logallrefupdates core.longpaths core.pager core.precomposeunicode
 		core.preloadindex core.quotepath core.repositoryformatversion core.safecrlf core.sshcommand core.symlinks
-		core.whitespace extensions.refstorage fetch.all fetch.output fetch.parallel fetch.prune fetch.prunetags
-		fetch.showforcedupdates init.defaultbranch init.defaultrefformat pack.threads
+		core.whitespace extensions.objectformat extensions.refstorage fetch.all fetch.output fetch.parallel fetch.prune fetch.prunetags
+		fetch.showforcedupdates init.defaultbranch init.defaultobjectformat init.defaultrefformat pack.threads
 		protocol.ext.allow protocol.file.allow protocol.git.allow protocol.ssh.allow protocol.version
 		remote.pushdefault submodule.fetchjobs submodule.recurse submodule.stickyrecursiveclone`)
 	// pathSettings are harmless unless they are relative.
 	pathSettings = []string{"core.attributesfile", "core.hookspath", "init.templatedir"}
 	// harmlessVariables are prefixes. The last three lines are set by CI systems, and mean nothing to Git.
 	harmlessVariables = strings.Fields(`GIT_ASKPASS GIT_ATTR_NOSYSTEM GIT_AUTHOR_ GIT_CEILING_DIRECTORIES
-		GIT_COMMITTER_ GIT_CONFIG_ GIT_CURL_VERBOSE GIT_DEFAULT_REF_FORMAT GIT_DISCOVERY_ACROSS_FILESYSTEM GIT_EDITOR GIT_EXEC_PATH
+		GIT_COMMITTER_ GIT_CONFIG_ GIT_CURL_VERBOSE GIT_DEFAULT_HASH GIT_DEFAULT_REF_FORMAT GIT_DISCOVERY_ACROSS_FILESYSTEM GIT_EDITOR GIT_EXEC_PATH
 		GIT_HTTP_ GIT_LFS_ GIT_OPTIONAL_LOCKS GIT_PAGER GIT_PREFIX GIT_PROXY_SSL_ GIT_SEQUENCE_EDITOR GIT_SSH GIT_SSL_
 		GIT_TEMPLATE_DIR GIT_TERMINAL_PROMPT GIT_TRACE
 		GIT_BRANCH GIT_COMMIT GIT_LOCAL_BRANCH GIT_PREVIOUS_ GIT_URL

@@ -8,7 +8,7 @@
 //     servers first meet, and it is read seldom afterwards.
 //   - Gossip, by hashicorp/memberlist, spreads joins, deaths and changes of
 //     status at a cost that does not grow with the cluster (gossip.go).
-//   - Pings over HTTP (probe.go) decide about a doubtful peer: one that a caller
+//   - Pings (probe.go) decide about a doubtful peer: one that a caller
 //     suspects, or that gossip does not know to be alive.
 //
 // Only a server's own failure to get an answer takes a peer out of its
@@ -16,9 +16,8 @@
 // at all, and a peer is back as soon as it answers. A caller who is waiting for
 // a peer has a [Watchdog] ping it meanwhile.
 //
-// Calls between peers travel on the main port, under /peer/, sealed with keys
-// that are derived from the cluster's secret (seal.go), and from what shows that
-// both ends use the same bucket (proof.go).
+// Calls between peers (call.go) travel inside TLS, on connections to the main port (connect.go). Each
+// end shows that it has the cluster's secret, and a key that the other has found in its bucket (identity.go).
 package cluster
 
 import (
@@ -61,7 +60,7 @@ type Member struct {
 	URL string
 }
 
-// Config describes the server that joins. Self, Bucket and Keys are required.
+// Config describes the server that joins. Self, Bucket, Keys and OnReachable are required.
 type Config struct {
 	Self Member
 	// Zone names the servers between which traffic is cheap. Those with none form one zone.
@@ -73,16 +72,20 @@ type Config struct {
 	TLS *tls.Config
 	// Dial is nil, but for a simulated network.
 	Dial Dialer
+	// ConnectTimeout, unless zero, replaces the usual bounds on a dial and on a handshake.
+	ConnectTimeout time.Duration
 	// OnHint is told that a repository for which this server is warm has reached a
 	// position. Hints may be lost, late or repeated. It must not block.
 	OnHint func(repo string, position uint64)
-	// OnCall, unless nil, is given the context of each call once it is known to be from a peer.
-	OnCall func(context.Context)
-	// OnPingable, unless nil, is given the handler of pings before Join looks for peers.
-	// Servers that start together meet sooner if it is served at once.
-	OnPingable func(http.Handler)
-	// ForgetAfter is how long a server must be silent before its entry is
-	// removed from the bucket. The default is ten minutes.
+	// OnReachable is given the handler of peers' connections, before Join looks for peers. It must be mounted at
+	// [PathPrefix], on a server that drops stalled clients. Servers that start together meet sooner if that is done at once.
+	OnReachable func(http.Handler)
+	// OnPeer, unless nil, is given the context of a request to that handler, once it is known to be from a peer.
+	OnPeer func(context.Context)
+	// BeforeCall, unless nil, may hold back or refuse any call but a ping, as while its handler is yet to be registered.
+	BeforeCall func(context.Context) error
+	// ForgetAfter is how long a server must be silent before it is no longer tried. The default
+	// is ten minutes. Its entry stays in the bucket for several times as long: see registry.go.
 	ForgetAfter time.Duration
 	Log         *slog.Logger
 }
@@ -96,15 +99,26 @@ type Cluster struct {
 	directory *directory
 	gossip    *gossip
 	hints     *hints
-	onCall    func(context.Context)
-	peerKeys  [][]byte
-	transport *http.Transport
-	routes    sync.Map // of route, by URL path
 
-	passwords    passwords
-	calls        atomic.Uint64
-	challenged   signal
-	warnUnproved rate.Sometimes
+	secrets          [][]byte
+	keys             peerKeys
+	challenged       signal
+	warnUnproved     rate.Sometimes
+	tls              *tls.Config
+	dial             Dialer
+	handshakeTimeout time.Duration
+	links            sync.Map // of *link, by Member
+	spares           spares
+
+	routes        sync.Map // of route, by name
+	onPeer        func(context.Context)
+	beforeCall    func(context.Context) error
+	underWay      underWay
+	answering     context.Context
+	stopAnswering context.CancelFunc
+
+	crashCountsUntil time.Time
+	keepsEntry       atomic.Bool
 
 	running context.Context
 	stop    context.CancelFunc
@@ -114,22 +128,23 @@ type Cluster struct {
 
 // Join enters the cluster that the bucket belongs to. It fails if the bucket
 // cannot be reached, but not if peers cannot. They may call at once, so the
-// server should be listening already, and serve Handler soon after.
+// server should be listening already.
 func Join(ctx context.Context, config Config) (*Cluster, error) {
 	c, err := newCluster(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("join cluster: %w", err)
 	}
-	if err := c.directory.register(ctx); err != nil {
+	crashCounts, err := c.directory.registerFirst(ctx)
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("join cluster: %w", err), c.gossip.close())
 	}
+	c.crashCountsUntil = time.Now().Add(crashCounts)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	c.running, c.stop = running, stop
-	if config.OnPingable != nil {
-		config.OnPingable(c.Handler())
-	}
-	c.tasks.Go(func() { c.renewPassword(running) })
+	c.answering, c.stopAnswering = context.WithCancel(running)
+	config.OnReachable(http.HandlerFunc(c.accept))
+	c.tasks.Go(func() { c.renewIdentity(running) })
 	met := make(chan struct{})
 	c.tasks.Go(func() { finder{c}.discover(running, sync.OnceFunc(func() { close(met) })) })
 	probes := prober{c, time.NewTicker(probeTurnInterval)}
@@ -155,19 +170,29 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 	}
 	log := cmp.Or(config.Log, slog.Default())
 	c := &Cluster{
-		id:           id,
-		self:         config.Self,
-		log:          log,
-		roster:       newRoster(config.Self, config.Zone, log),
-		onCall:       config.OnCall,
-		peerKeys:     config.Keys.Derive("calls of " + id),
-		transport:    newTransport(config.TLS, config.Dial),
-		challenged:   newSignal(),
-		warnUnproved: rate.Sometimes{Interval: time.Minute},
+		id:               id,
+		self:             config.Self,
+		log:              log,
+		roster:           newRoster(config.Self, config.Zone, log),
+		secrets:          config.Keys.Derive("calls of " + id),
+		challenged:       newSignal(),
+		warnUnproved:     rate.Sometimes{Interval: time.Minute},
+		tls:              config.TLS,
+		dial:             config.Dial.within(cmp.Or(config.ConnectTimeout, dialTimeout)),
+		handshakeTimeout: cmp.Or(config.ConnectTimeout, handshakeTimeout),
+		spares:           spares{byLane: map[lane][]spare{}},
+		onPeer:           func(context.Context) {},
+		beforeCall:       func(context.Context) error { return nil },
+	}
+	if config.OnPeer != nil {
+		c.onPeer = config.OnPeer
+	}
+	if config.BeforeCall != nil {
+		c.beforeCall = config.BeforeCall
 	}
 	c.hints = newHints(config.OnHint, c.roster.doubt)
 	c.directory = newDirectory(config.Bucket, c.roster, cmp.Or(config.ForgetAfter, defaultForgetAfter))
-	c.Handle(pingPath, c.answerPing)
+	c.Handle(pingCall, c.answerPing)
 	c.gossip, err = startGossip(config.Gossip, config.Keys.Derive("gossip of "+id), c.roster, c.hints.receive, log)
 	if err != nil {
 		return nil, err
@@ -240,7 +265,7 @@ func (c *Cluster) Drain(ctx context.Context) {
 	members := c.Members()
 	for _, member := range members {
 		// A first call costs a handshake and two reads. If a tenth of 400 drain, that would make 32,000.
-		acquainted := len(members) <= smallCluster || c.passwords.known(member.Name) != nil
+		acquainted := len(members) <= smallCluster || c.keys.known(member.Name) != ""
 		if member != c.self && acquainted {
 			calls.Go(func() error { return c.pingBriefly(ctx, member) })
 		}
@@ -257,7 +282,9 @@ func (c *Cluster) Leave(ctx context.Context) (err error) {
 		c.Drain(ctx)
 		c.halt()
 		c.gossip.sayGoodbye()
-		err = errors.Join(c.gossip.close(), c.directory.deregister(ctx))
+		if err = c.gossip.close(); !c.keepsEntry.Load() && !c.FollowsCrash() {
+			err = errors.Join(err, c.directory.deregister(ctx))
+		}
 	})
 	return err
 }
@@ -265,5 +292,5 @@ func (c *Cluster) Leave(ctx context.Context) (err error) {
 func (c *Cluster) halt() {
 	c.stop()
 	c.tasks.Wait()
-	c.transport.CloseIdleConnections()
+	c.spares.stop()
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -206,15 +208,23 @@ func TestHintsReachWarmPeers(t *testing.T) {
 	})
 }
 
+// The clock is fake, since gossip gives up on an exchange that a stall of the machine has delayed.
 func TestServersOneRotationStepApartWorkTogether(t *testing.T) {
-	t.Parallel()
-	const next = "the next secret of the test cluster"
-	store := buckettest.NewMemory()
-	a := startNode(t, store, "a", withSecret(testSecret+","+next))
-	b := startNode(t, store, "b", withSecret(next+","+testSecret))
-	if err := errors.Join(a.Ping(t.Context(), b.Self()), b.Ping(t.Context(), a.Self()), a.gossip.join(b.roster.ownStatus())); err != nil {
-		t.Error(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.Sleep(5 * time.Minute)
+		defer cancel()
+		const next = "the next secret of the test cluster"
+		secrets := []string{testSecret + "," + next, next + "," + testSecret}
+		nodes := startPipedNodes(ctx, t, buckettest.NewMemory(), len(secrets), func(c *Config, _ *httptest.Server) {
+			withSecret(secrets[0])(c, nil)
+			secrets = secrets[1:]
+		})
+		a, b := nodes[0], nodes[1]
+		if err := errors.Join(a.Ping(ctx, b.Self()), b.Ping(ctx, a.Self()), a.gossip.join(b.roster.ownStatus())); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestStrangersAreKeptOut(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,8 +66,8 @@ func readClusterID(ctx context.Context, b bucket.Bucket) (string, error) {
 
 // A directory is the servers' entries in the bucket. Each server writes its own before it
 // lists the others, so of two that start together, at least one sees the other. An entry
-// says where to look for a server, and not that it is alive: it is never refreshed, and
-// one that is removed by mistake is written again by its owner.
+// says where to look for a server, and that it may be alive (registry.go). One
+// that is removed by mistake is written again by its owner.
 type directory struct {
 	bucket      bucket.Bucket
 	roster      *roster
@@ -76,23 +76,25 @@ type directory struct {
 	// read holds the versions of the entries that need not be read again.
 	read map[string]bucket.Version
 
-	// password is this server's. It is changed, and the entry written, only under mu.
-	password atomic.Pointer[password]
+	// identity is this server's. It is changed, and the entry written, only under mu.
+	identity atomic.Pointer[identity]
 	mu       sync.Mutex
 	left     bool
+	// written is when the entry last was.
+	written time.Time
 }
 
-// An entry is a server's status, and the password that only the bucket may tell (proof.go).
+// An entry is a server's status, and the key that only the bucket may tell (identity.go).
 type entry struct {
 	status
-	Password string `cbor:"32,keyasint"`
+	Key publicKey `cbor:"32,keyasint"`
 	// Format is the newest that the server can read. One of format 4 names none.
 	Format wal.Format `cbor:"33,keyasint"`
 }
 
 func newDirectory(b bucket.Bucket, r *roster, forgetAfter time.Duration) *directory {
 	d := &directory{bucket: b, roster: r, forgetAfter: forgetAfter, ownKey: entryKey(r.ownStatus().Name)}
-	d.password.Store(newPassword(rand.Text()))
+	d.identity.Store(newIdentity())
 	return d
 }
 
@@ -103,33 +105,19 @@ func (d *directory) readEntry(ctx context.Context, key string) (e entry, version
 	if err != nil {
 		return entry{}, bucket.Absent, err
 	}
-	if cbor.Unmarshal(data, &e) != nil || e.check() != nil || e.Password == "" {
+	if cbor.Unmarshal(data, &e) != nil || e.check() != nil || e.Key == "" {
 		return entry{}, info.Version, fmt.Errorf("%s is no server's entry: %w", key, bucket.ErrNotFound)
 	}
 	return e, info.Version, nil
 }
 
-// Witness returns this server's entry, whose password was written to no other bucket.
+// Witness returns this server's entry, whose key was written to no other bucket.
 func (c *Cluster) Witness() bucket.Witness {
 	d := c.directory
 	servers := func() int { return len(c.Rank("")) }
 	return bucket.Witness{Key: d.ownKey, Servers: servers, IsOurs: func(content []byte) bool {
-		return bytes.Contains(content, []byte(d.password.Load().text))
+		return bytes.Contains(content, []byte(d.identity.Load().key))
 	}}
-}
-
-// Formats returns, by name, the newest format that each server with an entry can read.
-func Formats(ctx context.Context, b bucket.Bucket) (map[string]wal.Format, error) {
-	listed, err := bucket.ListAll(ctx, b, membersPrefix)
-	d, formats := directory{bucket: b}, map[string]wal.Format{}
-	for _, info := range listed {
-		if e, _, err := d.readEntry(ctx, info.Key); err == nil {
-			formats[e.Name] = max(e.Format, wal.Format4)
-		} else if !errors.Is(err, bucket.ErrNotFound) {
-			return nil, err
-		}
-	}
-	return formats, err
 }
 
 func (d *directory) register(ctx context.Context) error {
@@ -138,11 +126,19 @@ func (d *directory) register(ctx context.Context) error {
 	if d.left {
 		return nil
 	}
-	data := encode(entry{status: d.roster.ownStatus(), Password: d.password.Load().text, Format: wal.NewestFormat})
+	data := encode(entry{status: d.roster.ownStatus(), Key: d.identity.Load().key, Format: wal.NewestFormat})
 	if err := d.bucket.Put(ctx, d.ownKey, bytes.NewReader(data), int64(len(data))); err != nil {
 		return fmt.Errorf("write %s: %w", d.ownKey, err)
 	}
+	d.written = time.Now()
 	return nil
+}
+
+// isDue reports whether the entry must be written again to show that this server runs. One that drains may have a successor.
+func (d *directory) isDue() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Since(d.written) >= d.forgetAfter && !d.roster.ownStatus().Draining
 }
 
 // restore writes this server's entry if the bucket lacks it. One that is draining leaves its successor's alone.
@@ -151,16 +147,16 @@ func (d *directory) restore(ctx context.Context) error {
 	self := d.roster.ownStatus()
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
-	case err != nil, e.Password == d.password.Load().text, self.Draining && e.Run > self.Run:
+	case err != nil, e.Key == d.identity.Load().key, self.Draining && e.Run > self.Run:
 		return err
 	}
 	return d.register(ctx)
 }
 
-// renew gives this server another password.
+// renew gives this server another identity.
 func (d *directory) renew(ctx context.Context) error {
 	d.mu.Lock()
-	d.password.Store(newPassword(rand.Text()))
+	d.identity.Store(newIdentity())
 	d.mu.Unlock()
 	return d.restore(ctx)
 }
@@ -169,6 +165,9 @@ func (d *directory) deregister(ctx context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.left = true
+	if e, _, err := d.readEntry(ctx, d.ownKey); err == nil && e.Run > d.roster.ownStatus().Run && e.Key != d.identity.Load().key {
+		return nil // It is the successor's.
+	}
 	if err := d.bucket.Delete(ctx, d.ownKey); err != nil {
 		return fmt.Errorf("delete %s: %w", d.ownKey, err)
 	}
@@ -190,12 +189,14 @@ func (d *directory) list(ctx context.Context) ([]bucket.Info, error) {
 	return entries, nil
 }
 
-// reconcile removes the entries of servers long silent, restores this server's own
-// if someone did that to it, and returns the entries that have not been read.
+// reconcile removes the abandoned entries, writes this server's own
+// if that is due or someone has removed it, and returns the entries that have not been read.
 func (d *directory) reconcile(ctx context.Context, entries []bucket.Info) ([]bucket.Info, error) {
-	forgotten := make(map[string]bool)
-	for _, name := range d.roster.forget(time.Now().Add(-d.forgetAfter)) {
-		forgotten[entryKey(name)] = true
+	d.roster.forget(time.Now().Add(-d.forgetAfter))
+	// This server's own entry tells a time that the store's clock has reached.
+	var abandoned time.Time
+	if own := slices.IndexFunc(entries, func(e bucket.Info) bool { return e.Key == d.ownKey }); own >= 0 {
+		abandoned = entries[own].Modified.Add(-abandonedAfter * d.forgetAfter)
 	}
 	var others []bucket.Info
 	var stale []string
@@ -203,10 +204,11 @@ func (d *directory) reconcile(ctx context.Context, entries []bucket.Info) ([]buc
 	registered := false
 	for _, entry := range entries {
 		unchanged := d.read[entry.Key] == entry.Version
+		known, _ := d.roster.lookup(nameIn(entry.Key))
 		switch {
 		case entry.Key == d.ownKey:
 			registered = true
-		case unchanged && forgotten[entry.Key]:
+		case unchanged && known.Name == "" && entry.Modified.Before(abandoned):
 			stale = append(stale, entry.Key)
 		case unchanged:
 			read[entry.Key] = entry.Version
@@ -219,7 +221,7 @@ func (d *directory) reconcile(ctx context.Context, entries []bucket.Info) ([]buc
 	if len(stale) > 0 {
 		errs = append(errs, d.bucket.Delete(ctx, stale...))
 	}
-	if !registered {
+	if !registered || d.isDue() {
 		errs = append(errs, d.register(ctx))
 	}
 	return others, errors.Join(errs...)
@@ -227,7 +229,6 @@ func (d *directory) reconcile(ctx context.Context, entries []bucket.Info) ([]buc
 
 // gossiped reports whether gossip already tells of an entry's server.
 func (d *directory) gossiped(entry bucket.Info) bool {
-	name, err := url.PathUnescape(strings.TrimPrefix(entry.Key, membersPrefix))
-	_, gossiped := d.roster.lookup(name)
-	return err == nil && gossiped
+	_, gossiped := d.roster.lookup(nameIn(entry.Key))
+	return gossiped
 }

@@ -54,11 +54,11 @@ func startPipedNodes(ctx context.Context, t *testing.T, b bucket.Bucket, count i
 		withSecret(testSecret)(&config, nil)
 		weather(&config, nil)
 		config.Gossip.Sockets = socket
+		config.OnReachable = func(h http.Handler) { go (&http.Server{Handler: h}).Serve(ports[addr]) }
 		c, err := Join(ctx, config)
 		if err != nil {
 			t.Fatal(err)
 		}
-		go (&http.Server{Handler: c.Handler()}).Serve(ports[addr])
 		context.AfterFunc(ctx, func() { _ = c.Leave(ctx) })
 		nodes = append(nodes, &node{Cluster: c})
 	}

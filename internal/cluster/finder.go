@@ -17,7 +17,7 @@ const (
 	// unknownAtOnce is how many entries are read before looking again at who
 	// is still unknown. With gossip, the first peer met tells of all the others.
 	unknownAtOnce = 4
-	// In a cluster of up to smallCluster entries a server meets all the others, so that no later call waits for a password.
+	// In a cluster of up to smallCluster entries a server meets all the others, so that no later call waits for a key.
 	smallCluster = 16
 
 	// The pause between listings doubles from the minimum while they bring
@@ -65,7 +65,7 @@ func (c finder) discoverOnce(ctx context.Context) (met bool, err error) {
 		return false, err
 	}
 	unknown, err := c.directory.reconcile(ctx, entries)
-	c.forgetPasswords(entries)
+	c.forgetKeys(entries)
 	// Newest first, as the likeliest to be alive; ties are broken at random.
 	rand.Shuffle(len(unknown), func(i, j int) { unknown[i], unknown[j] = unknown[j], unknown[i] })
 	slices.SortStableFunc(unknown, func(a, b bucket.Info) int { return b.Modified.Compare(a.Modified) })
@@ -110,7 +110,7 @@ func (c finder) meetGroup(ctx context.Context, group []bucket.Info) bool {
 // meet pings the server of an entry. If that fails it stays in the roster, silent, and probes go on
 // trying. Gossip comes second, since it cannot tell a peer from a server on a copy of the bucket.
 func (c finder) meet(ctx context.Context, e entry) error {
-	c.passwords.byName.LoadOrStore(e.Name, newPassword(e.Password))
+	c.keys.byName.LoadOrStore(e.Name, e.Key)
 	c.roster.heardOf(e.status)
 	if err := c.pingBriefly(ctx, e.member()); err != nil {
 		return err
@@ -121,13 +121,13 @@ func (c finder) meet(ctx context.Context, e entry) error {
 	return nil
 }
 
-// forgetPasswords drops those of servers that have no entry, and are not in the roster.
-func (c finder) forgetPasswords(entries []bucket.Info) {
-	for key := range c.passwords.byName.Range {
+// forgetKeys drops those of servers that have no entry, and are not in the roster.
+func (c finder) forgetKeys(entries []bucket.Info) {
+	for key := range c.keys.byName.Range {
 		name := key.(string)
 		_, listed := slices.BinarySearchFunc(entries, entryKey(name), func(e bucket.Info, key string) int { return strings.Compare(e.Key, key) })
 		if peer, _ := c.roster.lookup(name); !listed && peer.Name == "" {
-			c.passwords.byName.Delete(name)
+			c.keys.byName.Delete(name)
 		}
 	}
 }

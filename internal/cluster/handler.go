@@ -2,183 +2,203 @@ package cluster
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/rand"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"net/url"
 	"slices"
-	"strconv"
 	"sync"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 )
 
-const (
-	// maxStreamFrameBytes bounds what the reader of a stream must buffer before
-	// it can authenticate anything.
-	maxStreamFrameBytes = 256 << 10
+const maxErrorBytes = 4 << 10
 
-	maxErrorBytes = 4 << 10
+var (
+	errChallenged = errors.New("this server has changed its key")
+	errStopping   = errors.New("this server is stopping")
 )
 
-// A route answers an authenticated call, and returns the last frame's payload.
-type route func(ctx context.Context, from Member, body []byte, w *frameWriter) ([]byte, error)
+// A route is a handler, and the kind of frame that starts it. It returns the end of its answer.
+type route struct {
+	kind   frameKind
+	handle func(ctx context.Context, from Member, body []byte, w answerWriter) ([]byte, error)
+}
 
 // Handle registers the handler for Calls to a name, such as "commit". The
 // handler may keep body. Its error reaches the caller as a *RemoteError.
 func (c *Cluster) Handle(name string, handler func(ctx context.Context, from Member, body []byte) ([]byte, error)) {
-	c.routes.Store(urlPath(name), route(func(ctx context.Context, from Member, body []byte, _ *frameWriter) ([]byte, error) {
+	c.routes.Store(name, route{frameCall, func(ctx context.Context, from Member, body []byte, _ answerWriter) ([]byte, error) {
 		return handler(ctx, from, body)
-	}))
+	}})
 }
 
 // HandleStream registers the handler for Streams from a name. Each Write to w
 // is sent at once, and blocks while the peer is not reading.
 func (c *Cluster) HandleStream(name string, handler func(ctx context.Context, from Member, body []byte, w io.Writer) error) {
-	c.routes.Store(urlPath(name), route(func(ctx context.Context, from Member, body []byte, w *frameWriter) ([]byte, error) {
+	c.routes.Store(name, route{frameStream, func(ctx context.Context, from Member, body []byte, w answerWriter) ([]byte, error) {
 		// An empty frame tells the caller that its peer is there.
 		if err := w.send(frameMore, nil); err != nil {
 			return nil, err
 		}
 		return nil, handler(ctx, from, body, w)
-	}))
+	}})
 }
 
-// Handler serves the peers' calls. It must be mounted at PathPrefix, with the
-// prefix left in the path, on a server that drops stalled clients.
-func (c *Cluster) Handler() http.Handler { return http.HandlerFunc(c.serve) }
-
-func (c *Cluster) serve(w http.ResponseWriter, r *http.Request) {
-	e, callKey, ok := c.authenticate(r)
-	if !ok {
-		w.Header().Set("Connection", "close") // rather than read a stranger's body
-		http.Error(w, "this path is for the servers of this cluster", http.StatusForbidden)
-		return
-	}
-	// A first call waits for the bucket, and a new committer gets hundreds at once. If each held
-	// a processor meanwhile, the last would take it for stopped, and turn to a rival.
-	cost.Of(r.Context()).Pause()
-	callKey, err := c.admit(r.Context(), e, callKey)
-	if err != nil {
-		refuse(w, err)
-		return
-	}
-	if c.onCall != nil {
-		c.onCall(r.Context())
-	}
-	_, body, err := requestSeal(callKey).readFrame(r.Body, nil, r.ContentLength)
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-
-	salt := rand.Text()
-	w.Header().Set(nonceHeader, salt)
-	w.Header().Set("Content-Type", "application/octet-stream")
-	frames := &frameWriter{w: w, control: http.NewResponseController(w), seal: answerSeal(callKey, salt)}
-	kind := frameLast
-	payload, err := c.dispatch(r, e.from, body, frames)
-	if err != nil {
-		kind, payload = frameFailed, []byte(err.Error())
-		payload = payload[:min(len(payload), maxErrorBytes)]
-	}
-	if err := frames.send(kind, payload); err != nil {
-		c.log.Debug("cannot answer peer", "peer", e.from.Name, "error", err)
+// serve runs the calls that come on a wire until it breaks, and then waits for them.
+func (c *Cluster) serve(ctx context.Context, from Member, w *wire) error {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	ctx, cancel := context.WithCancel(cost.With(context.WithoutCancel(ctx), cost.Free{}))
+	defer cancel()
+	defer w.close() // First, or a handler that is cut short could answer as if it had ended.
+	defer context.AfterFunc(c.answering, w.close)()
+	var cancels sync.Map // of context.CancelFunc, by the call's number
+	for {
+		f, err := w.next()
+		switch {
+		case err != nil:
+			return err
+		case f.kind > frameCancel:
+			return f.malformed()
+		case f.kind == frameCancel:
+			if cancel, ok := cancels.Load(f.call); ok {
+				cancel.(context.CancelFunc)()
+			}
+			continue
+		}
+		r := request{kind: f.kind}
+		if r.name, err = w.name(); err == nil {
+			r.body, err = w.take(f.size)
+		}
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		cancels.Store(f.call, cancel)
+		handlers.Go(func() {
+			defer cancel()
+			defer cancels.Delete(f.call)
+			c.answer(ctx, from, r, answerWriter{w, f.call})
+		})
 	}
 }
 
-// refuse answers a call that has the cluster's secret, and is not admitted.
-func refuse(w http.ResponseWriter, err error) {
-	status := http.StatusServiceUnavailable
-	if errors.Is(err, errUnproved) {
-		status = statusUnproved
-	} else if errors.Is(err, errReplayed) {
-		status = statusReplayed
-	}
-	w.Header().Set("Connection", "close")
-	http.Error(w, http.StatusText(status), status)
-}
-
-// authenticate checks a request's headers against each of the keys.
-func (c *Cluster) authenticate(r *http.Request) (e envelope, callKey []byte, ok bool) {
-	name, nameErr := url.PathUnescape(r.Header.Get(nameHeader))
-	claimed, proofErr := hex.DecodeString(r.Header.Get(proofHeader))
-	if nameErr != nil || proofErr != nil || r.ContentLength > maxBodyBytes+frameOverheadBytes {
-		return envelope{}, nil, false
-	}
-	e = envelope{
-		method:    r.Method,
-		target:    r.URL.RequestURI(),
-		from:      Member{Name: name, URL: r.Header.Get(urlHeader)},
-		to:        c.self.Name,
-		nonce:     r.Header.Get(nonceHeader),
-		bodyBytes: r.ContentLength,
-	}
-	if _, err := fmt.Sscan(r.Header.Get(tagsHeader), &e.fromTag, &e.toTag, &e.number); err != nil {
-		return envelope{}, nil, false
-	}
-	for _, key := range c.peerKeys {
-		if proof, callKey := e.sign(key); hmac.Equal(proof, claimed) {
-			return e, callKey, true
+// answer leaves its failures to the wire's reader, which meets them too.
+func (c *Cluster) answer(ctx context.Context, from Member, r request, w answerWriter) {
+	guard.GrowStack()
+	var err error
+	if !c.isCurrent(w.wire) {
+		err = errChallenged
+	} else if r.name != pingCall {
+		if err = c.underWay.begin(); err == nil {
+			defer c.underWay.end()
+			err = c.beforeCall(ctx)
 		}
 	}
-	return envelope{}, nil, false
+	if err == nil {
+		// What a handler that broke off has done is unknown, so it gives no answer.
+		err = guard.Run(func() error {
+			w.end(c.dispatch(ctx, from, r, w))
+			return nil
+		})
+	}
+	if err != nil {
+		_ = w.send(frameRefused, []byte(err.Error()))
+	}
 }
 
-func (c *Cluster) dispatch(r *http.Request, from Member, body []byte, w *frameWriter) ([]byte, error) {
-	found, _ := c.routes.Load(r.URL.Path)
-	handle, ok := found.(route)
-	if !ok {
-		return nil, fmt.Errorf("no handler for %s", r.URL.Path)
+func (c *Cluster) dispatch(ctx context.Context, from Member, r request, w answerWriter) ([]byte, error) {
+	found, _ := c.routes.Load(r.name)
+	route, ok := found.(route)
+	if !ok || route.kind != r.kind {
+		return nil, fmt.Errorf("no handler for %s", r.name)
 	}
-	payload, err := handle(r.Context(), from, body, w)
+	payload, err := route.handle(ctx, from, r.body, w)
 	if len(payload) > maxBodyBytes {
 		return nil, fmt.Errorf("answer exceeds %d bytes", maxBodyBytes)
 	}
 	return payload, err
 }
 
-// A frameWriter sends the frames of an answer.
-type frameWriter struct {
-	w       http.ResponseWriter
-	control *http.ResponseController
-	seal    *seal
+// An answerWriter sends the frames of one call's answer.
+type answerWriter struct {
+	wire *wire
+	call uint32
 }
 
-// frameBuffers has *[]byte of up to a stream's frame. A fast log's blocks would otherwise be allocated three times on their way.
-var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func takeFrameBuffer() []byte { return (*frameBuffers.Get().(*[]byte))[:0] }
-
-func freeFrameBuffer(buffer []byte) {
-	if cap(buffer) > 0 && cap(buffer) <= 2*maxStreamFrameBytes {
-		frameBuffers.Put(&buffer)
-	}
-}
-
-func (f *frameWriter) Write(p []byte) (int, error) {
-	written := 0
-	for chunk := range slices.Chunk(p, maxStreamFrameBytes) {
-		if err := f.send(frameMore, chunk); err != nil {
+func (w answerWriter) Write(p []byte) (written int, _ error) {
+	for piece := range slices.Chunk(p, maxPieceBytes) {
+		if err := w.send(frameMore, piece); err != nil {
 			return written, err
 		}
-		written += len(chunk)
+		written += len(piece)
 	}
 	return written, nil
 }
 
-func (f *frameWriter) send(kind frameKind, payload []byte) error {
-	frame := f.seal.appendFrame(takeFrameBuffer(), kind, payload)
-	defer freeFrameBuffer(frame)
-	if kind != frameMore && f.seal.frames == 1 {
-		f.w.Header().Set("Content-Length", strconv.Itoa(len(frame)))
+func (w answerWriter) end(payload []byte, failure error) {
+	kind := frameLast
+	if failure != nil {
+		kind, payload = frameFailed, []byte(failure.Error())
+		payload = payload[:min(len(payload), maxErrorBytes)]
 	}
-	if _, err := f.w.Write(frame); err != nil || kind != frameMore {
-		return err
+	last := max(len(payload)-maxPieceBytes, 0)
+	if _, err := w.Write(payload[:last]); err == nil {
+		_ = w.send(kind, payload[last:])
 	}
-	return f.control.Flush()
 }
+
+func (w answerWriter) send(kind frameKind, payload []byte) error {
+	w.wire.queue(kind, w.call, "", payload)
+	return w.wire.flush()
+}
+
+// underWay counts the handlers that are running, but for those of pings.
+type underWay struct {
+	mu    sync.Mutex
+	count int
+	// none is nil until no more may begin.
+	none chan struct{}
+}
+
+func (u *underWay) begin() error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.none != nil {
+		return errStopping
+	}
+	u.count++
+	return nil
+}
+
+func (u *underWay) end() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.count--
+	if u.count == 0 && u.none != nil {
+		close(u.none)
+	}
+}
+
+// FinishCalls takes no more calls from peers, and returns once those under way are answered, or ctx has ended.
+func (c *Cluster) FinishCalls(ctx context.Context) error {
+	u := &c.underWay
+	u.mu.Lock()
+	if u.none == nil {
+		u.none = make(chan struct{})
+		if u.count == 0 {
+			close(u.none)
+		}
+	}
+	u.mu.Unlock()
+	select {
+	case <-u.none:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// CutCalls closes the connections that peers have made, which an [http.Server] no longer knows of.
+func (c *Cluster) CutCalls() { c.stopAnswering() }

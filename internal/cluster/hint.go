@@ -15,8 +15,9 @@ const (
 	maxPendingHints = 1024
 
 	// The pause after a round of hints grows with the packets sent, so that a
-	// server sends at most a thousand a second however many replicas there are.
-	minHintPause       = 50 * time.Millisecond
+	// server sends at most a thousand a second however many replicas there are. A replica heeds a hint
+	// only after a second with no other news, so more rounds would only cost each of them a wake-up and a buffer of 64 KiB.
+	minHintPause       = 250 * time.Millisecond
 	hintPausePerPacket = time.Millisecond
 
 	// The last round is sent again if no other follows within hintRepeatPause,

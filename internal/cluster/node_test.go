@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -26,14 +27,52 @@ const (
 type node struct {
 	*Cluster
 	server *httptest.Server
+	port   *port
+	// accept is the Cluster's handler.
+	accept atomic.Pointer[http.Handler]
 	// middleware, if set, stands between the network and the Cluster.
 	middleware atomic.Pointer[middleware]
 }
 
+// A port is a node's listener. It can drop the connections that package http has given up, and tamper with new ones.
+type port struct {
+	net.Listener
+	open     sync.Map // of net.Conn
+	accepted atomic.Int32
+	wrap     atomic.Pointer[func(net.Conn) net.Conn]
+}
+
+func (p *port) Accept() (net.Conn, error) {
+	conn, err := p.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	p.accepted.Add(1)
+	p.open.Store(conn, nil)
+	if wrap := p.wrap.Load(); wrap != nil {
+		conn = (*wrap)(conn)
+	}
+	return conn, nil
+}
+
+func (p *port) dropAll() {
+	for conn := range p.open.Range {
+		_ = conn.(net.Conn).Close()
+		p.open.Delete(conn)
+	}
+}
+
+func (n *node) Handler() http.Handler { return *n.accept.Load() }
+
 type middleware func(w http.ResponseWriter, r *http.Request, next http.Handler)
 
-func (n *node) intercept(m middleware) { n.middleware.Store(&m) }
-func (n *node) heal()                  { n.middleware.Store(nil) }
+// intercept drops the connections that are open, so that every call needs one that has passed the middleware.
+func (n *node) intercept(m middleware) {
+	n.middleware.Store(&m)
+	n.port.dropAll()
+}
+
+func (n *node) heal() { n.middleware.Store(nil) }
 
 func (n *node) cutOff() {
 	n.intercept(func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
@@ -45,7 +84,8 @@ func (n *node) crash() {
 		n.halt()
 		_ = n.gossip.close()
 	})
-	n.server.CloseClientConnections()
+	_ = n.port.Close()
+	n.port.dropAll()
 	n.server.Close()
 }
 
@@ -61,21 +101,22 @@ func withTLS(c *Config, server *httptest.Server) {
 }
 
 func startNode(t testing.TB, b bucket.Bucket, name string, options ...option) *node {
-	n, joined := new(node), make(chan struct{})
-	var early atomic.Pointer[http.Handler]
+	n, reachable := new(node), make(chan struct{})
 	n.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if pings := early.Load(); pings != nil && r.URL.Path == PingPath {
-			(*pings).ServeHTTP(w, r)
-			return
-		}
-		<-joined
+		<-reachable
 		if m := n.middleware.Load(); m != nil {
 			(*m)(w, r, n.Handler())
 		} else {
 			n.Handler().ServeHTTP(w, r)
 		}
 	}))
-	config := Config{Bucket: b, Log: slog.New(slog.DiscardHandler), OnPingable: func(h http.Handler) { early.Store(&h) }}
+	n.port = &port{Listener: n.server.Listener}
+	n.server.Listener = n.port
+	config := Config{Bucket: b, Log: slog.New(slog.DiscardHandler), OnReachable: func(h http.Handler) {
+		n.accept.Store(&h)
+		close(reachable)
+	}}
+	config.ConnectTimeout = time.Minute // Under the race detector, on a busy machine, a connection has taken over 2 s.
 	for _, option := range append([]option{withSecret(testSecret)}, options...) {
 		option(&config, n.server)
 	}
@@ -88,8 +129,6 @@ func startNode(t testing.TB, b bucket.Bucket, name string, options ...option) *n
 	if err != nil {
 		panic(err)
 	}
-	close(joined)
-	early.Store(nil)
 	t.Cleanup(n.crash)
 	return n
 }

@@ -98,7 +98,7 @@ func TestPeersCallGivesUpItsProcessor(t *testing.T) {
 		next.ServeHTTP(w, r.WithContext(cost.With(r.Context(), pausingMeter{paused: &paused})))
 	})
 	if err := a.Ping(t.Context(), b.Self()); err != nil || !paused.Load() {
-		t.Errorf("want a pause, since the caller's password may have to be read; the ping's error is %v", err)
+		t.Errorf("want a pause, since the caller's key may have to be read; the ping's error is %v", err)
 	}
 }
 

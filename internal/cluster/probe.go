@@ -10,9 +10,7 @@ import (
 )
 
 const (
-	pingPath = "ping"
-	// PingPath is where [Config.OnPingable] must be mounted.
-	PingPath = PathPrefix + pingPath
+	pingCall = "ping"
 
 	// pingTimeout is generous, since a peer that is only busy should be back in
 	// the rankings the moment it gets round to answering.
@@ -36,18 +34,20 @@ const (
 // Ping checks that a peer is running, and exchanges statuses with it. It is for a peer
 // that is in use, so the connection is kept. It waits for as long as ctx lasts.
 func (c *Cluster) Ping(ctx context.Context, member Member) error {
-	return c.ping(ctx, member, keepConnection)
+	return c.ping(ctx, request{to: member})
 }
 
 // pingBriefly is for a probe.
 func (c *Cluster) pingBriefly(ctx context.Context, member Member) error {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	return c.ping(ctx, member, closeConnection)
+	return c.ping(ctx, request{to: member, brief: true})
 }
 
-func (c *Cluster) ping(ctx context.Context, member Member, use connectionUse) error {
-	answer, err := c.call(ctx, member, pingPath, encode(c.roster.ownStatus()), use)
+func (c *Cluster) ping(ctx context.Context, r request) error {
+	r.kind, r.name = frameCall, pingCall
+	r.body = encode(c.roster.ownStatus())
+	answer, err := c.call(ctx, r)
 	if err != nil {
 		return err
 	}

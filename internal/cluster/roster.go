@@ -240,7 +240,7 @@ func (r *roster) answered(name string, sent time.Time) {
 	r.current.Store(nil)
 	woken := 0
 	for _, p := range r.peers {
-		// Gossip will tell of those. When a third of 400 restart, a ping of each by all the others would cost 100,000 reads of passwords.
+		// Gossip will tell of those. When a third of 400 restart, a ping of each by all the others would cost 100,000 reads of keys.
 		leftToGossip := len(r.peers) >= smallCluster && p.reportedDead()
 		if p.silent() && !leftToGossip && woken < wakesPerRecovery {
 			p.wake.raise()
@@ -323,18 +323,15 @@ func (r *roster) lookup(name string) (s status, gossiped bool) {
 	return status{}, false
 }
 
-// forget drops and names the peers that have been silent since before the given
+// forget drops the peers that have been silent since before the given
 // time, and that gossip does not believe in either.
-func (r *roster) forget(before time.Time) []string {
+func (r *roster) forget(before time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var names []string
-	for name, p := range r.peers {
+	for _, p := range r.peers {
 		if p.silent() && p.silentSince.Before(before) && len(p.runs) == 0 {
 			r.dropLocked(p)
 			r.current.Store(nil)
-			names = append(names, name)
 		}
 	}
-	return names
 }

@@ -37,3 +37,12 @@ func await(ctx context.Context, wake signal, due <-chan time.Time) bool {
 	}
 	return false
 }
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -17,7 +17,9 @@ import (
 const (
 	quietTime       = 100 * time.Millisecond
 	watchdogTimeout = 250 * time.Millisecond
-	latePingTime    = 80 * time.Millisecond
+	// A caller who watches closely pings after closeQuietTime, which is longer than most commits, and leaves after latePingTime more.
+	closeQuietTime = 50 * time.Millisecond
+	latePingTime   = 60 * time.Millisecond
 	// A stream is steady after steadyMessages with no pause of quietTime.
 	steadyMessages = 32
 )
@@ -86,7 +88,7 @@ func (w *Watchdog) Strained() bool {
 // nothing if it is stopped within quietTime.
 func (w *Watchdog) Watch(member Member, silent func()) (stop func()) {
 	ctx, cancel := context.WithCancel(w.ctx)
-	timer := time.AfterFunc(w.untilWatched(member), func() {
+	timer := time.AfterFunc(w.untilWatched(member, quietTime), func() {
 		for w.Alive(member) {
 			if !clock.Sleep(ctx, quietTime) {
 				return
@@ -103,11 +105,11 @@ func (w *Watchdog) Watch(member Member, silent func()) (stop func()) {
 }
 
 // untilWatched has a caller join a ping that is under way. If that failed first, the caller would wait for another.
-func (w *Watchdog) untilWatched(member Member) time.Duration {
+func (w *Watchdog) untilWatched(member Member, quiet time.Duration) time.Duration {
 	if _, ok := w.pinged.Load(member.Name); ok {
 		return time.Nanosecond
 	}
-	return quietTime
+	return quiet
 }
 
 // WatchStream calls stalled whenever a steady stream of messages pauses. The caller reports each message to heard.
@@ -159,14 +161,14 @@ func (w *Watchdog) noteAnswer(member Member, sent time.Time) {
 // ping has taken latePingTime, though the peer is suspected only if the ping goes on to fail.
 func (w *Watchdog) WatchClosely(member Member, silent func()) (stop func()) {
 	ctx, cancel := context.WithCancel(w.ctx)
-	timer := time.AfterFunc(w.untilWatched(member), func() {
-		for clock.Sleep(ctx, quietTime-w.sinceHeard(member)) {
+	timer := time.AfterFunc(w.untilWatched(member, closeQuietTime), func() {
+		for clock.Sleep(ctx, closeQuietTime-w.sinceHeard(member)) {
 			late := time.AfterFunc(max(w.untilLate(member), time.Nanosecond), func() {
 				if ctx.Err() == nil && w.sinceHeard(member) > latePingTime {
 					silent()
 				}
 			})
-			if !w.Alive(member) {
+			if !w.aliveWithin(member, closeQuietTime) {
 				late.Reset(0)
 				return
 			}
@@ -199,8 +201,11 @@ func (w *Watchdog) sinceHeard(member Member) time.Duration {
 }
 
 // Alive reports whether a peer is running, and suspects it if not.
-func (w *Watchdog) Alive(member Member) bool {
-	if w.sinceHeard(member) < quietTime {
+func (w *Watchdog) Alive(member Member) bool { return w.aliveWithin(member, quietTime) }
+
+// aliveWithin sends no ping to a peer that has been quiet for less than so long.
+func (w *Watchdog) aliveWithin(member Member, quiet time.Duration) bool {
+	if w.sinceHeard(member) < quiet {
 		return true
 	}
 	alive, _, _ := w.pings.Do(member.Name, func() (any, error) {

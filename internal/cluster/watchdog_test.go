@@ -2,14 +2,12 @@ package cluster
 
 import (
 	"context"
-	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
-	"kedge.dev/kedge/internal/bucket/buckettest"
 )
 
 // pausablePeer is a [Pinger] with one peer.
@@ -68,19 +66,18 @@ func TestWatchdogDoesNotPingAPeerThatIsAnswering(t *testing.T) {
 
 // A watchdog's timeout has no room for a handshake with each ping.
 func TestPingKeepsItsConnectionAndAProbeDoesNot(t *testing.T) {
-	t.Parallel()
-	a := startNode(t, buckettest.NewMemory(), "a")
-	closes := make(chan bool, 1)
-	a.intercept(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-		closes <- r.Close
-		next.ServeHTTP(w, r)
+	withPipedLoner(t, func(t *testing.T, a *node, made, open *atomic.Int32) {
+		for i, step := range []struct {
+			ping       func(context.Context, Member) error
+			made, open int32
+		}{{a.pingBriefly, 1, 0}, {a.Ping, 2, 1}, {a.Ping, 2, 1}, {a.pingBriefly, 2, 1}} {
+			err := step.ping(t.Context(), a.Self())
+			synctest.Wait()
+			if err != nil || made.Load() != step.made || open.Load() != step.open {
+				t.Fatalf("after ping %d, %d of %d connections are open, want %d of %d; its error is %v", i, open.Load(), made.Load(), step.open, step.made, err)
+			}
+		}
 	})
-	if err := a.Ping(t.Context(), a.Self()); err != nil || <-closes {
-		t.Errorf("a ping failed, or closed its connection: %v", err)
-	}
-	if err := a.ping(t.Context(), a.Self(), closeConnection); err != nil || !<-closes {
-		t.Errorf("a probe failed, or kept its connection: %v", err)
-	}
 }
 
 // slowPeers is a [Pinger] whose peers answer after a delay.
@@ -186,6 +183,19 @@ func TestPeerThatAnswersCallsIsNotGivenUpForAPing(t *testing.T) {
 		}
 		if p.suspected.Load() {
 			t.Error("the peer was suspected")
+		}
+	})
+}
+
+// The rest of a loop takes up to 190 ms, and a pause of its committer may make it 300.
+func TestCloseWatcherSoonLeavesAPausedPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p slowPeers
+		p.delay.Store(int64(time.Hour))
+		begun, left := time.Now(), make(chan time.Duration, 2)
+		defer NewWatchdog(t.Context(), &p).WatchClosely(Member{Name: "a"}, func() { left <- time.Since(begun) })()
+		if took := <-left; took > 111*time.Millisecond {
+			t.Errorf("it left after %v", took)
 		}
 	})
 }

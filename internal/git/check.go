@@ -12,8 +12,8 @@ const (
 	MaxParents = 256
 	// maxMessageBytes bounds a commit or a tag, which every walk over it must read.
 	maxMessageBytes = 4 << 20
-	// minTagBytes is the size below which Git does not try to parse a tag.
-	minTagBytes = 64
+	// Git does not try to parse a tag that has fewer than minTagBytes beside the digits of its id.
+	minTagBytes = 24
 )
 
 // Check returns a *Fault for an object that can hurt a client, unless that check
@@ -22,26 +22,29 @@ const (
 // and any identity, date or extra header.
 //
 // For a tree it also returns the entries whose content needs [SpecialFile.Check].
-func Check(t Type, body []byte, waived Rules) (specials []TreeEntry, err error) {
+func Check(h Hash, t Type, body []byte, waived Rules) (specials []TreeEntry, err error) {
 	switch t {
 	case TypeCommit:
-		return nil, checkCommit(body, waived)
+		return nil, checkCommit(h, body, waived)
 	case TypeTree:
-		return checkTree(body, waived)
+		return checkTree(h, body, waived)
 	case TypeTag:
-		return nil, checkTag(body, waived)
+		return nil, checkTag(h, body, waived)
 	case TypeBlob:
 		return nil, nil
 	}
 	return nil, fmt.Errorf("unknown %v", t)
 }
 
-func checkCommit(body []byte, waived Rules) error {
+func checkCommit(h Hash, body []byte, waived Rules) error {
 	if err := checkHeaders(body, waived); err != nil {
 		return err
 	}
 	c, err := ParseCommit(body)
 	if err != nil {
+		return err
+	}
+	if err := cmp.Or(h.Admit(c.Tree), h.Admit(c.Parents...)); err != nil {
 		return err
 	}
 	if bytes.Count(body, []byte("\n")) == 1+len(c.Parents) {
@@ -60,15 +63,15 @@ func checkCommit(body []byte, waived Rules) error {
 	return err
 }
 
-func checkTag(body []byte, waived Rules) error {
+func checkTag(h Hash, body []byte, waived Rules) error {
 	if err := checkHeaders(body, waived); err != nil {
 		return err
 	}
-	if len(body) < minTagBytes {
+	if len(body) < 2*h.Size()+minTagBytes {
 		return errors.New("too short")
 	}
-	_, err := ParseTag(body)
-	return err
+	tag, err := ParseTag(body)
+	return cmp.Or(err, h.Admit(tag.Object))
 }
 
 func checkHeaders(body []byte, waived Rules) error {
@@ -82,15 +85,18 @@ func checkHeaders(body []byte, waived Rules) error {
 	return waived.EnforceBound(RuleMessageBytes, len(body), maxMessageBytes, "it has over %d bytes")
 }
 
-func checkTree(body []byte, waived Rules) (specials []TreeEntry, err error) {
+func checkTree(h Hash, body []byte, waived Rules) (specials []TreeEntry, err error) {
 	var previous TreeEntry
 	// A subtree sorts as "name/", so it need not be next to a file of the same
 	// name. prefixes holds the earlier names that the current one starts with.
 	prefixes := make([][]byte, 0, 8)
 	sorted := true
-	it := IterTree(body)
+	it := IterTree(h, body)
 	for err == nil && it.Next() {
 		e := &it.Entry
+		if !e.ID.Fits(h) {
+			return nil, fmt.Errorf("entry %.80q has a made-up id, which ends in 24 zeros", e.Name)
+		}
 		err = checkMode(e, waived)
 		if !isPlainName(e.Name) {
 			err = cmp.Or(err, checkName(e, waived))
@@ -110,15 +116,15 @@ func checkTree(body []byte, waived Rules) (specials []TreeEntry, err error) {
 		prefixes, previous = append(prefixes, e.Name), *e
 	}
 	if err == nil && !sorted {
-		err = checkUnsortedNames(body, waived)
+		err = checkUnsortedNames(h, body, waived)
 	}
 	return specials, cmp.Or(it.Err(), err)
 }
 
 // checkUnsortedNames finds the duplicates that disorder would hide.
-func checkUnsortedNames(body []byte, waived Rules) error {
+func checkUnsortedNames(h Hash, body []byte, waived Rules) error {
 	seen := map[string]bool{}
-	for it := IterTree(body); it.Next(); seen[string(it.Entry.Name)] = true {
+	for it := IterTree(h, body); it.Next(); seen[string(it.Entry.Name)] = true {
 		if seen[string(it.Entry.Name)] {
 			return it.Entry.enforce(waived, RuleDuplicate, "appears twice")
 		}

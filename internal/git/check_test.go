@@ -13,11 +13,12 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 var (
-	emptyTree = git.Hash(git.TypeTree, nil)
-	emptyBlob = git.Hash(git.TypeBlob, nil)
+	emptyTree = hashtest.Sum(git.TypeTree, nil)
+	emptyBlob = hashtest.Sum(git.TypeBlob, nil)
 
 	commitText = "tree " + emptyTree.String() + "\nauthor A <a@b> 1 +0000\ncommitter C <c@d> 20 -0130\nencoding x\n\nhi\n"
 	tagText    = "object " + emptyTree.String() + "\ntype tree\ntag v1\ntagger T <t@u> 30 +0100\n\nhi\n"
@@ -43,7 +44,7 @@ func (j *jury) store(t git.Type, body string) git.ID {
 	z, _ := zlib.NewWriterLevel(&loose, zlib.NoCompression)
 	z.Write(append(git.AppendHeader(nil, t, int64(len(body))), body...))
 	z.Close()
-	id := git.Hash(t, []byte(body))
+	id := hashtest.Sum(t, []byte(body))
 	dir := filepath.Join(j.repo.Dir, ".git", "objects", id.String()[:2])
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		j.Fatal(err)
@@ -56,7 +57,7 @@ func (j *jury) store(t git.Type, body string) git.ID {
 }
 
 func (j *jury) add(t git.Type, body string) {
-	_, j.verdicts[j.store(t, body)] = git.Check(t, []byte(body), 0)
+	_, j.verdicts[j.store(t, body)] = git.Check(hashtest.Hash, t, []byte(body), 0)
 }
 
 // harmless is the checks of git fsck that Kedge does not make.
@@ -76,7 +77,7 @@ func (j *jury) compare() {
 		j.Fatal("Git rejects nothing")
 	}
 	rejected := map[string]bool{}
-	for _, m := range regexp.MustCompile(`error(?: in \w+|:) (\w{40}):`).FindAllStringSubmatch(err.Error(), -1) {
+	for _, m := range regexp.MustCompile(`error(?: in \w+|:) (\w{40,64}):`).FindAllStringSubmatch(err.Error(), -1) {
 		rejected[m[1]] = true
 	}
 	for id, verdict := range j.verdicts {
@@ -95,7 +96,9 @@ func mutate(r *rand.Rand, text string, from int, pieces ...string) string {
 	return text
 }
 
-func entry(mode, name string, id git.ID) string { return mode + " " + name + "\x00" + string(id[:]) }
+func entry(mode, name string, id git.ID) string {
+	return mode + " " + name + "\x00" + string(hashtest.Hash.Append(nil, id))
+}
 
 func TestCommitsAndTagsAgainstFsck(t *testing.T) {
 	j, r := newJury(t), rand.New(rand.NewPCG(1, 1))
@@ -125,7 +128,7 @@ func TestTreesAgainstFsck(t *testing.T) {
 	}
 	j.add(git.TypeTree, entry("040000", "a", emptyTree))
 	j.add(git.TypeTree, entry("160000", "a", git.ID{}))
-	j.add(git.TypeTree, entry("160000", "a", git.ID{1}))
+	j.add(git.TypeTree, entry("160000", "a", hashtest.ID(1)))
 	j.add(git.TypeTree, entry("100644", "a", emptyBlob)[:20])
 	for range 1000 {
 		var body string

@@ -142,3 +142,19 @@ func (h headers) message() []byte {
 	_, message, _ := bytes.Cut(h, []byte("\n\n"))
 	return message
 }
+
+// Distinct returns ids without repeats, in their order. It may return the same slice.
+func Distinct(ids []ID) []ID {
+	if len(ids) < 2 {
+		return ids
+	}
+	var kept []ID
+	seen := map[ID]bool{}
+	for _, id := range ids {
+		if !seen[id] {
+			seen[id] = true
+			kept = append(kept, id)
+		}
+	}
+	return kept
+}

@@ -2,6 +2,7 @@ package git
 
 import (
 	"bytes"
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -30,6 +31,11 @@ func ParseLFSPointer(blob []byte) (oid string, size int64, ok bool) {
 	}
 	size, err := strconv.ParseInt(string(match[2]), 10, 64)
 	return string(match[1]), size, err == nil && size > 0
+}
+
+// LFSPointerID returns the id of the pointer that Git LFS writes for an object, unless it has extensions.
+func LFSPointerID(h Hash, oid string, size int64) ID {
+	return h.Sum(TypeBlob, fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, size))
 }
 
 // MayBeLFSPointer reports whether [ParseLFSPointer] may take a blob that starts so.

@@ -2,21 +2,8 @@ package git
 
 import (
 	"bytes"
-	"crypto/sha1"
 	"strconv"
 )
-
-// Hash returns the id of an object. It does not look for SHA-1 collisions, so
-// it is for objects that Kedge made or has already accepted.
-func Hash(t Type, body []byte) ID {
-	var header [32]byte
-	var id ID
-	h := sha1.New()
-	h.Write(AppendHeader(header[:0], t, int64(len(body))))
-	h.Write(body)
-	h.Sum(id[:0])
-	return id
-}
 
 // AppendHeader appends the bytes that are hashed ahead of an object's body.
 func AppendHeader(dst []byte, t Type, size int64) []byte {

@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 func TestParse(t *testing.T) {
-	c, err := git.ParseCommit([]byte(commitText[:46] + "parent " + emptyBlob.String() + "\n" + commitText[46:]))
+	c, err := git.ParseCommit([]byte(strings.Replace(commitText, "\n", "\nparent "+emptyBlob.String()+"\n", 1)))
 	name, email, date := c.Committer.Split()
 	if err != nil || c.Tree != emptyTree || !slices.Equal(c.Parents, []git.ID{emptyBlob}) || c.Time != 20 ||
 		string(c.Message) != "hi\n" || string(name) != "C" || string(email) != "c@d" || string(date) != "20 -0130" {
@@ -28,14 +29,14 @@ func FuzzObject(f *testing.F) {
 	f.Add([]byte(entry("100644", "gi7eba~1", emptyBlob) + entry("40000", "z", emptyTree)))
 	f.Add([]byte("[submodule \"a\"]\n\turl = \"https://a:1/b\" # c\n"))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, _ = git.Check(git.TypeCommit, body, 0)
-		_, _ = git.Check(git.TypeTag, body, 0)
+		_, _ = git.Check(hashtest.Hash, git.TypeCommit, body, 0)
+		_, _ = git.Check(hashtest.Hash, git.TypeTag, body, 0)
 		_, _ = git.Gitmodules.Check(body, 0), git.CheckRefName(string(body))
-		if _, err := git.Check(git.TypeTree, body, 0); err != nil {
+		if _, err := git.Check(hashtest.Hash, git.TypeTree, body, 0); err != nil {
 			return
 		}
-		for it, rest := git.IterTree(body), body; it.Next(); rest = it.Rest() {
-			if again := it.Entry.Append(nil); !bytes.HasPrefix(bytes.TrimLeft(rest, "0"), again) {
+		for it, rest := git.IterTree(hashtest.Hash, body), body; it.Next(); rest = it.Rest() {
+			if again := it.Entry.Append(hashtest.Hash, nil); !bytes.HasPrefix(bytes.TrimLeft(rest, "0"), again) {
 				t.Errorf("an entry is written back as %q", again)
 			}
 		}
@@ -53,7 +54,7 @@ func FuzzChangedEntries(f *testing.F) {
 	build := func(states []byte) (body []byte, entries []string) {
 		for i, state := range states[:min(len(states), 26)] {
 			if state%5 != 0 {
-				e := entry([]string{"100644", "40000"}[state%2], string(rune('a'+i)), git.ID{state % 3})
+				e := entry([]string{"100644", "40000"}[state%2], string(rune('a'+i)), hashtest.ID(state%3))
 				body, entries = append(body, e...), append(entries, e)
 			}
 		}
@@ -64,8 +65,8 @@ func FuzzChangedEntries(f *testing.F) {
 		tree, want := build(b)
 		want = slices.DeleteFunc(want, func(e string) bool { return slices.Contains(old, e) })
 		var got []string
-		err := git.ChangedEntries(base, tree, func(e git.TreeEntry) error {
-			got = append(got, string(e.Append(nil)))
+		err := git.ChangedEntries(hashtest.Hash, base, tree, func(e git.TreeEntry) error {
+			got = append(got, string(e.Append(hashtest.Hash, nil)))
 			return nil
 		})
 		if err != nil || !slices.Equal(got, want) {
@@ -76,10 +77,10 @@ func FuzzChangedEntries(f *testing.F) {
 
 // The old tree's one entry is long, and sorts last. Once it has been parsed it is damaged, which only parsing it again can show.
 func TestChangedEntriesParsesNoEntryTwice(t *testing.T) {
-	id := strings.Repeat("1", git.IDBytes)
+	id := strings.Repeat("1", hashtest.Hash.Size())
 	last := strings.Repeat("0", 1000) + "100644 z\x00" + id
 	old, changed := []byte(last), 0
-	err := git.ChangedEntries(old, []byte("100644 a\x00"+id+"100644 b\x00"+id+last), func(git.TreeEntry) error {
+	err := git.ChangedEntries(hashtest.Hash, old, []byte("100644 a\x00"+id+"100644 b\x00"+id+last), func(git.TreeEntry) error {
 		changed++
 		old[0] = "0x0"[changed%3]
 		return nil

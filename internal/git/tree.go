@@ -55,10 +55,10 @@ type TreeEntry struct {
 }
 
 // Append appends the entry as a tree's body holds it.
-func (e TreeEntry) Append(dst []byte) []byte {
+func (e TreeEntry) Append(h Hash, dst []byte) []byte {
 	dst = append(strconv.AppendUint(dst, uint64(e.Mode), 8), ' ')
 	dst = append(append(dst, e.Name...), 0)
-	return append(dst, e.ID[:]...)
+	return h.Append(dst, e.ID)
 }
 
 // Compare orders entries as a tree does: by name, as if a slash followed the
@@ -85,19 +85,20 @@ var errTreeEntry = errors.New("malformed tree entry")
 
 // A TreeIter steps through a tree without allocating:
 //
-//	it := git.IterTree(body)
+//	it := git.IterTree(hash, body)
 //	for it.Next() {
 //		use(it.Entry)
 //	}
 //	return it.Err()
 type TreeIter struct {
 	Entry TreeEntry
+	hash  Hash
 	rest  []byte
 	err   error
 }
 
 // IterTree returns an iterator that stands before the first entry of body.
-func IterTree(body []byte) TreeIter { return TreeIter{rest: body} }
+func IterTree(h Hash, body []byte) TreeIter { return TreeIter{hash: h, rest: body} }
 
 // Next moves to the next entry, and reports whether there is one.
 func (it *TreeIter) Next() bool {
@@ -111,12 +112,12 @@ func (it *TreeIter) Next() bool {
 		mode = mode<<3 | Mode(b[i]-'0')
 	}
 	end := i + bytes.IndexByte(b[i:], 0)
-	if i == 0 || end < i+2 || b[i] != ' ' || len(b) < end+1+IDBytes {
+	if i == 0 || end < i+2 || b[i] != ' ' || len(b) < end+1+it.hash.Size() {
 		it.rest, it.err = nil, errTreeEntry
 		return false
 	}
-	it.Entry.Mode, it.Entry.Name, it.Entry.ID = mode, b[i+1:end:end], ID(b[end+1:])
-	it.rest = b[end+1+IDBytes:]
+	it.Entry.Mode, it.Entry.Name, it.Entry.ID = mode, b[i+1:end:end], it.hash.ID(b[end+1:])
+	it.rest = b[end+1+it.hash.Size():]
 	return true
 }
 
@@ -129,10 +130,10 @@ func (it *TreeIter) Err() error { return it.err }
 // CompareTrees calls fn, in order, for each name at which the bodies of two trees differ, with what each has there. An absent
 // entry has no Name, and a folder is never paired with a file. If a tree is out of order, entries that both have may be passed too.
 // What the two have in common is not checked, so one must be known to be well formed.
-func CompareTrees(before, after []byte, fn func(before, after TreeEntry) error) error {
-	old, it := NewTreeCursor(before), IterTree(after)
+func CompareTrees(h Hash, before, after []byte, fn func(before, after TreeEntry) error) error {
+	old, it := NewTreeCursor(h, before), IterTree(h, after)
 	for {
-		same := sameEntries(old.Rest, it.rest)
+		same := sameEntries(h.Size(), old.Rest, it.rest)
 		old.Rest, it.rest = old.Rest[same:], it.rest[same:]
 		rest := it.rest
 		if !it.Next() {
@@ -142,7 +143,7 @@ func CompareTrees(before, after []byte, fn func(before, after TreeEntry) error) 
 			return err
 		}
 	}
-	for rest := IterTree(old.Rest); rest.Next(); {
+	for rest := IterTree(h, old.Rest); rest.Next(); {
 		if err := fn(rest.Entry, TreeEntry{}); err != nil {
 			return err
 		}
@@ -152,8 +153,8 @@ func CompareTrees(before, after []byte, fn func(before, after TreeEntry) error) 
 
 // ChangedEntries calls fn for each entry of tree that base, an earlier version
 // of it, does not hold with the same name, mode and id. base may be nil.
-func ChangedEntries(base, tree []byte, fn func(TreeEntry) error) error {
-	return CompareTrees(base, tree, func(_, e TreeEntry) error {
+func ChangedEntries(h Hash, base, tree []byte, fn func(TreeEntry) error) error {
+	return CompareTrees(h, base, tree, func(_, e TreeEntry) error {
 		if e.Name == nil {
 			return nil
 		}
@@ -163,7 +164,7 @@ func ChangedEntries(base, tree []byte, fn func(TreeEntry) error) error {
 
 // sameEntries returns the length of the entries with which two trees both begin. It only finds
 // where each ends, which is several times as fast as parsing it.
-func sameEntries(base, tree []byte) (length int) {
+func sameEntries(idBytes int, base, tree []byte) (length int) {
 	const stepBytes = 128
 	same, limit := 0, min(len(base), len(tree))
 	for same+stepBytes <= limit && string(base[same:same+stepBytes]) == string(tree[same:same+stepBytes]) {
@@ -174,10 +175,10 @@ func sameEntries(base, tree []byte) (length int) {
 	}
 	for {
 		nameEnd := bytes.IndexByte(tree[length:same], 0)
-		if nameEnd < 0 || length+nameEnd+1+IDBytes > same {
+		if nameEnd < 0 || length+nameEnd+1+idBytes > same {
 			return length
 		}
-		length += nameEnd + 1 + IDBytes
+		length += nameEnd + 1 + idBytes
 	}
 }
 
@@ -186,6 +187,7 @@ func sameEntries(base, tree []byte) (length int) {
 type TreeCursor struct {
 	// Rest is the body from the next entry on. It may only be cut at its start, at the end of an entry.
 	Rest []byte
+	Hash Hash
 	// next is what Peek last found, when Rest had peekedAt bytes.
 	next     TreeEntry
 	nextRaw  []byte
@@ -193,13 +195,15 @@ type TreeCursor struct {
 }
 
 // NewTreeCursor returns a cursor at the first entry of body.
-func NewTreeCursor(body []byte) TreeCursor { return TreeCursor{Rest: body, peekedAt: -1} }
+func NewTreeCursor(h Hash, body []byte) TreeCursor {
+	return TreeCursor{Rest: body, Hash: h, peekedAt: -1}
+}
 
 // Peek returns the next entry and its bytes, which are nil at the end, or if it is malformed.
 func (c *TreeCursor) Peek() (TreeEntry, []byte) {
 	if c.peekedAt != len(c.Rest) {
 		c.next, c.nextRaw, c.peekedAt = TreeEntry{}, nil, len(c.Rest)
-		if it := IterTree(c.Rest); it.Next() {
+		if it := IterTree(c.Hash, c.Rest); it.Next() {
 			c.next, c.nextRaw = it.Entry, c.Rest[:len(c.Rest)-len(it.rest)]
 		}
 	}

@@ -14,17 +14,14 @@ import (
 
 var errCopyingBorrowed = errors.New("the fork has not yet made sure of the files that it shares with its parent; try again")
 
-// A borrowCheck makes sure that no other repository's sweep will take a fork's files. A
-// pin is only released once the fork's log has no more use for it. But the log may have moved on,
-// and been put back, without this replica seeing either. So the check before a replica's first push
-// only spares its client an unknown outcome. The one that counts begins after each push is in the log.
+// A borrowCheck makes sure, before a replica's first push, that no other repository's sweep will take a fork's
+// files. A fork of format 4 has no pins, and one whose index was put back while the servers were stopped may have lost them.
 type borrowCheck struct {
 	origin wal.Nonce
 	born   wal.Position
-	// begun is false while it waits for the one before it.
-	begun bool
-	done  chan struct{}
-	err   error
+	done   chan struct{}
+	err    error
+	passed bool
 }
 
 // borrowChecks runs [Config.GuardFork] for one fork.
@@ -33,26 +30,20 @@ type borrowChecks struct {
 	replica *replica.Replica
 
 	mu sync.Mutex
-	// latest is the last check to be asked for, and passed the last to end, if it succeeded. Either may be nil.
-	latest, passed *borrowCheck
+	// latest is the last check to be asked for, or nil.
+	latest *borrowCheck
 }
 
-// await runs the guard for the log and the fork of base. If afresh is false, any earlier run will do.
-func (b *borrowChecks) await(ctx context.Context, base *wal.State, afresh bool) error {
-	isFork := base.Life == wal.Alive && len(base.Descent.Ancestors) > 0
+// await returns nil once the guard has passed for the log and the fork of base.
+func (b *borrowChecks) await(ctx context.Context, base *wal.State) error {
 	// Until its own checkpoint, a repository's cold start reads the ref tables of a fork that had its name.
-	followsFork := base.Log.Forked > 0 && (base.Life != wal.Alive || base.Base < base.Born)
-	if !isFork && (!followsFork || !afresh) {
+	followsFork := base.Log.Forked > 0 && base.Base < base.Born
+	if base.Life != wal.Alive || (len(base.Descent.Ancestors) == 0 && !followsFork) {
 		return nil
 	}
-	is := func(c *borrowCheck) bool { return c != nil && c.origin == base.Origin() && c.born == base.Born }
 	b.mu.Lock()
-	if !afresh && is(b.passed) {
-		b.mu.Unlock()
-		return nil
-	}
 	check := b.latest
-	if !is(check) || check.err != nil || (afresh && check.begun) {
+	if check == nil || check.origin != base.Origin() || check.born != base.Born || check.err != nil {
 		before := check
 		check = &borrowCheck{origin: base.Origin(), born: base.Born, done: make(chan struct{})}
 		b.latest = check
@@ -60,6 +51,9 @@ func (b *borrowChecks) await(ctx context.Context, base *wal.State, afresh bool) 
 			check.err = b.replica.Context().Err()
 			close(check.done)
 		}
+	} else if check.passed {
+		b.mu.Unlock()
+		return nil
 	}
 	b.mu.Unlock()
 	cost.Of(ctx).Pause()
@@ -82,16 +76,9 @@ func (b *borrowChecks) run(before, check *borrowCheck) {
 	if before != nil {
 		<-before.done
 	}
-	b.mu.Lock()
-	check.begun = true
-	b.mu.Unlock()
 	err := guard.Run(func() error { return b.set.config.GuardFork(b.replica.Context(), b.replica.Repo()) })
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	check.err = err
-	b.passed = check
-	if err != nil {
-		b.passed = nil
-	}
+	check.err, check.passed = err, err == nil
 	close(check.done)
 }

@@ -10,11 +10,11 @@ import (
 )
 
 // Install makes a checkpoint of base the repository's. It reports whether the repository
-// now has that one, or a rival's that is as new. Files is the keys that were written for it.
+// now has that one, or a rival's that is as new.
 //
 // A checkpoint is neither forwarded nor announced, so beside a busy committer it
 // may time out, with [replica.ErrUnknown]. That committer is the primary, and writes its own.
-func (p *Proposer) Install(ctx context.Context, base *wal.State, checkpoint wal.Checkpoint, files ...string) (bool, error) {
+func (p *Proposer) Install(ctx context.Context, base *wal.State, checkpoint wal.Checkpoint) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
 	defer cancel()
 	latest, applied := p.Latest()
@@ -27,7 +27,7 @@ func (p *Proposer) Install(ctx context.Context, base *wal.State, checkpoint wal.
 	} else if err != nil {
 		return false, err
 	}
-	head, err := p.set.commits.Install(ctx, p.Repo(), checkpoint, latest, files...)
+	head, err := p.set.commits.Install(ctx, p.Repo(), checkpoint, latest)
 	if err != nil {
 		return false, fmt.Errorf("install a checkpoint: %w: %w", replica.ErrUnknown, err)
 	}

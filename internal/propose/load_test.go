@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
-	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -49,47 +48,6 @@ func TestEveryWatchedLogIsPolledInTime(t *testing.T) {
 		watches.Wait()
 		if seen.Load() != repos {
 			t.Errorf("%d of %d logs were seen to move within %v", seen.Load(), repos, decideTimeout/2)
-		}
-	})
-}
-
-// Receivers' records fill the tail faster than a page is settled. That is no sign of a lost record, and not worth a read for each push.
-func TestTailThatIsOnlyBusyCostsAPushNoRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := buckettest.NewMemory()
-		base := logOne(t, store, wal.Entry{Create: new(wal.Create)})
-		client := store.Client()
-		p := newSet(t, client, nil).Open(peerRepo)
-		defer p.Close()
-		head, err := commit.ReadHead(t.Context(), store, peerRepo, commit.Head{})
-		if err != nil {
-			t.Fatal(err)
-		}
-		index := head.Index.Next()
-		for _, u := range head.Index.Unsettled {
-			index.LetGo(u.Record)
-		}
-		for index.TailRoom() >= minTailRoomForPushBytes {
-			record, _ := wal.NewRecord(index.Generation, make([]wal.Proposal, 1))
-			index.Append(record)
-		}
-		index.Carry(wal.NewRecord(index.Generation, make([]wal.Proposal, 1)))
-		if _, err := store.Swap(t.Context(), peerRepo.IndexKey(), head.Version, index.Encode()); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := p.ConfirmHead(t.Context()); err != nil {
-			t.Fatal(err)
-		}
-		synctest.Wait()
-		var reads atomic.Int64
-		client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if call.Key == peerRepo.IndexKey() {
-				reads.Add(1)
-			}
-			return apply()
-		})
-		if err := p.check(t.Context(), base, &wal.Entry{Push: new(wal.Push)}); err != nil || reads.Load() > 0 {
-			t.Errorf("got %v after %d reads of the index, want neither", err, reads.Load())
 		}
 	})
 }

@@ -19,11 +19,12 @@ type pause struct {
 	ends  time.Time
 }
 
-// await holds a push, a check or a wait back while the repository is paused. If the pause lapses
+// await holds a client's entry back while the repository is paused. If the pause lapses
 // first, or latest comes and is not zero, the push says so, which ends it for all.
 func (p *pause) await(ctx context.Context, e *wal.Entry, latest time.Time) error {
 	_, state := p.replica.Latest()
-	held := e.Push != nil || e.Check != nil || e.BeginWait != nil || e.DropWait != nil
+	held := e.Push != nil || e.Check != nil || e.BeginWait != nil || e.DropWait != nil ||
+		e.Refuse != nil || e.Abandon != nil || e.Touch != nil || e.AddLFS != nil || e.BeginUpload != nil || e.FinishUpload != nil
 	if !held || state == nil || state.Restores.Waiting.Paused == 0 {
 		return nil
 	}

@@ -1,6 +1,6 @@
 // Package propose writes to the logs that package replica reads. Start reading at [Proposer.Submit].
 //
-// An entry is checked, its files are uploaded, and it is handed to package commit. Its
+// An entry whose files have been uploaded is checked, and handed to package commit. Its
 // verdict is then read back from this server's own replica (verdict.go).
 package propose
 
@@ -25,10 +25,12 @@ import (
 // Config is what a Set needs beside its replicas.
 type Config struct {
 	Level *level.Level
+	// Serving says that the program goes on after it has answered, so an answer need not wait for what only follows from it.
+	Serving bool
 	// OnCommit, unless nil, is called for each swap that this server wins. It must not block.
 	OnCommit func(repo wal.Repo, head commit.Head, added commit.Added)
 	// GuardFork returns once a fork's files are safe from other repositories' sweeps. No push
-	// to a fork is acknowledged before it has succeeded, so if it is nil, they are all refused.
+	// to a fork is submitted before it has succeeded, so if it is nil, they are all refused.
 	GuardFork func(context.Context, wal.Repo) error
 	// SharedHooks, unless nil, returns those that are to be told of new events.
 	SharedHooks func(context.Context) ([]wal.SharedHook, error)

@@ -7,8 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -20,9 +18,6 @@ const (
 	// refs go in turn: one at a time, or as many as have maxUpdatesInFlight between them.
 	fewUpdates         = 256
 	maxUpdatesInFlight = 16 << 10
-	// An index's tail is spilled well before it has so little room. Pushes stop first, and leave some for revocations.
-	minTailRoomForPushBytes = 1536
-	minTailRoomBytes        = 320
 )
 
 // A Submission is an entry on its way to the log.
@@ -30,17 +25,17 @@ type Submission struct {
 	// Base is the state against which the entry was prepared. The entry applies only to the
 	// repository that Base is of, or, if Base has none, to the next that is made.
 	Base *wal.State
-	// Entry must have its Since.
+	// Entry must have its Since, and the files that it links must be in the bucket.
 	Entry wal.Entry
-	// Upload, unless nil, stores the files that the entry links.
-	Upload func() error
+	// Beginning, unless nil, is the request's.
+	Beginning *Beginning
 	// Guard, unless nil, can refuse the entry. No wait comes between it and the entry's leaving.
 	Guard func(context.Context) error
 	// HoldUntil, unless zero, is when a push ends any pause that is holding it back.
 	HoldUntil time.Time
 }
 
-// Propose submits an entry that was prepared against base, and needs no upload or guard.
+// Propose submits an entry that was prepared against base, and needs no guard.
 func (p *Proposer) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal.Verdict, error) {
 	e.Since = base.Position
 	return p.Submit(ctx, Submission{Base: base, Entry: e})
@@ -53,13 +48,8 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 	base, e := s.Base, &s.Entry
 	e.Generation = base.Generation
 
-	if err := p.check(ctx, base, e); err != nil {
+	if err := p.check(ctx, base, e, s.Beginning); err != nil {
 		return wal.Verdict{}, err
-	}
-	if s.Upload != nil {
-		if err := s.Upload(); err != nil {
-			return wal.Verdict{}, err
-		}
 	}
 	if err := p.pause.await(ctx, e, s.HoldUntil); err != nil {
 		return wal.Verdict{}, err
@@ -91,8 +81,8 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 		if err == nil && verdict.Code == wal.Accepted {
 			p.set.dater.owe(p, e)
 		}
-		if err == nil && verdict.Code == wal.Accepted && (e.ChangesRefs() || e.Creates(base)) {
-			err = p.borrowed.await(ctx, base, true)
+		if err == nil && verdict.Code == wal.Accepted && e.Creates(base) && base.Log.Forked > 0 {
+			err = p.set.config.GuardFork(ctx, p.Repo()) // Until its own checkpoint, a cold start reads the tables of a fork that had the name.
 		}
 		if err != nil {
 			return wal.Verdict{}, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
@@ -103,28 +93,21 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 	}
 }
 
-// check gives an entry its format, and refuses one that could only time out, before anything is uploaded for it.
-func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry) error {
+// check gives an entry its format, and refuses one that could only time out.
+func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry, expected *Beginning) error {
 	if err := p.set.CheckWritable(ctx); err != nil {
 		return err
 	}
-	if err := p.set.config.Level.Begin(ctx); err != nil {
+	if err := p.set.config.Level.BeforeWrite(ctx); err != nil {
 		return err
 	}
-	e.Format = p.Format().Usual()
-	if err := e.CheckMirror(); err != nil {
-		return err
-	}
+	e.Format = p.Format()
 	if e.ChangesRefs() {
-		if err := p.borrowed.await(ctx, base, false); err != nil {
+		if err := p.borrowed.await(ctx, base); err != nil {
 			return err
 		}
 	}
-	head, _ := p.Latest()
-	if err := p.set.commits.CheckBeginning(ctx, p.Repo(), head); err != nil {
-		return err
-	}
-	if err := p.checkTail(ctx, e); err != nil {
+	if err := p.checkBeginning(ctx, expected); err != nil {
 		return err
 	}
 	return p.CheckRoom(e)
@@ -153,27 +136,6 @@ func (p *Proposer) awaitTurn(ctx context.Context, e *wal.Entry) (end func(), _ e
 	return func() { p.updatesInFlight.Release(weight) }, nil
 }
 
-// checkTail refuses an entry if the index is filling up behind a record that the bucket does not give back.
-// Once it had been submitted, it could only time out.
-func (p *Proposer) checkTail(ctx context.Context, e *wal.Entry) error {
-	least := minTailRoomBytes
-	if e.ChangesRefs() || e.AddLFS != nil {
-		least = minTailRoomForPushBytes
-	}
-	head, _ := p.Latest()
-	if !head.Known() || head.Index.TailRoom() >= least {
-		return nil
-	}
-	if !head.Index.IsUnsettled(head.Index.Tail[0].Nonce) {
-		return nil // A page will make room. Under load the tail is often this full.
-	}
-	cost.Of(ctx).Pause()
-	if link, damaged := p.set.commits.Unmended(ctx, p.Repo()); !link.IsZero() {
-		return &loss.Error{Repo: p.Repo(), Link: link, Damaged: damaged}
-	}
-	return nil
-}
-
 // stamp ties an entry to the log of base, and gives it its time and an id.
 func (p *Proposer) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 	head, latest := p.Latest()
@@ -190,6 +152,7 @@ func (p *Proposer) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 		e.ID.Stamp += push.Lead
 		e.Push = &push
 	}
+	e.LimitStamp()
 	p.addTime(&e, base)
 	return wal.Propose(&e)
 }

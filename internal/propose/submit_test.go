@@ -30,9 +30,9 @@ func newSet(t *testing.T, store bucket.Bucket, peers replica.Peers) *Set {
 	return s
 }
 
-func TestEntryLeavesOnlyAfterItsUploadAndItsGuard(t *testing.T) {
+func TestEntryLeavesOnlyAfterItsGuard(t *testing.T) {
 	refusal := errors.New("refused")
-	for failing, want := range map[string][]string{"upload": {"upload"}, "guard": {"upload", "guard"}, "nothing": {"upload", "guard", "swap"}} {
+	for failing, want := range map[string][]string{"guard": {"guard"}, "nothing": {"guard", "swap"}} {
 		synctest.Test(t, func(t *testing.T) {
 			store := buckettest.NewMemory()
 			base := logOne(t, store, wal.Entry{Create: new(wal.Create)})
@@ -60,8 +60,7 @@ func TestEntryLeavesOnlyAfterItsUploadAndItsGuard(t *testing.T) {
 			}
 			_, err := p.Submit(t.Context(), Submission{
 				Base: base, Entry: wal.Entry{Since: base.Position, Delete: new(wal.Delete)},
-				Upload: func() error { return step("upload") },
-				Guard:  func(context.Context) error { return step("guard") },
+				Guard: func(context.Context) error { return step("guard") },
 			})
 			time.Sleep(time.Minute)
 			if position() > before {

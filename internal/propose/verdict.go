@@ -1,10 +1,13 @@
 package propose
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
@@ -44,6 +47,11 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 	defer time.AfterFunc(submitGrace, stopSending)
 
 	known, _ := p.Latest()
+	defer func() {
+		if err != nil {
+			ReportUndecided(ctx, p.set.settler(p.Repo(), proposal, known.Index.Position))
+		}
+	}()
 	sent := time.Now()
 	unanswered, answered := context.WithCancel(deciding)
 	defer answered()
@@ -63,6 +71,11 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 		}
 		return outcome != wal.Pending
 	})
+	var look errgroup.Group
+	if err == nil && outcome == wal.Decided && verdict.Code == wal.Accepted && len(proposal.Packs) > 0 {
+		look.Go(guard.Func(func() error { return p.lookForPacks(deciding, proposal.Packs) }))
+	}
+	defer func() { err = cmp.Or(look.Wait(), err) }()
 	if err == nil {
 		err = p.awaitDurable(deciding, unanswered, verdict.Position)
 	}
@@ -70,7 +83,7 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 		return wal.Verdict{}, fmt.Errorf("no verdict from storage: %w", err)
 	}
 	if known.Index.Unused() {
-		p.set.commits.MarkBegun(ctx, p.Repo())
+		p.markBegun(ctx)
 	}
 	if outcome == wal.Forgotten {
 		// Another skip may have come first. If this one landed after its answer, the client's next change would lose its verdict.
@@ -97,7 +110,7 @@ func (p *Proposer) makeDurable(ctx context.Context, position wal.Position) error
 
 // send can ignore a failure. The entry may have been logged all the same, and only the log can tell.
 func (p *Proposer) send(ctx context.Context, proposal wal.Proposal, known commit.Head) {
-	if !p.set.commits.IsFirst(p.Repo()) && len(proposal.Files) == 0 && !proposal.Barrier {
+	if !p.set.commits.IsFirst(p.Repo(), proposal, known) && !proposal.Barrier {
 		p.ExpectVerdict(p.set.commits.SwapTime())
 	}
 	if head, committer, err := p.set.commits.Submit(ctx, p.Repo(), proposal, known); err == nil {
@@ -126,9 +139,6 @@ func (p *Proposer) Vouch(ctx context.Context, state *wal.State, receipt *wal.Rec
 	err := p.witness(ctx, state, time.Now())
 	if err == nil {
 		err = p.makeDurable(ctx, receipt.Verdict.Position)
-	}
-	if err == nil && receipt.Verdict.Code == wal.Accepted {
-		err = p.borrowed.await(ctx, state, true)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", replica.ErrUnknown, err)

@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -32,6 +33,18 @@ type advancing struct {
 // Preload starts to build the replica, or else to open its packs, if its index is known to
 // exist, and reports whether it is. It says nothing of the present.
 func (r *Replica) Preload() bool { return r.log.preload() }
+
+// KnownHash returns the repository's hash, unless the replica has yet to load it, it is open, or the repository may have been deleted.
+// It confirms nothing: a hash that is fixed changes only if the name is deleted and used again.
+func (r *Replica) KnownHash() (git.Hash, bool) {
+	f := r.log
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.current == nil || f.current.state.HashIsOpen() || f.head.Index == nil || f.head.Index.Generation != f.current.state.Generation {
+		return 0, false
+	}
+	return f.current.state.ObjectHash, true
+}
 
 func (f *follower) preload() bool {
 	if v := f.present(); v != nil {
@@ -115,8 +128,7 @@ func (f *follower) advanceOnceLocked() error {
 		from = f.current.state
 		b.tables = f.current.tables
 		if f.head.Index.Contradicts(f.current.head.Index) {
-			f.restartDivergedLocked()
-			return nil
+			return f.examineDivergedLocked()
 		}
 	}
 	if f.resting && from != nil && from.Position+sharedReplayPositions < f.head.Index.Checkpoint.Position {
@@ -145,8 +157,7 @@ func (f *follower) advanceOnceLocked() error {
 		f.wanted = false // It is tried again for a request, and not for each new head.
 	}
 	if from != nil && errors.Is(err, wal.ErrDiverged) {
-		f.restartDivergedLocked()
-		return nil
+		return f.examineDivergedLocked()
 	}
 	if err != nil {
 		return err
@@ -165,10 +176,20 @@ func (f *follower) advanceOnceLocked() error {
 	return nil
 }
 
-// restartDivergedLocked starts again from the checkpoint, because the head does not
-// continue the log that the replica has applied.
+// examineDivergedLocked is for a head that does not continue the log that the replica has applied. It releases the lock while the
+// fence looks for a rollback. If there is none, the bucket has the log that counts, and the replica starts again from its checkpoint.
+func (f *follower) examineDivergedLocked() error {
+	f.mu.Unlock()
+	err := guard.Run(func() error { return f.set.fence.Examine(f.tasks.Context(), f.repo) })
+	f.mu.Lock()
+	if err == nil {
+		f.restartDivergedLocked()
+	}
+	return err
+}
+
 func (f *follower) restartDivergedLocked() {
-	f.set.config.Log.Error("the index does not continue the log that this replica has applied, "+
-		"as when an older index is put back by hand; rebuilding the replica", "repo", f.repo)
+	f.set.config.Log.Warn("the index does not continue the log that this replica has applied, so an administrator "+
+		"has recovered it, or a peer has told of another store's; rebuilding the replica", "repo", f.repo)
 	f.resetLocked()
 }

@@ -37,6 +37,11 @@ func (r *Replica) BeginConfirmPatiently() *Confirmation {
 	return &Confirmation{replica: r, read: r.log.index.NextPatiently(), begun: time.Now()}
 }
 
+// BeginConfirmPresuming is BeginConfirm with [confirm.Reader.NextPresuming].
+func (r *Replica) BeginConfirmPresuming() *Confirmation {
+	return &Confirmation{replica: r, read: r.log.index.NextPresuming(), begun: time.Now()}
+}
+
 // Age returns the time since the confirmation was begun.
 func (c *Confirmation) Age() time.Duration { return time.Since(c.begun) }
 
@@ -56,8 +61,8 @@ func (c *Confirmation) Snapshot(ctx context.Context) (*Snapshot, error) {
 	defer func() { r.set.metrics.confirmSeconds.Observe(time.Since(begun).Seconds()) }()
 	snapshot, err := r.reach(ctx, head)
 	for err == nil && !snapshot.Head.Within(head) {
-		// News has overtaken the read. Either it is newer, or it is late and of a log that
-		// a restore has abandoned. A read that is sent now will tell.
+		// News has overtaken the read. Either it is newer, or it is of a log that
+		// the bucket does not have, as from a peer on another store. A read that is sent now will tell.
 		var later *Snapshot
 		if head, err = r.ConfirmHead(ctx); err == nil {
 			later, err = r.reach(ctx, head)
@@ -80,13 +85,13 @@ func (r *Replica) Confirm(ctx context.Context) (*Snapshot, error) {
 
 // reach returns a snapshot of the log that head ends, at that position or later.
 //
-// After a restore, peers can still pass on heads of the abandoned log, which look
+// A peer on another store can pass on heads that look
 // newer than the bucket's. Another read shows that they are not there.
 func (r *Replica) reach(ctx context.Context, head commit.Head) (*Snapshot, error) {
 	for {
 		snapshot, err := r.await(ctx, func(p progress) bool {
-			caughtUp, rolledBack := !head.After(p.current.head), head.After(p.head)
-			return caughtUp || rolledBack
+			caughtUp, wasMisled := !head.After(p.current.head), head.After(p.head)
+			return caughtUp || wasMisled
 		})
 		if err != nil || snapshot.Includes(head.Index.Fingerprint()) {
 			return snapshot, err

@@ -10,14 +10,13 @@ import (
 
 	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
 	// derivedRetryGap is how long requests do without a derived file that could not be read.
 	derivedRetryGap = 10 * time.Second
-	// A long read of unpreparedBytes beyond the commit graph is reported, once in unpreparedGap.
+	// A long read of packs of which unpreparedBytes have no graph is reported, once in unpreparedGap.
 	unpreparedBytes = 2 << 20
 	unpreparedGap   = 10 * time.Minute
 )
@@ -43,8 +42,8 @@ type derivedFiles struct {
 	mu      sync.Mutex
 	named   []wal.Derived
 	byKey   map[string]localDerived
-	trunk   trunkFiles
 	spooled *spooledFile
+	part    *partFile
 	// toldUnprepared is when OnUnprepared was last called.
 	toldUnprepared time.Time
 }
@@ -83,9 +82,6 @@ func (s *Snapshot) ReadDerived(ctx context.Context, d wal.Derived) (DerivedFile,
 
 // FailedToRead reports whether the last [Snapshot.ReadDerived] of a file found it missing or damaged.
 func (s *Snapshot) FailedToRead(d wal.Derived) bool {
-	if d.Kind == wal.KindTrunk {
-		return s.trunkPacks([]wal.Derived{d})[0].stored.swept.Load()
-	}
 	files := &s.replica.log.derived
 	files.mu.Lock()
 	defer files.mu.Unlock()
@@ -93,46 +89,18 @@ func (s *Snapshot) FailedToRead(d wal.Derived) bool {
 	return err != nil && !errors.Is(err, ErrNoRoom)
 }
 
-// GraphLayers returns the stored parts of the snapshot's commit graph.
-func (s *Snapshot) GraphLayers(ctx context.Context) history.Layers {
-	return func() []history.Layer {
-		s.NoteLongRead()
-		return s.LayersForUpkeep(ctx)()
-	}
-}
-
-// LayersForUpkeep is GraphLayers for a reader that is no reason to make more.
-func (s *Snapshot) LayersForUpkeep(ctx context.Context) history.Layers {
-	return func() (layers []history.Layer) {
-		for _, d := range s.DerivedOf(wal.KindGraph) {
-			layers = append(layers, history.Layer{First: d.From, End: d.Packs, Partial: d.IsPartial(), Read: func() (history.LayerFile, error) {
-				packs, err := s.Files(ctx, s.Packs[:d.Packs])
-				if err != nil {
-					return history.LayerFile{}, err
-				}
-				file, err := s.ReadDerived(ctx, d)
-				return history.LayerFile{Bytes: file.Bytes, Repair: file.Repair, IsAsPut: file.IsAsPut, Used: file.Used, Packs: packs}, err
-			}})
-		}
-		return layers
-	}
-}
-
 // NoteLongRead says that a request is going through many commits, or a whole tree with no snapshot pack. If upkeep is unfinished, it is told.
 func (s *Snapshot) NoteLongRead() {
-	if bytesBeyond(s.DerivedOf(wal.KindGraph), s.Packs) >= unpreparedBytes {
-		s.tellUnprepared()
-	}
-}
-
-// bytesBeyond returns the size of the packs that no layer covers.
-func bytesBeyond(layers []wal.Derived, packs []*wal.Pack) (total int64) {
-	for i, p := range packs {
-		if !p.LargeBlobs && !slices.ContainsFunc(layers, func(d wal.Derived) bool { return d.From <= i && i < d.Packs }) {
-			total += p.Link.Size
+	var bytes int64
+	for i, p := range s.current.packs.listed {
+		// Nothing is known of a repack's output until it is opened, and that nearly always has a graph.
+		if listed := s.Packs[i]; !listed.LargeBlobs && !p.file.HasGraph() && (p.file.IsOpen() || !listed.Repacked) {
+			bytes += listed.Link.Size
 		}
 	}
-	return total
+	if bytes >= unpreparedBytes || s.lacksSegments() {
+		s.tellUnprepared()
+	}
 }
 
 // tellUnprepared makes up for a primary that died before it had derived the files, and for a
@@ -189,12 +157,15 @@ func names(files []wal.Derived, key string) bool {
 
 // keepOnly lets go of the files that the state no longer names.
 func (d *derivedFiles) keepOnly(named []wal.Derived) {
-	d.trunk.keepOnly(named)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.named = named
 	if d.spooled != nil && !names(named, d.spooled.key) {
 		d.dropSpooledLocked()
+	}
+	if d.part != nil && !names(named, d.part.key) {
+		d.part.release()
+		d.part = nil
 	}
 	for key, local := range d.byKey {
 		if names(named, key) {

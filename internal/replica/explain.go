@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/catalog"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
@@ -24,8 +25,12 @@ func Explain(err error) string {
 		return lost.Error()
 	}
 	switch {
+	case errors.Is(err, fence.ErrStopped), errors.Is(err, fence.ErrResumed):
+		return fence.ErrStopped.Error()
 	case errors.Is(err, wal.ErrLostIndex):
 		return wal.ErrLostIndex.Error()
+	case errors.Is(err, wal.ErrHeld):
+		return wal.HeldAdvice
 	case errors.Is(err, wal.ErrVersion), errors.Is(err, refs.ErrVersion), errors.Is(err, pack.ErrVersion):
 		return "the repository was written by a newer Kedge, in a format that this server does not know; the server must be upgraded"
 	case errors.Is(err, wal.ErrOldVersion):

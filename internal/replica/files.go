@@ -25,9 +25,6 @@ import (
 // smallFileBytes is the most that is read whole into memory, so a small repository never touches the disk.
 const smallFileBytes = bucket.BlockBytes
 
-// One table of a reserved repository may take one part in reservedTableShare of the memory for small files.
-const reservedTableShare = 8
-
 // Files reads and writes the stored files of one repository, through package blocks. It knows
 // who else may have them, and has every failure judged, since it may be a loss.
 type Files struct {
@@ -39,6 +36,7 @@ type Files struct {
 	busy atomic.Bool
 	// readsSparsely reports whether a reader of one object from a pack is unlikely to want the others.
 	readsSparsely func() bool
+	hasSegments   atomic.Bool
 	// scans counts the snapshots that have had [Snapshot.NoteScan].
 	scans atomic.Int32
 	// readsWholeTables says that a table which was read on demand has failed.
@@ -143,7 +141,7 @@ func (f *Files) Lacks(ctx context.Context, key string) bool {
 
 // openStored opens a large file as its readers will. Tail is the end of its content.
 func (f *Files) openStored(link bucket.Link, tail []byte) (*blocks.File, error) {
-	if kind := wal.KindOf(link.Key); kind == wal.KindPack || kind == wal.KindTrunk {
+	if wal.KindOf(link.Key) == wal.KindPack {
 		return f.openPack(link, tail, 0, f.isShared)
 	}
 	return f.set.blocks.Open(link, nil, f.isShared)
@@ -215,26 +213,6 @@ func (f *Files) loadAnyhow(ctx context.Context, link bucket.Link) (wholeFile, er
 		return f.loadIntoMemory(ctx, link)
 	}
 	return whole, err
-}
-
-// loadTable is loadAnyhow for a ref table. If the bucket is put back, a running server may be the last to know of
-// a revocation. So it also keeps that list's tables in memory, where no disk can take them, unless they are too large.
-func (f *Files) loadTable(ctx context.Context, link bucket.Link) (wholeFile, error) {
-	whole, err := f.loadAnyhow(ctx, link)
-	isMapped := whole.checker != nil
-	if err != nil || !isMapped || !f.repo.Reserved() || link.Size > f.set.maxHeapBytes()/reservedTableShare {
-		return whole, err
-	}
-	data := make([]byte, link.Size)
-	if guard.Run(func() error { copy(data, whole.data); return link.Check(data) }) != nil {
-		whole.release()
-		return f.loadIntoMemory(ctx, link)
-	}
-	counted := f.inHeap(len(data))
-	return wholeFile{data: data, holding: newHolding(func() {
-		counted.release()
-		whole.release() // It has stayed on the disk for a repair of the bucket, and for the next run.
-	})}, nil
 }
 
 func (f *Files) loadIntoMemory(ctx context.Context, link bucket.Link) (wholeFile, error) {

@@ -35,6 +35,8 @@ type follower struct {
 	index   *confirm.Reader
 	feed    subscription
 	derived derivedFiles
+	// unkeep lets the fence forget the log.
+	unkeep func()
 	// costly says that the replica is large or busy, so evicting it would cost much.
 	costly atomic.Bool
 	// stateBytes is the [wal.State.MemoryBytes] of the read state.
@@ -42,9 +44,9 @@ type follower struct {
 
 	mu sync.Mutex
 	progress
-	// rolledBack says that the log has not grown since an older index was put back.
-	// Until it does, a head of the abandoned log would pass for a later one.
-	rolledBack bool
+	// misled says that the log has not grown since the bucket contradicted a peer.
+	// Until it does, a head of that peer's log would pass for a later one.
+	misled bool
 	// doubted is the last head that was not taken for news, in case a read bears it out.
 	doubted commit.Head
 	// heads counts the new heads since the log was last quiet.
@@ -72,7 +74,7 @@ type progress struct {
 }
 
 func newFollower(files *Files) *follower {
-	f := &follower{Files: files, feed: subscription{files: files}}
+	f := &follower{Files: files, feed: subscription{files: files}, unkeep: sync.OnceFunc(files.set.fence.Keep(files.repo))}
 	f.index = files.set.confirms.Reader(files.tasks.Context(), files.repo, f)
 	return f
 }
@@ -120,13 +122,13 @@ func (f *follower) Confirmed(known, head commit.Head) {
 		head = f.doubted // Nothing else will say that its carried record is durable.
 	}
 	if head.Version != known.Version && !head.After(known) {
-		// Someone has put an older index back, or a peer has told of another store's. The bucket is the truth.
+		// The fence has let it pass, so this server had only a peer's word for the known head. That may be of another store.
 		f.set.watchdog.Challenge()
-		f.head, f.rolledBack = head, true
+		f.head, f.misled = head, true
 		f.restartDivergedLocked()
 		return
 	}
-	f.rolledBack = f.rolledBack && head.Index.Position <= known.Index.Position
+	f.misled = f.misled && head.Index.Position <= known.Index.Position
 	f.setHeadLocked(head)
 }
 
@@ -135,7 +137,7 @@ func (f *follower) learn(head commit.Head) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch {
-	case f.rolledBack:
+	case f.misled:
 		f.doubted = head
 	case f.head.Known() && head.After(f.head) && head.Index.Contradicts(f.head.Index):
 		f.doubted = head
@@ -262,6 +264,7 @@ func (f *follower) drop() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.index.Stop()
+	f.unkeep()
 	f.resetLocked()
 	f.packs = f.packs.relist(f.Files, new(wal.State), nil)
 	f.feed.update(false, false)

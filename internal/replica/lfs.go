@@ -4,23 +4,35 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
+	"sync"
 
 	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
+// An LFSReader is who looks for LFS objects.
+type LFSReader struct {
+	// By also finds what is still its own alone.
+	By wal.Uploader
+	// SeesDeleted also looks in a deleted repository.
+	SeesDeleted bool
+	// Uploads says that it has the content. So no pack is searched for an odd pointer to another's private object.
+	Uploads bool
+}
+
 // FindLFS is [catalog.Find] in the repository, or in the pending objects if the name is free.
-// It also finds what is still one uploader's alone. With evenDeleted it also looks in a deleted repository.
-func (s *Snapshot) FindLFS(ctx context.Context, by wal.Uploader, oids []string, evenDeleted bool) (map[string]wal.LFSKey, error) {
-	b := s.replica.set.config.Bucket
+func (s *Snapshot) FindLFS(ctx context.Context, r LFSReader, oids []string) (map[string]wal.LFSKey, error) {
 	lineage := s.LineageToPush()
-	lineage[0].LFS = lineage[0].LFS.ClaimedBy(by)
-	found, err := catalog.FindThrough(ctx, b, s.replica.set.readLFSTable, lineage, oids)
-	if err == nil && evenDeleted && s.Life == wal.Deleted {
+	lineage[0].LFS = lineage[0].LFS.ClaimedBy(r.By)
+	found, err := s.findLFS(ctx, lineage, s.Objects, r, oids)
+	if err == nil && r.SeesDeleted && s.Life == wal.Deleted {
 		var deleted map[string]wal.LFSKey
-		deleted, err = catalog.FindThrough(ctx, b, s.replica.set.readLFSTable, s.Lineage(), oids)
+		deleted, err = s.findLFS(ctx, s.Lineage(), s.ObjectsEvenDeleted, r, oids)
 		maps.Copy(found, deleted)
 	}
 	unreadable, ok := errors.AsType[*catalog.Unreadable](err)
@@ -38,7 +50,47 @@ func (s *Snapshot) FindLFS(ctx context.Context, by wal.Uploader, oids []string, 
 	case now.Born != s.Born || now.Log.Deleted != s.Log.Deleted || now.Settings.Revision != s.Settings.Revision:
 		return nil, ErrOvertaken // Whoever was given s may have no right to it.
 	}
-	return now.FindLFS(ctx, by, oids, evenDeleted)
+	return now.FindLFS(ctx, r, oids)
+}
+
+// findLFS leaves out the private objects of other uploaders to which no stored blob points.
+func (s *Snapshot) findLFS(
+	ctx context.Context, lineage []wal.Ancestor, stored func(context.Context) *pack.Set, r LFSReader, oids []string,
+) (map[string]wal.LFSKey, error) {
+	set := s.replica.set
+	found, err := catalog.FindThrough(ctx, set.config.Bucket, set.readLFSTable, lineage, oids, nil)
+	if err != nil {
+		return nil, err
+	}
+	isOthers := func(key wal.LFSKey) bool { return key.IsPrivate() && key.Private.Uploader != r.By }
+	objects := sync.OnceValue(func() *pack.Set { return stored(ctx) })
+	var unseen []string
+	for oid, key := range found {
+		if !isOthers(key) {
+			continue
+		}
+		if _, pointed, err := objects().Find(git.LFSPointerID(s.ObjectHash, oid, key.Private.Size)); err != nil {
+			return nil, err
+		} else if !pointed {
+			unseen = append(unseen, oid)
+		}
+	}
+	if len(unseen) == 0 {
+		return found, nil
+	}
+	earlier, err := catalog.FindThrough(ctx, set.config.Bucket, set.readLFSTable, lineage, unseen, isOthers)
+	unseen = slices.DeleteFunc(unseen, func(oid string) bool { return earlier[oid].OID != "" })
+	if err == nil && len(unseen) > 0 && !r.Uploads {
+		unseen, err = objects().WithoutOddPointer(unseen)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, oid := range unseen {
+		delete(found, oid)
+	}
+	maps.Copy(found, earlier)
+	return found, nil
 }
 
 // readLFSTable keeps a part of a table for a while, since each download of a batch looks in it again.

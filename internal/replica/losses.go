@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -66,4 +67,9 @@ func (f *Files) suspectInherited(state *wal.State) {
 			f.set.losses.SuspectOnce(f.repo, link)
 		}
 	}
+}
+
+// CheckNamed is [commit.CheckNamedLog].
+func (r *Replica) CheckNamed(ctx context.Context) error {
+	return commit.CheckNamedLog(ctx, r.set.storage, r.repo)
 }

@@ -46,7 +46,7 @@ func newMetrics(s *Set) metrics {
 	uses := with.NewCounterVec(prometheus.CounterOpts{
 		Name: "kedge_derived_uses_total", Help: "Times that a request took part of its answer from a derived file, by kind.",
 	}, []string{"kind"})
-	for _, kind := range []wal.Kind{wal.KindSnapshot, wal.KindPaths, wal.KindGraph} {
+	for _, kind := range []wal.Kind{wal.KindSnapshot, wal.KindPaths} {
 		uses.WithLabelValues(string(kind))
 	}
 	return metrics{

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -60,6 +61,8 @@ type packList struct {
 	listed, stored []*localPack
 	// all has every pack, and live those on which a push may depend.
 	all, live *pack.Set
+	// segments is those with which the list begins.
+	segments []packer.Segment
 	// folded is what was in memory of the packs that repacks have lately replaced. Their
 	// objects are still served from there, so that a fold makes no request wait.
 	folded pack.Tails
@@ -133,6 +136,7 @@ func (l packList) relist(files *Files, state *wal.State, inline map[string][]byt
 			live = append(live, p.file)
 		}
 	}
+	next.segments = segmentsOf(state, all)
 	var replaced []*pack.File
 	var foldedBytes int64
 	for i, p := range l.listed[:len(l.listed)-len(stayed)] {
@@ -216,14 +220,16 @@ func (l packList) hasLostPacks() bool {
 }
 
 // young returns the newest stored packs that make up some bytes, large blobs not counted.
-func (l packList) young(bytes int64) []*localPack {
-	first := len(l.stored)
+func (l packList) young(bytes int64) []*localPack { return newest(l.stored, bytes) }
+
+func newest(stored []*localPack, bytes int64) []*localPack {
+	first := len(stored)
 	for ; first > 0 && bytes > 0; first-- {
-		if p := l.stored[first-1].stored; !p.LargeBlobs {
+		if p := stored[first-1].stored; !p.LargeBlobs {
 			bytes -= p.Link.Size
 		}
 	}
-	return l.stored[first:]
+	return stored[first:]
 }
 
 // unopened returns those of some packs whose tails nobody has begun to read. The caller must open and release them.

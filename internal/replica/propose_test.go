@@ -22,11 +22,9 @@ func TestPushOutlastsItsStampWhileItUploads(t *testing.T) {
 		base, b := s.confirm(), newBlob(1, 100)
 		defer base.Release()
 		e := wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: b.ref(), New: b.id()}}}, Inline: b.pack()}
-		verdict, err := s.Submit(t.Context(), propose.Submission{Base: base.State, Entry: e, Upload: func() error {
-			other.flood(2*int(wal.Window) + 1)
-			s.confirm().Release()
-			return nil
-		}})
+		other.flood(2*int(wal.Window) + 1)
+		s.confirm().Release()
+		verdict, err := s.Submit(t.Context(), propose.Submission{Base: base.State, Entry: e})
 		if err != nil || verdict.Code != wal.Accepted {
 			t.Errorf("%v, %v", verdict.Code, err)
 		}

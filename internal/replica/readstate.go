@@ -79,6 +79,7 @@ func (f *follower) setCurrentLocked(v *readState) {
 	if !f.running {
 		f.settleRestoresLocked()
 	}
+	f.hasSegments.Store(v != nil && len(v.packs.segments) > 0)
 	f.derived.keepOnly(named)
 	f.waiters.notify()
 }

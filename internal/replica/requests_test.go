@@ -58,6 +58,8 @@ func startWhole(t *testing.T, store *buckettest.Memory, peers replica.Peers) *se
 // pushQuietly lists the refs, pushes, and then waits until all that follows from the push is done.
 func (s *server) pushQuietly(i int) blob {
 	must(s.ConfirmHead(s.t.Context()))
+	s.Warn()
+	synctest.Wait() // The warning is ahead by the read that the push waits for.
 	b := s.push(blob{body: fmt.Append(newBlob(byte(i), 1000).body, i)})
 	time.Sleep(3 * rollup.QuietTime)
 	return b
@@ -95,9 +97,9 @@ func TestRequestsOfQuietPushesAndColdClones(t *testing.T) {
 				writes++
 			}
 		}
-		// Five reads are on the push's path: three of the index, and a read-back of each of the two kept records.
-		if writes > 3*pushes || reads > 7.5*pushes {
-			t.Errorf("a quiet push makes %.2f requests at a write's price and %.2f reads, want at most 3 and 7.5", writes/pushes, reads/pushes)
+		// Three reads are on the push's path: two of the index, and one of the record that it carries.
+		if writes > 3*pushes || reads > 5.6*pushes {
+			t.Errorf("a quiet push makes %.2f requests at a write's price and %.2f reads, want at most 3 and 5.6", writes/pushes, reads/pushes)
 		}
 	})
 }

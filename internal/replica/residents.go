@@ -18,6 +18,8 @@ type residents struct {
 	idle, idleCostly list.List
 	// awake has the repositories whose replicas may have periodic work. It is used without the lock.
 	awake sync.Map
+	// created has a value after a replica is made.
+	created chan struct{}
 }
 
 // A resident is a replica and its use, which belongs to the lock of [residents]. It is not evicted while it has users.
@@ -37,6 +39,10 @@ func (s *residents) use(repo wal.Repo, create func() *Replica) *Replica {
 	case r == nil:
 		r = &resident{Replica: create()}
 		s.byRepo[repo] = r
+		select {
+		case s.created <- struct{}{}:
+		default:
+		}
 	case r.users == 0:
 		s.idle.Remove(r.idleElement)
 		s.idleCostly.Remove(r.idleElement)

@@ -84,8 +84,8 @@ func (m *restoreRoom) isAwaited(repo wal.Repo) (byAny, byOwner bool) {
 	return len(m.waiting) > 0, m.waiting[path.Dir(string(repo))] != nil
 }
 
-// MaxRestoreBytes is the most memory that a restore which this server takes may need. One that another has logged may need twice that.
-func (s *Snapshot) MaxRestoreBytes() int64 { return s.replica.set.config.MemoryBytes / 2 }
+// MaxRestoreBytes is the most memory that a restore which this server takes may need. One that another has logged may need all.
+func (s *Snapshot) MaxRestoreBytes() int64 { return s.replica.set.config.MemoryBytes / 8 * 5 }
 
 // A restoreClaim is a replica's part of the room, for its restores from first to last.
 type restoreClaim struct {

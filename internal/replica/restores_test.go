@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/maintain"
@@ -33,7 +34,7 @@ func (s *server) restoreOf(b blob, count int) wal.Entry {
 		must(bucket.Write(s.t.Context(), s.store, key, data.Bytes()))
 		return bucket.NewLink(key, data.Bytes())
 	}
-	return wal.Entry{Restore: &wal.Restore{Refs: table(count), Ancestors: table(0)}}
+	return wal.Entry{Restore: &wal.Restore{Hash: hashtest.Hash, Refs: table(count), Ancestors: table(0)}}
 }
 
 func TestLargeRestoresWaitForEachOthersCheckpoints(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/confirm"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -32,6 +33,8 @@ const (
 	// maxObjectCacheBytes bounds the inflated objects of all replicas together.
 	maxObjectCacheBytes = 512 << 20
 	tickInterval        = time.Second
+	// emptyTickInterval is that of a server which has no replica and no open file.
+	emptyTickInterval = time.Minute
 )
 
 // Peers is what replicas need of a [cluster.Cluster].
@@ -83,6 +86,7 @@ type Set struct {
 	config Config
 	// storage is config.Bucket.
 	storage   *bucket.Monitor
+	fence     *fence.Fence
 	confirms  *confirm.Service
 	losses    *loss.Watch
 	watchdog  *cluster.Watchdog
@@ -103,6 +107,8 @@ type Set struct {
 
 	// spooledBytes is what is taken of Config.SpoolBytes.
 	spooledBytes atomic.Int64
+	// pinning is the bytes of the indexes that are on their way to being pinned.
+	pinning atomic.Int64
 }
 
 // New returns an empty set of replicas, which answers its peers' calls.
@@ -131,7 +137,9 @@ func New(config Config) *Set {
 	config.Bucket = storage
 	config.Clock = cmp.Or(config.Clock, age.NewClock(storage, config.Retain))
 	s := &Set{config: config, storage: storage, objects: pack.NewCache(min(maxObjectCacheBytes, config.MemoryBytes/8))}
+	s.fence = fence.Of(storage)
 	s.residents.byRepo = map[wal.Repo]*resident{}
+	s.residents.created = make(chan struct{}, 1)
 	s.polls = rate.NewLimiter(maxPolls, maxPolls)
 	s.restores = newRestoreRoom(config.MemoryBytes / 4)
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -239,7 +247,7 @@ func (s *Set) tick() {
 		s.residents.evict(&s.residents.idle, expired)
 		s.residents.evict(&s.residents.idleCostly, expired)
 		s.residents.evictCostly(s.maxReplicas(), s.config.MemoryBytes/8)
-		s.blocks.Tick()
+		hasFiles := s.blocks.Tick()
 		s.residents.tickAwake()
 		for _, r := range s.residents.unusedFor(restAfter) {
 			if !s.config.Leading(r.repo) {
@@ -253,6 +261,18 @@ func (s *Set) tick() {
 		if time.Since(lastPrune) >= s.config.IdleAfter && s.losses.Empty() {
 			lastPrune = time.Now()
 			s.config.Cache.Prune()
+		}
+		if !hasFiles && s.residents.isEmpty() {
+			select {
+			case <-s.residents.created:
+			case <-s.blocks.Served():
+			case <-time.After(emptyTickInterval):
+			case <-s.ctx.Done():
+			}
+			select {
+			case <-ticker.C: // It fell due meanwhile.
+			default:
+			}
 		}
 	}
 }

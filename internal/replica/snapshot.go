@@ -117,17 +117,13 @@ func (s *Snapshot) Copyable(ctx context.Context) *pack.Set {
 
 func (s *Snapshot) objects(ctx context.Context, set *pack.Set, again func(later *Snapshot) (*pack.Set, error)) *pack.Set {
 	s.replica.log.startOpening(s.current.packs.young(pack.YoungBytes))
-	objects := set.For(ctx, func() (*pack.Set, error) {
+	return set.For(ctx, func() (*pack.Set, error) {
 		later, err := s.successor(ctx)
 		if err != nil {
 			return nil, err
 		}
 		return again(later)
 	})
-	if set != s.current.packs.all {
-		return objects
-	}
-	return s.preferringTrunk(ctx, objects)
 }
 
 // successor returns a snapshot that was taken after one of s's packs was replaced. It lasts as long as s.

@@ -45,8 +45,6 @@ var ended = func() context.Context {
 type storedPack struct {
 	files *Files
 	*wal.Pack
-	// isDerived says that other packs have its objects, so that if the bucket has damaged it, it is as good as swept.
-	isDerived bool
 	// since is when the replica learnt of it.
 	since time.Time
 	// These belong to [warmer.warm].
@@ -78,11 +76,14 @@ func (f *Files) openPack(link bucket.Link, tail []byte, keptBytes int64, shared 
 	return f.set.blocks.Open(head, &cache.Trailer{Offset: link.Size - keptBytes, Bytes: tail[int64(len(tail))-keptBytes:]}, shared)
 }
 
-// isShared spares a modest push the owners. Few servers fetch one before it is folded, and the bucket could serve all.
+// isModestPush is true of a pack that few servers fetch before it is folded. The bucket could serve them all at once.
+func (p *storedPack) isModestPush() bool {
+	return !p.Repacked && p.Link.Size <= modestPushBytes
+}
+
 func (p *storedPack) isShared() bool {
-	modestPush := !p.Repacked && !p.isDerived && p.Link.Size <= modestPushBytes
 	scanned := p.Link.Size > youngPackBytes && p.files.scans.Load() > 0
-	return !modestPush && !scanned && p.files.isShared()
+	return !p.isModestPush() && !scanned && p.files.isShared()
 }
 
 // NoteScan says that most of the packs will be read before s is released. No other server wants those blocks,
@@ -172,7 +173,8 @@ func (p *storedPack) View(ctx context.Context, start, end int64) (data []byte, e
 // mayPin reports whether more of the index may be kept from eviction. The indexes of a day's pushes can be larger than the cache.
 func (p *storedPack) mayPin(bytes int64) bool {
 	disk := p.files.set.config.Cache
-	return p.isYoung() || disk.PinnedUsage()+bytes <= disk.Room()/pinnedShare
+	loading := p.files.set.pinning.Load() // First, or a load that ends between the two is in neither count.
+	return p.isYoung() || loading+disk.PinnedUsage()+bytes <= disk.Room()/pinnedShare
 }
 
 // isYoung reports whether the pack is small, and the cache has room for all of it and the later ones. An import can leave
@@ -194,7 +196,13 @@ func rankByAge(stored []*localPack) {
 
 // Keep implements [pack.Source].
 func (p *storedPack) Keep(ctx context.Context, start, end int64) error {
-	if !p.mayPin(end - start) {
+	// Indexes that are loaded side by side would each find the same room.
+	p.files.set.pinning.Add(end - start)
+	defer p.files.set.pinning.Add(start - end)
+	if !p.mayPin(0) {
+		if end-start <= p.files.set.config.Cache.Room()/pinnedShare { // It may last for the read, which would otherwise wait for each block in turn.
+			p.head.Prefetch(start, end)
+		}
 		return nil
 	}
 	p.prefetchIfMissing(start)
@@ -209,11 +217,6 @@ func (p *storedPack) Keep(ctx context.Context, start, end int64) error {
 func (p *storedPack) ReadAt(ctx context.Context, dst []byte, offset int64) error {
 	p.prefetchIfMissing(offset)
 	return p.read(ctx, offset, offset+int64(len(dst)), func(ctx context.Context) error { return p.head.ReadAt(ctx, dst, offset) })
-}
-
-// ReadChecked implements [pack.Copying].
-func (p *storedPack) ReadChecked(ctx context.Context, dst []byte, offset int64) error {
-	return p.read(ctx, offset, offset+int64(len(dst)), func(ctx context.Context) error { return p.head.ReadChecked(ctx, dst, offset) })
 }
 
 // Prepare implements [pack.Source].
@@ -245,6 +248,9 @@ func (p *storedPack) Repair(ctx context.Context) bool {
 	return false
 }
 
+// Has implements [pack.Resident].
+func (p *storedPack) Has(offset int64) bool { return p.head.Has(offset) }
+
 // IsGone implements [pack.Swept].
 func (p *storedPack) IsGone() bool { return p.swept.Load() }
 
@@ -267,12 +273,12 @@ func (p *storedPack) prefetch() {
 		return
 	}
 	isSmall := p.isYoung() && !p.LargeBlobs
-	if isSmall && !p.isDerived && p.files.readsSparsely() {
+	if isSmall && p.Sealing == nil && p.files.readsSparsely() {
 		return
 	}
 	if !p.prefetched.Swap(true) && isSmall {
 		var gap time.Duration
-		if p.files.busy.Load() {
+		if p.files.busy.Load() && !p.isModestPush() {
 			gap = stripeGap * time.Duration(len(p.files.set.config.Peers.WarmPeers(string(p.files.repo))))
 		}
 		p.head.PrefetchAll(gap, func() bool { return !p.unlisted.Load() })
@@ -294,8 +300,7 @@ func (p *storedPack) read(ctx context.Context, start, end int64, try func(contex
 			err = p.files.Judge(ctx, loss.Doubt(err, p.Link, start, end))
 		}
 		// A context can end because another pack was not found, and a read that is cut off fails with that cause.
-		isGone := errors.Is(err, bucket.ErrNotFound) || (p.isDerived && errors.Is(err, bucket.ErrMismatch))
-		if isGone && p.unlisted.Load() && (ctx.Err() == nil || p.swept.Load()) {
+		if errors.Is(err, bucket.ErrNotFound) && p.unlisted.Load() && (ctx.Err() == nil || p.swept.Load()) {
 			p.swept.Store(true)
 			return fmt.Errorf("%w: %s: %w", pack.ErrGone, p.Link.Name(), err)
 		}

@@ -35,7 +35,7 @@ func (f *Files) openTable(ctx context.Context, link bucket.Link, isCold bool) (*
 			return t, nil
 		}
 	}
-	file, err := f.loadTable(ctx, link)
+	file, err := f.loadAnyhow(ctx, link)
 	if errors.Is(err, blocks.ErrNoDisk) {
 		return f.openTableOnDemand(link)
 	}

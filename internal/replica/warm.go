@@ -26,7 +26,7 @@ const (
 	damagedPause = 10 * time.Minute
 	// Only the first fullCopies servers in a repository's ranking copy its large blobs, which are most of the bytes.
 	fullCopies = 3
-	// Where there is a trunk, the young packs that are copied take about one part in youngShare of the cache.
+	// Where there are segments, the young packs that are copied take about one part in youngShare of the cache, and so do the segments.
 	youngShare = 4
 )
 
@@ -98,15 +98,7 @@ func (w *warmer) warm(steps int) {
 	for _, t := range v.tables {
 		t.complete(w.tasks.Context(), w.set.config.Cache)
 	}
-	var trunk []*localPack
-	if stored, tip := v.state.TrunkFiles(); !tip.IsZero() {
-		for _, d := range stored {
-			p := w.log.derived.trunk.open(w.Files, d)
-			defer p.release()
-			trunk = append(trunk, p)
-		}
-	}
-	spans := w.wanted(v, trunk)
+	spans := w.wanted(v)
 	var missingBytes int64
 	for _, s := range spans {
 		missingBytes += min(s.head.MissingBytes(), s.end-s.start)
@@ -115,7 +107,7 @@ func (w *warmer) warm(steps int) {
 		return
 	}
 	for _, s := range spans {
-		for offset, more := s.start, time.Now().After(s.warmingResumes); more && steps > 0 && (s.isDerived || !s.unlisted.Load()); {
+		for offset, more := s.start, time.Now().After(s.warmingResumes); more && steps > 0 && !s.unlisted.Load(); {
 			offset, more = s.head.NextMissing(offset)
 			if more = more && offset < s.end; more {
 				steps--
@@ -136,18 +128,15 @@ type span struct {
 	start, end int64
 }
 
-// wanted returns what a copy should have. If there is a trunk, old packs have little else that
-// requests need, so a copy keeps only their hash tables, and the blocks that are in use.
-func (w *warmer) wanted(v *readState, trunk []*localPack) (spans []span) {
-	old := 0
-	if len(trunk) > 0 && openAll(w.tasks.Context(), trunk) == nil {
-		for _, p := range trunk {
-			if p.stored.head != nil {
-				spans = append(spans, span{p.stored, 0, p.stored.Link.Size})
-			}
-		}
-		old = len(v.packs.stored) - len(v.packs.young(min(pack.YoungBytes, w.set.config.Cache.Room()/youngShare)))
+// wanted returns what a copy should have. If there are segments, the packs between the newest of those and the young ones
+// have little that requests need. So a copy keeps only their hash tables, and the blocks that are in use.
+func (w *warmer) wanted(v *readState) (spans []span) {
+	sealed, old := v.state.SealedPacks(), 0
+	roomBytes := w.set.config.Cache.Room() / youngShare
+	if sealed > 0 {
+		old = len(v.packs.stored) - len(v.packs.young(min(pack.YoungBytes, roomBytes)))
 	}
+	oldSealed := sealed - len(newest(v.packs.stored[:sealed], roomBytes))
 	ranked := w.set.config.Peers.Rank(string(w.repo))
 	isFull := slices.Contains(ranked[:min(len(ranked), fullCopies)], w.set.config.Peers.Self())
 	for i, p := range v.packs.stored {
@@ -156,7 +145,7 @@ func (w *warmer) wanted(v *readState, trunk []*localPack) (spans []span) {
 			continue
 		}
 		s := span{p.stored, 0, p.stored.Link.Size}
-		if i < old {
+		if i < min(oldSealed, old) || (sealed <= i && i < old) {
 			s.start, s.end = p.file.Buckets()
 			if !s.thinned {
 				s.thinned = true

@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/age"
@@ -201,7 +202,7 @@ func newBlob(seed byte, size int) blob {
 }
 
 func (b blob) edited() blob { return blob{body: append(slices.Clip(b.body), '!'), base: &b} }
-func (b blob) id() git.ID   { return git.Hash(git.TypeBlob, b.body) }
+func (b blob) id() git.ID   { return hashtest.Sum(git.TypeBlob, b.body) }
 func (b blob) ref() string  { return "refs/blobs/" + b.id().String() }
 
 func (b blob) object() pack.Object {

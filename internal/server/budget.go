@@ -25,6 +25,7 @@ import (
 //	1/16  extra garbage, while busy    garbage.go
 //	1/32  the last seconds' records    package blocks
 //	1/32  the objects of large pushes  package ingest
+//	1/64  the packs of modest pushes   package scratch
 //
 // The rest is the replicas' states, small caches of fixed size, and room for the garbage collector.
 
@@ -58,6 +59,7 @@ func DefaultMemory() int64 {
 // LimitProcess applies a budget to what all the servers in a process share.
 func LimitProcess(memoryBytes int64) {
 	scratch.LimitMemory(memoryBytes / 16)
+	scratch.LendHeap(memoryBytes / 64)
 	ingest.LimitMemory(memoryBytes / 32)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryBytes * 7 / 8)

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pktline"
 )
 
@@ -16,11 +16,11 @@ func TestCopyOfARefusedPushIsStoppedThoughAnotherToItsURLWasAccepted(t *testing.
 			const plain, asGit = "/" + string(parent) + ".git/", "User-Agent: git/2.39.5"
 			n := s.start()
 			n.create(parent)
-			none, tip := git.ID{}.String(), idIn(n.do("GET "+apiOf(parent)+"/refs/main", ""))
+			none, tip := hashtest.None, idIn(n.do("GET "+apiOf(parent)+"/refs/main", ""))
 			accepted := func(url, branch, from, to string, headers ...string) bool {
 				body := string(pktline.Appendf(nil, "%s %s refs/heads/%s\x00report-status", from, to, branch)) + pktline.Flush
 				if to != none {
-					body += string(new(compose.Pack).Bytes())
+					body += string((&compose.Pack{Hash: hashtest.Hash}).Bytes())
 				}
 				answer := n.do("POST "+url+"git-receive-pack", body, append(headers, "Content-Type: application/x-git-receive-pack-request")...)
 				return strings.Contains(answer, "ok refs/heads/"+branch)

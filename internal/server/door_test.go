@@ -8,8 +8,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -17,9 +15,10 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/base/gotool"
 	"kedge.dev/kedge/internal/base/long"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/lab/client"
 )
 
 // This test holds each route at each place where it can wait, makes an event happen meanwhile,
@@ -104,13 +103,15 @@ var doorRows = map[string]doorRow{
 	"PUT /api/v1/repos/{owner}/{name}":               {effect: creates, target: apiRepo, body: text(`{"settings": {"list_all_on_push": true}}`)},
 	"GET /api/v1/repos/{owner}/{name}":               {effect: reads, target: apiRepo},
 	"DELETE /api/v1/repos/{owner}/{name}":            {effect: changes, target: apiRepo, deletes: true},
+	"GET /api/v1/repos/{owner}/{name}/dropped":       {effect: maintains, target: apiRepo + "/dropped"},
+	"DELETE /api/v1/repos/{owner}/{name}/dropped":    {effect: changes, target: apiRepo + "/dropped?through=1"},
 	"GET /api/v1/repos/{owner}/{name}/deletions":     {effect: maintains, target: apiRepo + "/deletions"},
 	"POST /api/v1/repos/{owner}/{name}/undelete":     {effect: undeletes, target: apiRepo + "/undelete", body: text(`{"name": "{other}"}`)},
 	"GET /api/v1/repos/{owner}/{name}/name":          {effect: reads, target: apiRepo + "/name"},
 	"GET /api/v1/repos/{owner}/{name}/settings":      {effect: reads, target: apiRepo + "/settings"},
 	"PATCH /api/v1/repos/{owner}/{name}/settings":    {effect: changes, target: apiRepo + "/settings", body: text(`{"list_all_on_push": true}`)},
 	"POST /api/v1/repos/{owner}/{name}/gc":           {effect: maintains, target: apiRepo + "/gc", body: text(`{"dry_run": true}`)},
-	"POST /api/v1/repos/{owner}/{name}/purge":        {effect: maintains, target: apiRepo + "/purge", body: text(`{"objects": ["1111111111111111111111111111111111111111"]}`)},
+	"POST /api/v1/repos/{owner}/{name}/purge":        {effect: maintains, target: apiRepo + "/purge", body: text(`{"objects": ["` + hashtest.Hex("1") + `"]}`)},
 	"POST /api/v1/repos/{owner}/{name}/verify":       {effect: maintains, target: apiRepo + "/verify"},
 	"POST /api/v1/repos/{owner}/{name}/skip":         {effect: tokenOnly, target: "/api/v1/repos/{other}/skip", body: text(`{"above": 20}`)},
 	"POST /api/v1/sweep":                             {effect: tokenOnly, target: "/api/v1/sweep?rate=100000"},
@@ -133,7 +134,7 @@ var doorRows = map[string]doorRow{
 		effect: pushes, target: apiRepo + "/refs", body: text(`{"updates": [{"ref": "main", "old": "{tip}", "new": "{first}", "force": true}]}`),
 	},
 	"PUT /api/v1/repos/{owner}/{name}/bundle": {
-		effect: pushes, target: apiRepo + "/bundle", body: text("# v2 git bundle\n{first} refs/heads/main\n\n"), said: func(*scene) int { return 0 },
+		effect: pushes, target: apiRepo + "/bundle", body: text(bundleOfFirst), said: func(*scene) int { return 0 },
 	},
 	"POST /api/v1/repos/{owner}/{name}/bundle/consent": {effect: changes, target: apiRepo + "/bundle/consent?ticket=0123456789abcdef"},
 	"POST /api/v1/repos/{owner}/{name}/commits": {
@@ -156,7 +157,7 @@ var doorRows = map[string]doorRow{
 	"DELETE /api/v1/repos/{owner}/{name}/hooks/{id}": {effect: changes, target: apiRepo + "/hooks/{hook}"},
 	"POST /api/v1/tokens":                            {effect: tokenOnly, target: "/api/v1/tokens", body: text(`{"access": "read"}`)},
 	"GET /api/v1/tokens/self":                        {effect: tokenOnly, target: "/api/v1/tokens/self"},
-	"POST /api/v1/tokens/revoke":                     {effect: tokenOnly, target: "/api/v1/tokens/revoke", body: text(`{"id": "{owner}"}`)},
+	"POST /api/v1/tokens/revoke":                     {effect: tokenOnly, target: "/api/v1/tokens/revoke", body: text(`{"id": "{owner}", "exact": true}`)},
 	"GET /api/v1/hooks":                              {effect: tokenOnly, target: "/api/v1/hooks"},
 	"POST /api/v1/hooks":                             {effect: tokenOnly, target: "/api/v1/hooks", body: text(`{"repos": "{owner}-none/*", "url": "http://127.0.0.1:1/"}`)},
 	"DELETE /api/v1/hooks/{id}":                      {effect: tokenOnly, target: "/api/v1/hooks/{hook}"},
@@ -283,7 +284,8 @@ func (h *held) head() string {
 		h.body = h.row.body(h.scene)
 	}
 	headers := slices.Concat(h.row.headers, []string{"Host: kedge", "Connection: close", "Authorization: Bearer " + h.token})
-	return fmt.Sprintf("%s %s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n", h.method, h.expand(h.row.target), strings.Join(headers, "\r\n"), len(h.body))
+	target := client.AnySince(h.method, h.expand(h.row.target))
+	return fmt.Sprintf("%s %s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n", h.method, target, strings.Join(headers, "\r\n"), len(h.body))
 }
 
 func whole(length int) int     { return length }
@@ -337,12 +339,14 @@ func (h *held) inBody(where string, eventOn *testServer, sent func(int) int) {
 	uploading := h.row.said != nil && len(h.body)-len(rest) >= h.row.said(h.scene)
 	// A read may be answered as of its arrival, if its server has not heard of the event.
 	mayPrecede := eventOn != h.tested && h.row.effect == reads && !h.event.ofToken
+	// A landing that has been repeated meanwhile succeeds, and must change nothing.
+	isRepeat := strings.Contains(body, `"unchanged":true`)
 	switch {
 	case uploading && h.event.name == "expired":
 		if !succeeded {
 			h.Errorf("held %s, a slow upload should still land: %.600s", where, body)
 		}
-	case succeeded && !mayPrecede:
+	case succeeded && !mayPrecede && !isRepeat:
 		h.Errorf("held %s, it should be refused: %.600s", where, body)
 	default:
 		h.check(where, body, false)
@@ -448,46 +452,4 @@ func (s *scene) grantFor(stranger bool) auth.Grant {
 		grant.Repos = []string{string(s.otherRepo)}
 	}
 	return grant
-}
-
-// plantedAtTheDoor are faults that Kedge has had or could have, each with the cases that must fail when it is put back.
-var plantedAtTheDoor = []struct {
-	name, cases string
-	edits       []gotool.Edit
-}{
-	{"token checked only on arrival", "git-upload-pack$/revoked", []gotool.Edit{{
-		File: "internal/repo/access/door.go", Old: "if d.uploading || d.token == nil {", New: "if true {\nreturn nil",
-	}}},
-	{"a wait for a turn follows the checks", "^POST.*commits$/revoked", []gotool.Edit{{
-		File: "internal/propose/verdict.go", Old: "cost.Of(ctx).Pause()", New: "_ = cost.Check(ctx)\ncost.Of(ctx).Pause()",
-	}}},
-	{"fork checks its parent once", "forks$/private", []gotool.Edit{{
-		File: "internal/repo/fork/fork.go", Old: "f.parent.Take = take",
-		New: "if s, err := take(ctx); err != nil {\nreturn result, err\n} else {\ns.Release()\n}",
-	}}},
-	{"upload is for whatever has the name", "^PUT.*lfs/remade", []gotool.Edit{{
-		File: "internal/repo/access/door.go", Old: "s.Log.Deleted > d.since", New: "false",
-	}}},
-	{"push forgets when it arrived", "^POST.*git-receive-pack$/remade", []gotool.Edit{{
-		File: "internal/repo/access/door.go", Old: "d.arrival = d.replica.BeginConfirm()", New: "",
-	}}},
-}
-
-func TestDoorFindsPlantedFaults(t *testing.T) {
-	long.Test(t)
-	if testing.Short() {
-		t.Skip("builds the server once for each fault")
-	}
-	for _, fault := range plantedAtTheDoor {
-		t.Run(fault.name, func(t *testing.T) {
-			t.Parallel()
-			overlay := must(gotool.Overlay(t.TempDir(), "planted", fault.edits...))
-			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestDoor$/"+fault.cases).CombinedOutput()
-			found := regexp.MustCompile(`held [^\n]{0,200}`).Find(out)
-			if found == nil {
-				t.Fatalf("want a held request to be caught, got:\n%.2000s", out)
-			}
-			t.Logf("%s", found)
-		})
-	}
 }

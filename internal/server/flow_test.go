@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/server/flow"
 )
 
@@ -59,7 +60,9 @@ func (full) Reserve(string, int64) error { return cost.ErrBusy }
 
 func TestFetchThatFindsNoMemoryIsToldSoInGitsProtocol(t *testing.T) {
 	row := doorRows["POST /{owner}/{name}.git/git-upload-pack"]
-	row.body = func(s *scene) string { return "0012command=fetch\n00010032want " + s.tip + "\n0009done\n0000" }
+	row.body = func(s *scene) string {
+		return "0012command=fetch\n0001" + string(pktline.Appendf(nil, "want %s\n", s.tip)) + "0009done\n0000"
+	}
 	h := &held{scene: newWorld(t).newScene(row, doorEvent{}), method: http.MethodPost, row: row}
 	h.tested.wrapNext(func(r *http.Request) *http.Request {
 		return r.WithContext(cost.With(r.Context(), full{cost.Of(r.Context())}))

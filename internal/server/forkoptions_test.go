@@ -3,6 +3,7 @@ package server
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -53,7 +54,7 @@ func TestForkHasItsSettingsAndHooksFromItsFirstEntry(t *testing.T) {
 		if markers := must(s.bucket.List(t.Context(), child.HookKey(""), "", 10)); len(markers) != 2 {
 			t.Errorf("the markers are %v; want one for each hook", markers)
 		}
-		if settings := decoded[api.SettingsAt](cold.do("GET "+apiOf(child)+"/settings", "")); fmt.Sprint(settings.Settings) != fmt.Sprint(made.Settings) {
+		if settings := decoded[api.SettingsAt](cold.do("GET "+apiOf(child)+"/settings", "")); !reflect.DeepEqual(settings.Settings, made.Settings) {
 			t.Errorf("the settings are %+v; want %+v", settings, made.Settings)
 		}
 		cold.checkRefused(403, "POST "+apiOf(child)+"/commits", adding("refused"))

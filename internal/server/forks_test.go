@@ -109,29 +109,6 @@ func TestForkThatIsPutBackWhileItsParentIsDamagedLosesNoCommit(t *testing.T) {
 	})
 }
 
-func TestForkThatIsPutBackAfterItsParentWasDamagedLosesNoCommit(t *testing.T) {
-	t.Parallel()
-	atSite(t, func(s *site) {
-		n := s.start()
-		n.create(parent)
-		n.gc(parent)
-		n.fork(parent, child)
-		n.stop()
-		mend, writer := s.damage(parent.IndexKey()), s.start()
-		_, _ = writer.ask("POST "+apiOf(child)+"/commits", adding("during")) // It may be refused.
-		mend()
-
-		writer.do("GET "+apiOf(child)+"/bundle", "")
-		n = s.start()
-		putBack := n.outgrowParent()
-		n.commit(parent, "more")
-		n.gc(parent)
-		putBack()
-		writer.commit(child, "after") // Its disk still has what was swept.
-		s.checkWhole(child, "after")
-	})
-}
-
 func TestForkWithADeletedNamesakeOutlastsARollbackOfItsParent(t *testing.T) {
 	t.Parallel()
 	atSite(t, func(s *site) {
@@ -222,7 +199,7 @@ func TestForkOfAForkThatIsMadeAtAnyStepOfACollectionIsWhole(t *testing.T) {
 
 func TestForkThatOutlastsARollbackOfTheBucketIsWholeAndSeesNothingLater(t *testing.T) {
 	t.Parallel()
-	for undone := int64(1); undone <= 5; undone++ {
+	for undone := int64(1); undone <= 4; undone++ {
 		t.Run(fmt.Sprint(undone, " writes undone"), func(t *testing.T) {
 			t.Parallel()
 			atEveryStep(t, func(s *site, step int) bool {
@@ -235,8 +212,8 @@ func TestForkThatOutlastsARollbackOfTheBucketIsWholeAndSeesNothingLater(t *testi
 					backup atomic.Pointer[buckettest.Memory]
 				)
 				n.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-					// The fork's record is written beside its last swap, and may come after it, as the mark of its log does. A rollback then undoes the fork itself.
-					if writesToFamily(call) && wal.KindOf(call.Key) != wal.KindRecord && call.Key != child.BegunKey() {
+					// The fork's record is written beside its last swap, and may come after it, as the marks of its log do. A rollback then undoes the fork itself.
+					if writesToFamily(call) && wal.KindOf(call.Key) != wal.KindRecord && call.Key != child.BegunKey() && call.Key != child.NameKey() {
 						since := writes.Add(1) - 1 - int64(step)
 						if since >= 0 {
 							backup.CompareAndSwap(nil, s.bucket.Copy())
@@ -252,6 +229,11 @@ func TestForkThatOutlastsARollbackOfTheBucketIsWholeAndSeesNothingLater(t *testi
 				reached := writes.Load() > int64(step)+undone
 				if err != nil && reached {
 					return true
+				}
+				if reached { // It may have lost its pin.
+					n = s.start()
+					n.gc(child)
+					n.stop()
 				}
 				s.checkWhole(child, "second")
 

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pktline"
 )
 
@@ -59,13 +59,13 @@ func pushRow(ref string, values func(*scene) (from, to string)) doorRow {
 		effect: pushes, topic: true, target: "/{repo}.git/git-receive-pack", headers: []string{"Content-Type: application/x-git-receive-pack-request"},
 		body: func(s *scene) string {
 			from, to := values(s)
-			return string(pktline.Appendf(nil, "%s %s %s\x00report-status", from, to, ref)) + pktline.Flush + string(new(compose.Pack).Bytes())
+			return string(pktline.Appendf(nil, "%s %s %s\x00report-status", from, to, ref)) + pktline.Flush + string((&compose.Pack{Hash: hashtest.Hash}).Bytes())
 		},
 	}
 }
 
 func lateCases() map[string]lateCase {
-	absent := git.ID{}.String()
+	absent := hashtest.None
 	api := func(route, body string) doorRow {
 		return doorRow{effect: pushes, topic: true, target: apiRepo + route, body: text(body)}
 	}
@@ -235,7 +235,7 @@ func TestRequestWithAPositionMayLieUnread(t *testing.T) {
 		s.fill(s.other)
 	}
 	cases := map[string]lateCase{
-		"deletion":            {method: "DELETE", row: doorRow{effect: pushes, target: apiRepo, headers: []string{"Kedge-May-Race: true"}}, moveOn: remade},
+		"deletion":            {method: "DELETE", row: doorRow{effect: pushes, target: apiRepo}, moveOn: remade},
 		"push to the next":    {method: "POST", row: all["push creates"].row, moveOn: remade},
 		"landing in the next": {method: "POST", row: moreDoorRows["POST /{owner}/{name}.git/git-receive-pack for main"], moveOn: remade},
 	}
@@ -248,7 +248,9 @@ func TestRequestWithAPositionMayLieUnread(t *testing.T) {
 			w := newWorld(t)
 			h := c.hold(w)
 			h.from()
-			h.post("/commits", `{"branch": "unrelated", "message": "m", "files": [{"path": "f", "content": "x"}]}`)
+			if name != "deletion" { // That would destroy it.
+				h.post("/commits", `{"branch": "unrelated", "message": "m", "files": [{"path": "f", "content": "x"}]}`)
+			}
 			h.notAtAll()
 
 			h = c.hold(w)
@@ -367,41 +369,39 @@ func (h *held) afterItsArrival() *bufio.Reader {
 	return bufio.NewReader(h.conn)
 }
 
-// The position of one that may race is its date. Any other's may be old because its client has taken its time.
-func TestLandingThatWasHeldOnItsWayForItsLifetimeIsRefused(t *testing.T) {
-	if testing.Short() {
-		t.Skip("long")
-	}
+// A landing that has no answer may apply at any later time. A repeat settles it, whatever then becomes of the change.
+func TestLandingThatWasHeldOnItsWayAppliesUnlessARepeatHas(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	h, dated := lateCases()["merge"].hold(w), lateCases()["merge"].hold(w)
-	dated.row.headers = []string{"Kedge-May-Race: true"}
-	h.from()
-	dated.from()
-	for given := time.Now(); time.Since(given) < w.tested.gate.Lander.MaxAge+5*time.Second; time.Sleep(time.Second) {
-		h.writeFile("main", "other", "x")
-		dated.writeFile("main", "other", "x")
-	}
-	dated.before = dated.facts()
-	dated.send(whole)
-	dated.wantNoChange("on its way, with a date")
+	c := lateCases()["merge"]
+	alone, repeated := c.hold(w), c.hold(w)
 
-	h.send(whole)
-	succeeded, _ := h.answer(bufio.NewReader(h.conn))
-	knownbug.ShowsIf(t, "landing-outlives-its-lifetime", succeeded, "it lands after its client could rule that out")
+	alone.writeFile("main", "other", "x")
+	before := alone.valueOf("main")
+	alone.send(whole)
+	if succeeded, body := alone.answer(bufio.NewReader(alone.conn)); !succeeded || alone.valueOf("main") == before {
+		t.Errorf("want it to land on the branch as that now is, got %s", body)
+	}
+
+	c.moveOn(repeated.scene)
+	repeated.before = repeated.facts()
+	repeated.send(whole)
+	repeated.wantNoChange("on its way, with no position, while its repeat landed and was reverted")
 }
 
-// This request was held on its way, so no server can tell it from a new one.
+// This request was held on its way, so no server can tell it from a new one. It has asked for no condition, and takes effect as it arrives.
 func TestUnreadRequestWithNoKeyAndNoPosition(t *testing.T) {
-	for name, bug := range map[string]string{"settings": "unread-request", "commit": "late-landings"} {
+	for name, want := range map[string][2]string{"settings": {"/settings", `"public_read":true`}, "commit": {"/files/d/f", "late"}} {
 		t.Run(name, func(t *testing.T) {
 			c := lateCases()[name]
 			c.slow = false
 			h := c.hold(newWorld(t))
 			h.happen(h.other)
-			h.send(whole)
-			h.answer(bufio.NewReader(h.conn))
-			knownbug.ShowsIf(t, bug, h.facts() != h.before, "it undoes what its client did after giving it up")
+			h.send(whole) // The settings go with since=any.
+			succeeded, body := h.answer(bufio.NewReader(h.conn))
+			if got := h.call("GET", apiRepo+want[0], ""); !succeeded || !strings.Contains(got, want[1]) {
+				t.Errorf("it answers %s, and a read then gives %s; want a success, and %s", body, got, want[1])
+			}
 		})
 	}
 }
@@ -464,11 +464,11 @@ func TestLargeLandingThatIsRefusedIsNotServed(t *testing.T) {
 	var source git.ID
 	c := lateCases()["push lands"]
 	c.row.body = func(s *scene) string {
-		var p compose.Pack
+		p := compose.Pack{Hash: hashtest.Hash}
 		who := must(compose.Ident("a", "", time.Now()))
 		tree := must(p.Tree(nil, git.ID{}, []compose.Edit{{Path: "d/f", Content: make([]byte, 2<<20)}}))
 		source = must(p.Commit(git.Commit{Tree: tree, Parents: []git.ID{must(git.ParseID(s.tip))}, Author: who, Committer: who}))
-		return string(pktline.Appendf(nil, "%s %s refs/for/main\x00report-status", git.ID{}, source)) + pktline.Flush + string(p.Bytes())
+		return string(pktline.Appendf(nil, "%s %s refs/for/main\x00report-status", hashtest.None, source)) + pktline.Flush + string(p.Bytes())
 	}
 	c.moveOn = func(s *scene) { s.commit(s.other, "third") }
 	h := c.hold(newWorld(t))

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -104,8 +104,8 @@ func lateStories() map[string]map[string]lateStory {
 	gitPush := func(command string) string {
 		return string(pktline.Appendf(nil, "%s\x00report-status", command)) + pktline.Flush
 	}
-	emptyPack := string(new(compose.Pack).Bytes())
-	zero := git.ID{}.String()
+	emptyPack := string((&compose.Pack{Hash: hashtest.Hash}).Bytes())
+	zero := hashtest.None
 
 	return map[string]map[string]lateStory{
 		"POST /{owner}/{name}.git/git-receive-pack": {
@@ -161,7 +161,7 @@ func lateStories() map[string]map[string]lateStory {
 			withGate(s)
 			wait(s)
 		}, wait}},
-		"PUT" + repoRoute + "/bundle": {"": {"", apiRepo + "/bundle" + since, "# v2 git bundle\n{first} refs/heads/main\n\n", nil, newCommit}},
+		"PUT" + repoRoute + "/bundle": {"": {"", apiRepo + "/bundle" + since, bundleOfFirst, nil, newCommit}},
 		"POST" + repoRoute + "/checks": {
 			"own failure":       {"", apiRepo + "/checks" + since, success, nil, func(s *scene) { s.reportAs(owner, "failure") }},
 			"another's failure": {"", apiRepo + "/checks" + since, success, nil, func(s *scene) { s.reportAs("other", "failure") }},
@@ -189,6 +189,7 @@ var harmlessIfLate = map[string]string{
 	"POST /api/v1/repos/{owner}/{name}/skip":           "only leaves out positions",
 	"POST /api/v1/repos/{owner}/{name}/bundle/consent": "names one restore's ticket",
 	"DELETE /api/v1/repos/{owner}/{name}/hooks/{id}":   "names an id that is never used again",
+	"DELETE /api/v1/repos/{owner}/{name}/dropped":      "names the position through which it forgets",
 	"DELETE /api/v1/hooks/{id}":                        "names an id that is never used again",
 	"POST /api/v1/tokens":                              "stores nothing",
 	"POST /api/v1/tokens/revoke":                       "cannot be undone",
@@ -321,7 +322,7 @@ func TestUnreadForcedUpdateWithNoKeyAndNoPosition(t *testing.T) {
 	h.wantNoChange("on its way")
 }
 
-// Only a conflict has a client send the deletion that may race.
+// Only such a conflict has a client ask for a pause.
 func TestDeletionThatRefusalsOvertakeIsAConflict(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).newScene(doorRow{effect: pushes}, doorEvent{})
@@ -333,7 +334,7 @@ func TestDeletionThatRefusalsOvertakeIsAConflict(t *testing.T) {
 		return nil
 	}
 	_, err := s.try(s.tested, "DELETE", s.expand(fmt.Sprint(apiRepo, "?since=", s.position().Position)), "")
-	if err == nil || !strings.Contains(err.Error(), `"conflict"`) {
-		t.Errorf("got %v, want a conflict", err)
+	if err == nil || !strings.Contains(err.Error(), `"conflict"`) || !strings.Contains(err.Error(), `"overtaken":true`) {
+		t.Errorf("got %v, want a conflict that says it was overtaken", err)
 	}
 }

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/datakey"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/server/flow"
@@ -37,19 +39,22 @@ type startup struct {
 	// routes is set before done is closed.
 	routes http.Handler
 	done   chan struct{}
-	// pings answers peers meanwhile, once it is set.
-	pings atomic.Pointer[http.Handler]
+	// peers takes their connections meanwhile too, once it is set.
+	peers atomic.Pointer[http.Handler]
 }
 
 func (s *startup) finish(routes http.Handler) {
 	s.routes = routes
 	close(s.done)
-	s.pings.Store(nil)
 }
 
 func (s *startup) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if pings := s.pings.Load(); pings != nil && r.URL.Path == cluster.PingPath {
-		(*pings).ServeHTTP(w, r)
+	if r.Method == http.MethodPost && r.URL.Path == cluster.FormatPath {
+		cluster.ServeFormat(w, r)
+		return
+	}
+	if peers := s.peers.Load(); peers != nil && r.Method == http.MethodPost && isPeersPath(r.URL.EscapedPath()) {
+		(*peers).ServeHTTP(w, r)
 		return
 	}
 	switch err := s.await(r.Context()); {
@@ -92,7 +97,7 @@ func (s *server) untilStorageAnswers(ctx context.Context, step func() error) err
 		}
 		switch {
 		case err == nil, errors.Is(err, bucket.ErrUnsafe), errors.Is(err, wal.ErrOldVersion), errors.Is(err, wal.ErrVersion),
-			errors.Is(err, datakey.ErrWrongSecret), errors.Is(err, datakey.ErrLost):
+			errors.Is(err, datakey.ErrWrongSecret), errors.Is(err, datakey.ErrLost), errors.Is(err, bucketcopy.ErrNotPromoted), errors.Is(err, cluster.ErrOlderServer):
 			return err
 		case errors.Is(err, cluster.ErrGossipAddress):
 			return fmt.Errorf("%w: give another --gossip-listen, or stop what is using it", err)
@@ -111,7 +116,7 @@ func (s *server) untilStorageAnswers(ctx context.Context, step func() error) err
 }
 
 // watchStorage keeps the server out of its peers' rankings while it cannot reach
-// the bucket. It returns when ctx ends or serving fails.
+// the bucket. It returns when ctx ends, serving fails or the server must start again.
 func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 	ticker := time.NewTicker(watchGap)
 	defer ticker.Stop()
@@ -123,9 +128,12 @@ func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 			return err
 		case <-ticker.C:
 		}
+		if err := s.watchFence(ctx); err != nil {
+			return err
+		}
 		// Storage is only asked after it has failed, so an idle server is silent.
 		s.cluster.SetReady(!s.bucket.LastCallFailed() || s.bucket.Ready(ctx) == nil)
-		if s.pinned.Astray() && !astray {
+		if s.pinned.Astray() && !astray && !s.fence.Stopped() {
 			s.Log.Error(otherStore)
 		}
 		astray = s.pinned.Astray()
@@ -145,10 +153,10 @@ func (s *server) unready(ctx context.Context) string {
 	switch {
 	case s.draining.Load():
 		return "draining"
+	case s.fence.Stopped():
+		return fence.ErrStopped.Error()
 	case s.flow.Exhausted():
 		return "out of memory"
-	case s.revoked.HasForgotten():
-		return "its disk has damaged the revocations: repeat any that a rollback of the bucket lost, and restart it"
 	}
 	switch err := s.bucket.Ready(ctx); {
 	case s.pinned.Astray():
@@ -183,13 +191,21 @@ func (s *server) drain(acceptEnded <-chan error) {
 	if err := <-acceptEnded; !errors.Is(err, net.ErrClosed) {
 		s.Log.Warn("the port failed during the drain", "error", err)
 	}
-	if s.conns.Drain(ctx) == nil {
+	if s.finishAnswers(ctx) == nil {
 		return
 	}
 	s.api.StopJobs()
 	ending, cancelEnding := context.WithTimeout(context.Background(), last)
 	defer cancelEnding()
-	if err := s.conns.Drain(ending); err != nil {
+	if err := s.finishAnswers(ending); err != nil {
 		s.Log.Warn("cutting off requests that outlasted the drain", "error", err)
 	}
+}
+
+// finishAnswers goes on taking peers' calls for as long as it has clients.
+func (s *server) finishAnswers(ctx context.Context) error {
+	if err := s.conns.Drain(ctx); err != nil {
+		return err
+	}
+	return s.cluster.FinishCalls(ctx)
 }

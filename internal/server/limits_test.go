@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
-	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pktline"
 )
 
@@ -81,7 +81,7 @@ func TestEveryWayInIsLimited(t *testing.T) {
 		upload  = "PUT /{owner}/{name}.git/info/lfs/objects/{oid}"
 	)
 	createsBranch := func(s *scene) string {
-		return strings.Replace(strings.Replace(s.pushBody(), s.tip, git.ID{}.String(), 1), "heads/main", "heads/next", 1)
+		return strings.Replace(strings.Replace(s.pushBody(), s.tip, hashtest.None, 1), "heads/main", "heads/next", 1)
 	}
 	toOther := func(row doorRow) doorRow {
 		row.target = strings.Replace(row.target, "{repo}", "{other}", 1)
@@ -133,7 +133,7 @@ func TestNoLimitRefusesADeletion(t *testing.T) {
 	const refs = "POST /api/v1/repos/{owner}/{name}/refs"
 	byGit, byAPI := doorRows[gitPush], doorRows[refs]
 	byGit.body = func(s *scene) string {
-		return string(pktline.Appendf(nil, "%s %s refs/heads/main\x00report-status", s.tip, git.ID{})) + pktline.Flush
+		return string(pktline.Appendf(nil, "%s %s refs/heads/main\x00report-status", s.tip, hashtest.None)) + pktline.Flush
 	}
 	byAPI.body = text(`{"updates": [{"ref": "main", "old": "{tip}", "delete": true}]}`)
 	w := newWorld(t)
@@ -230,7 +230,7 @@ func TestRefsAreCountedAsOfThePush(t *testing.T) {
 	s.setLimits("owner:{owner}", `"refs": 2`)
 	creates := doorRows[gitPush]
 	creates.body = func(s *scene) string {
-		return strings.Replace(strings.Replace(s.pushBody(), s.tip, git.ID{}.String(), 1), "heads/main", "heads/next", 1)
+		return strings.Replace(strings.Replace(s.pushBody(), s.tip, hashtest.None, 1), "heads/main", "heads/next", 1)
 	}
 	pushAfter := func(update string) (bool, string) {
 		for i := range 8 {

@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -49,16 +50,19 @@ func StartLocalWith(ctx context.Context, config Config, actor string) (l *Local,
 	s, b := &server{Config: config, metrics: prometheus.NewRegistry()}, config.Bucket
 	s.dataKey = config.LocalDataKey
 	served := &bucketcopy.Served{Bucket: bucket.NewMetered(b, s.metrics)}
-	s.bucket = bucket.Monitored(served)
 	if err := commit.CheckFormat(ctx, b); err != nil {
 		return nil, fmt.Errorf("read the bucket: %w", err)
 	}
 	if err := served.Open(ctx); err != nil {
 		return nil, fmt.Errorf("read the bucket: %w", err)
 	}
-	if s.level, err = level.Open(ctx, b); err != nil {
+	if s.bucket, err = fenced(ctx, served, config.Log); err != nil {
+		return nil, fmt.Errorf("read the bucket: %w", err)
+	}
+	if s.level, err = level.Open(ctx, s.bucket); err != nil {
 		return nil, err
 	}
+	s.level.CheckNoneOlder = s.checkNoneOlder
 	if s.Retain, err = maintain.ReadRetention(ctx, b); err != nil {
 		return nil, fmt.Errorf("read the bucket: %w", err)
 	}
@@ -80,6 +84,17 @@ func StartLocalWith(ctx context.Context, config Config, actor string) (l *Local,
 	s.replicas.FollowTime()
 	web, _ := s.serve(listener, s.clientRoutes(http.NotFoundHandler())) // If it fails, so do the tool's requests.
 	return &Local{URL: "http://" + listener.Addr().String(), Token: token, server: s, web: web}, nil
+}
+
+// fenced leaves a copy alone, whose indexes each pass replaces, and a stopped cluster, which an administrator may prepare to resume.
+func fenced(ctx context.Context, served *bucketcopy.Served, log *slog.Logger) (*bucket.Monitor, error) {
+	id, _, err := fence.ReadID(ctx, served)
+	if err != nil || id.Stopped || served.IsUnpromoted() {
+		return bucket.Monitored(served), err
+	}
+	f := fence.New(fence.Config{Bucket: served, Log: log})
+	f.Begin(id, "", "")
+	return bucket.Monitored(f), nil
 }
 
 // Open gives a tool a repository's log, past every check of a push. The caller must Close the result.

@@ -76,7 +76,7 @@ func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, ha
 	}()
 	o.open.Inc()
 	defer o.explainAfter(ctx, longRequest, kind, r.URL.Path)()
-	handler(recorder, r.WithContext(ctx))
+	cutIfRevoked(recorder, r.WithContext(ctx), handler)
 	status = strconv.Itoa(cmp.Or(recorder.status, http.StatusOK))
 }
 

@@ -25,7 +25,7 @@ func TestNoDeletionCostsAnEarlierHookItsEvents(t *testing.T) {
 	s.remove(w.other)
 	create(1, 1)
 
-	request := must(http.NewRequestWithContext(t.Context(), http.MethodDelete, "http://"+w.tested.address+"/api/v1/repos/acme/web", nil))
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodDelete, "http://"+w.tested.address+"/api/v1/repos/acme/web?since=any", nil))
 	request.Header.Set("Authorization", "Bearer "+w.admin)
 	request.Close = true
 	response := must(http.DefaultClient.Do(request))

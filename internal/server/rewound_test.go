@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -38,6 +39,8 @@ func TestForkSeesNoLFSObjectThatItsParentGainsAfterAnOlderIndex(t *testing.T) {
 	}
 	w.do(w.other, "POST", "/api/v1/repos/acme/web/forks", `{"name": "other/web"}`)
 	must(bucket.Write(t.Context(), w.other.bucket, s.repo.IndexKey(), backup))
+	w.statusOf(w.other, "/api/v1/repos/acme/web", w.admin) // It holds the repository.
+	must(0, bucketcopy.ResumeRepo(t.Context(), w.other.bucket, s.repo))
 
 	object := ".git/info/lfs/objects/" + oidOf("private")
 	w.do(w.tested, "PUT", "/acme/web"+object, "private")

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -20,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/flow"
 	"kedge.dev/kedge/internal/server/lfs"
+	"kedge.dev/kedge/internal/server/reply"
 	"kedge.dev/kedge/internal/server/smarthttp"
 )
 
@@ -32,16 +34,16 @@ import (
 //	/OWNER/NAME.git/info/lfs/…     package lfs
 //	/OWNER/NAME                    package console: a redirect to its page, or the answer to `go get`
 //	/healthz, /readyz, /metrics    here
-//	/peer/…                        package cluster: calls from other servers
+//	/peer/…                        package cluster: connections from other servers
 //	/                              a redirect to the console
 func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{}))
-	mux.Handle(cluster.PathPrefix, s.cluster.Handler())
+	mux.Handle(cluster.PathPrefix, *s.startup.peers.Load())
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Prefix, http.StatusFound))
-	return s.clientRoutes(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return s.refuseWhileStopped(s.clientRoutes(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A proxy that blocks these paths may compare them as they are spelled.
 		if first, _, _ := strings.Cut(strings.TrimPrefix(r.URL.EscapedPath(), "/"), "/"); strings.Contains(first, "%") {
 			http.NotFound(w, r)
@@ -51,7 +53,7 @@ func (s *server) routes() http.Handler {
 		if r.URL.Path+"/" == api.Prefix || !console.ServeRepoURL(w, r) {
 			mux.ServeHTTP(w, r)
 		}
-	}))
+	})))
 }
 
 // isPeersPath tells the path of a peer's call from those of the repositories whose owner is named "peer".
@@ -72,7 +74,7 @@ func Routes() []string {
 func (s *server) clientRoutes(rest http.Handler) http.Handler {
 	observer := newObserver(s.metrics, s.bucket, s.Log)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.draining.Load() && !isPeersPath(r.URL.Path) {
+		if s.draining.Load() {
 			w.Header().Set("Connection", "close")
 		}
 		// The API comes first, since a file's path in it may end as Git's paths do.
@@ -99,6 +101,8 @@ func (s *server) clientRoutes(rest http.Handler) http.Handler {
 // serve answers on a listener, with flow control for every request, until the server is closed.
 func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.Server, failed <-chan error) {
 	web = &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn)}
+	own, _ := url.Parse(s.Self.URL) // Without it, no name is known to be this server's.
+	web.BaseContext = reply.Site{Public: s.PublicURL, Own: own}.Context
 	s.flow = flow.New(flow.Config{
 		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink,
 		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, IsBehind: s.isBehind, OnOverload: s.noteOverload, Metrics: s.metrics,

@@ -23,6 +23,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,7 @@ import (
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/rollup"
 	"kedge.dev/kedge/internal/log/wal"
@@ -89,6 +91,8 @@ type Config struct {
 	ReplaceLostDataKey bool
 	// NotARehearsal lets a cluster on a copy of a copy post to webhooks, from now on.
 	NotARehearsal bool
+	// PublicURL, unless nil, is the URL by which clients know the cluster.
+	PublicURL *url.URL
 	// OwnConnections says that no proxy shares a connection between clients.
 	OwnConnections bool
 	// TLS, unless nil, is used both to listen and to dial peers.
@@ -109,6 +113,8 @@ type Config struct {
 	// ShortenRetainFrom is the bucket's retention, if Retain is meant to shorten it.
 	ShortenRetainFrom time.Duration
 	Limits            ingest.Limits
+	// SegmentBytes is as in [maintain.Config].
+	SegmentBytes int64
 	// Idle repositories are swept once in SweepEvery, unless that is zero, at
 	// SweepRate of them a second.
 	SweepEvery time.Duration
@@ -118,6 +124,9 @@ type Config struct {
 	// DrainGrace is how long a stopping server goes on taking requests while it
 	// says that it is not ready. DrainTimeout is how long they then have to end.
 	DrainGrace, DrainTimeout time.Duration
+
+	// Metrics are served beside the server's own.
+	Metrics []prometheus.Collector
 
 	Now func() time.Time
 	Log *slog.Logger
@@ -131,6 +140,8 @@ type server struct {
 	metrics *prometheus.Registry
 	bucket  *bucket.Monitor
 	pinned  *bucket.Pinned
+	served  *bucketcopy.Served
+	fence   *fence.Fence
 	// rollups is nil for a [Local] server.
 	rollups     *rollup.Writer
 	level       *level.Level
@@ -156,17 +167,21 @@ type server struct {
 	assembled, draining atomic.Bool
 }
 
-// Run serves until ctx ends, and then drains.
+// Run serves until ctx ends, and then drains. After a rollback of the bucket it ends with [fence.ErrResumed], and must be called again.
 func Run(ctx context.Context, config Config) error {
 	s := &server{Config: config, metrics: prometheus.NewRegistry()}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.metrics.MustRegister(config.Metrics...)
 	promauto.With(s.metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "kedge_build_info", Help: "Always 1. Its labels say which build this is.",
 		ConstLabels: prometheus.Labels{"release": version.Release, "commit": version.Commit()},
 	}).Set(1)
-	s.pinned = bucket.NewPinned(bucket.NewMetered(config.Bucket, s.metrics))
+	store := bucket.NewMetered(config.Bucket, s.metrics)
+	s.pinned = bucket.NewPinned(store)
 	s.pinned.Hints = wal.MarkerPrefix
-	s.bucket = bucket.Monitored(&bucketcopy.Served{Bucket: s.pinned})
+	s.served = &bucketcopy.Served{Bucket: s.pinned}
+	s.fence = fence.New(fence.Config{Bucket: s.served, Store: store, OnStop: s.tellPeersOfStop, Log: s.Log, Metrics: s.metrics})
+	s.bucket = bucket.Monitored(s.fence)
 	s.startup = &startup{storage: s.bucket, done: make(chan struct{})}
 	web, failed := s.serve(s.Listener, s.startup)
 	stop, err := s.start(ctx)
@@ -174,8 +189,9 @@ func Run(ctx context.Context, config Config) error {
 		return errors.Join(err, web.Close())
 	}
 	defer stop()
+	defer s.cluster.CutCalls()
 	defer web.Close()
-	go s.level.Watch(ctx, s.Log)
+	s.watchLevel(ctx)
 	// Whoever finds the server ready can then read all that its start has logged.
 	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL, "release", version.Release)
 	s.startup.finish(s.routes())
@@ -192,12 +208,12 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		return nil, fmt.Errorf("open the cache: %w", err)
 	}
 	s.shareCache()
-	var (
-		replicas    atomic.Pointer[propose.Set]
-		isRehearsal bool
-	)
+	var replicas atomic.Pointer[propose.Set]
 	err = s.untilStorageAnswers(ctx, func() (err error) {
 		if err := commit.CheckFormat(ctx, s.bucket); err != nil {
+			return err
+		}
+		if err := s.served.OpenToServe(ctx); err != nil {
 			return err
 		}
 		if s.level, err = level.Open(ctx, s.bucket); err != nil {
@@ -206,18 +222,20 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		if err := bucket.Probe(ctx, s.bucket); err != nil {
 			return err
 		}
+		if err := s.reportRules(ctx); err != nil {
+			return err
+		}
 		if err := s.level.Begin(ctx); err != nil {
 			return err
 		}
 		if s.dataKey, err = s.openDataKey(ctx); err != nil {
 			return err
 		}
-		// This follows the check of the secret, so that a server which cannot start leaves a copy alone.
-		if served, ok := bucket.As[*bucketcopy.Served](s.bucket); ok {
-			if err := served.Claim(ctx, s.Log, s.NotARehearsal); err != nil {
-				return err
-			}
-			isRehearsal = served.IsRehearsal()
+		if err := s.settleRehearsal(ctx); err != nil {
+			return err
+		}
+		if err := s.upgrade(ctx); err != nil {
+			return err
 		}
 		if kept, err := maintain.PublishRetention(ctx, s.bucket, s.Retain, s.ShortenRetainFrom); err != nil {
 			return err
@@ -227,8 +245,9 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		}
 		s.cluster, err = cluster.Join(ctx, cluster.Config{
 			Self: s.Self, Zone: s.Zone, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Dial: s.Dial, Log: s.Log,
-			OnCall:     func(ctx context.Context) { flow.TicketOf(ctx).FromPeer() },
-			OnPingable: func(pings http.Handler) { s.startup.pings.Store(&pings) },
+			OnReachable: func(peers http.Handler) { s.startup.peers.Store(&peers) },
+			OnPeer:      func(ctx context.Context) { flow.TicketOf(ctx).FromPeer() },
+			BeforeCall:  s.startup.await,
 			OnHint: func(repo string, position uint64) {
 				if c := replicas.Load(); c != nil {
 					c.Hinted(repo, position)
@@ -244,29 +263,39 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	if err := s.untilStorageAnswers(ctx, func() error { return s.level.Reread(ctx) }); err != nil {
 		return nil, errors.Join(err, s.cluster.Leave(ctx), s.cache.Close())
 	}
-	s.pinned.Pin(cluster.IDKey, s.cluster.ID())
-	s.pinned.SetWitness(s.cluster.Witness())
-	if foreign := s.cache.Bind(s.cluster.ID()); foreign > 0 {
-		s.Log.Warn("the cache has files of another bucket, which will not be used", "files", foreign)
+	if err := s.raiseFence(ctx); err != nil {
+		return nil, errors.Join(err, s.cluster.Leave(ctx), s.cache.Close())
 	}
 	s.rollups = rollup.NewWriter(s.bucket, s.Log)
 	s.assemble(s.cluster)
 	s.replicas.KeepTime()
 	s.hooks = webhook.New(webhook.Config{
-		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks, LandReady: s.gate.Lander.LandReady, Rehearsal: isRehearsal, TempDir: s.cache.TempDir,
+		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks, LandReady: s.gate.Lander.LandReady, Rehearsal: s.served.IsRehearsal(), TempDir: s.cache.TempDir,
 		Bucket: s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
 	})
 	replicas.Store(s.replicas)
 	s.console = console.New(console.Config{
-		Gate: s.gate, Bucket: s.bucket, Log: s.Log, Revocations: s.revoked,
+		Gate: s.gate, Bucket: s.bucket, LFS: s.lfs, Log: s.Log, Revocations: s.revoked,
 		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Statuses: s.replicas.Statuses, Unready: s.unready}),
 	})
 	sweeps := func() bool { return s.cluster.Rank(sweepRankKey)[0] == s.cluster.Self() }
 	s.maintenance.ExpireForks(sweeps)
+	s.maintenance.SweepPurged(sweeps)
 	if s.SweepEvery > 0 {
 		s.maintenance.SweepEvery(s.SweepEvery, float64(s.SweepRate), sweeps)
 	}
 	return s.stop, nil
+}
+
+// settleRehearsal follows the check of the secret, so that a server which cannot start ends none.
+func (s *server) settleRehearsal(ctx context.Context) error {
+	if s.NotARehearsal {
+		return s.served.EndRehearsal(ctx)
+	} else if s.served.IsRehearsal() {
+		s.Log.Warn("this is a copy of a copy, so it is taken for a rehearsal and posts to no webhook; " +
+			"if it replaces the real cluster, restart its servers with --not-a-rehearsal")
+	}
+	return nil
 }
 
 // openDataKey makes none where a server has run, or on a copy of such a bucket. Each makes the key before the cluster's id.
@@ -304,6 +333,7 @@ func (s *server) assemble(others peers) {
 		OnUnprepared: func(repo wal.Repo) { s.maintenance.OnUnprepared(repo) },
 	}, propose.Config{
 		Level:     s.level,
+		Serving:   s.Listener != nil,
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.maintenance.Forks.Guard(ctx, repo) },
 		SharedHooks: func(ctx context.Context) ([]wal.SharedHook, error) {
 			return s.revoked.SharedHooks(ctx, revocation.MaxAge)
@@ -320,13 +350,16 @@ func (s *server) assemble(others peers) {
 	})
 	s.maintenance = maintain.New(maintain.Config{
 		Bucket: s.bucket, Replicas: s.replicas, Retain: s.Retain, MemoryBytes: s.memoryBytes(), Log: s.Log, Metrics: s.metrics,
-		CacheBytes: s.CacheBytes, Processors: runtime.GOMAXPROCS(0), OwnMachine: others == nil,
+		CacheBytes: s.CacheBytes, SegmentBytes: s.SegmentBytes, Processors: runtime.GOMAXPROCS(0), OwnMachine: others == nil,
 		// A [Local] server has no flow control until it serves.
 		TakeTurns: func(ctx context.Context, urgent bool) context.Context { return s.flow.Upkeep(ctx, urgent) },
 	})
 	revocations := revocation.Config{Bucket: s.bucket, Replicas: s.replicas, Peers: others, Passive: others == nil}
 	if !revocations.Passive {
 		revocations.File = s.cache.PathFor("revoked")
+	}
+	if s.cluster != nil {
+		revocations.Registry = s.cluster
 	}
 	s.revoked = revocation.New(revocations)
 
@@ -350,13 +383,13 @@ func (s *server) assemble(others peers) {
 			return browse.Usage(ctx, s.bucket, owner, s.maintenance.KeptForOthers)
 		},
 	})
-	s.lfs = &lfs.Handler{Gate: s.gate, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log}
+	s.lfs = &lfs.Handler{Gate: s.gate, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log, SweepPurged: s.maintenance.ResweepNow}
 	sealKey := datakey.Random()[0] // A [Local] server has no data key, and nobody else reads what it seals for its own pushes.
 	if s.dataKey != nil {
 		sealKey = s.dataKey[0]
 	}
 	s.git = &smarthttp.Handler{
-		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log, SealKey: sealKey, NewPush: s.lfs.NewPush,
+		Gate: s.gate, UploadPack: s.uploadPack, Limits: s.Limits, Log: s.Log, SealKey: sealKey,
 		PushSeconds: smarthttp.NewPushSeconds(s.metrics),
 	}
 	s.api = api.New(api.Config{

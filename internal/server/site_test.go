@@ -21,8 +21,10 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/datakey"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/flow"
+	"kedge.dev/kedge/lab/client"
 )
 
 const siteRetain = 2 * time.Minute
@@ -123,7 +125,7 @@ func (s *site) startServing(others peers, serve func(*server, *node) *http.Serve
 // ask sends a request, such as "GET /path". It is an error if that is refused, is cut off, or ends in a job's failure.
 func (n *node) ask(line, body string, headers ...string) (string, error) {
 	method, path, _ := strings.Cut(line, " ")
-	request := must(http.NewRequestWithContext(n.Context(), method, "http://kedge"+path, strings.NewReader(body)))
+	request := must(http.NewRequestWithContext(n.Context(), method, "http://kedge"+client.AnySince(method, path), strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+n.token)
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ": ")
@@ -163,7 +165,7 @@ func named(repo wal.Repo) string { return fmt.Sprintf(`{"name": %q}`, repo) }
 
 // create makes a repository with the file "first", and the LFS object "large".
 func (n *node) create(repo wal.Repo) {
-	n.do("PUT "+apiOf(repo), "")
+	n.do("PUT "+apiOf(repo), fmt.Sprintf(`{"object_format": "%v"}`, hashtest.Hash))
 	n.commit(repo, "first")
 	n.do("PUT "+lfsOf(repo, "large"), "large")
 }

@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
@@ -70,7 +71,7 @@ func TestServerDoesNotStartIfTheLevelPassesItMeanwhile(t *testing.T) {
 		}
 		return apply()
 	})
-	s := &server{metrics: prometheus.NewRegistry(), pinned: bucket.NewPinned(store), bucket: bucket.Monitored(store), startup: new(startup), Config: Config{
+	s := &server{metrics: prometheus.NewRegistry(), pinned: bucket.NewPinned(store), bucket: bucket.Monitored(store), served: &bucketcopy.Served{Bucket: store}, startup: new(startup), Config: Config{
 		Self: cluster.Member{Name: "late", URL: "http://127.0.0.1:1"}, Gossip: cluster.GossipConfig{Listen: "127.0.0.1:0"},
 		Keys: must(auth.ParseKeys(auth.NewSecret())), CacheDir: t.TempDir(), Retain: time.Hour, Now: time.Now, Log: slog.New(slog.DiscardHandler),
 	}}

@@ -6,14 +6,12 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A landing's receiver, and whoever answers a repeated key, find the acceptance in the log and did not propose it.
 func TestNoChangeOfAForkIsAcknowledgedUntilItsFilesAreSafe(t *testing.T) {
 	w := newWorld(t)
 	s := &scene{world: w, repo: "acme/web"}
@@ -42,22 +40,18 @@ func TestNoChangeOfAForkIsAcknowledgedUntilItsFilesAreSafe(t *testing.T) {
 			answer, _ := io.ReadAll(response.Body) // A push whose outcome is unknown may be cut off.
 			return response.StatusCode < http.StatusBadRequest && strings.Contains(string(answer), c.success)
 		}
-		// Nothing of the parent's, which keeps files for the fork, can be read once the entry is on its way.
-		var logged atomic.Bool
+		// The pins that keep the parent's files for the fork cannot be read.
 		w.tested.bucket.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if call.Op == buckettest.Swap && call.Key == wal.Repo(fork).IndexKey() {
-				logged.Store(true)
-			}
-			if logged.Load() && strings.Contains(call.Key, string(s.repo)) {
-				return wal.ErrFormat
+			if strings.HasPrefix(call.Key, s.repo.PinPrefix()) {
+				return io.ErrUnexpectedEOF
 			}
 			return apply()
 		})
 		if acknowledged() {
 			t.Errorf("the %s was acknowledged", name)
 		}
-		if strings.Contains(s.factsOf(wal.Repo(fork)), s.tip) {
-			t.Fatalf("the %s is not in the log", name)
+		if !strings.Contains(s.factsOf(wal.Repo(fork)), s.tip) {
+			t.Fatalf("the %s is in the log", name)
 		}
 		if name == "landing" {
 			continue

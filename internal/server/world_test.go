@@ -28,14 +28,18 @@ import (
 	"kedge.dev/kedge/internal/datakey"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/console/survey"
+	"kedge.dev/kedge/lab/client"
 )
 
 func must[T any](v T, err error) T {
@@ -50,6 +54,7 @@ type world struct {
 	*testing.T
 	keys          *auth.Keys
 	admin         string
+	options       []func(*Config)
 	tested, other *testServer
 	// clock is how far the clock of tokens is ahead.
 	clock  atomic.Int64
@@ -66,8 +71,8 @@ type testServer struct {
 	wrap atomic.Pointer[func(*http.Request) *http.Request]
 }
 
-func newWorld(t *testing.T) *world {
-	w := &world{T: t, keys: must(auth.ParseKeys(auth.NewSecret()))}
+func newWorld(t *testing.T, options ...func(*Config)) *world {
+	w := &world{T: t, options: options, keys: must(auth.ParseKeys(auth.NewSecret()))}
 	w.keys.Now = w.now
 	w.admin = must(w.keys.Mint(auth.Grant{Subject: owner, Repos: []string{"*"}, Access: auth.Admin, Expires: time.Now().AddDate(1, 0, 0)}))
 	store := buckettest.NewMemory()
@@ -80,8 +85,12 @@ func (w *world) now() time.Time { return time.Now().Add(time.Duration(w.clock.Lo
 
 func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 	config := Config{Keys: w.keys, Retain: time.Hour, Now: time.Now, Log: slog.New(slog.DiscardHandler)}
+	for _, change := range w.options {
+		change(&config)
+	}
 	s := &testServer{server: &server{Config: config, metrics: prometheus.NewRegistry()}, bucket: b}
-	s.server.bucket = bucket.Monitored(b)
+	s.fence = fence.New(fence.Config{Bucket: b})
+	s.server.bucket = bucket.Monitored(s.fence)
 	s.level = newestLevel(w.Context(), b)
 	s.dataKey = datakey.Random()
 	s.cache = must(cache.Open(w.TempDir(), 0))
@@ -92,7 +101,7 @@ func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 			Peers: noPeers{}, Metrics: s.metrics, Statuses: s.replicas.Statuses, Unready: func(context.Context) string { return "" },
 		}),
 	})
-	routes := s.clientRoutes(http.NotFoundHandler())
+	routes := s.refuseWhileStopped(s.clientRoutes(http.NotFoundHandler()))
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	web, _ := s.serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if wrap := s.wrap.Swap(nil); wrap != nil {
@@ -189,7 +198,7 @@ func (w *world) do(on *testServer, method, path, body string) string {
 }
 
 func (w *world) try(on *testServer, method, path, body string) (string, error) {
-	request := must(http.NewRequestWithContext(w.Context(), method, "http://"+on.address+path, strings.NewReader(body)))
+	request := must(http.NewRequestWithContext(w.Context(), method, "http://"+on.address+client.AnySince(method, path), strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+w.admin)
 	request.Close = true
 	response := must(http.DefaultClient.Do(request))
@@ -254,7 +263,7 @@ func (s *scene) expand(text string) string {
 
 // fill makes the repository. Its commits are the same each time, so that only the door can tell it from its successor.
 func (s *scene) fill(on *testServer) {
-	s.change(on, wal.Entry{Create: &wal.Create{Settings: wal.Settings{PublicRead: true}}})
+	s.change(on, wal.Entry{Create: &wal.Create{Hash: new(hashtest.Hash), Settings: wal.Settings{PublicRead: true}}})
 	s.first = s.commit(on, "first")
 	s.tip = s.commit(on, "second")
 	if s.topic {
@@ -310,7 +319,7 @@ func (s *scene) configure(on *testServer, settings wal.Settings) {
 func (s *scene) remove(on *testServer) { s.change(on, wal.Entry{Delete: &wal.Delete{}}) }
 
 func (s *scene) revoke() {
-	s.do(s.tested, "POST", "/api/v1/tokens/revoke", fmt.Sprintf(`{"id": %q}`, s.tokenID))
+	s.do(s.tested, "POST", "/api/v1/tokens/revoke", fmt.Sprintf(`{"id": %q, "exact": true}`, s.tokenID))
 }
 
 func (s *scene) writeSecret(on *testServer) {
@@ -350,7 +359,7 @@ func (s *scene) factsOf(repo wal.Repo) string {
 func (s *scene) pushPack(parents ...git.ID) (git.ID, []byte) {
 	noise := make([]byte, 2*wal.MaxInlinePackBytes)
 	mathrand.NewChaCha8([32]byte{}).Read(noise)
-	var objects compose.Pack
+	objects := compose.Pack{Hash: hashtest.Hash}
 	tree := must(objects.Tree(pack.NewSet(nil), git.ID{}, []compose.Edit{{Path: "noise", Content: noise}}))
 	who := must(compose.Ident("a", "a@example.com", time.Unix(1, 0).UTC()))
 	return must(objects.Commit(git.Commit{Tree: tree, Parents: parents, Author: who, Committer: who, Message: []byte("held")})), objects.Bytes()
@@ -368,5 +377,8 @@ func (s *scene) pushBody() string {
 
 func (s *scene) landBody() string {
 	id, data := s.pushPack(must(git.ParseID(s.tip)))
-	return string(pktline.Appendf(nil, "%s %s refs/for/main\x00report-status", git.ID{}, id)) + pktline.Flush + string(data)
+	return string(pktline.Appendf(nil, "%s %s refs/for/main\x00report-status", hashtest.None, id)) + pktline.Flush + string(data)
 }
+
+// bundleOfFirst restores a scene to its first commit, once it has been expanded.
+var bundleOfFirst = push.BundleSignature(hashtest.Hash) + "{first} refs/heads/main\n\n"

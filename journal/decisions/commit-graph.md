@@ -78,6 +78,8 @@ lies at most two deltas from a whole one. From 1,000 commits behind on curl, whe
 | ms, in a benchmark without the network | 28 | 53 | **69** | 88 | 115 | 377 |
 | MB | 5.2 | 4.8 | **4.4** | 4.0 | 3.5 | 2.9 |
 
+[A bound on the work](fetch-sizes.md) has since replaced that limit.
+
 **The writer** keeps no offset for each object. It keeps the last 2,048 *runs* of entries that are as far apart in the answer as in
 their pack. A delta on anything older names its base by id. Each entry still has its CRC checked.
 

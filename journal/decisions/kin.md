@@ -49,4 +49,4 @@ A suspect outside the token is counted only if it has an object. That tells an a
 ## What is left
 
 - Two repositories that an older build undeleted twice are taken for one, if they had one name in turn, and the same origin, and have a commit in common.
-- [A name that an older build has forgotten](../bugs/open/fork-of-a-forgotten-name-unlisted.md).
+- [A name that an older build has forgotten](../bugs/fixed/fork-of-a-forgotten-name-unlisted.md). No exact list of its forks exists, and a guess once stood for one. The list is now refused unless its caller accepts a partial one, whose guesses are marked.

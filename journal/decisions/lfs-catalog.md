@@ -8,7 +8,7 @@ Topic: around Git.
 
 The log did not name LFS objects; a listing of the bucket did. Each fault of that got a mechanism: two entries and a list of unfinished uploads, a count, a tally
 that needed Berlekamp and Massey's algorithm, a note beside each object, and `forked/` keys with entries that only used up positions.
-[`verify` could still be wrong](../bugs/fixed/verify-after-lfs-upload-again.md) both ways. An upload had to create its repository, and so [revived deleted names](../bugs/open/lfs-push-outlives-repository.md).
+[`verify` could still be wrong](../bugs/fixed/verify-after-lfs-upload-again.md) both ways. An upload had to create its repository, and so [revived deleted names](../bugs/fixed/lfs-push-outlives-repository.md).
 And [checking a push's pointers](../bugs/fixed/lfs-after-set-url.md) would have cost a listing for each pointer and ancestor.
 
 ## Options

@@ -7,7 +7,7 @@ Topic: the log.
 Four mechanisms each remembered "done already": entry ids, idempotency keys, landing ids and the labels of Git's pushes. Three had tables of their own.
 The label had none, because a new field would have made older servers answer 503. It hid in the last six bytes of a nonce, and each push scanned every
 verdict stamped after its listing, twice. In a trial one server took 1,893 and 1,602 pushes a second with that scan, and 3,592 and 2,743 without.
-And since the log could not see labels, [a refusal did not stop a copy](../bugs/open/git-push-refused-as-a-copy.md) that was already on its way to the log.
+And since the log could not see labels, [a refusal did not stop a copy](../bugs/fixed/git-push-refused-as-a-copy.md) that was already on its way to the log.
 
 ## The design
 

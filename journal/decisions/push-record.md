@@ -2,7 +2,7 @@
 
 Topic: around Git.
 
-Lag and a rollback on the other host leave both sides in the same state, so only a record can tell them apart. That is a file in the work folder. It is [lost with the folder](../bugs/open/push-mirror-has-no-record.md), and [took a repair for a rollback](../bugs/fixed/push-mirror-stays-stuck-after-a-repair.md).
+Lag and a rollback on the other host leave both sides in the same state, so only a record can tell them apart. That is a file in the work folder. It is [lost with the folder](../bugs/fixed/push-mirror-has-no-record.md), and [took a repair for a rollback](../bugs/fixed/push-mirror-stays-stuck-after-a-repair.md).
 
 Commit 587795ec, with a559c47f and e0ef0c4e, moved it to the bucket, under one rule: a value there is replaced only if it is the one that was last copied, or the ref has had it in Kedge since the last pass. That fixed both bugs. **It was undone before any release, and the file is back.** Only its rule for a repair stayed.
 

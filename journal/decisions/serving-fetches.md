@@ -3,7 +3,7 @@
 Topic: refs and objects.
 
 The chunks here no longer stand: a [snapshot pack](snapshot-pack.md) replaced them. Nor do the remembered marks of full clones: a
-[commit graph](commit-graph.md) replaced those.
+[commit graph](commit-graph.md) replaced those. The rules for "ready" and for thin packs [have changed too](fetch-sizes.md).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 Topic: upkeep.
 
-2027-01-08. This stands. It replaces the lanes and the hurry of [five-thousand.md](five-thousand.md), and closes the open points of [folds-after-a-burst.md](folds-after-a-burst.md) about long folds.
+2027-01-08. This stands, but [one function](one-scheduler.md) now starts the jobs. It replaces the lanes and the hurry of [five-thousand.md](five-thousand.md), and closes the open points of [folds-after-a-burst.md](folds-after-a-burst.md) about long folds.
 
 ## The problem
 

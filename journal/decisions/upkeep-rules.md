@@ -66,4 +66,4 @@ That matters only if a fork needs a key after a confirmed state of it needed non
 - An undelete takes holds of its own, and a deleted fork's keys count as used for as long as it can be undeleted.
 - A restore stores its files under new keys.
 
-So it takes a fork's index that is put back by hand. That is now among the [limits](../../docs/recovery.md#never-roll-a-bucket-back-by-hand), and the code is unchanged. This was reasoned, not tested.
+So it takes a fork's index that is put back by hand. That is now among the [limits](../../docs/recovery.md#after-a-rollback), and the code is unchanged. This was reasoned, not tested.

@@ -12,7 +12,7 @@ Each bug's entry says who found it. **The last testers were still finding bugs,*
 | Fixes to caches, records and `repair` | 5e7f5dc | 3 | Five of 18 runs flagged damaged files, probably by a fault of the harness. None lost a push. |
 | Fixes to import, export and `repair` | d2443cb | 5 | 65 random histories were imported exactly. |
 | Fixes to forks, revocations and connections | 2ec55c5 | 3 | Two runs with 154 faults held, one of them beside dcdfa21. |
-| Fixes to flow control, webhooks and refusals | 4fd5665 | 3 | One run held. Under a limit on the rate, 672 of 1,033 doubled pushes were [refused but made](../bugs/open/git-push-refused-as-a-copy.md). |
+| Fixes to flow control, webhooks and refusals | 4fd5665 | 3 | One run held. Under a limit on the rate, 672 of 1,033 doubled pushes were [refused but made](../bugs/fixed/git-push-refused-as-a-copy.md). |
 | Fixes to purges, landings and committers | 481550d | 3 | About 1,500 races lost nothing, and applied nothing twice. |
 | Fixes to folders, LFS and `repair` | 56616e4 | 4 | 298 kills lost nothing. |
 | The seal in a push's URL | b09f18e | 4 | One run held. About 950 cases of clients and proxies. |

@@ -13,8 +13,8 @@ The Go client still [called a change refused that was made](../bugs/fixed/limit-
 | fix | what was tried |
 |---|---|
 | [The second witness](../bugs/fixed/stores-clock-is-believed.md) | 60 pairs of clocks, up to an hour wrong, with a window of an hour. Nothing went early, and `gc` named the clocks whenever it kept garbage. The sweep came back for it. The drill `skewed-clocks` passed, but a window of under a minute asks no second witness. |
-| [An idle server's revocations](../bugs/open/revocation-lost-with-bucket.md) | With a real server, the list and its copies were put back. It was then stopped at once, or killed after 32 s. Its successor refused the token. |
-| [Unread requests](../bugs/open/unread-request.md) | Directly, and through nginx and HAProxy: a connection that was idle for 20 s, and 13 s or more before, amid or after the headers. None was refused. After a pause of 13 s each was, unless it had a key. An idle connection and a pause did the same over TLS. The server speaks no HTTP/2, and the kernel's count ignores the date. |
+| [An idle server's revocations](../bugs/fixed/revocation-lost-with-bucket.md) | With a real server, the list and its copies were put back. It was then stopped at once, or killed after 32 s. Its successor refused the token. |
+| [Unread requests](../bugs/fixed/unread-request.md) | Directly, and through nginx and HAProxy: a connection that was idle for 20 s, and 13 s or more before, amid or after the headers. None was refused. After a pause of 13 s each was, unless it had a key. An idle connection and a pause did the same over TLS. The server speaks no HTTP/2, and the kernel's count ignores the date. |
 | [The client's refusals](../bugs/fixed/limit-refuses-a-copy.md) | A name that is taken when its position is read, and deleted before a creation or a fork arrives twice. Neither copy applied. |
 
 An honest change is refused in one case: it has no key and no position, and is pipelined behind a request that takes 12 s. It did lie unread, and the 503 is true.

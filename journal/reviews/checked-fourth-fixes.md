@@ -17,7 +17,7 @@ that a checkpoint which is only replaced ends no wait (`TestWaitForACheckpointOu
 | [Altered tags](../bugs/fixed/metadata-on-some-reads.md) | Pushes landed through a gateway that changes their case or drops them. `bucket check` caught one that drops them on one connection in two, or in four. |
 | [Landings on a namesake](../bugs/fixed/landing-on-a-namesake.md), and [the feed](../bugs/fixed/expired-events-newest-first.md) | A landing that reaches its stacker after the tag is protected. The feed of a fork, and of a name in use again, newest first. |
 | [A limit's refusal of a copy](../bugs/fixed/limit-refuses-a-copy.md) | A landing from a fork, sent twice. Both copies were refused, and the branch stayed. |
-| [Revocations that a restore lost](../bugs/open/revocation-lost-with-bucket.md) | 60 random stories of three servers, with backups, restores and failing writes. No server admitted a token that it had refused, and a new server refused them all. |
+| [Revocations that a restore lost](../bugs/fixed/revocation-lost-with-bucket.md) | 60 random stories of three servers, with backups, restores and failing writes. No server admitted a token that it had refused, and a new server refused them all. |
 | [A star in a view](../bugs/fixed/star-widens-an-older-token.md) | Every pair of 2,801 views. None that an older build could narrow is now outside its parent. |
 | [The backlog](../bugs/open/backlog-after-an-outage.md), and [a start in a long outage](../bugs/fixed/start-waits-out-a-long-outage.md) | Outages of 2 to 40 s, silent or with errors, and starts at five moments. None was refused for an outage of up to 8 s. In a long one each was, within 8 s. |
 | [A server's own pause](../bugs/fixed/pause-taken-for-outage.md) | Five kinds of outage, with a pause in every attempt. Every call ended. |

@@ -3,14 +3,14 @@
 2027-01-05. With git-lfs 3.3 and real processes, except where it says otherwise.
 
 - **Tried, and held:**
-  - [Stops.](../bugs/open/lfs-push-outlives-repository.md) A stranger or a reader leaves none. A writer's stop refuses only its own token's uploads. That token's next `git push`, to another server, works at once, also through `/only/…` and `/~`.
+  - [Stops.](../bugs/fixed/lfs-push-outlives-repository.md) A stranger or a reader leaves none. A writer's stop refuses only its own token's uploads. That token's next `git push`, to another server, works at once, also through `/only/…` and `/~`.
     `git lfs fetch` across a deletion and an undelete asks for new links, and ends well.
   - [Views.](../bugs/fixed/view-loses-its-slash.md) An agent creates, forces and deletes its own branch through ten forms of URL, and with a token's view, with or without its slash.
 - **Found, and fixed:** [stops that nothing swept](../bugs/fixed/stops-never-swept.md), on a bucket in memory; [LFS through `URL/active`](../bugs/fixed/lfs-through-the-active-view.md); [a star in a token's view](../bugs/fixed/star-in-a-tokens-view.md).
   Each test was seen to fail without its fix. And [a test's proxy cut answers off](../bugs/fixed/test-proxy-cuts-answers.md).
 - **Shown, and open:** [`over_limit` for a `Create` or a `Fork` that is made](../bugs/fixed/limit-refuses-a-copy.md).
 - **Only read, and nothing found:**
-  - [Revocations that a restore lost.](../bugs/open/revocation-lost-with-bucket.md) The loop ends with the read's time limit, and logs nothing that pruning may drop.
+  - [Revocations that a restore lost.](../bugs/fixed/revocation-lost-with-bucket.md) The loop ends with the read's time limit, and logs nothing that pruning may drop.
   - [One guard.](../bugs/fixed/landing-on-a-namesake.md) Earlier pushes and restores meet the same rules in the same order. An earlier stack is spared the only new one.
     The feed takes the forward walk for `order=desc` exactly when that fails as expired.
   - [A landing that ends a pause,](../bugs/fixed/pause-fails-landings.md) and `Idempotency-Final`. The new tests of a restore's guards were not looked at.

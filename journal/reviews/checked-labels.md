@@ -1,6 +1,6 @@
 # An independent check of the label in a push's URL
 
-2027-01-05. It had written none of these: [the label](../bugs/open/git-push-refused-as-a-copy.md), [the lab's late challenge](../bugs/fixed/lab-client-ignores-late-challenge.md) and [the unaware server's test](../bugs/fixed/unaware-server-saw-the-purge.md).
+2027-01-05. It had written none of these: [the label](../bugs/fixed/git-push-refused-as-a-copy.md), [the lab's late challenge](../bugs/fixed/lab-client-ignores-late-challenge.md) and [the unaware server's test](../bugs/fixed/unaware-server-saw-the-purge.md).
 
 - **Found, and fixed:** [an older server took the label for a view](../bugs/fixed/label-taken-for-a-view.md), and let `--prune` delete a neighbour's branch. [A second push at one URL was taken for a copy](../bugs/fixed/shared-label-stops-a-push.md).
 - **Costs that were not recorded, and now are:** `37349c4` answers 400 to a label. With one server of each build behind a balancer, 6 pushes of 20 failed. And in a very busy log, the look for a label covers 12 s of pushes.

@@ -2,11 +2,11 @@
 
 2027-01-05.
 
-- **Found, and fixed in whole or in part:** [late restores](../bugs/fixed/late-restore.md), [late creations](../bugs/fixed/late-creations.md), and commits and merges that [took no position](../bugs/open/late-landings.md).
+- **Found, and fixed in whole or in part:** [late restores](../bugs/fixed/late-restore.md), [late creations](../bugs/fixed/late-creations.md), and commits and merges that [took no position](../bugs/fixed/late-landings.md).
   Commits that raced for one file were refused once the store was slow for a second, which could also have failed `TestContendedCommitsAreLanded`. [Refused landings](../bugs/fixed/refused-landing-served.md) stay open.
 - **The redirect:** Git 2.39 and 2.55 pushed with credentials in the URL: directly, through nginx with TLS or a path prefix, and through HAProxy with TLS. libgit2, Dulwich and git-lfs did too,
-  but not behind a proxy that sets `X-Forwarded-Proto` and adds a prefix, or drops the port from `Host`. For the first two that is new, and [partly fixed](../bugs/open/redirect-behind-proxy.md). JGit and go-git were tried only directly.
-- **Found, and left:** whoever makes a remote of the URL in Git's warning, with its `/~POSITION`, is refused when a ref returns to a value that it has had since. The plain URL works. Since then, [a URL that has been pushed to](../bugs/open/git-push-refused-as-a-copy.md) is redirected again.
+  but not behind a proxy that sets `X-Forwarded-Proto` and adds a prefix, or drops the port from `Host`. For the first two that is new, and [partly fixed](../bugs/fixed/redirect-behind-proxy.md). JGit and go-git were tried only directly.
+- **Found, and left:** whoever makes a remote of the URL in Git's warning, with its `/~POSITION`, is refused when a ref returns to a value that it has had since. The plain URL works. Since then, [a URL that has been pushed to](../bugs/fixed/git-push-refused-as-a-copy.md) is redirected again.
 - **Held:** `--prune` and `--mirror` at a plain URL, `/~`, `/only/`, `/active` and with limited tokens. 64 whole listings of 2 million refs at once, from a server with 1 GiB, with no
   rise in memory. In the first 20 s after a restore of those refs had filled its heap, most were broken off, which a client sees as an error.
 - **Only read:** a forged position can only refuse, and costs a metered pass over the retained events. Servers speak no HTTP/2. A half-closed client counts as gone.

@@ -7,7 +7,7 @@
 - **Taken out in turn,** each part made a test fail: the marks, the twin's nonce, the read of a hinted head, the end of a yield, the early marker, and the swaps that do not pause.
 - **Only read, and nothing found:** caches, peers and forks read a record by its link, which ends before the mark. Only a rescue and a repair take the whole object, and a mark decodes as an entry with no pack.
   A marker that is written during a race can be adopted after its entry is logged, and that entry still applies once.
-- **Suspected, and not shown:** a repair from a copy that has stray bytes after its mark keeps that mark. The write has [a tag](../bugs/open/write-that-lands-twice.md) of its own even so.
+- **Suspected, and not shown:** a repair from a copy that has stray bytes after its mark keeps that mark. The write has [a tag](../bugs/fixed/write-that-lands-twice.md) of its own even so.
 
 The check then wrote the fix with tags. Nobody else has read that.
 

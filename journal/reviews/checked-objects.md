@@ -10,7 +10,7 @@
 - **The empty delta.** `gc` left it in a pack that needed no other repack. It now mends it, and `verify`'s report has a test.
 - **Refusals.** Git's own history up to 2008 goes in, and so do pushes by Git with compression off, libgit2 and Dulwich.
 - **`--deepen`.** A depth-1 clone of that history gains one commit from `--deepen=1`, with Git 2.39 and 2.55 in both protocols. No way was
-  found to spare [refs that are not named](../bugs/open/deepen-cuts-other-refs.md), nor to send less in v0 after the merge of an old branch.
+  found to spare [refs that are not named](../bugs/fixed/deepen-cuts-other-refs.md), nor to send less in v0 after the merge of an old branch.
 - **Only read:** the goroutines of replicas, committers and ref tables, which reach mapped files through guarded copies, and the walks
   of history, which look at their context for each commit. Nothing was found.
 

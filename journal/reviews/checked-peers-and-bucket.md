@@ -6,8 +6,8 @@
 [another cluster's answers](../bugs/fixed/one-server-on-another-store.md) were believed for 2 s, and by commands always; checks of the id were not shared
 on a slow store; [one date in the past](../bugs/fixed/one-wrong-date.md), or a proxy's wrong `Date`, shortened retention.
 
-**Left open** (their files say what has been done since): [an address that moves to a copy](../bugs/open/address-moves-to-a-copy.md), [one that changes
-back](../bugs/open/store-changes-and-changes-back.md), and [a store's wrong clock](../bugs/fixed/stores-clock-is-believed.md).
+**Left open** (their files say what has been done since): [an address that moves to a copy](../bugs/fixed/address-moves-to-a-copy.md), [one that changes
+back](../bugs/fixed/store-changes-and-changes-back.md), and [a store's wrong clock](../bugs/fixed/stores-clock-is-believed.md).
 
 **Held:** the stricter replies, on Ceph (`.ci/ceph`). 48 servers that start at once, and all take new passwords while each calls each. 1,500 callers
 at once to one peer, none refused for its number. A server that joins while a stranger holds every gossip stream. Restores of a bucket, rolling

@@ -23,5 +23,5 @@ positions for late requests, and looks that run beside swaps.
   second, S3 would turn some away, and those requests would wait. A cold start of hundreds of servers was not staged.
 - Any writer can take a protected tag's future name with a branch. The tag is then refused, with the reason, until that branch is deleted. An administrator can do both in one push.
 
-**Changed tests:** none of its own. `TestLateRequestIsNotPreparedAgainOverAChange` and `TestSlowCommitLandsOverOtherFiles` now set the [late commit's limit](../bugs/open/late-landings.md)
+**Changed tests:** none of its own. `TestLateRequestIsNotPreparedAgainOverAChange` and `TestSlowCommitLandsOverOtherFiles` now set the [late commit's limit](../bugs/fixed/late-landings.md)
 to the second that it used to be. They are as strict of the mechanism, but no longer show the limit that servers have, which is 12 s.

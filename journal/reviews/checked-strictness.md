@@ -6,7 +6,7 @@
 |---|---|---|
 | `308aabf` | `TestImportOutlastsCollectionsAndKills` | As strict. Four lines that start the import moved into a function, unchanged. Its faults, waits and assertions are the same. |
 | `b705513` | `TestCopyIsNotRefusedAfterItsLabelIsForgotten`, and the like for a landing | As strict. Only their setting up changed. |
-| | `TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted` | As strict for its bug: the log still has a refusal and then an acceptance with one label, and the copy must be stopped. The second push now goes straight to the log, since one that is still uploading is refused. That is [a cost](../bugs/open/git-push-refused-as-a-copy.md) of the fix. |
+| | `TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted` | As strict for its bug: the log still has a refusal and then an acceptance with one label, and the copy must be stopped. The second push now goes straight to the log, since one that is still uploading is refused. That is [a cost](../bugs/fixed/git-push-refused-as-a-copy.md) of the fix. |
 | | `TestPushThroughAViewHasNoLabel`, now `TestEarlierBuildsCanReadThePositionUnderAView` | As strict. The same patterns are matched against the unescaped path, which is what an older server reads, and what it matched before. |
 | | `TestWhoIsRedirected` | As strict about who is sent where. It passes over exactly 48 zeros. `TestCopyOfAPushThroughAViewIsToldFromARival` needs them to be there. |
 | | `TestNoCopyOfAPushAppliesIfGitSaysRejected` | Stricter. Two cases that were expected to fail must now pass, as `TestCopyOfAPushThroughAViewIsToldFromARival` and `TestPackThatCannotBeStoredStopsItsCopy`. One that is still open was added. |

@@ -41,7 +41,7 @@ Successors were matched by name and subject. About half of the old bodies were r
 | `lab/e2e`: 8 | Renamed, or replaced as above. `TestFullQueueRefusesClearly` was [judged before](../decisions/fault-check.md#later-that-day). |
 | `admit`: 7; `revocation`: 1 | In `flow`: `TestAnnouncedLengthCostsNothingAndSentBytesDo`, `TestConnectionOutlastsAnIgnoredBodyAndALongAnswer`, `TestStartIsTurnedAwayClearlyAndABegunAnswerIsNot`, `TestWhoGivesWayInAFullPool`, `TestRequestThatWaitsForMemoryHearsOfAnOutage`, `TestRateBindsRevocationsThatComeOneAtATime`. |
 | `scratch`: 3 of the disk's budget | `TestDiskIsSharedAndGivenBack`, `TestRequestIsChargedForTablesAndGetsAllBack`, `TestSpoolThatFoundNoRoomIsNeverFinished`. **Mended:** nothing checked that the room is that of the real disk. `TestUploadsGetNoMoreRoomThanTheDiskHas` does. |
-| `upload`: 3 of `--deepen` | As strict in protocol v2. **Weaker in v0:** a deepening that would cut another ref was refused, and now cuts it. That is [open](../bugs/open/deepen-cuts-other-refs.md), with a test that is expected to fail. |
+| `upload`: 3 of `--deepen` | As strict in protocol v2. **Weaker in v0:** a deepening that would cut another ref was refused, and now cuts it. That is [open](../bugs/fixed/deepen-cuts-other-refs.md), with a test that is expected to fail. |
 | `commit`: 2; `memo`, `markup`, `upload`: 1 each | Prewriting, the memo's map, the renderer's workers and the heavy lane are gone. |
 | `ingest`, `pack` (merging), `packer`, `wal`, `bench`: 1 each | `TestCheckAcceptsADeeperBaseAndNoticesADroppedOne`, `TestRandomPushesMergesAndCollectionsLeaveASoundList`, `TestOnlyAWaitForTheLockGivesBackTheProcessor`, `TestLateCreationIsJudgedAfterItsDeletionIsForgotten`, `TestArrivalsKeepTheMeanRate`. |
 | `TestNoRetiredWords` | A rule of style, and no promise. |

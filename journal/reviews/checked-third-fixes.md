@@ -6,7 +6,7 @@
 
 **Held, staged under a fake clock:**
 
-- [Tags](../bugs/open/write-that-lands-twice.md). All of `commit`'s tests pass with tags kept. When every write had a twin that landed late, none of 300 pushes with packs failed, and the slowest took 3 s.
+- [Tags](../bugs/fixed/write-that-lands-twice.md). All of `commit`'s tests pass with tags kept. When every write had a twin that landed late, none of 300 pushes with packs failed, and the slowest took 3 s.
 - [A fork](../bugs/fixed/fork-across-a-restore.md) of 2,001 packs, which its parent replaced before the hold.
 - [`gc` beside a name's earlier repository](../bugs/fixed/gc-silent-about-deleted.md), warm and cold. That one was empty, had no refs, was a fork of a purged parent, had been restored, or was one of two.
 - [A parent's repair](../bugs/fixed/repair-skips-what-forks-hold.md), with a fork that was deleted, purged, made again or forked, or that had a pointer to no object.

@@ -40,7 +40,7 @@ It has a flaw: a fault that it gives to a paused store can stay there, and cut a
 | 37349c4 | all 19 drills, seed 11114 | **Two failed:** `odd-requests`, by [slow sweeps](../bugs/open/slow-sweep.md); `given-up`, by [a fault of the check's own client](../bugs/fixed/lab-client-ignores-late-challenge.md). |
 | between that and 0334195 | the second checker, seed 11201, for 200 s | **Failed:** `bystander`, probably by the checker's flaw. |
 | the same | `odd-requests`, seed 9415, eight times, by the author of the fix to sweeps | **Failed** twice, once with that fix in its last form: 15.5 s. |
-| the same | `failover`, 21 times at a load of over 100, by the author of [the check of connections](../bugs/open/store-changes-and-changes-back.md) | **Failed** in 8 of 11 runs with that fix, and in 5 of 10 without. |
+| the same | `failover`, 21 times at a load of over 100, by the author of [the check of connections](../bugs/fixed/store-changes-and-changes-back.md) | **Failed** in 8 of 11 runs with that fix, and in 5 of 10 without. |
 | 0334195 | seed 11311; all 19 drills, seed 11314; the second checker, seeds 11301 and 11302 | Passed. |
 | 7e5f970 | seed 11312 | No violation. |
 | d8e1088 | `--servers 40`, seed 11413; `failover`, seed 11411; `odd-requests`, seed 11114; `derived-files` and `damaged-spools`, seed 11414; the second checker, seed 11401 | Passed. The slowest request in `failover` took 566 ms. |

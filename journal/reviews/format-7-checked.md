@@ -22,7 +22,7 @@ It made seven runs under faults, with rolling upgrades from 392d35b, back, and u
 
 - [Pacing reads of blocks](../bugs/fixed/blocks-starve-the-log.md) stalled pushes under steady throttling.
 - [Reserving a body's memory at once](../bugs/fixed/burst-of-large-commits.md) let a stalled request hold it.
-- [Doubting pushes to `/~`](../bugs/open/unread-request.md) failed the fault tests.
+- [Doubting pushes to `/~`](../bugs/fixed/unread-request.md) failed the fault tests.
 
 ## The last runs
 

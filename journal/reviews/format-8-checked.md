@@ -13,7 +13,7 @@
 - **One entry that bundled the wider promises** became eight, each with its test. Two are holes, and two are wrong answers.
 
 Overload and the starved log are not fixed. Narrower scans cut the failed clones from 27 of 40 to 6, and the failed pushes only from 8 of 20 to 7.
-More patience for the committer gave more unknown outcomes, and was dropped. Nothing was built for [given-up calls with no position](../bugs/open/unread-request.md).
+More patience for the committer gave more unknown outcomes, and was dropped. Nothing was built for [given-up calls with no position](../bugs/fixed/unread-request.md).
 
 ## The checks
 
@@ -73,7 +73,7 @@ The work was not reverted to 7be9d498, which has both races too, and would relea
 ## Tests that changed
 
 - **Put back after a second reader found them looser:** `TestCopyNeverGetsWorse`, `TestEachRepositoryIsWholeByItself` and `TestNoRefIsTakenForAFullerName`.
-  The forced pass in another work folder is back too, and fails: it is [a regression](../bugs/open/push-mirror-has-no-record.md).
+  The forced pass in another work folder is back too, and fails: it is [a regression](../bugs/fixed/push-mirror-has-no-record.md).
 - **Tightened in part:** the cost of a fork, the resting server and the folds. **Still looser:** [the quiet log](../bugs/fixed/handover-mends-a-record-late.md).
 - **The stored buckets** of formats 4 and 7 [no longer meet the default window](../bugs/fixed/old-bucket-outlived-its-window.md).
 - **Looser:** `pruneDespiteLosses` also accepts lost empty keys. The model of purges skips one kind of history that old formats began, and has two expected failures there. Both have since been made strict.

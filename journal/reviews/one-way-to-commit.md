@@ -20,7 +20,7 @@ With a rollback at about every twelfth call, so many stories had a log that lack
 | only to earlier states, 1,500 stories | 1 | 1 |
 | to and fro between histories, 500 stories | 51 | 24 |
 
-The two in the first row were on a store that keeps no tags, which fits [a known limit](../bugs/open/write-that-lands-twice.md). The second row fits [another](../bugs/fixed/kept-record-and-two-restores.md). None was traced.
+The two in the first row were on a store that keeps no tags, which fits [a known limit](../bugs/fixed/write-that-lands-twice.md). The second row fits [another](../bugs/fixed/kept-record-and-two-restores.md). None was traced.
 
 **By reading:**
 

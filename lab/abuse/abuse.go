@@ -327,7 +327,7 @@ func (s *stage) push(ctx context.Context, owner, name string, c *content, public
 		_, err = s.send(ctx, remote.Token, http.MethodPut, remote.URL+lfsPath(c.lfs), c.lfs)
 	}
 	if err == nil && public {
-		err = s.api(ctx, owner, "PATCH repos/"+name+"/settings", object{"public_read": true}, nil)
+		err = s.api(ctx, owner, "PATCH repos/"+name+"/settings?since=any", object{"public_read": true}, nil)
 	}
 	return err
 }
@@ -342,7 +342,7 @@ func (s *stage) deleteRepos(ctx context.Context, owner string) error {
 		}
 		err := s.api(ctx, owner, "GET repos?limit=1000&prefix="+owner+"/"+s.prefix+after, nil, &page)
 		for _, repo := range page.Repos {
-			deletions.Go(func() error { return s.api(ctx, owner, "DELETE repos/"+repo.Name, nil, nil) })
+			deletions.Go(func() error { return s.api(ctx, owner, "DELETE repos/"+repo.Name+"?since=any", nil, nil) })
 		}
 		if page.Next == "" {
 			if err := errors.Join(err, deletions.Wait()); err != nil {

@@ -37,7 +37,7 @@ func start(t *testing.T) Config { return startProgram(t, testcluster.Program(t))
 
 func startProgram(t *testing.T, program string) Config {
 	cluster, stop, err := target.Field{
-		Binary: program, StoreBinary: program, Dir: t.TempDir(), Servers: 1, Cores: 4, Level: Level, Env: []string{"KEDGE_MEMORY=1GiB", "KEDGE_CACHE_LIMIT=2GiB"},
+		Binary: program, StoreBinary: program, Dir: t.TempDir(), Servers: 1, Cores: 4, Env: []string{"KEDGE_MEMORY=1GiB", "KEDGE_CACHE_LIMIT=2GiB"},
 	}.Start(t.Context())
 	must(t, err)
 	t.Cleanup(stop)
@@ -107,7 +107,7 @@ var meantToFail = map[string]string{
 	"repeated-parents":   `largeMessage|manyParents`,
 	"empty-deflate":      `^refused`,
 	"gzip-bomb-pushes":   `^refused`,
-	"lfs-batch-echo":     `Host header is too long`,
+	"lfs-batch-echo":     `Host header.* is too long`,
 	"lfs-drain":          `^(404|501)`,
 	"history-searches":   `common ancestor not found`,
 	"tree-bomb-reads":    `^413`,
@@ -125,6 +125,7 @@ var meantToFail = map[string]string{
 // Each request is sent once, whole, and only the start of its answer is read.
 func TestEveryAttackReachesItsWork(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	s, err := newStage(t.Context(), start(t))
 	must(t, err)
 	for _, original := range attacks {
@@ -230,8 +231,8 @@ func TestMetricsWithoutAStartTimeAreNoDeath(t *testing.T) {
 	}
 }
 
-// Only a stranger's own Authorization is the one that the links repeat.
-func TestAnAttackReachesTheLargestBatchAnswer(t *testing.T) {
+// Each of a thousand links repeats the caller's token. A stranger has none, and could make its header of any length.
+func TestBatchAnswerRepeatsNoStrangersHeader(t *testing.T) {
 	s, err := newStage(t.Context(), start(t))
 	must(t, err)
 	a := *attacks[slices.IndexFunc(attacks, func(a *attack) bool { return a.name == "lfs-token-echo" })]
@@ -244,8 +245,8 @@ func TestAnAttackReachesTheLargestBatchAnswer(t *testing.T) {
 	defer c.close()
 	response, sample, err := c.ask("", f.turn(1, 0, 0))
 	must(t, err)
-	if size, _ := io.Copy(io.Discard, response.Body); size < 1000*30_000 {
-		t.Errorf("the answer has %d bytes: %s %s", size, response.Status, sample)
+	if size, _ := io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK || size > 1000*1000 {
+		t.Errorf("want a thousand short links, and the answer has %d bytes: %s %s", size, response.Status, sample)
 	}
 }
 
@@ -288,6 +289,7 @@ func TestEachTargetIsJudged(t *testing.T) {
 // those that write to the innocent's own repository.
 func TestTheServerWithstandsEveryAttack(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	tenant := start(t)
 	tenant.As = []string{"tenant"}
 	agent := tenant

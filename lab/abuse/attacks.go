@@ -34,9 +34,6 @@ var attacks = slices.Concat(onConnections, onFetches, onPushes, onLFS, onReads, 
 // Names lists the attacks.
 func Names() []string { return repeat(len(attacks), func(i int) string { return attacks[i].name }) }
 
-// Level is the format level at which every attack reaches its work.
-const Level = 6
-
 func lines(each ...string) []string { return each }
 
 var onConnections = []*attack{
@@ -262,7 +259,7 @@ var onChanges = []*attack{
 		}
 		return marshal(object{"branch": badRefs + "x", "message": "message", "files": repeat(10_000, edit)})
 	}},
-	// A rebase never takes in its source, so each of these merges it again.
+	// A landing that changes no file records nothing, so the stacker merges each of these again.
 	{name: "costly-landings", on: diverged, needs: auth.Write, clients: 128, lines: lines("POST " + api + "/merges"), body: func(t turn) []byte {
 		return marshal(object{"source": "source", "target": landedOn, "strategy": "rebase", "dry_run": t.n%2 == 0})
 	}},
@@ -303,7 +300,7 @@ var onChanges = []*attack{
 		"POST "+api+"/bundle/consent?ticket=0123456789abcdef", "POST "+api+"/bundle/consent?ticket=0123456789abcdef&since=1",
 	)},
 	// Each replaces every ref with another.
-	{name: "restores", needs: auth.Admin, clients: 8, most: 32, lines: lines("PUT " + api + "/bundle"), body: func(t turn) []byte {
+	{name: "restores", needs: auth.Admin, clients: 8, most: 32, lines: lines("PUT " + api + "/bundle?since=any"), body: func(t turn) []byte {
 		bundle := fmt.Appendf(nil, "# v2 git bundle\n%s refs/heads/main\n", t.tip)
 		for i := range 100_000 {
 			bundle = fmt.Appendf(bundle, "%s refs/tags/%d/%06d\n", t.tip, t.n, i)
@@ -318,14 +315,15 @@ var onChanges = []*attack{
 	{name: "purges", on: history, needs: auth.Admin, clients: 64, most: 2000, lines: lines("POST " + api + "/purge"), body: func(t turn) []byte {
 		return marshal(object{"objects": []string{[]string{fmt.Sprintf("%040x", t.n+1), fmt.Sprint(t.tip)}[t.n%2]}})
 	}},
-	{name: "settings", needs: auth.Admin, clients: 128, most: 5000, lines: lines("PATCH " + api + "/settings"), body: func(t turn) []byte {
+	{name: "settings", needs: auth.Admin, clients: 128, most: 5000, lines: lines("PATCH " + api + "/settings?since=any"), body: func(t turn) []byte {
 		rule := func(i int) object { return object{"pattern": fmt.Sprint("a/", t.n, "/", i, "/*"), "no_force": true} }
 		return marshal(object{"protections": repeat(64, rule)})
 	}},
 	// The hooks' address is the server's own discard port, so nobody else is called.
 	{name: "hooks", needs: auth.Admin, clients: 128, most: 5000, lines: lines("POST "+api+"/hooks", "GET "+api+"/hooks", "DELETE "+api+"/hooks/{n}"),
 		body: same(func(turn) []byte { return marshal(object{"url": "http://localhost:9/"}) })},
+	{name: "dropped", needs: auth.Admin, clients: 64, most: 2000, lines: lines("GET "+api+"/dropped", "DELETE "+api+"/dropped?through=1")},
 	{name: "deletions", needs: auth.Admin, clients: 64, most: 2000, body: same(func(turn) []byte { return []byte("{}") }), lines: lines(
-		"DELETE "+api, "PUT "+api, "DELETE "+api, "GET "+api+"/deletions", "POST "+api+"/undelete",
+		"DELETE "+api+"?since=any", "PUT "+api, "DELETE "+api+"?since=any", "GET "+api+"/deletions", "POST "+api+"/undelete",
 	)},
 }

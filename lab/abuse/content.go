@@ -137,7 +137,7 @@ var (
 	})
 
 	// diverged has a branch that is 25,000 commits past main, and another from main with which it
-	// merges only by line, in 16 files that are slow to compare.
+	// merges only by line, in 16 files that are slow to compare. The first already has the other's change.
 	diverged = newFixture("diverged", func(b *builder, c *content) wire.ID {
 		texts := repeat(16, func(int) []byte { return []byte(strings.ReplaceAll(fmt.Sprintf("%b", noise(50_000)), " ", "\n")) })
 		version := func(top, bottom string) wire.ID {
@@ -145,7 +145,7 @@ var (
 				return file(fmt.Sprintf("%02d", i), b.blob(slices.Concat([]byte(top), texts[i], []byte(bottom))))
 			})...)
 		}
-		root, ours := b.commit(version("\n", "\n")), version("ours\n", "\n")
+		root, ours := b.commit(version("\n", "\n")), version("ours\n", "\ntheirs")
 		tip := root
 		for range 25_000 {
 			tip = b.commit(ours, tip)

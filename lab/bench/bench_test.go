@@ -90,7 +90,7 @@ func TestStockGitPassesRunAfterRun(t *testing.T) {
 }
 
 var (
-	listedBranch = regexp.MustCompile(`[0-9a-f]{40}( refs/heads/agent/)`)
+	listedBranch = regexp.MustCompile(fmt.Sprintf(`[0-9a-f]{%d}( refs/heads/agent/)`, len(wire.ID{}.String())))
 	listedByName = regexp.MustCompile(`ref-prefix (refs/heads/agent/\S+)\n`)
 	pushedRef    = regexp.MustCompile(`(refs/heads/\S+)\x00`)
 )
@@ -171,7 +171,7 @@ func hiding(pattern string) lie {
 		}
 		answer, keep := honest(request), ""
 		if named != nil {
-			keep = regexp.MustCompile(`[0-9a-f]{44} ` + named[1] + `\n`).FindString(answer)
+			keep = regexp.MustCompile(fmt.Sprintf(`[0-9a-f]{%d} `, len("0000")+len(wire.ID{}.String())) + named[1] + `\n`).FindString(answer)
 		}
 		return keep + without(answer, regexp.MustCompile(pattern))
 	}

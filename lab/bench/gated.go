@@ -46,7 +46,7 @@ var keepsConnections = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHo
 
 func (l *Landings) protect(ctx context.Context, protections ...any) error {
 	body := map[string]any{"protections": append([]any{}, protections...)}
-	_, err := kedge.Call[struct{}](ctx, l.api(0, l.Cluster.Token), http.MethodPatch, "repos/"+l.Repository+"/settings", nil, body)
+	_, err := kedge.CallSince[struct{}](ctx, l.api(0, l.Cluster.Token), http.MethodPatch, "repos/"+l.Repository+"/settings", body)
 	return err
 }
 

@@ -22,7 +22,11 @@ var packBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // traffic counts bytes: on the generator's connections, and in the packs of
 // acknowledged pushes.
-type traffic struct{ sent, received, pushed atomic.Int64 }
+type traffic struct {
+	sent, received, pushed atomic.Int64
+	// redirected says that a push has been, so the servers do not take connections for their clients' own.
+	redirected atomic.Bool
+}
 
 // A generator is clients that imitate git.
 type generator struct {
@@ -61,6 +65,9 @@ func (g *generator) close(s *client.Session) {
 	s.Close()
 	g.traffic.sent.Add(s.Sent)
 	g.traffic.received.Add(s.Received)
+	if s.Redirected() {
+		g.traffic.redirected.Store(true)
+	}
 }
 
 func (g *generator) push(ctx context.Context, remote client.Remote, b *branch, next *gen.Commit, retried bool) outcome {

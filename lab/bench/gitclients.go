@@ -72,7 +72,7 @@ func newRepository(parent string, remote client.Remote, lender client.Git) (clie
 	git := client.Git{Dir: dir, Trust: remote.Trust}
 	err = errors.Join(
 		os.MkdirAll(filepath.Join(dir, "objects/info"), 0o755), os.Mkdir(filepath.Join(dir, "refs"), 0o755),
-		writeLine(git, "HEAD", "ref: "+gen.Main), writeLine(git, "config", "[core]\nbare = true\nfsync = none"))
+		writeLine(git, "HEAD", "ref: "+gen.Main), writeLine(git, "config", bareConfig))
 	if err == nil && lender.Dir != "" {
 		err = writeLine(git, "objects/info/alternates", filepath.Join(lender.Dir, "objects"))
 		if boundary, _ := readIDs(lender, "shallow"); err == nil && len(boundary) > 0 {
@@ -277,7 +277,7 @@ func (g *gitClients) clone(ctx context.Context, job client.Git, remote client.Re
 
 // fetchBlobs runs the command that git starts when a blobless clone lacks files.
 func (g *gitClients) fetchBlobs(ctx context.Context, job client.Git, remote client.Remote, q query) outcome {
-	config := fmt.Sprintf("[core]\nbare = true\nfsync = none\n[fetch]\nnegotiationAlgorithm = noop\n[remote \"origin\"]\npromisor = true\nurl = %s", remote.WithPassword())
+	config := bareConfig + fmt.Sprintf("\n[fetch]\nnegotiationAlgorithm = noop\n[remote \"origin\"]\npromisor = true\nurl = %s", remote.WithPassword())
 	if err := writeLine(job, "config", config); err != nil {
 		return ended(err)
 	}
@@ -345,3 +345,5 @@ func (g *gitClients) checkKept(job client.Git, q query) (err error) {
 	}
 	return q.check(g.model, answer)
 }
+
+const bareConfig = "[core]\nbare = true\nfsync = none\nrepositoryformatversion = 1\n[extensions]\nobjectformat = " + wire.ObjectFormat

@@ -156,9 +156,9 @@ func PrintRate(w io.Writer, r *report.Result) {
 	fmt.Fprintf(w, "cores_by_server=%.1f\n", r.CoresByServer)
 	fmt.Fprintf(w, "offered_per_s=%.0f accepted_per_s=%.0f p50_ms=%.0f p99_ms=%.0f loop_p99_ms=%.0f failed=%d failed_fetches=%d unknown=%d wrong=%d "+
 		"packs=%.0f push_bytes=%.0f server_cores=%.2f server_us_per_push=%.0f generator_cores=%.2f lag_p99_ms=%.0f "+
-		"slow_downs=%d peak_heap_mb=%.0f\n",
+		"slow_downs=%d peak_heap_mb=%.0f redirected=%t\n",
 		r.OfferedPushes, accepted/r.Seconds, pushes.Millis(0.5), pushes.Millis(0.99), loops.Millis(0.99), pushes.Failed, loops.Failed,
 		r.Failures[errUnknown.Error()].Count, r.Failures[report.WrongAnswer].Count, r.Usage.Packs, float64(r.PushedBytes)/accepted,
 		r.Usage.CPUSeconds/r.Seconds, r.Usage.CPUSeconds*1e6/accepted, r.GeneratorCores, r.Latency.Of(report.Lag).Millis(0.99),
-		r.SlowDowns, r.Usage.HeapBytes/1e6)
+		r.SlowDowns, r.Usage.HeapBytes/1e6, r.Redirected)
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,5 +45,29 @@ func TestAPushThatAppliesWithNoAnswerIsUnknownAndNotWrong(t *testing.T) {
 	must(t, result.Err())
 	if unknown := result.Failures[errUnknown.Error()].Count; unknown == 0 || unknown != hidden.Load() {
 		t.Errorf("%d outcomes are unknown, want the %d whose answers were hidden", unknown, hidden.Load())
+	}
+}
+
+// Kedge takes a connection with two of Git's listings for a proxy's, and then redirects every push.
+func TestALibraryDoesNotPassForGit(t *testing.T) {
+	var asGit, asLibrary atomic.Int64
+	subject := serveThrough(t, nil, func(stock http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Query().Get("service") != "git-receive-pack":
+			case r.Header.Get("Pragma") == "no-cache":
+				asGit.Add(1)
+			default:
+				asLibrary.Add(1)
+			}
+			stock.ServeHTTP(w, r)
+		})
+	})
+	load := rateLoad(ByLibrary)
+	load.LeavesMain = true
+	_, err := Run(t.Context(), subject, load)
+	must(t, err)
+	if asGit.Load() > 0 || asLibrary.Load() == 0 {
+		t.Errorf("%d listings for a push had Git's headers and %d did not, want none to have them", asGit.Load(), asLibrary.Load())
 	}
 }

@@ -399,6 +399,9 @@ func (r *run) finish(ctx context.Context) *report.Result {
 	}
 	result.Settings = map[string]any{"data": r.Model.Spec, "load": r.load}
 	result.OfferedPushes = r.load.Pushes * r.load.part()
-	result.FloorMillis = r.Cluster.Floor(ctx).Seconds() * 1000
+	result.Redirected = r.redirected.Load()
+	median, p99 := r.Cluster.Floor(ctx, !result.Redirected)
+	result.MedianFloorMillis = median.Seconds() * 1000
+	result.FloorMillis = p99.Seconds() * 1000
 	return result
 }

@@ -39,7 +39,7 @@ type tap struct {
 // asked matches the words of a request that decide the server's work, and that
 // have not changed between versions of git.
 var asked = regexp.MustCompile(`command=[a-z-]+|ref-prefix refs/heads/\S*|ref-prefix refs/tags/\n|thin-pack|ofs-delta|deepen \d+|deepen-relative|deepen-since \d+|filter blob:none|` +
-	`(want|have|shallow) [0-9a-f]{40}|done\n|[0-9a-f]{40} [0-9a-f]{40} refs/[a-z/]+|side-band-64k|report-status`)
+	`(want|have|shallow) ` + hexID + `|done\n|` + hexID + ` ` + hexID + ` refs/[a-z/]+|side-band-64k|report-status`)
 
 func (p *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
@@ -187,3 +187,5 @@ func TestAnswersALateChallengeAsGitDoes(t *testing.T) {
 		}
 	}
 }
+
+var hexID = fmt.Sprintf("[0-9a-f]{%d}", len(wire.ID{}.String()))

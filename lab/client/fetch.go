@@ -233,7 +233,7 @@ func (s *Session) Fetch(dst []byte, want Want) ([]byte, error) {
 
 func (s *Session) command(name string, arguments []string) error {
 	body := wire.AppendPacket(make([]byte, 0, gzipAboveBytes), "command="+name)
-	body = wire.AppendPacket(wire.AppendPacket(body, "agent="+agent), "object-format=sha1")
+	body = wire.AppendPacket(wire.AppendPacket(body, "agent="+agent), "object-format="+wire.ObjectFormat)
 	body = append(body, wire.Delim...)
 	for _, argument := range arguments {
 		body = wire.AppendPacket(body, argument)

@@ -11,6 +11,8 @@ import (
 	"os/exec"
 	"strings"
 	"syscall"
+
+	"kedge.dev/kedge/lab/wire"
 )
 
 // Git runs the real git program in a bare repository.
@@ -26,7 +28,7 @@ type Git struct {
 func GitEnv(settings ...string) []string {
 	settings = append(settings, "gc.auto=0", "maintenance.auto=false")
 	env := []string{
-		"PATH=" + os.Getenv("PATH"), "GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL=" + os.DevNull, "GIT_TERMINAL_PROMPT=0",
+		"PATH=" + os.Getenv("PATH"), "GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL=" + os.DevNull, "GIT_TERMINAL_PROMPT=0", "GIT_DEFAULT_HASH=" + wire.ObjectFormat,
 		fmt.Sprint("GIT_CONFIG_COUNT=", len(settings)),
 	}
 	if roots := os.Getenv("SSL_CERT_FILE"); roots != "" {

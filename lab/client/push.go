@@ -17,7 +17,7 @@ const (
 	receivePack = "git-receive-pack"
 	// Git asks for report-status-v2 if it is offered, which differs only for
 	// refs that a hook has rewritten.
-	pushCapabilities = "\x00 report-status side-band-64k quiet object-format=sha1 agent=" + agent
+	pushCapabilities = "\x00 report-status side-band-64k quiet object-format=" + wire.ObjectFormat + " agent=" + agent
 	// postBufferBytes is the size above which git streams a push.
 	postBufferBytes = 1 << 20
 )
@@ -37,7 +37,12 @@ func (s *Session) ListForPush(visit Visitor) error {
 		return err
 	}
 	return s.charged(visit, func(visit Visitor) error {
-		return readAdvertisement(s.packets, func(line []byte) error { return visitRef(line, 0, visit) })
+		return readAdvertisement(s.packets, func(line []byte) error {
+			if bytes.Contains(line, []byte(" capabilities^{}\x00")) { // A repository that has no hash yet gives the zeros of SHA-1.
+				line = append([]byte(wire.ID{}.String()), line[max(bytes.IndexByte(line, ' '), 0):]...)
+			}
+			return visitRef(line, 0, visit)
+		})
 	})
 }
 

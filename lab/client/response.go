@@ -53,12 +53,12 @@ func readAdvertisement(r *bufio.Reader, visit func(line []byte) error) error {
 	return readLines(r, visit)
 }
 
-// readBands appends the data of a side-band stream to dst, or else writes it to sink. It calls onPiece as data arrives. Both may be nil.
+// readBands appends the data of a side-band stream to dst, or else writes it to sink. It calls onPiece as data arrives, and not for a keep-alive. Both may be nil.
 func readBands(r *bufio.Reader, dst []byte, sink io.Writer, onPiece func()) ([]byte, error) {
 	var said []byte // Git shows it, and it may explain a broken answer.
 	for {
 		packet, err := wire.ReadPacket(r)
-		if onPiece != nil && len(packet) > 0 && packet[0] == bandData {
+		if onPiece != nil && len(packet) > 1 && packet[0] == bandData {
 			onPiece()
 		}
 		switch {

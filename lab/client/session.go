@@ -174,7 +174,9 @@ func (s *Session) discover(service string, header http.Header) error {
 func (s *Session) discoverAt(target, service string, header http.Header) error {
 	header.Set("Accept", "*/*")
 	header.Set("Cache-Control", "no-cache")
-	header.Set("Pragma", "no-cache")
+	if s.remote.Pool == nil { // Git keeps no connection, so a server would take a library that sent this for a proxy.
+		header.Set("Pragma", "no-cache")
+	}
 	err := s.request(http.MethodGet, target, header, nil)
 	if s.takeChallenge(err) {
 		return s.discoverAt(target, service, header)
@@ -192,6 +194,9 @@ func (s *Session) discoverAt(target, service string, header http.Header) error {
 	}
 	return err
 }
+
+// Redirected reports whether the command has been sent to another URL.
+func (s *Session) Redirected() bool { return s.redirects > 0 }
 
 // takeChallenge reports whether err is the command's first challenge. All later requests have credentials.
 func (s *Session) takeChallenge(err error) bool {

@@ -3,7 +3,6 @@ package day
 import (
 	"bytes"
 	cryptorand "crypto/rand"
-	"crypto/sha1"
 	"encoding/binary"
 	"fmt"
 	"hash/adler32"
@@ -66,7 +65,7 @@ func (s *start) edit(random *rand.ChaCha8, parent commit) (commit, []byte) {
 	must(err)
 	extent := s.tree.Extent.Max(git.Extent{Depth: 3, PathBytes: 15})
 	add := func(t git.Type, body []byte) git.ID {
-		o := pack.Object{ID: hash(t, body), Type: t, Level: parent.level + 1}
+		o := pack.Object{ID: parent.id.Hash().Sum(t, body), Type: t, Level: parent.level + 1}
 		if t == git.TypeTree {
 			o.Extent = extent
 		}
@@ -82,7 +81,7 @@ func (s *start) edit(random *rand.ChaCha8, parent commit) (commit, []byte) {
 	}
 	last := entry("40000 ~agent", add(git.TypeTree, folder))
 	body := slices.Concat(s.body, last)
-	root := pack.Object{ID: hash(git.TypeTree, body), Type: git.TypeTree, Size: int64(len(body)), Extent: extent}
+	root := pack.Object{ID: parent.id.Hash().Sum(git.TypeTree, body), Type: git.TypeTree, Size: int64(len(body)), Extent: extent}
 	if s.tree.Depth < pack.MaxDepth {
 		const copyFromStart = 0xf0
 		size := len(s.body)
@@ -105,11 +104,8 @@ func must(err error) {
 	}
 }
 
-func entry(modeAndName string, id git.ID) []byte { return append([]byte(modeAndName+"\x00"), id[:]...) }
-
-// hash does without the detection of collisions, which takes most of the time.
-func hash(t git.Type, body []byte) git.ID {
-	return sha1.Sum(append(git.AppendHeader(nil, t, int64(len(body))), body...))
+func entry(modeAndName string, id git.ID) []byte {
+	return append([]byte(modeAndName+"\x00"), id.Bytes()...)
 }
 
 // uncompressed returns a zlib stream of one stored block.

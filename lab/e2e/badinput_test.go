@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/lab/wire"
 )
@@ -76,8 +77,8 @@ func TestBadBytesAreExplained(t *testing.T) {
 		{"send no deltas", instead(packOf(1, func(w *wire.PackWriter) { w.RefDelta(wire.ID{1}, []byte{1, 1, 1, 'x'}) }))},
 		{"over the limit of 1 MiB", instead(packOf(1, func(w *wire.PackWriter) { w.Whole(wire.Blob, make([]byte, 64<<20)) }))},
 		{"32 GiB is over the limit", instead(deltaBomb(0, 1<<19))},
-		{"malformed command", replace(tip.String(), strings.Repeat("z", 40))},
-		{"only SHA-1", replace("object-format=sha1 ag", "object-format=sha256 ")},
+		{"malformed command", replace(tip.String(), hashtest.Hex("z"))},
+		{"for the object format", replace(tip.String(), strings.Repeat("1", 2*hashtest.Hash.Other().Size()))},
 	} {
 		ann.Fails(bad.want, "push", tamper(t, c, bad.change), "main")
 	}
@@ -94,7 +95,7 @@ func TestBadObjectsAreExplained(t *testing.T) {
 	}
 	folder := ann.ID("main^{tree}")
 	withFolder := func(name string) string {
-		return ann.Git("commit-tree", "-m", "x", write("tree", "40000 "+name+"\x00"+string(folder[:])))
+		return ann.Git("commit-tree", "-m", "x", write("tree", "40000 "+name+"\x00"+string(folder.Bytes())))
 	}
 	for id, want := range map[string]string{
 		withFolder(".git"):  ".git",
@@ -124,11 +125,11 @@ func TestBadNamesAreExplained(t *testing.T) {
 	for _, name := range []string{"HEAD", "refs/heads/a..b", "refs/heads/a.lock", "refs/heads/a b", "refs/heads/", "refs/heads/a\x7f"} {
 		checkSays(t, postPush(s, c.Token, "acme/web", pushBody(nil, fmt.Sprint(zero, " ", ann.ID("main"), " ", name))), "ref name")
 	}
-	sha256 := c.Init(t)
-	sha256.Dir = t.TempDir()
-	sha256.Git("init", "--object-format=sha256", "-b", "main")
-	sha256.Git("commit", "--allow-empty", "-m", "x")
-	sha256.Fails("hash algorithm", "push", s.Remote("acme/web"), "main")
+	other := c.Init(t)
+	other.Dir = t.TempDir()
+	other.Git("init", "--object-format="+hashtest.Hash.Other().String(), "-b", "main")
+	other.Git("commit", "--allow-empty", "-m", "x")
+	other.Fails("hash algorithm", "push", s.Remote("acme/web"), "main")
 }
 
 // endless returns a gzipped body in which a line is repeated for 256 MiB.

@@ -104,7 +104,7 @@ func TestServersStartOnACopyOfALostStore(t *testing.T) {
 	json.Unmarshal([]byte(load.call("POST", "acme/web/hooks", fmt.Sprintf(`{"url": %q}`, receiver.URL))), &hook)
 	s.Do("PUT", fmt.Sprintf("/acme/web.git/info/lfs/objects/%x", sha256.Sum256([]byte("asset"))), old.Token, strings.NewReader("asset"))
 	leaked := old.Mint(auth.Grant{ID: "leaked"})
-	s.Do("POST", "/api/v1/tokens/revoke", old.Token, strings.NewReader(`{"id": "leaked"}`))
+	s.Do("POST", "/api/v1/tokens/revoke", old.Token, strings.NewReader(`{"id": "leaked", "exact": true}`))
 	kedge(old, "limits", "owner:bob", "repositories=4321")
 
 	var (
@@ -162,10 +162,11 @@ func TestServersStartOnACopyOfALostStore(t *testing.T) {
 	}
 	copier.Stop(syscall.SIGKILL, 0)
 
+	promoted, err := old.Kedge("bucket", "promote", second)
+	checkSays(t, fmt.Sprint(promoted, err), "It has every change up to")
 	settings.Bucket, settings.Secret = second, old.Secret
 	c := testcluster.Start(t, settings)
 	s, after := c.Servers[0], &drillLoad{t: t, c: c}
-	checkSays(t, s.Log()+c.Servers[1].Log(), "starting on a copy")
 	seed(t, c, s.Remote("acme/late"), files{"a": "anew"})
 	var last ack
 	for range 45 { // These would pass each lost position.
@@ -223,8 +224,11 @@ func TestFormat4IsCopiedWhole(t *testing.T) {
 	if !maps.Equal(stored, b.under(".")) {
 		t.Error("copying has changed the source")
 	}
+	if _, err := c.Kedge("bucket", "promote", second); err != nil {
+		t.Fatal(err)
+	}
 	c = testcluster.Start(t, config{Bucket: second, Secret: b.Secret})
-	checkSays(t, fmt.Sprint(copyTo(first, second)), "has used the copy as its bucket")
+	checkSays(t, fmt.Sprint(copyTo(first, second)), "has been promoted")
 	checkSays(t, fmt.Sprint(copyTo(first, first+"/inside")), "lies within")
 	s := c.Servers[0]
 	for _, answer := range b.Answers {

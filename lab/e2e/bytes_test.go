@@ -10,7 +10,9 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/wire"
 )
 
@@ -74,6 +76,9 @@ func randomPush(random *rand.Rand, source *repo, objects []string, listed map[st
 	names := []string{"refs/tags/v1", "refs/tags/v1.0", "refs/tags/é", "refs/notes/commits", "refs/heads/a-b", "refs/heads/a/b", "refs/heads/A"}
 	options := one("", "push-options")
 	capabilities := "\x00" + strings.Join([]string{"report-status atomic", one("", "side-band-64k"), one("", "quiet"), options}, " ")
+	if hashtest.Hash != git.SHA1 {
+		capabilities += " object-format=" + wire.ObjectFormat
+	}
 	var sent []string
 	for _, i := range random.Perm(len(names))[:1+random.IntN(3)] {
 		old, next := cmp.Or(listed[names[i]], zero), one(objects...)
@@ -111,7 +116,9 @@ func TestListingsAndReportsMatchStockGit(t *testing.T) {
 			w, source := twins{t, c, fmt.Sprint("acme/web", seed), gittest.New(t)}, c.Init(t)
 			w.stock.Git("config", "core.bare", "true")
 			w.stock.Git("config", "receive.advertisePushOptions", "true")
-			w.compare("git-receive-pack", "", nil)
+			if hashtest.Hash == git.SHA1 { // A free name is listed with its zeros.
+				w.compare("git-receive-pack", "", nil)
+			}
 			source.Grow(seed, 20, 50)
 			source.Git("tag", "-am", "outer", "outer", "v25")
 			objects := strings.Fields(source.Git("rev-parse", "main", "v25", "v50", "outer", "main^{tree}", "main:src/d0/e0/file0.go"))

@@ -56,6 +56,6 @@ func TestAWaitingLandingOutlastsEveryServer(t *testing.T) {
 	}
 	says("success  test", "check", "list", "acme/web", "main")
 	says("refs/heads/topic -> refs/heads/main  landed", "log", "acme/web")
-	says("Landed on main as "+commit, "landing", "add", "acme/web", "spare", "main", "--follow")
+	says("Nothing was changed", "landing", "add", "acme/web", "spare", "main", "--follow") // It has the same commit.
 	shows("it was cancelled", "log")
 }

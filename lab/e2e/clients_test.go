@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // requireClients, if set, makes a missing client a failure. CI sets it.
@@ -46,6 +48,7 @@ const (
 )
 
 func otherClients(t *testing.T) map[string]otherClient {
+	hashtest.NeedSHA1(t)
 	testdata, err := filepath.Abs("testdata")
 	if err != nil {
 		t.Fatal(err)

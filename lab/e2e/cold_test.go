@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -146,7 +147,7 @@ func TestPushThatAColdServersDiskDamagesIsNotApplied(t *testing.T) {
 	c := start(t, config{})
 	ann, warm := makeBusy(t, c), c.Servers[0]
 	cold := startCold(t, c, warm)
-	check, body := unchanged(t, ann, warm.Remote("acme/web")), nextPush(ann, 2<<20)
+	check, body := unchanged(t, ann, warm.Remote("acme/web")), nextPush(ann, 2*scratch.LentBytes)
 	last := len(body) - 1
 	post := beginPost(t, cold, "/acme/web.git/git-receive-pack", c.Token, pushType, len(body), nil)
 	if _, err := post.Write(body[:last]); err != nil {

@@ -28,8 +28,8 @@ func restartWiped(c *cluster) {
 	}
 }
 
-// cachedFiles returns the size of each file in a server's cache.
-func cachedFiles(s *server) map[string]int64 {
+// allFiles returns the size of each file in a server's cache.
+func allFiles(s *server) map[string]int64 {
 	sizes := map[string]int64{}
 	filepath.WalkDir(s.Cache, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
@@ -39,6 +39,18 @@ func cachedFiles(s *server) map[string]int64 {
 		}
 		return nil
 	})
+	return sizes
+}
+
+// cachedFiles leaves out the server's one note of the age counter, which is of no repository and never grows.
+func cachedFiles(s *server) map[string]int64 {
+	sizes := allFiles(s)
+	for path, size := range sizes {
+		if strings.HasPrefix(filepath.Base(path), "seen-") && size <= 512 {
+			delete(sizes, path)
+			break
+		}
+	}
 	return sizes
 }
 
@@ -88,7 +100,7 @@ var damages = map[string]func(file *os.File, size int64){
 }
 
 func damageCache(s *server, damage func(*os.File, int64)) {
-	for path, size := range cachedFiles(s) {
+	for path, size := range allFiles(s) {
 		if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
 			damage(file, size)
 			file.Close()
@@ -177,7 +189,7 @@ func TestFullCache(t *testing.T) {
 		repos[name] = seed(t, c, s.Remote(name), files{"a": noise(size)})
 	}
 	used := func() (total int64) {
-		for path := range cachedFiles(s) {
+		for path := range allFiles(s) {
 			// An evicted block leaves a hole, which takes no room.
 			var stat syscall.Stat_t
 			if syscall.Stat(path, &stat) == nil {
@@ -261,7 +273,7 @@ func TestDamagedCommitGraph(t *testing.T) {
 	long.Test(t)
 	c := start(t, config{})
 	ann := c.Init(t)
-	ann.Grow(1, 100, 10_000) // Enough for the graph to be kept on disk.
+	ann.Grow(1, 100, 10_000) // Enough for the pack and its graph to be kept on disk.
 	ann.Git("push", c.Servers[0].Remote("acme/web"), "main")
 	_, lines := c.Servers[0].Do("POST", "/api/v1/repos/acme/web/gc", c.Token, nil)
 	checkSays(t, lines, `"report"`)
@@ -271,7 +283,7 @@ func TestDamagedCommitGraph(t *testing.T) {
 	for _, name := range []string{"zeroed", "halved"} {
 		damaged := 0
 		damageCache(s, func(file *os.File, size int64) {
-			if strings.Contains(file.Name(), ".graph") {
+			if strings.Contains(file.Name(), ".pack") {
 				damaged++
 				damages[name](file, size)
 			}

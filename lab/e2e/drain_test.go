@@ -19,6 +19,8 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/git/hashtest"
+	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -187,7 +189,7 @@ func TestDrainLetsARunningRestoreGetItsConsent(t *testing.T) {
 	work.Git("commit", "--allow-empty", "-m", "one")
 	work.Git("push", s.Remote("acme/web"), "HEAD:refs/heads/main")
 	const path, ticket = "/api/v1/repos/acme/web/bundle", "?ticket=0123456789abcdef"
-	bundle := fmt.Sprintf("# v2 git bundle\n%s refs/heads/main\n%[1]s refs/heads/restored\n\n", work.Git("rev-parse", "HEAD"))
+	bundle := push.BundleSignature(hashtest.Hash) + fmt.Sprintf("%s refs/heads/main\n%[1]s refs/heads/restored\n\n", work.Git("rev-parse", "HEAD"))
 	conn := dial(t, s)
 	answers := bufio.NewReader(conn)
 	wantStatus := func(want int) {

@@ -13,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/long"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/lab/wire"
 )
@@ -119,7 +120,7 @@ func TestHeadersCannotNameAPushOrChangeItsAnswer(t *testing.T) {
 	checkRef(t, ann, s.Remote("acme/web"), "refs/heads/y", "main")
 
 	// A refusal that needs no verdict is still reported.
-	checkSays(t, post(c.Token, pushBody(nil, zero+" "+strings.Repeat("1", 40)+" refs/heads/z")), "ng refs/heads/z")
+	checkSays(t, post(c.Token, pushBody(nil, zero+" "+hashtest.Hex("1")+" refs/heads/z")), "ng refs/heads/z")
 }
 
 func TestChainOfTagsIsFollowedOnce(t *testing.T) {

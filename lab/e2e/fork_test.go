@@ -44,10 +44,17 @@ func TestForkThatWasPutBackOutlivesItsParent(t *testing.T) {
 	}
 	purge("acme/fork")
 	call(http.MethodPost, "acme/parent/gc", "")
+	for _, server := range c.Servers { // One that remembered the later index would hold the fork.
+		server.Kill()
+		server.Wipe()
+	}
 	for i, o := range listed {
 		if _, err := bucket.Write(t.Context(), store, o.Key, backup[i]); err != nil {
 			t.Fatal(err)
 		}
+	}
+	for _, server := range c.Servers {
+		server.Start()
 	}
 	_, err = c.Kedge("verify", "acme/fork", "--bucket", c.Bucket)
 	checkSays(t, fmt.Sprint(err), "lost its pin")

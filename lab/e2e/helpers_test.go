@@ -15,12 +15,12 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 	"kedge.dev/kedge/lab/wire"
 )
 
 const (
-	zero        = "0000000000000000000000000000000000000000"
 	pushType    = "application/x-git-receive-pack-request"
 	fetchType   = "application/x-git-upload-pack-request"
 	pushListing = ".git/info/refs?service=git-receive-pack"
@@ -207,3 +207,5 @@ func fullDuplex(proxy http.Handler) http.Handler {
 		proxy.ServeHTTP(w, r)
 	})
 }
+
+var zero = hashtest.None

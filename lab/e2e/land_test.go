@@ -30,26 +30,40 @@ func TestLandings(t *testing.T) {
 		"hostile merge": landHostileMerge,
 		"refusals":      landRefusals,
 		"options":       landOptions,
+		"review":        landWithOptionsForAReview,
+		"mirror":        landByMirrorPush,
 		"stored ref":    landWhereTheNameIsARef,
 		"landings only": landWherePushesAreRefused,
 	})
 }
 
-var saysLanded = regexp.MustCompile(`Landed on main as ([0-9a-f]{40})`)
+var saysLanded = regexp.MustCompile(`Landed on main as ([0-9a-f]{40,64})`)
 
-// land returns the id that Git printed.
-func land(t *testing.T, r *repo, remote string, options ...string) string {
-	t.Helper()
+// pushToLand returns what Git printed.
+func pushToLand(r *repo, remote string, options ...string) string {
 	args := []string{"-c", `alias.land=!git push "$@" 2>&1 #`, "land"}
 	for _, option := range options {
 		args = append(args, "-o", option)
 	}
-	said := r.Git(append(args, remote, forMain)...)
+	return r.Git(append(args, remote, forMain)...)
+}
+
+// land returns the id that Git printed.
+func land(t *testing.T, r *repo, remote string, options ...string) string {
+	t.Helper()
+	said := pushToLand(r, remote, options...)
 	found := saysLanded.FindStringSubmatch(said)
 	if found == nil {
 		t.Fatalf("want the result's id, got %q", said)
 	}
 	return found[1]
+}
+
+// landAgain wants a landing to change nothing, and to say that it has landed as a commit.
+func landAgain(t *testing.T, r *repo, remote, as string, options ...string) {
+	t.Helper()
+	defer unchanged(t, r, remote)()
+	checkSays(t, pushToLand(r, remote, options...), "Nothing was changed: this commit has already landed on main, as "+as)
 }
 
 // diverge returns a clone that is behind main, which Ann has since changed.
@@ -77,9 +91,11 @@ func landByEachStrategy(t *testing.T, s scene) {
 		bob.Git("push", "-o", "dry-run", s.there, forMain)
 
 		id := land(t, bob, s.there, "strategy="+strategy, "old="+before)
-		if again := land(t, bob, s.here, "strategy="+strategy); again != id {
-			t.Errorf("by %s, a repeat moves main from %s to %s", strategy, id, again)
+		as := id
+		if strategy == "merge" {
+			as = bob.Git("rev-parse", "HEAD")
 		}
+		landAgain(t, bob, s.here, as, "strategy="+strategy)
 		bob.Git("fetch")
 		bob.Git("fsck", "--strict")
 		checkRef(t, bob, s.here, "refs/heads/main", id)
@@ -130,9 +146,7 @@ func landAmendedChangeTwice(t *testing.T, s scene) {
 		bob.Commit(files{path: "head\nsecret\n"})
 		bob.Commit(files{path: "head\nredacted\n"})
 		id := land(t, bob, s.there, "strategy=rebase")
-		if again := land(t, bob, s.here, "strategy=rebase"); again != id {
-			t.Errorf("a repeat of the changes to %s moves main from %s to %s", path, id, again)
-		}
+		landAgain(t, bob, s.here, id, "strategy=rebase")
 	}
 }
 
@@ -143,6 +157,7 @@ func landCommitThatUndoesALandedOne(t *testing.T, s scene) {
 	land(t, bob, s.there, "strategy=rebase")
 	bob.Git("rm", "secret")
 	bob.Commit(nil)
+	followAdvice(t, bob, s.there, "strategy=rebase")
 	id := land(t, bob, s.there, "strategy=rebase")
 	bob.Git("fetch")
 	if got := bob.Git("ls-tree", "--name-only", id); got != "README\nfeature\nother" {
@@ -203,7 +218,7 @@ func landLargeSquash(t *testing.T, s scene) {
 	bob.Git("fetch")
 	tree := bob.Git("merge-tree", "--write-tree", "origin/main", "HEAD")
 	id := land(t, bob, s.there, "strategy=squash")
-	checkSays(t, land(t, bob, s.here, "strategy=squash"), id)
+	landAgain(t, bob, s.here, id, "strategy=squash")
 	for _, left := range []string{leak.String(), source.String(), bob.Git("rev-parse", "HEAD~:key")} {
 		s.ann.Fails("not our ref", "fetch", s.here, left)
 	}
@@ -281,6 +296,37 @@ func landOptions(t *testing.T, s scene) {
 	own := []string{"ci.skip", "ci.dry-run", "message-id=7", "hold", "ticket=dry-run", "merge_request.create", "note: a dry run"}
 	checkRef(t, s.ann, s.here, "refs/heads/main", land(t, s.ann, s.here, append(own, "dry-run=false", "no_landing=off")...))
 	s.ann.Git(push("main:topic", append(own, "strategy=canary", "message=hello", "squash", "old=news")...)...)
+}
+
+// Their sender expects a review, so to merge would be against that wish.
+func landWithOptionsForAReview(t *testing.T, s scene) {
+	s.ann.Commit(files{"unreviewed": "x"})
+	checkUnchanged := unchanged(t, s.ann, s.here)
+	for _, option := range []string{
+		"wip", "ready", "private", "remove-private", "edit", "submit", "topic=fix", "r=bob@example.com", "reviewer=bob", "cc=bob", "t=tag", "hashtag=tag",
+		"l=Verified+1", "label=Verified", "m=Text", "notify=NONE", "publish-comments", "base=main", "title=Fix", "description=Text", "force-push=true",
+	} {
+		s.ann.Fails("merges at once", "push", "-o", option, s.here, forMain)
+		s.ann.Fails("merges at once", "push", s.here, forMain+"%"+option)
+	}
+	for _, suffix := range []string{"%unknown", "%unknown,wip", "/topic"} {
+		s.ann.Fails("merges at once", "push", s.here, forMain+suffix)
+	}
+	checkUnchanged()
+	s.ann.Git("push", "-o", "topic=fix", s.here, "HEAD:refs/heads/fix", "HEAD~:refs/heads/100%done")
+	s.ann.Git("push", s.here, "HEAD:refs/for/100%done")
+	checkRef(t, s.ann, s.here, "refs/heads/100%done", "HEAD")
+}
+
+// A push to refs/for/main asks for a landing, whichever command sends it.
+func landByMirrorPush(t *testing.T, s scene) {
+	s.ann.Git("checkout", "--detach")
+	commit := s.ann.Commit(files{"new": "x"}).String()
+	s.ann.Git("update-ref", "refs/for/main", commit)
+	s.ann.Git("push", "--mirror", s.here)
+	if listed := s.ann.Listed(s.there); listed["refs/heads/main"] != commit || listed["refs/for/main"] != "" {
+		t.Errorf("want main at %s, and no new ref; got %v", commit, listed)
+	}
 }
 
 // A repository from elsewhere can have such a ref. Its mirror's push is then the same request as a landing.

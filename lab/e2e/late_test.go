@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/child"
-	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -205,7 +205,8 @@ func TestCopyThatIsCutShortIsNotRefused(t *testing.T) {
 	checkSays(t, (<-cut)(), saysCopy)
 }
 
-func TestNoCopyOfAPushAppliesIfGitSaysRejected(t *testing.T) {
+// Each copy gets an answer that is true of itself, as from stock Git's server.
+func TestPushThatIsSentTwiceAppliesOnce(t *testing.T) {
 	for resource, seeded := range map[string]string{"repositories": "acme/first", "bytes": "acme/web", "refs": "acme/web"} {
 		t.Run("refused for a limit on "+resource, func(t *testing.T) {
 			c := start(t, config{Servers: 1})
@@ -213,7 +214,14 @@ func TestNoCopyOfAPushAppliesIfGitSaysRejected(t *testing.T) {
 			setLimit(t, c, resource+"=1")
 			path, body := refusedPost(t, c, r, "main:second")
 			setLimit(t, c, resource+"=default")
-			knownbug.ShowsIf(t, "git-push-refused-as-a-copy", strings.Contains(postAgain(c, 0, path, body), "ok refs/heads/second"), "the later copy has applied")
+			checkSays(t, postAgain(c, 0, path, body), "ok refs/heads/second")
+			remote := c.Servers[0].Remote("acme/web")
+			r.Git("push", remote, "main")
+			r.Git("push", remote, ":second")
+			postAgain(c, 0, path, body)
+			if r.Listed(remote)["refs/heads/second"] != "" {
+				t.Error("a third copy has applied")
+			}
 		})
 	}
 	t.Run("no label without a redirect", func(t *testing.T) {
@@ -223,7 +231,7 @@ func TestNoCopyOfAPushAppliesIfGitSaysRejected(t *testing.T) {
 		r.Commit(files{"f": "2"})
 		_, err := r.Try(nil, "push", beforePost(t, c, "acme/web", func(path string, body []byte) { postAgain(c, 0, path, body) })+"/~", "main")
 		checkRef(t, r, remote, "refs/heads/main", "main")
-		knownbug.ShowsAs(t, "git-push-refused-as-a-copy", err, "[remote rejected]")
+		checkSays(t, fmt.Sprint(err), "[remote rejected]")
 	})
 }
 
@@ -367,7 +375,7 @@ func TestTheGuidesBalancers(t *testing.T) {
 
 		t.Run(program+" carries the longest cursor", func(t *testing.T) {
 			address := runBalancer(t, program, c.Servers[0].Address, c.Servers[0].Address)
-			cursor := strings.Repeat(strings.Repeat("1", 40)+".", 513)
+			cursor := strings.Repeat(hashtest.Hex("1")+".", 512*20/hashtest.Hash.Size()+1)
 			response, err := http.Get("http://" + address + "/healthz?after=" + cursor) //nolint:noctx // The balancer ends with the test.
 			if err != nil {
 				t.Fatal(err)

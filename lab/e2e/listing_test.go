@@ -391,7 +391,7 @@ func TestPushOfManyUnlistedTagsWorksTheSecondTime(t *testing.T) {
 	}
 
 	// A token that may not write the old tags is refused for another reason.
-	narrow := c.Mint(auth.Grant{Subject: "narrow", RefPrefixes: []string{"refs/tags/new"}})
+	narrow := c.Mint(auth.Grant{Subject: "narrow", RefPrefixes: []string{"refs/tags/new*"}})
 	for i, token := range []string{c.Mint(auth.Grant{Subject: "ann"}), narrow} {
 		tag := fmt.Sprint("new", i)
 		ann.Git("tag", tag)

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -23,7 +24,7 @@ func writeLiterally(t *testing.T, r *testcluster.Repo, kind, body string) git.ID
 }
 
 func treeEntry(mode, name string, id git.ID) string {
-	return mode + " " + name + "\x00" + string(id[:])
+	return mode + " " + name + "\x00" + string(id.Bytes())
 }
 
 func TestOldHistoriesWorkEverywhere(t *testing.T) {
@@ -111,7 +112,7 @@ func TestOnlyAnAdministratorAdmits(t *testing.T) {
 	checkSays(t, answer, "unsafe to unpack")
 
 	_, refspec = hostile(".git")
-	ann.Git("branch", "fixture", refspec[:40])
+	ann.Git("branch", "fixture", refspec[:2*hashtest.Hash.Size()])
 	arguments := []string{"import", "acme/old", ann.Dir, "--server", s.URL, "--token", c.Token, "--work-dir", t.TempDir()}
 	if _, err := c.Kedge(arguments...); err == nil || !strings.Contains(err.Error(), "kedge import --admit") {
 		t.Errorf("the import says %v", err)
@@ -126,7 +127,7 @@ func TestGzipCannotMultiplyAPush(t *testing.T) {
 	c := start(t, config{})
 	var body bytes.Buffer
 	w := gzip.NewWriter(&body)
-	w.Write(pushBody(append([]byte("PACK\x00\x00\x00\x02"), make([]byte, 96<<20)...), fmt.Sprint(zero, " ", git.ID{1}, " refs/heads/x")))
+	w.Write(pushBody(append([]byte("PACK\x00\x00\x00\x02"), make([]byte, 96<<20)...), fmt.Sprint(zero, " ", hashtest.ID(1), " refs/heads/x")))
 	w.Close()
 	checkSays(t, postPush(c.Servers[0], c.Token, "acme/web", body.Bytes(), "Content-Encoding", "gzip"), "inflates far more")
 }

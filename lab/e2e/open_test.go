@@ -14,30 +14,6 @@ import (
 
 // The tests of this file show bugs that are open. Each moves to its subject's file once its bug is fixed.
 
-func TestMirrorPushLandsNothing(t *testing.T) {
-	c := start(t, config{})
-	remote := c.Servers[0].Remote("acme/web")
-	r := seed(t, c, remote, files{"f": "1"})
-	r.Git("checkout", "--detach")
-	abandoned := r.Commit(files{"f": "abandoned"}).String()
-	r.Git("update-ref", "refs/for/main", abandoned)
-	r.Try(nil, "push", "--mirror", remote)
-	knownbug.ShowsIf(t, "mirror-push-of-a-new-ref-lands", r.Listed(remote)["refs/heads/main"] == abandoned, "main has the commit")
-}
-
-// The proxy gives the held POST a connection on which another client has listed since.
-func TestLatePushThroughAPoolingProxyIsRefusedDespiteOwnConnections(t *testing.T) {
-	c := start(t, config{Flags: []string{"--own-connections"}})
-	remote := c.Servers[0].Remote("acme/web")
-	r := seed(t, c, remote, files{"f": "1"})
-	r.Git("push", remote, "main:topic")
-	late := holdPost(t, c, r, ":topic")
-	r.Git("push", remote, ":topic")
-	r.Git("push", remote, "main:topic")
-	late.sendOn(holdPost(t, c, r, "main:other").upstream)
-	knownbug.ShowsIf(t, "own-connections-behind-a-pool", r.Listed(remote)["refs/heads/topic"] == "", "the branch is gone")
-}
-
 func TestHelperThatGoesByPathGivesItsTokenToAPush(t *testing.T) {
 	c := start(t, config{})
 	s := c.Servers[0]
@@ -80,14 +56,6 @@ func TestClientWithNoPositionMakesADeletedBranchAgain(t *testing.T) {
 		refusal = errors.New(answer)
 	}
 	knownbug.ShowsAs(t, "client-without-a-position-is-doubted", refusal, "could be a late copy")
-}
-
-func TestUnreadableSubmoduleThatOnlyABranchHasIsNotItsParent(t *testing.T) {
-	c := start(t, config{})
-	clone := c.Clone(t, "-b", "agent/42/x", withBareSubmodule(t, c, "agent/42/x")+"/only/agent/42")
-	administer(t, c, "repo", "delete", "acme/lib")
-	_, err := clone.Try(nil, "submodule", "update", "--init", "--remote")
-	knownbug.ShowsIf(t, "submodule-without-suffix", err == nil && clone.Git("-C", "lib", "show", "HEAD:name") == "app", "lib/ has the parent's files")
 }
 
 func TestFetchSendsNoSmallCopyAgainFromAmongLargeTrees(t *testing.T) {

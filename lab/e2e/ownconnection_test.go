@@ -319,3 +319,19 @@ func TestPoolingProxyIsNoticedDespiteOwnConnections(t *testing.T) {
 	r.Git("push", remote, "main:topic")
 	checkSays(t, late.sendOn(holdPost(t, c, r, "main:other").upstream), "changed back")
 }
+
+// The proxy gives the held POST a connection on which another client has listed since. The flag says that this cannot happen,
+// so the late push may apply. It must then be in the log, and be undone as any other is.
+func TestLatePushThroughAnUnnoticedPoolCanBeUndone(t *testing.T) {
+	c := start(t, config{Flags: []string{"--own-connections"}})
+	remote := c.Servers[0].Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Git("push", remote, "main:topic")
+	late := holdPost(t, c, r, ":topic")
+	r.Git("push", remote, ":topic")
+	r.Git("push", remote, "main:topic")
+	late.sendOn(holdPost(t, c, r, "main:other").upstream)
+	if _, err := c.Kedge("repo", "restore", "acme/web", "topic", "--server", c.Servers[0].URL, "--token", c.Token); err != nil || r.Listed(remote)["refs/heads/topic"] == "" {
+		t.Errorf("the branch is not back: %v", err)
+	}
+}

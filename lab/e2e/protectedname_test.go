@@ -28,6 +28,7 @@ func TestWriterDoesNotShedProtectionsWithADeletedName(t *testing.T) {
 	r.Fails("only an administrator may use its name", "push", testcluster.WithToken(s.Remote("acme/web"), token), "main")
 
 	s.Do(http.MethodDelete, "/api/v1/repos/acme/plain", c.Token, nil)
+	s.Do(http.MethodPut, "/api/v1/repos/acme/plain", token, nil)
 	r.Git("push", testcluster.WithToken(s.Remote("acme/plain"), token), "main")
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 func TestPurgedSecretLeavesByNoRouteAndReturnsByNone(t *testing.T) {
-	c := start(t, config{Servers: 3, Level: 5})
+	c := start(t, config{Servers: 3})
 	first, paused := c.Servers[0], c.Servers[2]
 	try := func(args ...string) string {
 		out, err := c.Kedge(append(args, "--server", first.URL, "--token", c.Token)...)
@@ -49,10 +49,7 @@ func TestPurgedSecretLeavesByNoRouteAndReturnsByNone(t *testing.T) {
 	names := []string{"acme/web", "ann/web"}
 
 	most := slices.Repeat([]string{id}, wal.MaxBanned)
-	checkSays(t, try(append([]string{"repo", "purge", "acme/web"}, most...)...), "kedge bucket format BUCKET-URL 6")
-	if _, err := c.Kedge("bucket", "format", c.Bucket, "6"); err != nil {
-		t.Fatal(err)
-	}
+	checkSays(t, try(append([]string{"repo", "purge", "acme/web"}, most...)...), "reached from refs/heads/main")
 	checkSays(t, try("repo", "purge", "acme/web", id[:8]), "not a full object id")
 	checkSays(t, try("repo", "purge", "acme/web", id), "ann/web: reached from refs/heads/main, refs/tags/v1")
 	at := fmt.Sprint("at=", leaked.Position)
@@ -107,10 +104,4 @@ func TestPurgedSecretLeavesByNoRouteAndReturnsByNone(t *testing.T) {
 	checkSays(t, try("import", "--replace", "acme/web", backup), "has been purged")
 	checkSays(t, try("repo", "restore", "acme/web", "main"), "has been purged")
 	checkRef(t, ann, remote, "refs/heads/main", "main~1")
-
-	run("repo", "gc", "acme/other")
-	index, _, err := store.Get(t.Context(), wal.Repo("acme/other").IndexKey(), bucket.Absent)
-	if !bytes.HasPrefix(index, []byte("KIDX\x05")) || !bytes.Contains(index, []byte("KMAN\x05")) {
-		t.Errorf("a repository with no ban has left format 5: %q, %v", index, err)
-	}
 }

@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -54,7 +55,7 @@ func (g *tale) upload(name string) {
 	}
 }
 
-func idOfBlob(content string) string { return git.Hash(git.TypeBlob, []byte(content)).String() }
+func idOfBlob(content string) string { return hashtest.Sum(git.TypeBlob, []byte(content)).String() }
 
 func (g *tale) purgeOnce(name string) (report client.PurgeReport, _ error) {
 	out, err := g.kedge("repo", "purge", name, idOfBlob(g.secret), "--forget-deleted", "--json")

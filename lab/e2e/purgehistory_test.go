@@ -230,6 +230,7 @@ func (g *tale) moveToCopy() {
 	g.Log("the servers move to the copy")
 	g.restart("", func() {
 		g.copyBucket()
+		g.succeeds(g.c.Kedge("bucket", "promote", g.copyURL))
 		g.c.Bucket, g.c.Store = g.copyURL, g.copyStore
 		g.copyURL, g.copyStore = buckettest.StartStandin(g)
 	})

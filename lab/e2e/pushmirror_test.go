@@ -26,6 +26,9 @@ func TestPushMirrorKeepsWhatARecoveredLogHasLost(t *testing.T) {
 			if _, err := c.Kedge("bucket", "copy", c.Bucket, backup, "--work-dir", t.TempDir()); err != nil {
 				t.Fatal(err)
 			}
+			if _, err := c.Kedge("bucket", "promote", backup); err != nil {
+				t.Fatal(err)
+			}
 			r.Commit(files{"f": "2"})
 			r.Git("push", s.Remote("acme/web"), "main", "main:late")
 			if err := pass(); err != nil {

@@ -1,17 +1,13 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
-
-const wentBack = "gone back to a backup"
 
 // A mirrorPair is two clusters, of which the new one mirrors the old.
 type mirrorPair struct {
@@ -22,7 +18,7 @@ type mirrorPair struct {
 
 func startMirrorPair(t *testing.T, oldFlags ...string) mirrorPair {
 	old := start(t, config{Bucket: "file://" + t.TempDir(), Flags: oldFlags})
-	c := testcluster.Start(t, config{})
+	c := testcluster.Start(t, config{Flags: []string{"--retain", "1s"}})
 	return mirrorPair{t, old, c, old.Servers[0].Remote("acme/web"), c.Servers[0].Remote("acme/web")}
 }
 
@@ -45,55 +41,46 @@ func (p mirrorPair) backUp() (goBack func()) {
 	_, err := p.old.Kedge("bucket", "copy", p.old.Bucket, backup, "--work-dir", p.TempDir())
 	p.must(err)
 	return func() {
+		_, err := p.old.Kedge("bucket", "promote", backup)
+		p.must(err)
 		p.old.Bucket = backup
 		restartWiped(p.old)
 	}
 }
 
-// expire returns once the old cluster has no event of a ref.
-func (p mirrorPair) expire(ref string) {
-	s := p.old.Servers[0]
+// expire returns once a cluster has no event of a ref.
+func (p mirrorPair) expire(c *testcluster.Cluster, ref string) {
+	s := c.Servers[0]
 	testcluster.Eventually(p.T, "the events have expired", func() bool {
-		_, _ = p.old.Kedge("repo", "gc", "acme/web", "--server", s.URL, "--token", p.old.Token)
-		status, events := s.Do(http.MethodGet, "/api/v1/repos/acme/web/events", p.old.Token, nil)
+		_, _ = c.Kedge("repo", "gc", "acme/web", "--server", s.URL, "--token", c.Token)
+		status, events := s.Do(http.MethodGet, "/api/v1/repos/acme/web/events", c.Token, nil)
 		return status == http.StatusOK && !strings.Contains(events, ref)
 	})
 }
 
+// It does not matter what the work folder knows, or what the source's log still shows.
 func TestMirrorKeepsWhatARecoveredSourceHasLost(t *testing.T) {
-	p, work, earlier := startMirrorPair(t), t.TempDir(), t.TempDir()
-	r := seed(t, p.old, p.source, files{"f": noise(2 << 20)}) // A smaller one leaves nothing in the work folder.
-	p.must(p.pass(earlier))
-	goBack := p.backUp()
-	r.Commit(files{"g": "2"})
-	r.Git("push", p.source, "main", "main:late")
-	p.must(p.pass(work))
-	goBack()
-	checkSays(t, fmt.Sprint(p.pass(work)), wentBack)
-	checkSays(t, fmt.Sprint(p.pass(earlier)), wentBack)
-	r.Git("push", p.source, "main")
-	checkSays(t, fmt.Sprint(p.pass(t.TempDir())), wentBack)
-	checkRef(t, r, p.target, "refs/heads/main", "main")
-	checkRef(t, r, p.target, "refs/heads/late", "main")
-	r.Git("push", p.source, "main:late")
-	p.must(p.pass(work))
-}
-
-func TestLongIdleWorkFolderKeepsWhatARecoveredSourceHasLost(t *testing.T) {
-	p, idle := startMirrorPair(t, "--dev", "--retain", "1s"), t.TempDir()
-	r := seed(t, p.old, p.source, files{"f": noise(2 << 20)})
-	p.must(p.pass(idle))
-	r.Git("push", p.source, "main:topic")
-	goBack := p.backUp()
-	r.Git("push", p.source, "main:late")
-	p.must(p.pass(t.TempDir()))
-	goBack()
-	p.expire("refs/heads/topic")
-	var dropped error
-	if p.pass(idle) == nil && r.Git("ls-remote", p.target, "late") == "" {
-		dropped = errors.New("the branch was dropped")
+	t.Parallel()
+	for _, folder := range []string{"the same", "a long idle", "a new"} {
+		t.Run(folder, func(t *testing.T) {
+			p := startMirrorPair(t, "--dev", "--retain", "1s")
+			folders := map[string]string{"the same": t.TempDir(), "a long idle": t.TempDir(), "a new": t.TempDir()}
+			r := seed(t, p.old, p.source, files{"f": noise(2 << 20)}) // A smaller one leaves nothing in the work folder.
+			p.must(p.pass(folders["a long idle"]))
+			r.Git("push", p.source, "main:topic")
+			goBack := p.backUp()
+			rewound, deleted := r.Commit(files{"g": "2"}).String(), r.Git("commit-tree", "-p", "main~", "-m", "late", "main^{tree}")
+			r.Git("push", p.source, "main", deleted+":refs/heads/late")
+			p.must(p.pass(folders["the same"]))
+			goBack()
+			p.expire(p.old, "refs/heads/topic")
+			p.must(p.pass(folders[folder]))
+			checkRef(t, r, p.target, "refs/heads/main", "main~")
+			p.expire(p.new, "refs/heads/late")
+			p.expire(p.new, "refs/heads/late") // This collection begins after the window.
+			p.new.Init(t).Git("fetch", p.target, rewound, deleted)
+		})
 	}
-	knownbug.ShowsAs(t, "mirror-confuses-expiry-and-recovery", dropped, "was dropped")
 }
 
 func TestMirrorCopiesADeletionThatHasExpired(t *testing.T) {
@@ -108,12 +95,8 @@ func TestMirrorCopiesADeletionThatHasExpired(t *testing.T) {
 			r.Git("push", p.source, "main:topic")
 			p.must(p.pass(work))
 			r.Git("push", p.source, ":topic")
-			p.expire("refs/heads/topic")
-			err := p.pass(work)
-			if hasMoved {
-				knownbug.ShowsAs(t, "mirror-confuses-expiry-and-recovery", err, wentBack)
-			}
-			p.must(err)
+			p.expire(p.old, "refs/heads/topic")
+			p.must(p.pass(work))
 			checkRef(t, r, p.target, "refs/heads/topic", "")
 		})
 	}

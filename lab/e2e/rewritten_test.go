@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -22,6 +21,8 @@ type rewriting struct {
 	namesPrefix, dropsPort bool
 	// isSilent says that it adds no header, and hidesScheme that it adds only those that do not tell the URL.
 	isSilent, hidesScheme bool
+	// isPublic says that the server is told the proxy's URL.
+	isPublic bool
 }
 
 // push has a client push through such a proxy, and fails unless that names a position.
@@ -48,6 +49,9 @@ func (w rewriting) push(t *testing.T, c *cluster, client otherClient, name strin
 		}
 	}})))
 	defer proxy.Close()
+	if w.isPublic {
+		server, _ = url.Parse(c.Add("--public-url", proxy.URL+w.prefix).URL)
+	}
 
 	r, remote := c.Init(t), testcluster.WithToken(proxy.URL+w.prefix+"/"+name+".git", c.Token)
 	r.Commit(files{"f": "1"})
@@ -70,22 +74,21 @@ func TestOtherClientsPushThroughAProxyThatRewrites(t *testing.T) {
 	for i, test := range []struct {
 		client string
 		rewriting
-		open bool
 	}{
-		{"libgit2", rewriting{dropsPort: true}, false},
-		{"libgit2", rewriting{prefix: "/git", namesPrefix: true, dropsPort: true}, false},
-		{"dulwich", rewriting{prefix: "/git", namesPrefix: true}, false},
-		{"libgit2", rewriting{prefix: "/git"}, true},
-		{"dulwich", rewriting{prefix: "/git"}, true},
+		{"libgit2", rewriting{dropsPort: true}},
+		{"libgit2", rewriting{prefix: "/git", namesPrefix: true, dropsPort: true}},
+		{"dulwich", rewriting{prefix: "/git", namesPrefix: true}},
+		{"libgit2", rewriting{prefix: "/git", isPublic: true}},
+		{"dulwich", rewriting{prefix: "/git", isPublic: true}},
+		{"dulwich", rewriting{prefix: "/git", dropsPort: true, isSilent: true, isPublic: true}},
+		{"libgit2", rewriting{prefix: "/git", dropsPort: true, isSilent: true, isPublic: true}},
 	} {
 		t.Run(fmt.Sprint(test.client, i), func(t *testing.T) {
 			client := clients[test.client]
 			if err := exec.CommandContext(t.Context(), client.probe[0], client.probe[1:]...).Run(); err != nil {
 				t.Skipf("%s is not here (%s)", test.client, client.install)
 			}
-			if err := test.push(t, c, client, fmt.Sprint("acme/web", i)); test.open {
-				knownbug.ShowsAs(t, "redirect-behind-proxy", err, map[string]string{"libgit2": "status code: 404", "dulwich": "NotGitRepository"}[test.client])
-			} else if err != nil {
+			if err := test.push(t, c, client, fmt.Sprint("acme/web", i)); err != nil {
 				t.Error(err)
 			}
 		})

@@ -106,8 +106,8 @@ func TestStalledLongRequestsAreChargedWhatTheySent(t *testing.T) {
 }
 
 func TestOneSubjectsUploadsCannotFillTheDisk(t *testing.T) {
-	const maxPushBytes, shareBytes = 4 << 20, 96 << 20
-	c := start(t, config{Flags: []string{"--max-push-bytes=4MiB", "--max-object-bytes=4MiB", "--cache-limit=96MiB"}})
+	const maxPushBytes, shareBytes = 6 << 20, 96 << 20
+	c := start(t, config{Flags: []string{"--max-push-bytes=6MiB", "--max-object-bytes=6MiB", "--cache-limit=96MiB"}})
 	greedy, ann := c.Mint(auth.Grant{Subject: "greedy"}), makeBusy(t, c)
 	warm := c.Servers[0]
 	cold := startCold(t, c, warm)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -92,21 +93,127 @@ func TestSubmoduleThatOnlyABranchHasIsNotItsParent(t *testing.T) {
 	c := start(t, config{})
 	parent := withBareSubmodule(t, c, "agent/42/x")
 	clone := c.Clone(t, "-b", "agent/42/x", parent+"/only/agent/42")
-	clone.Fails("could be a view, or the submodule", "submodule", "update", "--init", "--remote")
-	_, body := c.Servers[0].Do(http.MethodPost, "/acme/app.git/only/agent/lib.git/info/lfs/objects/batch", c.Token,
-		strings.NewReader(`{"operation": "upload", "objects": []}`), "Content-Type", "application/vnd.git-lfs+json")
-	checkSays(t, body, "could be a view, or the submodule")
+	administer(t, c, "repo", "delete", "acme/lib")
+	clone.Fails(couldBeASubmodule, "submodule", "update", "--init", "--remote")
+	for operation, refused := range map[string]bool{"download": true, "upload": false} {
+		_, body := c.Servers[0].Do(http.MethodPost, "/acme/app.git/only/agent/lib.git/info/lfs/objects/batch", c.Token,
+			strings.NewReader(`{"operation": "`+operation+`", "objects": []}`), "Content-Type", "application/vnd.git-lfs+json")
+		if strings.Contains(body, couldBeASubmodule) != refused {
+			t.Errorf("a batch of %ss gets %s; want a refusal only if it is no part of a push", operation, body)
+		}
+	}
+}
 
-	// No branch can stop a view that has refs, or that is not named like another repository.
-	for _, name := range []string{"43", "app"} {
-		clone.Git("config", "--file", ".gitmodules", "submodule."+name+".url", "../"+name)
+const couldBeASubmodule = "could be a view, or the submodule"
+
+func gitmodules(names ...string) (text string) {
+	for _, name := range names {
+		text += fmt.Sprintf("[submodule %q]\n\tpath = %s\n\turl = ../%[2]s\n", name, name)
 	}
-	clone.Commit(nil)
-	clone.Git("push", parent, "HEAD:refs/heads/agent/lib/x")
-	clone.Git("push", c.Servers[0].Remote("acme/web"), "HEAD:refs/heads/main")
-	for _, view := range []string{"lib", "43", "app", "web"} {
-		clone.Git("ls-remote", parent+"/only/agent/"+view)
+	return text
+}
+
+func TestNoAgentCanBlockAnothersView(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/app")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Commit(files{".gitmodules": gitmodules("42")})
+	r.Git("push", remote, "main:agent/7/x")
+	view := remote + "/only/agent/42"
+	r.Fails(couldBeASubmodule, "ls-remote", view)
+	for _, own := range []auth.Grant{{RefPrefixes: []string{"refs/heads/agent/42/"}}, {RefPrefixes: []string{"refs/heads/agent/42"}}, {View: "agent/42"}} {
+		own.Access = auth.Write
+		c.Clone(t, testcluster.WithToken(view, c.Mint(own)))
 	}
+	r.Git("ls-remote", view+"%2F")
+	r.Git("push", view, "main~:refs/heads/agent/42/x")
+	r.Git("ls-remote", view)
+}
+
+// The repository has too many refs for a request to scan, so each refusal comes from the record.
+func TestSubmodulesAreRecordedAtEveryDoor(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	remote := s.Remote("acme/app")
+	r := seed(t, c, remote, files{"f": "1"})
+	base := r.ID("main")
+	createRefs(t, c, "acme/app", "refs/heads/idle/%d", 1100, base)
+	check := func(repo, name string, known bool) {
+		t.Helper()
+		if _, err := r.Try(nil, "ls-remote", s.Remote(repo)+"/only/agent/"+name); strings.Contains(fmt.Sprint(err), couldBeASubmodule) != known {
+			t.Errorf("in %s, the view of %s gets %v; want known to be %t", repo, name, err, known)
+		}
+	}
+	with := func(name string) {
+		r.Git("reset", "-q", "--hard", base.String())
+		r.Commit(files{".gitmodules": gitmodules(name)})
+	}
+	post := func(path, body string) {
+		t.Helper()
+		if status, answer := s.Do(http.MethodPost, "/api/v1/repos/acme/app/"+path, c.Token, strings.NewReader(body)); status >= 300 {
+			t.Fatal(path, status, answer)
+		}
+	}
+
+	with("earlier")
+	r.Git("rm", "-q", ".gitmodules")
+	r.Commit(nil)
+	r.Git("push", remote, "main:history")
+	check("acme/app", "earlier", false)
+	post("refs", fmt.Sprintf(`{"updates": [{"ref": "refs/heads/old", "new": "%v"}]}`, r.ID("main~")))
+	check("acme/app", "earlier", true)
+	post("commits", fmt.Sprintf(`{"branch": "api", "message": "m", "files": [{"path": ".gitmodules", "content": %q}]}`, gitmodules("committed")))
+	check("acme/app", "committed", true)
+	with("landed")
+	r.Git("push", remote, "main:refs/for/idle/1")
+	check("acme/app", "landed", true)
+
+	with("pushed")
+	r.Git("push", remote, "main:a")
+	r.Git("push", remote, "main:b", ":a")
+	check("acme/app", "pushed", true)
+	administer(t, c, "repo", "set", "acme/app", "default_branch=b")
+	administer(t, c, "repo", "set", "acme/app", "default_branch=main")
+	check("acme/app", "pushed", true)
+
+	export := filepath.Join(t.TempDir(), "export")
+	administer(t, c, "export", "acme/app", export)
+	administer(t, c, "import", "acme/imported", export)
+	for _, command := range []string{"fork acme/app ann/app", "delete acme/app", "undelete acme/app"} {
+		administer(t, c, strings.Fields("repo "+command)...)
+	}
+	for _, name := range []string{"acme/imported", "ann/app", "acme/app"} {
+		check(name, "pushed", true)
+		check(name, "42", false)
+	}
+
+	r.Git("push", remote, ":b")
+	r.Git("push", "-f", remote, base.String()+":refs/heads/api")
+	check("acme/app", "pushed", false)
+	check("acme/app", "committed", false)
+	administer(t, c, "import", "--replace", "acme/app", export)
+	check("acme/app", "pushed", true)
+}
+
+func TestSubmodulesOfAnOlderRepositoryAreKnown(t *testing.T) {
+	c := start(t, config{Level: 8})
+	parent := withBareSubmodule(t, c, "agent/42/x")
+	administer(t, c, "repo", "delete", "acme/lib")
+	r := c.Clone(t, parent)
+	r.Fails(couldBeASubmodule, "ls-remote", parent+"/only/agent/lib")
+	createRefs(t, c, "acme/app", "refs/heads/idle/%d", 1100, r.ID("main"))
+	if _, err := c.Kedge("bucket", "format", c.Bucket, "9"); err != nil {
+		t.Fatal(err)
+	}
+	pushes := 0
+	testcluster.Eventually(t, "upkeep to record the submodules", func() bool {
+		pushes++
+		createRefs(t, c, "acme/app", fmt.Sprint("refs/heads/busy/", pushes, "/%d"), 1, r.ID("main"))
+		_, err := r.Try(nil, "ls-remote", parent+"/only/agent/lib")
+		return strings.Contains(fmt.Sprint(err), couldBeASubmodule)
+	})
+	r.Git("push", parent, ":agent/42/x")
+	r.Git("ls-remote", parent+"/only/agent/lib")
 }
 
 // withBareSubmodule returns the URL of a repository that has the submodule ../lib on one branch.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -24,7 +25,7 @@ func startBackedUp(t *testing.T) backedUp {
 	dir := t.TempDir()
 	c := start(t, config{Servers: 1, Bucket: "file://" + dir, Flags: []string{"--webhook-private"}})
 	b := backedUp{&drillLoad{t: t, c: c}, dir, "file://" + t.TempDir()}
-	b.call("PUT", "acme/web", "")
+	b.call("PUT", "acme/web", fmt.Sprintf(`{"object_format": "%v"}`, hashtest.Hash))
 	return b
 }
 
@@ -41,6 +42,13 @@ func (b backedUp) says(text string, args ...string) {
 func (b backedUp) copy(text string, flags ...string) {
 	b.t.Helper()
 	b.says(text, append([]string{"bucket", "copy", b.c.Bucket, b.copied, "--work-dir", b.t.TempDir()}, flags...)...)
+}
+
+// promoted returns a copy on which servers can start.
+func (b backedUp) promoted(copied string) string {
+	b.t.Helper()
+	b.says("", "bucket", "promote", copied)
+	return copied
 }
 
 func (b backedUp) lose(key string) {
@@ -105,7 +113,7 @@ func TestRehearsalPostsNothing(t *testing.T) {
 	b.call("POST", "acme/web/hooks", fmt.Sprintf(`{"url": %q}`, receiver.URL))
 	b.copy("")
 	b.says("", "bucket", "copy", b.copied, spare, "--work-dir", t.TempDir())
-	c := testcluster.Start(t, config{Servers: 1, Bucket: spare, Secret: b.c.Secret, Flags: b.c.Flags})
+	c := testcluster.Start(t, config{Servers: 1, Bucket: b.promoted(spare), Secret: b.c.Secret, Flags: b.c.Flags})
 	s, trial := c.Servers[0], (&drillLoad{t: t, c: c}).commit("acme/web")
 	testcluster.Eventually(t, "the webhook has had its turn", func() bool { return s.Metric("kedge_webhook_deliveries_total") > 0 })
 	if wasPosted(trial) {
@@ -125,7 +133,7 @@ func TestRestoreFromACopyLeavesTheCopyAhead(t *testing.T) {
 	b.says("", "export", "acme/web", export, "--bucket", b.copied)
 	b.says("", "import", "--replace", "acme/web", export, "--server", b.c.Servers[0].URL, "--token", b.c.Token)
 	last := b.commit("acme/web")
-	c := testcluster.Start(t, config{Servers: 1, Bucket: b.copied, Secret: b.c.Secret})
+	c := testcluster.Start(t, config{Servers: 1, Bucket: b.promoted(b.copied), Secret: b.c.Secret})
 	moved := backedUp{&drillLoad{t: t, c: c}, "", ""}
 	if first := moved.commit("acme/web"); first.Position <= last.Position {
 		t.Errorf("the copy goes on at %d, and the source had reached %d", first.Position, last.Position)
@@ -138,11 +146,11 @@ func TestRestoreFromARehearsalLeavesTheCopyAhead(t *testing.T) {
 	b.commit("acme/web")
 	b.copy("")
 	b.says("", "bucket", "copy", b.copied, spare, "--work-dir", t.TempDir())
-	trial := testcluster.Start(t, config{Servers: 1, Bucket: spare, Secret: b.c.Secret})
+	trial := testcluster.Start(t, config{Servers: 1, Bucket: b.promoted(spare), Secret: b.c.Secret})
 	b.says("", "export", "acme/web", export, "--server", trial.Servers[0].URL, "--token", trial.Token)
 	b.says("", "import", "--replace", "acme/web", export, "--server", b.c.Servers[0].URL, "--token", b.c.Token)
 	last := b.commit("acme/web")
-	first := (&drillLoad{t: t, c: testcluster.Start(t, config{Servers: 1, Bucket: b.copied, Secret: b.c.Secret})}).commit("acme/web")
+	first := (&drillLoad{t: t, c: testcluster.Start(t, config{Servers: 1, Bucket: b.promoted(b.copied), Secret: b.c.Secret})}).commit("acme/web")
 	if first.Position <= last.Position {
 		t.Errorf("the copy goes on at %d, and the source had reached %d", first.Position, last.Position)
 	}

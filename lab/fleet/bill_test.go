@@ -19,7 +19,7 @@ type bill struct {
 	requests  map[buckettest.Call]int
 	readBytes int
 	perSecond map[prefixSecond]int
-	// peers is by the name of the call.
+	// peers is by the purpose of the connection.
 	peers map[string]*peerUse
 	// committer made the last swap.
 	committer *host
@@ -92,7 +92,7 @@ func (b *bill) String() (text string) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.peers)) {
-		text += fmt.Sprintf("%8.1f a second: call %s, with so many MB: %.0f\n", float64(b.peers[name].calls)/seconds, name, b.peers[name].megabytes)
+		text += fmt.Sprintf("%8.1f a second: writes for %s, with so many MB: %.0f\n", float64(b.peers[name].calls)/seconds, name, b.peers[name].megabytes)
 	}
 	peaks := map[bool]prefixSecond{}
 	for at, count := range b.perSecond {

@@ -175,7 +175,7 @@ type conn struct {
 	*host
 	peer    *conn
 	unwatch func() bool
-	// call is the name of the latest between peers, if any.
+	// call is the purpose of a connection between peers. Their small calls all have one.
 	call *atomic.Value
 
 	mu           sync.Mutex
@@ -267,13 +267,11 @@ func (c *conn) takeLocked(p []byte) (int, error) {
 func (c *conn) Write(p []byte) (int, error) {
 	if rest, ok := bytes.CutPrefix(p, []byte("POST "+cluster.PathPrefix)); ok {
 		name, _, _ := bytes.Cut(rest, []byte(" "))
-		if c.call.Swap(string(name)) == nil {
-			c.bill.countPeers("(connecting)", 1, 0)
-		}
-		c.bill.countPeers(string(name), 1, 0)
+		c.call.Store(string(name))
+		c.bill.countPeers("(connecting)", 1, 0)
 	}
 	if name, ok := c.call.Load().(string); ok {
-		c.bill.countPeers(name, 0, len(p))
+		c.bill.countPeers(name, 1, len(p))
 	}
 	to := c.peer
 	to.mu.Lock()

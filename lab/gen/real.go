@@ -42,7 +42,7 @@ func listOwnRefs(ctx context.Context, git client.Git) (tip wire.ID, refs []Ref, 
 		return tip, nil, err
 	}
 	if len(head) != len(tip.String()) {
-		return tip, nil, errors.New("only SHA-1 repositories are supported")
+		return tip, nil, errors.New("this build reads only repositories whose object format is " + wire.ObjectFormat)
 	}
 	tip, _ = wire.ParseID([]byte(head))
 	listing, err := git.Run(ctx, "for-each-ref", "--format=%(HEAD)%(objectname) %(refname)", "refs/heads", "refs/tags")

@@ -11,16 +11,19 @@ import (
 	"strings"
 )
 
-var linkTarget = regexp.MustCompile(`\]\([^)#\s]+`)
+var (
+	linkTarget = regexp.MustCompile(`\]\([^)#\s]+`)
+	openStatus = regexp.MustCompile(`\*\*(Open|Partly fixed)\.\*\* Class:`)
+)
 
-// markFixed moves an open bug's entry among the fixed ones, and changes its status.
+// markFixed moves an open bug's entry among the fixed ones, and changes its status if that is still open.
 func markFixed(name string) error {
 	name = strings.TrimSuffix(filepath.Base(name), ".md") + ".md"
 	from, to := "journal/bugs/open/"+name, "journal/bugs/fixed/"+name
 	if _, err := os.Stat(to); !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s exists already", to)
 	}
-	err := edit(from, func(text string) string { return statusLine.ReplaceAllString(text, "**Fixed.** Class: $2.") })
+	err := edit(from, func(text string) string { return openStatus.ReplaceAllString(text, "**Fixed.** Class:") })
 	if err != nil {
 		return err
 	}

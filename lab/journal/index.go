@@ -18,7 +18,7 @@ var (
 	classes = []string{"lost data", "wrong answer", "security", "crash or hang", "broken promise", "test"}
 
 	topicLine  = regexp.MustCompile(`(?m)^Topic: ([^.(\n]+?)( \(.*\))?\.`)
-	statusLine = regexp.MustCompile(`\*\*(Open|Partly fixed|Fixed)\.\*\* Class: ([a-z ]+)\.`)
+	statusLine = regexp.MustCompile(`\*\*(Open|Partly fixed|Fixed|The contract|Outside the model)\.\*\* Class: ([a-z ]+)\.`)
 )
 
 // A section of the index lists one folder, by group.
@@ -33,7 +33,7 @@ var sections = []section{
 	{"## Measurements", "measurements", topics, nil},
 	{"## Reviews", "reviews", nil, nil},
 	{"## Bugs\n\n### Open", "bugs/open", classes, []string{"Open", "Partly fixed"}},
-	{"### Fixed", "bugs/fixed", classes, []string{"Fixed"}},
+	{"### Fixed, or no bugs", "bugs/fixed", classes, []string{"Fixed", "The contract", "Outside the model"}},
 }
 
 // index returns the text of the index. It holds no counts, and Markdown numbers its lists,
@@ -86,8 +86,8 @@ func (s section) read(file string) (group, item string, err error) {
 			return "", "", fmt.Errorf("a bug in this folder needs a line like `**%s.** Class: lost data.`", s.statuses[0])
 		}
 		group = m[2]
-		if m[1] == "Partly fixed" {
-			note = " (partly fixed)"
+		if m[1] != s.statuses[0] {
+			note = " (" + strings.ToLower(m[1]) + ")"
 		}
 	case s.groups != nil:
 		group = "other"

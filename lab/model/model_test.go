@@ -12,7 +12,7 @@ import (
 	"kedge.dev/kedge/internal/base/long"
 )
 
-var sources = []string{"commit.pml", "restores.pml", "pins.pml", "sweeps.pml"}
+var sources = []string{"collect.pml", "commit.pml", "dropped.pml", "pins.pml", "segments.pml", "sweeps.pml"}
 
 // explore returns Spin's report on a model, with the given names defined.
 func explore(t *testing.T, source string, defines ...string) string {

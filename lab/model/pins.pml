@@ -7,7 +7,7 @@
  * Any process may pause for ever, and a deletion that has been sent may land at any later time.
  *
  * An operator may put back the first fork's index, which then uses both files again. From then on
- * that fork is promised nothing until it acknowledges a push.
+ * that fork is promised nothing until it acknowledges a push. No replica outlasts that: its server was stopped, or holds the fork.
  *
  * A run has the second fork or the operator. With -DTOGETHER it may have both, which is over 100 million states.
  *
@@ -103,14 +103,14 @@ end2:		d_step { joinerHasVersion[0] -> pin = live; swapped() }
 	}
 }
 
-/* A push to the first fork. If it is not acknowledged the fork copies its files, which is to give them up. */
-bool logged;
+/* The check before a replica's first push to the first fork. If it fails the fork copies its files, which is to give them up. */
+bool sameReplica;
 active proctype pusher() {
 	byte m, want;
 	bool ok;
 end:
 	do
-	:: d_step { born[0] && !promised[0] -> logged = true; want = uses[0] }
+	:: d_step { born[0] && !promised[0] -> sameReplica = true; want = uses[0] }
 		if
 #ifdef MISTAKE_ACKNOWLEDGES_WITH_NO_MEMBERSHIP
 		:: true
@@ -127,7 +127,7 @@ end:
 		:: member[m] != live && m == 2 -> break
 		fi;
 		vouch(2, want, ok);
-		d_step { promised[0] = ok && logged; logged = false; ok = false; want = 0 }
+		d_step { promised[0] = ok && sameReplica; sameReplica = false; ok = false; want = 0 }
 	od
 }
 
@@ -220,7 +220,7 @@ end:
 	:: d_step { parentUses > 0 -> parentUses = parentUses >> 1 }
 	:: d_step { uses[0] > 0 -> uses[0] = uses[0] >> 1 }
 	:: d_step { uses[1] > 0 -> uses[1] = uses[1] >> 1 }
-	:: d_step { born[0] && mayTell(putBack); uses[0] = BOTH; promised[0] = false; logged = false }
+	:: d_step { born[0] && mayTell(putBack); uses[0] = BOTH; promised[0] = false; sameReplica = false }
 	/* The sweep of all repositories deletes the memberships of a pin that is gone. */
 	:: d_step { pin == released && member[0] != absent -> deleting[0] = true }
 	:: d_step { pin == released && member[1] != absent -> deleting[1] = true }

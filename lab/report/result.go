@@ -67,8 +67,11 @@ type Result struct {
 	Seconds  float64   `json:"seconds"`
 	Servers  int       `json:"servers"`
 	Settings any       `json:"settings"`
-	// FloorMillis is the least that a loop could take; zero if not known.
-	FloorMillis float64 `json:"floor_ms"`
+	// FloorMillis is the least that the loop's p99 could be, and MedianFloorMillis its p50. They are zero if not known.
+	FloorMillis       float64 `json:"floor_ms"`
+	MedianFloorMillis float64 `json:"median_floor_ms"`
+	// Redirected says that pushes were, as they are without --own-connections.
+	Redirected bool `json:"redirected"`
 	// OfferedPushes is the mean rate at which pushes fell due.
 	OfferedPushes float64 `json:"offered_pushes_per_second"`
 

@@ -17,8 +17,12 @@ func (r *Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "\n%s: %d servers, %.0f s; %s\n", r.Label, r.Servers, r.Seconds, r.verdict())
 	r.printLatencies(w)
 	if r.FloorMillis > 0 && r.Latency[Loop] != nil {
-		fmt.Fprintf(w, "floor      %.0f ms; the loop's p50 is %s times that, its p99 %s times\n",
-			r.FloorMillis, number(r.Latency.Millis(Loop, 0.5)/r.FloorMillis), number(r.Latency.Millis(Loop, 0.99)/r.FloorMillis))
+		mode := "with"
+		if r.Redirected {
+			mode = "without"
+		}
+		fmt.Fprintf(w, "floor      %.0f ms at p50 and %.0f at p99, %s --own-connections; the loop takes %.2f and %.2f times those\n",
+			r.MedianFloorMillis, r.FloorMillis, mode, r.Latency.Millis(Loop, 0.5)/r.MedianFloorMillis, r.Latency.Millis(Loop, 0.99)/r.FloorMillis)
 	}
 	r.printFairness(w)
 	r.printUsage(w)

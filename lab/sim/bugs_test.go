@@ -122,12 +122,29 @@ var bugs = []bug{
 	{
 		// A committer drops the bytes of a record that nobody has written.
 		"swap-past-carried", regexp.MustCompile(`the bucket lacks`),
-		[]edit{{"log/commit/machine.go", "m.settler.durable(m.head) && ", ""}},
+		[]edit{{"log/commit/machine.go", "if m.durable() {\n\t\t\tm.swap()", "if true {\nm.swap()"}},
+	},
+	{
+		// A new committer trusts a write that was sent, and that the store has not confirmed.
+		"trust-an-unconfirmed-write", regexp.MustCompile(`the bucket lacks`),
+		[]edit{{"log/commit/carried.go", "r.err = s.readRecord(reading, r.record); r.err != nil", "_ = reading; r.err != nil"}},
+	},
+	{
+		// A head that is sent to a committer lacks the record's bytes, which passes for word that they are durable.
+		"trust-an-abridged-hint", regexp.MustCompile(`the bucket lacks`),
+		[]edit{
+			{"log/commit/carried.go", "m.head.Index.MayCarry() // A hint", "m.head.Index.Carried() // A hint"},
+			{"log/commit/machine.go", "return m.head.Index.Abridged && m.head.Version != m.warned", "return false"},
+		},
+	},
+	{
+		"no-look-for-the-pack", regexp.MustCompile(`the store has dropped its pack`),
+		[]edit{{"propose/ownfile.go", "range packs {", "range packs[:0] {"}},
 	},
 	{
 		// A committer that takes over writes other bytes under the carried record's key.
 		"store-other-bytes", regexp.MustCompile(`the bucket lacks`),
-		[]edit{{"log/commit/store.go", "write, _, err := s.putRecord(ctx, record, record.Carried)", "write, _, err := s.putRecord(ctx, record, make([]byte, record.Size))"}},
+		[]edit{{"log/commit/store.go", "_, err = s.putRecord(ctx, record, record.Carried)", "_, err = s.putRecord(ctx, record, make([]byte, record.Size))"}},
 	},
 	{
 		// A push is refused for an object that only a stale replica lacks.
@@ -154,7 +171,7 @@ var bugs = []bug{
 	{
 		// The drop keeps only what was staged before the run was condemned.
 		"collect-without-rescue", regexp.MustCompile(`missing object|is not stored|only what is retained`),
-		[]edit{{"repo/maintain/collect.go", "w.collect(marker.Marked())", "w.collect(marker.Marked().Without(marker.Marked()))"}},
+		[]edit{unchecked, {"git/prune/rescue.go", "\tif err := m.addRoots(ctx, roots)", "m.within = pack.NewSet(nil)\nif err := m.addRoots(ctx, roots)"}},
 	},
 	{
 		"push-ignores-collection", regexp.MustCompile(`missing object|is not stored|only what is retained`),
@@ -201,7 +218,12 @@ var operatorBugs = []bug{
 		[]edit{
 			{"log/wal/fingerprint.go", "return xxhash.Sum64(data)", "return xxhash.Sum64(data) * 0"},
 			{"log/wal/fingerprint.go", "return now.Position < then.Position || ", "return false && "},
+			{"log/fence/index.go", "case m.swaps == 0, m.isReplacedBy(ix):", "case true:"},
 		},
+	},
+	{
+		"fence-takes-a-recovery-for-a-rollback", regexp.MustCompile(`has not gone back`),
+		[]edit{{"log/fence/index.go", "return !ix.Unused() && ix.Position >=", "return false && ix.Position >="}},
 	},
 	{
 		"expire-by-receivers-clock", regexp.MustCompile(`after it was written`),
@@ -238,7 +260,7 @@ var recoveryBugs = []bug{
 	{
 		// A deleted repository expires with the events before its successor.
 		"deletion-is-forgotten-early", regexp.MustCompile(`is forgotten after only`),
-		[]edit{{"repo/maintain/expire.go", "c.unread(s)", "c.horizon(s)"}},
+		[]edit{{"repo/maintain/expire.go", "c.unreadDeletions(s)", "c.horizon(s)"}},
 	},
 	{
 		"checkpoint-drops-deleted-events", regexp.MustCompile(`two histories`),

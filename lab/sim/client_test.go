@@ -208,6 +208,7 @@ func (c *client) push(s *server, a *attempt) error {
 	c.logf("push %s through %s: %.6v on %.6v", a.name, s.Name, a.updates, a.leansOn)
 	var position wal.Position
 	err := c.request(s, func(ctx context.Context, repository *propose.Proposer) (err error) {
+		repository.Warn()
 		position, err = push.Do(ctx, repository, request)
 		return err
 	})

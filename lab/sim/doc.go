@@ -9,7 +9,7 @@
 // (late_test.go), one who restores exports and undeletes (recover_test.go), a client
 // that publishes derived files (derive_test.go), clones whose packs are swept under them (swept_test.go),
 // agents who land changes (land_test.go) or have them wait for checks (gate_test.go), purges of secrets (purge_test.go), repacks that run out of budget (starved_test.go), or an older
-// bucket that is put back by hand (restore_test.go). Others aim at what is too rare elsewhere (twins_test.go, aimed_test.go, copies_test.go, crowded_test.go).
+// bucket that is put back by hand (restore_test.go). Others aim at what is too rare elsewhere (twins_test.go, aimed_test.go, copies_test.go, crowded_test.go, stray_test.go, listed_test.go).
 //
 // A referee (referee_test.go) stands inside the store and sees every swap as it
 // lands. So it knows the one true order, and can check each answer against it
@@ -21,11 +21,11 @@
 //	go test ./lab/sim                                    a few seeds
 //	go test ./lab/sim -run Schedules -first 100000 -seeds 50000
 //	go test ./lab/sim -run Replay -seed 17 -v            one, with its story
-//	KEDGE_TEST_LONG=true go test ./lab/sim -thorough     what CI runs
+//	KEDGE_TEST_LONG=true go test ./lab/sim -thorough     all that CI runs
 //
-// Go leaves a few orders to chance, such as that of two timers that are due in
-// the same instant. So most runs of a seed are the same to the nanosecond, but
-// not all; TestSeedsRepeat measures it. A failure always leaves its whole story.
+// Go leaves some orders to chance, such as that of two timers that are due in the same instant. So
+// those processes are built on an edited runtime that leaves none (exact_test.go), and every run of a
+// seed is the same to the nanosecond. TestSeedsRepeat checks that. A failure leaves its whole story.
 //
 // A fleet (fleet_test.go) is up to 400 of the same servers in good health, in three zones,
 // on a network and a store that take time for their bytes. It measures what they use and

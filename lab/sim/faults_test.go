@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -155,7 +156,11 @@ func flood(s *server, roll dice, _ time.Duration) {
 	store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 		return s.referee.watch(call, s.now(), apply)
 	})
-	head := must(commit.ReadHead(ctx, store, repo, commit.Head{}))
+	head, err := commit.ReadHead(ctx, store, repo, commit.Head{})
+	if errors.Is(err, wal.ErrHeld) {
+		return
+	}
+	must(0, err)
 	if carried, ok := head.Index.Carried(); ok { // As any committer must, before it swaps.
 		must(bucket.Write(ctx, store, carried.Link(repo).Key, carried.Carried))
 	}

@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/age"
+	"kedge.dev/kedge/internal/log/confirm"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
@@ -142,6 +143,9 @@ func (m *meter) bill(follower cluster.Member) bill {
 // TestFleet holds 64 servers to what they use today: each figure, with its cost, is about the worst of nine seeds.
 // When a change moves one for a good reason, put the new one here and in journal/measurements/fleet-simulation.md.
 func TestFleet(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
 	const (
 		servers, loopsPerSecond, clonesPerSecond = 64, 100, 4
 		historyCommits                           = 64
@@ -162,12 +166,12 @@ func TestFleet(t *testing.T) {
 		for some := range slices.Chunk(f.members, 10) {
 			tenth = append(tenth, some[0]) // The committer is among them.
 		}
-		// What two fixes cost is added after the slack, so that a new loss need be no larger to be caught (journal/measurements/fleet-simulation.md).
-		// The receiver of each push reads the index once more, and a committer links only what it has seen.
+		// What a fix costs is added after the slack, so that a new loss need be no larger to be caught (journal/measurements/fleet-simulation.md).
+		// The receiver of each push reads the index once more.
 		fixes := func(readMB, zoneMB float64) bill {
 			return bill{
 				bucketRequestsPerSecond: loopsPerSecond, peakIndexReads: loopsPerSecond,
-				bucketReadMB: readMB, busiestZoneMB: zoneMB, loopP50Millis: 22,
+				bucketReadMB: readMB, busiestZoneMB: zoneMB,
 			}
 		}
 		for _, p := range []struct {
@@ -202,7 +206,7 @@ func TestFleet(t *testing.T) {
 	})
 }
 
-// slack covers what Go leaves to chance, and the changes of timing that any edit brings.
+// slack covers the changes of timing that any edit brings.
 const slack = 1.25
 
 func checkBill(t *testing.T, phase string, got, today, cost bill) {
@@ -217,7 +221,10 @@ func checkBill(t *testing.T, phase string, got, today, cost bill) {
 }
 
 const (
-	maxIndexReads = 1000
+	// maxIndexReads is the servers' shares and the root's reads for the others.
+	maxIndexReads = confirm.DefaultDirectReads + 340
+	// stampedeReads is how many more there may be when the root fails.
+	stampedeReads = 1000
 	// unshared is so many direct reads that no server asks a peer.
 	unshared = math.MaxInt32
 )
@@ -251,6 +258,9 @@ func readFlatOut(t *testing.T, servers, directReads int, event func(*fleet)) (m 
 }
 
 func TestReadsGrowWithTheFleetAndThoseOfTheIndexDoNot(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
 	perServer := map[int]int{}
 	for _, servers := range []int{2, 8, 40, 400} {
 		m := readFlatOut(t, servers, 0, func(*fleet) {})
@@ -266,14 +276,17 @@ func TestReadsGrowWithTheFleetAndThoseOfTheIndexDoNot(t *testing.T) {
 
 // What one server does when its peer fails, all the others do too.
 func TestFleetDoesNotStampedeWhenItsReaderFails(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
 	for name, fail := range map[string]func(*node){
 		"paused": func(n *node) { n.pause(time.Second) },
 		"killed": (*node).crash,
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := readFlatOut(t, 100, 0, func(f *fleet) { fail(f.node(f.members[len(f.members)-1])) })
-			if peak := m.peakIndexReads(); peak > 2*maxIndexReads {
-				t.Errorf("the index was read %d times in a second, want at most %d", peak, 2*maxIndexReads)
+			if peak := m.peakIndexReads(); peak > maxIndexReads+stampedeReads {
+				t.Errorf("the index was read %d times in a second, want at most %d", peak, maxIndexReads+stampedeReads)
 			}
 			if wait := m.millis("read", 0.99); wait > 100 {
 				t.Errorf("the p99 of reads is %.0f ms, want at most 100", wait)
@@ -283,6 +296,9 @@ func TestFleetDoesNotStampedeWhenItsReaderFails(t *testing.T) {
 }
 
 func TestSmallFleetHardlyNoticesSharing(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
 	measure := func(directReads int) (m *meter) {
 		inFleet(t, 8, directReads, func(f *fleet) {
 			traffic := f.newTraffic(1)
@@ -295,20 +311,11 @@ func TestSmallFleetHardlyNoticesSharing(t *testing.T) {
 			directReads, m.millis("loop", 0.5), m.millis("loop", 0.99), m.perSecond(m.requests), m.peakIndexReads())
 		return m
 	}
-	// Sharing costs 2.5%, and one run's figure strays from that by 0.4%. So the loops of several runs are judged together.
-	pooled := func(directReads int) *meter {
-		all := newMeter()
-		for range 3 {
-			m := measure(directReads)
-			all.requests += m.requests
-			all.waits["loop"] = append(all.waits["loop"], m.waits["loop"]...)
-		}
-		return all
-	}
-	shared, direct := pooled(0), pooled(unshared)
+	// Few of its reads are shared, so the two differ only by chance, and by about 0.4%.
+	shared, direct := measure(0), measure(unshared)
 	ratio := shared.millis("loop", 0.5) / direct.millis("loop", 0.5)
 	t.Logf("with sharing the median loop takes %.4f times as long", ratio)
-	if shared.requests > direct.requests || ratio > 1.04 {
+	if float64(shared.requests) > 1.02*float64(direct.requests) || ratio > 1.02 {
 		t.Error("at the reference load, 8 servers are slower or make more requests than if each read for itself")
 	}
 }

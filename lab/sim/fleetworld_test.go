@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -77,11 +76,6 @@ type node struct {
 
 // inFleet tells a story of a fleet, whose seed is -first. As in a schedule there is one thread, so that runs differ little.
 func inFleet(t *testing.T, servers, directReads int, story func(*fleet)) {
-	long.Test(t)
-	if testing.Short() {
-		t.Skip("a fleet takes up to half a minute")
-	}
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	cryptotest.SetGlobalRandom(t, uint64(*first))
 	synctest.Test(t, func(t *testing.T) {
 		f := &fleet{
@@ -321,4 +315,22 @@ func total(byName map[string]int) (sum int) {
 		sum += n
 	}
 	return sum
+}
+
+// ranInChild runs the calling test in the simulator, unless this process is that.
+func ranInChild(t *testing.T) bool {
+	if *isChild {
+		return false
+	}
+	long.Test(t)
+	if testing.Short() {
+		t.Skip("a fleet takes up to half a minute")
+	}
+	t.Parallel()
+	out, err := runChild(t.Context(), simulator(), t.Name(), "-test.v", fmt.Sprint("-first=", *first))
+	t.Log(out)
+	if err != nil {
+		t.Error(err)
+	}
+	return true
 }

@@ -41,7 +41,7 @@ func TestSchedulesWithWaitingLandings(t *testing.T) {
 var gateBugs = []bug{
 	{
 		"wait-misses-a-rewrite", regexp.MustCompile(`beside a force-push.* has landed`),
-		[]edit{{"log/wal/wait.go", "case e.Format >= Format7 && s.mayHaveSetback(", "case false && s.mayHaveSetback("}},
+		[]edit{{"log/wal/wait.go", "case !e.Format.Legacy().NoSetbacks && s.mayHaveSetback(", "case false && s.mayHaveSetback("}},
 	},
 	{
 		"late-success-outranks-a-failure", regexp.MustCompile(`after a late success.* has landed`),

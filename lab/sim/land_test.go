@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -65,8 +66,10 @@ var landingBugs = []bug{
 func (s *server) newLander(log *slog.Logger) *land.Lander {
 	return land.New(land.Config{
 		Replicas: s.replicas, Now: time.Now, Log: log,
-		Revoked:   func(context.Context, *auth.Grant) error { return nil },
-		InFlight:  func(_ *auth.Grant, change func() error) error { return change() },
+		Revoked: func(context.Context, *auth.Grant) error { return nil },
+		InFlight: func(ctx context.Context, change func(context.Context) error, _ ...*auth.Grant) error {
+			return change(ctx)
+		},
 		Ended:     func(context.Context, *auth.Grant, []auth.Signer, time.Time) (string, error) { return "", nil },
 		Mark:      func(ctx context.Context, state *wal.State) (string, error) { return webhook.Mark(ctx, s.store, state) },
 		TakeTurns: func(ctx context.Context, _, _ string) (context.Context, func()) { return ctx, func() {} },
@@ -134,7 +137,7 @@ func (c *client) land(s *server, l *landings, mayConflict bool) error {
 	edits := []compose.Edit{{Path: one.path, Content: []byte(one.name)}}
 	request := land.Request{Grant: &auth.Grant{Subject: c.name}, Change: land.Change{Branch: git.DefaultBranch, Message: one.name}}
 	if mayConflict || c.d.percent(30) {
-		var objects compose.Pack
+		objects := compose.Pack{Hash: hashtest.Hash}
 		tree := must(objects.Tree(pack.NewSet(nil), git.ID{}, append(edits, compose.Edit{Path: "file", Content: l.root.file.body})))
 		who := git.Ident("A <a@example.com> 1 +0000")
 		request.Source = must(objects.Commit(git.Commit{Tree: tree, Parents: []git.ID{l.root.id}, Author: who, Committer: who, Message: []byte(one.name)}))

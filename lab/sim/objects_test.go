@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"crypto/sha1"
 	"encoding/binary"
 	"fmt"
 	"hash/adler32"
@@ -11,6 +10,7 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 )
@@ -24,7 +24,7 @@ type object struct {
 }
 
 func newObject(kind git.Type, body []byte, base *object) *object {
-	return &object{kind: kind, id: git.Hash(kind, body), body: body, base: base}
+	return &object{kind: kind, id: hashtest.Sum(kind, body), body: body, base: base}
 }
 
 // A change is a commit of one file, and the objects that a push of it sends.
@@ -48,7 +48,7 @@ func (o *object) edited(line string) *object {
 
 // newChange returns a commit that no other push has. It does not send the file.
 func newChange(message string, file *object, parent git.ID) *change {
-	tree := newObject(git.TypeTree, git.TreeEntry{Mode: git.ModeFile, Name: []byte("file"), ID: file.id}.Append(nil), nil)
+	tree := newObject(git.TypeTree, git.TreeEntry{Mode: git.ModeFile, Name: []byte("file"), ID: file.id}.Append(hashtest.Hash, nil), nil)
 	body := fmt.Appendf(nil, "tree %v\n", tree.id)
 	if !parent.IsZero() {
 		body = fmt.Appendf(body, "parent %v\n", parent)
@@ -73,8 +73,7 @@ func packOf(objects []*object) []byte {
 		h.Size = int64(len(data))
 		out = appendStored(h.Append(out), data)
 	}
-	trailer := sha1.Sum(out)
-	return append(out, trailer[:]...)
+	return hashtest.WithTrailer(out)
 }
 
 // appendStored appends data as a zlib stream, without the cost of compressing it.
@@ -119,8 +118,8 @@ func (c clone) read(id git.ID) error {
 	if err := c.set.Stream(&body, o); err != nil {
 		return err
 	}
-	if got := git.Hash(o.Type, body.Bytes()); got != id {
+	if got := hashtest.Sum(o.Type, body.Bytes()); got != id {
 		c.w.violation("%v was served as %v", got, id)
 	}
-	return prune.Links(o.Type, nil, body.Bytes(), c.read)
+	return prune.Links(hashtest.Hash, o.Type, nil, body.Bytes(), c.read)
 }

@@ -20,6 +20,9 @@ func (f *fleet) cutAllLinks() {
 // Each server must read every record from the bucket, so the fleet is carried only while one of them
 // commits for all. Servers that race write more records, fall behind in reading them, and race the more.
 func TestFleetWithoutPeersCarriesTheLoad(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
 	const servers, loopsPerSecond, phase = 300, 250, 2 * time.Second
 	inFleet(t, servers, 0, func(f *fleet) {
 		f.cutAllLinks()

@@ -1,14 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"flag"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"kedge.dev/kedge/internal/base/gotool"
 )
@@ -20,15 +19,13 @@ var overlays = flag.String("overlays", "", "keep each planted bug in this folder
 // maxSeedsToCatch is how many schedules a planted bug may survive.
 const maxSeedsToCatch = 1500
 
-// stragglerTime is how long other schedules may go on once a bug is caught. A bug can make one spin, while the next bug waits.
-const stragglerTime = 20 * time.Second
-
 // allBugs yields each bug, and the first seed of the schedules in which it shows.
 func allBugs(yield func(bug, int) bool) {
 	for firstSeed, list := range map[int][]bug{
 		0: bugs, firstOperatorSeed: operatorBugs, firstRecoverySeed: recoveryBugs, firstSharingSeed: sharingBugs, firstSweptSeed: sweptBugs,
 		firstLandingSeed: landingBugs, firstTwinSeed: twinBugs, firstAlikeSeed: alikeBugs, firstSlowRestoreSeed: slowRestoreBugs,
-		firstCopySeed: copyBugs, firstCrowdedSeed: crowdedBugs, firstGateSeed: gateBugs,
+		firstCopySeed: copyBugs, firstCrowdedSeed: crowdedBugs, firstGateSeed: gateBugs, firstStraySeed: strayBugs,
+		firstListedSeed: listedBugs, firstSealedSeed: sealedBugs, firstRedirectSeed: redirectBugs, firstScatteredSeed: scatteredBugs,
 	} {
 		for _, b := range list {
 			if !yield(b, firstSeed) {
@@ -38,17 +35,11 @@ func allBugs(yield func(bug, int) bool) {
 	}
 }
 
-// plant writes the edited files into dir, and returns the overlay with which Go builds them.
-func (b bug) plant(t *testing.T, dir string) string {
-	var edits []gotool.Edit
+func (b bug) inTree() (edits []gotool.Edit) {
 	for _, e := range b.edits {
 		edits = append(edits, gotool.Edit{File: "internal/" + e.file, Old: e.old, New: e.new})
 	}
-	overlay, err := gotool.Overlay(dir, b.name, edits...)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return overlay
+	return edits
 }
 
 // TestBugsCanBePlanted is quick, and fails when the code under a bug changes.
@@ -58,7 +49,11 @@ func TestBugsCanBePlanted(t *testing.T) {
 		dir = must(filepath.Abs(*overlays))
 	}
 	for b := range allBugs {
-		t.Run(b.name, func(t *testing.T) { b.plant(t, dir) })
+		t.Run(b.name, func(t *testing.T) {
+			if _, err := gotool.Overlay(dir, b.name, b.inTree()...); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 
@@ -66,52 +61,54 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*thorough {
 		t.Skip("it builds the servers once for each bug; ask for it with -thorough")
 	}
+	t.Parallel()
+	// A build takes far longer than its hunt. Each would also compile what they all share, unless that is done first.
+	const unoptimised = "-gcflags=kedge.dev/...=-N -l"
+	buildShared := sync.OnceFunc(func() {
+		simulator()
+		must(buildExact(t.TempDir(), nil, unoptimised))
+	})
 	for b, firstSeed := range allBugs {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			dir := t.TempDir()
-			binary := filepath.Join(dir, "sim.test")
-			build := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", b.plant(t, dir), "-o", binary)
-			if out, err := build.CombinedOutput(); err != nil {
-				t.Fatalf("%v\n%s", err, out)
+			buildShared()
+			cores <- struct{}{}
+			binary, err := buildExact(t.TempDir(), b.inTree(), unoptimised, "-p=1")
+			<-cores
+			if err != nil {
+				t.Fatal(err)
 			}
 			b.hunt(t, binary, firstSeed+*first)
 		})
 	}
 }
 
-// hunting lets one bug at a time have all the cores.
-var hunting sync.Mutex
-
-// hunt runs schedules until one shows the bug's symptom. With -seeds it runs that
-// many, to tell how often one does.
+// hunt runs schedules until one shows the bug's symptom. Most bugs show in the first few, so it tries
+// twice as many at once each time. With -seeds it runs that many, to tell how often one does.
 func (b bug) hunt(t *testing.T, binary string, firstSeed int) {
-	hunting.Lock()
-	defer hunting.Unlock()
 	var (
 		mu            sync.Mutex
 		tried, caught int
 		example       string
 	)
-	limit := maxSeedsToCatch
-	if *seeds > 0 {
-		limit = *seeds
-	}
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
-	forSeeds(firstSeed, limit, func(seed int) bool {
+	try := func(seed int) bool {
 		_, err := replay(ctx, binary, seed)
 		mu.Lock()
 		defer mu.Unlock()
 		tried++
 		if err != nil && strings.Contains(err.String(), violationPrefix) && b.symptom.MatchString(err.String()) {
 			caught, example = caught+1, err.String()
-			if caught == 1 && *seeds == 0 {
-				time.AfterFunc(stragglerTime, giveUp)
+			if *seeds == 0 {
+				giveUp() // The bug may be making another schedule spin.
 			}
 		}
-		return caught == 0 || *seeds > 0
-	})
+		return ctx.Err() == nil
+	}
+	for limit := cmp.Or(*seeds, maxSeedsToCatch); tried < limit && ctx.Err() == nil; {
+		forSeeds(firstSeed+tried, min(tried+2, limit-tried), try)
+	}
 	if caught == 0 {
 		t.Fatalf("%d schedules show no %q", tried, b.symptom)
 	}

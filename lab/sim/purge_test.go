@@ -12,7 +12,6 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -25,7 +24,9 @@ import (
 // From firstPurgeSeed on, secrets are leaked, pushed again and purged, in a second repository and its forks. The referee does not follow those.
 const firstPurgeSeed = 1 << 16
 
-func (w *world) purges() bool { return w.seed >= firstPurgeSeed && w.seed < 2*firstPurgeSeed }
+func (w *world) purges() bool {
+	return (w.seed >= firstPurgeSeed && w.seed < 2*firstPurgeSeed) || (w.seals() && w.seed%4 == 2)
+}
 
 func TestSchedulesWithPurges(t *testing.T) {
 	const leastSeeds = 8
@@ -54,7 +55,6 @@ func (l *leaks) all() []*object {
 }
 
 func (c *client) beginLeaks() *leaks {
-	must(0, must(level.Open(context.Background(), c.bucket)).Raise(context.Background(), wal.Format6))
 	c.promptly(calmTime, "a first push", func() error {
 		return c.setRef(leaky[0], git.DefaultBranch, newChange("first", randomFile(c.d, 64), git.ID{}).sendingFile())
 	})

@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -86,7 +87,7 @@ func (c *client) export(s *server) (x export, err error) {
 		if err := reached.readAll(m.refs); err != nil {
 			return err
 		}
-		x = export{refs: m.refs, bundle: []byte(push.BundleSignature)}
+		x = export{refs: m.refs, bundle: []byte(push.BundleSignature(hashtest.Hash))}
 		for _, name := range slices.Sorted(maps.Keys(m.refs)) {
 			x.bundle = fmt.Appendf(x.bundle, "%v %s\n", m.refs[name], name)
 		}
@@ -205,7 +206,7 @@ func (r *referee) judgeRecoveryLocked(e *wal.Entry) {
 		if _, kept := s.Log.FindDeleted(at); !kept && !d.forgotten {
 			d.forgotten = true
 			r.w.count("forgotten deletion", 1)
-			if age := r.w.now() - d.time; age < r.w.retain {
+			if age := r.w.now() - d.time; age < 7*r.w.retain {
 				r.w.violation("the repository deleted at %d is forgotten after only %v", at, age)
 			}
 		}

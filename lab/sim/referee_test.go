@@ -42,6 +42,13 @@ type referee struct {
 	drafted map[string]wal.Position
 	// putBackAt is when the bucket was restored, if it was.
 	putBackAt time.Duration
+	// removed is the files that the restore took away.
+	removed map[string][]byte
+	// dropped is a pack that the store has forgotten, until its push has ended.
+	dropped       string
+	dropsNextPack bool
+	// isHeld says that a hold stands in the index's place, and wasResumed that the operator has ended one.
+	isHeld, wasResumed bool
 	// wasEmptied says that a backup with no log was put back.
 	wasEmptied bool
 	recoveries
@@ -116,6 +123,7 @@ func (r *referee) watch(call buckettest.Call, sent time.Duration, apply func() e
 	case buckettest.Put:
 		r.stored[call.Key] = true
 		r.written[call.Key] = true
+		r.dropLocked(call.Key)
 		if r.index.Carries(repo, call.Key) { // Anyone may write such a record, but only with the same bytes.
 			i := slices.IndexFunc(r.index.Tail, func(record wal.RecordRef) bool { return record.Link(repo).Key == call.Key })
 			must(r.fetch(context.Background(), r.index.Tail[i].Link(repo)))
@@ -125,6 +133,7 @@ func (r *referee) watch(call buckettest.Call, sent time.Duration, apply func() e
 			r.w.violation("%s was deleted while the log names it", call.Key)
 		}
 		delete(r.stored, call.Key)
+		delete(r.removed, call.Key)
 		r.w.count("deletion", 1)
 	case buckettest.Swap:
 		if call.Key == repo.IndexKey() {
@@ -136,6 +145,9 @@ func (r *referee) watch(call buckettest.Call, sent time.Duration, apply func() e
 
 func (r *referee) fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
 	data, err := bucket.Read(ctx, r.w.bucket, link)
+	if err != nil && r.repairLocked(link.Key) {
+		return r.fetch(ctx, link)
+	}
 	if err != nil {
 		r.w.violation("the log names what the bucket lacks: %v", err)
 	}
@@ -145,19 +157,20 @@ func (r *referee) fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
 func (r *referee) swappedLocked() {
 	ctx := context.Background()
 	data, _, _ := r.w.bucket.Get(ctx, repo.IndexKey(), bucket.Absent)
-	index := must(wal.DecodeIndex(data))
-	carried, _ := index.Carried()
-	inIndex := len(carried.Carried)
-	for _, record := range index.Kept() {
-		inIndex += len(record.Carried)
-		if !r.written[record.Link(repo).Key] {
-			r.w.violation("index %d passes what the bucket lacks: %s", index.Swaps, record.Link(repo).Key)
-		}
+	if hold, isHeld := wal.DecodeHeldIndex(data); isHeld {
+		r.heldLocked(hold)
+		return
 	}
-	if index.Abridged || len(data)-inIndex >= wal.MaxIndexBytes || len(data) >= 512<<10 || index.Swaps != r.index.Swaps+1 {
+	index := must(wal.DecodeIndex(data))
+	swaps := r.index.Swaps + 1
+	if r.isHeld {
+		r.isHeld, r.wasResumed, swaps = false, true, uint64(index.Position)
+	}
+	carried, _ := index.Carried()
+	if index.Abridged || len(data)-len(carried.Carried) >= wal.MaxIndexBytes || len(data) >= 512<<10 || index.Swaps != swaps {
 		r.w.violation("index %d of %d bytes follows index %d", index.Swaps, len(data), r.index.Swaps)
 	}
-	if index.Checkpoint.Position > index.Settled() {
+	if index.Checkpoint.Position > index.Stored() {
 		r.w.violation("the checkpoint at %d passes a carried record", index.Checkpoint.Position)
 	}
 	for _, last := range r.index.Tail {
@@ -224,7 +237,7 @@ func (r *referee) checkNamesLocked(ctx context.Context) {
 	r.named = make(map[string]bool, len(links))
 	for _, link := range links {
 		r.named[link.Key] = true
-		if !link.IsZero() && !r.stored[link.Key] && !r.index.Carries(repo, link.Key) {
+		if !link.IsZero() && !r.stored[link.Key] && !r.index.Carries(repo, link.Key) && !r.repairLocked(link.Key) {
 			r.w.violation("the log names what the bucket lacks: %s", link.Key)
 		}
 	}
@@ -233,7 +246,7 @@ func (r *referee) checkNamesLocked(ctx context.Context) {
 // judgeLocked applies one entry.
 func (r *referee) judgeLocked(e *wal.Entry) {
 	s := r.now.state
-	wasCondemned, to := s.Condemned()
+	wasCollecting := s.Collecting()
 	before := s.Facts
 	if e.Restore != nil {
 		r.lendTablesLocked(e.Restore)
@@ -261,7 +274,7 @@ func (r *referee) judgeLocked(e *wal.Entry) {
 	if verdict.Code == wal.Accepted {
 		r.judgeRecoveryLocked(e)
 	}
-	switch from, end := s.Condemned(); {
+	switch {
 	case verdict.Code != wal.Accepted:
 	case e.Delete != nil:
 		clear(r.now.refs)
@@ -273,7 +286,7 @@ func (r *referee) judgeLocked(e *wal.Entry) {
 		r.w.count("purge", 1)
 	case e.Condemn != nil:
 		r.checkRetentionLocked()
-	case wasCondemned < to && from == end && e.Repack != nil:
+	case wasCollecting && !s.Collecting() && e.Repack != nil:
 		r.w.count("drop", 1)
 		r.w.count("rescue", len(e.Repack.Outputs))
 	}

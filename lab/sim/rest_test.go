@@ -10,6 +10,9 @@ import (
 )
 
 func TestServerWithNoRequestsStopsFollowingAndCatchesUpInTime(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
 	inFleet(t, 8, unshared, func(f *fleet) {
 		traffic := f.newTraffic(1)
 		defer f.arrive("loops", 100, traffic.loop)()
@@ -54,6 +57,9 @@ func TestServerWithNoRequestsStopsFollowingAndCatchesUpInTime(t *testing.T) {
 
 // A server that feeds nobody need not wait for any other to rest.
 func TestLeafWithNoRequestsStopsFollowingWhileAllOthersAreBusy(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
 	inFleet(t, 8, unshared, func(f *fleet) {
 		traffic := f.newTraffic(1)
 		defer f.arrive("loops", 100, traffic.loop)()
@@ -73,6 +79,9 @@ func TestLeafWithNoRequestsStopsFollowingWhileAllOthersAreBusy(t *testing.T) {
 
 // One that feeds nobody stops at once, while all the others stay busy.
 func TestLeafWithNoRequestsStopsFollowingAmidTraffic(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
 	inFleet(t, 8, unshared, func(f *fleet) {
 		traffic := f.newTraffic(1)
 		defer f.arrive("loops", 100, traffic.loop)()

@@ -7,7 +7,11 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/bucketcopy"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // A backup is the bucket at one instant, and what the referee knew then.
@@ -26,7 +30,7 @@ func (r *referee) backUp() *backup {
 	ctx := context.Background()
 	b := &backup{objects: map[string][]byte{}, index: r.index, manifest: r.manifest, now: r.now, heldUntil: maps.Clone(r.heldUntil)}
 	b.recoveries = r.clone()
-	for _, prefix := range []string{repo.DataPrefix(), repo.IndexKey()} {
+	for _, prefix := range []string{repo.DataPrefix(), repo.IndexKey(), repo.NameKey()} {
 		for _, o := range must(r.w.bucket.List(ctx, prefix, "", 1<<20)) {
 			b.objects[o.Key], _, _ = r.w.bucket.Get(ctx, o.Key, bucket.Absent)
 		}
@@ -42,9 +46,13 @@ func (r *referee) restore(b *backup) {
 	r.w.logf("the bucket is restored from position %d to %d", r.index.Position, b.index.Position)
 	r.w.count("restored bucket", 1)
 	r.putBackAt = r.w.now()
+	r.removed = map[string][]byte{}
 	r.wasEmptied = b.index.Position == 0
-	for _, prefix := range []string{repo.DataPrefix(), repo.IndexKey()} {
+	for _, prefix := range []string{repo.DataPrefix(), repo.IndexKey(), repo.NameKey()} {
 		for _, o := range must(r.w.bucket.List(ctx, prefix, "", 1<<20)) {
+			if _, isKept := b.objects[o.Key]; !isKept {
+				r.removed[o.Key], _, _ = r.w.bucket.Get(ctx, o.Key, bucket.Absent)
+			}
 			must(0, r.w.bucket.Delete(ctx, o.Key))
 			delete(r.stored, o.Key)
 		}
@@ -64,6 +72,47 @@ func (r *referee) restore(b *backup) {
 	r.checkNamesLocked(ctx)
 }
 
+// heldLocked checks a hold, and calls the operator.
+func (r *referee) heldLocked(hold wal.HeldIndex) {
+	r.w.count("hold", 1)
+	if r.dropped == "" && (r.putBackAt == 0 || r.wasResumed) {
+		r.w.violation("the repository is held, and has not gone back")
+	}
+	if len(hold.Index) > 0 && must(wal.DecodeIndex(hold.Index)).Nonce != r.index.Nonce {
+		r.w.violation("a hold has lost index %d", r.index.Swaps)
+	}
+	r.isHeld = true
+	r.w.later(r.w.dice("operator").upTo(time.Second), func() { r.endHold(hold) })
+}
+
+// endHold resumes the repository. If the backup is older than that, the operator finishes the restore with new servers.
+func (r *referee) endHold(hold wal.HeldIndex) {
+	ctx, store := context.Background(), r.w.bucket.Client()
+	if len(hold.Index) > 0 {
+		store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			return r.watch(call, r.w.now(), apply)
+		})
+		must(0, bucketcopy.ResumeRepo(ctx, store, repo))
+		must(0, store.Delete(ctx, "copy/resumed/"+string(repo))) // It is no leftover of the servers'.
+		return
+	}
+	for _, m := range r.w.machines {
+		m.server.Load().restart(func() {})
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.isHeld = false
+	must(0, store.Delete(ctx, repo.IndexKey()))
+}
+
+// checkFenced has each server read, so that none has yet to notice the restore.
+func (c *client) checkFenced() {
+	for _, m := range c.machines {
+		_ = c.confirmed(m.server.Load(), func(context.Context, *propose.Proposer, *replica.Snapshot, *moment) error { return nil })
+	}
+	time.Sleep(recoveryTime)
+}
+
 // finishRestore is the operator's answer to [wal.ErrLostIndex]. If the backup is older than the repository, a write
 // that was on its way leaves a file of the lost log, and servers rightly begin no other beside that.
 func (r *referee) finishRestore() {
@@ -73,6 +122,10 @@ func (r *referee) finishRestore() {
 		r.w.violation("a server says that the index is lost, and it never was")
 	}
 	ctx := context.Background()
+	if r.index.Position == 0 {
+		must(0, r.w.bucket.Delete(ctx, repo.NameKey()))
+		must(0, r.w.bucket.Delete(ctx, repo.ErasedKey())) // The lost log's, if that was erased. No backup here has it.
+	}
 	for _, o := range must(r.w.bucket.List(ctx, repo.DataPrefix(), "", 1<<20)) {
 		// A young record of the first generation may be about to begin the new log.
 		data, _, _ := r.w.bucket.Get(ctx, o.Key, bucket.Absent)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -26,6 +27,18 @@ const (
 
 // run is one schedule.
 func (w *world) run() {
+	if w.redirects() {
+		w.runRedirects()
+		return
+	}
+	if w.strays() {
+		w.runStraying()
+		return
+	}
+	if w.keepsListings() {
+		w.runKeptListings()
+		return
+	}
 	if w.lands() {
 		w.landings = w.newClient("founder").beginLandings()
 	}
@@ -44,6 +57,9 @@ func (w *world) run() {
 	forks := w.weatherStorm()
 	time.Sleep(recoveryTime)
 	c := w.newClient("calm")
+	if w.restores {
+		c.checkFenced()
+	}
 	c.checkProgress()
 	if w.expiry > 0 {
 		// Else the last collections would make new garbage.
@@ -57,6 +73,9 @@ func (w *world) run() {
 	}
 	if w.purges() {
 		c.checkLeaks(w.leaks)
+	}
+	if w.dropsPack() {
+		c.checkDroppedPack()
 	}
 	if w.peerless {
 		c.raceBusyCommitter()
@@ -84,6 +103,12 @@ func (w *world) weatherStorm() (forks []*fork) {
 	}
 	for i := 0; w.sweeps() && i < 4; i++ {
 		actors.Go(func() { w.newClient(fmt.Sprint("cloner", i)).cloneSlowly(ctx) })
+	}
+	for i := 0; w.seals() && i < 2; i++ {
+		actors.Go(func() { w.newClient(fmt.Sprint("cloner", i)).cloneAround(ctx) })
+	}
+	if w.scatters() {
+		actors.Go(func() { w.newClient("scatterer").scatterAround(ctx) })
 	}
 	for i := 0; w.lands() && i < landers; i++ {
 		actors.Go(func() { w.newClient(fmt.Sprint("lander", i)).landAround(ctx, w.landings) })
@@ -211,8 +236,18 @@ func (c *client) checkNoGarbage(ctx context.Context, _ *propose.Proposer, snap *
 		return err
 	}
 	reached := c.newClone(objects)
-	if err = reached.readAll(m.refs); err == nil && objects.Len() != len(reached.seen) {
-		c.violation("%d objects are stored after a collection, and %d reachable", objects.Len(), len(reached.seen))
+	// A second form of a live object is no reason to copy a pack.
+	stored := map[git.ID]bool{}
+	for _, f := range objects.Files() {
+		for o, err := range f.All() {
+			if err != nil {
+				return err
+			}
+			stored[o.ID] = true
+		}
+	}
+	if err = reached.readAll(m.refs); err == nil && len(stored) != len(reached.seen) {
+		c.violation("%d objects are stored after a collection, and %d reachable", len(stored), len(reached.seen))
 	}
 	return err
 }

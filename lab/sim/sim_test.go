@@ -7,14 +7,12 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
-	"os/exec"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -27,8 +25,9 @@ import (
 
 var (
 	seed  = flag.Int64("seed", -1, "the schedule for TestReplay")
+	skips = flag.Int("skips", 0, "how many of the runtime's random choices TestReplay skips, for another order of the same schedule")
 	first = flag.Int("first", 0, "the first seed of TestSchedules")
-	seeds = flag.Int("seeds", 0, "how many seeds to try (default: by the number of cores)")
+	seeds = flag.Int("seeds", 0, "how many seeds to try, in place of the usual number")
 	// thorough finds rare faults, such as one that showed in about one schedule in 1,000 (journal/decisions/landing.md), and
 	// checks that planted bugs are caught. The gain was not otherwise measured. It is off because it is slow. CI turns
 	// it on; do so too after a change to the log or to upkeep. See journal/decisions/simulation.md.
@@ -36,9 +35,10 @@ var (
 )
 
 const (
-	shortSeedsPerCore    = 1
-	seedsPerCore         = 8
-	thoroughSeedsPerCore = 100
+	// The numbers of seeds are the same on every machine, so that all run the same schedules.
+	shortSeeds    = 32
+	everydaySeeds = 128
+	thoroughSeeds = 3200
 	// One schedule in repeatEvery is run twice.
 	repeatEvery = 8
 	// Schedules with large blobs are slow, so there is one for every largeBlobEvery others.
@@ -46,8 +46,8 @@ const (
 	minLargeBlobSeeds = 4
 	// There is one schedule with operators for every operatorEvery others.
 	operatorEvery = 2
-	// A run of thoroughSeeds must meet everything in mustHappen.
-	thoroughSeeds = 1000
+	// A run of manySeeds must meet everything in mustHappen.
+	manySeeds = 1000
 	// maxFailures is how many failing seeds are shown.
 	maxFailures = 5
 
@@ -73,12 +73,19 @@ func TestReplay(t *testing.T) {
 	if *seed < 0 {
 		t.Skip("no -seed is given")
 	}
-	// A second thread, or the collector, would reorder goroutines.
-	runtime.GOMAXPROCS(1)
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(256 << 20)
+	if !*isChild {
+		out, err := runChild(t.Context(), simulator(), t.Name(), fmt.Sprint("-seed=", *seed), fmt.Sprint("-skips=", *skips), fmt.Sprint("-test.v=", testing.Verbose()))
+		fmt.Print(out)
+		if err != nil {
+			t.Error(err)
+		}
+		return
+	}
 	cryptotest.SetGlobalRandom(t, uint64(*seed))
 	synctest.Test(t, func(t *testing.T) {
+		for range *skips {
+			rand.Uint64()
+		}
 		w := newWorld(t, uint64(*seed))
 		w.run()
 		if testing.Verbose() {
@@ -107,13 +114,11 @@ func (f *failure) keep() (path string) {
 }
 
 // replay runs one schedule in a test binary.
-func replay(ctx context.Context, binary string, seed int) (o outcome, _ *failure) {
-	cmd := exec.CommandContext(ctx, binary, "-test.run=^TestReplay$", "-test.timeout=5m", fmt.Sprint("-seed=", seed))
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0")
-	out, err := cmd.CombinedOutput()
-	_, text, found := strings.Cut(string(out), outcomePrefix)
+func replay(ctx context.Context, binary string, seed int, flags ...string) (o outcome, _ *failure) {
+	out, err := runChild(ctx, binary, "TestReplay", append(flags, fmt.Sprint("-seed=", seed))...)
+	_, text, found := strings.Cut(out, outcomePrefix)
 	if err != nil || !found {
-		return o, &failure{seed, string(out)}
+		return o, &failure{seed, out}
 	}
 	if err := json.NewDecoder(strings.NewReader(text)).Decode(&o); err != nil {
 		return o, &failure{seed, err.Error()}
@@ -137,23 +142,22 @@ func forSeeds(first, count int, try func(seed int) (more bool)) {
 }
 
 func seedCount() int {
-	perCore := seedsPerCore
 	switch {
 	case *seeds > 0:
 		return *seeds
 	case *thorough:
-		perCore = thoroughSeedsPerCore
+		return thoroughSeeds
 	case testing.Short():
-		perCore = shortSeedsPerCore
+		return shortSeeds
 	}
-	return perCore * runtime.GOMAXPROCS(0)
+	return everydaySeeds
 }
 
 func TestSchedules(t *testing.T) {
 	count := seedCount()
 	tally := runSchedules(t, *first, count)
 	for _, event := range mustHappen {
-		if count >= thoroughSeeds && !t.Failed() && tally[event] == 0 {
+		if count >= manySeeds && !t.Failed() && tally[event] == 0 {
 			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
 		}
 	}
@@ -180,8 +184,8 @@ func TestSchedulesWithSweptPacks(t *testing.T) {
 func TestSchedulesWithOperators(t *testing.T) {
 	count := seedCount() / operatorEvery
 	tally := runSchedules(t, firstOperatorSeed+*first, count)
-	for _, event := range []string{"restored bucket", "expired branch", "entry for an earlier repository", "undone repeat"} {
-		if count >= thoroughSeeds/operatorEvery && !t.Failed() && tally[event] == 0 {
+	for _, event := range []string{"restored bucket", "hold", "expired branch", "entry for an earlier repository", "undone repeat"} {
+		if count >= manySeeds/operatorEvery && !t.Failed() && tally[event] == 0 {
 			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
 		}
 	}
@@ -191,7 +195,7 @@ func TestSchedulesWithRecoveries(t *testing.T) {
 	count := seedCount() / operatorEvery
 	tally := runSchedules(t, firstRecoverySeed+*first, count)
 	for _, event := range []string{"restored export", "undeleted repository", "forgotten deletion"} {
-		if count >= thoroughSeeds/operatorEvery && !t.Failed() && tally[event] == 0 {
+		if count >= manySeeds/operatorEvery && !t.Failed() && tally[event] == 0 {
 			t.Errorf("no schedule has had a %q, so the simulation no longer tests that", event)
 		}
 	}
@@ -219,7 +223,7 @@ func TestSchedulesWithDerivedFilesAmongOtherThings(t *testing.T) {
 	count := max(leastSeeds, seedCount()/operatorEvery)
 	tally := runSchedules(t, firstMixedSeed+*first, count)
 	events := []string{"derived file: " + wal.Accepted.String(), "restored bucket", "read of the index: peer"}
-	if count >= thoroughSeeds/operatorEvery {
+	if count >= manySeeds/operatorEvery {
 		events = append(events, "restored export", "undeleted repository")
 	}
 	for _, event := range events {
@@ -229,11 +233,12 @@ func TestSchedulesWithDerivedFilesAmongOtherThings(t *testing.T) {
 	}
 }
 
-// Its replays differ, and in about a third a write lands after the restore.
+// In about a third of this seed's orders of events, a write lands after the restore.
 func TestRestoreOfABackupThatIsOlderThanTheRepository(t *testing.T) {
 	long.Test(t)
-	for range 12 {
-		if _, err := replay(t.Context(), os.Args[0], 33555819); err != nil {
+	t.Parallel()
+	for skips := range 12 {
+		if _, err := replay(t.Context(), simulator(), 33555819, fmt.Sprint("-skips=", skips)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -241,13 +246,14 @@ func TestRestoreOfABackupThatIsOlderThanTheRepository(t *testing.T) {
 
 // runSchedules returns how often each kind of event happened.
 func runSchedules(t *testing.T, first, count int) map[string]int {
+	t.Parallel()
 	var (
 		mu       sync.Mutex
 		tally    = map[string]int{}
 		failures int
 	)
 	forSeeds(first, count, func(seed int) bool {
-		o, err := replay(t.Context(), os.Args[0], seed)
+		o, err := replay(t.Context(), simulator(), seed)
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil {
@@ -265,20 +271,26 @@ func runSchedules(t *testing.T, first, count int) map[string]int {
 	return tally
 }
 
-// TestSeedsRepeat measures how many schedules are the same, to the nanosecond and
-// the nonce, when run again.
+// TestSeedsRepeat requires schedules of every kind to be the same, to the nanosecond and the nonce, when run again.
 func TestSeedsRepeat(t *testing.T) {
-	var same atomic.Int64
-	count := seedCount() / repeatEvery
-	forSeeds(*first, count, func(seed int) bool {
-		a, errA := replay(t.Context(), os.Args[0], seed)
-		b, errB := replay(t.Context(), os.Args[0], seed)
+	if detectsRaces() {
+		t.Skip("the race detector shuffles goroutines")
+	}
+	t.Parallel()
+	kinds := []int{
+		0, firstLargeBlobSeed, firstOperatorSeed, firstRecoverySeed, firstSharingSeed, firstDerivedSeed, firstMixedSeed, firstSweptSeed, firstLandingSeed,
+		firstTwinSeed, firstAlikeSeed, firstSlowRestoreSeed, firstCopySeed, firstCrowdedSeed, firstGateSeed, firstPurgeSeed, firstStarvedSeed,
+		firstStraySeed, firstSealedSeed, firstRedirectSeed,
+	}
+	forSeeds(0, max(len(kinds), seedCount()/repeatEvery), func(i int) bool {
+		seed := kinds[i%len(kinds)] + *first + i/len(kinds)
+		a, errA := replay(t.Context(), simulator(), seed)
+		b, errB := replay(t.Context(), simulator(), seed)
 		if err := cmp.Or(errA, errB); err != nil {
 			t.Error(err)
-		} else if a.Trace == b.Trace {
-			same.Add(1)
+		} else if a.Trace != b.Trace {
+			t.Errorf("seed %d has two stories; to see where they part, compare runs of: go test ./lab/sim -run Replay -v -seed %[1]d", seed)
 		}
-		return !t.Failed()
+		return true
 	})
-	t.Logf("%d of %d schedules replay exactly", same.Load(), count)
 }

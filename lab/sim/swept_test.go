@@ -63,7 +63,7 @@ func (c *client) cloneAcrossSweep(ctx context.Context, _ *propose.Proposer, snap
 	}
 	ids, err := wire.IndexPack(answer.data, func(wire.ID) (wire.Type, []byte, bool) { return 0, nil, false }, nil)
 	slices.SortFunc(ids, func(a, b wire.ID) int { return bytes.Compare(a[:], b[:]) })
-	lacks := func(id git.ID) bool { return !slices.Contains(ids, wire.ID(id)) }
+	lacks := func(id git.ID) bool { return !slices.Contains(ids, wire.ID(id.Bytes())) }
 	if err != nil || slices.ContainsFunc(wants, lacks) || len(slices.Compact(slices.Clone(ids))) < len(ids) {
 		c.violation("Git would reject the clone of position %d: %v", snap.Position, err)
 	}

@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/age"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -135,6 +136,10 @@ func newWorld(t *testing.T, seed uint64) *world {
 		kind = [...]uint64{firstOperatorSeed, firstRecoverySeed, firstSharingSeed}[seed%3]
 	}
 	switch {
+	case w.strays(), w.keepsListings():
+		w.servers = 0 // These schedules start their own.
+	case w.seals():
+		w.planSeals()
 	case w.sweeps():
 		w.servers = max(w.servers, 4) // With fewer, no block has an owner.
 		w.clients = 3
@@ -253,8 +258,9 @@ func (w *world) boot(m *machine) {
 	s.cache = must(cache.Open(m.disk, int64(w.cacheBytes)))
 	newest := must(level.Open(s.alive, w.bucket))
 	must(0, newest.Raise(s.alive, wal.NewestFormat))
+	fenced := fence.New(fence.Config{Bucket: s.store, Log: log})
 	s.replicas = propose.New(replica.Config{
-		Bucket: s.store, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter,
+		Bucket: fenced, Cache: s.cache, Peers: s.peers, IdleAfter: w.idleAfter,
 		DirectReads: w.directReads, Clock: age.NewClock(s.store, w.tickedWindow()), Log: log, Metrics: s.metrics,
 		Now: func() time.Time { s.stagger(); return time.Now().Add(skew) },
 	}, propose.Config{
@@ -263,7 +269,9 @@ func (w *world) boot(m *machine) {
 		OnCommit:  func(r wal.Repo, head commit.Head, n commit.Added) { s.upkeep.OnCommit(r, head, n) },
 	})
 	s.replicas.KeepTime()
-	s.upkeep = maintain.New(maintain.Config{Bucket: s.store, Replicas: s.replicas, Retain: w.retain, NewBudget: w.newBudget, Log: log})
+	s.upkeep = maintain.New(maintain.Config{
+		Bucket: fenced, Replicas: s.replicas, Retain: w.retain, NewBudget: w.newBudget, SegmentBytes: w.segmentBytes(), Log: log,
+	})
 	s.lander = s.newLander(log)
 	m.server.Store(s)
 }

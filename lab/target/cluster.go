@@ -31,6 +31,7 @@ type Cluster struct {
 
 	trust    client.Trust
 	children []*child.Supervisor // the servers, if Field.Start started them
+	proxies  []string            // the URL by which Git reaches each server, if that is not its own
 }
 
 // A Process is a server or the store. PID is zero if it is not known.
@@ -59,7 +60,11 @@ func ReadCluster(name string) (*Cluster, error) {
 
 // Remote returns a repository, named OWNER/NAME, as one server has it.
 func (c *Cluster) Remote(server int, repository string) client.Remote {
-	return client.Remote{URL: c.Servers[server].URL + "/" + repository + ".git", Token: c.Token, Dial: c.Dial, Network: client.Network{Trust: c.trust}}
+	url := c.Servers[server].URL
+	if c.proxies != nil {
+		url = c.proxies[server]
+	}
+	return client.Remote{URL: url + "/" + repository + ".git", Token: c.Token, Dial: c.Dial, Network: client.Network{Trust: c.trust}}
 }
 
 // SetTier gives the stand-in store the latencies of a tier of control.Tiers.
@@ -98,13 +103,18 @@ func (c *Cluster) WithoutLatency(ctx context.Context, do func() error) error {
 	return errors.Join(do(), store.SetLatency(context.WithoutCancel(ctx), latency))
 }
 
-// Floor returns the time by which loops are judged on the cluster's store: a
-// read for the listing, two writes in a row, and two reads for the fetch. It is zero if
-// the store is not a stand-in.
-func (c *Cluster) Floor(ctx context.Context) time.Duration {
+// Floor returns the least that loops can take on the cluster's store, at the median and at p99. Those are zero if it is not a stand-in.
+//
+// A loop waits for a read before each listing and before the push, for the rest of the swap that is in flight, and for one write.
+// Where connections may be shared, the fetch cannot use its listing's read, and waits for another.
+func (c *Cluster) Floor(ctx context.Context, ownConnections bool) (median, p99 time.Duration) {
 	latency, err := control.New(c.Store.URL).Latency(ctx)
 	if err != nil {
-		return 0
+		return 0, 0
 	}
-	return time.Duration(3*latency.Read + 2*latency.Write)
+	reads, write := 4*time.Duration(latency.Read), time.Duration(latency.Write)
+	if ownConnections {
+		reads -= time.Duration(latency.Read)
+	}
+	return reads + write/2 + write, reads + 2*write
 }

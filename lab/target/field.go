@@ -32,8 +32,6 @@ type Field struct {
 	Flags []string
 	// Env is added to the servers' environment.
 	Env []string
-	// Level, unless zero, is the format level to give the bucket.
-	Level int
 }
 
 // Start returns once every server is ready. Their logs are in f.Dir.
@@ -84,11 +82,6 @@ func (f Field) Start(ctx context.Context) (c *Cluster, stop func(), err error) {
 	}
 	if f.Bucket == "" {
 		err = store.Start(ctx)
-	}
-	if err == nil && f.Level > 0 {
-		raise := exec.CommandContext(ctx, f.Binary, "bucket", "format", c.Bucket, fmt.Sprint(f.Level))
-		raise.Env = env
-		_ = raise.Run() // An older build stays at the level that it knows.
 	}
 	if err == nil {
 		err = c.eachChild(func(i int) error { return c.children[i].Start(ctx) })

@@ -26,6 +26,8 @@ type drill struct {
 	gateway bool
 	// retain is the shortest retention window that it can work with.
 	retain time.Duration
+	// segmentBytes, unless zero, gives the repositories segments of that size.
+	segmentBytes int
 	// faults are dealt at random meanwhile, if there are any.
 	faults *rig.Schedule
 	// needs are requests that must have succeeded and faults that must have
@@ -55,6 +57,10 @@ var drills = []drill{
 	{
 		name: "derived-files", script: (*record.Recorder).DerivedFiles, faults: &rig.Schedule{Gap: 2 * time.Second, Pause: 10 * time.Second},
 		needs: append(record.DerivedReads(), "damage-derived"),
+	},
+	{
+		name: "segments", script: (*record.Recorder).DerivedFiles, faults: &rig.Schedule{Gap: 2 * time.Second, Pause: 10 * time.Second},
+		needs: record.DerivedReads(), segmentBytes: 128 << 10,
 	},
 	{
 		name: "swept-blocks", script: (*record.Recorder).SweptBlocks,
@@ -111,10 +117,14 @@ func (t Trial) Drill(ctx context.Context, name string, duration time.Duration) e
 	}
 	d := drills[i]
 	t.Check.Needs, t.Cluster.Gateway, t.Cluster.Retain = d.needs, d.gateway, max(t.Cluster.Retain, d.retain)
+	t.Cluster.SegmentBytes = d.segmentBytes
 	return t.run(ctx, func(cluster *rig.Rig, recorder *record.Recorder) error {
 		meanwhile, stop := context.WithCancel(ctx)
 		var background sync.WaitGroup
-		var faultsErr error
+		var faultsErr, sealsErr error
+		if d.segmentBytes > 0 {
+			background.Go(func() { sealsErr = cluster.WatchSeals(meanwhile) })
+		}
 		if !d.alone {
 			background.Go(func() { recorder.Run(meanwhile) })
 			background.Go(func() { cluster.KeepCollecting(meanwhile, t.Load.Repos) })
@@ -131,7 +141,7 @@ func (t Trial) Drill(ctx context.Context, name string, duration time.Duration) e
 		err = errors.Join(err, bounded.Err())
 		stop()
 		background.Wait()
-		return errors.Join(err, faultsErr)
+		return errors.Join(err, faultsErr, sealsErr)
 	})
 }
 

@@ -5,7 +5,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"syscall"
 	"time"
 
 	"kedge.dev/kedge/lab/client"
@@ -18,32 +22,39 @@ import (
 type Loner struct {
 	subject Subject
 	cluster *target.Cluster
+	// dir is its cache folder, if that is known.
+	dir string
+	// firstByte is when the last pack began.
+	firstByte time.Time
 	// Stop kills it.
 	Stop func()
 }
 
 // A Cost is what one request took, and how much the server read for it.
 type Cost struct {
-	Took                 time.Duration
+	// FirstByte is the wait for the pack.
+	FirstByte, Took      time.Duration
 	SentBytes, ReadBytes int64
+	// CacheBytes is the most that the cache folder was seen to take.
+	CacheBytes int64
 }
 
 func (c Cost) String() string {
-	return fmt.Sprintf("%.3f s, %.1f MB sent at %.0f MB/s, %.1f MB read",
-		c.Took.Seconds(), float64(c.SentBytes)/1e6, float64(c.SentBytes)/1e6/c.Took.Seconds(), float64(c.ReadBytes)/1e6)
+	return fmt.Sprintf("first byte %.2f s, all %.2f s, %.1f MB sent at %.0f MB/s, %.1f MB read, cache %.0f MB", c.FirstByte.Seconds(),
+		c.Took.Seconds(), float64(c.SentBytes)/1e6, float64(c.SentBytes)/1e6/c.Took.Seconds(), float64(c.ReadBytes)/1e6, float64(c.CacheBytes)/1e6)
 }
 
-// StartLoner starts a server with its cache in dir.
-func (s Subject) StartLoner(ctx context.Context, dir string) (*Loner, error) {
-	cluster, stop, err := s.Cluster.StartLoner(ctx, s.Binary, dir)
-	return &Loner{s, cluster, stop}, err
+// StartLoner starts a server with its cache in dir, and more flags of kedge serve.
+func (s Subject) StartLoner(ctx context.Context, dir string, flags ...string) (*Loner, error) {
+	cluster, stop, err := s.Cluster.StartLoner(ctx, s.Binary, dir, flags...)
+	return &Loner{subject: s, cluster: cluster, dir: dir, Stop: stop}, err
 }
 
 // Adopt is StartLoner for a server that someone else has just started, and that has the cluster's secret.
 func (s Subject) Adopt(url string) *Loner {
 	cluster := *s.Cluster
 	cluster.Servers = []target.Process{{URL: url}}
-	return &Loner{s, &cluster, func() {}}
+	return &Loner{subject: s, cluster: &cluster, Stop: func() {}}
 }
 
 // measure times a request, and then checks its answer.
@@ -53,9 +64,11 @@ func (l *Loner) measure(ctx context.Context, request func() (sentBytes int64, ch
 	if err != nil {
 		return c, err
 	}
-	began := time.Now()
+	began, peakBytes := time.Now(), watchFolder(l.dir)
+	l.firstByte = began
 	sent, check, err := request()
-	c = Cost{Took: time.Since(began), SentBytes: sent}
+	c = Cost{FirstByte: l.firstByte.Sub(began), Took: time.Since(began), SentBytes: sent}
+	c.CacheBytes = peakBytes()
 	if err == nil {
 		err = gen.Interruptible(ctx, check)
 	}
@@ -65,6 +78,46 @@ func (l *Loner) measure(ctx context.Context, request func() (sentBytes int64, ch
 	after, err := l.cluster.Scrape(ctx, 0)
 	c.ReadBytes = int64(after[metric] - before[metric])
 	return c, err
+}
+
+// watchFolder looks at the disk that a folder takes, until its result is called. Files that have no name are missed.
+func watchFolder(dir string) (peakBytes func() int64) {
+	stop, peak := make(chan struct{}), make(chan int64)
+	go func() {
+		var most int64
+		for ended := false; !ended; {
+			select {
+			case <-stop:
+				ended = true
+			case <-time.After(time.Second / 4):
+			}
+			var bytes int64
+			_ = filepath.WalkDir(dir, func(name string, _ fs.DirEntry, _ error) error { // Files come and go meanwhile.
+				var info syscall.Stat_t
+				if syscall.Lstat(name, &info) == nil {
+					bytes += info.Blocks * 512
+				}
+				return nil
+			})
+			most = max(most, bytes)
+		}
+		peak <- most
+	}()
+	return func() int64 {
+		close(stop)
+		return <-peak
+	}
+}
+
+// Collect runs kedge repo gc on the server.
+func (l *Loner) Collect(ctx context.Context) (c Cost, report string, err error) {
+	s := l.subject
+	s.Cluster = l.cluster
+	c, err = l.measure(ctx, func() (_ int64, _ func() error, err error) {
+		report, err = s.Collect(ctx)
+		return 0, func() error { return nil }, err
+	})
+	return c, report, err
 }
 
 // Loop pushes a new commit to a new branch, and fetches it.
@@ -92,17 +145,21 @@ func (l *Loner) Loop(ctx context.Context) (Cost, error) {
 // Clone clones the default branch, to a depth unless that is zero. The answer is
 // read at no more than readRate bytes a second, and is dropped unless it is to be checked.
 func (l *Loner) Clone(ctx context.Context, depth int, readRate float64, checked bool) (Cost, error) {
+	return l.Fetch(ctx, gen.Fetch{Depth: depth}, readRate, checked)
+}
+
+// Fetch is Clone for any fetch of the default branch.
+func (l *Loner) Fetch(ctx context.Context, f gen.Fetch, readRate float64, checked bool) (Cost, error) {
 	remote := l.cluster.Remote(0, l.subject.Repository).View(gen.Main)
 	remote.ReadRate = readRate
-	return l.measure(ctx, func() (int64, func() error, error) {
-		return l.fetch(ctx, remote, gen.Main, gen.Fetch{Want: l.subject.Model.Tip(), Depth: depth}, checked)
-	})
+	f.Want = l.subject.Model.Tip()
+	return l.measure(ctx, func() (int64, func() error, error) { return l.fetch(ctx, remote, gen.Main, f, checked) })
 }
 
 func (l *Loner) fetch(ctx context.Context, remote client.Remote, ref string, f gen.Fetch, checked bool) (int64, func() error, error) {
 	session := remote.Open(ctx)
 	defer session.Close()
-	request := client.Request{Wants: []wire.ID{f.Want.ID}, Depth: f.Depth, NoTags: true}
+	request := client.Request{Wants: []wire.ID{f.Want.ID}, Depth: f.Depth, Filter: f.Filter, NoTags: true}
 	if f.Have != nil {
 		request.Haves = []wire.ID{f.Have.ID}
 	}
@@ -113,11 +170,12 @@ func (l *Loner) fetch(ctx context.Context, remote client.Remote, ref string, f g
 		return 0, nil, err
 	}
 	var err, wrong error
+	session.OnPiece = sync.OnceFunc(func() { l.firstByte = time.Now() })
 	switch {
 	case !checked:
 		session.Pack = io.Discard
 		_, err = session.Ask(nil, request)
-	case f.Have == nil && f.Depth == 0 && l.subject.Model.Huge:
+	case f.Depth == 0 && l.subject.Model.Huge:
 		wrong, err = l.subject.Model.CheckArriving(session, request, f)
 	default:
 		answer, err := session.Ask(nil, request)

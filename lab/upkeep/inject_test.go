@@ -26,6 +26,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/folder"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/age"
@@ -99,7 +100,7 @@ type draft struct {
 }
 
 func (d *draft) add(t git.Type, body []byte, base *version, level uint32) version {
-	v := version{pack.Object{ID: git.Hash(t, body), Type: t, Size: int64(len(body)), Level: level}, body}
+	v := version{pack.Object{ID: hashtest.Sum(t, body), Type: t, Size: int64(len(body)), Level: level}, body}
 	if base != nil && base.Depth < pack.MaxDepth {
 		v.Depth = base.Depth + 1
 	} else {
@@ -151,7 +152,7 @@ func firstCommit() (c checkout, _ []byte) {
 	for i := range c.trees {
 		var body []byte
 		for n := range fanOut {
-			body = git.TreeEntry{Mode: mode, Name: fmt.Appendf(nil, "name%02d", n), ID: below.ID}.Append(body)
+			body = git.TreeEntry{Mode: mode, Name: fmt.Appendf(nil, "name%02d", n), ID: below.ID}.Append(hashtest.Hash, body)
 		}
 		c.trees[i] = d.add(git.TypeTree, body, nil, 0)
 		below, mode = c.trees[i], git.ModeTree
@@ -163,7 +164,9 @@ func firstCommit() (c checkout, _ []byte) {
 // next makes a push of eight objects and about 2 KB: four new files, three trees as deltas, and a commit.
 func (c checkout) next(r *rand.ChaCha8, folder int) (checkout, []byte) {
 	var d draft
-	set := func(body []byte, n int, id git.ID) { copy(body[(n%fanOut+1)*len(body)/fanOut-git.IDBytes:], id[:]) }
+	set := func(body []byte, n int, id git.ID) {
+		copy(body[(n%fanOut+1)*len(body)/fanOut-hashtest.Hash.Size():], id.Bytes())
+	}
 	body, first := slices.Clone(c.trees[0].body), int(r.Uint64()%fanOut)
 	for i := range 4 {
 		file := make([]byte, 280)

@@ -8,7 +8,6 @@ package wire
 
 import (
 	"bytes"
-	"crypto/sha1"
 	"encoding/hex"
 	"fmt"
 	"strconv"
@@ -16,12 +15,12 @@ import (
 )
 
 // ID names an object. The zero ID stands for "no such ref".
-type ID [sha1.Size]byte
+type ID [idBytes]byte
 
 // hexIDBytes is the length of an ID in text.
-const hexIDBytes = 2 * sha1.Size
+const hexIDBytes = 2 * idBytes
 
-// ParseID reads the 40 hexadecimal digits at the start of text.
+// ParseID reads the hexadecimal digits at the start of text.
 func ParseID(text []byte) (ID, error) {
 	var id ID
 	if len(text) < hexIDBytes {
@@ -57,7 +56,7 @@ func Hash(t Type, body []byte) ID {
 	var buffer [32]byte
 	header := append(append(buffer[:0], typeNames[t]...), ' ')
 	header = append(strconv.AppendInt(header, int64(len(body)), 10), 0)
-	h := sha1.New()
+	h := newSum()
 	h.Write(header)
 	h.Write(body)
 	var id ID

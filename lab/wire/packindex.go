@@ -3,7 +3,6 @@ package wire
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha1"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -51,10 +50,10 @@ type packIndexer struct {
 // every delta, and returns the ids of the pack's objects in pack order. Held
 // is nil unless the pack may be thin. Memo may be nil.
 func IndexPack(pack []byte, held Held, memo *Memo) ([]ID, error) {
-	if len(pack) < packHeaderBytes+sha1.Size || !bytes.HasPrefix(pack, []byte(packSignature)) {
+	if len(pack) < packHeaderBytes+idBytes || !bytes.HasPrefix(pack, []byte(packSignature)) {
 		return nil, errors.New("not a pack")
 	}
-	data, trailer := pack[:len(pack)-sha1.Size], pack[len(pack)-sha1.Size:]
+	data, trailer := pack[:len(pack)-idBytes], pack[len(pack)-idBytes:]
 	if checksum(data) != ID(trailer) {
 		return nil, errors.New("wrong pack checksum")
 	}
@@ -83,7 +82,7 @@ func IndexPack(pack []byte, held Held, memo *Memo) ([]ID, error) {
 // checksum hashes in pieces: the scheduler cannot interrupt one call, and a
 // garbage collection that waited for it would stall every timed request.
 func checksum(data []byte) ID {
-	h := sha1.New()
+	h := newSum()
 	for piece := range slices.Chunk(data, spillBytes) {
 		h.Write(piece)
 	}

@@ -3,7 +3,6 @@ package wire
 import (
 	"bufio"
 	"bytes"
-	"crypto/sha1"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,7 +14,7 @@ import (
 const (
 	streamBufferBytes = 256 << 10
 	// maxEntryHeaderBytes is a size and an id. A trailer follows every entry, so that much can always be read.
-	maxEntryHeaderBytes = minEntryBytes + sha1.Size
+	maxEntryHeaderBytes = minEntryBytes + idBytes
 	// Of a stream, only objects of up to maxRecentBytes are kept for a while.
 	maxRecentBytes = 512 << 10
 )
@@ -32,7 +31,7 @@ func (t *trailing) Read(p []byte) (int, error) {
 	n, err := t.Reader.Read(p)
 	t.total += int64(n)
 	t.last = append(t.last, p[:n]...)
-	if over := len(t.last) - sha1.Size; over > 0 {
+	if over := len(t.last) - idBytes; over > 0 {
 		t.sum.Write(t.last[:over])
 		t.last = append(t.last[:0], t.last[over:]...)
 	}
@@ -54,7 +53,7 @@ type packStream struct {
 // IndexStream is IndexPack for a pack that is too large to keep. It keeps the ids and the latest objects, and takes any
 // other base from known. That only spares memory: each base must still be in the pack, or be held. No object may be there twice.
 func IndexStream(pack io.Reader, known Held, held func(ID) bool) ([]ID, error) {
-	s := &packStream{source: &trailing{Reader: pack, sum: sha1.New()}, known: known, places: map[ID]int32{}}
+	s := &packStream{source: &trailing{Reader: pack, sum: newSum()}, known: known, places: map[ID]int32{}}
 	s.in = bufio.NewReaderSize(s.source, streamBufferBytes)
 	header := make([]byte, packHeaderBytes)
 	if _, err := io.ReadFull(s.in, header); err != nil || !bytes.HasPrefix(header, []byte(packSignature)) {
@@ -66,7 +65,7 @@ func IndexStream(pack io.Reader, known Held, held func(ID) bool) ([]ID, error) {
 			return nil, fmt.Errorf("entry at offset %d: %w", offset, err)
 		}
 	}
-	rest, err := io.ReadAll(io.LimitReader(s.in, sha1.Size+1))
+	rest, err := io.ReadAll(io.LimitReader(s.in, idBytes+1))
 	if err != nil || !bytes.Equal(rest, s.source.sum.Sum(nil)) {
 		return nil, errors.Join(errors.New("wrong pack checksum"), err)
 	}

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"bytes"
-	"crypto/sha1"
 	"encoding/binary"
 	"hash"
 	"io"
@@ -32,7 +31,7 @@ type PackWriter struct {
 
 // NewPackWriter starts a pack of count entries.
 func NewPackWriter(out io.Writer, count int) *PackWriter {
-	w := &PackWriter{out: out, sum: sha1.New(), deflate: deflaters.Get().(*zlib.Writer)}
+	w := &PackWriter{out: out, sum: newSum(), deflate: deflaters.Get().(*zlib.Writer)}
 	w.pending.Write(binary.BigEndian.AppendUint32([]byte(packSignature), uint32(count)))
 	return w
 }

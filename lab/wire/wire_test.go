@@ -3,7 +3,6 @@ package wire
 import (
 	"bufio"
 	"bytes"
-	"crypto/sha1"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -36,12 +35,13 @@ func chain() []byte {
 }
 
 func withTrailer(data []byte) []byte {
-	sum := sha1.Sum(data)
-	return slices.Concat(data, sum[:])
+	sum := newSum()
+	sum.Write(data)
+	return sum.Sum(slices.Clip(data))
 }
 
 func TestHashOfTheEmptyTree(t *testing.T) {
-	if got := Hash(Tree, nil).String(); got != "4b825dc642cb6eb9a060e54bf8d69288fbee4904" {
+	if got := Hash(Tree, nil).String(); got != emptyTrees[ObjectFormat] {
 		t.Fatal(got)
 	}
 }
@@ -62,8 +62,8 @@ func TestMemoHidesNoFlippedBit(t *testing.T) {
 	if _, err := IndexPack(pack, nil, memo); err != nil {
 		t.Fatal(err)
 	}
-	for bit := range 8 * (len(pack) - sha1.Size) {
-		data := slices.Clone(pack[:len(pack)-sha1.Size])
+	for bit := range 8 * (len(pack) - idBytes) {
+		data := slices.Clone(pack[:len(pack)-idBytes])
 		data[bit/8] ^= 1 << (bit % 8)
 		slow, slowErr := IndexPack(withTrailer(data), nil, nil)
 		fast, fastErr := IndexPack(withTrailer(data), nil, memo)
@@ -120,8 +120,8 @@ func indexByteByByte(pack []byte) ([]ID, error) {
 
 func TestStreamIsJudgedAsTheWholePackIs(t *testing.T) {
 	pack := chain()
-	for bit := -1; bit < 8*(len(pack)-sha1.Size); bit++ {
-		data := slices.Clone(pack[:len(pack)-sha1.Size])
+	for bit := -1; bit < 8*(len(pack)-idBytes); bit++ {
+		data := slices.Clone(pack[:len(pack)-idBytes])
 		if bit >= 0 {
 			data[bit/8] ^= 1 << (bit % 8)
 		}
@@ -143,7 +143,7 @@ func TestSearchDeltaFindsWhatMoved(t *testing.T) {
 }
 
 func FuzzIndexPack(f *testing.F) {
-	f.Add(chain()[:len(chain())-sha1.Size])
+	f.Add(chain()[:len(chain())-idBytes])
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		_, _ = IndexPack(withTrailer(data), func(ID) (Type, []byte, bool) { return Blob, first, true }, nil)
 	})
@@ -170,4 +170,9 @@ func FuzzReadPacket(f *testing.F) {
 			t.Fatalf("read %q from %q", payload, data)
 		}
 	})
+}
+
+var emptyTrees = map[string]string{
+	"sha1":   "4b825dc642cb6eb9a060e54bf8d69288fbee4904",
+	"sha256": "6ef19b41225c5369f1c104d45d8d85efa9b057b53b14b4b9b939dd74decc5321",
 }

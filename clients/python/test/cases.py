@@ -18,6 +18,14 @@ def perform(client: kedge.Client, operation: str, repo: str, *args: str) -> Iter
             if args:
                 commit["idempotency_key"] = args[0]
             yield client.create_commit(repo, commit)["id"]
+        case "land":
+            yield client.land(repo, {"source": "topic", "target": "main"})["id"]
+        case "report":
+            client.report_check(repo, {"commit": "abc", "name": "ci", "state": "success"})
+            yield "done"
+        case "configure":
+            client.change_settings(repo, {"revision": 1})
+            yield "done"
         case "create":
             client.create_repo(repo)
             yield "done"

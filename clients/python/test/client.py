@@ -71,17 +71,23 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(posts[0].headers["Idempotency-Final"], "true")
         self.assertGreaterEqual(int(posts[0].url.params["since"]), self.first["position"])
 
-    def test_only_a_position_that_the_caller_names_binds_at_once(self) -> None:
+    def test_an_overtaken_change_is_sent_anew_unless_its_caller_named_the_position(self) -> None:
+        turns = itertools.count()
+
         def proxy(request: httpx.Request) -> httpx.Response:
-            if request.method != "GET":
+            if request.method != "GET" and next(turns) % 3 < 2:
                 admin.create_commit(self.repo, edit("a", secrets.token_hex()))
             return forward(request)
 
         busy = through(proxy)
         since = busy.create_commit(self.repo, edit("a"))["position"]
+        self.assertEqual(len(list(admin.iter_commits(self.repo))), 4)
         self.fails("conflict", lambda: busy.create_commit(self.repo, edit("a"), since=since))
-        self.fails("unknown_outcome", lambda: busy.delete_repo(self.repo, since=since))
+        self.fails("conflict", lambda: busy.delete_repo(self.repo, since=since))
+        next(turns)
         busy.delete_repo(self.repo)
+        admin.create_repo(self.repo)
+        admin.delete_repo(self.repo, since="any")
 
     def test_limits_are_changed_from_a_position(self) -> None:
         account = f"subject:{self.repo}"
@@ -91,7 +97,7 @@ class ClientTest(unittest.TestCase):
                 admin.change_limits({"account": account, "limits": {"refs": 2}})
             return forward(request)
 
-        self.fails("unknown_outcome", lambda: through(proxy).change_limits({"account": account, "limits": {"refs": 1}}))
+        self.fails("conflict", lambda: through(proxy).change_limits({"account": account, "limits": {"refs": 1}}))
         self.assertEqual(admin.list_limits()["accounts"][account]["limits"], {"refs": 2})
 
     def test_a_retry_is_no_new_request(self) -> None:
@@ -119,19 +125,17 @@ class ClientTest(unittest.TestCase):
         with self.assertRaises(httpx.ReadError):
             answering(httpx.Response(200, content=line[:20])).collect(self.repo)
 
-    def test_only_a_refusal_of_every_copy_is_an_answer(self) -> None:
+    def test_an_outcome_is_unknown_only_while_a_call_has_no_answer(self) -> None:
         def commit(*answers: httpx.Response) -> Callable[[], object]:
             return lambda: answering(*answers).create_commit(self.repo, edit("a"))
 
-        busy, forbidden = failure(503, "unavailable"), failure(403, "forbidden")
+        busy, lost, forbidden = failure(503, "unavailable"), failure(504, "unknown_outcome"), failure(403, "forbidden")
         self.fails("unknown_outcome", commit(*[busy] * 8))
         self.assertEqual(self.pauses.call_count, 7)
-        self.fails("forbidden", commit(forbidden))
-        self.fails("conflict", commit(failure(429, "over_limit"), failure(403, "over_limit"), failure(409, "conflict")))
-        self.assertEqual(self.fails("unknown_outcome", commit(busy, *[forbidden] * 7)).refusal.code, "forbidden")
-        self.fails("unknown_outcome", commit(failure(401, "unauthenticated")))
-        self.fails("unknown_outcome", lambda: answering(failure(409, "moved")).delete_repo(self.repo))
-        self.fails("unknown_outcome", lambda: answering(failure(409, "exists")).create_repo(self.repo + "-new"))
+        self.fails("forbidden", commit(busy, forbidden))
+        self.fails("conflict", commit(lost, failure(403, "over_limit"), failure(409, "conflict")))
+        self.assertEqual(self.fails("unknown_outcome", commit(lost, *[forbidden] * 7)).refusal.code, "forbidden")
+        self.fails("conflict", lambda: admin.change_settings(self.repo, {"revision": 99, "public_read": True}))
         self.fails("exists", lambda: admin.create_repo(self.repo))
         self.fails("not_found", lambda: admin.delete_repo(self.repo + "-new"))
         with kedge.Client(SERVER, "wrong") as stranger:

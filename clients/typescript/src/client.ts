@@ -29,7 +29,7 @@ export class Client extends API {
       try {
         page = await this.events(repo, { ...options, after: page.cursor, limit: pageEvents, wait: pollSeconds });
       } catch (error) {
-        if (isAnswer(error, 1) || hasCode(error, "damaged") || options.signal?.aborted) throw error;
+        if (isAnswer(error, false) || hasCode(error, "damaged") || options.signal?.aborted) throw error;
         await pause(++failures, options.signal);
         continue;
       }

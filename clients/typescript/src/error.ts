@@ -26,7 +26,7 @@ export function notSent(reason: string): KedgeError {
 }
 
 export function unknownOutcome(cause: unknown): KedgeError {
-  const message = `the change may or may not have been made, by this request or a copy of it: ${cause}`;
+  const message = `the change may or may not have been made: ${cause}`;
   return new KedgeError({ status: 504, code: "unknown_outcome", message }, { cause });
 }
 
@@ -34,12 +34,15 @@ export function hasCode(error: unknown, ...codes: string[]): boolean {
   return error instanceof KedgeError && codes.includes(error.code);
 }
 
-/** Whether an error is the outcome of all the attempts. One that never reached the key speaks only of its own. */
-export function isAnswer(error: unknown, attempts: number): boolean {
-  if (!(error instanceof KedgeError) || error.status >= 500 || error.status === 429) return false;
-  const logged = Boolean(error.details.position);
-  // A copy that is still on its way may be what has taken the room.
-  if (error.code === "over_limit") return logged;
-  if (hasCode(error, "unauthenticated", "forbidden")) return logged || attempts <= 1;
+/** Whether the request that ended with an error may have applied, or may yet. */
+export function isUnanswered(error: unknown): boolean {
+  return !(error instanceof KedgeError) || error.code === "unknown_outcome";
+}
+
+/** Whether an error ends a call. If an earlier attempt had no answer, only the answer to its key does. */
+export function isAnswer(error: unknown, isDoubted: boolean): boolean {
+  if (!(error instanceof KedgeError) || error.status === 429) return false;
+  if (error.status >= 500) return error.code === "damaged" && !isDoubted;
+  if (isDoubted && hasCode(error, "unauthenticated", "forbidden", "over_limit")) return Boolean(error.details.position);
   return true;
 }

@@ -1,10 +1,12 @@
-import { randomUUID } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
 import { setTimeout } from "node:timers/promises";
 import { mayHideACut, strictFetch } from "./download.js";
-import { hasCode, isAnswer, KedgeError, notSent, unknownOutcome } from "./error.js";
+import { hasCode, isAnswer, isUnanswered, KedgeError, notSent, unknownOutcome } from "./error.js";
 import type * as types from "./types.js";
 
 const maxAttempts = 8;
+/** A change that others keep overtaking is sent anew up to this many times. Each time, one of those has succeeded. */
+const maxRounds = 256;
 const firstPauseMilliseconds = 100;
 
 export type Abortable = { signal?: AbortSignal };
@@ -24,8 +26,6 @@ interface Call {
   options: Abortable & Record<string, unknown>;
   body?: Record<string, unknown>;
   content?: Blob;
-  /** The caller has named no position, so the client's own only dates the request. */
-  mayRace?: boolean;
   /** The repository which is forked or merged from. One call's requests share this. */
   source?: { repo: string; position?: string | null };
 }
@@ -63,12 +63,13 @@ function target({ path, names, options }: Call): string {
   return query.length > 0 ? `${filled}?${query.join("&")}` : filled;
 }
 
-/** Returns the outcome of a failed change that has no key. Another copy of it may have applied. */
-function doubt(call: Call, error: unknown): unknown {
-  // A token's scope never changes. But a fork may read a repository that was public a moment ago.
-  const outOfScope = hasCode(error, "forbidden") && !call.path.endsWith("/forks");
-  if (outOfScope || hasCode(error, "invalid", "unknown_outcome") || !(error instanceof KedgeError)) return error;
-  return unknownOutcome(error);
+/** Returns the key for a change that is sent anew. A repeat of the call meets the same keys, and so its answer. */
+function nextKey(key: unknown): string {
+  return createHash("sha256").update(String(key)).digest("hex");
+}
+
+function isOvertaken(error: unknown): error is KedgeError {
+  return error instanceof KedgeError && error.details.overtaken === true;
 }
 
 export function pause(attempt: number, signal?: AbortSignal): Promise<void> {
@@ -79,8 +80,6 @@ export class Transport {
   readonly server: string;
   readonly #token: string | undefined;
   readonly #fetch: typeof fetch;
-  /** The Date of the last answer. */
-  #seen = "";
 
   /** The server is a URL with no path, such as http://127.0.0.1:7401. Give a fetch for other timeouts or trust. */
   constructor(server: string, token?: string, options: { fetch?: typeof fetch } = {}) {
@@ -106,8 +105,6 @@ export class Transport {
     if (this.#token) headers.set("Authorization", `Bearer ${this.#token}`);
     if (call.body) headers.set("Content-Type", "application/json");
     if (call.guard === "key") headers.set("Idempotency-Final", "true");
-    if (call.mayRace) headers.set("Kedge-May-Race", "true");
-    if (call.mayRace) headers.set("Kedge-Seen-At", this.#seen);
     if (call.source) headers.set("Kedge-Source", call.source.repo.split("/").map(encode).join("/"));
     if (call.source?.position) headers.set("Kedge-Source-Position", call.source.position);
     const response = await send(`${this.server}/api/v1/${target(call)}`, {
@@ -118,7 +115,6 @@ export class Transport {
       // A redirect may turn a change into a GET, whose success would say nothing of the change.
       redirect: "manual",
     });
-    this.#seen = response.headers.get("Date") ?? this.#seen;
     if (call.source) call.source.position ??= response.headers.get("Kedge-Source-Position");
     if (response.ok) return response;
     const failure = (await response.json().catch(() => undefined)) as Partial<types.Failure> | undefined;
@@ -132,31 +128,18 @@ export class Transport {
     return (await (await this.#send(call)).json()) as T;
   }
 
-  /** Sends a request with the client's own since. In mid-upgrade a server may not yet take one on the route. */
-  async #dated<T>(call: Call): Promise<T> {
-    try {
-      return await this.#once(call);
-    } catch (error) {
-      if (!(error instanceof KedgeError) || !error.message.startsWith('unknown query parameter "since"')) throw error;
-    }
-    return this.#once({ ...call, options: { ...call.options, since: undefined } });
-  }
-
   protected async json<T>(call: Call): Promise<T> {
     const namesNoPosition = (call.options.since ?? null) === null;
-    const send = () => (namesNoPosition ? this.#dated<T>(call) : this.#once<T>(call));
+    // Each attempt must be the same request, even if the caller goes on to change the body.
+    const copyBody = () => JSON.parse(JSON.stringify(call.body));
     switch (call.guard) {
-      case "harmless":
-        return this.#once(call);
       case "key":
         if (call.body?.dry_run) return this.#once({ ...call, guard: "harmless" });
-        call = { ...call, body: { ...call.body, idempotency_key: call.body?.idempotency_key || randomUUID() } };
-        if (call.body?.source_repo) call.source = { repo: String(call.body.source_repo) };
-        return this.#untilAnswered({ ...call, mayRace: namesNoPosition });
+        return this.#untilCurrent(call, copyBody(), namesNoPosition ? maxRounds : 1);
       case "repeat":
-        return this.#untilAnswered(call);
+        return this.#untilAnswered({ ...call, body: copyBody() });
       case "since":
-        call = withDefault(call, "since", await this.#describe(call));
+        if (namesNoPosition) return this.#fromNow(call);
         break;
       case "free_since": {
         const repo = String(call.body?.name ?? call.names.repo);
@@ -164,23 +147,42 @@ export class Transport {
         if (call.path.startsWith("repos/{repo}/") && repo !== call.names.repo && namesNoPosition) {
           call = { ...call, source: { repo: String(call.names.repo) } };
         }
-        const { position, isFree } = await this.#position({ ...call, names: { repo } });
-        call = withDefault(call, "free_since", position);
+        call = withDefault(call, "free_since", await this.#position({ ...call, names: { repo } }));
         if (call.source) {
-          const since = call.source.position || (await this.#position(call)).position || (await this.#describe(call));
+          const since = call.source.position || (await this.#position(call)) || (await this.#describe(call));
           call = withDefault(call, "since", since);
         }
-        if (!isFree) return send(); // Every copy of it must be refused.
       }
     }
-    try {
-      return await send();
-    } catch (error) {
-      const deletes = call.method === "DELETE" && call.path === "repos/{repo}";
-      if (!deletes || !namesNoPosition || !hasCode(error, "conflict")) throw doubt(call, error);
+    return this.#once(call);
+  }
+
+  async #fromNow<T>(asked: Call): Promise<T> {
+    let call = withDefault(asked, "since", await this.#describe(asked));
+    for (let round = 1; ; round++) {
+      try {
+        return await this.#once(call);
+      } catch (error) {
+        if (!isOvertaken(error) || round === maxRounds) throw error;
+        // Only a deletion is overtaken. The pause lets it through in a busy repository.
+        call = { ...call, options: { ...call.options, since: error.details.position, pause: true } };
+      }
     }
-    // A busy repository has always changed. Only a caller who is still waiting sends the request that may pass that.
-    return this.json({ ...call, guard: "none", mayRace: true });
+  }
+
+  /** Sends an overtaken change anew, from a new position. A caller that has given up sends nothing more. */
+  async #untilCurrent<T>(call: Call, body: Record<string, unknown>, rounds: number): Promise<T> {
+    body.idempotency_key ||= randomUUID();
+    for (let round = 1; ; round++) {
+      const source = body.source_repo ? { repo: String(body.source_repo) } : undefined;
+      try {
+        return await this.#untilAnswered({ ...call, body, source });
+      } catch (error) {
+        if (!isOvertaken(error) || round === rounds) throw error;
+        body.idempotency_key = nextKey(body.idempotency_key);
+        if (error.details.source) body.source = error.details.source;
+      }
+    }
   }
 
   /** Shared hooks and limits belong to no repository, and their lists have positions of their own. */
@@ -190,34 +192,35 @@ export class Transport {
     return (await this.#once<types.Repo>(call)).position;
   }
 
-  /** Returns the end of a name's log, or 0 if the token does not cover it. */
-  async #position(call: Call): Promise<{ position: number; isFree: boolean }> {
+  /** Returns the end of a name's log, or 0 if it has none, or the token does not cover it. */
+  async #position(call: Call, mustBeUsed = false): Promise<number> {
     try {
-      return { position: await this.#describe(call), isFree: false };
+      return await this.#describe(call);
     } catch (error) {
       // A token that one server refuses may still be good on another, so nothing more is sent with it.
-      if (!(error instanceof KedgeError) || error.code === "unauthenticated" || !isAnswer(error, 1)) throw error;
-      return { position: error.details.position ?? 0, isFree: error.status === 404 };
+      if (!(error instanceof KedgeError) || error.code === "unauthenticated" || !isAnswer(error, false)) throw error;
+      if (mustBeUsed && error.status === 404 && !error.details.position) throw error;
+      return error.details.position ?? 0;
     }
   }
 
   async #untilAnswered<T>(asked: Call): Promise<T> {
-    // Each attempt must be the same request, even if the caller goes on to change the body.
-    let call: Call = { ...asked, body: JSON.parse(JSON.stringify(asked.body)) };
-    const { signal } = call.options;
-    let sent = 0;
+    const { signal } = asked.options;
+    let call: Call | undefined;
+    let isDoubted = false;
     for (let attempt = 1; ; attempt++) {
       try {
         if (attempt > 1) await pause(attempt - 1, signal);
         // All attempts name one position, so that none passes for a new request.
-        if (sent === 0) call = withDefault(call, "since", (await this.#position(call)).position || undefined);
-        sent++;
+        call ??= withDefault(asked, "since", (await this.#position(asked, true)) || undefined);
         return await this.#once(call);
       } catch (error) {
-        // A token that was good a moment ago may also have been good for a copy, which a proxy sent.
-        const justEnded = sent > 0 && hasCode(error, "unauthenticated");
-        if (isAnswer(error, sent) && !justEnded) throw sent > 0 && call.guard === "repeat" ? doubt(call, error) : error;
-        if (justEnded || attempt === maxAttempts || signal?.aborted) throw sent > 0 ? unknownOutcome(error) : error;
+        isDoubted ||= call !== undefined && isUnanswered(error);
+        const isAnswered = isAnswer(error, isDoubted);
+        if (isAnswered && (asked.guard === "key" || !isDoubted)) throw error;
+        if (isAnswered || hasCode(error, "unauthenticated") || attempt === maxAttempts || signal?.aborted) {
+          throw call ? unknownOutcome(error) : error;
+        }
       }
     }
   }

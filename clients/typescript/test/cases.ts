@@ -11,6 +11,14 @@ async function* perform(client: Client, [operation, repo, ...args]: string[]): A
       return yield (await client.getFile(repo, args[1], { ref: args[0] })).text();
     case "commit":
       return yield (await client.createCommit(repo, { branch: "main", message: "work", idempotency_key: args[0] })).id;
+    case "land":
+      return yield (await client.land(repo, { source: "topic", target: "main" })).id;
+    case "report":
+      await client.reportCheck(repo, { commit: "abc", name: "ci", state: "success" });
+      return yield "done";
+    case "configure":
+      await client.changeSettings(repo, { revision: 1 });
+      return yield "done";
     case "create":
       await client.createRepo(repo);
       return yield "done";

@@ -93,19 +93,18 @@ test("a retry is no new request", async () => {
   await fails("unknown_outcome", loseFirst(remove).reportCheck(repo, { ...check, state: "success" }));
 });
 
-test("only a refusal of every copy is an answer", async () => {
+test("an outcome is unknown only while a call has no answer", async () => {
   const commit = (...answers: Response[]) => answering(...answers).createCommit(repo, edit("a"));
   const busy = () => failure(503, "unavailable");
   const forbidden = () => failure(403, "forbidden");
+  const lost = () => failure(504, "unknown_outcome");
   await fails("unknown_outcome", commit(...Array.from({ length: 8 }, busy)));
   assert.equal(pauses.callCount(), 7);
-  await fails("forbidden", commit(forbidden()));
-  await fails("conflict", commit(failure(429, "over_limit"), failure(403, "over_limit"), failure(409, "conflict")));
-  const doubt = await fails("unknown_outcome", commit(busy(), ...Array.from({ length: 7 }, forbidden)));
+  await fails("forbidden", commit(busy(), forbidden()));
+  await fails("conflict", commit(lost(), failure(403, "over_limit"), failure(409, "conflict")));
+  const doubt = await fails("unknown_outcome", commit(lost(), ...Array.from({ length: 7 }, forbidden)));
   assert.equal(doubt.refusal.code, "forbidden");
-  await fails("unknown_outcome", commit(failure(401, "unauthenticated")));
-  await fails("unknown_outcome", answering(failure(409, "moved")).deleteRepo(repo));
-  await fails("unknown_outcome", answering(failure(409, "exists")).createRepo(`${repo}-new`));
+  await fails("conflict", admin.changeSettings(repo, { revision: 99, public_read: true }));
   await fails("exists", admin.createRepo(repo));
   await fails("not_found", admin.deleteRepo(`${repo}-new`));
   await fails("unauthenticated", new Client(KEDGE_SERVER, "wrong").createCommit(repo, edit("a")));
@@ -249,15 +248,20 @@ test("forged and old posts are refused", () => {
   }
 });
 
-test("only a position that the caller names binds at once", async () => {
+test("an overtaken change is sent anew, unless its caller named the position", async () => {
+  let turn = 0;
   const busy = through(async (request) => {
-    if (request.method !== "GET") await admin.createCommit(repo, edit("a", crypto.randomUUID()));
+    if (request.method !== "GET" && turn++ % 3 < 2) await admin.createCommit(repo, edit("a", crypto.randomUUID()));
     return fetch(request);
   });
   const { position: since } = await busy.createCommit(repo, edit("a"));
+  assert.equal((await admin.listCommits(repo)).commits.length, 4);
   await fails("conflict", busy.createCommit(repo, edit("a"), { since }));
-  await fails("unknown_outcome", busy.deleteRepo(repo, { since }));
+  await fails("conflict", busy.deleteRepo(repo, { since }));
+  turn = 0;
   await busy.deleteRepo(repo);
+  await admin.createRepo(repo);
+  await admin.deleteRepo(repo, { since: "any" });
 });
 
 test("limits are changed from a position", async () => {
@@ -266,6 +270,6 @@ test("limits are changed from a position", async () => {
     if (request.method !== "GET") await admin.changeLimits({ account, limits: { refs: 2 } });
     return fetch(request);
   });
-  await fails("unknown_outcome", late.changeLimits({ account, limits: { refs: 1 } }));
+  await fails("conflict", late.changeLimits({ account, limits: { refs: 1 } }));
   assert.deepEqual((await admin.listLimits()).accounts[account]?.limits, { refs: 2 });
 });

@@ -20,6 +20,17 @@ func Root() (string, error) {
 	return filepath.Dir(module), err
 }
 
+// LinkGoRoot makes a link in dir to Go's own source, and returns its path. With that as GOROOT, an [Overlay] may edit the
+// runtime even of a toolchain that Go has downloaded, which it otherwise forbids.
+func LinkGoRoot(dir string) (string, error) {
+	goRoot, err := run("env", "GOROOT")
+	if err != nil {
+		return "", err
+	}
+	link := filepath.Join(dir, "go")
+	return link, os.Symlink(goRoot, link)
+}
+
 // Build returns the path of a tool that the go.mod in dir declares.
 // Packages that are tested side by side take turns, or each would compile all of it.
 func Build(dir, tool string) (string, error) {
@@ -45,7 +56,7 @@ func run(args ...string) (string, error) {
 	return strings.TrimSpace(string(out)), nil
 }
 
-// An Edit replaces the only occurrence of a text in a file, whose path is from the [Root].
+// An Edit replaces the only occurrence of a text in a file, whose path is absolute or from the [Root].
 type Edit struct{ File, Old, New string }
 
 // Overlay writes edited copies of files into dir, and returns the value for the flag -overlay
@@ -57,13 +68,16 @@ func Overlay(dir, name string, edits ...Edit) (string, error) {
 	}
 	replace := map[string]string{}
 	for _, e := range edits {
-		original := filepath.Join(root, e.File)
+		original := e.File
+		if !filepath.IsAbs(original) {
+			original = filepath.Join(root, original)
+		}
 		text, err := os.ReadFile(cmp.Or(replace[original], original))
 		if err != nil {
 			return "", err
 		}
 		if n := bytes.Count(text, []byte(e.Old)); n != 1 {
-			return "", fmt.Errorf("%s has changed, so the bug must be planted anew: it has %d of\n%s", e.File, n, e.Old)
+			return "", fmt.Errorf("%s has changed, so its edit must be made anew: it has %d of\n%s", e.File, n, e.Old)
 		}
 		replace[original] = filepath.Join(dir, name+"-"+strings.ReplaceAll(e.File, "/", "-"))
 		if err := os.WriteFile(replace[original], bytes.Replace(text, []byte(e.Old), []byte(e.New), 1), 0o600); err != nil {

@@ -72,7 +72,11 @@ func note(cause any) error {
 // Handler breaks the connection of a request that fails. What it has done by then is unknown, so it gets no verdict.
 func Handler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		GrowStack()
+		if r.Method == http.MethodPost {
+			growStackForPacks()
+		} else {
+			GrowStack()
+		}
 		if Run(func() error { next.ServeHTTP(w, r); return nil }) != nil {
 			panic(http.ErrAbortHandler)
 		}
@@ -85,5 +89,13 @@ func Handler(next http.Handler) http.Handler {
 //go:noinline
 func GrowStack() {
 	var frame [8 << 10]byte
+	runtime.KeepAlive(&frame)
+}
+
+// growStackForPacks gives it the 32 KiB that a push or a fetch needs.
+//
+//go:noinline
+func growStackForPacks() {
+	var frame [16 << 10]byte
 	runtime.KeepAlive(&frame)
 }

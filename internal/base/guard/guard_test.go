@@ -42,7 +42,7 @@ func TestFailuresAreLoggedAndCounted(t *testing.T) {
 					t.Errorf("after %v, the request ended with %v", cause, got)
 				}
 			}()
-			guard.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(cause) })).ServeHTTP(httptest.NewRecorder(), nil)
+			guard.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(cause) })).ServeHTTP(httptest.NewRecorder(), new(http.Request))
 		}()
 	}
 	if guard.Bugs() != bugs+1 || !strings.Contains(logged.String(), "out of cheese") {

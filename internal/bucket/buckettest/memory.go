@@ -58,8 +58,8 @@ var _ bucket.Bucket = (*Memory)(nil)
 type contents struct {
 	mu      sync.Mutex
 	objects btree.Map[string, object]
-	// untagged is true of a store that keeps no metadata.
-	untagged bool
+	// erased has, for each erased key, the number of the latest Put that had begun by then.
+	erased map[string]int64
 }
 
 type object struct {
@@ -92,13 +92,6 @@ func (m *Memory) Become(backup *Memory) {
 	m.objects = *objects
 }
 
-// KeepTags says whether later writes keep their tags, as they do at first.
-func (m *Memory) KeepTags(keep bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.untagged = !keep
-}
-
 // Intercept passes later calls on this handle through hook. Nil removes it.
 func (m *Memory) Intercept(hook Hook) { m.hook.Store(&hook) }
 
@@ -124,9 +117,6 @@ func versionOf(data []byte) bucket.Version {
 
 func (c *contents) set(key string, data []byte, version bucket.Version, tag bucket.Tag) {
 	info := bucket.Info{Key: key, Size: int64(len(data)), Version: version, Modified: time.Now().Truncate(time.Second)}
-	if c.untagged {
-		tag = ""
-	}
 	c.objects.Set(key, object{info, data, tag})
 }
 
@@ -176,19 +166,34 @@ func (m *Memory) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 
 // Put implements bucket.Bucket.
 func (m *Memory) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
+	if bucket.OptionsOf(opts).Erases {
+		return m.erase(ctx, key)
+	}
 	data := make([]byte, size)
 	if _, err := io.ReadFull(io.NewSectionReader(body, 0, size), data); err != nil {
 		return err
 	}
-	version, tag := versionOf(data), bucket.Tag(fmt.Sprint(puts.Add(1)))
-	err := m.do(ctx, Call{Put, key}, func() error {
+	number := puts.Add(1)
+	version, tag := versionOf(data), bucket.Tag(fmt.Sprint(number))
+	return m.do(ctx, Call{Put, key}, func() error {
+		if number <= m.erased[key] {
+			return fmt.Errorf("%s: %w", key, bucket.ErrErased)
+		}
 		m.set(key, data, version, tag)
 		return nil
 	})
-	if err == nil {
-		bucket.OptionsOf(opts).NoteTag(tag)
-	}
-	return err
+}
+
+// erase is a Delete to the hook.
+func (m *Memory) erase(ctx context.Context, key string) error {
+	return m.do(ctx, Call{Delete, key}, func() error {
+		m.objects.Delete(key)
+		if m.erased == nil {
+			m.erased = map[string]int64{}
+		}
+		m.erased[key] = puts.Load()
+		return nil
+	})
 }
 
 // Swap implements bucket.Bucket.

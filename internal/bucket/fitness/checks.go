@@ -17,7 +17,7 @@ var checks = []struct {
 }{
 	{"A read sees the write or deletion before it, and can ask whether an object has changed.", checkReads},
 	{"A swap is refused if its version is stale, or its object is gone.", checkSwaps},
-	{"Of swaps that race, one wins, and all else holds that a server checks when it starts.", checkProbe},
+	{"Of swaps that race, one wins, no lifecycle rule is known to lose data, and all else holds that a server checks when it starts.", checkProbe},
 	{"Writers that keep racing lose no update, and read nothing stale.", checkRacingCounter},
 	{"Objects of any size come back whole.", checkSizes},
 	{"An object can be uploaded in parts, and read in ranges.", checkRanges},
@@ -27,6 +27,7 @@ var checks = []struct {
 	{"Objects are dated by one clock, which is within an hour of this machine's.", checkClock},
 	{"An object's metadata comes with every read.", checkMetadata},
 	{"A write that is damaged on its way is refused, by its checksum.", checkChecksum},
+	{"A write that lands late does not bring back what a purge has erased.", checkLateWrites},
 }
 
 func checkReads(t *trial) {
@@ -195,5 +196,17 @@ func checkChecksum(t *trial) {
 		refused, err := driver.RefusesDamage(t.ctx, t.prefix+"k")
 		t.require(err == nil, "%w", err)
 		t.require(refused, "it took bytes that do not match their x-amz-content-sha256, so a flipped bit could lose a push")
+	}
+}
+
+// checkLateWrites passes a store whose writes cross no network.
+func checkLateWrites(t *trial) {
+	type remote interface {
+		CheckLateWrites(ctx context.Context, key string) error
+	}
+	if store, ok := bucket.As[remote](t.bucket); ok {
+		const key = "data/a/b/0/000000000000000000000000.pack"
+		defer t.bucket.Delete(t.ctx, t.prefix+key) //nolint:errcheck // No listing shows it, and it is empty.
+		t.call("the late writes", nil, func() error { return store.CheckLateWrites(t.ctx, t.prefix+key) })
 	}
 }

@@ -18,6 +18,7 @@ import (
 )
 
 const (
+	// cleanupTimeout is how long a clean-up goes on once the caller has given up.
 	cleanupTimeout = 10 * time.Second
 	// Each kind of request is timed for this long, or this often.
 	sampleTime = 2 * time.Second
@@ -48,8 +49,9 @@ func Check(ctx context.Context, b bucket.Bucket) []Result {
 func try(ctx context.Context, b bucket.Bucket, check func(*trial)) error {
 	t := &trial{ctx: ctx, bucket: b, prefix: "cluster/probe/" + rand.Text() + "/"}
 	check(t)
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
+	defer context.AfterFunc(t.ctx, func() { time.AfterFunc(cleanupTimeout, cancel) })()
 	uploads, errUploads := b.Uploads(ctx, t.prefix)
 	for _, upload := range uploads {
 		errUploads = errors.Join(errUploads, b.Abort(ctx, upload))

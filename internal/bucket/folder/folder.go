@@ -42,10 +42,6 @@ var tempName = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
 // A Folder is safe for concurrent use.
 type Folder struct {
-	// AllWritersFence, unless nil, reports whether every build that may write to the folder obeys the rule of
-	// [Folder.locked]. Earlier ones know only the file lock, so until then nobody goes on without it.
-	AllWritersFence func(context.Context) bool
-
 	root *os.Root
 	// dir is the absolute path that led to opened.
 	dir    string
@@ -161,6 +157,9 @@ func (f *Folder) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 
 // Put implements Bucket.
 func (f *Folder) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
+	if bucket.OptionsOf(opts).Erases {
+		return f.Delete(ctx, key)
+	}
 	return describe("put", key, f.write(ctx, key, io.NewSectionReader(body, 0, size), func() error { return nil }, opts...))
 }
 
@@ -201,7 +200,7 @@ func (f *Folder) writeOnce(ctx context.Context, key string, body *io.SectionRead
 	}
 	_ = f.root.Chtimes(temp, time.Time{}, time.Now()) // The kernel's own time is coarser, so twins could share it.
 	err = cmp.Or(err, syncAndClose(file))
-	written, errStat := f.root.Stat(temp)
+	_, errStat := f.root.Stat(temp)
 	if err := cmp.Or(err, f.unlessEvicted(temp, errStat)); err != nil {
 		return err // A write that a sweep has aborted begins again.
 	}
@@ -227,7 +226,6 @@ func (f *Folder) writeOnce(ctx context.Context, key string, body *io.SectionRead
 	if err != nil {
 		return err
 	}
-	bucket.OptionsOf(opts).NoteTag(tagOf(written.ModTime()))
 	return cmp.Or(f.syncAbove(name), f.checkPlace())
 }
 

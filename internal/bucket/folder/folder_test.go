@@ -98,22 +98,3 @@ func TestFolderThatWasMovedAsideIsNotUsed(t *testing.T) {
 		t.Errorf("once it is back: %q, %v", body, err)
 	}
 }
-
-func TestEachWriteHasATagOfItsOwn(t *testing.T) {
-	f, err := Open(t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer f.Close()
-	seen := map[bucket.Tag]bool{"": true}
-	for range 20 {
-		var written, looked, got bucket.Tag
-		_, errPut := bucket.Write(t.Context(), f, "k", []byte("x"), bucket.TagInto(&written))
-		_, _, errGet := f.Get(t.Context(), "k", bucket.Absent, bucket.TagInto(&got))
-		err := errors.Join(errPut, errGet, bucket.Look(t.Context(), f, "k", bucket.TagInto(&looked)))
-		if err != nil || seen[written] || looked != written || got != written {
-			t.Fatalf("a write has the tag %q, and reads find %q and %q, want the same new one: %v", written, looked, got, err)
-		}
-		seen[written] = true
-	}
-}

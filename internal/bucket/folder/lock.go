@@ -59,17 +59,14 @@ func (f *Folder) locked(ctx context.Context, key string, change func(seat string
 	return change(seat)
 }
 
-// awaitLock returns with the file lock, or once it is safe and worth while to go on without it.
+// awaitLock returns with the file lock, or once it is worth while to go on without it.
 func (f *Folder) awaitLock(ctx context.Context, fd int) error {
 	for due := time.Now().Add(lockPatience); ctx.Err() == nil; clock.Sleep(ctx, lockPause) {
 		if err := syscall.Flock(fd, syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
 			return err
 		}
-		if f.AllWritersFence != nil && time.Now().After(due) {
-			if f.AllWritersFence(ctx) {
-				return nil
-			}
-			due = time.Now().Add(lockPatience)
+		if time.Now().After(due) {
+			return nil
 		}
 	}
 	return context.Cause(ctx)

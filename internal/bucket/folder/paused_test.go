@@ -17,19 +17,18 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 )
 
-func openFenced(t *testing.T, fenced bool) *Folder {
+func openTemp(t *testing.T) *Folder {
 	f, err := Open(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(f.Close)
-	f.AllWritersFence = func(context.Context) bool { return fenced }
 	return f
 }
 
 func TestWriterThatIsPausedStopsNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, checks := openFenced(t, true), 0
+		f, checks := openTemp(t), 0
 		err := f.write(t.Context(), "index", io.NewSectionReader(bytes.NewReader([]byte("late")), 0, 4), func() error {
 			checks++
 			if checks > 1 {
@@ -49,7 +48,7 @@ func TestWriterThatIsPausedStopsNoOther(t *testing.T) {
 
 func TestPausedDeletionCannotLandInAnothersSwap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := openFenced(t, true)
+		f := openTemp(t)
 		err := f.locked(t.Context(), "index", func(seat string) error {
 			if _, err := f.Swap(t.Context(), "index", bucket.Absent, []byte("another's")); err != nil {
 				return err
@@ -62,24 +61,9 @@ func TestPausedDeletionCannotLandInAnothersSwap(t *testing.T) {
 	})
 }
 
-func TestLockIsAwaitedWhileAnEarlierBuildMayHoldIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := openFenced(t, false)
-		err := f.locked(t.Context(), "index", func(string) error {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			_, err := f.Swap(ctx, "index", bucket.Absent, []byte("another's"))
-			return err
-		})
-		if !errors.Is(err, context.DeadlineExceeded) {
-			t.Errorf("got %v; want it to wait", err)
-		}
-	})
-}
-
 func TestSwapsWithoutTheLockLoseNoWrite(t *testing.T) {
 	t.Parallel()
-	f := openFenced(t, true)
+	f := openTemp(t)
 	const writers, each = 16, 3
 	var won atomic.Int64
 	err := f.locked(t.Context(), "count", func(string) error {

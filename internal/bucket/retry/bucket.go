@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -65,6 +66,9 @@ func (b *Bucket) Get(ctx context.Context, key string, known bucket.Version, opts
 	err = b.retry(ctx, b.reads.stallTimeout(), o.MayRetry, func(a *Attempt) (err error) {
 		begun := time.Now()
 		data, info, tag, err = b.driver.Get(ctx, a, key, known, o.FirstBytes)
+		if err == nil && isErased(info) {
+			err = Final(bucket.ErrNotFound)
+		}
 		if bucket.IsAnswer(err) && len(data) <= briefPutBytes {
 			b.reads.note(time.Since(begun))
 		}
@@ -93,6 +97,8 @@ func (b *Bucket) ReadAt(ctx context.Context, key string, dst []byte, offset int6
 		switch o := bucket.OptionsOf(opts); {
 		case err == nil:
 			o.NoteTag(tag)
+		case errors.Is(err, bucket.ErrMismatch):
+			return b.unlessErased(ctx, a, key, err)
 		case o.Paced && errors.Is(err, ErrNotNow):
 			return Final(fmt.Errorf("%w: %w", bucket.ErrPutOff, err))
 		}
@@ -144,9 +150,13 @@ func (b *Bucket) swapInTime(ctx context.Context, key string, old bucket.Version,
 func (b *Bucket) List(ctx context.Context, prefix, after string, limit int) (found []bucket.Info, _ error) {
 	for cursor := ""; len(found) < limit; {
 		err := b.retry(ctx, b.reads.stallTimeout(), nil, func(a *Attempt) error {
-			page, next, err := b.driver.List(ctx, a, prefix, after, cursor, min(limit-len(found), MaxKeys))
+			pageKeys := min(limit-len(found), MaxKeys)
+			if cursor != "" { // Erased keys can fill many short pages.
+				pageKeys = MaxKeys
+			}
+			page, next, err := b.driver.List(ctx, a, prefix, after, cursor, pageKeys)
 			if err == nil {
-				found, cursor = append(found, page...), next
+				found, cursor = append(found, slices.DeleteFunc(page, isErased)...), next
 			}
 			return err
 		})
@@ -157,7 +167,7 @@ func (b *Bucket) List(ctx context.Context, prefix, after string, limit int) (fou
 			break
 		}
 	}
-	return found, nil
+	return found[:min(limit, len(found))], nil
 }
 
 // Delete implements Bucket. A store is silent while it goes through a batch, so after
@@ -188,4 +198,13 @@ func (b *Bucket) Delete(ctx context.Context, keys ...string) error {
 		}
 	}
 	return nil
+}
+
+// Rules implements [bucket.Ruled].
+func (b *Bucket) Rules(ctx context.Context) (rules bucket.Rules, err error) {
+	err = b.retry(ctx, b.reads.stallTimeout(), nil, func(a *Attempt) (err error) {
+		rules, err = b.driver.Rules(ctx, a)
+		return err
+	})
+	return rules, describe("read", "the bucket's versioning and lifecycle rules", err)
 }

@@ -29,6 +29,8 @@ type Driver interface {
 	Get(ctx context.Context, a *Attempt, key string, known bucket.Version, firstBytes int) ([]byte, bucket.Info, bucket.Tag, error)
 	ReadAt(ctx context.Context, a *Attempt, key string, dst []byte, offset int64) (bucket.Tag, error)
 	Put(ctx context.Context, a *Attempt, key string, body *io.SectionReader, tag bucket.Tag) error
+	// PutIf is Put with a Swap's condition.
+	PutIf(ctx context.Context, a *Attempt, key string, old bucket.Version, body *io.SectionReader, tag bucket.Tag) error
 	// Swap is repeated only after [ErrNotNow], so only ctx limits how long it waits.
 	Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error)
 	// List returns one page. The cursor is empty for the first, and next is after the last.
@@ -42,6 +44,9 @@ type Driver interface {
 	Abort(ctx context.Context, a *Attempt, upload bucket.Upload) error
 	// Uploads is paged as List is, by a cursor whose Key is empty at both ends.
 	Uploads(ctx context.Context, a *Attempt, prefix string, cursor bucket.Upload) (page []bucket.Upload, next bucket.Upload, _ error)
+
+	// Rules takes a refusal to tell for an answer.
+	Rules(ctx context.Context, a *Attempt) (bucket.Rules, error)
 
 	// Address says where the bucket is.
 	Address() string

@@ -27,7 +27,7 @@ const (
 func (b *Bucket) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) (err error) {
 	body = localBody{body}
 	if size <= bucket.PartBytes {
-		return describe("put", key, b.putWhole(ctx, key, body, size, bucket.OptionsOf(opts)))
+		return describe("put", key, b.putWhole(ctx, key, body, size))
 	}
 	// An upload vanishes if it is aborted, and also if it is completed by a
 	// request whose reply was lost. Only starting over is right in both cases.
@@ -64,19 +64,21 @@ func (b timedBody) ReadAt(p []byte, offset int64) (int, error) {
 	return b.ReaderAt.ReadAt(p, offset)
 }
 
-func (b *Bucket) putWhole(ctx context.Context, key string, body io.ReaderAt, size int64, o bucket.Options) error {
+func (b *Bucket) putWhole(ctx context.Context, key string, body io.ReaderAt, size int64) error {
 	stallTimeout := b.puts.stallTimeout()
 	if size > briefPutBytes {
 		stallTimeout = bulkStallTimeout
 	}
-	return b.retry(ctx, stallTimeout, nil, func(a *Attempt) error {
+	isErasable, erasable := size > 0 && bucket.IsErasable(key), erasablePut{driver: b.driver, key: key}
+	return b.retry(ctx, stallTimeout, nil, func(a *Attempt) (err error) {
 		tag, begun := bucket.Tag(rand.Text()), time.Now()
-		err := b.driver.Put(ctx, a, key, io.NewSectionReader(timedBody{body, a}, 0, size), tag)
+		if content := io.NewSectionReader(timedBody{body, a}, 0, size); isErasable {
+			err = erasable.send(ctx, a, content, tag)
+		} else {
+			err = b.driver.Put(ctx, a, key, content, tag)
+		}
 		if err == nil && size <= briefPutBytes {
 			b.puts.note(time.Since(begun))
-		}
-		if err == nil {
-			o.NoteTag(tag)
 		}
 		return err
 	})
@@ -105,14 +107,10 @@ func (b *Bucket) putParts(ctx context.Context, key string, body io.ReaderAt, siz
 	// No abort may follow this, even if it fails. It may yet land, and Ceph would then
 	// keep an object whose parts are gone.
 	err = b.retry(ctx, stallTimeout, nil, func(a *Attempt) error { return b.driver.Complete(ctx, a, upload, parts) })
-	if err := cmp.Or(err, checkAge(begun)); err != nil {
-		return err
-	}
-	o.NoteTag(tag)
-	return nil
+	return cmp.Or(err, checkAge(begun))
 }
 
-// checkAge fails if a sweep may be aborting the upload. The wall clock counts too, since only it runs while a machine is suspended.
+// checkAge fails if a lifecycle rule may be aborting the upload. The wall clock counts too, since only it runs while a machine is suspended.
 func checkAge(begun time.Time) error {
 	if max(time.Since(begun), time.Since(begun.Round(0))) > bucket.MaxUploadTime {
 		return fmt.Errorf("%w: it has taken over %v", ErrUploadGone, bucket.MaxUploadTime)

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 )
 
@@ -29,10 +28,6 @@ func (*cephDriver) PutPart(context.Context, *Attempt, bucket.Upload, int, *io.Se
 	return "part", nil
 }
 
-func (*cephDriver) ReadAt(context.Context, *Attempt, string, []byte, int64) (bucket.Tag, error) {
-	return "", Final(bucket.ErrNotFound)
-}
-
 func (d *cephDriver) Abort(context.Context, *Attempt, bucket.Upload) error {
 	d.aborted = true
 	return nil
@@ -47,14 +42,14 @@ func (d *cephDriver) Complete(_ context.Context, _ *Attempt, upload bucket.Uploa
 	return nil
 }
 
-// isLostToSweep pauses a writer as it completes an upload. Then comes a sweep, whose clock is ahead by skew.
-func isLostToSweep(t *testing.T, pause, skew time.Duration) bool {
+// isLostToRule pauses a writer as it completes an upload. Then the store applies a rule that aborts uploads of some days.
+func isLostToRule(t *testing.T, pause time.Duration, days int) bool {
 	driver := new(cephDriver)
 	synctest.Test(t, func(t *testing.T) {
 		b := Wrap(driver)
 		driver.completing = func(upload bucket.Upload) {
 			time.Sleep(pause)
-			driver.aborted = bucket.IsAbandoned(t.Context(), b, upload, time.Now().Add(skew))
+			driver.aborted = time.Since(upload.Begun) > time.Duration(days)*24*time.Hour
 		}
 		body := make([]byte, bucket.PartBytes+1)
 		if err := b.Put(t.Context(), "key", bytes.NewReader(body), int64(len(body))); err != nil {
@@ -64,15 +59,13 @@ func isLostToSweep(t *testing.T, pause, skew time.Duration) bool {
 	return !driver.isWhole
 }
 
-func TestUploadOfAnyAgeOutlastsASweep(t *testing.T) {
-	for pause := time.Hour; pause < 2*bucket.AbandonedAge; pause += 24 * time.Hour {
-		if isLostToSweep(t, pause, 0) {
-			t.Errorf("an upload that took %v was confirmed, and its parts are gone", pause)
+func TestUploadOfAnyAgeOutlastsEveryLifecycleRuleThatIsAccepted(t *testing.T) {
+	for days := 1; days < 10; days++ {
+		isAccepted := bucket.Rules{Lifecycle: []bucket.LifecycleRule{{Aborts: true, AbortDays: days}}}.Check() == nil
+		for pause := time.Hour; isAccepted && pause < 14*24*time.Hour; pause += 24 * time.Hour {
+			if isLostToRule(t, pause, days) {
+				t.Errorf("under a rule of %d days, an upload that took %v was confirmed, and its parts are gone", days, pause)
+			}
 		}
 	}
-}
-
-// A lifecycle rule of the store that aborts young uploads does the same.
-func TestUploadOutlastsASweepWhoseClockHasJumpedByDays(t *testing.T) {
-	knownbug.ShowsIf(t, "upload-aborted-as-it-completes", isLostToSweep(t, time.Hour, bucket.AbandonedAge), "a confirmed object has no parts")
 }

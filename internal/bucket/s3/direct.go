@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/xml"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strings"
@@ -65,8 +66,8 @@ func (r *direct) get(ctx context.Context, client s3.HTTPClient, key string, know
 	return r.send(client, req, emptySHA256)
 }
 
-// put sends one PUT with one more header. The store verifies the body, since its hash is signed.
-func (r *direct) put(ctx context.Context, client s3.HTTPClient, key string, body *io.SectionReader, header, value string) (bucket.Version, error) {
+// put sends one PUT with a tag and a condition, either of which may be empty. The store verifies the body, since its hash is signed.
+func (r *direct) put(ctx context.Context, client s3.HTTPClient, key string, body *io.SectionReader, tag bucket.Tag, condition http.Header) (bucket.Version, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPut, r.baseURL+httpbinding.EscapePath(key, false), nil)
 	if err != nil {
 		return bucket.Absent, retry.Final(err)
@@ -80,7 +81,10 @@ func (r *direct) put(ctx context.Context, client s3.HTTPClient, key string, body
 		req.Body = io.NopCloser(io.NewSectionReader(body, 0, body.Size()))
 	}
 	req.Header.Set("Content-Type", "application/octet-stream")
-	req.Header.Set(header, value)
+	if tag != "" {
+		req.Header.Set(tagHeader, string(tag))
+	}
+	maps.Copy(req.Header, condition)
 	resp, err := r.send(client, req, hex.EncodeToString(hash.Sum(nil)))
 	if err != nil {
 		return bucket.Absent, err

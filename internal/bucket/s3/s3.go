@@ -61,16 +61,29 @@ func (d *Driver) watchedBy(a *retry.Attempt) func(*s3.Options) {
 // taken one with them, a refusal is followed by a read. If the refused version is
 // current, the quotes are left out from then on. The first swaps of [bucket.Probe] settle this.
 func (d *Driver) Swap(ctx context.Context, key string, old bucket.Version, body []byte) (bucket.Version, error) {
+	return d.putIf(ctx, nil, key, old, io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body))), "")
+}
+
+// PutIf implements [retry.Driver].
+func (d *Driver) PutIf(ctx context.Context, a *retry.Attempt, key string, old bucket.Version, body *io.SectionReader, tag bucket.Tag) error {
+	_, err := d.putIf(ctx, a, key, old, body, tag)
+	return err
+}
+
+func (d *Driver) putIf(ctx context.Context, a *retry.Attempt, key string, old bucket.Version, body *io.SectionReader, tag bucket.Tag) (bucket.Version, error) {
+	send := func(bare bool) (bucket.Version, error) {
+		return d.direct.put(ctx, sender{transport: d.transport, attempt: a}, d.prefix+key, body, tag, conditionOf(old, bare))
+	}
 	bare := d.bareTags.Load()
-	version, err := d.putIf(ctx, key, old, body, bare)
+	version, err := send(bare)
 	switch {
 	case old == bucket.Absent || bare:
 	case err == nil:
 		d.quotedTags.Store(true)
 	case statusOf(err) == http.StatusPreconditionFailed && !d.quotedTags.Load():
-		if _, _, _, errRead := d.Get(ctx, nil, key, old, 0); errors.Is(errRead, bucket.ErrUnchanged) {
+		if _, _, _, errRead := d.Get(ctx, a, key, old, 0); errors.Is(errRead, bucket.ErrUnchanged) {
 			d.bareTags.Store(true)
-			version, err = d.putIf(ctx, key, old, body, true)
+			version, err = send(true)
 		}
 	}
 	if status := statusOf(err); status == http.StatusPreconditionFailed || status == http.StatusConflict || codeOf(err) == "NoSuchKey" {
@@ -79,16 +92,14 @@ func (d *Driver) Swap(ctx context.Context, key string, old bucket.Version, body 
 	return version, classify(err)
 }
 
-func (d *Driver) putIf(ctx context.Context, key string, old bucket.Version, body []byte, bare bool) (bucket.Version, error) {
-	header, value := "If-Match", string(old)
+func conditionOf(old bucket.Version, bare bool) http.Header {
 	switch {
 	case old == bucket.Absent:
-		header, value = "If-None-Match", "*"
+		return http.Header{"If-None-Match": {"*"}}
 	case bare:
-		value = strings.Trim(value, `"`)
+		return http.Header{"If-Match": {strings.Trim(string(old), `"`)}}
 	}
-	content := io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))
-	return d.direct.put(ctx, sender{transport: d.transport}, d.prefix+key, content, header, value)
+	return http.Header{"If-Match": {string(old)}}
 }
 
 // List implements [retry.Driver].

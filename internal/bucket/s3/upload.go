@@ -14,7 +14,7 @@ import (
 
 // Put implements [retry.Driver].
 func (d *Driver) Put(ctx context.Context, a *retry.Attempt, key string, body *io.SectionReader, tag bucket.Tag) error {
-	_, err := d.direct.put(ctx, sender{transport: d.transport, attempt: a}, d.prefix+key, body, tagHeader, string(tag))
+	_, err := d.direct.put(ctx, sender{transport: d.transport, attempt: a}, d.prefix+key, body, tag, nil)
 	return classify(err)
 }
 

@@ -4,32 +4,32 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/pjbgf/sha1cd"
-
 	"kedge.dev/kedge/internal/git"
 )
 
-// A hasher finds the id of one object, and detects the known attack on SHA-1.
+// A hasher finds the id of one object.
 type hasher struct {
-	sha1cd.CollisionResistantHash
-	scratch [32]byte
+	*git.Hasher
+	pool *sync.Pool
 }
 
-var hashers = sync.Pool{New: func() any { return &hasher{CollisionResistantHash: sha1cd.New().(sha1cd.CollisionResistantHash)} }}
+var hashers = [...]sync.Pool{
+	git.SHA1:   {New: func() any { return git.NewHasher(git.SHA1) }},
+	git.SHA256: {New: func() any { return git.NewHasher(git.SHA256) }},
+}
 
-func newHasher(t git.Type, size int64) *hasher {
-	h := hashers.Get().(*hasher)
-	h.Reset()
-	h.Write(git.AppendHeader(h.scratch[:0], t, size))
+func newHasher(hash git.Hash, t git.Type, size int64) *hasher {
+	h := &hasher{hashers[hash].Get().(*git.Hasher), &hashers[hash]}
+	h.Start(t, size)
 	return h
 }
 
 // finish ends the use of h.
 func (h *hasher) finish() (git.ID, error) {
-	defer hashers.Put(h)
-	id, collides := h.CollisionResistantSum(h.scratch[:0])
+	defer h.pool.Put(h.Hasher)
+	id, collides := h.Finish()
 	if collides {
-		return git.ID{}, fmt.Errorf("object %x is part of a SHA-1 collision", id)
+		return git.ID{}, fmt.Errorf("object %v is part of a SHA-1 collision", id)
 	}
-	return git.ID(id), nil
+	return id, nil
 }

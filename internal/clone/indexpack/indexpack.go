@@ -12,7 +12,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha1"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -43,6 +42,7 @@ type Listener interface {
 
 // Options says what a pack must hold, and who is told of it.
 type Options struct {
+	Hash git.Hash
 	// Wants must be in the pack, with all that any of its objects names, except the parents of Shallow commits.
 	Wants    []git.ID
 	Shallow  map[git.ID]bool
@@ -98,7 +98,7 @@ func (p *Pack) Receive(ctx context.Context, r io.Reader) error {
 	if count >= math.MaxInt32 {
 		return fmt.Errorf("the pack declares %d objects, which is too many", count)
 	}
-	sum := sha1.New()
+	sum := p.options.Hash.New()
 	sum.Write(data[:pack.HeaderBytes])
 	offset, needed := pack.HeaderBytes, minRoundBytes
 	for len(p.entries) < count {
@@ -125,7 +125,7 @@ func (p *Pack) Receive(ctx context.Context, r io.Reader) error {
 			needed = max(needed, 2*(len(p.data)-end))
 		}
 	}
-	if p.data, _, err = p.spool.wait(ctx, offset+pack.TrailerBytes+1); err != nil {
+	if p.data, _, err = p.spool.wait(ctx, offset+sum.Size()+1); err != nil {
 		return err
 	}
 	if !bytes.Equal(p.data[offset:], sum.Sum(nil)) {

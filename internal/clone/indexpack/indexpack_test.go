@@ -3,12 +3,10 @@ package indexpack
 import (
 	"bytes"
 	"context"
-	"crypto/sha1"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,6 +15,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
@@ -28,7 +27,7 @@ func (*checker) TreesArrived(context.Context, *Pack) error { return nil }
 func (c *checker) BlobArrived(id git.ID, content Content) error {
 	c.blobs.Add(1)
 	var body bytes.Buffer
-	if err := content(&body); err != nil || git.Hash(git.TypeBlob, body.Bytes()) != id {
+	if err := content(&body); err != nil || hashtest.Sum(git.TypeBlob, body.Bytes()) != id {
 		panic(fmt.Sprintf("blob %s was announced with other content, and the error %v", id, err))
 	}
 	return nil
@@ -38,6 +37,7 @@ func receive(t testing.TB, r io.Reader, o Options) (*Pack, error) {
 	if o.Listener = new(checker); o.Progress == nil {
 		o.Progress = func(int, int, int64) {}
 	}
+	o.Hash = hashtest.Hash
 	p, err := New(t.TempDir(), o)
 	if err != nil {
 		t.Fatal(err)
@@ -55,7 +55,7 @@ func checkIndex(t *testing.T, p *Pack, data []byte) {
 	stock := gittest.New(t)
 	stock.Pipe(data, "index-pack", "--stdin")
 	for _, suffix := range []string{"pack", "idx"} {
-		name := fmt.Sprintf("pack-%x.%s", data[len(data)-pack.TrailerBytes:], suffix)
+		name := fmt.Sprintf("pack-%x.%s", data[len(data)-hashtest.Hash.Size():], suffix)
 		want, _ := os.ReadFile(filepath.Join(stock.Dir, ".git/objects/pack", name))
 		if got, err := os.ReadFile(filepath.Join(filepath.Dir(p.spool.file.Name()), name)); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("%s differs from Git's, with the error %v", name, err)
@@ -140,7 +140,7 @@ func TestDeltasAreResolvedAcrossRounds(t *testing.T) {
 		case i%10 == 0:
 			b.Add(git.TypeBlob, bodies[i])
 		default:
-			b.Entry(pack.Header{Kind: pack.KindRefDelta, BaseID: git.Hash(git.TypeBlob, base)}, pack.Delta(base, bodies[i]))
+			b.Entry(pack.Header{Kind: pack.KindRefDelta, BaseID: hashtest.Sum(git.TypeBlob, base)}, pack.Delta(base, bodies[i]))
 		}
 	}
 	data := b.Pack()
@@ -165,8 +165,8 @@ func TestLargeObjectsAreBuiltAgain(t *testing.T) {
 	for _, marks := range [][2]byte{{0, 1}, {1, 2}, {1, 3}, {2, 4}, {3, 5}} {
 		result := slices.Clone(base)
 		base[0], result[0] = marks[0], marks[1]
-		last = git.Hash(git.TypeBlob, result)
-		b.Entry(pack.Header{Kind: pack.KindRefDelta, BaseID: git.Hash(git.TypeBlob, base)}, pack.Delta(base, result))
+		last = hashtest.Sum(git.TypeBlob, result)
+		b.Entry(pack.Header{Kind: pack.KindRefDelta, BaseID: hashtest.Sum(git.TypeBlob, base)}, pack.Delta(base, result))
 	}
 	if _, err := receive(t, bytes.NewReader(b.Pack()), Options{Wants: []git.ID{id, last}}); err != nil {
 		t.Fatal(err)
@@ -179,7 +179,7 @@ func file(name string, id git.ID) git.TreeEntry {
 
 func TestAPackThatIsNotConnectedIsRefused(t *testing.T) {
 	t.Parallel()
-	absent := git.ID{7}
+	absent := hashtest.ID(7)
 	for name, c := range map[string]struct {
 		add  func(b *gittest.Builder, o *Options)
 		want string
@@ -206,9 +206,9 @@ func TestAPackThatIsNotConnectedIsRefused(t *testing.T) {
 			var base []byte
 			for i := range 40 {
 				entries = append(entries, file(fmt.Sprint(100+i), blob))
-				base = entries[i].Append(base)
+				base = entries[i].Append(hashtest.Hash, base)
 			}
-			changed := slices.Concat(base[:len(base)/2-git.IDBytes], absent[:], base[len(base)/2:])
+			changed := slices.Concat(base[:len(base)/2-hashtest.Hash.Size()], absent.Bytes(), base[len(base)/2:])
 			b.Entry(pack.Header{Kind: pack.KindRefDelta, BaseID: b.Tree(entries...)}, pack.Delta(base, changed))
 		}, "did not send object 07"},
 		"huge result": {func(b *gittest.Builder, _ *Options) {
@@ -228,7 +228,7 @@ func smallPack() []byte {
 	var b gittest.Builder
 	text := []byte(strings.Repeat("some text\n", 4))
 	b.Commit(b.Tree(file("a", b.Add(git.TypeBlob, text))))
-	b.Entry(pack.Header{Kind: pack.KindRefDelta, BaseID: git.Hash(git.TypeBlob, text)}, pack.Delta(text, append(text, '!')))
+	b.Entry(pack.Header{Kind: pack.KindRefDelta, BaseID: hashtest.Sum(git.TypeBlob, text)}, pack.Delta(text, append(text, '!')))
 	return b.Pack()
 }
 
@@ -249,31 +249,11 @@ func TestEveryCutAndChangedByteIsRefused(t *testing.T) {
 // FuzzReceive gives each input a right checksum. Git must index whatever passes in the same way.
 func FuzzReceive(f *testing.F) {
 	data := smallPack()
-	f.Add(data[:len(data)-pack.TrailerBytes])
+	f.Add(data[:len(data)-hashtest.Hash.Size()])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		sum := sha1.Sum(data)
-		data = slices.Concat(data, sum[:])
+		data = hashtest.WithTrailer(data)
 		if p, err := receive(t, bytes.NewReader(data), Options{}); err == nil {
 			checkIndex(t, p, data)
 		}
 	})
-}
-
-// No two Git objects are known to collide, so this hashes a published collision without an object's header.
-func TestACollisionIsDetected(t *testing.T) {
-	t.Parallel()
-	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/pjbgf/sha1cd").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	data, err := os.ReadFile(strings.TrimSpace(string(dir)) + "/test/testdata/files/sha-mbles-1.bin")
-	if err != nil {
-		t.Fatal(err)
-	}
-	h := newHasher(git.TypeBlob, 0)
-	h.Reset()
-	h.Write(data)
-	if _, err := h.finish(); !strings.Contains(fmt.Sprint(err), "collision") {
-		t.Errorf("got the error %v", err)
-	}
 }

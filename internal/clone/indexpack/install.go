@@ -2,10 +2,8 @@ package indexpack
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha1"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -15,12 +13,11 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/clone/parallel"
-	"kedge.dev/kedge/internal/git/pack"
 )
 
 // Install writes the index of a pack that has been received, syncs both, and gives them the names by which Git finds them.
 func (p *Pack) Install(ctx context.Context) error {
-	dir, trailer := filepath.Dir(p.spool.file.Name()), p.data[len(p.data)-pack.TrailerBytes:]
+	dir, trailer := filepath.Dir(p.spool.file.Name()), p.data[len(p.data)-p.options.Hash.Size():]
 	index, err := createTemporary(dir)
 	if err != nil {
 		return err
@@ -50,18 +47,18 @@ func (p *Pack) writeIndex(ctx context.Context, file io.Writer, trailer []byte) e
 		for _, slot := range s.slots {
 			part = append(part, p.entry(slot.entry))
 		}
-		slices.SortFunc(part, func(a, b *entry) int { return bytes.Compare(a.id[:], b.id[:]) })
+		slices.SortFunc(part, func(a, b *entry) int { return a.id.Compare(b.id) })
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	sum := sha1.New()
+	sum := p.options.Hash.New()
 	out := bufio.NewWriterSize(io.MultiWriter(file, sum), stripeBytes)
 	write := func(data []byte) { _, _ = out.Write(data) } // Flush returns the error.
 	write(fanOut)
 	for _, e := range sorted {
-		write(e.id[:])
+		write(p.options.Hash.Append(out.AvailableBuffer(), e.id))
 	}
 	for _, e := range sorted {
 		write(be.AppendUint32(out.AvailableBuffer(), e.crc))

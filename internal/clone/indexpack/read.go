@@ -72,7 +72,7 @@ func (p *Pack) build(n number) ([]byte, error) {
 
 func (p *Pack) header(n number) (h pack.Header, stream []byte) {
 	rest := p.data[p.entry(n).offset:]
-	h, headerBytes, _ := pack.ParseHeader(rest) // The scan has parsed it.
+	h, headerBytes, _ := pack.ParseHeader(p.options.Hash, rest) // The scan has parsed it.
 	return h, rest[headerBytes:]
 }
 

@@ -97,8 +97,8 @@ func (r *resolver) resolveDelta(n, baseNumber number, base []byte, above chain) 
 	}
 	if e := r.entry(n); e.kind == 0 {
 		e.base, e.kind = baseNumber, r.entry(baseNumber).kind
-		sum := newHasher(e.kind, int64(len(b.bytes)))
-		sum.Write(b.bytes)
+		sum := newHasher(r.options.Hash, e.kind, int64(len(b.bytes)))
+		_, _ = sum.Write(b.bytes) // A hash takes anything.
 		if e.id, err = sum.finish(); err == nil {
 			err = r.admit(n, b.bytes, base)
 		}
@@ -140,7 +140,7 @@ func (r *resolver) admit(n number, body, base []byte) error {
 func (r *resolver) needLinks(e *entry, body, base []byte) error {
 	switch e.kind {
 	case git.TypeTree: // What its base names is needed already.
-		return git.ChangedEntries(base, body, func(named git.TreeEntry) error {
+		return git.ChangedEntries(e.id.Hash(), base, body, func(named git.TreeEntry) error {
 			if t := named.Mode.Type(); t != git.TypeCommit {
 				return r.table.need(named.ID, t)
 			}

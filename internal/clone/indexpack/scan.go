@@ -25,7 +25,7 @@ const (
 	// maxGuesses bounds the streams that a stripe tries in vain.
 	maxGuesses = 64
 	// maxHeaderBytes is the longest header of an entry: a size and an id.
-	maxHeaderBytes = 8 + git.IDBytes
+	maxHeaderBytes = 8 + git.MaxIDBytes
 	// A round keeps its streams inflated, and begins no stripe once they come to fullRoundBytes. It keeps
 	// at most twice that, and none of over maxKeptBytes, or maxGuessedBytes for a guess. Those are inflated again.
 	fullRoundBytes  = 64 << 20
@@ -64,13 +64,14 @@ func (r *roots) add(n number, t git.Type) {
 }
 
 type scanner struct {
+	hash      git.Hash
 	data      []byte
 	keptBytes atomic.Int64
 }
 
 // scan adds a round's entries, which start at offset, until the pack has count. It returns where they end, even with an error.
 func (p *Pack) scan(ctx context.Context, offset, count int) (r roots, end int, err error) {
-	s := &scanner{data: p.data}
+	s := &scanner{hash: p.options.Hash, data: p.data}
 	var stripes []*stripe
 	for from := offset; from == offset || from < min(len(p.data), offset+maxRoundBytes); from += stripeBytes {
 		stripes = append(stripes, &stripe{from: from, to: from + stripeBytes})
@@ -139,7 +140,7 @@ func (s *scanner) guess(from, to int) (scanned, bool) {
 		}
 		// The end of a header can pass for a whole one, but of a smaller size, which fails sooner.
 		for start := stream - 1; start >= max(from, stream-maxHeaderBytes); start-- {
-			if _, n, err := pack.ParseHeader(s.data[start:stream]); err != nil || start+n != stream {
+			if _, n, err := pack.ParseHeader(s.hash, s.data[start:stream]); err != nil || start+n != stream {
 				continue
 			}
 			if e, err := s.scanEntry(start, maxGuessedBytes); err == nil {
@@ -166,7 +167,7 @@ func (s *scanner) entryOf(st *stripe, offset int) (scanned, error) {
 }
 
 func (s *scanner) scanEntry(start int, keepBytes int64) (scanned, error) {
-	h, headerBytes, err := pack.ParseHeader(s.data[start:])
+	h, headerBytes, err := pack.ParseHeader(s.hash, s.data[start:])
 	if err != nil {
 		return scanned{}, err
 	}
@@ -174,7 +175,7 @@ func (s *scanner) scanEntry(start int, keepBytes int64) (scanned, error) {
 	var sum *hasher
 	body := io.Discard
 	if !h.IsDelta() {
-		sum = newHasher(git.Type(h.Kind), h.Size)
+		sum = newHasher(s.hash, git.Type(h.Kind), h.Size)
 		body = sum
 	}
 	var streamBytes int

@@ -27,7 +27,7 @@ type slot struct {
 }
 
 func (t *table) lock(id git.ID) *shard {
-	s := &t[id[0]]
+	s := &t[id.Head()[0]]
 	s.mu.Lock()
 	if s.slots == nil {
 		s.slots = map[git.ID]slot{}

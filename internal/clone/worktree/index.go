@@ -3,7 +3,6 @@ package worktree
 import (
 	"bufio"
 	"cmp"
-	"crypto/sha1"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -50,7 +49,7 @@ func (t *Tree) writeIndex(path string, skips func(*item) bool) error {
 	if err != nil {
 		return err
 	}
-	be, sum, version := binary.BigEndian, sha1.New(), uint32(2)
+	be, sum, version := binary.BigEndian, t.root.id.Hash().New(), uint32(2)
 	if slices.ContainsFunc(t.files, skips) {
 		version = 3
 	}
@@ -79,7 +78,7 @@ func (f *item) appendEntry(empty []byte, skip bool) []byte {
 	for _, field := range stat {
 		b = be.AppendUint32(b, field)
 	}
-	b = append(b, f.id[:]...)
+	b = append(b, f.id.Bytes()...)
 	if flags := uint16(min(len(f.path), maxNameBytes)); skip {
 		b = be.AppendUint16(be.AppendUint16(b, flags|flagExtended), flagSkipWorktree)
 	} else {
@@ -105,5 +104,5 @@ func (f *item) appendTrees(dst []byte) (_ []byte, files int, ok bool) {
 		files += count
 	}
 	dst = fmt.Appendf(dst, "%s\x00%d %d\n", f.path[strings.LastIndexByte(f.path, '/')+1:], files, folders)
-	return append(append(dst, f.id[:]...), below...), files, files > 0
+	return append(append(dst, f.id.Bytes()...), below...), files, files > 0
 }

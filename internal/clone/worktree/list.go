@@ -173,21 +173,21 @@ func (t *Tree) listFolder(folder *item, objects *indexpack.Pack) error {
 	if err != nil {
 		return err
 	}
-	if _, err := git.Check(git.TypeTree, body, 0); err != nil {
-		if _, err := git.Check(git.TypeTree, body, git.AllRules&^refused); err != nil {
+	if _, err := git.Check(folder.id.Hash(), git.TypeTree, body, 0); err != nil {
+		if _, err := git.Check(folder.id.Hash(), git.TypeTree, body, git.AllRules&^refused); err != nil {
 			return fmt.Errorf("refusing to check out the folder %q: %w", "/"+folder.path, err)
 		}
 		t.isOdd.Store(true)
 	}
 	prefix, count := strings.TrimPrefix(folder.path+"/", "/"), 0
-	for it := git.IterTree(body); it.Next(); {
+	for it := git.IterTree(folder.id.Hash(), body); it.Next(); {
 		count++
 	}
 	if t.listBytes.Add(int64(len(body)+count*(len(prefix)+itemBytes))) > maxListBytes {
 		return errors.New("the commit has too many paths to check out")
 	}
 	folder.children = make([]item, 0, count)
-	for it := git.IterTree(body); it.Next(); {
+	for it := git.IterTree(folder.id.Hash(), body); it.Next(); {
 		child := item{path: prefix + string(it.Entry.Name), id: it.Entry.ID, mode: it.Entry.Mode.Canonical(), state: folder.state}
 		if child.mode == git.ModeTree && !t.isInCone(child.path) {
 			child.state = skipped

@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/clone/worktree"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // checkOut writes a commit into dir/clone, and puts its pack elsewhere.
@@ -29,7 +30,7 @@ func checkOut(t *testing.T, dir string, commit git.ID, data io.Reader, afterRoun
 		t.Fatal(err)
 	}
 	t.Cleanup(tree.Close)
-	p, err := indexpack.New(t.TempDir(), indexpack.Options{Listener: tree, Progress: func(int, int, int64) { afterRound() }})
+	p, err := indexpack.New(t.TempDir(), indexpack.Options{Hash: hashtest.Hash, Listener: tree, Progress: func(int, int, int64) { afterRound() }})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -103,7 +104,7 @@ func TestFilesAreWrittenWhileThePackArrives(t *testing.T) {
 	for i := range blobs {
 		blobs[i] = make([]byte, 100_000)
 		rand.NewChaCha8([32]byte{byte(i)}).Read(blobs[i])
-		entries = append(entries, entry(git.ModeFile, fmt.Sprint(10+i), git.Hash(git.TypeBlob, blobs[i])))
+		entries = append(entries, entry(git.ModeFile, fmt.Sprint(10+i), hashtest.Sum(git.TypeBlob, blobs[i])))
 	}
 	commit := b.Commit(b.Tree(entries...))
 	for _, blob := range blobs {

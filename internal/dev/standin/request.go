@@ -102,7 +102,7 @@ func objectOp(method string, query url.Values, h http.Header) control.Op {
 		return control.Delete
 	case method == http.MethodPost && query.Has("uploads"):
 		return control.Begin
-	case method == http.MethodPut && (h.Get("If-Match") != "" || h.Get("If-None-Match") != ""):
+	case method == http.MethodPut && h.Get(tagHeader) == "" && (h.Get("If-Match") != "" || h.Get("If-None-Match") != ""):
 		return control.Swap
 	case method == http.MethodPut:
 		return control.Put

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/dev/standin/control"
@@ -14,6 +15,10 @@ import (
 func (s *Store) serveS3(w http.ResponseWriter, r *http.Request) {
 	pace := s.limits.newPace(r.Context())
 	began, body := time.Now(), &timedReader{Reader: pace(r.Body)}
+	if answer, ok := noRules(r); ok && s.upstream == nil {
+		answer.send(w, pace)
+		return
+	}
 	req, err := parseRequest(r)
 	if err == nil {
 		err = verified(r.Header, body, func(body io.Reader) error { return s.receive(req, body, r.ContentLength) })
@@ -51,6 +56,17 @@ func (s *Store) serveS3(w http.ResponseWriter, r *http.Request) {
 	if unsent := answer.size() - answer.send(w, pace); unsent > 0 {
 		s.stats.add(req, control.Counts{BytesOut: -unsent})
 	}
+}
+
+// noRules answers a question about a bucket's versioning or lifecycle rules. It has neither.
+func noRules(r *http.Request) (reply, bool) {
+	switch query := strings.TrimSuffix(r.URL.RawQuery, "="); {
+	case r.Method == http.MethodGet && query == "versioning":
+		return reply{status: http.StatusOK, data: []byte("<VersioningConfiguration/>")}, true
+	case r.Method == http.MethodGet && query == "lifecycle":
+		return errorReply(newError(http.StatusNotFound, "NoSuchLifecycleConfiguration", "The bucket has no rules.")), true
+	}
+	return reply{}, false
 }
 
 func (s *Store) receive(req *request, body io.Reader, size int64) error {

@@ -155,7 +155,7 @@ func (t *Tree) folder(id git.ID) (*folder, error) {
 	}
 	_, body, err := t.objects.Read(id)
 	f, memoryBytes := &folder{children: make(map[string]git.ID)}, itemBytes
-	it := git.IterTree(body)
+	it := git.IterTree(id.Hash(), body)
 	for err == nil && it.Next() {
 		switch e := it.Entry; e.Mode.Canonical() {
 		case git.ModeTree:

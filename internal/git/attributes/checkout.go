@@ -41,7 +41,7 @@ var idKeyword = regexp.MustCompile(`\$Id(?::(?:[^$\n][^$\n ]* ?)?)?\$`)
 
 // MaxBytes bounds the length of what Apply returns.
 func (c Checkout) MaxBytes(content []byte) int64 {
-	size := int64(len(content) + bytes.Count(content, []byte("\n")) + 3*git.IDBytes*bytes.Count(content, []byte("$Id")))
+	size := int64(len(content) + bytes.Count(content, []byte("\n")) + 3*git.MaxIDBytes*bytes.Count(content, []byte("$Id")))
 	if c.encoding != "" {
 		return 4 * (size + 1)
 	}

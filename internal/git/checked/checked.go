@@ -90,7 +90,10 @@ func (w *Writer) Close() error {
 type Reader struct {
 	Err error
 
+	// size is that of all but the sums. It is read from data, unless readAt is set.
+	size       int
 	data, sums []byte
+	readAt     func(dst []byte, offset int64) bool
 	repair     func() bool
 	isAsPut    Check
 	starts     []int
@@ -111,11 +114,23 @@ type Check = func(part []byte, offset int64) bool
 // Open returns a Reader of a file of so many sections. Repair is called when damage is met,
 // and reports whether it has made the bytes right. It and isAsPut may be nil.
 func Open(file []byte, sections int, repair func() bool, isAsPut Check) *Reader {
-	blocks := (len(file) + blockBytes + sumBytes - 1) / (blockBytes + sumBytes)
-	size := max(len(file)-blocks*sumBytes, 0)
-	r := &Reader{data: file[:size], sums: file[size:], repair: repair, isAsPut: isAsPut}
+	size := withoutSums(len(file))
+	return (&Reader{size: size, data: file[:size], sums: file[size:], repair: repair, isAsPut: isAsPut}).open(sections)
+}
+
+// OpenAt is Open for a file that is read in parts. ReadAt must give only right bytes, or report false.
+func OpenAt(fileBytes int64, sections int, readAt func(dst []byte, offset int64) bool) *Reader {
+	return (&Reader{size: withoutSums(int(fileBytes)), readAt: readAt}).open(sections)
+}
+
+func withoutSums(fileBytes int) int {
+	blocks := (fileBytes + blockBytes + sumBytes - 1) / (blockBytes + sumBytes)
+	return max(fileBytes-blocks*sumBytes, 0)
+}
+
+func (r *Reader) open(sections int) *Reader {
 	r.starts, r.windows = make([]int, sections+1), make([]window, sections)
-	ends, ok := r.read(&r.windows[sections-1], size-(sections+1)*endBytes, size)
+	ends, ok := r.read(&r.windows[sections-1], r.size-(sections+1)*endBytes, r.size)
 	if !ok || le.Uint64(ends[sections*endBytes:]) != uint64(sections) {
 		r.Err = ErrDamaged
 		return r
@@ -135,7 +150,7 @@ func (r *Reader) Intact(section, from, to int) bool {
 }
 
 // AllIntact is Intact for the whole file.
-func (r *Reader) AllIntact() bool { return r.Err == nil && r.check(nil, 0, len(r.data)) }
+func (r *Reader) AllIntact() bool { return r.Err == nil && r.check(nil, 0, r.size) }
 
 // Bytes returns a range of a section, or nothing. It is valid until the next read of that section.
 func (r *Reader) Bytes(section, from, to int) []byte {
@@ -182,12 +197,12 @@ func (r *Reader) Shrink() { clear(r.windows) }
 
 // read returns a range of the file, and moves w there if need be.
 func (r *Reader) read(w *window, from, to int) ([]byte, bool) {
-	if from < 0 || from > to || to > len(r.data) {
+	if from < 0 || from > to || to > r.size {
 		return nil, false
 	}
 	if from < w.start || to > w.start+len(w.bytes) {
 		start := from &^ (blockBytes - 1)
-		size := min((to+blockBytes-1)&^(blockBytes-1), len(r.data)) - start
+		size := min((to+blockBytes-1)&^(blockBytes-1), r.size) - start
 		var kept []byte // A scan checks no block twice.
 		if start >= w.start {
 			kept = w.bytes[min(start-w.start, len(w.bytes)):]
@@ -204,6 +219,9 @@ func (r *Reader) read(w *window, from, to int) ([]byte, bool) {
 
 // check tests the blocks that hold a range. Unless dst is nil, it tests copies of them, which it makes there.
 func (r *Reader) check(dst []byte, from, to int) bool {
+	if r.readAt != nil {
+		return len(dst) == 0 || r.readAt(dst, int64(from))
+	}
 	if r.checkOnce(dst, from, to) {
 		return true
 	}
@@ -218,22 +236,31 @@ func (r *Reader) check(dst []byte, from, to int) bool {
 func (r *Reader) checkOnce(dst []byte, from, to int) (ok bool) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { _ = recover() }()
-	for block := from / blockBytes; block*blockBytes < to; block++ {
-		data := r.data[block*blockBytes : min(len(r.data), (block+1)*blockBytes)]
-		if dst != nil {
-			n := copy(dst, data)
-			data, dst = dst[:n], dst[n:]
-		}
-		if !r.isRight(block, data) {
+	start := from &^ (blockBytes - 1)
+	data := r.data[start:min(len(r.data), (to+blockBytes-1)&^(blockBytes-1))]
+	if dst != nil {
+		data = dst[:copy(dst, data)]
+	}
+	for part := range slices.Chunk(data, CopyBytes) {
+		if !r.isRight(start, part) {
 			return false
 		}
+		start += len(part)
 	}
 	return true
 }
 
-func (r *Reader) isRight(block int, data []byte) bool {
+// isRight takes whole blocks, but for the file's last.
+func (r *Reader) isRight(offset int, part []byte) bool {
 	if r.isAsPut != nil {
-		return r.isAsPut(data, int64(block*blockBytes))
+		return r.isAsPut(part, int64(offset))
 	}
-	return crc32.Update(seed(block), castagnoli, data) == le.Uint32(r.sums[block*sumBytes:])
+	block := offset / blockBytes
+	for data := range slices.Chunk(part, blockBytes) {
+		if crc32.Update(seed(block), castagnoli, data) != le.Uint32(r.sums[block*sumBytes:]) {
+			return false
+		}
+		block++
+	}
+	return true
 }

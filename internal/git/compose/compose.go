@@ -5,7 +5,6 @@ package compose
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha1"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,8 +26,10 @@ const (
 // ErrEdit means that edits cannot be made. Errors that wrap it are fit for a person.
 var ErrEdit = errors.New("cannot make the commit")
 
-// A Pack collects new objects. The zero value is empty.
+// A Pack collects new objects.
 type Pack struct {
+	Hash git.Hash
+
 	entries bytes.Buffer
 	added   map[git.ID]bool
 	size    int
@@ -36,7 +37,7 @@ type Pack struct {
 
 // Add puts an object in the pack, once.
 func (p *Pack) Add(t git.Type, body []byte) (git.ID, error) {
-	id := git.Hash(t, body)
+	id := p.Hash.Sum(t, body)
 	return id, p.AddEntry(id, pack.Header{Kind: pack.Kind(t)}, body)
 }
 
@@ -68,8 +69,9 @@ func (p *Pack) charge(bytes int) error {
 // Bytes returns the pack as a client would send it.
 func (p *Pack) Bytes() []byte {
 	data := append(pack.AppendPackHeader(nil, len(p.added)), p.entries.Bytes()...)
-	sum := sha1.Sum(data)
-	return append(data, sum[:]...)
+	sum := p.Hash.New()
+	sum.Write(data)
+	return sum.Sum(data)
 }
 
 // An Edit writes one file, or deletes a file or a folder.
@@ -103,8 +105,8 @@ func (p *Pack) Tree(objects Reader, base git.ID, edits []Edit) (git.ID, error) {
 // Tree applies edits to the tree base, or to an empty one if base is zero, and
 // returns the result. The order of the edits does not matter: deletions come first,
 // so a file can replace a folder. Folders that are left empty are removed.
-func Tree(objects Objects, base git.ID, edits []Edit) (git.ID, error) {
-	return new(Pack).tree(objects, base, edits)
+func Tree(h git.Hash, objects Objects, base git.ID, edits []Edit) (git.ID, error) {
+	return (&Pack{Hash: h}).tree(objects, base, edits)
 }
 
 // tree and the methods under it use p only to bound the trees that are read.
@@ -154,7 +156,7 @@ func (p *Pack) edit(objects Objects, tree git.ID, skip int, edits []Edit) (git.I
 	}
 	var body []byte
 	for _, entry := range slices.SortedFunc(maps.Values(entries), git.TreeEntry.Compare) {
-		body = entry.Append(body)
+		body = entry.Append(p.Hash, body)
 	}
 	return objects.Add(git.TypeTree, body)
 }
@@ -214,7 +216,7 @@ func (p *Pack) readTree(objects Reader, tree git.ID) (map[string]git.TreeEntry, 
 	if err != nil {
 		return nil, err
 	}
-	it := git.IterTree(body)
+	it := git.IterTree(tree.Hash(), body)
 	for it.Next() {
 		entries[string(it.Entry.Name)] = it.Entry
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -43,15 +44,15 @@ func FuzzTree(f *testing.F) {
 				if deletes {
 					maps.DeleteFunc(next, func(file string, _ git.ID) bool { return strings.HasPrefix(file+"/", path+"/") })
 				} else {
-					written[path] = git.Hash(git.TypeBlob, []byte(commit))
+					written[path] = hashtest.Sum(git.TypeBlob, []byte(commit))
 				}
 			}
-			var p Pack
+			p := Pack{Hash: hashtest.Hash}
 			id, err := p.Tree(objects, tree, edits)
 			if errors.Is(err, ErrEdit) {
 				continue
 			}
-			result, err := ingest.Receive(t.Context(), bytes.NewReader(p.Bytes()), ingest.Options{Live: objects, Tips: []git.ID{id}, TempDir: t.TempDir})
+			result, err := ingest.Receive(t.Context(), bytes.NewReader(p.Bytes()), ingest.Options{Hash: hashtest.Hash, Live: objects, Tips: []git.ID{id}, TempDir: t.TempDir})
 			if _, refused := errors.AsType[*ingest.Error](err); refused && (strings.ContainsAny(commit, ".~") || len(commit) > 1000) {
 				continue // Git forbids some names.
 			} else if err != nil {

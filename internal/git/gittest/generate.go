@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // A Generator makes texts and trees from a seed, for comparisons with stock Git.
@@ -77,7 +79,7 @@ func (g Generator) file() File {
 	case 0:
 		return File{"120000", g.path()}
 	case 1:
-		return File{"160000", fmt.Sprintf("%040d", 1+g.IntN(3))}
+		return File{"160000", fmt.Sprintf("%0*d", 2*hashtest.Hash.Size(), 1+g.IntN(3))}
 	case 2:
 		text = strings.ReplaceAll(text, "\n", "\r\n")
 	case 3:

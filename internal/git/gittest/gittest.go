@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
@@ -41,7 +42,7 @@ func (r *Repo) Try(stdin []byte, args ...string) ([]byte, error) {
 	cmd := exec.Command("git", append([]string{"-c", "gc.auto=0", "-c", "maintenance.auto=false"}, args...)...)
 	cmd.Dir, cmd.Stdin = r.Dir, bytes.NewReader(stdin)
 	cmd.Env = []string{
-		"PATH=" + os.Getenv("PATH"), "HOME=" + r.Dir, "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0",
+		"PATH=" + os.Getenv("PATH"), "HOME=" + r.Dir, "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0", "GIT_DEFAULT_HASH=" + hashtest.Hash.String(),
 		"GIT_AUTHOR_NAME=Ann", "GIT_AUTHOR_EMAIL=ann@example.com", "GIT_AUTHOR_DATE=1700000000 +0000",
 		"GIT_COMMITTER_NAME=Ann", "GIT_COMMITTER_EMAIL=ann@example.com", "GIT_COMMITTER_DATE=1700000000 +0000",
 	}
@@ -114,7 +115,7 @@ func (r *Repo) Set() *pack.Set {
 // Push returns set with a client's pack added.
 func Push(t testing.TB, set *pack.Set, data []byte) *pack.Set {
 	t.Helper()
-	result, err := ingest.Receive(t.Context(), bytes.NewReader(data), ingest.Options{Live: set})
+	result, err := ingest.Receive(t.Context(), bytes.NewReader(data), ingest.Options{Hash: hashtest.Hash, Live: set})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // Grow gives an empty repository a history that the seed determines: commits
@@ -18,7 +20,7 @@ func (r *Repo) Grow(seed uint64, files, commits int) {
 	for n := range files {
 		h.edit(n)
 	}
-	fmt.Fprintf(&h.script, "M 160000 %040x vendor/module\n", seed+1)
+	fmt.Fprintf(&h.script, "M 160000 %0*x vendor/module\n", 2*hashtest.Hash.Size(), seed+1)
 	for mark := 2; mark <= commits; mark++ {
 		switch mark % 10 {
 		case 4:

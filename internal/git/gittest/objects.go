@@ -2,9 +2,9 @@ package gittest
 
 import (
 	"bytes"
-	"crypto/sha1"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
@@ -25,14 +25,14 @@ func (b *Builder) Entry(h pack.Header, data []byte) {
 // Add adds a whole object.
 func (b *Builder) Add(t git.Type, body []byte) git.ID {
 	b.Entry(pack.Header{Kind: pack.Kind(t)}, body)
-	return git.Hash(t, body)
+	return hashtest.Sum(t, body)
 }
 
 // Tree adds a tree that has the entries in the order given.
 func (b *Builder) Tree(entries ...git.TreeEntry) git.ID {
 	var body []byte
 	for _, e := range entries {
-		body = e.Append(body)
+		body = e.Append(hashtest.Hash, body)
 	}
 	return b.Add(git.TypeTree, body)
 }
@@ -49,7 +49,5 @@ func (b *Builder) Commit(tree git.ID, parents ...git.ID) git.ID {
 
 // Pack returns the pack so far.
 func (b *Builder) Pack() []byte {
-	data := append(pack.AppendPackHeader(nil, b.count), b.entries.Bytes()...)
-	sum := sha1.Sum(data)
-	return append(data, sum[:]...)
+	return hashtest.WithTrailer(append(pack.AppendPackHeader(nil, b.count), b.entries.Bytes()...))
 }

@@ -13,12 +13,13 @@ import (
 	"testing/iotest"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
 func admitting(t *testing.T, live *pack.Set, names ...string) ingest.Options {
-	o := ingest.Options{Live: live, TempDir: t.TempDir}
+	o := ingest.Options{Hash: hashtest.Hash, Live: live, TempDir: t.TempDir}
 	for _, name := range names {
 		if err := o.Admitted.Add(name); err != nil {
 			t.Fatal(err)
@@ -65,7 +66,7 @@ func TestEachCheckIsNamedAndCanBeAdmitted(t *testing.T) {
 		"duplicateEntries":        {tree(root.body + root.body)},
 		"treeNotSorted":           {tree(one.as("100644", "b") + root.body)},
 		"badFilemode":             {tree(one.as("644", "a"))},
-		"nullSha1":                {tree("160000 a\x00" + strings.Repeat("\x00", git.IDBytes))},
+		"nullSha1":                {tree("160000 a\x00" + strings.Repeat("\x00", hashtest.Hash.Size()))},
 		"largePathname":           nest(root, strings.Repeat("x", 255), 16),
 		"deepTree":                nest(root, "a", git.MaxTreeDepth),
 		"largeTree":               {wide(one, 4000), wide(wide(one, 4000), 4000)},
@@ -207,7 +208,7 @@ func TestSmallEditOfALargeFileIsStored(t *testing.T) {
 
 func TestWhatIsNoPackIsNotSpooled(t *testing.T) {
 	r := io.MultiReader(strings.NewReader("not a pack"), iotest.ErrReader(errors.New("read on")))
-	if _, err := ingest.Receive(t.Context(), r, ingest.Options{}); err == nil || !strings.Contains(err.Error(), "not a version 2 pack") {
+	if _, err := ingest.Receive(t.Context(), r, ingest.Options{Hash: hashtest.Hash}); err == nil || !strings.Contains(err.Error(), "not a version 2 pack") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/base/long"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -44,7 +45,7 @@ func TestDeltasOfLargeFilesNeedOnlyTheirCompressedSize(t *testing.T) {
 	again := blob("again" + edited.body)
 	set, disk := pack.NewSet(nil), &smallDisk{maxBytes: 2 << 20}
 	for _, objects := range [][]object{{large, edited.on(large)}, {again.on(edited), blob(again.body + "!").on(again), short.on(large)}} {
-		result, err := ingest.Receive(cost.With(t.Context(), disk), bytes.NewReader(craft(objects...)), ingest.Options{Live: set, TempDir: t.TempDir})
+		result, err := ingest.Receive(cost.With(t.Context(), disk), bytes.NewReader(craft(objects...)), ingest.Options{Hash: hashtest.Hash, Live: set, TempDir: t.TempDir})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -63,7 +64,7 @@ func TestDeltasOfAFileThatDoesNotCompress(t *testing.T) {
 	noise := make([]byte, pack.MaxDeltaBytes)
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	large := blob(string(noise))
-	first, err := ingest.Receive(t.Context(), bytes.NewReader(craft(large)), ingest.Options{Live: pack.NewSet(nil), TempDir: t.TempDir})
+	first, err := ingest.Receive(t.Context(), bytes.NewReader(craft(large)), ingest.Options{Hash: hashtest.Hash, Live: pack.NewSet(nil), TempDir: t.TempDir})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,7 +72,7 @@ func TestDeltasOfAFileThatDoesNotCompress(t *testing.T) {
 	set, edited := pack.NewSet(nil).With(first.File), blob(large.body+"edited").on(large)
 	push := func(t *testing.T, objects ...object) error {
 		ctx := cost.With(t.Context(), &smallDisk{maxBytes: pack.MaxDeltaBytes * 5 / 2})
-		result, err := ingest.Receive(ctx, bytes.NewReader(craft(objects...)), ingest.Options{Live: set, TempDir: t.TempDir})
+		result, err := ingest.Receive(ctx, bytes.NewReader(craft(objects...)), ingest.Options{Hash: hashtest.Hash, Live: set, TempDir: t.TempDir})
 		if err == nil {
 			checkHolds(t, set, result.File, objects...)
 			result.Close()
@@ -91,7 +92,7 @@ func TestDeltasOfAFileThatDoesNotCompress(t *testing.T) {
 		for _, line := range []string{"a", "b", "c"} {
 			versions = append(versions, blob(large.body+line).on(large))
 		}
-		result, err := ingest.Receive(t.Context(), bytes.NewReader(craft(versions...)), ingest.Options{Live: set, TempDir: t.TempDir})
+		result, err := ingest.Receive(t.Context(), bytes.NewReader(craft(versions...)), ingest.Options{Hash: hashtest.Hash, Live: set, TempDir: t.TempDir})
 		if err == nil {
 			result.Close()
 		}

@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -33,11 +34,11 @@ func TestCondemnedObjectsAreRescued(t *testing.T) {
 		"sent again by the push": {[]object{three}, []object{three}, git.ID{}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			result := receive(t, craft(c.sent...), ingest.Options{Live: live, Copyable: condemned, Tips: []git.ID{c.tip}})
+			result := receive(t, craft(c.sent...), ingest.Options{Hash: hashtest.Hash, Live: live, Copyable: condemned, Tips: []git.ID{c.tip}})
 			checkHolds(t, live, result.File, c.stored...)
 			fsck(t, live.With(result.File))
 
-			result = receive(t, craft(c.sent...), ingest.Options{Live: before, Tips: []git.ID{c.tip}})
+			result = receive(t, craft(c.sent...), ingest.Options{Hash: hashtest.Hash, Live: before, Tips: []git.ID{c.tip}})
 			if changed, err := result.Check(t.Context(), before, nil); changed || err != nil {
 				t.Fatalf("Check with nothing condemned = %v, %v", changed, err)
 			}
@@ -53,7 +54,7 @@ func TestCondemnedObjectsAreRescued(t *testing.T) {
 }
 
 func TestCheckAcceptsADeeperBaseAndNoticesADroppedOne(t *testing.T) {
-	result := receive(t, craft(three.on(two)), ingest.Options{Live: setOf(t, two)})
+	result := receive(t, craft(three.on(two)), ingest.Options{Hash: hashtest.Hash, Live: setOf(t, two)})
 	deeper := setOf(t, one, two.on(one))
 	if changed, err := result.Check(t.Context(), deeper, nil); changed || err != nil {
 		t.Fatalf("Check = %v, %v", changed, err)
@@ -72,9 +73,9 @@ func TestWaitsOnlyForWhatItNeeds(t *testing.T) {
 		}
 		return nil
 	})
-	receive(t, craft(three.on(two), two), ingest.Options{Live: arriving})
+	receive(t, craft(three.on(two), two), ingest.Options{Hash: hashtest.Hash, Live: arriving})
 	if waits.Load() != 0 {
 		t.Error("a self-contained push waited for more than an index")
 	}
-	checkHolds(t, arriving, receive(t, craft(root, two.on(one)), ingest.Options{Live: arriving}).File, root, two)
+	checkHolds(t, arriving, receive(t, craft(root, two.on(one)), ingest.Options{Hash: hashtest.Hash, Live: arriving}).File, root, two)
 }

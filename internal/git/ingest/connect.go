@@ -37,7 +37,7 @@ func (c *closure) followAll() error {
 			return err
 		}
 		e := &c.entries[i]
-		for n := range e.linkCount() {
+		for n := range c.linkCount(e) {
 			err := c.follow(c.linkAt(e, n), link{id: e.id, typ: e.typ})
 			if err == nil && n%measureStride == measureStride-1 {
 				err = cost.Check(c.ctx)
@@ -151,7 +151,7 @@ func (c *closure) followRescued() error {
 		if err != nil {
 			return fmt.Errorf("reviving %v: %w", o.ID, err)
 		}
-		err = eachLink(o.Type, body, nil, func(to link) error { return c.follow(to, link{id: o.ID, typ: o.Type}) })
+		err = eachLink(o.ID.Hash(), o.Type, body, nil, func(to link) error { return c.follow(to, link{id: o.ID, typ: o.Type}) })
 		if err != nil {
 			return err
 		}

@@ -2,12 +2,12 @@ package ingest_test
 
 import (
 	"bytes"
-	"crypto/sha1"
 	"fmt"
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -19,7 +19,7 @@ type object struct {
 	base *object
 }
 
-func (o object) id() git.ID { return git.Hash(o.typ, []byte(o.body)) }
+func (o object) id() git.ID { return hashtest.Sum(o.typ, []byte(o.body)) }
 
 func (o object) on(base object) object {
 	o.base = &base
@@ -28,7 +28,7 @@ func (o object) on(base object) object {
 
 func (o object) as(mode, name string) string {
 	id := o.id()
-	return mode + " " + name + "\x00" + string(id[:])
+	return mode + " " + name + "\x00" + string(id.Bytes())
 }
 
 func blob(body string) object { return object{typ: git.TypeBlob, body: body} }
@@ -61,8 +61,7 @@ func deltaEntry(base object, delta []byte) []byte {
 
 func seal(count int, entries ...[]byte) []byte {
 	data := append(pack.AppendPackHeader(nil, count), bytes.Join(entries, nil)...)
-	sum := sha1.Sum(data)
-	return append(data, sum[:]...)
+	return hashtest.WithTrailer(data)
 }
 
 func craft(objects ...object) []byte {

@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -20,7 +21,7 @@ func TestAnotherPackOnTheDiskHidesNoObjectOfAPush(t *testing.T) {
 	large := make([]byte, 2*scratch.HeapBytes)
 	rand.Read(large)
 	receive := func(dir string, variant, count int) (*ingest.Result, git.ID) {
-		var objects compose.Pack
+		objects := compose.Pack{Hash: hashtest.Hash}
 		id, err := objects.Add(git.TypeBlob, large)
 		tips := []git.ID{id}
 		for i := 0; i < count && err == nil; i++ {
@@ -31,7 +32,7 @@ func TestAnotherPackOnTheDiskHidesNoObjectOfAPush(t *testing.T) {
 			t.Fatal(err)
 		}
 		result, err := ingest.Receive(t.Context(), bytes.NewReader(objects.Bytes()),
-			ingest.Options{Live: pack.NewSet(nil), Tips: tips, TempDir: func() string { return dir }})
+			ingest.Options{Hash: hashtest.Hash, Live: pack.NewSet(nil), Tips: tips, TempDir: func() string { return dir }})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -15,7 +15,7 @@ type sentPack struct {
 	sent    *scratch.Spool
 	input   []byte
 	entries []entry
-	// inflated holds the data of the short entries of a small push.
+	// inflated holds the data of the short entries of a small push, and of its blobs if there is heap to spare.
 	inflated [][]byte
 	// refBases numbers the ids that ref deltas name. refDeltas lists the deltas
 	// that wait for each, until a worker takes the list.
@@ -66,8 +66,10 @@ func (p *sentPack) entry(ref entryRef) *entry { return &p.entries[ref-1] }
 
 func (p *sentPack) isSmall() bool { return len(p.entries) <= smallPushObjects }
 
+func (p *sentPack) isKept(ref entryRef) bool { return p.isSmall() && p.inflated[ref-1] != nil }
+
 // parse returns the header and zlib stream of an entry that scan has passed.
 func (p *sentPack) parse(e *entry) (pack.Header, []byte) {
-	h, n, _ := pack.ParseHeader(p.input[e.start:e.end])
+	h, n, _ := pack.ParseHeader(p.Hash, p.input[e.start:e.end])
 	return h, p.input[e.start+int64(n) : e.end]
 }

@@ -13,8 +13,8 @@ import (
 // body of its delta base, if all that the base names is known to exist or will be
 // checked.
 func (w *worker) examine(e *entry, body buffer, checkedBase []byte) error {
-	w.startHash(e)
-	if err := body.copyAll(cost.Writer(w.ctx, w.hash)); err != nil {
+	w.hasher.Start(e.typ, int64(e.size))
+	if err := body.copyAll(cost.Writer(w.ctx, w.hasher)); err != nil {
 		return err
 	}
 	if err := w.identify(e); err != nil || e.live {
@@ -26,7 +26,7 @@ func (w *worker) examine(e *entry, body buffer, checkedBase []byte) error {
 		}
 		return nil
 	}
-	specials, err := git.Check(e.typ, body.data, w.Admitted.For(e.id))
+	specials, err := git.Check(w.Hash, e.typ, body.data, w.Admitted.For(e.id))
 	if err != nil {
 		return refuseObject(e.typ, e.id, err)
 	}
@@ -38,7 +38,7 @@ func (w *worker) examine(e *entry, body buffer, checkedBase []byte) error {
 		checkedBase = nil
 	}
 	e.links.start = w.spool.Len()
-	err = eachLink(e.typ, body.data, checkedBase, w.recordLink)
+	err = eachLink(w.Hash, e.typ, body.data, checkedBase, w.recordLink)
 	// Special files are checked even if the base has them, since the base's checks may
 	// have been waived.
 	for i := 0; err == nil && i < len(specials); i++ {
@@ -49,32 +49,26 @@ func (w *worker) examine(e *entry, body buffer, checkedBase []byte) error {
 }
 
 func (w *worker) recordLink(l link) error {
-	_, err := w.spool.Write(l.append(w.buf[:0]))
+	_, err := w.spool.Write(l.append(w.Hash, w.buf[:0]))
 	return err
 }
 
 // examineStream is examine for a blob that is still compressed.
 func (w *worker) examineStream(e *entry, stream []byte) error {
-	w.startHash(e)
-	if _, err := pack.InflateTo(cost.Writer(w.ctx, w.hash), int64(e.size), stream); err != nil {
+	w.hasher.Start(e.typ, int64(e.size))
+	if _, err := pack.InflateTo(cost.Writer(w.ctx, w.hasher), int64(e.size), stream); err != nil {
 		return err
 	}
 	return w.identify(e)
 }
 
-func (w *worker) startHash(e *entry) {
-	w.hash.Reset()
-	w.hash.Write(git.AppendHeader(w.buf[:0], e.typ, int64(e.size)))
-}
-
-// identify finishes the hash. It rejects both halves of any known kind of SHA-1
-// collision, so an equal id among the live objects means equal content.
+// identify finishes the hash. An equal id among the live objects means equal content.
 func (w *worker) identify(e *entry) error {
-	sum, collides := w.hash.CollisionResistantSum(w.buf[:0])
+	id, collides := w.hasher.Finish()
 	if collides {
 		return refuse("the object at byte %d of the pack is part of a SHA-1 collision attack", e.start)
 	}
-	e.id, e.worker = git.ID(sum), w.number
+	e.id, e.worker = id, w.number
 	o, live, err := w.Live.First(e.id)
 	if err != nil {
 		return err
@@ -99,34 +93,37 @@ type link struct {
 }
 
 const (
-	linkBytes  = git.IDBytes + 4
-	removedBit = 0x80
+	afterLinkIDBytes = 4
+	removedBit       = 0x80
 )
 
-func (l link) append(dst []byte) []byte {
+func (j *job) linkBytes() int { return j.Hash.Size() + afterLinkIDBytes }
+
+func (l link) append(h git.Hash, dst []byte) []byte {
 	if l.removed {
 		l.typ |= removedBit
 	}
-	dst = append(append(dst, l.id[:]...), byte(l.typ), byte(l.special))
+	dst = append(h.Append(dst, l.id), byte(l.typ), byte(l.special))
 	return binary.LittleEndian.AppendUint16(dst, l.nameBytes)
 }
 
 // linkAt decodes link number n of an entry. A commit's first is its tree.
 func (p *sentPack) linkAt(e *entry, n int) link {
-	b := p.spools[e.worker].Bytes()[e.links.start+int64(n)*linkBytes:]
-	typ := git.Type(b[git.IDBytes])
-	return link{git.ID(b), typ &^ removedBit, git.SpecialFile(b[git.IDBytes+1]), binary.LittleEndian.Uint16(b[git.IDBytes+2:]), typ&removedBit != 0}
+	b := p.spools[e.worker].Bytes()[e.links.start+int64(n*p.linkBytes()):]
+	id, b := p.Hash.ID(b), b[p.Hash.Size():]
+	typ := git.Type(b[0])
+	return link{id, typ &^ removedBit, git.SpecialFile(b[1]), binary.LittleEndian.Uint16(b[2:]), typ&removedBit != 0}
 }
 
-func (e *entry) linkCount() int { return int((e.links.end - e.links.start) / linkBytes) }
+func (p *sentPack) linkCount(e *entry) int { return int(e.links.end-e.links.start) / p.linkBytes() }
 
 // eachLink calls fn for what an object names. For a tree it
 // skips the entries shared with checkedBase, so that a change to one file of a
 // thousand costs few lookups.
-func eachLink(t git.Type, body, checkedBase []byte, fn func(link) error) error {
+func eachLink(h git.Hash, t git.Type, body, checkedBase []byte, fn func(link) error) error {
 	switch t {
 	case git.TypeTree:
-		return git.CompareTrees(checkedBase, body, func(old, e git.TreeEntry) (err error) {
+		return git.CompareTrees(h, checkedBase, body, func(old, e git.TreeEntry) (err error) {
 			if old.Name != nil {
 				err = fn(link{id: old.ID, typ: old.Mode.Type(), removed: true})
 			}

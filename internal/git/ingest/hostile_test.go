@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 )
@@ -68,7 +69,7 @@ func TestRefusals(t *testing.T) {
 		{name: "missing blob in a delta", data: craft(tree(root.body + two.as("100644", "b")).on(root)), want: "names blob"},
 		{name: "changed type in a delta", data: craft(tree(one.as("40000", "a")).on(root)), want: "but it is a blob"},
 		{name: "tag of the wrong type", data: craft(object{typ: git.TypeTag, body: fmt.Sprintf("object %v\ntype commit\ntag v1\n", one.id())}), want: "but it is a blob"},
-		{name: "malformed commit", data: craft(object{typ: git.TypeCommit, body: first.body[:46]}), want: "cannot be admitted: nothing follows the tree"},
+		{name: "malformed commit", data: craft(object{typ: git.TypeCommit, body: first.body[:len("tree \n")+2*hashtest.Hash.Size()]}), want: "cannot be admitted: nothing follows the tree"},
 		{name: ".git", data: craft(tree(root.as("40000", ".G\u200cit"))), want: "checked out as .git"},
 		{name: "dot dot", data: craft(tree(root.as("40000", ".."))), want: "not a file name"},
 		{name: "duplicate made by a delta", data: craft(tree(root.body + root.body).on(root)), want: "twice"},
@@ -76,7 +77,7 @@ func TestRefusals(t *testing.T) {
 		{name: ".gitmodules as a delta", data: craft(blob(modules.body+"\n").on(modules), tree(blob(modules.body+"\n").as("100644", "GITMOD~1"))), want: "unsafe submodule url"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			_, err := ingest.Receive(t.Context(), bytes.NewReader(c.data), ingest.Options{Live: live, Tips: []git.ID{c.tip}, Limits: c.limits})
+			_, err := ingest.Receive(t.Context(), bytes.NewReader(c.data), ingest.Options{Hash: hashtest.Hash, Live: live, Tips: []git.ID{c.tip}, Limits: c.limits})
 			if _, ok := errors.AsType[*ingest.Error](err); !ok || !strings.Contains(err.Error(), c.want) {
 				t.Errorf("got %v, want a refusal with %q", err, c.want)
 			}
@@ -87,13 +88,13 @@ func TestRefusals(t *testing.T) {
 func TestOurFailuresAreNotTheClients(t *testing.T) {
 	live := setOf(t, one)
 	live.Files()[0].GitPack()[pack.HeaderBytes+5]++
-	_, err := ingest.Receive(t.Context(), bytes.NewReader(craft(two.on(one))), ingest.Options{Live: live})
+	_, err := ingest.Receive(t.Context(), bytes.NewReader(craft(two.on(one))), ingest.Options{Hash: hashtest.Hash, Live: live})
 	if _, refused := errors.AsType[*ingest.Error](err); refused || !errors.Is(err, pack.ErrCorrupt) {
 		t.Errorf("with a corrupt base: %v", err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := ingest.Receive(ctx, bytes.NewReader(craft(two)), ingest.Options{}); !errors.Is(err, context.Canceled) {
+	if _, err := ingest.Receive(ctx, bytes.NewReader(craft(two)), ingest.Options{Hash: hashtest.Hash}); !errors.Is(err, context.Canceled) {
 		t.Errorf("when cancelled: %v", err)
 	}
 }
@@ -112,13 +113,13 @@ func TestOddButValidPacks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			// A small push must not touch the disk.
-			result := receive(t, craft(c.sent...), ingest.Options{Live: live, TempDir: func() string { return "/nonexistent" }})
+			result := receive(t, craft(c.sent...), ingest.Options{Hash: hashtest.Hash, Live: live, TempDir: func() string { return "/nonexistent" }})
 			checkHolds(t, live, result.File, c.stored...)
 			fsck(t, live.With(result.File))
 		})
 	}
 	for _, data := range [][]byte{nil, craft(), craft(one)} {
-		if result := receive(t, data, ingest.Options{Live: live, Tips: []git.ID{one.id(), {}}}); result.Bytes() != nil {
+		if result := receive(t, data, ingest.Options{Hash: hashtest.Hash, Live: live, Tips: []git.ID{one.id(), {}}}); result.Bytes() != nil {
 			t.Errorf("%q stored something", data)
 		}
 	}
@@ -129,7 +130,7 @@ func TestLongChainsAreCut(t *testing.T) {
 	for n := range 1500 {
 		chain = append(chain, blob(fmt.Sprint(one.body, n)).on(chain[n]))
 	}
-	file := receive(t, craft(chain...), ingest.Options{}).File
+	file := receive(t, craft(chain...), ingest.Options{Hash: hashtest.Hash}).File
 	checkHolds(t, pack.NewSet(pack.NewCache(1<<20)), file, chain...)
 	for o := range file.All() {
 		if o.Depth != int(o.Row)%(pack.MaxDepth+1) {
@@ -162,7 +163,7 @@ func FuzzPackBytes(f *testing.F) {
 }
 
 func checkAccepted(t *testing.T, live *pack.Set, data []byte) {
-	result, err := ingest.Receive(t.Context(), bytes.NewReader(data), ingest.Options{Live: live, Limits: ingest.Limits{ObjectBytes: 1 << 20}})
+	result, err := ingest.Receive(t.Context(), bytes.NewReader(data), ingest.Options{Hash: hashtest.Hash, Live: live, Limits: ingest.Limits{ObjectBytes: 1 << 20}})
 	if _, refused := errors.AsType[*ingest.Error](err); refused {
 		return
 	} else if err != nil {
@@ -176,12 +177,12 @@ func checkAccepted(t *testing.T, live *pack.Set, data []byte) {
 	for o := range result.File.All() {
 		body, err := set.Body(o)
 		if err == nil {
-			_, err = git.Check(o.Type, body, 0)
+			_, err = git.Check(hashtest.Hash, o.Type, body, 0)
 		}
-		if err != nil || git.Hash(o.Type, body) != o.ID {
+		if err != nil || hashtest.Sum(o.Type, body) != o.ID {
 			t.Fatalf("%+v reads as %q, %v", o, body, err)
 		}
-		for it := git.IterTree(body); o.Type == git.TypeTree && it.Next(); {
+		for it := git.IterTree(hashtest.Hash, body); o.Type == git.TypeTree && it.Next(); {
 			if child, _ := set.Get(it.Entry.ID); it.Entry.Mode.Type() != git.TypeCommit && child.Type != it.Entry.Mode.Type() {
 				t.Fatalf("tree %q names %+v", body, child)
 			}
@@ -192,7 +193,7 @@ func checkAccepted(t *testing.T, live *pack.Set, data []byte) {
 // Git takes a delta that has no result for a corrupt entry, however short its base is.
 func TestEmptyFileIsStoredWhole(t *testing.T) {
 	base := blob("base")
-	result := receive(t, seal(2, base.entry(), deltaEntry(base, []byte("\x04\x80\x80\x00"))), ingest.Options{})
+	result := receive(t, seal(2, base.entry(), deltaEntry(base, []byte("\x04\x80\x80\x00"))), ingest.Options{Hash: hashtest.Hash})
 	if o, ok, err := result.File.Find(blob("").id()); !ok || o.Depth > 0 {
 		t.Errorf("it has the depth %d: %v", o.Depth, err)
 	}
@@ -202,6 +203,6 @@ func TestPaddedStreamIsRefused(t *testing.T) {
 	padded := func(blocks int) []byte {
 		return seal(1, []byte("\x30\x78\x01"+strings.Repeat("\x00\x00\x00\xff\xff", blocks)+"\x01\x00\x00\xff\xff\x00\x00\x00\x01"))
 	}
-	receive(t, padded(10), ingest.Options{})
-	checkRefused(t, padded(10_000), ingest.Options{}, "no compressor pads it so")
+	receive(t, padded(10), ingest.Options{Hash: hashtest.Hash})
+	checkRefused(t, padded(10_000), ingest.Options{Hash: hashtest.Hash}, "no compressor pads it so")
 }

@@ -37,6 +37,7 @@ import (
 
 // Options describe the repository that receives a push.
 type Options struct {
+	Hash git.Hash
 	// Live holds the objects that the push may depend on. Condemned holds those that
 	// collection is about to remove: any that the push needs are copied into its
 	// own pack. Either may be nil.
@@ -96,6 +97,8 @@ type Result struct {
 	HasLFSPointers bool
 	// TracksLFS says that one of the new trees has rules that can give paths to Git LFS.
 	TracksLFS bool
+	// HasSubmodules says that one of them brings a .gitmodules with a relative URL.
+	HasSubmodules bool
 
 	options Options
 	needs   *needs
@@ -112,10 +115,10 @@ type Result struct {
 // nil or empty r it checks only the tips. The caller must close the Result.
 func Receive(ctx context.Context, r io.Reader, o Options) (*Result, error) {
 	o.Limits = o.Limits.withDefaults()
-	result := &Result{options: o, inputSpace: scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.PackBytes)}
+	result := &Result{options: o, inputSpace: scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.PackBytes).Borrowing()}
 	result.options.Live, result.options.Copyable, result.options.Progress, result.options.Repair = nil, nil, nil, nil
 	var err error
-	if result.input, err = spool(ctx, r, result.inputSpace, o.Limits); err == nil {
+	if result.input, err = spool(ctx, o.Hash, r, result.inputSpace, o.Limits); err == nil {
 		for again := true; again; {
 			if _, err = result.build(ctx, o); err == nil || o.Repair == nil {
 				break
@@ -185,7 +188,7 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 		next  Result
 		last  *job
 	)
-	output := scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.scratchBytes())
+	output := scratch.NewSpaceFor(ctx, o.TempDir, o.Limits.scratchBytes()).Borrowing()
 	stored, err := output.Produce(func(out io.Writer, work *scratch.Space) (err error) {
 		last = newJob(ctx, r.input.Len(), o, work)
 		last.compact = r.compact
@@ -217,6 +220,7 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 	r.needs = trees.needs
 	r.HasLFSPointers = next.HasLFSPointers
 	r.TracksLFS = trees.tracksLFS
+	r.HasSubmodules = trees.hasSubmodules
 	if !changed {
 		output.Close()
 		return false, nil

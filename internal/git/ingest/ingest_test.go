@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -23,9 +24,9 @@ func checkAgainstGit(t *testing.T, set *pack.Set, repo *gittest.Repo, revs ...st
 	t.Helper()
 	set = pack.NewSet(nil, set.Files()...)
 	for line := range strings.Lines(repo.Git(append([]string{"rev-list", "--objects"}, revs...)...)) {
-		id, _ := git.ParseID(line[:40])
+		id, _ := git.ParseID(line[:2*hashtest.Hash.Size()])
 		typ, body, err := set.Read(id)
-		if err != nil || git.Hash(typ, body) != id {
+		if err != nil || hashtest.Sum(typ, body) != id {
 			t.Fatalf("Read(%v) = %v, %q, %v", id, typ, body, err)
 		}
 	}
@@ -98,7 +99,7 @@ func TestCorruptScratchFileIsDetected(t *testing.T) {
 	rand.Read(noise)
 	repo := gittest.New(t)
 	repo.Commit(map[string]string{"large": string(noise)})
-	result, err := ingest.Receive(t.Context(), bytes.NewReader(repo.Pack("HEAD")), ingest.Options{TempDir: t.TempDir})
+	result, err := ingest.Receive(t.Context(), bytes.NewReader(repo.Pack("HEAD")), ingest.Options{Hash: hashtest.Hash, TempDir: t.TempDir})
 	if err != nil || result.Stored().Check() != nil {
 		t.Fatal("a sound pack is not intact:", err)
 	}
@@ -122,7 +123,7 @@ func TestDamagedSpoolIsNotBlamedOnTheClient(t *testing.T) {
 		scratchtest.Flip(t, dir, 1000)
 		return 0, io.EOF
 	})
-	_, err := ingest.Receive(t.Context(), io.MultiReader(bytes.NewReader(repo.Pack("HEAD")), damage), ingest.Options{TempDir: func() string { return dir }})
+	_, err := ingest.Receive(t.Context(), io.MultiReader(bytes.NewReader(repo.Pack("HEAD")), damage), ingest.Options{Hash: hashtest.Hash, TempDir: func() string { return dir }})
 	if _, blamed := errors.AsType[*ingest.Error](err); blamed || !errors.Is(err, scratch.ErrDamaged) {
 		t.Errorf("got %v", err)
 	}

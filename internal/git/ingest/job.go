@@ -37,6 +37,8 @@ type job struct {
 	// expansion is the number of bytes that the pack may still expand by, of maxExpansionBytes.
 	expansion         atomic.Int64
 	maxExpansionBytes int64
+	// keptBytes is what it has borrowed for sentPack.inflated.
+	keptBytes int64
 	// compact has large blobs kept compressed. MappedLarge says that this would have saved room.
 	compact     bool
 	mappedLarge atomic.Bool
@@ -59,6 +61,7 @@ func newJob(ctx context.Context, sentBytes int64, o Options, space *scratch.Spac
 
 // run writes the stored pack, and returns the checks that are left for it.
 func (j *job) run(sent *scratch.Spool, out io.Writer) (_ *treeCheck, hasLFSPointers bool, _ error) {
+	defer j.releaseKept()
 	p, err := scan(j, sent)
 	if err != nil {
 		return nil, false, err

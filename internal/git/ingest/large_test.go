@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -34,7 +35,7 @@ func TestLargeObjectsStayOffTheHeap(t *testing.T) {
 		data := craft(objects...)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		file := receive(t, data, ingest.Options{Live: set, TempDir: t.TempDir}).File
+		file := receive(t, data, ingest.Options{Hash: hashtest.Hash, Live: set, TempDir: t.TempDir}).File
 		runtime.ReadMemStats(&after)
 		if allocated := after.TotalAlloc - before.TotalAlloc; allocated > uint64(len(huge.body)) {
 			t.Errorf("allocated %d bytes", allocated)
@@ -68,7 +69,7 @@ func BenchmarkOneCommit(b *testing.B) {
 			b.ReportAllocs()
 			var stored int
 			for b.Loop() {
-				result, err := ingest.Receive(b.Context(), bytes.NewReader(data), ingest.Options{Live: live, Tips: []git.ID{tip}})
+				result, err := ingest.Receive(b.Context(), bytes.NewReader(data), ingest.Options{Hash: hashtest.Hash, Live: live, Tips: []git.ID{tip}})
 				if err != nil {
 					b.Fatal(err)
 				}
@@ -96,7 +97,7 @@ func BenchmarkImport(b *testing.B) {
 		b.SetBytes(int64(len(data)))
 		b.ReportAllocs()
 		for b.Loop() {
-			result := receive(b, data, ingest.Options{TempDir: b.TempDir})
+			result := receive(b, data, ingest.Options{Hash: hashtest.Hash, TempDir: b.TempDir})
 			b.ReportMetric(float64(result.File.Len()), "objects")
 			b.ReportMetric(float64(len(data)), "sent-bytes")
 		}
@@ -118,7 +119,7 @@ func TestEntriesSharedWithALiveBaseAreNotLookedUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	file, _ := pack.Open(out.Bytes())
-	receive(t, craft(two, tree(root.body+two.as("100644", "b")).on(root)), ingest.Options{Live: pack.NewSet(nil, file)})
+	receive(t, craft(two, tree(root.body+two.as("100644", "b")).on(root)), ingest.Options{Hash: hashtest.Hash, Live: pack.NewSet(nil, file)})
 }
 
 func TestDeeplyBranchingDeltasAreRefused(t *testing.T) {
@@ -127,7 +128,7 @@ func TestDeeplyBranchingDeltasAreRefused(t *testing.T) {
 		spine := objects[len(objects)-1]
 		objects = append(objects, blob(fmt.Sprint("leaf", n)).on(spine), blob(fmt.Sprint("spine", n)).on(spine))
 	}
-	_, err := ingest.Receive(t.Context(), bytes.NewReader(craft(objects...)), ingest.Options{})
+	_, err := ingest.Receive(t.Context(), bytes.NewReader(craft(objects...)), ingest.Options{Hash: hashtest.Hash})
 	if err == nil || !strings.Contains(err.Error(), "branch more than") {
 		t.Errorf("got %v", err)
 	}
@@ -145,7 +146,7 @@ func TestOneLargeBlobTakesOneProcessor(t *testing.T) {
 	noise, most := make([]byte, 2<<20), 0
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	data := craft(blob("small"), blob(string(noise)))
-	result, err := ingest.Receive(cost.With(t.Context(), widthMeter{most: &most}), bytes.NewReader(data), ingest.Options{TempDir: t.TempDir})
+	result, err := ingest.Receive(cost.With(t.Context(), widthMeter{most: &most}), bytes.NewReader(data), ingest.Options{Hash: hashtest.Hash, TempDir: t.TempDir})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -159,7 +160,7 @@ func TestTrailerIsFoundHoweverThePackArrives(t *testing.T) {
 	data := craft(blob("one"), blob("two"))
 	for cut := range len(data) {
 		pieces := io.MultiReader(bytes.NewReader(data[:cut]), iotest.OneByteReader(bytes.NewReader(data[cut:])))
-		result, err := ingest.Receive(t.Context(), pieces, ingest.Options{})
+		result, err := ingest.Receive(t.Context(), pieces, ingest.Options{Hash: hashtest.Hash})
 		if err != nil {
 			t.Fatalf("with %d bytes in the first piece: %v", cut, err)
 		}
@@ -184,7 +185,7 @@ func TestScratchFileThatIsCutShortFailsOnlyItsPush(t *testing.T) {
 	}
 	dir := t.TempDir()
 	ctx := cost.With(t.Context(), cutter{cut: func() { scratchtest.Cut(t, dir) }})
-	if _, err := ingest.Receive(ctx, bytes.NewReader(craft(objects...)), ingest.Options{TempDir: func() string { return dir }}); !errors.Is(err, scratch.ErrDamaged) {
+	if _, err := ingest.Receive(ctx, bytes.NewReader(craft(objects...)), ingest.Options{Hash: hashtest.Hash, TempDir: func() string { return dir }}); !errors.Is(err, scratch.ErrDamaged) {
 		t.Errorf("it ended with %v", err)
 	}
 }
@@ -222,7 +223,7 @@ func TestDamageThatComesAndGoesIsNotStored(t *testing.T) {
 			mend = func() {}
 		}
 	}})
-	if _, err := ingest.Receive(ctx, bytes.NewReader(sent), ingest.Options{TempDir: func() string { return dir }}); !errors.Is(err, scratch.ErrDamaged) {
+	if _, err := ingest.Receive(ctx, bytes.NewReader(sent), ingest.Options{Hash: hashtest.Hash, TempDir: func() string { return dir }}); !errors.Is(err, scratch.ErrDamaged) {
 		t.Errorf("it ended with %v", err)
 	}
 }

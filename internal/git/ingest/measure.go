@@ -51,7 +51,7 @@ func (c *closure) measure() error {
 			}
 			top := &todo[len(todo)-1]
 			e := c.entry(top.ref)
-			if int(top.next) == e.linkCount() {
+			if int(top.next) == c.linkCount(e) {
 				top.finish(e)
 				todo = todo[:len(todo)-1]
 				continue

@@ -123,7 +123,7 @@ func (tc *treeCheck) checkNames(set *pack.Set, root git.ID, at folder) ([]*folde
 		if version == 0 {
 			tc.unchecked += at.list(body, folders, tooLong)
 		} else {
-			tc.unchecked += inherit(body, folders, tooLong)
+			tc.unchecked += inherit(tc.Hash, body, folders, tooLong)
 		}
 		if tc.unchecked > maxRemembered {
 			return nil, refuse("tree %v has too many folders to check", at.tree)
@@ -137,7 +137,7 @@ func (tc *treeCheck) checkNames(set *pack.Set, root git.ID, at folder) ([]*folde
 
 // list adds a folder's own folders, and the names that are too long for it. It counts the former.
 func (f folder) list(body []byte, folders map[string]*folder, tooLong map[string]bool) int {
-	for it := git.IterTree(body); it.Next(); {
+	for it := git.IterTree(f.tree.Hash(), body); it.Next(); {
 		path := f.path.Under(len(it.Entry.Name))
 		if len(it.Entry.Name) > git.MaxNameBytes || path.PathBytes >= git.MaxPathBytes {
 			tooLong[string(it.Entry.Name)] = true
@@ -150,8 +150,8 @@ func (f folder) list(body []byte, folders map[string]*folder, tooLong map[string
 }
 
 // inherit excuses the names that an earlier version of a folder has. It counts the versions that it adds to folders.
-func inherit(earlier []byte, folders map[string]*folder, tooLong map[string]bool) (added int) {
-	for it := git.IterTree(earlier); it.Next(); {
+func inherit(h git.Hash, earlier []byte, folders map[string]*folder, tooLong map[string]bool) (added int) {
+	for it := git.IterTree(h, earlier); it.Next(); {
 		delete(tooLong, string(it.Entry.Name))
 		if f := folders[string(it.Entry.Name)]; f != nil && it.Entry.Mode.Type() == git.TypeTree {
 			f.before = append(f.before, it.Entry.ID)

@@ -150,7 +150,7 @@ func (w *worker) fromEntry(i int) error {
 	h, stream := w.parse(e)
 	e.typ, e.size = git.Type(h.Kind), uint32(h.Size)
 	// A large blob is hashed as a stream, and inflated into memory only if a delta needs it.
-	streamed := e.typ == git.TypeBlob && h.Size > maxFreeBufferBytes
+	streamed := e.typ == git.TypeBlob && h.Size > maxFreeBufferBytes && !w.isKept(ref)
 	var body buffer
 	var err error
 	if streamed {

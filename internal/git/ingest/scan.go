@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha1"
 	"encoding/binary"
 	"errors"
 	"hash"
@@ -26,7 +25,7 @@ const (
 	// A zlib stream may take twice its content and streamSlackBytes. It is stored as it is, so a
 	// padded one would cost every later reader of the object memory and time that its size does not show.
 	streamSlackBytes = 4 << 10
-	// maxKeptBytes bounds each item of sentPack.inflated.
+	// maxKeptBytes bounds each item of sentPack.inflated for which nothing is borrowed.
 	maxKeptBytes = 16 << 10
 	readBytes    = 64 << 10
 )
@@ -36,11 +35,11 @@ var errNotAPack = refuse("the data is not a version 2 pack, or is truncated")
 var readBuffers = sync.Pool{New: func() any { return new([readBytes]byte) }}
 
 // spool reads the whole pack and verifies its signature and trailer.
-func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits) (*scratch.Spool, error) {
+func spool(ctx context.Context, h git.Hash, r io.Reader, space *scratch.Space, limits Limits) (*scratch.Spool, error) {
 	buffer := readBuffers.Get().(*[readBytes]byte)
 	defer readBuffers.Put(buffer)
 	s, start := space.Spool(), make([]byte, 0, len(pack.Signature))
-	sum := trailerCheck{hash: sha1.New()}
+	sum := trailerCheck{hash: h.New()}
 	for done := r == nil; !done; {
 		n, err := r.Read(buffer[:])
 		done = errors.Is(err, io.EOF)
@@ -65,7 +64,7 @@ func spool(ctx context.Context, r io.Reader, space *scratch.Space, limits Limits
 	if err != nil || len(data) == 0 {
 		return s, err
 	}
-	if len(data) < pack.HeaderBytes+pack.TrailerBytes {
+	if len(data) < pack.HeaderBytes+h.Size() {
 		return nil, errNotAPack
 	}
 	if !bytes.Equal(sum.hash.Sum(nil), sum.last) {
@@ -81,7 +80,7 @@ type trailerCheck struct {
 }
 
 func (c *trailerCheck) add(data []byte) {
-	passed := max(0, len(c.last)+len(data)-pack.TrailerBytes)
+	passed := max(0, len(c.last)+len(data)-c.hash.Size())
 	old := min(passed, len(c.last))
 	c.hash.Write(c.last[:old])
 	c.hash.Write(data[:passed-old])
@@ -113,7 +112,7 @@ func (p *sentPack) scanEntries() error {
 		}
 		offset = p.entries[i].end
 	}
-	if offset != int64(len(p.input)-pack.TrailerBytes) {
+	if offset != int64(len(p.input)-p.Hash.Size()) {
 		return refuse("the pack has data after its last object")
 	}
 	return nil
@@ -139,8 +138,8 @@ func (p *sentPack) allocate(count int) (err error) {
 }
 
 func (p *sentPack) scanEntry(i int, offset int64) error {
-	rest := p.input[offset : len(p.input)-pack.TrailerBytes]
-	h, headerBytes, err := pack.ParseHeader(rest)
+	rest := p.input[offset : len(p.input)-p.Hash.Size()]
+	h, headerBytes, err := pack.ParseHeader(p.Hash, rest)
 	if err != nil {
 		return corruptAt(offset, err)
 	}
@@ -152,7 +151,7 @@ func (p *sentPack) scanEntry(i int, offset int64) error {
 		return err
 	}
 	var streamBytes int
-	if p.isSmall() && h.Size <= maxKeptBytes {
+	if p.isSmall() && (h.Size <= maxKeptBytes || p.borrowToKeep(h)) {
 		p.inflated[i] = make([]byte, h.Size)
 		streamBytes, err = pack.Inflate(p.inflated[i], rest[headerBytes:])
 	} else {

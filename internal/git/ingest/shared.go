@@ -1,6 +1,11 @@
 package ingest
 
-import "golang.org/x/sync/semaphore"
+import (
+	"golang.org/x/sync/semaphore"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+)
 
 // Each push gets one worker and a little heap. Beyond that it borrows from budgets
 // that the whole process shares. No push waits for them: one that finds none left
@@ -20,6 +25,18 @@ var (
 
 // LimitMemory lowers the heap that pushes may borrow. A program calls it once, before any push.
 func LimitMemory(bytes int64) { sharedHeap = semaphore.NewWeighted(min(bytes, sharedHeapBytes)) }
+
+// borrowToKeep reports whether an entry is a whole blob that may stay on the heap once it has been
+// scanned. It is then inflated once, where as a stream it would be inflated twice, at half the speed.
+func (j *job) borrowToKeep(h pack.Header) bool {
+	if h.Kind != pack.Kind(git.TypeBlob) || j.keptBytes+h.Size > workerHeapBytes || !sharedHeap.TryAcquire(h.Size) {
+		return false
+	}
+	j.keptBytes += h.Size
+	return true
+}
+
+func (j *job) releaseKept() { sharedHeap.Release(j.keptBytes) }
 
 // startWorkers gives the push up to n workers, and one in any case.
 func (r *resolver) startWorkers(n int) {

@@ -5,6 +5,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/submodule"
 )
 
 // maxSpecials bounds the versions of .gitmodules and .gitattributes in a push.
@@ -15,8 +16,8 @@ const maxSpecials = 1 << 20
 type treeCheck struct {
 	*job
 	specials map[link]struct{}
-	// tracksLFS is [Result.TracksLFS].
-	tracksLFS bool
+	// tracksLFS and hasSubmodules are those of the [Result].
+	tracksLFS, hasSubmodules bool
 	// suspects has the new trees that may be beyond the limits.
 	suspects []git.ID
 	// hasLongPaths says that checkNewPaths may find something.
@@ -84,6 +85,7 @@ func (tc *treeCheck) checkSpecials(set *pack.Set) error {
 			return refuseObject(o.Type, l.id, err)
 		}
 		tc.tracksLFS = tc.tracksLFS || git.MayTrackLFS(content)
+		tc.hasSubmodules = tc.hasSubmodules || (l.special == git.Gitmodules && len(submodule.NamesIn(content)) > 0)
 	}
 	return nil
 }
@@ -128,7 +130,7 @@ func (tc *treeCheck) checkSubtree(set *pack.Set, at subtree, cleared map[subtree
 		return err
 	}
 	var subtrees []subtree
-	for it := git.IterTree(body); it.Next(); {
+	for it := git.IterTree(tc.Hash, body); it.Next(); {
 		path := at.path.Under(len(it.Entry.Name))
 		tc.notePath(path, at.waived)
 		if err := path.Check(at.waived); err != nil {

@@ -80,7 +80,7 @@ func (tc *treeCheck) childrenOf(set *pack.Set, tree pack.Object) (children []git
 	}
 	body, err := set.Body(tree)
 	rest = 1
-	for it := git.IterTree(body); it.Next(); {
+	for it := git.IterTree(tc.Hash, body); it.Next(); {
 		if it.Entry.Mode.Type() == git.TypeCommit {
 			rest++
 		} else {

@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
@@ -84,6 +85,7 @@ func TestWeightsStayExactThroughDeltas(t *testing.T) {
 
 // The pack was written by format 4, and holds a file, wide(file, 1000), and wide(that, 1000).
 func TestTreesOfFormat4AreWeighedByReading(t *testing.T) {
+	hashtest.NeedSHA1(t)
 	data, err := os.ReadFile("testdata/format4.pack")
 	if err != nil {
 		t.Fatal(err)

@@ -1,8 +1,7 @@
 package ingest
 
 import (
-	"github.com/pjbgf/sha1cd"
-
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 )
@@ -20,25 +19,25 @@ const (
 type worker struct {
 	*resolver
 	number uint8
-	hash   sha1cd.CollisionResistantHash
+	hasher *git.Hasher
 	// spool collects what the later steps need to know about the worker's entries.
 	spool *scratch.Spool
 
 	// heapBytes counts the buffers in use. Beyond ownHeapBytes it is borrowed.
 	heapBytes, borrowedBytes int
 	freeBuffers              [][]byte
-	buf                      [32]byte
+	buf                      [git.MaxIDBytes + afterLinkIDBytes]byte
 	// compactBlobs is those that are open.
 	compactBlobs map[*compactBlob]bool
 }
 
 func newWorker(r *resolver, number int) *worker {
 	w := &worker{resolver: r, number: uint8(number), spool: r.space.Spool()}
-	w.hash = sha1cd.New().(sha1cd.CollisionResistantHash)
+	w.hasher = git.NewHasher(r.Hash)
 	if r.compact {
 		w.compactBlobs = map[*compactBlob]bool{}
 	}
-	w.spool.Grow(2 * linkBytes * len(r.entries))
+	w.spool.Grow(2 * r.linkBytes() * len(r.entries))
 	return w
 }
 
@@ -95,7 +94,7 @@ func (w *worker) release(b buffer) {
 
 // inflate returns the data of an entry: a body or a delta.
 func (w *worker) inflate(ref entryRef) (buffer, error) {
-	if w.isSmall() && w.inflated[ref-1] != nil {
+	if w.isKept(ref) {
 		return buffer{data: w.inflated[ref-1]}, nil
 	}
 	h, stream := w.parse(w.entry(ref))

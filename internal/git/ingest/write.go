@@ -106,7 +106,7 @@ func (w *packWriter) checkedHeader(e *entry) (pack.Header, int, error) {
 	if err := w.sentAt.Copy(&w.header, w.sent, e.start, min(e.end, e.start+maxHeaderBytes)); err != nil {
 		return pack.Header{}, 0, err
 	}
-	return pack.ParseHeader(w.header.Bytes())
+	return pack.ParseHeader(w.Hash, w.header.Bytes())
 }
 
 // writeRescued goes from shallow to deep, so that bases come before deltas.

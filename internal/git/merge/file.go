@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 
@@ -59,16 +58,7 @@ func (m *merger) content(path string, v versions) ([]byte, error) {
 		return nil, err
 	}
 	lines := lineMerger{Differ: m.differ, base: texts[0], ours: texts[1], theirs: texts[2]}
-	merged, err := lines.merge(driver == "=union")
-	if err != nil || m.past == nil || bytes.Equal(merged, contents[1]) {
-		return merged, err
-	}
-	if driver == "=union" {
-		if err := m.checkNoRepeat(path, lines.united, doubledLines(contents[0], contents[1], contents[2], merged)); err != nil {
-			return nil, err
-		}
-	}
-	return merged, m.checkNotMadeTwice(path, contents[0], contents[1], contents[2], merged)
+	return lines.merge(driver == "=union")
 }
 
 // text returns a file's content, unless it is binary.

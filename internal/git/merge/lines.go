@@ -27,8 +27,6 @@ type region struct {
 type lineMerger struct {
 	*diff.Differ
 	base, ours, theirs diff.Text
-	// united says that a union has settled a conflict.
-	united bool
 }
 
 // merge returns our text with their changes. Where the two conflict, a union has our lines and then theirs.
@@ -51,7 +49,6 @@ func (m *lineMerger) merge(union bool) ([]byte, error) {
 		case !union:
 			return nil, errUnclean
 		default:
-			m.united = true
 			merged = append(merged, m.ours.Bytes(diff.Span{Start: done, End: r.ours.End})...)
 			if r.ours.Len() > 0 && merged[len(merged)-1] != '\n' {
 				merged = append(merged, m.newline(r)...)

@@ -16,6 +16,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/merge"
 )
 
@@ -67,7 +68,7 @@ func (s *store) Size(id git.ID) (int64, error) {
 	return int64(len(body)), err
 }
 
-func (s *store) Add(t git.Type, body []byte) (git.ID, error) { return git.Hash(t, body), nil }
+func (s *store) Add(t git.Type, body []byte) (git.ID, error) { return hashtest.Sum(t, body), nil }
 
 func (s *store) commit(id git.ID) git.Commit {
 	if _, known := s.commits[id]; !known {

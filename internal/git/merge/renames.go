@@ -177,7 +177,7 @@ func (all *moves) add(path string, base, side version) {
 // destination returns the one file that a deleted one can have become, or zero if there is none. If in doubt, it fails with errUnclean.
 func (m *merger) destination(all *moves, from *placed) (placed, error) {
 	switch same := all.equal[from.id]; {
-	case from.id == git.Hash(git.TypeBlob, nil): // Git follows no empty file.
+	case from.id == from.id.Hash().Sum(git.TypeBlob, nil): // Git follows no empty file.
 		return placed{}, nil
 	case same.isOneMove():
 		return *same.added[0], nil

@@ -151,7 +151,7 @@ func (b *baseSearch) follow(f *File, rows *roaring.Bitmap) error {
 
 func (b *baseSearch) followOne(f *File, row uint32) error {
 	o, err := b.At(f, int(row))
-	b.roomBytes -= o.Length + rowBytes
+	b.roomBytes -= o.Length + int64(rowBytes(o.File.hash))
 	var e Entry
 	if err == nil && o.Depth > 0 {
 		e, err = b.Entry(o)

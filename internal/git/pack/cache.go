@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"crypto/sha1"
 	"sync"
 
 	"kedge.dev/kedge/internal/git"
@@ -62,7 +61,7 @@ func (c *Cache) Put(id git.ID, body []byte) {
 	if c == nil {
 		return
 	}
-	s, item := &c.shards[id[0]%cacheShards], &cacheItem{id: id, body: body}
+	s, item := &c.shards[id.Head()[0]%cacheShards], &cacheItem{id: id, body: body}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if item.cost() > c.maxItemBytes || s.items[id] != nil {
@@ -78,8 +77,8 @@ func (c *Cache) Put(id git.ID, body []byte) {
 	}
 }
 
-// answerKey is no object's id, since what is hashed begins with no type.
-func answerKey(question string) git.ID { return sha1.Sum([]byte("answer " + question)) }
+// answerKey is no object's id, since what is hashed begins with no type that Git has.
+func answerKey(question string) git.ID { return git.SHA256.Sum(0, []byte(question)) }
 
 // PutAnswer offers the answer to a question whose inputs are all named in it by their hashes. So it
 // is the same for any repository that has them, and only for such a one may the question be asked.
@@ -92,12 +91,12 @@ func (c *Cache) Answer(question string) (answer []byte, known bool) {
 
 // PutWeight offers the weight of a tree whose row lacks it.
 func (c *Cache) PutWeight(tree git.ID, w git.Weight) {
-	c.PutAnswer("weight "+string(tree[:]), le.AppendUint32(nil, uint32(w)))
+	c.PutAnswer("weight "+string(tree.Bytes()), le.AppendUint32(nil, uint32(w)))
 }
 
 // Weight returns what PutWeight was given, or zero.
 func (c *Cache) Weight(tree git.ID) git.Weight {
-	if body, ok := c.Answer("weight " + string(tree[:])); ok {
+	if body, ok := c.Answer("weight " + string(tree.Bytes())); ok {
 		return git.Weight(le.Uint32(body))
 	}
 	return 0
@@ -118,7 +117,7 @@ func (c *Cache) get(id git.ID) ([]byte, bool) {
 	if c == nil {
 		return nil, false
 	}
-	s := &c.shards[id[0]%cacheShards]
+	s := &c.shards[id.Head()[0]%cacheShards]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	item := s.items[id]

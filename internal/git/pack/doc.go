@@ -4,12 +4,13 @@
 // A stored pack is one byte string: a Git pack (version 2, possibly thin),
 // then an index that is searched where it lies.
 //
-//	pack     header, entries, SHA-1 trailer
-//	rows     42 bytes for each object, in pack order, then the trailer's offset
+//	pack     header, entries, trailer
+//	rows     42 bytes for each object (54 with SHA-256), in pack order, then the trailer's offset
 //	buckets  a hash table from id to row, 64-byte aligned; absent in tiny packs
+//	graph    the pack's commit graph, which package graph reads; absent in a pack as it was pushed
 //	filter   a Bloom filter of the ids, so that a miss reads no bucket; absent with them
 //	sums     the SHA-256 of each 256 KiB of all the above; absent in a pack of no more than that
-//	footer   the pack's length, the object count, the table's salt, a version
+//	footer   the lengths of the pack and the graph, the object count, the table's salt, a version
 //
 // The disk may corrupt any byte, so each entry, row and block has a CRC-32C
 // that is checked whenever it is used. Damage yields ErrCorrupt, never a wrong

@@ -30,6 +30,8 @@ type File struct {
 	hasIndex atomic.Bool
 	// keys is those of a small pack in memory, once it has joined a group. Each fold indexes it again, while every request waits.
 	keys atomic.Pointer[[]groupKey]
+	// odd is nil until [Set.WithoutOddPointer] has looked here.
+	odd atomic.Pointer[oddPointers]
 
 	// soundRows is nil unless the File is from [Salvage].
 	soundRows func() map[git.ID]int
@@ -124,12 +126,19 @@ func (f *File) parse(tail []byte) error {
 	if checksum(0, footer[:footerCRC]) != le.Uint32(footer[footerCRC:]) {
 		return &CorruptError{Part: "footer"}
 	}
-	if v := footer[footerVersion:footerCRC]; string(v) != version && string(v) != oldVersion {
+	var hash git.Hash
+	switch v := footer[footerVersion:footerCRC]; string(v) {
+	case version, oldVersion:
+		hash = git.SHA1
+	case wideVersion:
+		hash = git.SHA256
+	default:
 		return fmt.Errorf("%w %q", ErrVersion, v)
 	}
-	packBytes, count := le.Uint64(footer[footerPackBytes:]), int(le.Uint32(footer[footerCount:]))
-	l, tailStart := layoutOf(int64(packBytes), count), f.size-int64(len(tail))
-	sized := packBytes <= MaxPackBytes && packBytes >= HeaderBytes+TrailerBytes && l.footerStart+footerBytes == f.size
+	lengths, count := le.Uint64(footer[footerLengths:]), int(le.Uint32(footer[footerCount:]))
+	l := layoutOf(hash, int64(lengths&MaxPackBytes), count, int64(lengths>>graphLengthShift)*GraphUnitBytes)
+	tailStart := f.size - int64(len(tail))
+	sized := l.rowsStart >= int64(HeaderBytes+hash.Size()) && l.footerStart+footerBytes == f.size
 	if !sized || tailStart < 0 || tailStart > l.filterStart {
 		return &CorruptError{Part: "length"}
 	}
@@ -195,6 +204,9 @@ func (f *File) Len() int {
 	return f.count
 }
 
+// Hash returns that of an open pack's objects. A pack that has none says SHA1, in any repository.
+func (f *File) Hash() git.Hash { return f.hash }
+
 // Size returns the length of the whole stored pack.
 func (f *File) Size() int64 { return f.size }
 
@@ -238,8 +250,11 @@ type Object struct {
 func (o Object) IsEmptyDelta() bool { return o.Depth > 0 && o.Size == 0 && o.Type != git.TypeCommit }
 
 // At returns the object in row n of an open pack, which must be below Len.
-func (f *File) At(n int) (o Object, err error) {
-	err = f.load(context.Background(), n, &o)
+func (f *File) At(n int) (Object, error) { return f.Row(context.Background(), n) }
+
+// Row is At that waits only as long as ctx lasts.
+func (f *File) Row(ctx context.Context, n int) (o Object, err error) {
+	err = f.load(ctx, n, &o)
 	return o, err
 }
 
@@ -281,8 +296,8 @@ func (f *File) viewRows(ctx context.Context, n, count int) ([]byte, error) {
 	if n < 0 || n+count > f.count {
 		return nil, f.corrupt("row", n)
 	}
-	at := f.rowsStart + int64(n)*rowBytes
-	rows, err := f.view(ctx, at, at+int64(count)*rowBytes+offsetBytes)
+	at := f.rowsStart + int64(n*rowBytes(f.hash))
+	rows, err := f.view(ctx, at, at+int64(count*rowBytes(f.hash))+offsetBytes)
 	if c := f.checker(at); c != nil && err == nil {
 		if rows = bytes.Clone(rows); !c.IsAsPut(rows, at) {
 			return nil, f.corrupt("row", n)
@@ -292,11 +307,12 @@ func (f *File) viewRows(ctx context.Context, n, count int) ([]byte, error) {
 }
 
 func (f *File) decode(n int, row []byte, o *Object) error {
-	start, end := getOffset(row[rowOffset:]), getOffset(row[rowBytes:])
-	if rowChecksum(n, row) != le.Uint32(row[rowCRC:]) || start >= end || end > f.rowsStart {
+	start, end := getOffset(row[rowOffset:]), getOffset(row[rowBytes(f.hash):])
+	if rowChecksum(f.hash, n, row) != le.Uint32(row[rowCRC:]) || start >= end || end > f.rowsStart {
 		return f.corrupt("row", n)
 	}
-	o.File, o.ID, o.Row = f, git.ID(row[rowID:]), uint32(n)
+	o.File, o.ID, o.Row = f, f.hash.ID(row[rowID:]), uint32(n)
+	row = afterID(f.hash, row)
 	o.Type, o.Depth = git.Type(row[rowForm]&3+1), int(row[rowForm]>>2)
 	o.Offset, o.Length, o.crc = start, end-start, le.Uint32(row[rowEntryCRC:])
 	o.Extent, o.Weight = getTreeMeasures(row[rowExtent:], f.isOld)
@@ -377,6 +393,10 @@ func (f *File) findOnce(ctx context.Context, id *git.ID, o *Object) (found bool,
 }
 
 func (f *File) scan(ctx context.Context, id *git.ID, o *Object) (bool, error) {
+	// A large repository has hundreds of packs of a few large blobs, and no filter rules those out. A tail from a source is on the heap, so it is undamaged.
+	if f.source != nil && f.hasIndexInTail() && !bytes.Contains(f.inTail(f.rowsStart, f.rowsEnd), id.Head()[:]) {
+		return false, nil
+	}
 	for n := range f.count {
 		if err := f.loadOnce(ctx, n, o); err != nil || o.ID == *id {
 			return err == nil, err
@@ -390,7 +410,7 @@ func (f *File) scan(ctx context.Context, id *git.ID, o *Object) (bool, error) {
 // offset is known to be there.
 func (f *File) before(ctx context.Context, n int, offset int64) (o Object, err error) {
 	offsetOf := func(row int) int64 {
-		at := f.rowsStart + int64(row)*rowBytes
+		at := f.rowsStart + int64(row*rowBytes(f.hash))
 		b, errView := f.view(ctx, at, at+offsetBytes)
 		if errView != nil {
 			err = errView
@@ -423,74 +443,3 @@ func (f *File) before(ctx context.Context, n int, offset int64) (o Object, err e
 	}
 	return o, err
 }
-
-// An Entry is an object as its pack holds it.
-type Entry struct {
-	// Header.BaseID is set for both kinds of delta.
-	Header
-	// BaseRow is the row of the base of an offset delta.
-	BaseRow uint32
-	// Raw is the whole entry, and Data is the zlib stream that ends it. They may alias the File.
-	// For a large blob they are nil: see [Set.WriteEntry] and [Set.Load].
-	Raw, Data []byte
-
-	crc   uint32
-	large Object
-}
-
-// Entry checks the object's bytes and returns them, inflating nothing.
-func (o Object) Entry() (Entry, error) { return o.entry(context.Background()) }
-
-func (o Object) entry(ctx context.Context) (Entry, error) {
-	if o.IsLargeBlob() {
-		return Entry{Header: Header{Kind: Kind(git.TypeBlob), Size: o.Size}, large: o}, o.prepare(ctx, o.Offset)
-	}
-	e, err := o.entryOnce(ctx)
-	if o.File.tryRepair(ctx, err) {
-		return o.entryOnce(ctx)
-	}
-	return e, o.File.goneIfSwept(err)
-}
-
-func (o Object) prepare(ctx context.Context, from int64) error {
-	if from >= o.File.tailStart() {
-		return nil
-	}
-	return o.File.source.Prepare(ctx, from, o.Offset+o.Length)
-}
-
-func (o Object) entryOnce(ctx context.Context) (e Entry, err error) {
-	defer o.File.recoverFault(debug.SetPanicOnFault(true), &err)
-	raw, err := o.raw(ctx)
-	if err != nil {
-		return e, err
-	}
-	return o.parse(ctx, raw)
-}
-
-// raw returns the entry, unchecked. Unless it is in the tail it is copied, since a block may be evicted at any time.
-func (o Object) raw(ctx context.Context) ([]byte, error) {
-	if o.Offset >= o.File.tailStart() {
-		return o.File.inTail(o.Offset, o.Offset+o.Length), nil
-	}
-	raw := make([]byte, o.Length)
-	return raw, o.File.source.ReadAt(ctx, raw, o.Offset)
-}
-
-func (o Object) parse(ctx context.Context, raw []byte) (Entry, error) {
-	h, n, err := ParseHeader(raw)
-	if err != nil || checksum(0, raw) != o.crc || h.IsDelta() != (o.Depth > 0) {
-		return Entry{}, o.corrupt()
-	}
-	e := Entry{Header: h, Raw: raw, Data: raw[n:], crc: o.crc}
-	if h.Kind == KindOffsetDelta {
-		base, err := o.File.before(ctx, int(o.Row), o.Offset-h.BaseDistance)
-		if err != nil {
-			return Entry{}, err
-		}
-		e.BaseID, e.BaseRow = base.ID, base.Row
-	}
-	return e, nil
-}
-
-func (o Object) corrupt() error { return o.File.corrupt("entry", int(o.Row)) }

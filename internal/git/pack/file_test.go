@@ -12,10 +12,11 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 func content(n int) []byte { return fmt.Appendf(nil, "this is the content of blob number %d\n", n) }
-func blobID(n int) git.ID  { return git.Hash(git.TypeBlob, content(n)) }
+func blobID(n int) git.ID  { return hashtest.Sum(git.TypeBlob, content(n)) }
 
 // A form stores blob n: whole if depth is 0, else as a delta on blob base.
 type form struct{ n, base, depth int }
@@ -76,7 +77,7 @@ func TestFindInFilesOfManySizes(t *testing.T) {
 				t.Fatalf("among %d: Find(blob %d) = %+v, %v, %v", count, n, o, ok, err)
 			}
 		}
-		if index := len(f.Bytes()) - len(f.GitPack()); index > 50*count+230 {
+		if index := len(f.Bytes()) - len(f.GitPack()); index > (30+hashtest.Hash.Size())*count+230 {
 			t.Errorf("the index of %d objects takes %d bytes", count, index)
 		}
 	}
@@ -136,7 +137,7 @@ func readDamaged(t *testing.T, s *Set, good *File, at int) (noticed int) {
 		want.File = o.File
 		if corrupt, ok := errors.AsType[*CorruptError](err); ok && corrupt.File.Len() == good.Len() {
 			noticed++
-		} else if err != nil || o != want || git.Hash(o.Type, body) != want.ID {
+		} else if err != nil || o != want || hashtest.Sum(o.Type, body) != want.ID {
 			t.Fatalf("byte %d: got %+v, %q, %v; want %+v", at, o, body, err, want)
 		}
 	}
@@ -156,11 +157,11 @@ func TestUnknownVersion(t *testing.T) {
 // reseal recomputes the checksums, so that fuzzing reaches what lies behind them.
 func reseal(f *File) {
 	for n := range f.count {
-		row := f.tail[f.rowsStart:][n*rowBytes:]
-		if start, end := getOffset(row), getOffset(row[rowBytes:]); start < end && end <= f.rowsStart {
-			le.PutUint32(row[rowEntryCRC:], checksum(0, f.tail[start:end]))
+		row := f.tail[f.rowsStart:][n*rowBytes(f.hash):]
+		if start, end := getOffset(row), getOffset(row[rowBytes(f.hash):]); start < end && end <= f.rowsStart {
+			le.PutUint32(afterID(f.hash, row)[rowEntryCRC:], checksum(0, f.tail[start:end]))
 		}
-		le.PutUint32(row[rowCRC:], rowChecksum(n, row))
+		le.PutUint32(row[rowCRC:], rowChecksum(f.hash, n, row))
 	}
 	f.table.seal(f.tail[f.bucketsStart:f.filterStart])
 }
@@ -190,10 +191,10 @@ func FuzzStoredPack(f *testing.F) {
 
 func FuzzHeader(f *testing.F) {
 	f.Add(Header{Kind: KindOffsetDelta, Size: 1 << 33, BaseDistance: 16512}.Append(nil))
-	f.Add(Header{Kind: KindRefDelta, Size: 15, BaseID: git.ID{1}}.Append(nil))
+	f.Add(Header{Kind: KindRefDelta, Size: 15, BaseID: hashtest.ID(1)}.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if h, _, err := ParseHeader(data); err == nil {
-			if again, _, err := ParseHeader(h.Append(nil)); again != h || err != nil || h.Size < 0 || h.BaseDistance < 0 {
+		if h, _, err := ParseHeader(hashtest.Hash, data); err == nil {
+			if again, _, err := ParseHeader(hashtest.Hash, h.Append(nil)); again != h || err != nil || h.Size < 0 || h.BaseDistance < 0 {
 				t.Errorf("%+v became %+v, %v", h, again, err)
 			}
 		}
@@ -209,7 +210,7 @@ func TestDamageDuringACopyGetsNoNewChecksum(t *testing.T) {
 	body := make([]byte, 16*chunkBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(body)
 	w := must(NewWriter(&stored, 1, nil))
-	must(0, w.Add(Object{ID: git.Hash(git.TypeBlob, body), Type: git.TypeBlob}, body))
+	must(0, w.Add(Object{ID: hashtest.Sum(git.TypeBlob, body), Type: git.TypeBlob}, body))
 	must(0, w.Close())
 	input := must(Open(stored.Bytes()))
 	damaging := writerFunc(func(p []byte) (int, error) {

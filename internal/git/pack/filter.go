@@ -23,13 +23,13 @@ func (f *filter) len() int { return len(f.blocks) / bucketBytes }
 
 // block returns the block for id, and its number.
 func (f *filter) block(id *git.ID) (*[bucketBytes]byte, int) {
-	n, _ := bits.Mul64(le.Uint64(id[:])*f.salt, uint64(f.len()))
+	n, _ := bits.Mul64(le.Uint64(id.Head()[:])*f.salt, uint64(f.len()))
 	return (*[bucketBytes]byte)(f.blocks[n*bucketBytes:]), int(n)
 }
 
 // probe returns one of the bits that stand for id in its block.
 func probe(id *git.ID, n int) (at int, mask byte) {
-	return int(le.Uint16(id[6+2*n:])>>3) * bucketCRC >> 13, 1 << (id[6+2*n] & 7)
+	return int(le.Uint16(id.Head()[6+2*n:])>>3) * bucketCRC >> 13, 1 << (id.Head()[6+2*n] & 7)
 }
 
 func (f *filter) insert(id git.ID) {

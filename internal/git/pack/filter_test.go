@@ -42,7 +42,7 @@ func BenchmarkFindInALargePack(b *testing.B) {
 	for i, name := range []string{"hit", "miss"} {
 		b.Run(name, func(b *testing.B) {
 			for n := 0; b.Loop(); n++ {
-				_, _, _ = f.Find(ids[i*count+int(binary.BigEndian.Uint32(ids[n%count][:])%count)])
+				_, _, _ = f.Find(ids[i*count+int(binary.BigEndian.Uint32(ids[n%count].Head()[:])%count)])
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 
 	"kedge.dev/kedge/internal/git"
 )
@@ -68,8 +69,15 @@ func (x *finder) oldest(ctx context.Context, id *git.ID) (o Object, ok bool, err
 		ok, err = x.find(ctx, id, nil, &o)
 		return o, ok, err
 	}
-	filters, allOpen := x.shelf.filters()
-	place, opened := x.count, allOpen
+	return x.oldestBefore(ctx, id, x.count)
+}
+
+// oldestBefore looks only in the first so many packs.
+func (x *finder) oldestBefore(ctx context.Context, id *git.ID, place int) (o Object, ok bool, err error) {
+	filters, opened := x.shelf.filters()
+	if place < x.count {
+		filters = filters[:sort.Search(len(filters), func(i int) bool { return x.shelf.members[i].place >= place })]
+	}
 	x.shelf.each(filters, id, func(m member) bool {
 		if !opened && !m.IsOpen() {
 			opened = true

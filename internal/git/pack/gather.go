@@ -27,12 +27,13 @@ func (s *Set) Gather(ids []git.ID) error {
 		return nil
 	}
 	var waits errgroup.Group
-	here, anywhere := reader{Set: s.For(withoutWaiting, nil)}, reader{Set: s}
+	here := reader{Set: s.For(withoutWaiting, nil).WithShortcut(nil)}
 	for _, id := range ids[:min(len(ids), MaxGathered)] {
 		if here.touch(id) == nil {
 			continue
 		}
 		waits.Go(guard.Func(func() error {
+			anywhere := s.newReader()
 			if err := anywhere.touch(id); !errors.Is(err, ErrGone) && !errors.Is(err, ErrCorrupt) {
 				return err
 			}
@@ -42,7 +43,7 @@ func (s *Set) Gather(ids []git.ID) error {
 	return waits.Wait()
 }
 
-// touch reads the small entries of an object's chain of deltas, as far as a body that is cached.
+// touch reads the small entries of an object's chain of deltas, as far as a body that is cached or in the shortcut.
 func (r *reader) touch(id git.ID) error {
 	o, ok, err := r.First(id)
 	if ok {
@@ -51,6 +52,12 @@ func (r *reader) touch(id git.ID) error {
 	for depth := 0; ok && depth <= MaxDepth && o.Length < BlockBytes; depth++ {
 		if _, cached := r.cache.get(o.ID); cached {
 			break
+		}
+		if o.Depth > 0 && r.cutsShort && r.shortcut.entries(o.ID) != nil {
+			break
+		}
+		if r.noteWait(o) != nil {
+			return r.touch(id)
 		}
 		var e Entry
 		if e, err = o.entry(r.context()); err != nil || !e.IsDelta() {

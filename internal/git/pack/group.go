@@ -34,7 +34,7 @@ type groupKey uint64
 // groupSalt keeps a client from choosing ids that share a slot.
 var groupSalt = rand.Uint64() | 1
 
-func groupHash(id *git.ID) uint32 { return uint32(le.Uint64(id[:]) * groupSalt >> 32) }
+func groupHash(id *git.ID) uint32 { return uint32(le.Uint64(id.Head()[:]) * groupSalt >> 32) }
 
 // appendKeys appends the keys of the objects of f, or with onlyTail of those that need no block. It is to be the file numbered n.
 // That fails for a damaged file. The index must be in the tail, so that neither this nor a lookup waits.

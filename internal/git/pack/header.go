@@ -7,12 +7,11 @@ import (
 	"kedge.dev/kedge/internal/git"
 )
 
-// The fixed parts of a Git pack.
+// The start of a Git pack. Its trailer has as many bytes as an id.
 const (
 	// Signature starts a version 2 pack. The object count follows it.
-	Signature    = "PACK\x00\x00\x00\x02"
-	HeaderBytes  = 12
-	TrailerBytes = git.IDBytes
+	Signature   = "PACK\x00\x00\x00\x02"
+	HeaderBytes = 12
 )
 
 // AppendPackHeader appends the start of a pack of count objects.
@@ -49,7 +48,7 @@ const maxNumberBytes = 8
 var errHeader = errors.New("malformed entry header")
 
 // ParseHeader reads the header at the start of b, and returns its length.
-func ParseHeader(b []byte) (h Header, n int, err error) {
+func ParseHeader(hash git.Hash, b []byte) (h Header, n int, err error) {
 	if len(b) == 0 {
 		return Header{}, 0, errHeader
 	}
@@ -63,9 +62,9 @@ func ParseHeader(b []byte) (h Header, n int, err error) {
 	switch {
 	case Kind(git.TypeCommit) <= h.Kind && h.Kind <= Kind(git.TypeTag):
 		return h, n, nil
-	case h.Kind == KindRefDelta && len(b) >= n+git.IDBytes:
-		h.BaseID = git.ID(b[n:])
-		return h, n + git.IDBytes, nil
+	case h.Kind == KindRefDelta && len(b) >= n+hash.Size():
+		h.BaseID = hash.ID(b[n:])
+		return h, n + hash.Size(), nil
 	case h.Kind == KindOffsetDelta:
 		h.BaseDistance = -1
 		for i, c := range b[n:min(len(b), n+maxNumberBytes)] {
@@ -88,7 +87,7 @@ func (h Header) Append(dst []byte) []byte {
 	}
 	switch h.Kind {
 	case KindRefDelta:
-		return append(dst, h.BaseID[:]...)
+		return append(dst, h.BaseID.Bytes()...)
 	case KindOffsetDelta:
 		return appendDistance(dst, h.BaseDistance, 0)
 	}

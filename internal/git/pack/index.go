@@ -23,17 +23,24 @@ const (
 
 // The fields of a row. All numbers in the index are little-endian.
 const (
-	rowOffset   = 0  // where the entry starts; the next row says where it ends
-	rowCRC      = 5  // of all other fields, and of the next row's offset
-	rowID       = 9  // the object's id
-	rowForm     = 29 // depth<<2 | type-1
-	rowMeasure  = 30 // the level of a commit, the size of anything else
-	rowExtent   = 34 // of a tree: its reach in one byte, then its weight in three
-	rowEntryCRC = 38 // of the entry, header included
-	rowBytes    = 42
+	rowOffset = 0 // where the entry starts; the next row says where it ends
+	rowCRC    = 5 // of all other fields, and of the next row's offset
+	rowID     = 9 // the object's id
+
+	// These count from the end of the id.
+	rowForm      = 0 // depth<<2 | type-1
+	rowMeasure   = 1 // the level of a commit, the size of anything else
+	rowExtent    = 5 // of a tree: its reach in one byte, then its weight in three
+	rowEntryCRC  = 9 // of the entry, header included
+	afterIDBytes = 13
 
 	offsetBytes = 5
 )
+
+func rowBytes(h git.Hash) int { return rowID + h.Size() + afterIDBytes }
+
+// afterID returns a row from the end of its id on.
+func afterID(h git.Hash, row []byte) []byte { return row[rowID+h.Size():] }
 
 // A bucket is one cache line: 15 slots, filled from the first, and their CRC.
 // A slot holds a row's number plus one, and in its unused high bits a tag taken
@@ -49,14 +56,18 @@ const (
 
 // The fields of the footer. Later versions must keep the last two in place.
 const (
-	footerPackBytes = 0
-	footerSalt      = 8
-	footerCount     = 16
-	footerVersion   = 20
-	footerCRC       = 24
-	footerBytes     = 28
+	footerLengths = 0 // that of the Git pack, and from graphLengthShift on that of the graph, in units
+	footerSalt    = 8
+	footerCount   = 16
+	footerVersion = 20
+	footerCRC     = 24
+	footerBytes   = 28
+
+	graphLengthShift = 8 * offsetBytes
 
 	version = "KIX5"
+	// A pack of SHA-256 has wideVersion. It differs only in the length of its ids and its trailer.
+	wideVersion = "KIX6"
 	// A row of oldVersion has a tree's depth and path bytes, in two bytes each, and no weight.
 	oldVersion = "KIX4"
 )
@@ -71,8 +82,8 @@ var (
 func checksum(seed uint32, data []byte) uint32 { return crc32.Update(seed, castagnoli, data) }
 
 // rowChecksum takes row n followed by the next offset.
-func rowChecksum(n int, row []byte) uint32 {
-	return checksum(checksum(uint32(n), row[:rowCRC]), row[rowID:rowBytes+offsetBytes])
+func rowChecksum(h git.Hash, n int, row []byte) uint32 {
+	return checksum(checksum(uint32(n), row[:rowCRC]), row[rowID:rowBytes(h)+offsetBytes])
 }
 
 func getOffset(b []byte) int64 { return int64(le.Uint32(b)) | int64(b[4])<<32 }
@@ -111,17 +122,21 @@ func getTreeMeasures(b []byte, isOld bool) (e git.Extent, _ git.Weight) {
 
 // A layout places the parts of an index.
 type layout struct {
-	rowsStart, rowsEnd, bucketsStart, filterStart, sumsStart, footerStart int64
+	hash                                                                              git.Hash
+	rowsStart, rowsEnd, bucketsStart, graphStart, filterStart, sumsStart, footerStart int64
 }
 
-func layoutOf(packBytes int64, count int) layout {
-	end := packBytes + int64(count)*rowBytes + offsetBytes
-	l := layout{packBytes, end, end, end, end, end}
+func layoutOf(h git.Hash, packBytes int64, count int, graphBytes int64) layout {
+	end := packBytes + int64(count)*int64(rowBytes(h)) + offsetBytes
+	l := layout{hash: h, rowsStart: packBytes, rowsEnd: end, bucketsStart: end, graphStart: end}
+	var filterBytes int64
 	if count > maxScannedRows {
 		l.bucketsStart = (end + bucketBytes - 1) &^ (bucketBytes - 1)
-		l.filterStart = l.bucketsStart + int64(count/rowsPerBucket+1)*bucketBytes
-		l.sumsStart = l.filterStart + int64(count/rowsPerFilterBlock+1)*bucketBytes
+		l.graphStart = l.bucketsStart + int64(count/rowsPerBucket+1)*bucketBytes
+		filterBytes = int64(count/rowsPerFilterBlock+1) * bucketBytes
 	}
+	l.filterStart = l.graphStart + graphBytes
+	l.sumsStart = l.filterStart + filterBytes
 	l.footerStart = l.sumsStart
 	if l.sumsStart+footerBytes > BlockBytes {
 		l.footerStart += (l.sumsStart + BlockBytes - 1) / BlockBytes * sumBytes
@@ -141,15 +156,15 @@ type table struct {
 
 func newTable(filterBlocks []byte, l layout, salt uint64, count int) table {
 	return table{
-		buckets: int((l.filterStart - l.bucketsStart) / bucketBytes),
+		buckets: int((l.graphStart - l.bucketsStart) / bucketBytes),
 		salt:    salt | 1, rowMask: 1<<bits.Len(uint(count)) - 1, filter: filter{filterBlocks, salt | 1},
 	}
 }
 
 // home returns the first bucket in which id may be, and its tag.
 func (t *table) home(id *git.ID) (n int, tag uint32) {
-	high, _ := bits.Mul64(le.Uint64(id[:])*t.salt, uint64(t.buckets))
-	return int(high), le.Uint32(id[8:]) &^ t.rowMask
+	high, _ := bits.Mul64(le.Uint64(id.Head()[:])*t.salt, uint64(t.buckets))
+	return int(high), le.Uint32(id.Head()[8:]) &^ t.rowMask
 }
 
 func (t *table) insert(buckets []byte, id git.ID, row int) {

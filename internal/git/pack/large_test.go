@@ -12,6 +12,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // copies returns the ways in which a large blob leaves a Set.
@@ -101,7 +102,7 @@ func laterForms(size int) (whole *File, later map[string]*File) {
 
 	var turned, delta bytes.Buffer
 	newer := append(bytes.Clone(body), "more"...)
-	base, data := Object{ID: git.Hash(git.TypeBlob, newer), Type: git.TypeBlob}, Delta(newer, body)
+	base, data := Object{ID: hashtest.Sum(git.TypeBlob, newer), Type: git.TypeBlob}, Delta(newer, body)
 	w = must(NewWriter(&turned, 2, nil))
 	must(0, errors.Join(w.Add(base, newer), Deflate(&delta, data), w.AddDelta(o, base, int64(len(data)), delta.Bytes()), w.Close()))
 	return whole, map[string]*File{"the same": whole, "compressed differently": must(Open(other.Bytes())), "a delta": must(Open(turned.Bytes()))}
@@ -109,7 +110,7 @@ func laterForms(size int) (whole *File, later map[string]*File) {
 
 // idOfEntry returns the id of the whole blob in an entry.
 func idOfEntry(raw []byte) (git.ID, error) {
-	h, n, err := ParseHeader(raw)
+	h, n, err := ParseHeader(hashtest.Hash, raw)
 	if err != nil {
 		return git.ID{}, err
 	}
@@ -118,7 +119,7 @@ func idOfEntry(raw []byte) (git.ID, error) {
 	if err == nil && n+used != len(raw) {
 		err = errors.New("bytes follow the entry")
 	}
-	return git.Hash(git.TypeBlob, body), err
+	return hashtest.Sum(git.TypeBlob, body), err
 }
 
 func TestLargeBlobThatCannotBeHeldIsFinishedFromAnyForm(t *testing.T) {

@@ -26,7 +26,7 @@ func (s *Set) CommitsBetween(low, high git.ID, limit int) (found []git.ID, _ err
 	if err != nil {
 		return nil, err
 	}
-	first, last := binary.BigEndian.Uint32(low[:]), binary.BigEndian.Uint32(high[:])
+	first, last := binary.BigEndian.Uint32(low.Head()[:]), binary.BigEndian.Uint32(high.Head()[:])
 	for _, f := range s.Files() {
 		for start := 0; start < f.Len(); start += runRows {
 			list, err := f.sortedCommits(s.context(), s.cache, start)
@@ -63,7 +63,7 @@ func (f *File) sortedCommits(ctx context.Context, cache *Cache, start int) ([]by
 			return nil, err
 		}
 		if o.Type == git.TypeCommit || o.Type == git.TypeTag {
-			items = append(items, uint64(binary.BigEndian.Uint32(o.ID[:]))<<32|uint64(o.Row))
+			items = append(items, uint64(binary.BigEndian.Uint32(o.ID.Head()[:]))<<32|uint64(o.Row))
 		}
 	}
 	slices.Sort(items)

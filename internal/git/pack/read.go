@@ -25,8 +25,11 @@ func (s *Set) Body(o Object) (body []byte, err error) {
 	if body, ok := s.cache.get(o.ID); ok {
 		return s.tally(body), nil
 	}
-	r := reader{Set: s}
+	r := s.newReader()
 	body, ok, err := r.read(r.preferredForm(o))
+	if errors.Is(err, errTakeShortcut) {
+		body, ok, err = r.read(r.preferredForm(o))
+	}
 	if !ok && err == nil {
 		err = missing(r.lacks)
 	}
@@ -65,6 +68,8 @@ type reader struct {
 	tried map[place]bool
 	// lacks is the first base that could not be had.
 	lacks git.ID
+	// cutsShort says that it asks the Set's shortcut first.
+	cutsShort bool
 }
 
 type place struct {
@@ -76,6 +81,11 @@ type place struct {
 func (r *reader) read(o Object) (body []byte, ok bool, err error) {
 	if body, ok := r.cache.get(o.ID); ok {
 		return body, true, nil
+	}
+	if o.Depth > 0 {
+		if body, ok, err := r.cutShort(o.ID); ok || err != nil {
+			return body, ok, err
+		}
 	}
 	var failed []*File
 	for more := true; more; {
@@ -99,6 +109,9 @@ func (r *reader) rebuild(o Object) (body []byte, ok bool, err error) {
 	if err := r.charge(o); err != nil {
 		return nil, false, err
 	}
+	if err := r.noteWait(o); err != nil {
+		return nil, false, err
+	}
 	e, err := o.entry(r.context())
 	if err != nil {
 		return nil, false, err
@@ -113,11 +126,7 @@ func (r *reader) rebuild(o Object) (body []byte, ok bool, err error) {
 	if r.tried != nil {
 		r.tried[place{o.File, o.Row}] = true
 	}
-	base, ok, err := r.base(o, e)
-	if ok {
-		body, ok, err = r.read(base)
-	}
-	if !ok {
+	if body, ok, err = r.baseBody(o, e); !ok {
 		r.lacks = cmp.Or(r.lacks, e.BaseID)
 		return nil, false, err
 	}
@@ -126,6 +135,20 @@ func (r *reader) rebuild(o Object) (body []byte, ok bool, err error) {
 		body, err = patch(o, e, body)
 	}
 	return body, err == nil, err
+}
+
+// baseBody returns the body on which e, the entry of o, rests.
+func (r *reader) baseBody(o Object, e Entry) ([]byte, bool, error) {
+	if e.Kind == KindRefDelta { // Even to look it up can take two blocks.
+		if body, ok, err := r.cutShort(e.BaseID); ok || err != nil {
+			return body, ok, err
+		}
+	}
+	base, ok, err := r.base(o, e)
+	if !ok {
+		return nil, false, err
+	}
+	return r.read(base)
 }
 
 // HeldBodies is the purpose under which a metered Set reserves memory: for the largest
@@ -141,12 +164,19 @@ func (r *reader) charge(o Object) error {
 	if err != nil {
 		return err
 	}
+	return r.chargeBytes(size)
+}
+
+func (s *Set) chargeBytes(size int64) error {
+	if s.meter == nil {
+		return nil
+	}
 	if size > chunkBytes {
-		if err := r.meter.Reserve(HeldBodies, 3*size); err != nil {
+		if err := s.meter.Reserve(HeldBodies, 3*size); err != nil {
 			return err
 		}
 	}
-	return r.meter.Work(size)
+	return s.meter.Work(size)
 }
 
 // SizeOf returns the length of a body. That of a commit is not in its row, but in its entry.

@@ -42,7 +42,7 @@ func (r *Rereads) Note(id git.ID, size int) {
 		}
 		r.seen = make([]uint64, r.seenWords)
 	}
-	hash := binary.LittleEndian.Uint64(id[:])
+	hash := binary.LittleEndian.Uint64(id.Head()[:])
 	if word, bit := &r.seen[hash/64%uint64(len(r.seen))], uint64(1)<<(hash%64); *word&bit == 0 {
 		*word |= bit
 		r.leftBytes += readsPerTree * int64(size)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"iter"
 	"runtime/debug"
+
+	"github.com/RoaringBitmap/roaring/v2"
 )
 
 // All yields every object in pack order, and stops after an error.
@@ -33,13 +35,31 @@ func (f *File) Rows(ctx context.Context, first, end int) iter.Seq2[Object, error
 				step, err = f.appendRows(ctx, step[:0], n, min(stepRows, end-n))
 			}
 			if step != nil {
-				err = f.decode(n, step[inStep*rowBytes:], &o)
+				err = f.decode(n, step[inStep*rowBytes(f.hash):], &o)
 			}
 			if (step == nil && err == nil) || errors.Is(err, ErrCorrupt) {
 				err = f.load(ctx, n, &o) // That repairs.
 			}
 			if !yield(o, err) || err != nil {
 				return
+			}
+		}
+	}
+}
+
+// Some yields the objects in some rows of an open pack, and stops after an error.
+func (f *File) Some(ctx context.Context, chosen *roaring.Bitmap) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		for rows := chosen.Iterator(); rows.HasNext(); {
+			first := rows.Next()
+			end := first + 1
+			for rows.HasNext() && rows.PeekNext() == end {
+				end = rows.Next() + 1
+			}
+			for o, err := range f.Rows(ctx, int(first), int(end)) {
+				if !yield(o, err) || err != nil {
+					return
+				}
 			}
 		}
 	}

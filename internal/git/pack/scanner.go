@@ -46,7 +46,7 @@ func (s *Scanner) Raw(o Object) []byte {
 // Body is Raw for the body of an object that is no delta. If it reports false, call [Set.Body].
 func (s *Scanner) Body(o Object) ([]byte, bool) {
 	raw := s.Raw(o)
-	h, n, err := ParseHeader(raw)
+	h, n, err := ParseHeader(o.ID.Hash(), raw)
 	if raw == nil || err != nil || h.IsDelta() {
 		return nil, false
 	}

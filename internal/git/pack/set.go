@@ -26,6 +26,7 @@ type Set struct {
 	fallback *Set
 	meter    cost.Meter // may be nil
 	counted  *int64     // may be nil
+	shortcut *shortcut  // may be nil
 }
 
 // A fileList runs backwards, so that Sets share what they have in common.
@@ -45,19 +46,26 @@ func (s *Set) With(files ...*File) *Set {
 	next := *s
 	next.last = &fileList{files: slices.Clone(files), prev: s.last}
 	next.finder.add(files)
+	next.shortcut = nil // The new files may lack their bases, which it would hide.
 	return &next
 }
 
 // Files returns the packs given to NewSet and With, in that order.
 func (s *Set) Files() []*File {
-	var files []*File
-	for l := s.last; l != nil; l = l.prev {
-		for _, f := range slices.Backward(l.files) {
-			files = append(files, f)
-		}
-	}
+	files := slices.AppendSeq(make([]*File, 0, s.finder.count), s.Backward)
 	slices.Reverse(files)
 	return files
+}
+
+// Backward yields Files from the last to the first.
+func (s *Set) Backward(yield func(*File) bool) {
+	for l := s.last; l != nil; l = l.prev {
+		for _, f := range slices.Backward(l.files) {
+			if !yield(f) {
+				return
+			}
+		}
+	}
 }
 
 // Len returns the number of stored forms in those of Files that are open.
@@ -159,6 +167,7 @@ func (s *Set) Later() (*Set, error) {
 	next.cache = s.cache
 	next.meter = s.meter
 	next.counted = s.counted
+	next.shortcut = s.shortcut
 	return &next, nil
 }
 
@@ -175,27 +184,48 @@ func (s *Set) movesOn(err error) bool {
 	return err != nil && s.present != nil && errors.Is(err, ErrGone)
 }
 
-// maxIndexLoads bounds the indexes that are read at once.
-const maxIndexLoads = 8
+// MaxIndexLoads bounds the indexes that are read at once.
+const MaxIndexLoads = 8
 
-// Complete returns a Set whose packs are open, and whose indexes are here to stay as far as there is room, so that
-// every lookup is answered from its own Files. That is s, or the present Set if one of s's is gone.
-func (s *Set) Complete() (*Set, error) {
-	group, ctx := errgroup.WithContext(s.context())
-	group.SetLimit(maxIndexLoads)
-	for _, f := range s.finder.shelf.members {
-		if !f.hasIndex.Load() {
-			group.Go(guard.Func(func() error { return f.loadIndex(ctx) }))
-		}
-	}
-	if err := group.Wait(); !s.movesOn(err) {
+// Opened returns a Set whose packs are open, and which prefers no other forms to their own. That is s, or the present
+// Set if one of s's packs is gone.
+func (s *Set) Opened() (*Set, error) {
+	if err := openAll(s.context(), s.finder.shelf.members); !s.movesOn(err) {
 		return s.Preferring(Tails{}).PreferringFiles(nil), err
 	}
 	later, err := s.Later()
 	if err != nil {
 		return nil, err
 	}
+	return later.Opened()
+}
+
+// Complete is Opened and then LoadIndexes of all its packs, so that every lookup is answered from its own Files.
+func (s *Set) Complete() (*Set, error) {
+	opened, err := s.Opened()
+	if err != nil {
+		return nil, err
+	}
+	if err := opened.LoadIndexes(opened.Files()); !opened.movesOn(err) {
+		return opened, err
+	}
+	later, err := opened.Later()
+	if err != nil {
+		return nil, err
+	}
 	return later.Complete()
+}
+
+// LoadIndexes brings the indexes of some of its packs here to stay, as far as there is room.
+func (s *Set) LoadIndexes(files []*File) error {
+	group, ctx := errgroup.WithContext(s.context())
+	group.SetLimit(MaxIndexLoads)
+	for _, f := range files {
+		if !f.hasIndex.Load() {
+			group.Go(guard.Func(func() error { return f.loadIndex(ctx) }))
+		}
+	}
+	return group.Wait()
 }
 
 // At is [File.At], for a pack of s.
@@ -237,6 +267,11 @@ func (s *Set) First(id git.ID) (o Object, ok bool, err error) {
 		o = Object{}
 	}
 	return o, ok, err
+}
+
+// FirstAmong is First in so many of the first Files. It fails with [ErrGone] if one of those is.
+func (s *Set) FirstAmong(files int, id git.ID) (Object, bool, error) {
+	return s.finder.oldestBefore(s.context(), &id, files)
 }
 
 // Get returns some form of id, or ErrMissing.

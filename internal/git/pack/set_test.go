@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // TestSetAgainstLinearSearch grows Sets from random earlier ones, and checks
@@ -169,13 +170,13 @@ func TestCacheShowsNothingToOtherSets(t *testing.T) {
 func TestCacheEvictsTheLeastRecentlyUsed(t *testing.T) {
 	cache := NewCache(cacheShards * 3 * (100 + itemOverheadBytes))
 	for n := range byte(3) {
-		cache.Put(git.ID{0, n}, make([]byte, 100))
+		cache.Put(hashtest.ID(0, n), make([]byte, 100))
 	}
-	cache.get(git.ID{0, 0})
-	cache.Put(git.ID{0, 3}, make([]byte, 100))
-	cache.Put(git.ID{0, 4}, make([]byte, 1000))
+	cache.get(hashtest.ID(0, 0))
+	cache.Put(hashtest.ID(0, 3), make([]byte, 100))
+	cache.Put(hashtest.ID(0, 4), make([]byte, 1000))
 	for n, want := range []bool{true, false, true, true, false} {
-		if _, ok := cache.get(git.ID{0, byte(n)}); ok != want {
+		if _, ok := cache.get(hashtest.ID(0, byte(n))); ok != want {
 			t.Errorf("item %d kept: %v", n, ok)
 		}
 	}
@@ -184,12 +185,12 @@ func TestCacheEvictsTheLeastRecentlyUsed(t *testing.T) {
 func TestViewOfACacheAddsOnlySmallBodies(t *testing.T) {
 	cache := NewCache(1 << 20)
 	view := cache.UpTo(1000)
-	view.Put(git.ID{0}, make([]byte, 100))
-	view.Put(git.ID{1}, make([]byte, 2000))
-	cache.Put(git.ID{2}, make([]byte, 2000))
+	view.Put(hashtest.ID(0), make([]byte, 100))
+	view.Put(hashtest.ID(1), make([]byte, 2000))
+	cache.Put(hashtest.ID(2), make([]byte, 2000))
 	for n, want := range []bool{true, false, true} {
-		_, inCache := cache.get(git.ID{byte(n)})
-		if _, inView := view.get(git.ID{byte(n)}); inCache != want || inView != want {
+		_, inCache := cache.get(hashtest.ID(byte(n)))
+		if _, inView := view.get(hashtest.ID(byte(n))); inCache != want || inView != want {
 			t.Errorf("item %d is in the cache: %v, and in the view: %v; want %v", n, inCache, inView, want)
 		}
 	}
@@ -230,7 +231,7 @@ func BenchmarkSet(b *testing.B) {
 	b.Run("miss", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			id := ids[i%len(ids)]
-			slices.Reverse(id[:])
+			slices.Reverse(id.Head()[:])
 			_, _, _ = s.Find(id)
 		}
 	})

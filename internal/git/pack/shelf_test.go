@@ -66,7 +66,7 @@ func BenchmarkMissAmongLargePacks(b *testing.B) {
 	const objects = 4 << 20
 	random := rand.NewChaCha8([32]byte{})
 	newID := func() (id git.ID) {
-		_, _ = random.Read(id[:])
+		_, _ = random.Read(id.Head()[:])
 		return id
 	}
 	t := table{buckets: 1, filter: filter{make([]byte, objects/rowsPerFilterBlock*bucketBytes), random.Uint64() | 1}}

@@ -105,7 +105,7 @@ func (p *plain) entry(o *Indexed) (e plainEntry, _ error) {
 	if err != nil {
 		return e, err
 	}
-	header, n, err := ParseHeader(raw)
+	header, n, err := ParseHeader(o.ID.Hash(), raw)
 	e = plainEntry{Header: header, stream: o.Offset + int64(n)}
 	if e.Kind == KindOffsetDelta {
 		if i, found := slices.BinarySearchFunc(p.byOffset, o.Offset-e.BaseDistance, func(o *Indexed, at int64) int { return cmp.Compare(o.Offset, at) }); found {

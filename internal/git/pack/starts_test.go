@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
@@ -29,7 +30,7 @@ func TestBlobStartsAgreeWithGitAndReadLittle(t *testing.T) {
 	repo, g := gittest.New(t), gittest.NewGenerator(1)
 	want, script := map[git.ID]string{}, ""
 	add := func(blob string) {
-		want[git.Hash(git.TypeBlob, []byte(blob))] = blob[:min(len(blob), pack.StartBytes)]
+		want[hashtest.Sum(git.TypeBlob, []byte(blob))] = blob[:min(len(blob), pack.StartBytes)]
 		script += fmt.Sprintf("commit refs/heads/main\ncommitter A <a> 1 +0000\ndata 0\nM 644 inline f\ndata %d\n%s\n", len(blob), blob)
 	}
 	// Each version loses, gains or keeps some of its start, so deltas begin anywhere in their bases.
@@ -79,11 +80,11 @@ func TestCommitsAreFoundByTheStartOfTheirIDsWithOneScan(t *testing.T) {
 	repo.Grow(1, 10, 40)
 	set := repo.Set()
 	var want []git.ID
-	low, high := git.ID{0x40}, git.ID{0xc0}
+	low, high := hashtest.ID(0x40), hashtest.ID(0xc0)
 	var blobRow []byte
 	for o := range set.Files()[0].All() {
 		if o.Type == git.TypeBlob {
-			blobRow = set.Files()[0].Bytes()[bytes.LastIndex(set.Files()[0].Bytes(), o.ID[:]):]
+			blobRow = set.Files()[0].Bytes()[bytes.LastIndex(set.Files()[0].Bytes(), o.ID.Bytes()):]
 		} else if o.Type != git.TypeTree && o.ID.Compare(low) >= 0 && o.ID.Compare(high) <= 0 {
 			want = append(want, o.ID)
 		}

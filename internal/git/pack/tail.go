@@ -41,30 +41,6 @@ type Checking interface {
 	IsAsPut(part []byte, offset int64) bool
 }
 
-// Copying is a [Source] that has a ReadAt which gives only right bytes.
-type Copying interface {
-	ReadChecked(ctx context.Context, dst []byte, offset int64) error
-}
-
-// WriteEntries writes all the entries of an open pack as they are stored. Any that are not in its tail need a [Copying] source.
-func (f *File) WriteEntries(ctx context.Context, w io.Writer, buffer []byte) (err error) {
-	offset, end := int64(HeaderBytes), f.rowsStart-TrailerBytes
-	for headEnd := min(end, f.tailStart()); offset < headEnd; {
-		part := buffer[:min(int64(len(buffer)), headEnd-offset)]
-		if err := f.source.(Copying).ReadChecked(ctx, part, offset); err != nil {
-			return err
-		}
-		if _, err := w.Write(part); err != nil {
-			return err
-		}
-		offset += int64(len(part))
-	}
-	if offset < end {
-		_, err = w.Write(f.inTail(offset, end))
-	}
-	return err
-}
-
 // checker returns what can tell a part of the index from what another pack has at the same place, as its own CRC cannot.
 // It is nil if there is no need. It must be given a copy, since another reader may repair the original meanwhile.
 func (f *File) checker(at int64) Checking {
@@ -98,7 +74,7 @@ func (f *File) TailBytes(wantBytes int64) int64 {
 }
 
 // Buckets returns where the hash table of an open pack is. A lookup that its filter lets through reads from there.
-func (f *File) Buckets() (start, end int64) { return f.bucketsStart, f.filterStart }
+func (f *File) Buckets() (start, end int64) { return f.bucketsStart, f.graphStart }
 
 // BlockSums returns the SHA-256 of each block of the first so many bytes of a stored pack, given
 // its size and its tail. That is all but the sums themselves and the footer.

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // storeNoise stores whole blobs of the given sizes, which do not compress.
@@ -21,7 +22,7 @@ func storeNoise(sizes ...int) *File {
 	for i, size := range sizes {
 		body := make([]byte, size)
 		rand.NewChaCha8([32]byte{byte(i)}).Read(body)
-		must(0, w.Add(Object{ID: git.Hash(git.TypeBlob, body), Type: git.TypeBlob, Size: int64(size)}, body))
+		must(0, w.Add(Object{ID: hashtest.Sum(git.TypeBlob, body), Type: git.TypeBlob, Size: int64(size)}, body))
 	}
 	must(0, w.Close())
 	return must(Open(out.Bytes()))
@@ -121,7 +122,7 @@ func TestWholeEntryNeedsNoBase(t *testing.T) {
 	set := NewSet(nil, store(t, form{n: 0}, form{n: 1, base: 0, depth: 1}))
 	for n := range 2 {
 		e := must(set.Whole(must(set.Get(blobID(n)))))
-		h, size, _ := ParseHeader(e.Raw)
+		h, size, _ := ParseHeader(hashtest.Hash, e.Raw)
 		body := make([]byte, h.Size)
 		if _, err := Inflate(body, e.Raw[size:]); err != nil || h != e.Header || !bytes.Equal(body, content(n)) || !bytes.Equal(e.Data, e.Raw[size:]) {
 			t.Errorf("blob %d: %+v, %q, %v", n, h, body, err)
@@ -154,7 +155,7 @@ func TestPackOnDemandEqualsTheWholeForAnyTail(t *testing.T) {
 				var entry, body bytes.Buffer
 				must(0, errors.Join(set.WriteEntry(&entry, must(set.Entry(o))), set.Stream(&body, o)))
 				want.File = file
-				if o != want || !bytes.Equal(entry.Bytes(), whole.Bytes()[o.Offset:][:o.Length]) || git.Hash(o.Type, body.Bytes()) != o.ID {
+				if o != want || !bytes.Equal(entry.Bytes(), whole.Bytes()[o.Offset:][:o.Length]) || hashtest.Sum(o.Type, body.Bytes()) != o.ID {
 					t.Fatalf("with the tail from %d, row %d is wrong", start, want.Row)
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 func TestTailsSupplyOnlyWhatNeedsNoBlock(t *testing.T) {
@@ -13,7 +14,7 @@ func TestTailsSupplyOnlyWhatNeedsNoBlock(t *testing.T) {
 	large, small := must(noise.At(0)), must(noise.At(1))
 	body := must(NewSet(nil, noise).Body(large))
 	edit := append(bytes.Clone(body), "more"...)
-	edited, delta := Object{ID: git.Hash(git.TypeBlob, edit), Type: git.TypeBlob, Size: int64(len(edit))}, Delta(body, edit)
+	edited, delta := Object{ID: hashtest.Sum(git.TypeBlob, edit), Type: git.TypeBlob, Size: int64(len(edit))}, Delta(body, edit)
 	var out, stream bytes.Buffer
 	w, source := must(NewWriter(&out, 3, nil)), NewSet(nil, noise)
 	must(0, errors.Join(w.Copy(large, source, nil), w.Copy(small, source, nil), Deflate(&stream, delta)))

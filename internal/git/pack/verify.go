@@ -3,7 +3,6 @@ package pack
 import (
 	"cmp"
 	"context"
-	"crypto/sha1"
 	"fmt"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -58,7 +57,7 @@ func (s *Set) VerifyEntry(o Object, e Entry) (err error) {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(o.matches(git.Hash(t, body), int64(len(body))), r.charge(o))
+	return cmp.Or(o.matches(o.ID.Hash().Sum(t, body), int64(len(body))), r.charge(o))
 }
 
 type verifier struct {
@@ -135,25 +134,25 @@ func (v *verifier) verifyInPassing(scanner *Scanner, o Object) (done bool, _ err
 	if o.Size > smallBodyBytes {
 		return false, nil
 	}
-	if h, _, _ := ParseHeader(scanner.Raw(o)); h.Size > smallBodyBytes { // A commit's row lacks its size.
+	if h, _, _ := ParseHeader(o.ID.Hash(), scanner.Raw(o)); h.Size > smallBodyBytes { // A commit's row lacks its size.
 		return false, nil
 	}
 	body, ok := scanner.Body(o)
 	if !ok {
 		return false, nil
 	}
-	return true, o.matches(git.Hash(o.Type, body), int64(len(body)))
+	return true, o.matches(o.ID.Hash().Sum(o.Type, body), int64(len(body)))
 }
 
 // begin verifies a whole object, or else has the base of a ref delta wait for it and its siblings.
 func (v *verifier) begin(before *Set, o Object) error {
 	if o.Depth == 0 && o.Size > chunkBytes && v.child[o.Row] == 0 {
-		hash := sha1.New()
+		hash := o.ID.Hash().New()
 		hash.Write(git.AppendHeader(nil, o.Type, o.Size))
 		if err := v.all.Stream(hash, o); err != nil {
 			return err
 		}
-		return o.matches(git.ID(hash.Sum(nil)), o.Size)
+		return o.matches(o.ID.Hash().ID(hash.Sum(nil)), o.Size)
 	}
 	e, err := v.entry(o)
 	if err != nil {
@@ -218,7 +217,7 @@ func (v *verifier) verifyNext() error {
 
 // accept compares a body with its id, and has it wait if it is a base.
 func (v *verifier) accept(o Object, body []byte) error {
-	if err := o.matches(git.Hash(o.Type, body), int64(len(body))); err != nil {
+	if err := o.matches(o.ID.Hash().Sum(o.Type, body), int64(len(body))); err != nil {
 		return err
 	}
 	v.all.cache.Put(o.ID, body)

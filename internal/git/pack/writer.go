@@ -3,7 +3,6 @@ package pack
 import (
 	"bufio"
 	"cmp"
-	"crypto/sha1"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -15,7 +14,7 @@ import (
 	"kedge.dev/kedge/internal/git/scratch"
 )
 
-// A Writer writes one stored pack as a stream. It needs 76 bytes of scratch
+// A Writer writes one stored pack as a stream. It needs up to 100 bytes of scratch
 // space for each object. After any error the output is useless.
 //
 // Its methods describe an object by the ID, Type, Level, Extent, Weight and Size of an
@@ -23,6 +22,7 @@ import (
 type Writer struct {
 	space  *scratch.Space
 	count  int
+	hash   git.Hash
 	buffer *bufio.Writer
 	blocks blockHasher
 	out    sink
@@ -59,8 +59,8 @@ func (s *sink) put(p []byte) {
 
 var buffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 2*chunkBytes) }}
 
-// NewWriter starts a pack of exactly count distinct objects. With a nil space
-// it works on the heap.
+// NewWriter starts a pack of exactly count distinct objects, which have the hash of the first.
+// With a nil space it works on the heap.
 func NewWriter(out io.Writer, count int, space *scratch.Space) (*Writer, error) {
 	if count > MaxObjects {
 		return nil, fmt.Errorf("%d objects are too many for one pack", count)
@@ -70,16 +70,26 @@ func NewWriter(out io.Writer, count int, space *scratch.Space) (*Writer, error) 
 	if w.ids, err = scratch.NewIDs(space, count); err != nil {
 		return nil, err
 	}
-	if w.rows, err = scratch.Make[byte](space, count*rowBytes+offsetBytes); err != nil {
-		return nil, err
-	}
 	w.buffer = buffers.Get().(*bufio.Writer)
 	w.blocks = blockHasher{to: out, hash: sha256.New()}
 	w.buffer.Reset(&w.blocks)
-	w.out = sink{w: w.buffer, sha: sha1.New()}
-	w.out.put(AppendPackHeader(w.header[:0], count))
+	if count == 0 {
+		return w, w.begin(git.SHA1)
+	}
 	return w, nil
 }
+
+func (w *Writer) begin(h git.Hash) (err error) {
+	w.hash = h
+	w.out = sink{w: w.buffer, sha: h.New()}
+	w.out.put(AppendPackHeader(w.header[:0], w.count))
+	w.rows, err = scratch.Make[byte](w.space, w.count*rowBytes(h)+offsetBytes)
+	return err
+}
+
+func (w *Writer) row(n int) []byte { return w.rows[n*rowBytes(w.hash):] }
+
+func (w *Writer) depthAt(n int) int { return int(afterID(w.hash, w.row(n))[rowForm] >> 2) }
 
 // Depth returns the depth of id, if it has been added.
 func (w *Writer) Depth(id git.ID) (depth int, ok bool) {
@@ -87,7 +97,7 @@ func (w *Writer) Depth(id git.ID) (depth int, ok bool) {
 	if !ok {
 		return 0, false
 	}
-	return int(w.rows[n*rowBytes+rowForm] >> 2), true
+	return w.depthAt(n), true
 }
 
 // Add compresses body and stores it whole. It does not need o.Size.
@@ -119,9 +129,8 @@ func (w *Writer) AddDelta(o, base Object, size int64, stream []byte) error {
 func (w *Writer) AddDeltaFrom(o, base Object, size int64, stream func(io.Writer) error) error {
 	h := Header{Kind: KindRefDelta, Size: size, BaseID: base.ID}
 	if n, ok := w.ids.Find(base.ID); ok {
-		row := w.rows[n*rowBytes:]
-		if depth := int(row[rowForm] >> 2); depth <= base.Depth {
-			h.Kind, h.BaseDistance, base.Depth = KindOffsetDelta, w.out.size-getOffset(row), depth
+		if depth := w.depthAt(n); depth <= base.Depth {
+			h.Kind, h.BaseDistance, base.Depth = KindOffsetDelta, w.out.size-getOffset(w.row(n)), depth
 		}
 	}
 	if base.Depth >= MaxDepth || o.Size > MaxDeltaBytes {
@@ -181,10 +190,9 @@ func (w *Writer) Keep(o Object, source *Set) error {
 	}
 	h, depth := Header{Kind: KindRefDelta, Size: e.Size, BaseID: e.BaseID}, o.Depth
 	if n, ok := w.ids.Find(e.BaseID); ok {
-		row := w.rows[n*rowBytes:]
 		h.Kind = KindOffsetDelta
-		h.BaseDistance = w.out.size - getOffset(row)
-		depth = min(int(row[rowForm]>>2)+1, MaxDepth)
+		h.BaseDistance = w.out.size - getOffset(w.row(n))
+		depth = min(w.depthAt(n)+1, MaxDepth)
 	}
 	return cmp.Or(w.addStream(o, depth, h, streamOf(e.Data)), o.recheck(e))
 }
@@ -216,13 +224,22 @@ func (w *Writer) add(o Object, depth int, h Header, writeStream func() error) er
 	if o.Size > MaxObjectBytes {
 		return fmt.Errorf("%v is too large to store", o.ID)
 	}
+	if w.ids.Len() == 0 {
+		if err := w.begin(o.ID.Hash()); err != nil {
+			return err
+		}
+	}
+	if err := w.hash.Admit(o.ID, h.BaseID); err != nil {
+		return err
+	}
 	n, added := w.ids.Add(o.ID)
 	if !added {
 		return fmt.Errorf("%v added twice", o.ID)
 	}
-	row := w.rows[n*rowBytes:]
+	row := w.row(n)
 	putOffset(row[rowOffset:], w.out.size)
-	copy(row[rowID:], o.ID[:])
+	copy(row[rowID:], o.ID.Bytes())
+	row = afterID(w.hash, row)
 	row[rowForm] = byte(depth)<<2 | byte(o.Type-1)
 	if o.Type == git.TypeCommit {
 		le.PutUint32(row[rowMeasure:], o.Level)
@@ -242,10 +259,10 @@ func (w *Writer) Close() error {
 	if w.ids.Len() != w.count {
 		return fmt.Errorf("%d objects added of %d declared", w.ids.Len(), w.count)
 	}
-	if w.out.size+TrailerBytes > MaxPackBytes {
+	if w.out.size+int64(w.hash.Size()) > MaxPackBytes {
 		return errors.New("pack is too large")
 	}
-	putOffset(w.rows[w.count*rowBytes:], w.out.size)
+	putOffset(w.row(w.count), w.out.size)
 	trailer := w.out.sha.Sum(w.header[:0])
 	w.out.sha = nil
 	w.out.put(trailer)
@@ -260,7 +277,7 @@ func (w *Writer) Close() error {
 
 func (w *Writer) writeIndex(salt uint64) error {
 	packBytes := w.out.size
-	l := layoutOf(packBytes, w.count)
+	l := layoutOf(w.hash, packBytes, w.count, 0)
 	padded, err := scratch.Make[byte](w.space, int(l.sumsStart-l.rowsEnd))
 	if err != nil {
 		return err
@@ -268,8 +285,8 @@ func (w *Writer) writeIndex(salt uint64) error {
 	buckets := padded[l.bucketsStart-l.rowsEnd : l.filterStart-l.rowsEnd]
 	t := newTable(padded[l.filterStart-l.rowsEnd:], l, salt, w.count)
 	for n := range w.count {
-		row := w.rows[n*rowBytes:]
-		le.PutUint32(row[rowCRC:], rowChecksum(n, row))
+		row := w.row(n)
+		le.PutUint32(row[rowCRC:], rowChecksum(w.hash, n, row))
 		if t.buckets > 0 {
 			t.insert(buckets, w.ids.At(n), n)
 		}
@@ -277,10 +294,10 @@ func (w *Writer) writeIndex(salt uint64) error {
 	t.seal(buckets)
 
 	footer := w.header[:footerBytes]
-	le.PutUint64(footer[footerPackBytes:], uint64(packBytes))
+	le.PutUint64(footer[footerLengths:], uint64(packBytes))
 	le.PutUint64(footer[footerSalt:], salt)
 	le.PutUint32(footer[footerCount:], uint32(w.count))
-	copy(footer[footerVersion:], version)
+	copy(footer[footerVersion:], [...]string{git.SHA1: version, git.SHA256: wideVersion}[w.hash])
 	le.PutUint32(footer[footerCRC:], checksum(0, footer[:footerCRC]))
 	w.out.put(w.rows)
 	w.out.put(padded)

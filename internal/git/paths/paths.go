@@ -30,10 +30,13 @@ const (
 	sections
 )
 
+// indexBytes is the length of a row of an index.
+const indexBytes = 8
+
 var le = binary.LittleEndian
 
 // A Hash stands for a path, as an id does for an object.
-type Hash git.ID
+type Hash [20]byte
 
 // everyPath is the number of the root's Hash, which is zero. It stands for changes too many to list.
 const everyPath = 0
@@ -51,6 +54,9 @@ func (h Hash) child(name string) Hash {
 	return Hash(sum[:])
 }
 
+// id lets paths share the tables of commits.
+func (h Hash) id() git.ID { return git.SHA1.ID(h[:]) }
+
 // Same reports whether two versions of a path are one, for its history. The zero entry is none.
 func Same(a, b git.TreeEntry) bool { return a.ID == b.ID && a.Mode.Canonical() == b.Mode.Canonical() }
 
@@ -67,9 +73,12 @@ func Open(data []byte, repair func() bool, isAsPut checked.Check) *File {
 	return &File{r: checked.Open(data, sections, repair, isAsPut)}
 }
 
-func (f *File) len(section int) int { return f.r.Len(section) / git.IDBytes }
+func (f *File) len(section int) int { return f.r.Len(section+1) / indexBytes }
 
-func (f *File) item(section, i int) git.ID { return git.ID(f.r.Item(section, i, git.IDBytes)) }
+func (f *File) item(section, i int) git.ID {
+	h, _ := git.HashOfSize(f.r.Len(section) / max(f.len(section), 1))
+	return h.ID(f.r.Item(section, i, h.Size()))
+}
 
 func (f *File) parent(row int) int { return f.r.Number(sectionParents, row) - 1 }
 
@@ -77,7 +86,7 @@ func (f *File) changes(row int) []byte {
 	return f.r.Bytes(sectionChanges, f.r.Number(sectionEnds, row), f.r.Number(sectionEnds, row+1))
 }
 
-func prefixOf(id git.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
+func prefixOf(id git.ID) uint32 { return binary.BigEndian.Uint32(id.Head()[:]) }
 
 // find returns the number of a commit or path, or -1. Each block that it reads is copied and checked. So it
 // starts where an even spread would put the id, and takes steps that double until it has passed that.
@@ -152,7 +161,7 @@ func (files Filters) Skip(ctx context.Context, id git.ID, path Hash) (git.ID, Ve
 	}
 	if f.path != path {
 		f.path = path
-		f.number = f.find(sectionPaths, git.ID(path))
+		f.number = f.find(sectionPaths, path.id())
 	}
 	verdict := f.verdict(row, f.number)
 	for steps := 1; verdict == sameAsFirst && f.parent(row) >= 0 && f.r.Err == nil; steps++ {

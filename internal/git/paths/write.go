@@ -97,7 +97,7 @@ func Write(ctx context.Context, out io.Writer, objects *pack.Set, commits []Comm
 func (f *File) decode(row int) (changes []change) {
 	for rest := f.changes(row); len(rest) > 0; rest = rest[4:] {
 		number := int(le.Uint32(rest))
-		changes = append(changes, change{Hash(f.item(sectionPaths, number/2)), number%2 == 1})
+		changes = append(changes, change{Hash(f.item(sectionPaths, number/2).Bytes()), number%2 == 1})
 	}
 	return changes
 }
@@ -121,7 +121,7 @@ func (t *table) add(item git.ID) uint32 {
 func (t *table) write(w *checked.Writer) {
 	var items, index []byte
 	for _, item := range t.items {
-		items = append(items, item[:]...)
+		items = append(items, item.Bytes()...)
 	}
 	slices.SortFunc(t.items, git.ID.Compare)
 	for _, item := range t.items {
@@ -148,7 +148,7 @@ func write(ctx context.Context, out io.Writer, commits []Commit, changesAt func(
 			own = everyChange
 		}
 		for _, change := range own {
-			number := 2 * paths.add(git.ID(change.path))
+			number := 2 * paths.add(change.path.id())
 			if change.sameAsSecond {
 				number++
 			}
@@ -183,7 +183,7 @@ func changesOf(objects *pack.Set, id git.ID, rereads *pack.Rereads) ([]change, e
 	if err := cmp.Or(err, errFirst, errSecond); err != nil {
 		return nil, err
 	}
-	d := differ{objects: objects, rereads: rereads, isMerge: len(own.Parents) > 1}
+	d := differ{hash: id.Hash(), objects: objects, rereads: rereads, isMerge: len(own.Parents) > 1}
 	if err = d.compare(Hash{}, versions[git.ID]{own.Tree, first.Tree, second.Tree}); errors.Is(err, errEveryPath) {
 		return everyChange, nil
 	}
@@ -192,6 +192,7 @@ func changesOf(objects *pack.Set, id git.ID, rereads *pack.Rereads) ([]change, e
 
 // A differ lists the paths that one commit changed.
 type differ struct {
+	hash      git.Hash
 	objects   *pack.Set
 	rereads   *pack.Rereads
 	isMerge   bool
@@ -238,12 +239,12 @@ func (d *differ) differingEntries(bodies versions[[]byte]) (names []string, entr
 		}
 		return nil
 	}
-	if err := cmp.Or(git.ChangedEntries(bodies[1], bodies[0], note), git.ChangedEntries(bodies[0], bodies[1], note)); err != nil {
+	if err := cmp.Or(git.ChangedEntries(d.hash, bodies[1], bodies[0], note), git.ChangedEntries(d.hash, bodies[0], bodies[1], note)); err != nil {
 		return nil, nil, err
 	}
 	entries = make([]versions[git.TreeEntry], len(names))
 	for version, body := range bodies {
-		for it, left := git.IterTree(body), len(names); left > 0 && it.Next(); {
+		for it, left := git.IterTree(d.hash, body), len(names); left > 0 && it.Next(); {
 			if i, ok := numbers[string(it.Entry.Name)]; ok && entries[i][version].Name == nil {
 				entries[i][version] = it.Entry
 				left--

@@ -4,10 +4,10 @@ import "kedge.dev/kedge/internal/git"
 
 // Links calls fn for each object that a body names, submodules aside. For a
 // tree, it leaves out the entries that are also in the tree shared.
-func Links(t git.Type, shared, body []byte, fn func(git.ID) error) error {
+func Links(h git.Hash, t git.Type, shared, body []byte, fn func(git.ID) error) error {
 	switch t {
 	case git.TypeTree:
-		return git.ChangedEntries(shared, body, func(e git.TreeEntry) error {
+		return git.ChangedEntries(h, shared, body, func(e git.TreeEntry) error {
 			if e.Mode.Type() == git.TypeCommit {
 				return nil
 			}

@@ -172,7 +172,7 @@ func (t *Tracer) under(ctx context.Context, id, earlier git.ID) (finding, error)
 	if err := errors.Join(err, cost.Check(ctx)); err != nil {
 		return unknown, err
 	}
-	err = git.CompareTrees(shared, body, func(old, e git.TreeEntry) error {
+	err = git.CompareTrees(id.Hash(), shared, body, func(old, e git.TreeEntry) error {
 		if e.Name == nil || e.Mode.Type() == git.TypeCommit {
 			return nil
 		}

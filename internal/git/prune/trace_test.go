@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
@@ -16,7 +17,7 @@ func TestTracerAgreesWithAWalkFromEachObject(t *testing.T) {
 			u.addPack(40)
 		}
 		set := pack.NewSet(pack.NewCache(1<<20), u.files...)
-		targets := []git.ID{u.stored[u.r.IntN(len(u.stored))].ID, u.stored[u.r.IntN(len(u.stored))].ID, {1}}
+		targets := []git.ID{u.stored[u.r.IntN(len(u.stored))].ID, u.stored[u.r.IntN(len(u.stored))].ID, hashtest.ID(1)}
 		tracer := must(NewTracer(set, targets))
 		for _, i := range u.r.Perm(len(u.stored)) {
 			id, seen := u.stored[i].ID, map[git.ID]error{}

@@ -2,7 +2,6 @@ package rewrite_test
 
 import (
 	"bytes"
-	"crypto/sha1"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -12,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
 )
@@ -25,7 +25,7 @@ type object struct {
 }
 
 func newObject(typ git.Type, body []byte, base *object) *object {
-	return &object{typ: typ, id: git.Hash(typ, body), body: body, base: base}
+	return &object{typ: typ, id: hashtest.Sum(typ, body), body: body, base: base}
 }
 
 func treeOf(entries ...*object) *object {
@@ -35,7 +35,7 @@ func treeOf(entries ...*object) *object {
 		if o.typ == git.TypeTree {
 			e.Mode = git.ModeTree
 		}
-		body = e.Append(body)
+		body = e.Append(hashtest.Hash, body)
 	}
 	return newObject(git.TypeTree, body, nil)
 }
@@ -66,8 +66,7 @@ func sent(objects ...*object) []byte {
 		out.Write(h.Append(nil))
 		_ = pack.Deflate(out, data)
 	}
-	trailer := sha1.Sum(out.Bytes())
-	return append(out.Bytes(), trailer[:]...)
+	return hashtest.WithTrailer(out.Bytes())
 }
 
 // Each case is two small pushes, of which the second is rewritten. With no cache, as for objects

@@ -2,6 +2,7 @@ package rewrite_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/git/rewrite"
@@ -110,17 +112,26 @@ func (s *story) merge(start, end int) {
 func (s *story) collect(start, end int) {
 	s.tips[1+s.IntN(len(s.tips)-1)] = nil
 	job := s.job(start)
-	marker := prune.NewMarker(job.Before, s.files[start:end], job.Source)
-	s.must(marker.Reach(s.Context(), func(yield func(git.ID, error) bool) {
+	condemned := make([]bool, len(s.files))
+	for n := start; n < end; n++ {
+		condemned[n] = true
+	}
+	inTurn := func(ctx context.Context, n int, work func(context.Context, int) error) (err error) {
+		for i := 0; i < n && err == nil; i++ {
+			err = work(ctx, i)
+		}
+		return err
+	}
+	rescued, err := prune.Rescue(s.Context(), prune.List{Source: job.Source, InParallel: inTurn}, condemned, func(yield func(git.ID, error) bool) {
 		for _, id := range s.wants() {
 			if !yield(id, nil) {
 				return
 			}
 		}
-	}))
-	s.must(marker.Support(s.Context(), s.files[end:]))
+	})
+	s.must(err)
 	var kept []*pack.File
-	if job.Forms, job.Count = marker.Marked().All(), marker.Marked().Len(); job.Count > 0 {
+	if job.Forms, job.Count = rescued.All(), rescued.Len(); job.Count > 0 {
 		kept = append(kept, gittest.Rewrite(s, job))
 	}
 	s.files, s.earlier = slices.Concat(s.files[:start], kept, s.files[end:]), nil
@@ -152,7 +163,7 @@ func (s *story) check() {
 			s.must(err)
 			body, err := before.Body(o)
 			s.must(err)
-			s.must(prune.Links(o.Type, nil, body, func(id git.ID) error {
+			s.must(prune.Links(hashtest.Hash, o.Type, nil, body, func(id git.ID) error {
 				_, err := before.Get(id)
 				return err
 			}))
@@ -164,19 +175,14 @@ func (s *story) check() {
 // of the packer's plans. If the packs are a list, the first of them have a commit graph.
 func (s *story) serve(files []*pack.File, isList bool) {
 	set, client := pack.NewSet(nil, files...), gittest.New(s)
-	var layers []history.Layer
 	if isList {
-		var out bytes.Buffer
-		covered := files[:1+s.IntN(len(files))]
-		s.must(packer.WriteLayer(s.Context(), &out, pack.NewSet(nil, covered...), 0))
-		file := history.LayerFile{Bytes: out.Bytes(), Packs: covered, Repair: func() bool { return false }}
-		layers = append(layers, history.Layer{End: len(covered), Read: func() (history.LayerFile, error) { return file, nil }})
+		set = gittest.WithGraphs(s, set, 0, 1+s.IntN(len(files)))
 	}
 	all := slices.DeleteFunc(s.closure(s.tips[:]...), func(o *object) bool { return o.typ != git.TypeCommit })
 	var haves []git.ID
 	for _, want := range append([]git.ID{all[s.IntN(len(all))].id}, s.wants()...) {
 		var out bytes.Buffer
-		graph := history.NewGraph(s.Context(), set, func() []history.Layer { return layers })
+		graph := history.NewGraph(s.Context(), set, func() {})
 		s.must(packer.Write(s.Context(), &out, packer.Spec{
 			Objects: set, Graph: graph, Span: history.Span{Wants: []git.ID{want}, Haves: haves},
 			Backfills: s.IntN(2) == 0, Thin: true, OffsetDeltas: s.IntN(4) > 0,

@@ -40,8 +40,6 @@ type Job struct {
 	Searched map[*pack.File]bool
 	// Tip is the default branch's value, if it has one.
 	Tip git.ID
-	// Line, unless nil, shortens the way from there to the job's commits.
-	Line *Line
 	// Reverse stores the newest version of each of the default branch's paths whole, and older
 	// versions as deltas on newer ones. That costs a whole copy of each path that has changed.
 	// Otherwise newer versions rest on older ones, as they do in pushes.

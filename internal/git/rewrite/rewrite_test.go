@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -122,7 +123,7 @@ func TestSearchEndsOnceItHasFetchedTooMuch(t *testing.T) {
 
 func TestVerbatimCopyIsComparedWithItsOriginals(t *testing.T) {
 	body := []byte("the only copy")
-	o := pack.Object{ID: git.Hash(git.TypeBlob, body), Type: git.TypeBlob}
+	o := pack.Object{ID: hashtest.Sum(git.TypeBlob, body), Type: git.TypeBlob}
 	packWith := func(body []byte) *pack.File {
 		var out bytes.Buffer
 		w, err := pack.NewWriter(&out, 1, nil)

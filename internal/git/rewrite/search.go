@@ -265,7 +265,7 @@ func (s *searcher) try(c *choice, base pack.Object, n number, depth int) (err er
 		if c.body, err = s.Source.Body(c.Object); err != nil {
 			return err
 		}
-		c.limit = len(c.body)*3/4 - git.IDBytes
+		c.limit = len(c.body)*3/4 - c.ID.Hash().Size()
 	}
 	// A deeper base leaves less room for later versions, so its delta has to be shorter.
 	limit := c.limit * (room + window - depth) / (room + window - c.depth)
@@ -295,7 +295,7 @@ func (s *searcher) adopt(c *choice) (err error) {
 		}
 	}
 	s.stream.Reset()
-	if err := pack.Deflate(&s.stream, data); err != nil || (c.Depth == 0 && int64(s.stream.Len()+git.IDBytes) >= c.Length) {
+	if err := pack.Deflate(&s.stream, data); err != nil || (c.Depth == 0 && int64(s.stream.Len()+c.ID.Hash().Size()) >= c.Length) {
 		return err
 	}
 	at := s.node(c.number)

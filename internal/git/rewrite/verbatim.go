@@ -49,7 +49,7 @@ func (p *plan) copyAll(out io.Writer) error {
 
 func (p *plan) copyOne(w *pack.Writer, scanner *pack.Scanner, o pack.Object) error {
 	if raw := scanWhole(scanner, o); raw != nil {
-		if h, n, err := pack.ParseHeader(raw); err == nil && !h.IsDelta() {
+		if h, n, err := pack.ParseHeader(o.ID.Hash(), raw); err == nil && !h.IsDelta() {
 			return w.AddCompressed(o, h.Size, raw[n:])
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
 )
@@ -118,7 +119,7 @@ func TestVerbatimCopyIsVerifiedRowByRow(t *testing.T) {
 		var out bytes.Buffer
 		w, err := pack.NewWriter(&out, len(seeds), nil)
 		for _, seed := range seeds { // An upper-case one has the id of the other, but not its bytes.
-			err = errors.Join(err, w.Add(pack.Object{ID: git.Hash(git.TypeBlob, bytes.ToLower([]byte{seed})), Type: git.TypeBlob}, []byte{seed}))
+			err = errors.Join(err, w.Add(pack.Object{ID: hashtest.Sum(git.TypeBlob, bytes.ToLower([]byte{seed})), Type: git.TypeBlob}, []byte{seed}))
 		}
 		err = errors.Join(err, w.Close())
 		f, errOpen := pack.Open(out.Bytes())

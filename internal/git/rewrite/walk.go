@@ -53,6 +53,24 @@ func (p *plan) walk() error {
 	return p.mark(p.find(commit.Tree), inNewestTree)
 }
 
+// findTip returns the newest commit of the job that is a first parent on the default branch.
+func (p *plan) findTip() (number, error) {
+	for id := p.Tip; !id.IsZero(); {
+		if o, stored, err := p.Source.Find(id); !stored || o.Type != git.TypeCommit {
+			return 0, err
+		}
+		if _, earlier, err := p.Before.Find(id); p.find(id) != 0 || earlier || err != nil {
+			return p.find(id), err
+		}
+		commit, err := p.commit(id)
+		if err != nil || len(commit.Parents) == 0 {
+			return 0, err
+		}
+		id = commit.Parents[0]
+	}
+	return 0, nil
+}
+
 // body is the walk's only way to read an object.
 func (p *plan) body(id git.ID) ([]byte, error) {
 	if p.hasReadEnough() {
@@ -109,7 +127,7 @@ func (p *plan) mark(root number, c class) error {
 		if err != nil {
 			return err
 		}
-		for it := git.IterTree(body); it.Next(); {
+		for it := git.IterTree(p.id(n).Hash(), body); it.Next(); {
 			if it.Entry.Mode.Type() != git.TypeCommit {
 				add(p.find(it.Entry.ID))
 			}
@@ -172,7 +190,7 @@ func (w *walker) compare(tree number, c class) error {
 	if err != nil {
 		return err
 	}
-	return git.CompareTrees(old, body, func(replaced, e git.TreeEntry) error {
+	return git.CompareTrees(w.id(tree).Hash(), old, body, func(replaced, e git.TreeEntry) error {
 		if e.Name == nil || e.Mode.Type() == git.TypeCommit {
 			return nil
 		}

@@ -53,7 +53,7 @@ func (t *IDs) Add(id git.ID) (n int, added bool) {
 }
 
 func (t *IDs) slot(id git.ID) *uint32 {
-	i, _ := bits.Mul64(maphash.Bytes(seed, id[:]), uint64(len(t.slots)))
+	i, _ := bits.Mul64(maphash.Bytes(seed, id.Head()[:]), uint64(len(t.slots)))
 	for t.slots[i] != 0 && t.ids[t.slots[i]-1] != id {
 		i++
 		if i == uint64(len(t.slots)) {

@@ -59,6 +59,9 @@ type Space struct {
 	dir        func() string
 	limitBytes int64
 	meter      cost.Meter
+	// lender is nil unless the spools may borrow heap.
+	lender        *semaphore.Weighted
+	borrowedBytes atomic.Int64
 
 	mu        sync.Mutex
 	usedBytes int64
@@ -92,6 +95,9 @@ func (s *Space) Close() {
 	}
 	for r := range regions {
 		r.free()
+	}
+	if s.lender != nil {
+		s.lender.Release(s.borrowedBytes.Swap(0))
 	}
 }
 

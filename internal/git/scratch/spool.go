@@ -31,6 +31,8 @@ type Spool struct {
 	file *os.File
 	sums []uint64
 	tail []byte
+	// borrowed says that tail has LentBytes of the budget.
+	borrowed bool
 	// mapped is set by Finish, if there is a file.
 	mapped []byte
 	// takenBytes is what the file has been charged to the account.
@@ -70,6 +72,10 @@ func (s *Spool) Write(p []byte) (int, error) {
 		s.tail = append(s.tail, p...)
 		return len(p), nil
 	}
+	if s.file == nil && s.borrow(len(s.tail)+len(p)) {
+		s.tail = append(s.tail, p...)
+		return len(p), nil
+	}
 	if s.file == nil {
 		if err := s.spill(); err != nil {
 			return 0, err
@@ -97,6 +103,7 @@ func (s *Spool) spill() (err error) {
 	s.space.mu.Lock()
 	s.space.spools = append(s.space.spools, s)
 	s.space.mu.Unlock()
+	defer s.repay()
 	buffered := s.tail
 	s.tail = make([]byte, 0, 4*blockBytes)
 	_, err = s.Write(buffered)
@@ -213,7 +220,7 @@ func (s *Spool) Finish() (_ []byte, err error) {
 }
 
 // Bytes returns the content of a finished Spool, which lasts until the Space is
-// closed. Up to HeapBytes are ordinary memory, and outlast it. More are mapped from
+// closed. Up to HeapBytes are ordinary memory, and outlast it. More may be mapped from
 // the disk, so call Check before trusting what was worked out from them.
 func (s *Spool) Bytes() []byte {
 	if s.file == nil {

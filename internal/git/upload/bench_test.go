@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os/exec"
 	"sync"
@@ -56,7 +57,7 @@ func newMonorepo(b *testing.B) *monorepo {
 
 // snapshotPack returns one that is about a hundred commits behind those that are asked for.
 func (m *monorepo) snapshotPack(b *testing.B) packer.SnapshotFile {
-	commit, err := history.NewGraph(b.Context(), m.objects, nil).Commit(git.ID(m.main[350].ID))
+	commit, err := history.NewGraph(b.Context(), m.objects, nil).Commit(git.SHA1.ID(m.main[350].ID[:]))
 	var out bytes.Buffer
 	if err == nil {
 		_, err = packer.WriteSnapshot(b.Context(), &out, m.objects, commit.Tree, packer.SnapshotFile{}, 1<<30, inParallel)
@@ -127,7 +128,8 @@ func BenchmarkMonorepo(b *testing.B) {
 		b.Run("kedge/"+kind.name, func(b *testing.B) {
 			server, cache := upload.NewServer(b.TempDir(), 1<<30), new(upload.Cache)
 			defer server.Close()
-			repo := &snapshot{objects: m.objects, refs: []git.Ref{}, pack: snapshotPack}
+			rebuilt := &workMeter{limit: math.MaxInt64}
+			repo := &snapshot{objects: m.objects.Metered(rebuilt), refs: []git.Ref{}, pack: snapshotPack}
 			measure(b, syscall.RUSAGE_SELF, kind.request, func(w io.Writer, body []byte) error {
 				req, err := upload.ReadRequest(bytes.NewReader(body), 2)
 				if err != nil {
@@ -135,6 +137,7 @@ func BenchmarkMonorepo(b *testing.B) {
 				}
 				return server.Serve(b.Context(), w, repo, req, cache)
 			})
+			b.ReportMetric(float64(rebuilt.bytes.Load())/float64(b.N+2), "rebuilt-B/op")
 		})
 		b.Run("stock/"+kind.name, func(b *testing.B) {
 			dir := bare()

@@ -13,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // A requester makes up requests that a client of an origin might send.
@@ -53,7 +54,7 @@ func (r requester) listing() []byte {
 	return v2Request("ls-refs", slices.Concat(r.some("peel", "symrefs", "unborn"), r.lines("ref-prefix", 0, 4, prefixes))...)
 }
 
-var unknownID = strings.Repeat("1", 40)
+var unknownID = hashtest.Hex("1")
 
 // haves names a client's own commit first, and then none beside another. Versions of stock Git differ in whether they acknowledge both.
 func (r requester) haves() []string {
@@ -155,8 +156,8 @@ func (h *host) compareBytes(version int, body []byte) {
 func saysReady(packet string) bool { return strings.HasSuffix(packet, "ready\n") }
 
 var (
-	wantedID  = regexp.MustCompile(`want ([0-9a-f]{40})`)
-	shallowID = regexp.MustCompile(`shallow ([0-9a-f]{40})`)
+	wantedID  = regexp.MustCompile(`want ([0-9a-f]{40,64})`)
+	shallowID = regexp.MustCompile(`shallow ([0-9a-f]{40,64})`)
 )
 
 // withoutUnsentShallows drops the commits that stock Git names twice, or though they lie behind the boundary.

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git/gittest"
 )
 
@@ -311,33 +310,36 @@ func TestDeepenSparesBranchesThatTheClientHasNotNamed(t *testing.T) {
 	}
 }
 
-// Two clients that differ only in a tag send the same first request, which settles the boundary.
-func TestDeepenInProtocolV0SparesRefsThatAreNotFetched(t *testing.T) {
+// A server cannot know of a ref that the client neither fetches nor names. In v0 the first request settles the boundary.
+// In v2 Git names its newest commits first, and gives up after about 500 once any has been acknowledged.
+func TestDeepenCutsOtherRefsAsStockGitDoes(t *testing.T) {
 	t.Parallel()
-	h, client := lineOf(t, 10)
-	h.origin.Git("tag", "v1", "main~2")
-	h.publish()
-	client.Git("fetch", "--tags")
-	client.Git("-c", "protocol.version=0", "fetch", "--deepen=3")
-	got := client.Git("rev-list", "--count", "v1")
-	knownbug.ShowsIf(t, "deepen-cuts-other-refs", len(got) == 1 && got < "8", fmt.Sprintf("the tag has %s of its 8 commits", got))
-}
-
-// Git names its newest commits first, and gives up after about 500 once any has been acknowledged.
-func TestDeepenInProtocolV2SparesRefsThatAreNotNamed(t *testing.T) {
-	t.Parallel()
-	h, client := lineOf(t, 10)
-	h.origin.Git("tag", "v1", "main~2")
-	var script []byte
-	for i := range 600 {
-		script = fmt.Appendf(script, "commit refs/heads/topic/%d\ncommitter A <a@b> %d +0000\ndata 0\nfrom main^0\n", i, 4000000000+i)
+	for version, topics := range map[string]int{"0": 0, "2": 600} {
+		h, _ := lineOf(t, 10)
+		h.origin.Git("tag", "v1", "main~2")
+		var script []byte
+		for i := range topics {
+			script = fmt.Appendf(script, "commit refs/heads/topic/%d\ncommitter A <a@b> %d +0000\ndata 0\nfrom main^0\n", i, 4000000000+i)
+		}
+		h.origin.Pipe(script, "fast-import", "--quiet")
+		h.publish()
+		var counts []string
+		for _, url := range []string{h.url, h.stockURL} {
+			client := gittest.New(t)
+			client.Git("remote", "add", "-t", "main", "origin", url)
+			client.Git("fetch", "--depth=1")
+			client.Git("fetch", "--tags", "origin", "refs/heads/topic/*:refs/remotes/topic/*")
+			client.Git("-c", "protocol.version="+version, "fetch", "--deepen=3")
+			counts = append(counts, client.Git("rev-list", "--count", "v1"))
+			client.Git("fetch", "--unshallow")
+			if got := client.Git("rev-list", "--count", "v1"); got != "8" {
+				t.Errorf("v%s: after --unshallow the tag has %s commits; want all 8", version, got)
+			}
+		}
+		if counts[0] != counts[1] {
+			t.Errorf("v%s: the tag has %s commits; want %s, as from stock Git", version, counts[0], counts[1])
+		}
 	}
-	h.origin.Pipe(script, "fast-import", "--quiet")
-	h.publish()
-	client.Git("fetch", "--tags", "origin", "refs/heads/topic/*:refs/remotes/topic/*")
-	client.Git("-c", "protocol.version=2", "fetch", "--deepen=3")
-	got := client.Git("rev-list", "--count", "v1")
-	knownbug.ShowsIf(t, "deepen-cuts-other-refs", len(got) == 1 && got < "8", fmt.Sprintf("the tag has %s of its 8 commits", got))
 }
 
 // Scripts give the epoch for "no date yet". It is sent as a zero.

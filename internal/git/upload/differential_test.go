@@ -121,7 +121,7 @@ func checkNoDuplicates(t testing.TB, r *gittest.Repo) {
 }
 
 // pushedHost stores its origin as a live repository would: one pack with deltas
-// on newer versions, then thin packs with deltas on older ones. The first few have layers.
+// on newer versions, then thin packs with deltas on older ones. The first few have graphs.
 func pushedHost(t testing.TB, origin *gittest.Repo) *host {
 	h := newHost(t, origin)
 	for _, back := range []int{40, 25, 12, 6, 5, 4, 3, 2, 1} {
@@ -129,8 +129,7 @@ func pushedHost(t testing.TB, origin *gittest.Repo) *host {
 	}
 	h.publish()
 	h.derive("main~3")
-	h.addLayer(0, 2)
-	h.addLayer(2, 5)
+	h.addGraphs(0, 5)
 	return h
 }
 

@@ -44,11 +44,11 @@ func (f *fetch) step(i int) error {
 }
 
 // outlastingHaves runs a step that reads history, and sends nothing. What the client has may have expired,
-// and be collected meanwhile. The step then begins again on the present objects, without those haves.
+// and be collected meanwhile, or a pack be replaced. The step then begins again on the present objects, without those haves.
 func (f *fetch) outlastingHaves(step func() error) error {
 	for {
 		err := step()
-		if !errors.Is(err, pack.ErrMissing) || f.out.hasPackData {
+		if isLost := errors.Is(err, pack.ErrMissing) || errors.Is(err, pack.ErrGone); !isLost || f.out.hasPackData {
 			return err
 		}
 		later, errLater := f.objects.Later()
@@ -56,7 +56,7 @@ func (f *fetch) outlastingHaves(step func() error) error {
 			return err
 		}
 		f.objects = later
-		f.graph = history.NewGraph(f.ctx, later, f.repo.GraphLayers())
+		f.graph = history.NewGraph(f.ctx, later, f.repo.NoteLongRead)
 		if f.span.Haves, err = f.storedCommits(f.span.Haves); err != nil {
 			return err
 		}
@@ -145,12 +145,17 @@ func (f *fetch) findCommons() error {
 	return nil
 }
 
+// firstHaves is how many commits Git names in its first round, unless it has fewer.
+const firstHaves = 16
+
 func (f *fetch) ready() (ready bool, err error) {
 	if err := f.resolveWants(); err != nil {
 		return false, err
 	}
 	err = f.outlastingHaves(func() (err error) {
-		ready, err = f.graph.Ready(f.span)
+		ready, err = f.graph.Ready(f.span, len(f.haves) < firstHaves, func(commits []*history.Commit) (bool, error) {
+			return packer.IsLight(f.ctx, packer.Spec{Objects: f.objects, Graph: f.graph, Span: f.span, Filter: f.filter}, commits)
+		})
 		return err
 	})
 	return ready, err
@@ -279,7 +284,7 @@ func (f *fetch) sendPack() error {
 
 func (f *fetch) writePack() (err error) {
 	spec := packer.Spec{
-		Objects: f.objects, Graph: f.graph, Snapshot: f.repo.SnapshotPack, Trunk: f.repo.Trunk(), Made: f.made,
+		Objects: f.objects, Graph: f.graph, Snapshot: f.repo.SnapshotPack, Segments: f.repo.Segments(), Made: f.made,
 		Span: f.span, Named: f.named, Filter: f.filter,
 		Backfills: len(f.boundary.Unshallow) > 0, Thin: f.thin, OffsetDeltas: f.offsetDeltas,
 	}

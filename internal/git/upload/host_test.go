@@ -20,10 +20,10 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload"
-	"kedge.dev/kedge/internal/git/upload/history"
 	"kedge.dev/kedge/internal/git/upload/packer"
 )
 
@@ -33,7 +33,6 @@ type snapshot struct {
 	objects *pack.Set
 	version uint64
 	pack    packer.SnapshotFile
-	layers  []history.Layer
 	scanned atomic.Int64 // refs yielded
 }
 
@@ -41,12 +40,10 @@ func (s *snapshot) DefaultBranch() string { return "refs/heads/main" }
 func (s *snapshot) TagsVersion() uint64   { return s.version }
 func (s *snapshot) Objects() *pack.Set    { return s.objects }
 
-func (s *snapshot) Trunk() packer.Trunk { return packer.Trunk{} }
+func (s *snapshot) Segments() []packer.Segment { return nil }
 
 func (s *snapshot) SnapshotPack() packer.SnapshotFile { return s.pack }
-func (s *snapshot) GraphLayers() history.Layers {
-	return func() []history.Layer { return s.layers }
-}
+func (s *snapshot) NoteLongRead()                     {}
 
 func (s *snapshot) search(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.refs, name, func(r git.Ref, name string) int { return strings.Compare(r.Name, name) })
@@ -92,6 +89,8 @@ type host struct {
 	tips    []string // all that was ever published
 	sent    atomic.Int64
 	rounds  atomic.Int64
+	// stockSent and stockPosts count what the stock server answers to POSTs, and posts those that Kedge gets.
+	stockSent, stockPosts, posts atomic.Int64
 }
 
 func newHost(t testing.TB, origin *gittest.Repo) *host {
@@ -106,9 +105,16 @@ func newHost(t testing.TB, origin *gittest.Repo) *host {
 	if err != nil {
 		t.Fatal(err)
 	}
-	stock := httptest.NewServer(&cgi.Handler{Path: program, Args: []string{"http-backend"}, Env: []string{
+	backend := &cgi.Handler{Path: program, Args: []string{"http-backend"}, Env: []string{
 		"GIT_PROJECT_ROOT=" + origin.Dir, "GIT_HTTP_EXPORT_ALL=1", "GIT_CONFIG_NOSYSTEM=1",
-	}})
+	}}
+	stock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			h.stockPosts.Add(1)
+			w = countedResponse{w, counter{&h.stockSent}}
+		}
+		backend.ServeHTTP(w, r)
+	}))
 	t.Cleanup(stock.Close)
 	h.url, h.stockURL = server.URL, stock.URL+"/.git"
 	return h
@@ -121,13 +127,16 @@ func (h *host) snapshot() *snapshot {
 }
 
 // store adds the thin pack that a push of revs would send.
-func (h *host) store(revs ...string) {
+func (h *host) store(revs ...string) { h.storeAs(h.origin.Pack, revs...) }
+
+// storeAs is store for any way to make the pack.
+func (h *host) storeAs(makePack func(revs ...string) []byte, revs ...string) {
 	ids := strings.Fields(h.origin.Git(append([]string{"rev-parse"}, revs...)...))
 	if len(ids) == 0 {
 		return
 	}
 	old := h.snapshot()
-	h.replace(old.refs, gittest.Push(h.t, old.objects, h.origin.Pack(slices.Concat(ids, h.tips)...)))
+	h.replace(old.refs, gittest.Push(h.t, old.objects, makePack(slices.Concat(ids, h.tips)...)))
 	for _, id := range ids {
 		h.tips = append(h.tips, "^"+id)
 	}
@@ -166,7 +175,7 @@ func (h *host) derive(rev string) []byte {
 func (h *host) replace(refs []git.Ref, objects *pack.Set) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.current = &snapshot{refs: refs, objects: objects, version: h.current.version + 1, pack: h.current.pack, layers: h.current.layers}
+	h.current = &snapshot{refs: refs, objects: objects, version: h.current.version + 1, pack: h.current.pack}
 }
 
 func (h *host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -183,11 +192,12 @@ func (h *host) serve(w http.ResponseWriter, r *http.Request) (err error) {
 	if r.Method == http.MethodGet {
 		w.Header().Set("Content-Type", "application/x-git-upload-pack-advertisement")
 		if version == 2 {
-			return upload.AdvertiseV2(w)
+			return upload.AdvertiseV2(w, hashtest.Hash)
 		}
 		w.Write(append(pktline.Append(nil, "# service=git-upload-pack\n"), pktline.Flush...))
-		return h.server.AdvertiseV0(r.Context(), w, h.snapshot(), &h.cache)
+		return h.server.AdvertiseV0(r.Context(), w, h.snapshot(), &h.cache, hashtest.Hash)
 	}
+	h.posts.Add(1)
 	var body io.Reader = r.Body
 	if r.Header.Get("Content-Encoding") == "gzip" {
 		if body, err = gzip.NewReader(body); err != nil {
@@ -210,4 +220,13 @@ type counter struct{ bytes *atomic.Int64 }
 func (c counter) Write(data []byte) (int, error) {
 	c.bytes.Add(int64(len(data)))
 	return len(data), nil
+}
+
+type countedResponse struct {
+	http.ResponseWriter
+	counter counter
+}
+
+func (c countedResponse) Write(data []byte) (int, error) {
+	return io.MultiWriter(c.counter, c.ResponseWriter).Write(data)
 }

@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload"
@@ -28,7 +29,7 @@ type storedPack struct {
 }
 
 func (p *storedPack) add(t git.Type, body string) git.ID {
-	o := pack.Object{ID: git.Hash(t, []byte(body)), Type: t}
+	o := pack.Object{ID: hashtest.Sum(t, []byte(body)), Type: t}
 	if t == git.TypeCommit {
 		p.level++
 		o.Level = p.level
@@ -63,13 +64,13 @@ func (p *storedPack) set(t *testing.T) *pack.Set {
 }
 
 func treeEntry(mode, name string, id git.ID) string {
-	return mode + " " + name + "\x00" + string(id[:])
+	return mode + " " + name + "\x00" + string(id.Bytes())
 }
 
 func TestStoredEmptyDeltaIsSentAndRepackedWhole(t *testing.T) {
 	t.Parallel()
 	var p storedPack
-	base, empty := p.add(git.TypeBlob, "base"), git.Hash(git.TypeBlob, nil)
+	base, empty := p.add(git.TypeBlob, "base"), hashtest.Sum(git.TypeBlob, nil)
 	p.adds = append(p.adds, func(w *pack.Writer) error {
 		var stream bytes.Buffer
 		_ = pack.Deflate(&stream, []byte("\x04\x80\x80\x00"))
@@ -109,7 +110,7 @@ func TestAnswerDoesNotDependOnAnotherRepository(t *testing.T) {
 	newText := oldText + "more"
 	build := func(blocks int, hasOld bool) (_ *snapshot, requests [][]byte) {
 		var p storedPack
-		old, id := git.Hash(git.TypeBlob, []byte(oldText)), git.Hash(git.TypeBlob, []byte(newText))
+		old, id := hashtest.Sum(git.TypeBlob, []byte(oldText)), hashtest.Sum(git.TypeBlob, []byte(newText))
 		if hasOld {
 			p.add(git.TypeBlob, oldText)
 		}
@@ -215,7 +216,7 @@ func TestRequestMayNameAnIDForEachOfManyRefs(t *testing.T) {
 	if err := h.server.Serve(ctx, new(bytes.Buffer), h.snapshot(), req, &h.cache); !errors.Is(err, context.Canceled) {
 		t.Errorf("with its client gone, it ended with %v", err)
 	}
-	if reserved := meter.bytes.Load(); reserved < count*git.IDBytes {
+	if reserved := meter.bytes.Load(); reserved < int64(count*hashtest.Hash.Size()) {
 		t.Errorf("only %d bytes were reserved", reserved)
 	}
 }

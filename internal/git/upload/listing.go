@@ -20,13 +20,13 @@ func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, r
 	l := s.newLister(ctx, out, repo, peeling, cache)
 	defer l.close()
 	prefixes := disjoint(req.Prefixes)
-	if slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix("HEAD", p) }) {
+	if listsHead(prefixes) {
 		if err := l.listHead(req); err != nil {
 			return err
 		}
 	}
 	for _, prefix := range prefixes {
-		if !strings.HasPrefix(prefix, "refs/") && !strings.HasPrefix("refs/", prefix) {
+		if !mayHaveRefs(prefix) {
 			continue
 		}
 		if err := l.list(prefix, prefix); err != nil {
@@ -36,8 +36,16 @@ func (s *Server) listRefs(ctx context.Context, out *response, repo Repository, r
 	return l.finish()
 }
 
+func listsHead(prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix("HEAD", p) })
+}
+
+func mayHaveRefs(prefix string) bool {
+	return strings.HasPrefix(prefix, "refs/") || strings.HasPrefix("refs/", prefix)
+}
+
 // AdvertiseV0 writes the refs and capabilities that open a fetch in protocol v0. Errors are as for Serve.
-func (s *Server) AdvertiseV0(ctx context.Context, w io.Writer, repo Repository, cache *Cache) error {
+func (s *Server) AdvertiseV0(ctx context.Context, w io.Writer, repo Repository, cache *Cache, h git.Hash) error {
 	head, born, err := repo.Ref(repo.DefaultBranch())
 	if err != nil {
 		return err
@@ -45,9 +53,9 @@ func (s *Server) AdvertiseV0(ctx context.Context, w io.Writer, repo Repository, 
 	l := s.newLister(ctx, newResponse(w), repo, peeledLine, cache)
 	defer l.close()
 	if !born {
-		return l.out.close(l.advertise(capabilitiesV0, nil))
+		return l.out.close(l.advertise(h, capabilitiesV0(h), nil))
 	}
-	l.out.idLine("", head.ID, " HEAD\x00", capabilitiesV0, " symref=HEAD:", head.Name)
+	l.out.idLine("", head.ID, " HEAD\x00", capabilitiesV0(h), " symref=HEAD:", head.Name)
 	if err := l.list("refs/", "refs/"); err != nil {
 		return l.out.close(err)
 	}
@@ -57,27 +65,27 @@ func (s *Server) AdvertiseV0(ctx context.Context, w io.Writer, repo Repository, 
 // AdvertisePush writes the refs and capabilities that open a push, and then commits that have no name. A client
 // that has none of the listed commits uploads all its history, and one that is behind the default branch has
 // only an earlier value of it. Errors are as for Serve.
-func (s *Server) AdvertisePush(ctx context.Context, w io.Writer, repo Repository, cache *Cache, capabilities string, haves []git.ID) error {
+func (s *Server) AdvertisePush(ctx context.Context, w io.Writer, repo Repository, cache *Cache, h git.Hash, capabilities string, haves []git.ID) error {
 	if err := cost.Of(ctx).Reserve("answer", responseBytes); err != nil {
 		return err
 	}
 	l := s.newLister(ctx, newResponse(w), repo, noPeeling, cache)
 	defer l.close()
-	return l.out.close(l.advertise(capabilities, haves))
+	return l.out.close(l.advertise(h, capabilities, haves))
 }
 
 // advertise lists all refs. The first line carries the capabilities, even if there is no ref.
-func (l *lister) advertise(capabilities string, haves []git.ID) error {
-	first, rest := git.Ref{Name: "capabilities^{}"}, pastAllNames
+func (l *lister) advertise(h git.Hash, capabilities string, haves []git.ID) error {
+	first, rest := pktline.Append(nil, h.Hex(git.ID{})+" capabilities^{}\x00"+capabilities+"\n"), pastAllNames
 	for ref, err := range l.repo.Refs("refs/", "") {
 		if err != nil {
 			return err
 		}
-		first = ref
+		first = l.appendRef(nil, ref, "\x00"+capabilities)
 		rest = ref.Name + "\x00"
 		break
 	}
-	l.out.lines(l.appendRef(nil, first, "\x00"+capabilities))
+	l.out.lines(first)
 	if err := l.list("refs/", rest); err != nil {
 		return err
 	}

@@ -110,13 +110,38 @@ func TestTagsAreIncludedFromAmongMany(t *testing.T) {
 	pushedHost(t, origin).checkPack("tip ^main~1", want, have, "include-tag")
 }
 
-func TestPartialClientGetsNoThinPack(t *testing.T) {
+// A base that the client lacked would cost it another request, and fail a client that cannot make one.
+func TestPartialClientGetsDeltasOnlyOnWhatPassesItsFilter(t *testing.T) {
 	t.Parallel()
-	origin := newOrigin(t, 1, 60)
-	h := pushedHost(t, origin)
-	want, have := "want "+origin.Git("rev-parse", "main"), "have "+origin.Git("rev-parse", "main~2")
-	h.checkPack("main ^main~2", want, have, "thin-pack", "filter blob:limit=1m")
-	h.checkPack("--filter=blob:limit=950 main ^main~2", want, have, "thin-pack", "filter blob:limit=950")
+	p := newProject(t, 1)
+	text := p.lines(2000)
+	for _, size := range []int{60_000, 60_100, 40_000, 40_100} { // The file shrinks to below the limit.
+		p.commit("main", 1, func() {
+			for i := range 200 {
+				p.put("main", fmt.Sprint("a/b/", i), fmt.Sprint(i))
+			}
+			p.put("main", "a/b/file", text[:size])
+		})
+		p.push("git")
+	}
+	id := func(rev string) string { return p.origin.Git("rev-parse", rev) }
+	for _, filter := range []string{"blob:none", "blob:limit=50k", "blob:limit=1m", "tree:0", "tree:2", "tree:4", "object:type=blob", "combine:tree:9+blob:limit=50k"} {
+		for _, c := range []struct {
+			has, request []string
+		}{
+			{[]string{"want " + id("main~2")}, []string{"have " + id("main~2")}},
+			{[]string{"want " + id("main~2"), "deepen 1"}, []string{"have " + id("main~2"), "shallow " + id("main~2"), "deepen 1"}},
+			{[]string{"want " + id("main~2"), "deepen 1"}, []string{"have " + id("main~2"), "shallow " + id("main~2"), "deepen 4"}},
+		} {
+			client := gittest.New(t) // It has no remote to ask.
+			for _, lines := range [][]string{c.has, append(c.request, "want "+id("main"))} {
+				answer := p.ask(2, v2Request("fetch", append(lines, "thin-pack", "ofs-delta", "filter "+filter, "done")...))
+				if _, err := client.Try(answer.bands[1], "index-pack", "--stdin", "--fix-thin"); err != nil {
+					t.Errorf("%s, %q: %v", filter, lines, err)
+				}
+			}
+		}
+	}
 }
 
 // The span is too long for a plan, and the client is not new.

@@ -14,6 +14,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload"
@@ -32,7 +33,7 @@ func packets(lines ...string) (body []byte) {
 }
 
 func v2Request(command string, arguments ...string) []byte {
-	return slices.Concat(packets("command="+command), []byte(pktline.Delim), packets(arguments...), packets(""))
+	return slices.Concat(packets("command="+command, upload.ObjectFormat(hashtest.Hash)), []byte(pktline.Delim), packets(arguments...), packets(""))
 }
 
 // A partBuffer is an upload.PartWriter. Answers over HTTP go without one.
@@ -102,13 +103,13 @@ func TestLinesMatchStockGit(t *testing.T) {
 	origin := newOrigin(t, 1, 120)
 	h := pushedHost(t, origin)
 	id := func(rev string) string { return origin.Git("rev-parse", rev) }
-	want, have, unknown := "want "+id("main"), "have "+id("main~2"), "have "+strings.Repeat("1", 40)
+	want, have, unknown := "want "+id("main"), "have "+id("main~2"), "have "+hashtest.Hex("1")
 	for _, c := range []struct {
 		version int
 		body    []byte
 	}{
 		{2, packets("")},
-		{2, packets("command=ls-refs", "")},
+		{2, packets("command=ls-refs", upload.ObjectFormat(hashtest.Hash), "")},
 		{2, v2Request("ls-refs", "peel", "symrefs", "unborn")},
 		{2, v2Request("ls-refs", "ref-prefix refs/tags/t", "ref-prefix refs/tags/", "ref-prefix refs/heads/o", "ref-prefix x")},
 		{2, v2Request("ls-refs", "symrefs", "ref-prefix HE", "ref-prefix refs/heads/main", "ref-prefix refs/heads/main")},
@@ -155,7 +156,7 @@ func TestMistakesAreExplained(t *testing.T) {
 		body    []byte
 		message string
 	}{
-		{v2Request("fetch", "want "+strings.Repeat("1", 40), "done"), "ERR upload-pack: not our ref 1111"},
+		{v2Request("fetch", "want "+hashtest.Hex("1"), "done"), "ERR upload-pack: not our ref 1111"},
 		{v2Request("fetch", want, "deepen-not nothing", "done"), `ERR deepen-not: "nothing" names 0 refs`},
 		{v2Request("fetch", want, "deepen-since 9999999999", "done"), "ERR no commits selected"},
 		{v2Request("fetch", want, "deepen 1", "deepen-since 1"), "cannot be used with"},
@@ -163,7 +164,7 @@ func TestMistakesAreExplained(t *testing.T) {
 		{v2Request("fetch", want, "filter sparse:oid=x"), "is not one of blob:none"},
 		{v2Request("fetch", "want 123"), "is not an object id"},
 		{v2Request("push"), "unknown command"},
-		{packets("command=fetch", "object-format=sha256", ""), "only sha1"},
+		{packets("command=fetch", "object-format=md5", ""), "neither sha1 nor sha256"},
 		{packets("command=fetch"), "unexpected EOF"},
 	} {
 		out, err := h.try(t.Context(), h.snapshot(), 2, c.body)
@@ -177,7 +178,7 @@ func TestRequestsAreBounded(t *testing.T) {
 	t.Parallel()
 	const lines = 1<<20 + 1
 	for line, refused := range map[string]bool{"want ": false, "have ": true} {
-		many := bytes.Repeat(packets(line+strings.Repeat("1", 40)), lines)
+		many := bytes.Repeat(packets(line+hashtest.Hex("1")), lines)
 		body := slices.Concat(packets("command=fetch"), []byte(pktline.Delim), many, packets(""))
 		if _, err := upload.ReadRequest(bytes.NewReader(body), 2); refused != (err != nil) {
 			t.Errorf("%s: %v", line, err)
@@ -260,7 +261,7 @@ func TestClientHearsFromAServerThatAwaitsItsPacks(t *testing.T) {
 func TestHavesAreHeededWhilePacksLoad(t *testing.T) {
 	origin := newOrigin(t, 1, 60)
 	h := pushedHost(t, origin)
-	unknown := "have " + strings.Repeat("1", 40)
+	unknown := "have " + hashtest.Hex("1")
 	body := v2Request("fetch", "want "+origin.Git("rev-parse", "main"), unknown, "have "+origin.Git("rev-parse", "main~1"), "done")
 	expected := h.ask(2, body).bands[1]
 	cold := gittest.Cold(h.snapshot().objects, func(int, bool) error { return nil })

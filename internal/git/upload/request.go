@@ -49,7 +49,9 @@ type Request struct {
 	// It is nil if the client gave none, and has only "" if it gave too many to keep.
 	Prefixes []string
 
-	version               int
+	version int
+	// uses has the hashes that the request names, or has ids of.
+	uses                  [git.SHA256 + 1]bool
 	symrefs, peel, unborn bool
 
 	wants, haves, shallows []git.ID
@@ -186,9 +188,24 @@ func (r *Request) readOption(name []byte) bool {
 	return true
 }
 
-func checkObjectFormat(capability []byte) error {
-	if format, ok := bytes.CutPrefix(capability, []byte("object-format=")); ok && string(format) != "sha1" {
-		return fmt.Errorf("object format %.16q is not supported, only sha1", format)
+// ObjectFormat returns the capability that names a hash.
+func ObjectFormat(h git.Hash) string { return "object-format=" + h.String() }
+
+func (r *Request) readObjectFormat(capability []byte) error {
+	name, ok := bytes.CutPrefix(capability, []byte("object-format="))
+	if !ok {
+		return nil
+	}
+	h, err := git.ParseHash(string(name))
+	r.uses[h] = true
+	return err
+}
+
+// CheckHash returns an error, fit to send back, if the client has another hash than the repository.
+func (r *Request) CheckHash(h git.Hash) error {
+	if r.uses[h.Other()] {
+		return fmt.Errorf("the repository's object format is %v, and the request's is %v; fetch into a repository from "+
+			"git init --object-format=%[1]v, or if this one has just been made anew, try again", h, h.Other())
 	}
 	return nil
 }
@@ -199,6 +216,7 @@ func (r *Request) addID(list *[]git.ID, text []byte) error {
 	if err != nil {
 		return err
 	}
+	r.uses[id.Hash()] = r.uses[id.Hash()] || !id.IsZero()
 	*list = append(*list, id)
 	if r.countIDs() < max(fewIDs, 2*r.distinctIDs) {
 		return nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/upload"
 )
 
@@ -29,7 +30,7 @@ func TestListingCorruptedWhileItIsSentIsNotFinished(t *testing.T) {
 	server, cache, repo := upload.NewServer(t.TempDir(), 64<<20), new(upload.Cache), new(snapshot)
 	defer server.Close()
 	for i := range 10_000 {
-		repo.refs = append(repo.refs, git.Ref{Name: fmt.Sprintf("refs/tags/%05d", i), ID: git.ID{1}})
+		repo.refs = append(repo.refs, git.Ref{Name: fmt.Sprintf("refs/tags/%05d", i), ID: hashtest.ID(1)})
 	}
 	request, err := upload.ReadRequest(bytes.NewReader(v2Request("ls-refs")), 2)
 	if err != nil {

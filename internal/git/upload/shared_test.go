@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/upload"
 )
 
@@ -38,10 +39,10 @@ func TestListingsOfOneVersionAreMadeOnce(t *testing.T) {
 	list := func(version byte) (listing []byte, read int) {
 		repo := &fleeting{snapshot: new(snapshot), version: fmt.Sprint(version)}
 		for i := range 8000 {
-			repo.refs = append(repo.refs, git.Ref{Name: fmt.Sprintf("refs/heads/%05d", i), ID: git.ID{version}})
+			repo.refs = append(repo.refs, git.Ref{Name: fmt.Sprintf("refs/heads/%05d", i), ID: hashtest.ID(version)})
 		}
 		var out bytes.Buffer
-		if err := server.AdvertisePush(t.Context(), &out, repo, cache, "", nil); err != nil {
+		if err := server.AdvertisePush(t.Context(), &out, repo, cache, hashtest.Hash, "", nil); err != nil {
 			t.Fatal(err)
 		}
 		return out.Bytes(), repo.read
@@ -50,7 +51,7 @@ func TestListingsOfOneVersionAreMadeOnce(t *testing.T) {
 	if second, read := list(1); !bytes.Equal(first, second) || read > 4000 {
 		t.Errorf("the second listing has %d bytes of %d, and read %d refs; want only the shortest sections read", len(second), len(first), read)
 	}
-	if next, _ := list(2); bytes.Count(next, git.ID{2}.AppendHex(nil)) != 8000 {
+	if next, _ := list(2); bytes.Count(next, hashtest.ID(2).AppendHex(nil)) != 8000 {
 		t.Error("the listing of the next version has old values")
 	}
 }

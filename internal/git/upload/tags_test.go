@@ -6,6 +6,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 type oneTag struct{ Repository }
@@ -13,7 +14,7 @@ type oneTag struct{ Repository }
 func (oneTag) TagsVersion() uint64 { return 1 }
 
 func (oneTag) Refs(string, string) iter.Seq2[git.Ref, error] {
-	return func(yield func(git.Ref, error) bool) { yield(git.Ref{Peeled: git.ID{1}}, nil) }
+	return func(yield func(git.Ref, error) bool) { yield(git.Ref{Peeled: hashtest.ID(1)}, nil) }
 }
 
 // A starved Meter never gets a turn.

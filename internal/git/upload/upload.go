@@ -51,10 +51,10 @@ type Repository interface {
 	Objects() *pack.Set
 	// SnapshotPack returns the snapshot pack, or the zero value if none can be had.
 	SnapshotPack() packer.SnapshotFile
-	// Trunk returns the trunk, or the zero value if there is none.
-	Trunk() packer.Trunk
-	// GraphLayers returns what is stored of the commit graph. It may be nil.
-	GraphLayers() history.Layers
+	// Segments returns those with which the files of Objects begin.
+	Segments() []packer.Segment
+	// NoteLongRead is called when a request begins to go through many commits.
+	NoteLongRead()
 }
 
 // A Server answers requests for any number of repositories, and holds the memos
@@ -111,7 +111,7 @@ func (s *Server) Serve(ctx context.Context, w io.Writer, repo Repository, req *R
 
 func (s *Server) fetch(ctx context.Context, out *response, repo Repository, req *Request, cache *Cache) error {
 	f := &fetch{Request: req, ctx: ctx, out: out, repo: repo, objects: repo.Objects(), cache: cache, made: s.made}
-	f.graph = history.NewGraph(ctx, f.objects, repo.GraphLayers())
+	f.graph = history.NewGraph(ctx, f.objects, repo.NoteLongRead)
 	if req.version == 2 {
 		return f.explainMissing(f.answerV2())
 	}

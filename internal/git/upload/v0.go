@@ -5,17 +5,20 @@ import (
 	"errors"
 	"io"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pktline"
 )
 
 const (
-	capabilitiesV0 = "multi_ack multi_ack_detailed no-done thin-pack ofs-delta side-band side-band-64k" +
+	featuresV0 = "multi_ack multi_ack_detailed no-done thin-pack ofs-delta side-band side-band-64k" +
 		" shallow deepen-since deepen-not deepen-relative no-progress include-tag filter" +
-		" allow-tip-sha1-in-want allow-reachable-sha1-in-want object-format=sha1 " + agent
+		" allow-tip-sha1-in-want allow-reachable-sha1-in-want "
 
 	// smallPacketBytes is the limit on packets under plain "side-band".
 	smallPacketBytes = 1000
 )
+
+func capabilitiesV0(h git.Hash) string { return featuresV0 + ObjectFormat(h) + " " + agent }
 
 func (r *Request) readV0(lines *pktline.Reader) error {
 	end, err := readSection(lines, func(key, value []byte) error {
@@ -52,7 +55,7 @@ func (r *Request) readCapabilities(list []byte) error {
 			r.packetBytes = pktline.MaxPacketBytes
 		default:
 			r.readOption(name)
-			if err := checkObjectFormat(name); err != nil {
+			if err := r.readObjectFormat(name); err != nil {
 				return err
 			}
 		}

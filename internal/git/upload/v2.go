@@ -13,7 +13,7 @@ import (
 )
 
 // AdvertiseV2 writes the capabilities that open a conversation in protocol v2.
-func AdvertiseV2(w io.Writer) error {
+func AdvertiseV2(w io.Writer, h git.Hash) error {
 	var out []byte
 	for _, line := range []string{
 		"version 2\n",
@@ -21,7 +21,7 @@ func AdvertiseV2(w io.Writer) error {
 		"ls-refs=unborn\n",
 		"fetch=shallow wait-for-done filter\n",
 		"server-option\n",
-		"object-format=sha1\n",
+		ObjectFormat(h) + "\n",
 	} {
 		out = pktline.Append(out, line)
 	}
@@ -35,7 +35,7 @@ func (r *Request) readV2(lines *pktline.Reader) error {
 		if command, ok := bytes.CutPrefix(capability, []byte("command=")); ok {
 			r.Command = Command(command)
 		}
-		return checkObjectFormat(capability)
+		return r.readObjectFormat(capability)
 	})
 	if err != nil {
 		return err

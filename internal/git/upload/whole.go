@@ -12,12 +12,12 @@ import (
 )
 
 // WritePack writes a bare pack of all that some distinct objects reach, outside
-// any protocol, and remembers nothing. The objects and layers are as for a [Repository].
-func WritePack(ctx context.Context, w io.Writer, objects *pack.Set, layers history.Layers, wants []git.ID) error {
+// any protocol, and remembers nothing. The objects are as for a [Repository], and onLongRead is its NoteLongRead, or nil.
+func WritePack(ctx context.Context, w io.Writer, objects *pack.Set, onLongRead func(), wants []git.ID) error {
 	objects = objects.Metered(cost.Of(ctx))
 	f := &fetch{
 		Request: &Request{wants: wants}, ctx: ctx, objects: objects,
-		graph: history.NewGraph(ctx, objects, layers),
+		graph: history.NewGraph(ctx, objects, onLongRead),
 	}
 	if err := f.resolveWants(); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
 )
@@ -40,7 +41,7 @@ func TestPeel(t *testing.T) {
 	if id, typ, err := walk.Peel(set, repo.ID("outer")); id != commit || typ != git.TypeCommit || err != nil {
 		t.Errorf("Peel = %v, %v, %v", id, typ, err)
 	}
-	if _, _, err := walk.Peel(set, git.ID{1}); !errors.Is(err, pack.ErrMissing) {
+	if _, _, err := walk.Peel(set, hashtest.ID(1)); !errors.Is(err, pack.ErrMissing) {
 		t.Errorf("Peel of nothing: %v", err)
 	}
 }

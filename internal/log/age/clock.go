@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -94,7 +95,7 @@ func (c *Clock) readOrStart(ctx context.Context) (Moment, error) {
 			return r.at(time.Now()), err
 		}
 		// Any start is safe, since lower ticks are then dated by it. This one is likely to be above those of a lost counter.
-		r, err = c.swap(ctx, r, counter{Value: wal.Tick(max(1, time.Now().UnixMilli()))}, time.Now())
+		r, err = c.swap(ctx, r, counter{Value: wal.Tick(max(1, time.Now().UnixMilli())), Start: rand.Uint64()}, time.Now())
 		if !errors.Is(err, bucket.ErrConflict) {
 			failures++
 		}
@@ -163,7 +164,7 @@ func (c *Clock) adopt(known, got reading) reading {
 	if got.version == c.last.version && got.counter.Value == c.last.counter.Value && !got.own {
 		return c.last
 	}
-	// A lower value is a late answer, unless nothing was learned meanwhile. Then the bucket has been restored.
+	// A lower value is a late answer, unless nothing was learned meanwhile. Then the counter was begun anew.
 	if got.counter.Value >= c.last.counter.Value || c.last.version == known.version {
 		c.last = got
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,6 +28,30 @@ type counter struct {
 	Previous wal.Tick `cbor:"2,keyasint"`
 	// Spans cover the values before Previous, oldest first.
 	Spans []span `cbor:"3,keyasint,omitempty"`
+	// Start is random, and tells a counter that was begun anew from one that has gone back. Format 8's servers drop it.
+	Start uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// A Mark is one value of one counter.
+type Mark struct {
+	Start uint64
+	Value wal.Tick
+}
+
+// MarkOf reports false if the stored bytes are not a counter.
+func MarkOf(stored []byte) (_ Mark, isSound bool) {
+	c, err := decode(stored)
+	return Mark{c.Start, c.Value}, err == nil
+}
+
+// Precedes reports whether m is an earlier value of the same counter.
+func (m Mark) Precedes(other Mark) bool { return m.Start == other.Start && m.Value < other.Value }
+
+// BeginAnew returns a sound counter as it may be put back in place of a lost one, without passing for a rollback.
+func BeginAnew(stored []byte) []byte {
+	c, _ := decode(stored)
+	c.Start = rand.Uint64()
+	return c.encode()
 }
 
 // A span says that each value from From up to the next span had ended by itself plus Length.
@@ -96,7 +121,7 @@ func (m Moment) Floor() wal.Tick {
 // raised returns the counter that follows m's, with m for its value. Values that lasted no longer than usual share a span.
 func (m Moment) raised(usual wal.Tick) counter {
 	old := m.counter
-	next := counter{Value: max(m.at, old.Value+1), Previous: old.Value, Spans: slices.Clone(old.Spans)}
+	next := counter{Value: max(m.at, old.Value+1), Previous: old.Value, Spans: slices.Clone(old.Spans), Start: old.Start}
 	ended := span{From: old.Previous, Length: max(m.landed-old.Previous, usual)}
 	if n := len(next.Spans); n == 0 || next.Spans[n-1].Length != ended.Length {
 		next.Spans = append(next.Spans, ended)

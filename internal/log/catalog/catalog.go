@@ -58,17 +58,21 @@ func (r reader) read(ctx context.Context, table wal.LFSTable, part bucket.Link) 
 	return data, err
 }
 
-// Find returns the keys of those of some objects that a repository has, by oid. The bucket may have lost any of them.
+// Find returns the keys of those of some objects that a repository has, by oid, private or not. The bucket may have lost any of them.
 func Find(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor, oids []string) (map[string]wal.LFSKey, error) {
-	return FindThrough(ctx, b, newReader(b, lineage).fetch, lineage, oids)
+	return FindThrough(ctx, b, newReader(b, lineage).fetch, lineage, oids, nil)
 }
 
-// FindThrough is [Find] for a caller that has a cache for the parts of tables.
-func FindThrough(ctx context.Context, b bucket.Bucket, fetch wal.ReadFile, lineage []wal.Ancestor, oids []string) (map[string]wal.LFSKey, error) {
+// FindThrough is [Find] for a caller that has a cache for the parts of tables. It passes over the keys that are unseen, unless that is nil.
+func FindThrough(
+	ctx context.Context, b bucket.Bucket, fetch wal.ReadFile, lineage []wal.Ancestor, oids []string, unseen func(wal.LFSKey) bool,
+) (map[string]wal.LFSKey, error) {
 	c := lineage[0].LFS
-	s := &search{reader: reader{b, lineage, fetch}, wanted: map[string]bool{}, found: map[string]wal.LFSKey{}}
+	s := &search{reader: reader{b, lineage, fetch}, unseen: unseen, wanted: map[string]bool{}, found: map[string]wal.LFSKey{}}
 	for _, oid := range oids {
-		s.wanted[oid] = true
+		if !c.HasPurged(oid) {
+			s.wanted[oid] = true
+		}
 	}
 	for _, key := range slices.Backward(c.Recent) {
 		s.offer(key)
@@ -86,6 +90,7 @@ func FindThrough(ctx context.Context, b bucket.Bucket, fetch wal.ReadFile, linea
 
 type search struct {
 	reader
+	unseen func(wal.LFSKey) bool
 	mu     sync.Mutex
 	wanted map[string]bool
 	found  map[string]wal.LFSKey
@@ -96,7 +101,7 @@ func (s *search) offer(keys ...wal.LFSKey) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, key := range keys {
-		if s.wanted[key.OID] && !s.lineage[0].LFS.Hides(key) {
+		if s.wanted[key.OID] && !s.lineage[0].LFS.Hides(key) && (s.unseen == nil || !s.unseen(key)) {
 			s.found[key.OID] = key
 			delete(s.wanted, key.OID)
 		}
@@ -139,14 +144,15 @@ func (s *search) inTable(ctx context.Context, table wal.LFSTable) error {
 	return group.Wait()
 }
 
-// All returns the key of each object that a repository has, in order of oid, and the keys that its catalog hides.
+// All returns the key of each object that a repository has, in order of oid, and the keys that are hidden or private.
 func All(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wal.LFSKey, error) {
 	r, c := newReader(b, lineage), lineage[0].LFS
 	keys, err := r.named(ctx, c.Tables)
+	keys = slices.DeleteFunc(keys, func(key wal.LFSKey) bool { return c.HasPurged(key.OID) })
 	if err != nil || !c.Partial {
 		return keys, err
 	}
-	unnamed, err := r.listed(ctx, func(key wal.LFSKey) bool { return key.Format4 })
+	unnamed, err := r.listed(ctx, func(key wal.LFSKey) bool { return key.Format4 && !c.HasPurged(key.OID) })
 	return firstOfEach(c, append(keys, unnamed...)), err
 }
 
@@ -189,7 +195,7 @@ func (r reader) whole(ctx context.Context, table wal.LFSTable) (keys []wal.LFSKe
 	return keys, err
 }
 
-// firstOfEach sorts keys by oid, and keeps the first that was given for each. One that the catalog hides displaces no other.
+// firstOfEach sorts keys by oid, and keeps the first that was given for each. One that is hidden or private displaces no other.
 func firstOfEach(c wal.Catalog, keys []wal.LFSKey) []wal.LFSKey {
 	slices.SortStableFunc(keys, func(a, b wal.LFSKey) int { return strings.Compare(a.OID, b.OID) })
 	var settled string
@@ -199,7 +205,7 @@ func firstOfEach(c wal.Catalog, keys []wal.LFSKey) []wal.LFSKey {
 		switch {
 		case key.OID == settled || hidden[key]:
 			continue
-		case c.Hides(key):
+		case c.Hides(key) || key.IsPrivate():
 			hidden[key] = true
 		default:
 			settled = key.OID

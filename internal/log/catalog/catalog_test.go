@@ -24,21 +24,23 @@ func TestCatalogAgreesWithAMap(t *testing.T) {
 		t.Helper()
 		e.ID, e.Since = wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, s.Position
 		e.After = s.Fingerprint()
+		e.Format = wal.NewestFormat
 		if verdict, _ := s.Apply(&e); err != nil || verdict.Code != wal.Accepted {
 			t.Fatalf("position %d: %v, %v", s.Position, verdict.Code, err)
 		}
 	}
+	log(wal.Entry{Create: &wal.Create{}}, nil)
 	random := rand.New(rand.NewPCG(1, 2))
 	var oids []string
 	for n := range objects {
 		key := s.NewLFSKey(oidOf(random.IntN(objects))) // So some come again, and some never.
 		want[key.OID], oids = key, append(oids, oidOf(n))
 		log(wal.Entry{AddLFS: &wal.AddLFS{Key: key, Folder: s.LFSFolder()}}, nil)
-		if len(s.Log.PendingLFS.Recent) == 4*catalog.DueKeys {
+		if len(s.LFS.Recent) == 4*catalog.DueKeys {
 			log(catalog.Flush(t.Context(), b, s))
 		}
 	}
-	lineage, tables := s.LineageToPush(), len(s.Log.PendingLFS.Tables)
+	lineage, tables := s.LineageToPush(), len(s.LFS.Tables)
 	if found, err := catalog.Find(t.Context(), b, lineage, oids); err != nil || !maps.Equal(found, want) {
 		t.Errorf("Find gives %d keys, which are not the latest %d: %v", len(found), len(want), err)
 	}

@@ -71,7 +71,7 @@ func Salvage(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wa
 	if keys, err = Salvage(ctx, b, rest); err != nil {
 		return nil, err
 	}
-	stored, err := newReader(b, lineage).listed(ctx, func(wal.LFSKey) bool { return true })
+	stored, err := newReader(b, lineage).listed(ctx, func(key wal.LFSKey) bool { return !lineage[0].LFS.HasPurged(key.OID) })
 	return firstOfEach(lineage[0].LFS, append(keys, stored...)), err
 }
 
@@ -107,23 +107,19 @@ func Restores(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor, foun
 type Count struct {
 	// Nameless counts those that have neither an object nor a note. While there are any, a catalog stays partial.
 	Nameless int64
-	// Doubtful says that some key may be of an upload that was never counted, and so may make up for a lost one.
+	// Doubtful says that there were uploads. Even a count that matches proves nothing, since a key that was never counted can make up for a lost one.
 	Doubtful bool
 }
 
 // CountFormat4 returns the zero Count unless the catalog is partial.
 func CountFormat4(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) (c Count, _ error) {
 	for _, a := range lineage {
-		if !lineage[0].LFS.Partial || a.Uploads == 0 {
+		if !lineage[0].LFS.Partial || a.Uploads+int64(len(a.Unfinished)) == 0 {
 			continue
 		}
-		noted := map[wal.Position]bool{}
+		c.Doubtful = true
 		keys, err := newReader(b, []wal.Ancestor{a}).listed(ctx, func(key wal.LFSKey) bool {
-			isUpload := key.Format4 && key.Stamp != a.Born // A key with that stamp is a copy.
-			if isUpload && key.Note {
-				noted[key.Stamp] = true
-			}
-			return isUpload
+			return key.Format4 && key.Stamp != a.Born // A key with that stamp is a copy.
 		})
 		if err != nil {
 			return Count{}, err
@@ -133,8 +129,6 @@ func CountFormat4(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) 
 			found[key] = true
 		}
 		c.Nameless += max(0, a.Uploads-int64(len(found)))
-		// Each upload that was counted had a note, and a stamp of its own.
-		c.Doubtful = c.Doubtful || int64(len(found)) > a.Uploads || len(noted) < len(found) || a.MayHaveForgottenUploads()
 	}
 	return c, nil
 }

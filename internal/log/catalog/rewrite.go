@@ -61,5 +61,5 @@ func rewrite(ctx context.Context, b bucket.Bucket, s *wal.State, r *wal.RewriteL
 		}
 		r.New = append(r.New, table)
 	}
-	return wal.Entry{RewriteLFS: r, Needs: wal.Catalog{Tables: r.New}.TableKeys()}, nil
+	return wal.Entry{RewriteLFS: r}, nil
 }

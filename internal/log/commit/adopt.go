@@ -183,6 +183,10 @@ func (r *readMarker) run(ctx context.Context, s store) {
 	if err == nil {
 		r.proposals, err = wal.ParseProposals(body)
 	}
+	if err == nil {
+		err = s.screenForks(ctx, r.proposals)
+		r.unread = err != nil
+	}
 	if err != nil {
 		s.config.Log.Debug("cannot adopt", "marker", r.key, "error", err)
 	}

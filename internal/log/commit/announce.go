@@ -35,10 +35,6 @@ const (
 	// reads every record from the bucket, and they may do so crowdReadsPerSecond times in all.
 	minCrowd            = 8
 	crowdReadsPerSecond = 1200
-	// Once a read-back has taken as long as stalledWrites writes, a crowd's records are
-	// stalledRecordGap apart. Those that pile up are all read at once, by everyone.
-	stalledWrites    = 2
-	stalledRecordGap = 750 * time.Millisecond
 	// A listing is given up after listTimeout, and a marker that has waited for that long is put in the reminder.
 	listTimeout = 2 * time.Second
 )

@@ -3,14 +3,13 @@ package commit
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// A committer uploads two kinds of file, which are then settled like a proposer's: pages, and records that no
+// A committer uploads two kinds of file before the swap that links them: pages, and records that no
 // index carries. Those are of proposals that do not fit, of barriers, and of a crowd, each of whom would download the index.
 
 // maxRecordWrites bounds such records on their way to the bucket.
@@ -31,29 +30,19 @@ type writeRecord struct {
 	proposals []wal.Proposal
 	head      Head
 
-	write wal.Write
-	took  time.Duration
-	err   error
+	took time.Duration
+	err  error
 }
 
 func (m *machine) writeApart() {
 	w := m.waiting
 	for w.writing < maxRecordWrites && len(w.queue) > 0 {
-		if m.announcer.forCrowd(m.contest) {
-			gap := m.announcer.recordGap()
-			if m.settler.stalledSince(m.now.Add(-stalledWrites * m.writes.time)) {
-				gap = max(gap, stalledRecordGap)
-			}
-			if !m.due(w.lastWrite.Add(gap)) {
-				return
-			}
+		if m.announcer.forCrowd(m.contest) && !m.due(w.lastWrite.Add(m.announcer.recordGap())) {
+			return
 		}
 		b := &batch{requests: w.takeApart(!m.mayCarry())}
 		if len(b.requests) == 0 {
 			return
-		}
-		if slices.ContainsFunc(b.requests, func(r *request) bool { return r.proposal.Barrier }) {
-			b.barrier = m.head.Index.Position
 		}
 		w.writing++
 		w.lastWrite = m.now
@@ -65,7 +54,7 @@ func (w *writeRecord) run(ctx context.Context, s store) {
 	record, data := wal.NewRecord(w.head.Index.Generation, w.proposals)
 	w.batch.record = record
 	s.config.OnRecord(s.repo, record.Link(s.repo).Key, data)
-	w.write, w.took, w.err = s.putRecord(ctx, record, data)
+	w.took, w.err = s.putRecord(ctx, record, data)
 }
 
 func (w *writeRecord) apply(m *machine) {
@@ -76,7 +65,6 @@ func (w *writeRecord) apply(m *machine) {
 		return
 	}
 	m.contest.timed(w.took, int(b.record.Size))
-	b.file = written(b.record.Link(m.repo), w.write)
 	m.waiting.written = append(m.waiting.written, b)
 	// It could win only while a swap of the crowd's committer is late, and the two would then fight.
 	// On a slow store, though, a crowd that has gone would cost a push seconds of its 12.
@@ -99,10 +87,8 @@ func (m *machine) writePage() {
 }
 
 func (w *writePage) run(ctx context.Context, s store) {
-	var tag bucket.Tag
 	p := w.page
-	p.link, w.err = bucket.Write(ctx, s.config.Bucket, s.repo.NewKey(p.generation, wal.KindPage), p.Encode(), s.hedge, bucket.TagInto(&tag))
-	p.file = written(p.link, wal.Write{Tag: tag})
+	p.link, w.err = bucket.Write(ctx, s.config.Bucket, s.repo.NewKey(p.generation, wal.KindPage), p.Encode(), s.hedge)
 }
 
 func (w *writePage) apply(m *machine) {

@@ -27,9 +27,7 @@ type request struct {
 	checkpoint *wal.Checkpoint
 	// recent is a recent fingerprint of the log from which the checkpoint was made.
 	recent wal.Fingerprint
-	// files is what was uploaded for it, or nil. The request is ready once they are settled.
-	files *fileSet
-	// apart says that no index will carry the proposal, so its record is a file like any other.
+	// apart says that no index will carry the proposal, so its record is written before its swap.
 	apart  bool
 	origin origin
 	// marker is the key under which the proposal is announced, if it is.
@@ -68,10 +66,6 @@ type batch struct {
 	requests []*request
 	// data is the record, if it was made for an index to carry.
 	data []byte
-	// file is set once the record has been written.
-	file *fileSet
-	// The record is not linked until the log is settled up to barrier.
-	barrier wal.Position
 }
 
 func (b *batch) stored() bool { return len(b.requests) == 1 && b.requests[0].stored != nil }
@@ -83,14 +77,11 @@ func (b *batch) entries() uint64 {
 	return uint64(len(b.requests))
 }
 
-func (b *batch) write() wal.Write { return b.file.writes[b.file.keys[0]] }
-
 // A page is the old part of a long tail. It is written, and not yet linked.
 type page struct {
 	*wal.Page
 	link       bucket.Link
 	generation wal.Generation
-	file       *fileSet
 }
 
 // A batcher holds what waits to be linked, and chooses what goes into each swap.
@@ -113,19 +104,17 @@ type batcher struct {
 }
 
 // add reports false, and finishes the request, if too much is waiting.
-func (b *batcher) add(repo wal.Repo, r *request) bool {
+func (b *batcher) add(r *request) bool {
 	b.bytes += len(r.proposal.Bytes)
 	switch {
 	case r.checkpoint != nil:
 		b.checkpoints = append(b.checkpoints, r)
 	case r.stored != nil:
-		record := r.stored.Record
-		b.written = append(b.written, &batch{record: record, requests: []*request{r}, file: written(record.Link(repo), r.stored.Write)})
+		b.written = append(b.written, &batch{record: r.stored.Record, requests: []*request{r}})
 	case b.bytes > maxWaitingBytes:
 		b.finish(result{err: ErrBusy}, r)
 		return false
 	default:
-		r.files = uploaded(r.proposal.Files, r.proposal.Tag)
 		r.apart = r.proposal.Barrier || len(r.proposal.Bytes) > wal.MaxCarriedBytes
 		b.queue = append(b.queue, r)
 	}
@@ -140,22 +129,6 @@ func (b *batcher) proposals() (all []*request) {
 		all = append(all, w.requests...)
 	}
 	return append(all, b.queue...)
-}
-
-// fileSets returns those that wait to be linked, and whose writes are known.
-func (b *batcher) fileSets() (all []*fileSet) {
-	for _, r := range append(b.proposals(), b.checkpoints...) {
-		if r.files != nil && r.files.writes != nil {
-			all = append(all, r.files)
-		}
-	}
-	for _, w := range b.written {
-		all = append(all, w.file)
-	}
-	if b.page != nil {
-		all = append(all, b.page.file)
-	}
-	return all
 }
 
 func (b *batcher) markers(now time.Time) (all []*marker) {
@@ -249,33 +222,6 @@ func (b *batcher) takeLogged(logged func(*request) bool) []*request {
 	return taken
 }
 
-// giveUp takes files that a read-back did not find, or with an error, could not read. A missing record is written again.
-// An entry whose own files are missing is logged as stale, so that its proposer uploads them again.
-// The maker of such a checkpoint gets the head, which lacks it.
-func (b *batcher) giveUp(files *fileSet, res result) {
-	if b.page != nil && b.page.file == files {
-		b.page = nil
-	}
-	owns := func(r *request) bool { return r.files == files }
-	isRecord := func(w *batch) bool { return w.file == files }
-	b.finish(res, extract(&b.checkpoints, owns)...)
-	b.requeue(func(w *batch) bool { return slices.ContainsFunc(w.requests, owns) })
-	if res.err != nil {
-		b.finish(res, extract(&b.queue, owns)...)
-		for _, w := range extract(&b.written, isRecord) {
-			b.finish(res, w.requests...)
-		}
-		return
-	}
-	b.requeue(isRecord)
-	if i := slices.IndexFunc(b.queue, owns); i >= 0 {
-		r := b.queue[i]
-		stale := r.proposal.AsStale()
-		b.bytes += len(stale.Bytes) - len(r.proposal.Bytes)
-		r.proposal, r.files = stale, nil
-	}
-}
-
 // An attempt is the index that one swap would write, and what is new in it.
 type attempt struct {
 	index       *wal.Index
@@ -293,28 +239,22 @@ func (a *attempt) empty() bool {
 var errSkipsTooFar = errors.New("too many positions have been skipped")
 
 // link moves into an attempt all that is written and may be linked. It returns the checkpoints that never can be.
-func (b *batcher) link(a *attempt, settled func(*fileSet) bool, mayCarry bool) (refused []*request) {
+func (b *batcher) link(a *attempt) (refused []*request) {
 	index := a.index
-	if p := b.page; p != nil && settled(p.file) {
+	if p := b.page; p != nil {
 		if index.Spill(p.Page, p.link, p.generation) {
 			a.page = p
 		}
 		b.page = a.page
 	}
 	b.checkpoints = slices.DeleteFunc(b.checkpoints, func(r *request) bool {
-		with := *index
 		switch {
-		case !with.Install(*r.checkpoint, r.recent):
-			if len(a.checkpoints) > 0 {
-				return false // A rival is in this swap, and its answer must be a head that has it.
-			}
-			refused = append(refused, r)
-		case settled(r.files) && r.checkpoint.Position <= with.Settled():
-			*index = with
+		case index.Install(*r.checkpoint, r.recent):
 			a.checkpoints = append(a.checkpoints, r)
+		case len(a.checkpoints) > 0:
+			return false // A rival is in this swap, and its answer must be a head that has it.
 		default:
-			r.recent = with.Fingerprint() // The tail may have moved on by its turn.
-			return false
+			refused = append(refused, r)
 		}
 		return true
 	})
@@ -324,26 +264,17 @@ func (b *batcher) link(a *attempt, settled func(*fileSet) bool, mayCarry bool) (
 		b.finish(result{err: errSkipsTooFar}, w.requests...)
 	}
 	a.batches = extract(&b.written, func(w *batch) bool {
-		unready := func(r *request) bool { return !settled(r.files) }
-		switch {
-		case slices.ContainsFunc(w.requests, unready) || index.Settled() < min(w.barrier, index.Position):
-			return false
-		case w.stored() && index.TailRoom() < reservedTailBytes:
-			return false
-		case settled(w.file):
-			return index.Append(w.record)
-		}
-		return mayCarry && w.data != nil && index.Keep(w.record, w.data)
+		return (!w.stored() || index.TailRoom() >= reservedTailBytes) && index.Append(w.record)
 	})
 	return refused
 }
 
 // carry makes a record of the ready proposals that fit, for the attempt's index to carry. The others go apart.
-func (b *batcher) carry(a *attempt, settled func(*fileSet) bool) {
-	ready := func(r *request) bool { return !r.apart && settled(r.files) }
+func (b *batcher) carry(a *attempt) {
+	ready := func(r *request) bool { return !r.apart }
 	// The smallest go first, so that the fewest wait.
 	bySize := func(a, b *request) int { return cmp.Compare(len(a.proposal.Bytes), len(b.proposal.Bytes)) }
-	room := a.index.RoomToCarry()
+	room := wal.MaxCarriedBytes
 	for _, r := range slices.SortedStableFunc(slices.Values(b.queue), bySize) {
 		if ready(r) {
 			room -= len(r.proposal.Bytes)

@@ -22,19 +22,45 @@ type copied interface {
 
 // CheckNoLostLog fails with [wal.ErrLostIndex] if a name has no index, and its files show that it has had one.
 func CheckNoLostLog(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
+	key, err := findSign(ctx, b, repo)
+	if err != nil {
+		return err
+	}
+	return checkLost(ctx, b, repo, key)
+}
+
+// findSign returns a key that shows that a name has had an index, if any does. It asks for all at once.
+func findSign(ctx context.Context, b bucket.Bucket, repo wal.Repo) (string, error) {
 	var (
-		group errgroup.Group
-		note  string
+		group      errgroup.Group
+		note, name string
 	)
 	group.Go(func() (err error) {
-		note, err = noteOfErasure(ctx, b, repo)
+		note, err = signAt(ctx, b, repo.ErasedKey())
+		return err
+	})
+	group.Go(func() (err error) {
+		name, err = signAt(ctx, b, repo.NameKey())
 		return err
 	})
 	file, err := signOfIndex(ctx, b, repo)
 	err = cmp.Or(err, group.Wait())
-	key := cmp.Or(file, note)
-	if err != nil || key == "" {
+	return cmp.Or(file, note, name), err
+}
+
+// CheckNamedLog is [CheckNoLostLog] for a reader. It asks only [wal.Repo.NameKey], and so costs one read.
+func CheckNamedLog(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
+	key, err := signAt(ctx, b, repo.NameKey())
+	if err != nil {
 		return err
+	}
+	return checkLost(ctx, b, repo, key)
+}
+
+// checkLost takes a key that shows that a name has had an index, unless none does.
+func checkLost(ctx context.Context, b bucket.Bucket, repo wal.Repo, key string) error {
+	if key == "" {
+		return nil
 	}
 	head, err := ReadHead(ctx, b, repo, Head{}) // The log may have begun since the caller looked.
 	if err == nil && head.Index.Unused() {
@@ -43,13 +69,13 @@ func CheckNoLostLog(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
 	return err
 }
 
-// noteOfErasure returns [wal.Repo.ErasedKey], if the bucket has it.
-func noteOfErasure(ctx context.Context, b bucket.Bucket, repo wal.Repo) (string, error) {
-	_, note, err := b.Get(ctx, repo.ErasedKey(), bucket.Absent)
+// signAt returns a key, if the bucket has it.
+func signAt(ctx context.Context, b bucket.Bucket, key string) (string, error) {
+	_, note, err := b.Get(ctx, key, bucket.Absent)
 	if asCopy, isCopy := bucket.As[copied](b); errors.Is(err, bucket.ErrNotFound) || (err == nil && isCopy && asCopy.MayPrecedeIndex(note)) {
 		return "", nil
 	}
-	return repo.ErasedKey(), err
+	return key, err
 }
 
 // LastGeneration returns the latest in which a name has a file.
@@ -104,6 +130,7 @@ func signOfIndex(ctx context.Context, b bucket.Bucket, repo wal.Repo) (string, e
 }
 
 // CheckBeginning is [CheckNoLostLog] for an entry that is about to follow a head.
+// It checks the store beside its reads, and not after them: the swap that begins a log is followed by a check of its own.
 // The list of revocations may begin again, since no token works without it. Each revocation has a key of its own too.
 func (s *Service) CheckBeginning(ctx context.Context, repo wal.Repo, head Head) error {
 	return s.storeOf(repo, nil).checkBeginning(ctx, head)
@@ -113,19 +140,43 @@ func (s store) checkBeginning(ctx context.Context, head Head) error {
 	if !head.Known() || !head.Index.Unused() || s.repo.Reserved() {
 		return nil
 	}
-	return CheckNoLostLog(ctx, s.config.Bucket, s.repo)
+	var beside errgroup.Group
+	beside.Go(func() error { return bucket.CheckStore(ctx, s.config.Bucket) })
+	key, err := findSign(bucket.Presuming(ctx), s.config.Bucket, s.repo)
+	if err := cmp.Or(beside.Wait(), err); err != nil {
+		return err
+	}
+	return checkLost(ctx, s.config.Bucket, s.repo, key)
 }
 
-// MarkBegun writes [wal.Repo.BegunKey]. If that fails, the log's next record will show as much.
+// MarkBegun writes [wal.Repo.BegunKey] and [wal.Repo.NameKey], side by side. If that fails, the log's next record and the next sweep make up for it.
 func (s *Service) MarkBegun(ctx context.Context, repo wal.Repo) {
 	if repo.Reserved() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
-	if _, err := bucket.Write(ctx, s.config.Bucket, repo.BegunKey(), new(wal.Page).Encode()); err != nil {
+	var name errgroup.Group
+	name.Go(func() error { return writeName(ctx, s.config.Bucket, repo) })
+	_, err := bucket.Write(ctx, s.config.Bucket, repo.BegunKey(), new(wal.Page).Encode())
+	if err = cmp.Or(err, name.Wait()); err != nil {
 		s.config.Log.Debug("cannot mark the beginning of a log", "repo", repo, "error", err)
 	}
+}
+
+// EnsureName writes [wal.Repo.NameKey] for a log that has an index, unless the bucket has it.
+func EnsureName(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
+	if repo.Reserved() {
+		return nil
+	}
+	if _, _, err := b.Get(ctx, repo.NameKey(), bucket.Absent, bucket.AnyStore()); !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	return writeName(ctx, b, repo)
+}
+
+func writeName(ctx context.Context, b bucket.Bucket, repo wal.Repo) error {
+	return b.Put(ctx, repo.NameKey(), strings.NewReader(""), 0)
 }
 
 // beginsUnchecked reports whether a swap would create the index for someone who knew of a log, and so has not called

@@ -33,8 +33,7 @@ func TestCommitterBeginsNoLogOverALostOne(t *testing.T) {
 	})
 }
 
-// An entry with files of its own is preceded by a swap that links nothing.
-func TestEmptySwapBeginsNoLogOverALostOne(t *testing.T) {
+func TestPushWithAPackBeginsNoLogOverALostOne(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		a := w.servers[0]
 		a.submit(newProposal())

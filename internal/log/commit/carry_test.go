@@ -18,7 +18,7 @@ import (
 )
 
 func newPush(packBytes int, key *wal.Key) wal.Proposal {
-	push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.ID{1}}}}
+	push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.SHA1.Sum(git.TypeBlob, nil)}}}
 	return proposalOf(wal.Entry{Request: wal.Request{Key: key}, Push: push, Inline: make([]byte, packBytes)})
 }
 
@@ -45,7 +45,7 @@ func (s *server) writesTaken(p wal.Proposal) float64 {
 func TestEveryEntryThatFitsTakesOneWrite(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		a := w.servers[0]
-		pack := proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: a.write(wal.KindPack)}}})
+		pack := proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: bucket.NewLink(testRepo.NewKey(0, wal.KindPack), []byte("pack"))}}})
 		for _, c := range []struct {
 			name        string
 			proposal    wal.Proposal
@@ -56,11 +56,11 @@ func TestEveryEntryThatFitsTakesOneWrite(t *testing.T) {
 			{"another entry", newProposal(), 0, writeTime},
 			{"the largest inline pack", newPush(wal.MaxInlinePackBytes, nil), 0, writeTime},
 			{"a push to a busy log", newPush(100, nil), writeTime, writeTime},
-			{"one right after it", newPush(100, nil), 0, readTime + writeTime},
+			{"one right after it", newPush(100, nil), 0, writeTime},
 			{"a push after a pause", newPush(100, nil), 2 * busyGap, writeTime},
 			{"a push to a quiet log", newPush(100, nil), 2 * linger, readTime + writeTime},
-			{"a push with a file", pack, 2 * linger, 2 * (readTime + writeTime)},
-			{"a barrier", newApart(), 2 * linger, 2*readTime + 3*writeTime},
+			{"a push with a file", pack, 2 * linger, readTime + writeTime},
+			{"a barrier", newApart(), 2 * linger, readTime + 2*writeTime},
 		} {
 			time.Sleep(c.pause)
 			begun := time.Now()
@@ -72,7 +72,7 @@ func TestEveryEntryThatFitsTakesOneWrite(t *testing.T) {
 }
 
 // Each push finds a new committer, which knows only what the index and the receiver tell it.
-func TestQuietLogSettlesItsRecordsAndSpillsItsTail(t *testing.T) {
+func TestQuietLogLetsGoOfItsRecordsAndSpillsItsTail(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		for i := range 300 {
 			known, begun := w.head(), time.Now()
@@ -81,7 +81,7 @@ func TestQuietLogSettlesItsRecordsAndSpillsItsTail(t *testing.T) {
 			}
 			_, _, err := w.servers[1].Submit(w.Context(), testRepo, newPush(5000, nil), known)
 			index := w.head().Index
-			if err != nil || time.Since(begun) > readTime+writeTime || len(index.Unsettled) > 2 || len(index.Tail) > 100 {
+			if err != nil || time.Since(begun) > readTime+writeTime || len(index.Unsettled) > 1 || len(index.Tail) > 100 {
 				w.Fatalf("push %d took %v (%v), and left %d of %d records unsettled", i, time.Since(begun), err, len(index.Unsettled), len(index.Tail))
 			}
 			time.Sleep(2 * linger)
@@ -111,7 +111,7 @@ func TestIndexStaysSmallHoweverManyPushesWait(t *testing.T) {
 		defer a.keepBusy()()
 		largest := 0
 		for size := range 2000 {
-			go a.Submit(w.Context(), testRepo, newPush(4*size, nil), Head{})
+			go a.commit(w.Context(), testRepo, Head{}, &request{proposal: newPush(12*size, nil)}) // No receiver gathers them.
 			time.Sleep(time.Millisecond)
 			largest = max(largest, w.head().Size())
 		}
@@ -166,21 +166,42 @@ func TestRecordThatIsAMomentLateCostsABusyLogNoFurtherSwap(t *testing.T) {
 	})
 }
 
-func TestSlowReadBacksRunBesideSwaps(t *testing.T) {
+func TestCommitterReadsBackNothingThatItHasWritten(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		a := w.servers[0]
 		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
 			if call.Op == buckettest.ReadAt {
-				time.Sleep(5 * writeTime)
+				w.Errorf("%s is read", call.Key)
 			}
 			return apply()
 		}
-		for range 50 {
-			if writes := a.writesTaken(newPush(100, nil)); writes > 1.5 {
-				w.Fatalf("a push took %v writes, want one and a half at most", writes)
-			}
+		for range 100 { // They fill a page.
+			a.submit(newPush(100, nil))
+			a.submit(newApart())
 		}
 	})
+}
+
+// Servers of format 8 keep the bytes of several records, all of which are durable but perhaps the last.
+func TestIndexThatKeepsRecordsIsBuiltOn(t *testing.T) {
+	for _, lastKept := range []bool{false, true} {
+		inWorld(t, 1, func(w *world) {
+			index := emptyLog.Index.Next()
+			for i := range 3 {
+				record, data := wal.NewRecord(0, []wal.Proposal{newProposal()})
+				index.Carry(record, data)
+				if i < 2 || lastKept {
+					must(bucket.Write(w.Context(), w.bucket, record.Link(testRepo).Key, append(slices.Clip(data), "\x00a nonce."...)))
+				}
+			}
+			index.LastKept = lastKept
+			must(bucket.Write(w.Context(), w.bucket, testRepo.IndexKey(), index.Encode()))
+			w.servers[0].submit(newApart())
+			if head := w.head(); head.Index.CarriedBytes() > 0 || len(w.logOf(head)) != 4 {
+				w.Errorf("the index has %d bytes of records, and leads to %d entries", head.Index.CarriedBytes(), len(w.logOf(head)))
+			}
+		})
+	}
 }
 
 // keepCarrying submits small pushes so often that the server's swaps never pause.

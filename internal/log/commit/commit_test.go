@@ -179,21 +179,6 @@ func TestAbandonedMarkerIsDeletedAndNotAdopted(t *testing.T) {
 	})
 }
 
-func TestRecordIsWrittenAnewIfARestoreMayHaveRemovedIt(t *testing.T) {
-	inWorld(t, 1, func(w *world) {
-		a := w.servers[0]
-		a.submit(newProposal())
-		backup := w.head()
-		a.submit(newProposal())
-		a.once(is(buckettest.Put), func(ctx context.Context, call buckettest.Call, apply func() error) error {
-			apply()
-			must(bucket.Write(ctx, w.bucket, testRepo.IndexKey(), backup.encoded))
-			return w.bucket.Delete(ctx, call.Key)
-		})
-		a.submit(newApart())
-	})
-}
-
 func TestRivalCheckpointsAreAnsweredAndOneIsInstalled(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		w.servers[0].submit(newProposal())

@@ -47,11 +47,9 @@ type contest struct {
 	// wins, losses and unanswered each count swaps in a row.
 	wins, losses, unanswered int
 	// setbacks counts the losses since the log last gained by a win. Rivals could otherwise each win
-	// one swap that links nothing, in turn, and none would ever settle its files.
+	// one swap that links nothing, in turn, and neither would yield.
 	setbacks          int
 	lastWin, lastLoss time.Time
-	// wonEmpty says that the last swap that was won linked nothing.
-	wonEmpty bool
 	// failed is the nonce of an index whose swap ended in an error that was no timeout, until the read that follows it.
 	failed wal.Nonce
 	// lastForward is when a peer last chose this server as its committer.
@@ -61,8 +59,6 @@ type contest struct {
 	yieldUntil time.Time
 	// yieldedAt is the head with which the last yield began, until the read that follows it.
 	yieldedAt Head
-	// mayDate allows one read of the index during a yield.
-	mayDate bool
 }
 
 // A reaction is what a committer does about its rivals.
@@ -99,18 +95,15 @@ func (c *contest) swapTimeout() time.Duration {
 	return min(first<<min(c.unanswered, 4), max(first, maxSwapTimeout))
 }
 
-// won counts a swap that links nothing, and the one for which it made way, as one win.
+// won is told whether the swap linked nothing.
 func (c *contest) won(empty bool) {
 	if !c.justWon() {
 		c.wins = 0
 	}
-	if c.wins == 0 || empty || !c.wonEmpty {
-		c.wins++
-	}
+	c.wins++
 	if !empty || c.losses == 0 {
 		c.setbacks = 0
 	}
-	c.wonEmpty = empty
 	c.losses, c.unanswered = 0, 0
 	c.lastWin = c.now
 	c.yieldUntil = time.Time{}
@@ -194,7 +187,6 @@ func (c *contest) awaitsAdoption(read Head, announced bool) bool {
 
 func (c *contest) yield(at Head) {
 	c.wins = 0
-	c.mayDate = true
 	c.yieldedAt = at
 	c.yieldUntil = c.now.Add(jitter(min(c.writes.stretch(maxYield), c.writes.time*yieldWrites*time.Duration(c.losses))))
 }

@@ -50,10 +50,12 @@ func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, kno
 func (s *Service) submitToCommitter(ctx context.Context, repo wal.Repo, p wal.Proposal, known Head) (Head, cluster.Member, error) {
 	self := s.config.Peers.Self()
 	var tried []cluster.Member
+	stopWatching := func() {}
+	defer func() { stopWatching() }()
 	for first := true; ; first = false {
 		to := s.nextCommitter(repo, tried)
-		if first && p.IsFork && known.Version == bucket.Absent {
-			to = self // A name with no log has no committer to race, and a server's own swap needs no read to witness it.
+		if first && beginsLog(p, known) {
+			to = self
 		}
 		head, err := s.deliverOrGather(ctx, route{repo, to}, p, known)
 		if err == nil || ctx.Err() != nil || s.ctx.Err() != nil {
@@ -62,11 +64,33 @@ func (s *Service) submitToCommitter(ctx context.Context, repo wal.Repo, p wal.Pr
 		s.metrics.failovers.Inc()
 		s.logFailover.Do(func() { s.config.Log.Info("committer failed", "repo", repo, "committer", to.Name, "error", err) })
 		tried = append(tried, to)
+		if first {
+			stopWatching = s.watchSuccessors(repo, to)
+		}
 		if to == self {
 			tried = nil
 			if !clock.Sleep(ctx, jitter(retryPause)) {
 				return Head{}, to, err
 			}
+		}
+	}
+}
+
+// watchSuccessors watches the peers that would be tried after one that has failed. If it is this
+// server that is cut off, it then learns that of them all at once, and not of each in turn.
+func (s *Service) watchSuccessors(repo wal.Repo, failed cluster.Member) (stop func()) {
+	var stops []func()
+	for _, m := range s.config.Peers.Rank(string(repo)) {
+		if m == s.config.Peers.Self() || len(stops) == maxForwards {
+			break
+		}
+		if m != failed {
+			stops = append(stops, s.config.Watchdog.Watch(m, func() {}))
+		}
+	}
+	return func() {
+		for _, stop := range stops {
+			stop()
 		}
 	}
 }
@@ -93,8 +117,14 @@ func (s *Service) serveWarning(_ context.Context, _ cluster.Member, body []byte)
 }
 
 // IsFirst reports whether this server is the first that [Service.Submit] would try.
-func (s *Service) IsFirst(repo wal.Repo) bool {
-	return s.nextCommitter(repo, nil) == s.config.Peers.Self()
+func (s *Service) IsFirst(repo wal.Repo, p wal.Proposal, known Head) bool {
+	return beginsLog(p, known) || s.nextCommitter(repo, nil) == s.config.Peers.Self()
+}
+
+// beginsLog is true of a push or a fork that its own server commits. A name with no log has no committer to race, and a server's own swap needs no read to witness it.
+func beginsLog(p wal.Proposal, known Head) bool {
+	isNew := known.Known() && known.Version == bucket.Absent
+	return isNew && (p.IsPush || p.IsFork)
 }
 
 func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.Member {
@@ -194,8 +224,7 @@ func (s *streak) steady() bool {
 
 func (s *Service) serveCommit(ctx context.Context, _ cluster.Member, body []byte) ([]byte, error) {
 	repo, known, p, err := parseCommitCall(body)
-	requests := p.requests(forwarded)
-	if err == nil && len(requests) == 0 {
+	if err == nil && p.stored == nil && len(p.proposals) == 0 {
 		err = errors.New("no proposal")
 	}
 	if err != nil {
@@ -205,7 +234,10 @@ func (s *Service) serveCommit(ctx context.Context, _ cluster.Member, body []byte
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.storage.AfterSilence(cancel)()
-	head, err := s.commit(ctx, repo, known, requests...)
+	if err := s.storeOf(repo, bucket.HedgeIf(true)).screenForks(ctx, p.proposals); err != nil {
+		return nil, err
+	}
+	head, err := s.commit(ctx, repo, known, p.requests(forwarded)...)
 	return answerOf(head), err
 }
 

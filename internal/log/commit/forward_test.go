@@ -48,3 +48,19 @@ func TestOnlyTheFirstPushWaitsForACommitterThatHasPaused(t *testing.T) {
 		}
 	})
 }
+
+func TestServerThatIsCutOffDoesNotWaitForEachPeerInTurn(t *testing.T) {
+	inWorld(t, maxForwards+2, func(w *world) {
+		lonely := w.servers[maxForwards+1]
+		w.servers[0].warmUp()
+		for _, s := range w.servers[:maxForwards+1] {
+			s.silent.Store(true)
+		}
+		const onePeer = 350 * time.Millisecond
+		began := time.Now()
+		lonely.submit(newProposal())
+		if took := time.Since(began); took >= 3*onePeer {
+			w.Errorf("it took %v, want a wait of %v for the committer and one for all the others", took, onePeer)
+		}
+	})
+}

@@ -40,7 +40,7 @@ const (
 )
 
 func isSmallPush(p wal.Proposal) bool {
-	return p.IsPush && len(p.Files) == 0 && len(p.Bytes) <= wal.MaxInlinePackBytes
+	return p.IsPush && len(p.Packs) == 0 && len(p.Bytes) <= wal.MaxInlinePackBytes
 }
 
 // isHeavy reports whether a push is too large for the index of its log to carry. The committer would send each byte about six
@@ -240,8 +240,8 @@ func (s *Service) deliverShared(r route, call *sharedCall) (Head, error) {
 	if call.bytes >= wal.MinStoredBytes || isCrowd || slices.ContainsFunc(call.proposals, isHeavy) {
 		record, data := wal.NewRecord(call.generation, call.proposals)
 		s.config.OnStored(record.Link(r.repo).Key, data)
-		if write, _, err := s.storeOf(r.repo, bucket.HedgeIf(true)).putRecord(ctx, record, data); err == nil {
-			head, err := s.deliver(ctx, r, parcel{stored: &wal.StoredRecord{Record: record, Write: write}}, call.known)
+		if _, err := s.storeOf(r.repo, bucket.HedgeIf(true)).putRecord(ctx, record, data); err == nil {
+			head, err := s.deliver(ctx, r, parcel{stored: &wal.StoredRecord{Record: record}}, call.known)
 			if head.Known() {
 				s.metrics.stored.Inc()
 			}

@@ -75,7 +75,6 @@ func TestSharedCallPassesOverASilentCommitter(t *testing.T) {
 
 func TestStoredRecordThatMayNotBeLinkedIsReplaced(t *testing.T) {
 	for name, spoil := range map[string]func(w *world, key string){
-		"a rollback removes it": func(w *world, key string) { must(0, w.bucket.Delete(w.Context(), key)) },
 		"its generation closes": func(w *world, _ string) { w.servers[0].submit(proposalOf(wal.Entry{Condemn: &wal.Condemn{}})) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -103,8 +102,8 @@ func TestCommitterThatYieldsDeclinesAStoredRecord(t *testing.T) {
 		ctx, cancel := context.WithCancel(w.Context())
 		defer cancel()
 		record, data := wal.NewRecord(0, []wal.Proposal{newPush(100, nil)})
-		write, _, err := w.servers[1].storeOf(testRepo, bucket.HedgeIf(false)).putRecord(ctx, record, data)
-		head, err := w.servers[1].commit(ctx, testRepo, w.head(), &request{stored: &wal.StoredRecord{Record: record, Write: must(write, err)}})
+		_, err := w.servers[1].storeOf(testRepo, bucket.HedgeIf(false)).putRecord(ctx, record, data)
+		head, err := w.servers[1].commit(ctx, testRepo, w.head(), &request{stored: &wal.StoredRecord{Record: must(record, err)}})
 		if err != nil || head.Known() {
 			t.Errorf("got %+v, %v; want the record declined", head.Index, err)
 		}
@@ -145,8 +144,8 @@ func TestStoredRecordsLeaveRoomForOtherEntries(t *testing.T) {
 		for range 1000 {
 			load.Go(func() {
 				record, data := wal.NewRecord(0, []wal.Proposal{newPush(10, nil)})
-				write, _, err := a.storeOf(testRepo, bucket.HedgeIf(false)).putRecord(ctx, record, data)
-				a.commit(ctx, testRepo, Head{}, &request{stored: &wal.StoredRecord{Record: record, Write: must(write, err)}})
+				_, err := a.storeOf(testRepo, bucket.HedgeIf(false)).putRecord(ctx, record, data)
+				a.commit(ctx, testRepo, Head{}, &request{stored: &wal.StoredRecord{Record: must(record, err)}})
 			})
 		}
 		time.Sleep(15 * writeTime)
@@ -165,7 +164,7 @@ func submitFast(servers []*server, pushesEach int, gap time.Duration) {
 		all.Go(func() {
 			s := servers[i%len(servers)]
 			time.Sleep(time.Duration(i) * gap / time.Duration(len(servers)))
-			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.ID{1}}}, Lead: fastLead}
+			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.SHA1.Sum(git.TypeBlob, nil)}}, Lead: fastLead}
 			p := proposalOf(wal.Entry{Push: push, Inline: make([]byte, 2400)})
 			if head, _, err := s.Submit(s.w.Context(), testRepo, p, Head{}); err != nil || !head.Known() {
 				s.w.Errorf("push %d got no head: %v", i, err)
@@ -229,7 +228,7 @@ func TestHeavyPushOfAFastLogDoesNotCrossItsCommitter(t *testing.T) {
 				return committer.serveCommit(ctx, from, body)
 			})
 			committer.warmUp()
-			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.ID{1}}}, Lead: c.lead}
+			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.SHA1.Sum(git.TypeBlob, nil)}}, Lead: c.lead}
 			p := proposalOf(wal.Entry{Push: push, Inline: make([]byte, c.size)})
 			head, _, err := w.servers[1].Submit(w.Context(), testRepo, p, Head{})
 			if err != nil || !slices.Contains(w.logOf(head), p.ID) || crossed.Load() != int64(c.crosses) {
@@ -248,7 +247,7 @@ func TestHeavyPushesOfALargeFleetShareRecords(t *testing.T) {
 		begun := time.Now()
 		for i := range perSecond {
 			time.Sleep(time.Second / perSecond)
-			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.ID{1}}}, Lead: fastLead / 2}
+			push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.SHA1.Sum(git.TypeBlob, nil)}}, Lead: fastLead / 2}
 			p := proposalOf(wal.Entry{Push: push, Inline: make([]byte, heavyBytes)})
 			all.Go(func() {
 				if head, _, err := w.servers[i%servers].Submit(w.Context(), testRepo, p, Head{}); err != nil || !head.Known() {

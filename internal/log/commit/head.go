@@ -1,11 +1,9 @@
 package commit
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -75,26 +73,6 @@ func ReadUnsettled(ctx context.Context, b bucket.Bucket, repo wal.Repo, link buc
 		}
 	}
 	return nil, false
-}
-
-// decoded caches a few indexes, in slots chosen by their last byte. A
-// server is sent each index many times: by its parent, in the answer to each push, and by
-// the bucket.
-var decoded [16]atomic.Pointer[Head]
-
-func decodeIndex(encoded []byte) (*wal.Index, error) {
-	if len(encoded) == 0 {
-		return wal.DecodeIndex(encoded)
-	}
-	slot := &decoded[int(encoded[len(encoded)-1])%len(decoded)]
-	if h := slot.Load(); h != nil && bytes.Equal(h.encoded, encoded) {
-		return h.Index, nil
-	}
-	index, err := wal.DecodeIndex(encoded)
-	if err == nil {
-		slot.Store(&Head{Index: index, encoded: encoded})
-	}
-	return index, err
 }
 
 // AppendTo appends the head in the form that peers exchange.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -23,7 +24,9 @@ type HeaderOnly struct {
 	Bytes int
 	// Latest, unless nil, returns a head that an answer is likely to repeat. Reads overlap, so several bring each new version.
 	Latest func() Head
-	recall func(wal.RecordRef) ([]byte, bool)
+	// Presuming makes the read itself with [bucket.Presuming].
+	Presuming bool
+	recall    func(wal.RecordRef) ([]byte, bool)
 }
 
 // HeaderAfter returns how to read the version that follows a head. If recall has that head's last record, it will probably have the next.
@@ -39,14 +42,31 @@ func HeaderAfter(h Head, recall func(wal.RecordRef) ([]byte, bool)) HeaderOnly {
 
 // Read is [ReadHead]. It reads again if the header is not enough.
 func (o HeaderOnly) Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head, opts ...bucket.Option) (Head, error) {
+	call := fence.Of(b).Before(repo)
+	head, err := o.read(ctx, b, repo, known, opts...)
+	if err == nil {
+		err = call.Found(ctx, head.Index)
+	} else if errors.Is(err, wal.ErrHeld) {
+		call.FoundHeld()
+	}
+	if err != nil {
+		return Head{}, err
+	}
+	return head, nil
+}
+
+func (o HeaderOnly) read(ctx context.Context, b bucket.Bucket, repo wal.Repo, known Head, opts ...bucket.Option) (Head, error) {
 	recognize := bucket.Recognize(func(data []byte) bool {
-		decode := decodeIndex
+		decode := wal.DecodeIndex
 		if o.Bytes > 0 {
 			decode = wal.DecodeIndexHeader
 		}
 		index, err := decode(data)
 		return err == nil && known.Known() && known.Index.Position > 0 && index.Includes(known.Index.Fingerprint())
 	})
+	if o.Presuming {
+		ctx = bucket.Presuming(ctx)
+	}
 	data, info, err := b.Get(ctx, repo.IndexKey(), known.Version, append(opts, recognize, bucket.FirstBytes(o.Bytes))...)
 	switch {
 	case errors.Is(err, bucket.ErrUnchanged):
@@ -54,13 +74,16 @@ func (o HeaderOnly) Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, kn
 	case errors.Is(err, bucket.ErrNotFound):
 		return Head{Index: new(wal.Index)}, nil
 	case o.Bytes > 0 && errors.Is(err, bucket.ErrMismatch): // The store refuses a range that ends beyond the object.
-		return ReadHead(ctx, b, repo, known, opts...)
+		return HeaderOnly{}.read(ctx, b, repo, known, opts...)
 	case err != nil:
 		return Head{}, fmt.Errorf("read index: %w", err)
 	}
 	head, err := o.decode(info.Version, data)
 	if errors.Is(err, ErrIncomplete) {
-		return ReadHead(ctx, b, repo, known, opts...)
+		return HeaderOnly{}.read(ctx, b, repo, known, opts...)
+	}
+	if hold, isHeld := wal.DecodeHeldIndex(data); isHeld {
+		err = hold.Err()
 	}
 	if err != nil {
 		return Head{}, fmt.Errorf("index of %s: %w", repo, err)
@@ -106,7 +129,7 @@ func (o HeaderOnly) decode(version bucket.Version, data []byte) (Head, error) {
 		}
 		return Head{Index: index, Version: version, encoded: stored}, nil
 	}
-	index, err := decodeIndex(data)
+	index, err := wal.DecodeIndex(data)
 	switch {
 	case err == nil:
 		return Head{Index: index, Version: version, encoded: data}, nil

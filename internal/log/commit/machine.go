@@ -16,7 +16,7 @@ const linger = 5 * time.Second
 //
 // It has one swap in flight at most. Each takes the requests that are ready, writes their record, and at
 // the same time swaps in an index that carries the record's bytes. They are answered when both writes have ended.
-// Everything else runs beside the swaps: read-backs, pages, and the records that no index carries.
+// Everything else runs beside the swaps: pages, and the records that no index carries.
 type machine struct {
 	*step
 	repo wal.Repo
@@ -30,17 +30,20 @@ type machine struct {
 	head Head
 	// hinted says that only someone else's word shows that the head was ever current.
 	hinted bool
+	// warned is the version that a [warning] has named.
+	warned bucket.Version
 	// stale says that the index must be read before the next swap.
 	stale, reading, swapping bool
 	lastSwap, lastActive     time.Time
 	// lastNonce is that of the last swap's index.
 	lastNonce wal.Nonce
+	// written is the last record of the head's that was known to be durable, and sought the one that is being read (carried.go).
+	written, sought wal.Nonce
 	// progressed is when it last saw a swap of its own land, got a step nearer to one with no rival, or was given work while it had none.
 	progressed time.Time
 
 	writes    *estimate
 	waiting   *batcher
-	settler   *settler
 	contest   *contest
 	announcer *announcer
 	relay     relay
@@ -111,7 +114,6 @@ func newMachine(repo wal.Repo, server wal.Nonce, format func() wal.Format, isola
 	return &machine{
 		step: s, repo: repo, format: format, isolated: isolated, hasPeers: func() bool { return false }, writes: writes,
 		waiting: new(batcher),
-		settler: newSettler(),
 		contest: &contest{step: s, writes: writes},
 		announcer: &announcer{
 			step: s, writes: writes, repo: repo, server: server, adopted: map[string]time.Time{}, mayGuess: func() bool { return true },
@@ -159,36 +161,29 @@ func (m *machine) advance() {
 	case !m.hasWork() && !m.announcer.keepsSwapping(m.contest):
 	case m.contest.yielding():
 		m.announce()
-		m.dateDuringYield()
 		m.followWinner()
 	case m.swapping:
 		m.writeApart()
 	case m.reading:
-	case m.stale || !m.head.Known() || m.head.Index.Abridged || m.restsOnHint():
+	case m.stale || !m.head.Known() || m.doubtsHint():
 		m.read()
 	default:
-		m.readBackRecords()
-		m.readBackFiles()
+		m.readCarried()
 		m.writePage()
-		if m.settler.durable(m.head) && !m.awaitsReadBack() {
+		if m.durable() {
 			m.swap()
 		}
 		m.writeApart()
 	}
 }
 
-// setHead takes a head that this committer did not make.
-func (m *machine) setHead(h Head, hinted bool) {
-	if h.Version != m.head.Version {
-		m.settler.breakLineage()
-	}
-	m.head = h
-	m.hinted = hinted
-}
+// doubtsHint reports whether the index is read before a swap on an abridged head. Such a head is probably behind if it was
+// passed on from a committer that has failed. A warning's is of a quiet log, and its sender has just listed the refs.
+func (m *machine) doubtsHint() bool { return m.head.Index.Abridged && m.head.Version != m.warned }
 
 // answerHead returns the head as others are to have it.
 func (m *machine) answerHead() Head {
-	if m.settler.durable(m.head) {
+	if m.durable() {
 		return m.head.stored()
 	}
 	return m.head
@@ -213,7 +208,7 @@ type arrival struct {
 
 func (a arrival) apply(m *machine) {
 	if a.known.After(m.head) && (!m.head.Known() || a.known.Version != m.head.Version) {
-		m.setHead(a.known, true)
+		m.head, m.hinted = a.known, true
 	}
 	m.lastActive = m.now
 	if m.progressed.IsZero() || (m.isIdle() && m.contest.unanswered == 0) {
@@ -221,11 +216,8 @@ func (a arrival) apply(m *machine) {
 	}
 	for _, r := range a.requests {
 		idle := !m.waiting.any() && !m.swapping
-		if !m.waiting.add(m.repo, r) {
+		if !m.waiting.add(r) {
 			continue
-		}
-		if r.files != nil && r.files.writes == nil {
-			m.start(&readTags{request: r, keys: r.files.keys})
 		}
 		if r.checkpoint == nil {
 			m.react(m.contest.arrived(r.origin, idle))
@@ -235,27 +227,20 @@ func (a arrival) apply(m *machine) {
 	}
 }
 
-// A warning says that a request is about to arrive. A new committer makes its reads meanwhile.
+// A warning says that a request is about to arrive. A new committer looks for the carried record meanwhile.
 type warning struct{ known Head }
 
 func (w warning) apply(m *machine) {
 	arrival{known: w.known}.apply(m)
-	switch {
-	case !m.contest.newcomer() || m.calls > 0:
-	case m.head.Index.Abridged:
-		m.read()
-	default:
-		m.readBackRecords()
+	if m.contest.newcomer() && m.calls == 0 {
+		m.warned = w.known.Version
+		m.readCarried()
 	}
 }
 
 // A readIndex follows a swap that was lost or got no answer, and precedes the first.
 type readIndex struct {
 	known Head
-	// written is the files that were in the bucket before the read.
-	written []*fileSet
-	// onlyToDate says that the head is not to be built on.
-	onlyToDate bool
 
 	head Head
 	err  error
@@ -263,39 +248,21 @@ type readIndex struct {
 
 func (m *machine) read() {
 	m.reading = true
-	m.start(&readIndex{known: m.head, written: m.waiting.fileSets()})
+	m.start(&readIndex{known: m.head})
 	if m.head.Known() && m.contest.newcomer() {
-		m.readBackRecords() // The hint is probably right, and a quiet repository's push then waits for one read.
-	}
-}
-
-// dateDuringYield reads the index as a yield begins. Any swap that a rival makes during the yield then
-// counts for the files that are waiting. Otherwise each of many racers would need two wins in a row.
-func (m *machine) dateDuringYield() {
-	if written := m.waiting.fileSets(); m.contest.mayDate && anyUndated(written) {
-		m.contest.mayDate = false
-		m.start(&readIndex{known: m.head, written: written, onlyToDate: true})
+		m.readCarried() // The hint is probably right, and a quiet repository's push then waits for one read.
 	}
 }
 
 func (r *readIndex) run(ctx context.Context, s store) {
 	known := r.known
-	if known.Known() && known.Index.Abridged && !r.onlyToDate {
+	if known.Known() && known.Index.Abridged {
 		known.Version = bucket.Absent
 	}
 	r.head, r.err = s.readHead(ctx, known)
 }
 
 func (r *readIndex) apply(m *machine) {
-	if r.err == nil {
-		date(r.written, r.head)
-	}
-	if r.onlyToDate {
-		if r.err == nil && m.contest.yieldedAt.Known() {
-			m.contest.yieldedAt = r.head // The swaps before the yield say nothing of how steady the winner is.
-		}
-		return
-	}
 	m.reading = false
 	if r.err != nil {
 		m.fail(r.err)
@@ -304,13 +271,12 @@ func (r *readIndex) apply(m *machine) {
 	if m.contest.newcomer() || (r.head.Index.Nonce == m.lastNonce && r.head.After(r.known)) {
 		m.progressed = m.now
 	}
-	m.setHead(r.head, false)
+	m.head, m.hinted = r.head, false
 	m.stale = false
 	landed := m.waiting.takeLanded(r.head.Index)
 	for _, b := range landed {
-		m.settler.wrote(b.record, b.write())
+		m.noteWritten(b.record)
 	}
-	m.settler.prune(r.head.Index)
 	for _, b := range landed {
 		m.waiting.finish(result{head: m.answerHead()}, b.requests...)
 	}

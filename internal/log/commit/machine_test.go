@@ -20,7 +20,7 @@ type story struct {
 }
 
 func newStory(t *testing.T) *story {
-	m := newMachine(testRepo, wal.NewNonce(), func() wal.Format { return wal.Format5 }, func() bool { return false })
+	m := newMachine(testRepo, wal.NewNonce(), func() wal.Format { return wal.NewestFormat }, func() bool { return false })
 	return &story{t: t, machine: m, clock: time.Unix(1e9, 0)}
 }
 
@@ -62,7 +62,6 @@ func ends[C call](s *story) C {
 func (s *story) swapEnds(err error) *swap {
 	w := ends[*swap](s)
 	w.head = Head{Index: w.index, Version: bucket.Version(w.index.Nonce.String())}
-	w.write.Nonce = wal.NewWriteNonce()
 	w.took, w.err = writeTime, err
 	return w
 }
@@ -76,7 +75,7 @@ func TestPushesThatArriveDuringASwapShareTheNext(t *testing.T) {
 	s.on(s.arrives(newProposal(), Head{}), "")
 	s.on(s.swapEnds(nil), "publish swap answer")
 	s.on(s.swapEnds(nil), "publish answer answer")
-	s.on(s.arrives(newProposal(), Head{}), "readRecords swap")
+	s.on(s.arrives(newProposal(), Head{}), "swap")
 }
 
 func TestSwapThatLandedUnansweredIsAnsweredByTheRead(t *testing.T) {
@@ -89,89 +88,44 @@ func TestSwapThatLandedUnansweredIsAnsweredByTheRead(t *testing.T) {
 	s.on(read, "answer")
 }
 
-func TestEntryWithAFileIsCarriedOnceThatIsSettled(t *testing.T) {
+func TestEntryWithAFileIsCarriedAtOnce(t *testing.T) {
 	s := newStory(t)
 	pack := &wal.Pack{Link: bucket.NewLink(testRepo.NewKey(0, wal.KindPack), []byte("pack"))}
-	s.on(s.arrives(proposalOf(wal.Entry{Push: &wal.Push{Pack: pack}}), emptyLog), "readTags")
-	s.on(&readTags{request: ends[*readTags](s).request, found: make([]finding, 1)}, "swap")
-	s.on(s.swapEnds(nil), "readFiles")
-	read := ends[*readFiles](s)
-	read.found = [][]finding{{{}}}
-	s.on(read, "swap")
+	s.on(s.arrives(proposalOf(wal.Entry{Push: &wal.Push{Pack: pack}}), emptyLog), "swap")
 	s.on(s.swapEnds(nil), "publish answer")
 }
 
-func TestPackWithATagIsReadOnlyOnceAndMustHaveIt(t *testing.T) {
-	for found, swaps := range map[bucket.Tag]int{"ours": 1, "a twin's": 2} {
-		s := newStory(t)
-		pack := &wal.Pack{Link: bucket.NewLink(testRepo.NewKey(0, wal.KindPack), []byte("pack"))}
-		s.on(s.arrives(proposalOf(wal.Entry{Push: &wal.Push{Pack: pack, PackTag: "ours"}}), emptyLog), "swap")
-		for range swaps {
-			s.on(s.swapEnds(nil), "readFiles")
-			read := ends[*readFiles](s)
-			read.found = [][]finding{{{write: wal.Write{Tag: found}}}}
-			s.on(read, "swap")
-		}
-		s.on(s.swapEnds(nil), "publish answer")
-	}
-}
-
-func TestWarnedCommitterMakesItsReadsBeforeThePushArrives(t *testing.T) {
+func TestWarnedCommitterMakesItsReadBeforeThePushArrives(t *testing.T) {
 	quiet := Head{Index: emptyLog.Index.Next(), Version: "v"}
 	quiet.Index.Carry(wal.NewRecord(0, []wal.Proposal{newProposal()}))
 	s := newStory(t)
-	s.on(warning{quiet.stored()}, "readIndex readRecords")
+	s.on(warning{quiet.stored()}, "readCarried")
 	s.on(warning{quiet.stored()}, "")
-	read := ends[*readIndex](s)
-	read.head = quiet
-	s.on(read, "")
-	s.on(ends[*readRecords](s), "")
+	s.on(ends[*readCarried](s), "")
 	s.on(s.arrives(newProposal(), Head{}), "swap")
 }
 
-func TestRecordIsLetGoOnlyForTheNamedWriteAndInTheSameLineage(t *testing.T) {
-	named := wal.Write{Nonce: wal.NewWriteNonce(), Tag: "first"}
-	for name, c := range map[string]struct {
-		named        *wal.Write
-		found        wal.Write
-		rival, letGo bool
-	}{
-		"the same write":    {&named, named, false, true},
-		"with no tag":       {&named, wal.Write{Nonce: named.Nonce}, false, true},
-		"another attempt":   {&named, wal.Write{Nonce: named.Nonce, Tag: "second"}, false, false},
-		"another write":     {&named, wal.Write{Nonce: wal.NewWriteNonce()}, false, false},
-		"none was named":    {nil, named, false, false},
-		"a rival's version": {&named, named, true, false},
-	} {
-		s, head := newSettler(), Head{Index: emptyLog.Index.Next(), Version: "v"}
-		head.Index.Keep(wal.NewRecord(0, []wal.Proposal{newProposal()}))
-		head.Index.Unsettled[0].Write = c.named
-		check := s.dueRecords(head)[0]
-		check.write = c.found
-		s.checked(check, s.lineage)
-		if c.rival {
-			s.breakLineage()
-		}
-		next := head.Index.Next()
-		s.update(next)
-		if (len(next.Unsettled) == 0) != c.letGo {
-			t.Errorf("%s: the next index has %+v, want it let go: %v", name, next.Unsettled, c.letGo)
-		}
-	}
+func TestWarnedCommitterReadsTheIndexForARecordThatIsMissing(t *testing.T) {
+	quiet := Head{Index: emptyLog.Index.Next(), Version: "v"}
+	quiet.Index.Carry(wal.NewRecord(0, []wal.Proposal{newProposal()}))
+	s := newStory(t)
+	s.on(warning{quiet.stored()}, "readCarried")
+	s.on(s.arrives(newProposal(), Head{}), "")
+	missed := ends[*readCarried](s)
+	missed.err = bucket.ErrNotFound
+	s.on(missed, "readIndex readCarried")
 }
 
-func TestBarrierWaitsUntilTheRecordsBeforeItAreSettled(t *testing.T) {
-	earlier, data := wal.NewRecord(0, []wal.Proposal{newProposal()})
-	closing, _ := wal.NewRecord(0, []wal.Proposal{proposalOf(wal.Entry{Condemn: &wal.Condemn{}})})
-	a := attempt{index: emptyLog.Index.Next()}
-	a.index.Keep(earlier, data)
-	b := batcher{written: []*batch{{record: closing, barrier: 1}}}
-	for want := range 2 {
-		b.link(&a, func(*fileSet) bool { return true }, true)
-		if len(a.batches) != want {
-			t.Fatalf("%d records were linked after %d unsettled ones", len(a.batches), len(a.index.Unsettled))
-		}
-		a.index.LetGo(earlier.Nonce)
+func TestBarrierIsWrittenBeforeTheSwapThatLinksIt(t *testing.T) {
+	s := newStory(t)
+	s.on(s.arrives(newProposal(), emptyLog), "swap")
+	s.on(s.arrives(proposalOf(wal.Entry{Condemn: &wal.Condemn{}}), Head{}), "writeRecord")
+	write := ends[*writeRecord](s)
+	write.batch.record, _ = wal.NewRecord(0, write.proposals)
+	s.on(write, "")
+	s.on(s.swapEnds(nil), "publish swap answer")
+	if index := ends[*swap](s).index; index.Stored() != 2 || index.CarriedBytes() > 0 {
+		t.Errorf("the index is durable up to %d and has %d bytes of records, want 2 and none", index.Stored(), index.CarriedBytes())
 	}
 }
 
@@ -197,22 +151,6 @@ func TestCommitterThatWinsOnlySwapsThatLinkNothingYields(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("after wins and losses in turn, with empty swaps %v: reaction %d, want %d", empty, got, want)
-		}
-	}
-}
-
-func TestOnlyALogOfSmallRecordsPausesForTheirReadBack(t *testing.T) {
-	for entries, want := range map[int]bool{manyEntries - 1: true, manyEntries: false} {
-		s := newStory(t)
-		s.now, s.head = s.clock, Head{Index: emptyLog.Index.Next(), Version: "v"}
-		for range paceRecords {
-			s.head.Index.Keep(wal.NewRecord(0, slices.Repeat([]wal.Proposal{newProposal()}, entries)))
-			s.contest.won(false)
-		}
-		s.head.Index.Unsettled[0].Write = new(wal.Write)
-		s.readBackRecords()
-		if got := s.awaitsReadBack(); got != want {
-			t.Errorf("after records of %d entries the next swap waits: %v, want %v", entries, got, want)
 		}
 	}
 }

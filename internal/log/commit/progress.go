@@ -94,15 +94,7 @@ func (s *Service) serveProgress(_ context.Context, _ cluster.Member, repo []byte
 	read := s.storage.SlowRead()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return fmt.Appendf(nil, "%d %d", time.Since(c.machine.lastProgress()), max(c.machine.writes.time, read)), nil
-}
-
-// lastProgress counts a read-back that is outstanding, since swaps go on without the entries that wait for it.
-func (m *machine) lastProgress() time.Time {
-	if m.settler.fileReads > 0 && m.settler.stalledSince(m.progressed) {
-		return m.settler.begun[0]
-	}
-	return m.progressed
+	return fmt.Appendf(nil, "%d %d", time.Since(c.machine.progressed), max(c.machine.writes.time, read)), nil
 }
 
 // AllAreSlow reports whether this server's own calls to the store or to its peers are slow, so that no other

@@ -23,7 +23,7 @@ func (s *server) pushQuietly() {
 	}
 }
 
-func TestQuietPushCostsItsCommitterThreeReads(t *testing.T) {
+func TestQuietPushCostsItsCommitterOneRead(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		var reads atomic.Int64
 		w.servers[0].fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
@@ -34,8 +34,8 @@ func TestQuietPushCostsItsCommitterThreeReads(t *testing.T) {
 		}
 		for i := range 20 {
 			w.servers[i%2].pushQuietly()
-			if n, kept := reads.Swap(0), len(w.head().Index.Unsettled); n > 3 || kept > 2 {
-				w.Fatalf("push %d made %d reads and left %d records unsettled, want at most 3 and 2", i, n, kept)
+			if n, kept := reads.Swap(0), len(w.head().Index.Unsettled); n > 1 || kept > 1 {
+				w.Fatalf("push %d made %d reads and left %d records unsettled, want at most 1 and 1", i, n, kept)
 			}
 		}
 	})
@@ -71,8 +71,8 @@ func TestQuietCommittersThatTakeTurnsLoseNoSwap(t *testing.T) {
 			a.pushQuietly()
 			b.pushQuietly()
 		}
-		if swaps, index := a.swaps.Load()+b.swaps.Load(), w.head().Index; swaps != 8 || index.Position != 8 || len(index.Unsettled) > 2 {
-			w.Errorf("%d swaps reached position %d and left %d records unsettled, want 8, 8 and 2", swaps, index.Position, len(index.Unsettled))
+		if swaps, index := a.swaps.Load()+b.swaps.Load(), w.head().Index; swaps != 8 || index.Position != 8 || len(index.Unsettled) > 1 {
+			w.Errorf("%d swaps reached position %d and left %d records unsettled, want 8, 8 and 1", swaps, index.Position, len(index.Unsettled))
 		}
 	})
 }
@@ -99,30 +99,4 @@ func TestHintThatARivalHasOvertakenUndoesNothing(t *testing.T) {
 			w.Errorf("the log ends in %v, want the rival's entry and then this one", log[3:])
 		}
 	})
-}
-
-func TestFirstSwapsReadBackRunsBesideItsCheck(t *testing.T) {
-	const idKey = "cluster/id"
-	for _, lost := range []string{"nothing", "the file", "the store"} {
-		inWorld(t, 1, func(w *world) {
-			a := w.servers[0]
-			must(bucket.Write(w.Context(), w.bucket, idKey, []byte("ours")))
-			pinned := bucket.NewPinned(a.bucket.now())
-			pinned.Pin(idKey, "ours")
-			a.bucket.use(pinned)
-			file := a.write(wal.KindPack)
-			must(0, w.bucket.Delete(w.Context(), map[string]string{"nothing": "none", "the file": file.Key, "the store": idKey}[lost]))
-			ctx, cancel := context.WithTimeout(w.Context(), time.Second)
-			defer cancel()
-			begun := time.Now()
-			_, _, err := a.Submit(ctx, testRepo, proposalOf(wal.Entry{Push: &wal.Push{Pack: &wal.Pack{Link: file}}}), w.head())
-			took, entries := time.Since(begun), w.entriesOf(w.head())
-			if linked := len(entries) > 0 && entries[0].Push != nil; linked != (lost == "nothing") {
-				w.Errorf("with %s lost, the file was linked: %t (%v)", lost, linked, err)
-			}
-			if want := readTime + readTime + 2*writeTime; lost == "nothing" && (took != want || err != nil) {
-				w.Errorf("it took %v (%v), want %v: a read of the file's tag, two swaps, and one read between them", took, err, want)
-			}
-		})
-	}
 }

@@ -59,7 +59,7 @@ func (r *readWinner) run(ctx context.Context, s store) {
 	}
 	if record, carried := head.Index.Carried(); carried {
 		s.config.OnRecord(s.repo, record.Link(s.repo).Key, bytes.Clone(record.Carried))
-		if s.readRecord(ctx, record).err != nil {
+		if s.readRecord(ctx, record) != nil {
 			return
 		}
 	}

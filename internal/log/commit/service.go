@@ -5,8 +5,8 @@
 // of all servers have to share them. Each server forwards its proposals to the
 // repository's first-ranked server (forward.go, gather.go). There a state machine (machine.go), which
 // committer.go drives, puts them in batches (batch.go), and writes each record and its swap at once (swap.go).
-// The log rests on no file until it has been read back in a way that no rollback of the bucket can undo
-// (settle.go, readback.go). Rivals decide by their wins and losses who goes on (contest.go). A
+// A new committer first makes sure that the last one's record was written
+// (carried.go). Rivals decide by their wins and losses who goes on (contest.go). A
 // server that reaches no peer would lose every race with that busy committer, so it leaves
 // its proposals in the bucket for the winner to adopt (announce.go), and
 // one that has peers of its own tells them what the winner does (relay.go). When the store is slow,
@@ -111,7 +111,6 @@ func New(config Config) *Service {
 	config.Peers.Handle(commitCall, s.serveCommit)
 	config.Peers.Handle(gatherCall, s.serveGather)
 	config.Peers.Handle(warnCall, s.serveWarning)
-	config.Peers.Handle(slowCall, s.serveSlow)
 	config.Peers.Handle(progressCall, s.serveProgress)
 	return s
 }
@@ -131,9 +130,9 @@ func (s *Service) Close() {
 
 // Install makes a checkpoint the repository's, if [wal.Index.Install] allows,
 // and returns a head from which the caller can see whether it did. Applied is a
-// recent head of the log from which the checkpoint was made, and files is the keys that were written for it.
-func (s *Service) Install(ctx context.Context, repo wal.Repo, checkpoint wal.Checkpoint, applied Head, files ...string) (Head, error) {
-	return s.commit(ctx, repo, applied, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint(), files: uploaded(files, "")})
+// recent head of the log from which the checkpoint was made.
+func (s *Service) Install(ctx context.Context, repo wal.Repo, checkpoint wal.Checkpoint, applied Head) (Head, error) {
+	return s.commit(ctx, repo, applied, &request{checkpoint: &checkpoint, recent: applied.Index.Fingerprint()})
 }
 
 // Leading reports whether this server has been winning the repository's swaps.

@@ -1,10 +1,8 @@
 package commit
 
 import (
-	"context"
 	"time"
 
-	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -19,9 +17,6 @@ const (
 	minWriteTime   = time.Millisecond
 	// No wait for another swap is shorter than gapWrites writes.
 	gapWrites = 3
-
-	// slowCall is what a sender of the last release asks in place of progressCall, during a rolling upgrade.
-	slowCall = "commit-slow"
 )
 
 // An estimate is how long a small write takes.
@@ -48,15 +43,4 @@ func (e *estimate) leap(took time.Duration, size int) (recovered bool) {
 		return true
 	}
 	return false
-}
-
-// serveSlow answers with the estimate of a write, or with nothing if the repository has no committer here.
-func (s *Service) serveSlow(_ context.Context, _ cluster.Member, repo []byte) ([]byte, error) {
-	c := s.peek(wal.Repo(repo))
-	if c == nil {
-		return nil, nil
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return []byte(c.machine.writes.time.String()), nil
 }

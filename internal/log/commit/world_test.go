@@ -43,7 +43,6 @@ type world struct {
 func inWorld(t *testing.T, servers int, story func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, bucket: buckettest.NewMemory()}
-		w.bucket.KeepTags(false) // They would hide a fault of the marks, on which a store without metadata relies.
 		for i := range servers {
 			s := newServer(w, string(rune('a'+i)))
 			w.servers = append(w.servers, s)
@@ -173,7 +172,7 @@ func proposalOf(e wal.Entry) wal.Proposal {
 
 func newProposal() wal.Proposal { return proposalOf(wal.Entry{Revoke: &wal.Revoke{}}) }
 
-// newApart returns a proposal that no index carries, so its record is settled before it is linked.
+// newApart returns a proposal that no index carries, so its record is written before it is linked.
 func newApart() wal.Proposal {
 	p := newProposal()
 	p.Barrier = true
@@ -234,8 +233,6 @@ func (w *world) markers() []bucket.Info {
 
 func (w *world) logged(p wal.Proposal) bool { return slices.Contains(w.logOf(w.head()), p.ID) }
 
-// awaitListing lets the listing of markers that follows a win end, so that the server's store can be changed.
-func awaitListing() {
-	time.Sleep(readTime)
-	synctest.Wait()
+func (s *server) write(kind wal.Kind) bucket.Link {
+	return must(bucket.Write(s.w.Context(), s.config.Bucket, testRepo.NewKey(0, kind), []byte(kind)))
 }

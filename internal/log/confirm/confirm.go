@@ -34,13 +34,13 @@ const (
 	// readGap is the least time between two reads of one index that are in flight together,
 	// or beyond a server's share. It bounds their rate, and what sharing adds to a wait.
 	readGap = 3 * time.Millisecond
-	// callGap takes its place for a call to the root of a small fleet, where the read waits for a gap in any case.
-	callGap = time.Millisecond
+	// shortGap takes its place while much of the share is left, and for a call to the root of a small fleet, where the read waits for a gap in any case.
+	shortGap = time.Millisecond
 	// patientGap is the least time before a read that only [Reader.NextPatiently] has asked for.
 	patientGap = 20 * time.Millisecond
-	// DefaultDirectReads is the default of [Config.DirectReads]. The one server that reads for
-	// the others adds a read in each readGap, which makes 1,000 a second.
-	DefaultDirectReads = 660
+	// DefaultDirectReads is the default of [Config.DirectReads]. The one server that reads for the others adds
+	// a read in each readGap. With ownReads, that stays under the 5,500 a second which S3 serves of one key.
+	DefaultDirectReads = 3000
 	// ownReads is how often in a second all servers together may read one index for [Reader.OwnHead] alone.
 	ownReads = 2000
 	// More than eagerReads unanswered reads mean that the store has stalled, and each
@@ -140,11 +140,12 @@ type Read struct {
 	reader *Reader
 	// hops is how many more peers the read may pass through. It belongs to the reader's lock.
 	hops int
-	// sentAt belongs to the reader's lock too.
-	sentAt time.Time
-	done   chan struct{}
-	head   commit.Head
-	err    error
+	// sentAt belongs to the reader's lock too, and so does presuming, which says that only [Reader.NextPresuming] has asked for it.
+	sentAt    time.Time
+	presuming bool
+	done      chan struct{}
+	head      commit.Head
+	err       error
 }
 
 // Reader returns a Reader that works until ctx ends, or until it is stopped.
@@ -165,11 +166,23 @@ func (r *Reader) Stop() {
 // Next returns a read that has not yet been sent, and soon will be.
 func (r *Reader) Next() *Read { return r.nextWithin(maxHops) }
 
+// NextPresuming is Next for a request that answers nothing from the absence of an index. If the
+// read finds none, and no other request has shared it, it does not wait to hear that the store is still ours.
+func (r *Reader) NextPresuming() *Read {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	presuming := r.next == nil || r.next.presuming
+	read := r.nextWithinLocked(maxHops)
+	read.presuming = presuming
+	return read
+}
+
 // NextPatiently is Next for a request that has something else to wait for, so that more of those share a read.
 func (r *Reader) NextPatiently() *Read {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if waiting := r.next; waiting != nil {
+		waiting.presuming = false
 		return waiting
 	}
 	left := patientGap - time.Since(r.lastSent)
@@ -197,6 +210,7 @@ func (r *Reader) nextWithin(hops int) *Read {
 func (r *Reader) nextWithinLocked(hops int) *Read {
 	if r.next != nil {
 		r.next.hops = min(r.next.hops, hops)
+		r.next.presuming = false
 		if r.next.hurry != nil {
 			r.next.hurry()
 		}
@@ -286,7 +300,7 @@ func (r *Reader) gapLocked(hops int) (wait func()) {
 	if len(r.sent) == 0 && r.router.withinShare() {
 		return func() {}
 	}
-	since, least := time.Since(r.lastSent), r.router.gap(hops)
+	since, least := time.Since(r.lastSent), r.router.gap(hops, len(r.sent))
 	excess := len(r.sent) - eagerReads*int(readGap/least)
 	if excess <= 0 {
 		return func() { time.Sleep(least - since) }
@@ -305,6 +319,8 @@ func (r *Reader) send(read *Read) {
 	known := r.follower.Latest()
 	r.mu.Lock()
 	r.next = nil
+	// It would answer for the earlier reads too.
+	read.presuming = read.presuming && len(r.sent) == 0 && len(r.owed) == 0 && (!known.Known() || known.Index.Unused())
 	r.sent = append(r.sent, read)
 	r.lastSent = time.Now()
 	read.sentAt = r.lastSent
@@ -317,6 +333,7 @@ func (r *Reader) send(read *Read) {
 	}
 	hedge := bucket.HedgeIf(r.router.mayHedge())
 	via, shared := r.router.choose(read.hops)
+	mayCall := read.hops != 0
 	// If the head has the last record that was sent here, the index is unchanged, or has a record that was not sent.
 	fed := known.Known() && !known.Index.Carries(r.repo, r.lastRecord)
 	var own *ownRead
@@ -334,11 +351,12 @@ func (r *Reader) send(read *Read) {
 		header = commit.HeaderAfter(known, func(record wal.RecordRef) ([]byte, bool) { return recall(r.repo, record) })
 	}
 	header.Latest = r.follower.Latest
+	header.Presuming = read.presuming
 	sent := time.Now()
 	if shared {
 		head, err = r.ask(via, condition, header)
 	}
-	if shared && err == nil && head.Version != known.Version && !head.After(known) {
+	if shared && err == nil && isBehind(head, known) {
 		// Either the bucket was restored, or the peer reads another.
 		r.service.config.Watchdog.Challenge()
 		shared = false
@@ -348,6 +366,10 @@ func (r *Reader) send(read *Read) {
 		r.service.fromBucket.Inc()
 		head, err = header.Read(r.ctx, r.service.config.Bucket, r.repo, condition, hedge,
 			bucket.OnPutOff(func() bool { return r.putOff(read, own) }))
+		if err == nil && mayCall && isBehind(head, known) {
+			r.haveLeadersRead()
+			head, err = commit.ReadHead(r.ctx, r.service.config.Bucket, r.repo, commit.Head{})
+		}
 		if err == nil {
 			defer r.noteOwnAnswer(head, sent)
 		}
@@ -357,6 +379,11 @@ func (r *Reader) send(read *Read) {
 	}
 	r.answer(read, known, head, time.Since(sent), err)
 	r.answerOwn(own, head, err)
+}
+
+// isBehind takes the answer to a read that was sent when known was the latest head.
+func isBehind(head, known commit.Head) bool {
+	return head.Version != known.Version && !head.After(known)
 }
 
 // putOff reports whether a read that the store has throttled is to be tried again. A later read serves its
@@ -396,7 +423,9 @@ func (r *Reader) answer(read *Read, known, head commit.Head, took time.Duration,
 		// requests too. One slow read thus delays nobody on a busy server.
 		first = 0
 		r.lastAnswered = time.Now()
-		r.confirmedAt = read.sentAt
+		if !read.presuming || !head.Index.Unused() {
+			r.confirmedAt = read.sentAt
+		}
 		r.router.readTime = took
 		r.pace.note(head.Index.Position)
 		if !head.Modified.IsZero() && head.Version != r.dated.Version {

@@ -333,10 +333,11 @@ func TestTimeOfTheIndexComesThroughAPeer(t *testing.T) {
 // With no time for a read, nothing but the gap holds the root back.
 func TestShareAndGapBoundTheReadsOfAFastStore(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
+		const directReads = 660
 		var clients sync.WaitGroup
 		end := time.Now().Add(time.Second)
 		for _, s := range w.servers {
-			s.service.config.DirectReads = DefaultDirectReads
+			s.service.config.DirectReads = directReads
 			clients.Go(func() {
 				for ; time.Now().Before(end); time.Sleep(100 * time.Microsecond) {
 					s.sees(0)
@@ -348,7 +349,7 @@ func TestShareAndGapBoundTheReadsOfAFastStore(t *testing.T) {
 		for _, s := range w.servers {
 			reads += s.reads.Load()
 		}
-		if reads < DefaultDirectReads || reads > 1000 {
+		if reads < directReads || reads > 1000 {
 			t.Errorf("%d reads in a second, want each server's share, and at most 1,000", reads)
 		}
 	})

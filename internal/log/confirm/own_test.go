@@ -2,14 +2,15 @@ package confirm
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"sync"
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/fence"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 func never(commit.Head) bool { return false }
@@ -209,7 +210,20 @@ func TestPeerOnACopyIsSoonFoundOut(t *testing.T) {
 	}
 }
 
-func TestPeerOnACopyConfirmsNothing(t *testing.T) {
-	stale := staleReads(t)
-	knownbug.ShowsIf(t, "address-moves-to-a-copy", stale > 0, fmt.Sprintf("an old index was confirmed for %v", stale))
+// The server has only heard of the lost version. The committer has made it, and so can prove the rollback.
+func TestHearsayOfALostVersionIsPutToTheCommitter(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		committer, s := w.servers[0], w.servers[2]
+		committer.service.config.Bucket = fence.New(fence.Config{Bucket: w.store})
+		committer.service.config.DirectReads = DefaultDirectReads
+		w.swap()
+		backup := w.store.Copy()
+		w.swap()
+		committer.sees(2)
+		s.head.Store(committer.head.Load())
+		w.store.Become(backup)
+		if _, err := s.Next().Head(w.t.Context()); !errors.Is(err, wal.ErrHeld) {
+			t.Errorf("got %v, want %v", err, wal.ErrHeld)
+		}
+	})
 }

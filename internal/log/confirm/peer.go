@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -34,6 +35,11 @@ const (
 	shunTime = time.Second
 	// A server that has a share reads for itself after maxTrust, which finds out a peer that has come to read a copy.
 	maxTrust = 2 * time.Second
+	// One of the first leaders in the ranking is nearly always the committer. Each has leaderPatience to read.
+	leaders        = 2
+	leaderPatience = time.Second
+	// A share is spent in so many parts of a second. Otherwise a fleet that wakes at once would queue for half a second.
+	shareParts = 5
 	// Reads are steady at steadyReads a second.
 	steadyReads = 16
 )
@@ -75,19 +81,31 @@ func (w *window) count() int {
 	return len(*w)
 }
 
+// inLastPart counts the events of the last of shareParts.
+func (w *window) inLastPart() int {
+	return len(*w) - sort.Search(len(*w), func(i int) bool { return time.Since((*w)[i]) < time.Second/shareParts })
+}
+
+// partOf returns how much of a share may be spent in one of shareParts.
+func partOf(share int) int { return (share + shareParts - 1) / shareParts }
+
 // withinShare reports whether the next read may come out of this server's share. One that
 // needs twice its share hardly uses it: most of its reads go to a peer in any case.
 func (r *router) withinShare() bool {
 	share := r.share()
-	return r.direct.count() < share && (r.all.count()/2 < share || time.Since(r.lastDirect) >= maxTrust)
+	isLeft := r.direct.count() < share && r.direct.inLastPart() < partOf(share)
+	return isLeft && (r.all.count()/2 < share || time.Since(r.lastDirect) >= maxTrust)
 }
 
 // gap returns the least time between the last read and one that may pass through so many peers.
-func (r *router) gap(hops int) time.Duration {
+func (r *router) gap(hops, inFlight int) time.Duration {
+	if hops == maxHops && inFlight < eagerReads && r.withinShare() && r.direct.inLastPart() < partOf(r.share())*3/4 { // A server of a small fleet then lasts through a burst.
+		return shortGap
+	}
 	rank := r.config.Peers.Rank(string(r.repo))
 	asksRoot := hops > 0 && !r.withinShare() && len(r.shunned) == 0 && rank[len(rank)-1] != r.config.Peers.Self()
 	if asksRoot && len(rank) <= groupSize {
-		return callGap
+		return shortGap
 	}
 	return readGap
 }
@@ -97,7 +115,7 @@ func (r *router) ownGap() time.Duration {
 	return time.Second / time.Duration(max(ownReads/len(r.config.Peers.Rank(string(r.repo))), 1))
 }
 
-// share gives the remainder to the first in rank. Among 400 servers that is 260 reads of 660.
+// share gives the remainder to the first in rank. Among 400 servers that is 200 reads of 3,000.
 func (r *router) share() int {
 	rank := r.config.Peers.Rank(string(r.repo))
 	share := r.config.DirectReads / len(rank)
@@ -187,6 +205,18 @@ func (r *Reader) ask(via route, known commit.Head, header commit.HeaderOnly) (co
 		r.service.config.Work.Go(func() { r.service.config.Watchdog.Alive(via.peer) })
 	}
 	return commit.Head{}, err
+}
+
+// haveLeadersRead is for a server whose bucket lacks a version that it has only heard of. That proves no rollback, since the news may
+// be of another store. Whoever has made that version can prove one, and holds the repository as soon as it reads the index.
+func (r *Reader) haveLeadersRead() {
+	peers := r.service.config.Peers
+	rank := peers.Rank(string(r.repo))
+	for _, leader := range rank[:min(len(rank), leaders)] {
+		if leader != peers.Self() {
+			_, _ = r.call(route{peer: leader, timeout: leaderPatience}, commit.Head{}, commit.HeaderOnly{}) // The bucket has the outcome.
+		}
+	}
 }
 
 func (r *Reader) call(via route, known commit.Head, header commit.HeaderOnly) (commit.Head, error) {

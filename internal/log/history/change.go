@@ -31,8 +31,9 @@ const (
 	moved
 	rewritten
 	landed
-	// hasFrom is added to a stored kind unless From is zero.
+	// hasFrom is added to a stored kind unless From is zero, and isWide too if From is of SHA-256.
 	hasFrom = 4
+	isWide  = 8
 )
 
 func (c Change) moves() bool { return c.kind == moved || c.kind == rewritten }
@@ -96,10 +97,13 @@ func appendChanges(data []byte, changes []Change) (_ []byte, rest []Change) {
 		}
 		data = wal.AppendField(binary.AppendUvarint(data, uint64(shared)), []byte(c.Name[shared:]))
 		data = binary.AppendUvarint(data, uint64(c.Position))
-		if c.From.IsZero() {
+		switch {
+		case c.From.IsZero():
 			data = append(data, byte(c.kind))
-		} else {
-			data = append(append(data, byte(c.kind+hasFrom)), c.From[:]...)
+		case c.From.Hash() == git.SHA1:
+			data = append(append(data, byte(c.kind+hasFrom)), c.From.Bytes()...)
+		default:
+			data = append(append(data, byte(c.kind+hasFrom+isWide)), c.From.Bytes()...)
 		}
 		last = c.Name
 	}
@@ -113,7 +117,11 @@ func parseChanges(changes []Change, page []byte) ([]Change, error) {
 		shared, suffix := in.number(), in.field()
 		c, kind := Change{Position: wal.Position(in.number())}, in.number()
 		if kind&hasFrom != 0 {
-			copy(c.From[:], in.take(git.IDBytes))
+			hash := git.SHA1
+			if kind&isWide != 0 {
+				hash, kind = git.SHA256, kind-isWide
+			}
+			in.failed = c.From.UnmarshalBinary(in.take(uint64(hash.Size()))) != nil || in.failed
 		}
 		if in.failed || shared > uint64(len(name)) || kind >= 2*hasFrom {
 			return nil, fmt.Errorf("%w: malformed page of changes", wal.ErrFormat)

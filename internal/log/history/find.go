@@ -39,7 +39,7 @@ type Departure struct {
 }
 
 // Rewritten stands for any force-push or deletion. No object has this id.
-var Rewritten = git.ID{19: 1}
+var Rewritten = git.SHA1.ID([]byte{19: 1})
 
 // Find yields the retained events after a position that have any of some departures,
 // oldest first. Only a search of them all takes in those before an undelete, since no request that is dated before one applies after it.

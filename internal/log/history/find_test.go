@@ -14,6 +14,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -57,14 +58,14 @@ func (h *storedHistory) newEvents(count int) []wal.Event {
 	for range count {
 		h.state.Position++
 		name := h.someRef()
-		u := wal.Update{Name: name, Old: h.values[name], New: git.ID{byte(h.random.IntN(9))}, Forced: h.random.IntN(9) == 0}
+		u := wal.Update{Name: name, Old: h.values[name], New: hashtest.ID(byte(h.random.IntN(9))), Forced: h.random.IntN(9) == 0}
 		h.values[name] = u.New
 		e := wal.Event{Position: h.state.Position, Updates: []wal.Update{u}}
 		switch h.random.IntN(2000) {
 		case 0:
 			e.Kind = wal.EventRestore
 		case 1, 2, 3:
-			e.Landed = []wal.Landed{{Source: git.ID{99}}}
+			e.Landed = []wal.Landed{{Source: hashtest.ID(99)}}
 		}
 		h.events = append(h.events, e)
 	}
@@ -144,7 +145,7 @@ func TestSelectGivesWhatAScanWould(t *testing.T) {
 func TestFindGivesTheEventsThatHaveADeparture(t *testing.T) {
 	h := mixedHistory(t)
 	h.state.Expired = 300
-	for _, d := range []Departure{{branch, git.ID{99}}, {branch, git.ID{3}}, {"refs/heads/agent/7/7", git.ID{}}, {"refs/heads/agent/8/8", Rewritten}} {
+	for _, d := range []Departure{{branch, hashtest.ID(99)}, {branch, hashtest.ID(3)}, {"refs/heads/agent/7/7", git.ID{}}, {"refs/heads/agent/8/8", Rewritten}} {
 		after := wal.Position(h.random.IntN(600))
 		want := h.filter(func(e wal.Event, u wal.Update) bool {
 			rewrites := u.Forced || u.New.IsZero()
@@ -213,7 +214,7 @@ func TestNamesAreTheUnionOfTheirRanges(t *testing.T) {
 }
 
 func FuzzIndex(f *testing.F) {
-	changes, _ := appendChanges(nil, []Change{{Name: branch, Position: 7, From: git.ID{1}, kind: moved}})
+	changes, _ := appendChanges(nil, []Change{{Name: branch, Position: 7, From: hashtest.ID(1), kind: moved}})
 	f.Add(changes)
 	f.Add(directory{events: []page{{key: positionKey(1), size: 9}}}.encode())
 	f.Fuzz(func(_ *testing.T, data []byte) {

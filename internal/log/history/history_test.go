@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -26,8 +27,8 @@ func story(t *testing.T) (s *wal.State, fetch wal.ReadFile, fetched *atomic.Int6
 	s = wal.NewState("acme/app")
 	stored := map[string][]byte{}
 	for n := range byte(8) {
-		push := &wal.Push{Updates: []wal.Update{{Name: branch, Old: git.ID{n}, New: git.ID{n + 1}}}}
-		if v, err := s.Apply(&wal.Entry{ID: wal.EntryID{Nonce: wal.NewNonce()}, Since: s.Position, Push: push}); err != nil || v.Code != wal.Accepted {
+		push := &wal.Push{Updates: []wal.Update{{Name: branch, Old: hashtest.ID(n), New: hashtest.ID(n + 1)}}}
+		if v, err := s.Apply(&wal.Entry{Format: wal.NewestFormat, ID: wal.EntryID{Nonce: wal.NewNonce()}, Since: s.Position, Push: push}); err != nil || v.Code != wal.Accepted {
 			t.Fatal(v, err)
 		}
 		if len(s.Events()) == 3 {
@@ -92,13 +93,13 @@ func TestEveryRetainedPositionIsRebuiltAndRooted(t *testing.T) {
 		t.Errorf("an expired position gave %v", err)
 	}
 	for at := Oldest(s); at < s.Position; at++ {
-		if values, err := Undo(t.Context(), s, fetch, at); err != nil || values[branch] != (git.ID{byte(at)}) {
+		if values, err := Undo(t.Context(), s, fetch, at); err != nil || values[branch] != (hashtest.ID(byte(at))) {
 			t.Errorf("at %d: %v, %v", at, values, err)
 		}
 	}
 	roots := maps.Collect(Roots(t.Context(), s, fetch, Oldest(s)))
 	for n := range byte(10) {
-		if _, rooted := roots[git.ID{n}]; rooted != (2 <= n && n <= 8) {
+		if _, rooted := roots[hashtest.ID(n)]; rooted != (2 <= n && n <= 8) {
 			t.Errorf("value %d is rooted: %v", n, rooted)
 		}
 	}
@@ -108,6 +109,7 @@ func TestPositionOfADeletedRepositoryNamesTheWayBack(t *testing.T) {
 	s, fetch, _ := story(t)
 	for _, e := range []wal.Entry{{Delete: &wal.Delete{}}, {Create: &wal.Create{}}} {
 		e.ID.Nonce, e.Since = wal.NewNonce(), s.Position
+		e.Format = wal.NewestFormat
 		if v, err := s.Apply(&e); err != nil || v.Code != wal.Accepted {
 			t.Fatal(v, err)
 		}
@@ -124,7 +126,7 @@ type segmentsOnly struct{ cost.Free }
 var errNoMemory = errors.New("no memory")
 
 func (segmentsOnly) Reserve(purpose string, bytes int64) error {
-	if purpose != segmentPurpose && bytes > int64(len(branch)+git.IDBytes) {
+	if purpose != segmentPurpose && bytes > int64(len(branch)+hashtest.Hash.Size()) {
 		return errNoMemory
 	}
 	return nil
@@ -139,12 +141,12 @@ func TestUndoneRefsAreChargedToTheRequest(t *testing.T) {
 
 func TestUndoKeepsNoRefThatCameAndWent(t *testing.T) {
 	s, fetch, _ := story(t)
-	at, value := s.Position, git.ID{1}
+	at, value := s.Position, hashtest.ID(1)
 	for _, u := range []wal.Update{
 		{Name: "refs/heads/gone", New: value}, {Name: "refs/heads/gone", Old: value},
 		{Name: "refs/heads/back", New: value}, {Name: "refs/heads/back", Old: value}, {Name: "refs/heads/back", New: value},
 	} {
-		e := wal.Entry{ID: wal.EntryID{Nonce: wal.NewNonce()}, Since: s.Position, Generation: s.Generation, Push: &wal.Push{Updates: []wal.Update{u}}}
+		e := wal.Entry{Format: wal.NewestFormat, ID: wal.EntryID{Nonce: wal.NewNonce()}, Since: s.Position, Generation: s.Generation, Push: &wal.Push{Updates: []wal.Update{u}}}
 		if v, err := s.Apply(&e); err != nil || v.Code != wal.Accepted {
 			t.Fatal(v, err)
 		}

@@ -1,7 +1,8 @@
 // Package level keeps a bucket's format level: the newest format that its servers may write.
 //
-// A new build can read a newer format than it finds, but goes on writing the bucket's. So servers
-// are upgraded one at a time, and can go back, until an operator raises the level. A new bucket begins at the newest.
+// This build writes formats 8 and 9. At level 8 it shares a bucket with servers of the last release, which are upgraded
+// one at a time, and can go back, until an operator raises the level. A bucket below that is outdated: it can be read as
+// it is, and is raised before the first write, once its older servers have stopped. A new bucket begins at the newest level.
 package level
 
 import (
@@ -14,11 +15,12 @@ import (
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/legacy"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
-	// key holds the level in decimal. A bucket without it is at [wal.Format5].
+	// key holds the level in decimal. A bucket without it is at [legacy.Unraised].
 	key = "format/level"
 	// watchGap is how often a server that could write a newer format looks whether it may.
 	watchGap = 2 * time.Second
@@ -27,8 +29,13 @@ const (
 // signsOfUse has the prefixes under which a server, a command or a copier of any build writes first.
 var signsOfUse = []string{wal.IndexPrefix, "keys/", "copy/"}
 
+var errOnlyRead = errors.New("start a server of this build on it")
+
 // A Level is a server's knowledge of the bucket's. It may lag, which only puts the new format off.
 type Level struct {
+	// CheckNoneOlder fails while a server of an earlier release may be running. Without it, an outdated bucket is only read.
+	CheckNoneOlder func(context.Context) error
+
 	bucket bucket.Bucket
 	format atomic.Uint32
 	// unused says that the bucket was new when it was last read, so that format is not stored yet.
@@ -42,13 +49,19 @@ func Open(ctx context.Context, b bucket.Bucket) (*Level, error) {
 	return l, err
 }
 
-// Format returns the newest that may be written. A nil Level is that of a bucket which has never been raised.
+// Format returns the newest that may be written, after [Level.BeforeWrite]. A nil Level is that of a new bucket.
 func (l *Level) Format() wal.Format {
-	if l == nil {
-		return wal.Format5
+	if l == nil || l.Outdated() {
+		return wal.NewestFormat
 	}
-	return wal.Format(l.format.Load())
+	return l.Stored()
 }
+
+// Stored returns the bucket's level as it was last read.
+func (l *Level) Stored() wal.Format { return wal.Format(l.format.Load()) }
+
+// Outdated reports whether that is too low for this build to write at.
+func (l *Level) Outdated() bool { return l.Stored() < wal.Format8 }
 
 // Unused reports whether no server or command had written to the bucket when it was last read.
 func (l *Level) Unused() bool { return l.unused.Load() }
@@ -64,6 +77,21 @@ func (l *Level) Begin(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// BeforeWrite is [Level.Begin], and also raises an outdated bucket to the newest level.
+func (l *Level) BeforeWrite(ctx context.Context) error {
+	if err := l.Begin(ctx); err != nil || l == nil || !l.Outdated() {
+		return err
+	}
+	err := errOnlyRead
+	if l.CheckNoneOlder != nil {
+		err = l.CheckNoneOlder(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("the bucket's format level is %d, and must be raised before this build writes there: %w", l.Stored(), err)
+	}
+	return l.Raise(ctx, wal.NewestFormat)
 }
 
 // Reread fails if the level has been raised beyond this build.
@@ -94,7 +122,7 @@ func (l *Level) read(ctx context.Context) (bucket.Version, error) {
 func (l *Level) stored(ctx context.Context) (wal.Format, bucket.Version, error) {
 	data, info, err := l.bucket.Get(ctx, key, bucket.Absent)
 	if errors.Is(err, bucket.ErrNotFound) {
-		return wal.Format5, bucket.Absent, nil
+		return legacy.Unraised, bucket.Absent, nil
 	} else if err != nil {
 		return 0, "", err
 	}
@@ -120,7 +148,7 @@ func (l *Level) write(ctx context.Context, old bucket.Version, to wal.Format) er
 }
 
 // Raise makes the bucket's level at least to. Every server must be able to read that format.
-// A new bucket can be given any level, so that older builds can share it.
+// A new bucket can be given level 8, so that the last release can share it.
 func (l *Level) Raise(ctx context.Context, to wal.Format) error {
 	for {
 		version, err := l.read(ctx)
@@ -129,10 +157,12 @@ func (l *Level) Raise(ctx context.Context, to wal.Format) error {
 			return err
 		case to > wal.NewestFormat:
 			return fmt.Errorf("this build knows formats only up to %d", wal.NewestFormat)
-		case to < wal.Format5, used && to == wal.Format5 && to < l.Format(): // No bucket is ever raised to that.
-			return fmt.Errorf("the format level is %d, and cannot be lowered", l.Format())
-		case used && to <= l.Format():
+		case used && to <= legacy.Unraised && to < l.Stored(): // No bucket is ever raised to that.
+			return fmt.Errorf("the format level is %d, and cannot be lowered", l.Stored())
+		case used && to <= l.Stored():
 			return nil
+		case to < wal.Format8:
+			return fmt.Errorf("this build writes no format below %d; give the level %d", wal.Format8, wal.NewestFormat)
 		}
 		if err := l.write(ctx, version, to); err != nil {
 			return err
@@ -162,7 +192,7 @@ func (l *Level) Watch(ctx context.Context, log *slog.Logger) {
 		format, _, err := l.stored(ctx)
 		if err == nil && format > l.Format() {
 			l.format.Store(uint32(format))
-			log.Info("the bucket's format level has been raised", "level", format)
+			log.Info("the bucket's format level has been raised", "to", format)
 		} else if err != nil && !said && ctx.Err() == nil && !errors.Is(err, bucket.ErrUnavailable) {
 			log.Error("the bucket's format level cannot be followed", "key", key, "error", err)
 			said = true

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"kedge.dev/kedge/internal/log/legacy"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -14,16 +15,18 @@ const Key = key
 // CheckSuccessor fails unless the stored bytes next are a level, and not below that of old, if that is not nil.
 func CheckSuccessor(old, next []byte) error {
 	now, err := parse(next)
-	if then, _ := parse(old); err == nil && now < max(then, wal.Format5) {
+	if then, _ := parse(old); err == nil && now < max(then, legacy.Unraised) {
 		return fmt.Errorf("it has gone down to %d", now)
 	}
 	return err
 }
 
-// Reaches reports whether stored bytes are a level that allows a format.
-func Reaches(stored []byte, f wal.Format) bool {
-	level, err := parse(stored)
-	return err == nil && level >= f
+// Parse returns the level that stored bytes give. Bytes that are none give that of a bucket which stores none.
+func Parse(stored []byte) wal.Format {
+	if level, err := parse(stored); err == nil {
+		return max(level, legacy.Unraised)
+	}
+	return legacy.Unraised
 }
 
 func parse(data []byte) (wal.Format, error) {

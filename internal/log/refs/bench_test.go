@@ -21,8 +21,8 @@ func benchRef(i int) Ref {
 	default:
 		ref.Name = fmt.Sprintf("refs/pull/%d/head", i)
 	}
-	for j := range ref.ID {
-		ref.ID[j] = byte(rand.Uint32())
+	for j := range ref.ID.Head() {
+		ref.ID.Head()[j] = byte(rand.Uint32())
 	}
 	return ref
 }

@@ -3,17 +3,19 @@ package refs
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 )
 
-// EncodeChanges returns the overlay's refs, deletions included, for [Map.SetChanges]. Each change is how much of its name it
-// shares with the one before, the lengths of the rest and of its value, and then those two.
+// EncodeChanges returns the overlay's refs, deletions included, and the rows that it sets and does not drop, for
+// [Map.SetChanges]. Each change is how much of its name it shares with the one before, the lengths of the rest and of
+// its value, and then those two.
 func (m *Map) EncodeChanges() (data []byte) {
 	var (
 		last  string
 		value []byte
 	)
 	m.overlay.Scan(func(name string, c *change) bool {
-		if isRow(name) {
+		if isRow(name) && (c.deleted || m.dropsRow(&entry{name: []byte(name), value: c.row})) {
 			return true
 		}
 		shared := 0
@@ -79,7 +81,14 @@ func cutChange(data []byte, last string) (_ *change, rest []byte) {
 	}
 	c := &change{deleted: end == nameEnd}
 	c.Name = last[:shared] + string(data[:nameEnd])
-	if c.Name <= last || (!c.deleted && !parseValue(&c.Ref, data[nameEnd:end])) {
+	switch value := data[nameEnd:end]; {
+	case c.Name <= last:
+		return nil, nil
+	case isRow(c.Name) && (c.deleted || len(c.Name) == len(rowPrefix) || shared+end > len(rowPrefix)+binary.MaxVarintLen64+MaxRowBytes):
+		return nil, nil
+	case isRow(c.Name):
+		c.row = slices.Clone(value)
+	case !c.deleted && !parseValue(&c.Ref, value):
 		return nil, nil
 	}
 	return c, data[end:]

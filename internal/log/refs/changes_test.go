@@ -5,19 +5,20 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 func someChanges() *Map {
 	m := NewMap()
-	m.Set(Ref{Ref: git.Ref{Name: "refs/heads/a", ID: git.ID{1}}, Version: 7, Written: 9}, 1)
+	m.Set(Ref{Ref: git.Ref{Name: "refs/heads/a", ID: hashtest.ID(1)}, Version: 7, Written: 9}, 1)
 	m.Delete("refs/heads/ab", 2)
-	m.Set(Ref{Ref: git.Ref{Name: "refs/tags/v1", ID: git.ID{2}, Peeled: git.ID{3}}, Version: 300}, 3)
+	m.Set(Ref{Ref: git.Ref{Name: "refs/tags/v1", ID: hashtest.ID(2), Peeled: hashtest.ID(3)}, Version: 300}, 3)
 	return m
 }
 
 func TestChangesMoveToAnotherMapWithTheirDeletions(t *testing.T) {
 	from, to := someChanges(), NewMap()
-	to.Set(Ref{Ref: git.Ref{Name: "refs/heads/ab", ID: git.ID{4}}}, 1)
+	to.Set(Ref{Ref: git.Ref{Name: "refs/heads/ab", ID: hashtest.ID(4)}}, 1)
 	to.SetChanges(from.EncodeChanges(), 5)
 	for _, name := range []string{"refs/heads/a", "refs/heads/ab", "refs/tags/v1"} {
 		want, wantFound, _ := from.Get(name)

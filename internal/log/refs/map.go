@@ -78,16 +78,6 @@ func (m *Map) Rebase(tables []*Table, seq uint64) *Map {
 	return rebased
 }
 
-// Layers returns each table as a Map of its own, and then the overlay. So what one has can be read though another is damaged.
-func (m *Map) Layers() (layers []*Map) {
-	for _, t := range m.tables {
-		layers = append(layers, NewMap(t))
-	}
-	overlay := m.Clone()
-	overlay.tables = nil
-	return append(layers, overlay)
-}
-
 // Get returns the ref called name, if there is one.
 func (m *Map) Get(name string) (Ref, bool, error) {
 	if isRow(name) {

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 type fataler interface {
@@ -54,9 +55,9 @@ func scan(m *Map, prefix, after string) (refs []Ref, err error) {
 }
 
 func makeRef(name string, n int) Ref {
-	ref := Ref{Ref: git.Ref{Name: name, ID: git.ID{1, byte(n), byte(n >> 8), byte(n >> 16)}}, Version: uint64(n), Written: 1_800_000_000 + int64(n)}
+	ref := Ref{Ref: git.Ref{Name: name, ID: hashtest.ID(1, byte(n), byte(n>>8), byte(n>>16))}, Version: uint64(n), Written: 1_800_000_000 + int64(n)}
 	if n%20 == 0 {
-		ref.Peeled = git.ID{2, byte(n)}
+		ref.Peeled = hashtest.ID(2, byte(n))
 	}
 	return ref
 }

@@ -27,36 +27,49 @@ type Ref struct {
 	Written int64
 }
 
-// appendValue appends all of r but its name: the id, the version and the time as
-// varints, and the peeled id if there is one. An empty value is a tombstone.
+// headBytes is the length of an id of SHA-1.
+const headBytes = 20
+
+// appendValue appends all of r but its name: the id's first headBytes, the version and the time as varints,
+// the rest of the id, and the peeled id if there is one. So the length of what follows the varints
+// tells the hash. An empty value is a tombstone.
 func appendValue(dst []byte, r *Ref) []byte {
-	dst = append(dst, r.ID[:]...)
+	id := r.ID.Bytes()
+	dst = append(dst, id[:headBytes]...)
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, r.Version), r.Written)
+	dst = append(dst, id[headBytes:]...)
 	if !r.Peeled.IsZero() {
-		dst = append(dst, r.Peeled[:]...)
+		dst = append(dst, r.Peeled.Bytes()...)
 	}
 	return dst
 }
 
 // parseValue is the inverse of appendValue. It leaves the name alone.
 func parseValue(r *Ref, value []byte) bool {
-	if len(value) <= git.IDBytes {
+	if len(value) <= headBytes {
 		return false
 	}
-	version, n := binary.Uvarint(value[git.IDBytes:])
+	version, n := binary.Uvarint(value[headBytes:])
 	if n <= 0 {
 		return false
 	}
-	rest := value[git.IDBytes+n:]
+	rest := value[headBytes+n:]
 	written, n := binary.Varint(rest)
 	if n <= 0 {
 		return false
 	}
-	r.ID, r.Version, r.Written, r.Peeled = git.ID(value), version, written, git.ID{}
-	peeled := rest[n:]
-	if len(peeled) == git.IDBytes {
-		r.Peeled = git.ID(peeled)
-		return true
+	r.Version, r.Written, r.Peeled = version, written, git.ID{}
+	const wideBytes = git.MaxIDBytes - headBytes
+	switch rest = rest[n:]; len(rest) {
+	case 0, headBytes:
+		r.ID = git.SHA1.ID(value)
+	case wideBytes, wideBytes + git.MaxIDBytes:
+		var id [git.MaxIDBytes]byte
+		copy(id[:headBytes], value)
+		copy(id[headBytes:], rest)
+		r.ID, rest = git.SHA256.ID(id[:]), rest[wideBytes:]
+	default:
+		return false
 	}
-	return len(peeled) == 0
+	return len(rest) == 0 || r.Peeled.UnmarshalBinary(rest) == nil
 }

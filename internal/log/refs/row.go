@@ -60,12 +60,14 @@ func rowOf(e *entry) Row {
 	return Row{Key: string(e.name[len(rowPrefix):]), Version: version, Value: slices.Clone(e.value[max(n, 0):])}
 }
 
-// Dropping returns a copy of m whose flush leaves out some rows. If a row is dropped, its earlier versions must be too.
+// Dropping returns a copy of m whose flush and encoded changes leave out some rows. If a row is dropped, its earlier versions must be too.
 func (m *Map) Dropping(drops func(Row) bool) *Map {
 	clone := m.Clone()
 	clone.drops = drops
 	return clone
 }
+
+func (m *Map) dropsRow(e *entry) bool { return m.drops != nil && m.drops(rowOf(e)) }
 
 // appendValue appends the change as a table stores it.
 func (c *change) appendValue(dst []byte) []byte {

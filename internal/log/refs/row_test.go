@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 func flushed(t *testing.T, m *Map) *Map {
@@ -37,7 +38,7 @@ func countRows(t *testing.T, m *Map) (n int) {
 func TestRowsShareTheTablesAndAreNoRefs(t *testing.T) {
 	const rows = 2 * smallTableEntries
 	m := NewMap()
-	m.Set(Ref{Ref: git.Ref{Name: "refs/heads/main", ID: git.ID{1}}}, 1)
+	m.Set(Ref{Ref: git.Ref{Name: "refs/heads/main", ID: hashtest.ID(1)}}, 1)
 	for i := range rows {
 		row := Row{Key: fmt.Sprintf("%04d", i), Version: uint64(i)}
 		if i < 5 {
@@ -46,7 +47,7 @@ func TestRowsShareTheTablesAndAreNoRefs(t *testing.T) {
 		m.SetRow(row, 1)
 	}
 	forked := NewMap()
-	forked.SetChanges(m.EncodeChanges(), 1)
+	forked.SetChanges(m.Dropping(func(r Row) bool { return r.Version >= 3 }).EncodeChanges(), 1)
 	deleted := flushed(t, m)
 	deleted.DeleteRow("0007", 2)
 	for _, c := range []struct {
@@ -58,7 +59,7 @@ func TestRowsShareTheTablesAndAreNoRefs(t *testing.T) {
 		{"in a table", flushed(t, m), rows},
 		{"under a tombstone", flushed(t, deleted), rows - 1},
 		{"after some are dropped", flushed(t, m.Dropping(func(r Row) bool { return r.Version < 10 })), rows - 10},
-		{"in a fork", forked, 0},
+		{"in a fork that keeps some", forked, 3},
 	} {
 		var names []string
 		for _, prefix := range []string{"", rowPrefix} {

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // branches returns a Map whose overlay has n refs, and its twin.
@@ -25,6 +27,7 @@ func branches(n int) (*Map, twin) {
 }
 
 func TestFormatIsStable(t *testing.T) {
+	hashtest.NeedSHA1(t)
 	m, _ := branches(2)
 	data, _ := flush(t, m)
 	const want = "000c2e726566732f68656164732f3001000000000000000000000000000000000000000080c8ceb4" +

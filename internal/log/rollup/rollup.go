@@ -36,13 +36,13 @@ func Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, ix *wal.Index) ma
 	if !isUseful(ix) {
 		return map[string][]byte{}
 	}
-	files, _ := read(ctx, b, repo, ix)
+	files, _ := read(ctx, b, repo, ix.Generation)
 	return files
 }
 
-func read(ctx context.Context, b bucket.Bucket, repo wal.Repo, ix *wal.Index) (map[string][]byte, bucket.Version) {
+func read(ctx context.Context, b bucket.Bucket, repo wal.Repo, g wal.Generation) (map[string][]byte, bucket.Version) {
 	files := map[string][]byte{}
-	data, info, err := b.Get(ctx, repo.RollupKey(ix.Generation), bucket.Absent, bucket.AnyStore())
+	data, info, err := b.Get(ctx, repo.RollupKey(g), bucket.Absent, bucket.AnyStore())
 	for err == nil && len(data) > 0 {
 		var name, file []byte
 		if name, data, err = wal.CutField(data); err == nil {
@@ -53,14 +53,14 @@ func read(ctx context.Context, b bucket.Bucket, repo wal.Repo, ix *wal.Index) (m
 	return files, info.Version
 }
 
-// Write brings a repository's rollup up to date. Known is a version of its index that this server has written.
-func Write(ctx context.Context, b bucket.Bucket, repo wal.Repo, known bucket.Version) error {
+// Write brings a repository's rollup up to date. Known is a version of its index that this server has written, in generation g.
+func Write(ctx context.Context, b bucket.Bucket, repo wal.Repo, known bucket.Version, g wal.Generation) error {
+	files, old := read(ctx, b, repo, g) // The read of the index then shows that g was still open.
 	head, err := commit.ReadHead(ctx, b, repo, commit.Head{}, bucket.Listed(known))
 	if err != nil || head.Version != known || !isUseful(head.Index) {
 		return err // If another server has committed since, the rollup is that one's to write.
 	}
 	ix := head.Index
-	files, old := read(ctx, b, repo, ix)
 	s := &source{bucket: b, files: files}
 	for _, record := range ix.Tail {
 		if record.Carried != nil {
@@ -81,15 +81,15 @@ func Write(ctx context.Context, b bucket.Bucket, repo wal.Repo, known bucket.Ver
 			data = wal.AppendField(wal.AppendField(data, []byte(link.Name())), file)
 		}
 	}
-	key := repo.RollupKey(ix.Generation)
+	key := repo.RollupKey(g)
 	if old == bucket.Absent {
 		// One empty file with a random name, so that the version never recurs.
 		if old, err = b.Swap(ctx, key, old, wal.AppendField(wal.AppendField(nil, []byte(wal.NewNonce().String())), nil)); err != nil {
 			return err
 		}
-	}
-	if now, err := commit.ReadHead(ctx, b, repo, head); err != nil || now.Index.Generation != ix.Generation {
-		return err
+		if now, err := commit.ReadHead(ctx, b, repo, head); err != nil || now.Index.Generation != g {
+			return err
+		}
 	}
 	_, err = b.Swap(ctx, key, old, data, bucket.BackgroundIf(true))
 	return err
@@ -121,6 +121,10 @@ func (s *source) startingLinks(ctx context.Context, repo wal.Repo, ix *wal.Index
 			if r := e.Repack; r != nil {
 				packs = slices.DeleteFunc(packs, func(p *wal.Pack) bool { return slices.Contains(r.Inputs, p.Link.Name()) })
 				packs = append(packs, r.Outputs...)
+			}
+			if l := e.Seal; l != nil {
+				packs = slices.DeleteFunc(packs, func(p *wal.Pack) bool { return slices.Contains(l.Emptied, p.Link.Name()) })
+				packs = append(packs, l.Outputs...)
 			}
 		}
 	}

@@ -17,8 +17,8 @@ import (
 const (
 	// QuietTime is how long after a repository's last commit its rollup is written. So a burst of pushes costs one.
 	QuietTime = time.Minute
-	// A quiet index has the bytes of its last two records, so a rollup lasts for gapPositions.
-	gapPositions = 3
+	// A quiet index has the bytes of its last record, so a rollup lasts for gapPositions.
+	gapPositions = 2
 	// maxWaiting bounds the repositories that wait for a rollup, and writesAtOnce those that are getting one.
 	maxWaiting   = 1 << 16
 	writesAtOnce = 32
@@ -38,9 +38,10 @@ type Writer struct {
 
 // A due is a rollup that is out of date.
 type due struct {
-	version   bucket.Version
-	committed time.Time
-	timer     *time.Timer
+	version    bucket.Version
+	generation wal.Generation
+	committed  time.Time
+	timer      *time.Timer
 }
 
 // NewWriter returns a Writer, which must be closed.
@@ -74,6 +75,7 @@ func (w *Writer) OnCommit(repo wal.Repo, head commit.Head) {
 		w.waiting[repo] = d
 	}
 	d.version = head.Version
+	d.generation = head.Index.Generation
 	d.committed = time.Now()
 }
 
@@ -84,7 +86,7 @@ func outdates(ix *wal.Index) bool {
 	}
 	before := ix.Position - wal.Position(ix.Tail[len(ix.Tail)-1].Entries)
 	isCheckpointNew := ix.Checkpoint.Position+gapPositions > ix.Position
-	return isCheckpointNew || (before+1)/gapPositions != (ix.Position+1)/gapPositions
+	return isCheckpointNew || before/gapPositions != ix.Position/gapPositions
 }
 
 func (w *Writer) writeIfQuiet(repo wal.Repo) {
@@ -92,28 +94,28 @@ func (w *Writer) writeIfQuiet(repo wal.Repo) {
 		return
 	}
 	defer w.turns.Release(1)
-	version, quiet := w.takeIfQuiet(repo)
+	d, quiet := w.takeIfQuiet(repo)
 	if !quiet {
 		return
 	}
 	ctx, cancel := context.WithTimeout(w.ctx, QuietTime) // Nothing else ends a swap that gets no answer.
 	defer cancel()
-	if err := guard.Run(func() error { return Write(ctx, w.bucket, repo, version) }); err != nil {
+	if err := guard.Run(func() error { return Write(ctx, w.bucket, repo, d.version, d.generation) }); err != nil {
 		w.log.Debug("cannot write a rollup", "repo", repo, "error", err)
 	}
 }
 
-func (w *Writer) takeIfQuiet(repo wal.Repo) (_ bucket.Version, quiet bool) {
+func (w *Writer) takeIfQuiet(repo wal.Repo) (_ *due, quiet bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	d := w.waiting[repo]
 	if left := QuietTime - time.Since(d.committed); left > 0 {
 		d.timer.Reset(left)
-		return bucket.Absent, false
+		return nil, false
 	}
 	delete(w.waiting, repo)
 	if len(w.waiting) == 0 {
 		w.waiting = map[wal.Repo]*due{} // A map never shrinks by itself.
 	}
-	return d.version, true
+	return d, true
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/log/legacy"
 	"kedge.dev/kedge/internal/log/refs"
 )
 
@@ -54,7 +55,7 @@ var aliasForms = func() (forms []aliasForm) {
 }()
 
 // headAliases stand for the default branch. Any protected branch can become that.
-var headAliases = append([]string{"refs/heads/refs/remotes/origin/HEAD", "refs/tags/refs/remotes/origin/HEAD"}, format7HeadAliases...)
+var headAliases = append([]string{"refs/heads/refs/remotes/origin/HEAD", "refs/tags/refs/remotes/origin/HEAD"}, legacy.HeadAliases...)
 
 // original returns the ref of which a name is this form of alias.
 func (f aliasForm) original(alias string) (string, bool) {

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"slices"
-	"strings"
 
 	"kedge.dev/kedge/internal/git"
 )
@@ -23,6 +22,10 @@ type Bans struct {
 	Inherited []git.ID `cbor:"240,keyasint,omitempty"`
 	// Lenders is the other names in whose files a purge has found its objects. It may be run again, when no pack shows that any more.
 	Lenders []Repo `cbor:"241,keyasint,omitempty"`
+	// Pointers is those of the objects that are LFS pointers, for the same reason.
+	Pointers []LFSPointer `cbor:"940,keyasint,omitempty"`
+	// Generation is the first whose files cannot have the objects. A sweep erases the earlier ones, where it would delete them.
+	Generation Generation `cbor:"941,keyasint,omitempty"`
 }
 
 // OfName returns the bans without the inherited ones.
@@ -71,9 +74,20 @@ type Ban struct {
 	Only []Position `cbor:"240,keyasint,omitempty"`
 	// Lenders is added to [Bans.Lenders].
 	Lenders []Repo `cbor:"241,keyasint,omitempty"`
+	// Pointers is added to [Bans.Pointers].
+	Pointers []LFSPointer `cbor:"940,keyasint,omitempty"`
+	// LFS has the catalogs that change. An entry with any has no Objects.
+	LFS []LFSBan `cbor:"941,keyasint,omitempty"`
 }
 
-func (b *Ban) apply(s *State, _ *Entry) (Verdict, error) {
+// noteLatePack is for an entry that may have been prepared before the last ban. Whatever its verdict, its record has its pack.
+func (s *State) noteLatePack(e *Entry) {
+	if bans := &s.Log.Banned; bans.Generation > 0 && e.Push != nil && e.Push.Pack != nil && e.ID.Stamp < bans.Position {
+		bans.Generation = s.Generation + 1
+	}
+}
+
+func (b *Ban) apply(s *State, e *Entry) (Verdict, error) {
 	deleted := slices.Clone(s.Log.Recoverable)
 	for i := range deleted {
 		d := &deleted[i]
@@ -94,63 +108,28 @@ func (b *Ban) apply(s *State, _ *Entry) (Verdict, error) {
 		}
 		bans.Inherited = without(bans.Inherited, Bans{}.With(b.Objects))
 		bans.Lenders = slices.Compact(slices.Sorted(slices.Values(slices.Concat(bans.Lenders, b.Lenders))))
+		for _, p := range b.Pointers {
+			if !slices.Contains(bans.Pointers, p) {
+				bans.Pointers = append(slices.Clip(bans.Pointers), p)
+			}
+		}
+		if e.Format >= Format9 && len(b.Objects) > 0 {
+			bans.Generation = s.Generation + 1
+		}
 		if b.Gone {
 			s.Log.Intents = nil
 		}
 	}
 	s.Log.Recoverable = deleted
+	for _, ban := range b.LFS {
+		s.banLFS(ban)
+	}
 	return verdict(Accepted)
-}
-
-// format returns the oldest that can express the entry.
-func (e *Entry) format() Format {
-	if e.Ban != nil || (e.Fork != nil && len(e.Fork.Banned) > 0) {
-		return Format6
-	}
-	return Format5
-}
-
-// format is the same for a manifest.
-func (m *Manifest) format() Format {
-	if len(m.Facts.Log.Banned.Objects) > 0 {
-		return Format6
-	}
-	return Format5
 }
 
 // MayHoldObjects reports whether a key is of a file that can have the content of Git objects.
 func MayHoldObjects(key string) bool {
 	return IsDataKey(key) && slices.Contains([]Kind{KindRecord, KindPack, KindRollup, KindSnapshot, KindTrunk, KindGraph}, KindOf(key))
-}
-
-// PurgedPrefix is where a purge leaves a key for each repository that it has swept. That tells a
-// copy of the bucket not to keep the deleted files.
-const PurgedPrefix = "purged/"
-
-// NewPurgeNote returns such a key.
-func (r Repo) NewPurgeNote() string { return PurgedPrefix + string(r) + "/" + NewNonce().String() }
-
-const magicPurgeNote = "KPRG"
-
-// EncodePurgeNote returns the content of a note for the purge of some objects.
-func EncodePurgeNote(objects []git.ID) []byte { return seal(magicPurgeNote, objects) }
-
-// DecodePurgeNote returns nil for a note that is damaged, or that is empty, as an older build's is.
-func DecodePurgeNote(data []byte) (objects []git.ID) {
-	if unseal(magicPurgeNote, data, &objects) != nil {
-		return nil
-	}
-	return objects
-}
-
-// ParsePurgeNote undoes [Repo.NewPurgeNote]. It reports false for any other key.
-func ParsePurgeNote(key string) (Repo, bool) {
-	rest, ok := strings.CutPrefix(key, PurgedPrefix)
-	if !ok {
-		return "", false
-	}
-	repo, err := ParseRepo(rest[:max(0, strings.LastIndexByte(rest, '/'))])
-	return repo, err == nil
 }
 
 // BannedInDeleted returns the bans that the repository took with it, if it is deleted.

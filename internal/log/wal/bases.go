@@ -33,7 +33,7 @@ func NewWriter(holder, view, token string) (w Writer) {
 }
 
 func baseName(w Writer, id git.ID) string {
-	return base64.StdEncoding.EncodeToString(append(w[:], id[:hashBytes]...))
+	return base64.StdEncoding.EncodeToString(append(w[:], id.Head()[:hashBytes]...))
 }
 
 // HasBase reports whether a commit is remembered for exactly that writer.

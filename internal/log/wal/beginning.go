@@ -21,6 +21,13 @@ func (ix *Index) Unused() bool {
 // alone could be that of an attempt which failed. A sweep takes it with the first generation.
 func (r Repo) BegunKey() string { return r.key(0, Nonce{}, KindPage) }
 
+// NamePrefix begins each [Repo.NameKey].
+const NamePrefix = "names/"
+
+// NameKey is an empty key, which is written after a log's first swap and never deleted. So a listing can find a name whose index is lost.
+// A log that an older build began, or whose server died just then, gets it from the next sweep.
+func (r Repo) NameKey() string { return NamePrefix + string(r) }
+
 // ErasedPrefix begins each [Repo.ErasedKey].
 const ErasedPrefix = "erased/"
 

@@ -8,7 +8,7 @@ import (
 	"kedge.dev/kedge/internal/log/refs"
 )
 
-// Checks and waiting landings are rows in the tables of refs. A key starts with its kind, and no key is the start of another.
+// Checks, waiting landings, landed commits and dropped values are rows in the tables of refs. A key starts with its kind, and no key is the start of another.
 const (
 	// checkRows are by commit, name and actor.
 	checkRows = "c"
@@ -17,6 +17,10 @@ const (
 	commitRows = "k"
 	branchRows = "b"
 	readyRows  = "r"
+	// droppedRows are by version and ref.
+	droppedRows = "d"
+	// successorRows are by a landed commit and its [Successor], and have no value.
+	successorRows = "l"
 )
 
 // KeptReports is the least number of a repository's latest reports that count. At most twice as many do.
@@ -62,7 +66,7 @@ type Reports struct {
 	Count int64  `cbor:"3,keyasint,omitempty"`
 }
 
-func checksKey(commit git.ID) string { return checkRows + string(commit[:]) }
+func checksKey(commit git.ID) string { return checkRows + string(commit.Bytes()) }
 
 func namedChecksKey(commit git.ID, name string) string {
 	return checksKey(commit) + string(AppendField(nil, []byte(name)))
@@ -79,7 +83,7 @@ func (c *Check) apply(s *State, e *Entry) (Verdict, error) {
 	stored := *c
 	stored.Actor, stored.Agent = e.Actor, e.Agent
 	stored.Version, stored.UnixMillis = s.Version(s.Position), e.UnixMillis
-	if e.Format >= Format7 {
+	if !e.Format.Legacy().LateChecksOutrank {
 		if code, original, err := s.Checks().JudgeReport(stored, e.decidedAt()); err != nil || code != Accepted {
 			return Verdict{Code: code}, err
 		} else if original > 0 {
@@ -157,12 +161,15 @@ func (s *State) setRow(key string, value any) {
 	s.Refs.SetRow(refs.Row{Key: key, Version: s.Version(s.Position), Value: must(encoding.Marshal(value))}, uint64(s.Position))
 }
 
-// HasForgotten reports whether a row no longer counts, so that a checkpoint may leave it out. None of a parent's counts in its fork.
+// HasForgotten reports whether a row no longer counts, so that a checkpoint may leave it out.
 func (f *Facts) HasForgotten(row refs.Row) bool {
 	if row.Key[:1] == checkRows {
 		return row.Version <= f.Gate.Reports.Forgotten
 	}
-	return row.Version <= f.Descent.Inherited
+	if row.Key[:1] == droppedRows {
+		return !f.Dropped.counts(row.Version)
+	}
+	return IsLeftByForks(row) && row.Version <= f.Descent.Inherited
 }
 
 // rowsOf yields the values of the rows that count, from a first key on. An error ends it.

@@ -162,9 +162,9 @@ func drawWithChecks(t *rapid.T, s *State) *Entry {
 		t.Fatalf("the log counts %+v, and has %+v ready; want %+v", s.Gate.WaitCounts, ready, counts)
 	}
 	e := drawWithRecoveries(t, s)
-	e.Format = rapid.SampledFrom([]Format{Format5, Format7}).Draw(t, "format")
+	e.Format = formats(Format8, Format7, Format5).Draw(t, "format")
 	if e.Delete != nil {
-		e.Delete.Exclusive = e.Format == Format7
+		e.Delete.Exclusive = e.Format >= Format7
 	}
 	source := rapid.SampledFrom([]string{topic, topic + "/x", "refs/tags/v1"}).Draw(t, "source")
 	commit := refsOf(s)[source]

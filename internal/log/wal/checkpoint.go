@@ -122,7 +122,7 @@ func (s *State) EncodeMemory() []byte {
 func (s *State) NewCheckpoint(m *Manifest, write func(Kind, []byte) (bucket.Link, error)) (c Checkpoint, err error) {
 	m.Sum = s.Fingerprint().Sum
 	c = Checkpoint{Position: m.Position, Sum: m.Sum, Nonce: NewNonce(), Follows: s.Base, Generation: s.Generation}
-	if data := sealAs(m.format(), magicManifest, m); len(data) <= maxInlineManifestBytes {
+	if data := seal(magicManifest, m); len(data) <= maxInlineManifestBytes {
 		c.Inline = data
 	} else {
 		c.Link, err = write(KindManifest, data)

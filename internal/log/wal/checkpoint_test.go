@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/refs"
 )
 
@@ -89,6 +90,7 @@ func drawEntry(t *rapid.T, s *State) *Entry {
 	e := &Entry{
 		ID: EntryID{Stamp: s.Position, Nonce: NewNonce()}, Generation: s.Generation, UnixMillis: int64(s.Position) * 700,
 		Seen: TimeMark{Position: s.Position, Unix: int64(s.Position) / 2 * 600}, After: s.Fingerprint(), Since: s.Position,
+		Format: formats(Format8).Draw(t, "format"),
 	}
 	once := keyFor(rapid.Uint32Range(0, 9).Draw(t, "key"), 1)
 	value := rapid.SampledFrom([]git.ID{none, valueA, valueB})
@@ -263,4 +265,12 @@ func TestSiblingClonesDoNotSeeEachOther(t *testing.T) {
 	if left.Events()[3].Updates[0] != event {
 		t.Fatal("one clone has the other's event")
 	}
+}
+
+// formats draws the newest, or some older ones if they can have the tests' hash.
+func formats(older ...Format) *rapid.Generator[Format] {
+	if hashtest.Hash != git.SHA1 {
+		older = nil
+	}
+	return rapid.SampledFrom(append([]Format{NewestFormat}, older...))
 }

@@ -33,7 +33,7 @@ func (e *Entry) Creates(s *State) bool {
 // mayLackClaim reports whether an entry would create a repository whose spelling may have lost the name.
 // Whoever takes it from a spelling with capitals closes that log's generation first.
 func (s *State) mayLackClaim(e *Entry) bool {
-	if !e.Creates(s) || e.Format == Format4 {
+	if !e.Creates(s) || e.Format.Legacy().NoNameClaims {
 		return false
 	}
 	return s.Log.Claim.Repo != "" || (s.Repo != s.Repo.Lower() && e.Generation != s.Generation)

@@ -29,7 +29,7 @@ func (s *State) updateDefaultBranch(p *Push, actor string) {
 	if s.DefaultBranch == "" {
 		// Until there is one, clones are given main. So whoever writes main makes it the default,
 		// and only someone who could have done that may choose another.
-		mayWriteMain := p.Rights >= MayChooseDefault && s.Settings.Permit(Update{Name: git.DefaultBranch, New: git.ID{1}}, actor) == Accepted
+		mayWriteMain := p.Rights >= MayChooseDefault && s.Settings.Permit(Update{Name: git.DefaultBranch, New: someID}, actor) == Accepted
 		if name := chooseDefaultBranch(p.Updates); name == git.DefaultBranch || mayWriteMain || p.Rights == MayChangeDefault {
 			s.setDefaultBranch(name)
 		}

@@ -8,7 +8,7 @@ import (
 	"kedge.dev/kedge/internal/log/refs"
 )
 
-// maxRecoverableBytes bounds the deletions of one name in a retention window. They are in every
+// maxRecoverableBytes bounds the deletions of one name that can be undone. They are in every
 // manifest and every replica's memory, and each can have 100 KB of settings and webhooks.
 const maxRecoverableBytes = 8 << 20
 
@@ -19,7 +19,7 @@ func (f *LogFacts) RoomForDeletion() bool {
 }
 
 // A DeletedRepo is a repository as it was when it was deleted. The log keeps it, whatever
-// becomes of the name, until the retention window has passed. To undelete it is to fork it.
+// becomes of the name, for seven times the retention window. To undelete it is to fork it.
 type DeletedRepo struct {
 	// Position, UnixMillis and Actor are those of the [Delete].
 	Position   Position `cbor:"1,keyasint"`
@@ -30,6 +30,8 @@ type DeletedRepo struct {
 	Fork Fork `cbor:"4,keyasint"`
 	// FirstEvent is the position from which the log keeps its events. Format 4 kept none, and left it zero.
 	FirstEvent Position `cbor:"120,keyasint,omitempty"`
+	// FreesName is that of the [Delete].
+	FreesName bool `cbor:"950,keyasint,omitempty"`
 }
 
 // DeletedRefs is the refs of a [DeletedRepo]. They are no part of [Facts], since
@@ -65,18 +67,23 @@ func (s *State) keepDeleted(e *Entry) {
 	lineage := s.Lineage()
 	lineage[0].Undeleted = true
 	var firstEvent Position
-	if e.Format != Format4 {
+	if !e.Format.Legacy().DeletionKeepsNoEvents {
 		firstEvent = max(s.Born, s.Expired+1)
 	}
 	s.Log.Recoverable = append(slices.Clip(s.Log.Recoverable), DeletedRepo{
-		Position: s.Position, UnixMillis: e.UnixMillis, Actor: e.Actor, FirstEvent: firstEvent,
+		Position: s.Position, UnixMillis: e.UnixMillis, Actor: e.Actor, FirstEvent: firstEvent, FreesName: e.Delete.FreesName,
 		Fork: Fork{
 			Ancestors: lineage, Pins: s.Descent.Pins, Packs: s.PacksToFork(),
 			RefCount: s.RefStats.Count, BranchesAndTags: s.RefStats.BranchesAndTags, Version: s.Version(s.Position), Reports: s.Gate.Reports,
 			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.OwnHooks(), Derived: s.Derived, Past: s.retainedPast(),
 			FormerDefaults: s.FormerDefaults,
+			DroppedFrom:    s.Dropped.From,
 			Banned:         s.Log.Banned.Inherited,
 			Shortened:      s.Listings == ListingsShortened,
+			AlwaysSmall:    e.Format >= Format9 && !s.MayHaveOutgrown(),
+			Submodules:     s.Submodules,
+			ObjectHash:     s.ObjectHash,
+			OpenHash:       s.OpenHash,
 		},
 	})
 	s.Log.Banned = s.Log.Banned.OfName()
@@ -98,7 +105,7 @@ func (s *State) rebaseDeleted(m *Manifest) {
 }
 
 // Forget gives up the repositories that were deleted up to a position. The collector
-// proposes it when their retention window has passed.
+// proposes it when they have had their time.
 type Forget struct {
 	Through Position `cbor:"1,keyasint"`
 	// Alone spares those that were deleted earlier.

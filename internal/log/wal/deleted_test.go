@@ -104,8 +104,8 @@ func TestUndeletedRepositoryIsWholeAndNew(t *testing.T) {
 	if lineage := s.Lineage(); lineage[0].Incarnation == old || lineage[1].Incarnation != old || lineage[1].Through != deleted {
 		t.Errorf("it looks for LFS objects in %+v; want a new place, and then %+v", lineage, old)
 	}
-	if hook, ok := s.Hook("hook"); !ok || hook.Cursor != s.Position {
-		t.Errorf("its webhook is %+v; want one with nothing to send", hook)
+	if hook, ok := s.Hook("hook"); !ok || hook.Cursor != s.Position-1 {
+		t.Errorf("its webhook is %+v; want one with only the undelete to send", hook)
 	}
 	s.lands(latePush, Stale)
 	s.lands(lateDelete, NoRepository)

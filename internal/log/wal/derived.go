@@ -26,12 +26,6 @@ func (d Derived) valid() bool {
 	return d.Kind != "" && d.Link.Valid() && 0 <= d.From && d.From <= d.Packs
 }
 
-// PartialLayer is the Note of a layer of the commit graph that has only some of its packs' commits.
-const PartialLayer = "partial"
-
-// IsPartial reports whether a file is such a layer.
-func (d Derived) IsPartial() bool { return d.Kind == KindGraph && string(d.Note) == PartialLayer }
-
 // DerivedOf returns the derived files of one kind, oldest first.
 func (l *PackList) DerivedOf(kind Kind) []Derived {
 	return slices.DeleteFunc(slices.Clone(l.Derived), func(d Derived) bool { return d.Kind != kind })

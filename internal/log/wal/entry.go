@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -69,10 +68,9 @@ type Entry struct {
 	Format Format `cbor:"9,keyasint,omitempty"`
 	// Request is the one that a [Push], a [BeginWait] or a [Refuse] answers. A [Check] or a [ShareHook] has only its Since.
 	Request Request `cbor:"20,keyasint,omitzero"`
-	// Needs is the keys that must be settled before the entry is linked, besides the files that were written for its links.
-	Needs []string `cbor:"90,keyasint,omitempty"`
-	// NeedsTag, unless empty, is that of the write of the only key in Needs. It saves the committer a read.
-	NeedsTag bucket.Tag `cbor:"143,keyasint,omitempty"`
+	// Needs and NeedsTag told committers of formats 5 to 8 which files to read back. See [Proposal.RecordsToFind].
+	Needs    []string `cbor:"90,keyasint,omitempty"`
+	NeedsTag string   `cbor:"143,keyasint,omitempty"`
 	// Attach names the shared hooks that are to get the entry's event, and all later ones.
 	Attach []string `cbor:"171,keyasint,omitempty"`
 
@@ -113,6 +111,9 @@ type Entry struct {
 	Claim *Claim `cbor:"130,keyasint,omitempty"`
 	Ban   *Ban   `cbor:"180,keyasint,omitempty"`
 
+	ForgetDropped *ForgetDropped `cbor:"920,keyasint,omitempty"`
+	Seal          *Seal          `cbor:"970,keyasint,omitempty"`
+
 	Check     *Check     `cbor:"22,keyasint,omitempty"`
 	BeginWait *BeginWait `cbor:"23,keyasint,omitempty"`
 	DropWait  *DropWait  `cbor:"24,keyasint,omitempty"`
@@ -132,7 +133,7 @@ func (e *Entry) operations() []operation {
 	return slices.Concat(
 		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Ask), ifSet(e.Consent), ifSet(e.Touch), ifSet(e.Refuse), ifSet(e.Abandon),
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget), ifSet(e.Claim), ifSet(e.Skip),
-		ifSet(e.Repack), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive), ifSet(e.Ban),
+		ifSet(e.Repack), ifSet(e.Seal), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive), ifSet(e.Ban), ifSet(e.ForgetDropped),
 		ifSet(e.Fork), ifSet(e.Repin), ifSet(e.Hold), ifSet(e.Release),
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge), ifSet(e.ShareHook),
 		ifSet(e.Check), ifSet(e.BeginWait), ifSet(e.DropWait),
@@ -189,26 +190,6 @@ func (e *Entry) packBytes() (total int64) {
 	return total
 }
 
-// files returns the keys that were written for the entry.
-func (e *Entry) files() []string {
-	keys := slices.Clone(e.Needs)
-	var packs []*Pack
-	switch {
-	case e.Push != nil:
-		packs = e.Push.packs()
-	case e.Repack != nil:
-		packs = e.Repack.Outputs
-	case e.Restore != nil:
-		keys, packs = append(keys, e.Restore.Refs.Key, e.Restore.Ancestors.Key), e.Restore.Packs
-	case e.Derive != nil && e.Derive.Add != nil:
-		keys = append(keys, e.Derive.Add.Link.Key)
-	}
-	for _, p := range packs {
-		keys = append(keys, p.Link.Key)
-	}
-	return keys
-}
-
 func (e *Entry) publishes() bool {
 	return e.settings().PublicRead
 }
@@ -249,6 +230,10 @@ func (e *Entry) validate() error {
 		return errors.New("stack is malformed")
 	case e.Repack != nil && slices.ContainsFunc(e.Repack.Outputs, func(p *Pack) bool { return !p.valid() }):
 		return errors.New("repack has a malformed output")
+	case e.Seal != nil && !e.Seal.valid():
+		return errors.New("segment is malformed")
+	case e.Format < Format9 && e.namesSHA256():
+		return errors.New("an id of SHA-256 needs format 9")
 	case e.Skip.by() > MaxSkip:
 		return errors.New("skip is too long")
 	case e.Fork != nil && !e.Fork.valid():

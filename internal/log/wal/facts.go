@@ -1,5 +1,7 @@
 package wal
 
+import "kedge.dev/kedge/internal/git"
+
 // Facts is the part of a state that a manifest stores as it is. Its slices are
 // shared between states, so they are replaced or appended to, never edited.
 //
@@ -22,6 +24,9 @@ type Facts struct {
 	// Born is where the repository was last created. A name can be used again
 	// after a deletion, and nothing from before then belongs to it.
 	Born Position `cbor:"3,keyasint,omitempty"`
+	// ObjectHash is the hash of all its objects. While OpenHash is set it has none, and the first push chooses. See objecthash.go.
+	ObjectHash git.Hash `cbor:"710,keyasint,omitempty"`
+	OpenHash   bool     `cbor:"711,keyasint,omitempty"`
 	// Changed is the position of the last [Event]. While there is no repository, it is
 	// that of the last [Refuse].
 	Changed Position `cbor:"4,keyasint,omitempty"`
@@ -36,7 +41,11 @@ type Facts struct {
 	Past     Past     `cbor:"120,keyasint,omitempty"`
 	Listings Listings `cbor:"410,keyasint,omitempty"`
 
+	Dropped Dropped `cbor:"920,keyasint,omitzero"`
+
 	LFS Catalog `cbor:"110,keyasint,omitzero"`
+
+	Submodules Submodules `cbor:"961,keyasint,omitzero"`
 }
 
 // LogFacts belong to the log, and so outlast each repository that has its name.
@@ -118,6 +127,8 @@ type Gate struct {
 	WaitCounts WaitCounts `cbor:"172,keyasint,omitzero"`
 	// ForgottenSetback is the position of the last that is no longer remembered. See setback.go.
 	ForgottenSetback Position `cbor:"200,keyasint,omitempty"`
+	// SuccessorsFrom is the position of the first event of format 9, from which landings record their successors.
+	SuccessorsFrom Position `cbor:"540,keyasint,omitempty"`
 }
 
 // Uploads4 is what format 4 knew of LFS uploads.

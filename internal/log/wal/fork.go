@@ -44,6 +44,8 @@ type Fork struct {
 	FormerDefaults []FormerDefault `cbor:"300,keyasint,omitempty"`
 	// Reports is for an undelete, which keeps its checks.
 	Reports Reports `cbor:"170,keyasint,omitzero"`
+	// DroppedFrom is [Dropped.From], for an undelete.
+	DroppedFrom uint64 `cbor:"920,keyasint,omitempty"`
 	// CopiesLFS says that its catalog names keys in the folder that takes this log's uploads.
 	CopiesLFS bool `cbor:"121,keyasint,omitempty"`
 	// Banned is what the source had banned. A [DeletedRepo] has only what its name has not.
@@ -52,6 +54,13 @@ type Fork struct {
 	Replaces bool `cbor:"240,keyasint,omitempty"`
 	// Shortened says that the source had [ListingsShortened].
 	Shortened bool `cbor:"410,keyasint,omitempty"`
+	// AlwaysSmall, from format 9 on, says that it had [ListingsWhole], or gives only its default branch.
+	AlwaysSmall bool `cbor:"960,keyasint,omitempty"`
+	// Submodules, from format 9 on, is as in [Facts].
+	Submodules Submodules `cbor:"961,keyasint,omitzero"`
+	// ObjectHash and OpenHash, from format 9 on, are as in [Facts].
+	ObjectHash git.Hash `cbor:"710,keyasint,omitempty"`
+	OpenHash   bool     `cbor:"711,keyasint,omitempty"`
 }
 
 func (f *Fork) valid() bool {
@@ -73,7 +82,8 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	source := f.Ancestors[0]
 	// A rename takes an administrator of the new name, so its bans are the name's, unless they could then bind another repository.
-	if isRename := source.Undeleted && source.Repo != s.Repo; e.Format >= Format7 && (!isRename || len(s.Log.Recoverable) > 0) {
+	isRename := source.Undeleted && source.Repo != s.Repo
+	if !e.Format.Legacy().InheritedBansBindName && (!isRename || len(s.Log.Recoverable) > 0) {
 		s.Log.Banned.Inherited = inherited
 	}
 	s.erase()
@@ -81,7 +91,8 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 		s.forgetOne(source.Through)
 	}
 	s.inheritLFS(f.Ancestors)
-	s.begin()
+	s.begin(e)
+	s.ObjectHash, s.OpenHash = f.ObjectHash, f.OpenHash
 	s.RefStats.BranchesAndTags = f.BranchesAndTags
 	s.Log.Forked = s.Position
 	s.Packs, s.Tables, s.RefStats.Count = slices.Clip(f.Packs), f.Tables, f.RefCount
@@ -107,10 +118,11 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	kind, cursor := EventFork, s.Position
 	if source.Undeleted {
 		kind = EventUndelete
-		if e.Format >= Format7 {
+		if !e.Format.Legacy().SilentUndeletes {
 			cursor-- // Its receivers were told of the deletion.
 		}
 		s.Gate.Reports = f.Reports
+		s.Dropped.From = f.DroppedFrom
 	}
 	s.record(e, Event{Kind: kind})
 	for _, hook := range f.Hooks {
@@ -124,7 +136,7 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 // live, and with no position of this log.
 func (l *PackList) PacksToFork() (packs []*Pack) {
 	for _, p := range l.Packs {
-		packs = append(packs, &Pack{Link: p.Link, Repacked: p.Repacked, LargeBlobs: p.LargeBlobs, Tail: p.Tail})
+		packs = append(packs, &Pack{Link: p.Link, Repacked: p.Repacked, LargeBlobs: p.LargeBlobs, Tail: p.Tail, Sealing: p.Sealing})
 	}
 	return packs
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"kedge.dev/kedge/internal/log/legacy"
 )
 
 // A Format is a version of what is stored, and of the rules by which [State.Apply] judges it.
@@ -15,40 +17,31 @@ import (
 // its format, and is judged by that format's rules for good.
 type Format uint8
 
+// Formats 4 to 7 are only read, by the rules that [Format.Legacy] gives.
 const (
-	// Format4 is the oldest that is read. format4.go translates it.
 	Format4 Format = 4
-	// Format5 is the oldest that is written.
 	Format5 Format = 5
-	// Format6 adds [Bans]. Only the entries and manifests that have some are written in it.
 	Format6 Format = 6
-	// Format7 adds rules for late requests, mirrors and purges. At that level every entry is written in it, so
-	// each of its rules asks for the entry's format, and only such an entry may set one of its [Facts].
 	Format7 Format = 7
-	// Format8 keeps the rules of format 7, and adds those that docs/format.md lists, in the same way.
+	// Format8 is the oldest that is written, while servers of the last release may share the bucket.
 	Format8 Format = 8
+	// Format9 keeps the rules of format 8, and adds those that docs/format.md lists. Only an entry of format 9 sets a field
+	// that format 8 lacks, so that servers of the last release can read all that is written at level 8.
+	Format9 Format = 9
 	// NewestFormat is the newest that this build can read and write.
-	NewestFormat = Format8
+	NewestFormat = Format9
 )
 
-// Usual returns the format in which indexes and ordinary entries are written at a level. Format 6 has changed nothing in them.
-func (f Format) Usual() Format {
-	if f == Format6 {
-		return Format5
-	}
-	return f
-}
-
-// A Hash is a kind of object id.
-type Hash uint8
-
-// SHA1 is the only kind so far, and that of every log of format 4.
-const SHA1 Hash = 0
+// Legacy returns where the format departs from format 8.
+func (f Format) Legacy() *legacy.Rules { return legacy.RulesOf(uint8(f)) }
 
 // Every object of the log starts with four bytes that say what it is and one
 // that gives its format. Most go on with CBOR and end with a CRC-32C.
 const (
 	headerBytes = 5
+	// layout is that byte in all but an index, whose own keeps an older server out of the whole log.
+	// It is the format that last changed how those objects are laid out.
+	layout = Format5
 
 	magicIndex    = "KIDX"
 	magicRecord   = "KREC"
@@ -79,7 +72,7 @@ var (
 		String:          cbor.StringToByteString,
 		Sort:            cbor.SortCoreDeterministic,
 		TextMarshaler:   cbor.TextMarshalerNone,
-		BinaryMarshaler: cbor.BinaryMarshalerNone,
+		BinaryMarshaler: cbor.BinaryMarshalerByteString,
 	}.EncMode())
 	decoding = must(cbor.DecOptions{
 		ByteStringToString: cbor.ByteStringToStringAllowed,
@@ -96,7 +89,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func header(magic string) []byte { return append([]byte(magic), byte(Format5)) }
+func header(magic string) []byte { return append([]byte(magic), byte(layout)) }
 
 // formatOf is for an object whose header has been checked.
 func formatOf(object []byte) Format { return Format(object[headerBytes-1]) }
@@ -106,9 +99,9 @@ func cutHeader(magic string, data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: no %s header", ErrFormat, magic)
 	}
 	switch version := formatOf(data); {
-	case version < Format4:
+	case version < legacy.Oldest:
 		return nil, fmt.Errorf("%w (version %d, and the oldest that opens is %d): run kedge export on each repository, through a server of that build; "+
-			"then run this build's kedge import, into a new bucket, and copy the settings, as \"Upgrades\" in docs/operations.md shows", ErrOldVersion, version, Format4)
+			"then run this build's kedge import, into a new bucket, and copy the settings, as \"Upgrades\" in docs/operations.md shows", ErrOldVersion, version, legacy.Oldest)
 	case version > NewestFormat:
 		return nil, fmt.Errorf("%w: %s has version %d and this server knows only %d; upgrade it",
 			ErrVersion, magic, version, NewestFormat)
@@ -116,7 +109,7 @@ func cutHeader(magic string, data []byte) ([]byte, error) {
 	return data[headerBytes:], nil
 }
 
-func seal(magic string, v any) []byte { return sealAs(Format5, magic, v) }
+func seal(magic string, v any) []byte { return sealAs(layout, magic, v) }
 
 func sealAs(format Format, magic string, v any) []byte {
 	data := slices.Concat([]byte(magic), []byte{byte(format)}, must(encoding.Marshal(v)))

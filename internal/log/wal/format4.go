@@ -2,13 +2,13 @@ package wal
 
 import "github.com/fxamacker/cbor/v2"
 
-// Format 4 is read in place, and a log moves on to format 5 at its first write. Each type here is
+// Format 4 is read in place, and a log moves on at its first write. Each type here is
 // today's, with the fields that format 4 had besides, or had in another shape. An outer field
 // hides an embedded one with the same key.
 
 // unsealAny is [unseal] for an object that format 4 stored as an Old.
 func unsealAny[T, Old any](magic string, data []byte, v *T, translate func(*Old) T) error {
-	if len(data) < headerBytes || formatOf(data) != Format4 {
+	if len(data) < headerBytes || !formatOf(data).Legacy().OldEncoding {
 		return unseal(magic, data, v)
 	}
 	old := new(Old)

@@ -32,9 +32,6 @@ func (i Incarnation) NotePrefix() string {
 // maxUnfinished bounds [Uploads4.Unfinished]. Beyond it the oldest upload counts as finished.
 const maxUnfinished = 4096
 
-// MayHaveForgottenUploads reports whether the list of unfinished ones may once have been full. Those that were under way have left it since.
-func (a Ancestor) MayHaveForgottenUploads() bool { return len(a.Unfinished) >= maxUnfinished/2 }
-
 // BeginUpload came before an LFS object was written.
 type BeginUpload struct{}
 

@@ -124,7 +124,7 @@ func (r *receipts) agedByFormat4(through Position, e *Entry) Position {
 	return through
 }
 
-// isWriteNonce4 reports whether an entry is the false one that followed a record as its [WriteNonce].
+// isWriteNonce4 reports whether an entry is the false one that followed a record as its write's nonce.
 func isWriteNonce4(e *Entry) bool {
-	return e.Format == Format4 && e.Revoke != nil && e.After == Fingerprint{Sum: 2}
+	return e.Format.Legacy().OldEncoding && e.Revoke != nil && e.After == Fingerprint{Sum: 2}
 }

@@ -84,7 +84,7 @@ func TestDamagedOrNewerIndexIsRefused(t *testing.T) {
 	if _, err := DecodeIndex(seal(magicIndex, map[int]int{99: 1})); !errors.Is(err, ErrFormat) {
 		t.Errorf("an unknown field: %v", err)
 	}
-	if _, err := DecodeIndex((&Index{Hash: SHA1 + 1}).Encode()); !errors.Is(err, ErrVersion) {
+	if _, err := DecodeIndex((&Index{Reserved: 1}).Encode()); !errors.Is(err, ErrVersion) {
 		t.Errorf("an unknown hash: %v", err)
 	}
 	good[len(magicIndex)] = byte(NewestFormat + 1)

@@ -51,13 +51,13 @@ func (g Guard) Judge(u Update, before, after *refs.Map) (Code, error) {
 	if shadows, err := g.namesakes.Forbid(u, before, after); shadows || err != nil {
 		return ProtectedFromShadow, err
 	}
-	if g.format >= Format7 && !u.New.IsZero() && u.New != u.Old {
-		if g.namesakes.forbidReplacement(u.Name) {
+	if g.format != 0 && !g.format.Legacy().AnyAliases {
+		if !u.New.IsZero() && u.New != u.Old && g.namesakes.forbidReplacement(u.Name) {
 			return ProtectedFromReplacement, nil
 		}
-	}
-	if forbidden, err := g.forbidsAlias(u, before, after); forbidden || err != nil {
-		return ProtectedFromShadow, err
+		if forbidden, err := g.forbidsAlias(u, before, after); forbidden || err != nil {
+			return ProtectedFromShadow, err
+		}
 	}
 	checked := cmp.Or(u.Peeled, u.New)
 	if g.lands {
@@ -71,12 +71,12 @@ func (g Guard) Judge(u Update, before, after *refs.Map) (Code, error) {
 
 func (g Guard) forbidsAlias(u Update, before, after *refs.Map) (bool, error) {
 	switch {
-	case g.format >= Format8:
+	case !g.format.Legacy().FewerAliases:
 		if alias, err := g.namesakes.forbidAlias(u, after); alias || err != nil {
 			return alias, err
 		}
 		return g.namesakes.forbidBehindAlias(u, before, after)
-	case g.format == Format7 && u.Old.IsZero() && !u.New.IsZero():
+	case u.Old.IsZero() && !u.New.IsZero():
 		if alias, err := g.namesakes.forbidAliasInFormat7(u.Name, after); alias || err != nil {
 			return alias, err
 		}

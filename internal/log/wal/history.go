@@ -57,6 +57,11 @@ func (s *State) record(e *Entry, event Event) {
 	event.Position, event.UnixMillis = s.Position, e.UnixMillis
 	event.Actor, event.Agent = e.Actor, e.Agent
 	s.events.push(event)
+	if e.Format >= Format9 && s.Gate.SuccessorsFrom == 0 {
+		s.Gate.SuccessorsFrom = s.Position
+	} else if e.Format < Format9 && len(event.Landed) > 0 { // Servers learn of a raise one by one.
+		s.Gate.SuccessorsFrom = 0
+	}
 	s.claimLFS(event)
 	s.attach(e.Attach)
 	s.markHooksQuiet(s.Changed, s.Position)

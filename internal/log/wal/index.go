@@ -28,7 +28,7 @@ const (
 // stored: [Index.Next] returns the next version.
 type Index struct {
 	// Format is in the header. A server that cannot read it must leave the whole log alone.
-	// It is [Format4] until the log's first write by a later build.
+	// An idle log keeps its own, however the bucket's level rises.
 	Format Format `cbor:"-"`
 
 	Position   Position   `cbor:"1,keyasint"`
@@ -48,11 +48,11 @@ type Index struct {
 	// MaybeHooksOrExpiry says the same of webhooks and the expiry of branches. While it is
 	// false, neither costs the repository anything.
 	MaybeHooksOrExpiry bool `cbor:"12,keyasint,omitempty"`
-	// Hash is the kind by which the log names objects.
-	Hash Hash `cbor:"9,keyasint"`
+	// Reserved is zero. It cannot hold the hash, which may differ between the name's repositories.
+	Reserved uint8 `cbor:"9,keyasint"`
 	// Sum completes the log's [Fingerprint].
 	Sum uint64 `cbor:"16,keyasint,omitempty"`
-	// LastKept says that the last record, whose bytes the index has, is kept and not carried.
+	// LastKept says that the last record, whose bytes the index has, is durable. Only formats 4 to 8 set it.
 	LastKept bool `cbor:"17,keyasint,omitempty"`
 	// ForCrowd says that its writer was committing for many servers that reach no peer. It only spares them a race.
 	ForCrowd bool `cbor:"21,keyasint,omitempty"`
@@ -72,15 +72,17 @@ type Page struct {
 func (p *Page) Encode() []byte { return seal(magicPage, p) }
 
 // Next returns the index that follows ix, with nothing yet added. The carried record, if any,
-// must be durable. From then on it is kept.
+// must be durable, since the next has no record's bytes.
 func (ix *Index) Next() *Index {
 	next := *ix
-	next.LastKept = len(ix.Tail) > 0 && ix.Tail[len(ix.Tail)-1].inIndex()
-	next.Format = max(ix.Format, Format5)
+	if len(ix.Unsettled) > 0 {
+		next = *ix.header()
+	}
+	next.Unsettled, next.LastKept = nil, false
+	next.Format = max(ix.Format, Format8)
 	next.Swaps++
 	next.Nonce = NewNonce()
 	next.Tail = slices.Clip(next.Tail)
-	next.Unsettled = slices.Clip(next.Unsettled)
 	return &next
 }
 
@@ -90,7 +92,7 @@ func (ix *Index) Append(record RecordRef) bool {
 	if record.Generation != ix.Generation || ix.SkipsTooFar(record) || tailBytes(ix.Tail)+record.maxBytes() > maxTailBytes {
 		return false
 	}
-	ix.Tail, ix.LastKept = append(ix.Tail, record), false
+	ix.Tail = append(ix.Tail, record)
 	end := ix.Fingerprint().with(record)
 	ix.Position, ix.Sum = end.Position, end.Sum
 	ix.Generation += Generation(record.Closes)
@@ -99,8 +101,8 @@ func (ix *Index) Append(record RecordRef) bool {
 	return true
 }
 
-// maxTailBytes leaves room for an inline manifest, the list of unsettled records, two links and the rest.
-const maxTailBytes = MaxIndexBytes - maxInlineManifestBytes - maxUnsettled*72 - 1536
+// maxTailBytes leaves room for an inline manifest, format 8's list of unsettled records, two links and the rest.
+const maxTailBytes = MaxIndexBytes - maxInlineManifestBytes - 16*72 - 1536
 
 // TailRoom returns how many bytes of links the tail can still take. A small record's has under 80.
 func (ix *Index) TailRoom() int { return maxTailBytes - tailBytes(ix.Tail) }
@@ -167,7 +169,7 @@ func (ix *Index) Spill(page *Page, link bucket.Link, g Generation) bool {
 	if g != ix.Generation || page.Older.Key != ix.Older.Key || n > len(ix.Tail) {
 		return false
 	}
-	same := func(a, b RecordRef) bool { return a.Nonce == b.Nonce && a.Entries == b.Entries && !b.inIndex() }
+	same := func(a, b RecordRef) bool { return a.Nonce == b.Nonce && a.Entries == b.Entries }
 	if !slices.EqualFunc(page.Records, ix.Tail[:n], same) {
 		return false
 	}

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -111,5 +112,25 @@ func TestCheckpointMustFollowThePresentOne(t *testing.T) {
 func TestEqualIndexesHaveDifferentBytes(t *testing.T) {
 	if ix := new(Index); slices.Equal(ix.Next().Encode(), ix.Next().Encode()) {
 		t.Fatal("two rivals' indexes would have one ETag")
+	}
+}
+
+func TestIndexesOfOneHeaderShareItsDecodingAndNoChange(t *testing.T) {
+	ix := &Index{Position: 1, Nonce: NewNonce(), Tail: []RecordRef{{Size: 1, Entries: 1, Sums: make([]bucket.Sum, 1)}}}
+	stored := ix.Encode()
+	first, err := DecodeIndex(stored)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first.Position, first.Tail[0].Size = 2, 2
+	if again, err := DecodeIndex(stored); err != nil || again.Position != 1 || again.Tail[0].Size != 1 {
+		t.Errorf("the second decoding has the changes of the first, or fails: %v", err)
+	}
+	if allocations := testing.AllocsPerRun(1000, func() { _, _ = DecodeIndexHeader(stored) }); allocations > 2 {
+		t.Errorf("%v allocations, want only those of the copy", allocations)
+	}
+	stored[len(stored)-1]++
+	if _, err := DecodeIndex(stored); !errors.Is(err, ErrFormat) {
+		t.Errorf("a damaged copy of a known header gives %v", err)
 	}
 }

@@ -1,10 +1,12 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -14,7 +16,7 @@ import (
 
 // Encode returns the index as it is stored.
 func (ix *Index) Encode() []byte {
-	data := sealAs(cmp.Or(ix.Format, Format5), magicIndex, ix.header())
+	data := sealAs(cmp.Or(ix.Format, Format8), magicIndex, ix.header())
 	data = slices.Grow(data, ix.CarriedBytes())
 	for _, record := range ix.Tail {
 		data = append(data, record.Carried...)
@@ -82,7 +84,41 @@ func CompleteIndex(start []byte, recall func(RecordRef) ([]byte, bool)) (*Index,
 	return ix, stored, ix.attach(stored[len(parts[0]):]) == nil
 }
 
-func cutIndexHeader(data []byte) (ix *Index, rest []byte, err error) {
+// A knownHeader is an index's header, and what it decodes to.
+type knownHeader struct {
+	stored []byte
+	index  *Index
+}
+
+// knownHeaders has the last few. A server is sent each version of a busy index many
+// times, whole or in part: by its parent, in the answer to each push, and by the bucket.
+var (
+	knownHeaders    [16]atomic.Pointer[knownHeader]
+	nextKnownHeader atomic.Uint32
+)
+
+// cutIndexHeader returns an index of which the caller may change the fields, and those of Tail.
+func cutIndexHeader(data []byte) (_ *Index, rest []byte, _ error) {
+	var known *knownHeader
+	for i := range knownHeaders {
+		if h := knownHeaders[i].Load(); h != nil && bytes.HasPrefix(data, h.stored) {
+			known = h
+		}
+	}
+	if known == nil {
+		ix, rest, err := decodeIndexHeader(data)
+		if err != nil {
+			return ix, nil, err
+		}
+		known = &knownHeader{stored: bytes.Clone(data[:len(data)-len(rest)]), index: ix}
+		knownHeaders[nextKnownHeader.Add(1)%uint32(len(knownHeaders))].Store(known)
+	}
+	ix := *known.index
+	ix.Tail = slices.Clone(ix.Tail)
+	return &ix, data[len(known.stored):], nil
+}
+
+func decodeIndexHeader(data []byte) (ix *Index, rest []byte, err error) {
 	// Only its CBOR tells where the header ends. If that is damaged, the checksum fails.
 	if after, err := decoding.UnmarshalFirst(data[min(headerBytes, len(data)):], new(cbor.RawMessage)); err == nil {
 		rest = after[min(crc32.Size, len(after)):]
@@ -91,8 +127,8 @@ func cutIndexHeader(data []byte) (ix *Index, rest []byte, err error) {
 	if err := unsealAny(magicIndex, data[:len(data)-len(rest)], ix, (*index4).translate); err != nil {
 		return ix, nil, err
 	}
-	if ix.Hash != SHA1 {
-		return ix, nil, fmt.Errorf("%w: its objects are named by hash %d", ErrVersion, ix.Hash)
+	if ix.Reserved != 0 {
+		return ix, nil, fmt.Errorf("%w: its reserved field is %d", ErrVersion, ix.Reserved)
 	}
 	for _, u := range ix.Unsettled {
 		if i := ix.find(u.Record); i < 0 || ix.Tail[i].Size <= 0 {

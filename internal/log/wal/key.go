@@ -97,7 +97,8 @@ const (
 	KindSnapshot Kind = "snapshot"
 	KindPaths    Kind = "paths"
 	KindGraph    Kind = "graph"
-	KindTrunk    Kind = "trunk"
+	// KindTrunk is a copy of the default branch that formats 7 and 8 derived. It is only dropped.
+	KindTrunk Kind = "trunk"
 )
 
 // Kinds is all of them. No sweep takes a key that ends otherwise.

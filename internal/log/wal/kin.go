@@ -89,7 +89,7 @@ func (s *State) LastLine() Line {
 // noteErased precedes the erasure of a deleted repository.
 func (s *State) noteErased(e *Entry) {
 	s.Log.Erased = nil
-	if e.Format < Format7 || s.Line().Gapped() {
+	if e.Format.Legacy().NoErasedLineage || s.Line().Gapped() {
 		return
 	}
 	for _, a := range s.Lineage() {

@@ -48,6 +48,15 @@ type Landing struct {
 	Administers bool `cbor:"7,keyasint,omitempty"`
 	// Waited, unless zero, is the position of the [Wait] at which this is an attempt.
 	Waited Position `cbor:"15,keyasint,omitempty"`
+	// Successors are the commits that a squash or a rebase has made. Like NoChange, they are set from format 9 on.
+	Successors []Successor `cbor:"540,keyasint,omitempty"`
+	NoChange   *NoChange   `cbor:"541,keyasint,omitempty"`
+}
+
+// NoChange says that a landing was accepted, and left its branch as it was.
+type NoChange struct {
+	// LandedAs is the commit by which the branch already had the source. It is zero if the source merely changes no file.
+	LandedAs git.ID `cbor:"1,keyasint,omitzero"`
 }
 
 // Landed is what an [Event] tells of a landing.
@@ -105,7 +114,7 @@ func (s *State) AdmitLanding(branch string, l *Landing) (Code, error) {
 		}
 	}
 	// A landing can only move its branch forward, so the values do not matter.
-	return s.guardOfLanding(l).Judge(Update{Name: branch, Old: git.ID{1}, New: git.ID{2}}, s.Refs, s.Refs)
+	return s.guardOfLanding(l).Judge(Update{Name: branch, Old: someID, New: otherID}, s.Refs, s.Refs)
 }
 
 // byAdmission reports whether the code is a refusal by [State.AdmitLanding].
@@ -129,6 +138,8 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 		return verdict(NoRepository)
 	case p.checkObjects(s, e) == Stale || slices.ContainsFunc(p.Stack.Uploads, func(p *Pack) bool { return !s.MayLink(p) }):
 		return verdict(Stale)
+	case s.OpenHash && len(p.packs()) > 0: // Objects land only on a branch that exists.
+		return verdict(Outdated)
 	case len(p.Updates) == 0:
 		s.appendPack(p.Pack)
 		return verdict(Accepted)
@@ -159,6 +170,7 @@ func (p *Push) applyStack(s *State, e *Entry) (Verdict, error) {
 		}
 		if l.Code == Accepted && l.New != tip {
 			event.Landed = append(event.Landed, l.Landed)
+			s.recordSuccessors(l.Successors)
 			tip = l.New
 		}
 	}
@@ -206,7 +218,7 @@ func (k *Stack) stands(s *State, branch string) (bool, error) {
 }
 
 func (s *State) answerLanding(e *Entry, l *Landing) {
-	receipt := Receipt{ID: l.ID, Verdict: Verdict{Code: l.Code, Position: s.Position}, New: l.New, Refusal: l.Refusal, Accounts: l.Accounts}
+	receipt := Receipt{ID: l.ID, Verdict: Verdict{Code: l.Code, Position: s.Position}, New: l.New, Refusal: l.Refusal, Accounts: l.Accounts, NoChange: l.NoChange}
 	s.answer(e, l.Request, receipt)
 	// A landing is always answered, so only the details of a refusal are charged for.
 	if len(l.Refusal) == 0 || !s.receipts.shelves[ofLandings].hasRoom(&receipt, maxLandingRefusalBytes) {
@@ -214,3 +226,6 @@ func (s *State) answerLanding(e *Entry, l *Landing) {
 	}
 	s.receipts.addReceipt(ofLandings, receipt)
 }
+
+// These stand for any two values of a ref, where only the kind of update matters.
+var someID, otherID = git.SHA1.ID([]byte{19: 1}), git.SHA1.ID([]byte{19: 2})

@@ -184,3 +184,15 @@ func TestStackLinksNoUploadThatMayBeSwept(t *testing.T) {
 		t.Errorf("intents are left: %v", s.State.Log.Intents)
 	}
 }
+
+func TestLandingOfAServerThatHasYetToLearnOfARaiseIsUnrecorded(t *testing.T) {
+	s := newLandingStory(t)
+	lagging := stackOf(valueA, valueB, s.landing("ann", Accepted, valueB))
+	lagging.Format = Format8
+	s.log(lagging, Accepted)
+	landed := s.Position
+	s.log(pushOf(set(landedOn, valueB, valueC)), Accepted)
+	if got := s.LastUnrecorded(); got != landed {
+		t.Errorf("want the events read through %d, got %d", landed, got)
+	}
+}

@@ -72,6 +72,10 @@ type Catalog struct {
 	Partial bool `cbor:"4,keyasint,omitempty"`
 	// Unclaimed says which keys are only their uploaders'. See lfsclaim.go.
 	Unclaimed []Unclaimed `cbor:"200,keyasint,omitempty"`
+	// HasPrivate says that it has named a private key. See lfsprivate.go.
+	HasPrivate bool `cbor:"971,keyasint,omitempty"`
+	// Purged has the oids of the objects that a purge has taken, sorted. See lfsban.go.
+	Purged []string `cbor:"940,keyasint,omitempty"`
 }
 
 // TableKeys returns the keys of the tables.
@@ -123,6 +127,8 @@ func (s *State) adoptPendingLFS() {
 	s.LFS.Tables = slices.Concat(s.LFS.Tables, s.Log.PendingLFS.Tables)
 	s.LFS.Recent = slices.Concat(s.Log.PendingLFS.Recent, s.LFS.Recent)
 	s.LFS.Unclaimed = slices.Concat(s.LFS.Unclaimed, s.Log.PendingLFS.Unclaimed)
+	s.LFS.HasPrivate = s.LFS.HasPrivate || s.Log.PendingLFS.HasPrivate
+	s.LFS.Purged = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.LFS.Purged, s.Log.PendingLFS.Purged))))
 	s.LFS.Folder = s.Log.PendingLFS.Folder
 	s.Log.PendingLFS = Catalog{}
 }
@@ -154,11 +160,13 @@ func (a *AddLFS) apply(s *State, e *Entry) (Verdict, error) {
 	c := s.openCatalog()
 	by := UploaderOf(e.Actor)
 	switch {
-	case !a.Suits(s, by):
+	case !a.Suits(s, by) || c.HasPurged(a.Key.OID):
+		return verdict(Stale)
+	case e.Generation < min(s.Generation, s.Log.Banned.Generation): // The ban may be of its pointer, which only its proposer can tell.
 		return verdict(Stale)
 	case len(c.Recent) >= MaxRecentLFS:
 		return verdict(Outdated) // Its proposer makes room.
-	case e.Format < Format7 || s.Life == Alive || c.Hides(a.Key):
+	case e.Format.Legacy().SharedUploads || s.Life == Alive || c.Hides(a.Key) || a.Key.IsPrivate():
 	case len(c.Unclaimed) >= maxUnclaimed:
 		return verdict(Full)
 	default:
@@ -166,6 +174,7 @@ func (a *AddLFS) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	c.Folder = a.Folder
 	c.Recent = append(slices.Clip(c.Recent), a.Key)
+	c.HasPrivate = c.HasPrivate || a.Key.IsPrivate()
 	if s.Life == Unborn {
 		s.Changed = s.Position // A log that is in use is not purged.
 	}

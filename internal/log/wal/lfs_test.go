@@ -81,13 +81,14 @@ func TestPendingLFSObjectsOutlastOnlyThePurgeOfAnEarlierRepository(t *testing.T)
 
 func TestRecentLFSKeysAreBoundedAndAbsorbedOnce(t *testing.T) {
 	s := newStory(t)
+	s.log(Entry{Create: &Create{}}, Accepted)
 	for n := range MaxRecentLFS {
 		s.log(s.uploadOf(n), Accepted)
 	}
 	s.log(s.uploadOf(-1), Outdated)
 	rewrite := func(absorbed uint32) *Entry {
-		table, _ := NewLFSTable(testRepo.NewKey(s.Generation, KindLFSTable), s.State.Log.PendingLFS.Recent[:1])
-		return s.prepared(Entry{RewriteLFS: &RewriteLFS{Old: s.State.Log.PendingLFS.TableKeys(), Absorbed: absorbed, New: []LFSTable{table}}})
+		table, _ := NewLFSTable(testRepo.NewKey(s.Generation, KindLFSTable), s.State.LFS.Recent[:1])
+		return s.prepared(Entry{RewriteLFS: &RewriteLFS{Old: s.State.LFS.TableKeys(), Absorbed: absorbed, New: []LFSTable{table}}})
 	}
 	rival := rewrite(1)
 	s.lands(rewrite(MaxRecentLFS-1), Accepted)

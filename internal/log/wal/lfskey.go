@@ -22,6 +22,8 @@ type LFSKey struct {
 	Damaged bool
 	// Note is set for the empty key by which format 4 named an object.
 	Note bool
+	// Private is set for an upload to a reused name. See lfsprivate.go.
+	Private PrivateLFS
 }
 
 const lfsDamagedSuffix = ".damaged"
@@ -42,14 +44,15 @@ func (k LFSKey) String() string {
 	} else if k.Damaged {
 		suffix = lfsDamagedSuffix
 	}
-	return fmt.Sprintf("%s%s%s%020d%s", prefix, k.OID, separator, k.Stamp, suffix)
+	return fmt.Sprintf("%s%s%s%020d%s%s", prefix, k.OID, separator, k.Stamp, k.Private.suffix(), suffix)
 }
 
-func (r Repo) lfsPrefix() string { return r.DataPrefix() + "lfs/" }
+// LFSPrefix is what the keys in all the name's folders start with.
+func (r Repo) LFSPrefix() string { return r.DataPrefix() + "lfs/" }
 
 // LFSPrefix is what the keys in one folder start with.
 func (i Incarnation) LFSPrefix() string {
-	return i.Repo.lfsPrefix() + strconv.FormatUint(uint64(i.Born), 10) + "/"
+	return i.Repo.LFSPrefix() + strconv.FormatUint(uint64(i.Born), 10) + "/"
 }
 
 // ValidOID reports whether a text has the form of an LFS object's id.
@@ -60,16 +63,18 @@ func ValidOID(oid string) bool {
 // ParseLFSKey undoes [LFSKey.String]. It reports false for any other key, another
 // repository's included.
 func (r Repo) ParseLFSKey(key string) (LFSKey, bool) {
-	rest, note := strings.CutPrefix(strings.TrimPrefix(key, r.lfsPrefix()), r.notePrefix())
+	rest, note := strings.CutPrefix(strings.TrimPrefix(key, r.LFSPrefix()), r.notePrefix())
 	rest, damaged := strings.CutSuffix(rest, lfsDamagedSuffix)
 	bornDigits, rest, _ := strings.Cut(rest, "/")
 	oid, stampDigits, format4 := strings.Cut(rest, ".")
 	if !format4 {
 		oid, stampDigits, _ = strings.Cut(rest, "-")
 	}
+	stampDigits, private := cutPrivateLFS(stampDigits)
 	born, errBorn := strconv.ParseUint(bornDigits, 10, 64)
 	stamp, errStamp := strconv.ParseUint(stampDigits, 10, 64)
 	parsed := LFSKey{Incarnation: Incarnation{Repo: r, Born: Position(born)}, OID: oid, Stamp: Position(stamp), Format4: format4, Damaged: damaged, Note: note}
+	parsed.Private = private
 	return parsed, errBorn == nil && errStamp == nil && ValidOID(oid) && parsed.String() == key
 }
 
@@ -82,19 +87,37 @@ type storedLFSKey struct {
 	Format4     bool
 }
 
+// storedPrivateLFSKey is that of a private object. Its first byte tells it from the other, since it is a map.
+type storedPrivateLFSKey struct {
+	Key      storedLFSKey `cbor:"1,keyasint"`
+	Uploader Uploader     `cbor:"2,keyasint"`
+	Size     int64        `cbor:"3,keyasint"`
+}
+
 // MarshalCBOR implements [cbor.Marshaler].
 func (k LFSKey) MarshalCBOR() ([]byte, error) {
 	if !ValidOID(k.OID) {
 		return nil, fmt.Errorf("%q is no oid", k.OID)
 	}
 	oid := [sha256.Size]byte(must(hex.DecodeString(k.OID)))
-	return encoding.Marshal(storedLFSKey{OID: oid, Repo: k.Repo, Born: k.Born, Stamp: k.Stamp, Format4: k.Format4})
+	key := storedLFSKey{OID: oid, Repo: k.Repo, Born: k.Born, Stamp: k.Stamp, Format4: k.Format4}
+	if k.IsPrivate() {
+		return encoding.Marshal(storedPrivateLFSKey{key, k.Private.Uploader, k.Private.Size})
+	}
+	return encoding.Marshal(key)
 }
 
 // UnmarshalCBOR implements [cbor.Unmarshaler].
 func (k *LFSKey) UnmarshalCBOR(data []byte) error {
-	var s storedLFSKey
-	err := decoding.Unmarshal(data, &s)
+	const majorTypeMap = 5
+	var stored storedPrivateLFSKey
+	var into any = &stored.Key
+	if len(data) > 0 && data[0]>>5 == majorTypeMap {
+		into = &stored
+	}
+	err := decoding.Unmarshal(data, into)
+	s := stored.Key
 	*k = LFSKey{Incarnation: Incarnation{Repo: s.Repo, Born: s.Born}, OID: hex.EncodeToString(s.OID[:]), Stamp: s.Stamp, Format4: s.Format4}
+	k.Private = PrivateLFS{stored.Uploader, stored.Size}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
 )
 
@@ -22,6 +23,8 @@ const (
 // Create begins an empty repository. A push does so too.
 type Create struct {
 	Settings Settings `cbor:"1,keyasint,omitzero"`
+	// Hash, from format 9 on, is the repository's. Nil leaves it open, or before format 9 means SHA-1.
+	Hash *git.Hash `cbor:"710,keyasint,omitempty"`
 }
 
 func (c *Create) apply(s *State, e *Entry) (Verdict, error) {
@@ -31,7 +34,10 @@ func (c *Create) apply(s *State, e *Entry) (Verdict, error) {
 	if s.Life == Deleted {
 		s.erase()
 	}
-	s.begin()
+	s.begin(e)
+	if c.Hash != nil {
+		s.fixHash(*c.Hash)
+	}
 	s.changeMirror(e, c.Settings.Mirror)
 	s.configure(c.Settings)
 	s.record(e, Event{Kind: EventCreate})
@@ -44,6 +50,8 @@ type Delete struct {
 	// Exclusive, from format 7 on, makes the entry stale unless it directly follows its Since. Its receiver
 	// can then tell whether what came between was a change, which [Index.Alive] could not.
 	Exclusive bool `cbor:"200,keyasint,omitempty"`
+	// FreesName, from format 9, lets any writer's push begin the name's next repository. Receivers judge that.
+	FreesName bool `cbor:"950,keyasint,omitempty"`
 }
 
 func (d *Delete) apply(s *State, e *Entry) (Verdict, error) {
@@ -61,7 +69,7 @@ func (d *Delete) apply(s *State, e *Entry) (Verdict, error) {
 }
 
 // Purge frees all that a deleted repository stored, but for the events that its hooks have yet to deliver. The collector proposes
-// it when the retention window has passed. It closes the generation. A purge
+// it when the repository can no longer be undeleted. It closes the generation. A purge
 // that is accepted forgets its own verdict with all the others.
 //
 // A log that holds no repository can be purged too, as if deleted at position 0.
@@ -84,7 +92,7 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 	} else {
 		s.forgetDeleted(s.Position)
 	}
-	if e.Format == Format4 {
+	if e.Format.Legacy().ErasureEndsHooks {
 		s.Hooks, s.Log.Parting = nil, nil
 	}
 	was := s.Life
@@ -111,8 +119,9 @@ func (p *Purge) apply(s *State, e *Entry) (Verdict, error) {
 // at a position.
 func (s *State) aliveSince(p Position) bool { return s.Life == Alive && s.Born <= p }
 
-func (s *State) begin() {
+func (s *State) begin(e *Entry) {
 	s.Life, s.Born = Alive, s.Position
+	s.OpenHash = e.Format >= Format9
 	s.adoptPendingLFS()
 }
 

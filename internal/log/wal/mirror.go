@@ -2,7 +2,6 @@ package wal
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,18 +26,14 @@ const (
 	MirrorFinished = "finished"
 )
 
-// ErrSourceNeedsFormat7 refuses a [MirrorSource] while a server that cannot read one may use the bucket.
-var ErrSourceNeedsFormat7 = errors.New("a mirror's source can be recorded only from format 7; once every server is upgraded, run kedge bucket format BUCKET-URL 7")
-
 // A Mirror says which refs belong to another host.
 type Mirror struct {
 	// Of is that host's URL, with no credentials. No server uses it.
 	Of    string `cbor:"1,keyasint"`
 	State string `cbor:"2,keyasint"`
 	// Only and Except are patterns, as in a [Protection]. An empty Only is every ref.
-	Only   []string `cbor:"3,keyasint,omitempty"`
-	Except []string `cbor:"4,keyasint,omitempty"`
-	// Source is from format 7.
+	Only   []string     `cbor:"3,keyasint,omitempty"`
+	Except []string     `cbor:"4,keyasint,omitempty"`
 	Source MirrorSource `cbor:"220,keyasint,omitzero"`
 }
 
@@ -47,7 +42,7 @@ type MirrorSource struct {
 	// ID is the one that another Kedge tells. Of a release that tells none, Position is one at which the repository existed.
 	ID       string   `cbor:"1,keyasint,omitempty"`
 	Position Position `cbor:"2,keyasint,omitempty"`
-	// Credentials is a short digest of those with which any other host was read.
+	// Credentials is only read: earlier releases recorded a digest of those with which the source was listed.
 	Credentials string `cbor:"3,keyasint,omitempty"`
 	// LifetimeSeconds is that of a fork. The copy gets it too, from the entry that records it.
 	LifetimeSeconds int64 `cbor:"4,keyasint,omitempty"`
@@ -93,35 +88,51 @@ func (m *Mirror) source() MirrorSource {
 	return m.Source
 }
 
-// CheckMirror fails if the entry's format has no place for its mirror.
-func (e *Entry) CheckMirror() error {
-	if e.Format < Format7 && e.settings().Mirror.source() != (MirrorSource{}) {
-		return ErrSourceNeedsFormat7
-	}
-	return nil
-}
-
-// guard returns false for a push that claims to be a mirror's, and is not. No protection binds one that is,
-// since it only repeats what the refs' owner has accepted. Before format 7 it could name any ref, and outlive its setting.
+// guard returns false for a push that claims to be a mirror's, and is not. No protection but [Settings.permitDrop] binds one that is,
+// since it only repeats what the refs' owner has accepted.
 func (p *Push) guard(s *State, e *Entry) (Guard, bool) {
 	m := s.Settings.Mirror
-	claims := slices.ContainsFunc(p.Options, func(o string) bool { return strings.HasPrefix(o, mirrorOption) })
-	if !claims || (m == nil && e.Format < Format7) {
+	claims := claimsMirror(p.Options)
+	if !claims || (m == nil && e.Format.Legacy().UnboundMirrors) {
 		g := s.guardOfPush(e.Actor, p.Rights)
-		g.format = e.Format
-		g.namesakes.intended = e.Format >= Format8 && g.namesakes.admin && slices.Contains(p.Options, KeepNamesakesOption)
+		g.format, g.settings = e.Format, g.settings.under(e.Format)
+		g.namesakes.intended = !e.Format.Legacy().NoKeepNamesakes && g.namesakes.admin && slices.Contains(p.Options, KeepNamesakesOption)
 		return g, true
 	}
 	if m == nil || m.State != MirrorActive || p.Rights != MayChangeDefault || !slices.Contains(p.Options, m.Option()) {
 		return Guard{}, false
 	}
 	isAnothers := func(u Update) bool { return !m.Covers(u.Name) && !strings.HasPrefix(u.Name, SlicePrefix) }
-	return Guard{}, e.Format < Format7 || !slices.ContainsFunc(p.Updates, isAnothers)
+	return Guard{}, e.Format.Legacy().UnboundMirrors || !slices.ContainsFunc(p.Updates, isAnothers)
+}
+
+func claimsMirror(options []string) bool {
+	return slices.ContainsFunc(options, func(o string) bool { return strings.HasPrefix(o, mirrorOption) })
+}
+
+// isSliceRef reports whether a ref only holds a part of a history that is on its way.
+func isSliceRef(name string) bool {
+	return strings.HasPrefix(name, SlicePrefix+"/import") || strings.HasPrefix(name, SlicePrefix+"-import-")
+}
+
+// permitDrop returns what the protections say to a mirror that deletes or rewinds a ref. The other host has judged
+// who may write it, and after which checks, but cannot waive what may never be lost here.
+func (s Settings) permitDrop(u Update) Code {
+	for _, p := range s.Protections {
+		switch {
+		case !Matches(p.Pattern, u.Name):
+		case p.ForbidsDeletion() && u.New.IsZero():
+			return ProtectedFromDelete
+		case p.NoForce && u.Forced:
+			return ProtectedFromForce
+		}
+	}
+	return Accepted
 }
 
 // changeMirror comes before an entry gives the name another mirror, or none.
 func (s *State) changeMirror(e *Entry, next *Mirror) {
-	if e.Format < Format7 {
+	if e.Format.Legacy().NoEndedMirrors {
 		return
 	}
 	present := s.Settings.Mirror

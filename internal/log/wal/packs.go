@@ -21,6 +21,8 @@ type PackList struct {
 	Derived []Derived `cbor:"25,keyasint,omitempty"`
 	// Closed is the position of the last accepted [Condemn].
 	Closed Position `cbor:"13,keyasint,omitempty"`
+	// Closings counts the latest entries of that kind, back to one that named packs or was not of format 9.
+	Closings Generation `cbor:"980,keyasint,omitempty"`
 	// Collected is the last that a [Condemn] recorded.
 	Collected Collected `cbor:"14,keyasint,omitzero"`
 }
@@ -33,7 +35,6 @@ type Pack struct {
 	// Verbatim says that the repack only copied, so nobody has searched it for deltas.
 	Verbatim bool `cbor:"23,keyasint,omitempty"`
 	// Condemned packs are still served, but no new push may depend on them.
-	// They are always one unbroken run of the list.
 	Condemned bool `cbor:"3,keyasint,omitempty"`
 	// Newest is, for a repack's output, a position by which all of its objects
 	// had been pushed. It tells the collector where garbage is likely.
@@ -45,8 +46,10 @@ type Pack struct {
 	// holds just that, and reads the rest when it is asked for. A pack without one is read whole.
 	Tail bucket.Link `cbor:"6,keyasint,omitzero"`
 	// Reversed says that the newest versions in a repack's output are whole, and the older ones
-	// deltas on them. Together with Verbatim, it says that the pack has nothing of the default branch.
+	// deltas on them.
 	Reversed bool `cbor:"7,keyasint,omitempty"`
+	// Sealing is nil unless it was written as the last pack of a segment. See [PackList.Segments].
+	Sealing *Sealing `cbor:"970,keyasint,omitempty"`
 }
 
 func (p *Pack) valid() bool {
@@ -85,10 +88,9 @@ func (l *PackList) Mergeable() []*Pack {
 }
 
 // Collecting reports whether a collection is open: some packs are condemned.
-func (l *PackList) Collecting() bool {
-	start, end := l.Condemned()
-	return start < end
-}
+func (l *PackList) Collecting() bool { return slices.ContainsFunc(l.Packs, isCondemned) }
+
+func isCondemned(p *Pack) bool { return p.Condemned }
 
 // AttachTail links the tail of one of the entry's packs, if it has one. A small one rides in the entry.
 // File is the pack as it is mapped, and content reads it with checks.
@@ -112,11 +114,10 @@ func (e *Entry) AttachTail(p *Pack, file *pack.File, content io.ReaderAt) error 
 	return nil
 }
 
-// Repack puts new packs in the place of a run of packs.
+// Repack puts new packs in the place of others.
 //
-// If the run is live, the outputs must hold all of its objects. If it is the
-// condemned run, this is the drop that ends a collection, and the outputs hold
-// what was rescued.
+// If the inputs are live, they are a run, and the outputs must hold all of their objects. If they are the
+// condemned packs, this is the drop that ends a collection, and the outputs hold what was rescued.
 type Repack struct {
 	Inputs  []string `cbor:"1,keyasint"`
 	Outputs []*Pack  `cbor:"2,keyasint,omitempty"`
@@ -129,32 +130,66 @@ type Repack struct {
 	// KeepLargeBlobs leaves the large-blob packs of a live run as they are, ahead of the
 	// outputs, which need hold only the objects of the others.
 	KeepLargeBlobs bool `cbor:"5,keyasint,omitempty"`
+	// Places is for a stage or a drop whose inputs are not a run. It has, for each output, the number of
+	// the input before which that goes. Otherwise they all go before the first. Only format 9 has it.
+	Places []int `cbor:"20,keyasint,omitempty"`
 }
 
 func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
 	if e.Generation != s.Generation || slices.ContainsFunc(r.Outputs, func(p *Pack) bool { return !s.MayLink(p) }) {
 		return verdict(Stale)
 	}
-	start, end, ok := s.findRun(r.Inputs)
+	at, ok := s.find(r.Inputs)
 	if !ok || r.Forked != s.Log.Forked {
 		return verdict(Outdated)
 	}
-	if from, to := s.Condemned(); start < to && from < end && (r.Stage || r.KeepLargeBlobs || start != from || end != to) {
+	isDrop := slices.ContainsFunc(at, func(i int) bool { return s.Packs[i].Condemned })
+	if isDrop && (r.Stage || r.KeepLargeBlobs || !slices.Equal(r.Inputs, PackNames(s.Condemned()))) {
 		return verdict(Outdated)
 	}
-	if r.Stage {
-		end = start
+	if isRun(at) && len(r.Places) == 0 {
+		s.Packs = r.replaceRun(s.Packs, at[0], at[0]+len(at))
+	} else if e.Format >= Format9 && (isDrop || r.Stage) && r.placesEachOutput() {
+		s.Packs = r.replaceEach(s.Packs, at)
+	} else {
+		return verdict(Outdated)
 	}
-	kept := slices.DeleteFunc(slices.Clone(s.Packs[start:end]), func(p *Pack) bool { return !p.LargeBlobs || !r.KeepLargeBlobs })
-	s.Packs = slices.Concat(s.Packs[:start], kept, r.Outputs, s.Packs[end:])
 	s.Log.dropIntents(r.Outputs...)
-	s.dropDerived(func(d Derived) bool { return d.Packs > start })
+	s.dropDerived(func(d Derived) bool { return d.Packs > at[0] })
 	return verdict(Accepted)
 }
 
-// Condemn begins a collection of a run of packs. It closes the generation, so
+func (r *Repack) replaceRun(packs []*Pack, start, end int) []*Pack {
+	if r.Stage {
+		end = start
+	}
+	kept := slices.DeleteFunc(slices.Clone(packs[start:end]), func(p *Pack) bool { return !p.LargeBlobs || !r.KeepLargeBlobs })
+	return slices.Concat(packs[:start], kept, r.Outputs, packs[end:])
+}
+
+func (r *Repack) placesEachOutput() bool {
+	isOutside := func(n int) bool { return n < 0 || n >= len(r.Inputs) }
+	return len(r.Places) == len(r.Outputs) && slices.IsSorted(r.Places) && !slices.ContainsFunc(r.Places, isOutside)
+}
+
+// replaceEach is given where the list has each input.
+func (r *Repack) replaceEach(packs []*Pack, at []int) (next []*Pack) {
+	from, output := 0, 0
+	for input, i := range at {
+		next = append(next, packs[from:i]...)
+		for ; output < len(r.Outputs) && r.Places[output] == input; output++ {
+			next = append(next, r.Outputs[output])
+		}
+		if from = i; !r.Stage {
+			from++
+		}
+	}
+	return append(next, packs[from:]...)
+}
+
+// Condemn begins a collection of some packs, which before format 9 must be a run. It closes the generation, so
 // every push accepted after it was checked in the knowledge of it, and brings
-// its own copy of whatever it needs from the run. What the log named before is
+// its own copy of whatever it needs from them. What the log named before is
 // therefore all that the collector has to rescue.
 //
 // With no packs it only closes the generation, which lets orphans be swept.
@@ -176,26 +211,36 @@ type Collected struct {
 	Horizon  Position `cbor:"2,keyasint,omitempty"`
 }
 
-func (c *Condemn) apply(s *State, _ *Entry) (Verdict, error) {
-	if len(c.Packs) > 0 && !s.condemn(c.Packs) {
+func (c *Condemn) apply(s *State, e *Entry) (Verdict, error) {
+	if len(c.Packs) > 0 && !s.condemn(c.Packs, e.Format) {
 		return verdict(Outdated)
 	}
 	s.Closed = s.Position
+	s.Closings++
+	if len(c.Packs) > 0 || e.Format < Format9 {
+		s.Closings = 0
+	}
 	s.expire(min(c.Expire, s.Position), c.KeepForHooks)
 	s.Past = s.Past.After(s.Expired)
 	s.Collected = cmp.Or(c.Collected, s.Collected)
 	return verdict(Accepted)
 }
 
-// condemn fails if the packs are not a run, or if a collection is open. It needs
-// no other check, because the rescue is worked out afterwards.
-func (l *PackList) condemn(names []string) bool {
-	start, end, ok := l.findRun(names)
-	if from, to := l.Condemned(); !ok || from < to {
+// HasCondemnedNothingSince reports whether s shows that no collection has begun since an earlier state of its log.
+// Nothing else takes an object from a repository's live packs, or moves one towards the end.
+func (s *State) HasCondemnedNothingSince(old *State) bool {
+	return s.Generation-old.Generation <= s.Closings
+}
+
+// condemn fails if the list lacks any of the packs, or if a collection is open. It need not
+// know what the other packs need of them, because the rescue is worked out afterwards.
+func (l *PackList) condemn(names []string, format Format) bool {
+	at, ok := l.find(names)
+	if !ok || l.Collecting() || (format < Format9 && !isRun(at)) {
 		return false
 	}
 	l.Packs = slices.Clone(l.Packs)
-	for i := start; i < end; i++ {
+	for _, i := range at {
 		condemned := *l.Packs[i]
 		condemned.Condemned = true
 		l.Packs[i] = &condemned
@@ -203,14 +248,31 @@ func (l *PackList) condemn(names []string) bool {
 	return true
 }
 
-// Condemned returns the bounds of the condemned run, which are equal if there
-// is none.
-func (l *PackList) Condemned() (start, end int) {
-	start = max(0, slices.IndexFunc(l.Packs, func(p *Pack) bool { return p.Condemned }))
-	for end = start; end < len(l.Packs) && l.Packs[end].Condemned; {
-		end++
+// Condemned returns the packs of the open collection, if there is one.
+func (l *PackList) Condemned() (packs []*Pack) {
+	for _, p := range l.Packs {
+		if p.Condemned {
+			packs = append(packs, p)
+		}
 	}
-	return start, end
+	return packs
+}
+
+// find returns where the list has each of the named packs, which must be in its order.
+func (l *PackList) find(names []string) (at []int, ok bool) {
+	for i := 0; i < len(l.Packs) && len(at) < len(names); i++ {
+		if l.Packs[i].Link.Name() == names[len(at)] {
+			at = append(at, i)
+		}
+	}
+	return at, len(at) > 0 && len(at) == len(names)
+}
+
+func isRun(at []int) bool { return at[len(at)-1]-at[0] == len(at)-1 }
+
+// HasRun reports whether some of the list's own packs, which are in its order, are adjacent.
+func (l *PackList) HasRun(packs []*Pack) bool {
+	return slices.Index(l.Packs, packs[len(packs)-1])-slices.Index(l.Packs, packs[0]) == len(packs)-1
 }
 
 // findRun locates the named packs, which must be adjacent and in order.

@@ -32,7 +32,7 @@ func TestCollectionStagesCondemnsAndDrops(t *testing.T) {
 	s.log(condemnOf(p[1:3]...), Accepted)
 	s.lands(push, Stale)
 	s.lands(merge, Stale)
-	if start, end := before.Condemned(); start != end {
+	if before.Collecting() {
 		t.Fatal("an earlier state has changed")
 	}
 
@@ -47,6 +47,84 @@ func TestCollectionStagesCondemnsAndDrops(t *testing.T) {
 	s.log(repackOf(p[1:3], rescued), Accepted)
 	s.wantPacks(p[0], staged, rescued, p[3])
 	s.log(condemnOf(p[3]), Accepted)
+}
+
+func TestCollectionOfPacksThatAreApartKeepsEachObjectInItsPlace(t *testing.T) {
+	s := newStory(t)
+	p := s.pushPacks(6)
+	apart := []*Pack{p[1], p[3], p[4]}
+	placed := func(inputs []*Pack, stage bool, places ...int) Entry {
+		e := repackOf(inputs)
+		e.Repack.Stage, e.Repack.Places = stage, places
+		for range places {
+			e.Repack.Outputs = append(e.Repack.Outputs, s.newPack())
+		}
+		return e
+	}
+	s.log(placed(apart, false, 0, 1), Outdated) // That would be a merge.
+	s.log(placed(apart, true, 1, 0), Outdated)
+	s.log(placed(apart, true, 0, 3), Outdated)
+	stage := placed(apart, true, 0, 1, 1)
+	s.log(stage, Accepted)
+	staged := stage.Repack.Outputs
+	s.wantPacks(p[0], staged[0], p[1], p[2], staged[1], staged[2], p[3], p[4], p[5])
+
+	s.log(condemnOf(p[3], p[1]), Outdated)
+	s.log(condemnOf(apart...), Accepted)
+	s.log(condemnOf(p[2]), Outdated)
+	s.log(placed(apart[:1], false), Outdated)
+	s.log(placed(apart[1:], false), Outdated)
+	s.log(placed(append(apart, p[5]), false), Outdated)
+	s.log(placed(apart, true, 0), Outdated)
+	s.log(repackOf(apart, s.newPack()), Outdated) // It does not say where the output goes.
+	between := s.newPack()
+	s.log(repackOf(p[2:3], between), Accepted)
+
+	drop := placed(apart, false, 1)
+	s.log(drop, Accepted)
+	s.wantPacks(p[0], staged[0], between, staged[1], staged[2], drop.Repack.Outputs[0], p[5])
+}
+
+func TestEntriesOfFormat8TakeOnlyRuns(t *testing.T) {
+	s := newStory(t)
+	p := s.pushPacks(3)
+	old := func(e Entry) Entry {
+		e.Format = Format8
+		return e
+	}
+	s.log(old(condemnOf(p[0], p[2])), Outdated)
+	s.log(condemnOf(p[0], p[2]), Accepted)
+	s.log(old(repackOf(p[:1])), Outdated)
+	s.log(old(repackOf([]*Pack{p[0], p[2]})), Outdated)
+	s.log(repackOf([]*Pack{p[0], p[2]}), Accepted)
+	s.wantPacks(p[1])
+}
+
+func TestStateTellsWhetherACollectionHasBegun(t *testing.T) {
+	s := newStory(t)
+	p := s.pushPacks(2)
+	s.log(condemnOf(), Accepted)
+	old := s.Clone()
+	want := func(nothing bool, after string) {
+		t.Helper()
+		if got := s.HasCondemnedNothingSince(old); got != nothing {
+			t.Errorf("after %s, it says that nothing was condemned: %t", after, got)
+		}
+	}
+	s.log(condemnOf(), Accepted)
+	s.log(condemnOf(), Accepted)
+	want(true, "two closings")
+	for i, format := range []Format{Format8, Format9} {
+		old = s.Clone()
+		e := condemnOf(p[i])
+		e.Format = format
+		s.log(e, Accepted)
+		s.log(repackOf(p[i:i+1]), Accepted)
+		for range 4 {
+			want(false, "a collection")
+			s.log(condemnOf(), Accepted)
+		}
+	}
 }
 
 func TestExpiryNeverGoesBackNorAhead(t *testing.T) {

@@ -153,7 +153,7 @@ func (f *Facts) KeptPins() []Membership {
 // Repin tells a fork where its memberships are. Nothing relies on that list without reading them, so a late entry does no harm.
 type Repin struct {
 	Pins []Membership `cbor:"1,keyasint,omitempty"`
-	// Copies is of the files of its past that could not be pinned. It needs [Format8].
+	// Copies is of the files of its past that could not be pinned.
 	Copies []FileCopy `cbor:"460,keyasint,omitempty"`
 }
 
@@ -161,7 +161,7 @@ func (r *Repin) apply(s *State, e *Entry) (Verdict, error) {
 	if !s.aliveSince(e.Since) {
 		return verdict(NoRepository)
 	}
-	if len(r.Copies) > 0 && e.Format >= Format8 {
+	if len(r.Copies) > 0 && !e.Format.Legacy().NoCopiedPast {
 		if e.Generation != s.Generation {
 			return verdict(Stale)
 		}

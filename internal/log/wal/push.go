@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
 )
@@ -28,8 +27,13 @@ type Push struct {
 	Lead Position `cbor:"18,keyasint,omitempty"`
 	// Lapsed, unless zero, is the pause that the push has waited out. See [Consent].
 	Lapsed Position `cbor:"19,keyasint,omitempty"`
-	// PackTag, unless empty, is that of the write of Pack. It saves the committer a read.
-	PackTag bucket.Tag `cbor:"140,keyasint,omitempty"`
+	// PackTag was a hint for committers of format 8. It is only decoded.
+	PackTag string `cbor:"140,keyasint,omitempty"`
+	// Submodules, from format 9 on, is those of the branches' new values, unless LacksSubmodules says that they could
+	// not be read. BringsSubmodules says that some tree of the pack has one, if only in history. See [Submodules].
+	Submodules       SubmoduleNames `cbor:"961,keyasint,omitempty"`
+	LacksSubmodules  bool           `cbor:"962,keyasint,omitempty"`
+	BringsSubmodules bool           `cbor:"963,keyasint,omitempty"`
 }
 
 // An Update changes one ref. A zero Old expects it to be absent, and a zero New
@@ -101,12 +105,16 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 		return v, err
 	}
 	if s.Life == Unborn {
-		s.begin()
+		s.begin(e)
+	}
+	if h, chooses := p.hash(); chooses {
+		s.fixHash(h)
 	}
 	s.appendPack(p.Pack)
 	for _, u := range p.Updates {
 		s.update(u, e)
 	}
+	s.keepDropped(p, e)
 	s.deletions.note(s.Position, p.Updates)
 	s.updateDefaultBranch(p, e.Actor)
 	s.Recent.noteUpdates(s, e.Actor, p.Updates)
@@ -139,6 +147,9 @@ func (s *State) appendPack(p *Pack) {
 
 // check finds the first update that cannot be made, if there is one.
 func (p *Push) check(s *State, e *Entry) (Verdict, error) {
+	if h, ok := p.hash(); ok && !s.TakesHash(h) {
+		return verdict(OtherHash)
+	}
 	guard, allowed := p.guard(s, e)
 	if !allowed {
 		return refuseUpdate(0, Mirrored)
@@ -158,6 +169,11 @@ func (p *Push) check(s *State, e *Entry) (Verdict, error) {
 		// The guard asks this again below. The first fault of the first update is the verdict.
 		if code := guard.settings.Permit(u, e.Actor); code != Accepted {
 			return refuseUpdate(i, code)
+		}
+		if e.Format >= Format9 && u.IsDropByMirror(p.Options) {
+			if code := s.Settings.permitDrop(u); code != Accepted {
+				return refuseUpdate(i, code)
+			}
 		}
 		if s.deletesDefaultBranch(u) && p.Rights < MayChangeDefault {
 			return refuseUpdate(i, DeletesDefault)

@@ -91,7 +91,7 @@ func TestDefaultTipsAreOnlyAncestors(t *testing.T) {
 func TestTouchListsARefAndChangesNone(t *testing.T) {
 	s := newStory(t)
 	var bulk []Update
-	for range maxNotedUpdates + 1 {
+	for range MaxNotedUpdates + 1 {
 		bulk = append(bulk, set("refs/heads/"+NewNonce().String(), none, valueA))
 	}
 	s.log(pushOf(bulk...), Accepted)

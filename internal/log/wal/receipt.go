@@ -33,6 +33,8 @@ type Receipt struct {
 	Accounts []Account `cbor:"6,keyasint,omitempty"`
 	// Format4Unix is for [receipts.agedByFormat4].
 	Format4Unix int64 `cbor:"7,keyasint,omitempty"`
+	// NoChange is the [Landing]'s.
+	NoChange *NoChange `cbor:"540,keyasint,omitempty"`
 }
 
 func (r *Receipt) size() int64 { return receiptBytes + refusalWeight*int64(len(r.Refusal)) }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // A keyStory logs entries under numbered keys.
@@ -207,6 +208,7 @@ func TestKeysOfOneStackAreForgottenTogether(t *testing.T) {
 
 // The clocks of the store and of three servers differ, and jump both ways. A few keys are used again and again.
 func TestCheckpointChangesNoVerdictWhateverTheClocksSay(t *testing.T) {
+	hashtest.NeedSHA1(t)
 	hour, codes := int64(KeyLifetime.Seconds()), map[Code]int{}
 	for seed := range uint64(20) {
 		r := rand.New(rand.NewPCG(seed, 1))
@@ -227,7 +229,7 @@ func TestCheckpointChangesNoVerdictWhateverTheClocksSay(t *testing.T) {
 			if r.IntN(6) == 0 {
 				skews[r.IntN(len(skews))] = r.Int64N(4*hour) - 2*hour
 			}
-			tip, next := refsOf(s.State)[landedOn], git.ID{1, byte(s.Position)}
+			tip, next := refsOf(s.State)[landedOn], hashtest.ID(1, byte(s.Position))
 			var e Entry
 			switch n := r.IntN(20); {
 			case s.Life != Alive && n < 8:

@@ -16,8 +16,8 @@ const (
 	MaxOrdinaryRefs = 10_000
 	// MaxRecentRefs bounds the refs that are remembered as recently used.
 	MaxRecentRefs = 16384
-	// maxNotedUpdates keeps a bulk push from flushing out everyone else's refs.
-	maxNotedUpdates = 256
+	// MaxNotedUpdates keeps a bulk push from flushing out everyone else's refs.
+	MaxNotedUpdates = 256
 
 	// DefaultTips keeps the last denseTips values, so that a shallow clone of that age
 	// finds its exact base. Of older ones it keeps tipsPerDoubling between any age and
@@ -73,17 +73,24 @@ type Touch struct {
 	// Bases are commits that Writer has fetched without their history. They may not exist.
 	Writer Writer   `cbor:"3,keyasint,omitzero"`
 	Bases  []git.ID `cbor:"4,keyasint,omitempty"`
-	// Shortened, from format 8 on, says that the actor is being given a list that leaves out branches or tags.
+	// Shortened is only read: servers of format 8 set it when they gave out a list that left out branches or tags.
 	Shortened bool `cbor:"410,keyasint,omitempty"`
+	// Submodules, from format 9 on, is from upkeep.
+	Submodules *SubmoduleScan `cbor:"961,keyasint,omitempty"`
 }
 
 func (n *Touch) apply(s *State, e *Entry) (Verdict, error) {
-	for _, name := range n.Names[:min(len(n.Names), maxNotedUpdates)] {
+	for _, name := range n.Names[:min(len(n.Names), MaxNotedUpdates)] {
 		ref, _, err := s.Refs.Get(name)
 		if err != nil {
 			return Verdict{}, err
 		}
 		s.Recent.note(&RecentRef{Name: name, ID: ref.ID, Actor: e.Actor, Used: s.Position})
+	}
+	if n.Submodules != nil {
+		if err := n.Submodules.apply(s); err != nil {
+			return Verdict{}, err
+		}
 	}
 	if n.Shortened && s.Life == Alive {
 		s.Listings = ListingsShortened
@@ -177,7 +184,7 @@ func (r *recentSet) note(ref *RecentRef) {
 
 func (r *Recent) noteUpdates(s *State, actor string, updates []Update) {
 	for _, u := range updates {
-		if len(updates) <= maxNotedUpdates || r.has(u.Name) {
+		if len(updates) <= MaxNotedUpdates || r.has(u.Name) {
 			r.note(&RecentRef{Name: u.Name, ID: u.New, Actor: actor, Used: s.Position})
 		}
 		switch {

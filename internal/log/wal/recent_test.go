@@ -12,7 +12,7 @@ func TestDefaultTipsHaveANearAncestorAtEveryAge(t *testing.T) {
 	var r Recent
 	for n := range uint64(moves) {
 		var id git.ID
-		binary.BigEndian.PutUint64(id[:], n)
+		binary.BigEndian.PutUint64(id.Head()[:], n)
 		r.addTip(id)
 	}
 	if len(r.DefaultTips) > denseTips+6*tipsPerDoubling {
@@ -20,7 +20,7 @@ func TestDefaultTipsHaveANearAncestorAtEveryAge(t *testing.T) {
 	}
 	next := uint64(0)
 	for _, id := range r.DefaultTips {
-		n := binary.BigEndian.Uint64(id[:])
+		n := binary.BigEndian.Uint64(id.Head()[:])
 		gap, age := n-next, moves-next
 		if gap > age/tipsPerDoubling || (gap > 0 && moves-n < denseTips) {
 			t.Errorf("%d values in a row are missing at the age of %d", gap, age)

@@ -1,8 +1,10 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
 )
@@ -35,8 +37,7 @@ type RecordRef struct {
 	// HooksOrExpiry says that an entry proposes a webhook, or the expiry of branches.
 	HooksOrExpiry bool
 	// Carried is the record itself, if it was linked without waiting for its write. The bucket may
-	// not have its key yet. Only the last record of an index can be carried, but later
-	// versions keep the bytes until the record is settled: see [Index.Kept].
+	// not have its key yet. Only the last record of an index can be carried: see [Unsettled].
 	Carried []byte
 }
 
@@ -59,7 +60,7 @@ func (r RecordRef) maxBytes() int { return 44 + 34*len(r.Sums) }
 type StoredRecord struct {
 	_      struct{} `cbor:",toarray"`
 	Record RecordRef
-	Write  Write
+	Write  write8
 }
 
 // Encode returns it as it is sent to a committer.
@@ -91,12 +92,12 @@ type Proposal struct {
 	// Generation is the entry's, and Lead its push's.
 	Generation Generation
 	Lead       Position
-	// Files is the keys that were written for the entry. It must not be logged without them.
-	Files []string
-	// Tag, unless empty, is that of the write of its only file.
-	Tag bucket.Tag
+	// Packs is those that were uploaded for a push.
+	Packs []bucket.Link
+	// RecordsToFind is set only by a server of format 8, for a fork. They are its parent's, and may not have been written.
+	RecordsToFind []string
 	// Barrier is true of an entry that closes a generation. Whoever applies one acts on the
-	// files of the records before it. So no index carries it, and it waits until those are settled.
+	// files of the records before it. So no index carries it.
 	Barrier bool
 
 	closes, publishes, hooksOrExpiry bool
@@ -106,31 +107,31 @@ type Proposal struct {
 }
 
 func newProposal(e *Entry, data []byte) Proposal {
-	files := e.files()
-	var tag bucket.Tag
-	if e.Push != nil && e.Push.Pack != nil && len(files) == 1 {
-		tag = e.Push.PackTag
-	} else if len(e.Needs) == 1 && len(files) == 1 {
-		tag = e.NeedsTag
-	}
-	var lead Position
+	var (
+		lead  Position
+		packs []bucket.Link
+	)
 	if e.Push != nil {
 		lead = e.Push.Lead
+		for _, p := range e.Push.packs() {
+			packs = append(packs, p.Link)
+		}
 	}
+	records := slices.DeleteFunc(slices.Clone(e.Needs), func(key string) bool { return KindOf(key) != KindRecord })
 	return Proposal{
-		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Files: files, Tag: tag, IsPush: e.Push != nil, IsFork: e.Fork != nil,
+		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Packs: packs, RecordsToFind: records, IsPush: e.Push != nil, IsFork: e.Fork != nil,
 		Generation: e.Generation, Lead: lead, Barrier: e.closesGeneration(),
 		closes: e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,
 	}
 }
 
-// Propose encodes an entry, in its own format or the oldest that can express it.
+// Propose encodes an entry, in its own format, or else in the newest.
 func Propose(e *Entry) (Proposal, error) {
 	if err := e.validate(); err != nil {
 		return Proposal{}, err
 	}
-	e.Format = max(e.Format, e.format())
+	e.Format = cmp.Or(e.Format, NewestFormat)
 	data := AppendField(AppendField(nil, must(encoding.Marshal(e))), e.Inline)
 	if len(data) > MaxProposalBytes {
 		return Proposal{}, fmt.Errorf("an entry of %d bytes is over the limit of %d", len(data), MaxProposalBytes)
@@ -138,8 +139,10 @@ func Propose(e *Entry) (Proposal, error) {
 	return newProposal(e, data), nil
 }
 
-// AsStale returns what is logged in place of a proposal whose files are gone.
-func (p Proposal) AsStale() Proposal { return must(Propose(&Entry{ID: p.ID, Abandon: &Abandon{}})) }
+// AsStale returns what is logged in place of a proposal that must never apply.
+func (p Proposal) AsStale() Proposal {
+	return must(Propose(&Entry{Format: Format8, ID: p.ID, Abandon: &Abandon{}}))
+}
 
 // Abandon gives its entry's id the verdict [Stale], unless that has one already.
 type Abandon struct{}

@@ -45,7 +45,7 @@ const labelBytes = 8
 // 300,000 rows, and for a random ID each state would copy a path of the tree.
 func LabelledRequest(actor, label string, since Position, first Update) Request {
 	listing := sha256.Sum256(AppendField(AppendField(binary.AppendUvarint(nil, uint64(since)), []byte(label)), []byte(actor)))
-	change := sha256.Sum256(slices.Concat(listing[:], first.Old[:], first.New[:], []byte(first.Name)))
+	change := sha256.Sum256(slices.Concat(listing[:], first.Old.Bytes(), first.New.Bytes(), []byte(first.Name)))
 	binary.BigEndian.PutUint16(listing[:], uint16(since>>8))
 	return Request{ID: RequestID(append(listing[:labelBytes], change[:]...)), Since: &since}
 }
@@ -150,7 +150,7 @@ func (s *State) makeRoomForRefusal() bool {
 
 // forgetOldReceipts is for those that last for a time.
 func (s *State) forgetOldReceipts(e *Entry) {
-	if e.Format == Format4 && s.receipts.shelves[ofKeys].len() > 0 {
+	if e.Format.Legacy().KeysAgeByClocks && s.receipts.shelves[ofKeys].len() > 0 {
 		s.forgetKeys(s.Timeline.Ago(KeyLifetime), e)
 	}
 	if s.receipts.shelves[ofLandings].len() > 0 {
@@ -159,7 +159,7 @@ func (s *State) forgetOldReceipts(e *Entry) {
 }
 
 func (s *State) forgetKeys(through Position, e *Entry) {
-	if e.Format == Format4 {
+	if e.Format.Legacy().KeysAgeByClocks {
 		through = s.receipts.agedByFormat4(through, e)
 	}
 	s.receipts.forgetBefore(ofKeys, through+1)
@@ -186,6 +186,16 @@ func (s *State) AcceptancesForgotten(since Position) Position {
 		return s.memoryFloor() + Window
 	}
 	return 0
+}
+
+// LimitStamp makes an entry void before the log can forget the acceptance of a copy, if nothing else would
+// stop it then. A push that moves a ref is stopped by that ref's change, however late it is.
+func (e *Entry) LimitStamp() {
+	r, moves := e.Request, func(u Update) bool { return u.Old != u.New }
+	if e.Push != nil && r.ID != (RequestID{}) && r.Key == nil && r.Since != nil && !slices.ContainsFunc(e.Push.Updates, moves) {
+		// No copy's stamp is before Since, and its receipt lasts for two windows. This entry lasts for one.
+		e.ID.Stamp = min(e.ID.Stamp, *r.Since+Window)
+	}
 }
 
 // HasKeyThrough reports whether a key is remembered that was answered at or before a position.

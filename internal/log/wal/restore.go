@@ -23,7 +23,7 @@ const (
 const (
 	// A restore asks for room if it has over fewRestoreChanges. Each takes changeBytes and its name.
 	fewRestoreChanges = 4096
-	changeBytes       = 288
+	changeBytes       = 368
 )
 
 // RestoreLifetime is how long the log may go on, by the bucket's clock, before a restore that was sent is late.
@@ -53,6 +53,10 @@ type Restore struct {
 	// Sent is the log's position as the entry left. After any change since, the entry is stale if it is Exclusive, or late.
 	Sent      Position `cbor:"6,keyasint,omitempty"`
 	Exclusive bool     `cbor:"7,keyasint,omitempty"`
+	// Submodules, from format 9 on, is the record for the branches in Refs, unless they could not be read.
+	Submodules *Submodules `cbor:"961,keyasint,omitempty"`
+	// Hash, from format 9 on, is that of the backup.
+	Hash git.Hash `cbor:"710,keyasint,omitempty"`
 
 	// RefCount is how many refs the table has. It is for the proposer's limits, and is not stored.
 	RefCount int64 `cbor:"-"`
@@ -79,6 +83,8 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(Stale)
 	case r.Sent > 0 && s.Overtakes(r.Sent, r.Exclusive):
 		return verdict(Stale)
+	case !s.TakesHash(r.Hash):
+		return verdict(OtherHash)
 	}
 	s.restoreTables = append(slices.Clip(s.restoreTables), restoreTables{s.Position, []bucket.Link{r.Refs, r.Ancestors}})
 	updates, wanted, err := r.updates(s)
@@ -88,6 +94,7 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 		return Verdict{}, err
 	}
 	guard := s.GuardOfRestore(e.Actor)
+	guard.settings = guard.settings.under(e.Format)
 	for _, u := range updates {
 		if code, err := guard.Judge(u, s.Refs, wanted); err != nil {
 			return Verdict{}, err
@@ -95,6 +102,7 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 			return verdict(code)
 		}
 	}
+	s.fixHash(r.Hash)
 	s.Packs = append(s.Packs, r.Packs...)
 	s.Log.dropIntents(files...)
 	for _, u := range updates {

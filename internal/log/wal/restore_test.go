@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/refs"
 )
 
@@ -28,6 +29,7 @@ func restoreOf(s *State, wanted, ancestors map[string]git.ID) Entry {
 		return link
 	}
 	return Entry{Restore: &Restore{
+		Hash: hashtest.Hash,
 		Refs: upload(wanted), Ancestors: upload(ancestors),
 		Open: func(link bucket.Link) (*refs.Map, error) {
 			return refs.NewMap(b.openTables([]bucket.Link{link})...), nil

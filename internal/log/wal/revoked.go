@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// Revocations is the log that has the list of revoked tokens.
+const Revocations Repo = ReservedOwner + "/revocations"
+
 // RevokedPrefix begins the keys from which revocations are logged again if an older index is put back. The rest is POSITION-UNTIL-KEY.
 const RevokedPrefix = "revoked/"
 

@@ -13,7 +13,7 @@ import (
 
 func rewriteOf(branch string) string                { return "r" + branch }
 func endOfWait(source string) string                { return "w" + source }
-func landingOf(commit git.ID, branch string) string { return "l" + string(commit[:]) + branch }
+func landingOf(commit git.ID, branch string) string { return "l" + string(commit.Bytes()) + branch }
 
 // Rewrites reports whether an update takes commits out of its ref's history.
 func (u Update) Rewrites() bool { return u.Old != u.New && (u.Forced || u.New.IsZero()) }

@@ -3,6 +3,8 @@ package wal
 import (
 	"slices"
 	"strings"
+
+	"kedge.dev/kedge/internal/auth"
 )
 
 // Settings are a repository's options and policy. They live in the log, so a
@@ -73,7 +75,13 @@ type Protection struct {
 	// bot as its only writer. There are none by default, since only the owner knows what its CI reports. Set them for
 	// a branch that must take only tested changes. See journal/decisions/checks.md.
 	Checks []RequiredCheck `cbor:"6,keyasint,omitempty"`
+	// MayDelete, from format 9, keeps NoForce from bringing NoDelete. Without that rule a writer can delete a ref, and
+	// make it again at an older commit. Turn it on for branches that must only grow while they last.
+	MayDelete bool `cbor:"950,keyasint,omitempty"`
 }
+
+// ForbidsDeletion reports whether the refs must stay.
+func (p Protection) ForbidsDeletion() bool { return p.NoDelete || (p.NoForce && !p.MayDelete) }
 
 // Matches reports whether a pattern covers a ref.
 func Matches(pattern, name string) bool {
@@ -87,12 +95,15 @@ func Matches(pattern, name string) bool {
 type Expiry struct {
 	Prefix  string `cbor:"1,keyasint"`
 	Seconds int64  `cbor:"2,keyasint"`
+	// Whole, from format 9 on, says that Prefix is a name and a folder, as in a view, and not the start of any name.
+	Whole bool `cbor:"960,keyasint,omitempty"`
 }
 
 // ExpiryOf returns the rule with the longest prefix that covers a ref, if any does.
 func (s Settings) ExpiryOf(name string) (rule Expiry) {
 	for _, e := range s.Expiries {
-		if strings.HasPrefix(name, e.Prefix) && len(e.Prefix) > len(rule.Prefix) {
+		covers := strings.HasPrefix(name, e.Prefix) && (!e.Whole || auth.ParseView(e.Prefix).Has(name))
+		if covers && len(e.Prefix) > len(rule.Prefix) {
 			rule = e
 		}
 	}
@@ -111,6 +122,29 @@ func (s Settings) For(actor string) Settings {
 	return s
 }
 
+// under returns the settings as they judge an entry of a format. Before format 9, NoForce let a ref be deleted.
+func (s Settings) under(format Format) Settings {
+	if format < Format9 {
+		s.Protections = slices.Clone(s.Protections)
+		for i := range s.Protections {
+			s.Protections[i].MayDelete = true
+		}
+	}
+	return s
+}
+
+// FirstOverlooked returns the first of a push's updates that the protections forbid, but an entry of its format would make, or -1.
+// Its receiver must refuse that one.
+func (s Settings) FirstOverlooked(p *Push, actor string, format Format) int {
+	if format >= Format9 || claimsMirror(p.Options) {
+		return -1
+	}
+	logged := s.under(format)
+	return slices.IndexFunc(p.Updates, func(u Update) bool {
+		return u.New.IsZero() && s.Permit(u, actor) == ProtectedFromDelete && logged.Permit(u, actor) == Accepted
+	})
+}
+
 // Permit returns what the protections say to an update.
 func (s Settings) Permit(u Update, actor string) Code { return s.permit(u, actor, false) }
 
@@ -123,7 +157,7 @@ func (s Settings) permit(u Update, actor string, landing bool) Code {
 		case !Matches(p.Pattern, u.Name):
 		case len(p.Writers) > 0 && !slices.Contains(p.Writers, actor):
 			return ProtectedFromWriter
-		case p.NoDelete && u.New.IsZero():
+		case p.ForbidsDeletion() && u.New.IsZero():
 			return ProtectedFromDelete
 		case p.NoForce && u.Forced:
 			return ProtectedFromForce

@@ -39,7 +39,7 @@ func (h *ShareHook) apply(s *State, e *Entry) (Verdict, error) {
 		}
 		return verdict(Accepted)
 	}
-	if e.Format >= Format7 && s.sharedChanged(h.Add.Repos) > e.decidedAt() {
+	if !e.Format.Legacy().LateSharedHooks && s.sharedChanged(h.Add.Repos) > e.decidedAt() {
 		return verdict(Superseded)
 	}
 	alike := slices.DeleteFunc(slices.Clone(s.Shared), func(other SharedHook) bool { return other.Repos != h.Add.Repos })
@@ -62,7 +62,7 @@ type SharedChange struct {
 const maxSharedChanges = 256
 
 func (s *State) noteSharedChange(e *Entry, repos string) {
-	if e.Format >= Format7 {
+	if !e.Format.Legacy().LateSharedHooks {
 		others := slices.DeleteFunc(slices.Clone(s.SharedChanges), func(c SharedChange) bool { return c.Repos == repos })
 		s.SharedChanges = append(others[max(0, len(others)+1-maxSharedChanges):], SharedChange{Repos: repos, Position: s.Position})
 	}

@@ -57,12 +57,19 @@ func (ix *Index) SkipsTooFar(record RecordRef) bool {
 // maxBareSkipBytes bounds a record that has only a skip with no actor, as each index in a copy of a bucket ends in.
 const maxBareSkipBytes = 64
 
+func (r RecordRef) isBareSkip() bool { return r.Size <= maxBareSkipBytes && r.Entries > uint64(r.Size) }
+
+// IsCopiers reports whether a copier may have written this version. A recovery ends in a bare skip too, but raises the count of swaps.
+func (ix *Index) IsCopiers() bool {
+	return len(ix.Tail) > 0 && ix.Tail[len(ix.Tail)-1].isBareSkip() && ix.Swaps < uint64(ix.Position)
+}
+
 // BeforeBareSkips returns the index without such records at its end: in a copy, that of the log which was copied.
 func (ix *Index) BeforeBareSkips() *Index {
 	before := *ix
 	for len(before.Tail) > 0 && before.Position > before.Checkpoint.Position {
 		last := before.Tail[len(before.Tail)-1]
-		if last.Size > maxBareSkipBytes || last.Entries <= uint64(last.Size) {
+		if !last.isBareSkip() {
 			break
 		}
 		before.LetGo(last.Nonce)

@@ -85,16 +85,20 @@ func (s *State) Apply(e *Entry) (Verdict, error) {
 		if err != nil {
 			return Verdict{}, fmt.Errorf("apply position %d: %w", s.Position, err)
 		}
-		if e.Format >= Format7 && s.Born == born && branch != "" && s.DefaultBranch != branch {
+		if !e.Format.Legacy().NoFormerDefaults && s.Born == born && branch != "" && s.DefaultBranch != branch {
 			s.noteFormerDefault(branch)
 		}
 		s.noteListings(e)
+		if verdict.Code == Accepted {
+			s.noteSubmodules(e)
+		}
 		verdict.Position = s.Position
 		s.receipts.add(ofEntries, e.ID.Stamp, row{id: e.ID.key(), verdict: verdict})
 	case Forgotten:
 		verdict = Verdict{Code: Void, Position: s.Position}
 	case Decided:
 	}
+	s.noteLatePack(e)
 	s.leaveOut(e.Skip)
 	if e.closesGeneration() {
 		s.Generation++

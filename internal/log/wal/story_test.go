@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -8,12 +9,13 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 const testRepo Repo = "acme/app"
 
 // Values of refs. The log never looks at objects, so any id will do.
-var none, valueA, valueB, valueC = git.ID{}, git.ID{0xa}, git.ID{0xb}, git.ID{0xc}
+var none, valueA, valueB, valueC = git.ID{}, hashtest.ID(0xa), hashtest.ID(0xb), hashtest.ID(0xc)
 
 // A story applies entries to one state.
 type story struct {
@@ -27,6 +29,7 @@ func newStory(t *testing.T) story { return story{t, NewState(testRepo)} }
 func (s story) prepared(e Entry) *Entry {
 	e.ID, e.Generation = EntryID{Stamp: s.Position, Nonce: NewNonce()}, s.Generation
 	e.After, e.Since = s.Fingerprint(), s.Position
+	e.Format = cmp.Or(e.Format, NewestFormat)
 	return &e
 }
 

@@ -74,6 +74,8 @@ const (
 	Superseded
 	// ProtectedFromReplacement: the ref is under refs/replace/, and so could change what Git shows of a protected one.
 	ProtectedFromReplacement
+	// OtherHash: the entry's ids are not of the repository's hash.
+	OtherHash
 )
 
 var codeText = map[Code]string{
@@ -102,6 +104,7 @@ var codeText = map[Code]string{
 	ChecksPending:            "protected ref: the commit has yet to pass a required check",
 	ChecksFailed:             "protected ref: the commit has failed a required check",
 	Superseded:               "a later request has changed that since this one was made; read it before you try again",
+	OtherHash:                "one of the repository and the change has the object format sha1, and the other sha256",
 	Conflict:                 "the change conflicts with the branch",
 	Unlandable:               "the change cannot be landed",
 	Withdrawn:                "the server could not get to the change; try again shortly",

@@ -59,7 +59,7 @@ type WaitCounts struct {
 func (f *Facts) HasReadyLandings() bool { return f.Life == Alive && f.Gate.WaitCounts.Ready > 0 }
 
 func waitKey(source string) string   { return waitRows + source + "\x00" }
-func commitKey(commit git.ID) string { return commitRows + string(commit[:]) }
+func commitKey(commit git.ID) string { return commitRows + string(commit.Bytes()) }
 func branchKey(branch string) string { return branchRows + branch + "\x00" }
 func readyKey(p Position) string     { return readyRows + positionKey(p) }
 func positionKey(p Position) string  { return string(binary.BigEndian.AppendUint64(nil, uint64(p))) }
@@ -247,7 +247,7 @@ func (s *State) accept(e *Entry, event Event) (Verdict, error) {
 			return Verdict{}, err
 		}
 	}
-	if e.Format >= Format7 {
+	if !e.Format.Legacy().NoSetbacks {
 		if err := s.Waits().endLanded(&event); err != nil {
 			return Verdict{}, err
 		}
@@ -330,7 +330,7 @@ func (b *BeginWait) check(s *State, e *Entry, earlier Wait) (Code, error) {
 		return Moved, nil
 	case earlier.Position > e.Since:
 		return Superseded, nil
-	case e.Format >= Format7 && s.mayHaveSetback(w, e.Since):
+	case !e.Format.Legacy().NoSetbacks && s.mayHaveSetback(w, e.Since):
 		return Stale, nil
 	case checks == ChecksFailed:
 		return checks, nil

@@ -35,6 +35,8 @@ type Request struct {
 	OnlyReads bool
 	// Patient says that it will first wait for another repository, so its read of this one's index can wait for company.
 	Patient bool
+	// Creates says that it is a push whose listing found no log. It is then only the log that can accept it, so it presumes that there is none.
+	Creates bool
 	// MayDelete says that the request may turn out only to delete, which no limit refuses. If
 	// it is over a rate, it is left to [Caller.Push] to refuse whatever else it does.
 	MayDelete bool
@@ -116,6 +118,7 @@ func (g *Gate) Identify(ctx context.Context, token string) (*auth.Grant, error) 
 	if err := g.checkRevoked(ctx, grant); err != nil {
 		return nil, err
 	}
+	g.noteAdmitted(ctx, grant)
 	return grant, nil
 }
 
@@ -176,7 +179,7 @@ func (g *Gate) Authorize(ctx context.Context, r Request, repo wal.Repo, need aut
 	if denial != nil && (need != auth.Read || badToken) {
 		return nil, denial
 	}
-	c := &Caller{request: r, door: door{gate: g, replica: g.Replicas.Open(repo), token: grant, unlessPublic: denial}}
+	c := &Caller{request: r, door: door{gate: g, replica: g.Replicas.Open(repo), token: grant, unlessPublic: denial, creates: r.Creates}}
 	if denial == nil {
 		c.Grant = grant
 	} else if err := c.door.admitIfPublic(ctx); err != nil {
@@ -196,13 +199,13 @@ func (g *Gate) Authorize(ctx context.Context, r Request, repo wal.Repo, need aut
 	return c, nil
 }
 
-// PositionToSeal returns the present end of a log to a request that has no token, whose client must not learn it.
-// A recent one would not do: the client's own last change would count against its next.
+// PositionToSeal returns the present end of a log to a request whose token is not yet known, and whose client must not learn it.
+// A recent one would not do: the client's own last change would count against its next. See journal/decisions/redirect-at-once.md.
 // As in checkPublic, no error shows that the repository exists. The position is then [UnknownPosition].
 func (g *Gate) PositionToSeal(ctx context.Context, repo wal.Repo) (wal.Position, error) {
 	r := g.Replicas.Open(repo)
 	defer r.Close()
-	head, err := r.ConfirmHead(ctx)
+	head, err := r.BeginConfirmPresuming().Head(ctx) // Zero is an earlier position of any log, and the listing reads again.
 	switch {
 	case err == nil:
 		return head.Index.Position, nil

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -40,6 +41,7 @@ func (c *Caller) TempDir() string { return c.door.TempDir() }
 // Warmup is how a Git request makes the replica ready. It gives no access to refs or objects.
 type Warmup interface {
 	Preload() bool
+	KnownHash() (git.Hash, bool)
 	Prefetch(prefixes []string)
 }
 
@@ -76,7 +78,8 @@ func (c *Caller) Bind(since wal.Position) {
 // Read returns a fresh snapshot of a repository that exists, and that the caller
 // may read at that position. The caller must release it.
 func (c *Caller) Read(ctx context.Context) (*replica.Snapshot, error) {
-	return ifAlive(c.door.Confirm(ctx))
+	s, err := c.door.Confirm(ctx)
+	return c.ifAlive(ctx, s, err)
 }
 
 // ReadAsMeant is Read, but finds no repository that was made after the position which the client has named.
@@ -91,7 +94,8 @@ func (c *Caller) ReadAsMeant(ctx context.Context) (*replica.Snapshot, error) {
 
 // ReadRecent is Read for a snapshot that was fresh a moment ago.
 func (c *Caller) ReadRecent(ctx context.Context) (*replica.Snapshot, error) {
-	return ifAlive(c.door.Recent(ctx))
+	s, err := c.door.Recent(ctx)
+	return c.ifAlive(ctx, s, err)
 }
 
 // ReadName is Read for what outlasts a name's repositories. While there is none, an administrator gets the
@@ -99,17 +103,32 @@ func (c *Caller) ReadRecent(ctx context.Context) (*replica.Snapshot, error) {
 func (c *Caller) ReadName(ctx context.Context) (*replica.Snapshot, error) {
 	s, err := c.door.Confirm(ctx)
 	if err == nil && (c.Require(auth.Admin) == nil || (c.Require(auth.Read) == nil && len(s.Log.Banned.Objects) > 0)) {
-		return s, nil
+		return c.unlessLost(ctx, s)
 	}
-	return ifAlive(s, err)
+	return c.ifAlive(ctx, s, err)
 }
 
-func ifAlive(s *replica.Snapshot, err error) (*replica.Snapshot, error) {
+func (c *Caller) ifAlive(ctx context.Context, s *replica.Snapshot, err error) (*replica.Snapshot, error) {
+	if err == nil {
+		s, err = c.unlessLost(ctx, s)
+	}
 	if err == nil && s.Life != wal.Alive {
 		s.Release()
 		return nil, ErrNotFound
 	}
 	return s, err
+}
+
+// unlessLost does not call a name free whose index is lost. Only a token that covers the name gets so far.
+func (c *Caller) unlessLost(ctx context.Context, s *replica.Snapshot) (*replica.Snapshot, error) {
+	if !s.Head.Index.Unused() {
+		return s, nil
+	}
+	if err := c.door.replica.CheckNamed(ctx); err != nil {
+		s.Release()
+		return nil, err
+	}
+	return s, nil
 }
 
 // ReadEvenDeleted is Read, but lets an administrator see a deleted repository, and
@@ -119,7 +138,7 @@ func (c *Caller) ReadEvenDeleted(ctx context.Context) (*replica.Snapshot, error)
 	if err == nil && s.Life == wal.Deleted && c.Require(auth.Admin) == nil {
 		return s, nil
 	}
-	return ifAlive(s, err)
+	return c.ifAlive(ctx, s, err)
 }
 
 // ReadDeletions is ReadEvenDeleted for undeleting, which goes on after a purge has erased only the name's last repository.
@@ -128,7 +147,7 @@ func (c *Caller) ReadDeletions(ctx context.Context) (*replica.Snapshot, error) {
 	if err == nil && (s.Life == wal.Deleted || len(s.Log.Recoverable) > 0) && c.Require(auth.Admin) == nil {
 		return s, nil
 	}
-	return ifAlive(s, err)
+	return c.ifAlive(ctx, s, err)
 }
 
 // ReadToWrite is Read for a caller who may write, and so may create the repository:
@@ -184,8 +203,7 @@ func (c *Caller) Push(ctx context.Context, r push.Request) (wal.Position, error)
 	}
 	for i, u := range r.Updates {
 		if !c.Grant.MayWrite(u.Name) {
-			prefixes := strings.Join(c.Grant.RefPrefixes, " or ")
-			return 0, &push.Refusal{Update: i, Reason: "the token may only write refs that start with " + prefixes}
+			return 0, &push.Refusal{Update: i, Reason: c.Grant.OnlyWrites()}
 		}
 		// A stored ref of such a name stops everyone's landings by Git.
 		if strings.HasPrefix(u.Name, auth.LandingPrefix) && !u.New.IsZero() && !c.Grant.MayWrite("refs/") {
@@ -235,17 +253,6 @@ func (c *Caller) Propose(ctx context.Context, base *wal.State, e wal.Entry) (wal
 	return c.door.Submit(ctx, propose.Submission{Base: base, Entry: e})
 }
 
-// NoteShortened logs that the caller is being given a list without the idle refs. It is the only entry
-// that a token which may only read can cause. A stranger's causes none.
-func (c *Caller) NoteShortened(ctx context.Context, base *wal.State) error {
-	if c.Grant == nil || !c.Grant.Allows(string(c.Repo()), auth.Read) {
-		return nil
-	}
-	e := wal.Entry{Actor: c.Actor(), Agent: c.Grant.Agent, Since: base.Position, Touch: &wal.Touch{Shortened: true}}
-	_, err := c.door.Submit(ctx, propose.Submission{Base: base, Entry: e})
-	return err
-}
-
 // Change logs the entry that draft makes from a fresh snapshot, which need not have a
 // repository. If the entry loses a race with another, it is drafted again, but never
 // over a change, since the request arrived, to what it would change.
@@ -278,7 +285,7 @@ func (c *Caller) Deletion(s *wal.State, mayRace bool) (wal.Entry, error) {
 	if binds && s.Born <= c.named && s.Changed > c.named {
 		return wal.Entry{}, &Denial{Cause: Conflict, Reason: "the repository has changed since the position that the request names; read it before you try again"}
 	}
-	return wal.Entry{Delete: &wal.Delete{Exclusive: binds && c.door.Format() >= wal.Format7}}, nil
+	return wal.Entry{Delete: &wal.Delete{Exclusive: binds}}, nil
 }
 
 // checkUnchanged refuses an entry that could undo what its client has done since giving it up.

@@ -7,8 +7,8 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// A Confirmed is a snapshot that has every push that was acknowledged before its request arrived, and that
-// the caller may see. Only this package can make one, so code that takes one cannot be given a stale snapshot.
+// A Confirmed is a snapshot that has every push that was acknowledged before its request arrived, or its [Listing] did,
+// and that the caller may see. Only this package can make one, so code that takes one cannot be given a stale snapshot.
 type Confirmed struct{ *confirmedSnapshot }
 
 // The alias keeps the embedded field from being exported.

@@ -43,7 +43,7 @@ type sending struct {
 	wal.Request
 	// madeBy reports whether an event is the request's change, by its caller.
 	madeBy func(wal.Event) bool
-	// departure is one that such an event has.
+	// departure is one that such an event has. It is zero if the request moves no ref.
 	departure history.Departure
 }
 
@@ -180,7 +180,7 @@ func (r sending) wasApplied(ctx context.Context, s *replica.Snapshot) (bool, err
 	if forgotten <= after || s.Log.Deleted > *r.Since {
 		return false, nil
 	}
-	if after < history.Oldest(s.State) {
+	if after < history.Oldest(s.State) || r.departure == (history.Departure{}) {
 		return true, nil // Nothing shows that it was not.
 	}
 	return r.isAmongEvents(ctx, s, after, forgotten)

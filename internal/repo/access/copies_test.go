@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -59,7 +60,7 @@ func TestCopyIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 
 		// send pushes a tag, from a listing of the empty log.
 		send := func(actor, content string, label string) error {
-			var objects compose.Pack
+			objects := compose.Pack{Hash: hashtest.Hash}
 			id, err := objects.Add(git.TypeBlob, []byte(content))
 			if err != nil {
 				t.Fatal(err)
@@ -104,7 +105,7 @@ func (h heldUp) Read([]byte) (int, error) {
 func TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, label := openReplica(t), rand.Text()
-		var objects compose.Pack
+		objects := compose.Pack{Hash: hashtest.Hash}
 		id, err := objects.Add(git.TypeBlob, []byte("1"))
 		if err != nil {
 			t.Fatal(err)
@@ -155,7 +156,7 @@ func TestCopyOfARefusedPushIsStoppedThoughItsLabelWasAlsoAccepted(t *testing.T) 
 func TestCopyOfALandingIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const branch = "refs/heads/main"
-		r, label, source := openReplica(t), rand.Text(), git.ID{2}
+		r, label, source := openReplica(t), rand.Text(), hashtest.ID(2)
 		log := func(e wal.Entry) wal.Position {
 			s, err := r.Confirm(t.Context())
 			if err != nil {
@@ -168,11 +169,11 @@ func TestCopyOfALandingIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 			}
 			return verdict.Position
 		}
-		listed := log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: branch, New: git.ID{1}}}}})
+		listed := log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: branch, New: hashtest.ID(1)}}}})
 		landing := wal.Landing{Since: listed, Landed: wal.Landed{Actor: "ann", Source: source, New: source}}
 		landing.ID, landing.Request = wal.RequestID{1}, wal.LabelledRequest("ann", label, listed, wal.Update{New: source})
 		log(wal.Entry{Push: &wal.Push{
-			Updates: []wal.Update{{Name: branch, Old: git.ID{1}, New: source}}, Stack: &wal.Stack{Landings: []wal.Landing{landing}},
+			Updates: []wal.Update{{Name: branch, Old: hashtest.ID(1), New: source}}, Stack: &wal.Stack{Landings: []wal.Landing{landing}},
 		}})
 		for range 4 {
 			time.Sleep(wal.LandingLifetime)
@@ -180,7 +181,7 @@ func TestCopyOfALandingIsNotRefusedAfterItsLabelIsForgotten(t *testing.T) {
 		}
 		forgetLabels(t, r)
 		c := &Caller{Grant: &auth.Grant{Subject: "ann"}, door: door{gate: new(Gate), replica: r}}
-		for id, copied := range map[git.ID]bool{source: true, {3}: false} {
+		for id, copied := range map[git.ID]bool{source: true, hashtest.ID(3): false} {
 			request := land.Request{Change: land.Change{Branch: branch, Source: id}, Identity: wal.LabelledRequest("ann", label, listed, wal.Update{New: id})}
 			if err := c.copies().unlessCopied(t.Context(), c.copies().sendingOfLanding(request), &land.Refusal{}); errors.Is(err, ErrCopy) != copied {
 				t.Errorf("the landing of %v got %v", id, err)

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -32,13 +33,40 @@ func (c *Caller) ReadToUpload(ctx context.Context) (*replica.Snapshot, error) {
 func (d *door) checkCreation(base *wal.State, e *wal.Entry) error {
 	undeletes := e.Fork != nil && e.Fork.Ancestors[0].Undeleted && e.Fork.Ancestors[0].Repo == base.Repo
 	preparesName := base.Life != wal.Alive && (e.AddLFS != nil || e.Skip != nil)
-	beginsLog := base.Position == 0                                                                            // Even a refusal would.
-	administers := d.token == nil || (d.token.CoversAllRefs() && d.token.Allows(string(d.Repo()), auth.Admin)) // See [Own].
-	if e.Creates(base) && wasProtected(base) && !administers {
-		return &Denial{Cause: Forbidden, Reason: fmt.Sprintf("%s had protections, so only an administrator may use its name while it can be undeleted", d.Repo())}
+	beginsLog := base.Position == 0 // Even a refusal would.
+	if e.Creates(base) || e.AddLFS != nil {
+		if err := d.checkSuccession(base, e.Push != nil || e.AddLFS != nil); err != nil {
+			return err
+		}
 	}
 	if preparesName || beginsLog || (e.Creates(base) && !undeletes) {
 		return d.requireCreate()
+	}
+	return nil
+}
+
+// administers is true of the server's own door too. See [Own].
+func (d *door) administers() bool {
+	return d.token == nil || (d.token.CoversAllRefs() && d.token.Allows(string(d.Repo()), auth.Admin))
+}
+
+// checkBeginning is for a push or an upload to a name that has no repository.
+func (d *door) checkBeginning(s *wal.State) error {
+	return cmp.Or(d.requireCreate(), d.checkSuccession(s, true))
+}
+
+// checkSuccession fails if the caller may not take a name from its deleted repositories. A push or an upload has
+// not asked for a new repository: it may be that of an agent which is still running, and would block an undelete.
+func (d *door) checkSuccession(s *wal.State, isUnasked bool) error {
+	deleted := s.Log.Recoverable
+	switch {
+	case s.Life == wal.Alive, len(deleted) == 0, d.administers():
+		return nil
+	case wasProtected(s):
+		return &Denial{Cause: Forbidden, Reason: fmt.Sprintf("%s had protections, so only an administrator may use its name while it can be undeleted", d.Repo())}
+	case isUnasked && !deleted[len(deleted)-1].FreesName:
+		return &Denial{Cause: Forbidden, Reason: fmt.Sprintf("%s has been deleted, and a push does not make it again while it can be undeleted; "+
+			"bring it back with kedge repo undelete, or make a new one with kedge repo create", d.Repo())}
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/repo/push"
@@ -36,7 +37,7 @@ func TestDeletionThatDeletesNothingIsLimited(t *testing.T) {
 			if err := send(absentRefs(1000)...); err != nil {
 				w.Errorf("cleaning up twice gives %v", err)
 			}
-			if err := send(real, wal.Update{Name: "refs/tags/absent", Old: git.ID{1}}); codeOf(err) != wal.Moved {
+			if err := send(real, wal.Update{Name: "refs/tags/absent", Old: hashtest.ID(1)}); codeOf(err) != wal.Moved {
 				w.Errorf("a wrong old value gives %v", err)
 			}
 			if _, denied := errors.AsType[*Denial](send(append(absentRefs(1000), real)...)); !denied {
@@ -53,7 +54,7 @@ func TestDeletionThatDeletesNothingIsLimited(t *testing.T) {
 }
 
 func TestDeletionsThatDeleteNothingUseUpTheLimit(t *testing.T) {
-	for _, old := range []git.ID{{}, {1}} {
+	for _, old := range []git.ID{{}, hashtest.ID(1)} {
 		withTwins(t, "refs/tags/v1", func(w *twins) {
 			const name = "refs/tags/absent"
 			w.limit(limit.Bytes, 3*int64(refBytes+len(name)))

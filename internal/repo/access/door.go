@@ -7,12 +7,11 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/hangup"
-	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/limit"
 )
 
 // A door is a replica as one request may use it. Every snapshot leaves through pass, and
@@ -29,6 +28,9 @@ type door struct {
 	uploading bool
 	// uploads says that the request would begin a repository if there were none.
 	uploads bool
+	// creates is [Request.Creates]. Beginning is nil unless a push has then begun.
+	creates   bool
+	beginning *propose.Beginning
 
 	// arrival is the read of the index that was begun when the request arrived, if any.
 	// Unless arrivalUsed, it can also confirm a snapshot.
@@ -65,8 +67,13 @@ func (d *door) bind(since wal.Position) {
 
 // arrive begins the read that binds the request, unless that has been done.
 func (d *door) arrive() {
-	if d.arrival == nil {
-		d.arrived = time.Now()
+	if d.arrival != nil {
+		return
+	}
+	d.arrived = time.Now()
+	if d.creates {
+		d.arrival = d.replica.BeginConfirmPresuming()
+	} else {
 		d.arrival = d.replica.BeginConfirm()
 	}
 }
@@ -119,7 +126,7 @@ func (d *door) check(ctx context.Context, s *replica.Snapshot) error {
 		return ErrDeleted
 	}
 	if d.uploads && s.Life != wal.Alive {
-		return d.requireCreate()
+		return d.checkBeginning(s.State)
 	}
 	return nil
 }
@@ -160,6 +167,9 @@ func (d *door) Recent(ctx context.Context) (*replica.Snapshot, error) {
 // two. A push is neither refused nor submitted before it has that one.
 func (d *door) ConfirmOptimistically(ctx context.Context) (*replica.Snapshot, replica.Pending, error) {
 	d.replica.Warn()
+	if d.creates {
+		d.beginning = d.replica.ExpectBeginning()
+	}
 	s, pending, err := d.confirmation(true).Optimistically(ctx)
 	if pending == nil {
 		s, err = d.pass(ctx, s, err)
@@ -188,23 +198,37 @@ func (d *door) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, e
 		return wal.Verdict{}, err
 	}
 	s.Guard = d.mayLeave
+	s.Beginning = d.beginning
 	return d.withinLimits(ctx, s.Base, &s.Entry, func() (wal.Verdict, error) {
 		if err := d.claimName(ctx, s.Base, &s.Entry); err != nil {
 			return wal.Verdict{}, err
 		}
 		var verdict wal.Verdict
-		err := d.gate.InFlight.Send(d.token, func() (err error) {
+		err := d.gate.InFlight.Send(ctx, func(ctx context.Context) (err error) {
 			verdict, err = d.replica.Submit(ctx, s)
 			return err
-		})
+		}, d.token)
 		return verdict, err
 	})
 }
 
 func (d *door) Lacks(ctx context.Context, key string) bool { return d.replica.Lacks(ctx, key) }
 
-func (d *door) Store(ctx context.Context, link bucket.Link, content *scratch.Spool, opts ...bucket.Option) error {
-	return d.storeWithinLimits(ctx, link.Size, func() error { return d.replica.Store(ctx, link, content, opts...) })
+// Upload stores nothing for an entry that Submit would refuse.
+func (d *door) Upload(ctx context.Context, u propose.Upload) error {
+	if err := d.checkCreation(u.Base, &u.For); err != nil {
+		return err
+	}
+	added, _ := effectOf(u.Base, &u.For)
+	added[limit.Bytes] += u.Link.Size
+	if err := d.weigh(ctx, u.Base, &u.For, added, d.gate.Limits.Check); err != nil {
+		return err
+	}
+	if err := d.claimName(ctx, u.Base, &u.For); err != nil {
+		return err
+	}
+	u.Beginning = d.beginning
+	return d.storeWithinLimits(ctx, u.Link.Size, func() error { return d.replica.Upload(ctx, u) })
 }
 
 // The rest give a client nothing, and change no repository.

@@ -37,10 +37,7 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 	var result land.Result
 	err = c.copies().checkAmbiguousLanding(ctx, r)
 	if err == nil {
-		err = c.door.gate.InFlight.Send(c.door.token, func() (err error) {
-			result, err = c.door.gate.Lander.Do(ctx, &c.door, r)
-			return err
-		})
+		result, err = c.door.gate.Lander.Do(ctx, &c.door, r)
 	}
 	return result, c.copies().unlessCopied(ctx, c.copies().sendingOfLanding(r), err)
 }
@@ -68,13 +65,13 @@ func (c *Caller) MayLand(branch string) error {
 		return err
 	}
 	if !c.Grant.MayWrite(branch) && !c.Grant.MayWrite(land.RefPrefix+strings.TrimPrefix(branch, "refs/heads/")) {
-		return &Denial{Cause: Forbidden, Reason: "the token may only write refs that start with " + strings.Join(c.Grant.RefPrefixes, " or ")}
+		return &Denial{Cause: Forbidden, Reason: c.Grant.OnlyWrites()}
 	}
 	return nil
 }
 
 // Charge is for a landing, whose entry another server makes. It leaves straight after a
-// snapshot has passed the door, and that server checks the token again.
+// snapshot has passed the door, and that server checks the token again, and has it in flight.
 func (d *door) Charge(ctx context.Context, bytes int64, send func() error) error {
 	return d.storeWithinLimits(ctx, bytes, send)
 }

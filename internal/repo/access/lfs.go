@@ -28,7 +28,7 @@ func (c LFS) ReadForLFS(ctx context.Context) (*replica.Snapshot, error) {
 	if err == nil && (s.Log.PendingLFS.Folder != 0 || (s.Life == wal.Deleted && c.Require(auth.Admin) == nil)) {
 		return s, nil
 	}
-	return ifAlive(s, err)
+	return c.ifAlive(ctx, s, err)
 }
 
 // CreateForPendingLFS creates the repository if LFS objects are waiting for it, and no deleted one has the name. Otherwise

@@ -104,20 +104,7 @@ func (d *door) withinLimits(ctx context.Context, base *wal.State, e *wal.Entry, 
 			return wal.Verdict{}, overLimit(err)
 		}
 	}
-	takeAt := func(s *wal.State) error {
-		var refs int64
-		if s.Life == wal.Alive {
-			refs = s.RefStats.Count
-		}
-		return overLimit(take(ctx, d.token, d.Repo(), refs, added))
-	}
-	var err error
-	if e.Push != nil && added[limit.Refs] > 0 {
-		err = d.withPresentRefs(ctx, takeAt)
-	} else {
-		err = takeAt(base)
-	}
-	if err != nil {
+	if err := d.weigh(ctx, base, e, added, take); err != nil {
 		return wal.Verdict{}, err
 	}
 	verdict, err := propose()
@@ -134,6 +121,24 @@ func (d *door) withinLimits(ctx context.Context, base *wal.State, e *wal.Entry, 
 	}
 	limits.Give(d.token, d.Repo(), freed)
 	return verdict, err
+}
+
+// A scale is [limit.Keeper.Take] or the like.
+type scale func(ctx context.Context, token *auth.Grant, repo wal.Repo, refs int64, growth limit.Amounts) error
+
+// weigh judges what an entry adds, beside the refs that its repository has.
+func (d *door) weigh(ctx context.Context, base *wal.State, e *wal.Entry, added limit.Amounts, judge scale) error {
+	judgeAt := func(s *wal.State) error {
+		var refs int64
+		if s.Life == wal.Alive {
+			refs = s.RefStats.Count
+		}
+		return overLimit(judge(ctx, d.token, d.Repo(), refs, added))
+	}
+	if e.Push != nil && added[limit.Refs] > 0 {
+		return d.withPresentRefs(ctx, judgeAt)
+	}
+	return judgeAt(base)
 }
 
 // withPresentRefs is for counting the refs before a push, whose own snapshot may never have been confirmed. The replica

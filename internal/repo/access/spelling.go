@@ -20,7 +20,11 @@ func (d *door) claimName(ctx context.Context, base *wal.State, e *wal.Entry) err
 	if base.Repo.Lower().Reserved() {
 		return errReserved
 	}
-	rival, err := d.gate.Spellings.Claim(ctx, base)
+	// A new spelling would block an undelete just as well.
+	holds := func(other *wal.State) bool {
+		return other.Life == wal.Alive || (e.Create == nil && e.Fork == nil && d.checkSuccession(other, true) != nil)
+	}
+	rival, err := d.gate.Spellings.Claim(ctx, base, holds)
 	switch {
 	case errors.Is(err, replica.ErrUnknown), errors.Is(err, replica.ErrOvertaken):
 		// That is the outcome of the claim. The entry itself has not left.

@@ -96,7 +96,7 @@ func checkUnpackable(r *Repository, e Entry) error {
 		return err
 	}
 	const unsafe = git.RuleDot | git.RuleDotDot | git.RuleDotGit | git.RuleSlash | git.RuleDuplicate
-	if _, err := git.Check(git.TypeTree, body, git.AllRules&^unsafe); err != nil {
+	if _, err := git.Check(r.Hash(), git.TypeTree, body, git.AllRules&^unsafe); err != nil {
 		return fmt.Errorf("archive %w: tree %v is unsafe to unpack: %w", ErrNotFound, e.ID, err)
 	}
 	return nil

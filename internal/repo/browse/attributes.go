@@ -6,6 +6,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/attributes"
+	"kedge.dev/kedge/internal/log/history"
 )
 
 // rules is the .gitattributes of one tree.
@@ -27,6 +28,34 @@ func (r rules) of(path string) ([]attributes.Value, error) {
 type textRules struct{ rules }
 
 func textRulesOf(r *Repository, tree git.ID) textRules { return textRules{rulesOf(r, tree, "diff")} }
+
+// diffRules say which files a diff takes for text. Whoever made the changes must not choose that, so they are the
+// default branch's, and hide a file only if the rules from before the changes did too.
+type diffRules struct{ trusted, before textRules }
+
+// diffRulesOf trusts nothing in a fork, whose default branch may itself be under review.
+func diffRulesOf(r *Repository, from git.ID) (diffRules, error) {
+	var trusted Commit
+	if _, isFork := r.Now.Parent(); !isFork {
+		var err error
+		if trusted, err = r.Resolve(""); err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, history.ErrPurged) {
+			return diffRules{}, err
+		}
+	}
+	return diffRules{textRulesOf(r, trusted.Tree), textRulesOf(r, from)}, nil
+}
+
+func (r diffRules) natureOf(path string, mode git.Mode) (nature, error) {
+	n, err := r.trusted.natureOf(path, mode)
+	if err != nil || !n.binary {
+		return n, err
+	}
+	n, err = r.before.natureOf(path, mode)
+	if errors.Is(err, ErrTooLarge) {
+		return nature{}, nil
+	}
+	return n, err
+}
 
 // A nature says that a file is text or binary whatever is in it. If it is zero, the content decides.
 type nature struct{ text, binary bool }

@@ -37,8 +37,9 @@ const (
 
 // Errors that wrap these, or [history.ErrExpired], are fit to show to a client.
 var (
-	ErrNotFound = errors.New("not found")
-	ErrTooLarge = errors.New("too large to be read this way")
+	ErrNotFound  = errors.New("not found")
+	ErrTooLarge  = errors.New("too large to be read this way")
+	ErrOtherHash = errors.New("the two repositories cannot be compared")
 )
 
 // A Repository is what one caller sees at one position. It is valid only within
@@ -63,6 +64,9 @@ type Repository struct {
 	// isJoined says that objects may have another repository's too.
 	isJoined bool
 }
+
+// Hash returns that of the repository's objects.
+func (r *Repository) Hash() git.Hash { return r.Now.ObjectHash }
 
 // Read calls fn with a fresh snapshot of the caller's repository, at a position, or
 // at the latest if that is zero. If a file turns out to be damaged or swept, and

@@ -65,7 +65,9 @@ type Wait struct {
 	// Pending names the checks that it still needs. Events lack it.
 	Pending []string `json:"pending,omitempty"`
 	New     git.ID   `json:"new,omitzero"`
-	Reason  string   `json:"reason,omitempty"`
+	// Unchanged says that the target already had the change, and stayed at New.
+	Unchanged bool   `json:"unchanged,omitempty"`
+	Reason    string `json:"reason,omitempty"`
 }
 
 func waitOf(w wal.WaitChange) Wait {
@@ -118,7 +120,10 @@ func (p *EventPage) offerChecks(shown *Event, e wal.Event) bool {
 	for _, w := range e.Waits {
 		wanted := p.Wants(w.Source) || p.Wants(w.Branch)
 		if wanted && p.shows(w.Source) && len(shown.Waits) < push.MaxUpdates {
-			shown.Waits = append(shown.Waits, waitOf(w))
+			wait := waitOf(w)
+			movedTarget := func(l wal.Landed) bool { return l.Source == w.Commit }
+			wait.Unchanged = !w.New.IsZero() && !slices.ContainsFunc(e.Landed, movedTarget)
+			shown.Waits = append(shown.Waits, wait)
 			p.updates++
 			p.textBytes += itemBytes + len(w.Source) + len(w.Branch) + len(w.Reason)
 		}

@@ -41,6 +41,9 @@ func (r *Repository) ResolveIn(ctx context.Context, other *access.Caller, revisi
 		if err != nil {
 			return err
 		}
+		if err := r.Hash().Admit(c.ID); err != nil {
+			return fmt.Errorf("%w: %w", ErrOtherHash, err)
+		}
 		r.objects = own.Or(theirs.Objects())
 		return fn(c)
 	})
@@ -113,7 +116,7 @@ func findObstacle(r *Repository, c Comparison) (Obstacle, error) {
 type stored struct{ r *Repository }
 
 func (s stored) Read(id git.ID) (git.Type, []byte, error)    { return s.r.Objects().Read(id) }
-func (s stored) Add(t git.Type, body []byte) (git.ID, error) { return git.Hash(t, body), nil }
+func (s stored) Add(t git.Type, body []byte) (git.ID, error) { return s.r.Hash().Sum(t, body), nil }
 
 func (s stored) Size(id git.ID) (int64, error) {
 	o, err := s.r.Objects().Get(id)

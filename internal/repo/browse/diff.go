@@ -44,7 +44,6 @@ func (c Change) Status() string {
 }
 
 // A DiffQuery selects a page of the changes between two trees. The zero ID is an empty tree.
-// The .gitattributes of To say which files are text.
 type DiffQuery struct {
 	From, To git.ID
 	Renames  bool
@@ -64,9 +63,12 @@ type Diff struct {
 // Diff returns a page of changes.
 func (r *Repository) Diff(q DiffQuery) (d Diff, err error) {
 	var found renames
-	p := &patcher{Repository: r, rules: textRulesOf(r, q.To)}
+	p := &patcher{Repository: r}
+	if p.rules, err = diffRulesOf(r, q.From); err != nil {
+		return d, err
+	}
 	if q.Renames {
-		find := func() (renames, error) { return findRenames(r, q.From, q.To, p.rules) }
+		find := func() (renames, error) { return findRenames(r, q.From, q.To) }
 		if found, err = remember(r, fmt.Sprint("renames ", q.From, q.To), find); err != nil {
 			return d, err
 		}
@@ -111,7 +113,7 @@ func (r *Repository) ParentTree(c Commit) (git.ID, error) {
 // A patcher compares the files of one page.
 type patcher struct {
 	*Repository
-	rules textRules
+	rules diffRules
 	steps int
 }
 
@@ -119,8 +121,16 @@ func (p *patcher) patch(c *Change) error {
 	if c.Old.ID == c.New.ID {
 		return nil
 	}
-	before, whyBefore, errBefore := p.text(cmp.Or(c.OldPath, c.Path), c.Old)
-	after, whyAfter, errAfter := p.text(c.Path, c.New)
+	was, errBefore := p.rules.natureOf(cmp.Or(c.OldPath, c.Path), c.Old.Mode)
+	is, errAfter := p.rules.natureOf(c.Path, c.New.Mode)
+	if err := cmp.Or(errBefore, errAfter); err != nil {
+		return err
+	}
+	if c.OldPath != "" && was.binary != is.binary { // Or a rename could hide a change to a file that is otherwise shown.
+		was.binary, is.binary = false, false
+	}
+	before, whyBefore, errBefore := p.text(was, c.Old)
+	after, whyAfter, errAfter := p.text(is, c.New)
 	c.Omitted = cmp.Or(whyBefore, whyAfter)
 	if err := cmp.Or(errBefore, errAfter); err != nil || c.Omitted != "" {
 		return err
@@ -152,11 +162,10 @@ func (p *patcher) patch(c *Change) error {
 func isSubmodule(side Entry) bool { return !side.ID.IsZero() && side.Mode == git.ModeGitlink }
 
 // text returns one side of a change, or why it cannot be compared. As in Git, a submodule counts as a line.
-func (p *patcher) text(path string, side Entry) (content []byte, omitted string, err error) {
-	nature, err := p.rules.natureOf(path, side.Mode)
+func (p *patcher) text(nature nature, side Entry) (content []byte, omitted string, err error) {
 	switch {
-	case err != nil || side.ID.IsZero():
-		return nil, "", err
+	case side.ID.IsZero():
+		return nil, "", nil
 	case isSubmodule(side):
 		return []byte("Subproject commit " + side.ID.String() + "\n"), "", nil
 	case nature.binary:

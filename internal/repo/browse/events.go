@@ -3,6 +3,7 @@ package browse
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"iter"
 	"slices"
 	"strings"
@@ -62,6 +63,19 @@ type Update struct {
 	Forced bool   `json:"forced,omitempty"`
 
 	ExactRef []byte `json:"ref_base64,omitzero"`
+}
+
+// MarshalJSON gives an absent value as many zeros as the other has digits, as Git does.
+func (u Update) MarshalJSON() ([]byte, error) {
+	h := cmp.Or(u.Old, u.New).Hash()
+	return json.Marshal(struct {
+		Ref    string `json:"ref"`
+		Old    string `json:"old"`
+		New    string `json:"new"`
+		Forced bool   `json:"forced,omitempty"`
+
+		ExactRef []byte `json:"ref_base64,omitzero"`
+	}{u.Ref, h.Hex(u.Old), h.Hex(u.New), u.Forced, u.ExactRef})
 }
 
 var eventKinds = map[wal.EventKind]string{

@@ -12,11 +12,7 @@ type graph struct {
 }
 
 func graphOf(r *Repository) graph {
-	var layers history.Layers
-	if !r.isJoined {
-		layers = r.Now.GraphLayers(r.ctx)
-	}
-	return graph{r, history.NewGraph(r.ctx, r.Objects(), layers)}
+	return graph{r, history.NewGraph(r.ctx, r.Objects(), r.Now.NoteLongRead)}
 }
 
 func (g graph) Level(id git.ID) (uint32, error) {
@@ -33,6 +29,6 @@ func (g graph) Parents(id git.ID) ([]git.ID, error) {
 		return nil, err
 	}
 	// A stored commit counts as much as its ids, so that a walk's time has a bound too.
-	g.r.parsedBytes += max(c.ParsedBytes, 2*git.IDBytes*(2+len(c.Parents)))
+	g.r.parsedBytes += max(c.ParsedBytes, 2*git.MaxIDBytes*(2+len(c.Parents)))
 	return c.Parents, nil
 }

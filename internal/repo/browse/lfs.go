@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/attributes"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 const (
@@ -63,7 +64,7 @@ func findObjects(r *Repository, pointers ...*pointer) error {
 		for i, p := range some {
 			oids[i] = p.oid
 		}
-		keys, err := r.Now.FindLFS(r.ctx, wal.Uploader{}, oids, false)
+		keys, err := r.Now.FindLFS(r.ctx, replica.LFSReader{}, oids)
 		if err != nil {
 			return err
 		}
@@ -83,6 +84,10 @@ func OpenLFS(r *Repository, lfs LFS, tree git.ID, path string) (File, error) {
 	e, err := r.Entry(tree, path)
 	if err != nil {
 		return File{}, err
+	}
+	// Only a file that looks like a pointer needs the rules, which may be too large to read.
+	if p, err := pointerAt(r, path, e, "=lfs"); p == nil && err == nil {
+		return OpenFile(r, e)
 	}
 	values, err := rulesOf(r, tree, "filter").of(cleanPath(path))
 	if err != nil {

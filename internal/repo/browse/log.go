@@ -25,7 +25,7 @@ const (
 	// A page of a log ends once it has gone through maxLogBytes of commits and trees. Even
 	// with no filters, that is enough for 50,000 commits of a large project.
 	maxLogBytes = 8 * maxParsedBytes
-	// maxLogTips bounds the lines of history that a log follows at once, and maxCursorTips those that fit in a URL.
+	// maxLogTips bounds the lines of history that a log follows at once, and maxCursorTips those of SHA-1 that fit in a URL.
 	maxLogTips    = 1 << 21
 	maxCursorTips = 512
 	// tipBytes is the memory of one, in a slice that grows.
@@ -69,7 +69,7 @@ func (c Commit) Cut() bool { return len(c.Message) >= maxMessageBytes }
 
 func (c Commit) textBytes() int {
 	people := len(c.Author.Name) + len(c.Author.Email) + len(c.Committer.Name) + len(c.Committer.Email)
-	return len(c.Message) + len(c.ExactMessage) + people + len(c.Parents)*git.IDBytes
+	return len(c.Message) + len(c.ExactMessage) + people + len(c.Parents)*git.MaxIDBytes
 }
 
 func (r *Repository) commit(id git.ID) (Commit, error) {
@@ -220,7 +220,7 @@ func cursorAfter(from LogCursor, open walk.Queue) LogCursor {
 	named := make(map[git.ID]bool)
 	for _, t := range open {
 		named[t.ID] = true
-		if len(named) > maxCursorTips {
+		if len(named)*t.ID.Hash().Size() > maxCursorTips*git.SHA1.Size() {
 			return LogCursor{Tips: from.Tips, Resume: open[0].ID}
 		}
 	}
@@ -283,7 +283,7 @@ func simplify(r *Repository, id git.ID, path pathspec, known paths.Verdict) (c C
 		return c, c.Parents[1:2], false, nil
 	case len(c.Parents) == 0:
 		same, err := sameAt(r, c.Tree, git.ID{}, path)
-		return c, nil, err == nil && !same && c.Tree != git.Hash(git.TypeTree, nil), err
+		return c, nil, err == nil && !same && c.Tree != r.Hash().Sum(git.TypeTree, nil), err
 	}
 	for _, id := range c.Parents {
 		parent, err := r.commit(id)

@@ -248,7 +248,6 @@ func (r *Repository) Ref(name string) (refs.Ref, error) {
 	case folder == "heads", folder == "tags":
 		names = append(names[3:], names[:3]...)
 	}
-	names = slices.DeleteFunc(names, func(full string) bool { return !r.shows(full) })
 	since, err := r.since()
 	if err != nil {
 		return refs.Ref{}, err
@@ -257,10 +256,11 @@ func (r *Repository) Ref(name string) (refs.Ref, error) {
 	for _, full := range names {
 		ranges = append(ranges, history.Exactly(full))
 	}
-	past, _, err := r.undo(since, history.NamesIn(ranges...), "", r.shows)
+	past, _, err := r.undo(since, history.NamesIn(ranges...), "", func(string) bool { return true })
 	if err != nil {
 		return refs.Ref{}, err
 	}
+	meansHidden := false
 	for _, full := range names {
 		var ref refs.Ref
 		if id, changed := past[full]; changed {
@@ -268,8 +268,14 @@ func (r *Repository) Ref(name string) (refs.Ref, error) {
 		} else {
 			ref, _, err = r.Now.Refs.Get(full)
 		}
-		if err != nil || (!ref.ID.IsZero() && r.unchanged(ref)) {
+		switch {
+		case err != nil:
 			return ref, err
+		case ref.ID.IsZero() || !r.unchanged(ref):
+		case r.shows(full), r.view.Names(full) && !meansHidden:
+			return ref, nil
+		default:
+			meansHidden = true // A tag must not stand in for the branch that others get by this name.
 		}
 	}
 	return refs.Ref{}, fmt.Errorf("ref %.200q %w", name, ErrNotFound)

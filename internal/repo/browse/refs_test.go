@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -33,7 +34,7 @@ func TestEveryPositionIsListedHoweverManyRefsHaveChanged(t *testing.T) {
 		var updates []wal.Update
 		for _, n := range random.Perm(100)[:20] {
 			name := fmt.Sprint("refs/heads/", n)
-			u := wal.Update{Name: name, Old: now[name], New: git.ID{byte(random.IntN(3))}}
+			u := wal.Update{Name: name, Old: now[name], New: hashtest.ID(byte(random.IntN(3)))}
 			updates = append(updates, u)
 			now[name] = u.New
 		}

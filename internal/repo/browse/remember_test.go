@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 func TestLaterPagesDoNotFindRenamesAgain(t *testing.T) {
@@ -21,8 +24,10 @@ func TestLaterPagesDoNotFindRenamesAgain(t *testing.T) {
 	repo.Git("rm", "-qr", "old")
 	repo.Commit(after)
 	objects, q := repo.Set(), DiffQuery{From: repo.ID("main~^{tree}"), To: repo.ID("main^{tree}"), Renames: true, Limit: 1}
+	now := &replica.Snapshot{State: wal.NewState("acme/web")}
+	now.ObjectHash = hashtest.Hash
 	page := func() (d Diff, readBytes int64) {
-		d, err := (&Repository{ctx: t.Context(), objects: objects.Counting(&readBytes)}).Diff(q)
+		d, err := (&Repository{Now: now, ctx: t.Context(), objects: objects.Counting(&readBytes)}).Diff(q)
 		if err != nil || len(d.Changes) != 1 || d.Changes[0].Status() != "renamed" {
 			t.Fatalf("got %+v, %v; want one rename", d, err)
 		}

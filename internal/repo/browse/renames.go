@@ -57,7 +57,8 @@ func (f *renames) pair(old, new *moved) {
 
 func (f *renames) isPaired(m *moved) bool { return f.Gone[m.Path] || f.Sources[m.Path] != nil }
 
-func findRenames(r *Repository, from, to git.ID, rules textRules) (renames, error) {
+// findRenames heeds no attributes, so that its answer depends on the two trees alone, and no rule can make it fail.
+func findRenames(r *Repository, from, to git.ID) (renames, error) {
 	f, deleted, added, err := findMoved(r, from, to, true)
 	if err != nil {
 		return f, err
@@ -68,7 +69,7 @@ func findRenames(r *Repository, from, to git.ID, rules textRules) (renames, erro
 		return f, nil
 	}
 	defer cost.Of(r.ctx).Release(similarPurpose)
-	if err := takeFingerprints(r, &f, slices.Concat(deleted, added), rules, anySize); err != nil {
+	if err := takeFingerprints(r, &f, slices.Concat(deleted, added), textRulesOf(r, git.ID{}), anySize); err != nil {
 		return f, err
 	}
 	differ := diff.New(r.ctx)

@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -35,7 +36,7 @@ type Listed struct {
 	Position wal.Position `json:"position"`
 	// Updated is when the log last moved, by the bucket's clock.
 	Updated time.Time `json:"updated"`
-	// Unreadable says that a file of its log is lost or damaged. It may have been deleted, and only its name is known.
+	// Unreadable says that its index or a file of its log is lost or damaged, or that it is held. It may have been deleted, and only its name is known.
 	Unreadable bool `json:"unreadable,omitempty"`
 }
 
@@ -162,7 +163,7 @@ func readNamed(ctx context.Context, b bucket.Bucket, name listedName) (listed Li
 		}
 	}
 	// One repository's loss must not hide the others, which a backup finds by this list.
-	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) || errors.Is(err, wal.ErrFormat) {
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) || errors.Is(err, wal.ErrFormat) || errors.Is(err, wal.ErrLostIndex) {
 		return Listed{Name: repo, Unreadable: true}, nil
 	}
 	return listed, err
@@ -183,22 +184,47 @@ func coveredNames(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefi
 		if !strings.HasPrefix(start, prefix) && !strings.HasPrefix(prefix, start) {
 			continue
 		}
-		objects, err := b.List(ctx, wal.IndexPrefix+max(start, prefix), wal.IndexPrefix+after, limit)
+		listed, err := listNames(ctx, b, max(start, prefix), after, limit)
 		if err != nil {
 			return nil, err
 		}
-		for _, o := range objects {
-			names = append(names, listedName{strings.TrimPrefix(o.Key, wal.IndexPrefix), o.Version})
-		}
+		names = append(names, listed...)
 	}
-	slices.SortFunc(names, func(a, b listedName) int { return strings.Compare(a.text, b.text) })
+	// Of a name's two keys, the one with a version comes first, and stays.
+	slices.SortFunc(names, func(a, b listedName) int {
+		return cmp.Or(cmp.Compare(a.text, b.text), cmp.Compare(b.version, a.version))
+	})
 	names = slices.CompactFunc(names, func(a, b listedName) bool { return a.text == b.text })
 	return names[:min(len(names), limit)], nil
+}
+
+// listNames returns the first names that have an index, and the first that have a [wal.Repo.NameKey]. Only that shows a lost index.
+func listNames(ctx context.Context, b bucket.Bucket, prefix, after string, limit int) (names []listedName, _ error) {
+	var (
+		marks []bucket.Info
+		group errgroup.Group
+	)
+	group.Go(func() (err error) {
+		marks, err = b.List(ctx, wal.NamePrefix+prefix, wal.NamePrefix+after, limit)
+		return err
+	})
+	indexes, err := b.List(ctx, wal.IndexPrefix+prefix, wal.IndexPrefix+after, limit)
+	err = cmp.Or(err, group.Wait())
+	for _, o := range indexes {
+		names = append(names, listedName{strings.TrimPrefix(o.Key, wal.IndexPrefix), o.Version})
+	}
+	for _, o := range marks {
+		names = append(names, listedName{text: strings.TrimPrefix(o.Key, wal.NamePrefix)})
+	}
+	return names, err
 }
 
 // readListed returns the zero Listed unless the repository exists.
 func readListed(ctx context.Context, b bucket.Bucket, repo wal.Repo, listed bucket.Version) (Listed, error) {
 	head, err := commit.ReadHead(ctx, b, repo, commit.Head{}, bucket.Listed(listed))
+	if err == nil && head.Index.Unused() {
+		err = commit.CheckNamedLog(ctx, b, repo)
+	}
 	if err != nil {
 		return Listed{}, err
 	}

@@ -2,6 +2,7 @@ package browse
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
@@ -19,7 +20,7 @@ import (
 
 var (
 	// Git takes four digits, but so few would let a reader find commits that no ref reaches.
-	shortID = regexp.MustCompile(`^[0-9a-fA-F]{7,39}$`)
+	shortID = regexp.MustCompile(`^[0-9a-fA-F]{7,63}$`)
 	// Neither sign can be in a ref's name.
 	steps = regexp.MustCompile(`^([~^][0-9]{0,9}|\^\{(commit)?\})+$`)
 	peel  = strings.NewReplacer("^{}", "^0", "^{commit}", "^0")
@@ -103,7 +104,7 @@ func FormerValues(r *Repository, revision string, after wal.Position) (map[git.I
 			return nil, err
 		}
 		for _, u := range event.Updates {
-			if slices.Contains(names, u.Name) && r.shows(u.Name) && !u.Old.IsZero() && u.Old != u.New {
+			if slices.Contains(names, u.Name) && (r.shows(u.Name) || r.view.Names(u.Name)) && !u.Old.IsZero() && u.Old != u.New {
 				peeled, err := peelOld(r, u)
 				if err != nil {
 					return nil, err
@@ -153,11 +154,11 @@ func listedParents(r *Repository, id git.ID) ([]git.ID, error) {
 }
 
 func idOf(r *Repository, name string) (git.ID, error) {
-	if id, err := git.ParseID(name); err == nil {
+	if id, ok := r.Hash().ParseID(name); ok {
 		return id, nil
 	}
 	ref, err := r.Ref(name)
-	if errors.Is(err, ErrNotFound) && shortID.MatchString(name) {
+	if errors.Is(err, ErrNotFound) && shortID.MatchString(name) && len(name) < 2*r.Hash().Size() {
 		return completeID(r, name)
 	}
 	if err == nil && history.MayBePurged(r.Now.State, r.Position) {
@@ -170,10 +171,11 @@ func idOf(r *Repository, name string) (git.ID, error) {
 
 // completeID returns the one commit or tag whose id starts with some digits.
 func completeID(r *Repository, digits string) (git.ID, error) {
-	const idDigits = 2 * git.IDBytes
-	low, _ := git.ParseID(digits + strings.Repeat("0", idDigits-len(digits)))
-	high, _ := git.ParseID(digits + strings.Repeat("f", idDigits-len(digits)))
-	found, err := r.Objects().CommitsBetween(low, high, 2)
+	padded := func(digit string) git.ID {
+		raw, _ := hex.DecodeString(digits + strings.Repeat(digit, 2*git.MaxIDBytes-len(digits)))
+		return r.Hash().ID(raw)
+	}
+	found, err := r.Objects().CommitsBetween(padded("0"), padded("f"), 2)
 	switch {
 	case err != nil:
 		return git.ID{}, err

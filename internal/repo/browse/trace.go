@@ -17,7 +17,7 @@ const (
 	// A tracer keeps at most maxTraceBytes. Each run takes runBytes, with its origin, and each version versionFactor times its path.
 	maxTraceBytes = 64 << 20
 	runBytes      = 192
-	versionFactor = 1 + git.IDBytes
+	versionFactor = 1 + git.MaxIDBytes
 	// Comparing counts as work too, since it is quadratic at worst.
 	stepsPerByte = 2
 )

@@ -60,7 +60,7 @@ func (r *Repository) iterate(tree git.ID) (git.TreeIter, error) {
 		return git.TreeIter{}, nil
 	}
 	body, err := r.metadata(tree)
-	return git.IterTree(body), err
+	return git.IterTree(tree.Hash(), body), err
 }
 
 func (r *Repository) entryOf(stored git.TreeEntry) (Entry, error) {

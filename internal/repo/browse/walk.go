@@ -69,9 +69,9 @@ func (w *walker) inOrder(tree git.ID) (git.TreeIter, error) {
 	}
 	slices.SortFunc(entries, git.TreeEntry.Compare)
 	for _, e := range entries {
-		body = e.Append(body)
+		body = e.Append(w.Hash(), body)
 	}
-	return git.IterTree(body), first.Err()
+	return git.IterTree(w.Hash(), body), first.Err()
 }
 
 func (w *walker) trees(prefix string, from, to git.ID) error {
@@ -80,7 +80,7 @@ func (w *walker) trees(prefix string, from, to git.ID) error {
 	if err := cmp.Or(errA, errB, cost.Check(w.ctx)); err != nil {
 		return err
 	}
-	return git.CompareTrees(a.Rest(), b.Rest(), func(before, after git.TreeEntry) error {
+	return git.CompareTrees(w.Hash(), a.Rest(), b.Rest(), func(before, after git.TreeEntry) error {
 		w.steps++
 		if w.steps > maxWalkSteps {
 			return fmt.Errorf("the trees are %w", ErrTooLarge)

@@ -47,11 +47,14 @@ type tipNote struct {
 	Count uint32
 }
 
-func (n tipNote) encode() []byte { return binary.LittleEndian.AppendUint32(n.Root[:], n.Count) }
+func (n tipNote) encode() []byte { return binary.LittleEndian.AppendUint32(n.Root.Bytes(), n.Count) }
 
 func noteOf(d wal.Derived) (n tipNote) {
-	_, _ = binary.Decode(d.Note, binary.LittleEndian, &n) // A zero root counts as collected.
-	return n
+	h, ok := git.HashOfSize(len(d.Note) - 4)
+	if !ok {
+		return tipNote{} // A zero root counts as collected.
+	}
+	return tipNote{h.ID(d.Note), binary.LittleEndian.Uint32(d.Note[h.Size():])}
 }
 
 // Count returns how many objects a snapshot pack has, or commits a file of filters.
@@ -108,14 +111,14 @@ func readOrNothing(ctx context.Context, snap *replica.Snapshot, d wal.Derived) (
 	return file, err
 }
 
-// SnapshotPack replaces the snapshot pack, and extends the trunk, if that is worthwhile. Quiet means that the pushes have stopped, or that gc was asked for.
+// SnapshotPack replaces the snapshot pack if that is worthwhile, and drops any trunk. Quiet means that the pushes have stopped, or that gc was asked for.
 func SnapshotPack(ctx context.Context, j *jobs.Job, quiet bool) error {
 	return j.Step(ctx, jobs.TaskSnapshot, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Life != wal.Alive {
 			return nil
 		}
 		r := deriver{Job: j, snap: snap, quiet: quiet}
-		return errors.Join(r.replaceSnapshotPack(ctx), r.updateTrunk(ctx))
+		return errors.Join(r.replaceSnapshotPack(ctx), r.drop(ctx, snap.DerivedOf(wal.KindTrunk)))
 	})
 }
 
@@ -176,7 +179,7 @@ func (r deriver) updatePathFilters(ctx context.Context) error {
 			keep = min(keep, i)
 		}
 	}
-	defer r.lend()()
+	defer r.LendForWalk(r.snap)()
 	objects = forScan(objects)
 	commits, err := files[:keep].Lacking(ctx, objects, tip.ID, maxFilteredCommits)
 	if err != nil || len(commits) < patience(leastLacking, r.quiet) {

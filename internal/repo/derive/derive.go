@@ -1,5 +1,5 @@
 // Package derive makes and checks the files that let any server read cheaply: the snapshot pack,
-// the trunk, the changed-path filters and the commit graph. Each can be made again from the packs.
+// and the changed-path filters. Each can be made again from the packs.
 package derive
 
 import (
@@ -17,38 +17,19 @@ import (
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
+const (
+	// MinGraphObjects is the size below which a repository is read quickly enough as it is.
+	MinGraphObjects = 4096
+	// scanCacheBytes bounds the resolved objects of the making of one derived file.
+	scanCacheBytes = 64 << 20
+)
+
 // A deriver makes and checks the [wal.Derived] files of one snapshot.
 type deriver struct {
 	*jobs.Job
 	snap *replica.Snapshot
 	// quiet means that the pushes have stopped, or that gc was asked for. Otherwise updates are lazier.
 	quiet bool
-	// lasting returns the first packs of a state, up to any that is about to be replaced.
-	lasting func(*wal.State) []*wal.Pack
-	// earlier, unless nil, is from before a merge, and has the layers which that dropped.
-	earlier *replica.Snapshot
-	// loan, unless nil, outlasts the step.
-	loan *loan
-}
-
-// A loan of disk lasts through the steps of one update. Its end would evict the bases that the next layer needs too.
-type loan struct{ end func() }
-
-func (l *loan) close() {
-	if l.end != nil {
-		l.end()
-	}
-}
-
-// lend is [jobs.Job.LendForWalk] for a step of an update.
-func (r deriver) lend() (end func()) {
-	if r.loan == nil {
-		return r.LendForWalk(r.snap)
-	}
-	if r.loan.end == nil {
-		r.loan.end = r.LendForWalk(r.snap)
-	}
-	return func() {}
 }
 
 // A derivation makes and checks one kind of file.
@@ -57,61 +38,45 @@ type derivation struct {
 	// update replaces the files of the kind if that is worthwhile. It runs after
 	// every round and every collection, so it must be quick to decide. It is nil for a kind that has a job of its own.
 	update func(deriver, context.Context) error
-	// check returns an [ErrDamaged] unless a file says what the stored objects do.
+	// check returns an [ErrDamaged] unless a file says what the stored objects do. It is nil for a kind that is not read.
 	check func(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Derived, data []byte) error
 }
-
-// errMore is returned by an update that has published a file, and may have another to make.
-var errMore = errors.New("more to derive")
 
 // derivations has one row for each kind.
 var derivations = []derivation{
 	{wal.KindSnapshot, nil, checkSnapshotPack},
-	{wal.KindTrunk, nil, checkTrunk},
 	{wal.KindPaths, deriver.updatePathFilters, checkPathFilters},
-	{wal.KindGraph, deriver.updateGraph, checkLayer},
+	{wal.KindGraph, deriver.dropLayers, nil},
 }
 
-// All brings the derived files up to date, but for the [SnapshotPack]. Only the packs that lasting returns get files that refer to their rows.
-// It makes about one of a kind for each pack that it first found, since packs can come faster than that and other work is waiting.
-func All(ctx context.Context, j *jobs.Job, quiet bool, lasting func(*wal.State) []*wal.Pack) error {
-	return update(ctx, j, derivations, quiet, lasting)
+// All brings the derived files up to date, but for the [SnapshotPack].
+func All(ctx context.Context, j *jobs.Job, quiet bool) error {
+	return j.Step(ctx, jobs.TaskDerive, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+		for _, d := range derivations {
+			if d.update != nil && snap.Life == wal.Alive {
+				err = errors.Join(err, d.update(deriver{Job: j, snap: snap, quiet: quiet}, ctx))
+			}
+		}
+		return err
+	})
 }
 
-// Graph is [All] for the commit graph alone, as far as a busy repository has one.
-func Graph(ctx context.Context, j *jobs.Job, lasting func(*wal.State) []*wal.Pack) error {
-	return update(ctx, j, []derivation{{kind: wal.KindGraph, update: deriver.updateGraph}}, false, lasting)
-}
-
-func update(ctx context.Context, j *jobs.Job, due []derivation, quiet bool, lasting func(*wal.State) []*wal.Pack) (err error) {
-	var packs int
-	shared := new(loan)
-	defer shared.close()
-	for made := 0; len(due) > 0 && made <= packs; made++ {
-		var again []derivation
-		err = errors.Join(err, j.Step(ctx, jobs.TaskDerive, func(ctx context.Context, snap *replica.Snapshot) (err error) {
-			again = nil
-			if snap.Life != wal.Alive {
-				return nil
-			}
-			if made == 0 {
-				packs = len(snap.Mergeable())
-			}
-			for _, d := range due {
-				if d.update == nil {
-					continue
-				}
-				if outcome := d.update(deriver{Job: j, snap: snap, quiet: quiet, lasting: lasting, loan: shared}, ctx); errors.Is(outcome, errMore) {
-					again = append(again, d)
-				} else {
-					err = errors.Join(err, outcome)
-				}
-			}
-			return err
-		}))
-		due = again
+// dropLayers drops the commit graph that formats 4 to 8 kept in files of its own, once none of their servers is left.
+func (r deriver) dropLayers(ctx context.Context) error {
+	if r.Replica.Format() < wal.Format9 {
+		return nil
 	}
-	return err
+	return r.drop(ctx, r.snap.DerivedOf(wal.KindGraph))
+}
+
+// IsTooSmall reports whether a repository has no derived files, and fewer than [MinGraphObjects].
+func IsTooSmall(ctx context.Context, j *jobs.Job) (small bool, err error) {
+	err = j.Step(ctx, jobs.TaskDerive, func(ctx context.Context, snap *replica.Snapshot) error {
+		files, err := snap.Files(ctx, snap.Packs)
+		small = len(snap.Derived) == 0 && jobs.CountObjects(files) < MinGraphObjects
+		return err
+	})
+	return small, err
 }
 
 // replace puts the file that write makes, and describes, in the place of some of its kind. If it describes none, they are only dropped.
@@ -205,13 +170,13 @@ func SeemsSound(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.
 
 // IsOfStored is the Check that a file has no object which the packs lack. They are closed, so it need only look for the file's root.
 func IsOfStored(ctx context.Context, _ *jobs.Job, snap *replica.Snapshot, d wal.Derived) error {
-	root := noteOf(d).Root
 	if d.Kind == wal.KindTrunk {
-		root = d.TrunkNote().Tip
+		return errCollected // Nothing reads it, so it goes in any case.
 	}
-	if isEmpty := d.Kind == wal.KindTrunk && d.TrunkNote().TriedMiB > 0; isEmpty || d.Packs > 0 {
+	if d.Packs > 0 {
 		return nil
 	}
+	root := noteOf(d).Root
 	files, err := snap.Files(ctx, snap.Packs)
 	if err != nil {
 		return err
@@ -247,17 +212,14 @@ func IsRight(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Der
 		return err
 	}
 	i := slices.IndexFunc(derivations, func(known derivation) bool { return known.kind == d.Kind })
-	if i < 0 {
-		return nil // A kind that this build does not know, it never reads.
+	if i < 0 || derivations[i].check == nil {
+		return nil // This build never reads that kind.
 	}
-	var file replica.DerivedFile
-	if d.Kind != wal.KindTrunk { // That is read as a pack is.
-		var err error
-		if file, err = snap.ReadDerived(ctx, d); errors.Is(err, replica.ErrNoRoom) {
-			return derivations[i].checkInScratch(ctx, j, snap, d)
-		} else if err != nil {
-			return err
-		}
+	file, err := snap.ReadDerived(ctx, d)
+	if errors.Is(err, replica.ErrNoRoom) {
+		return derivations[i].checkInScratch(ctx, j, snap, d)
+	} else if err != nil {
+		return err
 	}
 	return derivations[i].check(ctx, j, snap, d, file.Bytes)
 }

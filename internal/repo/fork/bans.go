@@ -1,19 +1,16 @@
 package fork
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
 )
 
 // ErrBanned means that a fork, or an undelete, would give a name an object that has been purged from it.
@@ -51,7 +48,7 @@ func (f *forker) takeBans(ctx context.Context, source *replica.Snapshot, child *
 			return nil
 		})
 	}
-	return bans, cmp.Or(err, f.mayBringBans(bans, child))
+	return bans, err
 }
 
 // checkBans returns errOvertaken if the source has been given a ban since the draft, or is gone. A purge that comes later will find the fork.
@@ -72,15 +69,4 @@ func (f *forker) checkBans(ctx context.Context, d draft, listed commit.Head) err
 		return errOvertaken
 	}
 	return nil
-}
-
-// mayBringBans keeps a writer from banning objects of a deleted repository, which would lose the history that reaches them once it is undeleted.
-// From format 7 on, a fork's bans are its own, and bind no other repository of its name.
-func (f *forker) mayBringBans(bans []git.ID, child *wal.State) error {
-	had := child.Log.Banned
-	if f.parent.Replica.Format() >= wal.Format7 || len(child.Log.Recoverable) == 0 || len(had.With(bans)) == len(had.Objects) || f.child.Require(auth.Admin) == nil {
-		return nil
-	}
-	return &access.Denial{Cause: access.Forbidden, Reason: fmt.Sprintf(
-		"the bans of %s would also bind the deleted %s; fork under another name, or with admin access to that one", f.parent.Repo, child.Repo)}
 }

@@ -36,33 +36,38 @@ func (c copier) lacksLFS(lineage []wal.Ancestor) bool {
 
 // replacePacks gives a living repository its own copy of each unpinned pack.
 func (c copier) replacePacks(ctx context.Context, snap *replica.Snapshot) error {
-	start, end := c.state.Condemned()
-	for i := 0; i < len(c.state.Packs); {
-		run := c.state.Packs[i : i+1]
-		if i == start && start < end {
-			run = c.state.Packs[start:end] // It can only be replaced whole.
+	packs := c.state.Packs
+	var end int
+	for start := 0; start < len(packs); start = end + 1 {
+		for end = start; end < len(packs) && !packs[end].Condemned && c.lacks(packs[end].Link.Key); {
+			end++
 		}
-		if !c.lacksPack(run) {
-			i += len(run)
-			continue
-		}
-		for n := i + 1; !run[0].Condemned && n < len(c.state.Packs) && !c.state.Packs[n].Condemned && c.lacks(c.state.Packs[n].Link.Key); n++ {
-			run = c.state.Packs[i : n+1]
-		}
-		i += len(run)
-		repack := &wal.Repack{Inputs: wal.PackNames(run), Outputs: make([]*wal.Pack, len(run)), Forked: c.state.Log.Forked}
-		files, err := snap.Files(ctx, run)
-		for n := 0; n < len(run) && err == nil; n++ {
-			repack.Outputs[n], err = c.copyPack(ctx, run[n], func(w io.Writer) error { return writePack(ctx, w, files[n]) })
-		}
-		if err != nil {
-			return err
-		}
-		if err := c.Propose(ctx, c.state, wal.Entry{Repack: repack}); err != nil {
-			return err
+		if end > start {
+			if err := c.replace(ctx, snap, packs[start:end]); err != nil {
+				return err
+			}
 		}
 	}
+	if condemned := c.state.Condemned(); c.lacksPack(condemned) {
+		return c.replace(ctx, snap, condemned) // They can only be replaced all at once.
+	}
 	return nil
+}
+
+// replace puts a copy in the place of each of some packs.
+func (c copier) replace(ctx context.Context, snap *replica.Snapshot, packs []*wal.Pack) error {
+	repack := &wal.Repack{Inputs: wal.PackNames(packs), Outputs: make([]*wal.Pack, len(packs)), Forked: c.state.Log.Forked}
+	files, err := snap.Files(ctx, packs)
+	for n := 0; n < len(packs) && err == nil; n++ {
+		repack.Outputs[n], err = c.copyPack(ctx, packs[n], func(w io.Writer) error { return writePack(ctx, w, files[n]) })
+		if !c.state.HasRun(packs) {
+			repack.Places = append(repack.Places, n)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.Propose(ctx, c.state, wal.Entry{Repack: repack})
 }
 
 func (c copier) lacksPack(packs []*wal.Pack) bool {
@@ -224,7 +229,8 @@ func (c copier) copyLFS(ctx context.Context, fork *wal.Fork) error {
 	}
 	fork.CopiesLFS = e.RewriteLFS.Copies
 	fork.Ancestors = slices.Clone(fork.Ancestors)
-	fork.Ancestors[0].LFS = wal.Catalog{Tables: e.RewriteLFS.New, Folder: fork.Ancestors[0].LFS.Folder}
+	was := fork.Ancestors[0].LFS
+	fork.Ancestors[0].LFS = wal.Catalog{Tables: e.RewriteLFS.New, Folder: was.Folder, HasPrivate: was.HasPrivate, Purged: was.Purged}
 	for i, a := range fork.Ancestors {
 		prefixes := a.LFSPrefixes()
 		isUsed := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return slices.Contains(prefixes, key.LFSPrefix()) })

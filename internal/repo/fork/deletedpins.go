@@ -3,7 +3,6 @@ package fork
 import (
 	"cmp"
 	"context"
-	"path"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
@@ -44,8 +43,8 @@ func (s *Service) unpinnedOfDeleted(ctx context.Context, snap *replica.Snapshot,
 	return wanted, err
 }
 
-// PinDeleted pins again what the deleted repositories of the job's name borrow. No entry can name these pins, so an undelete
-// does not rely on them: it pins anew, or copies. A sweep that is running finds them by [Service.LateClaims].
+// PinDeleted pins again what the deleted repositories of the job's name borrow, as far as its owners still use it.
+// A sweep may already be deleting any other file, and no entry can give a deleted repository a copy.
 func (s *Service) PinDeleted(ctx context.Context, j *jobs.Job) error {
 	return j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
 		if len(snap.Log.Recoverable) > 0 && snap.Head.Index.Checkpoint.Position < snap.Log.Deleted { // Only a checkpoint names their tables.
@@ -57,32 +56,12 @@ func (s *Service) PinDeleted(ctx context.Context, j *jobs.Job) error {
 			if err != nil {
 				return err
 			}
-			for owner, files := range unpinned {
-				if _, err := s.pinAlone(ctx, holder, owner, files); err != nil {
-					return err
-				}
+			if _, err := s.secure(ctx, holder, unpinned, nil, snap.Repo); err != nil {
+				return err
 			}
 		}
 		return nil
 	})
-}
-
-// LateClaims returns the claims that can be made on files which their owner has given up, and so after a sweep has chosen those.
-func (s *Service) LateClaims(ctx context.Context, owner wal.Repo) (claims []Claim, _ error) {
-	for o, err := range bucket.Objects(ctx, s.Bucket, owner.PinPrefix()+noDigest, "") {
-		if err != nil {
-			return nil, err
-		}
-		if !wal.IsDataKey(o.Key) {
-			continue
-		}
-		p, err := s.readPin(ctx, wal.PinName{Owner: owner, ID: path.Base(o.Key)})
-		if err != nil {
-			return nil, err
-		}
-		claims = append(claims, Claim{Files: p.Files, pin: p.name})
-	}
-	return claims, nil
 }
 
 // membershipsFor returns a name's memberships in the pins on some owners' files. They keep whatever the name uses, though a deleted

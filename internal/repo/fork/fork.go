@@ -147,10 +147,6 @@ type draft struct {
 	from wal.Position
 	// source is the parent's state, of which only the facts may be used.
 	source *wal.State
-	// own is for the files of the parent itself.
-	own joining
-	// copies is the files that were written for the entry.
-	copies []string
 }
 
 func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) {
@@ -189,31 +185,15 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 		f.withdraw(ctx, d.Pins...)
 		return Result{}, err
 	}
-	// Each membership was written after its pin and its files, so a backup that has it has those.
-	needs := slices.Concat(d.own.unsettled, d.copies)
-	for _, m := range d.Pins {
-		needs = append(needs, m.Key())
-	}
-	for _, hook := range d.Hooks {
-		needs = append(needs, child.Repo.HookKey(hook.ID))
-	}
-	verdict, err := f.child.Propose(ctx, child, wal.Entry{Fork: d.Fork, Needs: needs, NeedsTag: d.own.tag})
+	verdict, err := f.child.Propose(ctx, child, wal.Entry{Fork: d.Fork})
 	switch {
 	case errors.Is(err, replica.ErrUnknown):
 	case err != nil || verdict.Code != wal.Accepted:
 		f.withdraw(ctx, d.Pins...)
-		if verdict.Code == wal.Stale && len(d.own.unsettled) > 0 {
-			err = nudge(ctx, f.parent)
-		}
-	case d.own.created || d.Replaces:
+	case d.Replaces:
 		if err = f.Guard(ctx, child.Repo); err != nil {
 			err = fmt.Errorf("%w: %w", replica.ErrUnknown, err)
 		}
-	case len(d.own.unsettled) > 0:
-		_ = f.withLastPin(ctx, f.parent, child.Repo, func(last *lastPin) error { // It only saves reads.
-			last.settled = d.own.unsettled
-			return nil
-		})
 	}
 	return Result{Verdict: verdict, From: d.from, Settings: d.Settings, Hooks: d.Hooks}, err
 }
@@ -268,13 +248,15 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 	}
 	d.Pins, err = f.secure(ctx, holder, wanted, sourcePins, snap.Repo)
 	if err == nil && len(own.Keys) > 0 {
-		if d.own, err = (pinner{Service: f.Service, owner: f.parent, fork: holder, source: snap}).pin(ctx, own); err == nil {
-			d.Pins = append(d.Pins, d.own.Membership)
+		var m wal.Membership
+		if m, err = (pinner{Service: f.Service, owner: f.parent, fork: holder, source: snap}).pin(ctx, own); err == nil {
+			d.Pins = append(d.Pins, m)
 		}
 	}
 	if err == nil && len(wanted) > 0 {
-		d.copies, err = f.doWithout(ctx, d.Fork, child, wal.FileSet{Keys: wanted.keys()})
-		d.Replaces = len(d.copies) > 0 && child.Repo == snap.Repo && f.parent.Replica.Format() >= wal.Format7
+		var copies []string
+		copies, err = f.doWithout(ctx, d.Fork, child, wal.FileSet{Keys: wanted.keys()})
+		d.Replaces = len(copies) > 0 && child.Repo == snap.Repo
 	}
 	if err != nil {
 		f.withdraw(ctx, d.Pins...)
@@ -292,7 +274,7 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 		f.checkpointed = true
 		return nil, cmp.Or(f.checkpointParent(ctx, snap), errOvertaken)
 	}
-	if safe, err := f.isSafe(ctx, snap); err != nil {
+	if safe, err := f.isSafe(ctx, snap, true); err != nil {
 		return nil, err
 	} else if !safe {
 		return nil, cmp.Or(f.Guard(ctx, snap.Repo), errOvertaken)
@@ -301,7 +283,13 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 	fork := &wal.Fork{
 		Ancestors: snap.Lineage(), Pins: snap.Descent.Pins, Packs: snap.PacksToFork(), Derived: snap.Derived, Version: snap.Version(snap.Position),
 		DefaultBranch: cmp.Or(f.Settings.DefaultBranch, snap.DefaultBranch), Settings: f.Settings, Hooks: f.Hooks, LifetimeSeconds: f.LifetimeSeconds,
-		Shortened: snap.Listings == wal.ListingsShortened && !f.DefaultBranchOnly,
+	}
+	fork.ObjectHash, fork.OpenHash = snap.ObjectHash, snap.OpenHash // Either shows that the level is 9.
+	if f.parent.Replica.Format() >= wal.Format9 {
+		fork.AlwaysSmall = !snap.MayHaveOutgrown() || f.DefaultBranchOnly
+		if !f.DefaultBranchOnly || snap.Submodules.Never {
+			fork.Submodules = snap.Submodules
+		}
 	}
 	fork.Settings.DefaultBranch = fork.DefaultBranch
 	fork.Settings.ExternalLFS = f.Settings.ExternalLFS || snap.Settings.ExternalLFS
@@ -334,6 +322,9 @@ func (f *forker) takeRefs(fork *wal.Fork, snap *replica.Snapshot) error {
 			return err
 		case found:
 			taken.Set(ref, 0)
+			if err := snap.CopySuccessors(taken, ref.ID); err != nil {
+				return err
+			}
 			fork.RefCount, fork.BranchesAndTags = 1, 1
 		case snap.RefStats.Count > 0:
 			return ErrNoDefaultBranch
@@ -341,7 +332,7 @@ func (f *forker) takeRefs(fork *wal.Fork, snap *replica.Snapshot) error {
 	} else {
 		fork.Tables, fork.RefCount, fork.BranchesAndTags = snap.Tables, snap.RefStats.Count, snap.RefStats.BranchesAndTags
 	}
-	fork.Changes = taken.EncodeChanges()
+	fork.Changes = taken.Dropping(wal.IsLeftByForks).EncodeChanges()
 	if f.CheckRefs == nil {
 		return nil
 	}

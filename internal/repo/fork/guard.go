@@ -20,10 +20,10 @@ import (
 func (s *Service) Guard(ctx context.Context, repo wal.Repo) error {
 	j := s.NewJob(repo, attempts, nil)
 	defer j.Close()
-	j.Take = j.Replica.Recent // A log only gives up what it borrows, so any state that has the push will do.
+	j.Take = j.Replica.Recent // A log only gives up what it borrows, so an older state will do.
 	return j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
 		j.Take = j.Replica.Confirm
-		safe, err := s.isSafe(ctx, snap)
+		safe, err := s.isSafe(ctx, snap, false)
 		if err == nil && !safe {
 			err = cmp.Or(j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error { return s.makeSafe(ctx, j, snap) }), errOvertaken)
 		}
@@ -42,13 +42,13 @@ func startsFromEarlierFork(snap *replica.Snapshot) bool {
 }
 
 // isSafe reports whether the pins of a repository keep all that it borrows, for as long as it uses that.
-func (s *Service) isSafe(ctx context.Context, snap *replica.Snapshot) (bool, error) {
+// The holds of format 4 will do for a reader. A push moves the log on from that format, so it needs pins.
+func (s *Service) isSafe(ctx context.Context, snap *replica.Snapshot, trustsHolds bool) (bool, error) {
 	wanted, err := borrowed(ctx, snap)
 	if err == nil {
 		_, err = s.strikePinned(ctx, wanted, snap.Descent.Pins, s.relyOn)
 	}
-	// A push would have moved the log on. So this is only to repeat an answer of format 4, or to spare a client an unknown outcome.
-	if err == nil && snap.Head.Index.Format == wal.Format4 {
+	if err == nil && trustsHolds && snap.Head.Index.Format.Legacy().NoPins {
 		err = s.strikeHeld(ctx, wanted, snap.Repo, s.readLog)
 		if loss.Is(err) || isDamage(err) {
 			return false, nil
@@ -66,7 +66,7 @@ func (s *Service) strikePinned(ctx context.Context, wanted usage, pins []wal.Mem
 		if before == 0 {
 			continue
 		}
-		// Both are read after the push was logged, so they need no order.
+		// The fork's log has had the membership since before either read, so they need no order.
 		var kept wal.FileSet
 		done := make(chan error, 1)
 		go func() {
@@ -120,16 +120,12 @@ func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snaps
 
 // copyUnpinnedPast removes from unpinned what it has copied.
 func copyUnpinnedPast(ctx context.Context, j *jobs.Job, state *wal.State, unpinned usage) error {
-	if j.Replica.Format() < wal.Format8 {
-		return nil
-	}
 	copies, err := copier{Job: j, state: state, unpinned: unpinned.keys()}.copyPast(ctx, state.Past)
 	if err != nil || len(copies) == 0 {
 		return err
 	}
 	e := wal.Entry{Repin: &wal.Repin{Pins: state.Descent.Pins, Copies: copies}}
 	for _, c := range copies {
-		e.Needs = append(e.Needs, c.To)
 		unpinned.strike(wal.OwnerOf(c.From), wal.FileSet{Keys: []string{c.From}})
 	}
 	return j.Propose(ctx, state, e)
@@ -231,8 +227,7 @@ func (s *Service) pinAnew(ctx context.Context, p pinner, owner wal.Repo, want wa
 			return err
 		}
 		p.fork.Nonce = wal.NewNonce() // It may have been enrolled in the same pin, and withdrawn.
-		joined, err := p.pin(ctx, kept)
-		m = joined.Membership
+		m, err = p.pin(ctx, kept)
 		return err
 	})
 	if loss.Is(err) || isDamage(err) {

@@ -184,8 +184,17 @@ type Listed struct {
 	// ParentPosition is where its parent had the refs that it began with.
 	ParentPosition  wal.Position `json:"parent_position"`
 	LifetimeSeconds int64        `json:"lifetime_seconds,omitempty"`
-	// Unreadable says that a file of its log is lost or damaged, so only its name is known.
+	// Unreadable says that its index or another file of its log is lost or damaged, so only its name is known.
 	Unreadable bool `json:"unreadable,omitempty"`
+	// Doubtful says that only an earlier self which the parent has forgotten could tell whether this is its fork.
+	Doubtful bool `json:"doubtful,omitempty"`
+}
+
+// ListIsPartial reports whether a build from before format 7 may have dropped earlier selves of a repository. Their
+// forks cannot all be found, or told from those of another undelete of the same deletion.
+func ListIsPartial(parent *wal.State) bool {
+	line := parent.Line()
+	return line.Gapped() && len(line.Repos[0]) > 1 // One that was never undeleted has only its parent's gap.
 }
 
 // List returns the forks of a repository among the next limit names that match some patterns, which are a token's. Next,
@@ -272,24 +281,27 @@ func (s forkList) readListed(ctx context.Context, parent *Kin, repo wal.Repo) (l
 	j := s.NewJob(repo, jobs.BackgroundAttempts, nil)
 	defer j.Close()
 	err := j.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) error {
-		if snap.Life != wal.Alive {
+		if snap.Head.Index.Unused() {
+			return j.Replica.CheckNamed(ctx)
+		} else if snap.Life != wal.Alive {
 			return nil
 		}
 		kinship, forks, err := parent.Judge(ctx, snap, snap.Line())
-		if err != nil || kinship != wal.Related || forks != 1 {
+		if err != nil || kinship == wal.Unrelated || forks != 1 {
 			return err
 		}
 		from, _ := wal.ParentIn(snap.Descent.Ancestors)
-		isOwn := parent.line.Repos[0].Was(from.Incarnation)
+		isOwn, mayBeOwn := parent.line.Repos[0].Was(from.Incarnation), false
 		if !isOwn && parent.line.MayHaveForgottenParentOf(snap.Line()) {
-			isOwn, err = s.mayBeDeleted(ctx, from.Incarnation) // One that lives is nobody's earlier self.
+			mayBeOwn, err = s.mayBeDeleted(ctx, from.Incarnation) // One that lives is nobody's earlier self.
 		}
-		if isOwn {
+		if isOwn || mayBeOwn {
 			l = Listed{Name: repo, Position: snap.Position, ParentPosition: from.Through, LifetimeSeconds: snap.Descent.LifetimeSeconds}
+			l.Doubtful = !isOwn || kinship == wal.Doubtful
 		}
 		return err
 	})
-	if loss.Is(err) || errors.Is(err, wal.ErrFormat) {
+	if loss.Is(err) || errors.Is(err, wal.ErrFormat) || errors.Is(err, wal.ErrLostIndex) {
 		return Listed{Name: repo, Unreadable: true}, nil
 	}
 	return l, err

@@ -67,8 +67,8 @@ func (s *Service) swap(ctx context.Context, p *pin, state wal.PinState) (err err
 }
 
 // enrol writes a new membership.
-func (s *Service) enrol(ctx context.Context, m wal.Membership, opts ...bucket.Option) error {
-	_, err := bucket.Write(ctx, s.Bucket, m.Key(), nil, opts...)
+func (s *Service) enrol(ctx context.Context, m wal.Membership) error {
+	_, err := bucket.Write(ctx, s.Bucket, m.Key(), nil)
 	return err
 }
 

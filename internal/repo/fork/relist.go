@@ -13,7 +13,6 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
-	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -31,7 +30,7 @@ const (
 	gappedPrefix = RelistedKey + "-gapped/"
 )
 
-// Relist returns once every repository is listed under the names that it came from. Below format level 7 it has to read every log each time.
+// Relist returns once every repository is listed under the names that it came from.
 func (s *Service) Relist(ctx context.Context, progress func(string)) error {
 	_, err := s.RelistSound(ctx, progress)
 	return err
@@ -52,13 +51,9 @@ func (s *Service) RelistSound(ctx context.Context, progress func(string)) (damag
 	if (err != nil && !errors.Is(err, bucket.ErrNotFound)) || string(after) == relistedAll {
 		return nil, err
 	}
-	present, err := level.Open(ctx, s.Bucket)
-	if err != nil {
-		return nil, err
-	}
 	save := func(through string, unread []wal.Repo) (err error) {
 		damaged = append(damaged, unread...)
-		if len(damaged) == 0 && present.Format() >= wal.Format7 {
+		if len(damaged) == 0 {
 			_, err = bucket.Write(ctx, s.Bucket, RelistedKey, []byte(through))
 		}
 		return err

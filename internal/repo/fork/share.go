@@ -52,8 +52,8 @@ type lastPin struct {
 	turn   chan struct{}
 	pin    pin
 	joined time.Time
-	// settled is records beyond the pin's list that a fork's entry has had settled.
-	settled []string
+	// durable is the last carried record that a fork has found in the bucket.
+	durable atomic.Pointer[string]
 }
 
 func (s *Service) lastPinOf(parent *jobs.Job, fork wal.Repo) *lastPin {
@@ -89,56 +89,43 @@ type pinner struct {
 	heldFor wal.Repo
 }
 
-// A joining is a membership in a pin that keeps all the files that were asked for.
-type joining struct {
-	wal.Membership
-	// tag, unless empty, is that of the membership's write.
-	tag bucket.Tag
-	// unsettled is records that the fork's entry must need.
-	unsettled []string
-	// created says that the pin became live after the membership was written. So a rollback can leave one without the other.
-	created bool
-}
-
 // pin returns errOvertaken if some file may no longer be safe.
-func (p pinner) pin(ctx context.Context, want wal.FileSet) (m joining, err error) {
+func (p pinner) pin(ctx context.Context, want wal.FileSet) (m wal.Membership, err error) {
 	var (
 		chosen  pin
-		settled []string
+		created bool
 	)
 	err = p.withLastPin(ctx, p.owner, p.fork.Repo, func(last *lastPin) (err error) {
 		if len(want.Without(last.pin.vouched()).Keys) > 0 || (p.source == nil && last.pin.Files.Generation != "") {
 			isChanging := p.source != nil && p.source.Life == wal.Alive && time.Since(last.joined) < openWithin
-			if last.pin, m.created, err = p.findOrCreate(ctx, want, isChanging); err != nil {
+			if last.pin, created, err = p.findOrCreate(ctx, want, isChanging); err != nil {
 				last.pin = pin{}
 				return err
 			}
 		}
-		chosen, settled, last.joined = last.pin, last.settled, time.Now()
+		chosen, last.joined = last.pin, time.Now()
 		return nil
 	})
 	if err != nil {
 		return m, err
 	}
-	m.Membership = wal.Membership{Pin: chosen.name, Fork: p.fork}
-	if !m.created {
-		if err := p.enrol(ctx, m.Membership, bucket.TagInto(&m.tag)); err != nil {
+	m = wal.Membership{Pin: chosen.name, Fork: p.fork}
+	if !created {
+		if err := p.enrol(ctx, m); err != nil {
 			return m, err
 		}
 	}
 	var check errgroup.Group
 	if unlisted := want.Without(wal.FileSet{Keys: chosen.Files.Keys, LFSBefore: math.MaxUint64}); len(unlisted.Keys) > 0 {
-		check.Go(func() (err error) {
-			m.unsettled, err = p.checkUnlisted(ctx, unlisted.Without(wal.FileSet{Keys: settled}))
-			return err
-		})
+		check.Go(func() error { return p.checkSource(ctx) })
+		check.Go(func() error { return p.checkCarried(ctx, unlisted) })
 	}
 	kept, err := p.relyOn(ctx, m.Pin)
 	if err == nil && len(want.Without(kept).Keys) > 0 {
 		err = cmp.Or(p.forget(ctx, m.Pin), errOvertaken)
 	}
 	if err := cmp.Or(check.Wait(), err); err != nil {
-		p.withdraw(ctx, m.Membership)
+		p.withdraw(ctx, m)
 		return m, err
 	}
 	return m, nil
@@ -180,7 +167,7 @@ func (p pinner) findOrCreate(ctx context.Context, want wal.FileSet, open bool) (
 // create makes a live pin, with the fork enrolled, if check accepts a state of the owner that is later than the pin.
 func (p pinner) create(ctx context.Context, prefix string, files wal.FileSet, check func(context.Context, *replica.Snapshot) error) (pin, error) {
 	// A server of format 4 knows no pins, and leaves alone a log that has moved on.
-	if head, _ := p.owner.Replica.Latest(); head.Known() && head.Index.Format == wal.Format4 {
+	if head, _ := p.owner.Replica.Latest(); head.Known() && head.Index.Format.Legacy().NoPins {
 		if err := nudge(ctx, p.owner); err != nil {
 			return pin{}, err
 		}
@@ -234,13 +221,13 @@ func (p pinner) safe(ctx context.Context, snap *replica.Snapshot, want wal.FileS
 	return safe, doubtful, nil
 }
 
-// checkSafe is a new pin's check. The swap that follows settles the files, as one of an index does.
+// checkSafe is a new pin's check.
 func (p pinner) checkSafe(ctx context.Context, snap *replica.Snapshot, want wal.FileSet) error {
 	safe, doubtful, err := p.safe(ctx, snap, want)
 	if err != nil {
 		return err
 	}
-	movedOn := snap.Head.Index.Format != wal.Format4
+	movedOn := !snap.Head.Index.Format.Legacy().NoPins
 	if !movedOn || len(safe.Keys) < len(want.Keys) || (want.Generation != "" && !p.isOpenIn(snap)) {
 		return errOvertaken
 	}
@@ -255,25 +242,30 @@ func (p pinner) isOpenIn(snap *replica.Snapshot) bool {
 	return snap.Continues(p.source.State) && snap.Generation == p.source.Generation
 }
 
-// checkUnlisted is for files that are pinned only by their generation, and so were not checked with the pin. It fails if
-// a rollback has undone the source, and returns those of the files that only an index is sure to have.
-func (p pinner) checkUnlisted(ctx context.Context, unlisted wal.FileSet) (unsettled []string, _ error) {
+// checkSource is for files that are pinned only by their generation, and so were not checked with the pin. It fails if the
+// source is not of the bucket's log.
+func (p pinner) checkSource(ctx context.Context) error {
 	head, err := p.owner.Replica.ConfirmHead(ctx)
-	if err != nil {
-		return nil, err
+	if err == nil && head.Index.Contradicts(p.source.Head.Index) {
+		return errOvertaken
 	}
-	source := p.source.Head.Index
-	if head.Index.Contradicts(source) {
-		return nil, errOvertaken
+	return err
+}
+
+// checkCarried fails if one of those files is a record that only the source's index has, since its committer died.
+func (p pinner) checkCarried(ctx context.Context, unlisted wal.FileSet) error {
+	record, isCarried := p.source.Head.Index.Carried()
+	key, last := record.Link(p.owner.Repo).Key, p.lastPinOf(p.owner, p.fork.Repo)
+	if known := last.durable.Load(); !isCarried || !unlisted.Has(key) || (known != nil && *known == key) {
+		return nil
 	}
-	for _, index := range []*wal.Index{source, head.Index} {
-		for _, u := range index.Unsettled {
-			if key := index.Record(u.Record).Link(p.owner.Repo).Key; unlisted.Has(key) {
-				unsettled = append(unsettled, key)
-			}
-		}
+	err := bucket.Look(ctx, p.Bucket, key)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return cmp.Or(nudge(ctx, p.owner), errOvertaken)
+	} else if err == nil {
+		last.durable.Store(&key)
 	}
-	return slices.Compact(slices.Sorted(slices.Values(unsettled))), nil
+	return err
 }
 
 // goneOf returns, sorted, those of the keys that are not in the bucket.

@@ -14,12 +14,12 @@ import (
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
-// A log keeps each deleted repository for the retention window, as a [wal.DeletedRepo].
+// A log keeps each deleted repository for seven times the retention window, as a [wal.DeletedRepo].
 // Undeleting is a fork of that, under any free name, its own included. So it copies
 // nothing, and pins keep its files, even when the fork and its parent share a log.
 
 // ErrNotRecoverable means that a log has no such deleted repository, or no longer has.
-var ErrNotRecoverable = errors.New("no such deleted repository is within the retention window")
+var ErrNotRecoverable = errors.New("no such deleted repository is still kept")
 
 // A HookMarker returns the id for a new webhook of a repository.
 type HookMarker func(context.Context, bucket.Bucket, *wal.State) (id string, err error)
@@ -49,12 +49,6 @@ func (f *forker) prepareUndelete(ctx context.Context, snap *replica.Snapshot, ch
 	fork.Past = m.PastOf(deleted)
 	if shift := fork.Past.ShiftFor(child); child.Repo != snap.Repo && shift > 0 {
 		fork.ShiftPast(shift)
-		if err := f.Replicas.CatchUpWithLevel(ctx); err != nil {
-			return nil, err
-		}
-		if f.parent.Replica.Format() < wal.Format7 {
-			fork.Past = nil
-		}
 	}
 	fork.Ancestors, err = f.shorten(ctx, fork.Ancestors)
 	return fork, err
@@ -108,5 +102,5 @@ func (s *Service) shorten(ctx context.Context, lineage []wal.Ancestor) ([]wal.An
 
 // canCopyPast reports whether an undelete keeps a file of events that it could not pin. Of the name's own files, those have expired.
 func (f *forker) canCopyPast(ctx context.Context, key string) bool {
-	return f.parent.Replica.Format() >= wal.Format8 && wal.OwnerOf(key) != f.parent.Repo && !errors.Is(bucket.Look(ctx, f.Bucket, key), bucket.ErrNotFound)
+	return wal.OwnerOf(key) != f.parent.Repo && !errors.Is(bucket.Look(ctx, f.Bucket, key), bucket.ErrNotFound)
 }

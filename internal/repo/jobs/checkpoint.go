@@ -46,7 +46,7 @@ func (j *Job) Checkpoint(ctx context.Context, without ...string) error {
 		if snap.Base >= goal {
 			return nil
 		}
-		return checkpointer{j, ctx, snap.State, new([]string)}.install(without)
+		return checkpointer{j, ctx, snap.State}.install(without)
 	})
 }
 
@@ -55,8 +55,6 @@ type checkpointer struct {
 	*Job
 	ctx   context.Context
 	state *wal.State
-	// written is the keys of its new files.
-	written *[]string
 }
 
 func (c checkpointer) install(without []string) (err error) {
@@ -89,7 +87,7 @@ func (c checkpointer) install(without []string) (err error) {
 	if err != nil {
 		return err
 	}
-	installed, err := c.Replica.Install(c.ctx, s, made, *c.written...)
+	installed, err := c.Replica.Install(c.ctx, s, made)
 	if err == nil && !installed {
 		err = replica.ErrOvertaken
 	}
@@ -97,9 +95,7 @@ func (c checkpointer) install(without []string) (err error) {
 }
 
 func (c checkpointer) newKey(kind wal.Kind) string {
-	key := c.Repo.NewKey(c.state.Generation, kind)
-	*c.written = append(*c.written, key)
-	return key
+	return c.Repo.NewKey(c.state.Generation, kind)
 }
 
 func (c checkpointer) write(kind wal.Kind, data []byte) (bucket.Link, error) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -28,7 +28,8 @@ func TestCheckpointsWriteLittleMoreThanTheNewReceipts(t *testing.T) {
 			once := wal.Request{ID: wal.RequestID{15: 1}, Key: &wal.Key{Accounts: []wal.Account{1}}}
 			binary.BigEndian.PutUint64(once.ID[:], uint64(s.Position))
 			v, err := s.Apply(&wal.Entry{
-				ID: wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, Request: once, Refuse: &wal.Refuse{},
+				Format: wal.NewestFormat,
+				ID:     wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, Request: once, Refuse: &wal.Refuse{},
 				Seen: wal.TimeMark{Position: s.Position, Unix: 60*minute + 60*i/keysEach}, ExpiredKeys: s.Timeline.Ago(wal.KeyLifetime),
 			})
 			if err != nil || v.Code != wal.Accepted {
@@ -88,7 +89,7 @@ func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
 				ExpiredKeys: s.Timeline.Ago(wal.KeyLifetime),
 			}
 			tip, _, _ := s.Refs.Get(branch)
-			updates := []wal.Update{{Name: branch, Old: tip.ID, New: git.ID{1, byte(s.Position), byte(s.Position >> 8)}}}
+			updates := []wal.Update{{Name: branch, Old: tip.ID, New: hashtest.ID(1, byte(s.Position), byte(s.Position>>8))}}
 			switch n := r.IntN(40); {
 			case n < 20:
 				e.Request, e.Refuse = once(), &wal.Refuse{Answer: make([]byte, r.IntN(smallSegmentBytes))}
@@ -106,6 +107,7 @@ func TestMergedSegmentsHoldExactlyTheReceipts(t *testing.T) {
 					e.Push.Stack.Landings = append(e.Push.Stack.Landings, l)
 				}
 			}
+			e.Format = wal.NewestFormat
 			must(s.Apply(e))
 			if r.IntN(2) == 0 {
 				continue

@@ -159,6 +159,7 @@ func (j *Job) CopyUnpinnedLFS(ctx context.Context, lineage []wal.Ancestor, s *wa
 	for i := 0; i < len(objects) && err == nil; i++ {
 		if object := objects[i]; !object.Lost && slices.Contains(unpinned, object.LFSPrefix()) {
 			keys[i] = unstampedLFSKey(s, object.OID)
+			keys[i].Private = object.Private
 			err = j.copyLFSObject(ctx, object, keys[i])
 		}
 	}

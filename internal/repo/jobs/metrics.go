@@ -16,6 +16,7 @@ const (
 	TaskFold       Task = "fold"
 	TaskCheckpoint Task = "checkpoint"
 	TaskMerge      Task = "merge"
+	TaskSeal       Task = "seal"
 	TaskExpire     Task = "expire"
 	TaskCollect    Task = "collect"
 	TaskRescue     Task = "rescue"
@@ -41,7 +42,7 @@ func NewMetrics(r prometheus.Registerer) Metrics {
 	byTask := func(name, help string) *prometheus.CounterVec {
 		counters := promauto.With(r).NewCounterVec(opts(name, help), []string{"task"})
 		// A counter that first appears at one shows no increase to an alert.
-		for _, t := range []Task{TaskFold, TaskCheckpoint, TaskMerge, TaskExpire, TaskCollect, TaskRescue, TaskDerive, TaskSnapshot, TaskSweep, TaskVerify, TaskFork, TaskRelease} {
+		for _, t := range []Task{TaskFold, TaskCheckpoint, TaskMerge, TaskSeal, TaskExpire, TaskCollect, TaskRescue, TaskDerive, TaskSnapshot, TaskSweep, TaskVerify, TaskFork, TaskRelease} {
 			counters.WithLabelValues(string(t))
 		}
 		return counters

@@ -74,12 +74,7 @@ func (q *Queue) Run(ctx context.Context, e Entry, job func() error) error {
 	e.Slots = max(1, e.Slots)
 	w := &waiter{e, make(chan struct{})}
 	defer q.change(e, func(o *owner) {
-		select {
-		case <-w.began:
-			o.running -= w.Slots
-		default:
-			o.remove(w)
-		}
+		o.withdraw(w)
 		if key := (repoTask{e.Repo, e.Task}); q.exclusive[key] == w {
 			delete(q.exclusive, key)
 		}
@@ -104,14 +99,14 @@ func (q *Queue) await(ctx context.Context, w *waiter) error {
 }
 
 // Aside is for a running job that has only to wait. Others have its slot until wait returns, and it then has its old place.
-// After an error it has no slot, and must end.
+// After an error it has no slot, and should end.
 func (q *Queue) Aside(ctx context.Context, repo wal.Repo, task Task, wait func() error) error {
 	w := q.find(repo, task)
 	if w == nil {
 		return wait()
 	}
 	q.change(w.Entry, func(o *owner) {
-		o.running -= w.Slots
+		o.withdraw(w)
 		w.began = make(chan struct{})
 	})
 	if err := wait(); err != nil {
@@ -134,6 +129,16 @@ func (q *Queue) IsEmpty() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return len(q.owners) == 0 && len(q.exclusive) == 0
+}
+
+// withdraw takes a job's slots back, or its place among those that wait, if it has either.
+func (o *owner) withdraw(w *waiter) {
+	select {
+	case <-w.began:
+		o.running -= w.Slots
+	default:
+		o.remove(w)
+	}
 }
 
 func (o *owner) remove(w *waiter) {

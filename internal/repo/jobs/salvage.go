@@ -81,6 +81,11 @@ func (j *Job) EachLFSPointer(ctx context.Context, snap *replica.Snapshot, of wal
 
 // EachLFSPointerIn calls fn for each pointer in one of a set's packs.
 func EachLFSPointerIn(ctx context.Context, source *pack.Set, f *pack.File, fn func(oid string)) error {
+	return EachLFSPointerBlob(ctx, source, f, func(p wal.LFSPointer) { fn(p.OID) })
+}
+
+// EachLFSPointerBlob is [EachLFSPointerIn] with the ids of the blobs.
+func EachLFSPointerBlob(ctx context.Context, source *pack.Set, f *pack.File, fn func(wal.LFSPointer)) error {
 	for o, err := range f.All() {
 		var body []byte
 		if err == nil && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
@@ -90,7 +95,7 @@ func EachLFSPointerIn(ctx context.Context, source *pack.Set, f *pack.File, fn fu
 			return err
 		}
 		if oid, _, ok := git.ParseLFSPointer(body); ok {
-			fn(oid)
+			fn(wal.LFSPointer{Blob: o.ID, OID: oid})
 		}
 	}
 	return nil

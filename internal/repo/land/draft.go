@@ -37,8 +37,8 @@ func (o object) content() []byte {
 	return o.body
 }
 
-func packOf(objects []object) ([]byte, error) {
-	var p compose.Pack
+func packOf(h git.Hash, objects []object) ([]byte, error) {
+	p := compose.Pack{Hash: h}
 	for _, o := range objects {
 		header := pack.Header{Kind: pack.Kind(o.kind)}
 		if o.delta != nil {
@@ -53,7 +53,8 @@ func packOf(objects []object) ([]byte, error) {
 
 // A draft is the objects of one landing while it is being merged. It is the [merge.Objects] of that.
 type draft struct {
-	ctx context.Context
+	ctx  context.Context
+	hash git.Hash
 	// stored is the repository's objects, and all is those with the ones that the landing brought.
 	stored, all *pack.Set
 	// uploaded, unless nil, is the landing's upload. It counts as stored.
@@ -68,8 +69,8 @@ type draft struct {
 }
 
 // newDraft takes nil for what there is none of.
-func newDraft(ctx context.Context, stored, brought *pack.Set, stacked map[git.ID]object) *draft {
-	d := &draft{ctx: ctx, stored: stored, all: stored, stacked: stacked, made: make(map[git.ID]object), collected: make(map[git.ID]bool)}
+func newDraft(ctx context.Context, h git.Hash, stored, brought *pack.Set, stacked map[git.ID]object) *draft {
+	d := &draft{ctx: ctx, hash: h, stored: stored, all: stored, stacked: stacked, made: make(map[git.ID]object), collected: make(map[git.ID]bool)}
 	if brought != nil {
 		d.all = brought.Or(stored)
 	}
@@ -124,7 +125,7 @@ func (d *draft) Read(id git.ID) (git.Type, []byte, error) {
 }
 
 func (d *draft) Add(kind git.Type, body []byte) (git.ID, error) {
-	id := git.Hash(kind, body)
+	id := d.hash.Sum(kind, body)
 	d.made[id] = object{id: id, kind: kind, body: body}
 	return id, d.use(int64(len(body)))
 }
@@ -215,7 +216,7 @@ func (d *draft) readBase(id git.ID) (body []byte, _ error) {
 }
 
 func (d *draft) collectChildren(tree, before []byte) error {
-	return git.CompareTrees(before, tree, func(old, e git.TreeEntry) error {
+	return git.CompareTrees(d.hash, before, tree, func(old, e git.TreeEntry) error {
 		if e.Name == nil || e.Mode.Type() == git.TypeCommit {
 			return nil // A submodule's commit is in another repository.
 		}

@@ -3,7 +3,6 @@ package land
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -13,12 +12,9 @@ import (
 
 // The log links an upload whole, so readers could fetch the history that a squash is there to leave out. A large
 // squash is therefore flattened first: its source becomes one commit, with the same merge base, tree and message.
-// That base holds only while the branch has none of the source's own commits, so the order names the oldest of them.
+// That base holds only while the branch has none of the source's own commits, so the order names them.
 
 const baseMoved = "the branch has gained a part of the source"
-
-// flatCommitter has a fixed date, so that a repeat has the same source. The commit that lands has the landing's own.
-const flatCommitter = "Kedge <> 1 +0000"
 
 func baseHasMoved(receipt *wal.Receipt) bool {
 	return receipt.Verdict.Code == wal.Withdrawn && RefusalOf(receipt).Reason == baseMoved
@@ -26,7 +22,7 @@ func baseHasMoved(receipt *wal.Receipt) bool {
 
 // checkBase withdraws a flattened order whose merge base has moved.
 func (k *stack) checkBase(o *order) error {
-	for _, id := range o.FirstCommits {
+	for _, id := range o.Flattened {
 		if has, err := k.has(id); err != nil {
 			return err
 		} else if has {
@@ -76,10 +72,10 @@ func (k *stack) flatten(o *order) ([]byte, error) {
 		return nil, err
 	}
 	// No condemned object is left out, since it may be gone before the pack is checked.
-	d := newDraft(k.ctx, k.snapshot.Live(k.ctx), all.all, nil)
+	d := newDraft(k.ctx, k.snapshot.ObjectHash, k.snapshot.Live(k.ctx), all.all, nil)
 	p, err := k.part(d, o.Source)
 	if err == nil && len(p.own) > 0 {
-		o.FirstCommits = p.firstCommits()
+		o.Flattened = o.commits(p)
 		o.Source, err = k.flatCommit(d, o.Change, p)
 	}
 	if err == nil {
@@ -88,7 +84,7 @@ func (k *stack) flatten(o *order) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return packOf(d.objects)
+	return packOf(d.hash, d.objects)
 }
 
 func (k *stack) flatCommit(d *draft, c Change, p parting) (git.ID, error) {
@@ -96,21 +92,7 @@ func (k *stack) flatCommit(d *draft, c Change, p parting) (git.ID, error) {
 	if err != nil {
 		return git.ID{}, err
 	}
-	next := git.Commit{Tree: p.own[0].Tree, Parents: []git.ID{base.id}, Author: c.Author, Committer: git.Ident(flatCommitter), Message: []byte(c.Message)}
+	next := git.Commit{Tree: p.own[0].Tree, Parents: []git.ID{base.id}, Author: c.Author, Committer: c.Committer, Message: []byte(c.Message)}
 	flat, err := squash(d, commitAt{Commit: next}, p.own)
 	return flat.id, err
-}
-
-// firstCommits returns the source's own commits that have no parent among those. Each of the others descends from one.
-func (p parting) firstCommits() (ids []git.ID) {
-	isOwn := make(map[git.ID]bool)
-	for _, c := range p.own {
-		isOwn[c.id] = true
-	}
-	for _, c := range p.own {
-		if !slices.ContainsFunc(c.Parents, func(parent git.ID) bool { return isOwn[parent] }) {
-			ids = append(ids, c.id)
-		}
-	}
-	return ids
 }

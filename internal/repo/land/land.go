@@ -121,8 +121,6 @@ type Request struct {
 	// Since, unless zero, is the earliest position that is known for the request, and Arrived is when this server got it. See late.go.
 	Since   wal.Position
 	Arrived time.Time
-	// MayRace says that the position in Identity only dates the request, as one does that a client has read by itself.
-	MayRace bool
 	// Grant and Accounts are the sender's, and Administers is as in a [wal.Landing].
 	Grant       *auth.Grant
 	Accounts    []wal.Account
@@ -134,6 +132,8 @@ type Request struct {
 type Result struct {
 	Position wal.Position
 	ID, Tree git.ID
+	// NoChange is nil if the landing has changed the branch, or would.
+	NoChange *wal.NoChange
 }
 
 // A Refusal says why a landing changed nothing.
@@ -200,8 +200,8 @@ type Config struct {
 	Revoked func(context.Context, *auth.Grant) error
 	// Ended says why a token is no longer valid, or else nothing. It fails if it cannot tell.
 	Ended func(_ context.Context, _ *auth.Grant, _ []auth.Signer, validAt time.Time) (reason string, _ error)
-	// InFlight runs a change that a revocation of the token must wait for.
-	InFlight func(*auth.Grant, func() error) error
+	// InFlight runs a change that a revocation of one of the tokens must wait for.
+	InFlight func(_ context.Context, change func(context.Context) error, _ ...*auth.Grant) error
 	// Mark stores a marker by which servers find a repository's waiting landings, and returns its id.
 	Mark func(context.Context, *wal.State) (string, error)
 	// TakeTurns returns a context in which one part of a stacker's work is metered, until done. It ends if the work is cut off.
@@ -288,12 +288,12 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	o.Landing.Actor, o.Landing.Agent = r.Grant.Subject, r.Grant.Agent
 	var adds int64
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
-		if err := cmp.Or(r.checkNamesNoRef(s), r.checkDate(s.State)); err != nil {
+		if err := cmp.Or(r.checkHash(s), r.checkNamesNoRef(s)); err != nil {
 			return err
 		}
 		k, err := l.try(ctx, t, s, o, r)
 		if err == nil {
-			result = Result{Position: s.Position, Tree: k.tip.Tree}
+			result = Result{Position: s.Position, Tree: k.tip.Tree, NoChange: k.last.noChange}
 			adds = k.bytes
 			err = k.requireLFS(ctx, t, r)
 		}
@@ -326,7 +326,13 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	case receipt.Verdict.Code != wal.Accepted:
 		return Result{}, RefusalOf(receipt)
 	}
-	return Result{Position: receipt.Verdict.Position, ID: receipt.New}, nil
+	// Below format 9 the log does not say, and the trial's word stands. So it does for a repeat, whose stacker may have yet
+	// to learn of a raise: only a rewrite of the branch could have let that land, and it would then have been refused.
+	isRepeat := result.NoChange != nil && !result.NoChange.LandedAs.IsZero()
+	if receipt.NoChange != nil || (t.Format() >= wal.Format9 && !isRepeat) {
+		result.NoChange = receipt.NoChange
+	}
+	return Result{Position: receipt.Verdict.Position, ID: receipt.New, NoChange: result.NoChange}, nil
 }
 
 // sendOffer has a landing answered, and charges for its objects and its options.
@@ -348,6 +354,14 @@ func (l *Lander) sendOffer(ctx context.Context, t Target, o *order, offer *push.
 	return receipt, err
 }
 
+// checkHash refuses a landing that has an id of the other hash.
+func (r *Request) checkHash(s *replica.Snapshot) error {
+	if err := s.ObjectHash.Admit(r.Source, *cmp.Or(r.Old, new(git.ID))); err != nil && !s.HashIsOpen() {
+		return &Refusal{Verdict: wal.Verdict{Code: wal.OtherHash}, Reason: err.Error()}
+	}
+	return nil
+}
+
 // checkNamesNoRef refuses a push to a name that a stored ref has too. It may be a mirror's update of that ref.
 func (r *Request) checkNamesNoRef(s *replica.Snapshot) error {
 	if r.PushedTo == "" {
@@ -366,11 +380,14 @@ func StoredRefAdvice(name string) string {
 
 // endTrial gives back the processor, and the memory that a landing does not need while it waits.
 func endTrial(ctx context.Context) {
-	meter := cost.Of(ctx)
+	releaseTrial(ctx)
+	cost.Of(ctx).Pause()
+}
+
+func releaseTrial(ctx context.Context) {
 	for _, purpose := range []string{draftPurpose, linePurpose, stackPurpose, pack.HeldBodies} {
-		meter.Release(purpose)
+		cost.Of(ctx).Release(purpose)
 	}
-	meter.Pause()
 }
 
 // IsBranch reports whether a ref can take landings.
@@ -393,12 +410,15 @@ func (l *Lander) complete(r *Request) (err error) {
 func (l *Lander) receive(ctx context.Context, t Target, r Request) (*push.Offer, error) {
 	if r.From != nil {
 		err := t.WithSnapshot(ctx, t.Confirm, nil, func(s *replica.Snapshot) error {
+			if err := r.checkHash(s); err != nil {
+				return err
+			}
 			// No condemned object is left out, since it may be gone before the pack is checked.
-			d := newDraft(ctx, s.Live(ctx), r.From, nil)
+			d := newDraft(ctx, s.ObjectHash, s.Live(ctx), r.From, nil)
 			err := d.collect(r.Source)
 			if err == nil {
 				var data []byte
-				data, err = packOf(d.objects)
+				data, err = packOf(d.hash, d.objects)
 				r.Pack = bytes.NewReader(data)
 			}
 			return explain(err)

@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
 	"kedge.dev/kedge/internal/log/wal"
@@ -32,7 +33,7 @@ type past struct {
 func grow(t *testing.T, random *rand.Rand, moves, forcedEvery int) (p past) {
 	objects := pack.NewSet(nil)
 	for move := range moves {
-		var made compose.Pack
+		made := compose.Pack{Hash: hashtest.Hash}
 		commit := func(parents ...git.ID) git.ID {
 			who := git.Ident("a <a> 1 +0000")
 			c := git.Commit{Tree: must(made.Add(git.TypeTree, nil)), Parents: parents, Author: who, Committer: who, Message: fmt.Append(nil, len(p.commits))}

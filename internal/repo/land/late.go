@@ -23,8 +23,7 @@ import (
 //   - one with an old value does not apply once the branch has left that;
 //   - one with a source does not apply once the branch has been rewritten, or has had that source landed;
 //   - edits with no old value and no key do not overwrite a file that was written after they arrived, if they are late;
-//   - edits that name a position do not follow a rewrite of the branch, or overwrite a file that was written after it.
-//     If they have a key, and may race, the latter holds only once the position is old;
+//   - edits that name a position do not follow a rewrite of the branch, or overwrite a file that was written after it;
 //   - one that is to wait does not begin to once its source's waiting landing has changed.
 
 // CheckLate refuses edits with no old value and no key, if they would overwrite what was written while they lay waiting.
@@ -51,18 +50,9 @@ func (l *Lander) checkAge(ctx context.Context, o *order) error {
 	return withdrawn("the landing was delayed for so long that you may have given it up; nothing was changed, so try again")
 }
 
-// checkDate refuses a landing whose client has dated it, if the log has gone on for its lifetime since. No repeat of it could pass.
-func (r *Request) checkDate(s *wal.State) error {
-	if since := r.Identity.Since; !r.MayRace || r.Strategy == Edit || since == nil || *since >= s.Timeline.Ago(wal.LandingLifetime) {
-		return nil
-	}
-	return &Refusal{Verdict: wal.Verdict{Code: wal.Outdated}, Reason: "the landing was sent over 30 s ago, and may have been given up; send it anew if you still mean it"}
-}
-
-// catchUp sets Overtaken if the events up to a snapshot call for that. It reads each of them once, unless the order races.
+// catchUp sets Overtaken if the events up to a snapshot call for that. It reads each of them once.
 func (o *order) catchUp(ctx context.Context, s *replica.Snapshot) error {
-	races := o.races(s.State)
-	if o.Checked == 0 || o.Checked >= s.Position || o.Overtaken || (races && o.Landing.Request.Since == nil) {
+	if o.Checked == 0 || o.Checked >= s.Position || o.Overtaken || o.races() {
 		return nil
 	}
 	if s.Log.Deleted > o.Checked {
@@ -70,24 +60,19 @@ func (o *order) catchUp(ctx context.Context, s *replica.Snapshot) error {
 	}
 	ref, exists, err := s.Refs.Get(o.Branch)
 	if err == nil && (!exists || s.ChangedAt(ref) > o.Checked) {
-		o.Overtaken, err = o.findOvertaking(ctx, s, races)
+		o.Overtaken, err = o.findOvertaking(ctx, s)
 	}
-	if err == nil && !races {
+	if err == nil {
 		o.Checked = s.Position
 	}
 	return err
 }
 
 // races reports whether the order is of edits that may overwrite whatever files the branch has.
-func (o *order) races(s *wal.State) bool {
+func (o *order) races() bool {
 	r := o.Landing.Request
-	switch {
-	case o.Strategy != Edit || o.Old != nil || o.Binding:
-		return false
-	case r.Since != nil:
-		return r.Key != nil && *r.Since >= s.Timeline.Ago(wal.LandingLifetime)
-	}
-	return r.Key != nil || time.Since(o.began) < o.lateAfter
+	namesNothing := o.Strategy == Edit && o.Old == nil && r.Since == nil
+	return namesNothing && (r.Key != nil || time.Since(o.began) < o.lateAfter)
 }
 
 // checkStillMeant refuses a landing that is to wait, for any event up to a snapshot that would have dropped it.
@@ -123,13 +108,13 @@ func (o *order) explainExpiry(err error) error {
 	return withdrawn("the request began before the retention window; try again")
 }
 
-func (o *order) findOvertaking(ctx context.Context, s *replica.Snapshot, races bool) (bool, error) {
+func (o *order) findOvertaking(ctx context.Context, s *replica.Snapshot) (bool, error) {
 	for event, err := range history.After(ctx, s.State, s.ReadFile, max(o.Checked+1, s.Born)-1) {
 		if err != nil {
 			return false, o.explainExpiry(err)
 		}
 		i := slices.IndexFunc(event.Updates, func(u wal.Update) bool { return u.Name == o.Branch && u.Old != u.New })
-		if i < 0 || (races && !event.Updates[i].Rewrites()) {
+		if i < 0 {
 			continue
 		}
 		if overtakes, err := o.isOvertakenBy(ctx, s.Objects(ctx), event.Updates[i], event.Landed); overtakes || err != nil {
@@ -157,7 +142,7 @@ func (o *order) isOvertakenBy(ctx context.Context, objects *pack.Set, u wal.Upda
 		if id.IsZero() {
 			continue
 		}
-		c, err := newDraft(ctx, objects, nil, nil).commit(id)
+		c, err := newDraft(ctx, id.Hash(), objects, nil, nil).commit(id)
 		if err != nil {
 			return false, err
 		}
@@ -178,10 +163,10 @@ func (o *order) overwrites(objects compose.Reader, trees []git.ID) (bool, error)
 
 // checkStacked leaves edits for the next stack if an earlier landing of this one overtakes them. The events will then show that.
 func (k *stack) checkStacked(o *order) error {
-	if o.Strategy != Edit || o.Checked == 0 || o.races(k.snapshot.State) {
+	if o.Strategy != Edit || o.Checked == 0 || o.races() {
 		return nil
 	}
-	overwrites, err := o.overwrites(newDraft(k.ctx, k.stored, nil, k.added), k.trees)
+	overwrites, err := o.overwrites(newDraft(k.ctx, k.snapshot.ObjectHash, k.stored, nil, k.added), k.trees)
 	if overwrites || errors.Is(err, errTooLarge) {
 		return errNotNow
 	}

@@ -21,7 +21,7 @@ func (k *stack) requireLFS(ctx context.Context, t push.Target, r Request) error 
 			a.Pointers[o.id] = oid
 		}
 	}
-	objects := searched{newDraft(ctx, k.stored, nil, k.added)}
+	objects := searched{newDraft(ctx, k.snapshot.ObjectHash, k.stored, nil, k.added)}
 	hasRules, err := k.tracksLFS(objects)
 	if err != nil {
 		return err
@@ -48,7 +48,7 @@ func (k *stack) requireLFS(ctx context.Context, t push.Target, r Request) error 
 func (k *stack) tracksLFS(objects searched) (bool, error) {
 	seen := map[git.ID]bool{}
 	for _, o := range k.objects {
-		for it := git.IterTree(o.body); o.kind == git.TypeTree && it.Next(); {
+		for it := git.IterTree(o.id.Hash(), o.body); o.kind == git.TypeTree && it.Next(); {
 			if it.Entry.Special() != git.Gitattributes || seen[it.Entry.ID] {
 				continue
 			}

@@ -29,8 +29,6 @@ const (
 	lineLife       = time.Minute
 	// commitBytes is the memory of one that is kept.
 	commitBytes = 64
-	// A landing in a line's ledger counts as moveWeight commits.
-	moveWeight = 2
 )
 
 var errTooFar = unlandable("the source left the branch too long ago to be landed by the server; rebase it")
@@ -65,7 +63,7 @@ func parentsOf(objects *pack.Set, id git.ID) (parents []walk.Ranked, err error) 
 type line struct {
 	maxSteps int
 
-	// commits is the number of labels, with the weight of the ledger.
+	// commits is the number of labels.
 	commits atomic.Int64
 	// locked has an item while the rest is in use, which can be for turnSteps reads.
 	locked chan struct{}
@@ -73,8 +71,7 @@ type line struct {
 	labels map[git.ID]uint32
 	// unread has the labelled commits whose parents have yet to be labelled.
 	unread walk.Queue
-	// landed alone is of one log. It only says where in the history to look.
-	landed ledger
+	ledger ledger
 }
 
 func newLine(head walk.Ranked, maxSteps int) *line {

@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/push"
@@ -15,7 +16,7 @@ import (
 // The tag was protected after the landing's receiver had tried it.
 func TestStackerRefusesALandingOnANamesake(t *testing.T) {
 	onOneServer(t, func(t *testing.T, l *Lander, r *propose.Proposer) {
-		var objects compose.Pack
+		objects := compose.Pack{Hash: hashtest.Hash}
 		who := must(compose.Ident("ann", "", time.Now()))
 		tip := must(objects.Commit(git.Commit{Tree: must(objects.Add(git.TypeTree, nil)), Author: who, Committer: who}))
 		must(push.Do(t.Context(), r, push.Request{

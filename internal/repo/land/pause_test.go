@@ -27,7 +27,10 @@ func onOneServer(t *testing.T, test func(*testing.T, *Lander, *propose.Proposer)
 		defer r.Close()
 		l := New(Config{
 			Replicas: set, Now: time.Now, Log: slog.New(slog.DiscardHandler),
-			Revoked:   func(context.Context, *auth.Grant) error { return nil },
+			Revoked: func(context.Context, *auth.Grant) error { return nil },
+			InFlight: func(ctx context.Context, change func(context.Context) error, _ ...*auth.Grant) error {
+				return change(ctx)
+			},
 			TakeTurns: func(ctx context.Context, _, _ string) (context.Context, func()) { return ctx, func() {} },
 		})
 		defer l.Close()

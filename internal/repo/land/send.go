@@ -52,16 +52,18 @@ type order struct {
 	// Pack is a stored pack of objects that the repository lacks, and file is that pack, open.
 	Pack []byte
 	file *pack.File
+	// from, unless nil, is another repository's objects, in a trial that is never sent.
+	from *pack.Set
 	// Upload, unless nil, has those objects instead. Lost says that the bucket was found to lack it.
 	Upload *push.Upload `cbor:",omitempty"`
 	lost   bool
-	// FirstCommits is the oldest commits of a source that has been flattened. See flatten.go.
-	FirstCommits []git.ID `cbor:",omitempty"`
+	// Flattened is the commits of a source that has been flattened, that source first. See flatten.go.
+	Flattened []git.ID `cbor:",omitempty"`
+	// inherited is nil until [stack.inheritedOf] has read it.
+	inherited successors
 	// Overtaken says that an event up to Checked keeps the landing from changing the branch. See late.go.
 	Checked   wal.Position
 	Overtaken bool
-	// Binding says that the position of edits with a key binds their files at once.
-	Binding bool `cbor:",omitempty"`
 	// Age is the time since began when the order is sent, since servers' clocks differ.
 	Age   time.Duration
 	began time.Time
@@ -72,8 +74,7 @@ type order struct {
 }
 
 func (l *Lander) newOrder(repo wal.Repo, r Request) *order {
-	binding := r.Strategy == Edit && r.Identity.Key != nil && r.Identity.Since != nil && !r.MayRace
-	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Binding: binding, Checked: r.Since, began: r.Arrived, lateAfter: l.LateAfter, Landing: wal.Landing{
+	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, began: r.Arrived, lateAfter: l.LateAfter, Landing: wal.Landing{
 		Accounts: r.Accounts, Administers: r.Administers, Request: r.Identity, Landed: wal.Landed{Source: r.Source, Options: r.Options},
 	}}
 }
@@ -199,7 +200,7 @@ func (l *Lander) call(ctx context.Context, to cluster.Member, body []byte, lastM
 		return err
 	}
 	defer l.watchdog.Watch(to, cancel)()
-	_, err := l.peers.Call(ctx, to, landCall, body)
+	_, err := l.peers.Call(cluster.Alone(ctx), to, landCall, body) // A stacker that wakes from a pause must see that this has left.
 	if err == nil {
 		l.watchdog.Heard(to)
 	}
@@ -285,7 +286,10 @@ func (l *Lander) prepare(ctx context.Context, o *order) error {
 	_ = o.catchUp(ctx, s) // As below.
 	if k, err := l.newStack(ctx, s, o.Branch); err == nil && o.Strategy != Edit && !k.tip.id.IsZero() {
 		if d, err := k.newDraft(o); err == nil {
-			_, _ = k.part(d, o.Source) // The stack will meet any failure again, and log it.
+			// The stack will meet any failure again, and log it.
+			if p, err := k.part(d, o.Source); err == nil && len(p.own) > 0 {
+				_, _ = k.landedAs(d, o, p)
+			}
 		}
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
@@ -17,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/walk"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -29,6 +29,10 @@ const (
 	maxMessageBytes = 3 << 20
 )
 
+// NoReviewAdvice is for someone who takes [RefPrefix] to mean what it does in Gerrit or Gitea.
+const NoReviewAdvice = "a push to " + RefPrefix + "BRANCH merges at once here; to have the change reviewed, push it to a branch of its own; " +
+	"to merge it now, leave out the review's options"
+
 // errNotNow means that a landing is refused on top of others, and may not be by itself.
 var errNotNow = errors.New("the landing must wait for the next stack")
 
@@ -36,6 +40,7 @@ var errNotNow = errors.New("the landing must wait for the next stack")
 type stack struct {
 	ctx      context.Context
 	snapshot *replica.Snapshot
+	replicas *propose.Set
 	// stored is the snapshot's objects, and uploaded.
 	stored *pack.Set
 	branch string
@@ -51,8 +56,9 @@ type stack struct {
 	trees []git.ID
 	// merged is the commits that the stack has added to the history.
 	merged map[git.ID]bool
-	// sources is those of the landings that it has taken.
-	sources moves
+	// successors is what its squashes and rebases have made, and last is what its latest landing did.
+	successors successors
+	last       outcome
 	// objects is what the repository lacks of that history. Added is the same by id, and bytes is about their stored size.
 	objects []object
 	added   map[git.ID]object
@@ -64,6 +70,16 @@ type stack struct {
 	uploaded *pack.Set
 	// opened is all the orders whose uploads have been read.
 	opened []*order
+}
+
+// An outcome is what one landing does to its branch.
+type outcome struct {
+	tip commitAt
+	// merged is the commits of the source that become part of the branch's history, and made stands for the others.
+	merged []commitAt
+	made   []wal.Successor
+	// noChange is nil unless the tip stays as it was.
+	noChange *wal.NoChange
 }
 
 // A commitAt is a commit with its id.
@@ -83,7 +99,7 @@ func (c commitAt) checkText() error {
 }
 
 func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string) (*stack, error) {
-	k := &stack{ctx: ctx, snapshot: s, stored: s.Objects(ctx), branch: name, sources: moves{}, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
+	k := &stack{ctx: ctx, snapshot: s, replicas: l.Replicas, stored: s.Objects(ctx), branch: name, successors: successors{}, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
 	ref, exists, err := s.Refs.Get(name)
 	if err != nil || !exists {
 		return k, err
@@ -92,7 +108,7 @@ func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string)
 		return nil, err
 	}
 	k.line = once(func() (*line, error) { return l.lines.of(ctx, branch{s.Repo, name}, s.Position, k.stored, k.start) })
-	k.tip, err = newDraft(ctx, k.stored, nil, nil).commit(ref.ID)
+	k.tip, err = newDraft(ctx, k.snapshot.ObjectHash, k.stored, nil, nil).commit(ref.ID)
 	k.trees = []git.ID{k.tip.Tree}
 	return k, err
 }
@@ -118,15 +134,15 @@ func (k *stack) newDraft(o *order) (*draft, error) {
 		if err != nil {
 			return nil, err
 		}
-		d := newDraft(k.ctx, k.stored.Or(uploaded), nil, k.added)
+		d := newDraft(k.ctx, k.snapshot.ObjectHash, k.stored.Or(uploaded), nil, k.added)
 		d.uploaded = uploaded
 		return d, nil
 	}
-	var brought *pack.Set
+	brought := o.from
 	if o.file != nil {
 		brought = pack.NewSet(k.stored.Cache(), o.file).Metered(cost.Of(k.ctx))
 	}
-	return newDraft(k.ctx, k.stored, brought, k.added), nil
+	return newDraft(k.ctx, k.snapshot.ObjectHash, k.stored, brought, k.added), nil
 }
 
 // add lands a change on the stack. If it fails, the stack is as it was.
@@ -147,7 +163,8 @@ func (k *stack) add(o *order) error {
 	if err != nil {
 		return err
 	}
-	tip, merged, err := k.make(d, o.Change)
+	result, err := k.make(d, o)
+	tip := result.tip
 	if err == nil && o.Overtaken && tip.id != k.tip.id {
 		return o.tooLate()
 	}
@@ -173,7 +190,7 @@ func (k *stack) add(o *order) error {
 	if err := cmp.Or(err, cost.Of(k.ctx).Reserve(stackPurpose, heldBytes)); err != nil {
 		return explain(err)
 	}
-	k.sources.note(o.Source, move{old: k.tip.id, new: tip.id})
+	k.last = result
 	k.tip = tip
 	k.trees = append(k.trees, tip.Tree)
 	k.heldBytes = heldBytes
@@ -183,8 +200,15 @@ func (k *stack) add(o *order) error {
 		k.uploads = append(k.uploads, o.Upload)
 		k.bytes += int64(len(o.Upload.Tail))
 	}
-	for _, c := range merged {
+	for _, c := range result.merged {
 		k.merged[c.id] = true
+	}
+	for _, next := range result.made {
+		k.merged[next.Commit] = true // The repository may have it already, from a landing that was undone.
+		for _, id := range next.Of {
+			k.successors[id] = append(k.successors[id], next.Commit)
+			k.bytes += successorBytes
+		}
 	}
 	for _, o := range d.objects {
 		k.objects = append(k.objects, o)
@@ -198,6 +222,14 @@ func (k *stack) add(o *order) error {
 }
 
 func (k *stack) errNoBranch() error {
+	// Gerrit takes options after a %, and Gitea a topic after the branch's name.
+	other, err := k.snapshot.Refs.Conflict(k.branch, "")
+	switch {
+	case err != nil:
+		return err
+	case strings.Contains(k.branch, "%"), other != "" && len(other) < len(k.branch):
+		return unlandable("the branch %s does not exist; if you meant to open a review, %s", k.branch, NoReviewAdvice)
+	}
 	return unlandable("the branch %s does not exist; push it first", k.branch)
 }
 
@@ -212,58 +244,64 @@ func explain(err error) error {
 	return err
 }
 
-// make returns the branch's next value, and the commits of the source that become part of its history.
-func (k *stack) make(d *draft, c Change) (tip commitAt, merged []commitAt, err error) {
-	if c.Strategy == Edit {
-		tip, err = k.edit(d, c)
-		return tip, nil, err
+// make works out a landing, and leaves the stack as it is.
+func (k *stack) make(d *draft, o *order) (outcome, error) {
+	if o.Strategy == Edit {
+		tip, err := k.edit(d, o.Change)
+		return outcome{tip: tip}, err
 	}
-	p, err := k.part(d, c.Source)
+	p, err := k.part(d, o.Source)
 	if err != nil || len(p.own) == 0 {
-		return k.tip, nil, err
+		return k.unchanged(o.Source), err
 	}
-	source := p.own[0]
-	earlier := &sourcePast{stack: k, source: source.id, base: p.bases[0]}
-	earlier.expired = sync.OnceValues(func() (move, error) { return earlier.expiredLanding(d, p.own) })
+	if as, err := k.landedAs(d, o, p); err != nil || !as.IsZero() {
+		return k.unchanged(as), err
+	}
 	isMerge := func(c commitAt) bool { return len(c.Parents) != 1 }
 	switch {
-	case c.Strategy == Rebase && slices.ContainsFunc(p.own, isMerge):
-		return tip, nil, unlandable("a merge commit cannot be rebased; land it by merge or squash")
-	case slices.Contains(p.bases, k.tip.id) && c.Strategy != Squash:
-		return source, p.own, nil
-	case c.Strategy == FastForward:
+	case o.Strategy == Rebase && slices.ContainsFunc(p.own, isMerge):
+		return outcome{}, unlandable("a merge commit cannot be rebased; land it by merge or squash")
+	case slices.Contains(p.bases, k.tip.id) && o.Strategy != Squash:
+		return outcome{tip: p.own[0], merged: p.own}, nil
+	case o.Strategy == FastForward:
 		r := refusal(wal.NotForward)
 		r.Reason = "the source does not descend from the branch, so it is not a fast-forward"
-		return tip, nil, r
-	case c.Strategy == Rebase:
-		tip, err = k.rebase(d, c, p.own, earlier)
-		return tip, nil, err
+		return outcome{}, r
+	case o.Strategy == Rebase:
+		return k.rebase(d, o.Change, p.own)
 	}
+	return k.mergeOrSquash(d, o, p)
+}
+
+func (k *stack) unchanged(landedAs git.ID) outcome {
+	return outcome{tip: k.tip, noChange: &wal.NoChange{LandedAs: landedAs}}
+}
+
+func (k *stack) mergeOrSquash(d *draft, o *order, p parting) (result outcome, _ error) {
 	base, err := k.base(d, p.bases)
 	if err != nil {
-		return tip, nil, err
+		return result, err
 	}
-	earlier.base = base.id
-	if c.Strategy == Squash {
-		earlier.flat = sync.OnceValues(func() (git.ID, error) { return k.flatCommit(newDraft(k.ctx, d.all, nil, k.added), c, p) })
+	source := p.own[0]
+	next := commitAt{Commit: git.Commit{Parents: []git.ID{k.tip.id}, Author: o.Author, Committer: o.Committer, Message: []byte(o.Message)}}
+	if next.Tree, err = merge.Trees(k.ctx, d, base.Tree, k.tip.Tree, source.Tree); err != nil {
+		return result, err
 	}
-	next := commitAt{Commit: git.Commit{Parents: []git.ID{k.tip.id}, Author: c.Author, Committer: c.Committer, Message: []byte(c.Message)}}
-	if next.Tree, err = merge.TreesOnce(k.ctx, d, base.Tree, k.tip.Tree, source.Tree, earlier); err != nil {
-		return tip, nil, err
-	}
-	if c.Strategy == Squash {
+	if o.Strategy == Squash {
 		if next.Tree == k.tip.Tree {
-			return k.tip, nil, nil
+			return k.unchanged(git.ID{}), nil
 		}
-		tip, err = squash(d, next, p.own)
-		return tip, nil, err
+		result.tip, err = squash(d, next, p.own)
+		result.made = []wal.Successor{k.squashedInto(result.tip.id, o.commits(p))}
+		return result, err
 	}
 	next.Parents = append(next.Parents, source.id)
-	if c.Message == "" {
-		next.Message = fmt.Appendf(nil, "Merge commit '%s' into %s", source.id, strings.TrimPrefix(k.branch, "refs/heads/"))
+	if o.Message == "" {
+		next.Message = fmt.Appendf(nil, "Merge commit '%s' into %s", source.id, shortName(k.branch))
 	}
-	tip, err = d.addCommit(next)
-	return tip, p.own, err
+	result.tip, err = d.addCommit(next)
+	result.merged = p.own
+	return result, err
 }
 
 func (k *stack) edit(d *draft, c Change) (next commitAt, err error) {
@@ -277,7 +315,7 @@ func (k *stack) edit(d *draft, c Change) (next commitAt, err error) {
 		}
 	}
 	next.Commit = git.Commit{Parents: []git.ID{k.tip.id}, Author: c.Author, Committer: c.Committer, Message: []byte(c.Message)}
-	if next.Tree, err = compose.Tree(d, k.tip.Tree, c.Edits); err != nil {
+	if next.Tree, err = compose.Tree(d.hash, d, k.tip.Tree, c.Edits); err != nil {
 		return next, err
 	}
 	return d.addCommit(next)
@@ -301,54 +339,40 @@ func (k *stack) patchAgain(d *draft, c Change, paths []string) ([]compose.Edit, 
 	return append(edits, c.Edits[c.Patched:]...), err
 }
 
-func (k *stack) rebase(d *draft, c Change, own []commitAt, earlier *sourcePast) (commitAt, error) {
+// rebase gives a commit that it drops the successor of the next one that it keeps, or else of the last.
+func (k *stack) rebase(d *draft, c Change, own []commitAt) (outcome, error) {
 	if len(own) > maxRebasedCommits {
-		return commitAt{}, unlandable("over %d commits cannot be rebased; land them by merge or squash", maxRebasedCommits)
+		return outcome{}, unlandable("over %d commits cannot be rebased; land them by merge or squash", maxRebasedCommits)
 	}
-	tip := k.tip
-	if repeats, err := k.isRepeat(d, own, earlier); repeats || err != nil {
-		return tip, err
-	}
+	result := outcome{tip: k.tip}
+	var taken []git.ID
 	for _, next := range slices.Backward(own) {
 		parent, err := d.commit(next.Parents[0])
 		if err := cmp.Or(err, next.checkText()); err != nil {
-			return tip, err
+			return result, err
 		}
+		taken = append(taken, next.id)
 		wasEmpty := next.Tree == parent.Tree
-		if next.Tree, err = merge.TreesOnce(k.ctx, d, parent.Tree, tip.Tree, next.Tree, earlier); err != nil {
-			return tip, err
+		if next.Tree, err = merge.Trees(k.ctx, d, parent.Tree, result.tip.Tree, next.Tree); err != nil {
+			return result, err
 		}
-		if next.Tree == tip.Tree && !wasEmpty {
+		if next.Tree == result.tip.Tree && !wasEmpty {
 			continue
 		}
-		next.Parents = []git.ID{tip.id}
+		next.Parents = []git.ID{result.tip.id}
 		next.Committer = c.Committer
-		if tip, err = d.addCommit(next); err != nil {
-			return tip, err
+		if result.tip, err = d.addCommit(next); err != nil {
+			return result, err
 		}
+		result.made = append(result.made, wal.Successor{Commit: result.tip.id, Of: taken})
+		taken = nil
 	}
-	return tip, nil
-}
-
-// isRepeat reports whether this very source has been landed, and the branch still has all that its commits change together.
-// By itself, a commit that a later one amends would look new.
-func (k *stack) isRepeat(d *draft, own []commitAt, earlier *sourcePast) (bool, error) {
-	if len(own) == 1 {
-		return false, nil
+	if len(result.made) == 0 {
+		return k.unchanged(git.ID{}), nil
 	}
-	trial := newDraft(k.ctx, d.all, nil, k.added) // The rebase keeps all of its own allowance.
-	base, err := trial.commit(own[len(own)-1].Parents[0])
-	if err != nil {
-		return false, err
-	}
-	tree, err := merge.Trees(k.ctx, trial, base.Tree, k.tip.Tree, own[0].Tree)
-	if _, refused := errors.AsType[*Refusal](explain(err)); refused {
-		return false, nil
-	} else if err != nil || tree != k.tip.Tree {
-		return false, err
-	}
-	last, err := earlier.anyLanding()
-	return last != move{}, err
+	last := &result.made[len(result.made)-1]
+	last.Of = append(last.Of, taken...)
+	return result, nil
 }
 
 // squash gives a commit the author of the source, and the messages of its commits, unless it has its own.
@@ -429,6 +453,16 @@ func (k *stack) has(id git.ID) (bool, error) {
 	return line.has(k.ctx, k.stored, k.start, walk.Ranked{ID: id, Level: o.Level})
 }
 
+// lineFrom returns a line that has a commit among its values. A source that has merged the branch now and then has
+// bases that were all values of the branch's own.
+func (k *stack) lineFrom(c walk.Ranked) (*line, error) {
+	line, err := k.line()
+	if err == nil && !line.wasValue(k.ctx, c) {
+		line = newLine(c, maxPrivateSteps)
+	}
+	return line, err
+}
+
 // base returns the one of some commits that has all the others in its history.
 func (k *stack) base(d *draft, candidates []git.ID) (commitAt, error) {
 	var ranks []walk.Ranked
@@ -440,13 +474,9 @@ func (k *stack) base(d *draft, candidates []git.ID) (commitAt, error) {
 		ranks = append(ranks, r)
 	}
 	best := slices.MaxFunc(ranks, func(a, b walk.Ranked) int { return cmp.Compare(a.Level, b.Level) })
-	line, err := k.line()
+	line, err := k.lineFrom(best)
 	if err != nil {
 		return commitAt{}, err
-	}
-	// A source that has merged the branch now and then has bases that were all values of it.
-	if !line.wasValue(k.ctx, best) {
-		line = newLine(best, maxPrivateSteps)
 	}
 	for _, other := range ranks {
 		if has, err := line.has(k.ctx, d.all, best, other); err != nil {

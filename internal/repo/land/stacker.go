@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/base/hangup"
@@ -149,12 +150,13 @@ func (k *stacker) round(s *replica.Snapshot) (err error) {
 		stack.check = k.checker(ctx, target)
 	}
 	update := wal.Update{Name: k.name, Old: stack.tip.id, ForwardOnly: true}
-	landings, tried, err := k.fill(s, stack, waiters)
+	format := k.replica.Format()
+	landings, tried, err := k.fill(s, stack, waiters, format)
 	if err != nil {
 		return err
 	}
 	update.New = stack.tip.id
-	data, err := packOf(stack.objects)
+	data, err := packOf(stack.snapshot.ObjectHash, stack.objects)
 	if err != nil {
 		return err
 	}
@@ -173,7 +175,7 @@ func (k *stacker) round(s *replica.Snapshot) (err error) {
 			r.Tails[u.Pack.Tail.Name()] = u.Tail
 		}
 	}
-	_, err = push.Do(ctx, &guarded{at: target, stacker: k, orders: tried, holdUntil: oldest.sent.Add(maxHeld)}, r)
+	_, err = push.Do(ctx, &guarded{at: target, stacker: k, orders: tried, format: format, holdUntil: oldest.sent.Add(maxHeld)}, r)
 	return k.judge(err, len(landings))
 }
 
@@ -231,7 +233,7 @@ func (k *stacker) yield(s *replica.Snapshot, waiters []*waiter) bool {
 }
 
 // fill adds landings to a stack until it is full, and returns their outcomes, and the orders of those that were not withdrawn.
-func (k *stacker) fill(s *replica.Snapshot, stack *stack, waiters []*waiter) (landings []wal.Landing, tried []*order, _ error) {
+func (k *stacker) fill(s *replica.Snapshot, stack *stack, waiters []*waiter, format wal.Format) (landings []wal.Landing, tried []*order, _ error) {
 	begun, seen := time.Now(), make(map[wal.RequestID]bool)
 	var textBytes int64
 	for _, w := range inTurns(waiters, 0) {
@@ -269,6 +271,8 @@ func (k *stacker) fill(s *replica.Snapshot, stack *stack, waiters []*waiter) (la
 		}
 		if l.Code != wal.Accepted {
 			l.Options = nil
+		} else if format >= wal.Format9 {
+			l.Successors, l.NoChange = stack.last.made, stack.last.noChange
 		}
 		textBytes += int64(len(l.Refusal)) + push.OptionBytes(l.Options)
 		l.New = stack.tip.id
@@ -349,23 +353,39 @@ type guarded struct {
 	stacker   *stacker
 	orders    []*order
 	holdUntil time.Time
+	// format is the one for which the stack was made. An entry of a later one would lack its successors.
+	format wal.Format
 }
 
 func (g *guarded) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, error) {
 	s.HoldUntil = g.holdUntil
 	s.Guard = func(ctx context.Context) error {
+		if g.stacker.replica.Format() != g.format {
+			return &push.Refusal{Reason: "the format level was raised"}
+		}
 		if slices.ContainsFunc(g.orders, func(o *order) bool { return g.stacker.Revoked(ctx, o.Grant) != nil }) {
 			return &push.Refusal{Reason: "a token was revoked"}
 		}
 		return nil
 	}
-	return g.stacker.replica.Submit(ctx, s)
+	var (
+		grants  []*auth.Grant
+		verdict wal.Verdict
+	)
+	for _, o := range g.orders {
+		grants = append(grants, o.Grant)
+	}
+	err := g.stacker.InFlight(ctx, func(ctx context.Context) (err error) {
+		verdict, err = g.stacker.replica.Submit(ctx, s)
+		return err
+	}, grants...)
+	return verdict, err
 }
 
 // checker returns a function that checks objects as a push's are.
 func (l *Lander) checker(ctx context.Context, t push.Target) func(*pack.Set, []object, git.ID) error {
 	return func(uploaded *pack.Set, objects []object, tip git.ID) error {
-		data, err := packOf(objects)
+		data, err := packOf(tip.Hash(), objects)
 		if err != nil {
 			return err
 		}

@@ -19,6 +19,8 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -33,6 +35,7 @@ type world struct {
 	trees sync.Map
 	*testing.T
 	store  *buckettest.Memory
+	level  *level.Level
 	lander *Lander
 	target openDoor
 	other  *propose.Proposer
@@ -50,9 +53,16 @@ type openDoor struct{ *propose.Proposer }
 
 func (openDoor) Charge(_ context.Context, _ int64, send func() error) error { return send() }
 
-func inWorld(t *testing.T, story func(*world)) {
+func inWorld(t *testing.T, story func(*world)) { inWorldAt(t, wal.NewestFormat, story) }
+
+func inWorldAt(t *testing.T, format wal.Format, story func(*world)) {
+	if format < wal.Format9 {
+		hashtest.NeedSHA1(t)
+	}
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, store: buckettest.NewMemory()}
+		w.level = must(level.Open(t.Context(), w.store))
+		w.raise(format)
 		client := w.store.Client()
 		client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			err := apply()
@@ -67,7 +77,10 @@ func inWorld(t *testing.T, story func(*world)) {
 		_, w.other = w.start(w.store)
 		w.lander = New(Config{
 			Replicas: set, Now: time.Now, Log: slog.New(slog.DiscardHandler),
-			Revoked:   func(context.Context, *auth.Grant) error { w.step(); return nil },
+			Revoked: func(context.Context, *auth.Grant) error { w.step(); return nil },
+			InFlight: func(ctx context.Context, change func(context.Context) error, _ ...*auth.Grant) error {
+				return change(ctx)
+			},
 			TakeTurns: func(ctx context.Context, _, _ string) (context.Context, func()) { w.step(); return ctx, func() {} },
 		})
 		defer w.lander.Close()
@@ -78,7 +91,7 @@ func inWorld(t *testing.T, story func(*world)) {
 
 func (w *world) start(store *buckettest.Memory) (*propose.Set, *propose.Proposer) {
 	disk := must(cache.Open(w.TempDir(), 0))
-	set := propose.New(replica.Config{Bucket: store, Cache: disk}, propose.Config{})
+	set := propose.New(replica.Config{Bucket: store, Cache: disk}, propose.Config{Level: w.level})
 	r := set.Open(uploadedTo)
 	w.Cleanup(func() {
 		r.Close()
@@ -86,6 +99,12 @@ func (w *world) start(store *buckettest.Memory) (*propose.Set, *propose.Proposer
 		disk.Close()
 	})
 	return set, r
+}
+
+func (w *world) raise(to wal.Format) {
+	if err := w.level.Raise(w.Context(), to); err != nil {
+		w.Error(err)
+	}
 }
 
 func (w *world) step(written ...string) {
@@ -116,13 +135,13 @@ func (w *world) commit(from git.ID, path string, content []byte) (git.ID, *bytes
 	s := must(w.other.Confirm(w.Context()))
 	defer s.Release()
 	var (
-		made    compose.Pack
+		made    = compose.Pack{Hash: hashtest.Hash}
 		objects = s.Objects(w.Context())
 		c       = git.Commit{Author: git.Ident("a <a> 1 +0000"), Committer: git.Ident("a <a> 1 +0000")}
 	)
 	if !from.IsZero() {
 		c.Parents = []git.ID{w.root}
-		c.Tree = must(newDraft(w.Context(), objects, nil, nil).commit(from)).Tree
+		c.Tree = must(newDraft(w.Context(), hashtest.Hash, objects, nil, nil).commit(from)).Tree
 	}
 	c.Tree = must(made.Tree(objects, c.Tree, []compose.Edit{{Path: path, Content: content}}))
 	id := must(made.Commit(c))
@@ -185,13 +204,13 @@ func (w *world) check(ids ...git.ID) (files, served int) {
 	defer s.Release()
 	ref, _, _ := s.Refs.Get(git.DefaultBranch)
 	objects := s.Objects(w.Context())
-	d := newDraft(w.Context(), nil, nil, nil)
+	d := newDraft(w.Context(), hashtest.Hash, nil, nil, nil)
 	d.all = objects
 	if err := d.collect(ref.ID); err != nil {
 		w.Fatalf("the branch is not whole: %v", err)
 	}
 	_, tree, _ := objects.Read(must(d.commit(ref.ID)).Tree)
-	for it := git.IterTree(tree); it.Next(); {
+	for it := git.IterTree(hashtest.Hash, tree); it.Next(); {
 		files++
 	}
 	for _, id := range ids {
@@ -219,24 +238,18 @@ func atEveryStep(t *testing.T, story func(w *world, strategy Strategy, seed byte
 }
 
 func TestLargeLandingOutlastsTheLossOfItsUploadAtEveryStep(t *testing.T) {
-	for name, closes := range map[string]bool{"to a sweep": true, "to a restore": false} {
-		t.Run(name, func(t *testing.T) {
-			atEveryStep(t, func(w *world, strategy Strategy, seed byte) {
-				w.happen = func() {
-					if closes {
-						w.log(wal.Entry{Condemn: &wal.Condemn{}})
-					}
-					w.sweep()
-				}
-				if err := w.land(w.large(w.root, "large", seed, strategy)); err != nil {
-					w.Fatal(err)
-				}
-				if files, _ := w.check(); files != 2 || len(w.packs) > 2 {
-					w.Errorf("the branch has %d files, after %d uploads", files, len(w.packs))
-				}
-			})
-		})
-	}
+	atEveryStep(t, func(w *world, strategy Strategy, seed byte) {
+		w.happen = func() {
+			w.log(wal.Entry{Condemn: &wal.Condemn{}})
+			w.sweep()
+		}
+		if err := w.land(w.large(w.root, "large", seed, strategy)); err != nil {
+			w.Fatal(err)
+		}
+		if files, _ := w.check(); files != 2 || len(w.packs) > 2 {
+			w.Errorf("the branch has %d files, after %d uploads", files, len(w.packs))
+		}
+	})
 }
 
 // The source names a file that only another branch has. No merge reads it, so only the receiver can tell that the upload needs it.
@@ -359,8 +372,8 @@ func TestLargeSquashWhoseFirstCommitLandsAtAnyStepHasGitsResult(t *testing.T) {
 		large := make([]byte, maxSentBytes+1)
 		rand.NewChaCha8([32]byte{seed}).Read(large)
 		s := must(w.other.Confirm(w.Context()))
-		var made compose.Pack
-		c := must(newDraft(w.Context(), s.Objects(w.Context()), nil, nil).commit(first)).Commit
+		made := compose.Pack{Hash: hashtest.Hash}
+		c := must(newDraft(w.Context(), hashtest.Hash, s.Objects(w.Context()), nil, nil).commit(first)).Commit
 		c.Parents = []git.ID{first}
 		c.Tree = must(made.Tree(s.Objects(w.Context()), c.Tree, []compose.Edit{{Path: "large", Content: large}, {Path: "scaffold", Delete: true}}))
 		s.Release()

@@ -49,10 +49,7 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request) (
 	stored := storedOrder{
 		Strategy: r.Strategy, Old: r.Old, Message: r.Message, Author: r.Author, Committer: r.Committer, Options: r.Options,
 		Administers: r.Administers, Token: r.Grant.ID, Parents: r.Grant.Parents, ExpiresUnix: r.Grant.Expires.Unix(), Accounts: r.Accounts,
-	}
-	if t.Format() >= wal.Format7 {
-		stored.Signers = r.Grant.Signers()
-		stored.TrustedUnixMicros = r.Arrived.UnixMicro()
+		Signers: r.Grant.Signers(), TrustedUnixMicros: r.Arrived.UnixMicro(),
 	}
 	order, err := cbor.Marshal(stored)
 	if err != nil {
@@ -72,7 +69,6 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request) (
 			if begin.Marker, err = l.Mark(ctx, s.State); err != nil {
 				return err
 			}
-			e.Needs = []string{s.Repo.HookKey(begin.Marker)}
 		}
 		switch verdict, err := t.Submit(ctx, propose.Submission{Base: s.State, Entry: e}); {
 		case err != nil:
@@ -170,8 +166,6 @@ func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State
 	}
 	o := newOrder()
 	rand.Read(o.Landing.ID[:])
-	return l.InFlight(grant, func() error {
-		_, err := l.send(ctx, o) // The stacker checks the token again.
-		return err
-	})
+	_, err = l.send(ctx, o) // The stacker checks the token again.
+	return err
 }

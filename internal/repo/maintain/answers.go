@@ -75,7 +75,7 @@ func (c *collector) awaitMarks(ctx context.Context, s *wal.State, isLate bool) e
 		last = c.lastDiscard(ctx, s, markedIn(0), c.expected)
 	}
 	var wait time.Duration
-	for markedIn(wait) < last {
+	for markedIn(wait) < last || hasDeletionIn(s, c.olderThan(s, c.deletedFor()+within-wait), c.dueDeletions(s)) {
 		wait += time.Second
 	}
 	if leavesSome {
@@ -93,9 +93,6 @@ func (c *collector) awaitMarks(ctx context.Context, s *wal.State, isLate bool) e
 // lastDiscard returns the last position after one and up to another that may have made something unreachable, or zero.
 func (c collector) lastDiscard(ctx context.Context, s *wal.State, after, through wal.Position) (last wal.Position) {
 	after = max(after, history.Oldest(s))
-	if slices.ContainsFunc(s.Log.Recoverable, func(d wal.DeletedRepo) bool { return d.Position <= through }) {
-		return through
-	}
 	if after >= through {
 		return 0
 	}

@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
@@ -96,7 +97,7 @@ func longIndex() (c change, ids []git.ID) {
 	}
 	var entries []byte
 	for i, id := range ids {
-		entries = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%05d", i), ID: id}.Append(entries)
+		entries = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%05d", i), ID: id}.Append(hashtest.Hash, entries)
 	}
 	folder := object{kind: git.TypeTree, body: entries}
 	top := object{kind: git.TypeCommit, body: fmt.Appendf(nil, "tree %v\nauthor A <a@b> 1 +0000\ncommitter A <a@b> 1 +0000\n\nwork\n", folder.id())}

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
@@ -33,8 +32,7 @@ const (
 type remover struct {
 	collector
 	PurgeRequest
-	// format is the bucket's level.
-	format wal.Format
+	lfs *lfsFindings
 	// kinOf says which of the name's repositories are meant.
 	kinOf func(context.Context, *replica.Snapshot) (kinfolk, error)
 }
@@ -147,13 +145,6 @@ func (r remover) checkUnused(ctx context.Context, snap *replica.Snapshot, k kinf
 	}
 	if len(uses) > 0 {
 		return inUse(uses)
-	}
-	// Before format 7 a deleted repository goes with all the earlier ones of its name.
-	isBystander := func(d wal.DeletedRepo) bool {
-		return len(has.deleted) > 0 && d.Position < slices.Max(has.deleted) && !slices.Contains(has.deleted, d.Position)
-	}
-	if r.format < wal.Format7 && slices.ContainsFunc(snap.Log.Recoverable, isBystander) {
-		return needsLevel{wal.Format7, fmt.Sprintf("sparing the other deleted repositories of %s", r.Repo)}
 	}
 	return nil
 }
@@ -297,13 +288,11 @@ func (r remover) removeOnce(ctx context.Context, isLast bool) (k kinfolk, cleare
 func (r remover) ban(ctx context.Context, s *wal.State, k kinfolk, has stock) error {
 	ban := &wal.Ban{Objects: r.Objects, Gone: len(has.objects) == 0}
 	switch {
-	case k.isWhole && r.format >= wal.Format7:
-		ban.Lenders = has.lenders(r.Repo)
 	case k.isWhole:
-	case len(k.lines) == 0 || (r.format < wal.Format7 && !ban.Gone):
+		ban.Lenders = has.lenders(r.Repo)
+		ban.Pointers = r.lfs.pointers()
+	case len(k.lines) == 0:
 		return r.Propose(ctx, s, wal.Entry{Condemn: &wal.Condemn{}})
-	case r.format < wal.Format7:
-		return needsLevel{wal.Format7, fmt.Sprintf("a ban on a deleted %s, whose name is in use again,", r.Repo)}
 	default:
 		ban.Only = k.deletions()
 	}
@@ -317,19 +306,18 @@ func (r remover) ban(ctx context.Context, s *wal.State, k kinfolk, has stock) er
 	return errOvertaken
 }
 
-// giveUpDeleted ends the retention of the repository that was deleted at a position. Before format 7, the earlier ones of its name go too.
+// giveUpDeleted ends the retention of the repository that was deleted at a position.
 func (r remover) giveUpDeleted(ctx context.Context, deleted wal.Position) error {
-	alone := r.format >= wal.Format7
 	return r.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Life != wal.Deleted || snap.Log.Deleted != deleted {
-			return r.Propose(ctx, snap.State, wal.Entry{Forget: &wal.Forget{Through: deleted, Alone: alone}})
+			return r.Propose(ctx, snap.State, wal.Entry{Forget: &wal.Forget{Through: deleted, Alone: true}})
 		}
-		_, err := r.Submit(ctx, snap.State, wal.Entry{Purge: &wal.Purge{Deleted: snap.Changed, Alone: alone}})
+		_, err := r.Submit(ctx, snap.State, wal.Entry{Purge: &wal.Purge{Deleted: snap.Changed, Alone: true}})
 		return cmp.Or(err, errOvertaken) // That entry forgets its own verdict.
 	})
 }
 
-// condemnHolders begins a collection of the packs from the first that has one of the objects. Any later one may have a delta on it.
+// condemnHolders begins a collection of the packs that have one of the objects, and of those that depend on them.
 func (r remover) condemnHolders(ctx context.Context, snap *replica.Snapshot) error {
 	if snap.Collecting() {
 		return cmp.Or(r.drop(ctx, snap), errOvertaken)
@@ -345,11 +333,23 @@ func (r remover) condemnHolders(ctx context.Context, snap *replica.Snapshot) err
 	if err != nil || first == len(files) {
 		return err
 	}
-	v, err := r.survey(ctx, snap, first, len(files), history.Oldest(snap.State))
+	v, err := r.survey(ctx, snap, first, history.Oldest(snap.State))
 	if err != nil {
 		return err
 	}
-	return r.condemn(ctx, v, 0, len(v.packs))
+	holds := make([]bool, len(files))
+	for n := first; n < len(files); n++ {
+		at, err := prune.FirstWith(files[n:n+1], r.Objects)
+		if err != nil {
+			return err
+		}
+		holds[n] = at == 0
+	}
+	chosen, err := v.choose(ctx, len(files), func(n int) bool { return holds[n] })
+	if err != nil {
+		return err
+	}
+	return r.condemn(ctx, v, chosen)
 }
 
 // closeGeneration lets the next sweep take all that has been replaced so far.
@@ -364,23 +364,17 @@ func (r remover) closeGeneration(ctx context.Context) error {
 	return r.Checkpoint(ctx)
 }
 
-// sweepNow deletes the files that neither the repository nor a fork uses, and tells the copies of the bucket.
+// sweepNow erases the files that neither the repository nor a fork uses, and returns the note that is to tell of that.
 // If it is hasty, the forks that are being made have to begin again.
-func (r remover) sweepNow(ctx context.Context, hasty bool) (err error) {
+func (r remover) sweepNow(ctx context.Context, hasty bool) (note wal.PurgeNote, err error) {
 	if hasty {
 		err = r.Forks.ReleaseNow(ctx, r.Job)
 	} else {
 		err = r.Forks.Release(ctx, r.Job, true)
 	}
 	if err != nil {
-		return err
+		return note, err
 	}
-	plan, err := planSweep(ctx, r.job)
-	if err == nil {
-		err = plan.sweep(ctx)
-	}
-	if err == nil {
-		_, err = bucket.Write(ctx, r.Bucket, r.Repo.NewPurgeNote(), wal.EncodePurgeNote(r.Objects))
-	}
-	return err
+	open, err := r.sweepPurged(ctx, everyGeneration)
+	return wal.PurgeNote{Objects: r.Objects, LFS: r.lfs.objects(), Open: open}, err
 }

@@ -1,7 +1,6 @@
 package maintain
 
 import (
-	"errors"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
@@ -78,15 +77,19 @@ func TestWritersForkPutsNoBanOnADeletedRepository(t *testing.T) {
 		s.fork(grandchild)
 		s.purgeWholly(l.request())
 		s.on(grandchild).deleteRepository()
-		for name, allowed := range map[wal.Repo]bool{child: false, grandchild: true, "cat/app": true} {
+		deleted := s.on(child).state().Log.Deleted
+		for _, name := range []wal.Repo{child, grandchild, "cat/app"} {
 			parent, writer := access.Own(s.replicas, testRepo, ""), access.Own(s.replicas, name, "")
 			writer.Grant.Access = auth.Write
-			_, err := s.Forks.Fork(w.Context(), parent, writer, forks.Options{})
-			if denied := errors.As(err, new(*access.Denial)); denied == allowed || (allowed && err != nil) {
+			if _, err := s.Forks.Fork(w.Context(), parent, writer, forks.Options{}); err != nil {
 				w.Errorf("a writer's fork as %s ended with %v", name, err)
 			}
 			parent.Close()
 			writer.Close()
+		}
+		must(0, s.on(child).undelete(deleted, renamed))
+		if back := s.on(renamed); len(back.state().Log.Banned.Objects) > 0 || !back.stores(l.bad.id) {
+			w.Error("the deleted repository has come back with the fork's ban, or without its history")
 		}
 	})
 }

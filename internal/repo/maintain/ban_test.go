@@ -16,7 +16,6 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/age"
-	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -31,7 +30,6 @@ type leak struct {
 }
 
 func (s *server) leakAndRewrite(secretBytes int) (l leak) {
-	must(0, must(level.Open(s.Context(), s.bucket)).Raise(s.Context(), wal.Format6))
 	l.secret, l.base = blob(66, secretBytes), adding(blob(1, 100))
 	l.bad = adding(l.secret, l.base.id)
 	s.push("main", git.ID{}, l.base)
@@ -153,16 +151,6 @@ func TestPurgeIsRefusedWhileARefReachesTheObject(t *testing.T) {
 		}
 		if s.state().Position != before {
 			w.Error("a purge that was refused has logged something")
-		}
-	})
-}
-
-func TestPurgeNeedsFormatLevel6(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.start()
-		l := s.litter()
-		if _, err := s.tryPurge(w.Context(), leak{secret: l.garbageFile}.request()); !errors.Is(err, ErrFormatLevel) || s.state().Log.Banned.Position != 0 {
-			w.Errorf("a purge at level 5 ended with %v", err)
 		}
 	})
 }
@@ -416,10 +404,10 @@ func TestPurgeDropsDerivedFilesThatHaveTheSecret(t *testing.T) {
 		publish := func(kind wal.Kind, note []byte, content object) error {
 			return derive.Publish(w.Context(), j.Job, before, nil, wal.Derived{Kind: kind, Note: note}, scratch.SpoolOf(content.body))
 		}
-		ofBad := append(l.bad.id[:], 0, 0, 0, 0)
+		ofBad := append(l.bad.id.Bytes(), 0, 0, 0, 0)
 		must(0, publish(wal.KindSnapshot, ofBad, l.secret))
-		must(0, publish(wal.KindTrunk, wal.TrunkNote{Tip: l.bad.id}.Encode(), l.secret))
-		must(0, publish(wal.KindPaths, append(l.main[:], 0, 0, 0, 0), blob(3, 100)))
+		must(0, publish(wal.KindTrunk, ofBad, l.secret))
+		must(0, publish(wal.KindPaths, append(l.main.Bytes(), 0, 0, 0, 0), blob(3, 100)))
 		s.fork(child)
 		s.purgeWholly(l.request())
 		if publish(wal.KindSnapshot, ofBad, l.secret) == nil {

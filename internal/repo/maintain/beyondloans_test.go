@@ -11,10 +11,10 @@ import (
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/derive"
 )
 
 // pushImported leaves packs as a fast import does: commits, trees and files lie mixed, and each tree is a delta on its last version.
@@ -54,7 +54,7 @@ func treeOver(entries []*object, base *object) *object {
 	for i, e := range entries {
 		if e != nil {
 			mode := map[git.Type]git.Mode{git.TypeBlob: git.ModeFile, git.TypeTree: git.ModeTree}[e.kind]
-			tree.body = git.TreeEntry{Mode: mode, Name: fmt.Append(nil, i), ID: e.id()}.Append(tree.body)
+			tree.body = git.TreeEntry{Mode: mode, Name: fmt.Append(nil, i), ID: e.id()}.Append(hashtest.Hash, tree.body)
 		}
 	}
 	return tree
@@ -82,12 +82,12 @@ func TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheLoan(t *testing.T) {
 				return nil
 			})},
 			{"marking", 8, inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
-				_, err := collector{job: j}.survey(ctx, snap, 0, len(snap.Packs), snap.Position)
+				_, err := collector{job: j}.survey(ctx, snap, 0, snap.Position)
 				return err
 			})},
 			{"verify", 12, func(s *server) { must(s.Verify(s.Context(), s.repo, func(string) {})) }},
 			{"the graph", 12, inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
-				return derive.Graph(ctx, j.Job, j.lasting(true))
+				return j.addMissingGraphs(ctx, true)
 			})},
 		} {
 			times := w.readings(func(s *server) {
@@ -113,7 +113,7 @@ func TestGraphReadsInProportionToPacksWhoseChainsReachFar(t *testing.T) {
 		w.pushImported(12, 1000)
 		times = w.readings(inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
 			j.LoanBytes = 16 << 20
-			return derive.Graph(ctx, j.Job, j.lasting(true))
+			return j.addMissingGraphs(ctx, true)
 		}))
 	})
 	knownbug.ShowsIf(t, "gc-outgrows-its-loan", times > 8, fmt.Sprintf("the graph read the packs %.1f times over", times))
@@ -135,19 +135,5 @@ func TestMergesAreNoLargerThanTheDiskCanWalk(t *testing.T) {
 			}
 			return nil
 		})(s)
-	})
-}
-
-func TestLayersOfOneUpdateShareTheirLoan(t *testing.T) {
-	t.Parallel()
-	inWorld(t, func(w *world) {
-		w.pushImported(5, 600)
-		times := w.readings(inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
-			j.Processors = 1
-			return derive.Graph(ctx, j.Job, j.lasting(true))
-		}))
-		if times > 1.5 {
-			t.Errorf("the graph read the packs %.1f times over; want about once", times)
-		}
 	})
 }

@@ -110,60 +110,6 @@ func TestForkThatLostItsPinIsMadeSafe(t *testing.T) {
 	}
 }
 
-func TestServerThatMissedAForksPurgeAndReturnStillMakesItSafe(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.retain = time.Second
-		parent := w.start()
-		main := parent.pushWithLFS(1)
-		fork, unaware := parent.fork(child), w.start().on(child)
-		main = unaware.push("main", main, adding(blob(2, 10), main))
-		time.Sleep(time.Second)
-		restore := fork.backUp()
-		fork.destroy()
-		parent.gc()
-		restore()
-		fork.checkUnpinned()
-		main = unaware.push("main", main, adding(blob(3, 10), main))
-		parent.destroy()
-		w.checkForkWithLFS(child, main, 1)
-	})
-}
-
-func TestForkThatIsPurgedAndPutBackUnderAPushIsMadeSafe(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.retain = 0
-		parent := w.start()
-		main := parent.pushWithLFS(1)
-		fork, unaware := parent.fork(child), w.start().on(child)
-		main = unaware.push("main", main, adding(blob(2, 10), main))
-		time.Sleep(time.Second)
-		restore := fork.backUp()
-		var paused, purging atomic.Bool
-		woken := make(chan struct{})
-		unaware.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			// A server that saw the purge would rightly say that the push's outcome is unknown.
-			if isWrite(call) || purging.Load() {
-				if !paused.Swap(true) {
-					fork.log(wal.Entry{Delete: &wal.Delete{}})
-					w.outliveRetention()
-					purging.Store(true)
-					if !fork.gc().Purged {
-						t.Error("the fork was not purged")
-					}
-					parent.gc()
-					restore()
-					close(woken)
-				}
-				<-woken
-			}
-			return apply()
-		})
-		main = unaware.push("main", main, adding(blob(3, 10), main))
-		parent.destroy()
-		w.checkForkWithLFS(child, main, 1)
-	})
-}
-
 func TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll(t *testing.T) {
 	for _, name := range []wal.Repo{child, grandchild} {
 		for _, swept := range []bool{false, true} {
@@ -176,11 +122,11 @@ func TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll(t *testing.T) {
 				fork.log(wal.Entry{Delete: &wal.Delete{}})
 				deleted := fork.state().Log.Deleted
 				restore := fork.backUp()
-				w.outliveRetention()
+				w.outliveDeletion()
 				fork.gc()
 				parent.gc()
 				parent.log(wal.Entry{Delete: &wal.Delete{}})
-				w.outliveRetention()
+				w.outliveDeletion()
 				// The sweep is planned while nothing holds the files.
 				var err error
 				undelete := func() {
@@ -203,7 +149,7 @@ func TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll(t *testing.T) {
 				}
 				for i := 0; name == child && i < 2; i++ { // The deleted one, which has lost its files, is forgotten.
 					w.start().on(child).gc()
-					w.outliveRetention()
+					w.outliveDeletion()
 				}
 				w.checkForkWithLFS(name, main, 1)
 			})
@@ -252,7 +198,7 @@ func TestForkIsPutBackAtEveryStepOfItsParentsLastCollection(t *testing.T) {
 		restore := fork.backUp()
 		fork.destroy()
 		parent.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		sweeper, next := w.start(), adding(blob(2, 10), main)
 		acknowledged := false
 		// Once files are being deleted, it is too late for a pin or a copy.
@@ -280,7 +226,7 @@ func TestForkIsPutBackAtEveryStepOfItsParentsLastCollection(t *testing.T) {
 	})
 }
 
-func TestLaterPushesToAForkCostOnlyAReadOfItsPinAndItsMembership(t *testing.T) {
+func TestLaterPushesToAForkCostNoMoreThanItsParents(t *testing.T) {
 	var reads, others []int64
 	for _, forked := range []bool{false, true} {
 		inWorld(t, func(w *world) {
@@ -307,7 +253,7 @@ func TestLaterPushesToAForkCostOnlyAReadOfItsPinAndItsMembership(t *testing.T) {
 			reads, others = append(reads, mutable.Load()), append(others, rest.Load())
 		})
 	}
-	if reads[1] != reads[0]+2 || others[1] != others[0] {
+	if reads[1] != reads[0] || others[1] != others[0] {
 		t.Errorf("a push to the parent and one to the fork made %v reads of its index or of pins, and %v other requests", reads, others)
 	}
 }
@@ -344,15 +290,21 @@ func TestRepairedPinKeepsADeletedForksFilesForItsWindow(t *testing.T) {
 			if swept {
 				root.gc()
 			}
-			if done := w.start().on(child).repair(from); len(done.Lost) > 0 || (len(done.PutBack) > 0) != swept {
-				w.Fatalf("swept %v: the repair gave %+v", swept, done)
+			done, err := w.start().Repair(w.Context(), child, from, w.TempDir(), func(string) {})
+			if len(done.Lost) > 0 || (len(done.PutBack) > 0) != swept || strings.Contains(fmt.Sprint(err), "--as") != swept {
+				w.Fatalf("swept %v: the repair gave %+v, %v; want swept files back, with the advice to undelete", swept, done, err)
 			}
-			root.gc()
-			root.gc()
-			must(w.start().Verify(w.Context(), child, func(string) {}))
+			if !swept {
+				root.gc()
+				root.gc()
+				must(w.start().Verify(w.Context(), child, func(string) {}))
+			}
 			must(0, w.start().on(child).undelete(deleted, renamed))
+			root.gc()
+			root.gc()
+			must(w.start().Verify(w.Context(), renamed, func(string) {}))
 
-			w.outliveRetention()
+			w.outliveDeletion()
 			for _, name := range []wal.Repo{renamed, child, child, testRepo, testRepo} {
 				root.on(name).gc()
 			}

@@ -192,7 +192,7 @@ func TestPartingHookKeepsItsEventsForAWhile(t *testing.T) {
 		s.log(wal.Entry{Since: s.state().Position, Delete: &wal.Delete{}})
 		s.push("main", git.ID{}, adding(blob(3, 10)))
 		s.log(wal.Entry{Since: s.state().Position, Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		s.gc()
 		var kinds []wal.EventKind
 		w.start().with(func(c *propose.Proposer, snap *replica.Snapshot) {

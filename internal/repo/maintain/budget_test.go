@@ -15,6 +15,8 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -40,7 +42,7 @@ func (o object) shortened(n int) object {
 func holding(files []object) change {
 	tree := object{kind: git.TypeTree}
 	for i, file := range files {
-		tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%05d", i), ID: file.id()}.Append(tree.body)
+		tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%05d", i), ID: file.id()}.Append(hashtest.Hash, tree.body)
 	}
 	c := object{kind: git.TypeCommit, body: fmt.Appendf(nil, "tree %v\nauthor A <a@b> 1 +0000\ncommitter A <a@b> 1 +0000\n\n", tree.id())}
 	return change{id: c.id(), objects: append([]object{c, tree}, files...)}
@@ -82,7 +84,8 @@ func TestSmallPushCannotMakeItsFoldOrItsMergeLong(t *testing.T) {
 		if made := allocated(s.fold); made > copies*fileBytes/6 {
 			w.Errorf("the fold of %d KiB made %d MiB", pushed>>10, made>>20)
 		}
-		if p := s.state().Packs[1]; p.Verbatim || p.Link.Size > pushed {
+		const graphBytes = 2 * pack.GraphUnitBytes
+		if p := s.state().Packs[1]; p.Verbatim || p.Link.Size > pushed+graphBytes {
 			w.Errorf("%d bytes became %+v; want no more, and the search kept though its result is costly to rebuild", pushed, p)
 		}
 		merge := func() {

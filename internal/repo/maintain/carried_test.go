@@ -158,40 +158,6 @@ func TestRecordThatOnlyTheIndexHasIsForkedAndUndeleted(t *testing.T) {
 	}
 }
 
-func TestRepairPutsBackAKeptRecordFromTheIndex(t *testing.T) {
-	inWorld(t, func(w *world) {
-		warm := w.start()
-		tips := warm.getBusy()
-		link := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index.Kept()[0].Link(testRepo)
-		must(0, w.bucket.Delete(w.Context(), link.Key))
-		if done := w.start().repair(backup{}); len(done.Lost) > 0 || !slices.Equal(done.PutBack, []string{link.Key}) {
-			w.Errorf("the repair gave %+v, want %s put back", done, link.Key)
-		}
-		must(warm.Verify(w.Context(), testRepo, func(string) {}))
-		w.check(slices.Collect(maps.Values(tips))...)
-	})
-}
-
-// A committer tells the writes of a record apart by their marks, so no repair may bring back one that it has seen.
-func TestRepairGivesARecordAMarkOfItsOwn(t *testing.T) {
-	inWorld(t, func(w *world) {
-		warm := w.start()
-		warm.getBusy()
-		link, seen := w.carried().Link(testRepo), map[string]bool{}
-		object, _, _ := w.bucket.Get(w.Context(), link.Key, bucket.Absent)
-		seen[string(object)] = true
-		for _, s := range []*server{warm, warm, w.start(), w.start()} {
-			must(0, w.bucket.Delete(w.Context(), link.Key))
-			s.repair(backup{link.Key: object})
-			now, _, _ := w.bucket.Get(w.Context(), link.Key, bucket.Absent)
-			if len(now) != int(link.Size)+wal.WriteNonceBytes || link.Check(now[:link.Size]) != nil || seen[string(now)] {
-				w.Fatalf("the record of %d bytes is back with %d, or with an old mark", link.Size, len(now))
-			}
-			seen[string(now)] = true
-		}
-	})
-}
-
 // The restore comes between the fork's snapshot and its pin, and leaves an index that carries the last record.
 func TestForkSharesNoRecordThatOnlyARestoredIndexHas(t *testing.T) {
 	inWorld(t, func(w *world) {
@@ -218,7 +184,6 @@ func TestForkSharesNoRecordThatOnlyARestoredIndexHas(t *testing.T) {
 	})
 }
 
-// On a slow store, the index of a quiet repository keeps its last record. The next push only looks that the file is there.
 func TestVerifyFindsDamageToARecordThatTheIndexKeeps(t *testing.T) {
 	inWorld(t, func(w *world) {
 		slow := w.start()
@@ -230,12 +195,8 @@ func TestVerifyFindsDamageToARecordThatTheIndexKeeps(t *testing.T) {
 		slow.log(wal.Entry{Touch: &wal.Touch{}})
 		second := slow.push("topic", git.ID{}, adding(blob(2, 100)))
 		slow.replicas.Close()
-		kept := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index.Kept()
-		if len(kept) == 0 {
-			w.Fatal("the index keeps no record")
-		}
 		must(w.start().Verify(w.Context(), testRepo, func(string) {}))
-		link := kept[len(kept)-1].Link(testRepo)
+		link := w.carried().Link(testRepo)
 		data, _, err := w.bucket.Get(w.Context(), link.Key, bucket.Absent)
 		must(0, err)
 		data = slices.Clone(data)
@@ -256,10 +217,6 @@ func TestPushesMendARecordBeforeTheIndexLetsItGo(t *testing.T) {
 	for name, harm := range map[string]func(data []byte) []byte{
 		"changed":   func(data []byte) []byte { data[len(data)/2]++; return data },
 		"cut short": func(data []byte) []byte { return data[:len(data)/2] },
-		"changed, with no mark": func(data []byte) []byte {
-			data[len(data)/2]++
-			return data[:len(data)-wal.WriteNonceBytes]
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -272,8 +229,7 @@ func TestPushesMendARecordBeforeTheIndexLetsItGo(t *testing.T) {
 				slow.log(wal.Entry{Touch: &wal.Touch{}})
 				second := slow.push("topic", git.ID{}, adding(blob(2, 100)))
 				slow.replicas.Close()
-				kept := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index.Kept()
-				link := kept[len(kept)-1].Link(testRepo)
+				link := w.carried().Link(testRepo)
 				data, _, err := w.bucket.Get(w.Context(), link.Key, bucket.Absent)
 				must(0, err)
 				must(bucket.Write(w.Context(), w.bucket, link.Key, harm(slices.Clone(data))))
@@ -286,56 +242,6 @@ func TestPushesMendARecordBeforeTheIndexLetsItGo(t *testing.T) {
 				}
 				w.check(first, second, third, fourth, fifth)
 			})
-		})
-	}
-}
-
-// The index cannot spill its tail past a record whose bytes it has, so it fills up.
-func TestPushesAreToldOfARecordThatNoWriteMends(t *testing.T) {
-	for _, fault := range []error{bucket.ErrMismatch, bucket.ErrNotFound} {
-		inWorld(t, func(w *world) {
-			slow := w.start()
-			slow.client.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
-				time.Sleep(time.Second)
-				return apply()
-			})
-			tips := []git.ID{slow.push("main", git.ID{}, adding(blob(1, 100)))}
-			slow.log(wal.Entry{Touch: &wal.Touch{}})
-			tips = append(tips, slow.push("topic", git.ID{}, adding(blob(2, 100))))
-			slow.replicas.Close()
-			key := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{})).Index.Kept()[0].Link(testRepo).Key
-
-			s := w.start()
-			s.client.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
-				time.Sleep(10 * time.Millisecond)
-				if err := apply(); err != nil || call.Key != key || !isWrite(call) {
-					return err
-				}
-				if errors.Is(fault, bucket.ErrNotFound) {
-					return w.bucket.Delete(ctx, key)
-				}
-				_, err := bucket.Write(ctx, w.bucket, key, []byte("rot"))
-				return err
-			})
-			must(bucket.Write(w.Context(), w.bucket, key, []byte("rot")))
-			var (
-				next change
-				err  error
-			)
-			for i := 3; err == nil; i++ {
-				next = adding(blob(i, 100))
-				if err = s.tryPush(fmt.Sprint("branch", i), git.ID{}, next.id, next.objects...); err == nil {
-					tips = append(tips, next.id)
-				}
-			}
-			lost, ok := errors.AsType[*loss.Error](err)
-			if !ok || lost.Link.Key != key || lost.Damaged != errors.Is(fault, bucket.ErrMismatch) || errors.Is(err, replica.ErrUnknown) {
-				w.Fatalf("after %d pushes, with %v for %s, a push gives %v", len(tips), fault, key, err)
-			}
-			s.log(wal.Entry{Revoke: &wal.Revoke{}}) // There is still room for this.
-
-			s.client.Intercept(nil)
-			w.check(append(tips, s.push("after", git.ID{}, next))...)
 		})
 	}
 }

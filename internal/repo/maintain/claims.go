@@ -37,10 +37,11 @@ func (c *claim) hasAny(packs []*wal.Pack) bool {
 }
 
 // packsThrough returns the mergeable packs, up to the first that a repack has dated after a position.
+// The dates in the segments do not count, since a seal moves young packs of large blobs ahead of all the old packs.
 func packsThrough(s *wal.State, at wal.Position) []*wal.Pack {
-	packs := s.Mergeable()
-	if i := slices.IndexFunc(packs, func(p *wal.Pack) bool { return p.Newest > at }); i >= 0 {
-		return packs[:i]
+	packs, sealed := s.Mergeable(), s.SealedPacks()
+	if i := slices.IndexFunc(packs[sealed:], func(p *wal.Pack) bool { return p.Newest > at }); i >= 0 {
+		return packs[:sealed+i]
 	}
 	return packs
 }
@@ -93,26 +94,7 @@ func (c *claims) release(mine *claim) {
 	close(mine.released)
 }
 
-// abandonCollection ends a repository's background collection, if one is under way, for one that was asked for.
-func (c *claims) abandonCollection(repo wal.Repo) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, other := range c.byRepo[repo] {
-		if other.packs == nil && other.job.abandon != nil {
-			other.job.abandon()
-		}
-	}
-}
-
-// hasRivalCollection reports whether another job's collection has reserved packs.
-func (c *claims) hasRivalCollection(j *job) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.ContainsFunc(c.byRepo[j.Repo], func(other *claim) bool { return other.packs == nil && other.job != j })
-}
-
-// taken says which of a state's packs other jobs are about to replace.
-func (j *job) taken(s *wal.State) []bool {
+func (j *job) claimedByOthers(s *wal.State) []bool {
 	j.claims.mu.Lock()
 	defer j.claims.mu.Unlock()
 	return j.claims.takenLocked(j, s)

@@ -115,11 +115,11 @@ func TestStoreWhoseClockIsWrongPurgesNoRepository(t *testing.T) {
 				s.log(wal.Entry{Create: &wal.Create{}})
 			}
 			s.date()
-			clock.set(25 * time.Hour)
+			clock.set(deletedWindows * 25 * time.Hour)
 			if report := s.gc(); report.Purged || len(s.state().Log.Recoverable) != 1 || !slices.Contains(report.HeldBack, heldByTicks) {
 				w.Errorf("a repository that has just been deleted is gone, or gc does not say why not: %+v", report)
 			}
-			w.outliveRetention()
+			w.outliveDeletion()
 			s.gc()
 			if len(s.state().Log.Recoverable) > 0 {
 				w.Error("a deleted repository has outlived the window")
@@ -286,10 +286,14 @@ func TestServerThatRunsThroughAJumpOfEveryClockEndsNoRetention(t *testing.T) {
 				}
 
 				time.Sleep(w.retain)
-				if report := s.gc(); s.stores(gone) || len(report.HeldBack) > 0 || !deleted.gc().Purged {
+				if report := s.gc(); s.stores(gone) || len(report.HeldBack) > 0 {
 					w.Errorf("something has outlived the window; held back: %q", report.HeldBack)
 				}
 				s.checkBranches("main")
+				time.Sleep((deletedWindows - 2) * w.retain)
+				if !deleted.gc().Purged {
+					w.Error("a deleted repository has outlived its time")
+				}
 			})
 		})
 	}

@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
@@ -20,10 +21,6 @@ const (
 	minSurveyBytes = 32 << 20
 	deeperOdds     = 8
 	deeperFactor   = 4
-
-	// defaultBranchPackBytes is the size from which what the default branch reaches gets a
-	// pack of its own.
-	defaultBranchPackBytes = 1 << 20
 
 	// hookGrace bounds how long undelivered webhook events outlast the retention window.
 	hookGrace = 7 * 24 * time.Hour
@@ -35,23 +32,24 @@ type collector struct {
 	now age.Moment
 	// answering, unless zero, is how long before now the oldest answer began that is still being sent.
 	answering time.Duration
-	// storeTime is by the store's clock, and so is expected, the position up to which the window has passed. Neither ends any retention.
-	storeTime time.Time
-	expected  wal.Position
+	// storeTime is by the store's clock. So are expected, the position up to which the window has passed, and
+	// expectedDeletions, the same for deleted repositories. None of them ends any retention.
+	storeTime                   time.Time
+	expected, expectedDeletions wal.Position
 }
 
 // horizon returns the position up to which nothing need be retained for readers.
 func (c collector) horizon(s *wal.State) wal.Position { return max(history.Oldest(s), c.unread(s)) }
 
 // condemning returns an entry that ends retention at a horizon. Events that a webhook has yet to deliver are kept for up to hookGrace longer.
-func (c collector) condemning(s *wal.State, run []*wal.Pack, horizon wal.Position) wal.Entry {
+func (c collector) condemning(s *wal.State, packs []*wal.Pack, horizon wal.Position) wal.Entry {
 	delivered := horizon
 	for _, hook := range s.Hooks {
 		if hook.Cursor < s.Changed {
 			delivered = min(delivered, max(hook.Done(), c.olderThan(s, c.retain+hookGrace)))
 		}
 	}
-	return wal.Entry{Condemn: &wal.Condemn{Packs: wal.PackNames(run), Expire: horizon, KeepForHooks: horizon - delivered}}
+	return wal.Entry{Condemn: &wal.Condemn{Packs: wal.PackNames(packs), Expire: horizon, KeepForHooks: horizon - delivered}}
 }
 
 // collectYoung closes the generation, and begins a collection if one is worthwhile.
@@ -61,14 +59,27 @@ func (c collector) condemning(s *wal.State, run []*wal.Pack, horizon wal.Positio
 // write no more than was pushed.
 func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) error {
 	horizon := c.horizon(snap.State)
-	if 2*(horizon-snap.Expired) < snap.Position-horizon {
+	if 2*(horizon-snap.Expired) < snap.Position-horizon || c.waitsForLevel(snap.State) {
 		return c.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
 	}
+	if !isLarge(snap.State) {
+		return c.condemnMostlyGarbage(ctx, snap)
+	}
+	c.graphFirst(ctx)
+	return c.Step(ctx, jobs.TaskCollect, c.condemnMostlyGarbage)
+}
+
+// waitsForLevel reports whether a repository is too large to be marked without graphs, and cannot have them yet.
+func (c collector) waitsForLevel(s *wal.State) bool {
+	return c.Replica.Format() < wal.Format9 && sum(sizes(withoutLargeBlobPacks(s.Packs))) >= c.largeBytes()
+}
+
+func (c collector) condemnMostlyGarbage(ctx context.Context, snap *replica.Snapshot) error {
 	if snap.Collecting() {
 		return errOvertaken
 	}
-	// Only the packs that began before the horizon can have garbage. The value that each ref then had is a root, so
-	// the later packs need not be read to tell what is live. The rescue reads them, for whatever else they need.
+	horizon := c.horizon(snap.State)
+	// Only the packs that began before the horizon can have garbage.
 	through := snap.Position
 	if older := packsThrough(snap.State, horizon); len(older) < len(snap.Mergeable()) {
 		through = snap.Packs[len(older)].Newest
@@ -77,12 +88,15 @@ func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) err
 		return err
 	}
 	packs := packsThrough(snap.State, through)
-	v, err := c.survey(ctx, snap, surveyStart(packs, snap.Expired), len(packs), horizon)
+	v, err := c.survey(ctx, snap, surveyStart(packs, snap.Expired), horizon)
 	if err != nil {
 		return err
 	}
-	start, end := v.mostlyGarbage()
-	return c.condemn(ctx, v, start, end)
+	chosen, err := v.chooseMostlyGarbage(ctx, len(packs))
+	if err != nil {
+		return err
+	}
+	return c.condemn(ctx, v, chosen)
 }
 
 // surveyStart returns the oldest pack that a routine collection looks at.
@@ -105,78 +119,81 @@ func surveyStart(packs []*wal.Pack, expired wal.Position) int {
 	return start
 }
 
-// condemn closes the generation. If the run of surveyed packs from start up to end is
-// not empty, it first stages the run's live objects, and the same entry condemns it.
-//
-// Staging is only an optimisation: without it, each later push would have to copy
-// the live objects that it needs from the run. What it has logged outlasts this job: a later survey
-// finds those objects in the staged packs, and takes their forms in the run for garbage.
-func (c collector) condemn(ctx context.Context, v *survey, start, end int) error {
-	run := v.packs[start:end]
-	if start < end {
-		if err := c.stage(ctx, v, start, end); err != nil {
-			return err
+// condemn closes the generation. If any packs are chosen, it first stages their live objects, and the same entry condemns them.
+func (c collector) condemn(ctx context.Context, v *survey, chosen []bool) error {
+	var packs []*wal.Pack
+	for n, p := range v.snap.Packs {
+		// Format 8 can condemn only a run.
+		if len(packs) > 0 && c.Replica.Format() < wal.Format9 && slices.Contains(chosen[n:], true) {
+			chosen[n] = true
+		}
+		if chosen[n] {
+			packs = append(packs, p)
 		}
 	}
-	if err := c.Propose(ctx, v.snap.State, c.condemning(v.snap.State, run, v.horizon)); err != nil {
+	if err := c.stage(ctx, v, chosen); err != nil {
 		return err
 	}
-	c.report.addGarbage(v, start, end)
+	if err := c.Propose(ctx, v.snap.State, c.condemning(v.snap.State, packs, v.horizon)); err != nil {
+		return err
+	}
+	c.report.addGarbage(v, func(n int) bool { return chosen[n] })
 	return nil
 }
 
-// stage writes the live objects of some surveyed packs into new packs ahead of them.
-// Large blobs come first, and then what the default branch reaches, so that a clone reads
-// whole files. Each of the two gets its own pack only if it is large enough.
-func (c collector) stage(ctx context.Context, v *survey, start, end int) error {
-	live := v.live.Slice(start, end)
-	if live.Len() == 0 {
+// stage writes the live objects of the chosen packs into new packs ahead of them.
+//
+// That is only an optimisation: without it, each later push would have to copy the live objects that it needs from
+// those packs. What it has logged outlasts this job: a later survey finds those objects in the staged packs first.
+func (c collector) stage(ctx context.Context, v *survey, chosen []bool) error {
+	var live int
+	var largestBytes int64
+	for n := range chosen {
+		if chosen[n] {
+			live += v.Live.Slice(n, n+1).Len()
+			largestBytes = max(largestBytes, v.liveBytes(n))
+		}
+	}
+	if live == 0 {
 		return nil
 	}
-	defer c.LendAmong(v.snap.Bytes() + live.Bytes())() // Each part is checked against those that are already staged.
-	c.Progressf("Writing %d live objects", live.Len())
-	var apart []prune.Selection
-	rest, defaultBranch := live, v.defaultBranch.Slice(start, end)
-	if large := live.LargeBlobs(); large.Bytes() >= minLargeBlobPackBytes {
-		apart = append(apart, large)
-		rest, defaultBranch = rest.Without(large), defaultBranch.Without(defaultBranch.LargeBlobs())
-	}
-	w := rewriterOf(ctx, c.job, v.snap, v.source, &repack{inputs: v.packs[start:end], stage: true})
-	if w.defaultApart = defaultBranch.Bytes() >= defaultBranchPackBytes; w.defaultApart {
-		apart = append(apart, defaultBranch)
-		rest = rest.Without(defaultBranch)
-	}
-	err := w.collect(live, append(apart, rest)...)
-	if hasNoGarbage := !w.copies || w.losesBases; hasNoGarbage {
-		v.staged = slices.Concat(w.staged, w.outputs)
+	defer c.lendIfShort(v.snap, v.list.Source.Files(), 2*largestBytes)()
+	c.Progressf("Writing %d live objects", live)
+	k := c.newKeeper(ctx, v.snap, v.list, chosen, true)
+	defer k.close()
+	garbage, err := k.keep(v.Live)
+	if garbage == 0 {
+		v.staged = slices.Concat(k.staged, k.outputs)
 	}
 	return err
 }
 
 // drop ends the open collection, if there is one, whoever began it. It rescues
-// what the retained refs and the later packs need, and the earlier packs lack.
+// what the retained refs and the other packs need, and no earlier pack has.
 func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
-	start, end := snap.Condemned()
-	if start == end {
+	if !snap.Collecting() {
 		return nil
 	}
 	snap.NoteScan()
-	defer c.LendForWalk(snap)()
-	c.Progressf("Rescuing what is still needed from %d condemned packs", end-start)
-	w, err := newRewriter(ctx, c.job, snap, &repack{inputs: snap.Packs[start:end]})
+	c.Progressf("Rescuing what is still needed from %d condemned packs", len(snap.Condemned()))
+	files, err := snap.Files(ctx, snap.Packs)
 	if err != nil {
 		return err
 	}
-	marker := c.newMarker(w.before, w.replaced, w.source)
-	if err := marker.Reach(ctx, c.roots(ctx, snap.State, w.source, w.replaced, history.Oldest(snap.State))); err != nil {
+	defer c.lendIfShort(snap, files, 0)()
+	list, condemned := c.listOf(files), make([]bool, len(files))
+	for n, p := range snap.Packs {
+		condemned[n] = p.Condemned
+	}
+	k := c.newKeeper(ctx, snap, list, condemned, false)
+	defer k.close()
+	rescued, err := prune.Rescue(ctx, list, condemned, c.roots(ctx, snap.State, list.Source, k.replaced, history.Oldest(snap.State)))
+	if err != nil {
 		return err
 	}
-	if err := marker.Support(ctx, w.later); err != nil {
+	if _, err := k.keep(rescued); err != nil {
 		return err
 	}
-	if err := w.collect(marker.Marked()); err != nil {
-		return err
-	}
-	c.mayHaveMissed = marker.Marked().Len() > 0
+	c.mayHaveMissed = rescued.Len() > 0
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/derive"
 )
@@ -19,7 +20,7 @@ func manyFiles(count, changed int, parents ...git.ID) (c change) {
 		if i < changed {
 			file = blob(changed<<12+i, 50)
 		}
-		tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%04d", i), ID: file.id()}.Append(tree.body)
+		tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%04d", i), ID: file.id()}.Append(hashtest.Hash, tree.body)
 		c.objects = append(c.objects, file)
 	}
 	commit := naming(tree, parents...).objects[0]

@@ -140,7 +140,7 @@ func TestAnUndeletedRepositoryHasItsDerivedFiles(t *testing.T) {
 		}
 		s.gc()
 		must(0, s.undelete(deleted, "acme/back"))
-		s.outliveRetention()
+		s.outliveDeletion()
 		s.gc()
 		must(0, w.start().on("acme/back").readHint())
 	})

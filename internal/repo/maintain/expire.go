@@ -28,9 +28,9 @@ func (c collector) expire(ctx context.Context) error {
 		c.endPartingHooks(ctx), c.Forks.Guard(ctx, c.Repo), c.LogEntry(ctx, jobs.TaskExpire, c.revokeAbandoned))
 }
 
-// forgetDeleted gives up the repositories that have been deleted for the retention window.
+// forgetDeleted gives up the repositories that have been deleted for long enough.
 func (c collector) forgetDeleted(s *wal.State) *wal.Entry {
-	through := c.unread(s)
+	through := c.unreadDeletions(s)
 	if len(s.Log.Recoverable) == 0 || s.Log.Recoverable[0].Position > through {
 		return nil
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -148,7 +147,7 @@ func TestCollectionOfAFastLogCopiesButKeepsNoDeadBase(t *testing.T) {
 	})
 }
 
-func TestRoutineCollectionSurveysOnlyWhatHasExpired(t *testing.T) {
+func TestRoutineCollectionTakesOnlyWhatHasExpired(t *testing.T) {
 	t.Parallel()
 	inWorld(t, func(w *world) {
 		s := w.start()
@@ -157,19 +156,14 @@ func TestRoutineCollectionSurveysOnlyWhatHasExpired(t *testing.T) {
 		s.runRound()
 		s.runJob(func(ctx context.Context, j *job) error { _, err := newCollector(ctx, j); return err })
 		w.outliveRetention()
-		// The pack that the horizon may cut is surveyed too, and the next is not.
 		l.main = s.pushMany(l.main, 10, 1)
 		s.runRound()
 		late := s.push("late", git.ID{}, naming(blob(3, 100), l.main))
 		s.runRound()
-		var lines []string
-		j := s.newJob(s.repo, 1, func(line string) { lines = append(lines, line) })
-		defer j.Close()
-		defer j.unreserve()
-		c := must(newCollector(w.Context(), j))
-		must(0, errors.Join(j.Step(w.Context(), jobs.TaskCollect, c.collectYoung), j.Step(w.Context(), jobs.TaskRescue, c.drop)))
-		if len(lines) == 0 || !strings.HasPrefix(lines[0], "Marking in 2 packs") || s.stores(l.garbage) {
-			w.Errorf("want the first two of three packs surveyed, and the garbage gone; it said %q", lines)
+		young := wal.PackNames(s.state().Packs[1:])
+		s.tryCollect()
+		if left := wal.PackNames(s.state().Packs[1:]); len(young) != 2 || !slices.Equal(left, young) || s.stores(l.garbage) {
+			w.Errorf("want the garbage gone, and the last two of three packs left alone; of %v there are %v", young, left)
 		}
 		w.check(l.main, late)
 	})

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucket/retry"
@@ -20,6 +19,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -81,7 +81,7 @@ func (w *world) swapInSilence(ctx context.Context, key string) error {
 func TestGCOutlastsFailedSwaps(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"cut", "unanswered", "silent"} {
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			var ticks, pins atomic.Int64
 			err := w.collectWithFaults(func(ctx context.Context, key string, apply func() error) error {
 				swaps := &pins
@@ -108,7 +108,7 @@ func TestGCOutlastsFailedSwaps(t *testing.T) {
 func TestGCSaysWhyItCannotRaiseTheCounter(t *testing.T) {
 	t.Parallel()
 	for good := range int64(2) {
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			var swaps atomic.Int64
 			err := w.collectWithFaults(func(_ context.Context, _ string, apply func() error) error {
 				if swaps.Add(1) <= good {
@@ -133,19 +133,46 @@ func (w *world) loseIndexOfNewRepo() {
 
 func TestListHasARepositoryWhoseIndexIsLost(t *testing.T) {
 	t.Parallel()
-	var listed []browse.Listed
-	inNewWorld(t, func(w *world) {
-		w.loseIndexOfNewRepo()
-		var err error
-		listed, _, err = browse.Repos(w.Context(), w.bucket, &auth.Grant{Repos: []string{"*"}, Access: auth.Admin}, "", "", 10)
-		must(0, err)
+	for _, isOld := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			s.push("main", git.ID{}, adding(blob(1, 100)))
+			if isOld { // An older build wrote no such key.
+				must(0, w.bucket.Delete(w.Context(), testRepo.NameKey()))
+				must(s.SweepAll(w.Context(), 100, func(string) {}))
+			}
+			time.Sleep(time.Minute) // Some writes come after the answer.
+			must(0, w.bucket.Delete(w.Context(), testRepo.IndexKey()))
+			for _, pattern := range []string{"*", "acme/*", string(testRepo)} {
+				listed, _, err := browse.Repos(w.Context(), w.bucket, &auth.Grant{Repos: []string{pattern, "acme/none"}, Access: auth.Admin}, "", "", 10)
+				if want := []browse.Listed{{Name: testRepo, Unreadable: true}}; err != nil || !slices.Equal(listed, want) {
+					w.Errorf("a token for %s lists %v, %v; want %v", pattern, listed, err, want)
+				}
+			}
+		})
+	}
+}
+
+func TestListOfForksHasOneWhoseIndexIsLost(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		root := w.start()
+		root.push("main", git.ID{}, adding(blob(1, 100)))
+		root.fork(child)
+		must(bucket.Write(w.Context(), w.bucket, fork.ListPrefix+string(testRepo)+"/bob/never!0", nil)) // Its fork failed.
+		time.Sleep(time.Minute)                                                                         // Some writes come after the answer.
+		must(0, w.bucket.Delete(w.Context(), child.IndexKey()))
+		s := w.start()
+		listed, _, err := s.Forks.List(w.Context(), s.state(), []string{"*"}, "", 10)
+		if want := []fork.Listed{{Name: child, Unreadable: true}}; err != nil || !slices.Equal(listed, want) {
+			w.Errorf("the forks are %v, %v; want %v", listed, err, want)
+		}
 	})
-	knownbug.ShowsIf(t, "lost-index-is-not-listed", len(listed) == 0, "the list is empty")
 }
 
 func TestSweepNamesARepositoryWhoseIndexIsLost(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		w.loseIndexOfNewRepo()
 		must(bucket.Write(w.Context(), w.bucket, child.NewKey(0, wal.KindPack), []byte("of a first push that failed")))
 		var said string
@@ -159,7 +186,7 @@ func TestSweepNamesARepositoryWhoseIndexIsLost(t *testing.T) {
 func TestSweepDeletesTheMarkersOfADeletedRepositorysHooks(t *testing.T) {
 	t.Parallel()
 	for _, isReused := range []bool{false, true} {
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			s := w.start()
 			mark := func(g wal.Generation) string {
 				id := fmt.Sprintf("%d-%s", g, wal.NewNonce())
@@ -181,7 +208,7 @@ func TestSweepDeletesTheMarkersOfADeletedRepositorysHooks(t *testing.T) {
 			if isReused {
 				want = append(want, testRepo.HookKey(createWithHook()))
 			}
-			w.outliveRetention()
+			w.outliveDeletion()
 			must(s.SweepAll(w.Context(), 100, func(string) {}))
 			if got := w.keysUnder(wal.HookPrefix); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 				w.Errorf("reused: %v; the markers are %v, and should be %v", isReused, got, want)

@@ -58,11 +58,14 @@ func isOfPins(c buckettest.Call) bool {
 
 func writesPin(c buckettest.Call) bool { return c.Op == buckettest.Swap && isOfPins(c) }
 
+// outliveDeletion waits until no repository that has been deleted can be undeleted.
+func (w *world) outliveDeletion() { w.outlive(deletedWindows * w.retain) }
+
 // destroy deletes a repository and collects all of it that may go.
 func (s *server) destroy() {
 	s.Helper()
 	s.log(wal.Entry{Delete: &wal.Delete{}})
-	s.outliveRetention()
+	s.outliveDeletion()
 	if !s.gc().Purged {
 		s.Fatalf("%s was not purged", s.repo)
 	}
@@ -72,6 +75,7 @@ func (s *server) destroy() {
 func (w *world) checkFork(repo wal.Repo, main git.ID) {
 	w.Helper()
 	s := w.start().on(repo)
+	defer s.shutDown()
 	if _, err := s.Verify(w.Context(), repo, func(string) {}); err != nil {
 		w.Fatal(err)
 	}
@@ -316,7 +320,7 @@ func TestCollectingADeletedParentCostsLittleForEachFork(t *testing.T) {
 			parent.fork(wal.Repo(fmt.Sprint("ann/app", i))).log(wal.Entry{Delete: &wal.Delete{}})
 		}
 		parent.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		members := must(bucket.ListAll(w.Context(), w.bucket, wal.MemberPrefix))
 		for i := range forks {
 			parent.on(wal.Repo(fmt.Sprint("ann/app", i))).gc()

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/refs"
@@ -60,10 +61,12 @@ type Report struct {
 	HeldBack []string `json:"held_back,omitempty"`
 }
 
-func (r *Report) addGarbage(v *survey, start, end int) {
-	for i := start; i < end; i++ {
-		r.GarbageObjects += v.files[v.first+i].Len() - v.live.Slice(i, i+1).Len()
-		r.GarbageBytes += v.garbageBytes(i)
+func (r *Report) addGarbage(v *survey, goes func(n int) bool) {
+	for n := v.first; n < len(v.Dead); n++ {
+		if goes(n) {
+			r.GarbageObjects += v.Dead[n]
+			r.GarbageBytes += v.garbageBytes(n)
+		}
 	}
 }
 
@@ -85,9 +88,6 @@ func (s *Service) GCAskedAt(ctx context.Context, repo wal.Repo, o Options, at ti
 	if head, err := r.ConfirmHead(ctx); err != nil || head.Index.Unused() {
 		return Report{}, cmp.Or(err, jobs.ErrNoRepository)
 	}
-	if !o.DryRun {
-		s.claims.abandonCollection(repo)
-	}
 	return s.shareRun(ctx, runKey{repo, o}, at, progress)
 }
 
@@ -97,7 +97,6 @@ func planRequested(ctx context.Context, j *job, o Options) (*sweepPlan, error) {
 	if o.DryRun {
 		return nil, collector{job: j}.dryRun(ctx)
 	}
-	defer j.requested.begin(j.Repo)()
 	return planGCMakingRoom(ctx, j)
 }
 
@@ -134,6 +133,9 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	if err == nil {
 		err = j.Step(ctx, jobs.TaskCollect, j.CompleteLFS)
 	}
+	if err == nil {
+		err = j.recordSubmodules(ctx, true)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -152,14 +154,14 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	return plan, nil
 }
 
-// purge removes a repository that has been deleted for the retention window, or
+// purge removes a repository that can no longer be undeleted, or
 // whose creation never completed.
 func (c collector) purge(ctx context.Context) (purged bool, err error) {
 	var proposedAt wal.Position
 	err = c.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		// An accepted purge forgets its own verdict, so only the state can tell.
 		purged = proposedAt > 0 && snap.Log.Purged > proposedAt
-		if purged || snap.Life == wal.Alive || snap.Changed > c.horizon(snap.State) {
+		if purged || snap.Life == wal.Alive || snap.Changed > c.horizon(snap.State) || hasDeletionIn(snap.State, c.unreadDeletions(snap.State), snap.Position) {
 			return nil
 		}
 		proposedAt = snap.Position
@@ -192,6 +194,9 @@ func (c collector) collectAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.seal(ctx); err != nil {
+		return err
+	}
 	c.graphFirst(ctx)
 	if err := (merger{c.job}).mergeAll(ctx); err != nil {
 		return err
@@ -210,6 +215,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 	if err := c.Step(ctx, jobs.TaskFold, merger{c.job}.fold); err != nil {
 		return collected, err
 	}
+	_ = c.seal(ctx) // It spares the marking and the graphs much of their work, and is tried again afterwards.
 	c.graphFirst(ctx)
 	var known []string // The packs that a survey has seen, or has made of live objects alone.
 	err = c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
@@ -227,29 +233,36 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 		if err != nil {
 			return err
 		}
+		if !c.thorough && c.waitsForLevel(snap.State) {
+			collected = wal.Collected{}
+			return nil
+		}
 		if clean == len(snap.Packs) {
 			return c.Propose(ctx, snap.State, c.condemning(snap.State, nil, horizon))
 		}
-		v, err := c.survey(ctx, snap, clean, len(snap.Mergeable()), horizon)
+		v, err := c.survey(ctx, snap, clean, horizon)
 		if err != nil {
 			return err
 		}
-		if clean+len(v.packs) < len(snap.Packs) {
+		if len(snap.Mergeable()) < len(snap.Packs) {
 			collected = wal.Collected{}
 		}
-		start, end := v.anyGarbage(c.thorough)
-		err = c.condemn(ctx, v, start, end)
-		known, c.mayHaveMissed = wal.PackNames(slices.Concat(snap.Packs, v.staged)), start < end
+		chosen, err := v.chooseAnyGarbage(ctx, c.thorough)
+		if err != nil {
+			return err
+		}
+		err = c.condemn(ctx, v, chosen)
+		known, c.mayHaveMissed = wal.PackNames(slices.Concat(snap.Packs, v.staged)), slices.Contains(chosen, true)
 		return err
 	})
 	if err != nil {
 		return collected, err
 	}
-	// Any other pack may have garbage: a rescue, or what a rival with an earlier horizon has staged.
+	// Any other pack may have garbage: a rescue, or what a rival with an earlier horizon has staged. A new segment has only what the branch has reached.
 	isUnknown := func(p *wal.Pack) bool { return known != nil && !slices.Contains(known, p.Link.Name()) }
 	var intruded bool
 	err = c.Step(ctx, jobs.TaskRescue, func(ctx context.Context, snap *replica.Snapshot) error {
-		if start, end := snap.Condemned(); start < end && slices.ContainsFunc(snap.Packs[:start], isUnknown) {
+		if condemned := snap.Condemned(); len(condemned) > 0 && slices.ContainsFunc(snap.Packs[snap.SealedPacks():slices.Index(snap.Packs, condemned[len(condemned)-1])], isUnknown) {
 			intruded = true
 		}
 		return c.drop(ctx, snap)
@@ -258,7 +271,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 		return collected, err
 	}
 	err = c.Step(ctx, jobs.TaskRescue, func(_ context.Context, snap *replica.Snapshot) error {
-		if intruded || slices.ContainsFunc(snap.Packs, func(p *wal.Pack) bool {
+		if intruded || slices.ContainsFunc(snap.Packs[snap.SealedPacks():], func(p *wal.Pack) bool {
 			return p.Repacked && p.Newest <= collected.Position && isUnknown(p)
 		}) {
 			collected, c.mayHaveMissed = wal.Collected{}, true
@@ -280,7 +293,7 @@ func (c collector) noteKeptGarbage(ctx context.Context, snap *replica.Snapshot) 
 	had, err := snap.ObjectsAtDeletion(ctx)
 	if err == nil && had > jobs.CountObjects(files) {
 		c.report.HeldBack = append(c.report.HeldBack,
-			"the deleted repository is kept with its garbage until that window ends; if it is undeleted, collect it again")
+			"the deleted repository is kept with its garbage for as long as it can be undeleted; if it is undeleted, collect it again")
 	}
 	return err
 }
@@ -292,22 +305,20 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 	for i, d := range snap.Log.Recoverable {
 		isNew := d.Fork.Ancestors[0].Born > due && len(d.Fork.Ancestors) == 1
 		// One whose own window has passed is kept for a clone, of which noteHeldBack has told.
-		if isNew || d.Position <= due || (snap.Life == wal.Deleted && d.Position == snap.Log.Deleted) {
+		if isNew || d.Position <= c.dueDeletions(snap.State) || (snap.Life == wal.Deleted && d.Position == snap.Log.Deleted) {
 			continue
 		}
 		c.Progressf("Marking in the repository that was deleted at position %d", d.Position)
 		isClean := false
 		err := snap.WithDeleted(ctx, i, func(files []*pack.File, last *refs.Map) error {
-			defer c.LendAmong(sum(sizes(d.Fork.Packs)))()
-			marker := c.newMarker(pack.NewSet(nil), files, c.NewSource(files))
-			err := marker.Reach(ctx, func(yield func(git.ID, error) bool) {
+			v, err := prune.NewSurvey(ctx, c.listOf(files), 0, git.ID{}, func(yield func(git.ID, error) bool) {
 				for ref, err := range last.Scan("", "") {
 					if !yield(ref.ID, err) {
 						return
 					}
 				}
 			})
-			isClean = err == nil && marker.Marked().Len() == jobs.CountObjects(files)
+			isClean = err == nil && !slices.ContainsFunc(v.Dead, func(dead int) bool { return dead > 0 })
 			return err
 		})
 		if err != nil && !loss.Is(err) && !errors.Is(err, pack.ErrGone) { // Its damage must not keep the present one from being collected.
@@ -315,7 +326,7 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 		}
 		if !isClean {
 			c.report.HeldBack = append(c.report.HeldBack, fmt.Sprintf("the repository that was deleted at position %d is kept with its garbage "+
-				"until that window ends, and can be undeleted with it; collect again then", d.Position))
+				"for as long as it can be undeleted; collect again then", d.Position))
 			break
 		}
 	}
@@ -329,11 +340,10 @@ func (c collector) noteHeldBack(ctx context.Context, s *wal.State) {
 		return
 	}
 	due := c.due(s)
-	isUncounted := func(d wal.DeletedRepo) bool { return due < d.Position && d.Position <= c.expected }
-	if slices.ContainsFunc(s.Log.Recoverable, isUncounted) || c.lastDiscard(ctx, s, due, min(c.expected, s.Changed)) > due {
+	if hasDeletionIn(s, c.dueDeletions(s), c.expectedDeletions) || c.lastDiscard(ctx, s, due, min(c.expected, s.Changed)) > due {
 		c.report.HeldBack = append(c.report.HeldBack, heldByTicks)
 	}
-	keepsDeleted := c.answering > 0 && len(s.Log.Recoverable) > 0 && s.Log.Recoverable[0].Position <= due
+	keepsDeleted := c.answering > 0 && hasDeletionIn(s, 0, c.dueDeletions(s))
 	if keepsDeleted || (c.horizon(s) < due && c.lastDiscard(ctx, s, c.horizon(s), due) > 0) {
 		c.report.HeldBack = append(c.report.HeldBack, heldByClone)
 	}
@@ -360,7 +370,7 @@ func (c collector) mendEmptyDeltas(ctx context.Context, snap *replica.Snapshot) 
 func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Position) (int, error) {
 	last := s.Collected
 	// The sweep leaves garbage in a fork's borrowed packs, and a merge can then copy it into any of its own.
-	if last.Position < s.Born || (c.thorough && len(s.Descent.Ancestors) > 0) {
+	if last.Position < max(s.Born, s.Dropped.Forgotten) || (c.thorough && len(s.Descent.Ancestors) > 0) {
 		return 0, nil
 	}
 	if min(horizon, s.Changed) > last.Horizon {
@@ -397,13 +407,14 @@ func (c collector) dryRun(ctx context.Context) (err error) {
 			return err
 		}
 		horizon := max(c.horizon(snap.State), c.now.Add(-c.retain-c.answering).Reached(snap.DatesOfAge(noted)))
-		if snap.Life != wal.Alive && snap.Changed <= horizon {
+		forgotten := max(c.unreadDeletions(snap.State), c.now.Add(-c.deletedFor()-c.answering).Reached(snap.DatesOfAge(noted)))
+		if snap.Life != wal.Alive && snap.Changed <= horizon && !hasDeletionIn(snap.State, forgotten, snap.Position) {
 			c.report.Purged, c.report.GarbageBytes = true, sum(sizes(snap.Packs))
 			return nil
 		}
-		v, err := c.survey(ctx, snap, 0, len(snap.Packs), horizon)
+		v, err := c.survey(ctx, snap, 0, horizon)
 		if err == nil {
-			c.report.addGarbage(v, 0, len(v.packs))
+			c.report.addGarbage(v, func(n int) bool { return v.Dead[n] > 0 || v.isMostlyGarbage(n) })
 		}
 		return err
 	})

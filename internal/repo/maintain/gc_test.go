@@ -15,11 +15,10 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
@@ -64,11 +63,11 @@ func TestDeletedRepositoryLeavesOnlyItsIndex(t *testing.T) {
 		if s.gc().Purged || !w.start().stores(l.main) {
 			w.Fatal("the repository did not outlast its deletion")
 		}
-		w.outliveRetention()
+		w.outliveDeletion()
 		for range 2 {
 			purged := s.gc().Purged
 			runs := len(w.keysUnder(testRepo.FingerprintPrefix()))
-			if keys, _ := w.usage(""); !purged || keys != 3 || runs != 1 || len(w.keysUnder(testRepo.ErasedKey())) != 1 {
+			if keys, _ := w.usage(""); !purged || keys != 4 || runs != 1 || len(w.keysUnder(testRepo.NameKey())) != 1 || len(w.keysUnder(testRepo.ErasedKey())) != 1 {
 				w.Fatalf("purged is %v, and the bucket has %v", purged, must(w.bucket.List(w.Context(), "", "", 10)))
 			}
 		}
@@ -153,24 +152,6 @@ func TestSweepTakesUnusedKeysAndNothingOfOthers(t *testing.T) {
 	})
 }
 
-func TestDefaultBranchGetsItsOwnPack(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.start()
-		s.log(wal.Entry{Create: &wal.Create{Settings: wal.Settings{DefaultBranch: git.DefaultBranch}}})
-		side := s.push("side", git.ID{}, adding(blob(8, 2*defaultBranchPackBytes)))
-		l := s.litter()
-		l.main = s.push("main", l.main, adding(blob(9, defaultBranchPackBytes), l.main))
-		s.gc()
-		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
-			first := pack.NewSet(nil, must(snap.Files(w.Context(), snap.Packs[:1]))...)
-			if err := read(first, l.main); err != nil || read(first, side) == nil {
-				w.Errorf("the first pack is not just the default branch: %v", err)
-			}
-		})
-		w.check(l.main, side)
-	})
-}
-
 // Staged packs may be deltas on earlier packs that their inputs were not.
 func TestStagingIsGivenUpIfEarlierPacksAreCondemned(t *testing.T) {
 	inWorld(t, func(w *world) {
@@ -186,7 +167,7 @@ func TestStagingIsGivenUpIfEarlierPacksAreCondemned(t *testing.T) {
 		defer j.Close()
 		err := errors.Join(j.Step(w.Context(), jobs.TaskFold, merger{j}.fold),
 			j.Step(w.Context(), jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-				return collector{job: j}.stage(ctx, must(collector{job: j}.survey(ctx, snap, 1, 2, snap.Position)), 0, 1)
+				return collector{job: j}.stage(ctx, must(collector{job: j}.survey(ctx, snap, 1, snap.Position)), []bool{false, true})
 			}))
 		if !errors.Is(err, errOvertaken) {
 			w.Errorf("staging gave %v", err)
@@ -289,6 +270,7 @@ func TestSweepAllIsResumableAndLeavesCleanRepositoriesAlone(t *testing.T) {
 		deleted := s.on("was/here")
 		deleted.push("main", git.ID{}, adding(blob(1, 10)))
 		deleted.log(wal.Entry{Delete: &wal.Delete{}})
+		time.Sleep((deletedWindows - 1) * w.retain)
 		must(bucket.Write(w.Context(), w.bucket, wal.Repo("never/born").NewKey(0, wal.KindRecord), []byte("x")))
 		l := s.litter()
 
@@ -339,7 +321,7 @@ func TestKeyOutlastsThePurgeOfItsRepository(t *testing.T) {
 		}
 		refuse(1)
 		s.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		refuse(2)
 		for range 5 {
 			time.Sleep(wal.KeyLifetime / 6)
@@ -357,18 +339,19 @@ func TestKeyOutlastsThePurgeOfItsRepository(t *testing.T) {
 	})
 }
 
-func TestSweepAllAbortsNoUploadThatHasBecomeAnObject(t *testing.T) {
+func TestSweepAbortsNoUploadForItsAge(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
-		completed := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack), Begun: time.Now()}
-		abandoned := bucket.Upload{Key: testRepo.NewKey(0, wal.KindPack), Begun: time.Now()}
-		time.Sleep(2 * bucket.AbandonedAge)
-		must(bucket.Write(w.Context(), w.bucket, completed.Key, []byte("x")))
-		parts := &unfinished{s.client, []bucket.Upload{completed, abandoned}}
+		s.litter()
+		old := []bucket.Upload{
+			{Key: testRepo.NewKey(s.state().Generation+9, wal.KindPack), Begun: time.Now().AddDate(-1, 0, 0)},
+			{Key: s.state().NewLFSKey(strings.Repeat("a", 64)).String(), Begun: time.Now().AddDate(-1, 0, 0)},
+		}
+		parts := &unfinished{s.client, slices.Clone(old)}
 		s.config.Bucket = parts
 		must(s.SweepAll(w.Context(), 100, func(string) {}))
-		if !slices.Equal(parts.uploads, []bucket.Upload{completed}) {
-			w.Errorf("want only the completed upload left, got %v", parts.uploads)
+		if !slices.Equal(parts.uploads, old) {
+			w.Errorf("want both uploads left, since the log may yet name them, got %v", parts.uploads)
 		}
 	})
 }
@@ -376,7 +359,7 @@ func TestSweepAllAbortsNoUploadThatHasBecomeAnObject(t *testing.T) {
 func TestVerifyFindsNoRepositoryInALogOfRefusals(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
-		if code := s.log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: git.DefaultBranch, Old: git.ID{1}}}}}); code != wal.Moved {
+		if code := s.log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: git.DefaultBranch, Old: hashtest.ID(1)}}}}); code != wal.Moved {
 			w.Fatal(code)
 		}
 		if found, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, jobs.ErrNoRepository) {

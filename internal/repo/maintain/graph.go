@@ -3,137 +3,160 @@ package maintain
 import (
 	"context"
 	"slices"
-	"sync"
 
-	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/derive"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
-// A clone has to compare the trees of every commit that the graph lacks, before its first byte. Upkeep of a large repository
-// can take hours, and be interrupted any number of times. So there the graph comes first, and merges carry it over.
+// A clone has to compare the trees of every commit whose pack has no graph, before its first byte. So each repack gives its
+// outputs one, from those of its inputs. That leaves large pushes, folds that were in a hurry, and the packs of older formats.
 
-// A pack is of an import if it has importedEntryBytes for each entry of the log.
-const importedEntryBytes = 64 << 10
+const (
+	// A pack is copied only to give it a graph if it has minGraphedObjects, or once the pushes have stopped minQuietGraphedObjects.
+	minGraphedObjects      = derive.MinGraphObjects
+	minQuietGraphedObjects = 256
+	// A fork's copy of a borrowed pack takes room, so it is made only by a gc, and if it saves each clone seconds.
+	minBorrowedGraphedObjects = 1 << 17
+	// maxGraphsAtOnce bounds the memory of making them. One processor adds about 5,000 commits a second.
+	maxGraphsAtOnce = 4
+)
 
-// graphFirst completes the commit graph of a large repository before work on its packs.
-func (j *job) graphFirst(ctx context.Context) {
-	if _, s := j.Replica.Latest(); s != nil && j.isLarge(s) {
-		_ = derive.Graph(ctx, j.Job, j.lasting(false)) // It is tried again afterwards.
+// addGraphs gives the drafts their graphs. They must have been verified, since it reads their objects.
+func (w *rewriter) addGraphs() error {
+	inputsHaveOne := slices.ContainsFunc(w.replaced, (*pack.File).HasGraph)
+	if w.Replica.Format() < wal.Format9 || (w.hurried && !inputsHaveOne) {
+		return nil
 	}
+	if w.isFold {
+		// It has only its budget, and a checkpoint is waiting. A merge makes up for what it leaves.
+		if err := w.addGraph(w.ctx, w.source.Metered(w.budget), w.drafts); err != nil && w.ctx.Err() == nil {
+			w.Log.Info("a fold's pack gets no commit graph for now", "repo", w.Repo, "error", err)
+		}
+		return w.ctx.Err()
+	}
+	objects := w.source
+	if w.reached != nil {
+		objects = w.reached
+	}
+	return w.InParallel(w.ctx, len(w.drafts), func(ctx context.Context, i int) error {
+		d := w.drafts[i : i+1]
+		return w.addGraph(ctx, objects.PreferringFiles(slices.Concat([]*pack.File{d[0].file}, objects.PreferredFiles())), d)
+	})
 }
 
-func (e *env) isLarge(s *wal.State) bool {
-	return sum(sizes(withoutLargeBlobPacks(s.Packs))) >= e.largeBytes()
+func (w *rewriter) addGraph(ctx context.Context, objects *pack.Set, drafts []draft) error {
+	// Forward deltas are made beside other work on the bodies, or for a pack that will last. They are not worth a fold's time.
+	readsTrees := !w.copies || !slices.ContainsFunc(w.replaced, (*pack.File).HasGraph)
+	for i, d := range drafts {
+		if d.largeBlobs || d.file.HasGraph() {
+			continue
+		}
+		spec := packer.GraphSpec{Pack: d.file, Objects: objects, From: w.replaced}
+		spec.Forward = !w.isFold && d.file.Len() >= derive.MinGraphObjects && (readsTrees || d.Len() >= w.largeBytes())
+		content, file, err := packer.AttachGraph(ctx, w.space, d.Spool, spec)
+		if err != nil {
+			return blame(err)
+		}
+		drafts[i].Spool = content
+		drafts[i].file = file
+	}
+	return nil
 }
 
-// keepsGraph reports whether merges carry the graph over. That goes to and fro in the old
-// indexes and the new, so on a small cache it reads several times more than a new graph would.
-func (e *env) keepsGraph(s *wal.State) bool {
-	return e.isLarge(s) && (e.config.CacheBytes == 0 || sum(sizes(withoutLargeBlobPacks(s.Packs))) <= 2*e.config.CacheBytes)
+// graphFirst is addMissingGraphs for a large repository, before other work on its packs. That can take hours.
+func (j *job) graphFirst(ctx context.Context) {
+	if _, s := j.Replica.Latest(); s != nil && sum(sizes(withoutLargeBlobPacks(s.Packs))) >= j.largeBytes() {
+		_ = j.addMissingGraphs(ctx, false) // It is tried again afterwards.
+	}
 }
 
 // largeBytes is largePackBytes, except in tests.
 func (e *env) largeBytes() int64 { return max(e.stagedPackBytes/(maxPackBytes/largePackBytes), 1) }
 
-// lasting returns a function that gives the first packs of a state, up to any whose layer would soon be wasted.
-func (j *job) lasting(quiet bool) func(*wal.State) []*wal.Pack {
-	return func(s *wal.State) []*wal.Pack {
-		if j.carriers.has(j.Repo) {
-			return nil // Its merge is followed by another update.
-		}
-		packs := s.Mergeable()
-		if quiet {
-			packs = s.Packs
-		}
-		isCarried := j.keepsGraph(s) && !j.claims.hasRivalCollection(j)
-		if i := slices.Index(j.taken(s)[:len(packs)], true); i >= 0 && !isCarried {
-			packs = packs[:i]
-		}
-		// In a fast log the packs after the last large one are merged within a minute or two. Unless it is an import, most of their commits are of short branches.
-		for j.fast && len(packs) > 0 && packs[len(packs)-1].Link.Size < largePackBytes && (!isCarried || !endsWithImport(packs)) {
-			packs = packs[:len(packs)-1]
-		}
-		return packs
+// addMissingGraphs replaces each pack that deserves a graph, and has none, with a copy that has.
+// It leaves what is pushed meanwhile, since packs can come faster than that and other work is waiting.
+func (j *job) addMissingGraphs(ctx context.Context, quiet bool) (err error) {
+	var known []string
+	for more := j.Replica.Format() >= wal.Format9; more && err == nil; {
+		err = j.Step(ctx, jobs.TaskDerive, func(ctx context.Context, snap *replica.Snapshot) error {
+			more = false
+			if known == nil {
+				known = wal.PackNames(snap.Mergeable())
+			}
+			lacking, err := j.lackingGraphs(ctx, snap, quiet)
+			if err != nil {
+				return err
+			}
+			plan := func(taken []bool) (copies []*repack) {
+				for _, i := range lacking {
+					if !taken[i] && len(copies) < min(j.Width(), maxGraphsAtOnce) && slices.Contains(known, snap.Packs[i].Link.Name()) {
+						copies = append(copies, &repack{inputs: snap.Packs[i : i+1]})
+					}
+				}
+				return copies
+			}
+			return j.withClaim(snap.State, plan, func(copies []*repack) error {
+				more = true
+				var walked []int64
+				for _, r := range copies {
+					walked = append(walked, r.inputs[0].Link.Size)
+				}
+				return j.InParallelWithin(ctx, j.BytesAtOnce(1), walked, func(ctx context.Context, i int) error {
+					return j.copyWithGraph(ctx, snap, copies[i])
+				})
+			})
+		})
 	}
+	return err
 }
 
-// endsWithImport reports whether the last of some repacked packs was made of few, large pushes.
-func endsWithImport(packs []*wal.Pack) bool {
-	var bytes int64
-	newest, before := packs[len(packs)-1].Newest, wal.Position(0)
-	for _, p := range slices.Backward(packs) {
-		if p.Newest < newest {
-			before = p.Newest
-			break
-		}
-		bytes += p.Link.Size
+// lackingGraphs returns where the list has the packs that are worth copying for a graph.
+func (j *job) lackingGraphs(ctx context.Context, snap *replica.Snapshot, quiet bool) (lacking []int, _ error) {
+	if snap.Life != wal.Alive {
+		return nil, nil
 	}
-	return bytes >= importedEntryBytes*int64(newest-before)
-}
-
-// carriers lets one merge of a repository at a time land and carry the graph over. Otherwise the next would find none to carry.
-type carriers struct {
-	// ended has a channel for each repository that has one, which is closed when that ends.
-	ended sync.Map
-}
-
-func (c *carriers) has(repo wal.Repo) bool {
-	_, has := c.ended.Load(repo)
-	return has
-}
-
-func (c *carriers) begin(ctx context.Context, repo wal.Repo) (end func(), err error) {
-	for mine := make(chan struct{}); ; {
-		other, taken := c.ended.LoadOrStore(repo, mine)
-		if !taken {
-			return func() {
-				c.ended.Delete(repo)
-				close(mine)
-			}, nil
-		}
-		cost.Of(ctx).Pause()
-		select {
-		case <-other.(chan struct{}):
-		case <-ctx.Done():
-			return nil, ctx.Err()
+	packs := snap.Mergeable()
+	files, err := snap.Files(ctx, packs)
+	if err != nil || jobs.CountObjects(files) < derive.MinGraphObjects {
+		return nil, err
+	}
+	for i, p := range packs {
+		objects := files[i].Len()
+		switch {
+		case p.LargeBlobs, p.Condemned, files[i].HasGraph(), objects < minQuietGraphedObjects:
+		case !quiet && objects < minGraphedObjects:
+		case j.fast && p.Link.Size < largePackBytes: // It is merged within a minute or two.
+		case isLent(snap.State, p) && (j.Unasked || objects < minBorrowedGraphedObjects):
+		default:
+			lacking = append(lacking, i)
 		}
 	}
+	return lacking, nil
 }
 
-// submitCarryingGraph logs a merge, and then makes again the layers that it has dropped.
-func (w *rewriter) submitCarryingGraph(ctx context.Context, s *wal.State, e wal.Entry) (wal.Code, error) {
-	end, err := w.carriers.begin(ctx, w.Repo)
+// isLent reports whether a pack is another repository's, and not that of an earlier name.
+func isLent(s *wal.State, p *wal.Pack) bool {
+	isFork := func(a wal.Ancestor) bool { return !a.Undeleted }
+	return borrowed(s, p) && slices.ContainsFunc(s.Descent.Ancestors, isFork)
+}
+
+func (j *job) copyWithGraph(ctx context.Context, snap *replica.Snapshot, r *repack) error {
+	input := r.inputs[0]
+	files, err := snap.Files(ctx, snap.Packs[:slices.Index(snap.Packs, input)+1])
 	if err != nil {
-		return 0, err
+		return err
 	}
-	defer end()
-	before, err := w.Take(ctx)
-	if err != nil {
-		return 0, err
-	}
-	defer before.Release()
-	var covered int
-	for _, d := range before.DerivedOf(wal.KindGraph) {
-		covered = max(covered, d.Packs)
-	}
-	code, err := w.Submit(ctx, s, e)
-	if err != nil || code != wal.Accepted || covered <= w.startIn(before.State) {
-		return code, err
-	}
-	w.space.Close() // The drafts have the room that the old layers need.
-	carried := map[packID]bool{}
-	for _, p := range slices.Concat(before.Packs[:covered], w.inputs, w.outputs) {
-		carried[idOf(p)] = true
-	}
-	err = derive.CarryGraph(ctx, w.Job, before, func(s *wal.State) []*wal.Pack {
-		if i := slices.IndexFunc(s.Packs, func(p *wal.Pack) bool { return !carried[idOf(p)] }); i >= 0 {
-			return s.Packs[:i]
-		}
-		return s.Packs
-	})
-	if err != nil && ctx.Err() == nil {
-		w.Log.Info("the commit graph was not carried over a merge, so it will be made anew", "repo", w.Repo, "error", err)
-	}
-	return code, nil
+	own := files[len(files)-1:]
+	w := copierOf(ctx, j, snap.State, r, own)
+	w.hurried = false
+	w.postponed = input.Verbatim || !input.Repacked
+	w.reverse = input.Reversed
+	defer j.LendForWalk(snap)()
+	w.reached = j.WithBases(ctx, w.space, j.NewSource(files), own, git.TypeTree)
+	return w.merge()
 }

@@ -56,7 +56,7 @@ func (w *world) timeToRefuseForks(doubted bool) time.Duration {
 
 func TestForksAreRefusedTogetherOnAStoreThatIsKnownToBeFull(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		if took := w.timeToRefuseForks(true); took > promptRefusal {
 			w.Errorf("the last was refused after %v", took)
 		}
@@ -66,6 +66,6 @@ func TestForksAreRefusedTogetherOnAStoreThatIsKnownToBeFull(t *testing.T) {
 func TestForksAreRefusedTogetherOnAStoreThatHasJustFilled(t *testing.T) {
 	t.Parallel()
 	var took time.Duration
-	inNewWorld(t, func(w *world) { took = w.timeToRefuseForks(false) })
+	inWorld(t, func(w *world) { took = w.timeToRefuseForks(false) })
 	knownbug.ShowsIf(t, "full-store-queues-forks", took > promptRefusal, fmt.Sprint("the last was refused after ", took))
 }

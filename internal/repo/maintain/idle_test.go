@@ -59,6 +59,7 @@ func TestSweepAllMovesOnFromACollectionThatDoesNotEnd(t *testing.T) {
 		deleted := s.on("zeta/old")
 		deleted.push("main", git.ID{}, adding(blob(1, 10)))
 		deleted.log(wal.Entry{Delete: &wal.Delete{}})
+		time.Sleep((deletedWindows - 1) * w.retain)
 		l := s.litter()
 		s.client.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
 			if call.Op == buckettest.List && call.Key == testRepo.DataPrefix() {

@@ -69,7 +69,7 @@ type lister struct {
 
 // inventories lists the data and not the indexes, which skips tombstones and
 // finds what a first push left behind if its server died before the swap.
-func (l lister) inventories(ctx context.Context, after string, now time.Time) iter.Seq2[inventory, error] {
+func (l lister) inventories(ctx context.Context, after string) iter.Seq2[inventory, error] {
 	return func(yield func(inventory, error) bool) {
 		var work sync.WaitGroup
 		defer work.Wait()
@@ -80,7 +80,7 @@ func (l lister) inventories(ctx context.Context, after string, now time.Time) it
 			defer close(spans)
 			for p := range l.spans(ctx, after) {
 				spans <- p
-				work.Go(func() { l.listSpan(ctx, p, now) })
+				work.Go(func() { l.listSpan(ctx, p) })
 			}
 		})
 		wanted := true
@@ -126,7 +126,7 @@ func (l lister) spans(ctx context.Context, after string) iter.Seq[*span] {
 	}
 }
 
-func (l lister) listSpan(ctx context.Context, p *span, now time.Time) {
+func (l lister) listSpan(ctx context.Context, p *span) {
 	defer close(p.listed)
 	if p.err != nil {
 		return
@@ -137,7 +137,7 @@ func (l lister) listSpan(ctx context.Context, p *span, now time.Time) {
 			p.err = err
 			return
 		}
-		l.deleteLapsedStops(ctx, page, now)
+		l.deleteStops(ctx, page)
 		for _, o := range page {
 			if p.end != "" && o.Key > p.end {
 				return
@@ -153,11 +153,11 @@ func (l lister) listSpan(ctx context.Context, p *span, now time.Time) {
 	}
 }
 
-// deleteLapsedStops needs no plan. A stop comes with no entry, so its name may never be collected again.
-func (l lister) deleteLapsedStops(ctx context.Context, page []bucket.Info, now time.Time) {
+// deleteStops needs no plan. A stop came with no entry, so its name may never be collected again.
+func (l lister) deleteStops(ctx context.Context, page []bucket.Info) {
 	var keys []string
 	for _, o := range page {
-		if repo := wal.OwnerOf(o.Key); repo != "" && repo.IsStopKey(o.Key) && now.Sub(o.Modified) > wal.StopLife {
+		if repo := wal.OwnerOf(o.Key); repo != "" && repo.IsStopKey(o.Key) {
 			keys = append(keys, o.Key)
 		}
 	}
@@ -165,6 +165,6 @@ func (l lister) deleteLapsedStops(ctx context.Context, page []bucket.Info, now t
 		return
 	}
 	if err := l.bucket.Delete(ctx, keys...); err != nil {
-		l.log.Warn("cannot delete lapsed stops; the next sweep will try again", "error", err)
+		l.log.Warn("cannot delete the keys under stopped/; the next sweep will try again", "error", err)
 	}
 }

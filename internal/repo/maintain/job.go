@@ -2,9 +2,9 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"time"
 
-	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/derive"
@@ -37,20 +37,18 @@ type job struct {
 	hasSlot bool
 	// fast is [order.Fast].
 	fast bool
-	// line is shared by its merges, and by those of a primary's jobs.
-	line *rewrite.Line
 	// abandon, unless nil, ends a background job. Reserved is its claim as a collection.
 	abandon  context.CancelFunc
 	reserved *claim
 }
 
 func (e *env) newJob(repo wal.Repo, attempts int, progress func(string)) *job {
-	return &job{Job: e.jobs.NewJob(repo, attempts, progress), env: e, retain: e.config.Retain, report: Report{Repo: repo}, line: rewrite.NewLine()}
+	return &job{Job: e.jobs.NewJob(repo, attempts, progress), env: e, retain: e.config.Retain, report: Report{Repo: repo}}
 }
 
-// derive brings the derived files up to date, but for the snapshot pack.
+// derive brings the graphs and the derived files up to date, but for the snapshot pack.
 func (j *job) derive(ctx context.Context, quiet bool) error {
-	return derive.All(ctx, j.Job, quiet, j.lasting(quiet))
+	return errors.Join(j.addMissingGraphs(ctx, quiet), derive.All(ctx, j.Job, quiet))
 }
 
 func sizes(packs []*wal.Pack) []int64 {

@@ -11,92 +11,113 @@ import (
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
-// A large pack keeps nearly all its deltas if no more than one part in thinGarbageShare is taken from it.
-const thinGarbageShare = 8
+const (
+	// A pack keeps nearly all its deltas if no more than one part in thinGarbageShare is taken from it.
+	thinGarbageShare = 8
+	// The drafts that are made at once have about one part in draftsShare of the disk. Each is there twice while it gets its graph.
+	draftsShare = 8
+)
 
-// A keeper writes the objects that a collection has selected.
+// A keeper writes what a collection keeps of some packs, each object in the place of the pack that had it.
+//
+// A small collection searches for deltas, since many survivors lose their bases. A search reads all
+// over its inputs, and takes its parts in turn. So a large one only copies, side by side.
 type keeper struct {
 	*rewriter
-	// parts each make one pack. The first few are logged.
-	parts  []part
-	logged int
+	list prune.List
+	// condemned says which packs of the list are the inputs, though a stage comes before the log says so.
+	condemned []bool
+	// parts each make one pack. The first few are logged, as stagedFiles.
+	parts       []part
+	logged      int
+	stagedFiles []*pack.File
+	// isBoundless says that it may cost anything.
+	isBoundless bool
 }
 
+// A part is what is kept of the packs from start up to end.
 type part struct {
 	prune.Selection
-	method
+	start, end int
 }
 
-// collect replaces the inputs with the objects that a collection has selected, each selection in packs of its own.
-// If their deltas are too costly to make again, it keeps the bases too, though they are garbage.
-func (w *rewriter) collect(all prune.Selection, selections ...prune.Selection) error {
-	defer w.close()
-	if selections == nil {
-		selections = append(selections, all)
+func (j *job) newKeeper(ctx context.Context, snap *replica.Snapshot, list prune.List, condemned []bool, stage bool) *keeper {
+	w := &rewriter{
+		repack: &repack{base: snap.State, stage: stage}, job: j, ctx: ctx, snap: snap, space: j.NewSpace(), source: list.Source,
+		searched: map[*pack.File]bool{}, largeBlobPackBytes: minLargeBlobPackBytes,
 	}
-	k := keeper{rewriter: w, parts: w.planParts(all, selections)}
+	for n, f := range list.Source.Files() {
+		if p := snap.Packs[n]; condemned[n] {
+			w.inputs, w.replaced = append(w.inputs, p), append(w.replaced, f)
+			w.searched[f] = p.Repacked && !p.Verbatim
+			w.copies = w.copies || p.Verbatim
+		}
+	}
+	w.copies = w.copies || sum(sizes(w.inputs)) >= w.largeBytes()
+	w.losesBases = w.copies
+	w.budget = j.config.NewBudget(sum(sizes(w.inputs)), rewrite.AmpleWorkBytes)
+	return &keeper{rewriter: w, list: list, condemned: condemned}
+}
+
+// keep logs the selected objects of the inputs. If their deltas are too costly to make again, it keeps the bases too, though they are garbage.
+func (k *keeper) keep(objects prune.Selection) (garbage int, _ error) {
+	k.parts = k.cut(objects)
 	err := k.writeParts()
-	if errors.Is(err, rewrite.ErrCostly) && w.thorough && w.config.OwnMachine {
-		w.Progressf("Making costly deltas again, which may take much time and space")
-		w.drafts, w.budget = nil, rewrite.NewBudget(boundlessBytes, 0)
+	if errors.Is(err, rewrite.ErrCostly) && k.thorough && k.config.OwnMachine {
+		k.Progressf("Making costly deltas again, which may take much time and space")
+		k.drafts, k.budget, k.isBoundless = nil, rewrite.NewBudget(boundlessBytes, 0), true
 		err = k.writeParts()
 	}
-	var garbage int
-	if w.startsAgain(err) {
-		garbage, err = k.writeWithBases(all)
+	if k.startsAgain(err) {
+		garbage, err = k.writeWithBases()
+	}
+	if err == nil && !k.stage {
+		err = blame(prune.CheckRescue(k.ctx, k.list, k.condemned, k.draftsBefore))
+	}
+	if err == nil && (len(k.drafts) > 0 || !k.stage) {
+		err = k.logRepack()
 	}
 	if err == nil {
-		err = w.publish()
+		k.keptGarbage += garbage
 	}
-	if err == nil {
-		w.keptGarbage += garbage
-	}
-	return err
+	return garbage, err
 }
 
-// planParts cuts selections into parts. Each is made by the method that suits most of its bytes.
-func (w *rewriter) planParts(all prune.Selection, selections []prune.Selection) (parts []part) {
-	for i, selection := range selections {
-		for _, objects := range selection.Split(w.stagedPackBytes) {
-			isLarge := objects.Bytes() >= w.largeBytes()
-			methods := w.methods(all, isLarge)
-			best, votes := w.method, map[method]int64{}
-			for f, share := range objects.Packs() {
-				votes[methods[f]] += share.Bytes()
-				if votes[methods[f]] > votes[best] {
-					best = methods[f]
-				}
+// partBytes caps a part, unless one pack's share has more. It also caps the parts that are copied at once.
+func (k *keeper) partBytes() int64 {
+	if k.config.CacheBytes == 0 {
+		return k.stagedPackBytes
+	}
+	return min(k.stagedPackBytes, max(k.config.CacheBytes/draftsShare, k.largeBytes()))
+}
+
+// cut returns parts that are not empty. None reaches over a pack that stays, since that may need its first objects, and its last that pack.
+func (k *keeper) cut(objects prune.Selection) (parts []part) {
+	packs, limitBytes := k.base.Packs, k.partBytes()
+	if k.copies {
+		limitBytes = min(limitBytes, k.largeBytes())
+	}
+	var end int
+	for start := 0; start < len(packs); start = max(end, start+1) {
+		var total int64
+		for end = start; end < len(packs) && k.condemned[end]; end++ {
+			bytes := objects.Slice(end, end+1).Bytes()
+			mixesKinds := packs[end].LargeBlobs != packs[start].LargeBlobs
+			mustBeOfOneKind := k.copies || packs[start].LargeBlobs // See place.
+			if end > start && ((mixesKinds && mustBeOfOneKind) || (total > 0 && bytes > 0 && total+bytes > limitBytes)) {
+				break
 			}
-			best.isOffDefault = best.copies && isLarge && w.defaultApart && i == len(selections)-1
-			parts = append(parts, part{objects, best})
+			total += bytes
+		}
+		if total > 0 {
+			parts = append(parts, part{objects.Slice(start, end), start, end})
 		}
 	}
 	return parts
-}
-
-// methods says how each input's share of a selection is best written, as some of a large part or of a small one.
-//
-// A search reads all over the inputs, so they must fit in the cache, and takes its parts in turn, since each may rest on the
-// one before. So a long run is copied. What needs a search is left to the merges, which take a pack on each processor.
-func (w *rewriter) methods(all prune.Selection, isLarge bool) map[*pack.File]method {
-	methods, inputs := map[*pack.File]method{}, w.inputs
-	isLong := sum(sizes(inputs)) > w.stagedPackBytes
-	for f, live := range all.Packs() {
-		p := inputs[0]
-		inputs = inputs[1:]
-		losesLittle := p.LargeBlobs || f.Size()-live.Bytes() <= f.Size()/thinGarbageShare
-		switch {
-		case isLarge && losesLittle && w.searched[f]:
-			methods[f] = method{copies: true, losesBases: true, reverse: p.Reversed}
-		case isLong || p.Verbatim:
-			methods[f] = method{copies: true, losesBases: true, postponed: true}
-		default:
-			methods[f] = w.method
-		}
-	}
-	return methods
 }
 
 // writeParts makes the drafts of the parts that are not logged.
@@ -109,87 +130,145 @@ func (k *keeper) writeParts() (err error) {
 			}
 			k.logged = start
 		}
-		k.method = k.parts[start].method
-		batch := []prune.Selection{k.parts[start].Selection}
-		width := min(k.Width(), maxMergesAtOnce)
-		for end = start + 1; k.copies && end < min(len(k.parts), start+width) && k.parts[end].method == k.method; end++ {
-			batch = append(batch, k.parts[end].Selection)
+		bytes := k.parts[start].Bytes()
+		for end = start + 1; k.copies && end < min(len(k.parts), start+k.Width(), start+maxMergesAtOnce); end++ {
+			bytes += k.parts[end].Bytes()
+			if k.config.CacheBytes > 0 && bytes > k.partBytes() {
+				break
+			}
 		}
-		if len(batch) > 1 {
+		if end > start+1 {
 			k.Progressf("  packs %d to %d of %d", start+1, end, len(k.parts))
-			err = k.copySideBySide(batch, k.budget.Split(len(k.parts))[start:end])
-			continue
-		}
-		if len(k.parts) > 1 {
+		} else if len(k.parts) > 1 {
 			k.Progressf("  pack %d of %d", end, len(k.parts))
 		}
-		err = k.write(batch[0].All(), batch[0].Len())
+		if k.copies {
+			err = k.copySideBySide(k.parts[start:end])
+		} else {
+			err = k.search(k.parts[start])
+		}
 	}
 	return err
 }
 
-// stageDrafts logs the drafts so far. That frees their scratch files, and spares their work to whoever has to begin again.
-func (w *rewriter) stageDrafts() error {
-	if err := w.publish(); err != nil {
-		return err
-	}
-	for _, out := range w.outputs {
-		stored, err := w.snap.Unlisted(w.ctx, out, nil)
-		if err != nil {
-			return err
+// turnTo prepares the rewriter for a part. Its drafts may rest on the earlier drafts, and on the earlier packs that stay.
+func (k *keeper) turnTo(p part) {
+	var before []*pack.File
+	for n, f := range k.source.Files()[:p.start] {
+		if !k.condemned[n] {
+			before = append(before, f)
 		}
-		w.before = w.before.With(stored.Files()...)
 	}
-	w.staged = slices.Concat(w.staged, w.outputs)
-	w.drafts, w.outputs, w.intended = nil, nil, nil
-	w.space.Close()
-	w.space = w.NewSpace()
-	return nil
+	k.before = pack.NewSet(nil, slices.Concat(before, k.stagedFiles)...)
+	inputs := k.base.Packs[p.start:p.end]
+	k.reverse = reverses(k.base.Packs[:p.start])
+	if k.copies {
+		isUnsearched := func(input *wal.Pack) bool { return !input.Repacked || input.Verbatim }
+		stored := sum(sizes(inputs))
+		k.postponed = slices.ContainsFunc(inputs, isUnsearched) || stored-p.Bytes() > stored/thinGarbageShare
+		k.reverse = !slices.ContainsFunc(inputs, func(input *wal.Pack) bool { return !input.Reversed })
+	}
 }
 
-// writeWithBases copies what is not logged, with the garbage on which that rests, which it counts.
-func (k *keeper) writeWithBases(all prune.Selection) (garbage int, _ error) {
-	kept, err := prune.WithBases(k.ctx, all, k.before, k.source)
-	if err != nil {
-		return 0, err
+// place puts the drafts from the first'th on before the run of inputs that has a part, but after any pack of large blobs in it.
+// A seal may move such a pack to the front before they are logged. What is placed by it then goes along, ahead of all that it names.
+func (k *keeper) place(first int, p part) {
+	start := p.start
+	for start > 0 && k.condemned[start-1] && !k.base.Packs[start-1].LargeBlobs {
+		start--
 	}
-	garbage = kept.Len()
-	for _, p := range k.parts[k.logged:] {
-		garbage -= p.Len()
+	for i := first; i < len(k.drafts); i++ {
+		k.drafts[i].place = slices.Index(k.inputs, k.base.Packs[start])
+		k.drafts[i].newest = newest(k.base, k.base.Packs[p.start:p.end])
 	}
-	k.Progressf("Keeping %d unreachable objects, since the deltas on them are too costly to make again", garbage)
-	k.losesBases, k.isOffDefault = false, false
-	k.parts = k.parts[:k.logged]
-	for _, objects := range kept.Split(k.stagedPackBytes) {
-		k.parts = append(k.parts, part{objects, k.method})
-	}
-	return garbage, k.writeParts()
 }
 
-// copySideBySide is write for each of some parts. Unlike a search, a copy needs to know only which objects the earlier parts have.
-func (w *rewriter) copySideBySide(parts []prune.Selection, budgets []*rewrite.Budget) error {
+// draftsBefore returns those whose place is the n'th pack of the list.
+func (k *keeper) draftsBefore(n int) (files []*pack.File) {
+	for _, d := range k.drafts {
+		if k.inputs[d.place] == k.base.Packs[n] {
+			files = append(files, d.file)
+		}
+	}
+	return files
+}
+
+func (k *keeper) search(p part) error {
+	k.turnTo(p)
+	defer k.place(len(k.drafts), p)
+	return k.write(p.All(), p.Len())
+}
+
+// copySideBySide is search for a copy, which needs to know only which objects the earlier parts have.
+func (k *keeper) copySideBySide(parts []part) error {
 	copies, made := make([]rewrite.Job, len(parts)), make([]draft, len(parts))
-	for i, budget := range budgets {
-		copies[i] = w.jobFor(parts[i].All(), parts[i].Len())
-		copies[i].Budget = budget
+	for i, p := range parts {
+		k.turnTo(p)
+		copies[i] = k.jobFor(p.All(), p.Len())
+		copies[i].Budget = k.config.NewBudget(sum(sizes(k.base.Packs[p.start:p.end])), rewrite.AmpleWorkBytes)
+		if k.isBoundless {
+			copies[i].Budget = rewrite.NewBudget(boundlessBytes, 0)
+		}
 		copies[i].Coming = func(id git.ID) (has bool, err error) {
-			for k := 0; k < i && !has && err == nil; k++ {
-				has, err = parts[k].Has(id)
+			for n := 0; n < i && !has && err == nil; n++ {
+				has, err = parts[n].Has(id)
 			}
 			return has, err
 		}
 	}
-	err := w.InParallel(w.ctx, len(parts), func(ctx context.Context, i int) (err error) {
-		made[i], err = w.produce(func(out io.Writer, work *scratch.Space) error { return copies[i].Write(ctx, out, work) })
+	err := k.InParallel(k.ctx, len(parts), func(ctx context.Context, i int) (err error) {
+		made[i], err = k.produce(func(out io.Writer, work *scratch.Space) error { return copies[i].Write(ctx, out, work) })
 		return err
 	})
 	outputs := make([][]*pack.File, len(parts))
 	for i := 0; i < len(parts) && err == nil; i++ {
-		copies[i].Before = w.preceding()
-		outputs[i], err = w.add(made[i])
+		k.turnTo(parts[i])
+		first := len(k.drafts)
+		copies[i].Before = k.preceding()
+		outputs[i], err = k.add(made[i])
+		k.place(first, parts[i])
 	}
 	if err != nil {
 		return err
 	}
-	return w.InParallel(w.ctx, len(parts), func(ctx context.Context, i int) error { return blame(copies[i].Verify(ctx, outputs[i]...)) })
+	return k.InParallel(k.ctx, len(parts), func(ctx context.Context, i int) error { return blame(copies[i].Verify(ctx, outputs[i]...)) })
+}
+
+// stageDrafts logs the drafts so far. That frees their scratch files, and spares their work to whoever has to begin again.
+func (k *keeper) stageDrafts() error {
+	if err := k.logRepack(); err != nil {
+		return err
+	}
+	for _, out := range k.outputs {
+		stored, err := k.snap.Unlisted(k.ctx, out, nil)
+		if err != nil {
+			return err
+		}
+		k.stagedFiles = append(k.stagedFiles, stored.Files()...)
+	}
+	k.staged = slices.Concat(k.staged, k.outputs)
+	k.drafts, k.outputs, k.intended = nil, nil, nil
+	k.space.Close()
+	k.space = k.NewSpace()
+	return nil
+}
+
+// writeWithBases copies what is not logged, with the garbage on which that rests, which it counts.
+func (k *keeper) writeWithBases() (garbage int, _ error) {
+	var selections []prune.Selection
+	for i, p := range k.parts {
+		selections = append(selections, p.Selection)
+		if i >= k.logged {
+			garbage -= p.Len()
+		}
+	}
+	kept, err := prune.WithBases(k.ctx, k.list, k.condemned, selections[k.logged:], selections[:k.logged])
+	if err != nil {
+		return 0, err
+	}
+	garbage += kept.Len()
+	k.Progressf("Keeping %d unreachable objects, since the deltas on them are too costly to make again", garbage)
+	k.losesBases = false
+	k.parts = append(k.parts[:k.logged], k.cut(kept)...)
+	return garbage, k.writeParts()
 }

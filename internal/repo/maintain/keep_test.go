@@ -18,6 +18,9 @@ import (
 
 const stagedParts = 3
 
+// every chooses them all.
+func every(packs []*wal.Pack) []bool { return slices.Repeat([]bool{true}, len(packs)) }
+
 // litterPacks makes a searched pack for each commit of the default branch, whose file rests on the one before. Each also has expired garbage.
 func (s *server) litterPacks(fileBytes, garbageBytes int) (tip git.ID, garbage []git.ID) {
 	s.stagedPackBytes = 1
@@ -139,49 +142,26 @@ func TestLargePacksWithLittleGarbageAreCopiedAndNotSearchedAgain(t *testing.T) {
 	})
 }
 
-func TestOnlyARunThatFitsInOnePackIsSearchedAsItIsCollected(t *testing.T) {
+func TestOnlyASmallCollectionSearchesForDeltas(t *testing.T) {
 	t.Parallel()
-	for packBytes, isCopied := range map[int64]bool{2 * defaultBranchPackBytes: true, 4 * defaultBranchPackBytes: false} {
+	const fileBytes = 1 << 20
+	for largeBytes, isCopied := range map[int64]bool{fileBytes: true, 4 * fileBytes: false} {
 		inWorld(t, func(w *world) {
 			s := w.start()
-			s.stagedPackBytes = packBytes
-			file := blob(1, defaultBranchPackBytes)
+			s.stagedPackBytes = largeBytes * (maxPackBytes / largePackBytes)
+			file := blob(1, fileBytes)
 			tip := s.push("main", git.ID{}, adding(file))
-			s.delete("old", s.push("old", git.ID{}, adding(blob(2, defaultBranchPackBytes))))
+			s.delete("old", s.push("old", git.ID{}, adding(blob(2, fileBytes))))
 			topic := s.push("topic", git.ID{}, adding(file.edited("more"), tip))
 			s.outliveRetention()
 			must(s.collectOnce(w.Context(), 1, func(string) {}))
 			packs := s.state().Packs
-			if len(packs) != 2 || packs[1].Verbatim != isCopied || packs[1].Link.Size > defaultBranchPackBytes/2 {
-				t.Errorf("want a second pack with a delta on the first, only copied: %t; got %d, the last %+v", isCopied, len(packs), packs[len(packs)-1])
+			if len(packs) != 1 || packs[0].Verbatim != isCopied || packs[0].Link.Size > fileBytes*3/2 {
+				t.Errorf("want one pack with its delta, only copied: %t; got %d, the first %+v", isCopied, len(packs), packs[0])
 			}
 			w.check(topic)
 		})
 	}
-}
-
-func TestLargeCopiesOfYoungBranchesAreSearchedOnlyOnceTheyHaveExpired(t *testing.T) {
-	t.Parallel()
-	inWorld(t, func(w *world) {
-		s := w.start()
-		s.stagedPackBytes = 1
-		tip := s.push("main", git.ID{}, adding(blob(1, defaultBranchPackBytes)))
-		s.delete("old", s.push("old", git.ID{}, adding(blob(2, 10))))
-		s.outliveRetention()
-		young := s.push("young", git.ID{}, adding(blob(3, 10)))
-		s.runJob(func(ctx context.Context, j *job) error {
-			j.fast = true
-			return j.Step(ctx, jobs.TaskFold, merger{j}.fold)
-		})
-		for _, isYoung := range []bool{true, false} {
-			s.gc()
-			if packs := s.state().Packs; len(packs) != 2 || packs[0].Verbatim || packs[1].Verbatim != isYoung {
-				t.Fatalf("want the default branch searched, and the other only copied: %t; got %d packs, the last %+v", isYoung, len(packs), packs[len(packs)-1])
-			}
-			s.outliveRetention()
-		}
-		w.check(tip, young)
-	})
 }
 
 func TestDeputyThatBecomesTheCommitterEndsItsCollectionBeforeItHandsOver(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -41,10 +40,14 @@ func (s *server) undeleteAsFormat6() {
 	s.log(wal.Entry{Fork: &d.Fork})
 }
 
+// checkForks wants a doubtful one with a question mark after its name.
 func (s *server) checkForks(want ...wal.Repo) {
 	s.Helper()
 	page, _, err := s.Forks.List(s.Context(), s.state(), []string{"*"}, "", 100)
-	if !slices.EqualFunc(page, want, func(l forks.Listed, name wal.Repo) bool { return l.Name == name }) {
+	is := func(l forks.Listed, name wal.Repo) bool {
+		return (l.Doubtful && l.Name+"?" == name) || (!l.Doubtful && l.Name == name)
+	}
+	if !slices.EqualFunc(page, want, is) {
 		s.Errorf("%s has the forks %v, %v; want %v", s.repo, page, err, want)
 	}
 }
@@ -86,14 +89,14 @@ func TestCollectionSaysThatAPurgeHoldsItBack(t *testing.T) {
 func TestPurgeLeavesTheForksOfAnEarlierRepositoryOfTheName(t *testing.T) {
 	t.Parallel()
 	for _, erased := range []bool{false, true} {
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			s := w.start()
 			s.push("first", git.ID{}, adding(blob(9, 100)))
 			l := s.fork(child).leakAndRewrite(100)
 			s.fork(grandchild).leakAndRewrite(100)
 			s.deleteRepository()
 			if erased {
-				w.outliveRetention()
+				w.outliveDeletion()
 				s.gc()
 			}
 			s.on(grandchild).deleteRepository()
@@ -120,7 +123,7 @@ func TestPurgeFollowsRenames(t *testing.T) {
 	t.Parallel()
 	for _, from := range []wal.Repo{testRepo, renamed} {
 		for _, listed := range []bool{true, false} {
-			inNewWorld(t, func(w *world) {
+			inWorld(t, func(w *world) {
 				s := w.start()
 				l := s.leakAndRewrite(100)
 				// Each gets a pack of its own with the secret, so no pin leads to it.
@@ -130,7 +133,7 @@ func TestPurgeFollowsRenames(t *testing.T) {
 				}
 				s.on(child).deleteRepository()
 				for range 2 {
-					w.outliveRetention()
+					w.outliveDeletion()
 					for _, name := range []wal.Repo{grandchild, renamed, child, "acme/between", testRepo} {
 						s.on(name).gc()
 					}
@@ -154,7 +157,7 @@ func TestPurgeFollowsRenames(t *testing.T) {
 
 func TestPurgeRepeatsWhatItHasNotReached(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		l := s.leakAndRewrite(100)
 		s.fork(grandchild)
@@ -200,7 +203,7 @@ func TestPurgeNarrowsAHoldOnTheRepositorysOwnFiles(t *testing.T) {
 
 func TestNameThatBansAnObjectIsGivenNoRepositoryWithIt(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		l := s.leakAndRewrite(100)
 		s.on(child).leakAndRewrite(100)
@@ -216,7 +219,7 @@ func TestNameThatBansAnObjectIsGivenNoRepositoryWithIt(t *testing.T) {
 
 func TestBansThatAForkInheritsEndWithIt(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		l := s.leakAndRewrite(100)
 		s.purgeWholly(l.request())
@@ -232,7 +235,7 @@ func TestBansThatAForkInheritsEndWithIt(t *testing.T) {
 
 func TestPurgeOfADeletedForkLeavesTheStrangerThatHasItsName(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		l := s.leakAndRewrite(100)
 		w.outliveRetention()
@@ -274,7 +277,7 @@ func TestKinAreToldApartThoughAnOlderBuildHasShortenedTheLine(t *testing.T) {
 		s.fork(child)
 		s.undeleteAsFormat6()
 		s.undeleteAsFormat6()
-		s.checkForks(child)
+		s.checkForks(child, grandchild+"?") // It is a destroyed namesake's, but that could be a forgotten self.
 		request := l.request()
 		request.ForgetDeleted = true
 		if report := s.purgeWholly(request); !slices.Equal(report.Purged, []wal.Repo{testRepo, child}) {
@@ -302,7 +305,7 @@ func TestPastIsNotAgedByTheDatesOfItsNewName(t *testing.T) {
 func TestPastComesAlongToANameThatHasBeenUsed(t *testing.T) {
 	t.Parallel()
 	for _, pushes := range []int{2, 400} { // The second makes a segment with an index.
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			s := w.start()
 			s.on(renamed).pushMany(git.ID{}, 900, 3)
 			strangers := s.on(renamed).state().Changed
@@ -343,153 +346,4 @@ func TestPastComesAlongToANameThatHasBeenUsed(t *testing.T) {
 
 func readFrom(b *buckettest.Memory) wal.ReadFile {
 	return func(ctx context.Context, link bucket.Link) ([]byte, error) { return bucket.Read(ctx, b, link) }
-}
-
-// forgetOldName leaves a repository that an older build has renamed and then undeleted, and a fork from before.
-func (w *world) forgetOldName() (*server, leak) {
-	s := w.start()
-	l := s.leakAndRewrite(100)
-	s.fork(child).push("kept", git.ID{}, change{id: l.bad.id})
-	s = s.rename(renamed)
-	s.undeleteAsFormat6()
-	s.push("more", git.ID{}, adding(blob(5, 100), l.main))
-	for range 2 {
-		w.outliveRetention()
-		s.gc()
-		s.on(testRepo).gc()
-	}
-	return s, l
-}
-
-func TestPurgeTellsOfAForkUnderANameThatAnOlderBuildHasForgotten(t *testing.T) {
-	t.Parallel()
-	inWorld(t, func(w *world) {
-		s, l := w.forgetOldName()
-		for range 2 {
-			if report := must(s.tryPurge(w.Context(), l.request())); len(report.Unreached) != 1 || report.Unreached[0].Repo != child {
-				t.Errorf("the report is %+v; want it to name the fork", report)
-			}
-		}
-		s.on(child).delete("kept", l.bad.id)
-		s.on(child).purgeWholly(l.request())
-		s.purgeWholly(l.request())
-		s.checkPurged(l, renamed, child)
-	})
-}
-
-func TestForkUnderANameThatAnOlderBuildHasForgottenIsListed(t *testing.T) {
-	t.Parallel()
-	listed := 0
-	inWorld(t, func(w *world) {
-		s, _ := w.forgetOldName()
-		page, _, err := s.Forks.List(w.Context(), s.state(), []string{"*"}, "", 100)
-		listed = len(must(page, err))
-	})
-	knownbug.ShowsIf(t, "fork-of-a-forgotten-name-unlisted", listed == 0, "the list is empty")
-}
-
-// forkTwin undeletes a repository under another name, and forks that. An older build then undeletes it in place, several times.
-func (w *world) forkTwin(laterUndeletes int) *server {
-	s := w.start()
-	main := s.push("main", git.ID{}, adding(blob(1, 100)))
-	s.deleteRepository()
-	deleted := s.state().Log.Deleted
-	must(0, s.undelete(deleted, renamed))
-	for _, branch := range []string{"a", "b", "c"} { // Two forgotten selves then leave room for the twin, but not for its past too.
-		s.on(renamed).push(branch, git.ID{}, change{id: main})
-	}
-	s.on(renamed).fork(child)
-	// A fork of format 4 is also found through the name whose files it holds.
-	must(bucket.Write(w.Context(), w.bucket, forks.ListPrefix+string(testRepo+"/"+child)+"!0", nil))
-	must(0, s.undelete(deleted, testRepo))
-	for i := range laterUndeletes {
-		main = s.push("main", main, adding(blob(2+i, 100), main))
-		s.undeleteAsFormat6()
-	}
-	return s
-}
-
-func TestTwinsForkIsNotListedThoughAnOlderBuildHasShortenedTheLine(t *testing.T) {
-	t.Parallel()
-	inWorld(t, func(w *world) {
-		s := w.forkTwin(3)
-		s.checkForks()
-		s.on(renamed).checkForks(child)
-	})
-	inWorld(t, func(w *world) {
-		s := w.forkTwin(2)
-		s.on(renamed).deleteRepository()
-		s.checkForks()
-	})
-}
-
-func TestDeletedTwinsForkIsNotListedThoughAnOlderBuildHasForgottenManySelves(t *testing.T) {
-	t.Parallel()
-	listed := 0
-	inWorld(t, func(w *world) {
-		s := w.forkTwin(3)
-		s.on(renamed).deleteRepository()
-		page, _, err := s.Forks.List(w.Context(), s.state(), []string{"*"}, "", 100)
-		listed = len(must(page, err))
-	})
-	knownbug.ShowsIf(t, "fork-of-a-forgotten-name-unlisted", listed > 0, "the list has the twin's fork")
-}
-
-func TestForksOfOneParentAreToldApartThoughAnOlderBuildHasShortenedTheLine(t *testing.T) {
-	t.Parallel()
-	inWorld(t, func(w *world) {
-		s := w.start()
-		main := s.push("main", git.ID{}, adding(blob(1, 100)))
-		s.fork(child).fork(grandchild)
-		s.on(child).destroy()
-		s.push("main", main, adding(blob(2, 100), main))
-		second := s.fork(child)
-		second.undeleteAsFormat6()
-		second.undeleteAsFormat6()
-		second.checkForks()
-	})
-}
-
-func TestStrangerWithTheObjectIsNotUndeletedUnderANameThatBansIt(t *testing.T) {
-	t.Parallel()
-	inNewWorld(t, func(w *world) {
-		s := w.start()
-		stranger := s.on(child)
-		stranger.leakAndRewrite(100)
-		stranger.deleteRepository()
-		deleted := stranger.state().Log.Deleted
-		l := s.leakAndRewrite(100)
-		s.fork(child)
-		must(s.tryPurge(w.Context(), l.request()))
-		s.on(child).deleteRepository()
-		if err := stranger.undelete(deleted, child); !errors.Is(err, forks.ErrBanned) {
-			t.Fatalf("the undelete ended with %v", err)
-		}
-		must(0, stranger.undelete(deleted, grandchild))
-		s.on(grandchild).gc()
-		if !s.on(grandchild).stores(l.bad.id) {
-			t.Error("under another name, the stranger has lost its history")
-		}
-	})
-}
-
-func TestPurgeThatErasesAShortenedLineSaysTheSameAgain(t *testing.T) {
-	t.Parallel()
-	var again PurgeReport
-	inNewWorld(t, func(w *world) {
-		s := w.start()
-		s.push("first", git.ID{}, adding(blob(9, 100)))
-		l := s.fork(grandchild).leakAndRewrite(100)
-		purged := s.fork(child)
-		s.deleteRepository()
-		purged.undeleteAsFormat6()
-		purged.undeleteAsFormat6()
-		purged.leakAndRewrite(100)
-		purged.deleteRepository()
-		request := l.request()
-		request.ForgetDeleted = true
-		purged.purgeWholly(request)
-		again = must(purged.tryPurge(w.Context(), request))
-	})
-	knownbug.ShowsIf(t, "repeated-purge-suspects-more", len(again.Unreached) > 0, "the second run reports the parent's other fork")
 }

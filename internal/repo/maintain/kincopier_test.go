@@ -24,7 +24,8 @@ func init() {
 			_, err = c.Prune(t.Context())
 		}
 		if thenClaim {
-			return errors.Join(err, (&bucketcopy.Served{Bucket: to}).Claim(t.Context(), log, true))
+			_, errPromote := bucketcopy.Promote(t.Context(), to)
+			return errors.Join(err, errPromote)
 		}
 		return errors.Join(err, c.Save(t.Context()))
 	}

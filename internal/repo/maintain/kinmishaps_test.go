@@ -113,8 +113,8 @@ func (g *saga) failFork(from *self, name wal.Repo) {
 	victim.replicas.Close()
 }
 
-// purgeAmidFaults returns the report of the first run that ends with one.
-func (g *saga) purgeAmidFaults(name wal.Repo, request PurgeRequest) (PurgeReport, error) {
+// purgeAmidFaults returns the report of the first run that ends with one. If that is the run without faults, it calls beforeLast first.
+func (g *saga) purgeAmidFaults(name wal.Repo, request PurgeRequest, beforeLast func()) (PurgeReport, error) {
 	if g.dice.IntN(3) == 0 {
 		victim := g.start().on(name)
 		_, _ = victim.tryPurge(victim.killAt(g.dice.IntN(60)), request)
@@ -145,6 +145,7 @@ func (g *saga) purgeAmidFaults(name wal.Repo, request PurgeRequest) (PurgeReport
 			return report, nil
 		}
 	}
+	beforeLast()
 	return g.on(name).tryPurge(g.Context(), request)
 }
 

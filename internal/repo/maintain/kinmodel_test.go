@@ -100,6 +100,8 @@ type saga struct {
 	bans  map[wal.Repo]map[git.ID]bool
 	made  int
 	tally map[string]int
+	// wait is how much time passes in one step.
+	wait time.Duration
 	// ever has the erased selves too.
 	ever []*self
 	// backup, unless nil, is the bucket's copy. Old, unless nil, takes the steps in place of the server.
@@ -111,7 +113,7 @@ type saga struct {
 func newSaga(w *world, seed uint64) *saga {
 	return &saga{
 		server: &server{world: w}, dice: rand.New(rand.NewPCG(seed, 0)), secrets: []object{blob(1, 100), blob(2, 100), blob(3, 4000)},
-		last: map[wal.Repo]*self{}, bans: map[wal.Repo]map[git.ID]bool{}, tally: map[string]int{},
+		last: map[wal.Repo]*self{}, bans: map[wal.Repo]map[git.ID]bool{}, tally: map[string]int{}, wait: w.retain * 2 / 5,
 	}
 }
 
@@ -241,7 +243,7 @@ func (g *saga) derive(from *self, name wal.Repo) {
 	switch {
 	case errors.Is(err, forks.ErrBanned) && mayBeBanned:
 		g.tally["forks refused"]++
-	case errors.Is(err, forks.ErrNotRecoverable) && time.Since(from.deletedAt) >= g.retain:
+	case errors.Is(err, forks.ErrNotRecoverable) && g.hasExpired(from):
 	case err != nil:
 		g.Fatal(err)
 	default:
@@ -270,14 +272,19 @@ func (g *saga) present(name wal.Repo) *self {
 	return g.living(name)
 }
 
-// erase drops from the model what the log has forgotten. That must have had its window, unless it may go.
+// hasExpired reports whether a repository has been deleted for the seven windows that it is promised.
+func (g *saga) hasExpired(r *self) bool {
+	return r.deleted != 0 && time.Since(r.deletedAt) >= 7*g.retain
+}
+
+// erase drops from the model what the log has forgotten. That must have expired, unless it may go.
 func (g *saga) erase(may func(*self) bool) {
 	g.selves = slices.DeleteFunc(g.selves, func(r *self) bool {
 		if _, kept := g.on(r.name).state().Log.FindDeleted(r.deleted); kept || r.deleted == 0 {
 			return false
 		}
-		if time.Since(r.deletedAt) < g.retain && !may(r) {
-			g.Fatalf("%s, deleted at %d, was erased within its window, after %v", r.name, r.deleted, time.Since(r.deletedAt))
+		if !g.hasExpired(r) && !may(r) {
+			g.Fatalf("%s, deleted at %d, was erased early, after %v", r.name, r.deleted, time.Since(r.deletedAt))
 		}
 		return true
 	})
@@ -357,7 +364,7 @@ func (g *saga) step() {
 		}
 	case roll < 86:
 		g.Log("time passes")
-		time.Sleep(g.retain * 2 / 5)
+		time.Sleep(g.wait)
 		if g.dice.IntN(2) == 0 {
 			g.sweepAll()
 		}
@@ -385,7 +392,7 @@ func TestRandomHistoriesWithPurges(t *testing.T) {
 	for seed := *kinFirst; seed < *kinFirst+*kinSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			inNewWorld(t, func(w *world) {
+			inWorld(t, func(w *world) {
 				g := newSaga(w, seed)
 				g.server = w.start()
 				for range 70 {
@@ -399,6 +406,26 @@ func TestRandomHistoriesWithPurges(t *testing.T) {
 				defer mu.Unlock()
 				for outcome, n := range g.tally {
 					tally[outcome] += n
+				}
+			})
+		})
+	}
+}
+
+// The other histories seldom last until a deleted repository may be erased.
+func TestRandomHistoriesWithLongWaits(t *testing.T) {
+	long(t)
+	for seed := *kinFirst; seed < *kinFirst+*kinSeeds/2; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			inWorld(t, func(w *world) {
+				g := newSaga(w, seed)
+				g.server, g.wait = w.start(), 3*w.retain
+				for range 70 {
+					g.step()
+				}
+				for _, r := range g.selves {
+					must(g.Verify(w.Context(), r.name, func(string) {}))
 				}
 			})
 		})

@@ -21,6 +21,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -60,7 +61,7 @@ func (p *oldProgram) send(method, path, contentType, body string) []byte {
 }
 
 func (p *oldProgram) push(name wal.Repo, branch string, from, to git.ID, objects []object) {
-	line := fmt.Sprintf("%v %v refs/heads/%s\x00report-status", from, to, branch)
+	line := fmt.Sprintf("%v %v refs/heads/%s\x00report-status", hashtest.Hash.Hex(from), hashtest.Hash.Hex(to), branch)
 	body := fmt.Sprintf("%04x%s0000", len(line)+4, line)
 	if len(objects) > 0 {
 		body += string(packOf(objects))

@@ -15,9 +15,9 @@ var plantedInPurges = map[string]gotool.Edit{
 	"strangers are kin":      {File: "maintain/purge.go", Old: "isKin := kinship == wal.Related", New: "isKin := true"},
 	"old names are left out": {File: "fork/kin.go", Old: "return k.line.Names()", New: "return k.line.Names()[:1]"},
 	"clean history goes":     {File: "maintain/roots.go", Old: "objectsOf(run)", New: "objectsOf(run[:0])"},
-	"nothing is swept":       {File: "maintain/ban.go", Old: "err = plan.sweep(ctx)", New: "_ = plan"},
+	"nothing is swept":       {File: "maintain/resweep.go", Old: "errMarkers, plan.sweep(ctx)", New: "errMarkers"},
 	"forks pass bans":        {File: "fork/bans.go", Old: "if !livedUnderBans &&", New: "if livedUnderBans &&"},
-	"bystanders are erased":  {File: "maintain/ban.go", Old: "alone := r.format >= wal.Format7", New: "alone := false"},
+	"bystanders are erased":  {File: "maintain/ban.go", Old: "Deleted: snap.Changed, Alone: true", New: "Deleted: snap.Changed"},
 }
 
 // Without -kin.planted it only checks that each can still be planted.

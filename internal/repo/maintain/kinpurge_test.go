@@ -39,14 +39,26 @@ func (g *saga) purge(name wal.Repo, secret object) {
 		}
 	}
 	request := PurgeRequest{Objects: []git.ID{id}, ForgetDeleted: true, Repos: []string{"*"}}
-	report, err := g.purgeAmidFaults(name, request)
+	// A commit that they share with the root can show them to be kin. A run that fails may ban the secret in them, and take that commit from the root.
+	unbanned := g.where(func(r *self) bool { return isKin(r) && !isShown(r) && !g.isBannedIn(r, id) })
+	var begun []*self
+	report, err := g.purgeAmidFaults(name, request, func() {
+		begun = g.where(func(r *self) bool { return root.had[id] && slices.Contains(unbanned, r) && g.isBannedIn(r, id) })
+	})
 	if errors.Is(err, ErrInUse) != inUse || (err != nil && !inUse) {
 		g.Fatalf("the purge ended with %v; is the secret in use: %v", err, inUse)
 	} else if inUse {
 		g.tally["purges refused"]++
 		return
 	}
-	left = g.where(func(r *self) bool { return isKin(r) && !isShown(r) && !g.isBannedIn(r, id) })
+	left = g.where(func(r *self) bool {
+		return isKin(r) && !isShown(r) && (!g.isBannedIn(r, id) || (slices.Contains(begun, r) && g.keeps(r, id)))
+	})
+	for _, r := range left {
+		if slices.Contains(begun, r) {
+			g.Logf("%s was left half purged", r.name)
+		}
+	}
 	for _, r := range left {
 		has := r.refs["topic"].reaches(ids) || (r.deleted == 0 && g.on(r.name).stores(id))
 		if has && !slices.ContainsFunc(report.Unreached, func(u Unreached) bool { return u.Repo == r.name }) {
@@ -102,6 +114,15 @@ func (g *saga) checkReport(report PurgeReport, secret object, holders, own []wal
 			g.Fatalf("the secret is still in %s, and the report is %+v", key, report)
 		}
 	}
+}
+
+// keeps reports whether a living repository stores an object, or a deleted one that had it can be undeleted.
+func (g *saga) keeps(r *self, id git.ID) bool {
+	if r.deleted == 0 {
+		return g.on(r.name).stores(id)
+	}
+	_, kept := g.on(r.name).state().Log.FindDeleted(r.deleted)
+	return kept && r.had[id]
 }
 
 func (g *saga) isBannedIn(r *self, id git.ID) bool {

@@ -52,14 +52,17 @@ func (f *family) auditAll(ctx context.Context) error {
 func (a audit) run(ctx context.Context) (reason string, err error) {
 	m := a.m
 	isOurs := m.isWhole || !m.isAlive
+	var keepsLFS string
 	if a.covers(m.repo) && (isOurs || len(m.others.objects) == 0) {
 		a.breaksClones = isOurs
-		if err := a.sweepNow(ctx, isOurs); err != nil {
+		if keepsLFS, err = a.erase(ctx, isOurs); err != nil {
 			return "", err
 		}
 	}
 	if len(m.others.objects) > 0 {
 		return errOutsiderHas.Error(), nil
+	} else if keepsLFS != "" {
+		return keepsLFS, nil
 	}
 	var (
 		left   []string
@@ -90,6 +93,33 @@ func (a audit) run(ctx context.Context) (reason string, err error) {
 		cause = "is still pinned, though no fork that could be read uses it"
 	}
 	return fmt.Sprintf("it does not give the objects out, but %d of its files may have them, such as %s, which %s; purge again", len(left), left[0], cause), nil
+}
+
+// erase sweeps the name, and tells the copies of the bucket. It returns why an LFS object stays, if one does.
+func (a audit) erase(ctx context.Context, hasty bool) (reason string, _ error) {
+	note, err := a.sweepNow(ctx, hasty)
+	if err != nil {
+		return "", err
+	}
+	keeper, key, err := a.eraseLFS(ctx, note)
+	if err != nil {
+		return "", err
+	}
+	a.m.note = note
+	if _, err := bucket.Write(ctx, a.Bucket, a.Repo.NewPurgeNote(), note.Encode()); err != nil || keeper == "" {
+		return "", err
+	}
+	if keeper == a.Repo {
+		return fmt.Sprintf("it, or a deleted repository of its name, has the LFS object %s too; purge it", key.OID), nil
+	}
+	return fmt.Sprintf("it does not give the LFS object %s out, but keeps it for %s; purge that", key.OID, a.nameOf(keeper)), nil
+}
+
+func (a audit) nameOf(repo wal.Repo) string {
+	if !a.covers(repo) {
+		return "a repository outside this token"
+	}
+	return string(repo)
 }
 
 // leftovers returns the name's old files that nothing has shown to be free of the objects.
@@ -126,11 +156,7 @@ func (a audit) askMembers(ctx context.Context, claim fork.Claim, left *[]string)
 			return err
 		})
 		j.Close()
-		name := "a repository outside this token"
-		if a.covers(members[i]) {
-			name = string(members[i])
-		}
-		switch {
+		switch name := a.nameOf(members[i]); {
 		case ctx.Err() != nil || endsPurge(err):
 			return "", cmp.Or(err, ctx.Err())
 		case err != nil:

@@ -25,13 +25,13 @@ const (
 	unmadeNoteAge = 10 * time.Minute
 )
 
-// endLifetime deletes a fork that has had its time, as its administrator might.
+// endLifetime deletes a fork that has had its time, as its administrator might. That is no mistake, so its name is free.
 func (c collector) endLifetime(s *wal.State) *wal.Entry {
 	isOver := s.Life == wal.Alive && s.Descent.LifetimeSeconds > 0 && max(s.Born, s.Descent.LifetimeFrom) <= c.olderThan(s, s.Lifetime())
 	if !isOver || !s.Log.RoomForDeletion() || !s.RoomForPartingHooks() {
 		return nil
 	}
-	return &wal.Entry{Delete: &wal.Delete{}}
+	return &wal.Entry{Delete: &wal.Delete{FreesName: c.Replica.Format() >= wal.Format9}}
 }
 
 // ExpireForks deletes, in the background, the forks whose lifetimes have passed, whenever ours says that it is this server's turn.

@@ -60,11 +60,11 @@ func stagingByCopy(s *server) {
 	s.stagedPackBytes = sum(sizes(s.state().Packs)) / 3
 	inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
 		c := collector{job: j}
-		v, err := c.survey(ctx, snap, 0, len(snap.Packs), snap.Position)
+		v, err := c.survey(ctx, snap, 0, snap.Position)
 		if err != nil {
 			return err
 		}
-		return c.stage(ctx, v, 0, len(snap.Packs))
+		return c.stage(ctx, v, every(snap.Packs))
 	})(s)
 }
 

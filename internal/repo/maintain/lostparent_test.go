@@ -195,7 +195,7 @@ func TestMemberIsNotMissedBetweenPages(t *testing.T) {
 			}
 			root.on(first).push("other", git.ID{}, adding(blob(2, 10)))
 			root.log(wal.Entry{Delete: &wal.Delete{}})
-			w.outliveRetention()
+			w.outliveDeletion()
 			sweeper := w.start()
 			reached := sweeper.pauseAt(n, func(c buckettest.Call) bool { return c.Op == buckettest.List && c.Key == pin.MemberPrefix() }, func() {
 				root.on(first).fork(late)

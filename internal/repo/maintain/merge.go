@@ -8,16 +8,16 @@ import (
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/derive"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 const (
 	// maxPackBytes caps what is written as one pack. One of over fullPackBytes is not joined with others again.
-	maxPackBytes  = 1 << 30
-	fullPackBytes = maxPackBytes / 2
-	// largePackBytes is enough to be worth a whole copy of each file that has changed in it.
+	maxPackBytes   = 1 << 30
+	fullPackBytes  = maxPackBytes / 2
 	largePackBytes = maxPackBytes / 8
+	// maxSearchedBytes bounds the merges of a large repository that search for deltas. The others only copy.
+	maxSearchedBytes = 16 << 20
 	// behindPacks is more loose packs than a round has while folds keep up.
 	behindPacks = urgentEntries * 3 / 4
 	// behindObjects take about a round's gap to search.
@@ -120,7 +120,8 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 		if err != nil {
 			return err
 		}
-		packs := snap.Mergeable()
+		sealed := snap.SealedPacks()
+		packs := snap.Mergeable()[sealed:]
 		plan := func(taken []bool) []*repack {
 			if m.fast && foldsComeFirst(snap.Packs, taken) {
 				return nil
@@ -129,9 +130,10 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 				outcome = othersAtWork
 			} else if quiet && !snap.Collecting() {
 				all := planQuietMerges(snap.State, packs, !tip.ID.IsZero(), m.quietMergeBytes())
+				all = append(all, m.planSegmentSearches(snap.State)...)
 				return all[:min(1, len(all))]
 			}
-			for start, end := range freeRuns(packs, taken, func(p *wal.Pack) bool { return !p.Condemned }) {
+			for start, end := range freeRuns(packs, taken[sealed:], func(p *wal.Pack) bool { return !p.Condemned }) {
 				if r := planMerge(packs[start:end], busyMergeBytes(m.config.CacheBytes)); r != nil {
 					return []*repack{r}
 				}
@@ -179,13 +181,11 @@ func (m merger) mergeAll(ctx context.Context) error {
 			if err := m.reserve(ctx, snap.State, began); err != nil {
 				return err
 			}
-			merges := planQuietMerges(snap.State, packsThrough(snap.State, began), !tip.ID.IsZero(), m.quietMergeBytes())
+			packs := packsThrough(snap.State, began)
+			merges := planQuietMerges(snap.State, packs[min(snap.SealedPacks(), len(packs)):], !tip.ID.IsZero(), m.quietMergeBytes())
+			merges = append(merges, m.fewSegmentSearches(snap.State)...)
 			merges = merges[:min(len(merges), maxMergesAtOnce)]
 			more = len(merges) > 0
-			// After a large import they take many minutes, and without a snapshot pack a cold clone reads its files one by one.
-			if more && sum(sizes(merges[0].inputs)) >= largePackBytes {
-				_ = derive.SnapshotPack(ctx, m.Job, true) // It is tried again afterwards.
-			}
 			var walked []int64
 			for _, r := range merges {
 				walked = append(walked, jobs.WalkedBytes(r.inputs...))
@@ -204,60 +204,47 @@ func (m merger) mergeAll(ctx context.Context) error {
 // planQuietMerges returns the next merges of the first packs of a quiet repository, which can go side by side.
 // An import brings the default branch with the last slice of its history. Until then no version is the newest.
 func planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool, limitBytes int64) []*repack {
-	if reversals := planReversals(s, packs, limitBytes); hasDefaultBranch && len(reversals) > 0 {
-		return reversals
+	if r := planReversal(s, packs); hasDefaultBranch && r != nil {
+		return []*repack{r}
 	}
 	if r := planMerge(packs, limitBytes); r != nil {
 		return []*repack{r}
 	}
 	var searches []*repack
 	for i, p := range packs {
-		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) && !isShortLived(s, p) {
+		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) && !onlyCopies(s, p) {
 			searches = append(searches, &repack{inputs: packs[i : i+1]})
 		}
 	}
 	return searches
 }
 
-// isShortLived reports whether a pack that was only copied is of young branches, most of which will be garbage
-// before a search has paid. Only a collection calls a copy reversed, when it has taken the default branch out of it.
-func isShortLived(s *wal.State, p *wal.Pack) bool {
-	return p.Verbatim && p.Reversed && p.Newest > s.Expired
-}
-
 // reverses reports whether a run that follows some packs is written with its newest versions whole.
-// If a young run were, a clone would have a whole copy of each busy file from each pack.
-func reverses(before, run []*wal.Pack) bool {
-	return len(withoutLargeBlobPacks(before)) == 0 || sum(sizes(withoutLargeBlobPacks(run))) >= largePackBytes
+// If a later run were, a clone would have a whole copy of each busy file from each pack.
+func reverses(before []*wal.Pack) bool { return len(withoutLargeBlobPacks(before)) == 0 }
+
+// planReversal returns a merge of the first packs of a small repository, if enough of them has not been reversed.
+// A fork's copy of a pack that it borrows would cost more than it saves.
+func planReversal(s *wal.State, packs []*wal.Pack) *repack {
+	if end := slices.IndexFunc(packs, func(p *wal.Pack) bool { return borrowed(s, p) }); end >= 0 {
+		packs = packs[:end]
+	}
+	var total, forward int64
+	for _, p := range withoutLargeBlobPacks(packs) {
+		total += p.Link.Size
+		if !p.Reversed {
+			forward += p.Link.Size
+		}
+	}
+	if s.SealedPacks() > 0 || total >= largePackBytes || forward <= total/reversalShare {
+		return nil
+	}
+	return &repack{inputs: packs, keepLargeBlobs: true}
 }
 
-// planReversals cuts the packs into runs that each fit in one, and returns a merge of each in
-// which enough has not been reversed. A fork's copy of a pack that it borrows would cost more than it saves.
-func planReversals(s *wal.State, packs []*wal.Pack, limitBytes int64) (merges []*repack) {
-	isDone := func(p *wal.Pack) bool {
-		return borrowed(s, p) || isShortLived(s, p) || (p.Reversed && !p.LargeBlobs && p.Link.Size > fullPackBytes)
-	}
-	var end int
-	for start := 0; start < len(packs); start = max(end, start+1) {
-		var total, forward int64
-		for end = start; end < len(packs) && !isDone(packs[end]); end++ {
-			p := packs[end]
-			if p.LargeBlobs {
-				continue
-			}
-			if total > 0 && total+p.Link.Size > limitBytes {
-				break
-			}
-			total += p.Link.Size
-			if !p.Reversed {
-				forward += p.Link.Size
-			}
-		}
-		if forward > total/reversalShare && reverses(packs[:start], packs[start:end]) {
-			merges = append(merges, &repack{inputs: packs[start:end], keepLargeBlobs: true})
-		}
-	}
-	return merges
+// isLarge is true of a repository whose clones take their bytes from segments, or will once those can be made.
+func isLarge(s *wal.State) bool {
+	return s.SealedPacks() > 0 || sum(sizes(withoutLargeBlobPacks(s.Packs))) >= largePackBytes
 }
 
 // quietMergeBytes caps the other merges. It is less than maxPackBytes only on a disk that has no room to walk so large a pack.
@@ -286,14 +273,26 @@ func planMerge(packs []*wal.Pack, limitBytes int64) *repack {
 	return nil
 }
 
+// onlyCopies reports whether a merge of some packs is not worth a search for deltas. See journal/decisions/segments.md.
+func onlyCopies(s *wal.State, packs ...*wal.Pack) bool {
+	return sum(sizes(packs)) >= maxSearchedBytes && isLarge(s)
+}
+
 func (m merger) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
-	r.carriesGraph = m.keepsGraph(snap.State)
-	if m.fast {
+	for _, s := range snap.State.Segments() {
+		if snap.Packs[s.End-1] == r.inputs[0] {
+			return m.searchSegment(ctx, snap, r, s)
+		}
+	}
+	if m.fast || onlyCopies(snap.State, r.rewritten()...) {
 		files, err := snap.Files(ctx, r.rewritten())
 		if err != nil {
 			return err
 		}
-		return copierOf(ctx, m.job, snap.State, r, files).merge()
+		w := copierOf(ctx, m.job, snap.State, r, files)
+		w.hurried = m.fast
+		w.reached = snap.Objects(ctx).Through(m.NewSource(nil).Cache())
+		return w.merge()
 	}
 	w, err := newRewriter(ctx, m.job, snap, r)
 	if err != nil {

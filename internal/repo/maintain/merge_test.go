@@ -70,11 +70,9 @@ func TestQuietRepositoryIsReversedOnlyWhereEnoughHasChanged(t *testing.T) {
 	for _, c := range []struct{ packs, want []int64 }{
 		{[]int64{100}, []int64{100}},
 		{[]int64{-100, 10, 10}, nil},
-		{[]int64{-100, 20, 10}, []int64{100, 20, 10}},
-		{[]int64{-1000, 100}, nil},
-		{[]int64{-1000, 100, 100}, []int64{100, 100}},
-		{[]int64{-700, 250, 250, 250}, []int64{250, 250, 250}},
-		{[]int64{2000, 1}, []int64{2000}},
+		{[]int64{-80, 20, 10}, []int64{80, 20, 10}},
+		{[]int64{-100, 20, 10}, nil}, // It is large.
+		{[]int64{2000, 1}, nil},
 	} {
 		s := &wal.State{Repo: testRepo}
 		for _, mib := range c.packs {
@@ -82,14 +80,24 @@ func TestQuietRepositoryIsReversedOnlyWhereEnoughHasChanged(t *testing.T) {
 			s.Packs = append(s.Packs, &wal.Pack{Link: link, Repacked: true, Reversed: mib < 0})
 		}
 		var got []int64
-		if merges := planReversals(s, s.Packs, maxPackBytes); merges != nil {
-			for _, size := range sizes(merges[0].inputs) {
+		if merge := planReversal(s, s.Packs); merge != nil {
+			for _, size := range sizes(merge.inputs) {
 				got = append(got, size>>20)
 			}
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("of %v, %v would be reversed; want %v", c.packs, got, c.want)
 		}
+	}
+}
+
+func TestLargeRepositorySearchesOnlyItsSmallPacks(t *testing.T) {
+	s := &wal.State{Repo: testRepo}
+	for _, size := range []int64{maxPackBytes, maxSearchedBytes, maxSearchedBytes - 1} {
+		s.Packs = append(s.Packs, &wal.Pack{Link: bucket.Link{Key: testRepo.NewKey(0, wal.KindPack), Size: size}, Repacked: true, Verbatim: true})
+	}
+	if merges := planQuietMerges(s, s.Packs, true, maxPackBytes); len(merges) != 1 || merges[0].inputs[0] != s.Packs[2] {
+		t.Errorf("%d packs would be searched, want only the last", len(merges))
 	}
 }
 

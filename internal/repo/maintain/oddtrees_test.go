@@ -3,10 +3,10 @@ package maintain
 import (
 	"fmt"
 	"io"
-	"runtime"
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/paths"
 	"kedge.dev/kedge/internal/git/upload"
@@ -23,7 +23,7 @@ func flipping(commits, treeBytes int) (all change) {
 	for i := range trees {
 		tree, file := &trees[i], files[i].id()
 		for n, rest := 0, files[0].id(); len(tree.body) < treeBytes; n++ {
-			tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%0200d", n), ID: file}.Append(tree.body)
+			tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%0200d", n), ID: file}.Append(hashtest.Hash, tree.body)
 			file = rest
 		}
 	}
@@ -57,19 +57,19 @@ func TestSmallCommitsCannotHaveLargeTreesReadWithoutEnd(t *testing.T) {
 		s, ctx := w.start(), w.Context()
 		main := s.push("main", git.ID{}, flipping(commits, treeBytes))
 		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
-			// With no cache, all that is read is allocated.
-			objects := pack.NewSet(pack.NewCache(0), must(snap.Files(ctx, snap.Packs))...)
+			var readBytes int64
+			objects := pack.NewSet(pack.NewCache(0), must(snap.Files(ctx, snap.Packs))...).Counting(&readBytes)
 			lacking := must(paths.Filters{}.Lacking(ctx, objects, main, commits))
 			for name, work := range map[string]func() error{
-				"the graph":   func() error { return packer.WriteLayer(ctx, io.Discard, objects, 0) },
+				"the graph": func() error {
+					return packer.WriteGraph(ctx, io.Discard, packer.GraphSpec{Pack: objects.Files()[0], Objects: objects})
+				},
 				"the filters": func() error { return paths.Write(ctx, io.Discard, objects, lacking, nil) },
 				"a clone":     func() error { return upload.WritePack(ctx, io.Discard, objects, nil, []git.ID{main}) },
 			} {
-				var before, after runtime.MemStats
-				runtime.ReadMemStats(&before)
+				readBytes = 0
 				must(0, work())
-				runtime.ReadMemStats(&after)
-				if read := (after.TotalAlloc - before.TotalAlloc) / treeBytes; read > commits/4 {
+				if read := readBytes / treeBytes; read == 0 || read > commits/8 {
 					t.Errorf("for %s, two trees were read %d times", name, read)
 				}
 			}

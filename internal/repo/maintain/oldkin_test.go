@@ -6,23 +6,34 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
 // leakInFirstCommit leaves a main that no rewrite can share a commit with. The leak's main is what it is to become.
 func (s *server) leakInFirstCommit() (l leak) {
-	must(0, must(level.Open(s.Context(), s.bucket)).Raise(s.Context(), wal.Format6))
 	l.secret, l.base = blob(66, 100), adding(blob(1, 100))
 	l.bad, l.main = adding(l.secret), l.base.id
 	s.push("main", git.ID{}, l.bad)
 	return l
 }
 
+// logAs adds an entry as a server of an earlier format did.
+func (s *server) logAs(format wal.Format, e wal.Entry) {
+	state := s.state()
+	e.Format, e.ID, e.Generation = format, wal.EntryID{Stamp: state.Position, Nonce: wal.NewNonce()}, state.Generation
+	e.After, e.Since = state.Fingerprint(), state.Position
+	data, info, err := s.bucket.Get(s.Context(), s.repo.IndexKey(), bucket.Absent)
+	index := must(wal.DecodeIndex(must(data, err))).Next()
+	if added := index.Carry(wal.NewRecord(index.Generation, []wal.Proposal{must(wal.Propose(&e))})); !added {
+		s.Fatal("the index has no room for the entry")
+	}
+	must(s.bucket.Swap(s.Context(), s.repo.IndexKey(), info.Version, index.Encode()))
+}
+
 // collectAway lets the names forget their pasts, and cease to share files.
 func (s *server) collectAway(names ...wal.Repo) {
 	for range 2 {
-		s.outliveRetention()
+		s.outliveDeletion()
 		for _, name := range names {
 			s.on(name).gc()
 		}
@@ -93,7 +104,6 @@ func TestPurgeOfAnOldNameTellsOfTheRepositoryThatHasForgottenIt(t *testing.T) {
 		moved.undeleteAsFormat6()
 		moved.push("more", git.ID{}, adding(blob(5, 100), l.bad.id))
 		s.collectAway(renamed, testRepo)
-		must(0, must(level.Open(w.Context(), w.bucket)).Raise(w.Context(), wal.Format7))
 		must(0, s.Forks.Relist(w.Context(), func(string) {}))
 		moved.fork(child)
 		s.checkTellsOf(l.request(), renamed, child)
@@ -110,6 +120,7 @@ func TestPurgeOfANameThatWasErasedBelowLevel7ChangesNoStranger(t *testing.T) {
 		l := stranger.leakAndRewrite(100)
 		s.leakAndRewrite(100)
 		s.deleteRepository()
+		s.logAs(wal.Format6, wal.Entry{Purge: &wal.Purge{Deleted: s.state().Changed}})
 		request := l.request()
 		request.ForgetDeleted = true
 		s.checkTellsOf(request, child)
@@ -121,7 +132,7 @@ func TestPurgeOfANameThatWasErasedBelowLevel7ChangesNoStranger(t *testing.T) {
 
 func TestPurgeBansAFormerNameThatHasBeenErased(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		s.push("first", git.ID{}, adding(blob(9, 100)))
 		moved := s.rename(renamed)
@@ -162,7 +173,6 @@ func TestPurgeTellsOfADamagedLogThatMayBeAnOldFork(t *testing.T) {
 			moved.undeleteAsFormat6()
 			moved.push("more", git.ID{}, adding(blob(5, 100), l.bad.id))
 			s.collectAway(renamed, testRepo)
-			must(0, must(level.Open(w.Context(), w.bucket)).Raise(w.Context(), wal.Format7))
 			if isRelisted {
 				must(0, s.Forks.Relist(w.Context(), func(string) {}))
 			}
@@ -182,7 +192,6 @@ func TestPurgeTellsOfALostLogThatMayBeAnOldFork(t *testing.T) {
 		moved.undeleteAsFormat6()
 		moved.push("more", git.ID{}, adding(blob(5, 100), l.bad.id))
 		s.collectAway(renamed, testRepo)
-		must(0, must(level.Open(w.Context(), w.bucket)).Raise(w.Context(), wal.Format7))
 		must(0, w.bucket.Delete(w.Context(), renamed.IndexKey()))
 		isSilent = len(must(w.start().tryPurge(w.Context(), l.request())).Unreached) == 0
 	})

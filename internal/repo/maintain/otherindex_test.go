@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -41,9 +42,8 @@ func TestCollectionLosesNothingToAPageOfAnotherPacksBuckets(t *testing.T) {
 		s.runJob(func(ctx context.Context, j *job) error {
 			c := must(newCollector(ctx, j))
 			must(0, c.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
-				v := must(c.survey(ctx, snap, 0, len(snap.Packs), c.horizon(snap.State)))
-				start, end := v.anyGarbage(true)
-				return c.condemn(ctx, v, start, end)
+				v := must(c.survey(ctx, snap, 0, c.horizon(snap.State)))
+				return c.condemn(ctx, v, must(v.chooseAnyGarbage(ctx, true)))
 			}))
 			return c.Step(ctx, jobs.TaskExpire, c.drop)
 		})
@@ -57,7 +57,7 @@ func withPartOfAnotherIndex(t *testing.T, part func(rowsStart int) (at, size int
 		var entries []byte
 		for i := range 2000 {
 			files = append(files, blob(seed+i, 200))
-			entries = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%05d", i), ID: files[i].id()}.Append(entries)
+			entries = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%05d", i), ID: files[i].id()}.Append(hashtest.Hash, entries)
 		}
 		folder := object{kind: git.TypeTree, body: entries}
 		top := object{kind: git.TypeCommit, body: fmt.Appendf(nil, "tree %v\nauthor A <a@b> 1 +0000\ncommitter A <a@b> 1 +0000\n\nwork\n", folder.id())}

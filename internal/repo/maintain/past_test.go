@@ -76,11 +76,14 @@ func TestUndeletedRepositoryKeepsItsPastForTheWindow(t *testing.T) {
 			// The past ends with the window, and so does its hold on the deleted repositories' events.
 			s.gc()
 			w.outliveRetention()
-			for range 2 {
-				for _, name := range slices.Backward(names) {
-					s.on(name).gc()
+			collectAll := func() {
+				for range 2 {
+					for _, name := range slices.Backward(names) {
+						s.on(name).gc()
+					}
 				}
 			}
+			collectAll()
 			w.checkFork(s.repo, main)
 			s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 				for at, id := range values {
@@ -89,6 +92,9 @@ func TestUndeletedRepositoryKeepsItsPastForTheWindow(t *testing.T) {
 					}
 				}
 			})
+			// Those repositories need their own events for as long as they can be undeleted.
+			w.outliveDeletion()
+			collectAll()
 			for _, o := range must(bucket.ListAll(w.Context(), w.bucket, wal.DataPrefix)) {
 				if wal.KindOf(o.Key) == wal.KindHistory {
 					t.Errorf("seed %d: %s is still stored", seed, o.Key)
@@ -113,7 +119,7 @@ func TestPastOutlivesTheLogThatItCameFrom(t *testing.T) {
 		s.push("main", first, adding(blob(2, 100)))
 		s.log(wal.Entry{Delete: &wal.Delete{}})
 		s.gc()
-		w.outliveRetention()
+		w.outliveDeletion()
 		must(0, s.undelete(s.state().Log.Deleted, child))
 		s.on(child).push("next", git.ID{}, adding(blob(3, 100)))
 		s.on(child).gc()

@@ -149,7 +149,7 @@ func TestForkIsPutBackAtEveryWriteOfDeletingItsMembership(t *testing.T) {
 		fork.destroy()
 		must(bucket.Write(w.Context(), w.bucket, membership.Key(), nil))
 		parent.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		reached := sweeper.pauseAt(n, func(c buckettest.Call) bool { return isWrite(c) && isOfPins(c) }, func() {
 			restore()
 			main = w.start().on(child).push("main", main, adding(blob(2, 10), main))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -26,6 +25,8 @@ type pools struct {
 	prompt jobs.Pool
 	// snapshots has its own, since every depth-1 clone pays for a stale snapshot pack.
 	snapshots jobs.Pool
+	// seals has its own too, since every full clone plans what is not sealed.
+	seals jobs.Pool
 	// merges also make the other derived files.
 	merges      jobs.Pool
 	collections jobs.Pool
@@ -38,6 +39,7 @@ func newPools(memoryBytes int64) pools {
 	return pools{
 		prompt:      jobs.Pool{Slots: 12, OwnerSlots: 8},
 		snapshots:   jobs.Pool{Slots: 2, OwnerSlots: 1},
+		seals:       jobs.Pool{Slots: 3, OwnerSlots: 2},
 		merges:      jobs.Pool{Slots: 4, OwnerSlots: 3},
 		collections: jobs.Pool{Slots: heavySlots + 1, OwnerSlots: heavySlots},
 		small:       jobs.Pool{Slots: small, OwnerSlots: small},
@@ -50,6 +52,8 @@ func (e *env) entry(repo wal.Repo, task jobs.Task) jobs.Entry {
 	switch task {
 	case jobs.TaskSnapshot:
 		pool = &e.pools.snapshots
+	case jobs.TaskSeal:
+		pool = &e.pools.seals
 	case jobs.TaskMerge, jobs.TaskDerive:
 		pool = &e.pools.merges
 	case jobs.TaskCollect:
@@ -59,19 +63,17 @@ func (e *env) entry(repo wal.Repo, task jobs.Task) jobs.Entry {
 }
 
 // runOnBudget queues a collection that must make way for others in the end, whatever was pushed.
-func (j *job) runOnBudget(ctx context.Context, files int, fn func(context.Context) error) error {
-	return j.queue.Run(ctx, j.entry(j.Repo, jobs.TaskCollect), func() error { return j.onBudget(ctx, files, fn) })
+func (j *job) runOnBudget(ctx context.Context, inv inventory, fn func(context.Context) error) error {
+	return j.queue.Run(ctx, j.entry(j.Repo, jobs.TaskCollect), func() error { return j.onBudget(ctx, inv.Keys, fn) })
 }
 
 func (j *job) onBudget(ctx context.Context, files int, fn func(context.Context) error) error {
-	budget := minBudget
-	err := j.Confirmed(ctx, func(_ context.Context, snap *replica.Snapshot) error {
-		budget += time.Duration(snap.Bytes()/budgetBytesPerSecond+int64(files+len(snap.Packs))) * time.Second
-		return nil
-	})
+	snap, err := j.Replica.Recent(ctx)
 	if err != nil {
 		return err
 	}
+	budget := minBudget + time.Duration(snap.Bytes()/budgetBytesPerSecond+int64(files+len(snap.Packs)))*time.Second
+	snap.Release()
 	limited, cancel := context.WithTimeout(ctx, budget)
 	defer cancel()
 	err = fn(limited)

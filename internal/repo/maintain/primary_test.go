@@ -195,16 +195,15 @@ func TestLongMergeOutlastsTheLastPushes(t *testing.T) {
 		s := w.startTending()
 		s.holdUploads(jobs.TaskMerge)
 		tip := s.pushRounds(git.ID{}, 0, 2)
-		primary := func() *primary {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			return s.primaries[testRepo]
-		}
-		merging := primary()
+		var merging *run
+		s.scheduled(func(s *state) bool {
+			merging = s.find(func(r *run) bool { return r.job == jobMerge })
+			return true
+		})
 		time.Sleep(urgentGap)
 		s.pushMany(tip, 1000, 4*dueEntries)
 		time.Sleep(4 * roundGap)
-		if merging == nil || primary() != merging {
+		if merging == nil || !s.scheduled(func(s *state) bool { return slices.Contains(s.runs, merging) }) {
 			w.Error("the primary has abandoned its merge, though its server was the last to commit")
 		}
 	})
@@ -317,14 +316,13 @@ func (w *world) pushesAfter(base wal.Position) (pushes int) {
 	return pushes + int(at-min(at, base)) // Those in pages all count.
 }
 
-// The checkpoint's backlog would start the rounds too, so only the pacer's own count shows this.
-func TestPacerCountsFromAnOlderIndexThatIsPutBack(t *testing.T) {
-	p := &pacer{unordered: backlog{from: 200}}
-	s := &Service{pacers: map[wal.Repo]*pacer{testRepo: p}}
+// The checkpoint's backlog would start the rounds too, so only the committer's own count shows this.
+func TestCommitterCountsFromAnOlderIndexThatIsPutBack(t *testing.T) {
+	s := state{pace: pace{unordered: backlog{from: 200}}}
 	for _, position := range []wal.Position{100, 110} {
-		s.OnCommit(testRepo, commit.Head{Index: &wal.Index{Position: position}}, commit.Added{})
+		s.committed(backlogOf(&wal.Index{Position: position}), commit.Added{})
 	}
-	if p.unordered.entries != 10 {
-		t.Errorf("%d entries are counted toward the next round, want 10", p.unordered.entries)
+	if s.pace.unordered.entries != 10 {
+		t.Errorf("%d entries are counted toward the next round, want 10", s.pace.unordered.entries)
 	}
 }

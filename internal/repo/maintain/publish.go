@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -24,9 +25,14 @@ type draft struct {
 	file *pack.File
 	// These are as in [wal.Pack].
 	largeBlobs, verbatim, reversed bool
+	sealing                        *wal.Sealing
+	// place is as in [wal.Repack].
+	place int
+	// newest, unless zero, is as in [wal.Pack]. Otherwise that is of all the inputs.
+	newest wal.Position
 }
 
-// A repack is drafts that are to take the place of a run of packs.
+// A repack is drafts that are to take the place of a run of packs, or in a collection of any packs.
 type repack struct {
 	inputs []*wal.Pack
 	drafts []draft
@@ -38,8 +44,6 @@ type repack struct {
 	staged []*wal.Pack
 	// exact says that the drafts are a copy of every entry, and so rest on nothing that the inputs did not.
 	exact bool
-	// carriesGraph has the commit graph made again as soon as the repack is logged.
-	carriesGraph bool
 	// outputs describes the drafts, once they are being published.
 	outputs []*wal.Pack
 	// base is the state from which it was prepared.
@@ -83,20 +87,25 @@ func (r *repack) startIn(s *wal.State) int {
 // can condemn anything, so what s shows holds for as long as the entry is valid.
 //
 // Unless they are exact, the drafts may rest on objects of earlier packs that the inputs did not need, and another
-// server's rescue would not know to keep those. So once the generation has changed, the earlier packs must be as they were.
+// server's rescue would not know to keep those. So no collection may have begun since they were made.
 func (r *repack) appliesTo(s *wal.State) bool {
-	earlier := r.base.Packs[:slices.Index(r.base.Packs, r.inputs[0])]
 	standsAlone := r.exact && s.Born == r.base.Born
-	followsStaged := hasRun(s, r.startIn(s)-len(r.staged), r.staged)
-	return (s.Generation == r.base.Generation || standsAlone || hasRun(s, 0, earlier)) && followsStaged
+	isGone := func(staged *wal.Pack) bool {
+		return !slices.ContainsFunc(s.Packs, func(p *wal.Pack) bool { return samePack(p, staged) })
+	}
+	return (standsAlone || s.HasCondemnedNothingSince(r.base)) && !slices.ContainsFunc(r.staged, isGone)
 }
 
 // logRepack uploads and logs the repack. If generations close meanwhile it repeats no more than
 // the uploads that have no intent.
 func (w *rewriter) logRepack() error {
+	if err := w.addGraphs(); err != nil {
+		return err
+	}
 	w.outputs = make([]*wal.Pack, len(w.drafts))
 	for i, d := range w.drafts {
-		w.outputs[i] = &wal.Pack{Repacked: true, Newest: newest(w.base, w.inputs), LargeBlobs: d.largeBlobs, Verbatim: d.verbatim, Reversed: d.reversed}
+		at := cmp.Or(d.newest, newest(w.base, w.inputs))
+		w.outputs[i] = &wal.Pack{Repacked: true, Newest: at, LargeBlobs: d.largeBlobs, Verbatim: d.verbatim, Reversed: d.reversed, Sealing: d.sealing}
 	}
 	defer func() { w.Replica.Withdraw(w.intended) }()
 	return w.UntilNotStale(w.ctx, w.base, func(ctx context.Context, s *wal.State) (wal.Code, error) {
@@ -104,11 +113,29 @@ func (w *rewriter) logRepack() error {
 	})
 }
 
-// uploadAndPropose uploads the outputs that s could not link, and proposes the repack.
 func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code, error) {
 	if !w.appliesTo(s) {
 		return wal.Outdated, nil
 	}
+	e := wal.Entry{Repack: &wal.Repack{
+		Inputs: wal.PackNames(w.inputs), Outputs: w.outputs, Stage: w.stage, KeepLargeBlobs: w.keepLargeBlobs, Forked: w.base.Log.Forked,
+	}}
+	if code, err := w.upload(ctx, s, &e); err != nil || code != wal.Accepted {
+		return code, err
+	}
+	for i, out := range w.outputs {
+		if !w.base.HasRun(w.inputs) {
+			e.Repack.Places = append(e.Repack.Places, w.drafts[i].place)
+		}
+		if w.fast && !out.LargeBlobs {
+			w.Replica.Preview(ctx, *out, previewBytesPerObject*int64(w.drafts[i].file.Len()))
+		}
+	}
+	return w.Submit(ctx, s, e)
+}
+
+// upload uploads the outputs that s could not link, and gives the entry the tails of them all. Its code is that of their intents.
+func (w *rewriter) upload(ctx context.Context, s *wal.State, e *wal.Entry) (wal.Code, error) {
 	for i, out := range w.outputs {
 		if out.Link.Valid() && s.MayLink(out) && !w.Replica.Lacks(ctx, out.Link.Key) {
 			continue
@@ -126,21 +153,12 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 		}
 		out.Link = link
 	}
-	e := wal.Entry{Repack: &wal.Repack{
-		Inputs: wal.PackNames(w.inputs), Outputs: w.outputs, Stage: w.stage, KeepLargeBlobs: w.keepLargeBlobs, Forked: w.base.Log.Forked,
-	}}
 	for i, out := range w.outputs {
 		if err := e.AttachTail(out, w.drafts[i].file, w.drafts[i].Spool); err != nil {
 			return 0, err
 		}
-		if w.fast && !out.LargeBlobs {
-			w.Replica.Preview(ctx, *out, previewBytesPerObject*int64(w.drafts[i].file.Len()))
-		}
 	}
-	if w.carriesGraph {
-		return w.submitCarryingGraph(ctx, s, e)
-	}
-	return w.Submit(ctx, s, e)
+	return wal.Accepted, nil
 }
 
 // newest returns a position by which all the packs' objects had been pushed.

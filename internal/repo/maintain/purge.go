@@ -14,7 +14,6 @@ import (
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/fork"
@@ -35,6 +34,8 @@ var (
 	ErrInUse = errors.New("the objects are still in use")
 	// ErrTooManyBans means that a purge would pass [wal.MaxBanned].
 	ErrTooManyBans = fmt.Errorf("a repository can have at most %d purged objects", wal.MaxBanned)
+	// ErrOtherHash means that no repository which a purge would search has the hash of any of its objects.
+	ErrOtherHash = errors.New("nothing was purged")
 	// ErrFormatLevel means that a server which cannot read what the purge has to log may still use the bucket.
 	ErrFormatLevel = errors.New("the format level is too low")
 )
@@ -100,6 +101,8 @@ type relative struct {
 	isAncestor, isLender bool
 	// isSuspect says that it may be kin, though no lineage shows that.
 	isSuspect bool
+	// hashes is those that its repositories have, or may come to have.
+	hashes []git.Hash
 	// has is what its kin had, and others what is left in all its repositories.
 	has, others stock
 	// ancestors and lenders are those of its kin.
@@ -111,6 +114,10 @@ type relative struct {
 	cleared clearance
 	// left, unless empty, says why it may still have them.
 	left string
+	// keepsLFS, unless empty, says why its kin still give out an LFS object.
+	keepsLFS string
+	// note is that of its sweep, if it has had one.
+	note wal.PurgeNote
 	// err ends all work on it.
 	err error
 }
@@ -119,9 +126,9 @@ type relative struct {
 type family struct {
 	*Service
 	request  PurgeRequest
-	level    wal.Format
 	progress func(string)
 	kin      *fork.Kin
+	lfs      lfsFindings
 	// members begins with the purged repository.
 	members []*relative
 	byName  map[wal.Repo]*relative
@@ -130,18 +137,18 @@ type family struct {
 // Purge removes objects that no ref reaches from a repository and its forks, under whatever names, and bans them. Its steps are:
 //
 //  1. Find the forks, and refuse if any of them uses the objects. No log is written so far.
-//  2. In each repository, parents first: log the ban, and collect until no pack has them. Then look for its forks
+//  2. In each repository, parents first: log the ban, and collect until no pack has them. Ban the LFS objects that only they named. Then look for its forks
 //     again, since only those that were made before now can have them.
 //  3. Search the other repositories that were met, and the ancestors. Those lose nothing.
 //  4. Sweep each name, and look for old files that no repository has shown to be free of the objects.
 //
 // It keeps no state of its own, so it can be stopped and run again. Progress may be called from several goroutines.
 func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, progress func(string)) (PurgeReport, error) {
-	present, err := level.Open(ctx, s.config.Bucket)
-	if err != nil || present.Format() < wal.Format6 {
-		return PurgeReport{}, cmp.Or(err, error(needsLevel{wal.Format6, "a purge"}))
+	// A server of the last release would take an erased file for a damaged one, and would go on giving LFS objects out.
+	if err := s.config.Replicas.CatchUpWithLevel(ctx); err != nil || s.config.Replicas.Format() < wal.Format9 {
+		return PurgeReport{}, cmp.Or(err, error(needsLevel{wal.Format9, "a purge"}))
 	}
-	f := &family{Service: s, request: r, level: present.Format(), progress: progress, byName: map[wal.Repo]*relative{}}
+	f := &family{Service: s, request: r, progress: progress, byName: map[wal.Repo]*relative{}}
 	root := f.meet(repo)
 	if err := cmp.Or(f.each(ctx, f.members, f.identify), root.err); err != nil {
 		return PurgeReport{}, err
@@ -150,8 +157,11 @@ func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, prog
 	if err != nil {
 		return PurgeReport{}, err
 	}
-	if err := cmp.Or(f.descend(ctx, f.inspect), f.refusal(), root.err); err != nil {
+	if err := cmp.Or(f.descend(ctx, f.inspect), f.refusal(), root.err, f.checkHash()); err != nil {
 		return PurgeReport{}, err
+	}
+	for _, oid := range f.lfs.objects() {
+		progress("Purging the LFS object " + oid + " too")
 	}
 	suspects, err := f.kin.Suspects(ctx, r.Objects, progress)
 	if err != nil {
@@ -161,7 +171,7 @@ func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, prog
 		f.meet(name).isSuspect = true
 	}
 	for range purgeRounds {
-		if err := cmp.Or(f.descend(ctx, f.clear), root.err); err != nil {
+		if err := cmp.Or(f.descend(ctx, f.clear), f.banLateLFS(ctx), root.err); err != nil {
 			return PurgeReport{}, err
 		}
 		f.meetAncestors()
@@ -175,6 +185,13 @@ func (s *Service) Purge(ctx context.Context, repo wal.Repo, r PurgeRequest, prog
 			break
 		}
 	}
+	notes := map[wal.Repo]wal.PurgeNote{}
+	for _, m := range f.members {
+		if m.note.Open > 0 {
+			notes[m.repo] = m.note
+		}
+	}
+	s.resweepSoon(notes)
 	report := f.report()
 	s.config.Log.Info("purged objects", "repo", repo, "objects", len(r.Objects), "repos", len(report.Purged), "unreached", len(report.Unreached)+report.Hidden)
 	return report, nil
@@ -220,7 +237,7 @@ func (f *family) each(ctx context.Context, some []*relative, do chore) error {
 			j.thorough = true
 			ctx := j.WithTurns(ctx)
 			defer cost.Of(ctx).Pause()
-			r := remover{collector: collector{job: j, now: f.clock.Now()}, PurgeRequest: f.request, format: f.level}
+			r := remover{collector: collector{job: j, now: f.clock.Now()}, PurgeRequest: f.request, lfs: &f.lfs}
 			r.kinOf = func(ctx context.Context, snap *replica.Snapshot) (kinfolk, error) { return f.relate(ctx, m, snap) }
 			err := guard.Run(func() error { return do(ctx, r, m) })
 			m.err = cmp.Or(m.err, err)
@@ -303,17 +320,18 @@ func (f *family) inspect(ctx context.Context, r remover, m *relative) error {
 		if err != nil || !m.isKin || !f.covers(m.repo) {
 			return err
 		}
+		m.hashes = snap.Hashes()
 		if m.has, err = r.takeStock(ctx, snap, k.lines); err != nil {
 			return err
 		}
-		m.lenders = m.has.lenders(m.repo)
+		if m.lenders, err = r.findLFS(ctx, snap, k); err != nil {
+			return err
+		}
+		m.lenders = append(m.lenders, m.has.lenders(m.repo)...)
 		if bans := snap.Log.Banned; k.isWhole && len(bans.With(r.Objects)) > wal.MaxBanned {
 			return ErrTooManyBans
 		} else if isRepeat := slices.ContainsFunc(r.Objects, func(id git.ID) bool { return slices.Contains(bans.Objects, id) }); isRepeat {
 			m.lenders = append(m.lenders, bans.Lenders...)
-			if f.level < wal.Format7 { // Nothing has recorded them.
-				m.lenders = append(m.lenders, m.ancestors...)
-			}
 		}
 		return r.checkUnused(ctx, snap, k, m.has)
 	})
@@ -337,10 +355,9 @@ func (f *family) clear(ctx context.Context, r remover, m *relative) error {
 	if m.isRid {
 		return nil
 	}
-	var k kinfolk
 	closed := false
 	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) (err error) {
-		if k, err = r.kinOf(ctx, snap); err != nil || m.isKin || snap.Life == wal.Alive || closed {
+		if _, err = r.kinOf(ctx, snap); err != nil || m.isKin || snap.Life == wal.Alive || closed {
 			return err
 		}
 		// A fork that is being made here may have been drafted before the ban. This makes it begin again, as a release does.
@@ -351,15 +368,13 @@ func (f *family) clear(ctx context.Context, r remover, m *relative) error {
 	if err != nil || !m.isKin || !f.covers(m.repo) {
 		return err
 	}
-	if k.isWhole {
-		f.claims.abandonCollection(m.repo)
-	}
-	return f.queue.Run(ctx, f.entry(m.repo, jobs.TaskCollect), func() (err error) {
-		defer f.requested.begin(m.repo)()
+	return f.askToCollect(ctx, m.repo, jobGC, 0, func(ctx context.Context) (err error) {
 		if err := r.overtakeFiles(ctx); err != nil {
 			return err
 		}
-		m.cleared, err = r.remove(ctx)
+		if m.cleared, err = r.remove(ctx); err == nil {
+			m.keepsLFS, err = r.banLFS(ctx)
+		}
 		m.isRid = err == nil
 		return err
 	})
@@ -423,8 +438,8 @@ func (f *family) searchOthers(ctx context.Context, r remover, m *relative) error
 func (f *family) report() PurgeReport {
 	report := PurgeReport{Purged: []wal.Repo{}, Absent: wal.Bans{}.With(f.request.Objects)}
 	for _, m := range f.members {
-		report.Absent = slices.DeleteFunc(report.Absent, func(id git.ID) bool { return slices.Contains(m.has.objects, id) })
-		reason := m.left
+		report.Absent = slices.DeleteFunc(report.Absent, func(id git.ID) bool { return slices.Contains(m.has.objects, id) || f.lfs.stored[id] })
+		reason := cmp.Or(m.keepsLFS, m.left)
 		if m.err != nil {
 			reason = m.err.Error()
 		} else if len(m.others.objects) > 0 {

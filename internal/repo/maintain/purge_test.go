@@ -67,7 +67,7 @@ func TestDeadWebhookHoldsBackNoPurge(t *testing.T) {
 		if held := s.gc().HeldBack; len(held) > 0 {
 			t.Errorf("within the window: %q", held)
 		}
-		w.outliveRetention()
+		w.outliveDeletion()
 		report := s.gc()
 		if keys, _ := w.usage(secret); !report.Purged || keys > 0 || len(report.HeldBack) > 0 {
 			t.Errorf("after the window, the LFS object has %d keys: %+v", keys, report)
@@ -86,7 +86,7 @@ func TestOneCollectionTakesAnUndeletedRepositorysGarbageOutOfTheBucket(t *testin
 		main := s.litter().main
 		s.log(wal.Entry{Delete: &wal.Delete{}})
 		must(0, s.undelete(s.state().Log.Deleted, testRepo))
-		w.outliveRetention()
+		w.outliveDeletion()
 		s.gc()
 		w.checkFreed()
 		w.check(main)
@@ -113,7 +113,7 @@ func TestCollectionSaysThatAReaderKeepsAnEarlierRepository(t *testing.T) {
 		w.retain = 2 * time.Minute
 		w.underAnswer(func(primary, _ *server, _ *replica.Snapshot, _ git.ID) {
 			primary.deleteRepository()
-			w.outliveRetention()
+			w.outliveDeletion()
 			primary.log(wal.Entry{Create: &wal.Create{}})
 			if held := primary.gc().HeldBack; len(held) != 1 || !strings.Contains(held[0], "--break-clones") {
 				t.Errorf("got %q", held)
@@ -177,7 +177,7 @@ func TestCollectionSaysThatAnUndeleteWouldBringGarbageBack(t *testing.T) {
 		if held := s.gc().HeldBack; len(held) != 1 || s.stores(l.garbage) {
 			t.Errorf("while the first deletion can be undone again: %q", held)
 		}
-		w.outliveRetention()
+		w.outliveDeletion()
 		s.push("main", l.main, adding(blob(4, 100), l.main))
 		s.deleteRepository()
 		if held := s.gc().HeldBack; len(held) > 0 {
@@ -215,9 +215,9 @@ func stageAtEveryStep(t *testing.T, onProgress func(other *server, line string))
 		w.outliveRetention()
 		snap := must(j.Replica.Confirm(w.Context()))
 		defer snap.Release()
-		v := must(early.survey(w.Context(), snap, 0, len(snap.Packs), early.horizon(snap.State)))
+		v := must(early.survey(w.Context(), snap, 0, early.horizon(snap.State)))
 		onProgress(rival, "")
-		reached := s.pauseAt(n, isWrite, func() { _ = early.stage(w.Context(), v, 0, len(v.packs)) })
+		reached := s.pauseAt(n, isWrite, func() { _ = early.stage(w.Context(), v, every(snap.Packs)) })
 		must(s.GC(w.Context(), testRepo, Options{}, func(line string) { onProgress(rival, line) }))
 		staged := reached()
 		if s.stores(file.id()) {
@@ -247,7 +247,7 @@ func TestCollectionSaysThatAnEarlierRepositoryHasGarbage(t *testing.T) {
 						t.Errorf("within its window: %q", held)
 					}
 				}
-				w.outliveRetention()
+				w.outliveDeletion()
 				if held := s.gc().HeldBack; len(held) > 0 {
 					t.Errorf("after its window: %q", held)
 				}

@@ -26,12 +26,12 @@ func TestForkWithAMarkedMembershipIsSound(t *testing.T) {
 
 func TestUndeletedForkThatHadLostItsPinOutlivesItsParent(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		fork, main := w.forkWithPin(true)
 		fork.deleteRepository()
 		must(0, fork.undelete(fork.state().Log.Deleted, child))
 		s := w.start()
-		w.outliveRetention()
+		w.outliveDeletion()
 		s.on("acme/first").gc()
 		s.destroy()
 		s = w.start().on(child)

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/derive"
 	"kedge.dev/kedge/internal/repo/jobs"
@@ -97,26 +96,5 @@ func TestStandInForOneSwapRunsNoRound(t *testing.T) {
 		if written := testutil.ToFloat64(standIn.jobs.Metrics.WrittenBytes.WithLabelValues(string(jobs.TaskCheckpoint))); written > 0 {
 			w.Errorf("the stand-in wrote %.0f bytes of a checkpoint; want that left to the primary", written)
 		}
-	})
-}
-
-func TestPrimaryIsNotReplacedByItsOwnSwap(t *testing.T) {
-	t.Parallel()
-	inWorld(t, func(w *world) {
-		s := w.start()
-		running := &pacer{Service: s.Service, repo: testRepo, committed: make(chan struct{}, 1)}
-		s.pacers[testRepo] = running
-		for range dueEntries {
-			s.log(wal.Entry{Revoke: &wal.Revoke{}})
-		}
-		if !running.isReplaced(s.position(w.Context(), testRepo)) {
-			t.Error("commits of which this server is never told are taken for its own")
-		}
-		head := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{}))
-		time.AfterFunc(urgentGap/2, func() { s.OnCommit(testRepo, head, commit.Added{}) })
-		if running.isReplaced(s.position(w.Context(), testRepo)) {
-			t.Error("a swap that was read before it was answered is taken for another's")
-		}
-		time.Sleep(urgentGap)
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/history"
@@ -313,7 +314,7 @@ func TestImportOutlastsSeveralCollections(t *testing.T) {
 		primary, importer := w.start(), w.start()
 		l := primary.litter()
 		c := adding(blob(9, litterBytes))
-		received := must(ingest.Receive(w.Context(), bytes.NewReader(packOf(c.objects)), ingest.Options{Live: pack.NewSet(nil)}))
+		received := must(ingest.Receive(w.Context(), bytes.NewReader(packOf(c.objects)), ingest.Options{Hash: hashtest.Hash, Live: pack.NewSet(nil)}))
 		defer received.Close()
 		upload := func() *wal.Pack {
 			key := testRepo.NewKey(importer.state().Generation, wal.KindPack)

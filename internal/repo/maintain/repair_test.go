@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -216,7 +217,7 @@ func TestLostTableOfARestore(t *testing.T) {
 		warm := w.start()
 		main := warm.push("main", git.ID{}, adding(blob(1, 100)))
 		warm.push("later", git.ID{}, adding(blob(2, 100)))
-		bundle := fmt.Sprintf("%s%v refs/heads/main\n\n", push.BundleSignature, main)
+		bundle := fmt.Sprintf("%s%v refs/heads/main\n\n", push.BundleSignature(hashtest.Hash), main)
 		restore := func(s *server) (err error) {
 			c := s.replicas.Open(s.repo)
 			defer c.Close()

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -52,75 +51,68 @@ func (w *world) stalledSweep(op buckettest.Op) (finish func()) {
 	return w.start().stallAt(0, isOnFiles, func(j *job) error { return must(planSweep(w.Context(), j)).sweep(w.Context()) })
 }
 
-func TestRepairedPinHoldsAgainstASweepThatWasPlannedEarlier(t *testing.T) {
+// No pin can call back a sweep that has chosen its files, so a repair says that only a living fork can be made safe.
+func TestRepairDoesNotVouchForWhatASweepMayStillDelete(t *testing.T) {
 	t.Parallel()
 	for _, repaired := range []wal.Repo{child, testRepo} {
-		inNewWorld(t, func(w *world) {
-			from := w.unpinnedDeletedFork()
-			finish := w.stalledSweep(buckettest.List)
-			w.start().on(repaired).repair(from)
-			finish()
+		for _, stalledAt := range []buckettest.Op{buckettest.List, buckettest.Delete} {
+			for _, sweepEndsFirst := range []bool{false, true} {
+				inWorld(t, func(w *world) {
+					from := w.unpinnedDeletedFork()
+					finish := sync.OnceFunc(w.stalledSweep(stalledAt))
+					if sweepEndsFirst {
+						finish()
+					}
+					s := w.start().on(child)
+					_, err := s.Repair(w.Context(), repaired, from, w.TempDir(), func(string) {})
+					if err == nil || !strings.Contains(err.Error(), "kedge repo undelete "+string(child)) {
+						w.Errorf("a repair of %s gives %v; want the advice to undelete", repaired, err)
+					}
+					must(0, s.undelete(s.state().Log.Deleted, child))
+					s.on(repaired).repair(from)
+					finish()
+					s.on(testRepo).gc()
+					if _, err := w.start().Verify(w.Context(), child, nil); err != nil {
+						w.Errorf("after the advice was taken: %v", err)
+					}
+				})
+			}
+		}
+	}
+}
+
+// Such a deletion is reported until its window ends, which must not end the checks of the name's living repository.
+func TestUnpinnedDeletionHidesNoLossOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		w.unpinnedDeletedFork()
+		s := w.start().on(child)
+		s.pointToLFS("model")
+		s.loseLFS(s.uploadLFS("model"))
+		s.wantLostLFS("model")
+		s.uploadLFS("model")
+		if _, err := s.Verify(w.Context(), child, nil); err == nil || !strings.Contains(err.Error(), "lost its pin") {
+			w.Errorf("with the object back, verify gives %v; want the deletion reported", err)
+		}
+	})
+}
+
+func TestRepairPinsForADeletedForkWhatItsParentStillUses(t *testing.T) {
+	t.Parallel()
+	for _, repaired := range []wal.Repo{child, testRepo} {
+		inWorld(t, func(w *world) {
+			root := w.start()
+			root.push("main", git.ID{}, adding(blob(1, 100)))
+			root.gc()
+			fork := root.fork(child)
+			fork.log(wal.Entry{Delete: &wal.Delete{}})
+			fork.round()
+			must(0, w.bucket.Delete(w.Context(), w.keysUnder(testRepo.PinPrefix())...))
+			w.start().on(repaired).repair(w.backUp())
+			root.destroy()
 			if _, err := w.start().Verify(w.Context(), child, nil); err != nil {
 				w.Errorf("after a repair of %s: %v", repaired, err)
 			}
 		})
 	}
-}
-
-func TestRepairFindsWhatIsSweptJustBeforeItPins(t *testing.T) {
-	t.Parallel()
-	for _, repaired := range []wal.Repo{child, testRepo} {
-		for _, hasCopy := range []bool{true, false} {
-			inNewWorld(t, func(w *world) {
-				from := w.unpinnedDeletedFork()
-				if !hasCopy {
-					clear(from)
-				}
-				s := w.start().on(repaired)
-				reached := s.pauseAt(0, writesPin, w.stalledSweep(buckettest.Delete))
-				done, err := s.Repair(w.Context(), repaired, from, w.TempDir(), func(string) {})
-				if !reached() || err != nil || (len(done.PutBack) > 0) != hasCopy || (len(done.Lost) > 0) == hasCopy {
-					w.Fatalf("with a copy: %v; the repair gave %+v, %v", hasCopy, done, err)
-				}
-				if _, err := w.start().Verify(w.Context(), child, nil); (err == nil) != hasCopy {
-					w.Errorf("with a copy: %v; after a repair of %s, verify gives %v", hasCopy, repaired, err)
-				}
-			})
-		}
-	}
-}
-
-func TestRepairedPinIsNotReleasedBeforeItHasItsMember(t *testing.T) {
-	t.Parallel()
-	inNewWorld(t, func(w *world) {
-		from := w.unpinnedDeletedFork()
-		s, collector := w.start().on(child), w.start()
-		var finish func()
-		enrols := func(c buckettest.Call) bool {
-			return c.Op == buckettest.Put && strings.HasPrefix(c.Key, wal.MemberPrefix)
-		}
-		s.pauseAt(0, enrols, func() {
-			finish = collector.stallAt(1, writesPin, func(j *job) error { return j.Forks.Release(w.Context(), j.Job, true) })
-		})
-		s.repair(from)
-		finish()
-		if _, err := w.start().Verify(w.Context(), child, nil); err != nil {
-			w.Error(err)
-		}
-	})
-}
-
-func TestRepairedPinHoldsAgainstADeletionOnItsWay(t *testing.T) {
-	t.Parallel()
-	var err error
-	inNewWorld(t, func(w *world) {
-		from := w.unpinnedDeletedFork()
-		finish := w.stalledSweep(buckettest.Delete)
-		w.start().on(child).repair(from)
-		finish()
-		_, err = w.start().Verify(w.Context(), child, nil)
-		w.start().on(child).repair(from)
-		must(w.start().Verify(w.Context(), child, nil))
-	})
-	knownbug.ShowsAs(t, "deletion-outlasts-a-repair", err, "is missing from the bucket")
 }

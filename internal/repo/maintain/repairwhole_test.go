@@ -63,7 +63,7 @@ func TestRepairMakesAForkSafeAgain(t *testing.T) {
 	}
 }
 
-func TestLostPinOfADeletedForkFailsVerifyUntilARepair(t *testing.T) {
+func TestLostPinOfADeletedForkFailsVerifyUntilItsWindowEnds(t *testing.T) {
 	t.Parallel()
 	for name, unpin := range waysToUnpin {
 		for _, repaired := range []wal.Repo{testRepo, child} {
@@ -75,7 +75,7 @@ func TestLostPinOfADeletedForkFailsVerifyUntilARepair(t *testing.T) {
 					pins := fork.state().Descent.Pins
 					root.log(wal.Entry{Delete: &wal.Delete{}})
 					root.gc()
-					w.outliveRetention()
+					w.outliveDeletion()
 					fork.log(wal.Entry{Delete: &wal.Delete{}})
 					must(fork.Verify(w.Context(), child, nil))
 					unpin(w, pins)

@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
@@ -21,7 +22,7 @@ import (
 func (s *server) restore(main git.ID) (wal.Position, error) {
 	c := access.Own(s.replicas, s.repo, "admin")
 	defer c.Close()
-	bundle := fmt.Sprintf("%s%v refs/heads/main\n\n", push.BundleSignature, main)
+	bundle := fmt.Sprintf("%s%v refs/heads/main\n\n", push.BundleSignature(hashtest.Hash), main)
 	return c.Restore(s.Context(), push.RestoreRequest{Bundle: strings.NewReader(bundle)})
 }
 

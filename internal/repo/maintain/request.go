@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -33,6 +34,8 @@ var ErrQueued = errors.New("other collections are ahead of it")
 type requests struct {
 	mu   sync.Mutex
 	next map[runKey]*sharedRun
+	// turnedAway has the last request that gave up waiting for each, while its place is kept.
+	turnedAway map[runKey]*member
 }
 
 type runKey struct {
@@ -44,15 +47,17 @@ type runKey struct {
 type sharedRun struct {
 	runKey
 	cancel context.CancelFunc
-	// joined has a value after each arrival. Report and err are set before done is closed.
-	joined, done chan struct{}
-	report       Report
-	err          error
+	place  jobs.Place
+	// Report and err are set before done is closed.
+	done   chan struct{}
+	report Report
+	err    error
+	// undecided is a set of [*propose.Settle].
+	undecided sync.Map
 
 	// The rest is guarded by requests.mu.
-	members   []*member
-	begun     bool
-	keptUntil time.Time
+	members []*member
+	begun   bool
 	// askedAt is that of the latest member. It does not change once the run has begun.
 	askedAt time.Time
 }
@@ -63,6 +68,8 @@ type member struct {
 	progress func(string)
 	lines    chan string
 	begun    chan struct{}
+	// place is set if it is turned away.
+	place jobs.Place
 }
 
 // shareRun returns the outcome of the next collection that begins.
@@ -86,15 +93,24 @@ func (s *Service) shareRun(ctx context.Context, key runKey, askedAt time.Time, p
 			for len(m.lines) > 0 {
 				progress(<-m.lines)
 			}
-			return r.report, r.err
+			return r.outcome(ctx)
 		case <-ctx.Done():
-			if !s.requests.leaveBegun(r, m) {
+			if !s.requests.leave(r, m) {
 				return Report{}, context.Cause(ctx)
 			}
 			<-r.done
-			return r.report, r.err
+			return r.outcome(ctx)
 		}
 	}
+}
+
+// outcome is for a member of a run that is done. What that has left undecided is the member's, as if the run had been its own.
+func (r *sharedRun) outcome(ctx context.Context) (Report, error) {
+	r.undecided.Range(func(settle, _ any) bool {
+		propose.ReportUndecided(ctx, *settle.(*propose.Settle))
+		return true
+	})
+	return r.report, r.err
 }
 
 func (s *Service) join(key runKey, m *member) (*sharedRun, error) {
@@ -109,29 +125,27 @@ func (s *Service) join(key runKey, m *member) (*sharedRun, error) {
 	r := q.next[key]
 	if r == nil {
 		ctx, cancel := context.WithCancel(s.ctx)
-		r = &sharedRun{runKey: key, cancel: cancel, joined: make(chan struct{}, 1), done: make(chan struct{})}
+		r = &sharedRun{runKey: key, cancel: cancel, place: jobs.NewPlace(), done: make(chan struct{})}
+		if earlier := q.turnedAway[key]; earlier != nil {
+			r.place = earlier.place
+		}
 		q.next[key] = r
-		entry := s.entry(key.repo, jobs.TaskCollect)
-		entry.Place = jobs.NewPlace()
+		ctx = propose.OnUndecided(ctx, func(settle propose.Settle) { r.undecided.Store(&settle, nil) })
 		s.work.Go(func() {
 			defer close(r.done)
 			defer cancel()
-			r.err = guard.Run(func() error { return s.serve(ctx, r, entry) })
+			r.err = guard.Run(func() error { return s.serve(ctx, r) })
 		})
 	}
 	r.members = append(r.members, m)
 	if m.askedAt.After(r.askedAt) {
 		r.askedAt = m.askedAt
 	}
-	select {
-	case r.joined <- struct{}{}:
-	default:
-	}
 	return r, nil
 }
 
-// serve waits for the run's turn, and makes it. If nobody is there at that moment, it lets others pass, but keeps its place.
-func (s *Service) serve(ctx context.Context, r *sharedRun, entry jobs.Entry) (err error) {
+// serve waits for the run's turn, and makes it.
+func (s *Service) serve(ctx context.Context, r *sharedRun) error {
 	if s.config.TakeTurns != nil {
 		ctx = s.config.TakeTurns(ctx, false)
 		defer cost.Of(ctx).Pause()
@@ -147,26 +161,37 @@ func (s *Service) serve(ctx context.Context, r *sharedRun, entry jobs.Entry) (er
 			j.Close()
 		}
 	}()
-	for j == nil && err == nil {
-		select {
-		case <-r.joined:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		err = s.queue.Run(ctx, entry, func() (err error) {
-			if progress, begun := s.requests.begin(r); begun {
-				j = s.newJob(r.repo, jobs.RequestedAttempts, progress)
-				j.askedAt = r.askedAt
-				j.hasSlot = true
-				plan, err = planRequested(ctx, j, r.Options)
-			}
-			return err
-		})
+	kind := jobGC
+	if r.DryRun {
+		kind = jobDryRun
 	}
+	err := s.askToCollect(ctx, r.repo, kind, r.place, func(ctx context.Context) (err error) {
+		progress, begun := s.requests.begin(r)
+		if !begun {
+			return context.Canceled
+		}
+		j = s.newJob(r.repo, jobs.RequestedAttempts, progress)
+		j.askedAt = r.askedAt
+		j.hasSlot = true
+		plan, err = planRequested(ctx, j, r.Options)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	return finishRequested(ctx, j, plan)
+}
+
+// askToCollect does work that an operator has asked for, in the slot of the repository's collection. A place of zero is the last.
+func (s *Service) askToCollect(ctx context.Context, repo wal.Repo, kind Job, place jobs.Place, work func(context.Context) error) error {
+	entry := s.entry(repo, jobs.TaskCollect)
+	entry.Place = place
+	return s.askFor(ctx, repo, kind, func(ctx context.Context, begin func()) error {
+		return s.queue.Run(ctx, entry, func() error {
+			begin()
+			return work(ctx)
+		})
+	})
 }
 
 // begin closes a run to later requests, unless it has none.
@@ -178,6 +203,7 @@ func (q *requests) begin(r *sharedRun) (progress func(string), begun bool) {
 	}
 	r.begun = true
 	delete(q.next, r.runKey)
+	delete(q.turnedAway, r.runKey)
 	members := slices.Clone(r.members)
 	for _, m := range members {
 		close(m.begun)
@@ -212,37 +238,35 @@ func (q *requests) awaitBeginning(ctx context.Context, b bucket.Bucket, r *share
 	if r.begun {
 		return nil
 	}
-	r.remove(m)
 	if err != nil {
-		r.keptUntil = time.Now().Add(placeKept)
+		m.place, q.turnedAway[r.runKey] = r.place, m
 		time.AfterFunc(placeKept, func() {
 			q.mu.Lock()
 			defer q.mu.Unlock()
-			q.dropIfUnwantedLocked(r)
+			if q.turnedAway[r.runKey] == m {
+				delete(q.turnedAway, r.runKey)
+			}
 		})
 	}
-	q.dropIfUnwantedLocked(r)
+	q.leaveLocked(r, m)
 	return cmp.Or(err, context.Cause(ctx), context.Canceled)
 }
 
-func (q *requests) dropIfUnwantedLocked(r *sharedRun) {
-	if q.next[r.runKey] == r && len(r.members) == 0 && !time.Now().Before(r.keptUntil) {
-		delete(q.next, r.runKey)
-		r.cancel()
-	}
-}
-
-// leaveBegun ends the run if the member was its last.
-func (q *requests) leaveBegun(r *sharedRun, m *member) (last bool) {
+func (q *requests) leave(r *sharedRun, m *member) (last bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	r.remove(m)
-	if len(r.members) == 0 {
-		r.cancel()
-	}
-	return len(r.members) == 0
+	return q.leaveLocked(r, m)
 }
 
-func (r *sharedRun) remove(m *member) {
+// leaveLocked ends the run if the member was its last.
+func (q *requests) leaveLocked(r *sharedRun, m *member) (last bool) {
 	r.members = slices.DeleteFunc(r.members, func(other *member) bool { return other == m })
+	if len(r.members) > 0 {
+		return false
+	}
+	if !r.begun {
+		delete(q.next, r.runKey)
+	}
+	r.cancel()
+	return true
 }

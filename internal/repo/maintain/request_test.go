@@ -109,7 +109,7 @@ func TestSharedRunEndsOnlyWhenAllHaveLeft(t *testing.T) {
 				w.Errorf("with one that stays: %t, they gave %v, %v and %v", stays, early.err, during.err, err)
 			}
 			time.Sleep(time.Minute)
-			if s.busy() || len(s.requests.next) > 0 || s.stores(l.garbage) == stays {
+			if s.busy() || len(s.requests.next)+len(s.requests.turnedAway) > 0 || s.stores(l.garbage) == stays {
 				w.Errorf("with one that stays: %t, want nothing under way, and a collection only for it", stays)
 			}
 		})
@@ -174,7 +174,7 @@ func TestRequestThatWasTurnedAwayChangesNothing(t *testing.T) {
 		}
 		end()
 		time.Sleep(2 * placeKept)
-		if s.state().Position != before || s.busy() || len(s.requests.next) > 0 {
+		if s.state().Position != before || s.busy() || len(s.requests.next)+len(s.requests.turnedAway) > 0 {
 			w.Error("it ran all the same, or has left something behind")
 		}
 	})

@@ -15,6 +15,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/internal/log/commit"
@@ -32,7 +33,7 @@ func (s *server) lose(kind wal.Kind) {
 // settle logs entries until the index no longer has the bytes of those before them.
 func (s *server) settle() {
 	index := func() *wal.Index { return must(commit.ReadHead(s.Context(), s.bucket, s.repo, commit.Head{})).Index }
-	for at := index().Position; index().Settled() < at; {
+	for at := index().Position; index().Stored() < at; {
 		s.log(wal.Entry{Revoke: &wal.Revoke{}})
 		synctest.Wait()
 	}
@@ -67,7 +68,7 @@ func TestRescueAfterAGapIsNotMisledByRefusedPushes(t *testing.T) {
 		first, quiet := s.push("main", git.ID{}, value(1)), s.push("quiet", git.ID{}, value(2))
 		main := s.push("main", first, value(3))
 		s.loseLastRecord()
-		s.log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/quiet", Old: git.ID{1}}}}})
+		s.log(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/quiet", Old: hashtest.ID(1)}}}})
 		refuse("main", first, value(4))
 		last := s.push("main", main, value(5))
 		refuse("main", value(9).id, value(6))

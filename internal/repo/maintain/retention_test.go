@@ -27,6 +27,7 @@ func TestLongerRetentionHoldsUntilItIsShortenedOnPurpose(t *testing.T) {
 		deleted := s.on("was/here")
 		deleted.push("main", git.ID{}, adding(blob(1, 10)))
 		deleted.log(wal.Entry{Delete: &wal.Delete{}})
+		time.Sleep((deletedWindows - 1) * w.retain)
 		l := s.litter()
 		for _, r := range []*server{s, deleted} {
 			if dry := must(s.GC(w.Context(), r.repo, Options{DryRun: true}, nil)); dry.Purged || dry.GarbageObjects > 0 {

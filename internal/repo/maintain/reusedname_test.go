@@ -80,7 +80,7 @@ func TestRescueSetsAsideWhatAForkKeepsOfAnErasedPredecessor(t *testing.T) {
 func TestPastOutlastsASweepThatWasPlannedWhileItsPinWasLost(t *testing.T) {
 	t.Parallel()
 	for _, isDeleted := range []bool{false, true} {
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			s := w.start()
 			s.push("main", git.ID{}, adding(blob(1, 100)))
 			moved := s.rename(renamed)

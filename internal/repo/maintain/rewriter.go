@@ -48,13 +48,15 @@ type rewriter struct {
 	space *scratch.Space
 	// source reads all the packs. Before is the live ones that precede the inputs.
 	source, before *pack.Set
-	budget         *rewrite.Budget
+	// reached, unless nil, reads all that the inputs reach, where source has only those.
+	reached *pack.Set
+	budget  *rewrite.Budget
 	// replaced is the inputs that are written again, and later the packs after the inputs.
 	replaced, later []*pack.File
 	searched        map[*pack.File]bool
 	isFold, hasTurn bool
-	// defaultApart says that a collection's last selection has nothing of the default branch.
-	defaultApart bool
+	// hurried says that it makes no graph unless an input has one.
+	hurried bool
 	// largeBlobPackBytes is the size from which large blobs get a pack of their own.
 	largeBlobPackBytes int64
 }
@@ -69,8 +71,6 @@ type method struct {
 	losesBases bool
 	// reverse says that the newest versions are whole.
 	reverse bool
-	// isOffDefault says that a large copy has nothing of the default branch, and so nothing to reverse.
-	isOffDefault bool
 }
 
 func newRewriter(ctx context.Context, j *job, snap *replica.Snapshot, r *repack) (*rewriter, error) {
@@ -89,7 +89,7 @@ func rewriterOf(ctx context.Context, j *job, snap *replica.Snapshot, source *pac
 	r.base = s
 	w := &rewriter{
 		repack: r, job: j, ctx: ctx, snap: snap, space: j.NewSpace(), source: source, later: files[end:],
-		method: method{reverse: reverses(s.Packs[:start], r.inputs)}, searched: map[*pack.File]bool{}, largeBlobPackBytes: minLargeBlobPackBytes,
+		method: method{reverse: reverses(s.Packs[:start])}, searched: map[*pack.File]bool{}, largeBlobPackBytes: minLargeBlobPackBytes,
 	}
 	var before []*pack.File
 	var stored int64
@@ -113,7 +113,7 @@ func copierOf(ctx context.Context, j *job, s *wal.State, r *repack, files []*pac
 	r.base = s
 	return &rewriter{
 		repack: r, job: j, ctx: ctx, space: j.NewSpace(), source: pack.NewSet(nil, files...), replaced: files,
-		method: method{copies: true, postponed: true},
+		method: method{copies: true, postponed: true}, hurried: true,
 		budget: j.config.NewBudget(sum(sizes(r.inputs)), spareFoldWorkBytes), largeBlobPackBytes: minLargeBlobPackBytes,
 	}
 }
@@ -149,9 +149,6 @@ func (w *rewriter) merge() (err error) {
 	w.Progressf("Merging %d packs of %d objects", len(w.replaced), jobs.CountObjects(w.replaced))
 	w.later = firstFiles(w.later, w.stagedPackBytes)
 	if !w.copies {
-		if !w.isFold {
-			w.source = w.WithBases(w.ctx, w.space, w.source, w.replaced, 0)
-		}
 		source := w.source
 		if !w.config.OwnMachine {
 			w.source = source.For(cost.With(w.ctx, w.budget), nil)
@@ -221,7 +218,6 @@ func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
 	w.reverse = w.reverse && !tip.ID.IsZero()
 	job := w.jobFor(forms, count)
 	job.Tip, job.Reverse = tip.ID, w.reverse
-	job.Line = w.line
 	all, err := w.produce(func(out io.Writer, work *scratch.Space) error { return job.Write(w.ctx, out, work) })
 	if err != nil {
 		return err
@@ -252,7 +248,7 @@ func (w *rewriter) add(d draft) (added []*pack.File, err error) {
 		d.largeBlobs = large >= w.largeBlobPackBytes
 		// Only a fold's copy is searched later, or one that never tried. Another would fare no better the next time.
 		d.verbatim = w.copies && (w.isFold || w.postponed)
-		d.reversed = w.isOffDefault || (w.reverse && !d.verbatim)
+		d.reversed = w.reverse && !d.verbatim
 		w.drafts = append(w.drafts, d)
 		return []*pack.File{d.file}, err
 	}
@@ -280,7 +276,7 @@ func (w *rewriter) produce(write func(io.Writer, *scratch.Space) error) (d draft
 }
 
 func (w *rewriter) publish() error {
-	if len(w.later) > 0 && !w.stage {
+	if len(w.later) > 0 {
 		if err := w.verifyLater(); err != nil {
 			return blame(err)
 		}

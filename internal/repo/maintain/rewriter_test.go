@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -318,6 +319,13 @@ func TestDropThatStrandsALaterDeltaIsRefused(t *testing.T) {
 			defer keepsNothing.space.Close()
 			if err := keepsNothing.publish(); !errors.Is(err, pack.ErrUnsound) {
 				w.Errorf("publishing gave %v; want the later pack's delta to be missed", err)
+			}
+			list := collector{job: j}.listOf(must(snap.Files(w.Context(), snap.Packs)))
+			k := j.newKeeper(w.Context(), snap, list, []bool{true, false}, false)
+			defer k.close()
+			nothing := must(prune.NewSurvey(w.Context(), list, 0, git.ID{}, func(func(git.ID, error) bool) {})).Live
+			if _, err := k.keep(nothing); !errors.Is(err, pack.ErrUnsound) {
+				w.Errorf("a drop that rescues nothing gave %v; want the same", err)
 			}
 		})
 	})

@@ -14,7 +14,7 @@ import (
 // rollUp writes the rollup, as the last committer does after a quiet minute.
 func (s *server) rollUp() {
 	head := must(commit.ReadHead(s.Context(), s.bucket, s.repo, commit.Head{}))
-	must(0, rollup.Write(s.Context(), s.client, s.repo, head.Version))
+	must(0, rollup.Write(s.Context(), s.client, s.repo, head.Version, head.Index.Generation))
 }
 
 // leak leaves a file in the log's records whose retention window has passed.
@@ -82,7 +82,7 @@ func TestRollupThatIsPausedOverAPurgeKeepsNoSecret(t *testing.T) {
 			}
 			reached := s.pauseAt(n, anyCall, func() { purger.purgeWholly(l.request()) })
 			head := must(commit.ReadHead(w.Context(), w.bucket, testRepo, commit.Head{}))
-			_ = rollup.Write(w.Context(), s.client, testRepo, head.Version) // What it reads may be gone.
+			_ = rollup.Write(w.Context(), s.client, testRepo, head.Version, head.Index.Generation) // What it reads may be gone.
 			wasPaused := reached()
 			if keys := w.keysWithPartOf(l.secret); wasPaused && len(keys) > 0 {
 				w.Errorf("the secret is still in %v", keys)

@@ -11,19 +11,44 @@ import (
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // heldByPurge is one of [Report.HeldBack].
 const heldByPurge = "a purge has taken an old value of a ref, so nothing tells what that reached; collect again once the window has passed since the purge"
 
-// roots is [history.Roots] without the old values that a ban has given up. Source has all the state's packs, and run is those that are being marked.
+// roots is what a collection keeps. Source has all the state's packs, and run is those that are being marked.
+// If an LFS object may be private, that includes each pointer that is not banned, since only a pointer shows its object to others.
+func (c collector) roots(ctx context.Context, s *wal.State, source *pack.Set, run []*pack.File, from wal.Position) iter.Seq2[git.ID, error] {
+	values := c.retainedValues(ctx, s, source, run, from)
+	if !s.LFS.HasPrivate {
+		return values
+	}
+	return func(yield func(git.ID, error) bool) {
+		goesOn := true
+		values(func(id git.ID, err error) bool {
+			goesOn = yield(id, err)
+			return goesOn
+		})
+		for i := 0; i < len(run) && goesOn; i++ {
+			err := jobs.EachLFSPointerBlob(ctx, source, run[i], func(p wal.LFSPointer) {
+				_, isBanned := slices.BinarySearchFunc(s.Log.Banned.Objects, p.Blob, git.ID.Compare)
+				goesOn = goesOn && (isBanned || yield(p.Blob, nil))
+			})
+			goesOn = goesOn && (err == nil || yield(git.ID{}, err))
+		}
+	}
+}
+
+// retainedValues is [history.Roots] and what a mirror has dropped, without the old values that a ban has given up.
 // A present value is a root whatever it reaches, so no ban can break a ref.
 //
 // What such an old value reached is still retained, unless it reaches a ban too. Once the value is gone, nothing
-// leads there. So for as long as its event is retained, every object that reaches no ban is a root.
-func (c collector) roots(ctx context.Context, s *wal.State, source *pack.Set, run []*pack.File, from wal.Position) iter.Seq2[git.ID, error] {
+// leads there. So until the window has passed since the ban, every object that reaches no ban is a root.
+func (c collector) retainedValues(ctx context.Context, s *wal.State, source *pack.Set, run []*pack.File, from wal.Position) iter.Seq2[git.ID, error] {
 	since := func(p wal.Position) iter.Seq2[git.ID, error] { return history.Roots(ctx, s, c.Replica.ReadFile, p) }
-	if s.Log.Banned.Position <= from {
+	isBanRecent := s.Log.Banned.Position > from
+	if !isBanRecent && s.Dropped.From == 0 {
 		return since(from)
 	}
 	return func(yield func(git.ID, error) bool) {
@@ -46,11 +71,26 @@ func (c collector) roots(ctx context.Context, s *wal.State, source *pack.Set, ru
 			}
 			return true
 		}
-		if !yieldClean(since(from)) || (anyPurged && !yieldClean(objectsOf(run))) {
+		if !yieldClean(droppedIDs(s)) {
 			return
 		}
-		c.keptForPurge = anyPurged && (from > history.Oldest(s) || s.Expired > 0)
-		since(s.Log.Banned.Position)(yield)
+		if isBanRecent {
+			if !yieldClean(since(from)) || (anyPurged && !yieldClean(objectsOf(run))) {
+				return
+			}
+			c.keptForPurge = anyPurged && (from > history.Oldest(s) || s.Expired > 0)
+		}
+		since(max(from, s.Log.Banned.Position))(yield)
+	}
+}
+
+func droppedIDs(s *wal.State) iter.Seq2[git.ID, error] {
+	return func(yield func(git.ID, error) bool) {
+		for value, err := range s.DroppedValues(wal.DroppedValue{}) {
+			if !yield(value.ID, err) {
+				return
+			}
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 	sweepGrace = 15 * time.Second
 )
 
-// A routine is the work for which nobody asks. primary.go says when each part is done.
+// A routine is the work for which nobody asks. [Next] says when each part is done.
 type routine struct{ *job }
 
 // round folds, and writes a checkpoint, which is worth having even with no fold.

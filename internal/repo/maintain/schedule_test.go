@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/jobs"
@@ -22,7 +23,7 @@ func (s *server) busy() bool {
 	synctest.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.pacers)+len(s.primaries)+len(s.claims.byRepo) > 0 || !s.queue.IsEmpty()
+	return len(s.schedulers)+len(s.claims.byRepo) > 0 || !s.queue.IsEmpty()
 }
 
 func (s *server) runRound() {
@@ -32,13 +33,19 @@ func (s *server) runRound() {
 // tend has the server obey an order, and returns once all the work that follows has ended.
 func (s *server) tend(o order) {
 	o.Repo = s.repo
-	must(s.begin(s.self(), o))
-	s.mu.Lock()
-	p := s.primaries[s.repo]
-	s.mu.Unlock()
-	if p != nil {
-		<-p.ctx.Done()
+	must(s.begin(cluster.Member{}, o))
+	for s.scheduled((*state).isTending) {
+		time.Sleep(urgentGap)
 	}
+}
+
+// scheduled reports whether the repository has a scheduler whose state passes a test, once all has settled.
+func (s *server) scheduled(test func(*state) bool) bool {
+	synctest.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	u := s.schedulers[s.repo]
+	return u != nil && test(&u.state)
 }
 
 func (s *server) pushMany(tip git.ID, seed, n int) git.ID {
@@ -56,7 +63,7 @@ func TestQuietRepositoryCostsNothingUntilACheckpointIsDue(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.startTending()
 		tip := s.pushMany(git.ID{}, 0, dueEntries-1)
-		if keys, _ := w.usage(""); s.busy() || keys != dueEntries+1 { // The records, the index and the sign that there is one.
+		if keys, _ := w.usage(""); s.busy() || keys != dueEntries+2 { // The records, the index and the two signs that there is one.
 			w.Fatalf("a few pushes left %d keys, or work under way", keys)
 		}
 		tip = s.pushMany(tip, 100, 1)
@@ -70,6 +77,19 @@ func TestQuietRepositoryCostsNothingUntilACheckpointIsDue(t *testing.T) {
 			w.Error("an idle repository caused a request")
 		}
 		w.check(tip)
+	})
+}
+
+func TestLastPushesHaveTheirRoundThoughTheCommitterHasFallenIdle(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.startTending()
+		tip := s.pushMany(git.ID{}, 0, dueEntries)
+		time.Sleep(urgentGap)
+		s.pushMany(tip, 100, dueEntries)
+		time.Sleep(roundGap)
+		if slices.ContainsFunc(s.state().Packs, (*wal.Pack).Loose) {
+			w.Error("the gap has ended with no fold")
+		}
 	})
 }
 

@@ -1,11 +1,14 @@
 package maintain
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"testing"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -13,60 +16,81 @@ import (
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
+type undoneWrite struct {
+	key               string
+	written, restored []byte
+}
+
 // putBackAt backs the bucket up before the server's n'th write, and puts it back before a later one.
-func (s *server) putBackAt(n, later int) (reached func() bool) {
+func (s *server) putBackAt(n, later int) (result func() (_ []undoneWrite, reached bool)) {
 	var (
 		mu     sync.Mutex
 		writes int
 		image  backup
+		undone []undoneWrite
 	)
 	s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 		mu.Lock()
 		defer mu.Unlock()
-		// A fork's record is written beside its last swap, and may come after it, as the sign of its index does. A restore then undoes the fork itself.
-		besideFork := (wal.OwnerOf(call.Key) == child && wal.KindOf(call.Key) == wal.KindRecord) || call.Key == child.BegunKey()
+		// A fork's record is written beside its last swap, and may come after it, as the signs of its index do. A restore then undoes the fork itself.
+		besideFork := (wal.OwnerOf(call.Key) == child && wal.KindOf(call.Key) == wal.KindRecord) || call.Key == child.BegunKey() || call.Key == child.NameKey()
 		if (call.Op == buckettest.Put || call.Op == buckettest.Swap) && !besideFork {
 			switch writes++; writes - 1 {
 			case n:
 				image = s.image()
 			case n + later:
-				s.turn(s.image(), image)
+				latest := s.image()
+				s.turn(latest, image)
+				for key, written := range latest {
+					if restored, had := image[key]; !had || !bytes.Equal(restored, written) {
+						undone = append(undone, undoneWrite{key, written, restored})
+					}
+				}
 			}
 		}
 		return apply()
 	})
-	return func() bool {
+	return func() ([]undoneWrite, bool) {
 		s.client.Intercept(nil)
 		mu.Lock()
 		defer mu.Unlock()
-		return writes > n+later
+		return undone, writes > n+later
 	}
 }
 
-// The work may fail, or be undone. But nothing may come to rest on a file that went with the restore.
+// mendUndone makes again the writes that a restore undid, if nothing has followed them. It fails if there are none to explain some damage.
+func (w *world) mendUndone(undone []undoneWrite, damage error) {
+	w.Helper()
+	present, mended := w.image(), false
+	for _, u := range undone {
+		if bytes.Equal(present[u.key], u.restored) && !strings.HasPrefix(u.key, wal.IndexPrefix) {
+			must(bucket.Write(w.Context(), w.bucket, u.key, u.written))
+			mended = true
+		}
+	}
+	if !mended {
+		w.Fatalf("the restore has undone no file, and yet: %v", damage)
+	}
+}
+
+// The work may fail, be undone, or come to rest on a file that went with the restore. But then verify must say so,
+// and that file must be all that is wrong.
 func TestBucketIsPutBackAtEveryWrite(t *testing.T) {
-	for name, work := range map[string]func(s *server, main git.ID){
-		"a large push": func(s *server, main git.ID) { s.push("large", git.ID{}, adding(blob(9, litterBytes), main)) },
-		"a restore": func(s *server, main git.ID) {
-			if _, err := s.restore(main); err != nil {
-				s.Log(err)
-			}
+	for name, work := range map[string]func(s *server, main git.ID) error{
+		"a large push": func(s *server, main git.ID) error {
+			large := adding(blob(9, litterBytes), main)
+			return s.tryPush("large", git.ID{}, large.id, large.objects...)
 		},
-		"a fold and a checkpoint": func(s *server, _ git.ID) {
+		"a restore": func(s *server, main git.ID) error {
+			_, err := s.restore(main)
+			return err
+		},
+		"a fold and a checkpoint": func(s *server, _ git.ID) error {
 			j := s.newJob(s.repo, jobs.BackgroundAttempts, nil)
 			defer j.Close()
-			if err := (routine{j}).round(s.Context()); err != nil {
-				s.Log(err)
-			}
+			return routine{j}.round(s.Context())
 		},
-		"a fork": func(s *server, main git.ID) {
-			if s.tryFork(s.Context(), child, s.state().Born) != nil {
-				return
-			}
-			s.client.Intercept(nil)
-			s.start().destroy()
-			s.checkFork(child, main)
-		},
+		"a fork": func(s *server, _ git.ID) error { return s.tryFork(s.Context(), child, s.state().Born) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -77,37 +101,24 @@ func TestBucketIsPutBackAtEveryWrite(t *testing.T) {
 						first := s.push("main", git.ID{}, adding(blob(1, 100)))
 						main := s.push("main", first, adding(blob(2, 100), first))
 						putBack := s.putBackAt(n, later)
-						work(s, main)
-						if reached = putBack(); name != "a fork" {
-							w.check(s.push("later", git.ID{}, adding(blob(3, 100), main)))
+						errWork, repo := work(s, main), testRepo
+						var undone []undoneWrite
+						undone, reached = putBack()
+						if name == "a fork" && errWork == nil {
+							repo = child
+						}
+						if _, err := w.start().Verify(w.Context(), repo, func(string) {}); errors.Is(err, jobs.ErrDamaged) {
+							w.mendUndone(undone, err)
+						}
+						if repo == child {
+							s.start().destroy()
+							s.checkFork(child, main)
+						} else {
+							w.check(w.start().push("later", git.ID{}, adding(blob(3, 100), main)))
 						}
 					})
 				}
 			}
-		})
-	}
-}
-
-// An upload under an intent is used again after a stale verdict, unless it is gone.
-func TestFilesThatKeepVanishingBeforeTheyAreLinkedAreUploadedAgain(t *testing.T) {
-	for kind, work := range map[wal.Kind]func(s *server, main git.ID){
-		wal.KindPack:  func(s *server, main git.ID) { s.check(s.push("large", git.ID{}, adding(blob(9, litterBytes), main))) },
-		wal.KindTable: func(s *server, main git.ID) { must(s.restore(main)) },
-	} {
-		t.Run(string(kind), func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				s, removed := w.start(), 0
-				main := s.push("main", git.ID{}, adding(blob(1, 100)))
-				s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-					if call.Op == buckettest.Put && strings.HasSuffix(call.Key, string(kind)) && removed < 2 {
-						removed++
-						return nil
-					}
-					return apply()
-				})
-				work(s, main)
-				w.check(main)
-			})
 		})
 	}
 }

@@ -129,7 +129,7 @@ func TestSpansListEachRepositoryOnceAndInOrder(t *testing.T) {
 				after = want[skipped-1] + pastGenerations
 			}
 			var got []string
-			for inv, err := range (lister{s.config.Bucket, s.config.Log}).inventories(w.Context(), after, time.Now()) {
+			for inv, err := range (lister{s.config.Bucket, s.config.Log}).inventories(w.Context(), after) {
 				if err != nil || inv.Keys != 2 {
 					t.Fatalf("listed %+v, want 2 keys: %v", inv, err)
 				}
@@ -150,12 +150,12 @@ func TestSweepDoesNotWaitOutAWindowThatItHasJustBegun(t *testing.T) {
 		dying.push("main", git.ID{}, adding(blob(1, 10)))
 		dying.log(wal.Entry{Delete: &wal.Delete{}})
 		dying.client.Intercept(func(context.Context, buckettest.Call, func() error) error { return bucket.ErrUnavailable })
-		time.Sleep(2 * w.retain)
+		time.Sleep(2 * deletedWindows * w.retain)
 		begun := time.Now()
 		if report, took := s.sweepAll(), time.Since(begun); took >= w.retain || report.Failed > 0 {
 			t.Errorf("the sweep took %v for %+v, want less than a window", took, report)
 		}
-		time.Sleep(2 * w.retain)
+		time.Sleep(2 * deletedWindows * w.retain)
 		s.sweepAll()
 		if keys, _ := w.usage(testRepo.DataPrefix()); keys > 0 {
 			t.Errorf("the next sweep left %d keys of the deleted repository", keys)

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -64,7 +65,7 @@ func since(tip, old git.ID) []string {
 // more line.
 func draftOfCommit(repo *gittest.Repo, parent, final git.ID) git.ID {
 	script := fmt.Appendf(nil, "commit refs/drafts/%v\ncommitter A <a@example.com> 1 +0000\ndata 0\n", final)
-	base := git.Hash(git.TypeTree, nil)
+	base := hashtest.Sum(git.TypeTree, nil)
 	if !parent.IsZero() {
 		script, base = fmt.Appendf(script, "from %v\n", parent), parent
 	}

@@ -2,9 +2,11 @@ package maintain
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -71,8 +73,23 @@ func TestForkSharesNothingThatARestoreHasRemoved(t *testing.T) {
 }
 
 // The waits are by the world's fake clock. The parent takes pushes all the time, and is collected every few seconds.
+const slowForkLimit = 15 * time.Second
+
 func TestForkOnASlowStoreEndsInTime(t *testing.T) {
-	const write, limit = time.Second, 15 * time.Second
+	if took := forkBesideCollections(t, time.Millisecond); took > slowForkLimit {
+		t.Errorf("the fork took %v, at a second a write", took)
+	}
+}
+
+func TestForkThatEveryCollectionOvertakesEndsInTime(t *testing.T) {
+	took := forkBesideCollections(t, -time.Millisecond)
+	knownbug.ShowsIf(t, "collections-starve-a-slow-fork", took > slowForkLimit, fmt.Sprint("the fork took ", took))
+}
+
+// forkBesideCollections forks on a slow store, while the parent is collected every three writes' time.
+// The first collection comes lag after the read with which the fork checks its pin.
+func forkBesideCollections(t *testing.T, lag time.Duration) (forkTook time.Duration) {
+	const write = time.Second
 	inWorld(t, func(w *world) {
 		s, primary := w.start(), w.start()
 		main := primary.pushMany(git.ID{}, 0, 2)
@@ -86,22 +103,23 @@ func TestForkOnASlowStoreEndsInTime(t *testing.T) {
 		})
 		took := make(chan time.Duration, 1)
 		go func() {
+			time.Sleep(write)
 			begun := time.Now()
 			must(0, s.tryFork(w.Context(), child, born))
 			took <- time.Since(begun)
 		}()
+		time.Sleep(write + lag)
 		for i := 0; len(took) == 0; i++ {
 			main = primary.pushMany(main, 10+i, 1)
-			if i%3 == 2 {
+			if i%3 == 2 && time.Duration(i)*write < 2*slowForkLimit {
 				primary.gc()
 			}
 			time.Sleep(write)
 		}
-		if took := <-took; took > limit {
-			t.Errorf("the fork took %v, at %v a write", took, write)
-		}
+		forkTook = <-took
 		must(w.start().Verify(w.Context(), child, func(string) {}))
 	})
+	return forkTook
 }
 
 // A checkpoint takes no position. So the log that is put back from just before one still continues the log that had it.

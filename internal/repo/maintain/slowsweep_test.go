@@ -301,7 +301,7 @@ func TestSweepOutlastsABriefOutageAndARepositoryThatNeverAnswers(t *testing.T) {
 // Each gc waits out a window, since the server that logged the deletion never dated it.
 func TestSweepWaitsForNoCollectionThatIsItselfWaiting(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.retain = 10 * time.Second
+		w.retain = 10 * time.Second / deletedWindows
 		dying, s := w.start(), w.start()
 		s.pools = newPools(littleMemory)
 		var deleted []wal.Repo
@@ -313,7 +313,7 @@ func TestSweepWaitsForNoCollectionThatIsItselfWaiting(t *testing.T) {
 		}
 		dying.client.Intercept(func(context.Context, buckettest.Call, func() error) error { return bucket.ErrUnavailable })
 		w.idleRepos("acme", 1, smallStoredBytes)
-		time.Sleep(w.retain)
+		time.Sleep(2 * deletedWindows * w.retain)
 		var (
 			requests sync.WaitGroup
 			purged   atomic.Int64

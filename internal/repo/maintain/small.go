@@ -47,10 +47,11 @@ func (j *job) runSmall(ctx context.Context, inv inventory, fn func(context.Conte
 	for slots := 1 + max(0, inv.Bytes-1)/smallStoredBytes; slots <= most && errors.Is(err, errNotSmall); slots = max(slots+1, min(4*slots, most)) {
 		factor = slots
 		err = j.queue.Run(ctx, jobs.Entry{Repo: j.Repo, Task: jobs.TaskCollect, Pool: &j.pools.small, Slots: int(slots)}, func() error {
-			return j.onBudget(ctx, inv.Keys, func(ctx context.Context) error {
-				factor = 2 * slots
-				return fn(ctx)
-			})
+			if err := j.Confirmed(ctx, func(context.Context, *replica.Snapshot) error { return nil }); err != nil {
+				return err
+			}
+			factor = 2 * slots
+			return j.onBudget(ctx, inv.Keys, fn)
 		})
 	}
 	return err

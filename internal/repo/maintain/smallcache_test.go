@@ -9,19 +9,17 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
@@ -65,7 +63,7 @@ type folder struct {
 func (f *folder) commit(to *change, changed ...int) {
 	tree := object{kind: git.TypeTree, base: f.tree}
 	for i, file := range f.files {
-		tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%04d", i), ID: file.id()}.Append(tree.body)
+		tree.body = git.TreeEntry{Mode: git.ModeFile, Name: fmt.Appendf(nil, "%04d", i), ID: file.id()}.Append(hashtest.Hash, tree.body)
 	}
 	body := fmt.Appendf(nil, "tree %v\n", tree.id())
 	if !f.tip.IsZero() {
@@ -262,38 +260,6 @@ func TestSnapshotPackInATemporaryFileIsMendedUnderItsReaders(t *testing.T) {
 	})
 }
 
-func TestGraphIsMadeBeforeTheMergesOfALargeRepository(t *testing.T) {
-	t.Parallel()
-	for name, begin := range map[string]func(*server){
-		"gc":      func(s *server) { s.gc() },
-		"unasked": func(s *server) { s.OnUnprepared(testRepo) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			inWorld(t, func(w *world) {
-				w.pushUnprepared()
-				s, other := w.startTending(), w.start()
-				s.stagedPackBytes = 16 << 20
-				var merges atomic.Int64
-				s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-					if call.Op == buckettest.Put && wal.KindOf(call.Key) == wal.KindPack && merges.Add(1) == 1 {
-						if len(other.state().DerivedOf(wal.KindGraph)) == 0 {
-							t.Error("the first merge began with no graph")
-						}
-					}
-					return apply()
-				})
-				begin(s)
-				time.Sleep(time.Minute)
-				s.checkCovered()
-				if merges.Load() == 0 {
-					t.Error("nothing was merged")
-				}
-			})
-		})
-	}
-}
-
 // rankedSecond is the peers of a server that comes after one which does not answer.
 type rankedSecond struct{ replica.Peers }
 
@@ -312,28 +278,5 @@ func TestACloneOnAnyServerHasAMissingGraphMade(t *testing.T) {
 		})
 		s.cloneAndWait(tip)
 		s.checkCovered()
-	})
-}
-
-func TestMergeOfALargeRepositoryCarriesItsGraphOver(t *testing.T) {
-	t.Parallel()
-	inWorld(t, func(w *world) {
-		tip := w.pushUnprepared()
-		s := w.start()
-		s.stagedPackBytes = 16 << 20
-		for _, fast := range []bool{true, false} {
-			s.runJob(func(ctx context.Context, j *job) error {
-				j.fast = fast
-				return j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
-					j.graphFirst(ctx)
-					s.checkCovered()
-					return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs[:1]})
-				})
-			})
-			s.checkCovered()
-			s.runJob(func(ctx context.Context, j *job) error { return derive.DropBad(ctx, j.Job, derive.IsRight) })
-			s.checkCovered()
-		}
-		w.check(tip)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -25,7 +26,8 @@ func (s *server) forkAsFormat4(name wal.Repo) *server {
 	s.log(wal.Entry{Hold: hold})
 	must(bucket.Write(s.Context(), s.bucket, s.repo.HoldKey(hold.Holder), hold.Encode()))
 	fork.log(wal.Entry{Fork: &wal.Fork{
-		Ancestors: parent.Lineage(), Packs: parent.PacksToFork(), Tables: parent.Tables, Version: parent.Version(parent.Position),
+		ObjectHash: hashtest.Hash,
+		Ancestors:  parent.Lineage(), Packs: parent.PacksToFork(), Tables: parent.Tables, Version: parent.Version(parent.Position),
 		RefCount: parent.RefStats.Count, BranchesAndTags: parent.RefStats.BranchesAndTags, DefaultBranch: parent.DefaultBranch,
 	}})
 	return fork

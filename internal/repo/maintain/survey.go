@@ -2,140 +2,112 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
-	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
 
-// A survey is the result of marking: which objects of a run of packs are live. It is
+// A survey is the result of marking: which objects of the packs from first on are live. It is
 // an estimate, which the rescue corrects, and is valid until its snapshot is released.
 type survey struct {
+	*prune.Survey
 	snap    *replica.Snapshot
+	list    prune.List
 	horizon wal.Position
-	// files are those of all the state's packs, and source reads them.
-	files  []*pack.File
-	source *pack.Set
-
-	// packs are the surveyed ones, which start at snap.Packs[first].
-	packs []*wal.Pack
-	first int
-	// defaultBranch is the part of live that the default branch reaches.
-	live, defaultBranch prune.Selection
-	// staged is the packs that were made of live, unless they have garbage too.
+	first   int
+	// staged is the packs that were made of the live objects, unless they have garbage too.
 	staged []*wal.Pack
 }
 
-// survey marks what the refs have reached since the horizon, in the packs from
-// first up to end.
-func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first, end int, horizon wal.Position) (v *survey, err error) {
-	v = &survey{snap: snap, horizon: horizon, packs: snap.Packs[first:end], first: first}
-	snap.NoteScan()
-	defer c.LendForWalk(snap)()
-	c.Progressf("Marking in %d packs of %d bytes", len(v.packs), sum(sizes(v.packs)))
-	if v.files, err = snap.Files(ctx, snap.Packs); err != nil {
-		return nil, err
+// survey marks what the refs have reached since the horizon, in the packs from first on. It skips the
+// segments of the default branch, unless it finds that the branch has left them.
+func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first int, horizon wal.Position) (*survey, error) {
+	if c.waitsForLevel(snap.State) {
+		return nil, needsLevel{wal.Format9, "collecting so large a repository"}
 	}
-	v.source = c.NewSource(v.files)
-	marker := c.newMarker(pack.NewSet(nil, v.files[:first]...), v.files[first:end], v.source)
-	tips, err := c.defaultBranchValues(ctx, snap.State, v)
+	snap.NoteScan()
+	files, err := snap.Files(ctx, snap.Packs)
 	if err != nil {
 		return nil, err
 	}
-	if err := marker.ReachLine(ctx, tips); err != nil {
-		return nil, err
+	defer c.lendIfShort(snap, files, 0)()
+	v := &survey{snap: snap, list: c.listOf(files), horizon: horizon}
+	mark := func(first int, tip git.ID) (err error) {
+		v.first = first
+		c.Progressf("Marking in %d packs of %d bytes", len(files)-first, sum(sizes(snap.Packs[first:])))
+		v.Survey, err = prune.NewSurvey(ctx, v.list, first, tip, c.roots(ctx, snap.State, v.list.Source, files[first:], horizon))
+		return err
 	}
-	v.defaultBranch = marker.Marked()
-	if err := marker.Reach(ctx, c.roots(ctx, snap.State, v.source, v.files[first:end], horizon)); err != nil {
-		return nil, err
-	}
-	v.live = marker.Marked()
-	return v, nil
-}
-
-func (c collector) newMarker(before *pack.Set, run []*pack.File, source *pack.Set) *prune.Marker {
-	m := prune.NewMarker(before, run, source)
-	m.KeepWithin(c.BytesAtOnce(1))
-	m.WithBases = func(ctx context.Context, source *pack.Set, packs []*pack.File) (*pack.Set, func()) {
-		space := c.NewSpace()
-		return c.WithBases(ctx, space, source, packs, git.TypeTree), space.Close
-	}
-	m.InParallel = c.WaitInParallel
-	m.ScanInParallel = c.InParallel
-	return m
-}
-
-// defaultBranchValues yields the default branch's value after some earlier ones, since
-// the latest may be in a pack that is not surveyed.
-func (c collector) defaultBranchValues(ctx context.Context, s *wal.State, v *survey) ([]git.ID, error) {
-	values := slices.Clone(s.Recent.DefaultTips)
-	if isOld := v.first+len(v.packs) < len(s.Mergeable()); isOld {
-		// None of the recent ones may be there, so it takes the value from when the last of those packs was made.
-		then, err := c.valueAt(ctx, s, s.DefaultBranch, max(v.horizon, newest(s, v.packs)))
-		if err != nil {
-			return nil, err
-		}
-		values = append(values, then)
-	}
-	ref, _, err := s.Refs.Get(s.DefaultBranch)
-	return append(values, ref.ID), err
-}
-
-// valueAt returns the value that a ref had at a position, or zero if it has not changed since.
-func (c collector) valueAt(ctx context.Context, s *wal.State, name string, at wal.Position) (git.ID, error) {
-	for e, err := range history.After(ctx, s, c.Replica.ReadFile, at) {
-		if err != nil {
-			return git.ID{}, err
-		}
-		if i := slices.IndexFunc(e.Updates, func(u wal.Update) bool { return u.Name == name }); i >= 0 {
-			return e.Updates[i].Old, nil
+	if sealed := wal.LastSealed(snap.State.Segments()); sealed.End > first {
+		if err := mark(sealed.End, sealed.Tip); !errors.Is(err, prune.ErrUnreached) {
+			return v, err
 		}
 	}
-	return git.ID{}, nil
+	return v, mark(first, git.ID{})
 }
 
-func (v *survey) liveBytes(i int) int64    { return v.live.Slice(i, i+1).Bytes() }
-func (v *survey) garbageBytes(i int) int64 { return v.packs[i].Link.Size - v.liveBytes(i) }
+// lendIfShort borrows disk for a step of a collection, unless half the cache takes its scratch files and all
+// that it goes to and fro in: the indexes, and the packs that have no graph.
+func (c collector) lendIfShort(snap *replica.Snapshot, files []*pack.File, scratchBytes int64) (end func()) {
+	bytes := scratchBytes
+	for n, f := range files {
+		if f.HasGraph() || snap.Packs[n].LargeBlobs {
+			bytes += f.IndexBytes()
+		} else {
+			bytes += f.Size()
+		}
+	}
+	if bytes <= c.BytesAtOnce(0) {
+		return func() {}
+	}
+	return c.LendAmong(snap.Bytes() + scratchBytes)
+}
 
-// mostlyGarbage returns the run whose garbage outweighs its live bytes by most,
-// or an empty one.
-//
-// Large blobs are named by the ordinary packs that follow them, and would be rescued
-// for those packs, even for their dead trees. So a run with large blobs takes in the
-// ordinary packs that follow.
-func (v *survey) mostlyGarbage() (start, end int) {
+func (c collector) listOf(files []*pack.File) prune.List {
+	return prune.List{Source: c.NewSource(files), InParallel: c.WaitInParallel}
+}
+
+func (v *survey) liveBytes(n int) int64      { return v.Live.Slice(n, n+1).Bytes() }
+func (v *survey) garbageBytes(n int) int64   { return v.snap.Packs[n].Link.Size - v.liveBytes(n) }
+func (v *survey) isMostlyGarbage(n int) bool { return v.garbageBytes(n) > v.liveBytes(n) }
+
+// choose says, for each pack, whether it is to be condemned: if it was surveyed and is wanted, or depends on the garbage
+// of such a pack. It leaves those from end on.
+func (v *survey) choose(ctx context.Context, end int, wanted func(n int) bool) ([]bool, error) {
+	chosen := make([]bool, len(v.snap.Packs))
+	for n := v.first; n < end; n++ {
+		chosen[n] = wanted(n)
+	}
+	return chosen, v.AddDependents(ctx, chosen[:end])
+}
+
+// chooseMostlyGarbage is choose for the packs that free more than they cost to copy, with those that
+// depend on them. Of these it keeps the last so many that gain most, since none depends on a later one.
+func (v *survey) chooseMostlyGarbage(ctx context.Context, end int) ([]bool, error) {
+	chosen, err := v.choose(ctx, end, v.isMostlyGarbage)
 	var best, gain int64
-	from, hasLargeBlobs := 0, false
-	for i, p := range v.packs {
-		if gain <= 0 {
-			from, gain, hasLargeBlobs = i, 0, false
+	start := end
+	for n, isChosen := range slices.Backward(chosen) {
+		if isChosen {
+			gain += v.garbageBytes(n) - v.liveBytes(n)
 		}
-		hasLargeBlobs = hasLargeBlobs || p.LargeBlobs
-		isLast := i+1 == len(v.packs)
-		endsOrdinaryPacks := !isLast && !p.LargeBlobs && v.packs[i+1].LargeBlobs
-		mayEnd := !hasLargeBlobs || isLast || endsOrdinaryPacks
-		gain += v.garbageBytes(i) - v.liveBytes(i)
-		if gain > best && mayEnd {
-			start, end, best = from, i+1, gain
+		if gain > best {
+			start, best = n, gain
 		}
 	}
-	return start, end
+	clear(chosen[:start])
+	return chosen, err
 }
 
-// anyGarbage returns the run from the first pack that has garbage to the last
-// pack of all, since even a clean one may hold deltas on the garbage. Unless it is
-// thorough, a fork keeps a borrowed pack that is mostly live, since a copy of its own costs more.
-func (v *survey) anyGarbage(thorough bool) (start, end int) {
-	for ; start < len(v.packs); start++ {
-		garbage := v.garbageBytes(start)
-		worthSharing := !thorough && borrowed(v.snap.State, v.packs[start]) && garbage < v.liveBytes(start)
-		if garbage != 0 && !worthSharing {
-			break
-		}
-	}
-	return start, len(v.packs)
+// chooseAnyGarbage is choose for the packs that have a dead object, or that mostly repeat earlier ones. Unless
+// it is thorough, a fork keeps a borrowed pack that is mostly live, since a copy of its own costs more.
+func (v *survey) chooseAnyGarbage(ctx context.Context, thorough bool) ([]bool, error) {
+	return v.choose(ctx, len(v.snap.Mergeable()), func(n int) bool {
+		return v.isMostlyGarbage(n) || (v.Dead[n] > 0 && (thorough || !borrowed(v.snap.State, v.snap.Packs[n])))
+	})
 }

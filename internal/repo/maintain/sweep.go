@@ -22,6 +22,9 @@ import (
 // because its owner, if alive, goes on trying.
 const staleMarkerAge = 10 * time.Minute
 
+// everyGeneration is the [sweepPlan.eraseBefore] of a purge, which erases the LFS objects of the name's earlier repositories too.
+const everyGeneration = wal.Generation(math.MaxUint64)
+
 // A sweepPlan says which of a repository's keys will never be read again. It
 // stays true however old it gets, for as long as the log continues the one that it
 // was made from.
@@ -32,6 +35,8 @@ type sweepPlan struct {
 	// open is the first generation that was not closed.
 	open  wal.Generation
 	named map[string]bool
+	// eraseBefore is the first generation whose files cannot have a purged object. Earlier ones are erased, so that no late write brings them back.
+	eraseBefore wal.Generation
 	// born is the first LFS folder of the name's latest repository. LFS objects of an
 	// earlier one are looked for only by forks, which see no stamp beyond their pin.
 	born wal.Position
@@ -111,7 +116,7 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 	}
 	plan := &sweepPlan{
 		job: j, state: snap.State, index: snap.Head.Index, sparedAt: snap.Head.Index.Checkpoint.Position,
-		open: snap.Generation, born: snap.OldestLFSFolder(), named: make(map[string]bool),
+		open: snap.Generation, eraseBefore: snap.Log.Banned.Generation, born: snap.OldestLFSFolder(), named: make(map[string]bool),
 		now: time.Unix(snap.Timeline.Latest.Unix, 0), made: time.Now(),
 	}
 	for _, link := range append(needs.Required(), needs.Optional...) {
@@ -177,9 +182,9 @@ func (p *sweepPlan) sweep(ctx context.Context) error {
 			spared++
 			return false
 		}
-		return p.mayDelete(o.Key) || (p.Repo.IsStopKey(o.Key) && p.now.Sub(o.Modified) > wal.StopLife)
+		return p.mayDelete(o.Key) || p.Repo.IsStopKey(o.Key)
 	}
-	if err := deleteWhere(ctx, p.env, p.pagesUnder(ctx), shouldDelete, &p.report); err != nil {
+	if err := removeWhere(ctx, p.env, p.pagesUnder(ctx), shouldDelete, p.remove, &p.report); err != nil {
 		return err
 	}
 	if spared > 0 {
@@ -193,8 +198,24 @@ func (p *sweepPlan) sweep(ctx context.Context) error {
 		check()
 		return invalid == nil && p.mayDelete(u.Key)
 	}
-	err := sweepUnlisted(ctx, p.env, p.Repo.MarkerPrefix(), p.Repo.DataPrefix(), p.now, isDead, &p.report)
-	return cmp.Or(err, invalid, p.abortIndexWrites(ctx), p.deleteHookMarkers(ctx))
+	errMarkers := sweepMarkers(ctx, p.env, p.Repo.MarkerPrefix(), p.now, &p.report)
+	err := abortUploads(ctx, p.env, p.Repo.DataPrefix(), isDead, &p.report)
+	return cmp.Or(errMarkers, err, invalid, p.abortIndexWrites(ctx), p.deleteHookMarkers(ctx))
+}
+
+func (p *sweepPlan) remove(ctx context.Context, keys ...string) error {
+	var erased, deleted []string
+	for _, key := range keys {
+		if g, inLog := p.Repo.GenerationOf(key); g < p.eraseBefore && (inLog || p.eraseBefore == everyGeneration) {
+			erased = append(erased, key)
+		} else {
+			deleted = append(deleted, key)
+		}
+	}
+	if err := bucket.Erase(ctx, p.Bucket, erased...); err != nil || len(deleted) == 0 {
+		return err
+	}
+	return p.Bucket.Delete(ctx, deleted...)
 }
 
 // deleteHookMarkers is for the hooks that have ended with a deleted repository. Any other's marker goes when it is removed.
@@ -239,13 +260,15 @@ func (p *sweepPlan) noteErasure(ctx context.Context) error {
 	return err
 }
 
-// sweepUnlisted removes what no listing of data shows: old announcements, and unfinished uploads.
-func sweepUnlisted(ctx context.Context, e *env, markers, data string, now time.Time, isDead func(bucket.Upload) bool, r *Report) error {
+// sweepMarkers deletes old announcements.
+func sweepMarkers(ctx context.Context, e *env, prefix string, now time.Time, r *Report) error {
 	stale := func(o bucket.Info) bool { return now.Sub(o.Modified) > staleMarkerAge && wal.IsMarkerKey(o.Key) }
-	if err := deleteWhere(ctx, e, bucket.Pages(ctx, e.config.Bucket, markers, ""), stale, r); err != nil {
-		return err
-	}
-	uploads, err := e.config.Bucket.Uploads(ctx, data)
+	return deleteWhere(ctx, e, bucket.Pages(ctx, e.config.Bucket, prefix, ""), stale, r)
+}
+
+// abortUploads may take only those whose keys the log can never name. An upload's age proves nothing, and an abort can destroy one as it completes.
+func abortUploads(ctx context.Context, e *env, prefix string, isDead func(bucket.Upload) bool, r *Report) error {
+	uploads, err := e.config.Bucket.Uploads(ctx, prefix)
 	if err != nil {
 		return fmt.Errorf("list uploads: %w", err)
 	}
@@ -275,24 +298,11 @@ func (p *sweepPlan) pagesUnder(ctx context.Context) iter.Seq2[[]bucket.Info, err
 			if err == nil {
 				err = p.checkStillValid(ctx)
 			}
-			if err == nil {
-				err = p.heedRepairs(ctx, page)
-			}
 			if !yield(page, err) {
 				return
 			}
 		}
 	}
-}
-
-// heedRepairs spares the files whose pin was lost when the plan was made, and has been made again.
-func (p *sweepPlan) heedRepairs(ctx context.Context, page []bucket.Info) error {
-	if !slices.ContainsFunc(page, func(o bucket.Info) bool { return p.mayDelete(o.Key) }) {
-		return nil
-	}
-	claims, err := p.Forks.LateClaims(ctx, p.Repo)
-	p.spare(claims...)
-	return err
 }
 
 // checkStillValid fails unless the log continues the plan's. A checkpoint takes no position, so a restore can undo
@@ -325,6 +335,11 @@ func (p *sweepPlan) checkStillValid(ctx context.Context) error {
 }
 
 func deleteWhere(ctx context.Context, e *env, listing iter.Seq2[[]bucket.Info, error], shouldDelete func(bucket.Info) bool, r *Report) error {
+	return removeWhere(ctx, e, listing, shouldDelete, e.config.Bucket.Delete, r)
+}
+
+func removeWhere(ctx context.Context, e *env, listing iter.Seq2[[]bucket.Info, error], shouldDelete func(bucket.Info) bool,
+	remove func(context.Context, ...string) error, r *Report) error {
 	for page, err := range listing {
 		if err != nil {
 			return err
@@ -337,7 +352,7 @@ func deleteWhere(ctx context.Context, e *env, listing iter.Seq2[[]bucket.Info, e
 			}
 		}
 		if len(keys) > 0 && !r.DryRun {
-			if err := e.config.Bucket.Delete(ctx, keys...); err != nil {
+			if err := remove(ctx, keys...); err != nil {
 				return fmt.Errorf("delete %s and others: %w", keys[0], err)
 			}
 			e.jobs.Metrics.DeletedBytes.Add(float64(size))

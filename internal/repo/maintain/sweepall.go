@@ -72,7 +72,7 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 	defer v.abandon()
 	var savedAt time.Time
 	all := lister{s.config.Bucket, s.config.Log}
-	for inv, err := range all.inventories(ctx, string(after), now) {
+	for inv, err := range all.inventories(ctx, string(after)) {
 		if err != nil {
 			return report, err
 		}
@@ -101,8 +101,10 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 		}
 	}
 	v.awaitAll()
-	isAbandoned := func(u bucket.Upload) bool { return bucket.IsAbandoned(ctx, s.config.Bucket, u, now) }
-	if err := sweepUnlisted(ctx, s.env, wal.MarkerPrefix, wal.DataPrefix, now, isAbandoned, new(Report)); err != nil {
+	if err := sweepMarkers(ctx, s.env, wal.MarkerPrefix, now, new(Report)); err != nil {
+		return report, err
+	}
+	if err := s.resweepAll(ctx); err != nil {
 		return report, err
 	}
 	if err := s.Forks.SweepStrays(ctx); err != nil {

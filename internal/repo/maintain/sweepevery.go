@@ -8,7 +8,6 @@ import (
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -36,13 +35,11 @@ func (s *Service) SweepEvery(period time.Duration, perSecond float64, ours func(
 		relisted := false
 		for clock.Sleep(s.ctx, min(period/sweepLooks, maxSweepLookGap, time.Until(time.Now().Truncate(period).Add(period)))) {
 			now := time.Now().Truncate(period)
-			// With the lists complete, a purge need not read every log first.
-			relists := !relisted && s.config.Replicas.Format() >= wal.Format7
-			if (now.Equal(ended) && !relists) || !ours() {
+			if (now.Equal(ended) && relisted) || !ours() {
 				continue
 			}
 			var errRelist error
-			if relists {
+			if !relisted { // With the lists complete, a purge need not read every log first.
 				errRelist = s.Forks.Relist(s.ctx, func(string) {})
 				relisted = errRelist == nil
 			}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	forks "kedge.dev/kedge/internal/repo/fork"
 )
@@ -40,20 +39,15 @@ func TestPeriodicSweepThatIsInterruptedOrMissedIsMadeUpFor(t *testing.T) {
 }
 
 // The waits are by the world's fake clock.
-func TestOldForksAreListedSoonAfterTheLevelIsRaised(t *testing.T) {
+func TestOldForksAreListedSoonAfterAServerStarts(t *testing.T) {
 	t.Parallel()
 	inWorld(t, func(w *world) {
-		w.level = must(level.Open(w.Context(), w.bucket))
-		must(0, w.level.Raise(w.Context(), wal.Format6))
 		s := w.start()
 		s.push("main", git.ID{}, adding(blob(1, 100)))
 		s.SweepEvery(7*24*time.Hour, 0.1, func() bool { return true })
-		for want := range 2 {
-			time.Sleep(3 * maxSweepLookGap)
-			if keys, _ := w.usage(forks.RelistedKey); keys != want {
-				t.Errorf("at level %d, %d keys say that the lists are complete; want %d", w.level.Format(), keys, want)
-			}
-			must(0, w.level.Raise(w.Context(), wal.Format7))
+		time.Sleep(3 * maxSweepLookGap)
+		if keys, _ := w.usage(forks.RelistedKey); keys != 1 {
+			t.Errorf("%d keys say that the lists are complete; want 1", keys)
 		}
 	})
 }

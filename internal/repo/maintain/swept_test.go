@@ -17,13 +17,13 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	longest "kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload"
@@ -71,7 +71,7 @@ func (c *checkout) commit() {
 	tree := func(i int, mode git.Mode, entries []object) {
 		var body []byte
 		for n, o := range entries {
-			body = git.TreeEntry{Mode: mode, Name: fmt.Appendf(nil, "%02d", n), ID: o.id()}.Append(body)
+			body = git.TreeEntry{Mode: mode, Name: fmt.Appendf(nil, "%02d", n), ID: o.id()}.Append(hashtest.Hash, body)
 		}
 		if old := c.trees[i]; !bytes.Equal(body, old.body) {
 			c.trees[i] = object{kind: git.TypeTree, body: body}
@@ -179,13 +179,14 @@ func newProject(t *testing.T) *project {
 		w.outliveRetention()
 		s.push("main", amended.id, last)
 		must(0, j.Checkpoint(w.Context()))
-		if kinds := s.state().Derived; len(kinds) < 3 {
+		if kinds := s.state().Derived; len(kinds) < 2 {
 			w.Fatalf("want a derived file of each kind, and have %v", kinds)
 		}
 		p.stages[0] = w.image()
 
 		must(0, errors.Join(j.Step(w.Context(), jobs.TaskFold, merger{j}.fold), merger{j}.mergeAll(w.Context()), j.Checkpoint(w.Context())))
 		s.closeAndSweep()
+		s.checkCovered()
 		p.stages[1] = w.image()
 
 		s.gc()
@@ -289,8 +290,6 @@ func (served) Refs(_, _ string) iter.Seq2[git.Ref, error]     { return func(func
 func (served) RangeVersion(_, _ string) ([]byte, bool, error) { return nil, false, nil }
 func (served) TagsVersion() uint64                            { return 0 }
 func (s served) Objects() *pack.Set                           { return s.Snapshot.Objects(s.ctx) }
-func (s served) GraphLayers() history.Layers                  { return s.Snapshot.GraphLayers(s.ctx) }
-func (s served) Trunk() packer.Trunk                          { return s.Snapshot.Trunk(s.ctx) }
 
 func (s served) SnapshotPack() packer.SnapshotFile {
 	for _, d := range s.DerivedOf(wal.KindSnapshot) {
@@ -391,7 +390,7 @@ func TestPacksAreSweptAtEveryReadOfAFetch(t *testing.T) {
 			scratch, accepted := filepath.Join(t.TempDir(), "objects"), map[git.ID]bool{}
 			p.atEveryRead(t, func(s *server) {
 				answer, err := s.fetch(lines)
-				if sum := git.Hash(git.TypeBlob, answer); err == nil && !accepted[sum] {
+				if sum := hashtest.Sum(git.TypeBlob, answer); err == nil && !accepted[sum] {
 					err = accept(client, scratch, answer, p.tip.id)
 					accepted[sum] = err == nil
 				}
@@ -479,20 +478,22 @@ func TestColdPrimaryPausedAtEveryStepWhileARivalCollects(t *testing.T) {
 	})
 }
 
-// The backup needs files that the later log had done with.
-func TestRollbackOutlastsADeletionThatIsOnItsWay(t *testing.T) {
-	var lost error
+// The backup needs files that the later log had done with. No server can call a deletion back, so verify must name the file.
+func TestVerifyFindsWhatADeletionTakesAfterARollback(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s := w.start()
 		s.litter()
 		backup, pack := w.bucket.Copy(), s.state().Packs[0].Link
 		deletesPack := func(c buckettest.Call) bool { return c.Op == buckettest.Delete && c.Key == pack.Key }
-		reached := s.pauseAt(0, deletesPack, func() { w.bucket.Become(backup) })
+		reached := s.pauseAt(0, deletesPack, func() { w.bucket.Become(backup.Copy()) })
 		_, err := s.GC(w.Context(), testRepo, Options{}, nil)
 		if !reached() {
 			w.Fatalf("the pack was not swept: %v", err)
 		}
-		_, lost = bucket.Read(w.Context(), w.bucket, pack)
+		_, err = w.start().Verify(w.Context(), testRepo, func(string) {})
+		named := regexp.MustCompile(`data/\S+`).FindString(fmt.Sprint(err)) // The deletion has other keys too.
+		if bucket.Look(w.Context(), w.bucket, named) == nil || bucket.Look(w.Context(), backup, named) != nil {
+			w.Errorf("verify gives %v, want it to name a file that only the backup has", err)
+		}
 	})
-	knownbug.ShowsAs(t, "rollback-meets-a-deletion", lost, bucket.ErrNotFound.Error())
 }

@@ -43,17 +43,29 @@ func TestDeletedRepositoryLastsForTheWindowAndNoLonger(t *testing.T) {
 		lfs := s.lfsKey(strings.Repeat("e", 64))
 		must(0, w.bucket.Put(w.Context(), lfs, strings.NewReader(""), 0))
 		deleted := s.deleteAndReuse()
-		time.Sleep(w.retain - time.Minute)
-		s.gc()
-		s.gc()
+		unused := s.fork("acme/unused")
+		unused.log(wal.Entry{Delete: &wal.Delete{}})
+		began := time.Now()
+		for windows := range 7 {
+			time.Sleep(time.Until(began.Add(time.Duration(windows+1)*w.retain - time.Minute)))
+			s.sweepAll()
+			s.gc()
+			s.gc()
+			if unused.gc().Purged || must(s.GC(w.Context(), unused.repo, Options{DryRun: true}, nil)).Purged {
+				t.Fatalf("a repository whose name is unused was erased within %d windows", windows+1)
+			}
+		}
 		if keys, _ := w.usage(lfs); keys != 1 {
 			t.Fatal("the LFS object was swept within the window")
 		}
 		must(0, w.bucket.Delete(w.Context(), lfs)) // It does not have the hash in its key.
 		must(0, w.start().undelete(deleted, child))
 
-		w.outliveRetention()
+		w.outlive(2 * time.Minute)
 		s.gc()
+		if !unused.gc().Purged {
+			t.Error("a deleted repository has outlived seven windows")
+		}
 		if err := s.undelete(deleted, "acme/late"); !errors.Is(err, forks.ErrNotRecoverable) {
 			t.Fatalf("an undelete after the window gives %v", err)
 		}
@@ -70,14 +82,14 @@ func TestDeletedForkKeepsItsPins(t *testing.T) {
 		main := parent.litter().main
 		fork := parent.fork(child)
 		parent.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		deleted := fork.deleteAndReuse()
 		fork.gc()
 		parent.gc()
 		parent.gc()
 		fork.log(wal.Entry{Delete: &wal.Delete{}})
 		must(0, fork.undelete(deleted, child))
-		w.outliveRetention()
+		w.outliveDeletion()
 		fork.gc()
 		parent.gc()
 		w.checkFork(child, main)
@@ -94,7 +106,7 @@ func TestUndeleteAgainstTheEndOfTheWindow(t *testing.T) {
 			main := rival.litter().main
 			deleted := rival.deleteAndReuse()
 			rival.log(wal.Entry{Delete: &wal.Delete{}})
-			w.outliveRetention()
+			w.outliveDeletion()
 			reached := s.pauseAt(n, anyCall, func() { rival.gc() })
 			err := s.undelete(deleted, as)
 			paused := reached()
@@ -177,5 +189,20 @@ func TestDeletingWithoutEndDoesNotKeepCheckpointsOut(t *testing.T) {
 				t.Errorf("the checkpoint is %d entries behind", behind)
 			}
 		})
+	})
+}
+
+func TestDeletedRepositoryIsKeptUnderAWindowOfACentury(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 10)))
+		s.log(wal.Entry{Delete: &wal.Delete{}})
+		w.outliveDeletion()
+		for years := 40; years <= 100; years += 20 {
+			must(PublishRetention(w.Context(), w.bucket, time.Duration(years)*365*24*time.Hour, 0))
+			if report := s.gc(); report.Purged || len(s.state().Log.Recoverable) == 0 {
+				t.Fatalf("with a window of %d years, it is gone", years)
+			}
+		}
 	})
 }

@@ -5,20 +5,16 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
-	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-func TestUndeleteJustAfterTheLevelIsRaisedKeepsItsPast(t *testing.T) {
+func TestUndeleteOntoAUsedNameKeepsItsPast(t *testing.T) {
 	t.Parallel()
 	inWorld(t, func(w *world) {
-		w.level = must(level.Open(w.Context(), w.bucket))
-		must(0, w.level.Raise(w.Context(), wal.Format6))
 		s := w.start()
 		s.pushMany(git.ID{}, 0, 2)
 		s.on(renamed).pushMany(git.ID{}, 2, 2)
 		s.on(renamed).deleteRepository()
-		must(0, must(level.Open(w.Context(), w.bucket)).Raise(w.Context(), wal.Format7))
 		if len(s.rename(renamed).state().Past) == 0 {
 			t.Error("its history has been left behind")
 		}
@@ -27,7 +23,7 @@ func TestUndeleteJustAfterTheLevelIsRaisedKeepsItsPast(t *testing.T) {
 
 func TestDepartureFromBeforeAnUndeleteIsFound(t *testing.T) {
 	t.Parallel()
-	inNewWorld(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		s := w.start()
 		old := s.push("topic", git.ID{}, adding(blob(1, 100)))
 		s.delete("topic", old)

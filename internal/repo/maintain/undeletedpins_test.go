@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
@@ -51,7 +52,7 @@ func TestLFSObjectsUnderARepositorysOwnNameNeedNoPin(t *testing.T) {
 	}
 }
 
-func TestLostPinOfAnUndoneDeletionFailsVerifyUntilARepair(t *testing.T) {
+func TestLostPinOfAnUndoneDeletionFailsVerifyUntilItsWindowEnds(t *testing.T) {
 	t.Parallel()
 	for name, unpin := range waysToUnpin {
 		for _, repaired := range []wal.Repo{testRepo, child} {
@@ -66,11 +67,15 @@ func TestLostPinOfAnUndoneDeletionFailsVerifyUntilARepair(t *testing.T) {
 					unpin(w, fork.state().KeptPins())
 					must(0, fork.Forks.Guard(w.Context(), child))
 					fork.checkUnpinned()
-					must(0, root.on(repaired).repairWithNoCopy())
-					root.gc()
-					must(fork.Verify(w.Context(), child, nil))
+					if err := root.on(repaired).repairWithNoCopy(); err == nil || !strings.Contains(err.Error(), "--as") {
+						t.Errorf("the repair gives %v; want the advice to undelete it under another name", err)
+					}
 					must(0, fork.undelete(deleted, grandchild))
+					root.gc()
 					w.checkFork(grandchild, main)
+					w.outliveDeletion()
+					fork.gc()
+					must(fork.Verify(w.Context(), child, nil))
 				})
 			})
 		}

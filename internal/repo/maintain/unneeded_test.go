@@ -13,7 +13,6 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -79,21 +78,6 @@ func TestADerivedFileTakesNoMemoryInPlaceOfDisk(t *testing.T) {
 	})
 }
 
-func TestACloneHasAGraphThatTheBucketDamagedMadeAgain(t *testing.T) {
-	inWorld(t, func(w *world) {
-		s := w.startTending()
-		main := s.push("main", git.ID{}, chain(git.ID{}, derive.MinGraphObjects, 1024))
-		time.Sleep(time.Minute)
-		damaged := s.checkCovered()[0].Link
-		must(0, w.bucket.Delete(w.Context(), damaged.Key))
-		must(0, w.bucket.Put(w.Context(), damaged.Key, scratch.SpoolOf(make([]byte, damaged.Size)), damaged.Size))
-		w.startTending().cloneAndWait(main)
-		if s.checkCovered()[0].Link.Key == damaged.Key {
-			t.Error("the log still names the damaged layer")
-		}
-	})
-}
-
 func TestACloneOfFewObjectsStartsNoUpkeep(t *testing.T) {
 	inWorld(t, func(w *world) {
 		first := w.startTending()
@@ -122,9 +106,9 @@ func TestVerifyChecksADerivedFileThatTheCacheCannotTake(t *testing.T) {
 		s := w.startTending()
 		s.push("main", git.ID{}, chain(git.ID{}, 4*derive.MinGraphObjects, 64))
 		time.Sleep(time.Minute)
-		size := s.checkCovered()[0].Link.Size
+		size := s.state().DerivedOf(wal.KindPaths)[0].Link.Size
 		if size <= bucket.BlockBytes {
-			w.Fatalf("the graph has only %d bytes, so it needs no disk", size)
+			w.Fatalf("the filters have only %d bytes, so they need no disk", size)
 		}
 		tiny := must(cache.Open(w.TempDir(), size-1))
 		w.Cleanup(func() { _ = tiny.Close() })

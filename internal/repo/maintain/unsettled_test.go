@@ -26,12 +26,12 @@ type quietLog struct {
 const quietGap = 6 * time.Second
 
 // withoutRecord is what a rollback between a record's write and its swap leaves.
-func (w *world) withoutRecord(n int) quietLog {
+func (w *world) withoutRecord() quietLog {
 	s := w.start()
 	first := s.push("main", git.ID{}, adding(blob(1, 100)))
 	time.Sleep(quietGap)
 	q := quietLog{warm: s, tip: s.push("main", first, adding(blob(2, 100), first))}
-	q.pack = s.state().Packs[n].Link
+	q.pack = s.state().Packs[1].Link
 	must(0, w.bucket.Delete(w.Context(), q.pack.Key))
 	time.Sleep(quietGap)
 	return q
@@ -59,8 +59,7 @@ func TestQuietLogIsWholeWithARecordThatOnlyItsIndexHas(t *testing.T) {
 	t.Parallel()
 	causes := map[string]func(*world) quietLog{
 		"killed":          (*world).killBeforeRecord,
-		"kept is gone":    func(w *world) quietLog { return w.withoutRecord(0) },
-		"carried is gone": func(w *world) quietLog { return w.withoutRecord(1) },
+		"carried is gone": (*world).withoutRecord,
 	}
 	uses := map[string]func(*server, quietLog) error{
 		"clone": func(s *server, q quietLog) (err error) {
@@ -113,16 +112,13 @@ func TestQuietLogIsWholeWithARecordThatOnlyItsIndexHas(t *testing.T) {
 	}
 }
 
-// Each push has a new committer, whose first read-back follows a head without the records' bytes.
+// Each push has a new committer, whose first read follows a head without the record's bytes.
 func TestNextPushToAQuietLogWritesAMissingRecordAgain(t *testing.T) {
-	for n := range 2 {
-		inWorld(t, func(w *world) {
-			q := w.withoutRecord(n)
-			q.warm.push("main", q.tip, adding(blob(3, 100), q.tip))
-			time.Sleep(quietGap)
-			if _, err := bucket.Read(w.Context(), w.bucket, q.pack); err != nil {
-				w.Errorf("record %d: %v", n, err)
-			}
-		})
-	}
+	inWorld(t, func(w *world) {
+		q := w.withoutRecord()
+		q.warm.push("main", q.tip, adding(blob(3, 100), q.tip))
+		if _, err := bucket.Read(w.Context(), w.bucket, q.pack); err != nil {
+			w.Error(err)
+		}
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
@@ -113,13 +112,9 @@ func TestUncountedLFSKeyOfFormat4HidesNoLoss(t *testing.T) {
 	t.Parallel()
 	for name, end := range map[string]func(*server){
 		"uploaded again": func(s *server) { s.uploadLFS("model") },
-		"never uploaded": func(s *server) {
-			s.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Revision: s.state().Settings.Revision, ExternalLFS: true}}})
-			s.gc()
-			s.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Revision: s.state().Settings.Revision}}})
-		},
+		"never uploaded": (*server).gcWaivingPointers,
 	} {
-		inNewWorld(t, func(w *world) {
+		inWorld(t, func(w *world) {
 			s := w.start()
 			s.pointToLFS("model")
 			key := s.uploadAsFormat4("model")
@@ -148,9 +143,12 @@ func TestUploadThatARollbackUndidInFormat4HidesNoLoss(t *testing.T) {
 		key := s.uploadAsFormat4("model")
 		s.addUncounted(key, "rolled back", true)
 		s.loseLFS(key, strings.Replace(key, "/lfs/", "/uploaded/", 1))
+		s.gc() // That must not end the doubt.
 		_, err = s.Verify(w.Context(), testRepo, nil)
 	})
-	knownbug.ShowsIf(t, "uncounted-lfs-key-hides-a-loss", err == nil, "verify passes")
+	if !errors.Is(err, jobs.ErrDamaged) {
+		t.Errorf("verify gives %v; want the pointer with no object reported", err)
+	}
 }
 
 func TestRescueNamesEachDoubtfulRefAndKeepsItsValues(t *testing.T) {

@@ -139,6 +139,13 @@ func (s *server) mendAmidOtherUploads(upload func(*server, string) string) {
 	}
 }
 
+// gcWaivingPointers is how an administrator says that the pointers with no object were never uploaded to format 4.
+func (s *server) gcWaivingPointers() {
+	s.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Revision: s.state().Settings.Revision, ExternalLFS: true}}})
+	s.gc()
+	s.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Revision: s.state().Settings.Revision}}})
+}
+
 func (s *server) loseLFS(keys ...string) { must(0, s.bucket.Delete(s.Context(), keys...)) }
 
 func (s *server) wantLostLFS(content string) {
@@ -156,7 +163,7 @@ func TestVerifyPassesAfterManyLFSObjectsAreMendedAmidOtherUploads(t *testing.T) 
 		s.pointToLFS("old")
 		old := upload(s, "old")
 		s.mendAmidOtherUploads(upload)
-		s.gc()
+		s.gcWaivingPointers()
 		fork := s.fork(child)
 		s.wantLostLFS("model0")
 		s.uploadLFS("model0")
@@ -165,7 +172,7 @@ func TestVerifyPassesAfterManyLFSObjectsAreMendedAmidOtherUploads(t *testing.T) 
 		}
 
 		s.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		s.gc()
 		fork.wantLostLFS("model0")
 		fork.uploadLFS("model0")
@@ -182,7 +189,7 @@ func TestNotesAreSweptWithTheirRepository(t *testing.T) {
 		s.uploadAsFormat4("model")
 		prefix := s.state().Incarnation().NotePrefix()
 		s.log(wal.Entry{Delete: &wal.Delete{}})
-		w.outliveRetention()
+		w.outliveDeletion()
 		s.gc()
 		if keys, _ := w.usage(prefix); keys > 0 {
 			w.Errorf("%d notes are left", keys)
@@ -261,7 +268,7 @@ func TestNamesOfLFSObjectsOutlastCheckpointsForksAndUndeleting(t *testing.T) {
 		s.pointToLFS("model")
 		s.uploadLFS("before")
 		key := upload(s, "model")
-		s.gc()
+		s.gcWaivingPointers()
 		s.uploadLFS("after")
 		fork := s.fork(child)
 		s.uploadLFS("after the fork")
@@ -298,7 +305,7 @@ func TestLFSObjectsAndTheirNamesLastAsLongAsTheyAreKept(t *testing.T) {
 		"fork of a purged parent": func(s *server) *server {
 			fork := s.fork(child)
 			s.log(wal.Entry{Delete: &wal.Delete{}})
-			s.outliveRetention()
+			s.outliveDeletion()
 			s.gc()
 			return fork
 		},
@@ -324,9 +331,9 @@ func TestLFSObjectsAndTheirNamesLastAsLongAsTheyAreKept(t *testing.T) {
 						w.Errorf("%s has been swept", o.Key)
 					}
 				}
-				w.outliveRetention()
+				w.outliveDeletion()
 				heir.log(wal.Entry{Delete: &wal.Delete{}})
-				w.outliveRetention()
+				w.outliveDeletion()
 				heir.gc()
 				s.gc()
 				if left := ofLFS(); len(left) > 0 {
@@ -346,7 +353,7 @@ func TestCollectionNamesTheLFSObjectsOfFormat4(t *testing.T) {
 		s.log(wal.Entry{BeginUpload: &wal.BeginUpload{}})
 		unfinished := wal.LFSKey{Incarnation: s.state().Incarnation(), OID: oidOf("unfinished"), Stamp: s.state().Position, Format4: true}
 		must(bucket.Write(w.Context(), w.bucket, unfinished.String(), []byte("unfinished")))
-		s.gc()
+		s.gcWaivingPointers()
 		if v := must(s.Verify(w.Context(), testRepo, nil)); v.LFSObjects != 1 {
 			t.Errorf("it has %d objects; want only the one whose upload finished", v.LFSObjects)
 		}
@@ -372,8 +379,10 @@ func TestVerifyFindsAnLFSObjectOfFormat4ThatIsLostWithItsNote(t *testing.T) {
 			fork.gc()
 			fork.wantLostLFS("model")
 			if byRepair {
-				s.pointToLFS("never-uploaded")
 				s.repair(from)
+				s.pointToLFS("never-uploaded")
+				s.wantLostLFS("never-uploaded") // A count that matches again is no proof.
+				s.gcWaivingPointers()
 			} else {
 				s.uploadLFS("model")
 			}

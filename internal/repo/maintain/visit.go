@@ -97,8 +97,11 @@ func (s *Service) visitHere(ctx context.Context, v visit) (*Report, error) {
 		defer cost.Of(ctx).Pause()
 	}
 	head, err := commit.ReadHead(ctx, s.config.Bucket, inv.Repo, commit.Head{})
-	if err == nil && head.Index.Unused() { // Nothing else lists such a name.
+	if err == nil && head.Index.Unused() {
 		err = commit.CheckNoLostLog(ctx, s.config.Bucket, inv.Repo)
+	} else if err == nil {
+		// A store that is too full for this still needs its sweep, and the next one tries again.
+		_ = commit.EnsureName(ctx, s.config.Bucket, inv.Repo)
 	}
 	if err != nil {
 		return nil, err
@@ -116,26 +119,14 @@ func (s *Service) visitHere(ctx context.Context, v visit) (*Report, error) {
 	defer j.Close()
 	j.askedAt = askedAt
 	var plan *sweepPlan
-	planning, done := s.requested.yieldTo(ctx, inv.Repo)
-	defer done()
-	planIn := func(pool func(context.Context, int, func(context.Context) error) error) error {
-		return s.visitors.await(planning, v.Asked, func(ctx context.Context, begin func()) error {
-			return pool(ctx, inv.Keys, func(ctx context.Context) (err error) {
-				begin()
-				j.hasSlot = true
-				plan, err = planGC(ctx, j)
-				return err
-			})
-		})
-	}
-	err = planIn(func(ctx context.Context, _ int, fn func(context.Context) error) error {
-		return j.runSmall(ctx, inv, fn)
+	err = s.askFor(ctx, inv.Repo, jobVisit, func(ctx context.Context, _ func()) (err error) {
+		if plan, err = s.planVisit(ctx, j, v); err != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		return nil
 	})
-	if errors.Is(err, errNotSmall) {
-		err = s.visitors.inTurn(planning, func() error { return planIn(j.runOnBudget) })
-	}
-	if err != nil && planning.Err() != nil && ctx.Err() == nil {
-		return nil, nil
+	if errors.Is(err, context.Canceled) && cmp.Or(ctx.Err(), s.ctx.Err()) == nil {
+		return nil, nil // Someone's gc does all that it would.
 	}
 	if err == nil {
 		err = j.onBudget(ctx, inv.Keys, plan.sweep)
@@ -145,6 +136,24 @@ func (s *Service) visitHere(ctx context.Context, v visit) (*Report, error) {
 	}
 	j.report.WrittenBytes = j.WrittenBytes.Load()
 	return &j.report, nil
+}
+
+// planVisit collects in the pool of small repositories, or failing that in the ordinary one.
+func (s *Service) planVisit(ctx context.Context, j *job, v visit) (plan *sweepPlan, err error) {
+	planIn := func(pool func(context.Context, inventory, func(context.Context) error) error) error {
+		return s.visitors.await(ctx, v.Asked, func(ctx context.Context, begin func()) error {
+			return pool(ctx, v.Inventory, func(ctx context.Context) (err error) {
+				begin()
+				j.hasSlot = true
+				plan, err = planGC(ctx, j)
+				return err
+			})
+		})
+	}
+	if err = planIn(j.runSmall); errors.Is(err, errNotSmall) {
+		err = s.visitors.inTurn(ctx, func() error { return planIn(j.runOnBudget) })
+	}
+	return plan, err
 }
 
 // expireBranchesOf does not wait for a collection, since a branch may last for less than the retention window.

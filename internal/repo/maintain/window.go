@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
@@ -17,6 +18,9 @@ import (
 
 // maxTickWait bounds how long a collection waits for a window that has ended by the store's clock to end in ticks too.
 const maxTickWait = 30 * time.Second
+
+// A deleted repository can be undeleted for deletedWindows times the retention window. Its loss may go unnoticed for days.
+const deletedWindows = 7
 
 // A server's sweep waits only for the lag of the ticks, or for minSweepTickWait.
 const minSweepTickWait = 3 * time.Second
@@ -91,7 +95,11 @@ func (c *collector) awaitWindow(ctx context.Context, snap *replica.Snapshot) err
 	if c.expected < snap.FirstDatable() {
 		c.expected = 0
 	}
+	c.expectedDeletions = snap.Timeline.Reached(c.storeTime.Add(-c.deletedFor() - late))
 	if err := c.awaitTicks(ctx, snap.State); err != nil {
+		return err
+	}
+	if err := c.awaitDeletions(ctx, snap.State); err != nil {
 		return err
 	}
 	c.now = c.clock.Now()
@@ -104,10 +112,7 @@ func (c *collector) awaitTicks(ctx context.Context, s *wal.State) error {
 		return c.clock.Now().Add(d - c.retain).Reached(s.DatesOfAge(s.Dates))
 	}
 	goal := min(c.expected, s.Changed)
-	patience := maxTickWait
-	if !c.thorough && !c.config.OwnMachine { // A sweep leaves the rest to the next.
-		patience = min(maxTickWait, max(minSweepTickWait, 2*c.clock.Lag()))
-	}
+	patience := c.patience()
 	isBrief := c.retain+2*c.clock.Lag() <= patience // Then even what has only just been dated is due in time.
 	if !isBrief {
 		goal = min(goal, dueIn(patience))
@@ -119,6 +124,35 @@ func (c *collector) awaitTicks(ctx context.Context, s *wal.State) error {
 		return nil
 	}
 	return c.aside(ctx, func() error { return c.tickUntil(ctx, func() bool { return dueIn(0) >= goal }) })
+}
+
+// awaitDeletions is awaitTicks for the time of a deleted repository.
+func (c *collector) awaitDeletions(ctx context.Context, s *wal.State) error {
+	dueIn := func(d time.Duration) wal.Position {
+		return c.clock.Now().Add(d - c.deletedFor()).Reached(s.DatesOfAge(s.Dates))
+	}
+	goal := c.expectedDeletions
+	if c.deletedFor()+2*c.clock.Lag() > c.patience() {
+		goal = min(goal, dueIn(c.patience()))
+	}
+	isDue := func() bool { return !hasDeletionIn(s, dueIn(0), goal) }
+	if isDue() {
+		return nil
+	}
+	return c.aside(ctx, func() error { return c.tickUntil(ctx, isDue) })
+}
+
+// hasDeletionIn reports whether a repository that can be undeleted was deleted after one position, and up to another.
+func hasDeletionIn(s *wal.State, after, through wal.Position) bool {
+	return slices.ContainsFunc(s.Log.Recoverable, func(d wal.DeletedRepo) bool { return after < d.Position && d.Position <= through })
+}
+
+// patience is how long the collector waits for ticks.
+func (c collector) patience() time.Duration {
+	if !c.thorough && !c.config.OwnMachine { // A sweep leaves the rest to the next.
+		return min(maxTickWait, max(minSweepTickWait, 2*c.clock.Lag()))
+	}
+	return maxTickWait
 }
 
 // aside lets other repositories be collected during a wait.
@@ -157,3 +191,19 @@ func (c collector) due(s *wal.State) wal.Position { return c.olderThan(s, c.reta
 
 // unread is due for the time when the oldest answer began that is still being sent.
 func (c collector) unread(s *wal.State) wal.Position { return c.olderThan(s, c.retain+c.answering) }
+
+// deletedFor returns how long a deleted repository is kept. Seven times a window of a century would overflow.
+func (c collector) deletedFor() time.Duration {
+	const longestMultiplied = 20 * 365 * 24 * time.Hour
+	return max(c.retain, deletedWindows*min(c.retain, longestMultiplied))
+}
+
+// dueDeletions is due for deleted repositories.
+func (c collector) dueDeletions(s *wal.State) wal.Position {
+	return c.olderThan(s, c.deletedFor())
+}
+
+// unreadDeletions is unread for deleted repositories.
+func (c collector) unreadDeletions(s *wal.State) wal.Position {
+	return c.olderThan(s, c.deletedFor()+c.answering)
+}

@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"compress/zlib"
 	"context"
-	"crypto/sha1"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/age"
@@ -34,6 +36,13 @@ const (
 	testRetain          = time.Hour
 )
 
+// Most stories have a heap of a few megabytes, which Go would collect hundreds of times a second.
+func TestMain(m *testing.M) {
+	ballast := make([]byte, 128<<20) // It is never touched, so it takes no memory.
+	m.Run()
+	runtime.KeepAlive(ballast)
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -49,23 +58,27 @@ type world struct {
 	retain time.Duration
 	// precise has the servers tick five times a second, for a story that is timed to the second.
 	precise bool
-	// level, unless nil, is the bucket's. Otherwise the servers write format 5.
-	level *level.Level
+	level   *level.Level
 	// While hasty is above zero, no sweep waits for the marks of answers that have just begun.
 	hasty atomic.Int64
 }
 
+// inWorld runs a story on a new bucket, and so at the newest format level.
 func inWorld(t *testing.T, story func(*world)) {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) { story(&world{T: t, bucket: buckettest.NewMemory(), retain: testRetain}) })
+	inWorldAt(t, wal.NewestFormat, story)
 }
 
-// inNewWorld is inWorld at the newest format level.
-func inNewWorld(t *testing.T, story func(*world)) {
+func inWorldAt(t *testing.T, format wal.Format, story func(*world)) {
 	t.Helper()
-	inWorld(t, func(w *world) {
+	if format < wal.Format9 {
+		hashtest.NeedSHA1(t)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{T: t, bucket: buckettest.NewMemory(), retain: testRetain}
+		w.Cleanup(func() { time.Sleep(time.Minute) }) // Lets the last timers fire, once all servers have stopped.
 		w.level = must(level.Open(w.Context(), w.bucket))
-		must(0, w.level.Begin(w.Context()))
+		must(0, w.level.Raise(w.Context(), format))
 		story(w)
 	})
 }
@@ -100,6 +113,8 @@ type server struct {
 	repo wal.Repo
 	// tends says that it is told of its commits.
 	tends bool
+	// shutDown is due at the end of the story. Until then the server keeps time, which is dear if days pass.
+	shutDown func()
 }
 
 // start returns a server with an empty disk, which maintains only on request.
@@ -135,12 +150,12 @@ func (w *world) startWith(adjust func(*server, *replica.Config)) *server {
 		}
 		return replica.MarkedWithin(retain)
 	}
-	w.Cleanup(func() {
+	s.shutDown = sync.OnceFunc(func() {
 		s.Close()
 		s.replicas.Close()
 		_ = disk.Close()
-		time.Sleep(time.Minute) // Lets the last timers fire.
 	})
+	w.Cleanup(s.shutDown)
 	return s
 }
 
@@ -247,7 +262,7 @@ func read(set *pack.Set, tip git.ID) error {
 		if err != nil {
 			return err
 		}
-		return prune.Links(t, nil, body, visit)
+		return prune.Links(hashtest.Hash, t, nil, body, visit)
 	}
 	return visit(tip)
 }
@@ -256,6 +271,7 @@ func read(set *pack.Set, tip git.ID) error {
 func (w *world) check(commits ...git.ID) {
 	w.Helper()
 	s := w.start()
+	defer s.shutDown()
 	if _, err := s.Verify(w.Context(), testRepo, func(string) {}); err != nil {
 		w.Fatal(err)
 	}
@@ -271,7 +287,7 @@ func (w *world) check(commits ...git.ID) {
 // usage leaves out the counter, which is no repository's.
 func (w *world) usage(prefix string) (keys int, size int64) {
 	for _, o := range must(w.bucket.List(context.WithoutCancel(w.Context()), prefix, "", 1<<30)) { // An interceptor may outlive its test.
-		if o.Key != age.Key {
+		if o.Key != age.Key && o.Key != level.Key {
 			keys, size = keys+1, size+o.Size
 		}
 	}
@@ -350,7 +366,7 @@ type object struct {
 	base *object
 }
 
-func (o object) id() git.ID { return git.Hash(o.kind, o.body) }
+func (o object) id() git.ID { return hashtest.Sum(o.kind, o.body) }
 
 // blob returns bytes that do not compress.
 func blob(seed, size int) object {
@@ -371,7 +387,7 @@ type change struct {
 
 // naming returns a commit of one file, which it does not send.
 func naming(file object, parents ...git.ID) change {
-	tree := object{kind: git.TypeTree, body: git.TreeEntry{Mode: git.ModeFile, Name: []byte("file"), ID: file.id()}.Append(nil)}
+	tree := object{kind: git.TypeTree, body: git.TreeEntry{Mode: git.ModeFile, Name: []byte("file"), ID: file.id()}.Append(hashtest.Hash, nil)}
 	body := fmt.Appendf(nil, "tree %v\n", tree.id())
 	for _, parent := range parents {
 		body = fmt.Appendf(body, "parent %v\n", parent)
@@ -402,8 +418,7 @@ func packOf(objects []object) []byte {
 		must(stream.Write(data))
 		must(0, stream.Close())
 	}
-	trailer := sha1.Sum(out.Bytes())
-	return append(out.Bytes(), trailer[:]...)
+	return hashtest.WithTrailer(out.Bytes())
 }
 
 // A littered repository has a live branch and an expired one. Both are large

@@ -14,17 +14,44 @@ import (
 // maxBundleRefs bounds the refs of a restore, whose values are held in memory.
 const maxBundleRefs = 10_000_000
 
-// BundleSignature is the first line of a Git bundle.
-const BundleSignature = "# v2 git bundle\n"
+// BundleSignature returns what comes before the refs of a Git bundle. It is that of the oldest version that can have the hash.
+func BundleSignature(h git.Hash) string {
+	if h == git.SHA1 {
+		return bundleV2
+	}
+	return bundleV3 + bundleFormat + h.String() + "\n"
+}
+
+const (
+	bundleV2 = "# v2 git bundle\n"
+	// Version 3 goes on with capabilities.
+	bundleV3     = "# v3 git bundle\n"
+	bundleFormat = "@object-format="
+)
+
+// ReadBundleHash leaves r at the bundle's refs.
+func ReadBundleHash(r *bufio.Reader) (h git.Hash, err error) {
+	switch line, _ := r.ReadSlice('\n'); string(line) {
+	case bundleV2:
+		return git.SHA1, nil
+	case bundleV3:
+	default:
+		return h, refuse(AllUpdates, "the body is not a Git bundle of version 2 or 3")
+	}
+	for next, _ := r.Peek(1); string(next) == "@"; next, _ = r.Peek(1) {
+		line, _ := r.ReadSlice('\n')
+		name, isFormat := strings.CutPrefix(strings.TrimSuffix(string(line), "\n"), bundleFormat)
+		if h, err = git.ParseHash(name); err != nil || !isFormat {
+			return h, refuse(AllUpdates, "the bundle needs %.80q, which is not supported", bytes.TrimSpace(line))
+		}
+	}
+	return h, nil
+}
 
 // bundleRefs yields the refs in the header of a Git bundle, and leaves r at its pack. They
 // must be sorted by name, and be fit to stand together in a repository. It stops after an error.
-func bundleRefs(r *bufio.Reader) iter.Seq2[git.Ref, error] {
+func bundleRefs(r *bufio.Reader, h git.Hash) iter.Seq2[git.Ref, error] {
 	return func(yield func(git.Ref, error) bool) {
-		if line, _ := r.ReadSlice('\n'); string(line) != BundleSignature {
-			yield(git.Ref{}, refuse(AllUpdates, "the body is not a version 2 Git bundle"))
-			return
-		}
 		var names sortedNames
 		for lines := 0; lines <= maxBundleRefs; lines++ {
 			line, err := r.ReadSlice('\n')
@@ -39,7 +66,7 @@ func bundleRefs(r *bufio.Reader) iter.Seq2[git.Ref, error] {
 			case line[0] == '-' || bytes.HasSuffix(line, []byte(" HEAD\n")):
 				continue // What the bundle needs is checked with its pack.
 			default:
-				ref, err = names.parse(line[:len(line)-1])
+				ref, err = names.parse(h, line[:len(line)-1])
 			}
 			if !yield(ref, err) || err != nil {
 				return
@@ -53,10 +80,10 @@ func bundleRefs(r *bufio.Reader) iter.Seq2[git.Ref, error] {
 // Only those can be folders of a later name.
 type sortedNames []string
 
-func (s *sortedNames) parse(line []byte) (git.Ref, error) {
+func (s *sortedNames) parse(h git.Hash, line []byte) (git.Ref, error) {
 	hex, rest, _ := bytes.Cut(line, []byte(" "))
-	id, err := git.ParseID(hex)
-	if err != nil || id.IsZero() {
+	id, ok := h.ParseID(string(hex))
+	if !ok || id.IsZero() {
 		return git.Ref{}, refuse(AllUpdates, "the bundle has a malformed ref: %.120q", line)
 	}
 	name, names := string(rest), *s

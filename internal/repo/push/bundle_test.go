@@ -5,6 +5,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 func TestBundleRefs(t *testing.T) {
@@ -18,8 +20,8 @@ func TestBundleRefs(t *testing.T) {
 		"ID refs/heads/a\n":                                         "cut short",
 		"abc refs/heads/a\n\n":                                      "malformed",
 	} {
-		text, said := BundleSignature+strings.ReplaceAll(header, "ID", strings.Repeat("a", 40)), ""
-		for _, err := range bundleRefs(bufio.NewReader(strings.NewReader(text))) {
+		text, said := strings.ReplaceAll(header, "ID", hashtest.Hex("a")), ""
+		for _, err := range bundleRefs(bufio.NewReader(strings.NewReader(text)), hashtest.Hash) {
 			if refusal, ok := errors.AsType[*Refusal](err); ok {
 				said = refusal.Reason
 			}

@@ -14,6 +14,24 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
+// check returns a push that leaves its tips whole, on a replica that has been confirmed. The caller must close it.
+func check(ctx context.Context, t Target, r Request, tips []git.ID) (*pusher, error) {
+	p, passed := &pusher{Request: r, replica: t, tips: tips}, false
+	defer func() {
+		if !passed {
+			p.close()
+		}
+	}()
+	if err := p.receive(ctx); err != nil {
+		return nil, explain(err)
+	}
+	if err := p.bind(ctx); err != nil {
+		return nil, err
+	}
+	passed = true
+	return p, nil
+}
+
 // receive checks the push while the replica is being confirmed. A push that passes
 // may be checked against an unconfirmed snapshot, since the log decides it later. A
 // refusal needs a confirmed one.
@@ -26,11 +44,12 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		return err
 	}
 	p.limits = effectiveLimits(p.Limits, p.snapshot.Settings)
-	if err := p.checkAliases(); err != nil {
-		return cmp.Or(p.settle(true), err)
+	if err := p.checkHash(); err != nil {
+		return err
 	}
+	h, _ := p.hash()
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
-		Live: p.live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: p.tips,
+		Hash: h, Live: p.live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: p.tips,
 		TempDir: p.replica.TempDir, Limits: p.limits, Admitted: admitted, Progress: p.Progress,
 		Repair: func(err error) (live, condemned *pack.Set, ok bool) {
 			again := p.repair(ctx, err) || p.useConfirmedSnapshot()
@@ -47,7 +66,7 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 		return cmp.Or(p.settle(true), err)
 	}
 	for {
-		if err = p.describeUpdates(ctx); err == nil {
+		if err = cmp.Or(p.describeUpdates(ctx), p.checkMayDrop()); err == nil {
 			err = p.requireLFS(ctx)
 		}
 		if p.repair(ctx, err) {
@@ -63,21 +82,13 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 	}
 }
 
-// checkAliases refuses the most harmful aliases while the bucket's level is too low for the log to.
-// It may confirm the snapshot, for which p.limits must be set.
-func (p *pusher) checkAliases() error {
-	if p.Stack != nil || p.Rights == wal.MayChangeDefault {
+// checkMayDrop refuses a mirror's deletion or forced update while the bucket's level has no place for the old value.
+func (p *pusher) checkMayDrop() error {
+	if p.replica.Format() >= wal.Format9 {
 		return nil
 	}
-	isAlias := func(u wal.Update) bool {
-		return !u.New.IsZero() && u.New != u.Old && p.snapshot.Settings.IsFullAlias(u.Name)
-	}
-	if !slices.ContainsFunc(p.Updates, isAlias) || p.replica.Format() >= wal.Format8 {
-		return nil
-	}
-	p.useConfirmedSnapshot()
-	if i := slices.IndexFunc(p.Updates, isAlias); i >= 0 {
-		return refusalOf(wal.Verdict{Code: wal.ProtectedFromShadow, Update: uint32(i)})
+	if i := slices.IndexFunc(p.Updates, func(u wal.Update) bool { return u.IsDropByMirror(p.Options) }); i >= 0 {
+		return refuse(i, "a mirror may delete or rewind a ref only at format 9, which keeps the old value; once every server is upgraded, run: kedge bucket format BUCKET-URL 9")
 	}
 	return nil
 }
@@ -98,7 +109,9 @@ func checkBans(s *wal.State, r *ingest.Result) error {
 }
 
 // live returns the objects on which the push may depend.
-func (p *pusher) live(ctx context.Context) *pack.Set { return p.snapshot.Live(ctx).Or(p.Uploaded) }
+func (p *pusher) live(ctx context.Context) *pack.Set {
+	return p.snapshot.WithShortcut(ctx, p.snapshot.Live(ctx)).Or(p.Uploaded)
+}
 
 // AdmitOption starts a push option that lists, with commas, the object ids and the
 // checks to waive. Like any option it is logged, with the actor.
@@ -178,8 +191,8 @@ func (p *pusher) recheck(ctx context.Context) error {
 		return err
 	}
 	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Copyable(ctx))
-	if p.upload.pack != nil && (changed || !p.snapshot.Log.Intends(p.upload.pack.Link.Key) || p.replica.Lacks(ctx, p.upload.pack.Link.Key)) {
-		p.upload.pack = nil
+	if p.stored != nil && (changed || !p.snapshot.Log.Intends(p.stored.Link.Key) || p.replica.Lacks(ctx, p.stored.Link.Key)) {
+		p.stored = nil
 	}
 	if err == nil {
 		err = p.requireLFS(ctx) // A purge may have taken pending objects.

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/repo/push"
@@ -32,7 +33,7 @@ func TestRestoreTakesNoRefsFromAnotherTable(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		header := bytes.NewBufferString(push.BundleSignature)
+		header := bytes.NewBufferString(push.BundleSignature(hashtest.Hash))
 		for i := range count {
 			fmt.Fprintln(header, wanted, name(i))
 		}

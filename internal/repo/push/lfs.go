@@ -139,7 +139,7 @@ func (a *Addition) keepMissing(ctx context.Context, s *replica.Snapshot) error {
 	if s.Life == wal.Alive && s.Settings.ExternalLFS {
 		clear(a.Pointers)
 	}
-	found, err := s.FindLFS(ctx, wal.UploaderOf(a.Actor), slices.Collect(maps.Values(a.Pointers)), false)
+	found, err := s.FindLFS(ctx, replica.LFSReader{By: wal.UploaderOf(a.Actor)}, slices.Collect(maps.Values(a.Pointers)))
 	maps.DeleteFunc(a.Pointers, func(_ git.ID, oid string) bool { return found[oid].OID != "" })
 	return err
 }
@@ -191,7 +191,7 @@ func (a *Addition) saysElsewhere(root git.ID) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	config, err := a.readSmall(fileNamed(tree, ".lfsconfig"), maxLFSRulesBytes)
+	config, err := a.readSmall(fileNamed(root.Hash(), tree, ".lfsconfig"), maxLFSRulesBytes)
 	return git.NamesLFSServer(config), err
 }
 
@@ -208,8 +208,8 @@ func (a *Addition) readSmall(id git.ID, maxBytes int64) ([]byte, error) {
 }
 
 // fileNamed returns the zero ID if a tree has no such file.
-func fileNamed(tree []byte, name string) git.ID {
-	for it := git.IterTree(tree); it.Next(); {
+func fileNamed(h git.Hash, tree []byte, name string) git.ID {
+	for it := git.IterTree(h, tree); it.Next(); {
 		if string(it.Entry.Name) == name && it.Entry.Mode.Type() == git.TypeBlob {
 			return it.Entry.ID
 		}
@@ -231,7 +231,7 @@ func (w *lfsSearch) leadsToPointer(id git.ID) (bool, error) {
 		return false, err
 	}
 	_, tree, err := w.Objects.Read(id)
-	for it := git.IterTree(tree); !leads && err == nil && it.Next(); {
+	for it := git.IterTree(id.Hash(), tree); !leads && err == nil && it.Next(); {
 		if leads = w.isPointer(it.Entry); it.Entry.Mode.Type() == git.TypeTree {
 			leads, err = w.leadsToPointer(it.Entry.ID)
 		}
@@ -250,10 +250,10 @@ func (w *lfsSearch) inFolder(f folder, path string, rules *attributes.Tree) erro
 	w.seen[f] = true
 	_, tree, err := w.Objects.Read(f.tree)
 	err = cmp.Or(err, w.spend(w.ctx, len(w.leads)+len(w.seen)))
-	ownRules := fileNamed(tree, attributes.FileName)
-	for it := git.IterTree(tree); err == nil && it.Next(); {
+	ownRules := fileNamed(f.tree.Hash(), tree, attributes.FileName)
+	for it := git.IterTree(f.tree.Hash(), tree); err == nil && it.Next(); {
 		if e := it.Entry; e.Mode.Type() == git.TypeTree {
-			below := folder{tree: e.ID, above: sha256.Sum256(slices.Concat(f.above[:], ownRules[:], e.Name))}
+			below := folder{tree: e.ID, above: sha256.Sum256(slices.Concat(f.above[:], ownRules.Bytes(), e.Name))}
 			err = w.inFolder(below, path+string(e.Name)+"/", rules)
 		} else if w.isPointer(e) {
 			err = w.atPath(e.ID, path+string(e.Name), rules)

@@ -242,7 +242,7 @@ func (t *tracking) entries(id git.ID) (map[string]git.TreeEntry, error) {
 		return entries, nil
 	}
 	_, tree, err := t.Objects.Read(id)
-	for it := git.IterTree(tree); err == nil && len(entries) <= maxTrackingSteps && it.Next(); {
+	for it := git.IterTree(id.Hash(), tree); err == nil && len(entries) <= maxTrackingSteps && it.Next(); {
 		entries[string(it.Entry.Name)] = it.Entry
 	}
 	return entries, cmp.Or(err, t.step(1+len(entries)))

@@ -6,7 +6,6 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -16,14 +15,9 @@ type Offer struct{ pusher *pusher }
 // Receive checks that a pack and the repository have all of an object between them, and confirms the
 // replica. The request has no updates. Its errors are those of [Do], but it logs nothing.
 func Receive(ctx context.Context, t Target, r Request, tip git.ID) (*Offer, error) {
-	p := &pusher{Request: r, replica: t, tips: []git.ID{tip}}
-	err := p.receive(ctx)
-	if err == nil {
-		err = p.awaitConfirmation()
-	}
+	p, err := check(ctx, t, r, []git.ID{tip})
 	if err != nil {
-		p.close()
-		return nil, explain(err)
+		return nil, err
 	}
 	return &Offer{p}, nil
 }
@@ -70,51 +64,36 @@ func (u *Upload) Suits(s *wal.State) bool {
 // upload is gone or no longer suits the repository, the objects are checked again as a stale push's are, and use is called again.
 // It is then given nil if the repository has come to have them all.
 func (o *Offer) Upload(ctx context.Context, use func(*Upload) (withdrawn bool)) error {
-	o.pusher.replica = handingOver{o.pusher.replica, use}
-	o.pusher.upload.neverInline = true
-	_, err := o.pusher.log(ctx)
-	return err
-}
-
-// handingOver is a repository that hands a push's pack to someone else, where it would have logged the push.
-type handingOver struct {
-	Target
-	use func(*Upload) (withdrawn bool)
-}
-
-func (h handingOver) Submit(ctx context.Context, submission propose.Submission) (wal.Verdict, error) {
-	base, e, upload := submission.Base, submission.Entry, submission.Upload
-	if e.Push == nil {
-		return h.Target.Submit(ctx, submission)
-	}
-	if e.Push.Pack == nil {
-		h.use(nil)
-		return wal.Verdict{Code: wal.Accepted}, nil
-	}
-	if upload != nil {
-		if err := upload(); err != nil {
-			return wal.Verdict{}, err
+	p := o.pusher
+	return p.whileStale(ctx, func() error {
+		if p.result.File == nil {
+			use(nil)
+			return nil
 		}
-	}
-	u, suits := &Upload{Pack: e.Push.Pack, Tail: e.Tails[e.Push.Pack.Tail.Name()], Generation: base.Generation}, false
-	err := h.WithSnapshot(ctx, h.Recent, nil, func(s *replica.Snapshot) error {
-		u.After = s.Fingerprint() // That of base may be too old for another server to know.
-		suits = s.Continues(base) && u.Suits(s.State)
+		stored, err := p.upload(ctx, wal.Entry{})
+		if err != nil {
+			return err
+		}
+		u := &Upload{Pack: stored.Pack, Tail: stored.tails[stored.Tail.Name()], Generation: p.snapshot.Generation}
+		err = p.staleUnless(ctx, func(s *wal.State) bool {
+			u.After = s.Fingerprint() // That of the push's snapshot may be too old for another server to know.
+			return s.Continues(p.snapshot.State) && u.Suits(s)
+		})
+		if err != nil || !use(u) {
+			return err
+		}
+		return p.staleUnless(ctx, func(s *wal.State) bool { return u.Suits(s) && !p.replica.Lacks(ctx, u.Pack.Link.Key) })
+	})
+}
+
+// staleUnless fails with errStale unless something holds of a recent state.
+func (p *pusher) staleUnless(ctx context.Context, holds func(*wal.State) bool) error {
+	return p.replica.WithSnapshot(ctx, p.replica.Recent, nil, func(s *replica.Snapshot) error {
+		if !holds(s.State) {
+			return errStale
+		}
 		return nil
 	})
-	if err != nil || !suits {
-		return wal.Verdict{Code: wal.Stale}, err
-	}
-	if h.use(u) {
-		err = h.WithSnapshot(ctx, h.Recent, nil, func(s *replica.Snapshot) error {
-			suits = u.Suits(s.State) && !h.Lacks(ctx, u.Pack.Link.Key)
-			return nil
-		})
-	}
-	if !suits {
-		return wal.Verdict{Code: wal.Stale}, err
-	}
-	return wal.Verdict{Code: wal.Accepted}, err
 }
 
 // Close frees the offer's temporary files.

@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -24,7 +25,7 @@ func TestStackWithAnUploadIsNotPreparedAgainAfterACollection(t *testing.T) {
 			}
 		}
 		commit := func(parents ...git.ID) (git.ID, io.Reader) {
-			var objects compose.Pack
+			objects := compose.Pack{Hash: hashtest.Hash}
 			who := git.Ident("a <a> 1 +0000")
 			tree, err := objects.Add(git.TypeTree, nil)
 			check(tree, err)

@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -43,7 +44,7 @@ func openCopyWith(t *testing.T, config replica.Config) *propose.Proposer {
 
 // tagging returns a push that tags a new blob.
 func tagging(t *testing.T, name string) push.Request {
-	var objects compose.Pack
+	objects := compose.Pack{Hash: hashtest.Hash}
 	id, err := objects.Add(git.TypeBlob, []byte(name))
 	if err != nil {
 		t.Fatal(err)

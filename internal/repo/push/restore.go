@@ -105,6 +105,9 @@ type restorer struct {
 	// wanted is the backup's refs, and refs their table.
 	wanted   *refs.Map
 	refCount int64
+	hash     git.Hash
+	// submodules is as in the entry.
+	submodules *wal.Submodules
 	// Ancestors is nil until there is a plan, and pack while the backup brings no new object.
 	refs, ancestors, pack *upload
 	// intended is the keys for which an intent may have been logged.
@@ -147,7 +150,13 @@ func (r *restorer) receive(ctx context.Context) error {
 	}
 	r.limits = effectiveLimits(r.Limits, s.Settings)
 	bundle := bufio.NewReaderSize(r.Bundle, 64<<10)
-	_, listed, err := r.writeTable(cost.Each(ctx, bundleRefs(bundle)))
+	if r.hash, err = ReadBundleHash(bundle); err != nil {
+		return err
+	}
+	if err := CheckHash(s.State, r.target.Format(), r.hash); err != nil {
+		return err
+	}
+	_, listed, err := r.writeTable(cost.Each(ctx, bundleRefs(bundle, r.hash)))
 	if err != nil {
 		return err
 	}
@@ -161,7 +170,7 @@ func (r *restorer) receive(ctx context.Context) error {
 		return refuse(AllUpdates, "the bundle has no refs, so it would delete them all")
 	}
 	r.result, err = ingest.Receive(ctx, bundle, ingest.Options{
-		Live: s.Live(ctx), Copyable: s.Copyable(ctx), Tips: tips,
+		Hash: r.hash, Live: s.Live(ctx), Copyable: s.Copyable(ctx), Tips: tips,
 		TempDir: r.target.TempDir, Limits: r.limits, Admitted: admitted,
 	})
 	if err != nil {
@@ -169,6 +178,9 @@ func (r *restorer) receive(ctx context.Context) error {
 	}
 	r.notePack()
 	r.refs, r.wanted, err = r.writeTable(peeled(ctx, withPack(s.Objects(ctx), r.result), listed))
+	if err == nil {
+		r.describeSubmodules(ctx, s)
+	}
 	return err
 }
 
@@ -242,7 +254,7 @@ func peeled(ctx context.Context, objects *pack.Set, m *refs.Map) iter.Seq2[git.R
 
 // catchUp does whatever s leaves to be done before the entry can be proposed.
 func (r *restorer) catchUp(ctx context.Context, s *replica.Snapshot) (err error) {
-	if err := r.checkWanted(s.State); err != nil {
+	if err := cmp.Or(r.checkWanted(s.State), CheckHash(s.State, r.target.Format(), r.hash)); err != nil {
 		return err
 	}
 	if effectiveLimits(r.Limits, s.Settings) != r.limits {
@@ -294,6 +306,7 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (wal.Verdic
 	}
 	restore := &wal.Restore{
 		Refs: r.refs.link, RefCount: r.refCount, Ancestors: r.ancestors.link, DefaultBranch: r.DefaultBranch, Options: r.Options,
+		Submodules: r.submodules, Hash: r.hash,
 	}
 	e := wal.Entry{Restore: restore}
 	if r.pack != nil {
@@ -396,8 +409,8 @@ func (r *restorer) store(ctx context.Context, s *wal.State, u *upload) error {
 	if err != nil {
 		return err
 	}
-	if err := r.target.Store(ctx, link, u.content); err != nil {
-		return fmt.Errorf("store %s: %w", key, err)
+	if err := r.target.Upload(ctx, propose.Upload{Base: s, Link: link, Content: u.content}); err != nil {
+		return err
 	}
 	u.link = link
 	return nil

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -59,7 +60,7 @@ func (c *consenting) tag(name string) {
 
 func (c *consenting) restore() error {
 	first := tagging(c.t, "first").Updates[0]
-	bundle := fmt.Sprintf("%s%v %s\n\n", push.BundleSignature, first.New, first.Name)
+	bundle := fmt.Sprintf("%s%v %s\n\n", push.BundleSignature(hashtest.Hash), first.New, first.Name)
 	_, err := push.Restore(c.t.Context(), c, push.RestoreRequest{Ticket: "ticket", Bundle: strings.NewReader(bundle)})
 	return err
 }
@@ -99,7 +100,7 @@ func TestServerTakesNoRestoreThatItsMemoryCannotHold(t *testing.T) {
 		c := &consenting{Proposer: openCopyWith(t, replica.Config{Bucket: buckettest.NewMemory(), MemoryBytes: 8 << 20}), t: t}
 		c.tag("first")
 		restore := func(refs int) error {
-			bundle, id := []byte(push.BundleSignature), tagging(t, "first").Updates[0].New
+			bundle, id := []byte(push.BundleSignature(hashtest.Hash)), tagging(t, "first").Updates[0].New
 			for i := range refs {
 				bundle = fmt.Appendf(bundle, "%v refs/tags/%06d\n", id, i)
 			}
@@ -107,10 +108,10 @@ func TestServerTakesNoRestoreThatItsMemoryCannotHold(t *testing.T) {
 			return err
 		}
 		if err := restore(20_000); err == nil || !strings.Contains(err.Error(), "--memory") || c.now().RefStats.Count != 1 {
-			t.Errorf("one that needs over half of the memory gave %v, want a refusal that names the flag", err)
+			t.Errorf("one that needs nearly all the memory gave %v, want a refusal that names the flag", err)
 		}
 		if err := restore(12_000); err != nil {
-			t.Errorf("one that needs under half gave %v", err)
+			t.Errorf("one that needs about half gave %v", err)
 		}
 	})
 }

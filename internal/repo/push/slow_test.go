@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/push"
@@ -45,7 +46,7 @@ func TestSlowPushIsNotVoid(t *testing.T) {
 				}
 				content := make([]byte, 2*wal.MaxInlinePackBytes)
 				rand.Read(content)
-				var objects compose.Pack
+				objects := compose.Pack{Hash: hashtest.Hash}
 				blob, _ := objects.Add(git.TypeBlob, content)
 				held := make(chan struct{})
 				store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {

@@ -26,6 +26,9 @@ const (
 	maxOptionBytes = 1024
 )
 
+// DeleteRefsOption says that a Git push means to delete idle refs. Package smarthttp has the rule.
+const DeleteRefsOption = "delete-refs"
+
 // CheckOptions refuses more push options than may be logged.
 func CheckOptions(options []string) error {
 	if len(options) > MaxOptions {
@@ -51,7 +54,11 @@ func checkForm(r Request) error {
 		return err
 	}
 	seen, nameBytes := make(map[string]bool, len(r.Updates)), 0
+	h, _ := wal.HashOf(r.Updates)
 	for i, u := range r.Updates {
+		if !u.Old.Fits(h) || !u.New.Fits(h) {
+			return refuse(i, "the push has ids of both sha1 and sha256")
+		}
 		if err := git.CheckRefName(u.Name); err != nil {
 			return refuse(i, "%v", err)
 		}

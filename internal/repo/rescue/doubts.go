@@ -61,7 +61,7 @@ func (r *Remains) Doubtful(ctx context.Context, at wal.Position) (values map[str
 				continue
 			}
 			values[name] = append(values[name], d.other)
-			if !met[d.other] && w.isWhole(ctx, d.other) {
+			if !met[d.other] && d.other.Fits(r.ObjectHash) && w.isWhole(ctx, d.other) {
 				keepers = append(keepers, git.Ref{Name: CandidatePrefix + d.other.String(), ID: d.other})
 			}
 			met[d.other] = true

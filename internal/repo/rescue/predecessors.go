@@ -19,7 +19,7 @@ func (r *Remains) setUnprovenAside(ctx context.Context, tables []*refs.Table) er
 	events, hasDeletion, err := r.unbrokenEvents(ctx)
 	if err == nil && !hasDeletion {
 		if err = bucket.Look(ctx, r.files.bucket, r.Repo.ErasedKey()); errors.Is(err, bucket.ErrNotFound) {
-			return nil
+			return r.heedEvents(events)
 		}
 	}
 	if err != nil {
@@ -46,6 +46,32 @@ func (r *Remains) setUnprovenAside(ctx context.Context, tables []*refs.Table) er
 		if proven, _, _ := own.Get(ref.Name); proven.ID != ref.ID && values[ref.Name] != ref.ID {
 			r.unproven = append(r.unproven, git.Ref{Name: ref.Name, ID: ref.ID})
 			r.Refs.Delete(ref.Name, uint64(r.Position))
+		}
+	}
+	return nil
+}
+
+// heedEvents is for a name that has had one repository. A table may still be one that its log refused, so the events decide wherever they can.
+func (r *Remains) heedEvents(events []wal.Event) error {
+	last := map[string]wal.Update{}
+	for _, event := range events {
+		for _, u := range event.Updates {
+			last[u.Name] = u
+		}
+	}
+	nameEveryRef := len(events) > 0 && events[0].Position == 1 && !hasEvent(events, wal.EventFork, wal.EventUndelete)
+	for ref, err := range r.Refs.Clone().Scan("", "") {
+		if err != nil {
+			return err
+		}
+		switch u, isNamed := last[ref.Name]; {
+		case u.New == ref.ID, !isNamed && !nameEveryRef:
+		case u.New.IsZero():
+			r.Refs.Delete(ref.Name, uint64(r.Position))
+		default:
+			ref.ID = u.New
+			ref.Peeled = u.Peeled
+			r.Refs.Set(ref, uint64(r.Position))
 		}
 	}
 	return nil
@@ -112,7 +138,6 @@ func ownTables(tables []*refs.Table, earlier, own []wal.Event) []*refs.Table {
 	}
 	return slices.DeleteFunc(slices.Clone(tables), func(table *refs.Table) bool {
 		for ref, err := range refs.NewMap(table).Scan("", "") {
-			// The table of a restore that was refused can have any value, but no such version.
 			if at, isOwn := setAt[git.Ref{Name: ref.Name, ID: ref.ID}]; err == nil && isOwn && ref.Version >= uint64(at) {
 				return false
 			}

@@ -61,6 +61,8 @@ type Remains struct {
 	// known, unless nil, is the refs at knownAt. All later verdicts are guesses.
 	known   *refs.Map
 	knownAt wal.Position
+	// hashInDoubt is for hash.go.
+	hashInDoubt bool
 }
 
 // Read reads a repository into space, which must outlast the result.
@@ -74,7 +76,7 @@ func Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, space *scratch.Sp
 		if err := r.replay(ctx, repo); err != nil {
 			return nil, err
 		}
-		if err := r.openPacks(ctx); err != nil {
+		if err := cmp.Or(r.settleHash(), r.openPacks(ctx)); err != nil {
 			return nil, err
 		}
 		if !slices.ContainsFunc(r.LostFiles(), func(key string) bool { return !before[key] }) {
@@ -92,6 +94,7 @@ func (r *Remains) gap(ctx context.Context, err error, format string, args ...any
 		return err
 	}
 	r.Gaps = append(r.Gaps, fmt.Sprintf(format, args...))
+	r.hashInDoubt = true
 	return r.list(ctx)
 }
 
@@ -263,7 +266,11 @@ func (r *Remains) apply(e *wal.Entry) error {
 			u.Old, u.New, e.Since = current.ID, cmp.Or(u.New, current.ID), r.Position
 		}
 	}
+	believed := r.believeHash(e)
 	verdict, err := r.Apply(e)
+	if believed && verdict.Code == wal.Accepted {
+		r.hashInDoubt = false
+	}
 	if r.Log.Deleted == r.Position { // What was in doubt is not the next repository's.
 		r.doubts, r.unproven = map[string][]doubt{}, nil
 	}

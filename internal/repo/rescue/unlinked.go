@@ -122,7 +122,10 @@ func (r *Remains) loadUnlinkedTables(ctx context.Context, c wal.Checkpoint) erro
 	return r.setUnprovenAside(ctx, tables)
 }
 
-// scanTable opens a table that has no damage, and returns the highest version in it.
+// errOfRestore marks a table that only says what a restore asked for. If the log accepted that, a checkpoint's table has its refs too.
+var errOfRestore = errors.New("the table is a restore's")
+
+// scanTable opens a checkpoint's table that has no damage, and returns the highest version in it. Only the log gives a ref a version.
 func scanTable(data []byte) (table *refs.Table, version uint64, err error) {
 	if table, err = refs.OpenTable(data); err != nil {
 		return nil, 0, err
@@ -130,6 +133,9 @@ func scanTable(data []byte) (table *refs.Table, version uint64, err error) {
 	for ref, err := range refs.NewMap(table).Scan("", "") {
 		if err != nil {
 			return nil, 0, err
+		}
+		if ref.Version == 0 {
+			return nil, 0, errOfRestore
 		}
 		version = max(version, ref.Version)
 	}

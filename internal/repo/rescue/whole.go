@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/git/upload"
@@ -22,7 +23,7 @@ type Sorted struct {
 	Guessed []git.Ref
 	// Unowned have all their objects, but may be those of an earlier repository of the name.
 	Unowned []git.Ref
-	// Broken lack some object.
+	// Broken lack some object, or are of an earlier repository that had the other hash.
 	Broken []git.Ref
 }
 
@@ -43,7 +44,7 @@ func (r *Remains) Sort(ctx context.Context, at wal.Position) (s Sorted, err erro
 		switch {
 		case err != nil:
 			return s, err
-		case !w.isWhole(ctx, ref.ID):
+		case !ref.ID.Fits(r.ObjectHash) || !w.isWhole(ctx, ref.ID):
 			s.Broken = append(s.Broken, ref)
 		case r.isGuessed(ref, at):
 			s.Guessed = append(s.Guessed, ref)
@@ -56,7 +57,7 @@ func (r *Remains) Sort(ctx context.Context, at wal.Position) (s Sorted, err erro
 		isNamed[ref.Name] = true
 	}
 	for _, ref := range r.unproven {
-		if !isNamed[ref.Name] && w.isWhole(ctx, ref.ID) {
+		if !isNamed[ref.Name] && ref.ID.Fits(r.ObjectHash) && w.isWhole(ctx, ref.ID) {
 			s.Unowned = append(s.Unowned, ref)
 		}
 	}
@@ -69,6 +70,10 @@ func (r *Remains) Sort(ctx context.Context, at wal.Position) (s Sorted, err erro
 
 // WritePack writes a Git pack of all that some whole refs reach.
 func (r *Remains) WritePack(ctx context.Context, w io.Writer, whole []git.Ref) error {
+	if len(whole) == 0 {
+		_, err := w.Write((&compose.Pack{Hash: r.ObjectHash}).Bytes())
+		return err
+	}
 	tips := make([]git.ID, len(whole))
 	for i, ref := range whole {
 		tips[i] = ref.ID
@@ -140,7 +145,7 @@ func (w *walk) links(id git.ID) (links []git.ID, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = prune.Links(o.Type, nil, body, func(link git.ID) error {
+	err = prune.Links(o.ID.Hash(), o.Type, nil, body, func(link git.ID) error {
 		if !w.whole[link] {
 			links = append(links, link)
 		}

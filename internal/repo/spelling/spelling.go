@@ -46,9 +46,10 @@ func (k *Keeper) Close() {
 	k.tasks.Wait()
 }
 
-// Claim must come between the reading of base and an entry that creates its repository. It returns the living
-// spelling that stands in the way, if any. Otherwise the entry is either stale, or makes the only one.
-func (k *Keeper) Claim(ctx context.Context, base *wal.State) (rival wal.Repo, err error) {
+// Claim must come between the reading of base and an entry that creates its repository. It returns the
+// spelling that stands in the way, if any: one whose state holds the name, as every living one must.
+// Otherwise the entry is either stale, or makes the only one.
+func (k *Keeper) Claim(ctx context.Context, base *wal.State, holds func(*wal.State) bool) (rival wal.Repo, err error) {
 	if k == nil {
 		return "", nil
 	}
@@ -58,7 +59,7 @@ func (k *Keeper) Claim(ctx context.Context, base *wal.State) (rival wal.Repo, er
 		return "", err
 	}
 	for _, other := range unclaimed {
-		if rival, err = k.ifAlive(ctx, other); rival != "" || err != nil {
+		if rival, err = k.ifHeld(ctx, other, holds); rival != "" || err != nil {
 			return rival, err
 		}
 	}
@@ -68,14 +69,14 @@ func (k *Keeper) Claim(ctx context.Context, base *wal.State) (rival wal.Repo, er
 	lower := k.replicas.Open(want.Lower())
 	defer lower.Close()
 	err = lower.WithSnapshot(ctx, lower.Confirm, nil, func(s *replica.Snapshot) error {
-		rival, err = k.take(ctx, lower, s.State, want)
+		rival, err = k.take(ctx, lower, s.State, want, holds)
 		return err
 	})
 	return rival, err
 }
 
-// take gives the claim in s, a state of the log in lower case, to a spelling, or returns the one that is alive.
-func (k *Keeper) take(ctx context.Context, lower *propose.Proposer, s *wal.State, want wal.Repo) (rival wal.Repo, err error) {
+// take gives the claim in s, a state of the log in lower case, to a spelling, or returns the one that holds it.
+func (k *Keeper) take(ctx context.Context, lower *propose.Proposer, s *wal.State, want wal.Repo, holds func(*wal.State) bool) (rival wal.Repo, err error) {
 	if want == s.Repo {
 		want = ""
 	}
@@ -92,12 +93,12 @@ func (k *Keeper) take(ctx context.Context, lower *propose.Proposer, s *wal.State
 	switch {
 	case holder == want && !s.Log.Claim.Closing:
 		return "", nil
-	case s.Life == wal.Alive:
+	case holds(s):
 		return s.Repo, nil
 	case holder == "" || holder == want:
 		return "", replace(wal.Claim{Repo: want})
 	}
-	if rival, err = k.ifAlive(ctx, holder); rival != "" || err != nil {
+	if rival, err = k.ifHeld(ctx, holder, holds); rival != "" || err != nil {
 		return rival, err
 	}
 	// A creation of the holder may be on its way. One that saw the claim open was prepared before now, so
@@ -108,7 +109,7 @@ func (k *Keeper) take(ctx context.Context, lower *propose.Proposer, s *wal.State
 	if err := k.closeGeneration(ctx, holder); err != nil {
 		return "", err
 	}
-	if rival, err = k.ifAlive(ctx, holder); rival != "" || err != nil {
+	if rival, err = k.ifHeld(ctx, holder, holds); rival != "" || err != nil {
 		return rival, err
 	}
 	return "", replace(wal.Claim{Repo: want})
@@ -123,15 +124,15 @@ func (k *Keeper) closeGeneration(ctx context.Context, repo wal.Repo) error {
 	})
 }
 
-// ifAlive returns the name if it has a repository, and otherwise "".
-func (k *Keeper) ifAlive(ctx context.Context, repo wal.Repo) (alive wal.Repo, err error) {
+// ifHeld returns a spelling if its state holds the name, and otherwise "".
+func (k *Keeper) ifHeld(ctx context.Context, repo wal.Repo, holds func(*wal.State) bool) (held wal.Repo, err error) {
 	r := k.replicas.Open(repo)
 	defer r.Close()
 	err = r.WithSnapshot(ctx, r.Confirm, nil, func(s *replica.Snapshot) error {
-		if s.Life == wal.Alive {
-			alive = repo
+		if holds(s.State) {
+			held = repo
 		}
 		return nil
 	})
-	return alive, err
+	return held, err
 }

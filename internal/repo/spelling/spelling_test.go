@@ -60,7 +60,7 @@ var creation, deletion = wal.Entry{Create: &wal.Create{}}, wal.Entry{Delete: &wa
 // create holds the entry back for a while after its claim, as a paused server would.
 func (s server) create(repo wal.Repo, delay time.Duration) bool {
 	return s.submit(repo, creation, func(base *wal.State) bool {
-		rival, err := s.Claim(s.Context(), base)
+		rival, err := s.Claim(s.Context(), base, func(other *wal.State) bool { return other.Life == wal.Alive })
 		time.Sleep(delay)
 		return rival == "" && err == nil
 	})

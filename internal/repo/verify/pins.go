@@ -39,8 +39,10 @@ func checkPins(ctx context.Context, forks *fork.Service, j *jobs.Job, snap *repl
 			return err
 		}
 		if i := slices.IndexFunc(unpinned, matters); i >= 0 {
-			return inDeletion(snap.State, of, fmt.Errorf("%w on %s, which a sweep of %s may delete; to make it safe, run: kedge repair %s --bucket URL --from COPY",
-				errUnpinned, unpinned[i], wal.OwnerOf(unpinned[i]), j.Repo))
+			return inDeletion(snap.State, of, fmt.Errorf("%w on %s, which a sweep of %s may delete; to make it safe, run: kedge repair %s --bucket URL --from COPY; "+
+				"if that ends with this message too, only a living repository can be made safe, so next run: kedge repo undelete %[4]s --deletion %d; "+
+				"add --as OWNER/NEW if the name is in use, and this deletion is then reported until its window ends",
+				errUnpinned, unpinned[i], wal.OwnerOf(unpinned[i]), j.Repo, d.Position))
 		}
 	}
 	return nil
@@ -106,7 +108,9 @@ func (r *repair) pins(ctx context.Context) error {
 		}
 	}
 	for _, repo := range repos {
-		if err := r.pinAgain(ctx, repo); err != nil {
+		if err := r.pinAgain(ctx, repo); errors.Is(err, errUnpinned) {
+			r.stillUnpinned = append(r.stillUnpinned, fmt.Errorf("%s: %w", repo, err))
+		} else if err != nil {
 			return err
 		}
 	}
@@ -130,7 +134,6 @@ func (r *repair) pinAgain(ctx context.Context, repo wal.Repo) error {
 		return err
 	}
 	j.Progressf("%s has lost a pin; making it safe again", repo)
-	r.pinnedAgain = true
 	if err := r.Forks.Guard(ctx, repo); err != nil {
 		return err
 	}

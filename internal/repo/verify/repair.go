@@ -59,11 +59,6 @@ func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDi
 	if err := r.pins(ctx); err != nil {
 		return r.done, err
 	}
-	if r.pinnedAgain { // Until then a sweep could take what the first pass had found.
-		if forks, err = r.pass(ctx); err != nil || len(r.done.Lost) > 0 {
-			return r.done, err
-		}
-	}
 	if err := r.derivedFiles(ctx); err != nil {
 		return r.done, err
 	}
@@ -77,7 +72,7 @@ func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDi
 			return r.done, err
 		}
 	}
-	return r.done, nil
+	return r.done, errors.Join(r.stillUnpinned...)
 }
 
 // pass reads every file but the derived ones, and puts back those that it can. It returns what pinnedFiles does.
@@ -176,10 +171,12 @@ type repair struct {
 	// so those keys are never checked. For each that is damaged, damagedFor has a repository that needs it, and its link is first.
 	parts      map[string][]bucket.Link
 	damagedFor map[string]wal.Repo
+	// hasLFS says that an LFS object has been looked at.
+	hasLFS bool
 	// unpinned has the forks that need files of the repository which no pin keeps for them.
 	unpinned []wal.Repo
-	// pinnedAgain says that the repository or one of those had lost a pin, and has been made safe.
-	pinnedAgain bool
+	// stillUnpinned has the fault of each that could not be made safe. The others are repaired all the same.
+	stillUnpinned []error
 	// lacksLFS says that an LFS object is lost, and the source has no copy.
 	lacksLFS bool
 }
@@ -365,14 +362,6 @@ func (r *repair) copies(ctx context.Context, key string, aliases []string) iter.
 
 func (r *repair) put(ctx context.Context, key string, content *scratch.Spool) error {
 	r.progress("Putting back " + key)
-	if wal.KindOf(key) == wal.KindRecord && content.Len() <= int64(wal.MaxCarryingBytes+wal.WriteNonceBytes) {
-		// A committer must not take this write for the one that it has seen.
-		object, err := io.ReadAll(content.Reader())
-		if err != nil {
-			return err
-		}
-		content = scratch.SpoolOf(wal.WithNewWriteNonce(object))
-	}
 	if err := r.Bucket.Put(ctx, key, content, content.Len()); err != nil {
 		return err
 	}
@@ -418,7 +407,8 @@ func (r *repair) pinnedFiles(ctx context.Context, state *wal.State) (forks []wal
 		}
 		forks = append(forks, members...)
 		for _, member := range members {
-			if claim.Files.Generation == "" && !slices.ContainsFunc(claim.Files.Keys, unchecked) {
+			// A fork may know an LFS object by an earlier key.
+			if !r.hasLFS && claim.Files.Generation == "" && !slices.ContainsFunc(claim.Files.Keys, unchecked) {
 				break
 			}
 			if err := r.borrowedFiles(ctx, member); err != nil {

@@ -99,6 +99,7 @@ func (r *repair) lfsObjects(ctx context.Context, j *jobs.Job, lineage []wal.Ance
 		}
 	}
 	for _, object := range slices.Concat(objects, unnamed) {
+		r.hasLFS = true
 		if r.skips(j.Repo, object.String()) {
 			continue
 		}

@@ -12,7 +12,6 @@ import (
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/scratch"
-	"kedge.dev/kedge/internal/log/wal"
 )
 
 // The mending of a part of a record is tried patchAttempts times, patchPause apart, and each write is given patchTimeout.
@@ -53,7 +52,7 @@ func (r *repair) patch(ctx context.Context, parts []bucket.Link, content *scratc
 		}
 		// It swaps, since another fork's repair may be mending another part.
 		try, cancel := context.WithTimeout(ctx, patchTimeout)
-		_, err = r.Bucket.Swap(try, key, info.Version, wal.WithNewWriteNonce(stored))
+		_, err = r.Bucket.Swap(try, key, info.Version, stored)
 		cancel()
 		if err == nil {
 			r.notePutBack(key)

@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/graph"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/history"
@@ -56,7 +57,7 @@ type Verification struct {
 
 // Verify checks a repository, and writes nothing. All that the index leads to
 // must be in the bucket and match its hash. Every stored object must match its
-// id, and every prefix of the packs must be closed and obey the order rule. The
+// id, every graph be true, and every prefix of the packs be closed and obey the order rule. The
 // events must lead to the present refs, and every retained value be stored. Every
 // LFS object must match its name, and a fork must have pinned all that it borrows.
 func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(string)) (v Verification, err error) {
@@ -105,7 +106,8 @@ type verifier struct {
 func (v *verifier) verify(ctx context.Context) error {
 	s := v.snap.State
 	v.found = Verification{Repo: v.Repo, Position: s.Position, Oldest: history.OldestReadable(s), Packs: len(s.Packs)}
-	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyPins, v.verifyRefs, v.verifyPacks, v.verifyDerived, v.noteDerivedOfDeleted, v.verifyLFS} {
+	// Pins come last, since a deletion that has lost one may be reported for days, and must hide no other damage.
+	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyRefs, v.verifyPacks, v.verifySegments, v.verifyDerived, v.noteDerivedOfDeleted, v.verifyLFS, v.verifyPins} {
 		if err := check(ctx); err != nil {
 			return err
 		}
@@ -219,7 +221,7 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 		}
 		v.found.Refs++
 	}
-	if err := stored.flush(ctx); err != nil {
+	if err := cmp.Or(stored.addDropped(ctx, s), stored.flush(ctx)); err != nil {
 		return err
 	}
 	for name, last := range values {
@@ -255,6 +257,19 @@ func (c *storedCheck) add(ctx context.Context, name string, id git.ID) error {
 		return nil
 	}
 	return c.flush(ctx)
+}
+
+// addDropped adds the values that a mirror has dropped, unless a purge may have taken them.
+func (c *storedCheck) addDropped(ctx context.Context, s *wal.State) error {
+	for value, err := range cost.Each(ctx, s.DroppedValues(wal.DroppedValue{})) {
+		if err == nil && !s.MayHavePurged(value) {
+			err = c.add(ctx, "the dropped "+value.Ref, value.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *storedCheck) flush(ctx context.Context) error {
@@ -296,7 +311,10 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 		if n%2 == 0 {
 			err = v.WithBases(ctx, bases, prefixes[i+1], files[i:i+1], 0).Verify(ctx, prefixes[i], files[i], nil)
 		} else {
-			err = verifyClosed(ctx, v.WithBases(ctx, bases, prefixes[i+1], files[i:i+1], git.TypeTree), files[i])
+			prefix := v.WithBases(ctx, bases, prefixes[i+1], files[i:i+1], git.TypeTree)
+			if err = verifyClosed(ctx, prefix, files[i]); err == nil && files[i].HasGraph() {
+				err = verifyGraph(ctx, prefix, files[i])
+			}
 		}
 		if errors.Is(err, pack.ErrUnsound) || (errors.Is(err, pack.ErrMissing) && !errors.Is(err, pack.ErrCollected)) {
 			err = fmt.Errorf("%w: %w", jobs.ErrDamaged, err)
@@ -318,7 +336,7 @@ func (v *verifier) noteEmptyDeltas(p *wal.Pack, f *pack.File) {
 // HasEmptyDelta reports whether a pack has the empty file or folder as a delta.
 func HasEmptyDelta(f *pack.File) (bool, error) {
 	for _, t := range []git.Type{git.TypeBlob, git.TypeTree} {
-		if o, ok, err := f.Find(git.Hash(t, nil)); err != nil || (ok && o.IsEmptyDelta()) {
+		if o, ok, err := f.Find(f.Hash().Sum(t, nil)); err != nil || (ok && o.IsEmptyDelta()) {
 			return err == nil, err
 		}
 	}
@@ -338,6 +356,14 @@ func verifyClosed(ctx context.Context, prefix *pack.Set, f *pack.File) error {
 		}
 	}
 	return nil
+}
+
+func verifyGraph(ctx context.Context, prefix *pack.Set, f *pack.File) error {
+	r, err := graph.Open(ctx, f)
+	if err != nil {
+		return err
+	}
+	return r.Check(prefix)
 }
 
 // readWithBase returns an object's body and, if it is a tree that is stored as a delta, its base's.
@@ -362,7 +388,7 @@ func verifyNamed(prefix *pack.Set, scanner *pack.Scanner, o pack.Object) error {
 	if err != nil {
 		return err
 	}
-	return prune.Links(o.Type, base, body, func(id git.ID) error {
+	return prune.Links(o.ID.Hash(), o.Type, base, body, func(id git.ID) error {
 		named, err := prefix.Get(id)
 		if err == nil && o.Type == git.TypeCommit && named.Level >= o.Level {
 			return fmt.Errorf("%w: the commit is not above its parent", jobs.ErrDamaged)

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 const landingsOnly = `{"protections": [{"pattern": "main", "landings_only": true}]}`
@@ -45,39 +45,32 @@ func startStacking(t *testing.T) caller {
 
 func TestOfCommitsThatNameOnePositionOneWritesAFile(t *testing.T) {
 	a := startStacking(t)
-	for _, race := range []bool{false, true} {
-		request := fmt.Sprintf("POST %s/commits?since=%d", web, get[Repo](a, web).Position)
-		got := together(12, func(i int) (int, string) {
-			headers := []string{keyHeader, fmt.Sprint(race, i)}
-			if race {
-				headers = append(headers, raceHeader, "true")
-			}
-			// Every other one has a file to itself, so that some stack has several of the rivals.
-			return a.try(request, commitBody("main", fmt.Sprint("file", i%2*i), fmt.Sprint(race, i)), headers...)
-		})
-		want := map[int]int{http.StatusCreated: 7, http.StatusConflict: 5}
-		if race {
-			want = map[int]int{http.StatusCreated: 12}
+	request := fmt.Sprintf("POST %s/commits?since=%d", web, get[Repo](a, web).Position)
+	got := together(12, func(i int) (int, string) {
+		// Every other one has a file to itself, so that some stack has several of the rivals.
+		status, answer := a.try(request, commitBody("main", fmt.Sprint("file", i%2*i), fmt.Sprint(i)), keyHeader, fmt.Sprint(i))
+		if status == http.StatusConflict && !strings.Contains(answer, `"overtaken":true`) {
+			t.Errorf("got %s; want it to say that it was overtaken", answer)
 		}
-		equal(t, fmt.Sprint("the statuses, if they may race: ", race), fmt.Sprint(got), fmt.Sprint(want))
-	}
+		return status, answer
+	})
+	equal(t, "the statuses", fmt.Sprint(got), fmt.Sprint(map[int]int{http.StatusCreated: 7, http.StatusConflict: 5}))
 }
 
-func TestRequestThatMayRaceIsStillBound(t *testing.T) {
+// Clients of the last release send these headers.
+func TestPositionBindsWhateverHeadersComeWithIt(t *testing.T) {
 	_, admins := start(t, 1)
 	a := admins[0]
 	a.create()
-	meant := a.commit("topic", "meant", "x")
-	a.commit("topic", "later", "x")
+	meant := a.commit("topic", "f", "meant")
+	a.commit("topic", "f", "later")
 	since := fmt.Sprint("?since=", meant.Position)
-	landed := call[Committed](a, "POST "+web+"/merges"+since, `{"source": "topic", "target": "main"}`, raceHeader, "true")
-	equal(t, "what has landed", landed.ID, meant.ID)
-
-	a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "topic", "old": "%s", "delete": true}]}`, a.value("topic")))
-	a.fails(CodeConflict, "POST "+web+"/commits"+since, commitBody("topic", "f", "x"), raceHeader, "true", keyHeader, "k")
-
-	a.fails(CodeConflict, "DELETE "+web+since, "")
-	a.ok("DELETE "+web+since, "", raceHeader, "true")
+	headers := []string{"Kedge-May-Race", "true", "Kedge-Seen-At", time.Now().UTC().Format(http.TimeFormat)}
+	moved := a.fails("moved", "POST "+web+"/merges"+since, `{"source": "topic", "target": "main"}`, headers...)
+	equal(t, "the source that was meant", moved.Source, meant.ID.String())
+	a.fails(CodeConflict, "POST "+web+"/commits"+since, commitBody("topic", "f", "x"), append(headers, keyHeader, "k")...)
+	refused := a.fails(CodeConflict, "DELETE "+web+since, "", headers...)
+	a.ok(fmt.Sprint("DELETE ", web, "?since=", refused.Position), "")
 }
 
 func TestPatchesThatRaceForAFileAllLand(t *testing.T) {
@@ -101,7 +94,7 @@ func TestPatchesThatRaceForAFileAllLand(t *testing.T) {
 
 func TestLandingOfPurgedContentIsRefusedAlone(t *testing.T) {
 	a := startStacking(t)
-	a.ok("POST "+web+"/purge", fmt.Sprintf(`{"objects": ["%s"]}`, git.Hash(git.TypeBlob, []byte("0"))))
+	a.ok("POST "+web+"/purge", fmt.Sprintf(`{"objects": ["%s"]}`, hashtest.Sum(git.TypeBlob, []byte("0"))))
 	got := together(6, func(i int) (int, string) {
 		return a.try("POST "+web+"/commits", commitBody("main", fmt.Sprint("file", i), fmt.Sprint(i)))
 	})
@@ -178,19 +171,6 @@ func TestUndatedChangeThatCouldBeLateDropsNoCommits(t *testing.T) {
 	a.ok(refs, remove, keyHeader, "k")
 }
 
-func TestOldRequestPassesNothingThoughTheLogWasQuiet(t *testing.T) {
-	_, admins := start(t, 1)
-	a := admins[0]
-	a.create()
-	since := fmt.Sprint("?since=", a.commit("main", "f", "first").Position)
-	a.commit("main", "f", "newer")
-	ago := func(age time.Duration) string { return time.Now().Add(-age).UTC().Format(http.TimeFormat) }
-	body := commitBody("main", "f", "given up")
-	a.fails(CodeConflict, "POST "+web+"/commits"+since, body, raceHeader, "true", keyHeader, "old", seenHeader, ago(time.Minute))
-	a.fails(CodeConflict, "DELETE "+web+since, "", raceHeader, "true", seenHeader, ago(time.Minute))
-	a.ok("POST "+web+"/commits"+since, body, raceHeader, "true", keyHeader, "new", seenHeader, ago(0))
-}
-
 func TestMergeLandsNoOtherSourceThanItsPositionHad(t *testing.T) {
 	_, admins := start(t, 1)
 	a := admins[0]
@@ -229,17 +209,23 @@ func TestCopyOfAMergeFromAForkLandsNoLaterCommit(t *testing.T) {
 	gain("unfinished")
 	a.fails("moved", request, body)
 	a.fails("moved", request, body, sourcePositionHeader, fmt.Sprint(get[Repo](a, "%s", strings.Replace(web, "web", "fork", 1)).Position))
-	a.ok(fmt.Sprint("POST ", web, "/merges?since=", landed.Position), body)
+	a.fails("refused", fmt.Sprint("POST ", web, "/merges?since=", landed.Position), body) // It is not late, but builds on what has landed.
 }
 
-func TestHeldMergeFromAForkLandsNoLaterCommit(t *testing.T) {
+// A merge that names a fork's branch, and no position of the fork, has asked for whatever that has when it arrives.
+func TestHeldMergeFromAForkLandsWhatItNames(t *testing.T) {
 	_, admins := start(t, 1)
 	a := admins[0]
 	request, body, gain := mergeFromAFork(a)
-	gain("unfinished")
-	before := a.value("main")
-	a.try(request, body)
-	knownbug.ShowsIf(t, "late-merge-from-a-fork", a.value("main") != before, "main has what the source gained afterwards")
+	meant := get[RefAt](a, "repos/acme/fork/refs/fix").ID
+	gain("later")
+	a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "pinned", "new": "%s"}]}`, a.value("main")))
+
+	a.ok(request, body)
+	a.ok("GET "+web+"/files/later", "")
+	a.ok("POST "+web+"/merges", strings.NewReplacer("fix", meant.String(), "main", "pinned").Replace(body))
+	a.ok("GET "+web+"/files/meant?ref=pinned", "")
+	a.fails("not_found", "GET "+web+"/files/later?ref=pinned", "")
 }
 
 func TestMergeLandsNoRefThatHasTakenItsSourcesName(t *testing.T) {
@@ -258,7 +244,7 @@ func TestMergeLandsNoRefThatHasTakenItsSourcesName(t *testing.T) {
 	for _, source := range []string{"v1", short, "HEAD"} {
 		a.fails("moved", request, fmt.Sprintf(`{"source": %q, "target": "main"}`, source))
 	}
-	equal(t, "what has landed", call[Committed](a, request, `{"source": "v1", "target": "main"}`, raceHeader, "true").ID, meant.ID)
+	equal(t, "the source that was meant", a.fails("moved", request, `{"source": "v1", "target": "main"}`).Source, meant.ID.String())
 }
 
 func TestCopyOfAMergeLandsNothingOfALaterFork(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
@@ -77,22 +78,24 @@ func sendBundle(x *exchange, s *replica.Snapshot, at wal.Position) error {
 	}
 	out := bufio.NewWriterSize(x.w, reply.ChunkBytes)
 	// The refs' values are kept, in a slice that grows.
-	if err := cost.Of(x.ctx).Reserve("tips", 2*git.IDBytes*s.RefStats.Count); err != nil {
+	if err := cost.Of(x.ctx).Reserve("tips", 2*git.MaxIDBytes*s.RefStats.Count); err != nil {
 		return err
 	}
-	tips, err := writeBundleRefs(out, cost.Each(x.ctx, history.Refs(s.State, undone)), defaultBranch)
+	tips, err := writeBundleRefs(out, s.ObjectHash, cost.Each(x.ctx, history.Refs(s.State, undone)), defaultBranch)
 	if err != nil {
 		return err
 	}
-	if err := upload.WritePack(x.ctx, out, s.ObjectsEvenDeleted(x.ctx), s.GraphLayers(x.ctx), tips); err != nil {
+	if len(tips) == 0 {
+		_, _ = out.Write((&compose.Pack{Hash: s.ObjectHash}).Bytes()) // Flush returns the error.
+	} else if err := upload.WritePack(x.ctx, out, s.ObjectsEvenDeleted(x.ctx), s.NoteLongRead, tips); err != nil {
 		return err
 	}
 	return out.Flush()
 }
 
 // writeBundleRefs returns the distinct values of the refs.
-func writeBundleRefs(out *bufio.Writer, refs iter.Seq2[git.Ref, error], defaultBranch string) (tips []git.ID, err error) {
-	fmt.Fprint(out, push.BundleSignature)
+func writeBundleRefs(out *bufio.Writer, h git.Hash, refs iter.Seq2[git.Ref, error], defaultBranch string) (tips []git.ID, err error) {
+	fmt.Fprint(out, push.BundleSignature(h))
 	for ref, err := range refs {
 		if err != nil {
 			return nil, err

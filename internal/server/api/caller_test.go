@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -84,7 +85,7 @@ func (c caller) commit(branch, path, content string) Committed {
 // create makes acme/web, with one commit on main.
 func (c caller) create() Committed {
 	c.Helper()
-	c.ok("PUT "+web, "")
+	c.ok("PUT "+web, fmt.Sprintf(`{"object_format": "%v"}`, hashtest.Hash))
 	return c.commit("main", "README", "hello\n")
 }
 

@@ -118,6 +118,9 @@ func reportCheck(x *exchange) error {
 		if !inFork {
 			err = findCommit(r)
 		}
+		if other := r.Hash().Admit(request.Commit, check.Commit); other != nil {
+			return otherHash(other)
+		}
 		if err == nil {
 			verdict, err = x.caller.Checks().Report(x.ctx, r.Now.State, check)
 		}
@@ -135,8 +138,8 @@ func reportCheck(x *exchange) error {
 
 func listChecks(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
-		commit, err := git.ParseID(x.query.Get("commit")) // It may be a fork's.
-		if err != nil {
+		commit, isID := r.Hash().ParseID(x.query.Get("commit")) // It may be a fork's.
+		if !isID {
 			found, err := r.Resolve(x.query.Get("commit"))
 			if err != nil {
 				return err

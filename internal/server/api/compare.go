@@ -20,6 +20,7 @@ type Comparison struct {
 	// Obstacle says why it is not mergeable, and Conflicts has the first of any paths at fault.
 	Obstacle  string   `json:"obstacle,omitempty"`
 	Conflicts []string `json:"conflicts,omitempty"`
+	browse.Prospect
 
 	ExactConflicts [][]byte `json:"conflicts_base64,omitzero"`
 }
@@ -65,9 +66,14 @@ func compareCommits(x *exchange, r *browse.Repository, target, source browse.Com
 	if err != nil {
 		return Comparison{}, err
 	}
+	prospect, err := browse.ProspectOf(r, x.caller, x.query.Get("target"), c, obstacle)
+	if err != nil {
+		return Comparison{}, err
+	}
 	diff, err := diffPage(x, r, c.Base, source, true)
 	return Comparison{
 		Diff: diff, Target: target.ID, MergeBases: list(c.Bases), Ahead: c.Ahead, Behind: c.Behind, Commits: list(c.Commits),
 		Mergeable: obstacle.Reason == "", Obstacle: obstacle.Reason, Conflicts: obstacle.Paths, ExactConflicts: exactList(obstacle.Paths),
+		Prospect: prospect,
 	}, err
 }

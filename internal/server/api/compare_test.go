@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
@@ -48,7 +49,7 @@ func TestAnAmbiguousShortIDIsRefused(t *testing.T) {
 	r.Commit(map[string]string{"file": "1"})
 	for i, tree := 0, r.ID("main^{tree}"); ; i++ {
 		body := fmt.Appendf(nil, "tree %v\nauthor A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n%d\n", tree, i)
-		id := git.Hash(git.TypeCommit, body).String()
+		id := hashtest.Sum(git.TypeCommit, body).String()
 		if seen[id[:7]] == nil {
 			seen[id[:7]] = body
 			continue

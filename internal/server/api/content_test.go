@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -41,7 +42,7 @@ func each[T any](items []T, line func(T) string) (lines []string) {
 func allRefs(c caller, query string) string {
 	return all(c, "refs?"+query, func(p Refs) (Page, []string) {
 		return p.Page, each(p.Refs, func(r Ref) string {
-			return strings.TrimSuffix(fmt.Sprint(r.Name, " ", r.ID, " ", r.Peeled), " "+git.ID{}.String())
+			return strings.TrimSuffix(fmt.Sprint(r.Name, " ", r.ID, " ", r.Peeled), " "+hashtest.None)
 		})
 	})
 }
@@ -83,7 +84,7 @@ func TestHistoryIsReadAsGitReadsIt(t *testing.T) {
 	equal(t, "tree", all(a, "tree?", func(p Tree) (Page, []string) {
 		return p.Page, each(p.Entries, func(e Entry) string { return fmt.Sprint(e.Mode, " ", e.ID, " ", e.Name) })
 	}), r.Git("ls-tree", "--format=%(objectmode) %(objectname) %(path)", "main"))
-	equal(t, "merge base", get[Diff](a, "%s/diff?from=%s&to=%s&merge_base=true", web, r.ID("main~3"), r.ID("side")).From.String(),
+	equal(t, "merge base", get[Diff](a, "%s/diff?from=%s&to=%s&merge_base=true", web, r.ID("main~3"), r.ID("side")).From,
 		r.Git("merge-base", "main~3", "side"))
 	equal(t, "diff", all(a, "diff?from="+r.ID("main~8").String(), func(p Diff) (Page, []string) {
 		return p.Page, each(p.Files, func(f Change) string { return strings.ToUpper(f.Status[:1]) + "\t" + f.Path })

@@ -64,6 +64,7 @@ type Committed struct {
 	Position wal.Position `json:"position"`
 	Ref      string       `json:"ref"`
 	ID       git.ID       `json:"id"`
+	NoChange
 }
 
 var fileModes = map[string]git.Mode{"": 0, "100644": git.ModeFile, "100755": git.ModeExecutable, "120000": git.ModeSymlink}
@@ -141,7 +142,7 @@ func createCommit(x *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Branch, receipt.New})
+	return x.reply(http.StatusCreated, Committed{Position: receipt.Verdict.Position, Ref: request.Branch, ID: receipt.New})
 }
 
 // draftCommit describes a commit as a landing on the branch's expected value, and returns its parent.
@@ -151,7 +152,7 @@ func draftCommit(x *exchange, r *browse.Repository, request NewCommit, edits []c
 		return l, parent, err
 	}
 	l.Change = land.Change{Branch: request.Branch, Strategy: land.Edit, Old: &old, Message: request.Message}
-	l.Options, l.MayRace = request.Options, x.mayOverwrite()
+	l.Options = request.Options
 	if l.Edits, err = withPatch(x, r, request, parent, edits); err != nil {
 		return l, parent, err
 	}
@@ -176,7 +177,7 @@ func pushCommit(x *exchange, c change, r *browse.Repository, l land.Request, par
 	if !parent.ID.IsZero() {
 		commit.Parents = []git.ID{parent.ID}
 	}
-	var objects compose.Pack
+	objects := compose.Pack{Hash: r.Hash()}
 	if commit.Tree, err = objects.Tree(r.Objects(), parent.Tree, l.Edits); err != nil {
 		return nil, err
 	}

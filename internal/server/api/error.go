@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/history"
@@ -82,6 +83,8 @@ func refusal(v wal.Verdict) *Error {
 		code = "exists"
 	case wal.Moved:
 		code = "moved"
+	case wal.OtherHash:
+		code = "object_format"
 	case wal.NotForward:
 		code = "needs_force"
 	case wal.NoRoomForKey:
@@ -106,6 +109,13 @@ func refusal(v wal.Verdict) *Error {
 	return e
 }
 
+// otherHash is the error for an id that [git.Hash.Admit] has refused.
+func otherHash(reason error) *Error {
+	e := refusal(wal.Verdict{Code: wal.OtherHash})
+	e.Message = reason.Error()
+	return e
+}
+
 // explain returns what a client may be told of an error, and logs the server's own failures.
 func (x *exchange) explain(err error) *Error {
 	if e, ok := errors.AsType[*Error](err); ok {
@@ -126,6 +136,8 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusNotFound, "%v", err)
 	case errors.Is(err, browse.ErrTooLarge):
 		return problem(http.StatusRequestEntityTooLarge, "%v", err)
+	case errors.Is(err, browse.ErrOtherHash), errors.Is(err, maintain.ErrOtherHash):
+		return otherHash(err)
 	case errors.Is(err, browse.ErrOutOfRange):
 		return problem(http.StatusRequestedRangeNotSatisfiable, "%v", err)
 	case errors.Is(err, history.ErrExpired):
@@ -136,7 +148,7 @@ func (x *exchange) explain(err error) *Error {
 		return problem(http.StatusUnprocessableEntity, "%v", err)
 	case errors.Is(err, fork.ErrTooManyAncestors):
 		return &Error{Status: http.StatusConflict, Code: "full", Message: err.Error()}
-	case errors.Is(err, wal.ErrSourceNeedsFormat7):
+	case errors.Is(err, cluster.ErrOlderServer), errors.Is(err, maintain.ErrFormatLevel):
 		return &Error{Status: http.StatusConflict, Code: "format_level", Message: err.Error()}
 	case errors.Is(err, maintain.ErrQueued):
 		return &Error{Status: http.StatusServiceUnavailable, Code: CodeQueued, Message: err.Error()}
@@ -153,7 +165,7 @@ func (x *exchange) explain(err error) *Error {
 			"have been made, and may yet be: repeat the request unchanged, with its idempotency key if it has one, until it "+
 			"is answered. A read that does not show the change proves nothing")
 	}
-	if loss.Is(err) || errors.Is(err, wal.ErrLostIndex) || errors.As(err, new(*catalog.Unreadable)) {
+	if loss.Is(err) || errors.Is(err, wal.ErrLostIndex) || errors.Is(err, wal.ErrHeld) || errors.As(err, new(*catalog.Unreadable)) {
 		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: x.hideAncestors(replica.Explain(err))}
 	}
 	return problem(http.StatusServiceUnavailable, "%s", replica.Explain(err))

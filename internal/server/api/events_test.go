@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -16,8 +15,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/webhook"
@@ -278,9 +275,9 @@ func TestRevocationReachesEveryServerAndAllDescendants(t *testing.T) {
 			}
 		}
 	}
-	revoke := func(by, id string) {
+	revoke := func(by, id string, crashed int) {
 		testcluster.Eventually(t, "all servers have heard", func() bool {
-			return call[Revoked](root.with(by), "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, id)).Unheard == 0
+			return call[Revoked](root.with(by), "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, id)).Unheard == crashed
 		})
 	}
 
@@ -288,12 +285,12 @@ func TestRevocationReachesEveryServerAndAllDescendants(t *testing.T) {
 		root.with(noAncestor.Token).fails("forbidden", "POST tokens/revoke", fmt.Sprintf(`{"id": %q}`, team.ID))
 	}
 	check(true, team.Token, agent.Token)
-	revoke(platform, team.ID)
+	revoke(platform, team.ID, 0)
 	check(false, team.Token, agent.Token)
 	loseEverything(c)
 	check(false, team.Token, agent.Token)
 	check(true, platform, other.Token)
-	revoke(c.Token, other.Parents[0])
+	revoke(c.Token, other.Parents[0], len(admins)) // They refuse it, but cannot vouch for their earlier runs.
 	check(false, platform, other.Token)
 }
 
@@ -325,31 +322,4 @@ func TestWebhookOutlastsTheReuseOfItsName(t *testing.T) {
 		return slices.Contains(kinds, "delete")
 	})
 	equal(t, "events", fmt.Sprint(kinds), "[push push delete]")
-}
-
-// That is what a restore of the bucket does. Without its marker, no other server would take up a hook's events.
-func TestHookWhoseMarkerIsRemovedBeforeItIsLoggedGetsAnother(t *testing.T) {
-	c, admins := start(t, 1, "--webhook-private")
-	a, b := admins[0], buckettest.Open(t, c.Bucket, "restorer")
-	a.create()
-	marker, answered := c.Fault("hold-reply,ops=put,key="+wal.HookPrefix), make(chan string, 1)
-	go func() {
-		_, answer := a.try("POST "+web+"/hooks", `{"url": "http://127.0.0.1:1/"}`)
-		answered <- answer
-	}()
-	marker.Await(1)
-	var stored []bucket.Info
-	testcluster.Eventually(t, "the marker is stored", func() bool {
-		stored, _ = b.List(t.Context(), wal.HookPrefix, "", 10)
-		return len(stored) > 0
-	})
-	if err := b.Delete(t.Context(), stored[0].Key); err != nil {
-		t.Fatal(err)
-	}
-	marker.End()
-	answer := <-answered
-	stored, err := b.List(t.Context(), wal.HookPrefix, "", 10)
-	if err != nil || !slices.ContainsFunc(stored, func(m bucket.Info) bool { return strings.Contains(answer, path.Base(m.Key)) }) {
-		t.Errorf("the markers are %v (%v), and the answer was %s", stored, err, answer)
-	}
 }

@@ -159,7 +159,8 @@ func TestRevocationByIDSaysWhenItMayDoNothing(t *testing.T) {
 	mint("unmarked", "owner").fails("unauthenticated", "GET tokens/self", "")
 	mint("unmarked").ok("GET tokens/self", "")
 	mint("unmarked", "another").ok("GET tokens/self", "")
-	a.ok("POST tokens/revoke", `{"id": "unmarked"}`)
+	a.fails("invalid", "POST tokens/revoke", `{"id": "unmarked"}`)
+	a.ok("POST tokens/revoke", `{"id": "unmarked", "exact": true}`)
 	mint("unmarked").fails("unauthenticated", "GET tokens/self", "")
 }
 

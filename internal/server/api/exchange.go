@@ -64,9 +64,9 @@ func (x *exchange) setPosition(p wal.Position) {
 	x.w.Header().Set(PositionHeader, strconv.FormatUint(uint64(p), 10))
 }
 
-// position reads a parameter, which is zero if it is absent.
+// position reads a parameter, which is zero if it is absent or names no position.
 func (x *exchange) position(name string) (wal.Position, error) {
-	if x.query.Get(name) == "" {
+	if x.query.Get(name) == "" || (name == "since" && x.query.Get(name) == anyPosition) {
 		return 0, nil
 	}
 	n, err := strconv.ParseUint(x.query.Get(name), 10, 64)

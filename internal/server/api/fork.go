@@ -44,7 +44,7 @@ func (n NewFork) options(x *exchange, child *access.Caller) (o fork.Options, sec
 		return o, nil, invalid("lifetime_seconds must be from 1 to %d, or be left out", int64(wal.MaxLifetimeSeconds))
 	}
 	if n.Settings != nil {
-		if o.Settings, err = n.Settings.check(); err != nil {
+		if o.Settings, err = x.checkSettings(*n.Settings); err != nil {
 			return o, nil, err
 		}
 	}
@@ -110,6 +110,9 @@ func createFork(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if err := x.checkPublishing(child, options.Settings); err != nil {
+		return err
+	}
 	if err := cost.Of(x.ctx).Reserve("fork", forkBytes); err != nil {
 		return err
 	}
@@ -150,6 +153,10 @@ func listForks(x *exchange) error {
 		return err
 	}
 	defer snap.Release()
+	if fork.ListIsPartial(snap.State) && !x.flag("partial") {
+		return problem(http.StatusConflict, "an older build has forgotten earlier names of this repository, so some of its forks cannot be found; "+
+			"to list the rest, add ?partial=true, or give kedge repo forks --partial")
+	}
 	if err := cost.Of(x.ctx).Reserve("forks", forkBytes); err != nil {
 		return err
 	}

@@ -9,12 +9,15 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/git/gittest"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -47,6 +50,11 @@ func TestGeneratedDiffsAreGits(t *testing.T) {
 		s.Commit(name, "", "", tree)
 		s.Commit(name, "", "", g.Change(tree, 1+g.IntN(60)))
 	})
+	// No branch's own rules apply to its diff.
+	os.MkdirAll(filepath.Join(r.Dir, ".git/info"), 0o777)
+	if err := os.WriteFile(filepath.Join(r.Dir, ".git/info/attributes"), []byte("* !diff\n"), 0o666); err != nil {
+		t.Fatal(err)
+	}
 	for _, name := range names {
 		r.Git("checkout", "-qf", name)
 		for query, option := range map[string]string{"": "--no-renames", "&renames": "-M"} {
@@ -58,7 +66,7 @@ func TestGeneratedDiffsAreGits(t *testing.T) {
 						paths = f.OldPath + "\x00" + paths
 						count += "\x00"
 					}
-					raw += fmt.Sprintf(":%06s %06s %s %s \x00%s", f.Old.Mode, f.New.Mode, f.Old.ID, f.New.ID, paths)
+					raw += fmt.Sprintf(":%06s %06s %s %s \x00%s", f.Old.Mode, f.New.Mode, hashtest.Hash.Hex(f.Old.ID), hashtest.Hash.Hex(f.New.ID), paths)
 					counts += count + paths
 					// Git shows a change between a file and a link as two, though it counts one.
 					if f.Status != "modified" || f.Old.Mode[:2] == f.New.Mode[:2] {

@@ -100,11 +100,10 @@ func TestAliasOfAFullNameIsNotMoved(t *testing.T) {
 	a.fails("protected", protecting, `{"protections": `+protections+`}`)
 }
 
-// The log accepts these in format 7, so only the receiver refuses them.
-func TestAliasOfAFullNameIsRefusedBelowLevel8(t *testing.T) {
+func TestAliasOfAFullNameIsRefused(t *testing.T) {
 	t.Parallel()
 	const protections, alias = `{"protections": [{"pattern": "main", "writers": ["bot"]}]}`, "refs/heads/refs/heads/main"
-	c := testcluster.Start(t, testcluster.Config{Level: 7})
+	c := testcluster.Start(t, testcluster.Config{})
 	a := caller{t, c.Servers[0], c.Token}
 	agent := a.with(c.Mint(auth.Grant{Subject: "agent", Repos: []string{"*"}, Access: auth.Write}))
 	first, second := a.create().ID, a.commit("main", "f", "x").ID

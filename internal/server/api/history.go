@@ -78,7 +78,7 @@ type Change struct {
 // A Diff is a page of changes. From is zero for a commit with no parent.
 type Diff struct {
 	Page
-	From  git.ID   `json:"from"`
+	From  string   `json:"from"`
 	To    git.ID   `json:"to"`
 	Files []Change `json:"files"`
 	// MissesRenames says that some may be shown as a deletion and an addition.
@@ -114,7 +114,7 @@ func diffPage(x *exchange, r *browse.Repository, from, to browse.Commit, renames
 	if err != nil {
 		return Diff{}, err
 	}
-	answer := Diff{pageOf(r, d.Changes, d.More, func(c browse.Change) string { return c.Path }), from.ID, to.ID, []Change{}, d.MissesRenames}
+	answer := Diff{pageOf(r, d.Changes, d.More, func(c browse.Change) string { return c.Path }), r.Hash().Hex(from.ID), to.ID, []Change{}, d.MissesRenames}
 	for _, c := range d.Changes {
 		answer.Files = append(answer.Files, Change{
 			Path: c.Path, OldPath: c.OldPath, Status: c.Status(), Old: entryOf(c.Old), New: entryOf(c.New),

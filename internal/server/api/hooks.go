@@ -87,7 +87,7 @@ func createHook(x *exchange) error {
 			return wal.Entry{}, refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
 		}
 		hook.ID, err = webhook.Mark(x.ctx, x.Bucket, s)
-		return wal.Entry{Subscribe: &wal.Subscribe{Hook: hook}, Needs: []string{s.Repo.HookKey(hook.ID)}}, err
+		return wal.Entry{Subscribe: &wal.Subscribe{Hook: hook}}, err
 	}))
 	if err != nil {
 		return err

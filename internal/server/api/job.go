@@ -72,9 +72,11 @@ func streamJob[Report any](x *exchange, work job[Report], send func(line []byte)
 	ctx, cancel := x.untilStopped()
 	defer cancel()
 	var report Report
-	err := guard.Run(func() (err error) { // The ticks must stop, or they would write to a request that has ended.
-		report, err = work(ctx, func(text string) { say(JobLine[Report]{Progress: x.hideAncestors(text)}) })
-		return err
+	err := guard.Run(func() error { // The ticks must stop, or they would write to a request that has ended.
+		return x.Gate.UntilRevoked(ctx, x.grant, func(ctx context.Context) (err error) {
+			report, err = work(ctx, func(text string) { say(JobLine[Report]{Progress: x.hideAncestors(text)}) })
+			return err
+		})
 	})
 	if err != nil && x.working.Err() != nil {
 		err = errStopping

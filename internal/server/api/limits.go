@@ -1,11 +1,13 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 
 	"kedge.dev/kedge/internal/base/hangup"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/server/revocation"
@@ -48,10 +50,10 @@ func changeLimits(x *exchange) error {
 	if err := hangup.Check(x.ctx); err != nil {
 		return err
 	}
-	return x.Gate.InFlight.Send(x.grant, func() error { return setLimits(x, request) })
+	return x.Gate.InFlight.Send(x.ctx, func(ctx context.Context) error { return setLimits(ctx, x, request) }, x.grant)
 }
 
-func setLimits(x *exchange, request LimitChange) error {
+func setLimits(ctx context.Context, x *exchange, request LimitChange) error {
 	if err := x.Gate.Recheck(x.ctx, x.grant); err != nil {
 		return err
 	}
@@ -65,6 +67,7 @@ func setLimits(x *exchange, request LimitChange) error {
 	} else if errors.Is(err, limit.ErrChanged) {
 		return problem(http.StatusConflict, "%v", err)
 	} else if err != nil {
+		propose.ReportUndecided(ctx, x.Gate.Limits.Settle)
 		return fmt.Errorf("%w: %w", replica.ErrUnknown, err)
 	}
 	return nil

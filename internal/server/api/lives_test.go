@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/webhook"
@@ -187,7 +188,7 @@ func TestEveryBeginningAndEndOfARepositoryGivesItsEvent(t *testing.T) {
 	c, admins := start(t, 2, "--webhook-private")
 	other := testcluster.Start(t, testcluster.Config{})
 	addBase := func(admin caller) {
-		admin.ok("PUT repos/base/web", "")
+		admin.ok("PUT repos/base/web", fmt.Sprintf(`{"object_format": "%v"}`, hashtest.Hash))
 		admin.ok("POST repos/base/web/commits", commitBody("main", "a", "1"))
 	}
 	addBase(admins[0])

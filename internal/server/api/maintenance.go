@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// collectCall asks the primary to collect. The client's token has been checked, and does not travel.
+	// collectCall asks the primary to collect. The client's token has been checked, and only its id travels.
 	collectCall = "collect"
 	// maxJobLineBytes has room for a purge's report on a million forks.
 	maxJobLineBytes = 256 << 20
@@ -62,6 +62,7 @@ func collect(x *exchange, c collection) error {
 	if err := requireLog(x); err != nil {
 		return err
 	}
+	c.Lineage = x.grant.Lineage()
 	if relayed, err := relayToPrimary(x, c); relayed {
 		return err
 	}
@@ -76,6 +77,8 @@ type collection struct {
 	BreakClones bool
 	// Purge, unless nil, makes it a purgeCall.
 	Purge *maintain.PurgeRequest `json:",omitempty"`
+	// Lineage is that of the client's token, so that the server which does the work can tell when that is revoked.
+	Lineage []string
 }
 
 func (c collection) call() string {
@@ -115,6 +118,9 @@ func (h *Handler) collectForPeer(ctx context.Context, from cluster.Member, body 
 	ctx = h.AsUpkeep(ctx)
 	defer cost.Of(ctx).Pause()
 	x := &exchange{Handler: h, ctx: ctx, r: &http.Request{Pattern: c.call(), URL: &url.URL{Path: string(c.Repo)}}}
+	if last := len(c.Lineage) - 1; last >= 0 {
+		x.grant = &auth.Grant{ID: c.Lineage[last], Parents: c.Lineage[:last]}
+	}
 	work := func(ctx context.Context, progress func(string)) (any, error) {
 		report, err := h.collector(c)(ctx, progress)
 		if errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, replica.ErrUnconfirmed) || errors.Is(err, replica.ErrUnknown) {

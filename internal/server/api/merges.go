@@ -43,6 +43,21 @@ type Mergeable struct {
 	Position wal.Position `json:"position"`
 	Ref      string       `json:"ref"`
 	Tree     git.ID       `json:"tree"`
+	NoChange
+}
+
+// NoChange is zero unless a landing has left its branch as it was.
+type NoChange struct {
+	Unchanged bool `json:"unchanged,omitempty"`
+	// LandedAs is the commit by which the branch already had the source. It is zero if the source merely changes no file.
+	LandedAs git.ID `json:"landed_as,omitzero"`
+}
+
+func noChangeOf(why *wal.NoChange) NoChange {
+	if why == nil {
+		return NoChange{}
+	}
+	return NoChange{Unchanged: true, LandedAs: why.LandedAs}
 }
 
 func createMerge(x *exchange) error {
@@ -85,7 +100,7 @@ func createMerge(x *exchange) error {
 		revision := cmp.Or(landing.WaitingRef, request.Source)
 		commit, err := r.Resolve(revision)
 		if err == nil {
-			commit, err = sourceAsMeant(r, sourceSince, revision, commit, x.mayRace() && !request.WaitForChecks)
+			err = checkSource(r, sourceSince, revision, commit, request.WaitForChecks)
 		}
 		if err != nil {
 			return err
@@ -106,16 +121,18 @@ func createMerge(x *exchange) error {
 		case source == x.caller:
 			err = landFrom(r)
 		default:
-			err = browse.Read(x.ctx, source, 0, fromFork(x, r, request, sourceSince > 0, landFrom))
+			err = browse.Read(x.ctx, source, 0, fromFork(x, r, request, landFrom))
 		}
-		return accepted(result.Position, result.ID), c.explain(err)
+		receipt := accepted(result.Position, result.ID)
+		receipt.NoChange = result.NoChange
+		return receipt, c.explain(err)
 	}
 	if request.DryRun {
 		if _, err := applyOrReplay(x, c, wal.Request{}); err != nil {
 			return err
 		}
 		x.setPosition(result.Position)
-		return x.reply(http.StatusOK, Mergeable{result.Position, request.Target, result.Tree})
+		return x.reply(http.StatusOK, Mergeable{result.Position, request.Target, result.Tree, noChangeOf(result.NoChange)})
 	}
 	receipt, err := answerChange(x, c)
 	switch {
@@ -124,16 +141,14 @@ func createMerge(x *exchange) error {
 	case request.WaitForChecks:
 		return x.reply(http.StatusAccepted, Logged{receipt.Verdict.Position})
 	}
-	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New})
+	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New, noChangeOf(receipt.NoChange)})
 }
 
 // fromFork adapts landFrom to a source in another log.
-func fromFork(x *exchange, target *browse.Repository, m NewMerge, isDated bool, landFrom func(*browse.Repository) error) func(*browse.Repository) error {
+func fromFork(x *exchange, target *browse.Repository, m NewMerge, landFrom func(*browse.Repository) error) func(*browse.Repository) error {
 	return func(fork *browse.Repository) error {
-		if !isDated || !x.mayRace() { // A caller's own position may be older than the source's.
-			if err := checkForksSource(x, target, fork, m); err != nil {
-				return err
-			}
+		if err := checkForksSource(x, target, fork, m); err != nil {
+			return err
 		}
 		err := landFrom(fork)
 		if moved, ok := errors.AsType[*Error](err); ok && moved.Position > 0 {
@@ -143,36 +158,40 @@ func fromFork(x *exchange, target *browse.Repository, m NewMerge, isDated bool, 
 	}
 }
 
-// sourceAsMeant keeps a request that names a position from landing what its source has gained since.
-// If it may race it lands what the source was then, and otherwise it is refused.
-func sourceAsMeant(r *browse.Repository, since wal.Position, revision string, now browse.Commit, mayRace bool) (browse.Commit, error) {
+// checkSource keeps a request that names a position from landing what its source has gained since.
+// A client that is still waiting is told the commit that it meant, unless the landing would wait on its branch.
+func checkSource(r *browse.Repository, since wal.Position, revision string, now browse.Commit, waits bool) error {
 	if since == 0 {
-		return now, nil
+		return nil
 	}
+	refused := sourceMoved(r)
 	if r.Now.Log.Deleted > since {
-		return now, sourceMoved(r)
+		return refused
 	}
 	if moved, err := browse.MayHaveMoved(r, revision, since); !moved || err != nil {
-		return now, err
+		return err
 	}
-	then, err := r.ResolveEarlier(revision, since)
-	if errors.Is(err, browse.ErrNotFound) || errors.Is(err, history.ErrExpired) || (err == nil && then.ID != now.ID && !mayRace) {
-		return now, sourceMoved(r)
+	switch then, err := r.ResolveEarlier(revision, since); {
+	case errors.Is(err, browse.ErrNotFound), errors.Is(err, history.ErrExpired):
+	case err != nil, then.ID == now.ID:
+		return err
+	case !waits:
+		refused.Overtaken, refused.Source = true, then.ID.String()
 	}
-	return then, err
+	return refused
 }
 
-func sourceMoved(r *browse.Repository) error {
+func sourceMoved(r *browse.Repository) *Error {
 	e := refusal(wal.Verdict{Code: wal.Moved, Position: r.Position})
 	e.Message = "the source has moved since the position that the request names"
 	return e
 }
 
-// checkForksSource is sourceAsMeant for a source in another log, of which no position is named. It is known to have
+// checkForksSource is checkSource for a source in another log, of which no position is named. It is known to have
 // moved only if an earlier value of it has been landed since, as by a copy of this request.
 func checkForksSource(x *exchange, target, fork *browse.Repository, m NewMerge) error {
 	since, _ := x.position("since") // bind has checked it.
-	if _, err := git.ParseID(m.Source); err == nil || since == 0 || since >= target.Now.Changed {
+	if _, isID := fork.Hash().ParseID(m.Source); isID || since == 0 || since >= target.Now.Changed {
 		return nil
 	}
 	// If the name was deleted, and forked anew after the position, the values of the source that was meant are gone with it.
@@ -220,7 +239,7 @@ func formerAncestors(r *browse.Repository, revision, steps string, values map[gi
 
 // landingOf returns all of a landing but its source.
 func landingOf(x *exchange, m NewMerge) (r land.Request, err error) {
-	r = land.Request{Change: land.Change{Branch: m.Target, Old: m.Old, Message: m.Message}, Options: m.Options, DryRun: m.DryRun, MayRace: x.mayRace()}
+	r = land.Request{Change: land.Change{Branch: m.Target, Old: m.Old, Message: m.Message}, Options: m.Options, DryRun: m.DryRun}
 	if m.Source == "" || !land.IsBranch(m.Target) {
 		return r, invalid("a landing needs a source, and a branch for its target")
 	}

@@ -66,7 +66,7 @@ func TestProtectedRefIsNotMadeBehindAPlantedOne(t *testing.T) {
 	bot.ok(postRefs, creating("refs/tags/stable-1", first))
 	bot.ok(postRefs, forcing("stable-1", first, second))
 	backup := a.ok("GET "+web+"/bundle", "")
-	a.ok(keeping, `{"protections": [{"pattern": "stable-*", "no_force": true}]}`)
+	a.ok(keeping, `{"protections": [{"pattern": "stable-*", "no_force": true, "no_delete": false}]}`)
 	a.ok(postRefs, fmt.Sprintf(`{"updates": [{"ref": "stable-1", "old": "%s", "delete": true}]}`, second))
 	a.ok("PUT "+web+"/bundle", backup)
 }

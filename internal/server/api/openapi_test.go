@@ -109,6 +109,7 @@ var bodies = map[string]any{
 	"ReportLine": JobLine[maintain.Report]{}, "VerificationLine": JobLine[verify.Verification]{},
 	"NewSharedHook": NewSharedHook{}, "SharedHook": SharedHook{}, "SharedHooks": SharedHooks{}, "UsagePage": usage.Page{},
 	"RepoName": Name{}, "EndedMirror": EndedMirror{}, "MirrorSource": MirrorSource{},
+	"DroppedValues": DroppedValues{}, "DroppedValue": DroppedValue{},
 	"Deletions": Deletions{}, "Undelete": Undelete{}, "Undeleted": Undeleted{}, "Limits": Limits{}, "LimitChange": LimitChange{},
 	"SweepReportLine": JobLine[maintain.SweepReport]{}, "Purge": purgeRequest{}, "PurgeReportLine": JobLine[maintain.PurgeReport]{},
 }
@@ -119,7 +120,7 @@ func TestOpenAPISchemasAreTheTypes(t *testing.T) {
 		c.compare(name, schema{Ref: name}, reflect.TypeOf(body))
 	}
 	for name := range c.schemas {
-		if !c.reached[name] {
+		if !c.reached[name] && name != "Since" { // That is a parameter's.
 			t.Errorf("the schema %s belongs to no type in bodies", name)
 		}
 	}

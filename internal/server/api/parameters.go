@@ -7,9 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
-	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
@@ -19,20 +17,8 @@ const keyHeader = "Idempotency-Key"
 // finalHeader asks that even a refusal for a limit or for access be the key's answer, so that no copy of the request can apply after it.
 const finalHeader = "Idempotency-Final"
 
-// raceHeader says that a request's since is one that its client has read by itself, and that the caller has not chosen.
-const raceHeader = "Kedge-May-Race"
-
-func (x *exchange) mayRace() bool { return x.r.Header.Get(raceHeader) == "true" }
-
-// seenHeader repeats the Date of the last answer that a client had when it sent the request. A quiet log's position does not show its age.
-const seenHeader = "Kedge-Seen-At"
-
-// mayOverwrite is mayRace for a request that would destroy what it passes. Once it is old, its position binds it.
-// So a wrong clock costs only the refusal of a request that has lost a race.
-func (x *exchange) mayOverwrite() bool {
-	seen, err := http.ParseTime(x.r.Header.Get(seenHeader))
-	return x.mayRace() && (err != nil || time.Since(seen) < wal.LandingLifetime)
-}
+// anyPosition is the since of a caller who names no position, on purpose.
+const anyPosition = "any"
 
 // A valueCheck says which values a parameter may have.
 type valueCheck struct {
@@ -49,6 +35,9 @@ var (
 		n, err := strconv.ParseInt(value, 10, 64)
 		return err == nil && n > 0
 	}, "a whole number from 1 up"}
+	positionOrAny = valueCheck{func(value string) bool {
+		return value == anyPosition || positive.passes(value)
+	}, "a position from 1 up, or " + anyPosition}
 	lineRange = valueCheck{func(value string) bool {
 		_, ok := browse.ParseLines(value)
 		return ok
@@ -60,6 +49,8 @@ var valueChecks = map[string]*valueCheck{
 	"dry_run":        &boolean,
 	"break_clones":   &boolean,
 	"keep_namesakes": &boolean,
+	"free_name":      &boolean,
+	"pause":          &boolean,
 	"merge_base":     &boolean,
 	"stream":         &boolean,
 	"renames":        &boolean,
@@ -68,10 +59,11 @@ var valueChecks = map[string]*valueCheck{
 	"ignore_case":    &boolean,
 	"lfs":            &boolean,
 	"purged":         &boolean,
+	"partial":        &boolean,
 	"by_owner":       &boolean,
 	"limit":          &positive,
 	"at":             &positive,
-	"since":          &positive,
+	"since":          &positionOrAny,
 	"lines":          &lineRange,
 	"order":          {func(value string) bool { return value == "asc" || value == "desc" }, "asc or desc"},
 }
@@ -119,12 +111,9 @@ func checkChangeHeaders(header http.Header, takesKey bool) error {
 			return invalid("a change takes no %s: give old, revision, since or free_since as its condition", name)
 		}
 	}
-	for _, name := range []string{finalHeader, raceHeader} {
-		if header[name] != nil && !slices.Equal(header[name], []string{"true"}) {
-			return invalid("%s must be true, or be left out", name)
-		}
-	}
 	switch {
+	case header[finalHeader] != nil && !slices.Equal(header[finalHeader], []string{"true"}):
+		return invalid("%s must be true, or be left out", finalHeader)
 	case header[keyHeader] != nil && !takesKey:
 		return invalid("this route takes no %s: only changes of refs and commits do", keyHeader)
 	case slices.Contains(header[keyHeader], ""):

@@ -10,7 +10,7 @@ import (
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
-// purgeCall is collectCall for a purge. It has its own name, so that no older server takes it for a collection.
+// purgeCall is collectCall for a purge.
 const purgeCall = "purge"
 
 type purgeRequest struct {
@@ -32,8 +32,10 @@ func purgeObjects(x *exchange) error {
 		id, err := git.ParseID(text)
 		switch {
 		case err != nil || id.IsZero():
-			return invalid("%.100q is not a full object id, of 40 hex digits", text)
-		case id == git.Hash(git.TypeBlob, nil) || id == git.Hash(git.TypeTree, nil):
+			return invalid("%.100q is not a full object id, of 40 or 64 hex digits", text)
+		case id.Hash() == git.SHA256 && x.caller.Format() < wal.Format9:
+			return otherHash(git.SHA1.Admit(id))
+		case id == id.Hash().Sum(git.TypeBlob, nil) || id == id.Hash().Sum(git.TypeTree, nil):
 			return invalid("%v is the empty file or folder, which holds no secret, and which later commits will need", id)
 		}
 		purge.Objects = append(purge.Objects, id)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -119,8 +118,7 @@ type change struct {
 func makeChange(x *exchange, c change) (*wal.Receipt, error) {
 	for _, name := range c.refs {
 		if !x.grant.MayWrite(name) {
-			e := problem(http.StatusForbidden, "the token may only write refs that start with %s",
-				strings.Join(x.grant.RefPrefixes, " or "))
+			e := problem(http.StatusForbidden, "%s", x.grant.OnlyWrites())
 			e.Ref = name
 			return nil, e
 		}
@@ -215,16 +213,17 @@ func (c change) explain(err error) error {
 		return c.landingRefusal(refused)
 	}
 	refused, isRefusal := errors.AsType[*push.Refusal](err)
-	switch {
+	switch lost := isRefusal && (refused.Verdict.Code == wal.Moved || refused.Verdict.Code == wal.OtherHash); {
 	case !isRefusal:
 		return err
-	case refused.Verdict.Code == wal.Moved && c.anyOld:
+	case lost && c.anyOld:
 		return replica.ErrOvertaken
-	case refused.Verdict.Code == wal.Moved:
+	case lost:
 		e := c.refusal(refused.Verdict)
 		e.Message = refused.Reason
 		return e
-	case refused.Verdict.Position > 0, errors.Is(err, push.ErrDeleted), refused.Verdict.Code == wal.ProtectedFromShadow:
+	case refused.Verdict.Position > 0, errors.Is(err, push.ErrDeleted), refused.Verdict.Code == wal.ProtectedFromShadow,
+		refused.Verdict.Code == wal.ProtectedFromDelete:
 		return c.refusal(refused.Verdict)
 	}
 	e := problem(http.StatusUnprocessableEntity, "%s", refused.Reason)
@@ -237,5 +236,6 @@ func (c change) explain(err error) error {
 func (c change) refusal(v wal.Verdict) *Error {
 	e := refusal(v)
 	e.Ref = c.refs[v.Update]
+	e.Overtaken = c.isCommit && v.Code == wal.Outdated
 	return e
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -103,7 +104,7 @@ func TestCommitFromAStaleBaseOverwritesNothing(t *testing.T) {
 		}
 	}
 	a.fails("conflict", commits, fmt.Sprintf(`{"branch": "main", "old": "%s", "base": "%s", "message": "m", "files": [%s]}`, tip, base, write("gone")))
-	a.fails("not_found", commits, body(strings.Repeat("1", 40), write("new")))
+	a.fails("not_found", commits, body(hashtest.Hex("1"), write("new")))
 	equal(t, "main", a.value("main"), tip)
 
 	a.ok(commits, body(base, remove("dir/kept"), write("dir/new"), write("README")))

@@ -87,7 +87,7 @@ func TestRelayedCollectionOutlastsThePrimary(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				upkeep, caller := newUpkeep(t, 0)
-				h := &Handler{Config: Config{Maintain: upkeep, Peers: c.primary, Log: slog.Default()}, working: t.Context()}
+				h := &Handler{Config: Config{Gate: new(access.Gate), Maintain: upkeep, Peers: c.primary, Log: slog.Default()}, working: t.Context()}
 				answer := httptest.NewRecorder()
 				x := &exchange{Handler: h, ctx: t.Context(), r: httptest.NewRequest(http.MethodPost, "/", nil), w: reply.NewWriter(answer), caller: caller}
 				if relayed, err := relayToPrimary(x, collection{Repo: caller.Repo()}); !relayed || err != nil {
@@ -118,7 +118,7 @@ func TestCollectionThatOutlastsThePrimaryDoesNotWaitForMarksAgain(t *testing.T) 
 			t.Fatal(err)
 		}
 		time.Sleep(retain - 3*keepAliveGap + 3*time.Second)
-		h := &Handler{Config: Config{Maintain: upkeep, Peers: failingPrimary{paused: true}, Log: slog.Default()}, working: t.Context()}
+		h := &Handler{Config: Config{Gate: new(access.Gate), Maintain: upkeep, Peers: failingPrimary{paused: true}, Log: slog.Default()}, working: t.Context()}
 		answer, begun := httptest.NewRecorder(), time.Now()
 		x := &exchange{Handler: h, ctx: t.Context(), r: httptest.NewRequest(http.MethodPost, "/", nil), w: reply.NewWriter(answer), caller: caller}
 		_, err = relayToPrimary(x, collection{Repo: caller.Repo()})

@@ -2,20 +2,16 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net/http"
-	"time"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/clock"
-	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
 // A Repo describes a repository.
@@ -29,10 +25,12 @@ type Repo struct {
 	// Parent is what it was forked from, if anything.
 	Parent        wal.Repo `json:"parent,omitempty"`
 	DefaultBranch string   `json:"default_branch"`
-	Refs          int64    `json:"refs"`
-	Packs         int      `json:"packs"`
-	Bytes         int64    `json:"bytes"`
-	Settings      Settings `json:"settings"`
+	// ObjectFormat is absent while the first push may choose it.
+	ObjectFormat *git.Hash `json:"object_format,omitempty"`
+	Refs         int64     `json:"refs"`
+	Packs        int       `json:"packs"`
+	Bytes        int64     `json:"bytes"`
+	Settings     Settings  `json:"settings"`
 	// LifetimeSeconds is how long after it was made a fork is deleted, if it is.
 	LifetimeSeconds int64 `json:"lifetime_seconds,omitempty"`
 	// Advice says what an owner should do, if lists of refs have grown long.
@@ -47,6 +45,8 @@ type Repo struct {
 type NewRepo struct {
 	Name     string    `json:"name,omitempty"`
 	Settings *Settings `json:"settings,omitempty"`
+	// ObjectFormat, if absent, is left to the first push.
+	ObjectFormat *git.Hash `json:"object_format,omitempty"`
 }
 
 // A Logged answer says where in the log a change was made.
@@ -73,8 +73,11 @@ func sendRepo(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
 		repo := Repo{
 			Name: r.Now.Repo, Position: r.Now.Position, Oldest: r.Oldest(), DefaultBranch: r.DefaultBranch(),
-			Refs: r.Now.RefStats.Count, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: settingsOf(r.Now.Settings), Advice: r.Advice(),
+			Refs: r.Now.RefStats.Count, Packs: len(r.Now.Packs), Bytes: r.Now.Bytes(), Settings: presentSettings(r.Now.State), Advice: r.Advice(),
 			ID: idOf(r.Now.Identity().Origin()), ExactDefaultBranch: charset.Exact(r.DefaultBranch()), LifetimeSeconds: r.Now.Descent.LifetimeSeconds,
+		}
+		if !r.Now.HashIsOpen() {
+			repo.ObjectFormat = new(r.Hash())
 		}
 		if lost := r.Now.KnownLoss(x.ctx); lost != nil {
 			repo.Damage = lost.ForClient()
@@ -116,7 +119,7 @@ func createAs(x *exchange, request NewRepo) (err error) {
 	}
 	var settings wal.Settings
 	if request.Settings != nil {
-		if settings, err = request.Settings.check(); err != nil {
+		if settings, err = x.checkSettings(*request.Settings); err != nil {
 			return err
 		}
 		if need(x.grant.Access) < admin {
@@ -126,11 +129,18 @@ func createAs(x *exchange, request NewRepo) (err error) {
 			return err
 		}
 	}
+	hash, shown := request.ObjectFormat, request.ObjectFormat
+	if x.caller.Format() < wal.Format9 {
+		if hash != nil && *hash != git.SHA1 {
+			return &Error{Status: http.StatusConflict, Code: "format_level", Message: push.ErrHashLevel.Error()}
+		}
+		hash, shown = nil, new(git.SHA1)
+	}
 	verdict, err := x.propose(func(s *wal.State) (wal.Entry, error) {
 		if s.Life == wal.Alive {
 			return wal.Entry{}, refusal(wal.Verdict{Code: wal.Exists, Position: s.Position})
 		}
-		return wal.Entry{Create: &wal.Create{Settings: settings}}, x.noteLifetime(s, settings)
+		return wal.Entry{Create: &wal.Create{Settings: settings, Hash: hash}}, x.noteLifetime(s, settings)
 	})
 	if err != nil {
 		return err
@@ -140,46 +150,7 @@ func createAs(x *exchange, request NewRepo) (err error) {
 	created := Repo{
 		Name: x.caller.Repo(), Position: verdict.Position, Oldest: verdict.Position,
 		ID:            idOf(wal.Incarnation{Repo: x.caller.Repo(), Born: verdict.Position}),
-		DefaultBranch: cmp.Or(settings.DefaultBranch, git.DefaultBranch), Settings: settingsOf(settings),
+		DefaultBranch: cmp.Or(settings.DefaultBranch, git.DefaultBranch), Settings: settingsOf(settings), ObjectFormat: shown,
 	}
 	return x.reply(http.StatusCreated, created)
-}
-
-// exclusiveAttempts bounds the tries of a deletion that must directly follow its snapshot. Logged refusals can overtake every one.
-const exclusiveAttempts = 8
-
-func deleteRepo(x *exchange) error {
-	if err := x.Maintain.AwaitRoom(x.ctx, x.caller); err != nil {
-		return err
-	}
-	attempts, began := 0, time.Now()
-	// A try that is overtaken takes a position too. Without a random pause, two deletions would overtake each other in turn.
-	take := func(ctx context.Context) (*replica.Snapshot, error) {
-		if attempts > 0 {
-			clock.Sleep(ctx, random.Below(min(2*time.Since(began), time.Second)+1))
-		}
-		return x.caller.ReadToWrite(ctx)
-	}
-	verdict, err := x.proposeFrom(take, ifAlive(func(s *wal.State) (wal.Entry, error) {
-		if !s.RoomForPartingHooks() {
-			full := refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
-			full.Message = "too many webhooks of this name's deleted repositories have events left: delete this repository's webhooks first"
-			return wal.Entry{}, full
-		}
-		if !s.Log.RoomForDeletion() {
-			full := refusal(wal.Verdict{Code: wal.Full, Position: s.Position})
-			full.Message = "the name has been deleted too often; it can be again once earlier deletions have left the retention window"
-			return wal.Entry{}, full
-		}
-		e, err := x.caller.Deletion(s, x.mayOverwrite())
-		attempts++
-		if err == nil && e.Delete.Exclusive && attempts > exclusiveAttempts {
-			err = &access.Denial{Cause: access.Conflict, Reason: "the repository is too busy to delete at a position; stop its writers, or add the header " + raceHeader}
-		}
-		return e, err
-	}))
-	if err != nil {
-		return err
-	}
-	return x.reply(http.StatusOK, Logged{verdict.Position})
 }

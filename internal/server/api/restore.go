@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"regexp"
@@ -43,6 +44,9 @@ func consentToRestore(x *exchange) error {
 	if err := cmp.Or(x.decodeNothing(), errTicket, errSince); err != nil {
 		return err
 	}
+	if x.query.Get("since") == anyPosition {
+		return invalid("a consent is to the changes up to a position: give that of the last answer as since")
+	}
 	if seen > 0 {
 		_, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
 			if s.Restores.Waiting.Ticket != ticket || seen > s.Position {
@@ -74,6 +78,17 @@ func restoreBundle(x *exchange) error {
 	}
 	if err != nil {
 		return err
+	}
+	if request.Ticket == "" { // With a ticket, the consent names the position.
+		now, err := x.caller.Position(x.ctx)
+		if err != nil {
+			return err
+		}
+		if !x.namesSeen(now) { // A name with no repository gets 404 first.
+			return x.browse(func(r *browse.Repository) error {
+				return needsPosition(r.Now.Position, "replaces the repository's refs", fmt.Sprint("since=", r.Now.Position))
+			})
+		}
 	}
 	request.Exclusive = since > 0 && request.Ticket == ""
 	if request.Ticket != "" {

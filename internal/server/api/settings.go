@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
@@ -66,7 +67,6 @@ type Mirror struct {
 type MirrorSource struct {
 	ID              string       `json:"id,omitempty"`
 	Position        wal.Position `json:"position,omitempty"`
-	Credentials     string       `json:"credentials,omitempty"`
 	LifetimeSeconds int64        `json:"lifetime_seconds,omitempty"`
 }
 
@@ -75,12 +75,14 @@ func MirrorOf(m *wal.Mirror) *Mirror {
 	if m == nil {
 		return nil
 	}
-	return &Mirror{Of: m.Of, State: m.State, Only: m.Only, Except: m.Except, Source: MirrorSource(m.Source)}
+	source := MirrorSource{ID: m.Source.ID, Position: m.Source.Position, LifetimeSeconds: m.Source.LifetimeSeconds}
+	return &Mirror{Of: m.Of, State: m.State, Only: m.Only, Except: m.Except, Source: source}
 }
 
 // Logged undoes [MirrorOf].
 func (m Mirror) Logged() wal.Mirror {
-	return wal.Mirror{Of: m.Of, State: m.State, Only: m.Only, Except: m.Except, Source: wal.MirrorSource(m.Source)}
+	source := wal.MirrorSource{ID: m.Source.ID, Position: m.Source.Position, LifetimeSeconds: m.Source.LifetimeSeconds}
+	return wal.Mirror{Of: m.Of, State: m.State, Only: m.Only, Except: m.Except, Source: source}
 }
 
 // noteLifetime comes before the entry in which a mirror gives a lifetime, as it does before a fork's.
@@ -96,7 +98,7 @@ func (m Mirror) Check() (_ *wal.Mirror, err error) {
 	if !slices.Contains([]string{wal.MirrorChecking, wal.MirrorActive, wal.MirrorFinished}, m.State) {
 		return nil, invalid("a mirror's state is checking, active or finished")
 	}
-	if s := m.Source; len(s.ID)+len(s.Credentials) > maxSourceBytes || s.LifetimeSeconds < 0 || s.LifetimeSeconds > wal.MaxLifetimeSeconds {
+	if s := m.Source; len(s.ID) > maxSourceBytes || s.LifetimeSeconds < 0 || s.LifetimeSeconds > wal.MaxLifetimeSeconds {
 		return nil, invalid("a mirror's source is not one that kedge mirror has recorded")
 	}
 	patterns := slices.Concat(m.Only, m.Except)
@@ -112,7 +114,7 @@ func (m Mirror) Check() (_ *wal.Mirror, err error) {
 	return new(m.Logged()), nil
 }
 
-// An Expiry deletes the branches under a prefix that have had no push for a time.
+// An Expiry deletes the branches under a prefix that have had no push for a time. The prefix matches whole names, as a view does.
 type Expiry struct {
 	Prefix  string `json:"prefix"`
 	Seconds int64  `json:"seconds"`
@@ -123,14 +125,17 @@ func (e Expiry) check() (wal.Expiry, error) {
 	if err != nil || e.Prefix == "" || !strings.HasPrefix(prefix, "refs/heads/") || e.Seconds <= 0 {
 		return wal.Expiry{}, invalid("an expiry needs a prefix of branches, and a positive number of seconds")
 	}
-	return wal.Expiry{Prefix: strings.TrimSuffix(prefix, "*"), Seconds: e.Seconds}, nil
+	return wal.Expiry{Prefix: strings.TrimSuffix(prefix, "*"), Seconds: e.Seconds, Whole: isWhole(e.Prefix)}, nil
 }
+
+func isWhole(prefix string) bool { return auth.ParseView(prefix).Name != "" }
 
 // A Protection restricts updates to the refs that match a pattern.
 type Protection struct {
-	Pattern  string   `json:"pattern"`
-	NoForce  bool     `json:"no_force"`
-	NoDelete bool     `json:"no_delete"`
+	Pattern string `json:"pattern"`
+	NoForce bool   `json:"no_force"`
+	// NoDelete defaults to NoForce. An answer always has it.
+	NoDelete *bool    `json:"no_delete,omitempty"`
 	Writers  []string `json:"writers,omitzero"`
 	// LandingsOnly refuses pushes to the refs once they exist.
 	LandingsOnly bool            `json:"landings_only"`
@@ -138,7 +143,7 @@ type Protection struct {
 }
 
 func protectionOf(p wal.Protection) Protection {
-	out := Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: p.NoDelete, Writers: p.Writers, LandingsOnly: p.LandingsOnly}
+	out := Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: new(p.ForbidsDeletion()), Writers: p.Writers, LandingsOnly: p.LandingsOnly}
 	for _, c := range p.Checks {
 		out.Checks = append(out.Checks, RequiredCheck(c))
 	}
@@ -146,7 +151,8 @@ func protectionOf(p wal.Protection) Protection {
 }
 
 func (p Protection) check() (out wal.Protection, err error) {
-	out = wal.Protection{NoForce: p.NoForce, NoDelete: p.NoDelete, Writers: p.Writers, LandingsOnly: p.LandingsOnly}
+	noDelete := *cmp.Or(p.NoDelete, &p.NoForce)
+	out = wal.Protection{NoForce: p.NoForce, NoDelete: noDelete, MayDelete: p.NoForce && !noDelete, Writers: p.Writers, LandingsOnly: p.LandingsOnly}
 	out.Pattern, err = checkPattern(p.Pattern)
 	switch {
 	case err != nil:
@@ -180,10 +186,22 @@ func settingsOf(s wal.Settings) Settings {
 		ActiveByDefault: s.ActiveByDefault, Pinned: append([]string{}, s.Pinned...), Mirror: MirrorOf(s.Mirror),
 	}
 	for _, e := range s.Expiries {
-		out.Expiries = append(out.Expiries, Expiry(e))
+		if !e.Whole && isWhole(e.Prefix) {
+			e.Prefix += "*"
+		}
+		out.Expiries = append(out.Expiries, Expiry{Prefix: e.Prefix, Seconds: e.Seconds})
 	}
 	for _, p := range s.Protections {
 		out.Protections = append(out.Protections, protectionOf(p))
+	}
+	return out
+}
+
+// presentSettings gives each of a name's repositories revisions of its own. One that a push has made begins at zero, as an earlier one may have.
+func presentSettings(s *wal.State) Settings {
+	out := settingsOf(s.Settings)
+	if out.Revision == 0 && s.Log.Deleted > 0 {
+		out.Revision = s.Born
 	}
 	return out
 }
@@ -219,7 +237,18 @@ func checkPinned(patterns []string) (pinned []string, err error) {
 	return pinned, nil
 }
 
-// check returns the settings as they are logged.
+// checkSettings returns the settings as they are logged, if the bucket's format level can hold them.
+func (x *exchange) checkSettings(s Settings) (wal.Settings, error) {
+	out, err := s.check()
+	if err == nil && x.caller.Format() < wal.Format9 && slices.ContainsFunc(out.Protections, func(p wal.Protection) bool { return p.MayDelete }) {
+		err = needsFormat9(`no_force with "no_delete": false`)
+	}
+	if err == nil && x.caller.Format() < wal.Format9 && slices.ContainsFunc(out.Expiries, func(e wal.Expiry) bool { return e.Whole }) {
+		err = needsFormat9("an expiry whose prefix ends in neither / nor *")
+	}
+	return out, err
+}
+
 func (s Settings) check() (out wal.Settings, err error) {
 	out = wal.Settings{
 		Revision: s.Revision, PublicRead: s.PublicRead, ListAllOnPush: s.ListAllOnPush, ExternalLFS: s.ExternalLFS,
@@ -299,7 +328,7 @@ func awaitPublic(settings wal.Settings) {
 
 func getSettings(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
-		return x.reply(http.StatusOK, SettingsAt{r.Now.Position, settingsOf(r.Now.Settings)})
+		return x.reply(http.StatusOK, SettingsAt{r.Now.Position, presentSettings(r.Now.State)})
 	})
 }
 
@@ -333,18 +362,23 @@ func changeSettings(x *exchange) error {
 	vouches := fields["protections"] != nil && !x.flag("keep_namesakes")
 	var settings wal.Settings
 	verdict, err := x.propose(ifAlive(func(s *wal.State) (wal.Entry, error) {
-		next, err := settingsOf(s.Settings).patched(patch)
+		was := presentSettings(s)
+		next, err := was.patched(patch)
 		if err != nil {
 			return wal.Entry{}, err
 		}
-		if next.Revision != s.Settings.Revision {
-			return wal.Entry{}, problem(http.StatusConflict, "the settings are now at revision %d", s.Settings.Revision)
+		if next.Revision != was.Revision {
+			return wal.Entry{}, problem(http.StatusConflict, "the settings are now at revision %d", was.Revision)
 		}
+		next.Revision = s.Settings.Revision
 		// A push can choose a name that JSON cannot carry.
 		if present := cmp.Or(s.Settings.DefaultBranch, s.DefaultBranch); next.DefaultBranch == Shown(present) {
 			next.DefaultBranch = present
 		}
-		settings, err = next.check()
+		settings, err = x.checkSettings(next)
+		if does := loosening(s.Settings, settings); err == nil && does != "" && fields["revision"] == nil {
+			err = x.requireSince(s.Position, does)
+		}
 		if err == nil && vouches {
 			err = checkNamesakes(x, settings, s.Refs)
 		}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // This is the history that landings make, when many agents have begun from one commit.
@@ -51,9 +52,9 @@ func TestPagesMissNothingOfATreeThatIsOutOfOrder(t *testing.T) {
 	r.Commit(map[string]string{"f": "word\n"})
 	var body []byte
 	for _, name := range strings.Fields("g f e d c b") {
-		body = git.TreeEntry{Mode: git.ModeFile, Name: []byte(name), ID: r.ID("main:f")}.Append(body)
+		body = git.TreeEntry{Mode: git.ModeFile, Name: []byte(name), ID: r.ID("main:f")}.Append(hashtest.Hash, body)
 	}
-	body = git.TreeEntry{Mode: git.ModeTree, Name: []byte("a"), ID: r.ID("main^{tree}")}.Append(body)
+	body = git.TreeEntry{Mode: git.ModeTree, Name: []byte("a"), ID: r.ID("main^{tree}")}.Append(hashtest.Hash, body)
 	tree := strings.TrimSpace(string(r.Pipe(body, "hash-object", "-w", "--literally", "-t", "tree", "--stdin")))
 	r.Git("push", "-o", "admit=treeNotSorted", c.Servers[0].Remote("acme/web"), r.Git("commit-tree", "-m", "old", tree)+":refs/heads/main")
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -60,7 +61,13 @@ func share(x *exchange, since wal.Position, change wal.ShareHook, status int, an
 	if err := hangup.Check(x.ctx); err != nil {
 		return err
 	}
-	verdict, unheard, err := x.Revocations.Share(x.ctx, x.grant.Subject, since, change)
+	var verdict wal.Verdict
+	err := x.Gate.InFlight.Send(x.ctx, func(ctx context.Context) (err error) {
+		if err = x.Gate.Recheck(ctx, x.grant); err == nil {
+			verdict, answer.Unheard, err = x.Revocations.Share(ctx, x.grant.Subject, since, change)
+		}
+		return err
+	}, x.grant)
 	switch {
 	case err != nil:
 		return err
@@ -71,7 +78,6 @@ func share(x *exchange, since wal.Position, change wal.ShareHook, status int, an
 	case verdict.Code != wal.Accepted:
 		return refusal(wal.Verdict{Code: verdict.Code})
 	}
-	answer.Unheard = unheard
 	return x.reply(status, answer)
 }
 

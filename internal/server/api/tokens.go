@@ -48,18 +48,17 @@ type Token struct {
 type Revocation struct {
 	Token string `json:"token,omitempty"`
 	ID    string `json:"id,omitempty"`
-	// Exact says that ID is meant as it is, even if it looks badly copied.
-	// So a token can be revoked by an id such as token:7. The gain was not measured. It is off because an id that
-	// really is badly copied would be confirmed, and its token would go on working. Turn it on for an id that was read
-	// out of the token, or is just what the issuer chose. See journal/bugs/fixed/odd-id-cannot-be-revoked.md.
+	// Exact says that ID is a token's, though Kedge did not make it. The gain was not measured. It is off because a subject,
+	// or an id that is badly copied, would be confirmed, and the token would go on working. Turn it on for an id that was
+	// read out of the token. See journal/decisions/revoked-with-proof.md.
 	Exact bool `json:"exact,omitempty"`
 }
 
 // Revoked says that a revocation is durable, and when it takes effect.
 type Revoked struct {
 	Position wal.Position `json:"position"`
-	// Unheard counts the known servers that did not confirm it, or still have a change of the token in flight. It takes effect on
-	// those, and on any that are not known, within BindsWithinSeconds.
+	// Unheard counts the servers that did not confirm it, or still have a change of the token in flight. It takes effect on
+	// those within BindsWithinSeconds.
 	Unheard            int `json:"servers_unheard"`
 	BindsWithinSeconds int `json:"binds_within_seconds"`
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"kedge.dev/kedge/internal/git/hashtest"
 )
 
 // Some of the delays put each copy's try between the other's snapshot and its entry.
@@ -12,7 +14,7 @@ func TestTwoCopiesOfADeletionDoNotRefuseEachOther(t *testing.T) {
 	c, admins := start(t, 2)
 	c.Fault("slow,ops=put+swap,delay=30ms")
 	c.Fault("slow,ops=get,delay=10ms")
-	const refused = `{"updates": [{"ref": "x", "old": "1111111111111111111111111111111111111111", "delete": true}], "idempotency_key": "k"}`
+	refused := `{"updates": [{"ref": "x", "old": "` + hashtest.Hex("1") + `", "delete": true}], "idempotency_key": "k"}`
 	var races sync.WaitGroup
 	var repos []string
 	for i := range 60 {

@@ -106,6 +106,9 @@ func undeleteRepo(x *exchange) error {
 	if since, _ := x.position("since"); since > 0 && deleted.Position > since { // bind has checked it.
 		return problem(http.StatusNotFound, "that deletion came after the position that the request names; list the deletions before you try again")
 	}
+	if err := x.checkPublishing(child, deleted.Fork.Settings); err != nil {
+		return err
+	}
 	result, err := x.Maintain.Forks.Undelete(x.ctx, x.caller, child, deleted.Position, webhook.Mark)
 	if err != nil {
 		return err

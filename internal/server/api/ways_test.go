@@ -74,7 +74,7 @@ func TestProtectionsBindEveryWayToWriteABranch(t *testing.T) {
 		{name: "branch takes landings", protections: branch + landings, allowed: "agent bot admin", landingsOnly: true},
 		{name: "both", protections: tag + bots + "," + branch + noForce, allowed: "agent bot admin"},
 		{name: "no branch beside the tag", protections: tag + bots, allowed: "bot", absent: true},
-		{name: "no branch behind the tag", protections: branch + noForce, absent: true},
+		{name: "no branch behind the tag", protections: branch + `"no_delete": false, ` + noForce, absent: true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c, admins := start(t, 1)

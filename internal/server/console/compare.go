@@ -16,6 +16,8 @@ type comparePage struct {
 	// Result is nil until there is a source.
 	Result   *browse.Comparison
 	Obstacle browse.Obstacle
+	// Prospect is nil but on the first page, since the others name commits in place of branches.
+	Prospect *browse.Prospect
 	Diff     diffPage
 	// The commits that are listed come after Skipped others, and go Through that many. Older is the page with the next.
 	Skipped, Through int
@@ -66,6 +68,13 @@ func (p *comparePage) fill(v *visit, r *browse.Repository, target, source browse
 	}
 	if p.Obstacle, err = r.TryMerge(c); err != nil {
 		return err
+	}
+	if commits > 0 && p.Skipped == 0 {
+		prospect, err := browse.ProspectOf(r, v.caller, p.Target, c, p.Obstacle)
+		if err != nil {
+			return err
+		}
+		p.Prospect = &prospect
 	}
 	p.Diff, err = v.diff(r, c.Base.Tree, source, "compare", pinned...)
 	return err

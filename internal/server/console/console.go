@@ -19,6 +19,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/console/survey"
 	"kedge.dev/kedge/internal/server/revocation"
 )
@@ -36,6 +37,7 @@ var files embed.FS
 type Config struct {
 	Gate     *access.Gate
 	Bucket   bucket.Bucket
+	LFS      browse.LFS
 	Surveyor *survey.Surveyor
 	Log      *slog.Logger
 	// Revocations has the webhooks of owners too.

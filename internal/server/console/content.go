@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"context"
+	"errors"
 	"html/template"
 	"mime"
 	"path"
@@ -69,6 +70,25 @@ func readFile(r *browse.Repository, entry browse.Entry, path string) (*file, err
 		f.setContent(content)
 	}
 	return f, nil
+}
+
+// describeLFS shows the file that a pointer stands for. If that is not here, the pointer stays.
+func (f *file) describeLFS(r *browse.Repository, lfs browse.LFS, tree git.ID) error {
+	if f.Kind() != "file" {
+		return nil
+	}
+	content, err := browse.OpenLFS(r, lfs, tree, f.Path)
+	switch {
+	case errors.Is(err, browse.ErrNotFound), errors.Is(err, browse.ErrTooLarge):
+		return nil
+	case err != nil || content.Hash == f.ID.String():
+		return err
+	}
+	f.Size, f.text = content.Size, ""
+	if !f.IsImage || f.Size > maxImageBytes {
+		f.Message = "This file is stored in Git LFS."
+	}
+	return nil
 }
 
 func (f *file) setContent(content []byte) {
@@ -147,7 +167,7 @@ func (f *file) links(at location) markup.Links {
 	}
 }
 
-// raw sends a file of any size as a download, which no browser renders as a page.
+// raw sends a file of any size as a download, which no browser renders as a page. It follows an LFS pointer.
 func (v *visit) raw() error {
 	return v.read(func(r *browse.Repository) error {
 		commit, err := r.Resolve(v.location.Ref)
@@ -161,15 +181,15 @@ func (v *visit) raw() error {
 		if entry.Kind() == "dir" || entry.Kind() == "submodule" {
 			return errNoPage
 		}
+		file, err := browse.OpenLFS(r, v.LFS, commit.Tree, v.path())
+		if err != nil {
+			return err
+		}
 		header := v.w.Header()
 		header.Set("Content-Type", cmp.Or(imageTypes[extension(entry.Name)], "application/octet-stream"))
 		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": entry.Name}))
 		header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
-		header.Set("Content-Length", strconv.FormatInt(entry.Size, 10))
-		file, err := browse.OpenFile(r, entry)
-		if err != nil {
-			return err
-		}
+		header.Set("Content-Length", strconv.FormatInt(file.Size, 10))
 		return file.WriteBytes(v.w, 0, file.Size)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -123,7 +124,7 @@ func TestDiffShowsWhatIsNotText(t *testing.T) {
 	s.repo.Git("update-index", "--chmod=+x", "run")
 	s.repo.Git("update-index", "--cacheinfo", "120000,"+s.repo.ID("HEAD:config").String()+",config")
 	s.repo.Git("update-index", "--add", "--cacheinfo", "120000,"+s.repo.ID("HEAD:run").String()+",shortcut")
-	s.repo.Git("update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("1", 40)+",module")
+	s.repo.Git("update-index", "--add", "--cacheinfo", "160000,"+hashtest.Hex("1")+",module")
 	os.WriteFile(filepath.Join(s.repo.Dir, "ends"), []byte("line\r\n"+strings.Repeat("x", 1200)), 0o644)
 	s.repo.Git("add", "ends")
 	s.repo.Git("commit", "-m", "long\n\n"+strings.Repeat("words\n", 12_000))

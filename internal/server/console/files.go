@@ -67,7 +67,9 @@ func (v *visit) files() error {
 		if page.IsFolder {
 			return v.readFolder(r, entry, page)
 		}
-		page.File, err = readFile(r, entry, page.Path)
+		if page.File, err = readFile(r, entry, page.Path); err == nil {
+			err = page.File.describeLFS(r, v.LFS, commit.Tree)
+		}
 		if err == nil && page.File.IsText() && v.query.Has("blame") {
 			err = page.File.blame(r, commit)
 		}

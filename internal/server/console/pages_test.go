@@ -9,6 +9,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -54,7 +55,7 @@ func TestFiles(t *testing.T) {
 			t.Errorf("%q lacks %q", query, want)
 		}
 	}
-	for _, page := range []string{"?path=none", "?ref=none", "/raw?path=src", "/commits/none", "/commits?from=x", "/commits?from=" + strings.Repeat("1", 40), "/none"} {
+	for _, page := range []string{"?path=none", "?ref=none", "/raw?path=src", "/commits/none", "/commits?from=x", "/commits?from=" + hashtest.Hex("1"), "/none"} {
 		if status, _ := s.visit(s.Token, home+page); status != http.StatusNotFound {
 			t.Errorf("%s: status %d", page, status)
 		}

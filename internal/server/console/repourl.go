@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"html"
 	"net/http"
-	"net/url"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
@@ -25,11 +24,12 @@ func ServeRepoURL(w http.ResponseWriter, r *http.Request) bool {
 	case err != nil, r.Method != http.MethodGet && r.Method != http.MethodHead:
 		return false
 	case r.URL.Query().Get("go-get") == "1":
-		host := (&url.URL{Host: r.Host}).Hostname() // An import path has no port.
+		base, _ := reply.Base(r)
+		root := base.Hostname() + base.Path // An import path has no port.
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		w.Header().Set("Content-Security-Policy", contentPolicy)
 		fmt.Fprintf(w, "<!doctype html>\n<meta name=\"go-import\" content=\"%s\">\n",
-			html.EscapeString(host+"/"+owner+"/"+name+" git "+cloneURL(r, repo)))
+			html.EscapeString(root+"/"+owner+"/"+name+" git "+cloneURL(r, repo)))
 	case rest == "", strings.TrimSuffix(rest, "/") == auth.ActiveView, strings.HasPrefix(rest, "only/"):
 		http.Redirect(w, r, location{Repo: repo}.URL(""), http.StatusFound)
 	default:
@@ -39,5 +39,7 @@ func ServeRepoURL(w http.ResponseWriter, r *http.Request) bool {
 }
 
 func cloneURL(r *http.Request, repo wal.Repo) string {
-	return reply.Scheme(r) + "://" + r.Host + "/" + string(repo) + ".git"
+	base, _ := reply.Base(r)
+	base.Path += "/" + string(repo) + ".git"
+	return base.String()
 }

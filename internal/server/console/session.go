@@ -132,9 +132,12 @@ func (v *visit) signOut() error {
 
 // setSession ends the session if the token is empty.
 func (v *visit) setSession(token string) {
+	base, known := reply.Base(v.r)
+	// A browser drops a secure cookie that comes over plain HTTP, and says in Origin whether its form did.
+	isPlain := base.Scheme == "http" || (!known && strings.HasPrefix(v.r.Header.Get("Origin"), "http://"))
 	cookie := &http.Cookie{
 		Name: cookieName, Value: token, Path: Prefix,
-		HttpOnly: true, SameSite: http.SameSiteStrictMode, Secure: reply.Scheme(v.r) == "https",
+		HttpOnly: true, SameSite: http.SameSiteStrictMode, Secure: !isPlain,
 	}
 	if token == "" {
 		cookie.MaxAge = -1

@@ -55,7 +55,7 @@ func (v *visit) shownEvent(e browse.Event, landings, skip int) shownEvent {
 		shown.Landings, shown.MoreLandings = e.Landings[:landings], len(e.Landings)-landings
 	}
 	if len(e.Landings) > 0 { // They tell of the waits that landed.
-		shown.Waits = slices.DeleteFunc(slices.Clone(e.Waits), func(w browse.Wait) bool { return !w.New.IsZero() })
+		shown.Waits = slices.DeleteFunc(slices.Clone(e.Waits), func(w browse.Wait) bool { return !w.New.IsZero() && !w.Unchanged })
 	}
 	if more := len(shown.Waits) - max(landings, summaryItems); more > 0 {
 		shown.Waits = shown.Waits[:len(shown.Waits)-more]

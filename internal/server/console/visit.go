@@ -71,6 +71,8 @@ func (v *visit) explain(err error) (status int, reason string) {
 		return http.StatusNotFound, err.Error()
 	case errors.Is(err, browse.ErrTooLarge):
 		return http.StatusRequestEntityTooLarge, err.Error()
+	case errors.Is(err, browse.ErrOtherHash):
+		return http.StatusConflict, err.Error()
 	case errors.Is(err, history.ErrExpired):
 		return http.StatusGone, err.Error()
 	case errors.Is(err, cost.ErrBusy):

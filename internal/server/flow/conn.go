@@ -83,7 +83,7 @@ func (l listener) Accept() (net.Conn, error) {
 	conn.address = netip.PrefixFrom(address, min(64, address.BitLen())).Masked().String()
 	conn.loopback = address.IsLoopback()
 	conn.raw, _ = conn.socket.SyscallConn() // It fails only for a connection that was never open.
-	conn.renew(context.Background(), conn.byAddress(newcomers), true, false)
+	conn.renew(context.Background(), conn.byAddress(newcomers), true)
 	return conn, nil
 }
 
@@ -113,8 +113,8 @@ type Conn struct {
 	greeted, hadToken atomic.Bool
 	// inRequest holds from the first byte of a request to the last of its answer, and listening while a read waits for a request.
 	inRequest, listening atomic.Bool
-	// asked says that it has made a request. Only handlers use it.
-	asked bool
+	// asked says that it has made a request, and hijacked that package http has given it up. Only handlers use them.
+	asked, hijacked bool
 	// unpaid is the processors' time that its handshake or its token took, until a request has an account for that.
 	unpaid time.Duration
 	// stopped makes every read fail, so that package http closes the connection once it has answered.
@@ -131,14 +131,12 @@ type Conn struct {
 func (c *Conn) byAddress(branch string) []string { return []string{branch, c.address} }
 
 // renew ends the connection's ticket, and gives it another, which is cut off if there is no room for it.
-func (c *Conn) renew(ctx context.Context, path []string, idle, peer bool) *Ticket {
-	t := &Ticket{c: c.c, conn: c, idle: idle, peer: peer, arrived: now(), waiting: waitState{since: now()}, width: 1}
+func (c *Conn) renew(ctx context.Context, path []string, idle bool) *Ticket {
+	t := &Ticket{c: c.c, conn: c, idle: idle, arrived: now(), waiting: waitState{since: now()}, width: 1}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	c.c.mu.Lock()
 	defer c.c.mu.Unlock()
-	if !peer {
-		c.c.root.leaf(path).add(t, c.ticket.Load()) // Before the last one goes, so that the account remembers what it has used.
-	}
+	c.c.root.leaf(path).add(t, c.ticket.Load()) // Before the last one goes, so that the account remembers what it has used.
 	var bytes int64
 	if last := c.ticket.Swap(t); last != nil {
 		if !idle {
@@ -152,17 +150,15 @@ func (c *Conn) renew(ctx context.Context, path []string, idle, peer bool) *Ticke
 	}
 	// The handshake also counts against whoever it turns out to be for. So a tenant
 	// that opens thousands of connections makes way for the handshakes behind its own.
-	if !peer && path[0] != newcomers {
+	if path[0] != newcomers {
 		for a := t.account; a != nil; a = a.parent {
 			a.shares[processors].used += a.weighTime(processors, c.unpaid)
 		}
 		c.unpaid = 0
 	}
-	switch {
-	case peer:
-	case c.c.takeLocked(sockets, t, 1):
+	if c.c.takeLocked(sockets, t, 1) {
 		t.holdLocked(smallMemory, bytes)
-	default:
+	} else {
 		t.cutLocked(sockets.String())
 	}
 	return t
@@ -186,7 +182,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 		t.traffic.queued = 0
 		return c.Read(p)
 	}
-	if n == 0 || t.peer {
+	if n == 0 {
 		return n, err
 	}
 	defer func(since time.Duration) { t.traffic.queued += now() - since }(now())

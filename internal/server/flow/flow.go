@@ -42,8 +42,10 @@ const (
 	stackers = "\x02"
 	// More large requests than fit in largeBytesPerProcessor would only wait for each other's turns.
 	largeBytesPerProcessor = 256 << 20
-	// tickGap is how often overdue turns, waits for memory and the heap are looked at, while there is work.
-	tickGap = 5 * time.Millisecond
+	// tickGap is how often overdue turns, waits for memory and the heap are looked at, while anything waits.
+	// If there is only work, that is done in each calmTickGap. A tick mostly has to wake a thread, which costs more than a small request.
+	tickGap     = 5 * time.Millisecond
+	calmTickGap = 30 * time.Millisecond
 )
 
 // Config is what a Controller depends on.
@@ -80,6 +82,9 @@ type Controller struct {
 	heap              heapWatch
 	link              link
 	ticking           bool
+	// While it is ticking, nextTick is set for tickDue.
+	nextTick *time.Timer
+	tickDue  time.Duration
 }
 
 // New returns a Controller for this machine's processors.
@@ -151,11 +156,29 @@ func (c *Controller) SpooledBytes() int64 {
 }
 
 // wakeLocked starts the ticks. An idle server has none.
-func (c *Controller) wakeLocked() {
-	if !c.ticking {
-		c.ticking = true
-		time.AfterFunc(tickGap, c.tick)
+func (c *Controller) wakeLocked() { c.tickWithinLocked(tickGap) }
+
+// watchLocked starts them for work that keeps nobody waiting.
+func (c *Controller) watchLocked() {
+	if c.root.pushing.requests < leastOpenPerPlace*c.queues[processors].places {
+		c.tickWithinLocked(calmTickGap)
+	} else {
+		c.wakeLocked() // The window may refuse a push, and goes by what the last tick saw.
 	}
+}
+
+func (c *Controller) tickWithinLocked(gap time.Duration) {
+	if c.ticking {
+		if c.tickDue <= now()+gap {
+			return
+		}
+		if stopped := c.nextTick.Stop(); !stopped {
+			return // That tick is waiting for the lock.
+		}
+	}
+	c.ticking = true
+	c.tickDue = now() + gap
+	c.nextTick = time.AfterFunc(gap, c.tick)
 }
 
 func (c *Controller) tick() {
@@ -172,8 +195,10 @@ func (c *Controller) tick() {
 	}
 	for _, q := range c.queues {
 		q.expire(c.root)
-		if len(q.running)+c.root.shares[q.kind].waiting > 0 {
+		if c.root.shares[q.kind].waiting > 0 {
 			c.wakeLocked()
+		} else if len(q.running) > 0 {
+			c.watchLocked()
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -47,8 +48,7 @@ const (
 	// Knocks is a request that costs next to nothing without a token. Git begins every operation with
 	// one, to learn that it needs its token, so it is counted with the handshake and not with strangers' work.
 	Knocks
-	// Urgent is a health check or a peer's call. It counts as Knocks does, so its handler must refuse
-	// a stranger at once. On a connection that a peer has used, it does not count at all.
+	// Urgent is a health check or a peer's greeting. It counts as Knocks does, so its handler must refuse a stranger at once.
 	Urgent
 )
 
@@ -117,8 +117,13 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case account == nil:
 		account = conn.byAddress(anonymous)
 	}
-	t := conn.renew(r.Context(), account, false, stage == Urgent && conn.ticket.Load().peer)
-	defer func() { conn.renew(context.Background(), account, true, t.peer) }()
+	t := conn.renew(r.Context(), account, false)
+	defer func() {
+		conn.renew(context.Background(), account, true)
+		if conn.hijacked {
+			_ = conn.Close()
+		}
+	}()
 	t.logIsBehind = stage == StartsPush && t.c.config.IsBehind != nil && t.c.config.IsBehind(r)
 	if err := t.begin(stage, headerBytes); err != nil {
 		t.turnedAway()
@@ -230,7 +235,7 @@ func (a answer) Write(p []byte) (total int, err error) {
 		}
 		defer a.ticket.Release("write")
 	}
-	if len(p) > 2*recordBytes && !a.ticket.peer {
+	if len(p) > 2*recordBytes {
 		a.ticket.conn.Cork()
 	}
 	for step := range slices.Chunk(p, StepBytes) {
@@ -250,6 +255,13 @@ func (a answer) Write(p []byte) (total int, err error) {
 func (a answer) FlushError() error {
 	defer a.ticket.conn.uncork()
 	return http.NewResponseController(a.ResponseWriter).Flush()
+}
+
+// Hijack is for a peer's connection. That lasts until the handler returns, and no drain waits for it.
+func (a answer) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffers, err := http.NewResponseController(a.ResponseWriter).Hijack()
+	a.ticket.conn.hijacked = err == nil
+	return conn, buffers, err
 }
 
 // A body is a request's body whose reads are measured.

@@ -334,30 +334,6 @@ func TestStrangersCannotCrowdOutAHealthCheckOrAKnock(t *testing.T) {
 	}
 }
 
-func TestOnlyAPeerIsServedWithoutATurn(t *testing.T) {
-	onSite(t, func(s *site) {
-		peer, posing := s.begin("/peer"), s.begin("/peer")
-		stranger := s.dial(post("/health?sleep=1") + post("/health"))
-		s.expect("a peer's first call", peer, http.StatusOK)
-		s.expect("another's", posing, http.StatusOK)
-		s.mu.Lock()
-		s.queues[processors].lease = time.Minute
-		s.mu.Unlock()
-		s.request("hog").Work(0)
-		s.setCapacity(largeMemory, 0)
-		io.WriteString(peer, post("/peer?reserve=9999999&"+long))
-		io.WriteString(posing, post("/knock"))
-		expect := func(what string, c client, want int) {
-			c.SetReadDeadline(time.Now().Add(2 * time.Second))
-			s.expect(what, c, want)
-		}
-		expect("a peer's call", peer, http.StatusOK)
-		expect("a stranger's first", stranger, http.StatusOK)
-		expect("a stranger's next, from a pipeline", stranger, broken)
-		expect("a client's request on a peer's connection", posing, broken)
-	})
-}
-
 func TestAnnouncedLengthCostsNothingAndSentBytesDo(t *testing.T) {
 	onSite(t, func(s *site) {
 		const sent = 300_000

@@ -97,7 +97,7 @@ func TestHandshakeIsChargedOnceItIsLongerThanARecord(t *testing.T) {
 	onRig(t, func(r *rig) {
 		near, far := socketPair(t, net.IPv4(192, 0, 2, 1))
 		conn := &Conn{Conn: far, c: r.Controller, socket: far}
-		ticket := conn.renew(r.ctx, conn.byAddress(newcomers), true, false)
+		ticket := conn.renew(r.ctx, conn.byAddress(newcomers), true)
 		defer conn.Close()
 		for i, size := range []int{recordBytes + usualHeaderBytes, 1} {
 			near.Write(make([]byte, size))

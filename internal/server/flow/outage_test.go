@@ -201,7 +201,7 @@ func TestWaitForMemoryThatBeginsBeforeAnOutageIsNoticedLastsThroughIt(t *testing
 			all.Go(func() {
 				// The rig's own requests wait twice for their first memory, and a server's only once.
 				conn := &Conn{Conn: noSocket{}, c: r.Controller, socket: noSocket{}}
-				ticket := conn.renew(r.ctx, []string{"a"}, false, false)
+				ticket := conn.renew(r.ctx, []string{"a"}, false)
 				defer end(ticket)
 				if ticket.begin(Starts, 0) != nil || ticket.Reserve("body", smallBytes) != nil {
 					refused.Add(1)
@@ -271,7 +271,7 @@ func TestOneTenantsJamCostsOthersNoRequest(t *testing.T) {
 		storage, outage := r.withStorage()
 		ask := func(tenant string, first int64, pause time.Duration) error {
 			conn := &Conn{Conn: noSocket{}, c: r.Controller, socket: noSocket{}}
-			ticket := conn.renew(r.ctx, []string{tenant}, false, false)
+			ticket := conn.renew(r.ctx, []string{tenant}, false)
 			defer end(ticket)
 			if err := cmp.Or(ticket.begin(Starts, 0), ticket.Reserve("body", first)); err != nil {
 				return err

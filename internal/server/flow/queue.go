@@ -74,7 +74,8 @@ type turn struct {
 	// heavy says that its request has already used much.
 	heavy bool
 	// opens, unless nil, is the entrance at which it waits, as the first of an operation.
-	opens   *entrance
+	opens *entrance
+	// granted is nil unless it has had to wait.
 	granted chan struct{}
 
 	began, due              time.Duration
@@ -198,7 +199,9 @@ func (q *queue) start(t *turn) {
 			above.clock = max(above.clock, s.used)
 		}
 	}
-	close(t.granted)
+	if t.granted != nil {
+		close(t.granted)
+	}
 }
 
 // leave ends a turn, whether or not it has begun, and charges its time. It may be repeated.

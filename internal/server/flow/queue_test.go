@@ -91,7 +91,7 @@ func TestAccountRemembersItsUseBetweenRequests(t *testing.T) {
 	onRig(t, func(r *rig) {
 		first := r.request("a")
 		compute(first, 10*slice, new(atomic.Int64))
-		second := first.conn.renew(r.ctx, []string{"a"}, false, false)
+		second := first.conn.renew(r.ctx, []string{"a"}, false)
 		defer end(second)
 		if used := second.account.at(1).shares[processors].used; used != 10*slice {
 			t.Errorf("the account has used %v, want %v", used, 10*slice)

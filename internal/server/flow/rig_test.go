@@ -84,8 +84,8 @@ func (r *rig) pass(d time.Duration) {
 // request opens one for an account such as "owner/subject/token". It ends with the story at the latest.
 func (r *rig) request(account string) *Ticket {
 	conn := &Conn{Conn: noSocket{}, c: r.Controller, socket: noSocket{}}
-	conn.renew(r.ctx, []string{newcomers}, true, true)
-	t := conn.renew(r.ctx, strings.Split(account, "/"), false, false)
+	conn.renew(r.ctx, []string{newcomers}, true)
+	t := conn.renew(r.ctx, strings.Split(account, "/"), false)
 	context.AfterFunc(t.ctx, func() { end(t) })
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -277,4 +277,8 @@ func (r rawSocket) Write(write func(uintptr) bool) error {
 		done = write(uintptr(s.fd))
 	}
 	return nil
+}
+
+func (s *fakeSocket) SetDeadline(at time.Time) error {
+	return errors.Join(s.SetReadDeadline(at), s.SetWriteDeadline(at))
 }

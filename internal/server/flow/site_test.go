@@ -71,6 +71,15 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == "/peer" {
 		t.FromPeer()
 	}
+	if query.Has("hijack") {
+		conn, in, _ := http.NewResponseController(w).Hijack()
+		for _, err := in.ReadString('\n'); err == nil; _, err = in.ReadString('\n') {
+			if t.Reserve("test", number("reserve")) == nil && t.Work(0) == nil {
+				io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 300000\r\n\r\n"+strings.Repeat("x", 300000))
+			}
+		}
+		return
+	}
 	err := t.Reserve("test", number("reserve"))
 	if err == nil && query.Has("read") {
 		_, err = io.Copy(io.Discard, cost.Reader(r.Context(), r.Body, number("factor"), 80*mib))

@@ -3,6 +3,7 @@ package flow
 import (
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,4 +71,27 @@ func TestReaderThatHasStoppedIsSoonCutOff(t *testing.T) {
 		_, errRest = io.Copy(io.Discard, response.Body)
 	})
 	knownbug.ShowsIf(t, "stopped-reader-holds-a-drain", errRest == nil, "its answer is still running after ten minutes")
+}
+
+func TestTicksAreSeldomUntilSomeoneWaits(t *testing.T) {
+	onRig(t, func(r *rig) {
+		var ticks atomic.Int64
+		r.heap.read = func() (int64, uint64) { ticks.Add(1); return 0, 0 }
+		a := r.request("a")
+		for range 300 {
+			a.Work(0)
+			a.Pause()
+			r.pass(time.Millisecond)
+		}
+		if got := ticks.Load(); got > 10 {
+			t.Errorf("%d ticks in 300 ms of short turns, want 10 at most", got)
+		}
+		r.pass(time.Second)
+		a.Work(0)
+		begun := time.Now()
+		r.request("b").Work(0)
+		if took, lease := time.Since(begun), r.queues[processors].lease; took > lease+tickGap {
+			t.Errorf("it waited for %v behind a turn of %v", took, lease)
+		}
+	})
 }

@@ -153,14 +153,16 @@ func (t *Ticket) awaitTurnLocked(ctx context.Context, kind queueKind, width int,
 		t.arrived = now()
 	}
 	q := t.c.queues[kind]
-	next := &turn{ticket: t, account: t.account, width: min(width, q.places), rank: rank, granted: make(chan struct{})}
+	next := &turn{ticket: t, account: t.account, width: min(width, q.places), rank: rank}
 	next.heavy = kind == processors && t.used[kind] > startRank
 	next.opens = t.entrance
 	q.join(t.c.root, next)
-	t.c.wakeLocked()
 	if next.started {
+		t.c.watchLocked()
 		return next, nil
 	}
+	t.c.wakeLocked()
+	next.granted = make(chan struct{})
 	if t.inWindow && kind == processors {
 		t.c.window.queued++
 		defer func() { t.c.window.queued-- }()
@@ -385,7 +387,7 @@ func (t *Ticket) isCollectingBody() bool {
 	return slices.ContainsFunc(t.purposes, func(r reservation) bool { return r.purpose == cost.WaitingBody && r.bytes > 0 })
 }
 
-// FromPeer says that the request is a call from another server, which is never made to wait or cut off.
+// FromPeer says that the request is another server's connection, which is never made to wait or cut off.
 func (t *Ticket) FromPeer() {
 	t.c.mu.Lock()
 	defer t.c.mu.Unlock()

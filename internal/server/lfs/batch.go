@@ -10,12 +10,12 @@ import (
 	"maps"
 	"mime"
 	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -66,8 +66,8 @@ type objectAnswer struct {
 }
 
 type action struct {
-	Href   string                         `json:"href"`
-	Header struct{ Authorization string } `json:"header,omitzero"`
+	Href   string            `json:"href"`
+	Header map[string]string `json:"header,omitempty"`
 }
 
 type objectError struct {
@@ -98,8 +98,8 @@ func (x *exchange) batch() error {
 	if kind, _, _ := mime.ParseMediaType(x.r.Header.Get("Content-Type")); kind != mediaType {
 		return refuse(http.StatusUnsupportedMediaType, "the Content-Type must be %s", mediaType)
 	}
-	if len(x.r.Host) > maxHostBytes {
-		return refuse(http.StatusBadRequest, "the Host header is too long")
+	if base, _ := reply.Base(x.r); len(base.Host) > maxHostBytes || len(base.EscapedPath()) > maxHostBytes {
+		return refuse(http.StatusBadRequest, "the Host header, or the prefix of the path, is too long")
 	}
 	request, err := readBatch(cost.Reader(x.r.Context(), requestBody{x}, batchFactor, batchFactor*maxBatchBytes))
 	if err != nil {
@@ -120,6 +120,9 @@ func (x *exchange) batch() error {
 	for i, p := range request.Objects {
 		answer.Objects[i] = x.answerFor(request.Operation, p, objects[i], from)
 		if _, wanted := answer.Objects[i].Actions["upload"]; wanted {
+			if from.tooSoon != nil {
+				return from.tooSoon
+			}
 			maps.Copy(growth, from.growth)
 			growth[limit.Bytes] += p.Size
 		}
@@ -143,11 +146,7 @@ func (x *exchange) lookUp(request *batchRequest) (objects []*object, from store,
 	}
 	defer s.Release()
 	from = x.storeOf(s)
-	err = browse.CheckView(x.r.Context(), x.caller, s, x.view)
-	if err == nil && from.everDeleted && x.uploading && x.byGitLFS() {
-		err = cmp.Or(x.checkStop(x.r.Context()), x.checkBegunSince(x.r.Context(), s))
-	}
-	if err != nil {
+	if err := browse.CheckView(x.r.Context(), x.caller, s, x.view, x.uploading); err != nil {
 		return nil, from, err
 	}
 	oids := make([]string, len(request.Objects))
@@ -223,6 +222,8 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, from s
 		return refused(http.StatusUnprocessableEntity, "malformed oid or size")
 	case upload && stored != nil && stored.size == p.Size && !stored.marked:
 		return objectAnswer{pointer: p}
+	case stored == nil && from.isPurged(p.OID, p.Size):
+		return refused(http.StatusGone, purgedMessage)
 	case upload && p.Size > from.maxBytes:
 		return refused(http.StatusUnprocessableEntity, "the object is over the limit of %d bytes", from.maxBytes)
 	case !upload && stored == nil:
@@ -239,12 +240,19 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, from s
 // actionFor returns an object's URL on the host that the client used, with the client's own token.
 // It is only for the repository that had the name at that position.
 func (x *exchange) actionFor(p pointer, at wal.Position) action {
-	href := url.URL{Scheme: reply.Scheme(x.r), Host: x.r.Host, Path: reply.Prefix(x.r) + "/" + string(x.repo) + ".git" + rootPath + "objects/" + p.OID}
+	href, _ := reply.Base(x.r)
+	href.Path += "/" + string(x.repo) + ".git" + rootPath + "objects/" + p.OID
 	href.RawQuery = fmt.Sprintf("%s=%d", sinceParameter, at)
 	if !x.uploading {
 		href.RawQuery += fmt.Sprintf("&%s=%d", sizeParameter, p.Size)
 	}
 	a := action{Href: href.String()}
-	a.Header.Authorization = x.r.Header.Get("Authorization")
+	header := auth.LinkHeader
+	if x.caller.Format() < wal.Format9 { // The link may lead to a server of the last release.
+		header = "Authorization"
+	}
+	if token := auth.FromRequest(x.r); token != "" {
+		a.Header = map[string]string{header: "Bearer " + token}
+	}
 	return a
 }

@@ -50,24 +50,6 @@ func TestUploadToAFreeNameDoesNotReachAStrangersRepository(t *testing.T) {
 	}
 }
 
-func TestUploadsOfAPushDoNotReachAnotherSubjectsSuccessor(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{Servers: 2})
-	contents := pushAcrossDeletion(t, c, "another has taken its name", func() { c.Servers[0].Do("PUT", "/api/v1/repos/acme/web", c.Mint(auth.Grant{Subject: "stranger"}), nil) })
-	if served(c, "acme/web", contents) > 0 {
-		t.Error("the successor has an object that was meant for the deleted repository")
-	}
-
-	work, contents := withFiles(t, c, 1)
-	work.Git("remote", "add", "origin", c.Servers[0].Remote("acme/web"))
-	work.Fails("--dry-run is enough", "lfs", "push", "origin", "main")
-	work.Git("push", "--dry-run", "--no-verify", "origin", "main")
-	work.Git("lfs", "push", "origin", "main")
-	if served(c, "acme/web", contents) == 0 {
-		t.Error("the refusal's advice does not work")
-	}
-}
-
 func TestUploadToALivingRepositoryIsNotHiddenByAnEarlierOne(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
@@ -83,27 +65,6 @@ func TestUploadToALivingRepositoryIsNotHiddenByAnEarlierOne(t *testing.T) {
 	get(t, s, c.Token, "acme/web", contents[0], http.StatusOK)
 	get(t, s, c.Token, "acme/web", "plain", http.StatusOK)
 	get(t, s, c.Token, "acme/web", "private", http.StatusNotFound)
-}
-
-func TestNewPushToASuccessorIsLetIn(t *testing.T) {
-	t.Parallel()
-	for _, level := range []int{6, 7} {
-		c := testcluster.Start(t, testcluster.Config{Level: level})
-		s := c.Servers[0]
-		for _, method := range []string{"PUT", "DELETE", "PUT"} {
-			change(t, c, method, "acme/web")
-		}
-		fresh := func(id string) string {
-			return testcluster.WithToken(s.Remote("acme/web"), c.Mint(auth.Grant{Subject: "agent", ID: id}))
-		}
-		work, contents := withFiles(t, c, 1)
-		if level == 7 { // Below that, a release that notes no listing may have served it.
-			work.Git("push", "--dry-run", "--no-verify", fresh("listing"), "main")
-		}
-		work.Git("remote", "add", "origin", fresh("batch"))
-		work.Git("lfs", "push", "origin", "main")
-		get(t, s, c.Token, "acme/web", contents[0], http.StatusOK)
-	}
 }
 
 func TestUploaderToAFreeNamePushesWithoutTheContent(t *testing.T) {

@@ -24,7 +24,7 @@ func (x *exchange) ownHidden(ctx context.Context, s *replica.Snapshot, oids []st
 	if s.Life != wal.Alive || len(s.LFS.Unclaimed) == 0 {
 		return nil, nil
 	}
-	keys, err := s.FindLFS(ctx, x.caller.LFS().Uploader(), validOIDs(oids), false)
+	keys, err := s.FindLFS(ctx, replica.LFSReader{By: x.caller.LFS().Uploader(), Uploads: true}, validOIDs(oids))
 	maps.DeleteFunc(keys, func(_ string, key wal.LFSKey) bool { return !s.LFS.Hides(key) })
 	return keys, err
 }

@@ -50,6 +50,8 @@ type Handler struct {
 	// on pushes lowers it.
 	MaxObjectBytes int64
 	Log            *slog.Logger
+	// SweepPurged has a purged name swept again in the background.
+	SweepPurged func(wal.Repo)
 
 	// flushing has the repositories for which an upload is writing a table.
 	flushing sync.Map
@@ -105,9 +107,6 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
 		}
 	}()
 	err := x.serve(route)
-	if errors.Is(err, access.ErrDeleted) && x.uploading && x.byGitLFS() {
-		x.stop()
-	}
 	interrupted := errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, cost.ErrDiskFull)
 	switch {
 	case interrupted && r.Method == http.MethodPut:

@@ -39,16 +39,20 @@ var errDamaged = errors.New("the stored object is damaged")
 // errGarbled means that it has, and that one read gave other bytes.
 var errGarbled = fmt.Errorf("%w: a read gave wrong bytes", bucket.ErrUnavailable)
 
+const purgedMessage = "the object has been purged; rewrite the commits that point to it"
+
 const repairAdvice = "; anyone who has it can repair it with: git lfs push --all origin"
 
 // A store is what a request needs to know of its repository, as of one confirmed position.
 type store struct {
 	maxBytes int64
 	position wal.Position
-	// everDeleted says that a repository of this name has been deleted.
-	everDeleted bool
 	// growth is what the name's first push will add.
 	growth limit.Amounts
+	// isPurged is [wal.State.RefusesLFS].
+	isPurged func(oid string, size int64) bool
+	// tooSoon is [exchange.checkNotTooSoon].
+	tooSoon error
 	// hidden is [exchange.ownHidden] of a batch of uploads.
 	hidden map[string]wal.LFSKey
 }
@@ -66,7 +70,9 @@ type object struct {
 }
 
 func (x *exchange) storeOf(s *replica.Snapshot) store {
-	found := store{maxBytes: cmp.Or(x.MaxObjectBytes, defaultMaxBytes), position: s.Position, everDeleted: s.Log.Deleted > 0, growth: limit.Amounts{}}
+	found := store{maxBytes: cmp.Or(x.MaxObjectBytes, defaultMaxBytes), position: s.Position, growth: limit.Amounts{}}
+	found.isPurged = s.RefusesLFS
+	found.tooSoon = x.checkNotTooSoon(s.State)
 	if s.Life != wal.Alive {
 		found.growth[limit.Repositories] = 1
 	} else if s.Settings.MaxPushBytes > 0 {
@@ -84,16 +90,18 @@ func (x *exchange) snapshot(ctx context.Context) (*replica.Snapshot, error) {
 }
 
 func (x *exchange) keysOf(ctx context.Context, s *replica.Snapshot, oids ...string) (map[string]wal.LFSKey, error) {
-	return s.FindLFS(ctx, x.claimant(s), validOIDs(oids), !x.uploading && x.caller.Require(auth.Admin) == nil)
+	reader := replica.LFSReader{By: x.claimant(s), Uploads: x.uploading, SeesDeleted: !x.uploading && x.caller.Require(auth.Admin) == nil}
+	return s.FindLFS(ctx, reader, validOIDs(oids))
 }
 
 func validOIDs(oids []string) []string {
 	return slices.DeleteFunc(slices.Clone(oids), func(oid string) bool { return !wal.ValidOID(oid) })
 }
 
-// claimant says whose uploads to the free name the request finds.
+// claimant says whose hidden or private uploads the request finds.
 func (x *exchange) claimant(s *replica.Snapshot) wal.Uploader {
 	switch alive := s.Life == wal.Alive; {
+	case s.UploadsArePrivate(x.caller.Format()):
 	case alive && x.uploading:
 		return wal.Uploader{} // This upload is for all readers, so a hidden one cannot stand for it.
 	case !alive && !x.uploading:
@@ -148,13 +156,16 @@ func (o *object) markKey() wal.LFSKey {
 // put stores content whose hash has been checked. If the repository itself has had the
 // object already it takes the same key, which repairs the object for its forks too.
 func (x *exchange) put(ctx context.Context, s *replica.Snapshot, oid string, content io.ReaderAt, size int64) (wal.LFSKey, error) {
-	keys, err := s.FindLFS(ctx, x.claimant(s), []string{oid}, false)
+	keys, err := x.keysOf(ctx, s, oid)
 	key, named := keys[oid]
 	var o *object
 	if err == nil && named && key.Repo == s.Repo && key.Born >= s.OldestLFSFolder() {
 		o, err = x.stat(ctx, key)
 	} else {
 		key = s.LFSKeyFor(x.caller.LFS().Uploader(), oid)
+		if s.UploadsArePrivate(x.caller.Format()) {
+			key.Private = wal.PrivateLFS{Uploader: x.caller.LFS().Uploader(), Size: size}
+		}
 	}
 	if err != nil {
 		return key, err

@@ -1,6 +1,7 @@
 package lfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -29,7 +30,7 @@ func (x *exchange) upload() error {
 	}
 	store := x.storeOf(s)
 	s.Release()
-	if err := x.caller.CheckRoom(ctx, store.growth); err != nil {
+	if err := cmp.Or(store.tooSoon, x.caller.CheckRoom(ctx, store.growth)); err != nil {
 		return err
 	}
 	space := scratch.NewSpaceFor(ctx, x.caller.TempDir, store.maxBytes+1)
@@ -51,6 +52,10 @@ func (x *exchange) upload() error {
 func (x *exchange) add(ctx context.Context, oid string, content *scratch.Spool) (wal.LFSKey, error) {
 	var add wal.AddLFS
 	verdict, err := x.caller.ChangeFrom(ctx, x.caller.ReadRecentToWrite, func(s *replica.Snapshot) (_ wal.Entry, err error) {
+		if s.RefusesLFS(oid, content.Len()) {
+			x.eraseOvertaken(ctx, s, add)
+			return wal.Entry{}, refuse(http.StatusUnprocessableEntity, purgedMessage)
+		}
 		if err := x.makeRoom(ctx, s); err != nil {
 			return wal.Entry{}, err
 		}
@@ -63,7 +68,7 @@ func (x *exchange) add(ctx context.Context, oid string, content *scratch.Spool) 
 		} else if errors.Is(bucket.Look(ctx, x.Bucket, add.Key.String()), bucket.ErrNotFound) {
 			err = refuse(http.StatusServiceUnavailable, "the object was removed from storage during its upload; try again")
 		}
-		return wal.Entry{AddLFS: &add, Needs: []string{add.Key.String()}}, err
+		return wal.Entry{AddLFS: &add}, err
 	})
 	switch {
 	case err != nil:
@@ -75,6 +80,24 @@ func (x *exchange) add(ctx context.Context, oid string, content *scratch.Spool) 
 		err = replica.ErrOvertaken
 	}
 	return add.Key, err
+}
+
+// eraseOvertaken is for an upload that a purge has overtaken, and that may have been written after the purge's sweep.
+func (x *exchange) eraseOvertaken(ctx context.Context, s *replica.Snapshot, add wal.AddLFS) {
+	switch {
+	case add.Key.OID == "":
+	case add.Folder != s.LFSFolder() || s.LineageToPush()[0].LFS.HasPurged(add.Key.OID): // Only a sweep can tell whether a fork keeps the key.
+		x.SweepPurged(x.repo)
+	default:
+		// The purge never met the object, or has kept it. If no key of it is named, then none has been, and none will be.
+		named, err := catalog.Find(ctx, x.Bucket, s.LineageToPush(), []string{add.Key.OID})
+		if err == nil && len(named) == 0 && !s.LineageToPush()[0].LFS.Hides(add.Key) {
+			err = bucket.Erase(ctx, x.Bucket, add.Key.String())
+		}
+		if err != nil {
+			x.warn(err)
+		}
+	}
 }
 
 // makeRoom moves the catalog's recent keys into a table, if that is due. One upload on each server does so. The others

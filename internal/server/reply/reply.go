@@ -4,8 +4,6 @@ package reply
 import (
 	"bufio"
 	"net/http"
-	"path"
-	"strings"
 	"sync"
 )
 
@@ -73,18 +71,4 @@ func (w *Writer) Retract() {
 	}
 	w.Header().Del("Content-Length")
 	w.Header().Del("Content-Disposition")
-}
-
-// Scheme returns the scheme that the client used, for links back to this server.
-// It trusts a proxy's header, since a false one misleads only its sender.
-func Scheme(r *http.Request) string {
-	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
-		return "https"
-	}
-	return "http"
-}
-
-// Prefix returns what a proxy has taken from the start of the path, with no slash at its end. It is trusted as [Scheme] is.
-func Prefix(r *http.Request) string {
-	return strings.TrimSuffix(path.Join("/", r.Header.Get("X-Forwarded-Prefix")), "/")
 }

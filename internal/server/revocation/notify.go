@@ -2,6 +2,7 @@ package revocation
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,8 +21,8 @@ const (
 	maxNotifyCalls = 128
 	// absentTimeout is for a server that counts as out of reach. It may have just come back, but has more likely died.
 	absentTimeout = 500 * time.Millisecond
-	// A server that is cut off as it drains looks like one that has stopped. It takes requests for its grace, which is 7 s by default.
-	drainTime = 30 * time.Second
+	// closeTimeout is how long a stopping server tries to settle its changes.
+	closeTimeout = 2 * time.Second
 )
 
 // notifying lets the revocations of a flood share one round of calls to the servers.
@@ -52,7 +53,21 @@ func (l *List) confirm(ctx context.Context) error {
 	if err := l.refresh(ctx, time.Now()); err != nil {
 		return err
 	}
+	if registry := l.config.Registry; registry != nil && registry.FollowsCrash() {
+		return errFollowsCrash
+	}
 	return l.InFlight.Await(ctx, l.Check)
+}
+
+var errFollowsCrash = errors.New("an earlier run of this server did not stop cleanly, and its changes may still apply")
+
+// settleLast has a server that stops with a change in flight counted as if it had crashed.
+func (l *List) settleLast() {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	if l.InFlight.Close(ctx) != nil && l.config.Registry != nil {
+		l.config.Registry.KeepEntry()
+	}
 }
 
 func (l *List) notifyAll(ctx context.Context) int {
@@ -72,31 +87,46 @@ func (l *List) notifyAll(ctx context.Context) int {
 		})
 	}
 	ask(notifyTimeout, l.confirm)
-	if peers := l.config.Peers; peers != nil {
-		for m, timeout := range timeoutsOf(peers) {
-			ask(timeout, func(ctx context.Context) error {
-				_, err := peers.Call(ctx, m, refreshCall, nil)
-				return err
-			})
-		}
+	timeouts, err := l.others(ctx)
+	if err != nil {
+		unheard.Add(1) // Nothing shows that there is no other.
+	}
+	for m, timeout := range timeouts {
+		ask(timeout, func(ctx context.Context) error {
+			if l.config.Peers == nil || m.URL == "" {
+				return cluster.ErrUnreachable
+			}
+			_, err := l.config.Peers.Call(ctx, m, refreshCall, nil)
+			return err
+		})
 	}
 	_ = group.Wait()
 	return int(unheard.Load())
 }
 
-// timeoutsOf returns the other servers that may be admitting tokens, and how long each is waited for.
-func timeoutsOf(peers Peers) map[cluster.Member]time.Duration {
-	timeouts := map[cluster.Member]time.Duration{}
-	// The members are read twice, so that one which comes or goes meanwhile is in some list.
-	before := peers.Members()
-	for _, a := range peers.Absent() {
-		if !a.Stopped || time.Since(a.Since) < drainTime {
-			timeouts[a.Member] = absentTimeout
+// others returns the servers that may admit a token or have a change in flight, and how long each is waited for. They are those
+// with an entry in the bucket, which gossip may not know of. One that writes its entry after this listing reads the list after that.
+func (l *List) others(ctx context.Context) (map[cluster.Member]time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, notifyTimeout)
+	defer cancel()
+	names, err := cluster.Registered(ctx, l.config.Bucket)
+	timeouts, reached := map[cluster.Member]time.Duration{}, map[string]bool{}
+	if peers := l.config.Peers; peers != nil {
+		for _, m := range peers.Members() {
+			timeouts[m] = notifyTimeout
+			reached[m.Name] = true
 		}
+		delete(timeouts, peers.Self())
 	}
-	for _, m := range slices.Concat(before, peers.Members()) {
-		timeouts[m] = notifyTimeout
+	names = slices.DeleteFunc(names, func(name string) bool { return reached[name] })
+	if l.config.Registry == nil {
+		for _, name := range names {
+			timeouts[cluster.Member{Name: name}] = 0
+		}
+		return timeouts, err
 	}
-	delete(timeouts, peers.Self())
-	return timeouts
+	for _, m := range l.config.Registry.Locate(ctx, names) {
+		timeouts[m] = absentTimeout
+	}
+	return timeouts, err
 }

@@ -7,24 +7,27 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
 )
 
-// absentPeer is a cluster whose only other server counts as out of reach. That one answers if it has a list.
+// absentPeer is a cluster whose gossip knows of no other server. That one answers if it has a list.
 type absentPeer struct {
 	Peers
-	stopped bool
-	missed  time.Duration
-	list    *List
+	list *List
 }
 
 func (absentPeer) Self() cluster.Member        { return cluster.Member{Name: "self"} }
 func (p absentPeer) Members() []cluster.Member { return []cluster.Member{p.Self()} }
+func (absentPeer) FollowsCrash() bool          { return false }
+func (absentPeer) KeepEntry()                  {}
 
-func (p absentPeer) Absent() []cluster.Absence {
-	return []cluster.Absence{{Member: cluster.Member{Name: "other"}, Since: time.Now().Add(-p.missed), Stopped: p.stopped}}
+func (absentPeer) Locate(_ context.Context, names []string) (members []cluster.Member) {
+	for _, name := range names {
+		members = append(members, cluster.Member{Name: name, URL: name})
+	}
+	return members
 }
 
 func (p absentPeer) Call(ctx context.Context, _ cluster.Member, _ string, _ []byte) ([]byte, error) {
@@ -36,21 +39,35 @@ func (p absentPeer) Call(ctx context.Context, _ cluster.Member, _ string, _ []by
 }
 
 func TestServerOutOfReachIsToldOrCounted(t *testing.T) {
+	const entry = "cluster/members/other"
 	for name, c := range map[string]struct {
-		answers, stopped bool
-		missed           time.Duration
-		unheard          int
+		answers, stopped, unlisted bool
+		unheard                    int
 	}{
-		"just back": {answers: true}, "cut off": {unheard: 1},
-		"cut off as it drains": {stopped: true, missed: 6 * time.Second, unheard: 1}, "stopped": {stopped: true, missed: time.Minute},
+		"just back, or never heard of": {answers: true}, "cut off, even in a long drain": {unheard: 1},
+		"stopped": {stopped: true}, "the listing fails": {unlisted: true, unheard: 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			b := buckettest.NewMemory()
-			revoker, peers := start(t, b), absentPeer{stopped: c.stopped, missed: c.missed}
+			revoker, peers := start(t, b), absentPeer{}
 			if c.answers {
 				peers.list = start(t, b)
 			}
+			if _, err := bucket.Write(t.Context(), b, "cluster/members/self", nil); err != nil {
+				t.Fatal(err)
+			}
+			if !c.stopped {
+				_, _ = bucket.Write(t.Context(), b, entry, nil)
+			}
+			synctest.Wait()
+			b.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+				if c.unlisted && call.Key == "cluster/members/" {
+					return errors.New("refused")
+				}
+				return apply()
+			})
 			revoker.config.Peers = peers
+			revoker.config.Registry = peers
 			began := time.Now()
 			result, err := revoker.Revoke(t.Context(), Request{ID: token.ID, Until: began.Add(time.Hour)})
 			if took := time.Since(began); err != nil || result.Unheard != c.unheard || took >= time.Second {
@@ -61,23 +78,4 @@ func TestServerOutOfReachIsToldOrCounted(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestServerThatWasCutOffInALongDrainIsToldOrCounted(t *testing.T) {
-	var missed bool
-	synctest.Test(t, func(t *testing.T) {
-		b := buckettest.NewMemory()
-		revoker, draining := start(t, b), start(t, b)
-		revoker.config.Peers = absentPeer{stopped: true, missed: time.Minute, list: draining}
-		if err := draining.Check(t.Context(), token); err != nil {
-			t.Fatal(err)
-		}
-		synctest.Wait()
-		result, err := revoker.Revoke(t.Context(), Request{ID: token.ID, Until: time.Now().Add(time.Hour)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		missed = result.Unheard == 0 && draining.Check(t.Context(), token) == nil
-	})
-	knownbug.ShowsIf(t, "draining-server-not-counted", missed, "no server is unheard, and one still admits the token")
 }

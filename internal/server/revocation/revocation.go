@@ -4,8 +4,7 @@
 // checkpointed and collected as any other is. Each server keeps a snapshot of it, and
 // looks tokens up in that. The server that revokes notifies all the others at once. In
 // case that fails, a server that is in use reads the index again in the background, and
-// admits nobody on a snapshot older than [MaxAge]. A server that is not in use reads only while it knows
-// of a revoked token that has not expired, in case the bucket is put back.
+// admits nobody on a snapshot older than [MaxAge]. A server that is not in use reads nothing.
 //
 // Start with [List.Check] and [List.Revoke].
 package revocation
@@ -37,7 +36,7 @@ const (
 	refreshAge  = MaxAge / 2
 	readTimeout = 10 * time.Second
 
-	logRepo wal.Repo = wal.ReservedOwner + "/revocations"
+	logRepo = wal.Revocations
 )
 
 var errRevoked = &access.Denial{Cause: access.Unauthenticated, Reason: "token revoked"}
@@ -46,17 +45,24 @@ var errRevoked = &access.Denial{Cause: access.Unauthenticated, Reason: "token re
 type Peers interface {
 	Self() cluster.Member
 	Members() []cluster.Member
-	Absent() []cluster.Absence
 	Call(ctx context.Context, to cluster.Member, name string, body []byte) ([]byte, error)
 	Handle(name string, handler func(context.Context, cluster.Member, []byte) ([]byte, error))
+}
+
+// A Registry is what it needs of that cluster's entries in the bucket.
+type Registry interface {
+	Locate(ctx context.Context, names []string) []cluster.Member
+	FollowsCrash() bool
+	KeepEntry()
 }
 
 // Config is what a List depends on.
 type Config struct {
 	Bucket   bucket.Bucket
 	Replicas *propose.Set
-	// Peers is nil for a tool that uses the bucket alone.
-	Peers Peers
+	// Peers and Registry are nil for a tool that uses the bucket alone. It hears from no server.
+	Peers    Peers
+	Registry Registry
 	// Passive is for such a tool, which writes nothing until it is asked to revoke.
 	Passive bool
 	// File, unless empty, is where a server keeps the list between its runs. No other cluster may use it.
@@ -75,13 +81,9 @@ type List struct {
 	head     commit.Head
 	// refreshing says that a read is running in the background.
 	refreshing atomic.Bool
-	// liveUntil is the expiry of some entry. Until then nobody need look for one that is live.
-	liveUntil atomic.Pointer[string]
-	// forgot says that this server knew of entries that the list may have lost, and cannot tell which. It then admits nobody.
-	forgot    atomic.Bool
-	recent    recent
-	notifying notifying
-	pruning   pruning
+	recent     recent
+	notifying  notifying
+	pruning    pruning
 	// unsaved has a value if the cached list is newer than [Config.File].
 	unsaved chan struct{}
 
@@ -105,17 +107,12 @@ func New(config Config) *List {
 		})
 	}
 	l.refreshSoon()
-	if !config.Passive {
-		l.work.Go(l.watch)
-	}
 	return l
 }
 
 // Close stops the background work. No other method may be running.
 func (l *List) Close() {
-	if !l.config.Passive {
-		l.lookLast()
-	}
+	l.settleLast()
 	l.stop()
 	// A peer's call may still be reading, and be about to start pruning.
 	_ = l.readLock.Acquire(context.Background(), 1)
@@ -142,11 +139,8 @@ func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
 	if err != nil {
 		revoked, err = l.repair(ctx, grant)
 	}
-	switch {
-	case revoked:
+	if revoked {
 		return errRevoked
-	case l.forgot.Load():
-		return errForgot
 	}
 	return err
 }
@@ -226,7 +220,7 @@ func (l *List) withReadLock(ctx context.Context, read func(context.Context) erro
 }
 
 // loadLocked caches a confirmed snapshot on which try succeeds. The replica repairs any
-// corrupt file that try meets. The snapshot has all that this server knew to be revoked.
+// corrupt file that try meets. The snapshot has all that this server has revoked, or found in its file.
 func (l *List) loadLocked(ctx context.Context, try func(*replica.Snapshot) error) error {
 	c := l.config.Replicas.Open(logRepo)
 	defer c.Close()
@@ -235,7 +229,7 @@ func (l *List) loadLocked(ctx context.Context, try func(*replica.Snapshot) error
 		var lost []entry
 		err := c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) (err error) {
 			if !l.config.Passive {
-				if lost, err = l.lostIn(ctx, s, own); err != nil || len(lost) > 0 {
+				if lost, err = lostIn(s, own); err != nil || len(lost) > 0 {
 					return err
 				}
 			}

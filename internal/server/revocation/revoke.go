@@ -18,7 +18,7 @@ import (
 )
 
 // refValue is the value of every ref of the list: the empty blob.
-var refValue = git.Hash(git.TypeBlob, nil)
+var refValue = git.SHA1.Sum(git.TypeBlob, nil)
 
 // A Request revokes a token and all that were narrowed from it.
 type Request struct {
@@ -34,7 +34,7 @@ type Request struct {
 // A Result says where a revocation was logged.
 type Result struct {
 	Position wal.Position
-	// Unheard counts the known servers that did not confirm it.
+	// Unheard counts the servers that did not confirm it.
 	Unheard int
 }
 

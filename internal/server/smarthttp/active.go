@@ -4,14 +4,13 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/push"
 )
 
 const activeRefs = wal.ActiveRefs
@@ -21,13 +20,6 @@ const activeRefs = wal.ActiveRefs
 func (x *exchange) shortens(s *wal.State) bool {
 	inToken := x.caller.Grant != nil && x.caller.Grant.View == auth.ActiveView
 	return x.view.IsZero() && (x.active || inToken || s.Settings.ActiveByDefault)
-}
-
-// mayHideIdleRefs reports whether those lists can leave out a branch or a tag, or could before some deletions.
-// A push does not say when its client fetched, so if the log does not know, this holds until half of the refs have gone.
-func (x *exchange) mayHideIdleRefs(s *wal.State) bool {
-	mayHave := s.Listings == wal.ListingsUnknown && s.RefStats.BranchesAndTags > activeRefs/2
-	return x.shortens(s) && (mayHave || s.Listings == wal.ListingsShortened)
 }
 
 // activeView returns the answer to a request for some prefixes. Git asks for all branches, all
@@ -60,6 +52,8 @@ type recency struct {
 	common, own wal.Position
 	actor       string
 }
+
+var noRecentRefs = recency{common: math.MaxUint64, own: math.MaxUint64}
 
 func (r recency) shows(ref *wal.RecentRef) bool {
 	return ref.Used >= r.common || (ref.Used >= r.own && ref.Actor == r.actor)
@@ -143,86 +137,4 @@ func (l shortList) RangeVersion(first, end string) ([]byte, bool, error) {
 		return l.viewedRepo.RangeVersion(first, end)
 	}
 	return nil, false, nil
-}
-
-// checkPruned refuses a push through the active view that deletes a ref which the view leaves out. A fetch with --prune
-// drops its copies of those, and a push with --mirror or --prune would then delete the originals.
-func (x *exchange) checkPruned(updates []wal.Update) error {
-	deletes := func(u wal.Update) bool { return u.New.IsZero() && !u.Old.IsZero() }
-	if !x.view.IsZero() || !slices.ContainsFunc(updates, deletes) {
-		return nil
-	}
-	return x.caller.WithSnapshot(x.ctx, x.caller.ReadToWrite, nil, func(s *replica.Snapshot) error {
-		if s.Life != wal.Alive {
-			return nil
-		}
-		listed := newShortList(viewedRepo{x.ctx, s, x.view}, nil, recency{})
-		if !x.mayHideIdleRefs(s.State) || s.Settings.ListAllOnPush {
-			return listed.checkSomeAreSpared(updates)
-		}
-		for i, u := range updates {
-			// A fetch asks for any other ref by a prefix that is listed whole.
-			if !deletes(u) || !wal.IsBranchOrTag(u.Name) {
-				continue
-			}
-			if hidden, err := listed.leavesOut(u.Name); err != nil {
-				return err
-			} else if hidden {
-				return &push.Refusal{Update: i, Reason: "the active view can leave this ref out, so a prune may have dropped your copy; " +
-					"to delete it, fetch it by name first, or push to URL/only/refs"}
-			}
-		}
-		return nil
-	})
-}
-
-// checkSomeAreSpared is checkPruned for a push that shows no sign of the view, though its client may have fetched through it.
-// A prune drops every idle branch, or every idle tag. A lone deletion is taken to be meant. The refs of a mirror are not another's to delete.
-func (l shortList) checkSomeAreSpared(updates []wal.Update) error {
-	if l.snapshot.Listings != wal.ListingsShortened || len(updates) == 1 {
-		return nil
-	}
-	deleted := make(map[string]bool)
-	for _, u := range updates {
-		m := l.snapshot.Settings.Mirror
-		deleted[u.Name] = u.New.IsZero() && (m == nil || m.State != wal.MirrorActive || !m.Covers(u.Name))
-	}
-	for _, prefix := range []string{"refs/heads/", "refs/tags/"} {
-		deletesIdle := func(u wal.Update) bool {
-			return deleted[u.Name] && strings.HasPrefix(u.Name, prefix) && l.isIdle(u.Name)
-		}
-		if !slices.ContainsFunc(updates, deletesIdle) {
-			continue
-		}
-		if spares, err := l.hasIdleBesides(prefix, deleted); err != nil {
-			return err
-		} else if !spares {
-			return &push.Refusal{Update: push.AllUpdates, Reason: "this deletes every idle ref under " + prefix + ", as after a prune " +
-				"through the active view; if you mean it, push to URL/only/refs"}
-		}
-	}
-	return nil
-}
-
-// hasIdleBesides passes over no more refs than are deleted, pinned or active.
-func (l shortList) hasIdleBesides(prefix string, deleted map[string]bool) (bool, error) {
-	for ref, err := range l.viewedRepo.Refs(prefix, "") {
-		if err != nil || (!deleted[ref.Name] && l.isIdle(ref.Name)) {
-			return true, err
-		}
-	}
-	return false, nil
-}
-
-func (l shortList) isIdle(name string) bool {
-	return !l.whole.has(name) && !isActive(l.snapshot.State, name)
-}
-
-// leavesOut reports whether a ref exists, and is neither active nor in a range that is listed whole.
-func (l shortList) leavesOut(name string) (bool, error) {
-	if !l.isIdle(name) {
-		return false, nil
-	}
-	_, exists, err := l.Ref(name)
-	return exists, err
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -41,41 +42,42 @@ func IsKnock(r *http.Request) bool {
 // listForFetch answers GET info/refs?service=git-upload-pack, the first request of a fetch.
 func (x *exchange) listForFetch() error {
 	if x.version() == 2 {
-		if err := x.checkExists(); err != nil {
+		h, err := x.objectHash()
+		if err != nil {
 			return err
 		}
-		return upload.AdvertiseV2(x.w)
+		return upload.AdvertiseV2(x.w, h)
 	}
 	x.w.nameService(x.version())
 	return x.caller.Serve(x.ctx, x.answering, func(s access.Confirmed) error {
 		x.caller.Warmup().Preload()
 		s.NoteDemand()
-		if err := browse.CheckView(x.ctx, x.caller, s.Snapshot(), x.Route.view); err != nil {
+		if err := browse.CheckView(x.ctx, x.caller, s.Snapshot(), x.Route.view, false); err != nil {
 			return err
 		}
-		// Protocol v0 does not say what it is for. It may be a backup, so it never gets the active view.
-		repo := x.viewOf(s)
-		return x.list(s, repo, func(w io.Writer) error { return x.UploadPack.AdvertiseV0(x.ctx, w, repo, s.UploadCache()) })
+		repo, err := x.shown(s, nil)
+		if err != nil {
+			return err
+		}
+		return x.listToFetch(s, repo, nil, func(w io.Writer) error {
+			return x.UploadPack.AdvertiseV0(x.ctx, w, repo, s.UploadCache(), s.ObjectHash)
+		})
 	})
 }
 
-// checkExists lets a client hear "not found" from its first request. In protocol
-// v2 that request is answered with capabilities alone, which cannot be stale, so
-// only a refusal has to be confirmed.
-func (x *exchange) checkExists() error {
-	if x.caller.Warmup().Preload() {
-		return nil
+// objectHash returns what the first answer of protocol v2 needs. That has only capabilities, and the next request confirms the
+// replica, so a hash that is known here is not confirmed. If it is stale, that request is refused, and the client's next try works.
+func (x *exchange) objectHash() (h git.Hash, err error) {
+	x.caller.Warmup().Preload()
+	if h, known := x.caller.Warmup().KnownHash(); known {
+		return h, nil
 	}
-	position, err := x.caller.Position(x.ctx)
-	switch {
-	case err != nil:
-		return err
-	case position == 0:
-		return access.ErrNotFound
-	case x.caller.Warmup().Preload():
+	err = x.caller.Serve(x.ctx, x.answering, func(s access.Confirmed) error {
+		x.caller.Warmup().Preload() // The packs then open beside the listing's read.
+		h = s.ObjectHash
 		return nil
-	}
-	return x.caller.Serve(x.ctx, x.answering, func(access.Confirmed) error { return nil })
+	})
+	return h, err
 }
 
 // fetch answers POST git-upload-pack: a listing in protocol v2, or a round of
@@ -91,8 +93,12 @@ func (x *exchange) fetch() error {
 		return nil
 	}
 	x.caller.Warmup().Prefetch(request.Prefixes)
-	return x.caller.Serve(x.ctx, x.answering, func(s access.Confirmed) error {
+	return x.serveFetch(request, func(s access.Confirmed) error {
 		x.caller.Warmup().Preload()
+		if err := request.CheckHash(s.ObjectHash); err != nil && !s.HashIsOpen() {
+			x.w.sendError(err.Error())
+			return nil
+		}
 		s.NoteDemand()
 		// This seldom has anything to log, but then it waits for a commit.
 		if err := x.toucher().logFetchedRefs(s, request); err != nil {
@@ -105,13 +111,24 @@ func (x *exchange) fetch() error {
 			s.KeepObjects()
 			return serve(x.w)
 		}
-		if err := browse.CheckView(x.ctx, x.caller, s.Snapshot(), x.Route.view); err != nil {
+		if err := browse.CheckView(x.ctx, x.caller, s.Snapshot(), x.Route.view, false); err != nil {
 			return err
 		}
-		if x.shortens(s.State) {
-			x.toucher().logShortened(s.State)
-			repo = activeView(x.viewOf(s), request.Prefixes)
+		if repo, err = x.shown(s, request.Prefixes); err != nil {
+			return err
 		}
-		return x.list(s, repo, serve)
+		return x.listToFetch(s, repo, request.Prefixes, serve)
 	})
+}
+
+// shown returns the refs from which a listing of some prefixes is made.
+func (x *exchange) shown(s access.Confirmed, prefixes []string) (upload.Repository, error) {
+	switch {
+	case x.version() < 2:
+		// Protocol v0 does not say what it is for. It may be a backup, so it never gets the active view.
+		return x.viewOf(s), nil
+	case x.shortens(s.State):
+		return activeView(x.viewOf(s), prefixes), nil
+	}
+	return x.withNamedTags(x.viewOf(s), prefixes)
 }

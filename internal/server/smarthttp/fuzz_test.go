@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
@@ -33,7 +34,7 @@ func (c *commands) encode() (body []byte) {
 // FuzzReadCommands checks that every failure is put down to the client, and that
 // what is accepted means the same when written again, with its pack left unread.
 func FuzzReadCommands(f *testing.F) {
-	update := wal.Update{Name: "refs/heads/main", New: [20]byte{1}}
+	update := wal.Update{Name: "refs/heads/main", New: hashtest.ID(1)}
 	f.Add([]byte(pktline.Flush))
 	f.Add((&commands{updates: []wal.Update{update, update}, capabilities: []string{"push-options"}, options: []string{"a"}}).encode())
 	f.Add(append(pktline.Append(nil, fmt.Sprint("shallow ", update.New)), (&commands{updates: []wal.Update{update}}).encode()...))

@@ -15,7 +15,8 @@
 // send the pack. A writer's fetch may log the names or the commits that it asks for, so
 // that its next push is shown them (touch.go).
 //
-// Each request stands alone, so each may go to a different server.
+// Each request can stand alone, so each may go to a different server. On a client's own connection,
+// a fetch may instead have the snapshot of its listing (fetchlisted.go).
 package smarthttp
 
 import (
@@ -54,8 +55,8 @@ type Handler struct {
 	PushSeconds *prometheus.HistogramVec
 	// SealKey is secret, and the same on every server.
 	SealKey []byte
-	// NewPush, unless nil, is told when a push lists a name of which a repository has been deleted.
-	NewPush func(r *http.Request, subject string, s *wal.State)
+	// ListingAge, unless zero, takes the place of listingAge.
+	ListingAge time.Duration
 }
 
 // An exchange is one request and its answer.
@@ -67,6 +68,9 @@ type exchange struct {
 	w      *answer
 	caller *access.Caller
 	view   auth.View
+	begun  time.Time
+	// listed is nil unless the request is a fetch's, and follows its listing.
+	listed *fetchListing
 	// sealFailed says that the seal was made when the position could not be read.
 	sealFailed bool
 	// pushed says that the request named refs to change, and pushErr is why they did not.
@@ -76,11 +80,12 @@ type exchange struct {
 
 // Serve answers a request.
 func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, route Route) {
-	x := &exchange{Handler: h, Route: route, ctx: r.Context(), r: r, w: newAnswer(w, route)}
-	begun := time.Now()
+	x := &exchange{Handler: h, Route: route, ctx: r.Context(), r: r, w: newAnswer(w, route), begun: time.Now()}
 	x.noticePool()
+	x.listed = x.takeListing()
+	defer x.listed.drop()
 	err := x.serve()
-	x.countPush(begun, err)
+	x.countPush(x.begun, err)
 	if err != nil {
 		x.fail(err)
 		return
@@ -145,10 +150,12 @@ func (x *exchange) serve() error {
 	}
 	asked := reply.RequestOf(x.r)
 	asked.MayDelete = x.service == receivePack
+	asked.Creates = x.service == receivePack && !x.listing && x.listedNoLog()
 	if x.r.ContentLength == int64(len(pktline.Flush)) {
 		// Git tries its token with an empty request before a long one. That names no ref, so it needs no read.
 		asked.OnlyReads = true
 	}
+	asked.OnlyReads = asked.OnlyReads || x.listed != nil // Its listing binds it.
 	if x.caller, err = x.Gate.Authorize(x.r.Context(), asked, repo, endpoints[i].need); err != nil {
 		return err
 	}
@@ -166,8 +173,7 @@ func (x *exchange) fail(err error) {
 		// Abort the connection, so that the client cannot take a part for the whole.
 		x.w.Flush()
 		panic(http.ErrAbortHandler)
-	case x.Kind() == "fetch" && (status == http.StatusNotFound || status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable):
-		// Git does not show the body of a failed POST.
+	case x.Kind() == "fetch" && refusesInBody(x.r, status):
 		x.w.sendError(message)
 	default:
 		if status == http.StatusUnauthorized {

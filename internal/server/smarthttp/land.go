@@ -34,7 +34,11 @@ func (c *commands) checkLanding() error {
 	case c.lands() && !c.updates[0].Old.IsZero():
 		reason = land.StoredRefAdvice(c.updates[0].Name)
 	case c.lands():
-		return nil
+		option, found := findReviewOption(c.updates[0].Name, c.options)
+		if !found {
+			return nil
+		}
+		reason = fmt.Sprintf("the option %.80q asks for a review, but %s", option, land.NoReviewAdvice)
 	case o.dryRun:
 		reason = "-o dry-run is only for a landing: push to " + land.RefPrefix + "BRANCH, or use git push --dry-run"
 	case o.old != nil:
@@ -62,12 +66,22 @@ func (x *exchange) land(c *commands, identity wal.Request, pack io.Reader, repor
 	}
 	switch branch := strings.TrimPrefix(request.Branch, "refs/heads/"); {
 	case err != nil:
+	case result.NoChange != nil:
+		report.say(sayNoChange(branch, result.NoChange))
 	case request.DryRun:
 		report.say(fmt.Sprintf("Would land on %s with the tree %s. Nothing was changed.\n", branch, result.Tree))
 	default:
 		report.say(fmt.Sprintf("Landed on %s as %s\n", branch, result.ID))
 	}
 	return err
+}
+
+func sayNoChange(branch string, why *wal.NoChange) string {
+	if why.LandedAs.IsZero() {
+		return fmt.Sprintf("Nothing was changed: %s already has these changes.\n", branch)
+	}
+	return fmt.Sprintf("Nothing was changed: this commit has already landed on %s, as %s.\n"+
+		"If that has been reverted, land a new commit, such as a revert of the revert.\n", branch, why.LandedAs)
 }
 
 // landingRequest reads a push to refs/for/BRANCH. All its options are logged.

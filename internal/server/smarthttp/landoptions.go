@@ -3,6 +3,7 @@ package smarthttp
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
@@ -70,6 +71,23 @@ func (o *landingOptions) set(name, value string, hasValue bool) (err error) {
 		}
 	}
 	return err
+}
+
+// reviewOptionNames is those with which Gerrit and Gitea open a review at refs/for/BRANCH, folded.
+var reviewOptionNames = strings.Fields(`
+	topic r reviewer cc t hashtag l label m wip ready draft private removeprivate edit submit merged base
+	notify notifyto notifycc notifybcc publishcomments nopublishcomments np ignoreautomaticattentionsetrules ias ignoreattentionset
+	createcodtoken customkeyedvalue title description forcepush`)
+
+// findReviewOption returns an option whose sender expects a review, and not a merge. Gerrit also takes them after a % in the ref.
+func findReviewOption(ref string, options []string) (string, bool) {
+	_, inRef, _ := strings.Cut(ref, "%")
+	for _, option := range slices.Concat(strings.Split(inRef, ","), options) {
+		if name, _, _ := strings.Cut(option, "="); slices.Contains(reviewOptionNames, foldName(name)) {
+			return option, true
+		}
+	}
+	return "", false
 }
 
 // parseSwitch reads a boolean as Git does. One that it cannot read counts as set.

@@ -97,7 +97,7 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	if c.lands() {
 		return c, x.land(c, identity, body, report)
 	}
-	if err := cmp.Or(x.caller.BeginUpload(x.ctx), x.checkPruned(c.updates)); err != nil {
+	if err := cmp.Or(x.caller.BeginUpload(x.ctx), x.checkPruned(c)); err != nil {
 		return c, x.caller.RefusePush(x.ctx, push.Request{Updates: c.updates, Identity: identity}, err)
 	}
 	_, err = x.caller.Push(x.ctx, push.Request{

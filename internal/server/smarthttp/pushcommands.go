@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pktline"
+	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -62,16 +63,17 @@ func (c *commands) addUpdate(line []byte) error {
 	line, capabilities, _ := bytes.Cut(line, []byte{0})
 	if len(c.updates) == 0 {
 		c.capabilities = strings.Fields(string(capabilities))
-		if c.wants("object-format=sha256") {
-			return badRequest("only SHA-1 repositories are served")
-		}
 	}
 	old, rest, _ := bytes.Cut(line, []byte(" "))
 	next, name, _ := bytes.Cut(rest, []byte(" "))
-	oldID, errOld := git.ParseID(old)
-	newID, errNew := git.ParseID(next)
-	if errOld != nil || errNew != nil || len(name) == 0 {
-		return badRequest("malformed command %.120q", line)
+	h := git.SHA1
+	if c.wants(upload.ObjectFormat(git.SHA256)) || len(old) == 2*git.SHA256.Size() { // Some libraries name no format.
+		h = git.SHA256
+	}
+	oldID, isOld := h.ParseID(string(old))
+	newID, isNew := h.ParseID(string(next))
+	if !isOld || !isNew || len(name) == 0 {
+		return badRequest("malformed command %.160q for the object format %v", line, h)
 	}
 	c.updates = append(c.updates, wal.Update{Name: string(name), Old: oldID, New: newID})
 	return nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
@@ -24,8 +25,27 @@ const (
 	maxCommonRefs = maxListedRefs * 3 / 4
 )
 
-const pushCapabilities = "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options " +
-	"object-format=sha1 agent=kedge"
+const pushFeatures = "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options"
+
+// offeredHashes returns those that a push may have. The listing's ids are of the first. A client does not say which it has, so
+// while the hash is open Git is offered both. No one else is: go-git 5 refuses two, and libgit2 takes only the first.
+func (x *exchange) offeredHashes(s *wal.State) []git.Hash {
+	switch {
+	case !s.HashIsOpen():
+		return []git.Hash{s.ObjectHash}
+	case !isStockGit(x.r):
+		return []git.Hash{git.SHA1}
+	}
+	return []git.Hash{git.SHA1, git.SHA256}
+}
+
+func pushCapabilities(offered []git.Hash) string {
+	capabilities := pushFeatures
+	for _, h := range offered {
+		capabilities += " " + upload.ObjectFormat(h)
+	}
+	return capabilities + " agent=kedge"
+}
 
 // trims reports whether the push listing is trimmed for this caller.
 func (x *exchange) trims(s *wal.State) bool { return x.shortens(s) && x.mayTrim(s) }
@@ -47,11 +67,9 @@ func (x *exchange) listForPush() error {
 		if x.sealer().givePosition(s.State) {
 			return nil
 		}
-		if s.Log.Deleted > 0 && x.NewPush != nil {
-			x.NewPush(x.r, x.caller.Actor(), s.State)
-		}
+		offered := x.offeredHashes(s.State)
 		if s.Life != wal.Alive {
-			return x.UploadPack.AdvertisePush(x.ctx, x.w, x.viewOf(s.Unborn()), s.UploadCache(), pushCapabilities, nil)
+			return x.UploadPack.AdvertisePush(x.ctx, x.w, x.viewOf(s.Unborn()), s.UploadCache(), offered[0], pushCapabilities(offered), nil)
 		}
 		x.caller.Warmup().Preload()
 		s.NoteDemand()
@@ -61,7 +79,7 @@ func (x *exchange) listForPush() error {
 		}
 		haves := slices.Concat(x.toucher().storedBases(s), s.Recent.DefaultTips)
 		return x.list(s, repo, func(w io.Writer) error {
-			return x.UploadPack.AdvertisePush(x.ctx, w, repo, s.UploadCache(), pushCapabilities, haves)
+			return x.UploadPack.AdvertisePush(x.ctx, w, repo, s.UploadCache(), offered[0], pushCapabilities(offered), haves)
 		})
 	})
 }

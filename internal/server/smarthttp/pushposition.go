@@ -95,6 +95,15 @@ func followsPath(r *http.Request) bool {
 	return strings.Contains(r.UserAgent(), "(libgit2 ") || strings.HasPrefix(r.UserAgent(), "go-git/")
 }
 
+// listedNoLog reports whether a POST seems to follow a listing at position zero.
+func (x *exchange) listedNoLog() bool {
+	if c := x.connection(); c != nil && x.origin == nil {
+		last := c.last.Load()
+		return last != nil && last.position == 0
+	}
+	return x.origin != nil && x.origin.position == 0
+}
+
 // identify returns the identity of a POST, and takes any position out of its options.
 func (x *exchange) identify(c *commands) (_ wal.Request, err error) {
 	var sentAfter wal.Position
@@ -125,6 +134,7 @@ func (x *exchange) identify(c *commands) (_ wal.Request, err error) {
 // A connection remembers its last listing, for one POST.
 type connection struct {
 	last         atomic.Pointer[listing]
+	forFetch     atomic.Pointer[fetchListing]
 	listedForGit atomic.Bool
 	pools        *Pools
 	host         string

@@ -9,10 +9,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 
 	"kedge.dev/kedge/internal/log/history"
@@ -61,13 +59,13 @@ func (x sealer) openSeal() {
 	}
 }
 
-// beginsPush reports whether the request may be the first of a push by Git, which has yet to find its token, and needs a redirect.
+// beginsPush reports whether the request may be the first of a push by Git, and needs a redirect.
 func (x sealer) beginsPush() bool {
 	return x.listing && x.service == receivePack && x.seal == nil && x.origin == nil && !x.direct &&
-		x.connection() == nil && reply.RequestOf(x.r).Token == "" && isStockGit(x.r)
+		x.connection() == nil && isStockGit(x.r)
 }
 
-// redirectStranger answers such a request, in the same way whether or not the repository exists.
+// redirectStranger answers such a request, in the same way whatever its token, and whether or not the repository exists.
 func (x sealer) redirectStranger(repo wal.Repo) error {
 	position, err := x.Gate.PositionToSeal(x.ctx, repo)
 	if err == nil {
@@ -135,27 +133,19 @@ func (x *exchange) redirectPost(a *access.Ambiguous) {
 
 // ownURL returns as much of the URL that a request's client used as that client needs in a redirect.
 func ownURL(r *http.Request) *url.URL {
+	base, known := reply.Base(r)
 	// The request's own path is not cleaned, since a view that ends in a slash would lose it.
-	own := &url.URL{Path: reply.Prefix(r) + r.URL.Path}
-	// A proxy may have dropped the port from Host.
-	isDirect := knowsOwnURL(r) && r.Header.Get("X-Forwarded-Proto") == ""
+	own := &url.URL{Path: base.Path + r.URL.Path}
+	// A proxy may have dropped the port from Host, and libgit2 follows no redirect to another host.
+	isDirect := known && !isProxied(r) && base.Host == r.Host
 	if isDirect || !followsPath(r) {
-		own.Scheme, own.Host = reply.Scheme(r), r.Host
+		own.Scheme, own.Host = base.Scheme, base.Host
 	}
 	return own
 }
 
-// knowsOwnURL reports whether a request shows the URL that its client used. Behind a proxy
-// that says nothing, a guess could send the client, and its token, from HTTPS to HTTP.
+// knowsOwnURL reports whether the server can tell the URL that a request's client used. A push needs no redirect, so it gets none on a guess.
 func knowsOwnURL(r *http.Request) bool {
-	if r.Header.Get("X-Forwarded-Proto") != "" {
-		return true
-	}
-	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	unproxied := r.ProtoAtLeast(1, 1) && r.Header.Get("X-Forwarded-For") == ""
-	return unproxied && (r.TLS != nil || (local != nil && namesAddress(r.Host, local)))
-}
-
-func namesAddress(host string, address *net.TCPAddr) bool {
-	return host == address.String() || (address.IP.IsLoopback() && host == "localhost:"+strconv.Itoa(address.Port))
+	_, known := reply.Base(r)
+	return known
 }

@@ -14,6 +14,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/refs"
@@ -38,7 +39,7 @@ func TestRememberedListingsAreCurrent(t *testing.T) {
 		state.Position++
 		for range count {
 			name := fmt.Sprintf("%s%05d", prefixes[random.IntN(len(prefixes))], random.IntN(8000))
-			if id := (git.ID{1, byte(state.Position)}); random.IntN(5) > 0 {
+			if id := (hashtest.ID(1, byte(state.Position))); random.IntN(5) > 0 {
 				twin[name] = id
 				state.Refs.Set(refs.Ref{Ref: git.Ref{Name: name, ID: id}}, uint64(state.Position))
 			} else {

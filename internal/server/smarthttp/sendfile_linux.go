@@ -1,6 +1,7 @@
 package smarthttp
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/git/upload/memo"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/server/flow"
 )
 
@@ -23,10 +25,13 @@ type fileSender struct {
 	*answer
 	conn  *flow.Conn
 	meter cost.Meter
+	// maySend is asked before each write to the socket.
+	maySend func(bytes int) error
 }
 
 func sendingFiles(ctx context.Context, a *answer) io.Writer {
-	return fileSender{a, flow.ConnOf(ctx), cost.Of(ctx)}
+	maySend := func(bytes int) error { return access.AnswerOf(ctx).MaySend(ctx, bytes) }
+	return fileSender{a, flow.ConnOf(ctx), cost.Of(ctx), maySend}
 }
 
 // WriteParts sends parts, which must not all be empty, as one chunk.
@@ -53,11 +58,14 @@ func (s fileSender) WriteParts(parts []upload.Part) error {
 // send moves one part, in steps.
 func (s fileSender) send(part upload.Part) error {
 	defer runtime.KeepAlive(part.Value)
+	if err := s.maySend(len(part.Bytes)); err != nil {
+		return err
+	}
 	_, err := s.conn.Write(part.Bytes)
 	for rest := part.Value; err == nil && rest.Len() > 0; {
 		var step memo.Value
 		step, rest = rest.Cut(flow.StepBytes)
-		if err := s.meter.Work(0); err != nil {
+		if err := cmp.Or(s.maySend(step.Len()), s.meter.Work(0)); err != nil {
 			return err
 		}
 		file, start := step.Place()

@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
+	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
 )
@@ -21,8 +22,8 @@ import (
 // that every server includes them in a trimmed push listing (see pushlisting.go). It can
 // also name a writer's bases: the commits of its shallow clone.
 const (
-	// maxTouchedRefs bounds the refs that one request brings into the listing.
-	maxTouchedRefs = 32
+	// maxClonedBranches bounds those that a fetch which names none is taken to be of.
+	maxClonedBranches = 32
 	// A clone of at most maxCloneWants commits is taken to be of one branch.
 	maxCloneWants = 2
 	// freshDefaultTips is how many earlier values of the default branch a clone
@@ -41,14 +42,14 @@ func (x *exchange) toucher() toucher { return toucher{x} }
 
 // logFetchedRefs gets the branches that a writer fetches by name into the trimmed
 // push listing, on every server, before the fetch ends. The push that follows
-// then knows their old values.
+// then knows their old values, and may delete them (prune.go).
 func (x toucher) logFetchedRefs(s access.Confirmed, request *upload.Request) error {
-	if (!x.mayTrim(s.State) && !x.mayHideIdleRefs(s.State)) || x.caller.Require(auth.Write) != nil {
+	if (!x.mayTrim(s.State) && !x.guardsIdleRefs(s.State)) || x.caller.Require(auth.Write) != nil {
 		return nil
 	}
 	names := request.Prefixes
 	if x.version() < 2 {
-		if listsBranchesAndTags(s.State) && !x.mayHideIdleRefs(s.State) {
+		if listsBranchesAndTags(s.State) || !x.mayTrim(s.State) {
 			return nil
 		}
 		var err error
@@ -57,20 +58,6 @@ func (x toucher) logFetchedRefs(s access.Confirmed, request *upload.Request) err
 		}
 	}
 	return x.touch(s.State, names)
-}
-
-// logShortened has the log remember, once for a repository, that a clone may lack the idle refs.
-func (x toucher) logShortened(s *wal.State) {
-	isNews := s.Listings != wal.ListingsShortened && s.RefStats.BranchesAndTags > activeRefs
-	if !isNews || x.caller.Format() < wal.Format8 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(x.ctx, baseGrace)
-	defer cancel()
-	if err := x.caller.NoteShortened(ctx, s); err != nil {
-		// A store that takes no writes still serves fetches. The next one tries again.
-		x.Log.WarnContext(x.ctx, "cannot log a touch", "repo", x.repo, "error", err)
-	}
 }
 
 // clonedBranches finds the branches that a fetch in protocol v0 may be of. It lists every
@@ -99,7 +86,7 @@ func clonedBranches(ctx context.Context, s *wal.State, wants []git.ID) (names []
 		if err != nil {
 			return nil, err
 		}
-		if slices.Contains(wants, ref.ID) && len(names) < maxTouchedRefs {
+		if slices.Contains(wants, ref.ID) && len(names) < maxClonedBranches {
 			names = append(names, ref.Name)
 		}
 	}
@@ -120,21 +107,18 @@ func isActive(s *wal.State, name string) bool {
 }
 
 // touch logs a touch of those names that are existing refs, that the caller may write,
-// and that might not be listed.
+// and that might not be listed, or are idle.
 func (x toucher) touch(s *wal.State, names []string) error {
 	var unlisted []string
 	for _, name := range names {
 		if !strings.HasPrefix(name, "refs/") || !x.caller.Grant.MayWrite(name) {
 			continue
 		}
-		if isListedForAll(s, name) && (!x.mayHideIdleRefs(s) || name == s.DefaultBranch || isActive(s, name)) {
-			continue
-		}
-		_, exists, err := s.Refs.Get(name)
+		ref, exists, err := s.Refs.Get(name)
 		if err != nil {
 			return err
 		}
-		if exists && len(unlisted) < maxTouchedRefs {
+		if exists && x.needsTouch(s, ref) && len(unlisted) < wal.MaxNotedUpdates {
 			unlisted = append(unlisted, name)
 		}
 	}
@@ -146,6 +130,12 @@ func (x toucher) touch(s *wal.State, names []string) error {
 		x.Log.WarnContext(x.ctx, "cannot log a touch", "repo", x.repo, "error", err)
 	}
 	return nil
+}
+
+func (x toucher) needsTouch(s *wal.State, ref refs.Ref) bool {
+	isShortened := x.shortens(s) && s.RefStats.BranchesAndTags > activeRefs && ref.Name != s.DefaultBranch && !isActive(s, ref.Name)
+	isTrimmed := x.mayTrim(s) && !isListedForAll(s, ref.Name)
+	return isShortened || isTrimmed || (x.guardsIdleRefs(s) && !isInUse(s, ref, x.window()))
 }
 
 // widenListing adds the refs of a refused push to the caller's listing on every server.

@@ -13,7 +13,7 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/git/upload/history"
+	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -23,15 +23,42 @@ import (
 // defaultBranchOnly has a prefix that no ref has.
 var defaultBranchOnly = auth.View{Prefix: "\x00"}
 
-// newView combines the view in a URL with the one in a token.
+// newView combines the view in a URL with the one in a token. A URL that names tags gets them.
 func newView(inURL string, grant *auth.Grant) auth.View {
 	switch asked, allowed := auth.ParseView(inURL), grant.Shown(); {
-	case allowed.Contains(asked):
+	case allowed.Contains(asked), strings.HasPrefix(asked.Prefix, auth.TagPrefix):
 		return asked
 	case asked.Contains(allowed):
 		return allowed
 	}
 	return defaultBranchOnly
+}
+
+// withNamedTags returns the answer to a request for some prefixes, with the tags that they name and only the token's view
+// would hide. Git asks for all tags when it does not know which it needs, so that names none.
+func (x *exchange) withNamedTags(repo viewedRepo, asked []string) (upload.Repository, error) {
+	wider := viewedRepo{repo.ctx, repo.snapshot, auth.ParseView(x.Route.view)}
+	if wider.view == repo.view {
+		return repo, nil
+	}
+	var named []string
+	for _, prefix := range asked {
+		if !strings.HasPrefix(prefix, auth.TagPrefix) || prefix == auth.TagPrefix {
+			continue
+		}
+		for _, err := range wider.Refs(prefix, "") {
+			if err != nil {
+				return nil, err
+			}
+			named = append(named, prefix)
+			break
+		}
+	}
+	if len(named) == 0 {
+		return repo, nil
+	}
+	named = append(named, repo.view.Prefix, repo.view.Name+endOfName, repo.DefaultBranch()+endOfName)
+	return shortList{viewedRepo: wider, whole: newPrefixSet(named), recency: noRecentRefs}, nil
 }
 
 // overlap returns the prefix of the names that have both prefixes, if any do.
@@ -64,7 +91,7 @@ func (s viewedRepo) SnapshotPack() packer.SnapshotFile {
 	return packer.SnapshotFile{}
 }
 
-func (s viewedRepo) Trunk() packer.Trunk { return s.snapshot.Trunk(s.ctx) }
+func (s viewedRepo) Segments() []packer.Segment { return s.snapshot.Segments() }
 
 func (s viewedRepo) DefaultBranch() string { return defaultBranch(s.snapshot.State) }
 
@@ -75,9 +102,11 @@ func shows(view auth.View, s *wal.State, name string) bool {
 	return name == defaultBranch(s) || view.Has(name)
 }
 
-func (s viewedRepo) Objects() *pack.Set { return s.snapshot.Objects(s.ctx) }
+func (s viewedRepo) Objects() *pack.Set {
+	return s.snapshot.WithShortcut(s.ctx, s.snapshot.Objects(s.ctx))
+}
 
-func (s viewedRepo) GraphLayers() history.Layers { return s.snapshot.GraphLayers(s.ctx) }
+func (s viewedRepo) NoteLongRead() { s.snapshot.NoteLongRead() }
 
 func (s viewedRepo) Ref(name string) (git.Ref, bool, error) {
 	if !shows(s.view, s.snapshot.State, name) {

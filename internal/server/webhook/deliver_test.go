@@ -3,7 +3,7 @@ package webhook
 import (
 	"testing"
 
-	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -13,12 +13,13 @@ func TestOnlyAnExpiredEventIsMissed(t *testing.T) {
 		t.Helper()
 		e.ID, e.Generation = wal.EntryID{Stamp: s.Position, Nonce: wal.NewNonce()}, s.Generation
 		e.Since = s.Position
+		e.Format = wal.NewestFormat
 		if v, err := s.Apply(&e); err != nil || v.Code != wal.Accepted {
 			t.Fatal(v, err)
 		}
 	}
 	push := func(name string) {
-		apply(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: name, New: git.ID{1}}}}})
+		apply(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: name, New: hashtest.ID(1)}}}})
 	}
 	expireAll := func() { apply(wal.Entry{Condemn: &wal.Condemn{Expire: s.Position}}) }
 	next := func() Delivery {

@@ -1,11 +1,12 @@
 package webhook
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 
-	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -18,13 +19,14 @@ type name struct {
 func (n name) apply(e wal.Entry) {
 	n.Helper()
 	e.ID, e.Generation, e.Since = wal.EntryID{Stamp: n.Position, Nonce: wal.NewNonce()}, n.Generation, n.Position
+	e.Format = cmp.Or(e.Format, wal.NewestFormat)
 	if v, err := n.Apply(&e); err != nil || v.Code != wal.Accepted {
 		n.Fatal(v, err)
 	}
 }
 
 func (n name) push(branch string) {
-	n.apply(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/" + branch, New: git.ID{1}}}}})
+	n.apply(wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/" + branch, New: hashtest.ID(1)}}}})
 }
 
 // hooked returns a repository with the hook "h", which has yet to deliver the push of "b".
@@ -122,7 +124,7 @@ func TestUndeletedHookIsToldOfTheUndelete(t *testing.T) {
 func TestPushThatMakesARepositorySaysSo(t *testing.T) {
 	t.Parallel()
 	n := name{t, wal.NewState("team/app")}
-	n.apply(wal.Entry{Attach: []string{"owner"}, Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/a", New: git.ID{1}}}}})
+	n.apply(wal.Entry{Attach: []string{"owner"}, Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/a", New: hashtest.ID(1)}}}})
 	n.push("b")
 	d, err := collect(t.Context(), n.State, nil, n.Hooks[0])
 	if err != nil || len(d.Events) != 2 || !d.Events[0].Created || d.Events[1].Created {

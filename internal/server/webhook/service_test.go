@@ -16,7 +16,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -114,7 +114,7 @@ func (s *server) log(repo wal.Repo, e wal.Entry) {
 }
 
 func (s *server) push(repo wal.Repo, branch string) {
-	s.log(repo, wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/" + branch, New: git.ID{1}}}}})
+	s.log(repo, wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: "refs/heads/" + branch, New: hashtest.ID(1)}}}})
 }
 
 // fallBehind gives a repository hooks, and an event for them to deliver.
@@ -243,7 +243,7 @@ func TestHookThatIsDeletedWhileItWaitsForRoomGetsNoPost(t *testing.T) {
 		s.fallBehind("team/app", promptURL, 2)
 		var large wal.Push
 		for i := range smallBytes / 100 {
-			large.Updates = append(large.Updates, wal.Update{Name: fmt.Sprintf("refs/heads/%05d", i), New: git.ID{1}})
+			large.Updates = append(large.Updates, wal.Update{Name: fmt.Sprintf("refs/heads/%05d", i), New: hashtest.ID(1)})
 		}
 		s.log("team/app", wal.Entry{Push: &large})
 		s.memory.bodies.TryAcquire(maxLargeBytes)

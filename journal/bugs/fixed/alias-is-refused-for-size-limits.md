@@ -6,4 +6,4 @@
 - **Showed:** A writer who made a branch `refs/heads/main` was told that the repository's size limits had changed, and to push again.
 - **Cause:** The check confirmed the snapshot before the push had noted its limits, so they seemed to differ. The API also gave 422 for any refusal that is not logged.
 - **Fix:** The limits are noted first. The API answers `protected`, as at level 8.
-- **Test:** `TestAliasOfAFullNameIsRefusedBelowLevel8` in `internal/server/api`.
+- **Test:** `TestAliasOfAFullNameIsRefused` in `internal/server/api`.

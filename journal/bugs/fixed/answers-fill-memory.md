@@ -9,5 +9,5 @@
 - **Fix:** [Flow control](../../decisions/flow-control.md) reserves it first. Headers and pages are bounded in bytes, and JSON is written in
   pieces.
 - **Test:** `TestFloodsOfHeadersAreRefusedOrCharged` in `internal/server/flow`, `TestPageOfEventsIsBoundedInBytes` and
-  `TestPageOfLongNamesIsBoundedInBytes` in `internal/server/api`, and `TestAnAttackReachesTheLargestBatchAnswer` and
+  `TestPageOfLongNamesIsBoundedInBytes` in `internal/server/api`, and `TestBatchAnswerRepeatsNoStrangersHeader` and
   `TestTheServerWithstandsEveryAttack` in `lab/abuse`.

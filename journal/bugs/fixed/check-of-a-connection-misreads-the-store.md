@@ -3,7 +3,7 @@
 2027-01-05. **Fixed.** Class: broken promise.
 
 - **Found by:** [An independent check of forgotten keys and of checked connections](../../reviews/checked-keys-and-pools.md).
-- **Showed:** An independent check staged three faults of [checked connections](../open/store-changes-and-changes-back.md). Nothing was lost, and no release had this.
+- **Showed:** An independent check staged three faults of [checked connections](store-changes-and-changes-back.md). Nothing was lost, and no release had this.
   - A store closed each connection after one answer, and did not say so. Calls failed, since the check took that answer.
   - A store sent a 1xx reply before each answer. Calls failed, since the check took it for the answer.
   - A store refused the credentials. Reads and listings were retried for 9 s, and then called the store unreachable.

@@ -11,7 +11,7 @@
   ends' passwords, and each end reads the other's from its own bucket. A server pings before it gossips, so a stranger is not
   ranked either. A push, any other entry or a landing is answered only once the receiver's own swap or read shows its log. A
   peer's older index is not believed. When the bucket contradicts a peer, the server takes a new password, which drops a peer
-  whose store has changed. One case is left: [a *running* server's address comes to lead to a copy](../open/address-moves-to-a-copy.md).
+  whose store has changed. One case is left: [a *running* server's address comes to lead to a copy](address-moves-to-a-copy.md).
 - **Test:** `TestServerOnACopyOfTheBucketIsNoPeer`, `TestDeadPeersAddressPassesToAnother` and
   `TestChallengeDropsOnlyThePeerWhoseStoreHasChanged` in `cluster`; `TestNothingIsAcknowledgedOnAPeersWord` in `propose`; `TestNoAnswerComesFromALogThatTheBucketLacks` in `land`;
   `TestPeersOlderIndexIsNotBelieved` and `TestOwnHeadIsNotAnsweredByAPeersLaterRead` in `confirm`.

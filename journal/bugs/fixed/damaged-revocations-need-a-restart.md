@@ -9,5 +9,5 @@
 - **Fix:** `/readyz` now fails and says what to do, so traffic goes elsewhere. The error no longer claims that there was a rollback.
   Before it refuses, the server now also asks the bucket whether the log continues the one that it knew. The log's pages show that, and so do the fingerprints that a sweep keeps.
   It refuses only if the log was rolled back, or the bucket has no proof: an older release swept it, or it has moved on by 30 million records.
-- **Test:** `TestServerThatIsFarBehindOutlastsADamagedTable` in `revocation`. `TestServerThatHasLostRevocationsAdmitsNobody` has a rollback.
+- **Test:** `TestServerThatIsFarBehindOutlastsADamagedTable` in `revocation`. The refusal was deleted when [a rollback came to stop the service](../../decisions/fence.md).
 - **Cost:** Such a server reads the pages since its position, once.

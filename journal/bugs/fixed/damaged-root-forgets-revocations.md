@@ -8,6 +8,6 @@
 - **Fix:** A server also keeps the list's tables in memory, checked against their links, and reads them there. So nothing that the disk does can make it forget. The disk keeps its copy, for `kedge repair`.
   That holds for a table of up to 12 MiB, which is about 80,000 entries, or a 128th of `--memory` if that is less: about 50,000 with `--memory 1GiB`. Clients can make the list as long as they like, so there must be a bound.
   The entries of a larger table cannot be recovered. But the server knows that it has lost some, so it admits nobody until it is restarted, and its error says to revoke the tokens again.
-  Other servers are then as if [that one had not remembered](../open/revocation-lost-with-bucket.md).
-- **Test:** `TestRevocationOutlastsARestoreWhateverTheDiskDoes` and `TestServerThatHasLostRevocationsAdmitsNobody` in `revocation`. The earlier tests of damaged tables now give their server little memory, so that they still meet the damage.
+  Other servers are then as if [that one had not remembered](revocation-lost-with-bucket.md).
+- **Test:** `TestBucketThatGoesBackIsStopped` in `fence`. This fix was deleted when [a rollback came to stop the service](../../decisions/fence.md).
 - **Cost:** That memory for each table, which counts among the small files, and one more hash of it. A server that has lost entries needs a restart even if another has logged them again. At first it did so [with no rollback](damaged-revocations-need-a-restart.md) too.

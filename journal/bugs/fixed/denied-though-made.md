@@ -10,5 +10,5 @@
 - **Fix:** A restore needs its command's [consent](late-restore.md), so the command says "no ref was changed" only if it sent none, and an interruption keeps its words.
   The refusal of settings or hooks says that a copy may have changed them. The client says `unknown_outcome` if its token was good a moment before.
   A limit's refusal of a copy was [fixed later](limit-refuses-a-copy.md).
-- **Test:** `TestReplaceNeverDeniesARestoreThatWasMade`, `TestInterruptedReplaceDoesNotAdviseARepeat` and `TestRepeatedSettingsAreNotDenied` in `admin`; `TestRefusalOfACopyDoesNotDenyTheCommit` in `client`.
+- **Test:** `TestReplaceNeverDeniesARestoreThatWasMade`, `TestInterruptedReplaceDoesNotAdviseARepeat` and `TestRepeatedSettingsAreNotDenied` in `admin`. The client's part went with [named positions](../../decisions/name-what-was-seen.md).
 - **Cost:** A restore that is refused after its consent, as by the limit on refs, is reported as unknown, with the reason.

@@ -2,7 +2,7 @@
 
 2027-01-06. **Fixed.** Class: broken promise.
 
-- **Found by:** An independent tester of the fix for [a push that is refused as a copy](../open/git-push-refused-as-a-copy.md). It is older than that fix.
+- **Found by:** An independent tester of the fix for [a push that is refused as a copy](git-push-refused-as-a-copy.md). It is older than that fix.
 - **Showed:** A subject that could add no byte, and make one request a second, sent 30 deletions of 100 refs with wrong old values. They were refused, and the bucket gained 128 KB. Thirty of absent refs were accepted, and added 62 KB.
   Those bytes count for the owner until their records are collected. Such a deletion can also begin a log. Nothing is lost, and no answer is wrong.
 - **Cause:** No limit refuses a push that only deletes, so that a full owner can make room. Only the log decides whether it deletes anything, and by then its entry is stored.

@@ -9,7 +9,7 @@
 | `--push --only 'agent/*'` forced the host's `main` back. | `main` had moved to the same commit, and was taken for the target of an alias. | Nothing is put back. A doubtful branch is left alone. | `TestPushLeavesADefaultBranchThatMovesWithOneOfItsRefs` |
 | After a trial move was deleted, `--finish` exited with 0 and copied nothing. | An ended mirror that had been finished counted as a success. | It fails, and `--force` copies again. | `TestEndedMirrorStaysEnded` |
 | A held mirror stayed public after its source had become private. | A hold stopped every change. | Access is still taken away. | `TestMirrorThatIsHeldBackStillTakesAccessAway` |
-| The hold on an older release's successor lapsed, and the private history was published. | Its birth, the only evidence, had expired. | Without an id, the source's log must explain a loss of commits, and access is not widened. | `TestMirrorGoesOnInABucketOfAnEarlierFormat` |
+| The hold on an older release's successor lapsed, and the private history was published. | Its birth, the only evidence, had expired. | Without an id, the source's log must explain a loss of commits, and access is not widened. | none: no bucket is written below format 8 any more |
 | A `.lfsconfig` hid a damaged or lost LFS object. | It excused every object, even if it named the repository itself. | It excuses neither damage, nor anything if it names the repository. | `TestMoveNamesADamagedLFSObjectThatMightBeKeptElsewhere` |
 | `'*'` skipped, in silence, a fork that had the name of an expired one. | An ended mirror did not say which source it had followed. | It does, and a deleted copy is named. | `TestMirrorOfManyCopiesANewRepositoryUnderANameThatBothSidesHaveFreed` |
 | A busy source without protocol v2 failed every pass, as in the last release. | That serves only present values by id. | The refs are then fetched by name. | `TestMirrorKeepsUpWithABusySourceOverProtocolV0` |

@@ -6,5 +6,5 @@
 - **Showed:** It exited with 0, and the repository went on refusing pushes.
 - **Cause:** Only the source was listed.
 - **Fix:** It lists the target too, and finishes or names each mirror of that cluster. It refuses a token that covers less than the pattern.
-- **Test:** `TestFinishOfManyEndsTheMirrorsOfDeletedRepositories` in `internal/admin`.
+- **Test:** `TestFinishOfManyFailsUntilEachDeletedRepositoryIsDeletedOrKept` in `internal/admin`. [A later rule](../../decisions/mirror-destroys-nothing.md) replaced this fix and its test.
 - **Cost:** One more listing.

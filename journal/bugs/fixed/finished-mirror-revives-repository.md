@@ -6,5 +6,5 @@
 - **Showed:** It came back public, and one that had been made anew was filled with the old history.
 - **Cause:** "Finished" was kept in the settings, which go with a repository.
 - **Fix:** Format 7 keeps ended mirrors with the name. Before that, those of repositories that can be undeleted count.
-- **Test:** `TestEndedMirrorStaysEnded`, `TestMirrorGoesOnInABucketOfAnEarlierFormat` in `internal/admin`.
+- **Test:** `TestEndedMirrorStaysEnded` in `internal/admin`.
 - **Cost:** To mirror again into a name whose mirror was deleted needs `--force`.

@@ -19,12 +19,14 @@
   The other fixes that were thought of do not hold. A swap that says "this record is missing" can be undone by a restore before its writer writes. To look after two versions fails with two writers and three restores.
   To stop carrying would cost every push two more writes, and the indexes that hold records now would still have to let go of them.
 
-  So the log outlasts any two restores, and any number that go back to a state from which the bucket descends. [One kind of late write](../open/write-that-lands-twice.md) is still open.
+  So the log outlasts any two restores, and any number that go back to a state from which the bucket descends. [One kind of late write](write-that-lands-twice.md) is still open.
   **No fix is possible** for someone who switches to and fro between two histories, which takes three restores or more. They can let every write and look of a file reach one, and every call for the index the other.
   Each answer is then what a sound bucket would give.
-- **Test:** `TestNoRollbackOfTheBucketLeavesALogThatCannotBeRead` in `propose` knows no mechanism.
+- **Tests at the time:** `TestNoRollbackOfTheBucketLeavesALogThatCannotBeRead` in `propose` knows no mechanism.
   `TestLogOutlastsAnyNumberOfRestores` in `commit` runs two committers and repairs, with late and failed calls and up to 21 restores. It tries every swap on the worst backup. Without the fix it failed within 20 stories, in each of 20 runs.
   Also `TestKeptRecordThatIsWrittenAgainOutlastsASecondRestore`, `TestSwapThatLosesToItsTwinDoesNotBringItsVersionBack`, and the other staged tests in `restores_test.go`;
   `TestRepairGivesARecordAMarkOfItsOwn` in `maintain`; `TestMarkedRecordIsReadWithoutItsLink` in `wal`. `lab/model/restores.pml` has one kept record, two committers, two backups at a time and any number of restores. Spin visits its 5 million states, and finds four planted mistakes.
+- **Test:** `TestMarkedRecordIsReadWithoutItsLink`.
+- **Since then:** [A confirmed write is trusted](../../decisions/trusted-writes.md), so the checks against a rollback in mid-commit are gone, with their tests.
 - **Cost:** A record of under 64 KiB is 33 bytes longer. No index changes, and the format is still 4: earlier builds read such records, and theirs are read. While one of them still runs, its writes have no marks, and the fault can show.
   A committer that takes over keeps the bytes of others' records for one swap more. `TestFleet` keeps its figures.

@@ -7,4 +7,4 @@
 - **Cause:** Our clients send both with every commit, and their racing commits must land. So the server excused all such commits for 30 s.
 - **Fix:** A position binds. A client that has read it by itself says so with `Kedge-May-Race`. Even then the commit does not follow a force-push or a deletion of its branch.
 - **Cost:** An older client's commits that race for one file get 409, until it is upgraded.
-- **Test:** `TestNoLateRequestUndoesANewerChange`, `TestRequestThatMayRaceIsStillBound`, and a test in each client.
+- **Test:** `TestNoLateRequestUndoesANewerChange`, `TestPositionBindsWhateverHeadersComeWithIt`, and a test in each client.

@@ -9,5 +9,7 @@
   Swapping on was not enough: the records that had piled up were linked together, and 300 servers each read them all.
 - **Fix:** Swaps wait for a look for two writes' time at most, and not at all for a crowd. That is safe, since a file that every backup of one version has is in every backup of
   a version that was built on it. While reads are late, a crowd's records are 750 ms apart. A file that cannot be read fails only its own entry. Of two that commit for one crowd, one yields at its third loss in a row.
-- **Test:** `TestLookThatHangsHoldsUpNoOtherEntry`, `TestFileThatCannotBeReadFailsOnlyItsOwnEntry` and `TestSlowLooksStarveNothingBesideABusyStreamOfPushes` in `commit`;
+- **Tests at the time:** `TestLookThatHangsHoldsUpNoOtherEntry`, `TestFileThatCannotBeReadFailsOnlyItsOwnEntry` and `TestSlowLooksStarveNothingBesideABusyStreamOfPushes` in `commit`;
   `TestFleetWithoutPeersCarriesTheLoad` in `sim`, which is unchanged.
+- **Test:** `TestFleetWithoutPeersCarriesTheLoad`.
+- **Since then:** [A confirmed write is trusted](../../decisions/trusted-writes.md), so the checks against a rollback in mid-commit are gone, with their tests.

@@ -6,5 +6,5 @@
 - **Showed:** A copy of a squash that named a position landed commits which were pushed to its source afterwards.
 - **Cause:** The source's name was resolved when the copy arrived.
 - **Fix:** The source is resolved at the position too, and the request is refused if that differs. One that may race lands the source as it was.
-- **Cost:** A source in a fork has another log's positions, and is [only partly covered](../open/late-merge-from-a-fork.md).
-- **Test:** `TestNoLateRequestUndoesANewerChange`, `TestRequestThatMayRaceIsStillBound`.
+- **Cost:** A source in a fork has another log's positions, and is [only partly covered](late-merge-from-a-fork.md).
+- **Test:** `TestNoLateRequestUndoesANewerChange`, `TestPositionBindsWhateverHeadersComeWithIt`.

@@ -10,7 +10,7 @@
   a deletion, it assumed that there was none. And a request's context hears of a close too late, or never if the body is unread.
 - **Fix:** A request is bound once, to its arrival or to an earlier position that it names. It is never prepared again over a change to its refs, its settings,
   its hooks or its repository. Where the state has forgotten, the retained events decide. Just before an entry leaves, the socket is asked (`base/hangup`).
-  `?since=` gives the API a position, and `kedge repo delete`, `set`, `restore`, `import` and the Go client's `Delete` send one. [One case is left](../open/unread-request.md).
+  `?since=` gives the API a position, and `kedge repo delete`, `set`, `restore`, `import` and the Go client's `Delete` send one. [One case is left](unread-request.md).
 - **Test:** `TestLateRequestIsNotPreparedAgainOverAChange`, `TestRequestDoesNotApplyOnceItsClientHasClosed`, `TestRequestWithAPositionMayLieUnread` and
   `TestLateDeletionOfNothingSparesTheNextRepository` in `server`; `TestLateCreationIsJudgedAfterItsDeletionIsForgotten` in `push`.
 - **Cost:** A push whose ref goes away and comes back while it is under way is refused, and used to land. Of two changes to the settings or the hooks that race, one gets 409.

@@ -12,7 +12,7 @@
   No verdict rests on it, or on a clock. A restore that comes late gets no consent, and pauses nobody.
   The receiver catches up with collections after the consent. Without that, `TestRestoreUnderPushesClonesAndCollections` failed.
   To stop writes with a protection was not chosen: it would refuse pushes for the whole upload, and outlast a command that died.
-  A `PUT ~/bundle` with neither `since` nor a ticket is [a request with no position](../open/unread-request.md).
+  A `PUT ~/bundle` with neither `since` nor a ticket is [a request with no position](unread-request.md).
 - **Test:** `TestLateRestoreUndoesNoPush` and `TestRepositoryThatNeverRestsCanBeRestored` in `admin`; `TestConsentCoversOneRestoreAndNoLaterChange` in `wal`; `TestRestoreThatLeavesLateUndoesNoPushAfterItsConsent` in `push`.
 - **Cost:** Two new kinds of entry, a field in the state and one in a push, which older builds cannot read. A new route, and `ticket` in place of `sent`. A restore takes two or three more entries, and up
   to a second more. Pushes wait for the last two, or for 2 s if the restore dies then; a restore that is overtaken may pause them for 4, 8 and 16 s more.

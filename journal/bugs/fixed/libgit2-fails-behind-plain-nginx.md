@@ -5,5 +5,5 @@
 - **Found by:** An independent check of [the fix that caused it](user-agent-loses-position.md).
 - **Showed:** Each got 404.
 - **Cause:** They were redirected to a path without the prefix.
-- **Fix:** They are not redirected if the request shows a proxy, as HTTP/1.0 does, that does not tell the scheme. Their pushes are then [doubted](../open/client-without-a-position-is-doubted.md). A proxy that cannot be seen [must still name its prefix](../open/redirect-behind-proxy.md).
+- **Fix:** They are not redirected if the request shows a proxy, as HTTP/1.0 does, that does not tell the scheme. Their pushes are then [doubted](../open/client-without-a-position-is-doubted.md). A proxy that cannot be seen [must still name its prefix](redirect-behind-proxy.md).
 - **Test:** `TestOtherClientsPushThroughAProxyThatTellsNoScheme` in `lab/e2e`.

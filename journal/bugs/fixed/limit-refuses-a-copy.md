@@ -13,7 +13,7 @@
   must get it: the request is malformed, the token does not cover it, or the name was taken when its position was read. No change is sent with a token that was refused for that read.
   A client with no `Token` was at first believed to change nothing. But its transport or a proxy may add one, and it then said `exists` of a repository that it had made.
   To make a creation's refusal final would take an entry in that name's log, and an owner with no room could then make logs without end.
-- **Test:** `TestCommitThatALimitRefusesDoesNotApplyThroughACopy`, `TestCreationThatALimitRefusesDoesNotApplyThroughACopy`, `TestNoChangeThatWasMadeIsCalledRefused` and
-  `TestNothingIsSentWithATokenThatWasRefused` in `client`; `TestNoCommandDeniesAChangeThatWasMade` in `admin`.
+- **Test:** `TestCommitThatALimitRefusesDoesNotApplyThroughACopy` and `TestNothingIsSentWithATokenThatWasRefused` in `client`. Since [named positions](../../decisions/name-what-was-seen.md), a change with no key gets
+  the server's own refusal: `TestRefusalSpeaksOfTheCopyThatGotIt` in `client`, and `TestCommandThatIsSentTwiceAppliesOnce` in `admin`.
 - **Cost:** One entry for each refusal of a commit by a limit. A caller of the Go client that gives its own key needs a new one after it, as after any other refusal. Requests without the header are as before.
   A caller that looks for a code after a change with no key must ask `Error.Refusal`, even if there is no proxy. That includes a fork of a parent that does not exist.

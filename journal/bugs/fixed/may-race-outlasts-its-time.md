@@ -8,4 +8,4 @@
 - **Fix:** The clients repeat the `Date` of their last answer in `Kedge-Seen-At`. 30 s after that, the position binds a commit or a deletion.
 - **Not chosen:** To count from the position's own entry would refuse the first racing commits after each lull. The client's clock may be wrong by far more than a server's.
 - **Cost:** A server whose clock is 30 s ahead of the one that gave the date refuses commits that lose a race for a file.
-- **Test:** `TestOldRequestPassesNothingThoughTheLogWasQuiet`, `TestOldCallDestroysNothingInAQuietRepository`.
+- **Test:** `TestPositionBindsWhateverHeadersComeWithIt` and `TestCallThatWasGivenUpPassesNoNewerChange`. The header has since gone: see [named positions](../../decisions/name-what-was-seen.md).

@@ -6,4 +6,4 @@
 - **Showed:** A day after the bucket was written, `gc` said that the store's clock had passed the window while no server had counted that long.
 - **Cause:** That answer is right. The test needs the bucket's history to be retained, and ran with the default window of a day.
 - **Fix:** Servers of the stored buckets retain for a century. No assertion changed.
-- **Test:** `TestFormat4MovesOnWholeAtItsFirstWrite`.
+- **Test:** `TestOldBucketMovesOnWholeAtItsFirstWrite`.

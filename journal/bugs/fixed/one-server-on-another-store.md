@@ -9,7 +9,7 @@
 - **Fix:** A server reads `cluster/id` after every missing object, listing, new index and read of a whole object, but for an
   index that continues the one that it knows, and before every deletion. If that is missing or different, every call fails, the server leaves the rankings,
   and `/readyz` says why, until it is back. The healthy server no longer takes a committer's word either: see [the copied
-  bucket](copied-bucket-joins.md). A store that [changes and changes back](../open/store-changes-and-changes-back.md) is not seen.
+  bucket](copied-bucket-joins.md). A store that [changes and changes back](store-changes-and-changes-back.md) is not seen.
   An independent check found three gaps in the first fix, now closed: for 2 s another cluster's index or listing was believed,
   commands with `--bucket` checked nothing, and on a store that took over 100 ms the checks were not shared.
 - **Test:** `TestAnotherStoreIsNotTakenForOurs` and `TestCheckThatHangsHoldsUpNoOther` in

@@ -8,5 +8,5 @@
 - **Cause:** A key is compared and renamed [under a file lock](../../decisions/folder-bucket.md), which only its holder's death frees.
 - **Fix:** Each writer makes a folder of its own, its seat, removes all others of the lock, compares, and then renames out of its seat, or into it for a deletion. An evicted writer's rename fails, and it begins again.
   The file lock now only spares evictions, so a writer goes on without it after 100 ms. Earlier builds know only the file lock, and would lose pushes to such a writer. So it does that only at format level 7, at which they do not work.
-- **Test:** `TestWriterThatIsPausedStopsNoOther`, `TestPausedDeletionCannotLandInAnothersSwap`, `TestSwapsWithoutTheLockLoseNoWrite` and `TestLockIsAwaitedWhileAnEarlierBuildMayHoldIt` in `bucket/folder`.
+- **Test:** `TestWriterThatIsPausedStopsNoOther`, `TestPausedDeletionCannotLandInAnothersSwap` and `TestSwapsWithoutTheLockLoseNoWrite` in `bucket/folder`.
 - **Cost:** A few more system calls for each write, and no more syncs. While a holder is paused, each write under its lock takes 100 ms more. Below level 7 the wait is as before.

@@ -6,4 +6,4 @@
 - **Showed:** The manual says minutes. Until then the first purge had to read every log.
 - **Cause:** The listing ran beside the sweep, and not at all once that period's sweep had ended.
 - **Fix:** The sweeper looks at the level that it has in memory every few minutes.
-- **Test:** `TestOldForksAreListedSoonAfterTheLevelIsRaised` in `maintain`.
+- **Test:** `TestOldForksAreListedSoonAfterAServerStarts` in `maintain`.

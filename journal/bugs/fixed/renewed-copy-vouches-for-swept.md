@@ -7,6 +7,6 @@
   A server that had the table on its disk acknowledged a push without copying it. Once that disk was gone, the fork could not be read.
 - **Cause:** The copy of a hold that the fork had stored during the damage was never narrowed. The fork took it for a hold on all its keys, though the log had released one.
 - **Fix:** It was ended by [undoing the first fix of the chain](../fixed/parents-loss-stops-forks.md). No such copy is stored.
-- **Test:** `TestForkThatIsPutBackAfterItsParentWasDamagedLosesNoCommit` in `server` knows no mechanism.
+- **Test:** `TestForkThatIsPutBackWhileItsParentIsDamagedLosesNoCommit` in `server`. The case of a server that runs throughout [is no longer promised](../../decisions/trusted-writes.md).
   `TestForkThatIsPutBackLongAfterItsParentsDamageMissesItsPin` in `maintain`.
 - **Cost:** The older bug is open again.

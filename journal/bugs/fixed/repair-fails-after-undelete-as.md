@@ -9,5 +9,5 @@
 - **Limits:** A sweep of the parent that was already running [could delete the files after the repair](sweep-undoes-a-repair.md), and a deletion that is on its way still can. `verify` then says so, and another repair puts them back.
   So an undelete never relies on such a pin: it pins anew, or copies.
 - **Test:** `TestLostPinOfADeletedForkIsRepairedByAnUndeleteUnderAnotherName` and `TestRepairedPinKeepsADeletedForksFilesForItsWindow` in `maintain`.
-  `TestLostPinOfADeletedForkFailsVerifyUntilARepair` replaces a test that wanted the repair to fail. It erases the parent before the undelete.
+  `TestLostPinOfADeletedForkFailsVerifyUntilItsWindowEnds` replaces a test that wanted the repair to fail. It erases the parent before the undelete.
 - **Cost:** Until that deletion leaves the window, its checks list the members of the parent's pins.

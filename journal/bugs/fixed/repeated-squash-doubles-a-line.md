@@ -7,5 +7,5 @@
 - **Cause:** A repeat is known by its unchanged tree, and a union never conflicts.
 - **Fix:** Before such a file gets a line of the source that it already has, the source is looked for among the branch's retained landings. If it is there the file conflicts, as any other would.
 - **A wrong first fix** asked whenever a union settled a conflict. An independent check showed that it refused a landing that had been reverted, and missed a repeat that merged cleanly.
-- **Test:** `TestRepeatedLandingAddsNoLineTwiceToAUnion` and `TestRepeatedSquashThatMergesCleanlyAddsNoLineTwiceToAUnion` in `lab/e2e`.
+- **Test:** [A record of landings](../../decisions/record-what-landed.md) has since replaced this fix. `TestRepeatedLandingChangesNothingWhateverTheBranchHasBecome` and `TestRevertedChangeLandsAgainOnlyAsANewCommit` in `lab/e2e`.
 - **Cost:** The lines of such a file are counted in each merge.

@@ -24,10 +24,12 @@
   - *A deletion that is on its way during the restore.* It was right when it was sent, a store offers no way to call it back, and it lands on a file that the older index names.
     This is the one thing that the simulated operator still prevents.
   - *A file that someone removes just after a look,* as a restore that goes key by key can. Any number of looks has a last one. Such a file is found when it is next read, and is [a loss](../../decisions/lost-files.md).
-- **Test:** `TestNoRollbackOfTheBucketLeavesALogThatCannotBeRead` in `propose` knows no mechanism.
+- **Tests at the time:** `TestNoRollbackOfTheBucketLeavesALogThatCannotBeRead` in `propose` knows no mechanism.
   `TestBucketThatIsPutBackAtAnyCallLeavesTheLogReadable` and `TestEntryWhosePackIsGoneIsStaleAndSparesItsNeighbours` in `commit`;
   `TestBucketIsPutBackAtEveryWrite`, `TestRepairPutsBackAKeptRecordFromTheIndex` and `TestFilesThatKeepVanishingBeforeTheyAreLinkedAreUploadedAgain` in `maintain`; `TestUploadWhoseObjectIsRemovedBeforeItsEndIsNotAcknowledged` in `lfs`;
   `TestHookWhoseMarkerIsRemovedBeforeItIsLoggedGetsAnother` in `api`; the drill.
+- **Test:** `TestBucketIsPutBackAtEveryWrite`, `TestPackThatTheStoreDropsHoldsTheRepository`.
+- **Since then:** [A confirmed write is trusted](../../decisions/trusted-writes.md), so the checks against a rollback in mid-commit are gone, with their tests.
 - **Cost:** An entry of a quiet repository, and any with a file of its own, takes three writes and a read where it took two writes: 100 ms for 60, at 30 ms a write. A busy committer reads between its swaps, and makes 25 a second for 32.
   In `TestFleet` the median loop is 117 ms for 95, of which about 10 are [the receiver's own read](copied-bucket-joins.md). Its p99 is 250 for 160, and a quarter more bytes are read from the bucket.
   To hold those bytes down, the largest of several waiting pushes is not carried, and the index's tail is shorter. The index has three new fields, and an entry one.

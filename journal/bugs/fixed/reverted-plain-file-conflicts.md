@@ -6,4 +6,4 @@
 - **Showed:** If another commit had added one of its lines elsewhere, it could not land again: 4 of 700 random histories.
 - **Cause:** [The check for repeats](repeat-doubles-a-plain-file.md) took the other's line for the landed one.
 - **Fix:** Of later changes to those lines' numbers, only the steps back count.
-- **Test:** `TestRevertedChangeLandsAgainThoughAnotherHasAddedItsLineElsewhere` in `lab/e2e`. It fails without the fix.
+- **Test:** [A record of landings](../../decisions/record-what-landed.md) has since replaced this fix. `TestRepeatedLandingChangesNothingWhateverTheBranchHasBecome` and `TestRevertedChangeLandsAgainOnlyAsANewCommit` in `lab/e2e`.

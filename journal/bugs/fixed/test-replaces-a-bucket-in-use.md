@@ -6,4 +6,6 @@
 - **Showed:** A race failed two tests of rollbacks.
 - **Cause:** The tests wrote the server's configuration after warming it up, and the committer's timer read that to list markers.
 - **Fix:** The tests' servers have a bucket that is replaced atomically. No assertion, seed or timing changed.
-- **Test:** `TestRestoresToAndFroLoseOnlyAFileThatCameBackForItsReadBack`, with the race detector.
+- **Tests at the time:** `TestRestoresToAndFroLoseOnlyAFileThatCameBackForItsReadBack`, with the race detector.
+- **Test:** `TestCommitterReadsBackNothingThatItHasWritten`.
+- **Since then:** [A confirmed write is trusted](../../decisions/trusted-writes.md), so the checks against a rollback in mid-commit are gone, with their tests.

@@ -7,4 +7,4 @@
 - **Cause:** An undelete dropped each earlier self that had no LFS objects.
 - **Fix:** It keeps the earliest, and the latest of each name: see [identity](../../decisions/kin.md).
 - **Test:** `TestForksAreListedThroughAnyUndeletes`, `TestKinAreToldApartThoughAnOlderBuildHasShortenedTheLine` in `maintain`.
-- **Cost:** A lineage grows with each new name. [One case of older builds](../open/fork-of-a-forgotten-name-unlisted.md) is left.
+- **Cost:** A lineage grows with each new name. [One case of older builds](fork-of-a-forgotten-name-unlisted.md) is left.

@@ -2,8 +2,8 @@
 
 2027-01-05. **Fixed.** Class: wrong answer.
 
-- **Found by:** An independent check of [checked connections](../open/store-changes-and-changes-back.md).
-- **Showed:** An independent check of [checked connections](../open/store-changes-and-changes-back.md) staged two faults that the build before them had survived.
+- **Found by:** An independent check of [checked connections](store-changes-and-changes-back.md).
+- **Showed:** An independent check of [checked connections](store-changes-and-changes-back.md) staged two faults that the build before them had survived.
   - A store closed the connection that had just been checked, as one that is draining does. The next one led to an empty store, and stayed open. Every read on it was told that an object that exists does not.
   - A firewall dropped all that was sent on eight idle connections, and let new ones through. A read failed after 9 s, though the store was well.
 - **Cause:** Calls had a pool of their own. A connection that replaced a closed one joined it with no check, and the later checks never took it. Nor did the pings, which used to use up the dead ones.

@@ -6,4 +6,4 @@
 - **Showed:** A bare clone was made through the active view. After a deletion and an undelete, its `git push --mirror` deleted every idle branch.
 - **Cause:** A fork entry did not carry what was known of the listings.
 - **Fix:** It does, in `Fork.Shortened`.
-- **Test:** `TestGuardOfPrunedRefsOutlastsAForkAndAnUndelete`.
+- **Test:** `TestMirrorPushAfterAPruneThroughTheActiveViewDeletesNothing`.

@@ -6,4 +6,4 @@
 - **Showed:** Under a used name it exited 0, with no earlier events.
 - **Cause:** The server still went by the level that it had last read.
 - **Fix:** It reads the level before it gives a past up.
-- **Test:** `TestUndeleteJustAfterTheLevelIsRaisedKeepsItsPast` in `maintain`.
+- **Test:** `TestUndeleteOntoAUsedNameKeepsItsPast` in `maintain`.

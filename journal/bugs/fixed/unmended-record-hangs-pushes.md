@@ -8,5 +8,7 @@
 - **Fix:** The committer logs the key of each damaged record that it writes again. When the tail is nearly full, a proposer looks at the oldest such record, and writes it again if need be.
   If the bucket still does not give it back, the entry is refused before it is submitted, with the file's name. Pushes and uploads stop first, which leaves room for a dozen revocations.
   Nothing is remembered, so the first push after the store has recovered succeeds. An entry that was already waiting when the index filled up still times out.
-- **Test:** `TestPushesAreToldOfARecordThatNoWriteMends` in `maintain`.
+- **Tests at the time:** `TestPushesAreToldOfARecordThatNoWriteMends` in `maintain`.
+- **Test:** `TestCommitterReadsBackNothingThatItHasWritten`.
+- **Since then:** [A confirmed write is trusted](../../decisions/trusted-writes.md), so the checks against a rollback in mid-commit are gone, with their tests.
 - **Cost:** While the tail is seven eighths full, each push reads the index once more. Each refused push makes one write.

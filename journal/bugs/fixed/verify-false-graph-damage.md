@@ -8,4 +8,4 @@
 - **Cause:** The layer was made again and compared byte for byte. Its bytes depend on the build's limits and compressor, and on what was
   cached.
 - **Fix:** If the bytes differ, each commit, list of changes and delta is checked against the stored objects.
-- **Test:** `TestVerifyJudgesALayerByWhatItSays` in `internal/repo/maintain`.
+- **Test:** `TestCheckJudgesAGraphByWhatItSays` in `graph`.

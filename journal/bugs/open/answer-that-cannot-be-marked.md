@@ -8,6 +8,7 @@
 - **Fix:** If the write of a mark fails or takes a second, the server asks up to three peers to write it, and likewise to delete it. That also serves a collector that has only the bucket, and no collector has to call every server.
 - **Left:** A server that can neither write nor reach a peer that can. It then tells nobody anything, so no collector can tell it from a dead one, which must not hold garbage for ever.
   Its packs are [not spared](../fixed/damaged-index-of-swept-pack.md) either, which matters if its disk is damaged too.
+  A clone that joins segments cannot go on in other packs. So it needs no window to pass: a sweep of a segment that a later one has taken in is enough. That was read, and not staged.
 - **Tried:** A server that cannot mark reads all of the answer's packs ahead. That saved a clone of 8 MB, but not with a cache of 1 MiB, nor if a repack came before the first write had failed.
   It was not kept: one failed write would have a server read a whole repository.
 - **Test:** `TestPeerMarksTheAnswersOfAServerThatCannotWrite` and `TestPeerWritesAndDeletesNothingButMarks` in `repo/maintain`. `TestAnswerEndsWholeThoughItsServerCannotWrite` there has no peers, and is expected to fail.

@@ -9,11 +9,11 @@
 - **Fix:** A large repository's graph is completed before a `gc`, and before the merges that follow its last push. A long read on any server has missing derived files made, in an idle repository too. Commits with no layer are compared in the order of storage, so each pack is read about once.
   Where the primary's cache takes half of the packs that are not large blobs, the graph also keeps up with an import. Layers are made beyond running merges, and each merge at once translates the layers that it drops, with no tree read.
   [At 1.5 and 6.2 GB](../../measurements/small-cache.md), on a cache of a fifteenth, every clone, far fetch, deepening and `gc` ended.
+  [A cold server also takes bases from the snapshot pack, and leaves the graph its room](../../decisions/cold-long-reads.md).
 - **Tried, and undone:** Translating the layers on such a small cache too. At 6.2 GB that read 8.7 GB.
 - **Left:** A clone with no graph ends, but begins late: after 137 s and 1.9 GB, at 6.2 GB. A pack begins with its number of objects, so every tree must first be compared. To send whole packs instead would give out objects that no ref reaches.
   With 4.9 million objects, 2.9 GB and a cache of 200 MiB, on four overloaded cores, it began after 430 s and 1.8 GB of its own reading, and ended. Its client was never without a byte for over 2.3 s.
-  There is no graph from when a merge is logged until its layers are, while old packs are being collected, and after merges on a small cache. To close the first gap, a repack's entry would have to bring its layers.
+  [Each pack now has its own graph](../../decisions/graphs-in-packs.md), which no merge or collection drops. So only large pushes, hurried folds and the packs of older formats lack one, until they are copied.
   What a `gc` reads on a small cache is [an entry of its own](gc-outgrows-its-loan.md).
-- **Test:** `TestCloneWithNoGraphRebuildsEachTreeAboutOnce`, `TestGraphIsMadeBeforeTheMergesOfALargeRepository`, `TestMergeOfALargeRepositoryCarriesItsGraphOver` and `TestACloneOnAnyServerHasAMissingGraphMade` in `maintain`; `TestLayerIsCarriedOverToOtherPacksWithoutReadingThem` in `upload`.
+- **Test:** `TestCloneWithNoGraphRebuildsEachTreeAboutOnce`, `TestALargeRepositoryGetsItsGraphsBeforeAnyMerge`, `TestEveryRepackLeavesGraphsThatSpareACloneAllTrees` and `TestACloneOnAnyServerHasAMissingGraphMade` in `maintain`; `TestAMergeTakesItsGraphFromItsInputsAndReadsNothing` in `graph`.
   `TestCloneWithNoGraphBeginsBeforeItHasReadEveryTree` is expected to fail.
-- **Cost:** A large repository's merges are logged one at a time, each after the layers of the last. A walk of upkeep can exceed `--cache-limit` by 2 GiB.

@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/dev/standin/control"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -36,6 +37,8 @@ type Config struct {
 	Bucket string
 	// Level, unless zero, is the format level at which the bucket begins.
 	Level int
+	// Program, unless empty, is what new servers run in place of this source's.
+	Program string
 	// Secret is given to each server when it starts. The default is a new one.
 	Secret string
 	// TLS gives the servers a certificate, which this package's clients trust.
@@ -68,7 +71,8 @@ func Start(t testing.TB, config Config) *Cluster {
 		c.Bucket, c.Store = buckettest.StartStandinBefore(t, buckettest.Given(t))
 	}
 	if c.Level > 0 && c.Level < int(wal.NewestFormat) {
-		_, err := c.Kedge("bucket", "format", c.Bucket, strconv.Itoa(c.Level))
+		hashtest.NeedSHA1(t)
+		_, err := c.Run(cmp.Or(c.Program, Program(t)), "bucket", "format", c.Bucket, strconv.Itoa(c.Level))
 		must(t, err)
 	}
 	c.Token = c.Mint(auth.Grant{Subject: "admin", Access: auth.Admin})

@@ -47,11 +47,14 @@ var build = sync.OnceValues(func() (string, error) {
 
 // Kedge runs the program to its end, with nothing in its environment that is not
 // the cluster's Env. It returns standard output, and standard error in the error.
-func (c *Cluster) Kedge(args ...string) (string, error) {
+func (c *Cluster) Kedge(args ...string) (string, error) { return c.Run(Program(c.t), args...) }
+
+// Run is [Cluster.Kedge] for another build.
+func (c *Cluster) Run(program string, args ...string) (string, error) {
 	ctx, cancel := withPatience(c.t.Context())
 	defer cancel()
 	var stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, Program(c.t), args...)
+	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Env, cmd.Stderr = c.environment(), &stderr
 	out, err := cmd.Output()
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"kedge.dev/kedge/internal/base/child"
+	"kedge.dev/kedge/lab/client"
 )
 
 // maxShownLogBytes is how much of each server's log a failed test is shown.
@@ -37,7 +38,7 @@ func newServer(c *Cluster, flags []string) *Server {
 	dir := c.t.TempDir()
 	s := &Server{
 		Name: "s" + strconv.Itoa(len(c.Servers)), Address: child.FreeAddress(), Cache: filepath.Join(dir, "cache"),
-		Flags: flags, cluster: c, logPath: filepath.Join(dir, "log"),
+		Flags: flags, Program: c.Program, cluster: c, logPath: filepath.Join(dir, "log"),
 	}
 	s.URL = c.trust.scheme + "://" + s.Address
 	c.t.Cleanup(func() {
@@ -139,10 +140,11 @@ func (s *Server) Ready() bool {
 
 // Do sends a request with a bearer token, unless that is empty, and with headers
 // given as names and values in turn. It returns the answer's status and body.
+// A call that must name a position, and names none, is sent with since=any.
 func (s *Server) Do(method, path, token string, body io.Reader, headers ...string) (int, string) {
 	t := s.cluster.t
 	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), method, s.URL+path, body)
+	request, err := http.NewRequestWithContext(t.Context(), method, s.URL+client.AnySince(method, path), body)
 	must(t, err)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/torture/history"
 )
 
@@ -78,7 +79,7 @@ func (a *actor) anywhere(repo string) route { return route{server: a.anyServer()
 
 // api makes a request below a repository's path. Body and answer may be nil.
 func (a *actor) api(to route, method, path string, body, answer any) error {
-	return exchange(method, to.server+"/api/v1/repos/"+to.repo+path, a.Token, body, answer)
+	return exchange(method, client.AnySince(method, to.server+"/api/v1/repos/"+to.repo+path), a.Token, body, answer)
 }
 
 // call records a request that no rule of order applies to.

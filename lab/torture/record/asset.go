@@ -18,6 +18,8 @@ const (
 	// Most assets are small, and some lie at either end of the sizes that a copy may leave in the bucket.
 	lowAssetBytes, highAssetBytes, assetSpreadBytes = 256 << 10, 16 << 20, 2 << 10
 	usualAssetBytes                                 = 1 << 20
+	// A push of spooledAssetBytes waits on its server's disk, which may damage it.
+	spooledAssetBytes = 4 << 20
 
 	// An archive counts as large. One library's history is more than sockets hold.
 	shelves, libraryDepth, libraryBlobBytes = 6, 4, 3 << 20
@@ -85,6 +87,8 @@ func (a *actor) assetBytes() int {
 		return highAssetBytes - a.random.IntN(4*assetSpreadBytes)
 	case roll < 12:
 		return lowAssetBytes - assetSpreadBytes/2 + a.random.IntN(assetSpreadBytes)
+	case roll < 18:
+		return spooledAssetBytes + a.random.IntN(assetSpreadBytes)
 	default:
 		return lowAssetBytes + a.random.IntN(2*(usualAssetBytes-lowAssetBytes))
 	}

@@ -30,6 +30,8 @@ const (
 	maxStall = 5 * time.Second
 	// The drill gives up on collections once so many have failed with no server impaired.
 	maxFailedCollections = 3
+	// It damages the derived files at least so often.
+	leastDamages = 4
 )
 
 // A projectFetch is a client that has some of a project, and asks for more.
@@ -88,12 +90,14 @@ func (r *Recorder) DerivedFiles(ctx context.Context, cluster Cluster, d time.Dur
 		failures           []error
 		errUses, errDamage error
 		settled, used      atomic.Bool
+		damagedEnough      atomic.Bool
 		answered           sync.Map
 	)
 	all.Go(func() {
 		defer stop()
 		unanswered := func(how string) bool { _, ok := answered.Load(how); return !ok }
-		awaitEnd(during, cluster, d, settled.Load, func() bool { return used.Load() && !slices.ContainsFunc(DerivedReads(), unanswered) })
+		isSettled := func() bool { return settled.Load() && (damagedEnough.Load() || !used.Load()) }
+		awaitEnd(during, cluster, d, isSettled, func() bool { return used.Load() && !slices.ContainsFunc(DerivedReads(), unanswered) })
 	})
 	all.Go(func() {
 		errUses = cluster.WatchDerivedUses(during)
@@ -111,8 +115,13 @@ func (r *Recorder) DerivedFiles(ctx context.Context, cluster Cluster, d time.Dur
 		}
 	})
 	all.Go(func() {
-		for seed := r.Seed << 32; errDamage == nil && rest(during, d/5); seed++ {
-			errDamage = cluster.DamageDerived(ctx, s.repo, seed)
+		defer damagedEnough.Store(true)
+		// A file that is destroyed before its first use may not be made again within the run.
+		for !used.Load() && rest(during, projectReadGap) {
+		}
+		for n := uint64(0); errDamage == nil && rest(during, d/(leastDamages+1)); n++ {
+			errDamage = cluster.DamageDerived(ctx, s.repo, r.Seed<<32+n)
+			damagedEnough.Store(n+1 >= leastDamages)
 		}
 	})
 	for i := range projectReaders {

@@ -104,14 +104,19 @@ func (s *script) outlastRevocations(trueClock string) {
 			return exchange(http.MethodPost, server+"/api/v1/tokens/revoke", s.Token, fields{"token": t.Token}, &result)
 		}).Outcome == history.OK
 	}
-	if !revoke(trueClock, &brief, fields{"ttl_seconds": 600}) || result.Unheard > 0 {
+	if !revoke(trueClock, &brief, fields{"ttl_seconds": 600}) {
 		return
 	}
+	// A server that was killed counts as unheard for long afterwards. But one that has added to the list has read it.
+	allHeard := result.Unheard == 0
+	added := map[string]bool{}
 	for _, server := range s.URLs {
-		revoke(server, &token{}, fields{})
+		added[server] = revoke(server, &token{}, fields{})
 	}
 	for _, server := range s.URLs {
-		s.tryRevoked(server, brief)
+		if allHeard || added[server] {
+			s.tryRevoked(server, brief)
+		}
 	}
 }
 

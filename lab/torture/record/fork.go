@@ -36,6 +36,9 @@ func (a *actor) forkBusy(ctx context.Context) {
 	a.call(to, "delete-fork", func() error { return a.api(to, http.MethodDelete, "", nil, nil) })
 }
 
+// deletedWindows is how many retention windows a deleted repository lasts.
+const deletedWindows = 7
+
 // outliveAncestors makes a line of forks, each with a commit and an LFS object
 // of its own, destroys all but the last, and reads that. These repositories have
 // only main, so a fork is recorded as a push that creates it, and a deletion as
@@ -59,7 +62,7 @@ func (a *actor) outliveAncestors(ctx context.Context) {
 	for _, f := range ancestors {
 		a.destroy(ctx, f)
 	}
-	for range graveSpan {
+	for round := 1; round <= deletedWindows+graveSpan-1; round++ {
 		if !rest(ctx, a.Retain+time.Second) {
 			return
 		}
@@ -69,8 +72,10 @@ func (a *actor) outliveAncestors(ctx context.Context) {
 		}
 		a.visit(survivor)
 		a.downloadLFS(survivor.repo, contents[a.random.IntN(lineLength)])
+		if round%graveSpan == 0 {
+			a.cloneWithGit(a.anywhere(survivor.repo))
+		}
 	}
-	a.cloneWithGit(a.anywhere(survivor.repo))
 }
 
 func (f *family) tip() *commit { return f.commit(f.snapshot()[mainRef].value) }

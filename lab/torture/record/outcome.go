@@ -16,7 +16,7 @@ import (
 var (
 	saysMissing     = regexp.MustCompile(`(?i)not our ref|neither in the pack nor|neither it nor the repository|missing`)
 	saysProtected   = regexp.MustCompile(`(?i)protected`)
-	saysUnavailable = regexp.MustCompile(`(?i)storage|unavailable|try again|internal error`)
+	saysUnavailable = regexp.MustCompile(`(?i)storage|unavailable|try again|internal error|disk has no room`)
 )
 
 // errWrong marks an answer that arrived whole and is not sound.

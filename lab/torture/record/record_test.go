@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/torture/check"
 	"kedge.dev/kedge/lab/torture/history"
+	"kedge.dev/kedge/lab/wire"
 )
 
 var gitPath = regexp.MustCompile(`^(/.*?\.git)(?:/only/.*?)?(?:/~)?(/info/refs|/git-\w+-pack)$`)
@@ -53,7 +54,7 @@ func (s *stockGit) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if s.pushesLeft == 0 {
 			s.done()
 		}
-		body = bytes.Replace(body, []byte("object-format=sha1"), []byte("atomic            "), 1)
+		body = bytes.Replace(body, []byte(" quiet object-format="+wire.ObjectFormat+" agent=git/"), []byte(" atomic object-format="+wire.ObjectFormat+" agent=git"), 1)
 	}
 	r.URL.Path, r.Body, r.ContentLength, r.TransferEncoding = path[1]+path[2], io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
 	git, _ := exec.LookPath("git")

@@ -72,7 +72,7 @@ func (s *script) undeleteAfterAPush() bool {
 	if !ok {
 		return false
 	}
-	rest(s.ctx, 2*mistakenRetain)
+	rest(s.ctx, (deletedWindows+1)*mistakenRetain)
 	s.collect()
 	back := &ledger{script: &script{s.actor, s.ctx, s.repo + "-back"}, family: newFamily(s.repo+"-back", anchorRef, topicRef)}
 	ok = insist(s.ctx, func() *history.Event {

@@ -15,7 +15,7 @@ import (
 const midAnswerBytes = 100 << 10
 
 var (
-	// blocksRequest is how a server asks a peer for stored bytes.
+	// blocksRequest opens a connection on which a server asks a peer for stored bytes, one piece at a time.
 	blocksRequest  = regexp.MustCompile(`^[A-Z]+ \S*/chunk HTTP/`)
 	outlastsMetric = regexp.MustCompile(`(?m)^kedge_replica_outlasted_sweeps_total\S* (\S+)$`)
 )

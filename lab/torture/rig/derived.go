@@ -16,7 +16,7 @@ import (
 )
 
 // derivedKinds are the endings of derived files' keys, and the labels under which servers count their use.
-var derivedKinds = []string{"snapshot", "graph", "paths"}
+var derivedKinds = []string{"snapshot", "paths"}
 
 // DamageDerived deletes, or flips a bit in, about half of a repository's derived files in the
 // bucket. No answer needs one, so this excuses no server.
@@ -47,6 +47,14 @@ func (r *Rig) DamageDerived(ctx context.Context, repo string, seed uint64) error
 		}
 	}
 	return err
+}
+
+// WatchSeals returns once a server has written a segment, and fails if the context ends first.
+func (r *Rig) WatchSeals(ctx context.Context) error {
+	if !awaitCount(ctx, r.URLs(), regexp.MustCompile(`(?m)^kedge_maintain_written_bytes_total{task="seal"} (\S+)$`)) {
+		return errors.New("no server has written a segment, so the run shows nothing of those")
+	}
+	return nil
 }
 
 // WatchDerivedUses returns once answers have been taken from every kind of derived file,

@@ -18,7 +18,7 @@ var callerHeader = regexp.MustCompile(`\r\nKedge-Peer-Name: *([^\r]*)\r\n`)
 // network is the proxies in front of the servers, and the cuts between them.
 type network struct {
 	listeners []net.Listener
-	// calls counts connections, and named the requests whose caller was
+	// calls counts connections, and named those whose caller was
 	// recognised. Without names, cuts by caller would do nothing.
 	calls, named atomic.Int64
 	// spoiler, unless nil, is given a chunk from the middle of each answer with blocks.
@@ -113,14 +113,15 @@ func (n *network) relay(in net.Conn, callee, address string) {
 	var untilSpoiled atomic.Int64
 	go func() {
 		defer out.Close()
+		forBlocks := false
 		pump(out, in, func(chunk []byte) bool {
 			if match := callerHeader.FindSubmatch(chunk); match != nil {
 				caller.Store(string(match[1]))
 				n.named.Add(1)
-				untilSpoiled.Store(0)
-				if blocksRequest.Match(chunk) {
-					untilSpoiled.Store(midAnswerBytes)
-				}
+				forBlocks = blocksRequest.Match(chunk)
+			}
+			if forBlocks {
+				untilSpoiled.Store(midAnswerBytes)
 			}
 			return n.pass(flow{caller.Load().(string), callee, false})
 		})

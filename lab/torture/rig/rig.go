@@ -42,6 +42,8 @@ type Config struct {
 	Port int
 	// DirectReads, unless zero, is the servers' --direct-reads.
 	DirectReads int
+	// SegmentBytes, unless zero, is the size of a full segment.
+	SegmentBytes int
 	// Gateway puts a proxy between the servers and the store, which some staged faults need.
 	Gateway bool
 }
@@ -126,6 +128,7 @@ func (r *Rig) addServer(name string) (err error) {
 	s := &server{cache: r.data(name)}
 	s.process, err = r.newProcess(name, "/readyz", "serve", "--name", name, "--bucket", r.bucketURL(), "--cache", s.cache,
 		"--secret", r.secret, "--dev", "--webhook-private", "--retain", r.config.Retain.String(), "--idle-after", "5s",
+		"--segment-size", fmt.Sprint(r.config.SegmentBytes),
 		"--drain-grace=0s", "--drain-timeout", (drainTimeout - time.Second).String())
 	if err != nil {
 		return err

@@ -94,7 +94,7 @@ func (k *strike) removeFaults(ids []control.FaultID) (err error) {
 }
 
 // BackUpIndex returns a function that puts a repository's index back as it is
-// now. The files that it names must not be collected in between.
+// now. The files that it names must not be collected in between. The servers must hold it, and it is then resumed.
 func (r *Rig) BackUpIndex(ctx context.Context, repo string) (restore func() error, err error) {
 	url, backup := r.store.url+"/kedge/index/"+repo, &history.Span{Start: history.Now()}
 	index, err := askStore(http.MethodGet, url, nil)
@@ -102,7 +102,8 @@ func (r *Rig) BackUpIndex(ctx context.Context, repo string) (restore func() erro
 	return func() error {
 		k := r.newStrike(ctx, "restore-index", 0, 0)
 		k.repo, k.backup = repo, backup
-		return k.during(nil, history.Impaired, 0, func() error { _, err := askStore(http.MethodPut, url, index); return err }, nothing)
+		putBack := func() error { _, err := askStore(http.MethodPut, url, index); return err }
+		return k.during(nil, history.Impaired, 0, putBack, func() error { return r.resumeRepo(k.lasting, repo) })
 	}, err
 }
 
@@ -147,26 +148,27 @@ func askStore(method, url string, body []byte) ([]byte, error) {
 }
 
 // BackUpBucket returns a function that puts the whole bucket back as it is now.
-// The store is stopped for both. The servers run on.
+// The store is stopped for both. The servers run on. They must stop for the rollback, and are then resumed.
 func (r *Rig) BackUpBucket(ctx context.Context) (restore func() error, err error) {
 	if r.config.Bucket != "" {
 		return nil, errors.New("only the stand-in's own folder can be put back whole")
 	}
 	live, saved := r.data("store"), r.data("store.backup")
-	whileStopped := func(k *strike, effect history.Effect, change func() error) error {
+	whileStopped := func(k *strike, change, after func() error) error {
 		k.storage.Lock()
 		defer k.storage.Unlock()
-		return k.during(nil, effect, 0,
+		return k.during(nil, history.Impaired, 0,
 			func() error { k.store.stop(syscall.SIGKILL); return change() },
-			func() error { return k.store.start(k.lasting) })
+			func() error { return errors.Join(k.store.start(k.lasting), after()) })
 	}
 	backup := &history.Span{Start: history.Now()}
-	err = whileStopped(r.newStrike(ctx, "back-up-bucket", 0, 0), history.Impaired, func() error { return os.CopyFS(saved, os.DirFS(live)) })
+	err = whileStopped(r.newStrike(ctx, "back-up-bucket", 0, 0), func() error { return os.CopyFS(saved, os.DirFS(live)) }, nothing)
 	backup.End = history.Now()
+	err = errors.Join(err, r.awaitTick(ctx))
 	return func() error {
 		k := r.newStrike(ctx, "restore-bucket", 0, 0)
 		k.backup = backup
-		return whileStopped(k, history.Impaired, func() error { return errors.Join(os.RemoveAll(live), os.Rename(saved, live)) })
+		return whileStopped(k, func() error { return errors.Join(os.RemoveAll(live), os.Rename(saved, live)) }, func() error { return r.resume(k.lasting) })
 	}, err
 }
 

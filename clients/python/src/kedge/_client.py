@@ -32,7 +32,7 @@ class Client(API):
             try:
                 page = self.events(repo, after=page["cursor"], ref=ref, limit=PAGE_EVENTS, wait=POLL_SECONDS)
             except (KedgeError, httpx.HTTPError) as error:
-                if is_answer(error, 1) or (isinstance(error, KedgeError) and error.code == "damaged"):
+                if is_answer(error, False) or (isinstance(error, KedgeError) and error.code == "damaged"):
                     raise
                 failures += 1
                 pause(failures)

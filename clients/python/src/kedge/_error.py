@@ -25,19 +25,23 @@ def not_sent(reason: str) -> KedgeError:
 
 
 def unknown_outcome(cause: Exception) -> KedgeError:
-    message = f"the change may or may not have been made, by this request or a copy of it: {cause}"
+    message = f"the change may or may not have been made: {cause}"
     error = KedgeError({"status": 504, "code": "unknown_outcome", "message": message})
     error.__cause__ = cause
     return error
 
 
-def is_answer(error: Exception, attempts: int) -> bool:
-    """Whether an error is the outcome of all the attempts. One that never reached the key speaks only of its own."""
-    if not isinstance(error, KedgeError) or error.status >= 500 or error.status == 429:
+def is_unanswered(error: Exception) -> bool:
+    """Whether the request that ended with an error may have applied, or may yet."""
+    return not isinstance(error, KedgeError) or error.code == "unknown_outcome"
+
+
+def is_answer(error: Exception, is_doubted: bool) -> bool:
+    """Whether an error ends a call. If an earlier attempt had no answer, only the answer to its key does."""
+    if not isinstance(error, KedgeError) or error.status == 429:
         return False
-    logged = bool(error.details.get("position"))
-    if error.code == "over_limit":
-        return logged  # A copy that is still on its way may be what has taken the room.
-    if error.code in ("unauthenticated", "forbidden"):
-        return logged or attempts <= 1
+    if error.status >= 500:
+        return error.code == "damaged" and not is_doubted
+    if is_doubted and error.code in ("unauthenticated", "forbidden", "over_limit"):
+        return bool(error.details.get("position"))
     return True

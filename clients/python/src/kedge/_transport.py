@@ -1,4 +1,5 @@
 import contextlib
+import hashlib
 import itertools
 import json
 import secrets
@@ -9,9 +10,11 @@ from urllib.parse import quote, urlencode
 
 import httpx
 
-from ._error import KedgeError, is_answer, not_sent, unknown_outcome
+from ._error import KedgeError, is_answer, is_unanswered, not_sent, unknown_outcome
 
 MAX_ATTEMPTS = 8
+# A change that others keep overtaking is sent anew up to this many times. Each time, one of those has succeeded.
+MAX_ROUNDS = 256
 SOURCE_POSITION = "Kedge-Source-Position"
 FIRST_PAUSE_SECONDS = 0.1
 # A long poll is silent for up to 300 s.
@@ -34,8 +37,6 @@ class Request:
     query: Mapping[str, object] = field(default_factory=dict)
     body: Mapping[str, Any] | None = None
     content: bytes | Iterable[bytes] | None = None
-    may_race: bool = False
-    """The caller has named no position, so the client's own only dates the request."""
     source: dict[str, str] = field(default_factory=dict)
     """The headers that name the repository which is forked or merged from. One call's requests share them."""
 
@@ -65,11 +66,9 @@ def check_repo(name: str) -> None:
         raise not_sent(f"{name!r} is not OWNER/NAME")
 
 
-def doubt(request: Request, refusal: KedgeError) -> KedgeError:
-    """Return the outcome of a refused change that has no key. Another copy of it may have applied."""
-    # A token's scope never changes. But a fork may read a repository that was public a moment ago.
-    out_of_scope = refusal.code == "forbidden" and not request.path.endswith("/forks")
-    return refusal if out_of_scope or refusal.code in ("invalid", "unknown_outcome") else unknown_outcome(refusal)
+def next_key(key: str) -> str:
+    """Return the key for a change that is sent anew. A repeat of the call meets the same keys, and so its answer."""
+    return hashlib.sha256(key.encode()).hexdigest()
 
 
 def lines(chunks: Iterable[bytes]) -> Iterator[bytes]:
@@ -94,7 +93,6 @@ class Transport:
         self.token = token
         self._http = http or httpx.Client(timeout=TIMEOUT)
         self._owns_http = http is None
-        self._seen = ""  # The Date of the last answer.
 
     def close(self) -> None:
         """Close the connections, unless they are the caller's."""
@@ -113,16 +111,12 @@ class Transport:
         headers.update(request.source)
         if request.guard == "key":
             headers["Idempotency-Final"] = "true"
-        if request.may_race:
-            headers["Kedge-May-Race"] = "true"
-            headers["Kedge-Seen-At"] = self._seen
         url = f"{self.server}/api/v1/{request.target()}"
         sent = self._http.build_request(
             request.method, url, headers=headers, json=request.body, content=request.content
         )
         # A redirect may turn a change into a GET, whose success would say nothing of the change.
         response = self._http.send(sent, stream=True, follow_redirects=False)
-        self._seen = response.headers.get("Date", self._seen)
         if request.source and SOURCE_POSITION in response.headers:
             request.source.setdefault(SOURCE_POSITION, response.headers[SOURCE_POSITION])
         if response.is_success:
@@ -144,89 +138,90 @@ class Transport:
         except ValueError as error:
             raise httpx.DecodingError(f"not the API's answer: {error}", request=response.request) from error
 
-    def _dated(self, request: Request) -> Any:
-        """Send a request with the client's own since. In mid-upgrade a server may not yet take one on the route."""
-        try:
-            return self._once(request)
-        except KedgeError as refusal:
-            if not refusal.details["message"].startswith('unknown query parameter "since"'):
-                raise
-        return self._once(replace(request, query={**request.query, "since": None}))
-
     def _json(self, request: Request) -> Any:
-        if request.guard == "harmless":
-            return self._once(request)
         body = request.body or {}
+        names_no_position = request.query.get("since") is None
         if request.guard == "key" and body.get("dry_run"):
             return self._once(replace(request, guard="harmless"))
         if request.guard == "key":
-            request = request.with_source(body.get("source_repo"))
             body = {**body, "idempotency_key": body.get("idempotency_key") or secrets.token_urlsafe()}
-            return self._until_answered(replace(request, body=body, may_race=request.query.get("since") is None))
-        names_no_position = request.query.get("since") is None
-        may_race = (request.method, request.path) == ("DELETE", "repos/{repo}") and names_no_position
-        send = self._dated if names_no_position else self._once
-        if request.guard == "since":
-            # Shared hooks and limits belong to no repository, and their lists have positions of their own.
-            path = "repos/{repo}" if "repo" in request.names else request.path
-            listed = self._once(Request("GET", path, "harmless", request.names))
-            request = request.with_default("since", listed.get("position"))
+            return self._until_current(request, body, MAX_ROUNDS if names_no_position else 1)
+        if request.guard == "repeat":
+            return self._until_answered(request)
+        if request.guard == "since" and names_no_position:
+            return self._from_now(request)
         if request.guard == "free_since":
             source = request.names.get("repo", "")
             for name in filter(None, (source, body.get("name"))):
                 check_repo(name)
             has_source = request.path.startswith("repos/{repo}/") and body.get("name", source) != source
             request = request.with_source(source if has_source and names_no_position else None)
-            position, is_free = self._position(body.get("name", source), request.source)
-            request = request.with_default("free_since", position)
+            request = request.with_default("free_since", self._position(body.get("name", source), request.source))
             if request.source:
-                since = request.source.get(SOURCE_POSITION) or self._position(source)[0] or self._describe(source)
+                since = request.source.get(SOURCE_POSITION) or self._position(source) or self._describe(source)
                 request = request.with_default("since", since)
-            if not is_free:
-                return send(request)  # Every copy of it must be refused.
-        if request.guard == "repeat":
-            return self._until_answered(request)
-        try:
-            return send(request)
-        except KedgeError as refusal:
-            if not may_race or refusal.code != "conflict":
-                raise doubt(request, refusal)
-        # A busy repository has always changed. Only a caller who is still waiting sends the request that may pass that.
-        return self._json(replace(request, guard="none", may_race=True))
+        return self._once(request)
+
+    def _from_now(self, request: Request) -> Any:
+        # Shared hooks and limits belong to no repository, and their lists have positions of their own.
+        path = "repos/{repo}" if "repo" in request.names else request.path
+        listed = self._once(Request("GET", path, "harmless", request.names))
+        request = request.with_default("since", listed.get("position"))
+        for _ in range(MAX_ROUNDS - 1):
+            try:
+                return self._once(request)
+            except KedgeError as refusal:
+                if not refusal.details.get("overtaken"):
+                    raise
+                # Only a deletion is overtaken. The pause lets it through in a busy repository.
+                request = replace(request, query={**request.query, "since": refusal.details["position"], "pause": True})
+        return self._once(request)
+
+    def _until_current(self, request: Request, body: dict[str, Any], rounds: int) -> Any:
+        """Send an overtaken change anew, from a new position. A caller that has given up sends nothing more."""
+        for left in reversed(range(rounds)):
+            try:
+                return self._until_answered(replace(request, body=body).with_source(body.get("source_repo")))
+            except KedgeError as refusal:
+                if left == 0 or not refusal.details.get("overtaken"):
+                    raise
+                body = {**body, "idempotency_key": next_key(body["idempotency_key"])}
+                if "source" in refusal.details:
+                    body["source"] = refusal.details["source"]
 
     def _describe(self, repo: str, source: dict[str, str] | None = None) -> int:
         request = Request("GET", "repos/{repo}", "harmless", {"repo": repo}, source=source or {})
         return int(self._once(request)["position"])
 
-    def _position(self, repo: str, source: dict[str, str] | None = None) -> tuple[int, bool]:
-        """Return the end of a name's log, or 0 if the token does not cover it, and whether the name is free."""
+    def _position(self, repo: str, source: dict[str, str] | None = None, *, must_be_used: bool = False) -> int:
+        """Return the end of a name's log, or 0 if it has none, or the token does not cover it."""
         try:
-            return self._describe(repo, source), False
+            return self._describe(repo, source)
         except KedgeError as refusal:
+            position = refusal.details.get("position", 0)
+            is_unused = refusal.status == 404 and position == 0
             # A token that one server refuses may still be good on another, so nothing more is sent with it.
-            if refusal.code == "unauthenticated" or not is_answer(refusal, 1):
+            if refusal.code == "unauthenticated" or not is_answer(refusal, False) or (must_be_used and is_unused):
                 raise
-            return refusal.details.get("position", 0), refusal.status == 404
+            return position
 
     def _until_answered(self, request: Request) -> Any:
-        sent = 0
+        is_dated = is_doubted = False
         for attempt in itertools.count(1):
             try:
                 # All attempts name one position, so that none passes for a new request.
-                if sent == 0:
-                    position, _ = self._position(request.names["repo"], request.source)
+                if not is_dated:
+                    position = self._position(request.names["repo"], request.source, must_be_used=True)
                     request = request.with_default("since", position or None)
-                sent += 1
+                    is_dated = True
                 return self._once(request)
             except (KedgeError, httpx.HTTPError) as error:
-                # A token that was good a moment ago may also have been good for a copy, which a proxy sent.
-                just_ended = sent > 0 and isinstance(error, KedgeError) and error.code == "unauthenticated"
-                if is_answer(error, sent) and not just_ended:
-                    if sent > 0 and request.guard == "repeat" and isinstance(error, KedgeError):
-                        raise doubt(request, error)
+                is_doubted = is_doubted or (is_dated and is_unanswered(error))
+                if is_answer(error, is_doubted) and (request.guard == "key" or not is_doubted):
                     raise
-                if just_ended or attempt == MAX_ATTEMPTS:
-                    raise unknown_outcome(error) if sent else error
+                has_ended = isinstance(error, KedgeError) and error.code == "unauthenticated"
+                if has_ended or is_answer(error, is_doubted) or attempt == MAX_ATTEMPTS:
+                    raise unknown_outcome(error) if is_dated else error
             pause(attempt)
 
     def _items(self, request: Request, name: str, *, pins: bool) -> Iterator[Any]:

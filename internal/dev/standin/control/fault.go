@@ -17,7 +17,7 @@ const (
 	Head     Op = "head"
 	List     Op = "list" // of objects or of unfinished uploads
 	Put      Op = "put"
-	Swap     Op = "swap"   // a put with If-Match or If-None-Match
+	Swap     Op = "swap"   // a put with If-Match or If-None-Match, and without the tag that the write of a file has
 	Delete   Op = "delete" // of one key or a batch
 	Begin    Op = "begin"  // this and the rest are the steps of a multipart upload
 	Part     Op = "part"

@@ -4,9 +4,10 @@ import (
 	"cmp"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 )
 
-// A Flood is [Graph.Walk] for long spans. It goes by place, so it looks up no id and allocates nothing for a
+// A Flood is [Graph.Walk] for long spans. It goes by place, so it allocates nothing for a
 // commit, but it needs two bits for each stored object. After the span it goes on through the client's commits.
 type Flood struct {
 	graph             *Graph
@@ -16,13 +17,14 @@ type Flood struct {
 	// wantedLeft counts the commits of the frontier that are wanted.
 	wantedLeft int
 
-	parents []Place
-	brief   Commit
+	brief Commit
 }
 
 type reached struct {
-	at Place
-	id git.ID
+	at   Place
+	id   git.ID
+	file *pack.File
+	row  uint32
 }
 
 // Flood must come after [Graph.Places]. It marks each commit that it reaches in wanted, clientHas or both.
@@ -38,7 +40,7 @@ func (f *Flood) InSpan() bool { return f.wantedLeft > 0 }
 func (f *Flood) Done() bool { return len(f.frontier) == 0 }
 
 // Next takes the highest commit. If its Changes are listed, and it is not shallow, cut or an edge,
-// it comes with nothing but those, its id and its place, and is valid until the next call.
+// it comes with nothing but those and its id, and is valid until the next call.
 func (f *Flood) Next() (s Step, isEdge bool, err error) {
 	next := f.frontier.pop()
 	s.ClientHas = f.clientHas.Has(next.at)
@@ -47,14 +49,8 @@ func (f *Flood) Next() (s Step, isEdge bool, err error) {
 		isEdge = s.ClientHas
 	}
 	ends := f.span.Shallow[next.id] || (!s.ClientHas && f.span.Cut[next.id])
-	if record := f.graph.record(next.id, next.at); record != nil && !ends && !isEdge {
-		if f.parents, f.brief.changes = record.parents(next.at, f.parents[:0]); len(f.brief.changes) > 0 {
-			f.brief.ID = next.id
-			f.brief.at = next.at
-			s.Commit = &f.brief
-			for i := 0; i < len(f.parents) && err == nil; i++ {
-				err = f.reach(f.parents[i], s.ClientHas)
-			}
+	if !ends && !isEdge {
+		if s.Commit, err = f.takeBriefly(next, s.ClientHas); s.Commit != nil || err != nil {
 			return s, false, err
 		}
 	}
@@ -62,6 +58,29 @@ func (f *Flood) Next() (s Step, isEdge bool, err error) {
 		return s, isEdge, err
 	}
 	return s, isEdge, f.reachIDs(s.Parents, s.ClientHas)
+}
+
+// takeBriefly returns nil, and does nothing, unless the commit's changes are listed.
+func (f *Flood) takeBriefly(next reached, clientHas bool) (*Commit, error) {
+	from, err := f.graph.graphOf(next.file)
+	if from == nil {
+		return nil, err
+	}
+	record, err := from.Record(next.row)
+	if err != nil || !record.Listed {
+		return nil, err
+	}
+	for _, parent := range record.Parents {
+		at, err := f.graph.places.of(from, parent)
+		if err == nil {
+			err = f.reach(at, clientHas)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	f.brief = Commit{ID: next.id, from: from, row: next.row}
+	return &f.brief, nil
 }
 
 func (f *Flood) reachIDs(ids []git.ID, clientHas bool) error {
@@ -88,6 +107,6 @@ func (f *Flood) reach(at Place, clientHas bool) error {
 		return nil
 	}
 	object, err := f.graph.places.At(at)
-	f.frontier.push(object.Level, reached{at, object.ID})
+	f.frontier.push(object.Level, reached{at, object.ID, object.File, object.Row})
 	return err
 }

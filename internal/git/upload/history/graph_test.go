@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
@@ -16,7 +17,7 @@ import (
 
 func TestWalkDoesNotHoldTheParentsOfItsFrontier(t *testing.T) {
 	const roots, merges = 1000, 500
-	var objects compose.Pack
+	objects := compose.Pack{Hash: hashtest.Hash}
 	tree, _ := objects.Add(git.TypeTree, nil)
 	add := func(parents string, n int) git.ID {
 		id, err := objects.Add(git.TypeCommit, fmt.Appendf(nil, "tree %v\n%sauthor A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n%d\n", tree, parents, n))
@@ -35,7 +36,7 @@ func TestWalkDoesNotHoldTheParentsOfItsFrontier(t *testing.T) {
 	}
 	span.Wants = append(span.Wants, add(strings.Repeat(parents, 2), 0))
 	result, err := ingest.Receive(t.Context(), bytes.NewReader(objects.Bytes()),
-		ingest.Options{TempDir: t.TempDir, Admitted: git.Admission{Rules: git.RuleParents}})
+		ingest.Options{Hash: hashtest.Hash, TempDir: t.TempDir, Admitted: git.Admission{Rules: git.RuleParents}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,7 +51,7 @@ func TestWalkDoesNotHoldTheParentsOfItsFrontier(t *testing.T) {
 	before, steps := heap(), 0
 	err = history.NewGraph(t.Context(), pack.NewSet(nil, result.File), nil).Walk(span, func(s history.Step) error {
 		steps++
-		if steps == 1 && heap()-before > merges*roots*git.IDBytes/4 {
+		if steps == 1 && heap()-before > int64(merges*roots*hashtest.Hash.Size()/4) {
 			t.Errorf("the walk holds %d bytes", heap()-before)
 		}
 		if len(s.Parents) > roots {

@@ -9,10 +9,13 @@ package memo
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
+
+	"kedge.dev/kedge/internal/base/cost"
 )
 
 // maxHalfValues bounds the index of one half of a Disk, which is in the heap.
@@ -31,6 +34,9 @@ type Disk struct {
 
 	mu         sync.RWMutex
 	young, old half
+
+	// turns has a channel for each key whose value is being made, which is closed when that ends.
+	turns sync.Map
 }
 
 type half struct {
@@ -77,6 +83,26 @@ func (d *Disk) Get(key Key) (Value, bool) {
 		d.put(key, value.length, at.sum, value)
 	}
 	return value, true
+}
+
+// Turn begins the making of a key's value, or else waits for whoever is making it. End may be called more than once.
+func (d *Disk) Turn(ctx context.Context, key Key) (end func(), _ error) {
+	if d == nil {
+		return func() {}, nil
+	}
+	own := make(chan struct{})
+	other, taken := d.turns.LoadOrStore(key, own)
+	if !taken {
+		return sync.OnceFunc(func() { d.turns.Delete(key); close(own) }), nil
+	}
+	cost.Of(ctx).Pause()
+	select {
+	case <-other.(chan struct{}):
+		// If the value was not remembered, all who waited make it at once, and not one after another.
+		return func() {}, cost.Check(ctx)
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 // Put remembers value, unless it is so large that it would evict much else.

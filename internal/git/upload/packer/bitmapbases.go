@@ -21,12 +21,11 @@ const (
 	// one more as long as rebuiltBytesPerCommit of its chain of deltas.
 	commitsPerRebuild     = 2048
 	rebuiltBytesPerCommit = 512
-	// maxQuickDepth is the longest chain of deltas that is quick to rebuild.
-	maxQuickDepth = 2
 	// Where history is cut, a stored delta of poorDeltaBytes, or of an eighth of its object, is
 	// compared with one on the best of likeVersions.
-	poorDeltaBytes = 8 << 10
-	likeVersions   = 8
+	poorDeltaBytes    = 8 << 10
+	minPoorDeltaBytes = 256
+	likeVersions      = 8
 )
 
 // versions links each object to those that had its path before and after it.
@@ -115,6 +114,9 @@ func (p *bitmapPlanner) chooseBases(plan *bitmapPlan) error {
 				return err
 			}
 		}
+		if last := len(plan.rebased) - 1; last < 0 || plan.rebased[last].At != at {
+			p.thrift.leastBytes += object.Length
+		}
 		offsets = append(offsets, object.Offset)
 	}
 	return nil
@@ -125,18 +127,18 @@ func (p *bitmapPlanner) restsOnOneOf(offsets []int64, plan *bitmapPlan, object p
 	if object.Depth == 0 || p.isPoorDelta(object) {
 		return false
 	}
-	h, _, err := pack.ParseHeader(plan.scanner.Raw(object))
+	h, _, err := pack.ParseHeader(object.ID.Hash(), plan.scanner.Raw(object))
 	_, found := slices.BinarySearch(offsets, object.Offset-h.BaseDistance)
 	return err == nil && h.Kind == pack.KindOffsetDelta && found
 }
 
 func (p *bitmapPlanner) isPoorDelta(o pack.Object) bool {
-	return len(p.Span.Cut) > 0 && o.Length >= min(poorDeltaBytes, max(minRedeltaBytes, o.Size/8))
+	return len(p.Span.Cut) > 0 && o.Length >= min(poorDeltaBytes, max(minPoorDeltaBytes, o.Size/8))
 }
 
 func (p *bitmapPlanner) chooseBase(plan *bitmapPlan, at place, object pack.Object) error {
 	onClient := func(base place) bool {
-		return p.Thin && base != history.Nowhere && p.clientHas.Has(base) && !p.send.Has(base)
+		return p.Thin && base != history.Nowhere && p.clientHas.Has(base) && !p.send.Has(base) && p.passesFilter(base)
 	}
 	usable := func(base place) bool { return onClient(base) || (base < at && p.send.Has(base)) }
 	base := history.Nowhere
@@ -178,24 +180,22 @@ func (p *bitmapPlanner) betterBase(at place, object pack.Object, stored place, u
 	return history.Nowhere, nil
 }
 
-// baseForWhole returns another version of an object that is stored whole, if a delta on
-// that is worth its cost, and otherwise [history.Nowhere]. A shallow client is sent so little
-// that it always is. For others, the delta must have been prepared, or else the version must be quick to rebuild.
+// baseForWhole returns another version of an object that is stored whole, or [history.Nowhere]. It prefers one on which a delta is prepared.
 func (p *bitmapPlanner) baseForWhole(at place, whole pack.Object, usable func(place) bool) (place, error) {
-	shallow := len(p.Span.Shallow) > 0
-	if whole.Type == git.TypeCommit || !mayShrink(whole) {
+	if whole.Type == git.TypeCommit || whole.Length < minRedeltaBytes {
 		return history.Nowhere, nil
 	}
-	if d, covered := p.Graph.Delta(at, whole.ID, usable); d.Base != history.Nowhere || (covered && !shallow) {
-		return d.Base, nil
+	if d, err := p.Graph.Delta(whole, usable); d.Base != history.Nowhere || err != nil {
+		return d.Base, err
 	}
-	base := p.versions.nearest(at, usable)
-	if base == history.Nowhere || shallow {
-		return base, nil
+	return p.versions.nearest(at, usable), nil
+}
+
+// passesFilter reports whether a partial client has been sent an object of its commits. One that cannot be looked up is not used.
+func (p *bitmapPlanner) passesFilter(at place) bool {
+	if p.Filter == (Filter{}) {
+		return true
 	}
-	object, err := p.places.At(base)
-	if object.Depth > maxQuickDepth {
-		base = history.Nowhere
-	}
-	return base, err
+	object, err := p.places.At(at)
+	return err == nil && p.Filter.keeps(object.Type, object.Size)
 }

@@ -20,6 +20,9 @@ type place = history.Place
 // client. Only a commit whose parents are left out needs its whole tree.
 type bitmapPlanner struct {
 	*lister
+	places *history.Places
+	// changes is room for those of one commit.
+	changes         []history.Change
 	send, clientHas history.Bitmap
 	// replaced is what the changes replace. The client has it, unless it is sent.
 	replaced history.Bitmap
@@ -30,7 +33,7 @@ type bitmapPlanner struct {
 	commits, effort int
 	// flood has the commits that are not yet marked: those of the span, and then the client's.
 	flood *history.Flood
-	// unstored is the commits of the span that no layer has. The first few are in parsed too, and so are read only once.
+	// unstored is the commits of the span that no graph has. The first few are in parsed too, and so are read only once.
 	unstored roaring.Bitmap
 	parsed   map[place]*history.Commit
 	// wholeTrees is those that must be marked in full, and edges the trees of the client's
@@ -39,30 +42,48 @@ type bitmapPlanner struct {
 }
 
 func (j *job) bitmapPlan() (*bitmapPlan, error) {
+	defer cost.Of(j.ctx).Release(planning)
+	p, err := j.markPlaces()
+	if err != nil {
+		return nil, err
+	}
+	plan := &bitmapPlan{job: j, places: p.places, scanner: j.Objects.Scan(), send: roaring.FromDense(p.send, true)}
+	plan.send.RunOptimize()
+	// If a pack is swept under the answer, its index says which objects to take from the packs that have replaced it.
+	if err := p.places.LoadIndexes(func(start, end place) bool { return plan.send.IntersectsWithInterval(uint64(start), uint64(end)) }); err != nil {
+		return nil, err
+	}
+	return plan, p.chooseBases(plan)
+}
+
+// markPlaces works out what is to be sent. The caller must release the memory for planning.
+func (j *job) markPlaces() (*bitmapPlanner, error) {
 	places, err := j.Graph.Places()
 	if err != nil {
 		return nil, err
 	}
+	var sealed []*pack.File
+	for _, s := range j.Segments {
+		sealed = append(sealed, s.Files...)
+	}
+	places.NoteDistinct(sealed)
 	n := places.Len()
-	p := &bitmapPlanner{lister: j.newLister(places, n), parsed: make(map[place]*history.Commit)}
-	defer cost.Of(j.ctx).Release(planning)
+	p := &bitmapPlanner{lister: j.newLister(n), places: places, parsed: make(map[place]*history.Commit)}
 	if err := p.reserve(); err != nil {
 		return nil, err
 	}
 	for _, m := range []*history.Bitmap{&p.send, &p.clientHas, &p.replaced, &p.known} {
 		*m = history.NewBitmap(n)
 	}
-	for _, stage := range []func() error{p.markSpan, p.markWholeTrees, p.markClientHistory, p.applyFilter, p.dropCopies, p.addNamed} {
+	for _, stage := range []func() error{p.markSpan, p.markWholeTrees, p.markClientHistory, p.applyFilter, p.dropCopies, p.addNamed, p.dropSealed} {
 		if err := stage(); err != nil {
 			return nil, err
 		}
 	}
-	plan := &bitmapPlan{job: j, places: places, scanner: j.Objects.Scan(), send: roaring.FromDense(p.send, true)}
-	plan.send.RunOptimize()
-	return plan, p.chooseBases(plan)
+	return p, nil
 }
 
-// unstoredEffort is how many times dearer a commit is to read if no layer has it.
+// unstoredEffort is how many times dearer a commit is to read if no graph has it.
 const unstoredEffort = 64
 
 // A planner keeps up to maxParsedCommits, of about parsedCommitBytes each.
@@ -74,27 +95,31 @@ const planning = "planning"
 // reserve covers the planner's bitmaps and lists, with room for those to double.
 func (p *bitmapPlanner) reserve() error {
 	const step = 64 << 10
-	bytes := p.places.Len()*6/8 + 2*git.IDBytes*(len(p.wholeTrees)+len(p.edges)) + 3*p.versions.heapBytes() + parsedCommitBytes*len(p.parsed)
+	bytes := p.places.Len()*6/8 + 2*git.MaxIDBytes*(len(p.wholeTrees)+len(p.edges)) + 3*p.versions.heapBytes() + parsedCommitBytes*len(p.parsed)
 	return cost.Of(p.ctx).Reserve(planning, int64(bytes/step+1)*step)
 }
 
-// eachChange reports false if the commit has too many changes to list.
-func (p *bitmapPlanner) eachChange(commit *history.Commit, visit func(history.Change)) (listed bool, err error) {
-	changes := commit.Changes()
-	if _, stored := commit.Stored(); !stored {
-		found, listed, err := p.list(commit)
-		if !listed {
+// eachChange is [history.Graph.Changes] for any commit. It reports false if that has too many changes to list.
+func (p *bitmapPlanner) eachChange(commit *history.Commit, withPrevious bool, visit func(history.Change)) (listed bool, err error) {
+	if commit.Stored() {
+		p.changes, listed, err = p.Graph.Changes(commit, withPrevious, p.changes)
+		for _, c := range p.changes {
+			visit(c)
+		}
+		return listed, err
+	}
+	found, listed, err := p.list(commit)
+	for _, c := range found {
+		placed := history.Change{Previous: history.Nowhere}
+		if placed.At, err = p.places.Find(c.id); err == nil && withPrevious && !c.previous.IsZero() {
+			placed.Previous, err = p.places.Find(c.previous)
+		}
+		if err != nil {
 			return false, err
 		}
-		changes = slices.Values(found)
+		visit(placed)
 	}
-	if changes == nil {
-		return false, nil
-	}
-	for change := range changes {
-		visit(change)
-	}
-	return true, nil
+	return listed, err
 }
 
 func (p *bitmapPlanner) markSpan() (err error) {
@@ -108,7 +133,7 @@ func (p *bitmapPlanner) markSpan() (err error) {
 	return p.addUnstored()
 }
 
-// addUnstored takes the commits that no layer has in the order of storage. Each delta then comes soon after its base, and each
+// addUnstored takes the commits that no graph has in the order of storage. Each delta then comes soon after its base, and each
 // pack is read once. In the flood's order, every tree would be rebuilt from a chain of deltas that leads through the older packs.
 func (p *bitmapPlanner) addUnstored() error {
 	for at := range roaring.Values(&p.unstored) {
@@ -140,7 +165,7 @@ func (p *bitmapPlanner) markNext() error {
 	if err = cmp.Or(err, p.step(0)); err != nil {
 		return err
 	}
-	_, stored := s.Stored()
+	stored := s.Stored()
 	if !s.ClientHas && !stored && p.Filter.needsTrees() {
 		at, err := p.places.Find(s.ID)
 		p.unstored.Add(uint32(at))
@@ -159,9 +184,9 @@ func (p *bitmapPlanner) markNext() error {
 	switch {
 	case !p.Filter.needsTrees():
 	case p.Backfills && p.Span.Shallow[s.ID]:
-		_, err = p.eachChange(s.Commit, p.versions.add)
+		_, err = p.eachChange(s.Commit, true, p.versions.add)
 	case stored:
-		_, err = p.eachChange(s.Commit, func(c history.Change) { p.known.Set(c.At) })
+		_, err = p.eachChange(s.Commit, false, func(c history.Change) { p.known.Set(c.At) })
 	default:
 		p.effort += unstoredEffort
 	}
@@ -175,9 +200,9 @@ func (p *bitmapPlanner) addCommit(commit *history.Commit) (err error) {
 	}
 	listed := false
 	if cut := len(commit.Parents) > 0 && p.Span.IsRoot(commit); !cut && p.Filter.depth == 0 {
-		listed, err = p.eachChange(commit, p.addChange)
+		listed, err = p.eachChange(commit, !p.isFullClone(), p.addChange)
 	}
-	if !listed && commit.Tree.IsZero() {
+	if !listed && err == nil && commit.Tree.IsZero() {
 		commit, err = p.Graph.Commit(commit.ID)
 	}
 	if !listed && err == nil {
@@ -191,7 +216,7 @@ func (p *bitmapPlanner) addCommit(commit *history.Commit) (err error) {
 
 func (p *bitmapPlanner) addChange(c history.Change) {
 	p.send.Set(c.At)
-	if c.Previous != history.Nowhere && !p.isFullClone() {
+	if c.Previous != history.Nowhere {
 		p.replaced.Set(c.Previous)
 		p.versions.add(c)
 	}

@@ -28,7 +28,7 @@ type bitmapPlan struct {
 	rebased []history.Change
 }
 
-// storedBase returns the place of an entry's base, or [history.Nowhere] if it has none, or that has not arrived.
+// storedBase returns the place of an entry's base, or [history.Nowhere] if it has none, or that has not arrived or has been swept.
 func (p *bitmapPlan) storedBase(at place, object pack.Object, entry pack.Entry) (place, error) {
 	if !entry.IsDelta() {
 		return history.Nowhere, nil
@@ -39,7 +39,7 @@ func (p *bitmapPlan) storedBase(at place, object pack.Object, entry pack.Entry) 
 		return near, nil
 	}
 	base, err := p.places.Find(entry.BaseID)
-	if errors.Is(err, pack.ErrMissing) {
+	if errors.Is(err, pack.ErrMissing) || errors.Is(err, pack.ErrGone) {
 		return history.Nowhere, nil
 	}
 	return base, err
@@ -103,7 +103,8 @@ func (w *bitmapWriter) writeOne(at place) error {
 	newBase := history.Nowhere
 	if len(w.rebased) > 0 && w.rebased[0].At == at {
 		newBase, w.rebased = w.rebased[0].Previous, w.rebased[1:]
-		if d, _ := w.Graph.Delta(at, object.ID, func(base place) bool { return base == newBase }); d.Base == newBase {
+		// If it cannot be read, the delta is made.
+		if d, _ := w.Graph.Delta(object, func(base place) bool { return base == newBase }); d.Base == newBase {
 			return w.writeDelta(object, d)
 		}
 	} else if copied, err := w.copyWithinRuns(at, object); copied {
@@ -159,7 +160,7 @@ func (w *bitmapWriter) noteOffset(at place, object pack.Object) {
 // base lies in a run, without looking the base up. It reports false for any other.
 func (w *bitmapWriter) copyWithinRuns(at place, object pack.Object) (bool, error) {
 	raw := w.scanner.Raw(object)
-	h, headerBytes, err := pack.ParseHeader(raw)
+	h, headerBytes, err := pack.ParseHeader(object.ID.Hash(), raw)
 	if err != nil {
 		return false, nil //nolint:nilerr // The other way repairs the entry, or reports it.
 	}
@@ -190,6 +191,9 @@ func (w *bitmapWriter) usable(base, delta place) bool {
 func (w *bitmapWriter) usableInChain(base, delta place) (place, error) {
 	for i := 0; i < pack.MaxDepth && base != history.Nowhere; i++ {
 		object, err := w.places.At(base)
+		if errors.Is(err, pack.ErrGone) {
+			break
+		}
 		if err != nil || object.Depth == 0 {
 			return history.Nowhere, err
 		}

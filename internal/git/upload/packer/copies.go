@@ -16,6 +16,8 @@ const (
 	treeBytesPerCopiedByte = 2
 	// If it can save largeCopyBytes, it also reads the tree that crosses that bound, however large.
 	largeCopyBytes = 64 << 10
+	// maxSearchWaits bounds the blocks that it waits for. They come one at a time, and the client has had no byte yet.
+	maxSearchWaits = 32
 	// searching is the purpose of its memory, of which it takes up to searchedIDBytes for each id.
 	searching       = "copies"
 	searchedIDBytes = 96
@@ -28,7 +30,7 @@ type copySearch struct {
 	trees idList
 	// farRoots join trees only once that has been gone through, so that however many they are, they take nothing from the nearer ones.
 	farRoots []git.ID
-	// later is the packs after the last root's. Every prefix of packs is closed, so what they bring is under no root.
+	// later has the packs after the last root's. Every prefix of packs is closed, so what they bring is under no root.
 	later map[*pack.File]bool
 	// blobs is those that may be under a root, and sizes about what each would take to send, until it is found.
 	blobs idList
@@ -53,12 +55,18 @@ func (j *job) newCopySearch(roots, farRoots []git.ID) (*copySearch, error) {
 		}
 		hasRoot[root.File] = true
 	}
-	for _, f := range j.Objects.Files() {
-		if len(hasRoot) == 0 {
+	unmet := len(hasRoot)
+	for f := range j.Objects.Backward {
+		if hasRoot[f] {
+			unmet--
+		} else if unmet == len(hasRoot) {
 			s.later[f] = true
 		}
-		delete(hasRoot, f)
+		if unmet == 0 {
+			return s, nil
+		}
 	}
+	clear(s.later) // A root was found in a preferred pack, which has no place in the list.
 	return s, nil
 }
 
@@ -98,7 +106,7 @@ func (s *copySearch) reserve(length int) error {
 // find returns those of the blobs that it finds under the roots.
 func (s *copySearch) find() (copies *idList, err error) {
 	defer cost.Of(s.ctx).Release(searching)
-	const entryBytes = 2 * git.IDBytes
+	const entryBytes = 2 * git.MaxIDBytes
 	copies = &idList{}
 	isLarge := s.unfoundBytes >= largeCopyBytes
 	allowedBytes := treeBytesPerCopiedByte * s.unfoundBytes
@@ -111,7 +119,12 @@ func (s *copySearch) find() (copies *idList, err error) {
 		}
 		return nil
 	}
-	for i := 0; i < len(s.trees.ids) && s.unfoundBytes > 0 && allowedBytes > 0 && err == nil; i++ {
+	earlierWaits := s.Objects.Waits()
+	mayGoOn := func() bool {
+		waits := s.Objects.Waits() - earlierWaits
+		return s.unfoundBytes > 0 && allowedBytes > 0 && waits < maxSearchWaits
+	}
+	for i := 0; i < len(s.trees.ids) && mayGoOn() && err == nil; i++ {
 		var tree pack.Object
 		if tree, err = s.Objects.Get(s.trees.ids[i]); err == nil {
 			allowedBytes -= max(tree.Size, entryBytes)
@@ -128,9 +141,9 @@ func (s *copySearch) find() (copies *idList, err error) {
 	return copies, err
 }
 
-// dropCopies takes out of the changes the blobs that are under the client's commits next to the span, or beyond a cut.
+// dropCopies takes out of the changes what is under the client's commits next to the span, or beyond a cut.
 func (p *listPlan) dropCopies() error {
-	if len(p.edges.ids) == 0 || p.trunk != nil {
+	if len(p.edges.ids) == 0 || p.sealed != nil {
 		return nil
 	}
 	changes := p.ids[p.snapshotLen:]
@@ -149,6 +162,12 @@ func (p *listPlan) dropCopies() error {
 		return err
 	}
 	copies, err := s.find()
+	for i, id := range p.previous {
+		// A version that was replaced before it was listed is the client's, and a later commit has brought it back.
+		if p.index(id) > p.snapshotLen+i {
+			copies.add(id)
+		}
+	}
 	if err != nil || len(copies.ids) == 0 {
 		return err
 	}
@@ -187,7 +206,7 @@ func (p *listPlan) noteEdges(parents []git.ID) error {
 
 // dropCopies is that of a listPlan, unless the client's trees have been marked in full.
 func (p *bitmapPlanner) dropCopies() error {
-	if len(p.edges) == 0 || len(p.wholeTrees) > 0 || p.Backfills || !p.Filter.needsTrees() {
+	if len(p.edges) == 0 || len(p.wholeTrees) > 0 || p.Backfills || p.sealed != nil || !p.Filter.needsTrees() {
 		return nil
 	}
 	s, err := p.newCopySearch(p.edges, nil)

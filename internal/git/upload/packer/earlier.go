@@ -1,79 +1,71 @@
 package packer
 
 import (
-	"errors"
+	"context"
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/graph"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/git/upload/history"
 )
 
-// An earlierGraph is that of the same objects before a merge gave them other places. What it says of
-// them is still true, so a new layer can be had from it and the packs' indexes, with no tree read. Nil has nothing.
-type earlierGraph struct {
-	graph    *history.Graph
-	from, to *history.Places
+// earlierGraphs are those of the packs that a repack has copied from. What they say of an object is true in any pack.
+type earlierGraphs struct {
+	ctx     context.Context
+	packs   *pack.Set
+	readers map[*pack.File]*graph.Reader
 }
 
-func newEarlierGraph(graph *history.Graph, to *history.Places) (*earlierGraph, error) {
-	from, err := graph.Places()
-	return &earlierGraph{graph, from, to}, err
+func newEarlierGraphs(ctx context.Context, files []*pack.File) *earlierGraphs {
+	files = slices.DeleteFunc(slices.Clone(files), func(f *pack.File) bool { return !f.HasGraph() })
+	return &earlierGraphs{ctx, pack.NewSet(nil, files...).For(ctx, nil), map[*pack.File]*graph.Reader{}}
 }
 
-func (e *earlierGraph) translate(at place) (place, error) {
-	if at == history.Nowhere {
-		return at, nil
-	}
-	object, err := e.from.At(at)
-	if err != nil {
-		return 0, err
-	}
-	return e.to.Find(object.ID)
-}
-
-// commit appends the changes of a commit. The commit is nil unless they are listed.
-func (e *earlierGraph) commit(id git.ID, changes []history.Change) (*history.Commit, []history.Change, error) {
-	if e == nil {
-		return nil, changes, nil
-	}
-	commit, err := e.graph.StoredCommit(id)
-	if err != nil || commit == nil || commit.Changes() == nil {
-		return nil, changes, err
-	}
-	for c := range commit.Changes() {
-		at, err := e.translate(c.At)
-		previous, errPrevious := e.translate(c.Previous)
-		if err := errors.Join(err, errPrevious); err != nil {
-			return nil, changes, err
+// find returns a form of an object, and the graph of its pack. That is nil if there is none.
+func (e *earlierGraphs) find(id git.ID) (pack.Object, *graph.Reader, error) {
+	o, found, err := e.packs.Find(id)
+	if found && e.readers[o.File] == nil {
+		if err = e.packs.LoadIndexes([]*pack.File{o.File}); err == nil {
+			e.readers[o.File], err = graph.Open(e.ctx, o.File)
 		}
-		changes = append(changes, history.Change{At: at, Previous: previous})
 	}
-	return commit, changes, nil
+	return o, e.readers[o.File], err
 }
 
-// deltas returns the forward deltas of an object. It reports false unless that was whole, and covered.
-func (e *earlierGraph) deltas(id git.ID) (deltas []history.Delta, known bool, err error) {
-	if e == nil {
-		return nil, false, nil
+// entry fills that of a commit or tag, if it is known.
+func (e *earlierGraphs) entry(id git.ID, entry *graph.Entry) (known bool, _ error) {
+	o, r, err := e.find(id)
+	if r == nil {
+		return false, err
 	}
-	at, err := e.from.Find(id)
+	record, err := r.Record(o.Row)
 	if err != nil {
-		return nil, false, err
+		return false, err
 	}
-	old, err := e.from.At(at)
-	prepared := e.graph.Deltas(at, id)
-	if err != nil || old.Depth > 0 || prepared == nil {
-		return nil, false, err
+	return true, r.Entry(record, entry)
+}
+
+// deltas returns those forward deltas of an object whose bases are in a pack.
+func (e *earlierGraphs) deltas(id git.ID, to *pack.File) (deltas []graph.Delta, _ error) {
+	o, r, err := e.find(id)
+	if r == nil {
+		return nil, err
 	}
-	for d := range prepared {
-		if d.Base, err = e.translate(d.Base); errors.Is(err, pack.ErrMissing) {
-			continue // The earlier layer went on to later packs.
-		} else if err != nil {
-			return nil, false, err
+	prepared, err := r.Deltas(o.Row)
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range prepared {
+		id, err := r.ID(graph.Ref(d.Base))
+		if err != nil {
+			return nil, err
 		}
-		d.Stream = slices.Clone(d.Stream)
-		deltas = append(deltas, d)
+		if base, found, err := to.Find(id); err != nil {
+			return nil, err
+		} else if found {
+			d.Base = base.Row
+			deltas = append(deltas, d)
+		}
 	}
-	return deltas, true, nil
+	return deltas, nil
 }

@@ -88,6 +88,11 @@ func (f Filter) omits(t git.Type) bool { return f.omitted&setOf(t) != 0 }
 // needsTrees reports whether anything at all under a commit is sent.
 func (f Filter) needsTrees() bool { return !f.omits(git.TypeTree) || !f.omits(git.TypeBlob) }
 
+// keeps reports whether a client with this filter has an object, given a commit that reaches it.
+func (f Filter) keeps(t git.Type, size int64) bool {
+	return f.passes(t, size) && (f.depth == 0 || t == git.TypeCommit)
+}
+
 // passes applies everything but the limit on depth.
 func (f Filter) passes(t git.Type, size int64) bool {
 	return !f.omits(t) && (t != git.TypeBlob || f.blobBytes == 0 || size < f.blobBytes)

@@ -7,70 +7,67 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/graph"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/git/upload/history"
 )
 
 const (
-	// Only the changes of a layer's newest forwardLevels get forward deltas. From further behind, they save little.
+	// Only the changes of a pack's newest forwardLevels get forward deltas. From further behind, they save little.
 	forwardLevels = 1 << 14
 	// maxForwardSteps is how many versions back the oldest base may be.
 	maxForwardSteps = 16
-	// They are made from no more than forwardReadShare times the packs' stored bytes, and minForwardReadBytes.
+	// They are made from no more than forwardReadShare times the pack's stored bytes, and minForwardReadBytes.
 	forwardReadShare    = 32
 	minForwardReadBytes = 16 << 20
 )
 
-// A forwarder makes the forward deltas of a layer. Packs hold the newest version of a file whole, and a client
+// A forwarder makes the forward deltas of a graph. A pack holds some versions of a file whole, often the newest, and a client
 // that is behind has an older one. So each whole version gets a delta on the one before it, on the second
 // before it, the fourth, and so on. Whoever has one version nearly always has the older ones too.
 type forwarder struct {
 	*job
-	places  *history.Places
-	earlier *earlierGraph
-	// oldest is the first place that may be a base.
-	oldest place
-	// recent is changes that replaced something.
-	recent []history.Change
+	file    *pack.File
+	earlier *earlierGraphs
+	makes   bool
+	// recent is changes in which one of the pack's objects replaced another, and topLevel that of the highest commit.
+	recent   []leveledChange
+	topLevel uint32
 }
 
-// keepNear takes bases only from the run that begins with the first'th pack, and from the last ordinary pack before it.
-func (f *forwarder) keepNear(files []*pack.File, first int) {
-	for first > 0 && files[first-1].Settled {
-		first--
-	}
-	f.oldest = f.places.Start(max(first-1, 0))
+type leveledChange struct {
+	at, previous, level uint32
 }
 
-func (f *forwarder) note(changes []history.Change) {
+func (f *forwarder) note(level uint32, changes []graph.Change) {
+	f.topLevel = max(f.topLevel, level)
 	for _, c := range changes {
-		if c.Previous != history.Nowhere && len(f.recent) < maxVersions {
-			f.recent = append(f.recent, c)
+		if max(c.At, c.Previous) < graph.Ref(f.file.Len()) && f.topLevel-level < forwardLevels && len(f.recent) < maxVersions {
+			f.recent = append(f.recent, leveledChange{uint32(c.At), uint32(c.Previous), level})
 		}
 	}
 }
 
-// write adds the deltas of the objects from the place first on, whose packs have storedBytes.
-func (f *forwarder) write(layer *history.LayerWriter, first place, storedBytes int64) error {
-	slices.SortStableFunc(f.recent, func(a, b history.Change) int { return cmp.Compare(a.At, b.At) })
-	f.recent = slices.CompactFunc(f.recent, func(a, b history.Change) bool { return a.At == b.At })
+func (f *forwarder) write(out *graph.Writer) error {
+	f.recent = slices.DeleteFunc(f.recent, func(c leveledChange) bool { return f.topLevel-c.level >= forwardLevels })
+	slices.SortStableFunc(f.recent, func(a, b leveledChange) int { return cmp.Compare(a.at, b.at) })
+	f.recent = slices.CompactFunc(f.recent, func(a, b leveledChange) bool { return a.at == b.at })
 	var readBytes int64
+	allowedBytes := minForwardReadBytes + forwardReadShare*(f.file.Size()-f.file.IndexBytes())
 	f.Objects = f.Objects.Counting(&readBytes)
 	for _, c := range f.recent {
-		object, err := f.places.At(c.At)
-		if err != nil || readBytes > minForwardReadBytes+forwardReadShare*storedBytes {
+		object, err := f.file.Row(f.ctx, int(c.at))
+		if err != nil {
 			return err
 		}
-		if c.At < first || object.Depth > 0 || !mayShrink(object) {
+		if object.Depth > 0 || !mayShrink(object) {
 			continue
 		}
-		deltas, known, err := f.earlier.deltas(object.ID)
-		if err == nil && !known {
-			deltas, err = f.deltasOf(object, c)
+		deltas, err := f.earlier.deltas(object.ID, f.file)
+		if err == nil && len(deltas) == 0 && f.makes && readBytes <= allowedBytes {
+			deltas, err = f.deltasOf(object, c.previous)
 		}
 		if err == nil && len(deltas) > 0 {
-			err = layer.AddDeltas(c.At, object.ID, deltas)
+			err = out.AddDeltas(c.at, deltas)
 		}
 		if err := cmp.Or(err, cost.Check(f.ctx)); err != nil {
 			return err
@@ -80,28 +77,25 @@ func (f *forwarder) write(layer *history.LayerWriter, first place, storedBytes i
 }
 
 // deltasOf makes as many as take less room, together, than half of the whole object.
-func (f *forwarder) deltasOf(whole pack.Object, c history.Change) (deltas []history.Delta, err error) {
+func (f *forwarder) deltasOf(whole pack.Object, previous uint32) (deltas []graph.Delta, err error) {
 	room := int(whole.Length / 2)
-	for steps := 1; steps <= maxForwardSteps && c.Previous != history.Nowhere; steps++ {
-		base := c.Previous
-		c.Previous = history.Nowhere
-		if i, ok := slices.BinarySearchFunc(f.recent, base, func(c history.Change, at place) int { return cmp.Compare(c.At, at) }); ok {
-			c.Previous = f.recent[i].Previous
+	for steps, more := 1, true; steps <= maxForwardSteps && more; steps++ {
+		base := previous
+		var i int
+		if i, more = slices.BinarySearchFunc(f.recent, base, func(c leveledChange, at uint32) int { return cmp.Compare(c.at, at) }); more {
+			previous = f.recent[i].previous
 		}
-		if base == c.At {
+		if base == whole.Row {
 			break // The change was undone.
 		}
-		if base < f.oldest {
-			break
-		}
-		if steps&(steps-1) != 0 && c.Previous != history.Nowhere {
+		if steps&(steps-1) != 0 && more {
 			continue
 		}
-		old, err := f.places.At(base)
-		if err != nil {
-			return nil, err
+		old, err := f.file.Row(f.ctx, int(base))
+		if err != nil || max(old.Size, whole.Size) > maxDerivedDeltaBytes {
+			return deltas, err
 		}
-		data, ok, err := f.encode(whole, old.ID)
+		data, ok, err := f.encode(f.Objects, whole, old.ID)
 		if errors.Is(err, errNoBase) {
 			break
 		}
@@ -112,11 +106,11 @@ func (f *forwarder) deltasOf(whole pack.Object, c history.Change) (deltas []hist
 		if err := pack.Deflate(&stream, data); err != nil {
 			return nil, err
 		}
-		room -= git.IDBytes + stream.Len()
+		room -= f.file.Hash().Size() + stream.Len()
 		if room < 0 {
 			break
 		}
-		deltas = append(deltas, history.Delta{Base: base, Size: int64(len(data)), Stream: stream.Bytes()})
+		deltas = append(deltas, graph.Delta{Base: base, Size: int64(len(data)), Stream: stream.Bytes()})
 	}
 	return deltas, nil
 }

@@ -30,7 +30,7 @@ func (l *idList) slot(id *git.ID) *int32 {
 }
 
 func firstSlot(id *git.ID, salt uint64, slots int) int {
-	return int(binary.LittleEndian.Uint64(id[:]) * salt >> bits.LeadingZeros64(uint64(slots-1)))
+	return int(binary.LittleEndian.Uint64(id.Head()[:]) * salt >> bits.LeadingZeros64(uint64(slots-1)))
 }
 
 // index returns the place of id in the list, or -1.

@@ -109,7 +109,7 @@ func (p *listPlan) fill(commits []*history.Commit) error {
 
 // heapBytes estimates what the plan holds while it is written.
 func (p *listPlan) heapBytes() int64 {
-	const listedBytes = 2*git.IDBytes + 24 // two ids, an offset and slots of a table
+	const listedBytes = 2*git.MaxIDBytes + 24 // two ids, an offset and slots of a table
 	bytes := len(p.ids) * listedBytes
 	if p.kept != nil {
 		bytes += 8*len(p.kept.chosen) + checked.CopyBytes
@@ -122,7 +122,7 @@ func (j *job) spanCommits() (commits []*history.Commit, err error) {
 	parents, stored := 0, 0
 	err = j.Graph.Walk(j.Span, func(s history.Step) error {
 		parents += len(s.Parents)
-		if _, ok := s.Stored(); ok {
+		if s.Stored() {
 			stored++
 		}
 		if len(commits) == maxPlanCommits || stored > maxStoredCommits || parents > maxPlanChanges {
@@ -220,6 +220,9 @@ func (p *listPlan) addCommit(commit *history.Commit, olds [2]git.ID) error {
 		return nil
 	}
 	changes, err := p.changesOf(comparison{commit.Tree, olds})
+	if err == nil && p.Span.IsRoot(commit) {
+		changes, err = p.compareWithHaves(commit, olds[0], changes)
+	}
 	if err != nil {
 		return err
 	}
@@ -241,19 +244,19 @@ func (p *listPlan) addCommit(commit *history.Commit, olds [2]git.ID) error {
 }
 
 func (p *listPlan) append(id, previous git.ID) {
-	if !p.kept.has(id) && !p.inTrunk(id) && p.add(id) {
+	if !p.kept.has(id) && !p.isSealed(id) && p.add(id) {
 		p.previous = append(p.previous, previous)
 	}
 }
 
-func (p *listPlan) contains(id git.ID) bool { return p.has(id) || p.kept.has(id) || p.inTrunk(id) }
+func (p *listPlan) contains(id git.ID) bool { return p.has(id) || p.kept.has(id) }
 
 // candidateTags returns at least the tags that point into the plan, going through
 // the list or the tags, whichever is quicker.
 func (p *listPlan) candidateTags() (found []Tag) {
 	const searchCost = 16 // of one binary search, in lookups in the list
 	tags := p.Tags
-	if p.kept != nil || p.trunk != nil || len(p.ids)*searchCost >= len(tags) {
+	if p.kept != nil || len(p.ids)*searchCost >= len(tags) {
 		return tags
 	}
 	for _, id := range p.ids {

@@ -5,9 +5,12 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
-// minRedeltaBytes is the least that a whole object must take for a delta to be
-// sought.
-const minRedeltaBytes = 256
+const (
+	// A new blob of minLikeBytes is compared with the nearest in size of the last likeBlobs, if they differ by one part in likeShare at most.
+	minLikeBytes = 1 << 10
+	likeBlobs    = 16
+	likeShare    = 16
+)
 
 // A listWriter writes the list of a plan.
 type listWriter struct {
@@ -18,6 +21,16 @@ type listWriter struct {
 	offsets []int64
 	// replaced is listPlan.previous as a set. It is made when first needed.
 	replaced *idList
+	// thinPack is the last stored pack to have shown a delta on a previous version outside it. So its maker searched for those.
+	thinPack *pack.File
+	// blobs is a ring of the last large ones that were written.
+	blobs     [likeBlobs]writtenBlob
+	blobCount int
+}
+
+type writtenBlob struct {
+	id   git.ID
+	size int64
 }
 
 const (
@@ -61,40 +74,80 @@ func (w *listWriter) writeOne(i int, withBlobs bool) error {
 		}
 		from = w.base(entry.BaseID, previous)
 	}
-	offset := w.out.offset
-	if from.usable() {
+	offset, written := w.out.offset, false
+	followsPrevious := from.usable() && from.id == previous
+	if followsPrevious && entry.Kind == pack.KindRefDelta {
+		w.thinPack = object.File
+	}
+	if !followsPrevious && i >= w.snapshotLen && object.Type != git.TypeCommit {
+		written, err = w.writeRebased(object, previous, from, !entry.IsDelta() || from.usable())
+	}
+	switch {
+	case written || err != nil:
+	case from.usable():
 		err = w.out.writeEntry(object.Type, from, entry.Size, entry.Data)
-	} else {
-		err = w.writeReencoded(object, entry, previous)
+	default:
+		err = w.writeWhole(w.out, object, entry)
 	}
 	w.offsets[i] = offset
+	if object.Type == git.TypeBlob && object.Size >= minLikeBytes {
+		w.blobs[w.blobCount%likeBlobs] = writtenBlob{object.ID, object.Size}
+		w.blobCount++
+	}
 	return err
 }
 
-// isIncompressible reports whether a whole object is large and did not compress. Such
-// files, archives and media above all, are seldom like their previous versions,
-// and finding that out takes ten times as long as sending them.
-func isIncompressible(whole pack.Object) bool {
-	return whole.Size > 8<<10 && whole.Length > whole.Size-whole.Size/16
+// writeRebased is [job.writeNew] on an earlier version, or for want of one on a blob that may be like the object.
+// Stored is the base of its stored delta, if the client can use that.
+func (w *listWriter) writeRebased(object pack.Object, previous git.ID, stored base, storedWillDo bool) (bool, error) {
+	from := w.base(previous, previous)
+	wasSearched := storedWillDo && object.File == w.thinPack
+	switch {
+	case from.usable() && wasSearched && !mayShrink(object):
+		return false, nil
+	case from.usable():
+	case stored.usable():
+		return false, nil
+	default:
+		from = w.earlierVersion(previous)
+	}
+	if !from.usable() {
+		from = w.likeBlob(object)
+	}
+	if !from.usable() {
+		return false, nil
+	}
+	return w.writeNew(w.out, object, from, storedWillDo)
 }
 
-// mayShrink reports whether a whole object is worth the search for a delta.
-func mayShrink(whole pack.Object) bool {
-	return whole.Length >= minRedeltaBytes && !isIncompressible(whole)
-}
-
-// writeReencoded writes an object whose stored form is whole, or is a delta that
-// the client cannot apply, as a new delta on its previous version if that pays.
-func (w *listWriter) writeReencoded(object pack.Object, entry pack.Entry, previous git.ID) error {
-	// An object that is stored whole, and whose previous version is one of this pack's
-	// changes, was stored so to end a chain of deltas. It is left whole.
-	wantsDelta := entry.IsDelta() || (mayShrink(object) && w.index(previous) < w.snapshotLen)
-	if !previous.IsZero() && wantsDelta && w.base(previous, previous).usable() {
-		if written, err := w.writeNew(w.out, object, w.base(previous, previous), !entry.IsDelta()); written || err != nil {
-			return err
+// earlierVersion returns the nearest usable one before a version that is not yet written. Repacks
+// and libraries store the newest version whole, and the others wait for it.
+func (w *listWriter) earlierVersion(id git.ID) base {
+	for range maxVersionSteps {
+		at := w.index(id)
+		if at < w.snapshotLen {
+			break
+		}
+		id = w.previous[at-w.snapshotLen]
+		if from := w.base(id, id); from.usable() {
+			return from
 		}
 	}
-	return w.writeWhole(w.out, object, entry)
+	return base{}
+}
+
+// likeBlob returns the written blob that is nearest in size.
+func (w *listWriter) likeBlob(object pack.Object) (best base) {
+	if object.Type != git.TypeBlob || object.Size < minLikeBytes {
+		return best
+	}
+	least := object.Size / likeShare
+	for _, b := range w.blobs {
+		if gap := max(b.size-object.Size, object.Size-b.size); gap <= least {
+			best, least = w.base(b.id, git.ID{}), gap
+		}
+	}
+	return best
 }
 
 // base says how a delta written now can refer to id, if it can. previous is one
@@ -102,9 +155,11 @@ func (w *listWriter) writeReencoded(object pack.Object, entry pack.Entry, previo
 func (w *listWriter) base(id, previous git.ID) base {
 	at := w.index(id)
 	switch {
+	case id.IsZero():
+		return base{}
 	case at < 0 && w.kept.has(id):
 		return base{id: id}
-	case at < 0 && w.Thin && (id == previous || w.wasReplaced(id)):
+	case at < 0 && w.Thin && (id == previous || w.wasReplaced(id)) && w.passesFilter(id):
 		return base{id: id}
 	case at < 0:
 		return base{}
@@ -116,6 +171,16 @@ func (w *listWriter) base(id, previous git.ID) base {
 		return base{id, offset}
 	}
 	return base{id: id}
+}
+
+// passesFilter reports whether a replaced object does. It has the type of one that passed, so only its size can matter.
+// One that cannot be looked up is not used.
+func (w *listWriter) passesFilter(id git.ID) bool {
+	if w.Filter.blobBytes == 0 {
+		return true
+	}
+	object, err := w.Objects.Get(id)
+	return err == nil && w.Filter.keeps(object.Type, object.Size)
 }
 
 func (w *listWriter) wasReplaced(id git.ID) bool {

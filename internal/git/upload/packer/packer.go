@@ -11,17 +11,18 @@
 // size of the history. It serves full clones and long spans. It takes what each commit
 // changed from the stored commit graph, so it reads no tree but those at which history is cut.
 //
-// A full clone of a repository that has a [Trunk] is a copy of that, and a listPlan of the rest.
+// A clone, or a fetch from far behind, takes the bytes of each [Segment] that it needs, and plans only the rest (segments.go).
 //
 // Both keep one rule for deltas: a base is either earlier in the pack, or not in
 // the pack and known to be on the client. So no pack has a cycle, and none
-// makes the client store an object twice.
+// makes the client store an object twice. A partial client is taken to have what passes its filter.
 package packer
 
 import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
@@ -36,7 +37,7 @@ type Spec struct {
 	Graph   *history.Graph
 	// Snapshot, unless nil, returns the snapshot pack. It is called only if one is of use.
 	Snapshot func() SnapshotFile
-	Trunk    Trunk
+	Segments []Segment
 	// Made, unless nil, remembers the entries that had to be made, for all repositories.
 	Made *memo.Disk
 
@@ -48,6 +49,17 @@ type Spec struct {
 	// Backfills means that the span holds ancestors of what the client has.
 	Backfills          bool
 	Thin, OffsetDeltas bool
+}
+
+// hash is that of what is wanted. A pack of nothing goes to no client.
+func (o *Spec) hash() git.Hash {
+	switch {
+	case len(o.Span.Wants) > 0:
+		return o.Span.Wants[0].Hash()
+	case len(o.Named) > 0:
+		return o.Named[0].ID.Hash()
+	}
+	return git.SHA1
 }
 
 // A Named is a tag, tree or blob that is wanted by its id. What a tag points at
@@ -68,45 +80,59 @@ type job struct {
 	pathBytes int
 	// rereads counts the trees that are read, once there is a plan.
 	rereads *pack.Rereads
-	// trunk, unless nil, is sent before the plan, and trunkFailure the first error of a lookup in it.
-	trunk        *pack.Set
-	trunkFailure error
+	// sealed, unless nil, has objects that the plan must leave out. SealedFailure is the first error of a lookup there.
+	sealed        *pack.Set
+	sealedFailure error
 	// uncheckedBytes is how much it has gone through since step last asked for its turn.
 	uncheckedBytes int64
+	thrift         thrift
 }
 
 // Write writes the pack that spec asks for.
 func Write(ctx context.Context, w io.Writer, spec Spec) error {
-	// A filter means a partial client, which may lack any tree or blob.
-	spec.Thin = spec.Thin && spec.Filter == Filter{}
 	j := &job{Spec: spec, ctx: ctx}
-	if done, err := j.writeFromTrunk(w); done || err != nil {
+	if done, err := j.writeFromSegments(w); done || err != nil {
 		return err
 	}
-	if j.suitsListPlan() {
-		p, err := j.listPlan()
-		if err == nil {
-			return j.writePlan(w, p.heapBytes(), p.kept.len()+len(p.ids), p.write)
-		}
-		if !errors.Is(err, errTooLarge) {
-			return err
-		}
-	}
-	s, err := j.bitmapPlan()
+	p, err := j.plan()
 	if err != nil {
 		return err
 	}
-	return j.writePlan(w, s.heapBytes(), s.count(), s.write)
+	return j.writePlan(w, p)
 }
 
-// writePlan writes the count entries of a plan, which is all that is kept while the client reads.
-func (j *job) writePlan(w io.Writer, heapBytes int64, count int, write func(*stream) error) error {
+// A plan is all that is kept while the client reads.
+type plan struct {
+	heapBytes int64
+	// write writes count entries.
+	count int
+	write func(*stream) error
+}
+
+func (j *job) plan() (plan, error) {
+	if j.suitsListPlan() {
+		p, err := j.listPlan()
+		if err == nil {
+			return plan{p.heapBytes(), p.kept.len() + len(p.ids), p.write}, j.sealedFailure
+		}
+		if !errors.Is(err, errTooLarge) {
+			return plan{}, err
+		}
+	}
+	p, err := j.bitmapPlan()
+	if err != nil {
+		return plan{}, err
+	}
+	return plan{p.heapBytes(), p.count(), p.write}, j.sealedFailure
+}
+
+func (j *job) writePlan(w io.Writer, p plan) error {
 	meter := cost.Of(j.ctx)
 	meter.Release(pack.HeldBodies)
-	if err := meter.Reserve("plan", heapBytes); err != nil {
+	if err := meter.Reserve("plan", p.heapBytes); err != nil {
 		return err
 	}
-	return writePack(w, count, write)
+	return writePack(j.hash(), w, p.count, p.write)
 }
 
 // isFullClone reports whether the span is everything behind its wants.
@@ -117,9 +143,13 @@ func (o *Spec) isFullClone() bool {
 // suitsListPlan rules out what a listPlan would do badly: filters that look through
 // objects that they leave out, and history that leads up to what the client
 // has, most of whose changes the client therefore holds.
-func (o *Spec) suitsListPlan() bool {
-	f := o.Filter
-	return !o.isFullClone() && !o.Backfills && f.depth == 0 &&
+// Nor can it leave to the segments what is under a tree that is wanted by id.
+func (j *job) suitsListPlan() bool {
+	f := j.Filter
+	if j.sealed != nil && slices.ContainsFunc(j.Named, func(n Named) bool { return n.Type == git.TypeTree }) {
+		return false
+	}
+	return !j.isFullClone() && !j.Backfills && f.depth == 0 &&
 		!f.omits(git.TypeCommit) && (!f.omits(git.TypeTree) || f.omits(git.TypeBlob))
 }
 

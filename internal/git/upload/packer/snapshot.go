@@ -1,9 +1,11 @@
 package packer
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -58,17 +60,28 @@ type SnapshotFile struct {
 // repository has, so any snapshot pack gives the right answer, however old.
 type snapshot struct {
 	*checked.Reader
+	hash         git.Hash
 	salt         uint64
 	count, trees int
 }
 
 func openSnapshot(f SnapshotFile) *snapshot {
-	r := checked.Open(f.Bytes, snapshotSections, f.Repair, f.IsAsPut)
-	head := r.Item(sectionHead, 0, 16)
-	return &snapshot{Reader: r, salt: le.Uint64(head), trees: int(le.Uint64(head[8:])), count: r.Len(sectionIDs) / git.IDBytes}
+	return snapshotOf(checked.Open(f.Bytes, snapshotSections, f.Repair, f.IsAsPut))
 }
 
-func (s *snapshot) id(i int) git.ID { return git.ID(s.Item(sectionIDs, i, git.IDBytes)) }
+// SnapshotEntry is [pack.Entries] for a snapshot pack that is read in parts, as by [checked.OpenAt].
+func SnapshotEntry(fileBytes int64, readAt func(dst []byte, offset int64) bool, id git.ID) []byte {
+	return snapshotOf(checked.OpenAt(fileBytes, snapshotSections, readAt)).entry(id)
+}
+
+func snapshotOf(r *checked.Reader) *snapshot {
+	head := r.Item(sectionHead, 0, 16)
+	count := max(r.Len(sectionRows)/rowBytes-1, 0)
+	hash, _ := git.HashOfSize(r.Len(sectionIDs) / max(count, 1))
+	return &snapshot{Reader: r, hash: hash, salt: le.Uint64(head), trees: int(le.Uint64(head[8:])), count: count}
+}
+
+func (s *snapshot) id(i int) git.ID { return s.hash.ID(s.Item(sectionIDs, i, s.hash.Size())) }
 
 func (s *snapshot) row(i int) row {
 	pair := s.Bytes(sectionRows, i*rowBytes, (i+2)*rowBytes)
@@ -97,6 +110,19 @@ func (s *snapshot) index(id git.ID) int {
 		}
 	}
 	return -1
+}
+
+// entry is [pack.Entries].
+func (s *snapshot) entry(id git.ID) []byte {
+	i := s.index(id)
+	if i < 0 {
+		return nil
+	}
+	r := s.row(i)
+	if entry, ok := s.Try(sectionEntries, r.start, r.end); ok && s.Err == nil {
+		return bytes.Clone(entry)
+	}
+	return nil
 }
 
 // A selection is some objects of a snapshot pack, and all under them that passes a filter.
@@ -192,25 +218,24 @@ func (s *selection) isSound() bool {
 	if s == nil {
 		return true
 	}
-	return s.Err == nil && s.Intact(sectionRows, 0, (s.end()+1)*rowBytes) && s.Intact(sectionIDs, 0, s.end()*git.IDBytes)
+	return s.Err == nil && s.Intact(sectionRows, 0, (s.end()+1)*rowBytes) && s.Intact(sectionIDs, 0, s.end()*s.hash.Size())
 }
 
-// canCopy reports whether an object is chosen, and has an entry that the client can use.
-func (s *selection) canCopy(i int, r row) bool {
-	return s.isChosen(i) && r.end > r.start && s.isChosen(r.base)
-}
+// runRows bounds the entries of a run, whose rows are read at once.
+const runRows = 64
 
-// runFrom returns the objects from first up to stop that can be copied, and the range of their entries.
+// runFrom returns the objects from first up to stop that are chosen, and whose entries the client can use, and the range of those.
 // That is at most [checked.RangeBytes] long, unless it is one entry.
 func (s *selection) runFrom(first, stop int) (end, from, to int) {
-	for end = first; end < stop; end++ {
-		r := s.row(end)
+	rows := s.Bytes(sectionRows, first*rowBytes, (min(stop, first+runRows)+1)*rowBytes)
+	for end = first; len(rows) >= 2*rowBytes; end, rows = end+1, rows[rowBytes:] {
+		r := parseRow(rows)
 		if end == first {
 			from = r.start
 		} else if r.end-from > checked.RangeBytes {
 			break
 		}
-		if !s.canCopy(end, r) {
+		if !s.isChosen(end) || r.end <= r.start || !s.isChosen(r.base) {
 			break
 		}
 		to = r.end
@@ -234,8 +259,8 @@ func (s *selection) copyRun(out *stream, from, to int) (copied bool, err error) 
 	return ok, err
 }
 
-// writeSelection writes the chosen objects from first up to stop. It copies runs of entries, and takes
-// from the stored packs what it cannot copy.
+// writeSelection writes the chosen objects from first up to stop. It copies runs of entries, and writes
+// whole what it cannot copy.
 func (j *job) writeSelection(out *stream, s *selection, first, stop int) error {
 	s.Shrink()
 	for i := first; i < stop; {
@@ -250,7 +275,7 @@ func (j *job) writeSelection(out *stream, s *selection, first, stop int) error {
 			copied, err = s.copyRun(out, from, to)
 		}
 		for end = max(end, i+1); !copied && i < end && err == nil; i++ {
-			err = j.writeWholeByID(out, s.id(i))
+			err = j.writeWholeOf(out, s.snapshot, i)
 		}
 		if err = cmp.Or(s.Err, err, j.step(out.offset-before)); err != nil {
 			return fmt.Errorf("send from the snapshot pack: %w", err)
@@ -260,7 +285,22 @@ func (j *job) writeSelection(out *stream, s *selection, first, stop int) error {
 	return nil
 }
 
-func (j *job) writeWholeByID(out *stream, id git.ID) error {
+// writeWholeOf makes the i'th object from the snapshot pack, or failing that takes it from the stored packs.
+func (j *job) writeWholeOf(out *stream, s *snapshot, i int) error {
+	id, t := s.id(i), git.TypeBlob
+	if i < s.trees {
+		t = git.TypeTree
+	}
+	written, err := j.writeMade(out, recipe{id: id, kind: t, limitBytes: math.MaxInt64, encode: func() ([]byte, bool, error) {
+		body, ok, err := j.Objects.BodyFrom(s.entry, id)
+		if !ok && err == nil {
+			err = errNoBase
+		}
+		return body, ok, err
+	}})
+	if written || err != nil {
+		return err
+	}
 	object, err := j.Objects.Get(id)
 	if err != nil {
 		return err

@@ -80,7 +80,7 @@ func (w *snapshotWriter) plan(i int) (*newEntry, error) {
 	if err := w.readWhole(e); err != nil {
 		return nil, err
 	}
-	if object.Type == git.TypeBlob && len(e.body) <= maxRedeltaBytes {
+	if object.Type == git.TypeBlob && len(e.body) <= maxDerivedDeltaBytes {
 		e.sketch = sketchOf(e.body)
 	}
 	for _, base := range w.mostLike(&e.sketch) {

@@ -150,7 +150,11 @@ func WriteSnapshot(ctx context.Context, out io.Writer, objects *pack.Set, tree g
 		}
 	}
 	file.EndSection(nil)
-	for _, table := range []any{rows, o.children, o.ids, o.slots, w.sketches, []uint64{salt, uint64(o.trees)}} {
+	ids := make([]byte, 0, len(o.ids)*tree.Hash().Size())
+	for _, id := range o.ids {
+		ids = append(ids, id.Bytes()...)
+	}
+	for _, table := range []any{rows, o.children, ids, o.slots, w.sketches, []uint64{salt, uint64(o.trees)}} {
 		if err := binary.Write(file, le, table); err != nil {
 			return 0, err
 		}
@@ -182,7 +186,7 @@ func (o *outline) checkSize(objects *pack.Set, limitBytes int64) error {
 
 // isLeftOut spares each new snapshot pack the bulk that is as cheap to copy from where it is.
 func isLeftOut(o pack.Object) bool {
-	return o.IsLargeBlob() && (o.Size > maxRedeltaBytes || isIncompressible(o))
+	return o.IsLargeBlob() && (o.Size > maxDerivedDeltaBytes || isIncompressible(o))
 }
 
 // CheckSnapshot returns a [checked.ErrDamaged] unless a file is a snapshot pack of the tree: its
@@ -229,7 +233,7 @@ func (o *outline) checkObject(objects *pack.Set, s *snapshot, i int) error {
 
 // entryGives reports whether an entry builds an object, either whole or from the given base.
 func entryGives(entry []byte, object pack.Object, baseID git.ID, base []byte) bool {
-	h, n, err := pack.ParseHeader(entry)
+	h, n, err := pack.ParseHeader(object.ID.Hash(), entry)
 	if err != nil || h.Size > object.Size {
 		return false
 	}
@@ -238,8 +242,8 @@ func entryGives(entry []byte, object pack.Object, baseID git.ID, base []byte) bo
 		return false
 	}
 	if baseID == object.ID {
-		return h.Kind == pack.Kind(object.Type) && git.Hash(object.Type, body) == object.ID
+		return h.Kind == pack.Kind(object.Type) && object.ID.Hash().Sum(object.Type, body) == object.ID
 	}
 	delta, body := body, make([]byte, object.Size)
-	return h.BaseID == baseID && pack.ApplyDelta(body, base, delta) == nil && git.Hash(object.Type, body) == object.ID
+	return h.BaseID == baseID && pack.ApplyDelta(body, base, delta) == nil && object.ID.Hash().Sum(object.Type, body) == object.ID
 }

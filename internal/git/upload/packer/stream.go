@@ -2,7 +2,6 @@ package packer
 
 import (
 	"bufio"
-	"crypto/sha1"
 	"io"
 
 	"kedge.dev/kedge/internal/git"
@@ -10,14 +9,14 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 )
 
-// hashBytes is how much is gathered for SHA-1, which is slow on small pieces.
+// hashBytes is how much is gathered for the trailer's hash, which is slow on small pieces.
 const hashBytes = 2 << 10
 
 var hashBuffers = bufpool.Pool[bufio.Writer]{New: func() *bufio.Writer { return bufio.NewWriterSize(nil, hashBytes) }}
 
 // writePack frames the count entries that write produces as a pack.
-func writePack(w io.Writer, count int, write func(*stream) error) error {
-	sum, h := sha1.New(), hashBuffers.Get()
+func writePack(hash git.Hash, w io.Writer, count int, write func(*stream) error) error {
+	sum, h := hash.New(), hashBuffers.Get()
 	h.Reset(io.MultiWriter(sum, w))
 	defer hashBuffers.Put(h)
 	defer h.Reset(nil)
@@ -40,7 +39,7 @@ func writePack(w io.Writer, count int, write func(*stream) error) error {
 type stream struct {
 	w      io.Writer
 	offset int64
-	header [32]byte
+	header [48]byte
 }
 
 func (s *stream) Write(data []byte) (int, error) {

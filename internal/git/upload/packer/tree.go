@@ -55,12 +55,12 @@ func (j *job) compare(c comparison, changed func(git.Type, comparison) error, re
 				return err
 			}
 		}
-		olds[i] = cursor{git.NewTreeCursor(old), removed}
+		olds[i] = cursor{git.NewTreeCursor(id.Hash(), old), removed}
 	}
 	treeBytes := len(body) + len(olds[0].Rest) + len(olds[1].Rest)
 	j.pathBytes += treeBytes
 	defer func() { j.pathBytes -= treeBytes }()
-	for it := (cursor{TreeCursor: git.NewTreeCursor(body)}); it.skipSame(&olds); {
+	for it := (cursor{TreeCursor: git.NewTreeCursor(c.tree.Hash(), body)}); it.skipSame(&olds); {
 		entry, raw := it.Peek()
 		if raw == nil {
 			return fmt.Errorf("tree %s is malformed", c.tree)
@@ -98,10 +98,10 @@ func (c *cursor) skipSame(olds *[2]cursor) bool {
 	end := 0
 	for {
 		name := bytes.IndexByte(c.Rest[end:same], 0)
-		if name < 0 || end+name+1+git.IDBytes > same {
+		if name < 0 || end+name+1+c.Hash.Size() > same {
 			break
 		}
-		end += name + 1 + git.IDBytes
+		end += name + 1 + c.Hash.Size()
 	}
 	c.Rest, olds[0].Rest = c.Rest[end:], olds[0].Rest[end:]
 	olds[1].Rest = olds[1].Rest[min(end, len(olds[1].Rest)):]
@@ -133,7 +133,7 @@ func (c *cursor) seek(entry git.TreeEntry, raw []byte) git.ID {
 }
 
 func (c *cursor) finish() {
-	for it := git.IterTree(c.Rest); c.removed != nil && it.Next(); {
+	for it := git.IterTree(c.Hash, c.Rest); c.removed != nil && it.Next(); {
 		c.removed(it.Entry)
 	}
 }

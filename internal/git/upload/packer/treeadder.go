@@ -56,7 +56,7 @@ func (j *job) eachEntry(tree git.ID, visit func(git.ID, git.Type) error) error {
 	if err != nil {
 		return err
 	}
-	it := git.IterTree(body)
+	it := git.IterTree(tree.Hash(), body)
 	for it.Next() {
 		if t := it.Entry.Mode.Type(); t != git.TypeCommit {
 			if err := visit(it.Entry.ID, t); err != nil {

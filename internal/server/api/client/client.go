@@ -27,8 +27,8 @@ func Call[T any](ctx context.Context, c *Client, method, path string, query url.
 }
 
 // CallSince is [client.CallSince].
-func CallSince[T any](ctx context.Context, c *Client, method, path string, body any) (T, error) {
-	return client.CallSince[T](ctx, (*client.Client)(c), method, path, body)
+func CallSince[T any](ctx context.Context, c *Client, method, path string, body any, flags ...string) (T, error) {
+	return client.CallSince[T](ctx, (*client.Client)(c), method, path, body, flags...)
 }
 
 // Repos returns a page of repositories.
@@ -37,8 +37,8 @@ func (c *Client) Repos(ctx context.Context, prefix, after string) (api.Repos, er
 }
 
 // Create makes an empty repository. The settings may be nil.
-func (c *Client) Create(ctx context.Context, repo string, settings *api.Settings) (api.Repo, error) {
-	return create[api.Repo](ctx, c, repo, "repos", api.NewRepo{Name: repo, Settings: settings})
+func (c *Client) Create(ctx context.Context, repo api.NewRepo) (api.Repo, error) {
+	return create[api.Repo](ctx, c, repo.Name, "repos", repo)
 }
 
 // Skip has a log use no position of an earlier one, which had reached at least above.
@@ -61,15 +61,9 @@ func (c *Client) Describe(ctx context.Context, repo string) (api.Repo, error) {
 	return Call[api.Repo](ctx, c, http.MethodGet, "repos/"+repo, nil, nil)
 }
 
-// Delete deletes a repository.
-func (c *Client) Delete(ctx context.Context, repo string) (api.Logged, error) {
-	return CallSince[api.Logged](ctx, c, http.MethodDelete, "repos/"+repo, nil)
-}
-
-// fromNow returns the query that keeps a change from applying late, or twice.
-func (c *Client) fromNow(ctx context.Context, repo string) (url.Values, error) {
-	now, err := c.Describe(ctx, repo)
-	return url.Values{"since": {fmt.Sprint(now.Position)}}, err
+// Delete deletes a repository. Flags are parameters to turn on.
+func (c *Client) Delete(ctx context.Context, repo string, flags ...string) (api.Logged, error) {
+	return CallSince[api.Logged](ctx, c, http.MethodDelete, "repos/"+repo, nil, flags...)
 }
 
 // Deletions returns the deleted repositories of a name that can be undeleted.
@@ -84,14 +78,7 @@ func (c *Client) Undelete(ctx context.Context, repo string, request api.Undelete
 
 // Configure changes the settings that are given, by their names in JSON. Flags are parameters to turn on.
 func (c *Client) Configure(ctx context.Context, repo string, changes map[string]any, flags ...string) (api.SettingsAt, error) {
-	since, err := c.fromNow(ctx, repo)
-	if err != nil {
-		return api.SettingsAt{}, err
-	}
-	for _, flag := range flags {
-		since.Set(flag, "true")
-	}
-	return Call[api.SettingsAt](ctx, c, http.MethodPatch, "repos/"+repo+"/settings", since, changes)
+	return CallSince[api.SettingsAt](ctx, c, http.MethodPatch, "repos/"+repo+"/settings", changes, flags...)
 }
 
 // At returns a query that reads at a position, or at the latest if that is zero.
@@ -118,6 +105,10 @@ func (c *Client) Fork(ctx context.Context, parent string, child api.NewFork) (ap
 }
 
 // Forks returns a page of a repository's forks.
-func (c *Client) Forks(ctx context.Context, parent, after string) (api.Forks, error) {
-	return Call[api.Forks](ctx, c, http.MethodGet, "repos/"+parent+"/forks", url.Values{"after": {after}}, nil)
+func (c *Client) Forks(ctx context.Context, parent, after string, partial bool) (api.Forks, error) {
+	query := url.Values{"after": {after}}
+	if partial {
+		query.Set("partial", "true")
+	}
+	return Call[api.Forks](ctx, c, http.MethodGet, "repos/"+parent+"/forks", query, nil)
 }

@@ -1,0 +1,129 @@
+package cluster
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/bucket"
+)
+
+// A peer is a server that uses our bucket. The secret does not show that, nor does the cluster's id,
+// which is copied with the bucket. So each server makes a pair of keys when it starts, and writes the public one
+// into its entry. Each end of a connection must hold the key that the other has read from its own bucket.
+// A server on a copy finds ours there, but we never find its.
+//
+// A store can change under a running server. Whoever has reason to think that a peer's has
+// calls [Cluster.Challenge], which makes a new pair.
+
+const minChallengePause = time.Second
+
+var errUnproved = errors.New("the two servers do not find each other's entries in the bucket: one may use a copy of it, or another store")
+
+// A publicKey is one of Ed25519, in hexadecimal.
+type publicKey string
+
+// An identity belongs to one run of a server, until it challenges its peers.
+type identity struct {
+	key         publicKey
+	certificate tls.Certificate
+}
+
+func newIdentity() *identity {
+	public, private, _ := ed25519.GenerateKey(nil) // The system's generator cannot fail.
+	blank := new(x509.Certificate)                 // Peers look at nothing but the key.
+	signed, err := x509.CreateCertificate(rand.Reader, blank, blank, public, private)
+	if err != nil {
+		panic(err) // only for a bad template
+	}
+	return &identity{key: publicKey(hex.EncodeToString(public)), certificate: tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: private}}
+}
+
+// tlsConfig is for either end of a connection with the holder of a key.
+func (id *identity) tlsConfig(peer publicKey) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		Certificates:                []tls.Certificate{id.certificate},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		InsecureSkipVerify:          true, // The bucket stands in for an authority.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			shown, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+			if len(shown) == 0 || publicKey(hex.EncodeToString(shown)) != peer {
+				return errUnproved
+			}
+			return nil
+		},
+	}
+}
+
+// peerKeys is those that were read from this server's bucket.
+type peerKeys struct {
+	byName sync.Map // of publicKey
+	// reads is by the key of the entry.
+	reads singleflight.Group
+}
+
+// known returns "" if the server's entry has not been read.
+func (p *peerKeys) known(name string) publicKey {
+	found, _ := p.byName.Load(name)
+	known, _ := found.(publicKey)
+	return known
+}
+
+func (c *Cluster) readKey(ctx context.Context, name string) error {
+	return c.shared(ctx, entryKey(name), func(ctx context.Context) error {
+		e, _, err := c.directory.readEntry(ctx, entryKey(name))
+		if errors.Is(err, bucket.ErrNotFound) {
+			return nil
+		}
+		if err == nil {
+			c.keys.byName.Store(name, e.Key)
+		}
+		return err
+	})
+}
+
+// restoreEntry is for when a peer does not know this server's key. The entry may have been removed, or put back.
+func (c *Cluster) restoreEntry(ctx context.Context) error {
+	return c.shared(ctx, "", c.directory.restore)
+}
+
+// shared does some work for all who ask for it at once. It goes on when they
+// leave, or on a slow store no ping would ever be answered in time.
+func (c *Cluster) shared(ctx context.Context, key string, work func(context.Context) error) error {
+	select {
+	case result := <-c.keys.reads.DoChan(key, func() (any, error) { return nil, work(c.running) }):
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// isCurrent reports whether the peer at the other end has shown its key since the last challenge.
+func (c *Cluster) isCurrent(w *wire) bool { return w.own == c.directory.identity.Load() }
+
+// Challenge has every peer show again, soon, that it uses this server's bucket. It is for when a
+// peer has said what the bucket does not bear out. That costs each a few reads, and new connections.
+func (c *Cluster) Challenge() { c.challenged.raise() }
+
+func (c *Cluster) renewIdentity(ctx context.Context) {
+	for c.challenged.wait(ctx) {
+		c.log.Info("challenging the peers, since the bucket was restored or one of them uses another store")
+		if err := c.directory.renew(ctx); err != nil {
+			c.log.Warn("cannot challenge the peers", "error", err)
+		}
+		clock.Sleep(ctx, minChallengePause)
+	}
+}

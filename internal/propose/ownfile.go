@@ -1,0 +1,64 @@
+package propose
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/fence"
+	"kedge.dev/kedge/internal/log/loss"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// An Upload is a file on its way to the bucket, for an entry to link.
+type Upload struct {
+	// Base and Beginning are as in a [Submission]. For is a draft of the entry, or else zero.
+	Base      *wal.State
+	Beginning *Beginning
+	For       wal.Entry
+	// Link need not have its sums.
+	Link    bucket.Link
+	Content *scratch.Spool
+}
+
+// Upload returns once a file is durable. It stores nothing for an entry that [Proposer.Submit] would refuse at once.
+func (p *Proposer) Upload(ctx context.Context, u Upload) error {
+	if err := p.check(ctx, u.Base, &u.For, u.Beginning); err != nil {
+		return err
+	}
+	if err := p.Store(ctx, u.Link, u.Content); err != nil {
+		return fmt.Errorf("store the %s: %w", strings.TrimPrefix(string(wal.KindOf(u.Link.Key)), "."), err)
+	}
+	return nil
+}
+
+// lookForPacks fails, and holds the repository, if the store has dropped a pack that was uploaded for an accepted push. A bucket that
+// is rolled back between the upload and the swap may have the same index, so nothing else would show it.
+//
+// It looks once, and a look that fails proves nothing. Nor does a miss by itself: this server may have been paused while the pack was
+// merged and swept. But a pack that has left the log never returns, so one that a later state names was named at the miss.
+func (p *Proposer) lookForPacks(ctx context.Context, packs []bucket.Link) error {
+	for _, pack := range packs {
+		if err := bucket.Look(ctx, p.set.storage, pack.Key, bucket.HedgeIf(true)); !errors.Is(err, bucket.ErrNotFound) {
+			continue
+		}
+		after, err := p.Confirm(ctx)
+		if err != nil {
+			return err
+		}
+		index, isNamed := after.Head.Index, slices.ContainsFunc(after.PackLinks(), func(l bucket.Link) bool { return l.Key == pack.Key })
+		after.Release()
+		if isNamed {
+			err = fence.Of(p.set.storage).HoldForLoss(ctx, p.Repo(), index, pack.Key)
+			return errors.Join(err, fmt.Errorf("%w: %w", ErrDropped, &loss.Error{Repo: p.Repo(), Link: pack}))
+		}
+	}
+	return nil
+}
+
+// ErrDropped comes with [replica.ErrUnknown] if the entry was accepted, and its pack is not in the bucket.
+var ErrDropped = errors.New("the store has dropped a write that it had confirmed")

@@ -1,0 +1,86 @@
+package browse
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/land"
+)
+
+// A Prospect says whether a comparison's source may land now, for someone who may land on its target.
+type Prospect struct {
+	RequiredChecks []RequiredCheck `json:"required_checks"`
+	MayLand        bool            `json:"may_land"`
+	// Hindrance says why not.
+	Hindrance string `json:"landing_obstacle,omitempty"`
+	// LandedAs is the commit by which the target already has the source, if it has.
+	LandedAs git.ID `json:"landed_as,omitzero"`
+}
+
+// A RequiredCheck is one that the target's protections ask for, with the word on the source that counts.
+type RequiredCheck struct {
+	Name      string   `json:"name"`
+	State     string   `json:"state"`
+	Reporters []string `json:"reporters,omitempty"`
+}
+
+// ProspectOf judges a comparison, given the revision that named its target and the result of [Repository.TryMerge].
+func ProspectOf(r *Repository, caller *access.Caller, target string, c Comparison, obstacle Obstacle) (Prospect, error) {
+	p := Prospect{RequiredChecks: []RequiredCheck{}}
+	branch, err := branchAt(r, target, c.Target.ID)
+	if err != nil || branch == "" {
+		p.Hindrance = "the target is not a branch as it is now"
+		return p, err
+	}
+	for required := range r.Now.Settings.ChecksOf(branch) {
+		state, err := r.Now.Checks().StateOf(c.Source.ID, required)
+		if err != nil {
+			return p, err
+		}
+		p.RequiredChecks = append(p.RequiredChecks, RequiredCheck{required.Name, CheckStates[state], required.Reporters})
+	}
+	checks, name, errChecks := r.Now.Checks().Judge(branch, c.Source.ID)
+	p.LandedAs, err = caller.LandedAs(r.ctx, r.Now, r.Objects(), branch, c.Source.ID)
+	if err == nil && r.isJoined && p.LandedAs.IsZero() && obstacle.Reason == "" {
+		err = caller.TryFrom(r.ctx, r.Now, r.Objects(), branch, c.Source.ID)
+	}
+	switch refused, isRefusal := errors.AsType[*land.Refusal](err); {
+	case isRefusal:
+		p.Hindrance = refused.Reason
+	case err != nil || errChecks != nil:
+		return p, cmp.Or(err, errChecks)
+	case !p.LandedAs.IsZero():
+		p.Hindrance = fmt.Sprint("it has already landed, as ", p.LandedAs)
+	case r.Now.Settings.Permit(wal.Update{Name: branch}, "") == wal.Mirrored:
+		p.Hindrance = wal.Mirrored.String()
+	case obstacle.Reason != "":
+		p.Hindrance = obstacle.Reason
+	case checks != wal.Accepted:
+		p.Hindrance = checks.String() + ": " + name
+	default:
+		p.MayLand = true
+	}
+	return p, nil
+}
+
+// branchAt returns the branch that a revision names, if that has a value now.
+func branchAt(r *Repository, revision string, value git.ID) (string, error) {
+	if _, isID := r.Hash().ParseID(revision); isID {
+		return "", nil
+	}
+	named, err := r.Ref(revision)
+	if errors.Is(err, ErrNotFound) || (err == nil && !land.IsBranch(named.Name)) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	now, _, err := r.Now.Refs.Get(named.Name)
+	if now.ID != value {
+		return "", err
+	}
+	return now.Name, err
+}

@@ -1,0 +1,80 @@
+package land
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// A fork of one branch shares no table with its parent, and may have left its rows behind. Rows are true for good,
+// so the parent is asked for them, while it lives. Only a source that left the branch before the fork needs them.
+
+var errParentIsGone = errors.New("the fork's parent is gone")
+
+// inheritedOf returns the successors of an order's commits that forks have left behind, and whether those are all.
+func (k *stack) inheritedOf(d *draft, o *order, p parting) (_ successors, isWhole bool, _ error) {
+	lacks, err := k.lacksRows(k.snapshot.State, d, p)
+	if err != nil || !lacks {
+		return nil, true, err
+	}
+	if o.inherited != nil {
+		return o.inherited, true, nil
+	}
+	found := successors{}
+	for ancestors := k.snapshot.Descent.Ancestors; lacks; {
+		err := k.withParent(ancestors, func(s *wal.State) (err error) {
+			for _, id := range o.commits(p) {
+				more, err := k.recordedIn(s, id)
+				if err != nil {
+					return err
+				}
+				found[id] = append(found[id], more...)
+			}
+			ancestors = s.Descent.Ancestors
+			lacks, err = k.lacksRows(s, d, p)
+			return err
+		})
+		if err != nil { // What ails a parent is no fault of this repository's.
+			return found, false, context.Cause(k.ctx)
+		}
+	}
+	o.inherited = found
+	return found, true, nil
+}
+
+// lacksRows reports whether a repository has left behind rows that may concern a source.
+func (k *stack) lacksRows(s *wal.State, d *draft, p parting) (bool, error) {
+	for forkedAt, err := range s.SuccessorsOf(wal.Unrecorded) {
+		if err != nil {
+			return false, err
+		}
+		if isLater, err := k.hasAlone(d, forkedAt, p); isLater || err != nil {
+			return isLater, err
+		}
+	}
+	return false, nil
+}
+
+// withParent reads the parent among some ancestors, or what has been undeleted of it under its name.
+func (k *stack) withParent(ancestors []wal.Ancestor, use func(*wal.State) error) error {
+	parent, isFork := wal.ParentIn(ancestors)
+	if !isFork {
+		return errParentIsGone
+	}
+	r := k.replicas.Open(parent.Repo)
+	defer r.Close()
+	return r.WithSnapshot(k.ctx, r.Confirm, nil, func(s *replica.Snapshot) error {
+		line := s.Lineage()
+		i := slices.IndexFunc(line, func(a wal.Ancestor) bool { return a.Incarnation == parent.Incarnation })
+		if s.Life != wal.Alive || i < 0 || line[i].Through < parent.Through {
+			return errParentIsGone
+		}
+		if _, isCopy := wal.ParentIn(line[1 : i+1]); isCopy {
+			return errParentIsGone
+		}
+		return use(s.State)
+	})
+}

@@ -1,0 +1,66 @@
+package lfs
+
+import (
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A link says at which position its batch was answered, so a transfer is refused exactly if its repository has been deleted since.
+// A batch repeats nothing of an earlier answer, and can reach the name's next repository. There its objects are private: see [wal.PrivateLFS].
+
+// sinceParameter has a link's position.
+const sinceParameter = "since"
+
+// bindToLink binds the request to the position in its URL, if there is one.
+func (x *exchange) bindToLink() error {
+	query := x.r.URL.Query()
+	if !query.Has(sinceParameter) {
+		return nil
+	}
+	since, err := strconv.ParseUint(query.Get(sinceParameter), 10, 64)
+	if err != nil {
+		return refuse(http.StatusBadRequest, "%s must be a position", sinceParameter)
+	}
+	x.caller.Bind(wal.Position(since))
+	return nil
+}
+
+// staleUploadsLast is how long after a deletion an upload may be meant for that repository, as far as level 8 heeds.
+const staleUploadsLast = time.Hour
+
+// checkNotTooSoon takes the place of private keys at level 8, whose servers could not read one.
+func (x *exchange) checkNotTooSoon(s *wal.State) error {
+	if x.caller.Format() >= wal.Format9 {
+		return nil
+	}
+	for _, d := range slices.Backward(s.Log.Recoverable) {
+		isBack := s.Life == wal.Alive && slices.ContainsFunc(s.Descent.Ancestors, func(a wal.Ancestor) bool {
+			return a.Undeleted && a.Incarnation == d.Fork.Ancestors[0].Incarnation
+		})
+		if left := staleUploadsLast - time.Since(time.UnixMilli(d.UnixMillis)); left > 0 && !isBack {
+			return refuse(http.StatusConflict, "a repository of this name was just deleted, and an upload may be meant for that one; wait %.0f minutes, "+
+				"use another name, or once every server is upgraded, run: kedge bucket format BUCKET-URL 9", math.Ceil(left.Minutes()))
+		}
+	}
+	return nil
+}
+
+func (x *exchange) byGitLFS() bool { return strings.HasPrefix(x.r.UserAgent(), "git-lfs/") }
+
+// uploadStatus returns the status that makes git-lfs do the right thing about a refused upload.
+func uploadStatus(status int, deleted bool) int {
+	switch {
+	case deleted:
+		// It answers any 4xx or 5xx but 422 with a new batch. Only a 3xx that is no redirect is a final failure.
+		return http.StatusMultipleChoices
+	case status == http.StatusUnprocessableEntity:
+		return http.StatusBadRequest // After a 422 it would exit with 0.
+	}
+	return status
+}

@@ -1,0 +1,32 @@
+package smarthttp
+
+import (
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+)
+
+// lastGitToRepeatNoPost is the latest version that is known to give up when a POST gets 429, whatever http.maxRetries says.
+var lastGitToRepeatNoPost = []int{2, 56}
+
+var gitVersion = regexp.MustCompile(`^git/(\d{1,4})\.(\d{1,4})\b`)
+
+// refusesInBody reports whether a fetch's POST is refused by an ERR line under 200, in place of its status. Git shows that line, and
+// not the body of a failed POST. But if waiting helps, a Git that can wait and repeat the POST needs the status.
+func refusesInBody(r *http.Request, status int) bool {
+	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+		return !repeatsPosts(r)
+	}
+	return status == http.StatusNotFound
+}
+
+func repeatsPosts(r *http.Request) bool {
+	parts := gitVersion.FindStringSubmatch(r.UserAgent())
+	if parts == nil || otherClients.MatchString(r.UserAgent()) {
+		return false
+	}
+	major, _ := strconv.Atoi(parts[1]) // Four digits fit.
+	minor, _ := strconv.Atoi(parts[2])
+	return slices.Compare([]int{major, minor}, lastGitToRepeatNoPost) > 0
+}

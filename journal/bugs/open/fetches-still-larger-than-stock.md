@@ -1,0 +1,10 @@
+# Some fetches are still sent far more than by stock Git
+
+2027-01-09. **Partly fixed.** Class: broken promise.
+
+- **Found by:** An independent check of fetches, and reading the code after the fix.
+- **Showed:** Four ordinary fetches were sent up to a thousand times what Git's server sends. It costs only bytes.
+- **Cause:** Rules that saved processor time, and had been judged on pushes by Git to one branch.
+- **Fix:** [One rule for new deltas, a weighed "ready", and thin packs for partial clones](../../decisions/fetch-sizes.md).
+- **Left:** Files of over 32 MiB, the filter `tree:N` with N above zero, and [rarer cases](../../decisions/fetch-sizes.md#still-over-the-target). No test stages those.
+- **Test:** `TestFetchesAreAsSmallAsStockGits` and `TestSmallChangesToLargeThingsMakeSmallFetches` in `internal/git/upload` failed without the fix.
