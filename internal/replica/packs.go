@@ -42,7 +42,7 @@ func (f *Files) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {
 			return p
 		}
 	}
-	p.stored = &storedPack{files: f, Pack: listed, since: time.Now()}
+	p.stored = &storedPack{files: f, Pack: listed, since: time.Now(), tailTurn: make(chan struct{}, 1)}
 	p.holding = newHolding(p.stored.free)
 	tail := inline[listed.Tail.Name()]
 	if tail != nil {

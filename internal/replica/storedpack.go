@@ -60,6 +60,8 @@ type storedPack struct {
 	head *blocks.File
 	mu   sync.Mutex
 	tail []byte
+	// tailTurn is taken to read the tail. It is a channel, since a wait for it ends with its context.
+	tailTurn chan struct{}
 }
 
 // openPack opens all of a pack that its block sums cover. The disk gets the rest, and at least the last keptBytes.
@@ -122,12 +124,33 @@ func (p *storedPack) free() {
 	}
 }
 
+func (p *storedPack) knownTail() []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.tail
+}
+
+// readTail lets one caller read at a time, so that those who waited find the tail.
+func (p *storedPack) readTail(ctx context.Context, link bucket.Link) ([]byte, error) {
+	select {
+	case p.tailTurn <- struct{}{}:
+		defer func() { <-p.tailTurn }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	if tail := p.knownTail(); tail != nil {
+		return tail, nil
+	}
+	tail, err := p.files.set.blocks.Read(ctx, link, p.files.route(link))
+	if err != nil {
+		return nil, err
+	}
+	return p.setTail(tail)
+}
+
 // Tail implements [pack.Source].
 func (p *storedPack) Tail(ctx context.Context) (tail []byte, err error) {
-	p.mu.Lock()
-	tail = p.tail
-	p.mu.Unlock()
-	if tail != nil {
+	if tail = p.knownTail(); tail != nil {
 		return tail, nil
 	}
 	link := p.Pack.Tail
@@ -135,7 +158,7 @@ func (p *storedPack) Tail(ctx context.Context) (tail []byte, err error) {
 		link = p.Link
 	}
 	err = p.read(ctx, p.Link.Size-link.Size, p.Link.Size, func(ctx context.Context) (err error) {
-		tail, err = p.files.set.blocks.Read(ctx, link, p.files.route(link))
+		tail, err = p.readTail(ctx, link)
 		return err
 	})
 	if loss.Is(err) {
@@ -143,10 +166,7 @@ func (p *storedPack) Tail(ctx context.Context) (tail []byte, err error) {
 			return p.setTail(kept)
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return p.setTail(tail)
+	return tail, err
 }
 
 // View implements [pack.Source].
