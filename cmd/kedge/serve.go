@@ -62,6 +62,9 @@ type serveCommand struct {
 	// zones. The flag's own share of that was not measured. It is off because a server cannot tell its zone. Set it on
 	// every server if they are in several. See journal/decisions/one-cache.md.
 	Zone string `placeholder:"NAME" help:"The availability zone, such as us-east-1a. Servers with none form one zone."`
+	// Remote keeps a distant server from slowing the others: one that committed for them took their loop's p99 from 199 ms to 675.
+	// It is off because a server cannot tell where the others are. Turn it on outside the bucket's region. See journal/decisions/remote-servers.md.
+	Remote bool `help:"This server is far from the bucket. It commits, repacks and reads for others only if no nearer one can."`
 	// OwnConnections saves each push a round trip, a read of the index and Git's warning of a redirect. The loop's
 	// median was 126 to 136 ms with it, and 146 without. It is off because behind a proxy that pools connections and
 	// sets no header, a push that its client gave up could apply late. Turn it on if clients reach the server directly,
@@ -175,7 +178,8 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	}
 	server.LimitProcess(memory)
 	config := server.Config{
-		Zone: c.Zone, NotARehearsal: c.NotARehearsal, ReplaceLostDataKey: c.ReplaceLostDataKey, AnySecret: c.AnySecret, OwnConnections: c.OwnConnections,
+		Zone: c.Zone, Remote: c.Remote,
+		NotARehearsal: c.NotARehearsal, ReplaceLostDataKey: c.ReplaceLostDataKey, AnySecret: c.AnySecret, OwnConnections: c.OwnConnections,
 		Gossip: cluster.GossipConfig{
 			Listen: c.GossipListen, Advertise: c.GossipAdvertise,
 			Loss: c.GossipLoss, Duplicate: c.GossipDuplicate, Delay: c.GossipDelay,

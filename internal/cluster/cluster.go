@@ -28,6 +28,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,7 +65,9 @@ type Member struct {
 type Config struct {
 	Self Member
 	// Zone names the servers between which traffic is cheap. Those with none form one zone.
-	Zone   string
+	Zone string
+	// Remote says that this server is far from the bucket and from most peers.
+	Remote bool
 	Bucket bucket.Bucket
 	Keys   *auth.Keys
 	Gossip GossipConfig
@@ -162,6 +165,9 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 }
 
 func newCluster(ctx context.Context, config Config) (*Cluster, error) {
+	if strings.HasPrefix(config.Zone, remotePrefix) {
+		return nil, fmt.Errorf("a zone's name may not begin with %q", remotePrefix)
+	}
 	// Mixing the bucket's id into the keys keeps apart two clusters that were
 	// given one secret: neither must ever commit a push meant for the other.
 	id, err := readClusterID(ctx, config.Bucket)
@@ -173,7 +179,7 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 		id:               id,
 		self:             config.Self,
 		log:              log,
-		roster:           newRoster(config.Self, config.Zone, log),
+		roster:           newRoster(config.Self, zoneOf(config), log),
 		secrets:          config.Keys.Derive("calls of " + id),
 		challenged:       newSignal(),
 		warnUnproved:     rate.Sometimes{Interval: time.Minute},
@@ -206,12 +212,15 @@ func (c *Cluster) ID() string { return c.id }
 // Self returns this server.
 func (c *Cluster) Self() Member { return c.self }
 
+// Remote is [Config.Remote].
+func (c *Cluster) Remote() bool { return c.roster.ownStatus().remote() }
+
 // Members returns this server and the peers that it reaches, by name, whether
 // or not they are ranked. The slice is shared and must not be changed.
 func (c *Cluster) Members() []Member { return c.roster.ranking().members }
 
-// Neighbours returns this server and the ranked peers of its zone, by name. This
-// server is there even when it is not ranked. The slice is shared and must not be changed.
+// Neighbours returns this server and the peers of its zone that are fit for work, by name. This
+// server is there even when it is not. The slice is shared and must not be changed.
 func (c *Cluster) Neighbours() []Member { return c.roster.ranking().neighbours }
 
 // Rank returns the servers that can work on the repository, the preferred one

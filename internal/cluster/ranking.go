@@ -34,15 +34,16 @@ type candidate struct {
 type order struct{ all, warm []Member }
 
 // newRanking ranks those of this server and the reachable peers that are fit
-// for work.
+// for work. Remote ones are ranked only if no other is.
 func newRanking(self status, reachable []status, isolated bool) *ranking {
 	r := &ranking{isolated: isolated, orders: make(map[string]order)}
 	all := append(reachable, self)
 	slices.SortFunc(all, func(a, b status) int { return strings.Compare(a.Name, b.Name) })
+	anyNear := slices.ContainsFunc(all, func(s status) bool { return s.fit() && !s.remote() })
 	for _, s := range all {
 		r.members = append(r.members, s.member())
-		fit := !s.Draining && !s.Unready
-		if fit {
+		fit := s.fit()
+		if fit && (!anyNear || !s.remote()) {
 			r.candidates = append(r.candidates, newCandidate(s))
 		}
 		if s.Name == self.Name || (fit && s.Zone == self.Zone) {

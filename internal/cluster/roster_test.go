@@ -204,3 +204,29 @@ func BenchmarkRank400(b *testing.B) {
 		})
 	}
 }
+
+func TestRemoteServersAreRankedOnlyWhenNoNearOneIs(t *testing.T) {
+	r := newRoster(Member{Name: "near"}, "", slog.New(slog.DiscardHandler))
+	var far []Member
+	for _, name := range []string{"far1", "far2", "far3", "far4"} {
+		far = append(far, Member{Name: name})
+		r.gossipAlive(status{Name: name, Run: 1, Zone: zoneOf(Config{Self: Member{Name: name}, Remote: true})})
+	}
+	near := []Member{{Name: "near"}}
+	if got := r.ranking(); !slices.Equal(got.order(testRepo).all, near) || !slices.Equal(got.neighbours, near) || len(got.members) != 5 {
+		t.Errorf("the order is %v, the neighbours %v and the members %v", got.order(testRepo).all, got.neighbours, got.members)
+	}
+	for _, m := range far[:isolationFailures] {
+		r.suspect(m.Name)
+	}
+	if r.lost("") {
+		t.Error("the silence of remote servers has lost the near zone")
+	}
+	r.updateSelf(func(self *status) bool {
+		self.Unready = true
+		return true
+	})
+	if got := r.ranking().order(testRepo).all; !slices.Equal(got, far[isolationFailures:]) {
+		t.Errorf("with no near server fit, the order is %v", got)
+	}
+}

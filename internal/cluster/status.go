@@ -1,9 +1,12 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
+	"strconv"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/hashicorp/memberlist"
@@ -35,11 +38,26 @@ type status struct {
 	Zone string    `cbor:"9,keyasint,omitempty"`
 }
 
+// remotePrefix begins the zone of a remote server. So it is no neighbour of a near one, and its silence says nothing of theirs.
+const remotePrefix = "remote:"
+
+// zoneOf returns a server's zone as its peers know it. Remote servers that name none may be far from each other too.
+func zoneOf(config Config) string {
+	if !config.Remote {
+		return config.Zone
+	}
+	return remotePrefix + cmp.Or(config.Zone, strconv.FormatUint(hashName(config.Self.Name), 36))
+}
+
+func (s status) remote() bool { return strings.HasPrefix(s.Zone, remotePrefix) }
+
 // A repoTag stands for a repository's name. A collision makes a server look as
 // if it were warm, which is a wrong hint like any other.
 type repoTag uint32
 
 func tagOf(repo string) repoTag { return repoTag(hashName(repo)) }
+
+func (s status) fit() bool { return !s.Draining && !s.Unready }
 
 func (s status) member() Member { return Member{Name: s.Name, URL: s.URL} }
 

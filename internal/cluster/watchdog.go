@@ -30,6 +30,8 @@ const (
 const (
 	maxDoublings = 4
 	calmTime     = 5 * time.Second
+	// A remote server never has fewer than remoteDoublings. All its pings would be late, and it would send its pushes to a rival of the committer.
+	remoteDoublings = 2
 )
 
 // A Pinger is what a Watchdog needs of a [Cluster].
@@ -43,6 +45,8 @@ type Pinger interface {
 type Watchdog struct {
 	ctx    context.Context
 	pinger Pinger
+	// leastDoublings is zero, or remoteDoublings.
+	leastDoublings int
 	// lastHeard has the time of each peer's latest answer, by name.
 	lastHeard sync.Map
 	pings     singleflight.Group
@@ -60,7 +64,11 @@ type Watchdog struct {
 
 // NewWatchdog returns a Watchdog that works until ctx ends.
 func NewWatchdog(ctx context.Context, pinger Pinger) *Watchdog {
-	return &Watchdog{ctx: ctx, pinger: pinger}
+	w := &Watchdog{ctx: ctx, pinger: pinger}
+	if c, ok := pinger.(interface{ Remote() bool }); ok && c.Remote() {
+		w.leastDoublings = remoteDoublings
+	}
+	return w
 }
 
 // Challenge is [Cluster.Challenge], if the peers are those of a Cluster.
@@ -77,7 +85,7 @@ func (w *Watchdog) Heard(member Member) { w.lastHeard.Store(member.Name, time.No
 // gives none up merely for being slow. At other times the next peer would do better than one that keeps stalling.
 func (w *Watchdog) NoteOverload() { w.overloaded.Store(new(time.Now())) }
 
-// Strained reports whether pings have lately been slow again and again, which no one pause explains.
+// Strained reports whether pings have lately been slow again and again, which no one pause explains. A remote server's always are.
 func (w *Watchdog) Strained() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -135,7 +143,7 @@ func (w *Watchdog) Stretch(d time.Duration) time.Duration {
 }
 
 func (w *Watchdog) doublingsLocked() int {
-	return max(0, w.doublings-int(time.Since(w.lastSlow)/calmTime))
+	return max(w.leastDoublings, w.doublings-int(time.Since(w.lastSlow)/calmTime))
 }
 
 // noteAnswer doubles only once for a pause of this server, or for one slow peer, which is better given up unless all are overloaded.

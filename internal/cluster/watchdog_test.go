@@ -199,3 +199,16 @@ func TestCloseWatcherSoonLeavesAPausedPeer(t *testing.T) {
 		}
 	})
 }
+
+type distantPeers struct{ slowPeers }
+
+func (*distantPeers) Remote() bool { return true }
+
+func TestRemoteServerStaysWithADistantPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p distantPeers
+		p.delay.Store(int64(150 * time.Millisecond))
+		defer NewWatchdog(t.Context(), &p).WatchClosely(Member{Name: "a"}, func() { t.Error("it left") })()
+		time.Sleep(3 * calmTime)
+	})
+}

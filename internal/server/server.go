@@ -77,6 +77,7 @@ type Config struct {
 	Listener net.Listener
 	Self     cluster.Member
 	Zone     string
+	Remote   bool
 	Gossip   cluster.GossipConfig
 	// Dial is that of [cluster.Config].
 	Dial cluster.Dialer
@@ -244,7 +245,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 				"for good what is older than this one's, add --shorten-retain-from=%v", kept), "retain", s.Retain)
 		}
 		s.cluster, err = cluster.Join(ctx, cluster.Config{
-			Self: s.Self, Zone: s.Zone, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Dial: s.Dial, Log: s.Log,
+			Self: s.Self, Zone: s.Zone, Remote: s.Remote, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Dial: s.Dial, Log: s.Log,
 			OnReachable: func(peers http.Handler) { s.startup.peers.Store(&peers) },
 			OnPeer:      func(ctx context.Context) { flow.TicketOf(ctx).FromPeer() },
 			BeforeCall:  s.startup.await,

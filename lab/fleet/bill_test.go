@@ -3,10 +3,13 @@ package fleet
 import (
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -17,12 +20,17 @@ type bill struct {
 	from, to time.Time
 	// requests is by the kind of key.
 	requests  map[buckettest.Call]int
-	readBytes int
-	perSecond map[prefixSecond]int
+	readBytes map[string]int
+	// quotas has each prefix's limit on reads.
+	quotas                 map[string]*rate.Limiter
+	prefixReads, slowDowns int
+	perSecond              map[prefixSecond]int
 	// peers is by the purpose of the connection.
 	peers map[string]*peerUse
 	// committer made the last swap.
 	committer *host
+	// remoteSwaps counts those that distant servers have won.
+	remoteSwaps int
 }
 
 type peerUse struct {
@@ -58,23 +66,53 @@ func (b *bill) count(call buckettest.Call) {
 	if !b.openLocked() {
 		return
 	}
-	parts := strings.SplitN(call.Key, "/", 4)
-	prefix := strings.Join(parts[:min(len(parts), 3)], "/")
-	if strings.HasPrefix(prefix, "cluster/members/") {
-		prefix = "cluster/members"
-	}
-	b.perSecond[prefixSecond{prefix, isRead(call.Op) || call.Op == buckettest.List, time.Since(b.from).Truncate(time.Second)}]++
-	if !strings.HasSuffix(prefix, string(repo)) {
-		prefix = parts[0]
-	}
-	b.requests[buckettest.Call{Op: call.Op, Key: prefix}]++
+	b.perSecond[prefixSecond{prefixOf(call.Key), isRead(call.Op) || call.Op == buckettest.List, time.Since(b.from).Truncate(time.Second)}]++
+	b.requests[buckettest.Call{Op: call.Op, Key: kindOf(call.Key)}]++
 }
 
-func (b *bill) read(bytes int) {
+func prefixOf(key string) string {
+	if strings.HasPrefix(key, "cluster/members/") {
+		return "cluster/members"
+	}
+	parts := strings.SplitN(key, "/", 4)
+	return strings.Join(parts[:min(len(parts), 3)], "/")
+}
+
+func kindOf(key string) string {
+	top, _, _ := strings.Cut(key, "/")
+	if !strings.HasSuffix(prefixOf(key), string(repo)) {
+		return top + " (others)"
+	}
+	return top + path.Ext(key)
+}
+
+// admit reports whether a read is within its prefix's limit.
+func (b *bill) admit(key string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	prefix := prefixOf(key)
+	if b.quotas[prefix] == nil {
+		b.quotas[prefix] = rate.NewLimiter(rate.Limit(b.prefixReads), b.prefixReads)
+	}
+	admitted := b.quotas[prefix].Allow()
+	if !admitted {
+		b.slowDowns++
+	}
+	return admitted
+}
+
+func newBill(prefixReads int) *bill {
+	return &bill{
+		prefixReads: prefixReads, requests: map[buckettest.Call]int{}, readBytes: map[string]int{}, quotas: map[string]*rate.Limiter{},
+		perSecond: map[prefixSecond]int{}, peers: map[string]*peerUse{},
+	}
+}
+
+func (b *bill) read(key string, bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.openLocked() {
-		b.readBytes += bytes
+		b.readBytes[kindOf(key)] += bytes
 	}
 }
 
@@ -91,6 +129,9 @@ func (b *bill) String() (text string) {
 			dollars += perSecond * 3.6 * 0.005
 		}
 	}
+	for _, kind := range slices.Sorted(maps.Keys(b.readBytes)) {
+		text += fmt.Sprintf("%8.1f MB read a second: %s\n", float64(b.readBytes[kind])/1e6/seconds, kind)
+	}
 	for _, name := range slices.Sorted(maps.Keys(b.peers)) {
 		text += fmt.Sprintf("%8.1f a second: writes for %s, with so many MB: %.0f\n", float64(b.peers[name].calls)/seconds, name, b.peers[name].megabytes)
 	}
@@ -101,6 +142,6 @@ func (b *bill) String() (text string) {
 		}
 	}
 	reads, writes := peaks[true], peaks[false]
-	return text + fmt.Sprintf("$%.2f an hour; %.0f MB read a second; at most %d reads in a second (%s at %v) and %d writes (%s at %v)",
-		dollars, float64(b.readBytes)/1e6/seconds, b.perSecond[reads], reads.prefix, reads.second, b.perSecond[writes], writes.prefix, writes.second)
+	return text + fmt.Sprintf("$%.2f an hour; %d SlowDowns; at most %d reads in a second (%s at %v) and %d writes (%s at %v)",
+		dollars, b.slowDowns, b.perSecond[reads], reads.prefix, reads.second, b.perSecond[writes], writes.prefix, writes.second)
 }

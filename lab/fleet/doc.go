@@ -1,6 +1,6 @@
 // Package fleet runs hundreds of whole servers in one process, on a fake clock. It is all tests, and they run only when asked:
 //
-//	go test ./lab/fleet -v -timeout 0 -servers 400 -story zone
+//	go test ./lab/fleet -run TestFleet -v -timeout 0 -servers 400 -story zone
 //
 // The servers are those of package server, with their HTTP, gossip and flow control, and the clients are those of
 // kedge-lab bench. Only the network (network_test.go) and the store (store_test.go) are imitated. Computing takes no

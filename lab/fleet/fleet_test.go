@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/dev/standin/control"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server"
 	"kedge.dev/kedge/lab/bench"
@@ -26,27 +27,50 @@ import (
 	"kedge.dev/kedge/lab/target"
 )
 
-var (
-	servers        = flag.Int("servers", 0, "how many to run; without it, a small fleet runs briefly")
-	machines       = flag.Int("machines", 39, "how many links they share")
-	storyName      = flag.String("story", "steady", "steady, power, zone, pause, restart or peerless")
-	warmUp         = flag.Duration("warm-up", 3*time.Second, "how long to run before measuring")
-	faultAt        = flag.Duration("fault-at", 11*time.Second, "when to strike; bursts come 4 s after the warm-up begins, and every 10 s")
-	duration       = flag.Duration("duration", 30*time.Second, "how long to measure")
-	pushes         = flag.Float64("pushes", 250, "pushes a second; reads are in proportion")
-	logLevel       = flag.Int("log-level", int(slog.LevelWarn), "the servers' least level, as in log/slog")
-	ownConnections = flag.Bool("own-connections", false, "the servers' flag")
-)
+// A setting describes a fleet and its load.
+type setting struct {
+	servers, machines, remote      int
+	story                          string
+	warmUp, faultAt, duration      time.Duration
+	pushes                         float64
+	logLevel, prefixReads          int
+	ownConnections                 bool
+	files, commits, refs, branches int
+	bulkMiB                        int64
+}
+
+var asked setting
+
+func init() {
+	flag.IntVar(&asked.servers, "servers", 0, "how many to run; without it, a small fleet runs briefly")
+	flag.IntVar(&asked.machines, "machines", 39, "how many links they share")
+	flag.IntVar(&asked.remote, "remote", 0, "how many of them are remote, 70 ms away")
+	flag.StringVar(&asked.story, "story", "steady", "steady, power, zone, pause, restart or peerless")
+	flag.DurationVar(&asked.warmUp, "warm-up", 3*time.Second, "how long to run before measuring")
+	flag.DurationVar(&asked.faultAt, "fault-at", 11*time.Second, "when to strike; bursts come 4 s after the warm-up begins, and every 10 s")
+	flag.DurationVar(&asked.duration, "duration", 30*time.Second, "how long to measure")
+	flag.Float64Var(&asked.pushes, "pushes", 250, "pushes a second; reads are in proportion")
+	flag.IntVar(&asked.logLevel, "log-level", int(slog.LevelWarn), "the servers' least level, as in log/slog")
+	flag.BoolVar(&asked.ownConnections, "own-connections", false, "the servers' flag")
+	flag.IntVar(&asked.prefixReads, "prefix-reads", control.S3Limits.PrefixReads, "how many reads of one prefix the store serves in a second")
+	flag.IntVar(&asked.files, "files", 1000, "how many the tree has, of about 1 KB each")
+	flag.IntVar(&asked.commits, "commits", 500, "how many the history has")
+	flag.IntVar(&asked.refs, "refs", 20_000, "how many old ones there are")
+	flag.IntVar(&asked.branches, "branches", 1500, "how many are live")
+	flag.Int64Var(&asked.bulkMiB, "bulk-mib", 0, "how much of the history is large blobs")
+}
 
 const (
-	repo      wal.Repo = "acme/app"
-	zones              = 3
-	faultTime          = 20 * time.Second
+	repo            wal.Repo = "acme/app"
+	zones                    = 3
+	faultTime                = 20 * time.Second
+	remoteRoundTrip          = 70 * time.Millisecond
 )
 
 // A fleet is servers, dealt in turn to machines, which are dealt in turn to zones.
 type fleet struct {
 	*testing.T
+	setting
 	keys   *auth.Keys
 	bucket *buckettest.Memory
 	network
@@ -73,22 +97,28 @@ func addressOf(i int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 1}), uint16(1000+i))
 }
 
-func zoneOf(i int) int { return i % *machines % zones }
+func (f *fleet) zoneOf(i int) int { return i % f.machines % zones }
+
+func (f *fleet) isRemote(i int) bool { return i >= f.servers-f.remote }
 
 // start runs a server with an empty disk, and with the defaults of kedge serve.
 func (f *fleet) start(i int) {
-	links := &f.links[i%*machines]
+	links := &f.links[i%f.machines]
 	h := newHost(&f.network, addressOf(i), &links[0], &links[1])
-	if *storyName == "peerless" {
+	if f.story == "peerless" {
 		h.side.Store(int32(i + 1))
 	}
+	if f.isRemote(i) {
+		h.distance = remoteRoundTrip / 2
+	}
 	config := server.Config{
+		Remote:   f.isRemote(i),
 		Listener: h, Dial: h.dial, Gossip: cluster.GossipConfig{Sockets: h, Loss: 0.01},
-		Self: cluster.Member{Name: fmt.Sprint("s", i), URL: f.cluster.Servers[i].URL}, Zone: fmt.Sprint(zoneOf(i)),
-		Keys: f.keys, Bucket: newStore(f.bucket, h, f.bill), CacheDir: f.TempDir(), OwnConnections: *ownConnections,
+		Self: cluster.Member{Name: fmt.Sprint("s", i), URL: f.cluster.Servers[i].URL}, Zone: fmt.Sprint(f.zoneOf(i)),
+		Keys: f.keys, Bucket: newStore(f.bucket, h, f.bill), CacheDir: f.TempDir(), OwnConnections: f.ownConnections,
 		MemoryBytes: 1 << 40, // Each sees the heap of all.
 		IdleAfter:   10 * time.Minute, Retain: 24 * time.Hour, DrainGrace: time.Second, DrainTimeout: time.Minute, Now: time.Now,
-		Log: slog.New(slog.NewTextHandler(lifeLog{h}, &slog.HandlerOptions{Level: slog.Level(*logLevel)})).With("server", i),
+		Log: slog.New(slog.NewTextHandler(lifeLog{h}, &slog.HandlerOptions{Level: slog.Level(f.logLevel)})).With("server", i),
 	}
 	ctx, cancel := context.WithCancel(h.alive)
 	var running sync.WaitGroup
@@ -124,17 +154,17 @@ func (f *fleet) committer() int {
 // zone returns the servers of the committer's.
 func (f *fleet) zone() (members []int) {
 	for i := range f.nodes {
-		if zoneOf(i) == zoneOf(f.committer()) {
+		if f.zoneOf(i) == f.zoneOf(f.committer()) {
 			members = append(members, i)
 		}
 	}
 	return members
 }
 
-// story returns the fault, and the servers through which requests may fail.
-func (f *fleet) story() (victims []int, strike func()) {
+// fault returns that of the story, and the servers through which requests may fail.
+func (f *fleet) fault() (victims []int, strike func()) {
 	zone := f.zone()
-	switch *storyName {
+	switch f.story {
 	case "power":
 		return zone, func() {
 			for _, i := range zone {
@@ -169,7 +199,7 @@ func (f *fleet) story() (victims []int, strike func()) {
 		return nil, f.restartByTenths
 	case "steady", "peerless":
 	default:
-		f.Fatalf("there is no story %q", *storyName)
+		f.Fatalf("there is no story %q", f.story)
 	}
 	return nil, nil
 }
@@ -200,11 +230,11 @@ func (u unmetered) RoundTrip(r *http.Request) (*http.Response, error) {
 	return u.RoundTripper.RoundTrip(r)
 }
 
-func startFleet(t *testing.T) *fleet {
+func startFleet(t *testing.T, s setting) *fleet {
 	f := &fleet{
-		T: t, keys: must(auth.ParseKeys(auth.NewSecret())), bucket: buckettest.NewMemory(), links: make([][2]link, *machines), nodes: make([]*node, *servers),
+		T: t, setting: s, keys: must(auth.ParseKeys(auth.NewSecret())), bucket: buckettest.NewMemory(), links: make([][2]link, s.machines), nodes: make([]*node, s.servers),
 	}
-	f.bill = &bill{requests: map[buckettest.Call]int{}, perSecond: map[prefixSecond]int{}, peers: map[string]*peerUse{}}
+	f.bill = newBill(s.prefixReads)
 	clients := newHost(&f.network, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 2}), 1), nil, nil)
 	f.cluster = &target.Cluster{
 		Token: must(f.keys.Mint(auth.Grant{Subject: "lab", Repos: []string{"*"}, Access: auth.Admin, Expires: time.Now().Add(time.Hour)})),
@@ -226,34 +256,29 @@ func (f *fleet) stop() {
 	time.Sleep(10 * time.Minute)
 }
 
-func TestFleet(t *testing.T) {
+// run starts a fleet and loads it. Check is called while it is still running.
+func run(t *testing.T, s setting, check func(*fleet, *report.Result)) {
 	if testing.Short() {
 		t.Skip("it starts a cluster")
-	}
-	if *servers == 0 {
-		*servers = 18
-		*machines = 6
-		*pushes = 30
-		*duration = 5 * time.Second
 	}
 	today := time.Now()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(today)) // Flow control counts from the start of the process.
-		f := startFleet(t)
+		f := startFleet(t, s)
 		defer f.stop()
 		subject := bench.Subject{
-			Label: *storyName, Cluster: f.cluster, Repository: string(repo), Progress: func(text string) { fmt.Println(text) },
-			Model: gen.New(gen.Spec{Seed: 1, Files: 1000, Commits: 500, Refs: 20_000}),
+			Label: f.story, Cluster: f.cluster, Repository: string(repo), Progress: func(text string) { fmt.Println(text) },
+			Model: gen.New(gen.Spec{Seed: 1, Files: f.files, Commits: f.commits, BulkBytes: f.bulkMiB << 20, Refs: f.refs}),
 		}
 		must(0, subject.Model.Load(t.Context(), f.cluster.Remote(0, string(repo)), subject.Progress))
 		load := bench.Load{
-			Duration: *duration, WarmUp: *warmUp, Interval: time.Second, Timeout: 30 * time.Second, Shards: 1, EvenServers: true,
-			Pushes: *pushes, Reads: *pushes * 4 / 3, Branches: 1500, LargeShare: 0.01, LargeBytes: 2 << 20, CompareShare: 0.02,
+			Duration: f.duration, WarmUp: f.warmUp, Interval: time.Second, Timeout: 30 * time.Second, Shards: 1, EvenServers: true,
+			Pushes: f.pushes, Reads: f.pushes * 4 / 3, Branches: f.branches, LargeShare: 0.01, LargeBytes: 2 << 20, CompareShare: 0.02,
 			Field: bench.Field{Fan: 20, Network: client.Network{ReadRate: 35e6}},
 		}
-		victims, strike := f.story()
+		victims, strike := f.fault()
 		if strike != nil {
-			load.Fault = bench.Fault{Action: bench.External, Servers: victims, At: *faultAt}
+			load.Fault = bench.Fault{Action: bench.External, Servers: victims, At: f.faultAt}
 		}
 		subject.Beside = func(end time.Time) {
 			f.bill.mu.Lock()
@@ -265,7 +290,7 @@ func TestFleet(t *testing.T) {
 				}
 			}()
 			if strike != nil {
-				time.Sleep(*faultAt + time.Millisecond)
+				time.Sleep(f.faultAt + time.Millisecond)
 				strike()
 			}
 		}
@@ -276,8 +301,36 @@ func TestFleet(t *testing.T) {
 			fmt.Printf(" %.0f", interval.SmallLoops().Millis(0.99))
 		}
 		fmt.Println()
+		if f.remote > 0 {
+			f.printNearPushes(result)
+		}
 		if failed := result.Failed() - result.Failures[report.ThroughVictim].Count; failed > 0 {
 			t.Errorf("%d requests to healthy servers failed, want none", failed)
 		}
+		check(f, result)
 	})
+}
+
+func (f *fleet) printNearPushes(result *report.Result) {
+	var near report.Histogram
+	for i, pushes := range result.PushByServer {
+		if !f.isRemote(i) {
+			near.Merge(pushes)
+		}
+	}
+	fmt.Printf("near pushes: p50 %.0f, p99 %.0f\n", near.Millis(0.5), near.Millis(0.99))
+}
+
+func small(servers int) setting {
+	s := asked
+	s.servers, s.machines, s.pushes, s.duration = servers, 6, 30, 5*time.Second
+	return s
+}
+
+func TestFleet(t *testing.T) {
+	s := asked
+	if s.servers == 0 {
+		s = small(18)
+	}
+	run(t, s, func(*fleet, *report.Result) {})
 }

@@ -65,6 +65,8 @@ type host struct {
 	alive   context.Context
 	kill    context.CancelFunc
 	paused  atomic.Bool
+	// distance is added to each message to or from the host, its store's too.
+	distance time.Duration
 	// Hosts on different sides do not reach each other. Side zero reaches all.
 	side atomic.Int32
 
@@ -90,8 +92,16 @@ func (h *host) reaches(to *host) bool {
 	return own == other || own == 0 || other == 0
 }
 
+// distanceTo puts clients, which have no links, beside every server.
+func (h *host) distanceTo(to *host) time.Duration {
+	if h.in == nil || to.in == nil {
+		return 0
+	}
+	return (h.distance - to.distance).Abs()
+}
+
 func (h *host) delay(to *host, bytes int) time.Duration {
-	return max(h.out.take(bytes), to.in.take(bytes)) + oneWay/2 + rand.N(oneWay)
+	return max(h.out.take(bytes), to.in.take(bytes)) + oneWay/2 + rand.N(oneWay) + h.distanceTo(to)
 }
 
 // awaitRunning stands for a pause: a paused server's timers go on, but it can neither send nor receive.
@@ -144,7 +154,7 @@ func (h *host) connect(ctx context.Context, addr string, port func(*host) chan n
 	near.open(far)
 	far.open(near)
 	port(to) <- far
-	time.Sleep(2 * oneWay) // TLS
+	time.Sleep(2*oneWay + 2*h.distanceTo(to)) // TLS, and the way there and back.
 	return near, nil
 }
 

@@ -8,20 +8,33 @@ import (
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/bucket/retry"
 	"kedge.dev/kedge/internal/dev/standin/control"
 )
 
-// A store is the bucket as one server uses it. It has S3's latency and speed. It refuses nothing, but the bill shows what S3 would.
+// A store is the bucket as one server uses it. It has S3's latency and speed, and its limit on the reads of a prefix.
 type store struct {
 	*buckettest.Memory
-	host *host
-	bill *bill
+	host  *host
+	bill  *bill
+	reads *retry.Bucket
 }
 
 func newStore(b *buckettest.Memory, h *host, bill *bill) store {
-	s := store{b.Client(), h, bill}
+	s := store{Memory: b.Client(), host: h, bill: bill}
+	s.reads = retry.Wrap(reader{store: s})
 	s.Intercept(s.exchange)
 	return s
+}
+
+func (s store) RetryQuickly() { s.reads.RetryQuickly() }
+
+func (s store) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
+	return s.reads.Get(ctx, key, known, opts...)
+}
+
+func (s store) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
+	return s.reads.ReadAt(ctx, key, dst, offset, opts...)
 }
 
 func isRead(op buckettest.Op) bool { return op == buckettest.Get || op == buckettest.ReadAt }
@@ -41,6 +54,7 @@ func (s store) exchange(ctx context.Context, call buckettest.Call, apply func() 
 		half = oneWay / 20 // A batch is one call for each key.
 	default:
 	}
+	half += s.host.distance
 	if !clock.Sleep(ctx, half) {
 		return ctx.Err()
 	}
@@ -60,20 +74,40 @@ func (s store) carry(ctx context.Context, l *link, bytes int) {
 	}
 }
 
-func (s store) Get(ctx context.Context, key string, known bucket.Version, opts ...bucket.Option) ([]byte, bucket.Info, error) {
-	data, info, err := s.Memory.Get(ctx, key, known, opts...)
-	s.bill.read(len(data))
-	s.carry(ctx, s.host.in, len(data))
-	return data, info, err
+// A reader makes one attempt at a read.
+type reader struct {
+	retry.Driver
+	store store
 }
 
-func (s store) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...bucket.Option) error {
-	err := s.Memory.ReadAt(ctx, key, dst, offset, opts...)
-	if err == nil {
-		s.bill.read(len(dst))
-		s.carry(ctx, s.host.in, len(dst))
+func (r reader) read(ctx context.Context, key string, read func() (bytes int, _ error)) error {
+	s := r.store
+	if !s.bill.admit(key) {
+		clock.Sleep(ctx, 2*(oneWay+s.host.distance)+time.Duration(control.Tiers["standard"].Read))
+		return retry.ErrNotNow
 	}
-	return err
+	bytes, err := read()
+	if err != nil {
+		return retry.Final(err)
+	}
+	s.bill.read(key, bytes)
+	s.carry(ctx, s.host.in, bytes)
+	return nil
+}
+
+func (r reader) Get(ctx context.Context, _ *retry.Attempt, key string, known bucket.Version, firstBytes int) (data []byte, info bucket.Info, tag bucket.Tag, err error) {
+	err = r.read(ctx, key, func() (int, error) {
+		data, info, err = r.store.Memory.Get(ctx, key, known, bucket.FirstBytes(firstBytes), bucket.TagInto(&tag))
+		return len(data), err
+	})
+	return data, info, tag, err
+}
+
+func (r reader) ReadAt(ctx context.Context, _ *retry.Attempt, key string, dst []byte, offset int64) (tag bucket.Tag, err error) {
+	err = r.read(ctx, key, func() (int, error) {
+		return len(dst), r.store.Memory.ReadAt(ctx, key, dst, offset, bucket.TagInto(&tag))
+	})
+	return tag, err
 }
 
 func (s store) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
@@ -88,6 +122,9 @@ func (s store) Swap(ctx context.Context, key string, old bucket.Version, body []
 		s.bill.mu.Lock()
 		defer s.bill.mu.Unlock()
 		s.bill.committer = s.host
+		if s.host.distance > 0 {
+			s.bill.remoteSwaps++
+		}
 	}
 	return version, err
 }
