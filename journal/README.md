@@ -175,6 +175,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One connection to each peer, inside TLS](decisions/peer-calls.md)
 1. [Waiting by progress, not by the clock](decisions/progress.md)
 1. [A copy takes no server or write until it is promoted](decisions/promote.md)
+1. [A remote server takes no role](decisions/remote-servers.md)
 1. [A replica that nobody uses stops following](decisions/resting.md)
 1. [Most copies leave large blobs in the bucket](decisions/skeletons.md) (replaced)
 1. [Timeouts stretch while several peers are slow](decisions/slow-peers.md)
