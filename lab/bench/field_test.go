@@ -258,13 +258,13 @@ func TestFansKeepTheTotals(t *testing.T) {
 
 func TestShardsShareTheLoadAndAnEventsClients(t *testing.T) {
 	for eventShards, want := range map[int]string{
-		0: "0.25 [3], 0.25 [2], 0.25 [1 5], 0.25 [0 4]",
-		2: "0.5 [], 0.5 [], 0 [1 3 5], 0 [0 2 4]",
+		0: "0.25 1 [3], 0.25 1 [2], 0.25 1 [1 5], 0.25 1 [0 4]",
+		2: "0.5 2 [], 0.5 2 [], 0 0 [1 3 5], 0 0 [0 2 4]",
 	} {
 		var got []string
 		for shard := range 4 {
-			load := Load{Shard: shard, Shards: 4, EventShards: eventShards}
-			got = append(got, fmt.Sprint(load.part(), load.eventClients(6)))
+			load := Load{Shard: shard, Shards: 4, EventShards: eventShards, GitLoops: 4}
+			got = append(got, fmt.Sprint(load.part(), load.gitLoops(), load.eventClients(6)))
 		}
 		if strings.Join(got, ", ") != want {
 			t.Errorf("with %d event shards, the parts are %q, want %q", eventShards, got, want)

@@ -186,6 +186,9 @@ func (l Load) fits(cluster *target.Cluster) error {
 	return l.fitsFiles(count)
 }
 
+// gitLoops returns this shard's part of the sample of real git, all of which would overload one machine.
+func (l Load) gitLoops() float64 { return l.GitLoops * l.part() }
+
 // part returns how much of the ordinary load this shard sends.
 func (l Load) part() float64 {
 	if l.Shard >= l.Shards-l.EventShards {

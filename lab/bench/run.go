@@ -96,13 +96,13 @@ func (r *run) launch(ctx context.Context) {
 		r.longReads(ctx, report.FullClone, r.load.FullCloneEvery, 1.0/2)
 		r.longReads(ctx, report.Unshallow, r.load.Field.UnshallowEvery, 1.0/4)
 	}
+	r.stream(ctx, whole, r.load.gitLoops(), r.gitLoop)
 	if !r.leads() {
 		return
 	}
 	r.work.Go(func() { r.meterServers(ctx, r.Cluster) })
 	r.work.Go(func() { r.moveMain(ctx) })
 	r.stream(ctx, whole, r.load.latePushes(), r.pushLate)
-	r.stream(ctx, whole, r.load.GitLoops, r.gitLoop)
 }
 
 // A window is when a stream's jobs fall due, and whether in bursts.

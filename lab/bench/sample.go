@@ -23,7 +23,7 @@ const (
 // generator. Each has pushed once while the default branch is still where it was
 // loaded, as an agent that has just fetched would.
 func (w *workspace) newSample(ctx context.Context) (chan *branch, error) {
-	idle := make(chan *branch, int(math.Ceil(w.load.GitLoops/loopsPerAgent)))
+	idle := make(chan *branch, int(math.Ceil(w.load.gitLoops()/loopsPerAgent)))
 	for i := range cap(idle) {
 		b := &branch{view: w.branches.addView(fmt.Sprintf("git%03d", i)), base: w.main.tip}
 		if o := w.pushWithGit(ctx, 0, b); o.err != nil {

@@ -104,7 +104,7 @@ func (w *workspace) patience() time.Duration {
 }
 
 func (w *workspace) setUpGit(ctx context.Context) (err error) {
-	f, samples := w.load.Field, w.load.GitLoops > 0 && w.leads()
+	f, samples := w.load.Field, w.load.gitLoops() > 0
 	if !f.RealGit && !f.GitClones && !samples {
 		return nil
 	}

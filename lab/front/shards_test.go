@@ -36,6 +36,8 @@ func TestSeveralStoresMakeOneBucket(t *testing.T) {
 	front := httptest.NewServer(New(stores...))
 	defer front.Close()
 	b, ctx := buckettest.Open(t, front.URL+"/b", "test"), t.Context()
+	_, err := bucket.ReadRules(ctx, b) // A server asks as it starts.
+	must(t, err)
 	var keys []string
 	for i := range 24 {
 		keys = append(keys, fmt.Sprintf("data/o/r/%02d", i))

@@ -44,7 +44,7 @@ func (s shards) of(key string) int {
 func (s shards) RoundTrip(r *http.Request) (*http.Response, error) {
 	_, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	query, isControl := r.URL.Query(), strings.HasPrefix(r.URL.Path, control.Root)
-	prefix := query.Get("prefix")
+	prefix, isListing := query.Get("prefix"), query.Has("list-type") || query.Has("uploads")
 	switch listsData := strings.HasPrefix(prefix, dataPrefix) || strings.HasPrefix(dataPrefix, prefix); {
 	case len(s.stores) == 1:
 	case r.URL.Path == control.Root+"stats":
@@ -63,7 +63,7 @@ func (s shards) RoundTrip(r *http.Request) (*http.Response, error) {
 		return s.configure(r)
 	case key == "" && query.Has("delete"):
 		return s.delete(r)
-	case key == "" && r.Method == http.MethodGet && listsData:
+	case key == "" && isListing && listsData:
 		return s.list(r)
 	}
 	return s.send(r, s.of(key), nil)
