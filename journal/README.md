@@ -285,6 +285,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [A real store: what Ceph does differently](measurements/ceph.md)
 1. [What is in the tail on 400 servers](measurements/fleet-tail.md) (open)
+1. [The full size, at format 9](measurements/full-size-of-format-9.md)
 1. [The full size, rehearsed on one machine](measurements/full-size-rehearsal.md)
 1. [The full size](measurements/full-size.md)
 1. [Three million idle repositories](measurements/long-tail.md)
