@@ -185,7 +185,7 @@ func (s *story) serve(files []*pack.File, isList bool) {
 		graph := history.NewGraph(s.Context(), set, func() {})
 		s.must(packer.Write(s.Context(), &out, packer.Spec{
 			Objects: set, Graph: graph, Span: history.Span{Wants: []git.ID{want}, Haves: haves},
-			Backfills: s.IntN(2) == 0, Thin: true, OffsetDeltas: s.IntN(4) > 0,
+			Unshallow: haves[:min(len(haves), 1-s.IntN(2))], Thin: true, OffsetDeltas: s.IntN(4) > 0,
 		}))
 		client.Pipe(out.Bytes(), "index-pack", "--stdin", "--strict", "--fix-thin")
 		client.Git("rev-list", "--objects", "--quiet", want.String())

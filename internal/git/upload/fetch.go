@@ -286,7 +286,7 @@ func (f *fetch) writePack() (err error) {
 	spec := packer.Spec{
 		Objects: f.objects, Graph: f.graph, Snapshot: f.repo.SnapshotPack, Segments: f.repo.Segments(), Made: f.made,
 		Span: f.span, Named: f.named, Filter: f.filter,
-		Backfills: len(f.boundary.Unshallow) > 0, Thin: f.thin, OffsetDeltas: f.offsetDeltas,
+		Unshallow: f.boundary.Unshallow, Thin: f.thin, OffsetDeltas: f.offsetDeltas,
 	}
 	if f.includeTags {
 		if spec.Tags, err = f.cache.tags.of(f.ctx, f.repo); err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/cone"
 	"kedge.dev/kedge/internal/git/pktline"
 )
 
@@ -19,7 +20,7 @@ func AdvertiseV2(w io.Writer, h git.Hash) error {
 		"version 2\n",
 		agent + "\n",
 		"ls-refs=unborn\n",
-		"fetch=shallow wait-for-done filter\n",
+		"fetch=shallow wait-for-done filter " + cone.Feature + "\n",
 		"server-option\n",
 		ObjectFormat(h) + "\n",
 	} {

@@ -183,7 +183,7 @@ func (p *bitmapPlanner) markNext() error {
 	p.effort++
 	switch {
 	case !p.Filter.needsTrees():
-	case p.Backfills && p.Span.Shallow[s.ID]:
+	case p.backfills() && p.Span.Shallow[s.ID]:
 		_, err = p.eachChange(s.Commit, true, p.versions.add)
 	case stored:
 		_, err = p.eachChange(s.Commit, false, func(c history.Change) { p.known.Set(c.At) })
@@ -263,7 +263,7 @@ func (p *bitmapPlanner) addVersion(at place, like git.ID) error {
 // clientTrees returns those that are worth marking. Where the span is cut off from the
 // client's commits it has no edges, so the haves' trees are used too.
 func (p *bitmapPlanner) clientTrees() ([]git.ID, error) {
-	if len(p.wholeTrees) == 0 && !p.Backfills {
+	if len(p.wholeTrees) == 0 && !p.backfills() {
 		return nil, nil
 	}
 	trees, err := p.treesBeyondCut()

@@ -54,7 +54,7 @@ func (d *differ) descend(t git.Type, c comparison, depth int) error {
 		return nil
 	}
 	return d.compare(c,
-		func(t git.Type, c comparison) error { return d.descend(t, c, depth+1) },
+		func(e git.TreeEntry, c comparison) error { return d.descend(e.Mode.Type(), c, depth+1) },
 		func(e git.TreeEntry) { d.removed = append(d.removed, Named{e.ID, e.Mode.Type()}) })
 }
 

@@ -206,7 +206,7 @@ func (p *listPlan) noteEdges(parents []git.ID) error {
 
 // dropCopies is that of a listPlan, unless the client's trees have been marked in full.
 func (p *bitmapPlanner) dropCopies() error {
-	if len(p.edges) == 0 || len(p.wholeTrees) > 0 || p.Backfills || p.sealed != nil || !p.Filter.needsTrees() {
+	if len(p.edges) == 0 || len(p.wholeTrees) > 0 || p.backfills() || p.sealed != nil || !p.Filter.needsTrees() {
 		return nil
 	}
 	s, err := p.newCopySearch(p.edges, nil)

@@ -1,16 +1,20 @@
 package packer
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"strconv"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/cone"
 )
 
-// maxFilterBytes bounds a filter's text, and with it the nesting of "combine".
-const maxFilterBytes = 1024
+// maxFilterNesting bounds the levels of "combine". A filter's text is one line of the protocol, so under 64 KiB.
+const maxFilterNesting = 8
+
+var errUnknownFilter = errors.New("unknown filter")
 
 // A Filter leaves objects out of a partial clone. It does not apply to objects
 // that the client names. The zero Filter leaves out nothing.
@@ -21,6 +25,8 @@ type Filter struct {
 	// depth, unless 0, is the depth from which trees and blobs are left out. A
 	// commit's tree has depth 0.
 	depth int64
+	// folders, unless nil, is those of a sparse checkout. Only sparsePlan heeds them.
+	folders *cone.Cone
 }
 
 type typeSet uint8
@@ -30,13 +36,48 @@ func setOf(t git.Type) typeSet { return 1 << t }
 // ParseFilter reads a filter as `git clone --filter` takes it.
 func ParseFilter(spec string) (Filter, error) {
 	var f Filter
-	if len(spec) > maxFilterBytes || !f.add(spec) {
-		return Filter{}, fmt.Errorf("%.64q is not one of blob:none, blob:limit=N, tree:N, object:type=T and combine:A+B", spec)
+	err := f.add(spec, 0)
+	if err == nil && f.folders != nil && (f.depth != 0 || f.omitted&^blobless.omitted != 0) {
+		err = errors.New("folders combine only with blob:none and blob:limit=N")
+	}
+	switch {
+	case errors.Is(err, errUnknownFilter):
+		return Filter{}, fmt.Errorf("%.64q is not one of blob:none, blob:limit=N, tree:N, object:type=T, %sA,B and combine:A+B", spec, cone.FilterPrefix)
+	case err != nil:
+		return Filter{}, err
 	}
 	return f, nil
 }
 
-func (f *Filter) add(spec string) bool {
+func (f *Filter) add(spec string, nesting int) error {
+	if text, ok := strings.CutPrefix(spec, cone.FilterPrefix); ok {
+		if f.folders != nil {
+			return errors.New("give all the folders in one list")
+		}
+		folders, err := cone.ParseFolders(text)
+		f.folders = cone.New(folders)
+		return err
+	}
+	parts, ok := strings.CutPrefix(spec, "combine:")
+	if !ok && f.addRule(spec) {
+		return nil
+	}
+	if !ok || nesting == maxFilterNesting {
+		return errUnknownFilter
+	}
+	for part := range strings.SplitSeq(parts, "+") {
+		part, err := url.PathUnescape(part)
+		if err != nil {
+			return errUnknownFilter
+		}
+		if err := f.add(part, nesting+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Filter) addRule(spec string) bool {
 	if spec == "blob:none" {
 		spec = "blob:limit=0"
 	}
@@ -52,16 +93,7 @@ func (f *Filter) add(spec string) bool {
 			return true
 		}
 	}
-	parts, ok := strings.CutPrefix(spec, "combine:")
-	if !ok {
-		return false
-	}
-	for part := range strings.SplitSeq(parts, "+") {
-		if part, err := url.PathUnescape(part); err != nil || !f.add(part) {
-			return false
-		}
-	}
-	return true
+	return false
 }
 
 // addLimit lowers limit to a number with an optional k, m or g. A limit of zero

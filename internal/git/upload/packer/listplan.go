@@ -45,21 +45,25 @@ func (j *job) listPlan() (*listPlan, error) {
 	if err != nil {
 		return nil, err
 	}
+	fill := func(p *listPlan) error { return p.fill(commits) }
+	if j.isCheckout() {
+		return j.filledPlan(true, Filter{}, fill) // No filter applies to what is wanted by id.
+	}
+	return j.filledPlan(j.startsWithSnapshot(commits), j.Filter, fill)
+}
+
+// filledPlan has a plan filled, and again without the snapshot pack if that is damaged. The filter is that of the selection.
+func (j *job) filledPlan(usesSnapshot bool, filter Filter, fill func(*listPlan) error) (_ *listPlan, err error) {
 	j.rereads = pack.NewRereads(j.Objects)
 	p := &listPlan{job: j}
 	var file SnapshotFile
-	switch {
-	case j.Snapshot == nil:
-	case j.startsWithSnapshot(commits):
+	if usesSnapshot && j.Snapshot != nil {
 		file = j.Snapshot()
-		p.kept = newSelection(file, j.Filter)
-	case j.isCheckout():
-		file = j.Snapshot()
-		p.kept = newSelection(file, Filter{}) // No filter applies to what is wanted by id.
+		p.kept = newSelection(file, filter)
 	}
-	if err = p.fill(commits); !p.kept.isSound() {
+	if err = fill(p); !p.kept.isSound() {
 		p = &listPlan{job: j}
-		err = p.fill(commits)
+		err = fill(p)
 	}
 	if err == nil && file.Used != nil && p.kept.len() > 0 {
 		file.Used()
@@ -82,18 +86,8 @@ func (p *listPlan) fill(commits []*history.Commit) error {
 	if err := p.addSnapshot(commits); err != nil {
 		return err
 	}
-	var lastRoot git.ID // the tree of the last commit that had no parent to go by
-	for _, commit := range commits {
-		olds, err := p.oldTrees(commit, lastRoot)
-		if err == nil {
-			err = p.addCommit(commit, olds)
-		}
-		if err != nil {
-			return err
-		}
-		if p.Span.IsRoot(commit) {
-			lastRoot = commit.Tree
-		}
+	if err := p.eachComparison(commits, p.addCommit); err != nil {
+		return err
 	}
 	if err := p.dropCopies(); err != nil {
 		return err
@@ -105,6 +99,24 @@ func (p *listPlan) fill(commits []*history.Commit) error {
 		}
 	}
 	return p.addTags()
+}
+
+// eachComparison has each commit added in turn, given the trees to compare it with.
+func (p *listPlan) eachComparison(commits []*history.Commit, add func(*history.Commit, [2]git.ID) error) error {
+	var lastRoot git.ID // the tree of the last commit that had no parent to go by
+	for _, commit := range commits {
+		olds, err := p.oldTrees(commit, lastRoot)
+		if err == nil {
+			err = add(commit, olds)
+		}
+		if err != nil {
+			return err
+		}
+		if p.Span.IsRoot(commit) {
+			lastRoot = commit.Tree
+		}
+	}
+	return nil
 }
 
 // heapBytes estimates what the plan holds while it is written.
@@ -226,13 +238,17 @@ func (p *listPlan) addCommit(commit *history.Commit, olds [2]git.ID) error {
 	if err != nil {
 		return err
 	}
+	return p.addChanges(changes, p.Filter)
+}
+
+func (p *listPlan) addChanges(changes []change, filter Filter) (err error) {
 	if len(p.ids)-p.snapshotLen+len(changes) > maxPlanChanges {
 		return errTooLarge
 	}
 	for _, c := range changes {
 		passes := true
 		if c.kind == git.TypeBlob {
-			if passes, err = p.passesBlob(c.id, p.Filter); err != nil {
+			if passes, err = p.passesBlob(c.id, filter); err != nil {
 				return err
 			}
 		}

@@ -47,7 +47,7 @@ func (m *marker) descend(root comparison, depth int) error {
 	for err == nil && len(m.unread) > 0 {
 		next := m.unread[len(m.unread)-1]
 		m.unread = m.unread[:len(m.unread)-1]
-		err = m.compare(next.comparison, func(t git.Type, c comparison) error { return m.visit(t, c, next.depth+1) }, nil)
+		err = m.compare(next.comparison, func(e git.TreeEntry, c comparison) error { return m.visit(e.Mode.Type(), c, next.depth+1) }, nil)
 	}
 	return err
 }

@@ -13,7 +13,9 @@
 //
 // A clone, or a fetch from far behind, takes the bytes of each [Segment] that it needs, and plans only the rest (segments.go).
 //
-// Both keep one rule for deltas: a base is either earlier in the pack, or not in
+// A sparse checkout has a listPlan of only some folders (folders.go).
+//
+// All keep one rule for deltas: a base is either earlier in the pack, or not in
 // the pack and known to be on the client. So no pack has a cycle, and none
 // makes the client store an object twice. A partial client is taken to have what passes its filter.
 package packer
@@ -46,8 +48,8 @@ type Spec struct {
 	// Tags, in order of Target, are sent if their targets are.
 	Tags   []Tag
 	Filter Filter
-	// Backfills means that the span holds ancestors of what the client has.
-	Backfills          bool
+	// Unshallow is those of the haves that cease to be shallow. The span then holds ancestors of what the client has.
+	Unshallow          []git.ID
 	Thin, OffsetDeltas bool
 }
 
@@ -91,6 +93,11 @@ type job struct {
 // Write writes the pack that spec asks for.
 func Write(ctx context.Context, w io.Writer, spec Spec) error {
 	j := &job{Spec: spec, ctx: ctx}
+	if p, err := j.sparsePlan(); err != nil {
+		return err
+	} else if p != nil {
+		return j.writePlan(w, p.plan())
+	}
 	if done, err := j.writeFromSegments(w); done || err != nil {
 		return err
 	}
@@ -109,11 +116,13 @@ type plan struct {
 	write func(*stream) error
 }
 
+func (p *listPlan) plan() plan { return plan{p.heapBytes(), p.kept.len() + len(p.ids), p.write} }
+
 func (j *job) plan() (plan, error) {
 	if j.suitsListPlan() {
 		p, err := j.listPlan()
 		if err == nil {
-			return plan{p.heapBytes(), p.kept.len() + len(p.ids), p.write}, j.sealedFailure
+			return p.plan(), j.sealedFailure
 		}
 		if !errors.Is(err, errTooLarge) {
 			return plan{}, err
@@ -135,6 +144,8 @@ func (j *job) writePlan(w io.Writer, p plan) error {
 	return writePack(j.hash(), w, p.count, p.write)
 }
 
+func (o *Spec) backfills() bool { return len(o.Unshallow) > 0 }
+
 // isFullClone reports whether the span is everything behind its wants.
 func (o *Spec) isFullClone() bool {
 	return len(o.Span.Wants) > 0 && len(o.Span.Haves)+len(o.Span.Shallow)+len(o.Span.Cut) == 0
@@ -149,7 +160,7 @@ func (j *job) suitsListPlan() bool {
 	if j.sealed != nil && slices.ContainsFunc(j.Named, func(n Named) bool { return n.Type == git.TypeTree }) {
 		return false
 	}
-	return !j.isFullClone() && !j.Backfills && f.depth == 0 &&
+	return !j.isFullClone() && !j.backfills() && f.depth == 0 &&
 		!f.omits(git.TypeCommit) && (!f.omits(git.TypeTree) || f.omits(git.TypeBlob))
 }
 

@@ -176,6 +176,18 @@ func (s *selection) choose(id git.ID) bool {
 	return i >= 0
 }
 
+// chooseAlone is choose for a tree without what is under it. No later choose may reach that tree.
+func (s *selection) chooseAlone(id git.ID) bool {
+	if s == nil {
+		return false
+	}
+	i := s.index(id)
+	if i >= 0 {
+		s.chosen.Set(place(i))
+	}
+	return i >= 0
+}
+
 func (s *selection) chooseAt(i int) {
 	if i >= s.trees {
 		if s.passesBlob(i) {

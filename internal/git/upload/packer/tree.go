@@ -42,7 +42,7 @@ func (c comparison) unchanged() bool { return c.tree == c.olds[0] || c.tree == c
 //
 // Old versions only save work. One large folder can be the old version of any number of small ones, so
 // once too much has been read again they are taken to be empty.
-func (j *job) compare(c comparison, changed func(git.Type, comparison) error, removed func(git.TreeEntry)) error {
+func (j *job) compare(c comparison, changed func(git.TreeEntry, comparison) error, removed func(git.TreeEntry)) error {
 	body, err := j.readTree(c.tree)
 	if err != nil {
 		return err
@@ -67,8 +67,8 @@ func (j *job) compare(c comparison, changed func(git.Type, comparison) error, re
 		}
 		it.Rest = it.Rest[len(raw):]
 		next := comparison{entry.ID, [2]git.ID{olds[0].seek(entry, raw), olds[1].seek(entry, raw)}}
-		if t := entry.Mode.Type(); t != git.TypeCommit && !next.unchanged() {
-			if err := changed(t, next); err != nil {
+		if entry.Mode.Type() != git.TypeCommit && !next.unchanged() {
+			if err := changed(entry, next); err != nil {
 				return err
 			}
 		}
