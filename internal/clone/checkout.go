@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"kedge.dev/kedge/internal/clone/parallel"
 	"kedge.dev/kedge/internal/clone/worktree"
@@ -26,7 +27,7 @@ func (j *job) setSparse(ctx context.Context) error {
 		return nil
 	}
 	folders := slices.DeleteFunc(slices.Clone(j.Sparse), func(folder string) bool { return folder == "." })
-	set := []string{"sparse-checkout", "set", "--cone"}
+	set := []string{"sparse-checkout", "set", "--cone", "--sparse-index"}
 	// Git takes a name such as [id] for a mistaken pattern. One with a wildcard most likely is.
 	if !strings.ContainsAny(strings.Join(folders, ""), "*?") {
 		set = append(set, "--skip-checks")
@@ -88,11 +89,10 @@ func (j *job) finishCheckout(ctx context.Context, tree *worktree.Tree, converted
 	}
 	draft := j.gitPath("index.draft")
 	if len(converted) > 0 {
-		// With the real index, Git would hash every file again, since all are as new as it is.
-		if err := cmp.Or(tree.Withdraw(ctx, converted), tree.WriteIndexOfWithdrawn(draft)); err != nil {
+		if err := cmp.Or(tree.Withdraw(ctx, converted), j.writeDraft(tree, draft)); err != nil {
 			return err
 		}
-		plain := []string{"-c", "core.sparseCheckout=false", "-c", "core.splitIndex=false", "-c", "core.fsmonitor=false"}
+		plain := []string{"-c", "core.splitIndex=false", "-c", "core.fsmonitor=false"}
 		err := j.git.with("GIT_INDEX_FILE="+draft).run(ctx, slices.Concat(plain, checkOut))
 		if err := cmp.Or(err, tree.Adopt(ctx), os.Remove(draft)); err != nil {
 			return err
@@ -102,6 +102,16 @@ func (j *job) finishCheckout(ctx context.Context, tree *worktree.Tree, converted
 		return err
 	}
 	return os.Rename(draft, j.gitPath("index"))
+}
+
+// writeDraft writes the index by which Git checks out the withdrawn files. With the real one as
+// it is, Git would hash every other file again, since all are as new as it is.
+func (j *job) writeDraft(tree *worktree.Tree, path string) error {
+	if len(j.Sparse) == 0 {
+		return tree.WriteIndexOfWithdrawn(path)
+	}
+	// Only a sparse checkout keeps Git from reading the skipped folders, and Git then decides what it skips.
+	return cmp.Or(tree.WriteIndex(path), os.Chtimes(path, time.Time{}, time.Now().Add(time.Hour)))
 }
 
 // runAfterCheckout runs the steps whose failure leaves the clone in place, as in Git.

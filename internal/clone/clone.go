@@ -27,7 +27,7 @@ type Options struct {
 	Depth    int
 	// Branch may be a tag. Revision is a commit's id or any ref. At most one is set.
 	Branch, Revision string
-	// Sparse is the folders to check out, with the files above them.
+	// Sparse is the folders to check out, with the files above them. It makes a partial clone, if the server can.
 	Sparse                    []string
 	NoTags, RecurseSubmodules bool
 	Quiet, Progress           bool
@@ -141,6 +141,7 @@ func (j *job) runGitClone(ctx context.Context, undo func() error) error {
 		{j.Branch != "", "--branch=" + j.Branch},
 		{j.Revision != "", "--revision=" + j.Revision},
 		{len(j.Sparse) > 0, "--sparse"},
+		{len(j.Sparse) > 0, "--filter=" + noBlobs},
 		{j.NoTags, "--no-tags"},
 		{j.RecurseSubmodules, "--recurse-submodules"},
 		{j.Quiet, "--quiet"},

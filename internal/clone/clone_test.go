@@ -12,6 +12,7 @@ import (
 
 	"kedge.dev/kedge/internal/clone"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/cone"
 	"kedge.dev/kedge/internal/git/gittest"
 )
 
@@ -177,6 +178,14 @@ func TestSubmodules(t *testing.T) {
 	if dir, _ := r.compare(clone.Options{Depth: 1, RecurseSubmodules: true}); r.git(dir+"/lib/inner", "ls-files") != "inner\n" {
 		t.Error("the submodule is not checked out")
 	}
+	r.origin.Git("submodule", "add", "-q", inner.url, "other/deep/inner")
+	r.origin.Commit(nil)
+	r.serveFilters(true, asItIs)
+	r.filter = cone.Filter([]string{"lib"})
+	r.compare(clone.Options{Depth: 1, Sparse: []string{"lib"}})
+	if dir, stderr, err := r.clone(t.Context(), clone.Options{Depth: 1, Sparse: []string{"lib"}, RecurseSubmodules: true}); err != nil || r.git(dir+"/lib/inner", "ls-files") != "inner\n" {
+		t.Errorf("the sparse clone's submodule is not checked out: %v: %s", err, stderr)
+	}
 }
 
 func TestLFS(t *testing.T) {
@@ -193,6 +202,14 @@ func TestLFS(t *testing.T) {
 	if content, _ := os.ReadFile(dir + "/b/c.bin"); string(content) != "larger" || !strings.Contains(r.git(dir, "show", "HEAD:a.bin"), "sha256") {
 		t.Errorf("the file has %q", content)
 	}
+	r.origin.Commit(map[string]string{"e/f/g.bin": "outside"})
+	fetches := r.serveFilters(true, asItIs)
+	o := clone.Options{Depth: 1, Sparse: []string{"b"}}
+	if _, stderr, err := r.clone(t.Context(), o); err != nil || fetches.Load() > 2 { // LFS's hook expands the index.
+		t.Errorf("a sparse clone made %d fetches: %v: %s", fetches.Load(), err, stderr)
+	}
+	r.filter = cone.Filter(o.Sparse)
+	r.compare(o)
 }
 
 func TestOddTreesAreLeftToGit(t *testing.T) {
@@ -219,7 +236,7 @@ func TestOtherServers(t *testing.T) {
 	r := newRig(t)
 	r.origin.Commit(map[string]string{"a/b": "text", "c/d": "text"})
 	r.compare(clone.Options{URL: "file://" + r.origin.Dir, Depth: 1})
-	if dir, _, err := r.clone(t.Context(), clone.Options{URL: r.origin.Dir, Sparse: []string{"a"}}); err != nil || r.git(dir, "ls-files", "-t") != "H a/b\nS c/d\n" {
+	if dir, _, err := r.clone(t.Context(), clone.Options{URL: r.origin.Dir, Sparse: []string{"a"}}); err != nil || r.git(dir, "ls-files", "-t", "--sparse") != "H a/b\nS c/\n" {
 		t.Errorf("a sparse clone of a folder gave the error %v", err)
 	}
 	r.write(".gitconfig", fmt.Sprintf("[url %q]\ninsteadOf = short:\n", r.url))

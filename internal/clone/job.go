@@ -22,6 +22,8 @@ type job struct {
 	config config
 	// origin is the name of the remote.
 	origin string
+	// filter is that of a partial clone, or empty.
+	filter string
 	// commit is what has been checked out, or zero.
 	commit git.ID
 }
@@ -53,6 +55,9 @@ func (j *job) clone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if j.filter, err = j.chooseFilter(ctx, r); err != nil {
+		return err
+	}
 	g, inner := errgroup.WithContext(ctx)
 	g.Go(func() error { return j.configure(inner, p) })
 	if len(p.wants()) == 0 {
@@ -64,7 +69,7 @@ func (j *job) clone(ctx context.Context) error {
 		return cmp.Or(g.Wait(), err)
 	}
 	defer tree.Close()
-	objects, shallow, err := j.download(ctx, r, p, tree)
+	objects, shallow, err := j.download(ctx, r, p.wants(), j.Depth, j.fetchFlags(), tree)
 	if err != nil {
 		_ = g.Wait() // The download's error matters more.
 		return err
@@ -73,7 +78,9 @@ func (j *job) clone(ctx context.Context) error {
 	var converted []string
 	g.Go(func() error { return objects.Install(inner) })
 	g.Go(func() (err error) {
-		converted, err = j.findConverted(inner, tree.Paths())
+		if err = j.downloadMissing(inner, r, objects, tree); err == nil {
+			converted, err = j.findConverted(inner, tree.Paths())
+		}
 		return err
 	})
 	if err := g.Wait(); err != nil {
@@ -125,16 +132,11 @@ func (j *job) initialBranch() string {
 }
 
 // download returns a pack that has been checked, which the caller must Close.
-func (j *job) download(ctx context.Context, r *remote, p plan, tree *worktree.Tree) (*indexpack.Pack, map[git.ID]bool, error) {
-	var flags []string
-	if j.Depth > 0 && j.Revision == "" {
-		flags = append(flags, "include-tag")
-	}
+func (j *job) download(ctx context.Context, r *remote, wants []git.ID, depth int, flags []string, tree *worktree.Tree) (*indexpack.Pack, map[git.ID]bool, error) {
 	if !j.Progress {
 		flags = append(flags, "no-progress")
 	}
-	wants := p.wants()
-	shallow, err := r.fetch(wants, j.Depth, flags)
+	shallow, err := r.fetch(wants, depth, flags)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -144,7 +146,9 @@ func (j *job) download(ctx context.Context, r *remote, p plan, tree *worktree.Tr
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return nil, nil, err
 	}
-	objects, err := indexpack.New(dir, indexpack.Options{Hash: r.hash, Wants: wants, Shallow: shallow, Listener: tree, Progress: meter.update})
+	objects, err := indexpack.New(dir, indexpack.Options{
+		Hash: r.hash, Wants: wants, Shallow: shallow, Promised: j.promised(), Listener: tree, Progress: meter.update,
+	})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -153,4 +157,15 @@ func (j *job) download(ctx context.Context, r *remote, p plan, tree *worktree.Tr
 		return nil, nil, err
 	}
 	return objects, shallow, nil
+}
+
+// fetchFlags returns those of the clone's first pack.
+func (j *job) fetchFlags() (flags []string) {
+	if j.Depth > 0 && j.Revision == "" {
+		flags = append(flags, "include-tag")
+	}
+	if j.filter != "" {
+		flags = append(flags, "filter "+j.filter)
+	}
+	return flags
 }

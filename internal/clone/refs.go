@@ -25,6 +25,15 @@ func (j *job) localName(name string) string {
 func (j *job) configure(ctx context.Context, p plan) error {
 	var commands [][]string
 	set := func(name, value string) { commands = append(commands, []string{"config", "--", name, value}) }
+	if j.filter != "" {
+		set("core.repositoryformatversion", "1")
+		set("remote."+j.origin+".promisor", "true")
+		set("remote."+j.origin+".partialclonefilter", j.filter)
+	}
+	if j.leavesOutTrees() {
+		// Unlike the remote's own settings, this outlasts git remote remove. Git then fails where it would drop unread folders from its index.
+		set("extensions.partialclone", j.origin)
+	}
 	if j.NoTags {
 		set("remote."+j.origin+".tagOpt", "--no-tags")
 	}

@@ -141,6 +141,14 @@ func (r *remote) readSection(use func(line string) error) (pktline.Kind, error) 
 	}
 }
 
+// endAnswer must come between an answer's last packet and the next request.
+func (r *remote) endAnswer() error {
+	if _, err := r.answers.Discard(len(responseEnd)); err != nil {
+		return errHungUp
+	}
+	return nil
+}
+
 // A listing is the refs that the server has shown.
 type listing struct {
 	refs []git.Ref
@@ -163,8 +171,8 @@ func (r *remote) list(prefixes []string) (l listing, err error) {
 	if _, err := r.readSection(func(line string) error { return l.add(r.hash, line) }); err != nil {
 		return l, err
 	}
-	if _, err := r.answers.Discard(len(responseEnd)); err != nil {
-		return l, errHungUp
+	if err := r.endAnswer(); err != nil {
+		return l, err
 	}
 	if !slices.Contains(prefixes, "HEAD") { // A server may list more than it is asked for.
 		l.head, l.headTarget = git.ID{}, ""

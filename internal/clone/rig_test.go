@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/clone"
+	"kedge.dev/kedge/internal/git/cone"
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/hashtest"
 )
@@ -36,6 +37,8 @@ type rig struct {
 	url    string
 	home   string
 	env    []string
+	// filter is the one that a sparse clone should choose.
+	filter string
 	// front, unless nil, stands before the server.
 	front func(w http.ResponseWriter, r *http.Request, server http.Handler)
 }
@@ -74,10 +77,14 @@ func (r *rig) write(name, content string) {
 	}
 }
 
-func (r *rig) try(dir string, args ...string) (string, error) {
+func (r *rig) command(dir string, args ...string) *exec.Cmd {
 	command := exec.Command("git", args...)
 	command.Dir, command.Env = dir, r.env
-	out, err := command.CombinedOutput()
+	return command
+}
+
+func (r *rig) try(dir string, args ...string) (string, error) {
+	out, err := r.command(dir, args...).CombinedOutput()
 	return string(out), err
 }
 
@@ -119,9 +126,15 @@ func (r *rig) stockClone(o clone.Options) string {
 			args = append(args, flag)
 		}
 	}
+	if o.Sparse != nil && r.filter != "" {
+		args = append(args, "--filter="+r.filter)
+	}
 	r.git(r.home, args...)
+	if strings.HasPrefix(r.filter, cone.FilterPrefix) {
+		r.git(dir, "config", "extensions.partialClone", "origin")
+	}
 	if o.Sparse != nil {
-		r.git(dir, append([]string{"sparse-checkout", "set", "--cone", "--skip-checks"}, o.Sparse...)...)
+		r.git(dir, append([]string{"sparse-checkout", "set", "--cone", "--sparse-index", "--skip-checks"}, o.Sparse...)...)
 		r.git(dir, "read-tree", "--reset", "-u", "HEAD")
 	}
 	return dir
@@ -158,15 +171,15 @@ func (r *rig) compare(o clone.Options) (dir, stderr string) {
 func (r *rig) describe(dir string) (facts []string) {
 	for _, command := range []string{
 		"for-each-ref --format=%(refname)=%(objectname)=%(*objectname)=%(symref)", "symbolic-ref -q HEAD", "rev-parse HEAD", "config --local --list",
-		"ls-files --stage -t", "log --walk-reflogs --all --format=%gD=%gs", "cat-file --batch-all-objects --batch-check",
+		"ls-files --sparse --stage", "ls-files --stage -t", "log --walk-reflogs --all --format=%gD=%gs", "cat-file --batch-all-objects --batch-check",
 	} {
-		out, _ := r.try(dir, strings.Fields(command)...) // Some fail for an unborn or detached HEAD.
-		lines := slices.Collect(strings.Lines(out))
+		out, _ := r.command(dir, strings.Fields(command)...).Output() // Some fail for an unborn or detached HEAD.
+		lines := slices.Collect(strings.Lines(string(out)))
 		if strings.HasPrefix(command, "log") {
 			slices.Sort(lines) // Git merges the reflogs by the second. Each line has its ref and its place in that one.
 		}
 		for _, line := range lines {
-			facts = append(facts, fmt.Sprintf("%s: %q", strings.Fields(command)[0], line))
+			facts = append(facts, fmt.Sprintf("%s: %q", command[:min(len(command), 17)], line))
 		}
 	}
 	filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {

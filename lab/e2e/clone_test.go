@@ -3,10 +3,24 @@ package e2e
 import (
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
+
+func kedgeClone(t *testing.T, c *cluster, args ...string) *repo {
+	t.Helper()
+	r := c.Init(t)
+	r.Dir = t.TempDir()
+	command := exec.Command(testcluster.Program(t), append(append([]string{"clone"}, args...), r.Dir)...)
+	command.Env = append(r.Env, "PATH="+os.Getenv("PATH"), "GIT_CONFIG_NOSYSTEM=1")
+	if out, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return r
+}
 
 func TestKedgeCloneThroughAnotherServer(t *testing.T) {
 	t.Parallel()
@@ -16,17 +30,58 @@ func TestKedgeCloneThroughAnotherServer(t *testing.T) {
 	origin.Git("push", "-q", "--mirror", c.Servers[0].Remote("acme/app"))
 	for _, flags := range [][]string{nil, {"--depth=1"}, {"--depth=3", "--branch=side"}} {
 		flags = append(flags, c.Servers[1].Remote("acme/app"))
-		stock, ours := c.Clone(t, flags...), c.Init(t)
-		ours.Dir = t.TempDir()
-		command := exec.Command(testcluster.Program(t), append(append([]string{"clone"}, flags...), ours.Dir)...)
-		command.Env = append(ours.Env, "PATH="+os.Getenv("PATH"), "GIT_CONFIG_NOSYSTEM=1")
-		if out, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
+		stock, ours := c.Clone(t, flags...), kedgeClone(t, c, flags...)
 		for _, fact := range [][]string{{"show-ref", "--head"}, {"ls-files", "--stage"}, {"status", "-sb"}, {"rev-list", "--all"}, {"fsck"}} {
 			if got, want := ours.Git(fact...), stock.Git(fact...); got != want {
 				t.Errorf("git %s gives %q, and in Git's clone %q", fact[0], got, want)
 			}
 		}
 	}
+}
+
+func TestSparseJobIsBoundByPurgesAndItsToken(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	remote := c.Servers[0].Remote("acme/app")
+	origin := seed(t, c, remote, files{"web/page": "1", "lib/deep/code": "2", "ops/deep/er/env": "3"})
+	clean := origin.Git("rev-parse", "HEAD")
+	origin.Commit(files{"ops/deep/er/env": noise(200)})
+	origin.Git("push", remote, "main")
+	token := c.Mint(auth.Grant{Subject: "job", Repos: []string{"acme/app"}, Access: auth.Write, View: "job"})
+	clone := func() *repo {
+		return kedgeClone(t, c, "--depth=1", "--sparse=web", testcluster.WithToken(c.Servers[1].Remote("acme/app"), token))
+	}
+	has := func(r *repo, rev string) bool {
+		return strings.Contains(r.Git("cat-file", "--batch-all-objects", "--batch-check"), origin.Git("rev-parse", rev))
+	}
+	leaked := clone()
+
+	origin.Git("reset", "--hard", clean)
+	origin.Git("push", "--force", remote, "main")
+	administer(t, c, "repo", "purge", "acme/app", origin.Git("rev-parse", "HEAD@{1}:ops/deep/er/env"))
+	leaked.Git("ls-tree", "-r", "HEAD:lib")
+	leaked.Fails("not our ref", "ls-files")
+	if has(leaked, "HEAD@{1}:ops/deep") {
+		t.Error("a tree that led to the purged file was sent")
+	}
+
+	job, idle := clone(), clone()
+	origin.Commit(files{"web/page": "4", "lib/deep/code": "5"})
+	origin.Git("push", remote, "main")
+	job.Git("pull", "--ff-only")
+	job.Commit(files{"web/new": "6"})
+	job.Git("push", "origin", "HEAD:refs/heads/job/1")
+	if has(job, "main:ops/deep") || has(job, "main:lib/deep/code") {
+		t.Error("the job has more than it needs")
+	}
+	job.Git("sparse-checkout", "add", "lib")
+	job.Commit(files{"lib/deep/new": "7"})
+	job.Git("push", "origin", "HEAD:refs/heads/job/1")
+	origin.Commit(files{"web/new": "6", "lib/deep/new": "7"})
+	origin.Git("fetch", remote, "job/1")
+	if differences := origin.Git("diff", "HEAD", "FETCH_HEAD"); differences != "" {
+		t.Errorf("the job pushed other files: %s", differences)
+	}
+
+	administer(t, c, "token", "revoke", token)
+	idle.Fails("could not fetch", "ls-files")
 }

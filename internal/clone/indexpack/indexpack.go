@@ -10,7 +10,6 @@ package indexpack
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -44,8 +43,10 @@ type Listener interface {
 type Options struct {
 	Hash git.Hash
 	// Wants must be in the pack, with all that any of its objects names, except the parents of Shallow commits.
-	Wants    []git.ID
-	Shallow  map[git.ID]bool
+	Wants   []git.ID
+	Shallow map[git.ID]bool
+	// Promised, for a partial clone, is the types of which the pack may lack objects that it names.
+	Promised []git.Type
 	Listener Listener
 	// Progress is called after each round.
 	Progress func(objects, allObjects int, bytes int64)
@@ -132,9 +133,11 @@ func (p *Pack) Receive(ctx context.Context, r io.Reader) error {
 		return errors.New("the pack is damaged: its checksum does not match")
 	}
 	for _, id := range p.options.Wants {
-		err = cmp.Or(err, p.table.need(id, anyType))
+		if p.table.find(id) == 0 {
+			return errNotSent(id)
+		}
 	}
-	return cmp.Or(err, p.table.checkComplete(ctx))
+	return p.table.checkComplete(ctx, p.options.Promised)
 }
 
 func (p *Pack) resolveRound(ctx context.Context, r roots) error {

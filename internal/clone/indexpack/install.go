@@ -27,6 +27,11 @@ func (p *Pack) Install(ctx context.Context) error {
 		return err
 	}
 	name := filepath.Join(dir, fmt.Sprintf("pack-%x", trailer))
+	if len(p.options.Promised) > 0 {
+		if err := os.WriteFile(name+".promisor", nil, 0o666); err != nil {
+			return err
+		}
+	}
 	if err := os.Rename(p.spool.file.Name(), name+".pack"); err != nil {
 		return err
 	}

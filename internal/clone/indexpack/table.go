@@ -3,13 +3,14 @@ package indexpack
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"kedge.dev/kedge/internal/clone/parallel"
 	"kedge.dev/kedge/internal/git"
 )
 
-// anyType is the type of an object that only a ref or a delta has named so far.
+// anyType is the type of an object that only a delta has named so far.
 const anyType git.Type = 0
 
 // A table has each id that has been hashed or named, by its first byte. The pack is connected if all have been hashed.
@@ -90,13 +91,22 @@ func (t *table) shards() (all []*shard) {
 }
 
 // checkComplete also finds any delta that is unresolved, since its chain ends in an id without an entry.
-func (t *table) checkComplete(ctx context.Context) error {
+// It drops the ids that are only promised.
+func (t *table) checkComplete(ctx context.Context, promised []git.Type) error {
 	return parallel.Each(ctx, t.shards(), func(s *shard) error {
 		for id, slot := range s.slots {
-			if slot.entry == 0 {
-				return fmt.Errorf("the server did not send object %s, which the clone needs", id)
+			if slot.entry != 0 {
+				continue
 			}
+			if slot.waiting != 0 || !slices.Contains(promised, slot.kind) {
+				return errNotSent(id)
+			}
+			delete(s.slots, id)
 		}
 		return nil
 	})
+}
+
+func errNotSent(id git.ID) error {
+	return fmt.Errorf("the server did not send object %s, which the clone needs", id)
 }

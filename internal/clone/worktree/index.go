@@ -39,7 +39,7 @@ func (t *Tree) WriteIndex(path string) error {
 	return t.writeIndex(path, func(f *item) bool { return f.state == skipped })
 }
 
-// WriteIndexOfWithdrawn writes an index that has Git skip every file but the withdrawn ones.
+// WriteIndexOfWithdrawn writes an index that has Git skip every file but the withdrawn ones, if it heeds no sparse checkout.
 func (t *Tree) WriteIndexOfWithdrawn(path string) error {
 	return t.writeIndex(path, func(f *item) bool { return f.state != withdrawn })
 }
@@ -62,6 +62,9 @@ func (t *Tree) writeIndex(path string, skips func(*item) bool) error {
 	if trees, _, ok := t.root.appendTrees(nil); ok {
 		write(be.AppendUint32([]byte("TREE"), uint32(len(trees))))
 		write(trees)
+	}
+	if len(t.options.Sparse) > 0 {
+		write(be.AppendUint32([]byte("sdir"), 0))
 	}
 	if err = out.Flush(); err == nil {
 		_, err = file.Write(sum.Sum(nil))
@@ -92,7 +95,10 @@ func (f *item) appendEntry(empty []byte, skip bool) []byte {
 // It fails if a folder has no files, since the index cannot hold that.
 func (f *item) appendTrees(dst []byte) (_ []byte, files int, ok bool) {
 	var below []byte
-	folders := 0
+	path, folders := f.path, 0
+	if f.state == skipped { // It is an entry of the index itself.
+		path, files = strings.TrimSuffix(path, "/"), 1
+	}
 	for i := range f.children {
 		child, count := &f.children[i], 1
 		if child.mode == git.ModeTree {
@@ -103,6 +109,6 @@ func (f *item) appendTrees(dst []byte) (_ []byte, files int, ok bool) {
 		}
 		files += count
 	}
-	dst = fmt.Appendf(dst, "%s\x00%d %d\n", f.path[strings.LastIndexByte(f.path, '/')+1:], files, folders)
+	dst = fmt.Appendf(dst, "%s\x00%d %d\n", path[strings.LastIndexByte(path, '/')+1:], files, folders)
 	return append(append(dst, f.id.Bytes()...), below...), files, files > 0
 }

@@ -9,12 +9,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 
 	"kedge.dev/kedge/internal/clone/indexpack"
 	"kedge.dev/kedge/internal/clone/parallel"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/cone"
 )
 
 const (
@@ -29,7 +31,7 @@ const (
 type Options struct {
 	// Commit may also be a tag of one.
 	Commit git.ID
-	// Sparse, unless empty, is the folders of a sparse checkout in cone mode, as clean paths.
+	// Sparse, unless empty, is the folders of a sparse checkout in cone mode, as clean paths. The index is then sparse too.
 	Sparse []string
 	// LeaveToGit makes the tree check its paths, and write nothing.
 	LeaveToGit bool
@@ -50,7 +52,7 @@ type Tree struct {
 	// collision is a file whose name the file system had given to another.
 	collision atomic.Pointer[item]
 
-	// These are set once all is listed. Files is in the order of Git's index, and has links and submodules too.
+	// These are set once all is listed. Files is in the order of Git's index, and has links, submodules and skipped folders too.
 	isListed bool
 	files    []*item
 	byBlob   map[git.ID]*item
@@ -61,6 +63,8 @@ type item struct {
 	path string
 	id   git.ID
 	mode git.Mode
+	// part is what is checked out of a folder.
+	part *cone.Cone
 	// children is a folder's entries, and sameBlob the next file with this one's content.
 	children []item
 	sameBlob *item
@@ -72,10 +76,13 @@ type state uint8
 
 const (
 	wanted  state = iota
-	skipped       // it is outside the sparse checkout
+	skipped       // it is a folder outside the sparse checkout: its path ends in a slash, and it is not read
+	bare          // it is a folder with no file to check out
 	written
 	withdrawn // Git is to write it
 )
+
+func (f *item) isListedFolder() bool { return f.part != nil }
 
 // Commit returns the commit that is checked out, once it has arrived.
 func (t *Tree) Commit() git.ID { return t.commit }
@@ -127,7 +134,10 @@ func (t *Tree) findRoot(objects *indexpack.Pack) error {
 		if kind == git.TypeCommit {
 			commit, _ := git.ParseCommit(body)
 			t.commit = id
-			t.root = &item{id: commit.Tree, mode: git.ModeTree}
+			t.root = &item{id: commit.Tree, mode: git.ModeTree, part: cone.Whole()}
+			if len(t.options.Sparse) > 0 {
+				t.root.part = cone.New(t.options.Sparse)
+			}
 			t.unread = []*item{t.root}
 			break
 		}
@@ -160,7 +170,7 @@ func (t *Tree) list(ctx context.Context, objects *indexpack.Pack) error {
 func foldersIn(level []*item) (next []*item) {
 	for _, folder := range level {
 		for i := range folder.children {
-			if child := &folder.children[i]; child.mode == git.ModeTree {
+			if child := &folder.children[i]; child.isListedFolder() {
 				next = append(next, child)
 			}
 		}
@@ -188,9 +198,11 @@ func (t *Tree) listFolder(folder *item, objects *indexpack.Pack) error {
 	}
 	folder.children = make([]item, 0, count)
 	for it := git.IterTree(folder.id.Hash(), body); it.Next(); {
-		child := item{path: prefix + string(it.Entry.Name), id: it.Entry.ID, mode: it.Entry.Mode.Canonical(), state: folder.state}
-		if child.mode == git.ModeTree && !t.isInCone(child.path) {
-			child.state = skipped
+		child := item{path: prefix + string(it.Entry.Name), id: it.Entry.ID, mode: it.Entry.Mode.Canonical()}
+		if child.mode == git.ModeTree {
+			if child.part = folder.part.Child(it.Entry.Name); child.part == nil {
+				child.path, child.state = child.path+"/", skipped
+			}
 		}
 		if child.mode == git.ModeSymlink && string(it.Entry.Name) == git.Gitattributes.String() {
 			t.isOdd.Store(true) // Git reads it in the index, and not on the disk.
@@ -200,12 +212,29 @@ func (t *Tree) listFolder(folder *item, objects *indexpack.Pack) error {
 	return nil
 }
 
-// isInCone reports whether the files of a folder are checked out: it lies above, at or under one of the sparse folders.
-func (t *Tree) isInCone(folder string) bool {
-	for _, chosen := range t.options.Sparse {
-		if strings.HasPrefix(folder+"/", chosen+"/") || strings.HasPrefix(chosen, folder+"/") {
-			return true
+// MissingBlobs returns those of the checkout that a partial clone's pack has not brought, each once. It fails if that
+// lacks a tree which the index needs.
+func (t *Tree) MissingBlobs(objects *indexpack.Pack) (missing []git.ID, err error) {
+	if t.root == nil {
+		return nil, nil
+	}
+	lacking := t.unread
+	for level := []*item{t.root}; len(level) > 0; level = foldersIn(level) {
+		for _, folder := range level {
+			for i := range folder.children {
+				switch f := &folder.children[i]; {
+				case f.mode == git.ModeGitlink || objects.Type(f.id) != 0:
+				case f.mode == git.ModeTree:
+					lacking = append(lacking, f)
+				default:
+					missing = append(missing, f.id)
+				}
+			}
 		}
 	}
-	return len(t.options.Sparse) == 0
+	if len(lacking) > 0 {
+		return nil, fmt.Errorf("the server did not send the folder %q, which the clone needs", "/"+lacking[0].path)
+	}
+	slices.SortFunc(missing, git.ID.Compare)
+	return slices.Compact(missing), nil
 }

@@ -55,10 +55,10 @@ func (t *Tree) begin(ctx context.Context, objects *indexpack.Pack) error {
 
 // gather lists the files under a folder. Git makes no folder that would have none to check out.
 func (t *Tree) gather(folder *item) {
-	folder.state = skipped
+	folder.state = bare
 	for i := range folder.children {
 		child := &folder.children[i]
-		if child.mode == git.ModeTree {
+		if child.isListedFolder() {
 			t.gather(child)
 		} else {
 			t.files = append(t.files, child)
@@ -71,7 +71,7 @@ func (t *Tree) gather(folder *item) {
 
 // makeFolder runs before any file or link is made. So whatever has the name already is a folder, in another case.
 func (t *Tree) makeFolder(folder *item) error {
-	if folder.state == skipped {
+	if folder.state == bare {
 		return nil
 	}
 	err := retry(func() error { return unix.Mkdirat(t.dirFD, folder.path, 0o777) })
@@ -87,7 +87,9 @@ func (t *Tree) makeFolder(folder *item) error {
 // BlobArrived writes the files that have a blob as their content.
 func (t *Tree) BlobArrived(id git.ID, content indexpack.Content) (err error) {
 	for f := t.byBlob[id]; f != nil && err == nil; f = f.sameBlob {
-		err = t.write(f, content)
+		if f.state == wanted { // A second pack may repeat a blob.
+			err = t.write(f, content)
+		}
 	}
 	return err
 }
