@@ -15,7 +15,7 @@ type cloneCommand struct {
 	Depth             int      `placeholder:"N" help:"Get only the last N commits of one branch."`
 	Branch            string   `short:"b" xor:"what" placeholder:"NAME" help:"Check out this branch or tag."`
 	Revision          string   `xor:"what" placeholder:"ID|REF" help:"Get only this commit and its history, and check it out on no branch."`
-	Sparse            []string `sep:"none" placeholder:"FOLDER" help:"Check out only this folder, and the files above it. Repeat it for more."`
+	Sparse            []string `sep:"none" placeholder:"FOLDER" help:"Download and check out only this folder, and the files above it. Repeat it for more."`
 	NoTags            bool     `help:"Get no tags, now or in later fetches."`
 	RecurseSubmodules bool     `help:"Clone the submodules too."`
 	Quiet             bool     `short:"q" help:"Print only warnings and errors."`

@@ -67,17 +67,18 @@ func TestSparseJobIsBoundByPurgesAndItsToken(t *testing.T) {
 	job, idle := clone(), clone()
 	origin.Commit(files{"web/page": "4", "lib/deep/code": "5"})
 	origin.Git("push", remote, "main")
-	job.Git("pull", "--ff-only")
 	job.Commit(files{"web/new": "6"})
 	job.Git("push", "origin", "HEAD:refs/heads/job/1")
+	job.Git("fetch")
+	job.Git("checkout", "origin/main")
 	if has(job, "main:ops/deep") || has(job, "main:lib/deep/code") {
 		t.Error("the job has more than it needs")
 	}
 	job.Git("sparse-checkout", "add", "lib")
 	job.Commit(files{"lib/deep/new": "7"})
-	job.Git("push", "origin", "HEAD:refs/heads/job/1")
-	origin.Commit(files{"web/new": "6", "lib/deep/new": "7"})
-	origin.Git("fetch", remote, "job/1")
+	job.Git("push", "origin", "HEAD:refs/heads/job/2")
+	origin.Commit(files{"lib/deep/new": "7"})
+	origin.Git("fetch", remote, "job/2")
 	if differences := origin.Git("diff", "HEAD", "FETCH_HEAD"); differences != "" {
 		t.Errorf("the job pushed other files: %s", differences)
 	}
