@@ -178,6 +178,9 @@ func (r *rig) describe(dir string) (facts []string) {
 		if strings.HasPrefix(command, "log") {
 			slices.Sort(lines) // Git merges the reflogs by the second. Each line has its ref and its place in that one.
 		}
+		if strings.HasPrefix(command, "config") {
+			slices.Sort(lines) // Git makes a repository of SHA-256 in two steps.
+		}
 		for _, line := range lines {
 			facts = append(facts, fmt.Sprintf("%s: %q", command[:min(len(command), 17)], line))
 		}
