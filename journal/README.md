@@ -195,6 +195,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The console's live pages poll, and every list says where it ends](decisions/console-tells.md)
 1. [The console renders hostile text on a leash, and keeps no history](decisions/console.md)
 1. [Patches have Git's hunks](decisions/diffs.md)
+1. [A sparse checkout downloads its folders, and the rim around them](decisions/folder-filter.md)
 1. [Forks hold their parent's files, and then look again](decisions/forks.md)
 1. [Grep shows the matcher only the lines that have a clue](decisions/grep.md)
 1. [Idempotency keys are part of the log's state](decisions/idempotency.md)
@@ -412,6 +413,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [On a store that holds writes, forks and changes of limits are refused one at a time](bugs/open/full-store-queues-forks.md) (partly fixed)
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
+1. [Git drops folders from a sparse index if it may not fetch their trees](bugs/open/git-drops-folders-that-it-may-not-fetch.md)
 1. [Git loses its position when its connection ends](bugs/open/git-loses-its-position.md)
 1. [Where the two hashes meet, a few things take a second step](bugs/open/hashes-meet-roughly.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
