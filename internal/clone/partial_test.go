@@ -100,7 +100,8 @@ func TestSparseClonesArePartial(t *testing.T) {
 				"in/.gitattributes": "*.up filter=upper\n", "in/side/a.up": "text\n", "in/side/plain": "text\n", "in/beside/deep/er/file": "1", "out/deep/er/file": "2",
 			})
 			o := clone.Options{Depth: c.depth, Sparse: []string{"in/side", "a", "c/b"}, NoTags: true}
-			if r.filter = "blob:none"; c.isKedge && c.depth > 0 {
+			r.filter = "blob:none"
+			if c.isKedge && c.depth > 0 {
 				r.filter = cone.Filter(o.Sparse)
 			}
 			fetches := r.serveFilters(c.isKedge, asItIs)
@@ -108,7 +109,8 @@ func TestSparseClonesArePartial(t *testing.T) {
 			if err != nil || stderr != fmt.Sprintf("Cloning into '%s'...\n", dir) {
 				t.Fatalf("%v: %s", err, stderr)
 			}
-			if r.git(dir, "status"); fetches.Load() != c.fetches {
+			r.git(dir, "status")
+			if fetches.Load() != c.fetches {
 				t.Errorf("the clone and git status made %d fetches, want %d", fetches.Load(), c.fetches)
 			}
 			r.compare(o)
