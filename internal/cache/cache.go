@@ -2,8 +2,8 @@
 // package blocks fills it. Start reading at [File].
 //
 // Each stored file is one sparse local file, mapped into memory, with whichever of its blocks have been
-// put there. When the limit is reached, blocks are evicted one by one (tier.go). What the disk
-// refuses goes to a small tier in memory, so a full or broken disk only costs time.
+// put there. When they or the scratch files beside them need room (room.go), blocks are evicted one by one (tier.go).
+// What the disk refuses goes to a small tier in memory, so a full or broken disk only costs time.
 //
 // The disk is disposable. Nothing is synced and there is no record of what is there: a block that an earlier
 // run left is used if it matches its hash, or the checksum of bytes that did (checksums.go). An idle cache runs no goroutine.
@@ -19,9 +19,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 // defaultMemoryBytes is the size of the tier in memory, unless [Cache.Share] says otherwise.
@@ -39,7 +39,14 @@ type Cache struct {
 	folder       *folder
 	checksums    checksums
 	keepFile     keepFile
+	probe        probe
 	disk, memory tier
+	temp         *scratch.Folder
+	// freeBytes is the folder's, except in tests.
+	freeBytes func() int64
+	// limitBytes and limitFiles are the operator's bounds.
+	limitBytes, limitFiles int64
+	openFiles              atomic.Int64
 	// now counts the calls of Tick.
 	now    atomic.Uint32
 	closed atomic.Bool
@@ -59,8 +66,8 @@ type Cache struct {
 	overflowed [2][]*slot
 }
 
-// Open takes sole use of dir, creating it if need be. Its files will take at
-// most limitBytes, temporary ones aside. Zero means no limit.
+// Open takes sole use of dir, creating it if need be. Its blocks will take at most
+// limitBytes, unless that is zero, and never all of the disk. See [Cache.Capacity].
 func Open(dir string, limitBytes int64) (*Cache, error) {
 	if limitBytes == 0 {
 		limitBytes = math.MaxInt64
@@ -69,10 +76,11 @@ func Open(dir string, limitBytes int64) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open cache: %w", err)
 	}
-	c := &Cache{folder: folder, files: map[name]*File{}, keeps: map[name][]*keep{}, heirs: map[*File]bool{}}
+	c := &Cache{folder: folder, freeBytes: folder.freeBytes, files: map[name]*File{}, keeps: map[name][]*keep{}, heirs: map[*File]bool{}}
 	c.checksums.path = filepath.Join(folder.filesDir, checksumsFile)
 	c.checksums.slots = uint64(min(limitBytes/bytesPerSlot+1, maxSlots))
-	c.disk.limitBytes = limitBytes
+	c.limitBytes, c.limitFiles = limitBytes, maxOpenFiles
+	c.temp = scratch.Watch(folder.tempDir, c.fit)
 	for _, l := range found {
 		c.disk.add(l.usedBytes)
 	}
@@ -84,11 +92,11 @@ func Open(dir string, limitBytes int64) (*Cache, error) {
 }
 
 // Share keeps the cache to its part of a server, and must come before any other use. OthersBytes
-// returns how much of the limit on the disk is for other files just now.
+// returns how much of the capacity is for other files just now. It is asked before each write to a scratch file.
 func (c *Cache) Share(memoryBytes int64, othersBytes func() int64) {
-	c.memory.limitBytes = memoryBytes
+	c.memory.limitBytes.Store(memoryBytes)
 	c.disk.othersBytes = othersBytes
-	c.reserveDisk(0)
+	c.fit()
 }
 
 // Close gives up the folder, leaving every file in it for the next run. Files
@@ -96,34 +104,14 @@ func (c *Cache) Share(memoryBytes int64, othersBytes func() int64) {
 func (c *Cache) Close() error {
 	c.saveKeeps()
 	c.closed.Store(true)
+	c.temp.Close()
 	c.expire(math.MaxUint32)
 	c.checksums.tick(checksumTicks)
 	return c.folder.close()
 }
 
-// Usage returns the bytes on disk.
-func (c *Cache) Usage() int64 { return c.disk.used() }
-
-// PinnedUsage returns those of them that cannot be evicted.
-func (c *Cache) PinnedUsage() int64 { return c.disk.pinned() }
-
-// Room returns the most that blocks may take on the disk just now.
-func (c *Cache) Room() int64 { return c.disk.roomBytes() }
-
 // LentRoom is Room with the present loans.
 func (c *Cache) LentRoom() int64 { return c.disk.lentRoomBytes() }
-
-// Spare returns the room for blocks that nobody needs yet. They may evict nothing, and with
-// them the cache may have only half of what the disk would have free without it, since uploads need the rest.
-func (c *Cache) Spare() int64 { return min(c.Room()-c.Usage(), (c.freeBytes()-c.Usage())/2) }
-
-func (c *Cache) freeBytes() int64 {
-	var disk syscall.Statfs_t
-	if syscall.Statfs(c.TempDir(), &disk) != nil {
-		return 0
-	}
-	return int64(disk.Bavail * uint64(disk.Bsize))
-}
 
 // Lend is for a job that reads to and fro among so many stored bytes, while its temporary files take their room. Until
 // end is called, blocks may have that much of the disk, even beyond the limit, as those files may. [Cache.Room] does not
@@ -187,7 +175,7 @@ func (c *Cache) Tick() (inUse bool) {
 	c.drainOverflow()
 	c.checksums.tick(1)
 	c.saveKeeps()
-	c.reserveDisk(0) // Other files may have grown.
+	c.fit()
 	return inUse
 }
 

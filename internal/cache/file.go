@@ -225,6 +225,7 @@ func (f *File) PutOnDisk(i int, data []byte, pin bool) error {
 	}
 	err := f.put(i, data, pin, &c.disk)
 	if IsDiskFull(err) {
+		c.fit()
 		c.Prune()
 		c.disk.evictOne()
 		err = errors.Join(ErrFull, err)
@@ -347,6 +348,14 @@ func (f *File) openLocked() error {
 		return nil
 	}
 	c, left := f.cache, f.leftover
+	defer func() {
+		if f.disk == nil {
+			c.openFiles.Add(-1)
+		}
+	}()
+	if c.openFiles.Add(1) > c.limitFiles {
+		return errCrowded
+	}
 	if err := c.folder.prepare(); err != nil {
 		return err
 	}
@@ -446,6 +455,7 @@ func (f *File) remove() {
 		// Neither can fail in a way that matters to a cache.
 		_ = syscall.Munmap(f.mapped)
 		_ = f.disk.Close()
+		f.cache.openFiles.Add(-1)
 		f.cache.unlink(f.disk.Name())
 	}
 	f.cache.disk.add(-f.trailerBytes)

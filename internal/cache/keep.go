@@ -90,7 +90,7 @@ func (f *File) isKept(i int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.keeps) > 0 && slices.ContainsFunc(c.keeps[nameOf(f.key, 0)], func(k *keep) bool {
-		return k.Start == k.End || f.size <= c.disk.limitBytes/2 || (k.Start < f.start(i+1) && f.start(i) < k.End)
+		return k.Start == k.End || f.size <= c.Capacity()/2 || (k.Start < f.start(i+1) && f.start(i) < k.End)
 	})
 }
 

@@ -28,7 +28,7 @@ func (f *File) Overflow(i int, data []byte) bool {
 
 // staysLongerOnDisk reports whether the memory is full too, and has less room than the disk.
 func (c *Cache) staysLongerOnDisk(bytes int64) bool {
-	return !c.memory.fits(bytes) && c.disk.lentRoomBytes()-c.disk.pinned() > c.memory.limitBytes
+	return !c.memory.fits(bytes) && c.disk.lentRoomBytes()-c.disk.pinned() > c.memory.roomBytes()
 }
 
 // drainOverflow evicts the blocks that have been in memory for a whole tick.

@@ -15,7 +15,7 @@ const provenShare = 3
 // more than one tick, and is then proven. A scan reads each block in one burst, so it
 // displaces only what is on trial, and a full clone does not flush what the pushes need.
 type tier struct {
-	limitBytes int64
+	limitBytes atomic.Int64
 	// othersBytes, unless nil, returns the part of the limit that is not for blocks just now.
 	othersBytes func() int64
 	// lentBytes is the least that blocks may take, whatever the limit. See [Cache.Lend].
@@ -46,9 +46,9 @@ type slot struct {
 
 func (t *tier) roomBytes() int64 {
 	if t.othersBytes == nil {
-		return t.limitBytes
+		return t.limitBytes.Load()
 	}
-	return max(0, t.limitBytes-t.othersBytes())
+	return max(0, t.limitBytes.Load()-t.othersBytes())
 }
 
 func (t *tier) lentRoomBytes() int64 { return max(t.roomBytes(), t.lentBytes.Load()) }

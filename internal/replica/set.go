@@ -248,6 +248,7 @@ func (s *Set) tick() {
 		s.residents.evict(&s.residents.idleCostly, expired)
 		s.residents.evictCostly(s.maxReplicas(), s.config.MemoryBytes/8)
 		hasFiles := s.blocks.Tick()
+		s.closeFiles()
 		s.residents.tickAwake()
 		for _, r := range s.residents.unusedFor(restAfter) {
 			if !s.config.Leading(r.repo) {
@@ -275,6 +276,13 @@ func (s *Set) tick() {
 			}
 		}
 	}
+}
+
+// closeFiles drops idle replicas while the cache has too many files open. A costly one that is between two requests stays.
+func (s *Set) closeFiles() {
+	isCrowded := s.config.Cache.IsCrowded
+	s.residents.evict(&s.residents.idle, func(*resident) bool { return isCrowded() })
+	s.residents.evict(&s.residents.idleCostly, func(oldest *resident) bool { return isCrowded() && time.Since(oldest.idleSince) >= restAfter })
 }
 
 // Config returns the set's configuration, with the defaults filled in.

@@ -227,7 +227,7 @@ func (b blob) pack() []byte {
 func (s *server) push(b blob) blob {
 	e := wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: b.ref(), New: b.id()}}}, Inline: b.pack()}
 	if len(e.Inline) > wal.MaxInlinePackBytes {
-		key := testRepo.NewKey(must(s.ConfirmHead(s.t.Context())).Index.Generation, wal.KindPack)
+		key := s.Repo().NewKey(must(s.ConfirmHead(s.t.Context())).Index.Generation, wal.KindPack)
 		e.Push.Pack = &wal.Pack{Link: bucket.NewLink(key, e.Inline)}
 		must(0, e.AttachTail(e.Push.Pack, must(pack.Open(e.Inline)), bytes.NewReader(e.Inline)))
 		must(0, s.Store(s.t.Context(), e.Push.Pack.Link, scratch.SpoolOf(e.Inline)))

@@ -3,13 +3,11 @@ package server
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"os"
 	"path"
 	"runtime/debug"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/scratch"
@@ -75,41 +73,4 @@ func (s *server) shrink() {
 	if s.assembled.Load() {
 		s.replicas.Shrink()
 	}
-}
-
-// A limit on the cache covers three kinds of file. Fetches' memos have an eighth. Temporary files
-// and replicas' files are each sure of a quarter, and may use whatever the other does not.
-const (
-	maxMemoBytes = 2 << 30
-	// Temporary files may always take minScratchBytes, or a tiny limit would stop ordinary pushes.
-	minScratchBytes = 96 << 20
-)
-
-func (s *server) memoBytes() int64 { return min(maxMemoBytes, cmp.Or(s.CacheBytes, math.MaxInt64)/8) }
-
-func (s *server) sureScratchBytes() int64 { return max(s.CacheBytes/4, minScratchBytes) }
-
-func (s *server) shareCache() {
-	s.cache.Share(s.memoryBytes()/8, func() int64 { return s.memoBytes() + max(s.CacheBytes/4, scratch.DiskBytes()) })
-	// A push takes twice its size in temporary files.
-	if sure := s.sureScratchBytes() / 2; s.CacheBytes > 0 && sure < s.Limits.PackBytes {
-		s.Log.Warn("--max-push-bytes allows pushes that --cache-limit may have no room for; those will be refused", "sure_bytes", sure)
-	}
-}
-
-// diskBytes is the room for requests' temporary files: three quarters of what the disk would have
-// free without them. A push takes twice its size there and then its size in the cache, so it fits if
-// it fits the disk.
-func (s *server) diskBytes(usedBytes int64) int64 {
-	var disk syscall.Statfs_t
-	if err := syscall.Statfs(s.cache.TempDir(), &disk); err != nil {
-		return 1 << 60 // A disk that is broken fails the write itself.
-	}
-	room := (int64(disk.Bavail*uint64(disk.Bsize)) + usedBytes) / 4 * 3
-	if s.CacheBytes > 0 {
-		upkeepBytes := max(0, scratch.DiskBytes()-usedBytes)
-		left := s.CacheBytes - s.memoBytes() - max(s.CacheBytes/4, s.cache.PinnedUsage()) - upkeepBytes
-		return min(room, max(left, s.sureScratchBytes()))
-	}
-	return room
 }

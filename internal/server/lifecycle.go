@@ -164,7 +164,7 @@ func (s *server) unready(ctx context.Context) string {
 	case err != nil:
 		return "storage is unreachable"
 	}
-	return ""
+	return s.diskFault()
 }
 
 // Jobs are ended lastWordsTimeout before the drain is, so that their clients can be told.

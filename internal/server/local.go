@@ -80,6 +80,7 @@ func StartLocalWith(ctx context.Context, config Config, actor string) (l *Local,
 	if s.cache, err = cache.Open(s.CacheDir, s.CacheBytes); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
+	s.divideCache()
 	s.assemble(nil)
 	s.replicas.FollowTime()
 	web, _ := s.serve(listener, s.clientRoutes(http.NotFoundHandler())) // If it fails, so do the tool's requests.

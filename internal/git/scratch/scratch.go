@@ -41,11 +41,6 @@ var memory = semaphore.NewWeighted(memoryBytes)
 // LimitMemory sets the budget for tables and buffers. A program calls it once, before any job.
 func LimitMemory(bytes int64) { memory = semaphore.NewWeighted(bytes) }
 
-var diskBytes atomic.Int64
-
-// DiskBytes returns what all the temporary files of the process take.
-func DiskBytes() int64 { return diskBytes.Load() }
-
 var (
 	// ErrLimit means that a Space would have grown past its limit.
 	ErrLimit = errors.New("scratch space limit reached")
@@ -62,6 +57,9 @@ type Space struct {
 	// lender is nil unless the spools may borrow heap.
 	lender        *semaphore.Weighted
 	borrowedBytes atomic.Int64
+	// folder is chosen with the first file. It is nil if nobody watches that directory.
+	folder     *Folder
+	findFolder sync.Once
 
 	mu        sync.Mutex
 	usedBytes int64
@@ -265,13 +263,16 @@ func (s *Space) write(file *os.File, data []byte, takenBytes *int64) error {
 		return err
 	}
 	*takenBytes += int64(len(data))
-	diskBytes.Add(int64(len(data)))
+	s.folder.add(int64(len(data)))
 	_, err := file.Write(data)
 	return err
 }
 
 func (s *Space) giveBack(takenBytes int64) {
-	diskBytes.Add(-takenBytes)
+	if takenBytes == 0 {
+		return
+	}
+	s.folder.add(-takenBytes)
 	_ = s.meter.AddDisk(-takenBytes) // Giving back cannot fail.
 }
 
@@ -280,6 +281,11 @@ func (s *Space) create() (*os.File, error) {
 	if s.dir != nil {
 		dir = s.dir()
 	}
+	s.findFolder.Do(func() {
+		if f, ok := folders.Load(dir); ok {
+			s.folder = f.(*Folder)
+		}
+	})
 	file, err := os.CreateTemp(dir, "scratch-")
 	if err != nil {
 		return nil, err

@@ -344,7 +344,8 @@ func (c *Conn) abort() {
 	_ = c.Conn.Close()
 }
 
-func maxOpenFiles() int64 {
+// MaxOpenFiles returns the limit on the descriptors of the process. Clients' connections may take half.
+func MaxOpenFiles() int64 {
 	limit := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // If it fails, the usual limit stands.
 	return int64(min(limit.Cur, 1<<30))

@@ -109,7 +109,7 @@ func New(config Config) *Controller {
 		stackMemory: {capacity: config.MemoryBytes / 8, patience: 10 * time.Second, maxWait: time.Minute},
 		disk:        {patience: 10 * time.Second},
 		// Half of the file descriptors are left to files and to peers. A socket with no request takes half of connBytes or less, so a quarter of the memory in all.
-		sockets: {capacity: min(maxOpenFiles()/2, config.MemoryBytes/2/connBytes), patience: time.Second},
+		sockets: {capacity: min(MaxOpenFiles()/2, config.MemoryBytes/2/connBytes), patience: time.Second},
 	}
 	c.register(promauto.With(config.Metrics))
 	return c

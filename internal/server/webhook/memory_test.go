@@ -133,9 +133,10 @@ func buildOf(t *testing.T, m *memory, owner string, size int64) (body *io.Sectio
 
 func TestManyOwnersKeepBoundedBytesOfHugeBodies(t *testing.T) {
 	for _, size := range []int64{maxLargeBytes, maxLargeBytes + 1} {
-		m := newMemory(t.TempDir)
+		dir := t.TempDir()
+		m, disk := newMemory(func() string { return dir }), scratch.Watch(dir, func() {})
+		t.Cleanup(disk.Close)
 		var releases []func()
-		before := scratch.DiskBytes()
 		for i, owner := range []string{"a", "b", "c", "d"} {
 			_, release, inMemory, err := buildOf(t, m, owner, size)
 			if err != nil || inMemory() != (i == 0) {
@@ -143,7 +144,7 @@ func TestManyOwnersKeepBoundedBytesOfHugeBodies(t *testing.T) {
 			}
 			releases = append(releases, release)
 		}
-		if spooled := scratch.DiskBytes() - before; spooled < 3*(size-scratch.HeapBytes) {
+		if spooled := disk.Bytes(); spooled < 3*(size-scratch.HeapBytes) {
 			t.Errorf("the disk has %d bytes, want three bodies", spooled)
 		}
 		if _, _, err := m.keep("f", maxOwnerSpareBytes); err != nil {
@@ -160,8 +161,8 @@ func TestManyOwnersKeepBoundedBytesOfHugeBodies(t *testing.T) {
 		for _, release := range releases {
 			release()
 		}
-		if _, _, err := m.keep("e", size); err != nil || scratch.DiskBytes() > before {
-			t.Errorf("once they have been sent: %v, and %d bytes are left on the disk", err, scratch.DiskBytes()-before)
+		if _, _, err := m.keep("e", size); err != nil || disk.Bytes() > 0 {
+			t.Errorf("once they have been sent: %v, and %d bytes are left on the disk", err, disk.Bytes())
 		}
 	}
 }
