@@ -81,7 +81,7 @@ type serveCommand struct {
 	// CacheLimit leaves the rest of the disk to others. The gain was not measured. It is off because only the operator
 	// knows what else needs the disk, and too small a cache makes requests slow. Set it if the disk is shared. See
 	// journal/bugs/fixed/cache-smaller-than-an-index.md for how slow.
-	CacheLimit  byteSize      `placeholder:"SIZE" help:"Most disk for replicas and temporary files, such as 200GiB. A push of an eighth of it always fits. Default: all there is."`
+	CacheLimit  byteSize      `placeholder:"SIZE" help:"Most disk for replicas and temporary files, such as 200GiB. A push of an eighth of it always fits. Default: seven eighths of what others leave free."`
 	IdleAfter   time.Duration `default:"10m" help:"Drop the replica of a repository that nobody has used for this long."`
 	DirectReads int           `default:"3000" help:"How often in a second all servers together may read one repository's index for themselves. Beyond its share, a server asks a peer to read for it."`
 	Retain      time.Duration `default:"24h" help:"How long old positions, and their objects, are kept. The longest that any server was given holds."`
