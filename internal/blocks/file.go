@@ -366,7 +366,7 @@ func (f *File) demand(ctx context.Context, first, stop int, n need, use func(int
 // reached takes the next step of reading ahead, which is twice as long, once a reader has entered the last.
 // So a scan never waits, and no reader causes much more to be read than it uses.
 func (f *File) reached(i int) {
-	if f.marks[i].Load() == 0 {
+	if f.marks == nil || f.marks[i].Load() == 0 {
 		return
 	}
 	// A step that came and was evicted unread was no scan's, or was too long for the cache.

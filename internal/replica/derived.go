@@ -39,48 +39,51 @@ type DerivedFile struct {
 
 // derivedFiles is those of a state's derived files that have been asked for.
 type derivedFiles struct {
-	mu      sync.Mutex
-	named   []wal.Derived
-	byKey   map[string]localDerived
-	spooled *spooledFile
-	part    *partFile
+	mu    sync.Mutex
+	named []wal.Derived
+	byKey map[string]localDerived
 	// toldUnprepared is when OnUnprepared was last called.
 	toldUnprepared time.Time
 }
 
-// A localDerived is the outcome of reading one.
+// A localDerived is the outcome of reading one. If it is read by blocks, it may have both a file and an error.
 type localDerived struct {
 	wholeFile
 	err    error
 	failed time.Time
 }
 
-// ReadDerived returns one of the snapshot's derived files. A replica reads none until it
+// ReadDerived returns one of the snapshot's derived files, but for the [SnapshotPack]. A replica reads none until it
 // is asked, and then keeps it for as long as the log does. On any error, do without the file.
 func (s *Snapshot) ReadDerived(ctx context.Context, d wal.Derived) (DerivedFile, error) {
-	r := s.replica
-	file, err := r.log.derived.load(ctx, r.Files, d.Link)
-	if errors.Is(err, ErrNoRoom) && d.Kind == wal.KindSnapshot {
-		if spooled, ok := r.log.derived.loadSpooled(ctx, r.Files, d.Link); ok {
-			file, err = spooled, nil
-		}
-	}
+	file, err := s.openDerived(ctx, d, (*Files).load)
 	if err != nil {
-		if s.FailedToRead(d) {
-			s.tellUnprepared()
-		}
-		return DerivedFile{}, fmt.Errorf("derived file %s: %w", d.Link.Key, err)
+		return DerivedFile{}, err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pins = append(s.pins, file.holding)
 	return DerivedFile{
-		Bytes: file.data, Used: r.set.metrics.derivedUses.WithLabelValues(string(d.Kind)).Inc,
+		Bytes: file.data, Used: s.replica.set.metrics.derivedUses.WithLabelValues(string(d.Kind)).Inc,
 		Repair: func() bool { return file.repair != nil && file.repair() }, IsAsPut: file.isAsPut,
 	}, nil
 }
 
-// FailedToRead reports whether the last [Snapshot.ReadDerived] of a file found it missing or damaged.
+// An opener returns a file that the caller must release. All files of one kind have the same one.
+type opener func(*Files, context.Context, bucket.Link) (wholeFile, error)
+
+func (s *Snapshot) openDerived(ctx context.Context, d wal.Derived, open opener) (wholeFile, error) {
+	file, err := s.replica.log.derived.load(ctx, s.replica.Files, d.Link, open)
+	if err != nil {
+		if s.FailedToRead(d) {
+			s.tellUnprepared()
+		}
+		return wholeFile{}, fmt.Errorf("derived file %s: %w", d.Link.Key, err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pins = append(s.pins, file.holding)
+	return file, nil
+}
+
+// FailedToRead reports whether a read of a file has found it missing or damaged.
 func (s *Snapshot) FailedToRead(d wal.Derived) bool {
 	files := &s.replica.log.derived
 	files.mu.Lock()
@@ -119,36 +122,44 @@ func (s *Snapshot) tellUnprepared() {
 }
 
 // load returns a file that the caller must release.
-func (d *derivedFiles) load(ctx context.Context, files *Files, link bucket.Link) (wholeFile, error) {
+func (d *derivedFiles) load(ctx context.Context, files *Files, link bucket.Link, open opener) (wholeFile, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	switch local, known := d.byKey[link.Key]; {
-	case known && local.err == nil:
+	switch local := d.byKey[link.Key]; {
+	case local.err != nil && time.Since(local.failed) < derivedRetryGap:
+		return wholeFile{}, local.err
+	case local.holding != nil:
 		local.retain()
 		return local.wholeFile, nil
-	case known && time.Since(local.failed) < derivedRetryGap:
-		return wholeFile{}, local.err
 	}
 	d.mu.Unlock()
-	file, err := files.load(ctx, link)
+	file, err := open(files, ctx, link)
 	d.mu.Lock()
 
-	// A failure of storage says nothing of the file.
-	lasts := err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch) || errors.Is(err, ErrNoRoom)
-	if local, known := d.byKey[link.Key]; (known && local.err == nil) || !lasts || !names(d.named, link.Key) {
+	lasts := err == nil || isFaultOfFile(err) || errors.Is(err, ErrNoRoom)
+	if d.byKey[link.Key].holding != nil || !lasts || !names(d.named, link.Key) {
 		return file, err
 	}
 	if d.byKey == nil {
 		d.byKey = map[string]localDerived{}
 	}
 	if err != nil {
-		files.set.config.Log.Info("cannot read a derived file, so some reads cost more", "repo", files.repo, "error", err)
+		files.logUnreadable(err)
 		d.byKey[link.Key] = localDerived{err: err, failed: time.Now()}
 		return file, err
 	}
 	file.retain()
 	d.byKey[link.Key] = localDerived{wholeFile: file}
 	return file, nil
+}
+
+// isFaultOfFile tells that from a failure of storage, which says nothing of the file.
+func isFaultOfFile(err error) bool {
+	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrMismatch)
+}
+
+func (f *Files) logUnreadable(err error) {
+	f.set.config.Log.Info("cannot read a derived file, so some reads cost more", "repo", f.repo, "error", err)
 }
 
 func names(files []wal.Derived, key string) bool {
@@ -160,19 +171,12 @@ func (d *derivedFiles) keepOnly(named []wal.Derived) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.named = named
-	if d.spooled != nil && !names(named, d.spooled.key) {
-		d.dropSpooledLocked()
-	}
-	if d.part != nil && !names(named, d.part.key) {
-		d.part.release()
-		d.part = nil
-	}
 	for key, local := range d.byKey {
 		if names(named, key) {
 			continue
 		}
 		delete(d.byKey, key)
-		if local.err == nil {
+		if local.holding != nil {
 			local.release()
 		}
 	}

@@ -172,10 +172,11 @@ func (f *Files) inHeap(bytes int) *holding {
 	return newHolding(func() { f.countHeap(-int64(bytes)) })
 }
 
-// A wholeFile is all the bytes of a link, in memory or mapped.
+// A wholeFile is all the bytes of a link, in memory, mapped, or to be read by blocks.
 type wholeFile struct {
 	*holding
-	data []byte
+	data   []byte
+	blocks *blocks.File
 	// These are nil unless the bytes are mapped. Repair reports whether it has made them right again.
 	repair  func() bool
 	discard func()

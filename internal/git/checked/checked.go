@@ -11,7 +11,6 @@ package checked
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -144,12 +143,22 @@ func (r *Reader) open(sections int) *Reader {
 // Len returns the length of a section.
 func (r *Reader) Len(section int) int { return r.starts[section+1] - r.starts[section] }
 
-// Intact reports whether a range of a section is undamaged just now. It copies nothing, and does not set Err.
+// Offset returns where a byte of a section is in the file.
+func (r *Reader) Offset(section, at int) int64 { return int64(r.starts[section] + at) }
+
+// Intact reports whether a range of a section is undamaged just now. It does not set Err, and counts as a read of the section.
 func (r *Reader) Intact(section, from, to int) bool {
-	return 0 <= from && to <= r.Len(section) && r.check(nil, r.starts[section]+from, r.starts[section]+to)
+	ok := 0 <= from && to <= r.Len(section)
+	if r.readAt == nil {
+		return ok && r.check(nil, r.starts[section]+from, r.starts[section]+to)
+	}
+	for ; ok && from < to; from += RangeBytes {
+		_, ok = r.Try(section, from, min(to, from+RangeBytes))
+	}
+	return ok
 }
 
-// AllIntact is Intact for the whole file.
+// AllIntact is Intact for the whole of a file that is not read in parts.
 func (r *Reader) AllIntact() bool { return r.Err == nil && r.check(nil, 0, r.size) }
 
 // Bytes returns a range of a section, or nothing. It is valid until the next read of that section.
@@ -182,14 +191,20 @@ var zeros [64]byte
 // Number returns the i'th of the 32-bit numbers that make up a section.
 func (r *Reader) Number(section, i int) int { return int(le.Uint32(r.Item(section, i, 4))) }
 
-// Copy writes a range of a section to w.
-func (r *Reader) Copy(w io.Writer, section, from, to int) (err error) {
-	for from < to && err == nil && r.Err == nil {
+// Copy writes a range of a section to w. It does not set Err.
+func (r *Reader) Copy(w io.Writer, section, from, to int) error {
+	for from < to {
 		end := min(to, from+CopyBytes-(r.starts[section]+from)%blockBytes)
-		_, err = w.Write(r.Bytes(section, from, end))
+		data, ok := r.Try(section, from, end)
+		if !ok {
+			return ErrDamaged
+		}
+		if _, err := w.Write(data); err != nil {
+			return err
+		}
 		from = end
 	}
-	return cmp.Or(err, r.Err)
+	return nil
 }
 
 // Shrink frees the copies.

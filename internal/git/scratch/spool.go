@@ -251,31 +251,6 @@ func (s *Spool) Check() error {
 	return nil
 }
 
-// Mend writes the damaged parts of a finished Spool again, under its readers. Source
-// must give the bytes that were first written at an offset. It is safe for concurrent use.
-func (s *Spool) Mend(source func(dst []byte, offset int64) error) error {
-	if s.file == nil {
-		return nil
-	}
-	buffer := make([]byte, HeapBytes)
-	for offset := int64(0); offset < s.fileBytes(); offset += HeapBytes {
-		part := buffer[:min(HeapBytes, s.fileBytes()-offset)]
-		if _, err := s.ReadAt(part, offset); err == nil {
-			continue
-		}
-		if err := source(part, offset); err != nil {
-			return err
-		}
-		if _, err := s.file.WriteAt(part, offset); err != nil {
-			return err
-		}
-	}
-	if _, err := s.file.WriteAt(s.tail, s.fileBytes()); err != nil {
-		return err
-	}
-	return s.Check()
-}
-
 func newHash() *maphash.Hash {
 	hash := new(maphash.Hash)
 	hash.SetSeed(sumSeed)

@@ -56,16 +56,16 @@ func newMonorepo(b *testing.B) *monorepo {
 }
 
 // snapshotPack returns one that is about a hundred commits behind those that are asked for.
-func (m *monorepo) snapshotPack(b *testing.B) packer.SnapshotFile {
+func (m *monorepo) snapshotPack(b *testing.B) packer.Snapshot {
 	commit, err := history.NewGraph(b.Context(), m.objects, nil).Commit(git.SHA1.ID(m.main[350].ID[:]))
 	var out bytes.Buffer
 	if err == nil {
-		_, err = packer.WriteSnapshot(b.Context(), &out, m.objects, commit.Tree, packer.SnapshotFile{}, 1<<30, inParallel)
+		_, err = packer.WriteLayer(b.Context(), &out, layerSpec(m.objects, commit.Tree))
 	}
 	if err != nil {
 		b.Fatal(err)
 	}
-	return packer.SnapshotFile{Bytes: out.Bytes()}
+	return snapshotOf(out.Bytes())
 }
 
 // bare writes the same commits for stock Git, in one pack with bitmaps.

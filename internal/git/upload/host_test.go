@@ -32,7 +32,7 @@ type snapshot struct {
 	refs    []git.Ref
 	objects *pack.Set
 	version uint64
-	pack    packer.SnapshotFile
+	pack    packer.Snapshot
 	scanned atomic.Int64 // refs yielded
 }
 
@@ -42,8 +42,8 @@ func (s *snapshot) Objects() *pack.Set    { return s.objects }
 
 func (s *snapshot) Segments() []packer.Segment { return nil }
 
-func (s *snapshot) SnapshotPack() packer.SnapshotFile { return s.pack }
-func (s *snapshot) NoteLongRead()                     {}
+func (s *snapshot) SnapshotPack() packer.Snapshot { return s.pack }
+func (s *snapshot) NoteLongRead()                 {}
 
 func (s *snapshot) search(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.refs, name, func(r git.Ref, name string) int { return strings.Compare(r.Name, name) })
@@ -159,17 +159,31 @@ func (h *host) publish() {
 }
 
 // derive makes the snapshot pack of a commit from the last one, and checks it.
-func (h *host) derive(rev string) []byte {
+func (h *host) derive(rev string) []byte { return h.deriveLayer(rev, 0) }
+
+// deriveLayer is derive for a layer on the first few.
+func (h *host) deriveLayer(rev string, keep int) []byte {
 	var out bytes.Buffer
 	s, tree := h.snapshot(), h.origin.ID(rev+"^{tree}")
-	_, err := packer.WriteSnapshot(h.t.Context(), &out, s.objects, tree, s.pack, 1<<30, inParallel)
-	if err := cmp.Or(err, packer.CheckSnapshot(h.t.Context(), s.objects, tree, out.Bytes())); err != nil {
+	spec := layerSpec(s.objects, tree)
+	spec.Previous, spec.Keep = s.pack, keep
+	_, err := packer.WriteLayer(h.t.Context(), &out, spec)
+	next := packer.Snapshot{Layers: append(slices.Clip(s.pack.Layers[:keep]), packer.LayerFile{Bytes: out.Bytes()})}
+	if err := cmp.Or(err, next.CheckLastLayer(h.t.Context(), s.objects, tree)); err != nil {
 		h.t.Fatal(err)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.current = &snapshot{refs: s.refs, objects: s.objects, version: s.version, pack: packer.SnapshotFile{Bytes: out.Bytes()}}
+	h.current = &snapshot{refs: s.refs, objects: s.objects, version: s.version, pack: next}
 	return out.Bytes()
+}
+
+func layerSpec(objects *pack.Set, tree git.ID) packer.LayerSpec {
+	return packer.LayerSpec{Objects: objects, Tree: tree, MaxBytes: 1 << 30, MaxObjects: packer.MaxLayerObjects, Parallel: inParallel}
+}
+
+func snapshotOf(file []byte) packer.Snapshot {
+	return packer.Snapshot{Layers: []packer.LayerFile{{Bytes: file}}}
 }
 
 func (h *host) replace(refs []git.Ref, objects *pack.Set) {

@@ -24,8 +24,13 @@ func (h *host) merge(first, last int) {
 // what `git rev-list --objects` lists for revs.
 func (h *host) checkPack(revs string, arguments ...string) {
 	h.t.Helper()
+	h.checkObjects(revs, h.ask(2, v2Request("fetch", append(arguments, "ofs-delta", "done")...)).bands[1])
+}
+
+func (h *host) checkObjects(revs string, sent []byte) {
+	h.t.Helper()
 	client := gittest.New(h.t)
-	client.Pipe(h.ask(2, v2Request("fetch", append(arguments, "ofs-delta", "done")...)).bands[1], "index-pack", "--stdin")
+	client.Pipe(sent, "index-pack", "--stdin")
 	checkNoDuplicates(h.t, client)
 	got := strings.Fields(client.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)"))
 	want := strings.Fields(h.origin.Git(strings.Fields("rev-list --objects --no-object-names " + revs)...))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -136,8 +137,13 @@ func TestASnapshotPackLeavesOutLargeBlobsAndHasALimit(t *testing.T) {
 	tip := origin.Commit(map[string]string{"large": noise(3 << 20), "small": noise(1000)}).String()
 	h := newHost(t, origin)
 	h.store(tip)
-	if count, err := packer.WriteSnapshot(t.Context(), io.Discard, h.snapshot().objects, origin.ID("main^{tree}"), packer.SnapshotFile{}, 999, inParallel); count != 0 || err != nil {
-		t.Errorf("over the limit, wrote %d objects, with the error %v", count, err)
+	fewBytes := layerSpec(h.snapshot().objects, origin.ID("main^{tree}"))
+	fewObjects := fewBytes
+	fewBytes.MaxBytes, fewObjects.MaxObjects = 999, 2
+	for _, spec := range []packer.LayerSpec{fewBytes, fewObjects} {
+		if count, err := packer.WriteLayer(t.Context(), io.Discard, spec); count != 0 || err != nil {
+			t.Errorf("over a limit, wrote %d objects, with the error %v", count, err)
+		}
 	}
 	if file := h.derive(tip); len(file) > 2000 {
 		t.Errorf("the snapshot pack takes %d bytes", len(file))
@@ -159,50 +165,57 @@ func TestADamagedSnapshotPackChangesNoAnswer(t *testing.T) {
 		file[at] ^= 1
 		h.checkPack("-1 "+tip, "want "+tip, "deepen 1")
 		next := h.derive(tip)
-		h.snapshot().pack.Bytes = file
+		h.snapshot().pack = snapshotOf(file)
 		next[at%len(next)] ^= 1
-		if err := packer.CheckSnapshot(t.Context(), h.snapshot().objects, origin.ID("main^{tree}"), next); !errors.Is(err, checked.ErrDamaged) {
+		if err := snapshotOf(next).CheckLastLayer(t.Context(), h.snapshot().objects, origin.ID("main^{tree}")); !errors.Is(err, checked.ErrDamaged) {
 			t.Errorf("with byte %d changed, the check gave %v", at, err)
 		}
 		file[at] ^= 1
 	}
-	h.snapshot().pack.Bytes = file[:len(file)-1]
+	h.snapshot().pack = snapshotOf(file[:len(file)-1])
 	h.checkPack("-1 "+tip, "want "+tip, "deepen 1")
 }
 
-// A damagingClient has the disk damage a file each time that it is sent something.
-type damagingClient struct {
+// A failingFile is read by blocks, of which only those that are held outlast the first byte that a client is sent.
+type failingFile struct {
 	partBuffer
-	file []byte
+	blockFile
+	held    [][2]int64
+	refused int
 }
 
-func (c *damagingClient) Write(data []byte) (int, error) {
-	for at := 0; at < len(c.file); at += 1000 {
-		c.file[at]++
+func (f *failingFile) Hold(start, end int64) { f.held = append(f.held, [2]int64{start, end}) }
+
+func (f *failingFile) ReadAt(dst []byte, offset int64) bool {
+	const blockBytes = 16 << 10
+	isHeld := func(r [2]int64) bool { return r[0]-blockBytes <= offset && offset+int64(len(dst)) <= r[1]+blockBytes }
+	if f.Len() > 0 && !slices.ContainsFunc(f.held, isHeld) {
+		f.refused++
+		return false
 	}
-	return c.partBuffer.Write(data)
+	return f.blockFile.ReadAt(dst, offset)
 }
 
-func TestDamageToASnapshotPackWhileItIsSentChangesNoAnswer(t *testing.T) {
+func TestTheLossOfASnapshotPackWhileItIsSentChangesNoAnswer(t *testing.T) {
 	t.Parallel()
 	origin, text, files := gittest.New(t), noise(1<<20), map[string]string{}
-	for at := 0; at < len(text); at += 1 << 15 {
-		files[fmt.Sprint(at)] = text[at:][:1<<15]
+	for at := 0; at < len(text); at += 1 << 13 {
+		files[fmt.Sprint(at)] = text[at:][:1<<13]
 	}
 	tip := origin.Commit(files).String()
 	h := newHost(t, origin)
 	h.store(tip)
-	client, request := &damagingClient{file: h.derive(tip)}, v2Request("fetch", "want "+tip, "deepen 1", "done")
-	good, want := bytes.Clone(client.file), h.ask(2, request).bands[1]
-	h.snapshot().pack.Repair = func() bool { return copy(client.file, good) > 0 }
+	client, request := &failingFile{blockFile: blockFile{data: h.derive(tip)}}, v2Request("fetch", "want "+tip, "deepen 1", "done")
+	h.snapshot().pack.Layers[0] = packer.LayerFile{Blocks: client}
 
 	req, err := upload.ReadRequest(bytes.NewReader(request), 2)
 	if err == nil {
-		err = h.server.Serve(t.Context(), client, h.snapshot(), req, &h.cache)
+		err = h.server.Serve(t.Context(), &client.partBuffer, h.snapshot(), req, &h.cache)
 	}
-	if err != nil || !bytes.Equal(parseAnswer(t, client.Bytes()).bands[1], want) {
-		t.Errorf("the pack is not the one that was sent with no damage; the error is %v", err)
+	if err != nil || client.refused == 0 {
+		t.Fatalf("%d reads failed, and the error is %v; want some, and none", client.refused, err)
 	}
+	h.checkObjects("-1 "+tip, parseAnswer(t, client.Bytes()).bands[1])
 }
 
 func inParallel(ctx context.Context, n int, work func(context.Context, int) error) error {

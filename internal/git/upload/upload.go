@@ -50,7 +50,7 @@ type Repository interface {
 	// prefix of its Files must be closed: it holds whatever its objects name.
 	Objects() *pack.Set
 	// SnapshotPack returns the snapshot pack, or the zero value if none can be had.
-	SnapshotPack() packer.SnapshotFile
+	SnapshotPack() packer.Snapshot
 	// Segments returns those with which the files of Objects begin.
 	Segments() []packer.Segment
 	// NoteLongRead is called when a request begins to go through many commits.

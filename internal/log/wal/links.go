@@ -73,7 +73,12 @@ func KindOf(key string) Kind { return Kind(key[strings.LastIndexByte(key, '.')+1
 
 // LinkOf returns the link to a file of the log. Those that are mapped whole are linked by the stripe, so that
 // many servers can share the reading. A pack has the sums of its blocks in its own tail.
+// A layer of the snapshot pack is read in parts, so it is linked by the block, unless that would take over 256 KiB.
 func LinkOf(key string, content io.ReaderAt, size int64) (bucket.Link, error) {
+	const maxBytesByBlock = 2 << 30
+	if KindOf(key) == KindSnapshot && size <= maxBytesByBlock {
+		return bucket.LinkOf(key, content, size, bucket.BlockBytes)
+	}
 	if slices.Contains([]Kind{KindTable, KindGraph, KindSnapshot, KindPaths}, KindOf(key)) {
 		return bucket.LinkOf(key, content, size, bucket.StripeBytes)
 	}

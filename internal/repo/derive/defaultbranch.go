@@ -13,23 +13,14 @@ import (
 	"kedge.dev/kedge/internal/git/checked"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/paths"
-	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
-// This file derives the snapshot pack and the changed-path filters, which both follow the default branch.
+// This file derives the changed-path filters, and has what they share with the snapshot pack. Both follow the default branch.
 
 const (
-	// A tree of up to minSnapshotObjects gets no snapshot pack. One is replaced when it lacks
-	// a share of the tree, or leastLacking objects if that is more.
-	minSnapshotObjects = 256
-	lackingShare       = 64
-	// maxSnapshotGrowth bounds a tree's bytes before compression, as a multiple of all the
-	// stored ones. A few deltas can stand for terabytes.
-	maxSnapshotGrowth = 32
-
 	// MinFilteredCommits is the shortest history that gets filters. A file of them is added when they
 	// lack leastLacking commits. It takes in the files that are under filterRatio times as large.
 	MinFilteredCommits = 256
@@ -57,7 +48,7 @@ func noteOf(d wal.Derived) (n tipNote) {
 	return tipNote{h.ID(d.Note), binary.LittleEndian.Uint32(d.Note[h.Size():])}
 }
 
-// Count returns how many objects a snapshot pack has, or commits a file of filters.
+// Count returns how many objects a layer of the snapshot pack has, or commits a file of filters.
 func Count(d wal.Derived) uint32 { return noteOf(d).Count }
 
 // isCollected reports whether a file may hold what the repository no longer does.
@@ -111,51 +102,6 @@ func readOrNothing(ctx context.Context, snap *replica.Snapshot, d wal.Derived) (
 	return file, err
 }
 
-// SnapshotPack replaces the snapshot pack if that is worthwhile, and drops any trunk. Quiet means that the pushes have stopped, or that gc was asked for.
-func SnapshotPack(ctx context.Context, j *jobs.Job, quiet bool) error {
-	return j.Step(ctx, jobs.TaskSnapshot, func(ctx context.Context, snap *replica.Snapshot) error {
-		if snap.Life != wal.Alive {
-			return nil
-		}
-		r := deriver{Job: j, snap: snap, quiet: quiet}
-		return errors.Join(r.replaceSnapshotPack(ctx), r.drop(ctx, snap.DerivedOf(wal.KindTrunk)))
-	})
-}
-
-func (r deriver) replaceSnapshotPack(ctx context.Context) error {
-	snap := r.snap
-	objects, old := snap.Objects(ctx), snap.DerivedOf(wal.KindSnapshot)
-	tree, err := defaultTree(snap, objects)
-	if err != nil || (len(old) > 0 && noteOf(old[0]).Root == tree) {
-		return err
-	}
-	defer r.LendForWalk(snap)()
-	var previous replica.DerivedFile
-	allowed := minSnapshotObjects
-	if len(old) > 0 {
-		if previous, err = readOrNothing(ctx, snap, old[0]); err != nil {
-			return err
-		}
-		allowed = patience(max(leastLacking, int(Count(old[0]))/lackingShare), r.quiet)
-	}
-	due := len(old) > 0 && isCollected(objects, old[0])
-	switch {
-	case tree.IsZero():
-		return r.drop(ctx, old)
-	case !due:
-		if due, err = packer.SnapshotFile(previous).LacksMoreThan(ctx, objects, tree, allowed); err != nil || !due {
-			return err
-		}
-	}
-	return r.replace(ctx, old, func(w io.Writer) (wal.Derived, error) {
-		count, err := packer.WriteSnapshot(ctx, w, forScan(objects), tree, packer.SnapshotFile(previous), maxSnapshotGrowth*snap.Bytes(), r.InParallel)
-		if count == 0 {
-			return wal.Derived{}, err
-		}
-		return wal.Derived{Kind: wal.KindSnapshot, Note: tipNote{tree, uint32(count)}.encode()}, err
-	})
-}
-
 func (r deriver) updatePathFilters(ctx context.Context) error {
 	snap := r.snap
 	objects, old := snap.Objects(ctx), snap.DerivedOf(wal.KindPaths)
@@ -203,12 +149,10 @@ func (r deriver) updatePathFilters(ctx context.Context) error {
 	})
 }
 
-func checkSnapshotPack(ctx context.Context, _ *jobs.Job, snap *replica.Snapshot, d wal.Derived, data []byte) error {
-	return checkAgainst(snap.Objects(ctx), d, func(objects *pack.Set) error { return packer.CheckSnapshot(ctx, objects, noteOf(d).Root, data) })
-}
-
-func checkPathFilters(ctx context.Context, _ *jobs.Job, snap *replica.Snapshot, d wal.Derived, data []byte) error {
-	return checkAgainst(snap.Objects(ctx), d, func(objects *pack.Set) error { return paths.Check(ctx, objects, data) })
+func checkPathFilters(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Derived) error {
+	return withContent(ctx, j, snap, d, func(data []byte) error {
+		return checkAgainst(snap.Objects(ctx), d, func(objects *pack.Set) error { return paths.Check(ctx, objects, data) })
+	})
 }
 
 // checkAgainst passes a file whose objects have been collected, which the next update replaces.

@@ -39,7 +39,7 @@ type derivation struct {
 	// every round and every collection, so it must be quick to decide. It is nil for a kind that has a job of its own.
 	update func(deriver, context.Context) error
 	// check returns an [ErrDamaged] unless a file says what the stored objects do. It is nil for a kind that is not read.
-	check func(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Derived, data []byte) error
+	check Check
 }
 
 // derivations has one row for each kind.
@@ -144,7 +144,9 @@ func DropBad(ctx context.Context, j *jobs.Job, check Check) error {
 		r := deriver{Job: j, snap: snap}
 		bad := map[wal.Kind][]wal.Derived{}
 		for _, d := range snap.Derived {
-			if err := check(ctx, j, snap, d); IsBadFile(err) {
+			if d.Kind == wal.KindSnapshot && len(bad[d.Kind]) > 0 {
+				bad[d.Kind] = append(bad[d.Kind], d) // A layer is of no use without those before it.
+			} else if err := check(ctx, j, snap, d); IsBadFile(err) {
 				j.Log.Warn("dropping a derived file", "repo", j.Repo, "key", d.Link.Key, "error", err)
 				bad[d.Kind] = append(bad[d.Kind], d)
 			} else if err != nil {
@@ -215,23 +217,22 @@ func IsRight(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Der
 	if i < 0 || derivations[i].check == nil {
 		return nil // This build never reads that kind.
 	}
-	file, err := snap.ReadDerived(ctx, d)
-	if errors.Is(err, replica.ErrNoRoom) {
-		return derivations[i].checkInScratch(ctx, j, snap, d)
-	} else if err != nil {
-		return err
-	}
-	return derivations[i].check(ctx, j, snap, d, file.Bytes)
+	return derivations[i].check(ctx, j, snap, d)
 }
 
-// checkInScratch is for a file that the cache cannot take. Its making needed as much scratch space.
-func (k derivation) checkInScratch(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Derived) error {
+// withContent uses scratch space for a file that the cache cannot take. Its making needed as much.
+func withContent(ctx context.Context, j *jobs.Job, snap *replica.Snapshot, d wal.Derived, use func([]byte) error) error {
+	if file, err := snap.ReadDerived(ctx, d); err == nil {
+		return use(file.Bytes)
+	} else if !errors.Is(err, replica.ErrNoRoom) {
+		return err
+	}
 	space := j.NewSpace()
 	defer space.Close()
 	content, err := space.Produce(func(w io.Writer, _ *scratch.Space) error { return download(ctx, j.Bucket, d.Link, w) })
 	if err != nil {
 		return err
 	}
-	err = k.check(ctx, j, snap, d, content.Bytes())
+	err = use(content.Bytes())
 	return cmp.Or(content.Check(), err) // The disk's damage is no fault of the file.
 }

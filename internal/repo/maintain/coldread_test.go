@@ -92,7 +92,7 @@ func TestColdServerTakesBasesFromTheSnapshotPack(t *testing.T) {
 				objects := snap.WithShortcut(ctx, snap.Objects(ctx))
 				must(0, packer.Write(ctx, io.Discard, packer.Spec{
 					Objects: objects, Graph: history.NewGraph(ctx, objects, nil), Span: history.Span{Wants: []git.ID{f.tip}, Cut: map[git.ID]bool{f.tip: true}},
-					Snapshot: func() packer.SnapshotFile { return packer.SnapshotFile(must(snap.ReadDerived(ctx, snap.Derived[0]))) },
+					Snapshot: func() packer.Snapshot { return snap.SnapshotPack(ctx).Snapshot },
 				}))
 			})
 		},

@@ -1,14 +1,12 @@
 package maintain
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -21,8 +19,6 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/git/scratch"
-	"kedge.dev/kedge/internal/git/scratch/scratchtest"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -183,81 +179,6 @@ func TestCloneWithNoGraphBeginsBeforeItHasReadEveryTree(t *testing.T) {
 		})
 	})
 	knownbug.ShowsIf(t, "full-clone-without-a-graph", read > stored/2, fmt.Sprint(read, " bytes were read first, of ", stored))
-}
-
-func TestSnapshotPackThatTheCacheCannotTakeIsReadOnceIntoATemporaryFile(t *testing.T) {
-	t.Parallel()
-	inWorld(t, func(w *world) {
-		const size = 8 << 20
-		writer, tiny := w.start(), must(cache.Open(w.TempDir(), size/2))
-		w.Cleanup(func() { _ = tiny.Close() })
-		s := w.startWith(func(_ *server, c *replica.Config) {
-			c.Cache = tiny
-			c.SpoolBytes = size
-		})
-		writer.push("main", git.ID{}, adding(blob(1, 10)))
-		for version := range byte(2) { // The second needs the room of the first.
-			content := make([]byte, size)
-			_, _ = rand.NewChaCha8([32]byte{version}).Read(content)
-			writer.runJob(func(ctx context.Context, j *job) error {
-				state := writer.state()
-				return derive.Publish(ctx, j.Job, state, state.Derived, wal.Derived{Kind: wal.KindSnapshot}, scratch.SpoolOf(content))
-			})
-			s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
-				var clones sync.WaitGroup
-				for range 4 {
-					clones.Go(func() {
-						file, err := snap.ReadDerived(w.Context(), snap.Derived[0])
-						if err != nil || !bytes.Equal(file.Bytes, content) || !file.IsAsPut(content[size-9:], size-9) {
-							t.Errorf("version %d: got %d bytes, %v; want the file", version, len(file.Bytes), err)
-						}
-					})
-				}
-				clones.Wait()
-			})
-		}
-	})
-}
-
-func TestSnapshotPackInATemporaryFileIsMendedUnderItsReaders(t *testing.T) {
-	t.Parallel()
-	inWorld(t, func(w *world) {
-		const size = 8<<20 + 100
-		writer, tiny := w.start(), must(cache.Open(w.TempDir(), size/2))
-		w.Cleanup(func() { _ = tiny.Close() })
-		s := w.startWith(func(_ *server, c *replica.Config) {
-			c.Cache = tiny
-			c.SpoolBytes = size
-		})
-		writer.push("main", git.ID{}, adding(blob(1, 10)))
-		content := make([]byte, size)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-		writer.runJob(func(ctx context.Context, j *job) error {
-			state := writer.state()
-			return derive.Publish(ctx, j.Job, state, state.Derived, wal.Derived{Kind: wal.KindSnapshot}, scratch.SpoolOf(content))
-		})
-		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
-			file := must(snap.ReadDerived(w.Context(), snap.Derived[0]))
-			for name, harm := range map[string]func() bool{
-				"cut short":     func() bool { return scratchtest.Cut(w, tiny.TempDir()) },
-				"a middle byte": func() bool { return scratchtest.Flip(w, tiny.TempDir(), size/2) },
-				"the last byte": func() bool { return scratchtest.Flip(w, tiny.TempDir(), size-1) },
-			} {
-				if !harm() {
-					w.Fatalf("%s: found no temporary file to damage", name)
-				}
-				var clones sync.WaitGroup
-				for range 4 {
-					clones.Go(func() {
-						if !file.Repair() || !file.IsAsPut(content, 0) || !bytes.Equal(file.Bytes, content) {
-							t.Errorf("%s: the file is still damaged, want it mended in place", name)
-						}
-					})
-				}
-				clones.Wait()
-			}
-		})
-	})
 }
 
 // rankedSecond is the peers of a server that comes after one which does not answer.

@@ -291,14 +291,7 @@ func (served) RangeVersion(_, _ string) ([]byte, bool, error) { return nil, fals
 func (served) TagsVersion() uint64                            { return 0 }
 func (s served) Objects() *pack.Set                           { return s.Snapshot.Objects(s.ctx) }
 
-func (s served) SnapshotPack() packer.SnapshotFile {
-	for _, d := range s.DerivedOf(wal.KindSnapshot) {
-		if file, err := s.ReadDerived(s.ctx, d); err == nil {
-			return packer.SnapshotFile(file)
-		}
-	}
-	return packer.SnapshotFile{}
-}
+func (s served) SnapshotPack() packer.Snapshot { return s.Snapshot.SnapshotPack(s.ctx).Snapshot }
 
 // fetch answers a request of protocol v2 that is under way, and so cannot be begun again.
 func (s *server) fetch(lines []string) ([]byte, error) {

@@ -81,14 +81,12 @@ func (x *exchange) viewOf(s access.Confirmed) viewedRepo {
 	return viewedRepo{x.ctx, s.Snapshot(), x.view}
 }
 
-func (s viewedRepo) SnapshotPack() packer.SnapshotFile {
-	for _, d := range s.snapshot.DerivedOf(wal.KindSnapshot) {
-		if file, err := s.snapshot.ReadDerived(s.ctx, d); err == nil {
-			return packer.SnapshotFile(file)
-		}
+func (s viewedRepo) SnapshotPack() packer.Snapshot {
+	p := s.snapshot.SnapshotPack(s.ctx)
+	if len(p.Layers) == 0 {
+		s.snapshot.NoteLongRead()
 	}
-	s.snapshot.NoteLongRead()
-	return packer.SnapshotFile{}
+	return p.Snapshot
 }
 
 func (s viewedRepo) Segments() []packer.Segment { return s.snapshot.Segments() }

@@ -6,4 +6,4 @@
 - **Showed:** With `--cache-limit 20MiB`, the server's files were cut short or overwritten during a depth-1 clone. The answer broke off, 8 times of 8. No wrong pack was completed.
 - **Cause:** Once the packer has begun to send from a snapshot pack, it has no other way to finish. It asks for a repair, which a file in the cache had, and the temporary one did not.
 - **Fix:** The damaged parts are read again and written in place, as in the cache.
-- **Test:** `TestSnapshotPackInATemporaryFileIsMendedUnderItsReaders` in `maintain`.
+- **Test:** `TestDamagedSnapshotPackAndFilters` in `e2e`. The temporary file [has since gone](../../decisions/snapshot-layers.md).

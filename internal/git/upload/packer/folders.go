@@ -112,6 +112,7 @@ func (f *folderPlanner) addFirst(commit *history.Commit) error {
 		return errUnsuited
 	}
 	adder := treeAdder{job: f.job, idList: &f.idList, kept: f.kept, limit: maxPlanObjects}
+	defer f.kept.followPaths(f.job, commit.Tree)()
 	var alone idList
 	err := f.walk(comparison{tree: commit.Tree}, f.folders, func(t git.Type, c comparison, part *cone.Cone) error {
 		switch {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/git/checked"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
 )
@@ -56,7 +55,7 @@ func (j *job) listPlan() (*listPlan, error) {
 func (j *job) filledPlan(usesSnapshot bool, filter Filter, fill func(*listPlan) error) (_ *listPlan, err error) {
 	j.rereads = pack.NewRereads(j.Objects)
 	p := &listPlan{job: j}
-	var file SnapshotFile
+	var file Snapshot
 	if usesSnapshot && j.Snapshot != nil {
 		file = j.Snapshot()
 		p.kept = newSelection(file, filter)
@@ -122,11 +121,7 @@ func (p *listPlan) eachComparison(commits []*history.Commit, add func(*history.C
 // heapBytes estimates what the plan holds while it is written.
 func (p *listPlan) heapBytes() int64 {
 	const listedBytes = 2*git.MaxIDBytes + 24 // two ids, an offset and slots of a table
-	bytes := len(p.ids) * listedBytes
-	if p.kept != nil {
-		bytes += 8*len(p.kept.chosen) + checked.CopyBytes
-	}
-	return int64(bytes)
+	return int64(len(p.ids)*listedBytes + p.kept.heapBytes())
 }
 
 // spanCommits returns the commits to send, parents first.
@@ -303,12 +298,12 @@ func (p *listPlan) write(out *stream) error {
 	if p.kept == nil {
 		return w.writeAll(true)
 	}
-	err := p.writeSelection(out, p.kept, 0, p.kept.trees)
+	err := p.writeSelection(out, p.kept, p.kept.treeSpans)
 	if err == nil {
 		err = w.writeAll(false)
 	}
 	if err == nil {
-		err = p.writeSelection(out, p.kept, p.kept.trees, p.kept.end())
+		err = p.writeSelection(out, p.kept, p.kept.blobSpans)
 	}
 	if err == nil {
 		err = w.writeAll(true)

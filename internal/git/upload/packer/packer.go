@@ -38,7 +38,7 @@ type Spec struct {
 	Objects *pack.Set
 	Graph   *history.Graph
 	// Snapshot, unless nil, returns the snapshot pack. It is called only if one is of use.
-	Snapshot func() SnapshotFile
+	Snapshot func() Snapshot
 	Segments []Segment
 	// Made, unless nil, remembers the entries that had to be made, for all repositories.
 	Made *memo.Disk
@@ -82,6 +82,8 @@ type job struct {
 	pathBytes int
 	// rereads counts the trees that are read, once there is a plan.
 	rereads *pack.Rereads
+	// guide, unless nil, is told of each tree that is read. See [selection.followPaths].
+	guide *selection
 	// sealed, unless nil, has objects that the plan must leave out. SealedFailure is the first error of a lookup there.
 	sealed        *pack.Set
 	sealedFailure error

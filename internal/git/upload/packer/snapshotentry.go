@@ -44,7 +44,7 @@ type triedBase struct {
 // nextBatch returns the entries that follow those which have been written.
 func (w *snapshotWriter) nextBatch(ctx context.Context, parallel Parallel) (batch []*newEntry, _ error) {
 	var unfinished []*newEntry
-	for held := 0; len(w.sketches) < len(w.ids) && len(batch) < batchEntries && held < batchBytes; {
+	for held := 0; len(w.sketches) < w.count() && len(batch) < batchEntries && held < batchBytes; {
 		e, err := w.plan(len(w.sketches))
 		if err = cmp.Or(err, cost.Check(ctx)); err != nil {
 			return nil, err
@@ -63,13 +63,13 @@ func (w *snapshotWriter) nextBatch(ctx context.Context, parallel Parallel) (batc
 		}
 	}
 	return batch, parallel(ctx, len(unfinished), func(ctx context.Context, i int) error {
-		unfinished[i].compress(w.ids)
+		unfinished[i].compress(w.outline)
 		return cost.Check(ctx)
 	})
 }
 
 func (w *snapshotWriter) plan(i int) (*newEntry, error) {
-	object, err := w.objects.Get(w.ids[i])
+	object, err := w.objects.Get(w.id(i))
 	e := &newEntry{number: i, object: object, base: i}
 	if err != nil || isLeftOut(object) {
 		return e, err
@@ -83,8 +83,8 @@ func (w *snapshotWriter) plan(i int) (*newEntry, error) {
 	if object.Type == git.TypeBlob && len(e.body) <= maxDerivedDeltaBytes {
 		e.sketch = sketchOf(e.body)
 	}
-	for _, base := range w.mostLike(&e.sketch) {
-		_, body, err := w.objects.Read(w.ids[base])
+	for _, base := range w.mostLike(&e.sketch, w.firstBase(i)) {
+		_, body, err := w.objects.Read(w.id(base))
 		if err != nil {
 			return nil, err
 		}
@@ -93,17 +93,21 @@ func (w *snapshotWriter) plan(i int) (*newEntry, error) {
 	return e, nil
 }
 
-// reuse takes an object's entry from the previous snapshot pack, if its base is still before it.
+// reuse takes an object's entry from a replaced layer, if its base is still before it in its part.
 func (w *snapshotWriter) reuse(e *newEntry) bool {
-	old := w.previous
-	at := old.index(e.object.ID)
-	if at < 0 {
+	number := w.replaced.number(e.object.ID)
+	if number < 0 {
 		return false
 	}
+	k, at := w.replaced.locate(number)
+	old := w.replaced[k]
 	r := old.row(at)
-	base, data := w.index(old.id(r.base)), bytes.Clone(old.Bytes(sectionEntries, r.start, r.end))
+	if k == 0 {
+		w.ahead.reach(r.start)
+	}
+	base, data := w.index(old.id(r.base)), old.entry(r)
 	stored := old.Item(sectionSketches, at, sketchBytes)
-	if old.Err != nil || len(data) == 0 || base < 0 || base > e.number {
+	if old.Err != nil || len(data) == 0 || base < w.firstBase(e.number) || base > e.number {
 		return false
 	}
 	e.data, e.base = data, base
@@ -124,10 +128,10 @@ func (w *snapshotWriter) readWhole(e *newEntry) error {
 	return err
 }
 
-// mostLike returns the earlier blobs that are worth trying as bases.
-func (w *snapshotWriter) mostLike(s *sketch) (found []int) {
+// mostLike returns the earlier blobs, from first on, that are worth trying as bases.
+func (w *snapshotWriter) mostLike(s *sketch, first int) (found []int) {
 	for _, hash := range s {
-		if i := int(w.latest[int(hash)%len(w.latest)]); hash != 0 && s.likeness(&w.sketches[i]) > 0 && !slices.Contains(found, i) {
+		if i := int(w.latest[int(hash)%len(w.latest)]); hash != 0 && i >= first && s.likeness(&w.sketches[i]) > 0 && !slices.Contains(found, i) {
 			found = append(found, i)
 		}
 	}
@@ -136,7 +140,7 @@ func (w *snapshotWriter) mostLike(s *sketch) (found []int) {
 }
 
 // compress chooses between the whole object and its shortest delta.
-func (e *newEntry) compress(ids []git.ID) {
+func (e *newEntry) compress(o *outline) {
 	var (
 		best, entry []byte
 		base        int
@@ -147,7 +151,7 @@ func (e *newEntry) compress(ids []git.ID) {
 		}
 	}
 	if best != nil {
-		entry = deflateEntry(pack.Header{Kind: pack.KindRefDelta, Size: int64(len(best)), BaseID: ids[base]}, best)
+		entry = deflateEntry(pack.Header{Kind: pack.KindRefDelta, Size: int64(len(best)), BaseID: o.id(base)}, best)
 	}
 	clearlyShorter := best != nil && len(best) < len(e.body)/4
 	if e.data == nil && !clearlyShorter {
@@ -170,7 +174,7 @@ func (w *snapshotWriter) boundDepth(e *newEntry) error {
 			return err
 		}
 		e.tried = nil
-		e.compress(w.ids)
+		e.compress(w.outline)
 	}
 	w.depths = append(w.depths, depth)
 	return nil

@@ -2,15 +2,14 @@ package packer
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
+	"math/bits"
+	"math/rand/v2"
 
-	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/checked"
 	"kedge.dev/kedge/internal/git/pack"
@@ -25,60 +24,29 @@ const (
 // A Parallel calls work for each number below n, on as many processors as it may use.
 type Parallel func(ctx context.Context, n int, work func(ctx context.Context, i int) error) error
 
-// LacksMoreThan reports whether a snapshot pack lacks more than so many of the objects
-// under a tree. It reads little more than those.
-func (f SnapshotFile) LacksMoreThan(ctx context.Context, objects *pack.Set, tree git.ID, count int) (bool, error) {
-	adder := treeAdder{job: &job{Spec: Spec{Objects: objects}, ctx: ctx}, idList: &idList{}, kept: newSelection(f, Filter{}), limit: count}
-	err := adder.addTree(tree, Filter{})
+// Lacking returns how many of the objects under a tree a snapshot pack lacks, or over limit if it is
+// more, or is damaged. It reads little more than those.
+func (s Snapshot) Lacking(ctx context.Context, objects *pack.Set, tree git.ID, limit int) (int, error) {
+	j, layers := &job{Spec: Spec{Objects: objects}, ctx: ctx}, s.open()
+	var lacking idList
+	var unread []git.ID
+	visit := func(id git.ID, t git.Type) error {
+		if !lacking.has(id) && layers.number(id) < 0 && lacking.add(id) && t == git.TypeTree {
+			unread = append(unread, id)
+		}
+		if len(lacking.ids) > limit || layers.isDamaged() {
+			return errTooLarge
+		}
+		return nil
+	}
+	err := visit(tree, git.TypeTree)
+	for i := 0; i < len(unread) && err == nil; i++ {
+		err = j.eachEntry(unread[i], visit)
+	}
 	if errors.Is(err, errTooLarge) {
-		return true, nil
+		return limit + 1, nil
 	}
-	return !adder.kept.isSound(), err
-}
-
-// An outline is the objects under a tree, in the order of a snapshot pack.
-type outline struct {
-	idList
-	trees int
-	// Tree i names the objects children[childEnds[i-1]:childEnds[i]].
-	children  []int32
-	childEnds []int
-}
-
-func newOutline(ctx context.Context, objects *pack.Set, root git.ID) (*outline, error) {
-	if o, err := objects.Get(root); err != nil || o.Extent.Depth > maxPlanDepth {
-		return nil, cmp.Or(err, errTooLarge)
-	}
-	j, o := &job{Spec: Spec{Objects: objects}, ctx: ctx}, &outline{}
-	var blobs idList
-	for o.add(root); o.trees < len(o.ids); o.trees++ {
-		err := j.eachEntry(o.ids[o.trees], func(id git.ID, t git.Type) error {
-			if t == git.TypeTree {
-				o.add(id)
-				o.children = append(o.children, int32(o.index(id)))
-			} else {
-				blobs.add(id)
-				o.children = append(o.children, ^int32(blobs.index(id)))
-			}
-			if len(o.ids)+len(blobs.ids) > maxPlanObjects || len(o.children) > maxPlanEntries {
-				return errTooLarge
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		o.childEnds = append(o.childEnds, len(o.children))
-	}
-	for i, child := range o.children {
-		if child < 0 {
-			o.children[i] = int32(o.trees) + ^child
-		}
-	}
-	for _, id := range blobs.ids {
-		o.add(id)
-	}
-	return o, nil
+	return len(lacking.ids), err
 }
 
 // A sketch is the least hash of a blob's lines in each of several classes. Two blobs agree
@@ -107,11 +75,39 @@ func (s *sketch) likeness(other *sketch) (agreed int) {
 	return agreed
 }
 
-// A snapshotWriter makes the entries of a snapshot pack.
+// A LayerSpec says what a new layer of a snapshot pack is made of.
+type LayerSpec struct {
+	Objects *pack.Set
+	Tree    git.ID
+	// The layer goes on the first Keep of Previous, and copies what it can from the others.
+	Previous Snapshot
+	Keep     int
+	// MaxBytes is before compression, large blobs aside. Each object takes up to [LayerHeapBytes] meanwhile.
+	MaxBytes   int64
+	MaxObjects int
+	// Format8 makes the only layer of a snapshot pack that servers of that format can read.
+	Format8  bool
+	Parallel Parallel
+}
+
+const (
+	// LayerHeapBytes is about the most heap that an object of a layer takes while that is written.
+	LayerHeapBytes = 256
+	// MaxLayerObjects keeps the numbers and children of a few layers within 31 bits.
+	MaxLayerObjects = 1 << 28
+	// entriesPerObject bounds the children of a layer's trees, as a multiple of its MaxObjects.
+	entriesPerObject = 4
+	// maxLatest bounds snapshotWriter.latest. Few parts have so many hashes.
+	maxLatest = 1 << 22
+)
+
+// A snapshotWriter makes the entries of a layer.
 type snapshotWriter struct {
 	*outline
-	objects  *pack.Set
-	previous *snapshot
+	objects *pack.Set
+	// replaced is the layers whose entries are copied, and ahead reads those of the first.
+	replaced snapshot
+	ahead    lookahead
 	// depths has an item for each object that is written, and sketches for each that is planned.
 	depths   []uint8
 	sketches []sketch
@@ -119,131 +115,98 @@ type snapshotWriter struct {
 	latest []int32
 }
 
-// WriteSnapshot writes the snapshot pack of a tree, and returns its number of objects. It
-// copies what it can from the previous one. It writes nothing and returns 0 if the tree has
-// too many objects, or over limitBytes of them before compression, large blobs aside.
-func WriteSnapshot(ctx context.Context, out io.Writer, objects *pack.Set, tree git.ID, previous SnapshotFile, limitBytes int64, parallel Parallel) (int, error) {
-	o, err := newOutline(ctx, objects, tree)
-	if err == nil {
-		err = o.checkSize(objects, limitBytes)
+// WriteLayer returns its number of objects. It writes nothing and returns 0 if there are none, or they pass a bound of spec.
+func WriteLayer(ctx context.Context, out io.Writer, spec LayerSpec) (int, error) {
+	previous := spec.Previous.open()
+	if len(previous) < spec.Keep {
+		return 0, checked.ErrDamaged
 	}
+	below := previous[:spec.Keep]
+	o, err := newOutline(ctx, spec, below)
 	if errors.Is(err, errTooLarge) {
 		return 0, nil
-	} else if err != nil {
+	} else if err != nil || o.count() == 0 {
 		return 0, err
 	}
-	w := snapshotWriter{outline: o, objects: objects, previous: openSnapshot(previous), latest: make([]int32, sketchBytes*len(o.ids)/2)}
-	file, rows := checked.NewWriter(out), make([]byte, rowBytes)
-	for len(w.depths) < len(o.ids) {
+	w := snapshotWriter{
+		outline: o, objects: spec.Objects, replaced: previous[spec.Keep:],
+		sketches: make([]sketch, 0, o.count()), latest: make([]int32, min(sketchBytes*o.count()/2, maxLatest)),
+	}
+	if spec.Keep == 0 {
+		w.replaced = previous[:min(len(previous), 1)] // The later layers' blobs have not met the bases that they may have here.
+	}
+	if len(w.replaced) > 0 {
+		w.ahead = lookahead{layer: w.replaced[0], rest: []span{{to: w.replaced[0].Len(sectionEntries)}}}
+	}
+	file := checked.NewWriter(out)
+	rows, err := w.writeEntries(ctx, file, spec.Parallel)
+	if err != nil {
+		return 0, err
+	}
+	head, slots := layerHead{Salt: salt, Trees: uint64(len(o.trees.ids))}, 1<<bits.Len(uint(2*o.count()-1))
+	if !spec.Format8 {
+		head.Stamp, head.Below, head.HashBits = rand.Uint64()|1, below.stamp(), uint64(bits.LeadingZeros32(uint32(o.count())))
+		slots = o.count()*3/2 + 1
+	}
+	w.writeTables(file, rows, head, slots)
+	return o.count(), file.Close()
+}
+
+func (w *snapshotWriter) writeEntries(ctx context.Context, file *checked.Writer, parallel Parallel) (rows []byte, _ error) {
+	rows = make([]byte, rowBytes, (w.count()+1)*rowBytes)
+	for children := 0; len(w.depths) < w.count(); {
 		batch, err := w.nextBatch(ctx, parallel)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		for _, e := range batch {
 			if err := w.boundDepth(e); err != nil {
-				return 0, err
+				return nil, err
 			}
 			if _, err := file.Write(e.data); err != nil {
-				return 0, err
+				return nil, err
 			}
-			rows = le.AppendUint32(le.AppendUint32(le.AppendUint64(rows, uint64(file.Len())), uint32(e.base)), uint32(o.measure(e.number, e.object)))
+			measure := int(e.object.Size)
+			if e.number < len(w.children) {
+				children += len(w.children[e.number])
+				measure = children
+			}
+			rows = le.AppendUint32(le.AppendUint32(le.AppendUint64(rows, uint64(file.Len())), uint32(e.base)), uint32(measure))
 		}
 	}
 	file.EndSection(nil)
-	ids := make([]byte, 0, len(o.ids)*tree.Hash().Size())
-	for _, id := range o.ids {
-		ids = append(ids, id.Bytes()...)
+	return rows, nil
+}
+
+// writeTables leaves any error for Close.
+func (w *snapshotWriter) writeTables(file *checked.Writer, rows []byte, head layerHead, slotCount int) {
+	var buffer []byte
+	write := func(numbers any) {
+		buffer, _ = binary.Append(buffer[:0], le, numbers)
+		_, _ = file.Write(buffer)
 	}
-	for _, table := range []any{rows, o.children, ids, o.slots, w.sketches, []uint64{salt, uint64(o.trees)}} {
-		if err := binary.Write(file, le, table); err != nil {
-			return 0, err
+	file.EndSection(rows)
+	for _, children := range w.children {
+		write(children)
+	}
+	file.EndSection(nil)
+	slots := make([]uint32, slotCount)
+	for i := range w.count() {
+		id := w.id(i)
+		_, _ = file.Write(id.Bytes())
+		at, high := head.slotOf(&id, len(slots))
+		for slots[at] != 0 {
+			at = (at + 1) % len(slots)
 		}
-		file.EndSection(nil)
+		slots[at] = high | uint32(i+1)
 	}
-	return len(o.ids), file.Close()
-}
-
-// measure returns the last number of an object's row.
-func (o *outline) measure(i int, object pack.Object) int {
-	if i < o.trees {
-		return o.childEnds[i]
+	file.EndSection(nil)
+	write(slots)
+	file.EndSection(nil)
+	for i := range w.sketches {
+		write(w.sketches[i][:])
 	}
-	return int(object.Size)
-}
-
-func (o *outline) checkSize(objects *pack.Set, limitBytes int64) error {
-	for _, id := range o.ids {
-		object, err := objects.Get(id)
-		if !isLeftOut(object) {
-			limitBytes -= object.Size
-		}
-		if err != nil || limitBytes < 0 {
-			return cmp.Or(err, errTooLarge)
-		}
-	}
-	return nil
-}
-
-// isLeftOut spares each new snapshot pack the bulk that is as cheap to copy from where it is.
-func isLeftOut(o pack.Object) bool {
-	return o.IsLargeBlob() && (o.Size > maxDerivedDeltaBytes || isIncompressible(o))
-}
-
-// CheckSnapshot returns a [checked.ErrDamaged] unless a file is a snapshot pack of the tree: its
-// tables say what the stored trees do, and each entry gives the object that its id names.
-func CheckSnapshot(ctx context.Context, objects *pack.Set, tree git.ID, file []byte) error {
-	o, err := newOutline(ctx, objects, tree)
-	if err != nil {
-		return err
-	}
-	s := openSnapshot(SnapshotFile{Bytes: file})
-	children, _ := binary.Append(nil, le, o.children) // Numbers can always be encoded.
-	if !s.AllIntact() || s.count != len(o.ids) || s.trees != o.trees || !bytes.Equal(s.Bytes(sectionChildren, 0, s.Len(sectionChildren)), children) {
-		return fmt.Errorf("its tables are %w", checked.ErrDamaged)
-	}
-	for i := range o.ids {
-		if err := cmp.Or(o.checkObject(objects, s, i), cost.Check(ctx)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (o *outline) checkObject(objects *pack.Set, s *snapshot, i int) error {
-	object, err := objects.Get(o.ids[i])
-	if err != nil {
-		return err
-	}
-	r := s.row(i)
-	right := s.index(object.ID) == i && r.base <= i && r.size == o.measure(i, object)
-	if right && r.end != r.start {
-		var base []byte
-		if r.base < i {
-			if _, base, err = objects.Read(o.ids[r.base]); err != nil {
-				return err
-			}
-		}
-		right = entryGives(s.Bytes(sectionEntries, r.start, r.end), object, o.ids[r.base], base)
-	}
-	if !right {
-		return fmt.Errorf("its object %s is %w", object.ID, checked.ErrDamaged)
-	}
-	return nil
-}
-
-// entryGives reports whether an entry builds an object, either whole or from the given base.
-func entryGives(entry []byte, object pack.Object, baseID git.ID, base []byte) bool {
-	h, n, err := pack.ParseHeader(object.ID.Hash(), entry)
-	if err != nil || h.Size > object.Size {
-		return false
-	}
-	body := make([]byte, h.Size)
-	if used, err := pack.Inflate(body, entry[n:]); err != nil || n+used != len(entry) {
-		return false
-	}
-	if baseID == object.ID {
-		return h.Kind == pack.Kind(object.Type) && object.ID.Hash().Sum(object.Type, body) == object.ID
-	}
-	delta, body := body, make([]byte, object.Size)
-	return h.BaseID == baseID && pack.ApplyDelta(body, base, delta) == nil && object.ID.Hash().Sum(object.Type, body) == object.ID
+	file.EndSection(nil)
+	write(head)
+	file.EndSection(nil)
 }

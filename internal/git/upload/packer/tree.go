@@ -22,7 +22,7 @@ func (j *job) readTree(id git.ID) ([]byte, error) {
 	if err := cost.Check(j.ctx); err != nil || id.IsZero() {
 		return nil, err
 	}
-	_, body, err := j.Objects.Read(id)
+	body, err := j.guide.readTree(j.Objects, id)
 	j.rereads.Note(id, len(body))
 	return body, err
 }

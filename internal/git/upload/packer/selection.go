@@ -1,0 +1,189 @@
+package packer
+
+import (
+	"math/bits"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/checked"
+	"kedge.dev/kedge/internal/git/upload/history"
+)
+
+// A selection is some objects of a snapshot pack, and all under them that passes a filter.
+// A nil selection has no snapshot pack, and stays empty.
+type selection struct {
+	snapshot
+	filter Filter
+	// chosen has the indexes of each layer.
+	chosen []history.Bitmap
+	// unread is the numbers of the trees that are chosen, and whose children are not yet.
+	unread []int
+	// nearby is nil unless followPaths has been called.
+	nearby *nearby
+	// treeSpans and blobSpans say where each layer's chosen objects are, once isSound has been called.
+	treeSpans, blobSpans [][]span
+}
+
+// newSelection returns nil if there is no snapshot pack that can be read.
+func newSelection(from Snapshot, filter Filter) *selection {
+	s := &selection{snapshot: from.open(), filter: filter}
+	if len(s.snapshot) == 0 {
+		return nil
+	}
+	for _, l := range s.snapshot {
+		s.chosen = append(s.chosen, history.NewBitmap(l.count+1))
+	}
+	return s
+}
+
+func (s *selection) len() (count int) {
+	if s == nil {
+		return 0
+	}
+	for _, chosen := range s.chosen {
+		for _, word := range chosen {
+			count += bits.OnesCount64(word)
+		}
+	}
+	return count
+}
+
+// heapBytes estimates what it holds while it is written.
+func (s *selection) heapBytes() int {
+	if s == nil {
+		return 0
+	}
+	return s.count()/8 + checked.CopyBytes + s.nearby.heapBytes()
+}
+
+// find returns the number of an object, or -1.
+func (s *selection) find(id git.ID) int {
+	if s == nil {
+		return -1
+	}
+	if number := s.nearby.number(id); number >= 0 {
+		return number
+	}
+	return s.number(id)
+}
+
+func (s *selection) has(id git.ID) bool {
+	number := s.find(id)
+	if number < 0 {
+		return false
+	}
+	k, i := s.locate(number)
+	return s.chosen[k].Has(place(i))
+}
+
+// choose adds id, and reports whether the snapshot pack has it. What is under it is added by expand.
+func (s *selection) choose(id git.ID) bool {
+	number := s.find(id)
+	if number >= 0 {
+		s.chooseNumber(number)
+	}
+	return number >= 0
+}
+
+// chooseAlone is choose for a tree without what is under it. No later choose may reach that tree.
+func (s *selection) chooseAlone(id git.ID) bool {
+	number := s.find(id)
+	if number >= 0 {
+		k, i := s.locate(number)
+		s.chosen[k].Set(place(i))
+	}
+	return number >= 0
+}
+
+func (s *selection) chooseNumber(number int) {
+	k, i := s.locate(number)
+	if l := s.snapshot[k]; i >= l.trees {
+		if s.passesBlob(l, i) {
+			s.chosen[k].Set(place(i))
+		}
+	} else if s.chosen[k].Mark(place(i)) {
+		s.unread = append(s.unread, number)
+	}
+}
+
+func (s *selection) passesBlob(l *layer, i int) bool {
+	return !s.filter.omits(git.TypeBlob) && (s.filter.blobBytes == 0 || int64(l.row(i).size) < s.filter.blobBytes)
+}
+
+// expand adds all that is under the chosen trees. It goes depth first, as the writer did, which reads the tables nearly in order.
+func (s *selection) expand() {
+	for s != nil && len(s.unread) > 0 {
+		last := len(s.unread) - 1
+		k, i := s.locate(s.unread[last])
+		s.unread = s.unread[:last]
+		l := s.snapshot[k]
+		for children := l.children(l.row(i)); len(children) > 0; children = children[4:] {
+			s.chooseNumber(int(le.Uint32(children)))
+		}
+		slices.Reverse(s.unread[last:])
+	}
+}
+
+// A span is the objects of a layer from first up to stop, most of which are chosen, and the range of their entries.
+type span struct{ first, stop, from, to int }
+
+// spansOf returns spans, without their ranges, that cover what is chosen from first up to stop, and have no gap of gapObjects.
+func spansOf(chosen history.Bitmap, first, stop, gapObjects int) (spans []span) {
+	for at := first; at < stop; at = at&^63 + 64 {
+		word := chosen[at/64] >> (at % 64) & (1<<min(stop-at, 64) - 1)
+		if word == 0 {
+			continue
+		}
+		next := span{first: at + bits.TrailingZeros64(word), stop: at + bits.Len64(word)}
+		if last := len(spans) - 1; last >= 0 && next.first-spans[last].stop < gapObjects {
+			spans[last].stop = next.stop
+		} else {
+			spans = append(spans, next)
+		}
+	}
+	return spans
+}
+
+// isSound reports whether the selection is right, and has the tables that writing it needs. With
+// those, the stored packs can make up for any entry. It reads only the part of them that is chosen.
+func (s *selection) isSound() bool {
+	const gapObjects = 64
+	if s == nil {
+		return true
+	}
+	for k, l := range s.snapshot {
+		l.holdTables(s.chosen[k])
+		trees, blobs := spansOf(s.chosen[k], 0, l.trees, gapObjects), spansOf(s.chosen[k], l.trees, l.count, gapObjects)
+		if !l.measure(trees) || !l.measure(blobs) {
+			return false
+		}
+		s.treeSpans, s.blobSpans = append(s.treeSpans, trees), append(s.blobSpans, blobs)
+	}
+	return !s.isDamaged()
+}
+
+// holdTables asks for all the parts before it waits for any.
+func (l *layer) holdTables(chosen history.Bitmap) {
+	const gapObjects = 4096 // whose rows and ids are much shorter than a block
+	if l.blocks == nil {
+		return
+	}
+	spans, idBytes := spansOf(chosen, 0, l.count, gapObjects), l.hash.Size()
+	for _, ask := range []func(start, end int64){l.blocks.Prefetch, l.blocks.Hold} {
+		for _, s := range spans {
+			ask(l.Offset(sectionRows, s.first*rowBytes), l.Offset(sectionRows, (s.stop+1)*rowBytes))
+			ask(l.Offset(sectionIDs, s.first*idBytes), l.Offset(sectionIDs, s.stop*idBytes))
+		}
+	}
+}
+
+// measure gives spans their ranges, and reports whether their rows and ids are intact.
+func (l *layer) measure(spans []span) bool {
+	for i, s := range spans {
+		if !l.Intact(sectionRows, s.first*rowBytes, (s.stop+1)*rowBytes) || !l.Intact(sectionIDs, s.first*l.hash.Size(), s.stop*l.hash.Size()) {
+			return false
+		}
+		spans[i].from, spans[i].to = l.row(s.first).start, l.row(s.stop-1).end
+	}
+	return true
+}
