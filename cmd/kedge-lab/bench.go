@@ -83,6 +83,8 @@ type benchCommand struct {
 	Pushes         *float64      `group:"Load" help:"Pushes a second (50 or 250)."`
 	Reads          *float64      `group:"Load" help:"Reads a second (67 or 333). Each loop fetches, whatever this is."`
 	Clones         float64       `group:"Load" default:"0" help:"Depth-1 clones a second, besides those among the reads."`
+	Sparse         float64       `group:"Load" default:"0" help:"Sparse checkouts a second, by Kedge's filter of folders."`
+	SparseShare    float64       `group:"Load" default:"0.01" help:"Share of the files that each takes."`
 	Forks          float64       `group:"Load" default:"0" help:"Forks a second. One in ten is then fetched from."`
 	LargeShare     float64       `group:"Load" default:"0.01" help:"Share of the commits that carry megabytes."`
 	LargeKiB       uint          `group:"Load" name:"large-kib" default:"2048" help:"Their mean size."`
@@ -149,6 +151,7 @@ func (c *benchCommand) load() (bench.Load, error) {
 	load.Steady = c.Steady
 	load.Quiet = c.Quiet
 	load.Clones = c.Clones
+	load.Sparse, load.SparseShare = c.Sparse, c.SparseShare
 	load.Forks = c.Forks
 	load.CompareShare = c.CompareShare
 	load.Field = c.Field.field(c.Subject.Target.Field)

@@ -65,13 +65,13 @@ func TestFieldRunGetsRightAnswers(t *testing.T) {
 			load := fieldLoad()
 			load.Field.RealGit, load.Plain, load.atOnce = realGit, !realGit, jobsAtOnce
 			// Arrivals are random. The rarest kind is due 14 times, and so is missed in about one run of a million.
-			load.Duration = 12 * time.Second
+			load.Duration, load.Sparse, load.SparseShare = 12*time.Second, 2, 0.1
 			result, err := Run(t.Context(), subject, load)
 			must(t, err)
 			missing := slices.DeleteFunc([]report.Kind{
 				report.SmallLoop, report.LargeLoop, report.LateLoop, report.ListGone, report.FetchByID,
 				report.Behind, report.Deepen, report.Unshallow, report.Blobs,
-				report.Shallow, report.Blobless, report.FullClone, report.OldByID, report.Checkout,
+				report.Shallow, report.Blobless, report.FullClone, report.OldByID, report.Checkout, report.Sparse,
 			}, func(kind report.Kind) bool { return result.Latency[kind] != nil })
 			if len(result.Failures) > 0 || len(missing) > 0 {
 				t.Fatalf("never sent: %v\n%s", missing, printed(result))

@@ -49,6 +49,7 @@ func newGenerator(w *workspace, t *traffic) *generator {
 	} {
 		g.large[kind] = newBuffers(count)
 	}
+	g.large[report.Sparse] = newBuffers(maxSlowClones)
 	g.large[report.Unshallow] = g.large[report.FullClone]
 	return g
 }

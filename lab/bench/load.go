@@ -58,6 +58,9 @@ type Load struct {
 	Branches int     `json:"branches"`
 	// Clones is depth-1 clones besides those among Reads.
 	Clones float64 `json:"clones,omitempty"`
+	// Sparse is depth-1 clones of some folders, which have SparseShare of the files. Quiet does not affect them.
+	Sparse      float64 `json:"sparse,omitempty"`
+	SparseShare float64 `json:"sparse_share,omitempty"`
 	// Forks come with no bursts.
 	Forks float64 `json:"forks,omitempty"`
 	// LargeShare of the pushes carry LargeBytes more, give or take half.
@@ -141,7 +144,7 @@ type Field struct {
 // Validate catches a load that cannot be run.
 func (l Load) Validate() error {
 	f := l.Field
-	shares := []float64{l.CompareShare, f.BehindShare, f.DeepenShare, f.BlobsShare, f.LateShare, f.OldGitShare, f.CheckoutShare}
+	shares := []float64{l.CompareShare, l.SparseShare, f.BehindShare, f.DeepenShare, f.BlobsShare, f.LateShare, f.OldGitShare, f.CheckoutShare}
 	switch {
 	case l.Shard < 0 || l.Shard >= l.Shards:
 		return errors.New("the shard must be from 0 to one less than the number of shards")
@@ -163,6 +166,8 @@ func (l Load) Validate() error {
 		return errors.New("slow clones need a number and a rate")
 	case slices.Min(shares) < 0 || slices.Max(shares) > 1:
 		return errors.New("each share must be from 0 to 1")
+	case l.Sparse > 0 && l.Rate != nil && l.Rate.By == ByAPI:
+		return errors.New("sparse checkouts cannot be checked against commits that the API has made")
 	case f.BlobsShare > byIDShare:
 		return fmt.Errorf("blobs are fetched by id, as only %v of the reads are", byIDShare)
 	case (f.RealGit || f.GitClones) && f.Network.RoundTrip > 0:

@@ -153,6 +153,10 @@ func PrintRate(w io.Writer, r *report.Result) {
 		fmt.Fprintln(w, note)
 	}
 	pushes, loops, accepted := r.Latency.Of(report.Push), r.Latency.Of(report.Loop), float64(r.Finished[report.Push])
+	if sparse := r.Latency[report.Sparse]; sparse != nil {
+		fmt.Fprintf(w, "sparse_per_s=%.0f sparse_p50_ms=%.0f sparse_p99_ms=%.0f sparse_failed=%d\n",
+			float64(r.Finished[report.Sparse])/r.Seconds, sparse.Millis(0.5), sparse.Millis(0.99), sparse.Failed)
+	}
 	fmt.Fprintf(w, "cores_by_server=%.1f\n", r.CoresByServer)
 	fmt.Fprintf(w, "offered_per_s=%.0f accepted_per_s=%.0f p50_ms=%.0f p99_ms=%.0f loop_p99_ms=%.0f failed=%d failed_fetches=%d unknown=%d wrong=%d "+
 		"packs=%.0f push_bytes=%.0f server_cores=%.2f server_us_per_push=%.0f generator_cores=%.2f lag_p99_ms=%.0f "+

@@ -113,6 +113,8 @@ func (w *workspace) newQuery(random *rand.Rand, kind report.Kind, b *branch) que
 		q.Depth = 1
 	case report.Blobless, report.Checkout:
 		q.Depth, q.Filter = 1, "blob:none"
+	case report.Sparse:
+		q.Depth, q.Filter = 1, w.sparses.all[w.sparses.zipf.Draw(random)].Filter()
 	}
 	return q
 }

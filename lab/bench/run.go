@@ -120,6 +120,7 @@ func (r *run) offer(ctx context.Context, in window, times float64) {
 	}
 	r.stream(ctx, in, (r.load.branchPushes()-r.load.latePushes())*part, push)
 	r.stream(ctx, window{from: in.from, to: in.to}, r.load.Forks*part, r.fork)
+	r.stream(ctx, in, r.load.Sparse*part, r.checkOutSparsely)
 	rates, _ := r.load.readRates()
 	_, inFans := r.load.fans()
 	for _, rate := range rates {

@@ -63,6 +63,7 @@ type workspace struct {
 	sample    chan *branch      // the idle agents that run real git beside the generator
 	alone     *report.Histogram // of clones before the load, if they were timed
 	late      *lateAgents       // nil if there are none
+	sparses   sparses
 	traffic
 }
 
@@ -91,6 +92,9 @@ func setUp(ctx context.Context, subject Subject, load Load) (*workspace, error) 
 	w.Progress("warming the servers")
 	if err := gen.Interruptible(ctx, func() error { return w.warm(ctx) }); err != nil {
 		return nil, fmt.Errorf("warm up: %w", err)
+	}
+	if err := w.setUpSparses(ctx); err != nil {
+		return nil, fmt.Errorf("make each sparse checkout: %w", err)
 	}
 	if err := w.setUpGit(ctx); err != nil {
 		return nil, fmt.Errorf("set up real git: %w", err)

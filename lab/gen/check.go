@@ -33,8 +33,8 @@ type Fetch struct {
 	// is to fetch at depth n+1.
 	Depth int
 	Since time.Time
-	// Filter is as for git --filter: blob:none, blob:limit=BYTES, tree:DEPTH or
-	// object:type=TYPE.
+	// Filter is as for git --filter: blob:none, blob:limit=BYTES, tree:DEPTH,
+	// object:type=TYPE or, for a depth-1 clone, that of a [Sparse].
 	Filter string
 	// Tags also asks for each annotated tag of an object in the pack, as include-tag does.
 	Tags bool
@@ -77,9 +77,12 @@ func (r *Repository) check(f Fetch, a Answer, index func(wire.Held, *wire.Memo) 
 	if c.received, err = setOf(index(held, memo)); err != nil {
 		return err
 	}
-	if commits != nil {
+	switch {
+	case c.filter.folders != nil:
+		c.requireFolders(f.Want)
+	case commits != nil:
 		c.requireSnapshots(commits)
-	} else {
+	default:
 		c.requireHistory(f.Want)
 	}
 	if f.AllRefs {
@@ -144,10 +147,15 @@ type filter struct {
 	// below a commit's tree.
 	blobBytes, treeDepth int
 	only                 string // the name of a type
+	folders              []string
 }
 
 func parseFilter(text string) (f filter, err error) {
 	f = filter{blobBytes: math.MaxInt, treeDepth: math.MaxInt}
+	if folders, ok := strings.CutPrefix(text, foldersFilter); ok {
+		f.folders, err = parseFolders(folders)
+		return f, err
+	}
 	kind, value, _ := strings.Cut(strings.Replace(text, "tree:", "tree=", 1), "=")
 	switch kind {
 	case "":

@@ -3,6 +3,7 @@ package gen
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"kedge.dev/kedge/lab/wire"
 )
@@ -19,6 +20,8 @@ type index struct {
 	commits  map[wire.ID]*Commit
 	mainline []*Commit // the tip's first parents, oldest first, and the tip
 	refs     []ownRef
+	// trees has the bodies that [reader.keptBody] has read.
+	trees sync.Map
 }
 
 type indexed struct {

@@ -36,6 +36,7 @@ const (
 	Shallow     Kind = "clone-depth-1"
 	Blobless    Kind = "clone-blobless"
 	Checkout    Kind = "clone-checkout"   // a blobless clone, and then the fetch of all its files
+	Sparse      Kind = "clone-sparse"     // a depth-1 clone of some folders
 	AloneClone  Kind = "clone-alone"      // depth-1 clones before the load began
 	SlowClone   Kind = "clone-slow"       // the clones that are read slowly, to their first byte
 	FirstByte   Kind = "clone-first-byte" // the depth-1 clones, to their first byte
@@ -56,7 +57,7 @@ const (
 
 var kindOrder = []Kind{
 	Loop, SmallLoop, LargeLoop, LateLoop, OthersLoop, OthersSmall, Push, OthersPush, Fetch, FetchByID, OldByID, Behind, Deepen, Unshallow, Blobs,
-	ListGone, Shallow, FirstByte, AloneClone, Blobless, Checkout, FullClone, GreedyClone, SlowClone,
+	ListGone, Shallow, FirstByte, AloneClone, Blobless, Checkout, Sparse, FullClone, GreedyClone, SlowClone,
 	GitLoop, GitPush, GitFetch, Create, Fork, ForkFetch, ColdClone, Lag, Probe,
 }
 

@@ -43,8 +43,18 @@ func (m *Memo) find(stream []byte, kind Type, size int) (memoEntry, bool) {
 	return known, ok
 }
 
-// learn remembers the entries of a pack that had to be inflated.
+// learn remembers the entries of a pack that had to be inflated, unless they are so few that the other checks should not wait for it.
 func (m *Memo) learn(p *packIndexer) {
+	const leastShare = 64
+	newBytes := 0
+	for i := range p.entries {
+		if e := &p.entries[i]; !e.remembered {
+			newBytes += e.end - e.start
+		}
+	}
+	if newBytes < len(p.data)/leastShare {
+		return
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.entries == nil || len(m.entries) > maxMemoEntries {
