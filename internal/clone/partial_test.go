@@ -29,11 +29,11 @@ type objectsOnly struct {
 	objects *pack.Set
 }
 
-func (o objectsOnly) Objects() *pack.Set              { return o.objects }
-func (objectsOnly) SnapshotPack() packer.SnapshotFile { return packer.SnapshotFile{} }
-func (objectsOnly) Segments() []packer.Segment        { return nil }
-func (objectsOnly) TagsVersion() uint64               { return 0 }
-func (objectsOnly) NoteLongRead()                     {}
+func (o objectsOnly) Objects() *pack.Set          { return o.objects }
+func (objectsOnly) SnapshotPack() packer.Snapshot { return packer.Snapshot{} }
+func (objectsOnly) Segments() []packer.Segment    { return nil }
+func (objectsOnly) TagsVersion() uint64           { return 0 }
+func (objectsOnly) NoteLongRead()                 {}
 func (objectsOnly) Refs(string, string) iter.Seq2[git.Ref, error] {
 	return func(func(git.Ref, error) bool) {}
 }

@@ -327,7 +327,6 @@ func (s *server) assemble(others peers) {
 	}
 	s.replicas = propose.New(replica.Config{
 		Bucket: s.bucket, Cache: s.cache, Peers: others, IdleAfter: s.IdleAfter, Retain: s.Retain, Neighbours: neighbours,
-		SpoolBytes:    s.sureScratchBytes() / 2,
 		BucketAddress: s.BucketAddress, DirectReads: s.DirectReads, MemoryBytes: s.memoryBytes(), Rollups: s.rollups != nil,
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		// Nothing is committed or read before the routes are served.
