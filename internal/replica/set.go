@@ -67,8 +67,6 @@ type Config struct {
 	Neighbours func() []cluster.Member
 	// MemoryBytes is the server's budget, of which the caches take up to a quarter. The default is 2 GiB.
 	MemoryBytes int64
-	// SpoolBytes is the room among the temporary files for snapshot packs that the cache cannot take.
-	SpoolBytes int64
 	// Leading reports whether this server is a repository's primary, whose replica never rests. By default it is not.
 	Leading func(wal.Repo) bool
 	// OnUnprepared is called now and then if reads lack derived files. It must not block.
@@ -105,8 +103,6 @@ type Set struct {
 	stop, stopFeeding context.CancelFunc
 	work              sync.WaitGroup
 
-	// spooledBytes is what is taken of Config.SpoolBytes.
-	spooledBytes atomic.Int64
 	// pinning is the bytes of the indexes that are on their way to being pinned.
 	pinning atomic.Int64
 }
