@@ -49,7 +49,8 @@ func (r *Repository) Sparses(share float64) (all []Sparse) {
 			}
 		}
 	}
-	if divide("", r.Tip().tree); len(all) == 0 {
+	divide("", r.Tip().tree)
+	if len(all) == 0 {
 		return []Sparse{{Folders: []string{"."}}}
 	}
 	return all

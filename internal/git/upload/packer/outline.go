@@ -128,7 +128,8 @@ func (o *outliner) visitNext() error {
 			number = ^o.blobs.index(id)
 		}
 		children = append(children, int32(number))
-		if o.entries++; o.count() > o.MaxObjects || o.entries > entriesPerObject*o.MaxObjects {
+		o.entries++
+		if o.count() > o.MaxObjects || o.entries > entriesPerObject*o.MaxObjects {
 			return errTooLarge
 		}
 		return err
